@@ -1,0 +1,3 @@
+module github.com/sliceproof/sliceproof
+
+go 1.26

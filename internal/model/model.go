@@ -1,0 +1,91 @@
+// Package model is a quantized network as exact integer arithmetic: importing
+// it from ONNX, running it, and cutting it into slices.
+//
+// Every activation is a code, a byte: a uint8 value as it is, an int8 value
+// plus 128. Scales and zero points are gone by the time a Model exists. They
+// live on in tables and steps, which is all that a proof needs to know.
+//
+// The package holds no cryptography, and imports nothing of the project but
+// internal/parallel.
+package model
+
+// A TensorID names one vector of codes that each request has.
+type TensorID int
+
+// A Model is a straight-line program over tensors, each written once.
+type Model struct {
+	Inputs, Outputs []Port
+	Widths          []int // by TensorID
+	Ops             []Op  // in the order of execution
+}
+
+// A Port is a graph input or output as the ONNX file declares it.
+type Port struct {
+	Name     string
+	Datatype string // FP32, INT8 or UINT8
+	Shape    []int  // of one request: the first dimension is 1
+	Tensor   TensorID
+
+	// An FP32 port's value is (code - Zero) · Scale.
+	Scale float32
+	Zero  uint8
+}
+
+// An Op computes one tensor. Exactly one of Dense, Unary and Binary is set.
+type Op struct {
+	Name string // of the ONNX node
+	In   []TensorID
+	Out  TensorID
+
+	Dense  *Dense
+	Unary  *Unary
+	Binary *Binary
+}
+
+// MaxSpread bounds the distance between the least and the greatest accumulator
+// of a channel, and MaxAccumulator their magnitudes. Import refuses a model
+// that could exceed either, so no accumulator wraps the proof system's field.
+const (
+	MaxSpread      = 1 << 28
+	MaxAccumulator = 1<<31 - 1
+)
+
+// Dense is a matrix product followed by a step function for each channel:
+//
+//	acc[c] = Bias[c] + Σ Weights[c·FanIn + k] · x[k]
+//
+// where x is the codes of the op's inputs, one tensor after another.
+type Dense struct {
+	FanIn   int
+	Weights []int16 // less their zero point
+	Bias    []int32 // with the inputs' zero points folded in
+}
+
+// A Step says that every accumulator from Lo to Hi, inclusive, becomes Code.
+type Step struct {
+	Lo, Hi int32
+	Code   uint8
+}
+
+// Unary maps each code through a table: Tables[0] if there is only one, and
+// otherwise that of the code's channel.
+type Unary struct {
+	Tables [][256]uint8
+}
+
+// Binary maps the codes a and b of two equally wide tensors to Table[a<<8|b].
+type Binary struct {
+	Table *[1 << 16]uint8
+}
+
+// A Matrix is one tensor's codes for many requests, channel by channel: request
+// k's code in channel c is Codes[c·Rows + k].
+type Matrix struct {
+	Width, Rows int
+	Codes       []uint8
+}
+
+// A Slice is the ops from First up to, but not including, End.
+type Slice struct {
+	First, End int
+}
