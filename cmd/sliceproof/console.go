@@ -1,0 +1,85 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/sliceproof/sliceproof/internal/progress"
+)
+
+const (
+	exitOK          = 0
+	exitRefused     = 1 // any error not marked as one of the two below
+	exitUsage       = 2
+	exitUnreachable = 3 // and so the effect is unknown
+)
+
+type exitError struct {
+	error
+	code int
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+// usageError marks err as the fault of the command line.
+func usageError(err error) error { return exitError{err, exitUsage} }
+
+// unreachableError marks err as a failure to hear from the cluster.
+func unreachableError(err error) error { return exitError{err, exitUnreachable} }
+
+// A console is where a command speaks. Standard output carries its result and
+// nothing else, so that with --json it is always exactly one object.
+type console struct {
+	stdout, stderr io.Writer
+	json           bool
+	object         any // held back, because an error may yet join it
+}
+
+// result reports what the command found: object with --json, and otherwise the
+// formatted text. A command may report a result and still return an error.
+func (c *console) result(object any, format string, args ...any) {
+	if c.json {
+		c.object = object
+		return
+	}
+	fmt.Fprintf(c.stdout, format+"\n", args...)
+}
+
+// note writes a line to standard error.
+func (c *console) note(format string, args ...any) {
+	fmt.Fprintf(c.stderr, format+"\n", args...)
+}
+
+// bar starts a progress bar on standard error. The caller must Close it.
+func (c *console) bar(label string) *progress.Bar { return progress.New(c.stderr, label) }
+
+func (c *console) succeed() int {
+	if !c.json {
+		return exitOK
+	}
+	if c.object == nil {
+		c.object = struct{}{}
+	}
+	if err := json.NewEncoder(c.stdout).Encode(c.object); err != nil {
+		return c.fail(err)
+	}
+	return exitOK
+}
+
+func (c *console) fail(err error) int {
+	c.note("sliceproof: %v", err)
+	if c.json {
+		fields := map[string]json.RawMessage{}
+		if partial, err := json.Marshal(c.object); err == nil && c.object != nil {
+			json.Unmarshal(partial, &fields)
+		}
+		fields["error"], _ = json.Marshal(err.Error())
+		json.NewEncoder(c.stdout).Encode(fields)
+	}
+	if marked, ok := errors.AsType[exitError](err); ok {
+		return marked.code
+	}
+	return exitRefused
+}

@@ -1,0 +1,73 @@
+// Command sliceproof proves, serves and verifies the results of quantized
+// neural networks.
+//
+// This package is flags and wiring only. Each command lives in the file named
+// for it, adds itself to commands or modelCommands, and has the method
+//
+//	Run(ctx context.Context, con *console) error
+//
+// whose context ends at the first SIGINT or SIGTERM.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// Each entry points to a struct with one field, tagged as a kong command.
+var commands, modelCommands kong.Plugins
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal kills a command that is slow to stop.
+	context.AfterFunc(ctx, stop)
+	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+// run executes one command line and returns its exit code.
+func run(ctx context.Context, args []string, stdout, stderr io.Writer) (code int) {
+	// A line that doesn't parse must still get its error as JSON.
+	con := &console{stdout: stdout, stderr: stderr, json: slices.Contains(args, "--json")}
+	defer func() {
+		if r := recover(); r != nil {
+			code = con.fail(fmt.Errorf("internal error, please report it: %v", r))
+		}
+	}()
+
+	var cli struct {
+		JSON bool `help:"Write one JSON object to standard output."`
+		kong.Plugins
+		Model struct{ kong.Plugins } `cmd:"" help:"Commit to, publish and activate models."`
+	}
+	cli.Plugins, cli.Model.Plugins = commands, modelCommands
+
+	helped := false
+	parser := kong.Must(&cli,
+		kong.Name("sliceproof"),
+		kong.Description("Runs a quantized neural network and proves the result."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Writers(stdout, stderr),
+		kong.Exit(func(int) { helped = true }),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(con),
+	)
+	command, err := parser.Parse(args)
+	if helped {
+		return exitOK
+	}
+	if err != nil {
+		return con.fail(usageError(fmt.Errorf("%w (try --help)", err)))
+	}
+	con.json = cli.JSON
+	if err := command.Run(); err != nil {
+		return con.fail(err)
+	}
+	return con.succeed()
+}
