@@ -1,0 +1,83 @@
+// Package rs is the Reed-Solomon encoder: it evaluates a polynomial on a
+// multiplicative subgroup of KoalaBear, in bit-reversed order.
+//
+// Encode runs on one goroutine, is safe for concurrent use, and allocates only
+// when it first meets a longer codeword. The package imports only field and the
+// vector helpers.
+package rs
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+)
+
+// Encode sets codeword[i] = f(ω^bitreverse(i)), where message holds the
+// coefficients of f, lowest first, and ω = field.RootOfUnity(log₂ len(codeword)).
+// Both lengths are powers of two, and the codeword is no shorter than the
+// message. They must not overlap.
+func Encode(codeword, message []field.Elem) {
+	n, k := len(codeword), len(message)
+	if bits.OnesCount(uint(n)) != 1 || bits.OnesCount(uint(k)) != 1 || k > n || n > 1<<field.TwoAdicity {
+		panic("rs: no code of these lengths")
+	}
+	encodePlain(codeword, message, twiddlesFor(n))
+}
+
+func encodePlain(codeword, message, twiddles []field.Elem) {
+	k := len(message)
+	for block := range len(codeword) / k {
+		f := codeword[block*k:][:k]
+		copy(f, message)
+		evaluatePlain(f, block, twiddles)
+	}
+}
+
+// evaluatePlain turns f, a remainder modulo X^len(f) - w², where w is
+// twiddles[block], into its values at the roots of that modulus. One layer of
+// butterflies gives the remainders modulo X^half - w and X^half + w, which
+// belong to blocks 2·block and 2·block + 1 of the next layer.
+func evaluatePlain(f []field.Elem, block int, twiddles []field.Elem) {
+	half := len(f) / 2
+	if half == 0 {
+		return
+	}
+	low, high, w := f[:half], f[half:][:half], twiddles[block]
+	for i, x := range low {
+		y := high[i].Mul(w)
+		low[i], high[i] = x.Add(y), x.Sub(y)
+	}
+	if half > 1 {
+		evaluatePlain(low, 2*block, twiddles)
+		evaluatePlain(high, 2*block+1, twiddles)
+	}
+}
+
+var cache struct {
+	growing  sync.Mutex
+	twiddles atomic.Pointer[[]field.Elem]
+}
+
+// twiddlesFor returns at least the first n/2 of the points ω^bitreverse(2i).
+// They do not depend on n, so one table serves every length and layer.
+func twiddlesFor(n int) []field.Elem {
+	if t := cache.twiddles.Load(); t != nil && len(*t) >= n/2 {
+		return *t
+	}
+	cache.growing.Lock()
+	defer cache.growing.Unlock()
+	if t := cache.twiddles.Load(); t != nil && len(*t) >= n/2 {
+		return *t
+	}
+	t := append(make([]field.Elem, 0, n/2), field.One)
+	for logN := 2; len(t) < n/2; logN++ {
+		root := field.RootOfUnity(logN)
+		for _, w := range t {
+			t = append(t, w.Mul(root))
+		}
+	}
+	cache.twiddles.Store(&t)
+	return t
+}
