@@ -17,6 +17,8 @@ type Model struct {
 	Inputs, Outputs []Port
 	Widths          []int // by TensorID
 	Ops             []Op  // in the order of execution
+
+	parameters int // as counted in the ONNX file, if there was one
 }
 
 // A Port is a graph input or output as the ONNX file declares it.
@@ -29,6 +31,11 @@ type Port struct {
 	// An FP32 port's value is (code - Zero) · Scale.
 	Scale float32
 	Zero  uint8
+
+	// Values replaces that rule for an FP32 output that the graph computes in
+	// floating point from its last codes, as with a final Sigmoid. The value is
+	// Values[0][code] if there is one table, and otherwise Values[channel][code].
+	Values [][256]float32
 }
 
 // An Op computes one tensor. Exactly one of Dense, Unary and Binary is set.
@@ -59,6 +66,15 @@ type Dense struct {
 	FanIn   int
 	Weights []int16 // less their zero point
 	Bias    []int32 // with the inputs' zero points folded in
+
+	// Channel c's code is after.table(c)[requantize(acc, multipliers[c], zero)].
+	multipliers []float32
+	zero        uint8
+	after       Unary
+
+	// listed replaces all three when the graph applies a float function to the
+	// product before it quantizes. It holds each channel's steps.
+	listed [][]Step
 }
 
 // A Step says that every accumulator from Lo to Hi, inclusive, becomes Code.
@@ -88,4 +104,37 @@ type Matrix struct {
 // A Slice is the ops from First up to, but not including, End.
 type Slice struct {
 	First, End int
+}
+
+// Parameters counts the weights and biases, as the model's author would.
+func (m *Model) Parameters() int {
+	if m.parameters > 0 {
+		return m.parameters
+	}
+	n := 0
+	for _, op := range m.Ops {
+		if op.Dense != nil {
+			n += len(op.Dense.Weights) + len(op.Dense.Bias)
+		}
+	}
+	return n
+}
+
+// identity is the table that changes nothing.
+var identity = func() (t [256]uint8) {
+	for i := range t {
+		t[i] = uint8(i)
+	}
+	return t
+}()
+
+// table returns a channel's table. A Unary with no tables changes nothing.
+func (u *Unary) table(channel int) *[256]uint8 {
+	switch len(u.Tables) {
+	case 0:
+		return &identity
+	case 1:
+		return &u.Tables[0]
+	}
+	return &u.Tables[channel]
 }
