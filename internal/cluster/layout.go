@@ -1,0 +1,226 @@
+package cluster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// FoundingMarker is the file that Init leaves in each store's data. A store
+// deletes it before it first runs etcd, so that an emptied disk founds nothing.
+const FoundingMarker = "founding"
+
+// A Plan says what Init should lay out.
+type Plan struct {
+	Stores, Gateways, Provers, Tenants int
+	Deadline                           time.Duration
+	// BasePort is the first port used on each host. Zero takes free ports of this
+	// machine instead.
+	BasePort int
+	// A role's nodes are dealt to its hosts in turn. No hosts means loopback.
+	StoreHosts, GatewayHosts, ProverHosts []string
+	// Binary is the program in each node's argv: by default, this one.
+	Binary string
+}
+
+// A Layout is the file cluster.json: what operators and clients need to know.
+type Layout struct {
+	Gateways   []string          `json:"gateways"`
+	Tenants    map[string]string `json:"tenants"`
+	AdminToken string            `json:"admin_token"`
+	CA         string            `json:"ca"`
+	Deadline   Duration          `json:"deadline"`
+	Nodes      []Node            `json:"nodes"`
+}
+
+// A Node is one process of a Layout. The folder of Config is all that its host needs.
+type Node struct {
+	Name    string   `json:"name"`
+	Role    Role     `json:"role"`
+	Host    string   `json:"host"`
+	Argv    []string `json:"argv"`
+	Config  string   `json:"config"`
+	Data    string   `json:"data"`
+	URL     string   `json:"url,omitempty"`
+	Metrics string   `json:"metrics"`
+}
+
+// Load reads dir/cluster.json.
+func Load(dir string) (*Layout, error) {
+	var l Layout
+	if err := readJSON(filepath.Join(dir, "cluster.json"), &l); err != nil {
+		return nil, err
+	}
+	return &l, nil
+}
+
+// LoadAdmin reads the configuration with which the operator calls nodes.
+func LoadAdmin(dir string) (*Config, error) {
+	return LoadConfig(filepath.Join(dir, string(Admin), "node.json"))
+}
+
+// Check says what is wrong with a plan, if anything.
+func (p Plan) Check() error {
+	switch {
+	case p.Stores != 1 && p.Stores != 3 && p.Stores != 5:
+		return errors.New("a cluster has 1, 3 or 5 stores")
+	case p.Gateways < 1:
+		return errors.New("a cluster needs a gateway")
+	case p.Provers < 0 || p.Tenants < 0:
+		return errors.New("the numbers of provers and tenants can't be negative")
+	case p.Deadline <= 0:
+		return errors.New("the deadline must be positive")
+	case p.BasePort < 0 || p.BasePort+3*p.Stores+2*p.Gateways+2*p.Provers > 1<<16:
+		return errors.New("the ports don't fit above the base port")
+	}
+	remote := len(p.StoreHosts)+len(p.GatewayHosts)+len(p.ProverHosts) > 0
+	if remote && (len(p.StoreHosts) == 0 || len(p.GatewayHosts) == 0 || len(p.ProverHosts) == 0 && p.Provers > 0) {
+		return errors.New("give hosts for every role or for none: other hosts can't reach a node on loopback")
+	}
+	return nil
+}
+
+// Init writes a new cluster's keys, tokens and configurations to dir.
+func Init(dir string, p Plan) (*Layout, error) {
+	if err := p.Check(); err != nil {
+		return nil, err
+	}
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(filepath.Join(dir, "cluster.json")); err == nil {
+		return nil, fmt.Errorf("%s already holds a cluster", dir)
+	}
+	if logs, _ := filepath.Glob(filepath.Join(dir, "store-*", "data", "archive")); len(logs) > 0 {
+		return nil, fmt.Errorf("%s holds another cluster's archive", logs[0])
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	ca, err := newAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	configs, err := p.place()
+	if err != nil {
+		return nil, err
+	}
+
+	l := &Layout{Tenants: map[string]string{}, AdminToken: rand.Text(), CA: filepath.Join(dir, "ca.pem"), Deadline: Duration{p.Deadline}}
+	hashes := map[string]string{}
+	for i := range p.Tenants {
+		tenant, token := fmt.Sprintf("insurer-%02d", i+1), rand.Text()
+		l.Tenants[tenant], hashes[tenant] = token, HashToken(token)
+	}
+	for _, c := range configs {
+		folder := filepath.Join(dir, c.Name)
+		switch c.Role {
+		case Gateway:
+			c.Tenants, c.AdminToken = hashes, HashToken(l.AdminToken)
+			l.Gateways = append(l.Gateways, c.URL)
+		case Store:
+			if err := WriteFile(filepath.Join(folder, c.Data, FoundingMarker)); err != nil {
+				return nil, err
+			}
+		}
+		if err := c.write(folder, ca); err != nil {
+			return nil, err
+		}
+		if c.Role != Admin {
+			l.Nodes = append(l.Nodes, c.node(folder, cmp.Or(p.Binary, self)))
+		}
+	}
+	// Last, since its presence says that the rest is there.
+	return l, writeJSON(filepath.Join(dir, "cluster.json"), l)
+}
+
+// place gives every node its name and addresses, and tells it of its peers.
+func (p Plan) place() ([]*Config, error) {
+	ports := portDealer{base: p.BasePort, used: map[string]int{}}
+	defer ports.release()
+	var configs []*Config
+	add := func(role Role, count int, hosts []string) (peers []Peer) {
+		for i := range count {
+			host := "127.0.0.1"
+			if len(hosts) > 0 {
+				host = hosts[i%len(hosts)]
+			}
+			c := &Config{Name: fmt.Sprintf("%s-%d", role, i+1), Role: role, Data: "data"}
+			peer := Peer{Name: c.Name}
+			if role == Gateway {
+				public := ports.next(host)
+				c.URL, c.PublicListen = "https://"+public, bindAddr(public)
+				if isLoopback(host) {
+					c.URL = "http://" + public
+				}
+			}
+			c.Addr = ports.next(host)
+			peer.Addr, c.Listen = c.Addr, bindAddr(c.Addr)
+			if role == Store {
+				peer.Raft = ports.next(host)
+				c.RaftListen = bindAddr(peer.Raft)
+			}
+			if role != Gateway {
+				c.MetricsListen = bindAddr(ports.next(host))
+			}
+			configs, peers = append(configs, c), append(peers, peer)
+		}
+		return peers
+	}
+	gateways := add(Gateway, p.Gateways, p.GatewayHosts) // first, so that the base port is the API's
+	stores := add(Store, p.Stores, p.StoreHosts)
+	add(Prover, p.Provers, p.ProverHosts)
+	configs = append(configs, &Config{Name: string(Admin), Role: Admin})
+	for _, c := range configs {
+		c.Gateways, c.Deadline = gateways, Duration{p.Deadline}
+		if c.Role != Prover {
+			c.Stores = stores
+		}
+	}
+	return configs, ports.err
+}
+
+// write gives a node a new certificate, and saves it and c in the node's folder.
+func (c *Config) write(folder string, ca *authority) error {
+	c.CA, c.Cert, c.Key = "ca.pem", "cert.pem", "key.pem"
+	if err := ca.issue(folder, Identity{c.Name, c.Role}, hostOf(c.Addr)); err != nil {
+		return err
+	}
+	return writeJSON(filepath.Join(folder, "node.json"), c)
+}
+
+func (c *Config) node(folder, binary string) Node {
+	path := filepath.Join(folder, "node.json")
+	n := Node{
+		Name: c.Name, Role: c.Role, Host: hostOf(c.Addr), URL: c.URL, Metrics: c.URL + "/metrics",
+		Argv: []string{binary, "node", "--config", path}, Config: path, Data: filepath.Join(folder, "data"),
+	}
+	if _, port, err := net.SplitHostPort(c.MetricsListen); err == nil {
+		n.Metrics = "http://" + net.JoinHostPort(n.Host, port) + "/metrics"
+	}
+	return n
+}
+
+func hostOf(addr string) string {
+	host, _, _ := net.SplitHostPort(addr)
+	return host
+}
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// bindAddr is what a node binds to be reached at addr. A host may not know the
+// address by which others know it, so it binds all of its own.
+func bindAddr(addr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	if isLoopback(host) {
+		return addr
+	}
+	return net.JoinHostPort("0.0.0.0", port)
+}

@@ -1,0 +1,151 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// A Method is one call between nodes: who may make it, and what goes each way.
+// Declare it once, as a package variable that both ends use.
+//
+// Messages are plain Go values sent as CBOR, which carries bytes as they are and
+// whose decoder is built for hostile input.
+type Method[Request, Reply any] struct {
+	Path    string
+	Callers []Role
+	// MaxRequest and MaxReply bound the encoded messages. Zero means 1 MiB.
+	MaxRequest, MaxReply int64
+}
+
+const defaultMaxMessage = 1 << 20
+
+// An Error is a handler's error as its caller sees it. Errors with the same Code
+// match under errors.Is, so a sentinel declared as an *Error survives the trip,
+// wrapped or not. Any other error arrives with an empty Code.
+type Error struct{ Code, Message string }
+
+func (e *Error) Error() string { return e.Message }
+
+func (e *Error) Is(target error) bool {
+	t, ok := target.(*Error)
+	return ok && t.Code != "" && t.Code == e.Code
+}
+
+var (
+	ErrForbidden = &Error{"forbidden", "this certificate's role may not make that call"}
+	ErrMalformed = &Error{"malformed", "malformed or oversized message"}
+)
+
+// BytesSent and BytesReceived count this process's messages, as caller and as handler.
+var BytesSent, BytesReceived atomic.Int64
+
+// Handle registers the method's handler.
+func (m Method[Request, Reply]) Handle(mux *http.ServeMux, h func(context.Context, Identity, *Request) (*Reply, error)) {
+	serve := func(r *http.Request) (*Reply, error) {
+		from := Caller(r)
+		if !slices.Contains(m.Callers, from.Role) {
+			return nil, ErrForbidden
+		}
+		var request Request
+		if err := receive(r.Body, r.ContentLength, m.MaxRequest, &request); err != nil {
+			return nil, err
+		}
+		return h(r.Context(), from, &request)
+	}
+	mux.HandleFunc("POST "+m.Path, func(w http.ResponseWriter, r *http.Request) {
+		reply, err := serve(r)
+		status, message := http.StatusOK, any(reply)
+		if err != nil {
+			sent := &Error{Message: err.Error()}
+			if coded, ok := errors.AsType[*Error](err); ok {
+				sent.Code = coded.Code
+			}
+			status, message = http.StatusUnprocessableEntity, sent
+			if sent.Is(ErrForbidden) {
+				status = http.StatusForbidden
+			}
+		}
+		body := Marshal(message)
+		w.Header().Set("Content-Type", "application/cbor")
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		w.WriteHeader(status)
+		n, _ := w.Write(body) // the caller notices if this fails
+		BytesSent.Add(int64(n))
+	})
+}
+
+// Call makes the call once. It has no time limit but that of ctx.
+func (m Method[Request, Reply]) Call(ctx context.Context, c *Credentials, to Peer, request *Request) (*Reply, error) {
+	body := Marshal(request)
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.Addr+m.Path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.Client(to).Do(r)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", to.Name, err)
+	}
+	defer response.Body.Close()
+	BytesSent.Add(int64(len(body)))
+	if response.StatusCode != http.StatusOK {
+		var refusal Error
+		if receive(response.Body, response.ContentLength, 0, &refusal) != nil {
+			return nil, fmt.Errorf("%s: %s: %s", to.Name, m.Path, response.Status)
+		}
+		return nil, &refusal
+	}
+	var reply Reply
+	if err := receive(response.Body, response.ContentLength, m.MaxReply, &reply); err != nil {
+		return nil, fmt.Errorf("%s: %w", to.Name, err)
+	}
+	return &reply, nil
+}
+
+func receive(r io.Reader, length, limit int64, v any) error {
+	if length < 0 || length > cmp.Or(limit, defaultMaxMessage) {
+		return fmt.Errorf("%w: %d bytes", ErrMalformed, length)
+	}
+	// Memory follows the bytes that arrive, not the length that is claimed.
+	body := make([]byte, 0, min(length, defaultMaxMessage))
+	for int64(len(body)) < length {
+		body = slices.Grow(body, int(min(length-int64(len(body)), 3*int64(len(body)))))
+		end := int(min(length, int64(cap(body))))
+		if _, err := io.ReadFull(r, body[len(body):end]); err != nil {
+			return err
+		}
+		body = body[:end]
+	}
+	BytesReceived.Add(length)
+	if err := Unmarshal(body, v); err != nil {
+		return fmt.Errorf("%w: %v", ErrMalformed, err)
+	}
+	return nil
+}
+
+var (
+	encoding, _ = cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.EncMode()
+	decoding, _ = cbor.DecOptions{MaxArrayElements: 1 << 20, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+)
+
+// Marshal encodes v as messages are. Equal values give equal bytes. It panics on
+// a type that has no encoding, such as a channel.
+func Marshal(v any) []byte {
+	data, err := encoding.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// Unmarshal undoes Marshal.
+func Unmarshal(data []byte, v any) error { return decoding.Unmarshal(data, v) }

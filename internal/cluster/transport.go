@@ -1,0 +1,143 @@
+package cluster
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+)
+
+// An Identity is what a certificate says of its holder.
+type Identity struct {
+	Name string
+	Role Role
+}
+
+// Caller says who sent a request that came through Credentials.Serve.
+func Caller(r *http.Request) Identity {
+	if r.TLS == nil || len(r.TLS.VerifiedChains) == 0 {
+		return Identity{}
+	}
+	subject := r.TLS.VerifiedChains[0][0].Subject
+	if len(subject.OrganizationalUnit) != 1 {
+		return Identity{}
+	}
+	return Identity{subject.CommonName, Role(subject.OrganizationalUnit[0])}
+}
+
+// Credentials let a node call its peers and be called by them. They keep one
+// HTTP/2 connection to each peer, and are safe for concurrent use.
+type Credentials struct {
+	cert  tls.Certificate
+	roots *x509.CertPool
+
+	mu         sync.Mutex
+	transports map[string]*http.Transport // by the peer's name
+}
+
+// Credentials loads the node's certificate and key.
+func (c *Config) Credentials() (*Credentials, error) {
+	cert, err := tls.LoadX509KeyPair(c.Cert, c.Key)
+	if err != nil {
+		return nil, err
+	}
+	ca, err := os.ReadFile(c.CA)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(ca) {
+		return nil, fmt.Errorf("%s holds no certificate", c.CA)
+	}
+	return &Credentials{cert: cert, roots: roots, transports: map[string]*http.Transport{}}, nil
+}
+
+// PublicTLS is the configuration of a gateway's public port.
+func (c *Credentials) PublicTLS() *tls.Config {
+	return &tls.Config{Certificates: []tls.Certificate{c.cert}, MinVersion: tls.VersionTLS12}
+}
+
+// http2 pings, since a peer that loses power or is cut off closes nothing.
+func http2() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		MaxConcurrentStreams:          1000,
+		MaxReadFrameSize:              256 << 10,
+		MaxReceiveBufferPerConnection: 4<<20 - 1,
+		MaxReceiveBufferPerStream:     2 << 20,
+		SendPingTimeout:               3 * time.Second,
+		PingTimeout:                   7 * time.Second,
+		WriteByteTimeout:              20 * time.Second,
+	}
+}
+
+// Serve answers the cluster's nodes on l until ctx ends, which also ends the
+// contexts of the calls in progress. It returns nil after a clean stop.
+func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler) error {
+	server := &http.Server{
+		Handler: h,
+		TLSConfig: &tls.Config{
+			Certificates: []tls.Certificate{c.cert},
+			ClientCAs:    c.roots,
+			ClientAuth:   tls.RequireAndVerifyClientCert,
+			MinVersion:   tls.VersionTLS13,
+		},
+		HTTP2:             http2(),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    8 << 10,
+		ErrorLog:          log.New(io.Discard, "", 0), // or strangers could fill the log
+	}
+	defer server.Close()
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.ServeTLS(l, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Client returns an HTTP client that talks to none but the named peer, at URLs
+// that begin "https://" + to.Addr. Most callers want a Method instead.
+func (c *Credentials) Client(to Peer) *http.Client {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := c.transports[to.Name]
+	if t == nil {
+		t = &http.Transport{
+			TLSClientConfig: &tls.Config{
+				Certificates: []tls.Certificate{c.cert},
+				RootCAs:      c.roots,
+				ServerName:   serverName(to.Name),
+				MinVersion:   tls.VersionTLS13,
+			},
+			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+			TLSHandshakeTimeout: 10 * time.Second,
+			IdleConnTimeout:     time.Minute,
+			ForceAttemptHTTP2:   true,
+			DisableCompression:  true,
+			HTTP2:               http2(),
+		}
+		c.transports[to.Name] = t
+	}
+	return &http.Client{
+		Transport:     t,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// Close closes the connections that are not in use.
+func (c *Credentials) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, t := range c.transports {
+		t.CloseIdleConnections()
+	}
+}
