@@ -1,0 +1,122 @@
+package store
+
+import "github.com/sliceproof/sliceproof/internal/cluster"
+
+// The calls that a store answers. Each may be repeated, or sent to several
+// stores at once, without changing its effect. No prover may make any.
+var (
+	AcceptCall    = call[[]Submission, []Answer]("accept", 16<<20, 0)
+	ReadCall      = call[[]Key, []Status]("read", 0, 4<<20)
+	FollowCall    = call[Cursor, Page]("follow", 0, MaxSegment)
+	BatchCall     = call[BatchUpdate, None]("batch", maxBatch, 0)
+	FinishCall    = call[Finish, uint64]("finish", MaxSegment, 0)
+	HeadCall      = call[uint64, uint64]("head", 0, 0)
+	SegmentCall   = call[uint64, []byte]("segment", 0, MaxSegment+1<<10)
+	PutChunkCall  = call[[]byte, None]("part/put", MaxChunk+1<<10, 0)
+	LinkPartCall  = call[PartList, None]("part/link", 0, 0)
+	ListPartCall  = call[PartName, []Digest]("part/list", 0, 0)
+	GetChunkCall  = call[Digest, []byte]("part/chunk", 0, MaxChunk+1<<10)
+	CatalogCall   = call[CatalogUpdate, Catalog]("catalog", 0, 16<<20)
+	SchedulerCall = call[Bid, Seat]("scheduler", 0, 0)
+	HealthCall    = call[None, StoreHealth]("health", 0, 0)
+)
+
+func call[Request, Reply any](name string, maxRequest, maxReply int64) cluster.Method[Request, Reply] {
+	return cluster.Method[Request, Reply]{
+		Path: "/store/" + name, Callers: []cluster.Role{cluster.Gateway, cluster.Store, cluster.Admin},
+		MaxRequest: maxRequest, MaxReply: maxReply,
+	}
+}
+
+const (
+	// MaxSegment bounds an encoded segment.
+	MaxSegment = 256 << 20
+	// MaxChunk is the size of the pieces in which a model is stored and sent.
+	MaxChunk = 8 << 20
+	// MaxCodes bounds a request's quantized input.
+	MaxCodes = 1 << 20
+	// MaxGroup bounds the requests in one AcceptCall or ReadCall.
+	MaxGroup = 256
+
+	maxBatch = 8 << 20
+)
+
+// None is an empty message.
+type None struct{}
+
+// A Submission asks to accept Request if its model has been active since Since.
+type Submission struct {
+	Request Request
+	Since   int64
+}
+
+// An Answer is the fate of a Submission. If it is Absent, the version had
+// changed or the stores are Full.
+type Answer struct {
+	Status Status
+	Full   bool
+}
+
+// A Cursor is a follower's place. The zero Cursor asks for a listing of all that
+// is open; while the listing lasts, After is the last key listed.
+type Cursor struct {
+	Revision int64
+	After    string
+}
+
+// A Page is a part of a Change, and where to go on from.
+type Page struct {
+	Change Change
+	Next   Cursor
+}
+
+// A BatchUpdate records Put, or drops the batch whose ID is Drop.
+type BatchUpdate struct {
+	Put  *Batch
+	Drop string
+}
+
+// Finish asks for a new segment.
+type Finish struct {
+	// Batch, if not empty, is the ID of a recorded batch to drop in the same step.
+	Batch    string
+	Outcomes []Outcome
+	Payload  []byte
+}
+
+// A PartName names one of a model's files.
+type PartName struct {
+	Model Digest
+	Name  string
+}
+
+// A PartList says which chunks make up a part.
+type PartList struct {
+	Part   PartName
+	Chunks []Digest
+}
+
+// A CatalogUpdate publishes Model under Name, or with a Switch activates it.
+// With no Name it changes nothing.
+type CatalogUpdate struct {
+	Name  string
+	Model Digest
+	// Switch is unique to one call of Activate, so that a copy of the call that
+	// arrives late can't undo a later switch.
+	Switch string
+}
+
+// A Seat is the scheduler's record. Beat changes whenever its holder renews it.
+type Seat struct {
+	Term Term
+	// Token tells one campaign from another by the same gateway.
+	Token string
+	Beat  int64
+}
+
+// A Bid renews the seat if Token holds it, and takes it if its beat is still
+// Stale. Otherwise, or with no Token, it only reads.
+type Bid struct {
+	Holder, Token string
+	Stale         int64
+}

@@ -1,0 +1,145 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+// A Client calls the stores. It is safe for concurrent use.
+//
+// Every method keeps trying, on whichever store answers, until its context ends,
+// and then returns ErrUnavailable. So give each call a deadline.
+type Client struct {
+	credentials *cluster.Credentials
+	stores      []cluster.Peer
+	preferred   atomic.Int32 // the store that answered last
+
+	accepts *grouper[Submission, Answer]
+	reads   *grouper[Key, Status]
+}
+
+// NewClient returns a client of the stores in config. It needs no closing.
+func NewClient(config *cluster.Config, credentials *cluster.Credentials) *Client {
+	c := &Client{credentials: credentials, stores: config.Stores}
+	// Gateways begin with different stores, to spread the load.
+	c.preferred.Store(int32(int(config.Name[len(config.Name)-1]) % len(c.stores)))
+	c.accepts = &grouper[Submission, Answer]{
+		size: func(s Submission) int { return len(s.Request.Codes) },
+		send: func(ctx context.Context, group []Submission) (*[]Answer, error) {
+			return ask(ctx, c, AcceptCall, &group, quick)
+		},
+	}
+	c.reads = &grouper[Key, Status]{
+		size: func(Key) int { return 0 },
+		send: func(ctx context.Context, group []Key) (*[]Status, error) {
+			return ask(ctx, c, ReadCall, &group, quick)
+		},
+	}
+	return c
+}
+
+// How long a call may take before a second store is asked as well.
+const (
+	quick = 500 * time.Millisecond
+	bulky = 2 * time.Second
+)
+
+// PollTime is the longest that a store holds a call while it has no news.
+const PollTime = time.Second
+
+// ask returns the first answer from any store. A store that is paused or cut off
+// is silent, so after each spell of patience it asks one more, and never gives
+// up on one that may be merely slow.
+func ask[Request, Reply any](ctx context.Context, c *Client, m cluster.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type attempt struct {
+		store int
+		reply *Reply
+		err   error
+	}
+	n := len(c.stores)
+	done, asking := make(chan attempt, n), make([]bool, n)
+	next, failures, last := int(c.preferred.Load()), 0, errors.New("no answer")
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+			for range n {
+				i := next
+				next = (next + 1) % n
+				if !asking[i] {
+					asking[i] = true
+					go func() {
+						reply, err := m.Call(ctx, c.credentials, c.stores[i], request)
+						done <- attempt{i, reply, err}
+					}()
+					break
+				}
+			}
+			timer.Reset(patience)
+		case a := <-done:
+			if a.err == nil {
+				c.preferred.Store(int32(a.store))
+				return a.reply, nil
+			}
+			if final(a.err) {
+				return nil, a.err
+			}
+			asking[a.store] = false
+			if ctx.Err() == nil {
+				last = a.err
+			}
+			if failures++; failures%n == 0 {
+				timer.Reset(100 * time.Millisecond)
+			} else {
+				timer.Reset(0)
+			}
+		case <-ctx.Done():
+			return nil, unavailable(last)
+		}
+	}
+}
+
+// final reports whether asking again would give the same error.
+func final(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalid) || errors.Is(err, ErrFull) ||
+		errors.Is(err, cluster.ErrForbidden) || errors.Is(err, cluster.ErrMalformed)
+}
+
+func unavailable(cause error) error { return fmt.Errorf("%w: %v", ErrUnavailable, cause) }
+
+// Health asks every store how it is. It takes two seconds at most.
+func (c *Client) Health(ctx context.Context) Health {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	h := Health{Redundant: true, Stores: make([]StoreHealth, len(c.stores))}
+	var wg sync.WaitGroup
+	for i, peer := range c.stores {
+		wg.Go(func() {
+			s, err := HealthCall.Call(ctx, c.credentials, peer, &None{})
+			if err != nil {
+				s = &StoreHealth{Name: peer.Name, Phase: "unreachable", Detail: err.Error()}
+			}
+			h.Stores[i] = *s
+		})
+	}
+	wg.Wait()
+	withRoom := 0
+	for _, s := range h.Stores {
+		h.Ready = h.Ready || s.Quorum && s.CaughtUp
+		h.Redundant = h.Redundant && s.Quorum && s.CaughtUp
+		if s.Phase != "unreachable" && !s.Full {
+			withRoom++
+		}
+	}
+	h.Ready = h.Ready && withRoom > len(c.stores)/2
+	return h
+}

@@ -1,0 +1,63 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"slices"
+)
+
+// PutPart stores one of a model's files, such as "onnx" or "card", as durably as
+// a result. It replaces any part of that name.
+func (c *Client) PutPart(ctx context.Context, model Digest, name string, data []byte) error {
+	list := PartList{Part: PartName{model, name}}
+	for chunk := range slices.Chunk(data, MaxChunk) {
+		if _, err := ask(ctx, c, PutChunkCall, &chunk, bulky); err != nil {
+			return err
+		}
+		list.Chunks = append(list.Chunks, sha256.Sum256(chunk))
+	}
+	_, err := ask(ctx, c, LinkPartCall, &list, 2*bulky)
+	return err
+}
+
+// Part returns what PutPart stored, or ErrNotFound.
+func (c *Client) Part(ctx context.Context, model Digest, name string) ([]byte, error) {
+	chunks, err := ask(ctx, c, ListPartCall, &PartName{model, name}, quick)
+	if err != nil {
+		return nil, err
+	}
+	var data []byte
+	if n := len(*chunks); n > 1 {
+		data = make([]byte, 0, n*MaxChunk)
+	}
+	for _, hash := range *chunks {
+		chunk, err := ask(ctx, c, GetChunkCall, &hash, bulky)
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, *chunk...)
+	}
+	return data, nil
+}
+
+// Publish lists a model under a name, which lets it be activated. Call it once
+// the model's parts are stored and it is known to be provable.
+func (c *Client) Publish(ctx context.Context, name string, model Digest) error {
+	_, err := ask(ctx, c, CatalogCall, &CatalogUpdate{Name: name, Model: model}, quick)
+	return err
+}
+
+// Activate makes a published model the name's active version, or returns
+// ErrNotFound. Once it has returned nil, Accept refuses the version before.
+func (c *Client) Activate(ctx context.Context, name string, model Digest) error {
+	_, err := ask(ctx, c, CatalogCall, &CatalogUpdate{Name: name, Model: model, Switch: rand.Text()}, quick)
+	return err
+}
+
+// Catalog returns the published and the active models. A gateway may keep it for
+// as long as it likes for the requests that it accepts, since Accept checks the
+// version, but should read it afresh before it refuses one.
+func (c *Client) Catalog(ctx context.Context) (*Catalog, error) {
+	return ask(ctx, c, CatalogCall, &CatalogUpdate{}, quick)
+}

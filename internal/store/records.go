@@ -1,0 +1,153 @@
+// Package store is how gateways keep all that must last: open requests, the log
+// of outcomes, and models. It holds the records, the calls that stores answer,
+// and the Client that makes them. The stores themselves are in package node.
+//
+// It promises that what a call reports as done outlasts the loss of any minority
+// of stores, that every call but Segment, WaitHead and Health is linearizable,
+// and that a request gets at most one outcome whoever calls Finish, however
+// often. docs/storage.md gives the argument. It imports only package cluster.
+package store
+
+import (
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+// Digest is unnamed so that other packages' digests can be assigned to and from it.
+type Digest = [32]byte
+
+var (
+	// ErrUnavailable means that no store could answer before the context ended.
+	// A write may have happened, or may yet.
+	ErrUnavailable = &cluster.Error{Code: "unavailable", Message: "the stores could not be reached"}
+	// ErrFull means that too few stores have room for new work.
+	ErrFull = &cluster.Error{Code: "full", Message: "the stores' disks are full"}
+	// ErrSwitched means that the request was not recorded, and never will be as it
+	// stands, because its version is no longer active.
+	ErrSwitched = &cluster.Error{Code: "switched", Message: "the model's active version has changed"}
+	ErrNotFound = &cluster.Error{Code: "not-found", Message: "not found"}
+	// ErrInvalid means that the call can't succeed, on any store.
+	ErrInvalid = &cluster.Error{Code: "invalid", Message: "invalid call"}
+)
+
+// A Key names a request.
+type Key struct {
+	_          struct{} `cbor:",toarray"`
+	Tenant, ID string
+}
+
+// A Header is what is remembered of a request for good.
+type Header struct {
+	_               struct{} `cbor:",toarray"`
+	Key             Key
+	ModelName       string
+	Model           Digest // the model commitment
+	InputCommitment Digest
+	// Fingerprint is a digest of the request as it was submitted, by which a
+	// resubmission is told from a conflict.
+	Fingerprint Digest
+}
+
+// A Request is the record of an accepted request, kept until it has an outcome.
+type Request struct {
+	Header   Header
+	Codes    []byte
+	Salt     Digest
+	Accepted time.Time // by the accepting gateway's clock
+}
+
+// An Outcome decides one request.
+type Outcome struct {
+	_      struct{} `cbor:",toarray"`
+	Header Header
+	// Row is the result's place in its segment's payload.
+	Row int
+	// Failure, if not empty, says why there is no result.
+	Failure string
+}
+
+// A State is how far a request has come.
+type State uint8
+
+const (
+	Absent State = iota // it has certainly not been accepted
+	Open
+	Decided
+)
+
+// A Status is what the stores know of a request.
+type Status struct {
+	State  State
+	Header Header // unless Absent
+	// Accepted is set if the request is Open. Fresh says that it was this call of
+	// Accept that recorded it.
+	Accepted time.Time
+	Fresh    bool
+	// If it is Decided: the number of the segment, and the Outcome's fields.
+	Segment uint64
+	Row     int
+	Failure string
+}
+
+// A Batch records which requests are being proved together, so that the next
+// scheduler can go on with the same statements.
+type Batch struct {
+	ID      string // the scheduler's choice; never reused
+	Model   Digest
+	Rows    int
+	Seed    Digest
+	Members []Key // in the order of their rows
+}
+
+// A Change is news of the undecided requests. Apply its fields in their order.
+type Change struct {
+	// Reset says to forget all earlier changes: Accepted lists every undecided
+	// request, and Batches every recorded batch. Some of a batch's members may
+	// have been decided.
+	Reset    bool
+	Batches  []Batch
+	Accepted []Request // oldest first
+	Decided  []Key
+}
+
+// A Version is a name's active model.
+type Version struct {
+	Model Digest
+	// Since tells this activation from others of the same model, and grows.
+	Since int64
+}
+
+// A Catalog lists the models by name.
+type Catalog struct {
+	Published map[string][]Digest // oldest first
+	Active    map[string]Version
+}
+
+// A Term is one gateway's time as the scheduler.
+type Term struct {
+	Holder string // empty if there has been none
+	Number int64  // grows from one term to the next
+}
+
+// Health is the state of the stores as a whole.
+type Health struct {
+	// Ready says that a request could be accepted, and Redundant that every store
+	// votes and holds the whole archive.
+	Ready, Redundant bool
+	Stores           []StoreHealth
+}
+
+// StoreHealth is what one store says of itself.
+type StoreHealth struct {
+	Name string `json:"name"`
+	// Phase is "unreachable", "waiting" (etcd is off), "joining" or "voting".
+	Phase string `json:"phase"`
+	// Quorum says that it has just heard from a majority, and CaughtUp that its
+	// archive holds all that had been committed by then.
+	Quorum   bool   `json:"quorum"`
+	CaughtUp bool   `json:"caught_up"`
+	Full     bool   `json:"full"`
+	Segments uint64 `json:"segments"`
+	Detail   string `json:"detail,omitempty"`
+}

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+// Accept durably records r, provided that v is still the active version of its
+// model's name. If its key is known already, whatever the version, Accept changes
+// nothing and returns the first request's status: compare the fingerprints.
+// Otherwise it may return ErrSwitched (read the Catalog again) or ErrFull.
+func (c *Client) Accept(ctx context.Context, r Request, v Version) (Status, error) {
+	if r.Header.Model != v.Model || len(r.Codes) > MaxCodes {
+		return Status{}, fmt.Errorf("%w: the request is too large, or for another version", ErrInvalid)
+	}
+	answer, err := c.accepts.do(ctx, Submission{r, v.Since})
+	switch {
+	case err != nil:
+		return Status{}, err
+	case answer.Full:
+		return Status{}, ErrFull
+	case answer.Status.State == Absent:
+		return Status{}, ErrSwitched
+	}
+	return answer.Status, nil
+}
+
+// Read returns a request's status. An outcome can be read without a quorum.
+func (c *Client) Read(ctx context.Context, key Key) (Status, error) {
+	return c.reads.do(ctx, key)
+}
+
+// Follow calls f with every change to the set of undecided requests, in order,
+// until ctx ends. The first change is a Reset, and so may later ones be.
+func (c *Client) Follow(ctx context.Context, f func(Change)) error {
+	var at Cursor
+	var change Change
+	for {
+		page, err := ask(ctx, c, FollowCall, &at, PollTime+quick)
+		if err != nil {
+			return err
+		}
+		if page.Change.Reset {
+			change = Change{Reset: true, Batches: page.Change.Batches}
+		}
+		change.Accepted = append(change.Accepted, page.Change.Accepted...)
+		change.Decided = page.Change.Decided
+		if at = page.Next; at.After != "" {
+			continue
+		}
+		if change.Reset {
+			slices.SortStableFunc(change.Accepted, func(a, b Request) int { return a.Accepted.Compare(b.Accepted) })
+		}
+		if change.Reset || len(change.Accepted)+len(change.Decided) > 0 {
+			f(change)
+		}
+		change = Change{}
+	}
+}
+
+// RecordBatch durably records b, until Finish or DropBatch names it. The stores
+// also drop a batch none of whose members is open. Batches may overlap, as when
+// a deposed scheduler has not yet noticed.
+func (c *Client) RecordBatch(ctx context.Context, b Batch) error {
+	_, err := ask(ctx, c, BatchCall, &BatchUpdate{Put: &b}, bulky)
+	return err
+}
+
+// DropBatch forgets a recorded batch.
+func (c *Client) DropBatch(ctx context.Context, id string) error {
+	_, err := ask(ctx, c, BatchCall, &BatchUpdate{Drop: id}, quick)
+	return err
+}
+
+// Finish appends a segment with those of f's outcomes whose requests are still
+// undecided, and returns its number, or 0 if there were none. Either way every one
+// of those requests has its outcome when Finish returns nil. The caller must have
+// verified the payload. The stores prune the open records by themselves.
+//
+// It returns ErrInvalid if a header is not that of an accepted request.
+func (c *Client) Finish(ctx context.Context, f Finish) (uint64, error) {
+	number, err := ask(ctx, c, FinishCall, &f, bulky)
+	if err != nil {
+		return 0, err
+	}
+	return *number, nil
+}
+
+// Head returns the number of the last committed segment.
+func (c *Client) Head(ctx context.Context) (uint64, error) {
+	head, err := ask(ctx, c, HeadCall, new(uint64(0)), quick)
+	if err != nil {
+		return 0, err
+	}
+	return *head, nil
+}
+
+// WaitHead waits until the log is longer than after, and returns its length.
+func (c *Client) WaitHead(ctx context.Context, after uint64) (uint64, error) {
+	for {
+		head, err := ask(ctx, c, HeadCall, new(after+1), PollTime+quick)
+		if err != nil {
+			return 0, err
+		}
+		if *head > after {
+			return *head, nil
+		}
+	}
+}
+
+// Segment returns a committed segment, with or without a quorum. It never
+// changes, so the caller may cache it.
+func (c *Client) Segment(ctx context.Context, number uint64) (*Segment, error) {
+	data, err := ask(ctx, c, SegmentCall, &number, bulky)
+	if err != nil {
+		return nil, err
+	}
+	return ParseSegment(*data)
+}
