@@ -1,0 +1,142 @@
+package scheduler
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/scheduler/credit"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+)
+
+const (
+	renewEvery = 200 * time.Millisecond
+	// firstGrant is how long a request may wait for word of its model.
+	firstGrant = 3 * time.Second
+	// statusLifetime covers an election, so that the status doesn't flicker.
+	statusLifetime = 5 * time.Second
+)
+
+type creditRequest struct {
+	// Models are those that clients have asked for since the last request.
+	Models [][32]byte
+}
+
+type creditReply struct {
+	// Grant is nil while a new scheduler is still learning what there is to do.
+	Grant   *credit.Grant
+	Provers int
+}
+
+var creditCall = cluster.Method[creditRequest, creditReply]{
+	Path: "/scheduler/credit", Callers: []cluster.Role{cluster.Gateway},
+}
+
+// Status is what every gateway knows of the scheduler.
+type Status struct {
+	// Scheduler is a gateway's name, or empty if none has been heard from lately.
+	Scheduler string
+	// Provers counts the live provers.
+	Provers int
+}
+
+// Status does no I/O.
+func (c *Candidate) Status() Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.heard) > statusLifetime {
+		return Status{}
+	}
+	return c.status
+}
+
+// A Ticket is leave to accept one request. Its holder must call Spend or Refund.
+// Only the first call counts, so Spend may be deferred.
+type Ticket struct{ ticket *credit.Ticket }
+
+// Spend says that the request has been recorded, or may have been.
+func (t *Ticket) Spend() { t.ticket.Spend(time.Now()) }
+
+// Refund says that this submission certainly recorded nothing.
+func (t *Ticket) Refund() { t.ticket.Refund() }
+
+// Admit returns a ticket if one more request for the model could be finished in
+// time. Otherwise the answer is busy, and it returns nil and the time after
+// which to try again. It waits only if the gateway has no word of the model yet,
+// as just after a start or a switch, and then for three seconds at most.
+func (c *Candidate) Admit(ctx context.Context, tenant string, model [32]byte) (*Ticket, time.Duration) {
+	for start := time.Now(); ; {
+		c.mu.Lock()
+		c.wanted[model] = true
+		renewed := c.renewed
+		c.mu.Unlock()
+		if c.wallet.Covers(time.Now(), model) || ctx.Err() != nil || time.Since(start) >= firstGrant {
+			break
+		}
+		c.renewSoon()
+		select {
+		case <-renewed:
+		case <-ctx.Done():
+		case <-time.After(firstGrant - time.Since(start)):
+		}
+	}
+	ticket, wait := c.wallet.Admit(time.Now(), tenant, model)
+	if ticket == nil {
+		// Another gateway's share may be going unspent.
+		c.renewSoon()
+		return nil, wait
+	}
+	return &Ticket{ticket}, 0
+}
+
+func (c *Candidate) renewSoon() {
+	select {
+	case c.hurry <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Candidate) renewCredits(ctx context.Context) {
+	for {
+		scheduler, err := wire.Find(ctx, c.Credentials, c.Node.Gateways)
+		if err != nil {
+			return
+		}
+		for ok := true; ok; {
+			ok = c.renew(ctx, scheduler) == nil
+			wire.Sleep(ctx, renewEvery/4)
+			select {
+			case <-c.hurry:
+			case <-time.After(renewEvery * 3 / 4):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (c *Candidate) renew(ctx context.Context, scheduler cluster.Peer) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	c.mu.Lock()
+	request := creditRequest{Models: slices.Collect(maps.Keys(c.wanted))}
+	clear(c.wanted)
+	defer close(c.renewed)
+	c.renewed = make(chan struct{})
+	c.mu.Unlock()
+
+	asked := time.Now()
+	reply, err := creditCall.Call(ctx, c.Credentials, scheduler, &request)
+	if err != nil {
+		return err
+	}
+	if reply.Grant != nil {
+		c.wallet.Renew(asked, *reply.Grant)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.status, c.heard = Status{scheduler.Name, reply.Provers}, time.Now()
+	return nil
+}

@@ -1,0 +1,53 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+)
+
+// ErrTrial means that the provers could not prove a version.
+var ErrTrial = &cluster.Error{Code: "trial", Message: "the trial batch could not be proved"}
+
+var (
+	trialCall = cluster.Method[[32]byte, wire.None]{
+		Path: "/scheduler/trial", Callers: []cluster.Role{cluster.Gateway},
+	}
+	snapshotCall = cluster.Method[wire.None, plan.Snapshot]{
+		Path: "/scheduler/snapshot", Callers: []cluster.Role{cluster.Gateway}, MaxReply: 16 << 20,
+	}
+)
+
+// Trial has the provers prove a batch of made-up claims against a version whose
+// parts are in the stores. It returns nil once the root proof has verified and
+// the tasks' times are on record, and ErrTrial if the version can't be proved.
+// Any other error means that no scheduler answered before ctx ended.
+func (c *Candidate) Trial(ctx context.Context, model [32]byte) error {
+	_, err := ask(ctx, c, trialCall, &model)
+	return err
+}
+
+// Snapshot asks the scheduler what it is doing.
+func (c *Candidate) Snapshot(ctx context.Context) (*plan.Snapshot, error) {
+	return ask(ctx, c, snapshotCall, &wire.None{})
+}
+
+// ask calls the scheduler, and its successor if it dies first.
+func ask[Request, Reply any](ctx context.Context, c *Candidate, m cluster.Method[Request, Reply], request *Request) (*Reply, error) {
+	for {
+		scheduler, err := wire.Find(ctx, c.Credentials, c.Node.Gateways)
+		if err != nil {
+			return nil, fmt.Errorf("no scheduler answered: %w", err)
+		}
+		reply, err := m.Call(ctx, c.Credentials, scheduler, request)
+		if err == nil || errors.Is(err, ErrTrial) {
+			return reply, err
+		}
+		wire.Sleep(ctx, 200*time.Millisecond)
+	}
+}

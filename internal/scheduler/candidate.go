@@ -1,0 +1,74 @@
+// Package scheduler turns accepted requests into verified results. Every gateway
+// embeds a Candidate. The one that is elected drives the state machine of
+// package plan: it follows the open requests, hands tasks to provers, verifies
+// what they return, and finishes batches. The others only ask it for credits.
+//
+// It promises to hand the stores no result whose root proof it has not verified.
+// It holds nothing that must last, and two schedulers at once only waste work.
+// docs/scheduling.md has the reasoning. It may import the packages store,
+// cluster, proof, receipt and model.
+package scheduler
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/scheduler/credit"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// The parts of a version that must be in the stores before its trial.
+const (
+	PartONNX     = "onnx"
+	PartManifest = "manifest"
+)
+
+// Config is what a Candidate needs of the gateway that embeds it.
+type Config struct {
+	Node        *cluster.Config
+	Credentials *cluster.Credentials
+	Store       *store.Client
+	Log         *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// A Candidate is one gateway's part in scheduling. It is safe for concurrent use.
+type Candidate struct {
+	Config
+	wallet credit.Wallet
+	// hurry asks for a grant ahead of time.
+	hurry chan struct{}
+
+	mu      sync.Mutex
+	status  Status
+	heard   time.Time
+	wanted  map[[32]byte]bool // models asked for since the last grant
+	renewed chan struct{}     // closed when the next grant to be asked for is in
+}
+
+// NewCandidate returns a candidate that does nothing until it is Run.
+func NewCandidate(config Config) *Candidate {
+	return &Candidate{
+		Config: config, hurry: make(chan struct{}, 1),
+		wanted: map[[32]byte]bool{}, renewed: make(chan struct{}),
+	}
+}
+
+// Run keeps the gateway's credits fresh, stands for election, and schedules
+// whenever it is elected, until ctx ends.
+func (c *Candidate) Run(ctx context.Context) {
+	c.renewCredits(ctx)
+}
+
+// Handler answers the paths under /scheduler/. Serve it on the node's own port,
+// with Credentials.Serve.
+func (c *Candidate) Handler() http.Handler {
+	return http.NewServeMux()
+}

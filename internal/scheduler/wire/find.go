@@ -1,0 +1,56 @@
+package wire
+
+import (
+	"context"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+// ErrNotScheduler is the answer of a gateway that does not hold the seat.
+var ErrNotScheduler = &cluster.Error{Code: "not-scheduler", Message: "this gateway is not the scheduler"}
+
+// TermCall asks a gateway for the number of the term that it is serving.
+var TermCall = cluster.Method[None, int64]{
+	Path: "/scheduler/term", Callers: []cluster.Role{cluster.Gateway, cluster.Prover}, MaxRequest: 16,
+}
+
+// None is an empty message.
+type None struct{}
+
+// Find waits until a gateway says that it is the scheduler. It asks all of them
+// at once, so that one that is paused costs no time.
+func Find(ctx context.Context, c *cluster.Credentials, gateways []cluster.Peer) (cluster.Peer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	found := make(chan cluster.Peer, len(gateways))
+	for _, g := range gateways {
+		go func() {
+			for ok := true; ok; ok = Sleep(ctx, 200*time.Millisecond) {
+				call, cancel := context.WithTimeout(ctx, 5*time.Second)
+				_, err := TermCall.Call(call, c, g, &None{})
+				cancel()
+				if err == nil {
+					found <- g
+					return
+				}
+			}
+		}()
+	}
+	select {
+	case g := <-found:
+		return g, nil
+	case <-ctx.Done():
+		return cluster.Peer{}, ctx.Err()
+	}
+}
+
+// Sleep reports whether d passed before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
