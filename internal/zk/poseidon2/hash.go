@@ -1,6 +1,8 @@
 package poseidon2
 
-import "github.com/sliceproof/sliceproof/internal/zk/field"
+import (
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+)
 
 const digestSize = Width / 2
 
@@ -24,7 +26,8 @@ func Compress(left, right Digest) Digest {
 // padded with zeros. The padding is ambiguous, so iv or the context must fix
 // the number of columns.
 func HashRows(out []Digest, iv Digest, columns [][]field.Elem, offset int) {
-	hashRowsPlain(out, iv, columns, offset)
+	done := hashRowsBatched(out, &iv, columns, offset)
+	hashRowsPlain(out[done:], iv, columns, offset+done)
 }
 
 func hashRowsPlain(out []Digest, iv Digest, columns [][]field.Elem, offset int) {
@@ -47,7 +50,8 @@ func CompressPairs(parents, children []Digest) {
 	if len(children) != 2*len(parents) {
 		panic("poseidon2: each parent needs two children")
 	}
-	compressPairsPlain(parents, children)
+	done := compressPairsBatched(parents, children)
+	compressPairsPlain(parents[done:], children[2*done:])
 }
 
 func compressPairsPlain(parents, children []Digest) {
@@ -60,7 +64,7 @@ func compressPairsPlain(parents, children []Digest) {
 // Compress(state, Digest{field.New(nonce)}), as an integer, has its low bits zero.
 func Grind(state Digest, bits int, from, to uint32) (nonce uint32, ok bool) {
 	mask := uint32(1)<<bits - 1
-	return grindPlain(state, mask, from, to)
+	return grindPlain(state, mask, skipBadNonces(&state, mask, from, to), to)
 }
 
 func grindPlain(state Digest, mask, from, to uint32) (nonce uint32, ok bool) {
@@ -74,19 +78,19 @@ func grindPlain(state Digest, mask, from, to uint32) (nonce uint32, ok bool) {
 
 // Trace permutes each row of in, and stores in the same row of sboxes the input
 // of every S-box, round constant included, in order of execution. All columns
-// have the same length, a multiple of field.Lanes.
+// have the same length, and none overlaps another.
 func Trace(sboxes *[SBoxes][]field.Elem, in *[Width][]field.Elem) {
-	tracePlain(sboxes, in)
+	tracePlain(sboxes, in, traceBatched(sboxes, in))
 }
 
-func tracePlain(sboxes *[SBoxes][]field.Elem, in *[Width][]field.Elem) {
+func tracePlain(sboxes *[SBoxes][]field.Elem, in *[Width][]field.Elem, from int) {
 	var state [Width]field.Elem
 	var inputs [SBoxes]field.Elem
-	for row := range in[0] {
+	for row := from; row < len(in[0]); row++ {
 		for i := range state {
 			state[i] = in[i][row]
 		}
-		permutePlain(&state, &inputs)
+		permuteTraced(&state, &inputs)
 		for i, x := range &inputs {
 			sboxes[i][row] = x
 		}

@@ -20,19 +20,13 @@ const (
 	SBoxes        = FullRounds*Width + PartialRounds
 )
 
-// Permute applies the permutation to state.
-func Permute(state *[Width]field.Elem) {
-	permutePlain(state, nil)
-}
-
-// permutePlain also records each S-box's input, unless inputs is nil.
-func permutePlain(state *[Width]field.Elem, inputs *[SBoxes]field.Elem) {
+// permuteTraced is the permutation as the paper defines it. It records the input
+// of each S-box. Permute computes the same function, faster.
+func permuteTraced(state *[Width]field.Elem, inputs *[SBoxes]field.Elem) {
 	n := 0
 	sbox := func(x field.Elem) field.Elem {
-		if inputs != nil {
-			inputs[n] = x
-			n++
-		}
+		inputs[n] = x
+		n++
 		return x.Square().Mul(x)
 	}
 	External(state)

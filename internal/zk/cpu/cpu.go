@@ -1,0 +1,10 @@
+// Package cpu says which vector kernels this process may run. It imports
+// nothing of this project's.
+//
+// GODEBUG=cpu.avx512f=off and GODEBUG=cpu.avx2=off turn them off.
+package cpu
+
+// AVX512 and AVX2 are false unless the program was built for amd64 with
+// GOEXPERIMENT=simd and the processor has those instructions. AVX2 includes
+// fused multiply-add, and AVX512 implies AVX2. Only tests may change them.
+var AVX512, AVX2 = detect()

@@ -1,0 +1,5 @@
+//go:build !goexperiment.simd || !amd64
+
+package cpu
+
+func detect() (avx512, avx2 bool) { return false, false }

@@ -1,0 +1,57 @@
+package poseidon2_test
+
+import (
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/kerneltest"
+	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
+)
+
+const benchRows = 1024
+
+// measure reports the time of one of the permutations that f performs.
+func measure(b *testing.B, permutations int, f func()) {
+	kerneltest.EachCPU(b, func(b *testing.B) {
+		for b.Loop() {
+			f()
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*permutations), "ns/perm")
+	})
+}
+
+func BenchmarkCompress(b *testing.B) {
+	var d digest
+	measure(b, 1, func() { d = poseidon2.Compress(d, d) })
+}
+
+func BenchmarkHashRows(b *testing.B) {
+	columns, out := kerneltest.NewSource(0).Columns(64, benchRows), make([]digest, benchRows)
+	measure(b, benchRows*len(columns)/8, func() { poseidon2.HashRows(out, digest{}, columns, 0) })
+}
+
+// The columns are as in a commitment: 128 MiB of them, 2^19 bytes apart.
+func BenchmarkHashRowsFromMemory(b *testing.B) {
+	const height = 1 << 17
+	columns, out, offset := kerneltest.NewSource(0).Columns(256, height), make([]digest, benchRows), 0
+	measure(b, benchRows*len(columns)/8, func() {
+		poseidon2.HashRows(out, digest{}, columns, offset)
+		offset = (offset + benchRows) % height
+	})
+}
+
+func BenchmarkCompressPairs(b *testing.B) {
+	digests := make([]digest, 2*benchRows)
+	measure(b, benchRows, func() { poseidon2.CompressPairs(digests[:benchRows], digests) })
+}
+
+func BenchmarkGrind(b *testing.B) {
+	measure(b, benchRows, func() { poseidon2.Grind(digest{}, 30, 0, benchRows) })
+}
+
+func BenchmarkTrace(b *testing.B) {
+	src := kerneltest.NewSource(0)
+	in := (*[poseidon2.Width][]field.Elem)(src.Columns(poseidon2.Width, benchRows))
+	sboxes := (*[poseidon2.SBoxes][]field.Elem)(src.Columns(poseidon2.SBoxes, benchRows))
+	measure(b, benchRows, func() { poseidon2.Trace(sboxes, in) })
+}

@@ -1,0 +1,154 @@
+package poseidon2_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/kerneltest"
+	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
+)
+
+type (
+	digest = poseidon2.Digest
+	state  = [poseidon2.Width]field.Elem
+)
+
+// permute is the permutation as a constraint system sees it, from the exported
+// constants and layers. It returns the S-boxes' inputs.
+func permute(s *state) (sboxes []field.Elem) {
+	sbox := func(i int, c field.Elem) {
+		sboxes = append(sboxes, s[i].Add(c))
+		s[i] = s[i].Add(c).Exp(3)
+	}
+	poseidon2.External(s)
+	for r, constants := range poseidon2.FullConstants {
+		if r == poseidon2.FullRounds/2 {
+			for _, c := range poseidon2.PartialConstants {
+				sbox(0, c)
+				poseidon2.Internal(s)
+			}
+		}
+		for i, c := range constants {
+			sbox(i, c)
+		}
+		poseidon2.External(s)
+	}
+	return sboxes
+}
+
+func compress(left, right digest) digest {
+	s := state(append(left[:], right[:]...))
+	permute(&s)
+	for i := range left {
+		left[i] = left[i].Add(s[i])
+	}
+	return left
+}
+
+// fuzz runs check on every instruction set, for sizes on both sides of a batch's.
+func fuzz(f *testing.F, check func(t *testing.T, src *kerneltest.Source, rows int)) {
+	for seed := range uint64(kerneltest.Styles) {
+		for _, rows := range []uint8{0, 1, 7, 8, 16, 31, 32, 33, 48, 64, 71, 200} {
+			f.Add(seed, rows)
+		}
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, rows uint8) {
+		kerneltest.EachCPU(t, func(t *testing.T) { check(t, kerneltest.NewSource(seed), int(rows)) })
+	})
+}
+
+func FuzzHashRows(f *testing.F) {
+	fuzz(f, func(t *testing.T, src *kerneltest.Source, rows int) {
+		for _, width := range []int{0, 1 + src.IntN(7), 8, 9 + src.IntN(40)} {
+			offset, iv := src.IntN(20), digest(src.Elems(8))
+			columns := src.Columns(width, offset+rows+40*src.IntN(2))
+			out := make([]digest, rows)
+			poseidon2.HashRows(out, iv, columns, offset)
+			for i, got := range out {
+				want := iv
+				for group := range slices.Chunk(columns, 8) {
+					var block digest
+					for j, column := range group {
+						block[j] = column[offset+i]
+					}
+					want = compress(want, block)
+				}
+				if got != want {
+					t.Fatalf("%d columns, row %d: got %v, want %v", width, i, got, want)
+				}
+			}
+		}
+	})
+}
+
+func FuzzCompressPairs(f *testing.F) {
+	fuzz(f, func(t *testing.T, src *kerneltest.Source, rows int) {
+		var children, want []digest
+		for range rows {
+			left, right := digest(src.Elems(8)), digest(src.Elems(8))
+			children, want = append(children, left, right), append(want, compress(left, right))
+			if got := poseidon2.Compress(left, right); got != compress(left, right) {
+				t.Fatalf("Compress(%v, %v) = %v", left, right, got)
+			}
+		}
+		for _, parents := range [][]digest{make([]digest, rows), children[:rows]} {
+			if poseidon2.CompressPairs(parents, children); !slices.Equal(parents, want) {
+				t.Fatalf("got %v, want %v", parents, want)
+			}
+		}
+	})
+}
+
+func FuzzGrind(f *testing.F) {
+	fuzz(f, func(t *testing.T, src *kerneltest.Source, rows int) {
+		for _, from := range []uint32{0, field.P - 20, math.MaxUint32 - uint32(rows)} {
+			seed, bits, to := digest(src.Elems(8)), src.IntN(9), from+uint32(rows)
+			want := from
+			for want < to && compress(seed, digest{field.New(want)})[0].Uint32()%(1<<bits) != 0 {
+				want++
+			}
+			if got, ok := poseidon2.Grind(seed, bits, from, to); ok != (want < to) || ok && got != want {
+				t.Fatalf("%d bits in [%d, %d): got %d, %t, want %d", bits, from, to, got, ok, want)
+			}
+		}
+		if _, ok := poseidon2.Grind(digest{}, 4, 1000, 10); ok {
+			t.Fatal("found a nonce in an empty range")
+		}
+	})
+}
+
+func FuzzTrace(f *testing.F) {
+	fuzz(f, func(t *testing.T, src *kerneltest.Source, rows int) {
+		in := (*[poseidon2.Width][]field.Elem)(src.Columns(poseidon2.Width, rows))
+		sboxes := (*[poseidon2.SBoxes][]field.Elem)(src.Columns(poseidon2.SBoxes, rows))
+		poseidon2.Trace(sboxes, in)
+		for row := range rows {
+			var s state
+			for i := range s {
+				s[i] = in[i][row]
+			}
+			for i, want := range permute(&s) {
+				if got := sboxes[i][row]; got != want {
+					t.Fatalf("row %d, S-box %d: got %v, want %v", row, i, got, want)
+				}
+			}
+		}
+	})
+}
+
+func TestNoAllocations(t *testing.T) {
+	src := kerneltest.NewSource(0)
+	columns, digests := src.Columns(poseidon2.Width+poseidon2.SBoxes, 48), make([]digest, 96)
+	kerneltest.EachCPU(t, func(t *testing.T) {
+		if n := testing.AllocsPerRun(3, func() {
+			poseidon2.HashRows(digests[:48], digest{}, columns[:9], 0)
+			poseidon2.CompressPairs(digests[:48], digests)
+			poseidon2.Grind(digest{}, 6, 0, 100)
+			poseidon2.Trace((*[poseidon2.SBoxes][]field.Elem)(columns[poseidon2.Width:]), (*[poseidon2.Width][]field.Elem)(columns))
+		}); n > 0 {
+			t.Errorf("%v allocations", n)
+		}
+	})
+}
