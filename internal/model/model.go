@@ -6,7 +6,7 @@
 // live on in tables and steps, which is all that a proof needs to know.
 //
 // The package holds no cryptography, and imports nothing of the project but
-// internal/parallel.
+// internal/parallel and its own reader of ONNX files.
 package model
 
 // A TensorID names one vector of codes that each request has.

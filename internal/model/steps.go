@@ -23,7 +23,7 @@ func requantize(acc int32, multiplier float32, zero uint8) uint8 {
 	return roundToCode(float32(float32(acc)*multiplier), zero)
 }
 
-// roundToCode is clamp(rne(v) + zero), for any v but NaN.
+// roundToCode is clamp(rne(v) + zero), and 0 for NaN.
 func roundToCode(v float32, zero uint8) uint8 {
 	switch r := math.RoundToEven(float64(v)) + float64(zero); {
 	case r >= 255:
@@ -54,11 +54,13 @@ func reach(weights []int16, bias int64) (lo, hi int64) {
 // run from the least accumulator that any codes can give to the greatest.
 // Neighbours differ in Code.
 func (d *Dense) Steps(channel int) []Step {
-	if d.listed != nil {
-		return slices.Clone(d.listed[channel])
-	}
 	least, greatest := reach(d.row(channel), int64(d.Bias[channel]))
 	lo, hi := int32(least), int32(greatest)
+	if d.listed != nil {
+		steps := slices.DeleteFunc(slices.Clone(d.listed[channel]), func(s Step) bool { return s.Hi < lo || s.Lo > hi })
+		steps[0].Lo, steps[len(steps)-1].Hi = lo, hi
+		return steps
+	}
 	multiplier, table := d.multipliers[channel], d.after.table(channel)
 	first, last := requantize(lo, multiplier, d.zero), requantize(hi, multiplier, d.zero)
 

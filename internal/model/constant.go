@@ -1,0 +1,213 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/model/onnx"
+)
+
+// A constant is a value that doesn't depend on the request.
+type constant struct {
+	*onnx.Tensor
+
+	// If set, the constant is the floats that the Tensor's integers stand for.
+	// Weights stay like this, so that the product gets the integers themselves.
+	grid *grid
+}
+
+// A grid is the scales and zero points of a quantized constant: one of each, or
+// one of each for every index along an axis.
+type grid struct {
+	scales []float32
+	zeros  []int64
+	axis   int
+}
+
+// index returns the function from an element of a tensor to its scale's index.
+func (g *grid) index(dims []int) func(i int) int {
+	if len(g.scales) == 1 {
+		return func(int) int { return 0 }
+	}
+	stride := onnx.Count(dims[g.axis+1:])
+	return func(i int) int { return i / stride % len(g.scales) }
+}
+
+func (c *constant) check() error {
+	switch {
+	case c.Type.Size() == 0:
+		return fmt.Errorf("is %v, which is not supported: use float32, with int8 or uint8 for what is quantized", c.Type)
+	case len(c.Dims) > maxRank:
+		return errors.New("has too many dimensions")
+	case c.Type == onnx.Float || c.Type == onnx.Double:
+		for i := range c.Len() {
+			if math.IsNaN(c.At(i)) {
+				return errors.New("holds NaN: check the model's training and calibration")
+			}
+		}
+	}
+	return nil
+}
+
+// plain returns the constant's elements, dequantized if they have a grid.
+func (c *constant) plain() *onnx.Tensor {
+	if c.grid == nil {
+		return c.Tensor
+	}
+	index := c.grid.index(c.Dims)
+	return onnx.NewTensor(onnx.Float, c.Dims, func(i int) float64 {
+		return float64(float32(int64(c.At(i))-c.grid.zeros[index(i)]) * c.grid.scales[index(i)])
+	})
+}
+
+// saturate rounds v to the nearest value of a type. NaN becomes an integer
+// type's least value, as it does in ONNX Runtime on x86-64.
+func saturate(v float64, typ onnx.Type) float64 {
+	lo, hi := -float64(1<<53), float64(1<<53)
+	switch typ {
+	case onnx.Float, onnx.Double:
+		return v
+	case onnx.Uint8:
+		lo, hi = 0, math.MaxUint8
+	case onnx.Int8:
+		lo, hi = math.MinInt8, math.MaxInt8
+	case onnx.Int32:
+		lo, hi = math.MinInt32, math.MaxInt32
+	}
+	if math.IsNaN(v) {
+		return lo
+	}
+	return min(max(math.RoundToEven(v), lo), hi)
+}
+
+// constantInts reads a shape, axes or indices.
+func constantInts(v value) ([]int, error) {
+	c, ok := v.(*constant)
+	if !ok || c.Type != onnx.Int64 && c.Type != onnx.Int32 || c.Len() > maxRank {
+		return nil, errors.New("its shape or axes are not a short constant list: export the model with constant folding")
+	}
+	ints := make([]int, c.Len())
+	for i := range ints {
+		ints[i] = int(saturate(c.At(i), onnx.Int32))
+	}
+	return ints, nil
+}
+
+func constantOf[T int | float32](typ onnx.Type, dims []int, elements ...T) *constant {
+	return &constant{Tensor: onnx.NewTensor(typ, dims, func(i int) float64 { return float64(elements[i]) })}
+}
+
+func (im *importer) constant(n *onnx.Node, _ []value) (value, error) {
+	if t, ok := n.Attributes["value"].(*onnx.Tensor); ok {
+		return &constant{Tensor: t}, nil
+	}
+	if v, ok := n.Attributes["value_float"].(float32); ok {
+		return constantOf(onnx.Float, nil, v), nil
+	}
+	if v, ok := n.Attributes["value_floats"].([]float32); ok {
+		return constantOf(onnx.Float, []int{len(v)}, v...), nil
+	}
+	if v, ok := n.Attributes["value_int"].(int); ok {
+		return constantOf(onnx.Int64, nil, v), nil
+	}
+	if v, ok := n.Attributes["value_ints"].([]int); ok {
+		return constantOf(onnx.Int64, []int{len(v)}, v...), nil
+	}
+	return nil, errors.New("only dense, numeric constants are supported")
+}
+
+func (im *importer) constantOfShape(n *onnx.Node, in []value) (value, error) {
+	dims, err := constantInts(in[0])
+	if err != nil {
+		return nil, err
+	}
+	fill := onnx.Attribute(n, "value", constantOf(onnx.Float, nil, 0).Tensor)
+	if onnx.Count(dims) > maxWidth || fill.Type.Size() == 0 || fill.Len() != 1 {
+		return nil, errors.New("its shape or value is not supported: export the model with constant folding")
+	}
+	return &constant{Tensor: &onnx.Tensor{Type: fill.Type, Dims: dims, Data: slices.Repeat(fill.Data, onnx.Count(dims))}}, nil
+}
+
+// shape gives a symbolic batch as 1, since the model is what the graph computes
+// for one request.
+func (im *importer) shape(n *onnx.Node, in []value) (value, error) {
+	dims := dimsOf(in[0])
+	bound := func(name string, fallback int) int {
+		i := onnx.Attribute(n, name, fallback)
+		if i < 0 {
+			i += len(dims)
+		}
+		return min(max(i, 0), len(dims))
+	}
+	start := bound("start", 0)
+	dims = dims[start:max(start, bound("end", len(dims)))]
+	return constantOf(onnx.Int64, []int{len(dims)}, dims...), nil
+}
+
+// gather picks from a constant list, as exporters do to compute a shape.
+func (im *importer) gather(n *onnx.Node, in []value) (value, error) {
+	list, listErr := constantInts(in[0])
+	indices, err := constantInts(in[1])
+	if listErr != nil || err != nil || len(dimsOf(in[0])) != 1 {
+		return nil, unknownOperator(n.Op)
+	}
+	for i, index := range indices {
+		at, ok := resolve(index, len(list))
+		if !ok {
+			return nil, errors.New("its index is out of range")
+		}
+		indices[i] = list[at]
+	}
+	return constantOf(typeOf(in[0]), dimsOf(in[1]), indices...), nil
+}
+
+// transpose turns a constant matrix, as some exporters do before a MatMul.
+func (im *importer) transpose(n *onnx.Node, in []value) (value, error) {
+	c, ok := in[0].(*constant)
+	if !ok || len(c.Dims) != 2 {
+		return nil, unknownOperator(n.Op)
+	}
+	if slices.Equal(onnx.Attribute(n, "perm", []int(nil)), []int{0, 1}) {
+		return c, nil
+	}
+	rows, columns := c.Dims[0], c.Dims[1]
+	turned := &constant{Tensor: onnx.NewTensor(c.Type, []int{columns, rows}, func(i int) float64 {
+		return saturate(c.At(i%rows*columns+i/rows), c.Type)
+	})}
+	if c.grid != nil {
+		turned.grid = &grid{c.grid.scales, c.grid.zeros, 1 - c.grid.axis}
+	}
+	return turned, nil
+}
+
+// fold applies a function to constants. The result is no larger than the
+// largest of them.
+func fold(f *function, in []value) (value, error) {
+	dims, err := broadcastDims(in)
+	if err != nil {
+		return nil, err
+	}
+	operands, indexes := make([]*onnx.Tensor, len(in)), make([]func(int) int, len(in))
+	largest := 0
+	for i, v := range in {
+		operands[i], indexes[i] = v.(*constant).plain(), broadcast(dimsOf(v), dims)
+		largest = max(largest, operands[i].Len())
+	}
+	if onnx.Count(dims) > largest {
+		return nil, errors.New("it expands constants: export the model with constant folding")
+	}
+	typ := operands[0].Type
+	return &constant{Tensor: onnx.NewTensor(typ, dims, func(i int) float64 {
+		var x arguments
+		for j, t := range operands {
+			x[j] = t.At(indexes[j](i))
+		}
+		y := f.apply(x)
+		if typ != onnx.Float && typ != onnx.Double {
+			y = saturate(math.Trunc(y), typ)
+		}
+		return y
+	})}, nil
+}

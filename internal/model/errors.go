@@ -1,0 +1,63 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+const quantizeAdvice = "quantize it with onnxruntime.quantization.quantize_static(…, quant_format=QuantFormat.QOperator)"
+
+// ErrFloatModel is Import's answer to a model that has not been quantized.
+var ErrFloatModel = errors.New("this is a float model, and only 8-bit models can be proved: " + quantizeAdvice)
+
+// An UnsupportedError lists the nodes that keep a model from being imported.
+type UnsupportedError struct {
+	Nodes []UnsupportedNode // in the order of execution; at least one
+}
+
+// An UnsupportedNode is a node that can't be imported.
+type UnsupportedNode struct {
+	Name     string `json:"node"` // or its output's name, if it has none
+	Operator string `json:"operator"`
+	Reason   string `json:"reason"` // what is wrong, and what to do about it
+}
+
+// Error explains the first node and names the next few, on one line.
+func (e *UnsupportedError) Error() string {
+	const named = 4
+	first, rest := e.Nodes[0], e.Nodes[1:]
+	var line strings.Builder
+	fmt.Fprintf(&line, "node %s: %s", first.label(), first.Reason)
+	for i, n := range rest[:min(named, len(rest))] {
+		if i == 0 {
+			line.WriteString("; also unsupported:")
+		} else {
+			line.WriteString(",")
+		}
+		line.WriteString(" " + n.label())
+	}
+	if len(rest) > named {
+		fmt.Fprintf(&line, " and %d more", len(rest)-named)
+	}
+	return line.String()
+}
+
+// label escapes and shortens the names, which come from the file.
+func (n UnsupportedNode) label() string {
+	operator := strconv.Quote(fmt.Sprintf("%.60s", n.Operator))
+	return fmt.Sprintf("%.80q (%s)", n.Name, operator[1:len(operator)-1])
+}
+
+// unknownOperator says what to do about an operator that Import doesn't know.
+func unknownOperator(op string) error {
+	const unsupported = "this operator is not supported: "
+	switch op {
+	case "DynamicQuantizeLinear", "DynamicQuantizeMatMul", "MatMulInteger", "MatMulIntegerToFloat", "MatMulNBits":
+		return errors.New("dynamic and weight-only quantization are not supported: take the float model and " + quantizeAdvice)
+	case "Softmax", "QLinearSoftmax", "LogSoftmax", "ArgMax", "ZipMap":
+		return errors.New(unsupported + "end the model before it, and apply it to the verified output")
+	}
+	return errors.New(unsupported + "build the model from Gemm, MatMul, Add, Mul, Concat and functions of one value, such as Relu (see docs/models.md)")
+}

@@ -1,0 +1,249 @@
+package model
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/model/onnx"
+)
+
+// Limits that no real model meets, and that keep a hostile file from asking for
+// far more memory or time than its own length.
+const (
+	maxNodes = 1 << 17
+	maxWidth = 1 << 20 // of one request's tensor
+	maxRank  = 8
+	maxParts = 1 << 10 // of a concatenation
+)
+
+// Import turns an ONNX file into a Model that has the same outputs, bit for
+// bit, under the arithmetic of docs/models.md. Its errors are one line each. It
+// does not keep the file.
+//
+// In the Model, every op leads to an output and every input is read. No op
+// lists a tensor twice, and each output has its own tensor, written by an op.
+func Import(file []byte) (*Model, error) {
+	g, err := onnx.Decode(file)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := schedule(g)
+	if err != nil {
+		return nil, err
+	}
+	im := &importer{
+		values:    map[string]value{},
+		quantized: map[quantizedExpr]TensorID{},
+		unbiased:  map[TensorID]bool{},
+	}
+	for _, t := range g.Initializers {
+		im.values[t.Name] = &constant{Tensor: t}
+	}
+	if isFloatModel(g, nodes) {
+		return nil, ErrFloatModel
+	}
+	inputErr := im.declareInputs(g.Inputs)
+
+	var unsupported []UnsupportedNode
+	for _, n := range nodes {
+		im.node = cmp.Or(n.Name, n.Out[0])
+		if err := im.apply(n); err != nil {
+			unsupported = append(unsupported, UnsupportedNode{im.node, n.Op, err.Error()})
+		}
+	}
+	// An odd input often comes with the odd operator that reads it, which is the
+	// more useful of the two to hear about.
+	if unsupported != nil {
+		return nil, &UnsupportedError{unsupported}
+	}
+	if inputErr != nil {
+		return nil, inputErr
+	}
+	for _, v := range g.Outputs {
+		im.node = v.Name
+		if err := im.declareOutput(v.Name); err != nil {
+			return nil, fmt.Errorf("output %.80q: %w", v.Name, err)
+		}
+	}
+	m := im.model
+	if err := m.simplify(); err != nil {
+		return nil, err
+	}
+	return &m, nil
+}
+
+// An importer runs the graph once, on symbols. Float arithmetic piles up in
+// expressions, and each becomes an op where the graph quantizes it.
+type importer struct {
+	model  Model
+	batch  int              // the graph's first dimension, or 1 if that is symbolic
+	values map[string]value // by name; none for what follows a refused node
+	node   string           // the name of the node at hand
+
+	quantized map[quantizedExpr]TensorID // so that nothing is computed twice
+	unbiased  map[TensorID]bool          // products whose bias may be still to come
+}
+
+// A value is a *constant or an *activation, or nil for an omitted input.
+type value any
+
+// schedule returns the nodes that the outputs depend on, each after those that
+// it reads. It goes depth first, which keeps a layer's nodes together whatever
+// their order in the file.
+func schedule(g *onnx.Graph) ([]*onnx.Node, error) {
+	if len(g.Nodes) > maxNodes {
+		return nil, fmt.Errorf("the model has %d nodes, and the limit is %d", len(g.Nodes), maxNodes)
+	}
+	writers := map[string]*onnx.Node{}
+	for _, v := range g.Inputs {
+		writers[v.Name] = nil
+	}
+	for _, t := range g.Initializers {
+		writers[t.Name] = nil
+	}
+	for _, n := range g.Nodes {
+		for _, name := range n.Out {
+			if _, twice := writers[name]; twice && name != "" {
+				return nil, fmt.Errorf("the ONNX graph is invalid: %.80q is defined twice", name)
+			}
+			writers[name] = n
+		}
+	}
+
+	var order []*onnx.Node
+	done := map[*onnx.Node]bool{} // false while its inputs are being visited
+	var visit func(name string) error
+	visit = func(name string) error {
+		n, defined := writers[name]
+		finished, seen := done[n]
+		switch {
+		case !defined || name == "":
+			return fmt.Errorf("the ONNX graph is invalid: nothing defines %.80q", name)
+		case n == nil || finished:
+			return nil
+		case seen:
+			return fmt.Errorf("the ONNX graph is invalid: %.80q depends on itself", name)
+		}
+		done[n] = false
+		for _, in := range n.In {
+			if in == "" {
+				continue
+			}
+			if err := visit(in); err != nil {
+				return err
+			}
+		}
+		done[n] = true
+		order = append(order, n)
+		return nil
+	}
+	for _, v := range g.Outputs {
+		if err := visit(v.Name); err != nil {
+			return nil, err
+		}
+	}
+	return order, nil
+}
+
+func isFloatModel(g *onnx.Graph, nodes []*onnx.Node) bool {
+	return !slices.ContainsFunc(g.Inputs, func(v onnx.Value) bool { return isByte(v.Type) }) &&
+		!slices.ContainsFunc(g.Initializers, func(t *onnx.Tensor) bool { return isByte(t.Type) }) &&
+		!slices.ContainsFunc(nodes, func(n *onnx.Node) bool { return strings.Contains(n.Op, "uantize") })
+}
+
+// An operator is what Import knows of one kind of node.
+type operator struct {
+	required, inputs int // how many inputs it must have, and may have
+	apply            func(im *importer, n *onnx.Node, in []value) (value, error)
+}
+
+// operators holds all but the elementwise ones, which are in functions.
+var operators = map[string]operator{
+	"QuantizeLinear":   {2, 3, (*importer).quantizeLinear},
+	"DequantizeLinear": {2, 3, (*importer).dequantizeLinear},
+	"Cast":             {1, 1, (*importer).cast},
+
+	"MatMul":        {2, 2, (*importer).gemm},
+	"Gemm":          {2, 3, (*importer).gemm},
+	"QLinearMatMul": {8, 8, (*importer).qLinearMatMul},
+	"QGemm":         {2, 9, (*importer).qGemm},
+
+	"QLinearAdd":       {2, 8, (*importer).qLinearAdd},
+	"QLinearMul":       {2, 8, qLinear("Mul", 2)},
+	"QLinearSigmoid":   {2, 5, qLinear("Sigmoid", 1)},
+	"QLinearLeakyRelu": {2, 5, qLinear("LeakyRelu", 1)},
+	"QLinearConcat":    {5, 2 + 3*maxParts, (*importer).qLinearConcat},
+	"Clip":             {1, 3, (*importer).clip},
+	"Sum":              {1, maxTerms, variadic("Add")},
+	"Max":              {1, maxTerms, variadic("Max")},
+	"Min":              {1, maxTerms, variadic("Min")},
+
+	"Identity":  {1, 1, (*importer).identity},
+	"Dropout":   {1, 2, (*importer).identity},
+	"Reshape":   {2, 2, (*importer).reshape},
+	"Flatten":   {1, 1, (*importer).flatten},
+	"Squeeze":   {1, 2, (*importer).squeeze},
+	"Unsqueeze": {1, 2, (*importer).unsqueeze},
+	"Concat":    {1, maxParts, (*importer).concat},
+
+	"Constant":        {0, 0, (*importer).constant},
+	"ConstantOfShape": {1, 1, (*importer).constantOfShape},
+	"Shape":           {1, 1, (*importer).shape},
+	"Gather":          {2, 2, (*importer).gather},
+	"Transpose":       {1, 1, (*importer).transpose},
+}
+
+// apply defines a node's output. It passes over a known operator that reads
+// what a refused node should have written, so that one fault is reported once.
+func (im *importer) apply(n *onnx.Node) error {
+	op, known := operators[n.Op]
+	if f, ok := functions[n.Op]; ok && !known {
+		op, known = operator{f.arity, f.arity, (*importer).elementwise}, true
+	}
+	if !known || n.Domain != "" && n.Domain != onnx.Microsoft {
+		return unknownOperator(n.Op)
+	}
+	if len(n.In) < op.required || len(n.In) > op.inputs || slices.Contains(n.In[:op.required], "") {
+		return fmt.Errorf("it has the wrong inputs for this operator (%d of them): export the model again", len(n.In))
+	}
+	in := make([]value, max(len(n.In), min(op.inputs, 9))) // any omitted inputs are nil
+	for i, name := range n.In {
+		if name == "" {
+			continue
+		}
+		if in[i] = im.values[name]; in[i] == nil {
+			return nil
+		}
+		if c, ok := in[i].(*constant); ok {
+			if err := c.check(); err != nil {
+				return fmt.Errorf("its input %.80q %w", name, err)
+			}
+		}
+	}
+	out, err := op.apply(im, n, in)
+	if err != nil {
+		return err
+	}
+	if dims := dimsOf(out); len(dims) > maxRank || onnx.Count(dims) == math.MaxInt32 {
+		return errors.New("its output has too many dimensions or elements")
+	}
+	im.values[n.Out[0]] = out
+	return nil
+}
+
+// newTensor names a tensor.
+func (im *importer) newTensor(width int) TensorID {
+	im.model.Widths = append(im.model.Widths, width)
+	return TensorID(len(im.model.Widths) - 1)
+}
+
+// emit appends an op to the model, and returns the tensor that it writes.
+func (im *importer) emit(op Op, width int) TensorID {
+	op.Name, op.Out = im.node, im.newTensor(width)
+	im.model.Ops = append(im.model.Ops, op)
+	return op.Out
+}

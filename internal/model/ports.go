@@ -1,0 +1,123 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/sliceproof/sliceproof/internal/model/onnx"
+)
+
+var datatypes = map[onnx.Type]string{onnx.Float: "FP32", onnx.Int8: "INT8", onnx.Uint8: "UINT8"}
+
+// declareInputs makes a port and a tensor for each input. An FP32 port gets its
+// scale later, from the node that quantizes it.
+func (im *importer) declareInputs(declared []onnx.Value) error {
+	// Old files list their initializers among the inputs.
+	inputs := slices.DeleteFunc(slices.Clone(declared), func(v onnx.Value) bool { return im.values[v.Name] != nil })
+	im.batch = 1
+	for _, v := range inputs {
+		if len(v.Dims) > 1 {
+			im.batch = max(im.batch, v.Dims[0])
+		}
+	}
+	for _, v := range inputs {
+		if err := im.declareInput(v); err != nil {
+			return fmt.Errorf("input %.80q: %w", v.Name, err)
+		}
+	}
+	return nil
+}
+
+func (im *importer) declareInput(v onnx.Value) error {
+	dims := slices.Clone(v.Dims)
+	if len(dims) > 0 && dims[0] == onnx.Symbolic {
+		dims[0] = im.batch
+	}
+	switch {
+	case im.values[v.Name] != nil || !utf8.ValidString(v.Name):
+		return errors.New("its name is used twice, or is not text")
+	case datatypes[v.Type] == "":
+		return fmt.Errorf("it is %v, and only float32, int8 and uint8 are supported", v.Type)
+	case len(dims) == 0 || slices.Contains(dims, onnx.Symbolic):
+		return errors.New("its shape is left open: export the model with every dimension fixed but the first")
+	case dims[0] != im.batch && (len(dims) > 1 || im.batch > 1):
+		return errors.New("its first dimension, the batch, is not that of the other inputs")
+	case len(dims) > maxRank || onnx.Count(dims) == math.MaxInt32 || onnx.Count(dims)/im.batch > maxWidth:
+		return fmt.Errorf("it is too large: the limit is %d values a request", maxWidth)
+	}
+	width := onnx.Count(dims) / im.batch
+	port := Port{Name: v.Name, Datatype: datatypes[v.Type], Shape: im.portShape(dims), Tensor: im.newTensor(width)}
+	im.model.Inputs = append(im.model.Inputs, port)
+	if v.Type == onnx.Float {
+		raw := &expr{kind: rawInput, width: width, tensor: port.Tensor}
+		im.values[v.Name] = &activation{dims, v.Type, []*expr{raw}}
+	} else {
+		im.values[v.Name] = &activation{dims, v.Type, []*expr{im.integers(port.Tensor, v.Type)}}
+	}
+	return nil
+}
+
+// portShape returns the shape of one request, whose first dimension is 1.
+func (im *importer) portShape(dims []int) []int {
+	if len(dims) > 0 && dims[0] == im.batch {
+		dims = dims[1:]
+	}
+	return append([]int{1}, dims...)
+}
+
+func (im *importer) declareOutput(name string) error {
+	x, ok := im.values[name].(*activation)
+	if !ok {
+		return errors.New("it is not computed from the inputs: remove it from the graph's outputs")
+	}
+	if !utf8.ValidString(name) || slices.ContainsFunc(im.model.Outputs, func(p Port) bool { return p.Name == name }) {
+		return errors.New("its name is used twice, or is not text")
+	}
+	port := Port{Name: name, Datatype: datatypes[x.typ], Shape: im.portShape(x.dims)}
+	var tensors []TensorID
+	for _, part := range x.parts {
+		p := compile(part)
+		if len(p.sources) != 1 || p.sources[0].kind != dequantized {
+			return errors.New("it is a float that was never quantized, and only 8-bit values can be proved: end the model with QuantizeLinear and DequantizeLinear, as quantize_static does")
+		}
+		tensors = append(tensors, p.sources[0].tensor)
+	}
+	var err error
+	if port.Tensor, err = im.join(tensors); err != nil {
+		return err
+	}
+	if q, ok := x.uniform(); !ok {
+		port.Values = floatTail(x.parts)
+	} else if x.typ == onnx.Float {
+		port.Scale, port.Zero = q.scale, q.zero
+	}
+	for _, values := range port.Values {
+		if slices.ContainsFunc(values[:], func(v float32) bool { return !isFinite(v) }) {
+			return errors.New("it can be infinite or NaN: clip it, or quantize it once more")
+		}
+	}
+	im.model.Outputs = append(im.model.Outputs, port)
+	return nil
+}
+
+// floatTail tabulates an output that the graph computes from its last codes.
+func floatTail(parts []*expr) (tables [][256]float32) {
+	for _, part := range parts {
+		p := compile(part)
+		channels := part.width
+		if len(parts) == 1 && !p.perChannel {
+			channels = 1
+		}
+		for c := range channels {
+			var values [256]float32
+			for code := range values {
+				values[code] = p.run(c, [2]int32{int32(code)})
+			}
+			tables = append(tables, values)
+		}
+	}
+	return tables
+}

@@ -1,0 +1,303 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/parallel"
+)
+
+// A quantization gives a code the value (code - zero) · scale.
+type quantization struct {
+	scale float32
+	zero  uint8
+}
+
+// quantize is clamp(rne(fl(v / scale)) + zero). NaN becomes code 0.
+func (q quantization) quantize(v float32) uint8 { return roundToCode(v/q.scale, q.zero) }
+
+func isByte(typ onnx.Type) bool { return typ == onnx.Int8 || typ == onnx.Uint8 }
+
+// codeOffset is what a value of the type gains by becoming a code.
+func codeOffset(typ onnx.Type) uint8 {
+	if typ == onnx.Int8 {
+		return 128
+	}
+	return 0
+}
+
+// integerQuantization gives each code the integer that it stands for.
+func integerQuantization(typ onnx.Type) quantization { return quantization{1, codeOffset(typ)} }
+
+func (im *importer) dequantized(t TensorID, q quantization) *expr {
+	return &expr{kind: dequantized, width: im.model.Widths[t], tensor: t, quantization: q}
+}
+
+func (im *importer) integers(t TensorID, typ onnx.Type) *expr {
+	return im.dequantized(t, integerQuantization(typ))
+}
+
+// readGrid checks the scales and the optional zero points of a tensor of the
+// given type and shape.
+func readGrid(scale, zero value, typ onnx.Type, dims []int, axis int) (*grid, error) {
+	s, ok := scale.(*constant)
+	z, hasZero := zero.(*constant)
+	if !ok || zero != nil && !hasZero {
+		return nil, errors.New("its scale or zero point is not a constant: take the float model and " + quantizeAdvice)
+	}
+	if typeOf(s) != onnx.Float || hasZero && typeOf(z) != typ {
+		return nil, fmt.Errorf("its scale must be float32, and its zero point %v", typ)
+	}
+	scales, count := s.plain(), s.Len()
+	if hasZero {
+		count = max(count, z.Len())
+	}
+	if s.Len() == 0 || s.Len() != count && s.Len() != 1 || hasZero && z.Len() != count && z.Len() != 1 {
+		return nil, errors.New("its scales and zero points differ in number")
+	}
+	g := &grid{scales: make([]float32, count), zeros: make([]int64, count)}
+	uniform := true
+	for i := range count {
+		g.scales[i] = float32(scales.At(i % s.Len()))
+		if hasZero {
+			g.zeros[i] = int64(z.At(i % z.Len()))
+		}
+		if !(g.scales[i] > 0 && isFinite(g.scales[i])) {
+			return nil, fmt.Errorf("it has the scale %v, which is not a positive number: check the model's calibration", g.scales[i])
+		}
+		uniform = uniform && g.scales[i] == g.scales[0] && g.zeros[i] == g.zeros[0]
+	}
+	if uniform {
+		return &grid{scales: g.scales[:1], zeros: g.zeros[:1]}, nil
+	}
+	if dims == nil {
+		return nil, errors.New("it has a scale for each channel of an activation, which only weights may: quantize activations per tensor")
+	}
+	if g.axis, ok = resolve(axis, len(dims)); len(dims) == 1 {
+		g.axis = 0 // exporters leave the default of 1 on a bias
+	} else if !ok {
+		return nil, errAxis
+	}
+	if dims[g.axis] != count {
+		return nil, fmt.Errorf("it has %d scales for axis %d of the shape %v", count, axis, dims)
+	}
+	return g, nil
+}
+
+// perTensor reads an activation's scale and zero point.
+func perTensor(scale, zero value, typ onnx.Type) (quantization, error) {
+	if !isByte(typ) {
+		return quantization{}, fmt.Errorf("its activations are %v: quantize them to int8 or uint8", typ)
+	}
+	g, err := readGrid(scale, zero, typ, nil, 0)
+	if err != nil {
+		return quantization{}, err
+	}
+	return quantization{g.scales[0], uint8(g.zeros[0]) + codeOffset(typ)}, nil
+}
+
+var errBlocks = errors.New("blocked quantization is not supported: quantize per tensor or per channel")
+
+func (im *importer) dequantizeLinear(n *onnx.Node, in []value) (value, error) {
+	if onnx.Attribute(n, "block_size", 0) != 0 {
+		return nil, errBlocks
+	}
+	if to := onnx.Type(onnx.Attribute(n, "output_dtype", 0)); to != 0 && to != onnx.Float {
+		return nil, fmt.Errorf("it gives %v, and only float32 is supported", to)
+	}
+	return im.dequantize(in[0], in[1], in[2], onnx.Attribute(n, "axis", 1))
+}
+
+func (im *importer) dequantize(v, scale, zero value, axis int) (value, error) {
+	switch x := v.(type) {
+	case *constant:
+		if typ := typeOf(x); !isByte(typ) && typ != onnx.Int32 {
+			return nil, fmt.Errorf("it dequantizes %v: use int8 or uint8, or int32 for a bias", typ)
+		}
+		g, err := readGrid(scale, zero, x.Type, x.Dims, axis)
+		return &constant{x.Tensor, g}, err
+	case *activation:
+		q, err := perTensor(scale, zero, x.typ)
+		if err != nil {
+			return nil, err
+		}
+		y := &activation{dims: x.dims, typ: onnx.Float}
+		for _, t := range x.tensors() {
+			y.parts = append(y.parts, im.dequantized(t, q))
+		}
+		return y, nil
+	}
+	return nil, errors.New("one of its inputs is missing")
+}
+
+func (im *importer) quantizeLinear(n *onnx.Node, in []value) (value, error) {
+	if onnx.Attribute(n, "block_size", 0) != 0 {
+		return nil, errBlocks
+	}
+	typ := onnx.Type(onnx.Attribute(n, "output_dtype", 0))
+	if typ == 0 {
+		typ = onnx.Uint8
+	}
+	return im.quantizeTo(in[0], in[1], in[2], typ, onnx.Attribute(n, "axis", 1))
+}
+
+// quantizeTo quantizes to the zero point's type, or to typ if there is none.
+func (im *importer) quantizeTo(v, scale, zero value, typ onnx.Type, axis int) (value, error) {
+	if zero != nil {
+		typ = typeOf(zero)
+	}
+	if x, ok := v.(*activation); ok {
+		q, err := perTensor(scale, zero, typ)
+		if err != nil {
+			return nil, err
+		}
+		return im.quantize(x, q, typ)
+	}
+	if !isByte(typ) && typ != onnx.Int32 {
+		return nil, fmt.Errorf("it quantizes to %v: use int8 or uint8, or int32 for a bias", typ)
+	}
+	t := v.(*constant).plain()
+	g, err := readGrid(scale, zero, typ, t.Dims, axis)
+	if err != nil {
+		return nil, err
+	}
+	index := g.index(t.Dims)
+	return &constant{Tensor: onnx.NewTensor(typ, t.Dims, func(i int) float64 {
+		j := index(i)
+		return saturate(math.RoundToEven(float64(float32(t.At(i))/g.scales[j]))+float64(g.zeros[j]), typ)
+	})}, nil
+}
+
+func (im *importer) cast(n *onnx.Node, in []value) (value, error) {
+	from, to := typeOf(in[0]), onnx.Type(onnx.Attribute(n, "to", 0))
+	x, isActivation := in[0].(*activation)
+	switch {
+	case from == to:
+		return in[0], nil
+	case isActivation && to == onnx.Float:
+		return &activation{x.dims, to, x.parts}, nil
+	case isActivation || to.Size() == 0:
+		return nil, fmt.Errorf("a cast from %v to %v is not supported: keep activations in float32, and use QuantizeLinear", from, to)
+	}
+	t := in[0].(*constant).plain()
+	return &constant{Tensor: onnx.NewTensor(to, t.Dims, func(i int) float64 {
+		if to == onnx.Float || to == onnx.Double {
+			return t.At(i)
+		}
+		return saturate(math.Trunc(t.At(i)), onnx.Int64) // narrower integers wrap
+	})}, nil
+}
+
+type quantizedExpr struct {
+	e *expr
+	q quantization
+}
+
+// quantize emits the ops that compute an activation's codes.
+func (im *importer) quantize(x *activation, q quantization, typ onnx.Type) (value, error) {
+	y := &activation{dims: x.dims, typ: typ}
+	for _, e := range x.parts {
+		t, ok := im.quantized[quantizedExpr{e, q}]
+		if !ok {
+			var err error
+			if t, err = im.lower(e, q); err != nil {
+				return nil, err
+			}
+			im.quantized[quantizedExpr{e, q}] = t
+		}
+		y.parts = append(y.parts, im.integers(t, typ))
+	}
+	return y, nil
+}
+
+// lower emits the op that computes an expression's codes.
+func (im *importer) lower(e *expr, q quantization) (TensorID, error) {
+	p := compile(e)
+	has := func(kind exprKind) bool {
+		return slices.ContainsFunc(p.sources, func(s *expr) bool { return s.kind == kind })
+	}
+	switch {
+	case has(rawInput):
+		return im.lowerInput(e, q)
+	case has(accumulated) && len(p.sources) == 1:
+		return im.lowerLinear(e, q)
+	case has(accumulated):
+		return 0, errors.New("it combines a product that was not quantized with another activation: quantize the output of every Gemm and MatMul, as quantize_static does")
+	case len(p.sources) == 1:
+		return im.emitUnary(p.sources[0].tensor, tabulate(p, e.width, q)), nil
+	case len(p.sources) > 2 || p.perChannel && e.width > 1:
+		return 0, errors.New("it combines more than two tensors in floating point: quantize the result of each Add and Mul")
+	}
+	table := new([1 << 16]uint8)
+	parallel.For(256, func(a int) {
+		for b := range 256 {
+			table[a<<8|b] = q.quantize(p.run(0, [2]int32{int32(a), int32(b)}))
+		}
+	})
+	return im.emit(Op{In: []TensorID{p.sources[0].tensor, p.sources[1].tensor}, Binary: &Binary{table}}, e.width), nil
+}
+
+// tabulate lists the codes of a function of one tensor.
+func tabulate(p *program, width int, q quantization) Unary {
+	if !p.perChannel {
+		width = 1
+	}
+	tables := make([][256]uint8, width)
+	parallel.For(width, func(c int) {
+		for code := range tables[c] {
+			tables[c][code] = q.quantize(p.run(c, [2]int32{int32(code)}))
+		}
+	})
+	return newUnary(tables)
+}
+
+func (im *importer) emitUnary(x TensorID, u Unary) TensorID {
+	if u.isIdentity() {
+		return x
+	}
+	return im.emit(Op{In: []TensorID{x}, Unary: &u}, im.model.Widths[x])
+}
+
+// splitClamps separates an expression from the Relu and Clip that end it.
+// Quantizing is monotone, so those can wait until after it, as a table.
+func splitClamps(e *expr, q quantization) (inner *expr, clamps Unary) {
+	clamps = Unary{[][256]uint8{identity}}
+	for e.kind == call && isClamp(e.function.name) {
+		x, limit := e.args[0], e.args[len(e.args)-1]
+		if x.kind == literal {
+			x, limit = limit, x
+		}
+		code := q.zero
+		if len(e.args) == 2 {
+			if limit.kind != literal || len(limit.values) > 1 {
+				break
+			}
+			code = q.quantize(limit.values[0])
+		}
+		var table [256]uint8
+		for i := range table {
+			if table[i] = max(uint8(i), code); e.function.name == "Min" {
+				table[i] = min(uint8(i), code)
+			}
+		}
+		e, clamps = x, compose(&Unary{[][256]uint8{table}}, &clamps)
+	}
+	return e, clamps
+}
+
+// lowerInput gives an FP32 input its quantization, which the client applies.
+func (im *importer) lowerInput(e *expr, q quantization) (TensorID, error) {
+	e, clamps := splitClamps(e, q)
+	if e.kind != rawInput {
+		return 0, errors.New("the graph computes on a float input before it quantizes it: do that step before sending the request, or fold it into the first layer")
+	}
+	port := &im.model.Inputs[e.tensor] // the inputs are the first tensors
+	if port.Scale != 0 && q != (quantization{port.Scale, port.Zero}) {
+		return 0, fmt.Errorf("input %.80q is quantized in two different ways: quantize it once", port.Name)
+	}
+	port.Scale, port.Zero = q.scale, q.zero
+	return im.emitUnary(e.tensor, clamps), nil
+}
