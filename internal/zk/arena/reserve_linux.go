@@ -1,0 +1,21 @@
+package arena
+
+import (
+	"fmt"
+	"syscall"
+)
+
+func reserve(size int) []byte {
+	b, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
+	if err != nil {
+		panic(fmt.Sprintf("arena: out of memory for %d bytes: %v", size, err))
+	}
+	_ = syscall.Madvise(b, syscall.MADV_HUGEPAGE) // small pages are only slower
+	return b
+}
+
+func unreserve(b []byte) {
+	if err := syscall.Munmap(b); err != nil {
+		panic("arena: " + err.Error())
+	}
+}

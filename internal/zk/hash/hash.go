@@ -1,0 +1,130 @@
+// Package hash is the seam between the protocols and the permutation: digests,
+// domains, and the hash of a list of words. A word is one element of the
+// extension field, and a digest is two words.
+//
+// It imports only field and poseidon2.
+package hash
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
+)
+
+// Name identifies the compression function in the proof format.
+const Name = "poseidon2-koalabear-w16-f8-p20"
+
+// CollisionBits is half the size of a digest.
+const CollisionBits = 123
+
+// A Digest is eight elements of the base field.
+type Digest = poseidon2.Digest
+
+// A Domain keeps the hashes made for one purpose apart from all others.
+type Domain uint32
+
+// Every domain of the system.
+const (
+	Transcript Domain = iota + 1
+	MatrixRow
+	Input
+	BatchLeaf
+	Span
+	Root
+)
+
+// IV is where the hash of length units starts. Because it fixes the length, no
+// message is a prefix of another, and zero padding is unambiguous.
+func IV(domain Domain, length int) Digest {
+	return Digest{field.New(uint32(domain)), field.New(uint32(length))}
+}
+
+// Sum hashes words, two at a time, from iv. A last odd word is paired with zero.
+func Sum(iv Digest, words ...field.Ext) Digest {
+	for i := 0; i < len(words); i += 2 {
+		var block [2]field.Ext
+		copy(block[:], words[i:])
+		iv = poseidon2.Compress(iv, FromWords(block[0], block[1]))
+	}
+	return iv
+}
+
+// FromWords is the digest made of two words.
+func FromWords(a, b field.Ext) Digest {
+	return Digest{a[0], a[1], a[2], a[3], b[0], b[1], b[2], b[3]}
+}
+
+// Words lists the words of each digest in turn.
+func Words(digests ...Digest) []field.Ext {
+	words := make([]field.Ext, 0, 2*len(digests))
+	for _, d := range digests {
+		words = append(words, field.Ext(d[:4]), field.Ext(d[4:]))
+	}
+	return words
+}
+
+// Reduce maps a SHA-256 value to a digest, each four bytes modulo P.
+func Reduce(sum [sha256.Size]byte) (d Digest) {
+	for i := range d {
+		d[i] = field.New(binary.LittleEndian.Uint32(sum[4*i:]))
+	}
+	return d
+}
+
+// Text digests byte strings of any length, outside of any circuit.
+func Text(purpose string, parts ...[]byte) Digest {
+	var b []byte
+	for _, part := range append([][]byte{[]byte("sliceproof " + purpose)}, parts...) {
+		b = binary.LittleEndian.AppendUint64(b, uint64(len(part)))
+		b = append(b, part...)
+	}
+	return Reduce(sha256.Sum256(b))
+}
+
+// WordSize is the length of an encoded word.
+const WordSize = 16
+
+// ErrEncoding rejects a second spelling of a word: were elements read modulo P,
+// one proof would have many encodings.
+var ErrEncoding = errors.New("not a canonical encoding of field elements")
+
+// Encode appends words to b, each element as four little-endian bytes.
+func Encode(b []byte, words ...field.Ext) []byte {
+	for _, w := range words {
+		for _, e := range w {
+			b = binary.LittleEndian.AppendUint32(b, e.Uint32())
+		}
+	}
+	return b
+}
+
+// Decode inverts Encode.
+func Decode(b []byte) ([]field.Ext, error) {
+	if len(b)%WordSize != 0 {
+		return nil, ErrEncoding
+	}
+	words := make([]field.Ext, len(b)/WordSize)
+	for i := range len(b) / 4 {
+		v := binary.LittleEndian.Uint32(b[4*i:])
+		if v >= field.P {
+			return nil, ErrEncoding
+		}
+		words[i/4][i%4] = field.New(v)
+	}
+	return words, nil
+}
+
+// Bytes encodes a digest.
+func Bytes(d Digest) [32]byte { return [32]byte(Encode(nil, Words(d)...)) }
+
+// FromBytes inverts Bytes.
+func FromBytes(b [32]byte) (Digest, error) {
+	words, err := Decode(b[:])
+	if err != nil {
+		return Digest{}, err
+	}
+	return FromWords(words[0], words[1]), nil
+}

@@ -1,0 +1,116 @@
+package logup
+
+import (
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+	"github.com/sliceproof/sliceproof/internal/zk/sumcheck"
+)
+
+// A layerSum is the sum-check for layer len(z) of some trees. Tree j's summand is
+//
+//	λ^2j · (p0·q1 + p1·q0 + λ·q0·q1).
+//
+// The layers above have been proved, so each fold of the tables is written over
+// the next one up, which has just the right size.
+type layerSum struct {
+	trees             []*tree
+	z                 []field.Ext
+	lambda, lambdaInv field.Ext
+}
+
+// fold fixes a variable of the tables in layer k+1, and returns block b.
+func (l *layerSum) fold(tr *tree, k, b int, r field.Ext, s *scratch) gates {
+	return tr.halve(k, b, tr.padding(len(l.z)), s, func(dst, src gates) {
+		for i := tr.firstTable(len(l.z)); i < len(dst); i++ {
+			field.Fold(dst[i], src[i], r)
+		}
+	})
+}
+
+// round is a sumcheck.Round.
+func (l *layerSum) round(i int, previous field.Ext, atOne func(field.Ext) field.Ext) []field.Ext {
+	k := len(l.z) - i
+	w := sumcheck.NewWeights(l.z[i+1:], blockPacks(k)/2)
+
+	// A part is of h(0), of h's leading coefficient, and of the weights, which
+	// add up to one.
+	type part struct{ c0, c2, weight field.Ext }
+	tasks, parts := sweep(l.trees, func(tr *tree) int { return tr.blocks(k) }, func(tr *tree, lo, hi int, s *scratch) (sum part) {
+		for b := lo; b < hi; b++ {
+			var g gates
+			if i == 0 {
+				g = tr.block(k, b, s)
+			} else {
+				g = l.fold(tr, k, b, previous, s)
+			}
+			var c0, c2 field.Ext
+			if tr.firstTable(len(l.z)) == q0 {
+				c0, c2 = l.leafBlock(g, w.Within, s)
+			} else {
+				c0, c2 = l.innerBlock(g, w.Within, s)
+			}
+			e := w.Blocks[b]
+			sum = part{sum.c0.Add(c0.Mul(e)), sum.c2.Add(c2.Mul(e)), sum.weight.Add(e)}
+		}
+		return sum
+	})
+
+	c0s, c2s := make([]field.Ext, len(l.trees)), make([]field.Ext, len(l.trees))
+	pads := make([]field.Ext, len(l.trees))
+	for j, tr := range l.trees {
+		g := tr.padding(len(l.z))
+		pads[j] = g[p0].Add(g[p1]).Add(l.lambda)
+		c0s[j] = pads[j] // as if all were padding, corrected below
+	}
+	for n, p := range parts {
+		j := tasks[n].tree
+		c0s[j] = c0s[j].Add(p.c0).Sub(pads[j].Mul(p.weight))
+		c2s[j] = c2s[j].Add(p.c2)
+	}
+	c0, c2 := poly.Horner(c0s, l.lambda.Square()), poly.Horner(c2s, l.lambda.Square())
+	return []field.Ext{c0, atOne(c0).Sub(c0).Sub(c2), c2}
+}
+
+// line splits a table by its first variable into its values at 0 and its slopes,
+// side by side so that one kernel call serves both.
+func line(table field.Vec, buf *[maxBlock]field.Pack) field.Vec {
+	n := len(table) / 2
+	atZero, slope := field.Vec(buf[:n]), field.Vec(buf[n:2*n])
+	field.Split(atZero, slope, table)
+	field.Sub(slope, slope, atZero)
+	return buf[:2*n]
+}
+
+func (l *layerSum) innerBlock(g gates, eq field.Vec, s *scratch) (c0, c2 field.Ext) {
+	for i := range g {
+		g[i] = line(g[i], &s.work[i])
+	}
+	field.AddScaled(g[p1], g[p1], g[q1], l.lambda)
+	field.MulSum(g[p0], g[p0], g[q1], g[p1], g[q0])
+	return field.Dot(eq, g[p0][:len(eq)]), field.Dot(eq, g[p0][len(eq):])
+}
+
+// leafBlock is innerBlock for numerators of one, where a single product will do:
+// q0 + q1 + λ·q0·q1 = λ·(q0 + 1/λ)·(q1 + 1/λ) - 1/λ.
+func (l *layerSum) leafBlock(g gates, eq field.Vec, s *scratch) (c0, c2 field.Ext) {
+	a, b := line(g[q0], &s.work[0]), line(g[q1], &s.work[1])
+	n := len(eq)
+	field.AddScalar(a[:n], a[:n], l.lambdaInv)
+	field.AddScalar(b[:n], b[:n], l.lambdaInv)
+	field.Mul(a, a, b)
+	return field.Dot(eq, a[:n]).Mul(l.lambda).Sub(l.lambdaInv), field.Dot(eq, a[n:]).Mul(l.lambda)
+}
+
+// finish fixes the last variable, and returns each tree's tables at point.
+func (l *layerSum) finish(point []field.Ext) []gate {
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	children := make([]gate, len(l.trees))
+	for j, tr := range l.trees {
+		if len(point) > 0 {
+			l.fold(tr, 0, 0, point[len(point)-1], s)
+		}
+		children[j] = tr.top()
+	}
+	return children
+}

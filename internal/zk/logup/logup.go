@@ -1,0 +1,74 @@
+// Package logup proves sums of fractions Σ weight[i] / (α - fingerprint[i]), by
+// GKR on a binary tree of additions (ePrint 2023/1284). Two such sums are equal,
+// for a random α, only if they hold the same tuples with the same total weights
+// (ePrint 2022/1530): that is how the callers look things up.
+//
+// A list of any length is padded with fractions whose denominator is 1, not
+// α - 0. The verifier can't know that a commitment's padding is really zero, but
+// whatever it holds yields a term without α, which can't stand in for a tuple.
+//
+// Many lists share one run. Their trees are descended together from the roots,
+// and each drops out at its leaves. The package imports those of zk up to
+// sumcheck.
+package logup
+
+import (
+	"errors"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+)
+
+// A Shape is what the verifier knows of a list.
+type Shape struct {
+	Len      int
+	Weighted bool // otherwise every weight is one, the padding's too
+}
+
+// Depth is the number of variables of the padded list.
+func (s Shape) Depth() int { return max(1, poly.Vars(s.Len)) }
+
+// ErrTooMany refuses lists so long that a count of tuples could wrap around.
+var ErrTooMany = errors.New("too many lookups for the field")
+
+// Fractions counts the lists' fractions, padding included.
+func Fractions(shapes []Shape) (n int64, err error) {
+	for _, s := range shapes {
+		n += 1 << s.Depth()
+	}
+	if n >= field.P {
+		return n, ErrTooMany
+	}
+	return n, nil
+}
+
+// A Column writes its entries from offset on into dst. It is never asked for
+// more than its list has.
+type Column func(dst []field.Elem, offset int)
+
+// Elems is the column that holds values.
+func Elems(values []field.Elem) Column {
+	return func(dst []field.Elem, offset int) { copy(dst, values[offset:]) }
+}
+
+// Bytes is the column that holds values.
+func Bytes(values []uint8) Column {
+	return func(dst []field.Elem, offset int) { field.FromBytes(dst, values[offset:offset+len(dst)]) }
+}
+
+// Ints is the column that holds values.
+func Ints(values []int32) Column {
+	return func(dst []field.Elem, offset int) { field.FromInt32s(dst, values[offset:offset+len(dst)]) }
+}
+
+// maxColumns is the length of the longest tuple.
+const maxColumns = 5
+
+// A List is the prover's side of a Shape. Entry i's fingerprint is
+// Σ Coefs[j]·Columns[j][i].
+type List struct {
+	Len     int
+	Columns []Column
+	Coefs   []field.Ext
+	Weights Column // nil if every weight is one
+}

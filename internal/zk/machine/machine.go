@@ -1,0 +1,223 @@
+// Package machine is what every verifier is written against.
+//
+// A verifier never sees a value, only wires, so it can't branch on a proof or
+// take a length from one. Run on the Native backend it checks a proof; run on a
+// circuit's recorder it becomes the circuit that checks one. There is no second
+// copy of it to drift.
+//
+// It imports only field, poseidon2 and hash.
+package machine
+
+import (
+	"errors"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+)
+
+// A Wire stands for one word.
+type Wire int32
+
+// The wires that every machine starts with.
+const (
+	Zero Wire = iota
+	One
+	Ones // every limb is one
+)
+
+// Constants are the values of Zero, One and Ones.
+var Constants = [...]field.Ext{Zero: {}, One: {field.One}, Ones: uniform(field.One)}
+
+// A Digest is the two words of a hash.
+type Digest [2]Wire
+
+// A Hint is advice that the prover computes from a wire. Nothing holds it to
+// its value but the assertions that follow.
+type Hint int8
+
+// Inverse is the hint 1/a. A hint from 0 to 30 is that bit of a's first limb.
+const Inverse Hint = -1
+
+// Of computes the hint honestly.
+func (h Hint) Of(a field.Ext) field.Ext {
+	if h == Inverse {
+		return a.Inv()
+	}
+	return field.Lift(field.New(a[0].Uint32() >> h & 1))
+}
+
+// A Backend carries out, or records, the five things that a verifier can do.
+type Backend interface {
+	// Input is the prover's next word.
+	Input() Wire
+	// Hint is the prover's claim for h.Of(a).
+	Hint(h Hint, a Wire) Wire
+	// Gate is (k ⊙ a)·b + c, where ⊙ multiplies limb by limb.
+	Gate(k field.Ext, a, b, c Wire) Wire
+	// Compress hashes (left, right) if swap is zero and (right, left) if it is
+	// one. Any other swap is a failure.
+	Compress(left, right Digest, swap Wire) Digest
+	// AssertEqual makes the machine fail, for the given reason, unless a = b.
+	AssertEqual(a, b Wire, reason error)
+}
+
+// Why the machine's own gadgets reject.
+var (
+	ErrDivision = errors.New("a denominator is zero")
+	ErrBit      = errors.New("a bit is neither zero nor one")
+	ErrBits     = errors.New("bits are not the canonical ones of their value")
+)
+
+// A Machine is arithmetic over a Backend.
+type Machine struct {
+	Backend
+	constants map[field.Ext]Wire
+}
+
+// New returns a machine over b.
+func New(b Backend) *Machine {
+	m := &Machine{Backend: b, constants: map[field.Ext]Wire{}}
+	for w, v := range Constants {
+		m.constants[v] = Wire(w)
+	}
+	return m
+}
+
+func uniform(c field.Elem) field.Ext { return field.Ext{c, c, c, c} }
+
+// Const is a value fixed by the verifier.
+func (m *Machine) Const(v field.Ext) Wire {
+	w, ok := m.constants[v]
+	if !ok {
+		w = m.Gate(v, Ones, One, Zero)
+		m.constants[v] = w
+	}
+	return w
+}
+
+// Int is the constant n.
+func (m *Machine) Int(n int) Wire { return m.Const(field.Lift(field.FromInt(int64(n)))) }
+
+// Basis is the constant X^i, for i from 0 to 3.
+func (m *Machine) Basis(i int) Wire {
+	var v field.Ext
+	v[i] = field.One
+	return m.Const(v)
+}
+
+// MulAdd is a·b + c.
+func (m *Machine) MulAdd(a, b, c Wire) Wire { return m.Gate(Constants[Ones], a, b, c) }
+
+// SubMul is c - a·b.
+func (m *Machine) SubMul(c, a, b Wire) Wire { return m.Gate(uniform(field.One.Neg()), a, b, c) }
+
+// ScaleAdd is k·a + c.
+func (m *Machine) ScaleAdd(k field.Elem, a, c Wire) Wire { return m.Gate(uniform(k), a, One, c) }
+
+// Add is a + b.
+func (m *Machine) Add(a, b Wire) Wire { return m.MulAdd(a, One, b) }
+
+// Sub is a - b.
+func (m *Machine) Sub(a, b Wire) Wire { return m.SubMul(a, b, One) }
+
+// Mul is a·b.
+func (m *Machine) Mul(a, b Wire) Wire { return m.MulAdd(a, b, Zero) }
+
+// Lerp is a + r·(b - a).
+func (m *Machine) Lerp(a, b, r Wire) Wire { return m.MulAdd(m.Sub(b, a), r, a) }
+
+// Div is a/b. It fails if b is zero, even when a is.
+func (m *Machine) Div(a, b Wire) Wire {
+	inverse := m.Hint(Inverse, b)
+	m.AssertEqual(m.Mul(b, inverse), One, ErrDivision)
+	return m.Mul(a, inverse)
+}
+
+// Dot is Σ a[i]·b[i], over a.
+func (m *Machine) Dot(a, b []Wire) Wire {
+	sum := Zero
+	for i := range a {
+		sum = m.MulAdd(a[i], b[i], sum)
+	}
+	return sum
+}
+
+// Horner is Σ coefs[i]·x^i.
+func (m *Machine) Horner(coefs []Wire, x Wire) Wire {
+	sum := coefs[len(coefs)-1]
+	for i := len(coefs) - 2; i >= 0; i-- {
+		sum = m.MulAdd(sum, x, coefs[i])
+	}
+	return sum
+}
+
+// Powers is 1, x, …, x^(n-1).
+func (m *Machine) Powers(x Wire, n int) []Wire {
+	powers := []Wire{One}
+	for len(powers) < n {
+		powers = append(powers, m.Mul(powers[len(powers)-1], x))
+	}
+	return powers[:n]
+}
+
+// LowBits returns the low 24 bits of one limb of a, least first.
+//
+// All 31 bits are taken apart. They could spell the limb plus P as well, unless
+// held below P = 1111111 0…01 in binary: when the top seven bits are set, the
+// low 24 must be clear.
+func (m *Machine) LowBits(a Wire, limb int) []Wire {
+	var mask field.Ext
+	mask[limb] = field.One
+	value := m.Gate(mask, a, m.Const(mask.Inv()), Zero)
+
+	var bits [31]Wire
+	sum, low, top := Zero, Zero, One
+	for i := range bits {
+		bits[i] = m.Hint(Hint(i), value)
+		m.AssertEqual(m.Mul(bits[i], bits[i]), bits[i], ErrBit) // a field has no other idempotents
+		sum = m.ScaleAdd(field.New(1<<i), bits[i], sum)
+		if i < field.TwoAdicity {
+			low = sum
+		} else {
+			top = m.Mul(top, bits[i])
+		}
+	}
+	m.AssertEqual(sum, value, ErrBits)
+	m.AssertEqual(m.Mul(top, low), Zero, ErrBits)
+	return bits[:field.TwoAdicity]
+}
+
+// ConstDigest is a digest fixed by the verifier.
+func (m *Machine) ConstDigest(d hash.Digest) Digest {
+	words := hash.Words(d)
+	return Digest{m.Const(words[0]), m.Const(words[1])}
+}
+
+// InputDigest is the prover's next two words.
+func (m *Machine) InputDigest() Digest { return Digest{m.Input(), m.Input()} }
+
+// AssertDigests fails unless a = b.
+func (m *Machine) AssertDigests(a, b Digest, reason error) {
+	m.AssertEqual(a[0], b[0], reason)
+	m.AssertEqual(a[1], b[1], reason)
+}
+
+// Sum is hash.Sum.
+func (m *Machine) Sum(iv hash.Digest, words ...Wire) Digest {
+	state := m.ConstDigest(iv)
+	for i := 0; i < len(words); i += 2 {
+		block := Digest{Zero, Zero}
+		copy(block[:], words[i:])
+		state = m.Compress(state, block, Zero)
+	}
+	return state
+}
+
+// Words is hash.Words.
+func Words(digests ...Digest) []Wire {
+	words := make([]Wire, 0, 2*len(digests))
+	for _, d := range digests {
+		words = append(words, d[:]...)
+	}
+	return words
+}

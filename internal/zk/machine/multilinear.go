@@ -1,0 +1,85 @@
+package machine
+
+import "github.com/sliceproof/sliceproof/internal/zk/field"
+
+// A point's first coordinate goes with the least significant bit of an index.
+
+// Eq is eq(a, b) = Π (a[i]·b[i] + (1 - a[i])·(1 - b[i])).
+func (m *Machine) Eq(a, b []Wire) Wire {
+	product := One
+	for i := range a {
+		product = m.Mul(product, m.Lerp(m.Sub(One, a[i]), a[i], b[i]))
+	}
+	return product
+}
+
+// EqTable is eq(point, i) for each i below n.
+func (m *Machine) EqTable(point []Wire, n int) []Wire {
+	table := append(make([]Wire, 0, n), One)
+	for _, r := range point {
+		for i := range len(table) {
+			high := m.Mul(table[i], r)
+			table[i] = m.Sub(table[i], high)
+			if len(table) < n {
+				table = append(table, high)
+			}
+		}
+	}
+	return table
+}
+
+// Evaluate is the multilinear extension of values, padded with zeros, at point.
+func (m *Machine) Evaluate(values, point []Wire) Wire {
+	for _, r := range point {
+		folded := make([]Wire, (len(values)+1)/2)
+		for i := range folded {
+			pair := [2]Wire{Zero, Zero}
+			copy(pair[:], values[2*i:])
+			folded[i] = m.Lerp(pair[0], pair[1], r)
+		}
+		values = folded
+	}
+	return values[0]
+}
+
+// Below is the multilinear extension of "i < n" at point.
+func (m *Machine) Below(n int, point []Wire) Wire {
+	if n >= 1<<len(point) {
+		return One
+	}
+	below := Zero // on the bits so far
+	for i, r := range point {
+		if n>>i&1 == 1 {
+			below = m.Lerp(One, below, r)
+		} else {
+			below = m.SubMul(below, below, r)
+		}
+	}
+	return below
+}
+
+// Index is the multilinear extension of i at point.
+func (m *Machine) Index(point []Wire) Wire {
+	sum := Zero
+	for i, r := range point {
+		sum = m.ScaleAdd(field.New(1<<i), r, sum)
+	}
+	return sum
+}
+
+// IndexBelow is the multilinear extension of "i if i < n, else 0" at point.
+func (m *Machine) IndexBelow(n int, point []Wire) Wire {
+	if n >= 1<<len(point) {
+		return m.Index(point)
+	}
+	if n == 0 {
+		return Zero
+	}
+	rest, top := point[:len(point)-1], point[len(point)-1]
+	half := 1 << len(rest)
+	upper := max(0, n-half)
+	return m.Lerp(
+		m.IndexBelow(n, rest),
+		m.ScaleAdd(field.New(uint32(half)), m.Below(upper, rest), m.IndexBelow(upper, rest)),
+		top)
+}

@@ -1,0 +1,107 @@
+package machine
+
+import (
+	"errors"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
+)
+
+// ErrLength rejects a proof with words missing or to spare.
+var ErrLength = errors.New("the proof has the wrong length")
+
+// Native is the Backend that computes. After a failure it carries on, so the
+// work done depends on the verifier alone.
+type Native struct {
+	// Values holds each wire's word.
+	Values []field.Ext
+
+	input   []field.Ext
+	overrun bool
+	err     error
+}
+
+// NewNative returns a backend whose Input reads from input.
+func NewNative(input []field.Ext) *Native {
+	return &Native{Values: append(make([]field.Ext, 0, 4*len(input)), Constants[:]...), input: input}
+}
+
+// Check runs a verifier on a proof and returns its first failure.
+func Check(proof []field.Ext, verify func(*Machine)) error {
+	n := NewNative(proof)
+	verify(New(n))
+	return n.Err()
+}
+
+// Err is the verdict, once the verifier has finished.
+func (n *Native) Err() error {
+	if n.overrun || len(n.input) > 0 {
+		return ErrLength
+	}
+	return n.err
+}
+
+func (n *Native) wire(v field.Ext) Wire {
+	n.Values = append(n.Values, v)
+	return Wire(len(n.Values) - 1)
+}
+
+func (n *Native) fail(reason error) {
+	if n.err == nil {
+		n.err = reason
+	}
+}
+
+// Input implements Backend.
+func (n *Native) Input() Wire {
+	if len(n.input) == 0 {
+		n.overrun = true
+		return n.wire(field.Ext{})
+	}
+	v := n.input[0]
+	n.input = n.input[1:]
+	return n.wire(v)
+}
+
+// Hint implements Backend.
+func (n *Native) Hint(h Hint, a Wire) Wire { return n.wire(h.Of(n.Values[a])) }
+
+// Gate implements Backend.
+func (n *Native) Gate(k field.Ext, a, b, c Wire) Wire {
+	v := n.Values[a]
+	if k != Constants[Ones] {
+		for i := range v {
+			v[i] = v[i].Mul(k[i])
+		}
+	}
+	if b != One {
+		v = v.Mul(n.Values[b])
+	}
+	return n.wire(v.Add(n.Values[c]))
+}
+
+// Compress implements Backend.
+func (n *Native) Compress(left, right Digest, swap Wire) Digest {
+	switch n.Values[swap] {
+	case Constants[Zero]:
+	case Constants[One]:
+		left, right = right, left
+	default:
+		n.fail(ErrBit)
+	}
+	d := poseidon2.Compress(n.Digest(left), n.Digest(right))
+	return Digest{n.wire(field.Ext(d[:4])), n.wire(field.Ext(d[4:]))}
+}
+
+// AssertEqual implements Backend.
+func (n *Native) AssertEqual(a, b Wire, reason error) {
+	if n.Values[a] != n.Values[b] {
+		n.fail(reason)
+	}
+}
+
+// Digest is the value of d.
+func (n *Native) Digest(d Digest) hash.Digest {
+	return hash.FromWords(n.Values[d[0]], n.Values[d[1]])
+}

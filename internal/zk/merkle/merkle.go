@@ -1,0 +1,64 @@
+// Package merkle is binary hash trees of a fixed height.
+//
+// A tree's height never comes from a proof, and a leaf is a hash with its own
+// domain, so a leaf can't pass for an inner node. It imports the packages of zk
+// up to machine.
+package merkle
+
+import (
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
+)
+
+// A Tree of n leaves has 2n nodes: the root is node 1, the children of node i
+// are 2i and 2i+1, and the leaves are the second half.
+type Tree []hash.Digest
+
+// Leaves is where the caller puts the leaves before Build.
+func (t Tree) Leaves() []hash.Digest { return t[len(t)/2:] }
+
+// Build computes the inner nodes.
+func (t Tree) Build() {
+	for n := len(t) / 4; n > 0; n /= 2 {
+		parallel.Ranges(n, 1<<12, func(lo, hi int) {
+			poseidon2.CompressPairs(t[n+lo:n+hi], t[2*(n+lo):2*(n+hi)])
+		})
+	}
+}
+
+// Root is the commitment.
+func (t Tree) Root() hash.Digest { return t[1] }
+
+// Level is the 2^depth nodes at that depth.
+func (t Tree) Level(depth int) []hash.Digest { return t[1<<depth : 2<<depth] }
+
+// Path lists the siblings on the way from a leaf up to the given depth.
+func (t Tree) Path(leaf, depth int) []hash.Digest {
+	var path []hash.Digest
+	for i := len(t)/2 + leaf; i >= 2<<depth; i /= 2 {
+		path = append(path, t[i^1])
+	}
+	return path
+}
+
+// Climb is the ancestor of a leaf, given its path.
+func Climb(node hash.Digest, leaf int, path []hash.Digest) hash.Digest {
+	for i, sibling := range path {
+		if leaf>>i&1 == 1 {
+			node, sibling = sibling, node
+		}
+		node = poseidon2.Compress(node, sibling)
+	}
+	return node
+}
+
+// Root is the root above one whole level of nodes, on a machine.
+func Root(m *machine.Machine, level []machine.Digest) machine.Digest {
+	if len(level) == 1 {
+		return level[0]
+	}
+	half := len(level) / 2
+	return m.Compress(Root(m, level[:half]), Root(m, level[half:]), machine.Zero)
+}

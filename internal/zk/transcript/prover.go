@@ -1,0 +1,134 @@
+// Package transcript makes the protocols non-interactive, by Fiat-Shamir.
+//
+// The state is a digest. Words are absorbed by compressing them into it, two at
+// a time, and each new state's two words may serve as challenges. It starts from
+// the key and the statement. The key fixes how many words come when, so the
+// sequence needs no framing.
+//
+// A Verifier's Read is the only way to a proof's words, except for Merkle
+// openings, which an absorbed root already binds. It imports the packages of zk
+// up to machine.
+package transcript
+
+import (
+	"runtime"
+
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
+)
+
+// A Prover writes a proof.
+type Prover struct {
+	// Proof is every word sent so far.
+	Proof []field.Ext
+
+	state   hash.Digest
+	pending []field.Ext // absorbed, and not yet compressed
+	unused  []field.Ext // of the state's words, as challenges
+}
+
+// NewProver starts a transcript that is bound to the given digests.
+func NewProver(bound ...hash.Digest) *Prover {
+	t := &Prover{state: hash.IV(hash.Transcript, len(bound))}
+	t.absorb(hash.Words(bound...))
+	return t
+}
+
+func (t *Prover) absorb(words []field.Ext) {
+	for _, w := range words {
+		if t.pending = append(t.pending, w); len(t.pending) == 2 {
+			t.step()
+		}
+	}
+}
+
+func (t *Prover) step() {
+	var block [2]field.Ext
+	copy(block[:], t.pending)
+	t.state = hash.Sum(t.state, block[:]...)
+	t.pending, t.unused = t.pending[:0], hash.Words(t.state)
+}
+
+// Send adds words to the proof, and makes every later challenge depend on them.
+func (t *Prover) Send(words ...field.Ext) {
+	t.Proof = append(t.Proof, words...)
+	t.absorb(words)
+}
+
+// SendDigest sends a digest's words.
+func (t *Prover) SendDigest(d hash.Digest) { t.Send(hash.Words(d)...) }
+
+// Open adds words to the proof that a commitment already sent binds.
+func (t *Prover) Open(words ...field.Ext) { t.Proof = append(t.Proof, words...) }
+
+// Challenge draws a word.
+func (t *Prover) Challenge() field.Ext {
+	if len(t.pending) > 0 || len(t.unused) == 0 {
+		t.step()
+	}
+	c := t.unused[0]
+	t.unused = t.unused[1:]
+	return c
+}
+
+// Challenges draws n words.
+func (t *Prover) Challenges(n int) []field.Ext {
+	c := make([]field.Ext, n)
+	for i := range c {
+		c[i] = t.Challenge()
+	}
+	return c
+}
+
+// Grind makes each attempt at the next challenge cost 2^bits hashes. It sends
+// the least nonce after which a challenge starts with that many zero bits.
+func (t *Prover) Grind(bits int) {
+	if bits == 0 {
+		return
+	}
+	if len(t.pending) > 0 {
+		t.step()
+	}
+	t.Send(field.Lift(field.New(leastNonce(t.state, bits))))
+	t.Challenge()
+}
+
+func leastNonce(state hash.Digest, bits int) uint32 {
+	const stride = 1 << 12
+	type find struct {
+		nonce uint32
+		ok    bool
+	}
+	finds := make([]find, max(1, min(runtime.GOMAXPROCS(0), 1<<bits/(4*stride))))
+	for from := uint32(0); ; from += uint32(len(finds)) * stride {
+		parallel.For(len(finds), func(i int) {
+			start := from + uint32(i)*stride
+			finds[i].nonce, finds[i].ok = poseidon2.Grind(state, bits, start, start+stride)
+		})
+		for _, f := range finds {
+			if f.ok {
+				return f.nonce
+			}
+		}
+	}
+}
+
+// Indices draws n numbers of the given number of bits. The bits are the low 24
+// of each limb of as many challenges as it takes.
+func (t *Prover) Indices(n, bits int) []int {
+	var stream []int
+	for len(stream) < n*bits {
+		for _, limb := range t.Challenge() {
+			for i := range field.TwoAdicity {
+				stream = append(stream, int(limb.Uint32()>>i&1))
+			}
+		}
+	}
+	indices := make([]int, n)
+	for i := range n * bits {
+		indices[i/bits] |= stream[i] << (i % bits)
+	}
+	return indices
+}

@@ -1,0 +1,112 @@
+package transcript
+
+import (
+	"errors"
+
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+)
+
+// ErrWork rejects a nonce that did not cost its price. The security level
+// counts on that price.
+var ErrWork = errors.New("a proof of work is missing")
+
+// A Verifier reads a proof, step for step as a Prover wrote it.
+type Verifier struct {
+	*machine.Machine
+
+	state   machine.Digest
+	pending []machine.Wire
+	unused  []machine.Wire
+}
+
+// NewVerifier starts a transcript that is bound to the given digests.
+func NewVerifier(m *machine.Machine, bound ...machine.Digest) *Verifier {
+	t := &Verifier{Machine: m, state: m.ConstDigest(hash.IV(hash.Transcript, len(bound)))}
+	t.absorb(machine.Words(bound...))
+	return t
+}
+
+func (t *Verifier) absorb(words []machine.Wire) {
+	for _, w := range words {
+		if t.pending = append(t.pending, w); len(t.pending) == 2 {
+			t.step()
+		}
+	}
+}
+
+func (t *Verifier) step() {
+	block := machine.Digest{machine.Zero, machine.Zero}
+	copy(block[:], t.pending)
+	t.state = t.Compress(t.state, block, machine.Zero)
+	t.pending, t.unused = t.pending[:0], machine.Words(t.state)
+}
+
+// Read takes n words that the prover sent.
+func (t *Verifier) Read(n int) []machine.Wire {
+	words := t.Opened(n)
+	t.absorb(words)
+	return words
+}
+
+// ReadDigest takes a digest that the prover sent.
+func (t *Verifier) ReadDigest() machine.Digest { return machine.Digest(t.Read(2)) }
+
+// Opened takes n words without absorbing them. The caller must check them
+// against a commitment.
+func (t *Verifier) Opened(n int) []machine.Wire {
+	words := make([]machine.Wire, n)
+	for i := range words {
+		words[i] = t.Input()
+	}
+	return words
+}
+
+// Challenge draws a word.
+func (t *Verifier) Challenge() machine.Wire {
+	if len(t.pending) > 0 || len(t.unused) == 0 {
+		t.step()
+	}
+	c := t.unused[0]
+	t.unused = t.unused[1:]
+	return c
+}
+
+// Challenges draws n words.
+func (t *Verifier) Challenges(n int) []machine.Wire {
+	c := make([]machine.Wire, n)
+	for i := range c {
+		c[i] = t.Challenge()
+	}
+	return c
+}
+
+// Grind checks the prover's proof of work.
+func (t *Verifier) Grind(bits int) {
+	if bits == 0 {
+		return
+	}
+	if len(t.pending) > 0 {
+		t.step()
+	}
+	t.Read(1)
+	for _, bit := range t.LowBits(t.Challenge(), 0)[:bits] {
+		t.AssertEqual(bit, machine.Zero, ErrWork)
+	}
+}
+
+// Indices draws n numbers, each as its bits, least first.
+func (t *Verifier) Indices(n, bits int) [][]machine.Wire {
+	var stream []machine.Wire
+	for len(stream) < n*bits {
+		c := t.Challenge()
+		for limb := 0; limb < 4 && len(stream) < n*bits; limb++ {
+			stream = append(stream, t.LowBits(c, limb)...)
+		}
+	}
+	indices := make([][]machine.Wire, n)
+	for i := range indices {
+		indices[i] = stream[i*bits : (i+1)*bits : (i+1)*bits]
+	}
+	return indices
+}
