@@ -22,14 +22,15 @@ type Native struct {
 	err     error
 }
 
-// NewNative returns a backend whose Input reads from input.
-func NewNative(input []field.Ext) *Native {
-	return &Native{Values: append(make([]field.Ext, 0, 4*len(input)), Constants[:]...), input: input}
+// NewNative returns a backend whose Input reads from input, with room for so many
+// wires.
+func NewNative(input []field.Ext, wires int) *Native {
+	return &Native{Values: append(make([]field.Ext, 0, wires), Constants[:]...), input: input}
 }
 
 // Check runs a verifier on a proof and returns its first failure.
 func Check(proof []field.Ext, verify func(*Machine)) error {
-	n := NewNative(proof)
+	n := NewNative(proof, 4*len(proof))
 	verify(New(n))
 	return n.Err()
 }

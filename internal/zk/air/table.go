@@ -1,0 +1,82 @@
+// Package air proves that every row of a table satisfies some polynomial
+// constraints of degree at most three, by one sum-check.
+//
+// A constraint is data: a coefficient for each product of columns. The prover
+// and the verifier both work from it, so they can't disagree about what is
+// checked. No constraint has a constant term, so rows of zeros pad a table.
+//
+// The package imports those of zk up to sumcheck.
+package air
+
+import (
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+)
+
+const degree = 3
+
+// A Poly is a coefficient for each of a table's monomials. Missing ones are zero.
+type Poly []field.Elem
+
+// A Table is a number of columns and their constraints.
+type Table struct {
+	Columns     int
+	monomials   [][]int
+	constraints []Poly
+}
+
+// NewTable returns a table without constraints. Its first monomials are the
+// columns themselves.
+func NewTable(columns int) *Table {
+	t := &Table{Columns: columns}
+	for c := range columns {
+		t.monomials = append(t.monomials, []int{c})
+	}
+	return t
+}
+
+// Product is the product of one, two or three columns.
+func (t *Table) Product(columns ...int) Poly {
+	if len(columns) < 1 || len(columns) > degree {
+		panic("air: a monomial has one to three factors")
+	}
+	i := slices.IndexFunc(t.monomials, func(m []int) bool { return slices.Equal(m, columns) })
+	if i < 0 {
+		i, t.monomials = len(t.monomials), append(t.monomials, columns)
+	}
+	p := make(Poly, i+1)
+	p[i] = field.One
+	return p
+}
+
+// AddScaled is p + k·q.
+func (p Poly) AddScaled(k field.Elem, q Poly) Poly {
+	sum := make(Poly, max(len(p), len(q)))
+	copy(sum, p)
+	for i, c := range q {
+		if c != 0 {
+			sum[i] = sum[i].Add(c.Mul(k))
+		}
+	}
+	return sum
+}
+
+// Add is p + q.
+func (p Poly) Add(q Poly) Poly { return p.AddScaled(field.One, q) }
+
+// Sub is p - q.
+func (p Poly) Sub(q Poly) Poly { return p.AddScaled(field.One.Neg(), q) }
+
+// AssertEqual requires p = q in every row.
+func (t *Table) AssertEqual(p, q Poly) { t.constraints = append(t.constraints, p.Sub(q)) }
+
+// Constraints counts the assertions.
+func (t *Table) Constraints() int { return len(t.constraints) }
+
+// A Linear is Σ Coefs[i]·column(Columns[i]). The sum-check can take claims about
+// such combinations along at no cost.
+type Linear[T any] struct {
+	Columns []int
+	Coefs   []T
+}

@@ -1,0 +1,160 @@
+// Package circuit proves that a straight-line program on a machine.Machine ran
+// without failing. Its verifier is itself such a program, which is all that
+// recursion takes.
+//
+// A circuit is two tables, one of hashes and one of gates. Every cell that holds
+// a wire has the wire's address in the key, and one sum of fractions, the bus,
+// makes the cells with one address agree. Wires that are asserted equal simply
+// share an address. The one public input is a digest.
+//
+// The package imports the rest of zk.
+package circuit
+
+import (
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+)
+
+type opcode uint8
+
+const (
+	opInput opcode = iota
+	opHint
+	opGate
+	opCompress
+	opAssert
+)
+
+type hintOp struct {
+	hint machine.Hint
+	of   machine.Wire
+}
+
+type assertion struct {
+	a, b   machine.Wire
+	reason error
+}
+
+// The wires of a row, in the order of its cells on the bus.
+type (
+	gateRow [4]machine.Wire // a, b, c and the result
+	hashRow [7]machine.Wire // left, right, the result, and swap
+)
+
+// A Circuit is a recorded program.
+type Circuit struct {
+	ops        []opcode
+	hints      []hintOp
+	gates      []gateRow
+	gateKs     []field.Ext
+	hashes     []hashRow
+	assertions []assertion
+	wires      int
+
+	// exposed are the wires whose values the bus gets from outside the tables:
+	// the public ones, and then the feeds'. Their addresses are 0, 1, 2, ….
+	exposed []machine.Wire
+	feeds   []Feed
+}
+
+// publicWires counts the machine's constants and the public digest.
+const publicWires = len(machine.Constants) + 2
+
+// Record runs a program and keeps what it did. The program gets the words of the
+// feeds, by feed and row, and returns the public digest.
+func Record(feeds []Feed, program func(m *machine.Machine, fed [][][]machine.Wire) machine.Digest) *Circuit {
+	c := &Circuit{wires: len(machine.Constants), feeds: feeds}
+	c.exposed = []machine.Wire{machine.Zero, machine.One, machine.Ones, 0, 0}
+	m := machine.New(recorder{c})
+	m.MulAdd(machine.Ones, machine.One, machine.Zero) // so that each has a cell
+
+	fed := make([][][]machine.Wire, len(feeds))
+	for i, f := range feeds {
+		fed[i] = make([][]machine.Wire, f.Rows)
+		for k := range fed[i] {
+			fed[i][k] = make([]machine.Wire, f.words())
+		}
+		for j := range f.words() {
+			for k := range f.Rows {
+				fed[i][k][j] = m.Input()
+				c.exposed = append(c.exposed, fed[i][k][j])
+			}
+		}
+	}
+	for i, w := range program(m, fed) {
+		c.exposed[len(machine.Constants)+i] = m.Mul(w, machine.One) // a wire of its own
+	}
+	return c
+}
+
+// Size counts the rows of the two tables.
+func (c *Circuit) Size() (hashes, gates int) { return len(c.hashes), len(c.gates) }
+
+// Run computes every wire from the feeds and the program's input. If the program
+// fails, it returns the reason, and the wires too: no proof of them will verify.
+func (c *Circuit) Run(feeds []Fed, input []field.Ext) ([]field.Ext, error) {
+	var words []field.Ext
+	for i, f := range c.feeds {
+		words = append(words, f.pack(feeds[i])...)
+	}
+	n := machine.NewNative(append(words, input...), c.wires)
+	c.replay(n)
+	return n.Values, n.Err()
+}
+
+// replay repeats the program on b, which numbers its wires as the recorder did.
+func (c *Circuit) replay(b machine.Backend) {
+	var next [opAssert + 1]int
+	for _, op := range c.ops {
+		i := next[op]
+		next[op]++
+		switch op {
+		case opInput:
+			b.Input()
+		case opHint:
+			b.Hint(c.hints[i].hint, c.hints[i].of)
+		case opGate:
+			g := &c.gates[i]
+			b.Gate(c.gateKs[i], g[0], g[1], g[2])
+		case opCompress:
+			h := &c.hashes[i]
+			b.Compress(machine.Digest(h[0:2]), machine.Digest(h[2:4]), h[6])
+		case opAssert:
+			a := &c.assertions[i]
+			b.AssertEqual(a.a, a.b, a.reason)
+		}
+	}
+}
+
+// recorder is the machine.Backend that writes a Circuit.
+type recorder struct{ *Circuit }
+
+func (r recorder) emit(op opcode, results int) machine.Wire {
+	r.ops = append(r.ops, op)
+	r.wires += results
+	return machine.Wire(r.wires - results)
+}
+
+func (r recorder) Input() machine.Wire { return r.emit(opInput, 1) }
+
+func (r recorder) Hint(h machine.Hint, a machine.Wire) machine.Wire {
+	r.hints = append(r.hints, hintOp{h, a})
+	return r.emit(opHint, 1)
+}
+
+func (r recorder) Gate(k field.Ext, a, b, c machine.Wire) machine.Wire {
+	out := r.emit(opGate, 1)
+	r.gates, r.gateKs = append(r.gates, gateRow{a, b, c, out}), append(r.gateKs, k)
+	return out
+}
+
+func (r recorder) Compress(left, right machine.Digest, swap machine.Wire) machine.Digest {
+	out := r.emit(opCompress, 2)
+	r.hashes = append(r.hashes, hashRow{left[0], left[1], right[0], right[1], out, out + 1, swap})
+	return machine.Digest{out, out + 1}
+}
+
+func (r recorder) AssertEqual(a, b machine.Wire, reason error) {
+	r.assertions = append(r.assertions, assertion{a, b, reason})
+	r.emit(opAssert, 0)
+}

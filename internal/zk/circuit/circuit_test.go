@@ -1,0 +1,166 @@
+package circuit
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/soundness"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+)
+
+var goal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 300}
+
+var errSample = errors.New("the sample's assertion")
+
+func fit(c *Circuit) Shape {
+	s := Shape{Feeds: c.feeds}
+	s.Hashes, s.Gates = c.Size()
+	s.Opening, _ = goal.Tune(s.Layouts(goal.Height(s.Layouts))...)
+	return s
+}
+
+func randomWords(n int) []field.Ext {
+	r := rand.New(rand.NewPCG(1, uint64(n)))
+	words := make([]field.Ext, n)
+	for i := range words {
+		for limb := range 4 {
+			words[i][limb] = field.New(r.Uint32())
+		}
+	}
+	return words
+}
+
+func (c *Circuit) public(values []field.Ext) hash.Digest {
+	return hash.FromWords(values[c.exposed[3]], values[c.exposed[4]])
+}
+
+func check(k Key, public hash.Digest, proof []field.Ext, fed ...hash.Digest) error {
+	return machine.Check(proof, func(m *machine.Machine) {
+		var roots []machine.Digest
+		for _, d := range fed {
+			roots = append(roots, m.ConstDigest(d))
+		}
+		k.Verify(m, m.ConstDigest(public), roots...)
+	})
+}
+
+// sample uses everything that a machine can do. Its third input must be the
+// product of the first two.
+func sample(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+	a, b, product := m.Input(), m.Input(), m.Input()
+	m.AssertEqual(m.Mul(a, b), product, errSample)
+	d := machine.Digest{m.Div(a, b), product}
+	for _, bit := range m.LowBits(a, 2) {
+		d = m.Compress(d, machine.Digest{a, b}, bit)
+	}
+	return d
+}
+
+func sampleInput() []field.Ext {
+	in := randomWords(2)
+	return append(in, in[0].Mul(in[1]))
+}
+
+func mustProve(t testing.TB, c *Circuit, s Shape, feeds []Fed, values []field.Ext) []field.Ext {
+	t.Helper()
+	proof, err := c.Prove(t.Context(), s, feeds, values)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return proof
+}
+
+func TestRecursion(t *testing.T) {
+	c, input := Record(nil, sample), sampleInput()
+	for level := range 3 {
+		values, err := c.Run(nil, input)
+		if err != nil {
+			t.Fatal(level, err)
+		}
+		key, public := c.Key(fit(c)), c.public(values)
+		proof := mustProve(t, c, key.Shape, nil, values)
+		if err := check(key, public, proof); err != nil {
+			t.Fatal(level, err)
+		}
+		if p, err := key.Profile(); err != nil || p.Bits() < soundness.Target {
+			t.Fatal(level, p.Bits(), err)
+		}
+		t.Logf("level %d: %+v, %d words", level, key.Shape, len(proof))
+
+		input = append(hash.Words(public), proof...)
+		c = Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+			public := m.InputDigest()
+			key.Verify(m, public)
+			return public
+		})
+	}
+}
+
+func TestFailedAssertion(t *testing.T) {
+	c := Record(nil, sample)
+	values, err := c.Run(nil, randomWords(3))
+	if err != errSample {
+		t.Fatal(err)
+	}
+	key := c.Key(fit(c))
+	if err := check(key, c.public(values), mustProve(t, c, key.Shape, nil, values)); err != ErrBus {
+		t.Fatal(err)
+	}
+}
+
+func TestAnotherPublicInput(t *testing.T) {
+	c := Record(nil, sample)
+	values, _ := c.Run(nil, sampleInput())
+	key := c.Key(fit(c))
+	for limb := range 8 {
+		var memory arena.Arena
+		public := c.public(values)
+		public[limb] = public[limb].Add(field.One)
+		proof, _ := c.prove(t.Context(), &memory, key.Shape, nil, c.witness(&memory, key.Shape, values), public)
+		memory.Release()
+		if err := check(key, public, proof); err != ErrBus {
+			t.Errorf("limb %d: %v", limb, err)
+		}
+	}
+}
+
+// Every column of the witness, in a row that swaps and in one that doesn't, is
+// changed by one, and the prover then does its best.
+func TestNoCellIsUnconstrained(t *testing.T) {
+	c := Record(nil, sample)
+	values, _ := c.Run(nil, sampleInput())
+	key, public := c.Key(fit(c)), c.public(values)
+	rows := [len(tables)]map[field.Ext]int{hashes: {}, gates: {}}
+	for i, row := range c.hashes {
+		rows[hashes][values[row[6]]] = i
+	}
+	for i, k := range c.gateKs[:8] {
+		rows[gates][k] = i
+	}
+	if len(rows[hashes]) != 2 {
+		t.Fatal("the sample must hash both ways")
+	}
+	for table := range tables {
+		for _, row := range rows[table] {
+			for column := range tables[table].witness {
+				t.Run(fmt.Sprintf("table %d row %d column %d", table, row, column), func(t *testing.T) {
+					t.Parallel()
+					var memory arena.Arena
+					defer memory.Release()
+					witness := c.witness(&memory, key.Shape, values)
+					witness[table][column][row] = witness[table][column][row].Add(field.One)
+					proof, _ := c.prove(t.Context(), &memory, key.Shape, nil, witness, public)
+					if check(key, public, proof) == nil {
+						t.Error("accepted")
+					}
+				})
+			}
+		}
+	}
+}

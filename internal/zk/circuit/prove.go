@@ -1,0 +1,99 @@
+package circuit
+
+import (
+	"context"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/zk/air"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/logup"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+	"github.com/sliceproof/sliceproof/internal/zk/transcript"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+)
+
+// Prove proves that the wires' values, from Run, satisfy the circuit. It checks
+// nothing, and fails only if ctx ends.
+func (c *Circuit) Prove(ctx context.Context, s Shape, feeds []Fed, values []field.Ext) ([]field.Ext, error) {
+	var memory arena.Arena
+	defer memory.Release()
+	public := c.exposed[len(machine.Constants):]
+	return c.prove(ctx, &memory, s, feeds, c.witness(&memory, s, values), hash.FromWords(values[public[0]], values[public[1]]))
+}
+
+func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds []Fed, witness trace, public hash.Digest) ([]field.Ext, error) {
+	l := s.layout(s.Opening.LogRows)
+	wiring, key := c.commitWiring(memory, s)
+	matrices := []*whir.Matrix{keyMatrix: key, witnessMatrix: witness.matrix(memory, l.matrices[witnessMatrix], l.witness)}
+	bound := []hash.Digest{Key{s, key.Root()}.digest(), public}
+	for _, part := range slices.Concat(feeds...) {
+		matrices, bound = append(matrices, part.Matrix), append(bound, part.Matrix.Root())
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+
+	t := transcript.NewProver(bound...)
+	counts := logup.Elems(countBytes(feeds))
+	if len(feeds) > 0 {
+		matrices[witnessMatrix].FillFlat(l.byteCounts.Block, counts)
+	}
+	t.SendDigest(matrices[witnessMatrix].Commit(s.Opening.Oracles[0].LogRate))
+	opening := whir.NewProver(t, memory, matrices...)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+
+	// The bus. A cell's fingerprint is address + β·word.
+	t.Grind(s.busGrind())
+	alpha, beta := t.Challenge(), t.Challenge()
+	coefs := []field.Ext{field.ExtOne}
+	for limb := range 4 {
+		coefs = append(coefs, beta.Mul(poly.Basis(limb)))
+	}
+	var all trace
+	var lists []logup.List
+	for i, table := range tables {
+		all[i] = slices.Concat(witness[i], wiring[i])
+		for cell := range table.cells {
+			fingerprint := table.fingerprint(cell)
+			list := logup.List{Len: s.rows()[i], Coefs: coefs[:len(fingerprint)], Weights: logup.Elems(all[i][table.weight(cell)])}
+			for _, column := range fingerprint {
+				list.Columns = append(list.Columns, logup.Elems(all[i][column]))
+			}
+			lists = append(lists, list)
+		}
+	}
+	points := logup.Prove(t, alpha, append(lists, feedLists(s.Feeds, feeds, coefs, counts)...))
+
+	// The tables, with what the bus left to check of them.
+	for i, table := range tables {
+		var linears []air.Linear[field.Ext]
+		for cell := range table.cells {
+			linears = append(linears, cellLinears(table, cell, coefs)...)
+		}
+		point := table.constraints().Prove(t, points[0], all[i], linears)
+		for _, ref := range []whir.Ref{l.witness[i], l.key[i]} {
+			opening.Evaluate(ref, point, t.Challenges(poly.Vars(ref.Outer)))
+		}
+		points = points[len(table.cells):]
+	}
+	proveFeeds(t, opening, s.Feeds, l, feeds, points)
+
+	opening.Open(s.Opening)
+	return t.Proof, ctx.Err()
+}
+
+// fingerprint lists the columns that make up a cell's fingerprint.
+func (t table) fingerprint(cell int) []int { return append([]int{t.address(cell)}, t.cells[cell]...) }
+
+// cellLinears is a cell's fingerprint and its weight. coefs starts with one.
+func cellLinears[T any](t table, cell int, coefs []T) []air.Linear[T] {
+	return []air.Linear[T]{
+		{Columns: t.fingerprint(cell), Coefs: coefs},
+		{Columns: []int{t.weight(cell)}, Coefs: coefs},
+	}
+}

@@ -1,0 +1,119 @@
+package circuit
+
+import (
+	"encoding/json"
+
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/logup"
+	"github.com/sliceproof/sliceproof/internal/zk/soundness"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+)
+
+// A Shape is all that a verifier knows of a circuit, but for its wiring. A circuit
+// with fewer rows is padded.
+type Shape struct {
+	Hashes  int         `json:"hashes"`
+	Gates   int         `json:"gates"`
+	Feeds   []Feed      `json:"feeds,omitempty"`
+	Opening whir.Params `json:"opening"`
+}
+
+// A Key verifies the proofs of one circuit.
+type Key struct {
+	Shape
+	// Wiring is the commitment to the key's columns.
+	Wiring hash.Digest
+}
+
+// digest starts the transcript, so that no challenge is drawn before every count
+// and the whole wiring are fixed.
+func (k Key) digest() hash.Digest {
+	shape, err := json.Marshal(k.Shape)
+	if err != nil {
+		panic(err)
+	}
+	wiring := hash.Bytes(k.Wiring)
+	return hash.Text("circuit key", shape, wiring[:])
+}
+
+// The matrices of a proof, in the order of opening. The feeds' follow.
+const (
+	keyMatrix = iota
+	witnessMatrix
+)
+
+// A layout says where everything is committed.
+type layout struct {
+	matrices     []whir.Layout
+	key, witness [len(tables)]whir.Ref
+	byteCounts   whir.Ref     // how often each byte is fed
+	fed          [][]whir.Ref // by feed and part
+}
+
+func (s Shape) rows() [len(tables)]int { return [...]int{hashes: s.Hashes, gates: s.Gates} }
+
+func (s Shape) layout(logRows int) layout {
+	l := layout{matrices: []whir.Layout{{LogRows: logRows}, {LogRows: logRows}}}
+	add := func(matrix, inner, outer int) whir.Ref {
+		return whir.Ref{Matrix: matrix, Block: l.matrices[matrix].Add(inner, outer)}
+	}
+	for i, rows := range s.rows() {
+		l.key[i], l.witness[i] = add(keyMatrix, rows, tables[i].key), add(witnessMatrix, rows, tables[i].witness)
+	}
+	if len(s.Feeds) > 0 {
+		l.byteCounts = add(witnessMatrix, byteValues, 1)
+	}
+	for _, f := range s.Feeds {
+		var parts []whir.Ref
+		for _, width := range f.Widths {
+			matrix, block := whir.Alone(logRows, f.Rows, width)
+			parts = append(parts, whir.Ref{Matrix: len(l.matrices), Block: block})
+			l.matrices = append(l.matrices, matrix)
+		}
+		l.fed = append(l.fed, parts)
+	}
+	return l
+}
+
+// Layouts is the matrices that a proof would open, were they of the given height.
+func (s Shape) Layouts(logRows int) []whir.Layout { return s.layout(logRows).matrices }
+
+// lists is the sums of fractions: one for each cell of each table, for each feed
+// one of its words and one of each part's bytes, and last the table of bytes.
+func (s Shape) lists() (lists []logup.Shape) {
+	for i, rows := range s.rows() {
+		for range tables[i].cells {
+			lists = append(lists, logup.Shape{Len: rows, Weighted: true})
+		}
+	}
+	for _, f := range s.Feeds {
+		lists = append(lists, logup.Shape{Len: f.words() * f.Rows})
+		for _, width := range f.Widths {
+			lists = append(lists, logup.Shape{Len: width * f.Rows})
+		}
+	}
+	if len(s.Feeds) > 0 {
+		lists = append(lists, logup.Shape{Len: byteValues, Weighted: true})
+	}
+	return lists
+}
+
+// Profile is what the soundness of a proof depends on. It fails if the bus is too
+// long to be sound at all.
+func (s Shape) Profile() (soundness.Profile, error) {
+	words := 0
+	for _, l := range s.Layouts(s.Opening.LogRows) {
+		words += l.Words()
+	}
+	lists := s.lists()
+	fractions, err := logup.Fractions(append(lists, logup.Shape{Len: publicWires}))
+	// The longest random combinations: of a table's constraints and claims, of
+	// the trees' two claims each, and of the claims opened.
+	degree := hashWitness + 2*len(lists)
+	return soundness.New(s.Opening, words, fractions, degree), err
+}
+
+func (s Shape) busGrind() int {
+	p, _ := s.Profile()
+	return p.LookupGrind
+}

@@ -1,0 +1,69 @@
+package circuit
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/zk/air"
+	"github.com/sliceproof/sliceproof/internal/zk/logup"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+	"github.com/sliceproof/sliceproof/internal/zk/transcript"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+)
+
+var (
+	// ErrBus rejects a run in which a wire has two values. That is also how a
+	// failed assertion, or another public input, shows.
+	ErrBus = errors.New("the circuit's wires do not agree")
+	// ErrColumns rejects a table other than the committed one.
+	ErrColumns = errors.New("a table's columns are not the committed ones")
+)
+
+// Verify checks a proof that the circuit with this key ran to the public digest.
+// fed is the commitments to the parts of its feeds.
+func (k Key) Verify(m *machine.Machine, public machine.Digest, fed ...machine.Digest) {
+	l := k.layout(k.Opening.LogRows)
+	t := transcript.NewVerifier(m, slices.Concat([]machine.Digest{m.ConstDigest(k.digest()), public}, fed)...)
+	roots := append([]machine.Digest{keyMatrix: m.ConstDigest(k.Wiring), witnessMatrix: t.ReadDigest()}, fed...)
+	commitments := make([]whir.Commitment, len(l.matrices))
+	for i, matrix := range l.matrices {
+		commitments[i] = whir.Commitment{Root: roots[i], Words: matrix.Words()}
+	}
+	opening := whir.NewVerifier(t, commitments...)
+
+	// The bus. The verifier itself adds the fractions of the public wires.
+	t.Grind(k.busGrind())
+	alpha, beta := t.Challenge(), t.Challenge()
+	coefs := []machine.Wire{machine.One}
+	for limb := range 4 {
+		coefs = append(coefs, t.Mul(beta, t.Basis(limb)))
+	}
+	results := logup.Verify(t, alpha, k.lists())
+	bus := machine.Zero
+	for address, w := range [publicWires]machine.Wire{machine.Zero, machine.One, machine.Ones, public[0], public[1]} {
+		bus = t.Add(bus, t.Div(machine.One, t.Sub(alpha, t.MulAdd(beta, w, t.Int(address)))))
+	}
+
+	// The tables, with what the bus left to check of them. A table's lists are
+	// equally long, so they end at one point, which serves the constraints too.
+	for i, table := range tables {
+		var linears []air.Linear[machine.Wire]
+		var claimed []machine.Wire
+		for cell, r := range results[:len(table.cells)] {
+			bus = t.Add(bus, r.Sum)
+			linears, claimed = append(linears, cellLinears(table, cell, coefs)...), append(claimed, r.Fingerprint, r.Weight)
+		}
+		point, columns := table.constraints().Verify(t, results[0].Point, linears, claimed)
+		for _, ref := range []whir.Ref{l.witness[i], l.key[i]} {
+			which := t.Challenges(poly.Vars(ref.Outer))
+			t.AssertEqual(opening.Evaluate(ref, point, which), t.Evaluate(columns[:ref.Outer], which), ErrColumns)
+			columns = columns[ref.Outer:]
+		}
+		results = results[len(table.cells):]
+	}
+	bus = t.Add(bus, verifyFeeds(t, opening, k.Feeds, l, beta, results))
+	t.AssertEqual(bus, machine.Zero, ErrBus)
+
+	opening.Open(k.Opening)
+}

@@ -1,0 +1,27 @@
+package whir
+
+import (
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+)
+
+// Alone lays out a matrix that holds one block.
+func Alone(logRows, inner, outer int) (Layout, Block) {
+	l := Layout{LogRows: logRows}
+	b := l.Add(inner, outer)
+	return l, b
+}
+
+// FillFlat is Fill from a source that has the block's lines one after another.
+func (m *Matrix) FillFlat(b Block, source func(dst []field.Elem, offset int)) {
+	m.Fill(b, func(dst []field.Elem, line, offset int) { source(dst, line*b.Inner+offset) })
+}
+
+// CommitAlone commits to a matrix that holds one block.
+func CommitAlone(memory *arena.Arena, p Params, inner, outer int, source func(dst []field.Elem, offset int)) *Matrix {
+	l, b := Alone(p.LogRows, inner, outer)
+	m := NewMatrix(memory, l)
+	m.FillFlat(b, source)
+	m.Commit(p.Oracles[0].LogRate)
+	return m
+}

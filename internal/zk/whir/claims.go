@@ -1,0 +1,196 @@
+package whir
+
+import (
+	"errors"
+
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+	"github.com/sliceproof/sliceproof/internal/zk/sumcheck"
+	"github.com/sliceproof/sliceproof/internal/zk/transcript"
+)
+
+// ErrClaim rejects values that are not those of the committed blocks.
+var ErrClaim = errors.New("a claimed evaluation is not that of the committed data")
+
+// A Ref names a block of one of the matrices that are opened together.
+type Ref struct {
+	Matrix int
+	Block
+}
+
+// A Prover collects evaluations of some matrices, and then proves them all.
+type Prover struct {
+	t        *transcript.Prover
+	memory   *arena.Arena
+	matrices []*Matrix
+	claims   []sumcheck.Product // eq(row point, ·), and the weighted columns
+}
+
+// NewProver starts on matrices whose roots t is already bound to.
+func NewProver(t *transcript.Prover, memory *arena.Arena, matrices ...*Matrix) *Prover {
+	return &Prover{t: t, memory: memory, matrices: matrices}
+}
+
+// Evaluate sends the value of a block's multilinear extension at a point.
+func (p *Prover) Evaluate(ref Ref, inner, outer []field.Ext) {
+	row, inner, outer := locate(ref.Block, inner, outer, field.Ext{})
+	innerTiles, outerTiles := ref.tiles()
+	var weights []field.Ext
+	innerWeights := poly.Eq(inner)[:innerTiles]
+	for _, o := range poly.Eq(outer)[:outerTiles] {
+		for _, i := range innerWeights {
+			weights = append(weights, o.Mul(i))
+		}
+	}
+	claim := sumcheck.Product{
+		A: p.eq(row),
+		B: combine(p.memory, p.matrices[ref.Matrix].columns[ref.firstColumn:][:len(weights)], weights),
+	}
+	p.t.Send(field.Dot(claim.A, claim.B))
+	p.claims = append(p.claims, claim)
+}
+
+func (p *Prover) eq(point []field.Ext) field.Vec {
+	v := arena.Make[field.Pack](p.memory, poly.Packs(len(point)))
+	poly.EqInto(v, point, field.ExtOne)
+	return v
+}
+
+// A Commitment is the verifier's side of a Matrix.
+type Commitment struct {
+	Root  machine.Digest
+	Words int
+}
+
+// A Verifier collects claimed evaluations. None is to be believed before Open.
+type Verifier struct {
+	t           *transcript.Verifier
+	commitments []Commitment
+	claims      []claim
+}
+
+// A claim is that Σ weights[j]·column(firstColumn+j) has some value at a point.
+type claim struct {
+	matrix, firstColumn int
+	weights, point      []machine.Wire
+	value               machine.Wire
+}
+
+// NewVerifier starts on commitments that t is already bound to.
+func NewVerifier(t *transcript.Verifier, commitments ...Commitment) *Verifier {
+	return &Verifier{t: t, commitments: commitments}
+}
+
+// Evaluate reads the value of a block's multilinear extension at a point.
+func (v *Verifier) Evaluate(ref Ref, inner, outer []machine.Wire) machine.Wire {
+	row, inner, outer := locate(ref.Block, inner, outer, machine.Zero)
+	innerTiles, outerTiles := ref.tiles()
+	c := claim{matrix: ref.Matrix, firstColumn: ref.firstColumn, point: row, value: v.t.Read(1)[0]}
+	innerWeights := v.t.EqTable(inner, innerTiles)
+	for _, o := range v.t.EqTable(outer, outerTiles) {
+		for _, i := range innerWeights {
+			c.weights = append(c.weights, v.t.Mul(o, i))
+		}
+	}
+	v.claims = append(v.claims, c)
+	return c.value
+}
+
+// Opening takes three steps.
+//
+//  1. A sum-check moves every claim to one point z, where the prover sends the
+//     value of every column.
+//  2. Four columns f0…f3 are one column of words, F = Σ X^k·fk. The Frobenius map σ
+//     fixes the fk's coefficients, so F(σ^i z) = Σ X^k·σ^i(fk(z)), and these four
+//     values of F determine the four fk(z). From here on the verifier handles
+//     whole words, which costs it a quarter of what single elements would.
+//  3. The columns of words are folded into one polynomial, whose four values
+//     are left to WHIR.
+
+// Open proves every evaluation sent.
+func (p *Prover) Open(params Params) {
+	t := p.t
+	for j, power := range poly.Powers(t.Challenge(), len(p.claims)) {
+		field.Scale(p.claims[j].A, p.claims[j].A, power)
+	}
+	z := sumcheck.ProveProducts(t, p.claims, params.LogRows, 0)
+
+	var columns [][]field.Elem
+	var places []int // of the columns in the rows of all matrices, side by side
+	words := 0
+	for _, m := range p.matrices {
+		for j, column := range m.columns {
+			columns, places = append(columns, column), append(places, 4*words+j)
+		}
+		words += m.words()
+	}
+	eq := p.eq(z)
+	values := make([]field.Ext, 4*words)
+	parallel.Ranges(len(columns), max(1, 1<<18>>params.LogRows), func(lo, hi int) {
+		for j := lo; j < hi; j++ {
+			values[places[j]] = field.DotBase(eq, columns[j])
+		}
+	})
+	t.Send(values...)
+
+	t.Grind(params.Oracles[0].FoldGrind)
+	fold := poly.Eq(t.Challenges(poly.Vars(words)))
+	coefs := make([]field.Ext, len(columns))
+	for j, place := range places {
+		coefs[j] = fold[place/4].Mul(poly.Basis(place % 4))
+	}
+	points := [][]field.Ext{z}
+	for i := range 3 {
+		points = append(points, make([]field.Ext, len(z)))
+		for j := range z {
+			points[i+1][j] = points[i][j].Frobenius()
+		}
+	}
+	p.prove(params, combine(p.memory, columns, coefs), points)
+}
+
+// Open checks every evaluation read.
+func (v *Verifier) Open(params Params) {
+	t := v.t
+	batch := t.Challenge()
+	terms := make([]machine.Wire, len(v.claims))
+	for j, c := range v.claims {
+		terms[j] = c.value
+	}
+	z, sum := sumcheck.VerifyProducts(t, t.Horner(terms, batch), params.LogRows, 0)
+
+	var values []machine.Wire
+	starts := make([]int, len(v.commitments))
+	for i, c := range v.commitments {
+		starts[i] = len(values)
+		values = append(values, t.Read(4*c.Words)...)
+	}
+	for j, c := range v.claims {
+		terms[j] = t.Mul(t.Eq(c.point, z), t.Dot(c.weights, values[starts[c.matrix]+c.firstColumn:]))
+	}
+	t.AssertEqual(t.Horner(terms, batch), sum, ErrClaim)
+
+	words := len(values) / 4
+	t.Grind(params.Oracles[0].FoldGrind)
+	fold := t.EqTable(t.Challenges(poly.Vars(words)), words)
+	var conjugates []constraint
+	sigma := machine.Constants[machine.Ones] // σ^i multiplies each limb by a constant
+	for range 4 {
+		c := constraint{value: machine.Zero}
+		for _, coordinate := range z {
+			c.point = append(c.point, t.Gate(sigma, coordinate, machine.One, machine.Zero))
+		}
+		for j, weight := range fold {
+			word := machine.Zero
+			for k := range 4 {
+				word = t.Gate(sigma, values[4*j+k], t.Basis(k), word)
+			}
+			c.value = t.MulAdd(weight, word, c.value)
+		}
+		conjugates, sigma = append(conjugates, c), sigma.Frobenius()
+	}
+	v.verify(params, fold, conjugates)
+}

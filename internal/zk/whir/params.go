@@ -1,0 +1,111 @@
+package whir
+
+import (
+	"math"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+)
+
+// Params fixes every count in an opening.
+type Params struct {
+	LogRows int `json:"log_rows"`
+	// The first oracle is the committed matrices. The fold of the last is sent
+	// in the clear.
+	Oracles []Oracle `json:"oracles"`
+}
+
+// A Code is a Reed-Solomon code, and how far from it a word counts as close.
+type Code struct {
+	LogRate int `json:"log_rate"` // ρ = 2^-LogRate
+	// Johnson is zero for the unique decoding radius (1-ρ)/2. Otherwise it is the
+	// m in the radius 1 - √ρ·(1 + 1/2m), which lies within the Johnson bound.
+	Johnson int `json:"johnson"`
+}
+
+// An Oracle is one round's commitment, and how it is tested.
+type Oracle struct {
+	Code
+	Fold       int `json:"fold"`       // variables folded away; unused for the first oracle
+	FoldGrind  int `json:"fold_grind"` // bits of work before each folding challenge
+	Queries    int `json:"queries"`    // a multiple of 2^Strata
+	Strata     int `json:"strata"`
+	QueryGrind int `json:"query_grind"`
+}
+
+// after is the oracle that follows the i-th, whose fold has so many variables.
+// After the last, all of them are folded, and there is nothing to grind for.
+func (p Params) after(i, vars int) Oracle {
+	if i+1 < len(p.Oracles) {
+		return p.Oracles[i+1]
+	}
+	return Oracle{Fold: vars}
+}
+
+// FieldBits is the logarithm of the size of the field of challenges.
+var FieldBits = 4 * math.Log2(field.P)
+
+func (c Code) rate() float64 { return math.Ldexp(1, -c.LogRate) }
+
+// ListBits is the logarithm of how many codewords can be close to one word. Until
+// the opening, a cheat may still choose among them, so every earlier error is
+// that many times greater.
+func (c Code) ListBits() float64 {
+	if c.Johnson == 0 {
+		return 0
+	}
+	return math.Log2(float64(c.Johnson) / c.rate()) // the Johnson bound, 1/(2η√ρ)
+}
+
+// queryBits is what one query of so many random bits is worth. Twenty-four bits
+// from a field element take no value more than 128/127 times too often.
+func (c Code) queryBits(indexBits int) float64 {
+	agreement := (1 + c.rate()) / 2
+	if c.Johnson > 0 {
+		agreement = math.Sqrt(c.rate()) * (1 + 0.5/float64(c.Johnson))
+	}
+	return -math.Log2(agreement) - bias*float64(indexBits)/field.TwoAdicity
+}
+
+var bias = math.Log2(128.0 / 127)
+
+// foldBits bounds the chance that one of so many folds by a challenge each breaks
+// mutual correlated agreement for messages of 2^logRows, or lets a wrong member of
+// the list through a polynomial check of degree two. The bounds are Theorem 1.2 of
+// ePrint 2020/654 with Lemma 4.10 of WHIR, and Theorems 4.2 and 4.6 of ePrint 2025/2055.
+func (c Code) foldBits(logRows, folds int) float64 {
+	n := math.Ldexp(1, logRows+c.LogRate)
+	bad := n
+	if c.Johnson > 0 {
+		// The theorem's ρ is degree over length.
+		m, rho := float64(c.Johnson)+0.5, c.rate()-1/n
+		bad = (2*math.Pow(m, 5)+3*m*rho)/(3*math.Pow(rho, 1.5))*n + m/math.Sqrt(rho)
+	}
+	return FieldBits - math.Log2(float64(max(1, folds))*(bad+2*math.Exp2(c.ListBits())))
+}
+
+// outsideBits bounds the chance that two members of the list agree at a random
+// point in so many variables.
+func (c Code) outsideBits(vars int) float64 {
+	return FieldBits - 2*c.ListBits() + 1 - math.Log2(float64(vars))
+}
+
+// Bits is the round-by-round soundness of an opening of matrices with so many
+// words to a row in all: that of its weakest round (Theorem 5.2 of WHIR).
+func (p Params) Bits(words int) float64 {
+	bits, vars := math.Inf(1), p.LogRows
+	for i, o := range p.Oracles {
+		folds := poly.Vars(words)
+		if i > 0 {
+			bits = min(bits, o.outsideBits(vars))
+			folds, vars = 1, vars-o.Fold
+		}
+		// The columns are interleaved codewords, so every fold of an oracle
+		// is one on the code of a single column.
+		bits = min(bits,
+			o.foldBits(vars, folds)+float64(o.FoldGrind),
+			float64(o.Queries)*o.queryBits(vars+o.LogRate-o.Strata)-bias+float64(o.QueryGrind),
+			FieldBits-p.after(i, vars).ListBits()-math.Log2(float64(o.Queries+5)))
+	}
+	return bits
+}

@@ -1,0 +1,109 @@
+package whir
+
+import (
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+	"github.com/sliceproof/sliceproof/internal/zk/sumcheck"
+)
+
+// prove is WHIR's main loop (Construction 5.1). On entering round i, f is the
+// fold of oracle i, and the verifier holds the sum of f·weights and f's values at
+// points.
+func (p *Prover) prove(params Params, f field.Vec, points [][]field.Ext) {
+	t, vars := p.t, params.LogRows
+	weights := field.Vec(arena.Zeros[field.Pack](p.memory, len(f)))
+	oracle := p.matrices
+	for i, o := range params.Oracles {
+		// Bind f, with a new oracle or in the clear.
+		next := params.after(i, vars)
+		var bound *Matrix
+		if i+1 < len(params.Oracles) {
+			bound = interleave(p.memory, f, vars, next.Fold)
+			t.SendDigest(bound.Commit(next.LogRate))
+			outside := t.Challenges(vars)
+			t.Send(field.Dot(p.eq(outside), f))
+			points = append(points, outside)
+		} else {
+			for j := range 1 << vars {
+				t.Send(f.At(j))
+			}
+		}
+
+		xs := p.query(o, oracle, vars+o.LogRate)
+
+		// Add the new constraints to the sum, and fold.
+		coefs := poly.Powers(t.Challenge(), 1+len(points)+len(xs))[1:]
+		eq := field.Vec(arena.Make[field.Pack](p.memory, len(f)))
+		for j, point := range points {
+			poly.EqInto(eq, point, coefs[j])
+			field.Add(weights, weights, eq)
+		}
+		addPowers(weights, vars, xs, coefs[len(points):])
+		product := []sumcheck.Product{{A: f, B: weights}}
+		sumcheck.ProveProducts(t, product, next.Fold, next.FoldGrind)
+		f, weights, vars = product[0].A, product[0].B, vars-next.Fold
+		oracle, points = []*Matrix{bound}, nil
+	}
+}
+
+// query opens the rows that the verifier asks for, and returns their points of
+// the domain.
+func (p *Prover) query(o Oracle, matrices []*Matrix, height int) []field.Elem {
+	t := p.t
+	t.Grind(o.QueryGrind)
+	low := height - o.Strata
+	rows := t.Indices(o.Queries, low)
+	for _, m := range matrices {
+		t.Open(hash.Words(m.tree.Level(o.Strata)...)...)
+	}
+	xs := make([]field.Elem, len(rows))
+	for q, row := range rows {
+		row |= q % (1 << o.Strata) << low
+		xs[q] = domainPoint(row)
+		for _, m := range matrices {
+			t.Open(m.row(row)...)
+			t.Open(hash.Words(m.tree.Path(row, o.Strata)...)...)
+		}
+	}
+	return xs
+}
+
+// domainPoint is where a codeword's row evaluates its polynomial. The rows are in
+// bit-reversed order, which makes it the same for every length.
+func domainPoint(row int) field.Elem {
+	x := field.One
+	for j := 0; row>>j != 0; j++ {
+		if row>>j&1 == 1 {
+			x = x.Mul(field.RootOfUnity(j + 1))
+		}
+	}
+	return x
+}
+
+// addPowers adds Σ coefs[q]·xs[q]^i to each weights[i], for i below 2^vars.
+func addPowers(weights field.Vec, vars int, xs []field.Elem, coefs []field.Ext) {
+	block := 1 << min(vars, max(4, vars/2+1))
+	powers := make([][]field.Elem, len(xs)) // the first block of each x
+	for q, x := range xs {
+		powers[q] = make([]field.Elem, max(block, field.Lanes))
+		next := field.One
+		for i := range block {
+			powers[q][i], next = next, next.Mul(x)
+		}
+	}
+	parallel.Ranges(1<<vars, 16*block, func(lo, hi int) {
+		scaled, steps := make([]field.Ext, len(xs)), make([]field.Elem, len(xs))
+		for q, x := range xs {
+			scaled[q], steps[q] = coefs[q].Scale(x.Exp(uint64(lo))), powers[q][block-1].Mul(x)
+		}
+		for at := lo; at < hi; at += block {
+			field.Combine(weights[at/field.Lanes:][:field.Packs(block)], powers, 0, scaled)
+			for q := range scaled {
+				scaled[q] = scaled[q].Scale(steps[q])
+			}
+		}
+	})
+}
