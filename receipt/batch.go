@@ -1,0 +1,97 @@
+package receipt
+
+import (
+	"crypto/sha256"
+	"errors"
+
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/merkle"
+)
+
+// A Batch is requests that share one root proof. It holds what it takes to write
+// any of their receipts, and is the operator's to keep: its seed is secret.
+//
+// The rows after the entries are padding. Their input is all zero codes without a
+// salt, and they are proved like any other.
+type Batch struct {
+	Rows          int // one of the model's size classes
+	Seed          [32]byte
+	Entries       []Entry
+	PaddingOutput []byte
+	Proof         []byte
+}
+
+// Bytes encodes the batch.
+func (b *Batch) Bytes() []byte {
+	out := appendInt(append(appendInt(nil, b.Rows), b.Seed[:]...), len(b.Entries))
+	for _, e := range b.Entries {
+		out = e.append(out)
+	}
+	return appendBytes(appendBytes(out, b.PaddingOutput), b.Proof)
+}
+
+// ParseBatch inverts Bytes. The batch shares memory with encoded.
+func ParseBatch(encoded []byte) (*Batch, error) {
+	r := reader{rest: encoded}
+	b := &Batch{Rows: r.int(), Seed: r.digest()}
+	for n := r.int(); n > 0 && !r.short; n-- {
+		b.Entries = append(b.Entries, r.entry())
+	}
+	b.PaddingOutput, b.Proof = r.bytes(), r.bytes()
+	if r.short || len(r.rest) > 0 || b.Rows < max(1, len(b.Entries)) || b.Rows > MaxRows || b.Rows&(b.Rows-1) != 0 {
+		return nil, errors.New("not a well-formed batch")
+	}
+	return b, nil
+}
+
+func (b *Batch) nonce(row int) [32]byte {
+	return sha256.Sum256(appendInt(append([]byte("sliceproof nonce"), b.Seed[:]...), row))
+}
+
+// Header is all that a prover learns of a row's nonce, tenant and ID.
+func (b *Batch) Header(row int) Digest { return hash.Bytes(b.header(row)) }
+
+func (b *Batch) header(row int) hash.Digest {
+	if row >= len(b.Entries) {
+		return paddingHeader
+	}
+	return b.Entries[row].header(b.nonce(row))
+}
+
+// A Tree is a batch with its leaves hashed.
+type Tree struct {
+	card  *Card
+	batch *Batch
+	nodes merkle.Tree
+}
+
+// Tree hashes the batch's leaves.
+func (b *Batch) Tree(card *Card) *Tree {
+	t := &Tree{card, b, make(merkle.Tree, 2*b.Rows)}
+	blank := Claim{Codes: make([]byte, Width(card.Inputs))}
+	padding := Entry{InputCommitment: blank.Commitment(), Output: b.PaddingOutput}.leaf(paddingHeader)
+	leaves := t.nodes.Leaves()
+	parallel.Ranges(b.Rows, 512, func(lo, hi int) {
+		for row := lo; row < hi; row++ {
+			leaves[row] = padding
+			if row < len(b.Entries) {
+				leaves[row] = b.Entries[row].leaf(b.header(row))
+			}
+		}
+	})
+	t.nodes.Build()
+	return t
+}
+
+// Root is the batch root, to which every proof of the batch is bound.
+func (t *Tree) Root() Digest { return hash.Bytes(t.nodes.Root()) }
+
+// Receipt is the receipt of one entry, with the proof that the batch has now.
+func (t *Tree) Receipt(row int) *Receipt {
+	r := &Receipt{Card: t.card, Entry: t.batch.Entries[row], Nonce: t.batch.nonce(row), Rows: t.batch.Rows, Row: row, Proof: t.batch.Proof}
+	for _, sibling := range t.nodes.Path(row, 0) {
+		r.Path = append(r.Path, hash.Bytes(sibling))
+	}
+	return r
+}

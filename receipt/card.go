@@ -1,0 +1,142 @@
+package receipt
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/soundness"
+)
+
+// Format is the version of cards, receipts and proofs that this package reads.
+const Format = 1
+
+// Limits of the format.
+const (
+	MaxCardSize = 4 << 20
+	MaxWidth    = 1 << 20 // values of all inputs, or of all outputs
+	MinRows     = 16
+	MaxRows     = 1 << 20
+)
+
+// A Card is all that is public about one version of a model. Its hash is the
+// model commitment.
+//
+// Nothing in a card shows that its keys are those of its graph. That is known only
+// to someone who has computed the commitment from the ONNX file.
+//
+// A card comes from NewCard or ParseCard, and must not be changed afterwards.
+type Card struct {
+	Format     int    `json:"format"`
+	Hash       string `json:"hash"`
+	Inputs     []Port `json:"inputs"`
+	Outputs    []Port `json:"outputs"`
+	Graph      Digest `json:"graph"` // of the graph and its weights
+	Parameters int    `json:"parameters"`
+	Slices     int    `json:"slices"`
+	// Classes is the sizes that a batch can have, in ascending order.
+	Classes []Class `json:"classes"`
+	// Levels has, for each kind of proof, the parameters of the weakest in any class.
+	Levels []Level `json:"levels"`
+
+	encoded    []byte
+	commitment Digest
+}
+
+// A Class is a size of batch, and the key of its root proofs.
+type Class struct {
+	Rows    int    `json:"rows"`
+	RootKey Digest `json:"root_key"`
+}
+
+// A Level is the parameters of one kind of proof.
+type Level struct {
+	Name string `json:"name"`
+	soundness.Profile
+}
+
+// NewCard checks a card's fields, and fixes its encoding.
+func NewCard(c Card) (*Card, error) {
+	c.Format, c.Hash = Format, hash.Name
+	if err := c.check(); err != nil {
+		return nil, fmt.Errorf("model card: %w", err)
+	}
+	var err error
+	if c.encoded, err = json.Marshal(&c); err != nil {
+		return nil, fmt.Errorf("model card: %w", err)
+	}
+	if len(c.encoded) > MaxCardSize {
+		return nil, fmt.Errorf("model card: %d bytes, and at most %d are allowed", len(c.encoded), MaxCardSize)
+	}
+	c.commitment = sha256.Sum256(c.encoded)
+	return &c, nil
+}
+
+// ParseCard inverts Bytes, and accepts no other spelling.
+func ParseCard(b []byte) (*Card, error) {
+	if len(b) > MaxCardSize {
+		return nil, errors.New("model card: too large")
+	}
+	var fields Card
+	if err := json.Unmarshal(b, &fields); err != nil {
+		return nil, fmt.Errorf("model card: %w", err)
+	}
+	if fields.Format != Format || fields.Hash != hash.Name {
+		return nil, fmt.Errorf("model card: format %d with %.40q, and this verifier reads format %d with %q", fields.Format, fields.Hash, Format, hash.Name)
+	}
+	c, err := NewCard(fields)
+	if err == nil && !bytes.Equal(c.encoded, b) {
+		return nil, errors.New("model card: not in its canonical form")
+	}
+	return c, err
+}
+
+func (c *Card) check() error {
+	if err := errors.Join(checkPorts(c.Inputs), checkPorts(c.Outputs)); err != nil {
+		return err
+	}
+	rows := MinRows / 2
+	for _, class := range c.Classes {
+		if class.Rows <= rows || class.Rows > MaxRows || class.Rows&(class.Rows-1) != 0 {
+			return fmt.Errorf("bad size class %d", class.Rows)
+		}
+		rows = class.Rows
+	}
+	if len(c.Classes) == 0 || len(c.Levels) == 0 {
+		return errors.New("no size classes, or no proof parameters")
+	}
+	for _, l := range c.Levels {
+		if len(l.Opening.Oracles) == 0 || !(l.Bits() >= soundness.Target) { // NaN fails too
+			return fmt.Errorf("the %.20q proofs have less than %d bits of security", l.Name, soundness.Target)
+		}
+	}
+	return nil
+}
+
+// Bytes is the card as JSON. The caller must not change it.
+func (c *Card) Bytes() []byte { return c.encoded }
+
+// Commitment is the model commitment: the SHA-256 of Bytes.
+func (c *Card) Commitment() Digest { return c.commitment }
+
+// SecurityBits is the proven soundness of the weakest proof under a receipt.
+func (c *Card) SecurityBits() int {
+	bits := RootLevel().Bits()
+	for _, l := range c.Levels {
+		bits = min(bits, l.Bits())
+	}
+	return int(math.Floor(bits))
+}
+
+func (c *Card) class(rows int) (Class, error) {
+	i := slices.IndexFunc(c.Classes, func(class Class) bool { return class.Rows == rows })
+	if i < 0 {
+		return Class{}, fmt.Errorf("the model has no batches of %d", rows)
+	}
+	return c.Classes[i], nil
+}

@@ -1,0 +1,50 @@
+package receipt
+
+import (
+	"github.com/sliceproof/sliceproof/internal/zk/circuit"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+)
+
+// A Claim is a request as it is proved.
+type Claim struct {
+	Codes []byte // of all inputs, port after port
+	Salt  Digest // the salt's digest, or zero if there is none
+}
+
+func saltDigest(salt []byte) Digest {
+	if len(salt) == 0 {
+		return Digest{}
+	}
+	return hash.Bytes(hash.Text("salt", salt))
+}
+
+// Commitment is the input commitment.
+func (c Claim) Commitment() Digest {
+	return hash.Bytes(digestRow(hash.Input, c.Codes, hash.Reduce(c.Salt)))
+}
+
+// An Entry is what a batch's leaf says of one request.
+type Entry struct {
+	Tenant, ID      string
+	InputCommitment Digest
+	Output          []byte // the codes of all outputs, port after port
+}
+
+// header digests the texts of a leaf, so that no circuit need handle them. The
+// nonce keeps a neighbour, who sees the leaf's hash, from testing guesses.
+func (e Entry) header(nonce [32]byte) hash.Digest {
+	return hash.Text("request", nonce[:], []byte(e.Tenant), []byte(e.ID))
+}
+
+// paddingHeader is that of no request.
+var paddingHeader = hash.Text("padding")
+
+func (e Entry) leaf(header hash.Digest) hash.Digest {
+	return digestRow(hash.BatchLeaf, e.Output, header, hash.Reduce(e.InputCommitment))
+}
+
+// digestRow hashes some digests, and then codes as a circuit is fed them.
+func digestRow(domain hash.Domain, codes []byte, digests ...hash.Digest) hash.Digest {
+	words := append(hash.Words(digests...), circuit.Pack(codes)...)
+	return hash.Sum(hash.IV(domain, len(codes)), words...)
+}

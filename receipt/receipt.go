@@ -1,0 +1,90 @@
+package receipt
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/merkle"
+)
+
+const magic = "sliceproof receipt\n"
+
+// MaxSize bounds a receipt, so that a reader knows when to stop.
+const MaxSize = MaxCardSize + MaxWidth + 1<<20
+
+// A Receipt is one request's leaf, its path to the batch root, and the batch's
+// root proof. It holds nothing of the other requests but hashes.
+type Receipt struct {
+	Card      *Card
+	Entry     Entry
+	Nonce     [32]byte
+	Rows, Row int
+	Path      []Digest
+	Proof     []byte
+}
+
+// Bytes encodes the receipt. It ends with the proof, which all receipts of a batch
+// share.
+func (r *Receipt) Bytes() []byte {
+	b := make([]byte, 0, len(r.Card.Bytes())+len(r.Proof)+1024)
+	b = appendBytes(appendInt(append(b, magic...), Format), r.Card.Bytes())
+	b = append(r.Entry.append(b), r.Nonce[:]...)
+	b = appendInt(appendInt(b, r.Rows), r.Row)
+	for _, sibling := range r.Path {
+		b = append(b, sibling[:]...)
+	}
+	return append(b, r.Proof...)
+}
+
+// ErrMalformed rejects a file that is no receipt.
+var ErrMalformed = errors.New("not a well-formed receipt")
+
+// parse inverts Bytes. It looks into the card only if that is the one committed to.
+func parse(file []byte, model Digest, parseCard func([]byte) (*Card, error)) (*Receipt, error) {
+	rest, ok := bytes.CutPrefix(file, []byte(magic))
+	if !ok || len(file) > MaxSize {
+		return nil, ErrMalformed
+	}
+	in := reader{rest: rest}
+	if format := in.int(); format != Format && !in.short {
+		return nil, fmt.Errorf("%w: it is of format %d, and this verifier reads %d", ErrMalformed, format, Format)
+	}
+	card := in.bytes()
+	r := &Receipt{Entry: in.entry(), Nonce: in.digest(), Rows: in.int(), Row: in.int()}
+	for range bits.Len(uint(r.Rows)) - 1 {
+		r.Path = append(r.Path, in.digest())
+	}
+	r.Proof = in.rest
+	if in.short {
+		return nil, fmt.Errorf("%w: it is cut short", ErrMalformed)
+	}
+
+	if got := Digest(sha256.Sum256(card)); got != model {
+		return nil, fmt.Errorf("%w: its model is %v, not %v", ErrMismatch, got, model)
+	}
+	var err error
+	if r.Card, err = parseCard(card); err != nil {
+		return nil, err
+	}
+	if r.Row < 0 || r.Row >= r.Rows || len(r.Entry.Output) != Width(r.Card.Outputs) {
+		return nil, fmt.Errorf("%w: its leaf does not fit its batch or its model", ErrMalformed)
+	}
+	return r, nil
+}
+
+// batchRoot climbs from the leaf.
+func (r *Receipt) batchRoot() (Digest, error) {
+	_, err := hash.FromBytes(r.Entry.InputCommitment)
+	path := make([]hash.Digest, len(r.Path))
+	for i := 0; i < len(path) && err == nil; i++ {
+		path[i], err = hash.FromBytes(r.Path[i])
+	}
+	if err != nil {
+		return Digest{}, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return hash.Bytes(merkle.Climb(r.Entry.leaf(r.Entry.header(r.Nonce)), r.Row, path)), nil
+}

@@ -1,0 +1,54 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/sliceproof/sliceproof/internal/zk/circuit"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+)
+
+// RootShape is the shape of every root proof of this format, whatever the model
+// and the batch. No count in a verification comes from the file.
+func RootShape() circuit.Shape {
+	s := circuit.Shape{Hashes: 8192, Gates: 32768}
+	g := whir.Goal{Bits: 100, First: whir.Code{LogRate: 4, Johnson: 6}, Hash: 150_000}
+	s.Opening, _ = g.Tune(s.Layouts(14)...)
+	return s
+}
+
+// RootLevel is the parameters of the root proof.
+func RootLevel() Level {
+	profile, _ := RootShape().Profile() // far too small to fail
+	return Level{"root", profile}
+}
+
+// RootStatement is the public input of a root proof.
+func RootStatement(m *machine.Machine, model, batchRoot machine.Digest) machine.Digest {
+	return m.Sum(hash.IV(hash.Root, Format), machine.Words(model, batchRoot)...)
+}
+
+// ErrProof rejects a receipt whose proof does not hold for its leaf. Any change to
+// the leaf or its path ends here, since it changes the batch root.
+var ErrProof = errors.New("the proof does not verify")
+
+// VerifyRoot checks the root proof of a batch of so many rows.
+func (c *Card) VerifyRoot(rows int, batchRoot Digest, proof []byte) error {
+	class, err := c.class(rows)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrProof, err)
+	}
+	words, err := hash.Decode(proof)
+	if err == nil {
+		key := circuit.Key{Shape: RootShape(), Wiring: hash.Reduce(class.RootKey)}
+		err = machine.Check(words, func(m *machine.Machine) {
+			key.Verify(m, RootStatement(m, m.ConstDigest(hash.Reduce(c.commitment)), m.ConstDigest(hash.Reduce(batchRoot))))
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrProof, err)
+	}
+	return nil
+}
