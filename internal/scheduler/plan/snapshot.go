@@ -1,5 +1,7 @@
 package plan
 
+import "encoding/hex"
+
 // A Snapshot shows an operator what the scheduler is doing. Its times are in
 // seconds.
 type Snapshot struct {
@@ -50,4 +52,44 @@ type TaskView struct {
 	State string `json:"state"`
 	// Provers are those who are working on it, or the one who did it.
 	Provers []string `json:"provers,omitempty"`
+}
+
+// Snapshot describes the machine as of its last event.
+func (m *Machine) Snapshot() Snapshot {
+	s := Snapshot{Backlog: m.backlog(), Models: []ModelView{}, Provers: []ProverView{}, Batches: []BatchView{}}
+	for _, v := range m.versions {
+		room := m.room(v)
+		s.Models = append(s.Models, ModelView{hex.EncodeToString(v.model[:]), len(v.queue), max(0, room.Free), room.Rate})
+	}
+	for _, p := range m.live {
+		s.Provers = append(s.Provers, ProverView{
+			p.name, len(p.attempts), p.Slots, max(0, -m.age(p.ban.until)), max(0, -m.age(p.rest.until)),
+		})
+	}
+	for _, b := range m.batches {
+		view := BatchView{b.ID, hex.EncodeToString(b.Model[:]), b.Rows, b.Requests, b.Trial(), m.age(b.oldest), nil}
+		for _, t := range b.tasks {
+			view.Tasks = append(view.Tasks, t.view())
+		}
+		s.Batches = append(s.Batches, view)
+	}
+	return s
+}
+
+func (t *task) view() TaskView {
+	view := TaskView{Kind: t.kind.String(), Index: t.index, State: "waiting"}
+	if t.kind != Run {
+		view.Children = t.batch.version.layout.Nodes[t.index].Children
+	}
+	if t.answer != nil {
+		view.State, view.Provers = "done", []string{t.author.name}
+		return view
+	}
+	for _, a := range t.attempts {
+		view.Provers = append(view.Provers, a.prover.name)
+		if view.State = "running"; t.attempts[0].late {
+			view.State = "late"
+		}
+	}
+	return view
 }

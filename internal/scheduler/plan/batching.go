@@ -1,0 +1,101 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"sort"
+)
+
+const (
+	// gather is how long, in seconds, a first request waits to see whether it is alone.
+	gather = 0.03
+	// thrift is the saving for which it is worth waiting for a larger class.
+	thrift = 0.05
+)
+
+// closeBatches takes batches off the front of a version's queue for as long as
+// waiting would gain nothing.
+func (m *Machine) closeBatches(v *version) {
+	for len(v.queue) > 0 && len(v.forecasts) > 0 && len(m.live) > 0 && len(m.batches) < maxBatches && m.Warm() {
+		flow := m.flow(v.queue)
+		best := m.bestClass(v, flow)
+		idle := !slices.ContainsFunc(m.batches, func(b *batch) bool { return b.version == v })
+		stopped := flow == 0 && idle && m.age(v.queue[0].Accepted) >= gather
+		if len(v.queue) < best.Rows && best.patience > 0 && !stopped {
+			return
+		}
+		n := min(len(v.queue), best.Rows)
+		members := slices.Clone(v.queue[:n])
+		v.queue = slices.Delete(v.queue, 0, n)
+		m.emit(Open{m.openBatch(v, v.cover(n).Class, members).Batch})
+	}
+}
+
+// flow is the rate at which requests are joining a queue, or 0 if there is no
+// reason to expect more: they are too few to show a rate, or they have stopped,
+// as a client's do when it has sent all that it had and waits for the results.
+func (m *Machine) flow(queue []*request) float64 {
+	n := len(queue)
+	if n < 4 {
+		return 0
+	}
+	first, last := m.age(queue[0].Accepted), m.age(queue[n-1].Accepted)
+	// Twelve mean gaps pass by chance once in 160,000 arrivals. The longer a flow has
+	// lasted, the likelier it is that a pause is only a hiccup.
+	if pause := min(10, max(12*(first-last)/float64(n-1), 0.25, min(first/10, 2))); last > pause {
+		return 0
+	}
+	window := min(max(first, 0.1), 15)
+	recent := n - sort.Search(n, func(i int) bool { return m.age(queue[i].Accepted) <= window })
+	return float64(recent) / window
+}
+
+// An option is one class in which the front of a queue could be proved.
+type option struct {
+	*forecast
+	// patience is how much longer, in seconds, it could wait to fill.
+	patience float64
+	// lateness is by how much any queued request would then pass lateMark, and cost
+	// the provers' time for each request.
+	lateness, cost float64
+}
+
+// bestClass returns the cheapest of the options that are least late. Every batch
+// pays the same fixed cost and padding costs as much as requests do, so that is
+// usually the largest class that will be full in time.
+func (m *Machine) bestClass(v *version, flow float64) option {
+	n, backlog, others := len(v.queue), m.backlog(), m.otherQueues(v)
+	options := make([]option, len(v.forecasts))
+	best := option{lateness: math.Inf(1)}
+	for i := range slices.Backward(options) {
+		o := &options[i]
+		o.forecast = &v.forecasts[i]
+		o.patience = m.mark(aimMark) - m.age(v.queue[0].Accepted) - o.span - others
+
+		// Suppose that the whole queue went in batches of this class.
+		work := 0.0
+		for front := 0; front < n && o.lateness <= best.lateness; front += o.Rows {
+			f := o.forecast
+			if front > 0 {
+				f = v.cover(min(o.Rows, n-front))
+			}
+			o.lateness = max(o.lateness, m.age(v.queue[front].Accepted)+backlog+work+f.span-m.mark(lateMark))
+			work += f.work
+		}
+		if flow == 0 {
+			o.cost = work / float64(n)
+		} else {
+			// What doesn't fit will share a later batch with those yet to come.
+			o.cost = o.work / min(float64(o.Rows), float64(n)+flow*max(0, o.patience))
+		}
+		if o.lateness < best.lateness || o.lateness == best.lateness && o.cost < best.cost {
+			best = *o
+		}
+	}
+	for _, o := range options {
+		if o.lateness <= best.lateness && o.cost <= best.cost*(1+thrift) {
+			return o
+		}
+	}
+	return best
+}

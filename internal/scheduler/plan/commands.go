@@ -1,0 +1,83 @@
+package plan
+
+import "time"
+
+// A Command is something for the driver to do, or to report. None needs to be
+// finished before the next event.
+type Command interface{ command() }
+
+// Open says to draw a new batch's seed and, unless it is a trial, record it.
+type Open struct{ Batch *Batch }
+
+// Wake says that a prover's Orders have changed.
+type Wake struct{ Prover string }
+
+// Referee says to run one chunk of a forward pass on the scheduler's own machine,
+// and to call Refereed with the answer.
+type Referee struct {
+	Batch *Batch
+	Chunk int
+}
+
+// Finish says that a batch's root is proved, for the outputs of Pass. The
+// machine keeps its requests open until it hears that they are decided.
+type Finish struct {
+	Batch *Batch
+	Pass  *Pass
+	Proof []byte
+	// Took is the time since the batch closed, and Forecast what was expected then.
+	Took, Forecast time.Duration
+}
+
+// Drop says that a batch has been given up.
+type Drop struct{ Batch *Batch }
+
+// Expire says to fail requests that have been open for twice the deadline.
+type Expire struct{ Keys []Key }
+
+// Measured says to save a version's task times for the next scheduler.
+type Measured struct {
+	Model Digest
+	Times Times
+}
+
+// Tried ends a version's trial. Failure is empty if the version can be proved.
+type Tried struct {
+	Model   Digest
+	Times   Times
+	Failure string
+}
+
+// Forget says that the machine no longer knows a version.
+type Forget struct{ Model Digest }
+
+// Incident reports something that a prover did or suffered.
+type Incident struct {
+	Prover string
+	What   Event
+	Detail string
+}
+
+// An Event is a kind of Incident.
+type Event string
+
+const (
+	Joined    Event = "joined"
+	Left      Event = "left"
+	Straggled Event = "straggled" // one of its tasks is late
+	Failed    Event = "failed"    // it gave up on a task
+	Cheated   Event = "cheated"
+	Banned    Event = "banned"
+	Rested    Event = "rested" // it gets no work for a while, having delivered none
+)
+
+func (Open) command()     {}
+func (Wake) command()     {}
+func (Referee) command()  {}
+func (Finish) command()   {}
+func (Drop) command()     {}
+func (Expire) command()   {}
+func (Measured) command() {}
+func (Tried) command()    {}
+func (Forget) command()   {}
+func (Incident) command() {}

@@ -1,0 +1,130 @@
+package plan
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxBatches bounds the batches in flight, and so the proofs held in memory.
+	maxBatches = 12
+	// loadGrace is how long a prover counts towards capacity while it loads a model.
+	loadGrace = time.Minute
+
+	// Seconds allowed for passing a task's answer on to the next task, besides
+	// verifying it, and for storing a batch's results.
+	relayTime        = 0.05
+	finishTime       = 0.3
+	finishTimePerRow = 50e-6
+)
+
+// A forecast is what one batch of a class would take, in seconds.
+type forecast struct {
+	*Class
+	paces [kinds]pace
+	// work is the time for which it would keep all the provers busy, and span the
+	// time from its first task to its results.
+	work, span float64
+}
+
+// forecast brings a version's forecasts up to date.
+func (m *Machine) forecast(v *version) {
+	v.units, v.forecasts = 0, v.forecasts[:0]
+	if v.layout == nil {
+		return
+	}
+	var able []*prover
+	var memories []int64
+	for _, p := range m.live {
+		loading := v.listed.IsZero() || m.now.Sub(v.listed) < loadGrace || m.now.Sub(p.joined) < loadGrace
+		if _, broken := p.Broken[v.model]; !m.benched(p) && !broken && (loading || p.has(v.model)) {
+			able, memories = append(able, p), append(memories, p.Memory)
+		}
+	}
+	v.units = units(able)
+	slices.Sort(memories)
+	for i := range v.layout.Classes {
+		c := &v.layout.Classes[i]
+		tooLarge := func(cost Cost) bool { return cost.Memory > memories[len(memories)/2] }
+		if i > 0 && len(memories) > 0 && slices.ContainsFunc(c.Nodes, tooLarge) {
+			break
+		}
+		v.forecasts = append(v.forecasts, m.forecastClass(v, c))
+	}
+}
+
+// forecastClass takes the levels of the tree one after another. A level lasts as
+// long as its longest task, or as its tasks take when spread over the provers,
+// plus a ragged end. In truth levels overlap, so this errs on the safe side.
+func (m *Machine) forecastClass(v *version, c *Class) forecast {
+	f := forecast{Class: c}
+	for kind := range kinds {
+		f.paces[kind] = v.times.pace(kind, c.Rows)
+	}
+	l := v.layout
+	levels := make([]struct{ work, longest float64 }, l.height[len(l.Nodes)-1]+2)
+	add := func(level int, kind Kind, cost Cost) {
+		levels[level].work += cost.CoreSeconds * f.paces[kind].service / max(1, v.units)
+		levels[level].longest = max(levels[level].longest, cost.CoreSeconds*f.paces[kind].wall)
+	}
+	for _, chunk := range chunks(c.Rows, c.Rows) {
+		add(0, Run, c.runCost(chunk))
+	}
+	for i, node := range l.Nodes {
+		add(l.height[i]+1, node.Kind, c.Nodes[i])
+	}
+	f.span = finishTime + finishTimePerRow*float64(c.Rows)
+	for _, level := range levels {
+		f.work += level.work
+		f.span += max(level.longest, level.work+level.longest/2) + relayTime + m.hop
+	}
+	f.work = max(f.work, f.span/maxBatches)
+	return f
+}
+
+// cover is the forecast of the smallest class that holds so many requests, or
+// else of the largest.
+func (v *version) cover(requests int) *forecast {
+	for i := range v.forecasts {
+		if f := &v.forecasts[i]; f.Rows >= requests {
+			return f
+		}
+	}
+	return &v.forecasts[len(v.forecasts)-1]
+}
+
+// pace is that of a task's kind and class, as of the last tick.
+func (t *task) pace() pace {
+	if v := t.batch.version; len(v.forecasts) > 0 {
+		return v.cover(t.batch.Rows).paces[t.kind]
+	}
+	return unmeasured
+}
+
+// backlog is how long the provers need for the batches in flight, in seconds.
+func (m *Machine) backlog() (seconds float64) {
+	for _, b := range m.batches {
+		for _, t := range b.tasks {
+			if t.answer != nil {
+				continue
+			}
+			left := t.cost.CoreSeconds * t.pace().service
+			if len(t.attempts) > 0 && !t.attempts[0].late {
+				left = max(0, left-t.attempts[0].service)
+			}
+			seconds += left / max(1, b.version.units)
+		}
+	}
+	return seconds
+}
+
+// otherQueues is how long they need for what is queued for other versions than v.
+func (m *Machine) otherQueues(v *version) (seconds float64) {
+	for _, other := range m.versions {
+		if n := len(other.queue); other != v && n > 0 && len(other.forecasts) > 0 {
+			f := other.cover(n)
+			seconds += f.work * max(1, float64(n)/float64(f.Rows))
+		}
+	}
+	return seconds
+}

@@ -1,0 +1,154 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// Silence is how long a prover may go unheard before its tasks are given to others.
+	Silence  = 5 * time.Second
+	maxSlots = 16
+)
+
+// An Offer is what a prover says of itself in each heartbeat. It is believed as
+// a limit on what the prover is given, and never as evidence of speed.
+type Offer struct {
+	// Session changes when the prover restarts.
+	Session uint64
+	// Addr is where other provers fetch boundaries from it.
+	Addr string
+	// Slots and Memory bound the tasks that it runs side by side.
+	Slots  int
+	Memory int64
+	// Provers with the same Host share its cores and its HostMemory. Share is the
+	// part of those cores that this one uses when it is busy.
+	Host       string
+	HostMemory int64
+	Share      float64
+	// Loaded are the versions that it is ready to prove. Broken says why it can't
+	// load others.
+	Loaded []Digest
+	Broken map[Digest]string
+	// Kept are the tasks that it has done, or is doing, for an earlier scheduler.
+	Kept []Part
+}
+
+type prover struct {
+	Offer
+	name          string
+	host          *host // nil if it is dead
+	joined, heard time.Time
+	attempts      []*Attempt // ordered and not yet answered
+	revision      uint64
+	// slowness is its recent tasks' times over what the average prover's would be.
+	slowness float64
+	standing
+}
+
+func (p *prover) has(model Digest) bool { return slices.Contains(p.Loaded, model) }
+
+// Orders are all that a prover should be doing. They are sent whole every time,
+// so a lost message needs no repair.
+type Orders struct {
+	// Revision grows when there is news.
+	Revision uint64
+	Load     []Digest
+	// Batches are those in flight. What is kept for any other may go.
+	Batches  []string
+	Attempts []*Attempt
+}
+
+// Orders returns a prover's orders.
+func (m *Machine) Orders(name string) Orders {
+	o := Orders{Load: m.loads}
+	for _, b := range m.batches {
+		o.Batches = append(o.Batches, b.ID)
+	}
+	if p := m.provers[name]; p != nil {
+		o.Revision, o.Attempts = p.revision, slices.Clone(p.attempts)
+	}
+	return o
+}
+
+func (m *Machine) wake(p *prover) {
+	p.revision++
+	m.emit(Wake{p.name})
+}
+
+// Hear is a prover's heartbeat, and its first is how it joins.
+func (m *Machine) Hear(now time.Time, name string, offer Offer) {
+	m.now = now
+	p := m.provers[name]
+	if p == nil {
+		p = &prover{name: name, slowness: 1}
+		m.provers[name] = p
+	}
+	if p.host != nil && (p.Session != offer.Session || p.Host != offer.Host) {
+		m.lose(p, "it restarted")
+	}
+	m.noteKept(p, offer.Kept)
+	offer.Kept, offer.Slots = nil, min(max(offer.Slots, 1), maxSlots)
+	if !(offer.Share > 0 && offer.Share <= 1) {
+		offer.Share = 1
+	}
+	p.Offer, p.heard = offer, now
+	if p.host == nil {
+		i, _ := slices.BinarySearchFunc(m.live, name, func(p *prover, name string) int { return strings.Compare(p.name, name) })
+		m.live, p.joined = slices.Insert(m.live, i, p), now
+		m.house(p)
+		m.wake(p)
+		m.emit(Incident{name, Joined, ""})
+	}
+}
+
+// Leave says that a prover is stopping.
+func (m *Machine) Leave(now time.Time, name string) {
+	m.now = now
+	if p := m.provers[name]; p != nil && p.host != nil {
+		m.lose(p, "it stopped")
+		m.dispatch()
+	}
+}
+
+// Provers counts those that are live.
+func (m *Machine) Provers() int { return len(m.live) }
+
+func (m *Machine) expireProvers() {
+	for i := len(m.live) - 1; i >= 0; i-- {
+		if p := m.live[i]; m.now.Sub(p.heard) > Silence {
+			m.lose(p, "it fell silent")
+		}
+	}
+}
+
+func (m *Machine) lose(p *prover, why string) {
+	if len(p.attempts) > 0 {
+		m.abandonAll(p)
+		m.miss(p)
+	}
+	m.live = remove(m.live, p)
+	m.evict(p)
+	m.emit(Incident{p.name, Left, why})
+}
+
+// crew returns the provers that may be given a version's tasks. Those on the
+// bench are used only if there are no others: the worst they can do is waste time
+// that would otherwise pass unused.
+func (m *Machine) crew(v *version) []*prover {
+	var good, benched []*prover
+	for _, p := range m.live {
+		switch {
+		case !p.has(v.model):
+		case m.benched(p):
+			benched = append(benched, p)
+		default:
+			good = append(good, p)
+		}
+	}
+	if len(good) == 0 && v.units == 0 {
+		return benched
+	}
+	return good
+}

@@ -1,0 +1,66 @@
+package plan
+
+import "slices"
+
+const (
+	// An attempt is late once it has taken lateFactor times as long as its like have
+	// lately, and lateSlack seconds more.
+	lateFactor = 2
+	lateSlack  = 0.25
+	// maxCopies bounds the attempts at one task that are under way at once.
+	maxCopies = 3
+)
+
+// markStragglers goes by time alone, since a stalled prover may go on sending
+// heartbeats. An attempt must be late both by the clock and by its service: the
+// first alone would condemn all that share a newly crowded machine, and the second
+// all that have one to themselves and can't use every core.
+func (m *Machine) markStragglers() {
+	for _, b := range m.batches {
+		for _, t := range b.tasks {
+			if len(t.attempts) == 0 {
+				continue
+			}
+			// Each copy gets longer than the last, in case the expectation is at fault.
+			allowed := lateFactor * t.cost.CoreSeconds * (1 + float64(t.copies*t.copies)/2)
+			pace := t.pace()
+			for _, a := range t.attempts {
+				if a.late || !a.delivered.IsZero() || m.age(a.started) < allowed*pace.wall+lateSlack {
+					continue
+				}
+				if a.prover.host.serve(m.now); a.service >= allowed*pace.service {
+					a.late = true
+					m.emit(Incident{a.prover.name, Straggled, t.String()})
+				}
+			}
+		}
+	}
+}
+
+// stalled reports whether every attempt at a task is late.
+func (t *task) stalled() bool {
+	return !slices.ContainsFunc(t.attempts, func(a *Attempt) bool { return !a.late || !a.delivered.IsZero() })
+}
+
+// spareCopies is how many more second copies may start. If everything is late,
+// copying everything would only make it later.
+func (m *Machine) spareCopies() int {
+	copies := 0
+	for _, b := range m.batches {
+		for _, t := range b.tasks {
+			if len(t.attempts) > 1 && !t.stalled() {
+				copies++
+			}
+		}
+	}
+	return 2 + len(m.attempts)/8 - copies
+}
+
+// noteCopy makes way for one more attempt at a stalled task.
+func (m *Machine) noteCopy(t *task) {
+	if t.copies++; len(t.attempts) >= maxCopies {
+		oldest := t.attempts[0]
+		m.miss(oldest.prover)
+		m.cancel(oldest)
+	}
+}
