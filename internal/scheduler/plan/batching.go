@@ -88,6 +88,7 @@ func (m *Machine) bestClass(v *version, flow float64) option {
 			// What doesn't fit will share a later batch with those yet to come.
 			o.cost = o.work / min(float64(o.Rows), float64(n)+flow*max(0, o.patience))
 		}
+		o.cost /= o.paces[Slice].margin // or a larger class would never get its chance
 		if o.lateness < best.lateness || o.lateness == best.lateness && o.cost < best.cost {
 			best = *o
 		}

@@ -159,12 +159,13 @@ func (m *Machine) Refereed(now time.Time, of *Batch, chunk int, truth *Answer) {
 	}
 }
 
-// holders lists, for each chunk, the live provers that last had its boundaries.
+// holders lists, for each chunk, the live provers that last had its boundaries,
+// and the first that did.
 func (b *batch) holders() [][]Holder {
 	all := make([][]Holder, len(b.runs))
 	for i, t := range b.runs {
-		for _, p := range slices.Backward(t.holders) {
-			if p.host != nil && len(all[i]) < maxHolders {
+		for j, p := range slices.Backward(t.holders) {
+			if p.host != nil && (len(all[i]) < maxHolders-1 || j == 0) {
 				all[i] = append(all[i], Holder{p.name, p.Addr})
 			}
 		}

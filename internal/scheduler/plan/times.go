@@ -23,10 +23,11 @@ type Timing struct {
 }
 
 // A pace is seconds for each predicted core-second.
-type pace struct{ wall, service float64 }
+// Both include a margin, which is 1 for a class no larger than one that has run.
+type pace struct{ wall, service, margin float64 }
 
 // unmeasured is the pace of a slow single core.
-var unmeasured = pace{wall: 4, service: 2}
+var unmeasured = pace{wall: 4, service: 2, margin: 1}
 
 // halfLife is how soon a measurement loses half its weight to a newer one.
 const halfLife = time.Minute
@@ -61,8 +62,8 @@ func (t Times) pace(kind Kind, rows int) pace {
 		return unmeasured
 	}
 	// Larger tasks than any seen may fit the caches worse.
-	scale := (1 + 0.1*min(beyond, 3)) / total
-	return pace{p.wall * scale, p.service * scale}
+	margin := 1 + 0.1*min(beyond, 3)
+	return pace{p.wall * margin / total, p.service * margin / total, margin}
 }
 
 // add records a task, of which a batch has so many.

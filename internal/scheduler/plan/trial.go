@@ -42,7 +42,7 @@ func (m *Machine) tendTrial(v *version) {
 	// With no work there are no new measurements, so one bad spell could otherwise
 	// leave an idle cluster busy for good.
 	if v.trial == nil && v.wanted.After(v.tried) && m.now.Sub(v.tried) >= retrialEvery &&
-		v.units > 0 && len(m.open) == 0 && len(m.batches) == 0 && m.Warm() && m.room(v).Free < v.layout.Classes[0].Rows {
+		v.units > 0 && len(m.open) == 0 && len(m.batches) == 0 && m.Warm() && m.room(v).Free < 1 {
 		m.Try(m.now, v.model)
 	}
 	t := v.trial

@@ -1,0 +1,202 @@
+package plan
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// layouts are clusters that can carry 400 requests a second of the large model.
+var layouts = map[string]func() []*simProver{
+	"8 provers sharing 16 cores": func() []*simProver { return crowd(8, 16) },
+	"8 provers sharing 32 cores": func() []*simProver { return crowd(8, 32) },
+	"4 provers of 4 cores":       func() []*simProver { return fleet(4, 4) },
+	"60 provers of 4 cores":      func() []*simProver { return fleet(60, 4) },
+	"200 provers of 1 core":      func() []*simProver { return fleet(200, 1) },
+}
+
+func eachLayout(t *testing.T, f func(t *testing.T, provers func() []*simProver)) {
+	for name, provers := range layouts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f(t, provers)
+		})
+	}
+}
+
+func TestColdClusterTakesThePeakInFullBatches(t *testing.T) {
+	eachLayout(t, func(t *testing.T, provers func() []*simProver) {
+		s := newSim(t, large, 1, with(faults{stall: 0.005}, provers()))
+		s.run(400, 5*time.Minute)
+		if s.padding > 0 {
+			t.Errorf("%d rows of padding under sustained load", s.padding)
+		}
+		s.keptPromises()
+		if s.cost() > 0.021 {
+			t.Error("batches were smaller than they could have been")
+		}
+	})
+}
+
+func TestWrongPredictionsAreMeasuredAway(t *testing.T) {
+	for _, bias := range []float64{0.2, 5} {
+		s := newSim(t, large, bias, fleet(int(20*bias), 4))
+		s.run(400, 5*time.Minute)
+		s.keptPromises()
+	}
+}
+
+func TestDailyAverageStepsToThePeak(t *testing.T) {
+	eachLayout(t, func(t *testing.T, provers func() []*simProver) {
+		s := newSim(t, large, 1, provers())
+		s.run(35, 5*time.Minute+40*time.Second)
+		if t.Log(s); s.cost() > 0.05 {
+			t.Error("idle cores were filled with small batches")
+		}
+		s.run(400, 3*time.Minute)
+		s.keptPromises()
+	})
+}
+
+func TestLoneRequestStartsAtOnce(t *testing.T) {
+	s := newSim(t, large, 1, crowd(8, 32))
+	for range 3 {
+		s.submit(0)
+		s.drain()
+	}
+	if s.keptPromises(); s.quantile(1) > 2.5 {
+		t.Error("a lone request waited")
+	}
+}
+
+func TestClientThatWaitsForItsResultsIsNotKeptWaiting(t *testing.T) {
+	s := newSim(t, large, 1, crowd(8, 32))
+	for range 3 {
+		s.run(1000, 200*time.Millisecond)
+		s.drain()
+	}
+	if s.keptPromises(); s.quantile(1) > 4 {
+		t.Error("a burst waited for requests that were not coming")
+	}
+}
+
+func TestTrickleOnTwoCores(t *testing.T) {
+	s := newSim(t, large, 1, crowd(8, 2))
+	s.run(1, 10*time.Minute)
+	s.keptPromises()
+}
+
+// capacity is the throughput that a cluster says it has once it has been under load.
+func capacity(t *testing.T, provers []*simProver) float64 {
+	s := newSim(t, large, 1, provers)
+	s.run(5000, 3*time.Minute)
+	return s.m.Grant(1).Rooms[theModel].Rate
+}
+
+func TestStallsHardlyMoveTheTail(t *testing.T) {
+	provers := func() []*simProver { return fleet(8, 2) }
+	rate := 0.8 * capacity(t, provers())
+	var p99 []float64
+	for _, stall := range []float64{0, 0.005} {
+		s := newSim(t, large, 1, with(faults{stall: stall}, provers()))
+		s.run(rate, 10*time.Minute)
+		s.keptPromises()
+		p99 = append(p99, s.quantile(0.99))
+	}
+	if p99[1] > 1.25*p99[0] {
+		t.Errorf("p99 went from %.1f s to %.1f s", p99[0], p99[1])
+	}
+}
+
+func TestSchedulerAndATenthOfTheProversDie(t *testing.T) {
+	rate := 0.8 * capacity(t, fleet(10, 2))
+	for after := 100 * time.Second; after < 125*time.Second; after += 4 * time.Second {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			t.Parallel()
+			s := newSim(t, large, 1, with(faults{stall: 0.005}, fleet(10, 2)))
+			s.run(rate, after)
+			s.kill(s.provers[3])
+			s.failOver(rate)
+			s.run(rate, 5*time.Minute-after)
+			s.drain()
+			if t.Log(s); s.failed > 0 || s.quantile(0.99) >= deadline.Seconds() || sum(s.refused) > 0.01*sum(s.offered) {
+				t.Error("work was refused, failed or late")
+			}
+		})
+	}
+}
+
+func TestTenfoldOverload(t *testing.T) {
+	for name, provers := range map[string]func() []*simProver{
+		"shared":   func() []*simProver { return crowd(8, 8) },
+		"separate": func() []*simProver { return fleet(8, 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rate := capacity(t, provers())
+			s := newSim(t, large, 1, with(faults{stall: 0.005}, provers()))
+			s.run(10*rate, 2*time.Minute)
+			if t.Log(s); s.quantile(0.99) >= deadline.Seconds() {
+				t.Error("a cold cluster accepted too much")
+			}
+			s.reset()
+			s.run(10*rate, 10*time.Minute)
+			delivered := float64(len(s.latencies)) / 600
+			if t.Logf("%.0f of %.0f a second: %v", delivered, rate, s); delivered < 0.9*rate || s.quantile(0.99) >= deadline.Seconds() {
+				t.Error("too little was delivered on time")
+			}
+			// Here every tenant asks for more than a fortieth, so all should get the same.
+			for tenant := range tenants {
+				if got := float64(s.offered[tenant]-s.refused[tenant]) / 600; got < 0.75*rate/tenants {
+					t.Errorf("tenant %d got %.1f a second", tenant, got)
+				}
+			}
+		})
+	}
+}
+
+func TestBulkUploadShutsNobodyOut(t *testing.T) {
+	s := newSim(t, large, 1, fleet(4, 2))
+	for range 30_000 {
+		for range 40 {
+			s.submit(0)
+		}
+		s.run(100, step)
+	}
+	s.drain()
+	if t.Log(s); sum(s.refused) > float64(s.refused[0]) || s.quantile(0.99) >= deadline.Seconds() {
+		t.Errorf("refusals by tenant: %v", s.refused)
+	}
+}
+
+func TestEveryProverCheatsALittle(t *testing.T) {
+	s := newSim(t, large, 1, with(faults{stall: 0.005, corrupt: 0.02, lie: 0.01}, fleet(8, 4)))
+	s.run(400, 10*time.Minute)
+	s.keptPromises()
+}
+
+func TestCheatsAreBannedAndNobodyElseIsBlamed(t *testing.T) {
+	provers := fleet(12, 4)
+	provers[0].faults, provers[5].faults, provers[6].faults = faults{lie: 1}, faults{lie: 0.5}, faults{corrupt: 1}
+	provers[9].faults = faults{stall: 1}
+	s := newSim(t, large, 1, provers)
+	s.run(400, 10*time.Minute)
+	s.keptPromises()
+	for i, p := range provers {
+		if cheats := i == 0 || i == 5 || i == 6; cheats != (s.incidents[Cheated][p.name] > 0) || cheats != (s.incidents[Banned][p.name] > 0) {
+			t.Errorf("%s was blamed %d times and banned %d", p.name, s.incidents[Cheated][p.name], s.incidents[Banned][p.name])
+		}
+	}
+}
+
+// BenchmarkThousandProvers is a simulation: task times stand in for proving. It
+// reports the share of a core that the state machine takes at 400 requests a
+// second, which leaves out the network and verifying.
+func BenchmarkThousandProvers(b *testing.B) {
+	for b.Loop() {
+		s := newSim(b, large, 1, with(faults{stall: 0.005}, fleet(1000, 1)))
+		s.run(400, 5*time.Minute)
+		b.ReportMetric(s.thinking.Seconds()/300, "cores")
+		s.keptPromises()
+	}
+}
