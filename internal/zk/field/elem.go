@@ -6,7 +6,7 @@
 // nothing, and give the same bits on every machine: each vector version has a
 // plain twin, which defines it. Nothing here runs in constant time.
 //
-// The package imports nothing of this project's but the vector helpers.
+// Of this project, the package imports only cpu.
 package field
 
 import "strconv"

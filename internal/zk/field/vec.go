@@ -1,5 +1,11 @@
 package field
 
+import (
+	"unsafe"
+
+	"github.com/sliceproof/sliceproof/internal/zk/cpu"
+)
+
 // Pack holds Lanes extension elements, limb by limb, so that one limb of all
 // of them fills a vector register.
 type Pack [4][Lanes]Elem
@@ -28,62 +34,118 @@ func (v Vec) Set(i int, x Ext) {
 
 // Fill sets every element to x.
 func (v Vec) Fill(x Ext) {
-	fillPlain(v, x)
+	if len(v) == 0 {
+		return
+	}
+	for lane := range Lanes {
+		v.Set(lane, x)
+	}
+	for done := 1; done < len(v); done *= 2 {
+		copy(v[done:], v[:done])
+	}
+}
+
+// limbs returns all of v's limbs, for operations that treat them alike.
+func (v Vec) limbs() []Elem {
+	return unsafe.Slice((*Elem)(unsafe.Pointer(unsafe.SliceData(v))), len(v)*len(Ext{})*Lanes)
 }
 
 // Add sets dst = a + b.
-func Add(dst, a, b Vec) {
-	mustFit(len(a) == len(dst) && len(b) == len(dst))
-	addPlain(dst, a, b)
-}
+func Add(dst, a, b Vec) { AddBase(dst.limbs(), a.limbs(), b.limbs()) }
 
 // Sub sets dst = a - b.
-func Sub(dst, a, b Vec) {
-	mustFit(len(a) == len(dst) && len(b) == len(dst))
-	subPlain(dst, a, b)
-}
+func Sub(dst, a, b Vec) { SubBase(dst.limbs(), a.limbs(), b.limbs()) }
 
 // AddScalar sets dst[i] = a[i] + c.
 func AddScalar(dst, a Vec, c Ext) {
 	mustFit(len(a) == len(dst))
-	addScalarPlain(dst, a, c)
+	switch {
+	case cpu.AVX512:
+		avx512{}.addScalar(dst, a, c)
+	case cpu.AVX2:
+		avx2{}.addScalar(dst, a, c)
+	default:
+		plain{}.addScalar(dst, a, c)
+	}
 }
 
 // Mul sets dst[i] = a[i]·b[i].
 func Mul(dst, a, b Vec) {
 	mustFit(len(a) == len(dst) && len(b) == len(dst))
-	mulPlain(dst, a, b)
+	switch {
+	case cpu.AVX512:
+		avx512{}.mul(dst, a, b)
+	case cpu.AVX2:
+		avx2{}.mul(dst, a, b)
+	default:
+		plain{}.mul(dst, a, b)
+	}
 }
 
 // MulSum sets dst[i] = a[i]·b[i] + c[i]·d[i].
 func MulSum(dst, a, b, c, d Vec) {
 	mustFit(len(a) == len(dst) && len(b) == len(dst) && len(c) == len(dst) && len(d) == len(dst))
-	mulSumPlain(dst, a, b, c, d)
+	switch {
+	case cpu.AVX512:
+		avx512{}.mulSum(dst, a, b, c, d)
+	case cpu.AVX2:
+		avx2{}.mulSum(dst, a, b, c, d)
+	default:
+		plain{}.mulSum(dst, a, b, c, d)
+	}
 }
 
 // Scale sets dst = c·a.
 func Scale(dst, a Vec, c Ext) {
 	mustFit(len(a) == len(dst))
-	scalePlain(dst, a, c)
+	switch {
+	case cpu.AVX512:
+		avx512{}.scale(dst, a, c)
+	case cpu.AVX2:
+		avx2{}.scale(dst, a, c)
+	default:
+		plain{}.scale(dst, a, c)
+	}
 }
 
 // AddScaled sets dst = a + c·b.
 func AddScaled(dst, a, b Vec, c Ext) {
 	mustFit(len(a) == len(dst) && len(b) == len(dst))
-	addScaledPlain(dst, a, b, c)
+	switch {
+	case cpu.AVX512:
+		avx512{}.addScaled(dst, a, b, c)
+	case cpu.AVX2:
+		avx2{}.addScaled(dst, a, b, c)
+	default:
+		plain{}.addScaled(dst, a, b, c)
+	}
 }
 
 // Dot returns Σ a[i]·b[i].
 func Dot(a, b Vec) Ext {
 	mustFit(len(a) == len(b))
-	return dotPlain(a, b)
+	switch {
+	case cpu.AVX512:
+		return avx512{}.dot(a, b)
+	case cpu.AVX2:
+		return avx2{}.dot(a, b)
+	default:
+		return plain{}.dot(a, b)
+	}
 }
 
 // Split sets even[i] = src[2i] and odd[i] = src[2i+1]. src is twice as long as
 // each of the others, and overlaps neither.
 func Split(even, odd, src Vec) {
 	mustFit(len(odd) == len(even) && len(src) == 2*len(even))
-	splitPlain(even, odd, src)
+	switch {
+	case cpu.AVX512:
+		avx512{}.split(even, odd, src)
+	case cpu.AVX2:
+		avx2{}.split(even, odd, src)
+	default:
+		plain{}.split(even, odd, src)
+	}
 }
 
 // Fold sets dst[i] = src[2i] + r·(src[2i+1] - src[2i]), which binds the lowest
@@ -91,25 +153,56 @@ func Split(even, odd, src Vec) {
 // may be its first half.
 func Fold(dst, src Vec, r Ext) {
 	mustFit(len(src) == 2*len(dst))
-	foldPlain(dst, src, r)
+	switch {
+	case cpu.AVX512:
+		avx512{}.fold(dst, src, r)
+	case cpu.AVX2:
+		avx2{}.fold(dst, src, r)
+	default:
+		plain{}.fold(dst, src, r)
+	}
 }
 
 // Combine adds Σ_j coefs[j]·columns[j][offset+i] to each dst[i].
 func Combine(dst Vec, columns [][]Elem, offset int, coefs []Ext) {
 	mustFit(len(coefs) == len(columns))
-	combinePlain(dst, columns, offset, coefs)
+	for _, column := range columns {
+		mustFit(0 <= offset && len(dst)*Lanes <= len(column)-offset)
+	}
+	switch {
+	case cpu.AVX512:
+		avx512{}.combine(dst, columns, offset, coefs)
+	case cpu.AVX2:
+		avx2{}.combine(dst, columns, offset, coefs)
+	default:
+		plain{}.combine(dst, columns, offset, coefs)
+	}
 }
 
 // DotBase returns Σ a[i]·b[i]. b has as many elements as a.
 func DotBase(a Vec, b []Elem) Ext {
 	mustFit(len(b) == len(a)*Lanes)
-	return dotBasePlain(a, b)
+	switch {
+	case cpu.AVX512:
+		return avx512{}.dotBase(a, b)
+	case cpu.AVX2:
+		return avx2{}.dotBase(a, b)
+	default:
+		return plain{}.dotBase(a, b)
+	}
 }
 
 // FoldBase is Fold from the base field. src has twice as many elements as dst.
 func FoldBase(dst Vec, src []Elem, r Ext) {
 	mustFit(len(src) == 2*len(dst)*Lanes)
-	foldBasePlain(dst, src, r)
+	switch {
+	case cpu.AVX512:
+		avx512{}.foldBase(dst, src, r)
+	case cpu.AVX2:
+		avx2{}.foldBase(dst, src, r)
+	default:
+		plain{}.foldBase(dst, src, r)
+	}
 }
 
 func mustFit(ok bool) {

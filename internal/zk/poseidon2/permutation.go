@@ -6,7 +6,7 @@
 // The kernels run on one goroutine, allocate nothing, and give the same bits on
 // every machine: each vector version has a plain twin, which defines it.
 //
-// The package imports only field and the vector helpers.
+// Of this project, the package imports only field and cpu.
 package poseidon2
 
 import "github.com/sliceproof/sliceproof/internal/zk/field"

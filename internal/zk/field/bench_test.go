@@ -1,0 +1,82 @@
+package field_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/kerneltest"
+)
+
+type call struct {
+	name     string
+	elements int
+	run      func()
+}
+
+// calls returns a call of every kernel, with a destination of that many packs.
+func calls(packs int) []call {
+	src, n := kerneltest.NewSource(0), packs*field.Lanes
+	v, c, double := []vec{src.Vec(packs), src.Vec(packs), src.Vec(packs), src.Vec(packs)}, src.Ext(), src.Vec(2*packs)
+	dst, columns, long, coefs := src.Vec(packs), src.Columns(16, n), src.Elems(2*n), make([]ext, 16)
+	bytes, shorts, ints := make([]uint8, n), make([]int16, n), make([]int32, n)
+	all := []call{
+		{"Dot", n, func() { field.Dot(v[0], v[1]) }},
+		{"Split", n, func() { field.Split(dst, v[0], double) }},
+		{"Fold", n, func() { field.Fold(dst, double, c) }},
+		{"Combine", n * len(columns), func() { field.Combine(dst, columns, 0, coefs) }},
+		{"DotBase", n, func() { field.DotBase(v[0], columns[0]) }},
+		{"FoldBase", n, func() { field.FoldBase(dst, long, c) }},
+		{"AddBase", n, func() { field.AddBase(columns[0], columns[1], columns[2]) }},
+		{"MulBase", n, func() { field.MulBase(columns[0], columns[1], columns[2]) }},
+		{"SplitBase", n, func() { field.SplitBase(columns[0], columns[1], long) }},
+		{"FromBytes", n, func() { field.FromBytes(columns[0], bytes) }},
+		{"FromInt16s", n, func() { field.FromInt16s(columns[0], shorts) }},
+		{"FromInt32s", n, func() { field.FromInt32s(columns[0], ints) }},
+	}
+	for _, k := range elementwiseKernels {
+		all = append(all, call{k.name, n, func() { k.kernel(dst, v, c) }})
+	}
+	return all
+}
+
+func TestNoAllocations(t *testing.T) {
+	kerneltest.EachCPU(t, func(t *testing.T) {
+		for _, call := range calls(2) {
+			if n := testing.AllocsPerRun(3, call.run); n > 0 {
+				t.Errorf("%s: %v allocations", call.name, n)
+			}
+		}
+	})
+}
+
+func BenchmarkKernels(b *testing.B) {
+	for _, packs := range []int{4, 32} {
+		for _, call := range calls(packs) {
+			b.Run(fmt.Sprintf("%s/packs=%d", call.name, packs), func(b *testing.B) {
+				kerneltest.EachCPU(b, func(b *testing.B) {
+					for b.Loop() {
+						call.run()
+					}
+					b.ReportMetric(float64(b.Elapsed())/float64(b.N*call.elements), "ns/element")
+				})
+			})
+		}
+	}
+}
+
+func BenchmarkExtMul(b *testing.B) {
+	src := kerneltest.NewSource(0)
+	x, y := src.Ext(), src.Ext()
+	for b.Loop() {
+		x = x.Mul(y)
+	}
+}
+
+func BenchmarkExtAdd(b *testing.B) {
+	src := kerneltest.NewSource(0)
+	x, y := src.Ext(), src.Ext()
+	for b.Loop() {
+		x = x.Add(y)
+	}
+}
