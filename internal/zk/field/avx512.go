@@ -10,53 +10,57 @@ import (
 // avx512 holds the kernels for 512-bit vectors. Each ends by clearing the upper
 // halves of the registers, or the SSE moves in ordinary Go code would stall.
 //
-// The compiler uses only 15 vector registers and spills them to unaligned slots,
-// so the kernels are arranged to keep few values alive.
+// They are written around three habits of the compiler. It uses only 15 vector
+// registers. It folds an offset into an address only if the base is an argument,
+// so the work on one pack is a function. And an inlined call costs a NOP unless
+// its line has an instruction of its own, so helpers seldom call helpers.
 type avx512 struct{}
 type avx2 struct{ plain }
 
 type (
 	u32x16 = archsimd.Uint32x16
 	u64x8  = archsimd.Uint64x8
+	pack16 = [4]u32x16
 )
 
-func load16(a *[Lanes]Elem) u32x16 {
-	return archsimd.LoadUint32x16((*[Lanes]uint32)(unsafe.Pointer(a)))
+// view reinterprets the start of s as whole Ts, which are no smaller than an S.
+func view[T, S any](s []S) []T {
+	var t T
+	n := uintptr(len(s)) / (unsafe.Sizeof(t) / unsafe.Sizeof(s[0]))
+	return (*(*[]T)(unsafe.Pointer(&s)))[:n:n]
 }
 
-func store16(dst *[Lanes]Elem, x u32x16) { x.Store((*[Lanes]uint32)(unsafe.Pointer(dst))) }
-
-func splat16(a Elem) u32x16 { return archsimd.BroadcastUint32x16(uint32(a)) }
-func splat8(a Elem) u64x8   { return archsimd.BroadcastUint64x8(uint64(a)) }
-
-// constants is allocated, not declared, because that aligns it to a cache line.
-var constants = newConstants()
-
-type vectorConstants struct {
-	p, evens, odds                         [Lanes]uint32
-	wideP, wideInverse, twoP, three, highP [Lanes / 2]uint64
+// aligned places a T at a cache line in space, which has 64 bytes to spare. Go
+// aligns the stack to only 8, and a vector that straddles two lines costs double.
+func aligned[T any](space []byte) *T {
+	return (*T)(unsafe.Pointer(&space[-uintptr(unsafe.Pointer(&space[0]))%64]))
 }
 
-func newConstants() *vectorConstants {
-	k := new(vectorConstants)
-	for i := range uint32(Lanes) {
-		k.p[i], k.evens[i], k.odds[i] = P, 2*i, 2*i+1
+type constants16 struct {
+	p, lowWords, evens, odds           u32x16
+	wideP, inverse, twoP, three, highP u64x8
+}
+
+var k16 = newConstants16()
+
+// newConstants16 uses no vector instructions: it runs on every processor.
+func newConstants16() *constants16 {
+	k := aligned[constants16](make([]byte, unsafe.Sizeof(constants16{})+64))
+	set := func(vector unsafe.Pointer, first, step uint64) {
+		for i := range uint64(8) {
+			(*[8]uint64)(vector)[i] = first + i*step
+		}
 	}
-	for i := range Lanes / 2 {
-		k.wideP[i], k.wideInverse[i], k.twoP[i], k.three[i], k.highP[i] = P, pInverse, 2*P, 3, P<<32
-	}
+	set(unsafe.Pointer(&k.p), P<<32|P, 0)
+	set(unsafe.Pointer(&k.lowWords), 1<<32-1, 0)
+	set(unsafe.Pointer(&k.evens), 2<<32|0, 4<<32|4)
+	set(unsafe.Pointer(&k.odds), 3<<32|1, 4<<32|4)
+	set(unsafe.Pointer(&k.wideP), P, 0)
+	set(unsafe.Pointer(&k.inverse), pInverse, 0)
+	set(unsafe.Pointer(&k.twoP), 2*P, 0)
+	set(unsafe.Pointer(&k.three), 3, 0)
+	set(unsafe.Pointer(&k.highP), P<<32, 0)
 	return k
-}
-
-// modulus16 holds in registers what a reduction needs.
-type modulus16 struct {
-	p, inverse u32x16
-	wideP      u64x8
-}
-
-func newModulus16() modulus16 {
-	k := constants
-	return modulus16{archsimd.LoadUint32x16(&k.p), archsimd.LoadUint64x8(&k.wideInverse).AsUint32x16(), archsimd.LoadUint64x8(&k.wideP)}
 }
 
 // Of two candidates that differ by P, the wrong one has wrapped around or is too
@@ -65,47 +69,37 @@ func newModulus16() modulus16 {
 func add16(a, b, p u32x16) u32x16 { a = a.Add(b); return a.Min(a.Sub(p)) }
 func sub16(a, b, p u32x16) u32x16 { a = a.Sub(b); return a.Min(a.Add(p)) }
 
-// low8 and high8 widen the first and last two of every four lanes. uppers16
-// restores the order, taking the upper 32 bits of each lane.
-
-func low8(x u32x16) u64x8  { return x.InterleaveLoGrouped(u32x16{}).AsUint64x8() }
-func high8(x u32x16) u64x8 { return x.InterleaveHiGrouped(u32x16{}).AsUint64x8() }
-
-func uppers16(low, high u64x8) u32x16 {
-	return low.AsUint32x16().SelectFromPairGrouped(1, 3, 5, 7, high.AsUint32x16())
+// widen16 returns the first two and the last two of every four lanes. The
+// reductions below restore the order.
+func widen16(x u32x16) (low, high u64x8) {
+	return x.InterleaveLoGrouped(u32x16{}).AsUint64x8(), x.InterleaveHiGrouped(u32x16{}).AsUint64x8()
 }
 
-// multiple returns the multiple of P whose lower 32 bits are those of x. The odd
-// lanes of m.inverse are zero, which widens the quotient for free.
-func (m modulus16) multiple(x u64x8) u64x8 {
-	return x.AsUint32x16().Mul(m.inverse).AsUint64x8().Mul(m.wideP)
+// modulus16 holds in registers what a reduction needs. The odd lanes of inverse
+// are zero, so a 32-bit product with it is the Montgomery quotient, ready widened.
+type modulus16 struct {
+	p, inverse u32x16
+	wideP      u64x8
 }
 
-// reduce is the scalar reduce, on two halves.
+func (k *constants16) modulus() modulus16 { return modulus16{k.p, k.inverse.AsUint32x16(), k.wideP} }
+
+// reduce is the scalar reduce.
 func (m modulus16) reduce(low, high u64x8) u32x16 {
-	x := uppers16(low.Sub(m.multiple(low)), high.Sub(m.multiple(high)))
+	a := low.Sub(low.AsUint32x16().Mul(m.inverse).AsUint64x8().Mul(m.wideP)).AsUint32x16()
+	b := high.Sub(high.AsUint32x16().Mul(m.inverse).AsUint64x8().Mul(m.wideP)).AsUint32x16()
+	x := a.SelectFromPairGrouped(1, 3, 5, 7, b)
 	return x.Min(x.Add(m.p))
 }
 
-// reduceWide is the scalar reduceWide, given the upper words of the values and
-// of their multiples.
-func (m modulus16) reduceWide(x, multiple u32x16) u32x16 {
-	return sub16(x.Min(x.Sub(m.p)), multiple, m.p)
+// reduceWide is the scalar reduceWide.
+func (m modulus16) reduceWide(low, high u64x8) u32x16 {
+	a, b := low.AsUint32x16(), high.AsUint32x16()
+	x := a.SelectFromPairGrouped(1, 3, 5, 7, b)
+	x = x.Min(x.Sub(m.p)).Sub(a.Mul(m.inverse).AsUint64x8().Mul(m.wideP).AsUint32x16().
+		SelectFromPairGrouped(1, 3, 5, 7, b.Mul(m.inverse).AsUint64x8().Mul(m.wideP).AsUint32x16()))
+	return x.Min(x.Add(m.p))
 }
 
-func (m modulus16) multiples(low, high u64x8) u32x16 {
-	return uppers16(m.multiple(low), m.multiple(high))
-}
-
-// split16 returns the even and odd elements of a followed by b.
-func split16(a, b u32x16) (even, odd u32x16) {
-	return a.ConcatPermute(b, archsimd.LoadUint32x16(&constants.evens)), a.ConcatPermute(b, archsimd.LoadUint32x16(&constants.odds))
-}
-
-// blocks views the whole vectors at the start of s.
-func blocks[T any](s []T) [][Lanes]T {
-	return unsafe.Slice((*[Lanes]T)(unsafe.Pointer(unsafe.SliceData(s))), len(s)/Lanes)
-}
-
-// tail returns what blocks leaves out.
-func tail[T any](s []T) []T { return s[len(s)&^(Lanes-1):] }
+// half is eight Ext values, with their limbs widened for multiplication.
+type half struct{ l0, l1, l2, l3 u64x8 }

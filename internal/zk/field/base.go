@@ -3,95 +3,103 @@ package field
 import "github.com/sliceproof/sliceproof/internal/zk/cpu"
 
 // The kernels over slices of base elements take any length. Their rules for
-// lengths and overlap are those of Vec.
+// lengths and overlap are those of Vec. Vector instructions do what they can, and
+// the plain twin, a loop, does the rest.
 
 // AddBase sets dst = a + b.
 func AddBase(dst, a, b []Elem) {
 	mustFit(len(a) == len(dst) && len(b) == len(dst))
-	switch {
-	case cpu.AVX512:
-		avx512{}.addBase(dst, a, b)
-	case cpu.AVX2:
-		avx2{}.addBase(dst, a, b)
-	default:
-		plain{}.addBase(dst, a, b)
+	i := 0
+	if cpu.AVX512 {
+		i = avx512{}.addBase(dst, a, b)
+	} else if cpu.AVX2 {
+		i = avx2{}.addBase(dst, a, b)
+	}
+	for ; i < len(dst); i++ {
+		dst[i] = a[i].Add(b[i])
 	}
 }
 
 // SubBase sets dst = a - b.
 func SubBase(dst, a, b []Elem) {
 	mustFit(len(a) == len(dst) && len(b) == len(dst))
-	switch {
-	case cpu.AVX512:
-		avx512{}.subBase(dst, a, b)
-	case cpu.AVX2:
-		avx2{}.subBase(dst, a, b)
-	default:
-		plain{}.subBase(dst, a, b)
+	i := 0
+	if cpu.AVX512 {
+		i = avx512{}.subBase(dst, a, b)
+	} else if cpu.AVX2 {
+		i = avx2{}.subBase(dst, a, b)
+	}
+	for ; i < len(dst); i++ {
+		dst[i] = a[i].Sub(b[i])
 	}
 }
 
 // MulBase sets dst[i] = a[i]·b[i].
 func MulBase(dst, a, b []Elem) {
 	mustFit(len(a) == len(dst) && len(b) == len(dst))
-	switch {
-	case cpu.AVX512:
-		avx512{}.mulBase(dst, a, b)
-	case cpu.AVX2:
-		avx2{}.mulBase(dst, a, b)
-	default:
-		plain{}.mulBase(dst, a, b)
+	i := 0
+	if cpu.AVX512 {
+		i = avx512{}.mulBase(dst, a, b)
+	} else if cpu.AVX2 {
+		i = avx2{}.mulBase(dst, a, b)
+	}
+	for ; i < len(dst); i++ {
+		dst[i] = a[i].Mul(b[i])
 	}
 }
 
 // SplitBase is Split in the base field.
 func SplitBase(even, odd, src []Elem) {
 	mustFit(len(odd) == len(even) && len(src) == 2*len(even))
-	switch {
-	case cpu.AVX512:
-		avx512{}.splitBase(even, odd, src)
-	case cpu.AVX2:
-		avx2{}.splitBase(even, odd, src)
-	default:
-		plain{}.splitBase(even, odd, src)
+	i := 0
+	if cpu.AVX512 {
+		i = avx512{}.splitBase(even, odd, src)
+	} else if cpu.AVX2 {
+		i = avx2{}.splitBase(even, odd, src)
+	}
+	for ; i < len(even); i++ {
+		even[i], odd[i] = src[2*i], src[2*i+1]
 	}
 }
 
 // FromBytes sets dst[i] = src[i].
 func FromBytes(dst []Elem, src []uint8) {
 	mustFit(len(src) == len(dst))
-	switch {
-	case cpu.AVX512:
-		avx512{}.fromBytes(dst, src)
-	case cpu.AVX2:
-		avx2{}.fromBytes(dst, src)
-	default:
-		plain{}.fromBytes(dst, src)
+	i := 0
+	if cpu.AVX512 {
+		i = avx512{}.fromBytes(dst, src)
+	} else if cpu.AVX2 {
+		i = avx2{}.fromBytes(dst, src)
+	}
+	for ; i < len(dst); i++ {
+		dst[i] = New(uint32(src[i]))
 	}
 }
 
 // FromInt16s sets dst[i] = src[i] mod P.
 func FromInt16s(dst []Elem, src []int16) {
 	mustFit(len(src) == len(dst))
-	switch {
-	case cpu.AVX512:
-		avx512{}.fromInt16s(dst, src)
-	case cpu.AVX2:
-		avx2{}.fromInt16s(dst, src)
-	default:
-		plain{}.fromInt16s(dst, src)
+	i := 0
+	if cpu.AVX512 {
+		i = avx512{}.fromInt16s(dst, src)
+	} else if cpu.AVX2 {
+		i = avx2{}.fromInt16s(dst, src)
+	}
+	for ; i < len(dst); i++ {
+		dst[i] = New(uint32(int32(src[i]) + P))
 	}
 }
 
 // FromInt32s sets dst[i] = src[i] mod P.
 func FromInt32s(dst []Elem, src []int32) {
 	mustFit(len(src) == len(dst))
-	switch {
-	case cpu.AVX512:
-		avx512{}.fromInt32s(dst, src)
-	case cpu.AVX2:
-		avx2{}.fromInt32s(dst, src)
-	default:
-		plain{}.fromInt32s(dst, src)
+	i := 0
+	if cpu.AVX512 {
+		i = avx512{}.fromInt32s(dst, src)
+	} else if cpu.AVX2 {
+		i = avx2{}.fromInt32s(dst, src)
+	}
+	for ; i < len(dst); i++ {
+		dst[i] = FromInt(int64(src[i]))
 	}
 }

@@ -4,75 +4,80 @@ package field
 
 import "simd/archsimd"
 
-func (avx512) addBase(dst, a, b []Elem) {
-	p, d := splat16(P), blocks(dst)
-	x, y := blocks(a)[:len(d)], blocks(b)[:len(d)]
+// These do the whole vectors, and return how many elements that was.
+
+func (avx512) addBase(dst, a, b []Elem) int {
+	p, d := k16.p, view[u32x16](dst)
+	x, y := view[u32x16](a)[:len(d)], view[u32x16](b)[:len(d)]
 	for i := range d {
-		store16(&d[i], add16(load16(&x[i]), load16(&y[i]), p))
+		d[i] = add16(x[i], y[i], p)
 	}
 	archsimd.ClearAVXUpperBits()
-	plain{}.addBase(tail(dst), tail(a), tail(b))
+	return len(d) * Lanes
 }
 
-func (avx512) subBase(dst, a, b []Elem) {
-	p, d := splat16(P), blocks(dst)
-	x, y := blocks(a)[:len(d)], blocks(b)[:len(d)]
+func (avx512) subBase(dst, a, b []Elem) int {
+	p, d := k16.p, view[u32x16](dst)
+	x, y := view[u32x16](a)[:len(d)], view[u32x16](b)[:len(d)]
 	for i := range d {
-		store16(&d[i], sub16(load16(&x[i]), load16(&y[i]), p))
+		d[i] = sub16(x[i], y[i], p)
 	}
 	archsimd.ClearAVXUpperBits()
-	plain{}.subBase(tail(dst), tail(a), tail(b))
+	return len(d) * Lanes
 }
 
-func (avx512) mulBase(dst, a, b []Elem) {
-	m, d := newModulus16(), blocks(dst)
-	x, y := blocks(a)[:len(d)], blocks(b)[:len(d)]
+func (avx512) mulBase(dst, a, b []Elem) int {
+	m, d := k16.modulus(), view[u32x16](dst)
+	x, y := view[u32x16](a)[:len(d)], view[u32x16](b)[:len(d)]
 	for i := range d {
-		u, v := load16(&x[i]), load16(&y[i])
-		store16(&d[i], m.reduce(low8(u).Mul(low8(v)), high8(u).Mul(high8(v))))
+		xLow, xHigh := widen16(x[i])
+		yLow, yHigh := widen16(y[i])
+		d[i] = m.reduce(xLow.Mul(yLow), xHigh.Mul(yHigh))
 	}
 	archsimd.ClearAVXUpperBits()
-	plain{}.mulBase(tail(dst), tail(a), tail(b))
+	return len(d) * Lanes
 }
 
-func (avx512) splitBase(even, odd, src []Elem) {
-	e, o, s := blocks(even), blocks(odd), blocks(src)
+func (avx512) splitBase(even, odd, src []Elem) int {
+	evens, odds, e := k16.evens, k16.odds, view[u32x16](even)
+	o, s := view[u32x16](odd)[:len(e)], view[[2]u32x16](src)[:len(e)]
 	for i := range e {
-		x, y := split16(load16(&s[2*i]), load16(&s[2*i+1]))
-		store16(&e[i], x)
-		store16(&o[i], y)
+		a, b := s[i][0], s[i][1]
+		e[i], o[i] = a.ConcatPermute(b, evens), a.ConcatPermute(b, odds)
 	}
 	archsimd.ClearAVXUpperBits()
-	plain{}.splitBase(tail(even), tail(odd), src[2*len(e)*Lanes:])
+	return len(e) * Lanes
 }
 
-func (avx512) fromBytes(dst []Elem, src []uint8) {
-	m, r, d, s := newModulus16(), splat8(rSquared), blocks(dst), blocks(src)
+func (avx512) fromBytes(dst []Elem, src []uint8) int {
+	m, r, d := k16.modulus(), archsimd.BroadcastUint64x8(rSquared), view[u32x16](dst)
+	s := view[archsimd.Uint8x16](src)[:len(d)]
 	for i := range d {
-		x := archsimd.LoadUint8x16(&s[i]).ExtendToUint32()
-		store16(&d[i], m.reduce(low8(x).Mul(r), high8(x).Mul(r)))
+		low, high := widen16(s[i].ExtendToUint32())
+		d[i] = m.reduce(low.Mul(r), high.Mul(r))
 	}
 	archsimd.ClearAVXUpperBits()
-	plain{}.fromBytes(tail(dst), tail(src))
+	return len(d) * Lanes
 }
 
-func (avx512) fromInt16s(dst []Elem, src []int16) {
-	m, r, d, s := newModulus16(), splat8(rSquared), blocks(dst), blocks(src)
+func (avx512) fromInt16s(dst []Elem, src []int16) int {
+	m, r, d := k16.modulus(), archsimd.BroadcastUint64x8(rSquared), view[u32x16](dst)
+	s := view[archsimd.Int16x16](src)[:len(d)]
 	for i := range d {
-		x := archsimd.LoadInt16x16(&s[i]).ExtendToInt32().AsUint32x16().Add(m.p)
-		store16(&d[i], m.reduce(low8(x).Mul(r), high8(x).Mul(r)))
+		low, high := widen16(s[i].ExtendToInt32().AsUint32x16().Add(m.p))
+		d[i] = m.reduce(low.Mul(r), high.Mul(r))
 	}
 	archsimd.ClearAVXUpperBits()
-	plain{}.fromInt16s(tail(dst), tail(src))
+	return len(d) * Lanes
 }
 
-func (avx512) fromInt32s(dst []Elem, src []int32) {
-	m, r, twoP, d, s := newModulus16(), splat8(rSquared), splat16(2*P), blocks(dst), blocks(src)
+func (avx512) fromInt32s(dst []Elem, src []int32) int {
+	m, r, d := k16.modulus(), archsimd.BroadcastUint64x8(rSquared), view[u32x16](dst)
+	twoP, s := m.p.Add(m.p), view[archsimd.Int32x16](src)[:len(d)]
 	for i := range d {
-		n := archsimd.LoadInt32x16(&s[i])
-		x := n.ShiftAllRight(31).AsUint32x16().And(twoP).Add(n.AsUint32x16())
-		store16(&d[i], m.reduce(low8(x).Mul(r), high8(x).Mul(r)))
+		low, high := widen16(s[i].ShiftAllRight(31).AsUint32x16().And(twoP).Add(s[i].AsUint32x16()))
+		d[i] = m.reduce(low.Mul(r), high.Mul(r))
 	}
 	archsimd.ClearAVXUpperBits()
-	plain{}.fromInt32s(tail(dst), tail(src))
+	return len(d) * Lanes
 }

@@ -14,117 +14,141 @@ import (
 // repeated across a vector.
 type matrix [4][4]u64x8
 
-// matrixSpace is room for a matrix on the stack, which Go aligns to only 8 bytes.
 type matrixSpace [unsafe.Sizeof(matrix{}) + 64]byte
-
-func (s *matrixSpace) aligned() *matrix {
-	return (*matrix)(unsafe.Pointer(&s[-uintptr(unsafe.Pointer(s))%64]))
-}
 
 // setProduct makes the matrix multiply by c.
 func (k *matrix) setProduct(c *Ext) {
-	c0, c1, c2, c3 := splat8(c[0]), splat8(c[1]), splat8(c[2]), splat8(c[3])
-	w1, w2, w3 := splat8(c[1].triple()), splat8(c[2].triple()), splat8(c[3].triple())
+	p, splat := k16.wideP.AsUint32x16(), func(a Elem) u64x8 { return archsimd.BroadcastUint64x8(uint64(a)) }
+	triple := func(a u32x16) u64x8 { return add16(add16(a, a, p), a, p).AsUint64x8() }
+	c0, c1, c2, c3 := splat(c[0]), splat(c[1]), splat(c[2]), splat(c[3])
+	w1, w2, w3 := triple(c1.AsUint32x16()), triple(c2.AsUint32x16()), triple(c3.AsUint32x16())
 	k[0][0], k[0][1], k[0][2], k[0][3] = c0, w3, w2, w1
 	k[1][0], k[1][1], k[1][2], k[1][3] = c1, c0, w3, w2
 	k[2][0], k[2][1], k[2][2], k[2][3] = c2, c1, c0, w3
 	k[3][0], k[3][1], k[3][2], k[3][3] = c3, c2, c1, c0
 }
 
-// apply sets dst to the image of x, plus addend unless that is nil.
-func (k *matrix) apply(dst, addend *Pack, x0, x1, x2, x3 u32x16) {
-	m := newModulus16()
-	l0, l1, l2, l3 := low8(x0), low8(x1), low8(x2), low8(x3)
-	h0, h1, h2, h3 := high8(x0), high8(x1), high8(x2), high8(x3)
-	for i := range k {
-		row := &k[i]
-		low, high := l0.Mul(row[0]), h0.Mul(row[0])
-		low, high = low.Add(l1.Mul(row[1])), high.Add(h1.Mul(row[1]))
-		low, high = low.Add(l2.Mul(row[2])), high.Add(h2.Mul(row[2]))
-		low, high = low.Add(l3.Mul(row[3])), high.Add(h3.Mul(row[3]))
-		y := m.reduceWide(uppers16(low, high), m.multiples(low, high))
-		if addend != nil {
-			y = add16(y, load16(&addend[i]), m.p)
-		}
-		store16(&dst[i], y)
-	}
+func (x half) dot(row *[4]u64x8) u64x8 {
+	return x.l0.Mul(row[0]).Add(x.l1.Mul(row[1])).Add(x.l2.Mul(row[2])).Add(x.l3.Mul(row[3]))
 }
 
-func (avx512) addScalar(dst, a Vec, c Ext) {
-	p := splat16(P)
-	for limb := range c {
-		x := splat16(c[limb])
-		for i := range dst {
-			store16(&dst[i][limb], add16(load16(&a[i][limb]), x, p))
+func halves(x0, x1, x2, x3 u32x16) (low, high half) {
+	var zero u32x16
+	return half{
+			x0.InterleaveLoGrouped(zero).AsUint64x8(), x1.InterleaveLoGrouped(zero).AsUint64x8(),
+			x2.InterleaveLoGrouped(zero).AsUint64x8(), x3.InterleaveLoGrouped(zero).AsUint64x8(),
+		}, half{
+			x0.InterleaveHiGrouped(zero).AsUint64x8(), x1.InterleaveHiGrouped(zero).AsUint64x8(),
+			x2.InterleaveHiGrouped(zero).AsUint64x8(), x3.InterleaveHiGrouped(zero).AsUint64x8(),
 		}
+}
+
+// apply sets dst = k·x. It takes the matrix twice so that the compiler, seeing
+// each entry used once, makes it a memory operand.
+func apply(dst *pack16, k, same *matrix, x0, x1, x2, x3 u32x16) {
+	m := k16.modulus()
+	low, high := halves(x0, x1, x2, x3)
+	dst[0] = m.reduceWide(low.dot(&k[0]), high.dot(&same[0]))
+	dst[1] = m.reduceWide(low.dot(&k[1]), high.dot(&same[1]))
+	dst[2] = m.reduceWide(low.dot(&k[2]), high.dot(&same[2]))
+	dst[3] = m.reduceWide(low.dot(&k[3]), high.dot(&same[3]))
+}
+
+// applyAdd sets dst = a + k·x.
+func applyAdd(dst, a *pack16, k, same *matrix, x0, x1, x2, x3 u32x16) {
+	m := k16.modulus()
+	low, high := halves(x0, x1, x2, x3)
+	dst[0] = add16(m.reduceWide(low.dot(&k[0]), high.dot(&same[0])), a[0], m.p)
+	dst[1] = add16(m.reduceWide(low.dot(&k[1]), high.dot(&same[1])), a[1], m.p)
+	dst[2] = add16(m.reduceWide(low.dot(&k[2]), high.dot(&same[2])), a[2], m.p)
+	dst[3] = add16(m.reduceWide(low.dot(&k[3]), high.dot(&same[3])), a[3], m.p)
+}
+
+func (avx512) addScalar(dst, a Vec, c *Ext) {
+	p, ds := k16.p, view[pack16](dst)
+	c0, c1 := archsimd.BroadcastUint32x16(uint32(c[0])), archsimd.BroadcastUint32x16(uint32(c[1]))
+	c2, c3 := archsimd.BroadcastUint32x16(uint32(c[2])), archsimd.BroadcastUint32x16(uint32(c[3]))
+	xs := view[pack16](a)[:len(ds)]
+	for i := range ds {
+		d, x := &ds[i], &xs[i]
+		d[0], d[1], d[2], d[3] = add16(x[0], c0, p), add16(x[1], c1, p), add16(x[2], c2, p), add16(x[3], c3, p)
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
-func (avx512) scale(dst, a Vec, c Ext) {
+func (avx512) scale(dst, a Vec, c *Ext) {
 	var space matrixSpace
-	k := space.aligned()
-	k.setProduct(&c)
-	for i := range dst {
-		x := &a[i]
-		k.apply(&dst[i], nil, load16(&x[0]), load16(&x[1]), load16(&x[2]), load16(&x[3]))
+	k, d, xs := aligned[matrix](space[:]), view[pack16](dst), view[pack16](a)
+	k.setProduct(c)
+	for i := range d {
+		x := &xs[i]
+		apply(&d[i], k, k, x[0], x[1], x[2], x[3])
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
-func (avx512) addScaled(dst, a, b Vec, c Ext) {
+func (avx512) addScaled(dst, a, b Vec, c *Ext) {
 	var space matrixSpace
-	k := space.aligned()
-	k.setProduct(&c)
-	for i := range dst {
-		x := &b[i]
-		k.apply(&dst[i], &a[i], load16(&x[0]), load16(&x[1]), load16(&x[2]), load16(&x[3]))
+	k, d, addends, xs := aligned[matrix](space[:]), view[pack16](dst), view[pack16](a), view[pack16](b)
+	k.setProduct(c)
+	for i := range d {
+		x := &xs[i]
+		applyAdd(&d[i], &addends[i], k, k, x[0], x[1], x[2], x[3])
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
 func (avx512) split(even, odd, src Vec) {
-	for i := range even {
-		e, o, a, b := &even[i], &odd[i], &src[2*i], &src[2*i+1]
-		for limb := range a {
-			x, y := split16(load16(&a[limb]), load16(&b[limb]))
-			store16(&e[limb], x)
-			store16(&o[limb], y)
-		}
+	e, o, s := view[pack16](even), view[pack16](odd), view[[2]pack16](src)
+	for i := range e {
+		splitPack(&e[i], &o[i], &s[i])
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
-func (avx512) fold(dst, src Vec, r Ext) {
+func splitPack(even, odd *pack16, src *[2]pack16) {
+	evens, odds, a, b := k16.evens, k16.odds, &src[0], &src[1]
+	even[0], odd[0] = a[0].ConcatPermute(b[0], evens), a[0].ConcatPermute(b[0], odds)
+	even[1], odd[1] = a[1].ConcatPermute(b[1], evens), a[1].ConcatPermute(b[1], odds)
+	even[2], odd[2] = a[2].ConcatPermute(b[2], evens), a[2].ConcatPermute(b[2], odds)
+	even[3], odd[3] = a[3].ConcatPermute(b[3], evens), a[3].ConcatPermute(b[3], odds)
+}
+
+func (avx512) fold(dst, src Vec, r *Ext) {
 	var space matrixSpace
-	k := space.aligned()
-	k.setProduct(&r)
-	for i := range dst {
-		d, a, b, p := &dst[i], &src[2*i], &src[2*i+1], archsimd.LoadUint32x16(&constants.p)
-		e0, o0 := split16(load16(&a[0]), load16(&b[0]))
-		e1, o1 := split16(load16(&a[1]), load16(&b[1]))
-		e2, o2 := split16(load16(&a[2]), load16(&b[2]))
-		e3, o3 := split16(load16(&a[3]), load16(&b[3]))
-		store16(&d[0], e0)
-		store16(&d[1], e1)
-		store16(&d[2], e2)
-		store16(&d[3], e3)
-		k.apply(d, d, sub16(o0, e0, p), sub16(o1, e1, p), sub16(o2, e2, p), sub16(o3, e3, p))
+	k, d, s := aligned[matrix](space[:]), view[pack16](dst), view[[2]pack16](src)
+	k.setProduct(r)
+	for i := range d {
+		foldPack(&d[i], &s[i], k)
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
-func (avx512) foldBase(dst Vec, src []Elem, r Ext) {
-	m, s := newModulus16(), blocks(src)
-	r0, r1, r2, r3 := splat8(r[0]), splat8(r[1]), splat8(r[2]), splat8(r[3])
-	for i := range dst {
-		even, odd := split16(load16(&s[2*i]), load16(&s[2*i+1]))
-		d, slope := &dst[i], sub16(odd, even, m.p)
-		low, high := low8(slope), high8(slope)
-		store16(&d[0], add16(even, m.reduce(low.Mul(r0), high.Mul(r0)), m.p))
-		store16(&d[1], m.reduce(low.Mul(r1), high.Mul(r1)))
-		store16(&d[2], m.reduce(low.Mul(r2), high.Mul(r2)))
-		store16(&d[3], m.reduce(low.Mul(r3), high.Mul(r3)))
+func foldPack(dst *pack16, src *[2]pack16, k *matrix) {
+	p, evens, odds, a, b := k16.p, k16.evens, k16.odds, &src[0], &src[1]
+	e0, o0 := a[0].ConcatPermute(b[0], evens), a[0].ConcatPermute(b[0], odds)
+	dst[0], o0 = e0, sub16(o0, e0, p)
+	e1, o1 := a[1].ConcatPermute(b[1], evens), a[1].ConcatPermute(b[1], odds)
+	dst[1], o1 = e1, sub16(o1, e1, p)
+	e2, o2 := a[2].ConcatPermute(b[2], evens), a[2].ConcatPermute(b[2], odds)
+	dst[2], o2 = e2, sub16(o2, e2, p)
+	e3, o3 := a[3].ConcatPermute(b[3], evens), a[3].ConcatPermute(b[3], odds)
+	dst[3], o3 = e3, sub16(o3, e3, p)
+	applyAdd(dst, dst, k, k, o0, o1, o2, o3)
+}
+
+func (avx512) foldBase(dst Vec, src []Elem, r *Ext) {
+	m, ds, s := k16.modulus(), view[pack16](dst), view[[2]u32x16](src)
+	r0, r1 := archsimd.BroadcastUint64x8(uint64(r[0])), archsimd.BroadcastUint64x8(uint64(r[1]))
+	r2, r3 := archsimd.BroadcastUint64x8(uint64(r[2])), archsimd.BroadcastUint64x8(uint64(r[3]))
+	for i := range ds {
+		d, a, b := &ds[i], s[i][0], s[i][1]
+		even := a.ConcatPermute(b, k16.evens)
+		low, high := widen16(sub16(a.ConcatPermute(b, k16.odds), even, m.p))
+		d[0] = add16(even, m.reduce(low.Mul(r0), high.Mul(r0)), m.p)
+		d[1] = m.reduce(low.Mul(r1), high.Mul(r1))
+		d[2] = m.reduce(low.Mul(r2), high.Mul(r2))
+		d[3] = m.reduce(low.Mul(r3), high.Mul(r3))
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -134,28 +158,30 @@ const combineTile = 512
 
 func (avx512) combine(dst Vec, columns [][]Elem, offset int, coefs []Ext) {
 	var space matrixSpace
-	k := space.aligned()
-	for len(dst) > 0 {
-		tile := dst[:min(len(dst), combineTile)]
+	k := aligned[matrix](space[:])
+	for rest := view[pack16](dst); len(rest) > 0; {
+		tile := rest[:min(len(rest), combineTile)]
 		for first := 0; first < len(columns); first += 4 {
 			// A short last group repeats a column, with coefficient zero.
-			column := func(j int) [][Lanes]Elem {
-				return blocks(columns[min(first+j, len(columns)-1)][offset:])[:len(tile)]
+			column := func(j int) []u32x16 {
+				return view[u32x16](columns[min(first+j, len(columns)-1)][offset:])[:len(tile)]
 			}
 			for j := range 4 {
-				var c0, c1, c2, c3 u64x8
+				c := &zeroExt
 				if first+j < len(coefs) {
-					c := &coefs[first+j]
-					c0, c1, c2, c3 = splat8(c[0]), splat8(c[1]), splat8(c[2]), splat8(c[3])
+					c = &coefs[first+j]
 				}
-				k[0][j], k[1][j], k[2][j], k[3][j] = c0, c1, c2, c3
+				k[0][j], k[1][j] = archsimd.BroadcastUint64x8(uint64(c[0])), archsimd.BroadcastUint64x8(uint64(c[1]))
+				k[2][j], k[3][j] = archsimd.BroadcastUint64x8(uint64(c[2])), archsimd.BroadcastUint64x8(uint64(c[3]))
 			}
 			x0, x1, x2, x3 := column(0), column(1), column(2), column(3)
 			for i := range tile {
-				k.apply(&tile[i], &tile[i], load16(&x0[i]), load16(&x1[i]), load16(&x2[i]), load16(&x3[i]))
+				applyAdd(&tile[i], &tile[i], k, k, x0[i], x1[i], x2[i], x3[i])
 			}
 		}
-		dst, offset = dst[len(tile):], offset+len(tile)*Lanes
+		rest, offset = rest[len(tile):], offset+len(tile)*Lanes
 	}
 	archsimd.ClearAVXUpperBits()
 }
+
+var zeroExt Ext

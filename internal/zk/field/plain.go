@@ -4,9 +4,9 @@ package field
 // without vector instructions.
 type plain struct{}
 
-func (plain) addScalar(dst, a Vec, c Ext) {
+func (plain) addScalar(dst, a Vec, c *Ext) {
 	for i := range len(dst) * Lanes {
-		dst.Set(i, a.At(i).Add(c))
+		dst.Set(i, a.At(i).Add(*c))
 	}
 }
 
@@ -22,15 +22,15 @@ func (plain) mulSum(dst, a, b, c, d Vec) {
 	}
 }
 
-func (plain) scale(dst, a Vec, c Ext) {
+func (plain) scale(dst, a Vec, c *Ext) {
 	for i := range len(dst) * Lanes {
-		dst.Set(i, a.At(i).Mul(c))
+		dst.Set(i, a.At(i).Mul(*c))
 	}
 }
 
-func (plain) addScaled(dst, a, b Vec, c Ext) {
+func (plain) addScaled(dst, a, b Vec, c *Ext) {
 	for i := range len(dst) * Lanes {
-		dst.Set(i, a.At(i).Add(b.At(i).Mul(c)))
+		dst.Set(i, a.At(i).Add(b.At(i).Mul(*c)))
 	}
 }
 
@@ -49,10 +49,10 @@ func (plain) split(even, odd, src Vec) {
 	}
 }
 
-func (plain) fold(dst, src Vec, r Ext) {
+func (plain) fold(dst, src Vec, r *Ext) {
 	for i := range len(dst) * Lanes {
 		even := src.At(2 * i)
-		dst.Set(i, even.Add(src.At(2*i+1).Sub(even).Mul(r)))
+		dst.Set(i, even.Add(src.At(2*i+1).Sub(even).Mul(*r)))
 	}
 }
 
@@ -72,7 +72,7 @@ func (plain) dotBase(a Vec, b []Elem) Ext {
 	return sum
 }
 
-func (plain) foldBase(dst Vec, src []Elem, r Ext) {
+func (plain) foldBase(dst Vec, src []Elem, r *Ext) {
 	for i := range len(dst) * Lanes {
 		x := r.Scale(src[2*i+1].Sub(src[2*i]))
 		x[0] = x[0].Add(src[2*i])
@@ -80,44 +80,12 @@ func (plain) foldBase(dst Vec, src []Elem, r Ext) {
 	}
 }
 
-func (plain) addBase(dst, a, b []Elem) {
-	for i := range dst {
-		dst[i] = a[i].Add(b[i])
-	}
-}
+// The base kernels finish with a plain loop, for which this leaves everything.
 
-func (plain) subBase(dst, a, b []Elem) {
-	for i := range dst {
-		dst[i] = a[i].Sub(b[i])
-	}
-}
-
-func (plain) mulBase(dst, a, b []Elem) {
-	for i := range dst {
-		dst[i] = a[i].Mul(b[i])
-	}
-}
-
-func (plain) splitBase(even, odd, src []Elem) {
-	for i := range even {
-		even[i], odd[i] = src[2*i], src[2*i+1]
-	}
-}
-
-func (plain) fromBytes(dst []Elem, src []uint8) {
-	for i, n := range src {
-		dst[i] = New(uint32(n))
-	}
-}
-
-func (plain) fromInt16s(dst []Elem, src []int16) {
-	for i, n := range src {
-		dst[i] = New(uint32(int32(n) + P))
-	}
-}
-
-func (plain) fromInt32s(dst []Elem, src []int32) {
-	for i, n := range src {
-		dst[i] = FromInt(int64(n))
-	}
-}
+func (plain) addBase(_, _, _ []Elem) int     { return 0 }
+func (plain) subBase(_, _, _ []Elem) int     { return 0 }
+func (plain) mulBase(_, _, _ []Elem) int     { return 0 }
+func (plain) splitBase(_, _, _ []Elem) int   { return 0 }
+func (plain) fromBytes([]Elem, []uint8) int  { return 0 }
+func (plain) fromInt16s([]Elem, []int16) int { return 0 }
+func (plain) fromInt32s([]Elem, []int32) int { return 0 }

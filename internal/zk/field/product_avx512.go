@@ -7,83 +7,70 @@ import (
 	"unsafe"
 )
 
-// half is eight Ext values, with their limbs widened for multiplication.
-type half struct{ l0, l1, l2, l3 u64x8 }
+// The even and odd lanes of a pack are read as different types, so that the
+// compiler loads them afresh instead of keeping the pack in registers.
 
-func lowHalf(p *Pack) half {
-	return half{low8(load16(&p[0])), low8(load16(&p[1])), low8(load16(&p[2])), low8(load16(&p[3]))}
+func evenHalf(x *pack16, lowWords u32x16) half {
+	return half{lowWords.And(x[0]).AsUint64x8(), lowWords.And(x[1]).AsUint64x8(), lowWords.And(x[2]).AsUint64x8(), lowWords.And(x[3]).AsUint64x8()}
 }
 
-func highHalf(p *Pack) half {
-	return half{high8(load16(&p[0])), high8(load16(&p[1])), high8(load16(&p[2])), high8(load16(&p[3]))}
+func oddHalf(p *pack16) half {
+	x := (*[4]u64x8)(unsafe.Pointer(p))
+	return half{x[0].ShiftAllRight(32), x[1].ShiftAllRight(32), x[2].ShiftAllRight(32), x[3].ShiftAllRight(32)}
 }
 
-// shrink8 returns a number below 2^58 that is congruent to x, using
-// 2^32 = 2P + (2^25 - 2).
-func shrink8(x u64x8) u64x8 {
-	return x.Sub(x.ShiftAllRight(32).Mul(archsimd.LoadUint64x8(&constants.twoP)))
+// shrink returns a number below 2^57 that is congruent to x: 2^32 - 2P < 2^25.
+func (k *constants16) shrink(x u64x8) u64x8 { return x.Sub(x.ShiftAllRight(32).Mul(k.twoP)) }
+
+// mulHalf returns limbs 0 and 1 of a·b in one vector, and 2 and 3 in another.
+// Terms past X³ are shrunk to make room for X^4 = 3, so no limb reaches 4P².
+//
+//go:noinline
+func mulHalf(k *constants16, a, b half) (c01, c23 u32x16) {
+	c4 := a.l1.Mul(b.l3).Add(a.l2.Mul(b.l2)).Add(a.l3.Mul(b.l1))
+	c0 := c4.Sub(c4.ShiftAllRight(32).Mul(k.twoP)).Mul(k.three).Add(a.l0.Mul(b.l0))
+	c5 := a.l2.Mul(b.l3).Add(a.l3.Mul(b.l2))
+	c1 := c5.Sub(c5.ShiftAllRight(32).Mul(k.twoP)).Mul(k.three).Add(a.l0.Mul(b.l1)).Add(a.l1.Mul(b.l0))
+	c3 := a.l0.Mul(b.l3).Add(a.l1.Mul(b.l2)).Add(a.l2.Mul(b.l1)).Add(a.l3.Mul(b.l0))
+	c6 := a.l3.Mul(b.l3)
+	c2 := c6.Sub(c6.ShiftAllRight(32).Mul(k.twoP)).Mul(k.three).Add(a.l0.Mul(b.l2)).Add(a.l1.Mul(b.l1)).Add(a.l2.Mul(b.l0))
+	m := modulus16{k.p, k.inverse.AsUint32x16(), k.wideP}
+	return m.reduceWide(c0, c1), m.reduceWide(c2, c3)
 }
 
-// wrap8 multiplies by X^4 = 3. The result is below 2^59.
-func wrap8(x u64x8) u64x8 { return shrink8(x).Mul(archsimd.LoadUint64x8(&constants.three)) }
-
-// The limbs of a·b, each below 4P² and not yet reduced.
-
-func (a half) times0(b half) u64x8 {
-	return wrap8(a.l1.Mul(b.l3).Add(a.l2.Mul(b.l2)).Add(a.l3.Mul(b.l1))).Add(a.l0.Mul(b.l0))
-}
-
-func (a half) times1(b half) u64x8 {
-	return wrap8(a.l2.Mul(b.l3).Add(a.l3.Mul(b.l2))).Add(a.l0.Mul(b.l1).Add(a.l1.Mul(b.l0)))
-}
-
-func (a half) times2(b half) u64x8 {
-	return wrap8(a.l3.Mul(b.l3)).Add(a.l0.Mul(b.l2).Add(a.l1.Mul(b.l1)).Add(a.l2.Mul(b.l0)))
-}
-
-func (a half) times3(b half) u64x8 {
-	return a.l0.Mul(b.l3).Add(a.l1.Mul(b.l2)).Add(a.l2.Mul(b.l1).Add(a.l3.Mul(b.l0)))
-}
-
-// product16 returns the limbs of a·b. Each half is reduced two limbs to a
-// vector, so that the first waits for the second in two registers.
-func product16(a, b *Pack) (_, _, _, _ u32x16) {
-	x, y := lowHalf(a), lowHalf(b)
-	c0, c1, c2, c3 := x.times0(y), x.times1(y), x.times2(y), x.times3(y)
-	m := newModulus16()
-	low01 := m.reduceWide(uppers16(c0, c1), m.multiples(c0, c1)).AsUint64x8()
-	low23 := m.reduceWide(uppers16(c2, c3), m.multiples(c2, c3)).AsUint64x8()
-
-	x, y = highHalf(a), highHalf(b)
-	c0, c1, c2, c3 = x.times0(y), x.times1(y), x.times2(y), x.times3(y)
-	high01 := m.reduceWide(uppers16(c0, c1), m.multiples(c0, c1)).AsUint64x8()
-	high23 := m.reduceWide(uppers16(c2, c3), m.multiples(c2, c3)).AsUint64x8()
-
-	return low01.InterleaveLoGrouped(high01).AsUint32x16(), low01.InterleaveHiGrouped(high01).AsUint32x16(),
-		low23.InterleaveLoGrouped(high23).AsUint32x16(), low23.InterleaveHiGrouped(high23).AsUint32x16()
+// mulPack sets dst = a·b, plus addend unless that is nil. The even lanes wait for
+// the odd ones in scratch.
+func mulPack(dst, a, b, addend *pack16, scratch *[2]u32x16) {
+	scratch[0], scratch[1] = mulHalf(k16, evenHalf(a, k16.lowWords), evenHalf(b, k16.lowWords))
+	odd01, odd23 := mulHalf(k16, oddHalf(a), oddHalf(b))
+	k, even01, even23 := k16, scratch[0], scratch[1]
+	c0, c1 := even01.InterleaveLoGrouped(odd01), even01.InterleaveHiGrouped(odd01)
+	c2, c3 := even23.InterleaveLoGrouped(odd23), even23.InterleaveHiGrouped(odd23)
+	if addend != nil {
+		c0, c1, c2, c3 = add16(c0, addend[0], k.p), add16(c1, addend[1], k.p), add16(c2, addend[2], k.p), add16(c3, addend[3], k.p)
+	}
+	dst[0], dst[1], dst[2], dst[3] = c0, c1, c2, c3
 }
 
 func (avx512) mul(dst, a, b Vec) {
-	for i := range dst {
-		c0, c1, c2, c3 := product16(&a[i], &b[i])
-		d := &dst[i]
-		store16(&d[0], c0)
-		store16(&d[1], c1)
-		store16(&d[2], c2)
-		store16(&d[3], c3)
+	var space [3 * 64]byte
+	scratch, d, x, y := aligned[[2]u32x16](space[:]), view[pack16](dst), view[pack16](a), view[pack16](b)
+	for i := range d {
+		mulPack(&d[i], &x[i], &y[i], nil, scratch)
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
 func (avx512) mulSum(dst, a, b, c, d Vec) {
-	for i := range dst {
-		x0, x1, x2, x3 := product16(&a[i], &b[i])
-		y0, y1, y2, y3 := product16(&c[i], &d[i])
-		out, p := &dst[i], archsimd.LoadUint32x16(&constants.p)
-		store16(&out[0], add16(x0, y0, p))
-		store16(&out[1], add16(x1, y1, p))
-		store16(&out[2], add16(x2, y2, p))
-		store16(&out[3], add16(x3, y3, p))
+	var space [7 * 64]byte
+	s := aligned[struct {
+		first   pack16
+		scratch [2]u32x16
+	}](space[:])
+	out, as, bs, cs, ds := view[pack16](dst), view[pack16](a), view[pack16](b), view[pack16](c), view[pack16](d)
+	for i := range out {
+		mulPack(&s.first, &as[i], &bs[i], nil, &s.scratch)
+		mulPack(&out[i], &cs[i], &ds[i], &s.first, &s.scratch)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -94,57 +81,61 @@ func accumulate8(sum, x, highP u64x8) u64x8 {
 	return sum.Min(sum.Sub(highP))
 }
 
-// total8 returns the Montgomery reduction of the sum of the lanes, each below 2^60.
-func total8(x u64x8) Elem {
-	four := x.GetLo().Add(x.GetHi())
-	two := four.GetLo().Add(four.GetHi())
-	return reduceWide(two.GetElem(0) + two.GetElem(1))
+// totals sets sum to the Montgomery reductions of the sums of the lanes of four
+// vectors. Each lane is below 2^59.
+func totals(sum *Ext, a, b, c, d u64x8) {
+	ab := a.InterleaveLoGrouped(b).Add(a.InterleaveHiGrouped(b))
+	cd := c.InterleaveLoGrouped(d).Add(c.InterleaveHiGrouped(d))
+	ab4, cd4 := ab.GetLo().Add(ab.GetHi()), cd.GetLo().Add(cd.GetHi())
+	ab2, cd2 := ab4.GetLo().Add(ab4.GetHi()), cd4.GetLo().Add(cd4.GetHi())
+	sum[0], sum[1] = reduce(ab2.GetElem(0)), reduce(ab2.GetElem(1))
+	sum[2], sum[3] = reduce(cd2.GetElem(0)), reduce(cd2.GetElem(1))
+	archsimd.ClearAVXUpperBits()
 }
 
 func (avx512) dot(a, b Vec) (sum Ext) {
-	// The coefficients of X^0 to X^6.
-	var c0, c1, c2, c3, c4, c5, c6 u64x8
-	p := archsimd.LoadUint64x8(&constants.highP)
-	widen := func(limb *[Lanes]Elem, lane int) u64x8 { return loadWide(limb, lane) }
-	for i := range 2 * len(a) {
-		x, y, lane := &a[i>>1], &b[i>>1], i&1*8
-		y0, y1, y2, y3 := widen(&y[0], lane), widen(&y[1], lane), widen(&y[2], lane), widen(&y[3], lane)
-		u, v := widen(&x[0], lane), widen(&x[1], lane)
-		c0 = accumulate8(c0, u.Mul(y0), p)
-		c1 = accumulate8(c1, u.Mul(y1).Add(v.Mul(y0)), p)
-		c2 = accumulate8(c2, u.Mul(y2).Add(v.Mul(y1)), p)
-		c3 = accumulate8(c3, u.Mul(y3).Add(v.Mul(y2)), p)
-		c4 = accumulate8(c4, v.Mul(y3), p)
-		u, v = widen(&x[2], lane), widen(&x[3], lane)
-		c2 = accumulate8(c2, u.Mul(y0), p)
-		c3 = accumulate8(c3, u.Mul(y1).Add(v.Mul(y0)), p)
-		c4 = accumulate8(c4, u.Mul(y2).Add(v.Mul(y1)), p)
-		c5 = accumulate8(c5, u.Mul(y3).Add(v.Mul(y2)), p)
-		c6 = accumulate8(c6, v.Mul(y3), p)
+	var c0, c1, c2, c3, c4, c5, c6 u64x8 // the coefficients of X^0 to X^6
+	k, as, bs := k16, view[pack16](a), view[pack16](b)[:len(a)]
+	for i := range 2 * len(as) {
+		// Half a pack at a time, or the registers would run out.
+		x := (*[7]u32x8)(unsafe.Add(unsafe.Pointer(&as[i>>1]), i&1*32))
+		y := (*[7]u32x8)(unsafe.Add(unsafe.Pointer(&bs[i>>1]), i&1*32))
+		c0, c1, c2, c3, c4, c5, c6 = dotHalf(x, y, c0, c1, c2, c3, c4, c5, c6)
 	}
-	s0, s1 := total8(shrink8(c0).Add(wrap8(c4))), total8(shrink8(c1).Add(wrap8(c5)))
-	s2, s3 := total8(shrink8(c2).Add(wrap8(c6))), total8(shrink8(c3))
-	archsimd.ClearAVXUpperBits()
-	return Ext{s0, s1, s2, s3}
+	totals(&sum, k.shrink(c0).Add(k.shrink(c4).Mul(k.three)), k.shrink(c1).Add(k.shrink(c5).Mul(k.three)),
+		k.shrink(c2).Add(k.shrink(c6).Mul(k.three)), k.shrink(c3))
+	return sum
 }
 
-func (avx512) dotBase(a Vec, b []Elem) Ext {
+type u32x8 = archsimd.Uint32x8
+
+// dotHalf accumulates the product of half packs, whose limbs are x[0], x[2], ….
+func dotHalf(x, y *[7]u32x8, c0, c1, c2, c3, c4, c5, c6 u64x8) (_, _, _, _, _, _, _ u64x8) {
+	k := k16
+	y0, y1, y2, y3 := y[0].ExtendToUint64(), y[2].ExtendToUint64(), y[4].ExtendToUint64(), y[6].ExtendToUint64()
+	u, v := x[0].ExtendToUint64(), x[2].ExtendToUint64()
+	c0, c1, c2, c3 = c0.Add(u.Mul(y0)), c1.Add(u.Mul(y1)), c2.Add(u.Mul(y2)), c3.Add(u.Mul(y3))
+	c1, c2, c3, c4 = c1.Add(v.Mul(y0)), c2.Add(v.Mul(y1)), c3.Add(v.Mul(y2)), c4.Add(v.Mul(y3))
+	p := k.highP
+	c0, c1, c2, c3, c4 = c0.Min(c0.Sub(p)), c1.Min(c1.Sub(p)), c2.Min(c2.Sub(p)), c3.Min(c3.Sub(p)), c4.Min(c4.Sub(p))
+	u = x[4].ExtendToUint64()
+	c2, c3, c4, c5 = c2.Add(u.Mul(y0)), c3.Add(u.Mul(y1)), c4.Add(u.Mul(y2)), c5.Add(u.Mul(y3))
+	u = x[6].ExtendToUint64()
+	c3, c4, c5, c6 = c3.Add(u.Mul(y0)), c4.Add(u.Mul(y1)), c5.Add(u.Mul(y2)), c6.Add(u.Mul(y3))
+	return c0, c1, c2.Min(c2.Sub(p)), c3.Min(c3.Sub(p)), c4.Min(c4.Sub(p)), c5.Min(c5.Sub(p)), c6.Min(c6.Sub(p))
+}
+
+func (avx512) dotBase(a Vec, b []Elem) (sum Ext) {
 	var c0, c1, c2, c3 u64x8
-	p, ys := archsimd.LoadUint64x8(&constants.highP), blocks(b)[:len(a)]
-	for i := range a {
-		y := load16(&ys[i])
-		low, high := low8(y), high8(y)
-		x0, x1, x2, x3 := load16(&a[i][0]), load16(&a[i][1]), load16(&a[i][2]), load16(&a[i][3])
-		c0 = accumulate8(c0, low8(x0).Mul(low).Add(high8(x0).Mul(high)), p)
-		c1 = accumulate8(c1, low8(x1).Mul(low).Add(high8(x1).Mul(high)), p)
-		c2 = accumulate8(c2, low8(x2).Mul(low).Add(high8(x2).Mul(high)), p)
-		c3 = accumulate8(c3, low8(x3).Mul(low).Add(high8(x3).Mul(high)), p)
+	k, ys := k16, view[u32x16](b)
+	for i, xs := 0, view[pack16](a); len(xs) > 0; i, xs = i+1, xs[1:] {
+		even, odd := evenHalf(&xs[0], k.lowWords), oddHalf(&xs[0])
+		u, v := ys[i].And(k.lowWords).AsUint64x8(), ys[i].AsUint64x8().ShiftAllRight(32)
+		c0 = accumulate8(c0, even.l0.Mul(u).Add(odd.l0.Mul(v)), k.highP)
+		c1 = accumulate8(c1, even.l1.Mul(u).Add(odd.l1.Mul(v)), k.highP)
+		c2 = accumulate8(c2, even.l2.Mul(u).Add(odd.l2.Mul(v)), k.highP)
+		c3 = accumulate8(c3, even.l3.Mul(u).Add(odd.l3.Mul(v)), k.highP)
 	}
-	s0, s1, s2, s3 := total8(shrink8(c0)), total8(shrink8(c1)), total8(shrink8(c2)), total8(shrink8(c3))
-	archsimd.ClearAVXUpperBits()
-	return Ext{s0, s1, s2, s3}
-}
-
-func loadWide(limb *[Lanes]Elem, lane int) u64x8 {
-	return archsimd.LoadUint32x8((*[8]uint32)(unsafe.Pointer(&limb[lane]))).ExtendToUint64()
+	totals(&sum, k.shrink(c0), k.shrink(c1), k.shrink(c2), k.shrink(c3))
+	return sum
 }

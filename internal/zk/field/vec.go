@@ -61,11 +61,11 @@ func AddScalar(dst, a Vec, c Ext) {
 	mustFit(len(a) == len(dst))
 	switch {
 	case cpu.AVX512:
-		avx512{}.addScalar(dst, a, c)
+		avx512{}.addScalar(dst, a, &c)
 	case cpu.AVX2:
-		avx2{}.addScalar(dst, a, c)
+		avx2{}.addScalar(dst, a, &c)
 	default:
-		plain{}.addScalar(dst, a, c)
+		plain{}.addScalar(dst, a, &c)
 	}
 }
 
@@ -100,11 +100,11 @@ func Scale(dst, a Vec, c Ext) {
 	mustFit(len(a) == len(dst))
 	switch {
 	case cpu.AVX512:
-		avx512{}.scale(dst, a, c)
+		avx512{}.scale(dst, a, &c)
 	case cpu.AVX2:
-		avx2{}.scale(dst, a, c)
+		avx2{}.scale(dst, a, &c)
 	default:
-		plain{}.scale(dst, a, c)
+		plain{}.scale(dst, a, &c)
 	}
 }
 
@@ -113,11 +113,11 @@ func AddScaled(dst, a, b Vec, c Ext) {
 	mustFit(len(a) == len(dst) && len(b) == len(dst))
 	switch {
 	case cpu.AVX512:
-		avx512{}.addScaled(dst, a, b, c)
+		avx512{}.addScaled(dst, a, b, &c)
 	case cpu.AVX2:
-		avx2{}.addScaled(dst, a, b, c)
+		avx2{}.addScaled(dst, a, b, &c)
 	default:
-		plain{}.addScaled(dst, a, b, c)
+		plain{}.addScaled(dst, a, b, &c)
 	}
 }
 
@@ -155,11 +155,11 @@ func Fold(dst, src Vec, r Ext) {
 	mustFit(len(src) == 2*len(dst))
 	switch {
 	case cpu.AVX512:
-		avx512{}.fold(dst, src, r)
+		avx512{}.fold(dst, src, &r)
 	case cpu.AVX2:
-		avx2{}.fold(dst, src, r)
+		avx2{}.fold(dst, src, &r)
 	default:
-		plain{}.fold(dst, src, r)
+		plain{}.fold(dst, src, &r)
 	}
 }
 
@@ -197,11 +197,11 @@ func FoldBase(dst Vec, src []Elem, r Ext) {
 	mustFit(len(src) == 2*len(dst)*Lanes)
 	switch {
 	case cpu.AVX512:
-		avx512{}.foldBase(dst, src, r)
+		avx512{}.foldBase(dst, src, &r)
 	case cpu.AVX2:
-		avx2{}.foldBase(dst, src, r)
+		avx2{}.foldBase(dst, src, &r)
 	default:
-		plain{}.foldBase(dst, src, r)
+		plain{}.foldBase(dst, src, &r)
 	}
 }
 
