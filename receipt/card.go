@@ -36,7 +36,8 @@ type Card struct {
 	Hash       string `json:"hash"`
 	Inputs     []Port `json:"inputs"`
 	Outputs    []Port `json:"outputs"`
-	Graph      Digest `json:"graph"` // of the graph and its weights
+	Graph      Digest `json:"graph"`    // of the graph and its weights
+	Manifest   Digest `json:"manifest"` // of the shapes and keys of the proofs below the root
 	Parameters int    `json:"parameters"`
 	Slices     int    `json:"slices"`
 	// Classes is the sizes that a batch can have, in ascending order.

@@ -101,16 +101,12 @@ func (s Shape) lists() (lists []logup.Shape) {
 // Profile is what the soundness of a proof depends on. It fails if the bus is too
 // long to be sound at all.
 func (s Shape) Profile() (soundness.Profile, error) {
-	words := 0
-	for _, l := range s.Layouts(s.Opening.LogRows) {
-		words += l.Words()
-	}
 	lists := s.lists()
 	fractions, err := logup.Fractions(append(lists, logup.Shape{Len: publicWires}))
 	// The longest random combinations: of a table's constraints and claims, of
 	// the trees' two claims each, and of the claims opened.
 	degree := hashWitness + 2*len(lists)
-	return soundness.New(s.Opening, words, fractions, degree), err
+	return soundness.New(s.Opening, s.Layouts(s.Opening.LogRows), fractions, degree), err
 }
 
 func (s Shape) busGrind() int {

@@ -26,11 +26,7 @@ func (k Key) Verify(m *machine.Machine, public machine.Digest, fed ...machine.Di
 	l := k.layout(k.Opening.LogRows)
 	t := transcript.NewVerifier(m, slices.Concat([]machine.Digest{m.ConstDigest(k.digest()), public}, fed)...)
 	roots := append([]machine.Digest{keyMatrix: m.ConstDigest(k.Wiring), witnessMatrix: t.ReadDigest()}, fed...)
-	commitments := make([]whir.Commitment, len(l.matrices))
-	for i, matrix := range l.matrices {
-		commitments[i] = whir.Commitment{Root: roots[i], Words: matrix.Words()}
-	}
-	opening := whir.NewVerifier(t, commitments...)
+	opening := whir.NewVerifier(t, roots, l.matrices)
 
 	// The bus. The verifier itself adds the fractions of the public wires.
 	t.Grind(k.busGrind())

@@ -31,8 +31,11 @@ type Profile struct {
 }
 
 // New returns a profile with as much grinding as its lookups need.
-func New(opening whir.Params, words int, fractions int64, degree int) Profile {
-	p := Profile{Opening: opening, Words: words, Fractions: fractions, Degree: degree}
+func New(opening whir.Params, matrices []whir.Layout, fractions int64, degree int) Profile {
+	p := Profile{Opening: opening, Fractions: fractions, Degree: degree}
+	for _, l := range matrices {
+		p.Words += l.Words()
+	}
 	p.LookupGrind = max(0, int(math.Ceil(Target-p.identityBits(float64(fractions)))))
 	return p
 }

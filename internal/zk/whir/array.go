@@ -3,6 +3,7 @@ package whir
 import (
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
 )
 
 // Alone lays out a matrix that holds one block.
@@ -18,10 +19,10 @@ func (m *Matrix) FillFlat(b Block, source func(dst []field.Elem, offset int)) {
 }
 
 // CommitAlone commits to a matrix that holds one block.
-func CommitAlone(memory *arena.Arena, p Params, inner, outer int, source func(dst []field.Elem, offset int)) *Matrix {
-	l, b := Alone(p.LogRows, inner, outer)
+func CommitAlone(memory *arena.Arena, p Params, a poly.Array) *Matrix {
+	l, b := Alone(p.LogRows, a.Inner, a.Outer)
 	m := NewMatrix(memory, l)
-	m.FillFlat(b, source)
+	m.FillFlat(b, a.Read)
 	m.Commit(p.Oracles[0].LogRate)
 	return m
 }

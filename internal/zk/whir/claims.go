@@ -59,8 +59,8 @@ func (p *Prover) eq(point []field.Ext) field.Vec {
 	return v
 }
 
-// A Commitment is the verifier's side of a Matrix.
-type Commitment struct {
+// A commitment is the verifier's side of a Matrix.
+type commitment struct {
 	Root  machine.Digest
 	Words int
 }
@@ -68,7 +68,7 @@ type Commitment struct {
 // A Verifier collects claimed evaluations. None is to be believed before Open.
 type Verifier struct {
 	t           *transcript.Verifier
-	commitments []Commitment
+	commitments []commitment
 	claims      []claim
 }
 
@@ -79,9 +79,13 @@ type claim struct {
 	value               machine.Wire
 }
 
-// NewVerifier starts on commitments that t is already bound to.
-func NewVerifier(t *transcript.Verifier, commitments ...Commitment) *Verifier {
-	return &Verifier{t: t, commitments: commitments}
+// NewVerifier starts on matrices whose roots t is already bound to.
+func NewVerifier(t *transcript.Verifier, roots []machine.Digest, layouts []Layout) *Verifier {
+	v := &Verifier{t: t}
+	for i, l := range layouts {
+		v.commitments = append(v.commitments, commitment{roots[i], l.Words()})
+	}
+	return v
 }
 
 // Evaluate reads the value of a block's multilinear extension at a point.

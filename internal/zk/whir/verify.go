@@ -45,9 +45,9 @@ func (v *Verifier) verify(params Params, fold []machine.Wire, constraints []cons
 	for i, o := range params.Oracles {
 		vars := params.LogRows - len(point)
 		next := params.after(i, vars)
-		var bound Commitment
+		var bound commitment
 		if i+1 < len(params.Oracles) {
-			bound = Commitment{t.ReadDigest(), 1 << next.Fold}
+			bound = commitment{t.ReadDigest(), 1 << next.Fold}
 			outside := t.Challenges(vars)
 			constraints = append(constraints, constraint{point: outside, value: t.Read(1)[0]})
 		} else {
@@ -61,7 +61,7 @@ func (v *Verifier) verify(params Params, fold []machine.Wire, constraints []cons
 		var r []machine.Wire
 		r, sum = sumcheck.VerifyProducts(t, sum, next.Fold, next.FoldGrind)
 		groups, point, fold = append(groups, g), append(point, r...), t.EqTable(r, 1<<len(r))
-		oracle, constraints = []Commitment{bound}, nil
+		oracle, constraints = []commitment{bound}, nil
 	}
 
 	weight := machine.Zero
@@ -102,7 +102,7 @@ func (v *Verifier) weigh(g group, sum machine.Wire, term func(constraint) machin
 // its path can stop at a node that the verifier knows in advance. By the
 // inequality of the means, this catches a cheat at least as often as uniform
 // queries do.
-func (v *Verifier) query(o Oracle, commitments []Commitment, height int, fold []machine.Wire) []constraint {
+func (v *Verifier) query(o Oracle, commitments []commitment, height int, fold []machine.Wire) []constraint {
 	t := v.t
 	t.Grind(o.QueryGrind)
 	low := height - o.Strata

@@ -1,0 +1,94 @@
+package proof
+
+import (
+	"fmt"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/synth"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+var large = sync.OnceValue(func() *model.Model { return generate(synth.Large) })
+
+func coreSeconds() float64 {
+	var u syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &u); err != nil {
+		panic(err)
+	}
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano()).Seconds()
+}
+
+// measure is b.Loop, with the processor time of all cores.
+func measure(b *testing.B, body func()) (each float64) {
+	start := coreSeconds()
+	for b.Loop() {
+		body()
+	}
+	each = (coreSeconds() - start) / float64(b.N)
+	b.ReportMetric(each, "core-s/op")
+	return each
+}
+
+// BenchmarkBatch proves whole batches of the 60M model in 64 slices.
+func BenchmarkBatch(b *testing.B) {
+	for _, rows := range sizeClasses {
+		b.Run(fmt.Sprintf("rows=%d", rows), func(b *testing.B) {
+			p := newProver(large(), 64, rows)
+			batch, claims := newBatch(p, rows, rows, 1)
+			each := measure(b, func() {
+				if err := p.ProveBatch(b.Context(), batch, claims, nil); err != nil {
+					b.Fatal(err)
+				}
+			})
+			b.ReportMetric(each/float64(rows), "core-s/request")
+			b.ReportMetric(float64(len(batch.Tree(p.manifest.card).Receipt(0).Bytes())), "receipt-B")
+		})
+	}
+}
+
+// BenchmarkTask times one task of each kind, for the first 16 layers' worth of the
+// 60M model: two joins' children.
+func BenchmarkTask(b *testing.B) {
+	spec := synth.Large
+	spec.Layers = 17
+	for _, rows := range []int{16, 1024, 8192} {
+		b.Run(fmt.Sprintf("rows=%d", rows), func(b *testing.B) {
+			p := newProver(generate(spec), spec.Layers, rows)
+			batch, claims := newBatch(p, rows, rows, 1)
+			tensors, filled := p.fill(batch, claims)
+			root := batch.Tree(p.manifest.card).Root()
+			proofs := make([][]byte, len(p.manifest.Tree()))
+			for node, n := range p.manifest.Tree() {
+				task := Task{rows, root, node}
+				prove := func() { proofs[node] = must(p.prove(b.Context(), task, tensors, filled, proofs)) }
+				if n.Kind == Slice && node != 3 && node != 4 {
+					prove()
+					continue
+				}
+				b.Run(fmt.Sprint(n.Kind, node), func(b *testing.B) {
+					each := measure(b, prove)
+					k := p.manifest.plan.Classes[0].Keys[node]
+					b.ReportMetric(p.manifest.Cost(node, rows).CoreSeconds, "predicted")
+					b.ReportMetric(float64(len(proofs[node])), "proof-B")
+					b.ReportMetric(float64(k.Opening.LogRows), "log-rows")
+					if n.Kind != Slice {
+						b.ReportMetric(float64(k.Hashes), "hashes")
+						b.ReportMetric(float64(k.Gates), "gates")
+					}
+					if n.Kind == Join {
+						b.ReportMetric(each/float64(len(n.Children)), "core-s/child")
+					}
+				})
+			}
+			batch.Proof = proofs[len(proofs)-1]
+			file := batch.Tree(p.manifest.card).Receipt(0).Bytes()
+			b.Run("verify", func(b *testing.B) {
+				measure(b, func() { must(receipt.Verify(file, receipt.Expect{Model: p.manifest.card.Commitment()})) })
+			})
+		})
+	}
+}

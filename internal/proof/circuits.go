@@ -1,0 +1,82 @@
+package proof
+
+import (
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/zk/circuit"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/merkle"
+)
+
+// verify checks a node's proof, which is the machine's next input.
+func (c class) verify(m *machine.Machine, node int, s span) {
+	n := c.Tree[node]
+	statement := s.statement(m, n, c.Rows)
+	switch n.Kind {
+	case Slice:
+		c.sliceKey(node).Verify(m, statement, pick(s.links, n.Links))
+	case Ends:
+		c.circuitKey(node).Verify(m, statement, pick(s.links, slices.Concat(c.Inputs, c.Outputs))...)
+	default:
+		c.circuitKey(node).Verify(m, statement)
+	}
+}
+
+// childLinks lists the links of any of a node's children.
+func (c class) childLinks(node int) []model.TensorID {
+	children := c.Tree[node].Children
+	return linksOf(c.Tree[children[0]:][:len(children)])
+}
+
+// join is the circuit of a join or the root. Its input is a span, and then each
+// child's proof. There is one wire for the model, one for the batch and one for each
+// link, so children that differ in any can't all verify.
+func (c class) join(node int) *circuit.Circuit {
+	return circuit.Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+		s := readSpan(m, c.childLinks(node))
+		for _, child := range c.Tree[node].Children {
+			c.verify(m, child, s)
+		}
+		return s.statement(m, c.Tree[node], c.Rows)
+	})
+}
+
+// feeds is the model's inputs and its outputs, as the ends are fed them.
+func (c class) feeds() (feeds []circuit.Feed) {
+	for _, tensors := range [][]model.TensorID{c.Inputs, c.Outputs} {
+		f := circuit.Feed{Rows: c.Rows}
+		for _, t := range tensors {
+			f.Widths = append(f.Widths, c.Widths[t])
+		}
+		feeds = append(feeds, f)
+	}
+	return feeds
+}
+
+// ends is the circuit that computes the batch root from the committed inputs and
+// outputs, as package receipt does from the requests. Its input is a span, and then
+// each row's salt and header.
+func (c class) ends(node int) *circuit.Circuit {
+	feeds := c.feeds()
+	return circuit.Record(feeds, func(m *machine.Machine, fed [][][]machine.Wire) machine.Digest {
+		s := readSpan(m, c.Tree[node].Links)
+		leaves := make([]machine.Digest, c.Rows)
+		for k := range leaves {
+			salt, header := m.InputDigest(), m.InputDigest()
+			input := m.Sum(hash.IV(hash.Input, feeds[0].Width()), append(salt[:], fed[0][k]...)...)
+			leaves[k] = m.Sum(hash.IV(hash.BatchLeaf, feeds[1].Width()), append(machine.Words(header, input), fed[1][k]...)...)
+		}
+		m.AssertDigests(merkle.Root(m, leaves), s.batch, ErrBatch)
+		return s.statement(m, c.Tree[node], c.Rows)
+	})
+}
+
+// circuit records the circuit of any node but a slice.
+func (c class) circuit(node int) *circuit.Circuit {
+	if c.Tree[node].Kind == Ends {
+		return c.ends(node)
+	}
+	return c.join(node)
+}

@@ -1,0 +1,239 @@
+package proof
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/proof/slice"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/circuit"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/soundness"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// sizeClasses are the sizes of batch. The small ones are far apart because they
+// cost little more than an empty batch.
+var sizeClasses = []int{16, 128, 512, 1024, 2048, 4096, 8192, 16384}
+
+// maxTaskMemory leaves out the classes whose tasks no ordinary machine could hold.
+const maxTaskMemory = 6 << 30
+
+var (
+	// treeGoal is for every proof but the last two. Its code must stay within the
+	// unique decoding radius: beyond it a root binds a list, and two slices could
+	// open one link to different activations.
+	treeGoal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 6000}
+	// topGoal is for the root's child, whose verifier must fit the root's shape.
+	topGoal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 2, Johnson: 8}, Hash: 100_000}
+)
+
+// Compile cuts a model into at most so many slices, and makes every key. The result
+// is the same on every machine. progress may be nil.
+func Compile(ctx context.Context, m *model.Model, slices int, progress func(done, total int)) (*Manifest, error) {
+	return compile(ctx, m, slices, sizeClasses, progress)
+}
+
+func compile(ctx context.Context, m *model.Model, count int, sizes []int, progress func(done, total int)) (*Manifest, error) {
+	if count < 1 {
+		return nil, fmt.Errorf("a model can't be cut into %d slices", count)
+	}
+	card := receipt.Card{Inputs: ports(m.Inputs), Outputs: ports(m.Outputs), Graph: m.Digest(), Parameters: m.Parameters()}
+	if width := max(receipt.Width(card.Inputs), receipt.Width(card.Outputs)); width > receipt.MaxWidth {
+		return nil, fmt.Errorf("the model takes or gives %d values, and at most %d are allowed", width, receipt.MaxWidth)
+	}
+	p := newPlan(m, count)
+	for _, rows := range sizes {
+		c := p.newClass(rows)
+		if err := c.fits(); err != nil && len(p.Classes) == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		p.Classes = append(p.Classes, c.classKeys)
+	}
+
+	// One job for each slice, since its classes share the tables and often the
+	// commitment, and one for each circuit of each class.
+	var jobs []job
+	for node := range p.Slices {
+		jobs = append(jobs, job{memory: class{p, p.Classes[0]}.cost(node).Memory, run: func(context.Context) error {
+			p.commitSlice(m, node)
+			return nil
+		}})
+	}
+	for _, keys := range p.Classes {
+		c, base := class{p, keys}, len(jobs)-len(p.Slices)
+		for node := len(p.Slices); node < len(p.Tree); node++ {
+			j := job{memory: 1 << 29, run: func(context.Context) error { return c.commitCircuit(node) }}
+			for _, child := range p.Tree[node].Children {
+				if child >= len(p.Slices) {
+					child += base
+				}
+				j.after = append(j.after, child)
+			}
+			jobs = append(jobs, j)
+		}
+	}
+	if err := runJobs(ctx, jobs, progress); err != nil {
+		return nil, err
+	}
+	return p.seal(card)
+}
+
+func ports(from []model.Port) (to []receipt.Port) {
+	for _, p := range from {
+		to = append(to, receipt.Port{
+			Name: strings.ToValidUTF8(p.Name, "?"), Datatype: p.Datatype, Shape: p.Shape,
+			Scale: p.Scale, Zero: p.Zero, Values: p.Values,
+		})
+	}
+	return to
+}
+
+// newPlan is a plan without classes.
+func newPlan(m *model.Model, count int) *plan {
+	p := &plan{Widths: m.Widths, Cuts: m.Cut(count)}
+	for _, port := range m.Inputs {
+		p.Inputs = append(p.Inputs, port.Tensor)
+	}
+	for _, port := range m.Outputs {
+		p.Outputs = append(p.Outputs, port.Tensor)
+	}
+	n := len(p.Cuts)
+	p.Slices = make([]slice.Shape, n)
+	leaves := make([]Node, n+1)
+	parallel.For(n, func(i int) {
+		p.Slices[i] = slice.NewProgram(m, p.Cuts[i]).Shape
+		leaves[i] = Node{Kind: Slice, First: i, End: i + 1}
+		leaves[i].Reads, leaves[i].Links = slice.Links(m, p.Cuts[i])
+	})
+	leaves[n] = Node{Kind: Ends, First: n, End: n + 1, Links: linksOf([]Node{{Links: p.Inputs}, {Links: p.Outputs}})}
+	p.Tree = grow(leaves)
+	return p
+}
+
+// newClass tunes the leaves' openings for batches of so many rows. Leaves share
+// commitments, so all have one height.
+func (p *plan) newClass(rows int) class {
+	c := class{p, classKeys{rows, make([]nodeKey, len(p.Tree))}}
+	var leaves []func(logRows int) []whir.Layout
+	for _, s := range p.Slices {
+		leaves = append(leaves, func(logRows int) []whir.Layout { return s.Layouts(rows, logRows) })
+	}
+	ends := c.endsShape()
+	leaves = append(leaves, ends.Layouts)
+	logRows := treeGoal.Height(leaves...)
+	for node, layouts := range leaves {
+		c.Keys[node].Opening, _ = treeGoal.Tune(layouts(logRows)...)
+	}
+	c.Keys[len(p.Slices)].Hashes, c.Keys[len(p.Slices)].Gates = ends.Hashes, ends.Gates
+	return c
+}
+
+// endsShape finds the size of the ends' circuit, which is linear in the rows, without
+// recording one that may be too large to hold.
+func (c class) endsShape() circuit.Shape {
+	size := func(rows int) (hashes, gates int) {
+		return class{c.plan, classKeys{Rows: rows}}.ends(len(c.Slices)).Size()
+	}
+	one, gates := size(1)
+	two, _ := size(2)
+	const spare = 4 // for constants that happen to coincide in so small a batch
+	return circuit.Shape{Hashes: one + (c.Rows-1)*(two-one), Gates: gates + spare, Feeds: c.feeds()}
+}
+
+// fits says why the class's leaves could not be proved, if they could not.
+func (c class) fits() error {
+	for node := range len(c.Slices) + 1 {
+		_, err := c.profile(node)
+		if err == nil && c.Rows > sizeClasses[0] && c.cost(node).Memory > maxTaskMemory {
+			err = fmt.Errorf("it would take %d MiB", c.cost(node).Memory>>20)
+		}
+		if err != nil {
+			return fmt.Errorf("%v %d is too large: %w; cut the model into more slices", c.Tree[node].Kind, node, err)
+		}
+	}
+	return nil
+}
+
+func (c class) profile(node int) (soundness.Profile, error) {
+	if c.Tree[node].Kind == Slice {
+		return c.sliceKey(node).Profile()
+	}
+	return c.circuitKey(node).Profile()
+}
+
+// commitSlice completes a slice's key in every class.
+func (p *plan) commitSlice(m *model.Model, node int) {
+	program := slice.NewProgram(m, p.Cuts[node])
+	roots := map[int]receipt.Digest{} // by height
+	for _, c := range p.Classes {
+		k := &c.Keys[node]
+		if _, ok := roots[k.Opening.LogRows]; !ok {
+			var memory arena.Arena
+			roots[k.Opening.LogRows] = hash.Bytes(program.Commit(&memory, k.Opening).Root())
+			memory.Release()
+		}
+		k.Root = roots[k.Opening.LogRows]
+	}
+}
+
+// commitCircuit completes the key of a node whose children's keys are complete.
+func (c class) commitCircuit(node int) error {
+	recorded := c.circuit(node)
+	hashes, gates := recorded.Size()
+	shape := circuit.Shape{Hashes: hashes, Gates: gates}
+	switch goal := treeGoal; c.Tree[node].Kind {
+	case Ends:
+		shape = c.circuitKey(node).Shape
+	case Root:
+		shape = receipt.RootShape()
+	default:
+		if node == len(c.Tree)-2 {
+			goal = topGoal
+		}
+		shape.Opening, _ = goal.Tune(shape.Layouts(goal.Height(shape.Layouts))...)
+	}
+	if hashes > shape.Hashes || gates > shape.Gates {
+		return fmt.Errorf("the %v needs %d hashes and %d gates, and has room for %d and %d; cut the model into more slices",
+			c.Tree[node].Kind, hashes, gates, shape.Hashes, shape.Gates)
+	}
+	c.Keys[node] = nodeKey{shape.Hashes, shape.Gates, shape.Opening, hash.Bytes(recorded.Key(shape).Wiring)}
+	return nil
+}
+
+// seal finishes the card, which refuses parameters that are too weak.
+func (p *plan) seal(card receipt.Card) (*Manifest, error) {
+	card.Slices, card.Levels = len(p.Slices), make([]receipt.Level, Root+1)
+	for _, keys := range p.Classes {
+		card.Classes = append(card.Classes, receipt.Class{Rows: keys.Rows, RootKey: keys.Keys[len(p.Tree)-1].Root})
+		for node, n := range p.Tree {
+			profile, err := class{p, keys}.profile(node)
+			if err != nil {
+				return nil, fmt.Errorf("%v %d: %w", n.Kind, node, err)
+			}
+			// With a margin, so that no machine's last bit of a logarithm breaks a tie.
+			if weakest := &card.Levels[n.Kind]; weakest.Name == "" || profile.Bits() < weakest.Bits()-1e-6 {
+				*weakest = receipt.Level{Name: n.Kind.String(), Profile: profile}
+			}
+		}
+	}
+	encoded, err := json.Marshal(p)
+	if err != nil {
+		return nil, err
+	}
+	card.Manifest = sha256.Sum256(encoded)
+	sealed, err := receipt.NewCard(card)
+	if err != nil {
+		return nil, err
+	}
+	return ParseManifest(slices.Concat(sealed.Bytes(), []byte{'\n'}, encoded))
+}

@@ -1,0 +1,82 @@
+package proof
+
+import (
+	"github.com/sliceproof/sliceproof/internal/zk/logup"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+)
+
+// A Cost is a prediction of what a task takes. The memory is close. The time is for
+// a recent core with AVX-512, and good only for ratios.
+type Cost struct {
+	CoreSeconds float64
+	Memory      int64
+}
+
+// Cost predicts a node's cost in a batch of so many rows, one of Classes.
+func (m *Manifest) Cost(node, rows int) Cost {
+	c, err := m.class(rows)
+	if err != nil {
+		return Cost{}
+	}
+	return c.cost(node)
+}
+
+// RunCost predicts the cost of the forward pass over any number of rows.
+func (m *Manifest) RunCost(rows int) Cost {
+	activations := 0
+	for _, w := range m.plan.Widths {
+		activations += w
+	}
+	return Cost{
+		CoreSeconds: float64(max(rows, 16)) * (1.2e-11*float64(m.card.Parameters) + 1e-9*float64(activations)),
+		Memory:      int64(rows)*int64(activations) + 1<<24,
+	}
+}
+
+// A usage is nanoseconds and bytes.
+type usage struct{ time, memory int64 }
+
+func (u *usage) add(n int, each usage) {
+	u.time, u.memory = u.time+int64(n)*each.time, u.memory+int64(n)*each.memory
+}
+
+// What each unit of work takes, besides being committed.
+var (
+	perEncoded  = usage{12, 4}      // an element of a codeword
+	perElement  = usage{4, 6}       // an element of a message, with the witness that it comes from
+	perRow      = usage{0, 64}      // of each Merkle tree
+	perFraction = usage{20, 32}     // of a slice's lookups
+	perClaim    = usage{6, 32}      // for each row of the matrices
+	perHash     = usage{2500, 2900} // of a circuit
+	perGate     = usage{500, 750}
+)
+
+func (c class) cost(node int) Cost {
+	k := c.Keys[node]
+	u := usage{50e6, 1 << 25} // the later rounds of the opening
+	var layouts []whir.Layout
+	var lists []logup.Shape
+	if c.Tree[node].Kind == Slice {
+		s := c.Slices[node]
+		layouts, lists = s.Layouts(c.Rows, k.Opening.LogRows), s.Lists(c.Rows)
+		u.add(s.Claims()<<k.Opening.LogRows, perClaim)
+	} else {
+		shape := c.circuitKey(node).Shape
+		layouts = shape.Layouts(k.Opening.LogRows)
+		for _, f := range shape.Feeds {
+			lists = append(lists, logup.Shape{Len: f.Rows * f.Width() * 5 / 4})
+		}
+		u.add(k.Hashes, perHash)
+		u.add(k.Gates, perGate)
+	}
+	for _, l := range layouts {
+		rate := k.Opening.Oracles[0].LogRate
+		u.add(l.Columns<<l.LogRows, perElement)
+		u.add(l.Columns<<(l.LogRows+rate), perEncoded)
+		u.add(1<<(l.LogRows+rate), perRow)
+	}
+	for _, l := range lists {
+		u.add(l.Len, perFraction)
+	}
+	return Cost{float64(u.time) / 1e9, u.memory}
+}

@@ -1,0 +1,60 @@
+package proof
+
+import (
+	"context"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+)
+
+// localMemory is how much the jobs of one process may need at once.
+const localMemory = 12 << 30
+
+// A job is a step of compiling a model, or of proving a batch, on one machine.
+type job struct {
+	after  []int // the jobs that must finish first
+	memory int64
+	run    func(context.Context) error
+}
+
+// runJobs runs jobs side by side, as far as cores and memory go.
+func runJobs(ctx context.Context, jobs []job, progress func(done, total int)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	room := semaphore.NewWeighted(localMemory)
+	share := int64(localMemory / runtime.GOMAXPROCS(0))
+	finished := make([]chan struct{}, len(jobs))
+	for i := range jobs {
+		finished[i] = make(chan struct{})
+	}
+	var mu sync.Mutex
+	done := 0
+	for i, j := range jobs {
+		group.Go(func() error {
+			for _, other := range j.after {
+				select {
+				case <-finished[other]:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
+			weight := min(max(j.memory, share), localMemory)
+			if err := room.Acquire(ctx, weight); err != nil {
+				return err
+			}
+			defer room.Release(weight)
+			if err := j.run(ctx); err != nil {
+				return err
+			}
+			close(finished[i])
+			mu.Lock()
+			defer mu.Unlock()
+			if done++; progress != nil {
+				progress(done, len(jobs))
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,194 @@
+package proof
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proof/slice"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/circuit"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A Prover proves any task of one model. It is safe for concurrent use, each call
+// uses all cores, and equal arguments give equal bytes.
+type Prover struct {
+	manifest *Manifest
+	model    *model.Model
+}
+
+// NewProver pairs a manifest with the model that it was compiled from.
+func NewProver(manifest *Manifest, m *model.Model) (*Prover, error) {
+	if m.Digest() != manifest.card.Graph {
+		return nil, errors.New("the model is not the one that the manifest was compiled from")
+	}
+	return &Prover{manifest: manifest, model: m}, nil
+}
+
+// Run is the forward pass, over any number of rows. It returns every tensor that a
+// slice reads, and each row's output.
+func (p *Prover) Run(inputs [][]byte) (map[model.TensorID]*model.Matrix, [][]byte) {
+	var reads []model.TensorID
+	for _, n := range p.manifest.Tree() {
+		reads = append(reads, n.Reads...)
+	}
+	slices.Sort(reads)
+	return p.model.Forward(inputs, slices.Compact(reads))
+}
+
+// ProveSlice proves a slice, given the tensors that its node reads.
+func (p *Prover) ProveSlice(ctx context.Context, t Task, tensors map[model.TensorID]*model.Matrix) ([]byte, error) {
+	c, s, err := p.manifest.start(t, Slice)
+	if err != nil {
+		return nil, err
+	}
+	reads := map[model.TensorID]*model.Matrix{}
+	for _, id := range c.Tree[t.Node].Reads {
+		x := tensors[id]
+		if x == nil || x.Width != c.Widths[id] || x.Rows != t.Rows || len(x.Codes) != x.Width*x.Rows {
+			return nil, fmt.Errorf("slice %d needs tensor %d, of %d by %d", t.Node, id, c.Widths[id], t.Rows)
+		}
+		reads[id] = x
+	}
+	var memory arena.Arena
+	defer memory.Release()
+	program := slice.NewProgram(p.model, c.Cuts[t.Node])
+	return c.proveSlice(ctx, t.Node, s, program, program.Run(&memory, t.Rows, reads))
+}
+
+func (c class) proveSlice(ctx context.Context, node int, s spanValues, program *slice.Program, w *slice.Witness) ([]byte, error) {
+	var memory arena.Arena
+	defer memory.Release()
+	n, key := c.Tree[node], c.sliceKey(node)
+	var links []*whir.Matrix
+	for _, id := range n.Links {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		link := whir.CommitAlone(&memory, key.Opening, slice.Array(w.Tensors[id]))
+		links, s.links[id] = append(links, link), link.Root()
+	}
+	words, err := program.Prove(ctx, key, s.statement(n, c.Rows), w, program.Commit(&memory, key.Opening), links)
+	if err != nil {
+		return nil, err
+	}
+	return s.encode(n, words), nil
+}
+
+// A Row is all that the ends' prover learns of one row of a batch.
+type Row struct {
+	Header receipt.Digest
+	Claim  receipt.Claim
+	Output []byte
+}
+
+// ProveEnds proves that the batch's rows, padding included, have its root.
+func (p *Prover) ProveEnds(ctx context.Context, t Task, rows []Row) ([]byte, error) {
+	c, s, err := p.manifest.start(t, Ends)
+	if err != nil {
+		return nil, err
+	}
+	shapes := c.feeds()
+	if len(rows) != t.Rows || slices.ContainsFunc(rows, func(r Row) bool {
+		return len(r.Claim.Codes) != shapes[0].Width() || len(r.Output) != shapes[1].Width()
+	}) {
+		return nil, fmt.Errorf("the ends need %d rows of %d inputs and %d outputs", t.Rows, shapes[0].Width(), shapes[1].Width())
+	}
+	var memory arena.Arena
+	defer memory.Release()
+	feeds := endsFeeds(shapes, rows)
+	input := c.endsInput(&memory, t.Node, s, feeds, rows)
+	return c.proveCircuit(ctx, t.Node, s, feeds, input)
+}
+
+// endsFeeds turns the rows into the model's input and output tensors.
+func endsFeeds(shapes []circuit.Feed, rows []Row) []circuit.Fed {
+	feeds := make([]circuit.Fed, len(shapes))
+	for i, shape := range shapes {
+		first := 0
+		for _, width := range shape.Widths {
+			x := model.NewMatrix(width, len(rows))
+			for lo := 0; lo < len(rows); lo += receipt.MinRows { // a few rows at a time, for the cache's sake
+				for c := range width {
+					for k := lo; k < lo+receipt.MinRows; k++ {
+						x.Codes[c*x.Rows+k] = [...][]byte{rows[k].Claim.Codes, rows[k].Output}[i][first+c]
+					}
+				}
+			}
+			feeds[i], first = append(feeds[i], circuit.Part{Array: slice.Array(x)}), first+width
+		}
+	}
+	return feeds
+}
+
+// endsInput commits to the feeds, adds them to the span, and returns the input of
+// the ends' circuit.
+func (c class) endsInput(memory *arena.Arena, node int, s spanValues, feeds []circuit.Fed, rows []Row) []field.Ext {
+	for i, tensors := range [][]model.TensorID{c.Inputs, c.Outputs} {
+		for j, id := range tensors {
+			part := &feeds[i][j]
+			part.Matrix = whir.CommitAlone(memory, c.Keys[node].Opening, part.Array)
+			s.links[id] = part.Matrix.Root()
+		}
+	}
+	input := s.input(c.Tree[node].Links)
+	for _, r := range rows {
+		input = append(input, hash.Words(hash.Reduce(r.Claim.Salt), hash.Reduce(r.Header))...)
+	}
+	return input
+}
+
+// ProveJoin proves a join or the root, given its children's proofs in order.
+func (p *Prover) ProveJoin(ctx context.Context, t Task, children [][]byte) ([]byte, error) {
+	c, s, err := p.manifest.start(t, Join, Root)
+	if err != nil {
+		return nil, err
+	}
+	input, meet, err := c.joinInput(t.Node, s, children)
+	if err != nil {
+		return nil, err
+	}
+	if !meet {
+		return nil, fmt.Errorf("join %d: %w", t.Node, ErrLink)
+	}
+	return c.proveCircuit(ctx, t.Node, s, nil, input)
+}
+
+// joinInput adds the children's links to the span, and returns the input of a join's
+// circuit.
+func (c class) joinInput(node int, s spanValues, children [][]byte) (input []field.Ext, meet bool, err error) {
+	n := c.Tree[node]
+	if len(children) != len(n.Children) {
+		return nil, false, fmt.Errorf("%v %d has %d children, not %d", n.Kind, node, len(n.Children), len(children))
+	}
+	proofs := make([][]field.Ext, 1+len(children))
+	meet = true
+	for i, child := range n.Children {
+		words, meets, err := s.decode(c.Tree[child], children[i])
+		if err != nil {
+			return nil, false, fmt.Errorf("%v %d: %w", c.Tree[child].Kind, child, err)
+		}
+		proofs[1+i], meet = words, meet && meets
+	}
+	proofs[0] = s.input(c.childLinks(node))
+	return slices.Concat(proofs...), meet, nil
+}
+
+func (c class) proveCircuit(ctx context.Context, node int, s spanValues, feeds []circuit.Fed, input []field.Ext) ([]byte, error) {
+	recorded := c.circuit(node)
+	values, err := recorded.Run(feeds, input)
+	if err != nil {
+		return nil, fmt.Errorf("%v %d: %w", c.Tree[node].Kind, node, err)
+	}
+	words, err := recorded.Prove(ctx, c.circuitKey(node).Shape, feeds, values)
+	if err != nil {
+		return nil, err
+	}
+	return s.encode(c.Tree[node], words), nil
+}

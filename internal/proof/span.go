@@ -1,0 +1,62 @@
+package proof
+
+import (
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A span is the one statement that every proof makes: for this model and this
+// batch, the node's leaves hold of the tensors with these commitments. Several
+// nodes can take their statements from one span, which then makes them agree.
+type span struct {
+	model, batch machine.Digest
+	links        map[model.TensorID]machine.Digest
+}
+
+// A spanValues is a span outside any machine.
+type spanValues struct {
+	model, batch hash.Digest
+	links        map[model.TensorID]hash.Digest
+}
+
+// readSpan takes a span with the given links from the machine's input.
+func readSpan(m *machine.Machine, links []model.TensorID) span {
+	s := span{m.InputDigest(), m.InputDigest(), map[model.TensorID]machine.Digest{}}
+	for _, t := range links {
+		s.links[t] = m.InputDigest()
+	}
+	return s
+}
+
+// input is what readSpan reads.
+func (s spanValues) input(links []model.TensorID) []field.Ext {
+	return hash.Words(append([]hash.Digest{s.model, s.batch}, pick(s.links, links)...)...)
+}
+
+// pick lists the values of some tensors.
+func pick[V any](values map[model.TensorID]V, tensors []model.TensorID) []V {
+	picked := make([]V, len(tensors))
+	for i, t := range tensors {
+		picked[i] = values[t]
+	}
+	return picked
+}
+
+// statement is the public input of a node's proof.
+func (s span) statement(m *machine.Machine, n Node, rows int) machine.Digest {
+	if n.Kind == Root {
+		return receipt.RootStatement(m, s.model, s.batch)
+	}
+	place := m.Const(field.Ext{field.New(uint32(n.First)), field.New(uint32(n.End)), field.New(uint32(rows))})
+	words := append(machine.Words(append([]machine.Digest{s.model, s.batch}, pick(s.links, n.Links)...)...), place)
+	return m.Sum(hash.IV(hash.Span, len(words)), words...)
+}
+
+func (s spanValues) statement(n Node, rows int) hash.Digest {
+	native := machine.NewNative(s.input(n.Links), 0)
+	m := machine.New(native)
+	return native.Digest(readSpan(m, n.Links).statement(m, n, rows))
+}
