@@ -2,8 +2,8 @@
 // multiplicative subgroup of KoalaBear, in bit-reversed order.
 //
 // Encode runs on one goroutine, is safe for concurrent use, and allocates only
-// when it first meets a longer codeword. The package imports only field and the
-// vector helpers.
+// when it first meets a longer codeword. Of this project, the package imports
+// only field and cpu.
 package rs
 
 import (
@@ -23,15 +23,15 @@ func Encode(codeword, message []field.Elem) {
 	if bits.OnesCount(uint(n)) != 1 || bits.OnesCount(uint(k)) != 1 || k > n || n > 1<<field.TwoAdicity {
 		panic("rs: no code of these lengths")
 	}
-	encodePlain(codeword, message, twiddlesFor(n))
-}
-
-func encodePlain(codeword, message, twiddles []field.Elem) {
-	k := len(message)
-	for block := range len(codeword) / k {
-		f := codeword[block*k:][:k]
-		copy(f, message)
-		evaluatePlain(f, block, twiddles)
+	// f is its own remainder modulo any polynomial of degree k, so the first
+	// log(n/k) layers of butterflies would only copy it.
+	twiddles := twiddlesFor(n)
+	for block := range n / k {
+		values := codeword[block*k:][:k]
+		if !evaluateVector(values, message, block, twiddles) {
+			copy(values, message)
+			evaluatePlain(values, block, twiddles)
+		}
 	}
 }
 

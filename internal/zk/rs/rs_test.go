@@ -1,31 +1,114 @@
-package rs
+package rs_test
 
 import (
+	"fmt"
 	"math/bits"
-	"math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
 
+	"github.com/consensys/gnark-crypto/field/koalabear"
+	"github.com/consensys/gnark-crypto/field/koalabear/fft"
+
 	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/kerneltest"
+	"github.com/sliceproof/sliceproof/internal/zk/rs"
 )
 
-func TestEncodeEvaluates(t *testing.T) {
-	for logN := range 9 {
-		for logK := range logN + 1 {
-			message, codeword := make([]field.Elem, 1<<logK), make([]field.Elem, 1<<logN)
-			for i := range message {
-				message[i] = field.New(rand.Uint32())
+// symbol is position i of the codeword of length 2^logN, by Horner's rule.
+func symbol(message []field.Elem, logN, i int) (y field.Elem) {
+	x := field.RootOfUnity(logN).Exp(bits.Reverse64(uint64(i)) >> (64 - logN))
+	for _, c := range slices.Backward(message) {
+		y = y.Mul(x).Add(c)
+	}
+	return y
+}
+
+// This comes first, while the twiddle table still has to grow.
+func TestEncodeConcurrently(t *testing.T) {
+	var wg sync.WaitGroup
+	for logN := 1; logN < 18; logN++ {
+		wg.Go(func() {
+			message, codeword := kerneltest.NewSource(0).Elems(1<<logN/2), make([]field.Elem, 1<<logN)
+			rs.Encode(codeword, message)
+			if last := len(codeword) - 1; codeword[last] != symbol(message, logN, last) {
+				t.Errorf("length 2^%d: wrong last symbol", logN)
 			}
-			Encode(codeword, message)
-			for i, got := range codeword {
-				x := field.RootOfUnity(logN).Exp(bits.Reverse64(uint64(i)) >> (64 - logN))
-				var want field.Elem
-				for j := range message {
-					want = want.Mul(x).Add(message[len(message)-1-j])
-				}
-				if got != want {
-					t.Fatalf("2^%d to 2^%d: position %d is %v, want %v", logK, logN, i, got, want)
+		})
+	}
+	wg.Wait()
+}
+
+func TestEncodeEvaluates(t *testing.T) {
+	kerneltest.EachCPU(t, func(t *testing.T) {
+		for logN := range 9 {
+			for logK := range logN + 1 {
+				message, codeword := kerneltest.NewSource(0).Elems(1<<logK), make([]field.Elem, 1<<logN)
+				rs.Encode(codeword, message)
+				for i, got := range codeword {
+					if want := symbol(message, logN, i); got != want {
+						t.Fatalf("2^%d to 2^%d: position %d is %v, want %v", logK, logN, i, got, want)
+					}
 				}
 			}
 		}
+	})
+}
+
+func TestEncodeLongest(t *testing.T) {
+	src := kerneltest.NewSource(0)
+	message, codeword := src.Elems(1<<16), make([]field.Elem, 1<<field.TwoAdicity)
+	rs.Encode(codeword, message)
+	for _, i := range append(src.Perm(20), src.IntN(len(codeword)), len(codeword)/2, len(codeword)-1) {
+		if got, want := codeword[i], symbol(message, field.TwoAdicity, i); got != want {
+			t.Fatalf("position %d is %v, want %v", i, got, want)
+		}
+	}
+}
+
+func FuzzEncodeMatchesGnark(f *testing.F) {
+	for seed := range uint64(kerneltest.Styles) {
+		for logK := range uint8(16) {
+			f.Add(seed, logK, uint8(seed))
+		}
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, logK, logRate uint8) {
+		message := kerneltest.NewSource(seed).Elems(1 << (logK % 16))
+		want := make([]koalabear.Element, len(message)<<(logRate%5))
+		for i, c := range message {
+			want[i].SetUint64(uint64(c.Uint32()))
+		}
+		fft.NewDomain(uint64(len(want))).FFT(want, fft.DIF)
+		kerneltest.EachCPU(t, func(t *testing.T) {
+			codeword, before := make([]field.Elem, len(want)), slices.Clone(message)
+			if n := testing.AllocsPerRun(1, func() { rs.Encode(codeword, message) }); n > 0 || !slices.Equal(message, before) {
+				t.Fatalf("Encode allocated (%v times) or changed the message", n)
+			}
+			for i, got := range codeword {
+				if got != field.New(uint32(want[i].Uint64())) {
+					t.Fatalf("position %d is %v, want %v", i, got, want[i].Uint64())
+				}
+			}
+		})
+	})
+}
+
+func BenchmarkEncode(b *testing.B) {
+	for _, logK := range []int{13, 16, 18} {
+		message, codeword := kerneltest.NewSource(0).Elems(1<<logK), make([]field.Elem, 2<<logK)
+		measure := func(b *testing.B, encode func()) {
+			encode()
+			for b.Loop() {
+				encode()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(codeword)), "ns/symbol")
+		}
+		b.Run(fmt.Sprintf("2^%d", logK), func(b *testing.B) {
+			kerneltest.EachCPU(b, func(b *testing.B) { measure(b, func() { rs.Encode(codeword, message) }) })
+			b.Run("gnark", func(b *testing.B) {
+				domain, values := fft.NewDomain(uint64(len(codeword))), make([]koalabear.Element, len(codeword))
+				measure(b, func() { domain.FFT(values, fft.DIF, fft.WithNbTasks(1)) })
+			})
+		})
 	}
 }

@@ -1,0 +1,7 @@
+//go:build !goexperiment.simd || !amd64
+
+package rs
+
+import "github.com/sliceproof/sliceproof/internal/zk/field"
+
+func evaluateVector(_, _ []field.Elem, _ int, _ []field.Elem) bool { return false }
