@@ -2,7 +2,7 @@ package model
 
 // A tile is the accumulators that fit in the vector registers at once.
 const (
-	tileChannels = 8
+	tileChannels = 4
 	tileRows     = 32
 )
 

@@ -243,7 +243,10 @@ func (im *importer) lowerLinear(e *expr, q quantization) (TensorID, error) {
 
 	d := &Dense{FanIn: len(l.weights) / e.width, Weights: l.weights, Bias: make([]int32, e.width)}
 	if plain != nil {
-		d.multipliers, d.zero, d.after = make([]float32, e.width), q.zero, clamps
+		d.multipliers, d.zero = make([]float32, e.width), q.zero
+		if !clamps.isIdentity() {
+			d.after = clamps
+		}
 	} else {
 		d.listed = make([][]Step, e.width)
 	}

@@ -15,7 +15,7 @@ const (
 	taskRows  = taskTiles * tileRows
 
 	// Below this many requests a tile would be mostly padding.
-	fewRows = 6
+	fewRows = 7
 
 	// A task of fewer multiply-adds would not pay for waking a core.
 	minTaskWork = 1 << 22

@@ -1,0 +1,154 @@
+package model_test
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/synth"
+)
+
+var (
+	// exact names the models that ONNX Runtime computes with the very arithmetic
+	// of docs/models.md. The rest have a float product, a QLinearMul, an Add that
+	// it fuses, or a function that it approximates.
+	exact = regexp.MustCompile(`^(synth\.|` +
+		`QOperator\.(with_matmul|skip_from_input|gemm_\w+|towers|relu|clip|leaky|prelu|abs|neg|sign|floor|ceil|round|sqrt)\.|` +
+		`QDQ\.(towers|relu|leaky|abs|neg|sign|floor|ceil|round|sqrt)\.|` +
+		`other\.(u?int8_ports|with_float_bias)$)`)
+
+	// fusible names the models whose every elementwise node fits in a Dense's steps.
+	fusible = regexp.MustCompile(`^Q\w+\.(relu|clip|sigmoid|tanh|leaky|gelu\w*|silu|with_matmul|narrow|prelu|batchnorm)\.\w+_(channel|tensor|symmetric)`)
+)
+
+// TestAgainstONNXRuntime runs what ONNX Runtime's own quantizer writes, and QDQ
+// files in the manner of other exporters. Every output must equal, bit for bit,
+// that of the documented arithmetic in NumPy. It must equal ONNX Runtime's too,
+// or be as near to it as rounding explains.
+func TestAgainstONNXRuntime(t *testing.T) {
+	python := os.Getenv("SLICEPROOF_PYTHON")
+	if python == "" {
+		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
+	}
+	dir := t.TempDir()
+	for name, spec := range map[string]synth.Spec{"demo": synth.Demo, "deep": synth.Sized(2e6, 64)} {
+		if err := os.WriteFile(filepath.Join(dir, "synth."+name+".onnx"), synth.Generate(spec), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	zoo := exec.CommandContext(t.Context(), python, "-B", "testdata/zoo.py", dir)
+	zoo.Env = append(os.Environ(), "OMP_NUM_THREADS=1")
+	if out, err := zoo.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.onnx"))
+	if len(paths) < 250 {
+		t.Fatalf("only %d models were written", len(paths))
+	}
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".onnx")
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, err := model.Import(read(t, path))
+			if err != nil {
+				t.Fatal(err)
+			}
+			model.CheckPromises(t, m)
+			if fusible.MatchString(name) && len(m.Ops) != 3 {
+				t.Errorf("three layers became %d ops", len(m.Ops))
+			}
+			var answers struct{ Inputs, Runtime, Unfused, Reference [][][]float32 } // by port, request and channel
+			if err := json.Unmarshal(read(t, filepath.Join(dir, name+".json")), &answers); err != nil {
+				t.Fatal(err)
+			}
+			got := run(m, answers.Inputs)
+			if share, worst := compare(t, got, answers.Reference); share > 0 {
+				t.Errorf("%.2f%% of outputs differ from the reference, by up to %.2f%% of their range", 100*share, 100*worst)
+			}
+			share, worst := compare(t, got, answers.Runtime)
+			unfusedShare, unfusedWorst := compare(t, got, answers.Unfused)
+			near := min(share, unfusedShare) < 0.01 || min(worst, unfusedWorst) < 0.03
+			if share > 0 {
+				t.Logf("%.2f%% of outputs differ from ONNX Runtime's, by up to %.2f%% of their range; without its optimizer, %.2f%% by %.2f%%",
+					100*share, 100*worst, 100*unfusedShare, 100*unfusedWorst)
+				if exact.MatchString(name) || !near {
+					t.Fail()
+				}
+			}
+		})
+	}
+}
+
+func read(t *testing.T, path string) []byte {
+	t.Helper()
+	b, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+// run does what a client does around Model.Run.
+func run(m *model.Model, inputs [][][]float32) (outputs [][][]float32) {
+	grid := func(p model.Port) (scale, zero float32) {
+		switch p.Datatype {
+		case "INT8":
+			return 1, 128
+		case "UINT8":
+			return 1, 0
+		}
+		return p.Scale, float32(p.Zero)
+	}
+	codes := make([][]byte, len(inputs[0]))
+	for i, p := range m.Inputs {
+		scale, zero := grid(p)
+		for k, values := range inputs[i] {
+			for _, v := range values {
+				codes[k] = append(codes[k], uint8(min(max(math.RoundToEven(float64(v/scale))+float64(zero), 0), 255)))
+			}
+		}
+	}
+	outputs = make([][][]float32, len(m.Outputs))
+	for _, rest := range m.Run(codes) {
+		for i, p := range m.Outputs {
+			scale, zero := grid(p)
+			values := make([]float32, m.Widths[p.Tensor])
+			for c := range values {
+				if values[c] = (float32(rest[c]) - zero) * scale; p.Values != nil {
+					values[c] = p.Values[c%len(p.Values)][rest[c]]
+				}
+			}
+			outputs[i], rest = append(outputs[i], values), rest[len(values):]
+		}
+	}
+	return outputs
+}
+
+// compare returns the share of values that differ, and the greatest difference
+// as a share of its port's range.
+func compare(t *testing.T, got, want [][][]float32) (share, worst float64) {
+	t.Helper()
+	var differing, total float64
+	for i := range want {
+		lo, hi, gap := math.Inf(1), math.Inf(-1), 0.0
+		for k := range want[i] {
+			for c, w := range want[i][k] {
+				lo, hi, gap = min(lo, float64(w)), max(hi, float64(w)), max(gap, math.Abs(float64(w-got[i][k][c])))
+				if total++; w != got[i][k][c] {
+					differing++
+				}
+			}
+		}
+		if lo == hi {
+			t.Errorf("output %d is constant, so it tests nothing", i)
+		}
+		worst = max(worst, gap/(hi-lo))
+	}
+	return differing / total, worst
+}

@@ -1,0 +1,181 @@
+"""The arithmetic of docs/models.md in NumPy, written without the Go code's
+tables, steps or fusion. run(model, feeds) returns the graph's outputs."""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+from onnx import helper, numpy_helper
+from onnx.reference import ReferenceEvaluator
+
+f32, f64 = np.float32, np.float64
+erf = np.vectorize(math.erf, otypes=[f64])
+
+
+@dataclass
+class Scaled:
+    """A float tensor that is known to be integers times a scale."""
+
+    integers: np.ndarray
+    scale: np.ndarray
+    is_product: bool = False
+    has_bias: bool = False
+    float_bias: object = None  # rounded only if the product is quantized next
+    clamps: tuple = ()
+
+
+def floats(x):
+    if not isinstance(x, Scaled):
+        return x
+    y = x.integers.astype(f32) * x.scale
+    if x.float_bias is not None:
+        y = y + x.float_bias
+    for clamp, limit in x.clamps:
+        y = clamp(y, limit)
+    return y
+
+
+def along(v, x, axis):
+    if v.size == 1:
+        return v.reshape(())
+    return v.reshape([-1 if i == axis % x.ndim else 1 for i in range(x.ndim)])
+
+
+def saturate(y, zero):
+    limits = np.iinfo(zero.dtype)
+    return np.clip(np.rint(y).astype(f64) + zero, limits.min, limits.max).astype(zero.dtype)
+
+
+def dequantize(x, scale, zero=np.zeros(()), axis=1):
+    return Scaled(x.astype(np.int64) - along(zero, x, axis).astype(np.int64), along(scale, x, axis))
+
+
+def quantize(x, scale, zero=np.zeros((), np.uint8), axis=1):
+    if not (isinstance(x, Scaled) and x.is_product):
+        x = floats(x)
+        return saturate(x / along(scale, x, axis), along(zero, x, axis))
+    acc = x.integers
+    if x.float_bias is not None:
+        acc = acc + np.rint(x.float_bias / x.scale).astype(np.int64)
+    y = saturate(acc.astype(f32) * (x.scale / scale), zero)
+    for clamp, limit in x.clamps:
+        y = clamp(y, saturate(limit / scale, zero))
+    return y
+
+
+def multiply(x, w, alpha=1.0, transB=0, **_):
+    weights = w.integers.T if transB else w.integers
+    return Scaled(x.integers @ weights, f32(alpha) * x.scale * w.scale.reshape(-1), is_product=True)
+
+
+def add(a, b):
+    if isinstance(b, Scaled) and b.is_product:
+        a, b = b, a
+    if isinstance(a, Scaled) and a.is_product and not a.has_bias and not a.clamps:
+        if not isinstance(b, Scaled):
+            return replace(a, float_bias=b, has_bias=True)
+        if np.allclose(b.scale, a.scale, rtol=2**-21, atol=0):
+            return replace(a, integers=a.integers + b.integers, has_bias=True)
+    return floats(a) + floats(b)
+
+
+def clip(x, lo=None, hi=None):
+    clamps = tuple((f, v) for f, v in ((np.maximum, lo), (np.minimum, hi)) if v is not None)
+    if isinstance(x, Scaled) and x.is_product:
+        return replace(x, clamps=x.clamps + clamps)
+    x = floats(x)
+    for clamp, limit in clamps:
+        x = clamp(x, limit)
+    return x
+
+
+def gemm(x, w, c=None, beta=1.0, **attributes):
+    y = multiply(x, w, **attributes)
+    return y if c is None else add(y, c if beta == 1 else floats(c) * f32(beta))
+
+
+def qgemm(x, sx, zx, w, sw, zw, c, sy, zy, **attributes):
+    w = dequantize(w, sw, zw, 0 if attributes.get("transB") else 1)
+    y = multiply(dequantize(x, sx, zx), w, **attributes)
+    return quantize(y if c is None else replace(y, integers=y.integers + c), sy, zy)
+
+
+def fma(a, b, c):
+    return (np.longdouble(a) * np.longdouble(b) + np.longdouble(c)).astype(f32)
+
+
+def qlinear_add(a, sa, za, b, sb, zb, sy, zy):
+    ra, rb = sa / sy, sb / sy
+    offset = f32(zy) - fma(ra, za, rb * f32(zb))
+    return saturate(fma(a, ra, fma(b, rb, offset)), np.zeros((), zy.dtype))
+
+
+def gelu(x, approximate=b"none"):
+    if approximate == b"tanh":
+        return x / 2 * (1 + np.tanh(math.sqrt(2 / math.pi) * (x + 0.044715 * x**3)))
+    return x / 2 * (1 + erf(x / math.sqrt(2)))
+
+
+def qlinear_concat(sy, zy, *inputs, axis):
+    parts = [floats(dequantize(*inputs[i : i + 3])) for i in range(0, len(inputs), 3)]
+    return quantize(np.concatenate(parts, axis), sy, zy)
+
+
+def once(f):
+    """Computes in float64, and rounds to float32 once."""
+    return lambda *xs, **attributes: f(*(floats(x).astype(f64) for x in xs), **attributes).astype(f32)
+
+
+def qlinear(f):
+    def run(*inputs, **attributes):
+        operands = [dequantize(*inputs[i : i + 3]) for i in range(0, len(inputs) - 2, 3)]
+        return quantize(f(*operands, **attributes), *inputs[-2:])
+
+    return run
+
+
+sigmoid = once(lambda x: 1 / (1 + np.exp(-x)))
+leaky_relu = once(lambda x, alpha=float(f32(0.01)): np.where(x < 0, alpha * x, x))
+
+OPERATORS = {
+    "QuantizeLinear": quantize,
+    "DequantizeLinear": dequantize,
+    "Gemm": gemm,
+    "MatMul": gemm,
+    "QGemm": qgemm,
+    "QLinearMatMul": lambda *inputs: qgemm(*inputs[:6], None, *inputs[6:]),
+    "Add": add,
+    "QLinearAdd": qlinear_add,
+    "QLinearMul": qlinear(once(np.multiply)),
+    "QLinearSigmoid": qlinear(sigmoid),
+    "QLinearLeakyRelu": qlinear(leaky_relu),
+    "QLinearConcat": qlinear_concat,
+    "Relu": lambda x: clip(x, f32(0)),
+    "Clip": clip,
+    "Sigmoid": sigmoid,
+    "LeakyRelu": leaky_relu,
+    "Gelu": once(gelu),
+    "Erf": once(erf),
+    "Identity": lambda x: x,
+    "Transpose": lambda x, **_: Scaled(x.integers.T, x.scale.T) if isinstance(x, Scaled) else x.T,
+}
+
+
+def standard(node, inputs):
+    """Leaves an operator to ONNX's own reference, in float64."""
+    inputs = [floats(x) for x in inputs]
+    feeds = {name: x.astype(f64) if x.dtype == f32 else x for name, x in zip(node.input, inputs)}
+    y = ReferenceEvaluator(node).run(None, feeds)[0]
+    return y.astype(f32) if y.dtype == f64 else y
+
+
+def run(model, feeds):
+    values = {t.name: numpy_helper.to_array(t) for t in model.graph.initializer} | feeds | {"": None}
+    for node in model.graph.node:
+        inputs = [values[name] for name in node.input]
+        if node.op_type in OPERATORS:
+            attributes = {a.name: helper.get_attribute_value(a) for a in node.attribute}
+            values[node.output[0]] = OPERATORS[node.op_type](*inputs, **attributes)
+        else:
+            values[node.output[0]] = standard(node, inputs)
+    return [floats(values[output.name]) for output in model.graph.output]
