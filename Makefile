@@ -8,8 +8,14 @@ export CGO_ENABLED := 0
 build:
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
 
-test: lint
-	go test -timeout 80m ./...
+test: lint .venv/installed
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m ./...
+
+# Tests compare the model's arithmetic with ONNX Runtime itself.
+.venv/installed: requirements-test.txt
+	python3 -m venv .venv
+	.venv/bin/pip install --quiet --disable-pip-version-check -r requirements-test.txt
+	touch $@
 
 lint:
 	@test -z "$$(gofmt -l .)" || { gofmt -l .; echo 'run gofmt'; exit 1; }

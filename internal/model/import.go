@@ -11,11 +11,11 @@ import (
 	"github.com/sliceproof/sliceproof/internal/model/onnx"
 )
 
-// Limits that no real model meets, and that keep a hostile file from asking for
-// far more memory or time than its own length.
+// Limits that no provable model meets. They keep a damaged file from asking for
+// a tensor far larger than itself.
 const (
-	maxNodes = 1 << 17
-	maxWidth = 1 << 20 // of one request's tensor
+	maxNodes = 1 << 16
+	maxWidth = 1 << 18 // of one request's tensor
 	maxRank  = 8
 	maxParts = 1 << 10 // of a concatenation
 )

@@ -117,6 +117,9 @@ func sine(x, quarters float64) float64 {
 	k := math.RoundToEven(x / (math.Pi / 2))
 	x = x - float64(k*halfPiHi) - float64(k*halfPiLo)
 	quadrant := math.Mod(math.Mod(k, 4)+quarters+4, 4)
+	if math.IsNaN(quadrant) {
+		return quadrant
+	}
 	odd := math.Mod(quadrant, 2) // if so, the series is the cosine's
 	sum := 1.0
 	for n := 19 - odd; n > 1; n -= 2 {

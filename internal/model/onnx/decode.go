@@ -44,7 +44,7 @@ func Decode(file []byte) (*Graph, error) {
 		}
 	}
 	// The operator sets follow the graph, so a file cut between fields has none.
-	if len(g.Outputs) == 0 || d.last(file, modelOpset).number == 0 {
+	if len(g.Outputs) == 0 || g.Opset == 0 {
 		d.fail(ErrMalformed)
 	}
 	if d.err != nil {

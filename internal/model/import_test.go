@@ -1,0 +1,267 @@
+package model
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/model/onnx"
+)
+
+func TestImportSaysWhatIsWrong(t *testing.T) {
+	type g = *testGraph
+	for want, build := range map[string]func(g) string{
+		"float model, and only 8-bit models can be proved: quantize it with onnxruntime.quantization.quantize_static": func(g g) string {
+			return g.node("Softmax", g.node("MatMul", g.input(onnx.Float, 1, 3), g.tensor(onnx.Float, []int{3, 2}, 1)))
+		},
+		`node "myConv" (Conv): this operator is not supported: build the model from`: func(g g) string { return g.node("Conv", g.x()) },
+		`(Softmax): this operator is not supported: end the model before it`:         func(g g) string { return g.node("Softmax", g.x()) },
+		`node "myEvil\nOp" (Evil\nOp)`:                                               func(g g) string { return g.node("Evil\nOp", g.x()) },
+		`(Gather): this operator is not supported`: func(g g) string {
+			return g.node("Gather", g.weights(9, 3), g.input(onnx.Uint8, 1, 1))
+		},
+		"dynamic and weight-only quantization": func(g g) string { return g.node("DynamicQuantizeLinear", g.input(onnx.Float, 1, 3)) },
+		"its weights are not quantized":        func(g g) string { return g.node("MatMul", g.x(), g.tensor(onnx.Float, []int{3, 2}, 1)) },
+		"its input is not quantized":           func(g g) string { return g.product(g.node("Tanh", g.x())) },
+		"activation times constant weights":    func(g g) string { return g.node("MatMul", g.x(), g.x()) },
+		"the shapes [1 3] and [4 2] can't be":  func(g g) string { return g.node("MatMul", g.x(), g.weights(4, 2)) },
+		"only one vector for each request":     func(g g) string { return g.product(g.fake(g.input(onnx.Float, 1, 5, 3), 1)) },
+		"a scale for each input": func(g g) string {
+			w := g.with("DequantizeLinear", map[string]any{"axis": 0}, g.tensor(onnx.Int8, []int{3, 3}, 1), g.tensor(onnx.Float, []int{3}, 1, 2))
+			return g.node("MatMul", g.x(), w)
+		},
+		"quantize activations per tensor": func(g g) string { return g.node("QuantizeLinear", g.x(), g.tensor(onnx.Float, []int{3}, 1, 2)) },
+		"its activations are int32":       func(g g) string { return g.node("QuantizeLinear", g.x(), g.float(1), g.tensor(onnx.Int32, nil, 0)) },
+		"blocked quantization": func(g g) string {
+			return g.with("QuantizeLinear", map[string]any{"block_size": 2}, g.x(), g.float(1))
+		},
+		"holds NaN":                           func(g g) string { return g.fake(g.x(), nan) },
+		"the scale 0, which":                  func(g g) string { return g.fake(g.x(), 0) },
+		"the scale +Inf, which":               func(g g) string { return g.fake(g.x(), infinity) },
+		"its scales overflow":                 func(g g) string { return g.fake(g.product(g.x()), 1e-44) },
+		"a float that was never quantized":    func(g g) string { return g.product(g.x()) },
+		"it can be infinite or NaN":           func(g g) string { return g.node("Log", g.x()) },
+		"a product that was not quantized":    func(g g) string { return g.fake(g.node("Add", g.product(g.x()), g.x()), 1) },
+		"more than two tensors":               func(g g) string { return g.fake(g.node("Sum", g.x(), g.x(), g.x()), 1) },
+		"too irregular":                       func(g g) string { return g.fake(g.node("Sin", g.node("Mul", g.product(g.x()), g.float(99))), 0.1) },
+		"computes on a float input before it": func(g g) string { return g.fake(g.node("Sub", g.input(onnx.Float, 1, 3), g.float(1)), 1) },
+		"quantized in two different ways":     func(g g) string { return g.fake(g.node("Add", g.x(), g.fake("x0", 7)), 1) },
+		"broadcasts an activation":            func(g g) string { return g.node("Mul", g.x(), g.fake(g.input(onnx.Float, 1, 1), 1)) },
+		"mixes the requests":                  func(g g) string { return g.node("Reshape", g.input(onnx.Uint8, 4, 6), g.ints(2, -1)) },
+		"differs from one request of a batch": func(g g) string {
+			return g.node("Max", g.input(onnx.Uint8, 2, 3), g.tensor(onnx.Uint8, []int{2, 3}, 1))
+		},
+		`input "x0": its shape is left open`: func(g g) string { return g.input(onnx.Uint8, 1, onnx.Symbolic) },
+		`input "x0": it is int64`:            func(g g) string { return g.fake(g.input(onnx.Int64, 1, 3), 1) },
+		`input "x0": no output depends`:      func(g g) string { g.x(); return g.x() },
+		"not computed from the inputs":       func(g g) string { g.x(); return g.float(1) },
+		`nothing defines "ghost"`:            func(g g) string { return g.node("Add", g.x(), "ghost") },
+		`"t0" depends on itself`:             func(g g) string { return g.node("Relu", "t0") },
+		"can accumulate from 2147": func(g g) string {
+			bias := g.node("DequantizeLinear", g.tensor(onnx.Int32, []int{3}, MaxAccumulator), g.float(0.001))
+			return g.fake(g.node("Add", g.product(g.x()), bias), 1)
+		},
+		"2^28 apart": func(g g) string {
+			return g.fake(g.node("MatMul", g.fake(g.input(onnx.Float, 1, 20000), 1), g.weights(20000, 1)), 1)
+		},
+	} {
+		var g testGraph
+		if _, err := Import(g.file(build(&g))); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v\nwant %s", err, want)
+		}
+	}
+}
+
+func TestEveryUnsupportedNodeIsListedOnce(t *testing.T) {
+	var g testGraph
+	x := g.x()
+	g.node("Unused", x)
+	for range 7 {
+		x = g.fake(g.node("Conv", x), 1)
+	}
+	_, err := Import(g.file(x))
+	unsupported, ok := errors.AsType[*UnsupportedError](err)
+	if !ok || len(unsupported.Nodes) != 7 || !strings.HasSuffix(err.Error(), `"myConv" (Conv) and 2 more`) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestEveryCutOffFileIsRefused(t *testing.T) {
+	var g testGraph
+	file := g.file(sampleGraphs[0](&g)...)
+	for n := range file {
+		if _, err := Import(file[:n]); !errors.Is(err, onnx.ErrMalformed) {
+			t.Fatalf("the first %d of %d bytes gave %v", n, len(file), err)
+		}
+	}
+}
+
+func mustImport(t *testing.T, file []byte) *Model {
+	t.Helper()
+	m, err := Import(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	CheckPromises(t, m)
+	return m
+}
+
+func TestFusionLeavesNoNeedlessTensor(t *testing.T) {
+	var g testGraph
+	x := g.x()
+	h := g.fake(g.node("Add", g.fake(g.product(x), 0.2), g.tensor(onnx.Float, []int{3}, 1, 2)), 0.3)
+	h = g.fake(g.node("Mul", h, g.fake(g.node("Sigmoid", h), 0.01)), 0.2)
+	sum := g.fake(g.node("Relu", g.fake(g.node("Add", h, g.fake(g.node("Tanh", x), 0.01)), 0.3)), 0.2)
+	m := mustImport(t, g.file(sum))
+	if len(m.Ops) != 2 || m.Ops[0].Dense == nil || m.Ops[1].Binary == nil || m.Parameters() != 9+3 {
+		t.Errorf("got %d ops and %d parameters, want a Dense and a Binary with 12", len(m.Ops), m.Parameters())
+	}
+}
+
+func TestOutputsGetTensorsOfTheirOwn(t *testing.T) {
+	var g testGraph
+	x := g.x()
+	m := mustImport(t, g.file(x, g.node("Identity", x)))
+	if got := m.Run([][]byte{{1, 2, 3}})[0]; !slices.Equal(got, []byte{1, 2, 3, 1, 2, 3}) || len(m.Cut(5)) != 1 {
+		t.Errorf("got %v", got)
+	}
+}
+
+// Steps found by interval arithmetic must be those of trying every accumulator.
+func TestListedStepsAreExact(t *testing.T) {
+	for _, name := range slices.Sorted(maps.Keys(functions)) {
+		for _, flip := range []bool{false, true} {
+			if flip && functions[name].arity != 2 {
+				continue
+			}
+			f := functions[name].make(&onnx.Node{})
+			x := (&linear{bias: []int64{0}, scales: []float32{0.0003}}).expr()
+			args := []*expr{x}
+			for range functions[name].arity - 1 {
+				args = append(args, &expr{kind: literal, values: []float32{2}})
+			}
+			if flip {
+				slices.Reverse(args)
+			}
+			p, q := compile(&expr{kind: call, function: &f, args: args}), quantization{0.007, 90}
+			var want []Step
+			for acc := int32(-20000); acc <= 20000; acc++ {
+				want = appendStep(want, Step{acc, acc, q.quantize(p.run(0, [2]int32{acc}))})
+			}
+			if got, err := p.steps(0, -20000, 20000, q); err != nil || !slices.Equal(got, want) {
+				t.Errorf("%s: got %d steps and %v, want %d", name, len(got), err, len(want))
+			}
+		}
+	}
+}
+
+// Changing any one constant must change the digest if it changes an output.
+func TestDigestFollowsTheOutputsAndNotTheNames(t *testing.T) {
+	for _, build := range sampleGraphs {
+		var g testGraph
+		outputs := build(&g)
+		m := mustImport(t, g.file(outputs...))
+		inputs := make([][]byte, 500)
+		for k := range inputs {
+			inputs[k] = randomMatrix(rand.New(rand.NewPCG(uint64(k), 0)), m.width(m.Inputs), 1).Codes
+		}
+		for _, c := range g.Initializers {
+			for i := range c.Data {
+				c.Data[i] ^= 1
+				other, err := Import(g.file(outputs...))
+				if err == nil && other.Digest() == m.Digest() && !slices.EqualFunc(other.Run(inputs), m.Run(inputs), slices.Equal) {
+					t.Errorf("byte %d of %s changes outputs but not the digest", i, c.Name)
+				}
+				c.Data[i] ^= 1
+			}
+		}
+		slices.Reverse(g.Nodes)
+		for _, n := range g.Nodes {
+			n.Name = "renamed"
+		}
+		if mustImport(t, g.file(outputs...)).Digest() != m.Digest() {
+			t.Error("the nodes' names or order changed the digest")
+		}
+		before := m.Digest()
+		if m.Outputs[0].Scale++; m.Digest() == before {
+			t.Error("a port's scale is not in the digest")
+		}
+	}
+}
+
+// importAnything checks that a file is refused in one line, or gives a sound model.
+func importAnything(t *testing.T, file []byte) {
+	m, err := Import(file)
+	if err != nil {
+		if message := err.Error(); strings.ContainsAny(message, "\r\n") || len(message) > 4000 {
+			t.Fatalf("not one line: %q", message)
+		}
+		return
+	}
+	CheckPromises(t, m)
+	m.Cut(3)
+	m.Digest()
+	m.Run([][]byte{make([]byte, m.width(m.Inputs))})
+}
+
+func FuzzImportBytes(f *testing.F) {
+	for _, build := range sampleGraphs {
+		var g testGraph
+		f.Add(g.file(build(&g)...))
+	}
+	f.Fuzz(importAnything)
+}
+
+// FuzzImportGraph edits graphs instead of bytes, and so gets past the decoder.
+func FuzzImportGraph(f *testing.F) {
+	for seed := range uint64(1500) {
+		f.Add(seed)
+	}
+	ops := slices.Concat(slices.Sorted(maps.Keys(operators)), []string{"Add", "Pow", "Relu", "Sqrt", "BatchNormalization"})
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		var g testGraph
+		outputs := pick(r, sampleGraphs...)(&g)
+		anyName := func() string {
+			return pick(r, "", "x0", pick(r, g.Initializers...).Name, pick(r, g.Nodes...).Out[0], pick(r, g.Nodes...).Out[0])
+		}
+		anyDims := func() []int {
+			dims := make([]int, r.IntN(4))
+			for i := range dims {
+				dims[i] = pick(r, 0, 1, 1, 2, 3, 3, 4, 5)
+			}
+			return dims
+		}
+		for range 1 + r.IntN(3) {
+			n, c := pick(r, g.Nodes...), pick(r, g.Initializers...)
+			at := r.IntN(len(n.In) + 1)
+			switch r.IntN(9) {
+			case 0:
+				n.Op = pick(r, ops...)
+			case 1, 2:
+				n.In = slices.Replace(n.In, at, min(at+1, len(n.In)), anyName())
+			case 3:
+				n.In = n.In[:at]
+			case 4:
+				n.Attributes[pick(r, "axis", "transB", "to", "alpha", "beta", "axes", "start", "min", "output_dtype")] =
+					pick[any](r, r.IntN(9)-4, float32(r.IntN(5)-2), float32(nan), anyDims())
+			case 5, 6:
+				typ, name := pick(r, c.Type, c.Type, onnx.Float, onnx.Uint8, onnx.Int32, onnx.Int64, onnx.Double), c.Name
+				*c = *onnx.NewTensor(typ, pick(r, c.Dims, anyDims()), func(int) float64 {
+					return saturate(pick(r, 0, 1, -1, 2, 3, 0.25, 1e-40, 3e38, infinity), typ)
+				})
+				c.Name = name
+			case 7:
+				g.Inputs[0].Dims = anyDims()
+			case 8:
+				outputs[0] = anyName()
+			}
+		}
+		importAnything(t, g.file(outputs...))
+	})
+}
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
