@@ -31,8 +31,8 @@ const (
 type Peer struct {
 	Name string `json:"name"`
 	Addr string `json:"addr"`
-	// Raft is the address at which a store's etcd meets the other stores'.
-	Raft string `json:"raft,omitempty"`
+	// Generation counts the times that a store has been replaced.
+	Generation int `json:"generation,omitempty"`
 }
 
 // Config is one node's configuration: the file node.json in its folder.
@@ -45,8 +45,6 @@ type Config struct {
 	// Addr is where other nodes call this one, and Listen what it binds for them.
 	Addr   string `json:"addr,omitempty"`
 	Listen string `json:"listen,omitempty"`
-	// RaftListen is what a store binds for etcd's own traffic.
-	RaftListen string `json:"raft_listen,omitempty"`
 	// MetricsListen is where a store or prover serves /metrics in plain HTTP, if anywhere.
 	MetricsListen string `json:"metrics_listen,omitempty"`
 	// URL is a gateway's public address, and PublicListen what it binds for it.
@@ -69,12 +67,14 @@ type Config struct {
 	// that of the operator's. Only gateways have them.
 	Tenants    map[string]string `json:"tenants,omitempty"`
 	AdminToken string            `json:"admin_token,omitempty"`
+
+	path string // of the file
 }
 
 // LoadConfig reads a node's configuration. Paths in the file are relative to
 // it, so that a node's folder can be copied to any place on its host.
 func LoadConfig(path string) (*Config, error) {
-	var c Config
+	c := Config{path: path}
 	if err := readJSON(path, &c); err != nil {
 		return nil, err
 	}

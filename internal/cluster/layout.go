@@ -75,7 +75,7 @@ func (p Plan) Check() error {
 		return errors.New("the numbers of provers and tenants can't be negative")
 	case p.Deadline <= 0:
 		return errors.New("the deadline must be positive")
-	case p.BasePort < 0 || p.BasePort+3*p.Stores+2*p.Gateways+2*p.Provers > 1<<16:
+	case p.BasePort < 0 || p.BasePort+2*(p.Stores+p.Gateways+p.Provers) > 1<<16:
 		return errors.New("the ports don't fit above the base port")
 	}
 	remote := len(p.StoreHosts)+len(p.GatewayHosts)+len(p.ProverHosts) > 0
@@ -163,10 +163,6 @@ func (p Plan) place() ([]*Config, error) {
 			}
 			c.Addr = ports.next(host)
 			peer.Addr, c.Listen = c.Addr, bindAddr(c.Addr)
-			if role == Store {
-				peer.Raft = ports.next(host)
-				c.RaftListen = bindAddr(peer.Raft)
-			}
 			if role != Gateway {
 				c.MetricsListen = bindAddr(ports.next(host))
 			}
@@ -190,7 +186,13 @@ func (p Plan) place() ([]*Config, error) {
 // write gives a node a new certificate, and saves it and c in the node's folder.
 func (c *Config) write(folder string, ca *authority) error {
 	c.CA, c.Cert, c.Key = "ca.pem", "cert.pem", "key.pem"
-	if err := ca.issue(folder, Identity{c.Name, c.Role}, hostOf(c.Addr)); err != nil {
+	generation := 0
+	for _, p := range c.Stores {
+		if p.Name == c.Name {
+			generation = p.Generation
+		}
+	}
+	if err := ca.issue(folder, Identity{c.Name, c.Role}, generation, hostOf(c.Addr)); err != nil {
 		return err
 	}
 	return writeJSON(filepath.Join(folder, "node.json"), c)

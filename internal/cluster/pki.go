@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"net"
 	"path/filepath"
+	"strconv"
 	"time"
 )
 
@@ -46,9 +47,9 @@ func loadAuthority(dir string) (*authority, error) {
 
 // issue writes ca.pem, cert.pem and key.pem to dir. The certificate names host
 // for those who know a node by its address: tenants, and etcd.
-func (a *authority) issue(dir string, id Identity, host string) error {
+func (a *authority) issue(dir string, id Identity, generation int, host string) error {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}},
+		Subject:     pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}, SerialNumber: strconv.Itoa(generation)},
 		DNSNames:    []string{serverName(id.Name)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},

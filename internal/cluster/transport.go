@@ -36,10 +36,12 @@ func Caller(r *http.Request) Identity {
 // Credentials let a node call its peers and be called by them. They keep one
 // HTTP/2 connection to each peer, and are safe for concurrent use.
 type Credentials struct {
-	cert  tls.Certificate
-	roots *x509.CertPool
+	cert       tls.Certificate
+	roots      *x509.CertPool
+	configPath string
 
 	mu         sync.Mutex
+	stores     []Peer                     // replaced, never changed in place
 	transports map[string]*http.Transport // by the peer's name
 }
 
@@ -57,7 +59,7 @@ func (c *Config) Credentials() (*Credentials, error) {
 	if !roots.AppendCertsFromPEM(ca) {
 		return nil, fmt.Errorf("%s holds no certificate", c.CA)
 	}
-	return &Credentials{cert: cert, roots: roots, transports: map[string]*http.Transport{}}, nil
+	return &Credentials{cert: cert, roots: roots, configPath: c.path, stores: c.Stores, transports: map[string]*http.Transport{}}, nil
 }
 
 // PublicTLS is the configuration of a gateway's public port.
@@ -82,7 +84,7 @@ func http2() *http.HTTP2Config {
 // contexts of the calls in progress. It returns nil after a clean stop.
 func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler) error {
 	server := &http.Server{
-		Handler: h,
+		Handler: c.withReplacement(h),
 		TLSConfig: &tls.Config{
 			Certificates: []tls.Certificate{c.cert},
 			ClientCAs:    c.roots,

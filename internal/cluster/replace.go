@@ -1,0 +1,175 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// A store is replaced under its old name, so that the set of voters never changes.
+// The new one has the next generation, and nodes that know of it refuse the old
+// one's certificate: two machines must never vote as one store.
+
+var (
+	replacedCall = Method[Peer, struct{}]{Path: "/cluster/replaced", Callers: []Role{Admin}}
+	pingCall     = Method[struct{}, struct{}]{Path: "/cluster/ping", Callers: []Role{Admin}}
+)
+
+// Stores returns the stores as this node now knows them, in their fixed order.
+func (c *Credentials) Stores() []Peer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.stores
+}
+
+// withReplacement adds to h the calls that Replace makes, and shuts out replaced stores.
+func (c *Credentials) withReplacement(h http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	pingCall.Handle(mux, func(context.Context, Identity, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
+	replacedCall.Handle(mux, func(_ context.Context, _ Identity, p *Peer) (*struct{}, error) { return &struct{}{}, c.learn(*p) })
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch caller := Caller(r); {
+		case caller.Role == Store && c.isReplaced(caller.Name, r.TLS.VerifiedChains[0][0].Subject.SerialNumber):
+			http.Error(w, caller.Name+" has been replaced", http.StatusForbidden)
+		case r.URL.Path == pingCall.Path || r.URL.Path == replacedCall.Path:
+			mux.ServeHTTP(w, r)
+		default:
+			h.ServeHTTP(w, r)
+		}
+	})
+}
+
+func (c *Credentials) isReplaced(name, generation string) bool {
+	g, _ := strconv.Atoi(generation)
+	return slices.ContainsFunc(c.Stores(), func(p Peer) bool { return p.Name == name && p.Generation > g })
+}
+
+// learn notes a store's replacement, in the node's configuration file as well.
+func (c *Credentials) learn(p Peer) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stores = withStore(c.stores, p)
+	if t := c.transports[p.Name]; t != nil {
+		t.CloseIdleConnections()
+		delete(c.transports, p.Name)
+	}
+	return editConfig(c.configPath, p)
+}
+
+func withStore(stores []Peer, p Peer) []Peer {
+	stores = slices.Clone(stores)
+	for i, old := range stores {
+		if old.Name == p.Name && old.Generation < p.Generation {
+			stores[i] = p
+		}
+	}
+	return stores
+}
+
+func editConfig(path string, p Peer) error {
+	var c Config
+	if err := readJSON(path, &c); err != nil {
+		return err
+	}
+	c.Stores = withStore(c.Stores, p)
+	return writeJSON(path, &c)
+}
+
+// Replace gives a store that is gone for good a new certificate and, unless host is
+// empty, a new address, and tells the other stores and the gateways. It returns the
+// node to start, and the names of the nodes that could not be told: their folders in
+// dir must be copied to their hosts before they next start.
+func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, untold []string, _ error) {
+	l, err := Load(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	i := slices.IndexFunc(l.Nodes, func(n Node) bool { return n.Name == name && n.Role == Store })
+	if i < 0 {
+		return nil, nil, fmt.Errorf("there is no store named %s", name)
+	}
+	admin, err := LoadAdmin(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	credentials, err := admin.Credentials()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer credentials.Close()
+	peer := admin.Stores[slices.IndexFunc(admin.Stores, func(p Peer) bool { return p.Name == name })]
+	if _, err := callBriefly(ctx, pingCall, credentials, peer, &struct{}{}); err == nil {
+		return nil, nil, fmt.Errorf("%s is running: stop it first", name)
+	}
+
+	folder, err := filepath.Abs(filepath.Join(dir, name))
+	if err != nil {
+		return nil, nil, err
+	}
+	c := &Config{
+		Name: name, Role: Store, Data: "data", Deadline: admin.Deadline, Gateways: admin.Gateways,
+		Addr: moveAddr(peer.Addr, host, port),
+	}
+	_, portText, _ := net.SplitHostPort(c.Addr)
+	port, _ = strconv.Atoi(portText)
+	c.Listen, c.MetricsListen = bindAddr(c.Addr), bindAddr(moveAddr(c.Addr, "", port+1))
+	var old Config
+	if readJSON(filepath.Join(folder, "node.json"), &old) == nil && old.Addr == c.Addr {
+		c.Listen, c.MetricsListen = old.Listen, old.MetricsListen
+	}
+	peer.Addr, peer.Generation = c.Addr, peer.Generation+1
+	c.Stores = withStore(admin.Stores, peer)
+	ca, err := loadAuthority(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The operator's copy of the folder still has the marker that Init left there.
+	if err := os.Remove(filepath.Join(folder, c.Data, FoundingMarker)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, nil, err
+	}
+	if err := errors.Join(editConfig(admin.path, peer), c.write(folder, ca)); err != nil {
+		return nil, nil, err
+	}
+	l.Nodes[i] = c.node(folder, l.Nodes[i].Argv[0])
+	if err := writeJSON(filepath.Join(dir, "cluster.json"), l); err != nil {
+		return nil, nil, err
+	}
+
+	for _, other := range slices.Concat(admin.Stores, admin.Gateways) {
+		if other.Name == name {
+			continue
+		}
+		if err := editConfig(filepath.Join(dir, other.Name, "node.json"), peer); err != nil {
+			return nil, nil, err
+		}
+		if _, err := callBriefly(ctx, replacedCall, credentials, other, &peer); err != nil {
+			untold = append(untold, other.Name)
+		}
+	}
+	return &l.Nodes[i], untold, nil
+}
+
+func callBriefly[Request, Reply any](ctx context.Context, m Method[Request, Reply], c *Credentials, to Peer, request *Request) (*Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	return m.Call(ctx, c, to, request)
+}
+
+// moveAddr changes an address's host and port, where they are given.
+func moveAddr(addr, host string, port int) string {
+	oldHost, portText, _ := net.SplitHostPort(addr)
+	if host == "" {
+		host = oldHost
+	}
+	if port != 0 {
+		portText = strconv.Itoa(port)
+	}
+	return net.JoinHostPort(host, portText)
+}
