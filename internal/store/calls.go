@@ -7,6 +7,7 @@ import "github.com/sliceproof/sliceproof/internal/cluster"
 var (
 	AcceptCall    = call[[]Submission, []Answer]("accept", 16<<20, 0)
 	ReadCall      = call[[]Key, []Status]("read", 0, 4<<20)
+	ArchivedCall  = call[[]Key, []Status]("archived", 0, 4<<20)
 	FollowCall    = call[Cursor, Page]("follow", 0, MaxSegment)
 	BatchCall     = call[BatchUpdate, None]("batch", maxBatch, 0)
 	FinishCall    = call[Finish, uint64]("finish", MaxSegment, 0)

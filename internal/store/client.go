@@ -17,18 +17,18 @@ import (
 // and then returns ErrUnavailable. So give each call a deadline.
 type Client struct {
 	credentials *cluster.Credentials
-	stores      []cluster.Peer
 	preferred   atomic.Int32 // the store that answered last
 
-	accepts *grouper[Submission, Answer]
-	reads   *grouper[Key, Status]
+	accepts  *grouper[Submission, Answer]
+	reads    *grouper[Key, Status]
+	archived *grouper[Key, Status]
 }
 
 // NewClient returns a client of the stores in config. It needs no closing.
 func NewClient(config *cluster.Config, credentials *cluster.Credentials) *Client {
-	c := &Client{credentials: credentials, stores: config.Stores}
+	c := &Client{credentials: credentials}
 	// Gateways begin with different stores, to spread the load.
-	c.preferred.Store(int32(int(config.Name[len(config.Name)-1]) % len(c.stores)))
+	c.preferred.Store(int32(int(config.Name[len(config.Name)-1]) % len(config.Stores)))
 	c.accepts = &grouper[Submission, Answer]{
 		size: func(s Submission) int { return len(s.Request.Codes) },
 		send: func(ctx context.Context, group []Submission) (*[]Answer, error) {
@@ -41,6 +41,7 @@ func NewClient(config *cluster.Config, credentials *cluster.Credentials) *Client
 			return ask(ctx, c, ReadCall, &group, quick)
 		},
 	}
+	c.archived = &grouper[Key, Status]{size: c.reads.size, send: c.askArchives}
 	return c
 }
 
@@ -64,7 +65,7 @@ func ask[Request, Reply any](ctx context.Context, c *Client, m cluster.Method[Re
 		reply *Reply
 		err   error
 	}
-	n := len(c.stores)
+	n := len(c.credentials.Stores())
 	done, asking := make(chan attempt, n), make([]bool, n)
 	next, failures, last := int(c.preferred.Load()), 0, errors.New("no answer")
 	timer := time.NewTimer(0)
@@ -78,7 +79,7 @@ func ask[Request, Reply any](ctx context.Context, c *Client, m cluster.Method[Re
 				if !asking[i] {
 					asking[i] = true
 					go func() {
-						reply, err := m.Call(ctx, c.credentials, c.stores[i], request)
+						reply, err := m.Call(ctx, c.credentials, c.credentials.Stores()[i], request)
 						done <- attempt{i, reply, err}
 					}()
 					break
@@ -120,13 +121,14 @@ func unavailable(cause error) error { return fmt.Errorf("%w: %v", ErrUnavailable
 func (c *Client) Health(ctx context.Context) Health {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	h := Health{Redundant: true, Stores: make([]StoreHealth, len(c.stores))}
+	stores := c.credentials.Stores()
+	h := Health{Redundant: true, Stores: make([]StoreHealth, len(stores))}
 	var wg sync.WaitGroup
-	for i, peer := range c.stores {
+	for i, peer := range stores {
 		wg.Go(func() {
 			s, err := HealthCall.Call(ctx, c.credentials, peer, &None{})
 			if err != nil {
-				s = &StoreHealth{Name: peer.Name, Phase: "unreachable", Detail: err.Error()}
+				s = &StoreHealth{Name: peer.Name, Phase: Unreachable, Detail: err.Error()}
 			}
 			h.Stores[i] = *s
 		})
@@ -135,11 +137,11 @@ func (c *Client) Health(ctx context.Context) Health {
 	withRoom := 0
 	for _, s := range h.Stores {
 		h.Ready = h.Ready || s.Quorum && s.CaughtUp
-		h.Redundant = h.Redundant && s.Quorum && s.CaughtUp
-		if s.Phase != "unreachable" && !s.Full {
+		h.Redundant = h.Redundant && s.Quorum && s.CaughtUp && s.Sound
+		if s.Phase != Unreachable && !s.Full {
 			withRoom++
 		}
 	}
-	h.Ready = h.Ready && withRoom > len(c.stores)/2
+	h.Ready = h.Ready && withRoom > len(stores)/2
 	return h
 }

@@ -21,7 +21,8 @@ func (c *Client) PutPart(ctx context.Context, model Digest, name string, data []
 	return err
 }
 
-// Part returns what PutPart stored, or ErrNotFound.
+// Part returns what PutPart stored, or ErrNotFound. From a store with no quorum, a
+// part that has been replaced may come as it was before.
 func (c *Client) Part(ctx context.Context, model Digest, name string) ([]byte, error) {
 	chunks, err := ask(ctx, c, ListPartCall, &PartName{model, name}, quick)
 	if err != nil {

@@ -3,7 +3,7 @@
 // and the Client that makes them. The stores themselves are in package node.
 //
 // It promises that what a call reports as done outlasts the loss of any minority
-// of stores, that every call but Segment, WaitHead and Health is linearizable,
+// of stores, that every call but Part, Segment, WaitHead and Health is linearizable,
 // and that a request gets at most one outcome whoever calls Finish, however
 // often. docs/storage.md gives the argument. It imports only package cluster.
 package store
@@ -138,15 +138,24 @@ type Health struct {
 	Stores           []StoreHealth
 }
 
+// The phases of a store.
+const (
+	Unreachable = "unreachable"
+	Waiting     = "waiting" // its etcd is off, and there is no quorum to join
+	Joining     = "joining"
+	Voting      = "voting"
+)
+
 // StoreHealth is what one store says of itself.
 type StoreHealth struct {
-	Name string `json:"name"`
-	// Phase is "unreachable", "waiting" (etcd is off), "joining" or "voting".
+	Name  string `json:"name"`
 	Phase string `json:"phase"`
 	// Quorum says that it has just heard from a majority, and CaughtUp that its
 	// archive holds all that had been committed by then.
-	Quorum   bool   `json:"quorum"`
-	CaughtUp bool   `json:"caught_up"`
+	Quorum   bool `json:"quorum"`
+	CaughtUp bool `json:"caught_up"`
+	// Sound says that it has read its archive through, and knows of no damage.
+	Sound    bool   `json:"sound"`
 	Full     bool   `json:"full"`
 	Segments uint64 `json:"segments"`
 	Detail   string `json:"detail,omitempty"`

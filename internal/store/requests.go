@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Accept durably records r, provided that v is still the active version of its
@@ -14,21 +15,68 @@ func (c *Client) Accept(ctx context.Context, r Request, v Version) (Status, erro
 	if r.Header.Model != v.Model || len(r.Codes) > MaxCodes {
 		return Status{}, fmt.Errorf("%w: the request is too large, or for another version", ErrInvalid)
 	}
-	answer, err := c.accepts.do(ctx, Submission{r, v.Since})
-	switch {
-	case err != nil:
-		return Status{}, err
-	case answer.Full:
-		return Status{}, ErrFull
-	case answer.Status.State == Absent:
-		return Status{}, ErrSwitched
-	}
-	return answer.Status, nil
+	return c.orArchived(ctx, r.Header.Key, func(ctx context.Context) (Status, error) {
+		answer, err := c.accepts.do(ctx, Submission{r, v.Since})
+		switch {
+		case err != nil:
+			return Status{}, err
+		case answer.Full:
+			return Status{}, ErrFull
+		case answer.Status.State == Absent:
+			return Status{}, ErrSwitched
+		}
+		return answer.Status, nil
+	})
 }
 
 // Read returns a request's status. An outcome can be read without a quorum.
 func (c *Client) Read(ctx context.Context, key Key) (Status, error) {
-	return c.reads.do(ctx, key)
+	return c.orArchived(ctx, key, func(ctx context.Context) (Status, error) { return c.reads.do(ctx, key) })
+}
+
+// orArchived runs a call that needs a quorum. If that is slow, it looks for an
+// outcome in the archives too: one that is there is committed, and final.
+func (c *Client) orArchived(ctx context.Context, key Key, call func(context.Context) (Status, error)) (Status, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcome := make(chan Status, 1)
+	defer time.AfterFunc(quick, func() {
+		if status, err := c.archived.do(ctx, key); err == nil && status.State == Decided {
+			outcome <- status
+			cancel()
+		}
+	}).Stop()
+	status, err := call(ctx)
+	if err != nil && len(outcome) > 0 {
+		return <-outcome, nil
+	}
+	return status, err
+}
+
+// askArchives returns the outcomes known to any store that answers soon.
+func (c *Client) askArchives(ctx context.Context, keys []Key) (*[]Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*quick)
+	defer cancel()
+	stores := c.credentials.Stores()
+	replies := make(chan *[]Status, len(stores))
+	for _, peer := range stores {
+		go func() {
+			reply, _ := ArchivedCall.Call(ctx, c.credentials, peer, &keys)
+			replies <- reply
+		}()
+	}
+	statuses, missing := make([]Status, len(keys)), len(keys)
+	for asked := 0; asked < len(stores) && missing > 0; asked++ {
+		if reply := <-replies; reply != nil && len(*reply) == len(keys) {
+			for i, status := range *reply {
+				if status.State == Decided && statuses[i].State != Decided {
+					statuses[i] = status
+					missing--
+				}
+			}
+		}
+	}
+	return &statuses, nil
 }
 
 // Follow calls f with every change to the set of undecided requests, in order,
@@ -56,6 +104,7 @@ func (c *Client) Follow(ctx context.Context, f func(Change)) error {
 			f(change)
 		}
 		change = Change{}
+		sleep(ctx, 2*groupEvery) // so that under load each call brings a good many
 	}
 }
 
