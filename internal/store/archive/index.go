@@ -1,0 +1,142 @@
+package archive
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// An index finds the outcome of a request, and the hash of a segment. A segment
+// enters it in one atomic batch, so after any crash it is exactly the index of
+// some prefix of the log. It therefore needs no write-ahead log of its own.
+type index struct {
+	db     *pebble.DB
+	broken atomic.Bool // Pebble met a bad checksum, or failed a read
+}
+
+// A mark says how much of the log an index holds.
+type mark struct {
+	Head     store.Head
+	Outcomes uint64
+}
+
+type entry struct {
+	_       struct{} `cbor:",toarray"`
+	Segment uint64
+	Outcome store.Outcome
+}
+
+// flushEvery bounds the segments to be read again after a crash.
+const flushEvery = 256
+
+var markKey = []byte("m")
+
+func hashKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte("s"), number) }
+
+func entryKey(k store.Key) []byte {
+	key := binary.AppendUvarint([]byte("r"), uint64(len(k.Tenant)))
+	return append(append(key, k.Tenant...), k.ID...)
+}
+
+func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, mark, error) {
+	x := &index{}
+	options := &pebble.Options{
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		DisableWAL:         true,
+		ReadOnly:           readOnly,
+		CacheSize:          96 << 20,
+		MemTableSize:       32 << 20,
+		Logger:             pebbleLogger{log},
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(pebble.DataCorruptionInfo) { x.broken.Store(true) },
+			BackgroundError: func(err error) { log.Debug("index", "error", err) },
+		},
+	}
+	// Nearly every lookup is of a new request, and so a miss.
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	var err error
+	if x.db, err = pebble.Open(dir, options); err != nil {
+		return nil, mark{}, err
+	}
+	var m mark
+	if _, err := x.get(markKey, &m); err != nil {
+		x.db.Close()
+		return nil, mark{}, err
+	}
+	return x, m, nil
+}
+
+func (x *index) get(key []byte, v any) (found bool, err error) {
+	value, closer, err := x.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	}
+	if err == nil {
+		err = cluster.Unmarshal(value, v)
+		closer.Close()
+	}
+	if err != nil {
+		x.broken.Store(true)
+		return false, fmt.Errorf("the archive's index is damaged: %w", err)
+	}
+	return true, nil
+}
+
+// add enters a segment, after which the index's mark is m.
+func (x *index) add(s *store.Segment, m mark) error {
+	batch := x.db.NewBatch()
+	defer batch.Close()
+	// Setting a key in a batch that has no index of its own can't fail.
+	for _, o := range s.Outcomes {
+		batch.Set(entryKey(o.Header.Key), cluster.Marshal(entry{Segment: s.Number, Outcome: o}), nil)
+	}
+	batch.Set(hashKey(s.Number), cluster.Marshal(m.Head.Hash), nil)
+	batch.Set(markKey, cluster.Marshal(m), nil)
+	err := batch.Commit(pebble.NoSync)
+	if err == nil && s.Number%flushEvery == 0 {
+		_, err = x.db.AsyncFlush()
+	}
+	return err
+}
+
+// scan reads up to limit entries from a key on, which checks their blocks'
+// checksums. It returns how many it read and where to go on, nil at the end.
+func (x *index) scan(from []byte, limit int) (count int, next []byte, err error) {
+	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: []byte("s")})
+	if err != nil {
+		return 0, nil, err
+	}
+	for it.First(); it.Valid() && count < limit; it.Next() {
+		count++
+	}
+	if it.Valid() {
+		next = append(next, it.Key()...)
+	}
+	if err = it.Close(); err != nil {
+		x.broken.Store(true)
+	}
+	return count, next, err
+}
+
+type pebbleLogger struct{ log *slog.Logger }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.log.Error("index: " + fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return. The store's supervisor starts it again.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.Errorf(format, args...)
+	os.Exit(1)
+}
