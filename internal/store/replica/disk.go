@@ -1,0 +1,240 @@
+// Package replica runs one member of etcd inside a store, and reads and writes its
+// files while it is off.
+//
+// It promises that Install replaces a member's state in one step, whenever the
+// power fails. It leaves the decision to run etcd to package recovery, and imports
+// only that and package cluster.
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/recovery"
+)
+
+// etcd keeps several of these files, each allocated in full.
+func init() { wal.SegmentSizeBytes = 16 << 20 }
+
+// A Disk is one member's files. Its methods may be called only while its etcd is
+// off, and one at a time, except for Download.
+type Disk struct {
+	config    *cluster.Config
+	stores    func() []cluster.Peer
+	dir       string
+	clusterID uint64
+	log       *zap.Logger
+}
+
+// OpenDisk finishes what a crash left half done, and turns a founding marker into
+// the first entry of a log. From then on a new cluster is like any stopped one.
+func OpenDisk(config *cluster.Config, stores func() []cluster.Peer, log *slog.Logger) (*Disk, error) {
+	ca, err := os.ReadFile(config.CA)
+	if err != nil {
+		return nil, err
+	}
+	d := &Disk{config, stores, filepath.Join(config.Data, "etcd"), id(string(ca)), newLogger(log)}
+	if !exists(d.dir) && exists(d.dir+".old") {
+		if err := os.Rename(d.dir+".old", d.dir); err != nil {
+			return nil, err
+		}
+	}
+	leftovers, _ := filepath.Glob(d.dir + ".*")
+	for _, path := range leftovers {
+		os.RemoveAll(path)
+	}
+	marker := filepath.Join(config.Data, cluster.FoundingMarker)
+	if !exists(marker) {
+		return d, nil
+	}
+	if !exists(d.dir) {
+		if err := d.found(); err != nil {
+			return nil, err
+		}
+	}
+	return d, errors.Join(os.Remove(marker), cluster.SyncDir(config.Data))
+}
+
+// found installs the state that every member of a new cluster begins with.
+func (d *Disk) found() error {
+	seed, err := d.newSeed()
+	if err != nil {
+		return err
+	}
+	defer seed.Discard()
+	be := backend.NewDefaultBackend(d.log, datadir.ToBackendFileName(seed.dir))
+	schema.CreateMetaBucket(be.BatchTx())
+	tx := be.BatchTx()
+	tx.LockOutsideApply()
+	schema.UnsafeUpdateConsistentIndex(tx, 1, 1)
+	schema.MustUnsafeSaveConfStateToBackend(d.log, tx, d.confState())
+	tx.Unlock()
+	d.writeMembers(be)
+	if err := be.Close(); err != nil {
+		return err
+	}
+	if err := d.writeLog(seed, recovery.Position{Term: 1, Index: 1}); err != nil {
+		return err
+	}
+	return d.Install(seed)
+}
+
+// writeMembers records the stores, at the addresses that this one now knows.
+func (d *Disk) writeMembers(be backend.Backend) {
+	members := schema.NewMembershipBackend(d.log, be)
+	members.MustCreateBackendBuckets()
+	for _, peer := range d.stores() {
+		members.MustSaveMemberToBackend(member(peer))
+	}
+}
+
+func member(p cluster.Peer) *membership.Member {
+	return &membership.Member{
+		ID:             types.ID(id(p.Name)),
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{"https://" + p.Addr}},
+		Attributes:     membership.Attributes{Name: p.Name},
+	}
+}
+
+func (d *Disk) confState() *raftpb.ConfState {
+	state := &raftpb.ConfState{AutoLeave: new(false)}
+	for _, peer := range d.stores() {
+		state.Voters = append(state.Voters, id(peer.Name))
+	}
+	return state
+}
+
+// Position returns the end of the log and the highest term seen. With no log, or
+// one that etcd could not start from, it returns an error.
+func (d *Disk) Position() (last recovery.Position, term uint64, err error) {
+	defer func() {
+		if r := recover(); r != nil { // how etcd and bbolt report some damage
+			last, term, err = recovery.Position{}, 0, fmt.Errorf("etcd's files are damaged: %v", r)
+		}
+	}()
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	if _, err := applied(datadir.ToBackendFileName(d.dir)); err != nil {
+		return last, 0, err
+	}
+	snapshot, err := d.lastSnapshot()
+	if err != nil {
+		return last, 0, err
+	}
+	w, err := wal.OpenForRead(d.log, datadir.ToWALDir(d.dir), snapshot)
+	if err != nil {
+		return last, 0, err
+	}
+	defer w.Close()
+	metadata, state, entries, err := w.ReadAll()
+	if err != nil {
+		return last, 0, err
+	}
+	var owner etcdserverpb.Metadata
+	if proto.Unmarshal(metadata, &owner) != nil || !proto.Equal(&owner, d.owner()) {
+		return last, 0, errors.New("etcd's log is another store's")
+	}
+	last = recovery.Position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
+	if len(entries) > 0 {
+		e := entries[len(entries)-1]
+		if p := (recovery.Position{Term: e.GetTerm(), Index: e.GetIndex()}); last.Before(p) {
+			last = p
+		}
+	}
+	return last, max(state.GetTerm(), last.Term), nil
+}
+
+func (d *Disk) owner() *etcdserverpb.Metadata {
+	return &etcdserverpb.Metadata{NodeID: new(id(d.config.Name)), ClusterID: new(d.clusterID)}
+}
+
+func (d *Disk) lastSnapshot() (*walpb.Snapshot, error) {
+	snapshots, err := wal.ValidSnapshotEntries(d.log, datadir.ToWALDir(d.dir))
+	if err != nil {
+		return nil, err
+	}
+	if len(snapshots) == 0 {
+		return nil, errors.New("etcd's log has no beginning")
+	}
+	return snapshots[len(snapshots)-1], nil
+}
+
+// RaiseTerm makes the member refuse all terms before this one.
+func (d *Disk) RaiseTerm(term uint64) error {
+	snapshot, err := d.lastSnapshot()
+	if err != nil {
+		return err
+	}
+	dir := datadir.ToWALDir(d.dir)
+	for repaired := false; ; repaired = true {
+		w, err := wal.Open(d.log, dir, snapshot)
+		if err != nil {
+			return err
+		}
+		_, state, _, err := w.ReadAll()
+		if err == nil && state.GetTerm() < term {
+			err = w.Save(&raftpb.HardState{Term: &term, Vote: new(uint64(0)), Commit: state.Commit}, nil)
+		}
+		err = errors.Join(err, w.Close())
+		// A power cut may have torn the last record, which was then never acknowledged.
+		if repaired || !errors.Is(err, io.ErrUnexpectedEOF) || !wal.Repair(d.log, dir) {
+			return err
+		}
+	}
+}
+
+// applied walks etcd's database, and returns the last entry that it reflects.
+func applied(path string) (p recovery.Position, err error) {
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return p, err
+	}
+	defer db.Close()
+	err = db.View(func(tx *bbolt.Tx) error {
+		meta := tx.Bucket(schema.Meta.Name())
+		if meta == nil {
+			return errors.New("etcd's database is empty")
+		}
+		index, term := meta.Get(schema.MetaConsistentIndexKeyName), meta.Get(schema.MetaTermKeyName)
+		if len(index) != 8 || len(term) != 8 {
+			return errors.New("etcd's database has no position")
+		}
+		p = recovery.Position{Term: binary.BigEndian.Uint64(term), Index: binary.BigEndian.Uint64(index)}
+		return tx.ForEach(func(_ []byte, b *bbolt.Bucket) error {
+			return b.ForEach(func(_, _ []byte) error { return nil })
+		})
+	})
+	return p, err
+}
+
+func id(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
