@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/recovery"
+)
+
+const (
+	// A disk counts as full while it still has room for the accepted work to be
+	// finished and for etcd to go on: an eighth of it, within these bounds.
+	minReserve, maxReserve = 64 << 20, 2 << 30
+	// maxOpenBytes bounds etcd's database, all of which may be in memory.
+	maxOpenBytes = 1 << 30
+)
+
+var errRunning = errors.New("a store is running on it")
+
+func lockData(data string) (*os.File, error) {
+	if err := cluster.MakeDir(data); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(filepath.Join(data, "lock"), os.O_CREATE|os.O_RDONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		f.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			err = errRunning
+		}
+		return nil, fmt.Errorf("%s: %w", data, err)
+	}
+	return f, nil
+}
+
+func (n *node) measureDisk() {
+	var fs syscall.Statfs_t
+	if err := syscall.Statfs(n.config.Data, &fs); err != nil {
+		return
+	}
+	free, size := int64(fs.Bavail)*int64(fs.Bsize), int64(fs.Blocks)*int64(fs.Bsize)
+	n.metrics.freeBytes.Set(float64(free))
+	full := free < min(max(size/8, minReserve), maxReserve)
+
+	s := n.etcd.Load()
+	if _, leave, err := s.Enter(context.Background()); err == nil {
+		file, used := s.Size()
+		leave()
+		n.metrics.etcdBytes.Set(float64(file))
+		full = full || used > maxOpenBytes
+	}
+	if n.full.Swap(full) != full {
+		n.log.Warn("room for new work has changed", "full", full, "free_bytes", free)
+	}
+}
+
+// roomForWork reports whether a majority could take another segment. A store that
+// is silent is given the benefit of the doubt, unless this one is full too.
+func (n *node) roomForWork() bool {
+	room, full := 0, n.full.Load()
+	reports := n.reports.Load()
+	if reports == nil {
+		return !full
+	}
+	for _, r := range *reports {
+		if r == nil && !full || r != nil && !r.Full {
+			room++
+		}
+	}
+	return room >= recovery.Majority(n.count)
+}

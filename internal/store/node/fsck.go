@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/archive"
+)
+
+// Fsck checks the archive in a store's data folder, whether or not the store is
+// running, and that it holds all of want.
+func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Findings, error) {
+	dir := filepath.Join(data, archiveFolder)
+	if _, err := os.Stat(dir); err != nil {
+		return nil, err
+	}
+	lock, err := lockData(data)
+	if err == nil {
+		defer lock.Close()
+	}
+	return archive.Check(ctx, dir, want, !errors.Is(err, errRunning))
+}
+
+// Committed asks a running cluster what every archive should hold. A log that has
+// lost its last segments is a sound log, so only this shows such a loss for certain.
+func Committed(ctx context.Context, config *cluster.Config) (archive.Inventory, error) {
+	credentials, err := config.Credentials()
+	if err != nil {
+		return archive.Inventory{}, err
+	}
+	defer credentials.Close()
+	for _, peer := range config.Stores {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		inventory, err := inventoryCall.Call(ctx, credentials, peer, &store.None{})
+		if cancel(); err == nil {
+			// Archives take a moment to follow a commit. Health waits for that.
+			store.NewClient(config, credentials).Health(context.WithoutCancel(ctx))
+			return *inventory, nil
+		}
+	}
+	return archive.Inventory{}, store.ErrUnavailable
+}

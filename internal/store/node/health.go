@@ -1,0 +1,29 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// health proves what it reports: it reads through a quorum, and then waits a moment
+// for the archive to hold all that it read.
+func (n *node) health(ctx context.Context, _ store.None) (store.StoreHealth, error) {
+	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
+	defer cancel()
+	h := store.StoreHealth{Name: n.config.Name, Phase: store.Waiting, Full: n.full.Load()}
+	switch {
+	case n.etcd.Load() != nil:
+		h.Phase = store.Voting
+	case n.joining.Load():
+		h.Phase = store.Joining
+	}
+	h.Detail, _ = n.detail.Load().(string)
+	if inventory, err := n.inventory(ctx, store.None{}); err == nil {
+		h.Quorum, h.CaughtUp, h.Detail = true, n.keeper.awaitAll(ctx, inventory) == nil, ""
+	}
+	head, _ := n.archive.Head()
+	h.Segments, h.Sound = head.Number, n.keeper.scrubbed.Load() && n.archive.Sound()
+	return h, nil
+}

@@ -1,0 +1,178 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/recovery"
+	"github.com/sliceproof/sliceproof/internal/store/replica"
+)
+
+var inventoryCall = cluster.Method[store.None, archive.Inventory]{Path: "/peer/inventory", Callers: storesAndAdmin, MaxReply: 64 << 20}
+
+// inventory returns all that had been committed when it was called.
+func (n *node) inventory(ctx context.Context, _ store.None) (archive.Inventory, error) {
+	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (archive.Inventory, error) {
+		if _, err := s.Get(ctx, headKey); err != nil {
+			return archive.Inventory{}, err
+		}
+		return localInventory(ctx, s)
+	})
+}
+
+// join makes this store a voter in a cluster that has a quorum without it.
+func (n *node) join(ctx context.Context, donor cluster.Peer) error {
+	start := time.Now()
+	// The bulk of the archive first, so that the seed is fresh when it is used.
+	if err := n.catchUpWith(ctx, donor); err != nil {
+		return err
+	}
+	n.power.Lock()
+	if n.etcd.Load() != nil {
+		n.power.Unlock()
+		return nil
+	}
+	ticket := n.claim()
+	n.power.Unlock()
+
+	seed, err := n.download(ctx, donor, seedRequest{Addr: n.config.Addr})
+	if err != nil {
+		return err
+	}
+	defer seed.Discard()
+	if err := n.catchUpWith(ctx, donor); err != nil {
+		return err
+	}
+
+	n.power.Lock()
+	defer n.power.Unlock()
+	if !n.gate.Open(ticket) {
+		return errOvertaken
+	}
+	if err := n.disk.Install(seed); err != nil {
+		return err
+	}
+	n.log.Info("caught up", "from", donor.Name, "seconds", time.Since(start).Seconds())
+	n.metrics.recoveries.WithLabelValues("joined").Inc()
+	return n.turnOn(store.Head{})
+}
+
+// catchUpWith returns once the archive holds all that the donor knows to be committed.
+func (n *node) catchUpWith(ctx context.Context, donor cluster.Peer) error {
+	select {
+	case <-n.keeper.replayed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	had, _ := n.archive.Head()
+	asking, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	inventory, err := inventoryCall.Call(asking, n.credentials, donor, &store.None{})
+	if err != nil {
+		return err
+	}
+	if had.Number > inventory.Head.Number {
+		return n.keeper.diverge()
+	}
+	// The keeper goes on regardless. Giving up lets the operator see how far it is.
+	waiting, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if err = n.keeper.awaitAll(waiting, *inventory); errors.Is(err, context.DeadlineExceeded) {
+		has, _ := n.archive.Head()
+		return fmt.Errorf("copying the archive: %d of %d segments", has.Number, inventory.Head.Number)
+	}
+	return err
+}
+
+const seedPath = "/peer/seed"
+
+// A seedRequest asks for etcd's database: from a store with a quorum, for one that
+// joins at Addr; or from a store that is frozen under Ticket, in an operator's round.
+type seedRequest struct {
+	Addr   string
+	Ticket recovery.Ticket
+}
+
+func (n *node) download(ctx context.Context, donor cluster.Peer, request seedRequest) (*replica.Seed, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
+	defer cancel()
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+donor.Addr+seedPath, bytes.NewReader(cluster.Marshal(request)))
+	if err != nil {
+		return nil, err
+	}
+	response, err := n.credentials.Client(donor).Do(r)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+		return nil, fmt.Errorf("%s: %s", donor.Name, bytes.TrimSpace(reason))
+	}
+	return n.disk.Download(response.Body)
+}
+
+// serveSeed goes through a file, so that a slow reader holds no lock of etcd's.
+func (n *node) serveSeed(w http.ResponseWriter, r *http.Request) {
+	caller := cluster.Caller(r)
+	if caller.Role != cluster.Store {
+		http.Error(w, cluster.ErrForbidden.Message, http.StatusForbidden)
+		return
+	}
+	f, err := os.CreateTemp(n.config.Data, "etcd.copy-")
+	var size int64
+	if err == nil {
+		defer f.Close()
+		os.Remove(f.Name())
+		if err = n.writeSeed(r, caller.Name, f); err == nil {
+			size, err = f.Seek(0, io.SeekCurrent)
+		}
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Length", strconv.FormatInt(size, 10)) // so that the reader notices a cut
+	sent, _ := io.Copy(w, io.NewSectionReader(f, 0, size))
+	cluster.BytesSent.Add(sent)
+}
+
+func (n *node) writeSeed(r *http.Request, name string, w io.Writer) error {
+	var request seedRequest
+	body, err := io.ReadAll(io.LimitReader(r.Body, 1<<10))
+	if err := errors.Join(err, cluster.Unmarshal(body, &request)); err != nil {
+		return err
+	}
+	if request.Ticket != 0 {
+		n.power.Lock()
+		defer n.power.Unlock()
+		if !n.gate.Holds(request.Ticket) {
+			return errOvertaken
+		}
+		return n.disk.CopyDatabase(w)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
+	defer cancel()
+	_, err = withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (none store.None, _ error) {
+		if err := s.Locate(ctx, cluster.Peer{Name: name, Addr: request.Addr}); err != nil {
+			return none, err
+		}
+		// The barrier. The joiner's etcd is off, so this entry is committed by a
+		// majority without it, and comes after every entry that it ever acknowledged.
+		if _, err := s.Put(ctx, epochKey, name); err != nil {
+			return none, err
+		}
+		return none, s.CopyDatabase(w)
+	})
+	return err
+}

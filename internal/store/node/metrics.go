@@ -1,0 +1,55 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+type metrics struct {
+	registry               *prometheus.Registry
+	seconds                *prometheus.HistogramVec
+	failures, recoveries   *prometheus.CounterVec
+	accepted, fetchedBytes prometheus.Counter
+	freeBytes, etcdBytes   prometheus.Gauge
+}
+
+func newMetrics(n *node) *metrics {
+	registry := cluster.NewRegistry()
+	with := promauto.With(prometheus.WrapRegistererWithPrefix("sliceproof_store_", registry))
+	gauge := func(name, help string, value func() float64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
+	}
+	flag := func(name, help string, value func() bool) {
+		gauge(name, help, func() float64 {
+			if value() {
+				return 1
+			}
+			return 0
+		})
+	}
+	flag("voting", "Whether etcd is on.", func() bool { return n.etcd.Load() != nil })
+	flag("has_leader", "Whether etcd knows of a leader.", func() bool { s := n.etcd.Load(); return s != nil && s.Led() })
+	flag("is_leader", "Whether this store leads etcd.", func() bool { s := n.etcd.Load(); return s != nil && s.Leads() })
+	flag("full", "Whether this store has no room for new work.", n.full.Load)
+	flag("archive_sound", "Whether the archive has no known damage.", n.archive.Sound)
+	gauge("archive_outcomes", "Requests decided in the archive.", func() float64 { return float64(n.archive.Outcomes()) })
+	gauge("archive_segments", "Segments in the archive.", func() float64 { h, _ := n.archive.Head(); return float64(h.Number) })
+	gauge("archive_lag_segments", "Committed segments that the archive lacks.", func() float64 {
+		h, _ := n.archive.Head()
+		return max(0, float64(n.keeper.wanted().Head.Number)-float64(h.Number))
+	})
+	return &metrics{
+		registry: registry,
+		seconds: with.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "call_seconds", Help: "Time to answer a call.", Buckets: prometheus.ExponentialBuckets(0.001, 4, 8),
+		}, []string{"call"}),
+		failures:     with.NewCounterVec(prometheus.CounterOpts{Name: "call_failures_total", Help: "Calls refused or given up."}, []string{"call"}),
+		recoveries:   with.NewCounterVec(prometheus.CounterOpts{Name: "recoveries_total", Help: "Starts of etcd, by how they were allowed."}, []string{"how"}),
+		accepted:     with.NewCounter(prometheus.CounterOpts{Name: "accepted_total", Help: "Requests recorded through this store."}),
+		fetchedBytes: with.NewCounter(prometheus.CounterOpts{Name: "fetched_bytes_total", Help: "Bytes fetched from other archives, to catch up or repair."}),
+		freeBytes:    with.NewGauge(prometheus.GaugeOpts{Name: "disk_free_bytes", Help: "Room on the data folder's disk."}),
+		etcdBytes:    with.NewGauge(prometheus.GaugeOpts{Name: "etcd_bytes", Help: "Size of etcd's database file."}),
+	}
+}

@@ -1,0 +1,218 @@
+// Package node is the store role: one member of etcd, one archive, and the calls
+// of package store answered from the two.
+//
+// It promises never to give a wrong answer from an old, empty or damaged disk, and
+// to return to full redundancy by itself. It imports packages store, archive,
+// recovery, replica and cluster.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/recovery"
+	"github.com/sliceproof/sliceproof/internal/store/replica"
+)
+
+type node struct {
+	config      *cluster.Config
+	credentials *cluster.Credentials
+	log         *slog.Logger
+	self, count int // this store's place among the stores, and their number
+	metrics     *metrics
+	// life ends when the store stops. Work that outlasts its call belongs to it.
+	life context.Context
+
+	archive *archive.Archive
+	keeper  *keeper
+
+	// power is held to turn etcd on or off, and to use gate or disk.
+	power sync.Mutex
+	gate  recovery.Gate
+	disk  *replica.Disk
+	// etcd is nil while it is off. It becomes settled once it may answer calls.
+	etcd, settled atomic.Pointer[replica.Server]
+	duties        sync.WaitGroup // the goroutine that attends to etcd
+
+	hasLog, joining, full, diverged atomic.Bool
+	frozenAt                        atomic.Int64 // in Unix nanoseconds
+	reports                         atomic.Pointer[[]*recovery.Report]
+	detail                          atomic.Value // a string: why the store is not voting
+
+	finishing chan struct{} // a lock that can be given up on
+}
+
+// Run runs a store until ctx ends, and then returns nil.
+func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
+	n := &node{config: config, log: log, count: len(config.Stores), finishing: make(chan struct{}, 1)}
+	n.self = slices.IndexFunc(config.Stores, func(p cluster.Peer) bool { return p.Name == config.Name })
+	if n.self < 0 || n.count > recovery.MaxStores {
+		return fmt.Errorf("%s must be one of at most %d stores", config.Name, recovery.MaxStores)
+	}
+	var err error
+	if n.credentials, err = config.Credentials(); err != nil {
+		return err
+	}
+	defer n.credentials.Close()
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	lock, err := lockData(config.Data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if n.disk, err = replica.OpenDisk(config, n.credentials.Stores, log); err != nil {
+		return err
+	}
+	if n.archive, err = archive.Open(filepath.Join(config.Data, archiveFolder), log); err != nil {
+		return err
+	}
+	defer n.archive.Close()
+	n.keeper, n.metrics = newKeeper(n), newMetrics(n)
+	n.readLog()
+	n.measureDisk()
+	head, _ := n.archive.Head()
+	log.Info("store started, with etcd off", "has_log", n.hasLog.Load(), "segments", head.Number)
+
+	// The port outlives ctx, since handing over the lead needs it.
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	n.life = life
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var wg sync.WaitGroup
+	wg.Go(func() { fail(n.credentials.Serve(life, listener, n.routes())) })
+	wg.Go(func() {
+		if err := cluster.ServeMetrics(life, config.MetricsListen, n.metrics.registry); err != nil {
+			fail(err)
+		}
+	})
+	wg.Go(func() { n.keeper.run(life) })
+	wg.Go(func() { n.keeper.scrub(life) })
+	wg.Go(func() { fail(n.watchDisk(ctx, lock)) })
+	n.supervise(ctx)
+
+	if s := n.etcd.Load(); s != nil {
+		s.HandOver()
+	}
+	end()
+	n.power.Lock()
+	n.turnOff()
+	n.power.Unlock()
+	wg.Wait()
+	log.Info("store stopped")
+	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+const archiveFolder = "archive"
+
+func (n *node) routes() http.Handler {
+	mux := http.NewServeMux()
+	route(mux, n, store.AcceptCall, n.accept)
+	route(mux, n, store.ReadCall, n.read)
+	route(mux, n, store.ArchivedCall, n.archived)
+	route(mux, n, store.FollowCall, n.follow)
+	route(mux, n, store.BatchCall, n.updateBatch)
+	route(mux, n, store.FinishCall, n.finish)
+	route(mux, n, store.HeadCall, n.head)
+	route(mux, n, store.SegmentCall, n.segment)
+	route(mux, n, store.PutChunkCall, n.putChunk)
+	route(mux, n, store.LinkPartCall, n.linkPart)
+	route(mux, n, store.ListPartCall, n.listPart)
+	route(mux, n, store.GetChunkCall, n.getChunk)
+	route(mux, n, store.CatalogCall, n.catalog)
+	route(mux, n, store.SchedulerCall, n.bid)
+	route(mux, n, store.HealthCall, n.health)
+
+	route(mux, n, reportCall, n.report)
+	route(mux, n, roundCall, n.takePart)
+	route(mux, n, inventoryCall, n.inventory)
+	route(mux, n, stageCall, n.stage)
+	route(mux, n, holdCall, n.hold)
+	route(mux, n, fetchCall, n.fetch)
+	mux.HandleFunc("POST "+seedPath, n.serveSeed)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { n.etcd.Load().ServeHTTP(w, r) })
+	return mux
+}
+
+// callLimit bounds a call whose caller has gone without a word.
+const callLimit = time.Minute
+
+func route[Request, Reply any](mux *http.ServeMux, n *node, m cluster.Method[Request, Reply], h func(context.Context, Request) (Reply, error)) {
+	seconds, failures := n.metrics.seconds.WithLabelValues(m.Path), n.metrics.failures.WithLabelValues(m.Path)
+	m.Handle(mux, func(ctx context.Context, _ cluster.Identity, request *Request) (*Reply, error) {
+		if n.diverged.Load() {
+			return nil, errDiverged
+		}
+		ctx, cancel := context.WithTimeout(ctx, callLimit)
+		defer cancel()
+		start := time.Now()
+		reply, err := h(ctx, *request)
+		seconds.Observe(time.Since(start).Seconds())
+		if err != nil {
+			failures.Inc()
+		}
+		return &reply, err
+	})
+}
+
+// withQuorum runs f if this store may answer and knows of a leader. It is up to f
+// to prove the quorum, by a transaction.
+func withQuorum[T any](ctx context.Context, n *node, f func(context.Context, *replica.Server) (T, error)) (none T, _ error) {
+	s := n.settled.Load()
+	ctx, leave, err := s.Enter(ctx)
+	if err != nil {
+		return none, err
+	}
+	defer leave()
+	ctx, cancel, err := s.WhileLed(ctx)
+	if err != nil {
+		return none, err
+	}
+	defer cancel()
+	return f(ctx, s)
+}
+
+// watchDisk keeps n.full up to date, and fails if the data folder is taken from
+// under the running store, which would otherwise go on voting with deleted files.
+func (n *node) watchDisk(ctx context.Context, lock *os.File) error {
+	held, err := lock.Stat()
+	if err != nil {
+		return err
+	}
+	for sleep(ctx, 250*time.Millisecond) {
+		if now, err := os.Stat(lock.Name()); err != nil || !os.SameFile(held, now) {
+			return fmt.Errorf("%s was removed or replaced while the store ran", n.config.Data)
+		}
+		n.measureDisk()
+	}
+	return nil
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+
+	etcd "go.etcd.io/etcd/client/v3"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/replica"
+)
+
+// bid reads the scheduler's seat, and renews or takes it if the bidder may. The
+// seat's beat is the revision at which it was last written.
+func (n *node) bid(ctx context.Context, b store.Bid) (store.Seat, error) {
+	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (store.Seat, error) {
+		for {
+			reply, err := s.Get(ctx, seatKey)
+			if err != nil {
+				return store.Seat{}, err
+			}
+			seat, beat, err := decode[store.Seat](reply.Kvs...)
+			seat.Beat = beat
+			if err != nil || b.Token == "" || b.Token != seat.Token && b.Stale != beat {
+				return seat, err
+			}
+			if b.Token != seat.Token {
+				seat = store.Seat{Term: store.Term{Holder: b.Holder, Number: seat.Term.Number + 1}, Token: b.Token}
+			}
+			swap, err := s.Txn(ctx).If(etcd.Compare(etcd.ModRevision(seatKey), "=", beat)).Then(etcd.OpPut(seatKey, encode(seat))).Commit()
+			if err != nil {
+				return store.Seat{}, err
+			}
+			if swap.Succeeded {
+				seat.Beat = swap.Header.Revision
+				return seat, nil
+			}
+		}
+	})
+}
