@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/node"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Fsck fsckCmd `cmd:"" help:"Check archives from end to end. Changes nothing."`
+	}{})
+}
+
+type fsckCmd struct {
+	Data []string `arg:"" optional:"" type:"path" help:"Stores' data folders, or backups of them."`
+	Dir  string   `type:"path" help:"A cluster's folder: check its stores that are on this machine, against what the cluster has committed if it is running."`
+}
+
+func (c *fsckCmd) Run(ctx context.Context, con *console) error {
+	var want archive.Inventory
+	if c.Dir != "" {
+		layout, err := cluster.Load(c.Dir)
+		if err != nil {
+			return err
+		}
+		for _, n := range layout.Nodes {
+			if _, err := os.Stat(n.Data + "/archive"); err == nil && n.Role == cluster.Store {
+				c.Data = append(c.Data, n.Data)
+			}
+		}
+		admin, err := cluster.LoadAdmin(c.Dir)
+		if err != nil {
+			return err
+		}
+		if want, err = node.Committed(ctx, admin); err != nil {
+			con.note("The cluster does not answer, so each archive is checked on its own.")
+		}
+	}
+	if len(c.Data) == 0 {
+		return usageError(errors.New("name a store's data folder, or with --dir a cluster that has stores on this machine"))
+	}
+
+	archives := map[string]*archive.Findings{}
+	var lines, problems []string
+	for _, data := range c.Data {
+		f, err := node.Fsck(ctx, data, want)
+		if err != nil {
+			return err
+		}
+		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model chunks", data, f.Segments, f.Results, f.Failures, f.Chunks)
+		if !f.IndexChecked {
+			line += "; index not checked"
+		}
+		archives[data], lines = f, append(lines, line)
+		for _, p := range f.Problems {
+			problems = append(problems, data+": "+p)
+		}
+	}
+	if len(problems) > 0 {
+		con.note("%s", strings.Join(lines, "\n"))
+		return fmt.Errorf("found damage, which a running store repairs from its peers:\n%s", strings.Join(problems, "\n"))
+	}
+	con.result(map[string]any{"archives": archives}, "%s\nNo damage.", strings.Join(lines, "\n"))
+	return nil
+}

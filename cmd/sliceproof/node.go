@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/node"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Node nodeCmd `cmd:"" help:"Run one node until interrupted. cluster.json has each node's command."`
+	}{})
+}
+
+type nodeCmd struct {
+	Config   string     `required:"" type:"path" help:"The node's node.json."`
+	Faults   string     `placeholder:"stall=0.005,hold=120s,corrupt=0.01,replay=0.01,lie=0.01" help:"For drills: a prover's chances of misbehaving."`
+	LogLevel slog.Level `default:"info" help:"debug, info, warn or error."`
+}
+
+func (c *nodeCmd) Run(ctx context.Context, con *console) error {
+	config, err := cluster.LoadConfig(c.Config)
+	if err != nil {
+		return err
+	}
+	if c.Faults != "" && config.Role != cluster.Prover {
+		return usageError(errors.New("only a prover takes --faults"))
+	}
+	log := slog.New(slog.NewJSONHandler(con.stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", config.Name)
+	switch config.Role {
+	case cluster.Store:
+		return node.Run(ctx, config, log)
+	}
+	return fmt.Errorf("%s: %q is not a role that a node can have", c.Config, config.Role)
+}

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/node"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Store struct {
+			Replace replaceCmd `cmd:"" help:"Replace a store that is gone for good."`
+			GoOn    goOnCmd    `cmd:"" help:"Restart a waiting cluster without the stores that it waits for. May lose data."`
+		} `cmd:"" help:"Deal with stores that won't come back."`
+	}{})
+}
+
+type replaceCmd struct {
+	Name string `arg:"" help:"The store, such as store-2. Its successor has the same name."`
+	Dir  string `required:"" type:"path" help:"The cluster's folder."`
+	Host string `help:"The successor's host. Default: the same."`
+	Port int    `help:"Its port; the next is for metrics. Default: the same."`
+}
+
+func (c *replaceCmd) Run(ctx context.Context, con *console) error {
+	if c.Port < 0 || c.Port >= 65535 {
+		return usageError(errors.New("--port is out of range"))
+	}
+	n, untold, err := cluster.Replace(ctx, c.Dir, c.Name, c.Host, c.Port)
+	if err != nil {
+		return err
+	}
+	if len(untold) > 0 {
+		con.note("No answer from %s. Copy node.json from their folders in %s to their hosts, and restart them if they are running.",
+			strings.Join(untold, ", "), c.Dir)
+	}
+	con.result(map[string]any{"node": n, "untold": untold},
+		"The old %s is shut out. With the folder %s on %s, run:\n  %s\nIt copies everything from the other stores, and then votes.",
+		n.Name, filepath.Dir(n.Config), n.Host, strings.Join(n.Argv, " "))
+	return nil
+}
+
+type goOnCmd struct {
+	Dir        string   `required:"" type:"path" help:"The cluster's folder."`
+	Without    []string `placeholder:"STORE" help:"The stores that don't answer. Make sure that they are switched off."`
+	AcceptLoss bool     `help:"Confirm that whatever only the missing or emptied stores knew may be lost."`
+}
+
+func (c *goOnCmd) Run(ctx context.Context, con *console) error {
+	if !c.AcceptLoss {
+		return usageError(errors.New("this can lose accepted requests and results: read docs/operations.md, and add --accept-loss"))
+	}
+	admin, err := cluster.LoadAdmin(c.Dir)
+	if err != nil {
+		return err
+	}
+	if err := node.GoOn(ctx, admin, c.Without); errors.Is(err, store.ErrUnavailable) {
+		return unreachableError(err)
+	} else if err != nil {
+		return fmt.Errorf("not going on: %w", err)
+	}
+	con.result(map[string]any{"without": c.Without}, "A majority of the stores have started from the best log among them.")
+	return nil
+}

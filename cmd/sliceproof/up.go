@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Up upCmd `cmd:"" help:"Run every node as its own process until interrupted, after init if that is needed."`
+	}{})
+}
+
+type upCmd struct {
+	Init initCmd `embed:""`
+	Host string  `group:"Many hosts" help:"Run only the nodes that were placed on this host."`
+}
+
+func (c *upCmd) Run(ctx context.Context, con *console) error {
+	layout, err := cluster.Load(c.Init.Dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		layout, err = c.Init.layOut()
+	}
+	if err != nil {
+		return err
+	}
+	nodes := slices.DeleteFunc(layout.Nodes, func(n cluster.Node) bool { return c.Host != "" && n.Host != c.Host })
+	if len(nodes) == 0 {
+		return fmt.Errorf("no node was placed on %s", c.Host)
+	}
+	provers := 0
+	for _, n := range nodes {
+		if n.Host != nodes[0].Host && !net.ParseIP(n.Host).IsLoopback() {
+			return usageError(errors.New("this cluster is on several hosts: run up on each, with --host"))
+		}
+		if err := checkPorts(n); err != nil {
+			return err
+		}
+		if n.Role == cluster.Prover {
+			provers++
+		}
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+
+	con.note("Running %d nodes. Gateways: %s\nTokens are in %s/cluster.json, and each node's log in its folder there. Interrupt to stop.",
+		len(nodes), strings.Join(layout.Gateways, " "), c.Init.Dir)
+	cluster.Launcher{
+		Log: slog.New(slog.NewTextHandler(con.stderr, nil)),
+		Prepare: func(n cluster.Node, cmd *exec.Cmd) {
+			cmd.Path, cmd.Err = self, nil // the binary may have moved since init
+			// Each prover would otherwise take every core for its own, and overstate the capacity.
+			if n.Role == cluster.Prover && os.Getenv("GOMAXPROCS") == "" {
+				cmd.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", (runtime.GOMAXPROCS(0)+provers-1)/provers))
+			}
+		},
+	}.Up(ctx, nodes)
+	con.result(map[string]int{"stopped": len(nodes)}, "Stopped.")
+	return nil
+}
+
+// checkPorts turns a node that would fail again and again into one clear error.
+func checkPorts(n cluster.Node) error {
+	config, err := cluster.LoadConfig(n.Config)
+	if err != nil {
+		return err
+	}
+	for _, addr := range []string{config.Listen, config.PublicListen, config.MetricsListen} {
+		if addr == "" {
+			continue
+		}
+		l, err := net.Listen("tcp", addr)
+		if err != nil {
+			return fmt.Errorf("%s can't start; is the cluster up already? %w", n.Name, err)
+		}
+		l.Close()
+	}
+	return nil
+}
