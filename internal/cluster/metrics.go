@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"strings"
-	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
