@@ -7,6 +7,7 @@ import (
 	"log/slog"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway"
 	"github.com/sliceproof/sliceproof/internal/store/node"
 )
 
@@ -34,6 +35,8 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 	switch config.Role {
 	case cluster.Store:
 		return node.Run(ctx, config, log)
+	case cluster.Gateway:
+		return gateway.Run(ctx, config, log)
 	}
 	return fmt.Errorf("%s: %q is not a role that a node can have", c.Config, config.Role)
 }

@@ -1,0 +1,72 @@
+// Package api is the JSON that gateways and their clients exchange, as
+// docs/api.md describes it. It imports nothing of the project but receipt.
+package api
+
+import "github.com/sliceproof/sliceproof/receipt"
+
+// The values of Outcome.Status.
+const (
+	Pending = "pending"
+	Done    = "done"
+	Failed  = "failed"
+)
+
+// HeaderProof names, on a receipt, the SHA-256 of the root proof that ends it.
+const HeaderProof = "Sliceproof-Proof-Sha256"
+
+// An Outcome is what has become of an accepted request. Its encoding is frozen:
+// a decided request's bytes never change, whichever release serves them.
+type Outcome struct {
+	ID              string           `json:"id"`
+	Status          string           `json:"status"`
+	ModelCommitment receipt.Digest   `json:"model_commitment"`
+	InputCommitment receipt.Digest   `json:"input_commitment"`
+	Outputs         []receipt.Tensor `json:"outputs,omitempty"`
+	Error           string           `json:"error,omitempty"`
+}
+
+// A Problem is an error as in RFC 9457. Error repeats Detail for clients of the
+// Open Inference Protocol.
+type Problem struct {
+	Type   string `json:"type"`
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Detail string `json:"detail"`
+	Error  string `json:"error"`
+}
+
+// Status is one gateway's view of the cluster.
+type Status struct {
+	Gateway   string `json:"gateway"`
+	Ready     bool   `json:"ready"`     // could accept work, given a model
+	Redundant bool   `json:"redundant"` // every store is caught up, its archive too
+	Scheduler string `json:"scheduler"`
+	Provers   int    `json:"provers"`
+
+	Stores []Store `json:"stores"`
+	Models []Model `json:"models"`
+}
+
+// A Store is the health of one storage node.
+type Store struct {
+	Name     string `json:"name"`
+	Phase    string `json:"phase"` // unreachable, waiting, joining or voting
+	Quorum   bool   `json:"quorum"`
+	CaughtUp bool   `json:"caught_up"`
+	Full     bool   `json:"full"`
+	Segments uint64 `json:"segments"`
+	Detail   string `json:"detail,omitempty"`
+}
+
+// A Model is a name and the versions published under it.
+type Model struct {
+	Name     string           `json:"name"`
+	Active   *receipt.Digest  `json:"active,omitempty"`
+	Versions []receipt.Digest `json:"versions"`
+}
+
+// A Version names one version of a model, in the admin's calls and answers.
+type Version struct {
+	Name       string         `json:"name,omitempty"`
+	Commitment receipt.Digest `json:"commitment"`
+}

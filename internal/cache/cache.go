@@ -1,0 +1,99 @@
+// Package cache holds values that never change and are costly to fetch. It
+// imports nothing of the project.
+package cache
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+)
+
+// maxLoads bounds a cache's loads in progress, and with them the memory and the
+// cores that callers can take by asking for what it doesn't hold.
+const maxLoads = 4
+
+// A Cache holds values up to a total size, and evicts the one
+// least recently used. Callers that miss together share one load.
+type Cache[K comparable, V any] struct {
+	capacity int
+	loadTime time.Duration
+	loads    chan struct{}
+
+	mu      sync.Mutex
+	entries map[K]*entry[K, V]
+	order   list.List // of the loaded entries, most recently used first
+	size    int
+}
+
+type entry[K comparable, V any] struct {
+	key    K
+	loaded chan struct{}
+	value  V
+	err    error
+	size   int
+	place  *list.Element
+}
+
+// New returns a cache that gives each load loadTime, its wait for a turn included.
+func New[K comparable, V any](capacity int, loadTime time.Duration) *Cache[K, V] {
+	return &Cache[K, V]{capacity: capacity, loadTime: loadTime, loads: make(chan struct{}, maxLoads), entries: map[K]*entry[K, V]{}}
+}
+
+// Get returns key's value, calling load for it and its size if need be. An error
+// is not remembered.
+func (c *Cache[K, V]) Get(ctx context.Context, key K, load func(context.Context) (V, int, error)) (value V, err error) {
+	c.mu.Lock()
+	e := c.entries[key]
+	switch {
+	case e == nil:
+		e = &entry[K, V]{key: key, loaded: make(chan struct{})}
+		c.entries[key] = e
+		go c.fill(e, load)
+	case e.place != nil:
+		c.order.MoveToFront(e.place)
+	}
+	c.mu.Unlock()
+
+	select {
+	case <-e.loaded:
+		return e.value, e.err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+// fill has a context of its own, so that the first caller's hanging up doesn't
+// fail the others.
+func (c *Cache[K, V]) fill(e *entry[K, V], load func(context.Context) (V, int, error)) {
+	defer close(e.loaded)
+	ctx, cancel := context.WithTimeout(context.Background(), c.loadTime)
+	defer cancel()
+	select {
+	case c.loads <- struct{}{}:
+		e.value, e.size, e.err = load(ctx)
+		<-c.loads
+	case <-ctx.Done():
+		e.err = ctx.Err()
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e.err != nil {
+		delete(c.entries, e.key)
+		return
+	}
+	e.place = c.order.PushFront(e)
+	for c.size += e.size; c.size > c.capacity && c.order.Len() > 1; {
+		oldest := c.order.Remove(c.order.Back()).(*entry[K, V])
+		delete(c.entries, oldest.key)
+		c.size -= oldest.size
+	}
+}
+
+// Size is the sum of the sizes of the values held.
+func (c *Cache[K, V]) Size() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.size
+}

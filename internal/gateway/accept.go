@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A submission is a request that has been parsed, and not yet held against any
+// version's card.
+type submission struct {
+	tenant  string
+	request *receipt.Request
+	// check, if not nil, may refuse the version that a new request would get.
+	check func(*receipt.Card) *problem
+}
+
+// accept records s, or finds that it was recorded before.
+//
+// The usual way takes one call to the stores: the cached catalog names a version,
+// and the stores check both that it is still active and that the ID is new. Only
+// a refusal needs more, because it must rest on neither assumption.
+func (g *gateway) accept(ctx context.Context, s submission) (status store.Status, err error) {
+	defer func() { g.metrics.observeSubmission(s.tenant, status, err) }()
+	header := store.Header{
+		Key:         store.Key{Tenant: s.tenant, ID: s.request.ID},
+		ModelName:   s.request.Model,
+		Fingerprint: fingerprint(s.request),
+	}
+	version := activeVersion(g.catalog.cached(), header.ModelName)
+	for {
+		status, err = g.record(ctx, s, header, version)
+		_, refused := errors.AsType[*problem](err)
+		if !refused && !errors.Is(err, store.ErrSwitched) {
+			break
+		}
+		refusal := err
+		if status, err = g.stores.Read(ctx, header.Key); err != nil || status.State != store.Absent {
+			break
+		}
+		catalog, err := g.catalog.fresh(ctx)
+		if err != nil {
+			return store.Status{}, err
+		}
+		current := activeVersion(catalog, header.ModelName)
+		if refused && current == version {
+			return store.Status{}, refusal
+		}
+		version = current
+	}
+	if err == nil && status.Header.Fingerprint != header.Fingerprint {
+		return store.Status{}, errConflict
+	}
+	return status, err
+}
+
+// record tries to record s against version. A problem means that it would be
+// refused, if it is new and that version is active.
+func (g *gateway) record(ctx context.Context, s submission, header store.Header, version store.Version) (store.Status, error) {
+	if version == (store.Version{}) {
+		return store.Status{}, noModel(header.ModelName)
+	}
+	card, err := g.card(ctx, version.Model)
+	if err != nil {
+		return store.Status{}, err
+	}
+	if s.check != nil {
+		if p := s.check(card); p != nil {
+			return store.Status{}, p
+		}
+	}
+	claim, err := card.Quantize(s.request)
+	if err != nil {
+		return store.Status{}, malformed(err)
+	}
+	ticket, retryAfter := g.network.Admit(ctx, s.tenant, version.Model)
+	if ticket == nil {
+		busy := problemf(http.StatusTooManyRequests, "busy: it could not be proved within the deadline of %v, and was not recorded", g.deadline)
+		busy.retryAfter = retryAfter
+		return store.Status{}, busy
+	}
+	defer ticket.Spend()
+
+	header.Model, header.InputCommitment = version.Model, claim.Commitment()
+	status, err := g.stores.Accept(ctx, store.Request{Header: header, Codes: claim.Codes, Salt: claim.Salt, Accepted: time.Now()}, version)
+	// When the stores are silent the request may yet be recorded, and need its room.
+	if !status.Fresh && !errors.Is(err, store.ErrUnavailable) {
+		ticket.Refund()
+	}
+	return status, err
+}
+
+func activeVersion(catalog *store.Catalog, name string) store.Version {
+	if catalog == nil {
+		return store.Version{}
+	}
+	return catalog.Active[name]
+}
+
+func noModel(name string) *problem {
+	return problemf(http.StatusNotFound, "model: none named %q is active", name)
+}
+
+// fingerprint digests a request as it was submitted, so that a resubmission is
+// told from a conflict without any version's quantization. It ignores what has no
+// meaning: the order of the tensors, and how a number is spelled. It is kept for
+// good, so it must never change.
+func fingerprint(r *receipt.Request) store.Digest {
+	data := []byte("sliceproof fingerprint 1")
+	number := func(n uint64) { data = binary.BigEndian.AppendUint64(data, n) }
+	text := func(s string) {
+		number(uint64(len(s)))
+		data = append(data, s...)
+	}
+	text(r.Model)
+	text(string(r.Salt))
+	byName := func(a, b receipt.Tensor) int { return strings.Compare(a.Name, b.Name) }
+	for _, t := range slices.SortedStableFunc(slices.Values(r.Inputs), byName) {
+		text(t.Name)
+		text(t.Datatype)
+		number(uint64(len(t.Shape)))
+		for _, size := range t.Shape {
+			number(uint64(size))
+		}
+		number(uint64(len(t.Data)))
+		data = slices.Grow(data, 8*len(t.Data))
+		for _, v := range t.Data {
+			if t.Datatype == "FP32" {
+				v = float64(float32(v)) // so that JSON's 0.1 equals a binary tensor's
+			}
+			if v == 0 {
+				v = 0 // and -0 equals 0
+			}
+			number(math.Float64bits(v))
+		}
+	}
+	return sha256.Sum256(data)
+}

@@ -1,0 +1,90 @@
+// Package gateway is the network's public face: the HTTP API of docs/api.md.
+//
+// It promises that 202 means durably recorded, that a resubmission is
+// recognised before it can be refused, that a result is released only after this
+// process has verified its batch's root proof, and that whatever a caller can
+// make it hold is bounded, tenant by tenant. It keeps nothing that must last.
+//
+// It may import the scheduler, which it embeds, and every package below that.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sliceproof/sliceproof/internal/cache"
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// storeTime is how long a caller is kept waiting for the stores before a 503. It
+// outlasts an election among them.
+const storeTime = 8 * time.Second
+
+// A proving network is what a gateway needs of the scheduler.
+type provingNetwork interface {
+	// Admit returns a ticket for one request, or nil if there is no room.
+	Admit(ctx context.Context, tenant string, model store.Digest) (t ticket, retryAfter time.Duration)
+	// Trial returns once a batch of the stored model has been proved and verified.
+	Trial(ctx context.Context, model store.Digest) error
+	Status() scheduler.Status
+}
+
+// Only the first call of a ticket's methods counts.
+type ticket interface {
+	Spend()
+	Refund()
+}
+
+type gateway struct {
+	name     string
+	deadline time.Duration
+	log      *slog.Logger
+	stores   *store.Client
+	network  provingNetwork
+
+	tokens  tokens
+	limits  limits
+	metrics *metrics
+
+	catalog *latest[*store.Catalog]
+	health  *latest[store.Health]
+	cards   *cache.Cache[receipt.Digest, *receipt.Card]
+	batches *cache.Cache[uint64, *batch]
+	waiters waiters
+
+	verifyRoot func(card *receipt.Card, rows int, root receipt.Digest, proof []byte) error
+	publishing chan struct{} // holds a token while a model is in memory
+	stopping   chan struct{} // closed to end every wait
+}
+
+func newGateway(config *cluster.Config, stores *store.Client, network provingNetwork, registry *prometheus.Registry, log *slog.Logger) *gateway {
+	g := &gateway{
+		name:     config.Name,
+		deadline: config.Deadline.Duration,
+		log:      log,
+		stores:   stores,
+		network:  network,
+
+		tokens: newTokens(config),
+		limits: newLimits(len(config.Tenants)),
+
+		catalog: newLatest(20*time.Millisecond, stores.Catalog),
+		health: newLatest(100*time.Millisecond, func(ctx context.Context) (store.Health, error) {
+			return stores.Health(ctx), nil
+		}),
+		cards:   cache.New[receipt.Digest, *receipt.Card](cardCacheBytes, storeTime),
+		batches: cache.New[uint64, *batch](batchCacheBytes, storeTime),
+
+		verifyRoot: (*receipt.Card).VerifyRoot,
+		publishing: make(chan struct{}, 1),
+		stopping:   make(chan struct{}),
+	}
+	g.metrics = newMetrics(g, registry)
+	return g
+}

@@ -1,0 +1,235 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// These tests run real gateways on real stores, and play the scheduler themselves,
+// so that they decide when a request ends and how. In place of a root proof they
+// store its batch root. The tests in /test use real proofs.
+
+const alice, bob = "insurer-01", "insurer-02"
+
+type harness struct {
+	*storetest.Cluster
+	t       *testing.T
+	stores  *store.Client
+	network fakeNetwork
+}
+
+type fakeNetwork struct {
+	busy            atomic.Bool
+	spent, refunded atomic.Int32
+}
+
+type fakeTicket struct {
+	once    sync.Once
+	network *fakeNetwork
+}
+
+func (t *fakeTicket) Spend()  { t.once.Do(func() { t.network.spent.Add(1) }) }
+func (t *fakeTicket) Refund() { t.once.Do(func() { t.network.refunded.Add(1) }) }
+
+func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (ticket, time.Duration) {
+	if n.busy.Load() {
+		return nil, 2500 * time.Millisecond
+	}
+	return &fakeTicket{network: n}, 0
+}
+
+func (*fakeNetwork) Trial(context.Context, store.Digest) error { return scheduler.ErrTrial }
+func (*fakeNetwork) Status() scheduler.Status {
+	return scheduler.Status{Scheduler: "gateway-1", Provers: 1}
+}
+
+func newHarness(t *testing.T) *harness {
+	t.Parallel()
+	c := storetest.Start(t, cluster.Plan{Tenants: 2})
+	return &harness{Cluster: c, t: t, stores: c.Client()}
+}
+
+func (h *harness) must(err error) {
+	h.t.Helper()
+	if err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+// activate publishes and activates a version of "fraud" that takes width values.
+func (h *harness) activate(width int) *receipt.Card {
+	h.t.Helper()
+	card, err := receipt.NewCard(receipt.Card{
+		Inputs:  []receipt.Port{{Name: "x", Datatype: "FP32", Shape: []int{1, width}, Scale: 0.5, Zero: 128}},
+		Outputs: []receipt.Port{{Name: "y", Datatype: "FP32", Shape: []int{1, 1}, Scale: 0.25}, {Name: "z", Datatype: "INT8", Shape: []int{1, 1}}},
+		Classes: []receipt.Class{{Rows: 16}},
+		Levels:  []receipt.Level{receipt.RootLevel()},
+	})
+	h.must(err)
+	ctx := h.t.Context()
+	h.must(h.stores.PutPart(ctx, card.Commitment(), partCard, card.Bytes()))
+	h.must(h.stores.Publish(ctx, "fraud", card.Commitment()))
+	h.must(h.stores.Activate(ctx, "fraud", card.Commitment()))
+	return card
+}
+
+func (h *harness) status(id string) store.Status {
+	h.t.Helper()
+	status, err := h.stores.Read(h.t.Context(), store.Key{Tenant: alice, ID: id})
+	h.must(err)
+	return status
+}
+
+// finish gives Alice's requests the outputs y = 2 and z = -3. It returns the batch
+// as it was before any tampering.
+func (h *harness) finish(card *receipt.Card, tamper func(*receipt.Batch, []store.Outcome), ids ...string) *receipt.Batch {
+	h.t.Helper()
+	b := &receipt.Batch{Rows: 16, PaddingOutput: []byte{0, 0}}
+	var outcomes []store.Outcome
+	for row, id := range ids {
+		header := h.status(id).Header
+		b.Entries = append(b.Entries, receipt.Entry{Tenant: alice, ID: id, InputCommitment: header.InputCommitment, Output: []byte{8, 125}})
+		outcomes = append(outcomes, store.Outcome{Header: header, Row: row})
+	}
+	root := b.Tree(card).Root()
+	b.Proof = root[:]
+	stored, err := receipt.ParseBatch(b.Bytes())
+	h.must(err)
+	if tamper != nil {
+		tamper(stored, outcomes)
+	}
+	_, err = h.stores.Finish(h.t.Context(), store.Finish{Outcomes: outcomes, Payload: stored.Bytes()})
+	h.must(err)
+	return b
+}
+
+func (h *harness) fail(id string) {
+	h.t.Helper()
+	_, err := h.stores.Finish(h.t.Context(), store.Finish{Outcomes: []store.Outcome{{Header: h.status(id).Header, Failure: "too late"}}})
+	h.must(err)
+}
+
+// A front is one running gateway.
+type front struct {
+	*gateway
+	h    *harness
+	addr string
+	stop func()
+}
+
+// start starts a gateway that remembers nothing.
+func (h *harness) start() *front {
+	g := newGateway(h.Config("gateway-1"), h.Client(), &h.network, prometheus.NewRegistry(), slog.New(slog.NewTextHandler(h.t.Output(), nil)))
+	g.verifyRoot = func(_ *receipt.Card, _ int, root receipt.Digest, proof []byte) error {
+		if !bytes.Equal(root[:], proof) {
+			return receipt.ErrProof
+		}
+		return nil
+	}
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	h.must(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- g.serve(ctx, l, nil) }()
+	f := &front{gateway: g, h: h, addr: l.Addr().String(), stop: sync.OnceFunc(func() {
+		cancel()
+		if err := <-done; err != nil {
+			h.t.Error(err)
+		}
+	})}
+	h.t.Cleanup(f.stop)
+	return f
+}
+
+type reply struct {
+	t      *testing.T
+	code   int
+	header http.Header
+	body   string
+}
+
+// call makes a call such as "GET /path" as a tenant, as adminName, or with no
+// token. The headers are names and values in turn.
+func (f *front) call(who, line, body string, headers ...string) reply {
+	method, path, _ := strings.Cut(line, " ")
+	r := reply{t: f.h.t}
+	request, err := http.NewRequest(method, "http://"+f.addr+path, strings.NewReader(body))
+	if err != nil {
+		panic(err)
+	}
+	if token, ok := f.h.Tenants[who]; ok {
+		request.Header.Set("Authorization", "Bearer "+token)
+	} else if who == adminName {
+		request.Header.Set("Authorization", "Bearer "+f.h.AdminToken)
+	}
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		r.body = err.Error()
+		return r
+	}
+	defer response.Body.Close()
+	data, _ := io.ReadAll(response.Body)
+	r.code, r.header, r.body = response.StatusCode, response.Header, string(data)
+	return r
+}
+
+// begin makes a call in the background, and returns once it waits for an outcome.
+func (f *front) begin(line, body string, headers ...string) <-chan reply {
+	replies := make(chan reply, 1)
+	go func() { replies <- f.call(alice, line, body, headers...) }()
+	for f.waiters.empty() && len(replies) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	return replies
+}
+
+// is checks the status, that the body holds each text, and that an error is a problem.
+func (r reply) is(code int, texts ...string) reply {
+	r.t.Helper()
+	if r.code != code {
+		r.t.Fatalf("got %d %s, want %d", r.code, r.body, code)
+	}
+	for _, text := range texts {
+		if !strings.Contains(r.body, text) {
+			r.t.Fatalf("got %q, want it to hold %q", r.body, text)
+		}
+	}
+	var p api.Problem
+	if code >= 400 && (json.Unmarshal([]byte(r.body), &p) != nil || p.Status != code || p.Error == "" ||
+		r.header.Get("Content-Type") != "application/problem+json") {
+		r.t.Fatalf("%s is not a problem", r.body)
+	}
+	return r
+}
+
+// claim is the body of a PUT with the given values.
+func claim(values string) string {
+	return fmt.Sprintf(`{"model": "fraud", "inputs": [{"name": "x", "shape": [1, %d], "datatype": "FP32", "data": [%s]}]}`,
+		strings.Count(values, ",")+1, values)
+}
+
+func hashOf(data string) string { return receipt.Digest(sha256.Sum256([]byte(data))).String() }

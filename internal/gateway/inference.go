@@ -1,0 +1,152 @@
+package gateway
+
+// This file is the Open Inference Protocol's calls. A model's version, in that
+// protocol, is its commitment.
+
+import (
+	"crypto/rand"
+	"net/http"
+	"runtime/debug"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func (g *gateway) serverMetadata(c *call) error {
+	version := "unknown"
+	if info, ok := debug.ReadBuildInfo(); ok {
+		version = info.Main.Version
+	}
+	return c.sendJSON(http.StatusOK, map[string]any{
+		"name": "sliceproof", "version": version, "extensions": []string{"binary_tensor_data"},
+	})
+}
+
+func (g *gateway) serverLive(c *call) error {
+	return c.sendJSON(http.StatusOK, map[string]bool{"live": true})
+}
+
+func (g *gateway) serverReady(c *call) error {
+	if err := g.ready(c); err != nil {
+		return err
+	}
+	return c.sendJSON(http.StatusOK, map[string]bool{"ready": true})
+}
+
+func (g *gateway) ready(c *call) error {
+	status, err := g.status(c.r.Context())
+	if err == nil && !status.Ready {
+		return problemf(http.StatusServiceUnavailable, "not ready: it takes a majority of the stores, a scheduler and a prover")
+	}
+	return err
+}
+
+func (g *gateway) modelReady(c *call) error {
+	card, err := g.activeCard(c)
+	if err != nil {
+		return err
+	}
+	if p := c.checkVersion(card); p != nil {
+		return p
+	}
+	if err := g.ready(c); err != nil {
+		return err
+	}
+	return c.sendJSON(http.StatusOK, map[string]any{"name": c.r.PathValue("name"), "ready": true})
+}
+
+func (g *gateway) modelMetadata(c *call) error {
+	card, err := g.activeCard(c)
+	if err != nil {
+		return err
+	}
+	if p := c.checkVersion(card); p != nil {
+		return p
+	}
+	describe := func(ports []receipt.Port) (tensors []wireTensor) {
+		for _, p := range ports {
+			tensors = append(tensors, wireTensor{Name: p.Name, Datatype: p.Datatype, Shape: p.Shape})
+		}
+		return tensors
+	}
+	return c.sendJSON(http.StatusOK, map[string]any{
+		"name": c.r.PathValue("name"), "versions": []receipt.Digest{card.Commitment()}, "platform": "onnx_onnxv1",
+		"inputs": describe(card.Inputs), "outputs": describe(card.Outputs),
+	})
+}
+
+func (g *gateway) activeCard(c *call) (*receipt.Card, error) {
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	catalog, err := g.catalog.fresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	version, ok := catalog.Active[c.r.PathValue("name")]
+	if !ok {
+		return nil, noModel(c.r.PathValue("name"))
+	}
+	return g.card(ctx, version.Model)
+}
+
+// checkVersion refuses a path that names a version other than the active one.
+func (c *call) checkVersion(active *receipt.Card) *problem {
+	if v := c.r.PathValue("version"); v != "" && v != active.Commitment().String() {
+		return problemf(http.StatusNotFound, "version: the active one is %v", active.Commitment())
+	}
+	return nil
+}
+
+// infer submits a request and waits for its verified result.
+func (g *gateway) infer(c *call) error {
+	if c.wait == 0 {
+		return errCrowded
+	}
+	var inference *inference
+	var status store.Status
+	err := c.withBody(func(body []byte) error {
+		request, parsed, err := parseInference(body, c.r.Header.Get(headerLength))
+		if err != nil {
+			return malformed(err)
+		}
+		if request.ID == "" {
+			request.ID = rand.Text()
+		}
+		if err := receipt.CheckID(request.ID); err != nil {
+			return malformed(err)
+		}
+		inference, request.Model = parsed, c.r.PathValue("name")
+		ctx, cancel := c.storeContext()
+		defer cancel()
+		status, err = g.accept(ctx, submission{tenant: c.tenant, request: request, check: func(card *receipt.Card) *problem {
+			for _, asked := range inference.Outputs {
+				if !slices.ContainsFunc(card.Outputs, func(p receipt.Port) bool { return p.Name == asked.Name }) {
+					return problemf(http.StatusBadRequest, "outputs: the model has none named %q", asked.Name)
+				}
+			}
+			return c.checkVersion(card)
+		}})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+
+	key := status.Header.Key
+	if status.State == store.Open {
+		status, err = g.await(c, key, nil)
+	}
+	if err != nil || status.State != store.Decided {
+		return problemf(http.StatusServiceUnavailable, "request %s was accepted and has no outcome yet; send it again with that id", key.ID)
+	}
+	if status.Failure != "" {
+		return requestFailed(status)
+	}
+	outcome, err := g.outcome(c, status)
+	if err != nil {
+		return err
+	}
+	inference.answer(c, status.Header.ModelName, outcome)
+	return nil
+}

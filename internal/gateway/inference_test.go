@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// binaryCall is a body as tritonclient sends it by default, and its JSON's length.
+func binaryCall(id string, size int, data, rest string) (body, length string) {
+	head := fmt.Sprintf(`{"id":%q,"inputs":[{"name":"x","shape":[1,2],"datatype":"FP32","parameters":{"binary_data_size":%d}}],%s}`, id, size, rest)
+	return head + data, strconv.Itoa(len(head))
+}
+
+const (
+	allBinary = `"parameters":{"binary_data_output":true}`
+	tenthAnd2 = "\xcd\xcc\xcc\x3d\x00\x00\x00\x40"
+)
+
+func gzipped(text string) string {
+	var b bytes.Buffer
+	w := gzip.NewWriter(&b)
+	w.Write([]byte(text))
+	w.Close()
+	return b.String()
+}
+
+func TestInferWaitsForTheResult(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	const infer = "POST /v2/models/fraud/infer"
+	body, length := binaryCall("a", 8, tenthAnd2, allBinary)
+	waiting := g.begin(infer, body, headerLength, length)
+	for h.status("a").State != store.Open {
+		time.Sleep(time.Millisecond)
+	}
+	h.finish(card, nil, "a")
+	r := (<-waiting).is(200, `"model_name":"fraud"`, `"model_version":"`+card.Commitment().String(), `"binary_data_size":4`)
+	if n, _ := strconv.Atoi(r.header.Get(headerLength)); r.body[n:] != "\x00\x00\x00\x40\xfd" {
+		t.Errorf("the binary outputs are %x", r.body[n:])
+	}
+
+	body, length = binaryCall("a", 8, tenthAnd2, `"outputs":[{"name":"z","parameters":{"binary_data":false}}],`+allBinary)
+	g.call(alice, infer, body, headerLength, length).is(200, `"outputs":[{"name":"z","shape":[1,1],"datatype":"INT8","data":[-3]}]`)
+	nested := `{"id":"a","inputs":[{"name":"x","shape":[1,2],"datatype":"FP32","data":[[0.1, 2]]}]}`
+	g.call(alice, infer, nested).is(200, `"data":[2]`)
+	g.call(alice, infer, gzipped(nested), "Content-Encoding", "gzip").is(200, `"data":[2]`)
+	g.call(alice, "PUT /v1/requests/a", claim("0.1, 2")).is(200)
+}
+
+func TestInferRefusals(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(2)
+	const infer = "POST /v2/models/fraud/infer"
+	for _, c := range []struct {
+		size       int
+		data, rest string
+		says       string
+	}{
+		{9, tenthAnd2, allBinary, "within the body"},
+		{-1, tenthAnd2, allBinary, "within the body"},
+		{7, tenthAnd2, allBinary, "whole number"},
+		{4, tenthAnd2, allBinary, "follow"},
+		{4, tenthAnd2[:4], allBinary, "needs 2"},
+		{8, "\x00\x00\xc0\x7f\x00\x00\x00\x00", allBinary, "finite"},
+		{8, tenthAnd2, `"outputs":[{"name":"w"}]`, "outputs"},
+		{8, tenthAnd2, `"parameters":{"salt":"q"}`, "salt"},
+	} {
+		body, length := binaryCall("a", c.size, c.data, c.rest)
+		g.call(alice, infer, body, headerLength, length).is(400, c.says)
+	}
+	body, length := binaryCall("a", 8, tenthAnd2, allBinary)
+	g.call(alice, infer, body, headerLength, "99999").is(400, headerLength)
+	g.call(alice, infer, gzipped(strings.Repeat(" ", 64*maxBody)), "Content-Encoding", "gzip").is(413)
+	g.call(alice, "POST /v2/models/unknown/infer", body, headerLength, length).is(404)
+	g.call(alice, "POST /v2/models/fraud/versions/"+hashOf("")+"/infer", body, headerLength, length).is(404)
+	g.call(alice, "GET /v1/requests/a", "").is(404)
+}
+
+func TestHealthAndMetadata(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	g.call("", "GET /v2", "").is(200, "binary_tensor_data")
+	g.call("", "GET /v2/health/live", "").is(200)
+	g.call("", "GET /v2/health/ready", "").is(200)
+	for _, path := range []string{"fraud", "fraud/versions/" + card.Commitment().String()} {
+		g.call(alice, "GET /v2/models/"+path, "").is(200, `"inputs":[{"name":"x","shape":[1,2],"datatype":"FP32"}]`)
+		g.call(alice, "GET /v2/models/"+path+"/ready", "").is(200)
+	}
+	g.call(alice, "GET /v2/models/unknown/ready", "").is(404)
+	g.call(alice, "GET /v2/models/fraud/versions/1", "").is(404)
+}
+
+func FuzzParseInference(f *testing.F) {
+	body, length := binaryCall("a", 8, tenthAnd2, allBinary)
+	f.Add(body, length)
+	f.Add(claim("[1], [2]"), "")
+	f.Fuzz(func(t *testing.T, body, length string) {
+		if request, _, err := parseInference([]byte(body), length); err == nil {
+			fingerprint(request)
+		}
+	})
+}

@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// A latest is a value that the stores may change at any time. However many
+// callers want it afresh, it is read at most once in each interval.
+type latest[V any] struct {
+	interval time.Duration
+	read     func(context.Context) (V, error)
+
+	mu    sync.Mutex
+	value V
+	begun time.Time   // when the last reading began
+	known time.Time   // when the reading of value began
+	next  *reading[V] // not yet begun, so a caller may still join it
+}
+
+type reading[V any] struct {
+	done  chan struct{}
+	value V
+	err   error
+}
+
+func newLatest[V any](interval time.Duration, read func(context.Context) (V, error)) *latest[V] {
+	return &latest[V]{interval: interval, read: read}
+}
+
+// cached returns the newest value read, or the zero value.
+func (l *latest[V]) cached() V {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.value
+}
+
+// fresh returns a value whose reading began after the call did, and so is as
+// linearizable as read is.
+func (l *latest[V]) fresh(ctx context.Context) (value V, err error) {
+	l.mu.Lock()
+	if l.next == nil {
+		l.next = &reading[V]{done: make(chan struct{})}
+		time.AfterFunc(l.interval-time.Since(l.begun), l.refresh)
+	}
+	r := l.next
+	l.mu.Unlock()
+	select {
+	case <-r.done:
+		return r.value, r.err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+func (l *latest[V]) refresh() {
+	l.mu.Lock()
+	r, begun := l.next, time.Now()
+	l.next, l.begun = nil, begun
+	l.mu.Unlock()
+	defer close(r.done)
+
+	ctx, cancel := context.WithTimeout(context.Background(), storeTime)
+	defer cancel()
+	r.value, r.err = l.read(ctx)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r.err == nil && begun.After(l.known) {
+		l.value, l.known = r.value, begun
+	}
+}

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+)
+
+// What callers can make a gateway hold. docs/api.md repeats these.
+const (
+	maxBody      = 1 << 20 // one request, after any decompression
+	maxModel     = 1 << 30
+	maxManifest  = 64 << 20
+	maxHeaders   = 16 << 10
+	maxBodyBytes = 128 << 20 // of all the bodies in progress
+	maxCalls     = 8192      // in progress, other than waits
+	maxWaits     = 65536
+	maxConns     = 32768 // or fewer, if the process may not open that many files
+
+	cardCacheBytes  = 16 << 20
+	batchCacheBytes = 256 << 20
+
+	headerTime = 10 * time.Second
+	bodyTime   = 20 * time.Second
+	writeTime  = 30 * time.Second
+	idleTime   = 2 * time.Minute
+	uploadTime = 30 * time.Minute
+	maxWait    = 10 * time.Minute
+)
+
+type limits struct {
+	bodies, calls, waits, conns *share
+}
+
+func newLimits(tenants int) limits {
+	callers := tenants + 1 // and the admin
+	return limits{
+		bodies: newShare(maxBodyBytes, callers),
+		calls:  newShare(maxCalls, callers),
+		waits:  newShare(maxWaits, callers),
+		// The last eighth is left for connections that have yet to show a token.
+		conns: newShare(connectionLimit()/8*7, callers),
+	}
+}
+
+// A share divides a resource among tenants. Half of it is reserved for them in
+// equal parts, and the other half goes to whoever comes first. So one tenant can
+// use much of an idle gateway, and can't shut out another.
+type share struct {
+	reserve, common int
+
+	mu       sync.Mutex
+	held     map[string]int
+	borrowed int // the sum of the holdings beyond the reserves
+	total    int
+}
+
+func newShare(capacity, tenants int) *share {
+	return &share{reserve: capacity / 2 / tenants, common: capacity / 2, held: map[string]int{}}
+}
+
+// take reports whether the tenant may have n more, which it must then give back.
+func (s *share) take(tenant string, n int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	held := s.held[tenant]
+	borrowed := s.borrowed - max(held-s.reserve, 0) + max(held+n-s.reserve, 0)
+	if borrowed > s.common {
+		return false
+	}
+	s.held[tenant], s.borrowed, s.total = held+n, borrowed, s.total+n
+	return true
+}
+
+func (s *share) give(tenant string, n int) { s.take(tenant, -n) }
+
+func (s *share) used() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.total
+}

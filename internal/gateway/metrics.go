@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"bytes"
+	"net/http"
+	"net/netip"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/common/expfmt"
+	"golang.org/x/time/rate"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+type metrics struct {
+	// Whatever names a tenant is registered apart, and shown only to the admin.
+	totals, byTenant *prometheus.Registry
+
+	calls             *prometheus.CounterVec
+	callSeconds       *prometheus.HistogramVec
+	submissions       *prometheus.CounterVec
+	tenantSubmissions *prometheus.CounterVec
+	withheld          prometheus.Counter
+
+	complaints rate.Sometimes // keeps an outage from flooding the log
+}
+
+func newMetrics(g *gateway, totals *prometheus.Registry) *metrics {
+	m := &metrics{totals: totals, byTenant: prometheus.NewRegistry(), complaints: rate.Sometimes{Interval: time.Second}}
+	auto := promauto.With(totals)
+	m.calls = auto.NewCounterVec(prometheus.CounterOpts{
+		Name: "sliceproof_gateway_calls_total", Help: "HTTP calls answered.",
+	}, []string{"call", "code"})
+	m.callSeconds = auto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "sliceproof_gateway_call_seconds", Help: "Time to answer a call, its wait included.",
+		Buckets: prometheus.ExponentialBuckets(0.005, 3, 10),
+	}, []string{"call"})
+	m.submissions = auto.NewCounterVec(prometheus.CounterOpts{
+		Name: "sliceproof_gateway_submissions_total", Help: "Well-formed submissions, by what became of them.",
+	}, []string{"answer"})
+	m.tenantSubmissions = promauto.With(m.byTenant).NewCounterVec(prometheus.CounterOpts{
+		Name: "sliceproof_gateway_tenant_submissions_total", Help: "Well-formed submissions, by tenant and what became of them.",
+	}, []string{"tenant", "answer"})
+	m.withheld = auto.NewCounter(prometheus.CounterOpts{
+		Name: "sliceproof_gateway_withheld_total", Help: "Stored results that did not verify, and were not released. Alert on any.",
+	})
+	gauge := func(name, help string, value func() int) {
+		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "sliceproof_gateway_" + name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("calls_in_progress", "Calls in progress, other than waits.", g.limits.calls.used)
+	gauge("waits_in_progress", "Calls that may wait for an outcome.", g.limits.waits.used)
+	gauge("body_bytes", "Bytes of the request bodies in progress.", g.limits.bodies.used)
+	gauge("batch_cache_bytes", "Estimated size of the verified batches in memory.", g.batches.Size)
+	return m
+}
+
+func (m *metrics) observeCall(name string, status int, took time.Duration) {
+	m.calls.WithLabelValues(name, strconv.Itoa(status)).Inc()
+	m.callSeconds.WithLabelValues(name).Observe(took.Seconds())
+}
+
+func (m *metrics) observeSubmission(tenant string, status store.Status, err error) {
+	answer := "accepted"
+	if err != nil {
+		switch explain(err).status {
+		case http.StatusTooManyRequests:
+			answer = "busy"
+		case http.StatusConflict:
+			answer = "conflict"
+		case http.StatusServiceUnavailable:
+			answer = "unavailable"
+		default:
+			answer = "invalid"
+		}
+	} else if !status.Fresh {
+		answer = "duplicate"
+	}
+	m.submissions.WithLabelValues(answer).Inc()
+	m.tenantSubmissions.WithLabelValues(tenant, answer).Inc()
+}
+
+// getMetrics answers the admin, and anyone on the gateway's own machine. Even
+// the totals are kept from the network, since they would tell one of two tenants
+// just what the other does.
+func (g *gateway) getMetrics(c *call) error {
+	sources := prometheus.Gatherers{g.metrics.totals}
+	peer, _ := netip.ParseAddrPort(c.r.RemoteAddr)
+	switch {
+	case c.tenant == adminName:
+		sources = append(sources, g.metrics.byTenant)
+	case peer.Addr().IsLoopback():
+	case c.tenant == "":
+		return errNoToken
+	default:
+		return problemf(http.StatusForbidden, "this call takes the admin's token")
+	}
+	families, err := sources.Gather()
+	if err != nil {
+		g.log.Warn("some metrics could not be gathered", "error", err)
+	}
+	var text bytes.Buffer
+	for _, family := range families {
+		expfmt.MetricFamilyToText(&text, family)
+	}
+	c.send(http.StatusOK, string(expfmt.NewFormat(expfmt.TypeTextPlain)), text.Bytes())
+	return nil
+}

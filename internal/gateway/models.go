@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func (g *gateway) getModels(c *call) error {
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	catalog, err := g.catalog.fresh(ctx)
+	if err != nil {
+		return err
+	}
+	return c.sendJSON(http.StatusOK, map[string]any{"models": listModels(catalog)})
+}
+
+func listModels(catalog *store.Catalog) []api.Model {
+	models := []api.Model{}
+	if catalog == nil {
+		return models
+	}
+	for _, name := range slices.Sorted(maps.Keys(catalog.Published)) {
+		m := api.Model{Name: name}
+		for _, version := range catalog.Published[name] {
+			m.Versions = append(m.Versions, version)
+		}
+		if active, ok := catalog.Active[name]; ok {
+			m.Active = new(receipt.Digest(active.Model))
+		}
+		models = append(models, m)
+	}
+	return models
+}
+
+func (g *gateway) getCard(c *call) error {
+	errNoVersion := problemf(http.StatusNotFound, "no published version has that commitment")
+	commitment, err := receipt.ParseDigest(c.r.PathValue("commitment"))
+	if err != nil {
+		return errNoVersion
+	}
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	if published, err := g.published(ctx, commitment); err != nil {
+		return err
+	} else if !published {
+		return errNoVersion
+	}
+	card, err := g.card(ctx, commitment)
+	if err != nil {
+		return err
+	}
+	c.send(http.StatusOK, "application/json", card.Bytes())
+	return nil
+}
+
+// published reports whether a version is published under any name. That is never
+// undone, so only a no needs the stores.
+func (g *gateway) published(ctx context.Context, commitment store.Digest) (bool, error) {
+	lists := func(catalog *store.Catalog) bool {
+		for _, versions := range catalog.Published {
+			if slices.Contains(versions, commitment) {
+				return true
+			}
+		}
+		return false
+	}
+	if catalog := g.catalog.cached(); catalog != nil && lists(catalog) {
+		return true, nil
+	}
+	catalog, err := g.catalog.fresh(ctx)
+	return err == nil && lists(catalog), err
+}

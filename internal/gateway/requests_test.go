@@ -1,0 +1,273 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func TestARequestFromAcceptanceToItsReceipt(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(3)
+	g.call(alice, "GET /v1/requests/a", "").is(404)
+	pending := g.call(alice, "PUT /v1/requests/a", claim("0.5, -1, 2")).is(202, `"pending"`, card.Commitment().String())
+	for _, path := range []string{"a", "a?wait=0.01", "a/receipt", "a/proof"} {
+		g.call(alice, "GET /v1/requests/"+path, "").is(202, pending.body)
+	}
+
+	waiting := g.begin("GET /v1/requests/a?wait=600", "")
+	b := h.finish(card, nil, "a")
+	// Outcomes are kept for good, so this encoding is frozen.
+	outcome := fmt.Sprintf(`{"id":"a","status":"done","model_commitment":"%v","input_commitment":"%v","outputs":[`+
+		`{"name":"y","shape":[1,1],"datatype":"FP32","data":[2]},{"name":"z","shape":[1,1],"datatype":"INT8","data":[-3]}]}`+"\n",
+		card.Commitment(), receipt.Claim{Codes: []byte{129, 126, 132}}.Commitment())
+	(<-waiting).is(200, outcome)
+
+	h.activate(4)
+	for _, g := range []*front{g, h.start()} {
+		g.call(alice, "GET /v1/requests/a", "").is(200, outcome)
+		g.call(alice, "PUT /v1/requests/a", claim("0.5, -1, 2")).is(200, outcome)
+		whole := g.call(alice, "GET /v1/requests/a/receipt", "").is(200)
+		head := g.call(alice, "GET /v1/requests/a/receipt?proof=omit", "").is(200)
+		proof := g.call(alice, "GET /v1/requests/a/proof", "").is(200)
+		if whole.body != string(b.Tree(card).Receipt(0).Bytes()) || head.body+proof.body != whole.body {
+			t.Error("the receipt, or its two parts, are not the batch's")
+		}
+		if head.header.Get(api.HeaderProof) != hashOf(proof.body) {
+			t.Error("the receipt names another proof")
+		}
+		g.call(bob, "GET /v1/models/"+card.Commitment().String()+"/card", "").is(200, string(card.Bytes()))
+	}
+}
+
+func TestAFailureIsAnOutcome(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+	waiting := g.begin("PUT /v1/requests/a?wait=600", claim("1"))
+	h.fail("a")
+	outcome := (<-waiting).is(200, `"status":"failed"`, `"error":"too late"`)
+	h.start().call(alice, "GET /v1/requests/a", "").is(200, outcome.body)
+	g.call(alice, "GET /v1/requests/a/receipt", "").is(410, "too late")
+}
+
+func TestAResubmissionIsRecognisedBeforeItCanBeRefused(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	first := g.call(alice, "PUT /v1/requests/a", claim("0.1, 0")).is(202)
+	check := func(code int, text string) {
+		t.Helper()
+		for _, same := range []string{claim("0.1, 0"), claim("1e-1, -0.0"), claim("0.10000000149011612, 0")} {
+			g.call(alice, "PUT /v1/requests/a", same).is(code, text)
+		}
+		for _, other := range []string{
+			claim("0.1001, 0"), // the same codes
+			claim("0.1, 0, 0"),
+			strings.Replace(claim("0.1, 0"), "fraud", "unknown", 1),
+			strings.Replace(claim("0.1, 0"), "{", `{"parameters": {"salt": "00"}, `, 1),
+		} {
+			g.call(alice, "PUT /v1/requests/a", other).is(409)
+		}
+	}
+	check(202, first.body)
+	h.network.busy.Store(true)
+	check(202, first.body)
+	h.activate(3)
+	check(202, first.body)
+	h.finish(card, nil, "a")
+	check(200, `"done"`)
+	if spent := h.network.spent.Load(); spent != 1 {
+		t.Errorf("one request spent %d tickets", spent)
+	}
+}
+
+func TestOneOfManyRacingSubmissionsStands(t *testing.T) {
+	h := newHarness(t)
+	gateways, _ := []*front{h.start(), h.start()}, h.activate(1)
+	codes := make([]int, 16)
+	var wg sync.WaitGroup
+	for i := range codes {
+		wg.Go(func() { codes[i] = gateways[i%2].call(alice, "PUT /v1/requests/a", claim(fmt.Sprint(i))).code })
+	}
+	wg.Wait()
+	if all := fmt.Sprint(codes); strings.Count(all, "202") != 1 || strings.Count(all, "409") != len(codes)-1 {
+		t.Errorf("the answers were %v", codes)
+	}
+}
+
+func TestAGatewayNeverActsOnAnOldCatalog(t *testing.T) {
+	h := newHarness(t)
+	g := h.start()
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(404, "fraud")
+	for i, width := range []int{1, 2, 1} {
+		card := h.activate(width)
+		// This one fits only the version that the gateway remembers.
+		g.call(alice, fmt.Sprint("PUT /v1/requests/old", i), claim(strings.Repeat("1,", 2-width)+"1")).is(400, "shape")
+		card2 := h.activate(3)
+		g.call(alice, fmt.Sprint("PUT /v1/requests/wide", i), claim("1, 2, 3")).is(202, card2.Commitment().String())
+		h.activate(width)
+		g.call(alice, fmt.Sprint("PUT /v1/requests/stale", i), claim("1, 2, 3")).is(400, "shape")
+		g.call(alice, fmt.Sprint("PUT /v1/requests/new", i), claim(strings.Repeat("1,", width-1)+"1")).is(202, card.Commitment().String())
+	}
+}
+
+func TestRefusalsRecordNothing(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(2)
+	edit := func(old, new string) string { return strings.Replace(claim("1, 2"), old, new, 1) }
+	for _, c := range []struct {
+		body string
+		code int
+		says string
+	}{
+		{"", 400, "JSON"},
+		{"\x00\xff junk", 400, "JSON"},
+		{"[]", 400, "object"},
+		{claim("1, 2") + "{}", 400, "JSON"},
+		{strings.Repeat("[", 100_000), 400, "JSON"},
+		{`{"inputs": [` + strings.Repeat("{},", 100_000) + `{}]}`, 400, "objects"},
+		{claim("1, NaN"), 400, "finite"},
+		{claim("1, 1e39"), 400, "finite"},
+		{claim("1, null"), 400, "data[1]"},
+		{claim("1"), 400, "shape"},
+		{edit("FP32", "FP64"), 400, "datatype"},
+		{edit(`"x"`, `"w"`), 400, "no input"},
+		{edit("{", `{"id": "b", `), 400, "id"},
+		{edit("{", `{"parameters": {"salt": "xyz"}, `), 400, "salt"},
+		{edit(`"model": "fraud",`, ""), 400, "model"},
+		{edit("fraud", "unknown"), 404, "unknown"},
+		{claim("1, 2") + strings.Repeat(" ", maxBody), 413, "larger"},
+	} {
+		g.call(alice, "PUT /v1/requests/a", c.body).is(c.code, c.says)
+	}
+	for _, id := range []string{"", "-a", "a%2Fb", "a%20b", "a/b", strings.Repeat("a", 129)} {
+		g.call(alice, "PUT /v1/requests/"+id, claim("1, 2")).is(400, "id")
+	}
+	g.call(alice, "PUT /v1/requests/a?wait=soon", claim("1, 2")).is(400, "wait")
+	g.call(alice, "DELETE /v1/requests/a", "").is(405)
+	g.call(alice, "GET /nowhere", "").is(404)
+	g.call(alice, "GET /v1/models/"+hashOf("")+"/card", "").is(404)
+
+	h.network.busy.Store(true)
+	if after := g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(429).header.Get("Retry-After"); after != "3" {
+		t.Errorf("Retry-After is %q", after)
+	}
+	g.call(alice, "GET /v1/requests/a", "").is(404)
+	g.stop()
+	if held := g.limits.bodies.used() + g.limits.calls.used() + g.limits.waits.used() + g.limits.conns.used(); held != 0 {
+		t.Errorf("%d of the shares were never given back", held)
+	}
+}
+
+func TestEachRouteTakesOnlyItsOwnTokens(t *testing.T) {
+	h := newHarness(t)
+	g := h.start()
+	for _, rt := range routes {
+		line := rt.method + " " + rt.path
+		if rt.access != anyone {
+			g.call("", line, "").is(401)
+			g.call("", line, "", "Authorization", "Bearer "+h.Config("gateway-1").AdminToken).is(401)
+		}
+		if strings.Contains(rt.path, "/admin/") {
+			g.call(alice, line, "").is(403)
+		}
+		if strings.Contains(rt.path, "/requests/") || strings.HasSuffix(rt.path, "/infer") {
+			g.call(adminName, line, "").is(403)
+		}
+	}
+}
+
+func TestTenantsAreInvisibleToEachOther(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(1)
+	absent := g.call(bob, "GET /v1/requests/a", "").is(404)
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+	h.finish(card, nil, "a")
+	for _, path := range []string{"a", "a?wait=600", "a/receipt", "a/proof"} {
+		g.call(bob, "GET /v1/requests/"+path, "").is(404, absent.body)
+	}
+	g.call(bob, "PUT /v1/requests/a", claim("2")).is(202)
+
+	g.call(adminName, "GET /metrics", "").is(200, `{answer="accepted",tenant="insurer-01"} 1`)
+	if m := g.call(bob, "GET /metrics", "").is(200, `submissions_total{answer="accepted"} 2`); strings.Contains(m.body, alice) {
+		t.Error("the metrics name another tenant")
+	}
+	remote := &call{r: &http.Request{RemoteAddr: "192.0.2.1:1234"}, tenant: bob}
+	if err := g.getMetrics(remote); err == nil || explain(err).status != 403 {
+		t.Errorf("a tenant on another machine asked for the metrics: %v", err)
+	}
+}
+
+func TestNothingUnverifiedIsReleased(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(1)
+	for name, tamper := range map[string]func(*receipt.Batch, []store.Outcome){
+		"output": func(b *receipt.Batch, _ []store.Outcome) { b.Entries[0].Output[0]++ },
+		"proof":  func(b *receipt.Batch, _ []store.Outcome) { b.Proof[0]++ },
+		"row":    func(_ *receipt.Batch, o []store.Outcome) { o[0].Row = 1 },
+		"beyond": func(_ *receipt.Batch, o []store.Outcome) { o[0].Row = 2 },
+	} {
+		g.call(alice, "PUT /v1/requests/"+name, claim("1")).is(202)
+		g.call(alice, "PUT /v1/requests/"+name+"-other", claim("1")).is(202)
+		h.finish(card, tamper, name, name+"-other")
+		for _, path := range []string{"", "/receipt", "/proof"} {
+			g.call(alice, "GET /v1/requests/"+name+path, "").is(503)
+		}
+		g.call(alice, "POST /v2/models/fraud/infer", strings.Replace(claim("1"), "{", `{"id": "`+name+`", `, 1)).is(503)
+	}
+}
+
+func TestWithoutStoresTheAnswerIs503AndNever404(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+	h.StopStore("store-1")
+	var replies [3]reply
+	var wg sync.WaitGroup
+	for i, line := range []string{"GET /v1/requests/a", "GET /v1/requests/b", "PUT /v1/requests/c"} {
+		wg.Go(func() { replies[i] = g.call(alice, line, claim("1")) })
+	}
+	g.call(adminName, "GET /v1/admin/status", "").is(200, `"ready":false`)
+	g.call("", "GET /v2/health/ready", "").is(503)
+	wg.Wait()
+	for _, r := range replies {
+		r.is(503)
+	}
+}
+
+func TestStoppingEndsEveryWait(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	waiting := g.begin("PUT /v1/requests/a?wait=600", claim("1"))
+	g.stop()
+	(<-waiting).is(202)
+}
+
+func TestOnlyAPublishedVersionCanBeActivated(t *testing.T) {
+	h := newHarness(t)
+	g, old, _ := h.start(), h.activate(1), h.activate(2)
+	g.call(adminName, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+hashOf("")+`"}`).is(404)
+	g.call(adminName, "PUT /v1/admin/models/other/active", `{"commitment": "`+old.Commitment().String()+`"}`).is(404)
+	g.call(adminName, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+old.Commitment().String()+`"}`).is(200)
+	g.call(alice, "GET /v1/models", "").is(200, `"active":"`+old.Commitment().String())
+	g.call(adminName, "POST /v1/admin/models/fraud/versions", "junk").is(400)
+}
+
+func TestFingerprintsNeverChange(t *testing.T) {
+	r := &receipt.Request{Model: "fraud", Salt: []byte{1}, Inputs: []receipt.Tensor{
+		{Name: "b", Shape: []int{1, 2}, Datatype: "FP32", Data: []float64{0.1, -2}},
+		{Name: "a", Shape: []int{1, 1}, Datatype: "INT8", Data: []float64{-3}},
+	}}
+	for range 2 {
+		if got := fmt.Sprintf("%x", fingerprint(r)); got != "e27a11705a7639f378327bcc3884e5e8b8c4327db4c7a018895c153b18e397a9" {
+			t.Errorf("got %s: every stored request would now conflict with itself", got)
+		}
+		r.Inputs[0], r.Inputs[1] = r.Inputs[1], r.Inputs[0]
+	}
+}

@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// partCard is stored beside the parts that the scheduler needs.
+const partCard = "card"
+
+// card returns the card whose hash is commitment.
+func (g *gateway) card(ctx context.Context, commitment receipt.Digest) (*receipt.Card, error) {
+	return g.cards.Get(ctx, commitment, func(ctx context.Context) (*receipt.Card, int, error) {
+		data, err := g.stores.Part(ctx, commitment, partCard)
+		if err != nil {
+			return nil, 0, err
+		}
+		card, err := receipt.ParseCard(data)
+		if err != nil || card.Commitment() != commitment {
+			return nil, 0, fmt.Errorf("the stored card of %v is not the one committed to", commitment)
+		}
+		return card, 4 * len(data), nil
+	})
+}
+
+// A batch is a segment's payload whose root proof this process has verified.
+// Every result that a gateway releases comes from one.
+type batch struct {
+	*receipt.Batch
+	card      *receipt.Card
+	tree      *receipt.Tree
+	proofHash receipt.Digest
+}
+
+// batch returns the batch that holds a request's result at status.Row.
+//
+// The scheduler verified the proof before it stored it. Verifying it again costs
+// little for a whole batch, and takes the scheduler, the stores and their disks
+// out of what the first promise rests on.
+func (g *gateway) batch(ctx context.Context, status store.Status) (*batch, error) {
+	h := status.Header
+	card, err := g.card(ctx, h.Model)
+	if err != nil {
+		return nil, err
+	}
+	b, err := g.batches.Get(ctx, status.Segment, func(ctx context.Context) (*batch, int, error) {
+		return g.loadBatch(ctx, status.Segment, card)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if status.Row >= 0 && status.Row < len(b.Entries) && b.card.Commitment() == h.Model {
+		if e := b.Entries[status.Row]; e.Tenant == h.Key.Tenant && e.ID == h.Key.ID && e.InputCommitment == h.InputCommitment {
+			return b, nil
+		}
+	}
+	g.metrics.withheld.Inc()
+	return nil, fmt.Errorf("row %d of segment %d is not the request that it is said to decide", status.Row, status.Segment)
+}
+
+func (g *gateway) loadBatch(ctx context.Context, number uint64, card *receipt.Card) (*batch, int, error) {
+	segment, err := g.stores.Segment(ctx, number)
+	if err != nil {
+		return nil, 0, err
+	}
+	b := &batch{card: card}
+	if b.Batch, err = receipt.ParseBatch(segment.Payload); err == nil {
+		b.tree = b.Tree(card)
+		err = g.verifyRoot(card, b.Rows, b.tree.Root(), b.Proof)
+	}
+	if err != nil {
+		g.metrics.withheld.Inc()
+		return nil, 0, fmt.Errorf("segment %d does not verify: %w", number, err)
+	}
+	b.proofHash = sha256.Sum256(b.Proof)
+	const perRow = 256 // an entry, and two digests of the tree
+	return b, 2*len(segment.Payload) + perRow*b.Rows, nil
+}
+
+// outcome describes an accepted request. For a decided one it depends on nothing
+// but the committed log, so every gateway gives the same bytes for good.
+func (g *gateway) outcome(c *call, status store.Status) (api.Outcome, error) {
+	h := status.Header
+	o := api.Outcome{ID: h.Key.ID, ModelCommitment: h.Model, InputCommitment: h.InputCommitment}
+	switch {
+	case status.State == store.Open:
+		o.Status = api.Pending
+	case status.Failure != "":
+		o.Status, o.Error = api.Failed, status.Failure
+	default:
+		ctx, cancel := c.storeContext()
+		defer cancel()
+		b, err := g.batch(ctx, status)
+		if err != nil {
+			return api.Outcome{}, err
+		}
+		o.Status, o.Outputs = api.Done, b.card.Dequantize(b.Entries[status.Row].Output)
+	}
+	return o, nil
+}

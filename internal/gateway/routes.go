@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+// An access says whose token a route takes.
+type access int
+
+const (
+	anyone  access = iota // no token is needed
+	members               // the tenants and the admin
+	tenants
+	admin
+)
+
+type route struct {
+	method, path string
+	access       access
+	handle       func(*gateway, *call) error
+}
+
+var routes = []route{
+	{"PUT", "/v1/requests/{id}", tenants, (*gateway).putRequest},
+	{"GET", "/v1/requests/{id}", tenants, (*gateway).getRequest},
+	{"GET", "/v1/requests/{id}/receipt", tenants, (*gateway).getReceipt},
+	{"GET", "/v1/requests/{id}/proof", tenants, (*gateway).getProof},
+	{"GET", "/v1/models", members, (*gateway).getModels},
+	{"GET", "/v1/models/{commitment}/card", members, (*gateway).getCard},
+
+	{"GET", "/v1/admin/status", admin, (*gateway).getStatus},
+	{"POST", "/v1/admin/models/{name}/versions", admin, (*gateway).publish},
+	{"PUT", "/v1/admin/models/{name}/active", admin, (*gateway).activate},
+
+	{"GET", "/v2", anyone, (*gateway).serverMetadata},
+	{"GET", "/v2/health/live", anyone, (*gateway).serverLive},
+	{"GET", "/v2/health/ready", anyone, (*gateway).serverReady},
+	{"GET", "/v2/models/{name}", members, (*gateway).modelMetadata},
+	{"GET", "/v2/models/{name}/ready", members, (*gateway).modelReady},
+	{"POST", "/v2/models/{name}/infer", tenants, (*gateway).infer},
+	{"GET", "/v2/models/{name}/versions/{version}", members, (*gateway).modelMetadata},
+	{"GET", "/v2/models/{name}/versions/{version}/ready", members, (*gateway).modelReady},
+	{"POST", "/v2/models/{name}/versions/{version}/infer", tenants, (*gateway).infer},
+
+	{"GET", "/metrics", anyone, (*gateway).getMetrics},
+}
+
+func (g *gateway) handler() http.Handler {
+	mux := http.NewServeMux()
+	allowed := map[string][]string{}
+	for _, rt := range routes {
+		mux.Handle(rt.method+" "+rt.path, g.serveRoute(rt))
+		allowed[rt.path] = append(allowed[rt.path], rt.method)
+	}
+	// The mux's own refusals would be plain text.
+	for path, methods := range allowed {
+		allow := strings.Join(slices.Sorted(slices.Values(methods)), ", ")
+		mux.Handle(path, g.serveRoute(route{path: "other", handle: func(_ *gateway, c *call) error {
+			c.w.Header().Set("Allow", allow)
+			return problemf(http.StatusMethodNotAllowed, "this path takes %s", allow)
+		}}))
+	}
+	mux.Handle("/", g.serveRoute(route{path: "other", handle: func(_ *gateway, c *call) error {
+		if strings.HasPrefix(c.r.URL.Path, "/v1/requests/") {
+			return problemf(http.StatusBadRequest, "id: must not be empty or hold a slash")
+		}
+		return problemf(http.StatusNotFound, "no such path")
+	}}))
+	return mux
+}
+
+func (g *gateway) serveRoute(rt route) http.HandlerFunc {
+	name := strings.TrimSpace(rt.method + " " + rt.path)
+	return func(w http.ResponseWriter, r *http.Request) {
+		start := time.Now()
+		c := &call{w: w, r: r, limits: &g.limits}
+		defer c.release()
+		err := g.enter(c, rt)
+		if err == nil {
+			err = rt.handle(g, c)
+		}
+		if err != nil {
+			p := explain(err)
+			if p != err && r.Context().Err() == nil {
+				g.metrics.complaints.Do(func() { g.log.Warn("answering 503", "call", name, "error", err) })
+			}
+			c.sendProblem(p)
+		}
+		g.metrics.observeCall(name, c.status, time.Since(start))
+	}
+}
+
+// enter checks the caller's token, and takes the call's place in its shares.
+func (g *gateway) enter(c *call, rt route) (err error) {
+	c.tenant = g.tokens.caller(c.r)
+	switch {
+	case rt.access == anyone:
+		return nil
+	case c.tenant == "":
+		return errNoToken
+	case rt.access == admin && c.tenant != adminName:
+		return problemf(http.StatusForbidden, "this call takes the admin's token")
+	case rt.access == tenants && c.tenant == adminName:
+		return problemf(http.StatusForbidden, "this call takes a tenant's token")
+	}
+	if conn, ok := c.r.Context().Value(connKey{}).(*conn); ok {
+		c.held = append(c.held, conn.protect(c.tenant))
+	}
+	if c.wait, err = parseWait(c.r); err != nil {
+		return err
+	}
+	if strings.HasSuffix(rt.path, "/infer") {
+		// By twice the deadline the scheduler has decided, one way or the other.
+		c.wait = 2*g.deadline + 2*storeTime
+	}
+	if c.wait > 0 && c.take(g.limits.waits, 1) {
+		return nil
+	}
+	// A caller with too many waits is still answered, only at once.
+	c.wait = 0
+	if !c.take(g.limits.calls, 1) {
+		return errCrowded
+	}
+	return nil
+}
+
+// adminName stands for the admin where a tenant's name would. No tenant's name
+// has a space.
+const adminName = "the admin"
+
+// tokens maps the hashes of tokens to their holders. Looking a hash up takes a
+// time that says nothing useful about any token.
+type tokens map[string]string
+
+func newTokens(config *cluster.Config) tokens {
+	t := tokens{config.AdminToken: adminName}
+	for tenant, hash := range config.Tenants {
+		t[hash] = tenant
+	}
+	return t
+}
+
+// caller returns the holder of r's token, or "".
+func (t tokens) caller(r *http.Request) string {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if token = strings.TrimSpace(token); token == "" || !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return t[cluster.HashToken(token)]
+}

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// Run runs a gateway node until ctx ends, and returns nil after a clean stop.
+func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
+	credentials, err := config.Credentials()
+	if err != nil {
+		return err
+	}
+	defer credentials.Close()
+	public, err := net.Listen("tcp", config.PublicListen)
+	if err != nil {
+		return err
+	}
+	defer public.Close()
+	var secure *tls.Config
+	if strings.HasPrefix(config.URL, "https://") {
+		secure = credentials.PublicTLS()
+	} else if !public.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		return fmt.Errorf("%s is not a loopback address, so the gateway's url must be https", config.PublicListen)
+	}
+	private, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+
+	registry := cluster.NewRegistry()
+	stores := store.NewClient(config, credentials)
+	candidate := scheduler.NewCandidate(scheduler.Config{
+		Node: config, Credentials: credentials, Store: stores, Log: log, Metrics: registry,
+	})
+	g := newGateway(config, stores, embedded{candidate}, registry, log)
+
+	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return g.serve(ctx, public, secure) })
+	group.Go(func() error { return credentials.Serve(ctx, private, candidate.Handler()) })
+	group.Go(func() error { candidate.Run(ctx); return nil })
+	return group.Wait()
+}
+
+// embedded is the real proving network.
+type embedded struct{ *scheduler.Candidate }
+
+func (e embedded) Admit(ctx context.Context, tenant string, model store.Digest) (ticket, time.Duration) {
+	t, retryAfter := e.Candidate.Admit(ctx, tenant, model)
+	if t == nil {
+		return nil, retryAfter
+	}
+	return t, 0
+}

@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// drainTime is how long the calls in progress have to finish after SIGTERM.
+const drainTime = 5 * time.Second
+
+// serve answers the public on l until ctx ends, with TLS unless that is nil. It
+// then ends every wait, and lets the calls in progress finish.
+func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config) error {
+	// HTTP/2, with or without TLS, lets thousands of waits share a connection.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{
+		Handler:           g.handler(),
+		TLSConfig:         secure,
+		Protocols:         &protocols,
+		ConnContext:       withConn,
+		MaxHeaderBytes:    maxHeaders,
+		ReadHeaderTimeout: headerTime,
+		ReadTimeout:       bodyTime,
+		IdleTimeout:       idleTime,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000, MaxReadFrameSize: 64 << 10, WriteByteTimeout: writeTime},
+		// Strangers' broken handshakes are not the operator's concern.
+		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
+	}
+	l = &listener{Listener: l, limit: connectionLimit(), share: g.limits.conns}
+
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+	background.Go(func() { g.follow(ctx) })
+	background.Go(func() {
+		<-ctx.Done()
+		close(g.stopping)
+		draining, cancel := context.WithTimeout(context.Background(), drainTime)
+		defer cancel()
+		server.Shutdown(draining)
+		server.Close()
+	})
+
+	var err error
+	if secure != nil {
+		err = server.ServeTLS(l, "", "")
+	} else {
+		err = server.Serve(l)
+	}
+	if err == http.ErrServerClosed {
+		return nil
+	}
+	return err
+}

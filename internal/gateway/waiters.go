@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// waiters are the calls that wait for an outcome. One goroutine follows the log
+// for all of them, so a wait costs the stores one read, however long it lasts.
+type waiters struct {
+	mu    sync.Mutex
+	byKey map[store.Key]*waiter
+}
+
+type waiter struct {
+	calls int
+	woken chan struct{}
+	// status is set before woken is closed. Unless it is Decided, the follower has
+	// skipped a part of the log, and the calls must read again.
+	status store.Status
+}
+
+func (ws *waiters) join(key store.Key) *waiter {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if ws.byKey == nil {
+		ws.byKey = map[store.Key]*waiter{}
+	}
+	w := ws.byKey[key]
+	if w == nil {
+		w = &waiter{woken: make(chan struct{})}
+		ws.byKey[key] = w
+	}
+	w.calls++
+	return w
+}
+
+func (ws *waiters) leave(key store.Key, w *waiter) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if w.calls--; w.calls == 0 && ws.byKey[key] == w {
+		delete(ws.byKey, key)
+	}
+}
+
+func (ws *waiters) empty() bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	return len(ws.byKey) == 0
+}
+
+func (ws *waiters) wake(s *store.Segment) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	for _, o := range s.Outcomes {
+		if w := ws.byKey[o.Header.Key]; w != nil {
+			w.status = store.Status{State: store.Decided, Header: o.Header, Segment: s.Number, Row: o.Row, Failure: o.Failure}
+			close(w.woken)
+			delete(ws.byKey, o.Header.Key)
+		}
+	}
+}
+
+func (ws *waiters) wakeAll() {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	for _, w := range ws.byKey {
+		close(w.woken)
+	}
+	clear(ws.byKey)
+}
+
+// maxLag is the number of unread segments beyond which it is cheaper for the
+// waiters to read again, as when the gateway has just started.
+const maxLag = 32
+
+// follow wakes the waiters as their outcomes are committed, until ctx ends.
+func (g *gateway) follow(ctx context.Context) {
+	var seen uint64
+	for ctx.Err() == nil {
+		head, err := g.stores.WaitHead(ctx, seen)
+		if err != nil {
+			pause(ctx, time.Second)
+			continue
+		}
+		// A call joins before it reads, so one that joins later sees these segments.
+		for n := seen + 1; n <= head && !g.waiters.empty(); n++ {
+			if head-n > maxLag || !g.wakeFor(ctx, n) {
+				g.waiters.wakeAll()
+				break
+			}
+		}
+		seen = head
+	}
+}
+
+func (g *gateway) wakeFor(ctx context.Context, number uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, storeTime)
+	defer cancel()
+	segment, err := g.stores.Segment(ctx, number)
+	if err == nil {
+		g.waiters.wake(segment)
+	}
+	return err == nil
+}
+
+// await returns the status that first finds, unless the request is open: then it
+// waits up to c.wait for an outcome.
+func (g *gateway) await(c *call, key store.Key, first func(context.Context) (store.Status, error)) (store.Status, error) {
+	find := func() (store.Status, error) {
+		ctx, cancel := c.storeContext()
+		defer cancel()
+		if f := first; f != nil {
+			first = nil // and with it the request's body
+			return f(ctx)
+		}
+		return g.stores.Read(ctx, key)
+	}
+	if c.wait == 0 {
+		return find()
+	}
+	timer := time.NewTimer(c.wait)
+	defer timer.Stop()
+	for {
+		w := g.waiters.join(key)
+		status, err := find()
+		if err == nil && status.State == store.Open {
+			select {
+			case <-w.woken:
+				if w.status.State != store.Decided {
+					continue
+				}
+				status = w.status
+			case <-timer.C:
+			case <-g.stopping:
+			case <-c.r.Context().Done():
+			}
+		}
+		g.waiters.leave(key, w)
+		return status, err
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
