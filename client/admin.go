@@ -1,0 +1,75 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"mime/multipart"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+type (
+	// Status is one gateway's view of the cluster.
+	Status = api.Status
+	// A Model is a name and the versions published under it.
+	Model = api.Model
+)
+
+// publishTime bounds one attempt to upload a model and prove its trial batch.
+const publishTime = time.Hour
+
+// Models lists the published models. This is a gateway's word: pin a commitment
+// only once you, or someone you trust, have computed it from the ONNX file.
+func (c *Client) Models(ctx context.Context) ([]Model, error) {
+	var reply struct{ Models []Model }
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/models"}, &reply)
+	return reply.Models, err
+}
+
+// Status asks any gateway how the cluster is. It takes the admin's token.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	var s Status
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/admin/status"}, &s)
+	return s, err
+}
+
+// Publish uploads a model and its compiled manifest, and returns its commitment
+// once it is durable and a trial batch of it has verified. It takes the admin's
+// token.
+func (c *Client) Publish(ctx context.Context, name string, manifest, onnx []byte) (receipt.Digest, error) {
+	var body bytes.Buffer
+	form := multipart.NewWriter(&body)
+	for _, file := range []struct {
+		name string
+		data []byte
+	}{{"manifest", manifest}, {"onnx", onnx}} {
+		part, err := form.CreateFormFile(file.name, file.name)
+		if err != nil {
+			return receipt.Digest{}, err
+		}
+		part.Write(file.data)
+	}
+	form.Close()
+	var v api.Version
+	err := c.callJSON(ctx, call{
+		method: http.MethodPost, path: "/v1/admin/models/" + url.PathEscape(name) + "/versions",
+		contentType: form.FormDataContentType(), body: body.Bytes(), extraTime: publishTime,
+	}, &v)
+	return v.Commitment, err
+}
+
+// Activate switches a name to one of its published versions. Once it has returned
+// nil, no request is accepted for the version before. It takes the admin's token.
+func (c *Client) Activate(ctx context.Context, name string, commitment receipt.Digest) error {
+	body, err := json.Marshal(api.Version{Commitment: commitment})
+	if err != nil {
+		return err
+	}
+	_, err = c.call(ctx, call{method: http.MethodPut, path: "/v1/admin/models/" + url.PathEscape(name) + "/active", body: body})
+	return err
+}

@@ -1,0 +1,117 @@
+// Package client submits requests to a sliceproof network and returns their
+// results, and never one that it has not verified itself.
+//
+// It trusts no gateway: a result is checked against a model commitment that the
+// caller has pinned, and against the request as the caller made it. Every call
+// may be repeated safely, because a request is named by its ID.
+//
+// It imports nothing of the network's own code.
+package client
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cache"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// Config says which network to call, as whom, and what to accept from it.
+type Config struct {
+	// Gateways are URLs such as "https://gateway-1.example:8440". Any of them can
+	// answer any call. Plain HTTP is allowed only on loopback.
+	Gateways []string
+	// RootCAs signs the gateways' certificates. Nil means the system's roots.
+	RootCAs *x509.CertPool
+
+	Token string
+	// Tenant, if set, must be the tenant named in each receipt.
+	Tenant string
+	// Pinned lists the model commitments whose results are acceptable. Pin both
+	// versions for the time of a rollout.
+	Pinned []receipt.Digest
+
+	// Patience is how long a call goes on while no gateway can answer it. Zero
+	// means a minute.
+	Patience time.Duration
+}
+
+// A Client is safe for concurrent use. Use one for many requests: it downloads
+// and verifies a batch's shared proof once.
+type Client struct {
+	tenant, token string
+	*shared
+}
+
+type shared struct {
+	gateways *gateways
+	pinned   []receipt.Digest
+
+	cards     *cache.Cache[receipt.Digest, *receipt.Card]
+	proofs    *cache.Cache[receipt.Digest, []byte]
+	verifier  receipt.Verifier
+	verifying chan struct{} // bounds the whole receipts in memory when a batch arrives
+}
+
+// New returns a client. It makes no call.
+func New(config Config) (*Client, error) {
+	gateways, err := newGateways(config)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{tenant: config.Tenant, token: config.Token, shared: &shared{
+		gateways:  gateways,
+		pinned:    slices.Clone(config.Pinned),
+		cards:     cache.New[receipt.Digest, *receipt.Card](16<<20, gateways.patience+answerTime),
+		proofs:    cache.New[receipt.Digest, []byte](32<<20, gateways.patience+answerTime),
+		verifying: make(chan struct{}, runtime.GOMAXPROCS(0)),
+	}}, nil
+}
+
+// As returns a client for another tenant that shares c's connections and caches.
+func (c *Client) As(tenant, token string) *Client {
+	return &Client{tenant: tenant, token: token, shared: c.shared}
+}
+
+// Traffic returns the bytes of the bodies sent and received so far, by c and by
+// the clients that share its connections.
+func (c *Client) Traffic() (sent, received int64) {
+	return c.gateways.sent.Load(), c.gateways.received.Load()
+}
+
+// Close closes the connections that are not in use.
+func (c *Client) Close() { c.gateways.close() }
+
+var (
+	// ErrUnreachable means that no gateway could answer. Whatever was asked may have
+	// happened, or may yet: ask again.
+	ErrUnreachable = errors.New("the cluster could not be reached")
+	// ErrUnverified means that a gateway's answer was not proved, or was not about
+	// this request and a pinned model.
+	ErrUnverified = errors.New("not verified")
+
+	// These match an *Error under errors.Is.
+	ErrNotFound = &Error{Status: 404, Detail: "not found"}
+	ErrConflict = &Error{Status: 409, Detail: "the ID was accepted for another request"}
+	ErrFailed   = &Error{Status: 410, Detail: "the request was accepted, and failed"}
+	ErrBusy     = &Error{Status: 429, Detail: "busy"}
+)
+
+// An Error is a gateway's refusal.
+type Error struct {
+	Status     int // of HTTP
+	Detail     string
+	RetryAfter time.Duration
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Detail, e.Status) }
+
+// Is reports whether target is an *Error with the same status.
+func (e *Error) Is(target error) bool {
+	t, ok := target.(*Error)
+	return ok && t.Status == e.Status
+}

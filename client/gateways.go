@@ -1,0 +1,193 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+)
+
+const (
+	// answerTime is a little more than a gateway waits for the stores.
+	answerTime = 15 * time.Second
+	// shunTime is how long a gateway that failed is tried only after the others.
+	shunTime  = 3 * time.Second
+	maxAnswer = 16 << 20
+)
+
+// gateways sends each call to whichever gateway answers it.
+type gateways struct {
+	all      []*gateway
+	seed     maphash.Seed
+	patience time.Duration
+
+	sent, received atomic.Int64
+}
+
+type gateway struct {
+	url      string
+	http     *http.Client
+	failedAt atomic.Int64 // Unix nanoseconds
+}
+
+func newGateways(config Config) (*gateways, error) {
+	if len(config.Gateways) == 0 {
+		return nil, errors.New("no gateway is given")
+	}
+	gs := &gateways{seed: maphash.MakeSeed(), patience: cmp.Or(config.Patience, time.Minute)}
+	for _, address := range config.Gateways {
+		u, err := url.Parse(address)
+		if err != nil {
+			return nil, err
+		}
+		transport := &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+			TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs},
+			TLSHandshakeTimeout: 5 * time.Second,
+			IdleConnTimeout:     time.Minute,
+			MaxIdleConnsPerHost: 256,
+			DisableCompression:  true,
+			Protocols:           new(http.Protocols),
+			// Pings tell a gateway that has frozen from one that has nothing to say yet.
+			HTTP2: &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second},
+		}
+		ip, _ := netip.ParseAddr(u.Hostname())
+		switch {
+		case u.Scheme == "https":
+			transport.Protocols.SetHTTP1(true)
+			transport.Protocols.SetHTTP2(true)
+		case u.Scheme == "http" && (ip.IsLoopback() || u.Hostname() == "localhost"):
+			transport.Protocols.SetUnencryptedHTTP2(true)
+		default:
+			return nil, fmt.Errorf("gateway %q: must be an https URL, or http on loopback", address)
+		}
+		gs.all = append(gs.all, &gateway{url: strings.TrimSuffix(address, "/"), http: &http.Client{Transport: transport}})
+	}
+	return gs, nil
+}
+
+func (gs *gateways) close() {
+	for _, g := range gs.all {
+		g.http.CloseIdleConnections()
+	}
+}
+
+type call struct {
+	method, path, token string
+	contentType         string
+	body                []byte
+	// extraTime is how much longer than usual a healthy gateway may take.
+	extraTime time.Duration
+}
+
+type answer struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+// do returns the first answer that is a success, or a refusal that any gateway
+// would repeat. It gives up when all have been failing for the client's patience.
+func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
+	var giveUp time.Time
+	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
+		var last error
+		for _, g := range gs.order(c.path) {
+			a, err := gs.try(ctx, g, c)
+			if refusal, ok := errors.AsType[*Error](err); err == nil || ok && refusal.Status < 500 {
+				return a, err
+			}
+			if ctx.Err() != nil {
+				return nil, fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
+			}
+			g.failedAt.Store(time.Now().UnixNano())
+			last = err
+		}
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(gs.patience)
+		}
+		if time.Until(giveUp) < delay || !sleep(ctx, jitter(delay)) {
+			return nil, fmt.Errorf("%w: %v", ErrUnreachable, last)
+		}
+	}
+}
+
+// order spreads paths over the gateways, and puts last those that failed lately.
+func (gs *gateways) order(path string) []*gateway {
+	var healthy, shunned []*gateway
+	first := int(maphash.String(gs.seed, path) % uint64(len(gs.all)))
+	for i := range gs.all {
+		g := gs.all[(first+i)%len(gs.all)]
+		if time.Since(time.Unix(0, g.failedAt.Load())) < shunTime {
+			shunned = append(shunned, g)
+		} else {
+			healthy = append(healthy, g)
+		}
+	}
+	return append(healthy, shunned...)
+}
+
+func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTime+c.extraTime)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, c.method, g.url+c.path, bytes.NewReader(c.body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	if c.body != nil {
+		request.Header.Set("Content-Type", cmp.Or(c.contentType, "application/json"))
+	}
+	response, err := g.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	gs.sent.Add(int64(len(c.body)))
+	gs.received.Add(int64(len(body)))
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode < 300 {
+		return &answer{response.StatusCode, response.Header, body}, nil
+	}
+	var problem api.Problem
+	json.Unmarshal(body, &problem) // a proxy's page has no detail
+	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
+	return nil, &Error{
+		Status:     response.StatusCode,
+		Detail:     cmp.Or(problem.Detail, http.StatusText(response.StatusCode)),
+		RetryAfter: time.Duration(seconds) * time.Second,
+	}
+}
+
+// jitter keeps callers that failed together from coming back together.
+func jitter(d time.Duration) time.Duration { return d + rand.N(d/2+1) }
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

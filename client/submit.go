@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A Ticket says what an accepted request's receipt must prove. It can be kept in
+// place of the request, and outlives the Client.
+type Ticket struct {
+	ID    string
+	Model receipt.Digest
+	// InputCommitment was computed by the client, from the request and the card.
+	InputCommitment receipt.Digest
+}
+
+// Score submits a request and waits for its verified result.
+func (c *Client) Score(ctx context.Context, r *receipt.Request) (*Result, error) {
+	ticket, err := c.Submit(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return c.Wait(ctx, ticket)
+}
+
+// Submit returns once r is durably accepted, now or by an earlier call. While the
+// network is busy it backs off and tries again, until ctx ends.
+func (c *Client) Submit(ctx context.Context, r *receipt.Request) (Ticket, error) {
+	for delay := time.Second; ; delay = min(2*delay, 16*time.Second) {
+		ticket, err := c.TrySubmit(ctx, r)
+		refusal, ok := errors.AsType[*Error](err)
+		if !ok || !refusal.Is(ErrBusy) || !sleep(ctx, jitter(max(delay, refusal.RetryAfter))) {
+			return ticket, err
+		}
+	}
+}
+
+// TrySubmit is Submit, but returns ErrBusy rather than wait for room.
+func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Ticket, error) {
+	if len(c.pinned) == 0 {
+		return Ticket{}, errors.New("no model commitment is pinned, so no result could be verified")
+	}
+	if err := receipt.CheckID(r.ID); err != nil {
+		return Ticket{}, err
+	}
+	body, err := r.MarshalJSON()
+	if err != nil {
+		return Ticket{}, err
+	}
+	var accepted api.Outcome
+	if err := c.callJSON(ctx, call{method: http.MethodPut, path: "/v1/requests/" + r.ID, body: body}, &accepted); err != nil {
+		return Ticket{}, err
+	}
+	if err := c.checkPinned(accepted.ModelCommitment); err != nil {
+		return Ticket{}, err
+	}
+	card, err := c.Card(ctx, accepted.ModelCommitment)
+	if err != nil {
+		return Ticket{}, err
+	}
+	claim, err := card.Quantize(r)
+	if err != nil || claim.Commitment() != accepted.InputCommitment {
+		return Ticket{}, fmt.Errorf("%w: the gateway recorded another input than was sent", ErrUnverified)
+	}
+	return Ticket{ID: r.ID, Model: accepted.ModelCommitment, InputCommitment: accepted.InputCommitment}, nil
+}
+
+func (c *Client) checkPinned(model receipt.Digest) error {
+	if !slices.Contains(c.pinned, model) {
+		return fmt.Errorf("%w: the request was accepted for version %v, which is not pinned", ErrUnverified, model)
+	}
+	return nil
+}
+
+// Card returns the card whose hash is commitment.
+func (c *Client) Card(ctx context.Context, commitment receipt.Digest) (*receipt.Card, error) {
+	return c.cards.Get(ctx, commitment, func(ctx context.Context) (*receipt.Card, int, error) {
+		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/models/" + commitment.String() + "/card"})
+		if err != nil {
+			return nil, 0, err
+		}
+		card, err := receipt.ParseCard(a.body)
+		if err != nil || card.Commitment() != commitment {
+			return nil, 0, fmt.Errorf("%w: the gateway sent another card than %v", ErrUnverified, commitment)
+		}
+		return card, len(a.body), nil
+	})
+}
+
+func (c *Client) call(ctx context.Context, call call) (*answer, error) {
+	call.token = c.token
+	return c.gateways.do(ctx, call)
+}
+
+func (c *Client) callJSON(ctx context.Context, call call, reply any) error {
+	a, err := c.call(ctx, call)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(a.body, reply); err != nil {
+		return fmt.Errorf("the gateway's answer is malformed: %w", err)
+	}
+	return nil
+}
