@@ -1,0 +1,73 @@
+package main
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// operatorPatience outlasts an election or a gateway's restart.
+const operatorPatience = 15 * time.Second
+
+// clusterDir is the flag of the commands that act as the operator.
+type clusterDir struct {
+	Dir string `required:"" placeholder:"D" help:"The folder that holds cluster.json."`
+}
+
+// An operator holds a cluster's tokens.
+type operator struct {
+	*cluster.Layout
+	roots *x509.CertPool
+}
+
+func (d clusterDir) operator() (*operator, error) {
+	layout, err := cluster.Load(d.Dir)
+	if err != nil {
+		return nil, usageError(fmt.Errorf("--dir: %w", err))
+	}
+	roots, err := loadRoots(layout.CA)
+	return &operator{layout, roots}, err
+}
+
+// connect returns a client with the admin's token. Its As method makes tenants.
+func (o *operator) connect(patience time.Duration, pinned ...receipt.Digest) (*client.Client, error) {
+	return client.New(client.Config{Gateways: o.Gateways, RootCAs: o.roots, Token: o.AdminToken, Pinned: pinned, Patience: patience})
+}
+
+func (d clusterDir) admin(patience time.Duration) (*client.Client, error) {
+	o, err := d.operator()
+	if err != nil {
+		return nil, err
+	}
+	return o.connect(patience)
+}
+
+// loadRoots returns nil, which means the system's roots, if path is empty.
+func loadRoots(path string) (*x509.CertPool, error) {
+	if path == "" {
+		return nil, nil
+	}
+	pem, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("%s holds no certificate", path)
+	}
+	return roots, nil
+}
+
+// clientError gives an error of the client its exit code.
+func clientError(err error) error {
+	if errors.Is(err, client.ErrUnreachable) {
+		return unreachableError(err)
+	}
+	return err
+}

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/rig"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Status statusCmd `cmd:"" help:"Show how a cluster is. Exits 0 if any gateway answers, ready or not."`
+	}{})
+}
+
+type statusCmd struct {
+	clusterDir
+	Wait time.Duration `placeholder:"TIME" help:"Wait up to this long for the cluster to be ready, and exit 3 if it isn't."`
+}
+
+func (c *statusCmd) Run(ctx context.Context, con *console) error {
+	admin, err := c.admin(time.Nanosecond) // each gateway is asked once
+	if err != nil {
+		return err
+	}
+	var s client.Status
+	if c.Wait > 0 {
+		ctx, cancel := context.WithTimeout(ctx, c.Wait)
+		defer cancel()
+		if s, err = rig.Await(ctx, admin, func(s client.Status) bool { return s.Ready }); err != nil {
+			return unreachableError(fmt.Errorf("the cluster was not ready within %v", c.Wait))
+		}
+	} else if s, err = admin.Status(ctx); err != nil {
+		return clientError(err)
+	}
+
+	yes := map[bool]string{true: "yes", false: "no"}
+	var text strings.Builder
+	fmt.Fprintf(&text, "ready      %s\nredundant  %s\nscheduler  %s\nprovers    %d",
+		yes[s.Ready], yes[s.Redundant], cmp.Or(s.Scheduler, "none"), s.Provers)
+	for _, store := range s.Stores {
+		fmt.Fprintf(&text, "\n%-10s %s, %d segments", store.Name, store.Phase, store.Segments)
+		if store.Detail != "" {
+			fmt.Fprintf(&text, ": %s", store.Detail)
+		}
+	}
+	for _, m := range s.Models {
+		for _, version := range m.Versions {
+			fmt.Fprintf(&text, "\nmodel      %s %v", m.Name, version)
+			if m.Active != nil && *m.Active == version {
+				text.WriteString(" (active)")
+			}
+		}
+	}
+	con.result(s, "%s", &text)
+	return nil
+}
