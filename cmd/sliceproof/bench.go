@@ -1,0 +1,205 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/load"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/synth"
+	"github.com/sliceproof/sliceproof/internal/rig"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Bench benchCmd `cmd:"" help:"Start a cluster on this machine, load it, and report the cost of a verified result."`
+	}{})
+}
+
+type benchCmd struct {
+	Model  string `default:"demo" help:"\"demo\", \"large\" (60M parameters) or an ONNX file."`
+	Slices int    `default:"64" help:"How many slices to cut it into, at most."`
+	trafficFlags
+
+	Stores      int           `default:"3" help:"Storage nodes."`
+	Gateways    int           `default:"2" help:"Gateways."`
+	Provers     int           `default:"8" help:"Provers."`
+	ProverCores int           `placeholder:"N" help:"Each prover's cores. By default they share the machine's equally."`
+	Tenants     int           `default:"40" help:"Tenants."`
+	Deadline    time.Duration `default:"90s" help:"The cluster's deadline."`
+
+	Faults string     `placeholder:"LIST" help:"Every prover's --faults, such as stall=0.005,hold=120s."`
+	Kill   []rig.Kill `placeholder:"WHO@WHEN[+DOWN]" help:"Kill a node, \"scheduler\" or a part of the provers during the load, as in scheduler@2m,10%@2m,store-1@1m+20s."`
+	Dir    string     `placeholder:"D" help:"Keep the cluster's files and logs in this new folder."`
+}
+
+const benchModel = "bench"
+
+func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
+	traffic, err := c.traffic()
+	if err != nil {
+		return err
+	}
+	plan := cluster.Plan{Stores: c.Stores, Gateways: c.Gateways, Provers: c.Provers, Tenants: c.Tenants, Deadline: c.Deadline}
+	if err := plan.Check(); err != nil {
+		return usageError(err)
+	}
+	if c.Provers < 1 || c.Slices < 1 {
+		return usageError(errors.New("--provers and --slices must be at least 1"))
+	}
+	onnx, err := c.onnx()
+	if err != nil {
+		return err
+	}
+	m, err := model.Import(onnx)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Model, err)
+	}
+
+	if c.Dir == "" {
+		if c.Dir, err = os.MkdirTemp("", "sliceproof-bench-"); err != nil {
+			return err
+		}
+		defer func() {
+			if err == nil || ctx.Err() != nil {
+				os.RemoveAll(c.Dir)
+			} else {
+				con.note("the nodes' logs are in %s", c.Dir)
+			}
+		}()
+	}
+	if _, err := cluster.Init(c.Dir, plan); err != nil {
+		return err
+	}
+	o, err := clusterDir{c.Dir}.operator()
+	if err != nil {
+		return err
+	}
+	admin, err := o.connect(operatorPatience)
+	if err != nil {
+		return err
+	}
+	if c.ProverCores <= 0 {
+		c.ProverCores = max(1, runtime.GOMAXPROCS(0)/c.Provers)
+	}
+	r := &rig.Rig{Layout: o.Layout, ProverCores: c.ProverCores}
+	defer func() { err = errors.Join(err, r.Close()) }()
+	if err := c.start(ctx, r, admin); err != nil {
+		return err
+	}
+
+	began := time.Now()
+	card, err := publish(ctx, con, admin, benchModel, onnx, m, c.Slices)
+	if err == nil {
+		err = admin.Activate(ctx, benchModel, card.Commitment())
+	}
+	if err != nil {
+		return clientError(err)
+	}
+	publishing := time.Since(began)
+
+	meter := load.NewMeter(ctx, o.Layout, o.roots)
+	killing, stopKilling := context.WithCancel(ctx)
+	var kills sync.WaitGroup
+	for _, k := range c.Kill {
+		kills.Go(func() {
+			if err := c.kill(killing, con, r, admin, meter, k); err != nil && killing.Err() == nil {
+				con.note("--kill %s: %v", k.Who, err)
+			}
+		})
+	}
+	report, err := offer(ctx, con, o, meter, load.Config{
+		Traffic: traffic, ModelName: benchModel, Versions: map[receipt.Digest]*model.Model{card.Commitment(): m},
+	})
+	stopKilling()
+	kills.Wait()
+	if err != nil {
+		return err
+	}
+	con.result(struct {
+		*load.Report
+		Parameters     int     `json:"parameters"`
+		Slices         int     `json:"slices"`
+		Cores          int     `json:"cores"`
+		PublishSeconds float64 `json:"publish_seconds"`
+	}{report, m.Parameters(), card.Slices, runtime.NumCPU(), publishing.Seconds()},
+		"model      %d parameters in %d slices, published in %.1f s\ncluster    %d provers of %d cores, on a machine of %d\n%v",
+		m.Parameters(), card.Slices, publishing.Seconds(), c.Provers, c.ProverCores, runtime.NumCPU(), report)
+	return report.Err()
+}
+
+func (c *benchCmd) onnx() ([]byte, error) {
+	switch c.Model {
+	case "demo":
+		return synth.Generate(synth.Demo), nil
+	case "large":
+		return synth.Generate(synth.Large), nil
+	}
+	return os.ReadFile(c.Model)
+}
+
+func (c *benchCmd) startNode(r *rig.Rig, name string) error {
+	for _, prover := range r.Nodes(cluster.Prover) {
+		if prover.Name == name && c.Faults != "" {
+			return r.Start(name, "--faults", c.Faults)
+		}
+	}
+	return r.Start(name)
+}
+
+func (c *benchCmd) start(ctx context.Context, r *rig.Rig, admin *client.Client) error {
+	for _, node := range r.Layout.Nodes {
+		if err := c.startNode(r, node.Name); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if _, err := rig.Await(ctx, admin, func(s client.Status) bool { return s.Ready && s.Redundant && s.Provers == c.Provers }); err != nil {
+		return err
+	}
+	// A misspelled victim is better found now than minutes into the load.
+	for _, k := range c.Kill {
+		if _, err := r.Victims(ctx, admin, k); err != nil {
+			return usageError(fmt.Errorf("--kill: %w", err))
+		}
+	}
+	return nil
+}
+
+func (c *benchCmd) kill(ctx context.Context, con *console, r *rig.Rig, admin *client.Client, meter *load.Meter, k rig.Kill) error {
+	select {
+	case <-time.After(k.At):
+	case <-ctx.Done():
+		return nil
+	}
+	victims, err := r.Victims(ctx, admin, k)
+	if err != nil {
+		return err
+	}
+	meter.Sample(ctx) // what they have spent dies with them
+	for _, name := range victims {
+		err = errors.Join(err, r.Kill(name))
+	}
+	con.note("killed %v at %v", victims, k.At)
+	if k.Down == 0 {
+		return err
+	}
+	select {
+	case <-time.After(k.Down):
+	case <-ctx.Done():
+		return nil
+	}
+	for _, name := range victims {
+		err = errors.Join(err, c.startNode(r, name))
+	}
+	return err
+}

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/load"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Load loadCmd `cmd:"" help:"Offer traffic to a running cluster, and check every receipt and score."`
+	}{})
+}
+
+type trafficFlags struct {
+	Rate     []float64     `default:"400" help:"Mean requests a second. A list makes steps."`
+	Duration time.Duration `default:"5m" help:"How long each rate lasts."`
+	Count    int           `placeholder:"N" help:"Stop after this many requests."`
+	Burst    float64       `default:"2" help:"The rate during 5 s of every 30, as a multiple of the mean."`
+	Skew     float64       `default:"1" help:"The k-th tenant sends in proportion to k^-skew."`
+	Seed     uint64        `default:"1" help:"Of the arrivals. Inputs and IDs are always fresh."`
+}
+
+func (f trafficFlags) traffic() (load.Traffic, error) {
+	if len(f.Rate) == 0 || !(slices.Min(f.Rate) > 0) || slices.Max(f.Rate) > 1e6 || f.Duration <= 0 || f.Count < 0 || !(f.Skew >= 0) {
+		return load.Traffic{}, usageError(errors.New("--rate and --duration must be positive, and --count and --skew not negative"))
+	}
+	if !(f.Burst >= 1 && f.Burst <= load.MaxBurst) {
+		return load.Traffic{}, usageError(fmt.Errorf("--burst must be from 1 to %.0f", load.MaxBurst))
+	}
+	return load.Traffic{Rates: f.Rate, Duration: f.Duration, Count: f.Count, Burst: f.Burst, Skew: f.Skew, Seed: f.Seed}, nil
+}
+
+type loadCmd struct {
+	Files []string `arg:"" help:"The ONNX file of each version that will be active, to compare the scores with."`
+	Name  string   `required:"" help:"The model's name."`
+	clusterDir
+	trafficFlags
+}
+
+func (c *loadCmd) Run(ctx context.Context, con *console) error {
+	traffic, err := c.traffic()
+	if err != nil {
+		return err
+	}
+	o, err := c.operator()
+	if err != nil {
+		return err
+	}
+	versions, err := c.versions(ctx, o)
+	if err != nil {
+		return clientError(err)
+	}
+	report, err := offer(ctx, con, o, load.NewMeter(ctx, o.Layout, o.roots), load.Config{Traffic: traffic, ModelName: c.Name, Versions: versions})
+	if err != nil {
+		return err
+	}
+	con.result(report, "%v", report)
+	return report.Err()
+}
+
+// versions finds the published versions whose cards carry the files' digests.
+func (c *loadCmd) versions(ctx context.Context, o *operator) (map[receipt.Digest]*model.Model, error) {
+	admin, err := o.connect(operatorPatience)
+	if err != nil {
+		return nil, err
+	}
+	defer admin.Close()
+	models, err := admin.Models(ctx)
+	if err != nil {
+		return nil, err
+	}
+	named := slices.IndexFunc(models, func(m client.Model) bool { return m.Name == c.Name })
+	if named < 0 {
+		return nil, fmt.Errorf("no model is published as %q", c.Name)
+	}
+	versions := map[receipt.Digest]*model.Model{}
+	for _, file := range c.Files {
+		onnx, err := os.ReadFile(file)
+		if err != nil {
+			return nil, err
+		}
+		m, err := model.Import(onnx)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", file, err)
+		}
+		digest, found := m.Digest(), false
+		for _, commitment := range models[named].Versions {
+			card, err := admin.Card(ctx, commitment)
+			if err != nil {
+				return nil, err
+			}
+			if card.Graph == digest {
+				versions[commitment], found = m, true
+			}
+		}
+		if !found {
+			return nil, fmt.Errorf("%s is not published as %q", file, c.Name)
+		}
+	}
+	return versions, nil
+}
+
+// offer runs a load as all of the cluster's tenants, and adds its costs.
+func offer(ctx context.Context, con *console, o *operator, meter *load.Meter, config load.Config) (*load.Report, error) {
+	base, err := o.connect(o.Deadline.Duration, slices.Collect(maps.Keys(config.Versions))...)
+	if err != nil {
+		return nil, err
+	}
+	defer base.Close()
+	for _, tenant := range slices.Sorted(maps.Keys(o.Tenants)) {
+		config.Tenants = append(config.Tenants, base.As(tenant, o.Tenants[tenant]))
+	}
+	if len(config.Tenants) == 0 {
+		return nil, errors.New("the cluster has no tenants")
+	}
+	bar := con.bar("answered")
+	defer bar.Close()
+	config.Deadline, config.Progress = o.Deadline.Duration, bar.Set
+
+	metering, stop := context.WithCancel(ctx)
+	go meter.Run(metering)
+	report := load.Run(ctx, config)
+	stop()
+	report.Costs = meter.Costs(context.WithoutCancel(ctx), report.Verified)
+	return report, nil
+}

@@ -1,0 +1,161 @@
+// Package load offers traffic to a network through its public API, and checks
+// everything that comes back.
+//
+// The loop is open: requests arrive on a schedule whatever the network does, and
+// latency runs from the scheduled time to the verified receipt, so a stall
+// anywhere, in the generator too, counts against the result. A busy answer is
+// counted and not sent again. Every receipt is verified, and every score is
+// compared with a plain run of the model.
+//
+// It may import the public client, and the packages cluster, model and receipt.
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// Config describes one run.
+type Config struct {
+	Traffic
+	// Tenants share one set of connections, and pin every one of Versions.
+	Tenants   []*client.Client
+	ModelName string
+	// Versions are those that may be active during the run, by commitment. They
+	// must all take the same inputs.
+	Versions map[receipt.Digest]*model.Model
+	Deadline time.Duration
+	// Progress, if not nil, is told each second how many requests have ended.
+	Progress func(done, total int)
+}
+
+// A fate is how one request ended.
+type fate uint8
+
+const (
+	verified fate = iota
+	refused       // answered busy
+	failed        // explicitly, by the network
+	lost          // no outcome was heard, or an answer that the contract doesn't allow
+	wrong         // the receipt didn't verify, or the score isn't the model's
+)
+
+type record struct {
+	arrival, latency time.Duration
+	tenant           int
+	fate             fate
+	version          receipt.Digest
+	err              error
+}
+
+type run struct {
+	Config
+	start  time.Time
+	inputs []model.Port
+	scores chan score
+	ended  atomic.Int64
+}
+
+// Run offers the traffic, and waits for what it started. If ctx ends first, the
+// requests in progress are reported as lost.
+func Run(ctx context.Context, config Config) *Report {
+	r := &run{Config: config, scores: make(chan score, checkRows)}
+	for _, m := range config.Versions {
+		r.inputs = m.Inputs
+	}
+	var records []record
+	for at, tenant := range config.arrivals(len(config.Tenants)) {
+		records = append(records, record{arrival: at, tenant: tenant})
+	}
+	sentBefore, receivedBefore := config.Tenants[0].Traffic()
+
+	var requests, background sync.WaitGroup
+	finished := make(chan struct{})
+	background.Go(r.checkScores)
+	background.Go(func() { r.showProgress(len(records), finished) })
+	prefix := rand.Text()[:10]
+	r.start = time.Now()
+	for i := range records {
+		select {
+		case <-time.After(time.Until(r.start.Add(records[i].arrival))):
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			records = records[:i]
+			break
+		}
+		rec := &records[i]
+		requests.Go(func() { r.request(ctx, fmt.Sprintf("load-%s-%d", prefix, i), rec) })
+	}
+	offered := time.Since(r.start)
+	requests.Wait()
+	elapsed := time.Since(r.start)
+	close(r.scores)
+	close(finished)
+	background.Wait()
+
+	report := summarize(records, offered, elapsed, config.Deadline)
+	sent, received := config.Tenants[0].Traffic()
+	report.BytesSent, report.BytesReceived = sent-sentBefore, received-receivedBefore
+	return report
+}
+
+func (r *run) request(ctx context.Context, id string, rec *record) {
+	defer r.ended.Add(1)
+	// The network must decide by twice the deadline.
+	ctx, cancel := context.WithTimeout(ctx, 2*r.Deadline+time.Minute)
+	defer cancel()
+	s, err := r.score(ctx, r.Tenants[rec.tenant], id)
+	rec.latency, rec.err = time.Since(r.start)-rec.arrival, err
+	switch {
+	case err == nil:
+		rec.version, s.record = s.result.Model, rec
+		r.scores <- s
+	case errors.Is(err, client.ErrBusy):
+		rec.fate = refused
+	case errors.Is(err, client.ErrFailed):
+		rec.fate = failed
+	case errors.Is(err, client.ErrUnverified):
+		rec.fate = wrong
+	default:
+		rec.fate = lost
+	}
+}
+
+func (r *run) score(ctx context.Context, tenant *client.Client, id string) (s score, err error) {
+	request := &receipt.Request{ID: id, Model: r.ModelName, Inputs: freshInputs(r.inputs), Salt: make([]byte, 16)}
+	rand.Read(request.Salt)
+	ticket, err := tenant.TrySubmit(ctx, request)
+	if err != nil {
+		return s, err
+	}
+	if s.card, err = tenant.Card(ctx, ticket.Model); err != nil {
+		return s, err
+	}
+	// Only the codes are held through the wait: they are an eighth of the request.
+	if s.claim, err = s.card.Quantize(request); err != nil {
+		return s, err
+	}
+	s.result, err = tenant.Wait(ctx, ticket)
+	return s, err
+}
+
+func (r *run) showProgress(total int, finished <-chan struct{}) {
+	for r.Progress != nil {
+		select {
+		case <-time.After(time.Second):
+			r.Progress(int(r.ended.Load()), total)
+		case <-finished:
+			return
+		}
+	}
+}

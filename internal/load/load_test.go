@@ -1,0 +1,79 @@
+package load
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/synth"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func TestTrafficHasItsMeanBurstsAndSkew(t *testing.T) {
+	traffic := Traffic{Rates: []float64{100, 400}, Duration: 5 * time.Minute, Burst: 3, Skew: 1}
+	var steps [2]float64
+	var tenants [40]float64
+	inBursts := 0.0
+	for at, tenant := range traffic.arrivals(len(tenants)) {
+		steps[at/traffic.Duration]++
+		tenants[tenant]++
+		if s := at % burstPeriod; s > 12500*time.Millisecond && s < 17500*time.Millisecond {
+			inBursts++
+		}
+	}
+	for name, ratio := range map[string]float64{
+		"first step": steps[0] / 30_000, "second step": steps[1] / 120_000,
+		"bursts": inBursts / 75_000, "skew": tenants[0] / tenants[3] / 4,
+	} {
+		if math.Abs(ratio-1) > 0.04 {
+			t.Errorf("%s: %.3f of what was asked", name, ratio)
+		}
+	}
+}
+
+func TestFailuresCountAsLateAndRefusalsApart(t *testing.T) {
+	records := make([]record, 100)
+	for i := range records {
+		records[i].latency = time.Second
+	}
+	records[0] = record{fate: refused}
+	records[1] = record{fate: failed, err: errors.New("no luck")}
+	r := summarize(records, 10*time.Second, 11*time.Second, 90*time.Second)
+	want := Tally{Offered: 100, Verified: 98, Refused: 1, Failed: 1, Late: 1, P50: 1, P99: 180, Worst: 180}
+	if r.Tally != want || r.ResultsPerSecond != 9.8 || r.Err() == nil {
+		t.Errorf("got %+v, %v", r, r.Err())
+	}
+}
+
+func TestAScoreUnlikeTheModelsIsWrong(t *testing.T) {
+	m, err := model.Import(synth.Generate(synth.Demo))
+	if err != nil {
+		t.Fatal(err)
+	}
+	card := &receipt.Card{Outputs: []receipt.Port{{Name: "score", Datatype: "UINT8", Shape: []int{1, 1}}}}
+	claim := receipt.Claim{Codes: make([]byte, synth.Demo.Inputs)}
+	truth := m.Run([][]byte{claim.Codes})[0][0]
+	r := &run{Config: Config{Versions: map[receipt.Digest]*model.Model{{}: m}}, scores: make(chan score, 2)}
+	var records [2]record
+	for i := range records {
+		result := &client.Result{Result: receipt.Result{Outputs: card.Dequantize([]byte{truth + byte(i)})}}
+		r.scores <- score{card, claim, result, &records[i]}
+	}
+	close(r.scores)
+	if r.checkScores(); records[0].fate != verified || records[1].fate != wrong {
+		t.Errorf("got %+v", records)
+	}
+}
+
+func TestTheMeterFollowsANodeThroughARestart(t *testing.T) {
+	var n meteredNode
+	for _, u := range []usage{{100, 5, 50, 9}, {101, 7, 70, 9}, {200, 8, 10, 3}, {200, 9, 15, 4}} {
+		n.add(u)
+	}
+	if want := (usage{cpu: 11, sent: 35, peak: 9}); n.spent != want {
+		t.Errorf("got %+v, want %+v", n.spent, want)
+	}
+}

@@ -1,0 +1,146 @@
+package load
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A Report is what one run saw.
+type Report struct {
+	Tally
+	// OfferedSeconds is how long requests kept arriving. ElapsedSeconds runs on to
+	// the last answer.
+	OfferedSeconds   float64 `json:"offered_seconds"`
+	ElapsedSeconds   float64 `json:"elapsed_seconds"`
+	DeadlineSeconds  float64 `json:"deadline_seconds"`
+	ResultsPerSecond float64 `json:"results_per_second"` // over OfferedSeconds
+	BytesSent        int64   `json:"bytes_sent"`
+	BytesReceived    int64   `json:"bytes_received"`
+
+	// Fifths splits the requests by their time of arrival. A latency that climbs
+	// from one to the next is a backlog that grows.
+	Fifths [5]Tally `json:"fifths"`
+	// Tenants goes from the busiest to the quietest.
+	Tenants  []Tally                `json:"tenants"`
+	Versions map[receipt.Digest]int `json:"versions"`
+	// Errors are the first few behind Failed, Lost and Wrong.
+	Errors []string `json:"errors,omitempty"`
+
+	Costs *Costs `json:"costs,omitempty"`
+}
+
+// A Tally counts requests by their fates. Its latencies are of all that were not
+// refused, and one without a good result counts as taking at least twice the deadline.
+type Tally struct {
+	Offered  int `json:"offered"`
+	Verified int `json:"verified"`
+	Refused  int `json:"refused"`
+	Failed   int `json:"failed"`
+	Lost     int `json:"lost"`
+	Wrong    int `json:"wrong"`
+	Late     int `json:"late"`
+
+	P50   float64 `json:"p50_seconds"`
+	P99   float64 `json:"p99_seconds"`
+	Worst float64 `json:"worst_seconds"`
+}
+
+func tally(records []record, deadline time.Duration) Tally {
+	t := Tally{Offered: len(records)}
+	counts := [...]*int{verified: &t.Verified, refused: &t.Refused, failed: &t.Failed, lost: &t.Lost, wrong: &t.Wrong}
+	var latencies []float64
+	for _, r := range records {
+		if *counts[r.fate]++; r.fate == refused {
+			continue
+		}
+		if r.fate != verified {
+			r.latency = max(r.latency, 2*deadline)
+		}
+		if r.latency > deadline {
+			t.Late++
+		}
+		latencies = append(latencies, r.latency.Seconds())
+	}
+	if len(latencies) > 0 {
+		slices.Sort(latencies)
+		rank := func(p float64) float64 { return latencies[int(math.Ceil(p*float64(len(latencies))))-1] }
+		t.P50, t.P99, t.Worst = rank(0.5), rank(0.99), rank(1)
+	}
+	return t
+}
+
+func summarize(records []record, offered, elapsed, deadline time.Duration) *Report {
+	r := &Report{
+		Tally:          tally(records, deadline),
+		OfferedSeconds: offered.Seconds(), ElapsedSeconds: elapsed.Seconds(), DeadlineSeconds: deadline.Seconds(),
+		Versions: map[receipt.Digest]int{},
+	}
+	// A run shorter than its own latency, such as a lone request, has no steady rate.
+	r.ResultsPerSecond = float64(r.Verified) / max(r.OfferedSeconds, r.P50, 1e-3)
+	var fifths [5][]record
+	var tenants [][]record
+	for _, rec := range records {
+		i := min(4, 5*rec.arrival/max(offered, 1))
+		fifths[i] = append(fifths[i], rec)
+		for len(tenants) <= rec.tenant {
+			tenants = append(tenants, nil)
+		}
+		tenants[rec.tenant] = append(tenants[rec.tenant], rec)
+		if rec.fate == verified {
+			r.Versions[rec.version]++
+		} else if rec.fate != refused && len(r.Errors) < 5 && !slices.Contains(r.Errors, rec.err.Error()) {
+			r.Errors = append(r.Errors, rec.err.Error())
+		}
+	}
+	for i, part := range fifths {
+		r.Fifths[i] = tally(part, deadline)
+	}
+	for _, part := range tenants {
+		r.Tenants = append(r.Tenants, tally(part, deadline))
+	}
+	return r
+}
+
+// Err says whether any request ended otherwise than verified or refused.
+func (r *Report) Err() error {
+	if r.Failed+r.Lost+r.Wrong == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d requests failed, %d were lost and %d were wrong; the first: %s", r.Failed, r.Lost, r.Wrong, r.Errors[0])
+}
+
+func (r *Report) String() string {
+	var b strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&b, "%-10s %s\n", label, fmt.Sprintf(format, args...))
+	}
+	perResult := 1 / float64(max(r.Verified, 1))
+	line("requests", "%d offered in %.0f s: %d verified, %d refused, %d failed, %d lost, %d wrong",
+		r.Offered, r.OfferedSeconds, r.Verified, r.Refused, r.Failed, r.Lost, r.Wrong)
+	line("rate", "%.1f results/s; the last came at %.1f s", r.ResultsPerSecond, r.ElapsedSeconds)
+	line("latency", "p50 %.2f s, p99 %.2f s, worst %.2f s; %d later than %.0f s", r.P50, r.P99, r.Worst, r.Late, r.DeadlineSeconds)
+	var trend []string
+	for _, f := range r.Fifths {
+		trend = append(trend, fmt.Sprintf("%.1f/%.1f/%d", f.P50, f.P99, f.Refused))
+	}
+	line("by fifth", "%s (p50/p99/refused)", strings.Join(trend, "  "))
+	line("clients", "%.1f KB sent and %.1f KB received a result", float64(r.BytesSent)*perResult/1e3, float64(r.BytesReceived)*perResult/1e3)
+	if c := r.Costs; c != nil {
+		for _, role := range c.Roles {
+			line(string(role.Role)+"s", "%d nodes: %.5f core-s and %.1f KB sent a result; peak memory %d MiB",
+				role.Nodes, role.CoreSeconds*perResult, role.BytesSent*perResult/1e3, role.PeakMemory>>20)
+		}
+		line("generator", "%.5f core-s a result, not counted below", c.GeneratorCoreSeconds*perResult)
+		if len(c.Unmeasured) > 0 {
+			line("missing", "no figures from %s", strings.Join(c.Unmeasured, ", "))
+		}
+		line("all roles", "%.5f core-seconds per verified result; %.1f cores busy; %.1f KB between nodes a result",
+			c.CoreSecondsPerResult, c.CoreSeconds/r.ElapsedSeconds, c.BytesBetweenNodes*perResult/1e3)
+	}
+	return strings.TrimSuffix(b.String(), "\n")
+}
