@@ -11,7 +11,8 @@ build:
 test: lint .venv/installed
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m ./...
 
-# Tests compare the model's arithmetic with ONNX Runtime itself.
+# Tests compare the model's arithmetic with ONNX Runtime itself, and call a gateway
+# with an unmodified tritonclient.
 .venv/installed: requirements-test.txt
 	python3 -m venv .venv
 	.venv/bin/pip install --quiet --disable-pip-version-check -r requirements-test.txt

@@ -1,0 +1,94 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/sliceproof/sliceproof/"
+
+// layers lists the packages from the top down. A package may import those of its
+// own entry, which covers the folders below it, and those of the later entries.
+var layers = []string{
+	"cmd",
+	"internal/load", "internal/rig", "internal/submit",
+	"client",
+	"internal/gateway", "internal/api",
+	"internal/prover", "internal/scheduler",
+	"internal/store", "internal/cluster",
+	"internal/proof",
+	"receipt",
+	"internal/model",
+	"internal/zk",
+}
+
+// leaves import nothing of the project, so anyone may import them.
+var leaves = []string{"internal/cache", "internal/parallel", "internal/progress"}
+
+func under(pkg string, folders ...string) int {
+	return slices.IndexFunc(folders, func(folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") })
+}
+
+// list returns one of go list's fields for each package, without the module's prefix.
+func list(t *testing.T, field string) map[string][]string {
+	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .`+field+` " "}}`, module+"...").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	packages := map[string][]string{}
+	for line := range strings.Lines(strings.ReplaceAll(string(out), module, "")) {
+		words := strings.Fields(line)
+		packages[words[0]] = words[1:]
+	}
+	return packages
+}
+
+func TestImportsPointDown(t *testing.T) {
+	packages := list(t, "Imports")
+	for pkg, imports := range packages {
+		if under(pkg, "test", "examples") >= 0 {
+			continue
+		}
+		layer, leaf := under(pkg, layers...), under(pkg, leaves...) >= 0
+		if layer < 0 && !leaf {
+			t.Errorf("%s has no place among the layers", pkg)
+		}
+		for _, imported := range imports {
+			if _, ours := packages[imported]; ours && (leaf || under(imported, leaves...) < 0 && under(imported, layers...) < layer) {
+				t.Errorf("%s imports %s, which is not below it", pkg, imported)
+			}
+		}
+	}
+}
+
+func TestWhatPackagesMustNotDependOn(t *testing.T) {
+	const etcd, pebble = "go.etcd.io", "github.com/cockroachdb"
+	packages := list(t, "Deps")
+	for folder, forbidden := range map[string][]string{
+		"client":           {etcd, pebble, "internal/gateway", "internal/cluster", "internal/proof", "internal/model"},
+		"receipt":          {"internal/model", "net/http"},
+		"internal/model":   {"internal/zk"},
+		"internal/gateway": {etcd, pebble},
+		"internal/prover":  {etcd, pebble},
+		"internal/store":   {"internal/proof", "receipt"},
+	} {
+		for pkg, deps := range packages {
+			for _, dep := range deps {
+				if under(pkg, folder) >= 0 && under(dep, forbidden...) >= 0 {
+					t.Errorf("%s depends on %s", pkg, dep)
+				}
+			}
+		}
+	}
+}
+
+func TestTheVerifierBuildsForWebAssembly(t *testing.T) {
+	build := exec.Command("go", "build", module+"receipt")
+	build.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
