@@ -26,14 +26,20 @@ var sizeClasses = []int{16, 128, 512, 1024, 2048, 4096, 8192, 16384}
 // maxTaskMemory leaves out the classes whose tasks no ordinary machine could hold.
 const maxTaskMemory = 6 << 30
 
-var (
-	// treeGoal is for every proof but the last two. Its code must stay within the
-	// unique decoding radius: beyond it a root binds a list, and two slices could
-	// open one link to different activations.
-	treeGoal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 6000}
-	// topGoal is for the root's child, whose verifier must fit the root's shape.
-	topGoal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 2, Johnson: 8}, Hash: 100_000}
-)
+// treeGoal is for every proof but the last two. Its code must stay within the unique
+// decoding radius: beyond it a root binds a list, and two slices could open one link
+// to different activations.
+var treeGoal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 6000}
+
+// topGoals are for the root's child, which takes the first that lets its verifier fit
+// the root's shape.
+var topGoals = []whir.Goal{
+	{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 30_000},
+	{Bits: soundness.Target, First: whir.Code{LogRate: 2, Johnson: 8}, Hash: 30_000},
+	{Bits: soundness.Target, First: whir.Code{LogRate: 2, Johnson: 8}, Hash: 200_000},
+	{Bits: soundness.Target, First: whir.Code{LogRate: 3, Johnson: 6}, Hash: 500_000},
+	{Bits: soundness.Target, First: whir.Code{LogRate: 4, Johnson: 3}, Hash: 2_000_000},
+}
 
 // Compile cuts a model into at most so many slices, and makes every key. The result
 // is the same on every machine. progress may be nil.
@@ -138,6 +144,10 @@ func (p *plan) newClass(rows int) class {
 	return c
 }
 
+// spareGates is room for constants that happen to coincide when a circuit is sized
+// ahead of its real ones.
+const spareGates = 4
+
 // endsShape finds the size of the ends' circuit, which is linear in the rows, without
 // recording one that may be too large to hold.
 func (c class) endsShape() circuit.Shape {
@@ -146,8 +156,7 @@ func (c class) endsShape() circuit.Shape {
 	}
 	one, gates := size(1)
 	two, _ := size(2)
-	const spare = 4 // for constants that happen to coincide in so small a batch
-	return circuit.Shape{Hashes: one + (c.Rows-1)*(two-one), Gates: gates + spare, Feeds: c.feeds()}
+	return circuit.Shape{Hashes: one + (c.Rows-1)*(two-one), Gates: gates + spareGates, Feeds: c.feeds()}
 }
 
 // fits says why the class's leaves could not be proved, if they could not.
@@ -189,25 +198,38 @@ func (p *plan) commitSlice(m *model.Model, node int) {
 // commitCircuit completes the key of a node whose children's keys are complete.
 func (c class) commitCircuit(node int) error {
 	recorded := c.circuit(node)
-	hashes, gates := recorded.Size()
-	shape := circuit.Shape{Hashes: hashes, Gates: gates}
-	switch goal := treeGoal; c.Tree[node].Kind {
-	case Ends:
-		shape = c.circuitKey(node).Shape
+	switch c.Tree[node].Kind {
 	case Root:
-		shape = receipt.RootShape()
-	default:
-		if node == len(c.Tree)-2 {
-			goal = topGoal
-		}
-		shape.Opening, _ = goal.Tune(shape.Layouts(goal.Height(shape.Layouts))...)
+		shape := receipt.RootShape()
+		c.Keys[node] = nodeKey{Hashes: shape.Hashes, Gates: shape.Gates, Opening: shape.Opening}
+	case Join:
+		c.tuneJoin(node, recorded)
 	}
-	if hashes > shape.Hashes || gates > shape.Gates {
-		return fmt.Errorf("the %v needs %d hashes and %d gates, and has room for %d and %d; cut the model into more slices",
-			c.Tree[node].Kind, hashes, gates, shape.Hashes, shape.Gates)
+	shape := c.circuitKey(node).Shape
+	if !recorded.Fits(shape) {
+		return fmt.Errorf("the %v's circuit is too large; cut the model into more slices", c.Tree[node].Kind)
 	}
-	c.Keys[node] = nodeKey{shape.Hashes, shape.Gates, shape.Opening, hash.Bytes(recorded.Key(shape).Wiring)}
+	c.Keys[node].Root = hash.Bytes(recorded.Key(shape).Wiring)
 	return nil
+}
+
+func (c class) tuneJoin(node int, recorded *circuit.Circuit) {
+	k := &c.Keys[node]
+	k.Hashes, k.Gates = recorded.Size()
+	layouts := c.circuitKey(node).Layouts
+	tune := func(goal whir.Goal) { k.Opening, _ = goal.Tune(layouts(goal.Height(layouts))...) }
+	root := len(c.Tree) - 1
+	if node != root-1 {
+		tune(treeGoal)
+		return
+	}
+	room := receipt.RootShape()
+	room.Gates -= spareGates
+	for _, goal := range topGoals {
+		if tune(goal); c.join(root).Fits(room) {
+			return
+		}
+	}
 }
 
 // seal finishes the card, which refuses parameters that are too weak.

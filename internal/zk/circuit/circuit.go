@@ -90,6 +90,9 @@ func Record(feeds []Feed, program func(m *machine.Machine, fed [][][]machine.Wir
 // Size counts the rows of the two tables.
 func (c *Circuit) Size() (hashes, gates int) { return len(c.hashes), len(c.gates) }
 
+// Fits says whether the shape has room for the circuit.
+func (c *Circuit) Fits(s Shape) bool { return len(c.hashes) <= s.Hashes && len(c.gates) <= s.Gates }
+
 // Run computes every wire from the feeds and the program's input. If the program
 // fails, it returns the reason, and the wires too: no proof of them will verify.
 func (c *Circuit) Run(feeds []Fed, input []field.Ext) ([]field.Ext, error) {

@@ -171,7 +171,7 @@ func (tr trace) matrix(memory *arena.Arena, l whir.Layout, blocks [len(tables)]w
 
 // commitWiring returns the key's columns, and the commitment to them.
 func (c *Circuit) commitWiring(memory *arena.Arena, s Shape) (trace, *whir.Matrix) {
-	if hashes, gates := c.Size(); hashes > s.Hashes || gates > s.Gates {
+	if !c.Fits(s) {
 		panic("circuit: larger than its shape")
 	}
 	l := s.layout(s.Opening.LogRows)
