@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/scheduler/credit"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 )
 
@@ -72,7 +73,7 @@ func (c *Candidate) Admit(ctx context.Context, tenant string, model [32]byte) (*
 		c.wanted[model] = true
 		renewed := c.renewed
 		c.mu.Unlock()
-		if c.wallet.Covers(time.Now(), model) || ctx.Err() != nil || time.Since(start) >= firstGrant {
+		if c.wallet.Covers(start, model) || ctx.Err() != nil || time.Since(start) >= firstGrant {
 			break
 		}
 		c.renewSoon()
@@ -139,4 +140,21 @@ func (c *Candidate) renew(ctx context.Context, scheduler cluster.Peer) error {
 	defer c.mu.Unlock()
 	c.status, c.heard = Status{scheduler.Name, reply.Provers}, time.Now()
 	return nil
+}
+
+// grant is the scheduler's end of creditCall.
+func (t *term) grant(_ context.Context, from cluster.Identity, request *creditRequest) (*creditReply, error) {
+	var reply creditReply
+	t.step(func(m *plan.Machine, now time.Time) {
+		for _, model := range request.Models {
+			t.version(model)
+			m.Want(now, model)
+		}
+		t.gateways[from.Name] = now
+		maps.DeleteFunc(t.gateways, func(_ string, heard time.Time) bool { return now.Sub(heard) > 2*time.Second })
+		if reply.Provers = m.Provers(); m.Warm() {
+			reply.Grant = new(m.Grant(len(t.gateways)))
+		}
+	})
+	return &reply, nil
 }

@@ -51,3 +51,34 @@ func ask[Request, Reply any](ctx context.Context, c *Candidate, m cluster.Method
 		wire.Sleep(ctx, 200*time.Millisecond)
 	}
 }
+
+// trial is the scheduler's end of trialCall.
+func (t *term) trial(ctx context.Context, _ cluster.Identity, model *[32]byte) (*wire.None, error) {
+	var v *version
+	t.step(func(*plan.Machine, time.Time) { v = t.version(*model) })
+	if err := v.wait(ctx); errors.Is(err, errUnreadable) {
+		return nil, fmt.Errorf("%w: %v", ErrTrial, err)
+	} else if err != nil {
+		return nil, err
+	}
+	tried := make(chan plan.Tried, 1)
+	t.step(func(m *plan.Machine, now time.Time) {
+		v.trials = append(v.trials, tried)
+		m.Try(now, *model)
+	})
+	select {
+	case end := <-tried:
+		if end.Failure != "" {
+			return nil, fmt.Errorf("%w: %s", ErrTrial, end.Failure)
+		}
+		return &wire.None{}, t.saveTimes(ctx, *model, end.Times)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// snapshot is the scheduler's end of snapshotCall.
+func (t *term) snapshot(context.Context, cluster.Identity, *wire.None) (s *plan.Snapshot, _ error) {
+	t.step(func(m *plan.Machine, _ time.Time) { s = new(m.Snapshot()) })
+	return s, nil
+}

@@ -14,12 +14,14 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/scheduler/credit"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -42,6 +44,10 @@ type Config struct {
 // A Candidate is one gateway's part in scheduling. It is safe for concurrent use.
 type Candidate struct {
 	Config
+	metrics *metrics
+	// serving is the current term, once it has rebuilt its state.
+	serving atomic.Pointer[term]
+
 	wallet credit.Wallet
 	// hurry asks for a grant ahead of time.
 	hurry chan struct{}
@@ -55,20 +61,37 @@ type Candidate struct {
 
 // NewCandidate returns a candidate that does nothing until it is Run.
 func NewCandidate(config Config) *Candidate {
-	return &Candidate{
+	c := &Candidate{
 		Config: config, hurry: make(chan struct{}, 1),
 		wanted: map[[32]byte]bool{}, renewed: make(chan struct{}),
 	}
+	c.metrics = newMetrics(config.Metrics)
+	return c
 }
 
 // Run keeps the gateway's credits fresh, stands for election, and schedules
 // whenever it is elected, until ctx ends.
 func (c *Candidate) Run(ctx context.Context) {
-	c.renewCredits(ctx)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { c.renewCredits(ctx) })
+	for ok := true; ok; ok = wire.Sleep(ctx, 100*time.Millisecond) {
+		if held, seat, err := c.Store.Campaign(ctx, c.Node.Name); err == nil {
+			c.Log.Info("elected scheduler", "term", seat.Number)
+			newTerm(held, c, seat.Number).run()
+			c.Log.Info("no longer the scheduler", "term", seat.Number)
+		}
+	}
 }
 
 // Handler answers the paths under /scheduler/. Serve it on the node's own port,
 // with Credentials.Serve.
 func (c *Candidate) Handler() http.Handler {
-	return http.NewServeMux()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if t := c.serving.Load(); t != nil {
+			t.ServeHTTP(w, r)
+		} else {
+			http.Error(w, "this gateway is not the scheduler", http.StatusMisdirectedRequest)
+		}
+	})
 }

@@ -93,12 +93,14 @@ func (w *Wallet) held(tenant string) int {
 	return w.grant.Held[tenant] + w.spent[tenant]*w.grant.Gateways
 }
 
-// Covers reports whether the wallet has a current grant that speaks of the model.
-func (w *Wallet) Covers(now time.Time, model [32]byte) bool {
+// Covers reports whether the wallet knows enough to answer a request for the
+// model that arrived at the given time. That there is no capacity at all is
+// believed only of a grant that is newer than the request.
+func (w *Wallet) Covers(arrived time.Time, model [32]byte) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	_, ok := w.grant.Rooms[model]
-	return ok && now.Sub(w.asked) < Lifetime
+	room, ok := w.grant.Rooms[model]
+	return ok && (w.asked.After(arrived) || room.Rate > 0 && arrived.Sub(w.asked) < Lifetime)
 }
 
 // Admit returns a ticket, or else nil and how long the tenant should wait.

@@ -15,11 +15,11 @@ const (
 )
 
 // Grant says how many more requests could be finished in time, for so many
-// gateways to share.
+// gateways to share. It leaves out the versions that have never been measured.
 func (m *Machine) Grant(gateways int) credit.Grant {
 	g := credit.Grant{Gateways: gateways, Rooms: map[Digest]credit.Room{}, Held: maps.Clone(m.held)}
 	for _, v := range m.versions {
-		if v.layout != nil {
+		if v.times.largest() > 0 {
 			g.Rooms[v.model] = m.room(v)
 		}
 	}

@@ -7,10 +7,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
-// ErrNotScheduler is the answer of a gateway that does not hold the seat.
-var ErrNotScheduler = &cluster.Error{Code: "not-scheduler", Message: "this gateway is not the scheduler"}
-
-// TermCall asks a gateway for the number of the term that it is serving.
+// TermCall asks a gateway for the number of the term that it is serving. Only the
+// scheduler answers.
 var TermCall = cluster.Method[None, int64]{
 	Path: "/scheduler/term", Callers: []cluster.Role{cluster.Gateway, cluster.Prover}, MaxRequest: 16,
 }

@@ -1,0 +1,208 @@
+package prover
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+)
+
+// maxKeptBytes bounds the answers that are kept in case the scheduler dies.
+const maxKeptBytes = 128 << 20
+
+// An attempt is one order, from fetching its input to delivering its result.
+type attempt struct {
+	*node
+	wire.Order
+	ref     wire.Ref
+	version *version // nil if it isn't loaded
+}
+
+// A work is the computing that an attempt asks for. It outlives the attempt if
+// the scheduler is replaced, and its result is kept until its batch ends.
+type work struct {
+	input  [32]byte // a digest of all that decides the result
+	cancel context.CancelFunc
+	done   chan struct{}
+	// These belong to the node's lock. An orphaned work has no attempt waiting for it.
+	result   *wire.Result
+	orphaned bool
+}
+
+func (a *attempt) run(ctx context.Context) {
+	result := &wire.Result{Error: "the version is not loaded"}
+	if a.version != nil {
+		in, err := call(ctx, a.node, wire.InputCall, &a.ref)
+		if err != nil {
+			return
+		}
+		if result = a.await(ctx, a.start(ctx, in)); result == nil {
+			return
+		}
+	}
+	result = a.tamper(result)
+	if a.Faults.happens(a.Faults.Stall) {
+		// It is sent even if it has been cancelled, as a real straggler's might be.
+		if wire.Sleep(a.ctx, a.Faults.Hold) && ctx.Err() != nil {
+			late, cancel := context.WithTimeout(a.ctx, 5*time.Second)
+			defer cancel()
+			wire.ResultOf(a.ref).Call(late, a.credentials, a.currentScheduler(), result)
+		}
+	}
+	call(ctx, a.node, wire.ResultOf(a.ref), result) // which fails only if the result is no longer wanted
+}
+
+// start returns the work for an input, which is new unless the order says to resume.
+func (a *attempt) start(ctx context.Context, in *wire.Input) *work {
+	digest := inputDigest(in)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	old := a.works[a.Part]
+	if old != nil && a.Resume && old.input == digest {
+		a.metrics.resumed.Inc()
+		old.orphaned = false
+		return old
+	}
+	if old != nil && old.orphaned {
+		old.cancel()
+	}
+	// Proving stops with the work. What needs the scheduler stops with the attempt too.
+	proving, cancel := context.WithCancel(a.ctx)
+	w := &work{input: digest, cancel: cancel, done: make(chan struct{}), orphaned: a.ref.Term != a.term}
+	a.works[a.Part] = w
+	a.running.Go(func() {
+		defer cancel()
+		result := a.compute(proving, ctx, in)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		w.result = result
+		if a.works[a.Part] == w && (result.Data == nil || a.keptBytes() > maxKeptBytes) {
+			delete(a.works, a.Part)
+		}
+		close(w.done)
+	})
+	return w
+}
+
+// inputDigest leaves out who holds the boundaries, and the rows, which the batch
+// root binds.
+func inputDigest(in *wire.Input) [32]byte {
+	essence := wire.Input{Claims: in.Claims, Task: in.Task, Sources: slices.Clone(in.Sources), Children: in.Children}
+	for i := range essence.Sources {
+		essence.Sources[i].Holders = nil
+	}
+	return sha256.Sum256(cluster.Marshal(essence))
+}
+
+// await returns nil if the attempt is cancelled first.
+func (a *attempt) await(ctx context.Context, w *work) *wire.Result {
+	select {
+	case <-w.done:
+	case <-ctx.Done():
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if ctx.Err() == nil {
+		return w.result
+	}
+	if a.ref.Term == a.term {
+		w.cancel()
+	}
+	return nil
+}
+
+// compute does a task, and turns whatever goes wrong into its result.
+func (a *attempt) compute(ctx, ordered context.Context, in *wire.Input) (result *wire.Result) {
+	kind, start := "run", time.Now()
+	var err error
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("panic: %v", p)
+		}
+		outcome := "done"
+		if d, ok := errors.AsType[dispute](err); ok {
+			result, outcome = &wire.Result{Dispute: new(int(d))}, "disputed"
+		} else if err != nil {
+			result, outcome = &wire.Result{Error: err.Error()}, "failed"
+		}
+		if err != nil && (ctx.Err() != nil || ordered.Err() != nil) {
+			outcome = "cancelled"
+		} else if err != nil {
+			a.Log.Warn("a task failed", "batch", a.Part.Batch, "kind", kind, "index", a.Part.Index, "error", err)
+		}
+		a.metrics.computed(kind, outcome, time.Since(start))
+	}()
+
+	need := min(max(a.Memory, 0), a.machine.Memory)
+	if err = a.memory.Acquire(ctx, need); err != nil {
+		return nil
+	}
+	defer a.memory.Release(need)
+	lie := a.Faults.happens(a.Faults.Lie)
+	if a.Part.Run {
+		if lie {
+			nudge(in.Claims[0])
+		}
+		result, _ = a.forward(in.Claims)
+		return result
+	}
+	node := a.version.manifest.Tree()[in.Task.Node]
+	kind, result = node.Kind.String(), &wire.Result{}
+	switch node.Kind {
+	case proof.Slice:
+		tensors, recomputed, gatherErr := a.gather(ordered, in)
+		if err = gatherErr; err != nil {
+			return nil
+		}
+		if result.Recomputed = recomputed; lie {
+			nudge(tensors[node.Reads[0]].Codes)
+		}
+		result.Data, err = a.version.prover.ProveSlice(ctx, in.Task, tensors)
+	case proof.Ends:
+		rows := append(in.Rows, slices.Repeat(in.Rows[len(in.Rows)-1:], in.Task.Rows-len(in.Rows))...)
+		if lie {
+			nudge(rows[0].Claim.Codes)
+		}
+		result.Data, err = a.version.prover.ProveEnds(ctx, in.Task, rows)
+	default:
+		result.Data, err = a.version.prover.ProveJoin(ctx, in.Task, in.Children)
+	}
+	return result
+}
+
+// kept lists the tasks that are done or being done. It needs the node's lock, as
+// do keptBytes and forgetAllBut.
+func (n *node) kept() (parts []plan.Part) {
+	for part := range n.works {
+		if len(parts) < wire.MaxKept {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+func (n *node) keptBytes() (total int) {
+	for _, w := range n.works {
+		if w.result != nil {
+			total += len(w.result.Data)
+		}
+	}
+	return total
+}
+
+func (n *node) forgetAllBut(batches []string) {
+	for part, w := range n.works {
+		if !slices.Contains(batches, part.Batch) {
+			w.cancel()
+			delete(n.works, part)
+		}
+	}
+	n.boundaries.forgetAllBut(batches)
+}

@@ -1,0 +1,128 @@
+package prover
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+)
+
+const (
+	// silentFor is how long a holder that timed out is passed over.
+	silentFor = 5 * time.Second
+	// maxCallsPerPeer is enough for all the slices that one prover gathers at once.
+	maxCallsPerPeer = 8 * fetchWidth
+)
+
+// boundaries are the tensors that a prover has in memory. All can be recomputed.
+type boundaries struct {
+	// held are of the chunks that this prover ran. borrowed were fetched for a slice,
+	// and its neighbour may read them too.
+	held, borrowed cache
+	// recomputing has a token while a lost chunk is being run.
+	recomputing chan struct{}
+	timedOut    sync.Map // a holder's name to a time.Time
+}
+
+func (b *boundaries) init(taskMemory int64) {
+	b.held.limit, b.borrowed.limit = int(min(taskMemory/3, 4<<30)), 64<<20
+	b.recomputing = make(chan struct{}, 1)
+}
+
+func (b *boundaries) get(ref wire.BoundaryRef) []byte {
+	if codes := b.held.get(ref); codes != nil {
+		return codes
+	}
+	return b.borrowed.get(ref)
+}
+
+func (b *boundaries) forgetAllBut(batches []string) {
+	b.held.forgetAllBut(batches)
+	b.borrowed.forgetAllBut(batches)
+}
+
+func (b *boundaries) serve(_ context.Context, _ cluster.Identity, ref *wire.BoundaryRef) (*[]byte, error) {
+	if codes := b.get(*ref); codes != nil {
+		return &codes, nil
+	}
+	return nil, errors.New("no such boundary here")
+}
+
+func (b *boundaries) noteSilent(holder string) { b.timedOut.Store(holder, time.Now()) }
+
+func (b *boundaries) silent(holder string) bool {
+	when, ok := b.timedOut.Load(holder)
+	return ok && time.Since(when.(time.Time)) < silentFor
+}
+
+// limitCallers bounds the replies that any one peer can make this prover hold.
+func limitCallers(h http.Handler) http.Handler {
+	var mu sync.Mutex
+	open := map[string]int{}
+	add := func(name string, n int) int {
+		mu.Lock()
+		defer mu.Unlock()
+		open[name] += n
+		return open[name]
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name := cluster.Caller(r).Name
+		defer add(name, -1)
+		if add(name, 1) > maxCallsPerPeer {
+			w.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		h.ServeHTTP(w, r)
+	})
+}
+
+// A cache holds up to limit bytes, and drops the oldest first.
+type cache struct {
+	mu          sync.Mutex
+	limit, size int
+	codes       map[wire.BoundaryRef][]byte
+	order       []wire.BoundaryRef
+}
+
+func (c *cache) get(ref wire.BoundaryRef) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.codes[ref]
+}
+
+func (c *cache) put(ref wire.BoundaryRef, codes []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.codes == nil {
+		c.codes = map[wire.BoundaryRef][]byte{}
+	}
+	if _, ok := c.codes[ref]; ok {
+		return
+	}
+	c.codes[ref], c.order = codes, append(c.order, ref)
+	for c.size += len(codes); c.size > c.limit; c.order = c.order[1:] {
+		c.drop(c.order[0])
+	}
+}
+
+func (c *cache) drop(ref wire.BoundaryRef) {
+	c.size -= len(c.codes[ref])
+	delete(c.codes, ref)
+}
+
+func (c *cache) forgetAllBut(batches []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.order = slices.DeleteFunc(c.order, func(ref wire.BoundaryRef) bool {
+		over := !slices.Contains(batches, ref.Batch)
+		if over {
+			c.drop(ref)
+		}
+		return over
+	})
+}

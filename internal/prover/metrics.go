@@ -1,0 +1,31 @@
+package prover
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	tasks, seconds   *prometheus.CounterVec
+	resumed, fetched prometheus.Counter
+}
+
+func newMetrics(r prometheus.Registerer) *metrics {
+	f, labels := promauto.With(r), []string{"kind", "outcome"}
+	opts := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: "sliceproof_prover_" + name, Help: help}
+	}
+	return &metrics{
+		tasks:   f.NewCounterVec(opts("tasks_total", "Tasks that were done, failed, disputed or cancelled."), labels),
+		seconds: f.NewCounterVec(opts("task_seconds_total", "Time that they took by the clock."), labels),
+		resumed: f.NewCounter(opts("resumed_total", "Tasks that were begun for one scheduler and delivered to the next.")),
+		fetched: f.NewCounter(opts("boundary_bytes_total", "Bytes of boundaries fetched from other provers.")),
+	}
+}
+
+func (m *metrics) computed(kind, outcome string, took time.Duration) {
+	m.tasks.WithLabelValues(kind, outcome).Inc()
+	m.seconds.WithLabelValues(kind, outcome).Add(took.Seconds())
+}

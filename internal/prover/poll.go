@@ -1,0 +1,94 @@
+package prover
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+)
+
+// pollLimit is short enough to leave a paused scheduler before its successor has
+// warmed up.
+const pollLimit = wire.PollTime + 1500*time.Millisecond
+
+// follow polls a scheduler until it stops answering. The polls are the prover's
+// heartbeats, and wait for nothing that a task can hold.
+func (n *node) follow(scheduler cluster.Peer) {
+	var last *wire.Orders
+	for n.ctx.Err() == nil {
+		ctx, cancel := context.WithTimeout(n.ctx, pollLimit)
+		n.mu.Lock()
+		n.scheduler, n.repoll = scheduler, cancel
+		poll := wire.Poll{Offer: n.offer()}
+		if last != nil {
+			poll.Term, poll.Revision = last.Term, last.Revision
+		} else {
+			poll.Offer.Kept = n.kept()
+		}
+		n.mu.Unlock()
+
+		orders, err := wire.PollCall.Call(ctx, n.credentials, scheduler, &poll)
+		cut := errors.Is(ctx.Err(), context.Canceled)
+		cancel()
+		switch {
+		case err != nil && cut:
+		case err != nil:
+			n.Log.Warn("lost the scheduler", "scheduler", scheduler.Name, "error", err)
+			return
+		case last != nil && orders.Term != last.Term:
+			last = nil // the same gateway in a new term, which must hear what was kept
+		default:
+			last = orders
+			n.obey(orders)
+		}
+	}
+}
+
+// offer needs the node's lock.
+func (n *node) offer() plan.Offer {
+	offer := n.machine
+	offer.Broken = map[plan.Digest]string{}
+	for _, v := range n.versions {
+		if v.prover != nil {
+			offer.Loaded = append(offer.Loaded, v.commitment)
+		} else if v.err != nil {
+			offer.Broken[v.commitment] = v.err.Error()
+		}
+	}
+	return offer
+}
+
+// obey starts what is newly ordered, and stops what no longer is.
+func (n *node) obey(orders *wire.Orders) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if orders.Term != n.term {
+		n.Log.Info("following a scheduler", "scheduler", n.scheduler.Name, "term", orders.Term)
+		// The attempts end with their term, but the work goes on, for the new
+		// scheduler will probably ask for it.
+		for _, w := range n.works {
+			w.orphaned = true
+		}
+	}
+	for id, cancel := range n.attempts {
+		if orders.Term != n.term || !slices.ContainsFunc(orders.Tasks, func(o wire.Order) bool { return o.Attempt == id }) {
+			cancel()
+			delete(n.attempts, id)
+		}
+	}
+	n.term = orders.Term
+	n.load(orders.Load)
+	n.forgetAllBut(orders.Batches)
+	for _, order := range orders.Tasks {
+		if n.attempts[order.Attempt] == nil {
+			ctx, cancel := context.WithCancel(n.ctx)
+			n.attempts[order.Attempt] = cancel
+			a := &attempt{n, order, wire.Ref{Term: n.term, Attempt: order.Attempt}, n.ready(order.Model)}
+			n.running.Go(func() { a.run(ctx) })
+		}
+	}
+}

@@ -1,0 +1,138 @@
+// Package prover is the node that does the work: it pulls tasks from the
+// scheduler, runs chunks of forward passes, and proves slices and joins.
+//
+// The network trusts it with nothing but claims' values, and it trusts other
+// provers with nothing at all. It holds only caches, each with a bound, so it can
+// be started or stopped at any time. It may import the packages wire, plan,
+// cluster, proof and model, and never package store.
+package prover
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+)
+
+// Config is what a prover needs to run.
+type Config struct {
+	Node   *cluster.Config
+	Faults Faults
+	Log    *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+type node struct {
+	Config
+	ctx         context.Context
+	credentials *cluster.Credentials
+	metrics     *metrics
+	machine     plan.Offer // the part that never changes
+	// memory holds the predicted bytes of the tasks in progress. The scheduler counts
+	// them too, but can't know of those that it has cancelled or never ordered.
+	memory *semaphore.Weighted
+	// calls holds a token for each bulky call to the scheduler.
+	calls      chan struct{}
+	boundaries boundaries
+	running    sync.WaitGroup
+
+	mu        sync.Mutex
+	scheduler cluster.Peer
+	term      int64
+	attempts  map[uint64]context.CancelFunc
+	works     map[plan.Part]*work
+	versions  []*version // the most recently wanted first
+	// repoll cuts the current poll short, so that the next can bring the scheduler news.
+	repoll    context.CancelFunc
+	lastProof []byte // for Faults.Replay
+}
+
+// Run proves until ctx ends. It then tells the scheduler, which gives its tasks
+// to others at once.
+func Run(ctx context.Context, config Config) error {
+	credentials, err := config.Node.Credentials()
+	if err != nil {
+		return err
+	}
+	defer credentials.Close()
+	listener, err := net.Listen("tcp", config.Node.Listen)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	n := &node{
+		Config: config, ctx: ctx, credentials: credentials, metrics: newMetrics(config.Metrics), machine: describeMachine(),
+		calls: make(chan struct{}, wire.MaxBulkCalls), attempts: map[uint64]context.CancelFunc{}, works: map[plan.Part]*work{},
+	}
+	n.machine.Session, n.machine.Addr = rand.Uint64(), config.Node.Addr
+	n.memory = semaphore.NewWeighted(n.machine.Memory)
+	n.boundaries.init(n.machine.Memory)
+	n.Log.Info("prover started", "slots", n.machine.Slots, "task_memory_mib", n.machine.Memory>>20, "faults", n.Faults != Faults{})
+
+	mux := http.NewServeMux()
+	wire.BoundaryCall.Handle(mux, n.boundaries.serve)
+	served := make(chan error, 1)
+	go func() {
+		served <- credentials.Serve(ctx, listener, limitCallers(mux))
+		stop()
+	}()
+	for {
+		scheduler, err := wire.Find(ctx, credentials, config.Node.Gateways)
+		if err != nil {
+			break
+		}
+		n.follow(scheduler)
+		wire.Sleep(ctx, 50*time.Millisecond)
+	}
+	n.leave()
+	return <-served
+}
+
+// leave doesn't wait long for tasks to notice that they are cancelled: they hold
+// nothing that needs saving.
+func (n *node) leave() {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	if to := n.currentScheduler(); to.Name != "" {
+		wire.PollCall.Call(ctx, n.credentials, to, &wire.Poll{Leaving: true}) // if it fails, silence says the same
+	}
+	go func() {
+		n.running.Wait()
+		cancel()
+	}()
+	<-ctx.Done()
+}
+
+func (n *node) currentScheduler() cluster.Peer {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.scheduler
+}
+
+// call makes a call to the scheduler, again and again until it succeeds or ctx ends.
+func call[Request, Reply any](ctx context.Context, n *node, m cluster.Method[Request, Reply], request *Request) (*Reply, error) {
+	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+		select {
+		case n.calls <- struct{}{}:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		reply, err := m.Call(ctx, n.credentials, n.currentScheduler(), request)
+		<-n.calls
+		if err == nil || !wire.Sleep(ctx, pause) {
+			return reply, err
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package prover
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// reloadAfter is how long a version that could not be loaded is left alone.
+const reloadAfter = 30 * time.Second
+
+// A version is one that the scheduler has asked the prover to have ready. It is
+// loading until it has a prover or an error.
+type version struct {
+	commitment plan.Digest
+	cancel     context.CancelFunc
+	manifest   *proof.Manifest
+	prover     *proof.Prover
+	err        error
+	failed     time.Time
+}
+
+// load starts to load the wanted versions, and drops the least recently wanted
+// beyond plan.MaxLoads. It needs the node's lock.
+func (n *node) load(wanted []plan.Digest) {
+	for _, commitment := range slices.Backward(wanted) {
+		var v *version
+		if i := slices.IndexFunc(n.versions, func(v *version) bool { return v.commitment == commitment }); i >= 0 {
+			v, n.versions = n.versions[i], slices.Delete(n.versions, i, i+1)
+		}
+		if v == nil || v.err != nil && time.Since(v.failed) > reloadAfter {
+			ctx, cancel := context.WithCancel(n.ctx)
+			v = &version{commitment: commitment, cancel: cancel}
+			n.running.Go(func() { n.fetchVersion(ctx, v) })
+		}
+		n.versions = slices.Insert(n.versions, 0, v)
+	}
+	for len(n.versions) > plan.MaxLoads {
+		last := len(n.versions) - 1
+		n.versions[last].cancel()
+		n.versions = slices.Delete(n.versions, last, last+1)
+	}
+}
+
+// ready returns a version if it is loaded. It needs the node's lock.
+func (n *node) ready(commitment plan.Digest) *version {
+	for _, v := range n.versions {
+		if v.commitment == commitment && v.prover != nil {
+			return v
+		}
+	}
+	return nil
+}
+
+func (n *node) fetchVersion(ctx context.Context, v *version) {
+	defer v.cancel()
+	start := time.Now()
+	manifest, prover, err := n.build(ctx, v.commitment)
+	if ctx.Err() != nil {
+		return
+	}
+	if err != nil {
+		n.Log.Error("can't load a version", "model", receipt.Digest(v.commitment), "error", err)
+	} else {
+		n.Log.Info("loaded a version", "model", receipt.Digest(v.commitment), "took", time.Since(start).Round(time.Millisecond))
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	v.manifest, v.prover, v.err, v.failed = manifest, prover, err, time.Now()
+	n.repoll()
+}
+
+func (n *node) build(ctx context.Context, commitment plan.Digest) (*proof.Manifest, *proof.Prover, error) {
+	file, err := n.download(ctx, wire.FileRef{Model: commitment})
+	if err != nil {
+		return nil, nil, err
+	}
+	manifest, err := proof.ParseManifest(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	if manifest.Card().Commitment() != commitment {
+		return nil, nil, errors.New("the manifest is another version's")
+	}
+	if file, err = n.download(ctx, wire.FileRef{Model: commitment, ONNX: true}); err != nil {
+		return nil, nil, err
+	}
+	m, err := model.Import(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	prover, err := proof.NewProver(manifest, m)
+	return manifest, prover, err
+}
+
+func (n *node) download(ctx context.Context, ref wire.FileRef) (file []byte, _ error) {
+	for {
+		piece, err := call(ctx, n, wire.FileCall, &ref)
+		if err != nil {
+			return nil, err
+		}
+		file = append(slices.Grow(file, max(0, piece.Size-len(file))), piece.Data...)
+		if ref.Offset = len(file); len(file) >= piece.Size || len(piece.Data) == 0 {
+			return file, nil
+		}
+	}
+}

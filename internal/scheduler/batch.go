@@ -1,0 +1,120 @@
+package scheduler
+
+import (
+	"crypto/rand"
+	mathrand "math/rand/v2"
+	"strconv"
+	"sync"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A batch is the contents of a plan.Batch.
+type batch struct {
+	*plan.Batch
+	version *version
+	seed    [32]byte
+	members func() []*store.Request
+
+	mu     sync.Mutex
+	sealed *sealed
+}
+
+// sealed is a batch with the outputs of one forward pass, and so with its root.
+type sealed struct {
+	pass *plan.Pass
+	receipt.Batch
+	root receipt.Digest
+}
+
+// newBatch needs the term's lock.
+func (t *term) newBatch(of *plan.Batch, seed [32]byte) *batch {
+	b := &batch{Batch: of, version: t.versions[of.Model], seed: seed}
+	members := make([]*store.Request, len(of.Members))
+	for i, key := range of.Members {
+		members[i] = t.requests[key]
+	}
+	if b.members = func() []*store.Request { return members }; of.Trial() {
+		b.members = sync.OnceValue(b.madeUp)
+	}
+	return b
+}
+
+// open records a new batch. Its proving doesn't wait: the record only saves work
+// for the next scheduler.
+func (t *term) open(of *plan.Batch) {
+	var seed [32]byte
+	rand.Read(seed[:])
+	b := t.newBatch(of, seed)
+	t.batches[of] = b
+	if b.Trial() {
+		return
+	}
+	go func() {
+		record := store.Batch{ID: b.ID, Model: b.Model, Rows: b.Rows, Seed: seed}
+		for _, r := range b.members() {
+			record.Members = append(record.Members, r.Header.Key)
+		}
+		if err := t.Store.RecordBatch(t.ctx, record); err != nil && t.ctx.Err() == nil {
+			t.Log.Warn("can't record a batch", "batch", b.ID, "error", err)
+		}
+	}()
+}
+
+// madeUp returns a trial's requests.
+func (b *batch) madeUp() []*store.Request {
+	random := mathrand.NewChaCha8(b.seed)
+	requests := make([]*store.Request, b.Requests)
+	for i := range requests {
+		r := &store.Request{Codes: make([]byte, receipt.Width(b.version.manifest.Card().Inputs))}
+		random.Read(r.Codes)
+		r.Header.Key = store.Key{Tenant: "trial", ID: strconv.Itoa(i)}
+		r.Header.InputCommitment = receipt.Claim{Codes: r.Codes}.Commitment()
+		requests[i] = r
+	}
+	return requests
+}
+
+// claim returns a row's claim, be it a request's or padding.
+func (b *batch) claim(row int) receipt.Claim {
+	if members := b.members(); row < len(members) {
+		return receipt.Claim{Codes: members[row].Codes, Salt: members[row].Salt}
+	}
+	return receipt.Claim{Codes: make([]byte, receipt.Width(b.version.manifest.Card().Inputs))}
+}
+
+// codes returns the inputs of a chunk of the forward pass.
+func (b *batch) codes(chunk int) (codes [][]byte) {
+	for row := b.Chunks[chunk].Lo; row < b.Chunks[chunk].Hi; row++ {
+		codes = append(codes, b.claim(row).Codes)
+	}
+	return codes
+}
+
+// seal fills in a forward pass's outputs and computes the batch root, once.
+func (b *batch) seal(pass *plan.Pass) *sealed {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.sealed != nil && b.sealed.pass == pass {
+		return b.sealed
+	}
+	card, members := b.version.manifest.Card(), b.members()
+	width := receipt.Width(card.Outputs)
+	s := &sealed{pass: pass, Batch: receipt.Batch{Rows: b.Rows, Seed: b.seed, PaddingOutput: make([]byte, width)}}
+	for i, chunk := range b.Chunks {
+		for row := chunk.Lo; row < chunk.Hi; row++ {
+			output := pass.Chunks[i].Data[(row-chunk.Lo)*width:][:width:width]
+			if row == len(members) {
+				s.PaddingOutput = output
+				continue
+			}
+			h := members[row].Header
+			s.Entries = append(s.Entries, receipt.Entry{Tenant: h.Key.Tenant, ID: h.Key.ID, InputCommitment: h.InputCommitment, Output: output})
+		}
+	}
+	s.root = s.Tree(card).Root()
+	b.sealed = s
+	return s
+}

@@ -1,0 +1,146 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+)
+
+// A door is one prover's way in. It bounds what the prover can cost the
+// scheduler, before any message is read. The limits are far above what an honest
+// prover needs, and polls have their own, so that bulk never holds up a heartbeat.
+type door struct {
+	polls, bulk lane
+	uploading   map[uint64]bool // by attempt
+	news        chan struct{}   // closed when its orders change
+}
+
+type lane struct {
+	open    int
+	limiter *rate.Limiter
+}
+
+const (
+	maxOpenCalls = 2 * wire.MaxBulkCalls
+	// A call costs one token, and one more for every so many bytes of its reply.
+	bytesPerToken = 256 << 10
+	tokenRate     = 500
+	tokenBurst    = 2000
+	callLimit     = 2 * time.Minute
+)
+
+// door needs the term's lock.
+func (t *term) door(name string) *door {
+	if t.doors[name] == nil {
+		t.doors[name] = &door{
+			polls: lane{limiter: rate.NewLimiter(tokenRate, tokenBurst)}, bulk: lane{limiter: rate.NewLimiter(tokenRate, tokenBurst)},
+			uploading: map[uint64]bool{}, news: make(chan struct{}),
+		}
+	}
+	return t.doors[name]
+}
+
+func (d *door) wake() {
+	close(d.news)
+	d.news = make(chan struct{})
+}
+
+// A visit is what handlers learn of a prover's call besides its message.
+type visit struct {
+	ip string
+	// ref is the attempt whose result it brings.
+	ref wire.Ref
+}
+
+type visitKey struct{}
+
+func visitOf(ctx context.Context) visit { return ctx.Value(visitKey{}).(visit) }
+
+func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)()
+	from := cluster.Caller(r)
+	if from.Role != cluster.Prover {
+		t.mux.ServeHTTP(w, r.WithContext(ctx))
+		return
+	}
+
+	var v visit
+	v.ip, _, _ = net.SplitHostPort(r.RemoteAddr)
+	fmt.Sscanf(r.URL.RawQuery, wire.RefFormat, &v.ref.Term, &v.ref.Attempt) // if it fails, there is no such attempt
+	l, leave, refusal := t.enter(from.Name, r.URL.Path, v.ref)
+	if refusal != 0 {
+		w.WriteHeader(refusal)
+		return
+	}
+	defer leave()
+	if l.limiter.Wait(ctx) != nil {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	control, limit := http.NewResponseController(w), time.Now().Add(callLimit)
+	control.SetReadDeadline(limit)
+	control.SetWriteDeadline(limit)
+	t.mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, visitKey{}, v)))
+	sent, _ := strconv.Atoi(w.Header().Get("Content-Length"))
+	l.limiter.ReserveN(time.Now(), min(sent/bytesPerToken, tokenBurst))
+}
+
+// enter counts a call in, or returns the status with which to refuse it. A result
+// is read only if it is wanted, and only one at a time for each attempt, so that
+// results in memory are bounded by the tasks that the scheduler has handed out.
+func (t *term) enter(name, path string, ref wire.Ref) (l *lane, leave func(), refusal int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	d := t.door(name)
+	if l = &d.bulk; path == wire.PollCall.Path || path == wire.TermCall.Path {
+		l = &d.polls
+	}
+	isResult := path == wire.ResultCall.Path
+	switch {
+	case l.open >= maxOpenCalls || isResult && d.uploading[ref.Attempt]:
+		return nil, nil, http.StatusTooManyRequests
+	case isResult && t.attempt(name, ref) == nil:
+		t.metrics.dropped.Inc()
+		return nil, nil, http.StatusGone
+	case isResult:
+		d.uploading[ref.Attempt] = true
+	}
+	l.open++
+	return l, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if l.open--; isResult {
+			delete(d.uploading, ref.Attempt)
+		}
+	}, 0
+}
+
+// attempt needs the term's lock.
+func (t *term) attempt(name string, ref wire.Ref) *plan.Attempt {
+	if ref.Term != t.number {
+		return nil
+	}
+	return t.machine.Attempt(name, ref.Attempt)
+}
+
+// clip makes a prover's text safe to keep, and to show on one line.
+func clip(text string) string {
+	return strings.Map(func(r rune) rune {
+		if !strconv.IsPrint(r) {
+			return ' '
+		}
+		return r
+	}, strings.Clone(text[:min(len(text), 300)]))
+}

@@ -1,0 +1,81 @@
+package scheduler
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// finish stores a batch's results. It is the only way that a result is released.
+func (t *term) finish(b *batch, c plan.Finish) {
+	results := b.seal(c.Pass).Batch
+	results.Proof = c.Proof
+	payload := results.Bytes()
+	if err := verifyPayload(b.version.manifest.Card(), payload); err != nil {
+		t.Log.Error("a batch's root proof does not verify; its requests will fail", "batch", b.ID, "error", err)
+		return
+	}
+	t.Log.Info("batch proved", "batch", b.ID, "model", receipt.Digest(b.Model), "requests", b.Requests, "rows", b.Rows,
+		"trial", b.Trial(), "took", c.Took.Round(time.Millisecond), "forecast", c.Forecast.Round(time.Millisecond))
+	if b.Trial() {
+		return
+	}
+	f := store.Finish{Batch: b.ID, Payload: payload}
+	for row, r := range b.members() {
+		f.Outcomes = append(f.Outcomes, store.Outcome{Header: r.Header, Row: row})
+	}
+	if t.decide(f) {
+		t.metrics.finished(b.Batch, c.Took)
+	}
+}
+
+// verifyPayload checks the very bytes that will be stored, as a client will check
+// its receipt. The root has been verified once already, as a node of the tree, but
+// this way the promise doesn't rest on the scheduler's bookkeeping.
+func verifyPayload(card *receipt.Card, payload []byte) error {
+	b, err := receipt.ParseBatch(payload)
+	if err != nil {
+		return err
+	}
+	return card.VerifyRoot(b.Rows, b.Tree(card).Root(), b.Proof)
+}
+
+// expire fails requests explicitly. It needs the term's lock.
+func (t *term) expire(keys []plan.Key) {
+	why := fmt.Sprintf("no proof was made within %v, twice the deadline", 2*t.Node.Deadline.Duration)
+	outcomes := make([]store.Outcome, len(keys))
+	for i, key := range keys {
+		outcomes[i] = store.Outcome{Header: t.requests[key].Header, Failure: why}
+	}
+	go func() {
+		for part := range slices.Chunk(outcomes, 8192) {
+			if t.decide(store.Finish{Outcomes: part}) {
+				t.Log.Warn("requests failed", "requests", len(part), "why", why)
+				t.metrics.outcomes.WithLabelValues("failed").Add(float64(len(part)))
+			}
+		}
+	}()
+}
+
+// decide keeps trying for as long as the term lasts. After that the requests are
+// still open, and so are the next scheduler's.
+func (t *term) decide(f store.Finish) bool {
+	for {
+		_, err := t.Store.Finish(t.ctx, f)
+		if err == nil || t.ctx.Err() != nil {
+			return err == nil
+		}
+		if t.chatter.Allow() {
+			t.Log.Error("can't store outcomes", "batch", f.Batch, "error", err)
+		}
+		if errors.Is(err, store.ErrInvalid) || !wire.Sleep(t.ctx, time.Second) {
+			return false
+		}
+	}
+}

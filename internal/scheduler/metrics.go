@@ -1,0 +1,83 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+)
+
+// metrics name no tenant, since tenants can read them.
+type metrics struct {
+	incidents, outcomes, rows, verifying  *prometheus.CounterVec
+	dropped, recomputed, refereed, joined prometheus.Counter
+	tasks                                 *prometheus.CounterVec
+	batchSeconds                          prometheus.Histogram
+	state                                 *prometheus.GaugeVec
+	capacity                              *prometheus.GaugeVec
+}
+
+func newMetrics(r prometheus.Registerer) *metrics {
+	f, prefix := promauto.With(r), "sliceproof_scheduler_"
+	counter := func(name, help string) prometheus.Counter {
+		return f.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	counters := func(name, help, label string) *prometheus.CounterVec {
+		return f.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
+	}
+	gauges := func(name, help, label string) *prometheus.GaugeVec {
+		return f.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + name, Help: help}, []string{label})
+	}
+	return &metrics{
+		incidents:  counters("incidents_total", "Provers that joined, left, straggled, failed, cheated, were banned or were rested.", "what"),
+		outcomes:   counters("outcomes_total", "Outcomes handed to the stores.", "status"),
+		rows:       counters("rows_total", "Rows of finished batches.", "content"),
+		tasks:      counters("tasks_total", "Answers checked.", "kind"),
+		verifying:  counters("verifying_seconds_total", "Time spent checking answers.", "kind"),
+		dropped:    counter("dropped_results_total", "Late and duplicate results, dropped unchecked."),
+		recomputed: counter("recomputed_chunks_total", "Chunks that a slice's prover ran again because it could not fetch their boundaries."),
+		refereed:   counter("refereed_chunks_total", "Chunks that the scheduler ran because provers disagreed."),
+		joined:     counter("join_input_bytes_total", "Bytes of proofs sent to joins and roots."),
+		batchSeconds: f.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "batch_seconds", Help: "Time from a batch's closing to its root proof.", Buckets: prometheus.ExponentialBuckets(0.5, 2, 10),
+		}),
+		state:    gauges("state", "On the elected gateway: open requests, batches in flight, live and benched provers, and seconds of backlog.", "of"),
+		capacity: gauges("capacity_per_second", "On the elected gateway: the measured throughput that the deadline allows.", "model"),
+	}
+}
+
+func (m *metrics) observe(s plan.Snapshot, open int) {
+	benched := 0
+	for _, p := range s.Provers {
+		if p.Banned+p.Resting > 0 {
+			benched++
+		}
+	}
+	for of, n := range map[string]int{"open_requests": open, "batches": len(s.Batches), "provers": len(s.Provers), "benched_provers": benched} {
+		m.state.WithLabelValues(of).Set(float64(n))
+	}
+	m.state.WithLabelValues("backlog_seconds").Set(s.Backlog)
+	m.capacity.Reset()
+	for _, v := range s.Models {
+		m.capacity.WithLabelValues(v.Commitment).Set(v.Capacity)
+	}
+}
+
+func (m *metrics) standDown() {
+	m.state.Reset()
+	m.capacity.Reset()
+}
+
+func (m *metrics) checked(a *plan.Attempt, took time.Duration) {
+	m.tasks.WithLabelValues(a.Kind.String()).Inc()
+	m.verifying.WithLabelValues(a.Kind.String()).Add(took.Seconds())
+}
+
+func (m *metrics) finished(b *plan.Batch, took time.Duration) {
+	m.outcomes.WithLabelValues("done").Add(float64(b.Requests))
+	m.rows.WithLabelValues("request").Add(float64(b.Requests))
+	m.rows.WithLabelValues("padding").Add(float64(b.Rows - b.Requests))
+	m.batchSeconds.Observe(took.Seconds())
+}

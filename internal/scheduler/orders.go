@@ -1,0 +1,126 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+)
+
+var errNotWanted = errors.New("that attempt is not wanted")
+
+// poll takes a heartbeat, and answers with the prover's orders when they change.
+func (t *term) poll(ctx context.Context, from cluster.Identity, poll *wire.Poll) (*wire.Orders, error) {
+	offer := tidy(poll.Offer, visitOf(ctx).ip)
+	var orders plan.Orders
+	var news <-chan struct{}
+	t.step(func(m *plan.Machine, now time.Time) {
+		if poll.Leaving {
+			m.Leave(now, from.Name)
+			return
+		}
+		m.Hear(now, from.Name, offer)
+		orders, news = m.Orders(from.Name), t.door(from.Name).news
+	})
+	if !poll.Leaving && poll.Term == t.number && poll.Revision == orders.Revision {
+		timer := time.NewTimer(wire.PollTime)
+		defer timer.Stop()
+		select {
+		case <-news:
+		case <-timer.C:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		t.step(func(m *plan.Machine, _ time.Time) { orders = m.Orders(from.Name) })
+	}
+	reply := &wire.Orders{Term: t.number, Revision: orders.Revision, Load: orders.Load, Batches: orders.Batches}
+	for _, a := range orders.Attempts {
+		reply.Tasks = append(reply.Tasks, wire.Order{
+			Attempt: a.ID, Model: a.Batch.Model, Memory: a.Memory, Resume: a.Resume,
+			Part: plan.Part{Batch: a.Batch.ID, Run: a.Kind == plan.Run, Index: a.Index},
+		})
+	}
+	return reply, nil
+}
+
+// tidy bounds what is kept of an offer. A host's name is qualified by the address
+// that it calls from, so that a prover can't pass for another host's and crowd it.
+func tidy(o plan.Offer, ip string) plan.Offer {
+	o.Addr, o.Host = clip(o.Addr), ip+" "+clip(o.Host)
+	o.Loaded = slices.Clone(o.Loaded[:min(len(o.Loaded), 2*plan.MaxLoads)])
+	o.Kept = o.Kept[:min(len(o.Kept), wire.MaxKept)]
+	broken := o.Broken
+	o.Broken = nil
+	for model, why := range broken {
+		if o.Broken == nil {
+			o.Broken = map[plan.Digest]string{}
+		}
+		if len(o.Broken) < 2*plan.MaxLoads {
+			o.Broken[model] = clip(why)
+		}
+	}
+	return o
+}
+
+// wanted returns one of a prover's attempts, and its batch.
+func (t *term) wanted(name string, ref wire.Ref) (*plan.Attempt, *batch, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	a := t.attempt(name, ref)
+	if a == nil {
+		return nil, nil, errNotWanted
+	}
+	return a, t.batches[a.Batch], nil
+}
+
+// input gives a prover what one of its tasks is done from, and no more: a join
+// gets only proofs, and nobody gets a tenant's name or a request's ID.
+func (t *term) input(_ context.Context, from cluster.Identity, ref *wire.Ref) (*wire.Input, error) {
+	a, b, err := t.wanted(from.Name, *ref)
+	if err != nil {
+		return nil, err
+	}
+	if a.Kind == plan.Run {
+		return &wire.Input{Claims: b.codes(a.Index)}, nil
+	}
+	s := b.seal(a.Pass)
+	in := &wire.Input{Task: proof.Task{Rows: b.Rows, BatchRoot: s.root, Node: a.Index}, Children: a.Children}
+	for _, child := range a.Children {
+		t.metrics.joined.Add(float64(len(child)))
+	}
+	switch a.Kind {
+	case plan.Slice:
+		for i, chunk := range b.Chunks {
+			source := wire.Source{Rows: chunk.Hi - chunk.Lo, Holders: a.Holders[i], Hashes: map[model.TensorID]plan.Digest{}}
+			for _, id := range b.version.manifest.Tree()[a.Index].Reads {
+				source.Hashes[id] = a.Pass.Chunks[i].Links[int(id)]
+			}
+			in.Sources = append(in.Sources, source)
+		}
+	case plan.Ends:
+		in.Rows = make([]proof.Row, min(b.Requests+1, b.Rows))
+		for i := range in.Rows {
+			in.Rows[i] = proof.Row{Header: s.Header(i), Claim: b.claim(i), Output: s.PaddingOutput}
+			if i < b.Requests {
+				in.Rows[i].Output = s.Entries[i].Output
+			}
+		}
+	}
+	return in, nil
+}
+
+// claims lets a slice's prover recompute boundaries that it can't fetch.
+func (t *term) claims(_ context.Context, from cluster.Identity, ref *wire.ChunkRef) (*[][]byte, error) {
+	a, b, err := t.wanted(from.Name, ref.Ref)
+	if err != nil || a.Kind != plan.Slice || ref.Chunk < 0 || ref.Chunk >= len(b.Chunks) {
+		return nil, errNotWanted
+	}
+	t.metrics.recomputed.Inc()
+	return new(b.codes(ref.Chunk)), nil
+}

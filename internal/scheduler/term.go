@@ -1,0 +1,219 @@
+package scheduler
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// A term is one spell as the scheduler. It starts from nothing but the stores'
+// records, and nothing of it outlasts its context.
+//
+// Events reach the machine one at a time, through step. Whatever takes longer
+// than a map lookup, such as verifying or calling the stores, happens outside.
+type term struct {
+	*Candidate
+	ctx    context.Context
+	number int64
+	mux    *http.ServeMux
+	// Each holds a token for every verification, or forward pass, in progress.
+	verifying, refereeing chan struct{}
+	// chatter keeps provers from filling the log.
+	chatter *rate.Limiter
+
+	mu       sync.Mutex
+	machine  *plan.Machine
+	requests map[plan.Key]*store.Request
+	versions map[plan.Digest]*version
+	batches  map[*plan.Batch]*batch
+	doors    map[string]*door     // by prover
+	gateways map[string]time.Time // when each last asked for credits
+}
+
+func newTerm(ctx context.Context, c *Candidate, number int64) *term {
+	t := &term{
+		Candidate: c, ctx: ctx, number: number, mux: http.NewServeMux(),
+		verifying: make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)), refereeing: make(chan struct{}, 1),
+		chatter:  rate.NewLimiter(20, 500),
+		requests: map[plan.Key]*store.Request{}, versions: map[plan.Digest]*version{}, batches: map[*plan.Batch]*batch{},
+		doors: map[string]*door{}, gateways: map[string]time.Time{},
+	}
+	wire.TermCall.Handle(t.mux, func(context.Context, cluster.Identity, *wire.None) (*int64, error) { return &number, nil })
+	creditCall.Handle(t.mux, t.grant)
+	trialCall.Handle(t.mux, t.trial)
+	snapshotCall.Handle(t.mux, t.snapshot)
+	wire.PollCall.Handle(t.mux, t.poll)
+	wire.InputCall.Handle(t.mux, t.input)
+	wire.ClaimsCall.Handle(t.mux, t.claims)
+	wire.FileCall.Handle(t.mux, t.file)
+	wire.ResultCall.Handle(t.mux, t.result)
+	return t
+}
+
+func (t *term) run() {
+	defer t.metrics.standDown()
+	defer t.serving.Store(nil)
+	var ticking sync.WaitGroup
+	defer ticking.Wait()
+	follow := func(change store.Change) {
+		if t.machine != nil {
+			t.step(func(m *plan.Machine, now time.Time) { t.apply(m, now, change) })
+		} else if t.takeOver(change) {
+			t.serving.Store(t)
+			ticking.Go(t.tick)
+		}
+	}
+	for ok := true; ok; ok = wire.Sleep(t.ctx, time.Second) {
+		if err := t.Store.Follow(t.ctx, follow); t.ctx.Err() == nil {
+			t.Log.Error("can't follow the open requests", "error", err)
+		}
+	}
+}
+
+// takeOver rebuilds the machine from the first listing of what is open.
+func (t *term) takeOver(change store.Change) bool {
+	// The recorded batches' versions are needed at once. The machine starts only
+	// then, since it counts the provers' time to find it from its start.
+	known := map[plan.Digest]*version{}
+	for _, record := range change.Batches {
+		if known[record.Model] == nil {
+			known[record.Model] = newVersion(record.Model)
+			known[record.Model].read(t.ctx, t.Store)
+		}
+	}
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.machine = plan.New(time.Now(), t.Node.Deadline.Duration)
+	t.step(func(m *plan.Machine, now time.Time) {
+		for model, v := range known {
+			t.versions[model] = v
+			t.describe(m, now, v)
+		}
+		t.apply(m, now, change)
+		for _, record := range change.Batches {
+			keys := make([]plan.Key, len(record.Members))
+			for i, key := range record.Members {
+				keys[i] = planKey(key)
+			}
+			if b := m.Recover(now, record.ID, record.Model, record.Rows, keys); b != nil {
+				t.batches[b] = t.newBatch(b, record.Seed)
+			} else {
+				go t.Store.DropBatch(t.ctx, record.ID)
+			}
+		}
+		t.Log.Info("took over", "requests", len(t.requests), "batches", len(t.batches))
+	})
+	go t.preload()
+	return true
+}
+
+// preload has the provers get ready for the active versions before any request comes.
+func (t *term) preload() {
+	if catalog, err := t.Store.Catalog(t.ctx); err == nil {
+		t.step(func(*plan.Machine, time.Time) {
+			active := slices.SortedFunc(maps.Values(catalog.Active), func(a, b store.Version) int { return int(b.Since - a.Since) })
+			for _, v := range active[:min(len(active), plan.MaxLoads)] {
+				t.version(v.Model)
+			}
+		})
+	}
+}
+
+func planKey(k store.Key) plan.Key { return plan.Key{Tenant: k.Tenant, ID: k.ID} }
+
+func (t *term) apply(m *plan.Machine, now time.Time, change store.Change) {
+	var unlisted map[plan.Key]*store.Request
+	if change.Reset {
+		unlisted = maps.Clone(t.requests)
+	}
+	for _, r := range change.Accepted {
+		key := planKey(r.Header.Key)
+		if delete(unlisted, key); t.requests[key] == nil {
+			t.requests[key] = &r
+			t.version(r.Header.Model)
+			m.Accept(now, plan.Request{Key: key, Model: r.Header.Model, Accepted: r.Accepted})
+		}
+	}
+	decided := slices.Collect(maps.Keys(unlisted))
+	for _, key := range change.Decided {
+		decided = append(decided, planKey(key))
+	}
+	for _, key := range decided {
+		delete(t.requests, key)
+	}
+	m.Decide(now, decided...)
+}
+
+func (t *term) tick() {
+	for n := 0; wire.Sleep(t.ctx, plan.TickEvery); n++ {
+		t.step(func(m *plan.Machine, now time.Time) {
+			if m.Tick(now); n%20 == 0 {
+				t.metrics.observe(m.Snapshot(), len(t.requests))
+				for _, v := range t.versions {
+					v.shed(now)
+				}
+			}
+		})
+	}
+}
+
+// step gives f the machine, and then carries out the machine's commands.
+func (t *term) step(f func(m *plan.Machine, now time.Time)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f(t.machine, time.Now())
+	for _, command := range t.machine.Commands() {
+		t.execute(command)
+	}
+}
+
+func (t *term) execute(command plan.Command) {
+	switch c := command.(type) {
+	case plan.Wake:
+		t.door(c.Prover).wake()
+	case plan.Open:
+		t.open(c.Batch)
+	case plan.Referee:
+		go t.referee(t.batches[c.Batch], c.Chunk)
+	case plan.Finish:
+		go t.finish(t.batches[c.Batch], c)
+		delete(t.batches, c.Batch)
+	case plan.Drop:
+		// The stores drop its record by themselves, since no member is open.
+		delete(t.batches, c.Batch)
+	case plan.Expire:
+		t.expire(c.Keys)
+	case plan.Measured:
+		t.measured(c)
+	case plan.Tried:
+		v := t.versions[c.Model]
+		for _, waiter := range v.trials {
+			waiter <- c
+		}
+		v.trials = nil
+	case plan.Forget:
+		delete(t.versions, c.Model)
+	case plan.Incident:
+		t.metrics.incidents.WithLabelValues(string(c.What)).Inc()
+		level := slog.LevelWarn
+		if c.What == plan.Joined || c.What == plan.Left || c.What == plan.Straggled {
+			level = slog.LevelInfo
+		}
+		if t.chatter.Allow() {
+			t.Log.Log(t.ctx, level, "prover "+string(c.What), "prover", c.Prover, "detail", c.Detail)
+		}
+	}
+}

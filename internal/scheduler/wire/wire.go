@@ -1,0 +1,168 @@
+// Package wire is what provers say to the scheduler and to each other.
+//
+// A prover makes every call to the scheduler, so it can join from anywhere and
+// needs nothing of the stores. The package holds the messages and their limits,
+// and may import cluster, plan, proof, model and receipt.
+package wire
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+)
+
+var provers = []cluster.Role{cluster.Prover}
+
+// The calls that the scheduler answers.
+var (
+	PollCall   = cluster.Method[Poll, Orders]{Path: "/scheduler/poll", Callers: provers, MaxRequest: 128 << 10}
+	InputCall  = cluster.Method[Ref, Input]{Path: "/scheduler/input", Callers: provers, MaxRequest: 256, MaxReply: maxInput}
+	ClaimsCall = cluster.Method[ChunkRef, [][]byte]{Path: "/scheduler/claims", Callers: provers, MaxRequest: 256, MaxReply: maxInput}
+	FileCall   = cluster.Method[FileRef, FilePiece]{Path: "/scheduler/file", Callers: provers, MaxRequest: 256, MaxReply: PieceSize + 256}
+	// ResultCall must be made through ResultOf.
+	ResultCall = cluster.Method[Result, None]{Path: "/scheduler/result", Callers: provers, MaxRequest: 16 << 20}
+)
+
+// BoundaryCall fetches one tensor of one chunk from the prover that ran it.
+var BoundaryCall = cluster.Method[BoundaryRef, []byte]{Path: "/prover/boundary", Callers: provers, MaxRequest: 256}
+
+const (
+	// PollTime is the longest that the scheduler holds a poll while it has no news.
+	PollTime = time.Second
+	// MaxBulkCalls is how many calls besides polls a prover may have open at the scheduler.
+	MaxBulkCalls = 4
+	// MaxKept bounds Offer.Kept.
+	MaxKept   = 2000
+	PieceSize = 4 << 20
+	maxInput  = 512 << 20
+)
+
+// A Poll is a heartbeat, and waits for orders newer than those it names.
+type Poll struct {
+	Offer    plan.Offer
+	Term     int64
+	Revision uint64
+	Leaving  bool
+}
+
+// Orders are all that a prover should be doing: see plan.Orders.
+type Orders struct {
+	Term     int64
+	Revision uint64
+	Load     []plan.Digest
+	Batches  []string
+	Tasks    []Order
+}
+
+// An Order is one attempt at a task.
+type Order struct {
+	Attempt uint64
+	Model   plan.Digest
+	Part    plan.Part
+	Memory  int64
+	// Resume says to answer with what was kept from an earlier term, if it fits.
+	Resume bool
+}
+
+// A Ref names an attempt.
+type Ref struct {
+	Term    int64
+	Attempt uint64
+}
+
+// An Input is what a task is done from. Which fields are set depends on its kind.
+type Input struct {
+	// Claims, for a run, are its rows' codes.
+	Claims [][]byte
+	// Task is the statement of any other kind.
+	Task proof.Task
+	// Sources, for a slice, and Rows, for the ends, stop after the first row of
+	// padding. The rest are like it.
+	Sources  []Source
+	Rows     []proof.Row
+	Children [][]byte
+}
+
+// A Source says where a slice finds one chunk's part of the tensors that it reads.
+type Source struct {
+	Rows    int
+	Hashes  map[model.TensorID]plan.Digest
+	Holders []plan.Holder
+}
+
+// A Result is an attempt's answer, or else has an Error or a Dispute.
+type Result struct {
+	// Data is a proof, or a run's outputs, row after row.
+	Data []byte
+	// Hashes, for a run, are those of its tensors, in the order of their IDs.
+	Hashes []byte
+	// Recomputed lists the chunks that a slice's prover had to run itself.
+	Recomputed []byte
+	// Dispute names one that then came out differently.
+	Dispute *int
+	Error   string
+}
+
+// RefFormat is the query that names a result's attempt.
+const RefFormat = "term=%d&attempt=%d"
+
+// ResultOf names the attempt in the call's URL, so that the scheduler can drop a
+// result that it doesn't want without reading it.
+func ResultOf(ref Ref) cluster.Method[Result, None] {
+	call := ResultCall
+	call.Path += "?" + fmt.Sprintf(RefFormat, ref.Term, ref.Attempt)
+	return call
+}
+
+// RunResult is the answer to a run.
+func RunResult(tensors map[model.TensorID]*model.Matrix, outputs [][]byte) (*Result, map[model.TensorID]plan.Digest) {
+	r, hashes := &Result{Data: slices.Concat(outputs...)}, map[model.TensorID]plan.Digest{}
+	for _, id := range slices.Sorted(maps.Keys(tensors)) {
+		hash := sha256.Sum256(tensors[id].Codes)
+		r.Hashes, hashes[id] = append(r.Hashes, hash[:]...), hash
+	}
+	return r, hashes
+}
+
+// Boundaries lists, in order, the tensors that a run must keep.
+func Boundaries(m *proof.Manifest) []model.TensorID {
+	var ids []model.TensorID
+	for _, node := range m.Tree() {
+		ids = append(ids, node.Reads...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// A ChunkRef asks for the claims of a chunk whose boundaries are lost. Only a
+// prover with an attempt in the batch may.
+type ChunkRef struct {
+	Ref   Ref
+	Chunk int
+}
+
+// A FileRef asks for a piece of a version's ONNX file, or else of its manifest.
+type FileRef struct {
+	Model  plan.Digest
+	ONNX   bool
+	Offset int
+}
+
+// A FilePiece is up to PieceSize bytes of a file of the given size.
+type FilePiece struct {
+	Data []byte
+	Size int
+}
+
+// A BoundaryRef names a tensor's codes by their SHA-256.
+type BoundaryRef struct {
+	Batch string
+	Hash  plan.Digest
+}
