@@ -43,7 +43,12 @@ func (a *attempt) run(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if result = a.await(ctx, a.start(ctx, in)); result == nil {
+		result = a.await(ctx, a.start(ctx, in, a.Resume))
+		if result != nil && result.Error != "" && a.Resume {
+			// It was still waiting for something from the last scheduler.
+			result = a.await(ctx, a.start(ctx, in, false))
+		}
+		if result == nil {
 			return
 		}
 	}
@@ -59,13 +64,13 @@ func (a *attempt) run(ctx context.Context) {
 	call(ctx, a.node, wire.ResultOf(a.ref), result) // which fails only if the result is no longer wanted
 }
 
-// start returns the work for an input, which is new unless the order says to resume.
-func (a *attempt) start(ctx context.Context, in *wire.Input) *work {
+// start returns the work for an input, which is new unless there is some to resume.
+func (a *attempt) start(ctx context.Context, in *wire.Input, resume bool) *work {
 	digest := inputDigest(in)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	old := a.works[a.Part]
-	if old != nil && a.Resume && old.input == digest {
+	if old != nil && resume && old.input == digest {
 		a.metrics.resumed.Inc()
 		old.orphaned = false
 		return old

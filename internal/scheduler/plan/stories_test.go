@@ -1,0 +1,288 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestOneBatch(t *testing.T) {
+	s := newStory(t, "a", "b", "c", "d")
+	s.accept(1)
+	s.expect(len(s.attempts("")) == 1, "nothing can be proved before the forward pass")
+	s.do("run 0")
+	provers := []string{s.do("ends 0"), s.do("slice 1"), s.do("slice 3")}
+	s.expect(len(s.attempts("join 4")) == 0, "a join waits for all its children")
+	provers = append(provers, s.do("slice 2"))
+	slices.Sort(provers)
+	s.expect(len(slices.Compact(provers)) == 4, "the leaves should be spread over the idle provers")
+	s.do("join 4", "join 5", "join 6", "root 7")
+	s.expect(len(commands[Finish](s)) == 1 && len(s.m.attempts) == 0, "the batch should be finished")
+	s.only(Cheated)
+}
+
+func TestStragglerLosesToItsCopy(t *testing.T) {
+	s := newStory(t, "a", "b", "c", "d")
+	s.accept(1)
+	s.do("run 0", "ends 0", "slice 1", "slice 3", "join 5")
+	slow := s.latest("slice 2")
+	s.wait(2 * time.Second)
+	s.expect(len(s.attempts("slice 2")) == 1, "it is not late yet")
+	s.wait(time.Second)
+	s.expect(s.do("slice 2") != slow.prover.name, "the copy should go to another prover")
+	s.expect(len(s.attempts("slice 2")) == 0, "the loser should be cancelled")
+	s.expect(s.m.Deliver(s.now, slow.prover.name, slow.ID) == nil, "its answer should be dropped")
+	s.finish()
+	s.only(Cheated)
+}
+
+func TestOnlyProverGetsTheCopyItself(t *testing.T) {
+	s := newStory(t, "a")
+	s.accept(1)
+	s.wait(3 * time.Second)
+	s.expect(len(s.attempts("run 0")) == 2, "there should be a copy")
+	s.finish()
+}
+
+func TestZombieMayStillWin(t *testing.T) {
+	s := newStory(t, "a")
+	s.accept(1)
+	zombie := s.latest("run 0")
+	s.beating = nil
+	s.wait(Silence + time.Second)
+	s.only(Left, "a")
+	s.beating = []string{"b"}
+	s.wait(TickEvery)
+	s.expect(s.latest("run 0").prover.name == "b", "its task should go to another")
+	s.m.Answered(s.now, s.deliver(zombie), pretend(s.shape, zombie, 0))
+	s.expect(len(s.attempts("run 0")) == 0 && len(s.attempts("ends 0")) == 1, "the first answer should win")
+}
+
+func TestAnAttemptHasOneAnswerAndOneOwner(t *testing.T) {
+	s := newStory(t, "a", "b")
+	s.accept(1)
+	a := s.latest("run 0")
+	s.expect(s.m.Deliver(s.now, "b", a.ID) == nil, "another's answer should be dropped")
+	s.deliver(a)
+	s.expect(s.m.Deliver(s.now, "a", a.ID) == nil, "a second answer should be dropped")
+}
+
+func TestLyingSliceCostsOneRetry(t *testing.T) {
+	s := newStory(t, "a", "b", "c", "d")
+	s.accept(1)
+	s.do("run 0", "slice 3")
+	liar := s.lie("slice 2", 7)
+	s.do("ends 0", "slice 1")
+	s.expect(len(s.attempts("slice")) == 1 && len(s.attempts("join 4")) == 0, "only the liar's slice should be redone")
+	s.expect(s.do("slice 2") != liar, "and by another")
+	s.only(Cheated) // the forward pass might be to blame
+	s.do("run 0")
+	s.only(Cheated, liar)
+	s.finish()
+}
+
+func TestLyingForwardPassGetsNoSliceBlamed(t *testing.T) {
+	s := newStory(t, "a", "b", "c", "d")
+	s.accept(1)
+	liar := s.lie("run 0", 6) // from tensor 2 on
+	s.do("ends 0", "slice 1", "slice 2", "slice 3")
+	s.do("slice 3") // honest again, and again at odds with slice 2
+	s.expect(s.do("run 0") != liar, "another prover should check the forward pass")
+	s.referee()
+	s.expect(len(s.attempts("slice")) == 3, "every proof should be made afresh")
+	s.finish()
+	s.only(Cheated, liar)
+
+	s.accept(2)
+	s.do("run 0")
+	s.expect(len(s.attempts("run 0")) == 1, "after a lie, forward passes should be checked unasked")
+}
+
+func TestTwoLiarsInLeagueAreFoundOut(t *testing.T) {
+	s := newStory(t, "a", "b", "c", "d")
+	s.accept(1)
+	first := s.lie("run 0", 6)
+	s.do("ends 0", "slice 1", "slice 2", "slice 3")
+	s.lie("run 0", 6)
+	s.do("slice 3", "slice 3")
+	s.referee()
+	s.finish()
+	s.only(Cheated, first)
+}
+
+func TestFalseWitnessIsBlamed(t *testing.T) {
+	s := newStory(t, "a", "b")
+	s.m.provers["a"].proven = false
+	s.accept(1)
+	s.do("run 0")
+	proving := s.latest("slice 1")
+	witness := s.lie("run 0", 6)
+	s.referee()
+	s.expect(s.latest("slice 1") == proving, "the slices should go on")
+	s.finish()
+	s.only(Cheated, witness)
+}
+
+func TestOnlyProverIsRefereed(t *testing.T) {
+	s := newStory(t, "a")
+	s.accept(1)
+	s.lie("run 0", 4) // from the inputs on
+	s.do("ends 0", "slice 1")
+	s.wait(TickEvery)
+	s.referee()
+	s.finish()
+	s.only(Cheated, "a")
+}
+
+func TestDisputedBoundaries(t *testing.T) {
+	for _, lie := range []uint64{0, 6} {
+		s := newStory(t, "a", "b", "c", "d")
+		s.accept(1)
+		blamed := s.lie("run 0", lie)
+		a := s.deliver(s.latest("slice 3"))
+		s.m.Disputed(s.now, a, 0)
+		if s.referee(); lie == 0 {
+			blamed = a.prover.name
+		}
+		s.wait(time.Second)
+		s.finish()
+		s.only(Cheated, blamed)
+	}
+}
+
+func TestJoinOfOtherProofsIsRejected(t *testing.T) {
+	s := newStory(t, "a", "b")
+	s.accept(1)
+	s.do("run 0", "slice 3")
+	a := s.deliver(s.latest("join 5"))
+	s.m.Answered(s.now, a, &Answer{Links: map[int]Digest{2: taint(9), 3: taint(9)}})
+	s.expect(s.latest("join 5").prover != a.prover, "another should do it")
+	s.finish()
+	s.only(Cheated, a.prover.name)
+}
+
+func TestBansExpireAndDouble(t *testing.T) {
+	s := newStory(t, "a", "b")
+	whole := s.room()
+	cheat := func() { s.m.blame(s.m.provers["a"], badProof, "") }
+	cheat()
+	cheat()
+	s.only(Banned)
+	cheat()
+	s.only(Banned, "a")
+	s.m.Leave(s.now, "a") // restarting doesn't help
+	s.accept(1)
+	s.expect(s.room() < whole*2/3, "a banned prover is not capacity")
+	for len(s.m.batches) > 0 {
+		s.expect(s.do("") == "b", "a banned prover gets no work")
+	}
+	s.wait(firstBan)
+	s.expect(!s.m.benched(s.m.provers["a"]), "the ban should expire")
+	cheat()
+	s.wait(firstBan)
+	s.expect(s.m.benched(s.m.provers["a"]), "the next ban should come sooner and last longer")
+}
+
+func TestProversCannotFailARequest(t *testing.T) {
+	s := newStory(t, "a", "b")
+	s.accept(1)
+	for s.now.Sub(epoch) < failMark*deadline {
+		for _, a := range s.attempts("") {
+			s.m.Failed(s.now, s.deliver(a), "no")
+		}
+		s.wait(TickEvery)
+	}
+	s.expect(len(commands[Expire](s)) == 0, "only the clock fails a request")
+	s.wait(2 * time.Second)
+	s.expect(len(commands[Expire](s)) == 1 && len(commands[Drop](s)) == 1 && len(s.m.attempts) == 0, "at twice the deadline it fails, once")
+}
+
+func TestBatchGoesOnWhileAnyMemberNeedsIt(t *testing.T) {
+	s := newStory(t)
+	s.accept(1)
+	s.wait(deadline)
+	s.accept(2)
+	s.wait(deadline - time.Second)
+	s.beating = []string{"a"}
+	s.wait(2 * time.Second)
+	s.expect(slices.Equal(commands[Expire](s)[0].Keys, []Key{{"insurer", "1"}}), "the older should fail")
+	s.finish()
+}
+
+func TestNoProversMeansBusy(t *testing.T) {
+	s := newStory(t, "a")
+	s.expect(s.room() > 0, "there should be room")
+	s.beating = nil
+	s.m.Leave(s.now, "a")
+	s.wait(TickEvery)
+	s.expect(s.room() == 0, "there should be none")
+}
+
+func TestBoastsAddNoCapacity(t *testing.T) {
+	s := newStory(t, "a", "b")
+	modest := s.room()
+	s.m.Hear(s.now, "a", Offer{Slots: math.MaxInt, Memory: math.MaxInt64, Share: math.NaN(), Host: "a", Loaded: []Digest{theModel}})
+	s.m.Tick(s.now)
+	s.expect(s.room() == modest, "capacity is measured")
+}
+
+func TestSuccessorTakesOverKeptWork(t *testing.T) {
+	s := newStory(t, "a", "b", "c")
+	s.accept(1)
+	b := commands[Open](s)[0].Batch
+	s.elect()
+	s.m.Accept(s.now, Request{b.Members[0], theModel, s.now})
+	s.expect(s.m.Recover(s.now, "other", theModel, 2, []Key{b.Members[0], {"insurer", "decided"}}) == nil, "a batch needs all its members")
+	s.expect(s.m.Recover(s.now, b.ID, theModel, 2, b.Members) != nil, "the batch should be recovered")
+	s.wait(Warmup / 2)
+	s.hear("c", Part{b.ID, true, 0}, Part{b.ID, false, 1}, Part{b.ID, false, 99}, Part{b.ID, true, -1})
+	s.wait(Warmup / 2)
+	s.expect(s.latest("run 0").Resume && s.do("run 0") == "c", "the run should go back to its prover")
+	s.expect(s.latest("slice 1").Resume && s.do("slice 1") == "c" && !s.latest("slice 2").Resume, "and so should its slice")
+	s.finish()
+}
+
+func TestTrials(t *testing.T) {
+	failure := func(s *story) string {
+		s.Helper()
+		s.expect(len(commands[Tried](s)) == 1, "the trial should be over")
+		return commands[Tried](s)[0].Failure
+	}
+	s := newStory(t)
+	s.m.Try(s.now, theModel)
+	s.wait(trialPatience)
+	s.expect(failure(s) == "there are no provers", failure(s))
+
+	for _, saboteurs := range []string{"abc", "abcd"} {
+		s = newStory(t, "a", "b", "c", "d")
+		s.m.Try(s.now, theModel)
+		for len(commands[Tried](s)) == 0 {
+			s.wait(TickEvery)
+			for _, a := range s.attempts("") {
+				if strings.Contains(saboteurs, a.prover.name) {
+					s.m.Failed(s.now, s.deliver(a), "out of memory")
+				} else if s.m.Deliver(s.now, "d", a.ID) != nil {
+					s.m.Answered(s.now, a, pretend(s.shape, a, 0))
+				}
+			}
+		}
+		s.expect(strings.HasSuffix(failure(s), "out of memory") == (saboteurs == "abcd"), "one good prover is enough: "+failure(s))
+	}
+}
+
+func TestIdleClusterThatSeemsTooSlowIsMeasuredAgain(t *testing.T) {
+	s := newStory(t, "a")
+	for i := range s.m.versions[0].times {
+		s.m.versions[0].times[i] = Timing{Kind(i), 2, 1, 100, 100, s.now.Add(-time.Hour)}
+	}
+	for s.wait(TickEvery); s.room() <= 0; s.wait(time.Second) {
+		s.expect(s.now.Sub(epoch) < time.Minute, "it should recover")
+		s.m.Want(s.now, theModel)
+		for len(s.attempts("")) > 0 {
+			s.do("")
+		}
+	}
+	s.expect(len(commands[Finish](s)) > 0, "by a trial")
+}
