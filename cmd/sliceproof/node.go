@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway"
+	"github.com/sliceproof/sliceproof/internal/prover"
 	"github.com/sliceproof/sliceproof/internal/store/node"
 )
 
@@ -37,6 +38,12 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		return node.Run(ctx, config, log)
 	case cluster.Gateway:
 		return gateway.Run(ctx, config, log)
+	case cluster.Prover:
+		faults, err := prover.ParseFaults(c.Faults)
+		if err != nil {
+			return usageError(fmt.Errorf("--faults: %w", err))
+		}
+		return prover.Run(ctx, config, faults, log)
 	}
 	return fmt.Errorf("%s: %q is not a role that a node can have", c.Config, config.Role)
 }

@@ -53,9 +53,9 @@ func (a *attempt) run(ctx context.Context) {
 		}
 	}
 	result = a.tamper(result)
-	if a.Faults.happens(a.Faults.Stall) {
+	if a.faults.happens(a.faults.Stall) {
 		// It is sent even if it has been cancelled, as a real straggler's might be.
-		if wire.Sleep(a.ctx, a.Faults.Hold) && ctx.Err() != nil {
+		if wire.Sleep(a.ctx, a.faults.Hold) && ctx.Err() != nil {
 			late, cancel := context.WithTimeout(a.ctx, 5*time.Second)
 			defer cancel()
 			wire.ResultOf(a.ref).Call(late, a.credentials, a.currentScheduler(), result)
@@ -140,7 +140,7 @@ func (a *attempt) compute(ctx, ordered context.Context, in *wire.Input) (result 
 		if err != nil && (ctx.Err() != nil || ordered.Err() != nil) {
 			outcome = "cancelled"
 		} else if err != nil {
-			a.Log.Warn("a task failed", "batch", a.Part.Batch, "kind", kind, "index", a.Part.Index, "error", err)
+			a.log.Warn("a task failed", "batch", a.Part.Batch, "kind", kind, "index", a.Part.Index, "error", err)
 		}
 		a.metrics.computed(kind, outcome, time.Since(start))
 	}()
@@ -150,7 +150,7 @@ func (a *attempt) compute(ctx, ordered context.Context, in *wire.Input) (result 
 		return nil
 	}
 	defer a.memory.Release(need)
-	lie := a.Faults.happens(a.Faults.Lie)
+	lie := a.faults.happens(a.faults.Lie)
 	if a.Part.Run {
 		if lie {
 			nudge(in.Claims[0])

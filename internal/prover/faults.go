@@ -61,9 +61,9 @@ func (a *attempt) tamper(honest *wire.Result) *wire.Result {
 		return honest
 	}
 	result := *honest
-	if a.Faults.Replay > 0 {
+	if a.faults.Replay > 0 {
 		a.mu.Lock()
-		if a.lastProof != nil && a.Faults.happens(a.Faults.Replay) {
+		if a.lastProof != nil && a.faults.happens(a.faults.Replay) {
 			result = wire.Result{Data: a.lastProof}
 		}
 		if !a.Part.Run {
@@ -71,7 +71,7 @@ func (a *attempt) tamper(honest *wire.Result) *wire.Result {
 		}
 		a.mu.Unlock()
 	}
-	if a.Faults.happens(a.Faults.Corrupt) {
+	if a.faults.happens(a.faults.Corrupt) {
 		result.Data = bytes.Clone(result.Data)
 		result.Data[rand.IntN(len(result.Data))] ^= 1 << rand.IntN(8)
 	}

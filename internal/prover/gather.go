@@ -105,7 +105,7 @@ func (a *attempt) fetch(ctx context.Context, ref wire.BoundaryRef, size int, hol
 	get := wire.BoundaryCall
 	get.MaxReply = int64(size) + 16
 	for _, h := range holders {
-		if h.Name == a.Node.Name || a.boundaries.silent(h.Name) {
+		if h.Name == a.config.Name || a.boundaries.silent(h.Name) {
 			continue
 		}
 		limited, cancel := context.WithTimeout(ctx, fetchTime+time.Duration(size)*time.Second/fetchRate)

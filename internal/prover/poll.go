@@ -37,7 +37,7 @@ func (n *node) follow(scheduler cluster.Peer) {
 		switch {
 		case err != nil && cut:
 		case err != nil:
-			n.Log.Warn("lost the scheduler", "scheduler", scheduler.Name, "error", err)
+			n.log.Warn("lost the scheduler", "scheduler", scheduler.Name, "error", err)
 			return
 		case last != nil && orders.Term != last.Term:
 			last = nil // the same gateway in a new term, which must hear what was kept
@@ -67,7 +67,7 @@ func (n *node) obey(orders *wire.Orders) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if orders.Term != n.term {
-		n.Log.Info("following a scheduler", "scheduler", n.scheduler.Name, "term", orders.Term)
+		n.log.Info("following a scheduler", "scheduler", n.scheduler.Name, "term", orders.Term)
 		// The attempts end with their term, but the work goes on, for the new
 		// scheduler will probably ask for it.
 		for _, w := range n.works {

@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -24,17 +24,10 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 )
 
-// Config is what a prover needs to run.
-type Config struct {
-	Node   *cluster.Config
-	Faults Faults
-	Log    *slog.Logger
-	// Metrics may be nil.
-	Metrics prometheus.Registerer
-}
-
 type node struct {
-	Config
+	config      *cluster.Config
+	faults      Faults
+	log         *slog.Logger
 	ctx         context.Context
 	credentials *cluster.Credentials
 	metrics     *metrics
@@ -60,36 +53,33 @@ type node struct {
 
 // Run proves until ctx ends. It then tells the scheduler, which gives its tasks
 // to others at once.
-func Run(ctx context.Context, config Config) error {
-	credentials, err := config.Node.Credentials()
+func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.Logger) error {
+	credentials, err := config.Credentials()
 	if err != nil {
 		return err
 	}
 	defer credentials.Close()
-	listener, err := net.Listen("tcp", config.Node.Listen)
+	listener, err := net.Listen("tcp", config.Listen)
 	if err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
+	servers, ctx := errgroup.WithContext(ctx)
+	registry := cluster.NewRegistry()
 	n := &node{
-		Config: config, ctx: ctx, credentials: credentials, metrics: newMetrics(config.Metrics), machine: describeMachine(),
+		config: config, faults: faults, log: log, ctx: ctx, credentials: credentials, metrics: newMetrics(registry), machine: describeMachine(),
 		calls: make(chan struct{}, wire.MaxBulkCalls), attempts: map[uint64]context.CancelFunc{}, works: map[plan.Part]*work{},
 	}
-	n.machine.Session, n.machine.Addr = rand.Uint64(), config.Node.Addr
+	n.machine.Session, n.machine.Addr = rand.Uint64(), config.Addr
 	n.memory = semaphore.NewWeighted(n.machine.Memory)
 	n.boundaries.init(n.machine.Memory)
-	n.Log.Info("prover started", "slots", n.machine.Slots, "task_memory_mib", n.machine.Memory>>20, "faults", n.Faults != Faults{})
+	n.log.Info("prover started", "slots", n.machine.Slots, "task_memory_mib", n.machine.Memory>>20, "faults", n.faults != Faults{})
 
 	mux := http.NewServeMux()
 	wire.BoundaryCall.Handle(mux, n.boundaries.serve)
-	served := make(chan error, 1)
-	go func() {
-		served <- credentials.Serve(ctx, listener, limitCallers(mux))
-		stop()
-	}()
+	servers.Go(func() error { return credentials.Serve(ctx, listener, limitCallers(mux)) })
+	servers.Go(func() error { return cluster.ServeMetrics(ctx, config.MetricsListen, registry) })
 	for {
-		scheduler, err := wire.Find(ctx, credentials, config.Node.Gateways)
+		scheduler, err := wire.Find(ctx, credentials, config.Gateways)
 		if err != nil {
 			break
 		}
@@ -97,7 +87,7 @@ func Run(ctx context.Context, config Config) error {
 		wire.Sleep(ctx, 50*time.Millisecond)
 	}
 	n.leave()
-	return <-served
+	return servers.Wait()
 }
 
 // leave doesn't wait long for tasks to notice that they are cancelled: they hold

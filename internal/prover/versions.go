@@ -33,7 +33,8 @@ func (n *node) load(wanted []plan.Digest) {
 	for _, commitment := range slices.Backward(wanted) {
 		var v *version
 		if i := slices.IndexFunc(n.versions, func(v *version) bool { return v.commitment == commitment }); i >= 0 {
-			v, n.versions = n.versions[i], slices.Delete(n.versions, i, i+1)
+			v = n.versions[i]
+			n.versions = slices.Delete(n.versions, i, i+1)
 		}
 		if v == nil || v.err != nil && time.Since(v.failed) > reloadAfter {
 			ctx, cancel := context.WithCancel(n.ctx)
@@ -67,9 +68,9 @@ func (n *node) fetchVersion(ctx context.Context, v *version) {
 		return
 	}
 	if err != nil {
-		n.Log.Error("can't load a version", "model", receipt.Digest(v.commitment), "error", err)
+		n.log.Error("can't load a version", "model", receipt.Digest(v.commitment), "error", err)
 	} else {
-		n.Log.Info("loaded a version", "model", receipt.Digest(v.commitment), "took", time.Since(start).Round(time.Millisecond))
+		n.log.Info("loaded a version", "model", receipt.Digest(v.commitment), "took", time.Since(start).Round(time.Millisecond))
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -98,7 +98,7 @@ func (m *Machine) cancelAll(t *task) {
 // if they come first. No lease is needed: any proof that verifies will do.
 func (m *Machine) abandonAll(p *prover) {
 	for len(p.attempts) > 0 {
-		a := p.attempts[0]
+		a := p.attempts[len(p.attempts)-1]
 		if a.task.abandoned != nil {
 			m.cancel(a.task.abandoned)
 		}

@@ -102,7 +102,14 @@ func (m *Machine) trialProved(v *version) {
 // few provers can make it fail, since each failure sends the task to another.
 func (m *Machine) trialSetBack(t *task, why string) {
 	v := t.batch.version
-	if t.batch.Trial() && t.failures >= 3 && len(t.shunned) >= min(trialWitnesses, len(m.crew(v))) {
+	if !t.batch.Trial() || t.failures < 3 {
+		return
+	}
+	untried := slices.ContainsFunc(m.live, func(p *prover) bool {
+		_, broken := p.Broken[v.model]
+		return !broken && !slices.Contains(t.shunned, p)
+	})
+	if !untried || len(t.shunned) >= trialWitnesses {
 		m.endTrial(v, fmt.Sprintf("%v: %s", t, why))
 	}
 }
