@@ -51,7 +51,7 @@ func compile(ctx context.Context, m *model.Model, count int, sizes []int, progre
 	if count < 1 {
 		return nil, fmt.Errorf("a model can't be cut into %d slices", count)
 	}
-	card := receipt.Card{Inputs: ports(m.Inputs), Outputs: ports(m.Outputs), Graph: m.Digest(), Parameters: m.Parameters()}
+	card := receipt.Card{Inputs: Ports(m.Inputs), Outputs: Ports(m.Outputs), Graph: m.Digest(), Parameters: m.Parameters()}
 	if width := max(receipt.Width(card.Inputs), receipt.Width(card.Outputs)); width > receipt.MaxWidth {
 		return nil, fmt.Errorf("the model takes or gives %d values, and at most %d are allowed", width, receipt.MaxWidth)
 	}
@@ -94,7 +94,8 @@ func compile(ctx context.Context, m *model.Model, count int, sizes []int, progre
 	return p.seal(card)
 }
 
-func ports(from []model.Port) (to []receipt.Port) {
+// Ports is how a card lists a model's inputs or outputs.
+func Ports(from []model.Port) (to []receipt.Port) {
 	for _, p := range from {
 		to = append(to, receipt.Port{
 			Name: strings.ToValidUTF8(p.Name, "?"), Datatype: p.Datatype, Shape: p.Shape,

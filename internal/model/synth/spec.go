@@ -36,15 +36,16 @@ var (
 	Demo = Spec{Inputs: 43, Width: 48, Layers: 4, Outputs: 1}
 
 	// Large is the model that the project's figures are quoted for.
-	Large = Sized(60_000_000, 64)
+	Large = Spec{Inputs: 1000, Width: 968, Layers: 64, Outputs: 1}
 )
 
 // Sized returns a model of at least so many parameters, and not many more. It
-// has one output, and 1,000 inputs unless it is much narrower than that.
+// has one output, and 1,000 inputs unless it is much narrower than that. If there
+// is no such model, the Spec fails Check.
 func Sized(parameters, layers int) Spec {
 	s := Spec{Layers: max(2, layers), Outputs: 1}
 	for s.Width = 1; ; s.Width++ {
-		if s.Inputs = min(1000, 2*s.Width); s.Parameters() >= parameters {
+		if s.Inputs = min(1000, 2*s.Width); s.Parameters() >= parameters || s.Check() != nil {
 			return s
 		}
 	}

@@ -53,7 +53,7 @@ func TestActivationsAreAliveInEveryLayer(t *testing.T) {
 }
 
 func TestLargeIsTheModelOfTheFigures(t *testing.T) {
-	if n := Large.Parameters(); n < 60e6 || n > 62e6 || Large.Inputs != 1000 || Large.Layers != 64 {
+	if n := Large.Parameters(); n < 60e6 || n > 62e6 || Large != Sized(60e6, 64) {
 		t.Errorf("%+v has %d parameters", Large, n)
 	}
 }
