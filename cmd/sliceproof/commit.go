@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func init() {
+	modelCommands = append(modelCommands, &struct {
+		Commit commitCmd `cmd:"" help:"Compute a model's commitment, which is the same on every machine."`
+	}{})
+}
+
+// modelFile is the arguments that name a version of a model.
+type modelFile struct {
+	File   string `arg:"" help:"A quantized ONNX model."`
+	Slices int    `required:"" placeholder:"N" help:"How many slices to cut it into, or one a layer if it has fewer layers."`
+}
+
+// load returns the file, and the model in it.
+func (f modelFile) load(con *console) ([]byte, *model.Model, error) {
+	if f.Slices < 1 {
+		return nil, nil, usageError(errors.New("--slices must be at least 1"))
+	}
+	onnx, err := os.ReadFile(f.File)
+	if err != nil {
+		return nil, nil, err
+	}
+	m, err := model.Import(onnx)
+	if unsupported, ok := errors.AsType[*model.UnsupportedError](err); ok && con.json {
+		con.result(map[string]any{"unsupported": unsupported.Nodes}, "")
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", f.File, err)
+	}
+	return onnx, m, nil
+}
+
+func (f modelFile) compile(ctx context.Context, con *console, m *model.Model) (*proof.Manifest, error) {
+	bar := con.bar("compiling")
+	defer bar.Close()
+	manifest, err := proof.Compile(ctx, m, f.Slices, bar.Set)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.File, err)
+	}
+	return manifest, nil
+}
+
+// A cardSummary is what commands report of a version.
+type cardSummary struct {
+	Commitment   receipt.Digest `json:"commitment"`
+	Slices       int            `json:"slices"`
+	Parameters   int            `json:"parameters"`
+	SecurityBits int            `json:"security_bits"`
+}
+
+func summarize(card *receipt.Card) cardSummary {
+	return cardSummary{card.Commitment(), card.Slices, card.Parameters, card.SecurityBits()}
+}
+
+type commitCmd struct {
+	modelFile
+	Card string `placeholder:"FILE" help:"Also write the model card, whose SHA-256 the commitment is."`
+}
+
+func (c *commitCmd) Run(ctx context.Context, con *console) error {
+	_, m, err := c.load(con)
+	if err != nil {
+		return err
+	}
+	manifest, err := c.compile(ctx, con, m)
+	if err != nil {
+		return err
+	}
+	if c.Card != "" {
+		if err := os.WriteFile(c.Card, manifest.Card().Bytes(), 0o666); err != nil {
+			return err
+		}
+	}
+	s := summarize(manifest.Card())
+	if !con.json {
+		con.note("%d parameters in %d slices, %d bits of soundness", s.Parameters, s.Slices, s.SecurityBits)
+	}
+	con.result(s, "%v", s.Commitment)
+	return nil
+}

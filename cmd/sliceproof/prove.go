@@ -1,0 +1,150 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Prove proveCmd `cmd:"" help:"Prove requests on this machine, with no cluster."`
+	}{})
+}
+
+type proveCmd struct {
+	modelFile
+	Tenant   string `required:"" help:"Whose requests they are."`
+	Requests string `required:"" placeholder:"R.jsonl" help:"The requests, one a line. One without an ID gets its receipt's number."`
+	Out      string `required:"" placeholder:"DIR" help:"Where each <line number from 0>.receipt goes."`
+	Batch    int    `placeholder:"N" help:"Prove at most so many requests together. Smaller batches take less memory, and more time a request."`
+}
+
+// A requestLine is one request of the file, ready to be proved.
+type requestLine struct {
+	number int // from 0
+	id     string
+	claim  receipt.Claim
+}
+
+func (c *proveCmd) Run(ctx context.Context, con *console) error {
+	if c.Tenant == "" || len(c.Tenant) > 128 || !utf8.ValidString(c.Tenant) {
+		return usageError(errors.New("--tenant must be text of 1 to 128 bytes"))
+	}
+	if c.Batch < 0 {
+		return usageError(errors.New("--batch must be at least 1"))
+	}
+	_, m, err := c.load(con)
+	if err != nil {
+		return err
+	}
+	// Whatever can be refused is refused before the long work.
+	lines, err := c.read(&receipt.Card{Inputs: proof.Ports(m.Inputs)})
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(c.Out, 0o777); err != nil {
+		return err
+	}
+
+	start := time.Now()
+	manifest, err := c.compile(ctx, con, m)
+	if err != nil {
+		return err
+	}
+	prover, err := proof.NewProver(manifest, m)
+	if err != nil {
+		return err
+	}
+	compiled := time.Now()
+	largest := slices.Max(manifest.Classes())
+	batches := slices.Collect(slices.Chunk(lines, min(cmp.Or(c.Batch, largest), largest)))
+	for i, batch := range batches {
+		bar := con.bar(fmt.Sprintf("proving batch %d of %d", i+1, len(batches)))
+		err := c.prove(ctx, manifest, prover, batch, bar.Set)
+		bar.Close()
+		if err != nil {
+			return err
+		}
+	}
+
+	result := struct {
+		cardSummary
+		Requests       int     `json:"requests"`
+		Batches        int     `json:"batches"`
+		CompileSeconds float64 `json:"compile_seconds"`
+		ProveSeconds   float64 `json:"prove_seconds"`
+	}{summarize(manifest.Card()), len(lines), len(batches), compiled.Sub(start).Seconds(), time.Since(compiled).Seconds()}
+	if !con.json {
+		con.note("%d proved in %.1f s, with receipts in %s, for the model commitment", result.Requests, result.ProveSeconds, c.Out)
+	}
+	con.result(result, "%v", result.Commitment)
+	return nil
+}
+
+// read quantizes the requests. A blank line has a number, and no receipt.
+func (c *proveCmd) read(card *receipt.Card) ([]requestLine, error) {
+	file, err := os.Open(c.Requests)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var lines []requestLine
+	scanner := bufio.NewScanner(file)
+	scanner.Buffer(nil, maxRequestFile)
+	for number := 0; scanner.Scan(); number++ {
+		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
+			continue
+		}
+		var claim receipt.Claim
+		request, err := receipt.ParseRequest(scanner.Bytes())
+		if err == nil {
+			claim, err = card.Quantize(request)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", c.Requests, number+1, err) // as editors count
+		}
+		lines = append(lines, requestLine{number, cmp.Or(request.ID, strconv.Itoa(number)), claim})
+	}
+	if err := scanner.Err(); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.Requests, err)
+	}
+	if lines == nil {
+		return nil, fmt.Errorf("%s holds no request", c.Requests)
+	}
+	return lines, nil
+}
+
+// prove proves one batch, in the smallest class that holds it, and writes its receipts.
+func (c *proveCmd) prove(ctx context.Context, manifest *proof.Manifest, prover *proof.Prover, lines []requestLine, progress func(done, total int)) error {
+	class, _ := slices.BinarySearch(manifest.Classes(), len(lines))
+	batch := &receipt.Batch{Rows: manifest.Classes()[class]}
+	rand.Read(batch.Seed[:])
+	var claims []receipt.Claim
+	for _, line := range lines {
+		batch.Entries = append(batch.Entries, receipt.Entry{Tenant: c.Tenant, ID: line.id})
+		claims = append(claims, line.claim)
+	}
+	if err := prover.ProveBatch(ctx, batch, claims, progress); err != nil {
+		return err
+	}
+	tree, errs := batch.Tree(manifest.Card()), make([]error, len(lines))
+	parallel.For(len(lines), func(row int) {
+		errs[row] = os.WriteFile(filepath.Join(c.Out, fmt.Sprintf("%d.receipt", lines[row].number)), tree.Receipt(row).Bytes(), 0o666)
+	})
+	return cmp.Or(errs...)
+}

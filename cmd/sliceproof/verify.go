@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Verify verifyCmd `cmd:"" help:"Check a receipt, with no network and no weights."`
+	}{})
+}
+
+// maxRequestFile leaves room to spell out each value of the widest input.
+const maxRequestFile = 64 * receipt.MaxWidth
+
+// The optional flags are pointers, so that an empty one, as from a shell
+// variable that was never set, can't turn its check off.
+type verifyCmd struct {
+	File            string          `arg:"" help:"A receipt."`
+	Model           receipt.Digest  `required:"" placeholder:"COMMITMENT" help:"The model that it must be for."`
+	Tenant          *string         `help:"The tenant that it must be for."`
+	ID              *string         `help:"The request ID that it must be for."`
+	Request         *string         `placeholder:"R.json" help:"The request that it must be for: its input, its salt and any ID."`
+	InputCommitment *receipt.Digest `placeholder:"HEX" help:"The input commitment that it must have."`
+}
+
+func (c *verifyCmd) Run(_ context.Context, con *console) error {
+	expect, err := c.expect()
+	if err != nil {
+		return err
+	}
+	file, err := readAtMost(c.File, receipt.MaxSize)
+	if err != nil {
+		return err
+	}
+	result, err := receipt.Verify(file, expect)
+	if err != nil {
+		return fmt.Errorf("%s is rejected: %w", c.File, err)
+	}
+	var outputs strings.Builder
+	for _, t := range result.Outputs {
+		fmt.Fprintf(&outputs, "\n  output  %q =", t.Name)
+		for _, v := range t.Data {
+			fmt.Fprintf(&outputs, " %v", float32(v))
+		}
+	}
+	con.result(result, "verified, with %d bits of soundness\n  model   %v\n  tenant  %q\n  id      %q\n  input   %v%s",
+		result.SecurityBits, result.Model, result.Tenant, result.ID, result.InputCommitment, &outputs)
+	return nil
+}
+
+func (c *verifyCmd) expect() (receipt.Expect, error) {
+	e := receipt.Expect{Model: c.Model, InputCommitment: c.InputCommitment}
+	for _, flag := range []*string{c.Tenant, c.ID, c.Request} {
+		if flag != nil && *flag == "" {
+			return e, usageError(errors.New("--tenant, --id and --request can't be empty"))
+		}
+	}
+	if c.Tenant != nil {
+		e.Tenant = *c.Tenant
+	}
+	if c.ID != nil {
+		e.ID = *c.ID
+	}
+	if c.Request != nil {
+		file, err := readAtMost(*c.Request, maxRequestFile)
+		if err != nil {
+			return e, err
+		}
+		if e.Request, err = receipt.ParseRequest(file); err != nil {
+			return e, fmt.Errorf("%s: %w", *c.Request, err)
+		}
+	}
+	return e, nil
+}
+
+// readAtMost reads a file, unless it is longer than limit or has no end.
+func readAtMost(path string, limit int) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	b, err := io.ReadAll(io.LimitReader(f, int64(limit)+1))
+	if err == nil && len(b) > limit {
+		return nil, fmt.Errorf("%s is rejected: it is longer than %d bytes", path, limit)
+	}
+	return b, err
+}
