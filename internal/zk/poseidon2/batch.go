@@ -41,6 +41,9 @@ type lanes = archsimd.Float64x8
 // column holds one element for each row of a batch.
 type column = [batchRows]field.Elem
 
+// digests holds a digest for each row of a batch.
+type digests = [digestSize]column
+
 type group struct {
 	input [Width]lanes
 
@@ -148,7 +151,7 @@ func (b *batch) permute(sboxes *[SBoxes]*column) {
 					b.storeState(sboxes[n], 0, &k.zero)
 					n++
 				}
-				b.partialRound(r)
+				b.partialRound(k, &k.partial[r+1], r+1, &k.factors[min(r, 1)], shrinks(r))
 			}
 			b.leavePartialRounds()
 		}
@@ -162,8 +165,10 @@ func (b *batch) permute(sboxes *[SBoxes]*column) {
 	}
 }
 
-// compress replaces the left half of the input with Compress of the input.
-func (b *batch) compress() {
+// compress sets dst to Compress of the input.
+func (b *batch) compress(dst *digests) {
 	b.permute(nil)
-	b.feedForward()
+	for i := range dst {
+		b.storeOutput(&dst[i], i)
+	}
 }

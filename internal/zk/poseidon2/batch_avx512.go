@@ -24,7 +24,10 @@ func (m modulus) mul(a, b, aOverP lanes) lanes {
 
 func (m modulus) cube(x lanes) lanes {
 	overP := x.Mul(m.inverse)
-	return m.mul(x, m.mul(x, x, overP), overP)
+	q := overP.MulAdd(x, m.magic)
+	square := x.MulAdd(x, q.MulAdd(m.oneMinusP, m.magicP)).Sub(q)
+	q = overP.MulAdd(square, m.magic)
+	return x.MulAdd(square, q.MulAdd(m.oneMinusP, m.magicP)).Sub(q)
 }
 
 func reduce(x, inverse, minusP lanes) lanes {
@@ -60,11 +63,11 @@ func (m modulus) montgomery(x, r lanes, p archsimd.Uint32x8) archsimd.Uint32x8 {
 	return signed.Min(signed.Add(p))
 }
 
-// storeInput sets dst to element i of the input.
-func (b *batch) storeInput(dst *column, i int) {
+// storeOutput sets dst to element i of the state, plus that of the input.
+func (b *batch) storeOutput(dst *column, i int) {
 	m, r, p := constants.modulus(), constants.toMontgomery, archsimd.BroadcastUint32x8(field.P)
 	for g := range b {
-		m.montgomery(b[g].input[i], r, p).Store(words(dst, g))
+		m.montgomery(b[g].state[i].Add(b[g].sums[i&3]).Add(b[g].input[i]), r, p).Store(words(dst, g))
 	}
 }
 
@@ -100,20 +103,18 @@ func (b *batch) sumBlocks() {
 }
 
 func (b *batch) fullRound(c *[Width]lanes) {
-	k := constants
-	m := k.modulus()
-	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
-		sums := &gs[0].sums
-		for s, c := gs[0].state[:], c[:]; len(s) >= 4 && len(c) >= 4; s, c = s[4:], c[4:] {
-			s[0], s[1], s[2], s[3] = mix(
-				m.cube(s[0].Add(sums[0]).Add(c[0])),
-				m.cube(s[1].Add(sums[1]).Add(c[1])),
-				m.cube(s[2].Add(sums[2]).Add(c[2])),
-				m.cube(s[3].Add(sums[3]).Add(c[3])),
-				k.two)
-		}
+	for g := range b {
+		b[g].cubeAndMix(constants, c)
 	}
 	b.sumBlocks()
+}
+
+func (g *group) cubeAndMix(k *broadcasts, c *[Width]lanes) {
+	m, s, t := k.modulus(), &g.state, &g.sums
+	s[0], s[1], s[2], s[3] = mix(m.cube(s[0].Add(t[0]).Add(c[0])), m.cube(s[1].Add(t[1]).Add(c[1])), m.cube(s[2].Add(t[2]).Add(c[2])), m.cube(s[3].Add(t[3]).Add(c[3])), k.two)
+	s[4], s[5], s[6], s[7] = mix(m.cube(s[4].Add(t[0]).Add(c[4])), m.cube(s[5].Add(t[1]).Add(c[5])), m.cube(s[6].Add(t[2]).Add(c[6])), m.cube(s[7].Add(t[3]).Add(c[7])), k.two)
+	s[8], s[9], s[10], s[11] = mix(m.cube(s[8].Add(t[0]).Add(c[8])), m.cube(s[9].Add(t[1]).Add(c[9])), m.cube(s[10].Add(t[2]).Add(c[10])), m.cube(s[11].Add(t[3]).Add(c[11])), k.two)
+	s[12], s[13], s[14], s[15] = mix(m.cube(s[12].Add(t[0]).Add(c[12])), m.cube(s[13].Add(t[1]).Add(c[13])), m.cube(s[14].Add(t[2]).Add(c[14])), m.cube(s[15].Add(t[3]).Add(c[15])), k.two)
 }
 
 func (b *batch) enterPartialRounds() {
@@ -139,35 +140,37 @@ func (b *batch) enterPartialRounds() {
 
 // partialRound applies round r's linear layer and the next round's S-box. Cut
 // there, a round is several short chains of dependent instructions, not one long.
-func (b *batch) partialRound(r int) {
-	k := constants
-	for g := range b {
-		b[g].partialRound(k, &k.partial[r+1], &b[g].pairSums[(r+1)&1], &k.factors[min(r, 1)], shrinks(r))
+func (b *batch) partialRound(k *broadcasts, c *lanes, parity int, factors *[pairCount]lanes, shrink bool) {
+	m, minusP, last := k.modulus(), k.minusP, &b[len(b)-1]
+	for g, u := &b[0], &b[0].pairSums[parity&1]; ; g, u = next(g), next(u) {
+		s := &g.state
+		sum, x := g.rest.Add(g.cubed), g.rest.Sub(g.cubed).Add(*c)
+		twice := sum.Add(sum)
+		s[0], g.cubed = x, m.cube(x)
+
+		s1, s2 := sum.Add(s[1]), s[2].MulAdd(k.two, sum)
+		u3, u4 := u[3].MulAdd(factors[3], twice), u[4].MulAdd(factors[4], twice)
+		if shrink {
+			s2, u3, u4 = reduce(s2, m.inverse, minusP), reduce(u3, m.inverse, minusP), reduce(u4, m.inverse, minusP)
+		}
+		s[1], s[2], u[3], u[4] = s1, s2, u3, u4
+		rest := s1.Add(s2).Add(u3.Add(u4))
+
+		s14 := whole(s[14].MulAdd(k.minusSixteenth, sum), minusP)
+		u0 := whole(u[0].MulAdd(factors[0], twice), minusP)
+		u1 := whole(u[1].MulAdd(factors[1], twice), minusP)
+		u2 := whole(u[2].MulAdd(factors[2], twice), minusP)
+		u5 := u[5].MulAdd(factors[5], twice)
+		s[14], u[0], u[1], u[2], u[5] = s14, u0, u1, u2, reduce(u5, m.inverse, minusP)
+		g.rest = reduce(rest.Add(u5).Add(s14.Add(u0)).Add(u1.Add(u2)), m.inverse, minusP)
+		if g == last {
+			return
+		}
 	}
 }
 
-func (g *group) partialRound(k *broadcasts, c *lanes, u, factors *[pairCount]lanes, shrink bool) {
-	m, minusP, s := k.modulus(), k.minusP, &g.state
-	sum, x := g.rest.Add(g.cubed), g.rest.Sub(g.cubed).Add(*c)
-	twice := sum.Add(sum)
-	s[0], g.cubed = x, m.cube(x)
-
-	s1, s2 := sum.Add(s[1]), s[2].MulAdd(k.two, sum)
-	u3, u4 := u[3].MulAdd(factors[3], twice), u[4].MulAdd(factors[4], twice)
-	if shrink {
-		s2, u3, u4 = reduce(s2, m.inverse, minusP), reduce(u3, m.inverse, minusP), reduce(u4, m.inverse, minusP)
-	}
-	s[1], s[2], u[3], u[4] = s1, s2, u3, u4
-	rest := s1.Add(s2).Add(u3.Add(u4))
-
-	s14 := whole(s[14].MulAdd(k.minusSixteenth, sum), minusP)
-	u0 := whole(u[0].MulAdd(factors[0], twice), minusP)
-	u1 := whole(u[1].MulAdd(factors[1], twice), minusP)
-	u2 := whole(u[2].MulAdd(factors[2], twice), minusP)
-	u5 := u[5].MulAdd(factors[5], twice)
-	s[14], u[0], u[1], u[2], u[5] = s14, u0, u1, u2, reduce(u5, m.inverse, minusP)
-	g.rest = reduce(rest.Add(u5).Add(s14.Add(u0)).Add(u1.Add(u2)), m.inverse, minusP)
-}
+// next returns the same place in the following group.
+func next[T any](p *T) *T { return (*T)(unsafe.Add(unsafe.Pointer(p), unsafe.Sizeof(group{}))) }
 
 func (b *batch) leavePartialRounds() {
 	half, minusP := constants.half, constants.minusP
@@ -178,17 +181,6 @@ func (b *batch) leavePartialRounds() {
 			u := g.pairSums[0][i]
 			a := whole(g.pairSums[1][i].MulAdd(d, u).Mul(half), minusP)
 			g.state[first], g.state[second] = a, u.Sub(a)
-		}
-	}
-}
-
-// feedForward adds the left half of the state to the input.
-func (b *batch) feedForward() {
-	inverse, minusP := constants.inverse, constants.minusP
-	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
-		g := &gs[0]
-		for i := range digestSize {
-			g.input[i] = reduce(g.input[i].Add(g.state[i]).Add(g.sums[i&3]), inverse, minusP)
 		}
 	}
 }

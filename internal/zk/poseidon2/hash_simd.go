@@ -4,6 +4,7 @@ package poseidon2
 
 import (
 	"simd/archsimd"
+	"unsafe"
 
 	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
@@ -17,34 +18,58 @@ const minRows = 8
 
 func worthBatching(rows int) bool { return cpu.AVX512 && rows >= minRows }
 
+// tileRows is how many rows HashRows takes through each eight columns before it
+// moves to the next eight: a page of each column, which the processor prefetches.
+const tileRows = 1024
+
 func hashRowsBatched(out []Digest, iv *Digest, columns [][]field.Elem, offset int) (done int) {
 	if !worthBatching(len(out)) {
 		return 0
 	}
 	var space batchSpace
-	var zero, short column
-	var ivs, digests [digestSize]column
+	var last [1]digests
 	b := aligned[batch](space[:])
-	broadcast(&ivs, iv)
-	for worthBatching(len(out) - done) {
-		rows := min(batchRows, len(out)-done)
-		for i := range ivs {
-			b.load(i, &ivs[i])
+	for len(out)-done >= batchRows {
+		// The states of the rows wait where their results will go.
+		tile := out[done:][:min(len(out)-done, tileRows)/batchRows*batchRows]
+		states := unsafe.Slice((*digests)(unsafe.Pointer(&tile[0])), len(tile)/batchRows)
+		b.hashTile(states, len(tile), iv, columns, offset+done)
+		for i := range states {
+			last[0] = states[i]
+			gather(tile[i*batchRows:][:batchRows], &last[0])
 		}
-		for first := 0; first < len(columns); first += digestSize {
-			for i := range digestSize {
-				src := &zero
-				if first+i < len(columns) {
-					src = window(columns[first+i][offset+done:], rows, &short)
-				}
-				b.load(digestSize+i, src)
-			}
-			b.compress()
-		}
-		b.storeDigests(out[done:][:rows], &digests)
+		done += len(tile)
+	}
+	if rows := len(out) - done; worthBatching(rows) {
+		b.hashTile(last[:], rows, iv, columns, offset+done)
+		gather(out[done:], &last[0])
 		done += rows
 	}
 	return done
+}
+
+func (b *batch) hashTile(states []digests, rows int, iv *Digest, columns [][]field.Elem, offset int) {
+	var zero, short column
+	broadcast(&states[0], iv)
+	for i := range states[1:] {
+		states[i+1] = states[0]
+	}
+	for ; len(columns) > 0; columns = columns[min(digestSize, len(columns)):] {
+		for n := range states {
+			for i := range digestSize {
+				src := &zero
+				if i < len(columns) {
+					src = window(columns[i][offset+n*batchRows:], rows-n*batchRows, &short)
+				}
+				b.load(digestSize+i, src)
+			}
+			for i := range digestSize {
+				b.load(i, &states[n][i])
+			}
+			b.compress(&states[n])
+		}
+	}
+	archsimd.ClearAVXUpperBits()
 }
 
 func compressPairsBatched(parents, children []Digest) (done int) {
@@ -52,7 +77,7 @@ func compressPairsBatched(parents, children []Digest) (done int) {
 		return 0
 	}
 	var space batchSpace
-	var left, right [digestSize]column
+	var left, right digests
 	b := aligned[batch](space[:])
 	for worthBatching(len(parents) - done) {
 		rows := min(batchRows, len(parents)-done)
@@ -64,8 +89,9 @@ func compressPairsBatched(parents, children []Digest) (done int) {
 			b.load(i, &left[i])
 			b.load(digestSize+i, &right[i])
 		}
-		b.compress()
-		b.storeDigests(parents[done:][:rows], &left)
+		b.compress(&left)
+		archsimd.ClearAVXUpperBits()
+		gather(parents[done:][:rows], &left)
 		done += rows
 	}
 	return done
@@ -77,7 +103,7 @@ func skipBadNonces(state *Digest, mask, from, to uint32) uint32 {
 		return from
 	}
 	var space batchSpace
-	var left [digestSize]column
+	var left digests
 	var nonces, first column
 	b := aligned[batch](space[:])
 	broadcast(&left, state)
@@ -91,9 +117,9 @@ func skipBadNonces(state *Digest, mask, from, to uint32) uint32 {
 		}
 		b.load(digestSize, &nonces)
 		b.permute(nil)
-		b.storeState(&first, 0, &constants.zero)
+		b.storeOutput(&first, 0)
 		for row := range first {
-			if first[row].Add(state[0]).Uint32()&mask == 0 {
+			if first[row].Uint32()&mask == 0 {
 				return from + uint32(row)
 			}
 		}
@@ -132,26 +158,21 @@ func window(src []field.Elem, rows int, short *column) *column {
 	return short
 }
 
-func broadcast(dst *[digestSize]column, d *Digest) {
+func broadcast(dst *digests, d *Digest) {
 	for row := range batchRows {
 		scatter(dst, row, d)
 	}
 }
 
-func scatter(dst *[digestSize]column, row int, d *Digest) {
+func scatter(dst *digests, row int, d *Digest) {
 	dst[0][row], dst[1][row], dst[2][row], dst[3][row] = d[0], d[1], d[2], d[3]
 	dst[4][row], dst[5][row], dst[6][row], dst[7][row] = d[4], d[5], d[6], d[7]
 }
 
-// storeDigests sets dst to the left halves of the first rows' inputs.
-func (b *batch) storeDigests(dst []Digest, scratch *[digestSize]column) {
-	for i := range scratch {
-		b.storeInput(&scratch[i], i)
-	}
-	archsimd.ClearAVXUpperBits()
+func gather(dst []Digest, src *digests) {
 	for row := range dst {
 		d := &dst[row]
-		d[0], d[1], d[2], d[3] = scratch[0][row], scratch[1][row], scratch[2][row], scratch[3][row]
-		d[4], d[5], d[6], d[7] = scratch[4][row], scratch[5][row], scratch[6][row], scratch[7][row]
+		d[0], d[1], d[2], d[3] = src[0][row], src[1][row], src[2][row], src[3][row]
+		d[4], d[5], d[6], d[7] = src[4][row], src[5][row], src[6][row], src[7][row]
 	}
 }
