@@ -15,7 +15,6 @@ import (
 // so the work on one pack is a function. And an inlined call costs a NOP unless
 // its line has an instruction of its own, so helpers seldom call helpers.
 type avx512 struct{}
-type avx2 struct{ plain }
 
 type (
 	u32x16 = archsimd.Uint32x16
@@ -53,7 +52,7 @@ func newConstants16() *constants16 {
 	}
 	set(unsafe.Pointer(&k.p), P<<32|P, 0)
 	set(unsafe.Pointer(&k.lowWords), 1<<32-1, 0)
-	set(unsafe.Pointer(&k.evens), 2<<32|0, 4<<32|4)
+	set(unsafe.Pointer(&k.evens), 2<<32, 4<<32|4)
 	set(unsafe.Pointer(&k.odds), 3<<32|1, 4<<32|4)
 	set(unsafe.Pointer(&k.wideP), P, 0)
 	set(unsafe.Pointer(&k.inverse), pInverse, 0)

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/consensys/gnark-crypto/field/koalabear"
+	"github.com/consensys/gnark-crypto/field/koalabear/extensions"
+
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/kerneltest"
 )
@@ -54,12 +57,7 @@ func BenchmarkKernels(b *testing.B) {
 	for _, packs := range []int{4, 32} {
 		for _, call := range calls(packs) {
 			b.Run(fmt.Sprintf("%s/packs=%d", call.name, packs), func(b *testing.B) {
-				kerneltest.EachCPU(b, func(b *testing.B) {
-					for b.Loop() {
-						call.run()
-					}
-					b.ReportMetric(float64(b.Elapsed())/float64(b.N*call.elements), "ns/element")
-				})
+				kerneltest.EachCPU(b, call.measure)
 			})
 		}
 	}
@@ -79,4 +77,28 @@ func BenchmarkExtAdd(b *testing.B) {
 	for b.Loop() {
 		x = x.Add(y)
 	}
+}
+
+func BenchmarkGnark(b *testing.B) {
+	for _, packs := range []int{4, 32} {
+		n := packs * field.Lanes
+		dst, x, y, base := make(extensions.Vector, n), make(extensions.Vector, n), make(extensions.Vector, n), make(koalabear.Vector, n)
+		for _, call := range []call{
+			{"Add", n, func() { dst.Add(x, y) }},
+			{"Mul", n, func() { dst.Mul(x, y) }},
+			{"Scale", n, func() { dst.ScalarMul(x, &y[0]) }},
+			{"Dot", n, func() { x.InnerProduct(y) }},
+			{"DotBase", n, func() { x.InnerProductByElement(base) }},
+			{"Combine", n, func() { dst.MulAccByElement(base, &y[0]) }},
+		} {
+			b.Run(fmt.Sprintf("%s/packs=%d", call.name, packs), call.measure)
+		}
+	}
+}
+
+func (c call) measure(b *testing.B) {
+	for b.Loop() {
+		c.run()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*c.elements), "ns/element")
 }

@@ -167,10 +167,7 @@ func (avx512) combine(dst Vec, columns [][]Elem, offset int, coefs []Ext) {
 				return view[u32x16](columns[min(first+j, len(columns)-1)][offset:])[:len(tile)]
 			}
 			for j := range 4 {
-				c := &zeroExt
-				if first+j < len(coefs) {
-					c = &coefs[first+j]
-				}
+				c := coefficient(coefs, first+j)
 				k[0][j], k[1][j] = archsimd.BroadcastUint64x8(uint64(c[0])), archsimd.BroadcastUint64x8(uint64(c[1]))
 				k[2][j], k[3][j] = archsimd.BroadcastUint64x8(uint64(c[2])), archsimd.BroadcastUint64x8(uint64(c[3]))
 			}
@@ -185,3 +182,11 @@ func (avx512) combine(dst Vec, columns [][]Elem, offset int, coefs []Ext) {
 }
 
 var zeroExt Ext
+
+// coefficient returns coefs[j], or zero past the end.
+func coefficient(coefs []Ext, j int) *Ext {
+	if j < len(coefs) {
+		return &coefs[j]
+	}
+	return &zeroExt
+}

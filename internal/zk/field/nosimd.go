@@ -7,3 +7,7 @@ type (
 	avx512 = plain
 	avx2   = plain
 )
+
+func (plain) addBase(_, _, _ []Elem) int { return 0 }
+func (plain) subBase(_, _, _ []Elem) int { return 0 }
+func (plain) mulBase(_, _, _ []Elem) int { return 0 }

@@ -80,11 +80,8 @@ func (plain) foldBase(dst Vec, src []Elem, r *Ext) {
 	}
 }
 
-// The base kernels finish with a plain loop, for which this leaves everything.
+// The base kernels end with a plain loop, to which these leave everything.
 
-func (plain) addBase(_, _, _ []Elem) int     { return 0 }
-func (plain) subBase(_, _, _ []Elem) int     { return 0 }
-func (plain) mulBase(_, _, _ []Elem) int     { return 0 }
 func (plain) splitBase(_, _, _ []Elem) int   { return 0 }
 func (plain) fromBytes([]Elem, []uint8) int  { return 0 }
 func (plain) fromInt16s([]Elem, []int16) int { return 0 }

@@ -95,22 +95,18 @@ func totals(sum *Ext, a, b, c, d u64x8) {
 
 func (avx512) dot(a, b Vec) (sum Ext) {
 	var c0, c1, c2, c3, c4, c5, c6 u64x8 // the coefficients of X^0 to X^6
-	k, as, bs := k16, view[pack16](a), view[pack16](b)[:len(a)]
-	for i := range 2 * len(as) {
+	k := k16
+	for i := range 2 * len(a) {
 		// Half a pack at a time, or the registers would run out.
-		x := (*[7]u32x8)(unsafe.Add(unsafe.Pointer(&as[i>>1]), i&1*32))
-		y := (*[7]u32x8)(unsafe.Add(unsafe.Pointer(&bs[i>>1]), i&1*32))
-		c0, c1, c2, c3, c4, c5, c6 = dotHalf(x, y, c0, c1, c2, c3, c4, c5, c6)
+		c0, c1, c2, c3, c4, c5, c6 = dotHalf(a.half(i), b.half(i), c0, c1, c2, c3, c4, c5, c6)
 	}
 	totals(&sum, k.shrink(c0).Add(k.shrink(c4).Mul(k.three)), k.shrink(c1).Add(k.shrink(c5).Mul(k.three)),
 		k.shrink(c2).Add(k.shrink(c6).Mul(k.three)), k.shrink(c3))
 	return sum
 }
 
-type u32x8 = archsimd.Uint32x8
-
-// dotHalf accumulates the product of half packs, whose limbs are x[0], x[2], ….
-func dotHalf(x, y *[7]u32x8, c0, c1, c2, c3, c4, c5, c6 u64x8) (_, _, _, _, _, _, _ u64x8) {
+// dotHalf accumulates the product of x and y, keeping each sum below P·2^32.
+func dotHalf(x, y *halfPack, c0, c1, c2, c3, c4, c5, c6 u64x8) (_, _, _, _, _, _, _ u64x8) {
 	k := k16
 	y0, y1, y2, y3 := y[0].ExtendToUint64(), y[2].ExtendToUint64(), y[4].ExtendToUint64(), y[6].ExtendToUint64()
 	u, v := x[0].ExtendToUint64(), x[2].ExtendToUint64()

@@ -6,6 +6,7 @@ import (
 	"simd/archsimd"
 	"unsafe"
 
+	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 
@@ -28,15 +29,20 @@ import (
 //
 // The rows of the external matrix sum to 35, and its inputs are below 2^31.1, so
 // no S-box sees more than 2^36.4. For the partial rounds, see pairs.
-type batch [batchRows / groupRows]group
+type batch [batchRows / 8]group[f64x8]
 
-const (
-	groupRows = 8
-	batchRows = 32
+const batchRows = 32
+
+type (
+	f64x8 = archsimd.Float64x8
+	f64x4 = archsimd.Float64x4
 )
 
-// lanes holds one value for each row of a group.
-type lanes = archsimd.Float64x8
+// The same memory, as the steps for each instruction set see it.
+type (
+	batch8 [batchRows / 8]group[f64x8]
+	batch4 [batchRows / 4]group[f64x4]
+)
 
 // column holds one element for each row of a batch.
 type column = [batchRows]field.Elem
@@ -44,7 +50,8 @@ type column = [batchRows]field.Elem
 // digests holds a digest for each row of a batch.
 type digests = [digestSize]column
 
-type group struct {
+// group is as many rows as a vector has lanes.
+type group[lanes any] struct {
 	input [Width]lanes
 
 	// Element i of the state is state[i] + sums[i%4]: the external layer's last
@@ -81,9 +88,9 @@ const pairCount = 6
 func shrinks(round int) bool { return round%7 == 4 || round%7 == 5 }
 
 // broadcasts holds each constant in every lane, ready to be an operand.
-type broadcasts struct {
+type broadcasts[lanes any] struct {
 	inverse, magic, oneMinusP, magicP, minusP lanes
-	two, half, minusSixteenth                 lanes
+	two, three, fifteen, half, minusSixteenth lanes
 	toMontgomery, fromMontgomery, zero        lanes
 
 	factors [2][pairCount]lanes // d, then d²
@@ -91,14 +98,15 @@ type broadcasts struct {
 	partial [PartialRounds + 1]lanes // the last is zero
 }
 
-var constants = newBroadcasts()
+var k8, k4 = newBroadcasts[f64x8](), newBroadcasts[f64x4]()
 
-func newBroadcasts() *broadcasts {
-	k := aligned[broadcasts](make([]byte, unsafe.Sizeof(broadcasts{})+cacheLine))
+func newBroadcasts[lanes any]() *broadcasts[lanes] {
+	k := aligned[broadcasts[lanes]](make([]byte, unsafe.Sizeof(broadcasts[lanes]{})+cacheLine))
 	// No vector instructions: this runs on every processor.
 	set := func(l *lanes, x float64) {
-		for i := range groupRows {
-			(*[groupRows]float64)(unsafe.Pointer(l))[i] = x
+		values := unsafe.Slice((*float64)(unsafe.Pointer(l)), unsafe.Sizeof(*l)/8)
+		for i := range values {
+			values[i] = x
 		}
 	}
 	const magic = 3 << 51
@@ -108,6 +116,8 @@ func newBroadcasts() *broadcasts {
 	set(&k.magicP, magic*field.P)
 	set(&k.minusP, -field.P)
 	set(&k.two, 2)
+	set(&k.three, 3)
+	set(&k.fifteen, 15)
 	set(&k.half, 0.5)
 	set(&k.minusSixteenth, -1.0/16)
 	set(&k.toMontgomery, 1<<32%field.P)
@@ -138,30 +148,31 @@ func aligned[T any](space []byte) *T {
 	return (*T)(unsafe.Pointer(&space[-uintptr(unsafe.Pointer(&space[0]))%cacheLine]))
 }
 
-// permute sets the state to the permutation of the input. If sboxes is not nil,
+// load sets element i of the input.
+func (b *batch) load(i int, src *column) {
+	if cpu.AVX512 {
+		(*batch8)(b).load(i, src)
+	} else {
+		(*batch4)(unsafe.Pointer(b)).load(i, src)
+	}
+}
+
+// permute sets the state to the permutation of the input. Unless sboxes is nil,
 // it stores the input of S-box i in sboxes[i].
-func (b *batch) permute(sboxes *[SBoxes]*column) {
-	k, n := constants, 0
-	b.mixInput()
-	for r := range FullRounds {
-		if r == FullRounds/2 {
-			b.enterPartialRounds()
-			for r := range PartialRounds {
-				if sboxes != nil {
-					b.storeState(sboxes[n], 0, &k.zero)
-					n++
-				}
-				b.partialRound(k, &k.partial[r+1], r+1, &k.factors[min(r, 1)], shrinks(r))
-			}
-			b.leavePartialRounds()
-		}
-		if sboxes != nil {
-			for i := range Width {
-				b.storeState(sboxes[n], i, &k.full[r][i])
-				n++
-			}
-		}
-		b.fullRound(&k.full[r])
+func (b *batch) permute(sboxes []*column) {
+	if cpu.AVX512 {
+		(*batch8)(b).permute(sboxes)
+	} else {
+		(*batch4)(unsafe.Pointer(b)).permute(sboxes)
+	}
+}
+
+// storeOutput sets dst to element i of the state, plus that of the input.
+func (b *batch) storeOutput(dst *column, i int) {
+	if cpu.AVX512 {
+		(*batch8)(b).storeOutput(dst, i)
+	} else {
+		(*batch4)(unsafe.Pointer(b)).storeOutput(dst, i)
 	}
 }
 

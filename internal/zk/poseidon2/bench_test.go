@@ -3,6 +3,9 @@ package poseidon2_test
 import (
 	"testing"
 
+	"github.com/consensys/gnark-crypto/field/koalabear"
+	gnark "github.com/consensys/gnark-crypto/field/koalabear/poseidon2"
+
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/kerneltest"
 	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
@@ -54,4 +57,22 @@ func BenchmarkTrace(b *testing.B) {
 	in := (*[poseidon2.Width][]field.Elem)(src.Columns(poseidon2.Width, benchRows))
 	sboxes := (*[poseidon2.SBoxes][]field.Elem)(src.Columns(poseidon2.SBoxes, benchRows))
 	measure(b, benchRows, func() { poseidon2.Trace(sboxes, in) })
+}
+
+// gnark-crypto's assembly is for its own instance, with 6 full and 21 partial
+// rounds: 117 S-boxes to our 148.
+func BenchmarkGnark(b *testing.B) {
+	const width = 512
+	h, matrix, out := gnark.NewPermutation(16, 6, 21), make([]koalabear.Element, 16*width), make([][8]koalabear.Element, 16)
+	b.Run("single", func(b *testing.B) {
+		for b.Loop() {
+			_ = h.Permutation(matrix[:16]) // fails only on a wrong length
+		}
+	})
+	b.Run("rows", func(b *testing.B) {
+		for b.Loop() {
+			h.Compressx16Columns(matrix, width, out)
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(out)*width/8), "ns/perm")
+	})
 }

@@ -13,10 +13,10 @@ import (
 // Each function here does as much of a kernel's work as suits a batch, from the
 // start, and returns where the plain twin should take over.
 
-// minRows is the fewest rows for which a whole batch beats the plain twin.
+// minRows is the fewest rows for which a whole batch beats one row at a time.
 const minRows = 8
 
-func worthBatching(rows int) bool { return cpu.AVX512 && rows >= minRows }
+func worthBatching(rows int) bool { return cpu.AVX2 && rows >= minRows }
 
 // tileRows is how many rows HashRows takes through each eight columns before it
 // moves to the next eight: a page of each column, which the processor prefetches.
@@ -141,7 +141,7 @@ func traceBatched(sboxes *[SBoxes][]field.Elem, in *[Width][]field.Elem) (done i
 		for i := range dst {
 			dst[i] = (*column)(sboxes[i][done:])
 		}
-		b.permute(&dst)
+		b.permute(dst[:])
 	}
 	archsimd.ClearAVXUpperBits()
 	return done

@@ -4,6 +4,12 @@ import "github.com/sliceproof/sliceproof/internal/zk/field"
 
 // Permute applies the permutation to state.
 func Permute(state *[Width]field.Elem) {
+	if !permuteVector(state) {
+		permutePlain(state)
+	}
+}
+
+func permutePlain(state *[Width]field.Elem) {
 	var s loose
 	for i, x := range state {
 		s[i] = int64(x)

@@ -7,7 +7,6 @@ import (
 	"simd/archsimd"
 	"unsafe"
 
-	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 
@@ -16,39 +15,18 @@ type (
 	u64x8  = archsimd.Uint64x8
 )
 
-const pInverse = 1<<31 + 1<<24 + 1 // 1/P mod 2^32
-
-// evaluateVector sets values to what evaluatePlain makes of f, or returns false.
-func evaluateVector(values, f []field.Elem, block int, twiddles []field.Elem) bool {
-	if !cpu.AVX512 || len(f) < 32 {
-		return false
-	}
-	evaluate16(view[u32x16](values), view[u32x16](f), block, twiddles)
-	archsimd.ClearAVXUpperBits()
-	return true
-}
-
-// view reinterprets the start of s as whole Ts, which are no smaller than an S.
-func view[T, S any](s []S) []T {
-	var t T
-	n := uintptr(len(s)) / (unsafe.Sizeof(t) / unsafe.Sizeof(s[0]))
-	return (*(*[]T)(unsafe.Pointer(&s)))[:n:n]
-}
-
-// cachedVectors is a length that fits the first-level cache with room to spare.
-const cachedVectors = 128
-
 // evaluate16 goes depth first, so that all but the top layers work in cache.
 func evaluate16(dst, src []u32x16, block int, twiddles []field.Elem) {
 	n := len(dst)
-	if n == 2 {
+	switch {
+	case n == 2:
 		dst[0], dst[1] = src[0], src[1]
-	} else if bits.TrailingZeros(uint(n))%2 == 0 {
+	case bits.TrailingZeros(uint(n))%2 == 0:
 		oneLayer16(dst, src, twiddles[block])
 		evaluate16(dst[:n/2], dst[:n/2], 2*block, twiddles)
 		evaluate16(dst[n/2:], dst[n/2:], 2*block+1, twiddles)
 		return
-	} else if n > cachedVectors {
+	case n > cachedVectors:
 		twoLayers16(dst, src, n, block, twiddles)
 		for i := range 4 {
 			quarter := dst[i*n/4:][:n/4]

@@ -10,3 +10,4 @@ func hashRowsBatched([]Digest, *Digest, [][]field.Elem, int) int   { return 0 }
 func compressPairsBatched(_, _ []Digest) int                       { return 0 }
 func skipBadNonces(_ *Digest, _, from, _ uint32) uint32            { return from }
 func traceBatched(*[SBoxes][]field.Elem, *[Width][]field.Elem) int { return 0 }
+func permuteVector(*[Width]field.Elem) bool                        { return false }

@@ -1,0 +1,218 @@
+//go:build goexperiment.simd && amd64
+
+package poseidon2
+
+import (
+	"simd/archsimd"
+	"unsafe"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+)
+
+// The steps of a batch, for AVX2. They follow those for AVX-512 line by line:
+// generic code cannot inline vector methods.
+
+func (b *batch4) permute(sboxes []*column) {
+	b.mixInput()
+	for r := range FullRounds {
+		if r == FullRounds/2 {
+			sboxes = b.partialRounds(sboxes)
+		}
+		if len(sboxes) > 0 {
+			for i := range Width {
+				b.storeState(sboxes[i], i, &k4.full[r][i])
+			}
+			sboxes = sboxes[Width:]
+		}
+		b.fullRound(&k4.full[r])
+	}
+}
+
+// partialRounds returns the columns of sboxes that it did not fill.
+func (b *batch4) partialRounds(sboxes []*column) []*column {
+	k := k4
+	b.enterPartialRounds()
+	for r := range PartialRounds {
+		if len(sboxes) > 0 {
+			b.storeState(sboxes[0], 0, &k.zero)
+			sboxes = sboxes[1:]
+		}
+		b.partialRound(k, &k.partial[r+1], r+1, &k.factors[min(r, 1)], shrinks(r))
+	}
+	b.leavePartialRounds()
+	return sboxes
+}
+
+type modulus4 struct{ inverse, magic, oneMinusP, magicP f64x4 }
+
+func newModulus4(k *broadcasts[f64x4]) modulus4 {
+	return modulus4{k.inverse, k.magic, k.oneMinusP, k.magicP}
+}
+
+func (m modulus4) mul(a, b, aOverP f64x4) f64x4 {
+	q := aOverP.MulAdd(b, m.magic)
+	return a.MulAdd(b, q.MulAdd(m.oneMinusP, m.magicP)).Sub(q)
+}
+
+// cube is mul twice.
+func (m modulus4) cube(x f64x4) f64x4 {
+	overP := x.Mul(m.inverse)
+	q := overP.MulAdd(x, m.magic)
+	square := x.MulAdd(x, q.MulAdd(m.oneMinusP, m.magicP)).Sub(q)
+	q = overP.MulAdd(square, m.magic)
+	return x.MulAdd(square, q.MulAdd(m.oneMinusP, m.magicP)).Sub(q)
+}
+
+func reduce4(x, inverse, minusP f64x4) f64x4 {
+	return x.Mul(inverse).RoundToEven().MulAdd(minusP, x)
+}
+
+func whole4(x, minusP f64x4) f64x4 {
+	return x.Sub(x.RoundToEven()).MulAdd(minusP, x)
+}
+
+// mix4 multiplies by circ(2, 3, 1, 1).
+func mix4(a, b, c, d, two f64x4) (_, _, _, _ f64x4) {
+	ab, cd := a.Add(b), c.Add(d)
+	all := ab.Add(cd)
+	b, d = all.Add(b), all.Add(d)
+	return b.Add(ab), c.MulAdd(two, b), d.Add(cd), a.MulAdd(two, d)
+}
+
+func words4(c *column, g int) *archsimd.Uint32x4 {
+	return (*archsimd.Uint32x4)(unsafe.Pointer(&c[g*4]))
+}
+
+func (b *batch4) load(i int, src *column) {
+	scale, minusP := k4.fromMontgomery, k4.minusP
+	for g := range b {
+		b[g].input[i] = whole4(words4(src, g).AsInt32x4().ConvertToFloat64().Mul(scale), minusP)
+	}
+}
+
+// montgomery returns the words of field.Elem. r is 2^32 mod P.
+func (m modulus4) montgomery(x, r f64x4, p archsimd.Uint32x4) archsimd.Uint32x4 {
+	signed := m.mul(x, r, x.Mul(m.inverse)).ConvertToInt32().AsUint32x4()
+	return signed.Min(signed.Add(p))
+}
+
+func (b *batch4) storeOutput(dst *column, i int) {
+	m, r, p := newModulus4(k4), k4.toMontgomery, archsimd.BroadcastUint32x4(field.P)
+	for g := range b {
+		*words4(dst, g) = m.montgomery(b[g].state[i].Add(b[g].sums[i&3]).Add(b[g].input[i]), r, p)
+	}
+}
+
+// storeState sets dst to element i of the state, plus c.
+func (b *batch4) storeState(dst *column, i int, c *f64x4) {
+	m, r, p := newModulus4(k4), k4.toMontgomery, archsimd.BroadcastUint32x4(field.P)
+	for g := range b {
+		*words4(dst, g) = m.montgomery(b[g].state[i].Add(b[g].sums[i&3]).Add(*c), r, p)
+	}
+}
+
+// mixInput sets the state to the external layer of the input.
+func (b *batch4) mixInput() {
+	two := k4.two
+	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
+		s, x := &gs[0].state, &gs[0].input
+		s[0], s[1], s[2], s[3] = mix4(x[0], x[1], x[2], x[3], two)
+		s[4], s[5], s[6], s[7] = mix4(x[4], x[5], x[6], x[7], two)
+		s[8], s[9], s[10], s[11] = mix4(x[8], x[9], x[10], x[11], two)
+		s[12], s[13], s[14], s[15] = mix4(x[12], x[13], x[14], x[15], two)
+	}
+	b.sumBlocks()
+}
+
+func (b *batch4) sumBlocks() {
+	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
+		s, sums := &gs[0].state, &gs[0].sums
+		sums[0] = s[0].Add(s[4]).Add(s[8]).Add(s[12])
+		sums[1] = s[1].Add(s[5]).Add(s[9]).Add(s[13])
+		sums[2] = s[2].Add(s[6]).Add(s[10]).Add(s[14])
+		sums[3] = s[3].Add(s[7]).Add(s[11]).Add(s[15])
+	}
+}
+
+func (b *batch4) fullRound(c *[Width]f64x4) {
+	for g := range b {
+		cubeAndMix4(&b[g], k4, c)
+	}
+	b.sumBlocks()
+}
+
+func cubeAndMix4(g *group[f64x4], k *broadcasts[f64x4], c *[Width]f64x4) {
+	m, s, t := newModulus4(k), &g.state, &g.sums
+	s[0], s[1], s[2], s[3] = mix4(m.cube(s[0].Add(t[0]).Add(c[0])), m.cube(s[1].Add(t[1]).Add(c[1])), m.cube(s[2].Add(t[2]).Add(c[2])), m.cube(s[3].Add(t[3]).Add(c[3])), k.two)
+	s[4], s[5], s[6], s[7] = mix4(m.cube(s[4].Add(t[0]).Add(c[4])), m.cube(s[5].Add(t[1]).Add(c[5])), m.cube(s[6].Add(t[2]).Add(c[6])), m.cube(s[7].Add(t[3]).Add(c[7])), k.two)
+	s[8], s[9], s[10], s[11] = mix4(m.cube(s[8].Add(t[0]).Add(c[8])), m.cube(s[9].Add(t[1]).Add(c[9])), m.cube(s[10].Add(t[2]).Add(c[10])), m.cube(s[11].Add(t[3]).Add(c[11])), k.two)
+	s[12], s[13], s[14], s[15] = mix4(m.cube(s[12].Add(t[0]).Add(c[12])), m.cube(s[13].Add(t[1]).Add(c[13])), m.cube(s[14].Add(t[2]).Add(c[14])), m.cube(s[15].Add(t[3]).Add(c[15])), k.two)
+}
+
+func (b *batch4) enterPartialRounds() {
+	k := k4
+	m := newModulus4(k)
+	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
+		g := &gs[0]
+		s := &g.state
+		s[0] = s[0].Add(g.sums[0]).Add(k.partial[0])
+		g.cubed = m.cube(s[0])
+		s[1], s[2], s[14] = s[1].Add(g.sums[1]), s[2].Add(g.sums[2]), s[14].Add(g.sums[2])
+		rest := s[1].Add(s[2]).Add(s[14])
+		for i := range pairs {
+			a, b := pairs[i].a&15, pairs[i].b&15
+			x, y := s[a].Add(g.sums[a&3]), s[b].Add(g.sums[b&3])
+			u := x.Add(y)
+			g.pairSums[0][i], g.pairSums[1][i], rest = u, x.Sub(y), rest.Add(u)
+		}
+		g.rest = reduce4(rest, m.inverse, k.minusP)
+		g.sums[0], g.sums[1], g.sums[2], g.sums[3] = k.zero, k.zero, k.zero, k.zero
+	}
+}
+
+// partialRound applies one round's linear layer and the next round's S-box. Cut
+// there, a round is several short chains of dependent instructions, not one long.
+func (b *batch4) partialRound(k *broadcasts[f64x4], c *f64x4, parity int, factors *[pairCount]f64x4, shrink bool) {
+	m, minusP, last := newModulus4(k), k.minusP, &b[len(b)-1]
+	for g, u := &b[0], &b[0].pairSums[parity&1]; ; g, u = next4(g), next4(u) {
+		s := &g.state
+		sum, x := g.rest.Add(g.cubed), g.rest.Sub(g.cubed).Add(*c)
+		twice := sum.Add(sum)
+		s[0], g.cubed = x, m.cube(x)
+
+		s1, s2 := sum.Add(s[1]), s[2].MulAdd(k.two, sum)
+		u3, u4 := u[3].MulAdd(factors[3], twice), u[4].MulAdd(factors[4], twice)
+		if shrink {
+			s2, u3, u4 = reduce4(s2, m.inverse, minusP), reduce4(u3, m.inverse, minusP), reduce4(u4, m.inverse, minusP)
+		}
+		s[1], s[2], u[3], u[4] = s1, s2, u3, u4
+		rest := s1.Add(s2).Add(u3.Add(u4))
+
+		s14 := whole4(s[14].MulAdd(k.minusSixteenth, sum), minusP)
+		u0 := whole4(u[0].MulAdd(factors[0], twice), minusP)
+		u1 := whole4(u[1].MulAdd(factors[1], twice), minusP)
+		u2 := whole4(u[2].MulAdd(factors[2], twice), minusP)
+		u5 := u[5].MulAdd(factors[5], twice)
+		s[14], u[0], u[1], u[2], u[5] = s14, u0, u1, u2, reduce4(u5, m.inverse, minusP)
+		g.rest = reduce4(rest.Add(u5).Add(s14.Add(u0)).Add(u1.Add(u2)), m.inverse, minusP)
+		if g == last {
+			return
+		}
+	}
+}
+
+// next4 returns the same place in the following group.
+func next4[T any](p *T) *T { return (*T)(unsafe.Add(unsafe.Pointer(p), unsafe.Sizeof(group[f64x4]{}))) }
+
+func (b *batch4) leavePartialRounds() {
+	half, minusP := k4.half, k4.minusP
+	for i := range pairs {
+		first, second, d := pairs[i].a&15, pairs[i].b&15, k4.factors[0][i]
+		for gs := b[:]; len(gs) > 0; gs = gs[1:] {
+			g := &gs[0]
+			u := g.pairSums[0][i]
+			a := whole4(g.pairSums[1][i].MulAdd(d, u).Mul(half), minusP)
+			g.state[first], g.state[second] = a, u.Sub(a)
+		}
+	}
+}

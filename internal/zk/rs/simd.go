@@ -1,0 +1,37 @@
+//go:build goexperiment.simd && amd64
+
+package rs
+
+import (
+	"simd/archsimd"
+	"unsafe"
+
+	"github.com/sliceproof/sliceproof/internal/zk/cpu"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+)
+
+const pInverse = 1<<31 + 1<<24 + 1 // 1/P mod 2^32
+
+// evaluateVector sets values to what evaluatePlain makes of f, or returns false.
+func evaluateVector(values, f []field.Elem, block int, twiddles []field.Elem) bool {
+	switch {
+	case !cpu.AVX2 || len(f) < 32:
+		return false
+	case cpu.AVX512:
+		evaluate16(view[u32x16](values), view[u32x16](f), block, twiddles)
+	default:
+		evaluate8(view[u32x8](values), view[u32x8](f), block, twiddles)
+	}
+	archsimd.ClearAVXUpperBits()
+	return true
+}
+
+// view reinterprets the start of s as whole Ts, which are no smaller than an S.
+func view[T, S any](s []S) []T {
+	var t T
+	n := uintptr(len(s)) / (unsafe.Sizeof(t) / unsafe.Sizeof(s[0]))
+	return (*(*[]T)(unsafe.Pointer(&s)))[:n:n]
+}
+
+// cachedVectors is a length that fits the first-level cache with room to spare.
+const cachedVectors = 128
