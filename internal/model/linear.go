@@ -14,6 +14,7 @@ import (
 // A linear is a matrix product that the graph has yet to quantize. Channel c's
 // value is its accumulator times scales[c].
 type linear struct {
+	node    string
 	in      []TensorID
 	weights []int16 // as in Dense
 	bias    []int64 // as in Dense, but not yet known to fit
@@ -128,7 +129,7 @@ func (im *importer) multiply(n *onnx.Node, left, right value) (*activation, erro
 		return nil, errors.New("it is too wide, or its alpha is not a number")
 	}
 
-	l := &linear{in: x.tensors(), weights: readWeights(w, fanIn, width, outputAxis), bias: make([]int64, width), scales: make([]float32, width)}
+	l := &linear{node: im.node, in: x.tensors(), weights: readWeights(w, fanIn, width, outputAxis), bias: make([]int64, width), scales: make([]float32, width)}
 	if math.Signbit(float64(alpha)) { // keeps the steps ascending
 		alpha = -alpha
 		for i, weight := range l.weights {
@@ -242,36 +243,50 @@ func (im *importer) lowerLinear(e *expr, q quantization) (TensorID, error) {
 	l := cmp.Or(plain, p.sources[0].linear)
 
 	d := &Dense{FanIn: len(l.weights) / e.width, Weights: l.weights, Bias: make([]int32, e.width)}
-	if plain != nil {
-		d.multipliers, d.zero = make([]float32, e.width), q.zero
-		if !clamps.isIdentity() {
-			d.after = clamps
-		}
-	} else {
+	if plain == nil {
 		d.listed = make([][]Step, e.width)
+	} else if d.multipliers, d.zero = make([]float32, e.width), q.zero; !clamps.isIdentity() {
+		d.after = clamps
 	}
-	errs := make([]error, e.width)
+	errs, dead := make([]error, e.width), make([]bool, e.width)
 	parallel.For(e.width, func(c int) {
 		lo, hi := reach(d.row(c), l.bias[c])
-		d.Bias[c] = int32(l.bias[c])
+		multiplier := l.scales[c] / q.scale
 		switch {
-		case max(-lo, hi) > MaxAccumulator || hi-lo > MaxSpread:
-			errs[c] = fmt.Errorf("the product's channel %d can accumulate from %d to %d, which could overflow (the limits are ±2^31, and 2^28 apart): "+
-				"use fewer inputs, smaller weights (reduce_range=True) or a smaller bias", c, lo, hi)
-		case !isFinite(l.scales[c] / q.scale):
+		case !isFinite(multiplier):
 			errs[c] = errors.New("its scales overflow float32: check the model's calibration")
+		case plain != nil && float32(max(-lo, hi, 1<<31))*multiplier <= 0.5:
+			// Weight decay leaves units whose scale is so small that their bias fills
+			// an int32. No accumulator moves them, wrapped or not.
+			dead[c] = true
+		case max(-lo, hi) > MaxAccumulator || hi-lo > MaxSpread:
+			errs[c] = fmt.Errorf("channel %d of %.80q can accumulate from %d to %d, which could overflow (the limits are ±2^31, and 2^28 apart): "+
+				"use fewer inputs, smaller weights (reduce_range=True) or a smaller bias", c, l.node, lo, hi)
 		case plain != nil:
-			d.multipliers[c] = l.scales[c] / q.scale
+			d.Bias[c], d.multipliers[c] = int32(l.bias[c]), multiplier
 		default:
+			d.Bias[c] = int32(l.bias[c])
 			d.listed[c], errs[c] = p.steps(c, int32(lo), int32(hi), q)
 		}
 	})
 	if err := cmp.Or(errs...); err != nil {
 		return 0, err
 	}
+	if slices.Contains(dead, true) {
+		d.Weights = slices.Clone(d.Weights) // which other functions of the product share
+		for c := range dead {
+			if dead[c] {
+				clear(d.row(c))
+			}
+		}
+	}
 	t, err := im.emitDense(l.in, d)
+	if err != nil {
+		return 0, err
+	}
+	im.model.Ops[len(im.model.Ops)-1].Name = l.node
 	im.unbiased[t] = plain != nil && !l.biased
-	return t, err
+	return t, nil
 }
 
 // emitDense emits a Dense, with the weights summed of any tensor that it reads twice.

@@ -61,7 +61,7 @@ func TestLargeIsTheModelOfTheFigures(t *testing.T) {
 // A change here changes model commitments that users may have written down.
 func TestBytesAndDigestArePinned(t *testing.T) {
 	got := fmt.Sprintf("%x %x", sha256.Sum256(Generate(Demo)), load(t, Demo).Digest())
-	const want = "f211ba01004644568e313f615e8a207c0554bbac4e31da9d29fc6217b2c10a57 1d04726576574f01534660d42204e959c4432dcd62f8760864090d9e8697f380"
+	const want = "f211ba01004644568e313f615e8a207c0554bbac4e31da9d29fc6217b2c10a57 64cc716b160601160e813b7fe220fb4fdef78328619182f69bb841773cd9f296"
 	if got != want {
 		t.Errorf("got %s", got)
 	}

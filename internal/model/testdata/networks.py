@@ -151,7 +151,16 @@ def float_tail(n):
     return n.model(n("Tanh", n.gemm(n.input(9), 9, 4)))
 
 
-FLOAT = {f.__name__: f for f in (with_matmul, residual, skip_from_input, narrow, gemm_attributes, gemm_beta, towers, gated, float_tail)}
+def dead_units(n):
+    """Has units whose weights have decayed to nearly nothing, as trained networks do."""
+    weights = n.weights(20, 12) * f32([1, 1, 1, 1, 1, 1, 1e-4, 1e-12, 1e-20, 1e-30, 1e-38, 0])
+    return n.model(n.gemm(n("Relu", n("Gemm", n.input(20), weights, n.vector(12))), 12, 3))
+
+
+FLOAT = {
+    f.__name__: f
+    for f in (with_matmul, residual, skip_from_input, narrow, gemm_attributes, gemm_beta, towers, gated, float_tail, dead_units)
+}
 FLOAT |= {name: perceptron(activation) for name, activation in ACTIVATIONS.items()}
 
 # What follows is quantized by hand.
