@@ -77,8 +77,9 @@ func (c Code) foldBits(logRows, folds int) float64 {
 	n := math.Ldexp(1, logRows+c.LogRate)
 	bad := n
 	if c.Johnson > 0 {
-		// The theorem's ρ is degree over length.
-		m, rho := float64(c.Johnson)+0.5, c.rate()-1/n
+		// The theorem's ρ is degree over length, and its m is √ρ/η for a gap of η to
+		// the Johnson bound: twice that of Theorem 1.5, which is not mutual.
+		m, rho := 2*float64(c.Johnson)+0.5, c.rate()-1/n
 		bad = (2*math.Pow(m, 5)+3*m*rho)/(3*math.Pow(rho, 1.5))*n + m/math.Sqrt(rho)
 	}
 	return FieldBits - math.Log2(float64(max(1, folds))*(bad+2*math.Exp2(c.ListBits())))
