@@ -50,6 +50,7 @@ func TestInferWaitsForTheResult(t *testing.T) {
 	g.call(alice, infer, body, headerLength, length).is(200, `"outputs":[{"name":"z","shape":[1,1],"datatype":"INT8","data":[-3]}]`)
 	nested := `{"id":"a","inputs":[{"name":"x","shape":[1,2],"datatype":"FP32","data":[[0.1, 2]]}]}`
 	g.call(alice, infer, nested).is(200, `"data":[2]`)
+	g.call(alice, infer, nested, headerLength, "20").is(200, `"data":[2]`)
 	g.call(alice, infer, gzipped(nested), "Content-Encoding", "gzip").is(200, `"data":[2]`)
 	g.call(alice, "PUT /v1/requests/a", claim("0.1, 2")).is(200)
 }

@@ -46,7 +46,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	})
 	g := newGateway(config, stores, embedded{candidate}, registry, log)
 
-	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline)
+	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.serve(ctx, public, secure) })
 	group.Go(func() error { return credentials.Serve(ctx, private, candidate.Handler()) })

@@ -51,10 +51,15 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 	var tail []byte
 	if jsonLength != "" {
 		n, err := strconv.Atoi(jsonLength)
-		if err != nil || n < 0 || n > len(body) {
-			return nil, nil, fmt.Errorf("%s: must be a length within the body", headerLength)
+		switch {
+		case err == nil && n >= 0 && n <= len(body) && json.Valid(body[:n]):
+			body, tail = body[:n], body[n:]
+		case json.Valid(body):
+			// tritonclient writes the header into its caller's dictionary, where it
+			// stays for a later call that has no binary tensors.
+		default:
+			return nil, nil, fmt.Errorf("%s: must be the length of the JSON that begins the body", headerLength)
 		}
-		body, tail = body[:n], body[n:]
 	}
 	if err := checkObjects(body); err != nil {
 		return nil, nil, err
