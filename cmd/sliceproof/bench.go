@@ -97,7 +97,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 	}
 
 	began := time.Now()
-	card, err := publish(ctx, con, admin, benchModel, onnx, m, c.Slices)
+	card, err := modelFile{c.Model, c.Slices}.publish(ctx, con, admin, benchModel, onnx, m)
 	if err == nil {
 		err = admin.Activate(ctx, benchModel, card.Commitment())
 	}

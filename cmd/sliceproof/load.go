@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -56,7 +55,7 @@ func (c *loadCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	versions, err := c.versions(ctx, o)
+	versions, err := c.versions(ctx, con, o)
 	if err != nil {
 		return clientError(err)
 	}
@@ -69,7 +68,7 @@ func (c *loadCmd) Run(ctx context.Context, con *console) error {
 }
 
 // versions finds the published versions whose cards carry the files' digests.
-func (c *loadCmd) versions(ctx context.Context, o *operator) (map[receipt.Digest]*model.Model, error) {
+func (c *loadCmd) versions(ctx context.Context, con *console, o *operator) (map[receipt.Digest]*model.Model, error) {
 	admin, err := o.connect(operatorPatience)
 	if err != nil {
 		return nil, err
@@ -85,13 +84,9 @@ func (c *loadCmd) versions(ctx context.Context, o *operator) (map[receipt.Digest
 	}
 	versions := map[receipt.Digest]*model.Model{}
 	for _, file := range c.Files {
-		onnx, err := os.ReadFile(file)
+		_, m, err := modelFile{File: file, Slices: 1}.load(con)
 		if err != nil {
 			return nil, err
-		}
-		m, err := model.Import(onnx)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", file, err)
 		}
 		digest, found := m.Digest(), false
 		for _, commitment := range models[named].Versions {

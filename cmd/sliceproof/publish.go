@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -19,17 +17,13 @@ func init() {
 }
 
 type publishCmd struct {
-	File   string `arg:"" help:"A quantized ONNX model."`
-	Name   string `required:"" help:"The name that requests will use."`
-	Slices int    `required:"" placeholder:"N" help:"How many slices to cut it into, or one a layer if it has fewer layers."`
+	modelFile
+	Name string `required:"" help:"The name that requests will use."`
 	clusterDir
 	Activate bool `help:"Also make it the active version."`
 }
 
 func (c *publishCmd) Validate() error {
-	if c.Slices < 1 {
-		return errors.New("--slices must be at least 1")
-	}
 	if c.Name != "" && receipt.CheckID(c.Name) != nil {
 		return errors.New("--name must be 1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit")
 	}
@@ -41,19 +35,15 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	onnx, err := os.ReadFile(c.File)
+	onnx, m, err := c.load(con)
 	if err != nil {
 		return err
-	}
-	m, err := model.Import(onnx)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	// Before the minutes of compiling, not after them.
 	if _, err := admin.Status(ctx); err != nil {
 		return clientError(err)
 	}
-	card, err := publish(ctx, con, admin, c.Name, onnx, m, c.Slices)
+	card, err := c.publish(ctx, con, admin, c.Name, onnx, m)
 	if err != nil {
 		return clientError(err)
 	}
@@ -64,21 +54,22 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 		}
 		state = "published and active"
 	}
-	con.result(map[string]any{"name": c.Name, "commitment": commitment, "slices": card.Slices, "active": c.Activate},
-		"%s %v is %s", c.Name, commitment, state)
+	con.result(struct {
+		cardSummary
+		Name   string `json:"name"`
+		Active bool   `json:"active"`
+	}{summarize(card), c.Name, c.Activate}, "%s %v is %s", c.Name, commitment, state)
 	return nil
 }
 
 // publish compiles here, so that the commitment is the publisher's own and not a
 // gateway's word.
-func publish(ctx context.Context, con *console, admin *client.Client, name string, onnx []byte, m *model.Model, slices int) (*receipt.Card, error) {
-	bar := con.bar("compiling")
-	manifest, err := proof.Compile(ctx, m, slices, bar.Set)
-	bar.Close()
+func (f modelFile) publish(ctx context.Context, con *console, admin *client.Client, name string, onnx []byte, m *model.Model) (*receipt.Card, error) {
+	manifest, err := f.compile(ctx, con, m)
 	if err != nil {
 		return nil, err
 	}
-	con.note("uploading %.1f MB, and proving a trial batch", float64(len(onnx))/1e6)
+	con.note("uploading, and proving a trial batch")
 	card := manifest.Card()
 	published, err := admin.Publish(ctx, name, manifest.Bytes(), onnx)
 	if err == nil && published != card.Commitment() {
