@@ -3,10 +3,13 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build test lint clean
+.PHONY: build demo test lint clean
 
 build:
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
+
+demo: build
+	@examples/demo.sh
 
 test: lint .venv/installed
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m ./...
