@@ -1,0 +1,34 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/load"
+)
+
+func TestDemo(t *testing.T) {
+	t.Parallel()
+	demo := exec.Command("../examples/demo.sh")
+	demo.Env = append(os.Environ(), "SLICEPROOF="+binary())
+	out, err := demo.CombinedOutput()
+	// The forged score must get as far as the proof, and not merely spoil the file.
+	if err != nil || !strings.Contains(string(out), "forged.receipt is rejected: the proof does not verify") {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
+func TestBench(t *testing.T) {
+	t.Parallel()
+	n := &network{dir: t.TempDir()}
+	n.run(t, 0, nil, "model generate m.onnx --layers 2 --width 8")
+	var report load.Report
+	n.run(t, 0, &report, "bench --model m.onnx --stores 1 --provers 2 --prover-cores 2 --rate 5 --duration 3s --kill 50%@1s --deadline", patience)
+	for _, role := range report.Costs.Roles {
+		if report.Verified == 0 || role.CoreSeconds <= 0 || role.BytesSent <= 0 || role.PeakMemory <= 0 {
+			t.Errorf("%d results, and %+v", report.Verified, role)
+		}
+	}
+}

@@ -1,0 +1,254 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/load"
+	"github.com/sliceproof/sliceproof/internal/submit"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A story is one cluster's life, since publishing is too costly to do for each test.
+type story struct {
+	*network
+	v1, v2 receipt.Digest
+	claim  string // a request file, with no ID
+	// kept maps each path under /v1/requests/ to the bytes that it once gave.
+	kept map[string][]byte
+}
+
+func TestNetwork(t *testing.T) {
+	t.Parallel()
+	s := &story{network: startNetwork(t), kept: map[string][]byte{}}
+	for _, chapter := range []struct {
+		name string
+		test func(*testing.T)
+	}{
+		{"Publish", s.publish},
+		{"SubmitWaitAndVerifyOffline", s.submitWaitAndVerify},
+		{"UnmodifiedInferenceClient", s.tritonClient},
+		{"SubmitResumes", s.submitResumes},
+		{"SwitchAndRollBackUnderLoad", s.switchUnderLoad},
+		{"SchedulerAndAStoreDie", s.schedulerDies},
+		{"ProversMisbehave", s.proversMisbehave},
+		{"NoProversMeansBusy", s.noProvers},
+		{"EverythingOutlastsAFullStop", s.fullStop},
+	} {
+		if !t.Run(chapter.name, chapter.test) {
+			return
+		}
+	}
+}
+
+func (s *story) publish(t *testing.T) {
+	for seed, commitment := range []*receipt.Digest{&s.v1, &s.v2} {
+		file := fmt.Sprintf("v%d.onnx", seed+1)
+		s.run(t, 0, nil, "model generate", file, "--layers 3 --width 16 --requests claims.jsonl --count 20 --seed", seed)
+		var published struct{ Commitment receipt.Digest }
+		s.run(t, 0, &published, "model publish", file, "--name fraud --slices 3 --dir cluster")
+		*commitment = published.Commitment
+	}
+	line, _, _ := bytes.Cut(s.read("claims.jsonl"), []byte("\n"))
+	request := must(receipt.ParseRequest(line))
+	request.ID, request.Model, request.Salt = "", "fraud", []byte("salt")
+	s.claim = string(must(request.MarshalJSON()))
+	check(t, os.WriteFile(s.path("claim.json"), []byte(s.claim), 0o600))
+
+	s.request(t, 0, 404, "PUT", "early", s.claim)
+	s.run(t, 1, nil, "model publish claim.json --name fraud --slices 3 --dir cluster")
+	s.run(t, 1, nil, "model activate fraud", receipt.Digest{1}, "--dir cluster")
+	s.run(t, 2, nil, "model activate fraud xyz --dir cluster")
+	s.run(t, 0, nil, "model activate fraud", s.v1, "--dir cluster")
+	var status client.Status
+	if s.run(t, 0, &status, "status --dir cluster"); len(status.Models) != 1 || *status.Models[0].Active != s.v1 {
+		t.Errorf("the status is %+v", status)
+	}
+}
+
+// finished waits for a request's result, verifies its receipt with the command,
+// and keeps the bytes of both.
+func (s *story) finished(t *testing.T, gateway int, id string, version receipt.Digest) {
+	t.Helper()
+	s.kept[id] = s.request(t, gateway, 200, "GET", id+"?wait=600", "")
+	s.kept[id+"/receipt"] = s.request(t, gateway, 200, "GET", id+"/receipt", "")
+	check(t, os.WriteFile(s.path("last.receipt"), s.kept[id+"/receipt"], 0o600))
+	var proved receipt.Result
+	s.run(t, 0, &proved, "verify last.receipt --tenant insurer-01 --request claim.json --model", version, "--id", id)
+	var outcome api.Outcome
+	check(t, json.Unmarshal(s.kept[id], &outcome))
+	if outcome.Status != api.Done || outcome.InputCommitment != proved.InputCommitment || fmt.Sprint(outcome.Outputs) != fmt.Sprint(proved.Outputs) {
+		t.Errorf("the outcome is %+v, and the receipt proves %+v", outcome, proved)
+	}
+}
+
+func (s *story) submitWaitAndVerify(t *testing.T) {
+	tasks := func() (done []float64) {
+		for _, prover := range s.Nodes(cluster.Prover) {
+			done = append(done, s.metric(prover, "prover_tasks_total", `outcome="done"`))
+		}
+		return done
+	}
+	before := tasks()
+	s.request(t, 0, 202, "PUT", "first", s.claim)
+	s.finished(t, 1, "first", s.v1)
+	s.run(t, 1, nil, "verify last.receipt --model", s.v2)
+	workers := 0
+	for i, done := range tasks() {
+		if done > before[i] {
+			workers++
+		}
+	}
+	if workers < 2 {
+		t.Errorf("the batch was proved by %d provers", workers)
+	}
+}
+
+func (s *story) tritonClient(t *testing.T) {
+	python := os.Getenv("SLICEPROOF_PYTHON")
+	if python == "" {
+		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
+	}
+	cmd := exec.CommandContext(t.Context(), python, "-B", "testdata/triton.py",
+		strings.TrimPrefix(s.Layout.Gateways[0], "http://"), s.Layout.Tenants["insurer-01"], s.path("claim.json"), s.path("v1.onnx"))
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	s.finished(t, 0, "triton", s.v1)
+}
+
+func (s *story) submitResumes(t *testing.T) {
+	accepted := func() (n float64) {
+		for _, gateway := range s.Nodes(cluster.Gateway) {
+			n += s.metric(gateway, "tenant_submissions_total", "insurer-02", `answer="accepted"`)
+		}
+		return n
+	}
+	args := []any{"submit claims.jsonl --name fraud --out out --dir cluster --tenant insurer-02 --model", s.v1}
+	killed := s.command(t.Context(), args...)
+	check(t, killed.Start())
+	eventually(t, func() bool { return accepted() > 0 })
+	killed.Process.Kill()
+	killed.Wait()
+
+	var first, second submit.Summary
+	s.run(t, 0, &first, args...)
+	s.run(t, 0, &second, args...)
+	receipts := must(filepath.Glob(s.path("out/*.receipt")))
+	lines := bytes.Count(s.read("out/"+submit.ResultsFile), []byte("\n"))
+	if first.Verified != 20 || second.Resumed != 20 || len(receipts) != 20 || lines != 20 || accepted() > 20 {
+		t.Errorf("%+v, then %+v, with %d receipts, %d lines and %v accepted", first, second, len(receipts), lines, accepted())
+	}
+	s.run(t, 0, nil, "verify out/claim-7.receipt --tenant insurer-02 --id claim-7 --model", s.v1)
+}
+
+// underLoad runs during while the load command offers traffic, all of which must
+// be verified or refused.
+func (s *story) underLoad(t *testing.T, during func()) {
+	t.Helper()
+	submitted := func() float64 { return s.metric(s.Nodes(cluster.Gateway)[0], "gateway_submissions_total") }
+	before := submitted()
+	var out bytes.Buffer
+	cmd := s.command(t.Context(), "load v1.onnx v2.onnx --name fraud --dir cluster --rate 10 --duration 6s")
+	cmd.Stdout = &out
+	check(t, cmd.Start())
+	eventually(t, func() bool { return submitted() > before })
+	during()
+	var report load.Report
+	if err := cmd.Wait(); err != nil || json.Unmarshal(out.Bytes(), &report) != nil || report.Verified == 0 || report.Costs.CoreSecondsPerResult <= 0 {
+		t.Fatalf("load: %v\n%s", err, &out)
+	}
+}
+
+func (s *story) switchUnderLoad(t *testing.T) {
+	versions := []receipt.Digest{s.v2, s.v1, s.v2, s.v1}
+	s.underLoad(t, func() {
+		for i, version := range versions {
+			s.run(t, 0, nil, "model activate fraud", version, "--dir cluster")
+			for gateway := range 2 {
+				s.request(t, gateway, 202, "PUT", fmt.Sprint("switch-", i, ".", gateway), s.claim)
+			}
+			if again := s.request(t, i%2, 200, "PUT", "first", s.claim); !bytes.Equal(again, s.kept["first"]) {
+				t.Errorf("the first outcome is now %s", again)
+			}
+		}
+	})
+	for i, version := range versions {
+		for gateway := range 2 {
+			s.finished(t, gateway, fmt.Sprint("switch-", i, ".", gateway), version)
+		}
+	}
+}
+
+func (s *story) schedulerDies(t *testing.T) {
+	scheduler := s.awaitProvers(t, 3).Scheduler
+	dead := slices.IndexFunc(s.Nodes(cluster.Gateway), func(n cluster.Node) bool { return n.Name == scheduler })
+	s.underLoad(t, func() {
+		s.request(t, dead, 202, "PUT", "orphan", s.claim)
+		check(t, s.Kill(scheduler))
+		check(t, s.Kill("store-1"))
+	})
+	s.finished(t, 1-dead, "orphan", s.v1)
+	check(t, s.Start(scheduler))
+	check(t, os.RemoveAll(s.Nodes(cluster.Store)[0].Data))
+	check(t, s.Start("store-1"))
+	s.awaitProvers(t, 3)
+}
+
+func (s *story) proversMisbehave(t *testing.T) {
+	for name, faults := range map[string]string{"prover-1": "lie=1", "prover-2": "corrupt=0.5,replay=0.5,stall=0.2,hold=1h"} {
+		check(t, s.Kill(name))
+		check(t, s.Start(name, "--faults", faults))
+	}
+	s.awaitProvers(t, 3)
+	s.underLoad(t, func() {})
+	cheated := 0.0
+	for _, gateway := range s.Nodes(cluster.Gateway) {
+		cheated += s.metric(gateway, "incidents_total", "cheated")
+	}
+	if cheated == 0 {
+		t.Error("no prover was caught")
+	}
+}
+
+func (s *story) noProvers(t *testing.T) {
+	for _, prover := range s.Nodes(cluster.Prover) {
+		check(t, s.Stop(prover.Name))
+	}
+	s.awaitProvers(t, 0)
+	for gateway := range 2 {
+		s.request(t, gateway, 429, "PUT", "unwanted", s.claim)
+		s.request(t, gateway, 404, "GET", "unwanted", "")
+		s.request(t, gateway, 200, "PUT", "first", s.claim)
+	}
+	var status client.Status
+	if s.run(t, 0, &status, "status --dir cluster"); status.Ready {
+		t.Error("ready, with no prover")
+	}
+}
+
+func (s *story) fullStop(t *testing.T) {
+	check(t, s.Close())
+	s.run(t, 3, nil, "status --dir cluster")
+	s.startAll(t)
+	for path, want := range s.kept {
+		for gateway := range 2 {
+			if !bytes.Equal(s.request(t, gateway, 200, "GET", path, ""), want) {
+				t.Errorf("the bytes of %s have changed", path)
+			}
+		}
+	}
+	s.request(t, 0, 409, "PUT", "first", strings.Replace(s.claim, "73616c74", "00", 1))
+	s.request(t, 0, 202, "PUT", "last", s.claim)
+	s.finished(t, 1, "last", s.v1)
+}

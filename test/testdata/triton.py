@@ -1,0 +1,40 @@
+"""Scores a claim with an unmodified tritonclient, and compares with ONNX Runtime."""
+
+import json
+import sys
+
+import numpy as np
+import onnxruntime
+import tritonclient.http as triton
+
+address, token, claim_file, model_file = sys.argv[1:]
+with open(claim_file) as f:
+    claim = json.load(f)
+tensor = claim["inputs"][0]
+values = np.array(tensor["data"], np.float32).reshape(tensor["shape"])
+expected = onnxruntime.InferenceSession(model_file).run(None, {tensor["name"]: values})[0]
+
+client = triton.InferenceServerClient(address, network_timeout=600)
+headers = {"Authorization": f"Bearer {token}"}
+assert client.is_server_live()
+output = client.get_model_metadata("fraud", headers=headers)["outputs"][0]["name"]
+
+for binary, compression in (True, None), (False, None), (True, "gzip"), (True, "deflate"):
+    given = triton.InferInput(tensor["name"], tensor["shape"], "FP32")
+    given.set_data_from_numpy(values, binary_data=binary)
+    result = client.infer(
+        "fraud",
+        [given],
+        outputs=None if binary else [triton.InferRequestedOutput(output, binary_data=False)],
+        request_id="triton",
+        parameters=claim["parameters"],
+        headers=headers,
+        request_compression_algorithm=compression,
+    )
+    np.testing.assert_array_equal(result.as_numpy(output), expected)
+
+try:
+    client.infer("fraud", [given])
+    sys.exit("a call without a token was served")
+except triton.InferenceServerException as refusal:
+    assert refusal.status() == "401", refusal
