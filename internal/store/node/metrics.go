@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	etcd "go.etcd.io/etcd/client/v3"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 )
@@ -40,6 +43,8 @@ func newMetrics(n *node) *metrics {
 		h, _ := n.archive.Head()
 		return max(0, float64(n.keeper.wanted().Head.Number)-float64(h.Number))
 	})
+	gauge("open_records", "Requests in etcd: undecided, or not yet pruned.", func() float64 { return n.countKeys(openPrefix) })
+	gauge("batch_records", "Batches recorded in etcd.", func() float64 { return n.countKeys(batchPrefix) })
 	return &metrics{
 		registry: registry,
 		seconds: with.NewHistogramVec(prometheus.HistogramOpts{
@@ -52,4 +57,19 @@ func newMetrics(n *node) *metrics {
 		freeBytes:    with.NewGauge(prometheus.GaugeOpts{Name: "disk_free_bytes", Help: "Room on the data folder's disk."}),
 		etcdBytes:    with.NewGauge(prometheus.GaugeOpts{Name: "etcd_bytes", Help: "Size of etcd's database file."}),
 	}
+}
+
+// countKeys counts in this store's own copy, and gives 0 while etcd is off.
+func (n *node) countKeys(prefix string) float64 {
+	s := n.etcd.Load()
+	ctx, leave, err := s.Enter(context.Background())
+	if err != nil {
+		return 0
+	}
+	defer leave()
+	reply, err := s.Get(ctx, prefix, etcd.WithPrefix(), etcd.WithCountOnly(), etcd.WithSerializable())
+	if err != nil {
+		return 0
+	}
+	return float64(reply.Count)
 }

@@ -1,0 +1,85 @@
+package node_test
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+// A network stands at every store's address, and holds back the bytes to and from
+// stores that are cut off. Holding everyone's keys, it can tell who is calling.
+type network struct {
+	d   *drill
+	cut sync.Map // of names
+}
+
+// wire puts the stores, which must not have started, behind a network.
+func (d *drill) wire() *drill {
+	d.network = &network{d: d}
+	spare := must(cluster.Init(d.t.TempDir(), cluster.Plan{Stores: len(d.nodes), Gateways: 1, Deadline: time.Minute}))
+	for i, n := range d.nodes {
+		front := must(tls.Listen("tcp", d.config(n.Name).Addr, &tls.Config{
+			Certificates: d.network.keys(n.Name), ClientAuth: tls.RequireAnyClientCert, NextProtos: []string{"h2", "http/1.1"},
+		}))
+		d.t.Cleanup(func() { front.Close() })
+		back := must(cluster.LoadConfig(spare.Nodes[1+i].Config)).Listen
+		d.edit(i, func(c *cluster.Config) { c.Listen = back })
+		go func() {
+			for {
+				conn, err := front.Accept()
+				if err != nil {
+					return
+				}
+				go d.network.relay(conn.(*tls.Conn), n.Name, back)
+			}
+		}()
+	}
+	return d
+}
+
+func (d *drill) cutOff(i int)    { d.network.cut.Store(d.nodes[i].Name, true) }
+func (d *drill) reconnect(i int) { d.network.cut.Delete(d.nodes[i].Name) }
+
+func (n *network) keys(name string) []tls.Certificate {
+	pair, _ := tls.LoadX509KeyPair(n.d.dir+"/"+name+"/cert.pem", n.d.dir+"/"+name+"/key.pem")
+	return []tls.Certificate{pair}
+}
+
+func (n *network) relay(front *tls.Conn, to, addr string) {
+	defer front.Close()
+	if front.Handshake() != nil || n.d.ctx.Err() != nil {
+		return
+	}
+	state := front.ConnectionState()
+	from := state.PeerCertificates[0].Subject.CommonName
+	config := &tls.Config{Certificates: n.keys(from), InsecureSkipVerify: true}
+	if state.NegotiatedProtocol != "" {
+		config.NextProtos = []string{state.NegotiatedProtocol}
+	}
+	back, err := tls.Dial("tcp", addr, config)
+	if err != nil {
+		return
+	}
+	pump := func(dst, src net.Conn) {
+		defer dst.Close()
+		for buffer := make([]byte, 32<<10); ; {
+			size, err := src.Read(buffer)
+			for n.isCut(from) || n.isCut(to) {
+				time.Sleep(20 * time.Millisecond)
+			}
+			if _, werr := dst.Write(buffer[:size]); err != nil || werr != nil {
+				return
+			}
+		}
+	}
+	go pump(back, front)
+	pump(front, back)
+}
+
+func (n *network) isCut(name string) bool {
+	_, cut := n.cut.Load(name)
+	return cut && n.d.ctx.Err() == nil
+}

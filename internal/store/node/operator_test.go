@@ -1,0 +1,138 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/node"
+)
+
+func TestReplacingAStore(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3)
+	gateway := d.config("gateway-1")
+	credentials := must(gateway.Credentials())
+	d.client = store.NewClient(gateway, credentials)
+	go credentials.Serve(d.ctx, must(net.Listen("tcp", gateway.Listen)), nil)
+
+	// The old machine has its own copy of the folder.
+	here, old := d.nodes[1], filepath.Join(t.TempDir(), "old")
+	check(os.CopyFS(old, os.DirFS(filepath.Dir(here.Config))))
+	d.nodes[1].Config = filepath.Join(old, "node.json")
+	l := d.begin().load()
+	if _, _, err := cluster.Replace(d.ctx, d.dir, "store-2", "", 0); err == nil {
+		t.Fatal("a running store was replaced")
+	}
+
+	d.pause(1) // it only seems to be gone
+	zombie := d.running[1]
+	t.Cleanup(func() { zombie.Process.Kill(); zombie.Wait() })
+	_, port, _ := net.SplitHostPort(layOut(t, 1).config("store-1").Addr)
+	successor, untold, err := cluster.Replace(d.ctx, d.dir, "store-2", "localhost", must(strconv.Atoi(port)))
+	if check(err); len(untold) > 0 {
+		t.Fatalf("%v were not told", untold)
+	}
+	d.resume(1)
+	d.nodes[1] = *successor
+	d.edit(1, func(c *cluster.Config) { c.MetricsListen = "" })
+	d.start(1)
+	d.awaitRedundant()
+
+	oldConfig := must(cluster.LoadConfig(filepath.Join(old, "node.json")))
+	if _, err := store.HealthCall.Call(d.ctx, must(oldConfig.Credentials()), oldConfig.Stores[0], &store.None{}); err == nil {
+		t.Error("the old store's certificate still works")
+	}
+	d.kill(0) // the successor is needed for a quorum
+	l.progress()
+	d.kill(d.all()...)
+	d.start(d.all()...)
+	l.settle()
+}
+
+func TestGoingOnWithoutAStore(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	l, admin := d.load(), d.config("admin")
+	if node.GoOn(d.ctx, admin, nil) == nil {
+		t.Fatal("a healthy cluster was restarted")
+	}
+	d.kill(d.all()...)
+	d.start(1, 2)
+	d.await("they say whom they wait for", func(h store.Health) bool {
+		return strings.Contains(h.Stores[1].Detail, "from store-1,") && h.Stores[2].Phase == store.Waiting
+	})
+	if err := node.GoOn(d.ctx, admin, nil); !errors.Is(err, store.ErrUnavailable) {
+		t.Fatalf("going on without naming the missing store: %v", err)
+	}
+	check(node.GoOn(d.ctx, admin, []string{"store-1"}))
+	l.progress()
+	d.start(0)
+	l.settle()
+}
+
+// Two of three disks are lost, which is more than is promised. The third has an
+// archive that is ahead of its etcd, and nothing in it may be undone.
+func TestGoingOnFromOneDisk(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	restore := d.backUp(2)
+	r := request(1, d.version)
+	must(d.client.Accept(d.ctx, r, d.version))
+	must(d.client.Finish(d.ctx, results("proof", r)))
+	d.awaitRedundant()
+	d.kill(d.all()...)
+	kept, archive := filepath.Join(t.TempDir(), "archive"), filepath.Join(d.nodes[2].Data, "archive")
+	check(os.Rename(archive, kept))
+	restore()
+	check(errors.Join(os.RemoveAll(archive), os.Rename(kept, archive)))
+	d.wipe(0, 1)
+	d.start(d.all()...)
+	d.expectWaiting()
+
+	eventually(t, "they go on", func() bool { return node.GoOn(d.ctx, d.config("admin"), nil) == nil })
+	d.awaitRedundant()
+	if s := must(d.client.Read(d.ctx, r.Header.Key)); s.State != store.Decided || must(d.client.Head(d.ctx)) != 1 {
+		t.Errorf("the outcome is now %+v", s)
+	}
+}
+
+func TestAStoreThatWasWronglyLeftOutKeepsItsOutcomesAndStaysOut(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.awaitRedundant()
+	restores := []func(){d.backUp(1), d.backUp(2)}
+	finish := func(id string) {
+		r := request(id, d.version)
+		must(d.client.Accept(d.ctx, r, d.version))
+		must(d.client.Finish(d.ctx, results(id, r)))
+	}
+	finish("lost")
+	d.awaitRedundant()
+	d.kill(d.all()...)
+	restores[0]()
+	restores[1]()
+	d.start(1, 2)
+	eventually(t, "they go on", func() bool { return node.GoOn(d.ctx, d.config("admin"), []string{"store-1"}) == nil })
+	finish("instead")
+
+	d.start(0)
+	d.await("it sees the fork", func(h store.Health) bool { return strings.Contains(h.Stores[0].Detail, "went on without") })
+	d.kill(1, 2)
+	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+	defer cancel()
+	if _, err := d.client.Segment(ctx, 1); err == nil {
+		t.Error("it serves its own segment 1")
+	}
+	if !strings.Contains(string(must(os.ReadFile(d.files(0, segmentFiles)[0]))), "claim-lost") {
+		t.Error("its archive was overwritten")
+	}
+}

@@ -1,0 +1,168 @@
+package recovery
+
+import (
+	"flag"
+	"fmt"
+	"hash/maphash"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var deep = flag.Bool("deep", false, "also explore the budgets that take minutes and gigabytes")
+
+func sortedSteps(n int) []step {
+	all := steps(n)
+	slices.SortFunc(all, func(a, b step) int { return strings.Compare(a.name, b.name) })
+	return all
+}
+
+// explore visits every state that can be reached from w. It returns their number, and
+// the story of a lost entry if there is one. States are known by 64-bit hashes.
+func explore(w world) (states int, story []string) {
+	all, seed, seen := sortedSteps(w.n), maphash.MakeSeed(), map[uint64]struct{}{}
+	path := make([]world, 200)
+	var visit func(depth int) bool
+	visit = func(depth int) bool {
+		here, next := &path[depth], &path[depth+1]
+		hash := maphash.Comparable(seed, *here)
+		if _, ok := seen[hash]; ok {
+			return false
+		}
+		seen[hash] = struct{}{}
+		for _, s := range all {
+			if *next = *here; s.take(next) && (next.broken || visit(depth+1)) {
+				story = append(story, s.name)
+				return true
+			}
+		}
+		return false
+	}
+	path[0] = w
+	visit(0)
+	slices.Reverse(story)
+	return len(seen), story
+}
+
+// Each budget is explored in full twice: with a flaw, which must lose an entry, and
+// without, which must not.
+func TestEverySchedule(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		n      int
+		flaw   flaw
+		budget budget
+		deep   bool
+	}{
+		{"a disk is not trusted", 3, trustDisk, budget{elections: 2, writes: 2, crashes: 1, losses: 1, backups: 1, joins: 1}, false},
+		{"a join needs a barrier", 3, noBarrier, budget{elections: 1, writes: 3, crashes: 1, losses: 2, joins: 2}, false},
+		{"a round needs every store", 3, skipOne, budget{elections: 1, writes: 2, crashes: 1, losses: 1, backups: 1, rounds: 1}, false},
+		{"only a bare majority starts", 3, startAll, budget{elections: 1, writes: 1, crashes: 2, losses: 1, backups: 1, joins: 1, rounds: 1}, false},
+		{"a join claims the gate", 3, joinUnclaimed, budget{elections: 1, writes: 2, crashes: 1, losses: 1, backups: 1, joins: 1, rounds: 1}, false},
+		{"pledges are confirmed", 3, noConfirm, budget{elections: 2, writes: 2, losses: 1, backups: 1, joins: 1, rounds: 1}, false},
+		{"rounds overlap", 3, noConfirm, budget{elections: 2, writes: 2, losses: 1, backups: 1, rounds: 2}, true},
+		{"no term is used twice", 3, keepTerm, budget{elections: 3, writes: 2, losses: 2, backups: 1, rounds: 2}, true},
+		{"two of five are wiped", 5, noBarrier, budget{elections: 1, writes: 2, losses: 2, joins: 2}, false},
+		{"five restart", 5, startAll, budget{elections: 1, writes: 1, losses: 2, backups: 1, rounds: 1}, true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			if c.deep && !*deep {
+				t.Skip("needs -deep")
+			}
+			t.Parallel()
+			if _, story := explore(newWorld(c.n, c.budget, c.flaw)); story == nil {
+				t.Error("the flaw was not caught")
+			} else {
+				t.Logf("with the flaw: %s", strings.Join(story, "; "))
+			}
+			states, story := explore(newWorld(c.n, c.budget, sound))
+			if t.Logf("%d states", states); story != nil {
+				t.Errorf("a committed entry is lost when: %s", strings.Join(story, "; "))
+			}
+		})
+	}
+}
+
+// Budgets too large to explore are sampled. After each schedule the faults stop, and
+// by following Next every store must come to vote again.
+func TestRandomSchedulesAreSafeAndRecover(t *testing.T) {
+	for _, n := range []int{3, 5} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			t.Parallel()
+			all, random := sortedSteps(n), rand.New(rand.NewPCG(1, uint64(n)))
+			for range 20_000 {
+				w := newWorld(n, budget{elections: 8, writes: 4, crashes: 4, losses: 4, backups: 3, joins: 5, rounds: 3}, sound)
+				// Each schedule neglects some steps, or faults would crowd out progress.
+				chance := make([]float64, len(all))
+				for i := range chance {
+					chance[i] = []float64{0.02, 0.1, 1}[random.IntN(3)]
+				}
+				var story []string
+				for range 50 * len(all) {
+					if i := random.IntN(len(all)); random.Float64() < chance[i] && w.try(all[i].take) {
+						story = append(story, all[i].name)
+					}
+					if w.broken {
+						t.Fatalf("a committed entry is lost when: %s", strings.Join(story, "; "))
+					}
+				}
+				if !w.heal() {
+					t.Fatalf("no recovery after: %s", strings.Join(story, "; "))
+				}
+			}
+		})
+	}
+}
+
+func (w *world) try(take func(*world) bool) bool {
+	before := *w
+	if take(w) {
+		return true
+	}
+	*w = before
+	return false
+}
+
+// heal runs the world with no more faults, and reports whether all stores vote.
+func (w *world) heal() bool {
+	w.left = budget{elections: 100, writes: 100, joins: 100, rounds: 1}
+	w.active = [maxRounds]bool{}
+	each := func(f func(w *world, j int) bool) {
+		for j := range w.n {
+			w.try(func(w *world) bool { return f(w, j) })
+		}
+	}
+	for attempt := 0; attempt < 12*w.n && !w.broken; attempt++ {
+		i := attempt % w.n
+		reports := make([]*Report, w.n)
+		for k, m := range w.stores[:w.n] {
+			reports[k] = &Report{Voting: m.voting, Led: m.leads, HasLog: m.log.length > 0}
+		}
+		if w.count(func(k int) bool { return reports[k].Voting }) == w.n {
+			return true
+		}
+		if action, _ := Next(i, reports); action == Convene {
+			for w.call(0) {
+			}
+		}
+		// Store i stands in a term that nobody has seen, as repeated time-outs would bring about.
+		for _, m := range w.stores[:w.n] {
+			if w.stores[i].voting {
+				w.stores[i].hear(m.term + 1)
+			}
+		}
+		w.try(func(w *world) bool { return w.campaign(i) })
+		each(func(w *world, j int) bool { return w.vote(i, j) })
+		reports[i].Led = w.stores[i].leads
+		each(func(w *world, j int) bool {
+			w.stores[j].joining, w.stores[j].seed = false, log{}
+			action, _ := Next(j, reports)
+			return action == Join && w.beginJoin(j)
+		})
+		w.try(func(w *world) bool { return w.write(i) })
+		each(func(w *world, j int) bool { return j != i && w.replicate(i, j) })
+		each(func(w *world, j int) bool { return w.giveSeed(i, j) && w.endJoin(j) })
+	}
+	return false
+}
