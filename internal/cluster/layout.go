@@ -144,7 +144,6 @@ func Init(dir string, p Plan) (*Layout, error) {
 // place gives every node its name and addresses, and tells it of its peers.
 func (p Plan) place() ([]*Config, error) {
 	ports := portDealer{base: p.BasePort, used: map[string]int{}}
-	defer ports.release()
 	var configs []*Config
 	add := func(role Role, count int, hosts []string) (peers []Peer) {
 		for i := range count {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync"
 )
 
 // A portDealer hands out each host's ports: upward from base, or if that is
@@ -12,35 +13,49 @@ import (
 type portDealer struct {
 	base int
 	used map[string]int
-	held []net.Listener
 	err  error
 }
 
 func (d *portDealer) next(host string) string {
 	port := d.base + d.used[host]
 	d.used[host]++
-	if d.base == 0 {
-		port = d.free()
+	if d.base == 0 && d.err == nil {
+		port, d.err = FreePort()
 	}
 	return net.JoinHostPort(host, strconv.Itoa(port))
 }
 
-// free finds a port below the range from which kernels serve outgoing
-// connections, one of which could otherwise take it while its node is down.
-func (d *portDealer) free() int {
-	for range 1000 {
-		port := 10000 + rand.IntN(22000)
-		if l, err := net.Listen("tcp", ":"+strconv.Itoa(port)); err == nil {
-			d.held = append(d.held, l)
-			return port
-		}
-	}
-	d.err = errors.New("found no free port")
-	return 0
+// Free ports lie below the range from which kernels serve outgoing connections,
+// one of which could otherwise take a node's port while the node is down.
+const lowestPort, portBlocks, blockSize = 10000, 700, 32
+
+var freePorts struct {
+	sync.Mutex
+	next   int
+	claims []net.Listener
 }
 
-func (d *portDealer) release() {
-	for _, l := range d.held {
-		l.Close()
+// FreePort returns a port that is free, and that FreePort won't give again in any
+// process while this one lives. A process claims a block of ports by listening on its first.
+func FreePort() (int, error) {
+	p := &freePorts
+	p.Lock()
+	defer p.Unlock()
+	for range 10000 {
+		claiming := (p.next-lowestPort)%blockSize == 0 || len(p.claims) == 0
+		if claiming {
+			p.next = lowestPort + blockSize*rand.IntN(portBlocks)
+		}
+		l, err := net.Listen("tcp", ":"+strconv.Itoa(p.next))
+		if err != nil && claiming {
+			continue
+		}
+		switch p.next++; {
+		case claiming:
+			p.claims = append(p.claims, l)
+		case err == nil:
+			return p.next - 1, l.Close()
+		}
 	}
+	return 0, errors.New("found no free port")
 }

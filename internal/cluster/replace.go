@@ -33,22 +33,43 @@ func (c *Credentials) Stores() []Peer {
 func (c *Credentials) withReplacement(h http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	pingCall.Handle(mux, func(context.Context, Identity, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
-	replacedCall.Handle(mux, func(_ context.Context, _ Identity, p *Peer) (*struct{}, error) { return &struct{}{}, c.learn(*p) })
+	replacedCall.Handle(mux, func(ctx context.Context, _ Identity, p *Peer) (*struct{}, error) {
+		err := c.learn(*p)
+		// Raft's streams last for good, so those that are open must be cut.
+		for r := range c.callers.Range {
+			if r := r.(*http.Request); c.fromReplaced(r) {
+				r.Context().Value(connKey{}).(net.Conn).Close()
+			}
+		}
+		if c.OnReplace != nil {
+			err = errors.Join(err, c.OnReplace(ctx, *p))
+		}
+		return &struct{}{}, err
+	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch caller := Caller(r); {
-		case caller.Role == Store && c.isReplaced(caller.Name, r.TLS.VerifiedChains[0][0].Subject.SerialNumber):
-			http.Error(w, caller.Name+" has been replaced", http.StatusForbidden)
-		case r.URL.Path == pingCall.Path || r.URL.Path == replacedCall.Path:
+		if Caller(r).Role == Store {
+			c.callers.Store(r, nil)
+			defer c.callers.Delete(r)
+			if c.fromReplaced(r) {
+				http.Error(w, "this store has been replaced", http.StatusForbidden)
+				return
+			}
+		}
+		if r.URL.Path == pingCall.Path || r.URL.Path == replacedCall.Path {
 			mux.ServeHTTP(w, r)
-		default:
+		} else {
 			h.ServeHTTP(w, r)
 		}
 	})
 }
 
-func (c *Credentials) isReplaced(name, generation string) bool {
-	g, _ := strconv.Atoi(generation)
-	return slices.ContainsFunc(c.Stores(), func(p Peer) bool { return p.Name == name && p.Generation > g })
+// connKey finds a request's connection in its context.
+type connKey struct{}
+
+func (c *Credentials) fromReplaced(r *http.Request) bool {
+	subject := r.TLS.VerifiedChains[0][0].Subject
+	generation, _ := strconv.Atoi(subject.SerialNumber)
+	return slices.ContainsFunc(c.Stores(), func(p Peer) bool { return p.Name == subject.CommonName && p.Generation > generation })
 }
 
 // learn notes a store's replacement, in the node's configuration file as well.
@@ -105,7 +126,7 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 	}
 	defer credentials.Close()
 	peer := admin.Stores[slices.IndexFunc(admin.Stores, func(p Peer) bool { return p.Name == name })]
-	if _, err := callBriefly(ctx, pingCall, credentials, peer, &struct{}{}); err == nil {
+	if callWithin(ctx, 3*time.Second, pingCall, credentials, peer, struct{}{}) == nil {
 		return nil, nil, fmt.Errorf("%s is running: stop it first", name)
 	}
 
@@ -149,17 +170,18 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 		if err := editConfig(filepath.Join(dir, other.Name, "node.json"), peer); err != nil {
 			return nil, nil, err
 		}
-		if _, err := callBriefly(ctx, replacedCall, credentials, other, &peer); err != nil {
+		if callWithin(ctx, 10*time.Second, replacedCall, credentials, other, peer) != nil {
 			untold = append(untold, other.Name)
 		}
 	}
 	return &l.Nodes[i], untold, nil
 }
 
-func callBriefly[Request, Reply any](ctx context.Context, m Method[Request, Reply], c *Credentials, to Peer, request *Request) (*Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+func callWithin[Request any](ctx context.Context, limit time.Duration, m Method[Request, struct{}], c *Credentials, to Peer, request Request) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	return m.Call(ctx, c, to, request)
+	_, err := m.Call(ctx, c, to, &request)
+	return err
 }
 
 // moveAddr changes an address's host and port, where they are given.

@@ -36,12 +36,16 @@ func Caller(r *http.Request) Identity {
 // Credentials let a node call its peers and be called by them. They keep one
 // HTTP/2 connection to each peer, and are safe for concurrent use.
 type Credentials struct {
+	// OnReplace, if set before Serve, is told when a store has been replaced.
+	OnReplace func(context.Context, Peer) error
+
 	cert       tls.Certificate
 	roots      *x509.CertPool
 	configPath string
 
 	mu         sync.Mutex
 	stores     []Peer                     // replaced, never changed in place
+	callers    sync.Map                   // of the *http.Request that stores are making
 	transports map[string]*http.Transport // by the peer's name
 }
 
@@ -91,7 +95,10 @@ func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler)
 			ClientAuth:   tls.RequireAndVerifyClientCert,
 			MinVersion:   tls.VersionTLS13,
 		},
-		HTTP2:             http2(),
+		HTTP2: http2(),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,

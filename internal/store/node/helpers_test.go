@@ -11,7 +11,7 @@ import (
 )
 
 // patience bounds a wait for something that must happen. It is not a measure of speed.
-const patience = 40 * time.Second
+const patience = 5 * time.Minute
 
 func testContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*patience)

@@ -176,3 +176,24 @@ func (n *node) writeSeed(r *http.Request, name string, w io.Writer) error {
 	})
 	return err
 }
+
+// shutOut returns once this store's etcd sends nothing more to a replaced store's old
+// address. If the old machine wakes it is then deaf, and can neither acknowledge nor lead.
+func (n *node) shutOut(ctx context.Context, successor cluster.Peer) error {
+	ctx = context.WithoutCancel(ctx)
+	n.power.Lock()
+	defer n.power.Unlock()
+	for start := time.Now(); n.etcd.Load() != nil; sleep(ctx, 100*time.Millisecond) {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		_, err := withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (store.None, error) {
+			return store.None{}, s.Locate(ctx, successor)
+		})
+		if cancel(); err == nil {
+			break
+		}
+		if time.Since(start) > 3*time.Second {
+			n.turnOff() // it has no quorum to lose, and starts with the new address
+		}
+	}
+	return nil
+}

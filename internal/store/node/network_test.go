@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -19,13 +20,12 @@ type network struct {
 // wire puts the stores, which must not have started, behind a network.
 func (d *drill) wire() *drill {
 	d.network = &network{d: d}
-	spare := must(cluster.Init(d.t.TempDir(), cluster.Plan{Stores: len(d.nodes), Gateways: 1, Deadline: time.Minute}))
 	for i, n := range d.nodes {
 		front := must(tls.Listen("tcp", d.config(n.Name).Addr, &tls.Config{
 			Certificates: d.network.keys(n.Name), ClientAuth: tls.RequireAnyClientCert, NextProtos: []string{"h2", "http/1.1"},
 		}))
 		d.t.Cleanup(func() { front.Close() })
-		back := must(cluster.LoadConfig(spare.Nodes[1+i].Config)).Listen
+		back := fmt.Sprint("127.0.0.1:", must(cluster.FreePort()))
 		d.edit(i, func(c *cluster.Config) { c.Listen = back })
 		go func() {
 			for {

@@ -85,6 +85,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	}
 	defer n.archive.Close()
 	n.keeper, n.metrics = newKeeper(n), newMetrics(n)
+	n.credentials.OnReplace = n.shutOut
 	n.readLog()
 	n.measureDisk()
 	head, _ := n.archive.Head()

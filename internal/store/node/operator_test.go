@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -36,8 +35,7 @@ func TestReplacingAStore(t *testing.T) {
 	d.pause(1) // it only seems to be gone
 	zombie := d.running[1]
 	t.Cleanup(func() { zombie.Process.Kill(); zombie.Wait() })
-	_, port, _ := net.SplitHostPort(layOut(t, 1).config("store-1").Addr)
-	successor, untold, err := cluster.Replace(d.ctx, d.dir, "store-2", "localhost", must(strconv.Atoi(port)))
+	successor, untold, err := cluster.Replace(d.ctx, d.dir, "store-2", "localhost", must(cluster.FreePort()))
 	if check(err); len(untold) > 0 {
 		t.Fatalf("%v were not told", untold)
 	}

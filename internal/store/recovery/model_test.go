@@ -61,7 +61,7 @@ func TestEverySchedule(t *testing.T) {
 		{"only a bare majority starts", 3, startAll, budget{elections: 1, writes: 1, crashes: 2, losses: 1, backups: 1, joins: 1, rounds: 1}, false},
 		{"a join claims the gate", 3, joinUnclaimed, budget{elections: 1, writes: 2, crashes: 1, losses: 1, backups: 1, joins: 1, rounds: 1}, false},
 		{"pledges are confirmed", 3, noConfirm, budget{elections: 2, writes: 2, losses: 1, backups: 1, joins: 1, rounds: 1}, false},
-		{"rounds overlap", 3, noConfirm, budget{elections: 2, writes: 2, losses: 1, backups: 1, rounds: 2}, true},
+		{"rounds overlap", 3, startAll, budget{elections: 2, writes: 2, losses: 1, backups: 1, rounds: 2}, true},
 		{"no term is used twice", 3, keepTerm, budget{elections: 3, writes: 2, losses: 2, backups: 1, rounds: 2}, true},
 		{"two of five are wiped", 5, noBarrier, budget{elections: 1, writes: 2, losses: 2, joins: 2}, false},
 		{"five restart", 5, startAll, budget{elections: 1, writes: 1, losses: 2, backups: 1, rounds: 1}, true},
