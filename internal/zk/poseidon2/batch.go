@@ -28,7 +28,7 @@ import (
 //     the integer that it equals in the field. It adds at most P/2 to |x|.
 //
 // The rows of the external matrix sum to 35, and its inputs are below 2^31.1, so
-// no S-box sees more than 2^36.4. For the partial rounds, see pairs.
+// no S-box sees more than 2^36.4. For the partial rounds, see pairFactors.
 type batch [batchRows / 8]group[f64x8]
 
 const batchRows = 32
@@ -65,8 +65,10 @@ type group[lanes any] struct {
 	pairSums    [2][pairCount]lanes
 }
 
-// pairs lists the twelve elements whose entries in the internal diagonal come as
-// d and -d. A round maps such a pair to (S + d·a, S - d·b), where S is the sum of
+// Twelve entries of the internal diagonal come in pairs, d and -d: those for
+// elements (3, 6), (10, 13), (9, 12), (4, 7), (5, 8) and (15, 11).
+//
+// A round maps such a pair to (S + d·a, S - d·b), where S is the sum of
 // the state, and S needs only u = a + b, which obeys
 //
 //	u[1] = d·(a - b) + 2S,    u[r+1] = d²·u[r-1] + 2S,    a - b = d·u[r-1].
@@ -77,15 +79,12 @@ type group[lanes any] struct {
 // 127) is reduced every round, from at most 2^51.2. The other two, and element
 // 2, gain at most 2 bits a round and stay below 2^49 if reduced when shrinks
 // says so.
-var pairs = [pairCount]struct {
-	a, b int
-	d    float64
-}{{3, 6, 1.0 / 2}, {10, 13, 1.0 / 8}, {9, 12, 1.0 / 256}, {4, 7, 3}, {5, 8, 4}, {15, 11, 127}}
+var pairFactors = [pairCount]float64{1.0 / 2, 1.0 / 8, 1.0 / 256, 3, 4, 127}
 
 const pairCount = 6
 
 // shrinks picks two rounds in seven, one of each parity, the last two included.
-func shrinks(round int) bool { return round%7 == 4 || round%7 == 5 }
+func shrinks(round int) bool { return 0b11_0000011_0000011_0000>>uint(round)&1 == 1 }
 
 // broadcasts holds each constant in every lane, ready to be an operand.
 type broadcasts[lanes any] struct {
@@ -122,9 +121,9 @@ func newBroadcasts[lanes any]() *broadcasts[lanes] {
 	set(&k.minusSixteenth, -1.0/16)
 	set(&k.toMontgomery, 1<<32%field.P)
 	set(&k.fromMontgomery, -127.0/256)
-	for i, pair := range pairs {
-		set(&k.factors[0][i], pair.d)
-		set(&k.factors[1][i], pair.d*pair.d)
+	for i, d := range pairFactors {
+		set(&k.factors[0][i], d)
+		set(&k.factors[1][i], d*d)
 	}
 	for r := range FullConstants {
 		for i, c := range FullConstants[r] {
@@ -140,7 +139,8 @@ func newBroadcasts[lanes any]() *broadcasts[lanes] {
 const cacheLine = 64
 
 // batchSpace is room for a batch on the stack, which Go aligns to only 8 bytes.
-type batchSpace [unsafe.Sizeof(batch{}) + cacheLine]byte
+// Pointers that step from group to group may end one group past it.
+type batchSpace [unsafe.Sizeof(batch{}) + unsafe.Sizeof(group[f64x8]{}) + cacheLine]byte
 
 // aligned places a T, which must hold no pointers, at a cache line in space.
 // A vector that straddles two lines costs double to load or store.

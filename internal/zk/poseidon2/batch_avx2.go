@@ -49,12 +49,7 @@ func newModulus4(k *broadcasts[f64x4]) modulus4 {
 	return modulus4{k.inverse, k.magic, k.oneMinusP, k.magicP}
 }
 
-func (m modulus4) mul(a, b, aOverP f64x4) f64x4 {
-	q := aOverP.MulAdd(b, m.magic)
-	return a.MulAdd(b, q.MulAdd(m.oneMinusP, m.magicP)).Sub(q)
-}
-
-// cube is mul twice.
+// cube is two muls, which share x/P.
 func (m modulus4) cube(x f64x4) f64x4 {
 	overP := x.Mul(m.inverse)
 	q := overP.MulAdd(x, m.magic)
@@ -79,35 +74,38 @@ func mix4(a, b, c, d, two f64x4) (_, _, _, _ f64x4) {
 	return b.Add(ab), c.MulAdd(two, b), d.Add(cd), a.MulAdd(two, d)
 }
 
-func words4(c *column, g int) *archsimd.Uint32x4 {
-	return (*archsimd.Uint32x4)(unsafe.Pointer(&c[g*4]))
+func words4(c *column) *[len(batch4{})]archsimd.Uint32x4 {
+	return (*[len(batch4{})]archsimd.Uint32x4)(unsafe.Pointer(c))
 }
 
 func (b *batch4) load(i int, src *column) {
-	scale, minusP := k4.fromMontgomery, k4.minusP
-	for g := range b {
-		b[g].input[i] = whole4(words4(src, g).AsInt32x4().ConvertToFloat64().Mul(scale), minusP)
+	scale, minusP, words := k4.fromMontgomery, k4.minusP, words4(src)
+	for g, input := 0, &b[0].input[i]; g < len(b); g, input = g+1, next4(input) {
+		*input = whole4(words[g].AsInt32x4().ConvertToFloat64().Mul(scale), minusP)
 	}
 }
 
-// montgomery returns the words of field.Elem. r is 2^32 mod P.
+// montgomery returns the words of field.Elem. It is mul by r = 2^32 mod P.
 func (m modulus4) montgomery(x, r f64x4, p archsimd.Uint32x4) archsimd.Uint32x4 {
-	signed := m.mul(x, r, x.Mul(m.inverse)).ConvertToInt32().AsUint32x4()
+	q := x.Mul(m.inverse).MulAdd(r, m.magic)
+	signed := x.MulAdd(r, q.MulAdd(m.oneMinusP, m.magicP)).Sub(q).ConvertToInt32().AsUint32x4()
 	return signed.Min(signed.Add(p))
 }
 
 func (b *batch4) storeOutput(dst *column, i int) {
-	m, r, p := newModulus4(k4), k4.toMontgomery, archsimd.BroadcastUint32x4(field.P)
-	for g := range b {
-		*words4(dst, g) = m.montgomery(b[g].state[i].Add(b[g].sums[i&3]).Add(b[g].input[i]), r, p)
-	}
+	b.store(dst, i, &b[0].input[i], unsafe.Sizeof(b[0]))
 }
 
 // storeState sets dst to element i of the state, plus c.
-func (b *batch4) storeState(dst *column, i int, c *f64x4) {
-	m, r, p := newModulus4(k4), k4.toMontgomery, archsimd.BroadcastUint32x4(field.P)
+func (b *batch4) storeState(dst *column, i int, c *f64x4) { b.store(dst, i, c, 0) }
+
+// store adds to element i an addend that moves by stride from group to group.
+func (b *batch4) store(dst *column, i int, addend *f64x4, stride uintptr) {
+	m, r, p, words := newModulus4(k4), k4.toMontgomery, archsimd.BroadcastUint32x4(field.P), words4(dst)
+	state, sum := &b[0].state[i], &b[0].sums[i&3]
 	for g := range b {
-		*words4(dst, g) = m.montgomery(b[g].state[i].Add(b[g].sums[i&3]).Add(*c), r, p)
+		words[g] = m.montgomery(state.Add(*sum).Add(*addend), r, p)
+		state, sum, addend = next4(state), next4(sum), (*f64x4)(unsafe.Add(unsafe.Pointer(addend), stride))
 	}
 }
 
@@ -149,6 +147,8 @@ func cubeAndMix4(g *group[f64x4], k *broadcasts[f64x4], c *[Width]f64x4) {
 	s[12], s[13], s[14], s[15] = mix4(m.cube(s[12].Add(t[0]).Add(c[12])), m.cube(s[13].Add(t[1]).Add(c[13])), m.cube(s[14].Add(t[2]).Add(c[14])), m.cube(s[15].Add(t[3]).Add(c[15])), k.two)
 }
 
+func sumAndDifference4(a, b f64x4) (_, _ f64x4) { return a.Add(b), a.Sub(b) }
+
 func (b *batch4) enterPartialRounds() {
 	k := k4
 	m := newModulus4(k)
@@ -158,13 +158,14 @@ func (b *batch4) enterPartialRounds() {
 		s[0] = s[0].Add(g.sums[0]).Add(k.partial[0])
 		g.cubed = m.cube(s[0])
 		s[1], s[2], s[14] = s[1].Add(g.sums[1]), s[2].Add(g.sums[2]), s[14].Add(g.sums[2])
-		rest := s[1].Add(s[2]).Add(s[14])
-		for i := range pairs {
-			a, b := pairs[i].a&15, pairs[i].b&15
-			x, y := s[a].Add(g.sums[a&3]), s[b].Add(g.sums[b&3])
-			u := x.Add(y)
-			g.pairSums[0][i], g.pairSums[1][i], rest = u, x.Sub(y), rest.Add(u)
-		}
+		t, u, v := &g.sums, &g.pairSums[0], &g.pairSums[1]
+		u[0], v[0] = sumAndDifference4(s[3].Add(t[3]), s[6].Add(t[2]))
+		u[1], v[1] = sumAndDifference4(s[10].Add(t[2]), s[13].Add(t[1]))
+		u[2], v[2] = sumAndDifference4(s[9].Add(t[1]), s[12].Add(t[0]))
+		u[3], v[3] = sumAndDifference4(s[4].Add(t[0]), s[7].Add(t[3]))
+		u[4], v[4] = sumAndDifference4(s[5].Add(t[1]), s[8].Add(t[0]))
+		u[5], v[5] = sumAndDifference4(s[15].Add(t[3]), s[11].Add(t[3]))
+		rest := s[1].Add(s[2]).Add(s[14]).Add(u[0].Add(u[1]).Add(u[2])).Add(u[3].Add(u[4]).Add(u[5]))
 		g.rest = reduce4(rest, m.inverse, k.minusP)
 		g.sums[0], g.sums[1], g.sums[2], g.sums[3] = k.zero, k.zero, k.zero, k.zero
 	}
@@ -173,8 +174,8 @@ func (b *batch4) enterPartialRounds() {
 // partialRound applies one round's linear layer and the next round's S-box. Cut
 // there, a round is several short chains of dependent instructions, not one long.
 func (b *batch4) partialRound(k *broadcasts[f64x4], c *f64x4, parity int, factors *[pairCount]f64x4, shrink bool) {
-	m, minusP, last := newModulus4(k), k.minusP, &b[len(b)-1]
-	for g, u := &b[0], &b[0].pairSums[parity&1]; ; g, u = next4(g), next4(u) {
+	m, minusP := newModulus4(k), k.minusP
+	for n, g, u := len(b), &b[0], &b[0].pairSums[parity&1]; n > 0; n, g, u = n-1, next4(g), next4(u) {
 		s := &g.state
 		sum, x := g.rest.Add(g.cubed), g.rest.Sub(g.cubed).Add(*c)
 		twice := sum.Add(sum)
@@ -195,24 +196,26 @@ func (b *batch4) partialRound(k *broadcasts[f64x4], c *f64x4, parity int, factor
 		u5 := u[5].MulAdd(factors[5], twice)
 		s[14], u[0], u[1], u[2], u[5] = s14, u0, u1, u2, reduce4(u5, m.inverse, minusP)
 		g.rest = reduce4(rest.Add(u5).Add(s14.Add(u0)).Add(u1.Add(u2)), m.inverse, minusP)
-		if g == last {
-			return
-		}
 	}
 }
 
-// next4 returns the same place in the following group.
+// next4 returns the same place in the following group, which batchSpace has
+// room for even after the last.
 func next4[T any](p *T) *T { return (*T)(unsafe.Add(unsafe.Pointer(p), unsafe.Sizeof(group[f64x4]{}))) }
 
 func (b *batch4) leavePartialRounds() {
-	half, minusP := k4.half, k4.minusP
-	for i := range pairs {
-		first, second, d := pairs[i].a&15, pairs[i].b&15, k4.factors[0][i]
-		for gs := b[:]; len(gs) > 0; gs = gs[1:] {
-			g := &gs[0]
-			u := g.pairSums[0][i]
-			a := whole4(g.pairSums[1][i].MulAdd(d, u).Mul(half), minusP)
-			g.state[first], g.state[second] = a, u.Sub(a)
-		}
+	half, minusP, d := k4.half, k4.minusP, &k4.factors[0]
+	split := func(sum, difference f64x4) (a, b f64x4) {
+		a = whole4(sum.Add(difference).Mul(half), minusP)
+		return a, sum.Sub(a)
+	}
+	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
+		s, u, before := &gs[0].state, &gs[0].pairSums[0], &gs[0].pairSums[1]
+		s[3], s[6] = split(u[0], before[0].Mul(d[0]))
+		s[10], s[13] = split(u[1], before[1].Mul(d[1]))
+		s[9], s[12] = split(u[2], before[2].Mul(d[2]))
+		s[4], s[7] = split(u[3], before[3].Mul(d[3]))
+		s[5], s[8] = split(u[4], before[4].Mul(d[4]))
+		s[15], s[11] = split(u[5], before[5].Mul(d[5]))
 	}
 }

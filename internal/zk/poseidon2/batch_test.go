@@ -16,11 +16,11 @@ import (
 
 func TestBatchIsExactAtItsBounds(t *testing.T) {
 	if cpu.AVX512 {
-		b := new(batch8)
+		b := aligned[batch8](new(batchSpace)[:])
 		checkBounds(t, b[:], b.fullRound, &k8.full[0], func() { b.partialRounds(nil) })
 	}
 	if cpu.AVX2 {
-		b := new(batch4)
+		b := aligned[batch4](new(batchSpace)[:])
 		checkBounds(t, b[:], b.fullRound, &k4.full[0], func() { b.partialRounds(nil) })
 	}
 }
