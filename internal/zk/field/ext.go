@@ -13,34 +13,19 @@ func Lift(a Elem) Ext { return Ext{a} }
 func (a Ext) IsZero() bool { return a == Ext{} }
 
 // Add returns a + b.
-func (a Ext) Add(b Ext) Ext {
-	return Ext{a[0].Add(b[0]), a[1].Add(b[1]), a[2].Add(b[2]), a[3].Add(b[3])}
-}
+func (a Ext) Add(b Ext) Ext { return quadOf(&a).add(quadOf(&b)).ext() }
 
 // Sub returns a - b.
-func (a Ext) Sub(b Ext) Ext {
-	return Ext{a[0].Sub(b[0]), a[1].Sub(b[1]), a[2].Sub(b[2]), a[3].Sub(b[3])}
-}
+func (a Ext) Sub(b Ext) Ext { return quadOf(&a).sub(quadOf(&b)).ext() }
 
 // Neg returns -a.
 func (a Ext) Neg() Ext { return Ext{a[0].Neg(), a[1].Neg(), a[2].Neg(), a[3].Neg()} }
 
 // Scale returns c·a.
-func (a Ext) Scale(c Elem) Ext { return Ext{a[0].Mul(c), a[1].Mul(c), a[2].Mul(c), a[3].Mul(c)} }
+func (a Ext) Scale(c Elem) Ext { return quadOf(&a).scale(c).ext() }
 
-// Mul returns a·b. Four products fit in 64 bits, so each coefficient is
-// reduced once.
-func (a Ext) Mul(b Ext) Ext {
-	a0, a1, a2, a3 := uint64(a[0]), uint64(a[1]), uint64(a[2]), uint64(a[3])
-	b0, b1, b2, b3 := uint64(b[0]), uint64(b[1]), uint64(b[2]), uint64(b[3])
-	w1, w2, w3 := uint64(b[1].triple()), uint64(b[2].triple()), uint64(b[3].triple())
-	return Ext{
-		reduceWide(a0*b0 + a1*w3 + a2*w2 + a3*w1),
-		reduceWide(a0*b1 + a1*b0 + a2*w3 + a3*w2),
-		reduceWide(a0*b2 + a1*b1 + a2*b0 + a3*w3),
-		reduceWide(a0*b3 + a1*b2 + a2*b1 + a3*b0),
-	}
-}
+// Mul returns a·b.
+func (a Ext) Mul(b Ext) Ext { return quadOf(&a).mul(quadOf(&b)).ext() }
 
 // Square returns a².
 func (a Ext) Square() Ext { return a.Mul(a) }
@@ -73,6 +58,35 @@ var frobeniusX = RootOfUnity(2)
 // Frobenius returns a^P.
 func (a Ext) Frobenius() Ext {
 	return Ext{a[0], a[1].Mul(frobeniusX), a[2].Neg(), a[3].Mul(frobeniusX).Neg()}
+}
+
+// quad is an Ext that the compiler can keep in registers, as it cannot an array.
+type quad struct{ l0, l1, l2, l3 Elem }
+
+func quadOf(a *Ext) quad { return quad{a[0], a[1], a[2], a[3]} }
+func (a quad) ext() Ext  { return Ext{a.l0, a.l1, a.l2, a.l3} }
+
+func (a quad) add(b quad) quad {
+	return quad{a.l0.Add(b.l0), a.l1.Add(b.l1), a.l2.Add(b.l2), a.l3.Add(b.l3)}
+}
+
+func (a quad) sub(b quad) quad {
+	return quad{a.l0.Sub(b.l0), a.l1.Sub(b.l1), a.l2.Sub(b.l2), a.l3.Sub(b.l3)}
+}
+
+func (a quad) scale(c Elem) quad { return quad{a.l0.Mul(c), a.l1.Mul(c), a.l2.Mul(c), a.l3.Mul(c)} }
+
+// mul reduces each limb once: four products fit in 64 bits.
+func (a quad) mul(b quad) quad {
+	a0, a1, a2, a3 := uint64(a.l0), uint64(a.l1), uint64(a.l2), uint64(a.l3)
+	b0, b1, b2, b3 := uint64(b.l0), uint64(b.l1), uint64(b.l2), uint64(b.l3)
+	w1, w2, w3 := uint64(b.l1.triple()), uint64(b.l2.triple()), uint64(b.l3.triple())
+	return quad{
+		reduceWide(a0*b0 + a1*w3 + a2*w2 + a3*w1),
+		reduceWide(a0*b1 + a1*b0 + a2*w3 + a3*w2),
+		reduceWide(a0*b2 + a1*b1 + a2*b0 + a3*w3),
+		reduceWide(a0*b3 + a1*b2 + a2*b1 + a3*b0),
+	}
 }
 
 // triple returns 3a, which is a·X^4.

@@ -4,79 +4,89 @@ package field
 // without vector instructions.
 type plain struct{}
 
+func (v Vec) get(i int) quad {
+	p, lane := &v[uint(i)/Lanes], uint(i)%Lanes
+	return quad{p[0][lane], p[1][lane], p[2][lane], p[3][lane]}
+}
+
+func (v Vec) put(i int, x quad) {
+	p, lane := &v[uint(i)/Lanes], uint(i)%Lanes
+	p[0][lane], p[1][lane], p[2][lane], p[3][lane] = x.l0, x.l1, x.l2, x.l3
+}
+
 func (plain) addScalar(dst, a Vec, c *Ext) {
 	for i := range len(dst) * Lanes {
-		dst.Set(i, a.At(i).Add(*c))
+		dst.put(i, a.get(i).add(quadOf(c)))
 	}
 }
 
 func (plain) mul(dst, a, b Vec) {
 	for i := range len(dst) * Lanes {
-		dst.Set(i, a.At(i).Mul(b.At(i)))
+		dst.put(i, a.get(i).mul(b.get(i)))
 	}
 }
 
 func (plain) mulSum(dst, a, b, c, d Vec) {
 	for i := range len(dst) * Lanes {
-		dst.Set(i, a.At(i).Mul(b.At(i)).Add(c.At(i).Mul(d.At(i))))
+		dst.put(i, a.get(i).mul(b.get(i)).add(c.get(i).mul(d.get(i))))
 	}
 }
 
 func (plain) scale(dst, a Vec, c *Ext) {
 	for i := range len(dst) * Lanes {
-		dst.Set(i, a.At(i).Mul(*c))
+		dst.put(i, a.get(i).mul(quadOf(c)))
 	}
 }
 
 func (plain) addScaled(dst, a, b Vec, c *Ext) {
 	for i := range len(dst) * Lanes {
-		dst.Set(i, a.At(i).Add(b.At(i).Mul(*c)))
+		dst.put(i, a.get(i).add(b.get(i).mul(quadOf(c))))
 	}
 }
 
 func (plain) dot(a, b Vec) Ext {
-	var sum Ext
+	var sum quad
 	for i := range len(a) * Lanes {
-		sum = sum.Add(a.At(i).Mul(b.At(i)))
+		sum = sum.add(a.get(i).mul(b.get(i)))
 	}
-	return sum
+	return sum.ext()
 }
 
 func (plain) split(even, odd, src Vec) {
 	for i := range len(even) * Lanes {
-		even.Set(i, src.At(2*i))
-		odd.Set(i, src.At(2*i+1))
+		even.put(i, src.get(2*i))
+		odd.put(i, src.get(2*i+1))
 	}
 }
 
 func (plain) fold(dst, src Vec, r *Ext) {
 	for i := range len(dst) * Lanes {
-		even := src.At(2 * i)
-		dst.Set(i, even.Add(src.At(2*i+1).Sub(even).Mul(*r)))
+		even := src.get(2 * i)
+		dst.put(i, even.add(src.get(2*i+1).sub(even).mul(quadOf(r))))
 	}
 }
 
 func (plain) combine(dst Vec, columns [][]Elem, offset int, coefs []Ext) {
 	for j, column := range columns {
 		for i := range len(dst) * Lanes {
-			dst.Set(i, dst.At(i).Add(coefs[j].Scale(column[offset+i])))
+			dst.put(i, dst.get(i).add(quadOf(&coefs[j]).scale(column[offset+i])))
 		}
 	}
 }
 
 func (plain) dotBase(a Vec, b []Elem) Ext {
-	var sum Ext
+	var sum quad
 	for i, x := range b {
-		sum = sum.Add(a.At(i).Scale(x))
+		sum = sum.add(a.get(i).scale(x))
 	}
-	return sum
+	return sum.ext()
 }
 
 func (plain) foldBase(dst Vec, src []Elem, r *Ext) {
 	for i := range len(dst) * Lanes {
-		x := r.Scale(src[2*i+1].Sub(src[2*i]))
-		x[0] = x[0].Add(src[2*i])
-		dst.Set(i, x)
+		x := quadOf(r).scale(src[2*i+1].Sub(src[2*i]))
+		x.l0 = x.l0.Add(src[2*i])
+		dst.put(i, x)
 	}
 }
 

@@ -21,16 +21,10 @@ type Vec []Pack
 func Packs(n int) int { return (n + Lanes - 1) / Lanes }
 
 // At returns element i.
-func (v Vec) At(i int) Ext {
-	p, lane := &v[uint(i)/Lanes], uint(i)%Lanes
-	return Ext{p[0][lane], p[1][lane], p[2][lane], p[3][lane]}
-}
+func (v Vec) At(i int) Ext { return v.get(i).ext() }
 
 // Set sets element i to x.
-func (v Vec) Set(i int, x Ext) {
-	p, lane := &v[uint(i)/Lanes], uint(i)%Lanes
-	p[0][lane], p[1][lane], p[2][lane], p[3][lane] = x[0], x[1], x[2], x[3]
-}
+func (v Vec) Set(i int, x Ext) { v.put(i, quadOf(&x)) }
 
 // Fill sets every element to x.
 func (v Vec) Fill(x Ext) {

@@ -141,10 +141,18 @@ func (b *batch4) fullRound(c *[Width]f64x4) {
 
 func cubeAndMix4(g *group[f64x4], k *broadcasts[f64x4], c *[Width]f64x4) {
 	m, s, t := newModulus4(k), &g.state, &g.sums
-	s[0], s[1], s[2], s[3] = mix4(m.cube(s[0].Add(t[0]).Add(c[0])), m.cube(s[1].Add(t[1]).Add(c[1])), m.cube(s[2].Add(t[2]).Add(c[2])), m.cube(s[3].Add(t[3]).Add(c[3])), k.two)
-	s[4], s[5], s[6], s[7] = mix4(m.cube(s[4].Add(t[0]).Add(c[4])), m.cube(s[5].Add(t[1]).Add(c[5])), m.cube(s[6].Add(t[2]).Add(c[6])), m.cube(s[7].Add(t[3]).Add(c[7])), k.two)
-	s[8], s[9], s[10], s[11] = mix4(m.cube(s[8].Add(t[0]).Add(c[8])), m.cube(s[9].Add(t[1]).Add(c[9])), m.cube(s[10].Add(t[2]).Add(c[10])), m.cube(s[11].Add(t[3]).Add(c[11])), k.two)
-	s[12], s[13], s[14], s[15] = mix4(m.cube(s[12].Add(t[0]).Add(c[12])), m.cube(s[13].Add(t[1]).Add(c[13])), m.cube(s[14].Add(t[2]).Add(c[14])), m.cube(s[15].Add(t[3]).Add(c[15])), k.two)
+	s[0], s[1], s[2], s[3] = mix4(
+		m.cube(s[0].Add(t[0]).Add(c[0])), m.cube(s[1].Add(t[1]).Add(c[1])),
+		m.cube(s[2].Add(t[2]).Add(c[2])), m.cube(s[3].Add(t[3]).Add(c[3])), k.two)
+	s[4], s[5], s[6], s[7] = mix4(
+		m.cube(s[4].Add(t[0]).Add(c[4])), m.cube(s[5].Add(t[1]).Add(c[5])),
+		m.cube(s[6].Add(t[2]).Add(c[6])), m.cube(s[7].Add(t[3]).Add(c[7])), k.two)
+	s[8], s[9], s[10], s[11] = mix4(
+		m.cube(s[8].Add(t[0]).Add(c[8])), m.cube(s[9].Add(t[1]).Add(c[9])),
+		m.cube(s[10].Add(t[2]).Add(c[10])), m.cube(s[11].Add(t[3]).Add(c[11])), k.two)
+	s[12], s[13], s[14], s[15] = mix4(
+		m.cube(s[12].Add(t[0]).Add(c[12])), m.cube(s[13].Add(t[1]).Add(c[13])),
+		m.cube(s[14].Add(t[2]).Add(c[14])), m.cube(s[15].Add(t[3]).Add(c[15])), k.two)
 }
 
 func sumAndDifference4(a, b f64x4) (_, _ f64x4) { return a.Add(b), a.Sub(b) }

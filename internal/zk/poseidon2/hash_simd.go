@@ -149,7 +149,7 @@ func traceBatched(sboxes *[SBoxes][]field.Elem, in *[Width][]field.Elem) (done i
 
 // window returns a column that starts with src[:rows], copied to short if need be.
 func window(src []field.Elem, rows int, short *column) *column {
-	if len(src) >= batchRows {
+	if rows >= batchRows {
 		return (*column)(src)
 	}
 	for row := range rows {

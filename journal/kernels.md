@@ -1,0 +1,92 @@
+# The kernels: field, hash and encoder
+
+Proving is almost all field arithmetic, Poseidon2 and Reed-Solomon encoding. The system is Go
+only, so the choice was between gnark-crypto's assembly and our own kernels in Go 1.26's
+`simd/archsimd`. We wrote our own, for AVX-512 and AVX2, each with a plain twin.
+
+## Results
+
+One core of a Zen 5 EPYC virtual machine, about 3 GHz, in nanoseconds, as **best / median** of
+21 to 100 short runs while other jobs ran. The same binary varies by a factor of two from minute
+to minute (we suspect a busy sibling hyperthread, which we cannot see), so differences under
+20% between separately timed cells mean little. `go test -bench . ./internal/zk/...` repeats them.
+
+| | AVX-512 | AVX2 | Plain Go | gnark-crypto 0.22 |
+|---|---|---|---|---|
+| `HashRows`, a permutation (†) | 66 / 87 | 105 / 149 | 920 / 1,263 | 54 / 62 (‡) |
+| `HashRows` from 128 MiB, at a busier moment | 61 / 122 | 137 / 201 | 877 / 1,239 | |
+| `CompressPairs` | 67 / 110 | 111 / 169 | 838 / 1,162 | |
+| `Trace` | 121 / 193 | 195 / 371 | 3,740 / 5,115 | |
+| One `Compress` | 496 / 585 | as plain | 859 / 1,283 | 587 / 635 (‡) |
+| `Encode`, 2^16 to 2^17, a symbol (†) | 1.16 / 1.63 | 2.4 / 3.7 | 23 / 37 | 0.98 / 1.40 |
+| `Mul`, an element of 512 | 1.11 / 1.66 | 2.8 / 4.1 | 13 / 18 | 5.1 / 8.5 |
+| `Scale` | 0.78 / 1.10 | 1.7 / 2.5 | 12 / 16 | 3.7 / 6.0 |
+| `Dot` | 0.85 / 1.02 | 3.1 / 4.8 | 15 / 18 | 4.0 / 6.8 |
+| `Fold`, an output | 1.14 / 1.68 | 2.3 / 3.4 | 20 / 24 | |
+| `DotBase` | 0.25 / 0.32 | 0.9 / 1.5 | 7.7 / 10 | 0.50 / 0.60 |
+| `Combine`, a cell | 0.25 / 0.30 | 0.49 / 0.73 | 9.1 / 12 | 0.53 / 0.78 |
+
+(†) The vector and gnark-crypto columns were timed in alternation.
+(‡) Another instance: 6 full and 21 partial rounds, 117 S-boxes to our 148. Scaled by that ratio
+(an estimate), its rows would take 68 / 78.
+
+Our extension arithmetic is 2 to 6 times as fast as gnark-crypto's; ours is stored limb by limb,
+and needs no transposing. Its FFT is about 15% faster than ours, and its Poseidon2 about as fast
+for the same work. It stays as the tests' oracle. We hoped for 60 ns a hash and 0.7 ns a product,
+and reach the first only on a quiet core and the second never. Nothing was timed on Intel, where
+64-bit vector multiplication is known to be slower.
+
+## Poseidon2 in floating point
+
+Go exposes no 512-bit widening multiplication, and in 32-bit lanes every addition needs two more
+instructions to stay reduced. Doubles have 22 spare bits, so the linear layers need no
+reduction, and because P - 1 = 127·2^24 has only seven significant bits, an exact modular product
+takes four instructions. `poseidon2/batch.go` has the argument. By our count (not built), an
+integer version ties in the full rounds, at about 710 instructions for 16 rows against 730, and
+leans on the multiplication that is slow on Intel.
+
+The internal diagonal has six pairs of entries d and -d. Only a pair's sum reaches the S-box, and
+it obeys a second-order recurrence, so each pair costs one multiply-add a round.
+
+| Tried (best time for the rounds of one permutation) | ns |
+|---|---|
+| A whole full round in registers, as on a machine with 32 of them | 96 |
+| Four S-boxes at a time, then a pass to finish the linear layer | 53 |
+| The same, with that last addition left to the next reader (kept) | 49 |
+| Partial round as written in the paper: S-box, then linear layer | 42 |
+| Cut as linear layer, then the next S-box (kept) | 33 |
+
+Quotients by explicit rounding, and loads in place of register copies, changed the S-boxes' time
+by -10% to +20%, within the noise or worse. Batches of 64 rows were no faster than 32.
+
+Taking 32 rows through all the columns spent 17% of the time loading, since every access was to a
+new page. `HashRows` now takes 1,024 rows through eight columns at a time, which cut that to 6%.
+
+## What the compiler taught us
+
+- **It allocates 15 vector registers, not 31**, and spills to unaligned slots. We assumed otherwise,
+  and the first full round had 170 stack moves.
+- **Count every instruction.** We expected four vector operations a cycle and estimated 30 ns a
+  hash. Microbenchmarks gave about three, at most, and copies and loads are not free.
+- An inlined call leaves a NOP unless its source line has an instruction of its own: 48 of them in
+  the first extension product. Flattening the helpers and removing spills took `Mul` from a median of
+  2.2 to 1.6 ns.
+- Arrays never live in registers. Moving the plain kernels from `Ext` to a struct of four fields
+  took `Mul` from 34 to 13 ns. Scalar `Ext` methods still pay for the array: 13 ns an addition, 20 a product.
+
+## Left undone
+
+In a profile of a whole proof (17 layers, 1,024 rows), hashing rows is 37% of the time. `Fold` and
+`Split` are 11%, mostly waiting for memory: `Fold` takes 1.3 ns an element in cache and 8 to 12 from
+memory under load. Go has no prefetch instruction; touching the data ahead saved about 2% of a
+proof, near the noise, and was dropped. Operands that are not aligned to a cache line cost up to
+10%, and `Split` 45%. There are no kernels for arm64.
+
+## How we know they are right
+
+Every kernel is fuzzed on each instruction set against a scalar definition, with operands of 0,
+P - 1 and other extremes, and with the destination aliased to each operand. The scalars are checked
+against `math/big` and gnark-crypto, the encoder against Horner's rule and gnark-crypto's FFT, and
+the permutation against Plonky3's test vector. One test plants values at the floating-point bounds,
+which no input would reach. The tests also passed under QEMU as Haswell (AVX2 only), Ivy Bridge,
+Nehalem and arm64, which shows that no kernel leaks an instruction into a machine without it.
