@@ -1,7 +1,9 @@
 package proof
 
 import (
+	"context"
 	"fmt"
+	"runtime/pprof"
 	"sync"
 	"syscall"
 	"testing"
@@ -22,12 +24,17 @@ func coreSeconds() float64 {
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano()).Seconds()
 }
 
-// measure is b.Loop, with the processor time of all cores.
+// measure is b.Loop, with the processor time of all cores. It is of a prover that has
+// been running, whose memory is mapped and whose caches are filled. Its samples in a
+// profile have the tag "timed".
 func measure(b *testing.B, body func()) (each float64) {
+	body()
 	start := coreSeconds()
-	for b.Loop() {
-		body()
-	}
+	pprof.Do(b.Context(), pprof.Labels("timed", "yes"), func(context.Context) {
+		for b.Loop() {
+			body()
+		}
+	})
 	each = (coreSeconds() - start) / float64(b.N)
 	b.ReportMetric(each, "core-s/op")
 	return each
@@ -38,8 +45,12 @@ func BenchmarkBatch(b *testing.B) {
 	for _, rows := range sizeClasses {
 		b.Run(fmt.Sprintf("rows=%d", rows), func(b *testing.B) {
 			p := newProver(large(), 64, rows)
-			batch, claims := newBatch(p, rows, rows, 1)
+			var batch *receipt.Batch
+			seed := uint64(0)
 			each := measure(b, func() {
+				var claims []receipt.Claim
+				seed++
+				batch, claims = newBatch(p, rows, rows, seed)
 				if err := p.ProveBatch(b.Context(), batch, claims, nil); err != nil {
 					b.Fatal(err)
 				}
