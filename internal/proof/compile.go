@@ -189,7 +189,7 @@ func (p *plan) commitSlice(m *model.Model, node int) {
 		k := &c.Keys[node]
 		if _, ok := roots[k.Opening.LogRows]; !ok {
 			var memory arena.Arena
-			roots[k.Opening.LogRows] = hash.Bytes(program.Commit(&memory, k.Opening).Root())
+			roots[k.Opening.LogRows] = hash.Bytes(program.Commit(&memory, k.Opening, nil).Root())
 			memory.Release()
 		}
 		k.Root = roots[k.Opening.LogRows]

@@ -65,16 +65,17 @@ func (p *Prover) ProveSlice(ctx context.Context, t Task, tensors map[model.Tenso
 func (c class) proveSlice(ctx context.Context, node int, s spanValues, program *slice.Program, w *slice.Witness) ([]byte, error) {
 	var memory arena.Arena
 	defer memory.Release()
-	n, key := c.Tree[node], c.sliceKey(node)
+	n, k := c.Tree[node], c.sliceKey(node)
 	var links []*whir.Matrix
 	for _, id := range n.Links {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		link := whir.CommitAlone(&memory, key.Opening, slice.Array(w.Tensors[id]))
+		link := commitLink(&memory, k.Opening, w.Tensors[id])
 		links, s.links[id] = append(links, link), link.Root()
 	}
-	words, err := program.Prove(ctx, key, s.statement(n, c.Rows), w, program.Commit(&memory, key.Opening), links)
+	weights := program.Commit(&memory, k.Opening, keyMemos.get(key{s.model, c.Keys[node].Root}))
+	words, err := program.Prove(ctx, k, s.statement(n, c.Rows), w, weights, links)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +134,7 @@ func (c class) endsInput(memory *arena.Arena, node int, s spanValues, feeds []ci
 	for i, tensors := range [][]model.TensorID{c.Inputs, c.Outputs} {
 		for j, id := range tensors {
 			part := &feeds[i][j]
-			part.Matrix = whir.CommitAlone(memory, c.Keys[node].Opening, part.Array)
+			part.Matrix = whir.CommitAlone(memory, c.Keys[node].Opening, part.Array, nil)
 			s.links[id] = part.Matrix.Root()
 		}
 	}
@@ -182,6 +183,7 @@ func (c class) joinInput(node int, s spanValues, children [][]byte) (input []fie
 
 func (c class) proveCircuit(ctx context.Context, node int, s spanValues, feeds []circuit.Fed, input []field.Ext) ([]byte, error) {
 	recorded := c.circuit(node)
+	recorded.Memo = keyMemos.get(key{s.model, c.Keys[node].Root})
 	values, err := recorded.Run(feeds, input)
 	if err != nil {
 		return nil, fmt.Errorf("%v %d: %w", c.Tree[node].Kind, node, err)

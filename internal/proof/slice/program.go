@@ -109,8 +109,8 @@ func (p *Program) weights(op, input int) poly.Array {
 }
 
 // Commit commits to the weights and the tables. They are the same for every size
-// of batch whose openings have the same height.
-func (p *Program) Commit(memory *arena.Arena, opening whir.Params) *whir.Matrix {
+// of batch whose openings have the same height. memo may be nil.
+func (p *Program) Commit(memory *arena.Arena, opening whir.Params, memo *whir.Memo) *whir.Matrix {
 	l := p.layout(1, opening.LogRows)
 	m := whir.NewMatrix(memory, l.matrices[keyMatrix])
 	for i, o := range l.ops {
@@ -126,6 +126,6 @@ func (p *Program) Commit(memory *arena.Arena, opening whir.Params) *whir.Matrix 
 			m.FillFlat(o.bias.Block, logup.Ints(p.ops[i].Dense.Bias))
 		}
 	}
-	m.Commit(opening.Oracles[0].LogRate)
+	m.Recommit(opening.Oracles[0].LogRate, memo)
 	return m
 }

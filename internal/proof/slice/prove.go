@@ -42,8 +42,7 @@ func (p *Program) Prove(ctx context.Context, k Key, statement hash.Digest, w *Wi
 
 	t.Grind(k.lookupGrind())
 	alpha := t.Challenge()
-	coefs := append(t.Challenges(2), field.ExtOne)
-	points := logup.Prove(t, alpha, p.lists(k.Rows, w, coefs))
+	points := logup.Prove(t, alpha, p.lists(k.Rows, w))
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -97,9 +96,9 @@ func (p *Program) witnessMatrix(memory *arena.Arena, l layout, w *Witness) *whir
 	return m
 }
 
-// lists is the prover's side of Shape.Lists. A tuple shorter than coefs takes the
-// last of them.
-func (p *Program) lists(rows int, w *Witness, coefs []field.Ext) (lists []logup.List) {
+// lists is the prover's side of Shape.Lists.
+func (p *Program) lists(rows int, w *Witness) (lists []logup.List) {
+	coefs := []field.Ext{poly.Basis(2), poly.Basis(1), field.ExtOne}
 	list := func(n int, columns []logup.Column, weights logup.Column) logup.List {
 		return logup.List{Len: n, Columns: columns, Coefs: coefs[len(coefs)-len(columns):], Weights: weights}
 	}

@@ -32,7 +32,8 @@ func (k Key) Verify(m *machine.Machine, statement machine.Digest, links []machin
 
 	t.Grind(k.lookupGrind())
 	alpha := t.Challenge()
-	coefs := append(t.Challenges(2), machine.One)
+	// A tuple of the base field fits in one word, so fingerprints can't collide.
+	coefs := []machine.Wire{t.Basis(2), t.Basis(1), machine.One}
 	fingerprint := func(tuple ...machine.Wire) machine.Wire { return t.Dot(tuple, coefs[len(coefs)-len(tuple):]) }
 	results := logup.Verify(t, alpha, k.Lists(k.Rows))
 

@@ -13,6 +13,7 @@ package circuit
 import (
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )
 
 type opcode uint8
@@ -43,6 +44,9 @@ type (
 
 // A Circuit is a recorded program.
 type Circuit struct {
+	// Memo, if set, is that of the wiring in the one shape that the circuit is proved in.
+	Memo *whir.Memo
+
 	ops        []opcode
 	hints      []hintOp
 	gates      []gateRow

@@ -149,10 +149,10 @@ func feedLists(shapes []Feed, feeds []Fed, coefs []field.Ext, counts logup.Colum
 		}
 		lists, address = append(lists, words), address+words.Len
 		for _, part := range feeds[i] {
-			lists = append(lists, logup.List{Len: part.Inner * part.Outer, Columns: []logup.Column{part.Read}, Coefs: coefs[:1]})
+			lists = append(lists, logup.List{Len: part.Inner * part.Outer, Columns: []logup.Column{part.Read}, Coefs: coefs[1:2]})
 		}
 	}
-	return append(lists, logup.List{Len: byteValues, Columns: []logup.Column{counting(0)}, Coefs: coefs[:1], Weights: counts})
+	return append(lists, logup.List{Len: byteValues, Columns: []logup.Column{counting(0)}, Coefs: coefs[1:2], Weights: counts})
 }
 
 // proveFeeds ties the feeds' lists, at their points, to the commitments.
@@ -207,7 +207,7 @@ func verifyFeeds(t *transcript.Verifier, opening *whir.Verifier, feeds []Feed, l
 		}
 		n := f.words() * f.Rows
 		addresses := t.MulAdd(t.Int(address), t.Below(n, words.Point), t.IndexBelow(n, words.Point))
-		t.AssertEqual(t.MulAdd(beta, packed, addresses), words.Fingerprint, ErrFeed)
+		t.AssertEqual(t.MulAdd(beta, addresses, packed), words.Fingerprint, ErrFeed)
 		bus, address, results = t.Add(bus, words.Sum), address+n, results[1+len(f.Widths):]
 	}
 	if len(feeds) > 0 {

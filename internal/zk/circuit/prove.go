@@ -47,12 +47,12 @@ func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds
 		return nil, err
 	}
 
-	// The bus. A cell's fingerprint is address + β·word.
+	// The bus. A cell's fingerprint is β·address + word.
 	t.Grind(s.busGrind())
 	alpha, beta := t.Challenge(), t.Challenge()
-	coefs := []field.Ext{field.ExtOne}
+	coefs := []field.Ext{beta}
 	for limb := range 4 {
-		coefs = append(coefs, beta.Mul(poly.Basis(limb)))
+		coefs = append(coefs, poly.Basis(limb))
 	}
 	var all trace
 	var lists []logup.List
@@ -90,10 +90,10 @@ func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds
 // fingerprint lists the columns that make up a cell's fingerprint.
 func (t table) fingerprint(cell int) []int { return append([]int{t.address(cell)}, t.cells[cell]...) }
 
-// cellLinears is a cell's fingerprint and its weight. coefs starts with one.
+// cellLinears is a cell's fingerprint and its weight. coefs is β, 1, X, X², X³.
 func cellLinears[T any](t table, cell int, coefs []T) []air.Linear[T] {
 	return []air.Linear[T]{
 		{Columns: t.fingerprint(cell), Coefs: coefs},
-		{Columns: []int{t.weight(cell)}, Coefs: coefs},
+		{Columns: []int{t.weight(cell)}, Coefs: coefs[1:]},
 	}
 }

@@ -31,14 +31,14 @@ func (k Key) Verify(m *machine.Machine, public machine.Digest, fed ...machine.Di
 	// The bus. The verifier itself adds the fractions of the public wires.
 	t.Grind(k.busGrind())
 	alpha, beta := t.Challenge(), t.Challenge()
-	coefs := []machine.Wire{machine.One}
+	coefs := []machine.Wire{beta}
 	for limb := range 4 {
-		coefs = append(coefs, t.Mul(beta, t.Basis(limb)))
+		coefs = append(coefs, t.Basis(limb))
 	}
 	results := logup.Verify(t, alpha, k.lists())
 	bus := machine.Zero
 	for address, w := range [publicWires]machine.Wire{machine.Zero, machine.One, machine.Ones, public[0], public[1]} {
-		bus = t.Add(bus, t.Div(machine.One, t.Sub(alpha, t.MulAdd(beta, w, t.Int(address)))))
+		bus = t.Add(bus, t.Div(machine.One, t.Sub(alpha, t.MulAdd(beta, t.Int(address), w))))
 	}
 
 	// The tables, with what the bus left to check of them. A table's lists are

@@ -114,6 +114,16 @@ func splitPack(even, odd *pack16, src *[2]pack16) {
 	even[3], odd[3] = a[3].ConcatPermute(b[3], evens), a[3].ConcatPermute(b[3], odds)
 }
 
+func (avx512) splitLimb(even, odd Vec, limb int, c Elem, x []Elem) {
+	p, evens, odds, cs := k16.p, k16.evens, k16.odds, archsimd.BroadcastUint32x16(uint32(c))
+	e, o, xs := view[pack16](even), view[pack16](odd)[:len(even)], view[[2]u32x16](x)[:len(even)]
+	for i := range e {
+		a, b := sub16(cs, xs[i][0], p), sub16(cs, xs[i][1], p)
+		e[i][limb&3], o[i][limb&3] = a.ConcatPermute(b, evens), a.ConcatPermute(b, odds)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
 func (avx512) fold(dst, src Vec, r *Ext) {
 	var space matrixSpace
 	k, d, s := aligned[matrix](space[:]), view[pack16](dst), view[[2]pack16](src)

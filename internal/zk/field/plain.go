@@ -96,3 +96,14 @@ func (plain) splitBase(_, _, _ []Elem) int   { return 0 }
 func (plain) fromBytes([]Elem, []uint8) int  { return 0 }
 func (plain) fromInt16s([]Elem, []int16) int { return 0 }
 func (plain) fromInt32s([]Elem, []int32) int { return 0 }
+
+func (plain) splitLimb(even, odd Vec, limb int, c Elem, x []Elem) {
+	var pairs, cs [2 * Lanes]Elem
+	for i := range cs {
+		cs[i] = c
+	}
+	for i := range even {
+		SubBase(pairs[:], cs[:], x[i*len(pairs):][:len(pairs)])
+		SplitBase(even[i][limb][:], odd[i][limb][:], pairs[:])
+	}
+}

@@ -142,6 +142,19 @@ func Split(even, odd, src Vec) {
 	}
 }
 
+// SplitFrom is Split of the vector c - x, given x's four limbs.
+func SplitFrom(even, odd Vec, c Ext, x *[4][]Elem) {
+	mustFit(len(odd) == len(even))
+	for limb, column := range x {
+		mustFit(len(column) == 2*len(even)*Lanes)
+		if cpu.AVX512 {
+			avx512{}.splitLimb(even, odd, limb, c[limb], column)
+		} else {
+			plain{}.splitLimb(even, odd, limb, c[limb], column)
+		}
+	}
+}
+
 // Fold sets dst[i] = src[2i] + r·(src[2i+1] - src[2i]), which binds the lowest
 // variable of a multilinear polynomial to r. src is twice as long as dst, which
 // may be its first half.

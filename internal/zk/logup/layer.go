@@ -18,13 +18,14 @@ type layerSum struct {
 	lambda, lambdaInv field.Ext
 }
 
-// fold fixes a variable of the tables in layer k+1, and returns block b.
-func (l *layerSum) fold(tr *tree, k, b int, r field.Ext, s *scratch) gates {
-	return tr.halve(k, b, tr.padding(len(l.z)), s, func(dst, src gates) {
-		for i := tr.firstTable(len(l.z)); i < len(dst); i++ {
+// folding fixes the first variable of a tree's tables.
+func (l *layerSum) folding(tr *tree, r field.Ext) halving {
+	first := tr.firstTable(len(l.z))
+	return halving{pad: tr.padding(len(l.z)), step: func(dst, src gates, _ *scratch) {
+		for i := first; i < len(dst); i++ {
 			field.Fold(dst[i], src[i], r)
 		}
-	})
+	}}
 }
 
 // round is a sumcheck.Round.
@@ -32,16 +33,23 @@ func (l *layerSum) round(i int, previous field.Ext, atOne func(field.Ext) field.
 	k := len(l.z) - i
 	w := sumcheck.NewWeights(l.z[i+1:], blockPacks(k)/2)
 
+	for _, tr := range l.trees {
+		if i == 1 && len(l.z) == tr.last() {
+			tr.derive = l.folding(tr, previous) // what the next round will fold again
+		}
+	}
+
 	// A part is of h(0), of h's leading coefficient, and of the weights, which
 	// add up to one.
 	type part struct{ c0, c2, weight field.Ext }
 	tasks, parts := sweep(l.trees, func(tr *tree) int { return tr.blocks(k) }, func(tr *tree, lo, hi int, s *scratch) (sum part) {
+		fold := l.folding(tr, previous)
 		for b := lo; b < hi; b++ {
 			var g gates
 			if i == 0 {
 				g = tr.block(k, b, s)
 			} else {
-				g = l.fold(tr, k, b, previous, s)
+				g = tr.halve(k, b, fold, s)
 			}
 			var c0, c2 field.Ext
 			if tr.firstTable(len(l.z)) == q0 {
@@ -108,7 +116,7 @@ func (l *layerSum) finish(point []field.Ext) []gate {
 	children := make([]gate, len(l.trees))
 	for j, tr := range l.trees {
 		if len(point) > 0 {
-			l.fold(tr, 0, 0, point[len(point)-1], s)
+			tr.halve(0, 0, l.folding(tr, point[len(point)-1]), s)
 		}
 		children[j] = tr.top()
 	}

@@ -61,11 +61,9 @@ func Ints(values []int32) Column {
 	return func(dst []field.Elem, offset int) { field.FromInt32s(dst, values[offset:offset+len(dst)]) }
 }
 
-// maxColumns is the length of the longest tuple.
-const maxColumns = 5
-
 // A List is the prover's side of a Shape. Entry i's fingerprint is
-// Σ Coefs[j]·Columns[j][i].
+// Σ Coefs[j]·Columns[j][i]. A column whose coefficient is a power of X is simply a
+// limb, and costs no multiplications.
 type List struct {
 	Len     int
 	Columns []Column

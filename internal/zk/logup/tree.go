@@ -33,29 +33,43 @@ const (
 // blockPacks is the size of layer k's blocks.
 func blockPacks(k int) int { return min(maxBlock, poly.Packs(k)) }
 
-// A tree holds every layer but the last. That one is half of the tree, and is
-// cheaper to compute again from the list than to fetch from memory.
+// A tree is a list with the layers above it.
+//
+// Memory is slower than arithmetic here, so the last layers, which are most of the
+// tree, are not stored. A block of one is derived from the list whenever it is needed.
 type tree struct {
 	Shape
-	list   List
-	alpha  field.Ext
-	coefs  []field.Ext // the list's, negated
-	layers []gates
+	leaves leaves
+	stored []gates // the first layers
+	// derive makes the layer in between, if there is one, from the last.
+	derive halving
+}
+
+// A halving makes a layer from the one below: step turns some gates into half as
+// many, and pad stands in where there are none.
+type halving struct {
+	step func(dst, src gates, s *scratch)
+	pad  gate
 }
 
 func newTree(memory *arena.Arena, l List, alpha field.Ext) *tree {
-	tr := &tree{Shape: Shape{l.Len, l.Weights != nil}, list: l, alpha: alpha}
-	for _, c := range l.Coefs {
-		tr.coefs = append(tr.coefs, c.Neg())
+	tr := &tree{Shape: Shape{l.Len, l.Weights != nil}, leaves: newLeaves(l, alpha)}
+	stored := tr.last()
+	if !tr.Weighted && tr.Len >= 1<<16 {
+		stored--
+		tr.derive = tr.addition(stored)
 	}
-	tr.layers = make([]gates, tr.Depth()-1)
-	for k := range tr.layers {
-		for i := range tr.layers[k] {
-			tr.layers[k][i] = arena.Make[field.Pack](memory, tr.blocks(k)*blockPacks(k))
+	tr.stored = make([]gates, stored)
+	for k := range tr.stored {
+		for i := range tr.stored[k] {
+			tr.stored[k][i] = arena.Make[field.Pack](memory, tr.blocks(k)*blockPacks(k))
 		}
 	}
 	return tr
 }
+
+// last is the layer whose gates add the leaves.
+func (tr *tree) last() int { return tr.Depth() - 1 }
 
 // blocks counts layer k's blocks that hold more than padding.
 func (tr *tree) blocks(k int) int {
@@ -65,7 +79,7 @@ func (tr *tree) blocks(k int) int {
 
 // firstTable skips the numerators of a layer in which they are all one.
 func (tr *tree) firstTable(k int) int {
-	if k == len(tr.layers) && !tr.Weighted {
+	if k == tr.last() && !tr.Weighted {
 		return q0
 	}
 	return p0
@@ -75,66 +89,50 @@ func (tr *tree) firstTable(k int) int {
 func (tr *tree) padding(k int) gate {
 	var p field.Ext
 	if !tr.Weighted {
-		p = field.Lift(field.New(1 << (len(tr.layers) - k)))
+		p = field.Lift(field.New(1 << (tr.last() - k)))
 	}
 	return gate{p, p, field.ExtOne, field.ExtOne}
 }
 
-// scratch is one goroutine's working memory.
+// scratch is one goroutine's working memory. Its size is a multiple of a cache line,
+// and Go aligns an allocation so large to a page.
 type scratch struct {
-	columns [maxColumns][2 * maxBlock * field.Lanes]field.Elem
-	views   [maxColumns][]field.Elem
-	wide    [2 * maxBlock]field.Pack
-	tables  [4][maxBlock]field.Pack
-	work    [4][maxBlock]field.Pack
+	unstored [2][4][maxBlock]field.Pack // a block of the last layer, and of the one above
+	work     [4][maxBlock]field.Pack
+	columns  [6][2 * maxBlock * field.Lanes]field.Elem
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-// block returns block b of layer k.
-func (tr *tree) block(k, b int, s *scratch) (g gates) {
+// place is where block b of layer k is, or is to be put.
+func (tr *tree) place(k, b int, s *scratch) (g gates) {
 	n := blockPacks(k)
-	if k < len(tr.layers) {
-		for i := range g {
-			g[i] = tr.layers[k][i][b*n : (b+1)*n]
-		}
-		return g
-	}
 	for i := range g {
-		g[i] = s.tables[i][:n]
-	}
-	leaves := field.Vec(s.wide[:2*n])
-	size := len(leaves) * field.Lanes
-	live := min(size, tr.Len-b*size)
-	load := func(columns ...Column) [][]field.Elem {
-		for j, column := range columns {
-			s.views[j] = s.columns[j][:size]
-			column(s.views[j][:live], b*size)
-			clear(s.views[j][live:])
+		if k < len(tr.stored) {
+			g[i] = tr.stored[k][i][b*n : (b+1)*n]
+		} else {
+			g[i] = s.unstored[tr.last()-k][i][:n]
 		}
-		return s.views[:len(columns)]
-	}
-
-	leaves.Fill(tr.alpha)
-	field.Combine(leaves, load(tr.list.Columns...), 0, tr.coefs)
-	for i := live; i < size; i++ {
-		leaves.Set(i, field.ExtOne)
-	}
-	field.Split(g[q0], g[q1], leaves)
-	if tr.Weighted {
-		weights := load(tr.list.Weights)[0]
-		for i := range leaves {
-			leaves[i] = field.Pack{[field.Lanes]field.Elem(weights[i*field.Lanes:])}
-		}
-		field.Split(g[p0], g[p1], leaves)
 	}
 	return g
 }
 
-// halve writes block b of layer k from the blocks of layer k+1 below it. step
-// turns one of those into half as many gates; where there is none, pad stands in.
-func (tr *tree) halve(k, b int, pad gate, s *scratch, step func(dst, src gates)) gates {
-	whole := tr.block(k, b, s)
+// block returns block b of layer k.
+func (tr *tree) block(k, b int, s *scratch) gates {
+	switch {
+	case k < len(tr.stored):
+		return tr.place(k, b, s)
+	case k < tr.last():
+		return tr.halve(k, b, tr.derive, s)
+	}
+	g := tr.place(k, b, s)
+	tr.leaves.fill(g, b, s)
+	return g
+}
+
+// halve makes block b of layer k from layer k+1.
+func (tr *tree) halve(k, b int, h halving, s *scratch) gates {
+	whole := tr.place(k, b, s)
 	half := blockPacks(k+1) / 2
 	for at := 0; at < blockPacks(k); at += half {
 		var dst gates
@@ -142,14 +140,29 @@ func (tr *tree) halve(k, b int, pad gate, s *scratch, step func(dst, src gates))
 			dst[i] = whole[i][at : at+half]
 		}
 		if src := (b*blockPacks(k) + at) / half; src < tr.blocks(k+1) {
-			step(dst, tr.block(k+1, src, s))
+			h.step(dst, tr.block(k+1, src, s), s)
 			continue
 		}
 		for i := range dst {
-			dst[i].Fill(pad[i])
+			dst[i].Fill(h.pad[i])
 		}
 	}
 	return whole
+}
+
+// addition makes layer k by adding the fractions of each gate below it.
+func (tr *tree) addition(k int) halving {
+	return halving{pad: tr.padding(k), step: func(dst, src gates, s *scratch) {
+		sum := field.Vec(s.work[0][:len(src[q0])])
+		if tr.firstTable(k+1) == q0 {
+			field.Add(sum, src[q0], src[q1])
+		} else {
+			field.MulSum(sum, src[p0], src[q1], src[p1], src[q0])
+		}
+		field.Split(dst[p0], dst[p1], sum)
+		field.Mul(sum, src[q0], src[q1])
+		field.Split(dst[q0], dst[q1], sum)
+	}}
 }
 
 // top is the gate in layer 0.
@@ -196,29 +209,19 @@ func sweep[T any](trees []*tree, blocks func(*tree) int, body func(tr *tree, lo,
 func build(trees []*tree) {
 	deepest := 0
 	for _, tr := range trees {
-		deepest = max(deepest, len(tr.layers))
+		deepest = max(deepest, len(tr.stored))
 	}
 	for k := deepest - 1; k >= 0; k-- {
 		blocks := func(tr *tree) int {
-			if k >= len(tr.layers) {
+			if k >= len(tr.stored) {
 				return 0
 			}
 			return tr.blocks(k)
 		}
 		sweep(trees, blocks, func(tr *tree, lo, hi int, s *scratch) (_ struct{}) {
-			add := func(dst, src gates) {
-				sum := field.Vec(s.work[0][:len(src[q0])])
-				if tr.firstTable(k+1) == q0 {
-					field.Add(sum, src[q0], src[q1])
-				} else {
-					field.MulSum(sum, src[p0], src[q1], src[p1], src[q0])
-				}
-				field.Split(dst[p0], dst[p1], sum)
-				field.Mul(sum, src[q0], src[q1])
-				field.Split(dst[q0], dst[q1], sum)
-			}
+			add := tr.addition(k)
 			for b := lo; b < hi; b++ {
-				tr.halve(k, b, tr.padding(k), s, add)
+				tr.halve(k, b, add, s)
 			}
 			return
 		})

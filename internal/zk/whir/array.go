@@ -18,11 +18,11 @@ func (m *Matrix) FillFlat(b Block, source func(dst []field.Elem, offset int)) {
 	m.Fill(b, func(dst []field.Elem, line, offset int) { source(dst, line*b.Inner+offset) })
 }
 
-// CommitAlone commits to a matrix that holds one block.
-func CommitAlone(memory *arena.Arena, p Params, a poly.Array) *Matrix {
+// CommitAlone commits to a matrix that holds one block. memo may be nil.
+func CommitAlone(memory *arena.Arena, p Params, a poly.Array, memo *Memo) *Matrix {
 	l, b := Alone(p.LogRows, a.Inner, a.Outer)
 	m := NewMatrix(memory, l)
 	m.FillFlat(b, a.Read)
-	m.Commit(p.Oracles[0].LogRate)
+	m.Recommit(p.Oracles[0].LogRate, memo)
 	return m
 }

@@ -11,6 +11,9 @@
 package whir
 
 import (
+	"slices"
+	"sync"
+
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
@@ -111,8 +114,24 @@ func (m *Matrix) Fill(b Block, source func(dst []field.Elem, line, offset int)) 
 	})
 }
 
+// A Memo remembers the top of one matrix's Merkle tree. Hashing is most of the cost
+// of a commitment, so with a Memo the same matrix is committed again for the price
+// of encoding it. The zero value is ready, and safe for concurrent use.
+type Memo struct {
+	once sync.Once
+	top  merkle.Tree
+}
+
+// memoNodes makes a Memo half a megabyte, and the subtrees under a proof's queries
+// 3% of the whole.
+const memoNodes = 1 << 14
+
 // Commit encodes the matrix at rate 2^-logRate, and returns its root.
-func (m *Matrix) Commit(logRate int) hash.Digest {
+func (m *Matrix) Commit(logRate int) hash.Digest { return m.Recommit(logRate, nil) }
+
+// Recommit is Commit for a matrix that others may commit to as well. memo is theirs
+// too, or nil.
+func (m *Matrix) Recommit(logRate int, memo *Memo) hash.Digest {
 	size := len(m.columns[0]) << logRate
 	m.codewords = make([][]field.Elem, len(m.columns))
 	for i := range m.codewords {
@@ -123,13 +142,42 @@ func (m *Matrix) Commit(logRate int) hash.Digest {
 			rs.Encode(m.codewords[i], m.columns[i])
 		}
 	})
-	m.tree = arena.Make[hash.Digest](m.memory, 2*size)
-	iv := hash.IV(hash.MatrixRow, m.words())
-	parallel.Ranges(size, 1<<10, func(lo, hi int) {
-		poseidon2.HashRows(m.tree.Leaves()[lo:hi], iv, m.codewords, lo)
+	build := func() {
+		m.tree = arena.Make[hash.Digest](m.memory, 2*size)
+		m.hash(m.tree, 0)
+	}
+	if memo == nil {
+		build()
+		return m.Root()
+	}
+	memo.once.Do(func() {
+		build()
+		memo.top = slices.Clone(m.tree[:min(len(m.tree), memoNodes)])
 	})
-	m.tree.Build()
+	if m.tree == nil {
+		m.tree = memo.top
+	}
 	return m.Root()
+}
+
+// hash builds the tree over the rows from first on.
+func (m *Matrix) hash(tree merkle.Tree, first int) {
+	iv := hash.IV(hash.MatrixRow, m.words())
+	parallel.Ranges(len(tree.Leaves()), 1<<10, func(lo, hi int) {
+		poseidon2.HashRows(tree.Leaves()[lo:hi], iv, m.codewords, first+lo)
+	})
+	tree.Build()
+}
+
+// path is a row's siblings up to the given depth.
+func (m *Matrix) path(row, depth int) []hash.Digest {
+	n := len(m.codewords[0]) / len(m.tree.Leaves()) // rows under each node that was kept
+	if n == 1 {
+		return m.tree.Path(row, depth)
+	}
+	below := make(merkle.Tree, 2*n)
+	m.hash(below, row/n*n)
+	return append(below.Path(row%n, 0), m.tree.Path(row/n, depth)...)
 }
 
 // Root is the commitment.

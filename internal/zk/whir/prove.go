@@ -1,6 +1,8 @@
 package whir
 
 import (
+	"slices"
+
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
@@ -59,15 +61,17 @@ func (p *Prover) query(o Oracle, matrices []*Matrix, height int) []field.Elem {
 	for _, m := range matrices {
 		t.Open(hash.Words(m.tree.Level(o.Strata)...)...)
 	}
-	xs := make([]field.Elem, len(rows))
-	for q, row := range rows {
-		row |= q % (1 << o.Strata) << low
-		xs[q] = domainPoint(row)
-		for _, m := range matrices {
-			t.Open(m.row(row)...)
-			t.Open(hash.Words(m.tree.Path(row, o.Strata)...)...)
+	xs, openings := make([]field.Elem, len(rows)), make([][]field.Ext, len(rows))
+	parallel.Ranges(len(rows), 32, func(lo, hi int) {
+		for q := lo; q < hi; q++ {
+			row := q%(1<<o.Strata)<<low | rows[q]
+			xs[q] = domainPoint(row)
+			for _, m := range matrices {
+				openings[q] = append(append(openings[q], m.row(row)...), hash.Words(m.path(row, o.Strata)...)...)
+			}
 		}
-	}
+	})
+	t.Open(slices.Concat(openings...)...)
 	return xs
 }
 
