@@ -1,0 +1,106 @@
+package air
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+	"github.com/sliceproof/sliceproof/internal/zk/transcript"
+	"github.com/sliceproof/sliceproof/internal/zk/zktest"
+)
+
+// A run is a table in which column 2 is a·b and column 3 is a³ + a·b², for its
+// columns a and b, with a claim about a and b.
+type run struct {
+	table   *Table
+	z       []field.Ext
+	columns [][]field.Elem
+	linear  Linear[field.Ext]
+	claimed field.Ext
+}
+
+func newRun(rows int) *run {
+	t := NewTable(4)
+	t.AssertEqual(t.Product(2), t.Product(0, 1))
+	t.AssertEqual(t.Product(3), t.Product(0, 0, 0).Add(t.Product(0, 1, 1)))
+	r := &run{table: t, z: zktest.Words(1, max(1, poly.Vars(rows))), linear: Linear[field.Ext]{[]int{0, 1}, zktest.Words(2, 2)}}
+	for range 4 {
+		r.columns = append(r.columns, make([]field.Elem, (rows+BlockRows-1)/BlockRows*BlockRows))
+	}
+	for i, w := range zktest.Words(3, rows) {
+		a, b := w[0], w[1]
+		r.columns[0][i], r.columns[1][i], r.columns[2][i], r.columns[3][i] = a, b, a.Mul(b), a.Mul(a.Square().Add(b.Square()))
+	}
+	r.claimed = r.linear.Coefs[0].Mul(r.at(0, r.z)).Add(r.linear.Coefs[1].Mul(r.at(1, r.z)))
+	return r
+}
+
+func (r *run) at(column int, point []field.Ext) field.Ext {
+	return zktest.Extension(point, func(i int) field.Ext {
+		if i >= len(r.columns[column]) {
+			return field.Ext{}
+		}
+		return field.Lift(r.columns[column][i])
+	})
+}
+
+func (r *run) prove() (proof, point []field.Ext) {
+	p := transcript.NewProver()
+	point = r.table.Prove(p, r.z, r.columns, []Linear[field.Ext]{r.linear})
+	return p.Proof, point
+}
+
+func (r *run) verify(m *machine.Machine) []machine.Wire {
+	linears := []Linear[machine.Wire]{{r.linear.Columns, zktest.Consts(m, r.linear.Coefs...)}}
+	point, columns := r.table.Verify(transcript.NewVerifier(m), zktest.Consts(m, r.z...), linears, zktest.Consts(m, r.claimed))
+	return append(point, columns...)
+}
+
+func (r *run) mustBeRefused(t *testing.T, proof []field.Ext) {
+	t.Helper()
+	zktest.Verdict(t, ErrConstraint, proof, func(m *machine.Machine) { r.verify(m) })
+}
+
+func TestTablesOfAnyHeight(t *testing.T) {
+	for _, rows := range []int{1, 2, 3, 17, 255, 256, 257, 700, 5000} {
+		t.Run(fmt.Sprint(rows), func(t *testing.T) {
+			r := newRun(rows)
+			proof, point := r.prove()
+			want := slices.Clone(point)
+			for column := range r.columns {
+				want = append(want, r.at(column, point))
+			}
+			if !slices.Equal(zktest.Values(t, proof, r.verify), want) {
+				t.Error("the verifier is left with other claims than the columns' values")
+			}
+			for i := range proof {
+				r.mustBeRefused(t, zktest.Bump(proof, i))
+			}
+			r.claimed = r.claimed.Add(field.ExtOne)
+			r.mustBeRefused(t, proof)
+		})
+	}
+}
+
+func TestBrokenRows(t *testing.T) {
+	type cell struct{ column, row, by int }
+	for name, cells := range map[string][]cell{
+		"the first":                       {{2, 0, 1}},
+		"the last":                        {{3, 699, 1}},
+		"one of padding":                  {{2, 700, 1}},
+		"two whose errors cancel":         {{2, 4, 1}, {2, 5, -1}},
+		"errors that cancel within a row": {{2, 4, 1}, {3, 4, -1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRun(700)
+			for _, c := range cells {
+				r.columns[c.column][c.row] = r.columns[c.column][c.row].Add(field.FromInt(int64(c.by)))
+			}
+			proof, _ := r.prove()
+			r.mustBeRefused(t, proof)
+		})
+	}
+}

@@ -1,0 +1,131 @@
+package logup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/transcript"
+	"github.com/sliceproof/sliceproof/internal/zk/zktest"
+)
+
+var alpha, coefs = zktest.Words(1, 1)[0], zktest.Words(2, 2)
+
+// A sample is a random list of pairs, beside what it should come to.
+type sample struct {
+	list                  List
+	fingerprints, weights []field.Ext // padded
+}
+
+func newSample(s Shape) sample {
+	a, b, w := zktest.Elems(s.Len, s.Len), zktest.Elems(s.Len+1, s.Len), zktest.Elems(s.Len+2, s.Len)
+	x := sample{
+		list:         List{Len: s.Len, Columns: []Column{Elems(a), Elems(b)}, Coefs: coefs},
+		fingerprints: make([]field.Ext, 1<<s.Depth()),
+		weights:      slices.Repeat([]field.Ext{field.ExtOne}, 1<<s.Depth()),
+	}
+	if s.Weighted {
+		x.list.Weights = Elems(w)
+		clear(x.weights)
+	}
+	for i := range s.Len {
+		x.fingerprints[i] = coefs[0].Scale(a[i]).Add(coefs[1].Scale(b[i]))
+		if s.Weighted {
+			x.weights[i] = field.Lift(w[i])
+		}
+	}
+	return x
+}
+
+func prove(alpha field.Ext, shapes ...Shape) (proof []field.Ext, points [][]field.Ext) {
+	var lists []List
+	for _, s := range shapes {
+		lists = append(lists, newSample(s).list)
+	}
+	p := transcript.NewProver()
+	points = Prove(p, alpha, lists)
+	return p.Proof, points
+}
+
+func verifier(alpha field.Ext, shapes ...Shape) func(*machine.Machine) {
+	return func(m *machine.Machine) { Verify(transcript.NewVerifier(m), m.Const(alpha), shapes) }
+}
+
+func TestListsOfAnyLength(t *testing.T) {
+	var together []Shape
+	for _, n := range []int{1, 2, 3, 16, 17, 31, 33, 511, 512, 513, 1025, 5000, 70_001} {
+		pair := []Shape{{Len: n}, {Len: n, Weighted: true}}
+		together = append(together, pair...)
+		t.Run(fmt.Sprint(n), func(t *testing.T) { checkResults(t, pair[:1]); checkResults(t, pair[1:]) })
+	}
+	t.Run("together", func(t *testing.T) { checkResults(t, together) })
+}
+
+func checkResults(t *testing.T, shapes []Shape) {
+	proof, points := prove(alpha, shapes...)
+	var want []field.Ext
+	for j, s := range shapes {
+		x := newSample(s)
+		var sum field.Ext
+		for i := range s.Len {
+			sum = sum.Add(x.weights[i].Mul(alpha.Sub(x.fingerprints[i]).Inv()))
+		}
+		want = append(append(want, points[j]...), sum,
+			zktest.Extension(points[j], func(i int) field.Ext { return x.fingerprints[i] }),
+			zktest.Extension(points[j], func(i int) field.Ext { return x.weights[i] }))
+	}
+	got := zktest.Values(t, proof, func(m *machine.Machine) (wires []machine.Wire) {
+		for _, r := range Verify(transcript.NewVerifier(m), m.Const(alpha), shapes) {
+			wires = append(append(wires, r.Point...), r.Sum, r.Fingerprint, r.Weight)
+		}
+		return wires
+	})
+	if !slices.Equal(got, want) {
+		t.Errorf("the results are not those of the lists %v", shapes)
+	}
+}
+
+func TestNoWordCanBeChanged(t *testing.T) {
+	shapes := []Shape{{Len: 5}, {Len: 40, Weighted: true}, {Len: 1, Weighted: true}, {Len: 64}}
+	proof, _ := prove(alpha, shapes...)
+	for i := range proof {
+		zktest.Verdict(t, ErrLayer, zktest.Bump(proof, i), verifier(alpha, shapes...))
+	}
+}
+
+func TestTrap6AZeroDenominator(t *testing.T) {
+	for _, s := range []Shape{{Len: 9}, {Len: 9, Weighted: true}} {
+		pole := newSample(s).fingerprints[4]
+		proof, _ := prove(pole, s)
+		zktest.Verdict(t, machine.ErrDivision, proof, verifier(pole, s))
+	}
+}
+
+func TestTrap6CountsCannotWrap(t *testing.T) {
+	// 127 lists of 2^24 are P - 1 fractions, padding included.
+	most := slices.Repeat([]Shape{{Len: 1<<23 + 1}}, 127)
+	if n, err := Fractions(most); n != field.P-1 || err != nil {
+		t.Error(n, err)
+	}
+	if _, err := Fractions(append(most, Shape{Len: 1})); err != ErrTooMany {
+		t.Error(err)
+	}
+}
+
+// The forger treats a table's padding, whose columns are zero, as one more row.
+func TestTrap6PaddingIsNoRow(t *testing.T) {
+	column, counts := append(zktest.Elems(1, 3), 0), zktest.Elems(2, 4)
+	p := transcript.NewProver()
+	point := Prove(p, alpha, []List{{Len: 4, Columns: []Column{Elems(column)}, Coefs: []field.Ext{field.ExtOne}, Weights: Elems(counts)}})[0]
+	committed := zktest.Extension(point, func(i int) field.Ext { return field.Lift(column[i]) })
+	for rows, want := range map[int]bool{4: true, 3: false} {
+		left := zktest.Values(t, p.Proof, func(m *machine.Machine) []machine.Wire {
+			return []machine.Wire{Verify(transcript.NewVerifier(m), m.Const(alpha), []Shape{{Len: rows, Weighted: true}})[0].Fingerprint}
+		})
+		if got := left[0] == committed; got != want {
+			t.Errorf("as a table of %d rows, the list matches its commitment: %v", rows, got)
+		}
+	}
+}

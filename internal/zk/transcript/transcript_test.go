@@ -1,0 +1,113 @@
+package transcript
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/zktest"
+)
+
+var key, statement = hash.Text("key"), hash.Text("statement")
+
+func TestBothSidesDrawTheSameChallenges(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	p := NewProver(key, statement)
+	var want []field.Ext
+	var steps []func(*Verifier) []machine.Wire
+	for i := range 400 {
+		n, bits := r.IntN(6), r.IntN(25)
+		var step func(*Verifier) []machine.Wire
+		switch words := zktest.Words(i, n); r.IntN(5) {
+		case 0:
+			p.Send(words...)
+			want, step = append(want, words...), func(v *Verifier) []machine.Wire { return v.Read(n) }
+		case 1:
+			p.Open(words...)
+			want, step = append(want, words...), func(v *Verifier) []machine.Wire { return v.Opened(n) }
+		case 2:
+			want, step = append(want, p.Challenges(n)...), func(v *Verifier) []machine.Wire { return v.Challenges(n) }
+		case 3:
+			p.Grind(n)
+			step = func(v *Verifier) []machine.Wire { v.Grind(n); return nil }
+		default:
+			for _, index := range p.Indices(3*n, bits) {
+				for b := range bits {
+					want = append(want, zktest.Int(index>>b&1))
+				}
+			}
+			step = func(v *Verifier) []machine.Wire { return slices.Concat(v.Indices(3*n, bits)...) }
+		}
+		steps = append(steps, step)
+	}
+	got := zktest.Values(t, p.Proof, func(m *machine.Machine) (wires []machine.Wire) {
+		v := NewVerifier(m, m.ConstDigest(key), m.ConstDigest(statement))
+		for _, step := range steps {
+			wires = append(wires, step(v)...)
+		}
+		return wires
+	})
+	if !slices.Equal(got, want) {
+		t.Error("the verifier's transcript is not the prover's")
+	}
+}
+
+func TestTrap2ChallengesDependOnAllBeforeThem(t *testing.T) {
+	for n := range 6 {
+		// A challenge is left over from the first draw, and must not outlive a Read.
+		draw := func(words []field.Ext) []field.Ext {
+			return zktest.Values(t, words, func(m *machine.Machine) []machine.Wire {
+				v := NewVerifier(m, m.InputDigest(), m.InputDigest())
+				v.Challenge()
+				v.Read(n)
+				return v.Challenges(5)
+			})
+		}
+		words := zktest.Words(n, 4+n)
+		seen := draw(words)
+		for i := range words {
+			seen = append(seen, draw(zktest.Bump(words, i))...)
+		}
+		for i, c := range seen {
+			if slices.Contains(seen[:i], c) {
+				t.Fatalf("after %d words, challenge %d of run %d was drawn before", n, i%5, i/5)
+			}
+		}
+	}
+}
+
+func TestWorkIsChecked(t *testing.T) {
+	const bits = 6
+	// For each bit, a nonce that misses that bit alone.
+	missing := map[uint32]field.Ext{}
+	for nonce := range 2000 {
+		p := NewProver(key)
+		p.Send(zktest.Int(nonce))
+		missing[p.Challenge()[0].Uint32()%(1<<bits)] = zktest.Int(nonce)
+	}
+	verify := func(m *machine.Machine) { NewVerifier(m, m.ConstDigest(key)).Grind(bits) }
+	zktest.Verdict(t, nil, []field.Ext{missing[0]}, verify)
+	for bit := range bits {
+		zktest.Verdict(t, ErrWork, []field.Ext{missing[1<<bit]}, verify)
+	}
+}
+
+func TestTheNonceIsTheSameOnAnyNumberOfCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for i := range 4 {
+		var nonces []field.Ext
+		for _, cores := range []int{1, 3, 8} {
+			runtime.GOMAXPROCS(cores)
+			p := NewProver(hash.IV(hash.Span, i))
+			p.Grind(16)
+			nonces = append(nonces, p.Proof...)
+		}
+		if len(slices.Compact(nonces)) != 1 {
+			t.Error(nonces)
+		}
+	}
+}

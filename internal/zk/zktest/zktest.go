@@ -1,0 +1,140 @@
+// Package zktest is what the tests of the provers and verifiers share. Only tests
+// may import it. It imports the packages of zk up to machine.
+package zktest
+
+import (
+	"bytes"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+)
+
+// Thorough says whether tests should try every case, and not a sample.
+func Thorough() bool { return os.Getenv("SLICEPROOF_THOROUGH") != "" }
+
+// Stride is the step at which to sample cases: quick, unless Thorough.
+func Stride(quick int) int {
+	if Thorough() {
+		return 1
+	}
+	return quick
+}
+
+var update = flag.Bool("update", false, "rewrite the checked-in files that tests compare with")
+
+// Golden compares got with a checked-in file, or rewrites the file under -update.
+func Golden(t testing.TB, path string, got []byte) {
+	t.Helper()
+	if *update {
+		if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+			t.Fatal(err)
+		}
+		if err := os.WriteFile(path, got, 0o666); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if want, err := os.ReadFile(path); err != nil {
+		t.Fatal(err)
+	} else if !bytes.Equal(got, want) {
+		t.Errorf("%s has changed; if that is meant, run this test with -update and read the difference", path)
+	}
+}
+
+// Elems returns n random elements, the same for each seed.
+func Elems(seed, n int) []field.Elem {
+	r := rand.New(rand.NewPCG(uint64(seed), 0))
+	elems := make([]field.Elem, n)
+	for i := range elems {
+		elems[i] = field.New(r.Uint32N(field.P))
+	}
+	return elems
+}
+
+// Words returns n random words, the same for each seed.
+func Words(seed, n int) []field.Ext {
+	words := make([]field.Ext, 0, n)
+	for limbs := range slices.Chunk(Elems(seed, 4*n), 4) {
+		words = append(words, field.Ext(limbs))
+	}
+	return words
+}
+
+// Int is n as a word.
+func Int(n int) field.Ext { return field.Lift(field.FromInt(int64(n))) }
+
+// Bump returns a copy of words in which the i-th is greater by one in some limb.
+func Bump(words []field.Ext, i int) []field.Ext {
+	words = slices.Clone(words)
+	words[i][i%4] = words[i][i%4].Add(field.One)
+	return words
+}
+
+// Extension is the multilinear extension of f at point, from its definition.
+func Extension(point []field.Ext, f func(i int) field.Ext) field.Ext {
+	if len(point) == 0 {
+		return f(0)
+	}
+	last := len(point) - 1
+	low := Extension(point[:last], f)
+	high := Extension(point[:last], func(i int) field.Ext { return f(1<<last + i) })
+	return low.Add(point[last].Mul(high.Sub(low)))
+}
+
+// Consts puts words on a machine.
+func Consts(m *machine.Machine, words ...field.Ext) []machine.Wire {
+	wires := make([]machine.Wire, len(words))
+	for i, w := range words {
+		wires[i] = m.Const(w)
+	}
+	return wires
+}
+
+// Values runs a program that must not fail, and returns the words on its wires.
+func Values(t testing.TB, proof []field.Ext, program func(*machine.Machine) []machine.Wire) []field.Ext {
+	t.Helper()
+	n := machine.NewNative(proof, 0)
+	var words []field.Ext
+	for _, w := range program(machine.New(n)) {
+		words = append(words, n.Values[w])
+	}
+	if err := n.Err(); err != nil {
+		t.Fatal(err)
+	}
+	return words
+}
+
+// auditor is a Native that keeps every reason to reject, and not just the first.
+type auditor struct {
+	*machine.Native
+	reasons []error
+}
+
+func (a *auditor) AssertEqual(x, y machine.Wire, reason error) {
+	if a.Values[x] != a.Values[y] && !slices.Contains(a.reasons, reason) {
+		a.reasons = append(a.reasons, reason)
+	}
+}
+
+// Verdict requires that a verifier accepts a proof, if reason is nil, and otherwise
+// that it refuses it for that reason and no other. A forgery that passes this test
+// is a complete one: it would be accepted without that check.
+func Verdict(t testing.TB, reason error, proof []field.Ext, verify func(*machine.Machine)) {
+	t.Helper()
+	a := &auditor{Native: machine.NewNative(proof, 0)}
+	verify(machine.New(a))
+	if err := a.Err(); err != nil {
+		a.reasons = append(a.reasons, err)
+	}
+	switch {
+	case len(a.reasons) == 0 && reason != nil:
+		t.Errorf("a forgery was accepted; want %q", reason)
+	case len(a.reasons) > 1 || len(a.reasons) == 1 && a.reasons[0] != reason:
+		t.Errorf("refused with %q; want only %v", a.reasons, reason)
+	}
+}
