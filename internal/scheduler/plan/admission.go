@@ -60,7 +60,7 @@ func (m *Machine) steadyClass(v *version) *forecast {
 	best := &v.forecasts[0]
 	for i := range v.forecasts {
 		f := &v.forecasts[i]
-		if f.work+f.span <= m.mark(aimMark) && float64(f.Rows)/f.work > (1+thrift)*float64(best.Rows)/best.work {
+		if f.work+f.span <= m.aim() && float64(f.Rows)/f.work > (1+thrift)*float64(best.Rows)/best.work {
 			best = f
 		}
 	}

@@ -70,7 +70,7 @@ func (m *Machine) bestClass(v *version, flow float64) option {
 	for i := range slices.Backward(options) {
 		o := &options[i]
 		o.forecast = &v.forecasts[i]
-		o.patience = m.mark(aimMark) - m.age(v.queue[0].Accepted) - o.span - others
+		o.patience = m.aim() - m.age(v.queue[0].Accepted) - o.span - others
 
 		// Suppose that the whole queue went in batches of this class.
 		work := 0.0

@@ -20,8 +20,10 @@ type Digest = [32]byte
 // The marks by which the deadline is spent, as fractions of it. What lies beyond
 // them is slack for wrong forecasts, lost provers and an election.
 const (
-	// No request is kept waiting, for the sake of a larger batch, past aimMark.
-	aimMark = 0.75
+	// No request is kept waiting, for the sake of a larger batch, past aimMark, or
+	// past aimSlack seconds before a short deadline: an election is no shorter for it.
+	aimMark  = 0.75
+	aimSlack = 10
 	// Any tenant's request is admitted if it should be done by admitMark, and a
 	// light tenant's if by reserveMark.
 	admitMark   = 0.80
@@ -112,6 +114,9 @@ func (m *Machine) Warm() bool { return m.now.Sub(m.started) >= Warmup }
 // mark is a fraction of the deadline, and age the time since t, both in seconds.
 func (m *Machine) mark(fraction float64) float64 { return fraction * m.deadline.Seconds() }
 func (m *Machine) age(t time.Time) float64       { return m.now.Sub(t).Seconds() }
+
+// aim is the age by which a request that waits for a larger batch should be done.
+func (m *Machine) aim() float64 { return max(m.mark(0.5), min(m.mark(aimMark), m.mark(1)-aimSlack)) }
 
 func remove[T comparable](s []T, x T) []T {
 	return slices.DeleteFunc(s, func(y T) bool { return y == x })

@@ -113,10 +113,12 @@ func chunks(requests, rows int) []Chunk {
 	return split
 }
 
-// runCost is one chunk's part of the forward pass.
+// runCost is one chunk's part of the forward pass. A small model's is over sooner
+// than its messages are, so they count too.
 func (c *Class) runCost(chunk Chunk) Cost {
+	const messages = 0.02
 	part := float64(chunk.Hi-chunk.Lo) / float64(c.Rows)
-	return Cost{c.Run.CoreSeconds * part, int64(float64(c.Run.Memory) * part)}
+	return Cost{messages + c.Run.CoreSeconds*part, int64(float64(c.Run.Memory) * part)}
 }
 
 func (c *Class) coreSeconds() float64 {

@@ -286,3 +286,13 @@ func TestIdleClusterThatSeemsTooSlowIsMeasuredAgain(t *testing.T) {
 	}
 	s.expect(len(commands[Finish](s)) > 0, "by a trial")
 }
+
+func TestCopiesNeverStarveASlowTask(t *testing.T) {
+	s := newStory(t, "a")
+	s.m.versions[0].times[Run].Cost *= 1000 // a millisecond's work, behind a slow network
+	s.accept(1)
+	for !slices.ContainsFunc(s.attempts("run"), func(a *Attempt) bool { return s.now.Sub(a.started) > 3*time.Second }) {
+		s.expect(s.now.Sub(epoch) < 10*time.Second, "every attempt was cancelled before it could finish")
+		s.wait(TickEvery)
+	}
+}

@@ -1,6 +1,9 @@
 package plan
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// An attempt is late once it has taken lateFactor times as long as its like have
@@ -21,11 +24,12 @@ func (m *Machine) markStragglers() {
 			if len(t.attempts) == 0 {
 				continue
 			}
-			// Each copy gets longer than the last, in case the expectation is at fault.
-			allowed := lateFactor * t.cost.CoreSeconds * (1 + float64(t.copies*t.copies)/2)
-			pace := t.pace()
+			// The allowance doubles with each copy after the first, in case it is the
+			// expectation that is at fault.
+			grown := math.Exp2(float64(max(0, t.copies-1)))
+			allowed, pace := grown*lateFactor*t.cost.CoreSeconds, t.pace()
 			for _, a := range t.attempts {
-				if a.late || !a.delivered.IsZero() || m.age(a.started) < allowed*pace.wall+lateSlack {
+				if a.late || !a.delivered.IsZero() || m.age(a.started) < allowed*pace.wall+grown*lateSlack {
 					continue
 				}
 				if a.prover.host.serve(m.now); a.service >= allowed*pace.service {

@@ -1,0 +1,244 @@
+package scheduler_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/synth"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/prover"
+	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// The tests of this package run a real store, candidates and provers in one
+// process, over real sockets and with real proofs. They wait for what must
+// happen, and time nothing.
+
+const patience = 10 * time.Minute
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+type published struct {
+	onnx     []byte
+	model    *model.Model
+	manifest *proof.Manifest
+}
+
+var demo = sync.OnceValue(func() (p published) {
+	p.onnx = synth.Generate(synth.Demo)
+	p.model = must(model.Import(p.onnx))
+	p.manifest = must(proof.Compile(context.Background(), p.model, 3, nil))
+	return p
+})
+
+// A rig is a cluster with no gateways, only their candidates.
+type rig struct {
+	*testing.T
+	*storetest.Cluster
+	store      *store.Client
+	commitment receipt.Digest
+	active     store.Version
+	candidates map[string]*scheduler.Candidate
+	registries []*prometheus.Registry
+	stops      map[string]func()
+	log        transcript
+}
+
+// A transcript is all that the nodes have logged.
+type transcript struct {
+	sync.Mutex
+	bytes.Buffer
+}
+
+func (l *transcript) Write(p []byte) (int, error) {
+	l.Lock()
+	defer l.Unlock()
+	return l.Buffer.Write(p)
+}
+
+// count returns the number of lines that have all the given parts.
+func (l *transcript) count(parts ...string) (n int) {
+	l.Lock()
+	defer l.Unlock()
+lines:
+	for line := range strings.Lines(l.String()) {
+		for _, part := range parts {
+			if !strings.Contains(line, part) {
+				continue lines
+			}
+		}
+		n++
+	}
+	return n
+}
+
+func newRig(t *testing.T, deadline time.Duration) *rig {
+	r := &rig{
+		T: t, Cluster: storetest.Start(t, cluster.Plan{Gateways: 2, Provers: 4, Deadline: deadline}),
+		commitment: demo().manifest.Card().Commitment(), candidates: map[string]*scheduler.Candidate{}, stops: map[string]func(){},
+	}
+	r.store = r.Client()
+	t.Cleanup(func() {
+		for name := range r.stops {
+			r.stop(name)
+		}
+		if r.log.Lock(); t.Failed() || testing.Verbose() {
+			t.Log(r.log.String())
+		}
+		r.log.Unlock()
+	})
+	r.check(r.store.PutPart(t.Context(), r.commitment, scheduler.PartONNX, demo().onnx))
+	r.check(r.store.PutPart(t.Context(), r.commitment, scheduler.PartManifest, demo().manifest.Bytes()))
+	r.check(r.store.Publish(t.Context(), "fraud", r.commitment))
+	r.check(r.store.Activate(t.Context(), "fraud", r.commitment))
+	r.active = must(r.store.Catalog(t.Context())).Active["fraud"]
+	r.startCandidate("gateway-1")
+	r.eventually("there is a scheduler", func() bool { return r.candidates["gateway-1"].Status().Scheduler == "gateway-1" })
+	return r
+}
+
+func (r *rig) check(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) eventually(what string, holds func() bool) {
+	r.Helper()
+	for start := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Since(start) > patience {
+			r.Fatal("it never came about that", what)
+		}
+	}
+}
+
+func (r *rig) start(name string, run func(context.Context, *slog.Logger) error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() { done <- run(ctx, slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name)) }()
+	r.stops[name] = func() {
+		cancel()
+		if err := <-done; err != nil {
+			r.Error(name, err)
+		}
+	}
+}
+
+func (r *rig) stop(name string) {
+	r.stops[name]()
+	delete(r.stops, name)
+}
+
+func (r *rig) startCandidate(name string) {
+	config, credentials, registry := r.Config(name), r.Credentials(name), prometheus.NewRegistry()
+	c := scheduler.NewCandidate(scheduler.Config{
+		Node: config, Credentials: credentials, Store: store.NewClient(config, credentials), Metrics: registry,
+		Log: slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name),
+	})
+	r.candidates[name], r.registries = c, append(r.registries, registry)
+	listener := must(net.Listen("tcp", config.Listen))
+	r.start(name, func(ctx context.Context, _ *slog.Logger) error {
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		wg.Go(func() { c.Run(ctx) })
+		return credentials.Serve(ctx, listener, c.Handler())
+	})
+}
+
+func (r *rig) startProver(name, faults string) {
+	config := r.Config(name)
+	r.start(name, func(ctx context.Context, log *slog.Logger) error {
+		return prover.Run(ctx, config, must(prover.ParseFaults(faults)), log)
+	})
+}
+
+// metric sums a counter over every candidate and label.
+func (r *rig) metric(name string) (total float64) {
+	for _, registry := range r.registries {
+		for _, family := range must(registry.Gather()) {
+			for _, m := range family.GetMetric() {
+				if family.GetName() == "sliceproof_scheduler_"+name {
+					total += m.GetCounter().GetValue()
+				}
+			}
+		}
+	}
+	return total
+}
+
+// accept records requests, as a gateway would.
+func (r *rig) accept(n int) []store.Request {
+	requests := make([]store.Request, n)
+	var wg sync.WaitGroup
+	for i := range requests {
+		q := &requests[i]
+		q.Codes, q.Accepted = make([]byte, receipt.Width(demo().manifest.Card().Inputs)), time.Now()
+		rand.Read(q.Codes)
+		rand.Read(q.Salt[:])
+		q.Header = store.Header{
+			Key: store.Key{Tenant: fmt.Sprint("insurer-", i%3), ID: rand.Text()}, ModelName: "fraud", Model: r.commitment,
+			InputCommitment: receipt.Claim{Codes: q.Codes, Salt: q.Salt}.Commitment(),
+		}
+		wg.Go(func() {
+			if _, err := r.store.Accept(r.Context(), *q, r.active); err != nil {
+				r.Error(err)
+			}
+		})
+	}
+	wg.Wait()
+	return requests
+}
+
+func (r *rig) outcome(q store.Request) (status store.Status) {
+	r.Helper()
+	r.eventually("the request has an outcome", func() bool {
+		status = must(r.store.Read(r.Context(), q.Header.Key))
+		return status.State == store.Decided
+	})
+	return status
+}
+
+// results waits for requests' receipts, verifies them, and checks their scores.
+func (r *rig) results(requests []store.Request) {
+	r.Helper()
+	var verifier receipt.Verifier
+	trees := map[uint64]*receipt.Tree{}
+	for _, q := range requests {
+		status := r.outcome(q)
+		if status.Failure != "" {
+			r.Fatal(status.Failure)
+		}
+		if trees[status.Segment] == nil {
+			payload := must(r.store.Segment(r.Context(), status.Segment)).Payload
+			trees[status.Segment] = must(receipt.ParseBatch(payload)).Tree(demo().manifest.Card())
+		}
+		got := trees[status.Segment].Receipt(status.Row)
+		_, err := verifier.Verify(got.Bytes(), receipt.Expect{
+			Model: r.commitment, Tenant: q.Header.Key.Tenant, ID: q.Header.Key.ID, InputCommitment: (*receipt.Digest)(&q.Header.InputCommitment),
+		})
+		if r.check(err); !bytes.Equal(got.Entry.Output, demo().model.Run([][]byte{q.Codes})[0]) {
+			r.Fatal("a score is wrong")
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package scheduler_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"math"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+)
+
+// impersonate runs a prover whose every answer comes from a function. It serves
+// no boundaries.
+func (r *rig) impersonate(name string, answer func(wire.Order, *wire.Input) *wire.Result) {
+	credentials, to := r.Credentials(name), r.Config("gateway-1").Self()
+	poll := wire.Poll{Offer: plan.Offer{
+		Addr: "127.0.0.1:1", Slots: math.MaxInt, Memory: math.MaxInt64, HostMemory: math.MaxInt64, Share: math.Inf(-1),
+		Host: strings.Repeat("x", 10_000), Loaded: []plan.Digest{r.commitment}, Kept: []plan.Part{{Index: -1}},
+	}}
+	r.start(name, func(ctx context.Context, _ *slog.Logger) error {
+		for ctx.Err() == nil {
+			orders, err := wire.PollCall.Call(ctx, credentials, to, &poll)
+			if err != nil {
+				continue
+			}
+			poll.Term, poll.Revision = orders.Term, orders.Revision
+			for _, order := range orders.Tasks {
+				ref := wire.Ref{Term: orders.Term, Attempt: order.Attempt}
+				wire.ClaimsCall.Call(ctx, credentials, to, &wire.ChunkRef{Ref: ref, Chunk: -1})
+				if in, err := wire.InputCall.Call(ctx, credentials, to, &ref); err == nil {
+					wire.ResultOf(ref).Call(ctx, credentials, to, answer(order, in))
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (r *rig) scrape(name string) string {
+	response := must(http.Get("http://" + r.Config(name).MetricsListen + "/metrics"))
+	defer response.Body.Close()
+	return string(must(io.ReadAll(response.Body)))
+}
+
+func TestLostBoundariesAreRecomputed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.impersonate("prover-1", func(order wire.Order, in *wire.Input) *wire.Result {
+		if !order.Part.Run {
+			return &wire.Result{Error: "only runs"}
+		}
+		result, _ := wire.RunResult(demo().model.Forward(in.Claims, wire.Boundaries(demo().manifest)))
+		return result
+	})
+	requests := r.accept(5)
+	r.startCandidate("gateway-2")
+	r.eventually("the forward pass is done", func() bool { return r.task("run").State == "done" })
+	r.startProver("prover-2", "")
+	r.results(requests)
+	if r.log.count("prover cheated") > 0 {
+		t.Error("a prover was blamed")
+	}
+}
+
+func TestJunkCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	junk := []*wire.Result{
+		{},
+		{Data: make([]byte, 1<<20), Recomputed: bytes.Repeat([]byte{255}, 1000)},
+		{Data: bytes.Repeat([]byte{255}, 24*1000)},
+		{Dispute: new(math.MinInt)},
+		{Dispute: new(0)},
+		{Error: strings.Repeat("a forged line\n", 100_000)},
+		{Data: make([]byte, wire.ResultCall.MaxRequest)},
+	}
+	sent := 0
+	r.impersonate("prover-1", func(order wire.Order, in *wire.Input) *wire.Result {
+		if order.Part.Run && sent > 0 {
+			// A well-formed invention, whose boundaries nobody has.
+			return &wire.Result{Data: make([]byte, len(in.Claims)), Hashes: make([]byte, 32*len(wire.Boundaries(demo().manifest)))}
+		}
+		sent++
+		return junk[sent%len(junk)]
+	})
+	requests := r.accept(5)
+	r.eventually("it has had its say", func() bool { return r.log.count("prover=prover-1", "a forged line") > 0 })
+	r.startProver("prover-2", "")
+	r.results(requests)
+	if r.log.count("prover cheated", "prover=prover-2") > 0 || r.metric("refereed_chunks_total") == 0 {
+		t.Error("the referee should have cleared the honest prover")
+	}
+}
+
+func TestProverMayMakeOnlyProversCalls(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	credentials, to := r.Credentials("prover-1"), r.Config("gateway-1").Self()
+	for path, want := range map[string]int{
+		"credit": http.StatusForbidden, "trial": http.StatusForbidden, "snapshot": http.StatusForbidden,
+		"result": http.StatusGone, "result?term=1&attempt=1": http.StatusGone,
+		"poll": http.StatusUnprocessableEntity, "input": http.StatusUnprocessableEntity,
+	} {
+		response := must(credentials.Client(to).Post("https://"+to.Addr+"/scheduler/"+path, "", bytes.NewReader(cluster.Marshal("junk"))))
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("%s: %s", path, response.Status)
+		}
+	}
+	if _, err := wire.FileCall.Call(t.Context(), credentials, to, &wire.FileRef{Model: [32]byte{1}}); err == nil {
+		t.Error("it was served a version that it was not told to load")
+	}
+}

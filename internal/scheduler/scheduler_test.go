@@ -1,0 +1,118 @@
+package scheduler_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/model/synth"
+	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+)
+
+// roomy is a deadline that no machine is too slow for.
+const roomy = 10 * time.Minute
+
+func TestTrialAdmitProve(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.startCandidate("gateway-2")
+	follower := r.candidates["gateway-2"]
+	r.startProver("prover-1", "")
+	r.startProver("prover-2", "")
+	r.check(follower.Trial(t.Context(), r.commitment))
+	r.eventually("a request is admitted", func() bool {
+		ticket, _ := follower.Admit(t.Context(), "insurer-1", r.commitment)
+		return ticket != nil
+	})
+	r.results(r.accept(1))
+	r.results(r.accept(700)) // in two chunks
+	if r.log.count("prover cheated") > 0 {
+		t.Error("an honest prover was blamed")
+	}
+
+	r.stop("prover-1")
+	r.stop("prover-2")
+	r.eventually("with no provers the answer is busy", func() bool {
+		ticket, wait := follower.Admit(t.Context(), "insurer-1", r.commitment)
+		if ticket != nil {
+			ticket.Refund()
+		}
+		return ticket == nil && wait > 0 && follower.Status() == scheduler.Status{Scheduler: "gateway-1"}
+	})
+}
+
+func TestVersionThatCannotBeProvedFailsItsTrial(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	if err := r.candidates["gateway-1"].Trial(t.Context(), [32]byte{1}); !errors.Is(err, scheduler.ErrTrial) {
+		t.Error("with no manifest:", err)
+	}
+	other := synth.Demo
+	other.Seed++
+	r.check(r.store.PutPart(t.Context(), r.commitment, scheduler.PartONNX, synth.Generate(other)))
+	r.startProver("prover-1", "")
+	if err := r.candidates["gateway-1"].Trial(t.Context(), r.commitment); !errors.Is(err, scheduler.ErrTrial) || !strings.Contains(err.Error(), "can't load") {
+		t.Error("with other weights:", err)
+	}
+}
+
+func TestRequestFailsExplicitlyAtTwiceTheDeadline(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, time.Second)
+	q := r.accept(1)[0]
+	if status := r.outcome(q); status.Failure == "" || time.Since(q.Accepted) < 2*time.Second {
+		t.Errorf("%+v", status)
+	}
+}
+
+func TestEachFaultIsSurvivedAndPinnedOnItsProver(t *testing.T) {
+	for fault, incident := range map[string]string{
+		"stall=1,hold=1h": "prover straggled", "corrupt=1": "prover cheated", "replay=1": "prover cheated", "lie=1": "prover cheated",
+	} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, roomy)
+			r.startProver("prover-1", fault)
+			r.startProver("prover-2", "")
+			r.startProver("prover-3", "")
+			r.eventually("the faulty prover is found out", func() bool {
+				r.results(r.accept(3))
+				return r.log.count(incident, "prover=prover-1") > 0
+			})
+			if r.log.count("prover cheated") != r.log.count("prover cheated", "prover=prover-1") {
+				t.Error("an honest prover was blamed")
+			}
+		})
+	}
+}
+
+// task returns the state of the first task of a kind in the first real batch.
+func (r *rig) task(kind string) (view plan.TaskView) {
+	for _, b := range must(r.candidates["gateway-2"].Snapshot(r.Context())).Batches {
+		if i := slices.IndexFunc(b.Tasks, func(t plan.TaskView) bool { return t.Kind == kind }); !b.Trial {
+			return b.Tasks[i]
+		}
+	}
+	return view
+}
+
+func TestSuccessorFinishesTheSameBatchWithKeptProofs(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.startCandidate("gateway-2")
+	// Every answer takes a while, so that the batch can be caught half done.
+	r.startProver("prover-1", "stall=1,hold=1s")
+	requests := r.accept(1)
+	r.eventually("the leaves are proved", func() bool { return r.task("join").State == "running" || r.task("join").State == "late" })
+	r.stop("gateway-1")
+	r.results(requests)
+	if r.log.count("took over", "node=gateway-2", "requests=1 batches=1") == 0 {
+		t.Error("the batch was not recovered")
+	}
+	if !strings.Contains(r.scrape("prover-1"), "sliceproof_prover_resumed_total") || strings.Contains(r.scrape("prover-1"), "sliceproof_prover_resumed_total 0\n") {
+		t.Error("no kept work was used")
+	}
+}
