@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/model/synth"
+	"github.com/sliceproof/sliceproof/internal/prover"
 	"github.com/sliceproof/sliceproof/internal/rig"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -36,9 +39,10 @@ type benchCmd struct {
 	Tenants     int           `default:"40" help:"Tenants."`
 	Deadline    time.Duration `default:"90s" help:"The cluster's deadline."`
 
-	Faults string     `placeholder:"LIST" help:"Every prover's --faults, such as stall=0.005,hold=120s."`
-	Kill   []rig.Kill `placeholder:"WHO@WHEN[+DOWN]" help:"Kill a node, \"scheduler\" or a part of the provers during the load, as in scheduler@2m,10%@2m,store-1@1m+20s."`
-	Dir    string     `placeholder:"D" help:"Keep the cluster's files and logs in this new folder."`
+	Faults  string     `placeholder:"LIST" help:"Every prover's --faults, such as stall=0.005,hold=120s."`
+	Kill    []rig.Kill `placeholder:"WHO@WHEN[+DOWN]" help:"Kill a node, \"scheduler\" or a part of the provers during the load, as in scheduler@2m,10%@2m,store-1@1m+20s."`
+	Dir     string     `placeholder:"D" help:"Keep the cluster's files and logs in this new folder."`
+	Profile bool       `help:"Leave a CPU profile of each node in its folder under --dir."`
 }
 
 const benchModel = "bench"
@@ -54,6 +58,12 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 	}
 	if c.Provers < 1 || c.Slices < 1 {
 		return usageError(errors.New("--provers and --slices must be at least 1"))
+	}
+	if c.Profile && c.Dir == "" {
+		return usageError(errors.New("--profile needs --dir"))
+	}
+	if _, err := prover.ParseFaults(c.Faults); err != nil {
+		return usageError(fmt.Errorf("--faults: %w", err))
 	}
 	onnx, err := c.onnx()
 	if err != nil {
@@ -147,12 +157,14 @@ func (c *benchCmd) onnx() ([]byte, error) {
 }
 
 func (c *benchCmd) startNode(r *rig.Rig, name string) error {
-	for _, prover := range r.Nodes(cluster.Prover) {
-		if prover.Name == name && c.Faults != "" {
-			return r.Start(name, "--faults", c.Faults)
-		}
+	var flags []string
+	if c.Faults != "" && strings.HasPrefix(name, string(cluster.Prover)) {
+		flags = append(flags, "--faults", c.Faults)
 	}
-	return r.Start(name)
+	if c.Profile {
+		flags = append(flags, "--profile", filepath.Join(c.Dir, name, "cpu.prof"))
+	}
+	return r.Start(name, flags...)
 }
 
 func (c *benchCmd) start(ctx context.Context, r *rig.Rig, admin *client.Client) error {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"runtime/pprof"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway"
@@ -22,6 +24,7 @@ type nodeCmd struct {
 	Config   string     `required:"" type:"path" help:"The node's node.json."`
 	Faults   string     `placeholder:"stall=0.005,hold=120s,corrupt=0.01,replay=0.01,lie=0.01" help:"For drills: a prover's chances of misbehaving."`
 	LogLevel slog.Level `default:"info" help:"debug, info, warn or error."`
+	Profile  string     `placeholder:"FILE" help:"Write a CPU profile of the whole run, at a clean stop."`
 }
 
 func (c *nodeCmd) Run(ctx context.Context, con *console) error {
@@ -31,6 +34,17 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 	}
 	if c.Faults != "" && config.Role != cluster.Prover {
 		return usageError(errors.New("only a prover takes --faults"))
+	}
+	if c.Profile != "" {
+		file, err := os.Create(c.Profile)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
 	}
 	log := slog.New(slog.NewJSONHandler(con.stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", config.Name)
 	switch config.Role {
