@@ -23,7 +23,7 @@ func init() {
 type nodeCmd struct {
 	Config   string     `required:"" type:"path" help:"The node's node.json."`
 	Faults   string     `placeholder:"stall=0.005,hold=120s,corrupt=0.01,replay=0.01,lie=0.01" help:"For drills: a prover's chances of misbehaving."`
-	LogLevel slog.Level `default:"info" help:"debug, info, warn or error."`
+	LogLevel slog.Level `default:"info" env:"SLICEPROOF_LOG_LEVEL" help:"debug, info, warn or error."`
 	Profile  string     `placeholder:"FILE" help:"Write a CPU profile of the whole run, at a clean stop."`
 }
 

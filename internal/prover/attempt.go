@@ -143,6 +143,7 @@ func (a *attempt) compute(ctx, ordered context.Context, in *wire.Input) (result 
 			a.log.Warn("a task failed", "batch", a.Part.Batch, "kind", kind, "index", a.Part.Index, "error", err)
 		}
 		a.metrics.computed(kind, outcome, time.Since(start))
+		a.log.Debug("task", "batch", a.Part.Batch, "kind", kind, "index", a.Part.Index, "outcome", outcome, "took", time.Since(start))
 	}()
 
 	need := min(max(a.Memory, 0), a.machine.Memory)
