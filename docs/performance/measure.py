@@ -55,11 +55,14 @@ def network(work, *flags):
     costs, results = r["costs"], max(r["verified"], 1)
     batches = [b for b in logged(folder, "gateway", "batch proved") if not b["trial"]]
     classes = collections.Counter(b["rows"] for b in batches)
+    archive = folder / "store-1/data/archive"
+    stored = sum(f.stat().st_size for part in ("segments", "index") for f in (archive / part).rglob("*") if f.is_file())
     row(r["publish_seconds"], r["offered"], r["verified"], r["refused"], r["late"], r["results_per_second"],
         r["p50_seconds"], r["p99_seconds"], r["worst_seconds"], " ".join(f"{f['p99_seconds']:.0f}" for f in r["fifths"]),
         costs["core_seconds_per_result"], *(role["core_seconds"] / results for role in costs["roles"]),
         costs["generator_core_seconds"] / results, *(role["peak_memory_bytes"] >> 20 for role in costs["roles"]),
-        costs["bytes_between_nodes"] / results / 1e3, " ".join(f"{n}x{rows}" for rows, n in sorted(classes.items())))
+        costs["bytes_between_nodes"] / results / 1e3, stored // results,
+        " ".join(f"{n}x{rows}" for rows, n in sorted(classes.items())))
     if timeline:
         largest = [b for b in batches if b["rows"] == max(classes)]
         print_timeline(folder, largest[len(largest) // 2])
