@@ -15,6 +15,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )
 
+// proveSums is a variable so that tests can cheat once the witness is committed.
+var proveSums = logup.Prove
+
 // Array is a tensor as it is committed.
 func Array(x *model.Matrix) poly.Array {
 	return poly.Array{Inner: x.Rows, Outer: x.Width, Read: logup.Bytes(x.Codes)}
@@ -42,7 +45,7 @@ func (p *Program) Prove(ctx context.Context, k Key, statement hash.Digest, w *Wi
 
 	t.Grind(k.lookupGrind())
 	alpha := t.Challenge()
-	points := logup.Prove(t, alpha, p.lists(k.Rows, w))
+	points := proveSums(t, alpha, p.lists(k.Rows, w))
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )
 
+// proveSums is a variable so that tests can cheat once the witness is committed.
+var proveSums = logup.Prove
+
 // Prove proves that the wires' values, from Run, satisfy the circuit. It checks
 // nothing, and fails only if ctx ends.
 func (c *Circuit) Prove(ctx context.Context, s Shape, feeds []Fed, values []field.Ext) ([]field.Ext, error) {
@@ -67,7 +70,7 @@ func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds
 			lists = append(lists, list)
 		}
 	}
-	points := logup.Prove(t, alpha, append(lists, feedLists(s.Feeds, feeds, coefs, counts)...))
+	points := proveSums(t, alpha, append(lists, feedLists(s.Feeds, feeds, coefs, counts)...))
 
 	// The tables, with what the bus left to check of them.
 	for i, table := range tables {

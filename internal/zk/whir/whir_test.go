@@ -139,3 +139,19 @@ func TestEveryWordIsBound(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemoChangesNoProof(t *testing.T) {
+	for _, logRows := range []int{10, 14} { // a tree that is kept whole, and one that isn't
+		params := threeRounds()
+		params.LogRows = logRows
+		o := newOpening(t, params, 1, []size{{700, 3}})
+		want, memo := o.prove(), new(Memo)
+		for range 2 {
+			o.matrices[0].tree = nil
+			o.matrices[0].Recommit(params.Oracles[0].LogRate, memo)
+			if !slices.Equal(o.prove(), want) {
+				t.Errorf("2^%d rows give another proof with a memo", logRows)
+			}
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package circuit
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/logup"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+	"github.com/sliceproof/sliceproof/internal/zk/zktest"
+)
+
+// digestFeeds hashes every word that it is fed, row by row.
+func digestFeeds(m *machine.Machine, fed [][][]machine.Wire) machine.Digest {
+	return m.Sum(hash.Digest{}, slices.Concat(slices.Concat(fed...)...)...)
+}
+
+// A lines is the elements of a feed's parts, one after another, with a line for each channel.
+type lines []field.Elem
+
+// someBytes leaves out 255, so that a forger has a row of the byte table to spare.
+func someBytes(f Feed) lines {
+	data := zktest.Elems(f.Width(), f.Rows*f.Width())
+	for i, e := range data {
+		data[i] = field.New(e.Uint32()%254 + 1)
+	}
+	return data
+}
+
+func (l lines) parts(f Feed) (parts Fed) {
+	for _, width := range f.Widths {
+		parts, l = append(parts, Part{Array: poly.Array{Inner: f.Rows, Outer: width, Read: logup.Elems(l[:f.Rows*width])}}), l[f.Rows*width:]
+	}
+	return parts
+}
+
+// feedAttempt runs digestFeeds on some lines, and commits to others.
+func feedAttempt(t *testing.T, shapes []Feed, fed, committed []lines) *attempt {
+	c := Record(shapes, digestFeeds)
+	var feeds []Fed
+	for i, f := range shapes {
+		feeds = append(feeds, fed[i].parts(f))
+	}
+	values, err := c.Run(feeds, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := newAttempt(t, c, fit(c), values)
+	for i, f := range shapes {
+		for j, part := range committed[i].parts(f) {
+			feeds[i][j].Matrix = whir.CommitAlone(a.memory, a.key.Opening, part.Array, nil)
+		}
+	}
+	a.feeds = feeds
+	return a
+}
+
+func TestFeedsOfAnyWidth(t *testing.T) {
+	for _, shapes := range [][]Feed{
+		{{16, []int{1}}}, {{16, []int{12}}}, {{16, []int{13}}}, {{128, []int{43}}},
+		{{16, []int{1, 1, 11, 2, 25}}, {32, []int{5, 1}}},
+	} {
+		t.Run(fmt.Sprint(shapes), func(t *testing.T) {
+			var data []lines
+			var words []field.Ext
+			for i, f := range shapes {
+				data = append(data, someBytes(f))
+				data[i][0], data[i][1] = 0, field.New(255)
+				for k := range f.Rows {
+					row := make([]byte, f.Width())
+					for c := range row {
+						row[c] = byte(data[i][c*f.Rows+k].Uint32())
+					}
+					words = append(words, Pack(row)...)
+				}
+			}
+			a := feedAttempt(t, shapes, data, data)
+			if a.public != hash.Sum(hash.Digest{}, words...) {
+				t.Error("the circuit was not fed the packed rows")
+			}
+			a.expect(t, nil)
+			if b := zktest.Bind(a.proof(t), a.verify); b.Loose > 0 {
+				t.Error(b)
+			}
+		})
+	}
+}
+
+// The last lists of a circuit with one feed of one part.
+const (
+	wordList = iota - 3
+	byteList
+	tableList
+)
+
+func TestForgedFeeds(t *testing.T) {
+	f := Feed{16, []int{14}}
+	honest := someBytes(f)
+	// swapped has the same bytes, so the same counts, in other words.
+	swapped := slices.Clone(honest)
+	swapped[0], swapped[1] = honest[1], honest[0]
+	// carried has the same words, from a 255 + 256 that the next channel pays for.
+	honest[2], honest[f.Rows+2], swapped[2], swapped[f.Rows+2] = field.New(255), field.New(8), field.New(255), field.New(8)
+	carried := slices.Clone(honest)
+	carried[2], carried[f.Rows+2] = field.New(255+256), field.New(7)
+
+	// use makes one of the lists from other lines.
+	use := func(lists []logup.List, list int, l lines) {
+		other := feedLists([]Feed{f}, []Fed{l.parts(f)}, lists[len(lists)+wordList].Coefs, nil)
+		lists[len(lists)+list] = other[len(other)+list]
+	}
+	for name, c := range map[string]struct {
+		fed, committed lines
+		meddle         func(a *attempt, lists []logup.List)
+		want           error
+	}{
+		"words of other bytes, with their shares": {swapped, honest, func(_ *attempt, lists []logup.List) {
+			use(lists, byteList, honest)
+		}, ErrFeed},
+		"words of other bytes, with true shares": {swapped, honest, func(a *attempt, lists []logup.List) {
+			use(lists, byteList, honest)
+			a.feeds[0][0].Array = honest.parts(f)[0].Array
+		}, ErrFeed},
+		"a value out of range": {carried, carried, func(*attempt, []logup.List) {}, ErrByte},
+		"out of range, and a byte is looked up for it": {carried, carried, func(_ *attempt, lists []logup.List) {
+			reduced := slices.Clone(carried)
+			reduced[2] = field.New(255)
+			use(lists, byteList, reduced)
+		}, ErrFeed},
+		"out of range, and the table is made to have it": {carried, carried, func(_ *attempt, lists []logup.List) {
+			table := make([]field.Elem, byteValues)
+			counting(0)(table, 0)
+			table[255] = carried[2]
+			lists[len(lists)+tableList].Columns[0] = logup.Elems(table)
+		}, ErrByte},
+		// Counts that may be chosen after α can balance any sum.
+		"counts that were not committed": {carried, honest, func(a *attempt, lists []logup.List) {
+			a.feeds[0][0].Array = honest.parts(f)[0].Array
+			use(lists, byteList, honest)
+			lists[len(lists)+tableList].Weights = logup.Elems(countBytes(a.feeds))
+		}, ErrByte},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := feedAttempt(t, []Feed{f}, []lines{c.fed}, []lines{c.committed})
+			a.meddle = func(_ field.Ext, lists []logup.List) { c.meddle(a, lists) }
+			a.expect(t, c.want)
+		})
+	}
+}
