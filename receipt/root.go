@@ -13,7 +13,7 @@ import (
 // RootShape is the shape of every root proof of this format, whatever the model
 // and the batch. No count in a verification comes from the file.
 func RootShape() circuit.Shape {
-	return circuit.Shape{Hashes: 12 << 10, Gates: 52 << 10, Opening: whir.Params{LogRows: 15, Oracles: []whir.Oracle{
+	return circuit.Shape{Hashes: 16 << 10, Gates: 64 << 10, Opening: whir.Params{LogRows: 15, Oracles: []whir.Oracle{
 		{Code: whir.Code{LogRate: 3, Johnson: 4}, FoldGrind: 17, Queries: 64, Strata: 6, QueryGrind: 16},
 		{Code: whir.Code{LogRate: 4, Johnson: 4}, Fold: 4, FoldGrind: 13, Queries: 48, Strata: 4, QueryGrind: 14},
 		{Code: whir.Code{LogRate: 6, Johnson: 3}, Fold: 4, FoldGrind: 12, Queries: 32, Strata: 5, QueryGrind: 13},

@@ -34,7 +34,7 @@ func (c class) childLinks(node int) []model.TensorID {
 // child's proof. There is one wire for the model, one for the batch and one for each
 // link, so children that differ in any can't all verify.
 func (c class) join(node int) *circuit.Circuit {
-	return circuit.Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+	return c.circuitKey(node).Record(func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
 		s := readSpan(m, c.childLinks(node))
 		for _, child := range c.Tree[node].Children {
 			c.verify(m, child, s)
@@ -60,7 +60,7 @@ func (c class) feeds() (feeds []circuit.Feed) {
 // each row's salt and header.
 func (c class) ends(node int) *circuit.Circuit {
 	feeds := c.feeds()
-	return circuit.Record(feeds, func(m *machine.Machine, fed [][][]machine.Wire) machine.Digest {
+	return c.circuitKey(node).Record(func(m *machine.Machine, fed [][][]machine.Wire) machine.Digest {
 		s := readSpan(m, c.Tree[node].Links)
 		leaves := make([]machine.Digest, c.Rows)
 		for k := range leaves {

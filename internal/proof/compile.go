@@ -29,16 +29,16 @@ const maxTaskMemory = 6 << 30
 // treeGoal is for every proof but the last two. Its code must stay within the unique
 // decoding radius: beyond it a root binds a list, and two slices could open one link
 // to different activations.
-var treeGoal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 6000}
+var treeGoal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 10_000}
 
 // topGoals are for the root's child, which takes the first that lets its verifier fit
 // the root's shape.
 var topGoals = []whir.Goal{
-	{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 30_000},
-	{Bits: soundness.Target, First: whir.Code{LogRate: 2, Johnson: 8}, Hash: 30_000},
-	{Bits: soundness.Target, First: whir.Code{LogRate: 2, Johnson: 8}, Hash: 200_000},
-	{Bits: soundness.Target, First: whir.Code{LogRate: 3, Johnson: 6}, Hash: 500_000},
-	{Bits: soundness.Target, First: whir.Code{LogRate: 4, Johnson: 3}, Hash: 2_000_000},
+	treeGoal,
+	{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 50_000},
+	{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 250_000},
+	{Bits: soundness.Target, First: whir.Code{LogRate: 2, Johnson: 3}, Hash: 250_000},
+	{Bits: soundness.Target, First: whir.Code{LogRate: 3, Johnson: 3}, Hash: 2_000_000},
 }
 
 // Compile cuts a model into at most so many slices, and makes every key. The result
@@ -153,7 +153,7 @@ const spareGates = 4
 // recording one that may be too large to hold.
 func (c class) endsShape() circuit.Shape {
 	size := func(rows int) (hashes, gates int) {
-		return class{c.plan, classKeys{Rows: rows}}.ends(len(c.Slices)).Size()
+		return class{c.plan, classKeys{rows, make([]nodeKey, len(c.Tree))}}.ends(len(c.Slices)).Size()
 	}
 	one, gates := size(1)
 	two, _ := size(2)

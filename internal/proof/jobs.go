@@ -10,7 +10,7 @@ import (
 )
 
 // localMemory is how much the jobs of one process may need at once.
-const localMemory = 12 << 30
+const localMemory = 8 << 30
 
 // A job is a step of compiling a model, or of proving a batch, on one machine.
 type job struct {

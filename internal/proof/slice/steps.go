@@ -26,9 +26,10 @@ const maxRunBits = 16
 
 // A stepTable is the runs of one dense op.
 type stepTable struct {
-	lengths []int // the k in use, ascending
-	spacing int64 // between marks
-	first   []int // each channel's first run, and then the number of runs
+	lengths []int     // the k in use, ascending
+	longest [33]uint8 // by floor(log2(a step's width)): the index of the longest that fits
+	spacing int64     // between marks
+	first   []int     // each channel's first run, and then the number of runs
 
 	// By run, in order of channel and then of lo.
 	lo     []int64
@@ -48,29 +49,43 @@ func newStepTable(d *model.Dense) *stepTable {
 	t := &stepTable{lengths: chooseLengths(steps), first: make([]int, len(steps)+1)}
 	t.spacing = field.P / int64(len(t.lengths))
 
-	var longest [33]uint8 // by floor(log2(a step's width))
-	for i, k := range t.lengths {
-		for ; k < len(longest); k++ {
-			longest[k] = uint8(i)
+	for k := range t.longest {
+		i, _ := slices.BinarySearch(t.lengths, k+1)
+		t.longest[k] = uint8(max(0, i-1))
+	}
+
+	for c, channel := range steps {
+		t.first[c+1] = t.first[c]
+		for i := range channel {
+			lo, end, length := t.cover(channel, i)
+			t.first[c+1] += int((end-lo-1)>>t.lengths[length]) + 1
 		}
 	}
+	n := t.first[len(steps)]
+	t.lo, t.length, t.codes = make([]int64, n), make([]uint8, n), make([]uint8, n)
 	for c, channel := range steps {
+		run := t.first[c]
 		for i, s := range channel {
-			lo, end := int64(s.Lo), int64(s.Hi)+1
-			// An outermost step may be stretched over what can't be reached.
-			if least := int64(1) << t.lengths[0]; i == 0 {
-				lo = min(lo, end-least)
-			} else if i == len(channel)-1 {
-				end = max(end, lo+least)
-			}
-			length := longest[bits.Len64(uint64(end-lo))-1]
-			for size := int64(1) << t.lengths[length]; lo < end; lo += size {
-				t.lo, t.length, t.codes = append(t.lo, min(lo, end-size)), append(t.length, length), append(t.codes, s.Code)
+			lo, end, length := t.cover(channel, i)
+			for size := int64(1) << t.lengths[length]; lo < end; lo, run = lo+size, run+1 {
+				t.lo[run], t.length[run], t.codes[run] = min(lo, end-size), length, s.Code
 			}
 		}
-		t.first[c+1] = len(t.lo)
 	}
 	return t
+}
+
+// cover returns the accumulators [lo, end) that a channel's i-th step covers, and the
+// length of its runs.
+func (t *stepTable) cover(steps []model.Step, i int) (lo, end int64, length uint8) {
+	lo, end = int64(steps[i].Lo), int64(steps[i].Hi)+1
+	// An outermost step may be stretched over what can't be reached.
+	if least := int64(1) << t.lengths[0]; i == 0 {
+		lo = min(lo, end-least)
+	} else if i == len(steps)-1 {
+		end = max(end, lo+least)
+	}
+	return lo, end, t.longest[bits.Len64(uint64(end-lo))-1]
 }
 
 // chooseLengths picks the lengths of runs that make the two tables small, and no

@@ -9,8 +9,8 @@ import (
 func TestBuffersDoNotOverlap(t *testing.T) {
 	var a Arena
 	defer a.Release()
-	// The large ones end a chunk and exceed one. Only their ends are touched.
-	sizes := []int{1, 63, 64, 65, 4097, chunkSize - 4096, 7, chunkSize + 1, 9}
+	// The large ones end a span and exceed one. Only their ends are touched.
+	sizes := []int{1, 63, 64, 65, 4097, leastSpan - 4096, 7, leastSpan + 1, regionSize + 1, 9}
 	buffers := make([][]byte, len(sizes))
 	var wg sync.WaitGroup
 	for i, n := range sizes {

@@ -5,6 +5,8 @@ import (
 	"syscall"
 )
 
+const regionSize = 1 << 30
+
 func reserve(size int) []byte {
 	b, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
 	if err != nil {

@@ -64,10 +64,20 @@ type Circuit struct {
 // publicWires counts the machine's constants and the public digest.
 const publicWires = len(machine.Constants) + 2
 
-// Record runs a program and keeps what it did. The program gets the words of the
-// feeds, by feed and row, and returns the public digest.
-func Record(feeds []Feed, program func(m *machine.Machine, fed [][][]machine.Wire) machine.Digest) *Circuit {
-	c := &Circuit{wires: len(machine.Constants), feeds: feeds}
+// A Program gets the words of its feeds, by feed and row, and returns the public digest.
+type Program = func(m *machine.Machine, fed [][][]machine.Wire) machine.Digest
+
+// Record runs a program and keeps what it did.
+func Record(feeds []Feed, program Program) *Circuit { return Shape{Feeds: feeds}.Record(program) }
+
+// Record is Record for a circuit whose size is known already, which saves growing it.
+func (s Shape) Record(program Program) *Circuit {
+	feeds := s.Feeds
+	c := &Circuit{
+		ops: make([]opcode, 0, 5*s.Hashes+s.Gates), hashes: make([]hashRow, 0, s.Hashes),
+		gates: make([]gateRow, 0, s.Gates), gateKs: make([]field.Ext, 0, s.Gates),
+		wires: len(machine.Constants), feeds: feeds,
+	}
 	c.exposed = []machine.Wire{machine.Zero, machine.One, machine.Ones, 0, 0}
 	m := machine.New(recorder{c})
 	m.MulAdd(machine.Ones, machine.One, machine.Zero) // so that each has a cell

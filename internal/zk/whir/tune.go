@@ -43,6 +43,7 @@ var impossible = schedule{cost: math.MaxInt64 / 4}
 
 // Tune returns the cheapest parameters that meet the goal for matrices of the
 // given layouts, and their cost to prover and verifier, commitments included.
+// At a height from Height, there are some.
 func (g Goal) Tune(layouts ...Layout) (Params, int64) {
 	logRows := layouts[0].LogRows
 	var columns, words, rowHashes int
@@ -50,6 +51,9 @@ func (g Goal) Tune(layouts ...Layout) (Params, int64) {
 		columns, words, rowHashes = columns+l.Columns, words+l.Words(), rowHashes+(l.Words()+1)/2
 	}
 	first := g.test(Oracle{Code: g.First}, logRows, poly.Vars(words), len(layouts), rowHashes)
+	if first.oracles == nil {
+		return Params{}, impossible.cost
+	}
 	rest := g.schedule(logRows)
 	// Besides the commitment, each column is read a few times, and its value is absorbed.
 	commit := int64(2*columns+costCompress*(rowHashes+len(layouts)))<<(logRows+g.First.LogRate) +
