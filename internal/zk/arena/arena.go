@@ -22,7 +22,7 @@ const (
 // An Arena is a set of buffers that are released together. The zero value is
 // ready, and safe for concurrent use.
 type Arena struct {
-	mu     sync.Mutex
+	mu    sync.Mutex
 	spans []span
 	rest  []byte // of the span with the most room
 }
