@@ -11,6 +11,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -76,11 +77,16 @@ func (c *Candidate) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { c.renewCredits(ctx) })
 	for ok := true; ok; ok = wire.Sleep(ctx, 100*time.Millisecond) {
-		if held, seat, err := c.Store.Campaign(ctx, c.Node.Name); err == nil {
+		standing, vacate := context.WithCancel(ctx)
+		if held, seat, err := c.Store.Campaign(standing, c.Node.Name); err == nil {
 			c.Log.Info("elected scheduler", "term", seat.Number)
-			newTerm(held, c, seat.Number).run()
-			c.Log.Info("no longer the scheduler", "term", seat.Number)
+			why := newTerm(held, c, seat.Number).run()
+			c.Log.Info("no longer the scheduler", "term", seat.Number, "why", why)
+			if vacate(); errors.Is(why, errDeserted) {
+				wire.Sleep(ctx, 4*time.Second) // for the others to notice
+			}
 		}
+		vacate()
 	}
 }
 

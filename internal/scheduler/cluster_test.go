@@ -53,7 +53,7 @@ var demo = sync.OnceValue(func() (p published) {
 
 // A rig is a cluster with no gateways, only their candidates.
 type rig struct {
-	*testing.T
+	testing.TB
 	*storetest.Cluster
 	store      *store.Client
 	commitment receipt.Digest
@@ -92,9 +92,11 @@ lines:
 	return n
 }
 
-func newRig(t *testing.T, deadline time.Duration) *rig {
+func newRig(t testing.TB, deadline time.Duration) *rig { return newRigOf(t, 3, deadline) }
+
+func newRigOf(t testing.TB, provers int, deadline time.Duration) *rig {
 	r := &rig{
-		T: t, Cluster: storetest.Start(t, cluster.Plan{Gateways: 2, Provers: 4, Deadline: deadline}),
+		TB: t, Cluster: storetest.Start(t, cluster.Plan{Gateways: 2, Provers: provers, Deadline: deadline}),
 		commitment: demo().manifest.Card().Commitment(), candidates: map[string]*scheduler.Candidate{}, stops: map[string]func(){},
 	}
 	r.store = r.Client()
@@ -102,7 +104,7 @@ func newRig(t *testing.T, deadline time.Duration) *rig {
 		for name := range r.stops {
 			r.stop(name)
 		}
-		if r.log.Lock(); t.Failed() || testing.Verbose() {
+		if r.log.Lock(); t.Failed() {
 			t.Log(r.log.String())
 		}
 		r.log.Unlock()
@@ -224,8 +226,14 @@ func (r *rig) results(requests []store.Request) {
 	r.Helper()
 	var verifier receipt.Verifier
 	trees := map[uint64]*receipt.Tree{}
-	for _, q := range requests {
-		status := r.outcome(q)
+	statuses := make([]store.Status, len(requests))
+	var wg sync.WaitGroup
+	for i, q := range requests {
+		wg.Go(func() { statuses[i] = r.outcome(q) })
+	}
+	wg.Wait()
+	for i, q := range requests {
+		status := statuses[i]
 		if status.Failure != "" {
 			r.Fatal(status.Failure)
 		}

@@ -22,6 +22,7 @@ import (
 type door struct {
 	polls, bulk lane
 	uploading   map[uint64]bool // by attempt
+	downloading chan struct{}   // holds a token while it is being sent a piece of a file
 	news        chan struct{}   // closed when its orders change
 }
 
@@ -36,7 +37,9 @@ const (
 	bytesPerToken = 256 << 10
 	tokenRate     = 500
 	tokenBurst    = 2000
-	callLimit     = 2 * time.Minute
+	// maxDownloads bounds the pieces in memory when a thousand provers load a version.
+	maxDownloads = 128
+	callLimit    = 2 * time.Minute
 )
 
 // door needs the term's lock.
@@ -44,7 +47,7 @@ func (t *term) door(name string) *door {
 	if t.doors[name] == nil {
 		t.doors[name] = &door{
 			polls: lane{limiter: rate.NewLimiter(tokenRate, tokenBurst)}, bulk: lane{limiter: rate.NewLimiter(tokenRate, tokenBurst)},
-			uploading: map[uint64]bool{}, news: make(chan struct{}),
+			uploading: map[uint64]bool{}, downloading: make(chan struct{}, 1), news: make(chan struct{}),
 		}
 	}
 	return t.doors[name]
@@ -79,7 +82,7 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var v visit
 	v.ip, _, _ = net.SplitHostPort(r.RemoteAddr)
 	fmt.Sscanf(r.URL.RawQuery, wire.RefFormat, &v.ref.Term, &v.ref.Attempt) // if it fails, there is no such attempt
-	l, leave, refusal := t.enter(from.Name, r.URL.Path, v.ref)
+	d, l, leave, refusal := t.enter(from.Name, r.URL.Path, v.ref)
 	if refusal != 0 {
 		w.WriteHeader(refusal)
 		return
@@ -88,6 +91,17 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if l.limiter.Wait(ctx) != nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
+	}
+	if r.URL.Path == wire.FileCall.Path {
+		for _, tokens := range []chan struct{}{d.downloading, t.downloading} {
+			select {
+			case tokens <- struct{}{}:
+				defer func() { <-tokens }()
+			case <-ctx.Done():
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+		}
 	}
 	control, limit := http.NewResponseController(w), time.Now().Add(callLimit)
 	control.SetReadDeadline(limit)
@@ -100,25 +114,25 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // enter counts a call in, or returns the status with which to refuse it. A result
 // is read only if it is wanted, and only one at a time for each attempt, so that
 // results in memory are bounded by the tasks that the scheduler has handed out.
-func (t *term) enter(name, path string, ref wire.Ref) (l *lane, leave func(), refusal int) {
+func (t *term) enter(name, path string, ref wire.Ref) (d *door, l *lane, leave func(), refusal int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	d := t.door(name)
+	d = t.door(name)
 	if l = &d.bulk; path == wire.PollCall.Path || path == wire.TermCall.Path {
 		l = &d.polls
 	}
 	isResult := path == wire.ResultCall.Path
 	switch {
 	case l.open >= maxOpenCalls || isResult && d.uploading[ref.Attempt]:
-		return nil, nil, http.StatusTooManyRequests
+		return nil, nil, nil, http.StatusTooManyRequests
 	case isResult && t.attempt(name, ref) == nil:
 		t.metrics.dropped.Inc()
-		return nil, nil, http.StatusGone
+		return nil, nil, nil, http.StatusGone
 	case isResult:
 		d.uploading[ref.Attempt] = true
 	}
 	l.open++
-	return l, func() {
+	return d, l, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if l.open--; isResult {

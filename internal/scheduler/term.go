@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -26,10 +27,11 @@ import (
 type term struct {
 	*Candidate
 	ctx    context.Context
+	resign context.CancelCauseFunc
 	number int64
 	mux    *http.ServeMux
-	// Each holds a token for every verification, or forward pass, in progress.
-	verifying, refereeing chan struct{}
+	// Each holds a token for every one in progress.
+	verifying, refereeing, downloading chan struct{}
 	// chatter keeps provers from filling the log.
 	chatter *rate.Limiter
 
@@ -43,10 +45,11 @@ type term struct {
 }
 
 func newTerm(ctx context.Context, c *Candidate, number int64) *term {
+	ctx, resign := context.WithCancelCause(ctx)
 	t := &term{
-		Candidate: c, ctx: ctx, number: number, mux: http.NewServeMux(),
+		Candidate: c, ctx: ctx, resign: resign, number: number, mux: http.NewServeMux(),
 		verifying: make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)), refereeing: make(chan struct{}, 1),
-		chatter:  rate.NewLimiter(20, 500),
+		downloading: make(chan struct{}, maxDownloads), chatter: rate.NewLimiter(20, 500),
 		requests: map[plan.Key]*store.Request{}, versions: map[plan.Digest]*version{}, batches: map[*plan.Batch]*batch{},
 		doors: map[string]*door{}, gateways: map[string]time.Time{},
 	}
@@ -62,7 +65,11 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 	return t
 }
 
-func (t *term) run() {
+// errDeserted ends the term of a scheduler that the stores can hear and no prover can.
+var errDeserted = errors.New("no prover has been heard from, and another gateway may do better")
+
+// run returns why the term ended.
+func (t *term) run() error {
 	defer t.metrics.standDown()
 	defer t.serving.Store(nil)
 	var ticking sync.WaitGroup
@@ -80,6 +87,7 @@ func (t *term) run() {
 			t.Log.Error("can't follow the open requests", "error", err)
 		}
 	}
+	return context.Cause(t.ctx)
 }
 
 // takeOver rebuilds the machine from the first listing of what is open.
@@ -164,6 +172,9 @@ func (t *term) tick() {
 				t.metrics.observe(m.Snapshot(), len(t.requests))
 				for _, v := range t.versions {
 					v.shed(now)
+				}
+				if m.Deserted() && len(t.Node.Gateways) > 1 {
+					t.resign(errDeserted)
 				}
 			}
 		})

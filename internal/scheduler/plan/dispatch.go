@@ -37,11 +37,7 @@ func (m *Machine) dispatch() {
 				r.place(t, false)
 			}
 		}
-		// Slices are all as urgent as each other, so a prover may as well take its own.
-		rest = slices.DeleteFunc(rest, func(t *task) bool { return r.place(t, true) })
-		for _, t := range rest {
-			r.place(t, false)
-		}
+		r.placeSlices(rest)
 	}
 }
 
@@ -64,7 +60,7 @@ func (m *Machine) ready(b *batch) (tasks []*task) {
 	return tasks
 }
 
-// place starts a task on the prover that should finish it first, or at its home
+// place starts a task on the prover that should finish it first, or at a home
 // if that is nearly as good, and reports whether it did.
 func (r *round) place(t *task, onlyHome bool) bool {
 	isCopy := len(t.attempts) > 0
@@ -76,13 +72,8 @@ func (r *round) place(t *task, onlyHome bool) bool {
 	if isCopy || t.kind == Join || t.kind == Root {
 		extra = 1
 	}
-	// Nodes are dealt out in runs, the same in every batch: neighbouring slices read
-	// some of the same tensors, and a prover keeps the keys of the nodes that it proved.
-	var home *prover
-	if t.kind != Run {
-		home = r.crew[int(t.batch.version.layout.place[t.index]*float64(len(r.crew)))]
-	}
-	if onlyHome && !home.hasSlot(extra) {
+	homes := r.homes(t)
+	if onlyHome && !slices.ContainsFunc(homes, func(p *prover) bool { return p.host != nil && p.hasSlot(extra) }) {
 		return false
 	}
 	choosy := slices.ContainsFunc(r.crew, func(p *prover) bool { return r.suits(t, p) })
@@ -90,7 +81,7 @@ func (r *round) place(t *task, onlyHome bool) bool {
 	var bestWait float64
 	for _, p := range r.free {
 		wait := float64(len(p.attempts)+1) * p.slowness
-		if p == home {
+		if slices.Contains(homes, p) {
 			wait /= homeBias
 		}
 		switch {
@@ -108,7 +99,7 @@ func (r *round) place(t *task, onlyHome bool) bool {
 	if best == nil && cramped != nil && !onlyHome {
 		r.draining[cramped.host] = true
 	}
-	if best == nil || onlyHome && best != home {
+	if best == nil || onlyHome && !slices.Contains(homes, best) {
 		return false
 	}
 	if isCopy {

@@ -10,6 +10,8 @@ import (
 var layouts = map[string]func() []*simProver{
 	"8 provers sharing 16 cores": func() []*simProver { return crowd(8, 16) },
 	"8 provers sharing 32 cores": func() []*simProver { return crowd(8, 32) },
+	"8 provers of 4 cores":       func() []*simProver { return fleet(8, 4) },
+	"16 provers of 8 cores":      func() []*simProver { return fleet(16, 8) },
 	"4 provers of 4 cores":       func() []*simProver { return fleet(4, 4) },
 	"60 provers of 4 cores":      func() []*simProver { return fleet(60, 4) },
 	"200 provers of 1 core":      func() []*simProver { return fleet(200, 1) },

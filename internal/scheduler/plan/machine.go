@@ -60,6 +60,7 @@ type Machine struct {
 
 	provers  map[string]*prover // the dead too, so that bans outlast a restart
 	live     []*prover          // by name
+	lastSeen time.Time          // when a prover was last heard from
 	hosts    map[string]*host
 	attempts map[uint64]*Attempt
 	assigned uint64

@@ -93,7 +93,7 @@ func (m *Machine) Hear(now time.Time, name string, offer Offer) {
 	if !(offer.Share > 0 && offer.Share <= 1) {
 		offer.Share = 1
 	}
-	p.Offer, p.heard = offer, now
+	p.Offer, p.heard, m.lastSeen = offer, now, now
 	if p.host == nil {
 		i, _ := slices.BinarySearchFunc(m.live, name, func(p *prover, name string) int { return strings.Compare(p.name, name) })
 		m.live, p.joined = slices.Insert(m.live, i, p), now
@@ -114,6 +114,18 @@ func (m *Machine) Leave(now time.Time, name string) {
 
 // Provers counts those that are live.
 func (m *Machine) Provers() int { return len(m.live) }
+
+// Deserted reports whether clients are waiting and no prover has called for so long
+// that the fault may be this scheduler's. One that has never had a prover waits
+// longer, or a cluster without any would do nothing but hold elections.
+func (m *Machine) Deserted() bool {
+	since, limit := m.lastSeen, 2*Silence
+	if since.IsZero() {
+		since, limit = m.started, trialPatience+2*Silence
+	}
+	asked := slices.ContainsFunc(m.versions, func(v *version) bool { return m.now.Sub(v.wanted) < Silence })
+	return m.now.Sub(since) > limit && (asked || len(m.open) > 0)
+}
 
 func (m *Machine) expireProvers() {
 	for i := len(m.live) - 1; i >= 0; i-- {

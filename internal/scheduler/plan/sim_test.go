@@ -54,6 +54,7 @@ type tally struct {
 	latencies        []float64
 	failed, padding  int
 	coreSeconds      float64
+	slices, besides  float64 // proved, and of those how many by the prover of the one before
 	classes          map[int]int
 	incidents        map[Event]map[string]int
 	thinking         time.Duration // real time spent in the machine
@@ -259,8 +260,8 @@ func (s *sim) String() string {
 			counts[what] += n
 		}
 	}
-	return fmt.Sprintf("%d results in %v, %.0f refused, %d failed; p50 %.1f s, p99 %.1f s, worst %.1f s; %.4f core-s each; classes %v, %d rows of padding; %v",
-		len(s.latencies), s.now.Sub(s.since), sum(s.refused), s.failed, s.quantile(0.5), s.quantile(0.99), s.quantile(1), s.cost(), s.classes, s.padding, counts)
+	return fmt.Sprintf("%d results in %v, %.0f refused, %d failed; p50 %.1f s, p99 %.1f s, worst %.1f s; %.4f core-s each; classes %v, %d rows of padding; %.0f%% of slices beside a neighbour; %v",
+		len(s.latencies), s.now.Sub(s.since), sum(s.refused), s.failed, s.quantile(0.5), s.quantile(0.99), s.quantile(1), s.cost(), s.classes, s.padding, 100*s.besides/s.slices, counts)
 }
 
 // keptPromises drains the cluster, and checks that nothing was refused, failed or late.

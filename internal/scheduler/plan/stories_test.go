@@ -296,3 +296,14 @@ func TestCopiesNeverStarveASlowTask(t *testing.T) {
 		s.wait(TickEvery)
 	}
 }
+
+func TestSchedulerThatNoProverReachesMakesWay(t *testing.T) {
+	s := newStory(t, "a")
+	s.beating = nil
+	s.wait(time.Minute)
+	s.expect(!s.m.Deserted(), "with nothing to do it may as well stay")
+	s.accept(1)
+	s.expect(s.m.Deserted(), "but not with a request waiting")
+	s.hear("a")
+	s.expect(!s.m.Deserted(), "one prover is enough")
+}

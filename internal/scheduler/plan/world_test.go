@@ -215,6 +215,7 @@ func (s *sim) compute() {
 			if j.left > 0 {
 				s.coreSeconds += min(each, j.left)
 				if j.left -= each; j.left <= 0 {
+					s.noteNeighbours(p, j.Attempt)
 					p.kept[j.part()], j.due = true, s.now.Add(40*time.Millisecond)
 					if s.rand.Float64() < p.faults.stall {
 						j.due = s.now.Add(120 * time.Second)
@@ -225,6 +226,17 @@ func (s *sim) compute() {
 			} else if !j.sent && !s.now.Before(j.due) {
 				j.sent = true
 				s.deliver(p, j.Attempt, s.rand)
+			}
+		}
+	}
+}
+
+func (s *sim) noteNeighbours(p *simProver, a *Attempt) {
+	if a.Kind == Slice && !p.kept[a.part()] {
+		s.slices++
+		for _, i := range []int{a.Index - 1, a.Index + 1} {
+			if s.shape.Nodes[i].Kind == Slice && p.kept[Part{a.Batch.ID, false, i}] {
+				s.besides++
 			}
 		}
 	}

@@ -40,7 +40,7 @@ const (
 	MaxBulkCalls = 4
 	// MaxKept bounds Offer.Kept.
 	MaxKept   = 2000
-	PieceSize = 4 << 20
+	PieceSize = 1 << 20
 	maxInput  = 512 << 20
 )
 
