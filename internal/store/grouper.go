@@ -3,16 +3,16 @@ package store
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 )
 
+// A transaction costs the stores about as much for one request as for twenty. So a
+// group waits while calls keep coming, but not for callers who are waiting on it.
 const (
-	// groupEvery spaces out calls under load. A transaction costs the stores
-	// about the same for one request as for twenty.
-	groupEvery = 20 * time.Millisecond
-	groupBytes = 1 << 20
+	groupLull  = 15 * time.Millisecond // a group goes when no call has come for this long,
+	groupAge   = 80 * time.Millisecond // or when it is this old,
+	groupBytes = 1 << 20               // or this large
 )
 
 // A grouper sends concurrent calls as one. A call that finds it idle goes at
@@ -29,7 +29,10 @@ type grouper[In, Out any] struct {
 type group[In, Out any] struct {
 	in      []In
 	bytes   int
+	opened  time.Time
+	timer   *time.Timer
 	waiting int // when this falls to zero, the group is abandoned
+	ctx     context.Context
 	abandon context.CancelFunc
 
 	done chan struct{}
@@ -38,15 +41,7 @@ type group[In, Out any] struct {
 }
 
 func (g *grouper[In, Out]) do(ctx context.Context, in In) (out Out, err error) {
-	g.mu.Lock()
-	if f := g.filling; f == nil || f.waiting == 0 || len(f.in) == MaxGroup || f.bytes >= groupBytes {
-		g.open()
-	}
-	mine, place := g.filling, len(g.filling.in)
-	mine.in, mine.bytes = append(mine.in, in), mine.bytes+g.size(in)
-	mine.waiting++
-	g.mu.Unlock()
-
+	mine, place := g.add(in)
 	select {
 	case <-mine.done:
 		if mine.err != nil {
@@ -58,28 +53,47 @@ func (g *grouper[In, Out]) do(ctx context.Context, in In) (out Out, err error) {
 		defer g.mu.Unlock()
 		if mine.waiting--; mine.waiting == 0 {
 			mine.abandon()
+			g.flush(mine)
 		}
 		return out, unavailable(context.Cause(ctx))
 	}
 }
 
-// open starts a new group, and arranges for it to be sent.
-func (g *grouper[In, Out]) open() {
-	ctx, abandon := context.WithCancel(context.Background())
-	next := &group[In, Out]{abandon: abandon, done: make(chan struct{})}
-	g.filling = next
-	time.AfterFunc(groupEvery-time.Since(g.lastSent), func() {
-		defer abandon()
-		defer close(next.done)
-		g.mu.Lock()
-		if g.filling == next {
-			g.filling = nil
+func (g *grouper[In, Out]) add(in In) (_ *group[In, Out], place int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	f := g.filling
+	if f == nil {
+		f = &group[In, Out]{opened: time.Now(), done: make(chan struct{})}
+		f.ctx, f.abandon = context.WithCancel(context.Background())
+		f.timer = time.AfterFunc(groupLull, func() {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.flush(f)
+		})
+		g.filling = f
+	}
+	f.in, f.bytes, f.waiting = append(f.in, in), f.bytes+g.size(in), f.waiting+1
+	if idle := len(f.in) == 1 && time.Since(g.lastSent) > groupAge; idle || len(f.in) == MaxGroup || f.bytes >= groupBytes {
+		g.flush(f)
+	} else {
+		f.timer.Reset(min(groupLull, groupAge-time.Since(f.opened)))
+	}
+	return f, len(f.in) - 1
+}
+
+// flush sends a group, unless it has gone. It needs g.mu.
+func (g *grouper[In, Out]) flush(f *group[In, Out]) {
+	if g.filling != f {
+		return
+	}
+	g.filling, g.lastSent = nil, time.Now()
+	f.timer.Stop()
+	go func() {
+		defer f.abandon()
+		defer close(f.done)
+		if f.out, f.err = g.send(f.ctx, f.in); f.err == nil && len(*f.out) != len(f.in) {
+			f.err = unavailable(errors.New("a store gave the wrong number of answers"))
 		}
-		g.lastSent = time.Now()
-		in := slices.Clip(next.in)
-		g.mu.Unlock()
-		if next.out, next.err = g.send(ctx, in); next.err == nil && len(*next.out) != len(in) {
-			next.err = unavailable(errors.New("a store gave the wrong number of answers"))
-		}
-	})
+	}()
 }

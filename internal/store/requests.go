@@ -104,7 +104,7 @@ func (c *Client) Follow(ctx context.Context, f func(Change)) error {
 			f(change)
 		}
 		change = Change{}
-		sleep(ctx, 2*groupEvery) // so that under load each call brings a good many
+		sleep(ctx, groupAge) // so that under load each call brings a good many
 	}
 }
 

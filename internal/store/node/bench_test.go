@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	mathrand "math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -118,8 +119,8 @@ func BenchmarkEmptyStore(b *testing.B) {
 	l.auditAll()
 }
 
-// BenchmarkPeak offers five stores 400 requests a second of 1,000 codes each, with a
-// scheduler that follows them and finishes each batch a minute after it began.
+// BenchmarkPeak offers five stores 400 requests a second of 1,000 codes each, at random
+// through two gateways, with a scheduler that follows them and finishes each batch a minute after it began.
 func BenchmarkPeak(b *testing.B) {
 	d := layOut(b, 5).begin()
 	go d.client.Campaign(d.ctx, "gateway-1")
@@ -139,14 +140,17 @@ func BenchmarkPeak(b *testing.B) {
 	}
 	var wg sync.WaitGroup
 	var cpu, sent float64
+	config := d.config("gateway-1")
+	gateways := []*store.Client{d.client, store.NewClient(config, must(config.Credentials()))}
 	const warmUp = 400 * 60
-	count, start := int(400*peakTime.Seconds()), time.Now()
+	count, due := int(400*peakTime.Seconds()), time.Now()
 	for i := range warmUp + count {
 		if i == warmUp {
 			cpu, sent = total("process_cpu_seconds_total"), total("sliceproof_node_sent_bytes_total")
 		}
-		time.Sleep(time.Until(start.Add(time.Duration(i) * time.Second / 400)))
-		wg.Go(func() { must(d.client.Accept(d.ctx, randomRequest(d.version, 1000), d.version)) })
+		due = due.Add(time.Duration(mathrand.ExpFloat64() * float64(time.Second) / 400))
+		time.Sleep(time.Until(due))
+		wg.Go(func() { must(gateways[mathrand.IntN(2)].Accept(d.ctx, randomRequest(d.version, 1000), d.version)) })
 	}
 	wg.Wait()
 	b.ReportMetric(1000*(total("process_cpu_seconds_total")-cpu)/float64(count), "core-ms/result")

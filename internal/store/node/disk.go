@@ -17,7 +17,7 @@ const (
 	// finished and for etcd to go on: an eighth of it, within these bounds.
 	minReserve, maxReserve = 64 << 20, 2 << 30
 	// maxOpenBytes bounds etcd's database, all of which may be in memory.
-	maxOpenBytes = 1 << 30
+	maxOpenBytes = 768 << 20
 )
 
 var errRunning = errors.New("a store is running on it")

@@ -62,7 +62,6 @@ func TestEverySchedule(t *testing.T) {
 		{"a join claims the gate", 3, joinUnclaimed, budget{elections: 1, writes: 2, crashes: 1, losses: 1, backups: 1, joins: 1, rounds: 1}, false},
 		{"pledges are confirmed", 3, noConfirm, budget{elections: 2, writes: 2, losses: 1, backups: 1, joins: 1, rounds: 1}, false},
 		{"rounds overlap", 3, startAll, budget{elections: 2, writes: 2, losses: 1, backups: 1, rounds: 2}, true},
-		{"no term is used twice", 3, keepTerm, budget{elections: 3, writes: 2, losses: 2, backups: 1, rounds: 2}, true},
 		{"two of five are wiped", 5, noBarrier, budget{elections: 1, writes: 2, losses: 2, joins: 2}, false},
 		{"five restart", 5, startAll, budget{elections: 1, writes: 1, losses: 2, backups: 1, rounds: 1}, true},
 	} {
@@ -81,6 +80,25 @@ func TestEverySchedule(t *testing.T) {
 				t.Errorf("a committed entry is lost when: %s", strings.Join(story, "; "))
 			}
 		})
+	}
+}
+
+// This story is too long for any budget that can be explored.
+func TestNoTermIsUsedTwice(t *testing.T) {
+	story := "1 is backed up; 1 campaigns; 1 gets the vote of 2; 1 writes; 1 is restored; " +
+		strings.Repeat("round 0 makes a call; ", 8) +
+		"0 campaigns; 0 gets the vote of 1; 0 writes; 0 replicates to 1; 1 is restored; " +
+		strings.Repeat("round 1 makes a call; ", 8) +
+		"1 campaigns; 1 gets the vote of 0"
+	all := steps(3)
+	for _, f := range []flaw{keepTerm, sound} {
+		w := newWorld(3, budget{elections: 3, writes: 2, losses: 2, backups: 1, rounds: 2}, f)
+		for name := range strings.SplitSeq(story, "; ") {
+			w.try(all[slices.IndexFunc(all, func(s step) bool { return s.name == name })].take)
+		}
+		if w.broken != (f == keepTerm) {
+			t.Errorf("with flaw %d, an entry is lost: %v", f, w.broken)
+		}
 	}
 }
 

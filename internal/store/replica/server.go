@@ -83,10 +83,11 @@ func (d *Disk) Start() (*Server, error) {
 		MaxSnapFiles:           2,
 		MaxWALFiles:            3,
 
-		MaxTxnOps:           MaxTxnOps,
-		MaxRequestBytes:     10 << 20,
-		QuotaBackendBytes:   -1, // the store refuses new work instead, which lets old work finish
-		BackendFreelistType: bbolt.FreelistMapType,
+		MaxTxnOps:            MaxTxnOps,
+		MaxRequestBytes:      10 << 20,
+		QuotaBackendBytes:    -1,                     // the store refuses new work instead, which lets old work finish
+		BackendBatchInterval: 500 * time.Millisecond, // the log is what is durable
+		BackendFreelistType:  bbolt.FreelistMapType,
 
 		WarningApplyDuration:        time.Second,
 		WarningUnaryRequestDuration: time.Second,
