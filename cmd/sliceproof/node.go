@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"runtime/pprof"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -49,6 +50,9 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 	log := slog.New(slog.NewJSONHandler(con.stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", config.Name)
 	switch config.Role {
 	case cluster.Store:
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(1 << 30) // which with etcd's mapped file keeps a store under 2 GiB
+		}
 		return node.Run(ctx, config, log)
 	case cluster.Gateway:
 		return gateway.Run(ctx, config, log)

@@ -14,6 +14,9 @@ import (
 const patience = 5 * time.Minute
 
 func testContext(t testing.TB) context.Context {
+	if _, benchmark := t.(*testing.B); benchmark {
+		return t.Context()
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 4*patience)
 	t.Cleanup(cancel)
 	return ctx

@@ -15,6 +15,9 @@ import (
 type network struct {
 	d   *drill
 	cut sync.Map // of names
+	// held has the pairs of names between which the stores' own calls are held back, one
+	// way, while Raft goes on.
+	held sync.Map
 }
 
 // wire puts the stores, which must not have started, behind a network.
@@ -43,6 +46,16 @@ func (d *drill) wire() *drill {
 func (d *drill) cutOff(i int)    { d.network.cut.Store(d.nodes[i].Name, true) }
 func (d *drill) reconnect(i int) { d.network.cut.Delete(d.nodes[i].Name) }
 
+func (d *drill) hold(from int, to ...int) {
+	for _, i := range to {
+		d.network.held.Store([2]string{d.nodes[from].Name, d.nodes[i].Name}, true)
+	}
+}
+
+func (d *drill) release(from, to int) {
+	d.network.held.Delete([2]string{d.nodes[from].Name, d.nodes[to].Name})
+}
+
 func (n *network) keys(name string) []tls.Certificate {
 	pair, _ := tls.LoadX509KeyPair(n.d.dir+"/"+name+"/cert.pem", n.d.dir+"/"+name+"/key.pem")
 	return []tls.Certificate{pair}
@@ -67,7 +80,7 @@ func (n *network) relay(front *tls.Conn, to, addr string) {
 		defer dst.Close()
 		for buffer := make([]byte, 32<<10); ; {
 			size, err := src.Read(buffer)
-			for n.isCut(from) || n.isCut(to) {
+			for n.has(&n.cut, from) || n.has(&n.cut, to) || state.NegotiatedProtocol == "h2" && n.has(&n.held, [2]string{from, to}) {
 				time.Sleep(20 * time.Millisecond)
 			}
 			if _, werr := dst.Write(buffer[:size]); err != nil || werr != nil {
@@ -79,7 +92,7 @@ func (n *network) relay(front *tls.Conn, to, addr string) {
 	pump(front, back)
 }
 
-func (n *network) isCut(name string) bool {
-	_, cut := n.cut.Load(name)
-	return cut && n.d.ctx.Err() == nil
+func (n *network) has(set *sync.Map, key any) bool {
+	_, ok := set.Load(key)
+	return ok && n.d.ctx.Err() == nil
 }

@@ -86,7 +86,9 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	defer n.archive.Close()
 	n.keeper, n.metrics = newKeeper(n), newMetrics(n)
 	n.credentials.OnReplace = n.shutOut
-	n.readLog()
+	if _, _, err := n.readLog(); err != nil {
+		return err
+	}
 	n.measureDisk()
 	head, _ := n.archive.Head()
 	log.Info("store started, with etcd off", "has_log", n.hasLog.Load(), "segments", head.Number)

@@ -26,12 +26,14 @@ func (n *node) claim() recovery.Ticket {
 }
 
 // readLog returns the position of the log while etcd is off: none if it is damaged.
-func (n *node) readLog() (recovery.Position, uint64) {
+func (n *node) readLog() (recovery.Position, uint64, error) {
 	last, term, err := n.disk.Position()
-	if n.hasLog.Store(err == nil); err != nil {
-		n.log.Warn("this store has no log to vote with", "reason", err)
+	lost := errors.Is(err, replica.ErrNoLog)
+	if n.hasLog.Store(!lost); lost {
+		n.log.Warn("this store can vote only after copying another", "reason", err)
+		err = nil
 	}
-	return last, term
+	return last, term, err
 }
 
 // turnOn starts etcd. floor is a head that is known to have been committed.

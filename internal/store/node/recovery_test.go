@@ -4,6 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -115,6 +117,76 @@ func TestEveryDiskIsWipedInTurn(t *testing.T) {
 			l.settle()
 		})
 	}
+}
+
+// Store 1 takes its copy of a segment, is wiped, and is redundant again, all before
+// the segment is committed. That copy must not count towards the majority.
+func TestACopyThatWasLostDoesNotCount(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 5).wire().begin()
+	r := request(1, d.version)
+	must(d.client.Accept(d.ctx, r, d.version))
+	d.awaitRedundant()
+	holds := func(i int, pattern string) bool {
+		return len(must(filepath.Glob(filepath.Join(d.nodes[i].Data, "archive", pattern)))) > 0
+	}
+
+	for d.leader() == 1 { // or its loss would make the call start again
+		d.stop(1)
+		d.start(1)
+		d.awaitRedundant()
+	}
+	d.hold(0, 2, 3, 4)
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		credentials, coordinator := must(d.config("gateway-1").Credentials()), d.config("store-1").Self()
+		for d.ctx.Err() == nil {
+			if _, err := store.FinishCall.Call(d.ctx, credentials, coordinator, new(results("proof", r))); err == nil {
+				return
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	eventually(t, "store 1 has its copy", func() bool { return holds(1, "staged/*.seg") })
+	d.stop(1)
+	d.wipe(1)
+	d.start(1)
+	d.awaitRedundant()
+	for _, i := range []int{1, 3, 4} { // so that none can fetch a copy afterwards
+		d.hold(i, d.all()...)
+	}
+	d.release(0, 2)
+	<-finished
+
+	for i := range 3 {
+		if !holds(i, "staged/*.seg") && !holds(i, "segments/*/*.seg") {
+			t.Errorf("the segment is committed, and store %d of the only three that can have it does not", i)
+		}
+	}
+}
+
+// Raft keeps 2,000 entries for a follower that lags. Beyond that it sends a snapshot.
+func TestAStoreThatWasCutOffForLong(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).wire().begin()
+	l := d.load()
+	d.cutOff(2)
+	var wg sync.WaitGroup
+	for range 50 {
+		wg.Go(func() {
+			for range 100 {
+				check(d.client.DropBatch(d.ctx, "none"))
+			}
+		})
+	}
+	wg.Wait()
+	d.reconnect(2)
+	d.awaitRedundant()
+	d.kill(d.all()...)
+	d.wipe(0)
+	d.start(d.all()...)
+	l.settle()
 }
 
 func TestEmptyDisksFoundNothing(t *testing.T) {

@@ -65,9 +65,9 @@ func (n *node) takePart(ctx context.Context, r roundRequest) (reply roundReply, 
 	case call.Verb == recovery.Freeze:
 		n.turnOff()
 		reply.Pledge = recovery.Pledge{Ticket: n.claim(), Full: n.full.Load()}
-		reply.Pledge.Log, reply.Pledge.Term = n.readLog()
+		reply.Pledge.Log, reply.Pledge.Term, err = n.readLog()
 		reply.Archive, _ = n.archive.Head()
-		return reply, nil
+		return reply, err
 	case call.Verb == recovery.Confirm && n.gate.Holds(call.Ticket):
 		return reply, nil
 	case call.Verb == recovery.Start && n.gate.Open(call.Ticket):

@@ -17,9 +17,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -127,21 +130,39 @@ func (d *Disk) confState() *raftpb.ConfState {
 	return state
 }
 
-// Position returns the end of the log and the highest term seen. With no log, or
-// one that etcd could not start from, it returns an error.
-func (d *Disk) Position() (last recovery.Position, term uint64, err error) {
+// ErrNoLog means that etcd's files are missing, or too damaged to start from.
+var ErrNoLog = errors.New("no usable log")
+
+// Position returns the end of the log and the highest term seen. An error other than
+// ErrNoLog is a passing one, and is no reason to count the log as lost.
+func (d *Disk) Position() (recovery.Position, uint64, error) {
+	last, term, err := d.position()
+	passing := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, fs.ErrPermission, bolterrors.ErrTimeout}
+	if err != nil && !slices.ContainsFunc(passing, func(e error) bool { return errors.Is(err, e) }) {
+		return recovery.Position{}, 0, fmt.Errorf("%w: %v", ErrNoLog, err)
+	}
+	return last, term, err
+}
+
+func (d *Disk) position() (last recovery.Position, term uint64, err error) {
 	defer func() {
 		if r := recover(); r != nil { // how etcd and bbolt report some damage
 			last, term, err = recovery.Position{}, 0, fmt.Errorf("etcd's files are damaged: %v", r)
 		}
 	}()
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	if _, err := applied(datadir.ToBackendFileName(d.dir)); err != nil {
+	database, err := applied(datadir.ToBackendFileName(d.dir))
+	if err != nil {
 		return last, 0, err
 	}
 	snapshot, err := d.lastSnapshot()
 	if err != nil {
 		return last, 0, err
+	}
+	// A snapshot from the leader waits in a file of its own until it is applied.
+	received := filepath.Join(datadir.ToSnapDir(d.dir), fmt.Sprintf("%016x.snap.db", snapshot.GetIndex()))
+	if database.Index < snapshot.GetIndex() && !exists(received) {
+		return last, 0, errors.New("etcd's database is older than the start of its log")
 	}
 	w, err := wal.OpenForRead(d.log, datadir.ToWALDir(d.dir), snapshot)
 	if err != nil {
