@@ -25,7 +25,7 @@ func describeMachine() plan.Offer {
 		// and has parts that only a few cores can share.
 		Slots: min(max(cores/4, 2), 8),
 		// The rest is for weights, keys, boundaries and the collector.
-		Memory:     min(memory/2, int64(max(cores, 4))<<30),
+		Memory:     min(memory/2, int64(max(cores, 4))*5<<28),
 		HostMemory: memory / 2,
 		// Provers that are pinned to different cores share nothing that matters.
 		Host:  host + " " + field("/proc/sys/kernel/random/boot_id", "") + " " + field("/proc/self/status", "Cpus_allowed_list:"),

@@ -11,6 +11,8 @@ const (
 	gather = 0.03
 	// thrift is the saving for which it is worth waiting for a larger class.
 	thrift = 0.05
+	// lead is how many seconds before the provers run out of work a batch closes.
+	lead = 2
 )
 
 // closeBatches takes batches off the front of a version's queue for as long as
@@ -65,21 +67,34 @@ type option struct {
 // usually the largest class that will be full in time.
 func (m *Machine) bestClass(v *version, flow float64) option {
 	n, backlog, others := len(v.queue), m.backlog(), m.otherQueues(v)
+	// Whoever joins before the provers are free has to be finished in time too.
+	// Otherwise the few who are here would always seem best served by a batch of
+	// their own, and one late batch would breed a stream of small ones.
+	steady := m.steadyClass(v)
+	admitted := min(flow, float64(steady.Rows)/steady.work)
+	total := n + int(admitted*backlog)
+	age := func(place int) float64 {
+		if place < n {
+			return m.age(v.queue[place].Accepted)
+		}
+		return -float64(place-n) / admitted
+	}
+
 	options := make([]option, len(v.forecasts))
 	best := option{lateness: math.Inf(1)}
 	for i := range slices.Backward(options) {
 		o := &options[i]
 		o.forecast = &v.forecasts[i]
-		o.patience = m.aim() - m.age(v.queue[0].Accepted) - o.span - others
+		o.patience = max(m.aim()-age(0)-o.span-others, backlog-lead)
 
 		// Suppose that the whole queue went in batches of this class.
 		work := 0.0
-		for front := 0; front < n && o.lateness <= best.lateness; front += o.Rows {
+		for front := 0; front < total && o.lateness <= best.lateness; front += o.Rows {
 			f := o.forecast
 			if front > 0 {
-				f = v.cover(min(o.Rows, n-front))
+				f = v.cover(min(o.Rows, total-front))
 			}
-			o.lateness = max(o.lateness, m.age(v.queue[front].Accepted)+backlog+work+f.span-m.mark(lateMark))
+			o.lateness = max(o.lateness, age(front)+backlog+work+f.span-m.mark(lateMark))
 			work += f.work
 		}
 		if flow == 0 {

@@ -38,15 +38,15 @@ func (m *Machine) forecast(v *version) {
 	for _, p := range m.live {
 		loading := v.listed.IsZero() || m.now.Sub(v.listed) < loadGrace || m.now.Sub(p.joined) < loadGrace
 		if _, broken := p.Broken[v.model]; !m.benched(p) && !broken && (loading || p.has(v.model)) {
-			able, memories = append(able, p), append(memories, p.Memory)
+			able, memories = append(able, p), append(memories, p.memory())
 		}
 	}
 	v.units = units(able)
 	slices.Sort(memories)
 	for i := range v.layout.Classes {
 		c := &v.layout.Classes[i]
-		tooLarge := func(cost Cost) bool { return cost.Memory > memories[len(memories)/2] }
-		if i > 0 && len(memories) > 0 && slices.ContainsFunc(c.Nodes, tooLarge) {
+		// If even the smallest class doesn't fit, those that need little more are no worse.
+		if len(memories) > 0 && c.memory() > max(memories[len(memories)/2], v.layout.Classes[0].memory()*5/4) {
 			break
 		}
 		v.forecasts = append(v.forecasts, m.forecastClass(v, c))

@@ -94,8 +94,14 @@ func (p *prover) hasSlot(extra int) bool {
 	return len(p.host.provers) == 1 || float64(loadOf(p.host.provers...).tasks) < float64(p.Slots)/p.Share+float64(extra)
 }
 
+// memory is what a prover's tasks may use. It keeps its buffers for a while after
+// a task, so those who share a host can't each count on all of the host's.
+func (p *prover) memory() int64 {
+	return min(p.Memory, p.HostMemory/int64(len(p.host.provers)+1)*2)
+}
+
 // hasMemory lets a task that is too large for any company run alone.
 func (p *prover) hasMemory(need int64) bool {
 	own, all := loadOf(p), loadOf(p.host.provers...)
-	return (own.tasks == 0 || own.memory+need <= p.Memory) && (all.tasks == 0 || all.memory+need <= p.HostMemory)
+	return (own.tasks == 0 || own.memory+need <= p.memory()) && (all.tasks == 0 || all.memory+need <= p.HostMemory)
 }

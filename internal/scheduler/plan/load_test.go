@@ -202,3 +202,24 @@ func BenchmarkThousandProvers(b *testing.B) {
 		s.keptPromises()
 	}
 }
+
+func TestLatenessDoesNotShrinkBatches(t *testing.T) {
+	s := newSim(t, large, 1, fleet(4, 2))
+	s.run(200, 2*time.Minute)
+	s.bias = 3 // something else takes two thirds of the cores
+	s.reset()
+	s.run(200, 5*time.Minute)
+	s.drain()
+	if t.Log(s); s.failed > 0 || s.classes[16]+s.classes[128] > 2 {
+		t.Error("the cluster spent itself on fixed costs")
+	}
+}
+
+func TestTaskThatFitsNoProverDoesNotRuleOutLargerBatches(t *testing.T) {
+	s := newSim(t, large, 1, fleet(4, 2))
+	for _, c := range s.shape.Classes {
+		c.Nodes[len(c.Nodes)-2].Memory = 1 << 40
+	}
+	s.run(100, 2*time.Minute)
+	s.keptPromises()
+}

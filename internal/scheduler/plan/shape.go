@@ -128,3 +128,11 @@ func (c *Class) coreSeconds() float64 {
 	}
 	return total
 }
+
+// memory is that of the largest task.
+func (c *Class) memory() (bytes int64) {
+	for _, cost := range c.Nodes {
+		bytes = max(bytes, cost.Memory)
+	}
+	return bytes
+}

@@ -30,7 +30,7 @@ type pace struct{ wall, service, margin float64 }
 var unmeasured = pace{wall: 4, service: 2, margin: 1}
 
 // halfLife is how soon a measurement loses half its weight to a newer one.
-const halfLife = time.Minute
+const halfLife = 15 * time.Second
 
 func fade(age time.Duration) float64 {
 	return max(1.0/64, math.Exp2(-max(0, age.Seconds())/halfLife.Seconds()))
@@ -53,7 +53,7 @@ func (t Times) pace(kind Kind, rows int) pace {
 			continue
 		}
 		doublings := math.Log2(float64(rows) / float64(e.Rows))
-		weight := math.Exp2(-3*math.Abs(doublings)) * fade(latest.Sub(e.At))
+		weight := math.Exp2(-2*math.Abs(doublings)) * fade(latest.Sub(e.At))
 		p.wall += weight * e.Wall / e.Cost
 		p.service += weight * e.Service / e.Cost
 		total, beyond = total+weight, min(beyond, max(0, doublings))
