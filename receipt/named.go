@@ -1,0 +1,21 @@
+package receipt
+
+import (
+	"bytes"
+	"crypto/sha256"
+)
+
+// NamedModel returns the model commitment that a file gives as its own.
+//
+// It is for sorting receipts, and proves nothing: a forger can name a model of
+// their own making, under which their file verifies.
+func NamedModel(file []byte) (Digest, error) {
+	rest, ok := bytes.CutPrefix(file, []byte(magic))
+	in := reader{rest: rest}
+	in.int() // the format, which is for Verify to judge
+	card := in.bytes()
+	if !ok || in.short {
+		return Digest{}, ErrMalformed
+	}
+	return sha256.Sum256(card), nil
+}
