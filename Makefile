@@ -3,16 +3,23 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build demo test lint clean
+.PHONY: build wasm demo test chromium lint clean
 
-build:
+build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
+
+# The verifier, for the page that the binary embeds. Everything else builds without it.
+wasm:
+	GOEXPERIMENT= GOOS=js GOARCH=wasm go build -trimpath -buildvcs=false -ldflags=-s -o bin/verifier.wasm ./web/wasm
+	install -m 644 "$$(go env GOROOT)/lib/wasm/wasm_exec.js" bin/
+	gzip -nf bin/verifier.wasm
+	mv bin/verifier.wasm.gz bin/wasm_exec.js web/verify/
 
 demo: build
 	@examples/demo.sh
 
-test: lint .venv/installed
-	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m ./...
+test: lint wasm .venv/installed chromium
+	SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m ./...
 
 # Tests compare the model's arithmetic with ONNX Runtime itself, and call a gateway
 # with an unmodified tritonclient.
@@ -21,11 +28,18 @@ test: lint .venv/installed
 	.venv/bin/pip install --quiet --disable-pip-version-check -r requirements-test.txt
 	touch $@
 
+# The pages are tested in Debian's Chromium.
+SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo)
+chromium:
+	@command -v chromium >/dev/null || { $(SUDO) apt-get update -qq && \
+		$(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends chromium fonts-dejavu-core; }
+
 lint:
 	@test -z "$$(gofmt -l .)" || { gofmt -l .; echo 'run gofmt'; exit 1; }
 	go vet ./...
 	go run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 	GOEXPERIMENT= go vet ./...
+	GOEXPERIMENT= GOOS=js GOARCH=wasm go vet ./web/wasm
 
 clean:
-	rm -rf bin .venv .cache
+	rm -rf bin .venv .cache web/verify/verifier.wasm.gz web/verify/wasm_exec.js

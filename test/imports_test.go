@@ -14,7 +14,7 @@ const module = "github.com/sliceproof/sliceproof/"
 // own entry, which covers the folders below it, and those of the later entries.
 var layers = []string{
 	"cmd",
-	"internal/load", "internal/rig", "internal/submit",
+	"internal/load", "internal/rig", "internal/submit", "internal/audit",
 	"client",
 	"internal/gateway", "internal/api",
 	"internal/prover", "internal/scheduler",
@@ -26,7 +26,7 @@ var layers = []string{
 }
 
 // leaves import nothing of the project, so anyone may import them.
-var leaves = []string{"internal/cache", "internal/parallel", "internal/progress"}
+var leaves = []string{"internal/cache", "internal/parallel", "internal/progress", "web"}
 
 func under(pkg string, folders ...string) int {
 	return slices.IndexFunc(folders, func(folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") })

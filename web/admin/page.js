@@ -1,0 +1,143 @@
+
+const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
+const count = (n) => (n ?? 0).toLocaleString(undefined, { maximumFractionDigits: n < 10 ? 1 : 0 });
+const seconds = (s) => `${count(s)} s`;
+const dot = (state, text) => html("span", { class: `dot ${state}` }, text);
+const quiet = (text) => html("p", { class: "quiet small" }, text);
+const short = (commitment) => html("code", { title: commitment }, commitment.slice(0, 12));
+
+function table(headings, rows, ifNone) {
+  if (!rows.length) return quiet(ifNone);
+  const line = (tag, cells) => html("tr", {}, cells.map((cell) => html(tag, {}, cell)));
+  return html("table", {}, line("th", headings), rows.map((cells) => line("td", cells)));
+}
+
+// Each function here fills the element of its name from GET /v1/admin/overview.
+const panels = {
+  summary: ({ status }) => [
+    status.ready ? dot("good", "ready") : dot("bad", "not ready"),
+    status.redundant ? dot("good", "redundant") : dot("warn", "not redundant"),
+    html("span", { class: "quiet" }, `seen from ${status.gateway}`),
+  ],
+
+  figures({ load, scheduler, deadline_seconds: deadline }) {
+    const figure = (value, label, state = "") =>
+      html("div", { class: state }, html("strong", {}, value), html("span", { class: "quiet small" }, label));
+    const recent = load.slice(1, 3); // the newest step is not over
+    const rate = (answer) => sum(recent, (answers) => answers[answer] ?? 0) / (recent.length * step);
+    const rates = [figure(count(rate("accepted")), "accepted a second"), figure(count(rate("busy")), "busy a second", rate("busy") ? "warn" : "")];
+    if (!scheduler) return [...rates, figure("none", "scheduler", "bad")];
+    const late = sum(scheduler.latencies, (l) => l.late), all = sum(scheduler.latencies, (l) => l.requests);
+    return [
+      ...rates,
+      figure(count(scheduler.open), "open requests"),
+      figure(seconds(scheduler.oldest_seconds), "age of the oldest", scheduler.oldest_seconds > deadline ? "bad" : ""),
+      figure(seconds(scheduler.backlog_seconds), "backlog of work"),
+      figure(count(late), `late, of ${count(all)} in 10 min`, late ? "bad" : ""),
+    ];
+  },
+
+  load: ({ load }) => loadChart(load),
+  latency: ({ scheduler, deadline_seconds: deadline }) => latencyChart(scheduler?.latencies ?? [], deadline),
+
+  batches({ scheduler }) {
+    if (!scheduler?.batches.length) return quiet(scheduler ? "None." : "No scheduler answers.");
+    return scheduler.batches.map((b) => html("div", { class: "batch" },
+      html("div", { class: "row small" },
+        html("strong", {}, b.trial ? "Trial of a new version" : `${count(b.requests)} requests in ${count(b.rows)} rows`),
+        short(b.model),
+        !b.trial && html("span", {}, `oldest ${seconds(b.age_seconds)}`),
+        html("span", {}, `${b.tasks.filter((t) => t.state === "done").length} of ${b.tasks.length} tasks done`)),
+      tree(b.tasks)));
+  },
+
+  nodes({ status, gateways, provers }) {
+    const store = (s) => [
+      dot(s.phase === "unreachable" || s.full ? "bad" : s.quorum && s.caught_up ? "good" : "warn", s.name),
+      s.phase === "unreachable" ? html("span", { title: s.detail }, s.phase)
+        : [s.phase, s.full && "disk full", `${count(s.segments)} segments`, s.detail].filter(Boolean).join(", "),
+    ];
+    const gateway = (g) => [
+      dot(g.reachable ? "good" : "bad", g.name),
+      !g.reachable ? "unreachable" : g.name === status.scheduler ? "serving, and the scheduler" : "serving",
+    ];
+    const prover = (p) =>
+      p.gone ? [dot("bad", p.name), "not heard from"]
+        : p.banned_seconds ? [dot("bad", p.name), `banned for wrong answers, for another ${seconds(p.banned_seconds)}`]
+          : p.resting_seconds ? [dot("warn", p.name), `rested for not delivering, for another ${seconds(p.resting_seconds)}`]
+            : [dot("good", p.name), `${p.tasks} of ${p.slots} slots busy`];
+    // Among a thousand provers, those in trouble must come first.
+    const fine = (p) => !(p.gone || p.banned_seconds || p.resting_seconds);
+    provers.sort((a, b) => fine(a) - fine(b) || a.name.localeCompare(b.name, "en", { numeric: true }));
+    return table(["Node", "State"], [...status.stores.map(store), ...gateways.map(gateway), ...provers.map(prover)]);
+  },
+
+  tenants({ tenants }) {
+    const refusals = ["busy", "unavailable", "invalid", "conflict"];
+    const refused = ([, answers]) => sum(refusals, (answer) => answers[answer] ?? 0);
+    const cell = (n) => (n ? count(n) : html("span", { class: "quiet" }, "–"));
+    return table(["Tenant", "Accepted", "Busy", "Unavailable", "Invalid", "Conflict"],
+      Object.entries(tenants).sort((a, b) => refused(b) - refused(a)).map(([name, answers]) =>
+        [name, ...["accepted", ...refusals].map((answer) => cell(answers[answer]))]),
+      "No tenant has submitted anything.");
+  },
+
+  versions: ({ status, scheduler }) => table(["Model", "Commitment", "State", "Queued", "Capacity a second"],
+    status.models.flatMap((m) => m.versions.toReversed().map((version) => {
+      const queue = scheduler?.models.find((v) => v.commitment === version);
+      return [m.name, html("code", {}, version), version === m.active ? dot("good", "active") : dot("idle", "published"),
+        queue ? count(queue.queued) : "", queue ? count(queue.capacity_per_second) : ""];
+    })),
+    "No model has been published."),
+};
+
+// The scheduler lists only live provers. The page remembers those that it has seen.
+const seenProvers = new Set();
+
+function render(overview) {
+  const live = overview.scheduler?.provers ?? [], names = new Set(live.map((p) => p.name));
+  const gone = overview.scheduler ? [...seenProvers].filter((name) => !names.has(name)) : [];
+  names.forEach((name) => seenProvers.add(name));
+  overview.provers = [...live, ...gone.map((name) => ({ name, gone: true }))];
+  for (const [id, panel] of Object.entries(panels)) $(id).replaceChildren(...[panel(overview)].flat());
+}
+
+function askForToken(reason) {
+  sessionStorage.removeItem("token");
+  $("trouble").textContent = reason;
+  $("summary").replaceChildren();
+  $("live").hidden = true;
+  $("login").hidden = false;
+  $("token").focus();
+}
+
+async function poll() {
+  const token = sessionStorage.getItem("token");
+  if (!token) return askForToken("");
+  try {
+    const response = await fetch("v1/admin/overview", {
+      headers: { Authorization: `Bearer ${encodeURI(token)}` }, signal: AbortSignal.timeout(10_000),
+    });
+    if (response.status === 401 || response.status === 403) return askForToken("That is not the admin's token.");
+    const body = await response.json();
+    if (!response.ok) throw new Error(body.error);
+    render(body);
+    $("trouble").textContent = "";
+    $("live").className = "";
+    $("live").hidden = false;
+  } catch (error) {
+    $("summary").replaceChildren();
+    $("trouble").textContent = `This gateway does not answer (${error.message}). Trying again.`;
+    $("live").className = "stale";
+  }
+  setTimeout(poll, 1000);
+}
+
+$("login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", $("token").value.trim());
+  $("token").value = "";
+  $("login").hidden = true;
+  poll();
+});
+poll();

@@ -1,0 +1,114 @@
+
+// The verifier is Go's, from ../wasm. This file only feeds it and words its verdicts.
+const verifier = (async () => {
+  const gzip = Uint8Array.fromBase64?.(verifierGzip) ?? Uint8Array.from(atob(verifierGzip), (c) => c.charCodeAt(0));
+  const wasm = await new Response(new Blob([gzip]).stream().pipeThrough(new DecompressionStream("gzip"))).arrayBuffer();
+  const go = new Go();
+  go.run((await WebAssembly.instantiate(wasm, go.importObject)).instance);
+  return globalThis.sliceproofVerify;
+})();
+
+// Each kind of verdict: its colour, its heading and what it means.
+const verdicts = {
+  "verified": ["good", "Verified", "The model with your commitment gave this result for this request."],
+  "unpinned": ["warn", "Not yet verified: which model should it be?",
+    "The proof holds for the model that the receipt itself names. Anyone can make such a receipt, with a model of their own. " +
+    "Enter the commitment that you expect, above."],
+  "false": ["bad", "Rejected: the proof does not hold",
+    "The receipt was altered, damaged or forged. Don't rely on anything in it."],
+  "other-model": ["bad", "Rejected: it is for another model",
+    "The receipt does not come from the model whose commitment you entered. It may be from another version."],
+  "other-request": ["bad", "Rejected: it is for another claim",
+    "The proof holds, but not for the request file that you added."],
+  "malformed": ["bad", "Rejected: this is not a whole receipt", "The file is something else, or was damaged on its way."],
+  "bad-commitment": ["warn", "That is not a model commitment", "A commitment is 64 characters of 0-9 and a-f."],
+  "bad-request": ["warn", "The request file can't be read", "It should be the JSON file that was submitted."],
+  "too-many": ["warn", "One receipt at a time", "To check a folder of them, use the command sliceproof audit."],
+  "broken": ["warn", "The check could not be run", "That says nothing about the receipt. Reload, or try a newer browser."],
+};
+
+// More than any receipt or request, so that a huge file is rejected without being read.
+const maxBytes = 64 << 20;
+const bytesOf = async (file) => new Uint8Array(await file.slice(0, maxBytes).arrayBuffer());
+
+let receipt = null, request = null, latest = 0;
+
+function choose(files) {
+  const isRequest = (file) => /\.jsonl?$/i.test(file.name);
+  const receipts = files.filter((file) => !isRequest(file)), requests = files.filter(isRequest);
+  if (receipts.length > 1 || requests.length > 1) {
+    receipt = request = null;
+    return check().then(() => show({ kind: "too-many" }));
+  }
+  // A request file belongs to one receipt, and doesn't carry over to the next.
+  if (receipts.length && receipt) request = null;
+  receipt = receipts[0] ?? receipt;
+  request = requests[0] ?? request;
+  return check();
+}
+
+async function check() {
+  const turn = ++latest;
+  $("chosen").textContent = [receipt, request].filter(Boolean).map((file) => file.name).join(" and ");
+  $("verdict").className = "";
+  $("verdict").replaceChildren(receipt ? "Checking…" : "");
+  if (!receipt) return;
+  const start = performance.now();
+  let verdict;
+  try {
+    const [verify, file, claim] = await Promise.all([verifier, bytesOf(receipt), request && bytesOf(request)]);
+    if (turn !== latest) return;
+    verdict = JSON.parse(verify(file, $("model").value.trim().toLowerCase(), claim));
+  } catch (error) {
+    verdict = { kind: "broken", detail: String(error) };
+  }
+  if (turn === latest) show(verdict, performance.now() - start);
+}
+
+function show({ kind, detail, result }, milliseconds) {
+  const [colour, heading, meaning] = verdicts[kind];
+  $("verdict").className = `card ${colour}`;
+  $("verdict").replaceChildren(html("h2", {}, heading), html("p", {}, meaning));
+  if (detail) $("verdict").append(html("p", { class: "quiet small" }, detail));
+  if (result) $("verdict").append(facts(result));
+  if (kind === "verified") {
+    $("verdict").append(html("p", { class: "quiet small" },
+      `Checked in ${Math.round(milliseconds)} ms. The proof has ${result.security_bits} bits of soundness.`));
+  }
+}
+
+function facts(result) {
+  const row = (name, ...value) => [html("dt", {}, name), html("dd", {}, value)];
+  return html("dl", {},
+    result.outputs.map((t) => row(t.name, html("strong", { class: "score" }, t.data.map(shortest).join(", ")))),
+    row("Insurer", result.tenant),
+    row("Request", result.id),
+    row("Input", html("code", {}, result.input_commitment), html("div", { class: "quiet small" },
+      request ? `This is the fingerprint of the input in ${request.name}.`
+        : "This is the input's fingerprint. Add the request file to see whether it is your claim's.")),
+    row("Model", html("code", {}, result.model_commitment)));
+}
+
+// shortest spells a float32 as the command line does: in the fewest digits that name it.
+function shortest(value) {
+  for (let digits = 1; digits < 10; digits++) {
+    const rounded = Number(value.toPrecision(digits));
+    if (Math.fround(rounded) === value) return rounded;
+  }
+  return value;
+}
+
+$("model").addEventListener("input", check);
+$("files").addEventListener("change", ({ target }) => {
+  choose([...target.files]);
+  target.value = ""; // so that the same file can be chosen again
+});
+// The whole window takes a drop, since a near miss would make the browser leave the page.
+for (const type of ["dragover", "dragleave", "drop"]) {
+  addEventListener(type, (event) => {
+    if (!event.dataTransfer.types.includes("Files")) return;
+    event.preventDefault();
+    $("drop").classList.toggle("over", type === "dragover");
+    if (type === "drop") choose([...event.dataTransfer.files]);
+  });
+}
