@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/audit"
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/node"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Audit auditCmd `cmd:"" help:"Verify a folder of receipts, or every result in the archive, and report by model version."`
+	}{})
+}
+
+type auditCmd struct {
+	Folder string           `arg:"" optional:"" help:"A folder of receipts, or a store's data folder or a copy of it."`
+	Dir    string           `placeholder:"D" help:"A running cluster's folder: audit its archive, or hold <folder> to what it has committed."`
+	Model  []receipt.Digest `placeholder:"COMMITMENT" help:"The approved versions. A result of any other is a problem."`
+
+	From moment       `group:"Archives" placeholder:"WHEN" help:"The period's start: a day in UTC, such as 2027-01-31, or a time as in RFC 3339."`
+	To   moment       `group:"Archives" placeholder:"WHEN" help:"Its end. A day is included."`
+	Head []audit.Head `group:"Archives" placeholder:"NUMBER:HASH" help:"The head that an earlier audit printed. Shows any change to the log up to there."`
+}
+
+// A moment is an instant, or a whole day.
+type moment struct{ start, end time.Time }
+
+func (m *moment) UnmarshalText(text []byte) error {
+	if day, err := time.Parse(time.DateOnly, string(text)); err == nil {
+		*m = moment{day, day.AddDate(0, 0, 1)}
+	} else if instant, err := time.Parse(time.RFC3339, string(text)); err == nil {
+		*m = moment{instant, instant}
+	} else {
+		return fmt.Errorf("%q is like neither 2027-01-31 nor 2027-01-31T09:00:00Z", text)
+	}
+	return nil
+}
+
+func (c *auditCmd) Run(ctx context.Context, con *console) error {
+	switch {
+	case c.Folder == "" && c.Dir == "":
+		return usageError(errors.New("name a folder of receipts or a store's data folder, or with --dir a running cluster"))
+	case !c.To.end.IsZero() && !c.From.start.Before(c.To.end):
+		return usageError(errors.New("--from must come before --to"))
+	}
+	bar := con.bar("audited")
+	report, err := c.audit(ctx, audit.Options{Models: c.Model, Progress: bar.Set})
+	bar.Close()
+	if err != nil {
+		return err
+	}
+	con.result(report, "%s", c.describe(report))
+	if report.ProblemCount > 0 {
+		return fmt.Errorf("the audit failed; problems found: %d", report.ProblemCount)
+	}
+	return nil
+}
+
+func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Report, error) {
+	log := audit.Log{Heads: c.Head, From: c.From.start, Until: c.To.end}
+	if c.Dir != "" {
+		admin, err := cluster.LoadAdmin(c.Dir)
+		if err != nil {
+			return nil, usageError(fmt.Errorf("--dir: %w", err))
+		}
+		committed, err := node.Committed(ctx, admin)
+		if err != nil {
+			return nil, unreachableError(fmt.Errorf("%w; a store's data folder can be audited without them", err))
+		}
+		credentials, err := admin.Credentials()
+		if err != nil {
+			return nil, err
+		}
+		defer credentials.Close()
+		log.Source, log.Heads = store.NewClient(admin, credentials), append(log.Heads, audit.Head(committed.Head))
+	}
+	if c.Folder == "" {
+		return log.Audit(ctx, options)
+	}
+	for _, dir := range []string{filepath.Join(c.Folder, "archive"), c.Folder} {
+		if files, err := archive.NewReader(dir); err == nil {
+			log.Source, log.Last, log.Heads = files, files.Last, append(log.Heads, audit.Head(files.Indexed))
+			return log.Audit(ctx, options)
+		}
+	}
+	if len(log.Heads) > 0 || !log.From.IsZero() || !log.Until.IsZero() {
+		return nil, usageError(fmt.Errorf("%s is no archive, and receipts have no times: --from, --to, --head and --dir don't apply", c.Folder))
+	}
+	return audit.Folder(ctx, c.Folder, options)
+}
+
+func (c *auditCmd) describe(r *audit.Report) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, v := range r.Versions {
+		fmt.Fprintf(table, "model %v\n  verified\t%d\n  tenants\t%d\n", v.Commitment, v.Verified, len(v.Tenants))
+		if !v.First.IsZero() {
+			fmt.Fprintf(table, "  failed\t%d\n  period\t%s to %s\n", v.Failed, v.First.Format(time.RFC3339), v.Last.Format(time.RFC3339))
+		}
+	}
+	table.Flush()
+	for _, p := range r.Problems {
+		fmt.Fprintf(&text, "PROBLEM %s\n", p)
+	}
+	if more := r.ProblemCount - len(r.Problems); more > 0 {
+		fmt.Fprintf(&text, "and %d more\n", more)
+	}
+	fmt.Fprintf(&text, "Results verified: %d. Problems: %d.", r.Verified, r.ProblemCount)
+	if r.Repeats > 0 {
+		fmt.Fprintf(&text, "\nReceipts for a request that was already counted: %d.", r.Repeats)
+	}
+	if len(c.Model) == 0 && r.Verified > 0 {
+		text.WriteString("\nCompare each model with your own records, or give the approved ones with --model.")
+	}
+	if r.Head != nil {
+		fmt.Fprintf(&text, "\nKeep this for the next audit: --head %v", r.Head)
+	}
+	return text.String()
+}

@@ -1,0 +1,106 @@
+// Package audit verifies results in bulk: a folder of receipts, or the log of
+// outcomes in an archive. It uses all cores, and checks each batch's proof once.
+//
+// It promises that a result is counted only if its proof verified, and that whatever
+// is not counted is a Problem. It may import store and receipt.
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// Options apply to either kind of audit.
+type Options struct {
+	// Models, if there are any, are the approved versions: a result of another is a
+	// problem. With none, the reader must compare the report's commitments with
+	// their own, since a forger can make a version under which anything verifies.
+	Models []receipt.Digest
+	// Progress may be nil.
+	Progress func(done, total int)
+}
+
+// A Report is what an audit found.
+type Report struct {
+	Verified int        `json:"verified"`
+	Versions []*Version `json:"versions"`
+	// Problems lists the first hundred, and ProblemCount counts them all.
+	Problems     []string `json:"problems"`
+	ProblemCount int      `json:"problem_count"`
+
+	// Repeats counts a folder's receipts whose request has another, in that version.
+	Repeats int `json:"repeats,omitempty"`
+	// Head is where a log ended. A later audit can be held to it.
+	Head *Head `json:"head,omitempty"`
+}
+
+// A Version is the part of a report that concerns one model commitment.
+type Version struct {
+	Commitment receipt.Digest `json:"commitment"`
+	Verified   int            `json:"verified"`
+	// Tenants counts the verified results of each.
+	Tenants map[string]int `json:"tenants"`
+
+	// Only a log has these: the requests that ended in an explicit failure, and the
+	// times of the first outcome and the last.
+	Failed int       `json:"failed,omitempty"`
+	First  time.Time `json:"first,omitzero"`
+	Last   time.Time `json:"last,omitzero"`
+}
+
+const maxProblems = 100
+
+// window is how many files or segments are checked side by side before their
+// findings are added, in order, to the report.
+const window = 1024
+
+func newReport() *Report { return &Report{Versions: []*Version{}, Problems: []string{}} }
+
+func (r *Report) problem(format string, args ...any) {
+	if r.ProblemCount++; r.ProblemCount <= maxProblems {
+		r.Problems = append(r.Problems, fmt.Sprintf(format, args...))
+	}
+}
+
+// version returns a commitment's entry. Entries are in the order of their first use.
+func (r *Report) version(model receipt.Digest) *Version {
+	i := slices.IndexFunc(r.Versions, func(v *Version) bool { return v.Commitment == model })
+	if i < 0 {
+		i, r.Versions = len(r.Versions), append(r.Versions, &Version{Commitment: model, Tenants: map[string]int{}})
+	}
+	return r.Versions[i]
+}
+
+func (r *Report) verified(model receipt.Digest, tenant string, n int) {
+	v := r.version(model)
+	r.Verified += n
+	v.Verified += n
+	v.Tenants[tenant] += n
+}
+
+func (v *Version) decidedAt(t time.Time) {
+	t = t.UTC()
+	if v.First = cmp.Or(v.First, t); t.Before(v.First) {
+		v.First = t
+	}
+	if t.After(v.Last) {
+		v.Last = t
+	}
+}
+
+func (o Options) approve(model receipt.Digest) error {
+	if len(o.Models) > 0 && !slices.Contains(o.Models, model) {
+		return fmt.Errorf("its model is %v, which is not among those given", model)
+	}
+	return nil
+}
+
+func (o Options) progress(done, total int) {
+	if o.Progress != nil {
+		o.Progress(done, total)
+	}
+}

@@ -1,0 +1,213 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cache"
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A Source is a running cluster's stores, or one archive on disk. It is not trusted.
+type Source interface {
+	Segment(ctx context.Context, number uint64) (*store.Segment, error)
+	Part(ctx context.Context, model store.Digest, name string) ([]byte, error)
+}
+
+// A Head names a segment, and so the whole log up to it. It is written NUMBER:HASH.
+type Head store.Head
+
+func (h Head) String() string { return fmt.Sprintf("%d:%x", h.Number, h.Hash) }
+
+func (h Head) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+func (h *Head) UnmarshalText(text []byte) error {
+	number, hash, _ := strings.Cut(string(text), ":")
+	n, badNumber := strconv.ParseUint(number, 10, 63)
+	digest, badHash := receipt.ParseDigest(hash)
+	if badNumber != nil || badHash != nil {
+		return errors.New("a head is NUMBER:HASH, as an earlier audit printed it")
+	}
+	*h = Head{n, digest}
+	return nil
+}
+
+// A Log is a log of outcomes, and what is known of it from elsewhere.
+type Log struct {
+	Source Source
+	// Last is the highest segment that the source says it has.
+	Last uint64
+	// Heads must all be in the log. A log that was cut short, or rewritten from some
+	// point to its end, is sound in itself: only these can show it.
+	Heads []Head
+	// From and Until, unless zero, bound the times of the segments whose results are
+	// verified. Until is outside the period.
+	From, Until time.Time
+}
+
+// readTime is how long a cluster has to supply one segment or card.
+const readTime = 30 * time.Second
+
+// Audit verifies every result of the period. It follows the chain of hashes through
+// the whole log, or a changed time could move a segment out of sight.
+func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
+	for _, h := range l.Heads {
+		l.Last = max(l.Last, h.Number)
+	}
+	r := reader{Log: l, Options: o, cards: cache.New[receipt.Digest, *receipt.Card](64<<20, readTime)}
+	report, parent := newReport(), &Head{}
+	for first := uint64(1); first <= l.Last; first += window {
+		if report.ProblemCount >= maxProblems {
+			report.problem("stopped at segment %d of %d", first, l.Last)
+			return report, nil
+		}
+		found := make([]findings, min(window, l.Last-first+1))
+		parallel.For(len(found), func(i int) {
+			if ctx.Err() == nil {
+				found[i] = r.read(ctx, first+uint64(i))
+			}
+		})
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		for i, f := range found {
+			l.add(report, first+uint64(i), f, parent)
+			parent = f.head
+		}
+		o.progress(int(first)+len(found)-1, int(l.Last))
+	}
+	if report.ProblemCount == 0 {
+		report.Head = parent
+	}
+	return report, nil
+}
+
+// findings are what is kept of a segment once it has been checked by itself.
+type findings struct {
+	head     *Head // nil if it could not be read
+	parent   store.Digest
+	time     time.Time
+	model    receipt.Digest
+	verified map[string]int // by tenant
+	failed   map[receipt.Digest]int
+	err      error
+}
+
+// add adds a segment's findings. Its parent is nil if that could not be read.
+func (l Log) add(report *Report, number uint64, f findings, parent *Head) {
+	if f.err != nil {
+		report.problem("segment %d: %v", number, f.err)
+	}
+	if f.head == nil {
+		return
+	}
+	if parent != nil && f.parent != parent.Hash {
+		report.problem("segment %d does not follow segment %d: one of them was altered", number, number-1)
+	}
+	for _, h := range l.Heads {
+		if h.Number == number && h != *f.head {
+			report.problem("segment %d is not the one in the head %v: it was altered, and perhaps some before it", number, h)
+			break
+		}
+	}
+	for tenant, n := range f.verified {
+		report.verified(f.model, tenant, n)
+		report.version(f.model).decidedAt(f.time)
+	}
+	for model, n := range f.failed {
+		v := report.version(model)
+		v.Failed += n
+		v.decidedAt(f.time)
+	}
+}
+
+type reader struct {
+	Log
+	Options
+	cards *cache.Cache[receipt.Digest, *receipt.Card]
+}
+
+func (r reader) read(ctx context.Context, number uint64) findings {
+	ctx, cancel := context.WithTimeout(ctx, readTime)
+	defer cancel()
+	s, err := r.Source.Segment(ctx, number)
+	if err == nil && s.Number != number {
+		err = fmt.Errorf("segment %d is in its place", s.Number)
+	}
+	if err != nil {
+		return findings{err: fmt.Errorf("missing or damaged: %w", err)}
+	}
+	_, head := s.Encode()
+	f := findings{head: new(Head(head)), parent: s.Parent, time: s.Time}
+	if s.Time.Before(r.From) || !r.Until.IsZero() && !s.Time.Before(r.Until) {
+		return f
+	}
+
+	var results []store.Outcome
+	f.failed = map[receipt.Digest]int{}
+	for _, o := range s.Outcomes {
+		if o.Failure != "" {
+			f.failed[o.Header.Model]++
+		} else {
+			results = append(results, o)
+		}
+	}
+	if len(results) > 0 {
+		f.model = results[0].Header.Model
+		f.verified, f.err = r.verify(ctx, f.model, results, s.Payload)
+	}
+	return f
+}
+
+// verify checks a batch's root proof, and that each result is the row that it names.
+// That is all that verifying each one's receipt would do.
+func (r reader) verify(ctx context.Context, model receipt.Digest, results []store.Outcome, payload []byte) (map[string]int, error) {
+	if err := r.approve(model); err != nil {
+		return nil, err
+	}
+	card, err := r.card(ctx, model)
+	if err != nil {
+		return nil, fmt.Errorf("the card of %v: %w", model, err)
+	}
+	b, err := receipt.ParseBatch(payload)
+	if err != nil {
+		return nil, err
+	}
+	tenants, taken, width := map[string]int{}, make([]bool, len(b.Entries)), receipt.Width(card.Outputs)
+	for _, o := range results {
+		h := o.Header
+		if o.Row < 0 || o.Row >= len(b.Entries) || taken[o.Row] {
+			return nil, fmt.Errorf("request %q of %q has no row of its own", h.Key.ID, h.Key.Tenant)
+		}
+		if e := b.Entries[o.Row]; h.Model != model || e.Tenant != h.Key.Tenant || e.ID != h.Key.ID ||
+			e.InputCommitment != h.InputCommitment || len(e.Output) != width {
+			return nil, fmt.Errorf("row %d is not request %q of %q", o.Row, h.Key.ID, h.Key.Tenant)
+		}
+		taken[o.Row] = true
+		tenants[h.Key.Tenant]++
+	}
+	if err := card.VerifyRoot(b.Rows, b.Tree(card).Root(), b.Proof); err != nil {
+		return nil, err
+	}
+	return tenants, nil
+}
+
+func (r reader) card(ctx context.Context, model receipt.Digest) (*receipt.Card, error) {
+	return r.cards.Get(ctx, model, func(ctx context.Context) (*receipt.Card, int, error) {
+		data, err := r.Source.Part(ctx, model, "card")
+		if err != nil {
+			return nil, 0, err
+		}
+		card, err := receipt.ParseCard(data)
+		if err == nil && card.Commitment() != model {
+			return nil, 0, errors.New("it is another model's")
+		}
+		return card, len(data), err
+	})
+}
