@@ -18,6 +18,7 @@ var (
 	ListPartCall  = call[PartName, []Digest]("part/list", 0, 0)
 	GetChunkCall  = call[Digest, []byte]("part/chunk", 0, MaxChunk+1<<10)
 	CatalogCall   = call[CatalogUpdate, Catalog]("catalog", 0, 16<<20)
+	TokensCall    = call[Tokens, Tokens]("tokens", 0, 16<<20)
 	SchedulerCall = call[Bid, Seat]("scheduler", 0, 0)
 	HealthCall    = call[None, StoreHealth]("health", 0, 0)
 )

@@ -31,6 +31,9 @@ const (
 	publishedPrefix = "published/" // a store.CatalogUpdate
 	activePrefix    = "active/"    // a model commitment
 	switchPrefix    = "switch/"    // a store.CatalogUpdate that has been made
+
+	issuedPrefix  = "token/issued/"  // by a token's hash, its tenant
+	revokedPrefix = "token/revoked/" // by a token's hash, nothing
 )
 
 func openKey(k store.Key) string {

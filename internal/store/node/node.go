@@ -142,6 +142,7 @@ func (n *node) routes() http.Handler {
 	route(mux, n, store.ListPartCall, n.listPart)
 	route(mux, n, store.GetChunkCall, n.getChunk)
 	route(mux, n, store.CatalogCall, n.catalog)
+	route(mux, n, store.TokensCall, n.tokens)
 	route(mux, n, store.SchedulerCall, n.bid)
 	route(mux, n, store.HealthCall, n.health)
 

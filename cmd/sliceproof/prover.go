@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Prover struct {
+			Add addProverCmd `cmd:"" help:"Lay out one more prover, and print its command. Nothing needs a restart."`
+		} `cmd:"" help:"Add provers."`
+	}{})
+}
+
+type addProverCmd struct {
+	clusterDir
+	Host string `help:"The address by which the other nodes reach its host. Default: loopback."`
+	Port int    `help:"Its port; the next is for metrics. Default: the next on that host."`
+}
+
+func (c *addProverCmd) Run(_ context.Context, con *console) error {
+	if c.Port < 0 || c.Port >= 65535 {
+		return usageError(errors.New("--port is out of range"))
+	}
+	n, err := cluster.AddProver(c.Dir, c.Host, c.Port)
+	if err != nil {
+		return err
+	}
+	con.result(map[string]any{"node": n}, "Added %s. With the folder %s on %s, run:\n  %s\nIt takes work as soon as it is up.",
+		n.Name, filepath.Dir(n.Config), n.Host, strings.Join(n.Argv, " "))
+	return nil
+}
