@@ -69,6 +69,8 @@ type Machine struct {
 	hop float64
 	// Until waryUntil every forward pass is done twice.
 	waryUntil time.Time
+
+	latencies []latencies
 }
 
 // New returns a machine with no requests, no provers and no knowledge of models.

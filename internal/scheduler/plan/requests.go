@@ -60,6 +60,7 @@ func (m *Machine) Decide(now time.Time, keys ...Key) {
 				delete(m.held, key.Tenant)
 			}
 			decided = append(decided, r)
+			m.noteLatency(r)
 		}
 	}
 	m.withdraw(decided)

@@ -10,6 +10,11 @@ type Snapshot struct {
 	Models  []ModelView  `json:"models"`
 	Provers []ProverView `json:"provers"`
 	Batches []BatchView  `json:"batches"`
+
+	// Open counts the requests with no outcome, and Oldest is the first one's age.
+	Open      int           `json:"open"`
+	Oldest    float64       `json:"oldest_seconds"`
+	Latencies []LatencyView `json:"latencies"`
 }
 
 // A ModelView is one version's queue and capacity.
@@ -57,6 +62,7 @@ type TaskView struct {
 // Snapshot describes the machine as of its last event.
 func (m *Machine) Snapshot() Snapshot {
 	s := Snapshot{Backlog: m.backlog(), Models: []ModelView{}, Provers: []ProverView{}, Batches: []BatchView{}}
+	s.Open, s.Oldest, s.Latencies = len(m.open), m.oldest(), m.recentLatencies()
 	for _, v := range m.versions {
 		room := m.room(v)
 		s.Models = append(s.Models, ModelView{hex.EncodeToString(v.model[:]), len(v.queue), max(0, room.Free), room.Rate})
