@@ -18,21 +18,29 @@ import (
 )
 
 func (g *gateway) getStatus(c *call) error {
-	status, err := g.status(c.r.Context())
+	status, err := g.statusWithModels(c.r.Context())
 	if err != nil {
 		return err
+	}
+	return c.sendJSON(http.StatusOK, status)
+}
+
+func (g *gateway) statusWithModels(ctx context.Context) (api.Status, error) {
+	status, err := g.status(ctx)
+	if err != nil {
+		return status, err
 	}
 	catalog := g.catalog.cached()
 	// The status must come even when the stores don't answer.
 	if status.Ready {
-		ctx, cancel := context.WithTimeout(c.r.Context(), time.Second)
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		if fresh, err := g.catalog.fresh(ctx); err == nil {
 			catalog = fresh
 		}
 	}
 	status.Models = listModels(catalog)
-	return c.sendJSON(http.StatusOK, status)
+	return status, nil
 }
 
 func (g *gateway) status(ctx context.Context) (api.Status, error) {

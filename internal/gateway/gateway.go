@@ -18,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cache"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -33,6 +34,7 @@ type provingNetwork interface {
 	// Trial returns once a batch of the stored model has been proved and verified.
 	Trial(ctx context.Context, model store.Digest) error
 	Status() scheduler.Status
+	Snapshot(ctx context.Context) (*plan.Snapshot, error)
 }
 
 // Only the first call of a ticket's methods counts.
@@ -48,7 +50,10 @@ type gateway struct {
 	stores   *store.Client
 	network  provingNetwork
 
-	tokens  tokens
+	gateways    []cluster.Peer
+	credentials *cluster.Credentials // with which to call them
+
+	tokens  *tokens
 	limits  limits
 	metrics *metrics
 
@@ -71,6 +76,8 @@ func newGateway(config *cluster.Config, stores *store.Client, network provingNet
 		stores:   stores,
 		network:  network,
 
+		gateways: config.Gateways,
+
 		tokens: newTokens(config),
 		limits: newLimits(len(config.Tenants)),
 
@@ -85,6 +92,7 @@ func newGateway(config *cluster.Config, stores *store.Client, network provingNet
 		publishing: make(chan struct{}, 1),
 		stopping:   make(chan struct{}),
 	}
+	g.limits.divide(g.tokens.apply())
 	g.metrics = newMetrics(g, registry)
 	return g
 }

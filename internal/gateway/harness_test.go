@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -60,6 +61,9 @@ func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (ticket, time
 }
 
 func (*fakeNetwork) Trial(context.Context, store.Digest) error { return scheduler.ErrTrial }
+func (*fakeNetwork) Snapshot(context.Context) (*plan.Snapshot, error) {
+	return nil, context.DeadlineExceeded
+}
 func (*fakeNetwork) Status() scheduler.Status {
 	return scheduler.Status{Scheduler: "gateway-1", Provers: 1}
 }
@@ -194,6 +198,9 @@ func (f *front) call(who, line, body string, headers ...string) reply {
 	defer response.Body.Close()
 	data, _ := io.ReadAll(response.Body)
 	r.code, r.header, r.body = response.StatusCode, response.Header, string(data)
+	if err := conforms(request, body, r.code, r.header, data); err != nil {
+		f.h.t.Errorf("%s departs from docs/openapi.yaml: %v", line, err)
+	}
 	return r
 }
 

@@ -42,6 +42,18 @@ func newLimits(tenants int) limits {
 	}
 }
 
+// divide makes the shares fit a new number of tenants.
+func (l *limits) divide(tenants int) {
+	for _, s := range []*share{l.bodies, l.calls, l.waits, l.conns} {
+		s.mu.Lock()
+		s.reserve, s.borrowed = s.common/(tenants+1), 0
+		for _, held := range s.held {
+			s.borrowed += max(held-s.reserve, 0)
+		}
+		s.mu.Unlock()
+	}
+}
+
 // A share divides a resource among tenants. Half of it is reserved for them in
 // equal parts, and the other half goes to whoever comes first. So one tenant can
 // use much of an idle gateway, and can't shut out another.
@@ -64,7 +76,7 @@ func (s *share) take(tenant string, n int) bool {
 	defer s.mu.Unlock()
 	held := s.held[tenant]
 	borrowed := s.borrowed - max(held-s.reserve, 0) + max(held+n-s.reserve, 0)
-	if borrowed > s.common {
+	if borrowed > max(s.common, s.borrowed) { // which is greater only after divide
 		return false
 	}
 	s.held[tenant], s.borrowed, s.total = held+n, borrowed, s.total+n

@@ -25,6 +25,7 @@ type metrics struct {
 	tenantSubmissions *prometheus.CounterVec
 	withheld          prometheus.Counter
 
+	recent     recorder       // for the operator's page
 	complaints rate.Sometimes // keeps an outage from flooding the log
 }
 
@@ -80,6 +81,7 @@ func (m *metrics) observeSubmission(tenant string, status store.Status, err erro
 	}
 	m.submissions.WithLabelValues(answer).Inc()
 	m.tenantSubmissions.WithLabelValues(tenant, answer).Inc()
+	m.recent.record(time.Now(), tenant, answer)
 }
 
 // getMetrics answers the admin, and anyone on the gateway's own machine. Even

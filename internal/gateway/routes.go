@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
 // An access says whose token a route takes.
@@ -34,6 +32,7 @@ var routes = []route{
 	{"GET", "/v1/models/{commitment}/card", members, (*gateway).getCard},
 
 	{"GET", "/v1/admin/status", admin, (*gateway).getStatus},
+	{"GET", "/v1/admin/overview", admin, (*gateway).getOverview},
 	{"POST", "/v1/admin/models/{name}/versions", admin, (*gateway).publish},
 	{"PUT", "/v1/admin/models/{name}/active", admin, (*gateway).activate},
 
@@ -48,6 +47,8 @@ var routes = []route{
 	{"POST", "/v2/models/{name}/versions/{version}/infer", tenants, (*gateway).infer},
 
 	{"GET", "/metrics", anyone, (*gateway).getMetrics},
+	{"GET", "/verify", anyone, (*gateway).verifyPage},
+	{"GET", "/admin", anyone, (*gateway).adminPage},
 }
 
 func (g *gateway) handler() http.Handler {
@@ -127,29 +128,4 @@ func (g *gateway) enter(c *call, rt route) (err error) {
 		return errCrowded
 	}
 	return nil
-}
-
-// adminName stands for the admin where a tenant's name would. No tenant's name
-// has a space.
-const adminName = "the admin"
-
-// tokens maps the hashes of tokens to their holders. Looking a hash up takes a
-// time that says nothing useful about any token.
-type tokens map[string]string
-
-func newTokens(config *cluster.Config) tokens {
-	t := tokens{config.AdminToken: adminName}
-	for tenant, hash := range config.Tenants {
-		t[hash] = tenant
-	}
-	return t
-}
-
-// caller returns the holder of r's token, or "".
-func (t tokens) caller(r *http.Request) string {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if token = strings.TrimSpace(token); token == "" || !strings.EqualFold(scheme, "Bearer") {
-		return ""
-	}
-	return t[cluster.HashToken(token)]
 }

@@ -45,11 +45,12 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		Node: config, Credentials: credentials, Store: stores, Log: log, Metrics: registry,
 	})
 	g := newGateway(config, stores, embedded{candidate}, registry, log)
+	g.credentials = credentials
 
 	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.serve(ctx, public, secure) })
-	group.Go(func() error { return credentials.Serve(ctx, private, candidate.Handler()) })
+	group.Go(func() error { return credentials.Serve(ctx, private, g.withActivity(candidate.Handler())) })
 	group.Go(func() error { candidate.Run(ctx); return nil })
 	return group.Wait()
 }

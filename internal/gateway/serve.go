@@ -40,6 +40,8 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
+	g.readTokens(ctx) // before the first call, which may bring one that was revoked
+	background.Go(func() { g.followTokens(ctx) })
 	background.Go(func() { g.follow(ctx) })
 	background.Go(func() {
 		<-ctx.Done()

@@ -1,0 +1,596 @@
+# The tests of internal/gateway check that this lists exactly the server's routes, and
+# hold every answer that they get to it.
+openapi: 3.0.3
+info:
+  title: sliceproof
+  version: "1"
+  description: >
+    Runs a quantized neural network on a claim, and returns the output with a receipt that proves it. Any gateway
+    answers any call. An outcome's JSON is only a gateway's word: the receipt is the proof. api.md explains the rest.
+  license: {name: Apache-2.0}
+servers:
+  - url: /
+security:
+  - tenant: []
+
+paths:
+  /v1/requests/{id}:
+    parameters:
+      - $ref: "#/components/parameters/id"
+      - $ref: "#/components/parameters/wait"
+    put:
+      operationId: submit
+      summary: Submit one claim. Sending it again is always safe
+      tags: [requests]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Request"}
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/WrongToken"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Busy"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: getOutcome
+      summary: A request's outcome. It is a 404 only if the request was never accepted
+      tags: [requests]
+      responses:
+        "200": {$ref: "#/components/responses/Outcome"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/WrongToken"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/requests/{id}/receipt:
+    get:
+      operationId: getReceipt
+      summary: A request's receipt
+      tags: [requests]
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/wait"
+        - name: proof
+          in: query
+          description: Stop short of the root proof, which ends the receipt and is the same for a whole batch.
+          schema: {type: string, enum: [omit]}
+      responses: &receipt
+        "200":
+          description: The bytes, which never change.
+          headers:
+            Sliceproof-Proof-Sha256:
+              description: Names the root proof.
+              required: true
+              schema: {$ref: "#/components/schemas/Digest"}
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        "202": {$ref: "#/components/responses/Pending"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/WrongToken"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Failed"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/requests/{id}/proof:
+    get:
+      operationId: getProof
+      summary: The root proof that ends a request's receipt
+      tags: [requests]
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/wait"
+      responses: *receipt
+
+  /v1/models:
+    get:
+      operationId: listModels
+      summary: Each name, its published versions, and the active one
+      tags: [models]
+      security: &members [{tenant: []}, {admin: []}]
+      responses:
+        "200":
+          description: The models.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [models]
+                properties:
+                  models: {type: array, items: {$ref: "#/components/schemas/Model"}}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/models/{commitment}/card:
+    get:
+      operationId: getCard
+      summary: The card of any published version
+      tags: [models]
+      security: *members
+      parameters:
+        - {name: commitment, in: path, required: true, schema: {$ref: "#/components/schemas/Digest"}}
+      responses:
+        "200":
+          description: The card, as protocol.md specifies it. The SHA-256 of these very bytes is the commitment.
+          content:
+            application/json:
+              schema: {type: object, required: [format, inputs, outputs, graph, classes, levels]}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/admin/status:
+    get:
+      operationId: getStatus
+      summary: How the cluster is
+      tags: [admin]
+      security: &admin [{admin: []}]
+      responses:
+        "200":
+          description: This gateway's view, whether or not the cluster is ready.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/WrongToken"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/admin/overview:
+    get:
+      operationId: getOverview
+      summary: All that the operator's page shows. It may change with the page
+      tags: [admin]
+      security: *admin
+      responses:
+        "200":
+          description: The cluster, as far as it answers.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, deadline_seconds, gateways, load, tenants]
+                properties:
+                  status: {$ref: "#/components/schemas/Status"}
+                  deadline_seconds: {type: number}
+                  gateways: {type: array, items: {type: object, required: [name, reachable]}}
+                  load:
+                    description: Ten minutes in steps of five seconds, the newest first.
+                    type: array
+                    items: {$ref: "#/components/schemas/Answers"}
+                  tenants: {type: object, additionalProperties: {$ref: "#/components/schemas/Answers"}}
+                  scheduler: {type: object, description: "Latencies, provers and batches. Absent if no scheduler answers."}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/WrongToken"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/admin/models/{name}/versions:
+    post:
+      operationId: publish
+      summary: Publish a version, once it is durable and a trial batch has verified
+      tags: [admin]
+      security: *admin
+      parameters:
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content:
+          multipart/form-data:
+            schema:
+              description: The parts must come in this order. sliceproof model publish makes them.
+              type: object
+              required: [manifest, onnx]
+              properties:
+                manifest: {type: string, format: binary}
+                onnx: {type: string, format: binary}
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/WrongToken"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422":
+          description: The version could not be proved, and was not published.
+          content: &problem
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/admin/models/{name}/active:
+    put:
+      operationId: activate
+      summary: Switch to a published version. After the 200, no request is accepted for the one before
+      tags: [admin]
+      security: *admin
+      parameters:
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Version"}
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/WrongToken"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v2:
+    get:
+      operationId: serverMetadata
+      summary: The server's name, version and extensions
+      tags: &inference [Open Inference Protocol]
+      security: []
+      responses:
+        "200":
+          description: The metadata.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, version, extensions]
+                properties:
+                  name: {type: string}
+                  version: {type: string}
+                  extensions: {type: array, items: {type: string}}
+
+  /v2/health/live:
+    get:
+      operationId: serverLive
+      summary: Whether this gateway runs
+      tags: *inference
+      security: []
+      responses:
+        "200":
+          description: It does.
+          content:
+            application/json:
+              schema: {type: object, required: [live], properties: {live: {type: boolean}}}
+
+  /v2/health/ready:
+    get:
+      operationId: serverReady
+      summary: Whether there are a majority of the stores, a scheduler and a prover
+      tags: *inference
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Ready"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v2/models/{name}:
+    parameters: &named
+      - $ref: "#/components/parameters/name"
+    get:
+      operationId: modelMetadata
+      summary: The active version's inputs and outputs
+      tags: *inference
+      security: *members
+      responses: &metadata
+        "200":
+          description: The metadata.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, versions, platform, inputs, outputs]
+                properties:
+                  name: {type: string}
+                  versions: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+                  platform: {type: string}
+                  inputs: {type: array, items: {$ref: "#/components/schemas/Port"}}
+                  outputs: {type: array, items: {$ref: "#/components/schemas/Port"}}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v2/models/{name}/ready:
+    parameters: *named
+    get:
+      operationId: modelReady
+      summary: Whether the model can be served
+      tags: *inference
+      security: *members
+      responses: &ready
+        "200": {$ref: "#/components/responses/Ready"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v2/models/{name}/infer:
+    parameters: *named
+    post:
+      operationId: infer
+      summary: Submit under the body's id, or a new one, and wait for the verified result
+      tags: *inference
+      requestBody: &inferBody
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Inference"}
+          application/octet-stream: &binaryTensors
+            schema:
+              description: The same JSON, of the length in the header Inference-Header-Content-Length, and then binary tensors.
+              type: string
+              format: binary
+      responses: &inferred
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/InferenceResult"}
+            application/octet-stream: *binaryTensors
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/WrongToken"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "410": {$ref: "#/components/responses/Failed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Busy"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v2/models/{name}/versions/{version}:
+    parameters: &versioned
+      - $ref: "#/components/parameters/name"
+      - name: version
+        in: path
+        required: true
+        description: A model commitment. Unless it is the active one, the answer is a 404 and nothing is recorded.
+        schema: {$ref: "#/components/schemas/Digest"}
+    get:
+      operationId: versionMetadata
+      summary: The same as without a version, if that is the active one
+      tags: *inference
+      security: *members
+      responses: *metadata
+
+  /v2/models/{name}/versions/{version}/ready:
+    parameters: *versioned
+    get:
+      operationId: versionReady
+      summary: The same as without a version, if that is the active one
+      tags: *inference
+      security: *members
+      responses: *ready
+
+  /v2/models/{name}/versions/{version}/infer:
+    parameters: *versioned
+    post:
+      operationId: inferVersion
+      summary: The same as without a version, if that is the active one
+      tags: *inference
+      requestBody: *inferBody
+      responses: *inferred
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: For Prometheus. The gateway's own machine gets the totals without a token
+      tags: [admin]
+      security: [{admin: []}, {}]
+      responses:
+        "200":
+          description: The metrics.
+          content:
+            text/plain:
+              schema: {type: string}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/WrongToken"}
+
+  /verify:
+    get:
+      operationId: verifyPage
+      summary: The page that verifies a receipt. It is a 404 if the binary was built without it
+      tags: [pages]
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        "404": {$ref: "#/components/responses/NotFound"}
+
+  /admin:
+    get:
+      operationId: adminPage
+      summary: The operator's page. It is empty until it is given the admin's token
+      tags: [pages]
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+
+components:
+  securitySchemes:
+    tenant: {type: http, scheme: bearer, description: A tenant's token.}
+    admin: {type: http, scheme: bearer, description: The admin's token.}
+
+  parameters:
+    id: {name: id, in: path, required: true, description: It belongs to its tenant., schema: {$ref: "#/components/schemas/Name"}}
+    name: {name: name, in: path, required: true, description: A model's name., schema: {$ref: "#/components/schemas/Name"}}
+    wait:
+      name: wait
+      in: query
+      description: Seconds to wait for an outcome. More than 600 counts as 600.
+      schema: {type: number, minimum: 0}
+
+  responses:
+    Outcome:
+      description: The outcome, done or failed. Its bytes never change.
+      content: &outcome
+        application/json:
+          schema: {$ref: "#/components/schemas/Outcome"}
+    Pending: {description: "Durably accepted, and with no outcome yet.", content: *outcome}
+    Version:
+      description: Done.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Version"}
+    Ready:
+      description: Ready.
+      content:
+        application/json:
+          schema: {type: object, required: [ready], properties: {name: {type: string}, ready: {type: boolean}}}
+    Page:
+      description: One document that loads nothing.
+      content:
+        text/html: {}
+    Malformed: {description: Malformed; says which field and why. Not recorded., content: *problem}
+    NoToken: {description: No valid token., content: *problem}
+    WrongToken: {description: The wrong kind of token., content: *problem}
+    NotFound: {description: "No such model, version or request.", content: *problem}
+    Conflict: {description: "That ID was accepted with other values, salt or model name. The first stands.", content: *problem}
+    Failed: {description: "The request was accepted, and failed.", content: *problem}
+    TooLarge: {description: Too large. Not recorded., content: *problem}
+    Busy:
+      description: It could not be done within the deadline. Not recorded.
+      headers: &retry
+        Retry-After: {required: true, description: Seconds., schema: {type: integer, minimum: 1}}
+      content: *problem
+    Unavailable:
+      description: No answer could be had in time. A request may have been recorded, or may yet be. Send it again.
+      headers: *retry
+      content: *problem
+
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]*$", maxLength: 128}
+    Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Datatype: {type: string, enum: [FP32, INT8, UINT8, INT64]}
+    Shape: {type: array, items: {type: integer, minimum: 1}, description: "The first dimension, the batch's, is 1."}
+    Salt:
+      description: Hex. It keeps someone who holds the receipt from confirming a guess of the claim.
+      type: string
+      pattern: "^([0-9a-fA-F]{2})*$"
+      maxLength: 2048
+    Port:
+      type: object
+      required: [name, shape, datatype]
+      properties:
+        name: {type: string, description: As in the ONNX graph.}
+        shape: {$ref: "#/components/schemas/Shape"}
+        datatype: {$ref: "#/components/schemas/Datatype"}
+    Tensor:
+      allOf:
+        - $ref: "#/components/schemas/Port"
+        - type: object
+          required: [data]
+          properties:
+            data: {type: array, items: {type: number}, description: Flat.}
+    Request:
+      type: object
+      required: [model, inputs]
+      properties:
+        id: {$ref: "#/components/schemas/Name"}
+        model: {$ref: "#/components/schemas/Name"}
+        inputs: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Tensor"}}
+        parameters: {type: object, properties: {salt: {$ref: "#/components/schemas/Salt"}}}
+      example:
+        model: fraud
+        inputs: [{name: x, shape: [1, 3], datatype: FP32, data: [0.5, -1, 2]}]
+        parameters: {salt: 9f86d081884c7d65}
+    Outcome:
+      type: object
+      required: [id, status, model_commitment, input_commitment]
+      properties:
+        id: {$ref: "#/components/schemas/Name"}
+        status: {type: string, enum: [pending, done, failed]}
+        model_commitment: {$ref: "#/components/schemas/Digest"}
+        input_commitment: {$ref: "#/components/schemas/Digest"}
+        outputs: {type: array, items: {$ref: "#/components/schemas/Tensor"}, description: If it is done.}
+        error: {type: string, description: If it failed.}
+      additionalProperties: false
+    Inference:
+      type: object
+      required: [inputs]
+      properties:
+        id: {$ref: "#/components/schemas/Name"}
+        inputs:
+          type: array
+          minItems: 1
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Port"
+              - {type: object, required: [data], properties: {data: {type: array, items: {}, description: "Numbers, flat or nested."}}}
+        outputs: {type: array, items: {type: object, required: [name], properties: {name: {type: string}}}}
+        parameters:
+          type: object
+          properties:
+            salt: {$ref: "#/components/schemas/Salt"}
+            binary_data_output: {type: boolean}
+    InferenceResult:
+      type: object
+      required: [id, model_name, model_version, outputs, parameters]
+      properties:
+        id: {$ref: "#/components/schemas/Name"}
+        model_name: {type: string}
+        model_version: {$ref: "#/components/schemas/Digest"}
+        outputs: {type: array, items: {$ref: "#/components/schemas/Tensor"}}
+        parameters:
+          type: object
+          required: [model_commitment, input_commitment, receipt]
+          properties:
+            model_commitment: {$ref: "#/components/schemas/Digest"}
+            input_commitment: {$ref: "#/components/schemas/Digest"}
+            receipt: {type: string, description: Its path.}
+      additionalProperties: false
+    Model:
+      type: object
+      required: [name, versions]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        active: {$ref: "#/components/schemas/Digest"}
+        versions: {type: array, items: {$ref: "#/components/schemas/Digest"}, description: The oldest first.}
+      additionalProperties: false
+    Version:
+      type: object
+      required: [commitment]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        commitment: {$ref: "#/components/schemas/Digest"}
+    Status:
+      type: object
+      required: [gateway, ready, redundant, scheduler, provers, stores, models]
+      properties:
+        gateway: {type: string}
+        ready: {type: boolean, description: "It could accept work, given a model."}
+        redundant: {type: boolean, description: "Every store is caught up, its archive too."}
+        scheduler: {type: string, description: "A gateway's name, or empty."}
+        provers: {type: integer, description: How many are live.}
+        stores:
+          type: array
+          items:
+            type: object
+            required: [name, phase, quorum, caught_up, full, segments]
+            properties:
+              name: {type: string}
+              phase: {type: string, enum: [unreachable, waiting, joining, voting]}
+              quorum: {type: boolean}
+              caught_up: {type: boolean}
+              full: {type: boolean}
+              segments: {type: integer}
+              detail: {type: string}
+        models: {type: array, items: {$ref: "#/components/schemas/Model"}}
+      additionalProperties: false
+    Answers:
+      description: Counts of submissions, under accepted, duplicate, busy, conflict, invalid and unavailable.
+      type: object
+      additionalProperties: {type: integer}
+    Problem:
+      description: As in RFC 9457. The error repeats the detail, for clients of the Open Inference Protocol.
+      type: object
+      required: [type, title, status, detail, error]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        error: {type: string}
+      additionalProperties: false

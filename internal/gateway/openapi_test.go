@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+	"github.com/getkin/kin-openapi/routers/legacy"
+)
+
+var description = sync.OnceValues(func() (*openapi3.T, routers.Router) {
+	doc, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")
+	if err != nil {
+		panic(err)
+	}
+	doc.Servers = nil
+	router, err := legacy.NewRouter(doc) // which validates the description itself
+	if err != nil {
+		panic(err)
+	}
+	return doc, router
+})
+
+// conforms holds an exchange to the description: any answer, and the request too if
+// the server took it and it is plain JSON. Every call of every test here passes through it.
+func conforms(request *http.Request, body string, code int, header http.Header, answer []byte) error {
+	_, router := description()
+	route, parameters, err := router.FindRoute(request)
+	if err != nil {
+		if code >= 400 {
+			return nil // no such call
+		}
+		return err
+	}
+	in := &openapi3filter.RequestValidationInput{
+		Request: request.Clone(context.Background()), PathParams: parameters, Route: route,
+		Options: &openapi3filter.Options{IncludeResponseStatus: true, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
+	}
+	if code < 300 && request.Header.Get(headerLength)+request.Header.Get("Content-Encoding") == "" {
+		in.Request.Body = io.NopCloser(strings.NewReader(body))
+		if in.Request.Header.Get("Content-Type") == "" {
+			in.Request.Header.Set("Content-Type", "application/json")
+		}
+		if err := openapi3filter.ValidateRequest(context.Background(), in); err != nil {
+			return err
+		}
+	}
+	return openapi3filter.ValidateResponse(context.Background(), &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: in, Status: code, Header: header, Body: io.NopCloser(bytes.NewReader(answer)), Options: in.Options,
+	})
+}
+
+func TestTheDescriptionHasExactlyTheRoutes(t *testing.T) {
+	doc, _ := description()
+	var described, served []string
+	for path, item := range doc.Paths.Map() {
+		for method, operation := range item.Operations() {
+			security := doc.Security
+			if operation.Security != nil {
+				security = *operation.Security
+			}
+			var tokens []string
+			for _, alternative := range security {
+				if len(alternative) == 0 {
+					tokens = nil
+					break
+				}
+				for scheme := range alternative {
+					tokens = append(tokens, scheme)
+				}
+			}
+			described = append(described, method+" "+path+" "+strings.Join(tokens, " or "))
+		}
+	}
+	for _, rt := range routes {
+		served = append(served, rt.method+" "+rt.path+" "+map[access]string{members: "tenant or admin", tenants: "tenant", admin: "admin"}[rt.access])
+	}
+	slices.Sort(described)
+	if slices.Sort(served); !slices.Equal(described, served) {
+		t.Errorf("docs/openapi.yaml has\n%s\n\nand the server\n%s", strings.Join(described, "\n"), strings.Join(served, "\n"))
+	}
+}
+
+func TestEveryRouteAnswersAsDescribed(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	h.finish(card, nil, "a")
+	version := card.Commitment().String()
+	fill := strings.NewReplacer("{id}", "a", "{name}", "fraud", "{commitment}", version, "{version}", version)
+	for _, rt := range routes {
+		body := ""
+		if strings.HasSuffix(rt.path, "/active") {
+			body = `{"commitment": "` + version + `"}`
+		} else if rt.method != "GET" {
+			body = `{"id": "a", ` + claim("1, 2")[1:]
+		}
+		succeeded := false
+		for _, who := range []string{"", alice, adminName} {
+			succeeded = g.call(who, rt.method+" "+fill.Replace(rt.path), body).code == 200 || succeeded
+		}
+		// These two need what this harness lacks: provers, and the WebAssembly.
+		if !succeeded && !strings.HasSuffix(rt.path, "/versions") && rt.path != "/verify" {
+			t.Errorf("%s %s never succeeded", rt.method, rt.path)
+		}
+	}
+}
+
+func TestTheCheckNoticesADifference(t *testing.T) {
+	request, _ := http.NewRequest("GET", "http://gateway/v2/health/live", http.NoBody)
+	header := http.Header{"Content-Type": {"application/json"}}
+	if err := conforms(request, "", 200, header, []byte(`{"live": true}`)); err != nil {
+		t.Error(err)
+	}
+	if conforms(request, "", 200, header, []byte(`{"live": "yes"}`)) == nil || conforms(request, "", 418, header, []byte(`{}`)) == nil {
+		t.Error("an answer that is not described passed")
+	}
+}

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+func TestARevokedTokenStaysRevoked(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	change := func(changes store.Tokens) {
+		_, err := h.stores.Tokens(t.Context(), changes)
+		h.must(err)
+	}
+	await := func(who string, code int) {
+		for g.call(who, "GET /v1/requests/a", "").code != code {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	h.finish(card, nil, "a")
+
+	h.Tenants["second"], h.Tenants["third"] = "alice's second token", "alice's third token"
+	issue := func(who string) store.Tokens {
+		return store.Tokens{Issued: map[string]string{cluster.HashToken(h.Tenants[who]): alice}}
+	}
+	change(issue("second"))
+	await("second", 200)
+	change(store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[alice]): true, cluster.HashToken(h.Tenants["second"]): true}})
+	change(issue("second")) // a copy of the first call, arriving late
+	change(issue("third"))
+	await("third", 200)
+
+	refused := func() {
+		t.Helper()
+		g.call(alice, "GET /v1/requests/a", "").is(401)
+		g.call("second", "GET /v1/requests/a", "").is(401)
+		g.call(bob, "GET /v1/admin/status", "").is(403)
+		g.call("third", "GET /v1/admin/status", "").is(403)
+	}
+	refused()
+	g.stop()
+	h.StopStore("store-1")
+	g = h.start()
+	refused()
+}
+
+func TestFewerReservesTakeNothingThatIsHeld(t *testing.T) {
+	l := newLimits(1)
+	if !l.calls.take(alice, maxCalls*3/4) {
+		t.Fatal("refused")
+	}
+	l.divide(7)
+	if l.calls.take(alice, 1) || !l.calls.take(bob, maxCalls/16) {
+		t.Error("the new reserves are not in force")
+	}
+	for range maxCalls * 3 / 4 {
+		l.calls.give(alice, 1)
+	}
+	if used := l.calls.used(); used != maxCalls/16 {
+		t.Errorf("%d are in use", used)
+	}
+}
+
+func TestTheOverviewCountsRefusalsByTenant(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	h.network.busy.Store(true)
+	g.call(bob, "PUT /v1/requests/a", claim("1, 2")).is(429)
+	g.call(bob, "GET /v1/admin/overview", "").is(403)
+	var a activity
+	h.must(json.Unmarshal([]byte(g.call(adminName, "GET /v1/admin/overview", "").is(200).body), &a))
+	if a.Tenants[alice]["accepted"] != 1 || a.Tenants[bob]["busy"] != 1 {
+		t.Errorf("the tenants are %v", a.Tenants)
+	}
+	if old := g.metrics.recent.activity(time.Now().Add(activitySteps * activityStep)); len(old.Tenants) > 0 {
+		t.Errorf("ten minutes later they are %v", old.Tenants)
+	}
+}
