@@ -1,0 +1,53 @@
+"""Running the Go program."""
+
+import json
+import os
+import shutil
+import subprocess
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+
+class Error(Exception):
+    """Any error of this package."""
+
+
+class Refused(Error):
+    """The network said no, or a receipt did not verify."""
+
+
+class Unreachable(Error):
+    """No gateway answered. Some claims may have been accepted: make the same call again."""
+
+
+def _program() -> str:
+    bundled = Path(__file__).parent / "bin" / "sliceproof"
+    found = os.environ.get("SLICEPROOF_BIN") or (str(bundled) if bundled.exists() else shutil.which("sliceproof"))
+    if not found:
+        raise Error("the program sliceproof was not found: put it on the PATH, or name it in SLICEPROOF_BIN")
+    return found
+
+
+def run(args: Sequence[str], settings: Mapping[str, str], progress: bool = False) -> dict[str, Any]:
+    """Returns a command's JSON. If the command refused, that holds "error"."""
+    # Only what the caller gave counts, not what the shell happens to export.
+    inherited = {name: value for name, value in os.environ.items() if not name.startswith("SLICEPROOF_")}
+    done = subprocess.run(
+        [_program(), "--json", *args],
+        env={**inherited, **settings},
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=None if progress else subprocess.DEVNULL,
+    )
+    try:
+        answer: dict[str, Any] = json.loads(done.stdout)
+    except ValueError:
+        answer = {}
+    if not answer or (done.returncode == 0) == ("error" in answer):
+        raise Error(f"sliceproof ended with status {done.returncode} and no answer")
+    if done.returncode == 2:
+        raise ValueError(answer["error"])
+    if done.returncode == 3:
+        raise Unreachable(answer["error"])
+    return answer

@@ -1,0 +1,80 @@
+"""Tests of the installed package against a running cluster. test/users_test.go starts
+one, and runs: python test_client.py CLUSTER MODEL.onnx COMMITMENT"""
+
+import dataclasses
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+import numpy as np
+import onnxruntime
+
+import sliceproof
+
+cluster, onnx, commitment = sys.argv[1:]
+session = onnxruntime.InferenceSession(onnx)
+client = sliceproof.Client.from_cluster(cluster, tenant="insurer-02", model="fraud", commitments=[commitment])
+x = np.random.default_rng(0).normal(size=(12, session.get_inputs()[0].shape[1]))
+other_commitment = "ab" * 32
+
+
+class TestClient(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.ids = [f"python-{row}" for row in range(len(x))]
+        cls.salts = [bytes([row]) * 16 for row in range(len(x))]
+        cls.scores = client.score({"claim": x}, ids=cls.ids, salts=cls.salts, receipts=cls.folder)
+
+    def test_scores_are_those_of_onnx_runtime(self):
+        (expected,) = session.run(None, {"claim": x.astype(np.float32)})
+        np.testing.assert_array_equal(self.scores["score"], expected, strict=True)
+        self.assertEqual(self.scores.ids, self.ids)
+        self.assertEqual(set(self.scores.commitments), {commitment})
+        self.assertCountEqual(self.folder.iterdir(), self.scores.receipts)
+
+    def test_the_same_call_makes_the_same_requests(self):
+        first, again = client.score({"claim": x[:2]}), client.score({"claim": x[:2]})
+        self.assertEqual(first.ids, again.ids)
+        np.testing.assert_array_equal(again["score"], self.scores["score"][:2])
+
+    def test_a_dead_gateway_is_passed_over(self):
+        unlucky = dataclasses.replace(client, gateways=["http://127.0.0.1:1", *client.gateways])
+        self.assertEqual(len(unlucky.score({"claim": x}, ids=self.ids, salts=self.salts)), len(x))
+
+    def test_an_id_used_for_another_claim_has_no_score(self):
+        with self.assertRaises(sliceproof.Incomplete) as caught:
+            client.score({"claim": x[[0, 5]]}, ids=self.ids[:2], salts=self.salts[:2], receipts=self.folder)
+        self.assertEqual(list(caught.exception.errors), [1])
+        self.assertEqual(caught.exception.scores.ids, self.ids[:1])
+
+    def test_nothing_unverified_is_returned(self):
+        for change in {"commitments": [other_commitment]}, {"tenant": "insurer-03"}, {"token": "wrong"}:
+            with self.subTest(change), self.assertRaises(sliceproof.Refused) as caught:
+                dataclasses.replace(client, **change).score({"claim": x}, ids=self.ids, salts=self.salts)
+            self.assertNotIsInstance(caught.exception, sliceproof.Incomplete)
+
+    def test_bad_inputs_are_named(self):
+        with self.assertRaisesRegex(ValueError, r"claim\[0, 1\]"):
+            client.score({"claim": [[0, np.nan]]})
+        with self.assertRaisesRegex(sliceproof.Refused, "shape"):
+            client.score({"claim": x[:, :2]})
+        with self.assertRaisesRegex(ValueError, "ids"):
+            client.score({"claim": x}, ids=["one"])
+
+    def test_verify(self):
+        receipt = self.scores.receipts[3].read_bytes()
+        known = {"tenant": "insurer-02", "id": self.ids[3], "inputs": {"claim": x[3:4]}, "salt": self.salts[3]}
+        for given in receipt, self.scores.receipts[3]:
+            np.testing.assert_array_equal(sliceproof.verify(given, commitment, **known).outputs["score"], self.scores["score"][3:4])
+        for change in {"tenant": "insurer-01"}, {"id": self.ids[4]}, {"inputs": {"claim": x[4:5]}}, {"salt": b"other"}:
+            with self.subTest(change), self.assertRaises(sliceproof.Refused):
+                sliceproof.verify(receipt, commitment, **known | change)
+        with self.assertRaises(sliceproof.Refused):
+            sliceproof.verify(receipt, other_commitment)
+        with self.assertRaises(sliceproof.Refused):
+            sliceproof.verify(receipt[:-9] + bytes([receipt[-9] ^ 1]) + receipt[-8:], commitment)
+
+
+unittest.main(argv=sys.argv[:1])
