@@ -1,0 +1,148 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/audit"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// passes audits, and checks the results verified for each version.
+func (u *users) passes(t *testing.T, v1, v2 int, args ...any) (r audit.Report) {
+	t.Helper()
+	u.run(t, 0, &r, append([]any{"audit"}, args...)...)
+	got := map[receipt.Digest]int{}
+	for _, v := range r.Versions {
+		got[v.Commitment] = v.Verified
+	}
+	if got[u.v1] != v1 || got[u.v2] != v2 || r.Verified != v1+v2 {
+		t.Errorf("audit %v verified %v", args, got)
+	}
+	return r
+}
+
+// finds audits, and checks that the first problem is the given one.
+func (u *users) finds(t *testing.T, problem string, args ...any) (r audit.Report) {
+	t.Helper()
+	if u.run(t, 1, &r, append([]any{"audit"}, args...)...); len(r.Problems) == 0 || !strings.Contains(r.Problems[0], problem) {
+		t.Errorf("audit %v found %q, want %q", args, r.Problems, problem)
+	}
+	return r
+}
+
+func (u *users) auditFolder(t *testing.T) {
+	u.passes(t, 20, 20, "receipts")
+	u.passes(t, 20, 20, "receipts --model", u.v1, "--model", u.v2)
+	if r := u.finds(t, "not among those given", "receipts --model", u.v1); r.Verified != 20 || r.ProblemCount != 20 {
+		t.Errorf("the report is %+v", r)
+	}
+	u.run(t, 2, nil, "audit receipts --from 2020-01-01")
+	u.run(t, 2, nil, "audit")
+	u.run(t, 1, nil, "audit cluster/admin")
+
+	_, path := u.claim(0)
+	good := u.read(path)
+	u.write(t, "receipts/z.receipt", good)
+	if r := u.passes(t, 21, 20, "receipts"); r.Repeats != 1 {
+		t.Errorf("%d repeats", r.Repeats)
+	}
+	// Its batch's proof has been seen to verify, which must not help it.
+	u.write(t, "receipts/z.receipt", []byte(strings.Replace(string(good), "insurer-01", "insurer-02", 1)))
+	if r := u.finds(t, `"z.receipt": the proof does not verify`, "receipts"); r.Verified != 40 {
+		t.Errorf("the report is %+v", r)
+	}
+}
+
+// A copied is a copy of a store's data folder, without the index.
+type copied struct {
+	t        *testing.T
+	dir      string
+	segments []*store.Segment // from number 1
+}
+
+func (u *users) copyArchive(t *testing.T, last uint64) *copied {
+	c := &copied{t: t, dir: t.TempDir()}
+	from := u.path("cluster/store-1/data/archive")
+	for _, folder := range []string{"segments", "chunks"} {
+		check(t, os.CopyFS(filepath.Join(c.dir, "archive", folder), os.DirFS(filepath.Join(from, folder))))
+	}
+	check(t, os.WriteFile(filepath.Join(c.dir, "archive/parts"), must(os.ReadFile(filepath.Join(from, "parts"))), 0o600))
+	for number := range last {
+		file := must(os.ReadFile(c.path(number + 1)))
+		c.segments = append(c.segments, must(store.ParseSegment(file[:len(file)-32])))
+	}
+	return c
+}
+
+func (c *copied) path(number uint64) string {
+	return filepath.Join(c.dir, fmt.Sprintf("archive/segments/000000/%09d.seg", number))
+}
+
+// save writes the segments as a careful forger would: each with its own hash, and
+// if rechain is set with its parent's.
+func (c *copied) save(rechain bool) string {
+	var parent store.Head
+	for _, s := range c.segments {
+		if rechain {
+			s.Parent = parent.Hash
+		}
+		data, head := s.Encode()
+		check(c.t, os.WriteFile(c.path(s.Number), append(data, head.Hash[:]...), 0o600))
+		parent = head
+	}
+	return c.dir
+}
+
+func (u *users) auditArchive(t *testing.T) {
+	u.awaitProvers(t, 3) // and redundant stores
+	whole := u.passes(t, 20, 20, "--dir cluster")
+	head, v2 := whole.Head, whole.Versions[1]
+	if v2.Tenants["insurer-03"] != 20 {
+		t.Errorf("the tenants are %v", v2.Tenants)
+	}
+	switched := v2.First.Format(time.RFC3339Nano)
+	u.passes(t, 20, 0, "--dir cluster --to", switched)
+	u.passes(t, 0, 20, "--dir cluster --from", switched, "--to", v2.Last.Format(time.DateOnly), "--model", u.v2)
+	u.passes(t, 20, 20, "cluster/store-2/data --dir cluster --head", head)
+	u.finds(t, "not among those given", "--dir cluster --model", u.v2)
+	fresh := func() *copied { return u.copyArchive(t, head.Number) }
+	u.passes(t, 20, 20, fresh().save(true), "--head", head)
+
+	c := fresh()
+	check(t, os.Remove(c.path(1)))
+	u.finds(t, "segment 1: missing", c.dir, "--from", switched)
+
+	c = fresh()
+	check(t, os.WriteFile(c.path(1), flipped(must(os.ReadFile(c.path(1))), 1000), 0o600))
+	u.finds(t, "does not match its hash", c.dir)
+
+	c = fresh()
+	check(t, os.Remove(c.path(head.Number)))
+	u.finds(t, "missing", c.dir, "--head", head)
+	u.finds(t, "missing", c.dir, "--dir cluster")
+
+	c = fresh()
+	c.segments[0].Time = c.segments[0].Time.AddDate(-1, 0, 0)
+	u.finds(t, "segment 2 does not follow segment 1", c.save(false), "--from", switched)
+	u.finds(t, "is not the one in the head", c.save(true), "--head", head)
+
+	c = fresh()
+	batch := must(receipt.ParseBatch(c.segments[0].Payload))
+	batch.Entries[0].Output[0]++
+	c.segments[0].Payload = batch.Bytes()
+	u.finds(t, "segment 1: the proof does not verify", c.save(true))
+
+	c = fresh()
+	c.segments[0].Outcomes[0].Header.Key.ID = "another"
+	u.finds(t, `is not request "another"`, c.save(true))
+
+	c = fresh()
+	c.segments[0].Outcomes = append(c.segments[0].Outcomes, c.segments[0].Outcomes[0])
+	u.finds(t, "no row of its own", c.save(true))
+}

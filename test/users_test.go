@@ -1,0 +1,236 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// users is a cluster on which the first tenant has scored 20 claims with v1, and
+// then the third 20 with v2. Their receipts are in receipts/v1 and receipts/v2.
+type users struct {
+	*network
+	v1, v2 receipt.Digest
+}
+
+// TestUsers goes the ways of docs/regulator.md, docs/live.md and clients/python.
+func TestUsers(t *testing.T) {
+	t.Parallel()
+	u := &users{network: startNetwork(t)}
+	for i, commitment := range []*receipt.Digest{&u.v1, &u.v2} {
+		version := fmt.Sprint("v", i+1)
+		u.run(t, 0, nil, "model generate", version+".onnx", "--layers 3 --width 16 --requests claims.jsonl --count 20 --seed", i)
+		var published struct{ Commitment receipt.Digest }
+		u.run(t, 0, &published, "model publish", version+".onnx", "--name fraud --slices 3 --activate --dir cluster")
+		*commitment = published.Commitment
+		u.run(t, 0, nil, "submit claims.jsonl --name fraud --dir cluster --tenant", fmt.Sprint("insurer-0", 1+2*i),
+			"--model", *commitment, "--out", "receipts/"+version)
+	}
+	t.Run("AuditAFolder", u.auditFolder)
+	t.Run("AuditTheArchive", u.auditArchive)
+	t.Run("VerifierPage", u.verifierPage)
+	t.Run("PythonClient", u.pythonClient)
+	t.Run("Tokens", u.tokens)
+	t.Run("OperatorPageAndANewProver", u.operatorPage)
+}
+
+func (u *users) write(t *testing.T, name string, data []byte) string {
+	check(t, os.WriteFile(u.path(name), data, 0o600))
+	return u.path(name)
+}
+
+// claim returns the request file of one of the claims, and the path of its receipt from v1.
+func (u *users) claim(n int) (request []byte, path string) {
+	request = bytes.Split(u.read("claims.jsonl"), []byte("\n"))[n]
+	return request, "receipts/v1/" + must(receipt.ParseRequest(request)).ID + ".receipt"
+}
+
+func flipped(file []byte, at int) []byte {
+	file = slices.Clone(file)
+	file[at] ^= 1
+	return file
+}
+
+func (u *users) verifierPage(t *testing.T) {
+	if os.Getenv("SLICEPROOF_CHROMIUM") == "" {
+		t.Skip("needs SLICEPROOF_CHROMIUM and make wasm, which make test provides")
+	}
+	u.run(t, 0, nil, "page")
+	if _, served := u.call("", "GET", u.Layout.Gateways[0]+"/verify", ""); !bytes.Equal(served, u.read("verify.html")) {
+		t.Error("the gateway serves another page than the one exported")
+	}
+	request, path := u.claim(0)
+	other, _ := u.claim(1)
+	good := u.read(path)
+	proved := must(receipt.Verify(good, receipt.Expect{Model: u.v1}))
+
+	url := "file://" + u.path("verify.html")
+	page := openTab(t, url, url, 900)
+	page.drop(u.path(path))
+	page.await("#verdict", "Not yet verified", u.v1.String())
+	page.screenshot("unpinned")
+	page.enter("#model", "abc")
+	page.await("#verdict", "not a model commitment")
+	page.enter("#model", u.v2.String())
+	page.await("#verdict", "Rejected: it is for another model")
+	page.enter("#model", " "+strings.ToUpper(u.v1.String()))
+	t.Log(page.await("#verdict", "Verified", "insurer-01", proved.ID, proved.InputCommitment.String(), fmt.Sprint(float32(proved.Outputs[0].Data[0]))))
+
+	page.drop(u.write(t, "other.json", other))
+	page.await("#verdict", "Rejected: it is for another claim")
+	page.do(chromedp.SetUploadFiles("#files", []string{u.write(t, "claim.json", request)}))
+	page.await("#verdict", "Verified", "the input in claim.json")
+	page.screenshot("verified")
+
+	output := bytes.Index(good, proved.InputCommitment[:]) + len(proved.InputCommitment) + 4
+	for _, forgery := range []struct {
+		name, verdict string
+		file          []byte
+	}{
+		{"empty", "not a whole receipt", nil},
+		{"cut", "Rejected", good[:len(good)/2]},
+		{"proof", "the proof does not hold", flipped(good, len(good)-100)},
+		{"tenant", "the proof does not hold", bytes.Replace(good, []byte("insurer-01"), []byte("insurer-02"), 1)},
+		{"score", "the proof does not hold", flipped(good, output)},
+	} {
+		page.drop(u.write(t, forgery.name+".forged", forgery.file))
+		page.await("#chosen", forgery.name)
+		if shown := page.await("#verdict", forgery.verdict); strings.Contains(shown, proved.ID) {
+			t.Errorf("the page shows what a forged receipt says: %s", shown)
+		}
+	}
+	page.screenshot("rejected")
+}
+
+func (u *users) pythonClient(t *testing.T) {
+	python := os.Getenv("SLICEPROOF_PYTHON")
+	if python == "" {
+		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
+	}
+	source := must(filepath.Abs("../clients/python"))
+	for _, args := range [][]string{
+		{"-m", "mypy", "--strict", filepath.Join(source, "src")},
+		{"-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation", "--target", "site", source},
+		{filepath.Join(source, "tests/test_client.py"), "cluster", "v2.onnx", u.v2.String()},
+	} {
+		cmd := exec.CommandContext(t.Context(), python, args...)
+		cmd.Dir, cmd.Env = u.dir, append(os.Environ(), "PYTHONPATH="+u.path("site"), "PYTHONDONTWRITEBYTECODE=1")
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v\n%s", args, err, out)
+		}
+	}
+}
+
+func (u *users) tokens(t *testing.T) {
+	_, path := u.claim(0)
+	gives := func(token string, want int) {
+		t.Helper()
+		for _, gateway := range u.Layout.Gateways {
+			url, code := gateway+"/v1/requests/"+strings.TrimSuffix(filepath.Base(path), ".receipt"), 0
+			eventually(t, func() bool { code, _ = u.call(token, "GET", url, ""); return code != 0 && code != 503 })
+			if code != want {
+				t.Errorf("%s answers %d, want %d", gateway, code, want)
+			}
+		}
+	}
+	// change runs a command that may name gateways as yet to confirm, and waits for those.
+	change := func(command, tenant string) string {
+		t.Helper()
+		before := must(cluster.Load(u.path("cluster"))).Tenants[tenant]
+		var answer struct {
+			Token  string
+			Untold []string
+		}
+		u.run(t, 0, &answer, "tenant", command, tenant, "--dir cluster")
+		for _, gateway := range answer.Untold {
+			eventually(t, func() bool {
+				code, _ := u.call(before+answer.Token, "GET", gateway+"/v1/models", "")
+				return code == map[string]int{"add": 200, "revoke": 401}[command]
+			})
+		}
+		return answer.Token
+	}
+
+	gives(change("add", "newcomer"), 404)
+	u.run(t, 0, nil, "submit claims.jsonl --name fraud --dir cluster --tenant newcomer --out newcomer --model", u.v2)
+	u.run(t, 1, nil, "tenant add newcomer --dir cluster")
+	u.run(t, 1, nil, "tenant revoke nobody --dir cluster")
+	u.run(t, 2, nil, "tenant add no/slash --dir cluster")
+
+	old := u.Layout.Tenants["insurer-01"]
+	gives(old, 200)
+	change("revoke", "insurer-01")
+	gives(old, 401)
+	u.Layout.Tenants["insurer-01"] = change("add", "insurer-01")
+
+	// Its configuration still has the old token, and it remembers nothing else.
+	check(t, u.Stop("gateway-2"))
+	check(t, os.RemoveAll(u.path("cluster/gateway-2/data")))
+	check(t, u.Start("gateway-2"))
+	u.awaitProvers(t, 3)
+	gives(u.Layout.Tenants["insurer-01"], 200)
+	gives(old, 401)
+}
+
+func (u *users) operatorPage(t *testing.T) {
+	gateway := u.Layout.Gateways[0]
+	page := openTab(t, gateway+"/admin", gateway+"/", 1280)
+	page.await("#login", "Admin token")
+	page.enter("#token", u.Layout.Tenants["insurer-04"])
+	page.do(chromedp.Click("#login button"))
+	page.await("#trouble", "not the admin's token")
+	if shown := page.text("main"); strings.Contains(shown, "store-1") {
+		t.Errorf("a tenant is shown %s", shown)
+	}
+	page.enter("#token", u.Layout.AdminToken)
+	page.do(chromedp.Click("#login button"))
+	page.await("#nodes", "store-3", "gateway-2", "the scheduler", "prover-3")
+	page.await("#versions", u.v1.String(), u.v2.String()+"\tactive")
+
+	// A refusal at the other gateway.
+	request, _ := u.claim(0)
+	misfit := must(receipt.ParseRequest(request))
+	misfit.ID, misfit.Model, misfit.Inputs[0].Name = "", "fraud", "other"
+	u.call(u.Layout.Tenants["insurer-04"], "PUT", u.Layout.Gateways[1]+"/v1/requests/misfit", string(must(misfit.MarshalJSON())))
+	page.await("#tenants", "insurer-04\t–\t–\t–\t1\t–")
+
+	// With provers that sit on every task, a batch stays on the page until a new one joins.
+	for _, prover := range u.Nodes(cluster.Prover) {
+		check(t, u.Stop(prover.Name))
+		check(t, u.Start(prover.Name, "--faults", "stall=1,hold=1h"))
+	}
+	submit := u.command(t.Context(), "submit claims.jsonl --name fraud --dir cluster --tenant insurer-04 --out stalled --model", u.v2)
+	check(t, submit.Start())
+	page.await("#batches g:has(.copy)", "late, prover-")
+	page.screenshot("operator")
+
+	var added struct{ Node cluster.Node }
+	u.run(t, 0, &added, "prover add --dir cluster")
+	u.Layout.Nodes = append(u.Layout.Nodes, added.Node)
+	check(t, u.Start("prover-4"))
+	page.await("#nodes", "prover-4")
+	for _, prover := range u.Nodes(cluster.Prover)[:3] {
+		check(t, u.Kill(prover.Name))
+	}
+	check(t, submit.Wait())
+	page.await("#nodes", "prover-1\tnot heard from")
+	page.await("#latency g", "requests: mean")
+
+	check(t, u.Kill("store-2"))
+	check(t, u.Kill("gateway-2"))
+	page.await("#nodes", "store-2\tunreachable", "gateway-2\tunreachable")
+	page.await("#summary", "not redundant")
+	page.screenshot("trouble")
+	check(t, u.Kill("gateway-1"))
+	page.await("#trouble", "does not answer")
+}
