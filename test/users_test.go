@@ -77,7 +77,7 @@ func (u *users) verifierPage(t *testing.T) {
 	url := "file://" + u.path("verify.html")
 	page := openTab(t, url, url, 900)
 	page.drop(u.path(path))
-	page.await("#verdict", "Not yet verified", u.v1.String())
+	page.await("#verdict", "Not yet verified", u.v1.String()[:12])
 	page.screenshot("unpinned")
 	page.enter("#model", "abc")
 	page.await("#verdict", "not a model commitment")
@@ -212,6 +212,7 @@ func (u *users) operatorPage(t *testing.T) {
 	submit := u.command(t.Context(), "submit claims.jsonl --name fraud --dir cluster --tenant insurer-04 --out stalled --model", u.v2)
 	check(t, submit.Start())
 	page.await("#batches g:has(.copy)", "late, prover-")
+	page.await("#batches", "is straggling on prover-", "second copy on prover-")
 	page.screenshot("operator")
 
 	var added struct{ Node cluster.Node }

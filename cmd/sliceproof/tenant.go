@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -59,7 +60,15 @@ func (c *revokeTenantCmd) Run(ctx context.Context, con *console) error {
 		if err != nil {
 			return "", err
 		}
-		// Another copy of this folder may have given the tenant a token too.
+		// The gateways' hashes decide, since the token itself may have been taken out
+		// of cluster.json, or given from another copy of this folder.
+		gateway, err := cluster.LoadConfig(filepath.Join(c.Dir, "gateway-1", "node.json"))
+		if err != nil {
+			return "", err
+		}
+		if hash, ok := gateway.Tenants[c.Name]; ok {
+			known.Merge(store.Tokens{Issued: map[string]string{hash: c.Name}})
+		}
 		revoked, token := map[string]bool{}, l.Tenants[c.Name]
 		for hash, tenant := range known.Issued {
 			if tenant == c.Name && !known.Revoked[hash] {
@@ -114,7 +123,10 @@ func (c *tenantArgs) change(ctx context.Context, con *console, want int, edit fu
 	} else if err != nil {
 		return nil, err
 	}
-	untold := o.awaitGateways(ctx, token, want)
+	untold := o.Gateways
+	if token != "" {
+		untold = o.awaitGateways(ctx, token, want)
+	}
 	for _, gateway := range untold {
 		con.note("%s has not confirmed the change. It will learn of it when it next reaches the stores.", gateway)
 	}

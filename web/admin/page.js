@@ -33,7 +33,7 @@ const panels = {
       figure(count(scheduler.open), "open requests"),
       figure(seconds(scheduler.oldest_seconds), "age of the oldest", scheduler.oldest_seconds > deadline ? "bad" : ""),
       figure(seconds(scheduler.backlog_seconds), "backlog of work"),
-      figure(count(late), `late, of ${count(all)} in 10 min`, late ? "bad" : ""),
+      figure(count(late), `late, of the last ${count(all)}`, late ? "bad" : ""),
     ];
   },
 
@@ -44,11 +44,13 @@ const panels = {
     if (!scheduler?.batches.length) return quiet(scheduler ? "None." : "No scheduler answers.");
     return scheduler.batches.map((b) => html("div", { class: "batch" },
       html("div", { class: "row small" },
-        html("strong", {}, b.trial ? "Trial of a new version" : `${count(b.requests)} requests in ${count(b.rows)} rows`),
+        html("strong", {}, b.trial ? "Trial of a new version" : `${count(b.requests)} of ${count(b.rows)} rows filled`),
         short(b.model),
         !b.trial && html("span", {}, `oldest ${seconds(b.age_seconds)}`),
         html("span", {}, `${b.tasks.filter((t) => t.state === "done").length} of ${b.tasks.length} tasks done`)),
-      tree(b.tasks)));
+      tree(b.tasks),
+      b.tasks.filter((t) => t.state === "late").slice(0, 5).map(({ kind, index, provers: [first, ...others] }) =>
+        quiet(`${kind} ${index} is straggling on ${first}${others.length ? `, with a second copy on ${others.join(" and ")}` : ""}`))));
   },
 
   nodes({ status, gateways, provers }) {
@@ -99,7 +101,12 @@ function render(overview) {
   const gone = overview.scheduler ? [...seenProvers].filter((name) => !names.has(name)) : [];
   names.forEach((name) => seenProvers.add(name));
   overview.provers = [...live, ...gone.map((name) => ({ name, gone: true }))];
-  for (const [id, panel] of Object.entries(panels)) $(id).replaceChildren(...[panel(overview)].flat());
+  for (const [id, panel] of Object.entries(panels)) {
+    // Redrawing would take away a tooltip, or the selection of one who is copying a commitment.
+    const fresh = fill($(id).cloneNode(), {}, [panel(overview)]), selection = getSelection();
+    const selected = !selection.isCollapsed && $(id).contains(selection.anchorNode);
+    if (!selected && !fresh.isEqualNode($(id))) $(id).replaceChildren(...fresh.childNodes);
+  }
 }
 
 function askForToken(reason) {

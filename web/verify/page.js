@@ -70,9 +70,13 @@ function show({ kind, detail, result }, milliseconds) {
   $("verdict").className = `card ${colour}`;
   $("verdict").replaceChildren(html("h2", {}, heading), html("p", {}, meaning));
   if (detail) $("verdict").append(html("p", { class: "quiet small" }, detail));
-  if (result) $("verdict").append(facts(result));
-  if (kind === "verified") {
+  if (kind === "unpinned") {
+    // Enough to find the model in one's records, and too little to paste above.
     $("verdict").append(html("p", { class: "quiet small" },
+      `It says that it is for request ${result.id} of ${result.tenant}, and a model that begins ${result.model_commitment.slice(0, 12)}.`));
+  }
+  if (kind === "verified") {
+    $("verdict").append(facts(result), html("p", { class: "quiet small" },
       `Checked in ${Math.round(milliseconds)} ms. The proof has ${result.security_bits} bits of soundness.`));
   }
 }
