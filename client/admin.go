@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"mime/multipart"
 	"net/http"
@@ -66,7 +67,7 @@ func (c *Client) Publish(ctx context.Context, name string, manifest, onnx []byte
 // Activate switches a name to one of its published versions. Once it has returned
 // nil, no request is accepted for the version before. It takes the admin's token.
 func (c *Client) Activate(ctx context.Context, name string, commitment receipt.Digest) error {
-	body, err := json.Marshal(api.Version{Commitment: commitment})
+	body, err := json.Marshal(api.Version{Commitment: commitment, Nonce: rand.Text()})
 	if err != nil {
 		return err
 	}

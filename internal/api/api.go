@@ -69,4 +69,7 @@ type Model struct {
 type Version struct {
 	Name       string         `json:"name,omitempty"`
 	Commitment receipt.Digest `json:"commitment"`
+	// Nonce, in a switch, is the same in every attempt at it. An attempt that was
+	// held up in a frozen gateway then can't undo a later switch.
+	Nonce string `json:"nonce,omitempty"`
 }

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
@@ -85,7 +87,7 @@ func (g *gateway) activate(c *call) error {
 	}
 	ctx, cancel := c.storeContext()
 	defer cancel()
-	if err := g.stores.Activate(ctx, name, v.Commitment); errors.Is(err, store.ErrNotFound) {
+	if err := g.stores.ActivateOnce(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text())); errors.Is(err, store.ErrNotFound) {
 		return problemf(http.StatusNotFound, "%v is not a published version of %q", v.Commitment, name)
 	} else if err != nil {
 		return err

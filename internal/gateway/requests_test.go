@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -227,6 +228,8 @@ func TestWithoutStoresTheAnswerIs503AndNever404(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(1)
 	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+	waiting := g.begin("GET /v1/requests/a?wait=600", "")
+	time.Sleep(time.Second) // for its read, so that it is the follower that must notice
 	h.StopStore("store-1")
 	var replies [3]reply
 	var wg sync.WaitGroup
@@ -239,6 +242,7 @@ func TestWithoutStoresTheAnswerIs503AndNever404(t *testing.T) {
 	for _, r := range replies {
 		r.is(503)
 	}
+	(<-waiting).is(503)
 }
 
 func TestStoppingEndsEveryWait(t *testing.T) {
@@ -257,6 +261,16 @@ func TestOnlyAPublishedVersionCanBeActivated(t *testing.T) {
 	g.call(adminName, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+old.Commitment().String()+`"}`).is(200)
 	g.call(alice, "GET /v1/models", "").is(200, `"active":"`+old.Commitment().String())
 	g.call(adminName, "POST /v1/admin/models/fraud/versions", "junk").is(400)
+}
+
+func TestAnAttemptThatWasHeldUpUndoesNoLaterSwitch(t *testing.T) {
+	h := newHarness(t)
+	frozen, other, first := h.start(), h.start(), h.activate(1)
+	attempt := `{"nonce": "n", "commitment": "` + first.Commitment().String() + `"}`
+	other.call(adminName, "PUT /v1/admin/models/fraud/active", attempt).is(200)
+	second := h.activate(2)
+	frozen.call(adminName, "PUT /v1/admin/models/fraud/active", attempt).is(200)
+	other.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202, second.Commitment().String())
 }
 
 func TestFingerprintsNeverChange(t *testing.T) {

@@ -19,7 +19,7 @@ type waiter struct {
 	calls int
 	woken chan struct{}
 	// status is set before woken is closed. Unless it is Decided, the follower has
-	// skipped a part of the log, and the calls must read again.
+	// lost track of the log, and the calls must read again.
 	status store.Status
 }
 
@@ -81,8 +81,12 @@ const maxLag = 32
 func (g *gateway) follow(ctx context.Context) {
 	var seen uint64
 	for ctx.Err() == nil {
-		head, err := g.stores.WaitHead(ctx, seen)
+		head, err := g.nextHead(ctx, seen)
 		if err != nil {
+			// Their own reads will fail too, and send the callers to another gateway.
+			if ctx.Err() == nil {
+				g.waiters.wakeAll()
+			}
 			pause(ctx, time.Second)
 			continue
 		}
@@ -93,8 +97,25 @@ func (g *gateway) follow(ctx context.Context) {
 				break
 			}
 		}
-		seen = head
+		seen = max(seen, head)
 	}
+}
+
+// nextHead waits a while for the log to grow. Silence may also mean that the
+// gateway is cut off, or hears only from a store that is, so it then asks a majority.
+func (g *gateway) nextHead(ctx context.Context, seen uint64) (uint64, error) {
+	const silence = 3 * time.Second
+	quiet, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	if head, err := g.stores.WaitHead(quiet, seen); err == nil {
+		return head, nil
+	}
+	if g.waiters.empty() {
+		return seen, nil
+	}
+	asking, cancel := context.WithTimeout(ctx, storeTime)
+	defer cancel()
+	return g.stores.Head(asking)
 }
 
 func (g *gateway) wakeFor(ctx context.Context, number uint64) bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 )
 
@@ -52,7 +53,14 @@ func (c *Client) Publish(ctx context.Context, name string, model Digest) error {
 // Activate makes a published model the name's active version, or returns
 // ErrNotFound. Once it has returned nil, Accept refuses the version before.
 func (c *Client) Activate(ctx context.Context, name string, model Digest) error {
-	_, err := ask(ctx, c, CatalogCall, &CatalogUpdate{Name: name, Model: model, Switch: rand.Text()}, quick)
+	return c.ActivateOnce(ctx, name, model, rand.Text())
+}
+
+// ActivateOnce is Activate for a switch that its author may send through several
+// gateways. Of all the calls with the same arguments, only the first has an effect.
+func (c *Client) ActivateOnce(ctx context.Context, name string, model Digest, nonce string) error {
+	id := sha256.Sum256(fmt.Appendf(nil, "%q %x %q", name, model, nonce))
+	_, err := ask(ctx, c, CatalogCall, &CatalogUpdate{Name: name, Model: model, Switch: fmt.Sprintf("%x", id[:16])}, quick)
 	return err
 }
 
