@@ -143,13 +143,20 @@ func (s *story) submitResumes(t *testing.T) {
 
 	var first, second submit.Summary
 	s.run(t, 0, &first, args...)
+	check(t, os.Remove(s.path("out/claim-7.receipt")))
 	s.run(t, 0, &second, args...)
 	receipts := must(filepath.Glob(s.path("out/*.receipt")))
 	lines := bytes.Count(s.read("out/"+submit.ResultsFile), []byte("\n"))
-	if first.Verified != 20 || second.Resumed != 20 || len(receipts) != 20 || lines != 20 || accepted() > 20 {
+	if first.Verified != 20 || second.Resumed != 19 || len(receipts) != 20 || lines != 20 || accepted() > 20 {
 		t.Errorf("%+v, then %+v, with %d receipts, %d lines and %v accepted", first, second, len(receipts), lines, accepted())
 	}
 	s.run(t, 0, nil, "verify out/claim-7.receipt --tenant insurer-02 --id claim-7 --model", s.v1)
+
+	// The old results must not pass for those of another version, tenant or input.
+	s.run(t, 1, nil, args[0], s.v2)
+	s.run(t, 1, nil, "submit claims.jsonl --name fraud --out out --dir cluster --tenant insurer-03 --model", s.v1)
+	check(t, os.WriteFile(s.path("claims.jsonl"), bytes.Replace(s.read("claims.jsonl"), []byte("0."), []byte("1."), 1), 0o600))
+	s.run(t, 1, nil, args...)
 }
 
 // underLoad runs during while the load command offers traffic, all of which must

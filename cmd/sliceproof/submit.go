@@ -38,7 +38,10 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	bar := con.bar("verified")
-	s, err := submit.Job{Client: tenant, File: c.File, Model: c.Name, Out: c.Out, NoReceipts: c.NoReceipts, Progress: bar.Set}.Run(ctx)
+	s, err := submit.Job{
+		Client: tenant, Tenant: c.Tenant, Pinned: c.Model,
+		File: c.File, Model: c.Name, Out: c.Out, NoReceipts: c.NoReceipts, Progress: bar.Set,
+	}.Run(ctx)
 	bar.Close()
 	if err != nil && s.Verified+s.Errors == 0 && ctx.Err() == nil {
 		return clientError(err)

@@ -8,7 +8,6 @@ package submit
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -16,7 +15,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +37,9 @@ const (
 // A Job is a file of requests, and where their results go.
 type Job struct {
 	Client *client.Client
+	// Tenant and Pinned are the client's. Earlier results are held to them too.
+	Tenant string
+	Pinned []receipt.Digest
 	// File holds request files one after another, such as one a line.
 	File string
 	// Model names the model of the requests that don't.
@@ -50,8 +52,11 @@ type Job struct {
 
 // A Line is how one request ended: with verified outputs, or for good with an error.
 type Line struct {
-	Index   int              `json:"index"` // in the file, from 0
-	ID      string           `json:"id"`
+	Index int    `json:"index"` // in the file, from 0
+	ID    string `json:"id"`
+	// Request is the SHA-256 of the request, re-encoded, by which a later run knows it.
+	Request receipt.Digest   `json:"request_sha256"`
+	Tenant  string           `json:"tenant,omitempty"`
 	Model   *receipt.Digest  `json:"model_commitment,omitempty"`
 	Outputs []receipt.Tensor `json:"outputs,omitempty"`
 	Error   string           `json:"error,omitempty"`
@@ -81,20 +86,21 @@ type run struct {
 // in the results instead.
 func (j Job) Run(ctx context.Context) (Summary, error) {
 	r := &run{Job: j}
-	if err := r.survey(); err != nil {
-		return r.summary, err
-	}
 	earlier, err := r.openResults()
 	if err != nil {
 		return r.summary, err
 	}
 	defer r.results.Close()
+	if err := r.survey(earlier); err != nil {
+		return r.summary, err
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inFlight)
 	submitting := make(chan struct{}, submitters)
 	err = r.each(func(index int, request *receipt.Request) error {
-		if line, ok := earlier[request.ID]; ok && line.Index == index {
+		if line, ok := earlier[request.ID]; ok && (r.NoReceipts || exists(r.receiptPath(line.ID))) {
+			line.Index = index
 			r.count(line, true)
 			return nil
 		}
@@ -103,7 +109,8 @@ func (j Job) Run(ctx context.Context) (Summary, error) {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		id := request.ID
+		line := Line{Index: index, ID: request.ID, Request: digest(request)}
+		_, listed := earlier[line.ID]
 		group.Go(func() error {
 			ticket, err := r.Client.Submit(ctx, request)
 			request = nil // not held through the wait
@@ -112,7 +119,7 @@ func (j Job) Run(ctx context.Context) (Summary, error) {
 			if err == nil {
 				result, err = r.Client.Wait(ctx, ticket)
 			}
-			return r.record(Line{Index: index, ID: id}, result, err)
+			return r.record(line, listed, result, err)
 		})
 		return nil
 	})
@@ -123,7 +130,7 @@ func (j Job) Run(ctx context.Context) (Summary, error) {
 }
 
 // survey reads the whole file first, so that a bad request is found before any is sent.
-func (r *run) survey() error {
+func (r *run) survey(earlier map[string]Line) error {
 	f, err := os.Open(r.File)
 	if err != nil {
 		return err
@@ -139,10 +146,20 @@ func (r *run) survey() error {
 		if seen[request.ID] {
 			return fmt.Errorf("%s: request %d repeats the ID %s", r.File, index, request.ID)
 		}
+		if line, ok := earlier[request.ID]; ok {
+			if line.Request != digest(request) || !slices.Contains(r.Pinned, *line.Model) || r.Tenant != "" && r.Tenant != line.Tenant {
+				return fmt.Errorf("%s holds a result for %s of another input, tenant or version: use another folder", r.Out, line.ID)
+			}
+		}
 		seen[request.ID] = true
 		r.summary.Requests++
 		return nil
 	})
+}
+
+func digest(request *receipt.Request) receipt.Digest {
+	encoded, _ := request.MarshalJSON() // it was parsed, so its numbers are finite
+	return sha256.Sum256(encoded)
 }
 
 // each yields the file's requests. One without an ID is named by the file's hash
@@ -177,88 +194,5 @@ func (r *run) each(yield func(index int, request *receipt.Request) error) error 
 		if err := yield(index, request); err != nil {
 			return err
 		}
-	}
-}
-
-// openResults returns the verified lines of earlier runs, and leaves only those in
-// the file. The other requests are sent again: what was wrong may have been put right.
-func (r *run) openResults() (map[string]Line, error) {
-	if err := os.MkdirAll(r.Out, 0o700); err != nil {
-		return nil, err
-	}
-	path := filepath.Join(r.Out, ResultsFile)
-	old, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	}
-	earlier := map[string]Line{}
-	var kept []byte
-	for text := range bytes.Lines(old) {
-		var line Line
-		if bytes.HasSuffix(text, []byte("\n")) && json.Unmarshal(text, &line) == nil && line.Error == "" {
-			earlier[line.ID], kept = line, append(kept, text...)
-		}
-	}
-	if err := os.WriteFile(path+".new", kept, 0o600); err != nil {
-		return nil, err
-	}
-	if err := os.Rename(path+".new", path); err != nil {
-		return nil, err
-	}
-	r.results, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	return earlier, err
-}
-
-// record writes down how a request ended, unless err is one that stops the job.
-func (r *run) record(line Line, result *client.Result, err error) error {
-	refusal, refused := errors.AsType[*client.Error](err)
-	switch {
-	case err == nil:
-		line.Model, line.Outputs = &result.Model, result.Outputs
-		if !r.NoReceipts {
-			if err := r.save(line.ID, result); err != nil {
-				return err
-			}
-		}
-	case refused && (refusal.Status == 400 || refusal.Status == 413 || refusal.Is(client.ErrConflict) || refusal.Is(client.ErrFailed)):
-		line.Error = refusal.Detail
-	default:
-		return fmt.Errorf("request %s: %w", line.ID, err)
-	}
-	text, err := json.Marshal(line)
-	if err != nil {
-		return err
-	}
-	if _, err := r.results.Write(append(text, '\n')); err != nil {
-		return err
-	}
-	r.count(line, false)
-	return nil
-}
-
-// save takes the lock so that a batch's receipts are not all in memory at once.
-func (r *run) save(id string, result *client.Result) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return os.WriteFile(filepath.Join(r.Out, id+".receipt"), result.Receipt(), 0o600)
-}
-
-func (r *run) count(line Line, resumed bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s := &r.summary
-	if line.Index == 0 {
-		s.First = &line
-	}
-	if line.Error == "" {
-		s.Verified++
-	} else if s.Errors++; s.Errors == 1 {
-		s.FirstError = line.ID + ": " + line.Error
-	}
-	if resumed {
-		s.Resumed++
-	}
-	if r.Progress != nil {
-		r.Progress(s.Verified+s.Errors, s.Requests)
 	}
 }
