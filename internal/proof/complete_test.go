@@ -1,0 +1,161 @@
+package proof
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/modeltest"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/zktest"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// skipping is so many layers, the last of which also reads the first one's result.
+func skipping(layers int) *model.Model {
+	b := modeltest.New()
+	first := b.Dense(2, b.Input(2))
+	x := first
+	for range layers - 2 {
+		x = b.Dense(2, x)
+	}
+	return b.Finish(b.Dense(2, first, x))
+}
+
+// twoLevels has one leaf more than a join can take.
+var twoLevels = sync.OnceValue(func() *Prover { return newProver(skipping(maxArity), maxArity, receipt.MinRows) })
+
+// mustProve proves n claims, and checks receipts against the model's own outputs.
+func mustProve(t *testing.T, p *Prover, n, rows int) {
+	b, claims := newBatch(p, n, rows, 1)
+	inputs := modeltest.Inputs(p.model, n, 1)
+	for k := range claims {
+		claims[k].Codes = inputs[k]
+	}
+	if err := p.ProveBatch(t.Context(), b, claims, nil); err != nil {
+		t.Fatal(err)
+	}
+	card, outputs := p.manifest.card, p.model.Run(inputs)
+	tree, verifier := b.Tree(card), new(receipt.Verifier)
+	for k := n - 1; k >= 0; k -= 1 + n/100 {
+		input := claims[k].Commitment()
+		result, err := verifier.Verify(tree.Receipt(k).Bytes(), receipt.Expect{Model: card.Commitment(), ID: b.Entries[k].ID, InputCommitment: &input})
+		if err != nil {
+			t.Fatal(k, err)
+		}
+		if fmt.Sprint(result.Outputs) != fmt.Sprint(card.Dequantize(outputs[k])) || result.SecurityBits < 100 {
+			t.Fatalf("claim %d: %+v, and the model gives %v", k, result, outputs[k])
+		}
+	}
+}
+
+// Package slice proves them all in the quick tier too, but for their joins and ends.
+func TestAwkwardModels(t *testing.T) {
+	for name, m := range modeltest.Awkward() {
+		if !zktest.Thorough() && name != "width one" && name != "many layers" {
+			continue
+		}
+		t.Run(name, func(t *testing.T) { mustProve(t, newProver(m, 1, receipt.MinRows), receipt.MinRows, receipt.MinRows) })
+	}
+}
+
+func TestTheSmallestAndLargeBatches(t *testing.T) {
+	mustProve(t, published(), 1, receipt.MinRows)
+	mustProve(t, newProver(modeltest.Chain(2, 3), 2, 8192), 8192, 8192)
+}
+
+func TestThreeLevelsOfJoins(t *testing.T) {
+	if !zktest.Thorough() {
+		t.Skip("in the thorough tier")
+	}
+	const n = maxArity*maxArity + 1
+	mustProve(t, newProver(skipping(n), n, receipt.MinRows), 3, receipt.MinRows)
+}
+
+// Two leaves that share a tensor must have it in the statement of every node up to the
+// join where they meet. Otherwise each could commit to another.
+func TestEveryTreeCarriesLinksUpToWhereTheyMeet(t *testing.T) {
+	for _, n := range []int{2, maxArity - 1, maxArity, 17, 64, maxArity*maxArity - 1, maxArity * maxArity, 100} {
+		m := skipping(n)
+		p := newPlan(m, n)
+		touches := make([][]int, len(m.Widths)) // by tensor, the leaves
+		for leaf, cut := range p.Cuts {
+			for _, op := range m.Ops[cut.First:cut.End] {
+				for _, tensor := range append(slices.Clone(op.In), op.Out) {
+					touches[tensor] = append(touches[tensor], leaf)
+				}
+			}
+		}
+		for _, tensor := range slices.Concat(p.Inputs, p.Outputs) {
+			touches[tensor] = append(touches[tensor], n)
+		}
+		for i, node := range p.Tree {
+			next := node.First
+			for _, child := range node.Children {
+				if p.Tree[child].First == next && child < i {
+					next = p.Tree[child].End
+				}
+			}
+			if len(node.Children) > maxArity || node.Children != nil && next != node.End {
+				t.Errorf("%d slices: the children of %+v are not its span", n, node)
+			}
+			inside := func(leaf int) bool { return node.First <= leaf && leaf < node.End }
+			for tensor, leaves := range touches {
+				crosses := slices.ContainsFunc(leaves, inside) && slices.ContainsFunc(leaves, func(leaf int) bool { return !inside(leaf) })
+				if crosses != slices.Contains(node.Links, model.TensorID(tensor)) {
+					t.Errorf("%d slices: tensor %d, of leaves %v, and %+v", n, tensor, leaves, node)
+				}
+			}
+		}
+		if root := p.Tree[len(p.Tree)-1]; root.Kind != Root || root.First != 0 || root.End != n+1 {
+			t.Errorf("%d slices: the root is %+v", n, root)
+		}
+	}
+}
+
+// These are the checks that a forger skips. They let an honest prover name the culprit.
+func TestAnHonestProverRefusesBadChildren(t *testing.T) {
+	p, f := published(), honestForger(t)
+	f.breakLink(1, f.Tree[1].Reads[0])
+	task := func(node int) Task { return Task{f.Rows, f.batch.Tree(f.card).Root(), node} }
+	join, leaves := task(f.endsNode()+1), f.proofs[:f.endsNode()+1]
+	if _, err := p.ProveJoin(t.Context(), join, leaves); !errors.Is(err, ErrLink) {
+		t.Error("a broken link:", err)
+	}
+	if _, err := p.ProveJoin(t.Context(), join, leaves[1:]); err == nil {
+		t.Error("a child is missing")
+	}
+	f.rows[0].Header = f.rows[1].Header
+	if _, err := p.ProveEnds(t.Context(), task(f.endsNode()), f.rows); !errors.Is(err, ErrBatch) {
+		t.Error("another batch's rows:", err)
+	}
+
+	tensor := f.Tree[1].Reads[0]
+	if must(p.manifest.Verify(task(0), leaves[0]))[tensor] == must(p.manifest.Verify(task(1), leaves[1]))[tensor] {
+		t.Error("the broken link does not show")
+	}
+	for _, proof := range [][]byte{nil, leaves[0][:16], leaves[0][:len(leaves[0])-16], slices.Concat(leaves[0], make([]byte, 16))} {
+		if _, err := p.manifest.Verify(task(0), proof); !errors.Is(err, machine.ErrLength) {
+			t.Errorf("%d bytes for %d: %v", len(proof), len(leaves[0]), err)
+		}
+	}
+	for _, wrong := range []Task{task(1), task(-1), task(len(f.Tree)), {Rows: 32}, {Rows: f.Rows}} {
+		if _, err := p.manifest.Verify(wrong, leaves[0]); err == nil {
+			t.Errorf("a proof of slice 0 holds for %+v", wrong)
+		}
+	}
+}
+
+func TestAManifestIsItsCards(t *testing.T) {
+	encoded := published().manifest.Bytes()
+	if _, err := ParseManifest(bytes.Replace(encoded, []byte(`"widths":[2,`), []byte(`"widths":[3,`), 1)); err == nil {
+		t.Error("a changed manifest was accepted")
+	}
+	if _, err := NewProver(must(ParseManifest(encoded)), stack(layerA, layerB, layerB)); err == nil {
+		t.Error("a manifest was paired with another model")
+	}
+}

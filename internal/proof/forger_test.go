@@ -1,0 +1,193 @@
+package proof
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/modeltest"
+	"github.com/sliceproof/sliceproof/internal/proof/slice"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/circuit"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+	"github.com/sliceproof/sliceproof/internal/zk/zktest"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A forger proves a batch as a Prover does, but checks nothing. Whatever it is told
+// to get wrong, it goes on to make the best proof that it can of every node above.
+type forger struct {
+	*testing.T
+	class
+	card   *receipt.Card
+	model  *model.Model // the one that it runs
+	batch  *receipt.Batch
+	memory *arena.Arena
+
+	tensors map[model.TensorID]*model.Matrix
+	rows    []Row
+	// proofs has what is proved so far, by node.
+	proofs [][]byte
+}
+
+// newForger starts on three claims in a batch of the least size.
+func newForger(t *testing.T, p *Prover, runs *model.Model) *forger {
+	f := &forger{T: t, class: must(p.manifest.class(receipt.MinRows)), card: p.manifest.card, model: runs, memory: new(arena.Arena)}
+	t.Cleanup(f.memory.Release)
+	var claims []receipt.Claim
+	f.batch, claims = newBatch(p, 3, f.Rows, 1)
+	for k, codes := range modeltest.Inputs(runs, 2+len(claims), 1)[2:] {
+		claims[k].Codes = codes
+	}
+	f.tensors, f.rows = (&Prover{manifest: p.manifest, model: runs}).fill(f.batch, claims)
+	f.proofs = make([][]byte, len(f.Tree))
+	return f
+}
+
+func (f *forger) span() spanValues {
+	return spanValues{hash.Reduce(f.card.Commitment()), hash.Reduce(f.batch.Tree(f.card).Root()), map[model.TensorID]hash.Digest{}}
+}
+
+func (f *forger) endsNode() int { return len(f.Slices) }
+func (f *forger) rootNode() int { return len(f.Tree) - 1 }
+
+// rerun runs the model again from a slice on, and makes what comes out the batch's
+// outputs. change may alter that slice's witness.
+func (f *forger) rerun(from int, change func(*slice.Witness)) (first *slice.Witness) {
+	for node := from; node < len(f.Slices); node++ {
+		_, w := f.runSlice(node)
+		if node == from {
+			change(w)
+			first = w
+		}
+		maps.Copy(f.tensors, w.Tensors)
+	}
+	for k := range f.rows {
+		f.rows[k].Output = nil
+		for _, t := range f.Outputs {
+			for c := range f.Widths[t] {
+				f.rows[k].Output = append(f.rows[k].Output, f.tensors[t].Channel(c)[k])
+			}
+		}
+		if k < len(f.batch.Entries) {
+			f.batch.Entries[k].Output = f.rows[k].Output
+		}
+	}
+	return first
+}
+
+func (f *forger) runSlice(node int) (*slice.Program, *slice.Witness) {
+	reads := map[model.TensorID]*model.Matrix{}
+	for _, t := range f.Tree[node].Reads {
+		reads[t] = f.tensors[t]
+	}
+	program := slice.NewProgram(f.model, f.Cuts[node])
+	return program, program.Run(f.memory, f.Rows, reads)
+}
+
+// slice proves a slice, from its true witness if w is nil. It goes round the memos of
+// honest commitments.
+func (f *forger) slice(node int, w *slice.Witness) {
+	program, honest := f.runSlice(node)
+	if w == nil {
+		w = honest
+	}
+	n, key, s := f.Tree[node], f.sliceKey(node), f.span()
+	var links []*whir.Matrix
+	for i, t := range n.Links {
+		links = append(links, whir.CommitAlone(f.memory, key.Opening, slice.Array(w.Tensors[t]), nil))
+		s.links[t] = links[i].Root()
+	}
+	f.proofs[node] = s.encode(n, must(program.Prove(f.Context(), key, s.statement(n, f.Rows), w, program.Commit(f.memory, key.Opening, nil), links)))
+}
+
+// ends proves the ends, and returns why their circuit failed, if it did.
+func (f *forger) ends(feeds []circuit.Fed) error {
+	s := f.span()
+	return f.circuitProof(f.endsNode(), s, feeds, f.endsInput(f.memory, f.endsNode(), s, feeds, f.rows))
+}
+
+// join is ends for a join or the root.
+func (f *forger) join(node int) error {
+	s := f.span()
+	return f.circuitProof(node, s, nil, f.inputOf(node, s))
+}
+
+func (f *forger) inputOf(node int, s spanValues) []field.Ext {
+	children := f.Tree[node].Children
+	input, _, err := f.joinInput(node, s, f.proofs[children[0]:][:len(children)])
+	if err != nil {
+		f.Fatal(err)
+	}
+	return input
+}
+
+func (f *forger) circuitProof(node int, s spanValues, feeds []circuit.Fed, input []field.Ext) error {
+	recorded := f.circuit(node)
+	recorded.Memo = keyMemos.get(key{s.model, f.Keys[node].Root})
+	values, failure := recorded.Run(feeds, input)
+	f.proofs[node] = s.encode(f.Tree[node], must(recorded.Prove(f.Context(), f.circuitKey(node).Shape, feeds, values)))
+	return failure
+}
+
+// complete proves every node below end that has no proof yet, and returns the reasons
+// for which their circuits failed.
+func (f *forger) complete(end int) (failures []error) {
+	for node, n := range f.Tree[:end] {
+		switch {
+		case f.proofs[node] != nil:
+		case n.Kind == Slice:
+			f.slice(node, nil)
+		case n.Kind == Ends:
+			failures = append(failures, f.ends(endsFeeds(f.feeds(), f.rows)))
+		default:
+			failures = append(failures, f.join(node))
+		}
+	}
+	return slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+}
+
+// verifier is a node's proof as a machine takes it, and the program that checks it.
+func (f *forger) verifier(node int) ([]field.Ext, func(*machine.Machine)) {
+	s, n := f.span(), f.Tree[node]
+	words, _, err := s.decode(n, f.proofs[node])
+	if err != nil {
+		f.Fatal(err)
+	}
+	return words, func(m *machine.Machine) {
+		known := span{m.ConstDigest(s.model), m.ConstDigest(s.batch), map[model.TensorID]machine.Digest{}}
+		for _, t := range n.Links {
+			known.links[t] = m.ConstDigest(s.links[t])
+		}
+		f.verify(m, node, known)
+	}
+}
+
+// present hands the first claim's receipt to the public verifier.
+func (f *forger) present() error {
+	f.batch.Proof = f.proofs[f.rootNode()]
+	_, err := receipt.Verify(f.batch.Tree(f.card).Receipt(0).Bytes(), receipt.Expect{Model: f.card.Commitment()})
+	return err
+}
+
+// errAny stands for whichever check first notices a transcript that has gone astray.
+var errAny = errors.New("any reason")
+
+// mustFail finishes the tree. The lowest circuit to fail must do so for the given reason,
+// and the root proof must be flawless but for the assertion that failed in its circuit.
+func (f *forger) mustFail(reason error) {
+	f.Helper()
+	if failures := f.complete(len(f.Tree)); len(failures) == 0 || failures[0] != reason && reason != errAny {
+		f.Errorf("circuits failed with %q; want first %q", failures, reason)
+	}
+	proof, verify := f.verifier(f.rootNode())
+	zktest.Verdict(f, circuit.ErrBus, proof, verify)
+	if err := f.present(); !errors.Is(err, receipt.ErrProof) {
+		f.Errorf("the receipt: %v", err)
+	}
+}

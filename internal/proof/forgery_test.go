@@ -1,0 +1,327 @@
+package proof
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/modeltest"
+	"github.com/sliceproof/sliceproof/internal/model/synth"
+	"github.com/sliceproof/sliceproof/internal/proof/slice"
+	"github.com/sliceproof/sliceproof/internal/zk/air"
+	"github.com/sliceproof/sliceproof/internal/zk/circuit"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+	"github.com/sliceproof/sliceproof/internal/zk/zktest"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// A layer is the weights of two channels.
+type layer [2][]int16
+
+// These have tables of one size, so a proof of one has the length of a proof of any.
+var layerA, layerB, layerC = layer{{3, -1}, {-1, 3}}, layer{{-1, 3}, {3, -1}}, layer{{3, -1}, {3, -1}}
+
+// stack is a model of such layers. Nothing but the ends reads its first input.
+func stack(layers ...layer) *model.Model {
+	b := modeltest.New()
+	b.Input(2)
+	x := b.Input(2)
+	for _, l := range layers {
+		x = b.Layer([]modeltest.Channel{{Weights: l[0], Bias: -256, Multiplier: 0.25}, {Weights: l[1], Bias: -256, Multiplier: 0.25}}, x)
+	}
+	return b.Finish(x)
+}
+
+// published is the model that the forgers pretend to run, with a slice for each layer.
+var published = sync.OnceValue(func() *Prover { return newProver(stack(layerA, layerB, layerC), 3, receipt.MinRows) })
+
+func honestForger(t *testing.T) *forger { return newForger(t, published(), published().model) }
+
+// nudge changes the first claim's value in the first channel of a tensor.
+func nudge(x *model.Matrix) *model.Matrix {
+	y := &model.Matrix{Width: x.Width, Rows: x.Rows, Codes: slices.Clone(x.Codes)}
+	y.Codes[0] ^= 1
+	return y
+}
+
+func TestAForgerWhoTellsTheTruthIsBelieved(t *testing.T) {
+	f := honestForger(t)
+	f.rerun(1, func(*slice.Witness) {})
+	if failures := f.complete(len(f.Tree)); len(failures) > 0 {
+		t.Fatal(failures)
+	}
+	if err := f.present(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The forger runs another model from end to end, so every link holds.
+func TestAnotherModelUnderTheSameKeys(t *testing.T) {
+	for name, m := range map[string]*model.Model{
+		"slices swapped":   stack(layerB, layerA, layerC),
+		"slices reordered": stack(layerC, layerA, layerB),
+		"a slice repeated": stack(layerA, layerB, layerB),
+	} {
+		t.Run(name, func(t *testing.T) { newForger(t, published(), m).mustFail(whir.ErrCap) })
+	}
+}
+
+func TestASliceOfAVersionOneWeightApart(t *testing.T) {
+	m := stack(layerA, layerB, layerC)
+	m.Ops[1].Dense.Weights[1]++
+	version := newProver(m, 3, receipt.MinRows)
+	t.Run("that has that weight", func(t *testing.T) {
+		other, f := newForger(t, version, m), newForger(t, published(), m)
+		other.card = f.card
+		other.slice(1, nil)
+		f.proofs[1] = other.proofs[1]
+		f.mustFail(errAny)
+	})
+	t.Run("that differs only in naming it", func(t *testing.T) {
+		other, f := honestForger(t), honestForger(t)
+		other.card = version.manifest.card
+		other.slice(0, nil)
+		f.proofs[0] = other.proofs[0]
+		f.mustFail(errAny)
+	})
+}
+
+func TestTrueProofsInTheWrongPlace(t *testing.T) {
+	for name, order := range map[string][]int{"swapped": {1, 0, 2}, "repeated": {0, 1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			f := honestForger(t)
+			f.complete(f.endsNode())
+			proofs := slices.Clone(f.proofs)
+			for node, from := range order {
+				f.proofs[node] = proofs[from]
+			}
+			f.mustFail(errAny)
+		})
+	}
+}
+
+func TestASliceDropped(t *testing.T) {
+	t.Run("and its input passed on", func(t *testing.T) {
+		f := honestForger(t)
+		op := f.model.Ops[1]
+		w := f.rerun(1, func(w *slice.Witness) {
+			for c := range f.Widths[op.Out] {
+				copy(w.Tensors[op.Out].Channel(c)[:len(f.batch.Entries)], w.Tensors[op.In[0]].Channel(c))
+			}
+		})
+		f.slice(1, w)
+		f.mustFail(slice.ErrLookup)
+	})
+	t.Run("and no proof given", func(t *testing.T) {
+		f := honestForger(t)
+		f.slice(1, nil)
+		f.proofs[1] = f.proofs[1][:len(f.Tree[1].Links)*2*hash.WordSize]
+		f.mustFail(machine.ErrLength)
+	})
+}
+
+func TestASliceReplayedFromAnotherBatch(t *testing.T) {
+	// The same claims under other nonces, so even the links hold.
+	earlier, f := honestForger(t), honestForger(t)
+	earlier.batch.Seed[0]++
+	earlier.slice(1, nil)
+	f.proofs[1] = earlier.proofs[1]
+	f.mustFail(errAny)
+}
+
+// breakLink proves the leaves before a slice honestly, and goes on from an activation
+// that is off by one. Every leaf's proof is valid.
+func (f *forger) breakLink(node int, tensor model.TensorID) {
+	honest, broken := f.tensors[tensor], nudge(f.tensors[tensor])
+	f.tensors[tensor] = broken
+	f.rerun(node, func(*slice.Witness) {}) // first, since every proof names the batch root
+	f.tensors[tensor] = honest
+	f.complete(node)
+	f.tensors[tensor] = broken
+	f.complete(f.endsNode() + 1)
+	for leaf := range f.endsNode() + 1 {
+		proof, verify := f.verifier(leaf)
+		zktest.Verdict(f, nil, proof, verify)
+	}
+}
+
+func TestABrokenLink(t *testing.T) {
+	for node, name := range []string{"from the input", "between slices"} {
+		t.Run(name, func(t *testing.T) {
+			f := honestForger(t)
+			f.breakLink(node, f.Tree[node].Reads[0])
+			f.mustFail(errAny)
+		})
+	}
+	t.Run("to the output", func(t *testing.T) {
+		f := honestForger(t)
+		f.rows[0].Output[0] ^= 1 // which the batch's entry shares
+		f.mustFail(errAny)
+	})
+	t.Run("between joins", func(t *testing.T) {
+		f := newForger(t, twoLevels(), twoLevels().model)
+		last := len(f.Slices) - 1
+		f.breakLink(last, f.Tree[last].Reads[0]) // written by the first slice, and passing all the others
+		if failures := f.complete(f.rootNode() - 1); len(failures) > 0 {
+			t.Fatal("the lower joins should hold:", failures)
+		}
+		f.mustFail(errAny)
+	})
+}
+
+func TestAWrongActivationAtARoundingStep(t *testing.T) {
+	f := honestForger(t)
+	op := f.model.Ops[1]
+	w := f.rerun(1, func(w *slice.Witness) {
+		x, y := w.Tensors[op.In[0]], w.Tensors[op.Out]
+		for k := range f.batch.Entries {
+			for c := range y.Width {
+				acc := op.Dense.Bias[c] + int32(op.Dense.Weights[2*c])*int32(x.Channel(0)[k]) + int32(op.Dense.Weights[2*c+1])*int32(x.Channel(1)[k])
+				if slices.ContainsFunc(op.Dense.Steps(c), func(s model.Step) bool { return s.Hi == acc }) {
+					y.Channel(c)[k]++
+					return
+				}
+			}
+		}
+		t.Fatal("no accumulator ends a step")
+	})
+	f.slice(1, w)
+	f.mustFail(slice.ErrLookup)
+}
+
+// 256 more in one channel and 1 less in the next leave the input commitment as it was.
+func TestAnInputOutOfRange(t *testing.T) {
+	f := honestForger(t)
+	feeds := endsFeeds(f.feeds(), f.rows)
+	honest := feeds[0][0].Read
+	feeds[0][0].Read = func(dst []field.Elem, offset int) {
+		honest(dst, offset)
+		for at, change := range map[int]int64{0: 256, f.Rows: -1} {
+			if at -= offset; at >= 0 && at < len(dst) {
+				dst[at] = dst[at].Add(field.FromInt(change))
+			}
+		}
+	}
+	if err := f.ends(feeds); err != nil {
+		t.Fatal("the batch root should be the same:", err)
+	}
+	f.mustFail(circuit.ErrByte)
+}
+
+// The slices and the ends get the true rows, and the batch root is of other entries.
+func TestAnotherEntry(t *testing.T) {
+	for name, change := range map[string]func(*receipt.Entry){
+		"tenant": func(e *receipt.Entry) { e.Tenant = "insurer-02" },
+		"ID":     func(e *receipt.Entry) { e.ID = "claim-9" },
+		"input":  func(e *receipt.Entry) { e.InputCommitment = receipt.Claim{Codes: []byte{1, 2, 3, 4}}.Commitment() },
+		"output": func(e *receipt.Entry) { e.Output = []byte{e.Output[0] ^ 1, e.Output[1]} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := honestForger(t)
+			change(&f.batch.Entries[0])
+			f.mustFail(ErrBatch)
+		})
+	}
+}
+
+func TestTrap9APartialSpan(t *testing.T) {
+	// The first two layers are a model of their own, with keys that the forger makes. It
+	// proves that one, in the name of the whole.
+	short := newProver(stack(layerA, layerB), 2, receipt.MinRows)
+	partial := newForger(t, short, short.model)
+	partial.card = published().manifest.card
+	if failures := partial.complete(len(partial.Tree)); len(failures) > 0 {
+		t.Fatal(failures)
+	}
+	t.Run("under a root of its own", func(t *testing.T) {
+		proof, verify := partial.verifier(partial.rootNode())
+		zktest.Verdict(t, nil, proof, verify)
+		if err := partial.present(); !errors.Is(err, receipt.ErrProof) {
+			t.Error(err)
+		}
+	})
+	t.Run("under the true root", func(t *testing.T) {
+		f := honestForger(t)
+		f.batch, f.proofs[f.rootNode()-1] = partial.batch, partial.proofs[partial.rootNode()-1]
+		f.skipBelow(f.rootNode() - 1)
+		f.mustFail(errAny)
+	})
+	t.Run("a lower join under the true root", func(t *testing.T) {
+		f := newForger(t, twoLevels(), twoLevels().model)
+		top := f.rootNode() - 1
+		lower := f.Tree[top].Children[0]
+		f.complete(lower + 1)
+		f.proofs[top] = f.proofs[lower][len(f.Tree[lower].Links)*2*hash.WordSize:]
+		f.skipBelow(top)
+		f.mustFail(errAny)
+	})
+}
+
+// skipBelow leaves the nodes below one unproved.
+func (f *forger) skipBelow(node int) {
+	for i := range node {
+		f.proofs[i] = []byte{}
+	}
+}
+
+// The forger has a true proof of the whole span, and wants a root for another batch.
+func TestARootForAnotherStatement(t *testing.T) {
+	honest := honestForger(t)
+	honest.complete(honest.rootNode())
+	root := honest.rootNode()
+	start := func(t *testing.T) (*forger, hash.Digest) {
+		f := honestForger(t)
+		f.batch.Entries[0].Output[0] ^= 1
+		copy(f.proofs, honest.proofs)
+		return f, f.span().statement(f.Tree[root], f.Rows)
+	}
+	t.Run("with the child verified for it", func(t *testing.T) {
+		f, _ := start(t)
+		f.mustFail(errAny)
+	})
+	t.Run("with the child verified for its own", func(t *testing.T) {
+		f, statement := start(t)
+		recorded := f.circuit(root)
+		values := must(recorded.Run(nil, honest.inputOf(root, honest.span())))
+		copy(values[len(values)-2:], hash.Words(statement)) // the public wires come last
+		f.proofs[root] = hash.Encode(nil, must(recorded.Prove(t.Context(), receipt.RootShape(), nil, values))...)
+		proof, verify := f.verifier(root)
+		zktest.Verdict(t, air.ErrConstraint, proof, verify)
+		if err := f.present(); !errors.Is(err, air.ErrConstraint) {
+			t.Error(err)
+		}
+	})
+	t.Run("with a circuit that verifies nothing", func(t *testing.T) {
+		f, statement := start(t)
+		idle := circuit.Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest { return m.InputDigest() })
+		proof := must(idle.Prove(t.Context(), receipt.RootShape(), nil, must(idle.Run(nil, hash.Words(statement)))))
+		zktest.Verdict(t, nil, proof, func(m *machine.Machine) { idle.Key(receipt.RootShape()).Verify(m, m.ConstDigest(statement)) })
+		f.proofs[root] = hash.Encode(nil, proof...)
+		if err := f.present(); !errors.Is(err, receipt.ErrProof) {
+			t.Error(err)
+		}
+	})
+}
+
+// A word can agree with each of two codewords on a share (1 + ρ)/2 of its rows. The
+// queries must catch even that, or two leaves could open one link differently. Package
+// whir's test of this trap carries the attack out.
+func TestTrap1ALinkCannotBeOpenedTwoWays(t *testing.T) {
+	p := newPlan(generate(synth.Demo), 4)
+	for _, rows := range sizeClasses {
+		leaves := p.newClass(rows).Keys[:len(p.Slices)+1]
+		for node, k := range leaves {
+			o := k.Opening.Oracles[0]
+			agreement := (1 + math.Exp2(-float64(o.LogRate))) / 2
+			if bits := -float64(o.Queries)*math.Log2(agreement) + float64(o.QueryGrind); bits < 100 {
+				t.Errorf("%d rows: leaf %d opens a spliced link after 2^%.0f tries", rows, node, bits)
+			}
+		}
+	}
+}
