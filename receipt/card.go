@@ -71,8 +71,8 @@ func NewCard(c Card) (*Card, error) {
 	if c.encoded, err = json.Marshal(&c); err != nil {
 		return nil, fmt.Errorf("model card: %w", err)
 	}
-	if len(c.encoded) > MaxCardSize {
-		return nil, fmt.Errorf("model card: %d bytes, and at most %d are allowed", len(c.encoded), MaxCardSize)
+	if err := checkCardSize(c.encoded); err != nil {
+		return nil, fmt.Errorf("model card: %w", err)
 	}
 	c.commitment = sha256.Sum256(c.encoded)
 	return &c, nil
@@ -80,8 +80,8 @@ func NewCard(c Card) (*Card, error) {
 
 // ParseCard inverts Bytes, and accepts no other spelling.
 func ParseCard(b []byte) (*Card, error) {
-	if len(b) > MaxCardSize {
-		return nil, errors.New("model card: too large")
+	if err := checkCardSize(b); err != nil {
+		return nil, fmt.Errorf("model card: %w", err)
 	}
 	var fields Card
 	if err := json.Unmarshal(b, &fields); err != nil {

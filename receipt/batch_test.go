@@ -1,0 +1,88 @@
+package receipt
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"testing"
+)
+
+func sampleBatch(card *Card, entries int) *Batch {
+	width := Width(card.Outputs)
+	b := &Batch{Rows: MinRows, Seed: [32]byte{1, 2, 3}, PaddingOutput: make([]byte, width), Proof: []byte("proof")}
+	for k := range entries {
+		name := fmt.Sprintf("secret-%02d", k)
+		b.Entries = append(b.Entries, Entry{"tenant-" + name, name, Claim{Codes: []byte(name)}.Commitment(), []byte(name[len(name)-width:])})
+	}
+	return b
+}
+
+func TestAReceiptLeadsToTheRootAndShowsNoOtherRequest(t *testing.T) {
+	card := newExample().Card
+	for _, entries := range []int{1, 5, MinRows} {
+		b := sampleBatch(card, entries)
+		tree := b.Tree(card)
+		for row := range b.Entries {
+			file := tree.Receipt(row).Bytes()
+			if root := must(must(parse(file, card.Commitment(), ParseCard)).batchRoot()); root != tree.Root() {
+				t.Errorf("row %d of %d leads to another root", row, entries)
+			}
+			for other, e := range b.Entries {
+				nonce := b.nonce(other)
+				for _, secret := range [][]byte{[]byte(e.ID), e.InputCommitment[:], e.Output, nonce[:], b.Seed[:]} {
+					if other != row && bytes.Contains(file, secret) {
+						t.Errorf("row %d's receipt shows %q", row, secret)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestNoRequestMatchesAPaddingRow(t *testing.T) {
+	b := sampleBatch(newExample().Card, 0)
+	if padding := b.header(0); padding == (Entry{}).header([32]byte{}) || padding == (Entry{}).header(b.nonce(0)) {
+		t.Error("an empty request passes for padding")
+	}
+}
+
+func TestBadBatches(t *testing.T) {
+	good := sampleBatch(newExample().Card, 3)
+	encoded := good.Bytes()
+	if got := must(ParseBatch(encoded)); !reflect.DeepEqual(got, good) {
+		t.Error(got)
+	}
+	bad := [][]byte{append(good.Bytes(), 0)}
+	for n := range encoded {
+		bad = append(bad, encoded[:n])
+	}
+	for _, good.Rows = range []int{0, 2, 24, 2 * MaxRows} {
+		bad = append(bad, good.Bytes())
+	}
+	for _, b := range bad {
+		if _, err := ParseBatch(b); err == nil {
+			t.Errorf("accepted %x", b)
+		}
+	}
+}
+
+func FuzzParseBatch(f *testing.F) {
+	f.Add(sampleBatch(newExample().Card, 3).Bytes())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if b, err := ParseBatch(encoded); err == nil && !bytes.Equal(b.Bytes(), encoded) {
+			t.Error("a batch has two encodings")
+		}
+	})
+}
+
+func TestParseDigest(t *testing.T) {
+	d := Digest{0xab, 31: 1}
+	if got := must(ParseDigest(d.String())); got != d {
+		t.Error(got)
+	}
+	for _, s := range []string{"", d.String()[2:], d.String() + "00", d.String() + "0", "0x" + d.String()[2:]} {
+		if _, err := ParseDigest(s); err == nil {
+			t.Errorf("accepted %q", s)
+		}
+	}
+}

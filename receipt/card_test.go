@@ -1,0 +1,120 @@
+package receipt
+
+import (
+	"bytes"
+	"encoding/json"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestBadCards(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*Card)
+		want   string
+	}{
+		"another format":       {func(c *Card) { c.Format++ }, "this verifier reads format"},
+		"another hash":         {func(c *Card) { c.Hash = "md5" }, "this verifier reads format"},
+		"no input":             {func(c *Card) { c.Inputs = nil }, "needs an input and an output"},
+		"no output":            {func(c *Card) { c.Outputs = nil }, "needs an input and an output"},
+		"an empty shape":       {func(c *Card) { c.Inputs[0].Shape[1] = 0 }, "must be positive"},
+		"a shape that wraps":   {func(c *Card) { c.Outputs[0].Shape = []int{1 << 16, 1 << 16, 1 << 16, 1 << 16} }, "must be positive"},
+		"too wide in all":      {func(c *Card) { c.Inputs[0].Shape[1] = MaxWidth }, "must be positive"},
+		"an unknown datatype":  {func(c *Card) { c.Inputs[0].Datatype = "FP16" }, "unknown datatype"},
+		"no scale":             {func(c *Card) { c.Inputs[0].Scale = 0 }, "bad scale"},
+		"an overflowing scale": {func(c *Card) { c.Outputs[0].Scale = 1e38 }, "bad scale"},
+		"tables missing":       {func(c *Card) { c.Outputs[0].Values = make([][256]float32, 2) }, "2 tables for 3 values"},
+		"no classes":           {func(c *Card) { c.Classes = nil }, "no size classes"},
+		"a small class":        {func(c *Card) { c.Classes[0].Rows = MinRows / 2 }, "bad size class"},
+		"a huge class":         {func(c *Card) { c.Classes[0].Rows = 2 * MaxRows }, "bad size class"},
+		"an odd class":         {func(c *Card) { c.Classes[0].Rows = 24 }, "bad size class"},
+		"a class twice":        {func(c *Card) { c.Classes = append(c.Classes, c.Classes[0]) }, "bad size class"},
+		"no levels":            {func(c *Card) { c.Levels = nil }, "no proof parameters"},
+		"no oracles":           {func(c *Card) { c.Levels[0].Opening.Oracles = nil }, "less than 100 bits"},
+		"too few queries":      {func(c *Card) { c.Levels[1].Opening.Oracles[0].Queries /= 2 }, "less than 100 bits"},
+		"too many lookups":     {func(c *Card) { c.Levels[0].Fractions = 1 << 30 }, "less than 100 bits"},
+		"a level that is NaN":  {func(c *Card) { c.Levels[0].Opening.Oracles[0].Johnson = -1 }, "less than 100 bits"},
+	} {
+		card := newExample().Card
+		c.change(card)
+		if _, err := ParseCard(must(json.Marshal(card))); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s: %v; want %q", name, err, c.want)
+		}
+	}
+}
+
+func TestTrap8ACardHasOneSpelling(t *testing.T) {
+	card := string(newExample().Card.Bytes())
+	for _, other := range []string{
+		card + " ", " " + card, card + "{}", card[:len(card)-1],
+		strings.Replace(card, `"slices"`, `"Slices"`, 1),
+		strings.Replace(card, `"slices"`, `"slices":1,"slices"`, 1),
+		strings.Replace(card, `"slices"`, `"extra":1,"slices"`, 1),
+		strings.Replace(card, `"x0"`, `"\u00780"`, 1),
+		strings.Replace(card, `0.25`, `25e-2`, 1),
+	} {
+		if _, err := ParseCard([]byte(other)); err == nil {
+			t.Errorf("accepted %s", other)
+		}
+	}
+}
+
+// A few bytes of JSON can stand for a table of a kilobyte.
+func TestHostileCardsTakeLittleMemory(t *testing.T) {
+	for _, c := range []struct{ open, item, close string }{
+		{`{"outputs":[{"values":[`, `[]`, `]}]}`},
+		{`{"outputs":[{"values":[`, `null`, `]}]}`},
+		{`{"outputs":[{"name":"\"[[","values":[`, `0`, `]}]}`},
+		{`{"outputs":[`, `{"values":[[]]}`, `]}`},
+		{`{"inputs":[`, `{}`, `]}`},
+		{`{"levels":[{"opening":{"oracles":[`, `0`, `]}}]}`},
+		{`{"inputs":`, `[`, `}`},
+	} {
+		for _, items := range []int{maxCardItems - 2, (MaxCardSize - 100) / len(c.item+",")} {
+			hostile := []byte(c.open + strings.Repeat(c.item+",", items) + c.item + c.close)
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			_, err := ParseCard(hostile)
+			runtime.ReadMemStats(&after)
+			// This counts what growing slices leave behind too, about five times what is live.
+			if allocated := (after.TotalAlloc - before.TotalAlloc) >> 20; err == nil || allocated > 100 {
+				t.Errorf("%d times %s: %d MiB, %v", items, c.item, allocated, err)
+			}
+		}
+	}
+}
+
+func TestTheLargestCards(t *testing.T) {
+	tables := func(n int, value float32) Card {
+		c := *newExample().Card
+		table := [256]float32(slices.Repeat([]float32{value}, 256))
+		c.Outputs = []Port{{Name: "y", Datatype: "FP32", Shape: []int{1, n}, Values: slices.Repeat([][256]float32{table}, n)}}
+		return c
+	}
+	if _, err := ParseCard(must(NewCard(tables(8000, 0))).Bytes()); err != nil {
+		t.Error(err)
+	}
+	// No card may be made that can't be read.
+	ports := *newExample().Card
+	ports.Inputs = slices.Repeat(ports.Inputs[:1], maxCardItems)
+	for _, c := range []Card{tables(8000, 0.5), ports} {
+		if _, err := NewCard(c); err == nil {
+			t.Error("a card too large was made")
+		}
+	}
+}
+
+func FuzzParseCard(f *testing.F) {
+	f.Add(newExample().Card.Bytes())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		c, err := ParseCard(b)
+		if err != nil {
+			return
+		}
+		c.Dequantize(make([]byte, Width(c.Outputs)))
+		if !bytes.Equal(c.Bytes(), b) || c.SecurityBits() < 100 {
+			t.Error(c.SecurityBits(), string(c.Bytes()))
+		}
+	})
+}

@@ -1,0 +1,122 @@
+package receipt
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const sampleRequest = `{"id": "claim-17", "parameters": {"salt": "9f"}, "inputs": [
+	{"name": "x", "shape": [1, 3], "datatype": "FP32", "data": [0.5, -1, 2]},
+	{"name": "n", "shape": [1, 1], "datatype": "INT8", "data": [-128]}]}`
+
+var sampleCard = &Card{Inputs: []Port{
+	{Name: "n", Datatype: "INT8", Shape: []int{1, 1}},
+	{Name: "x", Datatype: "FP32", Shape: []int{1, 3}, Scale: 0.5, Zero: 10},
+}}
+
+func quantize(request []byte) (Claim, error) {
+	r, err := ParseRequest(request)
+	if err != nil {
+		return Claim{}, err
+	}
+	return sampleCard.Quantize(r)
+}
+
+func TestCodesAreInTheCardsOrder(t *testing.T) {
+	if claim := must(quantize([]byte(sampleRequest))); !bytes.Equal(claim.Codes, []byte{0, 11, 8, 14}) || claim.Salt == (Digest{}) {
+		t.Error(claim)
+	}
+}
+
+func TestBadRequestsGetOneClearLine(t *testing.T) {
+	for _, c := range []struct{ from, to, want string }{
+		{sampleRequest, ``, "not valid JSON"},
+		{sampleRequest, `[]`, "must be a JSON object"},
+		{sampleRequest, `{}`, "inputs: there are none"},
+		{`]}]}`, `]}`, "not valid JSON"},
+		{`"claim-17"`, `17`, "id: a JSON number"},
+		{`claim-17`, `-17`, "id: must be"},
+		{`claim-17`, `claim\n`, "id: must be"},
+		{`claim-17`, strings.Repeat("a", 129), "id: must be"},
+		{`9f`, `9`, "parameters.salt"},
+		{`9f`, strings.Repeat("9f", MaxSalt+1), "parameters.salt"},
+		{`0.5`, `NaN`, "must be finite"},
+		{`0.5`, `-Infinity`, "must be finite"},
+		{`0.5`, `"NaN"`, "data[0]"},
+		{`0.5`, `1e999`, "data[0]"},
+		{`0.5`, `1e39`, "data[0]: 1e+39 is not a finite FP32"},
+		{`-1,`, `null,`, "data[1]"},
+		{`[0.5, -1, 2]`, `[[0.5, -1, 2]]`, "must be flat"},
+		{`[0.5, -1, 2]`, `"0.5, -1, 2"`, "must be an array"},
+		{`, "data": [-128]`, ``, "must be an array"},
+		{`[0.5, -1, 2]`, `[ ]`, "data has 0 values"},
+		{`-1, 2`, `-1, 2, 3`, "data has 4 values"},
+		{`[1, 3]`, `[3]`, "shape is [3], and the model takes [1 3]"},
+		{`[1, 3]`, `[1, 3.5]`, "inputs.shape"},
+		{`"FP32"`, `"FP64"`, `datatype is "FP64"`},
+		{`"x"`, `"y\n"`, `no input "y\n"`},
+		{`"x"`, `"n"`, `"n" is given twice`},
+		{`{"name": "x", "shape": [1, 3], "datatype": "FP32", "data": [0.5, -1, 2]},`, ``, `"x" is missing`},
+		{`-128`, `-129`, "-129 does not fit INT8"},
+		{`-128`, `128`, "128 does not fit INT8"},
+		{`-128`, `0.5`, "0.5 does not fit INT8"},
+	} {
+		_, err := quantize([]byte(strings.Replace(sampleRequest, c.from, c.to, 1)))
+		if err == nil || !strings.Contains(err.Error(), c.want) || strings.Contains(err.Error(), "\n") {
+			t.Errorf("with %.40s: %v; want %q", c.to, err, c.want)
+		}
+	}
+}
+
+func TestQuantizingRoundsAsONNXDoes(t *testing.T) {
+	for v, want := range map[float64]byte{
+		0.25: 10, 0.75: 12, -0.25: 10, -0.75: 8, // ties go to even
+		0.25 + 1e-12: 10, // and this is one, as a float32
+		-5.3:         0, 122.5: 255, math.MaxFloat32: 255, -math.MaxFloat32: 0, 1e-50: 10,
+	} {
+		if got, err := sampleCard.Inputs[1].code(v); got != want || err != nil {
+			t.Errorf("%v became %d, %v; want %d", v, got, err, want)
+		}
+	}
+	for _, p := range sampleCard.Inputs {
+		if _, err := p.code(math.NaN()); err == nil {
+			t.Errorf("NaN is an %s", p.Datatype)
+		}
+	}
+}
+
+func TestDequantize(t *testing.T) {
+	c := &Card{Outputs: slices.Concat(sampleCard.Inputs, []Port{
+		{Datatype: "UINT8", Shape: []int{1, 1}},
+		{Datatype: "FP32", Shape: []int{1, 2}, Values: [][256]float32{{7: 0.75}}},
+		{Datatype: "FP32", Shape: []int{1, 2}, Values: [][256]float32{{7: 1}, {7: 2}}},
+	})}
+	var got []float64
+	for _, tensor := range c.Dequantize([]byte{255, 0, 10, 255, 255, 7, 7, 7, 7}) {
+		got = append(got, tensor.Data...)
+	}
+	if want := []float64{127, -5, 0, 122.5, 255, 0.75, 0.75, 1, 2}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func FuzzParseRequest(f *testing.F) {
+	f.Add([]byte(sampleRequest))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		claim, err := quantize(b)
+		if err != nil {
+			if strings.Contains(err.Error(), "\n") {
+				t.Errorf("%q is not one line", err)
+			}
+			return
+		}
+		if again, err := quantize(must(json.Marshal(must(ParseRequest(b))))); err != nil || !reflect.DeepEqual(again, claim) {
+			t.Error("written out, the request is another:", err)
+		}
+	})
+}
