@@ -63,11 +63,11 @@ func TestTrap8ACardHasOneSpelling(t *testing.T) {
 // A few bytes of JSON can stand for a table of a kilobyte.
 func TestHostileCardsTakeLittleMemory(t *testing.T) {
 	for _, c := range []struct{ open, item, close string }{
+		{`{"inputs":[`, `{}`, `]}`},
 		{`{"outputs":[{"values":[`, `[]`, `]}]}`},
 		{`{"outputs":[{"values":[`, `null`, `]}]}`},
 		{`{"outputs":[{"name":"\"[[","values":[`, `0`, `]}]}`},
 		{`{"outputs":[`, `{"values":[[]]}`, `]}`},
-		{`{"inputs":[`, `{}`, `]}`},
 		{`{"levels":[{"opening":{"oracles":[`, `0`, `]}}]}`},
 		{`{"inputs":`, `[`, `}`},
 	} {
@@ -79,7 +79,7 @@ func TestHostileCardsTakeLittleMemory(t *testing.T) {
 			runtime.ReadMemStats(&after)
 			// This counts what growing slices leave behind too, about five times what is live.
 			if allocated := (after.TotalAlloc - before.TotalAlloc) >> 20; err == nil || allocated > 100 {
-				t.Errorf("%d times %s: %d MiB, %v", items, c.item, allocated, err)
+				t.Fatalf("%d times %s: %d MiB, %v", items, c.item, allocated, err)
 			}
 		}
 	}
