@@ -70,10 +70,10 @@ func (c class) cost(node int) Cost {
 		u.add(k.Gates, perGate)
 	}
 	for _, l := range layouts {
-		rate := k.Opening.Oracles[0].LogRate
+		code := k.Opening.Oracles[0].Code
 		u.add(l.Columns<<l.LogRows, perElement)
-		u.add(l.Columns<<(l.LogRows+rate), perEncoded)
-		u.add(1<<(l.LogRows+rate), perRow)
+		u.add(code.Kept(l.Columns<<(l.LogRows+code.LogRate)), perEncoded)
+		u.add(1<<(l.LogRows+code.LogRate), perRow)
 	}
 	for _, l := range lists {
 		u.add(l.Len, perFraction)
