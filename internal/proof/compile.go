@@ -137,11 +137,9 @@ func (p *plan) newClass(rows int) class {
 	}
 	ends := c.endsShape()
 	leaves = append(leaves, ends.Layouts)
-	goal := treeGoal
-	goal.First.Punctured = rows >= 8192
-	logRows := goal.Height(leaves...)
+	logRows := treeGoal.Height(leaves...)
 	for node, layouts := range leaves {
-		c.Keys[node].Opening, _ = goal.Tune(layouts(logRows)...)
+		c.Keys[node].Opening, _ = treeGoal.Tune(layouts(logRows)...)
 	}
 	c.Keys[len(p.Slices)].Hashes, c.Keys[len(p.Slices)].Gates = ends.Hashes, ends.Gates
 	return c
@@ -186,20 +184,15 @@ func (c class) profile(node int) (soundness.Profile, error) {
 // commitSlice completes a slice's key in every class.
 func (p *plan) commitSlice(m *model.Model, node int) {
 	program := slice.NewProgram(m, p.Cuts[node])
-	type encoding struct {
-		logRows int
-		code    whir.Code
-	}
-	roots := map[encoding]receipt.Digest{}
+	roots := map[int]receipt.Digest{} // by height
 	for _, c := range p.Classes {
 		k := &c.Keys[node]
-		e := encoding{k.Opening.LogRows, k.Opening.Oracles[0].Code}
-		if _, ok := roots[e]; !ok {
+		if _, ok := roots[k.Opening.LogRows]; !ok {
 			var memory arena.Arena
-			roots[e] = hash.Bytes(program.Commit(&memory, k.Opening, nil).Root())
+			roots[k.Opening.LogRows] = hash.Bytes(program.Commit(&memory, k.Opening, nil).Root())
 			memory.Release()
 		}
-		k.Root = roots[e]
+		k.Root = roots[k.Opening.LogRows]
 	}
 }
 

@@ -70,10 +70,10 @@ func (c class) cost(node int) Cost {
 		u.add(k.Gates, perGate)
 	}
 	for _, l := range layouts {
-		code := k.Opening.Oracles[0].Code
+		rate := k.Opening.Oracles[0].LogRate
 		u.add(l.Columns<<l.LogRows, perElement)
-		u.add(code.Kept(l.Columns<<(l.LogRows+code.LogRate)), perEncoded)
-		u.add(1<<(l.LogRows+code.LogRate), perRow)
+		u.add(l.Columns<<(l.LogRows+rate), perEncoded)
+		u.add(1<<(l.LogRows+rate), perRow)
 	}
 	for _, l := range lists {
 		u.add(l.Len, perFraction)

@@ -44,13 +44,12 @@ type key struct {
 type link struct {
 	contents             uint64
 	width, rows, logRows int
-	code                 whir.Code
 }
 
 var linkSeed = maphash.MakeSeed()
 
 // commitLink commits to a tensor that several leaves touch.
 func commitLink(memory *arena.Arena, opening whir.Params, x *model.Matrix) *whir.Matrix {
-	memo := linkMemos.get(link{maphash.Bytes(linkSeed, x.Codes), x.Width, x.Rows, opening.LogRows, opening.Oracles[0].Code})
+	memo := linkMemos.get(link{maphash.Bytes(linkSeed, x.Codes), x.Width, x.Rows, opening.LogRows})
 	return whir.CommitAlone(memory, opening, slice.Array(x), memo)
 }

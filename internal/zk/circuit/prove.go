@@ -44,7 +44,7 @@ func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds
 	if len(feeds) > 0 {
 		matrices[witnessMatrix].FillFlat(l.byteCounts.Block, counts)
 	}
-	t.SendDigest(matrices[witnessMatrix].Commit(s.Opening.Oracles[0].Code, nil))
+	t.SendDigest(matrices[witnessMatrix].Commit(s.Opening.Oracles[0].LogRate))
 	opening := whir.NewProver(t, memory, matrices...)
 	if err := ctx.Err(); err != nil {
 		return nil, err

@@ -177,7 +177,7 @@ func (c *Circuit) commitWiring(memory *arena.Arena, s Shape) (trace, *whir.Matri
 	l := s.layout(s.Opening.LogRows)
 	wiring := c.wiring(memory, s)
 	m := wiring.matrix(memory, l.matrices[keyMatrix], l.key)
-	m.Commit(s.Opening.Oracles[0].Code, c.Memo)
+	m.Recommit(s.Opening.Oracles[0].LogRate, c.Memo)
 	return wiring, m
 }
 

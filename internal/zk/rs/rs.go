@@ -15,39 +15,23 @@ import (
 )
 
 // Encode sets codeword[i] = f(ω^bitreverse(i)), where message holds the
-// coefficients of f, lowest first, and ω generates the least subgroup that is long
-// enough. The message's length is a power of two. The codeword is no shorter, and
-// is a multiple of half of it. They must not overlap.
+// coefficients of f, lowest first, and ω = field.RootOfUnity(log₂ len(codeword)).
+// Both lengths are powers of two, and the codeword is no shorter than the
+// message. They must not overlap.
 func Encode(codeword, message []field.Elem) {
 	n, k := len(codeword), len(message)
-	if bits.OnesCount(uint(k)) != 1 || k > n || 2*n%k != 0 || n > 1<<field.TwoAdicity {
+	if bits.OnesCount(uint(n)) != 1 || bits.OnesCount(uint(k)) != 1 || k > n || n > 1<<field.TwoAdicity {
 		panic("rs: no code of these lengths")
 	}
 	// f is its own remainder modulo any polynomial of degree k, so the first
 	// log(n/k) layers of butterflies would only copy it.
-	twiddles := twiddlesFor(n + n%k)
+	twiddles := twiddlesFor(n)
 	for block := range n / k {
-		evaluate(codeword[block*k:][:k], message, block, twiddles)
-	}
-	if rest := codeword[n/k*k:]; len(rest) > 0 {
-		// Of the last block's first layer, only the sums are needed.
-		var w [256]field.Elem
-		for i := range w {
-			w[i] = twiddles[n/k]
+		values := codeword[block*k:][:k]
+		if !evaluateVector(values, message, block, twiddles) {
+			copy(values, message)
+			evaluatePlain(values, block, twiddles)
 		}
-		for i := 0; i < len(rest); i += len(w) {
-			part := rest[i:min(len(rest), i+len(w))]
-			field.MulBase(part, message[k/2+i:][:len(part)], w[:len(part)])
-			field.AddBase(part, part, message[i:][:len(part)])
-		}
-		evaluate(rest, rest, 2*(n/k), twiddles)
-	}
-}
-
-func evaluate(values, f []field.Elem, block int, twiddles []field.Elem) {
-	if !evaluateVector(values, f, block, twiddles) {
-		copy(values, f)
-		evaluatePlain(values, block, twiddles)
 	}
 }
 

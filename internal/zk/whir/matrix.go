@@ -81,8 +81,7 @@ func locate[T any](b Block, inner, outer []T, zero T) (row, innerTile, outerTile
 type Matrix struct {
 	columns   [][]field.Elem
 	codewords [][]field.Elem
-	leaves    int
-	tree      merkle.Tree // all of it, or its top
+	tree      merkle.Tree
 	memory    *arena.Arena
 }
 
@@ -127,14 +126,16 @@ type Memo struct {
 // 3% of the whole.
 const memoNodes = 1 << 14
 
-// Commit encodes the matrix, and returns its root. memo is that of others who commit
-// to the same matrix in the same code, or nil.
-func (m *Matrix) Commit(code Code, memo *Memo) hash.Digest {
-	size := len(m.columns[0]) << code.LogRate
-	m.leaves = size
+// Commit encodes the matrix at rate 2^-logRate, and returns its root.
+func (m *Matrix) Commit(logRate int) hash.Digest { return m.Recommit(logRate, nil) }
+
+// Recommit is Commit for a matrix that others may commit to as well. memo is theirs
+// too, or nil.
+func (m *Matrix) Recommit(logRate int, memo *Memo) hash.Digest {
+	size := len(m.columns[0]) << logRate
 	m.codewords = make([][]field.Elem, len(m.columns))
 	for i := range m.codewords {
-		m.codewords[i] = arena.Make[field.Elem](m.memory, code.Kept(size))
+		m.codewords[i] = arena.Make[field.Elem](m.memory, size)
 	}
 	parallel.Ranges(len(m.columns), max(1, 1<<16/size), func(lo, hi int) {
 		for i := lo; i < hi; i++ {
@@ -162,9 +163,7 @@ func (m *Matrix) Commit(code Code, memo *Memo) hash.Digest {
 // hash builds the tree over the rows from first on.
 func (m *Matrix) hash(tree merkle.Tree, first int) {
 	iv := hash.IV(hash.MatrixRow, m.words())
-	kept := min(len(tree.Leaves()), len(m.codewords[0])-first)
-	clear(tree.Leaves()[kept:])
-	parallel.Ranges(kept, 1<<10, func(lo, hi int) {
+	parallel.Ranges(len(tree.Leaves()), 1<<10, func(lo, hi int) {
 		poseidon2.HashRows(tree.Leaves()[lo:hi], iv, m.codewords, first+lo)
 	})
 	tree.Build()
@@ -172,7 +171,7 @@ func (m *Matrix) hash(tree merkle.Tree, first int) {
 
 // path is a row's siblings up to the given depth.
 func (m *Matrix) path(row, depth int) []hash.Digest {
-	n := m.leaves / len(m.tree.Leaves()) // rows under each node that was kept
+	n := len(m.codewords[0]) / len(m.tree.Leaves()) // rows under each node that was kept
 	if n == 1 {
 		return m.tree.Path(row, depth)
 	}

@@ -18,9 +18,6 @@ type Params struct {
 // A Code is a Reed-Solomon code, and how far from it a word counts as close.
 type Code struct {
 	LogRate int `json:"log_rate"` // ρ = 2^-LogRate
-	// Punctured leaves the last quarter of the codeword out, which makes ρ a third
-	// greater. Those leaves of its tree are zero, and are never queried.
-	Punctured bool `json:"punctured,omitempty"`
 	// Johnson is zero for the unique decoding radius (1-ρ)/2. Otherwise it is the
 	// m in the radius 1 - √ρ·(1 + 1/2m), which lies within the Johnson bound.
 	Johnson int `json:"johnson"`
@@ -31,7 +28,7 @@ type Oracle struct {
 	Code
 	Fold       int `json:"fold"`       // variables folded away; unused for the first oracle
 	FoldGrind  int `json:"fold_grind"` // bits of work before each folding challenge
-	Queries    int `json:"queries"`    // a multiple of Kept(2^Strata)
+	Queries    int `json:"queries"`    // a multiple of 2^Strata
 	Strata     int `json:"strata"`
 	QueryGrind int `json:"query_grind"`
 }
@@ -48,15 +45,7 @@ func (p Params) after(i, vars int) Oracle {
 // FieldBits is the logarithm of the size of the field of challenges.
 var FieldBits = 4 * math.Log2(field.P)
 
-// Kept is how many of n equal parts of the whole codeword are not punctured.
-func (c Code) Kept(n int) int {
-	if c.Punctured {
-		return n / 4 * 3
-	}
-	return n
-}
-
-func (c Code) rate() float64 { return math.Ldexp(4, -c.LogRate) / float64(c.Kept(4)) }
+func (c Code) rate() float64 { return math.Ldexp(1, -c.LogRate) }
 
 // ListBits is the logarithm of how many codewords can be close to one word. Until
 // the opening, a cheat may still choose among them, so every earlier error is
@@ -85,7 +74,7 @@ var bias = math.Log2(128.0 / 127)
 // the list through a polynomial check of degree two. The bounds are Theorem 1.2 of
 // ePrint 2020/654 with Lemma 4.10 of WHIR, and Theorems 4.2 and 4.6 of ePrint 2025/2055.
 func (c Code) foldBits(logRows, folds int) float64 {
-	n := math.Ldexp(1, logRows) / c.rate()
+	n := math.Ldexp(1, logRows+c.LogRate)
 	bad := n
 	if c.Johnson > 0 {
 		// The theorem's ρ is degree over length, and its m is √ρ/η for a gap of η to

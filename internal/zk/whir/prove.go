@@ -24,7 +24,7 @@ func (p *Prover) prove(params Params, f field.Vec, points [][]field.Ext) {
 		var bound *Matrix
 		if i+1 < len(params.Oracles) {
 			bound = interleave(p.memory, f, vars, next.Fold)
-			t.SendDigest(bound.Commit(next.Code, nil))
+			t.SendDigest(bound.Commit(next.LogRate))
 			outside := t.Challenges(vars)
 			t.Send(field.Dot(p.eq(outside), f))
 			points = append(points, outside)
@@ -64,7 +64,7 @@ func (p *Prover) query(o Oracle, matrices []*Matrix, height int) []field.Elem {
 	xs, openings := make([]field.Elem, len(rows)), make([][]field.Ext, len(rows))
 	parallel.Ranges(len(rows), 32, func(lo, hi int) {
 		for q := lo; q < hi; q++ {
-			row := q%o.Kept(1<<o.Strata)<<low | rows[q]
+			row := q%(1<<o.Strata)<<low | rows[q]
 			xs[q] = domainPoint(row)
 			for _, m := range matrices {
 				openings[q] = append(append(openings[q], m.row(row)...), hash.Words(m.path(row, o.Strata)...)...)

@@ -56,7 +56,7 @@ func (g Goal) Tune(layouts ...Layout) (Params, int64) {
 	}
 	rest := g.schedule(logRows)
 	// Besides the commitment, each column is read a few times, and its value is absorbed.
-	commit := int64(2*columns+costCompress*(rowHashes+len(layouts)))*int64(g.First.Kept(1<<(logRows+g.First.LogRate))) +
+	commit := int64(2*columns+costCompress*(rowHashes+len(layouts)))<<(logRows+g.First.LogRate) +
 		int64(columns)*(2<<logRows+3*g.Hash/2)
 	return Params{logRows, append(first.oracles, rest.oracles...)}, commit + first.cost + rest.cost
 }
@@ -70,15 +70,12 @@ func (g Goal) test(o Oracle, logRows, folds, trees, rowHashes int) schedule {
 	}
 	height := logRows + o.LogRate
 	best := impossible
-	for o.Strata = 0; o.Strata <= min(height, 8); o.Strata++ {
-		low, strata := height-o.Strata, o.Kept(1<<o.Strata)
-		if strata == 0 {
-			continue
-		}
+	for o.Strata = 0; o.Strata <= min(height, 7); o.Strata++ {
+		low := height - o.Strata
 		each := o.queryBits(low)
 		for o.QueryGrind = 8; o.QueryGrind <= maxGrind; o.QueryGrind++ {
 			needed := int(math.Ceil((float64(g.Bits-o.QueryGrind) + bias) / each))
-			o.Queries = (needed + strata - 1) / strata * strata
+			o.Queries = ((needed-1)>>o.Strata + 1) << o.Strata
 			hashes := o.Queries*(rowHashes+trees*low) + trees<<o.Strata
 			gates := o.Queries * (2*rowHashes + 3*logRows + 4*low)
 			cost := g.Hash*int64(6*hashes+gates)/6 + int64(o.Queries)<<logRows/3 +
@@ -111,7 +108,7 @@ func (g Goal) schedule(vars int) schedule {
 		for logRate := 1; logRate <= min(8, field.TwoAdicity-vars+fold); logRate++ {
 			commit := (costEncoded*4<<fold + int64(costCompress)) << (vars - fold + logRate)
 			for _, m := range []int{0, 3, 4, 6, 8, 12, 16} {
-				o := Oracle{Code: Code{LogRate: logRate, Johnson: m}, Fold: fold}
+				o := Oracle{Code: Code{logRate, m}, Fold: fold}
 				if o.outsideBits(vars) < float64(g.Bits) {
 					continue
 				}

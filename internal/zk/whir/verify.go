@@ -98,8 +98,8 @@ func (v *Verifier) weigh(g group, sum machine.Wire, term func(constraint) machin
 
 // query reads rows of an oracle, and returns what they say of its fold.
 //
-// The queries are stratified: they are drawn from each subtree at depth Strata in
-// turn, so a path can stop at a node that the verifier knows in advance. By the
+// The queries are stratified: the q-th is drawn from subtree q mod 2^Strata, so
+// its path can stop at a node that the verifier knows in advance. By the
 // inequality of the means, this catches a cheat at least as often as uniform
 // queries do.
 func (v *Verifier) query(o Oracle, commitments []commitment, height int, fold []machine.Wire) []constraint {
@@ -122,7 +122,7 @@ func (v *Verifier) query(o Oracle, commitments []commitment, height int, fold []
 	}
 	constraints := make([]constraint, len(rows))
 	for q, bits := range rows {
-		stratum := q % o.Kept(1<<o.Strata)
+		stratum := q % (1 << o.Strata)
 		x := t.Const(field.Lift(domainPoint(stratum << low)))
 		for j, bit := range bits {
 			x = t.Gate(steps[j], bit, x, x)

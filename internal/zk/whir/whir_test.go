@@ -59,7 +59,7 @@ func newOpening(t *testing.T, params Params, seed int, matrices ...[]size) *open
 				return field.Ext{}
 			}))
 		}
-		o.layouts, o.matrices, o.roots = append(o.layouts, l), append(o.matrices, m), append(o.roots, m.Commit(params.Oracles[0].Code, nil))
+		o.layouts, o.matrices, o.roots = append(o.layouts, l), append(o.matrices, m), append(o.roots, m.Commit(params.Oracles[0].LogRate))
 	}
 	return o
 }
@@ -148,7 +148,7 @@ func TestAMemoChangesNoProof(t *testing.T) {
 		want, memo := o.prove(), new(Memo)
 		for range 2 {
 			o.matrices[0].tree = nil
-			o.matrices[0].Commit(params.Oracles[0].Code, memo)
+			o.matrices[0].Recommit(params.Oracles[0].LogRate, memo)
 			if !slices.Equal(o.prove(), want) {
 				t.Errorf("2^%d rows give another proof with a memo", logRows)
 			}
