@@ -28,7 +28,7 @@ func (m *Manifest) RunCost(rows int) Cost {
 		activations += w
 	}
 	return Cost{
-		CoreSeconds: float64(max(rows, 16)) * (1.2e-11*float64(m.card.Parameters) + 1e-9*float64(activations)),
+		CoreSeconds: float64(max(rows, 16)) * (1.8e-11*float64(m.card.Parameters) + 1e-9*float64(activations)),
 		Memory:      int64(rows)*int64(activations) + 1<<24,
 	}
 }
@@ -42,18 +42,18 @@ func (u *usage) add(n int, each usage) {
 
 // What each unit of work takes, besides being committed.
 var (
-	perEncoded  = usage{12, 4}      // an element of a codeword
-	perElement  = usage{4, 6}       // an element of a message, with the witness that it comes from
-	perRow      = usage{0, 64}      // of each Merkle tree
-	perFraction = usage{20, 32}     // of a slice's lookups
-	perClaim    = usage{6, 32}      // for each row of the matrices
-	perHash     = usage{2500, 2900} // of a circuit
-	perGate     = usage{500, 750}
+	perEncoded  = usage{10, 4}      // an element of a codeword
+	perElement  = usage{6, 6}       // an element of a message, with the witness that it comes from
+	perRow      = usage{80, 64}     // of each Merkle tree
+	perFraction = usage{55, 18}     // of a slice's lookups, with its share of running the slice
+	perClaim    = usage{8, 32}      // for each row of the matrices
+	perHash     = usage{4500, 2700} // of a circuit
+	perGate     = usage{1000, 750}
 )
 
 func (c class) cost(node int) Cost {
 	k := c.Keys[node]
-	u := usage{50e6, 1 << 25} // the later rounds of the opening
+	u := usage{100e6, 1 << 26} // the later rounds of the opening, and the tables
 	var layouts []whir.Layout
 	var lists []logup.Shape
 	if c.Tree[node].Kind == Slice {
