@@ -1,0 +1,118 @@
+package clients
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sliceproof/sliceproof/test/checker/history"
+)
+
+// Audit demands that a sample of the results can be read now, receipts and all.
+func (c *Clients) Audit(ctx context.Context, when string) error {
+	rng := rand.New(rand.NewPCG(uint64(c.Now()), 0))
+	var group errgroup.Group
+	for range 8 {
+		if key, _, ok := c.ledger.anyDone(rng); ok {
+			group.Go(func() error {
+				return c.Demand(ctx, history.Retrievable, "a result is read "+when, func(ctx context.Context) error {
+					if answer := c.get(ctx, history.Receipt, key); answer.Status != http.StatusOK {
+						return fmt.Errorf("%v answered %d %s", key, answer.Status, answer.Answer.Error)
+					}
+					return nil
+				})
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// DemandAnswer submits new requests until several in a row get one of the statuses.
+func (c *Clients) DemandAnswer(ctx context.Context, p history.Promise, what string, statuses ...int) error {
+	s := story{c, rand.New(rand.NewPCG(uint64(c.Now()), 0))}
+	return c.Demand(ctx, p, what, func(ctx context.Context) error {
+		for range 3 {
+			key := history.Key{Tenant: s.tenant(), ID: fmt.Sprint("probe-", int64(c.Now()))}
+			answer := c.put(ctx, key, s.submission())
+			if answer.Status == http.StatusAccepted || unknown(answer) {
+				c.stories.Go(func() { c.follow(c.life, key) })
+			}
+			if !slices.Contains(statuses, answer.Status) {
+				return fmt.Errorf("%v answered %d %s", key, answer.Status, answer.Answer.Error)
+			}
+		}
+		return nil
+	})
+}
+
+// Drain waits for the clients that are still following their requests. One that is
+// left waiting is for the sweep to find.
+func (c *Clients) Drain(ctx context.Context) {
+	drained := make(chan struct{})
+	go func() { c.stories.Wait(); close(drained) }()
+	select {
+	case <-drained:
+	case <-time.After(c.Patience):
+	case <-ctx.Done():
+	}
+}
+
+// Sweep reads every request that may have been accepted, and some that were not.
+// It gives up when nothing has been read for as long as its patience lasts.
+func (c *Clients) Sweep(ctx context.Context) {
+	c.Edit(func(h *history.History) { h.Sweep = c.Now() })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stuck := time.AfterFunc(c.Patience, cancel)
+	defer stuck.Stop()
+	var group errgroup.Group
+	group.SetLimit(32)
+	for _, key := range c.ledger.toSweep(5000) {
+		group.Go(func() error {
+			if ctx.Err() == nil {
+				c.follow(ctx, key)
+				stuck.Reset(c.Patience)
+			}
+			return nil
+		})
+	}
+	group.Wait()
+}
+
+// watchMemory samples every node's metrics.
+func (c *Clients) watchMemory(ctx context.Context) {
+	for Sleep(ctx, 5*time.Second) {
+		var group errgroup.Group
+		for _, node := range c.layout.Nodes {
+			group.Go(func() error {
+				if size, err := c.resident(ctx, node); err == nil {
+					c.Edit(func(h *history.History) {
+						h.Memory = append(h.Memory, history.Memory{At: c.Now(), Node: node.Name, Bytes: size})
+					})
+				}
+				return nil
+			})
+		}
+		group.Wait()
+	}
+}
+
+func (c *Clients) resident(ctx context.Context, node Node) (float64, error) {
+	var page bytes.Buffer
+	c.send(ctx, callTime, http.MethodGet, node.Metrics, c.layout.AdminToken, nil, &page)
+	for line := range strings.Lines(page.String()) {
+		if value, ok := strings.CutPrefix(line, "process_resident_memory_bytes "); ok {
+			return strconv.ParseFloat(strings.TrimSpace(value), 64)
+		}
+	}
+	return 0, errors.New("no such metric")
+}

@@ -1,0 +1,167 @@
+package clients
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/checker/history"
+)
+
+const (
+	// callTime is how long a client waits for an answer. It is short, so that calls
+	// are often given up while a paused or cut-off node still holds them.
+	callTime = 6 * time.Second
+	pollTime = 20 * time.Second
+)
+
+// Clients is the tenants and the operator of one cluster.
+type Clients struct {
+	*Operator
+	model    Model
+	layout   Layout
+	tenants  []string
+	setup    history.Setup // not changed after Prepare
+	http     *http.Client
+	verifier receipt.Verifier
+	ledger   ledger
+	stories  sync.WaitGroup
+	life     context.Context // of the stories
+}
+
+// New returns the clients of the cluster that o operates. They follow their requests
+// until those have outcomes, or ctx ends.
+func New(ctx context.Context, o *Operator, model Model) (*Clients, error) {
+	layout, err := o.Layout()
+	if err != nil {
+		return nil, err
+	}
+	c := &Clients{Operator: o, life: ctx, model: model, layout: layout, tenants: slices.Sorted(maps.Keys(layout.Tenants))}
+	if c.setup.Deadline, err = time.ParseDuration(layout.Deadline); err != nil {
+		return nil, err
+	}
+	ca, err := os.ReadFile(layout.CA)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(ca)
+	c.http = &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: callTime}).DialContext,
+		TLSClientConfig:     &tls.Config{RootCAs: roots},
+		TLSHandshakeTimeout: callTime,
+		ForceAttemptHTTP2:   true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: callTime, PingTimeout: callTime},
+		MaxIdleConnsPerHost: 1024,
+	}}
+	return c, nil
+}
+
+// send makes one HTTP request, and reads the answer's body into body.
+func (c *Clients) send(ctx context.Context, limit time.Duration, method, url, token string, data []byte, body *bytes.Buffer) (int, http.Header) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(data))
+	if err != nil {
+		panic(err) // the URL is of our own making
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := c.http.Do(request)
+	if err != nil {
+		return history.NoAnswer, nil
+	}
+	defer response.Body.Close()
+	body.Grow(int(min(max(response.ContentLength, 0), receipt.MaxSize)) + bytes.MinRead)
+	if _, err := body.ReadFrom(response.Body); err != nil {
+		return history.NoAnswer, nil
+	}
+	return response.StatusCode, response.Header
+}
+
+// call asks any gateway, and records the call. A get waits for the outcome if wait is set.
+func (c *Clients) call(ctx context.Context, call history.Call, wait bool) history.Call {
+	method, path, limit := http.MethodGet, "/v1/requests/"+call.ID, callTime
+	var data []byte
+	switch call.Kind {
+	case history.Put:
+		method = http.MethodPut
+	case history.Infer:
+		method, path, limit = http.MethodPost, "/v2/models/"+call.Sent.Model+"/infer", limit+pollTime
+	case history.Receipt:
+		path += "/receipt"
+	}
+	if method != http.MethodGet {
+		data, _ = json.Marshal(c.setup.Request(call.ID, call.Sent)) // it was parsed from JSON
+	}
+	if wait {
+		path, limit = fmt.Sprint(path, "?wait=", pollTime.Seconds()), limit+pollTime
+	}
+
+	var body bytes.Buffer
+	var header http.Header
+	call.Gateway, call.From = rand.IntN(len(c.layout.Gateways)), c.Now()
+	call.Status, header = c.send(ctx, limit, method, c.layout.Gateways[call.Gateway]+path, c.layout.Tenants[call.Tenant], data, &body)
+	call.To, call.RetryAfter = c.Now(), header.Get("Retry-After")
+	if call.Status == http.StatusOK {
+		call.Body = sha256.Sum256(body.Bytes())
+	}
+	switch {
+	case call.Status == history.NoAnswer:
+	case call.Kind == history.Receipt && call.Status == http.StatusOK:
+		call.Proved, call.Rejected = c.verify(body.Bytes())
+	case call.Status >= 400:
+		// A problem's "status" is a number.
+		json.Unmarshal(body.Bytes(), &struct{ Error *string }{&call.Answer.Error})
+	default:
+		json.Unmarshal(body.Bytes(), &call.Answer) // the judge will miss the fields
+	}
+	c.ledger.note(&call)
+	c.Edit(func(h *history.History) { h.Calls = append(h.Calls, call) })
+	return call
+}
+
+// verify says what a receipt proves under any of the versions. Whether that is
+// what it should prove is for the judge.
+func (c *Clients) verify(file []byte) (_ *receipt.Result, rejected string) {
+	for _, v := range c.setup.Versions {
+		result, err := c.verifier.Verify(file, receipt.Expect{Model: v.Commitment})
+		if err == nil {
+			return result, ""
+		}
+		rejected += fmt.Sprintf("under %.6v, %v; ", v.Commitment, err)
+	}
+	return nil, rejected
+}
+
+func (c *Clients) put(ctx context.Context, key history.Key, sent history.Submission) history.Call {
+	return c.call(ctx, history.Call{Kind: history.Put, Key: key, Sent: sent}, false)
+}
+
+func (c *Clients) get(ctx context.Context, kind history.Kind, key history.Key) history.Call {
+	return c.call(ctx, history.Call{Kind: kind, Key: key}, false)
+}
+
+// unknown reports whether a call must be made again to learn anything.
+func unknown(call history.Call) bool { return call.Status == history.NoAnswer || call.Status >= 500 }
+
+// insist repeats a call until it has an answer, or ctx ends.
+func (c *Clients) insist(ctx context.Context, call history.Call) history.Call {
+	for pause := 50 * time.Millisecond; ; pause = min(2*pause, 4*time.Second) {
+		if answer := c.call(ctx, call, false); !unknown(answer) || !Sleep(ctx, pause/2+rand.N(pause)) {
+			return answer
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package clients
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/sliceproof/sliceproof/test/checker/history"
+)
+
+// A ledger is what the clients remember, to decide what to ask next. The judge
+// never sees it.
+type ledger struct {
+	mu       sync.Mutex
+	entries  map[history.Key]*entry
+	done     []history.Key // in the order in which they were first seen done
+	progress Progress
+}
+
+type entry struct {
+	sent                  history.Submission // the first
+	maybe, accepted, done bool
+}
+
+// Progress counts the requests that are known to be accepted, and done.
+type Progress struct{ Accepted, Done int }
+
+func (l *ledger) note(call *history.Call) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e := l.entries[call.Key]
+	if e == nil {
+		if l.entries == nil {
+			l.entries = map[history.Key]*entry{}
+		}
+		e = &entry{sent: call.Sent}
+		l.entries[call.Key] = e
+	}
+	e.maybe = e.maybe || call.Status != http.StatusTooManyRequests && call.Status != http.StatusNotFound
+	if !e.accepted && (call.Status == http.StatusAccepted || call.Status == http.StatusOK) {
+		e.accepted = true
+		l.progress.Accepted++
+	}
+	if !e.done && call.Answer.Status == "done" {
+		e.done, l.done = true, append(l.done, call.Key)
+		l.progress.Done++
+	}
+}
+
+// Progress is how far the clients have come.
+func (c *Clients) Progress() Progress {
+	c.ledger.mu.Lock()
+	defer c.ledger.mu.Unlock()
+	return c.ledger.progress
+}
+
+// anyDone picks a request that is done: as often one of the latest, which have had
+// the least time to be copied, as one of any age.
+func (l *ledger) anyDone(rng *rand.Rand) (history.Key, history.Submission, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	among := l.done
+	if len(among) == 0 {
+		return history.Key{}, history.Submission{}, false
+	} else if rng.IntN(2) == 0 {
+		among = among[max(0, len(among)-100):]
+	}
+	key := among[rng.IntN(len(among))]
+	return key, l.entries[key].sent, true
+}
+
+// toSweep lists every key that may have been accepted, and up to so many that were refused.
+func (l *ledger) toSweep(refused int) (keys []history.Key) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for key, e := range l.entries {
+		if e.maybe {
+			keys = append(keys, key)
+		} else if refused > 0 {
+			keys, refused = append(keys, key), refused-1
+		}
+	}
+	// Neighbours in time share a batch, which a gateway then reads once.
+	slices.SortFunc(keys, func(a, b history.Key) int { return slices.Compare([]byte(a.ID), []byte(b.ID)) })
+	return keys
+}
+
+// mayExist reports whether any answer so far leaves it open that key was accepted.
+func (l *ledger) mayExist(key history.Key) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.entries[key].maybe
+}

@@ -1,0 +1,160 @@
+//go:build linux
+
+// Package faults runs a cluster in the lab, and breaks it by a seeded schedule.
+//
+// A schedule stays within what is promised: it destroys no more than a minority
+// of the disks between two reports of full redundancy. It never helps the cluster
+// back: it undoes the harm, and demands that the rest happen by itself.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/test/checker/clients"
+	"github.com/sliceproof/sliceproof/test/checker/history"
+	"github.com/sliceproof/sliceproof/test/checker/lab"
+)
+
+// Size is the cluster to lay out.
+type Size struct {
+	Stores      int           `default:"5" enum:"3,5" help:"Storage nodes."`
+	Gateways    int           `default:"2" help:"Gateways."`
+	Provers     int           `default:"4" help:"Provers."`
+	ProverCores int           `default:"2" help:"Each prover's cores."`
+	Tenants     int           `default:"40" help:"Tenants."`
+	Deadline    time.Duration `default:"90s" help:"The cluster's deadline."`
+}
+
+// A Cluster is real nodes on the lab's hosts.
+type Cluster struct {
+	operator *clients.Operator
+	network  *lab.Network
+	nodes    map[string]*node
+
+	stores, gateways, provers []string
+}
+
+type node struct {
+	lab.Process
+	data string
+	// A store has a disk, and copies of its data from the oldest to the newest.
+	disk   *lab.Disk
+	copies []string
+}
+
+func names(role string, count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprintf("%s-%d", role, i+1))
+	}
+	return names
+}
+
+// NewCluster lays a cluster out with `sliceproof init`, and starts nothing.
+func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster, err error) {
+	c = &Cluster{
+		operator: o, nodes: map[string]*node{},
+		stores: names("store", size.Stores), gateways: names("gateway", size.Gateways), provers: names("prover", size.Provers),
+	}
+	if c.network, err = lab.NewNetwork(c.all()); err != nil {
+		return nil, err
+	}
+	args := []string{"init", "--dir", o.Dir, fmt.Sprint("--tenants=", size.Tenants), fmt.Sprint("--deadline=", size.Deadline), fmt.Sprint("--base-port=", lab.BasePort)}
+	for role, hosts := range map[string][]string{"store": c.stores, "gateway": c.gateways, "prover": c.provers} {
+		var addresses []string
+		for _, name := range hosts {
+			c.nodes[name], addresses = &node{}, append(addresses, c.network.Address(name))
+		}
+		args = append(args, fmt.Sprintf("--%ss=%d", role, len(hosts)), fmt.Sprintf("--%s-hosts=%s", role, strings.Join(addresses, ",")))
+	}
+	for _, name := range c.stores {
+		if c.nodes[name].disk, err = lab.NewDisk(filepath.Join(o.Dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	if err := errors.Join(o.Run(ctx, nil, args...), os.Mkdir(filepath.Join(o.Dir, "copies"), 0o777)); err != nil {
+		return nil, err
+	}
+	layout, err := o.Layout()
+	if err != nil {
+		return nil, err
+	}
+	for _, listed := range layout.Nodes {
+		n := c.nodes[listed.Name]
+		n.Host, n.Argv, n.data, n.Log, n.Crashed = listed.Name, listed.Argv, listed.Data, filepath.Join(o.Dir, listed.Name+".log"), c.crashed
+		switch listed.Role {
+		case "prover":
+			n.Env = []string{fmt.Sprint("GOMAXPROCS=", size.ProverCores)}
+		case "store":
+			// The first copy is of a disk that has never run, and may found a cluster.
+			err = errors.Join(err, n.disk.Sync(), c.keepCopy(n))
+		}
+	}
+	return c, err
+}
+
+func (c *Cluster) all() []string { return slices.Concat(c.stores, c.gateways, c.provers) }
+
+// minority is how many stores may be lost.
+func (c *Cluster) minority() int { return len(c.stores) / 2 }
+
+// RealPowerLoss reports whether a power loss drops what was not synced.
+func (c *Cluster) RealPowerLoss() bool { return c.nodes[c.stores[0]].disk.ForgetsUnsynced() }
+
+// crashed counts as a failure, although the supervisor makes up for it.
+func (c *Cluster) crashed(err error) {
+	now := c.operator.Now()
+	c.operator.Edit(func(h *history.History) {
+		h.Demands = append(h.Demands, history.Demand{Span: history.Span{From: now, To: now}, Promise: history.Recovery, What: "nodes keep running", Unmet: err.Error()})
+	})
+}
+
+// keepCopy copies a store's data, which must be at rest. It keeps the first copy and the last two.
+func (c *Cluster) keepCopy(n *node) error {
+	if len(n.copies) == 3 {
+		os.RemoveAll(n.copies[1])
+		n.copies = slices.Delete(n.copies, 1, 2)
+	}
+	path := filepath.Join(c.operator.Dir, "copies", fmt.Sprintf("%s-at-%dms", n.Host, c.operator.Now().Milliseconds()))
+	n.copies = append(n.copies, path)
+	return lab.Copy(n.data, path)
+}
+
+// Start starts every node, and waits until all are at work.
+func (c *Cluster) Start(ctx context.Context) error {
+	for _, name := range c.all() {
+		if err := c.nodes[name].Start(); err != nil {
+			return err
+		}
+	}
+	_, err := c.operator.Await(ctx, history.Recovery, "the cluster starts", func(s clients.Status) bool {
+		return s.Ready && s.Redundant && s.Provers == len(c.provers)
+	})
+	return err
+}
+
+// Strip prepares the last reading: a minority of the stores is lost for good, and the
+// gateways are restarted so that they remember nothing.
+func (c *Cluster) Strip(seed uint64) (err error) {
+	for i := range c.minority() {
+		c.nodes[c.stores[(int(seed%100)+i)%len(c.stores)]].Kill()
+	}
+	for _, name := range c.gateways {
+		c.nodes[name].Kill()
+		err = errors.Join(err, c.nodes[name].Start())
+	}
+	return err
+}
+
+// Stop kills every node.
+func (c *Cluster) Stop() {
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+}

@@ -1,0 +1,141 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sliceproof/sliceproof/test/checker/clients"
+	"github.com/sliceproof/sliceproof/test/checker/history"
+)
+
+// A lane plays one fault at a time. The two lanes run side by side, so that trouble
+// among the stores meets trouble among the gateways and provers.
+type lane int
+
+const (
+	storeLane lane = iota
+	workerLane
+)
+
+type fault struct {
+	name  string
+	lane  lane
+	alone bool // the other lane waits
+	play  func(*scene)
+}
+
+var catalog = []fault{
+	{"kill-stores", storeLane, false, killStores},
+	{"pause-stores", storeLane, false, pauseStores},
+	{"partition-stores", storeLane, false, partitionStores},
+	{"bridge-stores", storeLane, false, bridgeStores},
+	{"split-brain", storeLane, false, splitBrain},
+	{"power-off-stores", storeLane, false, powerOffStores},
+	{"wipe-store", storeLane, false, wipeStore},
+	{"roll-back-stores", storeLane, false, rollBackStores},
+	{"damage-archives", storeLane, false, damageArchives},
+	{"wipe-minority", storeLane, false, wipeMinority},
+	{"wipe-in-turn", storeLane, false, wipeInTurn},
+	{"hide-keeper", storeLane, false, hideKeeper},
+	{"start-keeper-last", storeLane, false, startKeeperLast},
+	{"power-off-rejoin", storeLane, false, powerOffRejoin},
+	{"fill-disks", storeLane, false, fillDisks},
+	{"choke-disks", storeLane, false, chokeDisks},
+	{"replace-store", storeLane, true, replaceStore},
+	{"blackout", storeLane, true, blackout},
+	{"kill-each-in-turn", storeLane, true, killEachInTurn},
+
+	{"kill-gateways", workerLane, false, killGateways},
+	{"kill-scheduler", workerLane, false, killScheduler},
+	{"pause-gateway", workerLane, false, pauseGateway},
+	{"wake-old-scheduler", workerLane, false, wakeOldScheduler},
+	{"cut-off-scheduler", workerLane, false, cutOffScheduler},
+	{"kill-provers", workerLane, false, killProvers},
+	{"pause-provers", workerLane, false, pauseProvers},
+	{"partition-provers", workerLane, false, partitionProvers},
+	{"lose-all-provers", workerLane, true, loseAllProvers},
+	{"roll-out-among-liars", workerLane, false, rollOutAmongLiars},
+}
+
+// A Schedule is the faults of each lane, in order.
+type Schedule struct {
+	lanes [2][]fault
+	seed  uint64
+}
+
+// NewSchedule deals each of the named faults, or of all, once a round. The seed
+// fixes their order, their victims and their pauses.
+func NewSchedule(names []string, rounds int, seed uint64) (*Schedule, error) {
+	var deck []fault
+	for _, name := range names {
+		i := slices.IndexFunc(catalog, func(f fault) bool { return f.name == name })
+		switch {
+		case i >= 0:
+			deck = append(deck, catalog[i])
+		case name == "all":
+			deck = append(deck, catalog...)
+		case name != "none":
+			return nil, fmt.Errorf("no fault is named %q: there are all, none and %v", name, Names())
+		}
+	}
+	s, rng := &Schedule{seed: seed}, rand.New(rand.NewPCG(seed, 4))
+	for range rounds {
+		for _, i := range rng.Perm(len(deck)) {
+			s.lanes[deck[i].lane] = append(s.lanes[deck[i].lane], deck[i])
+		}
+	}
+	return s, nil
+}
+
+// Names lists the faults.
+func Names() (names []string) {
+	for _, f := range catalog {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+// Play plays a schedule to its end, and tells of each fault when the cluster is over it.
+func (c *Cluster) Play(ctx context.Context, s *Schedule, users *clients.Clients, tell func(history.Fault)) error {
+	var stage sync.RWMutex
+	group, ctx := errgroup.WithContext(ctx)
+	for lane, faults := range s.lanes {
+		group.Go(func() error {
+			for i, f := range faults {
+				turn := stage.RLocker()
+				if f.alone {
+					turn = &stage
+				}
+				turn.Lock()
+				scene := &scene{Cluster: c, ctx: ctx, clients: users, rng: rand.New(rand.NewPCG(s.seed, uint64(1000*(i+1)+lane)))}
+				played := scene.play(f)
+				turn.Unlock()
+				users.Edit(func(h *history.History) { h.Faults = append(h.Faults, played) })
+				if tell(played); scene.err != nil {
+					return scene.err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (s *scene) play(f fault) history.Fault {
+	span := history.Span{From: s.clients.Now()}
+	f.play(s)
+	span.To = s.clients.Now()
+	if f.lane == storeLane {
+		s.awaitRedundancy()
+	}
+	s.demandAnswer(history.Recovery, "work is accepted again", http.StatusAccepted)
+	return history.Fault{Span: span, Name: f.name, Steps: s.steps}
+}

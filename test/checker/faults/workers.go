@@ -1,0 +1,124 @@
+//go:build linux
+
+package faults
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/test/checker/clients"
+	"github.com/sliceproof/sliceproof/test/checker/history"
+)
+
+func killGateways(s *scene) {
+	dead := s.some(s.gateways, len(s.gateways))
+	s.kill(dead...)
+	s.linger(0, 6)
+	s.start(dead...)
+}
+
+func killScheduler(s *scene) {
+	s.linger(0, 5)
+	name := s.scheduler()
+	s.kill(name)
+	s.linger(2, 8)
+	s.start(name)
+}
+
+// pauseGateway outlasts its callers' patience, so that it wakes with calls in hand
+// that were given up and made again elsewhere.
+func pauseGateway(s *scene) {
+	name := s.shuffled(s.gateways)[0]
+	s.pause(name)
+	s.linger(2, 25)
+	s.resume(name)
+}
+
+// wakeOldScheduler brings a scheduler back with batches in hand that its successor
+// has taken over. It wakes either at once, to race, or once they are decided.
+func wakeOldScheduler(s *scene) {
+	s.letWorkHappen()
+	s.linger(0, 6)
+	old := s.scheduler()
+	s.pause(old)
+	s.await("the scheduler has a successor", func(status clients.Status) bool { return status.Scheduler != "" && status.Scheduler != old })
+	if s.rng.IntN(2) == 0 {
+		s.letWorkHappen()
+	}
+	s.resume(old)
+}
+
+// cutOffScheduler leaves it its provers, so that it goes on proving out of office.
+func cutOffScheduler(s *scene) {
+	heal := s.anyCut([]string{s.scheduler()}, s.stores)
+	s.linger(5, 15)
+	heal()
+}
+
+func killProvers(s *scene) {
+	dead := s.some(s.provers, len(s.provers)/2)
+	s.kill(dead...)
+	s.linger(1, 8)
+	s.start(dead...)
+}
+
+func pauseProvers(s *scene) {
+	paused := s.some(s.provers, len(s.provers)/2)
+	s.pause(paused...)
+	s.linger(3, 15)
+	s.resume(paused...)
+}
+
+// partitionProvers cuts some off from the other provers, from the gateways, or from both.
+func partitionProvers(s *scene) {
+	side := s.some(s.provers, len(s.provers)/2)
+	others := without(s.provers, side...)
+	heal := s.anyCut(side, [][]string{others, s.gateways, slices.Concat(others, s.gateways)}[s.rng.IntN(3)])
+	s.linger(4, 15)
+	heal()
+}
+
+func loseAllProvers(s *scene) {
+	s.kill(s.provers...)
+	s.demandAnswer(history.Busy, "the answer is busy with no provers", http.StatusTooManyRequests)
+	s.start(s.provers...)
+}
+
+// rollOutAmongLiars publishes and activates a version while up to a third of the
+// provers stall, corrupt, replay and lie.
+func rollOutAmongLiars(s *scene) {
+	liars := s.some(s.provers, len(s.provers)/3)
+	s.kill(liars...)
+	s.each("start, to cheat,", liars, func(n *node) error {
+		return n.Start("--faults", "stall=0.1,hold=120s,corrupt=0.1,replay=0.15,lie=0.25")
+	})
+	s.do("roll a version out", func() error { return s.clients.RollOut(s.ctx) })
+	s.letWorkHappen()
+	s.letWorkHappen()
+	s.kill(liars...)
+	s.start(liars...)
+}
+
+// blackout takes the power from every node, and gives it back in any order.
+func blackout(s *scene) {
+	s.letWorkHappen()
+	s.powerOff(s.all()...)
+	for _, name := range s.shuffled(s.all()) {
+		s.linger(0, 0.5)
+		s.start(name)
+	}
+}
+
+// killEachInTurn measures the gaps in acceptance: one of the stores leads etcd, and
+// one of the gateways is the scheduler. A node dies in silence, as a machine does.
+func killEachInTurn(s *scene) {
+	for _, name := range slices.Concat(s.stores, s.gateways, s.provers[:1]) {
+		heal := s.isolate(name)
+		s.powerOff(name)
+		s.linger(10, 10)
+		heal()
+		s.start(name)
+		s.awaitRedundancy()
+		s.linger(3, 3)
+	}
+}

@@ -1,0 +1,151 @@
+// Package history is the record of one run: what every client sent and got, and
+// what was done to the cluster meanwhile. It holds facts and no verdicts, so a
+// record can be judged again later.
+//
+// Of the project it imports only receipt.
+package history
+
+import (
+	"time"
+
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// ModelName is the one name under which versions are published.
+const ModelName = "fraud"
+
+// A History is a whole run. Its times count from Began, on one monotonic clock.
+type History struct {
+	Setup
+	Calls    []Call
+	Switches []Switch
+	Faults   []Fault
+	Demands  []Demand
+	Memory   []Memory
+}
+
+// Setup is what the clients knew without asking the cluster.
+type Setup struct {
+	Began    time.Time
+	Deadline time.Duration
+	// Load is when new requests were being made, and Sweep when the last reading
+	// of all of them began.
+	Load  Span
+	Sweep time.Duration
+	// OnTime says that the run's faults, if any, are no excuse for being late.
+	OnTime   bool
+	Claims   [][]receipt.Tensor
+	Versions []Version
+}
+
+// A Version is a model as `sliceproof prove` knows it, with no cluster.
+type Version struct {
+	Commitment receipt.Digest
+	Scores     [][]receipt.Tensor // of each of the claims
+	Card       []byte             // as the cluster served it, once published
+}
+
+// A Span is a stretch of the run.
+type Span struct{ From, To time.Duration }
+
+// Overlaps reports whether two spans have an instant in common.
+func (s Span) Overlaps(t Span) bool { return s.From <= t.To && t.From <= s.To }
+
+// A Key names a request.
+type Key struct{ Tenant, ID string }
+
+func (k Key) String() string { return k.Tenant + "/" + k.ID }
+
+// A Submission is the content of a request. Two that differ conflict.
+type Submission struct {
+	Model string
+	Claim int // an index of Setup.Claims
+	Salt  [8]byte
+}
+
+// Request spells a submission out.
+func (s *Setup) Request(id string, sent Submission) *receipt.Request {
+	return &receipt.Request{ID: id, Model: sent.Model, Inputs: s.Claims[sent.Claim], Salt: sent.Salt[:]}
+}
+
+// A Kind is one of the API's calls.
+type Kind string
+
+const (
+	Put     Kind = "put"
+	Infer   Kind = "infer"
+	Get     Kind = "get"
+	Receipt Kind = "receipt"
+)
+
+// NoAnswer is the status of a call that timed out or lost its connection.
+const NoAnswer = 0
+
+// A Call is one HTTP request and its answer. Retries are calls of their own.
+type Call struct {
+	Kind Kind
+	Key
+	Span
+	Gateway int
+	Sent    Submission `json:",omitzero"`
+
+	Status     int
+	RetryAfter string         `json:",omitempty"`
+	Body       receipt.Digest `json:",omitzero"` // its SHA-256
+	Answer     Answer         `json:",omitzero"`
+	// Proved is what a receipt proves, and Rejected why it proves nothing.
+	Proved   *receipt.Result `json:",omitempty"`
+	Rejected string          `json:",omitempty"`
+}
+
+// An Answer is the fields of a JSON body.
+type Answer struct {
+	ID      string           `json:"id,omitempty"`
+	Status  string           `json:"status,omitempty"`
+	Model   receipt.Digest   `json:"model_commitment,omitzero"`
+	Input   receipt.Digest   `json:"input_commitment,omitzero"`
+	Outputs []receipt.Tensor `json:"outputs,omitempty"`
+	Error   string           `json:"error,omitempty"`
+}
+
+// A Switch is one run of `sliceproof model activate`.
+type Switch struct {
+	Span
+	Version receipt.Digest
+	Exit    int // 0 acknowledged, 1 refused, 3 unknown
+}
+
+// A Fault lasts from the first harm until the last has been undone.
+type Fault struct {
+	Span
+	Name  string
+	Steps []string
+}
+
+// A Demand is something that had to happen by itself, given patience.
+type Demand struct {
+	Span
+	Promise Promise
+	What    string
+	Unmet   string `json:",omitempty"` // what was seen in its place
+}
+
+// Memory is one node's resident size at one time.
+type Memory struct {
+	At    time.Duration
+	Node  string
+	Bytes float64
+}
+
+// A Promise is one of docs/promises.md.
+type Promise string
+
+const (
+	Verified    Promise = "1 (every result verifies)"
+	OneOutcome  Promise = "2 (accepted durably, one outcome)"
+	Retrievable Promise = "3 (results stay retrievable)"
+	Pinned      Promise = "4 (the version active at acceptance)"
+	Busy        Promise = "5 (busy rather than late)"
+	Recovery    Promise = "6 (recovery with no operator)"
+	Contract    Promise = "7 (the API's answers)"
+)

@@ -1,0 +1,52 @@
+package judge
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/sliceproof/sliceproof/test/checker/history"
+)
+
+// statuses lists what each call may answer a well-formed request with a valid
+// token, apart from 503.
+var statuses = map[history.Kind][]int{
+	history.Put:     {200, 202, 404, 409, 429},
+	history.Infer:   {200, 404, 409, 410, 429},
+	history.Get:     {200, 202, 404},
+	history.Receipt: {200, 202, 404, 410},
+}
+
+// checkAnswers holds each answer, alone, against the API's documentation.
+func (t *trial) checkAnswers(r *request) {
+	for _, c := range r.calls {
+		if flaw := flawIn(c); flaw != "" {
+			t.broke(history.Contract, r, "%s answered %d %s", c.Kind, c.Status, flaw)
+			return
+		}
+	}
+}
+
+func flawIn(c *history.Call) string {
+	a := c.Answer
+	seconds, err := strconv.Atoi(c.RetryAfter)
+	switch {
+	case c.Status == history.NoAnswer:
+		return ""
+	case c.Status != http.StatusServiceUnavailable && !slices.Contains(statuses[c.Kind], c.Status):
+		return "which it never may"
+	case c.Status >= 400 && a.Error == "":
+		return "with no error"
+	case c.Status == http.StatusTooManyRequests && (err != nil || seconds < 0):
+		return "with no Retry-After"
+	case c.Status == http.StatusNotFound && c.Sent.Model == history.ModelName:
+		return "for a model that is active"
+	case pins(c) && a.ID != c.ID:
+		return "with another ID"
+	case c.Status == http.StatusAccepted && (a.Status != "pending" || a.Outputs != nil):
+		return "with something other than pending"
+	case isOutcome(c) && !(a.Status == "done" && a.Outputs != nil && a.Error == "" || a.Status == "failed" && a.Outputs == nil && a.Error != ""):
+		return "with neither a result nor a failure"
+	}
+	return ""
+}

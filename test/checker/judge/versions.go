@@ -1,0 +1,100 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/checker/history"
+)
+
+// An access to the active version: a switch writes it, and an acceptance reads it.
+type access struct {
+	history.Span
+	version receipt.Digest
+	reader  *request // nil for a switch
+}
+
+var versionModel = porcupine.Model{
+	Init: func() any { return receipt.Digest{} },
+	Step: func(state, input, _ any) (bool, any) {
+		a := input.(access)
+		return a.reader == nil || a.version == state, a.version
+	},
+}
+
+// checkVersions is promise 4: the active version is one register. A request read it
+// at some instant between its first submission and the first sign that it exists.
+func (t *trial) checkVersions(requests []*request) {
+	var writes, reads []access
+	for _, s := range t.Switches {
+		switch s.Exit {
+		case 0:
+			writes = append(writes, access{Span: s.Span, version: s.Version})
+		case 3:
+			writes = append(writes, access{Span: history.Span{From: s.From, To: never}, version: s.Version})
+		default:
+			t.broke(history.Contract, nil, "activating the published version %.6v exited %d at %.1f s", s.Version, s.Exit, s.To.Seconds())
+		}
+	}
+	for _, r := range requests {
+		if r.pinned != nil && r.firstSent() <= r.exists.To {
+			reads = append(reads, access{history.Span{From: r.firstSent(), To: r.exists.To}, r.pinned.Answer.Model, r})
+		}
+	}
+
+	// Most faults show in one request, which makes for better evidence than a search.
+	before := len(t.violations)
+	for _, read := range reads {
+		if !slices.ContainsFunc(writes, func(w access) bool { return couldSupply(w, read, writes) }) {
+			t.broke(history.Pinned, read.reader, "it was accepted for %.6v, which was not active then", read.version)
+			t.citeSwitches(read.Span)
+		}
+	}
+	if len(t.violations) > before {
+		return
+	}
+
+	accesses := append(writes, tightest(reads)...)
+	ops := make([]porcupine.Operation, len(accesses))
+	for i, a := range accesses {
+		ops[i] = porcupine.Operation{Input: a, Call: int64(a.From), Return: int64(a.To)}
+	}
+	if result := porcupine.CheckOperationsTimeout(versionModel, ops, searchLimit); result != porcupine.Ok {
+		t.broke(history.Pinned, nil, "no order of the switches explains the versions of the accepted requests (%s)", result)
+	}
+}
+
+// couldSupply reports whether a read can have seen a write: no other lies wholly between.
+func couldSupply(w, read access, writes []access) bool {
+	return w.version == read.version && w.From <= read.To &&
+		!slices.ContainsFunc(writes, func(between access) bool { return w.To < between.From && between.To < read.From })
+}
+
+// tightest drops each read whose span holds that of another read of the same version.
+// It could take effect right beside that one, so the verdict is the same, and the
+// search is spared the orders of all the submissions that waited out a fault together.
+func tightest(reads []access) (kept []access) {
+	slices.SortFunc(reads, func(a, b access) int { return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(b.From, a.From)) })
+	latestStart := map[receipt.Digest]time.Duration{}
+	for _, read := range reads {
+		if start, seen := latestStart[read.version]; !seen || read.From > start {
+			latestStart[read.version], kept = read.From, append(kept, read)
+		}
+	}
+	return kept
+}
+
+// citeSwitches adds the switches around a span to the last violation's evidence.
+func (t *trial) citeSwitches(around history.Span) {
+	v := &t.violations[len(t.violations)-1]
+	for i, s := range t.Switches {
+		if s.From <= around.To && (i+2 >= len(t.Switches) || t.Switches[i+2].To >= around.From) {
+			v.Evidence = append(v.Evidence, fmt.Sprintf("%s activate %.6v -> exit %d", spell(s.Span), s.Version, s.Exit))
+		}
+	}
+}

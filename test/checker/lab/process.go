@@ -1,0 +1,107 @@
+//go:build linux
+
+package lab
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// A Process is one node under a supervisor, which starts it again if it ends by itself.
+type Process struct {
+	Host string
+	Argv []string
+	Env  []string
+	Log  string
+	// Crashed is told of every end that Kill did not cause.
+	Crashed func(error)
+
+	mu      sync.Mutex
+	current *life
+}
+
+type life struct {
+	process *os.Process
+	ended   chan struct{}
+}
+
+// Start runs the node on its host, with more arguments if there are any.
+func (p *Process) Start(more ...string) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.current != nil {
+		return fmt.Errorf("%s is running", p.Host)
+	}
+	return p.start(more)
+}
+
+func (p *Process) start(more []string) error {
+	log, err := os.OpenFile(p.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o666)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	// nsenter leaves the mounts shared. `ip netns exec` would copy them, and keep
+	// another store's disk from being unmounted.
+	cmd := exec.Command("nsenter", append(append([]string{"--net=/run/netns/" + p.Host}, p.Argv...), more...)...)
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), p.Env...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // out of the terminal's reach
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	l := &life{cmd.Process, make(chan struct{})}
+	p.current = l
+	go func() {
+		err := cmd.Wait()
+		close(l.ended)
+		if !p.whileCurrent(l, func() { p.Crashed(fmt.Errorf("%s ended by itself (%v): see %s", p.Host, err, p.Log)) }) {
+			return
+		}
+		time.Sleep(time.Second)
+		p.whileCurrent(l, func() {
+			if err := p.start(more); err != nil {
+				p.Crashed(err)
+			}
+		})
+	}()
+	return nil
+}
+
+func (p *Process) whileCurrent(l *life, f func()) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.current != l {
+		return false
+	}
+	f()
+	return true
+}
+
+// Kill is kill -9. It returns once the process is gone.
+func (p *Process) Kill() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l := p.current; l != nil {
+		p.current = nil
+		l.process.Kill() // it may have ended already
+		<-l.ended
+	}
+}
+
+// Pause freezes the process until Resume.
+func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
+
+// Resume undoes Pause.
+func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
+
+func (p *Process) signal(s syscall.Signal) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.current != nil {
+		p.current.process.Signal(s) // it may have ended already
+	}
+}

@@ -1,0 +1,82 @@
+//go:build linux
+
+// Checker tests the promises of docs/promises.md against real clusters.
+//
+// It shares no code with the system but the receipt's verifier. It runs the
+// sliceproof command and the nodes of cluster.json, speaks to them as clients do,
+// records all that is sent and got, and judges the record.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/sliceproof/sliceproof/test/checker/history"
+	"github.com/sliceproof/sliceproof/test/checker/judge"
+)
+
+var commands struct {
+	Run   runCmd   `cmd:"" help:"Start a cluster on this machine, break it under load, and judge what its clients saw."`
+	Watch watchCmd `cmd:"" help:"Load a running cluster while something else breaks it, and judge what its clients saw."`
+	Judge judgeCmd `cmd:"" help:"Judge a saved history."`
+	Plant plantCmd `cmd:"" help:"Build the system with each of some known bugs, and demand that a run catches it."`
+}
+
+func main() {
+	log.SetFlags(log.Ltime)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	command := kong.Parse(&commands, kong.Name("checker"), kong.BindTo(ctx, (*context.Context)(nil)))
+	command.FatalIfErrorf(command.Run())
+}
+
+type judgeCmd struct {
+	File string `arg:"" type:"existingfile" help:"A history.jsonl.gz."`
+}
+
+func (c *judgeCmd) Run() error {
+	h, err := history.Read(c.File)
+	if err != nil {
+		return err
+	}
+	return pronounce(judge.Judge(h))
+}
+
+const verdictFile = "verdict.json"
+
+// conclude saves and judges a run, even one that ended early with an error.
+func conclude(r *history.Recorder, dir string, early error) (err error) {
+	r.Edit(func(h *history.History) {
+		verdict := judge.Judge(h)
+		text, _ := json.MarshalIndent(verdict, "", "  ") // it is plain data
+		err = errors.Join(early, h.Write(filepath.Join(dir, "history.jsonl.gz")), os.WriteFile(filepath.Join(dir, verdictFile), text, 0o666), pronounce(verdict))
+	})
+	return err
+}
+
+func pronounce(v judge.Verdict) error {
+	fmt.Print(v.Figures)
+	const shown = 3
+	counts := map[history.Promise]int{}
+	for _, violation := range v.Violations {
+		if counts[violation.Promise]++; counts[violation.Promise] <= shown {
+			fmt.Println(violation)
+		}
+	}
+	switch {
+	case len(counts) > 0:
+		return fmt.Errorf("broken promises: %v", counts)
+	case v.Figures.Receipts == 0:
+		return errors.New("the run shows nothing: it saw no receipt")
+	}
+	fmt.Println("No promise was broken.")
+	return nil
+}

@@ -1,0 +1,168 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/test/checker/clients"
+	"github.com/sliceproof/sliceproof/test/checker/faults"
+	"github.com/sliceproof/sliceproof/test/checker/history"
+	"github.com/sliceproof/sliceproof/test/checker/lab"
+)
+
+// workload is the flags that run and watch share.
+type workload struct {
+	Binary string `default:"bin/sliceproof" type:"existingfile" help:"The program to check."`
+	clients.Model
+	clients.Traffic
+	Duration time.Duration `default:"10s" help:"The least time for which the load lasts."`
+	Patience time.Duration `default:"4m" help:"How long the cluster may take over what it owes, such as a recovery."`
+	OnTime   bool          `help:"Demand that 99% of the accepted requests meet the deadline, and that none fails."`
+}
+
+func (w workload) operator(dir string) *clients.Operator {
+	o := &clients.Operator{Recorder: history.NewRecorder(), Binary: w.Binary, Dir: dir, Patience: w.Patience}
+	o.Edit(func(h *history.History) { h.OnTime = w.OnTime })
+	return o
+}
+
+// offer keeps the load up while meanwhile runs, and then lets the clients finish.
+func (w workload) offer(ctx context.Context, users *clients.Clients, meanwhile func() error) error {
+	log.Printf("offering %v requests a second", w.Rate)
+	load, stop := context.WithCancel(ctx)
+	var offering sync.WaitGroup
+	offering.Go(func() { users.Offer(load, w.Traffic) })
+	end := time.Now().Add(w.Duration)
+	err := meanwhile()
+	if err == nil {
+		clients.Sleep(ctx, time.Until(end))
+	}
+	stop()
+	if offering.Wait(); err == nil {
+		log.Print("waiting for the last outcomes")
+		users.Drain(ctx)
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+type runCmd struct {
+	Dir string `required:"" type:"path" help:"A new folder for the cluster, its logs and the history."`
+	workload
+	faults.Size
+	Faults []string `default:"all" help:"The faults of a round."`
+	Rounds int      `default:"1" help:"How often each fault is played."`
+}
+
+func (c *runCmd) Run(ctx context.Context) error {
+	schedule, err := faults.NewSchedule(c.Faults, c.Rounds, c.Seed)
+	if err != nil {
+		return err
+	}
+	if c.Gateways < 2 || c.Provers < 3 || c.Tenants < 1 || c.Versions < 1 || !(c.Rate > 0) {
+		return errors.New("it takes two gateways, three provers, a tenant, a version and a rate")
+	}
+	if err := lab.Enter(); err != nil {
+		return err
+	}
+	if err := errors.Join(os.MkdirAll(filepath.Dir(c.Dir), 0o777), os.Mkdir(c.Dir, 0o777)); err != nil {
+		return err
+	}
+	o := c.operator(c.Dir)
+	cluster, err := faults.NewCluster(ctx, o, c.Size)
+	if err != nil {
+		return err
+	}
+	if !cluster.RealPowerLoss() {
+		log.Print("NOT CHECKED: whether writes are synced. Without root, loop devices and mkfs.ext4, a power loss is only a kill.")
+	}
+	life, end := context.WithCancel(ctx)
+	err = c.check(life, o, cluster, schedule)
+	end()
+	cluster.Stop()
+	return conclude(o.Recorder, c.Dir, err)
+}
+
+func (c *runCmd) check(ctx context.Context, o *clients.Operator, cluster *faults.Cluster, schedule *faults.Schedule) error {
+	users, err := clients.New(ctx, o, c.Model)
+	if err != nil {
+		return err
+	}
+	log.Print("proving the claims with no cluster, then starting one and publishing")
+	for _, step := range []func(context.Context) error{users.Prepare, cluster.Start, users.Launch} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.offer(ctx, users, func() error {
+		return cluster.Play(ctx, schedule, users, func(f history.Fault) {
+			log.Printf("%-21s %6.1f s to %6.1f s, over at %6.1f s  %+v", f.Name, f.From.Seconds(), f.To.Seconds(), o.Now().Seconds(), users.Progress())
+		})
+	}); err != nil {
+		return err
+	}
+
+	log.Print("checking the archives, then reading everything again without a minority of the stores")
+	if _, err := o.Await(ctx, history.Recovery, "the cluster ends redundant", func(s clients.Status) bool { return s.Redundant }); err != nil {
+		return err
+	}
+	if err := o.Demand(ctx, history.Recovery, "fsck finds no damage", func(ctx context.Context) error { return o.Run(ctx, nil, "fsck", "--dir", c.Dir) }); err != nil {
+		return err
+	}
+	if err := cluster.Strip(c.Seed); err != nil {
+		return err
+	}
+	users.Sweep(ctx)
+	return ctx.Err()
+}
+
+type watchCmd struct {
+	Dir string `required:"" type:"existingdir" help:"The folder that holds cluster.json."`
+	Out string `required:"" type:"path" help:"A folder for the history."`
+	workload
+	Start time.Time `help:"When to begin the load, in RFC 3339, if whatever breaks the cluster needs to know."`
+}
+
+func (c *watchCmd) Run(ctx context.Context) error {
+	if err := os.MkdirAll(c.Out, 0o777); err != nil {
+		return err
+	}
+	o := c.operator(c.Dir)
+	life, end := context.WithCancel(ctx)
+	err := c.check(life, o)
+	end()
+	return conclude(o.Recorder, c.Out, err)
+}
+
+func (c *watchCmd) check(ctx context.Context, o *clients.Operator) error {
+	users, err := clients.New(ctx, o, c.Model)
+	if err != nil {
+		return err
+	}
+	if err := users.Prepare(ctx); err != nil {
+		return err
+	}
+	if err := users.Launch(ctx); err != nil {
+		return err
+	}
+	if !c.Start.IsZero() && time.Since(c.Start) > 0 {
+		return fmt.Errorf("it was not ready until %v after --start", time.Since(c.Start))
+	}
+	clients.Sleep(ctx, time.Until(c.Start))
+	if err := c.offer(ctx, users, func() error { return nil }); err != nil {
+		return err
+	}
+	if _, err := o.Await(ctx, history.Recovery, "the cluster ends redundant", func(s clients.Status) bool { return s.Redundant }); err != nil {
+		return err
+	}
+	log.Print("reading everything again")
+	users.Sweep(ctx)
+	return ctx.Err()
+}
