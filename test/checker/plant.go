@@ -2,4 +2,79 @@
 
 package main
 
-type plantCmd struct{}
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sliceproof/sliceproof/test/checker/judge"
+	"github.com/sliceproof/sliceproof/test/checker/planted"
+)
+
+type plantCmd struct {
+	Bugs     []string `arg:"" optional:"" help:"Their names. By default, all."`
+	Dir      string   `required:"" type:"path" help:"A new folder for the builds and the runs."`
+	Source   string   `default:"." type:"existingdir" help:"The project's source tree."`
+	Parallel int      `default:"1" help:"How many runs at a time. Each can use 8 cores."`
+}
+
+func (c *plantCmd) Run(ctx context.Context) error {
+	bugs := slices.DeleteFunc(slices.Clone(planted.Bugs), func(b planted.Bug) bool { return c.Bugs != nil && !slices.Contains(c.Bugs, b.Name) })
+	if len(bugs) < len(c.Bugs) {
+		return errors.New("test/checker/planted/bugs.go has the bugs' names")
+	}
+	var group errgroup.Group
+	group.SetLimit(max(c.Parallel, 1))
+	for _, bug := range bugs {
+		group.Go(func() error {
+			caught, err := c.try(ctx, bug)
+			if err != nil {
+				fmt.Printf("MISSED %s: %v\n", bug.Name, err)
+				return errors.New("a planted bug was not caught")
+			}
+			fmt.Printf("caught %s: %s\n    promise %s, %d times, as in %s\n", bug.Name, bug.Story, bug.Breaks, len(caught), caught[0].What)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// try returns the violations of the very promise that the bug breaks.
+func (c *plantCmd) try(ctx context.Context, bug planted.Bug) ([]judge.Violation, error) {
+	dir := filepath.Join(c.Dir, bug.Name)
+	if err := errors.Join(os.MkdirAll(c.Dir, 0o777), os.Mkdir(dir, 0o777)); err != nil {
+		return nil, err
+	}
+	binary, err := bug.Build(ctx, c.Source, dir)
+	if err != nil {
+		return nil, err
+	}
+	output, err := os.Create(filepath.Join(dir, "output.txt"))
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	args := []string{"run", "--binary", binary, "--dir", filepath.Join(dir, "run"), "--deadline=40s", "--wave=4s", "--patience=60s"}
+	run := exec.CommandContext(ctx, "/proc/self/exe", append(args, strings.Fields(bug.Run)...)...)
+	run.Stdout, run.Stderr = output, output
+	run.Run() // it should fail, and the verdict says how
+
+	var verdict judge.Verdict
+	text, err := os.ReadFile(filepath.Join(dir, "run", verdictFile))
+	if err == nil {
+		err = json.Unmarshal(text, &verdict)
+	}
+	caught := slices.DeleteFunc(verdict.Violations, func(v judge.Violation) bool { return v.Promise != bug.Breaks })
+	if err == nil && len(caught) == 0 {
+		err = fmt.Errorf("promise %s seemed to hold: see %s", bug.Breaks, output.Name())
+	}
+	return caught, err
+}

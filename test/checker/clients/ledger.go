@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -34,9 +35,10 @@ func (l *ledger) note(call *history.Call) {
 		if l.entries == nil {
 			l.entries = map[history.Key]*entry{}
 		}
-		e = &entry{sent: call.Sent}
+		e = &entry{}
 		l.entries[call.Key] = e
 	}
+	e.sent = cmp.Or(e.sent, call.Sent)
 	e.maybe = e.maybe || call.Status != http.StatusTooManyRequests && call.Status != http.StatusNotFound
 	if !e.accepted && (call.Status == http.StatusAccepted || call.Status == http.StatusOK) {
 		e.accepted = true
@@ -82,7 +84,7 @@ func (l *ledger) toSweep(refused int) (keys []history.Key) {
 		}
 	}
 	// Neighbours in time share a batch, which a gateway then reads once.
-	slices.SortFunc(keys, func(a, b history.Key) int { return slices.Compare([]byte(a.ID), []byte(b.ID)) })
+	slices.SortFunc(keys, func(a, b history.Key) int { return cmp.Compare(a.ID, b.ID) })
 	return keys
 }
 

@@ -51,7 +51,6 @@ var catalog = []fault{
 	{"choke-disks", storeLane, false, chokeDisks},
 	{"replace-store", storeLane, true, replaceStore},
 	{"blackout", storeLane, true, blackout},
-	{"kill-each-in-turn", storeLane, true, killEachInTurn},
 
 	{"kill-gateways", workerLane, false, killGateways},
 	{"kill-scheduler", workerLane, false, killScheduler},
@@ -64,6 +63,9 @@ var catalog = []fault{
 	{"lose-all-provers", workerLane, true, loseAllProvers},
 	{"roll-out-among-liars", workerLane, false, rollOutAmongLiars},
 }
+
+// gapDrill is for a measurement, and too long to be part of every round.
+var gapDrill = fault{"kill-each-in-turn", storeLane, true, killEachInTurn}
 
 // A Schedule is the faults of each lane, in order.
 type Schedule struct {
@@ -80,6 +82,8 @@ func NewSchedule(names []string, rounds int, seed uint64) (*Schedule, error) {
 		switch {
 		case i >= 0:
 			deck = append(deck, catalog[i])
+		case name == gapDrill.name:
+			deck = append(deck, gapDrill)
 		case name == "all":
 			deck = append(deck, catalog...)
 		case name != "none":
@@ -100,7 +104,7 @@ func Names() (names []string) {
 	for _, f := range catalog {
 		names = append(names, f.name)
 	}
-	return names
+	return append(names, gapDrill.name)
 }
 
 // Play plays a schedule to its end, and tells of each fault when the cluster is over it.

@@ -1,0 +1,60 @@
+package planted
+
+import "github.com/sliceproof/sliceproof/test/checker/history"
+
+// Bugs has at least one bug for each promise.
+var Bugs = []Bug{{
+	Name: "neighbours-score", Breaks: history.Verified, Run: "--faults=none",
+	Story: "A gateway releases the score of the batch's first row, beside the right receipt.",
+	Edits: []Edit{{"internal/gateway/results.go", "b.Entries[status.Row].Output", "b.Entries[0].Output"}},
+}, {
+	Name: "trusted-root", Breaks: history.Verified, Run: "--faults=roll-out-among-liars --rounds=12 --provers=3",
+	Story: "Nobody verifies the root proof, so a cheating prover's is released.",
+	Edits: []Edit{
+		{"internal/scheduler/results.go", "Node: a.Index}, result.Data)", "Node: a.Index}, result.Data)\n" +
+			"if a.Index == len(b.version.manifest.Tree())-1 { err = nil }"},
+		{"internal/scheduler/finish.go", "return card.VerifyRoot(", "return func(error) error { return nil }(card.VerifyRoot("},
+		{"internal/scheduler/finish.go", "Root(), b.Proof)", "Root(), b.Proof))"},
+		{"internal/gateway/results.go", "err = g.verifyRoot(", "_ = g.verifyRoot("},
+	},
+}, {
+	Name: "last-writer-wins", Breaks: history.OneOutcome, Run: "--faults=none",
+	Story: "Accepting a request doesn't look for an open one with its ID.",
+	Edits: []Edit{{"internal/store/node/accept.go", "etcd.OpTxn([]etcd.Cmp{absent(key)}, []etcd.Op{put}", "etcd.OpTxn(nil, []etcd.Op{put}"}},
+}, {
+	Name: "log-not-synced", Breaks: history.OneOutcome, Run: "--faults=blackout --rounds=3",
+	Story: "etcd acknowledges a request before it is on disk.",
+	Edits: []Edit{{"internal/store/replica/server.go", "config.ServerConfig{", "config.ServerConfig{\nUnsafeNoFsync: true,"}},
+}, {
+	Name: "stock-etcd", Breaks: history.OneOutcome, Run: "--faults=hide-keeper,start-keeper-last --rounds=3",
+	Story: "A store votes at once with whatever log it finds, as stock etcd does.",
+	Edits: []Edit{{"internal/store/node/node.go", "\tn.supervise(ctx)\n",
+		"if n.hasLog.Load() && head.Number > 0 { n.power.Lock(); n.turnOn(store.Head{}); n.power.Unlock() }\nn.supervise(ctx)\n"}},
+}, {
+	Name: "archive-not-synced", Breaks: history.Retrievable, Run: "--faults=blackout --rounds=3",
+	Story: "A segment counts as copied before it is on disk.",
+	Edits: []Edit{{"internal/cluster/file.go", "errors.Join(err, f.Sync(), f.Close())", "errors.Join(err, f.Close())"}},
+}, {
+	Name: "redundant-too-soon", Breaks: history.Retrievable, Run: "--faults=wipe-in-turn --stores=3 --rounds=2",
+	Story: "An emptied store copies slowly, and says that it has caught up before it has.",
+	Edits: []Edit{
+		{"internal/store/node/keeper.go", "\tclose(k.replayed)\n", "\tclose(k.replayed)\n" +
+			"if head, _ := a.Head(); head.Number == 0 && !k.n.hasLog.Load() { sleep(ctx, 20*time.Second) }\n"},
+		{"internal/store/node/keeper.go", "inventory archive.Inventory) error {\n\tk.want(inventory)\n", "inventory archive.Inventory) error {\n\tk.want(inventory)\nreturn nil\n"},
+	},
+}, {
+	Name: "cached-version", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s",
+	Story: "The stores take a gateway's word for the active version.",
+	Edits: []Edit{
+		{"internal/store/node/accept.go", `etcd.Compare(etcd.ModRevision(active), "=", s.Since),`, `etcd.Compare(etcd.ModRevision(active), ">", 0),`},
+		{"internal/store/node/accept.go", `etcd.Compare(etcd.Value(active), "=", encode(h.Model)),`, ""},
+	},
+}, {
+	Name: "never-busy", Breaks: history.Busy, Run: "--faults=none --on-time --rate=300 --duration=30s --deadline=15s --width=512 --layers=8 --provers=3 --prover-cores=1 --wave=0",
+	Story: "A gateway spends room that it doesn't have.",
+	Edits: []Edit{{"internal/scheduler/credit/credit.go", "if free < 0.5 {", "if false {"}},
+}, {
+	Name: "no-repair", Breaks: history.Recovery, Run: "--faults=damage-archives --rounds=6",
+	Story: "A store notices damage, and doesn't repair it.",
+	Edits: []Edit{{"internal/store/node/keeper.go", "items := k.n.archive.Damage()", "var items []archive.Item"}},
+}}

@@ -1,0 +1,73 @@
+// Package planted is bugs that the checker must catch. Each is a few edits of the
+// system's source, which `go build -overlay` applies without touching a file. The
+// system has no switch for any of them.
+package planted
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/test/checker/history"
+)
+
+// A Bug breaks one promise.
+type Bug struct {
+	Name, Story string
+	Breaks      history.Promise
+	Run         string // the flags of the run that should catch it
+	Edits       []Edit
+}
+
+// An Edit replaces text that occurs once in a file.
+type Edit struct{ File, Old, New string }
+
+// Apply returns the changed files of the source tree at root, by their paths.
+func (b Bug) Apply(root string) (map[string]string, error) {
+	files := map[string]string{}
+	for _, e := range b.Edits {
+		path := filepath.Join(root, e.File)
+		if _, edited := files[path]; !edited {
+			text, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			files[path] = string(text)
+		}
+		if n := strings.Count(files[path], e.Old); n != 1 {
+			return nil, fmt.Errorf("the bug %s must follow the code: %s has %q %d times", b.Name, e.File, e.Old, n)
+		}
+		files[path] = strings.Replace(files[path], e.Old, e.New, 1)
+	}
+	return files, nil
+}
+
+// Build writes dir/sliceproof, from the source tree at root with the bug in it.
+func (b Bug) Build(ctx context.Context, root, dir string) (binary string, err error) {
+	files, err := b.Apply(root)
+	if err != nil {
+		return "", err
+	}
+	replace := map[string]string{}
+	for path, text := range files {
+		replace[path] = filepath.Join(dir, fmt.Sprintf("%d-%s.txt", len(replace), filepath.Base(path)))
+		if err := os.WriteFile(replace[path], []byte(text), 0o666); err != nil {
+			return "", err
+		}
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": replace}) // it is plain data
+	overlayFile, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "sliceproof")
+	if err := os.WriteFile(overlayFile, overlay, 0o666); err != nil {
+		return "", err
+	}
+	build := exec.CommandContext(ctx, "go", "build", "-trimpath", "-overlay", overlayFile, "-o", binary, "./cmd/sliceproof")
+	build.Dir = root
+	if out, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building with the bug %s: %w\n%s", b.Name, err, out)
+	}
+	return binary, nil
+}
