@@ -4,6 +4,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -60,6 +61,12 @@ func (s *scene) start(names ...string) {
 	s.each("start", names, func(n *node) error { return n.Start() })
 }
 
+// tamper changes a stopped store's disk for good. Unsynced, the change would turn
+// into damage at some later power loss, on more stores than the schedule allows.
+func (s *scene) tamper(what string, n *node, f func() error) {
+	s.do(what, func() error { return errors.Join(f(), n.disk.Sync()) })
+}
+
 func (s *scene) kill(names ...string) {
 	s.each("kill", names, func(n *node) error { n.Kill(); return nil })
 }
@@ -113,7 +120,9 @@ func (s *scene) backUp(names ...string) {
 }
 
 func (s *scene) wipe(names ...string) {
-	s.each("wipe", names, func(n *node) error { return os.RemoveAll(n.data) })
+	for _, name := range names {
+		s.tamper("wipe "+name, s.nodes[name], func() error { return os.RemoveAll(s.nodes[name].data) })
+	}
 }
 
 // rollBack gives stopped stores any of their earlier disks.
@@ -121,7 +130,7 @@ func (s *scene) rollBack(names ...string) {
 	for _, name := range names {
 		n := s.nodes[name]
 		old := n.copies[len(n.copies)-1-s.rng.IntN(4)%len(n.copies)]
-		s.do("restore "+filepath.Base(old), func() error { return lab.Copy(old, n.data) })
+		s.tamper("restore "+filepath.Base(old), n, func() error { return lab.Copy(old, n.data) })
 	}
 }
 
@@ -147,7 +156,7 @@ func (s *scene) damage(name string) {
 	}
 	for _, i := range rng.Perm(len(files))[:min(len(files), 1+rng.IntN(6))] {
 		how := []string{"flip a bit of", "truncate", "delete"}[rng.IntN(3)]
-		s.do(how+" "+files[i], func() error {
+		s.tamper(how+" "+files[i], s.nodes[name], func() error {
 			data, err := os.ReadFile(files[i])
 			if err != nil || how == "delete" || len(data) == 0 {
 				return os.Remove(files[i])
