@@ -35,6 +35,7 @@ type fault struct {
 var catalog = []fault{
 	{"kill-stores", storeLane, false, killStores},
 	{"pause-stores", storeLane, false, pauseStores},
+	{"wake-stores-late", storeLane, false, wakeStoresLate},
 	{"partition-stores", storeLane, false, partitionStores},
 	{"bridge-stores", storeLane, false, bridgeStores},
 	{"split-brain", storeLane, false, splitBrain},
@@ -57,6 +58,7 @@ var catalog = []fault{
 	{"pause-gateway", workerLane, false, pauseGateway},
 	{"wake-old-scheduler", workerLane, false, wakeOldScheduler},
 	{"cut-off-scheduler", workerLane, false, cutOffScheduler},
+	{"strand-gateway", workerLane, false, strandGateway},
 	{"kill-provers", workerLane, false, killProvers},
 	{"pause-provers", workerLane, false, pauseProvers},
 	{"partition-provers", workerLane, false, partitionProvers},

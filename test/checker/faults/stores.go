@@ -25,6 +25,17 @@ func pauseStores(s *scene) {
 	s.resume(paused...)
 }
 
+// wakeStoresLate has stores wake with old calls in hand, long after those were
+// answered 503 and made again.
+func wakeStoresLate(s *scene) {
+	order := s.shuffled(s.stores)
+	s.pause(order...)
+	s.linger(6, 12)
+	s.resume(order[s.minority():]...)
+	s.linger(6, 12)
+	s.resume(order[:s.minority()]...)
+}
+
 // partitionStores leaves the gateways in reach of both sides, so that a deposed
 // leader is still asked.
 func partitionStores(s *scene) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/test/checker/clients"
 	"github.com/sliceproof/sliceproof/test/checker/history"
+	"github.com/sliceproof/sliceproof/test/checker/lab"
 )
 
 func killGateways(s *scene) {
@@ -52,6 +53,14 @@ func wakeOldScheduler(s *scene) {
 func cutOffScheduler(s *scene) {
 	heal := s.anyCut([]string{s.scheduler()}, s.stores)
 	s.linger(5, 15)
+	heal()
+}
+
+// strandGateway leaves a gateway's calls to the stores waiting in its socket buffers,
+// for so long that its clients have gone on, through another, to other things.
+func strandGateway(s *scene) {
+	heal := s.partition(s.gateways[:1], s.stores, lab.OneWay) // commands try the first one first
+	s.linger(12, 25)
 	heal()
 }
 
