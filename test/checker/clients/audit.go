@@ -70,6 +70,7 @@ func (c *Clients) Drain(ctx context.Context) {
 // It gives up when nothing has been read for as long as its patience lasts.
 func (c *Clients) Sweep(ctx context.Context) {
 	c.Edit(func(h *history.History) { h.Sweep = c.Now() })
+	c.proofs.Clear()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stuck := time.AfterFunc(c.Patience, cancel)

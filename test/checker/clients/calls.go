@@ -14,7 +14,9 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sliceproof/sliceproof/receipt"
@@ -37,6 +39,8 @@ type Clients struct {
 	setup    history.Setup // not changed after Prepare
 	http     *http.Client
 	verifier receipt.Verifier
+	proofs   sync.Map     // of *sharedProof, by name
+	likely   atomic.Int64 // the version of the last receipt
 	ledger   ledger
 	stories  sync.WaitGroup
 	life     context.Context // of the stories
@@ -101,7 +105,10 @@ func (c *Clients) call(ctx context.Context, call history.Call, wait bool) histor
 	case history.Infer:
 		method, path, limit = http.MethodPost, "/v2/models/"+call.Sent.Model+"/infer", limit+pollTime
 	case history.Receipt:
-		path += "/receipt"
+		// Whole receipts are too large to fetch them all at high rates.
+		if path += "/receipt"; rand.IntN(16) > 0 {
+			path += omitProof
+		}
 	}
 	if method != http.MethodGet {
 		data, _ = json.Marshal(c.setup.Request(call.ID, call.Sent)) // it was parsed from JSON
@@ -114,6 +121,9 @@ func (c *Clients) call(ctx context.Context, call history.Call, wait bool) histor
 	var header http.Header
 	call.Gateway, call.From = rand.IntN(len(c.layout.Gateways)), c.Now()
 	call.Status, header = c.send(ctx, limit, method, c.layout.Gateways[call.Gateway]+path, c.layout.Tenants[call.Tenant], data, &body)
+	if call.Status == http.StatusOK && strings.HasSuffix(path, omitProof) && !c.appendProof(ctx, call, header, &body) {
+		call.Status = history.NoAnswer
+	}
 	call.To, call.RetryAfter = c.Now(), header.Get("Retry-After")
 	if call.Status == http.StatusOK {
 		call.Body = sha256.Sum256(body.Bytes())
@@ -131,19 +141,6 @@ func (c *Clients) call(ctx context.Context, call history.Call, wait bool) histor
 	c.ledger.note(&call)
 	c.Edit(func(h *history.History) { h.Calls = append(h.Calls, call) })
 	return call
-}
-
-// verify says what a receipt proves under any of the versions. Whether that is
-// what it should prove is for the judge.
-func (c *Clients) verify(file []byte) (_ *receipt.Result, rejected string) {
-	for _, v := range c.setup.Versions {
-		result, err := c.verifier.Verify(file, receipt.Expect{Model: v.Commitment})
-		if err == nil {
-			return result, ""
-		}
-		rejected += fmt.Sprintf("under %.6v, %v; ", v.Commitment, err)
-	}
-	return nil, rejected
 }
 
 func (c *Clients) put(ctx context.Context, key history.Key, sent history.Submission) history.Call {

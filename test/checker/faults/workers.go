@@ -59,7 +59,7 @@ func cutOffScheduler(s *scene) {
 // strandGateway leaves a gateway's calls to the stores waiting in its socket buffers,
 // for so long that its clients have gone on, through another, to other things.
 func strandGateway(s *scene) {
-	heal := s.partition(s.gateways[:1], s.stores, lab.OneWay) // commands try the first one first
+	heal := s.partition(s.shuffled(s.gateways)[:1], s.stores, lab.OneWay)
 	s.linger(12, 25)
 	heal()
 }
