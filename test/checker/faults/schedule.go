@@ -139,6 +139,7 @@ func (s *scene) play(f fault) history.Fault {
 	span := history.Span{From: s.clients.Now()}
 	f.play(s)
 	span.To = s.clients.Now()
+	s.audit("after a fault")
 	if f.lane == storeLane {
 		s.awaitRedundancy()
 	}

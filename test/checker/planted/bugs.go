@@ -29,7 +29,7 @@ var Bugs = []Bug{{
 	Name: "stock-etcd", Breaks: history.OneOutcome, Run: "--faults=hide-keeper,start-keeper-last --rounds=3",
 	Story: "A store votes at once with whatever log it finds, as stock etcd does.",
 	Edits: []Edit{{"internal/store/node/node.go", "\tn.supervise(ctx)\n",
-		"if n.hasLog.Load() && head.Number > 0 { n.power.Lock(); n.turnOn(store.Head{}); n.power.Unlock() }\nn.supervise(ctx)\n"}},
+		"if n.hasLog.Load() { n.power.Lock(); n.turnOn(store.Head{}); n.power.Unlock() }\nn.supervise(ctx)\n"}},
 }, {
 	Name: "archive-not-synced", Breaks: history.Retrievable, Run: "--faults=blackout --rounds=3",
 	Story: "A segment counts as copied before it is on disk.",
