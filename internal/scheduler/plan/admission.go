@@ -58,9 +58,11 @@ func (m *Machine) room(v *version) credit.Room {
 // batch fills, and then for that batch's span.
 func (m *Machine) steadyClass(v *version) *forecast {
 	best := &v.forecasts[0]
+	// If none can, one that takes little longer than the smallest is still better.
+	limit := max(m.aim(v), 1.15*(best.work+best.span))
 	for i := range v.forecasts {
 		f := &v.forecasts[i]
-		if f.work+f.span <= m.aim() && float64(f.Rows)/f.work > (1+thrift)*float64(best.Rows)/best.work {
+		if f.work+f.span <= limit && f.span < m.mark(admitMark) && float64(f.Rows)/f.work > (1+thrift)*float64(best.Rows)/best.work {
 			best = f
 		}
 	}

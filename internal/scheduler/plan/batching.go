@@ -33,6 +33,14 @@ func (m *Machine) closeBatches(v *version) {
 	}
 }
 
+// aim is the age by which a request that waits for a larger batch should be done.
+// If even the smallest batch takes most of the deadline, slack gives way: without
+// time to fill a batch there would be next to no capacity.
+func (m *Machine) aim(v *version) float64 {
+	smallest := v.forecasts[0]
+	return max(min(m.mark(aimMark), m.mark(1)-aimSlack), min(2*(smallest.work+smallest.span), m.mark(admitMark)), m.mark(0.5))
+}
+
 // flow is the rate at which requests are joining a queue, or 0 if there is no
 // reason to expect more: they are too few to show a rate, or they have stopped,
 // as a client's do when it has sent all that it had and waits for the results.
@@ -85,7 +93,7 @@ func (m *Machine) bestClass(v *version, flow float64) option {
 	for i := range slices.Backward(options) {
 		o := &options[i]
 		o.forecast = &v.forecasts[i]
-		o.patience = max(m.aim()-age(0)-o.span-others, backlog-lead)
+		o.patience = max(m.aim(v)-age(0)-o.span-others, backlog-lead)
 
 		// Suppose that the whole queue went in batches of this class.
 		work := 0.0

@@ -223,3 +223,29 @@ func TestTaskThatFitsNoProverDoesNotRuleOutLargerBatches(t *testing.T) {
 	s.run(100, 2*time.Minute)
 	s.keptPromises()
 }
+
+func TestDeadlineThatOneBatchNearlyFills(t *testing.T) {
+	s := newSim(t, large, 1, fleet(200, 1))
+	s.limit = 16 * time.Second
+	s.elect()
+	s.run(0, 2*time.Second)
+	s.run(400, 2*time.Minute)
+	s.keptPromises()
+}
+
+// BenchmarkCapacityPerCore is a simulation too.
+func BenchmarkCapacityPerCore(b *testing.B) {
+	// Tasks cost three times as much, so that the bound on open requests is not the limit.
+	for _, provers := range []int{50, 200} {
+		b.Run(fmt.Sprint(provers), func(b *testing.B) {
+			for b.Loop() {
+				s := newSim(b, large, 3, with(faults{stall: 0.005}, fleet(provers, 1)))
+				s.run(30*float64(provers), 2*time.Minute)
+				s.reset()
+				s.run(30*float64(provers), 5*time.Minute)
+				b.Log(s)
+				b.ReportMetric(float64(len(s.latencies))/300/float64(provers), "results/core-s")
+			}
+		})
+	}
+}

@@ -118,9 +118,6 @@ func (m *Machine) Warm() bool { return m.now.Sub(m.started) >= Warmup }
 func (m *Machine) mark(fraction float64) float64 { return fraction * m.deadline.Seconds() }
 func (m *Machine) age(t time.Time) float64       { return m.now.Sub(t).Seconds() }
 
-// aim is the age by which a request that waits for a larger batch should be done.
-func (m *Machine) aim() float64 { return max(m.mark(0.5), min(m.mark(aimMark), m.mark(1)-aimSlack)) }
-
 func remove[T comparable](s []T, x T) []T {
 	return slices.DeleteFunc(s, func(y T) bool { return y == x })
 }

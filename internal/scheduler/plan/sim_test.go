@@ -32,7 +32,8 @@ type sim struct {
 	rand    *rand.Rand
 	now     time.Time
 	shape   Shape
-	bias    float64 // true cost over predicted cost
+	limit   time.Duration // the deadline
+	bias    float64       // true cost over predicted cost
 	provers []*simProver
 	byName  map[string]*simProver
 	m       *Machine // nil during an election
@@ -69,7 +70,7 @@ func (s *sim) timed(start time.Time) { s.thinking += time.Since(start) }
 // newSim starts a cluster and publishes a model of 64 slices.
 func newSim(tb testing.TB, c costs, bias float64, provers []*simProver) *sim {
 	s := &sim{
-		TB: tb, rand: rand.New(rand.NewPCG(1, 2)), now: epoch, bias: bias, provers: provers, byName: map[string]*simProver{},
+		TB: tb, rand: rand.New(rand.NewPCG(1, 2)), now: epoch, limit: deadline, bias: bias, provers: provers, byName: map[string]*simProver{},
 		shape: chain(64, 5, c, 16, 128, 512, 1024, 2048, 4096, 8192, 16384), open: map[Key]Request{}, recorded: map[string]*Batch{},
 	}
 	for _, p := range provers {
@@ -87,7 +88,7 @@ func newSim(tb testing.TB, c costs, bias float64, provers []*simProver) *sim {
 }
 
 func (s *sim) elect() {
-	s.m = New(s.now, deadline)
+	s.m = New(s.now, s.limit)
 	s.m.Describe(s.now, theModel, s.shape, slices.Clone(s.times))
 	s.m.Accept(s.now, slices.SortedFunc(maps.Values(s.open), func(a, b Request) int {
 		return cmp.Or(a.Accepted.Compare(b.Accepted), strings.Compare(a.Key.ID, b.Key.ID))
@@ -269,7 +270,7 @@ func (s *sim) keptPromises() {
 	s.Helper()
 	s.drain()
 	s.Log(s)
-	if sum(s.refused) > 0 || s.failed > 0 || s.quantile(0.99) >= deadline.Seconds() {
+	if sum(s.refused) > 0 || s.failed > 0 || s.quantile(0.99) >= s.limit.Seconds() {
 		s.Error("work was refused, failed or late")
 	}
 }
