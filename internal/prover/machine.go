@@ -22,8 +22,9 @@ func describeMachine() plan.Offer {
 	host, _ := os.Hostname()
 	return plan.Offer{
 		// A task uses every core, but not all of the time: it also waits for its input,
-		// and has parts that only a few cores can share.
-		Slots: min(max(cores/4, 2), 8),
+		// and has parts that only a few cores can share. On one core a second task
+		// would only make both take twice as long.
+		Slots: min(max(cores/4, 2), cores, 8),
 		// The rest is for weights, keys, boundaries and the collector.
 		Memory:     min(memory/2, int64(max(cores, 4))*5<<28),
 		HostMemory: memory / 2,

@@ -78,6 +78,15 @@ func (m *Machine) forecastClass(v *version, c *Class) forecast {
 		f.work += level.work
 		f.span += max(level.longest, level.work+level.longest/2) + relayTime + m.hop
 	}
+	// A batch has so many slices and joins that one of them may well straggle. A
+	// short wait for its copy comes out of the slack, and a long one is planned for.
+	longest := 0.0
+	for i, node := range l.Nodes {
+		if node.Kind == Slice || node.Kind == Join {
+			longest = max(longest, c.Nodes[i].CoreSeconds*f.paces[node.Kind].wall)
+		}
+	}
+	f.span += min(max(0, lateFactor*longest-m.mark(1-reserveMark)), m.mark(0.1))
 	f.work = max(f.work, f.span/maxBatches)
 	return f
 }

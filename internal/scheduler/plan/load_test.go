@@ -235,14 +235,14 @@ func TestDeadlineThatOneBatchNearlyFills(t *testing.T) {
 
 // BenchmarkCapacityPerCore is a simulation too.
 func BenchmarkCapacityPerCore(b *testing.B) {
-	// Tasks cost three times as much, so that the bound on open requests is not the limit.
+	// Tasks cost twice what is predicted, which is about what the 60M model does.
 	for _, provers := range []int{50, 200} {
 		b.Run(fmt.Sprint(provers), func(b *testing.B) {
 			for b.Loop() {
-				s := newSim(b, large, 3, with(faults{stall: 0.005}, fleet(provers, 1)))
-				s.run(30*float64(provers), 2*time.Minute)
+				s := newSim(b, large, 2, with(faults{stall: 0.005}, fleet(provers, 1)))
+				s.run(40*float64(provers), 2*time.Minute)
 				s.reset()
-				s.run(30*float64(provers), 5*time.Minute)
+				s.run(40*float64(provers), 5*time.Minute)
 				b.Log(s)
 				b.ReportMetric(float64(len(s.latencies))/300/float64(provers), "results/core-s")
 			}

@@ -138,7 +138,7 @@ func (a *Attempt) part() Part { return Part{a.Batch.ID, a.Kind == Run, a.Index} 
 
 func (p *simProver) offer(loads []Digest) Offer {
 	return Offer{
-		Slots: min(max(int(p.cores)/4, 2), 8), Memory: int64(p.cores) * 3 << 29, Loaded: loads,
+		Slots: min(max(int(p.cores)/4, 2), int(p.cores), 8), Memory: int64(p.cores) * 3 << 29, Loaded: loads,
 		Host: p.host.name, HostMemory: int64(p.host.cores) * 2 << 30, Share: p.cores / p.host.cores,
 	}
 }
