@@ -30,7 +30,7 @@ Past nine, the saving is 2% and a join takes twice as long. Nine also puts 64 sl
 
 The root's shape is part of the format, so its child must be cheap enough to verify. We first made the root small (12,288 hashes) and lowered the child's rate until it fitted.
 When the soundness bound was corrected, the middle rates needed more grinding than the search allows, and the child fell silently to rate 1/16: sound, but 740M encoded elements in place of 92M. It showed only as
-hashing that the counts didn't explain. Now the root has 16,384 hashes, for 4 KB more in a receipt, and its child keeps rate 1/2 (99fb759).
+hashing that the counts didn't explain. Now the root has 16,384 hashes, for 8 KB more in a receipt, and its child keeps rate 1/2 (99fb759).
 
 Receipts at 10,240 hashes and the uncorrected bound, by the root's rate and height:
 
