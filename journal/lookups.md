@@ -39,4 +39,7 @@ That also halved the trees' memory, to 16 bytes a lookup.
 nearly all of the rest, and tried reading each block ahead in one burst. It gained 5 to 8% of the sums (54.7 to 51.8 ns a lookup, and 59.3 to 54.4), 2% of a batch, and was
 not kept. The remainder is arithmetic: about twelve extension products a lookup at 1.5 ns, and the shuffles around them.
 
-**Next.** Gates that add four fractions at the bottom would drop one layer's sum-check and two of the six passes over the leaves: an estimated 9% of a batch.
+One evaluation in four turned out to be known already: a layer's first round needs h(0), which is what the layer above has just sent. The proofs are the same bytes without it.
+
+**Not built.** Gates that add four fractions at the bottom looked like 9% while we believed in the memory. Counted in products they are 5.75 a lookup against 5.25, so they would save only passes.
+Scaling the tables by eq once, to make the inner loop a bare multiply-add, counts as 7% of the sums.

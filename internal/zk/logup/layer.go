@@ -16,6 +16,9 @@ type layerSum struct {
 	trees             []*tree
 	z                 []field.Ext
 	lambda, lambdaInv field.Ext
+	// left is the first round's h(0), for nothing: the even gates of this layer are the
+	// left halves of the one above, whose values at the rest of z were just sent.
+	left field.Ext
 }
 
 // folding fixes the first variable of a tree's tables.
@@ -53,9 +56,9 @@ func (l *layerSum) round(i int, previous field.Ext, atOne func(field.Ext) field.
 			}
 			var c0, c2 field.Ext
 			if tr.firstTable(len(l.z)) == q0 {
-				c0, c2 = l.leafBlock(g, w.Within, s)
+				c0, c2 = l.leafBlock(g, w.Within, i > 0, s)
 			} else {
-				c0, c2 = l.innerBlock(g, w.Within, s)
+				c0, c2 = l.innerBlock(g, w.Within, i > 0, s)
 			}
 			e := w.Blocks[b]
 			sum = part{sum.c0.Add(c0.Mul(e)), sum.c2.Add(c2.Mul(e)), sum.weight.Add(e)}
@@ -76,37 +79,50 @@ func (l *layerSum) round(i int, previous field.Ext, atOne func(field.Ext) field.
 		c2s[j] = c2s[j].Add(p.c2)
 	}
 	c0, c2 := poly.Horner(c0s, l.lambda.Square()), poly.Horner(c2s, l.lambda.Square())
+	if i == 0 {
+		c0 = l.left
+	}
 	return []field.Ext{c0, atOne(c0).Sub(c0).Sub(c2), c2}
 }
 
-// line splits a table by its first variable into its values at 0 and its slopes,
-// side by side so that one kernel call serves both.
-func line(table field.Vec, buf *[maxBlock]field.Pack) field.Vec {
+// line splits a table by its first variable. It returns the slopes, and then the
+// values at 0 if they are wanted, side by side so that one kernel call serves both.
+func line(table field.Vec, atZero bool, buf *[maxBlock]field.Pack) field.Vec {
 	n := len(table) / 2
-	atZero, slope := field.Vec(buf[:n]), field.Vec(buf[n:2*n])
-	field.Split(atZero, slope, table)
-	field.Sub(slope, slope, atZero)
+	slopes, values := field.Vec(buf[:n]), field.Vec(buf[n:2*n])
+	field.Split(values, slopes, table)
+	field.Sub(slopes, slopes, values)
+	if !atZero {
+		return slopes
+	}
 	return buf[:2*n]
 }
 
-func (l *layerSum) innerBlock(g gates, eq field.Vec, s *scratch) (c0, c2 field.Ext) {
+// innerBlock is one block's share of h's leading coefficient and, if wanted, of h(0).
+func (l *layerSum) innerBlock(g gates, eq field.Vec, atZero bool, s *scratch) (c0, c2 field.Ext) {
 	for i := range g {
-		g[i] = line(g[i], &s.work[i])
+		g[i] = line(g[i], atZero, &s.work[i])
 	}
 	field.AddScaled(g[p1], g[p1], g[q1], l.lambda)
 	field.MulSum(g[p0], g[p0], g[q1], g[p1], g[q0])
-	return field.Dot(eq, g[p0][:len(eq)]), field.Dot(eq, g[p0][len(eq):])
+	if atZero {
+		c0 = field.Dot(eq, g[p0][len(eq):])
+	}
+	return c0, field.Dot(eq, g[p0][:len(eq)])
 }
 
 // leafBlock is innerBlock for numerators of one, where a single product will do:
 // q0 + q1 + λ·q0·q1 = λ·(q0 + 1/λ)·(q1 + 1/λ) - 1/λ.
-func (l *layerSum) leafBlock(g gates, eq field.Vec, s *scratch) (c0, c2 field.Ext) {
-	a, b := line(g[q0], &s.work[0]), line(g[q1], &s.work[1])
+func (l *layerSum) leafBlock(g gates, eq field.Vec, atZero bool, s *scratch) (c0, c2 field.Ext) {
+	a, b := line(g[q0], atZero, &s.work[0]), line(g[q1], atZero, &s.work[1])
 	n := len(eq)
-	field.AddScalar(a[:n], a[:n], l.lambdaInv)
-	field.AddScalar(b[:n], b[:n], l.lambdaInv)
+	field.AddScalar(a[n:], a[n:], l.lambdaInv)
+	field.AddScalar(b[n:], b[n:], l.lambdaInv)
 	field.Mul(a, a, b)
-	return field.Dot(eq, a[:n]).Mul(l.lambda).Sub(l.lambdaInv), field.Dot(eq, a[n:]).Mul(l.lambda)
+	if atZero {
+		c0 = field.Dot(eq, a[n:]).Mul(l.lambda).Sub(l.lambdaInv)
+	}
+	return c0, field.Dot(eq, a[:n]).Mul(l.lambda)
 }
 
 // finish fixes the last variable, and returns each tree's tables at point.

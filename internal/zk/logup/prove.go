@@ -30,15 +30,17 @@ func Prove(t *transcript.Prover, alpha field.Ext, lists []List) [][]field.Ext {
 	}
 
 	points := make([][]field.Ext, len(lists))
+	above := make([]gate, len(lists)) // each tree's tables, as last sent
 	var z []field.Ext
 	for active := below(shapes, 0); len(active) > 0; active = below(shapes, len(z)) {
 		lambda := t.Challenge()
-		var parents []field.Ext
+		var parents, left []field.Ext
 		l := layerSum{z: z, lambda: lambda, lambdaInv: lambda.Inv()}
 		for _, j := range active {
 			parents = append(parents, claims[j]...)
-			l.trees = append(l.trees, trees[j])
+			l.trees, left = append(l.trees, trees[j]), append(left, above[j][p0], above[j][q0])
 		}
+		l.left = poly.Horner(left, lambda)
 		point := sumcheck.ProveWeighted(t, z, poly.Horner(parents, lambda), l.round)
 
 		children := l.finish(point)
@@ -51,7 +53,7 @@ func Prove(t *transcript.Prover, alpha field.Ext, lists []List) [][]field.Ext {
 		for i, j := range active {
 			c := children[i]
 			claims[j] = []field.Ext{poly.Lerp(c[p0], c[p1], mu), poly.Lerp(c[q0], c[q1], mu)}
-			points[j] = z
+			points[j], above[j] = z, c
 		}
 	}
 	return points
