@@ -9,6 +9,7 @@
 package credit
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -48,10 +49,12 @@ type Room struct {
 // A Wallet holds a gateway's share of the latest grant. Its zero value is empty,
 // and it is safe for concurrent use.
 type Wallet struct {
-	mu       sync.Mutex
-	grant    Grant
-	asked    time.Time
-	heaviest int // the most that any tenant holds
+	mu    sync.Mutex
+	grant Grant
+	asked time.Time
+	// The most that any tenant holds, and about the mean of those that hold any.
+	heaviest int
+	mean     float64
 
 	// The tickets that the grant may not take account of, and their totals.
 	tickets []*Ticket
@@ -78,6 +81,10 @@ func (w *Wallet) Renew(asked time.Time, g Grant) {
 	w.tickets = slices.DeleteFunc(w.tickets, func(t *Ticket) bool {
 		return t.void || !t.settled.IsZero() && t.settled.Before(asked.Add(-lag))
 	})
+	w.mean = 1
+	for _, n := range g.Held {
+		w.mean += float64(n) / float64(len(g.Held))
+	}
 	w.seconds, w.spent = 0, map[string]int{}
 	for _, t := range w.tickets {
 		w.seconds += t.seconds
@@ -93,6 +100,15 @@ func (w *Wallet) held(tenant string) int {
 	return w.grant.Held[tenant] + w.spent[tenant]*w.grant.Gateways
 }
 
+// weight rises from 0 for a tenant that holds nothing to 1 for the heaviest. Half
+// of it is in proportion, which levels the heavy tenants with each other. Half is a
+// soft step at the mean, or beside one giant all the others would look alike.
+func (w *Wallet) weight(held int) float64 {
+	step := func(held float64) float64 { return 1 - 1/(1+math.Pow(held/w.mean, 4)) }
+	own, most := float64(held), float64(max(1, w.heaviest))
+	return (own/most + step(own)/max(step(most), 1e-9)) / 2
+}
+
 // Covers reports whether the wallet knows enough to answer a request for the
 // model that arrived at the given time. That there is no capacity at all is
 // believed only of a grant that is newer than the request.
@@ -105,7 +121,7 @@ func (w *Wallet) Covers(arrived time.Time, model [32]byte) bool {
 
 // Admit returns a ticket, or else nil and how long the tenant should wait.
 //
-// A tenant must leave a part of the reserve untouched, in proportion to what it
+// A tenant must leave a part of the reserve untouched, according to what it
 // holds: all of it if it is the heaviest, none if it holds nothing. So a lone
 // tenant may fill the cluster, those who ask for too much level out, and the rest
 // are not refused. This is the dynamic threshold of Choudhury and Hahne's
@@ -120,7 +136,7 @@ func (w *Wallet) Admit(now time.Time, tenant string, model [32]byte) (*Ticket, t
 	free := float64(room.Free) - w.seconds*room.Rate*float64(w.grant.Gateways)
 	// During an election the reserve is all the room that is to come.
 	if age < overdue {
-		free -= float64(room.Reserve) * float64(w.held(tenant)) / float64(max(1, w.heaviest))
+		free -= float64(room.Reserve) * w.weight(w.held(tenant))
 	}
 	if free < 0.5 {
 		wait := time.Duration(min((1-free)/room.Rate, 30) * float64(time.Second))

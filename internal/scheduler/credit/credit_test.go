@@ -61,8 +61,8 @@ func TestReserveGoesToThoseWhoHoldLeast(t *testing.T) {
 	var w Wallet
 	w.Renew(start, grant(1, 150, 100, map[string]int{"bulk": 950, "middling": 450}))
 	want(t, "the heaviest", drain(&w, start, "bulk", dear), 50)
-	want(t, "one with half as much", drain(&w, start, "middling", dear), 50)
-	want(t, "a newcomer", drain(&w, start, "new", dear), 46)
+	want(t, "one with half as much", drain(&w, start, "middling", dear), 61)
+	want(t, "a newcomer", drain(&w, start, "new", dear), 37)
 }
 
 func TestCreditsOutlastAnElectionAndNoLonger(t *testing.T) {

@@ -86,7 +86,7 @@ func (m *Machine) forecastClass(v *version, c *Class) forecast {
 			longest = max(longest, c.Nodes[i].CoreSeconds*f.paces[node.Kind].wall)
 		}
 	}
-	f.span += min(max(0, lateFactor*longest-m.mark(1-reserveMark)), m.mark(0.1))
+	f.span += min(max(0, lateFactor*longest-m.mark(lateMark-admitMark)), m.mark(0.1))
 	f.work = max(f.work, f.span/maxBatches)
 	return f
 }

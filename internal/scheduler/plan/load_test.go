@@ -249,3 +249,31 @@ func BenchmarkCapacityPerCore(b *testing.B) {
 		})
 	}
 }
+
+func TestLightTenantsRideOutASurge(t *testing.T) {
+	for _, limit := range []time.Duration{20 * time.Second, deadline} {
+		s := newSim(t, costs{slice: 0.02, sliceRow: 0.00002, join: 0.1}, 1, fleet(1, 2))
+		s.limit = limit
+		s.elect()
+		s.run(0, 2*time.Second)
+		s.run(100, limit)
+		rate := s.m.Grant(1).Rooms[theModel].Rate
+		s.reset()
+		// The provers' speed wanders by a fifth, as on a shared machine.
+		for range 16 {
+			s.bias = 0.8 + 0.4*s.rand.Float64()
+			s.run(2*rate, limit/4)
+		}
+		// The light are those who asked for under two thirds of an equal part of what was admitted.
+		var offered, refused int
+		for tenant := range tenants {
+			if float64(s.offered[tenant]) < (sum(s.offered)-sum(s.refused))/tenants*2/3 {
+				offered, refused = offered+s.offered[tenant], refused+s.refused[tenant]
+			}
+		}
+		t.Logf("deadline %v: %d of the light tenants' %d refused; the heaviest got %d of %.0f", limit, refused, offered, s.offered[0]-s.refused[0], sum(s.offered)-sum(s.refused))
+		if t.Log(s); refused > offered/100 {
+			t.Fail()
+		}
+	}
+}

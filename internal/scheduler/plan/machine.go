@@ -27,9 +27,9 @@ const (
 	// Any tenant's request is admitted if it should be done by admitMark, and a
 	// light tenant's if by reserveMark.
 	admitMark   = 0.80
-	reserveMark = 0.87
+	reserveMark = 0.92
 	// Past lateMark, being on time matters and cost does not.
-	lateMark = 0.90
+	lateMark = 0.93
 	// At failMark a request fails explicitly.
 	failMark = 2
 )
