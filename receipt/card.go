@@ -19,7 +19,7 @@ const Format = 1
 // Limits of the format.
 const (
 	MaxCardSize = 4 << 20
-	MaxWidth    = 1 << 20 // values of all inputs, or of all outputs
+	MaxWidth    = 1 << 20 // values, and codes, of all inputs, or of all outputs
 	MinRows     = 16
 	MaxRows     = 1 << 20
 )
@@ -98,7 +98,7 @@ func ParseCard(b []byte) (*Card, error) {
 }
 
 func (c *Card) check() error {
-	if err := errors.Join(checkPorts(c.Inputs), checkPorts(c.Outputs)); err != nil {
+	if err := errors.Join(checkPorts(c.Inputs, false), checkPorts(c.Outputs, true)); err != nil {
 		return err
 	}
 	rows := MinRows / 2

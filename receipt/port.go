@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -20,6 +21,11 @@ type Port struct {
 	Scale  float32        `json:"scale,omitempty"`
 	Zero   uint8          `json:"zero,omitempty"`
 	Values [][256]float32 `json:"values,omitempty"`
+	// Readings replace that rule for an input: its codes are theirs, one after another.
+	Readings []Reading `json:"readings,omitempty"`
+	// Stages replace it for an output: its values are what they make of so many Codes.
+	Codes  int     `json:"codes,omitempty"`
+	Stages []Stage `json:"stages,omitempty"`
 }
 
 // Width counts the port's values.
@@ -31,39 +37,80 @@ func (p Port) Width() int {
 	return n
 }
 
-// Width counts the values of some ports.
-func Width(ports []Port) (n int) {
-	for _, p := range ports {
-		n += p.Width()
+// codes counts the port's codes.
+func (p Port) codes() int {
+	if len(p.Readings) == 0 {
+		return cmp.Or(p.Codes, p.Width())
+	}
+	n := 0
+	for _, r := range p.Readings {
+		n += r.width(p.Width()) * r.digits()
 	}
 	return n
 }
 
-func checkPorts(ports []Port) error {
+// Width counts the codes of some ports.
+func Width(ports []Port) (n int) {
+	for _, p := range ports {
+		n += p.codes()
+	}
+	return n
+}
+
+func checkPorts(ports []Port, outputs bool) error {
 	if len(ports) == 0 {
 		return errors.New("a model needs an input and an output")
 	}
-	total := 0
+	values, codes := 0, 0
 	for _, p := range ports {
 		width := 1
 		for _, d := range p.Shape {
-			if d < 1 || d > (MaxWidth-total)/width {
+			if d < 1 || d > (MaxWidth-values)/width {
 				return fmt.Errorf("%.80q: a shape must be positive, with at most %d values in all", p.Name, MaxWidth)
 			}
 			width *= d
 		}
-		total += width
-		switch {
-		case p.Datatype != "FP32" && p.Datatype != "INT8" && p.Datatype != "UINT8":
-			return fmt.Errorf("%.80q: unknown datatype %.20q", p.Name, p.Datatype)
-		case len(p.Values) > 1 && len(p.Values) != width:
-			return fmt.Errorf("%.80q: %d tables for %d values", p.Name, len(p.Values), width)
-		case p.Datatype == "FP32" && len(p.Values) == 0 && !(p.Scale > 0 && p.Scale <= math.MaxFloat32/256):
-			return fmt.Errorf("%.80q: bad scale %v", p.Name, p.Scale)
+		if err := p.check(outputs); err != nil {
+			return fmt.Errorf("%.80q: %w", p.Name, err)
+		}
+		if values, codes = values+width, codes+p.codes(); codes > MaxWidth {
+			return fmt.Errorf("%.80q: more than %d codes in all", p.Name, MaxWidth)
 		}
 	}
 	return nil
 }
+
+func (p Port) check(output bool) error {
+	read, staged := len(p.Readings) > 0, p.Codes != 0 || len(p.Stages) > 0
+	switch {
+	case !slices.Contains([]string{"FP32", "INT8", "UINT8", "INT64"}, p.Datatype):
+		return fmt.Errorf("unknown datatype %.20q", p.Datatype)
+	case read && output || staged && !output:
+		return errors.New("only an input has readings, and only an output has stages")
+	case read:
+		for _, r := range p.Readings {
+			if err := r.check(p.Width()); err != nil {
+				return err
+			}
+		}
+	case staged:
+		if p.Codes < 1 || p.Codes > MaxWidth {
+			return fmt.Errorf("stages of %d codes", p.Codes)
+		}
+		if width, err := checkStages(p.Stages, p.Codes, true); err != nil || width != p.Width() {
+			return cmp.Or(err, errors.New("its stages don't give its shape"))
+		}
+	case p.Datatype == "INT64":
+		return errors.New("an INT64 port needs readings or stages")
+	case len(p.Values) > 1 && len(p.Values) != p.Width():
+		return fmt.Errorf("%d tables for %d values", len(p.Values), p.Width())
+	case p.Datatype == "FP32" && len(p.Values) == 0 && !goodScale(p.Scale):
+		return fmt.Errorf("bad scale %v", p.Scale)
+	}
+	return nil
+}
+
+func goodScale(s float32) bool { return s > 0 && s <= math.MaxFloat32/256 }
 
 // offset is what an integer port's values are less than their codes.
 func (p Port) offset() float64 {
@@ -73,20 +120,68 @@ func (p Port) offset() float64 {
 	return 0
 }
 
-// code is ONNX's QuantizeLinear for a float, and a range check for an integer.
-func (p Port) code(v float64) (byte, error) {
-	if p.Datatype != "FP32" {
-		if code := v + p.offset(); v == math.Trunc(v) && code >= 0 && code <= 255 {
-			return byte(code), nil
-		}
-		return 0, fmt.Errorf("%v does not fit %s", v, p.Datatype)
-	}
+// fits says why a number is not of the port's type, if it is not.
+func (p Port) fits(v float64) error {
 	const overflow = 0x1.ffffffp127 // the least number that rounds to infinity
-	if !(math.Abs(v) < overflow) {
-		return 0, fmt.Errorf("%v is not a finite FP32", v)
+	lo, hi := -p.offset(), 255-p.offset()
+	switch p.Datatype {
+	case "FP32":
+		if !(math.Abs(v) < overflow) {
+			return fmt.Errorf("%v is not a finite FP32", v)
+		}
+		return nil
+	case "INT64":
+		if lo, hi = 1-0x1p53, 0x1p53-1; math.Abs(v) > hi {
+			return fmt.Errorf("%v is out of range: an INT64 must be within ±2^53", v)
+		}
 	}
-	steps := math.RoundToEven(float64(float32(float32(v) / p.Scale)))
-	return byte(min(max(steps+float64(p.Zero), 0), 255)), nil
+	if v != math.Trunc(v) || v < lo || v > hi {
+		return fmt.Errorf("%v does not fit %s", v, p.Datatype)
+	}
+	return nil
+}
+
+// appendCodes is ONNX's QuantizeLinear for floats, and a range check for integers.
+func (p Port) appendCodes(codes []byte, data []float64) (_ []byte, err error) {
+	for i, v := range data {
+		if err := p.fits(v); err != nil {
+			return nil, fmt.Errorf("data[%d]: %w", i, err)
+		}
+	}
+	switch {
+	case len(p.Readings) > 0:
+		for i := 0; i < len(p.Readings) && err == nil; i++ {
+			codes, err = p.Readings[i].appendCodes(codes, data)
+		}
+	case p.Datatype == "FP32":
+		return Reading{Scale: p.Scale, Zero: p.Zero}.appendCodes(codes, data)
+	default:
+		for _, v := range data {
+			codes = append(codes, byte(v+p.offset()))
+		}
+	}
+	return codes, err
+}
+
+// values returns what an output's codes stand for, which is always finite.
+func (p Port) values(codes []byte) []float64 {
+	data := make([]float64, p.Width())
+	if p.Codes == 0 {
+		for i := range data {
+			data[i] = p.value(i, codes[i])
+		}
+		return data
+	}
+	x := make([]float32, len(codes))
+	for i, code := range codes {
+		x[i] = float32(code)
+	}
+	for i, v := range runStages(p.Stages, x) {
+		if v != 0 && !math.IsNaN(float64(v)) { // nor is it ever -0
+			data[i] = float64(min(max(v, -math.MaxFloat32), math.MaxFloat32))
+		}
+	}
+	return data
 }
 
 func (p Port) value(channel int, code byte) float64 {
@@ -126,12 +221,9 @@ func (c *Card) Quantize(r *Request) (Claim, error) {
 		case len(t.Data) != p.Width():
 			return Claim{}, fmt.Errorf("input %q: data has %d values, and shape %v needs %d", p.Name, len(t.Data), p.Shape, p.Width())
 		}
-		for j, v := range given[i].Data {
-			code, err := p.code(v)
-			if err != nil {
-				return Claim{}, fmt.Errorf("input %q: data[%d]: %w", p.Name, j, err)
-			}
-			claim.Codes = append(claim.Codes, code)
+		var err error
+		if claim.Codes, err = p.appendCodes(claim.Codes, given[i].Data); err != nil {
+			return Claim{}, fmt.Errorf("input %q: %w", p.Name, err)
 		}
 	}
 	return claim, nil
@@ -141,11 +233,8 @@ func (c *Card) Quantize(r *Request) (Claim, error) {
 func (c *Card) Dequantize(codes []byte) []Tensor {
 	tensors := make([]Tensor, len(c.Outputs))
 	for i, p := range c.Outputs {
-		tensors[i] = Tensor{p.Name, slices.Clone(p.Shape), p.Datatype, make([]float64, p.Width())}
-		for j := range tensors[i].Data {
-			tensors[i].Data[j] = p.value(j, codes[j])
-		}
-		codes = codes[p.Width():]
+		tensors[i] = Tensor{p.Name, slices.Clone(p.Shape), p.Datatype, p.values(codes[:p.codes()])}
+		codes = codes[p.codes():]
 	}
 	return tensors
 }
