@@ -64,8 +64,8 @@ func scriptDamage(ts *testscript.TestScript, _ bool, args []string) {
 		file[len(file)/2] ^= 1
 	case "extend":
 		file = append(file, 0)
-	case "softmax":
-		file = bytes.ReplaceAll(file, []byte("QLinearSigmoid"), []byte("QLinearSoftmax"))
+	case "unknown":
+		file = bytes.ReplaceAll(file, []byte("QLinearSigmoid"), []byte("QLinearUnknown"))
 	case "float":
 		g, err := onnx.Decode(file)
 		ts.Check(err)

@@ -6,9 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // A burst takes the middle sixth of every period.
@@ -69,30 +66,4 @@ func (t Traffic) rate(at time.Duration) float64 {
 		return mean * t.Burst
 	}
 	return mean * (1 - t.Burst*burstShare) / (1 - burstShare)
-}
-
-// freshInputs draws inputs that spread over each port's quantized range, and now
-// and then beyond it.
-func freshInputs(ports []model.Port) []receipt.Tensor {
-	tensors := make([]receipt.Tensor, len(ports))
-	for i, p := range ports {
-		size := 1
-		for _, n := range p.Shape {
-			size *= n
-		}
-		data := make([]float64, size)
-		for j := range data {
-			code := 128 + 40*rand.NormFloat64()
-			switch p.Datatype {
-			case "FP32":
-				data[j] = float64(float32(code-float64(p.Zero)) * p.Scale)
-			case "INT8":
-				data[j] = math.Round(min(max(code, 0), 255)) - 128
-			default:
-				data[j] = math.Round(min(max(code, 0), 255))
-			}
-		}
-		tensors[i] = receipt.Tensor{Name: p.Name, Shape: p.Shape, Datatype: p.Datatype, Data: data}
-	}
-	return tensors
 }

@@ -82,11 +82,19 @@ func saturate(v float64, typ onnx.Type) float64 {
 	return min(max(math.RoundToEven(v), lo), hi)
 }
 
-// constantInts reads a shape, axes or indices.
+// constantInts reads a shape or axes.
 func constantInts(v value) ([]int, error) {
-	c, ok := v.(*constant)
-	if !ok || c.Type != onnx.Int64 && c.Type != onnx.Int32 || c.Len() > maxRank {
+	ints, err := constantIndices(v)
+	if err != nil || len(ints) > maxRank {
 		return nil, errors.New("its shape or axes are not a short constant list: export the model with constant folding")
+	}
+	return ints, nil
+}
+
+func constantIndices(v value) ([]int, error) {
+	c, ok := v.(*constant)
+	if !ok || !isIndex(c.Type) || c.Len() > maxWidth {
+		return nil, errors.New("its indices, sizes or axes are not constant integers: export the model with constant folding")
 	}
 	ints := make([]int, c.Len())
 	for i := range ints {
@@ -146,27 +154,13 @@ func (im *importer) shape(n *onnx.Node, in []value) (value, error) {
 	return constantOf(onnx.Int64, []int{len(dims)}, dims...), nil
 }
 
-// gather picks from a constant list, as exporters do to compute a shape.
-func (im *importer) gather(n *onnx.Node, in []value) (value, error) {
-	list, listErr := constantInts(in[0])
-	indices, err := constantInts(in[1])
-	if listErr != nil || err != nil || len(dimsOf(in[0])) != 1 {
-		return nil, unknownOperator(n.Op)
-	}
-	for i, index := range indices {
-		at, ok := resolve(index, len(list))
-		if !ok {
-			return nil, errors.New("its index is out of range")
-		}
-		indices[i] = list[at]
-	}
-	return constantOf(typeOf(in[0]), dimsOf(in[1]), indices...), nil
-}
-
-// transpose turns a constant matrix, as some exporters do before a MatMul.
+// transpose turns an activation, or a constant matrix, as some exporters do before a MatMul.
 func (im *importer) transpose(n *onnx.Node, in []value) (value, error) {
-	c, ok := in[0].(*constant)
-	if !ok || len(c.Dims) != 2 {
+	if x, ok := in[0].(*activation); ok {
+		return im.permute(x, onnx.Attribute(n, "perm", []int(nil)))
+	}
+	c := in[0].(*constant)
+	if len(c.Dims) != 2 {
 		return nil, unknownOperator(n.Op)
 	}
 	if slices.Equal(onnx.Attribute(n, "perm", []int(nil)), []int{0, 1}) {

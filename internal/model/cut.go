@@ -12,9 +12,10 @@ const (
 	costElementwise = 1 // more for one that a Unary or a Binary writes
 
 	// A batch pays once for the weights and for each channel's steps.
-	costWeight   = 1
-	costChannel  = 1000
-	typicalBatch = 2000
+	costWeight    = 1
+	costChannel   = 1000
+	costTableStep = 4 // of an embedding, whose channels can have any number
+	typicalBatch  = 2000
 )
 
 // Cut returns min(n, layers) slices, and at least one, of about equal cost. A
@@ -80,6 +81,9 @@ func (m *Model) spanCosts(starts []int, longest int) [][]int64 {
 				if op.Dense != nil {
 					perRequest += (costBoundary + costDense) * width
 					perBatch += costWeight*int64(len(op.Dense.Weights)) + costChannel*width
+					for c := 0; op.Dense.selector && c < len(op.Dense.listed); c++ {
+						perBatch += costTableStep * int64(len(op.Dense.listed[c]))
+					}
 				} else {
 					perRequest += (costBoundary + costElementwise) * width
 				}

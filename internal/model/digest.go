@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/parallel"
 )
@@ -34,6 +35,18 @@ func (m *Model) Digest() [32]byte {
 	}
 	hashInts(h, m.Widths)
 	hashList(h, ops)
+	for i, p := range slices.Concat(m.Inputs, m.Outputs) {
+		if p.Readings == nil && p.Stages == nil {
+			continue
+		}
+		hashInts(h, []int{i, len(p.Readings)})
+		hashStages(h, p.Stages)
+		for _, r := range p.Readings {
+			hashInts(h, append([]int{r.Rows, int(r.Zero)}, r.Columns...))
+			hashList(h, []float32{r.Scale})
+			hashStages(h, r.Stages)
+		}
+	}
 	return [32]byte(h.Sum(nil))
 }
 
@@ -66,6 +79,14 @@ func (u *Unary) hash(h hash.Hash) {
 	hashInts(h, []int{len(u.Tables)})
 	for i := range u.Tables {
 		hashList(h, u.Tables[i][:])
+	}
+}
+
+func hashStages(h hash.Hash, stages []Stage) {
+	hashInts(h, []int{len(stages)})
+	for _, s := range stages {
+		hashList(h, []byte(s.Op))
+		hashList(h, s.Values)
 	}
 }
 

@@ -13,6 +13,9 @@ func (im *importer) elementwise(n *onnx.Node, in []value) (value, error) {
 	if rank := len(dimsOf(in[0])); n.Op == "BatchNormalization" && rank > 2 {
 		return nil, errors.New("it is supported only on a batch of vectors: fold it into the product before it")
 	}
+	if x, ok := in[0].(*activation); ok && n.Op == "BatchNormalization" && x.parts[0].origin().kind == rawInput {
+		return im.normalizeInput(n, in)
+	}
 	return im.call(n.Op, n, in...)
 }
 
@@ -60,10 +63,18 @@ func (im *importer) call(name string, n *onnx.Node, in ...value) (value, error) 
 		return nil, err
 	}
 	y := &activation{dims: dims, typ: onnx.Float}
+	if f.integer = isIndex(typ); f.integer {
+		y.typ = typ
+	}
 	for _, args := range operands {
 		e := &expr{kind: call, width: args[0].width, function: &f, args: args}
 		if len(compile(e).terms) > maxTerms {
-			return nil, errors.New("it ends too long a run of float operations: quantize their results")
+			return nil, errTooLong
+		}
+		if f.integer {
+			if err := checkIndexArithmetic(e, typ); err != nil {
+				return nil, err
+			}
 		}
 		y.parts = append(y.parts, e)
 	}
@@ -79,6 +90,8 @@ func (im *importer) call(name string, n *onnx.Node, in ...value) (value, error) 
 	}
 	return y, nil
 }
+
+var errTooLong = errors.New("it ends too long a run of float operations: quantize their results")
 
 func isClamp(operator string) bool {
 	return operator == "Relu" || operator == "Max" || operator == "Min"

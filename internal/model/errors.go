@@ -29,7 +29,7 @@ func (e *UnsupportedError) Error() string {
 	const named = 4
 	first, rest := e.Nodes[0], e.Nodes[1:]
 	var line strings.Builder
-	fmt.Fprintf(&line, "node %s: %s", first.label(), first.Reason)
+	line.WriteString(first.String())
 	for i, n := range rest[:min(named, len(rest))] {
 		if i == 0 {
 			line.WriteString("; also unsupported:")
@@ -44,6 +44,8 @@ func (e *UnsupportedError) Error() string {
 	return line.String()
 }
 
+func (n UnsupportedNode) String() string { return "node " + n.label() + ": " + n.Reason }
+
 // label escapes and shortens the names, which come from the file.
 func (n UnsupportedNode) label() string {
 	operator := strconv.Quote(fmt.Sprintf("%.60s", n.Operator))
@@ -56,8 +58,12 @@ func unknownOperator(op string) error {
 	switch op {
 	case "DynamicQuantizeLinear", "DynamicQuantizeMatMul", "MatMulInteger", "MatMulIntegerToFloat", "MatMulNBits":
 		return errors.New("dynamic and weight-only quantization are not supported: take the float model and " + quantizeAdvice)
-	case "Softmax", "QLinearSoftmax", "LogSoftmax", "ArgMax", "ZipMap":
-		return errors.New(unsupported + "end the model before it, and apply it to the verified output")
+	case "ZipMap":
+		return errors.New(unsupported + "export the classifier with options={'zipmap': False}")
+	case "OneHotEncoder", "OneHot", "LabelEncoder", "CategoryMapper", "Imputer":
+		return errors.New(unsupported + "do that step before sending the request, or use an embedding table (Gather on an int64 input)")
+	case "LayerNormalization", "SkipLayerNormalization", "RMSNormalization":
+		return errors.New(unsupported + "train with BatchNormalization instead, which costs nothing to prove")
 	}
 	return errors.New(unsupported + "build the model from Gemm, MatMul, Add, Mul, Concat and functions of one value, such as Relu (see docs/models.md)")
 }

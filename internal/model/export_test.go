@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -45,8 +46,15 @@ func CheckPromises(t testing.TB, m *Model) {
 	}
 	seen := map[TensorID]bool{}
 	for _, p := range slices.Concat(m.Inputs, m.Outputs) {
-		if seen[p.Tensor] || p.Shape[0] != 1 || onnx.Count(p.Shape) != m.Widths[p.Tensor] ||
-			(p.Datatype == "FP32") != (p.Scale > 0 || p.Values != nil) || len(p.Values) > 1 && len(p.Values) != m.Widths[p.Tensor] {
+		codes, plain := cmp.Or(p.Codes, onnx.Count(p.Shape)), p.Readings == nil && p.Stages == nil
+		if p.Readings != nil {
+			codes = 0
+			for _, r := range p.Readings {
+				codes += cmp.Or(len(r.Columns), onnx.Count(p.Shape)) * digits(r.Rows)
+			}
+		}
+		if seen[p.Tensor] || p.Shape[0] != 1 || codes != m.Widths[p.Tensor] || plain && p.Datatype == "INT64" ||
+			(plain && p.Datatype == "FP32") != (p.Scale > 0 || p.Values != nil) || len(p.Values) > 1 && len(p.Values) != codes {
 			t.Fatalf("port %s is malformed", p.Name)
 		}
 		seen[p.Tensor] = true

@@ -15,7 +15,10 @@ type expr struct {
 	kind  exprKind
 	width int
 
-	tensor       TensorID     // dequantized, rawInput
+	tensor       TensorID     // dequantized, rawInput, ending
+	columns      []int        // rawInput: those picked, or nil for all
+	stages       []Stage      // ending
+	lookup       *lookup      // lookedUp
 	quantization quantization // dequantized
 	linear       *linear      // accumulated
 	values       []float32    // literal: one, or one for each channel
@@ -29,7 +32,9 @@ type exprKind int
 const (
 	dequantized exprKind = iota // a source: (code - zero) · scale
 	accumulated                 // a source: fl(acc) · scale
-	rawInput                    // a source: an FP32 input, not yet quantized
+	rawInput                    // a source: an FP32 or INT64 input, not yet quantized
+	lookedUp                    // a source: an element of a table's row
+	ending                      // a source: what the verifier makes of a tensor's codes
 	literal
 	call
 )
@@ -76,7 +81,7 @@ func (p *program) add(e *expr) int {
 		}
 	default:
 		t.source = slices.IndexFunc(p.sources, func(s *expr) bool {
-			return s.kind == e.kind && s.tensor == e.tensor && s.linear == e.linear
+			return s.kind == e.kind && s.tensor == e.tensor && s.linear == e.linear && s.lookup == e.lookup
 		})
 		if t.source < 0 {
 			t.source, p.sources = len(p.sources), append(p.sources, e)
@@ -86,13 +91,15 @@ func (p *program) add(e *expr) int {
 	return len(p.terms) - 1
 }
 
-// leaf evaluates a term that is not a call, given its source's code or accumulator.
+// leaf evaluates a term that is not a call, given its source's code, accumulator or row.
 func (t *term) leaf(channel int, source int32) float32 {
 	switch t.kind {
 	case dequantized:
 		return float32(float32(source-int32(t.quantization.zero)) * t.quantization.scale)
 	case accumulated:
 		return float32(float32(source) * t.linear.scales[channel])
+	case lookedUp:
+		return t.lookup.at(channel, source)
 	}
 	return at(t.values, channel)
 }

@@ -14,8 +14,9 @@ type arguments [maxArity]float64
 // A function is one elementwise node. It is computed in float64, and the caller
 // rounds the result to float32 once. For + − × ÷ and √ that is float32's own result.
 type function struct {
-	name  string // of its operator
-	apply func(x arguments) float64
+	name    string // of its operator
+	apply   func(x arguments) float64
+	integer bool // whether the graph computes it on indices
 
 	// Between its turns, the function is monotone in each argument. If it is
 	// wild, no such list will do.

@@ -94,6 +94,17 @@ var sampleGraphs = []func(g *testGraph) []string{
 		y := g.fake(g.node("MatMul", g.node("Identity", both), g.weights(5, 5)), 1)
 		return []string{g.fake(g.node("Max", y, both), 1.5)}
 	},
+	func(g *testGraph) []string {
+		across := func() map[string]any { return map[string]any{"axis": 1} }
+		x, numbers := g.input(onnx.Int64, onnx.Symbolic, 2), g.input(onnx.Float, onnx.Symbolic, 4)
+		a := g.node("Gather", g.weights(5, 2), g.node("Max", g.node("Add", x, g.ints(0, 2)), g.ints(1)))
+		a = g.fake(g.node("ReduceMean", g.with("Transpose", map[string]any{"perm": []int{0, 2, 1}}, a), g.ints(2)), 0.1)
+		b := g.node("Gather", g.tensor(onnx.Float, []int{130, 1}, 1, -2, 0.5), g.with("Gather", across(), x, g.ints(-1)))
+		c := g.with("Scaler", map[string]any{"offset": []float32{1, 2}}, g.node("Slice", numbers, g.ints(1), g.ints(9), g.ints(1), g.ints(2)))
+		all := g.with("Concat", across(), g.node("Flatten", a), g.node("Flatten", b), c, g.with("Split", across(), numbers))
+		y := g.fake(g.node("Softmax", g.fake(g.node("MatMul", g.fake(all, 0.2), g.weights(9, 3)), 0.3)), 0.01)
+		return []string{g.with("Gather", across(), y, g.ints(1)), g.node("ArrayFeatureExtractor", g.ints(4, 5, 6), g.with("ArgMax", across(), y))}
+	},
 }
 
 var nan, infinity = math.NaN(), math.Inf(1)

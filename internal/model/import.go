@@ -39,6 +39,9 @@ func Import(file []byte) (*Model, error) {
 		values:    map[string]value{},
 		quantized: map[quantizedExpr]TensorID{},
 		unbiased:  map[TensorID]bool{},
+		made:      map[string]TensorID{},
+		readings:  map[TensorID][]TensorID{},
+		tables:    map[*onnx.Tensor]bool{},
 	}
 	for _, t := range g.Initializers {
 		im.values[t.Name] = &constant{Tensor: t}
@@ -69,6 +72,9 @@ func Import(file []byte) (*Model, error) {
 			return nil, fmt.Errorf("output %.80q: %w", v.Name, err)
 		}
 	}
+	if err := im.placeReadings(); err != nil {
+		return nil, err
+	}
 	m := im.model
 	if err := m.simplify(); err != nil {
 		return nil, err
@@ -86,6 +92,10 @@ type importer struct {
 
 	quantized map[quantizedExpr]TensorID // so that nothing is computed twice
 	unbiased  map[TensorID]bool          // products whose bias may be still to come
+	made      map[string]TensorID        // readings, picks and joins, by their description
+	readings  map[TensorID][]TensorID    // by input
+	tables    map[*onnx.Tensor]bool      // of embeddings, once counted as parameters
+	cells     int                        // rows × channels of the lookups so far
 }
 
 // A value is a *constant or an *activation, or nil for an omitted input.
@@ -182,19 +192,30 @@ var operators = map[string]operator{
 	"Max":              {1, maxTerms, variadic("Max")},
 	"Min":              {1, maxTerms, variadic("Min")},
 
-	"Identity":  {1, 1, (*importer).identity},
-	"Dropout":   {1, 2, (*importer).identity},
-	"Reshape":   {2, 2, (*importer).reshape},
-	"Flatten":   {1, 1, (*importer).flatten},
-	"Squeeze":   {1, 2, (*importer).squeeze},
-	"Unsqueeze": {1, 2, (*importer).unsqueeze},
-	"Concat":    {1, maxParts, (*importer).concat},
+	"Identity":   {1, 1, (*importer).identity},
+	"Dropout":    {1, 2, (*importer).identity},
+	"Reshape":    {2, 2, (*importer).reshape},
+	"Flatten":    {1, 1, (*importer).flatten},
+	"Squeeze":    {1, 2, (*importer).squeeze},
+	"Unsqueeze":  {1, 2, (*importer).unsqueeze},
+	"Concat":     {1, maxParts, (*importer).concat},
+	"Gather":     {2, 2, (*importer).gather},
+	"Slice":      {1, 5, (*importer).slice},
+	"Split":      {1, 2, (*importer).split},
+	"Transpose":  {1, 1, (*importer).transpose},
+	"ReduceSum":  {1, 2, (*importer).reduce},
+	"ReduceMean": {1, 2, (*importer).reduce},
+
+	"Softmax":               {1, 1, (*importer).softmax},
+	"LogSoftmax":            {1, 1, (*importer).softmax},
+	"QLinearSoftmax":        {4, 5, (*importer).qLinearSoftmax},
+	"ArgMax":                {1, 1, (*importer).argMax},
+	"Scaler":                {1, 1, (*importer).scaler},
+	"ArrayFeatureExtractor": {2, 2, (*importer).extractFeatures},
 
 	"Constant":        {0, 0, (*importer).constant},
 	"ConstantOfShape": {1, 1, (*importer).constantOfShape},
 	"Shape":           {1, 1, (*importer).shape},
-	"Gather":          {2, 2, (*importer).gather},
-	"Transpose":       {1, 1, (*importer).transpose},
 }
 
 // apply defines a node's output. It passes over a known operator that reads
@@ -204,7 +225,7 @@ func (im *importer) apply(n *onnx.Node) error {
 	if f, ok := functions[n.Op]; ok && !known {
 		op, known = operator{f.arity, f.arity, (*importer).elementwise}, true
 	}
-	if !known || n.Domain != "" && n.Domain != onnx.Microsoft {
+	if !known || n.Domain != "" && n.Domain != onnx.Microsoft && n.Domain != onnx.ML {
 		return unknownOperator(n.Op)
 	}
 	if len(n.In) < op.required || len(n.In) > op.inputs || slices.Contains(n.In[:op.required], "") {
@@ -228,10 +249,16 @@ func (im *importer) apply(n *onnx.Node) error {
 	if err != nil {
 		return err
 	}
-	if dims := dimsOf(out); len(dims) > maxRank || onnx.Count(dims) == math.MaxInt32 {
-		return errors.New("its output has too many dimensions or elements")
+	outs, several := out.([]value)
+	if !several {
+		outs = []value{out}
 	}
-	im.values[n.Out[0]] = out
+	for i, out := range outs {
+		if dims := dimsOf(out); len(dims) > maxRank || onnx.Count(dims) == math.MaxInt32 {
+			return errors.New("its output has too many dimensions or elements")
+		}
+		im.values[n.Out[i]] = out
+	}
 	return nil
 }
 

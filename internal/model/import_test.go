@@ -18,9 +18,22 @@ func TestImportSaysWhatIsWrong(t *testing.T) {
 			return g.node("Softmax", g.node("MatMul", g.input(onnx.Float, 1, 3), g.tensor(onnx.Float, []int{3, 2}, 1)))
 		},
 		`node "myConv" (Conv): this operator is not supported: build the model from`: func(g g) string { return g.node("Conv", g.x()) },
-		`(Softmax): this operator is not supported: end the model before it`:         func(g g) string { return g.node("Softmax", g.x()) },
-		`node "myEvil\nOp" (Evil\nOp)`:                                               func(g g) string { return g.node("Evil\nOp", g.x()) },
-		`(Gather): this operator is not supported`: func(g g) string {
+		"only arithmetic with constants can follow a Softmax":                        func(g g) string { return g.product(g.fake(g.node("Softmax", g.x()), 0.1)) },
+		"only over all of a request's values":                                        func(g g) string { return g.node("Softmax", g.fake(g.input(onnx.Float, 1, 2, 3), 1)) },
+		"zipmap': False":                                                             func(g g) string { return g.node("ZipMap", g.x()) },
+		"its indices are computed by the model": func(g g) string {
+			return g.node("Gather", g.weights(9, 3), g.with("ArgMax", map[string]any{"axis": 1}, g.x()))
+		},
+		"tables are too large": func(g g) string { return g.node("Gather", g.weights(9000, 3), g.input(onnx.Int64, 1, 1000)) },
+		"only a Clip and adding a small constant": func(g g) string {
+			return g.node("Gather", g.weights(9, 3), g.node("Sub", g.input(onnx.Int64, 1, 1), g.ints(1<<24+1)))
+		},
+		"an embedding that was not quantized": func(g g) string {
+			return g.fake(g.node("Add", g.x(), g.node("Gather", g.tensor(onnx.Float, []int{9, 3}, 1), g.input(onnx.Int64, 1))), 1)
+		},
+		"its output is empty":          func(g g) string { return g.node("Slice", g.x(), g.ints(2), g.ints(1), g.ints(1)) },
+		`node "myEvil\nOp" (Evil\nOp)`: func(g g) string { return g.node("Evil\nOp", g.x()) },
+		`(Gather): its indices must be int64`: func(g g) string {
 			return g.node("Gather", g.weights(9, 3), g.input(onnx.Uint8, 1, 1))
 		},
 		"dynamic and weight-only quantization": func(g g) string { return g.node("DynamicQuantizeLinear", g.input(onnx.Float, 1, 3)) },
@@ -38,24 +51,24 @@ func TestImportSaysWhatIsWrong(t *testing.T) {
 		"blocked quantization": func(g g) string {
 			return g.with("QuantizeLinear", map[string]any{"block_size": 2}, g.x(), g.float(1))
 		},
-		"holds NaN":                           func(g g) string { return g.fake(g.x(), nan) },
-		"the scale 0, which":                  func(g g) string { return g.fake(g.x(), 0) },
-		"the scale +Inf, which":               func(g g) string { return g.fake(g.x(), infinity) },
-		"its scales overflow":                 func(g g) string { return g.fake(g.product(g.x()), 1e-44) },
-		"a float that was never quantized":    func(g g) string { return g.product(g.x()) },
-		"it can be infinite or NaN":           func(g g) string { return g.node("Log", g.x()) },
-		"a product that was not quantized":    func(g g) string { return g.fake(g.node("Add", g.product(g.x()), g.x()), 1) },
-		"more than two tensors":               func(g g) string { return g.fake(g.node("Sum", g.x(), g.x(), g.x()), 1) },
-		"too irregular":                       func(g g) string { return g.fake(g.node("Sin", g.node("Mul", g.product(g.x()), g.float(99))), 0.1) },
-		"computes on a float input before it": func(g g) string { return g.fake(g.node("Sub", g.input(onnx.Float, 1, 3), g.float(1)), 1) },
-		"quantized in two different ways":     func(g g) string { return g.fake(g.node("Add", g.x(), g.fake("x0", 7)), 1) },
-		"broadcasts an activation":            func(g g) string { return g.node("Mul", g.x(), g.fake(g.input(onnx.Float, 1, 1), 1)) },
-		"mixes the requests":                  func(g g) string { return g.node("Reshape", g.input(onnx.Uint8, 4, 6), g.ints(2, -1)) },
+		"holds NaN":                         func(g g) string { return g.fake(g.x(), nan) },
+		"the scale 0, which":                func(g g) string { return g.fake(g.x(), 0) },
+		"the scale +Inf, which":             func(g g) string { return g.fake(g.x(), infinity) },
+		"its scales overflow":               func(g g) string { return g.fake(g.product(g.x()), 1e-44) },
+		"a float that was never quantized":  func(g g) string { return g.product(g.x()) },
+		"it can be infinite or NaN":         func(g g) string { return g.node("Log", g.x()) },
+		"a product that was not quantized":  func(g g) string { return g.fake(g.node("Add", g.product(g.x()), g.x()), 1) },
+		"more than two tensors":             func(g g) string { return g.fake(g.node("Sum", g.x(), g.x(), g.x()), 1) },
+		"too irregular":                     func(g g) string { return g.fake(g.node("Sin", g.node("Mul", g.product(g.x()), g.float(99))), 0.1) },
+		"before it quantizes it, with Tanh": func(g g) string { return g.fake(g.node("Tanh", g.input(onnx.Float, 1, 3)), 1) },
+		"broadcasts an activation":          func(g g) string { return g.node("Mul", g.x(), g.fake(g.input(onnx.Float, 1, 1), 1)) },
+		"mixes the requests":                func(g g) string { return g.node("Reshape", g.input(onnx.Uint8, 4, 6), g.ints(2, -1)) },
 		"differs from one request of a batch": func(g g) string {
 			return g.node("Max", g.input(onnx.Uint8, 2, 3), g.tensor(onnx.Uint8, []int{2, 3}, 1))
 		},
 		`input "x0": its shape is left open`: func(g g) string { return g.input(onnx.Uint8, 1, onnx.Symbolic) },
-		`input "x0": it is int64`:            func(g g) string { return g.fake(g.input(onnx.Int64, 1, 3), 1) },
+		`input "x0": it is int32`:            func(g g) string { return g.fake(g.input(onnx.Int32, 1, 3), 1) },
+		`it quantizes int64 values`:          func(g g) string { return g.fake(g.input(onnx.Int64, 1, 3), 1) },
 		`input "x0": no output depends`:      func(g g) string { g.x(); return g.x() },
 		"not computed from the inputs":       func(g g) string { g.x(); return g.float(1) },
 		`nothing defines "ghost"`:            func(g g) string { return g.node("Add", g.x(), "ghost") },

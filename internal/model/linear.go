@@ -96,6 +96,8 @@ func (im *importer) multiply(n *onnx.Node, left, right value) (*activation, erro
 	switch {
 	case !isActivation || !isConstant || onnx.Attribute(n, "transA", 0) != 0:
 		return nil, errors.New("only an activation times constant weights, in that order, is supported")
+	case x.ends():
+		return nil, errAfterEnding
 	case w.grid == nil || !isByte(w.Type):
 		return nil, errors.New("its weights are not quantized to int8 or uint8: take the float model and " + quantizeAdvice + ", leaving out no node")
 	case slices.ContainsFunc(x.parts, func(e *expr) bool {

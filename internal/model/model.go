@@ -24,7 +24,7 @@ type Model struct {
 // A Port is a graph input or output as the ONNX file declares it.
 type Port struct {
 	Name     string
-	Datatype string // FP32, INT8 or UINT8
+	Datatype string // FP32, INT8, UINT8 or INT64
 	Shape    []int  // of one request: the first dimension is 1
 	Tensor   TensorID
 
@@ -36,6 +36,32 @@ type Port struct {
 	// floating point from its last codes, as with a final Sigmoid. The value is
 	// Values[0][code] if there is one table, and otherwise Values[channel][code].
 	Values [][256]float32
+
+	// Readings replace it for an input that the graph cuts up, computes on before
+	// quantizing, or uses as indices. The tensor has their codes, one after another.
+	Readings []Reading
+
+	// Stages replace it for an output that comes after a Softmax or an ArgMax. Its
+	// values are what they make of the tensor's codes, of which there are Codes.
+	Codes  int
+	Stages []Stage
+}
+
+// A Reading takes some of an input's values through stages. It quantizes each, or
+// if Rows is set, takes each for the number of a row in a table of that length.
+type Reading struct {
+	Columns []int // all of them, if nil
+	Stages  []Stage
+	Scale   float32
+	Zero    uint8
+	Rows    int
+}
+
+// A Stage is a float operation that is not proved, since whoever checks a receipt
+// repeats it. Package receipt computes them.
+type Stage struct {
+	Op     string
+	Values []float32
 }
 
 // An Op computes one tensor. Exactly one of Dense, Unary and Binary is set.
@@ -75,7 +101,12 @@ type Dense struct {
 	// listed replaces all three when the graph applies a float function to the
 	// product before it quantizes. It holds each channel's steps.
 	listed [][]Step
+
+	selector bool // whether it only looks up tables and picks channels
 }
+
+// Selects reports whether the layer only looks up embeddings or picks channels.
+func (d *Dense) Selects() bool { return d.selector }
 
 // A Step says that every accumulator from Lo to Hi, inclusive, becomes Code.
 type Step struct {

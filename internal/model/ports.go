@@ -10,10 +10,10 @@ import (
 	"github.com/sliceproof/sliceproof/internal/model/onnx"
 )
 
-var datatypes = map[onnx.Type]string{onnx.Float: "FP32", onnx.Int8: "INT8", onnx.Uint8: "UINT8"}
+var datatypes = map[onnx.Type]string{onnx.Float: "FP32", onnx.Int8: "INT8", onnx.Uint8: "UINT8", onnx.Int64: "INT64"}
 
-// declareInputs makes a port and a tensor for each input. An FP32 port gets its
-// scale later, from the node that quantizes it.
+// declareInputs makes a port and a tensor for each input. An FP32 or INT64 port gets
+// its codes later, from the nodes that read it.
 func (im *importer) declareInputs(declared []onnx.Value) error {
 	// Old files list their initializers among the inputs.
 	inputs := slices.DeleteFunc(slices.Clone(declared), func(v onnx.Value) bool { return im.values[v.Name] != nil })
@@ -40,7 +40,7 @@ func (im *importer) declareInput(v onnx.Value) error {
 	case im.values[v.Name] != nil || !utf8.ValidString(v.Name):
 		return errors.New("its name is used twice, or is not text")
 	case datatypes[v.Type] == "":
-		return fmt.Errorf("it is %v, and only float32, int8 and uint8 are supported", v.Type)
+		return fmt.Errorf("it is %v, and only float32, int8, uint8 and int64 are supported", v.Type)
 	case len(dims) == 0 || slices.Contains(dims, onnx.Symbolic):
 		return errors.New("its shape is left open: export the model with every dimension fixed but the first")
 	case dims[0] != im.batch && (len(dims) > 1 || im.batch > 1):
@@ -51,7 +51,7 @@ func (im *importer) declareInput(v onnx.Value) error {
 	width := onnx.Count(dims) / im.batch
 	port := Port{Name: v.Name, Datatype: datatypes[v.Type], Shape: im.portShape(dims), Tensor: im.newTensor(width)}
 	im.model.Inputs = append(im.model.Inputs, port)
-	if v.Type == onnx.Float {
+	if !isByte(v.Type) {
 		raw := &expr{kind: rawInput, width: width, tensor: port.Tensor}
 		im.values[v.Name] = &activation{dims, v.Type, []*expr{raw}}
 	} else {
@@ -77,6 +77,19 @@ func (im *importer) declareOutput(name string) error {
 		return errors.New("its name is used twice, or is not text")
 	}
 	port := Port{Name: name, Datatype: datatypes[x.typ], Shape: im.portShape(x.dims)}
+	if x.ends() && port.Datatype != "" {
+		y, err := im.then(x, x.dims, x.typ)
+		if err != nil {
+			return err
+		}
+		e := y.(*activation).parts[0]
+		port.Tensor, port.Codes, port.Stages = e.tensor, im.model.Widths[e.tensor], e.stages
+		im.model.Outputs = append(im.model.Outputs, port)
+		return nil
+	}
+	if isIndex(x.typ) {
+		return fmt.Errorf("it is %v, and the only such output that is supported is an int64 class from ArgMax", x.typ)
+	}
 	var tensors []TensorID
 	for _, part := range x.parts {
 		p := compile(part)

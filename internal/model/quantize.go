@@ -124,6 +124,9 @@ func (im *importer) dequantize(v, scale, zero value, axis int) (value, error) {
 		if err != nil {
 			return nil, err
 		}
+		if x.ends() {
+			return im.then(x, x.dims, onnx.Float, q.dequantizing(codeOffset(x.typ))...)
+		}
 		y := &activation{dims: x.dims, typ: onnx.Float}
 		for _, t := range x.tensors() {
 			y.parts = append(y.parts, im.dequantized(t, q))
@@ -173,14 +176,14 @@ func (im *importer) quantizeTo(v, scale, zero value, typ onnx.Type, axis int) (v
 
 func (im *importer) cast(n *onnx.Node, in []value) (value, error) {
 	from, to := typeOf(in[0]), onnx.Type(onnx.Attribute(n, "to", 0))
-	x, isActivation := in[0].(*activation)
+	_, isActivation := in[0].(*activation)
 	switch {
 	case from == to:
 		return in[0], nil
-	case isActivation && to == onnx.Float:
-		return &activation{x.dims, to, x.parts}, nil
-	case isActivation || to.Size() == 0:
-		return nil, fmt.Errorf("a cast from %v to %v is not supported: keep activations in float32, and use QuantizeLinear", from, to)
+	case isActivation:
+		return im.castTo(in[0], to)
+	case to.Size() == 0:
+		return nil, castError(from, to)
 	}
 	t := in[0].(*constant).plain()
 	return &constant{Tensor: onnx.NewTensor(to, t.Dims, func(i int) float64 {
@@ -198,6 +201,12 @@ type quantizedExpr struct {
 
 // quantize emits the ops that compute an activation's codes.
 func (im *importer) quantize(x *activation, q quantization, typ onnx.Type) (value, error) {
+	if isIndex(x.typ) {
+		return nil, fmt.Errorf("it quantizes %v values: cast them to float32 first", x.typ)
+	}
+	if x.ends() {
+		return im.then(x, x.dims, typ, q.quantizing(codeOffset(typ))...)
+	}
 	y := &activation{dims: x.dims, typ: typ}
 	for _, e := range x.parts {
 		t, ok := im.quantized[quantizedExpr{e, q}]
@@ -222,6 +231,10 @@ func (im *importer) lower(e *expr, q quantization) (TensorID, error) {
 	switch {
 	case has(rawInput):
 		return im.lowerInput(e, q)
+	case has(lookedUp) && len(p.sources) == 1:
+		return im.lowerLookup(p, e.width, q)
+	case has(lookedUp):
+		return 0, errors.New("it combines an embedding that was not quantized with another activation: quantize the tables, as quantize_static does")
 	case has(accumulated) && len(p.sources) == 1:
 		return im.lowerLinear(e, q)
 	case has(accumulated):
@@ -286,18 +299,4 @@ func splitClamps(e *expr, q quantization) (inner *expr, clamps Unary) {
 		e, clamps = x, compose(&Unary{[][256]uint8{table}}, &clamps)
 	}
 	return e, clamps
-}
-
-// lowerInput gives an FP32 input its quantization, which the client applies.
-func (im *importer) lowerInput(e *expr, q quantization) (TensorID, error) {
-	e, clamps := splitClamps(e, q)
-	if e.kind != rawInput {
-		return 0, errors.New("the graph computes on a float input before it quantizes it: do that step before sending the request, or fold it into the first layer")
-	}
-	port := &im.model.Inputs[e.tensor] // the inputs are the first tensors
-	if port.Scale != 0 && q != (quantization{port.Scale, port.Zero}) {
-		return 0, fmt.Errorf("input %.80q is quantized in two different ways: quantize it once", port.Name)
-	}
-	port.Scale, port.Zero = q.scale, q.zero
-	return im.emitUnary(e.tensor, clamps), nil
 }

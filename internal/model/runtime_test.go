@@ -12,6 +12,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/model/synth"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 var (
@@ -20,11 +22,15 @@ var (
 	// it fuses, or a function that it approximates.
 	exact = regexp.MustCompile(`^(synth\.|` +
 		`QOperator\.(with_matmul|skip_from_input|gemm_\w+|towers|relu|clip|leaky|prelu|abs|neg|sign|floor|ceil|round|sqrt)\.|` +
+		`QOperator\.tabular\.(columns|an_input_each|one_table|stacked|categories_as_floats|halves)\.|` +
 		`QDQ\.(towers|relu|leaky|abs|neg|sign|floor|ceil|round|sqrt)\.|` +
 		`other\.(u?int8_ports|with_float_bias)$)`)
 
 	// fusible names the models whose every elementwise node fits in a Dense's steps.
 	fusible = regexp.MustCompile(`^Q\w+\.(relu|clip|sigmoid|tanh|leaky|gelu\w*|silu|with_matmul|narrow|prelu|batchnorm)\.\w+_(channel|tensor|symmetric)`)
+
+	// merged names models with several tables, which must cost one tensor together.
+	merged = regexp.MustCompile(`\.tabular\.(columns|an_input_each)\.`)
 )
 
 // TestAgainstONNXRuntime runs what ONNX Runtime's own quantizer writes, and QDQ
@@ -63,11 +69,14 @@ func TestAgainstONNXRuntime(t *testing.T) {
 			if fusible.MatchString(name) && len(m.Ops) != 3 {
 				t.Errorf("three layers became %d ops", len(m.Ops))
 			}
+			if merged.MatchString(name) && (!m.Ops[0].Dense.Selects() || m.Ops[1].Dense != nil && m.Ops[1].Dense.Selects()) {
+				t.Error("the lookups are not one op")
+			}
 			var answers struct{ Inputs, Runtime, Unfused, Reference [][][]float32 } // by port, request and channel
 			if err := json.Unmarshal(read(t, filepath.Join(dir, name+".json")), &answers); err != nil {
 				t.Fatal(err)
 			}
-			got := run(m, answers.Inputs)
+			got := run(t, m, answers.Inputs)
 			if share, worst := compare(t, got, answers.Reference); share > 0 {
 				t.Errorf("%.2f%% of outputs differ from the reference, by up to %.2f%% of their range", 100*share, 100*worst)
 			}
@@ -95,36 +104,32 @@ func read(t *testing.T, path string) []byte {
 }
 
 // run does what a client does around Model.Run.
-func run(m *model.Model, inputs [][][]float32) (outputs [][][]float32) {
-	grid := func(p model.Port) (scale, zero float32) {
-		switch p.Datatype {
-		case "INT8":
-			return 1, 128
-		case "UINT8":
-			return 1, 0
-		}
-		return p.Scale, float32(p.Zero)
-	}
+func run(t *testing.T, m *model.Model, inputs [][][]float32) [][][]float32 {
+	card := &receipt.Card{Inputs: proof.Ports(m.Inputs), Outputs: proof.Ports(m.Outputs)}
 	codes := make([][]byte, len(inputs[0]))
-	for i, p := range m.Inputs {
-		scale, zero := grid(p)
-		for k, values := range inputs[i] {
-			for _, v := range values {
-				codes[k] = append(codes[k], uint8(min(max(math.RoundToEven(float64(v/scale))+float64(zero), 0), 255)))
+	for k := range codes {
+		var request receipt.Request
+		for i, p := range card.Inputs {
+			tensor := receipt.Tensor{Name: p.Name, Shape: p.Shape, Datatype: p.Datatype}
+			for _, v := range inputs[i][k] {
+				tensor.Data = append(tensor.Data, float64(v))
 			}
+			request.Inputs = append(request.Inputs, tensor)
 		}
+		claim, err := card.Quantize(&request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		codes[k] = claim.Codes
 	}
-	outputs = make([][][]float32, len(m.Outputs))
-	for _, rest := range m.Run(codes) {
-		for i, p := range m.Outputs {
-			scale, zero := grid(p)
-			values := make([]float32, m.Widths[p.Tensor])
-			for c := range values {
-				if values[c] = (float32(rest[c]) - zero) * scale; p.Values != nil {
-					values[c] = p.Values[c%len(p.Values)][rest[c]]
-				}
+	outputs := make([][][]float32, len(m.Outputs))
+	for _, output := range m.Run(codes) {
+		for i, tensor := range card.Dequantize(output) {
+			values := make([]float32, len(tensor.Data))
+			for c, v := range tensor.Data {
+				values[c] = float32(v)
 			}
-			outputs[i], rest = append(outputs[i], values), rest[len(values):]
+			outputs[i] = append(outputs[i], values)
 		}
 	}
 	return outputs

@@ -12,7 +12,7 @@ import (
 //
 // A request's elements are those of the parts, one after another, so that
 // reshaping and concatenating cost nothing. If typ is int8 or uint8, each part
-// is a tensor's codes read as that type.
+// is a tensor's codes read as that type, or an ending.
 type activation struct {
 	dims  []int // the batch included
 	typ   onnx.Type
@@ -157,16 +157,8 @@ func (im *importer) flatten(n *onnx.Node, in []value) (value, error) {
 	return im.withDims(in[0], []int{onnx.Count(dims[:axis]), onnx.Count(dims[axis:])})
 }
 
-// axesOf returns the axes that were an attribute until opset 13, and an input since.
-func axesOf(n *onnx.Node, input value) ([]int, error) {
-	if input == nil {
-		return onnx.Attribute(n, "axes", []int(nil)), nil
-	}
-	return constantInts(input)
-}
-
 func (im *importer) squeeze(n *onnx.Node, in []value) (value, error) {
-	axes, err := axesOf(n, in[1])
+	axes, err := listOf(n, "axes", in[1])
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +173,7 @@ func (im *importer) squeeze(n *onnx.Node, in []value) (value, error) {
 }
 
 func (im *importer) unsqueeze(n *onnx.Node, in []value) (value, error) {
-	axes, err := axesOf(n, in[1])
+	axes, err := listOf(n, "axes", in[1])
 	if err != nil {
 		return nil, err
 	}
@@ -225,10 +217,30 @@ func (im *importer) concat(n *onnx.Node, in []value) (value, error) {
 	switch outer := onnx.Count(dims[:axis]); {
 	case parts == nil && outer == 1:
 		return &constant{Tensor: &onnx.Tensor{Type: typ, Dims: dims, Data: data}}, nil
-	case parts == nil || data != nil || outer != im.batch:
-		return nil, errors.New("it is supported only between activations, along the first axis after the batch: flatten them first")
+	case parts == nil || data != nil:
+		return nil, errors.New("it is supported only between activations: fold constants into the next layer's bias")
+	case outer == im.batch:
+		return &activation{dims, typ, parts}, nil
+	case axis == 0:
+		return nil, errMixesRequests
 	}
-	return &activation{dims, typ, parts}, nil
+	// The parts hold each input whole, and the output takes a piece of each in turn.
+	pieces := onnx.Count(dims[:axis]) / im.batch
+	if onnx.Count(dims)/im.batch > maxWidth {
+		return nil, errors.New("its output is too large")
+	}
+	var order []int
+	for piece := range pieces {
+		start := 0
+		for _, v := range in {
+			size := onnx.Count(dimsOf(v)[axis:])
+			for i := range size {
+				order = append(order, start+piece*size+i)
+			}
+			start += pieces * size
+		}
+	}
+	return im.rearrange(&activation{dims, typ, parts}, dims, func(i int) int { return order[i] })
 }
 
 // join returns one tensor with the codes of all, for what can't read parts. It
@@ -237,6 +249,9 @@ func (im *importer) join(tensors []TensorID) (TensorID, error) {
 	const maxJoined = 1 << 12
 	if len(tensors) == 1 {
 		return tensors[0], nil
+	}
+	if t, ok := im.made[fmt.Sprint("join", tensors)]; ok { // for an ArgMax
+		return t, nil
 	}
 	width := 0
 	for _, t := range tensors {

@@ -12,6 +12,7 @@ func (m *Model) simplify() error {
 	for m.fuse() {
 		m.dropUnused()
 	}
+	m.mergeSelectors()
 	m.separateOutputs()
 	readers := m.readers()
 	for _, p := range m.Inputs {

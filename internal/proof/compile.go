@@ -56,14 +56,8 @@ func compile(ctx context.Context, m *model.Model, count int, sizes []int, progre
 		return nil, fmt.Errorf("the model takes or gives %d values, and at most %d are allowed", width, receipt.MaxWidth)
 	}
 	p := newPlan(m, count)
-	for _, rows := range sizes {
-		c := p.newClass(rows)
-		if err := c.fits(); err != nil && len(p.Classes) == 0 {
-			return nil, err
-		} else if err != nil {
-			break
-		}
-		p.Classes = append(p.Classes, c.classKeys)
+	if err := p.addClasses(sizes); err != nil {
+		return nil, err
 	}
 
 	// One job for each slice, since its classes share the tables and often the
@@ -97,10 +91,21 @@ func compile(ctx context.Context, m *model.Model, count int, sizes []int, progre
 // Ports is how a card lists a model's inputs or outputs.
 func Ports(from []model.Port) (to []receipt.Port) {
 	for _, p := range from {
-		to = append(to, receipt.Port{
+		port := receipt.Port{
 			Name: strings.ToValidUTF8(p.Name, "?"), Datatype: p.Datatype, Shape: p.Shape,
-			Scale: p.Scale, Zero: p.Zero, Values: p.Values,
-		})
+			Scale: p.Scale, Zero: p.Zero, Values: p.Values, Codes: p.Codes, Stages: stages(p.Stages),
+		}
+		for _, r := range p.Readings {
+			port.Readings = append(port.Readings, receipt.Reading{Columns: r.Columns, Stages: stages(r.Stages), Scale: r.Scale, Zero: r.Zero, Rows: r.Rows})
+		}
+		to = append(to, port)
+	}
+	return to
+}
+
+func stages(from []model.Stage) (to []receipt.Stage) {
+	for _, s := range from {
+		to = append(to, receipt.Stage(s))
 	}
 	return to
 }
@@ -125,6 +130,20 @@ func newPlan(m *model.Model, count int) *plan {
 	leaves[n] = Node{Kind: Ends, First: n, End: n + 1, Links: linksOf([]Node{{Links: p.Inputs}, {Links: p.Outputs}})}
 	p.Tree = grow(leaves)
 	return p
+}
+
+// addClasses adds the sizes of batch, up to the first that could not be proved.
+func (p *plan) addClasses(sizes []int) error {
+	for _, rows := range sizes {
+		c := p.newClass(rows)
+		if err := c.fits(); err != nil && len(p.Classes) == 0 {
+			return err
+		} else if err != nil {
+			break
+		}
+		p.Classes = append(p.Classes, c.classKeys)
+	}
+	return nil
 }
 
 // newClass tunes the leaves' openings for batches of so many rows. Leaves share
@@ -196,8 +215,8 @@ func (p *plan) commitSlice(m *model.Model, node int) {
 	}
 }
 
-// commitCircuit completes the key of a node whose children's keys are complete.
-func (c class) commitCircuit(node int) error {
+// shapeCircuit records a node's circuit, and gives its key all but the root.
+func (c class) shapeCircuit(node int) *circuit.Circuit {
 	recorded := c.circuit(node)
 	switch c.Tree[node].Kind {
 	case Root:
@@ -206,6 +225,12 @@ func (c class) commitCircuit(node int) error {
 	case Join:
 		c.tuneJoin(node, recorded)
 	}
+	return recorded
+}
+
+// commitCircuit completes the key of a node whose children's keys are complete.
+func (c class) commitCircuit(node int) error {
+	recorded := c.shapeCircuit(node)
 	shape := c.circuitKey(node).Shape
 	if !recorded.Fits(shape) {
 		return fmt.Errorf("the %v's circuit is too large; cut the model into more slices", c.Tree[node].Kind)

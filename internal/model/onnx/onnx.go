@@ -15,6 +15,9 @@ import (
 // Microsoft is the domain of ONNX Runtime's own operators, such as QGemm.
 const Microsoft = "com.microsoft"
 
+// ML is the domain of the operators that scikit-learn's exporter adds, such as Scaler.
+const ML = "ai.onnx.ml"
+
 // A Graph is a model file's main graph.
 type Graph struct {
 	Opset           int // of the default domain

@@ -35,6 +35,11 @@ class Net:
         self.nodes.append(helper.make_node(op, names, [out], f"node_{out}", **attributes))
         return out
 
+    def split(self, x, count):
+        outs = [f"Split_{len(self.nodes)}_{i}" for i in range(count)]
+        self.nodes.append(helper.make_node("Split", [x], outs, f"node_{outs[0]}", axis=1, num_outputs=count))
+        return outs
+
     def weights(self, fan_in, width):
         spread = self.random.uniform(0.5, 2, width) / math.sqrt(fan_in)
         return (self.random.normal(size=(fan_in, width)) * spread).astype(f32)
@@ -51,7 +56,8 @@ class Net:
     def model(self, *outputs, dtype=TensorProto.FLOAT):
         declared = [helper.make_tensor_value_info(name, dtype, None) for name in outputs]
         graph = helper.make_graph(self.nodes, "main", self.inputs, declared, self.initializers)
-        return helper.make_model(graph, ir_version=9, opset_imports=[helper.make_opsetid("", self.opset)])
+        opsets = {"": self.opset} | {node.domain: 1 for node in self.nodes if node.domain}
+        return helper.make_model(graph, ir_version=9, opset_imports=[helper.make_opsetid(*item) for item in opsets.items()])
 
 
 def gelu_by_erf(n, x):

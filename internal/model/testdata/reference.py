@@ -121,6 +121,27 @@ def qlinear_concat(sy, zy, *inputs, axis):
     return quantize(np.concatenate(parts, axis), sy, zy)
 
 
+def reduce(mean):
+    def run(x, axes, keepdims=1):
+        scale = x.scale / f32(x.integers.shape[axes[0]] if mean else 1)
+        return Scaled(x.integers.sum(tuple(axes), keepdims=bool(keepdims)), scale, is_product=True, has_bias=True)
+
+    return run
+
+
+def softmax(x, axis=-1, opset=None):
+    y = np.exp(x - x.max(axis, keepdims=True))
+    return y / y.sum(axis, keepdims=True)
+
+
+def batch_normalization(x, *constants, epsilon=float(f32(1e-5))):
+    if isinstance(x, Scaled):
+        return once(lambda x, scale, bias, mean, variance: (x - mean) / np.sqrt(variance + epsilon) * scale + bias)(x, *constants)
+    scale, bias, mean, variance = map(floats, constants)  # x is an input
+    scale = 1 / np.sqrt(variance + f32(epsilon)) * scale
+    return x * scale + (bias - mean * scale)
+
+
 def once(f):
     """Computes in float64, and rounds to float32 once."""
     return lambda *xs, **attributes: f(*(floats(x).astype(f64) for x in xs), **attributes).astype(f32)
@@ -156,8 +177,15 @@ OPERATORS = {
     "LeakyRelu": leaky_relu,
     "Gelu": once(gelu),
     "Erf": once(erf),
+    "Softmax": once(softmax),
+    "QLinearSoftmax": qlinear(once(softmax)),
+    "BatchNormalization": batch_normalization,
+    "ReduceSum": reduce(mean=False),
+    "ReduceMean": reduce(mean=True),
+    "Scaler": lambda x, offset, scale: (x - f32(offset)) * f32(scale),
+    "ArrayFeatureExtractor": lambda labels, index: labels[index],
     "Identity": lambda x: x,
-    "Transpose": lambda x, **_: Scaled(x.integers.T, x.scale.T) if isinstance(x, Scaled) else x.T,
+    "Transpose": lambda x, perm=None: Scaled(x.integers.transpose(perm), x.scale.T) if isinstance(x, Scaled) else x.transpose(perm),
 }
 
 
@@ -165,8 +193,7 @@ def standard(node, inputs):
     """Leaves an operator to ONNX's own reference, in float64."""
     inputs = [floats(x) for x in inputs]
     feeds = {name: x.astype(f64) if x.dtype == f32 else x for name, x in zip(node.input, inputs)}
-    y = ReferenceEvaluator(node).run(None, feeds)[0]
-    return y.astype(f32) if y.dtype == f64 else y
+    return [y.astype(f32) if y.dtype == f64 else y for y in ReferenceEvaluator(node).run(None, feeds)]
 
 
 def run(model, feeds):
@@ -177,5 +204,5 @@ def run(model, feeds):
             attributes = {a.name: helper.get_attribute_value(a) for a in node.attribute}
             values[node.output[0]] = OPERATORS[node.op_type](*inputs, **attributes)
         else:
-            values[node.output[0]] = standard(node, inputs)
+            values.update(zip(node.output, standard(node, inputs)))
     return [floats(values[output.name]) for output in model.graph.output]

@@ -17,6 +17,7 @@ from onnxruntime.quantization import CalibrationDataReader, QuantFormat, QuantTy
 
 import networks
 import reference
+import tabular
 
 ROWS = 512
 INT8, UINT8 = QuantType.QInt8, QuantType.QUInt8
@@ -44,12 +45,16 @@ def batches(model, random):
     """Returns ROWS requests, in batches of the size that the model takes."""
     size = model.graph.input[0].type.tensor_type.shape.dim[0].dim_value or ROWS
 
-    def values(declared):
+    def values(x):
+        declared = x.type.tensor_type
         shape = [size] + [d.dim_value for d in declared.shape.dim[1:]]
         dtype = onnx.helper.tensor_dtype_to_np_dtype(declared.elem_type)
+        if dtype == np.int64:
+            rows = np.array(x.doc_string.split(), dtype)
+            return random.integers(-rows, rows, shape)
         return (random.normal(size=shape) if dtype == np.float32 else random.integers(0, 256, shape)).astype(dtype)
 
-    return [{x.name: values(x.type.tensor_type) for x in model.graph.input} for _ in range(ROWS // size)]
+    return [{x.name: values(x) for x in model.graph.input} for _ in range(ROWS // size)]
 
 
 class Calibration(CalibrationDataReader):
@@ -75,9 +80,12 @@ def write_models(folder):
         for name, build in networks.FLOAT.items():
             for setting, batch, arguments in SETTINGS:
                 quantize(f"{form}.{name}.{setting}", build, form, batch, arguments)
+        for name, build in tabular.FLOAT.items():
+            for setting, batch, arguments in SETTINGS[:3]:
+                quantize(f"{form}.tabular.{name}.{setting}", build, form, batch, arguments)
         for name, activation in networks.RARE_ACTIVATIONS.items():
             quantize(f"{form}.{name}.{SETTINGS[0][0]}", networks.perceptron(activation), form, *SETTINGS[0][1:])
-    for name, build in networks.BY_HAND.items():
+    for name, build in (networks.BY_HAND | tabular.BY_HAND).items():
         onnx.save(build(net(name)), folder / f"other.{name}.onnx")
 
 
