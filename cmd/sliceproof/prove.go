@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -53,7 +54,7 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	// Whatever can be refused is refused before the long work.
-	lines, err := c.read(&receipt.Card{Inputs: proof.Ports(m.Inputs)})
+	lines, err := readRequests(c.Requests, &receipt.Card{Inputs: proof.Ports(m.Inputs)})
 	if err != nil {
 		return err
 	}
@@ -96,9 +97,9 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	return nil
 }
 
-// read quantizes the requests. A blank line has a number, and no receipt.
-func (c *proveCmd) read(card *receipt.Card) ([]requestLine, error) {
-	file, err := os.Open(c.Requests)
+// readRequests quantizes the requests. A blank line has a number, and no receipt.
+func readRequests(path string, card *receipt.Card) ([]requestLine, error) {
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -112,19 +113,25 @@ func (c *proveCmd) read(card *receipt.Card) ([]requestLine, error) {
 		}
 		var claim receipt.Claim
 		request, err := receipt.ParseRequest(scanner.Bytes())
+		if err != nil && lines == nil { // perhaps it is one request, laid out over many lines
+			if whole, _ := readAtMost(path, maxRequestFile); json.Valid(whole) {
+				request, err = receipt.ParseRequest(whole)
+				scanner = bufio.NewScanner(bytes.NewReader(nil))
+			}
+		}
 		if err == nil {
 			claim, err = card.Quantize(request)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", c.Requests, number+1, err) // as editors count
+			return nil, fmt.Errorf("%s:%d: %w", path, number+1, err) // as editors count
 		}
 		lines = append(lines, requestLine{number, cmp.Or(request.ID, strconv.Itoa(number)), claim})
 	}
 	if err := scanner.Err(); err != nil {
-		return nil, fmt.Errorf("%s: %w", c.Requests, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if lines == nil {
-		return nil, fmt.Errorf("%s holds no request", c.Requests)
+		return nil, fmt.Errorf("%s holds no request", path)
 	}
 	return lines, nil
 }

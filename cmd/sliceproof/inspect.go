@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func init() {
+	modelCommands = append(modelCommands, &struct {
+		Inspect inspectCmd `cmd:"" help:"Show a model's layers, its cuts and what proving would cost, or every node that is not supported."`
+	}{})
+}
+
+type inspectCmd struct {
+	File   string `arg:"" help:"A quantized ONNX model."`
+	Slices int    `default:"8" placeholder:"N" help:"How many slices to cut it into, or one a layer if it has fewer layers (default: 8)."`
+}
+
+type inspection struct {
+	Parameters int              `json:"parameters"`
+	Slices     int              `json:"slices"`
+	Inputs     []receipt.Port   `json:"inputs"`
+	Outputs    []receipt.Port   `json:"outputs"`
+	Layers     []inspectedLayer `json:"layers"`
+	Costs      []proof.Estimate `json:"costs"`
+}
+
+// An inspectedLayer is one op, with all that import has folded into it.
+type inspectedLayer struct {
+	Slice int    `json:"slice"`
+	Node  string `json:"node"`
+	Kind  string `json:"kind"`
+	In    int    `json:"in"`
+	Out   int    `json:"out"`
+}
+
+func (c *inspectCmd) Run(ctx context.Context, con *console) error {
+	_, m, err := modelFile(*c).load(con)
+	if unsupported, ok := errors.AsType[*model.UnsupportedError](err); ok && !con.json {
+		for _, n := range unsupported.Nodes {
+			con.result(nil, "%v", n)
+		}
+		return fmt.Errorf("%s can't be proved as it is (unsupported nodes: %d)", c.File, len(unsupported.Nodes))
+	}
+	if err != nil {
+		return err
+	}
+	cuts := m.Cut(c.Slices)
+	report := inspection{Parameters: m.Parameters(), Slices: len(cuts), Inputs: proof.Ports(m.Inputs), Outputs: proof.Ports(m.Outputs)}
+	for i, cut := range cuts {
+		for _, op := range m.Ops[cut.First:cut.End] {
+			layer := inspectedLayer{Slice: i, Node: op.Name, Kind: kindOf(op), Out: m.Widths[op.Out]}
+			for _, t := range op.In {
+				layer.In += m.Widths[t]
+			}
+			report.Layers = append(report.Layers, layer)
+		}
+	}
+	if report.Costs, err = proof.EstimateCosts(ctx, m, c.Slices); err != nil {
+		err = fmt.Errorf("%s: %w", c.File, err)
+	}
+	con.result(report, "%s", report.text())
+	return err
+}
+
+func kindOf(op model.Op) string {
+	switch {
+	case op.Unary != nil:
+		return "function of one value"
+	case op.Binary != nil:
+		return "function of two tensors"
+	case op.Dense.Selects():
+		return "lookup"
+	}
+	return "product"
+}
+
+func (r inspection) text() string {
+	var text strings.Builder
+	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "%d parameters in %d slices\n\n", r.Parameters, r.Slices)
+	for _, p := range r.Inputs {
+		fmt.Fprintf(w, "input\t%q\t%s %v\t%s\n", p.Name, p.Datatype, p.Shape, describePort(p))
+	}
+	for _, p := range r.Outputs {
+		fmt.Fprintf(w, "output\t%q\t%s %v\t%s\n", p.Name, p.Datatype, p.Shape, describePort(p))
+	}
+	fmt.Fprint(w, "\nslice\tlayer\tin\tout\tnode\n")
+	for i, l := range r.Layers {
+		if i == 0 || r.Layers[i-1].Slice != l.Slice {
+			fmt.Fprint(w, l.Slice)
+		}
+		fmt.Fprintf(w, "\t%s\t%d\t%d\t%.80q\n", l.Kind, l.In, l.Out, l.Node)
+	}
+	if len(r.Costs) > 0 {
+		fmt.Fprint(w, "\nRough cost of proving, on a recent core with AVX-512:\nbatch\tcore-seconds\tfor each request\tlargest task\n")
+	}
+	for _, c := range r.Costs {
+		fmt.Fprintf(w, "%d\t%.1f\t%.2g\t%d MiB\n", c.Rows, c.CoreSeconds, c.CoreSeconds/float64(c.Rows), c.Memory>>20)
+	}
+	w.Flush()
+	return strings.TrimSpace(text.String())
+}
+
+// describePort says what becomes of a port's values, and above all where they clip.
+func describePort(p receipt.Port) string {
+	var tables, quantized, staged int
+	for _, r := range p.Readings {
+		if r.Rows > 0 {
+			tables++
+		} else if quantized++; r.Stages != nil {
+			staged++
+		}
+	}
+	switch {
+	case p.Stages != nil:
+		return fmt.Sprintf("computed by the verifier from %d proved values", p.Codes)
+	case p.Values != nil:
+		return "one of 256 values in the card"
+	case p.Scale > 0:
+		return fmt.Sprintf("from %.4g to %.4g in steps of %.3g", float32(-int(p.Zero))*p.Scale, float32(255-p.Zero)*p.Scale, p.Scale)
+	case p.Readings == nil:
+		return "as it is"
+	}
+	var uses []string
+	if tables > 0 {
+		uses = append(uses, fmt.Sprintf("indices (lookups: %d)", tables))
+	}
+	if staged > 0 {
+		uses = append(uses, "preprocessed as the card says, and quantized")
+	} else if quantized > 0 {
+		uses = append(uses, "quantized")
+	}
+	return strings.Join(uses, "; ")
+}

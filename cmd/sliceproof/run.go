@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func init() {
+	modelCommands = append(modelCommands, &struct {
+		Run runCmd `cmd:"" help:"Give the outputs that would be proved, without proving them: a line of JSON for each request."`
+	}{})
+}
+
+type runCmd struct {
+	File     string `arg:"" help:"A quantized ONNX model."`
+	Requests string `required:"" placeholder:"R.jsonl" help:"A request file, or many, one a line."`
+}
+
+// An unprovedResult has the fields of a receipt's result that don't depend on a proof.
+type unprovedResult struct {
+	ID              string           `json:"id"`
+	InputCommitment receipt.Digest   `json:"input_commitment"`
+	Outputs         []receipt.Tensor `json:"outputs"`
+}
+
+func (c *runCmd) Run(ctx context.Context, con *console) error {
+	_, m, err := modelFile{c.File, 1}.load(con)
+	if err != nil {
+		return err
+	}
+	card := &receipt.Card{Inputs: proof.Ports(m.Inputs), Outputs: proof.Ports(m.Outputs)}
+	lines, err := readRequests(c.Requests, card)
+	if err != nil {
+		return err
+	}
+	const rows = 4096 // bounds the memory of a wide model's activations
+	var results []unprovedResult
+	for batch := range slices.Chunk(lines, rows) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		inputs := make([][]byte, len(batch))
+		for k, line := range batch {
+			inputs[k] = line.claim.Codes
+		}
+		for k, codes := range m.Run(inputs) {
+			result := unprovedResult{batch[k].id, batch[k].claim.Commitment(), card.Dequantize(codes)}
+			if con.json {
+				results = append(results, result)
+			} else if err := json.NewEncoder(con.stdout).Encode(result); err != nil {
+				return err
+			}
+		}
+	}
+	if con.json {
+		con.result(map[string]any{"results": results}, "")
+	}
+	return nil
+}
