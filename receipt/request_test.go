@@ -79,12 +79,12 @@ func TestQuantizingRoundsAsONNXDoes(t *testing.T) {
 		0.25 + 1e-12: 10, // and this is one, as a float32
 		-5.3:         0, 122.5: 255, math.MaxFloat32: 255, -math.MaxFloat32: 0, 1e-50: 10,
 	} {
-		if got, err := sampleCard.Inputs[1].code(v); got != want || err != nil {
+		if got, err := code(sampleCard.Inputs[1], v); got != want || err != nil {
 			t.Errorf("%v became %d, %v; want %d", v, got, err, want)
 		}
 	}
 	for _, p := range sampleCard.Inputs {
-		if _, err := p.code(math.NaN()); err == nil {
+		if _, err := code(p, math.NaN()); err == nil {
 			t.Errorf("NaN is an %s", p.Datatype)
 		}
 	}
@@ -119,4 +119,13 @@ func FuzzParseRequest(f *testing.F) {
 			t.Error("written out, the request is another:", err)
 		}
 	})
+}
+
+// code quantizes one value.
+func code(p Port, v float64) (byte, error) {
+	codes, err := p.appendCodes(nil, []float64{v})
+	if err != nil {
+		return 0, err
+	}
+	return codes[0], nil
 }
