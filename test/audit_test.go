@@ -54,9 +54,12 @@ func (u *users) auditFolder(t *testing.T) {
 	}
 	// Its batch's proof has been seen to verify, which must not help it.
 	u.write(t, "receipts/z.receipt", []byte(strings.Replace(string(good), "insurer-01", "insurer-02", 1)))
-	if r := u.finds(t, `"z.receipt": the proof does not verify`, "receipts"); r.Verified != 40 {
+	if r := u.finds(t, `z.receipt": the proof does not verify`, "receipts"); r.Verified != 40 {
 		t.Errorf("the report is %+v", r)
 	}
+	// Nor may the folder pass for an empty archive.
+	check(t, os.Mkdir(u.path("receipts/segments"), 0o700))
+	u.run(t, 1, nil, "audit receipts")
 }
 
 // A copied is a copy of a store's data folder, without the index.

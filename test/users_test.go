@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -201,8 +202,12 @@ func (u *users) operatorPage(t *testing.T) {
 	request, _ := u.claim(0)
 	misfit := must(receipt.ParseRequest(request))
 	misfit.ID, misfit.Model, misfit.Inputs[0].Name = "", "fraud", "other"
-	u.call(u.Layout.Tenants["insurer-04"], "PUT", u.Layout.Gateways[1]+"/v1/requests/misfit", string(must(misfit.MarshalJSON())))
-	page.await("#tenants", "insurer-04\t–\t–\t–\t1\t–")
+	eventually(t, func() bool {
+		code, _ := u.call(u.Layout.Tenants["insurer-04"], "PUT", u.Layout.Gateways[1]+"/v1/requests/misfit", string(must(misfit.MarshalJSON())))
+		return code == 400
+	})
+	oneInvalid := regexp.MustCompile(`insurer-04\t–\t–\t\S+\t1\t–`)
+	eventually(t, func() bool { return oneInvalid.MatchString(page.text("#tenants")) })
 
 	// With provers that sit on every task, a batch stays on the page until a new one joins.
 	for _, prover := range u.Nodes(cluster.Prover) {

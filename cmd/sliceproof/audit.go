@@ -88,16 +88,27 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 	if c.Folder == "" {
 		return log.Audit(ctx, options)
 	}
-	for _, dir := range []string{filepath.Join(c.Folder, "archive"), c.Folder} {
-		if files, err := archive.NewReader(dir); err == nil {
-			log.Source, log.Last, log.Heads = files, files.Last, append(log.Heads, audit.Head(files.Indexed))
-			return log.Audit(ctx, options)
-		}
+	receipts, err := audit.Receipts(c.Folder)
+	if err != nil {
+		return nil, err
 	}
-	if len(log.Heads) > 0 || !log.From.IsZero() || !log.Until.IsZero() {
-		return nil, usageError(fmt.Errorf("%s is no archive, and receipts have no times: --from, --to, --head and --dir don't apply", c.Folder))
+	files, err := archive.NewReader(filepath.Join(c.Folder, "archive"))
+	if err != nil {
+		files, _ = archive.NewReader(c.Folder)
 	}
-	return audit.Folder(ctx, c.Folder, options)
+	switch {
+	case files != nil && len(receipts) > 0:
+		// Or either could be slipped in to draw the audit away from the other.
+		return nil, fmt.Errorf("%s holds both receipts and an archive: keep them apart", c.Folder)
+	case files != nil:
+		log.Source, log.Last, log.Heads = files, files.Last, append(log.Heads, audit.Head(files.Indexed))
+		return log.Audit(ctx, options)
+	case len(receipts) == 0:
+		return nil, fmt.Errorf("%s holds no file named *.receipt, and is not a store's data; for a cluster, use --dir", c.Folder)
+	case len(log.Heads) > 0 || !log.From.IsZero() || !log.Until.IsZero():
+		return nil, usageError(errors.New("--from, --to, --head and --dir are for archives: a receipt has no time"))
+	}
+	return audit.Files(ctx, receipts, options)
 }
 
 func (c *auditCmd) describe(r *audit.Report) string {

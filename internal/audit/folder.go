@@ -14,23 +14,23 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// Folder verifies every file named *.receipt in dir and below it. Nothing in a
-// folder can show that a receipt was left out of it: only Log can.
-func Folder(ctx context.Context, dir string, o Options) (*Report, error) {
-	var paths []string
+// Receipts lists the files named *.receipt in dir and below it.
+func Receipts(dir string) (paths []string, _ error) {
+	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+		return nil, fmt.Errorf("%s is not a folder", dir)
+	}
 	err := fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && filepath.Ext(path) == ".receipt" {
-			paths = append(paths, path)
+			paths = append(paths, filepath.Join(dir, path))
 		}
 		return err
 	})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", dir, err)
-	}
-	if len(paths) == 0 {
-		return nil, fmt.Errorf("%s holds no file named *.receipt, and no archive", dir)
-	}
+	return paths, err
+}
 
+// Files verifies receipts. Nothing in them can show that another was left out: only
+// a Log can.
+func Files(ctx context.Context, paths []string, o Options) (*Report, error) {
 	type request struct {
 		model      receipt.Digest
 		tenant, id string
@@ -41,7 +41,7 @@ func Folder(ctx context.Context, dir string, o Options) (*Report, error) {
 		results, errs := make([]*receipt.Result, len(part)), make([]error, len(part))
 		parallel.For(len(part), func(i int) {
 			if ctx.Err() == nil {
-				results[i], errs[i] = o.verifyFile(&verifier, filepath.Join(dir, part[i]))
+				results[i], errs[i] = o.verifyFile(&verifier, part[i])
 			}
 		})
 		if err := ctx.Err(); err != nil {
