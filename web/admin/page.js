@@ -57,7 +57,8 @@ const panels = {
     const store = (s) => [
       dot(s.phase === "unreachable" || s.full ? "bad" : s.quorum && s.caught_up ? "good" : "warn", s.name),
       s.phase === "unreachable" ? html("span", { title: s.detail }, s.phase)
-        : [s.phase, s.full && "disk full", `${count(s.segments)} segments`, s.detail].filter(Boolean).join(", "),
+        : [s.phase, !s.quorum ? "no quorum" : !s.caught_up && "catching up", s.full && "disk full", `${count(s.segments)} segments`, s.detail]
+          .filter(Boolean).join(", "),
     ];
     const gateway = (g) => [
       dot(g.reachable ? "good" : "bad", g.name),

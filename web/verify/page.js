@@ -69,7 +69,7 @@ function show({ kind, detail, result }, milliseconds) {
   const [colour, heading, meaning] = verdicts[kind];
   $("verdict").className = `card ${colour}`;
   $("verdict").replaceChildren(html("h2", {}, heading), html("p", {}, meaning));
-  if (detail) $("verdict").append(html("p", { class: "quiet small" }, detail));
+  if (detail) $("verdict").append(html("p", { class: "quiet small" }, `For specialists: ${detail}`));
   if (kind === "unpinned") {
     // Enough to find the model in one's records, and too little to paste above.
     $("verdict").append(html("p", { class: "quiet small" },
