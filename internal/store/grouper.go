@@ -10,9 +10,9 @@ import (
 // A transaction costs the stores about as much for one request as for twenty. So a
 // group waits while calls keep coming, but not for callers who are waiting on it.
 const (
-	groupLull  = 15 * time.Millisecond // a group goes when no call has come for this long,
-	groupAge   = 80 * time.Millisecond // or when it is this old,
-	groupBytes = 1 << 20               // or this large
+	groupLull  = 15 * time.Millisecond  // a group goes when no call has come for this long (twice, once it has a few),
+	groupAge   = 200 * time.Millisecond // or when it is this old,
+	groupBytes = 1 << 20                // or this large
 )
 
 // A grouper sends concurrent calls as one. A call that finds it idle goes at
@@ -77,7 +77,11 @@ func (g *grouper[In, Out]) add(in In) (_ *group[In, Out], place int) {
 	if idle := len(f.in) == 1 && time.Since(g.lastSent) > groupAge; idle || len(f.in) == MaxGroup || f.bytes >= groupBytes {
 		g.flush(f)
 	} else {
-		f.timer.Reset(min(groupLull, groupAge-time.Since(f.opened)))
+		lull := groupLull
+		if len(f.in) > 2 {
+			lull *= 2
+		}
+		f.timer.Reset(min(lull, groupAge-time.Since(f.opened)))
 	}
 	return f, len(f.in) - 1
 }

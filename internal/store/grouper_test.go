@@ -45,7 +45,7 @@ func TestGrouper(t *testing.T) {
 		if got := offer(3, 20*time.Millisecond); !slices.Equal(got, []int{1, 1, 1}) {
 			t.Errorf("a trickle went as %v", got)
 		}
-		if got := offer(55, 3*time.Millisecond); !slices.Equal(got, []int{1, 27, 27}) {
+		if got := offer(135, 3*time.Millisecond); !slices.Equal(got, []int{1, 67, 67}) {
 			t.Errorf("a stream went as %v", got)
 		}
 		if got := offer(MaxGroup+11, 0); !slices.Equal(got, []int{1, 10, MaxGroup}) {

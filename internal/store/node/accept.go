@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	etcd "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
@@ -35,6 +36,15 @@ func (n *node) accept(ctx context.Context, group []store.Submission) ([]store.An
 		if !room {
 			return n.readFrom(ctx, s, keys)
 		}
+		select {
+		case n.recording <- struct{}{}:
+			defer func() { <-n.recording }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if err := s.AwaitApplied(ctx); err != nil {
+			return nil, err
+		}
 		return n.record(ctx, s, keys, distinct)
 	})
 	if err != nil {
@@ -61,7 +71,7 @@ func (n *node) record(ctx context.Context, s *replica.Server, keys []store.Key, 
 		ops, undecided := []etcd.Op{etcd.OpGet(headKey)}, []int(nil)
 		for i := range group {
 			if statuses[i].State == store.Absent {
-				ops, undecided = append(ops, recordOp(&group[i])), append(undecided, i)
+				ops, undecided = append(ops, recordOp(ctx, s, &group[i])), append(undecided, i)
 			}
 		}
 		if len(undecided) == 0 {
@@ -82,15 +92,18 @@ func (n *node) record(ctx context.Context, s *replica.Server, keys []store.Key, 
 
 		duplicates := false
 		for j, i := range undecided {
-			mine, outer := &group[i].Request, reply.Responses[1+j].GetResponseTxn()
-			if !outer.Succeeded {
+			mine, response := &group[i].Request, reply.Responses[1+j]
+			if outer := response.GetResponseTxn(); outer != nil {
+				response = outer.Responses[0]
+			}
+			if response.GetResponseRange() != nil {
 				duplicates = true
-				if statuses[i], err = openStatus(found(outer.Responses[0])); err != nil {
+				if statuses[i], err = openStatus(found(response)); err != nil {
 					return nil, err
 				}
 				// The record may be that of another copy of this very call.
 				statuses[i].Fresh = statuses[i].Header == mine.Header && statuses[i].Accepted.Equal(mine.Accepted)
-			} else if outer.Responses[0].GetResponseTxn().Succeeded {
+			} else if response.GetResponseTxn().Succeeded {
 				statuses[i] = store.Status{State: store.Open, Header: mine.Header, Accepted: mine.Accepted, Fresh: true}
 				n.metrics.accepted.Inc()
 			}
@@ -102,10 +115,15 @@ func (n *node) record(ctx context.Context, s *replica.Server, keys []store.Key, 
 	}
 }
 
-// recordOp looks for a duplicate before it looks at the version.
-func recordOp(s *store.Submission) etcd.Op {
+// recordOp looks for a duplicate before it looks at the version. A duplicate that this
+// store has already seen is only read: otherwise slow stores would be made slower by
+// the retries, each of which would put the request in Raft's log again.
+func recordOp(ctx context.Context, server *replica.Server, s *store.Submission) etcd.Op {
 	h := &s.Request.Header
 	key, active := openKey(h.Key), activePrefix+h.ModelName
+	if seen, err := server.Local().Range(ctx, []byte(key), nil, mvcc.RangeOptions{}); err == nil && len(seen.KVs) > 0 {
+		return etcd.OpGet(key)
+	}
 	put := etcd.OpTxn(
 		[]etcd.Cmp{
 			etcd.Compare(etcd.ModRevision(active), "=", s.Since),

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
@@ -101,9 +102,9 @@ func TestRunningStoresMendEachOther(t *testing.T) {
 func TestFullDisksRefuseNewWorkAndLoseNothing(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3)
-	const size = 256 << 20
+	const size = 320 << 20
 	for _, n := range d.nodes {
-		if output, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", n.Data).CombinedOutput(); err != nil {
+		if output, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=320m", "tmpfs", n.Data).CombinedOutput(); err != nil {
 			t.Skipf("a small disk needs the right to mount: %s", output)
 		}
 		t.Cleanup(func() { d.kill(d.all()...); check(syscall.Unmount(n.Data, 0)) })
@@ -135,13 +136,20 @@ func TestFullDisksRefuseNewWorkAndLoseNothing(t *testing.T) {
 	}
 	must(d.client.Finish(d.ctx, results("proof", early)))
 
-	// Something else takes the last byte, and then the power fails.
+	// The power fails, and something else takes the last byte. The ballast lets them run.
+	d.kill(d.all()...)
 	for i := range 3 {
 		fill(i, 0)
 	}
-	d.kill(d.all()...)
 	d.start(d.all()...)
-	d.await("they have tried to start", func(h store.Health) bool { return h.Stores[0].Detail != "" || h.Stores[0].Quorum })
+	d.awaitRedundant()
+	must(d.client.Read(d.ctx, early.Header.Key))
+
+	// And then takes that room too.
+	for i := range 3 {
+		fill(i, 0)
+	}
+	time.Sleep(2 * time.Second)
 	d.kill(d.all()...)
 	for _, n := range d.nodes {
 		check(os.Remove(filepath.Join(n.Data, "filler")))

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 )
@@ -16,6 +18,7 @@ const (
 	// A disk counts as full while it still has room for the accepted work to be
 	// finished and for etcd to go on: an eighth of it, within these bounds.
 	minReserve, maxReserve = 64 << 20, 2 << 30
+	ballast                = 64 << 20
 	// maxOpenBytes bounds etcd's database, all of which may be in memory.
 	maxOpenBytes = 768 << 20
 )
@@ -40,14 +43,39 @@ func lockData(data string) (*os.File, error) {
 	return f, nil
 }
 
-func (n *node) measureDisk() {
+func diskSpace(dir string) (free, size int64, err error) {
 	var fs syscall.Statfs_t
-	if err := syscall.Statfs(n.config.Data, &fs); err != nil {
+	err = syscall.Statfs(dir, &fs)
+	return int64(fs.Bavail) * int64(fs.Bsize), int64(fs.Blocks) * int64(fs.Bsize), err
+}
+
+func reserve(size int64) int64 { return min(max(size/8, minReserve), maxReserve) }
+
+// keepBallast holds some room in a file, and gives it up when something else has
+// eaten the reserve: neither etcd nor Pebble can so much as start on a disk with none.
+func keepBallast(data string) {
+	free, size, err := diskSpace(data)
+	if err != nil {
 		return
 	}
-	free, size := int64(fs.Bavail)*int64(fs.Bsize), int64(fs.Blocks)*int64(fs.Bsize)
+	path := filepath.Join(data, "ballast")
+	if free < minReserve/4 {
+		os.Remove(path)
+	} else if _, err := os.Stat(path); err != nil && free > reserve(size)+2*ballast {
+		if f, err := os.Create(path); err == nil {
+			fileutil.Preallocate(f, ballast, true) // or else the store does without
+			f.Close()
+		}
+	}
+}
+
+func (n *node) measureDisk() {
+	free, size, err := diskSpace(n.config.Data)
+	if err != nil {
+		return
+	}
 	n.metrics.freeBytes.Set(float64(free))
-	full := free < min(max(size/8, minReserve), maxReserve)
+	full := free < reserve(size)
 
 	s := n.etcd.Load()
 	if _, leave, err := s.Enter(context.Background()); err == nil {

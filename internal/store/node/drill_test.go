@@ -148,6 +148,7 @@ func (d *drill) backUp(i int) (restore func()) {
 		check(os.RemoveAll(image))
 	}
 	d.resume(i)
+	os.Remove(filepath.Join(image, "ballast")) // only to spare the test's disk
 	return func() {
 		d.wipe(i)
 		check(os.CopyFS(d.nodes[i].Data, os.DirFS(image)))

@@ -52,12 +52,13 @@ type node struct {
 	reports                         atomic.Pointer[[]*recovery.Report]
 	detail                          atomic.Value // a string: why the store is not voting
 
-	finishing chan struct{} // a lock that can be given up on
+	// These bound the transactions of accept and of finish that are in flight.
+	recording, finishing chan struct{}
 }
 
 // Run runs a store until ctx ends, and then returns nil.
 func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
-	n := &node{config: config, log: log, count: len(config.Stores), finishing: make(chan struct{}, 1)}
+	n := &node{config: config, log: log, count: len(config.Stores), recording: make(chan struct{}, 4), finishing: make(chan struct{}, 1)}
 	n.self = slices.IndexFunc(config.Stores, func(p cluster.Peer) bool { return p.Name == config.Name })
 	if n.self < 0 || n.count > recovery.MaxStores {
 		return fmt.Errorf("%s must be one of at most %d stores", config.Name, recovery.MaxStores)
@@ -72,6 +73,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		return err
 	}
 	defer listener.Close()
+	keepBallast(config.Data)
 	lock, err := lockData(config.Data)
 	if err != nil {
 		return err
@@ -202,10 +204,11 @@ func (n *node) watchDisk(ctx context.Context, lock *os.File) error {
 	if err != nil {
 		return err
 	}
-	for sleep(ctx, 250*time.Millisecond) {
+	for sleep(ctx, 100*time.Millisecond) {
 		if now, err := os.Stat(lock.Name()); err != nil || !os.SameFile(held, now) {
 			return fmt.Errorf("%s was removed or replaced while the store ran", n.config.Data)
 		}
+		keepBallast(n.config.Data)
 		n.measureDisk()
 	}
 	return nil

@@ -166,7 +166,7 @@ func TestACopyThatWasLostDoesNotCount(t *testing.T) {
 	}
 }
 
-// Raft keeps 2,000 entries for a follower that lags. Beyond that it sends a snapshot.
+// Raft keeps 500 entries for a follower that lags. Beyond that it sends a snapshot.
 func TestAStoreThatWasCutOffForLong(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3).wire().begin()

@@ -78,8 +78,8 @@ func (d *Disk) Start() (*Server, error) {
 		PreVote:       true,
 
 		// The log that is kept in memory, and on disk, for followers that lag.
-		SnapshotCatchUpEntries: 2000,
-		SnapshotCount:          2000,
+		SnapshotCatchUpEntries: 500,
+		SnapshotCount:          1000,
 		MaxSnapFiles:           2,
 		MaxWALFiles:            3,
 
@@ -163,6 +163,16 @@ func (s *Server) HandOver() {
 // Led reports whether the member knows of a leader, and Leads whether it is the one.
 func (s *Server) Led() bool   { return s.etcd.Lead() != 0 }
 func (s *Server) Leads() bool { return s.etcd.Leader() == s.etcd.MemberID() }
+
+// AwaitApplied waits until the member has applied what it now knows to be committed.
+func (s *Server) AwaitApplied(ctx context.Context) error {
+	select {
+	case <-s.etcd.ApplyWaitCommit():
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 // Failed reports whether etcd has stopped of its own accord.
 func (s *Server) Failed() bool {
