@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,6 +32,9 @@ var (
 
 	// merged names models with several tables, which must cost one tensor together.
 	merged = regexp.MustCompile(`\.tabular\.(columns|an_input_each)\.`)
+
+	// proved names models that go on to a receipt: between them, every kind of port.
+	proved = regexp.MustCompile(`^QOperator\.tabular\.(an_input_each|four_classes)\.u8s8`)
 )
 
 // TestAgainstONNXRuntime runs what ONNX Runtime's own quantizer writes, and QDQ
@@ -80,6 +84,9 @@ func TestAgainstONNXRuntime(t *testing.T) {
 			if share, worst := compare(t, got, answers.Reference); share > 0 {
 				t.Errorf("%.2f%% of outputs differ from the reference, by up to %.2f%% of their range", 100*share, 100*worst)
 			}
+			if proved.MatchString(name) {
+				prove(t, m, answers.Inputs, got)
+			}
 			share, worst := compare(t, got, answers.Runtime)
 			unfusedShare, unfusedWorst := compare(t, got, answers.Unfused)
 			near := min(share, unfusedShare) < 0.01 || min(worst, unfusedWorst) < 0.03
@@ -108,15 +115,7 @@ func run(t *testing.T, m *model.Model, inputs [][][]float32) [][][]float32 {
 	card := &receipt.Card{Inputs: proof.Ports(m.Inputs), Outputs: proof.Ports(m.Outputs)}
 	codes := make([][]byte, len(inputs[0]))
 	for k := range codes {
-		var request receipt.Request
-		for i, p := range card.Inputs {
-			tensor := receipt.Tensor{Name: p.Name, Shape: p.Shape, Datatype: p.Datatype}
-			for _, v := range inputs[i][k] {
-				tensor.Data = append(tensor.Data, float64(v))
-			}
-			request.Inputs = append(request.Inputs, tensor)
-		}
-		claim, err := card.Quantize(&request)
+		claim, err := card.Quantize(request(card, inputs, k))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -133,6 +132,48 @@ func run(t *testing.T, m *model.Model, inputs [][][]float32) [][][]float32 {
 		}
 	}
 	return outputs
+}
+
+func request(card *receipt.Card, inputs [][][]float32, k int) *receipt.Request {
+	r := new(receipt.Request)
+	for i, p := range card.Inputs {
+		tensor := receipt.Tensor{Name: p.Name, Shape: p.Shape, Datatype: p.Datatype}
+		for _, v := range inputs[i][k] {
+			tensor.Data = append(tensor.Data, float64(v))
+		}
+		r.Inputs = append(r.Inputs, tensor)
+	}
+	return r
+}
+
+// prove checks that the first few requests' receipts verify, with the wanted outputs.
+func prove(t *testing.T, m *model.Model, inputs, want [][][]float32) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	manifest, err := proof.Compile(t.Context(), m, 2, nil)
+	check(err)
+	prover, err := proof.NewProver(manifest, m)
+	check(err)
+	card, batch, claims := manifest.Card(), &receipt.Batch{Rows: receipt.MinRows}, make([]receipt.Claim, 12)
+	for k := range claims {
+		claims[k], err = card.Quantize(request(card, inputs, k))
+		check(err)
+		batch.Entries = append(batch.Entries, receipt.Entry{Tenant: "acme", ID: "claim"})
+	}
+	check(prover.ProveBatch(t.Context(), batch, claims, nil))
+	for k := range claims {
+		result, err := receipt.Verify(batch.Tree(card).Receipt(k).Bytes(), receipt.Expect{Model: card.Commitment(), Request: request(card, inputs, k)})
+		check(err)
+		for i, output := range result.Outputs {
+			if !slices.EqualFunc(output.Data, want[i][k], func(a float64, b float32) bool { return a == float64(b) }) {
+				t.Errorf("request %d was proved to give %v, want %v", k, output.Data, want[i][k])
+			}
+		}
+	}
 }
 
 // compare returns the share of values that differ, and the greatest difference

@@ -1,0 +1,109 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/load"
+	"github.com/sliceproof/sliceproof/internal/rig"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// garages is enough that the number of one takes two codes.
+const garages = 150
+
+// labelledClaims is a CSV in which fraud follows the fault, the garage and the age.
+func labelledClaims() []byte {
+	r := rand.New(rand.NewPCG(1, 2))
+	csv := []byte("PolicyNumber,Fault,Age,Garage,Deductible,FraudFound_P\n")
+	for row := range 3000 {
+		fault, age, garage, fraud := r.IntN(2), 18+r.IntN(60), row%garages, 0
+		if odds := 3*float64(fault) - float64(age)/10 + float64(garage%2) - 1.5; r.Float64() < 1/(1+math.Exp(-odds)) {
+			fraud = 1
+		}
+		csv = fmt.Appendf(csv, "%d,%s,%d,garage %d,%d,%d\n", row, []string{"Third Party", "Policy Holder"}[fault], age, garage, 100*r.IntN(8), fraud)
+	}
+	return csv
+}
+
+// TestFraudExample runs examples/fraud, and then calls its model, which has embedding
+// tables, in every way that there is.
+func TestFraudExample(t *testing.T) {
+	python := os.Getenv("SLICEPROOF_PYTHON")
+	if python == "" {
+		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
+	}
+	t.Parallel()
+	n := &network{dir: t.TempDir(), http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	execute := func(program string, args ...string) string {
+		t.Helper()
+		cmd := exec.CommandContext(t.Context(), program, args...)
+		cmd.Env = append(os.Environ(), "SLICEPROOF="+binary(), "SLICEPROOF_BIN="+binary(), "PYTHONPATH="+must(filepath.Abs("../clients/python/src")))
+		out, err := cmd.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		return string(out)
+	}
+	check(t, os.WriteFile(n.path("claims.csv"), labelledClaims(), 0o600))
+	transcript := execute("../examples/fraud/run.sh", n.path("claims.csv"), n.dir)
+	var accuracy, precision, area float64
+	_, measures, _ := strings.Cut(transcript, "\nquantized")
+	fmt.Sscanf(measures, "%f%% %f %f", &accuracy, &precision, &area)
+	if area < 0.8 || !strings.HasSuffix(transcript, "600 of 600 scores equal ONNX Runtime's\n") {
+		t.Fatalf("the model learned too little, or its scores are not all there:\n%s", transcript)
+	}
+
+	n.Rig = &rig.Rig{Layout: must(cluster.Load(n.path("cluster"))), ProverCores: 2}
+	t.Cleanup(func() { check(t, n.Close()) })
+	for _, node := range n.Layout.Nodes {
+		check(t, n.Start(node.Name))
+	}
+	n.awaitProvers(t, 2)
+
+	var first struct {
+		Model   receipt.Digest `json:"model_commitment"`
+		ID      string
+		Outputs []receipt.Tensor
+	}
+	check(t, json.NewDecoder(bytes.NewReader(n.read("verified/results.jsonl"))).Decode(&first))
+	_, rest, _ := bytes.Cut(n.read("claims.jsonl"), fmt.Appendf(nil, "%q, ", first.ID))
+	line, _, _ := bytes.Cut(rest, []byte("\n"))
+	request := must(receipt.ParseRequest(append([]byte(`{"id": "again", "model": "fraud", `), line...)))
+	garage := &request.Inputs[0].Data[1]
+
+	// A negative index counts from the end.
+	*garage -= garages
+	tenant := must(client.New(client.Config{Gateways: n.Layout.Gateways, Tenant: "insurer-01", Token: n.Layout.Tenants["insurer-01"], Pinned: []receipt.Digest{first.Model}}))
+	defer tenant.Close()
+	if got, want := must(tenant.Score(t.Context(), request)).Outputs[0].Data[0], first.Outputs[0].Data[0]; got != want {
+		t.Errorf("the index %v gave %v, want %v", *garage, got, want)
+	}
+
+	request.ID = "refused"
+	for index, want := range map[float64]string{garages: "out of range", -garages - 1: "out of range", 1 << 40: "out of range", 0.5: "does not fit INT64"} {
+		*garage = index
+		if answer := n.request(t, 0, 400, "PUT", request.ID, string(must(request.MarshalJSON()))); !bytes.Contains(answer, []byte(want)) {
+			t.Errorf("the index %v gave %s", index, answer)
+		}
+	}
+	n.request(t, 0, 404, "GET", request.ID, "")
+
+	execute(python, "-B", "testdata/embeddings.py", n.dir, first.Model.String())
+
+	var report load.Report
+	if n.run(t, 0, &report, "load model.onnx --name fraud --dir cluster --rate 50 --count 50"); report.Verified != 50 {
+		t.Errorf("load: %+v", report)
+	}
+}
