@@ -32,10 +32,13 @@ func (c *Client) Models(ctx context.Context) ([]Model, error) {
 	return reply.Models, err
 }
 
-// Status asks any gateway how the cluster is. It takes the admin's token.
-func (c *Client) Status(ctx context.Context) (Status, error) {
-	var s Status
-	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/admin/status"}, &s)
+// Status asks all gateways once how the cluster is, and returns the first answer,
+// so that one that has frozen costs no time. It takes the admin's token.
+func (c *Client) Status(ctx context.Context) (s Status, err error) {
+	a, err := c.gateways.race(ctx, call{method: http.MethodGet, path: "/v1/admin/status", token: c.token})
+	if err == nil {
+		err = json.Unmarshal(a.body, &s)
+	}
 	return s, err
 }
 

@@ -171,7 +171,7 @@ func TestBelievesNoGateway(t *testing.T) {
 
 func TestGivesUpOnSilence(t *testing.T) {
 	c := must(client.New(client.Config{Gateways: []string{nobody}, Patience: 300 * time.Millisecond}))
-	if _, err := c.Status(t.Context()); !errors.Is(err, client.ErrUnreachable) {
+	if _, err := c.Models(t.Context()); !errors.Is(err, client.ErrUnreachable) {
 		t.Error(err)
 	}
 }

@@ -103,15 +103,15 @@ type answer struct {
 	body   []byte
 }
 
-// do returns the first answer that is a success, or a refusal that any gateway
-// would repeat. It gives up when all have been failing for the client's patience.
+// do tries the gateways in turn until one gives a final answer. It gives up
+// when all have been failing for the client's patience.
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	var giveUp time.Time
 	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
 		var last error
 		for _, g := range gs.order(c.path) {
 			a, err := gs.try(ctx, g, c)
-			if refusal, ok := errors.AsType[*Error](err); err == nil || ok && refusal.Status < 500 {
+			if final(err) {
 				return a, err
 			}
 			if ctx.Err() != nil {
@@ -127,6 +127,36 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 			return nil, fmt.Errorf("%w: %v", ErrUnreachable, last)
 		}
 	}
+}
+
+// race makes the call once at every gateway, and returns the first final answer.
+func (gs *gateways) race(ctx context.Context, c call) (*answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type attempt struct {
+		answer *answer
+		err    error
+	}
+	attempts := make(chan attempt, len(gs.all))
+	for _, g := range gs.all {
+		go func() {
+			a, err := gs.try(ctx, g, c)
+			attempts <- attempt{a, err}
+		}()
+	}
+	var last attempt
+	for range gs.all {
+		if last = <-attempts; final(last.err) {
+			return last.answer, last.err
+		}
+	}
+	return nil, fmt.Errorf("%w: %v", ErrUnreachable, last.err)
+}
+
+// final reports whether a call succeeded, or was refused as any gateway would.
+func final(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return err == nil || ok && refusal.Status < 500
 }
 
 // order spreads paths over the gateways, and puts last those that failed lately.

@@ -19,7 +19,7 @@ type activateCmd struct {
 }
 
 func (c *activateCmd) Run(ctx context.Context, con *console) error {
-	admin, err := c.admin(operatorPatience)
+	admin, err := c.admin()
 	if err != nil {
 		return err
 	}

@@ -40,12 +40,12 @@ func (o *operator) connect(patience time.Duration, pinned ...receipt.Digest) (*c
 	return client.New(client.Config{Gateways: o.Gateways, RootCAs: o.roots, Token: o.AdminToken, Pinned: pinned, Patience: patience})
 }
 
-func (d clusterDir) admin(patience time.Duration) (*client.Client, error) {
+func (d clusterDir) admin() (*client.Client, error) {
 	o, err := d.operator()
 	if err != nil {
 		return nil, err
 	}
-	return o.connect(patience)
+	return o.connect(operatorPatience)
 }
 
 // loadRoots returns nil, which means the system's roots, if path is empty.

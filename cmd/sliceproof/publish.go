@@ -31,7 +31,7 @@ func (c *publishCmd) Validate() error {
 }
 
 func (c *publishCmd) Run(ctx context.Context, con *console) error {
-	admin, err := c.admin(operatorPatience)
+	admin, err := c.admin()
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	// Before the minutes of compiling, not after them.
-	if _, err := admin.Status(ctx); err != nil {
+	if _, err := admin.Models(ctx); err != nil {
 		return clientError(err)
 	}
 	card, err := c.publish(ctx, con, admin, c.Name, onnx, m)

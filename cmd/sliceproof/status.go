@@ -23,7 +23,7 @@ type statusCmd struct {
 }
 
 func (c *statusCmd) Run(ctx context.Context, con *console) error {
-	admin, err := c.admin(time.Nanosecond) // each gateway is asked once
+	admin, err := c.admin()
 	if err != nil {
 		return err
 	}
