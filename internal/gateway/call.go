@@ -41,6 +41,21 @@ func (c *call) release() {
 	}
 }
 
+// boundStream deals with what one HTTP/2 connection can hold and a thousand others
+// could not: bodies that nobody will read, and refusals that the caller won't.
+func (c *call) boundStream(paid bool) {
+	if !paid || c.r.Method == http.MethodGet {
+		c.r.Body.Close()
+	}
+	if paid {
+		return
+	}
+	if !c.limits.unpaid.take("", 1) {
+		panic(http.ErrAbortHandler) // resets the stream
+	}
+	c.held = append(c.held, func() { c.limits.unpaid.give("", 1) })
+}
+
 // storeContext bounds one errand to the stores.
 func (c *call) storeContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.r.Context(), storeTime)
@@ -132,6 +147,8 @@ func (c *call) send(status int, contentType string, parts ...[]byte) {
 	for _, part := range parts {
 		c.w.Write(part)
 	}
+	// Here, a caller who doesn't read is still charged for the call.
+	http.NewResponseController(c.w).Flush()
 }
 
 func (c *call) sendJSON(status int, v any) error {

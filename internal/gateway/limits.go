@@ -15,6 +15,8 @@ const (
 	maxCalls     = 8192      // in progress, other than waits
 	maxWaits     = 65536
 	maxConns     = 32768 // or fewer, if the process may not open that many files
+	maxStrangers = 4096  // connections that have never shown a token
+	maxUnpaid    = 1024  // HTTP/2 calls in progress that are in no tenant's shares
 
 	cardCacheBytes  = 16 << 20
 	batchCacheBytes = 256 << 20
@@ -28,7 +30,7 @@ const (
 )
 
 type limits struct {
-	bodies, calls, waits, conns *share
+	bodies, calls, waits, conns, unpaid *share
 }
 
 func newLimits(tenants int) limits {
@@ -37,6 +39,7 @@ func newLimits(tenants int) limits {
 		bodies: newShare(maxBodyBytes, callers),
 		calls:  newShare(maxCalls, callers),
 		waits:  newShare(maxWaits, callers),
+		unpaid: newShare(maxUnpaid, 1),
 		// The last eighth is left for connections that have yet to show a token.
 		conns: newShare(connectionLimit()/8*7, callers),
 	}

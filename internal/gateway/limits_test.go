@@ -71,12 +71,28 @@ func TestABodyThatNeverArrivesRecordsNothing(t *testing.T) {
 	(<-waiting).is(200)
 }
 
+func TestAClientThatSendsBeforeItReadsStillGetsIts413(t *testing.T) {
+	h := newHarness(t)
+	g := h.start()
+	const length = 32 << 20
+	for _, sent := range []int{0, length} {
+		c, err := net.Dial("tcp", g.addr)
+		h.must(err)
+		defer c.Close()
+		_, err = fmt.Fprintf(c, "PUT /v1/requests/a HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", h.Tenants[alice], length, make([]byte, sent))
+		h.must(err)
+		if response, err := http.ReadResponse(bufio.NewReader(c), nil); err != nil || response.StatusCode != 413 {
+			t.Fatalf("after %d bytes: %v, %v", sent, response, err)
+		}
+	}
+}
+
 func TestAFullListenerEvictsStrangersAndNotTenants(t *testing.T) {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := &listener{Listener: inner, limit: 4, share: newShare(2, 1)}
+	l := &listener{Listener: inner, limit: 4, strangerLimit: 4, share: newShare(2, 1)}
 	defer l.Close()
 	connect := func() (far net.Conn, near *conn) {
 		far, _ = net.Dial("tcp", l.Addr().String())
@@ -97,12 +113,40 @@ func TestAFullListenerEvictsStrangersAndNotTenants(t *testing.T) {
 		t.Fatalf("%d are open; the tenant's is closed: %v; the oldest stranger read %v", l.open, tenant.closed, err)
 	}
 	release()
-	for range 4 {
+	for range 10 {
 		connect()
 	}
-	if !tenant.closed {
-		t.Error("an idle connection is kept for ever")
+	if tenant.closed {
+		t.Error("strangers displaced a tenant's idle connection")
 	}
+	for range 10 {
+		_, c := connect()
+		c.protect(bob)()
+	}
+	if !tenant.closed || l.open != 4 {
+		t.Errorf("%d are open, and an idle connection is kept for ever", l.open)
+	}
+}
+
+func TestRefusalsThatAreNeverReadAreBounded(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	deaf := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
+	deaf.Protocols.SetUnencryptedHTTP2(true)
+	defer deaf.CloseIdleConnections()
+	for held := 0; ; held++ {
+		response, err := (&http.Client{Transport: deaf}).Get("http://" + g.addr + "/v1/requests/a")
+		if err != nil && held >= maxUnpaid {
+			break
+		}
+		h.must(err)
+		defer response.Body.Close()
+		if held > 20*maxUnpaid {
+			t.Fatal("a stranger can hold any number of streams")
+		}
+	}
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+	g.call("", "GET /v2/health/live", "").is(200)
 }
 
 func TestAFreshValueIsNeverFromAnEarlierReading(t *testing.T) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"crypto/tls"
@@ -9,16 +10,17 @@ import (
 )
 
 // A listener bounds its connections without letting idle ones keep others out.
-// When it is full it closes the connection that has gone longest without a call
-// from a tenant. Slow sockets then displace each other, and not the tenants.
+// When it is full it closes the oldest that has never shown a token, or else the
+// one that has been idle longest. Slow sockets then displace each other, and not
+// the tenants.
 type listener struct {
 	net.Listener
-	limit int
-	share *share // of the connections that are safe from eviction
+	limit, strangerLimit int
+	share                *share // of the connections that are safe from eviction
 
-	mu        sync.Mutex
-	open      int
-	evictable list.List // oldest first
+	mu              sync.Mutex
+	open            int
+	strangers, idle list.List // oldest first
 }
 
 type conn struct {
@@ -40,10 +42,12 @@ func (l *listener) Accept() (net.Conn, error) {
 	c := &conn{Conn: inner, l: l}
 	var victim *conn
 	l.mu.Lock()
-	c.place = l.evictable.PushBack(c)
-	if l.open++; l.open > l.limit {
-		victim = l.evictable.Front().Value.(*conn)
+	if l.open++; l.open > l.limit || l.strangers.Len() >= l.strangerLimit {
+		if oldest := cmp.Or(l.strangers.Front(), l.idle.Front()); oldest != nil {
+			victim = oldest.Value.(*conn)
+		}
 	}
+	c.place = l.strangers.PushBack(c)
 	l.mu.Unlock()
 	if victim != nil {
 		victim.Close()
@@ -73,7 +77,8 @@ func (c *conn) CloseWrite() error {
 
 func (c *conn) unlist() {
 	if c.place != nil {
-		c.l.evictable.Remove(c.place)
+		c.l.strangers.Remove(c.place) // a list ignores another's element
+		c.l.idle.Remove(c.place)
 		c.place = nil
 	}
 }
@@ -97,7 +102,7 @@ func (c *conn) protect(tenant string) (release func()) {
 		if c.calls--; c.calls == 0 {
 			c.l.share.give(c.holder, 1)
 			if !c.closed {
-				c.place = c.l.evictable.PushBack(c)
+				c.place = c.l.idle.PushBack(c)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -61,6 +62,13 @@ func (c *call) sendProblem(p *problem) {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		seconds := max(1, (p.retryAfter+time.Second-1)/time.Second)
 		c.w.Header().Set("Retry-After", strconv.Itoa(int(seconds)))
+	}
+	// Many clients read nothing until they have sent everything, and would see a
+	// broken pipe in place of the 413. So answer at once, and then hear them out.
+	if p.status == http.StatusRequestEntityTooLarge && c.r.ProtoMajor == 1 {
+		c.w.Header().Set("Connection", "close")
+		http.NewResponseController(c.w).EnableFullDuplex()
+		defer io.CopyN(io.Discard, c.r.Body, maxModel)
 	}
 	c.send(p.status, "application/problem+json", encode(api.Problem{
 		Type: "about:blank", Title: http.StatusText(p.status), Status: p.status, Detail: p.detail, Error: p.detail,

@@ -82,6 +82,9 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 		c := &call{w: w, r: r, limits: &g.limits}
 		defer c.release()
 		err := g.enter(c, rt)
+		if r.ProtoMajor == 2 {
+			c.boundStream(err == nil && rt.access != anyone)
+		}
 		if err == nil {
 			err = rt.handle(g, c)
 		}

@@ -30,11 +30,13 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 		ReadHeaderTimeout: headerTime,
 		ReadTimeout:       bodyTime,
 		IdleTimeout:       idleTime,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000, MaxReadFrameSize: 64 << 10, WriteByteTimeout: writeTime},
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 1000, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: 256 << 10, WriteByteTimeout: writeTime,
+		},
 		// Strangers' broken handshakes are not the operator's concern.
 		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
 	}
-	l = &listener{Listener: l, limit: connectionLimit(), share: g.limits.conns}
+	l = &listener{Listener: l, limit: connectionLimit(), strangerLimit: maxStrangers, share: g.limits.conns}
 
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
