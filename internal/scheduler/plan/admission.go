@@ -33,7 +33,8 @@ func (m *Machine) Grant(gateways int) credit.Grant {
 // request in time. But under overload the smallest class would always be the
 // first to say yes, and the cluster would spend itself on fixed costs.
 func (m *Machine) room(v *version) credit.Room {
-	if v.units == 0 || v.times.largest() == 0 {
+	// The forecast is as of the last tick, and the last prover may have left since.
+	if len(m.live) == 0 || v.units == 0 || v.times.largest() == 0 {
 		return credit.Room{}
 	}
 	f := m.steadyClass(v)

@@ -216,7 +216,6 @@ func TestNoProversMeansBusy(t *testing.T) {
 	s.expect(s.room() > 0, "there should be room")
 	s.beating = nil
 	s.m.Leave(s.now, "a")
-	s.wait(TickEvery)
 	s.expect(s.room() == 0, "there should be none")
 }
 
