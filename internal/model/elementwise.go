@@ -108,10 +108,17 @@ func (im *importer) align(in []value) (dims []int, operands [][]*expr, err error
 	}
 	var layout []*expr
 	alike := true
-	for _, v := range in {
+	in = slices.Clone(in)
+	for i, v := range in {
 		if x, ok := v.(*activation); ok {
 			if onnx.Count(x.dims) != onnx.Count(dims) {
-				return nil, nil, fmt.Errorf("it broadcasts an activation from %v to %v, and only constants can be: make the shapes equal", x.dims, dims)
+				if len(x.dims) != len(dims) && im.batch > 1 {
+					return nil, nil, errMixesRequests
+				}
+				if in[i], err = im.rearrange(x, dims, broadcast(x.dims, dims)); err != nil {
+					return nil, nil, err
+				}
+				x = in[i].(*activation)
 			}
 			alike = alike && (layout == nil || slices.EqualFunc(layout, x.parts, func(a, b *expr) bool { return a.width == b.width }))
 			layout = x.parts

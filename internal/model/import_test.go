@@ -41,7 +41,7 @@ func TestImportSaysWhatIsWrong(t *testing.T) {
 		"its input is not quantized":           func(g g) string { return g.product(g.node("Tanh", g.x())) },
 		"activation times constant weights":    func(g g) string { return g.node("MatMul", g.x(), g.x()) },
 		"the shapes [1 3] and [4 2] can't be":  func(g g) string { return g.node("MatMul", g.x(), g.weights(4, 2)) },
-		"only one vector for each request":     func(g g) string { return g.product(g.fake(g.input(onnx.Float, 1, 5, 3), 1)) },
+		"too many vectors for each request":    func(g g) string { return g.product(g.fake(g.input(onnx.Float, 1, 5000, 3), 1)) },
 		"a scale for each input": func(g g) string {
 			w := g.with("DequantizeLinear", map[string]any{"axis": 0}, g.tensor(onnx.Int8, []int{3, 3}, 1), g.tensor(onnx.Float, []int{3}, 1, 2))
 			return g.node("MatMul", g.x(), w)
@@ -61,7 +61,6 @@ func TestImportSaysWhatIsWrong(t *testing.T) {
 		"more than two tensors":             func(g g) string { return g.fake(g.node("Sum", g.x(), g.x(), g.x()), 1) },
 		"too irregular":                     func(g g) string { return g.fake(g.node("Sin", g.node("Mul", g.product(g.x()), g.float(99))), 0.1) },
 		"before it quantizes it, with Tanh": func(g g) string { return g.fake(g.node("Tanh", g.input(onnx.Float, 1, 3)), 1) },
-		"broadcasts an activation":          func(g g) string { return g.node("Mul", g.x(), g.fake(g.input(onnx.Float, 1, 1), 1)) },
 		"mixes the requests":                func(g g) string { return g.node("Reshape", g.input(onnx.Uint8, 4, 6), g.ints(2, -1)) },
 		"differs from one request of a batch": func(g g) string {
 			return g.node("Max", g.input(onnx.Uint8, 2, 3), g.tensor(onnx.Uint8, []int{2, 3}, 1))

@@ -122,16 +122,21 @@ func (im *importer) multiply(n *onnx.Node, left, right value) (*activation, erro
 		dims = append(dims, width)
 	}
 	alpha := onnx.Attribute(n, "alpha", float32(1))
+	vectors := fanIn / shape[1-outputAxis]
 	switch {
-	case shape[1-outputAxis] != fanIn || !im.keepsRequestsApart(dims):
-		return nil, fmt.Errorf("its input has the shape %v, and only one vector for each request is supported: flatten it", x.dims)
+	case !im.keepsRequestsApart(dims):
+		return nil, errMixesRequests
+	case vectors > 1 && onnx.Count([]int{fanIn, vectors, width}) > maxCells:
+		return nil, fmt.Errorf("its input has the shape %v, which is too many vectors for each request: flatten it", x.dims)
 	case len(w.grid.scales) > 1 && w.grid.axis != outputAxis:
 		return nil, errors.New("its weights have a scale for each input: quantize them per output channel, or per tensor")
-	case width > maxWidth || !isFinite(alpha):
+	case vectors*width > maxWidth || !isFinite(alpha):
 		return nil, errors.New("it is too wide, or its alpha is not a number")
 	}
 
-	l := &linear{node: im.node, in: x.tensors(), weights: readWeights(w, fanIn, width, outputAxis), bias: make([]int64, width), scales: make([]float32, width)}
+	weights := blockDiagonal(readWeights(w, fanIn/vectors, width, outputAxis), width, vectors)
+	width *= vectors
+	l := &linear{node: im.node, in: x.tensors(), weights: weights, bias: make([]int64, width), scales: make([]float32, width)}
 	if math.Signbit(float64(alpha)) { // keeps the steps ascending
 		alpha = -alpha
 		for i, weight := range l.weights {
@@ -139,7 +144,7 @@ func (im *importer) multiply(n *onnx.Node, left, right value) (*activation, erro
 		}
 	}
 	for c := range width {
-		l.scales[c] = float32(alpha*x.parts[0].quantization.scale) * at(w.grid.scales, c)
+		l.scales[c] = float32(alpha*x.parts[0].quantization.scale) * w.grid.scales[c%len(w.grid.scales)]
 		row := l.weights[c*fanIn:]
 		for _, part := range x.parts {
 			var sum int64
@@ -150,7 +155,7 @@ func (im *importer) multiply(n *onnx.Node, left, right value) (*activation, erro
 			row = row[part.width:]
 		}
 	}
-	im.model.parameters += len(l.weights)
+	im.model.parameters += w.Len()
 	return &activation{dims, onnx.Float, []*expr{l.expr()}}, nil
 }
 
@@ -171,6 +176,19 @@ func readWeights(w *constant, fanIn, width, outputAxis int) []int16 {
 			}
 		}
 	})
+	return weights
+}
+
+// blockDiagonal returns the weights that multiply each of so many vectors by one matrix.
+func blockDiagonal(matrix []int16, width, vectors int) []int16 {
+	if vectors == 1 {
+		return matrix
+	}
+	fanIn := len(matrix) / width
+	weights := make([]int16, len(matrix)*vectors*vectors)
+	for c := range width * vectors {
+		copy(weights[(c*vectors+c/width)*fanIn:], matrix[c%width*fanIn:][:fanIn])
+	}
 	return weights
 }
 

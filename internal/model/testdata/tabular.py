@@ -83,6 +83,13 @@ def halves(n):
     return n.model(n.gemm(n("Add", n("Concat", a, a, axis=1), n("Concat", b, n("Relu", b), axis=1)), 12, 3), b)
 
 
+def tokens(n):
+    """Passes each field's embedding through one layer, and weighs it by a gate."""
+    x = n("Relu", n.matmul(n("Gather", table(n, 20, 6), indices(n, 4, rows=[20] * 4)), 6, 5))
+    gates = n("Unsqueeze", n("Sigmoid", n.gemm(n.input(7), 7, 4)), ints(2))
+    return n.model(head(n, n("Flatten", n("Mul", x, gates)), 20))
+
+
 def softmax(n):
     y = n("Softmax", head(n, n.input(9), 9, 4), axis=1)
     return n.model(y, n("Mul", n("Gather", y, np.array(1), axis=1), 100.0))
@@ -111,7 +118,7 @@ def scikit_learn(classes):
 
 FLOAT = {
     f.__name__: f
-    for f in (columns, an_input_each, one_table, stacked, categories_as_floats, integer_features, wide_and_deep, halves, softmax, log_softmax)
+    for f in (columns, an_input_each, one_table, stacked, categories_as_floats, integer_features, wide_and_deep, halves, tokens, softmax, log_softmax)
 }
 FLOAT |= {"two_classes": scikit_learn([0, 1]), "four_classes": scikit_learn([-1, 3, 10, 500])}
 
