@@ -45,5 +45,5 @@ and looks for fused instructions.
 graphs) found nothing. A test that cuts a file at every length found that one cut off between its two operator sets was
 accepted.
 
-**Not done.** Float preprocessing of an input, and a float output straight from a product, are refused: the card has one
-scale for an input, and one byte for an output's value.
+**Not done.** A float output straight from a product is refused: the card has one byte for an output's value.
+Preprocessing of an input was refused at first too: see [tabular-models.md](tabular-models.md).
