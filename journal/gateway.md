@@ -19,7 +19,7 @@ off from the stores kept its waits for their full two minutes while the other ga
 3 s makes it ask a majority, and if that fails the waits end in 503, which sends clients elsewhere.
 
 Waits over HTTP/1.1 take a socket each, and this machine allows 20,000. So gateways also speak HTTP/2 without TLS on
-loopback, and the client uses it. With 16,384 waits open, a gateway's peak was 473 MiB.
+loopback, and the client uses it. With some 17,000 waits open between two gateways, the larger peak was 473 MiB.
 
 ## Accepting
 
@@ -68,7 +68,7 @@ therefore half reserved in equal parts and half common.
 - Bodies are charged as they arrive. Charging the announced length would let a few dozen silent sockets use a tenant's share.
 - A listener that stops accepting when full hands the service to whoever opens sockets fastest. Ours evicts. Opening 19,000
   sockets that never finished their headers lost none of 3,834 requests sent meanwhile, but took a gateway to 683 MiB, so
-  connections that have never shown a token now have their own bound of 4,096.
+  connections that have never shown a token now have their own bound of 4,096. The same attack then took 240 MiB.
 - One HTTP/2 connection can open a thousand calls and read none of the refusals. Those are counted too.
 - Closing the connection after a 413 shows up as a broken pipe in clients that send everything before they read. The gateway
   answers, and then discards the rest.

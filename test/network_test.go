@@ -219,12 +219,17 @@ func (s *story) proversMisbehave(t *testing.T) {
 	}
 	s.awaitProvers(t, 3)
 	s.underLoad(t, func() {})
-	cheated := 0.0
+	blamed := map[string]bool{}
 	for _, gateway := range s.Nodes(cluster.Gateway) {
-		cheated += s.metric(gateway, "incidents_total", "cheated")
+		for line := range bytes.Lines(must(os.ReadFile(gateway.LogPath()))) {
+			var entry struct{ Msg, Prover string }
+			if json.Unmarshal(line, &entry) == nil && (entry.Msg == "prover cheated" || entry.Msg == "prover banned") {
+				blamed[entry.Prover] = true
+			}
+		}
 	}
-	if cheated == 0 {
-		t.Error("no prover was caught")
+	if len(blamed) == 0 || blamed["prover-3"] {
+		t.Errorf("the provers blamed are %v, and prover-3 is the honest one", blamed)
 	}
 }
 
