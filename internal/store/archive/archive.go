@@ -103,18 +103,8 @@ func (a *Archive) Lookup(keys []store.Key) ([]store.Status, store.Head, error) {
 	if a.index == nil {
 		return nil, store.Head{}, ErrMissing
 	}
-	statuses := make([]store.Status, len(keys))
-	for i, key := range keys {
-		var e entry
-		found, err := a.index.get(entryKey(key), &e)
-		if err != nil {
-			return nil, store.Head{}, err
-		}
-		if o := e.Outcome; found {
-			statuses[i] = store.Status{State: store.Decided, Header: o.Header, Segment: e.Segment, Row: o.Row, Failure: o.Failure}
-		}
-	}
-	return statuses, a.mark.Head, nil
+	statuses, err := a.index.outcomes(keys)
+	return statuses, a.mark.Head, err
 }
 
 // Find returns the head that the log had when it was number segments long.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -89,5 +90,37 @@ func TestOnlyTheCommittedChainIsServed(t *testing.T) {
 	a.DropStaged()
 	if _, err := a.Get(head); err != nil {
 		t.Errorf("a staged segment was dropped before the log had passed it: %v", err)
+	}
+}
+
+func TestADamagedIndexNeverSaysAbsent(t *testing.T) {
+	a, heads := filled(t)
+	a.Close()
+	tables, _ := filepath.Glob(a.dir.join("index", "*.sst"))
+	table, _ := os.ReadFile(tables[0])
+	keys := []store.Key{{Tenant: "insurer-01", ID: "1"}, {Tenant: "insurer-01", ID: "10"}}
+	image := t.TempDir()
+	os.CopyFS(image, os.DirFS(string(a.dir)))
+	for offset := 0; offset < len(table); offset += 41 {
+		dir := t.TempDir()
+		os.CopyFS(dir, os.DirFS(image))
+		table[offset] ^= 1
+		os.WriteFile(filepath.Join(dir, "index", filepath.Base(tables[0])), table, 0o600)
+		table[offset] ^= 1
+		a, err := Open(dir, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, head, err := a.Lookup(keys); err == nil && head == heads[3] && got[0].State != store.Decided {
+			t.Errorf("with byte %d flipped, an outcome is lost", offset)
+		}
+		a.Mend()
+		for more := true; more; {
+			more, _ = a.Advance()
+		}
+		if got, _, err := a.Lookup(keys); err != nil || got[0].State != store.Decided || got[1].State != store.Absent {
+			t.Errorf("with byte %d flipped, after mending: %v, %v", offset, got, err)
+		}
+		a.Close()
 	}
 }

@@ -61,7 +61,6 @@ func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, mark, error
 			BackgroundError: func(err error) { log.Debug("index", "error", err) },
 		},
 	}
-	// Nearly every lookup is of a new request, and so a miss.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	var err error
 	if x.db, err = pebble.Open(dir, options); err != nil {
@@ -89,6 +88,31 @@ func (x *index) get(key []byte, v any) (found bool, err error) {
 		return false, fmt.Errorf("the archive's index is damaged: %w", err)
 	}
 	return true, nil
+}
+
+// outcomes looks up some requests. Nearly all are new, and Pebble's Get would read a
+// block of the last level for each instead of asking its filter.
+func (x *index) outcomes(keys []store.Key) ([]store.Status, error) {
+	it, err := x.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, err
+	}
+	statuses := make([]store.Status, len(keys))
+	for i := 0; i < len(keys) && err == nil; i++ {
+		if !it.SeekPrefixGE(entryKey(keys[i])) {
+			err = it.Error() // the next seek would clear it
+			continue
+		}
+		var e entry
+		err = cluster.Unmarshal(it.Value(), &e)
+		o := e.Outcome
+		statuses[i] = store.Status{State: store.Decided, Header: o.Header, Segment: e.Segment, Row: o.Row, Failure: o.Failure}
+	}
+	if err := errors.Join(err, it.Close()); err != nil {
+		x.broken.Store(true)
+		return nil, fmt.Errorf("the archive's index is damaged: %w", err)
+	}
+	return statuses, nil
 }
 
 // add enters a segment, after which the index's mark is m.
