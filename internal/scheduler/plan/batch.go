@@ -126,7 +126,7 @@ func (m *Machine) Recover(now time.Time, id string, model Digest, rows int, keys
 		}
 	}
 	b := m.openBatch(v, &v.layout.Classes[class], members)
-	b.ID, b.recovered = id, true
+	b.ID, b.recovered, b.forecast = id, true, 0
 	v.queue = slices.DeleteFunc(v.queue, func(r *request) bool { return r.batch == b })
 	return b.Batch
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -23,7 +24,9 @@ func (m *Machine) closeBatches(v *version) {
 		best := m.bestClass(v, flow)
 		idle := !slices.ContainsFunc(m.batches, func(b *batch) bool { return b.version == v })
 		stopped := flow == 0 && idle && m.age(v.queue[0].Accepted) >= gather
-		if len(v.queue) < best.Rows && best.patience > 0 && !stopped {
+		// While the provers have other work, a small batch may as well stay open.
+		full := len(v.queue) >= best.Rows && (best.Rows >= m.steadyClass(v).Rows || m.backlog() <= lead)
+		if !full && best.patience > 0 && !stopped {
 			return
 		}
 		n := min(len(v.queue), best.Rows)
@@ -89,21 +92,18 @@ func (m *Machine) bestClass(v *version, flow float64) option {
 	}
 
 	options := make([]option, len(v.forecasts))
-	best := option{lateness: math.Inf(1)}
-	for i := range slices.Backward(options) {
+	leastLate := math.Inf(1)
+	for i := range options {
 		o := &options[i]
 		o.forecast = &v.forecasts[i]
 		o.patience = max(m.aim(v)-age(0)-o.span-others, backlog-lead)
 
-		// Suppose that the whole queue went in batches of this class.
+		// The rest of the queue is to follow in batches that keep up with admission.
+		// If it could follow in small ones, putting off a large one would always seem best.
 		work := 0.0
-		for front := 0; front < total && o.lateness <= best.lateness; front += o.Rows {
-			f := o.forecast
-			if front > 0 {
-				f = v.cover(min(o.Rows, total-front))
-			}
+		for front, f := 0, o.forecast; front < total; f = v.cover(min(max(o.Rows, steady.Rows), total-front)) {
 			o.lateness = max(o.lateness, age(front)+backlog+work+f.span-m.mark(lateMark))
-			work += f.work
+			front, work = front+f.Rows, work+f.work
 		}
 		if flow == 0 {
 			o.cost = work / float64(n)
@@ -112,14 +112,10 @@ func (m *Machine) bestClass(v *version, flow float64) option {
 			o.cost = o.work / min(float64(o.Rows), float64(n)+flow*max(0, o.patience))
 		}
 		o.cost /= o.paces[Slice].margin // or a larger class would never get its chance
-		if o.lateness < best.lateness || o.lateness == best.lateness && o.cost < best.cost {
-			best = *o
-		}
+		leastLate = min(leastLate, o.lateness)
 	}
-	for _, o := range options {
-		if o.lateness <= best.lateness && o.cost <= best.cost*(1+thrift) {
-			return o
-		}
-	}
-	return best
+	// Half of what is left of the deadline is not worth a fixed cost.
+	options = slices.DeleteFunc(options, func(o option) bool { return o.lateness > leastLate+m.mark(1-lateMark)/2 })
+	cheapest := slices.MinFunc(options, func(a, b option) int { return cmp.Compare(a.cost, b.cost) })
+	return options[slices.IndexFunc(options, func(o option) bool { return o.cost <= cheapest.cost*(1+thrift) })]
 }

@@ -26,6 +26,7 @@ type Finish struct {
 	Pass  *Pass
 	Proof []byte
 	// Took is the time since the batch closed, and Forecast what was expected then.
+	// A recovered batch counts from its recovery, and has no forecast.
 	Took, Forecast time.Duration
 }
 

@@ -210,7 +210,7 @@ func TestLatenessDoesNotShrinkBatches(t *testing.T) {
 	s.reset()
 	s.run(200, 5*time.Minute)
 	s.drain()
-	if t.Log(s); s.failed > 0 || s.classes[16]+s.classes[128] > 2 {
+	if t.Log(s); s.failed > 0 || s.classes[16]+s.classes[128] > 2 || s.cost() > 0.095 {
 		t.Error("the cluster spent itself on fixed costs")
 	}
 }
@@ -275,5 +275,16 @@ func TestLightTenantsRideOutASurge(t *testing.T) {
 		if t.Log(s); refused > offered/100 {
 			t.Fail()
 		}
+	}
+}
+
+func TestOverloadOfAClusterThatIsSlowAndErratic(t *testing.T) {
+	s := newSim(t, costs{slice: 0.35, sliceRow: 0.00013, join: 1.5}, 1, with(faults{stall: 0.005}, fleet(3, 1)))
+	for range 60 {
+		s.bias = 0.8 + 0.6*s.rand.Float64()
+		s.run(1000, 20*time.Second)
+	}
+	if t.Log(s); s.classes[16]+s.classes[128]+s.classes[512] > 0 || s.quantile(0.99) >= deadline.Seconds() {
+		t.Error("batches were small, or late")
 	}
 }
