@@ -55,6 +55,9 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		}
 		return node.Run(ctx, config, log)
 	case cluster.Gateway:
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(3 << 29) // the scheduler's bounds keep what is live below this
+		}
 		return gateway.Run(ctx, config, log)
 	case cluster.Prover:
 		faults, err := prover.ParseFaults(c.Faults)
