@@ -1,0 +1,114 @@
+// Command mutate disables each check of the verifiers in turn, and lists the first test
+// that then fails. It exits 1 if no test misses some check. Run it from the top of the
+// tree, which it leaves as it is:
+//
+//	go run ./test/mutate [regexp of the files to take]
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// sources is the verifiers. Those written on a machine only assert, so whole packages can
+// be listed. In the others every refusal is a check.
+var sources = []struct {
+	pattern  string
+	refusals bool
+}{
+	{"internal/zk/*/*.go", false},
+	{"internal/proof/*.go", false},
+	{"internal/proof/slice/*.go", false},
+	{"internal/zk/hash/hash.go", true},
+	{"internal/zk/logup/logup.go", true},
+	{"internal/zk/machine/native.go", true},
+	{"receipt/card.go", true},
+	{"receipt/size.go", true},
+	{"receipt/receipt.go", true},
+	{"receipt/root.go", true},
+	{"receipt/verify.go", true},
+}
+
+// witnesses is the packages whose tests are asked if a check's own are all content.
+var witnesses = []string{"./internal/zk/circuit", "./internal/proof/slice", "./receipt", "./internal/proof"}
+
+func main() {
+	log.SetFlags(0)
+	filter := regexp.MustCompile(strings.Join(os.Args[1:], "|"))
+	var mutants []mutant
+	for _, s := range sources {
+		for _, file := range must(filepath.Glob(s.pattern)) {
+			if !strings.HasSuffix(file, "_test.go") && filter.MatchString(file) {
+				mutants = append(mutants, must(mutate(file, s.refusals))...)
+			}
+		}
+	}
+	var all []string
+	for _, m := range mutants {
+		all = append(all, m.pkg())
+	}
+	if test := firstFailure(all); test != "" {
+		log.Fatalf("%s fails with every check in place", test)
+	}
+
+	missed := 0
+	fmt.Println("| Where | Check | Test that fails without it |\n|---|---|---|")
+	for _, m := range mutants {
+		test := m.try()
+		if test == "" {
+			test, missed = "**none**", missed+1
+		}
+		fmt.Printf("| %s:%d | `%s` | %s |\n", m.file, m.line, strings.ReplaceAll(m.check, "|", `\|`), test)
+	}
+	if missed > 0 {
+		log.Fatalf("no test misses %d of %d checks", missed, len(mutants))
+	}
+}
+
+func (m mutant) pkg() string { return "./" + filepath.Dir(m.file) }
+
+// try is firstFailure with the mutant in place.
+func (m mutant) try() string {
+	dir := must(os.MkdirTemp("", "mutate"))
+	defer os.RemoveAll(dir)
+	source, overlay := filepath.Join(dir, "mutant.go"), filepath.Join(dir, "overlay.json")
+	write(source, m.source)
+	write(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{m.file: source}})))
+	return firstFailure([]string{m.pkg()}, "-overlay", overlay)
+}
+
+var failure = regexp.MustCompile(`--- FAIL: (\S+)`)
+
+// firstFailure names the first test to fail, of some packages and then the witnesses.
+func firstFailure(packages []string, flags ...string) string {
+	args := append([]string{"test", "-failfast", "-vet=off"}, flags...)
+	packages = append(packages, witnesses...)
+	for i, pkg := range packages {
+		if slices.Contains(packages[:i], pkg) {
+			continue
+		}
+		out, err := exec.Command("go", append(args, pkg)...).CombinedOutput()
+		if test := failure.FindSubmatch(out); test != nil {
+			return filepath.Base(pkg) + "." + string(test[1])
+		} else if err != nil {
+			log.Fatalf("%s: %v\n%s", pkg, err, out)
+		}
+	}
+	return ""
+}
+
+func write(path string, b []byte) { must(0, os.WriteFile(path, b, 0o666)) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return v
+}
