@@ -2,7 +2,9 @@ package receipt
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -38,10 +40,21 @@ func TestBadCards(t *testing.T) {
 	} {
 		card := newExample().Card
 		c.change(card)
-		if _, err := ParseCard(must(json.Marshal(card))); err == nil || !strings.Contains(err.Error(), c.want) {
+		if err := verifyWithCard(must(json.Marshal(card))); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: %v; want %q", name, err, c.want)
 		}
 	}
+	if err := verifyWithCard([]byte("{")); err == nil || !strings.Contains(err.Error(), "JSON") {
+		t.Error("a cut card:", err)
+	}
+}
+
+// verifyWithCard is someone who took a commitment from a hostile publisher.
+func verifyWithCard(card []byte) error {
+	r := newExample().Receipt
+	r.Card = &Card{encoded: card}
+	_, err := Verify(r.Bytes(), Expect{Model: sha256.Sum256(card)})
+	return err
 }
 
 func TestTrap8ACardHasOneSpelling(t *testing.T) {
@@ -98,9 +111,9 @@ func TestTheLargestCards(t *testing.T) {
 	// No card may be made that can't be read.
 	ports := *newExample().Card
 	ports.Inputs = slices.Repeat(ports.Inputs[:1], maxCardItems)
-	for _, c := range []Card{tables(8000, 0.5), ports} {
+	for _, c := range []Card{tables(8000, 0.5), ports, tables(1, float32(math.NaN()))} {
 		if _, err := NewCard(c); err == nil {
-			t.Error("a card too large was made")
+			t.Error("such a card was made")
 		}
 	}
 }

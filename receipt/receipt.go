@@ -70,7 +70,7 @@ func parse(file []byte, model Digest, parseCard func([]byte) (*Card, error)) (*R
 	if r.Card, err = parseCard(card); err != nil {
 		return nil, err
 	}
-	if r.Row < 0 || r.Row >= r.Rows || len(r.Entry.Output) != Width(r.Card.Outputs) {
+	if uint(r.Row) >= uint(r.Rows) || len(r.Entry.Output) != Width(r.Card.Outputs) {
 		return nil, fmt.Errorf("%w: its leaf does not fit its batch or its model", ErrMalformed)
 	}
 	return r, nil

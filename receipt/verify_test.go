@@ -6,10 +6,12 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/parallel"
@@ -132,6 +134,9 @@ func TestTrap4NoCountComesFromTheFile(t *testing.T) {
 		"a word missing":    {func(r *Receipt) { r.Proof = r.Proof[:len(r.Proof)-hash.WordSize] }, machine.ErrLength},
 		"no proof":          {func(r *Receipt) { r.Proof = nil }, machine.ErrLength},
 	})
+	if e := newExample(); !strings.HasSuffix(fmt.Sprint(e.Card.VerifyRoot(32, must(e.batchRoot()), e.Proof)), "no batches of 32") {
+		t.Error("a size of batch that the card lacks is not refused as such")
+	}
 }
 
 // Each of these would leave the batch root and the proof's words as they were.
