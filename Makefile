@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm demo test chromium lint clean
+.PHONY: build wasm demo test thorough fuzz mutate chromium lint clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -20,6 +20,19 @@ demo: build
 
 test: lint wasm .venv/installed chromium
 	SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m ./...
+
+# The proof system's tests with every case, where make test takes a sample.
+thorough:
+	SLICEPROOF_THOROUGH=1 go test -timeout 10h ./internal/zk/... ./internal/proof/... ./receipt
+
+# Minimizing a card would take all the time.
+fuzz:
+	for target in Verify ParseCard ParseRequest ParseBatch; do \
+		go test ./receipt -run '^$$' -fuzz "Fuzz$$target" -fuzztime 1m -fuzzminimizetime 10x || exit; done
+
+# Disables each check of the verifiers in turn. Some test must fail for every one.
+mutate:
+	go run ./test/mutate
 
 # Tests compare the model's arithmetic with ONNX Runtime itself, and call a gateway
 # with an unmodified tritonclient.

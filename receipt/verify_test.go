@@ -68,16 +68,15 @@ func TestTheCheckedInReceipt(t *testing.T) {
 
 func TestAReceiptForSomethingElse(t *testing.T) {
 	for name, change := range map[string]func(*Expect){
-		"model":              func(e *Expect) { e.Model[31]++ },
-		"no model":           func(e *Expect) { e.Model = Digest{} },
-		"tenant":             func(e *Expect) { e.Tenant = "insurer-0" },
-		"ID":                 func(e *Expect) { e.ID = "claim-20" },
-		"input commitment":   func(e *Expect) { e.InputCommitment = new(Digest) },
-		"the request's ID":   func(e *Expect) { e.Request.ID = "claim-3" },
-		"one value":          func(e *Expect) { e.Request.Inputs[1].Data[12]++ },
-		"salt":               func(e *Expect) { e.Request.Salt = append(e.Request.Salt, 0) },
-		"no salt":            func(e *Expect) { e.Request.Salt = nil },
-		"an unfitting input": func(e *Expect) { e.Request.Inputs = e.Request.Inputs[:1] },
+		"model":            func(e *Expect) { e.Model[31]++ },
+		"no model":         func(e *Expect) { e.Model = Digest{} },
+		"tenant":           func(e *Expect) { e.Tenant = "insurer-0" },
+		"ID":               func(e *Expect) { e.ID = "claim-20" },
+		"input commitment": func(e *Expect) { e.InputCommitment = new(Digest) },
+		"the request's ID": func(e *Expect) { e.Request.ID = "claim-3" },
+		"one value":        func(e *Expect) { e.Request.Inputs[1].Data[12]++ },
+		"salt":             func(e *Expect) { e.Request.Salt = append(e.Request.Salt, 0) },
+		"no salt":          func(e *Expect) { e.Request.Salt = nil },
 	} {
 		e := newExample()
 		expect := Expect{Model: e.result.Model, Request: e.request}
@@ -85,6 +84,14 @@ func TestAReceiptForSomethingElse(t *testing.T) {
 		if _, err := Verify(e.file, expect); !errors.Is(err, ErrMismatch) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestARequestThatDoesNotFitIsNamed(t *testing.T) {
+	e := newExample()
+	e.request.Inputs = e.request.Inputs[:1]
+	if _, err := Verify(e.file, Expect{Model: e.result.Model, Request: e.request}); !strings.HasSuffix(fmt.Sprint(err), `"x1" is missing`) {
+		t.Error(err)
 	}
 }
 
