@@ -90,3 +90,9 @@ against `math/big` and gnark-crypto, the encoder against Horner's rule and gnark
 the permutation against Plonky3's test vector. One test plants values at the floating-point bounds,
 which no input would reach. The tests also passed under QEMU as Haswell (AVX2 only), Ivy Bridge,
 Nehalem and arm64, which shows that no kernel leaks an instruction into a machine without it.
+
+## AVX2 matters too
+
+The first idle machine that we measured on had no AVX-512. In its profile the conversions and the making of lookups' leaves, which had been left
+to their plain twins as too small to matter, were 13% of a batch. With vector versions, a batch of 4,096 rows through 9 slices fell from
+40.3 and 39.6 core-seconds to 36.8 and 33.4 (side by side on one machine, `GODEBUG=cpu.avx512f=off`). With AVX-512 it takes 21 to 23.

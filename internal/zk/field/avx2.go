@@ -8,9 +8,8 @@ import (
 )
 
 // avx2 holds the kernels for 256-bit vectors, which work on half a pack at a
-// time. They are built from few parts rather than tuned, and those that take
-// little of a prover's time are left to the plain twins.
-type avx2 struct{ plain }
+// time. They are built from few parts rather than tuned.
+type avx2 struct{}
 
 type u32x8 = archsimd.Uint32x8
 

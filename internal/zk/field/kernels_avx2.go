@@ -4,33 +4,6 @@ package field
 
 import "simd/archsimd"
 
-func (avx2) addBase(dst, a, b []Elem) int {
-	p, d, x, y := splat8(P), view[u32x8](dst), view[u32x8](a), view[u32x8](b)
-	for i := range d {
-		d[i] = add8(x[i], y[i], p)
-	}
-	archsimd.ClearAVXUpperBits()
-	return len(d) * 8
-}
-
-func (avx2) subBase(dst, a, b []Elem) int {
-	p, d, x, y := splat8(P), view[u32x8](dst), view[u32x8](a), view[u32x8](b)
-	for i := range d {
-		d[i] = sub8(x[i], y[i], p)
-	}
-	archsimd.ClearAVXUpperBits()
-	return len(d) * 8
-}
-
-func (avx2) mulBase(dst, a, b []Elem) int {
-	m, d, x, y := newModulus8(), view[u32x8](dst), view[u32x8](a), view[u32x8](b)
-	for i := range d {
-		d[i] = m.reduceWide(x[i].MulEvenWiden(y[i]).AsUint32x8(), odd8(x[i]).MulEvenWiden(odd8(y[i])).AsUint32x8())
-	}
-	archsimd.ClearAVXUpperBits()
-	return len(d) * 8
-}
-
 func (avx2) addScalar(dst, a Vec, c *Ext) {
 	x := splatExt8(c)
 	for i := range 2 * len(dst) {
@@ -122,6 +95,14 @@ func (avx2) split(even, odd, src Vec) {
 		e, o := splitPack8(src.half(2*i), src.half(2*i+1))
 		even.half(i).set(e)
 		odd.half(i).set(o)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func (avx2) splitLimb(even, odd Vec, limb int, c Elem, x []Elem) {
+	p, cs, xs := splat8(P), splat8(c), view[[2]u32x8](x)
+	for i := range xs {
+		even.half(i)[2*(limb&3)], odd.half(i)[2*(limb&3)] = split8(sub8(cs, xs[i][0], p), sub8(cs, xs[i][1], p))
 	}
 	archsimd.ClearAVXUpperBits()
 }

@@ -90,20 +90,8 @@ func (plain) foldBase(dst Vec, src []Elem, r *Ext) {
 	}
 }
 
-// The base kernels end with a plain loop, to which these leave everything.
-
-func (plain) splitBase(_, _, _ []Elem) int   { return 0 }
-func (plain) fromBytes([]Elem, []uint8) int  { return 0 }
-func (plain) fromInt16s([]Elem, []int16) int { return 0 }
-func (plain) fromInt32s([]Elem, []int32) int { return 0 }
-
 func (plain) splitLimb(even, odd Vec, limb int, c Elem, x []Elem) {
-	var pairs, cs [2 * Lanes]Elem
-	for i := range cs {
-		cs[i] = c
-	}
-	for i := range even {
-		SubBase(pairs[:], cs[:], x[i*len(pairs):][:len(pairs)])
-		SplitBase(even[i][limb][:], odd[i][limb][:], pairs[:])
+	for i := range len(x) / 2 {
+		even[i/Lanes][limb][i%Lanes], odd[i/Lanes][limb][i%Lanes] = c.Sub(x[2*i]), c.Sub(x[2*i+1])
 	}
 }

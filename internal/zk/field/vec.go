@@ -147,9 +147,12 @@ func SplitFrom(even, odd Vec, c Ext, x *[4][]Elem) {
 	mustFit(len(odd) == len(even))
 	for limb, column := range x {
 		mustFit(len(column) == 2*len(even)*Lanes)
-		if cpu.AVX512 {
+		switch {
+		case cpu.AVX512:
 			avx512{}.splitLimb(even, odd, limb, c[limb], column)
-		} else {
+		case cpu.AVX2:
+			avx2{}.splitLimb(even, odd, limb, c[limb], column)
+		default:
 			plain{}.splitLimb(even, odd, limb, c[limb], column)
 		}
 	}
