@@ -20,7 +20,7 @@ const (
 // waiting would gain nothing.
 func (m *Machine) closeBatches(v *version) {
 	for len(v.queue) > 0 && len(v.forecasts) > 0 && len(m.live) > 0 && len(m.batches) < maxBatches && m.Warm() {
-		flow := m.flow(v.queue)
+		flow := m.flow(v)
 		best := m.bestClass(v, flow)
 		idle := !slices.ContainsFunc(m.batches, func(b *batch) bool { return b.version == v })
 		stopped := flow == 0 && idle && m.age(v.queue[0].Accepted) >= gather
@@ -47,15 +47,16 @@ func (m *Machine) aim(v *version) float64 {
 // flow is the rate at which requests are joining a queue, or 0 if there is no
 // reason to expect more: they are too few to show a rate, or they have stopped,
 // as a client's do when it has sent all that it had and waits for the results.
-func (m *Machine) flow(queue []*request) float64 {
-	n := len(queue)
+func (m *Machine) flow(v *version) float64 {
+	queue, n := v.queue, len(v.queue)
 	if n < 4 {
 		return 0
 	}
 	first, last := m.age(queue[0].Accepted), m.age(queue[n-1].Accepted)
 	// Twelve mean gaps pass by chance once in 160,000 arrivals. The longer a flow has
-	// lasted, the likelier it is that a pause is only a hiccup.
-	if pause := min(10, max(12*(first-last)/float64(n-1), 0.25, min(first/10, 2))); last > pause {
+	// lasted, the likelier it is that a pause is only a hiccup. And the stores take
+	// requests in groups, up to a fifth of a second apart.
+	if pause := min(10, max(12*(first-last)/float64(n-1), 0.4, min(first/10, 2))); m.age(v.joined) > pause {
 		return 0
 	}
 	window := min(max(first, 0.1), 15)

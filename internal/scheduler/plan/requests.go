@@ -33,7 +33,7 @@ func (m *Machine) Accept(now time.Time, requests ...Request) {
 			r.Accepted = now // the gateway's clock is ahead
 		}
 		v := m.version(r.Model)
-		m.open[r.Key] = r
+		m.open[r.Key], v.joined = r, now
 		m.held[r.Key.Tenant]++
 		v.queue, m.arrivals = insert(v.queue, r), insert(m.arrivals, r)
 	}

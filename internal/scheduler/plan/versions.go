@@ -20,6 +20,7 @@ type version struct {
 	queue  []*request // in no batch yet, oldest first
 	trial  *trial
 
+	joined time.Time // when the scheduler last heard of a new request for it
 	wanted time.Time // when a client last asked for it
 	listed time.Time // when the provers were told to load it; zero if they aren't
 	tried  time.Time // when its last trial ended
