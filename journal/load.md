@@ -27,3 +27,7 @@ On one 32-core Xeon that other work was using too, with three stores, two gatewa
 The first showed that with a small model the stores cost more than the proofs. The second was a bug: the scheduler
 ruled out every size of batch but 16, because one join's predicted memory was over a prover's budget. No simulation had
 had the real model's shapes.
+
+Sending a file of 100,000 claims found another. `submit` once stood still for 30 s beside an idle cluster. A gateway
+weighed a tenant against the heaviest that the scheduler knew of, and at the start of a burst it knew of none, so the
+tenant seemed dozens of times heavier than the heaviest, and was told to come back in 30 s.

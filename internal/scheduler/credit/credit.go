@@ -90,8 +90,11 @@ func (w *Wallet) Renew(asked time.Time, g Grant) {
 		w.seconds += t.seconds
 		w.spent[t.tenant]++
 	}
-	for tenant := range g.Held {
-		w.heaviest = max(w.heaviest, w.held(tenant))
+	// A tenant may hold only what the scheduler has yet to hear of.
+	for _, holders := range []map[string]int{g.Held, w.spent} {
+		for tenant := range holders {
+			w.heaviest = max(w.heaviest, w.held(tenant))
+		}
 	}
 }
 

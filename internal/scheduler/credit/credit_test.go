@@ -48,6 +48,16 @@ func TestGatewaysSplitTheRoom(t *testing.T) {
 	want(t, "a quarter", drain(&w, start, "a", dear), 25)
 }
 
+func TestABurstThatTheSchedulerHasNotYetSeenIsNotRefused(t *testing.T) {
+	var w Wallet
+	w.Renew(start, grant(1, 1000, 300, nil))
+	for range 50 {
+		w.Admit(start, "a", dear)
+	}
+	w.Renew(start, grant(1, 1000, 300, nil))
+	want(t, "all but the reserve", drain(&w, start, "a", dear), 650)
+}
+
 func TestModelsDrawOnTheSameRoom(t *testing.T) {
 	var w Wallet
 	w.Renew(start, grant(1, 100, 0, nil))
