@@ -30,18 +30,19 @@ threshold that rises with what the tenant holds needs neither.
 
 ## What went wrong
 
-The simulation passed at its first run. Every one of these was found by real runs, and now has a test that failed before.
+The simulation passed at its first run. Real runs found the first, second and fourth of these, and each now has a test
+that failed before.
 
 1. **Nothing but batches of 16**, 98% refused, 3.5 core-seconds a result (real, 60M, 400/s). A class was ruled out if any
    of its tasks was predicted to need more memory than a prover offered. When a join came to need more than that in *every*
-   class, only the smallest was left. Two of us guessed at cold trial times first; the saved times showed that they were
+   class, only the smallest was left. The first guess was cold trial times, but the saved times showed that they were
    fine. Now a class that needs little more than the smallest is allowed.
 2. **Lateness bred small batches.** With a backlog, the smallest class is always the least late for the few requests that
    are queued, and it closed at once because it was full. A real overloaded cluster of 3 one-core provers made batches of
    4096, 2048, 1024 and then 128. Three changes were needed, each uncovering the next: count those who will join during the
    backlog; keep a small batch open while the provers are busy; and plan the *rest* of the queue in the steady class, since
    otherwise putting off one large late batch always seems best. Simulated, when the provers suddenly run at a third of their
-   speed: 0.098 core-seconds a result before, 0.105 with only the first two, and 0.079 with all three.
+   speed: 0.087 core-seconds a result with the first, 0.105 with the first two, and 0.079 with all three.
 3. **A slowdown was believed only of the class that suffered it.** The others kept their old times, so the scheduler moved
    to them and admitted too much: p99 145 s in that same simulation. Now old times lose half their weight in 15 s, not 60,
    and classes borrow more from their neighbours: p99 112 s, which is the work that had been accepted before the slowdown.

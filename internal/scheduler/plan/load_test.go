@@ -288,3 +288,16 @@ func TestOverloadOfAClusterThatIsSlowAndErratic(t *testing.T) {
 		t.Error("batches were small, or late")
 	}
 }
+
+// Here the trial, which is all fixed cost, makes rows seem four times as dear as they are.
+func TestCapacityIsLearnedFromAMisleadingTrial(t *testing.T) {
+	s := newSkewedSim(t, large, 2, 3, with(faults{stall: 0.005}, fleet(8, 4)))
+	s.run(1000, 3*time.Minute)
+	t.Log(s)
+	s.reset()
+	s.run(1000, 10*time.Minute)
+	// The largest class costs 0.044 core-seconds a result.
+	if t.Log(s); s.cost() > 0.05 || s.quantile(0.99) >= deadline.Seconds() {
+		t.Error("batches stayed small, or were late")
+	}
+}

@@ -29,15 +29,17 @@ var theModel = Digest{1}
 
 type sim struct {
 	testing.TB
-	rand    *rand.Rand
-	now     time.Time
-	shape   Shape
-	limit   time.Duration // the deadline
-	bias    float64       // true cost over predicted cost
-	provers []*simProver
-	byName  map[string]*simProver
-	m       *Machine // nil during an election
-	wallets [2]credit.Wallet
+	rand  *rand.Rand
+	now   time.Time
+	shape Shape
+	limit time.Duration // the deadline
+	bias  float64       // true cost over predicted cost
+	// surcharge is how many times more the fixed costs are than that.
+	surcharge float64
+	provers   []*simProver
+	byName    map[string]*simProver
+	m         *Machine // nil during an election
+	wallets   [2]credit.Wallet
 
 	// What the stores hold.
 	open     map[Key]Request
@@ -69,8 +71,13 @@ func (s *sim) timed(start time.Time) { s.thinking += time.Since(start) }
 
 // newSim starts a cluster and publishes a model of 64 slices.
 func newSim(tb testing.TB, c costs, bias float64, provers []*simProver) *sim {
+	return newSkewedSim(tb, c, bias, 0, provers)
+}
+
+func newSkewedSim(tb testing.TB, c costs, bias, surcharge float64, provers []*simProver) *sim {
 	s := &sim{
-		TB: tb, rand: rand.New(rand.NewPCG(1, 2)), now: epoch, limit: deadline, bias: bias, provers: provers, byName: map[string]*simProver{},
+		surcharge: surcharge,
+		TB:        tb, rand: rand.New(rand.NewPCG(1, 2)), now: epoch, limit: deadline, bias: bias, provers: provers, byName: map[string]*simProver{},
 		shape: chain(64, 5, c, 16, 128, 512, 1024, 2048, 4096, 8192, 16384), open: map[Key]Request{}, recorded: map[string]*Batch{},
 	}
 	for _, p := range provers {

@@ -176,7 +176,7 @@ func (s *sim) obey(p *simProver) {
 		if slices.ContainsFunc(p.jobs, func(j *job) bool { return j.Attempt == a }) {
 			continue
 		}
-		j := &job{Attempt: a, machine: s.m, left: a.task.cost.CoreSeconds * s.bias * (0.85 + 0.3*s.rand.Float64())}
+		j := &job{Attempt: a, machine: s.m, left: s.trueCost(a) * (0.85 + 0.3*s.rand.Float64())}
 		orphan := slices.IndexFunc(p.jobs, func(j *job) bool { return j.machine != s.m && j.part() == a.part() })
 		if a.Resume && orphan >= 0 {
 			j.left = p.jobs[orphan].left
@@ -186,6 +186,14 @@ func (s *sim) obey(p *simProver) {
 		}
 		p.jobs = append(p.jobs, j)
 	}
+}
+
+func (s *sim) trueCost(a *Attempt) float64 {
+	cost := a.task.cost.CoreSeconds
+	if a.Kind != Run {
+		cost += s.surcharge * s.shape.Classes[0].Nodes[a.Index].CoreSeconds
+	}
+	return cost * s.bias
 }
 
 // compute lets the provers work for one step, and delivers what they finish.
