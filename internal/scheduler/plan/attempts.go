@@ -62,7 +62,7 @@ func (m *Machine) assign(t *task, p *prover) {
 		a.Holders = b.holders()
 	}
 	p.host.serve(m.now)
-	t.keeper, m.attempts[a.ID] = nil, a
+	t.keeper, t.begun, m.attempts[a.ID] = nil, true, a
 	t.attempts, p.attempts = append(t.attempts, a), append(p.attempts, a)
 	m.wake(p)
 }
@@ -151,6 +151,7 @@ func (m *Machine) Answered(now time.Time, a *Attempt, answer *Answer) {
 	}
 	m.measure(a)
 	a.prover.commend()
+	a.prover.graced = false
 	for _, loser := range slices.Clone(t.attempts) {
 		if loser.late && loser.delivered.IsZero() && loser.started.Before(a.started) {
 			m.miss(loser.prover)
@@ -224,6 +225,9 @@ func (m *Machine) measure(a *Attempt) {
 	perBatch := v.layout.count[t.kind]
 	if t.kind == Run {
 		perBatch = len(t.batch.runs)
+	}
+	if v.laggards[t.kind] = nil; perBatch == 1 && a.delivered.Sub(a.started).Seconds() > t.cost.CoreSeconds*t.pace().wall {
+		v.laggards[t.kind] = p
 	}
 	v.times.add(Timing{t.kind, t.batch.Rows, t.cost.CoreSeconds, a.delivered.Sub(a.started).Seconds(), a.service, m.now}, perBatch)
 }

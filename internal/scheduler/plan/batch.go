@@ -62,8 +62,10 @@ type task struct {
 	copies   int
 	// abandoned is the last attempt whose prover vanished. It may yet answer.
 	abandoned *Attempt
-	// keeper says that it did the task for the last scheduler.
+	// keeper says that it did the task for the last scheduler. It is heard only until
+	// the task is begun, or it could take every copy and check of its own work too.
 	keeper *prover
+	begun  bool
 
 	shunned  []*prover // who has failed at it
 	failures int
@@ -142,7 +144,7 @@ func (m *Machine) noteKept(p *prover, kept []Part) {
 				tasks = b.runs
 			}
 			if b.recovered && part.Batch == b.ID && part.Index >= 0 && part.Index < len(tasks) {
-				if t := tasks[part.Index]; t.keeper == nil && !slices.Contains(t.shunned, p) {
+				if t := tasks[part.Index]; t.keeper == nil && !t.begun {
 					t.keeper = p
 				}
 			}

@@ -2,8 +2,12 @@ package plan
 
 import "slices"
 
-// homeBias is how much worse than the best a task's home may look and still get it.
-const homeBias = 1.5
+const (
+	// homeBias is how much worse than the best a task's home may look and still get it.
+	homeBias = 1.5
+	// laggardBias puts an idle laggard behind any other prover that has a slot.
+	laggardBias = 8
+)
 
 // A round is one pass over the tasks that could start, the most urgent first.
 type round struct {
@@ -83,6 +87,9 @@ func (r *round) place(t *task, onlyHome bool) bool {
 		wait := float64(len(p.attempts)+1) * p.slowness
 		if slices.Contains(homes, p) {
 			wait /= homeBias
+		}
+		if p == t.batch.version.laggards[t.kind] {
+			wait *= laggardBias
 		}
 		switch {
 		case best != nil && wait >= bestWait:

@@ -61,7 +61,8 @@ func (h *host) serve(now time.Time) {
 	seconds := now.Sub(h.since).Seconds() / h.crowding(func(p *prover) bool { return len(p.attempts) > 0 })
 	for _, p := range h.provers {
 		for _, a := range p.attempts {
-			a.service += seconds / float64(len(p.attempts))
+			// Any beyond its slots are late, or done for an earlier scheduler.
+			a.service += seconds / float64(min(len(p.attempts), p.slots+1))
 		}
 	}
 	h.since = now
@@ -88,10 +89,10 @@ func loadOf(provers ...*prover) (l load) {
 // hasSlot reports whether a prover and its host can take another task, if given
 // so many extra slots.
 func (p *prover) hasSlot(extra int) bool {
-	if len(p.attempts) >= 2*p.Slots+extra || loadOf(p).tasks >= p.Slots+extra {
+	if len(p.attempts) >= 2*p.slots+extra || loadOf(p).tasks >= p.slots+extra {
 		return false
 	}
-	return len(p.host.provers) == 1 || float64(loadOf(p.host.provers...).tasks) < float64(p.Slots)/p.Share+float64(extra)
+	return len(p.host.provers) == 1 || float64(loadOf(p.host.provers...).tasks) < float64(p.slots)/p.Share+float64(extra)
 }
 
 // memory is what a prover's tasks may use. It keeps its buffers for a while after

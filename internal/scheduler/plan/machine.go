@@ -87,6 +87,7 @@ func (m *Machine) Tick(now time.Time) {
 	m.now = now
 	m.expireRequests()
 	m.expireProvers()
+	m.allowSlots()
 	m.markStragglers()
 	m.chooseLoads()
 	for _, v := range m.versions {

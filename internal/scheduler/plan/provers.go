@@ -10,6 +10,8 @@ const (
 	// Silence is how long a prover may go unheard before its tasks are given to others.
 	Silence  = 5 * time.Second
 	maxSlots = 16
+	// fewSlots are allowed to any prover: one task computes while the next is fetched.
+	fewSlots = 2
 )
 
 // An Offer is what a prover says of itself in each heartbeat. It is believed as
@@ -40,8 +42,12 @@ type prover struct {
 	name          string
 	host          *host // nil if it is dead
 	joined, heard time.Time
-	attempts      []*Attempt // ordered and not yet answered
-	revision      uint64
+	// graced says that it has had its loadGrace, and has done no task since. It gets
+	// another only if nobody is ready, or restarting would make it capacity for ever.
+	graced   bool
+	slots    int        // as many as it offers, unless that is more than is usual
+	attempts []*Attempt // ordered and not yet answered
+	revision uint64
 	// slowness is its recent tasks' times over what the average prover's would be.
 	slowness float64
 	standing
@@ -96,10 +102,29 @@ func (m *Machine) Hear(now time.Time, name string, offer Offer) {
 	p.Offer, p.heard, m.lastSeen = offer, now, now
 	if p.host == nil {
 		i, _ := slices.BinarySearchFunc(m.live, name, func(p *prover, name string) int { return strings.Compare(p.name, name) })
-		m.live, p.joined = slices.Insert(m.live, i, p), now
+		m.live, p.slots = slices.Insert(m.live, i, p), min(p.Slots, fewSlots)
+		if !p.graced || !slices.ContainsFunc(m.live, func(p *prover) bool { return len(p.Loaded) > 0 }) {
+			p.joined, p.graced = now, true
+		}
 		m.house(p)
 		m.wake(p)
 		m.emit(Incident{name, Joined, ""})
+	}
+}
+
+// allowSlots gives no prover more slots than the median asks for. Tasks that share
+// a prover are allowed longer, so one that boasted could sit on much of a batch.
+func (m *Machine) allowSlots() {
+	var offers [maxSlots + 1]int
+	for _, p := range m.live {
+		offers[p.Slots]++
+	}
+	median := 0
+	for below := 0; 2*below < len(m.live); below += offers[median] {
+		median++
+	}
+	for _, p := range m.live {
+		p.slots = min(p.Slots, max(median, fewSlots))
 	}
 }
 

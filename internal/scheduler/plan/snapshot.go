@@ -69,7 +69,7 @@ func (m *Machine) Snapshot() Snapshot {
 	}
 	for _, p := range m.live {
 		s.Provers = append(s.Provers, ProverView{
-			p.name, len(p.attempts), p.Slots, max(0, -m.age(p.ban.until)), max(0, -m.age(p.rest.until)),
+			p.name, len(p.attempts), p.slots, max(0, -m.age(p.ban.until)), max(0, -m.age(p.rest.until)),
 		})
 	}
 	for _, b := range m.batches {

@@ -118,6 +118,9 @@ type simProver struct {
 	dead   bool
 	jobs   []*job // the attempts that it was last ordered, and any orphans
 	kept   map[Part]bool
+	// A hostile prover may forge its offers, and choose when each answer is due.
+	forge func(*Offer)
+	delay func(*Attempt) time.Time
 }
 
 type simHost struct {
@@ -136,7 +139,10 @@ type job struct {
 
 func (a *Attempt) part() Part { return Part{a.Batch.ID, a.Kind == Run, a.Index} }
 
-func (p *simProver) offer(loads []Digest) Offer {
+func (p *simProver) offer(loads []Digest) (o Offer) {
+	if p.forge != nil {
+		defer p.forge(&o)
+	}
 	return Offer{
 		Slots: min(max(int(p.cores)/4, 2), int(p.cores), 8), Memory: int64(p.cores) * 3 << 29, Loaded: loads,
 		Host: p.host.name, HostMemory: int64(p.host.cores) * 2 << 30, Share: p.cores / p.host.cores,
@@ -227,6 +233,8 @@ func (s *sim) compute() {
 					p.kept[j.part()], j.due = true, s.now.Add(40*time.Millisecond)
 					if s.rand.Float64() < p.faults.stall {
 						j.due = s.now.Add(120 * time.Second)
+					} else if p.delay != nil {
+						j.due = p.delay(j.Attempt)
 					}
 				}
 			} else if j.machine != s.m {

@@ -1,0 +1,108 @@
+package plan
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+// In each of these, one prover of eight has a valid certificate and the worst of
+// intentions. The other seven could carry the load alone.
+
+func withHostile(t *testing.T) (s *sim, hostile *simProver, rate float64) {
+	t.Parallel()
+	rate = 0.8 * capacity(t, fleet(7, 2))
+	s = newSim(t, large, 1, fleet(8, 2))
+	s.run(rate, 2*time.Minute)
+	return s, s.provers[0], rate
+}
+
+func boast(o *Offer) { o.Slots, o.Memory, o.HostMemory = math.MaxInt, 1<<50, 1<<50 }
+
+func never(a *Attempt) time.Time { return a.started.Add(time.Hour) }
+
+func TestProverThatSaysItKeptEverything(t *testing.T) {
+	s, hostile, rate := withHostile(t)
+	for len(s.m.batches) == 0 {
+		s.run(rate, time.Second)
+	}
+	hostile.delay, hostile.forge = never, func(o *Offer) {
+		for id, b := range s.recorded {
+			for i := range s.shape.Nodes {
+				o.Kept = append(o.Kept, Part{id, false, i}, Part{id, true, i % len(b.Chunks)})
+			}
+		}
+	}
+	s.failOver(rate)
+	s.run(rate, 4*time.Minute)
+	s.keptPromises()
+}
+
+func TestProverThatBoastsOfItsSlots(t *testing.T) {
+	s, hostile, rate := withHostile(t)
+	hostile.forge = boast
+	s.run(rate, 5*time.Minute)
+	s.keptPromises()
+}
+
+func TestProverThatHoardsTasks(t *testing.T) {
+	s, hostile, rate := withHostile(t)
+	// It answers just enough to seem alive.
+	hostile.forge, hostile.delay = boast, func(a *Attempt) time.Time {
+		if a.ID%4 == 0 {
+			return s.now.Add(time.Duration(s.rand.IntN(20)) * time.Second)
+		}
+		return never(a)
+	}
+	s.run(rate, 5*time.Minute)
+	s.keptPromises()
+}
+
+func TestProverThatIsAlwaysNearlyLate(t *testing.T) {
+	for _, kind := range []Kind{Ends, Root} {
+		t.Run(kind.String(), func(t *testing.T) {
+			s, hostile, rate := withHostile(t)
+			hostile.delay = func(a *Attempt) time.Time {
+				if a.Kind != kind {
+					return s.now
+				}
+				allowed := lateFactor * a.task.cost.CoreSeconds * a.task.pace().wall
+				return a.started.Add(time.Duration(0.95 * allowed * float64(time.Second)))
+			}
+			usual := s.m.versions[0].times.pace(kind, 8192).wall
+			for range 20 {
+				s.run(rate/3, time.Minute)
+				if now := s.m.versions[0].times.pace(kind, 8192).wall; now > 4*usual {
+					t.Fatalf("it has taught the scheduler to expect %.1f times as long", now/usual)
+				}
+			}
+			s.keptPromises()
+		})
+	}
+}
+
+func TestProverThatIsForEverLoadingIsNoCapacity(t *testing.T) {
+	s := newStory(t, "a")
+	alone := s.room()
+	for session := range uint64(10) {
+		for range loadGrace / 2 / time.Second {
+			s.m.Hear(s.now, "b", Offer{Session: session, Host: "b", Memory: 1 << 40, HostMemory: 1 << 40})
+			s.wait(time.Second)
+		}
+	}
+	s.expect(s.room() == alone, "restarting should not renew its time to load")
+}
+
+func TestProverCannotCheckItsOwnForwardPass(t *testing.T) {
+	s := newStory(t, "a", "b", "c")
+	s.accept(1)
+	b := commands[Open](s)[0].Batch
+	s.elect()
+	s.m.Accept(s.now, Request{b.Members[0], theModel, s.now})
+	s.m.Recover(s.now, b.ID, theModel, 2, b.Members)
+	s.hear("c", Part{b.ID, true, 0})
+	s.wait(Warmup)
+	s.hear("c", Part{b.ID, true, 0})
+	s.expect(s.lie("run 0", 6) == "c", "the run should go back to its prover")
+	s.expect(s.do("run 0") != "c", "another should check it")
+}
