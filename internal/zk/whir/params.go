@@ -78,7 +78,8 @@ func (c Code) foldBits(logRows, folds int) float64 {
 	bad := n
 	if c.Johnson > 0 {
 		// The theorem's ρ is degree over length, and its m is √ρ/η for a gap of η to
-		// the Johnson bound: twice that of Theorem 1.5, which is not mutual.
+		// the Johnson bound: twice that of Theorem 1.5. That may be a misprint, but we
+		// take it as printed, which costs about five bits of grinding.
 		m, rho := 2*float64(c.Johnson)+0.5, c.rate()-1/n
 		bad = (2*math.Pow(m, 5)+3*m*rho)/(3*math.Pow(rho, 1.5))*n + m/math.Sqrt(rho)
 	}
@@ -102,7 +103,7 @@ func (p Params) Bits(words int) float64 {
 			folds, vars = 1, vars-o.Fold
 		}
 		// The columns are interleaved codewords, so every fold of an oracle
-		// is one on the code of a single column.
+		// is one on the code of a single column (docs/protocol.md, section 10).
 		bits = min(bits,
 			o.foldBits(vars, folds)+float64(o.FoldGrind),
 			float64(o.Queries)*o.queryBits(vars+o.LogRate-o.Strata)-bias+float64(o.QueryGrind),
