@@ -87,8 +87,12 @@ func http2() *http.HTTP2Config {
 // Serve answers the cluster's nodes on l until ctx ends, which also ends the
 // contexts of the calls in progress. It returns nil after a clean stop.
 func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler) error {
+	h = c.withReplacement(h)
 	server := &http.Server{
-		Handler: c.withReplacement(h),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			identify(r.Context().Value(connKey{}).(*tls.Conn), Caller(r))
+			h.ServeHTTP(w, r)
+		}),
 		TLSConfig: &tls.Config{
 			Certificates: []tls.Certificate{c.cert},
 			ClientCAs:    c.roots,
@@ -107,7 +111,7 @@ func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler)
 	}
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.ServeTLS(l, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.ServeTLS(limitStrangers(l, strangerLimit()), "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

@@ -3,6 +3,8 @@ package gateway
 import (
 	"sync"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
 // What callers can make a gateway hold. docs/api.md repeats these.
@@ -28,6 +30,10 @@ const (
 	uploadTime = 30 * time.Minute
 	maxWait    = 10 * time.Minute
 )
+
+// connectionLimit leaves a quarter of the process's files for the other nodes'
+// connections, so that the public can't cut the scheduler off from its provers.
+func connectionLimit() int { return min(cluster.MaxFiles()/4*3, maxConns) }
 
 type limits struct {
 	bodies, calls, waits, conns, unpaid *share

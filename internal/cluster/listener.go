@@ -1,0 +1,94 @@
+package cluster
+
+import (
+	"crypto/tls"
+	"net"
+	"slices"
+	"sync"
+)
+
+const (
+	maxProverConns  = 8 // from each, which needs one
+	maxMetricsConns = 32
+)
+
+// strangerLimit bounds the connections to a node's port that have yet to make a call.
+// It lets a thousand provers arrive at once, if the process may open 8,000 files.
+func strangerLimit() int { return min(MaxFiles()/8, 4096) }
+
+// A listener keeps those who are not trusted from using up the process's files,
+// without which etcd stops. When strangers, or one prover, have too many connections,
+// it closes their oldest. Refusing the newest would let them keep others out.
+type listener struct {
+	net.Listener
+	strangerLimit int
+
+	mu   sync.Mutex
+	held map[Identity][]*conn // oldest first; strangers have the zero Identity
+}
+
+type conn struct {
+	net.Conn
+	l *listener
+
+	// Guarded by l.mu.
+	holder Identity
+	closed bool
+}
+
+func limitStrangers(l net.Listener, limit int) *listener {
+	return &listener{Listener: l, strangerLimit: limit, held: map[Identity][]*conn{}}
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	inner, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{Conn: inner, l: l}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c.list(l.strangerLimit)
+	return c, nil
+}
+
+// identify notes who has made a call on one of a listener's connections.
+func identify(secure *tls.Conn, caller Identity) {
+	c := secure.NetConn().(*conn)
+	c.l.mu.Lock()
+	defer c.l.mu.Unlock()
+	if c.holder == caller || c.closed {
+		return
+	}
+	c.unlist()
+	if c.holder = caller; caller.Role == Prover {
+		c.list(maxProverConns)
+	}
+}
+
+func (c *conn) Close() error {
+	c.l.mu.Lock()
+	defer c.l.mu.Unlock()
+	return c.close()
+}
+
+// The rest need the listener's lock.
+
+func (c *conn) list(limit int) {
+	if held := c.l.held[c.holder]; len(held) >= limit {
+		held[0].close()
+	}
+	c.l.held[c.holder] = append(c.l.held[c.holder], c)
+}
+
+func (c *conn) unlist() {
+	if i := slices.Index(c.l.held[c.holder], c); i >= 0 {
+		c.l.held[c.holder] = slices.Delete(c.l.held[c.holder], i, i+1)
+	}
+}
+
+func (c *conn) close() error {
+	c.closed = true
+	c.unlist()
+	return c.Conn.Close()
+}

@@ -1,5 +1,0 @@
-//go:build !unix
-
-package gateway
-
-func connectionLimit() int { return maxConns }
