@@ -580,7 +580,7 @@ components:
         models: {type: array, items: {$ref: "#/components/schemas/Model"}}
       additionalProperties: false
     Answers:
-      description: Counts of submissions, under accepted, duplicate, busy, conflict, invalid and unavailable.
+      description: Counts of submissions, under accepted, duplicate, busy, conflict, invalid, unavailable and abandoned.
       type: object
       additionalProperties: {type: integer}
     Problem:

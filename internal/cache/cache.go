@@ -63,6 +63,13 @@ func (c *Cache[K, V]) Get(ctx context.Context, key K, load func(context.Context)
 	}
 }
 
+// Has reports whether key's value is held, or being loaded.
+func (c *Cache[K, V]) Has(key K) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.entries[key] != nil
+}
+
 // fill has a context of its own, so that the first caller's hanging up doesn't
 // fail the others.
 func (c *Cache[K, V]) fill(e *entry[K, V], load func(context.Context) (V, int, error)) {

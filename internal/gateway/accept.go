@@ -18,10 +18,39 @@ import (
 // A submission is a request that has been parsed, and not yet held against any
 // version's card.
 type submission struct {
-	tenant  string
-	request *receipt.Request
+	tenant      string
+	request     *receipt.Request
+	fingerprint store.Digest
 	// check, if not nil, may refuse the version that a new request would get.
 	check func(*receipt.Card) *problem
+}
+
+// withSubmission calls use with what parse makes of the call's body. A kilobyte
+// of gzip can take a core a quarter of a second and become megabytes of values, so a
+// tenant's bodies are parsed one at a time, and it is charged for what they become.
+func (c *call) withSubmission(parse func(body []byte) (*receipt.Request, error), use func(submission) error) error {
+	return c.withBody(func(body []byte) error {
+		s := submission{tenant: c.tenant}
+		err := c.limits.parsing.do(c.r.Context(), c.tenant, func() (err error) {
+			if s.request, err = parse(body); err == nil {
+				s.fingerprint = fingerprint(s.request)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		size := 0
+		for _, t := range s.request.Inputs {
+			size += 8 * (len(t.Shape) + len(t.Data))
+		}
+		growth := max(0, size-len(body))
+		if !c.limits.bodies.take(c.tenant, growth) {
+			return errCrowded
+		}
+		defer c.limits.bodies.give(c.tenant, growth)
+		return use(s)
+	})
 }
 
 // accept records s, or finds that it was recorded before.
@@ -30,11 +59,11 @@ type submission struct {
 // and the stores check both that it is still active and that the ID is new. Only
 // a refusal needs more, because it must rest on neither assumption.
 func (g *gateway) accept(ctx context.Context, s submission) (status store.Status, err error) {
-	defer func() { g.metrics.observeSubmission(s.tenant, status, err) }()
+	defer func() { g.metrics.observeSubmission(ctx, s.tenant, status, err) }()
 	header := store.Header{
 		Key:         store.Key{Tenant: s.tenant, ID: s.request.ID},
 		ModelName:   s.request.Model,
-		Fingerprint: fingerprint(s.request),
+		Fingerprint: s.fingerprint,
 	}
 	version := activeVersion(g.catalog.cached(), header.ModelName)
 	for {

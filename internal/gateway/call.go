@@ -61,6 +61,17 @@ func (c *call) storeContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.r.Context(), storeTime)
 }
 
+// headerSize estimates the memory that a request's head takes.
+func headerSize(r *http.Request) int {
+	size := 2*len(r.RequestURI) + len(r.Host)
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += len(name) + len(value) + 64
+		}
+	}
+	return size
+}
+
 func parseWait(r *http.Request) (time.Duration, error) {
 	if r.URL.RawQuery == "" || !r.URL.Query().Has("wait") {
 		return 0, nil

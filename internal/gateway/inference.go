@@ -105,28 +105,33 @@ func (g *gateway) infer(c *call) error {
 	}
 	var inference *inference
 	var status store.Status
-	err := c.withBody(func(body []byte) error {
-		request, parsed, err := parseInference(body, c.r.Header.Get(headerLength))
-		if err != nil {
-			return malformed(err)
+	parse := func(body []byte) (request *receipt.Request, err error) {
+		if request, inference, err = parseInference(body, c.r.Header.Get(headerLength)); err != nil {
+			return nil, malformed(err)
 		}
-		if request.ID == "" {
+		if request.Model = c.r.PathValue("name"); request.ID == "" {
 			request.ID = rand.Text()
 		}
 		if err := receipt.CheckID(request.ID); err != nil {
-			return malformed(err)
+			return nil, malformed(err)
 		}
-		inference, request.Model = parsed, c.r.PathValue("name")
-		ctx, cancel := c.storeContext()
-		defer cancel()
-		status, err = g.accept(ctx, submission{tenant: c.tenant, request: request, check: func(card *receipt.Card) *problem {
+		return request, nil
+	}
+	err := c.withSubmission(parse, func(s submission) (err error) {
+		if !c.take(g.limits.bodies, inference.size()) {
+			return errCrowded
+		}
+		s.check = func(card *receipt.Card) *problem {
 			for _, asked := range inference.Outputs {
 				if !slices.ContainsFunc(card.Outputs, func(p receipt.Port) bool { return p.Name == asked.Name }) {
 					return problemf(http.StatusBadRequest, "outputs: the model has none named %q", asked.Name)
 				}
 			}
 			return c.checkVersion(card)
-		}})
+		}
+		ctx, cancel := c.storeContext()
+		defer cancel()
+		status, err = g.accept(ctx, s)
 		return err
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ const (
 	maxBody      = 1 << 20 // one request, after any decompression
 	maxModel     = 1 << 30
 	maxManifest  = 64 << 20
+	freeHeaders  = 4 << 10 // larger ones are charged as bodies are
 	maxHeaders   = 16 << 10
 	maxBodyBytes = 128 << 20 // of all the bodies in progress
 	maxCalls     = 8192      // in progress, other than waits
@@ -37,11 +39,14 @@ func connectionLimit() int { return min(cluster.MaxFiles()/4*3, maxConns) }
 
 type limits struct {
 	bodies, calls, waits, conns, unpaid *share
+	parsing, loading                    turns // of a body, and of a batch that is not cached
 }
 
 func newLimits(tenants int) limits {
 	callers := tenants + 1 // and the admin
 	return limits{
+		parsing: turns{new(sync.Map)}, loading: turns{new(sync.Map)},
+
 		bodies: newShare(maxBodyBytes, callers),
 		calls:  newShare(maxCalls, callers),
 		waits:  newShare(maxWaits, callers),
@@ -98,4 +103,19 @@ func (s *share) used() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.total
+}
+
+// turns let each tenant have one of some costly thing done at a time.
+type turns struct{ byTenant *sync.Map }
+
+func (t turns) do(ctx context.Context, tenant string, f func() error) error {
+	held, _ := t.byTenant.LoadOrStore(tenant, make(chan struct{}, 1))
+	turn := held.(chan struct{})
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+		return f()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

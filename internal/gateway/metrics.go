@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"net/http"
 	"net/netip"
 	"strconv"
@@ -63,7 +65,13 @@ func (m *metrics) observeCall(name string, status int, took time.Duration) {
 	m.callSeconds.WithLabelValues(name).Observe(took.Seconds())
 }
 
-func (m *metrics) observeSubmission(tenant string, status store.Status, err error) {
+// statusHungUp is never sent. It is counted, as by nginx, for a call that failed
+// because its caller left. As a 503 it would let any tenant set off the alerts.
+const statusHungUp = 499
+
+func hungUp(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canceled) }
+
+func (m *metrics) observeSubmission(ctx context.Context, tenant string, status store.Status, err error) {
 	answer := "accepted"
 	if err != nil {
 		switch explain(err).status {
@@ -72,7 +80,9 @@ func (m *metrics) observeSubmission(tenant string, status store.Status, err erro
 		case http.StatusConflict:
 			answer = "conflict"
 		case http.StatusServiceUnavailable:
-			answer = "unavailable"
+			if answer = "unavailable"; hungUp(ctx) {
+				answer = "abandoned"
+			}
 		default:
 			answer = "invalid"
 		}

@@ -27,14 +27,11 @@ func (g *gateway) putRequest(c *call) error {
 		return err
 	}
 	status, err := g.await(c, key, func(context.Context) (status store.Status, err error) {
-		err = c.withBody(func(body []byte) error {
-			request, err := parseRequest(body, key.ID)
-			if err != nil {
-				return err
-			}
+		parse := func(body []byte) (*receipt.Request, error) { return parseRequest(body, key.ID) }
+		err = c.withSubmission(parse, func(s submission) (err error) {
 			ctx, cancel := c.storeContext()
 			defer cancel()
-			status, err = g.accept(ctx, submission{tenant: c.tenant, request: request})
+			status, err = g.accept(ctx, s)
 			return err
 		})
 		return status, err

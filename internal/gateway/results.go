@@ -48,9 +48,18 @@ func (g *gateway) batch(ctx context.Context, status store.Status) (*batch, error
 	if err != nil {
 		return nil, err
 	}
-	b, err := g.batches.Get(ctx, status.Segment, func(ctx context.Context) (*batch, int, error) {
-		return g.loadBatch(ctx, status.Segment, card)
-	})
+	var b *batch
+	load := func(ctx context.Context) (*batch, int, error) { return g.loadBatch(ctx, status.Segment, card) }
+	if g.batches.Has(status.Segment) {
+		b, err = g.batches.Get(ctx, status.Segment, load)
+	} else {
+		// Otherwise one tenant's old results would queue ahead of all the others' new
+		// ones. A load outlives a caller who hangs up, and so must the turn.
+		err = g.limits.loading.do(ctx, h.Key.Tenant, func() (err error) {
+			b, err = g.batches.Get(context.WithoutCancel(ctx), status.Segment, load)
+			return err
+		})
+	}
 	if err != nil {
 		return nil, err
 	}

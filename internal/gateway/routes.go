@@ -93,7 +93,9 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 			if p != err && r.Context().Err() == nil {
 				g.metrics.complaints.Do(func() { g.log.Warn("answering 503", "call", name, "error", err) })
 			}
-			c.sendProblem(p)
+			if c.sendProblem(p); p.status == http.StatusServiceUnavailable && hungUp(r.Context()) {
+				c.status = statusHungUp
+			}
 		}
 		g.metrics.observeCall(name, c.status, time.Since(start))
 	}
@@ -114,6 +116,9 @@ func (g *gateway) enter(c *call, rt route) (err error) {
 	}
 	if conn, ok := c.r.Context().Value(connKey{}).(*conn); ok {
 		c.held = append(c.held, conn.protect(c.tenant))
+	}
+	if size := headerSize(c.r); size > freeHeaders && !c.take(g.limits.bodies, size) {
+		return errCrowded
 	}
 	if c.wait, err = parseWait(c.r); err != nil {
 		return err

@@ -93,8 +93,21 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 		return nil, nil, fmt.Errorf("inputs: data must be numbers, flat or nested evenly")
 	}
 	request, err := receipt.ParseRequest(flat)
-	in.Inputs = nil // not to be held through the wait
+	// The rest is not to be held through the wait.
+	in.Inputs, in.Parameters.Salt = nil, nil
+	for i, t := range in.Outputs {
+		in.Outputs[i] = wireTensor{Name: t.Name, Parameters: wireParameters{BinaryData: t.Parameters.BinaryData}}
+	}
 	return request, &in, err
+}
+
+// size estimates the memory that a parsed inference takes.
+func (in *inference) size() int {
+	size := 128 * cap(in.Outputs)
+	for _, t := range in.Outputs {
+		size += len(t.Name)
+	}
+	return size
 }
 
 // flatten drops the inner brackets of nested data, which the protocol allows.
