@@ -29,6 +29,9 @@ type door struct {
 type lane struct {
 	open    int
 	limiter *rate.Limiter
+	// A call's request costs a token for every so many bytes: fewer where they are
+	// many small items to decode.
+	requestBytes int64
 }
 
 const (
@@ -46,7 +49,8 @@ const (
 func (t *term) door(name string) *door {
 	if t.doors[name] == nil {
 		t.doors[name] = &door{
-			polls: lane{limiter: rate.NewLimiter(tokenRate, tokenBurst)}, bulk: lane{limiter: rate.NewLimiter(tokenRate, tokenBurst)},
+			polls:     lane{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 512},
+			bulk:      lane{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 64 << 10},
 			uploading: map[uint64]bool{}, downloading: make(chan struct{}, 1), news: make(chan struct{}),
 		}
 	}
@@ -88,7 +92,7 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer leave()
-	if l.limiter.Wait(ctx) != nil {
+	if l.limiter.WaitN(ctx, 1+int(min(r.ContentLength/l.requestBytes, tokenBurst/2))) != nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
@@ -114,5 +115,20 @@ func TestProverMayMakeOnlyProversCalls(t *testing.T) {
 	}
 	if _, err := wire.FileCall.Call(t.Context(), credentials, to, &wire.FileRef{Model: [32]byte{1}}); err == nil {
 		t.Error("it was served a version that it was not told to load")
+	}
+}
+
+func TestAProverPaysForTheSizeOfItsPolls(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	credentials, to := r.Credentials("prover-1"), r.Config("gateway-1").Self()
+	// Each byte is decoded into a plan.Part. A slow machine can only help this test pass.
+	bloated := cluster.Marshal(map[string]any{"Offer": map[string]any{"Kept": make([]struct{}, 130_000)}})
+	start := time.Now()
+	for range 16 {
+		must(credentials.Client(to).Post("https://"+to.Addr+wire.PollCall.Path, "", bytes.NewReader(bloated))).Body.Close()
+	}
+	if took := time.Since(start); took < 3*time.Second {
+		t.Errorf("it had 2 MB decoded in %v", took)
 	}
 }
