@@ -47,7 +47,8 @@ func TestDemo(t *testing.T) {
 			t.Fatal(err)
 		}
 		file := b.Tree(p.manifest.card).Receipt(2).Bytes()
-		result, err := receipt.Verify(file, receipt.Expect{Model: p.manifest.card.Commitment()})
-		t.Log(len(file), result, err)
+		if _, err := receipt.Verify(file, receipt.Expect{Model: p.manifest.card.Commitment()}); err != nil || len(file) > 200<<10 {
+			t.Errorf("a receipt of %d bytes: %v", len(file), err)
+		}
 	}
 }

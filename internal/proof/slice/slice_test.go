@@ -107,7 +107,7 @@ func TestAwkwardModels(t *testing.T) {
 
 func TestTrap2EveryWordIsBound(t *testing.T) {
 	a := newAttempt(t, modeltest.Tangle(), 16)
-	if b := zktest.Bind(a.proof(t), a.verify); b.Loose > 0 {
+	if b := zktest.Bind(a.proof(t), a.verify); b.Loose > 0 || b.Known != 2*(2+len(a.links)) { // the key, the statement and the links
 		t.Error(b)
 	}
 }

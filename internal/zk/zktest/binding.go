@@ -18,6 +18,8 @@ type Binding struct {
 	// Absorbed words entered Fiat-Shamir. Opened ones are hashed into a digest that
 	// is asserted equal to an absorbed or constant one. Loose ones are neither.
 	Absorbed, Opened, Loose int
+	// Known counts the verifier's own words that entered Fiat-Shamir.
+	Known int
 	// Order lists, as the transcript has them, the functions that absorb words and
 	// those that first use its challenges. What repeats at once is listed once.
 	Order []string
@@ -32,7 +34,7 @@ func Bind(proof []field.Ext, verify func(*machine.Machine)) Binding {
 	}
 	verify(machine.New(w))
 
-	var b Binding
+	b := Binding{Known: w.known}
 	for input := range w.reader {
 		if w.bound[input] {
 			b.Absorbed++
@@ -50,7 +52,7 @@ func Bind(proof []field.Ext, verify func(*machine.Machine)) Binding {
 }
 
 func (b Binding) String() string {
-	return fmt.Sprintf("%d words absorbed, %d opened, %d loose\n\n%s\n", b.Absorbed, b.Opened, b.Loose, strings.Join(b.Order, "\n"))
+	return fmt.Sprintf("%d words known, %d absorbed, %d opened, %d loose\n\n%s\n", b.Known, b.Absorbed, b.Opened, b.Loose, strings.Join(b.Order, "\n"))
 }
 
 type watcher struct {
@@ -60,6 +62,7 @@ type watcher struct {
 	step   map[machine.Wire]int    // of the transcript, for each word of its states
 	used   map[machine.Wire]bool   // of those words, as challenges
 	events [][]string              // by step
+	known  int
 
 	hashes [][6]machine.Wire // outside the transcript: left, right and result
 	equal  [][2]machine.Wire
@@ -94,7 +97,7 @@ func (w *watcher) Compress(left, right machine.Digest, swap machine.Wire) machin
 		if reader, ok := w.reader[word]; ok {
 			events = append(events, "absorb     "+reader)
 		} else if word != machine.Zero {
-			events = append(events, "absorb     the key and the statement")
+			events, w.known = append(events, "absorb     the key and the statement"), w.known+1
 		}
 		w.bound[word] = true
 	}
