@@ -1,0 +1,66 @@
+# Testing that the verifier refuses
+
+**The problem.** Almost any wrong proof is rejected: change a word, and every later challenge changes with it. So a test
+that flips bytes passes with half of the verifier's checks deleted. It shows that the transcript works, and little else.
+These tests were written by a reviewer who wrote none of the proof system.
+
+**The rule.** A forgery must be complete: good enough to be accepted but for the one check that it is aimed at.
+`zktest.Verdict` runs a verifier to the end, and fails unless that check's reason is the only one.
+
+| How a test can cheat | |
+|---|---|
+| Change a finished proof | Kept for encodings. Shows no single check to be needed |
+| Keep a second, dishonest prover among the tests | Not built: it would drift, and then be rejected for the wrong reason |
+| **Give the real prover false data** | It checks nothing, so this reaches most checks |
+| **Change that data between the commitment and the lookups** | Reaches the rest. Costs one variable, `proveSums`, in two provers |
+
+In `internal/proof` a forger then carries the bad proof up through the joins and the root, ignoring every failure. The root
+proof must come out flawless but for the assertion that failed in its circuit, and `receipt.Verify` must refuse it.
+
+Two tests replace trust with a search. `zktest.Bind` watches a verifier's wires, finds any word that is neither absorbed nor
+under a root, and writes the [list of what enters Fiat-Shamir](../internal/proof/testdata/fiat-shamir.txt). And the slice's
+tables are paired, every run with every offset modulo p, to show that each reachable accumulator can be given its own code and no other.
+
+## What was found
+
+No false receipt verified, and no awkward model failed to prove.
+
+- **The root had 95.5 bits by the theorem that it cited, not 100.** ePrint 2025/2055 has two formulas for the multiplicity m.
+  The code took that of Theorem 1.5, √ρ/2η. Mutual correlated agreement (4.2 and 4.6, as soundcalc quotes them) has √ρ/η, and
+  the bound goes with m⁵. The formula was corrected and the root tuned again.
+- **A hostile card of 4 MiB made `verify` allocate 12 GiB** over its run. `encoding/json` makes a table of a kilobyte out of `0,`
+  before it reports the error. It took a commitment from the card's author. A card's items are now counted before it is decoded.
+
+## Disabling each check
+
+`make mutate` disables one check at a time, and names a test that fails. There are 84: 36 assertions and constraints, and 48 conditions
+under which a decoder or `receipt` refuses. Each is missed by some test.
+
+| The first run | What was done |
+|---|---|
+| No test missed 6 of `receipt`'s conditions, which pass on another's error | Tests of the message, and of hostile cards inside receipts |
+| None could miss `Row < 0`, which takes a 32-bit `int` | One unsigned comparison does both bounds |
+| 5 assertions seemed to be missed, by tests of *true* proofs | The tool's mistake. Their arguments read from the proof, so it must still compute them |
+
+Defences that aren't checks were removed by hand, from prover and verifier together.
+
+| Without | Fails |
+|---|---|
+| the unique decoding radius for links (a spliced link opens after 2^78 tries) | `proof.TestTrap1…` |
+| the public input in the transcript (the forger solves for another) | `circuit.TestTrap2…` |
+| the key in the transcript | `circuit.TestTrap10…` |
+| evaluations, or the lookups' totals, in the transcript | `slice.TestTrap2EveryWordIsBound` |
+| a slice's links, or the ends' tensors, in the transcript | `proof.TestTrap2…`, once it counted what a transcript starts from |
+| the length, or the domain, in a hash | `hash.TestTrap3…`, `whir.TestTrap3…` |
+| the limit on marks (one more than fits) | `slice.TestTheTablesAllowTheTrueCodeAndNoOther` |
+| the model, the batch or the links in a span | `proof.TestASliceOfAVersionOneWeightApart`, `…ReplayedFromAnotherBatch`, `TestABrokenLink` |
+
+## What it costs
+
+About 100 core-seconds with AVX-512. `make thorough` adds every byte of the checked-in receipt, a tree of 82 slices, every
+awkward model up to its receipt, and a plain build, for about 1,500 core-seconds. A minute of `make fuzz` on four cores ran each of its
+four targets 1.5 to 5.3 million times, and found nothing.
+
+After a change to the keys or the protocol, this writes the checked-in receipt and the list again:
+
+    go test ./internal/proof -run 'TestPinnedReceipt$|WhatEnters' -update
