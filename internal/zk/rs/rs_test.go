@@ -81,7 +81,8 @@ func FuzzEncodeMatchesGnark(f *testing.F) {
 		fft.NewDomain(uint64(len(want))).FFT(want, fft.DIF)
 		kerneltest.EachCPU(t, func(t *testing.T) {
 			codeword, before := make([]field.Elem, len(want)), slices.Clone(message)
-			if n := testing.AllocsPerRun(1, func() { rs.Encode(codeword, message) }); n > 0 || !slices.Equal(message, before) {
+			// The count is the whole process's, and rounds down: several runs leave the runtime's own out.
+			if n := testing.AllocsPerRun(5, func() { rs.Encode(codeword, message) }); n > 0 || !slices.Equal(message, before) {
 				t.Fatalf("Encode allocated (%v times) or changed the message", n)
 			}
 			for i, got := range codeword {
