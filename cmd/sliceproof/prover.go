@@ -7,13 +7,15 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 func init() {
 	commands = append(commands, &struct {
 		Prover struct {
-			Add addProverCmd `cmd:"" help:"Lay out one more prover, and print its command. Nothing needs a restart."`
-		} `cmd:"" help:"Add provers."`
+			Add    addProverCmd    `cmd:"" help:"Lay out one more prover, and print its command. Nothing needs a restart."`
+			Revoke revokeProverCmd `cmd:"" help:"Revoke a prover's certificate, so that it gets no more work, claims or models."`
+		} `cmd:"" help:"Add and revoke provers."`
 	}{})
 }
 
@@ -34,4 +36,20 @@ func (c *addProverCmd) Run(_ context.Context, con *console) error {
 	con.result(map[string]any{"node": n}, "Added %s. With the folder %s on %s, run:\n  %s\nIt takes work as soon as it is up.",
 		n.Name, filepath.Dir(n.Config), n.Host, strings.Join(n.Argv, " "))
 	return nil
+}
+
+type revokeProverCmd struct {
+	Name string `arg:"" help:"The prover, such as prover-3."`
+	clusterDir
+}
+
+func (c *revokeProverCmd) Run(ctx context.Context, con *console) error {
+	err := cluster.RemoveProver(c.Dir, c.Name, func(hash string) error {
+		_, err := c.changeTokens(ctx, store.Tokens{Revoked: map[string]bool{hash: true}})
+		return err
+	})
+	if err == nil {
+		con.result(map[string]any{"prover": c.Name}, "Revoked the certificate of %s. Gateways that reach the stores refuse it within a second.", c.Name)
+	}
+	return err
 }

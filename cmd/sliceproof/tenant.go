@@ -93,14 +93,9 @@ func (c *revokeTenantCmd) Run(ctx context.Context, con *console) error {
 
 type changeTokens func(store.Tokens) (*store.Tokens, error)
 
-// change edits the stores and cluster.json. It then waits for the gateways to answer
-// the edit's token with the wanted status, and returns those that did not.
-func (c *tenantArgs) change(ctx context.Context, con *console, want int, edit func(*cluster.Layout, changeTokens) (token string, _ error)) ([]string, error) {
-	o, err := c.operator()
-	if err != nil {
-		return nil, err
-	}
-	admin, err := cluster.LoadAdmin(c.Dir)
+// changeTokens is store.Client.Tokens, with the operator's certificate.
+func (d *clusterDir) changeTokens(ctx context.Context, changes store.Tokens) (*store.Tokens, error) {
+	admin, err := cluster.LoadAdmin(d.Dir)
 	if err != nil {
 		return nil, err
 	}
@@ -109,18 +104,28 @@ func (c *tenantArgs) change(ctx context.Context, con *console, want int, edit fu
 		return nil, err
 	}
 	defer credentials.Close()
-	var token string
-	err = cluster.Edit(c.Dir, func(l *cluster.Layout) (err error) {
-		token, err = edit(l, func(changes store.Tokens) (*store.Tokens, error) {
-			ctx, cancel := context.WithTimeout(ctx, operatorPatience)
-			defer cancel()
-			return store.NewClient(admin, credentials).Tokens(ctx, changes)
-		})
-		return err
-	})
+	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
+	defer cancel()
+	all, err := store.NewClient(admin, credentials).Tokens(ctx, changes)
 	if errors.Is(err, store.ErrUnavailable) {
 		return nil, unreachableError(fmt.Errorf("%w; run this again", err))
-	} else if err != nil {
+	}
+	return all, err
+}
+
+// change edits the stores and cluster.json. It then waits for the gateways to answer
+// the edit's token with the wanted status, and returns those that did not.
+func (c *tenantArgs) change(ctx context.Context, con *console, want int, edit func(*cluster.Layout, changeTokens) (token string, _ error)) ([]string, error) {
+	o, err := c.operator()
+	if err != nil {
+		return nil, err
+	}
+	var token string
+	err = cluster.Edit(c.Dir, func(l *cluster.Layout) (err error) {
+		token, err = edit(l, func(changes store.Tokens) (*store.Tokens, error) { return c.changeTokens(ctx, changes) })
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	untold := o.Gateways

@@ -108,3 +108,20 @@ func (l *Layout) nextPort(admin *Config, host string) int {
 	}
 	return port
 }
+
+// RemoveProver takes a prover out of cluster.json, once revoke has been given the
+// HashCertificate of the certificate in its folder.
+func RemoveProver(dir, name string, revoke func(hash string) error) error {
+	c, err := LoadConfig(filepath.Join(dir, name, "node.json"))
+	if err != nil || c.Role != Prover {
+		return fmt.Errorf("%s has no folder of a prover named %s", dir, name)
+	}
+	credentials, err := c.Credentials()
+	if err != nil {
+		return err
+	}
+	return Edit(dir, func(l *Layout) error {
+		l.Nodes = slices.DeleteFunc(l.Nodes, func(n Node) bool { return n.Name == c.Name })
+		return revoke(HashCertificate(credentials.cert.Leaf))
+	})
+}

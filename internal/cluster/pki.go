@@ -101,3 +101,7 @@ func writePEM(path, kind string, der []byte) error {
 // serverName is the name by which a caller knows that it has reached a node,
 // whatever the address. No real host can have it (RFC 2606).
 func serverName(node string) string { return node + ".sliceproof.invalid" }
+
+// HashCertificate is the form in which gateways know a revoked certificate. It covers
+// only what was signed, since anyone can turn an ECDSA signature into a second valid one.
+func HashCertificate(cert *x509.Certificate) string { return HashToken(string(cert.RawTBSCertificate)) }

@@ -50,7 +50,9 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.serve(ctx, public, secure) })
-	group.Go(func() error { return credentials.Serve(ctx, private, g.withActivity(candidate.Handler())) })
+	group.Go(func() error {
+		return credentials.Serve(ctx, private, g.withActivity(g.tokens.unlessRevoked(candidate.Handler())))
+	})
 	group.Go(func() error { candidate.Run(ctx); return nil })
 	return group.Wait()
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -29,6 +30,7 @@ type tokens struct {
 	// holders is by a token's hash. Looking one up takes a time that says nothing
 	// useful about any token.
 	holders atomic.Pointer[map[string]string]
+	revoked atomic.Pointer[map[string]bool]
 }
 
 func newTokens(config *cluster.Config) *tokens {
@@ -62,6 +64,7 @@ func (t *tokens) apply() int {
 	}
 	holders[t.config.AdminToken] = adminName
 	t.holders.Store(&holders)
+	t.revoked.Store(new(maps.Clone(t.changes.Revoked)))
 	return len(tenants)
 }
 
@@ -72,6 +75,18 @@ func (t *tokens) caller(r *http.Request) string {
 		return ""
 	}
 	return (*t.holders.Load())[cluster.HashToken(token)]
+}
+
+// unlessRevoked keeps revoked provers from h. They need nothing else taken away: the
+// stores refuse every prover, and a boundary is served only to one that knows its hash.
+func (t *tokens) unlessRevoked(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if cluster.Caller(r).Role == cluster.Prover && (*t.revoked.Load())[cluster.HashCertificate(r.TLS.PeerCertificates[0])] {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		h.ServeHTTP(w, r)
+	})
 }
 
 // readTokens learns of new changes, if the stores answer soon.

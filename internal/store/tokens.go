@@ -6,7 +6,8 @@ import (
 )
 
 // Tokens are the changes to the tenants' tokens since the cluster was laid out. A
-// token is known by its cluster.HashToken.
+// token is known by its cluster.HashToken. Revoked also has the cluster.HashCertificate
+// of each revoked prover.
 //
 // Both sets only grow, and revoking wins. So changes can be merged in any order,
 // and a call that arrives late can't bring a revoked token back.
