@@ -164,7 +164,7 @@ func (f *function) bound(box []interval, x arguments, next int) interval {
 	if math.Float64bits(lo) == math.Float64bits(hi) && !math.IsNaN(lo) {
 		return y
 	}
-	if f.wild || math.IsNaN(lo) || math.IsNaN(hi) {
+	if f.wild != nil && f.wild(x, next) || math.IsNaN(lo) || math.IsNaN(hi) {
 		return y.hull(float32(math.NaN()))
 	}
 	end := with(hi)

@@ -18,10 +18,10 @@ type function struct {
 	apply   func(x arguments) float64
 	integer bool // whether the graph computes it on indices
 
-	// Between its turns, the function is monotone in each argument. If it is
-	// wild, no such list will do.
+	// Between its turns, the function is monotone in each argument, and is NaN only if it
+	// is at an end. No such list will do for an argument that is wild, given those before it.
 	turns []float64
-	wild  bool
+	wild  func(x arguments, argument int) bool
 }
 
 // A family is an elementwise operator: it makes a function from a node's attributes.
@@ -58,8 +58,18 @@ func attribute(n *onnx.Node, name string, fallback float32) float64 {
 
 func periodic(f func(x float64) float64) family {
 	wave := unary(f)
-	wave.wild = true
+	wave.wild = func(arguments, int) bool { return true }
 	return fixed(wave)
+}
+
+// power is Pow. A negative base's powers change sign with each whole exponent, and are
+// NaN in between.
+func power(*onnx.Node) function {
+	return function{
+		apply: func(x arguments) float64 { return pow(x[0], x[1]) },
+		turns: poles,
+		wild:  func(x arguments, argument int) bool { return argument == 1 && math.Signbit(x[0]) },
+	}
 }
 
 // Both sides of zero, where a quotient or a power jumps.
@@ -75,11 +85,11 @@ const geluTurn, geluTanhTurn, swishTurn, mishTurn = -0.7517915246935645, -0.7524
 var functions = map[string]family{
 	"Add":   dyadic(func(a, b float64) float64 { return a + b }),
 	"Sub":   dyadic(func(a, b float64) float64 { return a - b }),
-	"Mul":   dyadic(func(a, b float64) float64 { return a * b }),
+	"Mul":   dyadic(func(a, b float64) float64 { return a * b }, 0), // where an infinity makes NaN
 	"Div":   dyadic(func(a, b float64) float64 { return a / b }, poles...),
 	"Max":   dyadic(func(a, b float64) float64 { return max(a, b) }),
 	"Min":   dyadic(func(a, b float64) float64 { return min(a, b) }),
-	"Pow":   dyadic(pow, poles...),
+	"Pow":   {2, power},
 	"PRelu": dyadic(leakyRelu, 0),
 
 	"Abs":        fixed(unary(math.Abs, 0)),
