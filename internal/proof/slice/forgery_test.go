@@ -7,6 +7,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/model/modeltest"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/logup"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+	"github.com/sliceproof/sliceproof/internal/zk/transcript"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )
 
@@ -255,4 +258,36 @@ func TestTrap6GarbageInPadding(t *testing.T) {
 		a, _ := start(output)
 		a.expect(t, ErrTuples)
 	})
+}
+
+// The verifier never sees a list's padding, only that it matches a commitment's. The
+// forger picks one of its denominators, knowing α, to make up for a wrong activation.
+func TestPaddingCannotBalanceALookup(t *testing.T) {
+	b := modeltest.New()
+	a := newAttempt(t, b.Finish(b.Unary(1, b.Input(3))), 16)
+	x, y := a.w.Tensors[input].Codes, a.w.Tensors[output].Codes
+	y[0] ^= 1
+	a.commitLinks()
+
+	defer func() { proveSums = logup.Prove }()
+	proveSums = func(t *transcript.Prover, alpha field.Ext, lists []logup.List) [][]field.Ext {
+		fingerprint := func(x, y uint8) field.Ext { return field.Ext{field.New(uint32(y)), field.New(uint32(x))} }
+		prints := slices.Repeat([]field.Ext{alpha.Sub(field.ExtOne)}, 4*16)
+		for i := range y {
+			prints[i] = fingerprint(x[i], y[i])
+		}
+		missing := alpha.Sub(fingerprint(x[0], y[0]^1)).Inv().Sub(alpha.Sub(prints[0]).Inv())
+		prints[len(y)] = alpha.Sub(field.ExtOne.Add(missing).Inv())
+
+		lists[0] = logup.List{Len: len(prints)}
+		for limb := range 4 {
+			var column []field.Elem
+			for _, p := range prints {
+				column = append(column, p[limb])
+			}
+			lists[0].Columns, lists[0].Coefs = append(lists[0].Columns, logup.Elems(column)), append(lists[0].Coefs, poly.Basis(limb))
+		}
+		return logup.Prove(t, alpha, lists)
+	}
+	a.expect(t, ErrTuples) // and not ErrLookup: the sums do balance
 }
