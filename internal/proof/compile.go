@@ -179,7 +179,8 @@ func (c class) endsShape() circuit.Shape {
 	return circuit.Shape{Hashes: one + (c.Rows-1)*(two-one), Gates: gates + spareGates, Feeds: c.feeds()}
 }
 
-// fits says why the class's leaves could not be proved, if they could not.
+// fits says why the class's leaves, or their joins, could not be proved, if they could
+// not. Higher joins open only two matrices of each child.
 func (c class) fits() error {
 	for node := range len(c.Slices) + 1 {
 		_, err := c.profile(node)
@@ -188,6 +189,11 @@ func (c class) fits() error {
 		}
 		if err != nil {
 			return fmt.Errorf("%v %d is too large: %w; cut the model into more slices", c.Tree[node].Kind, node, err)
+		}
+	}
+	for node, n := range c.Tree {
+		if n.Kind == Join && n.Children[0] <= len(c.Slices) && c.Rows > sizeClasses[0] && c.joinMemory(node) > maxTaskMemory {
+			return fmt.Errorf("join %d is too large: it would take %d MiB", node, c.joinMemory(node)>>20)
 		}
 	}
 	return nil

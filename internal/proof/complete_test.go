@@ -159,3 +159,29 @@ func TestAManifestIsItsCards(t *testing.T) {
 		t.Error("a manifest was paired with another model")
 	}
 }
+
+// Every port is a tree of its own, so a join over small leaves can be the largest task.
+func TestNoClassHasAJoinTooLargeToProve(t *testing.T) {
+	b := modeltest.New()
+	var ports []model.TensorID
+	for range 200 {
+		ports = append(ports, b.Input(1))
+	}
+	estimates := must(EstimateCosts(t.Context(), b.Finish(b.Dense(2, ports...)), 1))
+	for _, e := range estimates {
+		if e.Memory > maxTaskMemory {
+			t.Errorf("%d rows: a task of %d MiB", e.Rows, e.Memory>>20)
+		}
+	}
+	if len(estimates) < 3 {
+		t.Error("only", estimates)
+	}
+}
+
+func TestPortsThatShareATensor(t *testing.T) {
+	b := modeltest.New()
+	x, unread := b.Input(3), b.Input(2)
+	y := b.Dense(2, x, x)
+	z := b.Dense(2, y)
+	mustProve(t, newProver(b.Finish(z, x, z, unread, y), 2, receipt.MinRows), 3, receipt.MinRows)
+}

@@ -54,22 +54,19 @@ var (
 func (c class) cost(node int) Cost {
 	k := c.Keys[node]
 	u := usage{100e6, 1 << 26} // the later rounds of the opening, and the tables
-	var layouts []whir.Layout
 	var lists []logup.Shape
 	if c.Tree[node].Kind == Slice {
 		s := c.Slices[node]
-		layouts, lists = s.Layouts(c.Rows, k.Opening.LogRows), s.Lists(c.Rows)
+		lists = s.Lists(c.Rows)
 		u.add(s.Claims()<<k.Opening.LogRows, perClaim)
 	} else {
-		shape := c.circuitKey(node).Shape
-		layouts = shape.Layouts(k.Opening.LogRows)
-		for _, f := range shape.Feeds {
+		for _, f := range c.circuitKey(node).Feeds {
 			lists = append(lists, logup.Shape{Len: f.Rows * f.Width() * 5 / 4})
 		}
 		u.add(k.Hashes, perHash)
 		u.add(k.Gates, perGate)
 	}
-	for _, l := range layouts {
+	for _, l := range c.layouts(node) {
 		rate := k.Opening.Oracles[0].LogRate
 		u.add(l.Columns<<l.LogRows, perElement)
 		u.add(l.Columns<<(l.LogRows+rate), perEncoded)
@@ -79,4 +76,29 @@ func (c class) cost(node int) Cost {
 		u.add(l.Len, perFraction)
 	}
 	return Cost{float64(u.time) / 1e9, u.memory}
+}
+
+// layouts is the matrices that a node's proof opens.
+func (c class) layouts(node int) []whir.Layout {
+	logRows := c.Keys[node].Opening.LogRows
+	if c.Tree[node].Kind == Slice {
+		return c.Slices[node].Layouts(c.Rows, logRows)
+	}
+	return c.circuitKey(node).Layouts(logRows)
+}
+
+// perOpenedHash is the bytes that a large join takes for each hash in its children's
+// first queries, with its share of the gates and of all else.
+const perOpenedHash = 10 << 10
+
+// joinMemory predicts the memory of a join of leaves before its circuit is recorded.
+// Each link is a tree to climb, so it can be far more than any leaf's.
+func (c class) joinMemory(node int) (bytes int64) {
+	for _, child := range c.Tree[node].Children {
+		o := c.Keys[child].Opening.Oracles[0]
+		for _, l := range c.layouts(child) {
+			bytes += perOpenedHash * int64(o.Queries) * int64((l.Words()+1)/2+l.LogRows+o.LogRate-o.Strata)
+		}
+	}
+	return bytes
 }
