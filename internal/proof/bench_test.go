@@ -94,6 +94,9 @@ func BenchmarkTask(b *testing.B) {
 						b.ReportMetric(each/float64(len(n.Children)), "core-s/child")
 					}
 				})
+				if proofs[node] == nil { // -bench left it out
+					prove()
+				}
 			}
 			batch.Proof = proofs[len(proofs)-1]
 			file := batch.Tree(p.manifest.card).Receipt(0).Bytes()
