@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -105,4 +106,64 @@ func TestProverCannotCheckItsOwnForwardPass(t *testing.T) {
 	s.hear("c", Part{b.ID, true, 0})
 	s.expect(s.lie("run 0", 6) == "c", "the run should go back to its prover")
 	s.expect(s.do("run 0") != "c", "another should check it")
+}
+
+// askew answers a leaf with a valid proof of the true activations, but commits to
+// those that it writes with a codeword that is wrong in a place that no query hits.
+func askew(shape Shape, a *Attempt) *Answer {
+	answer := pretend(shape, a, 0)
+	if a.Kind == Slice || a.Kind == Ends {
+		written := map[Kind]int{Ends: 0, Slice: 1}[a.Kind]
+		answer.Links[shape.Nodes[a.Index].Links[written]], answer.Data[5*written+1] = taint(1), 1
+	}
+	// It can meet its own, of course.
+	if b := a.task.batch; a.Kind == Slice && !b.ended && b.nodes[a.Index-1].author == a.prover {
+		read := b.nodes[a.Index-1].answer.Links[a.Index-1]
+		answer.Links[a.Index-1], answer.Data[1] = read, read[0]
+	}
+	return answer
+}
+
+func TestProverWhoseCommitmentsNobodyCanMeet(t *testing.T) {
+	for _, chance := range []float64{0.05, 1} {
+		t.Run(fmt.Sprint(chance), func(t *testing.T) {
+			s, hostile, rate := withHostile(t)
+			hostile.askew = chance
+			s.run(rate, 5*time.Minute)
+			s.keptPromises()
+			if blamed := s.incidents[Cheated]; len(blamed) != 1 || blamed[hostile.name] == 0 {
+				t.Error("blamed:", blamed)
+			}
+		})
+	}
+}
+
+func TestOneHonestProverOfTwoIsEnough(t *testing.T) {
+	t.Parallel()
+	s := newSim(t, large, 1, fleet(2, 8))
+	s.provers[0].askew = 1
+	s.run(100, 5*time.Minute)
+	if s.keptPromises(); s.incidents[Cheated][s.provers[1].name] > 0 {
+		t.Error("the honest one was blamed")
+	}
+}
+
+func TestProverCannotFrameItsNeighbour(t *testing.T) {
+	s := newStory(t, "a", "b", "c", "d")
+	s.accept(1)
+	s.do("run 0", "ends 0", "slice 1")
+	writing := s.deliver(s.latest("slice 2"))
+	spoilt := askew(s.shape, writing)
+	s.m.Answered(s.now, writing, spoilt)
+	s.do("slice 3", "run 0")
+
+	// The honest slice 3 has been thrown away, and its redoing falls to the same hand.
+	s.m.cancel(s.latest("slice 3"))
+	s.m.assign(s.m.batches[0].nodes[3], writing.prover)
+	reading := s.deliver(s.latest("slice 3"))
+	meeting := pretend(s.shape, reading, 0)
+	meeting.Links[2], meeting.Data[1] = spoilt.Links[2], 1
+	s.m.Answered(s.now, reading, meeting)
+	s.finish()
+	s.only(Cheated)
 }

@@ -106,7 +106,7 @@ func TestTwoLiarsInLeagueAreFoundOut(t *testing.T) {
 	first := s.lie("run 0", 6)
 	s.do("ends 0", "slice 1", "slice 2", "slice 3")
 	s.lie("run 0", 6)
-	s.do("slice 3", "slice 3")
+	s.do("slice 3", "slice 2", "slice 3") // slice 2 is seconded, so it is redone only once
 	s.referee()
 	s.finish()
 	s.only(Cheated, first)

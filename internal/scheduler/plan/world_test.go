@@ -121,6 +121,7 @@ type simProver struct {
 	// A hostile prover may forge its offers, and choose when each answer is due.
 	forge func(*Offer)
 	delay func(*Attempt) time.Time
+	askew float64 // its chance of spoiling what a leaf writes
 }
 
 type simHost struct {
@@ -262,6 +263,8 @@ func (s *sim) deliver(p *simProver, a *Attempt, r *rand.Rand) {
 	defer s.timed(time.Now())
 	switch {
 	case s.m.Deliver(s.now, p.name, a.ID) == nil:
+	case p.askew > 0 && r.Float64() < p.askew:
+		s.m.Answered(s.now, a, askew(s.shape, a))
 	case r.Float64() < p.faults.corrupt:
 		s.m.Rejected(s.now, a, "corrupt")
 	case r.Float64() < p.faults.lie:

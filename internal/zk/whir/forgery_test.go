@@ -88,6 +88,24 @@ func TestTrap1OneRootHasOneOpening(t *testing.T) {
 	}
 }
 
+// A root binds one matrix, but a matrix has many roots. That is no forgery, and the
+// scheduler must allow for it: see plan/meeting.go.
+func TestOneMatrixHasManyRoots(t *testing.T) {
+	o, _ := twins(t, threeRounds())
+	m := o.matrices[1]
+	for row := range 16 { // until no query hits it
+		leaf := &m.tree.Leaves()[row]
+		honest := *leaf
+		*leaf = hash.Digest{}
+		m.tree.Build()
+		if o.roots[1] = m.Root(); machine.Check(o.prove(), o.verify) == nil {
+			return
+		}
+		*leaf = honest
+	}
+	t.Error("every wrong leaf was noticed")
+}
+
 func TestTrap3ALeafIsHashedInItsOwnDomain(t *testing.T) {
 	for _, iv := range []hash.Digest{{}, hash.IV(hash.BatchLeaf, 1), hash.IV(hash.MatrixRow, 2)} {
 		o, _ := twins(t, threeRounds())
