@@ -226,7 +226,7 @@ func (m *Machine) measure(a *Attempt) {
 	if t.kind == Run {
 		perBatch = len(t.batch.runs)
 	}
-	if v.laggards[t.kind] = nil; perBatch == 1 && a.delivered.Sub(a.started).Seconds() > t.cost.CoreSeconds*t.pace().wall {
+	if perBatch == 1 && a.delivered.Sub(a.started).Seconds() > t.cost.CoreSeconds*t.pace().wall {
 		v.laggards[t.kind] = p
 	}
 	v.times.add(Timing{t.kind, t.batch.Rows, t.cost.CoreSeconds, a.delivered.Sub(a.started).Seconds(), a.service, m.now}, perBatch)

@@ -19,8 +19,8 @@ type version struct {
 	times  Times
 	queue  []*request // in no batch yet, oldest first
 	trial  *trial
-	// laggards are, for each kind of which a batch has one task, the prover that did the
-	// last, if it was slower than expected. Were it given every one, it could stretch
+	// laggards are, for each kind of which a batch has one task, the last prover that
+	// was slower than expected. Were it given every one, it could stretch
 	// what is expected without end, by always answering just before it is late.
 	laggards [kinds]*prover
 
