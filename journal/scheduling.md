@@ -51,6 +51,10 @@ that failed before.
    forecast. Simulated with speed wandering by a fifth: 4.6% of light tenants' requests refused, 3.5% with a step at the
    mean added to the threshold, and none with the reserve widened from 7% to 12% of the deadline.
 
+Two changes were tried for processors without AVX-512, where joins take half of a batch's time, and dropped. Simulated, on 8
+provers of 4 cores under overload: planning for less of a straggler's delay delivered no more, and took p99 from 74 s to 86;
+giving a join two slots on top of that brought p99 back, and delivered 1% less.
+
 ## What it does now
 
 | | p99 | Core-seconds each | |

@@ -14,6 +14,11 @@ Whether its prover or the forward pass is to blame is then settled by a second r
 by the scheduler running that chunk itself. That is 512 rows, about 0.4 core-seconds for the 60M model (the manifest's estimate),
 and it works with one prover as well as with a thousand.
 
+That argument had a hole, which an independent review found. A valid proof writes true *tensors*, but not always the true
+*commitment*: a codeword with one wrong symbol verifies too, and no honest reader can meet it. Its readers were thrown away
+for ever, and the batch failed. So a little voting came back: if redoing the reader doesn't help the writer is redone, and
+blame needs a commitment that two provers have made.
+
 A false forward pass changes the batch root, so finding it late costs the whole batch. Running every pass twice would cost
 about 5% (by the manifest's estimates). It is done only for new provers, and for ten minutes after any lie.
 
