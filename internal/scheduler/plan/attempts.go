@@ -59,7 +59,7 @@ func (m *Machine) assign(t *task, p *prover) {
 		}
 	}
 	if t.kind == Slice {
-		a.Holders = b.holders()
+		a.Holders = m.holders(b)
 	}
 	p.host.serve(m.now)
 	t.keeper, t.begun, m.attempts[a.ID] = nil, true, a

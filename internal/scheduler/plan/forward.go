@@ -160,13 +160,18 @@ func (m *Machine) Refereed(now time.Time, of *Batch, chunk int, truth *Answer) {
 }
 
 // holders lists, for each chunk, the live provers that last had its boundaries,
-// and the first that did.
-func (b *batch) holders() [][]Holder {
+// and the first that did. That one leads unless it has let others down, since anyone
+// can say that it has recomputed every chunk, and then serve them all slowly.
+func (m *Machine) holders(b *batch) [][]Holder {
 	all := make([][]Holder, len(b.runs))
 	for i, t := range b.runs {
 		for j, p := range slices.Backward(t.holders) {
-			if p.host != nil && (len(all[i]) < maxHolders-1 || j == 0) {
-				all[i] = append(all[i], Holder{p.name, p.Addr})
+			switch holder := (Holder{p.name, p.Addr}); {
+			case p.host == nil:
+			case j == 0 && !m.now.Before(p.stingyUntil):
+				all[i] = slices.Insert(all[i], 0, holder)
+			case j == 0 || len(all[i]) < maxHolders-1:
+				all[i] = append(all[i], holder)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -166,4 +167,18 @@ func TestProverCannotFrameItsNeighbour(t *testing.T) {
 	s.m.Answered(s.now, reading, meeting)
 	s.finish()
 	s.only(Cheated)
+}
+
+// It would then serve every boundary of the batch, as slowly as it may.
+func TestProverCannotMakeItselfTheFirstHolder(t *testing.T) {
+	s := newStory(t, "a", "b", "c", "d")
+	s.accept(1)
+	author, b := s.do("run 0"), s.m.batches[0]
+	for i, a := range slices.DeleteFunc(s.attempts("slice"), func(a *Attempt) bool { return a.prover.name == author })[:2] {
+		answer := pretend(s.shape, a, 0)
+		answer.Recomputed = []int{0}
+		s.m.Answered(s.now, s.deliver(a), answer)
+		first := s.m.holders(b)[0][0].Name
+		s.expect((first == author) == (i == 0), "the author should come first until two have complained")
+	}
 }
