@@ -106,6 +106,9 @@ func (c *Card) check() error {
 		if class.Rows <= rows || class.Rows > MaxRows || class.Rows&(class.Rows-1) != 0 {
 			return fmt.Errorf("bad size class %d", class.Rows)
 		}
+		if _, err := hash.FromBytes(class.RootKey); err != nil {
+			return fmt.Errorf("the root key of size class %d: %w", class.Rows, err)
+		}
 		rows = class.Rows
 	}
 	if len(c.Classes) == 0 || len(c.Levels) == 0 {

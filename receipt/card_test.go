@@ -16,27 +16,29 @@ func TestBadCards(t *testing.T) {
 		change func(*Card)
 		want   string
 	}{
-		"another format":       {func(c *Card) { c.Format++ }, "this verifier reads format"},
-		"another hash":         {func(c *Card) { c.Hash = "md5" }, "this verifier reads format"},
-		"no input":             {func(c *Card) { c.Inputs = nil }, "needs an input and an output"},
-		"no output":            {func(c *Card) { c.Outputs = nil }, "needs an input and an output"},
-		"an empty shape":       {func(c *Card) { c.Inputs[0].Shape[1] = 0 }, "must be positive"},
-		"a shape that wraps":   {func(c *Card) { c.Outputs[0].Shape = []int{1 << 16, 1 << 16, 1 << 16, 1 << 16} }, "must be positive"},
-		"too wide in all":      {func(c *Card) { c.Inputs[0].Shape[1] = MaxWidth }, "must be positive"},
-		"an unknown datatype":  {func(c *Card) { c.Inputs[0].Datatype = "FP16" }, "unknown datatype"},
-		"no scale":             {func(c *Card) { c.Inputs[0].Scale = 0 }, "bad scale"},
-		"an overflowing scale": {func(c *Card) { c.Outputs[0].Scale = 1e38 }, "bad scale"},
-		"tables missing":       {func(c *Card) { c.Outputs[0].Values = make([][256]float32, 2) }, "2 tables for 3 values"},
-		"no classes":           {func(c *Card) { c.Classes = nil }, "no size classes"},
-		"a small class":        {func(c *Card) { c.Classes[0].Rows = MinRows / 2 }, "bad size class"},
-		"a huge class":         {func(c *Card) { c.Classes[0].Rows = 2 * MaxRows }, "bad size class"},
-		"an odd class":         {func(c *Card) { c.Classes[0].Rows = 24 }, "bad size class"},
-		"a class twice":        {func(c *Card) { c.Classes = append(c.Classes, c.Classes[0]) }, "bad size class"},
-		"no levels":            {func(c *Card) { c.Levels = nil }, "no proof parameters"},
-		"no oracles":           {func(c *Card) { c.Levels[0].Opening.Oracles = nil }, "less than 100 bits"},
-		"too few queries":      {func(c *Card) { c.Levels[1].Opening.Oracles[0].Queries /= 2 }, "less than 100 bits"},
-		"too many lookups":     {func(c *Card) { c.Levels[0].Fractions = 1 << 30 }, "less than 100 bits"},
-		"a level that is NaN":  {func(c *Card) { c.Levels[0].Opening.Oracles[0].Johnson = -1 }, "less than 100 bits"},
+		"another format":        {func(c *Card) { c.Format++ }, "this verifier reads format"},
+		"another hash":          {func(c *Card) { c.Hash = "md5" }, "this verifier reads format"},
+		"no input":              {func(c *Card) { c.Inputs = nil }, "needs an input and an output"},
+		"no output":             {func(c *Card) { c.Outputs = nil }, "needs an input and an output"},
+		"an empty shape":        {func(c *Card) { c.Inputs[0].Shape[1] = 0 }, "must be positive"},
+		"a shape that wraps":    {func(c *Card) { c.Outputs[0].Shape = []int{1 << 16, 1 << 16, 1 << 16, 1 << 16} }, "must be positive"},
+		"too wide in all":       {func(c *Card) { c.Inputs[0].Shape[1] = MaxWidth }, "must be positive"},
+		"an unknown datatype":   {func(c *Card) { c.Inputs[0].Datatype = "FP16" }, "unknown datatype"},
+		"no scale":              {func(c *Card) { c.Inputs[0].Scale = 0 }, "bad scale"},
+		"an overflowing scale":  {func(c *Card) { c.Outputs[0].Scale = 1e38 }, "bad scale"},
+		"tables missing":        {func(c *Card) { c.Outputs[0].Values = make([][256]float32, 2) }, "2 tables for 3 values"},
+		"no classes":            {func(c *Card) { c.Classes = nil }, "no size classes"},
+		"a small class":         {func(c *Card) { c.Classes[0].Rows = MinRows / 2 }, "bad size class"},
+		"a huge class":          {func(c *Card) { c.Classes[0].Rows = 2 * MaxRows }, "bad size class"},
+		"an odd class":          {func(c *Card) { c.Classes[0].Rows = 24 }, "bad size class"},
+		"a class twice":         {func(c *Card) { c.Classes = append(c.Classes, c.Classes[0]) }, "bad size class"},
+		"a root key plus P":     {func(c *Card) { alias(c.Classes[0].RootKey[:]) }, "root key"},
+		"an input with a table": {func(c *Card) { c.Inputs[0].Scale, c.Inputs[0].Values = 0, make([][256]float32, 1) }, "only an output"},
+		"no levels":             {func(c *Card) { c.Levels = nil }, "no proof parameters"},
+		"no oracles":            {func(c *Card) { c.Levels[0].Opening.Oracles = nil }, "less than 100 bits"},
+		"too few queries":       {func(c *Card) { c.Levels[1].Opening.Oracles[0].Queries /= 2 }, "less than 100 bits"},
+		"too many lookups":      {func(c *Card) { c.Levels[0].Fractions = 1 << 30 }, "less than 100 bits"},
+		"a level that is NaN":   {func(c *Card) { c.Levels[0].Opening.Oracles[0].Johnson = -1 }, "less than 100 bits"},
 	} {
 		card := newExample().Card
 		c.change(card)
@@ -94,6 +96,23 @@ func TestHostileCardsTakeLittleMemory(t *testing.T) {
 			if allocated := (after.TotalAlloc - before.TotalAlloc) >> 20; err == nil || allocated > 100 {
 				t.Fatalf("%d times %s: %d MiB, %v", items, c.item, allocated, err)
 			}
+		}
+	}
+}
+
+// An audit without approved models parses the card of every file, proved or not.
+func TestAVerifierKeepsFewCards(t *testing.T) {
+	var v Verifier
+	r := newExample().Receipt
+	r.Proof = nil
+	for range 100 {
+		r.Card.Parameters++
+		r.Card = must(NewCard(*r.Card))
+		if _, err := v.Verify(r.Bytes(), Expect{Model: r.Card.Commitment()}); err == nil {
+			t.Fatal("accepted without a proof")
+		}
+		if n := len(v.cards.entries); n*MaxCardSize > 128<<20 {
+			t.Fatalf("it keeps %d cards", n)
 		}
 	}
 }

@@ -85,8 +85,8 @@ func (p Port) check(output bool) error {
 	switch {
 	case !slices.Contains([]string{"FP32", "INT8", "UINT8", "INT64"}, p.Datatype):
 		return fmt.Errorf("unknown datatype %.20q", p.Datatype)
-	case read && output || staged && !output:
-		return errors.New("only an input has readings, and only an output has stages")
+	case read && output || (staged || len(p.Values) > 0) && !output:
+		return errors.New("only an input has readings, and only an output has stages or tables")
 	case read:
 		for _, r := range p.Readings {
 			if err := r.check(p.Width()); err != nil {

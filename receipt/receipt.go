@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -61,6 +62,9 @@ func parse(file []byte, model Digest, parseCard func([]byte) (*Card, error)) (*R
 	r.Proof = in.rest
 	if in.short {
 		return nil, fmt.Errorf("%w: it is cut short", ErrMalformed)
+	}
+	if err := cmp.Or(CheckTenant(r.Entry.Tenant), CheckID(r.Entry.ID)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 
 	if got := Digest(sha256.Sum256(card)); got != model {

@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
+	"unicode/utf8"
 )
 
 // A Tensor is one of the Open Inference Protocol, with flat data.
@@ -56,6 +59,9 @@ func ParseRequest(b []byte) (*Request, error) {
 	if err := json.Unmarshal(b, &j); err != nil {
 		return nil, explain(b, err)
 	}
+	if err := checkFieldsOnce(b); err != nil {
+		return nil, err
+	}
 	r := &Request{ID: j.ID, Model: j.Model}
 	var err error
 	if r.ID != "" {
@@ -76,6 +82,44 @@ func ParseRequest(b []byte) (*Request, error) {
 		r.Inputs = append(r.Inputs, t.Tensor)
 	}
 	return r, nil
+}
+
+var requestFields = []string{"id", "model", "inputs", "parameters", "salt", "name", "shape", "datatype", "data"}
+
+// checkFieldsOnce takes valid JSON. Package json ignores a field's case and lets a
+// later one replace an earlier, so a file with "data" and "DATA" would show one claim
+// to whoever reads it, and match the receipt of another.
+func checkFieldsOnce(b []byte) error {
+	var seen []uint // a set of requestFields for each open object
+	var last []byte // string, with its quotes
+	for i := 0; i < len(b); i++ {
+		switch b[i] {
+		case '{':
+			seen = append(seen, 0)
+		case '}':
+			seen = seen[:len(seen)-1]
+		case '"':
+			start := i
+			for i++; b[i] != '"'; i++ {
+				if b[i] == '\\' {
+					i++
+				}
+			}
+			last = b[start : i+1]
+		case ':':
+			var key string
+			if err := json.Unmarshal(last, &key); err != nil {
+				return err
+			}
+			if f := slices.IndexFunc(requestFields, func(name string) bool { return strings.EqualFold(name, key) }); f >= 0 {
+				if seen[len(seen)-1]>>f&1 != 0 {
+					return fmt.Errorf("%s: is given twice", requestFields[f])
+				}
+				seen[len(seen)-1] |= 1 << f
+			}
+		}
+	}
+	return nil
 }
 
 // explain puts an error of package json in the user's terms.
@@ -121,6 +165,16 @@ var idPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]*$`)
 func CheckID(id string) error {
 	if len(id) > 128 || !idPattern.MatchString(id) {
 		return errors.New("id: must be 1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit")
+	}
+	return nil
+}
+
+// CheckTenant says whether a receipt may name this tenant. No circuit sees the name,
+// so only this keeps out characters that don't show, or that reorder others.
+func CheckTenant(name string) error {
+	hidden := func(r rune) bool { return !strconv.IsPrint(r) }
+	if name == "" || len(name) > 128 || !utf8.ValidString(name) || strings.ContainsFunc(name, hidden) || name != strings.TrimSpace(name) {
+		return errors.New("tenant: must be 1 to 128 bytes of printable text, with no space at either end")
 	}
 	return nil
 }

@@ -61,6 +61,11 @@ func TestBadRequestsGetOneClearLine(t *testing.T) {
 		{`"FP32"`, `"FP64"`, `datatype is "FP64"`},
 		{`"x"`, `"y\n"`, `no input "y\n"`},
 		{`"x"`, `"n"`, `"n" is given twice`},
+		// Each of these shows another program one claim, and package json another.
+		{`"data"`, `"data": [9, 9, 9], "DATA"`, "data: is given twice"},
+		{`"data"`, `"d\u0061ta": [9, 9, 9], "x": {"\"}": []}, "data" `, "data: is given twice"},
+		{`]}]}`, `]}], "inputſ": [{"data": [9, 9, 9]}, {}]}`, "inputs: is given twice"},
+		{`"claim-17"`, `"claim-18", "Id": ""`, "id: is given twice"},
 		{`{"name": "x", "shape": [1, 3], "datatype": "FP32", "data": [0.5, -1, 2]},`, ``, `"x" is missing`},
 		{`-128`, `-129`, "-129 does not fit INT8"},
 		{`-128`, `128`, "128 does not fit INT8"},
@@ -128,4 +133,12 @@ func code(p Port, v float64) (byte, error) {
 		return 0, err
 	}
 	return codes[0], nil
+}
+
+func TestOnlyARequestsOwnFieldsMustNotRepeat(t *testing.T) {
+	for _, extra := range []string{`"a": 1, "A": 2`, `"note": "salt", "tags": ["salt", "salt"]`, `"x": {"salt": 1}, "y": "\\"`} {
+		if _, err := quantize([]byte(strings.Replace(sampleRequest, `"salt"`, extra+`, "salt"`, 1))); err != nil {
+			t.Errorf("with %s: %v", extra, err)
+		}
+	}
 }

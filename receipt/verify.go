@@ -39,6 +39,9 @@ type Verifier struct {
 	proofs memo[rootProof, struct{}]
 }
 
+// A card can take megabytes, and is kept before any proof vouches for it.
+const keptCards, keptProofs = 32, 4096
+
 type knownCard struct {
 	*Card
 	bits int
@@ -54,7 +57,7 @@ type rootProof struct {
 func (v *Verifier) Verify(file []byte, e Expect) (*Result, error) {
 	var known knownCard
 	r, err := parse(file, e.Model, func(b []byte) (_ *Card, err error) {
-		known, err = v.cards.get(e.Model, func() (knownCard, error) {
+		known, err = v.cards.get(e.Model, keptCards, func() (knownCard, error) {
 			card, err := ParseCard(b)
 			if err != nil {
 				return knownCard{}, err
@@ -70,7 +73,7 @@ func (v *Verifier) Verify(file []byte, e Expect) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := v.proofs.get(rootProof{e.Model, root, sha256.Sum256(r.Proof), r.Rows}, func() (struct{}, error) {
+	if _, err := v.proofs.get(rootProof{e.Model, root, sha256.Sum256(r.Proof), r.Rows}, keptProofs, func() (struct{}, error) {
 		return struct{}{}, r.Card.VerifyRoot(r.Rows, root, r.Proof)
 	}); err != nil {
 		return nil, err
@@ -111,8 +114,7 @@ type memo[K comparable, V any] struct {
 	entries map[K]func() (V, error)
 }
 
-func (m *memo[K, V]) get(key K, compute func() (V, error)) (V, error) {
-	const capacity = 4096
+func (m *memo[K, V]) get(key K, capacity int, compute func() (V, error)) (V, error) {
 	m.mu.Lock()
 	once, ok := m.entries[key]
 	if !ok {

@@ -132,6 +132,18 @@ func TestAnEditedLeaf(t *testing.T) {
 	})
 }
 
+// No circuit sees these texts, so an operator can prove any. Each would be shown as
+// some other name, or would act on a terminal.
+func TestANameThatCannotBeShown(t *testing.T) {
+	edits := map[string]edit{}
+	for _, name := range []string{"", "a ", "a\x00", "a\x1b[2J", "a\u009b2J", "a\u200b", "a\u202e10", "a\xff", strings.Repeat("a", 129)} {
+		edits[fmt.Sprintf("tenant %q", name)] = edit{func(r *Receipt) { r.Entry.Tenant = name }, ErrMalformed}
+		edits[fmt.Sprintf("ID %q", name)] = edit{func(r *Receipt) { r.Entry.ID = name }, ErrMalformed}
+	}
+	edits["a tenant's full name"] = edit{func(r *Receipt) { r.Entry.Tenant = "Müller & Söhne" }, ErrProof}
+	tryEdits(t, edits)
+}
+
 func TestTrap4NoCountComesFromTheFile(t *testing.T) {
 	tryEdits(t, map[string]edit{
 		"a lower tree":      {func(r *Receipt) { r.Rows, r.Path = r.Rows/2, r.Path[1:] }, ErrProof},

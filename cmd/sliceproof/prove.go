@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strconv"
 	"time"
-	"unicode/utf8"
 
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -43,8 +42,8 @@ type requestLine struct {
 }
 
 func (c *proveCmd) Run(ctx context.Context, con *console) error {
-	if c.Tenant == "" || len(c.Tenant) > 128 || !utf8.ValidString(c.Tenant) {
-		return usageError(errors.New("--tenant must be text of 1 to 128 bytes"))
+	if err := receipt.CheckTenant(c.Tenant); err != nil {
+		return usageError(fmt.Errorf("--%w", err))
 	}
 	if c.Batch < 0 {
 		return usageError(errors.New("--batch must be at least 1"))

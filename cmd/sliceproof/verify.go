@@ -51,7 +51,8 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 			fmt.Fprintf(&outputs, " %v", float32(v))
 		}
 	}
-	con.result(result, "verified, with %d bits of soundness\n  model   %v\n  tenant  %q\n  id      %q\n  input   %v%s",
+	// The tenant is shown in ASCII, so that a letter of another alphabet can't pass for one of ours.
+	con.result(result, "verified, with %d bits of soundness\n  model   %v\n  tenant  %+q\n  id      %q\n  input   %v%s",
 		result.SecurityBits, result.Model, result.Tenant, result.ID, result.InputCommitment, &outputs)
 	return nil
 }

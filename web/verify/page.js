@@ -73,7 +73,7 @@ function show({ kind, detail, result }, milliseconds) {
   if (kind === "unpinned") {
     // Enough to find the model in one's records, and too little to paste above.
     $("verdict").append(html("p", { class: "quiet small" },
-      `It says that it is for request ${result.id} of ${result.tenant}, and a model that begins ${result.model_commitment.slice(0, 12)}.`));
+      `It says that it is for request ${result.id} of ${ascii(result.tenant)}, and a model that begins ${result.model_commitment.slice(0, 12)}.`));
   }
   if (kind === "verified") {
     $("verdict").append(facts(result), html("p", { class: "quiet small" },
@@ -85,13 +85,16 @@ function facts(result) {
   const row = (name, ...value) => [html("dt", {}, name), html("dd", {}, value)];
   return html("dl", {},
     result.outputs.map((t) => row(t.name, html("strong", { class: "score" }, t.data.map(shortest).join(", ")))),
-    row("Insurer", result.tenant),
+    row("Insurer", ascii(result.tenant)),
     row("Request", result.id),
     row("Input", html("code", {}, result.input_commitment), html("div", { class: "quiet small" },
       request ? `This is the fingerprint of the input in ${request.name}.`
         : "This is the input's fingerprint. Add the request file to see whether it is your claim's.")),
     row("Model", html("code", {}, result.model_commitment)));
 }
+
+// ascii keeps a letter of another alphabet from passing for one of ours.
+const ascii = (text) => text.replace(/[^ -~]/g, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`);
 
 // shortest spells a float32 as the command line does: in the fewest digits that name it.
 function shortest(value) {
