@@ -76,7 +76,7 @@ func (c *Clients) Sweep(ctx context.Context) {
 	stuck := time.AfterFunc(c.Patience, cancel)
 	defer stuck.Stop()
 	var group errgroup.Group
-	group.SetLimit(32)
+	group.SetLimit(256)
 	for _, key := range c.ledger.toSweep(5000) {
 		group.Go(func() error {
 			if ctx.Err() == nil {
