@@ -11,10 +11,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/sliceproof/sliceproof/test/checker/clients"
@@ -47,6 +49,7 @@ type node struct {
 	// A store has a disk, and copies of its data from the oldest to the newest.
 	disk   *lab.Disk
 	copies []string
+	choked atomic.Bool // its disk has no byte left
 }
 
 func names(role string, count int) (names []string) {
@@ -87,7 +90,8 @@ func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster
 	}
 	for _, listed := range layout.Nodes {
 		n := c.nodes[listed.Name]
-		n.Host, n.Argv, n.data, n.Log, n.Crashed = listed.Name, listed.Argv, listed.Data, filepath.Join(o.Dir, listed.Name+".log"), c.crashed
+		n.Host, n.Argv, n.data, n.Log = listed.Name, listed.Argv, listed.Data, filepath.Join(o.Dir, listed.Name+".log")
+		n.Crashed = func(err error) { c.crashed(n, err) }
 		switch listed.Role {
 		case "prover":
 			n.Env = []string{fmt.Sprint("GOMAXPROCS=", size.ProverCores)}
@@ -107,8 +111,13 @@ func (c *Cluster) minority() int { return len(c.stores) / 2 }
 // RealPowerLoss reports whether a power loss drops what was not synced.
 func (c *Cluster) RealPowerLoss() bool { return c.nodes[c.stores[0]].disk.ForgetsUnsynced() }
 
-// crashed counts as a failure, although the supervisor makes up for it.
-func (c *Cluster) crashed(err error) {
+// crashed counts as a failure, although the supervisor makes up for it. The one
+// exit that docs/storage.md allows is that of a store whose disk has no byte left.
+func (c *Cluster) crashed(n *node, err error) {
+	if n.choked.Load() {
+		log.Printf("with no byte left, %v", err)
+		return
+	}
 	now := c.operator.Now()
 	c.operator.Edit(func(h *history.History) {
 		h.Demands = append(h.Demands, history.Demand{Span: history.Span{From: now, To: now}, Promise: history.Recovery, What: "nodes keep running", Unmet: err.Error()})
