@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm demo test thorough fuzz mutate chromium lint clean
+.PHONY: build wasm demo test check check-bugs thorough fuzz mutate chromium lint clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -33,6 +33,15 @@ fuzz:
 # Disables each check of the verifiers in turn. Some test must fail for every one.
 mutate:
 	go run ./test/mutate
+
+# The long runs of the checker: see docs/promises.md.
+SEED ?= 1
+ROUNDS ?= 7
+check: build
+	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s
+
+check-bugs:
+	go run ./test/checker plant --dir "$$(mktemp -d)"
 
 # Tests compare the model's arithmetic with ONNX Runtime itself, and call a gateway
 # with an unmodified tritonclient.

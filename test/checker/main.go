@@ -47,7 +47,7 @@ func (c *judgeCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	return pronounce(judge.Judge(h))
+	return pronounce(judge.Judge(h), h.Sweep > 0)
 }
 
 const verdictFile = "verdict.json"
@@ -57,12 +57,12 @@ func conclude(r *history.Recorder, dir string, early error) (err error) {
 	r.Edit(func(h *history.History) {
 		verdict := judge.Judge(h)
 		text, _ := json.MarshalIndent(verdict, "", "  ") // it is plain data
-		err = errors.Join(early, h.Write(filepath.Join(dir, "history.jsonl.gz")), os.WriteFile(filepath.Join(dir, verdictFile), text, 0o666), pronounce(verdict))
+		err = errors.Join(early, h.Write(filepath.Join(dir, "history.jsonl.gz")), os.WriteFile(filepath.Join(dir, verdictFile), text, 0o666), pronounce(verdict, early == nil))
 	})
 	return err
 }
 
-func pronounce(v judge.Verdict) error {
+func pronounce(v judge.Verdict, complete bool) error {
 	fmt.Print(v.Figures)
 	const shown = 3
 	counts := map[history.Promise]int{}
@@ -74,6 +74,8 @@ func pronounce(v judge.Verdict) error {
 	switch {
 	case len(counts) > 0:
 		return fmt.Errorf("broken promises: %v", counts)
+	case !complete:
+		return errors.New("the run ended early")
 	case v.Figures.Receipts == 0:
 		return errors.New("the run shows nothing: it saw no receipt")
 	}

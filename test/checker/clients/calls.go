@@ -69,7 +69,9 @@ func New(ctx context.Context, o *Operator, model Model) (*Clients, error) {
 		TLSHandshakeTimeout: callTime,
 		ForceAttemptHTTP2:   true,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: callTime, PingTimeout: callTime},
-		MaxIdleConnsPerHost: 1024,
+		// Or every call that finds a gateway silent would dial it anew.
+		MaxConnsPerHost:     512,
+		MaxIdleConnsPerHost: 512,
 	}}
 	return c, nil
 }
