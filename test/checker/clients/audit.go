@@ -76,7 +76,7 @@ func (c *Clients) Sweep(ctx context.Context) {
 	stuck := time.AfterFunc(c.Patience, cancel)
 	defer stuck.Stop()
 	var group errgroup.Group
-	group.SetLimit(256)
+	group.SetLimit(2048)
 	for _, key := range c.ledger.toSweep(5000) {
 		group.Go(func() error {
 			if ctx.Err() == nil {

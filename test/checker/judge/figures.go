@@ -71,7 +71,9 @@ func (t *trial) figures(requests []*request) Figures {
 			continue
 		}
 		latency, done := r.decided.To-r.firstSent(), !isFailure(r.decided)
-		latencies = append(latencies, latency)
+		if t.Sweep == 0 || r.exists.From < t.Sweep { // or it landed after its client was told no, and left
+			latencies = append(latencies, latency)
+		}
 		f.Done, f.Failed, f.OnTime = f.Done+count(done), f.Failed+count(!done), f.OnTime+count(done && latency <= t.Deadline)
 		if done && steady.From < r.decided.To && r.decided.To < steady.To {
 			f.Steady += 1 / (steady.To - steady.From).Seconds()

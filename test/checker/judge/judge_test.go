@@ -114,6 +114,7 @@ func TestVerdicts(t *testing.T) {
 		{"the receipt is gone", "1 2 put a 202; 3 4 get a 200; 100 101 get a 200; 102 103 receipt a 503", history.Retrievable},
 
 		{"the old version after the switch", "1 2 activate 1 0; 3 4 put a 202", history.Pinned},
+		{"a lost submission lands after the switch", "1 2 put a 0; 3 4 activate 1 0; 5 6 get a 404; 7 8 get a 202", history.Pinned},
 		{"the new version before the switch", "1 2 put a 202 v=1; 3 4 activate 1 0", history.Pinned},
 		{"new, then old, during one switch", "1 9 activate 1 0; 2 3 put a 202 v=1; 4 5 put b 202", history.Pinned},
 		{"proved against another version", "1 2 put a 202; 3 4 activate 1 0; 5 6 receipt a 200 v=1", history.Pinned},

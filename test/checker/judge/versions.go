@@ -28,7 +28,7 @@ var versionModel = porcupine.Model{
 }
 
 // checkVersions is promise 4: the active version is one register. A request read it
-// at some instant between its first submission and the first sign that it exists.
+// at some instant after it was sent and last seen absent, and before it was seen to exist.
 func (t *trial) checkVersions(requests []*request) {
 	var writes, reads []access
 	for _, s := range t.Switches {
@@ -42,8 +42,17 @@ func (t *trial) checkVersions(requests []*request) {
 		}
 	}
 	for _, r := range requests {
-		if r.pinned != nil && r.firstSent() <= r.exists.To {
-			reads = append(reads, access{history.Span{From: r.firstSent(), To: r.exists.To}, r.pinned.Answer.Model, r})
+		if r.pinned == nil {
+			continue
+		}
+		span := history.Span{From: r.firstSent(), To: r.exists.To}
+		for _, c := range r.calls {
+			if meaningOf(c) == absent {
+				span.From = max(span.From, c.From)
+			}
+		}
+		if span.From <= span.To { // or checkAcceptance has complained
+			reads = append(reads, access{span, r.pinned.Answer.Model, r})
 		}
 	}
 
