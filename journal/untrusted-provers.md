@@ -19,6 +19,9 @@ That argument had a hole, which an independent review found. A valid proof write
 for ever, and the batch failed. So a little voting came back: if redoing the reader doesn't help the writer is redone, and
 blame needs a commitment that two provers have made.
 
+That was too sure of itself: a true tensor has many commitments that verify. A review [found it out](attacks-on-the-service.md),
+and half of the vote came back.
+
 A false forward pass changes the batch root, so finding it late costs the whole batch. Running every pass twice would cost
 about 5% (by the manifest's estimates). It is done only for new provers, and for ten minutes after any lie.
 

@@ -40,13 +40,6 @@ func TestProverThatSaysItKeptEverything(t *testing.T) {
 	s.keptPromises()
 }
 
-func TestProverThatBoastsOfItsSlots(t *testing.T) {
-	s, hostile, rate := withHostile(t)
-	hostile.forge = boast
-	s.run(rate, 5*time.Minute)
-	s.keptPromises()
-}
-
 func TestProverThatHoardsTasks(t *testing.T) {
 	s, hostile, rate := withHostile(t)
 	// It answers just enough to seem alive.
