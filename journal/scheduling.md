@@ -51,6 +51,9 @@ that failed before.
    forecast. Simulated with speed wandering by a fifth: 4.6% of light tenants' requests refused, 3.5% with a step at the
    mean added to the threshold, and none with the reserve widened from 7% to 12% of the deadline.
 
+In a real failover the successor forecast 88 s for a batch that took 39, and refused accordingly: the saved times were from
+a slow spell a minute and a half earlier. They are now saved after any batch that ends 20 s or more after the last saving.
+
 Two changes were tried for processors without AVX-512, where joins take half of a batch's time, and dropped. Simulated, on 8
 provers of 4 cores under overload: planning for less of a straggler's delay delivered no more, and took p99 from 74 s to 86;
 giving a join two slots on top of that brought p99 back, and delivered 1% less.
@@ -63,6 +66,7 @@ giving a join two slots on top of that brought p99 back, and delivered 1% less.
 | 35/s, and then a step to 400/s | 63 s, 58 s | 0.031, 0.019 | simulated; none refused |
 | 80% of capacity, without and with stalls | 42.3 s, 43.0 s | 0.017 | simulated |
 | The same, the scheduler and a tenth of the provers killed | 41 to 46 s | 0.017 | simulated, at seven moments; none refused or failed |
+| 60M at 400/s, stalls, the scheduler and a prover of 8 killed | 77 s | 0.034, all roles | real; none late or failed, but 11% refused: other work left it too few cores |
 | 30 times capacity, 64 small slices, stalls | 82 s | | real; none of 20,333 late, gateways under 370 MiB |
 
 ## A thousand provers

@@ -20,7 +20,8 @@ import (
 const (
 	// partTimes is the part of a version that holds its plan.Times, as JSON.
 	partTimes = "times"
-	saveEvery = 5 * time.Minute
+	// A successor admits by the saved times until it has its own, so they must be recent.
+	saveEvery = 20 * time.Second
 	// shedAfter is how long a version's weights stay in memory after their last use.
 	shedAfter = 30 * time.Second
 )
@@ -133,7 +134,7 @@ func shapeOf(m *proof.Manifest) plan.Shape {
 	return s
 }
 
-// measured saves a version's times when they cover a new class, and otherwise seldom.
+// measured saves a version's times when they cover a new class, and otherwise now and then.
 func (t *term) measured(c plan.Measured) {
 	if v := t.versions[c.Model]; len(c.Times) != v.savedTimings || time.Since(v.saved) > saveEvery {
 		v.saved, v.savedTimings = time.Now(), len(c.Times)
