@@ -52,7 +52,9 @@ that failed before.
    mean added to the threshold, and none with the reserve widened from 7% to 12% of the deadline.
 
 In a real failover the successor forecast 88 s for a batch that took 39, and refused accordingly: the saved times were from
-a slow spell a minute and a half earlier. They are now saved after any batch that ends 20 s or more after the last saving.
+a slow spell a minute and a half earlier. They are now saved after any batch that ends 20 s or more after the last saving. An
+independent check also saw ten seconds of refusals after a takeover at 80% of capacity. The successor was counting the
+proofs that provers had kept as work still to do, and no longer does.
 
 Two changes were tried for processors without AVX-512, where joins take half of a batch's time, and dropped. Simulated, on 8
 provers of 4 cores under overload: planning for less of a straggler's delay delivered no more, and took p99 from 74 s to 86;

@@ -212,11 +212,11 @@ func (t *task) shun(p *prover) {
 
 func (m *Machine) measure(a *Attempt) {
 	t, p := a.task, a.prover
-	if t.kind != Run {
-		m.hop += (m.age(a.delivered) - m.hop) / 16
-	}
 	if a.atypical || t.cost.CoreSeconds <= 0 {
 		return
+	}
+	if t.kind != Run {
+		m.hop += (m.age(a.delivered) - m.hop) / 16
 	}
 	v := t.batch.version
 	if expected := t.cost.CoreSeconds * t.pace().service; v.times.largest() > 0 && expected > 0 {

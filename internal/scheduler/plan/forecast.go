@@ -114,7 +114,8 @@ func (t *task) pace() pace {
 func (m *Machine) backlog() (seconds float64) {
 	for _, b := range m.batches {
 		for _, t := range b.tasks {
-			if t.answer != nil {
+			// What a prover has kept is as good as done, until it is late.
+			if t.answer != nil || t.keeper != nil || len(t.attempts) > 0 && t.attempts[0].Resume && !t.attempts[0].late {
 				continue
 			}
 			left := t.cost.CoreSeconds * t.pace().service

@@ -306,3 +306,23 @@ func TestSchedulerThatNoProverReachesMakesWay(t *testing.T) {
 	s.hear("a")
 	s.expect(!s.m.Deserted(), "one prover is enough")
 }
+
+func TestKeptWorkIsNoBacklog(t *testing.T) {
+	s := newStory(t, "a")
+	s.accept(1)
+	b := commands[Open](s)[0].Batch
+	s.elect()
+	s.m.Accept(s.now, Request{b.Members[0], theModel, s.now})
+	s.m.Recover(s.now, b.ID, theModel, 2, b.Members)
+	s.wait(Warmup / 2)
+	whole := s.m.backlog()
+	s.hear("a", Part{b.ID, true, 0}, Part{b.ID, false, 0}, Part{b.ID, false, 1}, Part{b.ID, false, 2}, Part{b.ID, false, 3})
+	s.wait(Warmup / 2)
+	s.expect(s.m.backlog() < whole/2, "a successor should not refuse requests for work that is done")
+	a := s.deliver(s.latest("run 0"))
+	s.m.Answered(s.now, a, pretend(s.shape, a, 0))
+	a = s.deliver(s.latest("slice 1"))
+	s.wait(time.Second)
+	s.m.Answered(s.now, a, pretend(s.shape, a, 0))
+	s.expect(s.m.hop == 0, "nor take the rush of kept proofs for the usual wait to be verified")
+}
