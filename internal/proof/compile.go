@@ -134,12 +134,17 @@ func newPlan(m *model.Model, count int) *plan {
 
 // addClasses adds the sizes of batch, up to the first that could not be proved.
 func (p *plan) addClasses(sizes []int) error {
+	// A model whose smallest batch is too large already may as well have those that
+	// take little more.
+	limit := max(maxTaskMemory, p.newClass(sizeClasses[0]).memory()*3/2)
 	for _, rows := range sizes {
 		c := p.newClass(rows)
-		if err := c.fits(); err != nil && len(p.Classes) == 0 {
-			return err
-		} else if err != nil {
+		err := c.sound()
+		if len(p.Classes) > 0 && (err != nil || c.memory() > limit) {
 			break
+		}
+		if err != nil {
+			return err
 		}
 		p.Classes = append(p.Classes, c.classKeys)
 	}
@@ -179,24 +184,27 @@ func (c class) endsShape() circuit.Shape {
 	return circuit.Shape{Hashes: one + (c.Rows-1)*(two-one), Gates: gates + spareGates, Feeds: c.feeds()}
 }
 
-// fits says why the class's leaves, or their joins, could not be proved, if they could
-// not. Higher joins open only two matrices of each child.
-func (c class) fits() error {
+// sound says why the class's leaves could not be proved at all, if they could not.
+func (c class) sound() error {
 	for node := range len(c.Slices) + 1 {
-		_, err := c.profile(node)
-		if err == nil && c.Rows > sizeClasses[0] && c.cost(node).Memory > maxTaskMemory {
-			err = fmt.Errorf("it would take %d MiB", c.cost(node).Memory>>20)
-		}
-		if err != nil {
+		if _, err := c.profile(node); err != nil {
 			return fmt.Errorf("%v %d is too large: %w; cut the model into more slices", c.Tree[node].Kind, node, err)
 		}
 	}
+	return nil
+}
+
+// memory is the most that a leaf, or a join of leaves, would take. Higher joins open only
+// two matrices of each child.
+func (c class) memory() (most int64) {
 	for node, n := range c.Tree {
-		if n.Kind == Join && n.Children[0] <= len(c.Slices) && c.Rows > sizeClasses[0] && c.joinMemory(node) > maxTaskMemory {
-			return fmt.Errorf("join %d is too large: it would take %d MiB", node, c.joinMemory(node)>>20)
+		if n.Children == nil {
+			most = max(most, c.cost(node).Memory)
+		} else if n.Children[0] <= len(c.Slices) {
+			most = max(most, c.joinMemory(node))
 		}
 	}
-	return nil
+	return most
 }
 
 func (c class) profile(node int) (soundness.Profile, error) {
