@@ -7,10 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/sliceproof/sliceproof/internal/strictjson"
 )
 
 // A Tensor is one of the Open Inference Protocol, with flat data.
@@ -43,6 +44,8 @@ type requestJSON[T any] struct {
 	} `json:"parameters,omitzero"`
 }
 
+var requestFields = []string{"id", "model", "inputs", "parameters", "salt", "name", "shape", "datatype", "data"}
+
 // MarshalJSON writes a request file.
 func (r *Request) MarshalJSON() ([]byte, error) {
 	j := requestJSON[Tensor]{ID: r.ID, Model: r.Model, Inputs: r.Inputs}
@@ -56,10 +59,7 @@ func ParseRequest(b []byte) (*Request, error) {
 		Tensor
 		Data json.RawMessage `json:"data"`
 	}]
-	if err := json.Unmarshal(b, &j); err != nil {
-		return nil, explain(b, err)
-	}
-	if err := checkFieldsOnce(b); err != nil {
+	if err := strictjson.Unmarshal(b, &j, requestFields); err != nil {
 		return nil, err
 	}
 	r := &Request{ID: j.ID, Model: j.Model}
@@ -82,60 +82,6 @@ func ParseRequest(b []byte) (*Request, error) {
 		r.Inputs = append(r.Inputs, t.Tensor)
 	}
 	return r, nil
-}
-
-var requestFields = []string{"id", "model", "inputs", "parameters", "salt", "name", "shape", "datatype", "data"}
-
-// checkFieldsOnce takes valid JSON. Package json ignores a field's case and lets a
-// later one replace an earlier, so a file with "data" and "DATA" would show one claim
-// to whoever reads it, and match the receipt of another.
-func checkFieldsOnce(b []byte) error {
-	var seen []uint // a set of requestFields for each open object
-	var last []byte // string, with its quotes
-	for i := 0; i < len(b); i++ {
-		switch b[i] {
-		case '{':
-			seen = append(seen, 0)
-		case '}':
-			seen = seen[:len(seen)-1]
-		case '"':
-			start := i
-			for i++; b[i] != '"'; i++ {
-				if b[i] == '\\' {
-					i++
-				}
-			}
-			last = b[start : i+1]
-		case ':':
-			var key string
-			if err := json.Unmarshal(last, &key); err != nil {
-				return err
-			}
-			if f := slices.IndexFunc(requestFields, func(name string) bool { return strings.EqualFold(name, key) }); f >= 0 {
-				if seen[len(seen)-1]>>f&1 != 0 {
-					return fmt.Errorf("%s: is given twice", requestFields[f])
-				}
-				seen[len(seen)-1] |= 1 << f
-			}
-		}
-	}
-	return nil
-}
-
-// explain puts an error of package json in the user's terms.
-func explain(b []byte, err error) error {
-	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		if e.Field == "" {
-			return errors.New("a request must be a JSON object")
-		}
-		return fmt.Errorf("%s: a JSON %.40s does not belong here", bytes.ReplaceAll([]byte(e.Field), []byte("Tensor."), nil), e.Value)
-	}
-	if e, ok := errors.AsType[*json.SyntaxError](err); ok && e.Offset > 0 {
-		if rest := b[e.Offset-1:]; bytes.HasPrefix(rest, []byte("NaN")) || bytes.HasPrefix(rest, []byte("Inf")) {
-			return fmt.Errorf("data: NaN or Infinity at byte %d: every value must be finite", e.Offset)
-		}
-	}
-	return fmt.Errorf("not valid JSON: %w", err)
 }
 
 // parseData reads valid JSON as a flat array of numbers. Package json would take

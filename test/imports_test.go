@@ -26,7 +26,7 @@ var layers = []string{
 }
 
 // leaves import nothing of the project, so anyone may import them.
-var leaves = []string{"internal/cache", "internal/parallel", "internal/progress", "web"}
+var leaves = []string{"internal/cache", "internal/parallel", "internal/progress", "internal/strictjson", "web"}
 
 func under(pkg string, folders ...string) int {
 	return slices.IndexFunc(folders, func(folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") })

@@ -72,11 +72,17 @@ func TestInferRefusals(t *testing.T) {
 		{8, "\x00\x00\xc0\x7f\x00\x00\x00\x00", allBinary, "finite"},
 		{8, tenthAnd2, `"outputs":[{"name":"w"}]`, "outputs"},
 		{8, tenthAnd2, `"parameters":{"salt":"q"}`, "salt"},
+		{8, tenthAnd2, `"id":"b"`, "id: is given twice"},
+		{8, tenthAnd2, `"parameters":{"salt":"00","SALT":"01"}`, "salt: is given twice"},
+		{8, tenthAnd2, `"outputs":[],"outputs":[{"name":"w"}]`, "outputs: is given twice"},
+		{8, tenthAnd2, `"outputs":7`, "outputs: a JSON number does not belong here"},
 	} {
 		body, length := binaryCall("a", c.size, c.data, c.rest)
 		g.call(alice, infer, body, headerLength, length).is(400, c.says)
 	}
 	body, length := binaryCall("a", 8, tenthAnd2, allBinary)
+	twice := `{"id":"a","inputs":[{"name":"x","shape":[1,2],"datatype":"FP32","data":[1,2],"DATA":[3]}]}`
+	g.call(alice, infer, twice).is(400, "data: is given twice")
 	g.call(alice, infer, body, headerLength, "99999").is(400, headerLength)
 	g.call(alice, infer, gzipped(strings.Repeat(" ", 64*maxBody)), "Content-Encoding", "gzip").is(413)
 	g.call(alice, "POST /v2/models/unknown/infer", body, headerLength, length).is(404)

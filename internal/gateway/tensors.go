@@ -15,6 +15,7 @@ import (
 	"strconv"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/strictjson"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -44,6 +45,11 @@ type inference struct {
 	Parameters wireParameters `json:"parameters,omitzero"`
 }
 
+var inferenceFields = []string{
+	"id", "inputs", "outputs", "parameters", "name", "shape", "datatype", "data",
+	"salt", "binary_data_size", "binary_data", "binary_data_output",
+}
+
 // parseInference rewrites the body as a request file and parses that, so that
 // both APIs have one idea of a valid request. It also returns what was asked of
 // the answer.
@@ -65,8 +71,8 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 		return nil, nil, err
 	}
 	var in inference
-	if err := json.Unmarshal(body, &in); err != nil {
-		return nil, nil, fmt.Errorf("body: %w", err)
+	if err := strictjson.Unmarshal(body, &in, inferenceFields); err != nil {
+		return nil, nil, err
 	}
 	file := inference{ID: in.ID, Parameters: wireParameters{Salt: in.Parameters.Salt}}
 	for i, t := range in.Inputs {
