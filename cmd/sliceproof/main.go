@@ -48,19 +48,27 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) (code int
 	}
 	cli.Plugins, cli.Model.Plugins = commands, modelCommands
 
-	helped := false
+	helped, helpTo, helpCode := false, stdout, exitOK
+	switch {
+	case len(args) == 0:
+		args, helpTo, helpCode = []string{"--help"}, stderr, exitUsage
+	case args[0] == "help":
+		args = slices.Concat(args[1:], []string{"--help"})
+	case args[0] == "--version":
+		args = slices.Concat([]string{"version"}, args[1:])
+	}
 	parser := kong.Must(&cli,
 		kong.Name("sliceproof"),
 		kong.Description("Runs a quantized neural network and proves the result."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Writers(stdout, stderr),
+		kong.Writers(helpTo, stderr),
 		kong.Exit(func(int) { helped = true }),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(con),
 	)
 	command, err := parser.Parse(args)
 	if helped {
-		return exitOK
+		return helpCode
 	}
 	if err != nil {
 		return con.fail(usageError(fmt.Errorf("%w (try --help)", err)))

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
@@ -25,10 +27,23 @@ func init() {
 type upCmd struct {
 	Init initCmd `embed:""`
 	Host string  `group:"Many hosts" help:"Run only the nodes that were placed on this host."`
+
+	initFlags []string // those that were given, but for --dir
+}
+
+// AfterApply is called by the parser.
+func (c *upCmd) AfterApply(line *kong.Context) error {
+	for _, p := range line.Path {
+		if p.Flag != nil && !slices.Contains([]string{"dir", "host", "json"}, p.Flag.Name) {
+			c.initFlags = append(c.initFlags, "--"+p.Flag.Name)
+		}
+	}
+	return nil
 }
 
 func (c *upCmd) Run(ctx context.Context, con *console) error {
 	layout, err := cluster.Load(c.Init.Dir)
+	laidOut := err == nil
 	if errors.Is(err, fs.ErrNotExist) {
 		layout, err = c.Init.layOut()
 	}
@@ -56,6 +71,9 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 
+	if laidOut && len(c.initFlags) > 0 {
+		con.note("%s holds a cluster already, which stays as it was laid out. Ignoring %s.", c.Init.Dir, strings.Join(c.initFlags, " "))
+	}
 	con.note("Running %d nodes. Gateways: %s\nTokens are in %s/cluster.json, and each node's log in its folder there. Interrupt to stop.",
 		len(nodes), strings.Join(layout.Gateways, " "), c.Init.Dir)
 	cluster.Launcher{
