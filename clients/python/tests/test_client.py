@@ -39,6 +39,11 @@ class TestClient(unittest.TestCase):
         self.assertEqual(first.ids, again.ids)
         np.testing.assert_array_equal(again["score"], self.scores["score"][:2])
 
+    def test_claim_numbers_serve_as_ids(self):
+        self.assertEqual(client.score({"claim": x[:2]}, ids=np.array([17, 18])).ids, ["17", "18"])
+        with self.assertRaisesRegex(TypeError, "ids"):
+            client.score({"claim": x[:2]}, ids=[17, np.nan])
+
     def test_a_dead_gateway_is_passed_over(self):
         unlucky = dataclasses.replace(client, gateways=["http://127.0.0.1:1", *client.gateways])
         self.assertEqual(len(unlucky.score({"claim": x}, ids=self.ids, salts=self.salts)), len(x))

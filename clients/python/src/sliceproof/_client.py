@@ -74,7 +74,7 @@ class Client:
         self,
         inputs: Mapping[str, ArrayLike],
         *,
-        ids: Sequence[str] | None = None,
+        ids: Sequence[str | int] | None = None,
         salts: Sequence[bytes] | None = None,
         receipts: str | os.PathLike[str] | None = None,
         progress: bool = False,
@@ -130,13 +130,20 @@ def _several(texts: Sequence[str]) -> Sequence[str]:
     return [texts] if isinstance(texts, str) else texts
 
 
-def _write_requests(path: Path, inputs: Mapping[str, ArrayLike], ids: Sequence[str] | None, salts: Sequence[bytes] | None) -> int:
+def _id(given: str | int) -> str:
+    # Not str(given) for anything at all: a missing value would become the ID "nan".
+    if not isinstance(given, (str, int, np.integer)):
+        raise TypeError(f"ids must be strings or integers, and one is {given!r}")
+    return str(given)
+
+
+def _write_requests(path: Path, inputs: Mapping[str, ArrayLike], ids: Sequence[str | int] | None, salts: Sequence[bytes] | None) -> int:
     arrays, count = check_inputs(inputs)
     for name, given in {"ids": ids, "salts": salts}.items():
         if given is not None and (isinstance(given, (str, bytes)) or len(given) != count):
             raise ValueError(f"{name} must be a list with one for each of the {count} rows")
     # By position, since a pandas Series would look a row's number up among its labels.
-    id_list = [None] * count if ids is None else list(ids)
+    id_list = [None] * count if ids is None else [_id(given) for given in ids]
     salt_list = [b""] * count if salts is None else list(salts)
     with path.open("w") as file:
         for row in range(count):
