@@ -17,26 +17,6 @@ func (x *Matrix) Channel(c int) []uint8 {
 	return x.Codes[c*x.Rows:][:x.Rows]
 }
 
-// Stack returns the rows of the first part, then those of the second, and so
-// on. There is at least one part, and all are equally wide.
-func Stack(parts []*Matrix) *Matrix {
-	rows := 0
-	for _, p := range parts {
-		if p.Width != parts[0].Width {
-			panic("model: stacking matrices of different widths")
-		}
-		rows += p.Rows
-	}
-	whole := NewMatrix(parts[0].Width, rows)
-	for c := range whole.Width {
-		rest := whole.Channel(c)
-		for _, p := range parts {
-			rest = rest[copy(rest, p.Channel(c)):]
-		}
-	}
-	return whole
-}
-
 // Run computes out, which the caller allocates, from the matrices of op.In. If
 // acc is not nil, a Dense also leaves its accumulators there, laid out like
 // out.Codes. Run uses every core.

@@ -164,8 +164,10 @@ func TestForwardKeepsTensorsAndStackJoinsThem(t *testing.T) {
 	head, _ := m.Forward(inputs[:1], all)
 	tail, _ := m.Forward(inputs[1:], all)
 	for _, id := range all {
-		if !bytes.Equal(Stack([]*Matrix{head[id], tail[id]}).Codes, whole[id].Codes) {
-			t.Errorf("tensor %d depends on how the rows are split", id)
+		for c := range whole[id].Width {
+			if !bytes.Equal(slices.Concat(head[id].Channel(c), tail[id].Channel(c)), whole[id].Channel(c)) {
+				t.Errorf("channel %d of tensor %d depends on how the rows are split", c, id)
+			}
 		}
 	}
 	for k, got := range m.Run(inputs) {

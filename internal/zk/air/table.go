@@ -71,9 +71,6 @@ func (p Poly) Sub(q Poly) Poly { return p.AddScaled(field.One.Neg(), q) }
 // AssertEqual requires p = q in every row.
 func (t *Table) AssertEqual(p, q Poly) { t.constraints = append(t.constraints, p.Sub(q)) }
 
-// Constraints counts the assertions.
-func (t *Table) Constraints() int { return len(t.constraints) }
-
 // A Linear is Σ Coefs[i]·column(Columns[i]). The sum-check can take claims about
 // such combinations along at no cost.
 type Linear[T any] struct {
