@@ -6,10 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"regexp"
 	"strconv"
-	"strings"
-	"unicode/utf8"
 
 	"github.com/sliceproof/sliceproof/internal/strictjson"
 )
@@ -103,24 +100,4 @@ func parseData(raw []byte) ([]float64, error) {
 		data = append(data, v)
 	}
 	return data, nil
-}
-
-var idPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]*$`)
-
-// CheckID says whether a request may have this ID.
-func CheckID(id string) error {
-	if len(id) > 128 || !idPattern.MatchString(id) {
-		return errors.New("id: must be 1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit")
-	}
-	return nil
-}
-
-// CheckTenant says whether a receipt may name this tenant. No circuit sees the name,
-// so only this keeps out characters that don't show, or that reorder others.
-func CheckTenant(name string) error {
-	hidden := func(r rune) bool { return !strconv.IsPrint(r) }
-	if name == "" || len(name) > 128 || !utf8.ValidString(name) || strings.ContainsFunc(name, hidden) || name != strings.TrimSpace(name) {
-		return errors.New("tenant: must be 1 to 128 bytes of printable text, with no space at either end")
-	}
-	return nil
 }

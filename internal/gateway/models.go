@@ -1,7 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -76,4 +80,39 @@ func (g *gateway) published(ctx context.Context, commitment store.Digest) (bool,
 	}
 	catalog, err := g.catalog.fresh(ctx)
 	return err == nil && lists(catalog), err
+}
+
+// modelName is the name in the path. Names follow the rule for IDs.
+func (c *call) modelName() (string, error) {
+	name := c.r.PathValue("name")
+	if receipt.CheckID(name) != nil {
+		return "", problemf(http.StatusBadRequest, "name: must be 1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit")
+	}
+	return name, nil
+}
+
+func (g *gateway) activate(c *call) error {
+	name, err := c.modelName()
+	if err != nil {
+		return err
+	}
+	var v api.Version
+	err = c.withBody(func(body []byte) error {
+		if err := json.Unmarshal(body, &v); err != nil {
+			return problemf(http.StatusBadRequest, "body: %v", err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	if err := g.stores.ActivateOnce(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text())); errors.Is(err, store.ErrNotFound) {
+		return problemf(http.StatusNotFound, "%v is not a published version of %q", v.Commitment, name)
+	} else if err != nil {
+		return err
+	}
+	g.log.Info("activated", "model", name, "commitment", v.Commitment)
+	return c.sendJSON(http.StatusOK, api.Version{Name: name, Commitment: v.Commitment})
 }

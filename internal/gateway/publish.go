@@ -1,10 +1,7 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"io"
 	"mime/multipart"
@@ -15,86 +12,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
-
-func (g *gateway) getStatus(c *call) error {
-	status, err := g.statusWithModels(c.r.Context())
-	if err != nil {
-		return err
-	}
-	return c.sendJSON(http.StatusOK, status)
-}
-
-func (g *gateway) statusWithModels(ctx context.Context) (api.Status, error) {
-	status, err := g.status(ctx)
-	if err != nil {
-		return status, err
-	}
-	catalog := g.catalog.cached()
-	// The status must come even when the stores don't answer.
-	if status.Ready {
-		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		if fresh, err := g.catalog.fresh(ctx); err == nil {
-			catalog = fresh
-		}
-	}
-	status.Models = listModels(catalog)
-	return status, nil
-}
-
-func (g *gateway) status(ctx context.Context) (api.Status, error) {
-	health, err := g.health.fresh(ctx)
-	if err != nil {
-		return api.Status{}, err
-	}
-	network := g.network.Status()
-	s := api.Status{Gateway: g.name, Redundant: health.Redundant, Scheduler: network.Scheduler, Provers: network.Provers}
-	s.Ready = health.Ready && s.Scheduler != "" && s.Provers > 0
-	for _, h := range health.Stores {
-		s.Stores = append(s.Stores, api.Store{
-			Name: h.Name, Phase: h.Phase, Quorum: h.Quorum, CaughtUp: h.CaughtUp, Full: h.Full, Segments: h.Segments, Detail: h.Detail,
-		})
-	}
-	return s, nil
-}
-
-// modelName is the name in the path. Names follow the rule for IDs.
-func (c *call) modelName() (string, error) {
-	name := c.r.PathValue("name")
-	if receipt.CheckID(name) != nil {
-		return "", problemf(http.StatusBadRequest, "name: must be 1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit")
-	}
-	return name, nil
-}
-
-func (g *gateway) activate(c *call) error {
-	name, err := c.modelName()
-	if err != nil {
-		return err
-	}
-	var v api.Version
-	err = c.withBody(func(body []byte) error {
-		if err := json.Unmarshal(body, &v); err != nil {
-			return problemf(http.StatusBadRequest, "body: %v", err)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	ctx, cancel := c.storeContext()
-	defer cancel()
-	if err := g.stores.ActivateOnce(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text())); errors.Is(err, store.ErrNotFound) {
-		return problemf(http.StatusNotFound, "%v is not a published version of %q", v.Commitment, name)
-	} else if err != nil {
-		return err
-	}
-	g.log.Info("activated", "model", name, "commitment", v.Commitment)
-	return c.sendJSON(http.StatusOK, api.Version{Name: name, Commitment: v.Commitment})
-}
 
 // publish stores a version, has the provers prove a trial batch of it, and only
 // then lists it. So a version that can't be proved can't be activated.

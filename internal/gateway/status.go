@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+)
+
+func (g *gateway) getStatus(c *call) error {
+	status, err := g.statusWithModels(c.r.Context())
+	if err != nil {
+		return err
+	}
+	return c.sendJSON(http.StatusOK, status)
+}
+
+func (g *gateway) statusWithModels(ctx context.Context) (api.Status, error) {
+	status, err := g.status(ctx)
+	if err != nil {
+		return status, err
+	}
+	catalog := g.catalog.cached()
+	// The status must come even when the stores don't answer.
+	if status.Ready {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if fresh, err := g.catalog.fresh(ctx); err == nil {
+			catalog = fresh
+		}
+	}
+	status.Models = listModels(catalog)
+	return status, nil
+}
+
+func (g *gateway) status(ctx context.Context) (api.Status, error) {
+	health, err := g.health.fresh(ctx)
+	if err != nil {
+		return api.Status{}, err
+	}
+	network := g.network.Status()
+	s := api.Status{Gateway: g.name, Redundant: health.Redundant, Scheduler: network.Scheduler, Provers: network.Provers}
+	s.Ready = health.Ready && s.Scheduler != "" && s.Provers > 0
+	for _, h := range health.Stores {
+		s.Stores = append(s.Stores, api.Store{
+			Name: h.Name, Phase: h.Phase, Quorum: h.Quorum, CaughtUp: h.CaughtUp, Full: h.Full, Segments: h.Segments, Detail: h.Detail,
+		})
+	}
+	return s, nil
+}
