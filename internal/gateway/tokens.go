@@ -107,7 +107,7 @@ func (g *gateway) readTokens(ctx context.Context) {
 
 func (g *gateway) followTokens(ctx context.Context) {
 	for ctx.Err() == nil {
-		pause(ctx, 500*time.Millisecond)
+		cluster.Sleep(ctx, 500*time.Millisecond)
 		g.readTokens(ctx)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -87,7 +88,7 @@ func (g *gateway) follow(ctx context.Context) {
 			if ctx.Err() == nil {
 				g.waiters.wakeAll()
 			}
-			pause(ctx, time.Second)
+			cluster.Sleep(ctx, time.Second)
 			continue
 		}
 		// A call joins before it reads, so one that joins later sees these segments.
@@ -162,12 +163,5 @@ func (g *gateway) await(c *call, key store.Key, first func(context.Context) (sto
 		}
 		g.waiters.leave(key, w)
 		return status, err
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
 const (
@@ -43,14 +45,14 @@ func (c *Client) Campaign(ctx context.Context, name string) (context.Context, Te
 		if missed >= missedBeats || seat.Term.Holder == name {
 			bid.Stale = seen
 		} else {
-			sleep(ctx, beatEvery)
+			cluster.Sleep(ctx, beatEvery)
 		}
 	}
 }
 
 func (c *Client) renew(held context.Context, resign context.CancelFunc, bid Bid) {
 	defer resign()
-	for sleep(held, beatEvery) {
+	for cluster.Sleep(held, beatEvery) {
 		ctx, cancel := context.WithTimeout(held, resignAfter)
 		seat, err := ask(ctx, c, SchedulerCall, &bid, quick)
 		cancel()
@@ -67,14 +69,4 @@ func (c *Client) Scheduler(ctx context.Context) (Term, error) {
 		return Term{}, err
 	}
 	return seat.Term, nil
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
 // Accept durably records r, provided that v is still the active version of its
@@ -104,7 +106,7 @@ func (c *Client) Follow(ctx context.Context, f func(Change)) error {
 			f(change)
 		}
 		change = Change{}
-		sleep(ctx, groupAge) // so that under load each call brings a good many
+		cluster.Sleep(ctx, groupAge) // so that under load each call brings a good many
 	}
 }
 

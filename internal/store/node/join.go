@@ -183,7 +183,7 @@ func (n *node) shutOut(ctx context.Context, successor cluster.Peer) error {
 	ctx = context.WithoutCancel(ctx)
 	n.power.Lock()
 	defer n.power.Unlock()
-	for start := time.Now(); n.etcd.Load() != nil; sleep(ctx, 100*time.Millisecond) {
+	for start := time.Now(); n.etcd.Load() != nil; cluster.Sleep(ctx, 100*time.Millisecond) {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		_, err := withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (store.None, error) {
 			return store.None{}, s.Locate(ctx, successor)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
 )
@@ -98,7 +99,7 @@ func (k *keeper) awaitAll(ctx context.Context, inventory archive.Inventory) erro
 	}
 	for _, hash := range inventory.Chunks() {
 		for !k.n.archive.HasChunk(hash) {
-			if !sleep(ctx, 20*time.Millisecond) {
+			if !cluster.Sleep(ctx, 20*time.Millisecond) {
 				return ctx.Err()
 			}
 		}
@@ -142,7 +143,7 @@ func (k *keeper) run(ctx context.Context) {
 			k.n.log.Warn("the archive is incomplete", "error", err)
 		}
 		if err != nil {
-			sleep(ctx, 100*time.Millisecond)
+			cluster.Sleep(ctx, 100*time.Millisecond)
 			continue
 		}
 		select {
@@ -240,7 +241,7 @@ func (k *keeper) scrub(ctx context.Context) {
 		k.n.archive.Scrub(ctx)
 		k.scrubbed.Store(true)
 		k.want(archive.Inventory{})
-		if !sleep(ctx, max(5*time.Second, 100*time.Since(start))) {
+		if !cluster.Sleep(ctx, max(5*time.Second, 100*time.Since(start))) {
 			return
 		}
 	}

@@ -204,7 +204,7 @@ func (n *node) watchDisk(ctx context.Context, lock *os.File) error {
 	if err != nil {
 		return err
 	}
-	for sleep(ctx, 100*time.Millisecond) {
+	for cluster.Sleep(ctx, 100*time.Millisecond) {
 		if now, err := os.Stat(lock.Name()); err != nil || !os.SameFile(held, now) {
 			return fmt.Errorf("%s was removed or replaced while the store ran", n.config.Data)
 		}
@@ -212,14 +212,4 @@ func (n *node) watchDisk(ctx context.Context, lock *os.File) error {
 		n.measureDisk()
 	}
 	return nil
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

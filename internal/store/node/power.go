@@ -10,6 +10,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
@@ -55,7 +56,7 @@ func (n *node) turnOn(floor store.Head) error {
 	n.duties.Go(func() {
 		defer leave()
 		for n.settle(ctx, s, floor) != nil {
-			if !sleep(ctx, 20*time.Millisecond) {
+			if !cluster.Sleep(ctx, 20*time.Millisecond) {
 				return
 			}
 		}

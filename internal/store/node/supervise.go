@@ -47,7 +47,7 @@ func (n *node) supervise(ctx context.Context) {
 	var joiner sync.WaitGroup
 	defer joiner.Wait()
 	lastFine := time.Now()
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); cluster.Sleep(ctx, pause); {
 		if s := n.etcd.Load(); s != nil && (s.Failed() || n.diverged.Load()) {
 			n.power.Lock()
 			n.turnOff()
@@ -94,7 +94,7 @@ func (n *node) explain(ctx context.Context, doing string, err error) {
 	if detail := doing + ": " + err.Error(); n.detail.Swap(detail) != detail {
 		n.log.Warn("not voting", "while", doing, "reason", err)
 	}
-	sleep(ctx, 200*time.Millisecond)
+	cluster.Sleep(ctx, 200*time.Millisecond)
 }
 
 func (n *node) whyWait(reports []*recovery.Report) error {

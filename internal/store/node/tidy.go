@@ -9,6 +9,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
@@ -28,7 +29,7 @@ func (n *node) tidy(ctx context.Context, s *replica.Server) {
 	// retry their transactions, and compaction makes followers start again.
 	var head store.Head
 	var revision int64
-	for turn := 1; sleep(ctx, pruneEvery); turn++ {
+	for turn := 1; cluster.Sleep(ctx, pruneEvery); turn++ {
 		compact := turn%compactEvery == 0
 		if s.Leads() {
 			ctx, cancel := context.WithTimeout(ctx, callLimit)

@@ -39,7 +39,7 @@ var Bugs = []Bug{{
 	Story: "An emptied store copies slowly, and says that it has caught up before it has.",
 	Edits: []Edit{
 		{"internal/store/node/keeper.go", "\tclose(k.replayed)\n", "\tclose(k.replayed)\n" +
-			"if head, _ := a.Head(); head.Number == 0 && !k.n.hasLog.Load() { sleep(ctx, 20*time.Second) }\n"},
+			"if head, _ := a.Head(); head.Number == 0 && !k.n.hasLog.Load() { cluster.Sleep(ctx, 20*time.Second) }\n"},
 		{"internal/store/node/keeper.go", "inventory archive.Inventory) error {\n\tk.want(inventory)\n", "inventory archive.Inventory) error {\n\tk.want(inventory)\nreturn nil\n"},
 	},
 }, {
