@@ -5,7 +5,7 @@
 // caller has pinned, and against the request as the caller made it. Every call
 // may be repeated safely, because a request is named by its ID.
 //
-// It imports nothing of the network's own code.
+// Of the project it imports only receipt, api and cache: none of any node's code.
 package client
 
 import (

@@ -18,7 +18,7 @@ The first version had a hole. A follower that hears nothing can't tell an idle l
 off from the stores kept its waits for their full two minutes while the other gateway had the results. Now silence for
 3 s makes it ask a majority, and if that fails the waits end in 503, which sends clients elsewhere.
 
-Waits over HTTP/1.1 take a socket each, and this machine allows 20,000. So gateways also speak HTTP/2 without TLS on
+Waits over HTTP/1.1 take a socket each, and the test machine allowed 20,000. So gateways also speak HTTP/2 without TLS on
 loopback, and the client uses it. With some 17,000 waits open between two gateways, the larger peak was 473 MiB.
 
 ## Accepting

@@ -5,7 +5,7 @@ loses acknowledged writes. [docs/storage.md](../docs/storage.md) has the protoco
 
 **Options.**
 
-1. *Leave, rejoin as a learner, be promoted*: the starting design, and etcd's own way. Not built. On paper it has the
+1. *Leave, rejoin as a learner, be promoted*: our first plan, and etcd's own way. Not built. On paper it has the
    most corners. While a member is out the quorum is smaller, a power cut can fall between any two of three changes of
    membership, and an old disk brings back an old list of voters, so a restart must first decide whose list counts.
 2. *A new etcd cluster for each recovery*, from the best member's data. Not built: every restart would interrupt service,
@@ -21,7 +21,7 @@ too. The database was 64 MiB at the peak. With little open work a store was caug
 
 **The model.** `internal/store/recovery` explores every schedule of a small Raft under the real code of tickets and rounds:
 nine budgets of faults, from 131,428 to 13,771,430 states, 31 million in all. Each is run again with one rule left out, and
-must then lose an entry. The protocol as designed lost none. Three of its rules were not in the starting design. We found
+must then lose an entry. The protocol as designed lost none. Three of its rules were not in our first sketch. We found
 the need for them by argument, and the model confirms it:
 
 - *Confirm.* Reports gathered one by one are not one round. A store can report, rejoin, and commit with a peer that then

@@ -4,12 +4,12 @@ All figures are from the benchmarks in `internal/store/node` and `archive`: five
 machine with one disk, which other work kept at a load of 25 to 100. They use stand-in payloads of the real size, and no
 proofs.
 
-**Gateways don't talk to etcd.** The starting design had them run the transactions and then ask an archive. With the store
+**Gateways don't talk to etcd.** Our first plan had them run the transactions and then ask an archive. With the store
 doing both, Accept is one round trip instead of two, etcd needs no client port, and a store that has not caught up simply
 doesn't answer. The election is a compare-and-swap with counted readings instead of a lease, so that an outage of the stores
 deposes nobody.
 
-**Segments are files, and Pebble is only their index.** The starting design had them in Pebble. But one bad block stops
+**Segments are files, and Pebble is only their index.** Our first plan had them in Pebble. But one bad block stops
 Pebble's compactions and can't be mended in place, and a store must never discard its archive. A file can be replaced by
 itself, and an index can be thrown away. Neither way was timed against the other.
 

@@ -5,6 +5,6 @@
 // receipt, the model commitment and nothing else: no network, and no weights. No
 // file makes it panic, and its work is bounded whatever the file holds.
 //
-// docs/protocol.md specifies all of it. The package imports only internal/zk, and
-// builds for WebAssembly.
+// docs/protocol.md specifies all of it. Of the project, the package imports only
+// zk, parallel and strictjson, and it builds for WebAssembly.
 package receipt

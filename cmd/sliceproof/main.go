@@ -1,8 +1,9 @@
 // Command sliceproof proves, serves and verifies the results of quantized
 // neural networks.
 //
-// This package is flags and wiring only. Each command lives in the file named
-// for it, adds itself to commands or modelCommands, and has the method
+// This package is flags and wiring, and may import any other. Each command lives
+// in the file named for it, adds itself to commands or modelCommands, and has
+// the method
 //
 //	Run(ctx context.Context, con *console) error
 //

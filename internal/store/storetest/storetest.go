@@ -1,4 +1,5 @@
-// Package storetest runs real stores, on real sockets and disks, inside a test's process.
+// Package storetest runs real stores, on real sockets and disks, inside a test's
+// process. Only tests may import it. It imports packages store, node and cluster.
 package storetest
 
 import (

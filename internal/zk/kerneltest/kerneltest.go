@@ -1,6 +1,6 @@
 // Package kerneltest is what the tests of field, poseidon2 and rs share:
 // hostile operands, and a way to run on each instruction set. Only tests may
-// import it.
+// import it. It imports only field and cpu.
 package kerneltest
 
 import (
