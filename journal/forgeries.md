@@ -21,6 +21,24 @@ Two tests replace trust with a search. `zktest.Bind` watches a verifier's wires,
 under a root, and writes the [list of what enters Fiat-Shamir](../internal/proof/testdata/fiat-shamir.txt). And the slice's
 tables are paired, every run with every offset modulo p, to show that each reachable accumulator can be given its own code and no other.
 
+## The traps
+
+Before writing the proof system we listed the ways in which others like it have been broken, or this one could be. A test named `TestTrapN…` is
+aimed at number N, so `go test ./... -run 'Trap6'` runs all that guard the lookups.
+
+| N | The mistake |
+|---|---|
+| 1 | Two proofs share a Merkle root that can be opened as two different polynomials |
+| 2 | A challenge is drawn before something that it should depend on has been absorbed |
+| 3 | Hashes of different lengths or purposes can be confused, such as a leaf and an inner node |
+| 4 | The proof, and not the key, says how many of something there are |
+| 5 | The last polynomial of a commitment's opening may have any degree |
+| 6 | A sum of fractions balances falsely: by counts that wrap around p, a zero denominator, padding, or a tuple of another table |
+| 7 | A circuit believes a value that the prover supplied as a hint |
+| 8 | A value has no range check, or a second encoding |
+| 9 | A proof of some of the slices is taken for a proof of all |
+| 10 | A circuit computes the challenges of its own proof (ePrint 2025/118) |
+
 ## What was found
 
 No false receipt verified, and no awkward model failed to prove.

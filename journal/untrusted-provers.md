@@ -29,7 +29,7 @@ Simulated, with 2% of all proofs corrupt and 1% of all tasks lied about: 0.0182 
 change in p99. With one prover lying always, one half the time, one corrupting and one stalling, out of twelve: the three
 cheats were banned and nobody else was blamed once.
 
-Banning at the first offence was rejected without a trial: the contract's drill gives *every* prover a 3% chance of cheating,
+Banning at the first offence was rejected without a trial: a drill with `--faults` gives *every* prover a 3% chance of cheating,
 and would ban them all. Guilt now wears off with good work, so that the line falls at about one task in five.
 
 ## Stragglers

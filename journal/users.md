@@ -5,7 +5,7 @@ The options that lost were argued away, not built.
 
 ## The verifier's page is one file
 
-"With no server" rules out the usual three files: a page opened from disk may not fetch its `.wasm`. So the WebAssembly
+The page must work with no server, which rules out the usual three files: a page opened from disk may not fetch its `.wasm`. So the WebAssembly
 (4.3 MB, 1.2 MB gzipped) is inside the page, which is 1.65 MB. That also lets its policy forbid every connection.
 
 From opening the file in a fresh Chromium to the verdict took 0.70 to 0.82 s in three runs, of which 0.28 to 0.35 s came

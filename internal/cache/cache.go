@@ -1,5 +1,7 @@
-// Package cache holds values that never change and are costly to fetch. It
-// imports nothing of the project.
+// Package cache holds values that never change and are costly to fetch.
+//
+// It promises bounds on what it holds and on the loads in progress. It imports
+// nothing of the project.
 package cache
 
 import (
