@@ -30,7 +30,7 @@ threshold that rises with what the tenant holds needs neither.
 
 ## What went wrong
 
-The simulation passed at its first run. Real runs found the first, second and fourth of these, and each now has a test
+The simulation passed at its first run. Real runs found all but the third of these, and each now has a test
 that failed before.
 
 1. **Nothing but batches of 16**, 98% refused, 3.5 core-seconds a result (real, 60M, 400/s). A class was ruled out if any
@@ -50,6 +50,10 @@ that failed before.
    heaviest tenant makes all the others look alike beside one giant, and the reserve was narrower than the noise in the
    forecast. Simulated with speed wandering by a fifth: 4.6% of light tenants' requests refused, 3.5% with a step at the
    mean added to the threshold, and none with the reserve widened from 7% to 12% of the deadline.
+5. **After a slow spell the cluster stayed at 16 rows** for two minutes (real, 60M, a deadline of 30 s). Classes borrowed
+   times from each other by the ratio of their rows, so 128 was far from 16 and kept the time of the worst moment, although
+   the two are the same work. Now classes below 512 rows count as near. Simulated, in the two minutes after a sixfold
+   slowdown had eased to threefold: 5,579 results and 754 failures before, 13,554 and none after.
 
 In a real failover the successor forecast 88 s for a batch that took 39, and refused accordingly: the saved times were from
 a slow spell a minute and a half earlier. They are now saved after any batch that ends 20 s or more after the last saving. An

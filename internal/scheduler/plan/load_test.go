@@ -301,3 +301,26 @@ func TestCapacityIsLearnedFromAMisleadingTrial(t *testing.T) {
 		t.Error("batches stayed small, or were late")
 	}
 }
+
+func TestClusterRecoversFromASlowSpell(t *testing.T) {
+	for _, slow := range []float64{4, 6, 8} {
+		s := newSim(t, costs{slice: 0.3, sliceRow: 0.0002, endsRow: 0.001, join: 1.5, runRow: 0.001}, 1, fleet(8, 4))
+		s.limit = 30 * time.Second
+		s.elect()
+		s.run(0, 2*time.Second)
+		s.run(400, time.Minute)
+		s.bias = slow
+		s.run(400, time.Minute)
+		s.bias = slow / 2
+		s.reset()
+		s.run(400, 2*time.Minute)
+		if t.Log(s); s.classes[16] > 2 {
+			t.Errorf("slowed %v times and then half that, it proved batches of 16", slow)
+		}
+		s.bias = 1
+		s.run(400, 45*time.Second)
+		s.reset()
+		s.run(400, time.Minute)
+		s.keptPromises()
+	}
+}

@@ -29,6 +29,9 @@ type pace struct{ wall, service, margin float64 }
 // unmeasured is the pace of a slow single core.
 var unmeasured = pace{wall: 4, service: 2, margin: 1}
 
+// Classes of up to fewRows are nearly all fixed cost, and so are near each other.
+const fewRows = 512
+
 // halfLife is how soon a measurement loses half its weight to a newer one.
 const halfLife = 15 * time.Second
 
@@ -52,7 +55,7 @@ func (t Times) pace(kind Kind, rows int) pace {
 		if e.Kind != kind || e.Cost <= 0 {
 			continue
 		}
-		doublings := math.Log2(float64(rows) / float64(e.Rows))
+		doublings := math.Log2(float64(rows+fewRows) / float64(e.Rows+fewRows))
 		weight := math.Exp2(-2*math.Abs(doublings)) * fade(latest.Sub(e.At))
 		p.wall += weight * e.Wall / e.Cost
 		p.service += weight * e.Service / e.Cost
