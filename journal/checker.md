@@ -1,0 +1,108 @@
+# The checker, and the figures under faults
+
+The problem: every test of a package shares its author's idea of what can go wrong. So the promises were listed apart
+from the code ([docs/promises.md](../docs/promises.md)), and someone who had written none of the system wrote a checker
+from that list. It sees only what a client and an operator see.
+
+## Decisions
+
+**Record facts, and judge afterwards.** Clients assert nothing. The judge is a pure function of the history, so it is
+tested on stories of a few lines, and a saved run can be judged again. It knows nothing of the faults: no fault excuses an answer.
+
+**Two small models, not one.** One Porcupine model of all IDs and the active version can't be split by key, and an outage
+leaves thousands of open-ended calls in it. So each ID is checked against a slot, and all acceptances against one register.
+Before the second search, a read whose span holds that of another read of the same version is dropped, which changes no
+verdict. A history of 3.6M calls is judged in the same run that made it. Not checked: orders that link two IDs otherwise
+than through the version.
+
+**Namespaces, not proxies.** A proxy would need the nodes' configurations rewritten, and can't lose a packet. A policy route
+to a neighbour that doesn't exist drops packets in silence, one way or for some ports, and needs only iproute2.
+
+**A real power loss.** `kill -9` keeps the page cache, so it can't tell whether anything was synced. Each store has its own
+ext4, which is shut down without flushing its journal. With that, both planted bugs that leave out an fsync are caught.
+
+**Patience, not speed.** The short run must pass on two busy cores. Its deadline is ten minutes, and its traffic falls
+silent now and then, since a steady flow would wait out three quarters of that. It took 167 s on two cores of a machine
+whose load average was over 100.
+
+## Bugs in the system
+
+| Found | Bug | Now |
+|---|---|---|
+| By `choke-disks` | With no byte left on its disk, a store exited at every start. Nothing was lost, but with all disks so, no result could be read | A store keeps 64 MiB of ballast and gives it up. If that is taken too it still exits: a documented limit. The checker allows that one exit, and only while the disk is at zero |
+| By the first run with 64 slices, and by others at the same time | On provers with little memory, every batch had 16 rows | Fixed in the scheduler: see [its journal](scheduling.md) |
+| By reading, after the gateway's author had found and fixed it | `model activate` tried another gateway under a new name, so a first attempt that was held up could undo a later switch. That breaks promise 4 | One nonce a command. With the fix taken out, the checker sees it: `held-up-switch` below |
+| In the logs of the run on separate machines | After a takeover, batches were forecast ten times too long, and requests were refused for 10 s at 80% of capacity | A successor no longer counts the proofs that provers have kept as backlog |
+
+No run of the unaltered system has shown a false answer or a lost request.
+
+## Bugs in the checker
+
+- It restored old disks without syncing them. The next power loss turned that into damage, in time on all five stores, and
+  a model was lost. The schedule had broken the limit of a minority, and the system had not.
+- It sent a request again with an empty model name, and blamed the 400.
+- Every call that found a gateway silent dialled it anew, until there were no files left to open. That ended two long runs,
+  after 16 and 82 faults, and each still printed that no promise was broken. A run that ends early now says so.
+- Two planted bugs were missed at first. `stock-etcd` had been planted behind a condition that was never true.
+  `archive-not-synced` failed the run, but as a failed recovery: results are now read after every fault, before that.
+
+A wrong guess: a result that seemed to take 441 s. Its submission had timed out, a retry had been told busy and a read 404,
+and then the first copy had landed. That is allowed, and 143 of 296,749 requests went so. Such a request now counts as
+accepted after its last 404, which makes the check of versions stricter.
+
+## Planted bugs
+
+`make check-bugs` builds the system with each, through `go build -overlay`. Only a violation of the right promise counts.
+
+| Promise | Bug | Faults | Violations |
+|---|---|---|---|
+| 1 | `neighbours-score`: the first row's score, beside the right receipt | none | 137 |
+| 1 | `trusted-root`: nobody verifies the root proof | cheating provers | 12 |
+| 2 | `last-writer-wins`: no look for an open request with that ID | none | 22 |
+| 2 | `log-not-synced` | power loss | 35 |
+| 2 | `stock-etcd`: a store votes with whatever log it finds | the up-to-date store hidden, or started last | 136 |
+| 3 | `archive-not-synced` | power loss | 8 |
+| 3 | `redundant-too-soon` | every disk wiped in turn | 8 |
+| 4 | `cached-version`: the stores take a gateway's word | none | 176 |
+| 4 | `held-up-switch` | stores and gateways woken late | 57 |
+| 5 | `never-busy` | overload | 54 of 9,393 on time |
+| 6 | `no-repair` | damaged archives | 1 |
+
+Those that need a race may take more than one run. Twelve partitions of a gateway did not show `held-up-switch`; 24 pauses did.
+
+## Figures
+
+Eighteen virtual machines (AMD EPYC, speeds vary between them): five stores of one core, two gateways of two cores (four
+for the overload and the kills), ten provers that use one core each, and one for the clients. The model has 64 layers of
+about 256, in 64 slices, and the deadline is 90 s. The provers had AVX-512 turned off, so that one machine could offer ten
+times their capacity.
+
+**Capacity** is 1,270 requests a second, by the scheduler's own measure, and 1,200 held for 270 s with no refusal. 80% is
+1,020. Each row of latencies is one run of `sliceproof load --burst 1` for 240 s, at commit 5f946b6.
+
+| | Asked | Measured |
+|---|---|---|
+| No faults | | p50 31.1 s, p99 40.7 s; 244,874 results |
+| 1 task in 200 stalled for 120 s | p99 at most 1.25 times that | 41.8 s: **1.03 times**. Eight tasks got a second copy; 26 requests were refused |
+| The scheduler killed at 72 s, and one prover of ten at 143 s, both for good | p99 under 90 s, no failure | **43.3 s**; none failed, late or refused |
+| 12,700 a second offered | 99% of accepted work on time | **99.97%** of 319,107; p99 86.3 s, worst 91.9 s |
+| | 80% of capacity delivered | **91%** accepted and delivered after the first fifth; 84% over the whole run, drain included |
+| | memory flat | MiB from 30 s to 240 s: the scheduler's gateway 1,756 to 2,296, and higher in the second half; the other 1,480 to 1,866; a store 353 to 546; a prover 2,152 to 2,565 |
+| | small tenants served | the smallest of 40 offered 74 a second and got 27; the largest offered 2,968 and got 109 |
+| Longest gap in acceptance, as each store, each gateway and a prover in turn lost network and power | 5 s | **1.3 s**. Clients choose a gateway at random for each call |
+| An empty store back to full redundancy, with 1,050,427 results archived | 2 minutes | **3.7 to 4.6 s** in three trials |
+
+The million were real results of the four-layer model, in 87 segments and 459 MB. The stores had four cores, and that
+cluster had no load while it recovered. A million results from small batches would bring more proofs to copy.
+
+With 33 faults in 500 s, blackouts among them, the same cluster refused 43% of what was offered, and 30% of what it accepted
+was late. None failed. Faults cost time, as they may.
+
+### Faults
+
+| Code | Where | Model, and requests a second | Faults | Accepted | Promises broken |
+|---|---|---|---|---|---|
+| e9ffacb | 18 machines: real partitions and power loss | 64 slices, 1,020 | 33 | 296,749 | 0 |
+| Earlier | One machine each, five runs; one with three stores | 4 slices, 20 to 100 | 190 | over 110,000 | 0 of promises 1 to 5; 23 exits of stores, in the two runs with disks that had no byte left |
+
+Runs that ended early are not counted: they have no last reading.
