@@ -3,7 +3,7 @@
 At 400 requests a second and a deadline of 90 s, up to 36,000 requests are open at once, and their owners all want to be
 told. The provers need about 25 ms of a core for a result, so a few milliseconds spent here show in the total.
 
-All figures are from one shared 32-core Xeon, at load averages of 30 to 140. Times of a core are good to about a third.
+All figures are from one shared 32-core EPYC with AVX-512, at load averages of 30 to 140. Times of a core are good to about a third.
 
 ## Waiting
 

@@ -16,7 +16,7 @@ Every figure in the project comes from these two commands, so each choice in the
 
 ## What the first runs showed
 
-On one 32-core Xeon that other work was using too, with three stores, two gateways and eight provers of four cores.
+On one 32-core EPYC with AVX-512 that other work was using too, with three stores, two gateways and eight provers of four cores.
 
 | Model and load | Load average | Result |
 |---|---|---|
@@ -31,3 +31,24 @@ had the real model's shapes.
 Sending a file of 100,000 claims found another. `submit` once stood still for 30 s beside an idle cluster. A gateway
 weighed a tenant against the heaviest that the scheduler knew of, and at the start of a burst it knew of none, so the
 tenant seemed dozens of times heavier than the heaviest, and was told to come back in 30 s.
+
+## The baseline on a machine with AVX-512
+
+Commit 650e7eb, the same shared machine, `sliceproof bench --model large --rate 400 --duration … --deadline …`. The load
+averages include the run's own 12 to 21 cores. Each row is one run.
+
+| Deadline | For | Load average | Refused | Late | p50 | p99 | Core-seconds a result |
+|---|---|---|---|---|---|---|---|
+| 90 s, 1 task in 200 stalled | 5 min | 22 to 35 | 0 | 0 | 28.9 s | 61.6 s | 0.0320 |
+| 45 s | 2 min | 27 to 36 | 0 | 0 | 20.8 s | 30.0 s | 0.0459 |
+| **30 s** | 2 min | 33 to 36 | 0 | 0 | 12.7 s | 19.0 s | **0.0533** |
+| 20 s | 90 s | 33 to 35 | 9% | 0 | 10.6 s | 14.8 s | 0.0645 |
+| 30 s | 5 min | 21, rising to 101 | 57% | 6% | 14.7 s | 43.9 s | 0.0743 |
+| 30 s, at 8daf38b | 5 min | 52 to 72 | 24% | 1.3% | 16.7 s | 31.4 s | 0.0548 |
+
+So 30 s is the shortest deadline that was kept at 400/s, and only for two minutes. It needs 20 of the 32 cores, and in
+both longer runs other work took more than the rest. Nothing failed in them. In the first the scheduler fell back to batches
+of 16 for two minutes, which 840e73d has since addressed. A lone request took 3.8 s, and publishing 10 to 23 s.
+
+With the demo's model, a lone request took 0.9, 1.1 and 1.0 s. At 8daf38b, 400/s for 5 minutes gave 119,668 verified
+results, no refusal, p99 47.8 s and 4.6 ms a result. `make demo` took 12 s after the build on 8 cores, and 33 s on 2.
