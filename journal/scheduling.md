@@ -56,7 +56,7 @@ that failed before.
    slowdown had eased to threefold: 5,579 results and 754 failures before, 13,554 and none after.
 
 In a real failover the successor forecast 88 s for a batch that took 39, and refused accordingly: the saved times were from
-a slow spell a minute and a half earlier. They are now saved after any batch that ends 20 s or more after the last saving. An
+a slow spell a minute and a half earlier. They are now saved whenever they have moved by 15%, at most every 20 s. An
 independent check also saw ten seconds of refusals after a takeover at 80% of capacity. The successor was counting the
 proofs that provers had kept as work still to do, and no longer does.
 

@@ -20,7 +20,6 @@ import (
 const (
 	// partTimes is the part of a version that holds its plan.Times, as JSON.
 	partTimes = "times"
-	// A successor admits by the saved times until it has its own, so they must be recent.
 	saveEvery = 20 * time.Second
 	// shedAfter is how long a version's weights stay in memory after their last use.
 	shedAfter = 30 * time.Second
@@ -40,9 +39,9 @@ type version struct {
 	times      plan.Times
 
 	// These belong to the term's lock.
-	trials       []chan<- plan.Tried
-	saved        time.Time
-	savedTimings int
+	trials     []chan<- plan.Tried
+	saved      time.Time
+	savedTimes plan.Times
 
 	// The weights are needed only to pass to provers, and to referee.
 	weights sync.Mutex
@@ -134,10 +133,11 @@ func shapeOf(m *proof.Manifest) plan.Shape {
 	return s
 }
 
-// measured saves a version's times when they cover a new class, and otherwise now and then.
+// measured saves a version's times once they have moved. A successor admits by them
+// until it has its own, but each saving leaves a small file in the archives for good.
 func (t *term) measured(c plan.Measured) {
-	if v := t.versions[c.Model]; len(c.Times) != v.savedTimings || time.Since(v.saved) > saveEvery {
-		v.saved, v.savedTimings = time.Now(), len(c.Times)
+	if v := t.versions[c.Model]; time.Since(v.saved) > saveEvery && c.Times.Unlike(v.savedTimes) {
+		v.saved, v.savedTimes = time.Now(), c.Times
 		go t.saveTimes(t.ctx, c.Model, c.Times)
 	}
 }

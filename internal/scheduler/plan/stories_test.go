@@ -326,3 +326,10 @@ func TestKeptWorkIsNoBacklog(t *testing.T) {
 	s.m.Answered(s.now, a, pretend(s.shape, a, 0))
 	s.expect(s.m.hop == 0, "nor take the rush of kept proofs for the usual wait to be verified")
 }
+
+func TestTimesAreUnlikeOnlyOnceTheyHaveMoved(t *testing.T) {
+	at := func(service float64) Times { return Times{{Slice, 16, 1, service, service, epoch}} }
+	if at(1).Unlike(at(1.1)) || !at(1).Unlike(at(1.3)) || !at(1.3).Unlike(at(1)) || !at(1).Unlike(nil) {
+		t.Fail()
+	}
+}

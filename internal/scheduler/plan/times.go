@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -97,4 +98,12 @@ func (t Times) largest() (rows int) {
 		}
 	}
 	return rows
+}
+
+// Unlike reports whether two records would give capacities that differ much. It goes
+// by the slices, which are many enough for their times to be steady.
+func (t Times) Unlike(other Times) bool {
+	return len(t) != len(other) || slices.ContainsFunc(t, func(e Timing) bool {
+		return e.Kind == Slice && math.Abs(math.Log(t.pace(Slice, e.Rows).service/other.pace(Slice, e.Rows).service)) > 0.15
+	})
 }
