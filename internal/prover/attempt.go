@@ -55,7 +55,7 @@ func (a *attempt) run(ctx context.Context) {
 	result = a.tamper(result)
 	if a.faults.happens(a.faults.Stall) {
 		// It is sent even if it has been cancelled, as a real straggler's might be.
-		if wire.Sleep(a.ctx, a.faults.Hold) && ctx.Err() != nil {
+		if cluster.Sleep(a.ctx, a.faults.Hold) && ctx.Err() != nil {
 			late, cancel := context.WithTimeout(a.ctx, 5*time.Second)
 			defer cancel()
 			wire.ResultOf(a.ref).Call(late, a.credentials, a.currentScheduler(), result)

@@ -4,7 +4,7 @@
 // The network trusts it with nothing but claims' values, and it trusts other
 // provers with nothing at all. It holds only caches, each with a bound, so it can
 // be started or stopped at any time. It may import the packages wire, plan,
-// cluster, proof and model, and never package store.
+// cluster, proof, receipt and model, and never package store.
 package prover
 
 import (
@@ -84,7 +84,7 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 			break
 		}
 		n.follow(scheduler)
-		wire.Sleep(ctx, 50*time.Millisecond)
+		cluster.Sleep(ctx, 50*time.Millisecond)
 	}
 	n.leave()
 	return servers.Wait()
@@ -121,7 +121,7 @@ func call[Request, Reply any](ctx context.Context, n *node, m cluster.Method[Req
 		}
 		reply, err := m.Call(ctx, n.credentials, n.currentScheduler(), request)
 		<-n.calls
-		if err == nil || !wire.Sleep(ctx, pause) {
+		if err == nil || !cluster.Sleep(ctx, pause) {
 			return reply, err
 		}
 	}

@@ -107,7 +107,7 @@ func (c *Candidate) renewCredits(ctx context.Context) {
 		}
 		for ok := true; ok; {
 			ok = c.renew(ctx, scheduler) == nil
-			wire.Sleep(ctx, renewEvery/4)
+			cluster.Sleep(ctx, renewEvery/4)
 			select {
 			case <-c.hurry:
 			case <-time.After(renewEvery * 3 / 4):

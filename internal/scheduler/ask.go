@@ -48,7 +48,7 @@ func ask[Request, Reply any](ctx context.Context, c *Candidate, m cluster.Method
 		if err == nil || errors.Is(err, ErrTrial) {
 			return reply, err
 		}
-		wire.Sleep(ctx, 200*time.Millisecond)
+		cluster.Sleep(ctx, 200*time.Millisecond)
 	}
 }
 

@@ -22,7 +22,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/scheduler/credit"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -76,14 +75,14 @@ func (c *Candidate) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { c.renewCredits(ctx) })
-	for ok := true; ok; ok = wire.Sleep(ctx, 100*time.Millisecond) {
+	for ok := true; ok; ok = cluster.Sleep(ctx, 100*time.Millisecond) {
 		standing, vacate := context.WithCancel(ctx)
 		if held, seat, err := c.Store.Campaign(standing, c.Node.Name); err == nil {
 			c.Log.Info("elected scheduler", "term", seat.Number)
 			why := newTerm(held, c, seat.Number).run()
 			c.Log.Info("no longer the scheduler", "term", seat.Number, "why", why)
 			if vacate(); errors.Is(why, errDeserted) {
-				wire.Sleep(ctx, 4*time.Second) // for the others to notice
+				cluster.Sleep(ctx, 4*time.Second) // for the others to notice
 			}
 		}
 		vacate()

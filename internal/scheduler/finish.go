@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -74,7 +74,7 @@ func (t *term) decide(f store.Finish) bool {
 		if t.chatter.Allow() {
 			t.Log.Error("can't store outcomes", "batch", f.Batch, "error", err)
 		}
-		if errors.Is(err, store.ErrInvalid) || !wire.Sleep(t.ctx, time.Second) {
+		if errors.Is(err, store.ErrInvalid) || !cluster.Sleep(t.ctx, time.Second) {
 			return false
 		}
 	}

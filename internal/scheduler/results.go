@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
@@ -93,38 +92,4 @@ func (b *batch) runAnswer(chunk int, result *wire.Result) (*plan.Answer, error) 
 		answer.Links[int(id)] = plan.Digest(result.Hashes[i*sha256.Size:])
 	}
 	return answer, nil
-}
-
-// referee runs a chunk on which provers disagree.
-func (t *term) referee(b *batch, chunk int) {
-	t.refereeing <- struct{}{}
-	defer func() { <-t.refereeing }()
-	v := b.version
-	for ok := t.ctx.Err() == nil; ok; ok = wire.Sleep(t.ctx, time.Second) {
-		t.mu.Lock()
-		wanted := t.batches[b.Batch] != nil
-		t.mu.Unlock()
-		if !wanted {
-			return
-		}
-		var m *model.Model
-		err := t.withWeights(v, func() (err error) {
-			if v.model == nil {
-				v.model, err = model.Import(v.onnx)
-			}
-			m = v.model
-			return err
-		})
-		var truth *plan.Answer
-		if err == nil {
-			result, _ := wire.RunResult(m.Forward(b.codes(chunk), v.boundaries))
-			truth, err = b.runAnswer(chunk, result)
-		}
-		if err == nil {
-			t.metrics.refereed.Inc()
-			t.step(func(m *plan.Machine, now time.Time) { m.Refereed(now, b.Batch, chunk, truth) })
-			return
-		}
-		t.Log.Error("can't referee a forward pass", "batch", b.ID, "error", err)
-	}
 }

@@ -82,7 +82,7 @@ func (t *term) run() error {
 			ticking.Go(t.tick)
 		}
 	}
-	for ok := true; ok; ok = wire.Sleep(t.ctx, time.Second) {
+	for ok := true; ok; ok = cluster.Sleep(t.ctx, time.Second) {
 		if err := t.Store.Follow(t.ctx, follow); t.ctx.Err() == nil {
 			t.Log.Error("can't follow the open requests", "error", err)
 		}
@@ -166,7 +166,7 @@ func (t *term) apply(m *plan.Machine, now time.Time, change store.Change) {
 }
 
 func (t *term) tick() {
-	for n := 0; wire.Sleep(t.ctx, plan.TickEvery); n++ {
+	for n := 0; cluster.Sleep(t.ctx, plan.TickEvery); n++ {
 		t.step(func(m *plan.Machine, now time.Time) {
 			if m.Tick(now); n%20 == 0 {
 				t.metrics.observe(m.Snapshot(), len(t.requests))

@@ -24,7 +24,7 @@ func Find(ctx context.Context, c *cluster.Credentials, gateways []cluster.Peer) 
 	found := make(chan cluster.Peer, len(gateways))
 	for _, g := range gateways {
 		go func() {
-			for ok := true; ok; ok = Sleep(ctx, 200*time.Millisecond) {
+			for ok := true; ok; ok = cluster.Sleep(ctx, 200*time.Millisecond) {
 				call, cancel := context.WithTimeout(ctx, 5*time.Second)
 				_, err := TermCall.Call(call, c, g, &None{})
 				cancel()
@@ -40,15 +40,5 @@ func Find(ctx context.Context, c *cluster.Credentials, gateways []cluster.Peer) 
 		return g, nil
 	case <-ctx.Done():
 		return cluster.Peer{}, ctx.Err()
-	}
-}
-
-// Sleep reports whether d passed before ctx ended.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

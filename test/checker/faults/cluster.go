@@ -5,6 +5,8 @@
 // A schedule stays within what is promised: it destroys no more than a minority
 // of the disks between two reports of full redundancy. It never helps the cluster
 // back: it undoes the harm, and demands that the rest happen by itself.
+//
+// Of the project it imports only clients, history and lab.
 package faults
 
 import (

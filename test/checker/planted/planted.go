@@ -1,6 +1,6 @@
 // Package planted is bugs that the checker must catch. Each is a few edits of the
 // system's source, which `go build -overlay` applies without touching a file. The
-// system has no switch for any of them.
+// system has no switch for any of them. Of the project it imports only history.
 package planted
 
 import (
