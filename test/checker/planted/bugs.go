@@ -53,7 +53,7 @@ var Bugs = []Bug{{
 	// This one was real. It needs a race to go wrong, so its run is long.
 	Name: "held-up-switch", Breaks: history.Pinned, Run: "--faults=wake-stores-late,pause-gateway --rounds=12 --switch-every=1s --rate=100 --wave=0",
 	Story: "Each attempt at one switch counts as new, so one that was held up undoes a later switch.",
-	Edits: []Edit{{"internal/gateway/admin.go", "cmp.Or(v.Nonce, rand.Text())", "cmp.Or(rand.Text())"}},
+	Edits: []Edit{{"internal/gateway/models.go", "cmp.Or(v.Nonce, rand.Text())", "cmp.Or(rand.Text())"}},
 }, {
 	Name: "never-busy", Breaks: history.Busy, Run: "--faults=none --on-time --rate=300 --duration=30s --deadline=15s --width=512 --layers=8 --provers=3 --prover-cores=1 --wave=0",
 	Story: "A gateway spends room that it doesn't have.",
