@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -21,5 +22,18 @@ func TestReadmeCommands(t *testing.T) {
 	shell.Env = append(os.Environ(), "PATH="+filepath.Dir(binary())+string(os.PathListSeparator)+os.Getenv("PATH"))
 	if out, err := shell.CombinedOutput(); err != nil || len(blocks) == 0 {
 		t.Fatalf("%d blocks: %v\n%s", len(blocks), err, out)
+	}
+}
+
+func TestLinksLeadSomewhere(t *testing.T) {
+	link := regexp.MustCompile(`\]\(([^)#:\s]+)(#[^)]*)?\)`)
+	for pattern := range strings.FieldsSeq("../*.md ../docs/*.md ../journal/*.md ../examples/*/*.md ../clients/*/*.md") {
+		for _, page := range must(filepath.Glob(pattern)) {
+			for _, match := range link.FindAllStringSubmatch(string(must(os.ReadFile(page))), -1) {
+				if _, err := os.Stat(filepath.Join(filepath.Dir(page), match[1])); err != nil {
+					t.Errorf("%s links to %s, which is not there", page, match[1])
+				}
+			}
+		}
 	}
 }
