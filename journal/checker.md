@@ -68,7 +68,8 @@ accepted after its last 404, which makes the check of versions stricter.
 | 5 | `never-busy` | overload | 54 of 9,393 on time |
 | 6 | `no-repair` | damaged archives | 1 |
 
-Those that need a race may take more than one run. Twelve partitions of a gateway did not show `held-up-switch`; 24 pauses did.
+All but `held-up-switch` were caught again at 42eb32d. That one needs a race: 24 pauses showed it in one run of two, and twelve
+partitions of a gateway did not. So it is tried only by name, and what guards its fix is the gateway's own test.
 
 ## Figures
 
@@ -102,7 +103,11 @@ was late. None failed. Faults cost time, as they may.
 
 | Code | Where | Model, and requests a second | Faults | Accepted | Promises broken |
 |---|---|---|---|---|---|
-| e9ffacb | 18 machines: real partitions and power loss | 64 slices, 1,020 | 33 | 296,749 | 0 |
+| cd7dd68 | One shared machine | 59.5M parameters in 64 slices, 60 | 10 | 5,274 | 0 |
+| 42eb32d | One shared machine: `make check`, 5 rounds | 4 slices, 20 | 150 | 14,925 | 0 |
+| 70b0e8e | One shared machine, eight cores of provers | 64 slices, 560 | 15 | 53,798 | 0 |
+| e9ffacb | 18 machines: real partitions and power loss | 64 slices, 1,020: 80% of capacity | 33 | 296,749 | 0 |
 | Earlier | One machine each, five runs; one with three stores | 4 slices, 20 to 100 | 190 | over 110,000 | 0 of promises 1 to 5; 23 exits of stores, in the two runs with disks that had no byte left |
 
-Runs that ended early are not counted: they have no last reading.
+Runs that ended early are not counted, since they have no last reading: two that ran out of files, three that were spoiled by
+replacing the binary under them, and five that were stopped to free their machines.

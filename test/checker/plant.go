@@ -20,14 +20,16 @@ import (
 )
 
 type plantCmd struct {
-	Bugs     []string `arg:"" optional:"" help:"Their names. By default, all."`
+	Bugs     []string `arg:"" optional:"" help:"Their names. By default, all but the rare."`
 	Dir      string   `required:"" type:"path" help:"A new folder for the builds and the runs."`
 	Source   string   `default:"." type:"existingdir" help:"The project's source tree."`
 	Parallel int      `default:"1" help:"How many runs at a time. Each can use 8 cores."`
 }
 
 func (c *plantCmd) Run(ctx context.Context) error {
-	bugs := slices.DeleteFunc(slices.Clone(planted.Bugs), func(b planted.Bug) bool { return c.Bugs != nil && !slices.Contains(c.Bugs, b.Name) })
+	bugs := slices.DeleteFunc(slices.Clone(planted.Bugs), func(b planted.Bug) bool {
+		return (c.Bugs != nil || b.Rare) && !slices.Contains(c.Bugs, b.Name)
+	})
 	if len(bugs) < len(c.Bugs) {
 		return errors.New("test/checker/planted/bugs.go has the bugs' names")
 	}

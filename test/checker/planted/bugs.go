@@ -50,8 +50,8 @@ var Bugs = []Bug{{
 		{"internal/store/node/accept.go", `etcd.Compare(etcd.Value(active), "=", encode(h.Model)),`, ""},
 	},
 }, {
-	// This one was real. It needs a race to go wrong, so its run is long.
-	Name: "held-up-switch", Breaks: history.Pinned, Run: "--faults=wake-stores-late,pause-gateway --rounds=12 --switch-every=1s --rate=100 --wave=0",
+	// This one was real.
+	Name: "held-up-switch", Rare: true, Breaks: history.Pinned, Run: "--faults=wake-stores-late,pause-gateway --rounds=12 --switch-every=1s --rate=100 --wave=0",
 	Story: "Each attempt at one switch counts as new, so one that was held up undoes a later switch.",
 	Edits: []Edit{{"internal/gateway/models.go", "cmp.Or(v.Nonce, rand.Text())", "cmp.Or(rand.Text())"}},
 }, {
