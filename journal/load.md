@@ -34,6 +34,8 @@ tenant seemed dozens of times heavier than the heaviest, and was told to come ba
 
 ## The baseline on a machine with AVX-512
 
+[The baseline](baseline.md) proper is c4ca6ae. These runs are of a later commit, and are the first to hold 400/s.
+
 Commit 650e7eb, the same shared machine, `sliceproof bench --model large --rate 400 --duration … --deadline …`. The load
 averages include the run's own 12 to 21 cores. Each row is one run.
 

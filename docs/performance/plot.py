@@ -105,12 +105,12 @@ def timeline():
     pitch = (BOTTOM - TOP) / len(provers)
     for i, prover in enumerate(provers):
         plot.text(LEFT - 6, TOP + pitch * (i + 0.5) + 3, prover["prover"], "end")
-        free = [-math.inf, -math.inf]  # when each of its two slots is
+        free = [0, 0, 0]  # when each of its lanes is next free
         for start, length, kind in sorted((int(s) / 10, int(n) / 10, k) for k, s, n in re.findall(r"([fsejr])(-?\d+)\+(\d+)", prover["tasks"])):
-            slot = free.index(min(free))
-            free[slot] = start + length
+            lane = next(k for k, at in enumerate(free) if at <= max(start, 0) + 0.15)
+            free[lane] = start + length
             left = plot.x(max(start, 0))
-            plot.box(left, TOP + pitch * (i + 0.1 + 0.4 * slot), plot.x(start + length) - left - 1, pitch * 0.35, kinds[kind][1])
+            plot.box(left, TOP + pitch * (i + 0.05 + 0.3 * lane), plot.x(start + length) - left - 1, pitch * 0.26, kinds[kind][1])
     plot.save("timeline.svg")
 
 
