@@ -43,6 +43,9 @@ No run of the unaltered system has shown a false answer or a lost request.
 - It sent a request again with an empty model name, and blamed the 400.
 - Every call that found a gateway silent dialled it anew, until there were no files left to open. That ended two long runs,
   after 16 and 82 faults, and each still printed that no promise was broken. A run that ends early now says so.
+- In one of the last nine runs, Porcupine's search of the versions ran out of its minute, which counts as a violation. Of
+  the reads that only one switch can explain, the first to end and the last to begin decide for all, so only those are now
+  searched. The same nine histories were judged again, with no new run, and all have an order.
 - Two planted bugs were missed at first. `stock-etcd` had been planted behind a condition that was never true.
   `archive-not-synced` failed the run, but as a failed recovery: results are now read after every fault, before that.
 
@@ -103,11 +106,17 @@ was late. None failed. Faults cost time, as they may.
 
 | Code | Where | Model, and requests a second | Faults | Accepted | Promises broken |
 |---|---|---|---|---|---|
+| b1a9125 | Nine machines of 8 cores, a whole cluster on each; seeds 100 to 108 | 64 slices, 560: 80% of capacity | 180 | 707,499 | 0 |
 | cd7dd68 | One shared machine | 59.5M parameters in 64 slices, 60 | 10 | 5,274 | 0 |
 | 42eb32d | One shared machine: `make check`, 5 rounds | 4 slices, 20 | 150 | 14,925 | 0 |
 | 70b0e8e | One shared machine, eight cores of provers | 64 slices, 560 | 15 | 53,798 | 0 |
 | e9ffacb | 18 machines: real partitions and power loss | 64 slices, 1,020: 80% of capacity | 33 | 296,749 | 0 |
 | Earlier | One machine each, five runs; one with three stores | 4 slices, 20 to 100 | 190 | over 110,000 | 0 of promises 1 to 5; 23 exits of stores, in the two runs with disks that had no byte left |
 
+So **213 faults at 80% of capacity, 33 of them on separate machines, broke no promise**. The 33, and the latencies above, are
+from before the last changes to the scheduler. The clusters on one machine had four one-core provers, which delivered 708 a
+second when offered 1,200.
+
 Runs that ended early are not counted, since they have no last reading: two that ran out of files, three that were spoiled by
-replacing the binary under them, and five that were stopped to free their machines.
+replacing the binary under them, and two that were stopped to free their machines. Nor did three runs of the checker
+with no faults on separate machines get as far as a verdict.

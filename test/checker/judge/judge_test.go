@@ -117,6 +117,7 @@ func TestVerdicts(t *testing.T) {
 		{"a lost submission lands after the switch", "1 2 put a 0; 3 4 activate 1 0; 5 6 get a 404; 7 8 get a 202", history.Pinned},
 		{"the new version before the switch", "1 2 put a 202 v=1; 3 4 activate 1 0", history.Pinned},
 		{"new, then old, during one switch", "1 9 activate 1 0; 2 3 put a 202 v=1; 4 5 put b 202", history.Pinned},
+		{"the same, in a crowd", "1 20 activate 1 0; 2 3 put a 202; 4 7 put b 202 v=1; 5 9 put c 202; 8 11 put d 202; 10 12 put e 202 v=1", history.Pinned},
 		{"proved against another version", "1 2 put a 202; 3 4 activate 1 0; 5 6 receipt a 200 v=1", history.Pinned},
 
 		{"an undocumented status", "1 2 put a 500", history.Contract},

@@ -68,7 +68,7 @@ func (t *trial) checkVersions(requests []*request) {
 		return
 	}
 
-	accesses := append(writes, tightest(reads)...)
+	accesses := append(writes, tightest(extremes(reads, writes))...)
 	ops := make([]porcupine.Operation, len(accesses))
 	for i, a := range accesses {
 		ops[i] = porcupine.Operation{Input: a, Call: int64(a.From), Return: int64(a.To)}
@@ -82,6 +82,34 @@ func (t *trial) checkVersions(requests []*request) {
 func couldSupply(w, read access, writes []access) bool {
 	return w.version == read.version && w.From <= read.To &&
 		!slices.ContainsFunc(writes, func(between access) bool { return w.To < between.From && between.To < read.From })
+}
+
+// extremes keeps, of the reads that only one write can have supplied, the first to end
+// and the last to begin. The version was in force at an instant of each of those two,
+// and all the time between, which every other such read overlaps.
+func extremes(reads, writes []access) (kept []access) {
+	supplied := make([][]access, len(writes))
+	for _, read := range reads {
+		var suppliers []int
+		for i, w := range writes {
+			if couldSupply(w, read, writes) {
+				suppliers = append(suppliers, i)
+			}
+		}
+		if len(suppliers) == 1 {
+			supplied[suppliers[0]] = append(supplied[suppliers[0]], read)
+		} else {
+			kept = append(kept, read)
+		}
+	}
+	for _, group := range supplied {
+		if len(group) > 0 {
+			kept = append(kept,
+				slices.MinFunc(group, func(a, b access) int { return cmp.Compare(a.To, b.To) }),
+				slices.MaxFunc(group, func(a, b access) int { return cmp.Compare(a.From, b.From) }))
+		}
+	}
+	return kept
 }
 
 // tightest drops each read whose span holds that of another read of the same version.
