@@ -29,7 +29,7 @@ whose load average was over 100.
 
 | Found | Bug | Now |
 |---|---|---|
-| By `choke-disks` | With no byte left on its disk, a store exited at every start. Nothing was lost, but with all disks so, no result could be read | A store keeps 64 MiB of ballast and gives it up. If that is taken too it still exits: a documented limit. The checker allows that one exit, and only while the disk is at zero |
+| By `choke-disks` | With no byte left on its disk, a store exited at every start. Nothing was lost, but with all disks so, no result could be read | A store keeps 64 MiB of ballast and gives it up. If that is taken too it still exits: a documented limit. The checker allows exits during that one fault: see below |
 | By the first run with 64 slices, and by others at the same time | On provers with little memory, every batch had 16 rows | Fixed in the scheduler: see [its journal](scheduling.md) |
 | By reading, after the gateway's author had found and fixed it | `model activate` tried another gateway under a new name, so a first attempt that was held up could undo a later switch. That breaks promise 4 | One nonce a command. With the fix taken out, the checker sees it: `held-up-switch` below |
 | In the logs of the run on separate machines | After a takeover, batches were forecast ten times too long, and requests were refused for 10 s at 80% of capacity | A successor no longer counts the proofs that provers have kept as backlog |
@@ -52,6 +52,9 @@ No run of the unaltered system has shown a false answer or a lost request.
 A wrong guess: a result that seemed to take 441 s. Its submission had timed out, a retry had been told busy and a read 404,
 and then the first copy had landed. That is allowed, and 143 of 296,749 requests went so. Such a request now counts as
 accepted after its last 404, which makes the check of versions stricter.
+
+An independent review of the checker's own changes found one too loose, and it is not yet mended. During `choke-disks` the checker excuses
+any exit of a choked store, for any cause, until 2 s after room returns. It does not look at the free space, so a broken ballast would pass it.
 
 ## Planted bugs
 
