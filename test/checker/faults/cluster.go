@@ -51,7 +51,7 @@ type node struct {
 	// A store has a disk, and copies of its data from the oldest to the newest.
 	disk   *lab.Disk
 	copies []string
-	choked atomic.Bool // its disk has no byte left
+	choke  atomic.Pointer[choke] // from when the last byte of its disk is taken
 }
 
 func names(role string, count int) (names []string) {
@@ -114,9 +114,9 @@ func (c *Cluster) minority() int { return len(c.stores) / 2 }
 func (c *Cluster) RealPowerLoss() bool { return c.nodes[c.stores[0]].disk.ForgetsUnsynced() }
 
 // crashed counts as a failure, although the supervisor makes up for it. The one
-// exit that docs/storage.md allows is that of a store whose disk has no byte left.
+// exception is in choke.go.
 func (c *Cluster) crashed(n *node, err error) {
-	if n.choked.Load() {
+	if n.choke.Load().excuses(err) {
 		log.Printf("with no byte left, %v", err)
 		return
 	}

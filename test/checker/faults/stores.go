@@ -176,16 +176,6 @@ func fillDisks(s *scene) {
 	s.each("free the disk of", s.stores, func(n *node) error { return n.disk.Free() })
 }
 
-// chokeDisks leaves no byte, as another program might.
-func chokeDisks(s *scene) {
-	full := s.some(s.stores, len(s.stores))
-	s.each("choke the disk of", full, func(n *node) error { n.choked.Store(true); return n.disk.Fill(0) })
-	s.linger(4, 10)
-	s.each("free the disk of", full, func(n *node) error { return n.disk.Free() })
-	s.linger(2, 2) // for a store that is on its way out
-	s.each("expect no more exits of", full, func(n *node) error { n.choked.Store(false); return nil })
-}
-
 func replaceStore(s *scene) {
 	name := s.shuffled(s.stores)[0]
 	s.kill(name)

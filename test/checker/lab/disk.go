@@ -72,10 +72,17 @@ func (d *Disk) Sync() error { return run(nil, "sync", "--file-system", d.folder)
 
 func (d *Disk) ballast() string { return filepath.Join(d.folder, "ballast") }
 
+// Room returns the bytes that are free.
+func (d *Disk) Room() (int64, error) {
+	var fs syscall.Statfs_t
+	err := syscall.Statfs(d.folder, &fs)
+	return int64(fs.Bavail) * int64(fs.Bsize), err
+}
+
 // Fill leaves about so many bytes free, until Free.
 func (d *Disk) Fill(leave int64) error {
-	var fs syscall.Statfs_t
-	if err := syscall.Statfs(d.folder, &fs); err != nil {
+	room, err := d.Room()
+	if err != nil {
 		return err
 	}
 	file, err := os.Create(d.ballast())
@@ -83,7 +90,7 @@ func (d *Disk) Fill(leave int64) error {
 		return err
 	}
 	defer file.Close()
-	if err := syscall.Fallocate(int(file.Fd()), 0, 0, int64(fs.Bavail)*int64(fs.Bsize)-leave); !errors.Is(err, syscall.ENOSPC) {
+	if err := syscall.Fallocate(int(file.Fd()), 0, 0, room-leave); !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
 	return nil

@@ -4,6 +4,7 @@ package lab
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"sync"
@@ -17,7 +18,7 @@ type Process struct {
 	Argv []string
 	Env  []string
 	Log  string
-	// Crashed is told of every end that Kill did not cause.
+	// Crashed is told of every end that Kill did not cause, as an *Exit, and of every failed restart.
 	Crashed func(error)
 
 	mu      sync.Mutex
@@ -45,6 +46,10 @@ func (p *Process) start(more []string) error {
 		return err
 	}
 	defer log.Close()
+	logged, err := log.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
 	// nsenter leaves the mounts shared. `ip netns exec` would copy them, and keep
 	// another store's disk from being unmounted.
 	cmd := exec.Command("nsenter", append(append([]string{"--net=/run/netns/" + p.Host}, p.Argv...), more...)...)
@@ -58,7 +63,8 @@ func (p *Process) start(more []string) error {
 	go func() {
 		err := cmd.Wait()
 		close(l.ended)
-		if !p.whileCurrent(l, func() { p.Crashed(fmt.Errorf("%s ended by itself (%v): see %s", p.Host, err, p.Log)) }) {
+		exit := &Exit{Host: p.Host, Log: p.Log, At: time.Now(), Status: err, Cause: cause(cmd.ProcessState, p.Log, logged)}
+		if !p.whileCurrent(l, func() { p.Crashed(exit) }) {
 			return
 		}
 		time.Sleep(time.Second)

@@ -62,4 +62,12 @@ var Bugs = []Bug{{
 	Name: "no-repair", Breaks: history.Recovery, Run: "--faults=damage-archives --rounds=6",
 	Story: "A store notices damage, and doesn't repair it.",
 	Edits: []Edit{{"internal/store/node/keeper.go", "items := k.n.archive.Damage()", "var items []archive.Item"}},
+}, {
+	Name: "ballast-kept", Breaks: history.Recovery, Run: "--faults=choke-disks",
+	Story: "A store with no byte left holds on to its ballast.",
+	Edits: []Edit{{"internal/store/node/disk.go", "if free < minReserve/4 {", "if false {"}},
+}, {
+	Name: "choked-and-crashing", Breaks: history.Recovery, Run: "--faults=choke-disks",
+	Story: "A store gives up its ballast, and then exits once for a reason of its own.",
+	Edits: []Edit{{"internal/store/node/disk.go", "\t\tos.Remove(path)\n", "if os.Remove(path) == nil { panic(\"a bug\") }\n"}},
 }}
