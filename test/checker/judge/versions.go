@@ -68,14 +68,18 @@ func (t *trial) checkVersions(requests []*request) {
 		return
 	}
 
-	accesses := append(writes, tightest(extremes(reads, writes))...)
-	ops := make([]porcupine.Operation, len(accesses))
-	for i, a := range accesses {
-		ops[i] = porcupine.Operation{Input: a, Call: int64(a.From), Return: int64(a.To)}
-	}
-	if result := porcupine.CheckOperationsTimeout(versionModel, ops, searchLimit); result != porcupine.Ok {
+	if result := search(writes, tightest(extremes(reads, writes))); result != porcupine.Ok {
 		t.broke(history.Pinned, nil, "no order of the switches explains the versions of the accepted requests (%s)", result)
 	}
+}
+
+// search looks for an order of the accesses in which every read sees the last write.
+func search(writes, reads []access) porcupine.CheckResult {
+	var ops []porcupine.Operation
+	for _, a := range slices.Concat(writes, reads) {
+		ops = append(ops, porcupine.Operation{Input: a, Call: int64(a.From), Return: int64(a.To)})
+	}
+	return porcupine.CheckOperationsTimeout(versionModel, ops, searchLimit)
 }
 
 // couldSupply reports whether a read can have seen a write: no other lies wholly between.
