@@ -158,6 +158,19 @@ func TestFullDisksRefuseNewWorkAndLoseNothing(t *testing.T) {
 	l.settle()
 }
 
+func TestABallastThatTakesNoRoomIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1)
+	path := filepath.Join(d.nodes[0].Data, "ballast")
+	check(os.WriteFile(path, nil, 0o600))
+	check(os.Truncate(path, 64<<20)) // one hole, as a backup restores it
+	d.begin()
+	var file syscall.Stat_t
+	if check(syscall.Stat(path, &file)); file.Blocks*512 < 64<<20 {
+		t.Errorf("the ballast takes %d blocks", file.Blocks)
+	}
+}
+
 func TestEtcdHoldsOnlyOpenWork(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3).begin()

@@ -61,12 +61,22 @@ func keepBallast(data string) {
 	path := filepath.Join(data, "ballast")
 	if free < minReserve/4 {
 		os.Remove(path)
-	} else if _, err := os.Stat(path); err != nil && free > reserve(size)+2*ballast {
+	} else if held(path) < ballast/2 && free > reserve(size)+2*ballast {
 		if f, err := os.Create(path); err == nil {
 			fileutil.Preallocate(f, ballast, true) // or else the store does without
 			f.Close()
 		}
 	}
+}
+
+// held returns the room that a file really takes. A power cut can leave the ballast
+// empty, and a backup can bring it back as one hole.
+func held(path string) int64 {
+	var file syscall.Stat_t
+	if syscall.Stat(path, &file) != nil {
+		return 0
+	}
+	return int64(file.Blocks) * 512
 }
 
 func (n *node) measureDisk() {

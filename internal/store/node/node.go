@@ -200,12 +200,12 @@ func withQuorum[T any](ctx context.Context, n *node, f func(context.Context, *re
 // watchDisk keeps n.full up to date, and fails if the data folder is taken from
 // under the running store, which would otherwise go on voting with deleted files.
 func (n *node) watchDisk(ctx context.Context, lock *os.File) error {
-	held, err := lock.Stat()
+	locked, err := lock.Stat()
 	if err != nil {
 		return err
 	}
 	for cluster.Sleep(ctx, 100*time.Millisecond) {
-		if now, err := os.Stat(lock.Name()); err != nil || !os.SameFile(held, now) {
+		if now, err := os.Stat(lock.Name()); err != nil || !os.SameFile(locked, now) {
 			return fmt.Errorf("%s was removed or replaced while the store ran", n.config.Data)
 		}
 		keepBallast(n.config.Data)
