@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
-	mathrand "math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -20,7 +19,6 @@ import (
 var (
 	archived  = flag.Int("archived", 1_000_000, "the results in the archive, for BenchmarkEmptyStore")
 	batchRows = flag.Int("batch", 4096, "the results in a segment")
-	peakTime  = flag.Duration("peak", time.Minute, "how long BenchmarkPeak runs")
 )
 
 // payload is the size of a batch's receipts: the root proof, and a leaf a row.
@@ -117,46 +115,6 @@ func BenchmarkEmptyStore(b *testing.B) {
 	b.ReportMetric(d.highest("sliceproof_node_peak_resident_bytes")/(1<<20), "peak-MiB")
 	l.halt()
 	l.auditAll()
-}
-
-// BenchmarkPeak offers five stores 400 requests a second of 1,000 codes each, at random
-// through two gateways, with a scheduler that follows them and finishes each batch a minute after it began.
-func BenchmarkPeak(b *testing.B) {
-	d := layOut(b, 5).begin()
-	go d.client.Campaign(d.ctx, "gateway-1")
-	var open []store.Request
-	go d.client.Follow(d.ctx, func(c store.Change) {
-		if open = append(open, c.Accepted...); len(open) >= *batchRows {
-			batch := open
-			open = nil
-			time.AfterFunc(time.Minute-time.Since(batch[0].Accepted), func() { d.client.Finish(d.ctx, results(payload(len(batch)), batch...)) })
-		}
-	})
-	total := func(metric string) (sum float64) {
-		for i := range d.nodes {
-			sum += d.metric(i, metric)
-		}
-		return sum
-	}
-	var wg sync.WaitGroup
-	var cpu, sent float64
-	config := d.config("gateway-1")
-	gateways := []*store.Client{d.client, store.NewClient(config, must(config.Credentials()))}
-	const warmUp = 400 * 60
-	count, due := int(400*peakTime.Seconds()), time.Now()
-	for i := range warmUp + count {
-		if i == warmUp {
-			cpu, sent = total("process_cpu_seconds_total"), total("sliceproof_node_sent_bytes_total")
-		}
-		due = due.Add(time.Duration(mathrand.ExpFloat64() * float64(time.Second) / 400))
-		time.Sleep(time.Until(due))
-		wg.Go(func() { must(gateways[mathrand.IntN(2)].Accept(d.ctx, randomRequest(d.version, 1000), d.version)) })
-	}
-	wg.Wait()
-	b.ReportMetric(1000*(total("process_cpu_seconds_total")-cpu)/float64(count), "core-ms/result")
-	b.ReportMetric((total("sliceproof_node_sent_bytes_total")-sent)/float64(count), "sent-B/result")
-	b.ReportMetric(d.highest("sliceproof_store_etcd_bytes")/(1<<20), "etcd-MiB")
-	b.ReportMetric(d.highest("sliceproof_node_peak_resident_bytes")/(1<<20), "peak-MiB")
 }
 
 // BenchmarkGap reports the longest gap in acceptance over ten losses of etcd's leader.

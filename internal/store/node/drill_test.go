@@ -11,6 +11,8 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
+	"runtime/pprof"
 	"strings"
 	"syscall"
 	"testing"
@@ -33,7 +35,13 @@ func TestMain(m *testing.M) {
 	}()
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	if err := node.Run(ctx, must(cluster.LoadConfig(path)), log); err != nil {
+	config := must(cluster.LoadConfig(path))
+	debug.SetMemoryLimit(1 << 30)
+	if dir := os.Getenv("SLICEPROOF_TEST_PROFILES"); dir != "" {
+		check(pprof.StartCPUProfile(must(os.Create(filepath.Join(dir, config.Name+".pprof")))))
+		defer pprof.StopCPUProfile()
+	}
+	if err := node.Run(ctx, config, log); err != nil {
 		log.Error(err.Error())
 		os.Exit(1)
 	}
