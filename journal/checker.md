@@ -29,7 +29,8 @@ whose load average was over 100.
 
 | Found | Bug | Now |
 |---|---|---|
-| By `choke-disks` | With no byte left on its disk, a store exited at every start. Nothing was lost, but with all disks so, no result could be read | A store keeps 64 MiB of ballast and gives it up. If that is taken too it still exits: a documented limit. The checker allows exits during that one fault: see below |
+| By `choke-disks` | With no byte left on its disk, a store exited at every start. Nothing was lost, but with all disks so, no result could be read | A store keeps 64 MiB of ballast and gives it up. If that is taken too it still exits: a documented limit. The checker allows one exit during that fault: see below |
+| By `choke-disks`, once it was strict | A store that was restored from a backup had a ballast file that was one hole, so giving it up freed nothing, and the store exited every second | The store looks at the blocks that the file takes, and makes it again |
 | By the first run with 64 slices, and by others at the same time | On provers with little memory, every batch had 16 rows | Fixed in the scheduler: see [its journal](scheduling.md) |
 | By reading, after the gateway's author had found and fixed it | `model activate` tried another gateway under a new name, so a first attempt that was held up could undo a later switch. That breaks promise 4 | One nonce a command. With the fix taken out, the checker sees it: `held-up-switch` below |
 | In the logs of the run on separate machines | After a takeover, batches were forecast ten times too long, and requests were refused for 10 s at 80% of capacity | A successor no longer counts the proofs that provers have kept as backlog |
@@ -53,8 +54,13 @@ A wrong guess: a result that seemed to take 441 s. Its submission had timed out,
 and then the first copy had landed. That is allowed, and 143 of 296,749 requests went so. Such a request now counts as
 accepted after its last 404, which makes the check of versions stricter.
 
-An independent review of the checker's own changes found one too loose, and it is not yet mended. During `choke-disks` the checker excuses
-any exit of a choked store, for any cause, until 2 s after room returns. It does not look at the free space, so a broken ballast would pass it.
+An independent review of the checker's own changes found one too loose. During `choke-disks` it excused any exit of a choked
+store, for any cause, until 2 s after room returned. Now it excuses one exit a choke, whose last words are "no space left on device",
+within a second of seeing the disk with none. And the stores must make room and be redundant again before the disks are freed.
+The first run of that failed: see the table above. With the fix, the same seed passed. Not played: taking the ballast's room too.
+
+The review also missed a test that dropping reads changes no verdict. `TestReductionsChangeNoVerdict` compares the reduced
+search with the whole on 30,000 small histories, true and false. Each of four wrong reductions that we tried fails it.
 
 ## Planted bugs
 
@@ -73,8 +79,10 @@ any exit of a choked store, for any cause, until 2 s after room returns. It does
 | 4 | `held-up-switch` | stores and gateways woken late | 57 |
 | 5 | `never-busy` | overload | 54 of 9,393 on time |
 | 6 | `no-repair` | damaged archives | 1 |
+| 6 | `ballast-kept` | disks with no byte left | 212 |
+| 6 | `choked-and-crashing`: one exit, for another cause | disks with no byte left | 3 |
 
-All but `held-up-switch` were caught again at 42eb32d. That one needs a race: 24 pauses showed it in one run of two, and twelve
+The last two came later. Of the others, all but `held-up-switch` were caught again at 42eb32d. That one needs a race: 24 pauses showed it in one run of two, and twelve
 partitions of a gateway did not. So it is tried only by name, and what guards its fix is the gateway's own test.
 
 ## Figures
