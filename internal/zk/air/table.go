@@ -5,6 +5,9 @@
 // and the verifier both work from it, so they can't disagree about what is
 // checked. No constraint has a constant term, so rows of zeros pad a table.
 //
+// A column that is a polynomial of the others can be defined rather than
+// constrained. It then needs no commitment, and claims about it are still checked.
+//
 // The package imports those of zk up to sumcheck.
 package air
 
@@ -24,12 +27,13 @@ type Table struct {
 	Columns     int
 	monomials   [][]int
 	constraints []Poly
+	definitions []Poly // by column; nil for one that is committed
 }
 
 // NewTable returns a table without constraints. Its first monomials are the
 // columns themselves.
 func NewTable(columns int) *Table {
-	t := &Table{Columns: columns}
+	t := &Table{Columns: columns, definitions: make([]Poly, columns)}
 	for c := range columns {
 		t.monomials = append(t.monomials, []int{c})
 	}
@@ -70,6 +74,19 @@ func (p Poly) Sub(q Poly) Poly { return p.AddScaled(field.One.Neg(), q) }
 
 // AssertEqual requires p = q in every row.
 func (t *Table) AssertEqual(p, q Poly) { t.constraints = append(t.constraints, p.Sub(q)) }
+
+// Define makes a column stand for p. No constraint or definition may mention it.
+func (t *Table) Define(column int, p Poly) { t.definitions[column] = p }
+
+// Committed lists the columns that are not defined, from first up to end.
+func (t *Table) Committed(first, end int) (columns []int) {
+	for c := first; c < end; c++ {
+		if t.definitions[c] == nil {
+			columns = append(columns, c)
+		}
+	}
+	return columns
+}
 
 // A Linear is Σ Coefs[i]·column(Columns[i]). The sum-check can take claims about
 // such combinations along at no cost.
