@@ -165,7 +165,8 @@ func (p *plan) newClass(rows int) class {
 	for node, layouts := range leaves {
 		c.Keys[node].Opening, _ = treeGoal.Tune(layouts(logRows)...)
 	}
-	c.Keys[len(p.Slices)].Hashes, c.Keys[len(p.Slices)].Gates = ends.Hashes, ends.Gates
+	k := &c.Keys[len(p.Slices)]
+	k.Hashes, k.Gates, k.Lean = ends.Hashes, ends.Gates, ends.Lean
 	return c
 }
 
@@ -181,7 +182,7 @@ func (c class) endsShape() circuit.Shape {
 	}
 	one, gates := size(1)
 	two, _ := size(2)
-	return circuit.Shape{Hashes: one + (c.Rows-1)*(two-one), Gates: gates + spareGates, Feeds: c.feeds()}
+	return circuit.Shape{Hashes: one + (c.Rows-1)*(two-one), Gates: gates + spareGates, Lean: true, Feeds: c.feeds()}
 }
 
 // sound says why the class's leaves could not be proved at all, if they could not.
@@ -256,6 +257,7 @@ func (c class) commitCircuit(node int) error {
 func (c class) tuneJoin(node int, recorded *circuit.Circuit) {
 	k := &c.Keys[node]
 	k.Hashes, k.Gates = recorded.Size()
+	k.Lean = true
 	layouts := c.circuitKey(node).Layouts
 	tune := func(goal whir.Goal) { k.Opening, _ = goal.Tune(layouts(goal.Height(layouts))...) }
 	root := len(c.Tree) - 1

@@ -85,6 +85,19 @@ func TestTablesOfAnyHeight(t *testing.T) {
 	}
 }
 
+func TestAClaimAboutADefinedColumn(t *testing.T) {
+	for by, want := range []error{nil, ErrConstraint} {
+		r := newRun(700)
+		r.table.constraints = r.table.constraints[:1]
+		r.table.Define(3, r.table.Product(0, 0, 0).Add(r.table.Times(0, r.table.Product(1, 1))))
+		r.columns[3][5] = r.columns[3][5].Add(field.New(uint32(by)))
+		r.linear.Columns[1] = 3
+		r.claimed = r.linear.Coefs[0].Mul(r.at(0, r.z)).Add(r.linear.Coefs[1].Mul(r.at(3, r.z)))
+		proof, _ := r.prove()
+		zktest.Verdict(t, want, proof, func(m *machine.Machine) { r.verify(m) })
+	}
+}
+
 func TestBrokenRows(t *testing.T) {
 	type cell struct{ column, row, by int }
 	for name, cells := range map[string][]cell{

@@ -54,6 +54,16 @@ func (t *Table) Product(columns ...int) Poly {
 	return p
 }
 
+// Times is a column times p, whose degree must be below three.
+func (t *Table) Times(column int, p Poly) (product Poly) {
+	for i, c := range p {
+		if c != 0 {
+			product = product.AddScaled(c, t.Product(append([]int{column}, t.monomials[i]...)...))
+		}
+	}
+	return product
+}
+
 // AddScaled is p + k·q.
 func (p Poly) AddScaled(k field.Elem, q Poly) Poly {
 	sum := make(Poly, max(len(p), len(q)))

@@ -18,8 +18,11 @@ var goal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash:
 
 var errSample = errors.New("the sample's assertion")
 
+// lean is the form of the shapes that fit makes.
+var lean = false
+
 func fit(c *Circuit) Shape {
-	s := Shape{Feeds: c.feeds}
+	s := Shape{Feeds: c.feeds, Lean: lean}
 	s.Hashes, s.Gates = c.Size()
 	s.Opening, _ = goal.Tune(s.Layouts(goal.Height(s.Layouts))...)
 	return s

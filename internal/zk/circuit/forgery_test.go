@@ -295,7 +295,7 @@ func TestTrap10TheKeyAndTheTracePrecedeTheChallenges(t *testing.T) {
 	t.Run("trace", func(t *testing.T) {
 		for table := range tables {
 			a := forgeHash(t, field.ExtOne, noSBox)
-			cell := &a.witness[table][tables[table].witness-1][0]
+			cell := &a.witness[table][slices.Max(a.key.committed(table))][0]
 			late := *cell
 			*cell, a.meddle = late.Add(field.One), func(field.Ext, []logup.List) { *cell = late }
 			a.expect(t, ErrColumns)

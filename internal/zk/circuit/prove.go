@@ -30,7 +30,7 @@ func (c *Circuit) Prove(ctx context.Context, s Shape, feeds []Fed, values []fiel
 func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds []Fed, witness trace, public hash.Digest) ([]field.Ext, error) {
 	l := s.layout(s.Opening.LogRows)
 	wiring, key := c.commitWiring(memory, s)
-	matrices := []*whir.Matrix{keyMatrix: key, witnessMatrix: witness.matrix(memory, l.matrices[witnessMatrix], l.witness)}
+	matrices := []*whir.Matrix{keyMatrix: key, witnessMatrix: s.commitments(witness).matrix(memory, l.matrices[witnessMatrix], l.witness)}
 	bound := []hash.Digest{Key{s, key.Root()}.digest(), public}
 	for _, part := range slices.Concat(feeds...) {
 		matrices, bound = append(matrices, part.Matrix), append(bound, part.Matrix.Root())
@@ -78,7 +78,7 @@ func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds
 		for cell := range table.cells {
 			linears = append(linears, cellLinears(table, cell, coefs)...)
 		}
-		point := table.constraints().Prove(t, points[0], all[i], linears)
+		point := s.air(i).Prove(t, points[0], all[i], linears)
 		for _, ref := range []whir.Ref{l.witness[i], l.key[i]} {
 			opening.Evaluate(ref, point, t.Challenges(poly.Vars(ref.Outer)))
 		}

@@ -12,8 +12,12 @@ import (
 // A Shape is all that a verifier knows of a circuit, but for its wiring. A circuit
 // with fewer rows is padded.
 type Shape struct {
-	Hashes  int         `json:"hashes"`
-	Gates   int         `json:"gates"`
+	Hashes int `json:"hashes"`
+	Gates  int `json:"gates"`
+	// Lean leaves out of the witness what the rest of a row determines: a gate's result,
+	// and all of a hash but its S-boxes and its swap. Only the root is not lean, since
+	// its shape is part of the format.
+	Lean    bool        `json:"lean,omitempty"`
 	Feeds   []Feed      `json:"feeds,omitempty"`
 	Opening whir.Params `json:"opening"`
 }
@@ -58,7 +62,7 @@ func (s Shape) layout(logRows int) layout {
 		return whir.Ref{Matrix: matrix, Block: l.matrices[matrix].Add(inner, outer)}
 	}
 	for i, rows := range s.rows() {
-		l.key[i], l.witness[i] = add(keyMatrix, rows, tables[i].key), add(witnessMatrix, rows, tables[i].witness)
+		l.key[i], l.witness[i] = add(keyMatrix, rows, tables[i].key), add(witnessMatrix, rows, len(s.committed(i)))
 	}
 	if len(s.Feeds) > 0 {
 		l.byteCounts = add(witnessMatrix, byteValues, 1)

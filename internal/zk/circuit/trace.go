@@ -160,6 +160,16 @@ func (c *Circuit) wiring(memory *arena.Arena, s Shape) (tr trace) {
 	return tr
 }
 
+// commitments is the committed columns of a witness.
+func (s Shape) commitments(witness trace) (tr trace) {
+	for t := range tables {
+		for _, column := range s.committed(t) {
+			tr[t] = append(tr[t], witness[t][column])
+		}
+	}
+	return tr
+}
+
 // matrix copies the trace into a matrix, each table to its block.
 func (tr trace) matrix(memory *arena.Arena, l whir.Layout, blocks [len(tables)]whir.Ref) *whir.Matrix {
 	m := whir.NewMatrix(memory, l)

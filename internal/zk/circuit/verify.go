@@ -50,7 +50,7 @@ func (k Key) Verify(m *machine.Machine, public machine.Digest, fed ...machine.Di
 			bus = t.Add(bus, r.Sum)
 			linears, claimed = append(linears, cellLinears(table, cell, coefs)...), append(claimed, r.Fingerprint, r.Weight)
 		}
-		point, columns := table.constraints().Verify(t, results[0].Point, linears, claimed)
+		point, columns := k.air(i).Verify(t, results[0].Point, linears, claimed)
 		for _, ref := range []whir.Ref{l.witness[i], l.key[i]} {
 			which := t.Challenges(poly.Vars(ref.Outer))
 			t.AssertEqual(opening.Evaluate(ref, point, which), t.Evaluate(columns[:ref.Outer], which), ErrColumns)
