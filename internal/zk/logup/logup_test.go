@@ -7,6 +7,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
 	"github.com/sliceproof/sliceproof/internal/zk/transcript"
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 )
@@ -128,4 +129,18 @@ func TestTrap6PaddingIsNoRow(t *testing.T) {
 			t.Errorf("as a table of %d rows, the list matches its commitment: %v", rows, got)
 		}
 	}
+}
+
+// BenchmarkLookups is a dense layer's two lists, for a batch of 4,096.
+func BenchmarkLookups(b *testing.B) {
+	const n = 976 << 12
+	column := Elems(zktest.Elems(1, n))
+	lists := []List{
+		{Len: n, Columns: []Column{column, Bytes(make([]byte, n)), column}, Coefs: []field.Ext{poly.Basis(2), poly.Basis(1), field.ExtOne}},
+		{Len: n, Columns: []Column{column}, Coefs: []field.Ext{field.ExtOne}},
+	}
+	for b.Loop() {
+		Prove(transcript.NewProver(), alpha, lists)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(2*n*b.N), "ns/lookup")
 }
