@@ -36,7 +36,7 @@ func (x limbs8) add(y limbs8) limbs8 {
 }
 
 // odd8 moves the odd lanes to where MulEvenWiden reads.
-func odd8(x u32x8) u32x8 { return x.AsUint64x4().ShiftAllRight(32).AsUint32x8() }
+func odd8(x u32x8) u32x8 { return x.PermuteScalarsGrouped(1, 1, 3, 3) }
 
 type modulus8 struct{ p, inverse u32x8 }
 

@@ -8,7 +8,9 @@ import (
 )
 
 // avx512 holds the kernels for 512-bit vectors. Each ends by clearing the upper
-// halves of the registers, or the SSE moves in ordinary Go code would stall.
+// halves of the registers, or the SSE moves in ordinary Go code would stall, by
+// 100 ns each on some processors. For the same reason nothing here shifts by a
+// scalar, which compiles to such a move.
 //
 // They are written around three habits of the compiler. It uses only 15 vector
 // registers. It folds an offset into an address only if the base is an argument,
@@ -36,8 +38,8 @@ func aligned[T any](space []byte) *T {
 }
 
 type constants16 struct {
-	p, lowWords, evens, odds           u32x16
-	wideP, inverse, twoP, three, highP u64x8
+	p, lowWords, evens, odds                 u32x16
+	wideP, inverse, twoP, three, highP, word u64x8
 }
 
 var k16 = newConstants16()
@@ -59,6 +61,7 @@ func newConstants16() *constants16 {
 	set(unsafe.Pointer(&k.twoP), 2*P, 0)
 	set(unsafe.Pointer(&k.three), 3, 0)
 	set(unsafe.Pointer(&k.highP), P<<32, 0)
+	set(unsafe.Pointer(&k.word), 32, 0)
 	return k
 }
 

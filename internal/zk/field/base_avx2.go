@@ -66,7 +66,7 @@ func (avx2) fromInt32s(dst []Elem, src []int32) int {
 	m, r, d, s := newModulus8(), splat8(rSquared), view[u32x8](dst), view[archsimd.Int32x8](src)
 	twoP := m.p.Add(m.p)
 	for i := range d {
-		x := s[i].ShiftAllRight(31).AsUint32x8().And(twoP).Add(s[i].AsUint32x8())
+		x := twoP.Masked(s[i].Less(archsimd.Int32x8{})).Add(s[i].AsUint32x8())
 		d[i] = m.reduceWide(x.MulEvenWiden(r).AsUint32x8(), odd8(x).MulEvenWiden(r).AsUint32x8())
 	}
 	archsimd.ClearAVXUpperBits()

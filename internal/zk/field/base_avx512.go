@@ -75,7 +75,7 @@ func (avx512) fromInt32s(dst []Elem, src []int32) int {
 	m, r, d := k16.modulus(), archsimd.BroadcastUint64x8(rSquared), view[u32x16](dst)
 	twoP, s := m.p.Add(m.p), view[archsimd.Int32x16](src)[:len(d)]
 	for i := range d {
-		low, high := widen16(s[i].ShiftAllRight(31).AsUint32x16().And(twoP).Add(s[i].AsUint32x16()))
+		low, high := widen16(twoP.Masked(s[i].Less(archsimd.Int32x16{})).Add(s[i].AsUint32x16()))
 		d[i] = m.reduce(low.Mul(r), high.Mul(r))
 	}
 	archsimd.ClearAVXUpperBits()

@@ -14,13 +14,13 @@ func evenHalf(x *pack16, lowWords u32x16) half {
 	return half{lowWords.And(x[0]).AsUint64x8(), lowWords.And(x[1]).AsUint64x8(), lowWords.And(x[2]).AsUint64x8(), lowWords.And(x[3]).AsUint64x8()}
 }
 
-func oddHalf(p *pack16) half {
+func oddHalf(p *pack16, k *constants16) half {
 	x := (*[4]u64x8)(unsafe.Pointer(p))
-	return half{x[0].ShiftAllRight(32), x[1].ShiftAllRight(32), x[2].ShiftAllRight(32), x[3].ShiftAllRight(32)}
+	return half{x[0].ShiftRight(k.word), x[1].ShiftRight(k.word), x[2].ShiftRight(k.word), x[3].ShiftRight(k.word)}
 }
 
 // shrink returns a number below 2^57 that is congruent to x: 2^32 - 2P < 2^25.
-func (k *constants16) shrink(x u64x8) u64x8 { return x.Sub(x.ShiftAllRight(32).Mul(k.twoP)) }
+func (k *constants16) shrink(x u64x8) u64x8 { return x.Sub(x.ShiftRight(k.word).Mul(k.twoP)) }
 
 // mulHalf returns limbs 0 and 1 of a·b in one vector, and 2 and 3 in another.
 // Terms past X³ are shrunk to make room for X^4 = 3, so no limb reaches 4P².
@@ -28,12 +28,12 @@ func (k *constants16) shrink(x u64x8) u64x8 { return x.Sub(x.ShiftAllRight(32).M
 //go:noinline
 func mulHalf(k *constants16, a, b half) (c01, c23 u32x16) {
 	c4 := a.l1.Mul(b.l3).Add(a.l2.Mul(b.l2)).Add(a.l3.Mul(b.l1))
-	c0 := c4.Sub(c4.ShiftAllRight(32).Mul(k.twoP)).Mul(k.three).Add(a.l0.Mul(b.l0))
+	c0 := c4.Sub(c4.ShiftRight(k.word).Mul(k.twoP)).Mul(k.three).Add(a.l0.Mul(b.l0))
 	c5 := a.l2.Mul(b.l3).Add(a.l3.Mul(b.l2))
-	c1 := c5.Sub(c5.ShiftAllRight(32).Mul(k.twoP)).Mul(k.three).Add(a.l0.Mul(b.l1)).Add(a.l1.Mul(b.l0))
+	c1 := c5.Sub(c5.ShiftRight(k.word).Mul(k.twoP)).Mul(k.three).Add(a.l0.Mul(b.l1)).Add(a.l1.Mul(b.l0))
 	c3 := a.l0.Mul(b.l3).Add(a.l1.Mul(b.l2)).Add(a.l2.Mul(b.l1)).Add(a.l3.Mul(b.l0))
 	c6 := a.l3.Mul(b.l3)
-	c2 := c6.Sub(c6.ShiftAllRight(32).Mul(k.twoP)).Mul(k.three).Add(a.l0.Mul(b.l2)).Add(a.l1.Mul(b.l1)).Add(a.l2.Mul(b.l0))
+	c2 := c6.Sub(c6.ShiftRight(k.word).Mul(k.twoP)).Mul(k.three).Add(a.l0.Mul(b.l2)).Add(a.l1.Mul(b.l1)).Add(a.l2.Mul(b.l0))
 	m := modulus16{k.p, k.inverse.AsUint32x16(), k.wideP}
 	return m.reduceWide(c0, c1), m.reduceWide(c2, c3)
 }
@@ -42,7 +42,7 @@ func mulHalf(k *constants16, a, b half) (c01, c23 u32x16) {
 // the odd ones in scratch.
 func mulPack(dst, a, b, addend *pack16, scratch *[2]u32x16) {
 	scratch[0], scratch[1] = mulHalf(k16, evenHalf(a, k16.lowWords), evenHalf(b, k16.lowWords))
-	odd01, odd23 := mulHalf(k16, oddHalf(a), oddHalf(b))
+	odd01, odd23 := mulHalf(k16, oddHalf(a, k16), oddHalf(b, k16))
 	k, even01, even23 := k16, scratch[0], scratch[1]
 	c0, c1 := even01.InterleaveLoGrouped(odd01), even01.InterleaveHiGrouped(odd01)
 	c2, c3 := even23.InterleaveLoGrouped(odd23), even23.InterleaveHiGrouped(odd23)
@@ -125,8 +125,8 @@ func (avx512) dotBase(a Vec, b []Elem) (sum Ext) {
 	var c0, c1, c2, c3 u64x8
 	k, ys := k16, view[u32x16](b)
 	for i, xs := 0, view[pack16](a); len(xs) > 0; i, xs = i+1, xs[1:] {
-		even, odd := evenHalf(&xs[0], k.lowWords), oddHalf(&xs[0])
-		u, v := ys[i].And(k.lowWords).AsUint64x8(), ys[i].AsUint64x8().ShiftAllRight(32)
+		even, odd := evenHalf(&xs[0], k.lowWords), oddHalf(&xs[0], k)
+		u, v := ys[i].And(k.lowWords).AsUint64x8(), ys[i].AsUint64x8().ShiftRight(k.word)
 		c0 = accumulate8(c0, even.l0.Mul(u).Add(odd.l0.Mul(v)), k.highP)
 		c1 = accumulate8(c1, even.l1.Mul(u).Add(odd.l1.Mul(v)), k.highP)
 		c2 = accumulate8(c2, even.l2.Mul(u).Add(odd.l2.Mul(v)), k.highP)
