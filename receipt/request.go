@@ -52,6 +52,13 @@ func (r *Request) MarshalJSON() ([]byte, error) {
 
 // ParseRequest reads a request file. Its errors say which field is wrong, and why.
 func ParseRequest(b []byte) (*Request, error) {
+	if r, err := parseRequest(strictjson.Lift(b, "data")); err == nil {
+		return r, nil
+	}
+	return parseRequest(b, nil) // so that the error speaks of the file as it is
+}
+
+func parseRequest(b []byte, lifted strictjson.Arrays) (*Request, error) {
 	var j requestJSON[struct {
 		Tensor
 		Data json.RawMessage `json:"data"`
@@ -73,7 +80,10 @@ func ParseRequest(b []byte) (*Request, error) {
 		return nil, errors.New("inputs: there are none")
 	}
 	for _, t := range j.Inputs {
-		if t.Tensor.Data, err = parseData(t.Data); err != nil {
+		if t.Tensor.Data = lifted.Get(t.Data); t.Tensor.Data == nil {
+			t.Tensor.Data, err = parseData(t.Data)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("input %.80q: %w", t.Name, err)
 		}
 		r.Inputs = append(r.Inputs, t.Tensor)

@@ -1,0 +1,118 @@
+package strictjson
+
+import (
+	"bytes"
+	"strconv"
+)
+
+// Arrays are the arrays of numbers that Lift took out of some JSON.
+type Arrays [][]float64
+
+// A stub is a string that begins with an escape, and Lift takes no text that has one.
+const stubPrefix = `"\/`
+
+// Lift reads the flat arrays of finite numbers that are values of the key, and returns b
+// with a stub in place of each. They are nearly all of a request, and package json
+// takes six times as long over them. The rest is valid JSON just if b is.
+func Lift(b []byte, key string) (rest []byte, arrays Arrays) {
+	if bytes.IndexByte(b, '\\') >= 0 {
+		return b, nil
+	}
+	copied := 0
+	// With no escapes, quotes open and close strings in turn.
+	for at := 0; ; {
+		_, inside, _ := bytes.Cut(b[at:], []byte{'"'})
+		text, after, closed := bytes.Cut(inside, []byte{'"'})
+		if !closed {
+			return append(rest, b[copied:]...), arrays
+		}
+		at = len(b) - len(after)
+		colon := skipSpace(b, at)
+		if string(text) != key || byteAt(b, colon) != ':' {
+			continue
+		}
+		if values, end := numbers(b, skipSpace(b, colon+1)); values != nil {
+			rest = append(append(rest, b[copied:colon+1]...), stubPrefix...)
+			rest = append(strconv.AppendInt(rest, int64(len(arrays)), 10), '"')
+			arrays, copied, at = append(arrays, values), end, end
+		}
+	}
+}
+
+// Get returns the array for which a JSON value is the stub, or nil.
+func (a Arrays) Get(value []byte) []float64 {
+	digits, isStub := bytes.CutPrefix(value, []byte(stubPrefix))
+	if !isStub || len(a) == 0 {
+		return nil
+	}
+	i, _ := strconv.Atoi(string(digits[:len(digits)-1]))
+	return a[i]
+}
+
+// numbers reads an array of one or more numbers at b[i], or returns nil.
+func numbers(b []byte, i int) (values []float64, end int) {
+	if byteAt(b, i) != '[' {
+		return nil, 0
+	}
+	// Up to the next key at most, or a body of keys would be read once for each.
+	text, _, _ := bytes.Cut(b[i:], []byte{'"'})
+	values = make([]float64, 0, bytes.Count(text, []byte{','})+1)
+	for {
+		start := skipSpace(b, i+1)
+		i = skipNumber(b, start)
+		v, err := strconv.ParseFloat(string(b[start:i]), 64)
+		if err != nil {
+			return nil, 0
+		}
+		values = append(values, v)
+		if i = skipSpace(b, i); byteAt(b, i) == ']' {
+			return values, i + 1
+		} else if byteAt(b, i) != ',' {
+			return nil, 0
+		}
+	}
+}
+
+// skipNumber passes a number as RFC 8259 writes it, or else nothing. Package strconv
+// would take more, such as "+1", "01" and ".5".
+func skipNumber(b []byte, start int) int {
+	i := start
+	digits := func() bool {
+		first := i
+		for i < len(b) && b[i]-'0' < 10 {
+			i++
+		}
+		return i > first
+	}
+	take := func(either, or byte) bool {
+		c := byteAt(b, i)
+		if c == either || c == or {
+			i++
+		}
+		return c == either || c == or
+	}
+	take('-', '-')
+	if !take('0', '0') && !digits() || take('.', '.') && !digits() {
+		return start
+	}
+	if take('e', 'E') {
+		if take('+', '-'); !digits() {
+			return start
+		}
+	}
+	return i
+}
+
+func skipSpace(b []byte, i int) int {
+	for i < len(b) && (b[i] == ' ' || b[i] == '\n' || b[i] == '\r' || b[i] == '\t') {
+		i++
+	}
+	return i
+}
+
+func byteAt(b []byte, i int) byte {
+	if i < len(b) {
+		return b[i]
+	}
+	return 0
+}
