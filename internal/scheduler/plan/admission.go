@@ -10,8 +10,8 @@ import (
 // However fast the provers are, the open requests must fit in a gateway's memory
 // and in etcd.
 const (
-	maxOpen      = 160_000
-	maxOpenBytes = 160 << 20
+	maxOpen      = 400_000
+	maxOpenBytes = 400 << 20
 )
 
 // Grant says how many more requests could be finished in time, for so many

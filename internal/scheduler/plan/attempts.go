@@ -170,6 +170,7 @@ func (m *Machine) Answered(now time.Time, a *Attempt, answer *Answer) {
 		m.noteRecomputed(a, answer.Recomputed)
 		m.review(t.batch)
 	}
+	t.batch.shed()
 }
 
 // Rejected says that an answer was malformed, or its proof did not verify for the

@@ -19,7 +19,7 @@ const (
 // closeBatches takes batches off the front of a version's queue for as long as
 // waiting would gain nothing.
 func (m *Machine) closeBatches(v *version) {
-	for len(v.queue) > 0 && len(v.forecasts) > 0 && len(m.live) > 0 && len(m.batches) < maxBatches && m.Warm() {
+	for len(v.queue) > 0 && len(v.forecasts) > 0 && len(m.live) > 0 && len(m.batches) < m.maxBatches() && m.Warm() {
 		flow := m.flow(v)
 		best := m.bestClass(v, flow)
 		idle := !slices.ContainsFunc(m.batches, func(b *batch) bool { return b.version == v })

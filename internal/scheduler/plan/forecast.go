@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// maxBatches bounds the batches in flight, and so the proofs held in memory.
-	maxBatches = 12
 	// loadGrace is how long a prover counts towards capacity while it loads a model.
 	loadGrace = time.Minute
 
@@ -17,6 +15,10 @@ const (
 	finishTime       = 0.3
 	finishTimePerRow = 50e-6
 )
+
+// maxBatches bounds the batches in flight, and so the proofs held in memory. A batch
+// spends much of its time on a few joins, so many provers need many batches.
+func (m *Machine) maxBatches() int { return min(max(12, len(m.live)/3), 96) }
 
 // A forecast is what one batch of a class would take, in seconds.
 type forecast struct {
@@ -87,7 +89,7 @@ func (m *Machine) forecastClass(v *version, c *Class) forecast {
 		}
 	}
 	f.span += min(max(0, lateFactor*longest-m.mark(lateMark-admitMark)), m.mark(0.1))
-	f.work = max(f.work, f.span/maxBatches)
+	f.work = max(f.work, f.span/float64(m.maxBatches()))
 	return f
 }
 

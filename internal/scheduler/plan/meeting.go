@@ -91,6 +91,25 @@ func (b *batch) settled() map[*task]bool {
 	return known
 }
 
+// shed drops the proofs that have been joined, once every leaf is settled: from then
+// on none can be thrown away, so no join is done again.
+func (b *batch) shed() {
+	isLeaf := func(t *task) bool { return t.kind == Slice || t.kind == Ends }
+	if b.ended || slices.ContainsFunc(b.nodes, func(t *task) bool { return isLeaf(t) && t.answer == nil }) {
+		return
+	}
+	for _, t := range b.nodes {
+		if isLeaf(t) && !b.sources(t, func(_ *task, _ int, agree bool) bool { return agree }) {
+			return
+		}
+	}
+	for i, t := range b.nodes {
+		if parent := b.version.layout.parent[i]; parent >= 0 && b.nodes[parent].answer != nil {
+			t.answer.Data = nil
+		}
+	}
+}
+
 // seconded reports whether two provers have made the commitment that t has to a tensor.
 func (b *batch) seconded(t *task, tensor int) bool {
 	seconds := func(r rival) bool {
