@@ -24,7 +24,8 @@ type Report struct {
 
 	// Fifths splits the requests by their time of arrival. A latency that climbs
 	// from one to the next is a backlog that grows.
-	Fifths [5]Tally `json:"fifths"`
+	Fifths   [5]Tally `json:"fifths"`
+	Timeline []Period `json:"timeline"`
 	// Tenants goes from the busiest to the quietest.
 	Tenants  []Tally                `json:"tenants"`
 	Versions map[receipt.Digest]int `json:"versions"`
@@ -78,7 +79,7 @@ func summarize(records []record, offered, elapsed, deadline time.Duration) *Repo
 	r := &Report{
 		Tally:          tally(records, deadline),
 		OfferedSeconds: offered.Seconds(), ElapsedSeconds: elapsed.Seconds(), DeadlineSeconds: deadline.Seconds(),
-		Versions: map[receipt.Digest]int{},
+		Versions: map[receipt.Digest]int{}, Timeline: timeline(records),
 	}
 	// A run shorter than its own latency, such as a lone request, has no steady rate.
 	r.ResultsPerSecond = float64(r.Verified) / max(r.OfferedSeconds, r.P50, 1e-3)
