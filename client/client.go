@@ -41,7 +41,7 @@ type Config struct {
 }
 
 // A Client is safe for concurrent use. Use one for many requests: it downloads
-// and verifies a batch's shared proof once.
+// and verifies a batch's shared proof once, and waits for many in one call.
 type Client struct {
 	tenant, token string
 	*shared
@@ -50,11 +50,12 @@ type Client struct {
 type shared struct {
 	gateways *gateways
 	pinned   []receipt.Digest
+	parties  parties
 
-	cards     *cache.Cache[receipt.Digest, *receipt.Card]
-	proofs    *cache.Cache[receipt.Digest, []byte]
-	verifier  receipt.Verifier
-	verifying chan struct{} // bounds the whole receipts in memory when a batch arrives
+	cards    *cache.Cache[receipt.Digest, *receipt.Card]
+	proofs   *cache.Cache[receipt.Digest, []byte]
+	verifier receipt.Verifier
+	buffers  chan []byte // for whole receipts, of which a batch brings thousands at once
 }
 
 // New returns a client. It makes no call.
@@ -63,12 +64,17 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	buffers := make(chan []byte, runtime.GOMAXPROCS(0))
+	for range cap(buffers) {
+		buffers <- nil
+	}
 	return &Client{tenant: config.Tenant, token: config.Token, shared: &shared{
-		gateways:  gateways,
-		pinned:    slices.Clone(config.Pinned),
-		cards:     cache.New[receipt.Digest, *receipt.Card](16<<20, gateways.patience+answerTime),
-		proofs:    cache.New[receipt.Digest, []byte](32<<20, gateways.patience+answerTime),
-		verifying: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		gateways: gateways,
+		parties:  parties{filling: map[string]*party{}},
+		pinned:   slices.Clone(config.Pinned),
+		cards:    cache.New[receipt.Digest, *receipt.Card](16<<20, gateways.patience+answerTime),
+		proofs:   cache.New[receipt.Digest, []byte](32<<20, gateways.patience+answerTime),
+		buffers:  buffers,
 	}}, nil
 }
 

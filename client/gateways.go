@@ -93,6 +93,8 @@ type call struct {
 	method, path, token string
 	contentType         string
 	body                []byte
+	// about spreads calls over the gateways when their paths are the same.
+	about string
 	// extraTime is how much longer than usual a healthy gateway may take.
 	extraTime time.Duration
 }
@@ -109,7 +111,7 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	var giveUp time.Time
 	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
 		var last error
-		for _, g := range gs.order(c.path) {
+		for _, g := range gs.order(c.path + c.about) {
 			a, err := gs.try(ctx, g, c)
 			if final(err) {
 				return a, err

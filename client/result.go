@@ -33,6 +33,22 @@ func (c *Client) Wait(ctx context.Context, t Ticket) (*Result, error) {
 	if err := receipt.CheckID(t.ID); err != nil {
 		return nil, err
 	}
+	defer c.parties.count(-1)
+	// The outcome of an older ticket may lie far back in the log.
+	if c.parties.count(1) > fewWaits && time.Since(t.said) < gatherTime {
+		switch n := c.waitTogether(ctx, t); {
+		case n.err != nil:
+			return nil, n.err
+		case n.decision != nil && n.decision.Proof != nil:
+			return c.verify(ctx, t, n.decision.Receipt, *n.decision.Proof)
+		case n.decision != nil && n.decision.Error != "":
+			return nil, &Error{Status: ErrFailed.Status, Detail: fmt.Sprintf("request %s failed: %s", t.ID, n.decision.Error)}
+		}
+	}
+	return c.waitAlone(ctx, t)
+}
+
+func (c *Client) waitAlone(ctx context.Context, t Ticket) (*Result, error) {
 	path := fmt.Sprintf("/v1/requests/%s/receipt?proof=omit&wait=%.0f", t.ID, pollTime.Seconds())
 	for {
 		asked := time.Now()
@@ -41,7 +57,11 @@ func (c *Client) Wait(ctx context.Context, t Ticket) (*Result, error) {
 			return nil, err
 		}
 		if a.status == http.StatusOK {
-			return c.verify(ctx, t, a)
+			hash, err := receipt.ParseDigest(a.header.Get(api.HeaderProof))
+			if err != nil {
+				return nil, fmt.Errorf("%w: the gateway names no proof", ErrUnverified)
+			}
+			return c.verify(ctx, t, a.body, hash)
 		}
 		// A gateway that is stopping or crowded doesn't wait, and must not be hammered.
 		if !sleep(ctx, jitter(time.Second)-time.Since(asked)) {
@@ -51,11 +71,7 @@ func (c *Client) Wait(ctx context.Context, t Ticket) (*Result, error) {
 }
 
 // verify completes a receipt that came without its root proof, and checks it.
-func (c *Client) verify(ctx context.Context, t Ticket, a *answer) (*Result, error) {
-	hash, err := receipt.ParseDigest(a.header.Get(api.HeaderProof))
-	if err != nil {
-		return nil, fmt.Errorf("%w: the gateway names no proof", ErrUnverified)
-	}
+func (c *Client) verify(ctx context.Context, t Ticket, head []byte, hash receipt.Digest) (*Result, error) {
 	proof, err := c.proofs.Get(ctx, hash, func(ctx context.Context) ([]byte, int, error) {
 		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + t.ID + "/proof"})
 		if err != nil {
@@ -70,10 +86,11 @@ func (c *Client) verify(ctx context.Context, t Ticket, a *answer) (*Result, erro
 		return nil, err
 	}
 
-	c.verifying <- struct{}{}
-	defer func() { <-c.verifying }()
-	r := &Result{head: a.body, proof: proof}
-	proved, err := c.verifier.Verify(r.Receipt(), receipt.Expect{
+	whole := <-c.buffers
+	defer func() { c.buffers <- whole }()
+	whole = append(append(whole[:0], head...), proof...)
+	r := &Result{head: head, proof: proof}
+	proved, err := c.verifier.Verify(whole, receipt.Expect{
 		Model: t.Model, Tenant: c.tenant, ID: t.ID, InputCommitment: &t.InputCommitment,
 	})
 	if err != nil {

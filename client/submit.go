@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -20,6 +21,10 @@ type Ticket struct {
 	Model receipt.Digest
 	// InputCommitment was computed by the client, from the request and the card.
 	InputCommitment receipt.Digest
+
+	// A gateway said, at that time, that the outcome comes after this place in the log.
+	after uint64
+	said  time.Time
 }
 
 // Score submits a request and waits for its verified result.
@@ -55,8 +60,12 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Ticket, err
 	if err != nil {
 		return Ticket{}, err
 	}
+	a, err := c.call(ctx, call{method: http.MethodPut, path: "/v1/requests/" + r.ID, body: body})
+	if err != nil {
+		return Ticket{}, err
+	}
 	var accepted api.Outcome
-	if err := c.callJSON(ctx, call{method: http.MethodPut, path: "/v1/requests/" + r.ID, body: body}, &accepted); err != nil {
+	if err := a.decode(&accepted); err != nil {
 		return Ticket{}, err
 	}
 	if err := c.checkPinned(accepted.ModelCommitment); err != nil {
@@ -70,7 +79,11 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Ticket, err
 	if err != nil || claim.Commitment() != accepted.InputCommitment {
 		return Ticket{}, fmt.Errorf("%w: the gateway recorded another input than was sent", ErrUnverified)
 	}
-	return Ticket{ID: r.ID, Model: accepted.ModelCommitment, InputCommitment: accepted.InputCommitment}, nil
+	t := Ticket{ID: r.ID, Model: accepted.ModelCommitment, InputCommitment: accepted.InputCommitment}
+	if t.after, err = strconv.ParseUint(a.header.Get(api.HeaderAfter), 10, 64); err == nil {
+		t.said = time.Now()
+	}
+	return t, nil
 }
 
 func (c *Client) checkPinned(model receipt.Digest) error {
@@ -105,6 +118,10 @@ func (c *Client) callJSON(ctx context.Context, call call, reply any) error {
 	if err != nil {
 		return err
 	}
+	return a.decode(reply)
+}
+
+func (a *answer) decode(reply any) error {
 	if err := json.Unmarshal(a.body, reply); err != nil {
 		return fmt.Errorf("the gateway's answer is malformed: %w", err)
 	}

@@ -29,7 +29,13 @@ paths:
             schema: {$ref: "#/components/schemas/Request"}
       responses:
         "200": {$ref: "#/components/responses/Outcome"}
-        "202": {$ref: "#/components/responses/Pending"}
+        "202":
+          description: Durably accepted, and with no outcome yet.
+          headers:
+            Sliceproof-After: {required: true, description: A place in the log that comes before its outcome., schema: {type: integer}}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/WrongToken"}
@@ -91,6 +97,49 @@ paths:
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/wait"
       responses: *receipt
+
+  /v1/receipts:
+    post:
+      operationId: getReceipts
+      summary: One wait for many requests. It answers with those that the next segment of the log to name any of them decides
+      tags: [requests]
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              properties:
+                ids: {type: array, minItems: 1, maxItems: 1024, items: {$ref: "#/components/schemas/Name"}}
+                after: {type: number, minimum: 0, description: "The least Sliceproof-After of their submissions, or the last answer's."}
+      responses:
+        "200":
+          description: Some of the outcomes, or none.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [after, outcomes]
+                properties:
+                  after: {type: number, description: Where to go on from.}
+                  outcomes:
+                    type: array
+                    items:
+                      type: object
+                      required: [id]
+                      properties:
+                        id: {$ref: "#/components/schemas/Name"}
+                        receipt: {type: string, format: byte, description: Up to the root proof.}
+                        proof_sha256: {$ref: "#/components/schemas/Digest"}
+                        error: {type: string, description: Why it failed.}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/WrongToken"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/models:
     get:

@@ -14,6 +14,34 @@ const (
 // HeaderProof names, on a receipt, the SHA-256 of the root proof that ends it.
 const HeaderProof = "Sliceproof-Proof-Sha256"
 
+// HeaderAfter gives, on the 202 of a submission, a place in the log of outcomes that
+// comes before the request's own.
+const HeaderAfter = "Sliceproof-After"
+
+// Wanted asks for the outcomes of many requests, which come After a place in the log.
+type Wanted struct {
+	IDs   []string `json:"ids"`
+	After uint64   `json:"after"`
+}
+
+// MaxWanted bounds Wanted.IDs.
+const MaxWanted = 1024
+
+// Decisions are some of the outcomes that were wanted. The others come After.
+type Decisions struct {
+	After    uint64     `json:"after"`
+	Outcomes []Decision `json:"outcomes"`
+}
+
+// A Decision has an Error, or else a Receipt that stops short of the root proof, and
+// that Proof's SHA-256.
+type Decision struct {
+	ID      string          `json:"id"`
+	Receipt []byte          `json:"receipt,omitempty"`
+	Proof   *receipt.Digest `json:"proof_sha256,omitempty"`
+	Error   string          `json:"error,omitempty"`
+}
+
 // An Outcome is what has become of an accepted request. Its encoding is frozen:
 // a decided request's bytes never change, whichever release serves them.
 type Outcome struct {

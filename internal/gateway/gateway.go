@@ -11,6 +11,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -60,8 +61,13 @@ type gateway struct {
 	catalog *latest[*store.Catalog]
 	health  *latest[store.Health]
 	cards   *cache.Cache[receipt.Digest, *receipt.Card]
-	batches *cache.Cache[uint64, *batch]
-	waiters waiters
+
+	// These are by the number of a segment, and head is the last that is known of.
+	segments *cache.Cache[uint64, *store.Segment]
+	indexes  *cache.Cache[uint64, index]
+	batches  *cache.Cache[uint64, *batch]
+	head     atomic.Uint64
+	waiters  waiters
 
 	verifyRoot func(card *receipt.Card, rows int, root receipt.Digest, proof []byte) error
 	publishing chan struct{} // holds a token while a model is in memory
@@ -85,8 +91,10 @@ func newGateway(config *cluster.Config, stores *store.Client, network provingNet
 		health: newLatest(100*time.Millisecond, func(ctx context.Context) (store.Health, error) {
 			return stores.Health(ctx), nil
 		}),
-		cards:   cache.New[receipt.Digest, *receipt.Card](cardCacheBytes, storeTime),
-		batches: cache.New[uint64, *batch](batchCacheBytes, storeTime),
+		cards:    cache.New[receipt.Digest, *receipt.Card](cardCacheBytes, storeTime),
+		segments: cache.New[uint64, *store.Segment](segmentCacheBytes, storeTime),
+		indexes:  cache.New[uint64, index](indexCacheBytes, storeTime),
+		batches:  cache.New[uint64, *batch](batchCacheBytes, storeTime),
 
 		verifyRoot: (*receipt.Card).VerifyRoot,
 		publishing: make(chan struct{}, 1),

@@ -22,8 +22,10 @@ const (
 	maxStrangers = 4096  // connections that have never shown a token
 	maxUnpaid    = 1024  // HTTP/2 calls in progress that are in no tenant's shares
 
-	cardCacheBytes  = 16 << 20
-	batchCacheBytes = 256 << 20
+	cardCacheBytes    = 16 << 20
+	batchCacheBytes   = 128 << 20
+	segmentCacheBytes = 48 << 20
+	indexCacheBytes   = 16 << 20
 
 	headerTime = 10 * time.Second
 	bodyTime   = 20 * time.Second
@@ -107,6 +109,16 @@ func (s *share) used() int {
 
 // turns let each tenant have one of some costly thing done at a time.
 type turns struct{ byTenant *sync.Map }
+
+// load calls get, in the tenant's turn unless it will find what it wants in a cache.
+// Otherwise one tenant's old results would queue ahead of all the others' new ones.
+// A load outlives a caller who hangs up, and so must the turn.
+func (t turns) load(ctx context.Context, tenant string, cached bool, get func(context.Context) error) error {
+	if cached {
+		return get(ctx)
+	}
+	return t.do(ctx, tenant, func() error { return get(context.WithoutCancel(ctx)) })
+}
 
 func (t turns) do(ctx context.Context, tenant string, f func() error) error {
 	held, _ := t.byTenant.LoadOrStore(tenant, make(chan struct{}, 1))

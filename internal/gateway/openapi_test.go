@@ -100,6 +100,8 @@ func TestEveryRouteAnswersAsDescribed(t *testing.T) {
 		body := ""
 		if strings.HasSuffix(rt.path, "/active") {
 			body = `{"commitment": "` + version + `"}`
+		} else if rt.path == "/v1/receipts" {
+			body = `{"ids": ["a"]}`
 		} else if rt.method != "GET" {
 			body = `{"id": "a", ` + claim("1, 2")[1:]
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -26,6 +27,7 @@ func (g *gateway) putRequest(c *call) error {
 	if err != nil {
 		return err
 	}
+	after := g.head.Load() // now, since the request is found to be open only later
 	status, err := g.await(c, key, func(context.Context) (status store.Status, err error) {
 		parse := func(body []byte) (*receipt.Request, error) { return parseRequest(body, key.ID) }
 		err = c.withSubmission(parse, func(s submission) (err error) {
@@ -38,6 +40,9 @@ func (g *gateway) putRequest(c *call) error {
 	})
 	if err != nil {
 		return err
+	}
+	if status.State == store.Open {
+		c.w.Header().Set(api.HeaderAfter, strconv.FormatUint(after, 10))
 	}
 	return g.sendOutcome(c, status)
 }
@@ -109,9 +114,7 @@ func (g *gateway) getReceipt(c *call) error {
 	}
 	return g.sendResult(c, func(b *batch, row int) [][]byte {
 		// Encoded without it, so that a slow reader holds no proof of its own.
-		r := b.tree.Receipt(row)
-		r.Proof = nil
-		head := r.Bytes()
+		head := b.head(row)
 		if omit != "" {
 			return [][]byte{head}
 		}

@@ -37,6 +37,13 @@ type batch struct {
 	proofHash receipt.Digest
 }
 
+// head is a row's receipt without the root proof that ends it.
+func (b *batch) head(row int) []byte {
+	r := b.tree.Receipt(row)
+	r.Proof = nil
+	return r.Bytes()
+}
+
 // batch returns the batch that holds a request's result at status.Row.
 //
 // The scheduler verified the proof before it stored it. Verifying it again costs
@@ -50,16 +57,10 @@ func (g *gateway) batch(ctx context.Context, status store.Status) (*batch, error
 	}
 	var b *batch
 	load := func(ctx context.Context) (*batch, int, error) { return g.loadBatch(ctx, status.Segment, card) }
-	if g.batches.Has(status.Segment) {
+	err = g.limits.loading.load(ctx, h.Key.Tenant, g.batches.Has(status.Segment), func(ctx context.Context) (err error) {
 		b, err = g.batches.Get(ctx, status.Segment, load)
-	} else {
-		// Otherwise one tenant's old results would queue ahead of all the others' new
-		// ones. A load outlives a caller who hangs up, and so must the turn.
-		err = g.limits.loading.do(ctx, h.Key.Tenant, func() (err error) {
-			b, err = g.batches.Get(context.WithoutCancel(ctx), status.Segment, load)
-			return err
-		})
-	}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +74,7 @@ func (g *gateway) batch(ctx context.Context, status store.Status) (*batch, error
 }
 
 func (g *gateway) loadBatch(ctx context.Context, number uint64, card *receipt.Card) (*batch, int, error) {
-	segment, err := g.stores.Segment(ctx, number)
+	segment, err := g.segment(ctx, number)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -28,6 +28,7 @@ var routes = []route{
 	{"GET", "/v1/requests/{id}", tenants, (*gateway).getRequest},
 	{"GET", "/v1/requests/{id}/receipt", tenants, (*gateway).getReceipt},
 	{"GET", "/v1/requests/{id}/proof", tenants, (*gateway).getProof},
+	{"POST", "/v1/receipts", tenants, (*gateway).postReceipts},
 	{"GET", "/v1/models", members, (*gateway).getModels},
 	{"GET", "/v1/models/{commitment}/card", members, (*gateway).getCard},
 

@@ -16,6 +16,9 @@ type waiters struct {
 	byKey map[store.Key]*waiter
 }
 
+// anyKey is no request's. Who waits for it is woken by every segment.
+var anyKey store.Key
+
 type waiter struct {
 	calls int
 	woken chan struct{}
@@ -56,13 +59,17 @@ func (ws *waiters) empty() bool {
 func (ws *waiters) wake(s *store.Segment) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	for _, o := range s.Outcomes {
-		if w := ws.byKey[o.Header.Key]; w != nil {
-			w.status = store.Status{State: store.Decided, Header: o.Header, Segment: s.Number, Row: o.Row, Failure: o.Failure}
+	wake := func(key store.Key, o store.Outcome) {
+		if w := ws.byKey[key]; w != nil {
+			w.status = decided(s, o)
 			close(w.woken)
-			delete(ws.byKey, o.Header.Key)
+			delete(ws.byKey, key)
 		}
 	}
+	for _, o := range s.Outcomes {
+		wake(o.Header.Key, o)
+	}
+	wake(anyKey, store.Outcome{})
 }
 
 func (ws *waiters) wakeAll() {
@@ -92,6 +99,7 @@ func (g *gateway) follow(ctx context.Context) {
 			continue
 		}
 		// A call joins before it reads, so one that joins later sees these segments.
+		g.noteHead(head)
 		for n := seen + 1; n <= head && !g.waiters.empty(); n++ {
 			if head-n > maxLag || !g.wakeFor(ctx, n) {
 				g.waiters.wakeAll()
@@ -99,6 +107,12 @@ func (g *gateway) follow(ctx context.Context) {
 			}
 		}
 		seen = max(seen, head)
+	}
+}
+
+func (g *gateway) noteHead(head uint64) {
+	for known := g.head.Load(); head > known && !g.head.CompareAndSwap(known, head); {
+		known = g.head.Load()
 	}
 }
 
@@ -122,7 +136,7 @@ func (g *gateway) nextHead(ctx context.Context, seen uint64) (uint64, error) {
 func (g *gateway) wakeFor(ctx context.Context, number uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, storeTime)
 	defer cancel()
-	segment, err := g.stores.Segment(ctx, number)
+	segment, err := g.segment(ctx, number)
 	if err == nil {
 		g.waiters.wake(segment)
 	}

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+)
+
+const (
+	// Beyond fewWaits, the waits that begin within gatherTime share one call.
+	fewWaits   = 32
+	gatherTime = time.Second
+)
+
+// parties are the shared waits. They only save work: whatever one fails to learn,
+// its members ask for alone.
+type parties struct {
+	mu      sync.Mutex
+	waits   int
+	filling map[string]*party // by token
+}
+
+type party struct {
+	after   uint64
+	members map[string]chan news // by ID
+	full    chan struct{}
+	cancel  context.CancelFunc
+}
+
+// news is all nil if the member must ask for itself.
+type news struct {
+	decision *api.Decision
+	err      error
+}
+
+// count adds to the number of waits in progress.
+func (ps *parties) count(n int) int {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.waits += n
+	return ps.waits
+}
+
+// waitTogether waits for a ticket's outcome in a party.
+func (c *Client) waitTogether(ctx context.Context, t Ticket) news {
+	ps := &c.parties
+	ps.mu.Lock()
+	p := ps.filling[c.token]
+	if p == nil {
+		asking, cancel := context.WithTimeout(context.Background(), pollTime)
+		p = &party{after: t.after, members: map[string]chan news{}, full: make(chan struct{}), cancel: cancel}
+		ps.filling[c.token] = p
+		go c.lead(asking, p)
+	} else if p.members[t.ID] != nil {
+		ps.mu.Unlock()
+		return news{}
+	}
+	told := make(chan news, 1)
+	p.members[t.ID], p.after = told, min(p.after, t.after)
+	if len(p.members) == api.MaxWanted {
+		delete(ps.filling, c.token)
+		close(p.full)
+	}
+	ps.mu.Unlock()
+
+	select {
+	case n := <-told:
+		return n
+	case <-ctx.Done():
+		ps.mu.Lock()
+		defer ps.mu.Unlock()
+		if delete(p.members, t.ID); len(p.members) == 0 {
+			p.cancel()
+		}
+		return news{err: ctx.Err()}
+	}
+}
+
+// lead asks for a party's outcomes until it has them all, or ctx ends.
+func (c *Client) lead(ctx context.Context, p *party) {
+	defer p.cancel()
+	select {
+	case <-time.After(gatherTime):
+	case <-p.full:
+	}
+	ps := &c.parties
+	var reply api.Decisions
+	for {
+		ps.mu.Lock()
+		if ps.filling[c.token] == p {
+			delete(ps.filling, c.token)
+		}
+		for i, d := range reply.Outcomes {
+			if told := p.members[d.ID]; told != nil {
+				told <- news{decision: &reply.Outcomes[i]}
+				delete(p.members, d.ID)
+			}
+		}
+		wanted := api.Wanted{After: max(p.after, reply.After), IDs: slices.Collect(maps.Keys(p.members))}
+		ps.mu.Unlock()
+		if len(wanted.IDs) == 0 {
+			return
+		}
+		var err error
+		if reply, err = c.askTogether(ctx, wanted); err != nil {
+			// Each would only spend the client's patience again.
+			if !errors.Is(err, ErrUnreachable) || ctx.Err() != nil {
+				err = nil
+			}
+			ps.mu.Lock()
+			defer ps.mu.Unlock()
+			for _, told := range p.members {
+				told <- news{err: err}
+			}
+			return
+		}
+	}
+}
+
+func (c *Client) askTogether(ctx context.Context, wanted api.Wanted) (reply api.Decisions, _ error) {
+	body, err := json.Marshal(wanted)
+	if err != nil {
+		return reply, err
+	}
+	asked, path := time.Now(), fmt.Sprintf("/v1/receipts?wait=%.0f", pollTime.Seconds())
+	if err := c.callJSON(ctx, call{method: http.MethodPost, path: path, about: wanted.IDs[0], body: body, extraTime: pollTime}, &reply); err != nil {
+		return reply, err
+	}
+	if !slices.ContainsFunc(reply.Outcomes, func(d api.Decision) bool { return slices.Contains(wanted.IDs, d.ID) }) {
+		sleep(ctx, jitter(time.Second)-time.Since(asked)) // as in waitAlone
+	}
+	return reply, nil
+}

@@ -1,0 +1,88 @@
+package client_test
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// crowded returns a client that has so many waits open that any more will share a
+// call, which answer is given.
+func crowded(t *testing.T, answer func(http.ResponseWriter, api.Wanted)) *client.Client {
+	var held sync.WaitGroup
+	c := connect((&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set(api.HeaderAfter, "7")
+		switch {
+		case strings.Contains(r.URL.Path, "held"):
+			held.Done()
+			<-r.Context().Done()
+		case r.Method == http.MethodPost:
+			var wanted api.Wanted
+			json.NewDecoder(r.Body).Decode(&wanted)
+			answer(w, wanted)
+		default:
+			return false
+		}
+		return true
+	}}).start(t))
+	for range 32 {
+		held.Add(1)
+		go c.Wait(t.Context(), client.Ticket{ID: "held", Model: proved().card.Commitment()})
+	}
+	held.Wait()
+	return c
+}
+
+func decision(id string, row int) api.Decision {
+	r := proved().batch.Tree(proved().card).Receipt(row)
+	hash := receipt.Digest(sha256.Sum256(r.Proof))
+	r.Proof = nil
+	return api.Decision{ID: id, Receipt: r.Bytes(), Proof: &hash}
+}
+
+func TestManyWaitsShareACall(t *testing.T) {
+	var told atomic.Int32
+	c := crowded(t, func(w http.ResponseWriter, wanted api.Wanted) {
+		if wanted.After < 7 {
+			t.Errorf("asked from %d", wanted.After)
+		}
+		// One at a time, so that the rest must be asked for again.
+		id := wanted.IDs[0]
+		d := decision(id, int(id[0]-'0'))
+		switch told.Add(1); id {
+		case "1":
+			d = decision(id, 5)
+		case "2":
+			d = api.Decision{ID: id, Error: "too late"}
+		}
+		json.NewEncoder(w).Encode(api.Decisions{After: wanted.After + 1, Outcomes: []api.Decision{d}})
+	})
+	var wg sync.WaitGroup
+	for _, request := range proved().requests {
+		wg.Go(func() {
+			want := map[string]error{"1": client.ErrUnverified, "2": client.ErrFailed}[request.ID]
+			if _, err := c.Score(t.Context(), request); !errors.Is(err, want) {
+				t.Errorf("request %s: got %v, want %v", request.ID, err, want)
+			}
+		})
+	}
+	if wg.Wait(); told.Load() != 8 {
+		t.Errorf("%d outcomes came by the shared call", told.Load())
+	}
+}
+
+func TestAWaitThatCannotBeSharedIsMadeAlone(t *testing.T) {
+	c := crowded(t, func(w http.ResponseWriter, _ api.Wanted) { w.WriteHeader(http.StatusNotFound) })
+	if _, err := c.Score(t.Context(), proved().requests[0]); err != nil {
+		t.Error(err)
+	}
+}

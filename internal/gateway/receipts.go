@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+const (
+	maxWantedBytes = 256 * api.MaxWanted
+	// maxSearch is how many segments one call searches without waiting.
+	maxSearch = 256
+	// maxReceiptBytes is about the most that one answer holds. A card may be large.
+	maxReceiptBytes = 4 << 20
+)
+
+// postReceipts is one wait for many requests. A wait for each would hold a stream
+// and a goroutine, and cost the stores a read: this one only searches the segments
+// that the gateway reads anyway. It answers with the first that decides any of them.
+func (g *gateway) postReceipts(c *call) error {
+	keys, after, err := c.readWanted()
+	if err != nil {
+		return err
+	}
+	timer := time.NewTimer(c.wait)
+	defer timer.Stop()
+	for more := true; ; {
+		w := g.waiters.join(anyKey)
+		var statuses []store.Status
+		after, statuses, err = g.search(c, keys, after)
+		if more = more && err == nil && len(statuses) == 0 && after >= g.head.Load(); more {
+			select {
+			case <-w.woken:
+				if w.status.State != store.Decided {
+					err = g.askHead(c)
+				}
+			case <-timer.C:
+				more = false
+			case <-g.stopping:
+				more = false
+			case <-c.r.Context().Done():
+				more = false
+			}
+		}
+		if g.waiters.leave(anyKey, w); err != nil {
+			return err
+		} else if !more {
+			return g.sendReceipts(c, after, statuses)
+		}
+	}
+}
+
+// readWanted charges the tenant for the keys until the call ends.
+func (c *call) readWanted() (keys []hashedKey, after uint64, err error) {
+	err = c.withBody(func(body []byte) error {
+		var wanted api.Wanted
+		if len(body) > maxWantedBytes {
+			return errTooManyIDs
+		} else if err := c.limits.parsing.do(c.r.Context(), c.tenant, func() error { return json.Unmarshal(body, &wanted) }); err != nil {
+			return malformed(fmt.Errorf("body: %w", err))
+		} else if len(wanted.IDs) == 0 || len(wanted.IDs) > api.MaxWanted {
+			return errTooManyIDs
+		}
+		slices.Sort(wanted.IDs)
+		for _, id := range slices.Compact(wanted.IDs) {
+			if err := receipt.CheckID(id); err != nil {
+				return malformed(err)
+			}
+			keys = append(keys, hashedKey{id, hashKey(store.Key{Tenant: c.tenant, ID: id})})
+		}
+		if after = wanted.After; !c.take(c.limits.bodies, len(body)+32*len(keys)) {
+			return errCrowded
+		}
+		return nil
+	})
+	return keys, after, err
+}
+
+var errTooManyIDs = problemf(http.StatusBadRequest, "ids: there must be from 1 to %d", api.MaxWanted)
+
+// search goes through the log until a segment decides any of the keys, and returns how far it got.
+func (g *gateway) search(c *call, keys []hashedKey, after uint64) (_ uint64, statuses []store.Status, err error) {
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	for n := 0; n < maxSearch && after < g.head.Load() && len(statuses) == 0 && err == nil; n++ {
+		after++
+		statuses, err = g.decisions(ctx, c.tenant, after, keys)
+	}
+	return after, statuses, err
+}
+
+// askHead stands in for a follower that has lost track of the log. If the gateway is
+// cut off it fails too, and sends the caller to another.
+func (g *gateway) askHead(c *call) error {
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	head, err := g.stores.Head(ctx)
+	g.noteHead(head)
+	return err
+}
+
+// sendReceipts answers with statuses, all of the given segment. It encodes one at a
+// time, so that a slow reader holds little of its own.
+func (g *gateway) sendReceipts(c *call, segment uint64, statuses []store.Status) error {
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	var b *batch
+	size := 0
+	for i, status := range statuses {
+		if size >= maxReceiptBytes {
+			segment, statuses = segment-1, statuses[:i]
+			break
+		}
+		if status.Failure == "" {
+			var err error
+			if b, err = g.batch(ctx, status); err != nil {
+				return err
+			}
+			size += len(b.card.Bytes()) + len(b.Entries[status.Row].Output)
+		}
+	}
+	if !c.take(c.limits.bodies, 256*len(statuses)) {
+		return errCrowded
+	}
+
+	c.begin(http.StatusOK, "application/json")
+	w := bufio.NewWriterSize(c.w, 16<<10)
+	fmt.Fprintf(w, `{"after":%d,"outcomes":[`, segment)
+	for i, status := range statuses {
+		d := api.Decision{ID: status.Header.Key.ID, Error: status.Failure}
+		if status.Failure == "" {
+			d.Receipt, d.Proof = b.head(status.Row), &b.proofHash
+		}
+		if i > 0 {
+			w.WriteByte(',')
+		}
+		if json.NewEncoder(w).Encode(d) != nil {
+			return nil // the caller has gone
+		}
+	}
+	w.WriteString("]}\n")
+	w.Flush()
+	c.flush()
+	return nil
+}

@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func (r reply) decisions() (d api.Decisions) {
+	r.t.Helper()
+	if err := json.Unmarshal([]byte(r.is(200).body), &d); err != nil {
+		r.t.Fatal(err)
+	}
+	return d
+}
+
+func TestOneWaitForManyRequests(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	var after string
+	for _, id := range []string{"other", "a", "b", "c"} {
+		after = g.call(alice, "PUT /v1/requests/"+id, claim("1, 2")).is(202).header.Get(api.HeaderAfter)
+	}
+	wanted := `{"ids": ["a", "b", "c", "a", "never"], "after": ` + after + `}`
+	if d := g.call(alice, "POST /v1/receipts", wanted).decisions(); len(d.Outcomes) > 0 {
+		t.Fatal(d)
+	}
+
+	waiting := g.begin("POST /v1/receipts?wait=60", wanted)
+	h.finish(card, nil, "other")
+	b := h.finish(card, nil, "a", "b")
+	h.fail("c")
+	d := (<-waiting).decisions()
+	if d.After != 2 || len(d.Outcomes) != 2 {
+		t.Fatal(d)
+	}
+	for row, o := range d.Outcomes {
+		if !slices.Equal(append(o.Receipt, b.Proof...), b.Tree(card).Receipt(row).Bytes()) || o.Proof.String() != hashOf(string(b.Proof)) {
+			t.Errorf("%s has another receipt", o.ID)
+		}
+	}
+
+	// Any gateway can go on from there, and none tells another tenant.
+	h.start().call(alice, "POST /v1/receipts?wait=60", `{"ids": ["c"], "after": 2}`).is(200, `"after":3`, `"error":"too late"`)
+	g.call(bob, "POST /v1/receipts?wait=0.1", wanted).is(200, `"outcomes":[]`)
+
+	waiting = g.begin("POST /v1/receipts?wait=60", `{"ids": ["never"], "after": 3}`)
+	g.stop()
+	(<-waiting).is(200, `"outcomes":[]`)
+}
+
+func TestManyReceiptsAreWithheldAsOneIs(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	for i, tamper := range []func(*receipt.Batch, []store.Outcome){
+		func(b *receipt.Batch, _ []store.Outcome) { b.Entries[0].Output[0]++ },
+		func(_ *receipt.Batch, o []store.Outcome) { o[1].Row = 0 },
+	} {
+		a, b := fmt.Sprint("a", i), fmt.Sprint("b", i)
+		g.call(alice, "PUT /v1/requests/"+a, claim("1, 2")).is(202)
+		g.call(alice, "PUT /v1/requests/"+b, claim("3, 4")).is(202)
+		h.finish(card, tamper, a, b)
+		g.call(alice, "POST /v1/receipts?wait=60", fmt.Sprintf(`{"ids": [%q, %q]}`, a, b)).is(503)
+	}
+}
+
+func TestAWaitForManyIsBounded(t *testing.T) {
+	g := newHarness(t).start()
+	for _, body := range []string{`{}`, `{"ids": ["a/b"]}`, `{"ids": ["a"], "after": -1}`, `{"ids": [` + strings.Repeat(`"a",`, api.MaxWanted) + `"a"]}`} {
+		g.call(alice, "POST /v1/receipts", body).is(400)
+	}
+	g.call(alice, "POST /v1/receipts", `{"ids": ["a"], "after": 18446744073709551615}`).is(200, `"outcomes":[]`)
+}
