@@ -58,6 +58,9 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(3 << 29) // the scheduler's bounds keep what is live below this
 		}
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(300) // little is live, and each request leaves 60 KB behind
+		}
 		return gateway.Run(ctx, config, log)
 	case cluster.Prover:
 		faults, err := prover.ParseFaults(c.Faults)

@@ -83,6 +83,9 @@ func parseWait(r *http.Request) (time.Duration, error) {
 	return time.Duration(min(seconds, maxWait.Seconds()) * float64(time.Second)), nil
 }
 
+// firstBodyBytes hold a claim of a thousand floats.
+const firstBodyBytes = 24 << 10
+
 var errTooLarge = problemf(http.StatusRequestEntityTooLarge, "body: larger than %d bytes", maxBody)
 
 // withBody calls use with the request's body. The tenant is charged for it as it
@@ -101,7 +104,7 @@ func (c *call) withBody(use func(body []byte) error) error {
 	defer func() { c.limits.bodies.give(c.tenant, charged) }()
 	for err == nil {
 		if len(body) == cap(body) {
-			more := max(len(body), 16<<10)
+			more := max(len(body), firstBodyBytes)
 			if !c.limits.bodies.take(c.tenant, more) {
 				return errCrowded
 			}
