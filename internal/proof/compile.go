@@ -26,20 +26,20 @@ var sizeClasses = []int{16, 128, 512, 1024, 2048, 4096, 8192, 16384}
 // maxTaskMemory leaves out the classes whose tasks no ordinary machine could hold.
 const maxTaskMemory = 6 << 30
 
-// treeGoal is for every proof but the last two. Its code must stay within the unique
-// decoding radius: beyond it a root binds a list, and two slices could open one link
-// to different activations.
-var treeGoal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 10_000}
+// treeGoal is for every proof but the last two.
+var treeGoal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 8_000}
 
-// topGoals are for the root's child, which takes the first that lets its verifier fit
-// the root's shape.
-var topGoals = []whir.Goal{
-	treeGoal,
-	{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 50_000},
-	{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 250_000},
-	{Bits: soundness.Target, First: whir.Code{LogRate: 2, Johnson: 3}, Hash: 250_000},
-	{Bits: soundness.Target, First: whir.Code{LogRate: 3, Johnson: 3}, Hash: 2_000_000},
-}
+// A small proof does best with a lower rate, and so fewer queries. The leaves' codes must
+// stay within the unique decoding radius: beyond it a root binds a list, and two slices
+// could open one link to different activations. A join shares no commitment.
+var (
+	leafCodes = []whir.Code{{LogRate: 1}, {LogRate: 2}, {LogRate: 3}}
+	joinCodes = []whir.Code{{LogRate: 1}, {LogRate: 2}, {LogRate: 2, Johnson: 4}, {LogRate: 3, Johnson: 4}}
+)
+
+// topHashes are what the root's child may take a verifier's hash to cost. The root's shape
+// is fixed, so one costs nothing while the verifier fits it: the child takes the first that does.
+var topHashes = []int64{500, 1_000, 2_000, 4_000, 8_000, 20_000, 50_000, 250_000, 2_000_000}
 
 // Compile cuts a model into at most so many slices, and makes every key. The result
 // is the same on every machine. progress may be nil.
@@ -152,7 +152,7 @@ func (p *plan) addClasses(sizes []int) error {
 }
 
 // newClass tunes the leaves' openings for batches of so many rows. Leaves share
-// commitments, so all have one height.
+// commitments, so all have one height and one rate.
 func (p *plan) newClass(rows int) class {
 	c := class{p, classKeys{rows, make([]nodeKey, len(p.Tree))}}
 	var leaves []func(logRows int) []whir.Layout
@@ -161,9 +161,9 @@ func (p *plan) newClass(rows int) class {
 	}
 	ends := c.endsShape()
 	leaves = append(leaves, ends.Layouts)
-	logRows := treeGoal.Height(leaves...)
+	goal, logRows := treeGoal.Choose(leafCodes, leaves...)
 	for node, layouts := range leaves {
-		c.Keys[node].Opening, _ = treeGoal.Tune(layouts(logRows)...)
+		c.Keys[node].Opening, _ = goal.Tune(layouts(logRows)...)
 	}
 	k := &c.Keys[len(p.Slices)]
 	k.Hashes, k.Gates, k.Lean = ends.Hashes, ends.Gates, ends.Lean
@@ -218,15 +218,16 @@ func (c class) profile(node int) (soundness.Profile, error) {
 // commitSlice completes a slice's key in every class.
 func (p *plan) commitSlice(m *model.Model, node int) {
 	program := slice.NewProgram(m, p.Cuts[node])
-	roots := map[int]receipt.Digest{} // by height
+	roots := map[[2]int]receipt.Digest{} // by height and rate
 	for _, c := range p.Classes {
 		k := &c.Keys[node]
-		if _, ok := roots[k.Opening.LogRows]; !ok {
+		code := [2]int{k.Opening.LogRows, k.Opening.Oracles[0].LogRate}
+		if _, ok := roots[code]; !ok {
 			var memory arena.Arena
-			roots[k.Opening.LogRows] = hash.Bytes(program.Commit(&memory, k.Opening, nil).Root())
+			roots[code] = hash.Bytes(program.Commit(&memory, k.Opening, nil).Root())
 			memory.Release()
 		}
-		k.Root = roots[k.Opening.LogRows]
+		k.Root = roots[code]
 	}
 }
 
@@ -259,16 +260,21 @@ func (c class) tuneJoin(node int, recorded *circuit.Circuit) {
 	k.Hashes, k.Gates = recorded.Size()
 	k.Lean = true
 	layouts := c.circuitKey(node).Layouts
-	tune := func(goal whir.Goal) { k.Opening, _ = goal.Tune(layouts(goal.Height(layouts))...) }
+	tune := func(hash int64) {
+		goal := treeGoal
+		goal.Hash = hash
+		goal, logRows := goal.Choose(joinCodes, layouts)
+		k.Opening, _ = goal.Tune(layouts(logRows)...)
+	}
 	root := len(c.Tree) - 1
 	if node != root-1 {
-		tune(treeGoal)
+		tune(treeGoal.Hash)
 		return
 	}
 	room := receipt.RootShape()
 	room.Gates -= spareGates
-	for _, goal := range topGoals {
-		if tune(goal); c.join(root).Fits(room) {
+	for _, hash := range topHashes {
+		if tune(hash); c.join(root).Fits(room) {
 			return
 		}
 	}

@@ -97,7 +97,7 @@ func (c class) joinMemory(node int) (bytes int64) {
 	for _, child := range c.Tree[node].Children {
 		o := c.Keys[child].Opening.Oracles[0]
 		for _, l := range c.layouts(child) {
-			bytes += perOpenedHash * int64(o.Queries) * int64((l.Words()+1)/2+l.LogRows+o.LogRate-o.Strata)
+			bytes += perOpenedHash * int64(o.Queries) * int64((l.Words()+1)/2+l.LogRows+o.LogRate-o.Strata+1)
 		}
 	}
 	return bytes

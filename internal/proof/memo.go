@@ -42,14 +42,14 @@ type key struct {
 // A link is known by its contents, since a slice may be given other activations than
 // its neighbour computed. A collision would only make a proof that doesn't verify.
 type link struct {
-	contents             uint64
-	width, rows, logRows int
+	contents                      uint64
+	width, rows, logRows, logRate int
 }
 
 var linkSeed = maphash.MakeSeed()
 
 // commitLink commits to a tensor that several leaves touch.
 func commitLink(memory *arena.Arena, opening whir.Params, x *model.Matrix) *whir.Matrix {
-	memo := linkMemos.get(link{maphash.Bytes(linkSeed, x.Codes), x.Width, x.Rows, opening.LogRows})
+	memo := linkMemos.get(link{maphash.Bytes(linkSeed, x.Codes), x.Width, x.Rows, opening.LogRows, opening.Oracles[0].LogRate})
 	return whir.CommitAlone(memory, opening, slice.Array(x), memo)
 }

@@ -109,7 +109,7 @@ func (p *Program) weights(op, input int) poly.Array {
 }
 
 // Commit commits to the weights and the tables. They are the same for every size
-// of batch whose openings have the same height. memo may be nil.
+// of batch whose openings have the same height and rate. memo may be nil.
 func (p *Program) Commit(memory *arena.Arena, opening whir.Params, memo *whir.Memo) *whir.Matrix {
 	l := p.layout(1, opening.LogRows)
 	m := whir.NewMatrix(memory, l.matrices[keyMatrix])

@@ -103,7 +103,7 @@ type opLayout struct {
 func (s Shape) layout(rows, logRows int) layout {
 	l := layout{matrices: make([]whir.Layout, firstLink+len(s.Links)), tensors: map[model.TensorID]whir.Ref{}}
 	for i := range l.matrices {
-		l.matrices[i].LogRows = logRows
+		l.matrices[i] = whir.Layout{LogRows: logRows, Key: i == keyMatrix}
 	}
 	add := func(matrix, inner, outer int) whir.Ref {
 		return whir.Ref{Matrix: matrix, Block: l.matrices[matrix].Add(inner, outer)}

@@ -57,7 +57,7 @@ type layout struct {
 func (s Shape) rows() [len(tables)]int { return [...]int{hashes: s.Hashes, gates: s.Gates} }
 
 func (s Shape) layout(logRows int) layout {
-	l := layout{matrices: []whir.Layout{{LogRows: logRows}, {LogRows: logRows}}}
+	l := layout{matrices: []whir.Layout{keyMatrix: {LogRows: logRows, Key: true}, witnessMatrix: {LogRows: logRows}}}
 	add := func(matrix, inner, outer int) whir.Ref {
 		return whir.Ref{Matrix: matrix, Block: l.matrices[matrix].Add(inner, outer)}
 	}

@@ -56,10 +56,13 @@ func Climb(node hash.Digest, leaf int, path []hash.Digest) hash.Digest {
 }
 
 // Root is the root above one whole level of nodes, on a machine.
-func Root(m *machine.Machine, level []machine.Digest) machine.Digest {
-	if len(level) == 1 {
-		return level[0]
+func Root(m *machine.Machine, level []machine.Digest) machine.Digest { return Nodes(m, level)[1] }
+
+// Nodes is one whole level of nodes and all above it, numbered as in a Tree.
+func Nodes(m *machine.Machine, level []machine.Digest) []machine.Digest {
+	nodes := append(make([]machine.Digest, len(level), 2*len(level)), level...)
+	for i := len(level) - 1; i > 0; i-- {
+		nodes[i] = m.Compress(nodes[2*i], nodes[2*i+1], machine.Zero)
 	}
-	half := len(level) / 2
-	return m.Compress(Root(m, level[:half]), Root(m, level[half:]), machine.Zero)
+	return nodes
 }

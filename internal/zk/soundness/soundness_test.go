@@ -56,12 +56,6 @@ func TestTuningMeetsTheTarget(t *testing.T) {
 				if bits := New(params, matrices, 1<<30, 500).Bits(); !(bits >= Target) {
 					t.Errorf("%+v for %d elements: %.2f bits", goal, elements, bits)
 				}
-				// The bound on queries counts on strata that are sampled equally.
-				for _, o := range params.Oracles {
-					if o.Queries%(1<<o.Strata) != 0 {
-						t.Errorf("%+v for %d elements: %+v", goal, elements, o)
-					}
-				}
 			}
 		}
 	}

@@ -115,20 +115,23 @@ func leastNonce(state hash.Digest, bits int) uint32 {
 	}
 }
 
-// Indices draws n numbers of the given number of bits. The bits are the low 24
+// Indices draws numbers of the given numbers of bits. The bits are the low 24
 // of each limb of as many challenges as it takes.
-func (t *Prover) Indices(n, bits int) []int {
+func (t *Prover) Indices(widths []int) []int {
 	var stream []int
-	for len(stream) < n*bits {
-		for _, limb := range t.Challenge() {
-			for i := range field.TwoAdicity {
-				stream = append(stream, int(limb.Uint32()>>i&1))
+	indices := make([]int, len(widths))
+	for i, bits := range widths {
+		for len(stream) < bits {
+			for _, limb := range t.Challenge() {
+				for j := range field.TwoAdicity {
+					stream = append(stream, int(limb.Uint32()>>j&1))
+				}
 			}
 		}
-	}
-	indices := make([]int, n)
-	for i := range n * bits {
-		indices[i/bits] |= stream[i] << (i % bits)
+		for j, bit := range stream[:bits] {
+			indices[i] |= bit << j
+		}
+		stream = stream[bits:]
 	}
 	return indices
 }

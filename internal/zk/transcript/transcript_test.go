@@ -35,12 +35,13 @@ func TestBothSidesDrawTheSameChallenges(t *testing.T) {
 			p.Grind(n)
 			step = func(v *Verifier) []machine.Wire { v.Grind(n); return nil }
 		default:
-			for _, index := range p.Indices(3*n, bits) {
-				for b := range bits {
+			widths := slices.Repeat([]int{bits, r.IntN(25), bits}, n)
+			for j, index := range p.Indices(widths) {
+				for b := range widths[j] {
 					want = append(want, zktest.Int(index>>b&1))
 				}
 			}
-			step = func(v *Verifier) []machine.Wire { return slices.Concat(v.Indices(3*n, bits)...) }
+			step = func(v *Verifier) []machine.Wire { return slices.Concat(v.Indices(widths)...) }
 		}
 		steps = append(steps, step)
 	}

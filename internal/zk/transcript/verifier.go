@@ -95,18 +95,19 @@ func (t *Verifier) Grind(bits int) {
 	}
 }
 
-// Indices draws n numbers, each as its bits, least first.
-func (t *Verifier) Indices(n, bits int) [][]machine.Wire {
+// Indices draws numbers of the given numbers of bits, each as its bits, least first.
+func (t *Verifier) Indices(widths []int) [][]machine.Wire {
 	var stream []machine.Wire
-	for len(stream) < n*bits {
-		c := t.Challenge()
-		for limb := 0; limb < 4 && len(stream) < n*bits; limb++ {
-			stream = append(stream, t.LowBits(c, limb)...)
+	var challenge machine.Wire
+	indices, limbs := make([][]machine.Wire, len(widths)), 0
+	for i, bits := range widths {
+		for ; len(stream) < bits; limbs++ {
+			if limbs%4 == 0 {
+				challenge = t.Challenge()
+			}
+			stream = append(stream, t.LowBits(challenge, limbs%4)...)
 		}
-	}
-	indices := make([][]machine.Wire, n)
-	for i := range indices {
-		indices[i] = stream[i*bits : (i+1)*bits : (i+1)*bits]
+		indices[i], stream = stream[:bits:bits], stream[bits:]
 	}
 	return indices
 }

@@ -67,8 +67,13 @@ func TestALieThatOnlyOneConjugateShows(t *testing.T) {
 // them where stratified queries might look least. Three bits stand in for a hundred, so
 // that its successes can be counted.
 func TestNoPlaceHidesFromTheQueries(t *testing.T) {
+	for _, queries := range []int{8, 7} { // strata of one depth, and of three
+		hide(t, Params{LogRows: MinLogRows, Oracles: []Oracle{{Code: Code{LogRate: 1}, Queries: queries, Strata: 2}}})
+	}
+}
+
+func hide(t *testing.T, params Params) {
 	const tries = 1000
-	params := Params{LogRows: MinLogRows, Oracles: []Oracle{{Code: Code{LogRate: 1}, Queries: 8, Strata: 2}}}
 	bound := tries * math.Exp2(-params.Bits(1))
 	for name, spoilt := range map[string]func(row int) bool{
 		"the start of each stratum": func(row int) bool { return row%16 < 4 },

@@ -28,6 +28,8 @@ import (
 type Layout struct {
 	LogRows int
 	Columns int
+	// Key says that the matrix is the same in every proof, which only tuning cares about.
+	Key bool
 }
 
 // Words is the length of a row, whose columns are packed four to a word.

@@ -2,6 +2,7 @@ package whir
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/poly"
@@ -28,9 +29,39 @@ type Oracle struct {
 	Code
 	Fold       int `json:"fold"`       // variables folded away; unused for the first oracle
 	FoldGrind  int `json:"fold_grind"` // bits of work before each folding challenge
-	Queries    int `json:"queries"`    // a multiple of 2^Strata
-	Strata     int `json:"strata"`
+	Queries    int `json:"queries"`
+	Strata     int `json:"strata"` // the depth of the deepest strata
 	QueryGrind int `json:"query_grind"`
+}
+
+// stratum is the subtree from which query q is drawn: its depth, and its place there.
+//
+// The queries come in groups, as the binary digits of their number do. A group of 2^d
+// has one query in each subtree at depth d, or as many in each at depth Strata. By the
+// inequality of the means, it catches a cheat at least as often as uniform queries do.
+// And a path can stop at a node that the verifier knows in advance.
+func (o Oracle) stratum(q int) (depth, place int) {
+	depth = min(o.Strata, bits.Len(uint(o.Queries^q))-1)
+	return depth, q % (1 << depth)
+}
+
+// widths is how many random bits each query takes, in a tree of the given height.
+func (o Oracle) widths(height int) []int {
+	widths := make([]int, o.Queries)
+	for q := range widths {
+		depth, _ := o.stratum(q)
+		widths[q] = height - depth
+	}
+	return widths
+}
+
+// indexBits is the sum of the widths.
+func (o Oracle) indexBits(height int) int {
+	n := o.Queries * (height - o.Strata)
+	for depth := range o.Strata {
+		n += o.Queries & (1 << depth) * (o.Strata - depth)
+	}
+	return n
 }
 
 // after is the oracle that follows the i-th, whose fold has so many variables.
@@ -57,14 +88,19 @@ func (c Code) ListBits() float64 {
 	return math.Log2(float64(c.Johnson) / c.rate()) // the Johnson bound, 1/(2η√ρ)
 }
 
-// queryBits is what one query of so many random bits is worth. Twenty-four bits
-// from a field element take no value more than 128/127 times too often.
-func (c Code) queryBits(indexBits int) float64 {
+// queryBits is what one uniform query is worth.
+func (c Code) queryBits() float64 {
 	agreement := (1 + c.rate()) / 2
 	if c.Johnson > 0 {
 		agreement = math.Sqrt(c.rate()) * (1 + 0.5/float64(c.Johnson))
 	}
-	return -math.Log2(agreement) - bias*float64(indexBits)/field.TwoAdicity
+	return -math.Log2(agreement)
+}
+
+// queriesBits is what all the queries are worth, with their grinding. Twenty-four bits
+// from a field element take no value more than 128/127 times too often.
+func (o Oracle) queriesBits(height int) float64 {
+	return float64(o.Queries)*o.queryBits() - bias*(1+float64(o.indexBits(height))/field.TwoAdicity) + float64(o.QueryGrind)
 }
 
 var bias = math.Log2(128.0 / 127)
@@ -106,7 +142,7 @@ func (p Params) Bits(words int) float64 {
 		// is one on the code of a single column (docs/protocol.md, section 10).
 		bits = min(bits,
 			o.foldBits(vars, folds)+float64(o.FoldGrind),
-			float64(o.Queries)*o.queryBits(vars+o.LogRate-o.Strata)-bias+float64(o.QueryGrind),
+			o.queriesBits(vars+o.LogRate),
 			FieldBits-p.after(i, vars).ListBits()-math.Log2(float64(o.Queries+5)))
 	}
 	return bits

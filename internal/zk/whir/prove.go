@@ -56,18 +56,18 @@ func (p *Prover) prove(params Params, f field.Vec, points [][]field.Ext) {
 func (p *Prover) query(o Oracle, matrices []*Matrix, height int) []field.Elem {
 	t := p.t
 	t.Grind(o.QueryGrind)
-	low := height - o.Strata
-	rows := t.Indices(o.Queries, low)
+	rows := t.Indices(o.widths(height))
 	for _, m := range matrices {
 		t.Open(hash.Words(m.tree.Level(o.Strata)...)...)
 	}
 	xs, openings := make([]field.Elem, len(rows)), make([][]field.Ext, len(rows))
-	parallel.Ranges(len(rows), 32, func(lo, hi int) {
+	parallel.Ranges(len(rows), 8, func(lo, hi int) {
 		for q := lo; q < hi; q++ {
-			row := q%(1<<o.Strata)<<low | rows[q]
+			depth, place := o.stratum(q)
+			row := place<<(height-depth) | rows[q]
 			xs[q] = domainPoint(row)
 			for _, m := range matrices {
-				openings[q] = append(append(openings[q], m.row(row)...), hash.Words(m.path(row, o.Strata)...)...)
+				openings[q] = append(append(openings[q], m.row(row)...), hash.Words(m.path(row, depth)...)...)
 			}
 		}
 	})

@@ -2,6 +2,7 @@ package whir
 
 import (
 	"math"
+	"math/bits"
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/zk/field"
@@ -12,7 +13,11 @@ import (
 // the format, since every machine must arrive at the same parameters.
 const (
 	costCompress = 80
-	costEncoded  = 2 + costCompress/8 // an element of a codeword
+	costEncode   = 1                           // an element of a codeword
+	costEncoded  = costEncode + costCompress/8 // and its hashing
+	costRow      = 100                         // the claims' sum-check, and the first round's
+	// A key is hashed again only by a prover that has not met it lately.
+	keyReuse = 4
 )
 
 // A Goal is what parameters are tuned for.
@@ -46,9 +51,14 @@ var impossible = schedule{cost: math.MaxInt64 / 4}
 // At a height from Height, there are some.
 func (g Goal) Tune(layouts ...Layout) (Params, int64) {
 	logRows := layouts[0].LogRows
-	var columns, words, rowHashes int
+	var columns, words, rowHashes, hashing int
 	for _, l := range layouts {
 		columns, words, rowHashes = columns+l.Columns, words+l.Words(), rowHashes+(l.Words()+1)/2
+		if each := costCompress * ((l.Words()+1)/2 + 1); l.Key {
+			hashing += each / keyReuse
+		} else {
+			hashing += each
+		}
 	}
 	first := g.test(Oracle{Code: g.First}, logRows, poly.Vars(words), len(layouts), rowHashes)
 	if first.oracles == nil {
@@ -56,8 +66,8 @@ func (g Goal) Tune(layouts ...Layout) (Params, int64) {
 	}
 	rest := g.schedule(logRows)
 	// Besides the commitment, each column is read a few times, and its value is absorbed.
-	commit := int64(2*columns+costCompress*(rowHashes+len(layouts)))<<(logRows+g.First.LogRate) +
-		int64(columns)*(2<<logRows+3*g.Hash/2)
+	commit := int64(costEncode*columns+hashing)<<(logRows+g.First.LogRate) +
+		int64(columns)*(2<<logRows+3*g.Hash/2) + costRow<<logRows
 	return Params{logRows, append(first.oracles, rest.oracles...)}, commit + first.cost + rest.cost
 }
 
@@ -70,14 +80,16 @@ func (g Goal) test(o Oracle, logRows, folds, trees, rowHashes int) schedule {
 	}
 	height := logRows + o.LogRate
 	best := impossible
-	for o.Strata = 0; o.Strata <= min(height, 7); o.Strata++ {
-		low := height - o.Strata
-		each := o.queryBits(low)
-		for o.QueryGrind = 8; o.QueryGrind <= maxGrind; o.QueryGrind++ {
-			needed := int(math.Ceil((float64(g.Bits-o.QueryGrind) + bias) / each))
-			o.Queries = ((needed-1)>>o.Strata + 1) << o.Strata
-			hashes := o.Queries*(rowHashes+trees*low) + trees<<o.Strata
-			gates := o.Queries * (2*rowHashes + 3*logRows + 4*low)
+	for o.QueryGrind = 8; o.QueryGrind <= maxGrind; o.QueryGrind++ {
+		// A rounder number of queries has shorter paths, so a few more than needed may cost less.
+		least := int(float64(g.Bits-o.QueryGrind) / o.queryBits())
+		for o.Queries = max(1, least); o.Queries <= least+16; o.Queries++ {
+			o.Strata = min(height, bits.Len(uint(o.Queries))-1)
+			if o.queriesBits(height) < float64(g.Bits) {
+				continue
+			}
+			hashes := o.Queries*rowHashes + trees*(o.indexBits(height)+1<<o.Strata)
+			gates := o.Queries*2*rowHashes + 7*o.indexBits(height)
 			cost := g.Hash*int64(6*hashes+gates)/6 + int64(o.Queries)<<logRows/3 +
 				costCompress*(1<<o.QueryGrind+int64(max(1, o.Fold))<<o.FoldGrind)
 			if cost < best.cost {
@@ -126,16 +138,29 @@ func (g Goal) schedule(vars int) schedule {
 // Height is the number of rows, as a logarithm, at which some proofs that must
 // share one cost least in all. Each gives its layouts for a height.
 func (g Goal) Height(proofs ...func(logRows int) []Layout) int {
-	best, least := MinLogRows, int64(math.MaxInt64)
-	for logRows := MinLogRows; logRows <= min(maxLogRows, field.TwoAdicity-g.First.LogRate); logRows++ {
-		var total int64
-		for _, layouts := range proofs {
-			_, cost := g.Tune(layouts(logRows)...)
-			total += min(cost, impossible.cost/int64(len(proofs)))
+	_, logRows := g.Choose([]Code{g.First}, proofs...)
+	return logRows
+}
+
+// Choose is Height with a choice of codes, which the proofs share as well. It returns
+// the goal with the best of them.
+func (g Goal) Choose(codes []Code, proofs ...func(logRows int) []Layout) (best Goal, height int) {
+	least := int64(math.MaxInt64)
+	for logRows := MinLogRows; logRows <= maxLogRows; logRows++ {
+		var layouts [][]Layout
+		for _, proof := range proofs {
+			layouts = append(layouts, proof(logRows))
 		}
-		if total < least {
-			best, least = logRows, total
+		for _, g.First = range codes {
+			var total int64
+			for _, l := range layouts {
+				_, cost := g.Tune(l...)
+				total += min(cost, impossible.cost/int64(len(proofs)))
+			}
+			if total < least && logRows+g.First.LogRate <= field.TwoAdicity {
+				best, height, least = g, logRows, total
+			}
 		}
 	}
-	return best
+	return best, height
 }

@@ -22,10 +22,14 @@ var (
 // A constraint gives a value of f: that of its multilinear extension at point, or
 // else that of Σ f[i]·x^i.
 type constraint struct {
-	point []machine.Wire
-	x     machine.Wire
-	value machine.Wire
+	point   []machine.Wire
+	x       machine.Wire
+	stratum // of x's row
+	value   machine.Wire
 }
+
+// A stratum is the rows from place·2^low up to (place+1)·2^low.
+type stratum struct{ low, place int }
 
 // A group is the constraints that one round added, with the challenge whose
 // powers weigh them, when the first `bound` variables had been fixed.
@@ -66,25 +70,46 @@ func (v *Verifier) verify(params Params, fold []machine.Wire, constraints []cons
 
 	weight := machine.Zero
 	for _, g := range groups {
-		r := point[g.bound:]
-		notR := make([]machine.Wire, len(r))
-		for i := range r {
-			notR[i] = t.Sub(machine.One, r[i])
-		}
-		weight = v.weigh(g, weight, func(c constraint) machine.Wire {
-			if c.point != nil {
-				return t.Eq(c.point, r)
-			}
-			// The extension of x^i is Π (1 - r[j] + r[j]·x^(2^j)).
-			product, x := t.MulAdd(r[0], c.x, notR[0]), c.x
-			for j := 1; j < len(r); j++ {
-				x = t.Mul(x, x)
-				product = t.Mul(product, t.MulAdd(r[j], x, notR[j]))
-			}
-			return product
-		})
+		weight = v.weigh(g, weight, v.extensions(point[g.bound:]))
 	}
 	t.AssertEqual(t.Mul(t.Dot(final, fold), weight), sum, ErrFinal)
+}
+
+// extensions returns the function that takes a constraint to the multilinear extension of
+// its weights at r. That of x^i is Π (1 - r[j] + r[j]·x^(2^j)).
+func (v *Verifier) extensions(r []machine.Wire) func(constraint) machine.Wire {
+	t := v.t
+	notR := make([]machine.Wire, len(r))
+	for j := range r {
+		notR[j] = t.Sub(machine.One, r[j])
+	}
+	// Squaring x drops the last bit of its row. So the factors from j = low on depend only on
+	// the stratum, and neighbours share them.
+	shared := map[stratum]machine.Wire{}
+	var high func(s stratum) machine.Wire
+	high = func(s stratum) machine.Wire {
+		if s.low >= len(r) {
+			return machine.One
+		}
+		if _, ok := shared[s]; !ok {
+			factor := t.ScaleAdd(domainPoint(s.place), r[s.low], notR[s.low])
+			shared[s] = t.Mul(high(stratum{s.low + 1, s.place / 2}), factor)
+		}
+		return shared[s]
+	}
+	return func(c constraint) machine.Wire {
+		if c.point != nil {
+			return t.Eq(c.point, r)
+		}
+		product, x := high(c.stratum), c.x
+		for j := range min(c.low, len(r)) {
+			if j > 0 {
+				x = t.Mul(x, x)
+			}
+			product = t.Mul(product, t.MulAdd(r[j], x, notR[j]))
+		}
+		return product
+	}
 }
 
 // weigh is sum + Σ batch^(j+1)·term(constraint j).
@@ -97,33 +122,28 @@ func (v *Verifier) weigh(g group, sum machine.Wire, term func(constraint) machin
 }
 
 // query reads rows of an oracle, and returns what they say of its fold.
-//
-// The queries are stratified: the q-th is drawn from subtree q mod 2^Strata, so
-// its path can stop at a node that the verifier knows in advance. By the
-// inequality of the means, this catches a cheat at least as often as uniform
-// queries do.
 func (v *Verifier) query(o Oracle, commitments []commitment, height int, fold []machine.Wire) []constraint {
 	t := v.t
 	t.Grind(o.QueryGrind)
-	low := height - o.Strata
-	rows := t.Indices(o.Queries, low)
+	rows := t.Indices(o.widths(height))
 	caps := make([][]machine.Digest, len(commitments))
 	for i, c := range commitments {
 		for range 1 << o.Strata {
 			caps[i] = append(caps[i], machine.Digest(t.Opened(2)))
 		}
-		t.AssertDigests(merkle.Root(t.Machine, caps[i]), c.Root, ErrCap)
+		caps[i] = merkle.Nodes(t.Machine, caps[i])
+		t.AssertDigests(caps[i][1], c.Root, ErrCap)
 	}
 
-	steps := make([]field.Ext, low) // x·ω if the bit is set is (ω - 1)·bit·x + x
+	steps := make([]field.Ext, height) // x·ω if the bit is set is (ω - 1)·bit·x + x
 	for j := range steps {
 		step := domainPoint(1 << j).Sub(field.One)
 		steps[j] = field.Ext{step, step, step, step}
 	}
 	constraints := make([]constraint, len(rows))
 	for q, bits := range rows {
-		stratum := q % (1 << o.Strata)
-		x := t.Const(field.Lift(domainPoint(stratum << low)))
+		depth, place := o.stratum(q)
+		x := t.Const(field.Lift(domainPoint(place << len(bits))))
 		for j, bit := range bits {
 			x = t.Gate(steps[j], bit, x, x)
 		}
@@ -134,10 +154,10 @@ func (v *Verifier) query(o Oracle, commitments []commitment, height int, fold []
 			for _, bit := range bits {
 				node = t.Compress(node, machine.Digest(t.Opened(2)), bit)
 			}
-			t.AssertDigests(node, caps[i][stratum], ErrPath)
+			t.AssertDigests(node, caps[i][1<<depth+place], ErrPath)
 			words = append(words, row...)
 		}
-		constraints[q] = constraint{x: x, value: t.Dot(words, fold)}
+		constraints[q] = constraint{x: x, stratum: stratum{len(bits), place}, value: t.Dot(words, fold)}
 	}
 	return constraints
 }

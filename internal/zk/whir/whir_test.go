@@ -17,9 +17,9 @@ import (
 // threeRounds has every feature of an opening, and is small rather than sound.
 func threeRounds() Params {
 	return Params{LogRows: 10, Oracles: []Oracle{
-		{Code: Code{LogRate: 1}, FoldGrind: 6, Queries: 40, Strata: 3, QueryGrind: 7},
+		{Code: Code{LogRate: 1}, FoldGrind: 6, Queries: 43, Strata: 3, QueryGrind: 7},
 		{Code: Code{LogRate: 2, Johnson: 4}, Fold: 3, FoldGrind: 5, Queries: 12, Strata: 0, QueryGrind: 8},
-		{Code: Code{LogRate: 3, Johnson: 3}, Fold: 2, Queries: 8, Strata: 2},
+		{Code: Code{LogRate: 3, Johnson: 3}, Fold: 2, Queries: 10, Strata: 2},
 	}}
 }
 
@@ -119,9 +119,35 @@ func TestTunedOpeningsHold(t *testing.T) {
 	for _, first := range []Code{{LogRate: 1}, {LogRate: 2, Johnson: 8}, {LogRate: 4, Johnson: 3}} {
 		for _, logRows := range []int{MinLogRows, 6, 9, 10, 13} {
 			t.Run(fmt.Sprint(first, logRows), func(t *testing.T) {
-				params, _ := Goal{Bits: 100, First: first, Hash: 300}.Tune(Layout{logRows, 9})
+				params, _ := Goal{Bits: 100, First: first, Hash: 300}.Tune(Layout{LogRows: logRows, Columns: 9})
 				newOpening(t, params, 1, []size{{1, 1}, {700, 3}, {5, 90}}, []size{{16, 43}}, []size{{1 << logRows, 5}}).mustHold(t)
 			})
+		}
+	}
+}
+
+// The bound on queries counts on groups that each sample all the rows equally.
+func TestStrataAreSampledEqually(t *testing.T) {
+	const height = 9
+	for strata := range 9 {
+		for queries := range 300 {
+			o := Oracle{Queries: queries, Strata: strata}
+			hits, bits := map[[2]int]int{}, 0
+			for q, width := range o.widths(height) {
+				depth, place := o.stratum(q)
+				hits[[2]int{depth, place}]++
+				if bits += width; width != height-depth {
+					t.Fatalf("%+v: query %d can't reach all of its stratum", o, q)
+				}
+			}
+			for s, n := range hits {
+				if next := [2]int{s[0], (s[1] + 1) % (1 << s[0])}; hits[next] != n {
+					t.Fatalf("%+v: stratum %v has %d queries, and %v has %d", o, s, n, next, hits[next])
+				}
+			}
+			if bits != o.indexBits(height) {
+				t.Fatalf("%+v: %d bits are drawn, and %d charged for", o, bits, o.indexBits(height))
+			}
 		}
 	}
 }
