@@ -5,7 +5,7 @@ package field
 import "simd/archsimd"
 
 func (avx2) addBase(dst, a, b []Elem) int {
-	p, d, x, y := splat8(P), view[u32x8](dst), view[u32x8](a), view[u32x8](b)
+	p, d, x, y := k8[0], view[u32x8](dst), view[u32x8](a), view[u32x8](b)
 	for i := range d {
 		d[i] = add8(x[i], y[i], p)
 	}
@@ -14,7 +14,7 @@ func (avx2) addBase(dst, a, b []Elem) int {
 }
 
 func (avx2) subBase(dst, a, b []Elem) int {
-	p, d, x, y := splat8(P), view[u32x8](dst), view[u32x8](a), view[u32x8](b)
+	p, d, x, y := k8[0], view[u32x8](dst), view[u32x8](a), view[u32x8](b)
 	for i := range d {
 		d[i] = sub8(x[i], y[i], p)
 	}

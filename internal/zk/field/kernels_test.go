@@ -202,16 +202,15 @@ func TestMismatchedLengthsPanic(t *testing.T) {
 	}
 }
 
-func FuzzSplitFrom(f *testing.F) {
+func FuzzSetLimb(f *testing.F) {
 	fuzz(f, []uint16{0, 1, 2, 21}, func(t *testing.T, src *kerneltest.Source, n int) {
-		even, odd, c := src.Vec(n), src.Vec(n), src.Ext()
-		var x [4][]elem
-		for limb := range x {
-			x[limb] = src.Elems(2 * n * field.Lanes)
-		}
-		at := func(i int) ext { return c.Sub(ext{x[0][i], x[1][i], x[2][i], x[3][i]}) }
-		field.SplitFrom(even, odd, c, &x)
-		expect(t, "even", even, func(i int) ext { return at(2 * i) })
-		expect(t, "odd", odd, func(i int) ext { return at(2*i + 1) })
+		before, limb, c, x := src.Vec(n), src.IntN(4), src.Ext()[0], src.Elems(n*field.Lanes)
+		dst := slices.Clone(before)
+		field.SetLimb(dst, limb, c, x)
+		expect(t, "SetLimb", dst, func(i int) ext {
+			e := before.At(i)
+			e[limb] = c.Sub(x[i])
+			return e
+		})
 	})
 }

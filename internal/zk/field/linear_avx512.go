@@ -114,12 +114,10 @@ func splitPack(even, odd *pack16, src *[2]pack16) {
 	even[3], odd[3] = a[3].ConcatPermute(b[3], evens), a[3].ConcatPermute(b[3], odds)
 }
 
-func (avx512) splitLimb(even, odd Vec, limb int, c Elem, x []Elem) {
-	p, evens, odds, cs := k16.p, k16.evens, k16.odds, archsimd.BroadcastUint32x16(uint32(c))
-	e, o, xs := view[pack16](even), view[pack16](odd)[:len(even)], view[[2]u32x16](x)[:len(even)]
-	for i := range e {
-		a, b := sub16(cs, xs[i][0], p), sub16(cs, xs[i][1], p)
-		e[i][limb&3], o[i][limb&3] = a.ConcatPermute(b, evens), a.ConcatPermute(b, odds)
+func (avx512) setLimb(dst Vec, limb int, c Elem, x []Elem) {
+	p, cs, d := k16.p, archsimd.BroadcastUint32x16(uint32(c)), view[pack16](dst)
+	for i, xs := 0, view[u32x16](x)[:len(d)]; i < len(d); i++ {
+		d[i][limb&3] = sub16(cs, xs[i], p)
 	}
 	archsimd.ClearAVXUpperBits()
 }

@@ -90,8 +90,8 @@ func (plain) foldBase(dst Vec, src []Elem, r *Ext) {
 	}
 }
 
-func (plain) splitLimb(even, odd Vec, limb int, c Elem, x []Elem) {
-	for i := range len(x) / 2 {
-		even[i/Lanes][limb][i%Lanes], odd[i/Lanes][limb][i%Lanes] = c.Sub(x[2*i]), c.Sub(x[2*i+1])
+func (plain) setLimb(dst Vec, limb int, c Elem, x []Elem) {
+	for i := range x {
+		dst[i/Lanes][limb][i%Lanes] = c.Sub(x[i])
 	}
 }

@@ -142,19 +142,16 @@ func Split(even, odd, src Vec) {
 	}
 }
 
-// SplitFrom is Split of the vector c - x, given x's four limbs.
-func SplitFrom(even, odd Vec, c Ext, x *[4][]Elem) {
-	mustFit(len(odd) == len(even))
-	for limb, column := range x {
-		mustFit(len(column) == 2*len(even)*Lanes)
-		switch {
-		case cpu.AVX512:
-			avx512{}.splitLimb(even, odd, limb, c[limb], column)
-		case cpu.AVX2:
-			avx2{}.splitLimb(even, odd, limb, c[limb], column)
-		default:
-			plain{}.splitLimb(even, odd, limb, c[limb], column)
-		}
+// SetLimb sets that limb of each dst[i] to c - x[i]. x has as many elements as dst.
+func SetLimb(dst Vec, limb int, c Elem, x []Elem) {
+	mustFit(len(x) == len(dst)*Lanes)
+	switch {
+	case cpu.AVX512:
+		avx512{}.setLimb(dst, limb, c, x)
+	case cpu.AVX2:
+		avx2{}.setLimb(dst, limb, c, x)
+	default:
+		plain{}.setLimb(dst, limb, c, x)
 	}
 }
 

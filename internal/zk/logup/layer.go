@@ -1,31 +1,43 @@
 package logup
 
 import (
+	"slices"
+
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/poly"
 	"github.com/sliceproof/sliceproof/internal/zk/sumcheck"
 )
 
 // A layerSum is the sum-check for layer len(z) of some trees. Tree j's summand is
-//
-//	λ^2j · (p0·q1 + p1·q0 + λ·q0·q1).
+// λ^2j·(p + λ·q), where p/q is what a gate adds up to.
 //
 // The layers above have been proved, so each fold of the tables is written over
 // the next one up, which has just the right size.
 type layerSum struct {
-	trees             []*tree
-	z                 []field.Ext
-	lambda, lambdaInv field.Ext
+	trees  []*tree
+	z      []field.Ext
+	fours  bool // some tree's gates add four leaves
+	lambda field.Ext
+	t      field.Ext // 1/λ
 	// left is the first round's h(0), for nothing: the even gates of this layer are the
 	// left halves of the one above, whose values at the rest of z were just sent.
 	left field.Ext
 }
 
+func newLayerSum(trees []*tree, z []field.Ext, lambda, left field.Ext) *layerSum {
+	l := &layerSum{trees: trees, z: z, lambda: lambda, t: lambda.Inv(), left: left}
+	for _, tr := range trees {
+		if tr.addsFour(len(z)) {
+			l.fours, tr.leaves.shift = true, l.t // see fourSums
+		}
+	}
+	return l
+}
+
 // folding fixes the first variable of a tree's tables.
 func (l *layerSum) folding(tr *tree, r field.Ext) halving {
-	first := tr.firstTable(len(l.z))
 	return halving{pad: tr.padding(len(l.z)), step: func(dst, src gates, _ *scratch) {
-		for i := first; i < len(dst); i++ {
+		for i := range dst {
 			field.Fold(dst[i], src[i], r)
 		}
 	}}
@@ -35,18 +47,20 @@ func (l *layerSum) folding(tr *tree, r field.Ext) halving {
 func (l *layerSum) round(i int, previous field.Ext, atOne func(field.Ext) field.Ext) []field.Ext {
 	k := len(l.z) - i
 	w := sumcheck.NewWeights(l.z[i+1:], blockPacks(k)/2)
+	two, four := twoSums{w.Within, i > 0, l.lambda}, newFourSums(w.Within, i > 0, l.lambda, l.t)
 
-	for _, tr := range l.trees {
-		if i == 1 && len(l.z) == tr.last() {
-			tr.derive = l.folding(tr, previous) // what the next round will fold again
-		}
+	// A part is of h, and of the weights, which add up to one.
+	type part struct {
+		h      roundPoly
+		weight field.Ext
 	}
-
-	// A part is of h(0), of h's leading coefficient, and of the weights, which
-	// add up to one.
-	type part struct{ c0, c2, weight field.Ext }
-	tasks, parts := sweep(l.trees, func(tr *tree) int { return tr.blocks(k) }, func(tr *tree, lo, hi int, s *scratch) (sum part) {
+	tasks, parts := sweep(l.trees, func(tr *tree) int { return tr.blocks(k) }, func(tr *tree, lo, hi int, s *scratch) (p part) {
+		var kind blockSums = two
+		if tr.addsFour(len(l.z)) {
+			kind = four
+		}
 		fold := l.folding(tr, previous)
+		var total sums
 		for b := lo; b < hi; b++ {
 			var g gates
 			if i == 0 {
@@ -54,75 +68,45 @@ func (l *layerSum) round(i int, previous field.Ext, atOne func(field.Ext) field.
 			} else {
 				g = tr.halve(k, b, fold, s)
 			}
-			var c0, c2 field.Ext
-			if tr.firstTable(len(l.z)) == q0 {
-				c0, c2 = l.leafBlock(g, w.Within, i > 0, s)
-			} else {
-				c0, c2 = l.innerBlock(g, w.Within, i > 0, s)
+			for j, x := range kind.of(g, s) {
+				if x != (field.Ext{}) {
+					total[j] = total[j].Add(x.Mul(w.Blocks[b]))
+				}
 			}
-			e := w.Blocks[b]
-			sum = part{sum.c0.Add(c0.Mul(e)), sum.c2.Add(c2.Mul(e)), sum.weight.Add(e)}
+			p.weight = p.weight.Add(w.Blocks[b])
 		}
-		return sum
+		p.h = kind.coefficients(total)
+		return p
 	})
 
-	c0s, c2s := make([]field.Ext, len(l.trees)), make([]field.Ext, len(l.trees))
-	pads := make([]field.Ext, len(l.trees))
+	// Padding is constant. Start as if there were nothing else, and correct that.
+	hs, pads := make([]roundPoly, len(l.trees)), make([]field.Ext, len(l.trees))
 	for j, tr := range l.trees {
-		g := tr.padding(len(l.z))
-		pads[j] = g[p0].Add(g[p1]).Add(l.lambda)
-		c0s[j] = pads[j] // as if all were padding, corrected below
+		if !tr.Weighted {
+			pads[j] = field.Lift(field.New(1 << (tr.Depth() - len(l.z))))
+		}
+		pads[j] = pads[j].Add(l.lambda)
+		hs[j][0] = pads[j]
 	}
 	for n, p := range parts {
 		j := tasks[n].tree
-		c0s[j] = c0s[j].Add(p.c0).Sub(pads[j].Mul(p.weight))
-		c2s[j] = c2s[j].Add(p.c2)
+		p.h[0] = p.h[0].Sub(pads[j].Mul(p.weight))
+		for d, c := range p.h {
+			hs[j][d] = hs[j][d].Add(c)
+		}
 	}
-	c0, c2 := poly.Horner(c0s, l.lambda.Square()), poly.Horner(c2s, l.lambda.Square())
+
+	h, step := make([]field.Ext, 1+degree(l.fours)), l.lambda.Square()
+	for _, share := range slices.Backward(hs) {
+		for d := range h {
+			h[d] = h[d].Mul(step).Add(share[d])
+		}
+	}
 	if i == 0 {
-		c0 = l.left
+		h[0] = l.left
 	}
-	return []field.Ext{c0, atOne(c0).Sub(c0).Sub(c2), c2}
-}
-
-// line splits a table by its first variable. It returns the slopes, and then the
-// values at 0 if they are wanted, side by side so that one kernel call serves both.
-func line(table field.Vec, atZero bool, buf *[maxBlock]field.Pack) field.Vec {
-	n := len(table) / 2
-	slopes, values := field.Vec(buf[:n]), field.Vec(buf[n:2*n])
-	field.Split(values, slopes, table)
-	field.Sub(slopes, slopes, values)
-	if !atZero {
-		return slopes
-	}
-	return buf[:2*n]
-}
-
-// innerBlock is one block's share of h's leading coefficient and, if wanted, of h(0).
-func (l *layerSum) innerBlock(g gates, eq field.Vec, atZero bool, s *scratch) (c0, c2 field.Ext) {
-	for i := range g {
-		g[i] = line(g[i], atZero, &s.work[i])
-	}
-	field.AddScaled(g[p1], g[p1], g[q1], l.lambda)
-	field.MulSum(g[p0], g[p0], g[q1], g[p1], g[q0])
-	if atZero {
-		c0 = field.Dot(eq, g[p0][len(eq):])
-	}
-	return c0, field.Dot(eq, g[p0][:len(eq)])
-}
-
-// leafBlock is innerBlock for numerators of one, where a single product will do:
-// q0 + q1 + λ·q0·q1 = λ·(q0 + 1/λ)·(q1 + 1/λ) - 1/λ.
-func (l *layerSum) leafBlock(g gates, eq field.Vec, atZero bool, s *scratch) (c0, c2 field.Ext) {
-	a, b := line(g[q0], atZero, &s.work[0]), line(g[q1], atZero, &s.work[1])
-	n := len(eq)
-	field.AddScalar(a[n:], a[n:], l.lambdaInv)
-	field.AddScalar(b[n:], b[n:], l.lambdaInv)
-	field.Mul(a, a, b)
-	if atZero {
-		c0 = field.Dot(eq, a[n:]).Mul(l.lambda).Sub(l.lambdaInv)
-	}
-	return c0, field.Dot(eq, a[:n]).Mul(l.lambda)
+	h[1] = atOne(h[0]).Sub(poly.Horner(h, field.ExtOne))
+	return h
 }
 
 // finish fixes the last variable, and returns each tree's tables at point.
@@ -134,7 +118,9 @@ func (l *layerSum) finish(point []field.Ext) []gate {
 		if len(point) > 0 {
 			tr.halve(0, 0, l.folding(tr, point[len(point)-1]), s)
 		}
-		children[j] = tr.top()
+		for i, value := range tr.top() {
+			children[j][i] = value.Sub(tr.leaves.shift)
+		}
 	}
 	return children
 }

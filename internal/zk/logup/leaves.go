@@ -12,6 +12,7 @@ type leaves struct {
 	List  // without the columns that are limbs
 	limbs [4]Column
 	alpha field.Ext
+	shift field.Ext // is added to every denominator, the padding's too
 }
 
 func newLeaves(l List, alpha field.Ext) leaves {
@@ -26,40 +27,56 @@ func newLeaves(l List, alpha field.Ext) leaves {
 	return ls
 }
 
-var zeros [2 * maxBlock * field.Lanes]field.Elem
+var zeros [maxBlock * field.Lanes]field.Elem
 
 // fill writes block b of the last layer into g.
 func (ls *leaves) fill(g gates, b int, s *scratch) {
-	size := 2 * len(g[q0]) * field.Lanes
-	live := min(size, ls.Len-b*size)
-	load := func(column Column, buffer int) []field.Elem {
+	denominators := g[:]
+	if ls.Weights != nil {
+		denominators = g[q0:]
+	}
+	n, ways := len(g[q0])*field.Lanes, len(denominators)
+	live := min(ways*n, ls.Len-b*ways*n)
+
+	// deal returns the column's entries for each gate's first leaf, second leaf, and so on.
+	deal := func(column Column) [4][]field.Elem {
 		if column == nil {
-			return zeros[:size]
+			return [4][]field.Elem{zeros[:n], zeros[:n], zeros[:n], zeros[:n]}
 		}
-		values := s.columns[buffer][:size]
-		column(values[:live], b*size)
-		clear(values[live:])
-		return values
+		x, y := s.columns[0][:ways*n], s.columns[1][:ways*n]
+		column(x[:live], b*ways*n)
+		clear(x[live:])
+		field.SplitBase(y[:len(y)/2], y[len(y)/2:], x)
+		if ways == 2 {
+			return [4][]field.Elem{y[:n], y[n:]}
+		}
+		field.SplitBase(x[:2*n], x[2*n:], y)
+		return [4][]field.Elem{x[:n], x[n : 2*n], x[2*n : 3*n], x[3*n:]}
 	}
 
-	var limbs [4][]field.Elem
-	for i, column := range ls.limbs {
-		limbs[i] = load(column, i)
+	alpha := ls.alpha.Add(ls.shift)
+	for limb, column := range ls.limbs {
+		hands := deal(column)
+		for i, q := range denominators {
+			field.SetLimb(q, limb, alpha[limb], hands[i])
+		}
 	}
-	field.SplitFrom(g[q0], g[q1], ls.alpha, &limbs)
 	for j, column := range ls.Columns {
-		halves := [][]field.Elem{s.columns[5][:size]}
-		field.SplitBase(halves[0][:size/2], halves[0][size/2:], load(column, 4))
-		field.Combine(g[q0], halves, 0, ls.Coefs[j:j+1])
-		field.Combine(g[q1], halves, size/2, ls.Coefs[j:j+1])
+		hands := deal(column)
+		for i, q := range denominators {
+			field.Combine(q, hands[i:i+1], 0, ls.Coefs[j:j+1])
+		}
 	}
-	for i := live; i < size; i++ {
-		g[q0+i%2].Set(i/2, field.ExtOne)
+	for i, one := live, field.ExtOne.Add(ls.shift); i < ways*n; i++ {
+		denominators[i%ways].Set(i/ways, one)
 	}
 
 	if ls.Weights != nil {
-		limbs = [4][]field.Elem{load(ls.Weights, 0), zeros[:size], zeros[:size], zeros[:size]}
-		field.SubBase(limbs[0], limbs[1], limbs[0])
-		field.SplitFrom(g[p0], g[p1], field.Ext{}, &limbs)
+		hands := deal(ls.Weights)
+		for i, p := range g[:q0] {
+			clear(p)
+			field.SubBase(hands[i], zeros[:n], hands[i])
+			field.SetLimb(p, 0, 0, hands[i])
+		}
 	}
 }

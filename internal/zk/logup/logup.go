@@ -26,7 +26,22 @@ type Shape struct {
 }
 
 // Depth is the number of variables of the padded list.
-func (s Shape) Depth() int { return max(1, poly.Vars(s.Len)) }
+func (s Shape) Depth() int { return max(s.gateVars(), poly.Vars(s.Len)) }
+
+// gateVars is the number of variables that tell the leaves of one gate apart. A gate
+// adds two fractions, but four leaves whose numerators are one.
+func (s Shape) gateVars() int {
+	if s.Weighted {
+		return 1
+	}
+	return 2
+}
+
+// last is the layer whose gates add the leaves. Layer k has 2^k gates.
+func (s Shape) last() int { return s.Depth() - s.gateVars() }
+
+// addsFour says whether layer k's gates add four leaves.
+func (s Shape) addsFour(k int) bool { return !s.Weighted && k == s.last() }
 
 // ErrTooMany refuses lists so long that a count of tuples could wrap around.
 var ErrTooMany = errors.New("too many lookups for the field")

@@ -25,6 +25,9 @@ func Prove(t *transcript.Prover, alpha field.Ext, lists []List) [][]field.Ext {
 	claims := make([][]field.Ext, len(lists))
 	for j, tr := range trees {
 		g := tr.top()
+		if tr.addsFour(0) {
+			g = gate{g[0].Add(g[1]), g[2].Add(g[3]), g[0].Mul(g[1]), g[2].Mul(g[3])}
+		}
 		claims[j] = []field.Ext{g[p0].Mul(g[q1]).Add(g[p1].Mul(g[q0])), g[q0].Mul(g[q1])}
 		t.Send(claims[j]...)
 	}
@@ -32,28 +35,35 @@ func Prove(t *transcript.Prover, alpha field.Ext, lists []List) [][]field.Ext {
 	points := make([][]field.Ext, len(lists))
 	above := make([]gate, len(lists)) // each tree's tables, as last sent
 	var z []field.Ext
-	for active := below(shapes, 0); len(active) > 0; active = below(shapes, len(z)) {
+	for active := having(shapes, 0); len(active) > 0; active = having(shapes, len(z)) {
 		lambda := t.Challenge()
 		var parents, left []field.Ext
-		l := layerSum{z: z, lambda: lambda, lambdaInv: lambda.Inv()}
+		var layer []*tree
 		for _, j := range active {
 			parents = append(parents, claims[j]...)
-			l.trees, left = append(l.trees, trees[j]), append(left, above[j][p0], above[j][q0])
+			layer, left = append(layer, trees[j]), append(left, above[j][p0], above[j][q0])
 		}
-		l.left = poly.Horner(left, lambda)
+		l := newLayerSum(layer, z, lambda, poly.Horner(left, lambda))
 		point := sumcheck.ProveWeighted(t, z, poly.Horner(parents, lambda), l.round)
 
 		children := l.finish(point)
-		for i, tr := range l.trees {
-			t.Send(children[i][tr.firstTable(len(z)):]...)
+		for _, c := range children {
+			t.Send(c[:]...)
 		}
 
 		mu := t.Challenge()
+		var nu field.Ext
+		if l.fours {
+			nu = t.Challenge()
+		}
 		z = append([]field.Ext{mu}, point...)
 		for i, j := range active {
 			c := children[i]
 			claims[j] = []field.Ext{poly.Lerp(c[p0], c[p1], mu), poly.Lerp(c[q0], c[q1], mu)}
 			points[j], above[j] = z, c
+			if shapes[j].addsFour(len(point)) {
+				points[j] = append([]field.Ext{nu}, z...)
+			}
 		}
 	}
 	return points

@@ -10,7 +10,7 @@ import (
 )
 
 // A gate adds the fractions p0/q0 and p1/q1. Layer k of a tree is 2^k gates, kept
-// as four tables.
+// as four tables. Those of gates that add four leaves are the four denominators.
 const (
 	p0 = iota
 	p1
@@ -35,14 +35,12 @@ func blockPacks(k int) int { return min(maxBlock, poly.Packs(k)) }
 
 // A tree is a list with the layers above it.
 //
-// Memory is slower than arithmetic here, so the last layers, which are most of the
-// tree, are not stored. A block of one is derived from the list whenever it is needed.
+// Memory is slower than arithmetic here, so the last layer, which is most of the
+// tree, is not stored. A block of it is made from the list whenever it is needed.
 type tree struct {
 	Shape
 	leaves leaves
-	stored []gates // the first layers
-	// derive makes the layer in between, if there is one, from the last.
-	derive halving
+	stored []gates
 }
 
 // A halving makes a layer from the one below: step turns some gates into half as
@@ -54,12 +52,7 @@ type halving struct {
 
 func newTree(memory *arena.Arena, l List, alpha field.Ext) *tree {
 	tr := &tree{Shape: Shape{l.Len, l.Weights != nil}, leaves: newLeaves(l, alpha)}
-	stored := tr.last()
-	if !tr.Weighted && tr.Len >= 1<<16 {
-		stored--
-		tr.derive = tr.addition(stored)
-	}
-	tr.stored = make([]gates, stored)
+	tr.stored = make([]gates, tr.last())
 	for k := range tr.stored {
 		for i := range tr.stored[k] {
 			tr.stored[k][i] = arena.Make[field.Pack](memory, tr.blocks(k)*blockPacks(k))
@@ -68,28 +61,21 @@ func newTree(memory *arena.Arena, l List, alpha field.Ext) *tree {
 	return tr
 }
 
-// last is the layer whose gates add the leaves.
-func (tr *tree) last() int { return tr.Depth() - 1 }
-
 // blocks counts layer k's blocks that hold more than padding.
 func (tr *tree) blocks(k int) int {
 	leaves := blockPacks(k) * field.Lanes << (tr.Depth() - k)
 	return max(1, (tr.Len+leaves-1)/leaves)
 }
 
-// firstTable skips the numerators of a layer in which they are all one.
-func (tr *tree) firstTable(k int) int {
-	if k == tr.last() && !tr.Weighted {
-		return q0
-	}
-	return p0
-}
-
 // padding is the gate of layer k that has only padding below it.
 func (tr *tree) padding(k int) gate {
+	if tr.addsFour(k) {
+		q := field.ExtOne.Add(tr.leaves.shift)
+		return gate{q, q, q, q}
+	}
 	var p field.Ext
 	if !tr.Weighted {
-		p = field.Lift(field.New(1 << (tr.last() - k)))
+		p = field.Lift(field.New(1 << (tr.Depth() - k - 1)))
 	}
 	return gate{p, p, field.ExtOne, field.ExtOne}
 }
@@ -97,42 +83,32 @@ func (tr *tree) padding(k int) gate {
 // scratch is one goroutine's working memory. Its size is a multiple of a cache line,
 // and Go aligns an allocation so large to a page.
 type scratch struct {
-	unstored [2][4][maxBlock]field.Pack // a block of the last layer, and of the one above
-	work     [4][maxBlock]field.Pack
-	columns  [6][2 * maxBlock * field.Lanes]field.Elem
+	last    [4][maxBlock]field.Pack // a block of the last layer
+	work    [6][3 * maxBlock / 2]field.Pack
+	columns [2][4 * maxBlock * field.Lanes]field.Elem
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-// place is where block b of layer k is, or is to be put.
-func (tr *tree) place(k, b int, s *scratch) (g gates) {
-	n := blockPacks(k)
-	for i := range g {
-		if k < len(tr.stored) {
-			g[i] = tr.stored[k][i][b*n : (b+1)*n]
-		} else {
-			g[i] = s.unstored[tr.last()-k][i][:n]
-		}
-	}
-	return g
-}
-
 // block returns block b of layer k.
-func (tr *tree) block(k, b int, s *scratch) gates {
-	switch {
-	case k < len(tr.stored):
-		return tr.place(k, b, s)
-	case k < tr.last():
-		return tr.halve(k, b, tr.derive, s)
+func (tr *tree) block(k, b int, s *scratch) (g gates) {
+	n := blockPacks(k)
+	if k < len(tr.stored) {
+		for i := range g {
+			g[i] = tr.stored[k][i][b*n : (b+1)*n]
+		}
+		return g
 	}
-	g := tr.place(k, b, s)
+	for i := range g {
+		g[i] = s.last[i][:n]
+	}
 	tr.leaves.fill(g, b, s)
 	return g
 }
 
 // halve makes block b of layer k from layer k+1.
 func (tr *tree) halve(k, b int, h halving, s *scratch) gates {
-	whole := tr.place(k, b, s)
+	whole := tr.block(k, b, s)
 	half := blockPacks(k+1) / 2
 	for at := 0; at < blockPacks(k); at += half {
 		var dst gates
@@ -153,12 +129,17 @@ func (tr *tree) halve(k, b int, h halving, s *scratch) gates {
 // addition makes layer k by adding the fractions of each gate below it.
 func (tr *tree) addition(k int) halving {
 	return halving{pad: tr.padding(k), step: func(dst, src gates, s *scratch) {
-		sum := field.Vec(s.work[0][:len(src[q0])])
-		if tr.firstTable(k+1) == q0 {
-			field.Add(sum, src[q0], src[q1])
-		} else {
-			field.MulSum(sum, src[p0], src[q1], src[p1], src[q0])
+		n := len(src[q0])
+		if tr.addsFour(k + 1) {
+			pairs := gates{s.work[1][:n], s.work[2][:n], s.work[3][:n], s.work[4][:n]}
+			field.Add(pairs[p0], src[0], src[1])
+			field.Add(pairs[p1], src[2], src[3])
+			field.Mul(pairs[q0], src[0], src[1])
+			field.Mul(pairs[q1], src[2], src[3])
+			src = pairs
 		}
+		sum := field.Vec(s.work[0][:n])
+		field.MulSum(sum, src[p0], src[q1], src[p1], src[q0])
 		field.Split(dst[p0], dst[p1], sum)
 		field.Mul(sum, src[q0], src[q1])
 		field.Split(dst[q0], dst[q1], sum)
@@ -171,9 +152,6 @@ func (tr *tree) top() (g gate) {
 	defer scratches.Put(s)
 	for i, table := range tr.block(0, 0, s) {
 		g[i] = table.At(0)
-	}
-	if tr.firstTable(0) == q0 {
-		g[p0], g[p1] = field.ExtOne, field.ExtOne
 	}
 	return g
 }

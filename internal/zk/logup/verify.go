@@ -2,6 +2,7 @@ package logup
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 	"github.com/sliceproof/sliceproof/internal/zk/sumcheck"
@@ -34,34 +35,41 @@ func Verify(t *transcript.Verifier, alpha machine.Wire, shapes []Shape) []Result
 	}
 
 	var z []machine.Wire
-	for active := below(shapes, 0); len(active) > 0; active = below(shapes, len(z)) {
+	for active := having(shapes, 0); len(active) > 0; active = having(shapes, len(z)) {
 		lambda := t.Challenge()
 		var parents []machine.Wire
 		for _, j := range active {
 			parents = append(parents, claims[j]...)
 		}
-		point, claim := sumcheck.VerifyWeighted(t, z, t.Horner(parents, lambda), 2)
+		fours := slices.ContainsFunc(shapes, func(s Shape) bool { return s.addsFour(len(z)) })
+		point, claim := sumcheck.VerifyWeighted(t, z, t.Horner(parents, lambda), degree(fours))
 
 		// p/q = p0/q0 + p1/q1
 		parents = parents[:0]
 		children := make([][]machine.Wire, len(shapes))
 		for _, j := range active {
-			c := []machine.Wire{machine.One, machine.One}
-			if shapes[j].Weighted || shapes[j].Depth() > len(z)+1 {
-				c = t.Read(2)
+			c := t.Read(4)
+			if children[j] = c; shapes[j].addsFour(len(z)) {
+				c = []machine.Wire{t.Add(c[0], c[1]), t.Add(c[2], c[3]), t.Mul(c[0], c[1]), t.Mul(c[2], c[3])}
 			}
-			children[j] = append(c, t.Read(2)...)
-			p0, p1, q0, q1 := children[j][0], children[j][1], children[j][2], children[j][3]
-			parents = append(parents, t.MulAdd(p0, q1, t.Mul(p1, q0)), t.Mul(q0, q1))
+			parents = append(parents, t.MulAdd(c[p0], c[q1], t.Mul(c[p1], c[q0])), t.Mul(c[q0], c[q1]))
 		}
 		t.AssertEqual(t.Horner(parents, lambda), claim, ErrLayer)
 
 		mu := t.Challenge()
+		var nu machine.Wire
+		if fours {
+			nu = t.Challenge()
+		}
 		z = append([]machine.Wire{mu}, point...)
 		for _, j := range active {
-			c := children[j]
-			claims[j] = []machine.Wire{t.Lerp(c[0], c[1], mu), t.Lerp(c[2], c[3], mu)}
-			results[j].Point = z
+			if c := children[j]; shapes[j].addsFour(len(point)) {
+				claims[j] = []machine.Wire{machine.One, t.Lerp(t.Lerp(c[0], c[1], nu), t.Lerp(c[2], c[3], nu), mu)}
+				results[j].Point = append([]machine.Wire{nu}, z...)
+			} else {
+				claims[j] = []machine.Wire{t.Lerp(c[p0], c[p1], mu), t.Lerp(c[q0], c[q1], mu)}
+				results[j].Point = z
+			}
 		}
 	}
 
@@ -74,10 +82,18 @@ func Verify(t *transcript.Verifier, alpha machine.Wire, shapes []Shape) []Result
 	return results
 }
 
-// below lists the trees that go deeper than depth.
-func below(shapes []Shape, depth int) (active []int) {
+// degree is that of a layer's gates, given whether any of them adds four leaves.
+func degree(fours bool) int {
+	if fours {
+		return 4
+	}
+	return 2
+}
+
+// having lists the trees that have a layer k.
+func having(shapes []Shape, k int) (active []int) {
 	for j, s := range shapes {
-		if s.Depth() > depth {
+		if k <= s.last() {
 			active = append(active, j)
 		}
 	}
