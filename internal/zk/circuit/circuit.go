@@ -27,8 +27,8 @@ const (
 )
 
 type hintOp struct {
-	hint machine.Hint
-	of   machine.Wire
+	hint       machine.Hint
+	of, result machine.Wire
 }
 
 type assertion struct {
@@ -107,18 +107,6 @@ func (c *Circuit) Size() (hashes, gates int) { return len(c.hashes), len(c.gates
 // Fits says whether the shape has room for the circuit.
 func (c *Circuit) Fits(s Shape) bool { return len(c.hashes) <= s.Hashes && len(c.gates) <= s.Gates }
 
-// Run computes every wire from the feeds and the program's input. If the program
-// fails, it returns the reason, and the wires too: no proof of them will verify.
-func (c *Circuit) Run(feeds []Fed, input []field.Ext) ([]field.Ext, error) {
-	var words []field.Ext
-	for i, f := range c.feeds {
-		words = append(words, f.pack(feeds[i])...)
-	}
-	n := machine.NewNative(append(words, input...), c.wires)
-	c.replay(n)
-	return n.Values, n.Err()
-}
-
 // replay repeats the program on b, which numbers its wires as the recorder did.
 func (c *Circuit) replay(b machine.Backend) {
 	var next [opAssert + 1]int
@@ -155,8 +143,9 @@ func (r recorder) emit(op opcode, results int) machine.Wire {
 func (r recorder) Input() machine.Wire { return r.emit(opInput, 1) }
 
 func (r recorder) Hint(h machine.Hint, a machine.Wire) machine.Wire {
-	r.hints = append(r.hints, hintOp{h, a})
-	return r.emit(opHint, 1)
+	out := r.emit(opHint, 1)
+	r.hints = append(r.hints, hintOp{h, a, out})
+	return out
 }
 
 func (r recorder) Gate(k field.Ext, a, b, c machine.Wire) machine.Wire {

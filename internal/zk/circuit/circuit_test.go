@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
@@ -12,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 	"github.com/sliceproof/sliceproof/internal/zk/soundness"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
+	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 )
 
 var goal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 300}
@@ -102,6 +104,32 @@ func TestRecursion(t *testing.T) {
 			key.Verify(m, public)
 			return public
 		})
+	}
+}
+
+// The stages must give what the program gives in its own order, and fail when it does.
+func TestStagesChangeNothing(t *testing.T) {
+	inner := Record(nil, sample)
+	values, _ := inner.Run(nil, sampleInput())
+	key := inner.Key(fit(inner))
+	proof := append(hash.Words(inner.public(values)), mustProve(t, inner, key.Shape, nil, values)...)
+	verifier := Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+		public := m.InputDigest()
+		key.Verify(m, public)
+		return public
+	})
+	small, _, _ := oneOfEach()
+	for c, inputs := range map[*Circuit][][]field.Ext{
+		verifier: {proof, proof[1:], append(slices.Clip(proof), field.Ext{}), zktest.Bump(proof, len(proof)-1)},
+		small:    {withSwap(field.Ext{}), withSwap(field.ExtOne), withSwap(zktest.Int(2))},
+	} {
+		for i, input := range inputs {
+			n := machine.NewNative(input, 0)
+			c.replay(n)
+			if got, ok := c.runStages(input); ok != (n.Err() == nil) || ok && !slices.Equal(got, n.Values) {
+				t.Errorf("input %d: the stages say %v, and the program %v", i, ok, n.Err())
+			}
+		}
 	}
 }
 

@@ -44,11 +44,13 @@ func (c *Circuit) witness(memory *arena.Arena, s Shape, values []field.Ext) (tr 
 		tr[t] = c.allocate(memory, s, t, tables[t].witness)
 		parallel.Ranges(rows, rowsPerTask, func(lo, hi int) {
 			for cell, columns := range tables[t].cells {
-				for i := lo; i < hi; i++ {
-					value := &values[c.row(t, i)[cell]]
-					for limb, column := range columns {
-						tr[t][column][i] = value[limb]
-					}
+				var limbs [4][]field.Elem
+				for limb := range limbs {
+					limbs[limb] = tr[t][columns[limb%len(columns)]][lo:hi]
+				}
+				for i := range limbs[0] { // the first limb last, for a cell that has no others
+					v := &values[c.row(t, lo+i)[cell]]
+					limbs[3][i], limbs[2][i], limbs[1][i], limbs[0][i] = v[3], v[2], v[1], v[0]
 				}
 			}
 			if t == hashes {
@@ -121,41 +123,60 @@ func (c *Circuit) addresses() []int32 {
 // cancel if all hold the same word, and otherwise can't.
 func (c *Circuit) wiring(memory *arena.Arena, s Shape) (tr trace) {
 	address := c.addresses()
-	uses := make([]int32, len(c.exposed)+c.wires)
+	type class struct{ uses, first int32 } // cells are numbered row by row, table after table
+	classes := make([]class, len(c.exposed)+c.wires)
+	var starts [len(tables)]int
+	n := int32(0)
 	for t, rows := range c.rows() {
+		starts[t] = int(n)
 		for i := range rows {
 			for _, w := range c.row(t, i) {
-				uses[address[w]]++
+				class := &classes[address[w]]
+				if class.uses++; class.uses == 1 {
+					class.first = n
+				}
+				n++
 			}
 		}
 	}
 	for a := range c.exposed {
-		if uses[a] == 0 {
+		if classes[a].uses == 0 {
 			panic("circuit: an exposed wire is never used")
 		}
-		uses[a]++
+		classes[a].uses++
 	}
 
 	for t, rows := range c.rows() {
 		table := tables[t]
 		tr[t] = c.allocate(memory, s, t, table.key)
-		column := func(i int) []field.Elem { return tr[t][i-table.witness] }
-		for i := range rows {
-			for cell, w := range c.row(t, i) {
-				a, weight := address[w], field.One
-				if uses[a] > 0 {
-					weight, uses[a] = field.New(uint32(uses[a]-1)).Neg(), 0
+		parallel.Ranges(rows, rowsPerTask, func(lo, hi int) {
+			column := func(i int) []field.Elem { return tr[t][i-table.witness][lo:hi] }
+			var buf [2][rowsPerTask]int32
+			addresses, weights := buf[0][:hi-lo], buf[1][:hi-lo]
+			for cell := range table.cells {
+				for i := range addresses {
+					addresses[i], weights[i] = address[c.row(t, lo+i)[cell]], 1
+					if class := classes[addresses[i]]; int(class.first) == starts[t]+(lo+i)*len(table.cells)+cell {
+						weights[i] = 1 - class.uses
+					}
 				}
-				column(table.address(cell))[i], column(table.weight(cell))[i] = field.New(uint32(a)), weight
+				field.FromInt32s(column(table.address(cell)), addresses)
+				field.FromInt32s(column(table.weight(cell)), weights)
 			}
-			if t == hashes {
-				column(hashLive)[i] = field.One
-				continue
+			if t != gates {
+				live := column(table.witness + table.key - 1)
+				for i := range live {
+					live[i] = field.One
+				}
+				return
 			}
-			for limb, k := range c.gateKs[i] {
-				column(gateK + limb)[i] = k
+			for limb := range 4 {
+				k := column(gateK + limb)
+				for i := range k {
+					k[i] = c.gateKs[lo+i][limb]
+				}
 			}
-		}
+		})
 	}
 	return tr
 }

@@ -70,16 +70,21 @@ func (n *Native) Hint(h Hint, a Wire) Wire { return n.wire(h.Of(n.Values[a])) }
 
 // Gate implements Backend.
 func (n *Native) Gate(k field.Ext, a, b, c Wire) Wire {
-	v := n.Values[a]
-	if k != Constants[Ones] {
+	return n.wire(GateOf(&k, &n.Values[a], &n.Values[b], &n.Values[c]))
+}
+
+// GateOf computes a gate.
+func GateOf(k, a, b, c *field.Ext) field.Ext {
+	v := *a
+	if *k != Constants[Ones] {
 		for i := range v {
 			v[i] = v[i].Mul(k[i])
 		}
 	}
-	if b != One {
-		v = v.Mul(n.Values[b])
+	if *b != field.ExtOne {
+		v = v.Mul(*b)
 	}
-	return n.wire(v.Add(n.Values[c]))
+	return v.Add(*c)
 }
 
 // Compress implements Backend.

@@ -1,0 +1,122 @@
+package circuit
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
+)
+
+// Run computes every wire from the feeds and the program's input. If the program
+// fails, it returns the reason, and the wires too: no proof of them will verify.
+func (c *Circuit) Run(feeds []Fed, input []field.Ext) ([]field.Ext, error) {
+	var words [][]field.Ext
+	for i, f := range c.feeds {
+		words = append(words, f.pack(feeds[i]))
+	}
+	input = slices.Concat(append(words, input)...)
+	if values, ok := c.runStages(input); ok {
+		return values, nil
+	}
+	n := machine.NewNative(input, c.wires)
+	c.replay(n) // in the program's order, which decides the reason
+	return n.Values, n.Err()
+}
+
+// A stage is the hints and gates that wait for so many hashes in a row, and then the
+// hashes that do. Those don't depend on each other, so they can share a vector, which is
+// five times as fast as hashing one by one.
+type stage struct {
+	arithmetic []int32 // gates' numbers, and the complements of hints'
+	hashes     []int32
+}
+
+// stages sorts the program, and lists the wires of its input.
+func (c *Circuit) stages() (stages []stage, inputs []machine.Wire) {
+	depth := make([]int32, c.wires)
+	at := func(operands ...machine.Wire) (d int32) {
+		for _, w := range operands {
+			d = max(d, depth[w])
+		}
+		if int(d) == len(stages) {
+			stages = append(stages, stage{})
+		}
+		return d
+	}
+	var next [opAssert + 1]int32
+	w := machine.Wire(len(machine.Constants))
+	for _, op := range c.ops {
+		i := next[op]
+		next[op]++
+		switch op {
+		case opInput:
+			inputs, w = append(inputs, w), w+1
+		case opHint:
+			d := at(c.hints[i].of)
+			stages[d].arithmetic, depth[w], w = append(stages[d].arithmetic, ^i), d, w+1
+		case opGate:
+			d := at(c.gates[i][:3]...)
+			stages[d].arithmetic, depth[w], w = append(stages[d].arithmetic, i), d, w+1
+		case opCompress:
+			d := at(c.hashes[i][:]...)
+			stages[d].hashes, depth[w], depth[w+1], w = append(stages[d].hashes, i), d+1, d+1, w+2
+		}
+	}
+	return stages, inputs
+}
+
+// runStages is Run for a program that succeeds.
+func (c *Circuit) runStages(input []field.Ext) (values []field.Ext, ok bool) {
+	stages, inputs := c.stages()
+	if len(input) != len(inputs) {
+		return nil, false
+	}
+	values = make([]field.Ext, c.wires)
+	copy(values, machine.Constants[:])
+	for i, w := range inputs {
+		values[w] = input[i]
+	}
+	var failed atomic.Bool
+	for _, s := range stages {
+		for _, i := range s.arithmetic {
+			if i < 0 {
+				h := &c.hints[^i]
+				values[h.result] = h.hint.Of(values[h.of])
+			} else {
+				g := &c.gates[i]
+				values[g[3]] = machine.GateOf(&c.gateKs[i], &values[g[0]], &values[g[1]], &values[g[2]])
+			}
+		}
+		parallel.Ranges(len(s.hashes), hashesPerTask, func(lo, hi int) {
+			if !c.compress(values, s.hashes[lo:hi]) {
+				failed.Store(true)
+			}
+		})
+	}
+	return values, !failed.Load() && !slices.ContainsFunc(c.assertions, func(a assertion) bool { return values[a.a] != values[a.b] })
+}
+
+const hashesPerTask = 256
+
+// compress computes some hashes' results, and says whether their swaps are bits.
+func (c *Circuit) compress(values []field.Ext, rows []int32) bool {
+	var digests [2 * hashesPerTask]hash.Digest
+	for j, i := range rows {
+		h, swap := &c.hashes[i], 0
+		if values[h[6]] == field.ExtOne {
+			swap = 1
+		} else if !values[h[6]].IsZero() {
+			return false
+		}
+		digests[2*j+swap], digests[2*j+1-swap] = hash.FromWords(values[h[0]], values[h[1]]), hash.FromWords(values[h[2]], values[h[3]])
+	}
+	poseidon2.CompressPairs(digests[:len(rows)], digests[:2*len(rows)])
+	for j, i := range rows {
+		values[c.hashes[i][4]], values[c.hashes[i][5]] = field.Ext(digests[j][:4]), field.Ext(digests[j][4:])
+	}
+	return true
+}
