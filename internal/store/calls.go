@@ -59,17 +59,18 @@ type Answer struct {
 	Full   bool
 }
 
-// A Cursor is a follower's place. The zero Cursor asks for a listing of all that
-// is open; while the listing lasts, After is the last key listed.
+// A Cursor is a follower's place. The zero Cursor asks for a listing of all that is open.
 type Cursor struct {
-	Revision int64
-	After    string
+	Begun, Listing bool
+	Revision       int64  // of the last bundle of requests that it has had
+	Segment        uint64 // the last that it need not be told of
 }
 
 // A Page is a part of a Change, and where to go on from.
 type Page struct {
 	Change Change
 	Next   Cursor
+	More   bool // the next page is ready
 }
 
 // A BatchUpdate records Put, or drops the batch whose ID is Drop.

@@ -81,7 +81,7 @@ type Status struct {
 	State  State
 	Header Header // unless Absent
 	// Accepted is set if the request is Open. Fresh says that it was this call of
-	// Accept that recorded it.
+	// Accept that recorded it or, if it is Decided already, may have been.
 	Accepted time.Time
 	Fresh    bool
 	// If it is Decided: the number of the segment, and the Outcome's fields.
@@ -108,7 +108,7 @@ type Change struct {
 	Reset    bool
 	Batches  []Batch
 	Accepted []Request // oldest first
-	Decided  []Key
+	Decided  []Key     // some may have come and gone without being Accepted
 }
 
 // A Version is a name's active model.

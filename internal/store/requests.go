@@ -96,7 +96,7 @@ func (c *Client) Follow(ctx context.Context, f func(Change)) error {
 		}
 		change.Accepted = append(change.Accepted, page.Change.Accepted...)
 		change.Decided = page.Change.Decided
-		if at = page.Next; at.After != "" {
+		if at = page.Next; at.Listing {
 			continue
 		}
 		if change.Reset {
@@ -106,7 +106,9 @@ func (c *Client) Follow(ctx context.Context, f func(Change)) error {
 			f(change)
 		}
 		change = Change{}
-		cluster.Sleep(ctx, groupAge) // so that under load each call brings a good many
+		if !page.More {
+			cluster.Sleep(ctx, groupAge) // so that under load each call brings a good many
+		}
 	}
 }
 

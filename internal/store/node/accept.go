@@ -2,10 +2,11 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"slices"
 
 	etcd "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
@@ -18,7 +19,7 @@ func (n *node) accept(ctx context.Context, group []store.Submission) ([]store.An
 	if len(group) > store.MaxGroup {
 		return nil, errTooMany
 	}
-	// A transaction may write a key once, so copies share the first one's fate.
+	// A bundle has each key once, so copies share the first one's fate.
 	var keys []store.Key
 	var distinct []store.Submission
 	place := map[store.Key]int{}
@@ -41,9 +42,6 @@ func (n *node) accept(ctx context.Context, group []store.Submission) ([]store.An
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		if err := s.AwaitApplied(ctx); err != nil {
-			return nil, err
-		}
 		return n.record(ctx, s, keys, distinct)
 	})
 	if err != nil {
@@ -58,78 +56,92 @@ func (n *node) accept(ctx context.Context, group []store.Submission) ([]store.An
 	return answers, nil
 }
 
-// record is one transaction. A key is new if it is not in the archive up to some
-// segment, is not open, and no later segment's open records can have been pruned.
+// record appends the requests that seem new, and then reads what came of them. It
+// need not be right about that: of all the records of a key, only the first counts.
 func (n *node) record(ctx context.Context, s *replica.Server, keys []store.Key, group []store.Submission) ([]store.Status, error) {
-	var atLeast store.Head
-	for {
-		statuses, checked, err := n.keeper.lookup(ctx, keys, atLeast)
-		if err != nil {
-			return nil, err
+	// A request that this store has already seen is only read: otherwise slow stores would
+	// be made slower by the retries, each of which would put it in Raft's log again.
+	if err := s.AwaitApplied(ctx); err != nil {
+		return nil, err
+	}
+	v := n.view.Load()
+	before, checked, err := v.lookup(ctx, keys, s.Local().Rev())
+	if err != nil {
+		return nil, err
+	}
+	var unseen []store.Submission
+	for i, status := range before {
+		if status.State == store.Absent {
+			unseen = append(unseen, group[i])
 		}
-		ops, undecided := []etcd.Op{etcd.OpGet(headKey)}, []int(nil)
+	}
+	if !slices.ContainsFunc(before, func(s store.Status) bool { return s.State != store.Decided }) {
+		return before, nil
+	}
+	revision, err := appendBundle(ctx, s, unseen, checked)
+	if err != nil {
+		return nil, err
+	}
+	statuses, _, err := v.lookup(ctx, keys, revision)
+	if err != nil {
+		return nil, err
+	}
+	for i := range statuses {
+		status, mine := &statuses[i], &group[i].Request
+		// The record may be that of another copy of this very call. An outcome keeps no time.
+		inTime := status.Accepted.Equal(mine.Accepted) || status.State == store.Decided && before[i].State == store.Absent
+		status.Fresh = inTime && status.Header == mine.Header
+		if status.Fresh && before[i].State == store.Absent {
+			n.metrics.accepted.Inc()
+		}
+	}
+	return statuses, nil
+}
+
+// An activation is a name's version, as a submission takes it to be.
+type activation struct {
+	key, model string
+	since      int64
+}
+
+func activationOf(s *store.Submission) activation {
+	return activation{activePrefix + s.Request.Header.ModelName, encode(s.Request.Header.Model), s.Since}
+}
+
+// appendBundle writes, as one key, the submissions whose versions are active at that
+// instant. It returns a revision that is as late, and as late as the call.
+func appendBundle(ctx context.Context, s *replica.Server, group []store.Submission, checked uint64) (int64, error) {
+	for len(group) > 0 {
+		content := bundle[*store.Request]{Checked: checked}
+		var versions []activation
+		var conditions []etcd.Cmp
+		var reads []etcd.Op
 		for i := range group {
-			if statuses[i].State == store.Absent {
-				ops, undecided = append(ops, recordOp(ctx, s, &group[i])), append(undecided, i)
+			content.Requests = append(content.Requests, &group[i].Request)
+			if a := activationOf(&group[i]); !slices.Contains(versions, a) {
+				versions, reads = append(versions, a), append(reads, etcd.OpGet(a.key))
+				conditions = append(conditions,
+					etcd.Compare(etcd.ModRevision(a.key), "=", a.since),
+					etcd.Compare(etcd.Value(a.key), "=", a.model),
+				)
 			}
 		}
-		if len(undecided) == 0 {
-			return statuses, nil
-		}
-		reply, err := s.Txn(ctx).
-			If(etcd.Compare(etcd.Value(prunedKey), "<", ordered(checked.Number+1))).
-			Then(ops...).Else(ops[0]).Commit()
+		reply, err := s.Txn(ctx).If(conditions...).Then(etcd.OpPut(bundlePrefix+rand.Text(), encode(content))).Else(reads...).Commit()
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
-		if atLeast, _, err = decode[store.Head](found(reply.Responses[0])...); err != nil {
-			return nil, err
+		if reply.Succeeded {
+			return reply.Header.Revision, nil
 		}
-		if !reply.Succeeded {
-			continue
-		}
-
-		duplicates := false
-		for j, i := range undecided {
-			mine, response := &group[i].Request, reply.Responses[1+j]
-			if outer := response.GetResponseTxn(); outer != nil {
-				response = outer.Responses[0]
-			}
-			if response.GetResponseRange() != nil {
-				duplicates = true
-				if statuses[i], err = openStatus(found(response)); err != nil {
-					return nil, err
-				}
-				// The record may be that of another copy of this very call.
-				statuses[i].Fresh = statuses[i].Header == mine.Header && statuses[i].Accepted.Equal(mine.Accepted)
-			} else if response.GetResponseTxn().Succeeded {
-				statuses[i] = store.Status{State: store.Open, Header: mine.Header, Accepted: mine.Accepted, Fresh: true}
-				n.metrics.accepted.Inc()
-			}
-		}
-		if !duplicates {
-			return statuses, nil
-		}
-		return n.withOutcomes(ctx, keys, statuses, atLeast)
+		group = slices.DeleteFunc(group, func(s store.Submission) bool {
+			a := activationOf(&s)
+			active := found(reply.Responses[slices.Index(versions, a)])
+			return len(active) == 0 || active[0].ModRevision != a.since || string(active[0].Value) != a.model
+		})
 	}
-}
-
-// recordOp looks for a duplicate before it looks at the version. A duplicate that this
-// store has already seen is only read: otherwise slow stores would be made slower by
-// the retries, each of which would put the request in Raft's log again.
-func recordOp(ctx context.Context, server *replica.Server, s *store.Submission) etcd.Op {
-	h := &s.Request.Header
-	key, active := openKey(h.Key), activePrefix+h.ModelName
-	if seen, err := server.Local().Range(ctx, []byte(key), nil, mvcc.RangeOptions{}); err == nil && len(seen.KVs) > 0 {
-		return etcd.OpGet(key)
+	now, err := s.Get(ctx, headKey)
+	if err != nil {
+		return 0, err
 	}
-	put := etcd.OpTxn(
-		[]etcd.Cmp{
-			etcd.Compare(etcd.ModRevision(active), "=", s.Since),
-			etcd.Compare(etcd.Value(active), "=", encode(h.Model)),
-		},
-		[]etcd.Op{etcd.OpPut(key, encode(&s.Request))}, nil)
-	return etcd.OpTxn([]etcd.Cmp{absent(key)}, []etcd.Op{put}, []etcd.Op{etcd.OpGet(key)})
+	return now.Header.Revision, nil
 }
-
-func absent(key string) etcd.Cmp { return etcd.Compare(etcd.CreateRevision(key), "=", 0) }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
@@ -40,7 +39,7 @@ func (n *node) tryFinish(ctx context.Context, s *replica.Server, f *store.Finish
 	if err != nil {
 		return 0, false, err
 	}
-	outcomes, err := n.undecided(ctx, s, f.Outcomes, parent, before.Header.Revision)
+	outcomes, err := n.undecided(ctx, f.Outcomes, before.Header.Revision)
 	if err != nil {
 		return 0, false, err
 	}
@@ -67,32 +66,23 @@ func (n *node) tryFinish(ctx context.Context, s *replica.Server, f *store.Finish
 	return head.Number, true, nil
 }
 
-// undecided keeps the outcomes of requests that have none, each once. They must
-// all have been open at the revision at which parent was the head.
-func (n *node) undecided(ctx context.Context, s *replica.Server, outcomes []store.Outcome, parent store.Head, revision int64) ([]store.Outcome, error) {
+// undecided keeps the outcomes of requests that have none, each once. The others must be
+// open at the revision or later. If a segment has come since then, the swap will fail.
+func (n *node) undecided(ctx context.Context, outcomes []store.Outcome, revision int64) ([]store.Outcome, error) {
 	keys := make([]store.Key, len(outcomes))
 	for i, o := range outcomes {
 		keys[i] = o.Header.Key
 	}
-	statuses, _, err := n.keeper.lookup(ctx, keys, parent)
+	statuses, _, err := n.view.Load().lookup(ctx, keys, revision)
 	if err != nil {
 		return nil, err
 	}
-	var kept []store.Outcome
-	seen := map[store.Key]bool{}
+	kept, seen := make([]store.Outcome, 0, len(keys)), make(map[store.Key]bool, len(keys))
 	for i, o := range outcomes {
 		if statuses[i].State == store.Decided || seen[keys[i]] {
 			continue
 		}
-		record, err := s.Local().Range(ctx, []byte(openKey(keys[i])), nil, mvcc.RangeOptions{Rev: revision})
-		if err != nil {
-			return nil, err
-		}
-		open, err := openStatus(record.KVs)
-		if err != nil {
-			return nil, err
-		}
-		if open.State != store.Open || open.Header != o.Header {
+		if statuses[i].State != store.Open || statuses[i].Header != o.Header {
 			return nil, fmt.Errorf("%w: %s of %s was not accepted as this outcome has it", store.ErrInvalid, keys[i].ID, keys[i].Tenant)
 		}
 		kept, seen[keys[i]] = append(kept, o), true

@@ -22,6 +22,7 @@ func (n *node) health(ctx context.Context, _ store.None) (store.StoreHealth, err
 	h.Detail, _ = n.detail.Load().(string)
 	if inventory, err := n.inventory(ctx, store.None{}); err == nil {
 		h.Quorum, h.CaughtUp, h.Detail = true, n.keeper.awaitAll(ctx, inventory) == nil, ""
+		h.CaughtUp = h.CaughtUp && n.view.Load().await(ctx, inventory.Revision) == nil
 	}
 	head, _ := n.archive.Head()
 	h.Segments, h.Sound = head.Number, n.keeper.scrubbed.Load() && n.archive.Sound()

@@ -1,26 +1,24 @@
 package node
 
 import (
-	"encoding/binary"
+	"context"
 	"encoding/hex"
-	"strconv"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	etcd "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
-// All that etcd holds. One watch of workPrefix sees requests come and go.
+// All that etcd holds.
 const (
-	workPrefix = "work/"
-	openPrefix = "work/open/" // a store.Request, until it is pruned
-	headKey    = "work/head"  // a store.Head
+	bundlePrefix = "work/open/" // by a random name, a bundle, until it is spent
+	headKey      = "work/head"  // a store.Head
 
-	// Open records of segments up to pruned may be gone, and up to swept are.
-	prunedKey = "pruned"
-	sweptKey  = "swept"
 	// epochKey is written whenever a store begins to vote. See replicate.
 	epochKey = "epoch"
 
@@ -36,8 +34,12 @@ const (
 	revokedPrefix = "token/revoked/" // by a token's hash, nothing
 )
 
-func openKey(k store.Key) string {
-	return openPrefix + strconv.Itoa(len(k.Tenant)) + "/" + k.Tenant + "/" + k.ID
+// A bundle is the requests that one transaction recorded. Those who don't need the
+// inputs read each as an openset.Record.
+type bundle[Request any] struct {
+	// Checked is a segment up to which none of them has an outcome.
+	Checked  uint64
+	Requests []Request
 }
 
 func partKey(p store.PartName) string {
@@ -50,8 +52,16 @@ func publishedKey(name string, model store.Digest) string {
 
 func encode(v any) string { return string(cluster.Marshal(v)) }
 
-// ordered encodes a mark so that etcd's comparison of bytes is that of numbers.
-func ordered(number uint64) string { return string(binary.BigEndian.AppendUint64(nil, number)) }
+func absent(key string) etcd.Cmp { return etcd.Compare(etcd.CreateRevision(key), "=", 0) }
+
+// localGet reads a key from this store's own copy.
+func localGet(ctx context.Context, s *replica.Server, key string) ([]*mvccpb.KeyValue, error) {
+	result, err := s.Local().Range(ctx, []byte(key), nil, mvcc.RangeOptions{})
+	if err != nil {
+		return nil, err
+	}
+	return result.KVs, nil
+}
 
 // found returns the keys that an operation of a transaction read.
 func found(op *etcdserverpb.ResponseOp) []*mvccpb.KeyValue { return op.GetResponseRange().GetKvs() }

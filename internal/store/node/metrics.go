@@ -43,7 +43,13 @@ func newMetrics(n *node) *metrics {
 		h, _ := n.archive.Head()
 		return max(0, float64(n.keeper.wanted().Head.Number)-float64(h.Number))
 	})
-	gauge("open_records", "Requests in etcd: undecided, or not yet pruned.", func() float64 { return n.countKeys(openPrefix) })
+	gauge("open_records", "Requests in etcd: undecided, or not yet pruned.", func() (count float64) {
+		bundles, _ := n.view.Load().after(0)
+		for _, b := range bundles {
+			count += float64(b.Size)
+		}
+		return count
+	})
 	gauge("batch_records", "Batches recorded in etcd.", func() float64 { return n.countKeys(batchPrefix) })
 	return &metrics{
 		registry: registry,

@@ -3,7 +3,7 @@
 //
 // It promises never to give a wrong answer from an old, empty or damaged disk, and
 // to return to full redundancy by itself. It imports packages store, archive,
-// recovery, replica and cluster.
+// openset, recovery, replica and cluster.
 package node
 
 import (
@@ -45,7 +45,8 @@ type node struct {
 	disk  *replica.Disk
 	// etcd is nil while it is off. It becomes settled once it may answer calls.
 	etcd, settled atomic.Pointer[replica.Server]
-	duties        sync.WaitGroup // the goroutine that attends to etcd
+	view          atomic.Pointer[view] // of the settled etcd, and empty while there is none
+	duties        sync.WaitGroup       // the goroutine that attends to etcd
 
 	hasLog, joining, full, diverged atomic.Bool
 	frozenAt                        atomic.Int64 // in Unix nanoseconds
@@ -87,6 +88,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	}
 	defer n.archive.Close()
 	n.keeper, n.metrics = newKeeper(n), newMetrics(n)
+	n.view.Store(newView(n.keeper))
 	n.credentials.OnReplace = n.shutOut
 	if _, _, err := n.readLog(); err != nil {
 		return err

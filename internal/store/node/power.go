@@ -60,11 +60,14 @@ func (n *node) turnOn(floor store.Head) error {
 				return
 			}
 		}
+		v := newView(n.keeper)
+		n.view.Store(v)
 		n.settled.Store(s)
 		n.log.Info("voting and answering")
 		var wg sync.WaitGroup
 		wg.Go(func() { n.watch(ctx, s) })
-		wg.Go(func() { n.tidy(ctx, s) })
+		wg.Go(func() { v.replay(ctx, s) })
+		wg.Go(func() { n.tidy(ctx, s, v) })
 		wg.Wait()
 	})
 	return nil
@@ -75,12 +78,13 @@ func (n *node) turnOff() {
 		s.Stop()
 		n.duties.Wait()
 		n.settled.Store(nil)
+		n.view.Store(newView(n.keeper)) // to free its memory
 	}
 }
 
-// settle is a store's first transaction. It changes the epoch, and in a new
-// cluster writes the marks. If an operator went on from a log that is behind some
-// archive, it brings the head up to that archive's, so that no outcome is undone.
+// settle is a store's first transaction. It changes the epoch. If an operator went on from
+// a log that is behind some archive,
+// it brings the head up to that archive's, so that no outcome is undone.
 func (n *node) settle(ctx context.Context, s *replica.Server, floor store.Head) error {
 	ctx, cancel, err := s.WhileLed(ctx)
 	if err != nil {
@@ -89,7 +93,7 @@ func (n *node) settle(ctx context.Context, s *replica.Server, floor store.Head) 
 	defer cancel()
 	ctx, cancel = context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	reply, err := s.Txn(ctx).Then(etcd.OpGet(headKey), etcd.OpPut(epochKey, n.config.Name), once(prunedKey, ordered(0)), once(sweptKey, ordered(0))).Commit()
+	reply, err := s.Txn(ctx).Then(etcd.OpGet(headKey), etcd.OpPut(epochKey, n.config.Name)).Commit()
 	if err != nil {
 		return err
 	}

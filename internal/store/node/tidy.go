@@ -2,12 +2,11 @@ package node
 
 import (
 	"context"
-	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
 	etcd "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -16,26 +15,25 @@ import (
 
 const (
 	pruneEvery = time.Second
-	// compactEvery is also the least history that a follower can count on.
-	compactEvery = 10
+	// The rest is done every so many turns. A view that is further behind loads again.
+	compactEvery = 5
 	// etcd reuses its free pages, so only a file that a backlog has blown up is rewritten.
 	defragmentAbove = 64 << 20
 )
 
 // tidy keeps etcd the size of the open work. The leader does most of it, to save
 // effort: any store could, at any time.
-func (n *node) tidy(ctx context.Context, s *replica.Server) {
-	// Both lag by a turn. Pruning a segment makes stores whose archives lack it
-	// retry their transactions, and compaction makes followers start again.
-	var head store.Head
+func (n *node) tidy(ctx context.Context, s *replica.Server, v *view) {
 	var revision int64
+	var sparse map[string]bool
 	for turn := 1; cluster.Sleep(ctx, pruneEvery); turn++ {
 		compact := turn%compactEvery == 0
 		if s.Leads() {
 			ctx, cancel := context.WithTimeout(ctx, callLimit)
-			err := n.prune(ctx, s, head.Number)
+			err := prune(ctx, s, v)
 			if err == nil && compact {
-				err = n.dropDeadBatches(ctx, s)
+				sparse, err = thin(ctx, s, v, sparse)
+				err = errors.Join(err, dropDeadBatches(ctx, s, v))
 			}
 			if compact && revision > s.Local().FirstRev() {
 				s.Compact(ctx, revision) // if this fails, the next one does its work
@@ -44,7 +42,6 @@ func (n *node) tidy(ctx context.Context, s *replica.Server) {
 				n.log.Debug("pruning", "error", err)
 			}
 		}
-		head, _ = n.archive.Head()
 		if !compact {
 			continue
 		}
@@ -55,42 +52,56 @@ func (n *node) tidy(ctx context.Context, s *replica.Server) {
 	}
 }
 
-// prune deletes the open records of the segments up to last. It raises the pruned
-// mark first, which stops their keys from being accepted again.
-func (n *node) prune(ctx context.Context, s *replica.Server, last uint64) error {
-	mark, err := s.Local().Range(ctx, []byte(sweptKey), nil, mvcc.RangeOptions{})
-	if err != nil || len(mark.KVs) == 0 {
-		return err
-	}
-	swept := binary.BigEndian.Uint64(mark.KVs[0].Value)
-	for swept < last {
-		var deletes []etcd.Op
-		for swept < last && len(deletes) < replica.MaxTxnOps {
-			swept++
-			keys, err := n.decidedBy(swept)
-			if err != nil {
-				return err
-			}
-			for _, key := range keys {
-				deletes = append(deletes, etcd.OpDelete(openKey(key)))
-			}
+// prune deletes the bundles that are spent. One that is spent stays so.
+func prune(ctx context.Context, s *replica.Server, v *view) error {
+	var deletes []etcd.Op
+	bundles, _ := v.after(0)
+	for _, b := range bundles {
+		if b.Spent() {
+			deletes = append(deletes, etcd.OpDelete(b.Name))
 		}
-		ops := slices.Concat([]etcd.Op{raise(prunedKey, swept)}, deletes, []etcd.Op{raise(sweptKey, swept)})
-		for chunk := range slices.Chunk(ops, replica.MaxTxnOps/2) {
-			if _, err := s.Txn(ctx).Then(chunk...).Commit(); err != nil {
-				return err
-			}
+	}
+	for chunk := range slices.Chunk(deletes, replica.MaxTxnOps) {
+		if _, err := s.Txn(ctx).Then(chunk...).Commit(); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func raise(key string, to uint64) etcd.Op {
-	return etcd.OpTxn([]etcd.Cmp{etcd.Compare(etcd.Value(key), "<", ordered(to))}, []etcd.Op{etcd.OpPut(key, ordered(to))}, nil)
+// thin cuts a bundle down to its open requests if those are few, and were last time
+// too. Otherwise one request that can't be proved would keep hundreds in etcd.
+func thin(ctx context.Context, s *replica.Server, v *view, before map[string]bool) (sparse map[string]bool, _ error) {
+	sparse = map[string]bool{}
+	var ops []etcd.Op
+	size := 0
+	bundles, _ := v.after(0)
+	for _, b := range bundles {
+		if b.Open > b.Size/4 {
+			continue
+		}
+		if sparse[b.Name] = true; !before[b.Name] || size > pageBytes || len(ops) == replica.MaxTxnOps/2 {
+			continue
+		}
+		content, err := v.openIn(ctx, s, b)
+		if err != nil {
+			return sparse, err
+		}
+		if len(content.Requests) > 0 {
+			// The key keeps the revision of its creation, and so its place in the order.
+			value, unpruned := encode(content), etcd.Compare(etcd.CreateRevision(b.Name), "=", b.Revision)
+			ops, size = append(ops, etcd.OpTxn([]etcd.Cmp{unpruned}, []etcd.Op{etcd.OpPut(b.Name, value)}, nil)), size+len(value)
+		}
+	}
+	if len(ops) == 0 {
+		return sparse, nil
+	}
+	_, err := s.Txn(ctx).Then(ops...).Commit()
+	return sparse, err
 }
 
 // dropDeadBatches drops the batches that were left behind, as by a deposed scheduler.
-func (n *node) dropDeadBatches(ctx context.Context, s *replica.Server) error {
+func dropDeadBatches(ctx context.Context, s *replica.Server, v *view) error {
 	reply, err := s.Get(ctx, batchPrefix, etcd.WithPrefix())
 	if err != nil {
 		return err
@@ -99,11 +110,13 @@ func (n *node) dropDeadBatches(ctx context.Context, s *replica.Server) error {
 	if err != nil {
 		return err
 	}
+	if err := v.await(ctx, reply.Header.Revision); err != nil {
+		return err
+	}
 	for _, b := range batches {
-		alive := slices.ContainsFunc(b.Members, func(key store.Key) bool {
-			record, err := s.Local().Range(ctx, []byte(openKey(key)), nil, mvcc.RangeOptions{})
-			return err != nil || len(record.KVs) > 0
-		})
+		v.mu.RLock()
+		alive := slices.ContainsFunc(b.Members, func(key store.Key) bool { return v.set.Status(key).State == store.Open })
+		v.mu.RUnlock()
 		if !alive {
 			if _, err := s.Delete(ctx, batchPrefix+b.ID); err != nil {
 				return err

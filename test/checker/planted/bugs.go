@@ -20,7 +20,10 @@ var Bugs = []Bug{{
 }, {
 	Name: "last-writer-wins", Breaks: history.OneOutcome, Run: "--faults=none",
 	Story: "Accepting a request doesn't look for an open one with its ID.",
-	Edits: []Edit{{"internal/store/node/accept.go", "etcd.OpTxn([]etcd.Cmp{absent(key)}, []etcd.Op{put}", "etcd.OpTxn(nil, []etcd.Op{put}"}},
+	Edits: []Edit{
+		{"internal/store/node/accept.go", "if status.State == store.Absent {", "if status.State != store.Decided {"},
+		{"internal/store/openset/openset.go", "if s.open[r.Header.Key] == nil {", "if true {"},
+	},
 }, {
 	Name: "log-not-synced", Breaks: history.OneOutcome, Run: "--faults=blackout --rounds=3",
 	Story: "etcd acknowledges a request before it is on disk.",
@@ -46,8 +49,8 @@ var Bugs = []Bug{{
 	Name: "cached-version", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s",
 	Story: "The stores take a gateway's word for the active version.",
 	Edits: []Edit{
-		{"internal/store/node/accept.go", `etcd.Compare(etcd.ModRevision(active), "=", s.Since),`, `etcd.Compare(etcd.ModRevision(active), ">", 0),`},
-		{"internal/store/node/accept.go", `etcd.Compare(etcd.Value(active), "=", encode(h.Model)),`, ""},
+		{"internal/store/node/accept.go", `etcd.Compare(etcd.ModRevision(a.key), "=", a.since),`, `etcd.Compare(etcd.ModRevision(a.key), ">", 0),`},
+		{"internal/store/node/accept.go", `etcd.Compare(etcd.Value(a.key), "=", a.model),`, ""},
 	},
 }, {
 	// This one was real.
