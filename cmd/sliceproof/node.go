@@ -51,7 +51,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 	switch config.Role {
 	case cluster.Store:
 		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(1 << 30) // which with etcd's mapped file keeps a store under 2 GiB
+			debug.SetMemoryLimit(node.HeapLimit)
 		}
 		return node.Run(ctx, config, log)
 	case cluster.Gateway:

@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-// A transaction costs the stores about as much for one request as for twenty. So a
+// A transaction costs the stores about as much for one request as for fifty. So a
 // group waits while calls keep coming, but not for callers who are waiting on it.
 const (
-	groupLull  = 15 * time.Millisecond  // a group goes when no call has come for this long (twice, once it has a few),
+	groupLull  = 15 * time.Millisecond  // a group goes when no call has come for this long, and two gaps,
 	groupAge   = 200 * time.Millisecond // or when it is this old,
 	groupBytes = 1 << 20                // or this large
 )
@@ -24,6 +24,10 @@ type grouper[In, Out any] struct {
 	mu       sync.Mutex
 	filling  *group[In, Out]
 	lastSent time.Time
+	// gap is the longest that a group has lately waited for a call that did come. Callers
+	// who wait on the last group come together, so only independent ones keep it long.
+	gap      time.Duration
+	lastCall time.Time
 }
 
 type group[In, Out any] struct {
@@ -71,17 +75,16 @@ func (g *grouper[In, Out]) add(in In) (_ *group[In, Out], place int) {
 			defer g.mu.Unlock()
 			g.flush(f)
 		})
-		g.filling = f
+		g.filling, g.gap = f, g.gap*3/4
+	} else {
+		g.gap = max(g.gap, time.Since(g.lastCall))
 	}
+	g.lastCall = time.Now()
 	f.in, f.bytes, f.waiting = append(f.in, in), f.bytes+g.size(in), f.waiting+1
 	if idle := len(f.in) == 1 && time.Since(g.lastSent) > groupAge; idle || len(f.in) == MaxGroup || f.bytes >= groupBytes {
 		g.flush(f)
 	} else {
-		lull := groupLull
-		if len(f.in) > 2 {
-			lull *= 2
-		}
-		f.timer.Reset(min(lull, groupAge-time.Since(f.opened)))
+		f.timer.Reset(min(groupLull+2*g.gap, groupAge-time.Since(f.opened)))
 	}
 	return f, len(f.in) - 1
 }

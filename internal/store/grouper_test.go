@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -50,6 +51,27 @@ func TestGrouper(t *testing.T) {
 		}
 		if got := offer(MaxGroup+11, 0); !slices.Equal(got, []int{1, 10, MaxGroup}) {
 			t.Errorf("a burst went as %v", got)
+		}
+
+		// Independent callers teach it to wait, and a caller who waits for each answer not to.
+		sizes = nil
+		var wg sync.WaitGroup
+		rng := rand.New(rand.NewPCG(1, 1))
+		for i := range 2000 {
+			wg.Go(func() { g.do(t.Context(), i) })
+			time.Sleep(time.Duration(rng.ExpFloat64() * float64(50*time.Millisecond)))
+		}
+		if wg.Wait(); len(sizes) > 600 {
+			t.Errorf("2000 calls at random, twenty a second, went in %d groups", len(sizes))
+		}
+		var took time.Duration
+		for i := range 20 {
+			start := time.Now()
+			g.do(t.Context(), i)
+			took = time.Since(start)
+		}
+		if took > groupLull+time.Millisecond {
+			t.Errorf("a lone caller waits %v", took)
 		}
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

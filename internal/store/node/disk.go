@@ -20,7 +20,9 @@ const (
 	minReserve, maxReserve = 64 << 20, 2 << 30
 	ballast                = 64 << 20
 	// maxOpenBytes bounds etcd's database, all of which may be in memory.
-	maxOpenBytes = 768 << 20
+	maxOpenBytes = 1 << 30
+	// HeapLimit is for the Go runtime. With that database it keeps a store under 2 GiB.
+	HeapLimit = 832 << 20
 )
 
 var errRunning = errors.New("a store is running on it")

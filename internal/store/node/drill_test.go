@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	config := must(cluster.LoadConfig(path))
-	debug.SetMemoryLimit(1 << 30)
+	debug.SetMemoryLimit(node.HeapLimit)
 	if dir := os.Getenv("SLICEPROOF_TEST_PROFILES"); dir != "" {
 		check(pprof.StartCPUProfile(must(os.Create(filepath.Join(dir, config.Name+".pprof")))))
 		defer pprof.StopCPUProfile()

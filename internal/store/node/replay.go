@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -29,9 +30,9 @@ func (v *view) replay(ctx context.Context, s *replica.Server) {
 		if err == nil {
 			err = v.watch(ctx, s)
 		}
-		if ctx.Err() == nil && err.Error() != complaint {
+		if ctx.Err() == nil && !errors.Is(err, mvcc.ErrCompacted) && err.Error() != complaint {
 			complaint = err.Error()
-			v.keeper.n.log.Warn("reading the open requests again", "reason", err)
+			v.keeper.n.log.Warn("can't keep up with the open requests", "error", err)
 		}
 	}
 }
@@ -174,21 +175,14 @@ func (v *view) sift(ctx context.Context, a *arrival) error {
 // load brings the view up to the present without etcd's history: at the start, or
 // when that has been compacted. It skips what the view has, so it gains on any backlog.
 func (v *view) load(ctx context.Context, s *replica.Server) error {
-	heads, err := s.Local().Range(ctx, []byte(headKey), nil, mvcc.RangeOptions{})
-	if err != nil {
-		return err
-	}
-	head, _, err := decode[store.Head](heads.KVs...)
-	if err != nil {
-		return err
-	}
+	revision := s.Local().Rev()
 	gone := map[string]bool{}
 	for _, b := range v.set.After(0) {
 		gone[b.Name] = true
 	}
 	var arrivals []*arrival
 	for from, end := bundlePrefix, etcd.GetPrefixRangeEnd(bundlePrefix); ; {
-		page, err := s.Local().Range(ctx, []byte(from), []byte(end), mvcc.RangeOptions{Rev: heads.Rev, Limit: 16})
+		page, err := s.Local().Range(ctx, []byte(from), []byte(end), mvcc.RangeOptions{Limit: 16})
 		if err != nil {
 			return err
 		}
@@ -196,16 +190,27 @@ func (v *view) load(ctx context.Context, s *replica.Server) error {
 			break
 		}
 		for _, kv := range page.KVs {
-			if from = string(kv.Key) + "\x00"; kv.CreateRevision <= v.revision {
-				delete(gone, string(kv.Key))
-			} else if a, err := parseArrival(kv); err != nil {
-				return err
-			} else {
+			from = string(kv.Key) + "\x00"
+			delete(gone, string(kv.Key))
+			if v.revision < kv.CreateRevision && kv.CreateRevision <= revision {
+				a, err := parseArrival(kv)
+				if err != nil {
+					return err
+				}
 				arrivals = append(arrivals, a)
 			}
 		}
 	}
 
+	// The head comes last, so that it decides whatever was pruned during the scan.
+	heads, err := localGet(ctx, s, headKey)
+	if err != nil {
+		return err
+	}
+	head, _, err := decode[store.Head](heads...)
+	if err != nil {
+		return err
+	}
 	if err := v.advance(ctx, head); err != nil {
 		return err
 	}
@@ -227,6 +232,6 @@ func (v *view) load(ctx context.Context, s *replica.Server) error {
 			a.Requests = nil
 		}
 	})
-	v.reach(heads.Rev)
+	v.reach(revision)
 	return nil
 }

@@ -13,13 +13,22 @@ import (
 // seat's beat is the revision at which it was last written.
 func (n *node) bid(ctx context.Context, b store.Bid) (store.Seat, error) {
 	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (store.Seat, error) {
-		for {
-			reply, err := s.Get(ctx, seatKey)
+		for first := true; ; first = false {
+			// A renewal is proved by its swap, so it may start from this store's own copy.
+			var options []etcd.OpOption
+			guess := first && b.Stale < 0
+			if guess {
+				options = append(options, etcd.WithSerializable())
+			}
+			reply, err := s.Get(ctx, seatKey, options...)
 			if err != nil {
 				return store.Seat{}, err
 			}
 			seat, beat, err := decode[store.Seat](reply.Kvs...)
 			seat.Beat = beat
+			if guess && b.Token != seat.Token {
+				continue
+			}
 			if err != nil || b.Token == "" || b.Token != seat.Token && b.Stale != beat {
 				return seat, err
 			}

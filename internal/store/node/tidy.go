@@ -15,8 +15,8 @@ import (
 
 const (
 	pruneEvery = time.Second
-	// The rest is done every so many turns. A view that is further behind loads again.
-	compactEvery = 5
+	// The rest is done every so many turns, and compaction also when so many records have gone.
+	tidyEvery, compactAfter = 10, 16 << 10
 	// etcd reuses its free pages, so only a file that a backlog has blown up is rewritten.
 	defragmentAbove = 64 << 20
 )
@@ -24,49 +24,49 @@ const (
 // tidy keeps etcd the size of the open work. The leader does most of it, to save
 // effort: any store could, at any time.
 func (n *node) tidy(ctx context.Context, s *replica.Server, v *view) {
-	var revision int64
 	var sparse map[string]bool
-	for turn := 1; cluster.Sleep(ctx, pruneEvery); turn++ {
-		compact := turn%compactEvery == 0
+	for turn, pruned := 1, 0; cluster.Sleep(ctx, pruneEvery); turn++ {
+		thorough := turn%tidyEvery == 0
 		if s.Leads() {
 			ctx, cancel := context.WithTimeout(ctx, callLimit)
-			err := prune(ctx, s, v)
-			if err == nil && compact {
+			count, err := prune(ctx, s, v)
+			if err == nil && thorough {
 				sparse, err = thin(ctx, s, v, sparse)
 				err = errors.Join(err, dropDeadBatches(ctx, s, v))
 			}
-			if compact && revision > s.Local().FirstRev() {
-				s.Compact(ctx, revision) // if this fails, the next one does its work
+			// Nobody needs the history: a view that has fallen behind does without.
+			if pruned += count; (thorough || pruned >= compactAfter) && s.Local().Rev() > s.Local().FirstRev() {
+				s.Compact(ctx, s.Local().Rev()) // if this fails, the next one does its work
+				pruned = 0
 			}
 			if cancel(); err != nil {
 				n.log.Debug("pruning", "error", err)
 			}
 		}
-		if !compact {
+		if !thorough {
 			continue
 		}
-		revision = s.Local().Rev()
 		if file, used := s.Size(); file > defragmentAbove && used < file/8 && !n.full.Load() {
 			n.log.Info("defragmenting etcd", "file_bytes", file, "used_bytes", used, "error", s.Defragment())
 		}
 	}
 }
 
-// prune deletes the bundles that are spent. One that is spent stays so.
-func prune(ctx context.Context, s *replica.Server, v *view) error {
+// prune deletes the bundles that are spent, which they stay, and counts their records.
+func prune(ctx context.Context, s *replica.Server, v *view) (records int, _ error) {
 	var deletes []etcd.Op
 	bundles, _ := v.after(0)
 	for _, b := range bundles {
 		if b.Spent() {
-			deletes = append(deletes, etcd.OpDelete(b.Name))
+			deletes, records = append(deletes, etcd.OpDelete(b.Name)), records+b.Size
 		}
 	}
 	for chunk := range slices.Chunk(deletes, replica.MaxTxnOps) {
 		if _, err := s.Txn(ctx).Then(chunk...).Commit(); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return nil
+	return records, nil
 }
 
 // thin cuts a bundle down to its open requests if those are few, and were last time
