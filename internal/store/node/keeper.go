@@ -201,8 +201,8 @@ func (k *keeper) walkBack(ctx context.Context, target, head store.Head) error {
 				return err
 			}
 		}
-		segment, err := store.ParseSegment(data)
-		if err != nil {
+		var segment struct{ Parent store.Digest } // the rest takes long to parse
+		if err := cluster.Unmarshal(data, &segment); err != nil {
 			return err
 		}
 		target = store.Head{Number: target.Number - 1, Hash: segment.Parent}

@@ -122,11 +122,10 @@ func (v *view) advance(ctx context.Context, head store.Head) error {
 		if err != nil {
 			return err
 		}
-		for _, key := range keys {
-			if v.set.Status(key).State == store.Open {
-				decided = append(decided, key)
-			}
+		if number < head.Number { // there may be many, and most of them old
+			keys = slices.DeleteFunc(keys, func(key store.Key) bool { return v.set.Status(key).State != store.Open })
 		}
+		decided = append(decided, keys...)
 	}
 	v.change(func() { v.set.Decide(decided); v.head = head })
 	return nil

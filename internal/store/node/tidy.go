@@ -16,7 +16,7 @@ import (
 const (
 	pruneEvery = time.Second
 	// The rest is done every so many turns, and compaction also when so many records have gone.
-	tidyEvery, compactAfter = 10, 16 << 10
+	tidyEvery, compactAfter = 10, 32 << 10
 	// etcd reuses its free pages, so only a file that a backlog has blown up is rewritten.
 	defragmentAbove = 64 << 20
 )

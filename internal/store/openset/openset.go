@@ -9,6 +9,8 @@ package openset
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -33,20 +35,39 @@ type Bundle struct {
 // a decided request, or behind an earlier one that stays until that is decided.
 func (b Bundle) Spent() bool { return b.Open == 0 }
 
+// The open requests are kept with no pointers, for the garbage collector to pass over:
+// under the hash of the key, with the version by its place in a list.
 type entry struct {
-	Record
-	bundle *Bundle
+	input, fingerprint store.Digest
+	revision           int64 // of its bundle
+	seconds            int64
+	nanoseconds        int32
+	version            int32
 }
 
-// A Set is not safe for concurrent changes. The zero Set is not usable.
+type version struct {
+	name  string
+	model store.Digest
+}
+
+func hash(k store.Key) store.Digest {
+	text := binary.AppendUvarint(make([]byte, 0, 256), uint64(len(k.Tenant)))
+	return sha256.Sum256(append(append(text, k.Tenant...), k.ID...))
+}
+
+// A Set is not safe for concurrent changes.
 type Set struct {
-	open    map[store.Key]*entry
-	bundles []*Bundle // by revision
-	named   map[string]*Bundle
+	open     map[store.Digest]entry
+	bundles  []*Bundle // by revision
+	named    map[string]*Bundle
+	versions []version
+	places   map[version]int32
 }
 
 // New returns an empty Set.
-func New() *Set { return &Set{open: map[store.Key]*entry{}, named: map[string]*Bundle{}} }
+func New() *Set {
+	return &Set{open: map[store.Digest]entry{}, named: map[string]*Bundle{}, places: map[version]int32{}}
+}
 
 // Append adds a bundle that is later than all before. Of its size records, it is given
 // those whose keys have not been decided so far.
@@ -54,19 +75,30 @@ func (s *Set) Append(name string, revision int64, size int, undecided []Record) 
 	b := &Bundle{Name: name, Revision: revision, Size: size}
 	s.bundles, s.named[name] = append(s.bundles, b), b
 	for _, r := range undecided {
-		if s.open[r.Header.Key] == nil {
-			s.open[r.Header.Key] = &entry{r, b}
+		h, key := &r.Header, hash(r.Header.Key)
+		if _, earlier := s.open[key]; !earlier {
+			s.open[key] = entry{h.InputCommitment, h.Fingerprint, revision, r.Accepted.Unix(), int32(r.Accepted.Nanosecond()), s.place(version{h.ModelName, h.Model})}
 			b.Open++
 		}
 	}
 }
 
+func (s *Set) place(v version) int32 {
+	i, known := s.places[v]
+	if !known {
+		i = int32(len(s.versions))
+		s.versions, s.places[v] = append(s.versions, v), i
+	}
+	return i
+}
+
 // Decide takes out the requests that a segment decides.
 func (s *Set) Decide(keys []store.Key) {
-	for _, key := range keys {
-		if e := s.open[key]; e != nil {
+	for _, k := range keys {
+		key := hash(k)
+		if e, open := s.open[key]; open {
 			delete(s.open, key)
-			e.bundle.Open--
+			s.bundles[s.after(e.revision-1)].Open--
 		}
 	}
 }
@@ -92,17 +124,21 @@ func (s *Set) after(revision int64) int {
 
 // Status says that a request is Open, or else Absent, which it is unless it has an outcome.
 func (s *Set) Status(key store.Key) store.Status {
-	if e := s.open[key]; e != nil {
-		return store.Status{State: store.Open, Header: e.Header, Accepted: e.Accepted}
+	e, open := s.open[hash(key)]
+	if !open {
+		return store.Status{}
 	}
-	return store.Status{}
+	v := s.versions[e.version]
+	return store.Status{
+		State: store.Open, Accepted: time.Unix(e.seconds, int64(e.nanoseconds)),
+		Header: store.Header{Key: key, ModelName: v.name, Model: v.model, InputCommitment: e.input, Fingerprint: e.fingerprint},
+	}
 }
 
 // OpenIn keeps those of a bundle's requests that are open by that very record.
 func (s *Set) OpenIn(b Bundle, requests []store.Request) []store.Request {
 	return slices.DeleteFunc(requests, func(r store.Request) bool {
-		e := s.open[r.Header.Key]
-		return e == nil || e.bundle.Revision != b.Revision
+		return s.open[hash(r.Header.Key)].revision != b.Revision
 	})
 }
 

@@ -22,7 +22,7 @@ var Bugs = []Bug{{
 	Story: "Accepting a request doesn't look for an open one with its ID.",
 	Edits: []Edit{
 		{"internal/store/node/accept.go", "if status.State == store.Absent {", "if status.State != store.Decided {"},
-		{"internal/store/openset/openset.go", "if s.open[r.Header.Key] == nil {", "if true {"},
+		{"internal/store/openset/openset.go", "earlier := s.open[key]; !earlier {", "earlier := s.open[key]; earlier || true {"},
 	},
 }, {
 	Name: "log-not-synced", Breaks: history.OneOutcome, Run: "--faults=blackout --rounds=3",
