@@ -155,12 +155,12 @@ type u32x8 = archsimd.Uint32x8
 type ints struct{ p, inverse i32x8 }
 
 func (m ints) cube(x i32x8) u32x8 {
-	y := x.AsUint64x4().ShiftAllRight(32).AsInt32x8()
+	y := x.PermuteScalarsGrouped(1, 1, 3, 3)
 	a, b := x.MulEvenWiden(x).AsInt32x8(), y.MulEvenWiden(y).AsInt32x8()
 	a, b = a.Sub(a.MulEvenWiden(m.inverse).AsInt32x8().MulEvenWiden(m.p).AsInt32x8()), b.Sub(b.MulEvenWiden(m.inverse).AsInt32x8().MulEvenWiden(m.p).AsInt32x8())
-	a, b = a.AsUint64x4().ShiftAllRight(32).AsInt32x8().MulEvenWiden(x).AsInt32x8(), b.AsUint64x4().ShiftAllRight(32).AsInt32x8().MulEvenWiden(y).AsInt32x8()
+	a, b = a.PermuteScalarsGrouped(1, 1, 3, 3).MulEvenWiden(x).AsInt32x8(), b.PermuteScalarsGrouped(1, 1, 3, 3).MulEvenWiden(y).AsInt32x8()
 	a, b = a.Sub(a.MulEvenWiden(m.inverse).AsInt32x8().MulEvenWiden(m.p).AsInt32x8()), b.Sub(b.MulEvenWiden(m.inverse).AsInt32x8().MulEvenWiden(m.p).AsInt32x8())
-	z := a.AsUint64x4().ShiftAllRight(32).AsInt32x8().Or(b).AsUint32x8() // the low halves are zero
+	z := a.SelectFromPairGrouped(1, 3, 5, 7, b).AsUint32x8() // every element's lanes are shuffled alike
 	return z.Min(z.Add(m.p.AsUint32x8()))
 }
 
