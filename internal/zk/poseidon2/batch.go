@@ -4,6 +4,7 @@ package poseidon2
 
 import (
 	"simd/archsimd"
+	"slices"
 	"unsafe"
 
 	"github.com/sliceproof/sliceproof/internal/zk/cpu"
@@ -27,8 +28,8 @@ import (
 //   - whole(x) = x - f·P, where f = x - round(x), turns a multiple of 2^-24 into
 //     the integer that it equals in the field. It adds at most P/2 to |x|.
 //
-// The rows of the external matrix sum to 35, and its inputs are below 2^31.1, so
-// no S-box sees more than 2^36.4. For the partial rounds, see pairFactors.
+// The rows of the external matrix sum to at most 49, and its inputs are below
+// 2^31.1, so no S-box sees more than 2^36.9. For the partial rounds, see pairFactors.
 type batch [batchRows / 8]group[f64x8]
 
 const batchRows = 32
@@ -50,23 +51,25 @@ type column = [batchRows]field.Elem
 // digests holds a digest for each row of a batch.
 type digests = [digestSize]column
 
-// group is as many rows as a vector has lanes.
+// group is as many rows as a vector has lanes. The narrow permutation uses the
+// first part of each array.
 type group[lanes any] struct {
-	input [Width]lanes
+	input [wideWidth]lanes
 
 	// Element i of the state is state[i] + sums[i%4]: the external layer's last
 	// addition waits for whoever reads it, which saves a pass over memory.
-	state [Width]lanes
+	state [wideWidth]lanes
 	sums  [4]lanes
 
 	// In the partial rounds state[0] is the S-box's input, cubed its output,
-	// and rest the sum of the other 15 elements.
+	// and rest the sum of the other elements.
 	cubed, rest lanes
+	singles     [singleCount]lanes
 	pairSums    [2][pairCount]lanes
 }
 
-// Twelve entries of the internal diagonal come in pairs, d and -d: those for
-// elements (3, 6), (10, 13), (9, 12), (4, 7), (5, 8) and (15, 11).
+// Most entries of the internal diagonal come in pairs, d and -d. The narrow one has
+// the first six of these.
 //
 // A round maps such a pair to (S + d·a, S - d·b), where S is the sum of
 // the state, and S needs only u = a + b, which obeys
@@ -75,31 +78,46 @@ type group[lanes any] struct {
 //
 // So a pair costs one multiply-add a round. pairSums[r%2] holds u[r].
 //
-// The first three pairs are made whole every round, and the last (-1/2^24 is
-// 127) is reduced every round, from at most 2^51.2. The other two, and element
-// 2, gain at most 2 bits a round and stay below 2^49 if reduced when shrinks
-// says so.
-var pairFactors = [pairCount]float64{1.0 / 2, 1.0 / 8, 1.0 / 256, 3, 4, 127}
+// Pairs and singles whose factor is a fraction are made whole every round. The
+// pair of 127, which is -1/2^24, is reduced every round, from at most 2^51. Those
+// of 2, 3 and 4 gain at most 2 bits a round, and stay below 2^51 if reduced when
+// shrinks says so. The single of 1 gains 1.04·P a round.
+var pairFactors = [pairCount]float64{1.0 / 2, 1.0 / 8, 1.0 / 256, 3, 4, 127, 1.0 / 16, 1.0 / 32, 1.0 / 64}
 
-const pairCount = 6
+const pairCount, singleCount = 9, 5
 
-// shrinks picks two rounds in seven, one of each parity, the last two included.
-func shrinks(round int) bool { return 0b11_0000011_0000011_0000>>uint(round)&1 == 1 }
+// shrinks picks two rounds in eight, one of each parity, the last two included.
+func shrinks(roundsLeft int) bool { return roundsLeft%8 < 2 }
 
-// broadcasts holds each constant in every lane, ready to be an operand.
-type broadcasts[lanes any] struct {
-	inverse, magic, oneMinusP, magicP, minusP lanes
-	two, three, fifteen, half, minusSixteenth lanes
-	toMontgomery, fromMontgomery, zero        lanes
-
-	factors [2][pairCount]lanes // d, then d²
-	full    [FullRounds][Width]lanes
-	partial [PartialRounds + 1]lanes // the last is zero
+// asFloat is an entry of a diagonal as a small multiple of 2^-9.
+func asFloat(d field.Elem) float64 {
+	return float64(int32(d.Mul(field.New(1<<9)).Add(field.New(1<<16)).Uint32())-1<<16) / (1 << 9)
 }
 
-var k8, k4 = newBroadcasts[f64x8](), newBroadcasts[f64x4]()
+// broadcasts holds each constant of an instance in every lane, ready to be an operand.
+type broadcasts[lanes any] struct {
+	inverse, magic, oneMinusP, magicP, minusP lanes
+	two, three, half                          lanes
+	toMontgomery, fromMontgomery, zero        lanes
 
-func newBroadcasts[lanes any]() *broadcasts[lanes] {
+	factors       [2][pairCount]lanes // d, then d²
+	singleFactors [singleCount]lanes
+	full          [FullRounds][wideWidth]lanes
+	partial       [widePartialRounds + 1]lanes // the last is zero
+
+	width, partialRounds int
+	// The elements of the state that are paired, d's first, and that are not.
+	pairs, singles int
+	pairAt         [pairCount][2]int
+	singleAt       [singleCount]int
+}
+
+var (
+	narrow8, narrow4 = newBroadcasts[f64x8](Narrow), newBroadcasts[f64x4](Narrow)
+	wide8, wide4     = newBroadcasts[f64x8](Wide), newBroadcasts[f64x4](Wide)
+)
+
+func newBroadcasts[lanes any](p *Instance) *broadcasts[lanes] {
 	k := aligned[broadcasts[lanes]](make([]byte, unsafe.Sizeof(broadcasts[lanes]{})+cacheLine))
 	// No vector instructions: this runs on every processor.
 	set := func(l *lanes, x float64) {
@@ -116,22 +134,29 @@ func newBroadcasts[lanes any]() *broadcasts[lanes] {
 	set(&k.minusP, -field.P)
 	set(&k.two, 2)
 	set(&k.three, 3)
-	set(&k.fifteen, 15)
 	set(&k.half, 0.5)
-	set(&k.minusSixteenth, -1.0/16)
 	set(&k.toMontgomery, 1<<32%field.P)
 	set(&k.fromMontgomery, -127.0/256)
-	for i, d := range pairFactors {
-		set(&k.factors[0][i], d)
-		set(&k.factors[1][i], d*d)
-	}
-	for r := range FullConstants {
-		for i, c := range FullConstants[r] {
+
+	k.width, k.partialRounds = p.Width, len(p.Partial)
+	for r := range p.Full {
+		for i, c := range p.Full[r] {
 			set(&k.full[r][i], float64(c.Uint32()))
 		}
 	}
-	for r, c := range PartialConstants {
+	for r, c := range p.Partial {
 		set(&k.partial[r], float64(c.Uint32()))
+	}
+	for i := 1; i < p.Width; i++ {
+		d := asFloat(p.diagonal[i])
+		if partner := 1 + slices.Index(p.diagonal[1:], p.diagonal[i].Neg()); partner == 0 {
+			set(&k.singleFactors[k.singles], d)
+			k.singleAt[k.singles], k.singles = i, k.singles+1
+		} else if j := slices.Index(pairFactors[:], d); j >= 0 {
+			set(&k.factors[0][j], d)
+			set(&k.factors[1][j], d*d)
+			k.pairAt[j], k.pairs = [2]int{i, partner}, k.pairs+1
+		}
 	}
 	return k
 }
@@ -139,7 +164,7 @@ func newBroadcasts[lanes any]() *broadcasts[lanes] {
 const cacheLine = 64
 
 // batchSpace is room for a batch on the stack, which Go aligns to only 8 bytes.
-// Pointers that step from group to group may end one group past it.
+// Pointers that step through it may end one group past it.
 type batchSpace [unsafe.Sizeof(batch{}) + unsafe.Sizeof(group[f64x8]{}) + cacheLine]byte
 
 // aligned places a T, which must hold no pointers, at a cache line in space.
@@ -157,13 +182,17 @@ func (b *batch) load(i int, src *column) {
 	}
 }
 
-// permute sets the state to the permutation of the input. Unless sboxes is nil,
+// permute sets the state to p's permutation of the input. Unless sboxes is nil,
 // it stores the input of S-box i in sboxes[i].
-func (b *batch) permute(sboxes []*column) {
+func (b *batch) permute(p *Instance, sboxes []*column) {
+	k8, k4 := narrow8, narrow4
+	if p == Wide {
+		k8, k4 = wide8, wide4
+	}
 	if cpu.AVX512 {
-		(*batch8)(b).permute(sboxes)
+		(*batch8)(b).permute(k8, sboxes)
 	} else {
-		(*batch4)(unsafe.Pointer(b)).permute(sboxes)
+		(*batch4)(unsafe.Pointer(b)).permute(k4, sboxes)
 	}
 }
 
@@ -176,9 +205,9 @@ func (b *batch) storeOutput(dst *column, i int) {
 	}
 }
 
-// compress sets dst to Compress of the input.
-func (b *batch) compress(dst *digests) {
-	b.permute(nil)
+// compress sets dst to p.Compress of the input.
+func (b *batch) compress(p *Instance, dst *digests) {
+	b.permute(p, nil)
 	for i := range dst {
 		b.storeOutput(&dst[i], i)
 	}

@@ -12,34 +12,33 @@ import (
 // The steps of a batch, for AVX2. They follow those for AVX-512 line by line:
 // generic code cannot inline vector methods.
 
-func (b *batch4) permute(sboxes []*column) {
-	b.mixInput()
+func (b *batch4) permute(k *broadcasts[f64x4], sboxes []*column) {
+	b.mixInput(k)
 	for r := range FullRounds {
 		if r == FullRounds/2 {
-			sboxes = b.partialRounds(sboxes)
+			sboxes = b.partialRounds(k, sboxes)
 		}
 		if len(sboxes) > 0 {
-			for i := range Width {
-				b.storeState(sboxes[i], i, &k4.full[r][i])
+			for i := range k.width {
+				b.storeState(sboxes[i], i, &k.full[r][i])
 			}
-			sboxes = sboxes[Width:]
+			sboxes = sboxes[k.width:]
 		}
-		b.fullRound(&k4.full[r])
+		b.fullRound(k, &k.full[r])
 	}
 }
 
 // partialRounds returns the columns of sboxes that it did not fill.
-func (b *batch4) partialRounds(sboxes []*column) []*column {
-	k := k4
-	b.enterPartialRounds()
-	for r := range PartialRounds {
+func (b *batch4) partialRounds(k *broadcasts[f64x4], sboxes []*column) []*column {
+	b.enterPartialRounds(k)
+	for r := range k.partialRounds {
 		if len(sboxes) > 0 {
 			b.storeState(sboxes[0], 0, &k.zero)
 			sboxes = sboxes[1:]
 		}
-		b.partialRound(k, &k.partial[r+1], r+1, &k.factors[min(r, 1)], shrinks(r))
+		b.partialRound(k, &k.partial[r+1], r+1, &k.factors[min(r, 1)], shrinks(k.partialRounds-1-r))
 	}
-	b.leavePartialRounds()
+	b.leavePartialRounds(k)
 	return sboxes
 }
 
@@ -79,7 +78,7 @@ func words4(c *column) *[len(batch4{})]archsimd.Uint32x4 {
 }
 
 func (b *batch4) load(i int, src *column) {
-	scale, minusP, words := k4.fromMontgomery, k4.minusP, words4(src)
+	scale, minusP, words := narrow4.fromMontgomery, narrow4.minusP, words4(src)
 	for g, input := 0, &b[0].input[i]; g < len(b); g, input = g+1, next4(input) {
 		*input = whole4(words[g].AsInt32x4().ConvertToFloat64().Mul(scale), minusP)
 	}
@@ -101,7 +100,7 @@ func (b *batch4) storeState(dst *column, i int, c *f64x4) { b.store(dst, i, c, 0
 
 // store adds to element i an addend that moves by stride from group to group.
 func (b *batch4) store(dst *column, i int, addend *f64x4, stride uintptr) {
-	m, r, p, words := newModulus4(k4), k4.toMontgomery, archsimd.BroadcastUint32x4(field.P), words4(dst)
+	m, r, p, words := newModulus4(narrow4), narrow4.toMontgomery, archsimd.BroadcastUint32x4(field.P), words4(dst)
 	state, sum := &b[0].state[i], &b[0].sums[i&3]
 	for g := range b {
 		words[g] = m.montgomery(state.Add(*sum).Add(*addend), r, p)
@@ -110,100 +109,123 @@ func (b *batch4) store(dst *column, i int, addend *f64x4, stride uintptr) {
 }
 
 // mixInput sets the state to the external layer of the input.
-func (b *batch4) mixInput() {
-	two := k4.two
+func (b *batch4) mixInput(k *broadcasts[f64x4]) {
+	two := k.two
 	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
 		s, x := &gs[0].state, &gs[0].input
 		s[0], s[1], s[2], s[3] = mix4(x[0], x[1], x[2], x[3], two)
 		s[4], s[5], s[6], s[7] = mix4(x[4], x[5], x[6], x[7], two)
 		s[8], s[9], s[10], s[11] = mix4(x[8], x[9], x[10], x[11], two)
 		s[12], s[13], s[14], s[15] = mix4(x[12], x[13], x[14], x[15], two)
+		if k.width == wideWidth {
+			s[16], s[17], s[18], s[19] = mix4(x[16], x[17], x[18], x[19], two)
+			s[20], s[21], s[22], s[23] = mix4(x[20], x[21], x[22], x[23], two)
+		}
 	}
-	b.sumBlocks()
+	b.sumBlocks(k.width)
 }
 
-func (b *batch4) sumBlocks() {
+func (b *batch4) sumBlocks(width int) {
 	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
 		s, sums := &gs[0].state, &gs[0].sums
-		sums[0] = s[0].Add(s[4]).Add(s[8]).Add(s[12])
-		sums[1] = s[1].Add(s[5]).Add(s[9]).Add(s[13])
-		sums[2] = s[2].Add(s[6]).Add(s[10]).Add(s[14])
-		sums[3] = s[3].Add(s[7]).Add(s[11]).Add(s[15])
+		t0, t1 := s[0].Add(s[4]).Add(s[8]).Add(s[12]), s[1].Add(s[5]).Add(s[9]).Add(s[13])
+		t2, t3 := s[2].Add(s[6]).Add(s[10]).Add(s[14]), s[3].Add(s[7]).Add(s[11]).Add(s[15])
+		if width == wideWidth {
+			t0, t1, t2, t3 = t0.Add(s[16].Add(s[20])), t1.Add(s[17].Add(s[21])), t2.Add(s[18].Add(s[22])), t3.Add(s[19].Add(s[23]))
+		}
+		sums[0], sums[1], sums[2], sums[3] = t0, t1, t2, t3
 	}
 }
 
-func (b *batch4) fullRound(c *[Width]f64x4) {
-	for g := range b {
-		cubeAndMix4(&b[g], k4, c)
+func (b *batch4) fullRound(k *broadcasts[f64x4], c *[wideWidth]f64x4) {
+	for i := 0; i < k.width; i += 8 {
+		b.cubeAndMix(k, (*[8]f64x4)(b[0].state[i:]), (*[8]f64x4)(c[i:]))
 	}
-	b.sumBlocks()
+	b.sumBlocks(k.width)
 }
 
-func cubeAndMix4(g *group[f64x4], k *broadcasts[f64x4], c *[Width]f64x4) {
-	m, s, t := newModulus4(k), &g.state, &g.sums
-	s[0], s[1], s[2], s[3] = mix4(
-		m.cube(s[0].Add(t[0]).Add(c[0])), m.cube(s[1].Add(t[1]).Add(c[1])),
-		m.cube(s[2].Add(t[2]).Add(c[2])), m.cube(s[3].Add(t[3]).Add(c[3])), k.two)
-	s[4], s[5], s[6], s[7] = mix4(
-		m.cube(s[4].Add(t[0]).Add(c[4])), m.cube(s[5].Add(t[1]).Add(c[5])),
-		m.cube(s[6].Add(t[2]).Add(c[6])), m.cube(s[7].Add(t[3]).Add(c[7])), k.two)
-	s[8], s[9], s[10], s[11] = mix4(
-		m.cube(s[8].Add(t[0]).Add(c[8])), m.cube(s[9].Add(t[1]).Add(c[9])),
-		m.cube(s[10].Add(t[2]).Add(c[10])), m.cube(s[11].Add(t[3]).Add(c[11])), k.two)
-	s[12], s[13], s[14], s[15] = mix4(
-		m.cube(s[12].Add(t[0]).Add(c[12])), m.cube(s[13].Add(t[1]).Add(c[13])),
-		m.cube(s[14].Add(t[2]).Add(c[14])), m.cube(s[15].Add(t[3]).Add(c[15])), k.two)
-}
-
-func sumAndDifference4(a, b f64x4) (_, _ f64x4) { return a.Add(b), a.Sub(b) }
-
-func (b *batch4) enterPartialRounds() {
-	k := k4
+// cubeAndMix takes eight elements of every group, which are s in the first.
+func (b *batch4) cubeAndMix(k *broadcasts[f64x4], s, c *[8]f64x4) {
 	m := newModulus4(k)
+	for n, t := len(b), &b[0].sums; n > 0; n, s, t = n-1, next4(s), next4(t) {
+		s[0], s[1], s[2], s[3] = mix4(
+			m.cube(s[0].Add(t[0]).Add(c[0])), m.cube(s[1].Add(t[1]).Add(c[1])),
+			m.cube(s[2].Add(t[2]).Add(c[2])), m.cube(s[3].Add(t[3]).Add(c[3])), k.two)
+		s[4], s[5], s[6], s[7] = mix4(
+			m.cube(s[4].Add(t[0]).Add(c[4])), m.cube(s[5].Add(t[1]).Add(c[5])),
+			m.cube(s[6].Add(t[2]).Add(c[6])), m.cube(s[7].Add(t[3]).Add(c[7])), k.two)
+	}
+}
+
+// places returns the two parts of element i in the first group.
+func (b *batch4) places(i int) (state, sum *f64x4) { return &b[0].state[i], &b[0].sums[i&3] }
+
+func (b *batch4) enterPartialRounds(k *broadcasts[f64x4]) {
+	for j, at := range k.pairAt[:k.pairs] {
+		x, xSum := b.places(at[0])
+		y, ySum := b.places(at[1])
+		for n, u, v := len(b), &b[0].pairSums[0][j], &b[0].pairSums[1][j]; n > 0; n, u, v = n-1, next4(u), next4(v) {
+			first, second := x.Add(*xSum), y.Add(*ySum)
+			*u, *v = first.Add(second), first.Sub(second)
+			x, xSum, y, ySum = next4(x), next4(xSum), next4(y), next4(ySum)
+		}
+	}
+	for j, at := range k.singleAt[:k.singles] {
+		x, sum := b.places(at)
+		for n, single := len(b), &b[0].singles[j]; n > 0; n, single, x, sum = n-1, next4(single), next4(x), next4(sum) {
+			*single = x.Add(*sum)
+		}
+	}
+	// Each of the sums is in the state once as its parts, and once for each block.
+	m, copies := newModulus4(k), k.three.Add(k.two)
+	if k.width == wideWidth {
+		copies = copies.Add(k.two)
+	}
 	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
 		g := &gs[0]
-		s := &g.state
-		s[0] = s[0].Add(g.sums[0]).Add(k.partial[0])
-		g.cubed = m.cube(s[0])
-		s[1], s[2], s[14] = s[1].Add(g.sums[1]), s[2].Add(g.sums[2]), s[14].Add(g.sums[2])
-		t, u, v := &g.sums, &g.pairSums[0], &g.pairSums[1]
-		u[0], v[0] = sumAndDifference4(s[3].Add(t[3]), s[6].Add(t[2]))
-		u[1], v[1] = sumAndDifference4(s[10].Add(t[2]), s[13].Add(t[1]))
-		u[2], v[2] = sumAndDifference4(s[9].Add(t[1]), s[12].Add(t[0]))
-		u[3], v[3] = sumAndDifference4(s[4].Add(t[0]), s[7].Add(t[3]))
-		u[4], v[4] = sumAndDifference4(s[5].Add(t[1]), s[8].Add(t[0]))
-		u[5], v[5] = sumAndDifference4(s[15].Add(t[3]), s[11].Add(t[3]))
-		rest := s[1].Add(s[2]).Add(s[14]).Add(u[0].Add(u[1]).Add(u[2])).Add(u[3].Add(u[4]).Add(u[5]))
-		g.rest = reduce4(rest, m.inverse, k.minusP)
-		g.sums[0], g.sums[1], g.sums[2], g.sums[3] = k.zero, k.zero, k.zero, k.zero
+		first, t := g.state[0].Add(g.sums[0]), &g.sums
+		g.rest = reduce4(t[0].Add(t[1]).Add(t[2].Add(t[3])).Mul(copies).Sub(first), m.inverse, k.minusP)
+		first = first.Add(k.partial[0])
+		g.state[0], g.cubed = first, m.cube(first)
+		t[0], t[1], t[2], t[3] = k.zero, k.zero, k.zero, k.zero
 	}
 }
 
 // partialRound applies one round's linear layer and the next round's S-box. Cut
 // there, a round is several short chains of dependent instructions, not one long.
 func (b *batch4) partialRound(k *broadcasts[f64x4], c *f64x4, parity int, factors *[pairCount]f64x4, shrink bool) {
-	m, minusP := newModulus4(k), k.minusP
+	m, minusP, wide := newModulus4(k), k.minusP, k.width == wideWidth
 	for n, g, u := len(b), &b[0], &b[0].pairSums[parity&1]; n > 0; n, g, u = n-1, next4(g), next4(u) {
-		s := &g.state
+		s := &g.singles
 		sum, x := g.rest.Add(g.cubed), g.rest.Sub(g.cubed).Add(*c)
 		twice := sum.Add(sum)
-		s[0], g.cubed = x, m.cube(x)
+		g.state[0], g.cubed = x, m.cube(x)
 
-		s1, s2 := sum.Add(s[1]), s[2].MulAdd(k.two, sum)
+		s0, s1 := sum.Add(s[0]), s[1].MulAdd(k.two, sum)
 		u3, u4 := u[3].MulAdd(factors[3], twice), u[4].MulAdd(factors[4], twice)
 		if shrink {
-			s2, u3, u4 = reduce4(s2, m.inverse, minusP), reduce4(u3, m.inverse, minusP), reduce4(u4, m.inverse, minusP)
+			s1, u3, u4 = reduce4(s1, m.inverse, minusP), reduce4(u3, m.inverse, minusP), reduce4(u4, m.inverse, minusP)
 		}
-		s[1], s[2], u[3], u[4] = s1, s2, u3, u4
-		rest := s1.Add(s2).Add(u3.Add(u4))
+		s[0], s[1], u[3], u[4] = s0, s1, u3, u4
+		rest := s0.Add(s1).Add(u3.Add(u4))
 
-		s14 := whole4(s[14].MulAdd(k.minusSixteenth, sum), minusP)
+		if wide {
+			s3 := whole4(s[3].MulAdd(k.singleFactors[3], sum), minusP)
+			s4 := whole4(s[4].MulAdd(k.singleFactors[4], sum), minusP)
+			u6 := whole4(u[6].MulAdd(factors[6], twice), minusP)
+			u7 := whole4(u[7].MulAdd(factors[7], twice), minusP)
+			u8 := whole4(u[8].MulAdd(factors[8], twice), minusP)
+			s[3], s[4], u[6], u[7], u[8] = s3, s4, u6, u7, u8
+			rest = rest.Add(s3).Add(s4.Add(u6)).Add(u7.Add(u8))
+		}
+
+		s2 := whole4(s[2].MulAdd(k.singleFactors[2], sum), minusP)
 		u0 := whole4(u[0].MulAdd(factors[0], twice), minusP)
 		u1 := whole4(u[1].MulAdd(factors[1], twice), minusP)
 		u2 := whole4(u[2].MulAdd(factors[2], twice), minusP)
 		u5 := u[5].MulAdd(factors[5], twice)
-		s[14], u[0], u[1], u[2], u[5] = s14, u0, u1, u2, reduce4(u5, m.inverse, minusP)
-		g.rest = reduce4(rest.Add(u5).Add(s14.Add(u0)).Add(u1.Add(u2)), m.inverse, minusP)
+		s[2], u[0], u[1], u[2], u[5] = s2, u0, u1, u2, reduce4(u5, m.inverse, minusP)
+		g.rest = reduce4(u5.Add(s2).Add(u0.Add(u1)).Add(rest.Add(u2)), m.inverse, minusP)
 	}
 }
 
@@ -211,19 +233,19 @@ func (b *batch4) partialRound(k *broadcasts[f64x4], c *f64x4, parity int, factor
 // room for even after the last.
 func next4[T any](p *T) *T { return (*T)(unsafe.Add(unsafe.Pointer(p), unsafe.Sizeof(group[f64x4]{}))) }
 
-func (b *batch4) leavePartialRounds() {
-	half, minusP, d := k4.half, k4.minusP, &k4.factors[0]
-	split := func(sum, difference f64x4) (a, b f64x4) {
-		a = whole4(sum.Add(difference).Mul(half), minusP)
-		return a, sum.Sub(a)
+func (b *batch4) leavePartialRounds(k *broadcasts[f64x4]) {
+	half, minusP, last := k.half, k.minusP, k.partialRounds&1
+	for j, at := range k.pairAt[:k.pairs] {
+		x, y, d := &b[0].state[at[0]], &b[0].state[at[1]], k.factors[0][j]
+		for n, u, before := len(b), &b[0].pairSums[last][j], &b[0].pairSums[1-last][j]; n > 0; n, u, before = n-1, next4(u), next4(before) {
+			first := whole4(before.MulAdd(d, *u).Mul(half), minusP)
+			*x, *y = first, u.Sub(first)
+			x, y = next4(x), next4(y)
+		}
 	}
-	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
-		s, u, before := &gs[0].state, &gs[0].pairSums[0], &gs[0].pairSums[1]
-		s[3], s[6] = split(u[0], before[0].Mul(d[0]))
-		s[10], s[13] = split(u[1], before[1].Mul(d[1]))
-		s[9], s[12] = split(u[2], before[2].Mul(d[2]))
-		s[4], s[7] = split(u[3], before[3].Mul(d[3]))
-		s[5], s[8] = split(u[4], before[4].Mul(d[4]))
-		s[15], s[11] = split(u[5], before[5].Mul(d[5]))
+	for j, at := range k.singleAt[:k.singles] {
+		for n, x, single := len(b), &b[0].state[at], &b[0].singles[j]; n > 0; n, x, single = n-1, next4(x), next4(single) {
+			*x = *single
+		}
 	}
 }

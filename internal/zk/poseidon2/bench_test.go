@@ -1,12 +1,12 @@
 package poseidon2_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/consensys/gnark-crypto/field/koalabear"
 	gnark "github.com/consensys/gnark-crypto/field/koalabear/poseidon2"
 
-	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/kerneltest"
 	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
 )
@@ -23,23 +23,35 @@ func measure(b *testing.B, permutations int, f func()) {
 	})
 }
 
+func eachWidth(b *testing.B, f func(*testing.B, instance)) {
+	for _, p := range instances {
+		b.Run(fmt.Sprint("width=", p.Width), func(b *testing.B) { f(b, p) })
+	}
+}
+
 func BenchmarkCompress(b *testing.B) {
-	var d digest
-	measure(b, 1, func() { d = poseidon2.Compress(d, d) })
+	eachWidth(b, func(b *testing.B, p instance) {
+		var d digest
+		measure(b, 1, func() { d = p.Compress(d, d[:]) })
+	})
 }
 
 func BenchmarkHashRows(b *testing.B) {
 	columns, out := kerneltest.NewSource(0).Columns(64, benchRows), make([]digest, benchRows)
-	measure(b, benchRows*len(columns)/8, func() { poseidon2.HashRows(out, digest{}, columns, 0) })
+	eachWidth(b, func(b *testing.B, p instance) {
+		measure(b, benchRows*len(columns)/p.Rate(), func() { p.HashRows(out, digest{}, columns, 0) })
+	})
 }
 
 // The columns are as in a commitment: 128 MiB of them, 2^19 bytes apart.
 func BenchmarkHashRowsFromMemory(b *testing.B) {
 	const height = 1 << 17
 	columns, out, offset := kerneltest.NewSource(0).Columns(256, height), make([]digest, benchRows), 0
-	measure(b, benchRows*len(columns)/8, func() {
-		poseidon2.HashRows(out, digest{}, columns, offset)
-		offset = (offset + benchRows) % height
+	eachWidth(b, func(b *testing.B, p instance) {
+		measure(b, benchRows*len(columns)/p.Rate(), func() {
+			p.HashRows(out, digest{}, columns, offset)
+			offset = (offset + benchRows) % height
+		})
 	})
 }
 
@@ -53,10 +65,11 @@ func BenchmarkGrind(b *testing.B) {
 }
 
 func BenchmarkTrace(b *testing.B) {
-	src := kerneltest.NewSource(0)
-	in := (*[poseidon2.Width][]field.Elem)(src.Columns(poseidon2.Width, benchRows))
-	sboxes := (*[poseidon2.SBoxes][]field.Elem)(src.Columns(poseidon2.SBoxes, benchRows))
-	measure(b, benchRows, func() { poseidon2.Trace(sboxes, in) })
+	eachWidth(b, func(b *testing.B, p instance) {
+		src := kerneltest.NewSource(0)
+		in, sboxes := src.Columns(p.Width, benchRows), src.Columns(p.SBoxes(), benchRows)
+		measure(b, benchRows, func() { p.Trace(sboxes, in) })
+	})
 }
 
 // gnark-crypto's assembly is for its own instance, with 6 full and 21 partial

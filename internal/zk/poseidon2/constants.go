@@ -2,19 +2,18 @@ package poseidon2
 
 import "github.com/sliceproof/sliceproof/internal/zk/field"
 
-// FullConstants and PartialConstants are the round constants, in order of use.
-// They must not be changed.
-var FullConstants, PartialConstants = roundConstants()
-
-func roundConstants() (full [FullRounds][Width]field.Elem, partial [PartialRounds]field.Elem) {
-	g := newGrain()
-	for r := range full {
+// newInstance derives the round constants for a width, which is the diagonal's length.
+func newInstance(partialRounds int, diagonal ...field.Elem) *Instance {
+	p := &Instance{Width: len(diagonal), Partial: make([]field.Elem, partialRounds), diagonal: diagonal}
+	g := newGrain(p.Width, partialRounds)
+	for r := range p.Full {
 		if r == FullRounds/2 {
-			g.fill(partial[:])
+			g.fill(p.Partial)
 		}
-		g.fill(full[r][:])
+		p.Full[r] = make([]field.Elem, p.Width)
+		g.fill(p.Full[r])
 	}
-	return full, partial
+	return p
 }
 
 const fieldBits = 31
@@ -26,12 +25,12 @@ type grain struct {
 	head int
 }
 
-func newGrain() *grain {
+func newGrain(width, partialRounds int) *grain {
 	const primeField, powerSBox = 1, 0
 	g, n := new(grain), 0
 	for _, seed := range []struct{ value, bits int }{
-		{primeField, 2}, {powerSBox, 4}, {fieldBits, 12}, {Width, 12},
-		{FullRounds, 10}, {PartialRounds, 10}, {1<<30 - 1, 30},
+		{primeField, 2}, {powerSBox, 4}, {fieldBits, 12}, {width, 12},
+		{FullRounds, 10}, {partialRounds, 10}, {1<<30 - 1, 30},
 	} {
 		for i := seed.bits - 1; i >= 0; i-- {
 			g.bits[n] = uint8(seed.value >> i & 1)

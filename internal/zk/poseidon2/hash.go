@@ -4,41 +4,50 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 
-const digestSize = Width / 2
+const digestSize = 8
 
-// Digest is a hash value, and each half of Compress's input.
+// Digest is a hash value, and the state of a chain of compressions.
 type Digest [digestSize]field.Elem
 
-// Compress returns the first half of Permute(left ‖ right), plus left. Without
-// that addition anyone could find preimages by inverting the permutation.
-func Compress(left, right Digest) Digest {
-	var state [Width]field.Elem
-	*(*Digest)(state[:digestSize]), *(*Digest)(state[digestSize:]) = left, right
-	Permute(&state)
-	for i := range left {
-		left[i] = left[i].Add(state[i])
+// Rate is the number of elements that one compression adds to a chain.
+func (p *Instance) Rate() int { return p.Width - digestSize }
+
+// Compress returns the first eight elements of the permutation of state ‖ block, plus state.
+// Without that addition anyone could find preimages by inverting the permutation.
+// A block shorter than Rate is padded with zeros.
+func (p *Instance) Compress(state Digest, block []field.Elem) Digest {
+	var s [wideWidth]field.Elem
+	*(*Digest)(s[:]) = state
+	copy(s[digestSize:p.Width:p.Width][:len(block)], block)
+	p.permute(&s)
+	for i := range state {
+		state[i] = state[i].Add(s[i])
 	}
-	return left
+	return state
 }
+
+// Compress is the two-to-one compression function.
+func Compress(left, right Digest) Digest { return Narrow.Compress(left, right[:]) }
 
 // HashRows sets out[i] to the hash of row offset+i of the columns: starting
-// from iv, it compresses in the row's values eight at a time, the last eight
+// from iv, it compresses in the row's values Rate at a time, the last block
 // padded with zeros. The padding is ambiguous, so iv or the context must fix
 // the number of columns.
-func HashRows(out []Digest, iv Digest, columns [][]field.Elem, offset int) {
-	done := hashRowsBatched(out, &iv, columns, offset)
-	hashRowsPlain(out[done:], iv, columns, offset+done)
+func (p *Instance) HashRows(out []Digest, iv Digest, columns [][]field.Elem, offset int) {
+	done := p.hashRowsBatched(out, &iv, columns, offset)
+	p.hashRowsPlain(out[done:], iv, columns, offset+done)
 }
 
-func hashRowsPlain(out []Digest, iv Digest, columns [][]field.Elem, offset int) {
+func (p *Instance) hashRowsPlain(out []Digest, iv Digest, columns [][]field.Elem, offset int) {
+	var block [wideWidth]field.Elem
 	for i := range out {
 		state := iv
-		for first := 0; first < len(columns); first += digestSize {
-			var block Digest
-			for j, column := range columns[first:min(first+digestSize, len(columns))] {
+		for first := 0; first < len(columns); first += p.Rate() {
+			n := min(p.Rate(), len(columns)-first)
+			for j, column := range columns[first:][:n] {
 				block[j] = column[offset+i]
 			}
-			state = Compress(state, block)
+			state = p.Compress(state, block[:n])
 		}
 		out[i] = state
 	}
@@ -79,20 +88,23 @@ func grindPlain(state Digest, mask, from, to uint32) (nonce uint32, ok bool) {
 // Trace permutes each row of in, and stores in the same row of sboxes the input
 // of every S-box, round constant included, in order of execution. All columns
 // have the same length, and none overlaps another.
-func Trace(sboxes *[SBoxes][]field.Elem, in *[Width][]field.Elem) {
-	tracePlain(sboxes, in, traceBatched(sboxes, in))
+func (p *Instance) Trace(sboxes, in [][]field.Elem) {
+	if len(in) != p.Width || len(sboxes) != p.SBoxes() {
+		panic("poseidon2: the columns are not those of this width")
+	}
+	p.tracePlain(sboxes, in, p.traceBatched(sboxes, in))
 }
 
-func tracePlain(sboxes *[SBoxes][]field.Elem, in *[Width][]field.Elem, from int) {
-	var state [Width]field.Elem
-	var inputs [SBoxes]field.Elem
+func (p *Instance) tracePlain(sboxes, in [][]field.Elem, from int) {
+	var state [wideWidth]field.Elem
+	var inputs [maxSBoxes]field.Elem
 	for row := from; row < len(in[0]); row++ {
-		for i := range state {
-			state[i] = in[i][row]
+		for i, column := range in {
+			state[i] = column[row]
 		}
-		permuteTraced(&state, &inputs)
-		for i, x := range &inputs {
-			sboxes[i][row] = x
+		p.permuteTraced(state[:p.Width], inputs[:])
+		for i, column := range sboxes {
+			column[row] = inputs[i]
 		}
 	}
 }

@@ -18,11 +18,11 @@ const minRows = 8
 
 func worthBatching(rows int) bool { return cpu.AVX2 && rows >= minRows }
 
-// tileRows is how many rows HashRows takes through each eight columns before it
-// moves to the next eight: a page of each column, which the processor prefetches.
+// tileRows is how many rows HashRows takes through each block of columns before it
+// moves to the next: a page of each column, which the processor prefetches.
 const tileRows = 1024
 
-func hashRowsBatched(out []Digest, iv *Digest, columns [][]field.Elem, offset int) (done int) {
+func (p *Instance) hashRowsBatched(out []Digest, iv *Digest, columns [][]field.Elem, offset int) (done int) {
 	if !worthBatching(len(out)) {
 		return 0
 	}
@@ -33,7 +33,7 @@ func hashRowsBatched(out []Digest, iv *Digest, columns [][]field.Elem, offset in
 		// The states of the rows wait where their results will go.
 		tile := out[done:][:min(len(out)-done, tileRows)/batchRows*batchRows]
 		states := unsafe.Slice((*digests)(unsafe.Pointer(&tile[0])), len(tile)/batchRows)
-		b.hashTile(states, len(tile), iv, columns, offset+done)
+		b.hashTile(p, states, len(tile), iv, columns, offset+done)
 		for i := range states {
 			last[0] = states[i]
 			gather(tile[i*batchRows:][:batchRows], &last[0])
@@ -41,22 +41,22 @@ func hashRowsBatched(out []Digest, iv *Digest, columns [][]field.Elem, offset in
 		done += len(tile)
 	}
 	if rows := len(out) - done; worthBatching(rows) {
-		b.hashTile(last[:], rows, iv, columns, offset+done)
+		b.hashTile(p, last[:], rows, iv, columns, offset+done)
 		gather(out[done:], &last[0])
 		done += rows
 	}
 	return done
 }
 
-func (b *batch) hashTile(states []digests, rows int, iv *Digest, columns [][]field.Elem, offset int) {
+func (b *batch) hashTile(p *Instance, states []digests, rows int, iv *Digest, columns [][]field.Elem, offset int) {
 	var zero, short column
 	broadcast(&states[0], iv)
 	for i := range states[1:] {
 		states[i+1] = states[0]
 	}
-	for ; len(columns) > 0; columns = columns[min(digestSize, len(columns)):] {
+	for ; len(columns) > 0; columns = columns[min(p.Rate(), len(columns)):] {
 		for n := range states {
-			for i := range digestSize {
+			for i := range p.Rate() {
 				src := &zero
 				if i < len(columns) {
 					src = window(columns[i][offset+n*batchRows:], rows-n*batchRows, &short)
@@ -66,7 +66,7 @@ func (b *batch) hashTile(states []digests, rows int, iv *Digest, columns [][]fie
 			for i := range digestSize {
 				b.load(i, &states[n][i])
 			}
-			b.compress(&states[n])
+			b.compress(p, &states[n])
 		}
 	}
 	archsimd.ClearAVXUpperBits()
@@ -89,7 +89,7 @@ func compressPairsBatched(parents, children []Digest) (done int) {
 			b.load(i, &left[i])
 			b.load(digestSize+i, &right[i])
 		}
-		b.compress(&left)
+		b.compress(Narrow, &left)
 		archsimd.ClearAVXUpperBits()
 		gather(parents[done:][:rows], &left)
 		done += rows
@@ -116,7 +116,7 @@ func skipBadNonces(state *Digest, mask, from, to uint32) uint32 {
 			nonces[row] = field.New(from + uint32(row))
 		}
 		b.load(digestSize, &nonces)
-		b.permute(nil)
+		b.permute(Narrow, nil)
 		b.storeOutput(&first, 0)
 		for row := range first {
 			if first[row].Uint32()&mask == 0 {
@@ -127,21 +127,21 @@ func skipBadNonces(state *Digest, mask, from, to uint32) uint32 {
 	return from
 }
 
-func traceBatched(sboxes *[SBoxes][]field.Elem, in *[Width][]field.Elem) (done int) {
+func (p *Instance) traceBatched(sboxes, in [][]field.Elem) (done int) {
 	if !worthBatching(len(in[0])) {
 		return 0
 	}
 	var space batchSpace
-	var dst [SBoxes]*column
+	var dst [maxSBoxes]*column
 	b := aligned[batch](space[:])
 	for ; done+batchRows <= len(in[0]); done += batchRows {
 		for i := range in {
 			b.load(i, (*column)(in[i][done:]))
 		}
-		for i := range dst {
+		for i := range sboxes {
 			dst[i] = (*column)(sboxes[i][done:])
 		}
-		b.permute(dst[:])
+		b.permute(p, dst[:len(sboxes)])
 	}
 	archsimd.ClearAVXUpperBits()
 	return done

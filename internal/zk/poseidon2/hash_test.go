@@ -11,23 +11,25 @@ import (
 )
 
 type (
-	digest = poseidon2.Digest
-	state  = [poseidon2.Width]field.Elem
+	digest   = poseidon2.Digest
+	instance = *poseidon2.Instance
 )
+
+var instances = []instance{poseidon2.Narrow, poseidon2.Wide}
 
 // permute is the permutation as a constraint system sees it, from the exported
 // constants and layers. It returns the S-boxes' inputs.
-func permute(s *state) (sboxes []field.Elem) {
+func permute(p instance, s []field.Elem) (sboxes []field.Elem) {
 	sbox := func(i int, c field.Elem) {
 		sboxes = append(sboxes, s[i].Add(c))
 		s[i] = s[i].Add(c).Exp(3)
 	}
 	poseidon2.External(s)
-	for r, constants := range poseidon2.FullConstants {
+	for r, constants := range p.Full {
 		if r == poseidon2.FullRounds/2 {
-			for _, c := range poseidon2.PartialConstants {
+			for _, c := range p.Partial {
 				sbox(0, c)
-				poseidon2.Internal(s)
+				p.Internal(s)
 			}
 		}
 		for i, c := range constants {
@@ -38,14 +40,17 @@ func permute(s *state) (sboxes []field.Elem) {
 	return sboxes
 }
 
-func compress(left, right digest) digest {
-	s := state(append(left[:], right[:]...))
-	permute(&s)
-	for i := range left {
-		left[i] = left[i].Add(s[i])
+func absorb(p instance, state digest, block []field.Elem) digest {
+	s := make([]field.Elem, p.Width)
+	copy(s, append(state[:], block...))
+	permute(p, s)
+	for i := range state {
+		state[i] = state[i].Add(s[i])
 	}
-	return left
+	return state
 }
+
+func compress(left, right digest) digest { return absorb(poseidon2.Narrow, left, right[:]) }
 
 // fuzz runs check on every instruction set, for sizes on both sides of a batch's.
 func fuzz(f *testing.F, check func(t *testing.T, src *kerneltest.Source, rows int)) {
@@ -61,22 +66,24 @@ func fuzz(f *testing.F, check func(t *testing.T, src *kerneltest.Source, rows in
 
 func FuzzHashRows(f *testing.F) {
 	fuzz(f, func(t *testing.T, src *kerneltest.Source, rows int) {
-		for _, width := range []int{0, 1 + src.IntN(7), 8, 9 + src.IntN(40)} {
-			offset, iv := src.IntN(20), digest(src.Elems(8))
-			columns := src.Columns(width, offset+rows+40*src.IntN(2))
-			out := make([]digest, rows)
-			poseidon2.HashRows(out, iv, columns, offset)
-			for i, got := range out {
-				want := iv
-				for group := range slices.Chunk(columns, 8) {
-					var block digest
-					for j, column := range group {
-						block[j] = column[offset+i]
+		for _, p := range instances {
+			for _, width := range []int{0, 1 + src.IntN(p.Rate()-1), p.Rate(), p.Rate() + 1 + src.IntN(40)} {
+				offset, iv := src.IntN(20), digest(src.Elems(8))
+				columns := src.Columns(width, offset+rows+40*src.IntN(2))
+				out := make([]digest, rows)
+				p.HashRows(out, iv, columns, offset)
+				for i, got := range out {
+					want := iv
+					for group := range slices.Chunk(columns, p.Rate()) {
+						var block []field.Elem
+						for _, column := range group {
+							block = append(block, column[offset+i])
+						}
+						want = absorb(p, want, block)
 					}
-					want = compress(want, block)
-				}
-				if got != want {
-					t.Fatalf("%d columns, row %d: got %v, want %v", width, i, got, want)
+					if got != want {
+						t.Fatalf("width %d, %d columns, row %d: got %v, want %v", p.Width, width, i, got, want)
+					}
 				}
 			}
 		}
@@ -121,17 +128,18 @@ func FuzzGrind(f *testing.F) {
 
 func FuzzTrace(f *testing.F) {
 	fuzz(f, func(t *testing.T, src *kerneltest.Source, rows int) {
-		in := (*[poseidon2.Width][]field.Elem)(src.Columns(poseidon2.Width, rows))
-		sboxes := (*[poseidon2.SBoxes][]field.Elem)(src.Columns(poseidon2.SBoxes, rows))
-		poseidon2.Trace(sboxes, in)
-		for row := range rows {
-			var s state
-			for i := range s {
-				s[i] = in[i][row]
-			}
-			for i, want := range permute(&s) {
-				if got := sboxes[i][row]; got != want {
-					t.Fatalf("row %d, S-box %d: got %v, want %v", row, i, got, want)
+		for _, p := range instances {
+			in, sboxes := src.Columns(p.Width, rows), src.Columns(p.SBoxes(), rows)
+			p.Trace(sboxes, in)
+			for row := range rows {
+				var s []field.Elem
+				for _, column := range in {
+					s = append(s, column[row])
+				}
+				for i, want := range permute(p, s) {
+					if got := sboxes[i][row]; got != want {
+						t.Fatalf("width %d, row %d, S-box %d: got %v, want %v", p.Width, row, i, got, want)
+					}
 				}
 			}
 		}
@@ -139,16 +147,17 @@ func FuzzTrace(f *testing.F) {
 }
 
 func TestNoAllocations(t *testing.T) {
-	src := kerneltest.NewSource(0)
-	columns, digests := src.Columns(poseidon2.Width+poseidon2.SBoxes, 48), make([]digest, 96)
-	kerneltest.EachCPU(t, func(t *testing.T) {
-		if n := testing.AllocsPerRun(3, func() {
-			poseidon2.HashRows(digests[:48], digest{}, columns[:9], 0)
-			poseidon2.CompressPairs(digests[:48], digests)
-			poseidon2.Grind(digest{}, 6, 0, 100)
-			poseidon2.Trace((*[poseidon2.SBoxes][]field.Elem)(columns[poseidon2.Width:]), (*[poseidon2.Width][]field.Elem)(columns))
-		}); n > 0 {
-			t.Errorf("%v allocations", n)
-		}
-	})
+	for _, p := range instances {
+		columns, digests := kerneltest.NewSource(0).Columns(p.Width+p.SBoxes(), 48), make([]digest, 96)
+		kerneltest.EachCPU(t, func(t *testing.T) {
+			if n := testing.AllocsPerRun(3, func() {
+				p.HashRows(digests[:48], digest{}, columns[:17], 0)
+				poseidon2.CompressPairs(digests[:48], digests)
+				poseidon2.Grind(digest{}, 6, 0, 100)
+				p.Trace(columns[p.Width:], columns[:p.Width])
+			}); n > 0 {
+				t.Errorf("%v allocations", n)
+			}
+		})
+	}
 }

@@ -4,26 +4,40 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/kerneltest"
 )
 
-// The vector is test_default_koalabear_poseidon2_width_16 in Plonky3.
+// The vectors are test_default_koalabear_poseidon2_width_16 and _24 in Plonky3.
 func TestPermuteMatchesPlonky3(t *testing.T) {
-	in := [Width]uint32{
-		894848333, 1437655012, 1200606629, 1690012884, 71131202, 1749206695, 1717947831, 120589055,
-		19776022, 42382981, 1831865506, 724844064, 171220207, 1299207443, 227047920, 1783754913,
-	}
-	want := [Width]uint32{
-		1934285469, 604889435, 133449501, 1026180808, 1830659359, 176667110, 1391183747, 351743874,
-		1238264085, 1292768839, 2023573270, 1201586780, 1360691759, 1230682461, 748270449, 651545025,
-	}
-	var state [Width]field.Elem
-	for i, n := range in {
-		state[i] = field.New(n)
-	}
-	Permute(&state)
-	for i, x := range state {
-		if x.Uint32() != want[i] {
-			t.Fatalf("got %v, want %v", state, want)
-		}
+	for p, vector := range map[*Instance]struct{ in, want []uint32 }{
+		Narrow: {[]uint32{
+			894848333, 1437655012, 1200606629, 1690012884, 71131202, 1749206695, 1717947831, 120589055,
+			19776022, 42382981, 1831865506, 724844064, 171220207, 1299207443, 227047920, 1783754913,
+		}, []uint32{
+			1934285469, 604889435, 133449501, 1026180808, 1830659359, 176667110, 1391183747, 351743874,
+			1238264085, 1292768839, 2023573270, 1201586780, 1360691759, 1230682461, 748270449, 651545025,
+		}},
+		Wide: {[]uint32{
+			886409618, 1327899896, 1902407911, 591953491, 648428576, 1844789031, 1198336108, 355597330,
+			1799586834, 59617783, 790334801, 1968791836, 559272107, 31054313, 1042221543, 474748436,
+			135686258, 263665994, 1962340735, 1741539604, 2026927696, 449439011, 1131357108, 50869465,
+		}, []uint32{
+			382801106, 82839311, 1503190615, 1987418517, 854076995, 1862291425, 262755189, 1050814217,
+			722724562, 741265943, 1026879332, 754316749, 1966025564, 1518878196, 502200188, 1368172258,
+			845459257, 1711434837, 724453836, 171032289, 655223446, 1098636135, 407832555, 1707498914,
+		}},
+	} {
+		kerneltest.EachCPU(t, func(t *testing.T) {
+			var state [wideWidth]field.Elem
+			for i, n := range vector.in {
+				state[i] = field.New(n)
+			}
+			p.permute(&state)
+			for i, want := range vector.want {
+				if state[i].Uint32() != want {
+					t.Fatalf("got %v, want %v", state[:p.Width], vector.want)
+				}
+			}
+		})
 	}
 }

@@ -10,61 +10,78 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 
-// One permutation, with its state in two vectors and the arithmetic of a batch.
-// It takes as long as its longest chain of dependent instructions.
+// One permutation, with its state in three vectors and the arithmetic of a batch.
+// It takes as long as its longest chain of dependent instructions, so the narrow
+// one loses little by carrying a third vector of zeros.
+
+// A lone holds an instance's constants, each in its element's lane.
+type lone struct {
+	full [FullRounds][wideWidth]float64
+	// Element 0 is kept apart in the partial rounds, so its entry is zero.
+	diagonal [wideWidth]float64
+	// third is 1 if the third vector is part of the state, and others is Width - 1.
+	third, others [8]float64
+}
+
+var narrowLone, wideLone = newLone(Narrow), newLone(Wide)
+
+func newLone(p *Instance) *lone {
+	l := new(lone)
+	for i := range p.Width {
+		for r := range l.full {
+			l.full[r][i] = float64(p.Full[r][i].Uint32())
+		}
+		if i > 0 {
+			l.diagonal[i] = asFloat(p.diagonal[i])
+		}
+		l.third[i%8], l.others[i%8] = float64(i/narrowWidth), float64(p.Width-1)
+	}
+	return l
+}
 
 var (
-	fullFloats = func() (c [FullRounds][Width]float64) {
-		for r := range c {
-			for i := range c[r] {
-				c[r][i] = float64(FullConstants[r][i].Uint32())
-			}
-		}
-		return c
-	}()
-
-	// Element 0 is kept apart in the partial rounds, so its entry is zero.
-	diagonalFloats = [Width]float64{
-		0, 1, 2, 1.0 / 2, 3, 4, -1.0 / 2, -3, -4, 1.0 / 256, 1.0 / 8, -127, -1.0 / 256, -1.0 / 8, -1.0 / 16, 127,
-	}
-
 	// rotations[n] turns each block of four lanes by n+1.
 	rotations  = [3][8]uint64{{1, 2, 3, 0, 5, 6, 7, 4}, {2, 3, 0, 1, 6, 7, 4, 5}, {3, 0, 1, 2, 7, 4, 5, 6}}
 	swapBlocks = [8]uint64{4, 5, 6, 7, 0, 1, 2, 3}
 )
 
-func permuteVector(state *[Width]field.Elem) bool {
+func (p *Instance) permuteVector(state *[wideWidth]field.Elem) bool {
 	if !cpu.AVX512 {
 		return false
 	}
-	permuteOne((*[2]archsimd.Uint32x8)(unsafe.Pointer(state)))
+	k, l := narrow8, narrowLone
+	if p == Wide {
+		k, l = wide8, wideLone
+	}
+	l.permute(k, (*[3]archsimd.Uint32x8)(unsafe.Pointer(state)))
 	return true
 }
 
-func permuteOne(words *[2]archsimd.Uint32x8) {
-	k := k8
-	low := whole8(words[0].ConvertToFloat64().Mul(k.fromMontgomery), k.minusP)
-	high := whole8(words[1].ConvertToFloat64().Mul(k.fromMontgomery), k.minusP)
-	low, high = externalOne(low, high)
-	for r := range fullFloats {
+func (l *lone) permute(k *broadcasts[f64x8], words *[3]archsimd.Uint32x8) {
+	x := whole8(words[0].ConvertToFloat64().Mul(k.fromMontgomery), k.minusP)
+	y := whole8(words[1].ConvertToFloat64().Mul(k.fromMontgomery), k.minusP)
+	z := whole8(words[2].ConvertToFloat64().Mul(k.fromMontgomery), k.minusP)
+	x, y, z = l.external(x, y, z, k.three)
+	for r := range l.full {
 		if r == FullRounds/2 {
-			low, high = partialRoundsOne(low, high)
+			x, y, z = l.partialRounds(k, x, y, z)
 		}
-		m, c := newModulus8(k), (*[2]f64x8)(unsafe.Pointer(&fullFloats[r]))
-		low, high = externalOne(m.cube(low.Add(c[0])), m.cube(high.Add(c[1])))
+		m, c := newModulus8(k), (*[3]f64x8)(unsafe.Pointer(&l.full[r]))
+		x, y, z = l.external(m.cube(x.Add(c[0])), m.cube(y.Add(c[1])), m.cube(z.Add(c[2])), k.three)
 	}
 	m, p := newModulus8(k), archsimd.BroadcastUint32x8(field.P)
-	words[0], words[1] = m.montgomery(low, k.toMontgomery, p), m.montgomery(high, k.toMontgomery, p)
+	words[0], words[1], words[2] = m.montgomery(x, k.toMontgomery, p), m.montgomery(y, k.toMontgomery, p), m.montgomery(z, k.toMontgomery, p)
 	archsimd.ClearAVXUpperBits()
 }
 
-func externalOne(low, high f64x8) (_, _ f64x8) {
+func (l *lone) external(x, y, z, three f64x8) (_, _, _ f64x8) {
 	by1, by2, by3 := archsimd.LoadUint64x8(&rotations[0]), archsimd.LoadUint64x8(&rotations[1]), archsimd.LoadUint64x8(&rotations[2])
-	low = low.Permute(by1).MulAdd(k8.three, low.Add(low)).Add(low.Permute(by2).Add(low.Permute(by3)))
-	high = high.Permute(by1).MulAdd(k8.three, high.Add(high)).Add(high.Permute(by2).Add(high.Permute(by3)))
-	both := low.Add(high)
-	other := both.Permute(archsimd.LoadUint64x8(&swapBlocks))
-	return low.Add(both).Add(other), high.Add(both).Add(other)
+	x = x.Permute(by1).MulAdd(three, x.Add(x)).Add(x.Permute(by2).Add(x.Permute(by3)))
+	y = y.Permute(by1).MulAdd(three, y.Add(y)).Add(y.Permute(by2).Add(y.Permute(by3)))
+	z = z.Permute(by1).MulAdd(three, z.Add(z)).Add(z.Permute(by2).Add(z.Permute(by3)))
+	all := x.Add(y).Add(z)
+	other := all.Permute(archsimd.LoadUint64x8(&swapBlocks))
+	return x.Add(all).Add(other), y.Add(all).Add(other), all.Add(other).MulAdd(archsimd.LoadFloat64x8(&l.third), z)
 }
 
 // sumLanes returns the sum of x's lanes in every lane.
@@ -74,22 +91,22 @@ func sumLanes(x f64x8) f64x8 {
 	return x.Add(x.Permute(archsimd.LoadUint64x8(&rotations[0])))
 }
 
-// partialRoundsOne keeps element 0, and the sum of the rest, in every lane. The
-// next such sum is Σ d_i·x_i + 15·S, whose slow part need not wait for the S-box.
-func partialRoundsOne(low, high f64x8) (_, _ f64x8) {
-	k := k8
-	m, minusP, d := newModulus8(k), k.minusP, (*[2]f64x8)(unsafe.Pointer(&diagonalFloats))
-	first := low.Permute(archsimd.Uint64x8{})
-	rest := reduce8(sumLanes(low.Add(high)).Sub(first), m.inverse, minusP)
+// partialRounds keeps element 0, and the sum of the rest, in every lane. The next
+// such sum is Σ d_i·x_i + (Width - 1)·S, whose slow part need not wait for the S-box.
+func (l *lone) partialRounds(k *broadcasts[f64x8], x, y, z f64x8) (_, _, _ f64x8) {
+	m, minusP, d := newModulus8(k), k.minusP, (*[3]f64x8)(unsafe.Pointer(&l.diagonal))
+	first := x.Permute(archsimd.Uint64x8{})
+	rest := reduce8(sumLanes(x.Add(y).Add(z)).Sub(first), m.inverse, minusP)
 	first = first.Add(k.partial[0])
-	for r := range PartialRounds {
+	for r := range k.partialRounds {
 		cubed := m.cube(first)
 		first = rest.Add(k.partial[r+1]).Sub(cubed)
 		sum := rest.Add(cubed)
-		low = reduce8(whole8(low.Mul(d[0]), minusP), m.inverse, minusP)
-		high = reduce8(whole8(high.Mul(d[1]), minusP), m.inverse, minusP)
-		rest = reduce8(sum.MulAdd(k.fifteen, sumLanes(low.Add(high))), m.inverse, minusP)
-		low, high = low.Add(sum), high.Add(sum)
+		x = reduce8(whole8(x.Mul(d[0]), minusP), m.inverse, minusP)
+		y = reduce8(whole8(y.Mul(d[1]), minusP), m.inverse, minusP)
+		z = reduce8(whole8(z.Mul(d[2]), minusP), m.inverse, minusP)
+		rest = reduce8(sum.MulAdd(archsimd.LoadFloat64x8(&l.others), sumLanes(x.Add(y).Add(z))), m.inverse, minusP)
+		x, y, z = x.Add(sum), y.Add(sum), z.Add(sum)
 	}
-	return first.Merge(low, archsimd.Mask64x8FromBits(1)), high
+	return first.Merge(x, archsimd.Mask64x8FromBits(1)), y, z.Mul(archsimd.LoadFloat64x8(&l.third))
 }
