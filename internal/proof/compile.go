@@ -27,7 +27,7 @@ var sizeClasses = []int{16, 128, 512, 1024, 2048, 4096, 8192, 16384}
 const maxTaskMemory = 6 << 30
 
 // treeGoal is for every proof but the last two.
-var treeGoal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 8_000}
+var treeGoal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 8_000, Wide: true}
 
 // A small proof does best with a lower rate, and so fewer queries. The leaves' codes must
 // stay within the unique decoding radius: beyond it a root binds a list, and two slices
@@ -177,11 +177,11 @@ const spareGates = 4
 // endsShape finds the size of the ends' circuit, which is linear in the rows, without
 // recording one that may be too large to hold.
 func (c class) endsShape() circuit.Shape {
-	size := func(rows int) (hashes, gates int) {
+	size := func(rows int) (hashes, gates, wides int) {
 		return class{c.plan, classKeys{rows, make([]nodeKey, len(c.Tree))}}.ends(len(c.Slices)).Size()
 	}
-	one, gates := size(1)
-	two, _ := size(2)
+	one, gates, _ := size(1)
+	two, _, _ := size(2)
 	return circuit.Shape{Hashes: one + (c.Rows-1)*(two-one), Gates: gates + spareGates, Lean: true, Feeds: c.feeds()}
 }
 
@@ -257,24 +257,24 @@ func (c class) commitCircuit(node int) error {
 
 func (c class) tuneJoin(node int, recorded *circuit.Circuit) {
 	k := &c.Keys[node]
-	k.Hashes, k.Gates = recorded.Size()
+	k.Hashes, k.Gates, k.Wides = recorded.Size()
 	k.Lean = true
 	layouts := c.circuitKey(node).Layouts
-	tune := func(hash int64) {
+	tune := func(hash int64, wide bool) {
 		goal := treeGoal
-		goal.Hash = hash
+		goal.Hash, goal.Wide = hash, wide
 		goal, logRows := goal.Choose(joinCodes, layouts)
 		k.Opening, _ = goal.Tune(layouts(logRows)...)
 	}
 	root := len(c.Tree) - 1
 	if node != root-1 {
-		tune(treeGoal.Hash)
+		tune(treeGoal.Hash, treeGoal.Wide)
 		return
 	}
 	room := receipt.RootShape()
 	room.Gates -= spareGates
 	for _, hash := range topHashes {
-		if tune(hash); c.join(root).Fits(room) {
+		if tune(hash, false); c.join(root).Fits(room) { // which has no table of wide hashes
 			return
 		}
 	}
@@ -290,6 +290,7 @@ func (p *plan) seal(card receipt.Card) (*Manifest, error) {
 			if err != nil {
 				return nil, fmt.Errorf("%v %d: %w", n.Kind, node, err)
 			}
+			profile.Opening.Wide = false // the level doesn't depend on it, and cards have no such field
 			// With a margin, so that no machine's last bit of a logarithm breaks a tie.
 			if weakest := &card.Levels[n.Kind]; weakest.Name == "" || profile.Bits() < weakest.Bits()-1e-6 {
 				*weakest = receipt.Level{Name: n.Kind.String(), Profile: profile}

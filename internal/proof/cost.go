@@ -42,12 +42,13 @@ func (u *usage) add(n int, each usage) {
 
 // What each unit of work takes, besides being committed.
 var (
-	perEncoded  = usage{10, 4}      // an element of a codeword
+	perEncoded  = usage{8, 4}       // an element of a codeword
 	perElement  = usage{6, 6}       // an element of a message, with the witness that it comes from
 	perRow      = usage{80, 64}     // of each Merkle tree
 	perFraction = usage{55, 18}     // of a slice's lookups, with its share of running the slice
 	perClaim    = usage{8, 32}      // for each row of the matrices
 	perHash     = usage{4500, 2700} // of a circuit
+	perWide     = usage{6500, 3800}
 	perGate     = usage{1000, 750}
 )
 
@@ -64,6 +65,7 @@ func (c class) cost(node int) Cost {
 			lists = append(lists, logup.Shape{Len: f.Rows * f.Width() * 5 / 4})
 		}
 		u.add(k.Hashes, perHash)
+		u.add(k.Wides, perWide)
 		u.add(k.Gates, perGate)
 	}
 	for _, l := range c.layouts(node) {

@@ -46,6 +46,7 @@ type classKeys struct {
 type nodeKey struct {
 	Hashes  int            `json:"hashes,omitempty"`
 	Gates   int            `json:"gates,omitempty"`
+	Wides   int            `json:"wides,omitempty"`
 	Lean    bool           `json:"lean,omitempty"`
 	Opening whir.Params    `json:"opening"`
 	Root    receipt.Digest `json:"root"`
@@ -64,7 +65,7 @@ func (c class) sliceKey(node int) slice.Key {
 
 func (c class) circuitKey(node int) circuit.Key {
 	k := c.Keys[node]
-	key := circuit.Key{Shape: circuit.Shape{Hashes: k.Hashes, Gates: k.Gates, Lean: k.Lean, Opening: k.Opening}, Wiring: hash.Reduce(k.Root)}
+	key := circuit.Key{Shape: circuit.Shape{Hashes: k.Hashes, Gates: k.Gates, Wides: k.Wides, Lean: k.Lean, Opening: k.Opening}, Wiring: hash.Reduce(k.Root)}
 	if c.Tree[node].Kind == Ends {
 		key.Feeds = c.feeds()
 	}

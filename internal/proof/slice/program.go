@@ -126,6 +126,6 @@ func (p *Program) Commit(memory *arena.Arena, opening whir.Params, memo *whir.Me
 			m.FillFlat(o.bias.Block, logup.Ints(p.ops[i].Dense.Bias))
 		}
 	}
-	m.Recommit(opening.Oracles[0].LogRate, memo)
+	m.Commit(opening, memo)
 	return m
 }

@@ -37,7 +37,7 @@ func (p *Program) Prove(ctx context.Context, k Key, statement hash.Digest, w *Wi
 	}
 	t := transcript.NewProver(bound...)
 	witness := p.witnessMatrix(&memory, l, w)
-	t.SendDigest(witness.Commit(k.Opening.Oracles[0].LogRate))
+	t.SendDigest(witness.Commit(k.Opening, nil))
 	opening := whir.NewProver(t, &memory, append([]*whir.Matrix{keyMatrix: weights, witnessMatrix: witness}, links...)...)
 	if err := ctx.Err(); err != nil {
 		return nil, err

@@ -2,8 +2,8 @@
 // without failing. Its verifier is itself such a program, which is all that
 // recursion takes.
 //
-// A circuit is two tables, one of hashes and one of gates. Every cell that holds
-// a wire has the wire's address in the key, and one sum of fractions, the bus,
+// A circuit is a table of hashes, one of gates and, if it needs one, one of wide hashes.
+// Every cell that holds a wire has the wire's address in the key, and one sum of fractions, the bus,
 // makes the cells with one address agree. Wires that are asserted equal simply
 // share an address. The one public input is a digest.
 //
@@ -23,6 +23,7 @@ const (
 	opHint
 	opGate
 	opCompress
+	opAbsorb
 	opAssert
 )
 
@@ -40,6 +41,7 @@ type assertion struct {
 type (
 	gateRow [4]machine.Wire // a, b, c and the result
 	hashRow [7]machine.Wire // left, right, the result, and swap
+	wideRow [8]machine.Wire // the state, the block and the result
 )
 
 // A Circuit is a recorded program.
@@ -52,6 +54,7 @@ type Circuit struct {
 	gates      []gateRow
 	gateKs     []field.Ext
 	hashes     []hashRow
+	wides      []wideRow
 	assertions []assertion
 	wires      int
 
@@ -74,7 +77,8 @@ func Record(feeds []Feed, program Program) *Circuit { return Shape{Feeds: feeds}
 func (s Shape) Record(program Program) *Circuit {
 	feeds := s.Feeds
 	c := &Circuit{
-		ops: make([]opcode, 0, 5*s.Hashes+s.Gates), hashes: make([]hashRow, 0, s.Hashes),
+		ops:    make([]opcode, 0, 5*(s.Hashes+s.Wides)+s.Gates),
+		hashes: make([]hashRow, 0, s.Hashes), wides: make([]wideRow, 0, s.Wides),
 		gates: make([]gateRow, 0, s.Gates), gateKs: make([]field.Ext, 0, s.Gates),
 		wires: len(machine.Constants), feeds: feeds,
 	}
@@ -101,11 +105,13 @@ func (s Shape) Record(program Program) *Circuit {
 	return c
 }
 
-// Size counts the rows of the two tables.
-func (c *Circuit) Size() (hashes, gates int) { return len(c.hashes), len(c.gates) }
+// Size counts the rows of the tables.
+func (c *Circuit) Size() (hashes, gates, wides int) { return len(c.hashes), len(c.gates), len(c.wides) }
 
 // Fits says whether the shape has room for the circuit.
-func (c *Circuit) Fits(s Shape) bool { return len(c.hashes) <= s.Hashes && len(c.gates) <= s.Gates }
+func (c *Circuit) Fits(s Shape) bool {
+	return len(c.hashes) <= s.Hashes && len(c.gates) <= s.Gates && len(c.wides) <= s.Wides
+}
 
 // replay repeats the program on b, which numbers its wires as the recorder did.
 func (c *Circuit) replay(b machine.Backend) {
@@ -124,6 +130,9 @@ func (c *Circuit) replay(b machine.Backend) {
 		case opCompress:
 			h := &c.hashes[i]
 			b.Compress(machine.Digest(h[0:2]), machine.Digest(h[2:4]), h[6])
+		case opAbsorb:
+			h := &c.wides[i]
+			b.Absorb(machine.Digest(h[0:2]), machine.Block(h[2:6]))
 		case opAssert:
 			a := &c.assertions[i]
 			b.AssertEqual(a.a, a.b, a.reason)
@@ -157,6 +166,12 @@ func (r recorder) Gate(k field.Ext, a, b, c machine.Wire) machine.Wire {
 func (r recorder) Compress(left, right machine.Digest, swap machine.Wire) machine.Digest {
 	out := r.emit(opCompress, 2)
 	r.hashes = append(r.hashes, hashRow{left[0], left[1], right[0], right[1], out, out + 1, swap})
+	return machine.Digest{out, out + 1}
+}
+
+func (r recorder) Absorb(state machine.Digest, block machine.Block) machine.Digest {
+	out := r.emit(opAbsorb, 2)
+	r.wides = append(r.wides, wideRow{state[0], state[1], block[0], block[1], block[2], block[3], out, out + 1})
 	return machine.Digest{out, out + 1}
 }
 

@@ -25,7 +25,9 @@ var lean = false
 
 func fit(c *Circuit) Shape {
 	s := Shape{Feeds: c.feeds, Lean: lean}
-	s.Hashes, s.Gates = c.Size()
+	s.Hashes, s.Gates, s.Wides = c.Size()
+	goal := goal
+	goal.Wide = lean // as in the tree
 	s.Opening, _ = goal.Tune(s.Layouts(goal.Height(s.Layouts))...)
 	return s
 }
@@ -64,7 +66,7 @@ func sample(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
 	for _, bit := range m.LowBits(a, 2) {
 		d = m.Compress(d, machine.Digest{a, b}, bit)
 	}
-	return d
+	return m.WideSum(hash.Digest{}, d[0], d[1], a, b, product)
 }
 
 func sampleInput() []field.Ext {
@@ -167,7 +169,7 @@ func TestNoCellIsUnconstrained(t *testing.T) {
 	c := Record(nil, sample)
 	values, _ := c.Run(nil, sampleInput())
 	key, public := c.Key(fit(c)), c.public(values)
-	rows := [len(tables)]map[field.Ext]int{hashes: {}, gates: {}}
+	rows := [len(tables)]map[field.Ext]int{hashes: {}, gates: {}, wides: {{}: 1}}
 	for i, row := range c.hashes {
 		rows[hashes][values[row[6]]] = i
 	}

@@ -89,6 +89,11 @@ func (c cheat) Compress(left, right machine.Digest, swap machine.Wire) machine.D
 	return machine.Digest{c.forge(d[0]), c.forge(d[1])}
 }
 
+func (c cheat) Absorb(state machine.Digest, block machine.Block) machine.Digest {
+	d := c.Native.Absorb(state, block)
+	return machine.Digest{c.forge(d[0]), c.forge(d[1])}
+}
+
 func (c *Circuit) runForged(input []field.Ext, forged map[machine.Wire]field.Ext) ([]field.Ext, error) {
 	n := machine.NewNative(input, c.wires)
 	c.replay(cheat{n, forged})
@@ -167,25 +172,28 @@ func TestARecursiveVerifierRefuses(t *testing.T) {
 	refuseBothWays(t, outer, values)
 }
 
-// oneOfEach has one gate and one hash, and asserts nothing. Its input is two digests
-// and the swap.
-func oneOfEach() (c *Circuit, gate machine.Wire, digest machine.Digest) {
+// oneOfEach has one gate and one hash of each width, and asserts nothing. Its input is two
+// digests, a block and the swap. It returns their results too, by table.
+func oneOfEach() (c *Circuit, results [len(tables)][]machine.Wire) {
 	c = Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
-		left, right, swap := m.InputDigest(), m.InputDigest(), m.Input()
-		gate = m.Gate(zktest.Words(9, 1)[0], left[0], left[1], swap)
-		digest = m.Compress(machine.Digest{gate, left[1]}, right, swap)
-		return digest
+		left, right := m.InputDigest(), m.InputDigest()
+		block, swap := machine.Block{m.Input(), m.Input(), m.Input(), m.Input()}, m.Input()
+		gate := m.Gate(zktest.Words(9, 1)[0], left[0], left[1], swap)
+		digest := m.Compress(machine.Digest{gate, left[1]}, right, swap)
+		wide := m.Absorb(digest, block)
+		results[gates], results[hashes], results[wides] = []machine.Wire{gate}, digest[:], wide[:]
+		return wide
 	})
-	return c, gate, digest
+	return c, results
 }
 
-func withSwap(swap field.Ext) []field.Ext { return append(zktest.Words(1, 4), swap) }
+func withSwap(swap field.Ext) []field.Ext { return append(zktest.Words(1, 8), swap) }
 
 func TestEveryLimbOfAResultIsConstrained(t *testing.T) {
-	c, gate, digest := oneOfEach()
+	c, results := oneOfEach()
 	honest, _ := c.Run(nil, withSwap(field.ExtOne))
 	newAttempt(t, c, fit(c), honest).expect(t, nil)
-	for _, w := range []machine.Wire{gate, digest[0], digest[1]} {
+	for _, w := range slices.Concat(results[:]...) {
 		for limb := range 4 {
 			wrong := honest[w]
 			wrong[limb] = wrong[limb].Add(field.One)
@@ -195,16 +203,21 @@ func TestEveryLimbOfAResultIsConstrained(t *testing.T) {
 	}
 }
 
-// compress is poseidon2.Compress as a row of the table has it, with one added to the
-// input of the S-box numbered wrong. It returns the inputs of all of them too.
-func compress(values []field.Ext, row hashRow, wrong int) (out []field.Ext, sboxes []field.Elem) {
-	var state [poseidon2.Width]field.Elem
-	for i := range 8 {
-		left, right := values[row[i/4]][i%4], values[row[2+i/4]][i%4]
-		exchange := right.Sub(left).Mul(values[row[6]][0])
-		state[i], state[8+i] = left.Add(exchange), right.Sub(exchange)
+// permutations is that of each table of hashes.
+var permutations = map[int]*poseidon2.Instance{hashes: poseidon2.Narrow, wides: poseidon2.Wide}
+
+// compress is p.Compress as a row of a table has it, with one added to the input of the
+// S-box numbered wrong. It returns the inputs of all of them too.
+func compress(p *poseidon2.Instance, values []field.Ext, row []machine.Wire, wrong int) (out []field.Ext, sboxes []field.Elem) {
+	var state []field.Elem
+	for _, w := range row[:p.Width/4] {
+		state = append(state, values[w][:]...)
 	}
-	in := state
+	for i := 0; p == poseidon2.Narrow && i < 8; i++ {
+		exchange := state[8+i].Sub(state[i]).Mul(values[row[6]][0])
+		state[i], state[8+i] = state[i].Add(exchange), state[8+i].Sub(exchange)
+	}
+	in := slices.Clone(state)
 	sbox := func(i int, constant field.Elem) {
 		x := state[i].Add(constant)
 		if len(sboxes) == wrong {
@@ -212,39 +225,54 @@ func compress(values []field.Ext, row hashRow, wrong int) (out []field.Ext, sbox
 		}
 		sboxes, state[i] = append(sboxes, x), x.Exp(3)
 	}
-	poseidon2.External(&state)
-	for r, constants := range poseidon2.FullConstants {
-		for i := 0; r == poseidon2.FullRounds/2 && i < poseidon2.PartialRounds; i++ {
-			sbox(0, poseidon2.PartialConstants[i])
-			poseidon2.Internal(&state)
+	poseidon2.External(state)
+	for r, constants := range p.Full {
+		for i := 0; r == poseidon2.FullRounds/2 && i < len(p.Partial); i++ {
+			sbox(0, p.Partial[i])
+			p.Internal(state)
 		}
 		for i, constant := range constants {
 			sbox(i, constant)
 		}
-		poseidon2.External(&state)
+		poseidon2.External(state)
 	}
 	return []field.Ext{field.Ext(state[:4]).Add(field.Ext(in[:4])), field.Ext(state[4:8]).Add(field.Ext(in[4:8]))}, sboxes
 }
 
-// forgeHash proves oneOfEach with the hash that compress makes.
-func forgeHash(t *testing.T, swap field.Ext, wrong int) *attempt {
-	c, _, digest := oneOfEach()
+// forgeRow proves oneOfEach with the hash that compress makes in one of its tables.
+func forgeRow(t *testing.T, table int, swap field.Ext, wrong int) *attempt {
+	c, results := oneOfEach()
 	values, _ := c.Run(nil, withSwap(swap))
-	out, sboxes := compress(values, c.hashes[0], wrong)
-	values, _ = c.runForged(withSwap(swap), map[machine.Wire]field.Ext{digest[0]: out[0], digest[1]: out[1]})
+	out, sboxes := compress(permutations[table], values, c.row(table, 0), wrong)
+	values, _ = c.runForged(withSwap(swap), map[machine.Wire]field.Ext{results[table][0]: out[0], results[table][1]: out[1]})
 	a := newAttempt(t, c, fit(c), values)
 	for i, x := range sboxes {
-		a.witness[hashes][hashSBox+i][0] = x
+		a.witness[table][tables[table].witness-len(sboxes)+i][0] = x
 	}
 	return a
+}
+
+func forgeHash(t *testing.T, swap field.Ext, wrong int) *attempt {
+	return forgeRow(t, hashes, swap, wrong)
 }
 
 const noSBox = -1
 
 func TestEverySBoxIsConstrained(t *testing.T) {
-	forgeHash(t, field.ExtOne, noSBox).expect(t, nil)
-	for i := range poseidon2.SBoxes {
-		t.Run(fmt.Sprint(i), func(t *testing.T) { forgeHash(t, zktest.Int(i%2), i).expect(t, air.ErrConstraint) })
+	for table, p := range permutations {
+		forgeRow(t, table, field.ExtOne, noSBox).expect(t, nil)
+		for i := range p.SBoxes() {
+			t.Run(fmt.Sprint(p.Width, ",", i), func(t *testing.T) { forgeRow(t, table, zktest.Int(i%2), i).expect(t, air.ErrConstraint) })
+		}
+	}
+}
+
+// Without the table, nothing would hold a wide hash's result to its input.
+func TestAWideHashNeedsItsTable(t *testing.T) {
+	c, _ := oneOfEach()
+	s := fit(c)
+	if s.Wides = 0; c.Fits(s) {
+		t.Error("the circuit fits a shape without one")
 	}
 }
 
@@ -314,7 +342,7 @@ func TestTrap10TheKeyAndTheTracePrecedeTheChallenges(t *testing.T) {
 func TestTrap6PaddingRowsSendNothing(t *testing.T) {
 	c := Record(nil, sample)
 	s := fit(c)
-	s.Gates += 3
+	s.Gates, s.Wides = s.Gates+3, s.Wides+1
 	for want, input := range map[error][]field.Ext{nil: sampleInput(), ErrBus: zktest.Words(1, 3)} {
 		values, _ := c.Run(nil, input)
 		a := newAttempt(t, c, s, values)

@@ -28,14 +28,16 @@ func TestLean(t *testing.T) {
 
 	// The S-boxes and the result are those of a true hash, but of other words than the bus has.
 	t.Run("another hash", func(t *testing.T) {
-		c, _, _ := oneOfEach()
+		c, _ := oneOfEach()
 		for swap := range 2 {
 			values, _ := c.Run(nil, withSwap(zktest.Int(swap)))
-			for limb := range 8 {
-				a := newAttempt(t, c, fit(c), values)
-				cell := &a.witness[hashes][hashIn+8+limb][0] // of a word that nothing else reads
-				*cell = cell.Add(field.One)
-				a.expect(t, air.ErrConstraint)
+			for table, p := range permutations {
+				for limb := range p.Rate() {
+					a := newAttempt(t, c, fit(c), values)
+					cell := &a.witness[table][8+limb][0] // of a word that nothing else reads
+					*cell = cell.Add(field.One)
+					a.expect(t, air.ErrConstraint)
+				}
 			}
 		}
 	})
@@ -43,7 +45,10 @@ func TestLean(t *testing.T) {
 
 func TestTrap10EverySBoxIsCommitted(t *testing.T) {
 	committed := Shape{Lean: true}.committed(hashes)
-	if len(committed) != 1+poseidon2.SBoxes || committed[0] != hashSwap {
+	if len(committed) != 1+poseidon2.NarrowSBoxes || committed[0] != hashSwap {
+		t.Error(committed)
+	}
+	if committed = (Shape{Lean: true}).committed(wides); len(committed) != poseidon2.WideSBoxes || committed[0] != wideSBox {
 		t.Error(committed)
 	}
 }

@@ -44,7 +44,7 @@ func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds
 	if len(feeds) > 0 {
 		matrices[witnessMatrix].FillFlat(l.byteCounts.Block, counts)
 	}
-	t.SendDigest(matrices[witnessMatrix].Commit(s.Opening.Oracles[0].LogRate))
+	t.SendDigest(matrices[witnessMatrix].Commit(s.Opening, nil))
 	opening := whir.NewProver(t, memory, matrices...)
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds
 	}
 	var all trace
 	var lists []logup.List
-	for i, table := range tables {
+	for i, table := range s.tables() {
 		all[i] = slices.Concat(witness[i], wiring[i])
 		for cell := range table.cells {
 			fingerprint := table.fingerprint(cell)
@@ -73,7 +73,7 @@ func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds
 	points := proveSums(t, alpha, append(lists, feedLists(s.Feeds, feeds, coefs, counts)...))
 
 	// The tables, with what the bus left to check of them.
-	for i, table := range tables {
+	for i, table := range s.tables() {
 		var linears []air.Linear[field.Ext]
 		for cell := range table.cells {
 			linears = append(linears, cellLinears(table, cell, coefs)...)

@@ -14,6 +14,8 @@ import (
 type Shape struct {
 	Hashes int `json:"hashes"`
 	Gates  int `json:"gates"`
+	// Wides counts the wide hashes. A shape with none has no table for them.
+	Wides int `json:"wides,omitempty"`
 	// Lean leaves out of the witness what the rest of a row determines: a gate's result,
 	// and all of a hash but its S-boxes and its swap. Only the root is not lean, since
 	// its shape is part of the format.
@@ -49,12 +51,22 @@ const (
 // A layout says where everything is committed.
 type layout struct {
 	matrices     []whir.Layout
-	key, witness [len(tables)]whir.Ref
+	key, witness []whir.Ref   // by table
 	byteCounts   whir.Ref     // how often each byte is fed
 	fed          [][]whir.Ref // by feed and part
 }
 
-func (s Shape) rows() [len(tables)]int { return [...]int{hashes: s.Hashes, gates: s.Gates} }
+// tables is those that the shape has.
+func (s Shape) tables() []table {
+	if s.Wides == 0 {
+		return tables[:wides]
+	}
+	return tables[:]
+}
+
+func (s Shape) rows() []int {
+	return []int{hashes: s.Hashes, gates: s.Gates, wides: s.Wides}[:len(s.tables())]
+}
 
 func (s Shape) layout(logRows int) layout {
 	l := layout{matrices: []whir.Layout{keyMatrix: {LogRows: logRows, Key: true}, witnessMatrix: {LogRows: logRows}}}
@@ -62,7 +74,8 @@ func (s Shape) layout(logRows int) layout {
 		return whir.Ref{Matrix: matrix, Block: l.matrices[matrix].Add(inner, outer)}
 	}
 	for i, rows := range s.rows() {
-		l.key[i], l.witness[i] = add(keyMatrix, rows, tables[i].key), add(witnessMatrix, rows, len(s.committed(i)))
+		l.key = append(l.key, add(keyMatrix, rows, tables[i].key))
+		l.witness = append(l.witness, add(witnessMatrix, rows, len(s.committed(i))))
 	}
 	if len(s.Feeds) > 0 {
 		l.byteCounts = add(witnessMatrix, byteValues, 1)
@@ -109,7 +122,10 @@ func (s Shape) Profile() (soundness.Profile, error) {
 	fractions, err := logup.Fractions(append(lists, logup.Shape{Len: publicWires}))
 	// The longest random combinations: of a table's constraints and claims, of
 	// the trees' two claims each, and of the claims opened.
-	degree := hashWitness + 2*len(lists)
+	degree := 0
+	for _, t := range s.tables() {
+		degree = max(degree, t.witness+2*len(lists))
+	}
 	return soundness.New(s.Opening, s.Layouts(s.Opening.LogRows), fractions, degree), err
 }
 

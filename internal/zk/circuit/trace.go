@@ -10,21 +10,24 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )
 
-// A trace is the columns of both tables.
+// A trace is the columns of every table.
 type trace [len(tables)][][]field.Elem
 
 const rowsPerTask = 1 << 11
 
 // row lists the wires of one row of a table.
 func (c *Circuit) row(table, i int) []machine.Wire {
-	if table == hashes {
+	switch table {
+	case hashes:
 		return c.hashes[i][:]
+	case wides:
+		return c.wides[i][:]
 	}
 	return c.gates[i][:]
 }
 
 func (c *Circuit) rows() [len(tables)]int {
-	return [...]int{hashes: len(c.hashes), gates: len(c.gates)}
+	return [...]int{hashes: len(c.hashes), gates: len(c.gates), wides: len(c.wides)}
 }
 
 // allocate makes columns for a table, with zeros after the circuit's rows.
@@ -40,9 +43,9 @@ func (c *Circuit) allocate(memory *arena.Arena, s Shape, table, n int) [][]field
 
 // witness lays the wires' values out in the tables.
 func (c *Circuit) witness(memory *arena.Arena, s Shape, values []field.Ext) (tr trace) {
-	for t, rows := range c.rows() {
+	for t := range s.tables() {
 		tr[t] = c.allocate(memory, s, t, tables[t].witness)
-		parallel.Ranges(rows, rowsPerTask, func(lo, hi int) {
+		parallel.Ranges(c.rows()[t], rowsPerTask, func(lo, hi int) {
 			for cell, columns := range tables[t].cells {
 				var limbs [4][]field.Elem
 				for limb := range limbs {
@@ -53,32 +56,46 @@ func (c *Circuit) witness(memory *arena.Arena, s Shape, values []field.Ext) (tr 
 					limbs[3][i], limbs[2][i], limbs[1][i], limbs[0][i] = v[3], v[2], v[1], v[0]
 				}
 			}
-			if t == hashes {
+			switch t {
+			case hashes:
 				traceHashes(tr[t], lo, hi)
+			case wides:
+				traceSBoxes(poseidon2.Wide, tr[t][wideSBox:], packs(tr[t][wideIn:wideOut], lo, hi), lo, hi)
 			}
 		})
 	}
 	return tr
 }
 
-// traceHashes fills in the S-boxes of some rows.
+// packs is some rows of the columns, and more up to a whole number of packs.
+func packs(columns [][]field.Elem, lo, hi int) [][]field.Elem {
+	part := make([][]field.Elem, len(columns))
+	for i, column := range columns {
+		part[i] = column[lo:][:field.Packs(hi-lo)*field.Lanes]
+	}
+	return part
+}
+
+// traceHashes fills in the S-boxes of some rows of the hash table.
 func traceHashes(columns [][]field.Elem, lo, hi int) {
-	var in [poseidon2.Width][]field.Elem
-	var sboxes [poseidon2.SBoxes][]field.Elem
-	n := field.Packs(hi-lo) * field.Lanes
-	swap, exchange := columns[hashSwap][lo:lo+n], make([]field.Elem, n)
+	given := packs(columns[:hashSBox], lo, hi)
+	n := len(given[hashSwap])
+	in, exchange := make([][]field.Elem, poseidon2.Narrow.Width), make([]field.Elem, n)
 	for i := range 8 {
-		left, right := columns[hashIn+i][lo:lo+n], columns[hashIn+8+i][lo:lo+n]
+		left, right := given[hashIn+i], given[hashIn+8+i]
 		in[i], in[8+i] = make([]field.Elem, n), make([]field.Elem, n)
 		field.SubBase(exchange, right, left)
-		field.MulBase(exchange, exchange, swap)
+		field.MulBase(exchange, exchange, given[hashSwap])
 		field.AddBase(in[i], left, exchange)
 		field.SubBase(in[8+i], right, exchange)
 	}
-	for i := range sboxes {
-		sboxes[i] = columns[hashSBox+i][lo : lo+n]
-	}
-	poseidon2.Trace(&sboxes, &in)
+	traceSBoxes(poseidon2.Narrow, columns[hashSBox:], in, lo, hi)
+}
+
+// traceSBoxes fills in some rows of the S-boxes' columns, given the permutation's inputs there.
+func traceSBoxes(p *poseidon2.Instance, columns, in [][]field.Elem, lo, hi int) {
+	sboxes := packs(columns, lo, hi)
+	p.Trace(sboxes, in)
 	for _, column := range sboxes {
 		clear(column[hi-lo:])
 	}
@@ -146,10 +163,9 @@ func (c *Circuit) wiring(memory *arena.Arena, s Shape) (tr trace) {
 		classes[a].uses++
 	}
 
-	for t, rows := range c.rows() {
-		table := tables[t]
+	for t, table := range s.tables() {
 		tr[t] = c.allocate(memory, s, t, table.key)
-		parallel.Ranges(rows, rowsPerTask, func(lo, hi int) {
+		parallel.Ranges(c.rows()[t], rowsPerTask, func(lo, hi int) {
 			column := func(i int) []field.Elem { return tr[t][i-table.witness][lo:hi] }
 			var buf [2][rowsPerTask]int32
 			addresses, weights := buf[0][:hi-lo], buf[1][:hi-lo]
@@ -164,7 +180,7 @@ func (c *Circuit) wiring(memory *arena.Arena, s Shape) (tr trace) {
 				field.FromInt32s(column(table.weight(cell)), weights)
 			}
 			if t != gates {
-				live := column(table.witness + table.key - 1)
+				live := column(table.live())
 				for i := range live {
 					live[i] = field.One
 				}
@@ -183,7 +199,7 @@ func (c *Circuit) wiring(memory *arena.Arena, s Shape) (tr trace) {
 
 // commitments is the committed columns of a witness.
 func (s Shape) commitments(witness trace) (tr trace) {
-	for t := range tables {
+	for t := range s.tables() {
 		for _, column := range s.committed(t) {
 			tr[t] = append(tr[t], witness[t][column])
 		}
@@ -192,7 +208,7 @@ func (s Shape) commitments(witness trace) (tr trace) {
 }
 
 // matrix copies the trace into a matrix, each table to its block.
-func (tr trace) matrix(memory *arena.Arena, l whir.Layout, blocks [len(tables)]whir.Ref) *whir.Matrix {
+func (tr trace) matrix(memory *arena.Arena, l whir.Layout, blocks []whir.Ref) *whir.Matrix {
 	m := whir.NewMatrix(memory, l)
 	for t, ref := range blocks {
 		m.Fill(ref.Block, func(dst []field.Elem, line, offset int) { copy(dst, tr[t][line][offset:]) })
@@ -208,7 +224,7 @@ func (c *Circuit) commitWiring(memory *arena.Arena, s Shape) (trace, *whir.Matri
 	l := s.layout(s.Opening.LogRows)
 	wiring := c.wiring(memory, s)
 	m := wiring.matrix(memory, l.matrices[keyMatrix], l.key)
-	m.Recommit(s.Opening.Oracles[0].LogRate, c.Memo)
+	m.Commit(s.Opening, c.Memo)
 	return wiring, m
 }
 

@@ -43,7 +43,7 @@ func (k Key) Verify(m *machine.Machine, public machine.Digest, fed ...machine.Di
 
 	// The tables, with what the bus left to check of them. A table's lists are
 	// equally long, so they end at one point, which serves the constraints too.
-	for i, table := range tables {
+	for i, table := range k.tables() {
 		var linears []air.Linear[machine.Wire]
 		var claimed []machine.Wire
 		for cell, r := range results[:len(table.cells)] {

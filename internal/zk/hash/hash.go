@@ -14,7 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
 )
 
-// Name identifies the compression function in the proof format.
+// Name identifies the compression function that checking a receipt takes.
 const Name = "poseidon2-koalabear-w16-f8-p20"
 
 // CollisionBits is half the size of a digest.
@@ -50,6 +50,18 @@ func Sum(iv Digest, words ...field.Ext) Digest {
 		iv = poseidon2.Compress(iv, FromWords(block[0], block[1]))
 	}
 	return iv
+}
+
+// BlockWords is how many words the wide compression takes besides its state.
+const BlockWords = 4
+
+// Absorb is the wide compression, of which the hashes of long rows are chains.
+func Absorb(state Digest, block [BlockWords]field.Ext) Digest {
+	var elems [4 * BlockWords]field.Elem
+	for i, w := range block {
+		*(*field.Ext)(elems[4*i:]) = w
+	}
+	return poseidon2.Wide.Compress(state, elems[:])
 }
 
 // FromWords is the digest made of two words.

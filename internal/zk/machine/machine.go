@@ -31,6 +31,9 @@ var Constants = [...]field.Ext{Zero: {}, One: {field.One}, Ones: uniform(field.O
 // A Digest is the two words of a hash.
 type Digest [2]Wire
 
+// A Block is what one step of a wide hash takes in.
+type Block [hash.BlockWords]Wire
+
 // A Hint is advice that the prover computes from a wire. Nothing holds it to
 // its value but the assertions that follow.
 type Hint int8
@@ -46,7 +49,7 @@ func (h Hint) Of(a field.Ext) field.Ext {
 	return field.Lift(field.New(a[0].Uint32() >> h & 1))
 }
 
-// A Backend carries out, or records, the five things that a verifier can do.
+// A Backend carries out, or records, the six things that a verifier can do.
 type Backend interface {
 	// Input is the prover's next word.
 	Input() Wire
@@ -57,6 +60,8 @@ type Backend interface {
 	// Compress hashes (left, right) if swap is zero and (right, left) if it is
 	// one. Any other swap is a failure.
 	Compress(left, right Digest, swap Wire) Digest
+	// Absorb is hash.Absorb. The root's circuit has no table for it.
+	Absorb(state Digest, block Block) Digest
 	// AssertEqual makes the machine fail, for the given reason, unless a = b.
 	AssertEqual(a, b Wire, reason error)
 }
@@ -209,6 +214,17 @@ func (m *Machine) Sum(iv hash.Digest, words ...Wire) Digest {
 		block := Digest{Zero, Zero}
 		copy(block[:], words[i:])
 		state = m.Compress(state, block, Zero)
+	}
+	return state
+}
+
+// WideSum is Sum with Absorb in the place of Compress, and so four words at a time.
+func (m *Machine) WideSum(iv hash.Digest, words ...Wire) Digest {
+	state := m.ConstDigest(iv)
+	for i := 0; i < len(words); i += hash.BlockWords {
+		block := Block{Zero, Zero, Zero, Zero}
+		copy(block[:], words[i:])
+		state = m.Absorb(state, block)
 	}
 	return state
 }

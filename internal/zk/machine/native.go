@@ -48,6 +48,10 @@ func (n *Native) wire(v field.Ext) Wire {
 	return Wire(len(n.Values) - 1)
 }
 
+func (n *Native) wires(d hash.Digest) Digest {
+	return Digest{n.wire(field.Ext(d[:4])), n.wire(field.Ext(d[4:]))}
+}
+
 func (n *Native) fail(reason error) {
 	if n.err == nil {
 		n.err = reason
@@ -96,8 +100,16 @@ func (n *Native) Compress(left, right Digest, swap Wire) Digest {
 	default:
 		n.fail(ErrBit)
 	}
-	d := poseidon2.Compress(n.Digest(left), n.Digest(right))
-	return Digest{n.wire(field.Ext(d[:4])), n.wire(field.Ext(d[4:]))}
+	return n.wires(poseidon2.Compress(n.Digest(left), n.Digest(right)))
+}
+
+// Absorb implements Backend.
+func (n *Native) Absorb(state Digest, block Block) Digest {
+	var words [hash.BlockWords]field.Ext
+	for i, w := range block {
+		words[i] = n.Values[w]
+	}
+	return n.wires(hash.Absorb(n.Digest(state), words))
 }
 
 // AssertEqual implements Backend.

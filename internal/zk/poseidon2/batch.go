@@ -54,11 +54,11 @@ type digests = [digestSize]column
 // group is as many rows as a vector has lanes. The narrow permutation uses the
 // first part of each array.
 type group[lanes any] struct {
-	input [wideWidth]lanes
+	input [WideWidth]lanes
 
 	// Element i of the state is state[i] + sums[i%4]: the external layer's last
 	// addition waits for whoever reads it, which saves a pass over memory.
-	state [wideWidth]lanes
+	state [WideWidth]lanes
 	sums  [4]lanes
 
 	// In the partial rounds state[0] is the S-box's input, cubed its output,
@@ -102,7 +102,7 @@ type broadcasts[lanes any] struct {
 
 	factors       [2][pairCount]lanes // d, then d²
 	singleFactors [singleCount]lanes
-	full          [FullRounds][wideWidth]lanes
+	full          [FullRounds][WideWidth]lanes
 	partial       [widePartialRounds + 1]lanes // the last is zero
 
 	width, partialRounds int

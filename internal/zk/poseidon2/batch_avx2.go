@@ -117,7 +117,7 @@ func (b *batch4) mixInput(k *broadcasts[f64x4]) {
 		s[4], s[5], s[6], s[7] = mix4(x[4], x[5], x[6], x[7], two)
 		s[8], s[9], s[10], s[11] = mix4(x[8], x[9], x[10], x[11], two)
 		s[12], s[13], s[14], s[15] = mix4(x[12], x[13], x[14], x[15], two)
-		if k.width == wideWidth {
+		if k.width == WideWidth {
 			s[16], s[17], s[18], s[19] = mix4(x[16], x[17], x[18], x[19], two)
 			s[20], s[21], s[22], s[23] = mix4(x[20], x[21], x[22], x[23], two)
 		}
@@ -130,14 +130,14 @@ func (b *batch4) sumBlocks(width int) {
 		s, sums := &gs[0].state, &gs[0].sums
 		t0, t1 := s[0].Add(s[4]).Add(s[8]).Add(s[12]), s[1].Add(s[5]).Add(s[9]).Add(s[13])
 		t2, t3 := s[2].Add(s[6]).Add(s[10]).Add(s[14]), s[3].Add(s[7]).Add(s[11]).Add(s[15])
-		if width == wideWidth {
+		if width == WideWidth {
 			t0, t1, t2, t3 = t0.Add(s[16].Add(s[20])), t1.Add(s[17].Add(s[21])), t2.Add(s[18].Add(s[22])), t3.Add(s[19].Add(s[23]))
 		}
 		sums[0], sums[1], sums[2], sums[3] = t0, t1, t2, t3
 	}
 }
 
-func (b *batch4) fullRound(k *broadcasts[f64x4], c *[wideWidth]f64x4) {
+func (b *batch4) fullRound(k *broadcasts[f64x4], c *[WideWidth]f64x4) {
 	for i := 0; i < k.width; i += 8 {
 		b.cubeAndMix(k, (*[8]f64x4)(b[0].state[i:]), (*[8]f64x4)(c[i:]))
 	}
@@ -178,7 +178,7 @@ func (b *batch4) enterPartialRounds(k *broadcasts[f64x4]) {
 	}
 	// Each of the sums is in the state once as its parts, and once for each block.
 	m, copies := newModulus4(k), k.three.Add(k.two)
-	if k.width == wideWidth {
+	if k.width == WideWidth {
 		copies = copies.Add(k.two)
 	}
 	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
@@ -194,7 +194,7 @@ func (b *batch4) enterPartialRounds(k *broadcasts[f64x4]) {
 // partialRound applies one round's linear layer and the next round's S-box. Cut
 // there, a round is several short chains of dependent instructions, not one long.
 func (b *batch4) partialRound(k *broadcasts[f64x4], c *f64x4, parity int, factors *[pairCount]f64x4, shrink bool) {
-	m, minusP, wide := newModulus4(k), k.minusP, k.width == wideWidth
+	m, minusP, wide := newModulus4(k), k.minusP, k.width == WideWidth
 	for n, g, u := len(b), &b[0], &b[0].pairSums[parity&1]; n > 0; n, g, u = n-1, next4(g), next4(u) {
 		s := &g.singles
 		sum, x := g.rest.Add(g.cubed), g.rest.Sub(g.cubed).Add(*c)

@@ -119,7 +119,7 @@ func (b *batch8) mixInput(k *broadcasts[f64x8]) {
 		s[4], s[5], s[6], s[7] = mix8(x[4], x[5], x[6], x[7], two)
 		s[8], s[9], s[10], s[11] = mix8(x[8], x[9], x[10], x[11], two)
 		s[12], s[13], s[14], s[15] = mix8(x[12], x[13], x[14], x[15], two)
-		if k.width == wideWidth {
+		if k.width == WideWidth {
 			s[16], s[17], s[18], s[19] = mix8(x[16], x[17], x[18], x[19], two)
 			s[20], s[21], s[22], s[23] = mix8(x[20], x[21], x[22], x[23], two)
 		}
@@ -132,14 +132,14 @@ func (b *batch8) sumBlocks(width int) {
 		s, sums := &gs[0].state, &gs[0].sums
 		t0, t1 := s[0].Add(s[4]).Add(s[8]).Add(s[12]), s[1].Add(s[5]).Add(s[9]).Add(s[13])
 		t2, t3 := s[2].Add(s[6]).Add(s[10]).Add(s[14]), s[3].Add(s[7]).Add(s[11]).Add(s[15])
-		if width == wideWidth {
+		if width == WideWidth {
 			t0, t1, t2, t3 = t0.Add(s[16].Add(s[20])), t1.Add(s[17].Add(s[21])), t2.Add(s[18].Add(s[22])), t3.Add(s[19].Add(s[23]))
 		}
 		sums[0], sums[1], sums[2], sums[3] = t0, t1, t2, t3
 	}
 }
 
-func (b *batch8) fullRound(k *broadcasts[f64x8], c *[wideWidth]f64x8) {
+func (b *batch8) fullRound(k *broadcasts[f64x8], c *[WideWidth]f64x8) {
 	for i := 0; i < k.width; i += 8 {
 		b.cubeAndMix(k, (*[8]f64x8)(b[0].state[i:]), (*[8]f64x8)(c[i:]))
 	}
@@ -180,7 +180,7 @@ func (b *batch8) enterPartialRounds(k *broadcasts[f64x8]) {
 	}
 	// Each of the sums is in the state once as its parts, and once for each block.
 	m, copies := newModulus8(k), k.three.Add(k.two)
-	if k.width == wideWidth {
+	if k.width == WideWidth {
 		copies = copies.Add(k.two)
 	}
 	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
@@ -196,7 +196,7 @@ func (b *batch8) enterPartialRounds(k *broadcasts[f64x8]) {
 // partialRound applies one round's linear layer and the next round's S-box. Cut
 // there, a round is several short chains of dependent instructions, not one long.
 func (b *batch8) partialRound(k *broadcasts[f64x8], c *f64x8, parity int, factors *[pairCount]f64x8, shrink bool) {
-	m, minusP, wide := newModulus8(k), k.minusP, k.width == wideWidth
+	m, minusP, wide := newModulus8(k), k.minusP, k.width == WideWidth
 	for n, g, u := len(b), &b[0], &b[0].pairSums[parity&1]; n > 0; n, g, u = n-1, next8(g), next8(u) {
 		s := &g.singles
 		sum, x := g.rest.Add(g.cubed), g.rest.Sub(g.cubed).Add(*c)

@@ -16,7 +16,7 @@ func (p *Instance) Rate() int { return p.Width - digestSize }
 // Without that addition anyone could find preimages by inverting the permutation.
 // A block shorter than Rate is padded with zeros.
 func (p *Instance) Compress(state Digest, block []field.Elem) Digest {
-	var s [wideWidth]field.Elem
+	var s [WideWidth]field.Elem
 	*(*Digest)(s[:]) = state
 	copy(s[digestSize:p.Width:p.Width][:len(block)], block)
 	p.permute(&s)
@@ -39,7 +39,7 @@ func (p *Instance) HashRows(out []Digest, iv Digest, columns [][]field.Elem, off
 }
 
 func (p *Instance) hashRowsPlain(out []Digest, iv Digest, columns [][]field.Elem, offset int) {
-	var block [wideWidth]field.Elem
+	var block [WideWidth]field.Elem
 	for i := range out {
 		state := iv
 		for first := 0; first < len(columns); first += p.Rate() {
@@ -96,8 +96,8 @@ func (p *Instance) Trace(sboxes, in [][]field.Elem) {
 }
 
 func (p *Instance) tracePlain(sboxes, in [][]field.Elem, from int) {
-	var state [wideWidth]field.Elem
-	var inputs [maxSBoxes]field.Elem
+	var state [WideWidth]field.Elem
+	var inputs [WideSBoxes]field.Elem
 	for row := from; row < len(in[0]); row++ {
 		for i, column := range in {
 			state[i] = column[row]

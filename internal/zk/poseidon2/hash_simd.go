@@ -132,7 +132,7 @@ func (p *Instance) traceBatched(sboxes, in [][]field.Elem) (done int) {
 		return 0
 	}
 	var space batchSpace
-	var dst [maxSBoxes]*column
+	var dst [WideSBoxes]*column
 	b := aligned[batch](space[:])
 	for ; done+batchRows <= len(in[0]); done += batchRows {
 		for i := range in {

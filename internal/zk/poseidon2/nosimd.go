@@ -8,7 +8,7 @@ import "github.com/sliceproof/sliceproof/internal/zk/field"
 
 func (*Instance) hashRowsBatched([]Digest, *Digest, [][]field.Elem, int) int { return 0 }
 func (*Instance) traceBatched(_, _ [][]field.Elem) int                       { return 0 }
-func (*Instance) permuteVector(*[wideWidth]field.Elem) bool                  { return false }
+func (*Instance) permuteVector(*[WideWidth]field.Elem) bool                  { return false }
 
 func compressPairsBatched(_, _ []Digest) int            { return 0 }
 func skipBadNonces(_ *Digest, _, from, _ uint32) uint32 { return from }

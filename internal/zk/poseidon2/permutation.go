@@ -15,10 +15,13 @@ import "github.com/sliceproof/sliceproof/internal/zk/field"
 // rounds, and half after.
 const FullRounds = 8
 
+// The sizes of the two instances.
 const (
-	narrowWidth, narrowPartialRounds = 16, 20
-	wideWidth, widePartialRounds     = 24, 23
-	maxSBoxes                        = FullRounds*wideWidth + widePartialRounds
+	NarrowWidth, narrowPartialRounds = 16, 20
+	WideWidth, widePartialRounds     = 24, 23
+
+	NarrowSBoxes = FullRounds*NarrowWidth + narrowPartialRounds
+	WideSBoxes   = FullRounds*WideWidth + widePartialRounds
 )
 
 // An Instance is the permutation at one width. It must not be changed.

@@ -28,7 +28,7 @@ func TestPermuteMatchesPlonky3(t *testing.T) {
 		}},
 	} {
 		kerneltest.EachCPU(t, func(t *testing.T) {
-			var state [wideWidth]field.Elem
+			var state [WideWidth]field.Elem
 			for i, n := range vector.in {
 				state[i] = field.New(n)
 			}

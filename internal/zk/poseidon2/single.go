@@ -3,14 +3,14 @@ package poseidon2
 import "github.com/sliceproof/sliceproof/internal/zk/field"
 
 // permute applies the permutation to the first Width elements of state. The rest are zero.
-func (p *Instance) permute(state *[wideWidth]field.Elem) {
+func (p *Instance) permute(state *[WideWidth]field.Elem) {
 	if !p.permuteVector(state) {
 		p.permutePlain(state)
 	}
 }
 
-func (p *Instance) permutePlain(state *[wideWidth]field.Elem) {
-	var space [wideWidth]int64
+func (p *Instance) permutePlain(state *[WideWidth]field.Elem) {
+	var space [WideWidth]int64
 	s := loose(space[:p.Width])
 	for i := range s {
 		s[i] = int64(state[i])
@@ -49,8 +49,8 @@ func halve(x int64, k uint) int64 { return x>>k - x&(1<<k-1)*(int64(field.P-1)>>
 // cubeAll takes each step for all elements before the next, so that the
 // processor has independent multiplications to overlap.
 func (s loose) cubeAll(constants []field.Elem) {
-	var squares [wideWidth]int64
-	s, constants = s[:min(len(s), wideWidth)], constants[:len(s)]
+	var squares [WideWidth]int64
+	s, constants = s[:min(len(s), WideWidth)], constants[:len(s)]
 	for i := range s {
 		x := shrink(s[i] + int64(constants[i]))
 		s[i], squares[i] = x, montgomery(x*x)
@@ -76,7 +76,7 @@ func (s loose) external() {
 
 // partialRounds is Internal with the diagonal written out. Once shrunk at the
 // start, the elements stay below 7·2^31 and their sum shrinks below 2·2^31.
-func (p *Instance) partialRounds(s *[wideWidth]int64) {
+func (p *Instance) partialRounds(s *[WideWidth]int64) {
 	for i := range s {
 		s[i] = shrink(s[i])
 	}
@@ -85,7 +85,7 @@ func (p *Instance) partialRounds(s *[wideWidth]int64) {
 		x = montgomery(x * montgomery(x*x))
 		rest := (s[1] + s[2] + s[3] + s[4]) + (s[5] + s[6] + s[7] + s[8]) +
 			(s[9] + s[10] + s[11] + s[12]) + (s[13] + s[14] + s[15])
-		if p.Width == wideWidth {
+		if p.Width == WideWidth {
 			rest += (s[16] + s[17] + s[18] + s[19]) + (s[20] + s[21] + s[22] + s[23])
 		}
 		rest = shrink(rest)
@@ -100,7 +100,7 @@ func (p *Instance) partialRounds(s *[wideWidth]int64) {
 		s[7] = sum - shrink(3*s[7])
 		s[8] = sum - shrink(4*s[8])
 		s[9] = sum + halve(s[9], 8)
-		if p.Width == narrowWidth {
+		if p.Width == NarrowWidth {
 			s[10], s[11], s[12] = sum+halve(s[10], 3), sum+halve(s[11], 24), sum-halve(s[12], 8)
 			s[13], s[14], s[15] = sum-halve(s[13], 3), sum-halve(s[14], 4), sum-halve(s[15], 24)
 			continue

@@ -16,9 +16,9 @@ import (
 
 // A lone holds an instance's constants, each in its element's lane.
 type lone struct {
-	full [FullRounds][wideWidth]float64
+	full [FullRounds][WideWidth]float64
 	// Element 0 is kept apart in the partial rounds, so its entry is zero.
-	diagonal [wideWidth]float64
+	diagonal [WideWidth]float64
 	// third is 1 if the third vector is part of the state, and others is Width - 1.
 	third, others [8]float64
 }
@@ -34,7 +34,7 @@ func newLone(p *Instance) *lone {
 		if i > 0 {
 			l.diagonal[i] = asFloat(p.diagonal[i])
 		}
-		l.third[i%8], l.others[i%8] = float64(i/narrowWidth), float64(p.Width-1)
+		l.third[i%8], l.others[i%8] = float64(i/NarrowWidth), float64(p.Width-1)
 	}
 	return l
 }
@@ -45,7 +45,7 @@ var (
 	swapBlocks = [8]uint64{4, 5, 6, 7, 0, 1, 2, 3}
 )
 
-func (p *Instance) permuteVector(state *[wideWidth]field.Elem) bool {
+func (p *Instance) permuteVector(state *[WideWidth]field.Elem) bool {
 	if !cpu.AVX512 {
 		return false
 	}

@@ -23,6 +23,6 @@ func CommitAlone(memory *arena.Arena, p Params, a poly.Array, memo *Memo) *Matri
 	l, b := Alone(p.LogRows, a.Inner, a.Outer)
 	m := NewMatrix(memory, l)
 	m.FillFlat(b, a.Read)
-	m.Recommit(p.Oracles[0].LogRate, memo)
+	m.Commit(p, memo)
 	return m
 }

@@ -29,7 +29,7 @@ func TestOpeningToOtherValues(t *testing.T) {
 	} {
 		for rounds := 1; rounds <= 3; rounds++ {
 			params := threeRounds()
-			params.Oracles = params.Oracles[:rounds]
+			params.Oracles, params.Wide = params.Oracles[:rounds], rounds == 2
 			committed, forged := twins(t, params)
 			forged.roots = committed.roots
 			keep(forged.matrices[1], committed.matrices[1])
@@ -107,13 +107,22 @@ func TestOneMatrixHasManyRoots(t *testing.T) {
 }
 
 func TestTrap3ALeafIsHashedInItsOwnDomain(t *testing.T) {
-	for _, iv := range []hash.Digest{{}, hash.IV(hash.BatchLeaf, 1), hash.IV(hash.MatrixRow, 2)} {
-		o, _ := twins(t, threeRounds())
-		m := o.matrices[1]
-		poseidon2.HashRows(m.tree.Leaves(), iv, m.codewords, 0)
-		m.tree.Build()
-		o.roots[1] = m.Root()
-		zktest.Verdict(t, ErrPath, o.prove(), o.verify)
+	own := hash.IV(hash.MatrixRow, 1)
+	for _, wide := range []bool{false, true} {
+		for _, p := range []*poseidon2.Instance{poseidon2.Narrow, poseidon2.Wide} {
+			for _, iv := range []hash.Digest{own, {}, hash.IV(hash.BatchLeaf, 1), hash.IV(hash.MatrixRow, 2)} {
+				params, want := threeRounds(), ErrPath
+				if params.Wide = wide; iv == own && wide == (p == poseidon2.Wide) {
+					want = nil
+				}
+				o, _ := twins(t, params)
+				m := o.matrices[1]
+				p.HashRows(m.tree.Leaves(), iv, m.codewords, 0)
+				m.tree.Build()
+				o.roots[1] = m.Root()
+				zktest.Verdict(t, want, o.prove(), o.verify)
+			}
+		}
 	}
 }
 
@@ -151,7 +160,7 @@ func TestTrap5TheDegreeIsChecked(t *testing.T) {
 		for i, column := range tall.columns {
 			clear(column[copy(column, slices.Concat(m.columns[i], zktest.Elems(i, excess))):])
 		}
-		o.roots[1] = tall.Commit(1)
+		o.roots[1] = tall.Commit(o.params, nil)
 		m.tree, m.codewords = tall.tree, tall.codewords
 		zktest.Verdict(t, want, o.prove(), o.verify)
 	}

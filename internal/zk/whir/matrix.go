@@ -83,6 +83,7 @@ func locate[T any](b Block, inner, outer []T, zero T) (row, innerTile, outerTile
 type Matrix struct {
 	columns   [][]field.Elem
 	codewords [][]field.Elem
+	rowHash   *poseidon2.Instance
 	tree      merkle.Tree
 	memory    *arena.Arena
 }
@@ -128,12 +129,16 @@ type Memo struct {
 // 3% of the whole.
 const memoNodes = 1 << 14
 
-// Commit encodes the matrix at rate 2^-logRate, and returns its root.
-func (m *Matrix) Commit(logRate int) hash.Digest { return m.Recommit(logRate, nil) }
+// Commit encodes the matrix as an opening with these parameters needs it, and returns its
+// root. memo is nil, or shared with others who commit to the same matrix in the same way.
+func (m *Matrix) Commit(p Params, memo *Memo) hash.Digest {
+	return m.commit(p.Oracles[0].LogRate, p.Wide, memo)
+}
 
-// Recommit is Commit for a matrix that others may commit to as well. memo is theirs
-// too, or nil.
-func (m *Matrix) Recommit(logRate int, memo *Memo) hash.Digest {
+func (m *Matrix) commit(logRate int, wide bool, memo *Memo) hash.Digest {
+	if m.rowHash = poseidon2.Narrow; wide {
+		m.rowHash = poseidon2.Wide
+	}
 	size := len(m.columns[0]) << logRate
 	m.codewords = make([][]field.Elem, len(m.columns))
 	for i := range m.codewords {
@@ -166,7 +171,7 @@ func (m *Matrix) Recommit(logRate int, memo *Memo) hash.Digest {
 func (m *Matrix) hash(tree merkle.Tree, first int) {
 	iv := hash.IV(hash.MatrixRow, m.words())
 	parallel.Ranges(len(tree.Leaves()), 1<<10, func(lo, hi int) {
-		poseidon2.HashRows(tree.Leaves()[lo:hi], iv, m.codewords, first+lo)
+		m.rowHash.HashRows(tree.Leaves()[lo:hi], iv, m.codewords, first+lo)
 	})
 	tree.Build()
 }

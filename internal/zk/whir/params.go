@@ -11,6 +11,9 @@ import (
 // Params fixes every count in an opening.
 type Params struct {
 	LogRows int `json:"log_rows"`
+	// Wide hashes every oracle's rows with the wide permutation, which is cheaper. A circuit
+	// that verifies such an opening needs a table for it.
+	Wide bool `json:"wide,omitempty"`
 	// The first oracle is the committed matrices. The fold of the last is sent
 	// in the clear.
 	Oracles []Oracle `json:"oracles"`

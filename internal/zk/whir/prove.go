@@ -24,7 +24,7 @@ func (p *Prover) prove(params Params, f field.Vec, points [][]field.Ext) {
 		var bound *Matrix
 		if i+1 < len(params.Oracles) {
 			bound = interleave(p.memory, f, vars, next.Fold)
-			t.SendDigest(bound.Commit(next.LogRate))
+			t.SendDigest(bound.commit(next.LogRate, params.Wide, nil))
 			outside := t.Challenges(vars)
 			t.Send(field.Dot(p.eq(outside), f))
 			points = append(points, outside)

@@ -13,9 +13,8 @@ import (
 // the format, since every machine must arrive at the same parameters.
 const (
 	costCompress = 80
-	costEncode   = 1                           // an element of a codeword
-	costEncoded  = costEncode + costCompress/8 // and its hashing
-	costRow      = 100                         // the claims' sum-check, and the first round's
+	costEncode   = 1   // an element of a codeword
+	costRow      = 100 // the claims' sum-check, and the first round's
 	// A key is hashed again only by a prover that has not met it lately.
 	keyReuse = 4
 )
@@ -27,6 +26,17 @@ type Goal struct {
 	First Code
 	// Hash is what each hash made by the verifier costs. A gate costs a sixth.
 	Hash int64
+	// Wide is that of the parameters.
+	Wide bool
+}
+
+// rowHashes is what hashing a row costs, to prover and verifier alike, in narrow hashes.
+// A wide one is worth one and a half.
+func (g Goal) rowHashes(words int) int {
+	if g.Wide {
+		return ((words+3)/4*3 + 1) / 2
+	}
+	return (words + 1) / 2
 }
 
 // Limits of the search.
@@ -53,14 +63,14 @@ func (g Goal) Tune(layouts ...Layout) (Params, int64) {
 	logRows := layouts[0].LogRows
 	var columns, words, rowHashes, hashing int
 	for _, l := range layouts {
-		columns, words, rowHashes = columns+l.Columns, words+l.Words(), rowHashes+(l.Words()+1)/2
-		if each := costCompress * ((l.Words()+1)/2 + 1); l.Key {
+		columns, words, rowHashes = columns+l.Columns, words+l.Words(), rowHashes+g.rowHashes(l.Words())
+		if each := costCompress * (g.rowHashes(l.Words()) + 1); l.Key {
 			hashing += each / keyReuse
 		} else {
 			hashing += each
 		}
 	}
-	first := g.test(Oracle{Code: g.First}, logRows, poly.Vars(words), len(layouts), rowHashes)
+	first := g.test(Oracle{Code: g.First}, logRows, poly.Vars(words), len(layouts), words, rowHashes)
 	if first.oracles == nil {
 		return Params{}, impossible.cost
 	}
@@ -68,12 +78,12 @@ func (g Goal) Tune(layouts ...Layout) (Params, int64) {
 	// Besides the commitment, each column is read a few times, and its value is absorbed.
 	commit := int64(costEncode*columns+hashing)<<(logRows+g.First.LogRate) +
 		int64(columns)*(2<<logRows+3*g.Hash/2) + costRow<<logRows
-	return Params{logRows, append(first.oracles, rest.oracles...)}, commit + first.cost + rest.cost
+	return Params{logRows, g.Wide, append(first.oracles, rest.oracles...)}, commit + first.cost + rest.cost
 }
 
 // test chooses the queries and the grinding for an oracle of so many trees, whose
 // columns have 2^logRows coefficients.
-func (g Goal) test(o Oracle, logRows, folds, trees, rowHashes int) schedule {
+func (g Goal) test(o Oracle, logRows, folds, trees, words, rowHashes int) schedule {
 	o.FoldGrind = max(0, int(math.Ceil(float64(g.Bits)-o.foldBits(logRows, folds))))
 	if o.FoldGrind > maxGrind {
 		return impossible
@@ -89,7 +99,7 @@ func (g Goal) test(o Oracle, logRows, folds, trees, rowHashes int) schedule {
 				continue
 			}
 			hashes := o.Queries*rowHashes + trees*(o.indexBits(height)+1<<o.Strata)
-			gates := o.Queries*2*rowHashes + 7*o.indexBits(height)
+			gates := o.Queries*words + 7*o.indexBits(height)
 			cost := g.Hash*int64(6*hashes+gates)/6 + int64(o.Queries)<<logRows/3 +
 				costCompress*(1<<o.QueryGrind+int64(max(1, o.Fold))<<o.FoldGrind)
 			if cost < best.cost {
@@ -118,13 +128,13 @@ func (g Goal) schedule(vars int) schedule {
 	for fold := 2; fold <= 6 && vars-fold >= 3; fold++ {
 		rest := g.schedule(vars - fold)
 		for logRate := 1; logRate <= min(8, field.TwoAdicity-vars+fold); logRate++ {
-			commit := (costEncoded*4<<fold + int64(costCompress)) << (vars - fold + logRate)
+			commit := int64(costEncode*4<<fold+costCompress*(g.rowHashes(1<<fold)+1)) << (vars - fold + logRate)
 			for _, m := range []int{0, 3, 4, 6, 8, 12, 16} {
 				o := Oracle{Code: Code{logRate, m}, Fold: fold}
 				if o.outsideBits(vars) < float64(g.Bits) {
 					continue
 				}
-				s := g.test(o, vars-fold, 1, 1, 1<<fold/2)
+				s := g.test(o, vars-fold, 1, 1, 1<<fold, g.rowHashes(1<<fold))
 				if cost := commit + s.cost + rest.cost + g.Hash*int64(vars+14*fold); cost < best.cost {
 					best = schedule{append(s.oracles, rest.oracles...), cost}
 				}

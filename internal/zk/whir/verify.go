@@ -44,6 +44,10 @@ type group struct {
 func (v *Verifier) verify(params Params, fold []machine.Wire, constraints []constraint) {
 	t := v.t
 	oracle, sum := v.commitments, machine.Zero
+	hashRow := t.Sum
+	if params.Wide {
+		hashRow = t.WideSum
+	}
 	var groups []group
 	var point, final []machine.Wire
 	for i, o := range params.Oracles {
@@ -58,7 +62,7 @@ func (v *Verifier) verify(params Params, fold []machine.Wire, constraints []cons
 			final = t.Read(1 << vars) // which is all the degree that it can have
 		}
 
-		constraints = append(constraints, v.query(o, oracle, vars+o.LogRate, fold)...)
+		constraints = append(constraints, v.query(o, oracle, vars+o.LogRate, fold, hashRow)...)
 
 		g := group{constraints, t.Challenge(), len(point)}
 		sum = v.weigh(g, sum, func(c constraint) machine.Wire { return c.value })
@@ -121,8 +125,10 @@ func (v *Verifier) weigh(g group, sum machine.Wire, term func(constraint) machin
 	return v.t.Horner(terms, g.batch)
 }
 
+type rowHash = func(iv hash.Digest, words ...machine.Wire) machine.Digest
+
 // query reads rows of an oracle, and returns what they say of its fold.
-func (v *Verifier) query(o Oracle, commitments []commitment, height int, fold []machine.Wire) []constraint {
+func (v *Verifier) query(o Oracle, commitments []commitment, height int, fold []machine.Wire, hashRow rowHash) []constraint {
 	t := v.t
 	t.Grind(o.QueryGrind)
 	rows := t.Indices(o.widths(height))
@@ -150,7 +156,7 @@ func (v *Verifier) query(o Oracle, commitments []commitment, height int, fold []
 		var words []machine.Wire
 		for i, c := range commitments {
 			row := t.Opened(c.Words)
-			node := t.Sum(hash.IV(hash.MatrixRow, c.Words), row...)
+			node := hashRow(hash.IV(hash.MatrixRow, c.Words), row...)
 			for _, bit := range bits {
 				node = t.Compress(node, machine.Digest(t.Opened(2)), bit)
 			}

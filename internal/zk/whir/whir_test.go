@@ -59,7 +59,7 @@ func newOpening(t *testing.T, params Params, seed int, matrices ...[]size) *open
 				return field.Ext{}
 			}))
 		}
-		o.layouts, o.matrices, o.roots = append(o.layouts, l), append(o.matrices, m), append(o.roots, m.Commit(params.Oracles[0].LogRate))
+		o.layouts, o.matrices, o.roots = append(o.layouts, l), append(o.matrices, m), append(o.roots, m.Commit(params, nil))
 	}
 	return o
 }
@@ -153,15 +153,19 @@ func TestStrataAreSampledEqually(t *testing.T) {
 }
 
 func TestEveryWordIsBound(t *testing.T) {
-	o := newOpening(t, threeRounds(), 1, []size{{700, 3}, {5, 90}}, []size{{16, 43}})
-	o.mustHold(t)
-	proof := o.prove()
-	if b := zktest.Bind(proof, o.verify); b.Loose > 0 {
-		t.Error(b)
-	}
-	for i := 0; i < len(proof); i += zktest.Stride(7) {
-		if machine.Check(zktest.Bump(proof, i), o.verify) == nil {
-			t.Errorf("word %d of %d can be changed", i, len(proof))
+	params := threeRounds()
+	for _, params.Wide = range []bool{false, true} {
+		// The first matrix's rows end in the middle of a block, at either width.
+		o := newOpening(t, params, 1, []size{{700, 3}, {5, 90}, {1 << params.LogRows, 14}}, []size{{16, 43}})
+		o.mustHold(t)
+		proof := o.prove()
+		if b := zktest.Bind(proof, o.verify); b.Loose > 0 {
+			t.Error(b)
+		}
+		for i := 0; i < len(proof); i += zktest.Stride(7) {
+			if machine.Check(zktest.Bump(proof, i), o.verify) == nil {
+				t.Errorf("word %d of %d can be changed", i, len(proof))
+			}
 		}
 	}
 }
@@ -174,7 +178,7 @@ func TestAMemoChangesNoProof(t *testing.T) {
 		want, memo := o.prove(), new(Memo)
 		for range 2 {
 			o.matrices[0].tree = nil
-			o.matrices[0].Recommit(params.Oracles[0].LogRate, memo)
+			o.matrices[0].Commit(params, memo)
 			if !slices.Equal(o.prove(), want) {
 				t.Errorf("2^%d rows give another proof with a memo", logRows)
 			}

@@ -64,7 +64,7 @@ type watcher struct {
 	events [][]string              // by step
 	known  int
 
-	hashes [][6]machine.Wire // outside the transcript: left, right and result
+	hashes [][]machine.Wire // outside the transcript: the result, and then what was hashed
 	equal  [][2]machine.Wire
 }
 
@@ -89,7 +89,7 @@ func (w *watcher) Compress(left, right machine.Digest, swap machine.Wire) machin
 	out := w.Native.Compress(left, right, swap)
 	iv := w.Digest(left)
 	if _, continues := w.step[left[0]]; !continues && iv != hash.IV(hash.Transcript, int(iv[1].Uint32())) {
-		w.hashes = append(w.hashes, [6]machine.Wire(machine.Words(left, right, out)))
+		w.hashes = append(w.hashes, machine.Words(out, left, right))
 		return out
 	}
 	var events []string
@@ -103,6 +103,12 @@ func (w *watcher) Compress(left, right machine.Digest, swap machine.Wire) machin
 	}
 	w.step[out[0]], w.step[out[1]] = len(w.events), len(w.events)
 	w.events = append(w.events, events)
+	return out
+}
+
+func (w *watcher) Absorb(state machine.Digest, block machine.Block) machine.Digest {
+	out := w.Native.Absorb(state, block)
+	w.hashes = append(w.hashes, append(machine.Words(out, state), block[:]...))
 	return out
 }
 
@@ -125,8 +131,8 @@ func (w *watcher) spread() {
 			}
 		}
 		for _, h := range slices.Backward(w.hashes) {
-			if w.bound[h[4]] && w.bound[h[5]] {
-				bind(h[:4]...)
+			if w.bound[h[0]] && w.bound[h[1]] {
+				bind(h[2:]...)
 			}
 		}
 	}
