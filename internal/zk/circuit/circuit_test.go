@@ -120,7 +120,7 @@ func TestStagesChangeNothing(t *testing.T) {
 		key.Verify(m, public)
 		return public
 	})
-	small, _, _ := oneOfEach()
+	small, _ := oneOfEach()
 	for c, inputs := range map[*Circuit][][]field.Ext{
 		verifier: {proof, proof[1:], append(slices.Clip(proof), field.Ext{}), zktest.Bump(proof, len(proof)-1)},
 		small:    {withSwap(field.Ext{}), withSwap(field.ExtOne), withSwap(zktest.Int(2))},

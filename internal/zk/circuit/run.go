@@ -31,8 +31,8 @@ func (c *Circuit) Run(feeds []Fed, input []field.Ext) ([]field.Ext, error) {
 // hashes that do. Those don't depend on each other, so they can share a vector, which is
 // five times as fast as hashing one by one.
 type stage struct {
-	arithmetic []int32 // gates' numbers, and the complements of hints'
-	hashes     []int32
+	arithmetic    []int32 // gates' numbers, and the complements of hints'
+	hashes, wides []int32
 }
 
 // stages sorts the program, and lists the wires of its input.
@@ -64,6 +64,9 @@ func (c *Circuit) stages() (stages []stage, inputs []machine.Wire) {
 		case opCompress:
 			d := at(c.hashes[i][:]...)
 			stages[d].hashes, depth[w], depth[w+1], w = append(stages[d].hashes, i), d+1, d+1, w+2
+		case opAbsorb:
+			d := at(c.wides[i][:]...)
+			stages[d].wides, depth[w], depth[w+1], w = append(stages[d].wides, i), d+1, d+1, w+2
 		}
 	}
 	return stages, inputs
@@ -96,6 +99,7 @@ func (c *Circuit) runStages(input []field.Ext) (values []field.Ext, ok bool) {
 				failed.Store(true)
 			}
 		})
+		parallel.Ranges(len(s.wides), hashesPerTask, func(lo, hi int) { c.absorb(values, s.wides[lo:hi]) })
 	}
 	return values, !failed.Load() && !slices.ContainsFunc(c.assertions, func(a assertion) bool { return values[a.a] != values[a.b] })
 }
@@ -119,4 +123,18 @@ func (c *Circuit) compress(values []field.Ext, rows []int32) bool {
 		values[c.hashes[i][4]], values[c.hashes[i][5]] = field.Ext(digests[j][:4]), field.Ext(digests[j][4:])
 	}
 	return true
+}
+
+// absorb computes some wide hashes' results.
+func (c *Circuit) absorb(values []field.Ext, rows []int32) {
+	var digests [3 * hashesPerTask]hash.Digest
+	for j, i := range rows {
+		for k := range 3 {
+			digests[3*j+k] = hash.FromWords(values[c.wides[i][2*k]], values[c.wides[i][2*k+1]])
+		}
+	}
+	poseidon2.Wide.CompressEach(digests[:len(rows)], digests[:3*len(rows)])
+	for j, i := range rows {
+		values[c.wides[i][6]], values[c.wides[i][7]] = field.Ext(digests[j][:4]), field.Ext(digests[j][4:])
+	}
 }

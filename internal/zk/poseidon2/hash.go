@@ -55,17 +55,21 @@ func (p *Instance) hashRowsPlain(out []Digest, iv Digest, columns [][]field.Elem
 
 // CompressPairs sets parents[i] = Compress(children[2i], children[2i+1]).
 // parents may be the first half of children.
-func CompressPairs(parents, children []Digest) {
-	if len(children) != 2*len(parents) {
-		panic("poseidon2: each parent needs two children")
-	}
-	done := compressPairsBatched(parents, children)
-	compressPairsPlain(parents[done:], children[2*done:])
-}
+func CompressPairs(parents, children []Digest) { Narrow.CompressEach(parents, children) }
 
-func compressPairsPlain(parents, children []Digest) {
-	for i := range parents {
-		parents[i] = Compress(children[2*i], children[2*i+1])
+// CompressEach is CompressPairs at any width: a parent has as many children as fill
+// the permutation.
+func (p *Instance) CompressEach(parents, children []Digest) {
+	n := p.Width / digestSize
+	if len(children) != n*len(parents) {
+		panic("poseidon2: the children are not as many as the parents need")
+	}
+	var block [WideWidth]field.Elem
+	for i := p.compressEachBatched(parents, children); i < len(parents); i++ {
+		for j, child := range children[n*i+1:][:n-1] {
+			*(*Digest)(block[j*digestSize:]) = child
+		}
+		parents[i] = p.Compress(children[n*i], block[:p.Rate()])
 	}
 }
 

@@ -72,26 +72,26 @@ func (b *batch) hashTile(p *Instance, states []digests, rows int, iv *Digest, co
 	archsimd.ClearAVXUpperBits()
 }
 
-func compressPairsBatched(parents, children []Digest) (done int) {
+func (p *Instance) compressEachBatched(parents, children []Digest) (done int) {
 	if !worthBatching(len(parents)) {
 		return 0
 	}
 	var space batchSpace
-	var left, right digests
-	b := aligned[batch](space[:])
+	var part digests
+	b, n := aligned[batch](space[:]), p.Width/digestSize
 	for worthBatching(len(parents) - done) {
 		rows := min(batchRows, len(parents)-done)
-		for row := range rows {
-			scatter(&left, row, &children[2*(done+row)])
-			scatter(&right, row, &children[2*(done+row)+1])
+		for j := range n {
+			for row := range rows {
+				scatter(&part, row, &children[n*(done+row)+j])
+			}
+			for i := range part {
+				b.load(j*digestSize+i, &part[i])
+			}
 		}
-		for i := range digestSize {
-			b.load(i, &left[i])
-			b.load(digestSize+i, &right[i])
-		}
-		b.compress(Narrow, &left)
+		b.compress(p, &part)
 		archsimd.ClearAVXUpperBits()
-		gather(parents[done:][:rows], &left)
+		gather(parents[done:][:rows], &part)
 		done += rows
 	}
 	return done

@@ -108,6 +108,20 @@ func FuzzCompressPairs(f *testing.F) {
 	})
 }
 
+func FuzzCompressTriples(f *testing.F) {
+	fuzz(f, func(t *testing.T, src *kerneltest.Source, rows int) {
+		var children, want []digest
+		for range rows {
+			in := src.Elems(24)
+			children = append(children, digest(in), digest(in[8:]), digest(in[16:]))
+			want = append(want, absorb(poseidon2.Wide, digest(in), in[8:]))
+		}
+		if poseidon2.Wide.CompressEach(children[:rows], children); !slices.Equal(children[:rows], want) {
+			t.Fatalf("got %v, want %v", children[:rows], want)
+		}
+	})
+}
+
 func FuzzGrind(f *testing.F) {
 	fuzz(f, func(t *testing.T, src *kerneltest.Source, rows int) {
 		for _, from := range []uint32{0, field.P - 20, math.MaxUint32 - uint32(rows)} {

@@ -10,5 +10,5 @@ func (*Instance) hashRowsBatched([]Digest, *Digest, [][]field.Elem, int) int { r
 func (*Instance) traceBatched(_, _ [][]field.Elem) int                       { return 0 }
 func (*Instance) permuteVector(*[WideWidth]field.Elem) bool                  { return false }
 
-func compressPairsBatched(_, _ []Digest) int            { return 0 }
+func (*Instance) compressEachBatched(_, _ []Digest) int { return 0 }
 func skipBadNonces(_ *Digest, _, from, _ uint32) uint32 { return from }
