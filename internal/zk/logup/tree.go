@@ -1,6 +1,7 @@
 package logup
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/parallel"
@@ -27,7 +28,8 @@ type (
 // nothing but padding are neither stored nor visited.
 const (
 	maxBlock      = 16 // packs
-	blocksPerTask = 128
+	layersPerTask = 8
+	blocksPerTask = 1 << (layersPerTask - 1)
 )
 
 // blockPacks is the size of layer k's blocks.
@@ -183,23 +185,25 @@ func sweep[T any](trees []*tree, blocks func(*tree) int, body func(tr *tree, lo,
 	return tasks, results
 }
 
-// build adds the fractions up, from the leaves to the roots.
+// build adds the fractions up, from the leaves to the roots. A task makes each block
+// as soon as the two below it are made, while they are in the cache.
 func build(trees []*tree) {
-	deepest := 0
-	for _, tr := range trees {
-		deepest = max(deepest, len(tr.stored))
-	}
-	for k := deepest - 1; k >= 0; k-- {
+	for done := 0; slices.ContainsFunc(trees, func(tr *tree) bool { return tr.last() > done }); done += layersPerTask {
 		blocks := func(tr *tree) int {
-			if k >= len(tr.stored) {
+			if tr.last() <= done {
 				return 0
 			}
-			return tr.blocks(k)
+			return tr.blocks(tr.last() - done - 1)
 		}
 		sweep(trees, blocks, func(tr *tree, lo, hi int, s *scratch) (_ struct{}) {
-			add := tr.addition(k)
+			first := tr.last() - done - 1
 			for b := lo; b < hi; b++ {
-				tr.halve(k, b, add, s)
+				for k, b := first, b; k > max(-1, first-layersPerTask); k, b = k-1, b/2 {
+					tr.halve(k, b, tr.addition(k), s)
+					if b%2 == 0 && b+1 < tr.blocks(k) {
+						break
+					}
+				}
 			}
 			return
 		})
