@@ -44,6 +44,17 @@ func (v Vec) limbs() []Elem {
 	return unsafe.Slice((*Elem)(unsafe.Pointer(unsafe.SliceData(v))), len(v)*len(Ext{})*Lanes)
 }
 
+// Warm brings v into the cache. A kernel has few loads in flight, between its products;
+// this has as many as the processor allows. The result is of no use, but keeps the loads.
+//
+//go:noinline
+func Warm(v Vec) (x Elem) {
+	for i := range v {
+		x ^= v[i][0][0] ^ v[i][1][0] ^ v[i][2][0] ^ v[i][3][0]
+	}
+	return x
+}
+
 // Add sets dst = a + b.
 func Add(dst, a, b Vec) { AddBase(dst.limbs(), a.limbs(), b.limbs()) }
 

@@ -64,8 +64,10 @@ func (l *layerSum) round(i int, previous field.Ext, atOne func(field.Ext) field.
 		for b := lo; b < hi; b++ {
 			var g gates
 			if i == 0 {
+				tr.warm(k, b, b+1)
 				g = tr.block(k, b, s)
 			} else {
+				tr.warm(k+1, 2*b, 2*b+2)
 				g = tr.halve(k, b, fold, s)
 			}
 			for j, x := range kind.of(g, s) {

@@ -24,11 +24,11 @@ type (
 	gates [4]field.Vec
 )
 
-// All work is done a block at a time, in the first-level cache. Blocks of
+// All work is done a block at a time, in the cache. Blocks of
 // nothing but padding are neither stored nor visited.
 const (
-	maxBlock      = 16 // packs
-	layersPerTask = 8
+	maxBlock      = 32 // packs
+	layersPerTask = 7
 	blocksPerTask = 1 << (layersPerTask - 1)
 )
 
@@ -106,6 +106,15 @@ func (tr *tree) block(k, b int, s *scratch) (g gates) {
 	}
 	tr.leaves.fill(g, b, s)
 	return g
+}
+
+// warm reads blocks lo to hi of layer k ahead of their use, if they are in memory.
+func (tr *tree) warm(k, lo, hi int) {
+	if k < len(tr.stored) {
+		for _, table := range tr.stored[k] {
+			field.Warm(table[lo*blockPacks(k) : min(len(table), hi*blockPacks(k))])
+		}
+	}
 }
 
 // halve makes block b of layer k from layer k+1.
