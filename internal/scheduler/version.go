@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// partTimes is the part of a version that holds its plan.Times, as JSON.
-	partTimes = "times"
+	// noteTimes is the note on a version that holds its plan.Times, as JSON.
+	noteTimes = "times"
 	saveEvery = 20 * time.Second
 	// shedAfter is how long a version's weights stay in memory after their last use.
 	shedAfter = 30 * time.Second
@@ -84,7 +84,7 @@ func (v *version) read(ctx context.Context, s *store.Client) {
 	}
 	v.boundaries = wire.Boundaries(v.manifest)
 	// Times can be measured again, so any trouble with them is no reason to stop.
-	if data, err := s.Part(ctx, v.commitment, partTimes); err != nil || json.Unmarshal(data, &v.times) != nil {
+	if data, err := s.Note(ctx, v.commitment, noteTimes); err != nil || json.Unmarshal(data, &v.times) != nil {
 		v.times = nil
 	}
 }
@@ -134,7 +134,7 @@ func shapeOf(m *proof.Manifest) plan.Shape {
 }
 
 // measured saves a version's times once they have moved. A successor admits by them
-// until it has its own, but each saving leaves a small file in the archives for good.
+// until it has its own.
 func (t *term) measured(c plan.Measured) {
 	if v := t.versions[c.Model]; time.Since(v.saved) > saveEvery && c.Times.Unlike(v.savedTimes) {
 		v.saved, v.savedTimes = time.Now(), c.Times
@@ -147,7 +147,7 @@ func (t *term) saveTimes(ctx context.Context, model plan.Digest, times plan.Time
 	if err != nil {
 		return err
 	}
-	return t.Store.PutPart(ctx, model, partTimes, data)
+	return t.Store.PutNote(ctx, model, noteTimes, data)
 }
 
 // withWeights calls f, alone, once v.onnx is there.

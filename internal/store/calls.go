@@ -17,6 +17,7 @@ var (
 	LinkPartCall  = call[PartList, None]("part/link", 0, 0)
 	ListPartCall  = call[PartName, []Digest]("part/list", 0, 0)
 	GetChunkCall  = call[Digest, []byte]("part/chunk", 0, MaxChunk+1<<10)
+	NoteCall      = call[Note, []byte]("note", 0, 0)
 	CatalogCall   = call[CatalogUpdate, Catalog]("catalog", 0, 16<<20)
 	TokensCall    = call[Tokens, Tokens]("tokens", 0, 16<<20)
 	SchedulerCall = call[Bid, Seat]("scheduler", 0, 0)
@@ -97,6 +98,12 @@ type PartName struct {
 type PartList struct {
 	Part   PartName
 	Chunks []Digest
+}
+
+// A Note is a small value about a model. With no Data it asks for the last one.
+type Note struct {
+	Name PartName
+	Data []byte
 }
 
 // A CatalogUpdate publishes Model under Name, or with a Switch activates it.

@@ -43,6 +43,22 @@ func (c *Client) Part(ctx context.Context, model Digest, name string) ([]byte, e
 	return data, nil
 }
 
+// PutNote replaces a small value about a model. It is for what changes often and can be
+// made again: unlike a part it leaves nothing behind, and no archive has it.
+func (c *Client) PutNote(ctx context.Context, model Digest, name string, data []byte) error {
+	_, err := ask(ctx, c, NoteCall, &Note{PartName{model, name}, data}, quick)
+	return err
+}
+
+// Note returns what PutNote stored, or ErrNotFound.
+func (c *Client) Note(ctx context.Context, model Digest, name string) ([]byte, error) {
+	data, err := ask(ctx, c, NoteCall, &Note{Name: PartName{model, name}}, quick)
+	if err != nil {
+		return nil, err
+	}
+	return *data, nil
+}
+
 // Publish lists a model under a name, which lets it be activated. Call it once
 // the model's parts are stored and it is known to be provable.
 func (c *Client) Publish(ctx context.Context, name string, model Digest) error {

@@ -19,7 +19,7 @@ var (
 	gateways = flag.Int("gateways", 2, "the clients that share them")
 	openFor  = flag.Duration("open", time.Minute, "how long after its first request a batch is finished")
 	loadTime = flag.Duration("for", time.Minute, "how long to measure, once batches are being finished")
-	restart  = flag.Bool("restart", false, "kill a store meanwhile, and time its return")
+	restart  = flag.Bool("restart", false, "kill a store meanwhile, and time its return and a new scheduler's listing")
 )
 
 // schedule does to the stores what a scheduler does, and counts the results.
@@ -117,6 +117,9 @@ func BenchmarkLoad(b *testing.B) {
 			d.start(leader)
 			d.awaitRedundant()
 			b.ReportMetric(time.Since(start).Seconds(), "s-to-redundant")
+			start = time.Now()
+			b.ReportMetric(float64(len(d.listing())), "listed")
+			b.ReportMetric(time.Since(start).Seconds(), "s-to-list")
 		})
 	}
 	cpu, sent, before := d.total("process_cpu_seconds_total"), d.total("sliceproof_node_sent_bytes_total"), finished.Load()

@@ -4,27 +4,26 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// acceptAt makes one call of one store, with no grouping and no second try.
-func (d *drill) acceptAt(i int, group ...store.Submission) ([]store.Answer, error) {
+// callAt asks one store until it answers, with no grouping.
+func callAt[Request, Reply any](d *drill, i int, m cluster.Method[Request, Reply], request Request) Reply {
 	credentials := must(d.config("gateway-1").Credentials())
 	defer credentials.Close()
-	answers, err := store.AcceptCall.Call(d.ctx, credentials, credentials.Stores()[i], &group)
-	if err != nil {
-		return nil, err
-	}
-	return *answers, nil
+	var reply *Reply
+	eventually(d.t, "the store answers", func() bool {
+		reply, _ = m.Call(d.ctx, credentials, credentials.Stores()[i], &request)
+		return reply != nil
+	})
+	return *reply
 }
 
-func (d *drill) mustAcceptAt(i int, group ...store.Submission) (answers []store.Answer) {
-	eventually(d.t, "the store answers", func() bool {
-		answers, _ = d.acceptAt(i, group...)
-		return answers != nil
-	})
-	return answers
+func (d *drill) acceptAt(i int, group ...store.Submission) []store.Answer {
+	return callAt(d, i, store.AcceptCall, group)
 }
 
 // listing returns what a new scheduler would be told.
@@ -43,7 +42,7 @@ func TestAStaleVersionIsLeftOutOfItsGroup(t *testing.T) {
 	for i, v := range []store.Version{v1, v2, forged, v2} {
 		group = append(group, store.Submission{Request: request(i, v), Since: v.Since})
 	}
-	for i, a := range d.mustAcceptAt(0, group...) {
+	for i, a := range d.acceptAt(0, group...) {
 		if active := i%2 == 1; (a.Status.State == store.Open) != active {
 			t.Errorf("request %d: %+v", i, a)
 		}
@@ -65,7 +64,7 @@ func TestOnlyTheFirstRecordCounts(t *testing.T) {
 			contested, own := request(round, d.version), request([]int{round, i}, d.version)
 			contested.Header.Fingerprint[0] = byte(i)
 			wg.Go(func() {
-				answers[i] = d.mustAcceptAt(i, store.Submission{Request: contested, Since: d.version.Since}, store.Submission{Request: own, Since: d.version.Since})
+				answers[i] = d.acceptAt(i, store.Submission{Request: contested, Since: d.version.Since}, store.Submission{Request: own, Since: d.version.Since})
 			})
 		}
 		wg.Wait()
@@ -108,7 +107,7 @@ func TestAStragglerDoesNotKeepItsBundle(t *testing.T) {
 		requests = append(requests, request(i, d.version))
 		group = append(group, store.Submission{Request: requests[i], Since: d.version.Since})
 	}
-	d.mustAcceptAt(0, group...)
+	d.acceptAt(0, group...)
 	must(d.client.Finish(d.ctx, results("proof", requests[1:]...)))
 	eventually(t, "one record is left", func() bool { return d.metric(1, "sliceproof_store_open_records") == 1 })
 	d.kill(d.all()...)
@@ -119,4 +118,48 @@ func TestAStragglerDoesNotKeepItsBundle(t *testing.T) {
 	must(d.client.Finish(d.ctx, results("proof", requests[0])))
 	d.awaitRedundant()
 	eventually(t, "none is left", func() bool { return d.metric(1, "sliceproof_store_open_records") == 0 })
+}
+
+// A store sleeps through more entries than the leader keeps, and through a compaction.
+// So it gets a snapshot, and its view must catch up with no history.
+func TestAViewCatchesUpWithoutTheHistory(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	awake := d.leader()
+	asleep := (awake + 1) % 3
+	requests := make([]store.Request, 9)
+	for i := range requests {
+		requests[i] = request(i, d.version)
+	}
+	// Of each three, the first is decided in a bundle that goes, and the second in one that stays.
+	accept := func(at, from int) {
+		submit := func(i int) store.Submission { return store.Submission{Request: requests[i], Since: d.version.Since} }
+		d.acceptAt(at, submit(from))
+		d.acceptAt(at, submit(from+1), submit(from+2))
+	}
+	accept(asleep, 0)
+	d.pause(asleep)
+	accept(awake, 3)
+	callAt(d, awake, store.FinishCall, results("proof", requests[0], requests[1], requests[3], requests[4]))
+	// More than the sockets hold, and for longer than a write to them may take.
+	filler := make([]byte, 32<<10)
+	for i, start := 0, time.Now(); i < 1000 || time.Since(start) < 12*time.Second; i++ {
+		check(d.client.PutNote(d.ctx, store.Digest{}, "filler", filler))
+		time.Sleep(5 * time.Millisecond)
+	}
+	d.resume(asleep)
+	accept(asleep, 6)
+	callAt(d, asleep, store.FinishCall, results("proof", requests[6], requests[7]))
+
+	open := callAt(d, asleep, store.FollowCall, store.Cursor{}).Change.Accepted
+	for i, r := range requests {
+		want := []store.State{store.Decided, store.Decided, store.Open}[i%3]
+		if got := callAt(d, asleep, store.ReadCall, []store.Key{r.Header.Key})[0]; got.State != want {
+			t.Errorf("request %d: %+v", i, got)
+		}
+		if len(open) != 3 || want == store.Open && open[i/3].Header != r.Header {
+			t.Fatalf("open: %+v", open)
+		}
+	}
+	eventually(t, "it has forgotten the bundles that went", func() bool { return d.metric(asleep, "sliceproof_store_open_records") == 6 })
 }

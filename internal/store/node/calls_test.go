@@ -100,6 +100,20 @@ func TestVersions(t *testing.T) {
 	}
 }
 
+func TestANoteIsReplaced(t *testing.T) {
+	t.Parallel()
+	ctx, c := testContext(t), storetest.Start(t, cluster.Plan{}).Client()
+	if _, err := c.Note(ctx, store.Digest{}, "times"); !errors.Is(err, store.ErrNotFound) {
+		t.Fatalf("a note that was never put: %v", err)
+	}
+	for _, text := range []string{"first", "second"} {
+		check(c.PutNote(ctx, store.Digest{}, "times", []byte(text)))
+		if got := must(c.Note(ctx, store.Digest{}, "times")); string(got) != text {
+			t.Fatalf("the note is %q, not %q", got, text)
+		}
+	}
+}
+
 func TestALateCopyOfASwitchUndoesNothing(t *testing.T) {
 	t.Parallel()
 	stores := storetest.Start(t, cluster.Plan{})

@@ -25,6 +25,7 @@ const (
 	batchPrefix = "batch/"    // a store.Batch
 	seatKey     = "scheduler" // a store.Seat
 	partPrefix  = "part/"     // a store.PartList
+	notePrefix  = "note/"     // whatever was put
 
 	publishedPrefix = "published/" // a store.CatalogUpdate
 	activePrefix    = "active/"    // a model commitment
@@ -44,6 +45,10 @@ type bundle[Request any] struct {
 
 func partKey(p store.PartName) string {
 	return partPrefix + hex.EncodeToString(p.Model[:]) + "/" + p.Name
+}
+
+func noteKey(p store.PartName) string {
+	return notePrefix + hex.EncodeToString(p.Model[:]) + "/" + p.Name
 }
 
 func publishedKey(name string, model store.Digest) string {

@@ -66,6 +66,23 @@ func (n *node) getChunk(_ context.Context, hash store.Digest) ([]byte, error) {
 	return n.archive.Get(archive.Item{Hash: hash})
 }
 
+func (n *node) note(ctx context.Context, note store.Note) ([]byte, error) {
+	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) ([]byte, error) {
+		if len(note.Data) > 0 {
+			_, err := s.Put(ctx, noteKey(note.Name), string(note.Data))
+			return nil, err
+		}
+		reply, err := s.Get(ctx, noteKey(note.Name))
+		if err != nil {
+			return nil, err
+		}
+		if len(reply.Kvs) == 0 {
+			return nil, store.ErrNotFound
+		}
+		return reply.Kvs[0].Value, nil
+	})
+}
+
 // catalog makes an update, if there is one, and returns the catalog just after it.
 func (n *node) catalog(ctx context.Context, u store.CatalogUpdate) (store.Catalog, error) {
 	ops := []etcd.Op{etcd.OpGet(publishedPrefix, etcd.WithPrefix()), etcd.OpGet(activePrefix, etcd.WithPrefix())}

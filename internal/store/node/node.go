@@ -145,6 +145,7 @@ func (n *node) routes() http.Handler {
 	route(mux, n, store.LinkPartCall, n.linkPart)
 	route(mux, n, store.ListPartCall, n.listPart)
 	route(mux, n, store.GetChunkCall, n.getChunk)
+	route(mux, n, store.NoteCall, n.note)
 	route(mux, n, store.CatalogCall, n.catalog)
 	route(mux, n, store.TokensCall, n.tokens)
 	route(mux, n, store.SchedulerCall, n.bid)

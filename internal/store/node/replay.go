@@ -30,7 +30,9 @@ func (v *view) replay(ctx context.Context, s *replica.Server) {
 		if err == nil {
 			err = v.watch(ctx, s)
 		}
-		if ctx.Err() == nil && !errors.Is(err, mvcc.ErrCompacted) && err.Error() != complaint {
+		if errors.Is(err, mvcc.ErrCompacted) {
+			v.keeper.n.log.Info("fell behind etcd's history, and will read the open requests again")
+		} else if ctx.Err() == nil && err.Error() != complaint {
 			complaint = err.Error()
 			v.keeper.n.log.Warn("can't keep up with the open requests", "error", err)
 		}
