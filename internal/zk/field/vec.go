@@ -44,13 +44,19 @@ func (v Vec) limbs() []Elem {
 	return unsafe.Slice((*Elem)(unsafe.Pointer(unsafe.SliceData(v))), len(v)*len(Ext{})*Lanes)
 }
 
-// Warm brings v into the cache. A kernel has few loads in flight, between its products;
-// this has as many as the processor allows. The result is of no use, but keeps the loads.
+// Warm brings some vectors into the cache. A kernel has few loads in flight
+// between its products; this has many, and in all their pages at once. The result is of
+// no use, but keeps the loads from being compiled away.
 //
 //go:noinline
-func Warm(v Vec) (x Elem) {
-	for i := range v {
-		x ^= v[i][0][0] ^ v[i][1][0] ^ v[i][2][0] ^ v[i][3][0]
+func Warm(vs ...Vec) (x Elem) {
+	const page = 4096 / int(unsafe.Sizeof(Pack{}))
+	for first := range page {
+		for _, v := range vs {
+			for i := first; i < len(v); i += page {
+				x ^= v[i][0][0] ^ v[i][1][0] ^ v[i][2][0] ^ v[i][3][0]
+			}
+		}
 	}
 	return x
 }

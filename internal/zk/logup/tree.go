@@ -111,9 +111,11 @@ func (tr *tree) block(k, b int, s *scratch) (g gates) {
 // warm reads blocks lo to hi of layer k ahead of their use, if they are in memory.
 func (tr *tree) warm(k, lo, hi int) {
 	if k < len(tr.stored) {
-		for _, table := range tr.stored[k] {
-			field.Warm(table[lo*blockPacks(k) : min(len(table), hi*blockPacks(k))])
+		g := tr.stored[k]
+		for i, table := range g {
+			g[i] = table[lo*blockPacks(k) : min(len(table), hi*blockPacks(k))]
 		}
+		field.Warm(g[:]...)
 	}
 }
 
