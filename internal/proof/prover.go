@@ -184,13 +184,9 @@ func (c class) joinInput(node int, s spanValues, children [][]byte) (input []fie
 func (c class) proveCircuit(ctx context.Context, node int, s spanValues, feeds []circuit.Fed, input []field.Ext) ([]byte, error) {
 	recorded := c.circuit(node)
 	recorded.Memo = keyMemos.get(key{s.model, c.Keys[node].Root})
-	values, err := recorded.Run(feeds, input)
+	words, err := recorded.RunAndProve(ctx, c.circuitKey(node).Shape, feeds, input)
 	if err != nil {
 		return nil, fmt.Errorf("%v %d: %w", c.Tree[node].Kind, node, err)
-	}
-	words, err := recorded.Prove(ctx, c.circuitKey(node).Shape, feeds, values)
-	if err != nil {
-		return nil, err
 	}
 	return s.encode(c.Tree[node], words), nil
 }

@@ -77,7 +77,8 @@ func Record(feeds []Feed, program Program) *Circuit { return Shape{Feeds: feeds}
 func (s Shape) Record(program Program) *Circuit {
 	feeds := s.Feeds
 	c := &Circuit{
-		ops:    make([]opcode, 0, 5*(s.Hashes+s.Wides)+s.Gates),
+		ops:   make([]opcode, 0, 5*(s.Hashes+s.Wides)+2*s.Gates),
+		hints: make([]hintOp, 0, s.Gates/8), assertions: make([]assertion, 0, s.Gates/6),
 		hashes: make([]hashRow, 0, s.Hashes), wides: make([]wideRow, 0, s.Wides),
 		gates: make([]gateRow, 0, s.Gates), gateKs: make([]field.Ext, 0, s.Gates),
 		wires: len(machine.Constants), feeds: feeds,

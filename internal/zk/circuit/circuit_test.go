@@ -1,6 +1,7 @@
 package circuit
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -43,8 +44,8 @@ func randomWords(n int) []field.Ext {
 	return words
 }
 
-func (c *Circuit) public(values []field.Ext) hash.Digest {
-	return hash.FromWords(values[c.exposed[3]], values[c.exposed[4]])
+func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds []Fed, witness trace, public hash.Digest) ([]field.Ext, error) {
+	return c.commitWiring(memory, s).prove(ctx, memory, s, feeds, witness, public)
 }
 
 func check(k Key, public hash.Digest, proof []field.Ext, fed ...hash.Digest) error {

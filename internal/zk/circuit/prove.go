@@ -3,6 +3,7 @@ package circuit
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/zk/air"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
@@ -23,14 +24,35 @@ var proveSums = logup.Prove
 func (c *Circuit) Prove(ctx context.Context, s Shape, feeds []Fed, values []field.Ext) ([]field.Ext, error) {
 	var memory arena.Arena
 	defer memory.Release()
-	public := c.exposed[len(machine.Constants):]
-	return c.prove(ctx, &memory, s, feeds, c.witness(&memory, s, values), hash.FromWords(values[public[0]], values[public[1]]))
+	return c.commitWiring(&memory, s).prove(ctx, &memory, s, feeds, c.witness(&memory, s, values), c.public(values))
 }
 
-func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds []Fed, witness trace, public hash.Digest) ([]field.Ext, error) {
+// RunAndProve is Run and then, if the program succeeds, Prove. Much of running is
+// serial, so the other cores commit to the key meanwhile.
+func (c *Circuit) RunAndProve(ctx context.Context, s Shape, feeds []Fed, input []field.Ext) ([]field.Ext, error) {
+	var memory arena.Arena
+	defer memory.Release()
+	var values []field.Ext
+	var err error
+	var running sync.WaitGroup
+	running.Go(func() { values, err = c.Run(feeds, input) })
+	key := c.commitWiring(&memory, s)
+	running.Wait()
+	if err != nil {
+		return nil, err
+	}
+	return key.prove(ctx, &memory, s, feeds, c.witness(&memory, s, values), c.public(values))
+}
+
+// public is the digest that a run ended in.
+func (c *Circuit) public(values []field.Ext) hash.Digest {
+	wires := c.exposed[len(machine.Constants):]
+	return hash.FromWords(values[wires[0]], values[wires[1]])
+}
+
+func (key provingKey) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds []Fed, witness trace, public hash.Digest) ([]field.Ext, error) {
 	l := s.layout(s.Opening.LogRows)
-	wiring, key := c.commitWiring(memory, s)
-	matrices := []*whir.Matrix{keyMatrix: key, witnessMatrix: s.commitments(witness).matrix(memory, l.matrices[witnessMatrix], l.witness)}
+	matrices := []*whir.Matrix{keyMatrix: key.Matrix, witnessMatrix: s.commitments(witness).matrix(memory, l.matrices[witnessMatrix], l.witness)}
 	bound := []hash.Digest{Key{s, key.Root()}.digest(), public}
 	for _, part := range slices.Concat(feeds...) {
 		matrices, bound = append(matrices, part.Matrix), append(bound, part.Matrix.Root())
@@ -60,7 +82,7 @@ func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds
 	var all trace
 	var lists []logup.List
 	for i, table := range s.tables() {
-		all[i] = slices.Concat(witness[i], wiring[i])
+		all[i] = slices.Concat(witness[i], key.columns[i])
 		for cell := range table.cells {
 			fingerprint := table.fingerprint(cell)
 			list := logup.List{Len: s.rows()[i], Coefs: coefs[:len(fingerprint)], Weights: logup.Elems(all[i][table.weight(cell)])}

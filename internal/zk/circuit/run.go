@@ -18,7 +18,9 @@ func (c *Circuit) Run(feeds []Fed, input []field.Ext) ([]field.Ext, error) {
 	for i, f := range c.feeds {
 		words = append(words, f.pack(feeds[i]))
 	}
-	input = slices.Concat(append(words, input)...)
+	if words != nil {
+		input = slices.Concat(append(words, input)...)
+	}
 	if values, ok := c.runStages(input); ok {
 		return values, nil
 	}
@@ -104,7 +106,7 @@ func (c *Circuit) runStages(input []field.Ext) (values []field.Ext, ok bool) {
 	return values, !failed.Load() && !slices.ContainsFunc(c.assertions, func(a assertion) bool { return values[a.a] != values[a.b] })
 }
 
-const hashesPerTask = 256
+const hashesPerTask = 128
 
 // compress computes some hashes' results, and says whether their swaps are bits.
 func (c *Circuit) compress(values []field.Ext, rows []int32) bool {

@@ -216,8 +216,13 @@ func (tr trace) matrix(memory *arena.Arena, l whir.Layout, blocks []whir.Ref) *w
 	return m
 }
 
-// commitWiring returns the key's columns, and the commitment to them.
-func (c *Circuit) commitWiring(memory *arena.Arena, s Shape) (trace, *whir.Matrix) {
+// A provingKey is the key's columns, and the commitment to them.
+type provingKey struct {
+	columns trace
+	*whir.Matrix
+}
+
+func (c *Circuit) commitWiring(memory *arena.Arena, s Shape) provingKey {
 	if !c.Fits(s) {
 		panic("circuit: larger than its shape")
 	}
@@ -225,13 +230,12 @@ func (c *Circuit) commitWiring(memory *arena.Arena, s Shape) (trace, *whir.Matri
 	wiring := c.wiring(memory, s)
 	m := wiring.matrix(memory, l.matrices[keyMatrix], l.key)
 	m.Commit(s.Opening, c.Memo)
-	return wiring, m
+	return provingKey{wiring, m}
 }
 
 // Key commits to the circuit's wiring. The circuit must fit the shape.
 func (c *Circuit) Key(s Shape) Key {
 	var memory arena.Arena
 	defer memory.Release()
-	_, m := c.commitWiring(&memory, s)
-	return Key{s, m.Root()}
+	return Key{s, c.commitWiring(&memory, s).Root()}
 }

@@ -20,6 +20,8 @@ import (
 // A Product is two multilinear polynomials in the same variables.
 type Product struct{ A, B field.Vec }
 
+const packsPerTask = 1 << 10
+
 // ProveProducts runs so many rounds on the sum over the hypercube of Σ A·B,
 // grinding before each challenge. It folds the products in place, and returns
 // the challenges.
@@ -27,7 +29,6 @@ func ProveProducts(t *transcript.Prover, products []Product, rounds, grind int) 
 	point := make([]field.Ext, rounds)
 	parts := make([][2]field.Ext, len(products))
 	each := func(body func(j int)) {
-		const packsPerTask = 1 << 10
 		parallel.Ranges(len(products), max(1, packsPerTask/len(products[0].A)), func(lo, hi int) {
 			for j := lo; j < hi; j++ {
 				body(j)
@@ -52,6 +53,12 @@ func ProveProducts(t *transcript.Prover, products []Product, rounds, grind int) 
 
 // round returns the constant and leading coefficients of Σ A(X, x)·B(X, x).
 func (p Product) round() (c0, c2 field.Ext) {
+	if len(p.A) > packsPerTask {
+		var parts [2][2]field.Ext
+		half := len(p.A) / 2
+		parallel.For(2, func(i int) { parts[i][0], parts[i][1] = Product{p.A[i*half:][:half], p.B[i*half:][:half]}.round() })
+		return parts[0][0].Add(parts[1][0]), parts[0][1].Add(parts[1][1])
+	}
 	const block = 16
 	var buf [4][block]field.Pack
 	for at := 0; at < len(p.A); at += 2 * block {
