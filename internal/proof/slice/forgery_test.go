@@ -65,7 +65,7 @@ func newEdge(t *testing.T) (*attempt, edge) {
 	for at, code := range a.w.Tensors[output].Channel(0) {
 		acc := field.FromInt(int64(w.Starts[at]) + int64(w.Offsets[at]))
 		for run := range steps.first[1] {
-			if steps.codes[run] == code+1 && field.FromInt(steps.lo[run]-1) == acc {
+			if runs[1][run] == int32(code)+1 && field.FromInt(steps.lo[run]-1) == acc {
 				return a, edge{w, at, &a.w.Tensors[output].Codes[at], runs[2][run], int32(steps.mark(steps.length[run]) - 1)}
 			}
 		}
@@ -85,7 +85,7 @@ func TestOffByOneAtARoundingStep(t *testing.T) {
 		"in its own run": {func(*attempt, edge) {}, ErrLookup},
 		"with a short run under a longer one's mark": {func(a *attempt, e edge) {
 			steps := a.ops[0].steps
-			offset := int32(steps.mark(uint8(len(steps.lengths)-1))) + 100
+			offset := int32(steps.mark(uint16(len(steps.lengths)-1))) + 100
 			e.place(int32((int64(e.start)+int64(e.offset)-int64(offset))%field.P), offset)
 		}, ErrLookup},
 		"with an accumulator one greater": {func(_ *attempt, e edge) { e.place(e.start, e.offset+1) }, ErrTuples},

@@ -40,6 +40,23 @@ func TestTheTablesAllowTheTrueCodeAndNoOther(t *testing.T) {
 	}
 }
 
+// With many channels the commonest widths get lengths of their own, and here there are more
+// of those than marks.
+func TestLengthsOfEveryWidthStayApart(t *testing.T) {
+	const channels, fanIn = 60, 700
+	var multipliers []float32
+	for c := range channels {
+		multipliers = append(multipliers, 1/(10.5+2*float32(c)))
+	}
+	d := model.NewDense(fanIn, slices.Repeat([]int16{127, -127}, channels*fanIn/2), make([]int32, channels), multipliers, 128)
+	steps := newStepTable(d)
+	if n := len(steps.lengths); n < 64 || n >= 2*channels {
+		t.Fatal(n, "lengths")
+	}
+	tables := steps.tables()
+	checkTables(t, d, tables[0], tables[1][0])
+}
+
 func checkTables(t *testing.T, d *model.Dense, runs table, offsets []int32) {
 	var allowed []interval
 	for _, offset := range offsets {

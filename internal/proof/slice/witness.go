@@ -72,7 +72,7 @@ func (p *Program) Run(memory *arena.Arena, rows int, reads map[model.TensorID]*m
 // to total.
 func tally(out *model.Matrix, total []int32, count func(channel int, counts []int32)) {
 	var mu sync.Mutex
-	parallel.Ranges(out.Width, max(1, max(4*len(total), 1<<16)/out.Rows), func(lo, hi int) {
+	parallel.Ranges(out.Width, max(1, max(2*len(total), 1<<16)/out.Rows), func(lo, hi int) {
 		counts := make([]int32, len(total))
 		for c := lo; c < hi; c++ {
 			count(c, counts)
