@@ -5,3 +5,5 @@ package rs
 import "github.com/sliceproof/sliceproof/internal/zk/field"
 
 func evaluateVector(_, _ []field.Elem, _ int, _ []field.Elem) bool { return false }
+
+func splitVector(_, _ []field.Elem, _, _ int, _ []field.Elem) bool { return false }

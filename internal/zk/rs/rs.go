@@ -1,7 +1,7 @@
 // Package rs is the Reed-Solomon encoder: it evaluates a polynomial on a
 // multiplicative subgroup of KoalaBear, in bit-reversed order.
 //
-// Encode runs on one goroutine, is safe for concurrent use, and allocates only
+// Encoding runs on one goroutine, is safe for concurrent use, and allocates only
 // when it first meets a longer codeword. Of this project, the package imports
 // only field and cpu.
 package rs
@@ -27,11 +27,15 @@ func Encode(codeword, message []field.Elem) {
 	// log(n/k) layers of butterflies would only copy it.
 	twiddles := twiddlesFor(n)
 	for block := range n / k {
-		values := codeword[block*k:][:k]
-		if !evaluateVector(values, message, block, twiddles) {
-			copy(values, message)
-			evaluatePlain(values, block, twiddles)
-		}
+		evaluate(codeword[block*k:][:k], message, block, twiddles)
+	}
+}
+
+// evaluate sets values, which may be f, to what evaluatePlain makes of f.
+func evaluate(values, f []field.Elem, block int, twiddles []field.Elem) {
+	if !evaluateVector(values, f, block, twiddles) {
+		copy(values, f)
+		evaluatePlain(values, block, twiddles)
 	}
 }
 
@@ -44,14 +48,19 @@ func evaluatePlain(f []field.Elem, block int, twiddles []field.Elem) {
 	if half == 0 {
 		return
 	}
-	low, high, w := f[:half], f[half:][:half], twiddles[block]
+	splitPlain(f, twiddles[block])
+	if half > 1 {
+		evaluatePlain(f[:half], 2*block, twiddles)
+		evaluatePlain(f[half:], 2*block+1, twiddles)
+	}
+}
+
+// splitPlain is one layer of butterflies.
+func splitPlain(f []field.Elem, w field.Elem) {
+	low, high := f[:len(f)/2], f[len(f)/2:][:len(f)/2]
 	for i, x := range low {
 		y := high[i].Mul(w)
 		low[i], high[i] = x.Add(y), x.Sub(y)
-	}
-	if half > 1 {
-		evaluatePlain(low, 2*block, twiddles)
-		evaluatePlain(high, 2*block+1, twiddles)
 	}
 }
 

@@ -55,6 +55,35 @@ func TestEncodeEvaluates(t *testing.T) {
 	})
 }
 
+func FuzzEncodeParts(f *testing.F) {
+	for seed := range uint64(kerneltest.Styles) {
+		for logK := range uint8(14) {
+			f.Add(seed, logK)
+		}
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, logK uint8) {
+		src := kerneltest.NewSource(seed + uint64(logK)*kerneltest.Styles)
+		message := src.Elems(1 << (logK % 14))
+		codeword, scratch := make([]field.Elem, len(message)<<src.IntN(4)), make([]field.Elem, len(message))
+		rs.Encode(codeword, message)
+		kerneltest.EachCPU(t, func(t *testing.T) {
+			for size := 1; size <= len(message); size *= 2 {
+				all := src.Perm(len(codeword) / size)
+				for _, count := range []int{0, 1, 3, 40, len(all)} {
+					parts := slices.Sorted(slices.Values(all[:min(count, len(all))]))
+					got := make([]field.Elem, len(parts)*size)
+					rs.EncodeParts(got, message, parts, size, scratch)
+					for i, p := range parts {
+						if !slices.Equal(got[i*size:][:size], codeword[p*size:][:size]) {
+							t.Fatalf("part %d, of %d with %d symbols each, is wrong", p, len(parts), size)
+						}
+					}
+				}
+			}
+		})
+	})
+}
+
 func TestEncodeLongest(t *testing.T) {
 	src := kerneltest.NewSource(0)
 	message, codeword := src.Elems(1<<16), make([]field.Elem, 1<<field.TwoAdicity)
@@ -106,6 +135,14 @@ func BenchmarkEncode(b *testing.B) {
 		}
 		b.Run(fmt.Sprintf("2^%d", logK), func(b *testing.B) {
 			kerneltest.EachCPU(b, func(b *testing.B) { measure(b, func() { rs.Encode(codeword, message) }) })
+			b.Run("parts", func(b *testing.B) { // as many as an opening wants
+				parts, size := make([]int, 208), len(codeword)>>13
+				for i := range parts {
+					parts[i] = i << 13 / len(parts)
+				}
+				dst := make([]field.Elem, len(parts)*size)
+				kerneltest.EachCPU(b, func(b *testing.B) { measure(b, func() { rs.EncodeParts(dst, message, parts, size, codeword) }) })
+			})
 			b.Run("gnark", func(b *testing.B) {
 				domain, values := fft.NewDomain(uint64(len(codeword))), make([]koalabear.Element, len(codeword))
 				measure(b, func() { domain.FFT(values, fft.DIF, fft.WithNbTasks(1)) })

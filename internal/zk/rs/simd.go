@@ -26,6 +26,25 @@ func evaluateVector(values, f []field.Elem, block int, twiddles []field.Elem) bo
 	return true
 }
 
+// splitVector sets values to f after the one or two layers that split it so many ways, or
+// returns false. f has at least 64 elements.
+func splitVector(values, f []field.Elem, ways, block int, twiddles []field.Elem) bool {
+	switch {
+	case !cpu.AVX2:
+		return false
+	case cpu.AVX512 && ways == 2:
+		oneLayer16(view[u32x16](values), view[u32x16](f), twiddles[block])
+	case cpu.AVX512:
+		twoLayers16(view[u32x16](values), view[u32x16](f), len(f)/16, block, twiddles)
+	case ways == 2:
+		oneLayer8(view[u32x8](values), view[u32x8](f), twiddles[block])
+	default:
+		twoLayers8(view[u32x8](values), view[u32x8](f), len(f)/8, block, twiddles)
+	}
+	archsimd.ClearAVXUpperBits()
+	return true
+}
+
 // view reinterprets the start of s as whole Ts, which are no smaller than an S.
 func view[T, S any](s []S) []T {
 	var t T

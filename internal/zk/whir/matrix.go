@@ -11,17 +11,12 @@
 package whir
 
 import (
-	"slices"
-	"sync"
-
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
-	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/merkle"
 	"github.com/sliceproof/sliceproof/internal/zk/poly"
 	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
-	"github.com/sliceproof/sliceproof/internal/zk/rs"
 )
 
 // A Layout places blocks side by side in a matrix.
@@ -81,11 +76,14 @@ func locate[T any](b Block, inner, outer []T, zero T) (row, innerTile, outerTile
 
 // A Matrix is the prover's side of a commitment.
 type Matrix struct {
-	columns   [][]field.Elem
+	columns [][]field.Elem
+	memory  *arena.Arena
+
+	logRate int
+	rowHash *poseidon2.Instance
+	// If the commitment came from a Memo, there are no codewords, and only the top of the tree.
 	codewords [][]field.Elem
-	rowHash   *poseidon2.Instance
 	tree      merkle.Tree
-	memory    *arena.Arena
 }
 
 // NewMatrix returns a matrix, every block of which must then be filled.
@@ -115,90 +113,6 @@ func (m *Matrix) Fill(b Block, source func(dst []field.Elem, line, offset int)) 
 			clear(column)
 		}
 	})
-}
-
-// A Memo remembers the top of one matrix's Merkle tree. Hashing is most of the cost
-// of a commitment, so with a Memo the same matrix is committed again for the price
-// of encoding it. The zero value is ready, and safe for concurrent use.
-type Memo struct {
-	once sync.Once
-	top  merkle.Tree
-}
-
-// memoNodes makes a Memo half a megabyte, and the subtrees under a proof's queries
-// 3% of the whole.
-const memoNodes = 1 << 14
-
-// Commit encodes the matrix as an opening with these parameters needs it, and returns its
-// root. memo is nil, or shared with others who commit to the same matrix in the same way.
-func (m *Matrix) Commit(p Params, memo *Memo) hash.Digest {
-	return m.commit(p.Oracles[0].LogRate, p.Wide, memo)
-}
-
-func (m *Matrix) commit(logRate int, wide bool, memo *Memo) hash.Digest {
-	if m.rowHash = poseidon2.Narrow; wide {
-		m.rowHash = poseidon2.Wide
-	}
-	size := len(m.columns[0]) << logRate
-	m.codewords = make([][]field.Elem, len(m.columns))
-	for i := range m.codewords {
-		m.codewords[i] = arena.Make[field.Elem](m.memory, size)
-	}
-	parallel.Ranges(len(m.columns), max(1, 1<<16/size), func(lo, hi int) {
-		for i := lo; i < hi; i++ {
-			rs.Encode(m.codewords[i], m.columns[i])
-		}
-	})
-	build := func() {
-		m.tree = arena.Make[hash.Digest](m.memory, 2*size)
-		m.hash(m.tree, 0)
-	}
-	if memo == nil {
-		build()
-		return m.Root()
-	}
-	memo.once.Do(func() {
-		build()
-		memo.top = slices.Clone(m.tree[:min(len(m.tree), memoNodes)])
-	})
-	if m.tree == nil {
-		m.tree = memo.top
-	}
-	return m.Root()
-}
-
-// hash builds the tree over the rows from first on.
-func (m *Matrix) hash(tree merkle.Tree, first int) {
-	iv := hash.IV(hash.MatrixRow, m.words())
-	parallel.Ranges(len(tree.Leaves()), 1<<10, func(lo, hi int) {
-		m.rowHash.HashRows(tree.Leaves()[lo:hi], iv, m.codewords, first+lo)
-	})
-	tree.Build()
-}
-
-// path is a row's siblings up to the given depth.
-func (m *Matrix) path(row, depth int) []hash.Digest {
-	n := len(m.codewords[0]) / len(m.tree.Leaves()) // rows under each node that was kept
-	if n == 1 {
-		return m.tree.Path(row, depth)
-	}
-	below := make(merkle.Tree, 2*n)
-	m.hash(below, row/n*n)
-	return append(below.Path(row%n, 0), m.tree.Path(row/n, depth)...)
-}
-
-// Root is the commitment.
-func (m *Matrix) Root() hash.Digest { return m.tree.Root() }
-
-func (m *Matrix) words() int { return Layout{Columns: len(m.columns)}.Words() }
-
-// row is one leaf of the tree.
-func (m *Matrix) row(i int) []field.Ext {
-	words := make([]field.Ext, m.words())
-	for j, codeword := range m.codewords {
-		words[j/4][j%4] = codeword[i]
-	}
-	return words
 }
 
 // interleave lays f out as a matrix with a word for each value of its first

@@ -57,17 +57,23 @@ func (p *Prover) query(o Oracle, matrices []*Matrix, height int) []field.Elem {
 	t := p.t
 	t.Grind(o.QueryGrind)
 	rows := t.Indices(o.widths(height))
-	for _, m := range matrices {
-		t.Open(hash.Words(m.tree.Level(o.Strata)...)...)
+	xs := make([]field.Elem, len(rows))
+	for q := range rows {
+		depth, place := o.stratum(q)
+		rows[q] |= place << (height - depth)
+		xs[q] = domainPoint(rows[q])
 	}
-	xs, openings := make([]field.Elem, len(rows)), make([][]field.Ext, len(rows))
+	openers := make([]opener, len(matrices))
+	for i, m := range matrices {
+		t.Open(hash.Words(m.tree.Level(o.Strata)...)...)
+		openers[i] = m.opener(rows)
+	}
+	openings := make([][]field.Ext, len(rows))
 	parallel.Ranges(len(rows), 8, func(lo, hi int) {
 		for q := lo; q < hi; q++ {
-			depth, place := o.stratum(q)
-			row := place<<(height-depth) | rows[q]
-			xs[q] = domainPoint(row)
-			for _, m := range matrices {
-				openings[q] = append(append(openings[q], m.row(row)...), hash.Words(m.path(row, depth)...)...)
+			depth, _ := o.stratum(q)
+			for _, open := range openers {
+				openings[q] = append(openings[q], open(rows[q], depth)...)
 			}
 		}
 	})

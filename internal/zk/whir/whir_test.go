@@ -171,13 +171,15 @@ func TestEveryWordIsBound(t *testing.T) {
 }
 
 func TestAMemoChangesNoProof(t *testing.T) {
-	for _, logRows := range []int{10, 14} { // a tree that is kept whole, and one that isn't
+	for _, logRows := range []int{10, 14, 19} { // a tree that is kept whole, and two that aren't
 		params := threeRounds()
-		params.LogRows = logRows
-		o := newOpening(t, params, 1, []size{{700, 3}})
+		params.LogRows, params.Wide = logRows, logRows == 14
+		if logRows > 14 {
+			params.Oracles[1].Fold = 6
+		}
+		o := newOpening(t, params, 1, []size{{700, 3}, {700, 3}})
 		want, memo := o.prove(), new(Memo)
 		for range 2 {
-			o.matrices[0].tree = nil
 			o.matrices[0].Commit(params, memo)
 			if !slices.Equal(o.prove(), want) {
 				t.Errorf("2^%d rows give another proof with a memo", logRows)

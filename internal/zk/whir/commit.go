@@ -1,0 +1,123 @@
+package whir
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/merkle"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
+	"github.com/sliceproof/sliceproof/internal/zk/rs"
+)
+
+// A Memo remembers the top of one matrix's Merkle tree. With it the same matrix is
+// committed again for nothing, and opened for the price of the subtrees that are
+// queried. The zero value is ready, and safe for concurrent use.
+type Memo struct {
+	once sync.Once
+	top  merkle.Tree
+}
+
+// memoNodes makes a Memo half a megabyte, and the subtrees under a proof's queries
+// 3% of the whole.
+const memoNodes = 1 << 14
+
+// Commit encodes the matrix as an opening with these parameters needs it, and returns its
+// root. memo is nil, or shared with others who commit to the same matrix in the same way.
+func (m *Matrix) Commit(p Params, memo *Memo) hash.Digest {
+	return m.commit(p.Oracles[0].LogRate, p.Wide, memo)
+}
+
+func (m *Matrix) commit(logRate int, wide bool, memo *Memo) hash.Digest {
+	m.logRate, m.rowHash, m.codewords, m.tree = logRate, poseidon2.Narrow, nil, nil
+	if wide {
+		m.rowHash = poseidon2.Wide
+	}
+	build := func() {
+		m.encode(len(m.columns[0])<<logRate, func(codewords, columns [][]field.Elem) {
+			for i, column := range columns {
+				rs.Encode(codewords[i], column)
+			}
+		})
+	}
+	if memo == nil {
+		build()
+		return m.Root()
+	}
+	memo.once.Do(func() {
+		build()
+		memo.top = slices.Clone(m.tree[:min(len(m.tree), memoNodes)])
+	})
+	if m.tree == nil {
+		m.tree = memo.top
+	}
+	return m.Root()
+}
+
+// encode makes codewords of so many symbols, a few columns to each call of code, and
+// the tree over them. Unless size is a power of two, the last leaves are zero.
+func (m *Matrix) encode(size int, code func(codewords, columns [][]field.Elem)) {
+	m.codewords = make([][]field.Elem, len(m.columns))
+	for i := range m.codewords {
+		m.codewords[i] = arena.Make[field.Elem](m.memory, size)
+	}
+	parallel.Ranges(len(m.columns), max(1, 1<<16/len(m.columns[0])), func(lo, hi int) { code(m.codewords[lo:hi], m.columns[lo:hi]) })
+
+	m.tree = arena.Make[hash.Digest](m.memory, 2<<poly.Vars(size))
+	iv, leaves := hash.IV(hash.MatrixRow, m.words()), m.tree.Leaves()
+	parallel.Ranges(size, 1<<10, func(lo, hi int) { m.rowHash.HashRows(leaves[lo:hi], iv, m.codewords, lo) })
+	clear(leaves[size:])
+	m.tree.Build()
+}
+
+// Root is the commitment.
+func (m *Matrix) Root() hash.Digest { return m.tree.Root() }
+
+func (m *Matrix) words() int { return Layout{Columns: len(m.columns)}.Words() }
+
+// row is one leaf of the tree.
+func (m *Matrix) row(i int) []field.Ext {
+	words := make([]field.Ext, m.words())
+	for j, codeword := range m.codewords {
+		words[j/4][j%4] = codeword[i]
+	}
+	return words
+}
+
+// An opener returns a row, and then its siblings up to the given depth.
+type opener func(row, depth int) []field.Ext
+
+// opener gets ready to open some rows.
+func (m *Matrix) opener(rows []int) opener {
+	if m.codewords != nil {
+		return func(row, depth int) []field.Ext { return append(m.row(row), hash.Words(m.tree.Path(row, depth)...)...) }
+	}
+
+	// The subtrees that are queried are made again, side by side in a tree of their own.
+	n := len(m.columns[0]) << m.logRate / len(m.tree.Leaves()) // rows in each
+	subtrees := make([]int, len(rows))
+	for q, row := range rows {
+		subtrees[q] = row / n
+	}
+	slices.Sort(subtrees)
+	subtrees = slices.Compact(subtrees)
+	part := *m
+	part.encode(len(subtrees)*n, func(codewords, columns [][]field.Elem) {
+		var memory arena.Arena
+		defer memory.Release()
+		scratch := arena.Make[field.Elem](&memory, len(columns[0]))
+		for i, column := range columns {
+			rs.EncodeParts(codewords[i], column, subtrees, n, scratch)
+		}
+	})
+	return func(row, depth int) []field.Ext {
+		i, _ := slices.BinarySearch(subtrees, row/n)
+		i = i*n + row%n
+		path := append(part.tree.Path(i, poly.Vars(len(subtrees))), m.tree.Path(row/n, depth)...)
+		return append(part.row(i), hash.Words(path...)...)
+	}
+}
