@@ -161,9 +161,9 @@ func (b *batch4) cubeAndMix(k *broadcasts[f64x4], s, c *[8]f64x4) {
 func (b *batch4) places(i int) (state, sum *f64x4) { return &b[0].state[i], &b[0].sums[i&3] }
 
 func (b *batch4) enterPartialRounds(k *broadcasts[f64x4]) {
-	for j, at := range k.pairAt[:k.pairs] {
-		x, xSum := b.places(at[0])
-		y, ySum := b.places(at[1])
+	for j := range k.pairs {
+		x, xSum := b.places(k.pairAt[j][0])
+		y, ySum := b.places(k.pairAt[j][1])
 		for n, u, v := len(b), &b[0].pairSums[0][j], &b[0].pairSums[1][j]; n > 0; n, u, v = n-1, next4(u), next4(v) {
 			first, second := x.Add(*xSum), y.Add(*ySum)
 			*u, *v = first.Add(second), first.Sub(second)
@@ -235,8 +235,8 @@ func next4[T any](p *T) *T { return (*T)(unsafe.Add(unsafe.Pointer(p), unsafe.Si
 
 func (b *batch4) leavePartialRounds(k *broadcasts[f64x4]) {
 	half, minusP, last := k.half, k.minusP, k.partialRounds&1
-	for j, at := range k.pairAt[:k.pairs] {
-		x, y, d := &b[0].state[at[0]], &b[0].state[at[1]], k.factors[0][j]
+	for j := range k.pairs {
+		x, y, d := &b[0].state[k.pairAt[j][0]], &b[0].state[k.pairAt[j][1]], k.factors[0][j]
 		for n, u, before := len(b), &b[0].pairSums[last][j], &b[0].pairSums[1-last][j]; n > 0; n, u, before = n-1, next4(u), next4(before) {
 			first := whole4(before.MulAdd(d, *u).Mul(half), minusP)
 			*x, *y = first, u.Sub(first)

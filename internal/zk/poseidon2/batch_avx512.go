@@ -163,9 +163,9 @@ func (b *batch8) cubeAndMix(k *broadcasts[f64x8], s, c *[8]f64x8) {
 func (b *batch8) places(i int) (state, sum *f64x8) { return &b[0].state[i], &b[0].sums[i&3] }
 
 func (b *batch8) enterPartialRounds(k *broadcasts[f64x8]) {
-	for j, at := range k.pairAt[:k.pairs] {
-		x, xSum := b.places(at[0])
-		y, ySum := b.places(at[1])
+	for j := range k.pairs {
+		x, xSum := b.places(k.pairAt[j][0])
+		y, ySum := b.places(k.pairAt[j][1])
 		for n, u, v := len(b), &b[0].pairSums[0][j], &b[0].pairSums[1][j]; n > 0; n, u, v = n-1, next8(u), next8(v) {
 			first, second := x.Add(*xSum), y.Add(*ySum)
 			*u, *v = first.Add(second), first.Sub(second)
@@ -237,8 +237,8 @@ func next8[T any](p *T) *T { return (*T)(unsafe.Add(unsafe.Pointer(p), unsafe.Si
 
 func (b *batch8) leavePartialRounds(k *broadcasts[f64x8]) {
 	half, minusP, last := k.half, k.minusP, k.partialRounds&1
-	for j, at := range k.pairAt[:k.pairs] {
-		x, y, d := &b[0].state[at[0]], &b[0].state[at[1]], k.factors[0][j]
+	for j := range k.pairs {
+		x, y, d := &b[0].state[k.pairAt[j][0]], &b[0].state[k.pairAt[j][1]], k.factors[0][j]
 		for n, u, before := len(b), &b[0].pairSums[last][j], &b[0].pairSums[1-last][j]; n > 0; n, u, before = n-1, next8(u), next8(before) {
 			first := whole8(before.MulAdd(d, *u).Mul(half), minusP)
 			*x, *y = first, u.Sub(first)
