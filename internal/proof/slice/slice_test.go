@@ -1,11 +1,13 @@
 package slice
 
 import (
+	"crypto/rand"
 	"fmt"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/model/modeltest"
+	"github.com/sliceproof/sliceproof/internal/model/synth"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
@@ -134,5 +136,30 @@ func TestTrap6CountsCannotWrap(t *testing.T) {
 	k.Rows = 1 << 28
 	if _, err := k.Profile(); err != logup.ErrTooMany {
 		t.Error(err)
+	}
+}
+
+// BenchmarkWitness runs one layer of the 60M model.
+func BenchmarkWitness(b *testing.B) {
+	const rows = 8192
+	spec := synth.Large
+	spec.Layers = 3
+	m, err := model.Import(synth.Generate(spec))
+	if err != nil {
+		b.Fatal(err)
+	}
+	s := m.Cut(3)[1]
+	reads, _ := Links(m, s)
+	inputs := make([][]byte, rows)
+	for i := range inputs {
+		inputs[i] = make([]byte, m.Widths[m.Inputs[0].Tensor])
+		rand.Read(inputs[i])
+	}
+	tensors, _ := m.Forward(inputs, reads)
+	p := NewProgram(m, s)
+	for b.Loop() {
+		var memory arena.Arena
+		p.Run(&memory, rows, tensors)
+		memory.Release()
 	}
 }

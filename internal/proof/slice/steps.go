@@ -1,9 +1,6 @@
 package slice
 
 import (
-	"math/bits"
-	"slices"
-
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
@@ -108,43 +105,55 @@ func (t *stepTable) tables() []table {
 	return []table{t.runs, {offsets}}
 }
 
-// place finds the run of each accumulator of one channel. It writes the offsets,
-// replaces each accumulator with its run's entry of starts, and counts the uses
-// of both tables' rows.
-func (t *stepTable) place(c int, acc, offsets, starts, runUses, offsetUses []int32) {
-	first, end := t.first[c], t.first[c+1]
-	starts, runUses = starts[first:end], runUses[first:end]
-	length := t.length[first:end]
-	rows := t.rows
+// A step is where one code's runs are. Each begins where the one before it ends, but the
+// last may begin sooner.
+type step struct {
+	lo, run     int32 // the first accumulator, and the first run
+	width, size uint32
+	mark, row   int32 // row is that of offset 0
+}
 
-	// lo is relative to the least accumulator, and ends in one that is never reached.
-	least, span := slices.Min(acc), slices.Max(acc)-slices.Min(acc)
-	lo := make([]int32, end-first+1)
-	for i, v := range t.lo[first:end] {
-		lo[i] = int32(v - int64(least))
+// steps lists a channel's steps.
+func (t *stepTable) steps(c int) []step {
+	steps := make([]step, 0, 256)
+	for run := t.first[c]; run < t.first[c+1]; run++ {
+		lo, length := int32(t.lo[run]), t.length[run]
+		if run == t.first[c] || t.runs[1][run] != t.runs[1][run-1] {
+			steps = append(steps, step{lo, int32(run), 0, uint32(t.lengths[length]), int32(t.mark(length)), t.rows[length]})
+		}
+		s := &steps[len(steps)-1]
+		s.width = uint32(lo-s.lo) + s.size
 	}
-	lo[end-first] = span + 1
+	return steps
+}
 
-	// An index from the top bits leaves a step or two to walk.
-	shift := max(0, bits.Len32(uint32(span))-min(12, bits.Len(uint(len(acc)))-1))
-	index := make([]int32, span>>shift+1)
-	run := int32(0)
-	for i := range index {
-		for lo[run+1] <= int32(i)<<shift {
-			run++
-		}
-		index[i] = run
+// place finds the run of each accumulator of one channel, given the codes. It writes the
+// offsets, replaces each accumulator with its run's start, and counts the uses of both
+// tables' rows.
+func (t *stepTable) place(c int, codes []uint8, acc, offsets, runUses, offsetUses []int32) {
+	// Only a function that rises and falls has two steps with one code, so the last
+	// step seen with a code is nearly always the next.
+	var latest [256]step
+	steps := t.steps(c)
+	for _, s := range steps {
+		latest[uint8(t.runs[1][s.run])] = s
 	}
-	for k, a := range acc {
-		a -= least
-		run := index[a>>(shift&31)]
-		run -= (lo[run+1] - a - 1) >> 31 // without a branch, which would be a guess
-		for lo[run+1] <= a {
-			run++
+	codes, offsets = codes[:len(acc)], offsets[:len(acc)]
+	for i, a := range acc {
+		s := &latest[codes[i]]
+		if uint32(a-s.lo) >= s.width {
+			at := 0
+			for n := len(steps); n > 1; n -= n / 2 {
+				if steps[at+n/2].lo <= a {
+					at += n / 2
+				}
+			}
+			*s = steps[at]
 		}
-		d := a - lo[run]
-		acc[k], offsets[k] = starts[run], d+int32(t.mark(length[run]))
+		run := s.run + int32(uint32(a-s.lo)/s.size)
+		d := a - int32(t.lo[run])
+		acc[i], offsets[i] = t.runs[2][run], d+s.mark
 		runUses[run]++
-		offsetUses[rows[length[run]]+d]++
+		offsetUses[s.row+d]++
 	}
 }

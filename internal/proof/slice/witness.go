@@ -47,7 +47,7 @@ func (p *Program) Run(memory *arena.Arena, rows int, reads map[model.TensorID]*m
 		switch p.Ops[i].Kind {
 		case Dense:
 			tally(out, ow.Counts[1], func(c int, counts []int32) {
-				o.steps.place(c, ow.Starts[c*rows:][:rows], ow.Offsets[c*rows:][:rows], o.tables[0][2], ow.Counts[0], counts)
+				o.steps.place(c, out.Channel(c), ow.Starts[c*rows:][:rows], ow.Offsets[c*rows:][:rows], ow.Counts[0], counts)
 			})
 		case Binary:
 			tally(out, ow.Counts[0], func(c int, counts []int32) {
