@@ -41,5 +41,36 @@ not kept. The remainder is arithmetic: about twelve extension products a lookup 
 
 One evaluation in four turned out to be known already: a layer's first round needs h(0), which is what the layer above has just sent. The proofs are the same bytes without it.
 
-**Not built.** Gates that add four fractions at the bottom looked like 9% while we believed in the memory. Counted in products they are 5.75 a lookup against 5.25, so they would save only passes.
-Scaling the tables by eq once, to make the inner loop a bare multiply-add, counts as 7% of the sums.
+## Four leaves to a gate
+
+We had dismissed gates that add four fractions: counted in products they were 5.75 a lookup against 5.25. That count was of the sum-check alone. The two lowest layers
+were too large to store, so the upper one was derived twice more, and the leaves were made six times. One layer of fours is made three times, and derives nothing.
+Its summand is a product of two quadratics less a small correction (`logup/block.go`), which takes ten products and seven inner products for eight leaves.
+Only lists without weights have it, so a receipt's format is as it was.
+
+Nanoseconds a lookup in `BenchmarkLookups`, on an idle Zen 3 with AVX2, as the range of three runs:
+
+| | One thread | All 32 busy |
+|---|---|---|
+| Gates of two, after [the stall](kernels.md) was cured | 60 to 62 | 93 to 125 |
+| Gates of four, and an inner product that reduces once, at its end | 37 to 39 | 62 to 66 |
+| Each subtree built while it is in the cache | | 57 to 64 |
+| Blocks of 32 packs, not 16 | | 57 to 63 |
+| **The same, read ahead** | | 59 to 61 |
+
+The second row took a batch of 4,096 there from 220-229 core-seconds to 194-198. The rest is within that machine's noise: it is bound by instructions.
+A crowded Zen 5 is bound by memory, and there the last three rows together took 41 ns to 34, and reading ahead alone 49 to 38 (means of 25 to 40 runs, side by side).
+So the wrong guess above was half right: once the arithmetic had shrunk, the burst was worth keeping. Reading the destination ahead too made no difference.
+
+**Finding the runs.** Each accumulator's run was found through an index of its top bits, made anew for every channel. But the code, which is known already, all but
+names the step. Going by it took 15 ns an activation to 9 (`BenchmarkWitness`, side by side on a crowded machine). The first try gained only an eighth, because the compiler turned a `max` into a branch.
+
+**Counted, and not built.** In instructions of AVX2, as a share of a large batch:
+
+| | Saves | Why not |
+|---|---|---|
+| The offsets' first round in the base field, by symmetric functions | 2% | a third kind of gate |
+| Scaling the tables by eq once | 1% | |
+| A grand product for the offsets, with the counts in bits | 6% | a second argument, that loses on small batches |
+| Two offsets in one lookup | 7% | a clamped step is 2^23 wide, so an offset needs 13 bits or more, and a pair's table 2^26 rows |
+| Variables reordered, so that nothing is shuffled | 2% | it changes the receipt |
