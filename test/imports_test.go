@@ -14,7 +14,7 @@ const module = "github.com/sliceproof/sliceproof/"
 // own entry, which covers the folders below it, and those of the later entries.
 var layers = []string{
 	"cmd",
-	"internal/load", "internal/rig", "internal/submit", "internal/audit",
+	"internal/load", "internal/rig", "internal/submit", "internal/audit", "internal/access",
 	"client",
 	"internal/gateway", "internal/api",
 	"internal/prover", "internal/scheduler",

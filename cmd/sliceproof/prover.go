@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/sliceproof/sliceproof/internal/access"
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 func init() {
@@ -44,10 +44,7 @@ type revokeProverCmd struct {
 }
 
 func (c *revokeProverCmd) Run(ctx context.Context, con *console) error {
-	err := cluster.RemoveProver(c.Dir, c.Name, func(hash string) error {
-		_, err := c.changeTokens(ctx, store.Tokens{Revoked: map[string]bool{hash: true}})
-		return err
-	})
+	err := accessError(access.RevokeProver(ctx, c.Dir, c.Name))
 	if err == nil {
 		con.result(map[string]any{"prover": c.Name}, "Revoked the certificate of %s. Gateways that reach the stores refuse it within a second.", c.Name)
 	}

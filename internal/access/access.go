@@ -1,0 +1,100 @@
+// Package access changes who may use a running cluster: tenants by their tokens, and provers
+// by their certificates. The stores hold the hashes, which the gateways follow.
+//
+// It imports store and cluster.
+package access
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// patience outlasts an election.
+const patience = 15 * time.Second
+
+// AddTenant gives a tenant a token, in the cluster whose folder is dir. If it fails halfway,
+// the stores know of a token that nobody has.
+func AddTenant(ctx context.Context, dir, tenant string) (token string, err error) {
+	token = rand.Text()
+	return token, cluster.Edit(dir, func(l *cluster.Layout) error {
+		if l.Tenants[tenant] != "" {
+			return fmt.Errorf("%s has a token, in cluster.json; to replace it, revoke it first", tenant)
+		}
+		l.Tenants[tenant] = token
+		_, err := tellStores(ctx, dir, store.Tokens{Issued: map[string]string{cluster.HashToken(token): tenant}})
+		return err
+	})
+}
+
+// RevokeTenant revokes every token of a tenant. It returns the one that was in cluster.json, if any.
+func RevokeTenant(ctx context.Context, dir, tenant string) (token string, err error) {
+	err = cluster.Edit(dir, func(l *cluster.Layout) error {
+		hashes, err := live(ctx, dir, tenant)
+		if err != nil {
+			return err
+		}
+		if token = l.Tenants[tenant]; token != "" {
+			hashes[cluster.HashToken(token)] = true
+		}
+		if len(hashes) == 0 {
+			return fmt.Errorf("%s has no token", tenant)
+		}
+		delete(l.Tenants, tenant)
+		_, err = tellStores(ctx, dir, store.Tokens{Revoked: hashes})
+		return err
+	})
+	return token, err
+}
+
+// RevokeProver revokes a prover's certificate, and takes it out of the layout.
+func RevokeProver(ctx context.Context, dir, name string) error {
+	return cluster.RemoveProver(dir, name, func(hash string) error {
+		_, err := tellStores(ctx, dir, store.Tokens{Revoked: map[string]bool{hash: true}})
+		return err
+	})
+}
+
+// live is the hashes by which the gateways know a tenant. They decide, since a token may
+// have been taken out of cluster.json, or given from another copy of the folder.
+func live(ctx context.Context, dir, tenant string) (map[string]bool, error) {
+	known, err := tellStores(ctx, dir, store.Tokens{})
+	if err != nil {
+		return nil, err
+	}
+	gateway, err := cluster.LoadConfig(filepath.Join(dir, "gateway-1", "node.json"))
+	if err != nil {
+		return nil, err
+	}
+	if hash, ok := gateway.Tenants[tenant]; ok {
+		known.Merge(store.Tokens{Issued: map[string]string{hash: tenant}})
+	}
+	hashes := map[string]bool{}
+	for hash, owner := range known.Issued {
+		if owner == tenant && !known.Revoked[hash] {
+			hashes[hash] = true
+		}
+	}
+	return hashes, nil
+}
+
+// tellStores is store.Client.Tokens, with the operator's certificate.
+func tellStores(ctx context.Context, dir string, changes store.Tokens) (*store.Tokens, error) {
+	admin, err := cluster.LoadAdmin(dir)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := admin.Credentials()
+	if err != nil {
+		return nil, err
+	}
+	defer credentials.Close()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return store.NewClient(admin, credentials).Tokens(ctx, changes)
+}

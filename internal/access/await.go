@@ -1,0 +1,44 @@
+package access
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// Await waits a few seconds for the gateways to answer a token with the wanted status,
+// and returns those that did not.
+func Await(ctx context.Context, gateways []string, roots *x509.CertPool, token string, want int) []string {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
+	answers := func(gateway string) bool {
+		request, err := http.NewRequestWithContext(ctx, "GET", gateway+"/v1/models", nil)
+		if err != nil {
+			return false
+		}
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := transport.RoundTrip(request)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == want
+	}
+	untold := []string{}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, gateway := range gateways {
+		wg.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				if answers(gateway) {
+					return
+				}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			untold = append(untold, gateway)
+		})
+	}
+	wg.Wait()
+	return untold
+}
