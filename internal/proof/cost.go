@@ -44,17 +44,17 @@ func (u *usage) add(n int, each usage) {
 var (
 	perEncoded  = usage{8, 4}       // an element of a codeword
 	perElement  = usage{6, 6}       // an element of a message, with the witness that it comes from
-	perRow      = usage{80, 64}     // of each Merkle tree
+	perRow      = usage{160, 64}    // of each Merkle tree
 	perFraction = usage{55, 18}     // of a slice's lookups, with its share of running the slice
 	perClaim    = usage{8, 32}      // for each row of the matrices
-	perHash     = usage{4500, 2700} // of a circuit
-	perWide     = usage{6500, 3800}
-	perGate     = usage{1000, 750}
+	perHash     = usage{4500, 1500} // of a circuit
+	perWide     = usage{6500, 2100}
+	perGate     = usage{900, 320}
 )
 
 func (c class) cost(node int) Cost {
 	k := c.Keys[node]
-	u := usage{100e6, 1 << 26} // the later rounds of the opening, and the tables
+	u := usage{25e6, 1 << 26} // the later rounds of the opening, and the tables
 	var lists []logup.Shape
 	if c.Tree[node].Kind == Slice {
 		s := c.Slices[node]
@@ -89,9 +89,9 @@ func (c class) layouts(node int) []whir.Layout {
 	return c.circuitKey(node).Layouts(logRows)
 }
 
-// perOpenedHash is the bytes that a large join takes for each hash in its children's
-// first queries, with its share of the gates and of all else.
-const perOpenedHash = 10 << 10
+// perOpenedPair is the bytes that a large join takes for each sibling, or two words of a row, in its
+// children's first queries, with its share of the gates and of all else.
+const perOpenedPair = 7 << 10
 
 // joinMemory predicts the memory of a join of leaves before its circuit is recorded.
 // Each link is a tree to climb, so it can be far more than any leaf's.
@@ -99,7 +99,7 @@ func (c class) joinMemory(node int) (bytes int64) {
 	for _, child := range c.Tree[node].Children {
 		o := c.Keys[child].Opening.Oracles[0]
 		for _, l := range c.layouts(child) {
-			bytes += perOpenedHash * int64(o.Queries) * int64((l.Words()+1)/2+l.LogRows+o.LogRate-o.Strata+1)
+			bytes += perOpenedPair * int64(o.Queries) * int64((l.Words()+1)/2+l.LogRows+o.LogRate-o.Strata+1)
 		}
 	}
 	return bytes
