@@ -5,13 +5,16 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -139,4 +142,95 @@ func TestHangingUpIsNoOutage(t *testing.T) {
 	if strings.Contains(metrics, `"unavailable"`) || strings.Contains(metrics, `"503"`) || !strings.Contains(metrics, `answer="abandoned"`) {
 		t.Error("a tenant can set off the operator's alerts")
 	}
+}
+
+// A stalledWriter is a caller who stops reading.
+type stalledWriter struct {
+	*httptest.ResponseRecorder
+	stall func()
+}
+
+func (w stalledWriter) Write(p []byte) (int, error) {
+	w.stall()
+	return w.ResponseRecorder.Write(p)
+}
+
+// manyResults gives Alice one batch, whose receipts don't fit in a buffer.
+func manyResults(h *harness, g *front, card *receipt.Card) (wanted string) {
+	var ids []string
+	for i := range 16 {
+		ids = append(ids, fmt.Sprint(i, strings.Repeat("x", 100)))
+		g.call(alice, "PUT /v1/requests/"+ids[i], claim("1")).is(202)
+	}
+	h.finish(card, nil, ids...)
+	g.call(alice, "GET /v1/requests/"+ids[0], "").is(200)
+	until(func() bool { return g.head.Load() == 1 })
+	return string(encode(api.Wanted{IDs: ids}))
+}
+
+// Or each of thousands of calls would keep megabytes that no cache or share counts.
+func TestASlowReaderHoldsNoBatch(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(1)
+	wanted := manyResults(h, g, card)
+	id := "0" + strings.Repeat("x", 100)
+	for _, line := range []string{"POST /v1/receipts", "GET /v1/requests/" + id + "/receipt", "GET /v1/requests/" + id + "/proof"} {
+		b, err := g.batch(t.Context(), h.status(id))
+		h.must(err)
+		payload := weak.Make(&b.Entries[0].Output[0])
+		method, path, _ := strings.Cut(line, " ")
+		r := httptest.NewRequest(method, path, strings.NewReader(wanted))
+		r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
+		w := stalledWriter{httptest.NewRecorder(), sync.OnceFunc(func() {
+			g.batches.Get(t.Context(), 0, evictAll[*batch])
+			g.segments.Get(t.Context(), 0, evictAll[*store.Segment])
+			if runtime.GC(); payload.Value() != nil {
+				t.Errorf("%.20s holds the batch", line)
+			}
+		})}
+		if g.handler().ServeHTTP(w, r); w.Code != 200 {
+			t.Fatal(w.Body)
+		}
+	}
+}
+
+func evictAll[V any](context.Context) (v V, size int, _ error) { return v, 1 << 40, nil }
+
+func TestATenantWhoseShareIsShortGetsItsReceiptsInParts(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(1)
+	wanted := manyResults(h, g, card)
+	until(func() bool { return g.limits.bodies.used() == 0 })
+	r := httptest.NewRequest("POST", "/", strings.NewReader(wanted))
+	w := httptest.NewRecorder()
+	c := &call{w: w, r: r, limits: &g.limits, tenant: alice}
+	keys, _, err := c.readWanted()
+	h.must(err)
+	after, statuses, err := g.search(c, keys, 0)
+	h.must(err)
+	for c.take(g.limits.bodies, 4<<10) {
+	}
+	g.limits.bodies.give(alice, 4<<10)
+	h.must(g.sendReceipts(c, after, statuses))
+	if d := (reply{t: t, code: w.Code, body: w.Body.String()}).decisions(); d.After != 0 || len(d.Outcomes) == 0 || len(d.Outcomes) == len(keys) {
+		t.Errorf("%d outcomes, after %d", len(d.Outcomes), d.After)
+	}
+}
+
+// One small call can search 256 segments for 1,024 IDs each.
+func TestATenantSearchesOnOneCore(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(1)
+	wanted := manyResults(h, g, card)
+	g.call(alice, "POST /v1/receipts", wanted).is(200)
+	g.limits.searching.do(t.Context(), alice, func() error {
+		g.call(bob, "POST /v1/receipts", wanted).is(200)
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		c := &call{r: httptest.NewRequestWithContext(ctx, "POST", "/", nil), tenant: alice}
+		if after, _, _ := g.search(c, nil, 0); after > 0 {
+			t.Error("she searches twice at once")
+		}
+		return nil
+	})
 }

@@ -41,13 +41,13 @@ func connectionLimit() int { return min(cluster.MaxFiles()/4*3, maxConns) }
 
 type limits struct {
 	bodies, calls, waits, conns, unpaid *share
-	parsing, loading                    turns // of a body, and of a batch that is not cached
+	parsing, loading, searching         turns // of a body, of a batch that is not cached, and of the log
 }
 
 func newLimits(tenants int) limits {
 	callers := tenants + 1 // and the admin
 	return limits{
-		parsing: turns{new(sync.Map)}, loading: turns{new(sync.Map)},
+		parsing: turns{new(sync.Map)}, loading: turns{new(sync.Map)}, searching: turns{new(sync.Map)},
 
 		bodies: newShare(maxBodyBytes, callers),
 		calls:  newShare(maxCalls, callers),

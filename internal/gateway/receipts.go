@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"bufio"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -86,13 +86,20 @@ func (c *call) readWanted() (keys []hashedKey, after uint64, err error) {
 var errTooManyIDs = problemf(http.StatusBadRequest, "ids: there must be from 1 to %d", api.MaxWanted)
 
 // search goes through the log until a segment decides any of the keys, and returns how far it got.
+// That can take a core many milliseconds, so a tenant has one search at a time.
 func (g *gateway) search(c *call, keys []hashedKey, after uint64) (_ uint64, statuses []store.Status, err error) {
 	ctx, cancel := c.storeContext()
 	defer cancel()
-	for n := 0; n < maxSearch && after < g.head.Load() && len(statuses) == 0 && err == nil; n++ {
-		after++
-		statuses, err = g.decisions(ctx, c.tenant, after, keys)
+	if after >= g.head.Load() {
+		return after, nil, nil
 	}
+	err = g.limits.searching.do(ctx, c.tenant, func() (err error) {
+		for n := 0; n < maxSearch && after < g.head.Load() && len(statuses) == 0 && err == nil; n++ {
+			after++
+			statuses, err = g.decisions(ctx, c.tenant, after, keys)
+		}
+		return err
+	})
 	return after, statuses, err
 }
 
@@ -106,47 +113,34 @@ func (g *gateway) askHead(c *call) error {
 	return err
 }
 
-// sendReceipts answers with statuses, all of the given segment. It encodes one at a
-// time, so that a slow reader holds little of its own.
+// sendReceipts answers with statuses, all of the given segment, or with as many as the
+// tenant can be charged for. It encodes them first, so that a slow reader holds no batch.
 func (g *gateway) sendReceipts(c *call, segment uint64, statuses []store.Status) error {
 	ctx, cancel := c.storeContext()
 	defer cancel()
-	var b *batch
+	var outcomes [][]byte
 	size := 0
-	for i, status := range statuses {
-		if size >= maxReceiptBytes {
-			segment, statuses = segment-1, statuses[:i]
-			break
-		}
-		if status.Failure == "" {
-			var err error
-			if b, err = g.batch(ctx, status); err != nil {
-				return err
-			}
-			size += len(b.card.Bytes()) + len(b.Entries[status.Row].Output)
-		}
-	}
-	if !c.take(c.limits.bodies, 256*len(statuses)) {
-		return errCrowded
-	}
-
-	c.begin(http.StatusOK, "application/json")
-	w := bufio.NewWriterSize(c.w, 16<<10)
-	fmt.Fprintf(w, `{"after":%d,"outcomes":[`, segment)
-	for i, status := range statuses {
+	defer func() { c.limits.bodies.give(c.tenant, size) }()
+	for _, status := range statuses {
 		d := api.Decision{ID: status.Header.Key.ID, Error: status.Failure}
 		if status.Failure == "" {
-			d.Receipt, d.Proof = b.head(status.Row), &b.proofHash
+			b, err := g.batch(ctx, status)
+			if err != nil {
+				return err
+			}
+			d.Receipt, d.Proof = b.head(status.Row), new(b.proofHash)
 		}
-		if i > 0 {
-			w.WriteByte(',')
+		outcome := encode(d)
+		if size >= maxReceiptBytes || !c.limits.bodies.take(c.tenant, len(outcome)) {
+			if size == 0 {
+				return errCrowded
+			}
+			segment-- // the caller asks it again for the rest
+			break
 		}
-		if json.NewEncoder(w).Encode(d) != nil {
-			return nil // the caller has gone
-		}
+		outcomes, size = append(outcomes, outcome), size+len(outcome)
 	}
-	w.WriteString("]}\n")
-	w.Flush()
-	c.flush()
+	start := fmt.Appendf(nil, `{"after":%d,"outcomes":[`, segment)
+	c.send(http.StatusOK, "application/json", start, bytes.Join(outcomes, []byte(",")), []byte("]}\n"))
 	return nil
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -87,7 +88,8 @@ func (g *gateway) loadBatch(ctx context.Context, number uint64, card *receipt.Ca
 		g.metrics.withheld.Inc()
 		return nil, 0, fmt.Errorf("segment %d does not verify: %w", number, err)
 	}
-	b.proofHash = sha256.Sum256(b.Proof)
+	// A copy, so that one who reads the proof slowly doesn't hold the whole payload.
+	b.Proof, b.proofHash = bytes.Clone(b.Proof), sha256.Sum256(b.Proof)
 	const perRow = 256 // an entry, and two digests of the tree
 	return b, 2*len(segment.Payload) + perRow*b.Rows, nil
 }
