@@ -94,7 +94,7 @@ func (n *node) catchUpWith(ctx context.Context, donor cluster.Peer) error {
 	return err
 }
 
-const seedPath = "/peer/seed"
+const seedPath = "/peer/" + format + "/seed"
 
 // A seedRequest asks for etcd's database: from a store with a quorum, for one that
 // joins at Addr; or from a store that is frozen under Ticket, in an operator's round.

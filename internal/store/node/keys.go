@@ -16,8 +16,8 @@ import (
 
 // All that etcd holds.
 const (
-	bundlePrefix = "work/open/" // by a random name, a bundle, until it is spent
-	headKey      = "work/head"  // a store.Head
+	bundlePrefix = "work/bundle/" // by a random name, a bundle, until it is spent
+	headKey      = "work/head"    // a store.Head
 
 	// epochKey is written whenever a store begins to vote. See replicate.
 	epochKey = "epoch"

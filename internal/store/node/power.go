@@ -93,6 +93,9 @@ func (n *node) settle(ctx context.Context, s *replica.Server, floor store.Head) 
 	defer cancel()
 	ctx, cancel = context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
+	if err := upgrade(ctx, s); err != nil { // the next attempt goes on from there
+		return err
+	}
 	reply, err := s.Txn(ctx).Then(etcd.OpGet(headKey), etcd.OpPut(epochKey, n.config.Name)).Commit()
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	reportCall = cluster.Method[store.None, recovery.Report]{Path: "/peer/report", Callers: storesOnly}
+	reportCall = cluster.Method[store.None, recovery.Report]{Path: "/peer/" + format + "/report", Callers: storesOnly}
 
 	storesAndAdmin = []cluster.Role{cluster.Store, cluster.Admin}
 )
