@@ -123,10 +123,10 @@ func (c *Clients) call(ctx context.Context, call history.Call, wait bool) histor
 	var header http.Header
 	call.Gateway, call.From = rand.IntN(len(c.layout.Gateways)), c.Now()
 	call.Status, header = c.send(ctx, limit, method, c.layout.Gateways[call.Gateway]+path, c.layout.Tenants[call.Tenant], data, &body)
-	if call.Status == http.StatusOK && strings.HasSuffix(path, omitProof) && !c.appendProof(ctx, call, header, &body) {
+	if call.Status == http.StatusOK && strings.HasSuffix(path, omitProof) && !c.appendProof(ctx, call, header.Get("Sliceproof-Proof-Sha256"), &body) {
 		call.Status = history.NoAnswer
 	}
-	call.To, call.RetryAfter = c.Now(), header.Get("Retry-After")
+	call.To, call.RetryAfter, call.After = c.Now(), header.Get("Retry-After"), header.Get("Sliceproof-After")
 	if call.Status == http.StatusOK {
 		call.Body = sha256.Sum256(body.Bytes())
 	}

@@ -16,6 +16,7 @@ type ledger struct {
 	mu       sync.Mutex
 	entries  map[history.Key]*entry
 	done     []history.Key // in the order in which they were first seen done
+	recent   [4]string     // the IDs that were last accepted
 	progress Progress
 }
 
@@ -41,7 +42,7 @@ func (l *ledger) note(call *history.Call) {
 	e.sent = cmp.Or(e.sent, call.Sent)
 	e.maybe = e.maybe || call.Status != http.StatusTooManyRequests && call.Status != http.StatusNotFound
 	if !e.accepted && (call.Status == http.StatusAccepted || call.Status == http.StatusOK) {
-		e.accepted = true
+		e.accepted, l.recent[l.progress.Accepted%len(l.recent)] = true, call.ID
 		l.progress.Accepted++
 	}
 	if !e.done && call.Answer.Status == "done" {
@@ -55,6 +56,12 @@ func (c *Clients) Progress() Progress {
 	c.ledger.mu.Lock()
 	defer c.ledger.mu.Unlock()
 	return c.ledger.progress
+}
+
+func (l *ledger) latest() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.recent[:min(l.progress.Accepted, len(l.recent))])
 }
 
 // anyDone picks a request that is done: as often one of the latest, which have had

@@ -21,8 +21,8 @@ type sharedProof struct {
 
 // appendProof completes a receipt that came without its proof, as docs/api.md says.
 // The result must equal the receipt that is fetched whole, like any other copy.
-func (c *Clients) appendProof(ctx context.Context, call history.Call, header http.Header, file *bytes.Buffer) bool {
-	entry, _ := c.proofs.LoadOrStore(header.Get("Sliceproof-Proof-Sha256"), &sharedProof{})
+func (c *Clients) appendProof(ctx context.Context, call history.Call, hash string, file *bytes.Buffer) bool {
+	entry, _ := c.proofs.LoadOrStore(hash, &sharedProof{})
 	proof := entry.(*sharedProof)
 	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -123,6 +124,10 @@ func (s story) tell(ctx context.Context, key history.Key) {
 				s.follow(ctx, twin)
 			})
 		}
+	}
+	if after, err := strconv.ParseUint(answer.After, 10, 64); err == nil && s.rng.IntN(10) == 0 {
+		s.followInParty(ctx, key, after)
+		return
 	}
 	s.follow(ctx, key)
 }

@@ -69,6 +69,9 @@ var catalog = []fault{
 // gapDrill is for a measurement, and too long to be part of every round.
 var gapDrill = fault{"kill-each-in-turn", storeLane, true, killEachInTurn}
 
+// openDrill is played only by name.
+var openDrill = fault{"blackout-with-open-work", storeLane, true, blackoutWithOpenWork}
+
 // A Schedule is the faults of each lane, in order.
 type Schedule struct {
 	lanes [2][]fault
@@ -86,6 +89,8 @@ func NewSchedule(names []string, rounds int, seed uint64) (*Schedule, error) {
 			deck = append(deck, catalog[i])
 		case name == gapDrill.name:
 			deck = append(deck, gapDrill)
+		case name == openDrill.name:
+			deck = append(deck, openDrill)
 		case name == "all":
 			deck = append(deck, catalog...)
 		case name != "none":
@@ -106,7 +111,7 @@ func Names() (names []string) {
 	for _, f := range catalog {
 		names = append(names, f.name)
 	}
-	return append(names, gapDrill.name)
+	return append(names, gapDrill.name, openDrill.name)
 }
 
 // Play plays a schedule to its end, and tells of each fault when the cluster is over it.

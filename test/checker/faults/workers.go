@@ -111,6 +111,18 @@ func rollOutAmongLiars(s *scene) {
 // blackout takes the power from every node, and gives it back in any order.
 func blackout(s *scene) {
 	s.letWorkHappen()
+	s.cutAllPower()
+}
+
+// blackoutWithOpenWork comes just after an acceptance. A blackout comes just after a
+// result, when there may be no open request to lose.
+func blackoutWithOpenWork(s *scene) {
+	s.letWorkHappen()
+	s.demandAnswer(history.Recovery, "work is accepted", http.StatusAccepted)
+	s.cutAllPower()
+}
+
+func (s *scene) cutAllPower() {
 	s.powerOff(s.all()...)
 	for _, name := range s.shuffled(s.all()) {
 		s.linger(0, 0.5)

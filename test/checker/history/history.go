@@ -91,7 +91,8 @@ type Call struct {
 
 	Status     int
 	RetryAfter string         `json:",omitempty"`
-	Body       receipt.Digest `json:",omitzero"` // its SHA-256
+	After      string         `json:",omitempty"` // where a wait for many may begin
+	Body       receipt.Digest `json:",omitzero"`  // its SHA-256
 	Answer     Answer         `json:",omitzero"`
 	// Proved is what a receipt proves, and Rejected why it proves nothing.
 	Proved   *receipt.Result `json:",omitempty"`

@@ -11,6 +11,8 @@ var Bugs = []Bug{{
 	Name: "trusted-root", Breaks: history.Verified, Run: "--faults=roll-out-among-liars --rounds=12 --provers=3",
 	Story: "Nobody verifies the root proof, so a cheating prover's is released.",
 	Edits: []Edit{
+		// Or half the time every cheat is banned before it has spoiled a root.
+		{"internal/scheduler/plan/standing.go", "p.guilt >= banAt {", "false {"},
 		{"internal/scheduler/results.go", "Node: a.Index}, result.Data)", "Node: a.Index}, result.Data)\n" +
 			"if a.Index == len(b.version.manifest.Tree())-1 { err = nil }"},
 		{"internal/scheduler/finish.go", "return card.VerifyRoot(", "return func(error) error { return nil }(card.VerifyRoot("},
@@ -25,7 +27,20 @@ var Bugs = []Bug{{
 		{"internal/store/openset/openset.go", "earlier := s.open[key]; !earlier {", "earlier := s.open[key]; earlier || true {"},
 	},
 }, {
-	Name: "log-not-synced", Breaks: history.OneOutcome, Run: "--faults=blackout --rounds=3",
+	Name: "decided-again", Breaks: history.OneOutcome, Run: "--faults=none",
+	Story: "A request that has left the open set is not looked for in the archive.",
+	Edits: []Edit{{"internal/store/node/view.go", "if len(others) == 0 {", "if true {"}},
+}, {
+	Name: "stale-view", Breaks: history.OneOutcome, Run: "--faults=wake-stores-late,partition-stores,split-brain --rounds=3",
+	Story: "A store reads from its view of the open requests without asking a quorum how far that must have come.",
+	Edits: []Edit{{"internal/store/node/read.go", "s.Get(ctx, headKey)", "s.Get(ctx, headKey, etcd.WithSerializable())"},
+		{"internal/store/node/read.go", "\t\"context\"\n", "\t\"context\"\netcd \"go.etcd.io/etcd/client/v3\"\n"}},
+}, {
+	Name: "segment-skipped", Breaks: history.OneOutcome, Run: "--faults=none",
+	Story: "A wait for many requests begins one segment too late.",
+	Edits: []Edit{{"internal/gateway/requests.go", "after := g.head.Load()", "after := g.head.Load() + 1"}},
+}, {
+	Name: "log-not-synced", Breaks: history.OneOutcome, Run: "--faults=blackout-with-open-work --rounds=3",
 	Story: "etcd acknowledges a request before it is on disk.",
 	Edits: []Edit{{"internal/store/replica/server.go", "config.ServerConfig{", "config.ServerConfig{\nUnsafeNoFsync: true,"}},
 }, {
@@ -73,4 +88,9 @@ var Bugs = []Bug{{
 	Name: "choked-and-crashing", Breaks: history.Recovery, Run: "--faults=choke-disks",
 	Story: "A store gives up its ballast, and then exits once for a reason of its own.",
 	Edits: []Edit{{"internal/store/node/disk.go", "\t\tos.Remove(path)\n", "if os.Remove(path) == nil { panic(\"a bug\") }\n"}},
+}, {
+	Name: "choked-and-silent", Breaks: history.Recovery, Run: "--faults=choke-disks",
+	Story: "A store warns that it has no room, and then exits without saying why.",
+	Edits: []Edit{{"internal/store/node/disk.go", "\t\tos.Remove(path)\n",
+		"if os.Remove(path) == nil { println(`{\"level\":\"WARN\",\"error\":\"no space left on device\"}`); os.Exit(1) }\n"}},
 }}

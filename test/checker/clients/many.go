@@ -1,0 +1,73 @@
+package clients
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+
+	"github.com/sliceproof/sliceproof/test/checker/history"
+)
+
+// A party is one tenant's wait for many requests: POST /v1/receipts.
+type party struct {
+	key   history.Key
+	IDs   []string `json:"ids"`
+	After uint64   `json:"after"`
+}
+
+// followInParty follows a request in both ways at once, and demands that the wait for many
+// tells of its outcome too. That also asks for the latest IDs, which are mostly other tenants'.
+func (c *Clients) followInParty(ctx context.Context, key history.Key, after uint64) {
+	p := &party{key, append(c.ledger.latest(), key.ID), after}
+	first := make(chan error, 1)
+	go func() { first <- c.askMany(ctx, p) }()
+	if c.follow(ctx, key); <-first != nil {
+		c.Demand(ctx, history.OneOutcome, "a wait for many tells of an outcome", func(ctx context.Context) error { return c.askMany(ctx, p) })
+	}
+}
+
+// askMany records each outcome in the answer as if its receipt had been asked for alone, so
+// the same is demanded of it. It returns nil if that of the party's own request is among them.
+func (c *Clients) askMany(ctx context.Context, p *party) error {
+	asked := history.Call{Kind: history.Receipt, Key: p.key, Gateway: rand.IntN(len(c.layout.Gateways))}
+	data, _ := json.Marshal(p) // it is plain data
+	var body bytes.Buffer
+	url := fmt.Sprint(c.layout.Gateways[asked.Gateway], "/v1/receipts?wait=", callTime.Seconds())
+	asked.From = c.Now()
+	status, _ := c.send(ctx, 2*callTime, http.MethodPost, url, c.layout.Tenants[asked.Tenant], data, &body)
+	var answer struct {
+		After    uint64
+		Outcomes []struct {
+			ID, Error string
+			Receipt   []byte
+			Proof     string `json:"proof_sha256"`
+		}
+	}
+	if status != http.StatusOK || json.Unmarshal(body.Bytes(), &answer) != nil {
+		return fmt.Errorf("%v answered %d %.100s", p.key, status, &body)
+	}
+	missing := fmt.Errorf("nothing was said of %v up to %d", p.key, answer.After)
+	for _, o := range answer.Outcomes {
+		call, file := asked, bytes.NewBuffer(o.Receipt)
+		call.ID, call.Status, call.Answer.Error = o.ID, http.StatusGone, o.Error
+		if o.Error == "" {
+			if !c.appendProof(ctx, call, o.Proof, file) {
+				return fmt.Errorf("the proof of %v could not be read", call.Key)
+			}
+			call.Status, call.Body = http.StatusOK, sha256.Sum256(file.Bytes())
+			call.Proved, call.Rejected = c.verify(file.Bytes())
+		}
+		call.To = c.Now()
+		c.ledger.note(&call)
+		c.Edit(func(h *history.History) { h.Calls = append(h.Calls, call) })
+		if o.ID == p.key.ID {
+			missing = nil
+		}
+	}
+	p.After = answer.After
+	return missing
+}
