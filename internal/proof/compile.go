@@ -112,7 +112,7 @@ func stages(from []model.Stage) (to []receipt.Stage) {
 
 // newPlan is a plan without classes.
 func newPlan(m *model.Model, count int) *plan {
-	p := &plan{Widths: m.Widths, Cuts: m.Cut(count)}
+	p := &plan{Protocol: protocol, Widths: m.Widths, Cuts: m.Cut(count)}
 	for _, port := range m.Inputs {
 		p.Inputs = append(p.Inputs, port.Tensor)
 	}

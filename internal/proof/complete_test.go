@@ -2,9 +2,12 @@ package proof
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -157,6 +160,21 @@ func TestAManifestIsItsCards(t *testing.T) {
 	}
 	if _, err := NewProver(must(ParseManifest(encoded)), stack(layerA, layerB, layerB)); err == nil {
 		t.Error("a manifest was paired with another model")
+	}
+}
+
+func TestAManifestOfAnotherProtocolIsRefused(t *testing.T) {
+	m := published().manifest
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(must(json.Marshal(m.plan)), &fields); err != nil {
+		t.Fatal(err)
+	}
+	delete(fields, "protocol") // as in the first
+	card, older := *m.card, must(json.Marshal(fields))
+	card.Manifest = sha256.Sum256(older)
+	_, err := ParseManifest(slices.Concat(must(receipt.NewCard(card)).Bytes(), []byte{'\n'}, older))
+	if err == nil || !strings.Contains(err.Error(), "publish") {
+		t.Error(err)
 	}
 }
 

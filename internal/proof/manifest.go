@@ -26,15 +26,20 @@ type Manifest struct {
 	encoded []byte
 }
 
+// protocol numbers the proofs below the root, and goes up with every release that changes
+// them. Keys of another protocol would make honest provers look like cheats.
+const protocol = 2
+
 // A plan is a manifest without its card.
 type plan struct {
-	Widths  []int            `json:"widths"`
-	Inputs  []model.TensorID `json:"inputs"`
-	Outputs []model.TensorID `json:"outputs"`
-	Cuts    []model.Slice    `json:"cuts"`
-	Slices  []slice.Shape    `json:"slices"`
-	Tree    []Node           `json:"tree"`
-	Classes []classKeys      `json:"classes"`
+	Protocol int              `json:"protocol"`
+	Widths   []int            `json:"widths"`
+	Inputs   []model.TensorID `json:"inputs"`
+	Outputs  []model.TensorID `json:"outputs"`
+	Cuts     []model.Slice    `json:"cuts"`
+	Slices   []slice.Shape    `json:"slices"`
+	Tree     []Node           `json:"tree"`
+	Classes  []classKeys      `json:"classes"`
 }
 
 type classKeys struct {
@@ -85,6 +90,9 @@ func ParseManifest(b []byte) (*Manifest, error) {
 	}
 	if err := json.Unmarshal(rest, &m.plan); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
+	}
+	if m.plan.Protocol != protocol {
+		return nil, errors.New("the model was compiled by a release that proves otherwise: publish it again with this one")
 	}
 	if len(m.plan.Tree) < 4 || !slices.EqualFunc(m.plan.Classes, m.card.Classes, func(k classKeys, c receipt.Class) bool {
 		return k.Rows == c.Rows && len(k.Keys) == len(m.plan.Tree) && k.Keys[len(k.Keys)-1].Root == c.RootKey
