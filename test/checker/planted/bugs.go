@@ -59,6 +59,7 @@ var Bugs = []Bug{{
 		{"internal/store/node/keeper.go", "\tclose(k.replayed)\n", "\tclose(k.replayed)\n" +
 			"if head, _ := a.Head(); head.Number == 0 && !k.n.hasLog.Load() { cluster.Sleep(ctx, 20*time.Second) }\n"},
 		{"internal/store/node/keeper.go", "inventory archive.Inventory) error {\n\tk.want(inventory)\n", "inventory archive.Inventory) error {\n\tk.want(inventory)\nreturn nil\n"},
+		{"internal/store/node/health.go", "n.view.Load().await(ctx, inventory.Revision) == nil", "true"},
 	},
 }, {
 	Name: "cached-version", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s",
@@ -73,7 +74,7 @@ var Bugs = []Bug{{
 	Story: "Each attempt at one switch counts as new, so one that was held up undoes a later switch.",
 	Edits: []Edit{{"internal/gateway/models.go", "cmp.Or(v.Nonce, rand.Text())", "cmp.Or(rand.Text())"}},
 }, {
-	Name: "never-busy", Breaks: history.Busy, Run: "--faults=none --on-time --rate=300 --duration=30s --deadline=15s --width=512 --layers=8 --provers=3 --prover-cores=1 --wave=0",
+	Name: "never-busy", Breaks: history.Busy, Run: "--faults=none --on-time --rate=1000 --duration=30s --deadline=15s --width=512 --layers=16 --provers=3 --prover-cores=1 --wave=0",
 	Story: "A gateway spends room that it doesn't have.",
 	Edits: []Edit{{"internal/scheduler/credit/credit.go", "if free < 0.5 {", "if false {"}},
 }, {
