@@ -107,10 +107,10 @@ func skipBadNonces(state *Digest, mask, from, to uint32) uint32 {
 	var nonces, first column
 	b := aligned[batch](space[:])
 	broadcast(&left, state)
-	defer archsimd.ClearAVXUpperBits()
 	for i := range left {
 		b.load(i, &left[i])
 	}
+	archsimd.ClearAVXUpperBits()
 	for ; to-from >= batchRows; from += batchRows {
 		for row := range nonces {
 			nonces[row] = field.New(from + uint32(row))
@@ -118,6 +118,7 @@ func skipBadNonces(state *Digest, mask, from, to uint32) uint32 {
 		b.load(digestSize, &nonces)
 		b.permute(Narrow, nil)
 		b.storeOutput(&first, 0)
+		archsimd.ClearAVXUpperBits()
 		for row := range first {
 			if first[row].Uint32()&mask == 0 {
 				return from + uint32(row)
