@@ -19,9 +19,9 @@ type kernels struct {
 	// shorter, the rest of dst is unspecified.
 	pack func(dst *pairRow, even, odd []uint8)
 
-	// tile sets acc[c][at+r] to bias[c] plus the inner product of request r's
-	// codes with the c-th run of 2·len(x) weights.
-	tile func(acc *[tileChannels][taskRows]int32, at int, bias *[tileChannels]int32, weights []int16, x []pairRow)
+	// tile adds to acc[c][at+r] the inner product of request r's codes with the
+	// 2·len(x) weights from c·stride on. x is not empty.
+	tile func(acc *[tileChannels][taskRows]int32, at int, weights []int16, stride int, x []pairRow)
 
 	// dot returns the inner product of equally long vectors.
 	dot func(w, x []int16) int32
@@ -41,11 +41,12 @@ func packPlain(dst *pairRow, even, odd []uint8) {
 	}
 }
 
-func tilePlain(acc *[tileChannels][taskRows]int32, at int, bias *[tileChannels]int32, weights []int16, x []pairRow) {
+func tilePlain(acc *[tileChannels][taskRows]int32, at int, weights []int16, stride int, x []pairRow) {
 	for c := range acc {
-		w := weights[c*2*len(x):][:2*len(x)]
+		w := weights[c*stride:][:2*len(x)]
 		for r := 0; r < tileRows; r += 4 {
-			s0, s1, s2, s3 := bias[c], bias[c], bias[c], bias[c]
+			sums := (*[4]int32)(acc[c][at+r:])
+			s0, s1, s2, s3 := sums[0], sums[1], sums[2], sums[3]
 			for k := range x {
 				even, odd, v := int32(w[2*k]), int32(w[2*k+1]), (*[8]int16)(x[k][2*r:])
 				s0 += even*int32(v[0]) + odd*int32(v[1])
@@ -53,7 +54,7 @@ func tilePlain(acc *[tileChannels][taskRows]int32, at int, bias *[tileChannels]i
 				s2 += even*int32(v[4]) + odd*int32(v[5])
 				s3 += even*int32(v[6]) + odd*int32(v[7])
 			}
-			*(*[4]int32)(acc[c][at+r:]) = [4]int32{s0, s1, s2, s3}
+			*sums = [4]int32{s0, s1, s2, s3}
 		}
 	}
 }

@@ -36,81 +36,89 @@ func packAVX2(dst *pairRow, even, odd []uint8) {
 	archsimd.ClearAVXUpperBits()
 }
 
-// pairs views each channel's weights two at a time, to broadcast them together.
-func pairs(weights []int16) (w [tileChannels][]int32) {
-	n := len(weights) / (2 * tileChannels)
-	for c := range w {
-		w[c] = unsafe.Slice((*int32)(unsafe.Pointer(&weights[2*c*n])), n)
-	}
-	return w
+// pairs points at each channel's n pairs of weights. A pair is broadcast together.
+func pairs(weights []int16, stride, n int) (w0, w1, w2, w3 unsafe.Pointer) {
+	_ = weights[3*stride+2*n-1]
+	w0 = unsafe.Pointer(&weights[0])
+	return w0, unsafe.Add(w0, 2*stride), unsafe.Add(w0, 4*stride), unsafe.Add(w0, 6*stride)
+}
+
+// sums points at two vectors of each channel's accumulators.
+func sums[V any](acc *[tileChannels][taskRows]int32, at int) (_, _, _, _ *[2]V) {
+	_ = acc[0][at+int(unsafe.Sizeof([2]V{}))/4-1]
+	return (*[2]V)(unsafe.Pointer(&acc[0][at])), (*[2]V)(unsafe.Pointer(&acc[1][at])), (*[2]V)(unsafe.Pointer(&acc[2][at])), (*[2]V)(unsafe.Pointer(&acc[3][at]))
 }
 
 // tileAVX512 is written out because the compiler keeps only variables, not
-// arrays, in registers, and only 15 of them across a loop. The bounds checks on
-// the weights earn their keep: without them it would move every sum to the end
-// of the loop, and spill the products.
-func tileAVX512(acc *[tileChannels][taskRows]int32, at int, bias *[tileChannels]int32, weights []int16, x []pairRow) {
-	w := pairs(weights)
-	w0, w1, w2, w3 := w[0], w[1], w[2], w[3]
-	a0, a1 := archsimd.BroadcastInt32x16(bias[0]), archsimd.BroadcastInt32x16(bias[1])
-	a2, a3 := archsimd.BroadcastInt32x16(bias[2]), archsimd.BroadcastInt32x16(bias[3])
-	b0, b1, b2, b3 := a0, a1, a2, a3
-	for k := range x {
-		lo, hi := archsimd.LoadInt16x32Slice(x[k][:32]), archsimd.LoadInt16x32Slice(x[k][32:])
-		v := archsimd.BroadcastInt32x16(w0[k]).AsInt16x32()
+// arrays, in registers, and only 15 of them across a loop. It also moves every sum to
+// the end of its basic block, and would spill eight products that waited there. So the
+// loop's test is in its middle, which also keeps the pointers from passing their ends.
+func tileAVX512(acc *[tileChannels][taskRows]int32, at int, weights []int16, stride int, rows []pairRow) {
+	x, n := unsafe.Pointer(&rows[0]), len(rows)
+	w0, w1, w2, w3 := pairs(weights, stride, n)
+	acc0, acc1, acc2, acc3 := sums[archsimd.Int32x16](acc, at)
+	a0, b0, a1, b1 := acc0[0], acc0[1], acc1[0], acc1[1]
+	a2, b2, a3, b3 := acc2[0], acc2[1], acc3[0], acc3[1]
+	var lo, hi archsimd.Int16x32
+	for {
+		lo, hi = (*[2]archsimd.Int16x32)(x)[0], (*[2]archsimd.Int16x32)(x)[1]
+		v := archsimd.BroadcastInt32x16(*(*int32)(w0)).AsInt16x32()
 		a0, b0 = a0.Add(lo.DotProductPairs(v)), b0.Add(hi.DotProductPairs(v))
-		v = archsimd.BroadcastInt32x16(w1[k]).AsInt16x32()
+		v = archsimd.BroadcastInt32x16(*(*int32)(w1)).AsInt16x32()
 		a1, b1 = a1.Add(lo.DotProductPairs(v)), b1.Add(hi.DotProductPairs(v))
-		v = archsimd.BroadcastInt32x16(w2[k]).AsInt16x32()
+		if n--; n == 0 {
+			break
+		}
+		v = archsimd.BroadcastInt32x16(*(*int32)(w2)).AsInt16x32()
 		a2, b2 = a2.Add(lo.DotProductPairs(v)), b2.Add(hi.DotProductPairs(v))
-		v = archsimd.BroadcastInt32x16(w3[k]).AsInt16x32()
+		v = archsimd.BroadcastInt32x16(*(*int32)(w3)).AsInt16x32()
 		a3, b3 = a3.Add(lo.DotProductPairs(v)), b3.Add(hi.DotProductPairs(v))
+		w0, w1, w2, w3, x = unsafe.Add(w0, 4), unsafe.Add(w1, 4), unsafe.Add(w2, 4), unsafe.Add(w3, 4), unsafe.Add(x, unsafe.Sizeof(pairRow{}))
 	}
-	a0.StoreSlice(acc[0][at:])
-	b0.StoreSlice(acc[0][at+16:])
-	a1.StoreSlice(acc[1][at:])
-	b1.StoreSlice(acc[1][at+16:])
-	a2.StoreSlice(acc[2][at:])
-	b2.StoreSlice(acc[2][at+16:])
-	a3.StoreSlice(acc[3][at:])
-	b3.StoreSlice(acc[3][at+16:])
+	v, u := archsimd.BroadcastInt32x16(*(*int32)(w2)).AsInt16x32(), archsimd.BroadcastInt32x16(*(*int32)(w3)).AsInt16x32()
+	acc0[0], acc0[1], acc1[0], acc1[1] = a0, b0, a1, b1
+	acc2[0], acc2[1] = a2.Add(lo.DotProductPairs(v)), b2.Add(hi.DotProductPairs(v))
+	acc3[0], acc3[1] = a3.Add(lo.DotProductPairs(u)), b3.Add(hi.DotProductPairs(u))
 	archsimd.ClearAVXUpperBits()
 }
 
 // tileAVX2 is tileAVX512 on half of the requests at a time.
-func tileAVX2(acc *[tileChannels][taskRows]int32, at int, bias *[tileChannels]int32, weights []int16, x []pairRow) {
-	w := pairs(weights)
-	w0, w1, w2, w3 := w[0], w[1], w[2], w[3]
-	for r := 0; r < tileRows; r += 16 {
-		a0, a1 := archsimd.BroadcastInt32x8(bias[0]), archsimd.BroadcastInt32x8(bias[1])
-		a2, a3 := archsimd.BroadcastInt32x8(bias[2]), archsimd.BroadcastInt32x8(bias[3])
-		b0, b1, b2, b3 := a0, a1, a2, a3
-		for k := range x {
-			half := (*[32]int16)(x[k][2*r:])
-			lo, hi := archsimd.LoadInt16x16Slice(half[:16]), archsimd.LoadInt16x16Slice(half[16:])
-			v := archsimd.BroadcastInt32x8(w0[k]).AsInt16x16()
-			a0, b0 = a0.Add(lo.DotProductPairs(v)), b0.Add(hi.DotProductPairs(v))
-			v = archsimd.BroadcastInt32x8(w1[k]).AsInt16x16()
-			a1, b1 = a1.Add(lo.DotProductPairs(v)), b1.Add(hi.DotProductPairs(v))
-			v = archsimd.BroadcastInt32x8(w2[k]).AsInt16x16()
-			a2, b2 = a2.Add(lo.DotProductPairs(v)), b2.Add(hi.DotProductPairs(v))
-			v = archsimd.BroadcastInt32x8(w3[k]).AsInt16x16()
-			a3, b3 = a3.Add(lo.DotProductPairs(v)), b3.Add(hi.DotProductPairs(v))
-		}
-		a0.StoreSlice(acc[0][at+r:])
-		b0.StoreSlice(acc[0][at+r+8:])
-		a1.StoreSlice(acc[1][at+r:])
-		b1.StoreSlice(acc[1][at+r+8:])
-		a2.StoreSlice(acc[2][at+r:])
-		b2.StoreSlice(acc[2][at+r+8:])
-		a3.StoreSlice(acc[3][at+r:])
-		b3.StoreSlice(acc[3][at+r+8:])
-	}
+func tileAVX2(acc *[tileChannels][taskRows]int32, at int, weights []int16, stride int, rows []pairRow) {
+	halfTileAVX2(acc, at, weights, stride, unsafe.Pointer(&rows[0]), len(rows))
+	halfTileAVX2(acc, at+tileRows/2, weights, stride, unsafe.Pointer(&rows[0][tileRows]), len(rows))
 	archsimd.ClearAVXUpperBits()
+}
+
+func halfTileAVX2(acc *[tileChannels][taskRows]int32, at int, weights []int16, stride int, x unsafe.Pointer, n int) {
+	w0, w1, w2, w3 := pairs(weights, stride, n)
+	acc0, acc1, acc2, acc3 := sums[archsimd.Int32x8](acc, at)
+	a0, b0, a1, b1 := acc0[0], acc0[1], acc1[0], acc1[1]
+	a2, b2, a3, b3 := acc2[0], acc2[1], acc3[0], acc3[1]
+	var lo, hi archsimd.Int16x16
+	for {
+		lo, hi = (*[2]archsimd.Int16x16)(x)[0], (*[2]archsimd.Int16x16)(x)[1]
+		v := archsimd.BroadcastInt32x8(*(*int32)(w0)).AsInt16x16()
+		a0, b0 = a0.Add(lo.DotProductPairs(v)), b0.Add(hi.DotProductPairs(v))
+		v = archsimd.BroadcastInt32x8(*(*int32)(w1)).AsInt16x16()
+		a1, b1 = a1.Add(lo.DotProductPairs(v)), b1.Add(hi.DotProductPairs(v))
+		if n--; n == 0 {
+			break
+		}
+		v = archsimd.BroadcastInt32x8(*(*int32)(w2)).AsInt16x16()
+		a2, b2 = a2.Add(lo.DotProductPairs(v)), b2.Add(hi.DotProductPairs(v))
+		v = archsimd.BroadcastInt32x8(*(*int32)(w3)).AsInt16x16()
+		a3, b3 = a3.Add(lo.DotProductPairs(v)), b3.Add(hi.DotProductPairs(v))
+		w0, w1, w2, w3, x = unsafe.Add(w0, 4), unsafe.Add(w1, 4), unsafe.Add(w2, 4), unsafe.Add(w3, 4), unsafe.Add(x, unsafe.Sizeof(pairRow{}))
+	}
+	v, u := archsimd.BroadcastInt32x8(*(*int32)(w2)).AsInt16x16(), archsimd.BroadcastInt32x8(*(*int32)(w3)).AsInt16x16()
+	acc0[0], acc0[1], acc1[0], acc1[1] = a0, b0, a1, b1
+	acc2[0], acc2[1] = a2.Add(lo.DotProductPairs(v)), b2.Add(hi.DotProductPairs(v))
+	acc3[0], acc3[1] = a3.Add(lo.DotProductPairs(u)), b3.Add(hi.DotProductPairs(u))
 }
 
 func dotAVX2(w, x []int16) int32 {
 	var a, b archsimd.Int32x8
+	var lanes [4]int32 // a sum that is not stored may be put off until after the clearing
 	term := func(w, x []int16) archsimd.Int32x8 {
 		return archsimd.LoadInt16x16Slice(w).DotProductPairs(archsimd.LoadInt16x16Slice(x))
 	}
@@ -122,11 +130,16 @@ func dotAVX2(w, x []int16) int32 {
 		a = a.Add(term(w, x))
 	}
 	a = a.Add(b)
-	half := a.GetLo().Add(a.GetHi())
-	sum := half.GetElem(0) + half.GetElem(1) + half.GetElem(2) + half.GetElem(3)
+	a.GetLo().Add(a.GetHi()).Store(&lanes)
 	archsimd.ClearAVXUpperBits()
-	return sum + dotPlain(w, x)
+	return lanes[0] + lanes[1] + lanes[2] + lanes[3] + dotPlain(w, x)
 }
+
+// Narrowing works within each half of a register, and so shuffles the codes.
+var (
+	lowBytes = [32]int8{0, 2, 4, 6, 8, 10, 12, 14, 16: 0, 2, 4, 6, 8, 10, 12, 14}
+	inOrder  = [8]uint32{0, 4, 1, 5}
+)
 
 // requantizeAVX2 clamps before it rounds, which is the same since the bounds
 // are integers, and keeps the conversion in range.
@@ -137,9 +150,7 @@ func requantizeAVX2(out []uint8, acc []int32, multiplier float32, zero uint8, ta
 	m, z := archsimd.BroadcastFloat32x8(multiplier), archsimd.BroadcastInt32x8(int32(zero))
 	lo := archsimd.BroadcastInt32x8(-int32(zero)).ConvertToFloat32()
 	hi := archsimd.BroadcastInt32x8(255 - int32(zero)).ConvertToFloat32()
-	// Narrowing works within each half of a register, and so shuffles the codes.
-	lowBytes := archsimd.LoadInt8x32(&[32]int8{0, 2, 4, 6, 8, 10, 12, 14, 16: 0, 2, 4, 6, 8, 10, 12, 14})
-	inOrder := archsimd.LoadUint32x8(&[8]uint32{0, 4, 1, 5})
+	lowBytes, inOrder := archsimd.LoadInt8x32(&lowBytes), archsimd.LoadUint32x8(&inOrder)
 	for i := 0; i < n; i += 16 {
 		u := archsimd.LoadInt32x8Slice(acc[i:]).ConvertToFloat32().Mul(m).Max(lo).Min(hi)
 		v := archsimd.LoadInt32x8Slice(acc[i+8:]).ConvertToFloat32().Mul(m).Max(lo).Min(hi)

@@ -14,6 +14,11 @@ const (
 	taskTiles = 4
 	taskRows  = taskTiles * tileRows
 
+	// This many pairs of a tile's codes stay in the first-level cache, while so many
+	// channels' weights pass them.
+	cachedPairs   = 96
+	blockChannels = 8 * tileChannels
+
 	// Below this many requests a tile would be mostly padding.
 	fewRows = 7
 
@@ -101,9 +106,11 @@ func (p *product) byDots() {
 type scratch struct {
 	pairs   []pairRow
 	weights []int16
-	acc     [tileChannels][taskRows]int32
-	bias    [tileChannels]int32
+	acc     [blockChannels][taskRows]int32
 }
+
+// noCodes is the partner of an odd last channel, so that any weight may meet it.
+var noCodes [taskRows]uint8
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
@@ -116,27 +123,35 @@ func (p *product) byTiles() {
 
 	s.pairs = slices.Grow(s.pairs[:0], tiles*depth)[:tiles*depth]
 	for k := range depth {
-		// An odd last channel is paired with itself, and meets a zero weight.
-		even, odd := p.x[2*k][p.firstRow:p.endRow], p.x[min(2*k+1, fanIn-1)][p.firstRow:p.endRow]
+		even, odd := p.x[2*k][p.firstRow:p.endRow], noCodes[:rows]
+		if 2*k+1 < fanIn {
+			odd = p.x[2*k+1][p.firstRow:p.endRow]
+		}
 		for t := range tiles {
 			kernel.pack(&s.pairs[t*depth+k], even[t*tileRows:], odd[t*tileRows:])
 		}
 	}
 
-	for c := p.firstChannel; c < p.endChannel; c += tileChannels {
-		channels := min(tileChannels, p.endChannel-c)
-		weights := p.d.Weights[c*fanIn:][:channels*fanIn]
-		if size := tileChannels * 2 * depth; len(weights) != size {
+	for c := p.firstChannel; c < p.endChannel; c += blockChannels {
+		channels := min(blockChannels, p.endChannel-c)
+		weights := p.d.Weights[c*fanIn:]
+		if size := (channels+tileChannels-1)/tileChannels*tileChannels*fanIn + fanIn%2; len(weights) < size {
 			s.weights = slices.Grow(s.weights[:0], size)[:size]
-			clear(s.weights)
-			for i := range channels {
-				copy(s.weights[i*2*depth:], p.d.row(c+i))
-			}
+			copy(s.weights, weights) // what follows them reaches no result
 			weights = s.weights
 		}
-		copy(s.bias[:], p.d.Bias[c:])
+		for i, bias := range p.d.Bias[c:][:channels] {
+			for r := range rows {
+				s.acc[i][r] = bias
+			}
+		}
 		for t := range tiles {
-			kernel.tile(&s.acc, t*tileRows, &s.bias, weights, s.pairs[t*depth:][:depth])
+			for k := 0; k < depth; k += cachedPairs {
+				x := s.pairs[t*depth+k:][:min(cachedPairs, depth-k)]
+				for i := 0; i < channels; i += tileChannels {
+					kernel.tile((*[tileChannels][taskRows]int32)(s.acc[i:]), t*tileRows, weights[i*fanIn+2*k:], fanIn, x)
+				}
+			}
 		}
 		for i := range channels {
 			p.finish(c+i, s.acc[i][:rows])

@@ -138,6 +138,14 @@ func TestNoLegacySSEWhileTheUpperHalvesAreInUse(t *testing.T) {
 	if formats, err := exec.Command("objdump", "-i").Output(); err != nil || !strings.Contains(string(formats), "elf64-x86-64") {
 		t.Skip("needs GNU objdump for x86-64; Go's own can't read AVX")
 	}
+	// go test runs a test again only if something that it looked at has changed.
+	sources, _ := filepath.Glob("../../internal/zk/*/*.go")
+	more, _ := filepath.Glob("../../internal/model/*.go")
+	for _, file := range append(sources, more...) {
+		if _, err := os.Stat(file); err != nil {
+			t.Fatal(err)
+		}
+	}
 	// This binary has every kernel, and is a fraction of the size of the command's.
 	binary := filepath.Join(t.TempDir(), "proof.test")
 	build := exec.Command("go", "test", "-c", "-o", binary, module+"internal/proof")
