@@ -17,8 +17,8 @@ type mutant struct {
 }
 
 // assertions is the methods by which a program on a machine fails, and by which a table
-// gets a constraint.
-var assertions = []string{"AssertEqual", "AssertDigests", "fail"}
+// gets a constraint. A column that loses its definition is committed, and free.
+var assertions = []string{"AssertEqual", "AssertDigests", "Define", "fail"}
 
 // mutate disables each assertion of a file or, if refusals is set, each alternative of
 // each condition under which a function returns an error.
