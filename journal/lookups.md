@@ -4,13 +4,13 @@
 Runtime's. A batch's cost is nearly all per activation: a committed element costs about 27 ns and a lookup about 55
 (`BenchmarkBatch`, all cores busy). So the count of each is the cost of the system.
 
-**Options.** Only the last was built; the others are counts, priced at those two figures.
+**Options.** The third and the last were built, and are [compared below](#three-lookups-against-two). The nanoseconds are counts, priced at those two figures.
 
 | | Committed | Lookups | ns | Table rows a channel |
 |---|---|---|---|---|
 | Look up (channel, accumulator, code) | 1 | 1 | 82 | 250,000, more than any batch |
 | A fixed-point multiplier and a remainder | 2 or 3 | 2 or 3 | | none, but wrong once in a million values |
-| Look up the step's ends, and range-check both distances | 3 | 3 | 246 | 350 |
+| Look up the step's ends, and range-check both distances | 3 | 3 | 246 | 295, measured |
 | Cover steps with runs of length 2^k; commit the offset and k | 3 | 2 | 191 | 600 |
 | Commit only the code, and get the run's start by logup* | 1, and 4 a table row | 2, one with extension weights | about 190 | 350 |
 | **Runs, with k hidden in the offset** | **2** | **2** | **164** | **595, measured** |
@@ -22,7 +22,32 @@ other is claiming an accumulator at least p/n from the truth. The accumulator is
 bytes, and import has bounded it. The unused top bits of the field carry k for nothing.
 
 It costs a limit: a channel's accumulators must span less than 2^28, so that there is room for seven marks. With typical weights that
-is a fan-in of 30,000. And it costs 70% more table rows, once a batch.
+is a fan-in of 30,000. And it costs twice the table rows, once a batch.
+
+## Three lookups against two
+
+Commit 698d00d is 22d300b with the third option: it looks up (channel, code, lo, hi), and both distances in one table whose length each op chooses (2^17 here).
+Its proofs verify, and its forgeries are refused. Core-seconds for the 60M model, as **three / two**, in three runs each:
+
+| Rows | What is proved | AVX-512 | AVX2 | Ratio |
+|---|---|---|---|---|
+| 16 | a batch | 28.6/31.7, 29.2/32.6, 28.0/31.2 | 35.3/39.1, 35.6/39.0, 31.0/34.1 | **0.90 to 0.91** |
+| 128 | 8 slices and their join | 2.85/3.12, 2.62/2.85, 4.07/4.43 | 4.97/5.30, 4.74/5.04, 4.76/5.12 | 0.91 to 0.94 |
+| 512 | the same | 3.50/3.58, 4.51/4.64, 6.08/6.13 | 9.35/9.62, 5.99/5.99, 6.43/6.48 | 0.97 to 1.00 |
+| 1,024 | the same | 4.78/4.44, 4.72/4.36, 4.75/4.36 | 8.91/8.20, 7.72/7.09, 8.09/7.45 | 1.08 to 1.09 |
+| 4,096 | a batch | 112/100, 114/100, 109/93 | 168/144, 175/152, 175/147 | **1.12 to 1.19** |
+
+They cross just above 512 rows. Below that the smaller tables win: at 16 rows the slices are 16 to 20% cheaper, and the joins, which have fewer columns to hash, 5%.
+One `bench --model large --rate 2 --duration 90s --provers 2 --prover-cores 3` of each, side by side, verified all 199 requests: 0.696 core-seconds a result against 0.728, with p99 61 s in both.
+
+**Why two.** Three saves a tenth for a lone request or a trickle, when the cluster is all but idle, and loses more than that at the peak that sizes it. Choosing by size class
+would get both, for a second argument to audit and a second key for each slice.
+
+**Wrong guesses.** The counts said that three cost half as much again, and had the tables as a footnote. Halving them saves a fifth of a small slice. And the smaller table has 295 rows a channel, not 350,
+once the range isn't fixed at 16 bits.
+
+**How this was measured.** The machine, a Zen 5, was crowded, and one batch's time varied by half with what ran beside it. Our first runs, on separate cores, could not tell the two apart at 16 or 512 rows, and
+were set aside. In these, both programs were pinned to the *same* core, warm, and started each phase together. So the ratios repeat, and the seconds don't: compare only within a pair.
 
 ## Making the sums of fractions fast
 
