@@ -20,27 +20,30 @@ const input, output = 0, 1
 // the tuples that the prover now looks up.
 func (a *attempt) recount() {
 	lists := a.lists(a.key.Rows, a.w)
-	for _, op := range a.w.Ops {
-		for _, counts := range op.Counts {
-			var tuples [2][][3]field.Elem // looked up, and of the table
-			for side, list := range lists[:2] {
-				tuples[side] = make([][3]field.Elem, list.Len)
-				for j, column := range list.Columns {
-					values := make([]field.Elem, list.Len)
-					column(values, 0)
-					for i, v := range values {
-						tuples[side][i][3-len(list.Columns)+j] = v
-					}
-				}
+	tuples := func(list logup.List) [][4]field.Elem {
+		tuples, values := make([][4]field.Elem, list.Len), make([]field.Elem, list.Len)
+		for j, column := range list.Columns {
+			column(values, 0)
+			for i, v := range values {
+				tuples[i][4-len(list.Columns)+j] = v
+			}
+		}
+		return tuples
+	}
+	for i, op := range a.w.Ops {
+		for j, counts := range op.Counts {
+			wanted, table := tuples(lists[2*j]), tuples(lists[2*j+1])
+			if j == 1 {
+				wanted = append(wanted, tuples(lists[4])...)
 			}
 			clear(counts)
-			for _, tuple := range tuples[0] {
-				if row := slices.Index(tuples[1], tuple); row >= 0 {
+			for _, tuple := range wanted {
+				if row := slices.Index(table, tuple); row >= 0 {
 					counts[row]++
 				}
 			}
-			lists = lists[2:]
 		}
+		lists = lists[a.Ops[i].lists():]
 	}
 }
 
@@ -51,7 +54,7 @@ type edge struct {
 	code *uint8
 	// start and offset would put it in the first run of the next step: one below the
 	// run's first offset.
-	start, offset int32
+	start, offset, end int32
 }
 
 // newEdge is an attempt on a layer with steps of several widths, and an edge in it.
@@ -61,12 +64,12 @@ func newEdge(t *testing.T) (*attempt, edge) {
 		{Weights: []int16{1, 1}, Bias: -255, Multiplier: 1.0 / 8},
 		{Weights: []int16{90, 127}, Bias: -30000, Multiplier: 1.0 / 300},
 	}, b.Input(2))), 128)
-	w, runs, steps := &a.w.Ops[0], a.ops[0].tables[0], a.ops[0].steps
+	w, steps := &a.w.Ops[0], a.ops[0].steps
 	for at, code := range a.w.Tensors[output].Channel(0) {
-		acc := field.FromInt(int64(w.Starts[at]) + int64(w.Offsets[at]))
+		acc := w.Starts[at] + w.Offsets[at]
 		for run := range steps.first[1] {
-			if steps.codes[run] == code+1 && field.FromInt(steps.lo[run]-1) == acc {
-				return a, edge{w, at, &a.w.Tensors[output].Codes[at], runs[2][run], int32(steps.mark(steps.length[run]) - 1)}
+			if steps.codes[run] == code+1 && steps.lo[run]-1 == acc {
+				return a, edge{w, at, &a.w.Tensors[output].Codes[at], steps.lo[run], -1, steps.hi[run]}
 			}
 		}
 	}
@@ -74,7 +77,9 @@ func newEdge(t *testing.T) (*attempt, edge) {
 	return nil, edge{}
 }
 
-func (e edge) place(start, offset int32) { e.Starts[e.at], e.Offsets[e.at] = start, offset }
+func (e edge) place(start, offset int32) {
+	e.Starts[e.at], e.Offsets[e.at], e.Ends[e.at], e.Rests[e.at] = start, offset, e.end, e.end-start-offset
+}
 
 // The forger would have an accumulator round up, when it is one too small to.
 func TestOffByOneAtARoundingStep(t *testing.T) {
@@ -82,12 +87,7 @@ func TestOffByOneAtARoundingStep(t *testing.T) {
 		forge func(a *attempt, e edge)
 		want  error
 	}{
-		"in its own run": {func(*attempt, edge) {}, ErrLookup},
-		"with a short run under a longer one's mark": {func(a *attempt, e edge) {
-			steps := a.ops[0].steps
-			offset := int32(steps.mark(uint8(len(steps.lengths)-1))) + 100
-			e.place(int32((int64(e.start)+int64(e.offset)-int64(offset))%field.P), offset)
-		}, ErrLookup},
+		"in its own run":                  {func(*attempt, edge) {}, ErrLookup},
 		"with an accumulator one greater": {func(_ *attempt, e edge) { e.place(e.start, e.offset+1) }, ErrTuples},
 		"with a table of its own": {func(a *attempt, e edge) {
 			// The true code goes too, wherever else it was looked up.
@@ -160,6 +160,23 @@ func TestTrap8AnOffsetOutOfRange(t *testing.T) {
 		a.meddle = inRange
 		a.expect(t, ErrTuples)
 	})
+}
+
+// The forger would have the first accumulator of a step round down.
+func TestTrap8ARestOutOfRange(t *testing.T) {
+	a, _ := newEdge(t)
+	w, steps := &a.w.Ops[0], a.ops[0].steps
+	for at, offset := range w.Offsets[:a.key.Rows] {
+		if run := slices.Index(steps.hi[:steps.first[1]], w.Starts[at]-1); offset == 0 && run >= 0 {
+			a.w.Tensors[output].Codes[at] = steps.codes[run]
+			w.Starts[at], w.Offsets[at], w.Ends[at], w.Rests[at] = steps.lo[run], w.Starts[at]-steps.lo[run], steps.hi[run], -1
+			a.commitLinks()
+			a.recount()
+			a.expect(t, ErrLookup)
+			return
+		}
+	}
+	t.Fatal("no accumulator starts a step")
 }
 
 // Counts that may be chosen after α can balance any sum.

@@ -59,7 +59,7 @@ func (p *Program) Prove(ctx context.Context, k Key, statement hash.Digest, w *Wi
 				opening.Evaluate(ref, points[2*j+1], nil)
 			}
 		}
-		points = points[2*len(o.tables):]
+		points = points[op.lists():]
 
 		opening.Evaluate(l.tensors[op.Out.ID], row, channel)
 		if op.Kind != Dense {
@@ -69,6 +69,7 @@ func (p *Program) Prove(ctx context.Context, k Key, statement hash.Digest, w *Wi
 			continue
 		}
 		opening.Evaluate(o.offsets, row, channel)
+		opening.Evaluate(o.rests, row, channel)
 		opening.Evaluate(o.bias, channel, nil)
 		for j, in := range op.In {
 			product := sumcheck.Product{A: p.weights(i, j).FixOuter(channel), B: Array(w.Tensors[in.ID]).FixInner(row)}
@@ -94,6 +95,7 @@ func (p *Program) witnessMatrix(memory *arena.Arena, l layout, w *Witness) *whir
 		}
 		if op.Kind == Dense {
 			m.FillFlat(l.ops[i].offsets.Block, logup.Ints(w.Ops[i].Offsets))
+			m.FillFlat(l.ops[i].rests.Block, logup.Ints(w.Ops[i].Rests))
 		}
 	}
 	return m
@@ -101,7 +103,7 @@ func (p *Program) witnessMatrix(memory *arena.Arena, l layout, w *Witness) *whir
 
 // lists is the prover's side of Shape.Lists.
 func (p *Program) lists(rows int, w *Witness) (lists []logup.List) {
-	coefs := []field.Ext{poly.Basis(2), poly.Basis(1), field.ExtOne}
+	coefs := []field.Ext{poly.Basis(3), poly.Basis(2), poly.Basis(1), field.ExtOne}
 	list := func(n int, columns []logup.Column, weights logup.Column) logup.List {
 		return logup.List{Len: n, Columns: columns, Coefs: coefs[len(coefs)-len(columns):], Weights: weights}
 	}
@@ -113,7 +115,7 @@ func (p *Program) lists(rows int, w *Witness) (lists []logup.List) {
 		tuples := [][]logup.Column{codes}
 		switch ow := w.Ops[i]; op.Kind {
 		case Dense:
-			tuples = [][]logup.Column{{channels(rows), codes[len(op.In)], logup.Ints(ow.Starts)}, {logup.Ints(ow.Offsets)}}
+			tuples = [][]logup.Column{{channels(rows), codes[len(op.In)], logup.Ints(ow.Starts), logup.Ints(ow.Ends)}, {logup.Ints(ow.Offsets)}}
 		case PerChannel:
 			tuples[0] = append([]logup.Column{channels(rows)}, codes...)
 		}
@@ -123,6 +125,9 @@ func (p *Program) lists(rows int, w *Witness) (lists []logup.List) {
 				columns = append(columns, logup.Ints(column))
 			}
 			lists = append(lists, list(rows*op.Out.Width, tuples[j], nil), list(op.Tables[j], columns, logup.Ints(w.Ops[i].Counts[j])))
+		}
+		if op.Kind == Dense {
+			lists = append(lists, list(rows*op.Out.Width, []logup.Column{logup.Ints(w.Ops[i].Rests)}, nil))
 		}
 	}
 	return lists

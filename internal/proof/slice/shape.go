@@ -1,6 +1,6 @@
 // Package slice proves that some consecutive ops of a model were run on a batch.
 //
-// Every op is one or two lookups in tables that were committed when the model was
+// Every op is one or three lookups in tables that were committed when the model was
 // published. A matrix product is never committed at all: its lookup leaves a claim
 // about the accumulators, which one sum-check turns into claims about the weights
 // and the inputs.
@@ -34,7 +34,7 @@ type Kind string
 
 // The kinds of op. c is y's channel.
 const (
-	Dense      Kind = "dense"       // (c, y, accumulator - offset), and (offset)
+	Dense      Kind = "dense"       // (c, y, accumulator - offset, accumulator + rest), (offset) and (rest)
 	Unary      Kind = "unary"       // (0, x, y)
 	PerChannel Kind = "per-channel" // (c, x, y)
 	Binary     Kind = "binary"      // (a, b, y)
@@ -45,12 +45,25 @@ type Op struct {
 	Kind Kind     `json:"kind"`
 	In   []Tensor `json:"in"`
 	Out  Tensor   `json:"out"`
-	// Tables is the number of rows of each table: of triples, and for Dense then of offsets.
+	// Tables is the number of rows of each table: of tuples, and for Dense then of distances.
 	Tables []int `json:"tables"`
 }
 
-// tupleLength is that of the rows of an op's tables.
-var tupleLength = [...]int{3, 1}
+// tupleLength is that of the rows of one of an op's tables.
+func (op Op) tupleLength(table int) int {
+	if op.Kind == Dense {
+		return [...]int{4, 1}[table]
+	}
+	return 3
+}
+
+// lists counts an op's sums of fractions.
+func (op Op) lists() int {
+	if op.Kind == Dense {
+		return 5
+	}
+	return 2
+}
 
 // A Shape is what a verifier knows of a slice, whatever the batch's size.
 type Shape struct {
@@ -98,6 +111,7 @@ type opLayout struct {
 	weights []whir.Ref   // key: by input, a line for each output channel
 	bias    whir.Ref     // key
 	offsets whir.Ref     // witness: a tensor
+	rests   whir.Ref     // likewise
 }
 
 func (s Shape) layout(rows, logRows int) layout {
@@ -117,7 +131,7 @@ func (s Shape) layout(rows, logRows int) layout {
 		}
 		o := opLayout{tables: make([][]whir.Ref, len(op.Tables))}
 		for i, n := range op.Tables {
-			for range tupleLength[i] {
+			for range op.tupleLength(i) {
 				o.tables[i] = append(o.tables[i], add(keyMatrix, n, 1))
 			}
 			o.counts = append(o.counts, add(witnessMatrix, n, 1))
@@ -127,6 +141,7 @@ func (s Shape) layout(rows, logRows int) layout {
 				o.weights = append(o.weights, add(keyMatrix, in.Width, op.Out.Width))
 			}
 			o.bias, o.offsets = add(keyMatrix, op.Out.Width, 1), add(witnessMatrix, rows, op.Out.Width)
+			o.rests = add(witnessMatrix, rows, op.Out.Width)
 		}
 		l.ops = append(l.ops, o)
 	}
@@ -138,11 +153,14 @@ func (s Shape) Layouts(rows, logRows int) []whir.Layout { return s.layout(rows, 
 
 // Lists is the sums of fractions: for each table of each op, the tuples looked up
 // and then the table's rows. Each pair must balance by itself, so no tuple can be
-// found in another's table.
+// found in another's table. A dense op's rests come last, and share the offsets' table.
 func (s Shape) Lists(rows int) (lists []logup.Shape) {
 	for _, op := range s.Ops {
 		for _, n := range op.Tables {
 			lists = append(lists, logup.Shape{Len: rows * op.Out.Width}, logup.Shape{Len: n, Weighted: true})
+		}
+		if op.Kind == Dense {
+			lists = append(lists, logup.Shape{Len: rows * op.Out.Width})
 		}
 	}
 	return lists
@@ -151,7 +169,7 @@ func (s Shape) Lists(rows int) (lists []logup.Shape) {
 // Claims bounds the number of evaluations that a proof opens.
 func (s Shape) Claims() (n int) {
 	for _, op := range s.Ops {
-		n += 10 + 2*len(op.In)
+		n += 12 + 2*len(op.In)
 	}
 	return n
 }

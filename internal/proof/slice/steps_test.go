@@ -6,28 +6,9 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/model/modeltest"
-	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 
-// An interval is the integers from lo to hi, inclusive.
-type interval struct{ lo, hi int64 }
-
-// merge joins the intervals that touch.
-func merge(intervals []interval) (merged []interval) {
-	slices.SortFunc(intervals, func(a, b interval) int { return int(a.lo - b.lo) })
-	for _, in := range intervals {
-		if n := len(merged); n > 0 && in.lo <= merged[n-1].hi+1 {
-			merged[n-1].hi = max(merged[n-1].hi, in.hi)
-		} else {
-			merged = append(merged, in)
-		}
-	}
-	return merged
-}
-
-// This pairs every run with every offset, whatever its mark, modulo P: all that the
-// two lookups allow. The reachable accumulators that can be given a code must be
-// exactly those that have it.
+// The runs of each channel must be its steps, cut up, and no longer than the distances allow.
 func TestTheTablesAllowTheTrueCodeAndNoOther(t *testing.T) {
 	for name, m := range modeltest.Awkward() {
 		t.Run(name, func(t *testing.T) {
@@ -40,34 +21,22 @@ func TestTheTablesAllowTheTrueCodeAndNoOther(t *testing.T) {
 	}
 }
 
-func checkTables(t *testing.T, d *model.Dense, runs table, offsets []int32) {
-	var allowed []interval
-	for _, offset := range offsets {
-		allowed = append(allowed, interval{int64(offset), int64(offset)})
+func checkTables(t *testing.T, d *model.Dense, runs table, distances []int32) {
+	got := make([][]model.Step, len(d.Bias))
+	for i, c := range runs[0] {
+		run := model.Step{Lo: runs[2][i], Hi: runs[3][i], Code: uint8(runs[1][i])}
+		if run.Hi < run.Lo || int(run.Hi-run.Lo) >= len(distances) {
+			t.Fatalf("channel %d has the run %v", c, run)
+		}
+		if n := len(got[c]); n > 0 && got[c][n-1].Code == run.Code && got[c][n-1].Hi+1 == run.Lo {
+			got[c][n-1].Hi = run.Hi
+		} else {
+			got[c] = append(got[c], run)
+		}
 	}
-	allowed = merge(allowed)
-
-	for c := range d.Bias {
-		var want, got [256][]interval
-		steps := d.Steps(c)
-		for _, s := range steps {
-			want[s.Code] = append(want[s.Code], interval{int64(s.Lo), int64(s.Hi)})
-		}
-		least, greatest := int64(steps[0].Lo), int64(steps[len(steps)-1].Hi)
-		for i, channel := range runs[0] {
-			for j := 0; int(channel) == c && j < len(allowed); j++ {
-				for wraps := int64(-3); wraps <= 3; wraps++ {
-					start := int64(runs[2][i]) + wraps*field.P
-					if in := (interval{max(least, start+allowed[j].lo), min(greatest, start+allowed[j].hi)}); in.lo <= in.hi {
-						got[runs[1][i]] = append(got[runs[1][i]], in)
-					}
-				}
-			}
-		}
-		for code := range want {
-			if got := merge(got[code]); !slices.Equal(got, want[code]) {
-				t.Fatalf("channel %d: code %d can be proved of %v, and belongs to %v", c, code, got, want[code])
-			}
+	for c := range got {
+		if want := d.Steps(c); !slices.Equal(got[c], want) {
+			t.Fatalf("channel %d has the runs %v, and the steps %v", c, got[c], want)
 		}
 	}
 }

@@ -33,17 +33,20 @@ func (k Key) Verify(m *machine.Machine, statement machine.Digest, links []machin
 	t.Grind(k.lookupGrind())
 	alpha := t.Challenge()
 	// A tuple of the base field fits in one word, so fingerprints can't collide.
-	coefs := []machine.Wire{t.Basis(2), t.Basis(1), machine.One}
+	coefs := []machine.Wire{t.Basis(3), t.Basis(2), t.Basis(1), machine.One}
 	fingerprint := func(tuple ...machine.Wire) machine.Wire { return t.Dot(tuple, coefs[len(coefs)-len(tuple):]) }
 	results := logup.Verify(t, alpha, k.Lists(k.Rows))
 
 	rowVars := poly.Vars(k.Rows)
 	for i, op := range k.Ops {
 		// The op's lists of tuples are equally long, so they end at one point.
-		o, lists := l.ops[i], results[:2*len(op.Tables)]
+		o, lists := l.ops[i], results[:op.lists()]
 		row, channel := lists[0].Point[:rowVars], lists[0].Point[rowVars:]
 		for j, columns := range o.tables {
 			tuples, table := lists[2*j], lists[2*j+1]
+			if j == 1 {
+				tuples.Sum = t.Add(tuples.Sum, lists[4].Sum)
+			}
 			t.AssertEqual(tuples.Sum, table.Sum, ErrLookup)
 			var values []machine.Wire
 			for _, ref := range columns {
@@ -66,7 +69,8 @@ func (k Key) Verify(m *machine.Machine, statement machine.Digest, links []machin
 			t.AssertEqual(fingerprint(append(tuple, y)...), lists[0].Fingerprint, ErrTuples)
 			continue
 		}
-		offset := opening.Evaluate(o.offsets, row, channel)
+		offset, rest := opening.Evaluate(o.offsets, row, channel), opening.Evaluate(o.rests, row, channel)
+		t.AssertEqual(rest, lists[4].Fingerprint, ErrTuples)
 		t.AssertEqual(offset, lists[2].Fingerprint, ErrTuples)
 		// acc(row, channel) = bias(channel) + Σ weights(k, channel)·x(row, k)
 		acc := opening.Evaluate(o.bias, channel, nil)
@@ -77,7 +81,7 @@ func (k Key) Verify(m *machine.Machine, statement machine.Digest, links []machin
 			t.AssertEqual(t.Mul(weight, x), product, ErrProduct)
 			acc = t.Add(acc, share)
 		}
-		t.AssertEqual(fingerprint(t.IndexBelow(op.Out.Width, channel), y, t.Sub(acc, offset)), lists[0].Fingerprint, ErrTuples)
+		t.AssertEqual(fingerprint(t.IndexBelow(op.Out.Width, channel), y, t.Sub(acc, offset), t.Add(acc, rest)), lists[0].Fingerprint, ErrTuples)
 	}
 
 	opening.Open(k.Opening)

@@ -19,8 +19,9 @@ type Witness struct {
 type OpWitness struct {
 	// Counts is how often each row of each table is looked up.
 	Counts [][]int32
-	// A dense op's accumulators are Starts + Offsets, laid out like its result.
-	Starts, Offsets []int32
+	// A dense op's accumulators are Starts + Offsets, and also Ends - Rests, laid out
+	// like its result.
+	Starts, Offsets, Ends, Rests []int32
 }
 
 // Run runs the slice on the tensors that it reads, which all have so many rows.
@@ -41,13 +42,14 @@ func (p *Program) Run(memory *arena.Arena, rows int, reads map[model.TensorID]*m
 		}
 		if o.Dense != nil {
 			ow.Starts, ow.Offsets = arena.Make[int32](memory, width*rows), arena.Make[int32](memory, width*rows)
+			ow.Ends, ow.Rests = arena.Make[int32](memory, width*rows), arena.Make[int32](memory, width*rows)
 		}
 		o.Run(in, out, ow.Starts)
 
 		switch p.Ops[i].Kind {
 		case Dense:
 			tally(out, ow.Counts[1], func(c int, counts []int32) {
-				o.steps.place(c, ow.Starts[c*rows:][:rows], ow.Offsets[c*rows:][:rows], o.tables[0][2], ow.Counts[0], counts)
+				o.steps.place(c, rows, ow, counts)
 			})
 		case Binary:
 			tally(out, ow.Counts[0], func(c int, counts []int32) {
