@@ -46,7 +46,7 @@ func (p *Prover) prove(ctx context.Context, t Task, tensors map[model.TensorID]*
 	case Ends:
 		return p.ProveEnds(ctx, t, rows)
 	default:
-		return p.ProveJoin(ctx, t, proofs[n.Children[0]:][:len(n.Children)])
+		return p.ProveJoin(ctx, t, at(proofs, n.Children))
 	}
 }
 

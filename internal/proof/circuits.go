@@ -13,6 +13,12 @@ import (
 // verify checks a node's proof, which is the machine's next input.
 func (c class) verify(m *machine.Machine, node int, s span) {
 	n := c.Tree[node]
+	if n.Shared {
+		allowed, _ := c.allowed()
+		root := m.ConstDigest(allowed.Root())
+		c.circuitKey(node).Verify(m, s.statementAt(m, n.Links, m.Const(place(n.First, n.End, c.Rows)), root[:]...))
+		return
+	}
 	statement := s.statement(m, n, c.Rows)
 	switch n.Kind {
 	case Slice:
@@ -26,8 +32,15 @@ func (c class) verify(m *machine.Machine, node int, s span) {
 
 // childLinks lists the links of any of a node's children.
 func (c class) childLinks(node int) []model.TensorID {
-	children := c.Tree[node].Children
-	return linksOf(c.Tree[children[0]:][:len(children)])
+	return linksOf(at(c.Tree, c.Tree[node].Children))
+}
+
+// at lists some of the values.
+func at[V any](values []V, indices []int) (picked []V) {
+	for _, i := range indices {
+		picked = append(picked, values[i])
+	}
+	return picked
 }
 
 // join is the circuit of a join or the root. Its input is a span, and then each
@@ -48,7 +61,7 @@ func (c class) feeds() (feeds []circuit.Feed) {
 	for _, tensors := range [][]model.TensorID{c.Inputs, c.Outputs} {
 		f := circuit.Feed{Rows: c.Rows}
 		for _, t := range tensors {
-			f.Widths = append(f.Widths, c.Widths[t])
+			f.Widths, f.Rooms = append(f.Widths, c.Widths[t]), append(f.Rooms, c.Rooms[t])
 		}
 		feeds = append(feeds, f)
 	}
@@ -77,6 +90,9 @@ func (c class) ends(node int) *circuit.Circuit {
 func (c class) circuit(node int) *circuit.Circuit {
 	if c.Tree[node].Kind == Ends {
 		return c.ends(node)
+	}
+	if c.Tree[node].Shared {
+		return c.sharedJoin()
 	}
 	return c.join(node)
 }

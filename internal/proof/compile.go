@@ -79,6 +79,12 @@ func compile(ctx context.Context, m *model.Model, count int, sizes []int, progre
 				}
 				j.after = append(j.after, child)
 			}
+			if first := p.firstShared(); p.Tree[node].Shared && node != first {
+				j.after, j.run = append(j.after, base+first), func(context.Context) error {
+					c.Keys[node] = c.Keys[first]
+					return nil
+				}
+			}
 			jobs = append(jobs, j)
 		}
 	}
@@ -128,7 +134,9 @@ func newPlan(m *model.Model, count int) *plan {
 		leaves[i].Reads, leaves[i].Links = slice.Links(m, p.Cuts[i])
 	})
 	leaves[n] = Node{Kind: Ends, First: n, End: n + 1, Links: linksOf([]Node{{Links: p.Inputs}, {Links: p.Outputs}})}
-	p.Tree = grow(leaves)
+	arity, firsts := p.repeats(leaves)
+	p.pad(arity, firsts)
+	p.Tree = grow(leaves, arity, firsts)
 	return p
 }
 
@@ -200,7 +208,7 @@ func (c class) memory() (most int64) {
 	for node, n := range c.Tree {
 		if n.Children == nil {
 			most = max(most, c.cost(node).Memory)
-		} else if n.Children[0] <= len(c.Slices) {
+		} else if slices.Max(n.Children) <= len(c.Slices) {
 			most = max(most, c.joinMemory(node))
 		}
 	}
@@ -216,7 +224,7 @@ func (c class) profile(node int) (soundness.Profile, error) {
 
 // commitSlice completes a slice's key in every class.
 func (p *plan) commitSlice(m *model.Model, node int) {
-	program := slice.NewProgram(m, p.Cuts[node])
+	program := p.program(m, node)
 	roots := map[int]receipt.Digest{} // by height
 	for _, c := range p.Classes {
 		k := &c.Keys[node]

@@ -29,6 +29,8 @@ type Manifest struct {
 // A plan is a manifest without its card.
 type plan struct {
 	Widths  []int            `json:"widths"`
+	Rooms   []int            `json:"rooms"` // the widths that tensors are committed with
+	Live    [][]int          `json:"live"`  // each slice's sizes before padding
 	Inputs  []model.TensorID `json:"inputs"`
 	Outputs []model.TensorID `json:"outputs"`
 	Cuts    []model.Slice    `json:"cuts"`
@@ -58,7 +60,7 @@ type class struct {
 
 func (c class) sliceKey(node int) slice.Key {
 	k := c.Keys[node]
-	return slice.Key{Shape: c.Slices[node], Rows: c.Rows, Opening: k.Opening, Weights: hash.Reduce(k.Root)}
+	return slice.Key{Shape: c.Slices[node], Live: c.Live[node], Rows: c.Rows, Opening: k.Opening, Weights: hash.Reduce(k.Root)}
 }
 
 func (c class) circuitKey(node int) circuit.Key {

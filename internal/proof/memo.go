@@ -49,7 +49,7 @@ type link struct {
 var linkSeed = maphash.MakeSeed()
 
 // commitLink commits to a tensor that several leaves touch.
-func commitLink(memory *arena.Arena, opening whir.Params, x *model.Matrix) *whir.Matrix {
-	memo := linkMemos.get(link{maphash.Bytes(linkSeed, x.Codes), x.Width, x.Rows, opening.LogRows})
-	return whir.CommitAlone(memory, opening, slice.Array(x), memo)
+func commitLink(memory *arena.Arena, opening whir.Params, x *model.Matrix, room int) *whir.Matrix {
+	memo := linkMemos.get(link{maphash.Bytes(linkSeed, x.Codes), room, x.Rows, opening.LogRows})
+	return whir.CommitAlone(memory, opening, slice.Array(x).Pad(x.Rows, room), memo)
 }

@@ -58,7 +58,7 @@ func (p *Prover) ProveSlice(ctx context.Context, t Task, tensors map[model.Tenso
 	}
 	var memory arena.Arena
 	defer memory.Release()
-	program := slice.NewProgram(p.model, c.Cuts[t.Node])
+	program := c.program(p.model, t.Node)
 	return c.proveSlice(ctx, t.Node, s, program, program.Run(&memory, t.Rows, reads))
 }
 
@@ -71,7 +71,7 @@ func (c class) proveSlice(ctx context.Context, node int, s spanValues, program *
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		link := commitLink(&memory, k.Opening, w.Tensors[id])
+		link := commitLink(&memory, k.Opening, w.Tensors[id], c.Rooms[id])
 		links, s.links[id] = append(links, link), link.Root()
 	}
 	weights := program.Commit(&memory, k.Opening, keyMemos.get(key{s.model, c.Keys[node].Root}))
@@ -134,7 +134,7 @@ func (c class) endsInput(memory *arena.Arena, node int, s spanValues, feeds []ci
 	for i, tensors := range [][]model.TensorID{c.Inputs, c.Outputs} {
 		for j, id := range tensors {
 			part := &feeds[i][j]
-			part.Matrix = whir.CommitAlone(memory, c.Keys[node].Opening, part.Array, nil)
+			part.Matrix = whir.CommitAlone(memory, c.Keys[node].Opening, part.Pad(c.Rows, c.Rooms[id]), nil)
 			s.links[id] = part.Matrix.Root()
 		}
 	}
@@ -178,12 +178,20 @@ func (c class) joinInput(node int, s spanValues, children [][]byte) (input []fie
 		proofs[1+i], meet = words, meet && meets
 	}
 	proofs[0] = s.input(c.childLinks(node))
+	if n.Shared {
+		proofs[0] = append(proofs[0], c.sharedInput(n)...)
+	}
 	return slices.Concat(proofs...), meet, nil
 }
 
 func (c class) proveCircuit(ctx context.Context, node int, s spanValues, feeds []circuit.Fed, input []field.Ext) ([]byte, error) {
-	recorded := c.circuit(node)
-	recorded.Memo = keyMemos.get(key{s.model, c.Keys[node].Root})
+	var recorded *circuit.Circuit
+	if k := (key{s.model, c.Keys[node].Root}); c.Tree[node].Shared {
+		recorded = c.keptJoin(k)
+	} else {
+		recorded = c.circuit(node)
+		recorded.Memo = keyMemos.get(k)
+	}
 	values, err := recorded.Run(feeds, input)
 	if err != nil {
 		return nil, fmt.Errorf("%v %d: %w", c.Tree[node].Kind, node, err)

@@ -50,8 +50,17 @@ func (s span) statement(m *machine.Machine, n Node, rows int) machine.Digest {
 	if n.Kind == Root {
 		return receipt.RootStatement(m, s.model, s.batch)
 	}
-	place := m.Const(field.Ext{field.New(uint32(n.First)), field.New(uint32(n.End)), field.New(uint32(rows))})
-	words := append(machine.Words(append([]machine.Digest{s.model, s.batch}, pick(s.links, n.Links)...)...), place)
+	return s.statementAt(m, n.Links, m.Const(place(n.First, n.End, rows)))
+}
+
+func place(first, end, rows int) field.Ext {
+	return field.Ext{field.New(uint32(first)), field.New(uint32(end)), field.New(uint32(rows))}
+}
+
+// statementAt is statement for a place on a wire. A shared join's ends in the root of the allowed keys.
+func (s span) statementAt(m *machine.Machine, links []model.TensorID, place machine.Wire, allowed ...machine.Wire) machine.Digest {
+	words := append(machine.Words(append([]machine.Digest{s.model, s.batch}, pick(s.links, links)...)...), place)
+	words = append(words, allowed...)
 	return m.Sum(hash.IV(hash.Span, len(words)), words...)
 }
 

@@ -39,6 +39,8 @@ func (k Kind) String() string { return [...]string{"slice", "ends", "join", "roo
 type Node struct {
 	Kind     Kind  `json:"kind"`
 	Children []int `json:"children,omitempty"`
+	// Shared says that the node is one of the joins that have a circuit in common.
+	Shared bool `json:"shared,omitempty"`
 	// The node spans the leaves from First up to, but not including, End.
 	First int `json:"first"`
 	End   int `json:"end"`
@@ -53,31 +55,49 @@ type Node struct {
 // maxArity bounds a join's children. More would save few joins and take longer.
 const maxArity = 9
 
-// grow builds the joins and the root over the leaves.
-func grow(leaves []Node) []Node {
+// grow builds the joins and the root over the leaves. The shared joins have so many
+// children, and start at firsts.
+func grow(leaves []Node, arity int, firsts []int) []Node {
 	tree := slices.Clone(leaves)
-	parent := func(kind Kind, lo, hi int) Node {
-		n := Node{Kind: kind, First: tree[lo].First, End: tree[hi-1].End}
-		for child := lo; child < hi; child++ {
-			n.Children = append(n.Children, child)
-		}
-		outside := linksOf(slices.Concat(leaves[:n.First], leaves[n.End:]))
-		for _, t := range linksOf(tree[lo:hi]) {
-			if _, ok := slices.BinarySearch(outside, t); ok {
-				n.Links = append(n.Links, t)
-			}
-		}
-		return n
+	add := func(kind Kind, children []int) int {
+		n := Node{Kind: kind, Children: children, First: tree[children[0]].First, End: tree[children[len(children)-1]].End}
+		n.Links = outsideLinks(leaves, n.First, n.End)
+		tree = append(tree, n)
+		return len(tree) - 1
 	}
-	first := 0
-	for n := len(tree); n > 1; n = len(tree) - first {
-		joins := (n + maxArity - 1) / maxArity
+	var level []int
+	for leaf := range leaves {
+		if level = append(level, leaf); arity > 0 && slices.Contains(firsts, leaf+1-arity) {
+			rest := len(level) - arity
+			level = append(level[:rest:rest], add(Join, level[rest:]))
+			tree[len(tree)-1].Shared = true
+		}
+	}
+	most := maxArity
+	if arity > 0 {
+		most += 2 // a join of their own would cost the ends and an odd slice more
+	}
+	for n := len(level); n > 1; n = len(level) {
+		var above []int
+		joins := (n + most - 1) / most
 		for j := range joins {
-			tree = append(tree, parent(Join, first+j*n/joins, first+(j+1)*n/joins))
+			above = append(above, add(Join, level[j*n/joins:(j+1)*n/joins]))
 		}
-		first += n
+		level = above
 	}
-	return append(tree, parent(Root, first, first+1))
+	add(Root, level)
+	return tree
+}
+
+// outsideLinks lists the tensors that both some leaves and the others touch.
+func outsideLinks(leaves []Node, first, end int) (links []model.TensorID) {
+	outside := linksOf(slices.Concat(leaves[:first], leaves[end:]))
+	for _, t := range linksOf(leaves[first:end]) {
+		if _, ok := slices.BinarySearch(outside, t); ok {
+			links = append(links, t)
+		}
+	}
+	return links
 }
 
 // linksOf lists the links of any of the nodes, in order.

@@ -17,7 +17,9 @@ type table [][]int32
 // A Program is the prover's side of a Shape: a slice's ops, with their tables.
 type Program struct {
 	Shape
-	ops []op
+	// Room is the Shape of the key, which may be padded.
+	Room Shape
+	ops  []op
 }
 
 type op struct {
@@ -84,6 +86,7 @@ func NewProgram(m *model.Model, s model.Slice) *Program {
 		}
 		p.Ops, p.ops = append(p.Ops, shape), append(p.ops, o)
 	}
+	p.Room = p.Shape
 	return p
 }
 
@@ -105,25 +108,30 @@ func (p *Program) weights(op, input int) poly.Array {
 	width := p.Ops[op].In[input].Width
 	return poly.Array{Inner: width, Outer: len(d.Bias), Read: func(dst []field.Elem, offset int) {
 		field.FromInt16s(dst, d.Weights[offset/width*d.FanIn+first+offset%width:][:len(dst)])
-	}}
+	}}.Pad(p.Room.Ops[op].In[input].Width, p.Room.Ops[op].Out.Width)
+}
+
+// fill sets a block to lines of so many integers, and pads them.
+func fill(m *whir.Matrix, ref whir.Ref, inner int, values []int32) {
+	m.FillFlat(ref.Block, poly.Array{Inner: inner, Outer: len(values) / inner, Read: logup.Ints(values)}.Pad(ref.Inner, ref.Outer).Read)
 }
 
 // Commit commits to the weights and the tables. They are the same for every size
 // of batch whose openings have the same height. memo may be nil.
 func (p *Program) Commit(memory *arena.Arena, opening whir.Params, memo *whir.Memo) *whir.Matrix {
-	l := p.layout(1, opening.LogRows)
+	l := p.Room.layout(1, opening.LogRows)
 	m := whir.NewMatrix(memory, l.matrices[keyMatrix])
 	for i, o := range l.ops {
 		for j, columns := range o.tables {
 			for k, ref := range columns {
-				m.FillFlat(ref.Block, logup.Ints(p.ops[i].tables[j][k]))
+				fill(m, ref, p.Ops[i].Tables[j], p.ops[i].tables[j][k])
 			}
 		}
 		for j, ref := range o.weights {
 			m.FillFlat(ref.Block, p.weights(i, j).Read)
 		}
 		if p.Ops[i].Kind == Dense {
-			m.FillFlat(o.bias.Block, logup.Ints(p.ops[i].Dense.Bias))
+			fill(m, o.bias, p.Ops[i].Out.Width, p.ops[i].Dense.Bias)
 		}
 	}
 	m.Recommit(opening.Oracles[0].LogRate, memo)

@@ -71,7 +71,7 @@ func (p *Program) Prove(ctx context.Context, k Key, statement hash.Digest, w *Wi
 		opening.Evaluate(o.offsets, row, channel)
 		opening.Evaluate(o.bias, channel, nil)
 		for j, in := range op.In {
-			product := sumcheck.Product{A: p.weights(i, j).FixOuter(channel), B: Array(w.Tensors[in.ID]).FixInner(row)}
+			product := sumcheck.Product{A: p.weights(i, j).FixOuter(channel), B: Array(w.Tensors[in.ID]).Pad(k.Rows, in.Width).FixInner(row)}
 			t.Send(field.Dot(product.A, product.B))
 			inner := sumcheck.ProveProducts(t, []sumcheck.Product{product}, poly.Vars(in.Width), 0)
 			opening.Evaluate(o.weights[j], inner, channel)
@@ -87,13 +87,13 @@ func (p *Program) witnessMatrix(memory *arena.Arena, l layout, w *Witness) *whir
 	m := whir.NewMatrix(memory, l.matrices[witnessMatrix])
 	for i, op := range p.Ops {
 		if ref := l.tensors[op.Out.ID]; ref.Matrix == witnessMatrix {
-			m.FillFlat(ref.Block, Array(w.Tensors[op.Out.ID]).Read)
+			m.FillFlat(ref.Block, Array(w.Tensors[op.Out.ID]).Pad(ref.Inner, ref.Outer).Read)
 		}
 		for j, ref := range l.ops[i].counts {
-			m.FillFlat(ref.Block, logup.Ints(w.Ops[i].Counts[j]))
+			fill(m, ref, op.Tables[j], w.Ops[i].Counts[j])
 		}
 		if op.Kind == Dense {
-			m.FillFlat(l.ops[i].offsets.Block, logup.Ints(w.Ops[i].Offsets))
+			fill(m, l.ops[i].offsets, l.ops[i].offsets.Inner, w.Ops[i].Offsets)
 		}
 	}
 	return m
@@ -124,6 +124,9 @@ func (p *Program) lists(rows int, w *Witness) (lists []logup.List) {
 			}
 			lists = append(lists, list(rows*op.Out.Width, tuples[j], nil), list(op.Tables[j], columns, logup.Ints(w.Ops[i].Counts[j])))
 		}
+	}
+	for i, padded := range p.Room.Lists(rows) {
+		lists[i].Room = padded.Len
 	}
 	return lists
 }

@@ -61,6 +61,8 @@ type Shape struct {
 // A Key verifies one slice's proofs for batches of one size.
 type Key struct {
 	Shape
+	// Live is the Sizes of the shape before it was padded, if it was.
+	Live    []int       `json:"live,omitempty"`
 	Rows    int         `json:"rows"`
 	Opening whir.Params `json:"opening"`
 	// Weights is the commitment to the weights and the tables.

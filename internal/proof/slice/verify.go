@@ -25,9 +25,15 @@ var (
 // Verify checks a proof for the given statement. links is the commitments to the
 // key's Links.
 func (k Key) Verify(m *machine.Machine, statement machine.Digest, links []machine.Digest) {
+	k.VerifyAs(m, k.Identity(m), statement, links)
+}
+
+// VerifyAs is Verify for another key of the same shape and opening. The caller vouches
+// for its identity.
+func (k Key) VerifyAs(m *machine.Machine, id Identity, statement machine.Digest, links []machine.Digest) {
 	l := k.layout(k.Rows, k.Opening.LogRows)
-	t := transcript.NewVerifier(m, slices.Concat([]machine.Digest{m.ConstDigest(k.digest()), statement}, links)...)
-	roots := append([]machine.Digest{keyMatrix: m.ConstDigest(k.Weights), witnessMatrix: t.ReadDigest()}, links...)
+	t := transcript.NewVerifier(m, slices.Concat([]machine.Digest{id.Digest, statement}, links)...)
+	roots := append([]machine.Digest{keyMatrix: id.Weights, witnessMatrix: t.ReadDigest()}, links...)
 	opening := whir.NewVerifier(t, roots, l.matrices)
 
 	t.Grind(k.lookupGrind())
@@ -42,8 +48,14 @@ func (k Key) Verify(m *machine.Machine, statement machine.Digest, links []machin
 		// The op's lists of tuples are equally long, so they end at one point.
 		o, lists := l.ops[i], results[:2*len(op.Tables)]
 		row, channel := lists[0].Point[:rowVars], lists[0].Point[rowVars:]
+		live, channels := below(m, id.Sizes[0], channel)
 		for j, columns := range o.tables {
-			tuples, table := lists[2*j], lists[2*j+1]
+			// The sums were checked as if the lists filled the shape, and more is padding.
+			tuples, table := &lists[2*j], &lists[2*j+1]
+			liveRows, _ := below(m, id.Sizes[1+j], table.Point)
+			tuples.Sum = t.SubMul(tuples.Sum, t.Sub(t.Int(op.Out.Width), id.Sizes[0]), t.Int(k.Rows))
+			tuples.Fingerprint = t.MulAdd(t.Sub(alpha, machine.One), t.Sub(live, t.Below(op.Out.Width, channel)), tuples.Fingerprint)
+			table.Fingerprint = t.MulAdd(t.Sub(alpha, machine.One), t.Sub(liveRows, t.Below(op.Tables[j], table.Point)), table.Fingerprint)
 			t.AssertEqual(tuples.Sum, table.Sum, ErrLookup)
 			var values []machine.Wire
 			for _, ref := range columns {
@@ -52,13 +64,13 @@ func (k Key) Verify(m *machine.Machine, statement machine.Digest, links []machin
 			t.AssertEqual(fingerprint(values...), table.Fingerprint, ErrTable)
 			t.AssertEqual(opening.Evaluate(o.counts[j], table.Point, nil), table.Weight, ErrTable)
 		}
-		results = results[len(lists):]
+		results, id.Sizes = results[len(lists):], id.Sizes[1+len(op.Tables):]
 
 		y := opening.Evaluate(l.tensors[op.Out.ID], row, channel)
 		if op.Kind != Dense {
 			var tuple []machine.Wire
 			if op.Kind == PerChannel {
-				tuple = append(tuple, t.IndexBelow(op.Out.Width, channel))
+				tuple = append(tuple, channels)
 			}
 			for _, in := range op.In {
 				tuple = append(tuple, opening.Evaluate(l.tensors[in.ID], row, channel))
@@ -77,7 +89,7 @@ func (k Key) Verify(m *machine.Machine, statement machine.Digest, links []machin
 			t.AssertEqual(t.Mul(weight, x), product, ErrProduct)
 			acc = t.Add(acc, share)
 		}
-		t.AssertEqual(fingerprint(t.IndexBelow(op.Out.Width, channel), y, t.Sub(acc, offset)), lists[0].Fingerprint, ErrTuples)
+		t.AssertEqual(fingerprint(channels, y, t.Sub(acc, offset)), lists[0].Fingerprint, ErrTuples)
 	}
 
 	opening.Open(k.Opening)

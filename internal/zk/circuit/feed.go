@@ -24,6 +24,8 @@ import (
 type Feed struct {
 	Rows   int   `json:"rows"` // a power of two, at least 16
 	Widths []int `json:"widths"`
+	// Rooms, if given, is the lines that each part is committed with.
+	Rooms []int `json:"rooms,omitempty"`
 }
 
 // A Part is the prover's side of one array, with its whir.CommitAlone.

@@ -61,8 +61,8 @@ func feedAttempt(t *testing.T, shapes []Feed, fed, committed []lines) *attempt {
 
 func TestFeedsOfAnyWidth(t *testing.T) {
 	for _, shapes := range [][]Feed{
-		{{16, []int{1}}}, {{16, []int{12}}}, {{16, []int{13}}}, {{128, []int{43}}},
-		{{16, []int{1, 1, 11, 2, 25}}, {32, []int{5, 1}}},
+		{{Rows: 16, Widths: []int{1}}}, {{Rows: 16, Widths: []int{12}}}, {{Rows: 16, Widths: []int{13}}}, {{Rows: 128, Widths: []int{43}}},
+		{{Rows: 16, Widths: []int{1, 1, 11, 2, 25}}, {Rows: 32, Widths: []int{5, 1}}},
 	} {
 		t.Run(fmt.Sprint(shapes), func(t *testing.T) {
 			var data []lines
@@ -99,7 +99,7 @@ const (
 )
 
 func TestForgedFeeds(t *testing.T) {
-	f := Feed{16, []int{14}}
+	f := Feed{Rows: 16, Widths: []int{14}}
 	honest := someBytes(f)
 	// swapped has the same bytes, so the same counts, in other words.
 	swapped := slices.Clone(honest)

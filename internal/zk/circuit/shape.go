@@ -65,7 +65,10 @@ func (s Shape) layout(logRows int) layout {
 	}
 	for _, f := range s.Feeds {
 		var parts []whir.Ref
-		for _, width := range f.Widths {
+		for j, width := range f.Widths {
+			if f.Rooms != nil {
+				width = f.Rooms[j]
+			}
 			matrix, block := whir.Alone(logRows, f.Rows, width)
 			parts = append(parts, whir.Ref{Matrix: len(l.matrices), Block: block})
 			l.matrices = append(l.matrices, matrix)

@@ -34,6 +34,7 @@ const (
 	BatchLeaf
 	Span
 	Root
+	AllowedKey
 )
 
 // IV is where the hash of length units starts. Because it fixes the length, no

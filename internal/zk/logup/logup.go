@@ -23,10 +23,11 @@ import (
 type Shape struct {
 	Len      int
 	Weighted bool // otherwise every weight is one, the padding's too
+	room     int
 }
 
 // Depth is the number of variables of the padded list.
-func (s Shape) Depth() int { return max(1, poly.Vars(s.Len)) }
+func (s Shape) Depth() int { return max(1, poly.Vars(max(s.Len, s.room))) }
 
 // ErrTooMany refuses lists so long that a count of tuples could wrap around.
 var ErrTooMany = errors.New("too many lookups for the field")
@@ -69,4 +70,5 @@ type List struct {
 	Columns []Column
 	Coefs   []field.Ext
 	Weights Column // nil if every weight is one
+	Room    int    // if more than Len, the length that sets the depth
 }

@@ -53,7 +53,7 @@ type halving struct {
 }
 
 func newTree(memory *arena.Arena, l List, alpha field.Ext) *tree {
-	tr := &tree{Shape: Shape{l.Len, l.Weights != nil}, leaves: newLeaves(l, alpha)}
+	tr := &tree{Shape: Shape{l.Len, l.Weights != nil, l.Room}, leaves: newLeaves(l, alpha)}
 	stored := tr.last()
 	if !tr.Weighted && tr.Len >= 1<<16 {
 		stored--

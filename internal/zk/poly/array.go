@@ -49,3 +49,20 @@ func (a Array) FixOuter(point []field.Ext) field.Vec {
 	})
 	return sum
 }
+
+// Pad gives the array zeros, up to so many lines of so many elements. It is to be read
+// a line at a time.
+func (a Array) Pad(inner, outer int) Array {
+	if inner <= a.Inner && outer <= a.Outer {
+		return a
+	}
+	return Array{inner, outer, func(dst []field.Elem, offset int) {
+		line, at := offset/inner, offset%inner
+		live := 0
+		if line < a.Outer && at < a.Inner {
+			live = min(len(dst), a.Inner-at)
+			a.Read(dst[:live], line*a.Inner+at)
+		}
+		clear(dst[live:])
+	}}
+}

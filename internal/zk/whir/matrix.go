@@ -70,6 +70,9 @@ func (l *Layout) Add(inner, outer int) Block {
 // locate turns a point of the block into a point of the matrix's rows, and the
 // coordinates that choose among the tiles. Missing coordinates are zero.
 func locate[T any](b Block, inner, outer []T, zero T) (row, innerTile, outerTile []T) {
+	for len(outer) < poly.Vars(b.Outer) {
+		outer = append(slices.Clip(outer), zero)
+	}
 	row = make([]T, b.logRows)
 	for i := range row {
 		row[i] = zero
