@@ -2,12 +2,14 @@ package proof
 
 import (
 	"hash/maphash"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/circuit"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -37,6 +39,18 @@ func (m memos[K]) get(key K) *whir.Memo {
 type key struct {
 	model hash.Digest
 	root  receipt.Digest
+}
+
+// keptCircuits is joins of slices, recorded and encoded.
+var keptCircuits, _ = lru.New[key, func() *circuit.Circuit](16)
+
+func (c class) keptJoin(node int, k key) *circuit.Circuit {
+	keep := sync.OnceValue(func() *circuit.Circuit { return c.join(node).Keep(c.circuitKey(node).Shape) })
+	if earlier, ok, _ := keptCircuits.PeekOrAdd(k, keep); ok {
+		keptCircuits.Get(k) // to mark it as used
+		keep = earlier
+	}
+	return keep()
 }
 
 // A link is known by its contents, since a slice may be given other activations than

@@ -182,8 +182,13 @@ func (c class) joinInput(node int, s spanValues, children [][]byte) (input []fie
 }
 
 func (c class) proveCircuit(ctx context.Context, node int, s spanValues, feeds []circuit.Fed, input []field.Ext) ([]byte, error) {
-	recorded := c.circuit(node)
-	recorded.Memo = keyMemos.get(key{s.model, c.Keys[node].Root})
+	var recorded *circuit.Circuit
+	if k := (key{s.model, c.Keys[node].Root}); c.Tree[node].Kind == Join && c.Tree[node].Children[0] < len(c.Slices) {
+		recorded = c.keptJoin(node, k)
+	} else {
+		recorded = c.circuit(node)
+		recorded.Memo = keyMemos.get(k)
+	}
 	values, err := recorded.Run(feeds, input)
 	if err != nil {
 		return nil, fmt.Errorf("%v %d: %w", c.Tree[node].Kind, node, err)

@@ -46,6 +46,7 @@ type (
 type Circuit struct {
 	// Memo, if set, is that of the wiring in the one shape that the circuit is proved in.
 	Memo *whir.Memo
+	kept *kept
 
 	ops        []opcode
 	hints      []hintOp

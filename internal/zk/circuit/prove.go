@@ -2,6 +2,7 @@ package circuit
 
 import (
 	"context"
+	"runtime"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/zk/air"
@@ -23,6 +24,7 @@ var proveSums = logup.Prove
 func (c *Circuit) Prove(ctx context.Context, s Shape, feeds []Fed, values []field.Ext) ([]field.Ext, error) {
 	var memory arena.Arena
 	defer memory.Release()
+	defer runtime.KeepAlive(c) // for what Keep holds
 	public := c.exposed[len(machine.Constants):]
 	return c.prove(ctx, &memory, s, feeds, c.witness(&memory, s, values), hash.FromWords(values[public[0]], values[public[1]]))
 }

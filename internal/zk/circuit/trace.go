@@ -1,6 +1,8 @@
 package circuit
 
 import (
+	"runtime"
+
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/air"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
@@ -171,6 +173,9 @@ func (tr trace) matrix(memory *arena.Arena, l whir.Layout, blocks [len(tables)]w
 
 // commitWiring returns the key's columns, and the commitment to them.
 func (c *Circuit) commitWiring(memory *arena.Arena, s Shape) (trace, *whir.Matrix) {
+	if c.kept != nil {
+		return c.kept.wiring, c.kept.matrix
+	}
 	if !c.Fits(s) {
 		panic("circuit: larger than its shape")
 	}
@@ -179,6 +184,20 @@ func (c *Circuit) commitWiring(memory *arena.Arena, s Shape) (trace, *whir.Matri
 	m := wiring.matrix(memory, l.matrices[keyMatrix], l.key)
 	m.Recommit(s.Opening.Oracles[0].LogRate, c.Memo)
 	return wiring, m
+}
+
+type kept struct {
+	wiring trace
+	matrix *whir.Matrix
+}
+
+// Keep commits to the wiring once for all proofs, which must be in the given shape.
+func (c *Circuit) Keep(s Shape) *Circuit {
+	memory := new(arena.Arena)
+	wiring, matrix := c.commitWiring(memory, s)
+	c.kept = &kept{wiring, matrix}
+	runtime.AddCleanup(c, (*arena.Arena).Release, memory)
+	return c
 }
 
 // Key commits to the circuit's wiring. The circuit must fit the shape.
