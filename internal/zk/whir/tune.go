@@ -15,6 +15,9 @@ const (
 	costEncoded  = 2 + costCompress/8 // an element of a codeword
 )
 
+// Limbs is the degree that the tuner prices later oracles at. Only counting may change it, with FieldBits.
+var Limbs = 4
+
 // A Goal is what parameters are tuned for.
 type Goal struct {
 	Bits int
@@ -93,10 +96,11 @@ var schedules sync.Map // by goal and number of variables
 // schedule is the cheapest way to deal with a polynomial in so many variables.
 func (g Goal) schedule(vars int) schedule {
 	type key struct {
-		goal Goal
-		vars int
+		goal  Goal
+		vars  int
+		limbs int
 	}
-	if s, ok := schedules.Load(key{g, vars}); ok {
+	if s, ok := schedules.Load(key{g, vars, Limbs}); ok {
 		return s.(schedule)
 	}
 	best := impossible
@@ -106,20 +110,20 @@ func (g Goal) schedule(vars int) schedule {
 	for fold := 2; fold <= 6 && vars-fold >= 3; fold++ {
 		rest := g.schedule(vars - fold)
 		for logRate := 1; logRate <= min(8, field.TwoAdicity-vars+fold); logRate++ {
-			commit := (costEncoded*4<<fold + int64(costCompress)) << (vars - fold + logRate)
-			for _, m := range []int{0, 3, 4, 6, 8, 12, 16} {
+			commit := (costEncoded*int64(Limbs)<<fold + int64(costCompress)) << (vars - fold + logRate)
+			for _, m := range []int{0, 3, 4, 6, 8, 12, 16, 32, 64, 128} {
 				o := Oracle{Code: Code{logRate, m}, Fold: fold}
 				if o.outsideBits(vars) < float64(g.Bits) {
 					continue
 				}
-				s := g.test(o, vars-fold, 1, 1, 1<<fold/2)
+				s := g.test(o, vars-fold, 1, 1, Limbs<<fold/8)
 				if cost := commit + s.cost + rest.cost + g.Hash*int64(vars+14*fold); cost < best.cost {
 					best = schedule{append(s.oracles, rest.oracles...), cost}
 				}
 			}
 		}
 	}
-	schedules.Store(key{g, vars}, best)
+	schedules.Store(key{g, vars, Limbs}, best)
 	return best
 }
 

@@ -1,0 +1,216 @@
+package field
+
+import (
+	"unsafe"
+
+	"github.com/sliceproof/sliceproof/internal/zk/cpu"
+	base "github.com/sliceproof/sliceproof/internal/zk/field"
+)
+
+// Pack holds Lanes extension elements, limb by limb, so that one limb of all
+// of them fills a vector register.
+type Pack [Degree][Lanes]Elem
+
+// Vec is a vector of extension elements, Lanes to a Pack.
+//
+// The kernels over Vecs panic unless their operands have the lengths stated,
+// which are equal where nothing is said. The destination may be one of the
+// operands, but must not overlap one in any other way.
+type Vec []Pack
+
+// Packs returns the length of the shortest Vec that holds n elements.
+func Packs(n int) int { return (n + Lanes - 1) / Lanes }
+
+// At returns element i.
+func (v Vec) At(i int) Ext {
+	p, lane := &v[uint(i)/Lanes], uint(i)%Lanes
+	return Ext{p[0][lane], p[1][lane], p[2][lane], p[3][lane], p[4][lane], p[5][lane]}
+}
+
+// Set sets element i to x.
+func (v Vec) Set(i int, x Ext) {
+	p, lane := &v[uint(i)/Lanes], uint(i)%Lanes
+	p[0][lane], p[1][lane], p[2][lane], p[3][lane], p[4][lane], p[5][lane] = x[0], x[1], x[2], x[3], x[4], x[5]
+}
+
+// Fill sets every element to x.
+func (v Vec) Fill(x Ext) {
+	if len(v) == 0 {
+		return
+	}
+	for lane := range Lanes {
+		v.Set(lane, x)
+	}
+	for done := 1; done < len(v); done *= 2 {
+		copy(v[done:], v[:done])
+	}
+}
+
+// limbs returns all of v's limbs, for operations that treat them alike.
+func (v Vec) limbs() []Elem {
+	return unsafe.Slice((*Elem)(unsafe.Pointer(unsafe.SliceData(v))), len(v)*len(Ext{})*Lanes)
+}
+
+// Add sets dst = a + b.
+func Add(dst, a, b Vec) { base.AddBase(dst.limbs(), a.limbs(), b.limbs()) }
+
+// Sub sets dst = a - b.
+func Sub(dst, a, b Vec) { base.SubBase(dst.limbs(), a.limbs(), b.limbs()) }
+
+// AddScalar sets dst[i] = a[i] + c.
+func AddScalar(dst, a Vec, c Ext) {
+	mustFit(len(a) == len(dst))
+	switch {
+	case cpu.AVX512:
+		avx512{}.addScalar(dst, a, &c)
+	case cpu.AVX2:
+		avx2{}.addScalar(dst, a, &c)
+	default:
+		plain{}.addScalar(dst, a, &c)
+	}
+}
+
+// Mul sets dst[i] = a[i]·b[i].
+func Mul(dst, a, b Vec) {
+	mustFit(len(a) == len(dst) && len(b) == len(dst))
+	switch {
+	case cpu.AVX512:
+		avx512{}.mul(dst, a, b)
+	case cpu.AVX2:
+		avx2{}.mul(dst, a, b)
+	default:
+		plain{}.mul(dst, a, b)
+	}
+}
+
+// MulSum sets dst[i] = a[i]·b[i] + c[i]·d[i].
+func MulSum(dst, a, b, c, d Vec) {
+	mustFit(len(a) == len(dst) && len(b) == len(dst) && len(c) == len(dst) && len(d) == len(dst))
+	switch {
+	case cpu.AVX512:
+		avx512{}.mulSum(dst, a, b, c, d)
+	case cpu.AVX2:
+		avx2{}.mulSum(dst, a, b, c, d)
+	default:
+		plain{}.mulSum(dst, a, b, c, d)
+	}
+}
+
+// Scale sets dst = c·a.
+func Scale(dst, a Vec, c Ext) {
+	mustFit(len(a) == len(dst))
+	switch {
+	case cpu.AVX512:
+		avx512{}.scale(dst, a, &c)
+	case cpu.AVX2:
+		avx2{}.scale(dst, a, &c)
+	default:
+		plain{}.scale(dst, a, &c)
+	}
+}
+
+// AddScaled sets dst = a + c·b.
+func AddScaled(dst, a, b Vec, c Ext) {
+	mustFit(len(a) == len(dst) && len(b) == len(dst))
+	switch {
+	case cpu.AVX512:
+		avx512{}.addScaled(dst, a, b, &c)
+	case cpu.AVX2:
+		avx2{}.addScaled(dst, a, b, &c)
+	default:
+		plain{}.addScaled(dst, a, b, &c)
+	}
+}
+
+// Dot returns Σ a[i]·b[i].
+func Dot(a, b Vec) Ext {
+	mustFit(len(a) == len(b))
+	switch {
+	case cpu.AVX512:
+		return avx512{}.dot(a, b)
+	case cpu.AVX2:
+		return avx2{}.dot(a, b)
+	default:
+		return plain{}.dot(a, b)
+	}
+}
+
+// Split sets even[i] = src[2i] and odd[i] = src[2i+1]. src is twice as long as
+// each of the others, and overlaps neither.
+func Split(even, odd, src Vec) {
+	mustFit(len(odd) == len(even) && len(src) == 2*len(even))
+	switch {
+	case cpu.AVX512:
+		avx512{}.split(even, odd, src)
+	case cpu.AVX2:
+		avx2{}.split(even, odd, src)
+	default:
+		plain{}.split(even, odd, src)
+	}
+}
+
+// SplitFrom is Split of the vector c - x, given x's limbs.
+func SplitFrom(even, odd Vec, c Ext, x *[Degree][]Elem) {
+	mustFit(len(odd) == len(even))
+	for limb, column := range x {
+		mustFit(len(column) == 2*len(even)*Lanes)
+		switch {
+		case cpu.AVX512:
+			avx512{}.splitLimb(even, odd, limb, c[limb], column)
+		case cpu.AVX2:
+			avx2{}.splitLimb(even, odd, limb, c[limb], column)
+		default:
+			plain{}.splitLimb(even, odd, limb, c[limb], column)
+		}
+	}
+}
+
+// Fold sets dst[i] = src[2i] + r·(src[2i+1] - src[2i]), which binds the lowest
+// variable of a multilinear polynomial to r. src is twice as long as dst, which
+// may be its first half.
+func Fold(dst, src Vec, r Ext) {
+	mustFit(len(src) == 2*len(dst))
+	switch {
+	case cpu.AVX512:
+		avx512{}.fold(dst, src, &r)
+	case cpu.AVX2:
+		avx2{}.fold(dst, src, &r)
+	default:
+		plain{}.fold(dst, src, &r)
+	}
+}
+
+// Combine adds Σ_j coefs[j]·columns[j][offset+i] to each dst[i].
+func Combine(dst Vec, columns [][]Elem, offset int, coefs []Ext) {
+	mustFit(len(coefs) == len(columns))
+	for _, column := range columns {
+		mustFit(0 <= offset && len(dst)*Lanes <= len(column)-offset)
+	}
+	switch {
+	case cpu.AVX512:
+		avx512{}.combine(dst, columns, offset, coefs)
+	case cpu.AVX2:
+		avx2{}.combine(dst, columns, offset, coefs)
+	default:
+		plain{}.combine(dst, columns, offset, coefs)
+	}
+}
+
+// DotBase returns Σ a[i]·b[i]. b has as many elements as a.
+func DotBase(a Vec, b []Elem) Ext {
+	mustFit(len(b) == len(a)*Lanes)
+	switch {
+	case cpu.AVX512:
+		return avx512{}.dotBase(a, b)
+	case cpu.AVX2:
+		return avx2{}.dotBase(a, b)
+	default:
+		return plain{}.dotBase(a, b)
+	}
+}
+
+func mustFit(ok bool) {
+	if !ok {
+		panic("field: operands of mismatched lengths")
+	}
+}
