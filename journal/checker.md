@@ -59,7 +59,22 @@ store, for any cause, until 2 s after room returned. Now it excuses one exit a c
 within a second of seeing the disk with none. And the stores must make room and be redundant again before the disks are freed.
 The first run of that failed: see the table above. With the fix, the same seed passed. Not played: taking the ballast's room too.
 
-The review also missed a test that dropping reads changes no verdict. `TestReductionsChangeNoVerdict` compares the reduced
+**A second independent review** compared that test with the first, from before any exit was excused. Its verdict: as strict, but
+for the one exit that [storage.md](../docs/storage.md#exact-limits) allows, and stricter in what it demands while the disks are
+choked. The victims, the 4 to 10 s, the load, the seeds and the patience are the same. Five stores were built to try it:
+
+| The store | Should | Did |
+|---|---|---|
+| exits once, for lack of room | pass | pass |
+| does so twice | fail | fail |
+| does so 3 s after it has room | fail | fail |
+| gives up its ballast, and is not redundant until the disk is freed | fail | fail |
+| warns that it has no room, and exits without a cause | fail | **pass** |
+
+So a warning is now no cause, and nor has an exit with status 0 any. The last store is planted as `choked-and-silent`. Note that
+the sentence which allows an exit was written after the first test had failed: it is a limit that we chose, not one that was asked for.
+
+The first review also missed a test that dropping reads changes no verdict. `TestReductionsChangeNoVerdict` compares the reduced
 search with the whole on 30,000 small histories, true and false. Each of four wrong reductions that we tried fails it.
 
 ## Planted bugs
@@ -81,8 +96,23 @@ search with the whole on 30,000 small histories, true and false. Each of four wr
 | 6 | `no-repair` | damaged archives | 1 |
 | 6 | `ballast-kept` | disks with no byte left | 212 |
 | 6 | `choked-and-crashing`: one exit, for another cause | disks with no byte left | 3 |
+| 6 | `choked-and-silent`: one exit, after a warning | disks with no byte left | 3 |
+| 2 | `decided-again`: no look in the archive | none | 163 |
+| 2 | `stale-view`: a read asks no quorum | stores cut off, or woken late | 9 |
+| 2 | `segment-skipped`: a wait for many begins too late | none | 3 |
 
-The last two came later. Of the others, all but `held-up-switch` were caught again at 42eb32d. That one needs a race: 24 pauses showed it in one run of two, and twelve
+After the stores were rewritten, an independent review planted them all again, and **four of twelve were missed**. None was the
+judge's fault, and each is caught now:
+
+| Bug | Why it was missed | Now |
+|---|---|---|
+| `trusted-root` | Every cheat was banned before it had spoiled a root | The bug also bans nobody |
+| `log-not-synced` | The blackout came when nothing was open. The run failed, for the lost model, but not by promise 2 | A fault of its own, just after an acceptance |
+| `redundant-too-soon` | The new view waits for the archive too, which hid the bug | The bug takes out both waits |
+| `never-busy` | The provers had become fast enough for its load | Twice the layers, at 1,000 a second. Without the bug that run refuses 77%, and none is late |
+
+The review added the last four, and the wait for many requests: a tenth of the clients use it beside their own wait, with other
+tenants' IDs mixed in. `held-up-switch` was not tried again. It needs a race: 24 pauses showed it in one run of two, and twelve
 partitions of a gateway did not. So it is tried only by name, and what guards its fix is the gateway's own test.
 
 ## Figures
