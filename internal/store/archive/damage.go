@@ -68,13 +68,22 @@ func (a *Archive) Scrub(ctx context.Context) {
 			a.Get(store.Head{Hash: hash})
 		}
 	}
-	for from := []byte("r"); from != nil && ctx.Err() == nil; {
+	a.mu.RLock()
+	x := a.index
+	a.mu.RUnlock()
+	for from := []byte("r"); ctx.Err() == nil; {
+		err := ErrMissing
 		a.mu.RLock()
-		if x := a.index; x != nil {
-			_, from, _ = x.scan(from, 10_000)
-		} else {
-			from = nil
+		if x != nil && x == a.index { // or else it has been closed
+			_, from, err = x.scan(from, 10_000)
 		}
 		a.mu.RUnlock()
+		if err != nil {
+			return
+		}
+		if from == nil {
+			x.filter.complete.Store(true)
+			return
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 // some prefix of the log. It therefore needs no write-ahead log of its own.
 type index struct {
 	db     *pebble.DB
+	filter *filter
 	broken atomic.Bool // Pebble met a bad checksum, or failed a read
 }
 
@@ -48,7 +50,7 @@ func entryKey(k store.Key) []byte {
 }
 
 func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, mark, error) {
-	x := &index{}
+	x := &index{filter: &filter{seed: maphash.MakeSeed()}}
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
@@ -71,6 +73,7 @@ func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, mark, error
 		x.db.Close()
 		return nil, mark{}, err
 	}
+	x.filter.complete.Store(m.Outcomes == 0) // or else the first scrub fills it
 	return x, m, nil
 }
 
@@ -90,8 +93,8 @@ func (x *index) get(key []byte, v any) (found bool, err error) {
 	return true, nil
 }
 
-// outcomes looks up some requests. Nearly all are new, and Pebble's Get would read a
-// block of the last level for each instead of asking its filter.
+// outcomes looks up some requests. Pebble's Get would read a block of the last level
+// for each that is new, instead of asking that level's own filter.
 func (x *index) outcomes(keys []store.Key) ([]store.Status, error) {
 	it, err := x.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
@@ -99,7 +102,11 @@ func (x *index) outcomes(keys []store.Key) ([]store.Status, error) {
 	}
 	statuses := make([]store.Status, len(keys))
 	for i := 0; i < len(keys) && err == nil; i++ {
-		if !it.SeekPrefixGE(entryKey(keys[i])) {
+		key := entryKey(keys[i])
+		if !x.filter.passes(key) {
+			continue
+		}
+		if !it.SeekPrefixGE(key) {
 			err = it.Error() // the next seek would clear it
 			continue
 		}
@@ -121,7 +128,9 @@ func (x *index) add(s *store.Segment, m mark) error {
 	defer batch.Close()
 	// Setting a key in a batch that has no index of its own can't fail.
 	for _, o := range s.Outcomes {
-		batch.Set(entryKey(o.Header.Key), cluster.Marshal(entry{Segment: s.Number, Outcome: o}), nil)
+		key := entryKey(o.Header.Key)
+		x.filter.enter(key)
+		batch.Set(key, cluster.Marshal(entry{Segment: s.Number, Outcome: o}), nil)
 	}
 	batch.Set(hashKey(s.Number), cluster.Marshal(m.Head.Hash), nil)
 	batch.Set(markKey, cluster.Marshal(m), nil)
@@ -133,13 +142,14 @@ func (x *index) add(s *store.Segment, m mark) error {
 }
 
 // scan reads up to limit entries from a key on, which checks their blocks'
-// checksums. It returns how many it read and where to go on, nil at the end.
+// checksums and enters them in the filter. It returns how many it read and where to go on, nil at the end.
 func (x *index) scan(from []byte, limit int) (count int, next []byte, err error) {
 	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: []byte("s")})
 	if err != nil {
 		return 0, nil, err
 	}
 	for it.First(); it.Valid() && count < limit; it.Next() {
+		x.filter.enter(it.Key())
 		count++
 	}
 	if it.Valid() {

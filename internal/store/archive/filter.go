@@ -1,0 +1,34 @@
+package archive
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+)
+
+// A filter says of most new keys that the index lacks them, in one look at memory however
+// large the index is. It is a Bloom filter with a key's five bits in one word. At 32 MiB
+// it passes about one new key in 1,000 with ten million entered, and one in ten with fifty.
+type filter struct {
+	seed  maphash.Seed // so that nobody can choose keys that fill it faster
+	words [1 << 22]atomic.Uint64
+	// complete says that every key of the index has been entered. Until then all pass.
+	complete atomic.Bool
+}
+
+func (f *filter) place(key []byte) (word *atomic.Uint64, bits uint64) {
+	h := maphash.Bytes(f.seed, key)
+	for range 5 {
+		bits, h = bits|1<<(h%64), h/64
+	}
+	return &f.words[h%uint64(len(f.words))], bits
+}
+
+func (f *filter) enter(key []byte) {
+	word, bits := f.place(key)
+	word.Or(bits)
+}
+
+func (f *filter) passes(key []byte) bool {
+	word, bits := f.place(key)
+	return !f.complete.Load() || word.Load()&bits == bits
+}
