@@ -4,6 +4,10 @@ All figures are from the benchmarks in `internal/store/node` and `archive`: five
 machine with one disk, which other work kept at a load of 25 to 100. They use stand-in payloads of the real size, and no
 proofs.
 
+## The first design
+
+Its figures are from when each request was a key of etcd's. [Bundles](#bundles) replaced that.
+
 **Gateways don't talk to etcd.** Our first plan had them run the transactions and then ask an archive. With the store
 doing both, Accept is one round trip instead of two, etcd needs no client port, and a store that has not caught up simply
 doesn't answer. The election is a compare-and-swap with counted readings instead of a lease, so that an outage of the stores
@@ -53,3 +57,80 @@ cut to 500 entries and the heap given a limit. Afterwards etcd's file was back t
 
 **The longest gap in acceptance** over ten losses of etcd's leader, in two runs: 1.6 and 1.5 s when it was killed, 2.1 and
 1.6 s when it was paused, and 0.08 and 0.14 s after SIGTERM.
+
+## Bundles
+
+**The problem.** Two hundred provers want up to 15,000 requests a second, over half a million of them open. `BenchmarkLoad` at 8,000 a second
+found the stores full with 154,000 open: 774 MiB of etcd, 1,524 MiB resident, 0.85 core-ms a result. Each request was a nested
+transaction with three comparisons, then a delete, and then up to 20 s of history, on every member. And by reading: the
+scheduler's feed was capped at 4 MiB every 200 ms, and its first listing began again whenever a compaction overtook it.
+
+**Options.** All put a group of requests in one key, which leaves the check for duplicates to us.
+
+1. *Check in memory, and append only if no other group has come since.* Gateways use different stores, so they would spoil each
+   other's swaps, or all go through the leader. Not built.
+2. *Inputs in files on a majority, as segments are, and only the headers in etcd.* That takes the inputs out of memory, but costs a second
+   round of fsyncs for each accept, and needs its own repair. Not built. It is the way past 800,000 open requests.
+3. *Append blindly, and let the first record win.* Chosen. There is no conflict and no retry. We expected to keep the mark that
+   stopped a pruned ID from being accepted again, but an outcome hides later records, so the mark went. So did all need of etcd's history.
+
+| Five stores, `GOMAXPROCS=4` | Open | Core-ms a result | Accept p99 | etcd, resident MiB |
+|---|---|---|---|---|
+| 8,000/s, a key for each request | 154,000, and full | 0.85 | 510 ms | 774, 1,524 |
+| 8,000/s, bundles | 163,000 | 0.36 | 201 ms | 336, 1,039 |
+| 15,000/s, compacting as soon as much is pruned | 680,000 | 0.78 | 1,123 ms | 932, 1,852 |
+| 15,000/s, the open set with no pointers (chosen) | 685,000 | 0.33 | 219 ms | 916, 1,757 |
+
+These ran at different times, on a machine at a load of 7 to 25. A wrong guess: that a map of pointers would cost the garbage collector 5% of a
+core. Near the heap's limit it was half of all the CPU.
+
+Memory is what binds, not CPU: etcd hashes every value that it keeps at each compaction, so its whole file stays resident. Offered more than
+1 GiB holds, the stores refused the rest, at 822,000 open and 1,933 MiB. We did not look for the highest rate. Filling an archive with
+requests of 8 codes ran at 33,000 and 40,000 a second.
+
+Still slow: a listing is one page after another, and took 11.5 s for 827,000 requests while 15,000 a second came in.
+
+## A light load
+
+At 35 requests a second nearly every request was its own transaction, since the lull of 15 ms ended first. Now the lull grows with the gaps that
+a group has lately waited out. Callers who wait for each other's answers come together, so for them it stays short. Both sides at the same moment:
+
+| Core-ms a result | Before | With bundles and this |
+|---|---|---|
+| 35/s, 32 cores visible | 21.6 | 12.6; 11.3 with `GOMAXPROCS=2`, and 9.6 with 1 |
+| 400/s, `GOMAXPROCS=2`, two runs | 1.71, 1.80 | 1.15, 1.23 |
+
+The price is the median accept at 35/s: 123 ms instead of 21. What is left is a third of a core for the five, in Raft's messages and wake-ups.
+We tried each suspect, nine clusters side by side, and kept none. The noise is about 3%:
+
+| Change | Core-ms a second |
+|---|---|
+| None | 333 |
+| Raft's tick at 200 ms | 325 |
+| The disk looked at every second | 324 |
+| etcd's probes held open, to save their TLS handshakes (12% of a profile) | 321 |
+| The stores survey each other every 4 s | 327 |
+| etcd's database committed every 2 s | 333 |
+| The scheduler's seat renewed every 500 ms | 342 |
+| Those last four together | 288 |
+| Groups wait up to 400 ms, which every client would feel | 285 |
+
+## Ten million results
+
+"The archive's size doesn't show", above, was measured through the client's wait for a lull, which hid it. `BenchmarkArchive` fills whole stores, and
+calls them directly, in turn with stores that hold one batch. A lone call differed by 0.3 ms at most, but groups did:
+
+| Median ms for 256 requests | One batch, ten million | The same, with a filter in memory |
+|---|---|---|
+| Accept | 14.8, 19.4 | 13.2, 13.5 |
+| Read what is absent | 4.8, 8.8 | 4.2, 4.4 |
+| Read any result | 5.3, 16.6 | 5.4, 16.2 |
+
+Pebble has filters, but a miss still searched its memtables and opened a table on every level. One Bloom filter of 32 MiB now stands before
+all that. By calculation it passes one new ID in ten at fifty million results, and fades from there to the first column. A hit must read
+its block, and we left that. The other figures are in [docs/performance.md](../docs/performance.md#the-stores).
+
+## Notes
+
+The scheduler saved its task times as a part of the model, so each saving left a file in every archive. Deleting chunks that no part names would
+race with a publication that has stored its chunks and not yet named them. The times can be measured again, so they are now a plain key of etcd's.

@@ -21,7 +21,7 @@ const (
 func (n *node) follow(ctx context.Context, at store.Cursor) (store.Page, error) {
 	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (page store.Page, err error) {
 		v := n.view.Load()
-		if !at.Begun || at.Listing || !v.awaitNews(ctx, at) {
+		if !at.Begun || !v.awaitNews(ctx, at) {
 			// No news is an answer only from a store that would have had it.
 			if err := v.sync(ctx, s); err != nil {
 				return page, err
