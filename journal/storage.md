@@ -100,7 +100,7 @@ a group has lately waited out. Callers who wait for each other's answers come to
 | 35/s, 32 cores visible | 21.6 | 12.6; 11.3 with `GOMAXPROCS=2`, and 9.6 with 1 |
 | 400/s, `GOMAXPROCS=2`, two runs | 1.71, 1.80 | 1.15, 1.23 |
 
-The price is the median accept at 35/s: 123 ms instead of 21. What is left is a third of a core for the five, in Raft's messages and wake-ups.
+The price is the median accept at 35/s: 123 ms instead of 21. What is left is 0.3 to 0.4 of a core for the five, in Raft's messages and wake-ups.
 We tried each suspect, nine clusters side by side, and kept none. The noise is about 3%:
 
 | Change | Core-ms a second |
