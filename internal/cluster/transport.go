@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -42,6 +43,8 @@ type Credentials struct {
 	cert       tls.Certificate
 	roots      *x509.CertPool
 	configPath string
+	role       Role
+	gateways   []Peer
 
 	mu         sync.Mutex
 	stores     []Peer                     // replaced, never changed in place
@@ -63,7 +66,7 @@ func (c *Config) Credentials() (*Credentials, error) {
 	if !roots.AppendCertsFromPEM(ca) {
 		return nil, fmt.Errorf("%s holds no certificate", c.CA)
 	}
-	return &Credentials{cert: cert, roots: roots, configPath: c.path, stores: c.Stores, transports: map[string]*http.Transport{}}, nil
+	return &Credentials{cert: cert, roots: roots, configPath: c.path, role: c.Role, gateways: c.Gateways, stores: c.Stores, transports: map[string]*http.Transport{}}, nil
 }
 
 // PublicTLS is the configuration of a gateway's public port.
@@ -72,13 +75,20 @@ func (c *Credentials) PublicTLS() *tls.Config {
 }
 
 // http2 pings, since a peer that loses power or is cut off closes nothing.
-func http2() *http.HTTP2Config {
+//
+// Between provers it seldom does. Each has a connection to most of the others, and
+// their calls have short limits of their own.
+func http2(betweenProvers bool) *http.HTTP2Config {
+	quiet := 3 * time.Second
+	if betweenProvers {
+		quiet = 45 * time.Second
+	}
 	return &http.HTTP2Config{
 		MaxConcurrentStreams:          1000,
 		MaxReadFrameSize:              256 << 10,
 		MaxReceiveBufferPerConnection: 4<<20 - 1,
 		MaxReceiveBufferPerStream:     2 << 20,
-		SendPingTimeout:               3 * time.Second,
+		SendPingTimeout:               quiet,
 		PingTimeout:                   7 * time.Second,
 		WriteByteTimeout:              20 * time.Second,
 	}
@@ -99,7 +109,7 @@ func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler)
 			ClientAuth:   tls.RequireAndVerifyClientCert,
 			MinVersion:   tls.VersionTLS13,
 		},
-		HTTP2: http2(),
+		HTTP2: http2(c.role == Prover),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
@@ -133,10 +143,10 @@ func (c *Credentials) Client(to Peer) *http.Client {
 			},
 			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 			TLSHandshakeTimeout: 10 * time.Second,
-			IdleConnTimeout:     time.Minute,
+			IdleConnTimeout:     100 * time.Second,
 			ForceAttemptHTTP2:   true,
 			DisableCompression:  true,
-			HTTP2:               http2(),
+			HTTP2:               http2(c.role == Prover && !slices.ContainsFunc(c.gateways, func(g Peer) bool { return g.Name == to.Name })),
 		}
 		c.transports[to.Name] = t
 	}
