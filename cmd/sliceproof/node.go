@@ -67,6 +67,9 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		if err != nil {
 			return usageError(fmt.Errorf("--faults: %w", err))
 		}
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(prover.HeapLimit())
+		}
 		return prover.Run(ctx, config, faults, log)
 	}
 	return fmt.Errorf("%s: %q is not a role that a node can have", c.Config, config.Role)
