@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -26,7 +27,7 @@ import (
 const (
 	// answerTime is a little more than a gateway waits for the stores.
 	answerTime = 15 * time.Second
-	// shunTime is how long a gateway that failed is tried only after the others.
+	// shunTime is how long a gateway that failed, or asked for it, is tried only after the others.
 	shunTime  = 3 * time.Second
 	maxAnswer = 16 << 20
 )
@@ -41,9 +42,9 @@ type gateways struct {
 }
 
 type gateway struct {
-	url      string
-	http     *http.Client
-	failedAt atomic.Int64 // Unix nanoseconds
+	url       string
+	http      *http.Client
+	shunnedAt atomic.Int64 // Unix nanoseconds
 }
 
 func newGateways(config Config) (*gateways, error) {
@@ -119,7 +120,7 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 			if ctx.Err() != nil {
 				return nil, fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
 			}
-			g.failedAt.Store(time.Now().UnixNano())
+			g.shunnedAt.Store(time.Now().UnixNano())
 			last = err
 		}
 		if giveUp.IsZero() {
@@ -161,19 +162,22 @@ func final(err error) bool {
 	return err == nil || ok && refusal.Status < 500
 }
 
-// order spreads paths over the gateways, and puts last those that failed lately.
+// order spreads paths over the gateways, and puts last those that are shunned.
 func (gs *gateways) order(path string) []*gateway {
 	var healthy, shunned []*gateway
-	first := int(maphash.String(gs.seed, path) % uint64(len(gs.all)))
-	for i := range gs.all {
-		g := gs.all[(first+i)%len(gs.all)]
-		if time.Since(time.Unix(0, g.failedAt.Load())) < shunTime {
+	for _, g := range gs.all {
+		if time.Since(time.Unix(0, g.shunnedAt.Load())) < shunTime {
 			shunned = append(shunned, g)
 		} else {
 			healthy = append(healthy, g)
 		}
 	}
-	return append(healthy, shunned...)
+	hash := maphash.String(gs.seed, path)
+	rotate := func(s []*gateway) []*gateway {
+		first := hash % uint64(max(len(s), 1))
+		return slices.Concat(s[first:], s[:first])
+	}
+	return append(rotate(healthy), rotate(shunned)...)
 }
 
 func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error) {
@@ -197,6 +201,9 @@ func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error
 	gs.received.Add(int64(len(body)))
 	if err != nil {
 		return nil, err
+	}
+	if response.Header.Get(api.HeaderElsewhere) != "" {
+		g.shunnedAt.Store(time.Now().UnixNano())
 	}
 	if response.StatusCode < 300 {
 		return &answer{response.StatusCode, response.Header, body}, nil

@@ -18,6 +18,9 @@ const HeaderProof = "Sliceproof-Proof-Sha256"
 // comes before the request's own.
 const HeaderAfter = "Sliceproof-After"
 
+// HeaderElsewhere asks the caller to prefer the other gateways for a few seconds.
+const HeaderElsewhere = "Sliceproof-Elsewhere"
+
 // Wanted asks for the outcomes of many requests, which come After a place in the log.
 type Wanted struct {
 	IDs   []string `json:"ids"`

@@ -42,6 +42,10 @@ func (g *gateway) putRequest(c *call) error {
 		return err
 	}
 	if status.State == store.Open {
+		// The scheduler is the one thing that a cluster can't have more of.
+		if len(g.gateways) > 2 && g.network.Status().Scheduler == g.name {
+			c.w.Header().Set(api.HeaderElsewhere, "scheduling")
+		}
 		c.w.Header().Set(api.HeaderAfter, strconv.FormatUint(after, 10))
 	}
 	return g.sendOutcome(c, status)
