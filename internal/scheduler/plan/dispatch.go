@@ -13,8 +13,10 @@ const (
 type round struct {
 	*Machine
 	crew   []*prover // of the batch in hand
-	free   []*prover // those of them that had a slot when it was taken up
+	free   []*prover // those of them that had a slot when last looked at
 	copies int       // how many more may start
+	// full says that none of the crew has a slot, but for the tasks that get an extra one.
+	full bool
 	// draining are the hosts that are being left to make room for a large task,
 	// which smaller ones would otherwise overtake for ever.
 	draining map[*host]bool
@@ -23,13 +25,20 @@ type round struct {
 // dispatch starts every task that is ready and has somewhere to run.
 func (m *Machine) dispatch() {
 	r := round{Machine: m, copies: m.spareCopies(), draining: map[*host]bool{}}
+	var last *version
 	for _, b := range m.batches {
 		ready := m.ready(b)
 		if len(ready) == 0 || b.recovered && !m.Warm() {
 			continue
 		}
-		r.crew = m.crew(b.version)
-		r.free = slices.DeleteFunc(slices.Clone(r.crew), func(p *prover) bool { return !p.hasSlot(1) })
+		if b.version != last {
+			last, r.crew = b.version, m.crew(b.version)
+			r.free, r.full = slices.Clone(r.crew), false
+		}
+		if !r.full {
+			r.free = slices.DeleteFunc(r.free, func(p *prover) bool { return !p.hasSlot(1) })
+			r.noteFull()
+		}
 		var rest []*task
 		for _, t := range ready {
 			switch {
@@ -75,6 +84,8 @@ func (r *round) place(t *task, onlyHome bool) bool {
 	extra := 0
 	if isCopy || t.kind == Join || t.kind == Root {
 		extra = 1
+	} else if r.full {
+		return false
 	}
 	homes := r.homes(t)
 	if onlyHome && !slices.ContainsFunc(homes, func(p *prover) bool { return p.host != nil && p.hasSlot(extra) }) {
@@ -114,7 +125,12 @@ func (r *round) place(t *task, onlyHome bool) bool {
 		r.noteCopy(t)
 	}
 	r.assign(t, best)
+	r.noteFull()
 	return true
+}
+
+func (r *round) noteFull() {
+	r.full = !slices.ContainsFunc(r.free, func(p *prover) bool { return p.hasSlot(0) })
 }
 
 // suits reports whether there is no reason to prefer that another prover do a task.

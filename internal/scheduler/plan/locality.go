@@ -31,7 +31,7 @@ func (r *round) homes(t *task) []*prover {
 // prover that has run out of its own begins anew in the middle of the longest run
 // that is left, where it has most room to go on.
 func (r *round) placeSlices(waiting []*task) {
-	for len(waiting) > 0 && len(r.free) > 0 {
+	for len(waiting) > 0 && !r.full {
 		before := len(waiting)
 		if waiting = slices.DeleteFunc(waiting, func(t *task) bool { return r.place(t, true) }); len(waiting) < before {
 			continue
