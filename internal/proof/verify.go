@@ -83,9 +83,26 @@ func (m *Manifest) Verify(t Task, proof []byte) (Links, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%v %d: %w", n.Kind, t.Node, err)
 	}
+	return s.exposed(), nil
+}
+
+// ReadLinks returns what Verify would if the proof is valid, and does not find out
+// whether it is.
+func (m *Manifest) ReadLinks(t Task, proof []byte) (Links, error) {
+	c, s, err := m.start(t)
+	if err == nil {
+		_, _, err = s.decode(c.Tree[t.Node], proof)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.exposed(), nil
+}
+
+func (s spanValues) exposed() Links {
 	links := Links{}
 	for tensor, root := range s.links {
 		links[tensor] = hash.Bytes(root)
 	}
-	return links, nil
+	return links
 }

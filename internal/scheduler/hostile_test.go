@@ -99,6 +99,29 @@ func TestJunkCostsOnlyTime(t *testing.T) {
 	}
 }
 
+func TestAForgedSliceOfATrustedProverIsFoundByItsJoin(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.startProver("prover-1", "corrupt=0.1")
+	r.startProver("prover-2", "")
+	// Each scheduler starts with no record of anyone, so a prover that was caught too
+	// early to be trusted gets another chance.
+	r.eventually("a slice is verified after all", func() bool {
+		r.results(r.accept(3))
+		if r.metric("rechecked_slices_total") == 0 && r.log.count("prover cheated") > 0 {
+			r.stop("gateway-1")
+			r.log.Lock()
+			r.log.Reset()
+			r.log.Unlock()
+			r.startCandidate("gateway-1")
+		}
+		return r.metric("rechecked_slices_total") > 0
+	})
+	if cheats := r.log.count("prover cheated"); cheats == 0 || cheats != r.log.count("prover cheated", "prover=prover-1") {
+		t.Error("just the forger should have been blamed")
+	}
+}
+
 func TestProverMayMakeOnlyProversCalls(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)

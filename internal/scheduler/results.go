@@ -18,26 +18,29 @@ import (
 func (t *term) result(ctx context.Context, from cluster.Identity, result *wire.Result) (*wire.None, error) {
 	var a *plan.Attempt
 	var b *batch
+	var trusted bool
 	t.step(func(m *plan.Machine, now time.Time) {
 		if a = m.Deliver(now, from.Name, visitOf(ctx).ref.Attempt); a != nil {
-			b = t.batches[a.Batch]
+			b, trusted = t.batches[a.Batch], m.Trusts(a)
+			// Or a few provers could fill the scheduler's memory with junk.
+			trusted = trusted && len(result.Data) <= b.version.longest
 		}
 	})
 	if a == nil {
 		t.metrics.dropped.Inc()
 		return nil, errNotWanted
 	}
-	go t.judge(a, b, result)
+	go t.judge(a, b, result, trusted)
 	return &wire.None{}, nil
 }
 
-func (t *term) judge(a *plan.Attempt, b *batch, result *wire.Result) {
+func (t *term) judge(a *plan.Attempt, b *batch, result *wire.Result, trusted bool) {
 	var answer *plan.Answer
 	var err error
 	if result.Error == "" && result.Dispute == nil {
 		t.verifying <- struct{}{}
 		start := time.Now()
-		answer, err = b.check(a, result)
+		answer, err = b.check(a, result, trusted)
 		t.metrics.checked(a, time.Since(start))
 		<-t.verifying
 	}
@@ -50,14 +53,28 @@ func (t *term) judge(a *plan.Attempt, b *batch, result *wire.Result) {
 		case err != nil:
 			m.Rejected(now, a, clip(err.Error()))
 		default:
+			b.version.longest = max(b.version.longest, len(answer.Data))
 			m.Answered(now, a, answer)
 		}
 	})
 }
 
-// check verifies a proof for the statement that the scheduler ordered. Nothing
-// that the prover says has any part in choosing the statement.
-func (b *batch) check(a *plan.Attempt, result *wire.Result) (answer *plan.Answer, err error) {
+// recheck verifies a slice's proof that was passed on unchecked.
+func (t *term) recheck(b *batch, c plan.Check, data []byte) {
+	t.verifying <- struct{}{}
+	_, err := b.check(&plan.Attempt{Kind: plan.Slice, Index: c.Node, Pass: c.Pass}, &wire.Result{Data: data}, false)
+	<-t.verifying
+	t.metrics.rechecked.Inc()
+	why := ""
+	if err != nil {
+		why = clip(err.Error())
+	}
+	t.step(func(m *plan.Machine, now time.Time) { m.Checked(now, c, why) })
+}
+
+// check verifies a proof for the statement that the scheduler ordered, or if it is
+// trusted only reads it. Nothing that the prover says has any part in choosing the statement.
+func (b *batch) check(a *plan.Attempt, result *wire.Result, trusted bool) (answer *plan.Answer, err error) {
 	if a.Kind == plan.Run {
 		return b.runAnswer(a.Index, result)
 	}
@@ -67,11 +84,15 @@ func (b *batch) check(a *plan.Attempt, result *wire.Result) (answer *plan.Answer
 			answer, err = nil, fmt.Errorf("the verifier panicked: %v", p)
 		}
 	}()
-	links, err := b.version.manifest.Verify(proof.Task{Rows: b.Rows, BatchRoot: b.seal(a.Pass).root, Node: a.Index}, result.Data)
+	open := b.version.manifest.Verify
+	if trusted {
+		open = b.version.manifest.ReadLinks
+	}
+	links, err := open(proof.Task{Rows: b.Rows, BatchRoot: b.seal(a.Pass).root, Node: a.Index}, result.Data)
 	if err != nil {
 		return nil, err
 	}
-	answer = &plan.Answer{Data: result.Data, Links: map[int]plan.Digest{}}
+	answer = &plan.Answer{Data: result.Data, Links: map[int]plan.Digest{}, Unchecked: trusted}
 	for id, commitment := range links {
 		answer.Links[int(id)] = commitment
 	}

@@ -199,6 +199,8 @@ func (t *term) execute(command plan.Command) {
 		t.open(c.Batch)
 	case plan.Referee:
 		go t.referee(t.batches[c.Batch], c.Chunk)
+	case plan.Check:
+		go t.recheck(t.batches[c.Batch], c, c.Answer.Data)
 	case plan.Finish:
 		go t.finish(t.batches[c.Batch], c)
 		delete(t.batches, c.Batch)

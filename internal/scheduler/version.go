@@ -40,6 +40,7 @@ type version struct {
 
 	// These belong to the term's lock.
 	trials     []chan<- plan.Tried
+	longest    int // of the answers that have passed their checks
 	saved      time.Time
 	savedTimes plan.Times
 

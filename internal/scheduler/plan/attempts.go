@@ -43,6 +43,8 @@ type Answer struct {
 	Links map[int]Digest
 	// Recomputed lists the chunks whose boundaries a slice's prover could not fetch.
 	Recomputed []int
+	// Unchecked says that the proof has only been read, and may not verify: see Trusts.
+	Unchecked bool
 }
 
 func (m *Machine) assign(t *task, p *prover) {
@@ -168,7 +170,10 @@ func (m *Machine) Answered(now time.Time, a *Attempt, answer *Answer) {
 		m.proved(t.batch)
 	case t.kind == Slice || t.kind == Ends:
 		m.noteRecomputed(a, answer.Recomputed)
-		m.review(t.batch)
+		if t.kind == Slice && !answer.Unchecked {
+			a.prover.record++
+		}
+		m.reviewChecked(t.batch)
 	}
 	t.batch.shed()
 }
@@ -188,7 +193,10 @@ func (m *Machine) Rejected(now time.Time, a *Attempt, why string) {
 func (m *Machine) Failed(now time.Time, a *Attempt, why string) {
 	if m.conclude(now, a) {
 		m.emit(Incident{a.prover.name, Failed, fmt.Sprintf("%v: %s", a.task, why)})
-		m.miss(a.prover)
+		// A join that was given a false proof has no choice.
+		if !m.check(a.task.batch.children(a.task)...) {
+			m.miss(a.prover)
+		}
 		m.setBack(a, why)
 		m.dispatch()
 	}

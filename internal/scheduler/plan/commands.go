@@ -19,6 +19,14 @@ type Referee struct {
 	Chunk int
 }
 
+// Check says to verify a slice's Unchecked answer after all, and to call Checked.
+type Check struct {
+	Batch  *Batch
+	Pass   *Pass
+	Node   int
+	Answer *Answer
+}
+
 // Finish says that a batch's root is proved, for the outputs of Pass. The
 // machine keeps its requests open until it hears that they are decided.
 type Finish struct {
@@ -74,6 +82,7 @@ const (
 
 func (Open) command()     {}
 func (Wake) command()     {}
+func (Check) command()    {}
 func (Referee) command()  {}
 func (Finish) command()   {}
 func (Drop) command()     {}

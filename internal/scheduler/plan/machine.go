@@ -4,7 +4,7 @@
 //
 // It does no I/O, reads no clock, starts no goroutine and draws no random
 // number, so the same events always give the same commands. It never looks
-// inside a proof: its driver verifies each one and reports what the proof links.
+// inside a proof: its driver verifies them and reports what each one links.
 // No promise about results rests on it, only those about time. It imports
 // nothing of the project but package credit.
 package plan

@@ -21,6 +21,8 @@ type leafState struct {
 	doubts []rival
 	// It has been thrown away so often for what it read, and for what it wrote.
 	redoing, recalled int
+	// checking is the last unchecked answer that the driver was told to verify.
+	checking *Answer
 }
 
 // maxRedoing is how often a leaf may fail to meet before the scheduler stops
@@ -40,7 +42,7 @@ func meet(a, b *Answer) bool {
 // childrenMeet reports whether there are proofs for a node to join.
 func (b *batch) childrenMeet(t *task) bool {
 	children := b.version.layout.Nodes[t.index].Children
-	if slices.ContainsFunc(children, func(c int) bool { return b.nodes[c].answer == nil }) {
+	if slices.ContainsFunc(children, func(c int) bool { return b.nodes[c].answer == nil || b.nodes[c].beingChecked() }) {
 		return false
 	}
 	for i, c := range children {
@@ -91,29 +93,10 @@ func (b *batch) settled() map[*task]bool {
 	return known
 }
 
-// shed drops the proofs that have been joined, once every leaf is settled: from then
-// on none can be thrown away, so no join is done again.
-func (b *batch) shed() {
-	isLeaf := func(t *task) bool { return t.kind == Slice || t.kind == Ends }
-	if b.ended || slices.ContainsFunc(b.nodes, func(t *task) bool { return isLeaf(t) && t.answer == nil }) {
-		return
-	}
-	for _, t := range b.nodes {
-		if isLeaf(t) && !b.sources(t, func(_ *task, _ int, agree bool) bool { return agree }) {
-			return
-		}
-	}
-	for i, t := range b.nodes {
-		if parent := b.version.layout.parent[i]; parent >= 0 && b.nodes[parent].answer != nil {
-			t.answer.Data = nil
-		}
-	}
-}
-
 // seconded reports whether two provers have made the commitment that t has to a tensor.
 func (b *batch) seconded(t *task, tensor int) bool {
 	seconds := func(r rival) bool {
-		if r.answer == nil || r.prover == t.author {
+		if r.answer == nil || r.answer.Unchecked || r.prover == t.author {
 			return false
 		}
 		commitment, linked := r.answer.Links[tensor]
@@ -181,6 +164,12 @@ func (m *Machine) discard(t *task) {
 	b.doubted[t.author]++
 	t.shun(t.author)
 	t.doubts = append(t.doubts, rival{t.author, &Answer{Links: t.answer.Links}})
+	m.unprove(t)
+}
+
+// unprove forgets a node's proof, and those that were joined from it.
+func (m *Machine) unprove(t *task) {
+	b := t.batch
 	for i := t.index; i >= 0; i = b.version.layout.parent[i] {
 		m.cancelAll(b.nodes[i])
 		b.nodes[i].answer, b.nodes[i].author = nil, nil

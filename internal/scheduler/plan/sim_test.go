@@ -40,6 +40,7 @@ type sim struct {
 	byName    map[string]*simProver
 	m         *Machine // nil during an election
 	wallets   [2]credit.Wallet
+	forged    map[*byte]bool // the proofs that would not verify
 
 	// What the stores hold.
 	open     map[Key]Request
@@ -76,8 +77,8 @@ func newSim(tb testing.TB, c costs, bias float64, provers []*simProver) *sim {
 
 func newSkewedSim(tb testing.TB, c costs, bias, surcharge float64, provers []*simProver) *sim {
 	s := &sim{
-		surcharge: surcharge,
-		TB:        tb, rand: rand.New(rand.NewPCG(1, 2)), now: epoch, limit: deadline, bias: bias, provers: provers, byName: map[string]*simProver{},
+		surcharge: surcharge, forged: map[*byte]bool{},
+		TB: tb, rand: rand.New(rand.NewPCG(1, 2)), now: epoch, limit: deadline, bias: bias, provers: provers, byName: map[string]*simProver{},
 		shape: chain(64, 5, c, 16, 128, 512, 1024, 2048, 4096, 8192, 16384), open: map[Key]Request{}, recorded: map[string]*Batch{},
 	}
 	for _, p := range provers {
@@ -194,6 +195,8 @@ func (s *sim) drive(elapsed time.Duration) {
 			delete(s.recorded, c.Batch.ID)
 		case Referee:
 			s.m.Refereed(s.now, c.Batch, c.Chunk, pretend(s.shape, &Attempt{Kind: Run}, 0))
+		case Check:
+			s.m.Checked(s.now, c, map[bool]string{true: "corrupt"}[s.forged[&c.Answer.Data[0]]])
 		case Finish:
 			s.finish(c)
 		case Expire:

@@ -28,6 +28,7 @@ const (
 type standing struct {
 	guilt     float64
 	misses    int
+	record    int // of slices that have verified
 	ban, rest bench
 	// proven says that a forward pass of its own has ended in a root proof.
 	proven bool
@@ -63,6 +64,7 @@ func (p *prover) commend() {
 // blame is for what a prover has certainly done wrong.
 func (m *Machine) blame(p *prover, guilt float64, detail string) {
 	m.emit(Incident{p.name, Cheated, detail})
+	p.record = badRecord
 	if m.now.Before(p.ban.until) {
 		return
 	}

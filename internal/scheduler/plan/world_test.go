@@ -261,15 +261,27 @@ func (s *sim) noteNeighbours(p *simProver, a *Attempt) {
 
 func (s *sim) deliver(p *simProver, a *Attempt, r *rand.Rand) {
 	defer s.timed(time.Now())
+	answer := func(answer *Answer) {
+		answer.Unchecked = s.m.Trusts(a)
+		s.m.Answered(s.now, a, answer)
+	}
 	switch {
 	case s.m.Deliver(s.now, p.name, a.ID) == nil:
 	case p.askew > 0 && r.Float64() < p.askew:
-		s.m.Answered(s.now, a, askew(s.shape, a))
+		answer(askew(s.shape, a))
 	case r.Float64() < p.faults.corrupt:
-		s.m.Rejected(s.now, a, "corrupt")
+		if !s.m.Trusts(a) {
+			s.m.Rejected(s.now, a, "corrupt")
+			break
+		}
+		forged := pretend(s.shape, a, 0)
+		s.forged[&forged.Data[0]] = true
+		answer(forged)
+	case slices.ContainsFunc(a.Children, func(child []byte) bool { return len(child) > 0 && s.forged[&child[0]] }):
+		s.m.Failed(s.now, a, "a child does not verify")
 	case r.Float64() < p.faults.lie:
-		s.m.Answered(s.now, a, pretend(s.shape, a, 1+r.Uint64N(1<<31)))
+		answer(pretend(s.shape, a, 1+r.Uint64N(1<<31)))
 	default:
-		s.m.Answered(s.now, a, pretend(s.shape, a, 0))
+		answer(pretend(s.shape, a, 0))
 	}
 }

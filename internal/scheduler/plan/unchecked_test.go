@@ -1,0 +1,101 @@
+package plan
+
+import (
+	"slices"
+	"testing"
+)
+
+// trustedStory has proved the ends of a batch, and all its provers have good records.
+func trustedStory(t *testing.T) *story {
+	s := newStory(t, "a", "b", "c")
+	for _, p := range s.m.live {
+		p.record = goodRecord
+	}
+	s.accept(1)
+	s.do("run", "ends")
+	return s
+}
+
+// pass answers a slice with a proof that is only read.
+func (s *story) pass(task string, lie uint64) (who string) {
+	s.Helper()
+	a := s.deliver(s.latest(task))
+	s.expect(s.m.Trusts(a), "its prover should be trusted")
+	answer := pretend(s.shape, a, lie)
+	answer.Unchecked = true
+	s.m.Answered(s.now, a, answer)
+	return a.prover.name
+}
+
+// verify answers every Check so far, and finds one node's proof false.
+func (s *story) verify(bad int) (checked []int) {
+	for _, c := range commands[Check](s) {
+		s.m.Checked(s.now, c, map[int]string{bad: "it does not verify"}[c.Node])
+		checked = append(checked, c.Node)
+	}
+	slices.Sort(checked)
+	return checked
+}
+
+func TestHonestSlicesAreLeftToTheirJoins(t *testing.T) {
+	s := trustedStory(t)
+	s.pass("slice 1", 0)
+	s.pass("slice 2", 0)
+	s.pass("slice 3", 0)
+	nodes := s.m.batches[0].nodes
+	s.do("join 4")
+	s.expect(nodes[1].answer.Data != nil, "a proof should be kept while any could be thrown away")
+	s.do("join 5")
+	s.expect(nodes[1].answer.Data == nil && nodes[4].answer.Data != nil, "just the joined proofs should be dropped")
+	s.finish()
+	s.expect(len(commands[Check](s)) == 0, "no slice should have been verified")
+}
+
+func TestAFailedJoinHasItsSlicesVerified(t *testing.T) {
+	s := trustedStory(t)
+	s.pass("slice 1", 0)
+	forger := s.pass("slice 2", 0)
+	s.pass("slice 3", 0)
+	s.do("join 5")
+	join := s.deliver(s.latest("join 4"))
+	s.m.Failed(s.now, join, "a child does not verify")
+	s.expect(len(s.attempts("join 4")) == 0 && join.prover.misses == 0, "the join should wait, and its prover is not at fault")
+	s.expect(slices.Equal(s.verify(2), []int{1, 2}), "the join's own slices should be verified")
+	s.only(Cheated, forger)
+	s.expect(s.latest("slice 2").prover.name != forger && s.m.provers[forger].record < 0, "the forger should be passed over, and not trusted")
+	s.finish()
+}
+
+func TestAJoinThatFailsForNoReasonCostsOneCheck(t *testing.T) {
+	s := trustedStory(t)
+	s.pass("slice 3", 0)
+	for range 2 {
+		s.m.Failed(s.now, s.deliver(s.latest("join 5")), "no")
+		s.expect(len(s.verify(-1)) == 1, "the slice should be verified once")
+	}
+	s.only(Cheated)
+	s.finish()
+}
+
+func TestAnUncheckedProofDiscreditsNobody(t *testing.T) {
+	s := trustedStory(t)
+	s.do("slice 1", "slice 3")
+	forger := s.pass("slice 2", 7)
+	b := s.m.batches[0]
+	s.expect(!b.disputed && b.nodes[3].answer != nil, "nothing should be thrown away on its word")
+	s.verify(2)
+	s.only(Cheated, forger)
+	s.expect(!b.disputed && b.nodes[3].answer != nil, "its neighbour should stand")
+	s.finish()
+}
+
+func TestAValidProofOfALieIsStillFoundOut(t *testing.T) {
+	s := trustedStory(t)
+	s.pass("slice 1", 0)
+	s.pass("slice 3", 0)
+	liar := s.pass("slice 2", 7)
+	s.expect(len(s.verify(-1)) == 3, "every slice should be verified first")
+	s.expect(!s.m.Trusts(s.latest("slice 2")), "nothing more of the batch should be trusted")
+	s.finish()
+	s.only(Cheated, liar)
+}
