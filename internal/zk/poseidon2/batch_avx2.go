@@ -9,10 +9,58 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 
-// The steps of a batch, for AVX2. They follow those for AVX-512 line by line:
-// generic code cannot inline vector methods.
+// With AVX2 a batch holds Montgomery words, eight to a vector. Unlike AVX-512, it has a
+// widening multiplication that Go exposes, and integers take fewer instructions than floats.
+// A word is in [0, P) unless it is called signed.
+type words [batchRows / 8]wordGroup
 
-func (b *batch4) permute(k *broadcasts[f64x4], sboxes []*column) {
+type (
+	u32x8 = archsimd.Uint32x8
+	i32x8 = archsimd.Int32x8
+	f32x8 = archsimd.Float32x8
+)
+
+// A wordGroup is a floatGroup of words. In the partial rounds state[0] is signed.
+type wordGroup struct {
+	input, state [WideWidth]u32x8
+	sums         [4]u32x8
+	cubed, rest  u32x8
+	singles      [singleCount]u32x8
+	pairMeans    [2][pairCount]u32x8
+}
+
+// wordConstants holds each constant of an instance in every lane.
+type wordConstants struct {
+	p, inverse u32x8
+	// The round constants, less P.
+	full    [FullRounds][WideWidth]u32x8
+	partial [widePartialRounds + 1]u32x8 // the last stands for zero
+
+	partialConstants
+	width, partialRounds int
+}
+
+var narrowWords, wideWords = newWordConstants(Narrow), newWordConstants(Wide)
+
+func newWordConstants(p *Instance) *wordConstants {
+	k := newAligned[wordConstants]()
+	const pInverse = 1<<31 + 1<<24 + 1 // 1/P mod 2^32
+	splat[uint32](&k.p, field.P)
+	splat[uint32](&k.inverse, pInverse)
+	for r := range p.Full {
+		for i, c := range p.Full[r] {
+			splat(&k.full[r][i], c-field.P)
+		}
+	}
+	for r, c := range append(p.Partial[:len(p.Partial):len(p.Partial)], 0) {
+		splat(&k.partial[r], c-field.P)
+	}
+	k.width, k.partialRounds = p.Width, len(p.Partial)
+	k.partialConstants.set(p)
+	return k
+}
+
+func (b *words) permute(k *wordConstants, sboxes []*column) {
 	b.mixInput(k)
 	for r := range FullRounds {
 		if r == FullRounds/2 {
@@ -20,7 +68,7 @@ func (b *batch4) permute(k *broadcasts[f64x4], sboxes []*column) {
 		}
 		if len(sboxes) > 0 {
 			for i := range k.width {
-				b.storeState(sboxes[i], i, &k.full[r][i])
+				b.storeSBox(sboxes[i], i, &k.full[r][i], r%2 == 1)
 			}
 			sboxes = sboxes[k.width:]
 		}
@@ -28,224 +76,126 @@ func (b *batch4) permute(k *broadcasts[f64x4], sboxes []*column) {
 	}
 }
 
-// partialRounds returns the columns of sboxes that it did not fill.
-func (b *batch4) partialRounds(k *broadcasts[f64x4], sboxes []*column) []*column {
-	b.enterPartialRounds(k)
-	for r := range k.partialRounds {
-		if len(sboxes) > 0 {
-			b.storeState(sboxes[0], 0, &k.zero)
-			sboxes = sboxes[1:]
-		}
-		b.partialRound(k, &k.partial[r+1], r+1, &k.factors[min(r, 1)], shrinks(k.partialRounds-1-r))
-	}
-	b.leavePartialRounds(k)
-	return sboxes
+// trim takes a sum in [0, 2P) to [0, P). The addition is left to the caller because an inlined
+// call costs a NOP unless its line has an instruction of its own.
+func trim(a, p u32x8) u32x8 { return a.Min(a.Sub(p)) }
+
+// unsigned takes a word in [-P, P) to [0, P).
+func unsigned(a, p u32x8) u32x8 { return a.Min(a.Add(p)) }
+
+// unshuffle undoes, or does, what a product does to the order of the lanes.
+func unshuffle(a u32x8) u32x8 { return a.PermuteScalarsGrouped(0, 2, 1, 3) }
+
+type montgomery8 struct{ p, inverse i32x8 }
+
+func newMontgomery8(k *wordConstants) montgomery8 {
+	return montgomery8{k.p.AsInt32x8(), k.inverse.AsInt32x8()}
 }
 
-type modulus4 struct{ inverse, magic, oneMinusP, magicP f64x4 }
-
-func newModulus4(k *broadcasts[f64x4]) modulus4 {
-	return modulus4{k.inverse, k.magic, k.oneMinusP, k.magicP}
+// multiple is the multiple of P that has the low halves of some products. For products below
+// 2^31·P in size, the high halves then differ by a signed word in (-P, P).
+func (m montgomery8) multiple(products i32x8) i32x8 {
+	return products.MulEvenWiden(m.inverse).AsInt32x8().MulEvenWiden(m.p).AsInt32x8()
 }
 
-// cube is two muls, which share x/P.
-func (m modulus4) cube(x f64x4) f64x4 {
-	overP := x.Mul(m.inverse)
-	q := overP.MulAdd(x, m.magic)
-	square := x.MulAdd(x, q.MulAdd(m.oneMinusP, m.magicP)).Sub(q)
-	q = overP.MulAdd(square, m.magic)
-	return x.MulAdd(square, q.MulAdd(m.oneMinusP, m.magicP)).Sub(q)
+// cube takes a signed word in [-P, P). It exchanges the middle lanes of every four, which is
+// harmless in a full round, since all elements are shuffled alike, and undone by the next.
+func (m montgomery8) cube(signed u32x8) u32x8 {
+	even := signed.AsInt32x8()
+	odd, a := even.PermuteScalarsGrouped(1, 1, 3, 3), even.MulEvenWiden(even).AsInt32x8()
+	b := odd.MulEvenWiden(odd).AsInt32x8()
+	a = a.Sub(m.multiple(a)).PermuteScalarsGrouped(1, 1, 3, 3).MulEvenWiden(even).AsInt32x8()
+	b = b.Sub(m.multiple(b)).PermuteScalarsGrouped(1, 1, 3, 3).MulEvenWiden(odd).AsInt32x8()
+	x := a.Sub(m.multiple(a)).SelectFromPairGrouped(1, 3, 5, 7, b.Sub(m.multiple(b))).AsUint32x8()
+	return x.Min(x.Add(m.p.AsUint32x8()))
 }
 
-func reduce4(x, inverse, minusP f64x4) f64x4 {
-	return x.Mul(inverse).RoundToEven().MulAdd(minusP, x)
+// scale multiplies any signed word by c, which is the same in every lane.
+func (m montgomery8) scale(signed, c u32x8) u32x8 {
+	a := signed.AsInt32x8()
+	low, high := a.InterleaveLoGrouped(a).MulEvenWiden(c.AsInt32x8()).AsInt32x8(), a.InterleaveHiGrouped(a).MulEvenWiden(c.AsInt32x8()).AsInt32x8()
+	x := low.Sub(m.multiple(low)).SelectFromPairGrouped(1, 3, 5, 7, high.Sub(m.multiple(high))).AsUint32x8()
+	return x.Min(x.Add(m.p.AsUint32x8()))
 }
 
-func whole4(x, minusP f64x4) f64x4 {
-	return x.Sub(x.RoundToEven()).MulAdd(minusP, x)
+func vectors(c *column) *[len(words{})]u32x8 { return (*[len(words{})]u32x8)(unsafe.Pointer(c)) }
+
+func (b *words) load(i int, src *column) {
+	v := vectors(src)
+	b[0].input[i], b[1].input[i], b[2].input[i], b[3].input[i] = v[0], v[1], v[2], v[3]
 }
 
-// mix4 multiplies by circ(2, 3, 1, 1).
-func mix4(a, b, c, d, two f64x4) (_, _, _, _ f64x4) {
-	ab, cd := a.Add(b), c.Add(d)
-	all := ab.Add(cd)
-	b, d = all.Add(b), all.Add(d)
-	return b.Add(ab), c.MulAdd(two, b), d.Add(cd), a.MulAdd(two, d)
-}
-
-func words4(c *column) *[len(batch4{})]archsimd.Uint32x4 {
-	return (*[len(batch4{})]archsimd.Uint32x4)(unsafe.Pointer(c))
-}
-
-func (b *batch4) load(i int, src *column) {
-	scale, minusP, words := narrow4.fromMontgomery, narrow4.minusP, words4(src)
-	for g, input := 0, &b[0].input[i]; g < len(b); g, input = g+1, next4(input) {
-		*input = whole4(words[g].AsInt32x4().ConvertToFloat64().Mul(scale), minusP)
-	}
-}
-
-// montgomery returns the words of field.Elem. It is mul by r = 2^32 mod P.
-func (m modulus4) montgomery(x, r f64x4, p archsimd.Uint32x4) archsimd.Uint32x4 {
-	q := x.Mul(m.inverse).MulAdd(r, m.magic)
-	signed := x.MulAdd(r, q.MulAdd(m.oneMinusP, m.magicP)).Sub(q).ConvertToInt32().AsUint32x4()
-	return signed.Min(signed.Add(p))
-}
-
-func (b *batch4) storeOutput(dst *column, i int) {
-	b.store(dst, i, &b[0].input[i], unsafe.Sizeof(b[0]))
-}
-
-// storeState sets dst to element i of the state, plus c.
-func (b *batch4) storeState(dst *column, i int, c *f64x4) { b.store(dst, i, c, 0) }
-
-// store adds to element i an addend that moves by stride from group to group.
-func (b *batch4) store(dst *column, i int, addend *f64x4, stride uintptr) {
-	m, r, p, words := newModulus4(narrow4), narrow4.toMontgomery, archsimd.BroadcastUint32x4(field.P), words4(dst)
-	state, sum := &b[0].state[i], &b[0].sums[i&3]
+func (b *words) storeOutput(dst *column, i int) {
+	p, v := narrowWords.p, vectors(dst)
 	for g := range b {
-		words[g] = m.montgomery(state.Add(*sum).Add(*addend), r, p)
-		state, sum, addend = next4(state), next4(sum), (*f64x4)(unsafe.Add(unsafe.Pointer(addend), stride))
+		v[g] = trim(trim(b[g].state[i].Add(b[g].sums[i&3]), p).Add(b[g].input[i]), p)
+	}
+}
+
+// storeSBox sets dst to element i of the state, plus a round constant.
+func (b *words) storeSBox(dst *column, i int, c *u32x8, shuffled bool) {
+	p, v := narrowWords.p, vectors(dst)
+	for g := range b {
+		x := unsigned(trim(b[g].state[i].Add(b[g].sums[i&3]), p).Add(*c), p)
+		if shuffled {
+			x = unshuffle(x)
+		}
+		v[g] = x
 	}
 }
 
 // mixInput sets the state to the external layer of the input.
-func (b *batch4) mixInput(k *broadcasts[f64x4]) {
-	two := k.two
-	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
-		s, x := &gs[0].state, &gs[0].input
-		s[0], s[1], s[2], s[3] = mix4(x[0], x[1], x[2], x[3], two)
-		s[4], s[5], s[6], s[7] = mix4(x[4], x[5], x[6], x[7], two)
-		s[8], s[9], s[10], s[11] = mix4(x[8], x[9], x[10], x[11], two)
-		s[12], s[13], s[14], s[15] = mix4(x[12], x[13], x[14], x[15], two)
-		if k.width == WideWidth {
-			s[16], s[17], s[18], s[19] = mix4(x[16], x[17], x[18], x[19], two)
-			s[20], s[21], s[22], s[23] = mix4(x[20], x[21], x[22], x[23], two)
+func (b *words) mixInput(k *wordConstants) {
+	p := k.p
+	for i := 0; i < k.width; i += 4 {
+		for n, s, in := len(b), (*[4]u32x8)(b[0].state[i:]), (*[4]u32x8)(b[0].input[i:]); n > 0; n, s, in = n-1, nextWords(s), nextWords(in) {
+			w, x, y, z := in[0], in[1], in[2], in[3]
+			wx, yz := trim(w.Add(x), p), trim(y.Add(z), p)
+			all := trim(wx.Add(yz), p)
+			x, z = trim(all.Add(x), p), trim(all.Add(z), p)
+			s[0], s[1], s[2], s[3] = trim(x.Add(wx), p), trim(x.Add(trim(y.Add(y), p)), p), trim(z.Add(yz), p), trim(z.Add(trim(w.Add(w), p)), p)
 		}
 	}
-	b.sumBlocks(k.width)
+	b.sumBlocks(k)
 }
 
-func (b *batch4) sumBlocks(width int) {
+func (b *words) sumBlocks(k *wordConstants) {
+	p := k.p
 	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
 		s, sums := &gs[0].state, &gs[0].sums
-		t0, t1 := s[0].Add(s[4]).Add(s[8]).Add(s[12]), s[1].Add(s[5]).Add(s[9]).Add(s[13])
-		t2, t3 := s[2].Add(s[6]).Add(s[10]).Add(s[14]), s[3].Add(s[7]).Add(s[11]).Add(s[15])
-		if width == WideWidth {
-			t0, t1, t2, t3 = t0.Add(s[16].Add(s[20])), t1.Add(s[17].Add(s[21])), t2.Add(s[18].Add(s[22])), t3.Add(s[19].Add(s[23]))
+		t0, t1 := trim(trim(s[0].Add(s[4]), p).Add(trim(s[8].Add(s[12]), p)), p), trim(trim(s[1].Add(s[5]), p).Add(trim(s[9].Add(s[13]), p)), p)
+		t2, t3 := trim(trim(s[2].Add(s[6]), p).Add(trim(s[10].Add(s[14]), p)), p), trim(trim(s[3].Add(s[7]), p).Add(trim(s[11].Add(s[15]), p)), p)
+		if k.width == WideWidth {
+			t0, t1 = trim(t0.Add(trim(s[16].Add(s[20]), p)), p), trim(t1.Add(trim(s[17].Add(s[21]), p)), p)
+			t2, t3 = trim(t2.Add(trim(s[18].Add(s[22]), p)), p), trim(t3.Add(trim(s[19].Add(s[23]), p)), p)
 		}
 		sums[0], sums[1], sums[2], sums[3] = t0, t1, t2, t3
 	}
 }
 
-func (b *batch4) fullRound(k *broadcasts[f64x4], c *[WideWidth]f64x4) {
-	for i := 0; i < k.width; i += 8 {
-		b.cubeAndMix(k, (*[8]f64x4)(b[0].state[i:]), (*[8]f64x4)(c[i:]))
+func (b *words) fullRound(k *wordConstants, c *[WideWidth]u32x8) {
+	for i := 0; i < k.width; i += 4 {
+		b.cubeAndMix(k, (*[4]u32x8)(b[0].state[i:]), (*[4]u32x8)(c[i:]))
 	}
-	b.sumBlocks(k.width)
+	b.sumBlocks(k)
 }
 
-// cubeAndMix takes eight elements of every group, which are s in the first.
-func (b *batch4) cubeAndMix(k *broadcasts[f64x4], s, c *[8]f64x4) {
-	m := newModulus4(k)
-	for n, t := len(b), &b[0].sums; n > 0; n, s, t = n-1, next4(s), next4(t) {
-		s[0], s[1], s[2], s[3] = mix4(
-			m.cube(s[0].Add(t[0]).Add(c[0])), m.cube(s[1].Add(t[1]).Add(c[1])),
-			m.cube(s[2].Add(t[2]).Add(c[2])), m.cube(s[3].Add(t[3]).Add(c[3])), k.two)
-		s[4], s[5], s[6], s[7] = mix4(
-			m.cube(s[4].Add(t[0]).Add(c[4])), m.cube(s[5].Add(t[1]).Add(c[5])),
-			m.cube(s[6].Add(t[2]).Add(c[6])), m.cube(s[7].Add(t[3]).Add(c[7])), k.two)
-	}
-}
-
-// places returns the two parts of element i in the first group.
-func (b *batch4) places(i int) (state, sum *f64x4) { return &b[0].state[i], &b[0].sums[i&3] }
-
-func (b *batch4) enterPartialRounds(k *broadcasts[f64x4]) {
-	for j := range k.pairs {
-		x, xSum := b.places(k.pairAt[j][0])
-		y, ySum := b.places(k.pairAt[j][1])
-		for n, u, v := len(b), &b[0].pairSums[0][j], &b[0].pairSums[1][j]; n > 0; n, u, v = n-1, next4(u), next4(v) {
-			first, second := x.Add(*xSum), y.Add(*ySum)
-			*u, *v = first.Add(second), first.Sub(second)
-			x, xSum, y, ySum = next4(x), next4(xSum), next4(y), next4(ySum)
-		}
-	}
-	for j, at := range k.singleAt[:k.singles] {
-		x, sum := b.places(at)
-		for n, single := len(b), &b[0].singles[j]; n > 0; n, single, x, sum = n-1, next4(single), next4(x), next4(sum) {
-			*single = x.Add(*sum)
-		}
-	}
-	// Each of the sums is in the state once as its parts, and once for each block.
-	m, copies := newModulus4(k), k.three.Add(k.two)
-	if k.width == WideWidth {
-		copies = copies.Add(k.two)
-	}
-	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
-		g := &gs[0]
-		first, t := g.state[0].Add(g.sums[0]), &g.sums
-		g.rest = reduce4(t[0].Add(t[1]).Add(t[2].Add(t[3])).Mul(copies).Sub(first), m.inverse, k.minusP)
-		first = first.Add(k.partial[0])
-		g.state[0], g.cubed = first, m.cube(first)
-		t[0], t[1], t[2], t[3] = k.zero, k.zero, k.zero, k.zero
+// cubeAndMix takes one block of every group, which is s in the first. The block's matrix is
+// written out again because a function of that size is not inlined.
+func (b *words) cubeAndMix(k *wordConstants, s, c *[4]u32x8) {
+	m := newMontgomery8(k)
+	p := m.p.AsUint32x8()
+	for n, t := len(b), &b[0].sums; n > 0; n, s, t = n-1, nextWords(s), nextWords(t) {
+		w, x := m.cube(trim(s[0].Add(t[0]), p).Add(c[0])), m.cube(trim(s[1].Add(t[1]), p).Add(c[1]))
+		y, z := m.cube(trim(s[2].Add(t[2]), p).Add(c[2])), m.cube(trim(s[3].Add(t[3]), p).Add(c[3]))
+		wx, yz := trim(w.Add(x), p), trim(y.Add(z), p)
+		all := trim(wx.Add(yz), p)
+		x, z = trim(all.Add(x), p), trim(all.Add(z), p)
+		s[0], s[1], s[2], s[3] = trim(x.Add(wx), p), trim(x.Add(trim(y.Add(y), p)), p), trim(z.Add(yz), p), trim(z.Add(trim(w.Add(w), p)), p)
 	}
 }
 
-// partialRound applies one round's linear layer and the next round's S-box. Cut
-// there, a round is several short chains of dependent instructions, not one long.
-func (b *batch4) partialRound(k *broadcasts[f64x4], c *f64x4, parity int, factors *[pairCount]f64x4, shrink bool) {
-	m, minusP, wide := newModulus4(k), k.minusP, k.width == WideWidth
-	for n, g, u := len(b), &b[0], &b[0].pairSums[parity&1]; n > 0; n, g, u = n-1, next4(g), next4(u) {
-		s := &g.singles
-		sum, x := g.rest.Add(g.cubed), g.rest.Sub(g.cubed).Add(*c)
-		twice := sum.Add(sum)
-		g.state[0], g.cubed = x, m.cube(x)
-
-		s0, s1 := sum.Add(s[0]), s[1].MulAdd(k.two, sum)
-		u3, u4 := u[3].MulAdd(factors[3], twice), u[4].MulAdd(factors[4], twice)
-		if shrink {
-			s1, u3, u4 = reduce4(s1, m.inverse, minusP), reduce4(u3, m.inverse, minusP), reduce4(u4, m.inverse, minusP)
-		}
-		s[0], s[1], u[3], u[4] = s0, s1, u3, u4
-		rest := s0.Add(s1).Add(u3.Add(u4))
-
-		if wide {
-			s3 := whole4(s[3].MulAdd(k.singleFactors[3], sum), minusP)
-			s4 := whole4(s[4].MulAdd(k.singleFactors[4], sum), minusP)
-			u6 := whole4(u[6].MulAdd(factors[6], twice), minusP)
-			u7 := whole4(u[7].MulAdd(factors[7], twice), minusP)
-			u8 := whole4(u[8].MulAdd(factors[8], twice), minusP)
-			s[3], s[4], u[6], u[7], u[8] = s3, s4, u6, u7, u8
-			rest = rest.Add(s3).Add(s4.Add(u6)).Add(u7.Add(u8))
-		}
-
-		s2 := whole4(s[2].MulAdd(k.singleFactors[2], sum), minusP)
-		u0 := whole4(u[0].MulAdd(factors[0], twice), minusP)
-		u1 := whole4(u[1].MulAdd(factors[1], twice), minusP)
-		u2 := whole4(u[2].MulAdd(factors[2], twice), minusP)
-		u5 := u[5].MulAdd(factors[5], twice)
-		s[2], u[0], u[1], u[2], u[5] = s2, u0, u1, u2, reduce4(u5, m.inverse, minusP)
-		g.rest = reduce4(u5.Add(s2).Add(u0.Add(u1)).Add(rest.Add(u2)), m.inverse, minusP)
-	}
-}
-
-// next4 returns the same place in the following group, which batchSpace has
-// room for even after the last.
-func next4[T any](p *T) *T { return (*T)(unsafe.Add(unsafe.Pointer(p), unsafe.Sizeof(group[f64x4]{}))) }
-
-func (b *batch4) leavePartialRounds(k *broadcasts[f64x4]) {
-	half, minusP, last := k.half, k.minusP, k.partialRounds&1
-	for j := range k.pairs {
-		x, y, d := &b[0].state[k.pairAt[j][0]], &b[0].state[k.pairAt[j][1]], k.factors[0][j]
-		for n, u, before := len(b), &b[0].pairSums[last][j], &b[0].pairSums[1-last][j]; n > 0; n, u, before = n-1, next4(u), next4(before) {
-			first := whole4(before.MulAdd(d, *u).Mul(half), minusP)
-			*x, *y = first, u.Sub(first)
-			x, y = next4(x), next4(y)
-		}
-	}
-	for j, at := range k.singleAt[:k.singles] {
-		for n, x, single := len(b), &b[0].state[at], &b[0].singles[j]; n > 0; n, x, single = n-1, next4(x), next4(single) {
-			*x = *single
-		}
-	}
+// nextWords returns the same place in the following group, which batchSpace has room for.
+func nextWords[T any](p *T) *T {
+	return (*T)(unsafe.Add(unsafe.Pointer(p), unsafe.Sizeof(wordGroup{})))
 }

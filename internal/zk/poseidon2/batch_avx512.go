@@ -14,7 +14,7 @@ import (
 // base is an argument or a loop variable. And an inlined call costs a NOP unless
 // its line has an instruction of its own.
 
-func (b *batch8) permute(k *broadcasts[f64x8], sboxes []*column) {
+func (b *floats) permute(k *floatConstants, sboxes []*column) {
 	b.mixInput(k)
 	for r := range FullRounds {
 		if r == FullRounds/2 {
@@ -31,7 +31,7 @@ func (b *batch8) permute(k *broadcasts[f64x8], sboxes []*column) {
 }
 
 // partialRounds returns the columns of sboxes that it did not fill.
-func (b *batch8) partialRounds(k *broadcasts[f64x8], sboxes []*column) []*column {
+func (b *floats) partialRounds(k *floatConstants, sboxes []*column) []*column {
 	b.enterPartialRounds(k)
 	for r := range k.partialRounds {
 		if len(sboxes) > 0 {
@@ -46,7 +46,7 @@ func (b *batch8) partialRounds(k *broadcasts[f64x8], sboxes []*column) []*column
 
 type modulus8 struct{ inverse, magic, oneMinusP, magicP f64x8 }
 
-func newModulus8(k *broadcasts[f64x8]) modulus8 {
+func newModulus8(k *floatConstants) modulus8 {
 	return modulus8{k.inverse, k.magic, k.oneMinusP, k.magicP}
 }
 
@@ -75,12 +75,12 @@ func mix8(a, b, c, d, two f64x8) (_, _, _, _ f64x8) {
 	return b.Add(ab), c.MulAdd(two, b), d.Add(cd), a.MulAdd(two, d)
 }
 
-func words8(c *column) *[len(batch8{})]archsimd.Uint32x8 {
-	return (*[len(batch8{})]archsimd.Uint32x8)(unsafe.Pointer(c))
+func words8(c *column) *[len(floats{})]archsimd.Uint32x8 {
+	return (*[len(floats{})]archsimd.Uint32x8)(unsafe.Pointer(c))
 }
 
-func (b *batch8) load(i int, src *column) {
-	scale, minusP, words := narrow8.fromMontgomery, narrow8.minusP, words8(src)
+func (b *floats) load(i int, src *column) {
+	scale, minusP, words := narrowFloats.fromMontgomery, narrowFloats.minusP, words8(src)
 	for g, input := 0, &b[0].input[i]; g < len(b); g, input = g+1, next8(input) {
 		*input = whole8(words[g].AsInt32x8().ConvertToFloat64().Mul(scale), minusP)
 	}
@@ -93,16 +93,16 @@ func (m modulus8) montgomery(x, r f64x8, p archsimd.Uint32x8) archsimd.Uint32x8 
 	return signed.Min(signed.Add(p))
 }
 
-func (b *batch8) storeOutput(dst *column, i int) {
+func (b *floats) storeOutput(dst *column, i int) {
 	b.store(dst, i, &b[0].input[i], unsafe.Sizeof(b[0]))
 }
 
 // storeState sets dst to element i of the state, plus c.
-func (b *batch8) storeState(dst *column, i int, c *f64x8) { b.store(dst, i, c, 0) }
+func (b *floats) storeState(dst *column, i int, c *f64x8) { b.store(dst, i, c, 0) }
 
 // store adds to element i an addend that moves by stride from group to group.
-func (b *batch8) store(dst *column, i int, addend *f64x8, stride uintptr) {
-	m, r, p, words := newModulus8(narrow8), narrow8.toMontgomery, archsimd.BroadcastUint32x8(field.P), words8(dst)
+func (b *floats) store(dst *column, i int, addend *f64x8, stride uintptr) {
+	m, r, p, words := newModulus8(narrowFloats), narrowFloats.toMontgomery, archsimd.BroadcastUint32x8(field.P), words8(dst)
 	state, sum := &b[0].state[i], &b[0].sums[i&3]
 	for g := range b {
 		words[g] = m.montgomery(state.Add(*sum).Add(*addend), r, p)
@@ -111,7 +111,7 @@ func (b *batch8) store(dst *column, i int, addend *f64x8, stride uintptr) {
 }
 
 // mixInput sets the state to the external layer of the input.
-func (b *batch8) mixInput(k *broadcasts[f64x8]) {
+func (b *floats) mixInput(k *floatConstants) {
 	two := k.two
 	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
 		s, x := &gs[0].state, &gs[0].input
@@ -127,7 +127,7 @@ func (b *batch8) mixInput(k *broadcasts[f64x8]) {
 	b.sumBlocks(k.width)
 }
 
-func (b *batch8) sumBlocks(width int) {
+func (b *floats) sumBlocks(width int) {
 	for gs := b[:]; len(gs) > 0; gs = gs[1:] {
 		s, sums := &gs[0].state, &gs[0].sums
 		t0, t1 := s[0].Add(s[4]).Add(s[8]).Add(s[12]), s[1].Add(s[5]).Add(s[9]).Add(s[13])
@@ -139,7 +139,7 @@ func (b *batch8) sumBlocks(width int) {
 	}
 }
 
-func (b *batch8) fullRound(k *broadcasts[f64x8], c *[WideWidth]f64x8) {
+func (b *floats) fullRound(k *floatConstants, c *[WideWidth]f64x8) {
 	for i := 0; i < k.width; i += 8 {
 		b.cubeAndMix(k, (*[8]f64x8)(b[0].state[i:]), (*[8]f64x8)(c[i:]))
 	}
@@ -147,7 +147,7 @@ func (b *batch8) fullRound(k *broadcasts[f64x8], c *[WideWidth]f64x8) {
 }
 
 // cubeAndMix takes eight elements of every group, which are s in the first.
-func (b *batch8) cubeAndMix(k *broadcasts[f64x8], s, c *[8]f64x8) {
+func (b *floats) cubeAndMix(k *floatConstants, s, c *[8]f64x8) {
 	m := newModulus8(k)
 	for n, t := len(b), &b[0].sums; n > 0; n, s, t = n-1, next8(s), next8(t) {
 		s[0], s[1], s[2], s[3] = mix8(
@@ -160,9 +160,9 @@ func (b *batch8) cubeAndMix(k *broadcasts[f64x8], s, c *[8]f64x8) {
 }
 
 // places returns the two parts of element i in the first group.
-func (b *batch8) places(i int) (state, sum *f64x8) { return &b[0].state[i], &b[0].sums[i&3] }
+func (b *floats) places(i int) (state, sum *f64x8) { return &b[0].state[i], &b[0].sums[i&3] }
 
-func (b *batch8) enterPartialRounds(k *broadcasts[f64x8]) {
+func (b *floats) enterPartialRounds(k *floatConstants) {
 	for j := range k.pairs {
 		x, xSum := b.places(k.pairAt[j][0])
 		y, ySum := b.places(k.pairAt[j][1])
@@ -195,7 +195,7 @@ func (b *batch8) enterPartialRounds(k *broadcasts[f64x8]) {
 
 // partialRound applies one round's linear layer and the next round's S-box. Cut
 // there, a round is several short chains of dependent instructions, not one long.
-func (b *batch8) partialRound(k *broadcasts[f64x8], c *f64x8, parity int, factors *[pairCount]f64x8, shrink bool) {
+func (b *floats) partialRound(k *floatConstants, c *f64x8, parity int, factors *[pairCount]f64x8, shrink bool) {
 	m, minusP, wide := newModulus8(k), k.minusP, k.width == WideWidth
 	for n, g, u := len(b), &b[0], &b[0].pairSums[parity&1]; n > 0; n, g, u = n-1, next8(g), next8(u) {
 		s := &g.singles
@@ -233,9 +233,9 @@ func (b *batch8) partialRound(k *broadcasts[f64x8], c *f64x8, parity int, factor
 
 // next8 returns the same place in the following group, which batchSpace has
 // room for even after the last.
-func next8[T any](p *T) *T { return (*T)(unsafe.Add(unsafe.Pointer(p), unsafe.Sizeof(group[f64x8]{}))) }
+func next8[T any](p *T) *T { return (*T)(unsafe.Add(unsafe.Pointer(p), unsafe.Sizeof(floatGroup{}))) }
 
-func (b *batch8) leavePartialRounds(k *broadcasts[f64x8]) {
+func (b *floats) leavePartialRounds(k *floatConstants) {
 	half, minusP, last := k.half, k.minusP, k.partialRounds&1
 	for j := range k.pairs {
 		x, y, d := &b[0].state[k.pairAt[j][0]], &b[0].state[k.pairAt[j][1]], k.factors[0][j]

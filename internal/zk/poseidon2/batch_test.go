@@ -14,25 +14,20 @@ import (
 // A hash's inner values are random, so no input to the kernels would drive them
 // to the bounds on which exactness depends. This test plants such values.
 
-func TestBatchIsExactAtItsBounds(t *testing.T) {
-	if cpu.AVX512 {
-		b := aligned[batch8](new(batchSpace)[:])
-		for p, k := range map[*Instance]*broadcasts[f64x8]{Narrow: narrow8, Wide: wide8} {
-			checkBounds(t, p, b[:], func() { b.fullRound(k, &k.full[0]) }, func() { b.partialRounds(k, nil) })
-		}
+func TestFloatsAreExactAtTheirBounds(t *testing.T) {
+	if !cpu.AVX512 {
+		t.Skip("needs AVX-512")
 	}
-	if cpu.AVX2 {
-		b := aligned[batch4](new(batchSpace)[:])
-		for p, k := range map[*Instance]*broadcasts[f64x4]{Narrow: narrow4, Wide: wide4} {
-			checkBounds(t, p, b[:], func() { b.fullRound(k, &k.full[0]) }, func() { b.partialRounds(k, nil) })
-		}
+	b := aligned[floats](new(batchSpace)[:])
+	for p, k := range map[*Instance]*floatConstants{Narrow: narrowFloats, Wide: wideFloats} {
+		checkBounds(t, p, b[:], func() { b.fullRound(k, &k.full[0]) }, func() { b.partialRounds(k, nil) })
 	}
 }
 
-func checkBounds[lanes any](t *testing.T, p *Instance, b []group[lanes], fullRound, partialRounds func()) {
+func checkBounds(t *testing.T, p *Instance, b []floatGroup, fullRound, partialRounds func()) {
 	const sboxBound = 60 * field.P // 2^36.9
 	perGroup := batchRows / len(b)
-	at := func(l *lanes, row int) *float64 { return (*float64)(unsafe.Add(unsafe.Pointer(l), row%perGroup*8)) }
+	at := func(l *f64x8, row int) *float64 { return (*float64)(unsafe.Add(unsafe.Pointer(l), row%perGroup*8)) }
 	random := rand.New(rand.NewPCG(1, 1))
 
 	// An element is its part in the state plus the sum of the parts in its place of

@@ -19,7 +19,7 @@ const minRows = 8
 func worthBatching(rows int) bool { return cpu.AVX2 && rows >= minRows }
 
 // tileRows is how many rows HashRows takes through each block of columns before it
-// moves to the next: a page of each column, which the processor prefetches.
+// moves to the next: a page of each column.
 const tileRows = 1024
 
 func (p *Instance) hashRowsBatched(out []Digest, iv *Digest, columns [][]field.Elem, offset int) (done int) {
@@ -55,6 +55,7 @@ func (b *batch) hashTile(p *Instance, states []digests, rows int, iv *Digest, co
 		states[i+1] = states[0]
 	}
 	for ; len(columns) > 0; columns = columns[min(p.Rate(), len(columns)):] {
+		warm(columns[:min(p.Rate(), len(columns))], offset, rows)
 		for n := range states {
 			for i := range p.Rate() {
 				src := &zero
@@ -70,6 +71,19 @@ func (b *batch) hashTile(p *Instance, states []digests, rows int, iv *Digest, co
 		}
 	}
 	archsimd.ClearAVXUpperBits()
+}
+
+// warm brings some rows of the columns into the cache, with many loads in flight where the
+// permutation would wait for each. The result only keeps them from being compiled away.
+//
+//go:noinline
+func warm(columns [][]field.Elem, offset, rows int) (x field.Elem) {
+	for row := offset; row < offset+rows; row += cacheLine / 4 {
+		for _, column := range columns {
+			x ^= column[row]
+		}
+	}
+	return x
 }
 
 func (p *Instance) compressEachBatched(parents, children []Digest) (done int) {

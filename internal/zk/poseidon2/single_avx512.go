@@ -49,15 +49,15 @@ func (p *Instance) permuteVector(state *[WideWidth]field.Elem) bool {
 	if !cpu.AVX512 {
 		return false
 	}
-	k, l := narrow8, narrowLone
+	k, l := narrowFloats, narrowLone
 	if p == Wide {
-		k, l = wide8, wideLone
+		k, l = wideFloats, wideLone
 	}
 	l.permute(k, (*[3]archsimd.Uint32x8)(unsafe.Pointer(state)))
 	return true
 }
 
-func (l *lone) permute(k *broadcasts[f64x8], words *[3]archsimd.Uint32x8) {
+func (l *lone) permute(k *floatConstants, words *[3]archsimd.Uint32x8) {
 	x := whole8(words[0].ConvertToFloat64().Mul(k.fromMontgomery), k.minusP)
 	y := whole8(words[1].ConvertToFloat64().Mul(k.fromMontgomery), k.minusP)
 	z := whole8(words[2].ConvertToFloat64().Mul(k.fromMontgomery), k.minusP)
@@ -93,7 +93,7 @@ func sumLanes(x f64x8) f64x8 {
 
 // partialRounds keeps element 0, and the sum of the rest, in every lane. The next
 // such sum is Σ d_i·x_i + (Width - 1)·S, whose slow part need not wait for the S-box.
-func (l *lone) partialRounds(k *broadcasts[f64x8], x, y, z f64x8) (_, _, _ f64x8) {
+func (l *lone) partialRounds(k *floatConstants, x, y, z f64x8) (_, _, _ f64x8) {
 	m, minusP, d := newModulus8(k), k.minusP, (*[3]f64x8)(unsafe.Pointer(&l.diagonal))
 	first := x.Permute(archsimd.Uint64x8{})
 	rest := reduce8(sumLanes(x.Add(y).Add(z)).Sub(first), m.inverse, minusP)
