@@ -64,7 +64,7 @@ func (p *prover) commend() {
 // blame is for what a prover has certainly done wrong.
 func (m *Machine) blame(p *prover, guilt float64, detail string) {
 	m.emit(Incident{p.name, Cheated, detail})
-	p.record = badRecord
+	m.distrust(p)
 	if m.now.Before(p.ban.until) {
 		return
 	}

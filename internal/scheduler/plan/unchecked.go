@@ -15,11 +15,32 @@ const (
 	// A prover has a good record after so many verified slices. Being caught sets it back.
 	goodRecord = 4
 	badRecord  = -1000
+	// A slice that comes in less than this part of the usual time is verified whoever
+	// sent it. Junk takes no time, and would be measured as if it were work.
+	hasty = 0.25
 )
 
 // Trusts reports whether the driver may give an attempt's answer as Unchecked.
 func (m *Machine) Trusts(a *Attempt) bool {
-	return a.Kind == Slice && !a.Batch.Trial() && !a.task.batch.disputed && a.prover.record >= goodRecord
+	return a.Kind == Slice && !a.Batch.Trial() && !a.task.batch.disputed && a.prover.record >= goodRecord &&
+		a.delivered.Sub(a.started).Seconds() >= hasty*a.task.cost.CoreSeconds*a.task.pace().service
+}
+
+// distrust has all of a prover's slices verified for which no join has vouched.
+func (m *Machine) distrust(p *prover) {
+	p.record = badRecord
+	for _, b := range m.batches {
+		for _, t := range b.nodes {
+			if t.author == p && !t.joined() {
+				m.check(t)
+			}
+		}
+	}
+}
+
+func (t *task) joined() bool {
+	parent := t.batch.version.layout.parent[t.index]
+	return parent >= 0 && t.batch.nodes[parent].answer != nil
 }
 
 func (t *task) isLeaf() bool    { return t.kind == Slice || t.kind == Ends }
@@ -84,17 +105,13 @@ func (m *Machine) Checked(now time.Time, c Check, why string) {
 // shed drops the proofs that have been joined, once no leaf can be thrown away any
 // more: all meet, and each has been verified here or by its join.
 func (b *batch) shed() {
-	joined := func(t *task) bool {
-		parent := b.version.layout.parent[t.index]
-		return parent >= 0 && b.nodes[parent].answer != nil
-	}
 	if b.ended || slices.ContainsFunc(b.nodes, func(t *task) bool {
-		return t.isLeaf() && (t.answer == nil || t.beingChecked() || t.unchecked() && !joined(t))
+		return t.isLeaf() && (t.answer == nil || t.beingChecked() || t.unchecked() && !t.joined())
 	}) || !b.leavesMeet() {
 		return
 	}
 	for _, t := range b.nodes {
-		if joined(t) {
+		if t.joined() {
 			t.answer.Data = nil
 		}
 	}

@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // trustedStory has proved the ends of a batch, and all its provers have good records.
@@ -20,6 +21,7 @@ func trustedStory(t *testing.T) *story {
 func (s *story) pass(task string, lie uint64) (who string) {
 	s.Helper()
 	a := s.deliver(s.latest(task))
+	a.started = a.started.Add(-time.Second)
 	s.expect(s.m.Trusts(a), "its prover should be trusted")
 	answer := pretend(s.shape, a, lie)
 	answer.Unchecked = true
@@ -95,7 +97,26 @@ func TestAValidProofOfALieIsStillFoundOut(t *testing.T) {
 	s.pass("slice 3", 0)
 	liar := s.pass("slice 2", 7)
 	s.expect(len(s.verify(-1)) == 3, "every slice should be verified first")
-	s.expect(!s.m.Trusts(s.latest("slice 2")), "nothing more of the batch should be trusted")
+	again := s.deliver(s.latest("slice 2"))
+	again.started = again.started.Add(-time.Second)
+	s.expect(!s.m.Trusts(again), "nothing more of the batch should be trusted")
+	s.m.Answered(s.now, again, pretend(s.shape, again, 0))
 	s.finish()
 	s.only(Cheated, liar)
+}
+
+// Junk takes no time to make. Measured, it would have more work admitted than can be done.
+func TestAHastySliceIsNotTrusted(t *testing.T) {
+	s := trustedStory(t)
+	s.expect(!s.m.Trusts(s.deliver(s.latest("slice 1"))), "a slice that took no time should be verified")
+}
+
+func TestWhoIsCaughtHasItsOtherSlicesVerified(t *testing.T) {
+	s := trustedStory(t)
+	forger := s.m.provers[s.pass("slice 1", 0)]
+	s.pass("slice 3", 0)
+	s.do("join 5")
+	s.m.batches[0].nodes[3].author = forger
+	s.m.blame(forger, badProof, "in another batch")
+	s.expect(slices.Equal(s.verify(1), []int{1}), "just its slice that no join has vouched for should be verified")
 }

@@ -38,6 +38,9 @@ func TestTheFilterHidesNoOutcome(t *testing.T) {
 					t.Fatalf("life %d, %s: %v is missed", life, when, keys[i])
 				}
 			}
+			if statuses, _, err := a.Lookup([]store.Key{{ID: "0-"}}); err != nil || statuses[0].State != store.Absent {
+				t.Fatalf("life %d, %s: the start of an ID passes for it: %v", life, when, err)
+			}
 			if passes := a.index.filter.passes([]byte("a new key")); err != nil || passes == filtering {
 				t.Fatalf("life %d, %s: a new key passes: %v, %v", life, when, passes, err)
 			}
