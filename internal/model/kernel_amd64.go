@@ -43,10 +43,10 @@ func pairs(weights []int16, stride, n int) (w0, w1, w2, w3 unsafe.Pointer) {
 	return w0, unsafe.Add(w0, 2*stride), unsafe.Add(w0, 4*stride), unsafe.Add(w0, 6*stride)
 }
 
-// sums points at two vectors of each channel's accumulators.
-func sums[V any](acc *[tileChannels][taskRows]int32, at int) (_, _, _, _ *[2]V) {
-	_ = acc[0][at+int(unsafe.Sizeof([2]V{}))/4-1]
-	return (*[2]V)(unsafe.Pointer(&acc[0][at])), (*[2]V)(unsafe.Pointer(&acc[1][at])), (*[2]V)(unsafe.Pointer(&acc[2][at])), (*[2]V)(unsafe.Pointer(&acc[3][at]))
+// sums points at each channel's accumulators for one tile, as the vectors V.
+func sums[V any](acc *[tileChannels][taskRows]int32, at int) (_, _, _, _ *V) {
+	_ = acc[0][at+tileRows-1]
+	return (*V)(unsafe.Pointer(&acc[0][at])), (*V)(unsafe.Pointer(&acc[1][at])), (*V)(unsafe.Pointer(&acc[2][at])), (*V)(unsafe.Pointer(&acc[3][at]))
 }
 
 // tileAVX512 is written out because the compiler keeps only variables, not
@@ -56,7 +56,7 @@ func sums[V any](acc *[tileChannels][taskRows]int32, at int) (_, _, _, _ *[2]V) 
 func tileAVX512(acc *[tileChannels][taskRows]int32, at int, weights []int16, stride int, rows []pairRow) {
 	x, n := unsafe.Pointer(&rows[0]), len(rows)
 	w0, w1, w2, w3 := pairs(weights, stride, n)
-	acc0, acc1, acc2, acc3 := sums[archsimd.Int32x16](acc, at)
+	acc0, acc1, acc2, acc3 := sums[[2]archsimd.Int32x16](acc, at)
 	a0, b0, a1, b1 := acc0[0], acc0[1], acc1[0], acc1[1]
 	a2, b2, a3, b3 := acc2[0], acc2[1], acc3[0], acc3[1]
 	var lo, hi archsimd.Int16x32
@@ -82,38 +82,37 @@ func tileAVX512(acc *[tileChannels][taskRows]int32, at int, weights []int16, str
 	archsimd.ClearAVXUpperBits()
 }
 
-// tileAVX2 is tileAVX512 on half of the requests at a time.
+// tileAVX2 is tileAVX512 on two channels at a time, so that each broadcast serves four products.
 func tileAVX2(acc *[tileChannels][taskRows]int32, at int, weights []int16, stride int, rows []pairRow) {
-	halfTileAVX2(acc, at, weights, stride, unsafe.Pointer(&rows[0]), len(rows))
-	halfTileAVX2(acc, at+tileRows/2, weights, stride, unsafe.Pointer(&rows[0][tileRows]), len(rows))
+	w0, w1, w2, w3 := pairs(weights, stride, len(rows))
+	acc0, acc1, acc2, acc3 := sums[[4]archsimd.Int32x8](acc, at)
+	halfTileAVX2(acc0, acc1, w0, w1, unsafe.Pointer(&rows[0]), len(rows))
+	halfTileAVX2(acc2, acc3, w2, w3, unsafe.Pointer(&rows[0]), len(rows))
 	archsimd.ClearAVXUpperBits()
 }
 
-func halfTileAVX2(acc *[tileChannels][taskRows]int32, at int, weights []int16, stride int, x unsafe.Pointer, n int) {
-	w0, w1, w2, w3 := pairs(weights, stride, n)
-	acc0, acc1, acc2, acc3 := sums[archsimd.Int32x8](acc, at)
-	a0, b0, a1, b1 := acc0[0], acc0[1], acc1[0], acc1[1]
-	a2, b2, a3, b3 := acc2[0], acc2[1], acc3[0], acc3[1]
-	var lo, hi archsimd.Int16x16
+func halfTileAVX2(acc0, acc1 *[4]archsimd.Int32x8, w0, w1, row unsafe.Pointer, n int) {
+	a0, b0, c0, d0 := acc0[0], acc0[1], acc0[2], acc0[3]
+	a1, b1, c1, d1 := acc1[0], acc1[1], acc1[2], acc1[3]
+	var a, b, c, d archsimd.Int16x16
 	for {
-		lo, hi = (*[2]archsimd.Int16x16)(x)[0], (*[2]archsimd.Int16x16)(x)[1]
+		x := (*[4]archsimd.Int16x16)(row)
+		a, b, c, d = x[0], x[1], x[2], x[3]
 		v := archsimd.BroadcastInt32x8(*(*int32)(w0)).AsInt16x16()
-		a0, b0 = a0.Add(lo.DotProductPairs(v)), b0.Add(hi.DotProductPairs(v))
-		v = archsimd.BroadcastInt32x8(*(*int32)(w1)).AsInt16x16()
-		a1, b1 = a1.Add(lo.DotProductPairs(v)), b1.Add(hi.DotProductPairs(v))
+		a0 = a0.Add(a.DotProductPairs(v))
+		b0 = b0.Add(b.DotProductPairs(v))
+		c0 = c0.Add(c.DotProductPairs(v))
+		d0 = d0.Add(d.DotProductPairs(v))
 		if n--; n == 0 {
 			break
 		}
-		v = archsimd.BroadcastInt32x8(*(*int32)(w2)).AsInt16x16()
-		a2, b2 = a2.Add(lo.DotProductPairs(v)), b2.Add(hi.DotProductPairs(v))
-		v = archsimd.BroadcastInt32x8(*(*int32)(w3)).AsInt16x16()
-		a3, b3 = a3.Add(lo.DotProductPairs(v)), b3.Add(hi.DotProductPairs(v))
-		w0, w1, w2, w3, x = unsafe.Add(w0, 4), unsafe.Add(w1, 4), unsafe.Add(w2, 4), unsafe.Add(w3, 4), unsafe.Add(x, unsafe.Sizeof(pairRow{}))
+		v = archsimd.BroadcastInt32x8(*(*int32)(w1)).AsInt16x16()
+		a1, b1, c1, d1 = a1.Add(a.DotProductPairs(v)), b1.Add(b.DotProductPairs(v)), c1.Add(c.DotProductPairs(v)), d1.Add(d.DotProductPairs(v))
+		w0, w1, row = unsafe.Add(w0, 4), unsafe.Add(w1, 4), unsafe.Add(row, unsafe.Sizeof(pairRow{}))
 	}
-	v, u := archsimd.BroadcastInt32x8(*(*int32)(w2)).AsInt16x16(), archsimd.BroadcastInt32x8(*(*int32)(w3)).AsInt16x16()
-	acc0[0], acc0[1], acc1[0], acc1[1] = a0, b0, a1, b1
-	acc2[0], acc2[1] = a2.Add(lo.DotProductPairs(v)), b2.Add(hi.DotProductPairs(v))
-	acc3[0], acc3[1] = a3.Add(lo.DotProductPairs(u)), b3.Add(hi.DotProductPairs(u))
+	v := archsimd.BroadcastInt32x8(*(*int32)(w1)).AsInt16x16()
+	acc0[0], acc0[1], acc0[2], acc0[3] = a0, b0, c0, d0
+	acc1[0], acc1[1], acc1[2], acc1[3] = a1.Add(a.DotProductPairs(v)), b1.Add(b.DotProductPairs(v)), c1.Add(c.DotProductPairs(v)), d1.Add(d.DotProductPairs(v))
 }
 
 func dotAVX2(w, x []int16) int32 {

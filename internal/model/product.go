@@ -141,8 +141,8 @@ func (p *product) byTiles() {
 			weights = s.weights
 		}
 		for i, bias := range p.d.Bias[c:][:channels] {
-			for r := range rows {
-				s.acc[i][r] = bias
+			for acc := s.acc[i][:tiles*tileRows]; len(acc) >= 4; acc = acc[4:] {
+				acc[0], acc[1], acc[2], acc[3] = bias, bias, bias, bias
 			}
 		}
 		for t := range tiles {
