@@ -47,9 +47,30 @@ would take 100 MB a tensor and gigabytes for the keys. But encoding is a fifth o
 each tree, half a megabyte. It encodes again, and hashes only the subtrees that are queried, 3% of the rows. Hashing in a batch of 8,192 fell from 109
 core-seconds to 74 (46c97ba; the kernel gained a little in between too). The scheduler now gives provers runs of slices.
 
+That still encoded every key, and one side of every link, in full, to read 3% of the rows. Now nothing is encoded until the queries are known, and then only the butterflies that lead to
+a queried subtree (`rs.EncodeParts`). With about 200 queries that is the first 8 or 9 layers. Its time, as a share of the whole encoding's, both on one core at once:
+
+| Message | 2^13 | 2^16 | 2^18 |
+|---|---|---|---|
+| AVX2 | 1.06 | 0.54 | 0.42 |
+| AVX-512 | 1.08 | 0.62 | 0.43 |
+
+Those codewords also take no memory now, where keeping them would have cost about 0.9 GB for the 60M model's keys alone (an estimate; not built). And all the queried subtrees are hashed in one
+call: one at a time, a small matrix's were too few rows for a vector.
+
+## Rows are hashed at width 24
+
+A permutation of width 16 takes in 8 elements, and one of width 24 takes in 16. The wide one measured 1.5 times the narrow one's time on a Zen 3 (369 ns and 245), so a long row costs a quarter less.
+A join also has half as many row hashes to prove, each with 215 S-boxes for 148. We had estimated 9% of a batch. Side by side with AVX2, a batch of 4,096 went from **172.3 core-seconds to 148.6**, in one
+pair of runs; the tuner's choices moved too.
+
+The construction is the narrow one's: a state of 8 elements, added back after each step, from an IV with the domain and the length. [Section 11](../docs/protocol.md#11-what-is-assumed) has the argument.
+It does add an assumption. An attacker of the wide permutation chooses twice as many elements a step, which helps the attacks that skip rounds. That is the rate and capacity at which others use this instance
+as a sponge, and we took its rounds as published. The width is a parameter of an opening, in the key. The root and its child stay narrow, so the root's circuit has no third table, and no receipt or card changed its form.
+
+Not built: filling the first block's state with data, which would save up to one step a row but gives up the IV; and a narrow step for a short last block, worth about 1% of a batch by our count.
+
 ## Memory
 
 In a virtual machine a fresh page cost 3 s a gigabyte here, more than the proof made in it. The first allocator handed out chunks of 256 MB, every one of which ended up
 touched: a batch of 16 rows held 19.8 GB and took 72 core-seconds. First fit over 2 MB pages, with fewer tasks at once, holds 7.1 GB and took 53 (99fb759).
-
-**Next.** Poseidon2 at width 24 for the rows would hash an estimated 28% faster, 9% of a batch, and needs a third table in the circuit.

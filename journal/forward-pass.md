@@ -24,6 +24,19 @@ iteration uses, which is every accumulator's sum: all the products were computed
 a basic block, so indexing each channel's weights as a slice of its own keeps each sum beside its product. The safer code
 is 4.4 times faster. This leans on the compiler's habits, so read the benchmark again after upgrading Go.
 
+**On a Zen 3** the pass was a tenth of a batch, and the disassembly showed what the bounds checks had cost: 55 instructions for 16 that did the work, with the
+counter in memory. The loop's own test, put in its middle, ends a basic block just as well. Then, each against the last, with both on one Zen 5 core at once:
+
+| Change | Time with AVX2 | With AVX-512 |
+|---|---|---|
+| Pointers, and the test in the middle: 33 instructions | no gain, within the noise of separate runs | the same |
+| And 96 pairs of codes at a time kept in the first-level cache, for 32 channels | 0.85 | 0.85 to 0.99 |
+| 2 channels x 32 requests, so that a broadcast serves four products | 0.88 | not changed |
+
+So it had been waiting for the second-level cache. On the Zen 3, with all threads busy, the first two together took 0.043 ns to 0.040; the third was not timed there.
+An odd last channel is now paired with zeros, so weights are no longer copied. Sending the accumulators to the slices would save the second pass, about 5% of
+a batch there, for three times the traffic (estimates; not built).
+
 **Few requests.** Below seven, a tile is mostly padding, and each request takes plain inner products. Two changes
 together took one request from 0.16 to 0.07: unrolling that loop to 64 weights, and summing its lanes in registers.
 

@@ -6,6 +6,8 @@ only, so the choice was between gnark-crypto's assembly and our own kernels in G
 
 ## Results
 
+These are of the first kernels, at width 16. [What changed for AVX2](#one-instruction-that-cost-115-ns) is at the end.
+
 One core of a Zen 5 EPYC virtual machine, about 3 GHz, in nanoseconds, as **best / median** of
 21 to 100 short runs while other jobs ran. The same binary varies by a factor of two from minute
 to minute (we suspect a busy sibling hyperthread, which we cannot see), so differences under
@@ -41,7 +43,7 @@ and reach the first only on a quiet core and the second never. Nothing was timed
 Go exposes no 512-bit widening multiplication, and in 32-bit lanes every addition needs two more
 instructions to stay reduced. Doubles have 22 spare bits, so the linear layers need no
 reduction, and because P - 1 = 127·2^24 has only seven significant bits, an exact modular product
-takes four instructions. `poseidon2/batch.go` has the argument. By our count (not built), an
+takes four instructions. `poseidon2/floats_avx512.go` has the argument. By our count (not built for AVX-512), an
 integer version ties in the full rounds, at about 710 instructions for 16 rows against 730, and
 leans on the multiplication that is slow on Intel.
 
@@ -87,8 +89,8 @@ proof, near the noise, and was dropped. Operands that are not aligned to a cache
 Every kernel is fuzzed on each instruction set against a scalar definition, with operands of 0,
 P - 1 and other extremes, and with the destination aliased to each operand. The scalars are checked
 against `math/big` and gnark-crypto, the encoder against Horner's rule and gnark-crypto's FFT, and
-the permutation against Plonky3's test vector. One test plants values at the floating-point bounds,
-which no input would reach. The tests also passed under QEMU as Haswell (AVX2 only), Ivy Bridge,
+the permutation against Plonky3's test vectors. Two tests plant values at the bounds of the floats and of the
+lazily reduced words, which no input would reach. The first kernels' tests also passed under QEMU as Haswell (AVX2 only), Ivy Bridge,
 Nehalem and arm64, which shows that no kernel leaks an instruction into a machine without it.
 
 ## AVX2 matters too
@@ -96,3 +98,50 @@ Nehalem and arm64, which shows that no kernel leaks an instruction into a machin
 The first idle machine that we measured on had no AVX-512. In its profile the conversions and the making of lookups' leaves, which had been left
 to their plain twins as too small to matter, were 13% of a batch. With vector versions, a batch of 4,096 rows through 9 slices fell from
 40.3 and 39.6 core-seconds to 36.8 and 33.4 (side by side on one machine, `GODEBUG=cpu.avx512f=off`). With AVX-512 it takes 21 to 23.
+
+## One instruction that cost 115 ns
+
+**The problem.** A Zen 3 took three times as long over a batch as our Zen 5 did with the same AVX2 kernels. We put it down to age, and then
+to its smaller scheduler, and set out to time six ways of computing a full round there (`poseidon2: time six ways to compute a full round with AVX2`).
+Five came out alike. The sixth, on integers, took 17 ns where the Zen 5 took 3.
+
+Its loop had one instruction that the others lacked. Go compiles `x.ShiftAllRight(32)` to a `MOVQ` of the count, in the legacy SSE encoding, and then the shift. A Zen 3
+that meets such an instruction while the upper halves of its registers are in use stalls, by this measurement for about 115 ns. A Zen 5 doesn't. The same shift was in
+the field's every AVX2 product. Without it, and with the lean tables that landed in the same minutes, a batch of 4,096 on that machine fell from about 600 core-seconds to 226.
+
+Go also uses legacy instructions for scalar floats, and to copy or clear 16 bytes. So `test/vector` disassembles the prover, follows every path, and fails if one can run between a wide
+instruction and `VZEROUPPER`. On its first run it found that the new width 24 had brought in 18 more for every 32 rows, by `for j, at := range` over pairs of integers. It also found two
+in the forward pass's rounding, and a sum that the compiler had put off until after the clearing. It needs GNU objdump, and is skipped without.
+
+## AVX2, timed on a processor that needs it
+
+A Zen 3 virtual machine with all 32 threads busy, in ns for one S-box of four rows with its share of the linear layer, as the range of three runs:
+
+| A full round | ns |
+|---|---|
+| Floats, one S-box after another | 4.2 to 4.4 |
+| Floats, two interleaved | 4.0 to 4.1 |
+| Floats, four interleaved | 4.0 to 4.2 |
+| Floats, S-boxes and linear layer in separate passes | 3.9 to 4.1 |
+| Floats, squares and cubes in separate passes | 4.0 to 4.3 |
+| **Integers: signed Montgomery products, eight lanes** | **3.7 to 3.8** |
+
+We had guessed that long chains of dependent instructions were the limit. They are not: with two threads to a core, the time follows the number of instructions, at
+about 0.17 ns each. Floats need fewer operations, 28.5 for eight lanes against 37, but Go's multiply-add overwrites an operand, and there are twice as many loads: 47 instructions against 42.
+A mix of the two would keep no more pipes busy, since each uses all four, and was not built. Nor were linear layers in 64-bit lanes, or done twice, once modulo 2^32 and once roughly: we counted 37 operations and 43 instructions.
+
+So AVX2 now has integers throughout (`poseidon2/partial_avx2.go` has the bounds), and needs no conversions. The last trick is used there, for the sum of the state.
+`HashRows` also reads a tile's lines ahead in one burst; waiting for them had been 7 to 9 core-seconds of a batch. Three runs of each, in turn:
+
+| | Floats | Integers, reading ahead |
+|---|---|---|
+| A permutation in cache, width 16, ns | 234 to 253 | 197 to 211 |
+| Width 24 | 331 to 374 | 282 to 313 |
+| `HashRows` in a batch of 4,096, core-seconds | 53.6 to 59.6 | 41.5 to 45.7 |
+| The whole batch | 164 to 186 | 147 to 169 |
+
+On the Zen 5 forced to AVX2 the integers gain only about 6%. AVX-512 keeps the floats, since Go has no widening product at that width. Both widths share each kernel:
+the wide diagonal is the narrow one's six pairs, three more, and two more entries without a partner.
+
+**The encoder** was not bound by memory, as we had guessed, but by its 29 instructions a butterfly (our count). It now does two layers a pass with Shoup's products, as with AVX-512, and
+its last three without `VPERMD`: 5.8 ns a symbol became 3.9 there.
