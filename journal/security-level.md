@@ -32,4 +32,4 @@ Bits, the least over each kind of proof:
 
 So no parameter was changed. The halved m would save some grinding, and was left as slack.
 
-**The hash.** `TestPermuteMatchesPlonky3` has the input and output of `test_default_koalabear_poseidon2_width_16`, compared with Plonky3 at 5dc50e514. It has those of `…_width_24` too, taken from two other projects' copies of that test, which agree.
+**The hash.** `TestPermuteMatchesPlonky3` has the input and output of `test_default_koalabear_poseidon2_width_16`, compared with Plonky3 at 5dc50e514. It has those of `…_width_24` too, compared with Plonky3 at 0056fa836.
