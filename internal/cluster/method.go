@@ -75,18 +75,24 @@ func (m Method[Request, Reply]) Handle(mux *http.ServeMux, h func(context.Contex
 				status = http.StatusForbidden
 			}
 		}
-		body := Marshal(message)
+		pieces, size := encodeMessage(message)
 		w.Header().Set("Content-Type", "application/cbor")
-		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		w.Header().Set("Content-Length", strconv.Itoa(size))
 		w.WriteHeader(status)
-		n, _ := w.Write(body) // the caller notices if this fails
-		BytesSent.Add(int64(n))
+		for _, piece := range pieces {
+			n, _ := w.Write(piece) // the caller notices if this fails
+			BytesSent.Add(int64(n))
+		}
 	})
 }
 
 // Call makes the call once. It has no time limit but that of ctx.
 func (m Method[Request, Reply]) Call(ctx context.Context, c *Credentials, to Peer, request *Request) (*Reply, error) {
-	body := Marshal(request)
+	pieces, _ := encodeMessage(request)
+	body := pieces[0]
+	for _, piece := range pieces[1:] {
+		body = append(body, piece...)
+	}
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.Addr+m.Path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -118,7 +124,9 @@ func receive(r io.Reader, length, limit int64, v any) error {
 	// Memory follows the bytes that arrive, not the length that is claimed.
 	body := make([]byte, 0, min(length, defaultMaxMessage))
 	for int64(len(body)) < length {
-		body = slices.Grow(body, int(min(length-int64(len(body)), 3*int64(len(body)))))
+		if more := int(min(length-int64(len(body)), 3*int64(len(body)))); more > 0 {
+			body = append(make([]byte, 0, len(body)+more), body...) // with no room to spare, since it may be kept
+		}
 		end := int(min(length, int64(cap(body))))
 		if _, err := io.ReadFull(r, body[len(body):end]); err != nil {
 			return err
@@ -126,7 +134,7 @@ func receive(r io.Reader, length, limit int64, v any) error {
 		body = body[:end]
 	}
 	BytesReceived.Add(length)
-	if err := Unmarshal(body, v); err != nil {
+	if err := decodeMessage(body, v); err != nil {
 		return fmt.Errorf("%w: %v", ErrMalformed, err)
 	}
 	return nil

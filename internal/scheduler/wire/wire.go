@@ -90,6 +90,15 @@ type Input struct {
 	Children [][]byte
 }
 
+// Detach and Attach let package cluster pass on the proofs without copying them.
+func (in *Input) Detach() (any, [][]byte) {
+	rest := *in
+	rest.Children = nil
+	return rest, in.Children
+}
+
+func (in *Input) Attach(parts [][]byte) { in.Children = parts }
+
 // A Source says where a slice finds one chunk's part of the tensors that it reads.
 type Source struct {
 	Rows    int
@@ -108,6 +117,19 @@ type Result struct {
 	// Dispute names one that then came out differently.
 	Dispute *int
 	Error   string
+}
+
+// Detach and Attach are as Input's.
+func (r *Result) Detach() (any, [][]byte) {
+	rest := *r
+	rest.Data = nil
+	return rest, [][]byte{r.Data}
+}
+
+func (r *Result) Attach(parts [][]byte) {
+	if len(parts) == 1 {
+		r.Data = parts[0]
+	}
 }
 
 // RefFormat is the query that names a result's attempt.
