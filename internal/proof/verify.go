@@ -91,7 +91,8 @@ func (m *Manifest) Verify(t Task, proof []byte) (Links, error) {
 func (m *Manifest) ReadLinks(t Task, proof []byte) (Links, error) {
 	c, s, err := m.start(t)
 	if err == nil {
-		_, _, err = s.decode(c.Tree[t.Node], proof)
+		n := c.Tree[t.Node]
+		_, _, err = s.decode(n, proof[:min(len(proof), 2*len(n.Links)*hash.WordSize)])
 	}
 	if err != nil {
 		return nil, err

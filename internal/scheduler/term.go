@@ -38,6 +38,7 @@ type term struct {
 	mu       sync.Mutex
 	machine  *plan.Machine
 	requests map[plan.Key]*store.Request
+	names    names
 	versions map[plan.Digest]*version
 	batches  map[*plan.Batch]*batch
 	doors    map[string]*door     // by prover
@@ -51,7 +52,7 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 		verifying: make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)), refereeing: make(chan struct{}, 1),
 		downloading: make(chan struct{}, maxDownloads), chatter: rate.NewLimiter(20, 500),
 		requests: map[plan.Key]*store.Request{}, versions: map[plan.Digest]*version{}, batches: map[*plan.Batch]*batch{},
-		doors: map[string]*door{}, gateways: map[string]time.Time{},
+		names: names{}, doors: map[string]*door{}, gateways: map[string]time.Time{},
 	}
 	wire.TermCall.Handle(t.mux, func(context.Context, cluster.Identity, *wire.None) (*int64, error) { return &number, nil })
 	creditCall.Handle(t.mux, t.grant)
@@ -140,6 +141,16 @@ func (t *term) preload() {
 	}
 }
 
+// names are those of tenants and models, each held once.
+type names map[string]string
+
+func (n names) intern(name string) string {
+	if _, ok := n[name]; !ok {
+		n[name] = name
+	}
+	return n[name]
+}
+
 func planKey(k store.Key) plan.Key { return plan.Key{Tenant: k.Tenant, ID: k.ID} }
 
 func (t *term) apply(m *plan.Machine, now time.Time, change store.Change) {
@@ -148,6 +159,8 @@ func (t *term) apply(m *plan.Machine, now time.Time, change store.Change) {
 		unlisted = maps.Clone(t.requests)
 	}
 	for _, r := range change.Accepted {
+		// The collector has to follow every pointer of every open request, and these few it has in its cache.
+		r.Header.Key.Tenant, r.Header.ModelName = t.names.intern(r.Header.Key.Tenant), t.names.intern(r.Header.ModelName)
 		key := planKey(r.Header.Key)
 		if delete(unlisted, key); t.requests[key] == nil {
 			t.requests[key] = &r
