@@ -39,6 +39,7 @@ rose from 208 to 336 and a join from 272,000 hashes to 391,000, which is also la
 
 A circuit can't merge the Merkle paths of random queries, and choosing a node from a cap costs about what the hashes would. But if the q-th
 query is drawn from the q-th subtree, that node is a constant, and by the inequality of the means nothing is lost. It takes four to six hashes off each path of 15 to 19.
+With [strata of mixed depths](joins.md) it takes five to seven.
 
 ## Hashing once
 

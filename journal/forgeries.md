@@ -53,6 +53,7 @@ No false receipt verified, and no awkward model failed to prove.
 
 `make mutate` disables one check at a time, and names a test that fails. There are 84: 36 assertions and constraints, and 48 conditions
 under which a decoder or `receipt` refuses. Each is missed by some test.
+A lean column's definition now counts as a check too. The 19 of `air`, `circuit` and `whir` were disabled again with [those tables](joins.md), and each is still missed.
 
 | The first run | What was done |
 |---|---|

@@ -13,7 +13,7 @@ Runtime's. A batch's cost is nearly all per activation: a committed element cost
 | Look up the step's ends, and range-check both distances | 3 | 3 | 246 | 295, measured |
 | Cover steps with runs of length 2^k; commit the offset and k | 3 | 2 | 191 | 600 |
 | Commit only the code, and get the run's start by logup* | 1, and 4 a table row | 2, one with extension weights | about 190 | 350 |
-| **Runs, with k hidden in the offset** | **2** | **2** | **164** | **595, measured** |
+| **Runs, with k hidden in the offset** | **2** | **2** | **164** | **595, measured; [now 350 to 470](joins.md)** |
 
 **The idea.** Two range checks are needed because a step's width isn't a power of two. But any interval is the union of
 overlapping runs whose length is, so one check will do if it knows k. And k needn't be committed: add a mark, a

@@ -1,7 +1,7 @@
 # The tree, and its keys
 
 **The problem.** Recursion costs the same for one request as for 16,384, so it decides the latency of a lone request and the
-cost of a quiet hour. The budget was 5 core-seconds a child.
+cost of a quiet hour. The budget was 5 core-seconds a child. [Joins](joins.md) has where that time goes, and what made it less.
 
 ## A circuit for each node
 
@@ -36,6 +36,7 @@ And it brings a set of allowed keys to get wrong. As it is, order, range and ver
 
 The hash table's constraints are made by running Poseidon2 on polynomials, and are kept as coefficients of monomials. Committing each S-box's *input* makes every monomial
 a column or the cube of one. After the random combination, the prover evaluates 148 cubes and one linear column, and never a linear layer.
+Below the root the inputs and results are polynomials of those columns too, and are not committed.
 
 ## Arity
 
@@ -47,6 +48,7 @@ A batch of 16 rows through 35 slices of width 1,000, in core-seconds, all four a
 | Hashes in a join | 36,000 | 74,000 | **168,000** | 339,000 |
 
 Past nine, the saving is 2% and a join takes twice as long. Nine also puts 64 slices and the ends in two levels.
+[Measured again](joins.md#the-shape-of-the-tree) once joins cost half as much, with the tail of a batch, it stayed.
 
 ## The root
 
