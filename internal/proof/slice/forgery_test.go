@@ -291,3 +291,18 @@ func TestPaddingCannotBalanceALookup(t *testing.T) {
 	}
 	a.expect(t, ErrTuples) // and not ErrLookup: the sums do balance
 }
+
+// A gate's sum is the same in any order of its four leaves, so only the two challenges that
+// follow tell them apart. The forger gives two requests of one gate each other's results.
+func TestResultsTradedWithinAGate(t *testing.T) {
+	for i := range 4 {
+		for j := range i {
+			a := newAttempt(t, modeltest.Chain(1, 3), 16)
+			y := a.w.Tensors[output].Codes[4:]
+			y[i], y[j] = y[j], y[i]
+			a.commitLinks()
+			y[i], y[j] = y[j], y[i]
+			a.expect(t, ErrTuples)
+		}
+	}
+}
