@@ -1,6 +1,7 @@
 package model
 
-// A tile is the accumulators that fit in the vector registers at once.
+// A tile is the accumulators that fit in the vector registers at once, or with
+// AVX2 in two turns.
 const (
 	tileChannels = 4
 	tileRows     = 32

@@ -106,7 +106,8 @@ func (t *stepTable) tables() []table {
 }
 
 // A step is where one code's runs are. Each begins where the one before it ends, but the
-// last may begin sooner.
+// last may begin sooner. A stretched first step's lo may wrap at 32 bits, so it is
+// only ever subtracted, and not compared.
 type step struct {
 	lo, run     int32 // the first accumulator, and the first run
 	width, size uint32
@@ -131,8 +132,8 @@ func (t *stepTable) steps(c int) []step {
 // offsets, replaces each accumulator with its run's start, and counts the uses of both
 // tables' rows.
 func (t *stepTable) place(c int, codes []uint8, acc, offsets, runUses, offsetUses []int32) {
-	// Only a function that rises and falls has two steps with one code, so the last
-	// step seen with a code is nearly always the next.
+	// A monotone function has one step for each code, and needs no search. Others, and
+	// embeddings, search whenever the last step seen with the code is not the one.
 	var latest [256]step
 	steps := t.steps(c)
 	for _, s := range steps {

@@ -1,7 +1,8 @@
 // Package logup proves sums of fractions Σ weight[i] / (α - fingerprint[i]), by
 // GKR on a binary tree of additions (ePrint 2023/1284). Two such sums are equal,
 // for a random α, only if they hold the same tuples with the same total weights
-// (ePrint 2022/1530): that is how the callers look things up.
+// (ePrint 2022/1530): that is how the callers look things up. Where every weight
+// is one, the tree's last gates add four leaves each.
 //
 // A list of any length is padded with fractions whose denominator is 1, not
 // α - 0. The verifier can't know that a commitment's padding is really zero, but

@@ -14,7 +14,8 @@ var ErrLayer = errors.New("a sum of fractions was added wrongly")
 
 // A Result is a list's sum, which holds provided that the multilinear extensions
 // of its fingerprints and weights have the given values at Point. The caller
-// must check those, and compare the sums.
+// must check those, and compare the sums. Lists of one Shape have one Point; a
+// weighted and an unweighted list differ in theirs, however long they are.
 type Result struct {
 	Sum                 machine.Wire
 	Point               []machine.Wire
@@ -56,6 +57,8 @@ func Verify(t *transcript.Verifier, alpha machine.Wire, shapes []Shape) []Result
 		}
 		t.AssertEqual(t.Horner(parents, lambda), claim, ErrLayer)
 
+		// A gate's sum doesn't depend on the order of its four leaves, so each of the
+		// two variables that tell them apart needs a challenge of its own.
 		mu := t.Challenge()
 		var nu machine.Wire
 		if fours {
