@@ -38,6 +38,8 @@ func TestBadCards(t *testing.T) {
 		"no oracles":            {func(c *Card) { c.Levels[0].Opening.Oracles = nil }, "less than 100 bits"},
 		"too few queries":       {func(c *Card) { c.Levels[1].Opening.Oracles[0].Queries /= 2 }, "less than 100 bits"},
 		"too many lookups":      {func(c *Card) { c.Levels[0].Fractions = 1 << 30 }, "less than 100 bits"},
+		"strata that wrap":      {func(c *Card) { o := &c.Levels[0].Opening.Oracles[0]; o.Queries, o.Strata = 1, math.MinInt }, "less than 100 bits"},
+		"strata without end":    {func(c *Card) { c.Levels[0].Opening.Oracles[0].Strata = math.MaxInt }, "less than 100 bits"},
 		"a level that is NaN":   {func(c *Card) { c.Levels[0].Opening.Oracles[0].Johnson = -1 }, "less than 100 bits"},
 	} {
 		card := newExample().Card

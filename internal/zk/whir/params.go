@@ -133,6 +133,7 @@ func (c Code) outsideBits(vars int) float64 {
 
 // Bits is the round-by-round soundness of an opening of matrices with so many
 // words to a row in all: that of its weakest round (Theorem 5.2 of WHIR).
+// It is zero if a tree or its strata could not exist.
 func (p Params) Bits(words int) float64 {
 	bits, vars := math.Inf(1), p.LogRows
 	for i, o := range p.Oracles {
@@ -140,6 +141,10 @@ func (p Params) Bits(words int) float64 {
 		if i > 0 {
 			bits = min(bits, o.outsideBits(vars))
 			folds, vars = 1, vars-o.Fold
+		}
+		// The parameters may be a hostile card's, and indexBits takes a step for each depth.
+		if height := vars + o.LogRate; o.Strata < 0 || o.Strata > height || height > field.TwoAdicity {
+			return 0
 		}
 		// The columns are interleaved codewords, so every fold of an oracle
 		// is one on the code of a single column (docs/protocol.md, section 10).
