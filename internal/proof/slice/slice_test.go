@@ -42,7 +42,8 @@ func newAttempt(t *testing.T, m *model.Model, rows int) *attempt {
 	goal := whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 300}
 	layouts := func(logRows int) []whir.Layout { return a.Layouts(rows, logRows) }
 	a.key = Key{Shape: a.Shape, Rows: rows}
-	a.key.Opening, _ = goal.Tune(layouts(goal.Height(layouts))...)
+	_, logRows := goal.Choose([]whir.Code{goal.First}, layouts)
+	a.key.Opening, _ = goal.Tune(layouts(logRows)...)
 	a.committed = a.Commit(a.memory, a.key.Opening, nil)
 	a.key.Weights = a.committed.Root()
 

@@ -29,7 +29,8 @@ func fit(c *Circuit) Shape {
 	s.Hashes, s.Gates, s.Wides = c.Size()
 	goal := goal
 	goal.Wide = lean // as in the tree
-	s.Opening, _ = goal.Tune(s.Layouts(goal.Height(s.Layouts))...)
+	_, logRows := goal.Choose([]whir.Code{goal.First}, s.Layouts)
+	s.Opening, _ = goal.Tune(s.Layouts(logRows)...)
 	return s
 }
 

@@ -11,9 +11,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 
-// A hash's inner values are random, so no input to the kernels would drive them
-// to the bounds on which exactness depends. This test plants such values.
-
+// Inputs don't drive the unreduced values to the bounds on which exactness depends.
+// This test plants them there.
 func TestFloatsAreExactAtTheirBounds(t *testing.T) {
 	if !cpu.AVX512 {
 		t.Skip("needs AVX-512")

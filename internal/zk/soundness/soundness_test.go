@@ -50,8 +50,8 @@ func TestTuningMeetsTheTarget(t *testing.T) {
 					l, _ := whir.Alone(logRows, elements, 1)
 					return []whir.Layout{l, l}
 				}
-				goal := whir.Goal{Bits: Target, First: first, Hash: hash}
-				matrices := layouts(goal.Height(layouts))
+				goal, logRows := whir.Goal{Bits: Target, Hash: hash}.Choose([]whir.Code{first}, layouts)
+				matrices := layouts(logRows)
 				params, _ := goal.Tune(matrices...)
 				if bits := New(params, matrices, 1<<30, 500).Bits(); !(bits >= Target) {
 					t.Errorf("%+v for %d elements: %.2f bits", goal, elements, bits)

@@ -3,9 +3,9 @@
 //
 // A matrix has 2^LogRows rows and any number of columns. Each column is encoded
 // as the coefficients of a Reed-Solomon codeword, and the commitment is a Merkle
-// root over the codewords' rows. It depends on nothing but the contents, so two
-// provers who hold the same data agree on it. Matrices of one height and rate
-// are opened together, in one run.
+// root over the codewords' rows. It has no randomness, so two provers who hold
+// the same data agree on it. Matrices of one height, rate and row hash are opened
+// together, in one run.
 //
 // The package imports those of zk up to sumcheck.
 package whir

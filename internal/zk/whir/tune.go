@@ -58,7 +58,7 @@ var impossible = schedule{cost: math.MaxInt64 / 4}
 
 // Tune returns the cheapest parameters that meet the goal for matrices of the
 // given layouts, and their cost to prover and verifier, commitments included.
-// At a height from Height, there are some.
+// For a goal and a height from Choose, there are some.
 func (g Goal) Tune(layouts ...Layout) (Params, int64) {
 	logRows := layouts[0].LogRows
 	var columns, words, rowHashes, hashing int
@@ -145,15 +145,9 @@ func (g Goal) schedule(vars int) schedule {
 	return best
 }
 
-// Height is the number of rows, as a logarithm, at which some proofs that must
-// share one cost least in all. Each gives its layouts for a height.
-func (g Goal) Height(proofs ...func(logRows int) []Layout) int {
-	_, logRows := g.Choose([]Code{g.First}, proofs...)
-	return logRows
-}
-
-// Choose is Height with a choice of codes, which the proofs share as well. It returns
-// the goal with the best of them.
+// Choose finds the code, and the number of rows as a logarithm, at which some proofs that
+// must share both cost least in all. Each proof gives its layouts for a height. The goal
+// that it returns has that code.
 func (g Goal) Choose(codes []Code, proofs ...func(logRows int) []Layout) (best Goal, height int) {
 	least := int64(math.MaxInt64)
 	for logRows := MinLogRows; logRows <= maxLogRows; logRows++ {
