@@ -21,7 +21,7 @@ Within the Johnson bound a root binds a list, so a shared commitment needs out-o
 | Johnson, m = 16 | 0.456 | about 24 bits | 32 |
 
 At this rate and in this field the Johnson bound buys nothing that we can pay for. So the leaves use unique decoding, a root binds one
-polynomial, and that trap is gone rather than defended. The later oracles and the root, at lower rates, do use the Johnson bound.
+polynomial, and that trap is gone rather than defended. The later oracles and the root, at lower rates, do use the Johnson bound, and a join may.
 
 ## The rate
 

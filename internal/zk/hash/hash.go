@@ -14,7 +14,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
 )
 
-// Name identifies the compression function that checking a receipt takes.
+// Name identifies the compression function that checking a receipt takes. The proofs
+// under it rest on the wide one too.
 const Name = "poseidon2-koalabear-w16-f8-p20"
 
 // CollisionBits is half the size of a digest.
