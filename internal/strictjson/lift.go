@@ -8,8 +8,9 @@ import (
 // Arrays are the arrays of numbers that Lift took out of some JSON.
 type Arrays [][]float64
 
-// A stub is a string that begins with an escape, and Lift takes no text that has one.
-const stubPrefix = `"\/`
+// A stub holds a string that begins with an escape, and Lift takes no text that has one.
+// It is an array, so that package json's limit on depth refuses the same texts.
+const stubPrefix, stubSuffix = `["\/`, `"]`
 
 // Lift reads the flat arrays of finite numbers that are values of the key, and returns b
 // with a stub in place of each. They are nearly all of a request, and package json
@@ -33,7 +34,7 @@ func Lift(b []byte, key string) (rest []byte, arrays Arrays) {
 		}
 		if values, end := numbers(b, skipSpace(b, colon+1)); values != nil {
 			rest = append(append(rest, b[copied:colon+1]...), stubPrefix...)
-			rest = append(strconv.AppendInt(rest, int64(len(arrays)), 10), '"')
+			rest = append(strconv.AppendInt(rest, int64(len(arrays)), 10), stubSuffix...)
 			arrays, copied, at = append(arrays, values), end, end
 		}
 	}
@@ -45,7 +46,7 @@ func (a Arrays) Get(value []byte) []float64 {
 	if !isStub || len(a) == 0 {
 		return nil
 	}
-	i, _ := strconv.Atoi(string(digits[:len(digits)-1]))
+	i, _ := strconv.Atoi(string(digits[:len(digits)-len(stubSuffix)]))
 	return a[i]
 }
 

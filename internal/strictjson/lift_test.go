@@ -1,6 +1,7 @@
 package strictjson
 
 import (
+	"bytes"
 	"encoding/json"
 	"reflect"
 	"strings"
@@ -13,9 +14,10 @@ func restore(v any, arrays Arrays) any {
 	case map[string]any:
 		for key, value := range v {
 			v[key] = restore(value, arrays)
-			if text, ok := value.(string); ok && key == "data" && strings.HasPrefix(text, "/") && len(arrays) > 0 {
+			text, _ := json.Marshal(value)
+			if lifted := arrays.Get(bytes.Replace(text, []byte("/"), []byte(`\/`), 1)); key == "data" && lifted != nil {
 				var values []any
-				for _, x := range arrays.Get([]byte(`"\` + text + `"`)) {
+				for _, x := range lifted {
 					values = append(values, x)
 				}
 				v[key] = values
@@ -32,11 +34,12 @@ func restore(v any, arrays Arrays) any {
 func FuzzLiftingChangesNoMeaning(f *testing.F) {
 	for _, data := range []string{
 		`[1, -0.5e+3 ,0,2E-2]`, `[]`, `[1,]`, `[,1]`, `[01]`, `[+1]`, `[.5]`, `[5.]`, `[1e]`, `[-]`, `[0x10]`, `[1 2]`, `[1e999]`,
-		`[NaN]`, `[null]`, `[[1]]`, `[1`, `[1]]`, `"\/0"`, `[1],"a":{"data":[2]}`, `[1],"b":"data"`, `"data":[1]`, "[\v1]",
+		`[NaN]`, `[null]`, `[[1]]`, `[1`, `[1]]`, `["\/0"]`, `[1],"a":{"data":[2]}`, `[1],"b":"data"`, `"data":[1]`, "[\v1]",
 	} {
 		f.Add(`{"data" : ` + data + `}`)
 	}
 	f.Add(`["data":[1]]`)
+	f.Add(strings.Repeat("[", 9999) + `{"data":[1]}` + strings.Repeat("]", 9999)) // one deeper than package json goes
 	f.Add(`{"a":"\"data\":[1]"}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		if strings.Contains(text, `"/`) {
@@ -52,7 +55,7 @@ func FuzzLiftingChangesNoMeaning(f *testing.F) {
 }
 
 func TestOnlyAStubNamesAnArray(t *testing.T) {
-	rest, arrays := Lift([]byte(`[{"data":[1,2]}, {"data":"/0"}, {"data": [3]}]`), "data")
+	rest, arrays := Lift([]byte(`[{"data":[1,2]}, {"data":["/0"]}, {"data": [3]}]`), "data")
 	var values []struct{ Data json.RawMessage }
 	if err := json.Unmarshal(rest, &values); err != nil {
 		t.Fatal(err)
@@ -62,7 +65,7 @@ func TestOnlyAStubNamesAnArray(t *testing.T) {
 			t.Errorf("%s names %v", values[i].Data, got)
 		}
 	}
-	if rest, arrays = Lift([]byte(`[{"data":[1]}, {"data":"\/0"}]`), "data"); arrays != nil {
+	if rest, arrays = Lift([]byte(`[{"data":[1]}, {"data":["\/0"]}]`), "data"); arrays != nil {
 		t.Errorf("a forged stub is in %s", rest)
 	}
 }
