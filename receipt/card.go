@@ -115,6 +115,9 @@ func (c *Card) check() error {
 		return errors.New("no size classes, or no proof parameters")
 	}
 	for _, l := range c.Levels {
+		if l.Opening.Wide { // which other verifiers of this format would refuse
+			return errors.New(`a level has no field "wide"`)
+		}
 		if len(l.Opening.Oracles) == 0 || !(l.Bits() >= soundness.Target) { // NaN fails too
 			return fmt.Errorf("the %.20q proofs have less than %d bits of security", l.Name, soundness.Target)
 		}
