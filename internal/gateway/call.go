@@ -153,23 +153,17 @@ func (c *call) send(status int, contentType string, parts ...[]byte) {
 	for _, part := range parts {
 		length += len(part)
 	}
+	c.status = status
+	c.w.Header().Set("Content-Type", contentType)
 	c.w.Header().Set("Content-Length", strconv.Itoa(length))
-	c.begin(status, contentType)
+	http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(writeTime))
+	c.w.WriteHeader(status)
 	for _, part := range parts {
 		c.w.Write(part)
 	}
-	c.flush()
+	// Here, a caller who doesn't read is still charged for the call.
+	http.NewResponseController(c.w).Flush()
 }
-
-func (c *call) begin(status int, contentType string) {
-	c.status = status
-	c.w.Header().Set("Content-Type", contentType)
-	http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(writeTime))
-	c.w.WriteHeader(status)
-}
-
-// flush ends an answer while a caller who doesn't read is still charged for the call.
-func (c *call) flush() { http.NewResponseController(c.w).Flush() }
 
 func (c *call) sendJSON(status int, v any) error {
 	c.send(status, "application/json", encode(v))
