@@ -67,6 +67,7 @@ type gateway struct {
 	indexes  *cache.Cache[uint64, index]
 	batches  *cache.Cache[uint64, *batch]
 	head     atomic.Uint64
+	asked    atomic.Bool // whether askHead has ever succeeded
 	waiters  waiters
 
 	verifyRoot func(card *receipt.Card, rows int, root receipt.Digest, proof []byte) error

@@ -142,8 +142,7 @@ type front struct {
 	stop func()
 }
 
-// start starts a gateway that remembers nothing.
-func (h *harness) start() *front {
+func (h *harness) newGateway() *gateway {
 	g := newGateway(h.Config("gateway-1"), h.Client(), &h.network, prometheus.NewRegistry(), slog.New(slog.NewTextHandler(h.t.Output(), nil)))
 	g.verifyRoot = func(_ *receipt.Card, _ int, root receipt.Digest, proof []byte) error {
 		if !bytes.Equal(root[:], proof) {
@@ -151,6 +150,12 @@ func (h *harness) start() *front {
 		}
 		return nil
 	}
+	return g
+}
+
+// start starts a gateway that remembers nothing.
+func (h *harness) start() *front {
+	g := h.newGateway()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	h.must(err)
 	ctx, cancel := context.WithCancel(context.Background())

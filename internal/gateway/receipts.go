@@ -103,13 +103,16 @@ func (g *gateway) search(c *call, keys []hashedKey, after uint64) (_ uint64, sta
 	return after, statuses, err
 }
 
-// askHead stands in for a follower that has lost track of the log. If the gateway is
-// cut off it fails too, and sends the caller to another.
+// askHead stands in for a follower that has lost track of the log, or has yet to find it.
+// If the gateway is cut off it fails too, and sends the caller to another.
 func (g *gateway) askHead(c *call) error {
 	ctx, cancel := c.storeContext()
 	defer cancel()
 	head, err := g.stores.Head(ctx)
-	g.noteHead(head)
+	if err == nil {
+		g.noteHead(head)
+		g.asked.Store(true)
+	}
 	return err
 }
 

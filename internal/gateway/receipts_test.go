@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/json"
 	"fmt"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -76,4 +77,20 @@ func TestAWaitForManyIsBounded(t *testing.T) {
 		g.call(alice, "POST /v1/receipts", body).is(400)
 	}
 	g.call(alice, "POST /v1/receipts", `{"ids": ["a"], "after": 18446744073709551615}`).is(200, `"outcomes":[]`)
+}
+
+// From a place of 0, a wait for many would read the whole log before it came to their outcomes.
+func TestAGatewayThatHasJustStartedKnowsItsPlaceInTheLog(t *testing.T) {
+	h := newHarness(t)
+	h.activate(2)
+	h.start().call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	h.fail("a")
+
+	// Its follower has yet to hear from a store.
+	server := httptest.NewServer(h.newGateway().handler())
+	defer server.Close()
+	g := &front{h: h, addr: server.Listener.Addr().String()}
+	if after := g.call(alice, "PUT /v1/requests/b", claim("1, 2")).is(202).header.Get(api.HeaderAfter); after != "1" {
+		t.Errorf("its outcome is said to come after %s", after)
+	}
 }

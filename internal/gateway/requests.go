@@ -27,6 +27,12 @@ func (g *gateway) putRequest(c *call) error {
 	if err != nil {
 		return err
 	}
+	// A place of 0 would have the caller, and all who wait with it, search the whole log.
+	if !g.asked.Load() {
+		if err := g.askHead(c); err != nil {
+			return err
+		}
+	}
 	after := g.head.Load() // now, since the request is found to be open only later
 	status, err := g.await(c, key, func(context.Context) (status store.Status, err error) {
 		parse := func(body []byte) (*receipt.Request, error) { return parseRequest(body, key.ID) }
