@@ -33,6 +33,7 @@ paths:
           description: Durably accepted, and with no outcome yet.
           headers:
             Sliceproof-After: {required: true, description: A place in the log that comes before its outcome., schema: {type: integer}}
+            Sliceproof-Elsewhere: {description: Prefer the other gateways for a few seconds., schema: {type: string}}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Outcome"}
@@ -114,17 +115,17 @@ paths:
               required: [ids]
               properties:
                 ids: {type: array, minItems: 1, maxItems: 1024, items: {$ref: "#/components/schemas/Name"}}
-                after: {type: number, minimum: 0, description: "The least Sliceproof-After of their submissions, or the last answer's."}
+                after: {type: integer, minimum: 0, description: "The least Sliceproof-After of their submissions, or the last answer's."}
       responses:
         "200":
-          description: Some of the outcomes, or none.
+          description: Some of the outcomes, or none, perhaps before the wait is over. Each has an error, or else a receipt and proof_sha256.
           content:
             application/json:
               schema:
                 type: object
                 required: [after, outcomes]
                 properties:
-                  after: {type: number, description: Where to go on from.}
+                  after: {type: integer, description: "Where to go on from, with the IDs that are left."}
                   outcomes:
                     type: array
                     items:
