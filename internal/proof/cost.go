@@ -47,9 +47,9 @@ var (
 	perRow      = usage{160, 64}    // of each Merkle tree
 	perFraction = usage{55, 18}     // of a slice's lookups, with its share of running the slice
 	perClaim    = usage{8, 32}      // for each row of the matrices
-	perHash     = usage{4500, 1500} // of a circuit
-	perWide     = usage{6500, 2100}
-	perGate     = usage{900, 320}
+	perHash     = usage{4500, 1700} // of a circuit
+	perWide     = usage{6500, 2400}
+	perGate     = usage{900, 400}
 )
 
 func (c class) cost(node int) Cost {
