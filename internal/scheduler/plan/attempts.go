@@ -36,7 +36,7 @@ type Holder struct{ Name, Addr string }
 
 // An Answer is a task's result, checked as far as it can be alone.
 type Answer struct {
-	// Data is a proof that verifies, or a chunk's outputs.
+	// Data is a proof, which verifies unless it is Unchecked, or a chunk's outputs.
 	Data []byte
 	// Links is by tensor: the commitments that the proof exposes, or the hashes of
 	// the chunk's boundaries.
@@ -172,6 +172,8 @@ func (m *Machine) Answered(now time.Time, a *Attempt, answer *Answer) {
 		m.noteRecomputed(a, answer.Recomputed)
 		if t.kind == Slice && !answer.Unchecked {
 			a.prover.record++
+		} else if a.prover.record < goodRecord { // it was caught while this answer was being read
+			m.check(t)
 		}
 		m.reviewChecked(t.batch)
 	}

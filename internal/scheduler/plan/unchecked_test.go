@@ -120,3 +120,14 @@ func TestWhoIsCaughtHasItsOtherSlicesVerified(t *testing.T) {
 	s.m.blame(forger, badProof, "in another batch")
 	s.expect(slices.Equal(s.verify(1), []int{1}), "just its slice that no join has vouched for should be verified")
 }
+
+// The driver asks Trusts when an answer comes, and gives it only once it has been read.
+func TestWhoIsCaughtHasASliceUnderWayVerified(t *testing.T) {
+	s := trustedStory(t)
+	a := s.deliver(s.latest("slice 1"))
+	answer := pretend(s.shape, a, 0)
+	answer.Unchecked = true
+	s.m.blame(a.prover, badProof, "in another batch")
+	s.m.Answered(s.now, a, answer)
+	s.expect(slices.Equal(s.verify(1), []int{1}), "the slice should be verified")
+}
