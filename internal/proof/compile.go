@@ -26,7 +26,7 @@ var sizeClasses = []int{16, 128, 512, 1024, 2048, 4096, 8192, 16384}
 // maxTaskMemory leaves out the classes whose tasks no ordinary machine could hold.
 const maxTaskMemory = 6 << 30
 
-// treeGoal is for every proof but the last two.
+// treeGoal is for every proof but the root. The root's child changes its Hash and Wide.
 var treeGoal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 8_000, Wide: true}
 
 // A small proof does best with a lower rate, and so fewer queries. The leaves' codes must

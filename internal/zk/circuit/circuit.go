@@ -2,10 +2,10 @@
 // without failing. Its verifier is itself such a program, which is all that
 // recursion takes.
 //
-// A circuit is a table of hashes, one of gates and, if it needs one, one of wide hashes.
-// Every cell that holds a wire has the wire's address in the key, and one sum of fractions, the bus,
-// makes the cells with one address agree. Wires that are asserted equal simply
-// share an address. The one public input is a digest.
+// A circuit is a table of hashes, one of gates and, if it needs one, one of wide
+// hashes. Every cell that holds a wire has the wire's address in the key, and one sum
+// of fractions, the bus, makes the cells with one address agree. Wires that are
+// asserted equal simply share an address. The one public input is a digest.
 //
 // The package imports the rest of zk.
 package circuit

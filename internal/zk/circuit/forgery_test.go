@@ -213,7 +213,7 @@ func compress(p *poseidon2.Instance, values []field.Ext, row []machine.Wire, wro
 	for _, w := range row[:p.Width/4] {
 		state = append(state, values[w][:]...)
 	}
-	for i := 0; p == poseidon2.Narrow && i < 8; i++ {
+	for i := 0; p.Width == poseidon2.NarrowWidth && i < 8; i++ {
 		exchange := state[8+i].Sub(state[i]).Mul(values[row[6]][0])
 		state[i], state[8+i] = state[i].Add(exchange), state[8+i].Sub(exchange)
 	}
@@ -240,10 +240,10 @@ func compress(p *poseidon2.Instance, values []field.Ext, row []machine.Wire, wro
 }
 
 // forgeRow proves oneOfEach with the hash that compress makes in one of its tables.
-func forgeRow(t *testing.T, table int, swap field.Ext, wrong int) *attempt {
+func forgeRow(t *testing.T, table int, p *poseidon2.Instance, swap field.Ext, wrong int) *attempt {
 	c, results := oneOfEach()
 	values, _ := c.Run(nil, withSwap(swap))
-	out, sboxes := compress(permutations[table], values, c.row(table, 0), wrong)
+	out, sboxes := compress(p, values, c.row(table, 0), wrong)
 	values, _ = c.runForged(withSwap(swap), map[machine.Wire]field.Ext{results[table][0]: out[0], results[table][1]: out[1]})
 	a := newAttempt(t, c, fit(c), values)
 	for i, x := range sboxes {
@@ -253,17 +253,35 @@ func forgeRow(t *testing.T, table int, swap field.Ext, wrong int) *attempt {
 }
 
 func forgeHash(t *testing.T, swap field.Ext, wrong int) *attempt {
-	return forgeRow(t, hashes, swap, wrong)
+	return forgeRow(t, hashes, poseidon2.Narrow, swap, wrong)
 }
 
 const noSBox = -1
 
 func TestEverySBoxIsConstrained(t *testing.T) {
 	for table, p := range permutations {
-		forgeRow(t, table, field.ExtOne, noSBox).expect(t, nil)
+		forgeRow(t, table, p, field.ExtOne, noSBox).expect(t, nil)
 		for i := range p.SBoxes() {
-			t.Run(fmt.Sprint(p.Width, ",", i), func(t *testing.T) { forgeRow(t, table, zktest.Int(i%2), i).expect(t, air.ErrConstraint) })
+			t.Run(fmt.Sprint(p.Width, ",", i), func(t *testing.T) { forgeRow(t, table, p, zktest.Int(i%2), i).expect(t, air.ErrConstraint) })
 		}
+	}
+}
+
+// A row whose live is zero hashes without round constants, and breaks no constraint.
+func TestAHashCannotPassForPadding(t *testing.T) {
+	for table, p := range permutations {
+		bare := *p
+		bare.Partial = make([]field.Elem, len(p.Partial))
+		for r := range bare.Full {
+			bare.Full[r] = make([]field.Elem, p.Width)
+		}
+		a := forgeRow(t, table, &bare, field.ExtOne, noSBox)
+		a.expect(t, air.ErrConstraint)
+
+		key := a.commitWiring(a.memory, a.key.Shape)
+		key.columns[table][tables[table].live()-tables[table].witness][0] = 0
+		proof, _ := key.prove(t.Context(), a.memory, a.key.Shape, nil, a.witness, a.public)
+		zktest.Verdict(t, ErrColumns, proof, a.verify)
 	}
 }
 
@@ -314,10 +332,16 @@ func TestTrap10TheKeyAndTheTracePrecedeTheChallenges(t *testing.T) {
 		if machine.Check(proof, a.verify) == nil {
 			t.Error("a proof holds under two keys")
 		}
-		other := a.key
-		other.Wiring[7] = other.Wiring[7].Add(field.One)
-		if other.digest() == a.key.digest() {
-			t.Error("the key's digest leaves out its wiring")
+		for name, change := range map[string]func(*Key){
+			"wiring": func(k *Key) { k.Wiring[7] = k.Wiring[7].Add(field.One) },
+			"wides":  func(k *Key) { k.Wides++ },
+			"lean":   func(k *Key) { k.Lean = !k.Lean },
+			"wide":   func(k *Key) { k.Opening.Wide = !k.Opening.Wide },
+		} {
+			other := a.key
+			if change(&other); other.digest() == a.key.digest() {
+				t.Error("the key's digest leaves out", name)
+			}
 		}
 	})
 	t.Run("trace", func(t *testing.T) {

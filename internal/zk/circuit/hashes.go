@@ -61,7 +61,7 @@ func (c compression) constrain(t *air.Table, lean bool, arrange func([]air.Poly)
 
 	state, column := linearLayer(poseidon2.External, input), c.sbox
 	sbox := func(i int, constant field.Elem) {
-		if !lean || column >= c.sbox+c.Width {
+		if !lean || column >= c.sbox+c.Width { // else the input was defined to make it so
 			t.AssertEqual(t.Product(column), state[i].AddScaled(constant, t.Product(c.live)))
 		}
 		state[i] = t.Product(column, column, column)

@@ -25,6 +25,9 @@ func TestLean(t *testing.T) {
 	t.Run("challenges", TestTrap10TheKeyAndTheTracePrecedeTheChallenges)
 	t.Run("padding", TestTrap6PaddingRowsSendNothing)
 	t.Run("bus", TestTheBusCarriesTheTablesCells)
+	t.Run("live", TestAHashCannotPassForPadding)
+	t.Run("feeds", TestFeedsOfAnyWidth)
+	t.Run("forged feeds", TestForgedFeeds)
 
 	// The S-boxes and the result are those of a true hash, but of other words than the bus has.
 	t.Run("another hash", func(t *testing.T) {

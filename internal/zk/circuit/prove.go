@@ -20,7 +20,7 @@ import (
 var proveSums = logup.Prove
 
 // Prove proves that the wires' values, from Run, satisfy the circuit. It checks
-// nothing, and fails only if ctx ends.
+// nothing, and fails only if ctx ends, so it is what tests forge with.
 func (c *Circuit) Prove(ctx context.Context, s Shape, feeds []Fed, values []field.Ext) ([]field.Ext, error) {
 	var memory arena.Arena
 	defer memory.Release()

@@ -41,8 +41,8 @@ func (k Key) Verify(m *machine.Machine, public machine.Digest, fed ...machine.Di
 		bus = t.Add(bus, t.Div(machine.One, t.Sub(alpha, t.MulAdd(beta, t.Int(address), w))))
 	}
 
-	// The tables, with what the bus left to check of them. A table's lists are
-	// equally long, so they end at one point, which serves the constraints too.
+	// The tables, with what the bus left to check of them. A table's lists have
+	// one shape, so they end at one point, which serves the constraints too.
 	for i, table := range k.tables() {
 		var linears []air.Linear[machine.Wire]
 		var claimed []machine.Wire
