@@ -158,6 +158,10 @@ So **213 faults at 80% of capacity, 33 of them on separate machines, broke no pr
 from before the last changes to the scheduler. The clusters on one machine had four one-core provers, which delivered 708 a
 second when offered 1,200.
 
+After the rewrite of the stores, an independent review ran seeds 1 to 7 on one shared machine, with three and five stores and 20 to 300
+requests a second: **238 faults and 89,895 requests broke no promise**, and none failed. Seed 2 ran a build with random delays and reloads in
+its views. With a deadline of 40 s, 2,184 were late, 2,029 of them at 300 a second on four one-core provers.
+
 Runs that ended early are not counted, since they have no last reading: two that ran out of files, three that were spoiled by
 replacing the binary under them, and two that were stopped to free their machines. Nor did three runs of the checker
 with no faults on separate machines get as far as a verdict.

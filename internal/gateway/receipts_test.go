@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -93,4 +95,18 @@ func TestAGatewayThatHasJustStartedKnowsItsPlaceInTheLog(t *testing.T) {
 	if after := g.call(alice, "PUT /v1/requests/b", claim("1, 2")).is(202).header.Get(api.HeaderAfter); after != "1" {
 		t.Errorf("its outcome is said to come after %s", after)
 	}
+}
+
+func TestAGatewayThatStartsWithoutAQuorumAnswersAResubmission(t *testing.T) {
+	t.Parallel()
+	c := storetest.Start(t, cluster.Plan{Stores: 3, Tenants: 2})
+	h := &harness{Cluster: c, t: t, stores: c.Client()}
+	g, card := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	h.finish(card, nil, "a")
+	outcome := g.call(alice, "GET /v1/requests/a", "").is(200).body
+	h.WaitRedundant()
+	h.StopStore("store-1")
+	h.StopStore("store-2")
+	h.start().call(alice, "PUT /v1/requests/a", claim("1, 2")).is(200, outcome)
 }

@@ -27,12 +27,7 @@ func (g *gateway) putRequest(c *call) error {
 	if err != nil {
 		return err
 	}
-	// A place of 0 would have the caller, and all who wait with it, search the whole log.
-	if !g.asked.Load() {
-		if err := g.askHead(c); err != nil {
-			return err
-		}
-	}
+	placed := g.asked.Load()
 	after := g.head.Load() // now, since the request is found to be open only later
 	status, err := g.await(c, key, func(context.Context) (status store.Status, err error) {
 		parse := func(body []byte) (*receipt.Request, error) { return parseRequest(body, key.ID) }
@@ -44,6 +39,11 @@ func (g *gateway) putRequest(c *call) error {
 		})
 		return status, err
 	})
+	// A place of 0 would have the caller, and all who wait with it, search the whole log.
+	// It is asked for only now, since an outcome must be given even with no quorum.
+	if err == nil && status.State == store.Open && !placed {
+		after, status, err = g.place(c, key)
+	}
 	if err != nil {
 		return err
 	}
@@ -55,6 +55,18 @@ func (g *gateway) putRequest(c *call) error {
 		c.w.Header().Set(api.HeaderAfter, strconv.FormatUint(after, 10))
 	}
 	return g.sendOutcome(c, status)
+}
+
+// place returns the log's length, and a request's status since then.
+func (g *gateway) place(c *call, key store.Key) (uint64, store.Status, error) {
+	if err := g.askHead(c); err != nil {
+		return 0, store.Status{}, err
+	}
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	head := g.head.Load()
+	status, err := g.stores.Read(ctx, key)
+	return head, status, err
 }
 
 func parseRequest(body []byte, id string) (*receipt.Request, error) {
