@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log"
 	"os"
 	"path/filepath"
@@ -116,53 +115,12 @@ func (c *runCmd) check(ctx context.Context, o *clients.Operator, cluster *faults
 	if err := o.Demand(ctx, history.Recovery, "fsck finds no damage", func(ctx context.Context) error { return o.Run(ctx, nil, "fsck", "--dir", c.Dir) }); err != nil {
 		return err
 	}
+	if err := users.AuditArchive(ctx); err != nil {
+		return err
+	}
 	if err := cluster.Strip(c.Seed); err != nil {
 		return err
 	}
-	users.Sweep(ctx)
-	return ctx.Err()
-}
-
-type watchCmd struct {
-	Dir string `required:"" type:"existingdir" help:"The folder that holds cluster.json."`
-	Out string `required:"" type:"path" help:"A folder for the history."`
-	workload
-	Start time.Time `help:"When to begin the load, in RFC 3339, if whatever breaks the cluster needs to know."`
-}
-
-func (c *watchCmd) Run(ctx context.Context) error {
-	if err := os.MkdirAll(c.Out, 0o777); err != nil {
-		return err
-	}
-	o := c.operator(c.Dir)
-	life, end := context.WithCancel(ctx)
-	err := c.check(life, o)
-	end()
-	return conclude(o.Recorder, c.Out, err)
-}
-
-func (c *watchCmd) check(ctx context.Context, o *clients.Operator) error {
-	users, err := clients.New(ctx, o, c.Model)
-	if err != nil {
-		return err
-	}
-	if err := users.Prepare(ctx); err != nil {
-		return err
-	}
-	if err := users.Launch(ctx); err != nil {
-		return err
-	}
-	if !c.Start.IsZero() && time.Since(c.Start) > 0 {
-		return fmt.Errorf("it was not ready until %v after --start", time.Since(c.Start))
-	}
-	clients.Sleep(ctx, time.Until(c.Start))
-	if err := c.offer(ctx, users, func() error { return nil }); err != nil {
-		return err
-	}
-	if _, err := o.Await(ctx, history.Recovery, "the cluster ends redundant", func(s clients.Status) bool { return s.Redundant }); err != nil {
-		return err
-	}
-	log.Print("reading everything again")
 	users.Sweep(ctx)
 	return ctx.Err()
 }

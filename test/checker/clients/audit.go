@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -34,6 +35,29 @@ func (c *Clients) Audit(ctx context.Context, when string) error {
 		}
 	}
 	return group.Wait()
+}
+
+// AuditArchive is the regulator's view. Every archived result must verify under one of the
+// versions, and there must be no fewer than clients saw, nor more than they may have been
+// promised. The sweep reads only some of the refused requests: this accounts for them all.
+func (c *Clients) AuditArchive(ctx context.Context) error {
+	args := []string{"audit", "--dir", c.Dir}
+	for _, v := range c.setup.Versions {
+		args = append(args, "--model", v.Commitment.String())
+	}
+	var report struct{ Verified int }
+	least := c.Progress().Done
+	if err := c.Demand(ctx, history.Verified, "the archive verifies", func(ctx context.Context) error { return c.Run(ctx, &report, args...) }); err != nil {
+		return err
+	}
+	d := history.Demand{Span: history.Span{From: c.Now(), To: c.Now()}, Promise: history.OneOutcome, What: "the archive has one result for each that was done"}
+	most := len(c.ledger.toSweep(0))
+	log.Printf("the archive has %d results; clients saw %d, and at most %d requests were accepted", report.Verified, least, most)
+	if report.Verified < least || report.Verified > most {
+		d.Unmet = fmt.Sprintf("it has %d, and should have from %d to %d", report.Verified, least, most)
+	}
+	c.Edit(func(h *history.History) { h.Demands = append(h.Demands, d) })
+	return nil
 }
 
 // DemandAnswer submits new requests until several in a row get one of the statuses.

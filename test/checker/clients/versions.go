@@ -22,9 +22,25 @@ const claims = 16
 
 // A Model is the shape that all versions of a run have.
 type Model struct {
-	Layers   int `default:"4" help:"The model's layers, each of which is a slice."`
-	Width    int `default:"48" help:"Of a layer."`
-	Versions int `default:"3" help:"Of the model. The first two are published at the start, and a rollout publishes another."`
+	Layers   int  `default:"4" help:"The model's layers, each of which is a slice."`
+	Width    int  `default:"48" help:"Of a layer."`
+	Large    bool `help:"Use the model of 60M parameters in 64 slices instead."`
+	Versions int  `default:"3" help:"Of the model. The first two are published at the start, and a rollout publishes another."`
+}
+
+// shape is the flags of `model generate`.
+func (m Model) shape() []string {
+	if m.Large {
+		return []string{"--size=large"}
+	}
+	return []string{fmt.Sprint("--layers=", m.Layers), fmt.Sprint("--width=", m.Width)}
+}
+
+func (m Model) slices() string {
+	if m.Large {
+		return "--slices=64"
+	}
+	return fmt.Sprint("--slices=", m.Layers)
 }
 
 func (c *Clients) onnx(version int) string {
@@ -39,8 +55,8 @@ func (c *Clients) Prepare(ctx context.Context) error {
 		return err
 	}
 	for v := range c.model.Versions {
-		if err := c.Run(ctx, nil, "model", "generate", c.onnx(v), fmt.Sprint("--seed=", v), fmt.Sprint("--layers=", c.model.Layers),
-			fmt.Sprint("--width=", c.model.Width), "--requests", requests, fmt.Sprint("--count=", claims)); err != nil {
+		generate := []string{"model", "generate", c.onnx(v), fmt.Sprint("--seed=", v), "--requests", requests, fmt.Sprint("--count=", claims)}
+		if err := c.Run(ctx, nil, append(generate, c.model.shape()...)...); err != nil {
 			return err
 		}
 	}
@@ -69,7 +85,7 @@ func (c *Clients) Prepare(ctx context.Context) error {
 
 func (c *Clients) score(ctx context.Context, onnx, requests string, v *history.Version) error {
 	out := onnx + ".receipts"
-	if err := c.Run(ctx, &struct{ Commitment *receipt.Digest }{&v.Commitment}, "prove", onnx, fmt.Sprint("--slices=", c.model.Layers),
+	if err := c.Run(ctx, &struct{ Commitment *receipt.Digest }{&v.Commitment}, "prove", onnx, c.model.slices(),
 		"--tenant=checker", "--requests", requests, "--out", out); err != nil {
 		return err
 	}
@@ -112,7 +128,7 @@ func (c *Clients) publish(ctx context.Context, v int) error {
 	want := c.setup.Versions[v].Commitment
 	return c.Demand(ctx, history.Recovery, "a version is published", func(ctx context.Context) error {
 		var result struct{ Commitment receipt.Digest }
-		if err := c.Run(ctx, &result, "model", "publish", c.onnx(v), "--name", history.ModelName, fmt.Sprint("--slices=", c.model.Layers), "--dir", c.Dir); err != nil {
+		if err := c.Run(ctx, &result, "model", "publish", c.onnx(v), "--name", history.ModelName, c.model.slices(), "--dir", c.Dir); err != nil {
 			return err
 		} else if result.Commitment != want {
 			return fmt.Errorf("%v was published as %v", want, result.Commitment)

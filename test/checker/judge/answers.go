@@ -37,7 +37,7 @@ func flawIn(c *history.Call) string {
 		return "which it never may"
 	case c.Status >= 400 && a.Error == "":
 		return "with no error"
-	case c.Status == http.StatusTooManyRequests && (err != nil || seconds < 0):
+	case (c.Status == http.StatusTooManyRequests || c.Status == http.StatusServiceUnavailable) && (err != nil || seconds < 0):
 		return "with no Retry-After"
 	case c.Status == http.StatusNotFound && c.Sent.Model == history.ModelName:
 		return "for a model that is active"

@@ -19,9 +19,9 @@ func tensor(name string, value float64) []receipt.Tensor {
 // script builds a history from lines of the form
 //
 //	FROM TO activate VERSION EXIT
-//	FROM TO KIND ID STATUS [sent=CLAIM] [is=CLAIM] [v=VERSION] [failed] [score] [bytes] [tenant]
+//	FROM TO KIND ID STATUS [sent=CLAIM] [is=CLAIM] [v=VERSION] [failed] [score] [bytes] [tenant] [retry]
 //
-// in seconds. Claims and versions are 0 or 1, and default to 0. The last three words
+// in seconds. Claims and versions are 0 or 1, and default to 0. The last four words
 // falsify that part of an answer. Version 0 is active at the start.
 func script(t *testing.T, text string) *history.History {
 	h := &history.History{Setup: history.Setup{Deadline: 10 * time.Second, Claims: [][]receipt.Tensor{tensor("x", 1), tensor("x", 2)}}}
@@ -63,7 +63,7 @@ func script(t *testing.T, text string) *history.History {
 		a := history.Answer{ID: c.ID, Status: "done", Model: cards[v].Commitment(), Input: quantized.Commitment(), Outputs: h.Versions[v].Scores[claim^count(has("score"))]}
 		switch {
 		case c.Status >= 400:
-			a, c.RetryAfter = history.Answer{Error: "no"}, "1"
+			a, c.RetryAfter = history.Answer{Error: "no"}, strings.Repeat("1", count(!has("retry")))
 		case c.Status == history.NoAnswer:
 			a = history.Answer{}
 		case c.Status == 202:
@@ -121,6 +121,8 @@ func TestVerdicts(t *testing.T) {
 		{"proved against another version", "1 2 put a 202; 3 4 activate 1 0; 5 6 receipt a 200 v=1", history.Pinned},
 
 		{"an undocumented status", "1 2 put a 500", history.Contract},
+		{"busy, and no time to come back", "1 2 put a 429 retry", history.Contract},
+		{"unknown, and no time to come back", "1 2 put a 503 retry", history.Contract},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			violations := Judge(script(t, c.script)).Violations
