@@ -55,9 +55,11 @@ const verdictFile = "verdict.json"
 // conclude saves and judges a run, even one that ended early with an error.
 func conclude(r *history.Recorder, dir string, early error) (err error) {
 	r.Edit(func(h *history.History) {
+		saved := make(chan error)
+		go func() { saved <- h.Write(filepath.Join(dir, "history.jsonl.gz")) }()
 		verdict := judge.Judge(h)
 		text, _ := json.MarshalIndent(verdict, "", "  ") // it is plain data
-		err = errors.Join(early, h.Write(filepath.Join(dir, "history.jsonl.gz")), os.WriteFile(filepath.Join(dir, verdictFile), text, 0o666), pronounce(verdict, early == nil))
+		err = errors.Join(early, os.WriteFile(filepath.Join(dir, verdictFile), text, 0o666), pronounce(verdict, early == nil), <-saved)
 	})
 	return err
 }

@@ -10,8 +10,10 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/receipt"
@@ -52,12 +54,7 @@ func Judge(h *history.History) Verdict {
 		}
 	}
 	requests := t.requests()
-	for _, r := range requests {
-		t.checkAnswers(r)
-		t.checkResult(r)
-		t.checkAcceptance(r)
-		t.checkOutcome(r)
-	}
+	t.checkEach(requests)
 	t.checkVersions(requests)
 	figures := t.figures(requests)
 	t.checkDeadline(figures)
@@ -67,6 +64,28 @@ func Judge(h *history.History) Verdict {
 		}
 	}
 	return Verdict{t.violations, figures}
+}
+
+// checkEach makes the checks that look at one request alone. A long run has a million.
+func (t *trial) checkEach(requests []*request) {
+	var parts []*trial
+	var checking sync.WaitGroup
+	for some := range slices.Chunk(requests, 1+len(requests)/runtime.GOMAXPROCS(0)) {
+		part := &trial{History: t.History, cards: t.cards}
+		parts = append(parts, part)
+		checking.Go(func() {
+			for _, r := range some {
+				part.checkAnswers(r)
+				part.checkResult(r)
+				part.checkAcceptance(r)
+				part.checkOutcome(r)
+			}
+		})
+	}
+	checking.Wait()
+	for _, part := range parts {
+		t.violations = append(t.violations, part.violations...)
+	}
 }
 
 func (t *trial) broke(p history.Promise, r *request, format string, args ...any) {
