@@ -66,3 +66,13 @@ Neighbouring slices on one prover commit to their common tensor once. Dealing sl
 that finish early took the first waiting slice, wherever it was. Now they continue their own run, or start in the middle of the
 longest. Slices proved beside a neighbour, simulated: 67% to 79% on 8 provers, and 37% to 69% on 16. With a prover for every
 slice it is 5%: putting pairs together there would leave provers idle.
+
+## A liar that always looked best
+
+One run of the network's test passed, but took nine minutes where it takes one. Sixteen more runs didn't repeat it, so we gave its cast to the simulator:
+one prover that always lies, one that mostly corrupts or stalls, and one honest. About one seed in eight then took 445 s, three quarters of that test's deadline, or never finished.
+
+A slice that doesn't meet its neighbour is kept from that neighbour's prover, who might be the one at fault. Once the other two had failed at it, nobody suited it, and it went
+to whoever looked quickest: the liar, thousands of times. It could not be blamed, since no true proof ever came to compare with. Now, when nobody suits a task, all take turns.
+None of 1,500 seeds takes over a minute, and `TestOneHonestProverOfThreeGetsItsTurn` failed before. Ordering provers by who was shunned longest ago would not have done:
+each lie shuns the honest neighbour afresh, so two liars could have alternated.

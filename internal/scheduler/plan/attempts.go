@@ -63,6 +63,10 @@ func (m *Machine) assign(t *task, p *prover) {
 	if t.kind == Slice {
 		a.Holders = m.holders(b)
 	}
+	if t.turns == nil {
+		t.turns = map[*prover]int{}
+	}
+	t.turns[p]++
 	p.host.serve(m.now)
 	t.keeper, t.begun, m.attempts[a.ID] = nil, true, a
 	t.attempts, p.attempts = append(t.attempts, a), append(p.attempts, a)

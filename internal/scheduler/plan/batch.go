@@ -67,7 +67,8 @@ type task struct {
 	keeper *prover
 	begun  bool
 
-	shunned  []*prover // who has failed at it
+	shunned  []*prover       // who has failed at it
+	turns    map[*prover]int // how often each has been given it
 	failures int
 	retry    time.Time
 

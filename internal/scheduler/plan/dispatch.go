@@ -1,12 +1,17 @@
 package plan
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// homeBias is how much worse than the best a task's home may look and still get it.
 	homeBias = 1.5
 	// laggardBias puts an idle laggard behind any other prover that has a slot.
 	laggardBias = 8
+	// turnBits is the power of two by which each turn at a task sets a prover back.
+	turnBits = 4
 )
 
 // A round is one pass over the tasks that could start, the most urgent first.
@@ -96,6 +101,10 @@ func (r *round) place(t *task, onlyHome bool) bool {
 	var bestWait float64
 	for _, p := range r.free {
 		wait := float64(len(p.attempts)+1) * p.slowness
+		if !choosy {
+			// If nobody suits, all take turns. Otherwise the same liar could always look best.
+			wait = math.Ldexp(wait, turnBits*t.turns[p])
+		}
 		if slices.Contains(homes, p) {
 			wait /= homeBias
 		}

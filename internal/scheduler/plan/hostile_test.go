@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -173,5 +174,22 @@ func TestProverCannotMakeItselfTheFirstHolder(t *testing.T) {
 		s.m.Answered(s.now, s.deliver(a), answer)
 		first := s.m.holders(b)[0][0].Name
 		s.expect((first == author) == (i == 0), "the author should come first until two have complained")
+	}
+}
+
+// The honest prover is passed over for a slice that reads what it wrote. Once the other
+// two have failed at that slice, nobody suits it, and it must not go to the liar for ever.
+func TestOneHonestProverOfThreeGetsItsTurn(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		s := newSim(t, large, 1, fleet(3, 2))
+		s.rand, s.shape = rand.New(rand.NewPCG(seed, 0)), chain(3, 9, large, 16, 128, 512)
+		s.elect()
+		s.run(0, 2*Warmup)
+		s.provers[0].faults, s.provers[1].faults = faults{lie: 1}, faults{corrupt: 0.75, stall: 0.2}
+		s.run(10, 6*time.Second)
+		if s.drain(); s.failed > 0 || s.quantile(1) > deadline.Seconds()/2 {
+			t.Errorf("seed %d: %v", seed, s)
+		}
 	}
 }
