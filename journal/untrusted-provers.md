@@ -76,3 +76,6 @@ A slice that doesn't meet its neighbour is kept from that neighbour's prover, wh
 to whoever looked quickest: the liar, thousands of times. It could not be blamed, since no true proof ever came to compare with. Now, when nobody suits a task, all take turns.
 None of 1,500 seeds takes over a minute, and `TestOneHonestProverOfThreeGetsItsTurn` failed before. Ordering provers by who was shunned longest ago would not have done:
 each lie shuns the honest neighbour afresh, so two liars could have alternated.
+
+Then 3,000 random casts of two to six provers, one of them surely honest and the rest lying, corrupting and stalling at random, some with an election. Seven took over 150 s, and one
+of those over 500. In all seven at least four provers were hostile and only one honest, and most of the time went on stalls: the allowance doubles with each copy. That is left as it is.

@@ -32,12 +32,12 @@ func (c *Circuit) Prove(ctx context.Context, s Shape, feeds []Fed, values []fiel
 func (c *Circuit) RunAndProve(ctx context.Context, s Shape, feeds []Fed, input []field.Ext) ([]field.Ext, error) {
 	var memory arena.Arena
 	defer memory.Release()
-	var values []field.Ext
-	var err error
-	var running sync.WaitGroup
-	running.Go(func() { values, err = c.Run(feeds, input) })
-	key := c.commitWiring(&memory, s)
-	running.Wait()
+	var key provingKey
+	var committing sync.WaitGroup
+	committing.Go(func() { key = c.commitWiring(&memory, s) })
+	defer committing.Wait() // even if Run, which reads what others sent, should panic
+	values, err := c.Run(feeds, input)
+	committing.Wait()
 	if err != nil {
 		return nil, err
 	}
