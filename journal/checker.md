@@ -102,7 +102,7 @@ search with the whole on 30,000 small histories, true and false. Each of four wr
 | 2 | `segment-skipped`: a wait for many begins too late | none | 3 |
 
 After the stores were rewritten, an independent review planted them all again, and **four of twelve were missed**. None was the
-judge's fault, and each is caught now:
+judge's fault, and a later run caught all sixteen:
 
 | Bug | Why it was missed | Now |
 |---|---|---|
@@ -158,9 +158,9 @@ So **213 faults at 80% of capacity, 33 of them on separate machines, broke no pr
 from before the last changes to the scheduler. The clusters on one machine had four one-core provers, which delivered 708 a
 second when offered 1,200.
 
-After the rewrite of the stores, an independent review ran seeds 1 to 7 on one shared machine, with three and five stores and 20 to 300
-requests a second: **238 faults and 89,895 requests broke no promise**, and none failed. Seed 2 ran a build with random delays and reloads in
-its views. With a deadline of 40 s, 2,184 were late, 2,029 of them at 300 a second on four one-core provers.
+After the rewrite of the stores, an independent review ran seeds 1 to 8 on one shared machine, with three and five stores and 20 to 300
+requests a second: **268 faults and 104,582 requests broke no promise**, and none failed. Seed 2 ran a build with random delays and reloads in
+its views. With a deadline of 40 s, 2,208 were late, 2,029 of them at 300 a second on four one-core provers.
 
 Runs that ended early are not counted, since they have no last reading: two that ran out of files, three that were spoiled by
 replacing the binary under them, and two that were stopped to free their machines. Nor did three runs of the checker
