@@ -43,6 +43,7 @@ type harness struct {
 type fakeNetwork struct {
 	busy            atomic.Bool
 	spent, refunded atomic.Int32
+	holding         atomic.Int32
 }
 
 type fakeTicket struct {
@@ -59,6 +60,8 @@ func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (ticket, time
 	}
 	return &fakeTicket{network: n}, 0
 }
+
+func (n *fakeNetwork) Holding() int { return int(n.holding.Load()) }
 
 func (*fakeNetwork) Trial(context.Context, store.Digest) error { return scheduler.ErrTrial }
 func (*fakeNetwork) Snapshot(context.Context) (*plan.Snapshot, error) {

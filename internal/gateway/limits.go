@@ -22,6 +22,9 @@ const (
 	maxStrangers = 4096  // connections that have never shown a token
 	maxUnpaid    = 1024  // HTTP/2 calls in progress that are in no tenant's shares
 
+	// The scheduler holds so many open requests in the memory of one wait.
+	requestsPerWait = 10
+
 	cardCacheBytes    = 16 << 20
 	batchCacheBytes   = 128 << 20
 	segmentCacheBytes = 48 << 20
@@ -79,6 +82,7 @@ type share struct {
 	mu       sync.Mutex
 	held     map[string]int
 	borrowed int // the sum of the holdings beyond the reserves
+	aside    int // of the common half, for another use
 	total    int
 }
 
@@ -92,11 +96,18 @@ func (s *share) take(tenant string, n int) bool {
 	defer s.mu.Unlock()
 	held := s.held[tenant]
 	borrowed := s.borrowed - max(held-s.reserve, 0) + max(held+n-s.reserve, 0)
-	if borrowed > max(s.common, s.borrowed) { // which is greater only after divide
+	if borrowed > max(s.common-s.aside, s.borrowed) { // which is greater only after divide or setAside
 		return false
 	}
 	s.held[tenant], s.borrowed, s.total = held+n, borrowed, s.total+n
 	return true
+}
+
+// setAside keeps n of the common half from being taken. The reserves stay.
+func (s *share) setAside(n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.aside = n
 }
 
 func (s *share) give(tenant string, n int) { s.take(tenant, -n) }
