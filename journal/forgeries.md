@@ -51,9 +51,8 @@ No false receipt verified, and no awkward model failed to prove.
 
 ## Disabling each check
 
-`make mutate` disables one check at a time, and names a test that fails. There are 84: 36 assertions and constraints, and 48 conditions
-under which a decoder or `receipt` refuses. Each is missed by some test.
-A lean column's definition now counts as a check too. The 19 of `air`, `circuit` and `whir` were disabled again with [those tables](joins.md), and each is still missed.
+`make mutate` disables one check at a time, and names a test that fails. There were 84: 36 assertions and constraints, and 48 conditions
+under which a decoder or `receipt` refuses. After the work on speed, in which [a lean column's definition](joins.md) became a check too, there are 89. Each is missed by some test.
 
 | The first run | What was done |
 |---|---|
