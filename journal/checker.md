@@ -86,6 +86,7 @@ search with the whole on 30,000 small histories, true and false. Each of four wr
 | 1 | `neighbours-score`: the first row's score, beside the right receipt | none | 137 |
 | 1 | `trusted-root`: nobody verifies the root proof | cheating provers | 12 |
 | 2 | `last-writer-wins`: no look for an open request with that ID | none | 22 |
+| 2 | `second-record-counts`: the look is made, and two rivals race past it | none, at 200 a second | 92 |
 | 2 | `log-not-synced` | power loss | 35 |
 | 2 | `stock-etcd`: a store votes with whatever log it finds | the up-to-date store hidden, or started last | 136 |
 | 3 | `archive-not-synced` | power loss | 8 |
@@ -114,6 +115,18 @@ judge's fault, and a later run caught all sixteen:
 The review added the last four, and the wait for many requests: a tenth of the clients use it beside their own wait, with other
 tenants' IDs mixed in. `held-up-switch` was not tried again. It needs a race: 24 pauses showed it in one run of two, and twelve
 partitions of a gateway did not. So it is tried only by name, and what guards its fix is the gateway's own test.
+
+**A second independent review** read these changes, and every other change to a test since the stores' rewrite began. It found no limit,
+seed or assertion loosened. The rule for an exit's cause is stricter, and judging side by side makes the same checks. The new `cached-version`
+and `last-writer-wins` are the old bugs, and were caught again. `redundant-too-soon` and `never-busy` had to grow to break a promise at all.
+
+- **`trusted-root` is easier than the real bug**, since it bans nobody. With bans, a run may show no false root. One that also killed
+  the scheduler, which forgets its bans, was stopped before its verdict, so the plant stays as it is.
+- `last-writer-wins` takes out two guards. Without only the one that settles a race, the checker **missed it** at 20 requests a second,
+  and caught it at 200. That is now `second-record-counts`. The open set's own test catches it too.
+- `log-not-synced` was caught by a fault that `make check` never played. Every schedule of all faults now ends with it.
+- A wait for many could answer 500, or nonsense, and was just asked again. That is now a violation.
+- A test of the scheduler forgot whom it had blamed at each restart, and the simulation let a join use a proof that had been dropped. Both now fail.
 
 ## Figures
 

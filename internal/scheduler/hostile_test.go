@@ -110,6 +110,9 @@ func TestAForgedSliceOfATrustedProverIsFoundByItsJoin(t *testing.T) {
 		r.results(r.accept(3))
 		if r.metric("rechecked_slices_total") == 0 && r.log.count("prover cheated") > 0 {
 			r.stop("gateway-1")
+			if r.log.count("prover cheated") != r.log.count("prover cheated", "prover=prover-1") {
+				t.Error("an honest prover was blamed")
+			}
 			r.log.Lock()
 			r.log.Reset()
 			r.log.Unlock()

@@ -265,6 +265,11 @@ func (s *sim) deliver(p *simProver, a *Attempt, r *rand.Rand) {
 		answer.Unchecked = s.m.Trusts(a)
 		s.m.Answered(s.now, a, answer)
 	}
+	for i, child := range a.Children {
+		if len(child) == 0 && len(s.shape.Nodes[s.shape.Nodes[a.Index].Children[i]].Links) > 0 {
+			s.Fatal("a join was given a proof that had been dropped")
+		}
+	}
 	switch {
 	case s.m.Deliver(s.now, p.name, a.ID) == nil:
 	case p.askew > 0 && r.Float64() < p.askew:

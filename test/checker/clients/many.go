@@ -38,7 +38,7 @@ func (c *Clients) askMany(ctx context.Context, p *party) error {
 	var body bytes.Buffer
 	url := fmt.Sprint(c.layout.Gateways[asked.Gateway], "/v1/receipts?wait=", callTime.Seconds())
 	asked.From = c.Now()
-	status, _ := c.send(ctx, 2*callTime, http.MethodPost, url, c.layout.Tenants[asked.Tenant], data, &body)
+	status, header := c.send(ctx, 2*callTime, http.MethodPost, url, c.layout.Tenants[asked.Tenant], data, &body)
 	var answer struct {
 		After    uint64
 		Outcomes []struct {
@@ -48,7 +48,13 @@ func (c *Clients) askMany(ctx context.Context, p *party) error {
 		}
 	}
 	if status != http.StatusOK || json.Unmarshal(body.Bytes(), &answer) != nil {
-		return fmt.Errorf("%v answered %d %.100s", p.key, status, &body)
+		err := fmt.Errorf("%v answered %d %.100s", p.key, status, &body)
+		// Asking again makes up for silence or an outage, and for nothing else.
+		if status != history.NoAnswer && (status != http.StatusServiceUnavailable || header.Get("Retry-After") == "") {
+			d := history.Demand{Span: history.Span{From: asked.From, To: c.Now()}, Promise: history.Contract, What: "a wait for many answers as documented", Unmet: err.Error()}
+			c.Edit(func(h *history.History) { h.Demands = append(h.Demands, d) })
+		}
+		return err
 	}
 	missing := fmt.Errorf("nothing was said of %v up to %d", p.key, answer.After)
 	for _, o := range answer.Outcomes {

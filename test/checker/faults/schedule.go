@@ -69,7 +69,7 @@ var catalog = []fault{
 // gapDrill is for a measurement, and too long to be part of every round.
 var gapDrill = fault{"kill-each-in-turn", storeLane, true, killEachInTurn}
 
-// openDrill is played only by name.
+// openDrill ends a schedule of all. It is not dealt with them, so that a seed keeps its order.
 var openDrill = fault{"blackout-with-open-work", storeLane, true, blackoutWithOpenWork}
 
 // A Schedule is the faults of each lane, in order.
@@ -102,6 +102,9 @@ func NewSchedule(names []string, rounds int, seed uint64) (*Schedule, error) {
 		for _, i := range rng.Perm(len(deck)) {
 			s.lanes[deck[i].lane] = append(s.lanes[deck[i].lane], deck[i])
 		}
+	}
+	if slices.Contains(names, "all") {
+		s.lanes[storeLane] = append(s.lanes[storeLane], openDrill)
 	}
 	return s, nil
 }

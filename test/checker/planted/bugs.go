@@ -27,6 +27,11 @@ var Bugs = []Bug{{
 		{"internal/store/openset/openset.go", "earlier := s.open[key]; !earlier {", "earlier := s.open[key]; earlier || true {"},
 	},
 }, {
+	// The race is a few milliseconds wide, and the usual load doesn't bring it.
+	Name: "second-record-counts", Breaks: history.OneOutcome, Run: "--faults=none --rate=200 --duration=30s",
+	Story: "Of two rivals that race past the look for an open request, the later replaces the earlier.",
+	Edits: []Edit{{"internal/store/openset/openset.go", "earlier := s.open[key]; !earlier {", "earlier := s.open[key]; earlier || true {"}},
+}, {
 	Name: "decided-again", Breaks: history.OneOutcome, Run: "--faults=none",
 	Story: "A request that has left the open set is not looked for in the archive.",
 	Edits: []Edit{{"internal/store/node/view.go", "if len(others) == 0 {", "if true {"}},
