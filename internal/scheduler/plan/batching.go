@@ -118,5 +118,10 @@ func (m *Machine) bestClass(v *version, flow float64) option {
 	// Half of what is left of the deadline is not worth a fixed cost.
 	options = slices.DeleteFunc(options, func(o option) bool { return o.lateness > leastLate+m.mark(1-lateMark)/2 })
 	cheapest := slices.MinFunc(options, func(a, b option) int { return cmp.Compare(a.cost, b.cost) })
+	// With nobody to wait for, a smaller class saves no time. And the cost is then the whole
+	// queue's, of which one more tiny batch is always a small part, however many there have been.
+	if flow == 0 {
+		return cheapest
+	}
 	return options[slices.IndexFunc(options, func(o option) bool { return o.cost <= cheapest.cost*(1+thrift) })]
 }

@@ -324,3 +324,16 @@ func TestClusterRecoversFromASlowSpell(t *testing.T) {
 		s.keptPromises()
 	}
 }
+
+func TestTheQueueLeftByAnOverloadIsProvedInLargeBatches(t *testing.T) {
+	s := newSim(t, large, 0.5, fleet(24, 1))
+	// With no larger batches than these, much of the backlog is still queued when the load stops.
+	s.shape.Classes = s.shape.Classes[:6]
+	s.elect()
+	s.run(4000, 150*time.Second)
+	s.reset()
+	s.drain()
+	if t.Log(s); s.failed > 0 || s.quantile(1) >= deadline.Seconds() || s.classes[16]+s.classes[128] > 2 {
+		t.Error("it was nibbled at")
+	}
+}
