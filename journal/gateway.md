@@ -21,6 +21,25 @@ off from the stores kept its waits for their full two minutes while the other ga
 Waits over HTTP/1.1 take a socket each, and the test machine allowed 20,000. So gateways also speak HTTP/2 without TLS on
 loopback, and the client uses it. With some 17,000 waits open between two gateways, the larger peak was 473 MiB.
 
+### Hundreds of thousands of waits
+
+Two hundred provers keep 400,000 requests open. A wait costs a gateway about 25 KB, in a stream, a goroutine and its stack, and Go's
+HTTP/2 server passes over every open stream of a connection for each frame that it writes.
+
+| Option | Why, or why not |
+|---|---|
+| More gateways | Seven for the memory alone, and the stores still read once for each request |
+| A feed of all of a tenant's outcomes | Each of a tenant's clients would get all the others' receipts |
+| Many IDs in a call, each read from the stores | Saves the memory and not the reads |
+| **Many IDs, and a place in the log after which their outcomes must come** | Built. The gateway searches segments that it reads anyway, by an index of 8 bytes an outcome |
+
+The 202 gives the place. It is only a hint: the call never says that a request is unknown, and a client that hears nothing asks for each alone.
+The call holds no state, so any gateway can go on with it. Submissions stay one to a call, as insurers send them.
+
+Clients that wait one by one are still served. The scheduler's gateway, which once rose to 2.3 GiB under overload, now allows one wait fewer for every ten
+open requests. With 6,000 a second offered for 80 s, each waiting alone, up to 63,000 waits at a gateway and 178,000 requests open, both gateways
+stayed between 1,714 and 1,809 MiB once full. That run was cut short, on a crowded machine, and shows nothing but memory.
+
 ## Accepting
 
 A duplicate must be recognised before a request is validated or refused, which suggests a read before every write. But
@@ -59,6 +78,18 @@ once a batch, and means that the first promise rests on no store or disk.
 We expected the hashing to matter, and it doesn't: the input commitment is 0.05 ms. Binary tensors in `PUT` would save
 most of the parsing, which is 2% of a result's cost. We left it: insurers send JSON, and a benchmark that didn't would
 flatter us.
+
+Later the provers came to need 14 ms, and this mattered. Package `json` went over each number twice before we did, so the arrays are now
+lifted out in one pass and it reads the rest; a fuzz test holds the two ways equal. With that and the shared waits, at 2,000 a second on one machine, one run each:
+
+| | Before | After |
+|---|---|---|
+| Core-ms a result, both gateways | 2.34 | 1.78 |
+| of which parsing | 0.48 | 0.26 |
+| Peak MiB | 953 | 324 |
+
+Some of that memory was then spent on collecting less often. On separate machines, at 11,000 a second, four gateways took 0.8 to 1.0 ms a result, the scheduler included.
+About half of a submission is now HTTP/2's goroutines and system calls. Many claims in one call would save that, but only for a tenant that sends hundreds a second.
 
 ## Bounds
 

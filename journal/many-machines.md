@@ -3,21 +3,83 @@
 ## The question
 
 Does the network hold 400 results a second on separate machines, through the loss of its scheduler and a tenth of its provers? And does
-a core do as much among 200 provers as among 50?
+a core do as much among 200 provers as among 50? A core proves over 50 results a second, so the second question is whether gateways, stores
+and one scheduler that had only seen 400 a second can carry 10,000.
 
-## What was tried
+## Getting the machines
 
-| Asked for | For | Outcome |
+| Asked for | Outcome |
+|---|---|
+| 253 virtual machines, 638 cores; then 40 with 150 | None could be had |
+| 18 machines, 62 cores | The two runs at 400 a second in `docs/performance.md` |
+| 60 machines, then 50 more, then 103 more: 284 cores | The runs below |
+
+Asking for everything at once made the most important trial wait on the least. And the first requests were sized for processors with AVX2
+alone: these had AVX-512, and at 400 a second the whole network kept 5 cores busy.
+
+## From 4,300 a second to 10,700
+
+Provers of one core and 4 GiB, five stores of 4 cores, four gateways of 8. Every run is a row of [provers.csv](../docs/performance/provers.csv).
+Waits had been [made to share calls](gateway.md) beforehand, since 400,000 of them would not fit, and the stores [rebuilt](storage.md). Proving
+became faster between the rows too.
+
+| Run | Provers | Offered | Results a second | p99 | Provers busy | The scheduler's machine busy | Its peak MiB |
+|---|---|---|---|---|---|---|---|
+| 1 | 50 | 2,500 | 2,276 | 30 s | 96% | 21% | 1,556 |
+| 2 | 200 | 11,000 | **4,275** | 82 s | 44% | 87% | 1,591 |
+| 3 | 199 | 12,000 | 10,832 | 31 s | 89% | 58% | 1,729 |
+| 4 | 200 | 14,000 | 10,595 | 46 s | 84% | 87% | **2,062** |
+| 5 | 200 | 14,000 | 10,747 | 40 s | 90% | 48% | 1,813 |
+
+The first three lasted 2 minutes, and the others 6. In runs 2 and 3 one prover had by mistake an older program, and in run 3 so had one gateway.
+
+**Run 2: the scheduler drowned.** Its answers came so late that provers lost it 442 times, every task seemed slow, and it rated the cluster at 2,700 a second. Of its 839 core-seconds:
+
+| | Core-s | What was done |
 |---|---|---|
-| 253 virtual machines, 638 cores | 32 provers of 4 cores; and beside them 200 of 2 cores | None could be had |
-| 40 machines, 150 cores | The first of those alone | None could be had |
-| 18 machines, 62 cores | 10 provers of 4 cores | The two runs in `docs/performance.md` |
+| Verifying proofs, nine tenths of it slices' | 285 | Slices are left to their joins |
+| Collecting garbage, some of it counted in the other rows | 218 | See run 4 |
+| Serving a quarter of the public's calls | 110, and HTTP/2's share | It asks clients to go elsewhere |
+| Looking for a free prover, under its one lock | 66 | It stops once all are full |
 
-Two guesses were wrong. Asking for everything at once made the most important trial wait on the least, and left time for one run and
-none for 200 provers. And the first requests were sized for processors with AVX2 alone. These had AVX-512, and the whole network kept
-5 cores busy on average. The model was compiled beforehand on another machine; its upload and trial took 12 and 14 s.
+All but the third of those are paid by the batch, and batches were of 4,096: the ends of 8,192 need 2,237 MiB, and a prover offered half of its
+4 GiB. It now offers all but 1.5 GiB, up to 2.5. That alone left one prover with 83 MiB free in run 3, so its heap has a limit too (338 MiB free at worst since).
 
-## The same trials on one machine
+Provers were also spending a tenth of their time in the kernel while half idle. Each kept some 400 connections to the others, and pinged every one after
+3 s of silence, which grows with the square of their number. They now wait 45 s. The effect of this was not measured alone.
+
+**Who verifies slices.** Three designs were weighed, and the last was built.
+
+| | |
+|---|---|
+| The other gateways | Spreads the cost and keeps all of it, and every proof crosses the scheduler's network once more |
+| Nobody but the joins | A false proof could then have its honest neighbours' thrown away, and their provers blamed |
+| **The joins, and the scheduler as soon as anything is amiss** | Honest work costs nothing, and blame still rests only on what has verified |
+
+Verifying slices fell from 32 ms each to 0.7. No promise about results ever rested on it: the root is verified three times. An independent review found
+three ways in which a trusted prover could waste more time than before, such as by answering with junk at once and so being measured as fast. They are closed, with tests.
+
+**Run 4: at the bound of open requests the collector took over.** The heap was so near its limit that collecting took 1,170 of the scheduler's 2,137 core-seconds, and
+overshot 2 GiB. Each proof was copied about five times on its way through, in and out of CBOR. Now proofs follow their message as raw bytes and are sent from where they lie,
+tenants' names are held once, and the limit is 1.75 GiB. Run 5 took 959 core-seconds, about 350 of them collecting.
+
+**Wrong guesses.** The simulation had the bound of 160,000 open requests as the limit, and we expected the stores and the model's spread to be next. The bound
+was one constant. The stores were never a third busy. And 200 provers have the model from the one scheduler in 33 s, so passing it from prover to prover was not built.
+The simulation has no cost for the scheduler itself, which was all that mattered.
+
+## A bug that only the small cluster showed
+
+With 50 provers in overload, at most 16 batches are in flight, and some 50,000 requests wait in the queue. When the load stopped, the scheduler proved them
+**16 at a time**: 193 such batches, until we ended the run with 45,606 accepted requests unanswered and late. See [scheduling.md](scheduling.md), item 6. The run was made again after the fix.
+
+## What is left
+
+- The scheduler holds every open request's input, and every proof until it is joined. That bounds it at 400,000 requests, which at 200 provers is what ends a batch's
+  wait, and not the deadline. With batches that take 22 s that allows about 16,000 a second (an estimate). Beyond it, inputs would have to go from the stores to the provers.
+- A new scheduler took 4.6 s to list 187,000 open requests, and no result came for 10 s. A standby that followed the stores would take that away, for a second copy in memory.
+- Provers of one core are idle while they fetch a slice's input, and on 4 GiB can't have batches of 16,384.
+
+## The first trials on one machine
 
 While there were no machines: five stores, two gateways and eight provers of 4 cores as processes of one 32-core EPYC with AVX-512,
 at a load average of 19 to 59, from these runs and from other work. Commit 42eb32d, with stalls, one run each of 5 minutes. Nothing was refused, failed or late.
@@ -30,22 +92,3 @@ at a load average of 19 to 59, from these runs and from other work. Commit 42eb3
 
 The crowded machine spent over twice the core-seconds that the separate ones did, on the same family of processor. Smaller batches and
 shared caches and cores are the likely causes; they were not told apart.
-
-## What to expect (simulated)
-
-The cluster of `internal/scheduler/plan/sim_test.go` at a9e862b, with 1 task in 200 stalled, for 120 s after 80 s of warming up. The task
-costs are rough guesses at a processor with AVX2 alone: a slice takes 1.2 core-seconds and 0.0015 a row, and a join 6. It has no network,
-no stores, and no limit to a gateway's speed, so it is a guide to sizing and no evidence of the goal.
-
-| Provers x cores | Offered a second | Accepted | p99 | With tasks 1.4 times as slow: accepted | p99 |
-|---|---|---|---|---|---|
-| 24 x 4 | 400 | all | 41 s | all | 65 s |
-| 32 x 4 | 400 | all | 49 s | all | 59 s |
-| 50 x 2 | 1,600 | 797 | 74 s | 461 | 90 s |
-| 200 x 2 | 3,200 | 3,145 | 63 s | 1,929 | 90 s |
-
-Slow, small provers use up all of the deadline's slack when overloaded. With fast ones the limit is elsewhere: a scheduler holds at most
-160,000 open requests, and [scheduling.md](scheduling.md) has a simulation in which that leaves 200 provers 67% of the capacity a core
-that 50 have, short of the goal of 70%. On the machines measured here it would be worse. The scheduler rated 40 of their cores at over
-2,400 a second, and the bound allows 20,000 a second even if no request waits beyond a batch's 8 s (estimates). So expect 200 such provers to be
-limited by the scheduler, the gateways and the stores, and to miss that goal.

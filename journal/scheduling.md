@@ -54,6 +54,10 @@ that failed before.
    times from each other by the ratio of their rows, so 128 was far from 16 and kept the time of the worst moment, although
    the two are the same work. Now classes below 512 rows count as near. Simulated, in the two minutes after a sixfold
    slowdown had eased to threefold: 5,579 results and 754 failures before, 13,554 and none after.
+6. **A long queue was nibbled at** (real: 50 provers, when an overload stopped). With nobody joining, an option's cost is that of
+   the whole queue, and a smaller class was taken if within 5%. One batch of 16 is always within 5% of 50,000 requests, and so is the
+   next. No test had stopped an overload with more queued than fits in the batches in flight. Now, with no flow, the cheapest is taken.
+   Simulated: 88,340 of 144,068 accepted requests failed before, and none is late after.
 
 In a real failover the successor forecast 88 s for a batch that took 39, and refused accordingly: the saved times were from
 a slow spell a minute and a half earlier. They are now saved whenever they have moved by 15%, at most every 20 s. An
@@ -86,7 +90,7 @@ A batch has as many tasks however many provers there are, so only heartbeats gro
 | Verifying 75 proofs a batch | under 0.4 | real: 7.7 s by the clock on the loaded machine, at one batch in 20 s |
 
 What would saturate first is the scheduler's network when a version is published, since every prover fetches it from there.
-Under load it is the bound of 160,000 open requests: 200 simulated one-core provers delivered 67% as much a core as 50 did
-(17.9 against 26.8 results a core-second), because 3,600 a second for 41 s is all that the bound allows.
+Under load we expected it to be the bound on open requests, then 160,000: 200 simulated one-core provers delivered 67% as much a core as 50 did.
+On real machines it was the scheduler's own cores, and the table's last row no longer holds: see [many-machines.md](many-machines.md).
 
 A join of the 60M model received 5.1 MB of proofs on average, and provers sent 78 KB a result in all (real).

@@ -96,6 +96,20 @@ def cost():
     plot.save("cost.svg")
 
 
+def capacity():
+    runs = table("provers.csv")
+    points = {name: [(int(r["provers"]), int(r["results_per_s"])) for r in runs if r["set"] == name] for name in ("capacity", "earlier")}
+    plot = Plot("Capacity against provers: 60M parameters, a machine of one core each",
+                ("provers", [0, 50, 100, 150, 200], False), ("verified results a second", [0, 3000, 6000, 9000, 12000], False))
+    few, rate = min(points["capacity"])
+    plot.series("measured", BLUE, points["capacity"])
+    plot.legend("earlier commits", GREY)
+    plot.parts += [f'<circle cx="{plot.x(x)}" cy="{plot.y(y)}" r="3" fill="none" stroke="{GREY}"/>' for x, y in points["earlier"]]
+    plot.legend(f"goal: 70% of what a core does among {few}", ORANGE)
+    plot.path([(plot.x(x), plot.y(0.7 * rate * x / few)) for x in (few, 200)], ORANGE, 'stroke-dasharray="4"')
+    plot.save("capacity.svg")
+
+
 def timeline():
     kinds = {"f": ("forward pass", GREY), "s": ("slice", BLUE), "e": ("ends", GREEN), "j": ("join", ORANGE), "r": ("root", PURPLE)}
     plot = Plot("One batch of 4,096 on eight provers of 4 cores", ("seconds after the batch closed", [0, 10, 20, 30, 40], False))
@@ -117,4 +131,5 @@ def timeline():
 if __name__ == "__main__":
     latency()
     cost()
+    capacity()
     timeline()
