@@ -21,7 +21,7 @@ alone: these had AVX-512, and at 400 a second the whole network kept 5 cores bus
 
 Provers of one core and 4 GiB, five stores of 4 cores, four gateways of 8. Every run is a row of [provers.csv](../docs/performance/provers.csv).
 Waits had been [made to share calls](gateway.md) beforehand, since 400,000 of them would not fit, and the stores [rebuilt](storage.md). Proving
-became faster between the rows too.
+became faster between the rows too. In that table a commit with `~` is the nearest to what was run.
 
 | Run | Provers | Offered | Results a second | p99 | Provers busy | The scheduler's machine busy | Its peak MiB |
 |---|---|---|---|---|---|---|---|
@@ -70,12 +70,15 @@ The simulation has no cost for the scheduler itself, which was all that mattered
 ## A bug that only the small cluster showed
 
 With 50 provers in overload, at most 16 batches are in flight, and some 50,000 requests wait in the queue. When the load stopped, the scheduler proved them
-**16 at a time**: 193 such batches, until we ended the run with 45,606 accepted requests unanswered and late. See [scheduling.md](scheduling.md), item 6. The run was made again after the fix.
+**16 at a time**: 193 such batches, until we ended the run with 45,606 accepted requests unanswered and late. See [scheduling.md](scheduling.md), item 6. The run was made again after the fix, and nothing was late.
+
+Both runs gave about 2,450 a second, which is *less* for each core than 200 provers gave. Every role took more time for the same work than half an hour before, the
+load generator too, so we put it down to the machines' hosts. The two sizes should have been run alternately, and 100 provers between them; there was no time for either.
 
 ## What is left
 
-- The scheduler holds every open request's input, and every proof until it is joined. That bounds it at 400,000 requests, which at 200 provers is what ends a batch's
-  wait, and not the deadline. With batches that take 22 s that allows about 16,000 a second (an estimate). Beyond it, inputs would have to go from the stores to the provers.
+- The scheduler holds every open request's input, and every proof until it is joined. That bounds it at 400,000 requests, which at 200 provers refuses
+  before the deadline does. With batches that take 22 s that allows about 16,000 a second (an estimate). Beyond it, inputs would have to go from the stores to the provers.
 - A new scheduler took 4.6 s to list 187,000 open requests, and no result came for 10 s. A standby that followed the stores would take that away, for a second copy in memory.
 - Provers of one core are idle while they fetch a slice's input, and on 4 GiB can't have batches of 16,384.
 
