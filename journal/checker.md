@@ -160,6 +160,8 @@ was late. None failed. Faults cost time, as they may.
 
 | Code | Where | Model, and requests a second | Faults | Accepted | Promises broken |
 |---|---|---|---|---|---|
+| dc79489 | 17 machines: [the last long check](#the-last-long-check) | 61.8M parameters in 64 slices, 600 | 66 | 788,730 | 0 |
+| becba56, 0f05b23 | One shared machine, two runs | The same, 400: more than its provers could do | 29 | 129,200 | 0 |
 | b1a9125 | Nine machines of 8 cores, a whole cluster on each; seeds 100 to 108 | 64 slices, 560: 80% of capacity | 180 | 707,499 | 0 |
 | cd7dd68 | One shared machine | 59.5M parameters in 64 slices, 60 | 10 | 5,274 | 0 |
 | 42eb32d | One shared machine: `make check`, 5 rounds | 4 slices, 20 | 150 | 14,925 | 0 |
@@ -178,3 +180,50 @@ its views. With a deadline of 40 s, 2,208 were late, 2,029 of them at 300 a seco
 Runs that ended early are not counted, since they have no last reading: two that ran out of files, three that were spoiled by
 replacing the binary under them, and two that were stopped to free their machines. Nor did three runs of the checker
 with no faults on separate machines get as far as a verdict.
+
+## The last long check
+
+The stores, the gateway, the scheduler and the prover had all been reworked for speed, and the 60M model had been checked only at 60 requests a second.
+So someone who had written none of the system listed the promises again, and ran the checker on the final code (dc79489) on separate machines. It was run once.
+
+The list showed what `watch` lacked. It read nothing while the faults lasted, rolled no version out, and made its last reading with every store up and the
+gateways' caches warm. And no run accounted for all refused requests, or demanded `Retry-After` of a 503. All of that was added first.
+
+Five stores of 2 cores, three gateways of 4, eight provers of 4, and the checker on 8; AMD EPYC with AVX-512. One prover cheated on two tasks in five.
+Another did on 2%, rarely enough to be trusted, and all stalled on at least 1 in 200.
+
+    checker watch --large --rate 600 --duration 1320s --switch-every 20s --roll-out 480s --strip --patience 8m --seed 2027
+
+The faults were dealt beforehand from one seed, in two lanes that overlap, and took the first 19 minutes. A store's disk was harmed only after that store had
+seen the cluster redundant. One more kill of the scheduler was dealt, and found no gateway in office.
+
+| Faults | |
+|---|---|
+| 14 kills | The scheduler 6 times; two stores; some provers; all provers for 30 s |
+| 12 power losses, which drop unsynced writes | Two stores, all stores, a gateway, a prover; and twice every node |
+| 13 partitions, 6 of them one-way | Among stores and among provers, a bridge, a split brain, and gateways from either |
+| 9 pauses | The scheduler, stores, provers |
+| 7 times two disks | Wiped, rolled back or damaged; the only up-to-date store hidden, and started last |
+| 5 bad links, 3 slow disks | Up to 10% lost, with delay, reordering and copies; 54 to 87 operations a second, once on all stores |
+| 2 turncoats, 1 wrong clock | An honest prover restarted to lie; two stores an hour ahead |
+
+| Promise | What the 6,325,312 calls showed |
+|---|---|
+| 1 | 1,686,086 receipts verified, with the scores that `prove` gives. `audit` verified the whole archive |
+| 2 | 788,730 accepted, and as many results; none failed. 244,403 duplicates and 182,895 conflicts were answered rightly. The archive holds exactly 788,730 |
+| 3 | All were read again, byte for byte, with two stores dead and the gateways restarted |
+| 4 | 66 switches among three versions, one of them published during the faults. No switch had an unknown effect, so that case was not met |
+| 5 | 3.2% were refused. p50 32 s, **p99 93 s**, worst 115 s: 1.8% were late, two thirds of them accepted within 20 s, around a partition of the provers that two power losses of all stores followed. From about 5 s after the last prover died until they were back, nothing was accepted |
+| 6 | No operator. The longest gaps in acceptance were 20 s (the up-to-date store started last), 19 s (all disks slow) and 15 s (that store hidden). `fsck` found no damage on any store |
+| 7 | Every answer was one that is documented |
+
+Only the three cheats were ever blamed: 117, 30 and 4 times. Peak MiB were 741 for a store, 1,812 for a gateway and 7,782 for a prover.
+
+Nodes exited by themselves 7 times, all with "address already in use": the script that harmed them had started the new process before the killed one had let go of its port.
+Each ran a second later. Under slow disks etcd logged 14 errors, for reads that their callers had given up.
+
+**Promise 5 with no excuse.** Beside it, on ten other machines, two provers were offered 3,000 a second for 240 s, with `--on-time`. They delivered 544 a second.
+Of 141,671 accepted, 141,596 were seen done within the deadline, p99 was 81 s, and none failed. The smaller half of the tenants had 51% of their requests accepted, and all
+together 19%. A prover's memory rose through that run, so the load was kept up for 10 minutes more: it [levels off, a little over its target](../docs/performance.md#separate-machines).
+
+Not tried on separate machines: full disks, `store replace`, and gateways with wrong clocks. The first two were in the runs on one machine, at 400 a second.

@@ -11,7 +11,7 @@ and one scheduler that had only seen 400 a second can carry 10,000.
 | Asked for | Outcome |
 |---|---|
 | 253 virtual machines, 638 cores; then 40 with 150 | None could be had |
-| 18 machines, 62 cores | The two runs at 400 a second in `docs/performance.md` |
+| 18 machines, 62 cores | The first runs at 400 and 35 a second (42eb32d). `docs/performance.md` has later ones |
 | 60 machines, then 50 more, then 103 more: 284 cores | The runs below |
 
 Asking for everything at once made the most important trial wait on the least. And the first requests were sized for processors with AVX2
