@@ -18,6 +18,11 @@ def table(name):
         return list(csv.DictReader(file))
 
 
+def newest(rows):
+    """The tables keep earlier commits' rows, and a plot shows only the last one's."""
+    return [r for r in rows if r["commit"] == rows[-1]["commit"]]
+
+
 def scale(ticks, start, end, log):
     bend = math.log if log else float
     low, high = bend(ticks[0]), bend(ticks[-1])
@@ -88,9 +93,9 @@ def latency():
 
 
 def cost():
-    batches = [b for b in table("batch.csv") if b["slices"] == "64"]
+    batches = [b for b in newest(table("batch.csv")) if b["slices"] == "64"]
     plot = Plot("The cost of a batch, by the model's parameters",
-                ("requests in the batch", [0, 2048, 4096, 6144, 8192], False), ("core-seconds", [0, 250, 500, 750, 1000, 1250], False))
+                ("requests in the batch", [0, 2048, 4096, 6144, 8192], False), ("core-seconds", [0, 50, 100, 150, 200, 250, 300], False))
     for size, colour in ("240M", PURPLE), ("60M", ORANGE), ("15M", GREEN), ("1M", BLUE):
         plot.series(size, colour, [(int(b["rows"]), float(b["core_s"])) for b in batches if b["parameters"] == size])
     plot.save("cost.svg")
