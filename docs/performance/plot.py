@@ -18,9 +18,9 @@ def table(name):
         return list(csv.DictReader(file))
 
 
-def newest(rows):
-    """The tables keep earlier commits' rows, and a plot shows only the last one's."""
-    return [r for r in rows if r["commit"] == rows[-1]["commit"]]
+def current(name):
+    """The tables keep earlier commits' rows, which these plots leave out."""
+    return [r for r in table(name) if r["commit"] in ("0f05b23", "9488571", "dc79489")]
 
 
 def scale(ticks, start, end, log):
@@ -80,7 +80,7 @@ class Plot:
 
 
 def latency():
-    runs = [r for r in table("network.csv") if r["set"] in ("load", "headline")]
+    runs = [r for r in current("network.csv") if r["set"] in ("load", "headline")]
     plot = Plot("Latency against load: 60M parameters, one machine",
                 ("requests offered a second", [0, 100, 200, 300, 400], False), ("seconds", [0, 25, 50, 75, 100], False))
     plot.limit("deadline", 90)
@@ -93,7 +93,7 @@ def latency():
 
 
 def cost():
-    batches = [b for b in newest(table("batch.csv")) if b["slices"] == "64"]
+    batches = [b for b in current("batch.csv") if b["slices"] == "64"]
     plot = Plot("The cost of a batch, by the model's parameters",
                 ("requests in the batch", [0, 2048, 4096, 6144, 8192], False), ("core-seconds", [0, 50, 100, 150, 200, 250, 300], False))
     for size, colour in ("240M", PURPLE), ("60M", ORANGE), ("15M", GREEN), ("1M", BLUE):
@@ -117,10 +117,10 @@ def capacity():
 
 def timeline():
     kinds = {"f": ("forward pass", GREY), "s": ("slice", BLUE), "e": ("ends", GREEN), "j": ("join", ORANGE), "r": ("root", PURPLE)}
-    plot = Plot("One batch of 4,096 on eight provers of 4 cores", ("seconds after the batch closed", [0, 10, 20, 30, 40], False))
+    plot = Plot("One batch of 16,384 on eight provers of 4 cores", ("seconds after the batch closed", [0, 5, 10, 15, 20], False))
     for name, colour in kinds.values():
         plot.legend(name, colour)
-    provers = table("timeline.csv")
+    provers = current("timeline.csv")
     pitch = (BOTTOM - TOP) / len(provers)
     for i, prover in enumerate(provers):
         plot.text(LEFT - 6, TOP + pitch * (i + 0.5) + 3, prover["prover"], "end")
