@@ -31,3 +31,12 @@ It kept every deadline that we gave it, by refusing. The shortest tried was 60 s
 - **A short run flatters the rate.** Offered 400/s for 100 s, the machine reported 230 results a second, since it went on
   working for most of a minute afterwards. Over five minutes it holds about 160.
 - **A batch for each request** costs 179 core-seconds (1b71cf6), a thousand times as much as a share in a batch of 4,096.
+
+## After the second round
+
+At 400 a second, alternately, the baseline costs 7.7 times as much on Zen 3, where it refuses 70%, and 1.8 times as much on Zen 5 ([the runs](../docs/performance.md)).
+
+- **The second lesson above was wrong.** We blamed the width of AVX2 for a gap of five times, though forcing AVX2 on the newer processor made a gap of only two. The rest was [a stall](kernels.md)
+  that the newer one doesn't have, and reading the machine code found it in minutes. A difference that the explanation doesn't cover is a bug until shown otherwise.
+- **The shared host moves a result by a quarter.** Five runs on the Zen 5, of two commits that differ in one rule, cost 0.020 to 0.027, and the generator's own time moved with them.
+  The first two (9488571) were to be paired with the baseline, which a mistake in our script didn't start. All are in `network.csv`.
