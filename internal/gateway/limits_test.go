@@ -34,7 +34,13 @@ func TestACrowdedTenantHarmsOnlyItself(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(1)
 	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
-	exhaust := func(s *share) { s.take(alice, s.reserve+s.common) }
+	exhaust := func(s *share) {
+		// A call holds its place until its answer has been written, which is after we can read it.
+		until(func() bool { return s.used() == 0 })
+		if !s.take(alice, s.reserve+s.common) {
+			t.Fatal("Alice could not have her whole share")
+		}
+	}
 
 	exhaust(g.limits.waits)
 	g.call(alice, "GET /v1/requests/a?wait=600", "").is(202)
