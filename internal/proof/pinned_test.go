@@ -73,6 +73,26 @@ func TestPinnedReceiptInAPlainBuild(t *testing.T) {
 	}
 }
 
+// A cluster keeps its manifests through an upgrade. So a release must prove with the keys
+// of the first release of its protocol, or else raise the number and so refuse them.
+func TestTheProtocolsFirstManifestStillProves(t *testing.T) {
+	m, path := modeltest.Tangle(), fmt.Sprintf("testdata/protocol-%d.manifest", protocol)
+	if _, err := os.Stat(path); err != nil { // -update may write it, and never rewrites it
+		zktest.Golden(t, path, newProver(m, 4, receipt.MinRows, 1024).manifest.Bytes())
+	}
+	p := must(NewProver(must(ParseManifest(must(os.ReadFile(path)))), m))
+	for _, rows := range p.manifest.Classes() {
+		b, claims := newBatch(p, 5, rows, 1)
+		err := p.ProveBatch(t.Context(), b, claims, nil)
+		if err == nil {
+			err = p.manifest.card.VerifyRoot(rows, b.Tree(p.manifest.card).Root(), b.Proof)
+		}
+		if err != nil {
+			t.Errorf("if this release is meant to prove otherwise, raise protocol: %d rows: %v", rows, err)
+		}
+	}
+}
+
 // A change to the checked-in list is a change to the protocol, and needs an argument.
 func TestTrap2WhatEntersFiatShamir(t *testing.T) {
 	f := honestForger(t)
