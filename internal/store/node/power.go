@@ -124,7 +124,8 @@ func (n *node) watch(ctx context.Context, s *replica.Server) {
 			n.keeper.want(inventory)
 		}
 		select {
-		case <-stream.Chan():
+		case news := <-stream.Chan():
+			s.AwaitReadable(ctx, news.Revision) // which fails only if ctx has ended
 		case <-time.After(5 * time.Second):
 		case <-ctx.Done():
 			return

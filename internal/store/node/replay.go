@@ -52,6 +52,10 @@ func (v *view) watch(ctx context.Context, s *replica.Server) error {
 			if news.CompactRevision != 0 {
 				return mvcc.ErrCompacted
 			}
+			// The view is never ahead of the keys: a bundle that it has and etcd lacks has been pruned.
+			if err := s.AwaitReadable(ctx, news.Revision); err != nil {
+				return err
+			}
 			for i, event := range news.Events {
 				if err := v.apply(ctx, event); err != nil {
 					return err

@@ -174,6 +174,17 @@ func (s *Server) AwaitApplied(ctx context.Context) error {
 	}
 }
 
+// AwaitReadable waits until Local has a revision that a watcher has been told of. etcd
+// tells them first, so for a moment a key that was just written reads as missing.
+func (s *Server) AwaitReadable(ctx context.Context, revision int64) error {
+	for s.Local().Rev() < revision {
+		if !cluster.Sleep(ctx, 200*time.Microsecond) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 // Failed reports whether etcd has stopped of its own accord.
 func (s *Server) Failed() bool {
 	select {
