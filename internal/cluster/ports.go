@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"sync"
 )
@@ -25,9 +27,31 @@ func (d *portDealer) next(host string) string {
 	return net.JoinHostPort(host, strconv.Itoa(port))
 }
 
-// Free ports lie below the range from which kernels serve outgoing connections,
-// one of which could otherwise take a node's port while the node is down.
 const lowestPort, portBlocks, blockSize = 10000, 700, 32
+
+// quietBlocks returns the first port of each block that lies outside the range from which
+// the kernel serves outgoing connections, one of which could otherwise take a node's port
+// while the node is down. The usual ranges are above all the blocks.
+func quietBlocks(outgoing string) []int {
+	var low, high int
+	fmt.Sscan(outgoing, &low, &high)
+	var all, quiet []int
+	for i := range portBlocks {
+		first := lowestPort + i*blockSize
+		if all = append(all, first); first+blockSize <= low || first > high {
+			quiet = append(quiet, first)
+		}
+	}
+	if len(quiet) < portBlocks/10 {
+		return all // a small risk is better than running out
+	}
+	return quiet
+}
+
+var blocks = sync.OnceValue(func() []int {
+	outgoing, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	return quietBlocks(string(outgoing))
+})
 
 var freePorts struct {
 	sync.Mutex
@@ -44,7 +68,7 @@ func FreePort() (int, error) {
 	for range 10000 {
 		claiming := (p.next-lowestPort)%blockSize == 0 || len(p.claims) == 0
 		if claiming {
-			p.next = lowestPort + blockSize*rand.IntN(portBlocks)
+			p.next = blocks()[rand.IntN(len(blocks()))]
 		}
 		l, err := net.Listen("tcp", ":"+strconv.Itoa(p.next))
 		if err != nil && claiming {
