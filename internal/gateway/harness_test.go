@@ -33,6 +33,9 @@ import (
 
 const alice, bob = "insurer-01", "insurer-02"
 
+// caller is not http.DefaultClient, whose connections are closed whenever another test closes an httptest.Server.
+var caller = &http.Client{Transport: new(http.Transport)}
+
 type harness struct {
 	*storetest.Cluster
 	t       *testing.T
@@ -42,6 +45,7 @@ type harness struct {
 
 type fakeNetwork struct {
 	busy            atomic.Bool
+	admitted        atomic.Int32
 	spent, refunded atomic.Int32
 	holding         atomic.Int32
 }
@@ -58,6 +62,7 @@ func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (ticket, time
 	if n.busy.Load() {
 		return nil, 2500 * time.Millisecond
 	}
+	n.admitted.Add(1)
 	return &fakeTicket{network: n}, 0
 }
 
@@ -198,7 +203,7 @@ func (f *front) call(who, line, body string, headers ...string) reply {
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := caller.Do(request)
 	if err != nil {
 		r.body = err.Error()
 		return r

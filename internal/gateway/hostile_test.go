@@ -134,8 +134,8 @@ func TestHangingUpIsNoOutage(t *testing.T) {
 	ctx, hangUp := context.WithCancel(t.Context())
 	r, _ := http.NewRequestWithContext(ctx, "PUT", "http://"+g.addr+"/v1/requests/b", strings.NewReader(claim("1")))
 	r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
-	go http.DefaultClient.Do(r)
-	until(func() bool { return g.limits.bodies.used() > 0 })
+	go caller.Do(r)
+	until(func() bool { return h.network.admitted.Load() == 2 })
 	hangUp()
 	until(func() bool { return g.limits.calls.used() == 0 })
 	metrics := g.call(adminName, "GET /metrics", "").body
@@ -184,8 +184,11 @@ func TestASlowReaderHoldsNoBatch(t *testing.T) {
 		w := stalledWriter{httptest.NewRecorder(), sync.OnceFunc(func() {
 			g.batches.Get(t.Context(), 0, evictAll[*batch])
 			g.segments.Get(t.Context(), 0, evictAll[*store.Segment])
-			if runtime.GC(); payload.Value() != nil {
-				t.Errorf("%.20s holds the batch", line)
+			// The goroutine that loaded it may have yet to end. The call can't move meanwhile.
+			for start := time.Now(); payload.Value() != nil; runtime.GC() {
+				if time.Since(start) > time.Minute {
+					t.Fatalf("%.20s holds the batch", line)
+				}
 			}
 		})}
 		if g.handler().ServeHTTP(w, r); w.Code != 200 {

@@ -44,7 +44,7 @@ func TestACrowdedTenantHarmsOnlyItself(t *testing.T) {
 
 	exhaust(g.limits.waits)
 	g.call(alice, "GET /v1/requests/a?wait=600", "").is(202)
-	g.call(alice, "POST /v2/models/fraud/infer", claim("1")).is(503)
+	g.call(alice, "POST /v2/models/fraud/infer", claim("1")).is(503, errCrowded.Error())
 	exhaust(g.limits.bodies)
 	g.call(alice, "PUT /v1/requests/b", claim("1")).is(503)
 	exhaust(g.limits.calls)
