@@ -34,8 +34,9 @@ func (g *gateway) postReceipts(c *call) error {
 	for more := true; ; {
 		w := g.waiters.join(anyKey)
 		var statuses []store.Status
+		head := g.head.Load() // a segment that comes later will wake w
 		after, statuses, err = g.search(c, keys, after)
-		if more = more && err == nil && len(statuses) == 0 && after >= g.head.Load(); more {
+		if more = more && err == nil && len(statuses) == 0 && after >= head; more {
 			select {
 			case <-w.woken:
 				if w.status.State != store.Decided {

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -109,4 +111,29 @@ func TestAGatewayThatStartsWithoutAQuorumAnswersAResubmission(t *testing.T) {
 	h.StopStore("store-1")
 	h.StopStore("store-2")
 	h.start().call(alice, "PUT /v1/requests/a", claim("1, 2")).is(200, outcome)
+}
+
+// An errandContext calls ended whenever a context that was derived from it is cancelled.
+type errandContext struct {
+	context.Context
+	ended func()
+}
+
+func (errandContext) Value(any) any { return nil } // which hides the context within
+
+func (c errandContext) AfterFunc(func()) (stop func() bool) {
+	return func() bool { c.ended(); return true }
+}
+
+func TestASegmentThatComesJustAfterASearchDoesNotEndAWait(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+	afterTheSearch := errandContext{t.Context(), sync.OnceFunc(func() {
+		h.fail("a")
+		until(func() bool { return g.head.Load() == 1 })
+	})}
+	r, w := httptest.NewRequestWithContext(afterTheSearch, "POST", "/", strings.NewReader(`{"ids": ["a"]}`)), httptest.NewRecorder()
+	h.must(g.postReceipts(&call{w: w, r: r, limits: &g.limits, tenant: alice, wait: maxWait}))
+	reply{t: t, code: w.Code, body: w.Body.String()}.is(200, `"error":"too late"`)
 }
