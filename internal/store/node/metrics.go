@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -49,6 +50,16 @@ func newMetrics(n *node) *metrics {
 			count += float64(b.Size)
 		}
 		return count
+	})
+	// The scheduler has this figure too, but only of the requests that it has heard of.
+	gauge("oldest_open_seconds", "Age of the oldest request that has no outcome.", func() float64 {
+		v := n.view.Load()
+		v.mu.RLock()
+		defer v.mu.RUnlock()
+		if accepted, ok := v.set.Oldest(); ok {
+			return time.Since(accepted).Seconds()
+		}
+		return 0
 	})
 	gauge("batch_records", "Batches recorded in etcd.", func() float64 { return n.countKeys(batchPrefix) })
 	return &metrics{

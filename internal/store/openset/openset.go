@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -150,6 +151,15 @@ func (s *Set) After(revision int64) []Bundle {
 		bundles[i] = *b
 	}
 	return bundles
+}
+
+// Oldest returns when the oldest open request was accepted, to the second, if there is one.
+func (s *Set) Oldest() (_ time.Time, ok bool) {
+	oldest := int64(math.MaxInt64)
+	for _, e := range s.open {
+		oldest = min(oldest, e.seconds)
+	}
+	return time.Unix(oldest, 0), len(s.open) > 0
 }
 
 // Len counts the open requests.

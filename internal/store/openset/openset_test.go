@@ -66,14 +66,21 @@ func TestPruningChangesNoAnswer(t *testing.T) {
 			for _, b := range etcd {
 				appendTo(loaded, b)
 			}
+			var oldest time.Time
 			for i := range keys {
 				var want store.Status
 				if k := key(i); !first[k].IsZero() && !decided[k] {
 					want = store.Status{State: store.Open, Header: store.Header{Key: k}, Accepted: first[k]}
+					if oldest.IsZero() || first[k].Before(oldest) {
+						oldest = first[k]
+					}
 				}
 				if live.Status(key(i)) != want || loaded.Status(key(i)) != want {
 					t.Fatalf("seed %d, revision %d: key %d is %v, or loaded %v, not %v", seed, revision, i, live.Status(key(i)), loaded.Status(key(i)), want)
 				}
+			}
+			if got, ok := live.Oldest(); ok == oldest.IsZero() || ok && !got.Equal(oldest) {
+				t.Fatalf("seed %d: the oldest is of %v, not %v", seed, got, oldest)
 			}
 			if !slices.Equal(live.After(0), loaded.After(0)) {
 				t.Fatalf("seed %d: bundles %v, or loaded %v", seed, live.After(0), loaded.After(0))
