@@ -101,17 +101,21 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 		c.ProverCores = max(1, runtime.GOMAXPROCS(0)/c.Provers)
 	}
 	r := &rig.Rig{Layout: o.Layout, ProverCores: c.ProverCores}
-	defer func() { err = errors.Join(err, r.Close()) }()
+	defer func() {
+		defer con.ifSlow(10*time.Second, "stopping the nodes", nil)()
+		err = errors.Join(err, r.Close())
+	}()
 	if err := c.start(ctx, r, admin); err != nil {
 		return err
 	}
 
 	began := time.Now()
+	published := con.ifSlow(time.Minute, "publishing", func() string { return load.NewMeter(ctx, o.Layout, o.roots).Holdings(ctx) })
 	card, err := modelFile{c.Model, c.Slices}.publish(ctx, con, admin, benchModel, onnx, m)
 	if err == nil {
 		err = admin.Activate(ctx, benchModel, card.Commitment())
 	}
-	if err != nil {
+	if published(); err != nil {
 		return clientError(err)
 	}
 	publishing := time.Since(began)

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/progress"
 )
 
@@ -50,6 +54,20 @@ func (c *console) result(object any, format string, args ...any) {
 // note writes a line to standard error.
 func (c *console) note(format string, args ...any) {
 	fmt.Fprintf(c.stderr, format+"\n", args...)
+}
+
+// ifSlow notes what is being done, and any detail, after each period until done is called.
+func (c *console) ifSlow(period time.Duration, doing string, detail func() string) (done func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var noting sync.WaitGroup
+	noting.Go(func() {
+		for spent := period; cluster.Sleep(ctx, period); spent += period {
+			if c.note("still %s after %v", doing, spent); detail != nil {
+				c.note("%s", detail())
+			}
+		}
+	})
+	return func() { cancel(); noting.Wait() }
 }
 
 // bar starts a progress bar on standard error. The caller must Close it.

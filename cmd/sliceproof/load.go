@@ -121,6 +121,10 @@ func offer(ctx context.Context, con *console, o *operator, meter *load.Meter, co
 	bar := con.bar("answered")
 	defer bar.Close()
 	config.Deadline, config.Progress = o.Deadline.Duration, bar.Set
+	config.Overdue = func(description string) {
+		bar.Close() // until it is next set
+		con.note("%s\n%s", description, meter.Holdings(ctx))
+	}
 
 	metering, stop := context.WithCancel(ctx)
 	go meter.Run(metering)

@@ -36,6 +36,8 @@ type Config struct {
 	Deadline time.Duration
 	// Progress, if not nil, is told each second how many requests have ended.
 	Progress func(done, total int)
+	// Overdue, if not nil, is told now and then of the requests that are past the deadline.
+	Overdue func(description string)
 }
 
 // A fate is how one request ended.
@@ -60,6 +62,8 @@ type record struct {
 type run struct {
 	Config
 	start  time.Time
+	prefix string          // of the IDs
+	stages []atomic.Uint32 // by request
 	inputs []model.Port
 	scores chan score
 	ended  atomic.Int64
@@ -68,7 +72,7 @@ type run struct {
 // Run offers the traffic, and waits for what it started. If ctx ends first, the
 // requests in progress are reported as lost.
 func Run(ctx context.Context, config Config) *Report {
-	r := &run{Config: config, scores: make(chan score, checkRows)}
+	r := &run{Config: config, prefix: rand.Text()[:10], scores: make(chan score, checkRows)}
 	for _, m := range config.Versions {
 		r.inputs = m.Inputs
 	}
@@ -76,25 +80,25 @@ func Run(ctx context.Context, config Config) *Report {
 	for at, tenant := range config.arrivals(len(config.Tenants)) {
 		records = append(records, record{arrival: at, tenant: tenant})
 	}
+	r.stages = make([]atomic.Uint32, len(records))
 	sentBefore, receivedBefore := config.Tenants[0].Traffic()
 
 	var requests, background sync.WaitGroup
 	finished := make(chan struct{})
-	background.Go(r.checkScores)
-	background.Go(func() { r.showProgress(len(records), finished) })
-	prefix := rand.Text()[:10]
 	r.start = time.Now()
+	background.Go(r.checkScores)
+	background.Go(func() { r.showProgress(records, finished) })
+	begun := 0
 	for i := range records {
 		select {
 		case <-time.After(time.Until(r.start.Add(records[i].arrival))):
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil {
-			records = records[:i]
 			break
 		}
-		rec := &records[i]
-		requests.Go(func() { r.request(ctx, fmt.Sprintf("load-%s-%d", prefix, i), rec) })
+		begun++
+		requests.Go(func() { r.request(ctx, r.id(i), &records[i], &r.stages[i]) })
 	}
 	offered := time.Since(r.start)
 	requests.Wait()
@@ -103,22 +107,26 @@ func Run(ctx context.Context, config Config) *Report {
 	close(finished)
 	background.Wait()
 
-	report := summarize(records, offered, elapsed, config.Deadline)
+	report := summarize(records[:begun], offered, elapsed, config.Deadline)
 	sent, received := config.Tenants[0].Traffic()
 	report.BytesSent, report.BytesReceived = sent-sentBefore, received-receivedBefore
 	return report
 }
 
-func (r *run) request(ctx context.Context, id string, rec *record) {
+func (r *run) id(request int) string { return fmt.Sprintf("load-%s-%d", r.prefix, request) }
+
+func (r *run) request(ctx context.Context, id string, rec *record, stage *atomic.Uint32) {
 	defer r.ended.Add(1)
+	defer stage.Store(over)
 	// The network must decide by twice the deadline.
 	ctx, cancel := context.WithTimeout(ctx, 2*r.Deadline+time.Minute)
 	defer cancel()
-	s, err := r.score(ctx, r.Tenants[rec.tenant], id)
+	s, err := r.score(ctx, r.Tenants[rec.tenant], id, stage)
 	rec.latency, rec.err = time.Since(r.start)-rec.arrival, err
 	switch {
 	case err == nil:
 		rec.version, s.record = s.result.Model, rec
+		stage.Store(answered)
 		r.scores <- s
 	case errors.Is(err, client.ErrBusy):
 		rec.fate = refused
@@ -131,13 +139,15 @@ func (r *run) request(ctx context.Context, id string, rec *record) {
 	}
 }
 
-func (r *run) score(ctx context.Context, tenant *client.Client, id string) (s score, err error) {
+func (r *run) score(ctx context.Context, tenant *client.Client, id string, stage *atomic.Uint32) (s score, err error) {
 	request := &receipt.Request{ID: id, Model: r.ModelName, Inputs: freshInputs(r.inputs), Salt: make([]byte, 16)}
 	rand.Read(request.Salt)
+	stage.Store(submitted)
 	ticket, err := tenant.TrySubmit(ctx, request)
 	if err != nil {
 		return s, err
 	}
+	stage.Store(accepted)
 	if s.card, err = tenant.Card(ctx, ticket.Model); err != nil {
 		return s, err
 	}
@@ -149,13 +159,20 @@ func (r *run) score(ctx context.Context, tenant *client.Client, id string) (s sc
 	return s, err
 }
 
-func (r *run) showProgress(total int, finished <-chan struct{}) {
-	for r.Progress != nil {
+func (r *run) showProgress(records []record, finished <-chan struct{}) {
+	for second := 1; ; second++ {
 		select {
 		case <-time.After(time.Second):
-			r.Progress(int(r.ended.Load()), total)
 		case <-finished:
 			return
+		}
+		if r.Progress != nil {
+			r.Progress(int(r.ended.Load()), len(records))
+		}
+		if r.Overdue != nil && second%15 == 0 {
+			if description := r.overdue(records, time.Since(r.start)); description != "" {
+				r.Overdue(description)
+			}
 		}
 	}
 }

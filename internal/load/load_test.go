@@ -3,6 +3,7 @@ package load
 import (
 	"errors"
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +46,24 @@ func TestFailuresCountAsLateAndRefusalsApart(t *testing.T) {
 	want := Tally{Offered: 100, Verified: 98, Refused: 1, Failed: 1, Late: 1, P50: 1, P99: 180, Worst: 180}
 	if r.Tally != want || r.ResultsPerSecond != 9.8 || r.Err() == nil {
 		t.Errorf("got %+v, %v", r, r.Err())
+	}
+}
+
+func TestOverdueRequestsAreToldByStage(t *testing.T) {
+	stages := []uint32{over, accepted, over, submitted, accepted, answered, accepted}
+	r := &run{Config: Config{Deadline: time.Minute}, prefix: "x", stages: make([]atomic.Uint32, len(stages))}
+	records := make([]record, len(stages))
+	for i, s := range stages {
+		records[i].arrival = time.Duration(i) * time.Second
+		r.stages[i].Store(s)
+	}
+	for now, want := range map[time.Duration]string{
+		61 * time.Second: "",
+		66 * time.Second: "past the deadline: 0 not yet sent, 1 sent and not accepted, 2 accepted and without a result, 1 not yet compared; the oldest, load-x-1, by 5s",
+	} {
+		if got := r.overdue(records, now); got != want {
+			t.Errorf("at %v: %q", now, got)
+		}
 	}
 }
 

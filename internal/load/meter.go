@@ -106,31 +106,37 @@ func (n *meteredNode) add(now usage) {
 }
 
 func (m *Meter) read(ctx context.Context, node cluster.Node) (u usage, ok bool) {
+	values, err := m.scrape(ctx, node)
+	u = usage{
+		started: values["process_start_time_seconds"], cpu: values["process_cpu_seconds_total"],
+		sent: values["sliceproof_node_sent_bytes_total"], peak: values["sliceproof_node_peak_resident_bytes"],
+	}
+	return u, err == nil && u.started > 0
+}
+
+// scrape returns a node's metrics, by their names with their labels.
+func (m *Meter) scrape(ctx context.Context, node cluster.Node) (map[string]float64, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.Metrics, nil)
 	if err != nil {
-		return u, false
+		return nil, err
 	}
 	if node.Role == cluster.Gateway {
 		request.Header.Set("Authorization", "Bearer "+m.layout.AdminToken)
 	}
 	response, err := m.http.Do(request)
 	if err != nil {
-		return u, false
+		return nil, err
 	}
 	defer response.Body.Close()
-	wanted := map[string]*float64{
-		"process_start_time_seconds":          &u.started,
-		"process_cpu_seconds_total":           &u.cpu,
-		"sliceproof_node_sent_bytes_total":    &u.sent,
-		"sliceproof_node_peak_resident_bytes": &u.peak,
-	}
+	values := map[string]float64{}
 	lines := bufio.NewScanner(response.Body)
 	for lines.Scan() {
-		if name, value, _ := strings.Cut(lines.Text(), " "); wanted[name] != nil {
-			*wanted[name], _ = strconv.ParseFloat(value, 64)
+		name, text, _ := strings.Cut(lines.Text(), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			values[name] = value
 		}
 	}
-	return u, lines.Err() == nil && u.started > 0
+	return values, lines.Err()
 }
 
 // Costs samples once more, and divides what has been spent among the results.
