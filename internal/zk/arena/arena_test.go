@@ -1,6 +1,7 @@
 package arena
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -37,5 +38,29 @@ func TestZerosClearsWhatWasReleased(t *testing.T) {
 		}
 		b[0], b[999] = 1, 1
 		a.Release()
+	}
+}
+
+func TestTrimSparesWhatIsInUse(t *testing.T) {
+	var p pagePool
+	growths := 0
+	p.beforeGrowth = func() { growths++ }
+	idle, kept := p.get(3*pageSize), p.get(2*pageSize)
+	idle.bytes()[2*pageSize], kept.bytes()[0] = 1, 1
+	p.put([]span{idle})
+	expect := func(keep, inUse, resident int64) {
+		t.Helper()
+		if a, b := p.trim(keep * pageSize); a != inUse*pageSize || b != resident*pageSize {
+			t.Fatalf("trimmed to %d pages, it has %d in use of %d", keep, a/pageSize, b/pageSize)
+		}
+	}
+	expect(9, 2, 5)
+	expect(4, 2, 4)
+	if p.get(2 * pageSize); growths != 2 {
+		t.Error("the pages that it kept are not the first that it hands out")
+	}
+	expect(-1, 4, 4)
+	if kept.bytes()[0] != 1 || runtime.GOOS == "linux" && idle.bytes()[2*pageSize] != 0 {
+		t.Error("the wrong pages were given back")
 	}
 }

@@ -15,10 +15,11 @@ const (
 
 // A region is one mapping.
 type region struct {
-	memory []byte
-	taken  []bool // by page
-	inUse  int    // pages
-	idle   *time.Timer
+	memory   []byte
+	taken    []bool // by page
+	resident []bool // by page: from when it is taken until it is trimmed
+	inUse    int    // pages
+	idle     *time.Timer
 }
 
 // A span is some pages of a region.
@@ -38,20 +39,51 @@ func (s span) mark(taken bool) {
 // A pagePool always hands out the first pages that fit, so the pages ever touched
 // are little more than the most that were in use at once.
 type pagePool struct {
-	mu      sync.Mutex
-	regions []*region
+	mu              sync.Mutex
+	regions         []*region
+	inUse, resident int // pages
+	beforeGrowth    func()
 }
 
 var pool pagePool
 
+// Trim gives the system back idle pages, until the pool holds at most keep bytes or none
+// is idle. It returns the bytes that arenas have, and those that the pool holds in all.
+func Trim(keep int64) (inUse, resident int64) { return pool.trim(keep) }
+
+// BeforeGrowth has f, which may be nil, called whenever the pool comes to hold more. Trim
+// then counts the new pages, but nothing has touched them yet. f must use no arena.
+func BeforeGrowth(f func()) {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	pool.beforeGrowth = f
+}
+
 func (p *pagePool) get(size int) span {
-	pages := (size + pageSize - 1) / pageSize
 	p.mu.Lock()
-	defer p.mu.Unlock()
+	s, before, hook := p.find((size+pageSize-1)/pageSize), p.resident, p.beforeGrowth
+	s.mark(true)
+	s.region.inUse += s.pages
+	p.inUse += s.pages
+	for page := s.first; page < s.first+s.pages; page++ {
+		if !s.region.resident[page] {
+			s.region.resident[page] = true
+			p.resident++
+		}
+	}
+	grown := p.resident > before
+	p.mu.Unlock()
+	if grown && hook != nil {
+		hook()
+	}
+	return s
+}
+
+func (p *pagePool) find(pages int) span {
 	for i := 0; ; i++ {
 		if i == len(p.regions) {
 			n := max(pages, regionSize/pageSize)
-			p.regions = append(p.regions, &region{memory: reserve(n * pageSize), taken: make([]bool, n)})
+			p.regions = append(p.regions, &region{memory: reserve(n * pageSize), taken: make([]bool, n), resident: make([]bool, n)})
 		}
 		r, free := p.regions[i], 0
 		for page := 0; page < len(r.taken) && r.inUse+pages <= len(r.taken); page++ {
@@ -59,10 +91,7 @@ func (p *pagePool) get(size int) span {
 				free = 0
 			}
 			if free == pages {
-				s := span{r, page + 1 - pages, pages}
-				s.mark(true)
-				r.inUse += pages
-				return s
+				return span{r, page + 1 - pages, pages}
 			}
 		}
 	}
@@ -74,6 +103,7 @@ func (p *pagePool) put(spans []span) {
 	for _, s := range spans {
 		r := s.region
 		s.mark(false)
+		p.inUse -= s.pages
 		switch r.inUse -= s.pages; {
 		case r.inUse > 0:
 		case r.idle == nil:
@@ -90,6 +120,28 @@ func (p *pagePool) drop(r *region) {
 	defer p.mu.Unlock()
 	if i := slices.Index(p.regions, r); i >= 0 && r.inUse == 0 {
 		p.regions = slices.Delete(p.regions, i, i+1)
+		for _, resident := range r.resident {
+			if resident {
+				p.resident--
+			}
+		}
 		unreserve(r.memory)
 	}
+}
+
+// trim begins with the pages that would be handed out last.
+func (p *pagePool) trim(keep int64) (inUse, resident int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	over := func() bool { return p.resident > p.inUse && int64(p.resident)*pageSize > keep }
+	for _, r := range slices.Backward(p.regions) {
+		for page := len(r.taken) - 1; page >= 0 && over(); page-- {
+			if r.resident[page] && !r.taken[page] {
+				discard(span{r, page, 1}.bytes())
+				r.resident[page] = false
+				p.resident--
+			}
+		}
+	}
+	return int64(p.inUse) * pageSize, int64(p.resident) * pageSize
 }

@@ -21,3 +21,8 @@ func unreserve(b []byte) {
 		panic("arena: " + err.Error())
 	}
 }
+
+// discard gives pages back to the system, and leaves them mapped.
+func discard(b []byte) {
+	_ = syscall.Madvise(b, syscall.MADV_DONTNEED) // it fails only for pages that are locked in
+}
