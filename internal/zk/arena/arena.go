@@ -24,7 +24,7 @@ const (
 type Arena struct {
 	mu    sync.Mutex
 	spans []span
-	rest  []byte // of the span with the most room
+	rest  []byte // of the last span
 }
 
 // Make returns n values with arbitrary contents, valid until a.Release. T must
@@ -48,15 +48,20 @@ func (a *Arena) take(size int) unsafe.Pointer {
 	size = (size+63)&^63 + skew
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	room := a.rest
-	if size > len(room) {
+	if size > len(a.rest) {
 		s := pool.get(max(size, leastSpan))
-		a.spans, room = append(a.spans, s), s.bytes()
+		// A span that adjoins the last continues it. Columns are a little over a power of two
+		// in size, and would otherwise leave up to half of every span unused.
+		if n := len(a.rest); n < cap(a.rest) && &a.rest[:n+1][n] == &s.bytes()[0] {
+			a.rest = a.rest[:n+len(s.bytes())]
+		} else {
+			a.rest = s.bytes()
+		}
+		a.spans = append(a.spans, s)
 	}
-	if size <= len(a.rest) || len(room)-size > len(a.rest) {
-		a.rest = room[size:]
-	}
-	return unsafe.Pointer(&room[0])
+	buffer := unsafe.Pointer(&a.rest[0])
+	a.rest = a.rest[size:]
+	return buffer
 }
 
 // Release ends the life of every buffer made from a, which may be used again.

@@ -1,6 +1,7 @@
 package arena
 
 import (
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -62,5 +63,19 @@ func TestTrimSparesWhatIsInUse(t *testing.T) {
 	expect(-1, 4, 4)
 	if kept.bytes()[0] != 1 || runtime.GOOS == "linux" && idle.bytes()[2*pageSize] != 0 {
 		t.Error("the wrong pages were given back")
+	}
+}
+
+func TestColumnsWasteLittle(t *testing.T) {
+	for _, size := range []int{leastSpan / 4, leastSpan / 2, leastSpan} {
+		var a Arena
+		const total = 100 << 20
+		for range total / size {
+			Make[byte](&a, size)
+		}
+		if inUse, _ := Trim(math.MaxInt64); inUse > total+leastSpan+pageSize {
+			t.Errorf("%d MiB in columns of %d take %d", total>>20, size>>20, inUse>>20)
+		}
+		a.Release()
 	}
 }
