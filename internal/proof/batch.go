@@ -26,7 +26,7 @@ func (p *Prover) ProveBatch(ctx context.Context, b *receipt.Batch, claims []rece
 	jobs := make([]job, len(c.Tree))
 	for node, n := range c.Tree {
 		t := Task{b.Rows, root, node}
-		jobs[node] = job{after: n.Children, memory: c.cost(node).Memory, run: func(ctx context.Context) (err error) {
+		jobs[node] = job{after: n.Children, memory: c.taskCost(node).Memory, run: func(ctx context.Context) (err error) {
 			proofs[node], err = p.prove(ctx, t, tensors, rows, proofs)
 			return err
 		}}

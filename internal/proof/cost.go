@@ -5,8 +5,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )
 
-// A Cost is a prediction of what a task takes. The memory is close. The time is for
-// a recent core with AVX-512, and good only for ratios.
+// A Cost is a prediction of what a task takes. The memory is seldom low: see
+// BenchmarkMemory. The time is for a recent core with AVX-512, and good only for ratios.
 type Cost struct {
 	CoreSeconds float64
 	Memory      int64
@@ -18,7 +18,7 @@ func (m *Manifest) Cost(node, rows int) Cost {
 	if err != nil {
 		return Cost{}
 	}
-	return c.cost(node)
+	return c.taskCost(node)
 }
 
 // RunCost predicts the cost of the forward pass over any number of rows.
@@ -52,6 +52,25 @@ var (
 	perGate     = usage{900, 400}
 )
 
+// perTableRow is the bytes that a slice's program takes on the heap, while it is made too.
+const perTableRow = 48
+
+// taskCost adds to a proof's cost what a slice is proved from: its tables, and the tensors that it reads.
+func (c class) taskCost(node int) Cost {
+	cost := c.cost(node)
+	if c.Tree[node].Kind == Slice {
+		for _, op := range c.Slices[node].Ops {
+			cost.Memory += perTableRow * int64(op.Tables[0])
+		}
+		for _, id := range c.Tree[node].Reads {
+			cost.Memory += int64(c.Widths[id]) * int64(c.Rows)
+		}
+	}
+	return cost
+}
+
+// cost is that of the proof alone. With joinMemory it decides which classes a model
+// has, so a change to the memory of either can change a model's commitment.
 func (c class) cost(node int) Cost {
 	k := c.Keys[node]
 	u := usage{25e6, 1 << 26} // the later rounds of the opening, and the tables

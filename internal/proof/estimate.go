@@ -31,7 +31,7 @@ func EstimateCosts(ctx context.Context, m *model.Model, slices int) ([]Estimate,
 			if kind := p.Tree[node].Kind; kind == Join || kind == Root {
 				c.shapeCircuit(node)
 			}
-			cost := c.cost(node)
+			cost := c.taskCost(node)
 			e.CoreSeconds, e.Memory = e.CoreSeconds+cost.CoreSeconds, max(e.Memory, cost.Memory)
 		}
 		estimates[i] = e

@@ -1,0 +1,124 @@
+package proof
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/modeltest"
+	"github.com/sliceproof/sliceproof/internal/model/synth"
+	"github.com/sliceproof/sliceproof/internal/proof/slice"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+)
+
+// manyPorts has so many inputs, one dense op, and so many outputs.
+func manyPorts(inputs, width, outputs int) *model.Model {
+	b := modeltest.New()
+	var in, out []model.TensorID
+	for range inputs {
+		in = append(in, b.Input(width))
+	}
+	hidden := b.Dense(8, in...)
+	for range outputs {
+		out = append(out, b.Dense(width, hidden))
+	}
+	return b.Finish(out...)
+}
+
+// peakMemory samples the arenas and the live heap while f runs, so it can only err on the low side.
+func peakMemory(f func()) (most int64) {
+	defer debug.SetGCPercent(debug.SetGCPercent(5))
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	now := func() int64 {
+		metrics.Read(live)
+		lent, _ := arena.Trim(math.MaxInt64)
+		return lent + int64(live[0].Value.Uint64())
+	}
+	runtime.GC()
+	before, done := now(), make(chan struct{})
+	go func() {
+		defer close(done)
+		f()
+	}()
+	for {
+		select {
+		case <-done:
+			return most
+		case <-time.After(2 * time.Millisecond):
+			most = max(most, now()-before)
+		}
+	}
+}
+
+// BenchmarkMemory reports, for each kind of task, the largest's memory over its prediction.
+func BenchmarkMemory(b *testing.B) {
+	spec := synth.Large
+	spec.Layers = 9
+	for _, c := range []struct {
+		name   string
+		model  *model.Model
+		slices int
+		rows   []int
+	}{
+		{"large", generate(spec), 9, []int{16, 2048, 16384}},
+		{"wide", generate(synth.Spec{Inputs: 100, Width: 4000, Layers: 4, Outputs: 100}), 2, []int{16, 2048}},
+		{"deep", generate(synth.Spec{Inputs: 100, Width: 256, Layers: 64, Outputs: 1}), 2, []int{16, 1024}},
+		{"inputs", manyPorts(400, 1, 1), 2, []int{16, 128}},
+		{"outputs", manyPorts(1, 1, 200), 1, []int{16, 2048}},
+		{"both", manyPorts(100, 2, 100), 9, []int{16, 8192}},
+	} {
+		for _, rows := range c.rows {
+			b.Run(fmt.Sprintf("%s/rows=%d", c.name, rows), func(b *testing.B) {
+				p := newProver(c.model, c.slices, rows)
+				batch, claims := newBatch(p, rows, rows, 1)
+				tensors, filled := p.fill(batch, claims)
+				root := batch.Tree(p.manifest.card).Root()
+				proofs := make([][]byte, len(p.manifest.Tree()))
+				var largest [Root + 1]int64
+				for node, n := range p.manifest.Tree() {
+					peak := peakMemory(func() { proofs[node] = must(p.prove(b.Context(), Task{rows, root, node}, tensors, filled, proofs)) })
+					for _, id := range n.Reads {
+						peak += int64(len(tensors[id].Codes))
+					}
+					if peak > largest[n.Kind] {
+						largest[n.Kind] = peak
+						b.ReportMetric(float64(peak)/float64(p.manifest.Cost(node, rows).Memory), n.Kind.String())
+						if n.Kind == Join {
+							b.ReportMetric(float64(peak)/float64(must(p.manifest.class(rows)).joinMemory(node)), "join/joinMemory")
+						}
+					}
+				}
+				b.ReportMetric(float64(slices.Max(largest[:])>>20), "MiB")
+			})
+		}
+	}
+}
+
+// The tables of a wide layer with few inputs are most of its slice.
+func TestASlicesTablesAreInItsCost(t *testing.T) {
+	m := generate(synth.Spec{Inputs: 2, Width: 2000, Layers: 2, Outputs: 1})
+	p := newPlan(m, 1)
+	if err := p.addClasses(sizeClasses[:1]); err != nil {
+		t.Fatal(err)
+	}
+	live := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before := live()
+	program := slice.NewProgram(m, p.Cuts[0])
+	tables := live() - before
+	runtime.KeepAlive(program)
+	manifest := Manifest{plan: *p}
+	if got := manifest.Cost(0, sizeClasses[0]).Memory - (class{p, p.Classes[0]}).cost(0).Memory; got < tables {
+		t.Errorf("%d bytes are allowed for tables of %d", got, tables)
+	}
+}
