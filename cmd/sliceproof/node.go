@@ -68,7 +68,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 			return usageError(fmt.Errorf("--faults: %w", err))
 		}
 		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(prover.HeapLimit())
+			defer prover.BoundMemory(config)()
 		}
 		return prover.Run(ctx, config, faults, log)
 	}

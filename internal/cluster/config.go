@@ -61,6 +61,9 @@ type Config struct {
 	Stores   []Peer `json:"stores,omitempty"`
 	Gateways []Peer `json:"gateways,omitempty"`
 
+	// MemoryMiB is what a prover's process is to stay within. Zero leaves it to the prover.
+	MemoryMiB uint32 `json:"memory_mib,omitempty"`
+
 	// Deadline is the time in which an accepted request should have its result.
 	Deadline Duration `json:"deadline,omitzero"`
 	// Tenants maps each tenant to the HashToken of its token, and AdminToken is

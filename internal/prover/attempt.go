@@ -147,10 +147,10 @@ func (a *attempt) compute(ctx, ordered context.Context, in *wire.Input) (result 
 	}()
 
 	need := min(max(a.Memory, 0), a.machine.Memory)
-	if err = a.memory.Acquire(ctx, need); err != nil {
+	if err = a.memory.enter(ctx, need); err != nil {
 		return nil
 	}
-	defer a.memory.Release(need)
+	defer a.memory.leave(need)
 	lie := a.faults.happens(a.faults.Lie)
 	if a.Part.Run {
 		if lie {

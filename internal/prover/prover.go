@@ -4,7 +4,7 @@
 // The network trusts it with nothing but claims' values, and it trusts other
 // provers with nothing at all. It holds only caches, each with a bound, so it can
 // be started or stopped at any time. It may import the packages wire, plan,
-// cluster, proof, receipt and model, and never package store.
+// cluster, proof, arena, receipt and model, and never package store.
 package prover
 
 import (
@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
@@ -32,9 +31,7 @@ type node struct {
 	credentials *cluster.Credentials
 	metrics     *metrics
 	machine     plan.Offer // the part that never changes
-	// memory holds the predicted bytes of the tasks in progress. The scheduler counts
-	// them too, but can't know of those that it has cancelled or never ordered.
-	memory *semaphore.Weighted
+	memory      *gate
 	// calls holds a token for each bulky call to the scheduler.
 	calls      chan struct{}
 	boundaries boundaries
@@ -64,15 +61,15 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 		return err
 	}
 	servers, ctx := errgroup.WithContext(ctx)
-	registry := cluster.NewRegistry()
+	registry, budget := cluster.NewRegistry(), budgetOf(config)
 	n := &node{
-		config: config, faults: faults, log: log, ctx: ctx, credentials: credentials, metrics: newMetrics(registry), machine: describeMachine(),
+		config: config, faults: faults, log: log, ctx: ctx, credentials: credentials, metrics: newMetrics(registry), machine: describeMachine(budget),
 		calls: make(chan struct{}, wire.MaxBulkCalls), attempts: map[uint64]context.CancelFunc{}, works: map[plan.Part]*work{},
 	}
 	n.machine.Session, n.machine.Addr = rand.Uint64(), config.Addr
-	n.memory = semaphore.NewWeighted(n.machine.Memory)
+	n.memory = newGate(budget)
 	n.boundaries.init(n.machine.Memory)
-	n.log.Info("prover started", "slots", n.machine.Slots, "task_memory_mib", n.machine.Memory>>20, "faults", n.faults != Faults{})
+	n.log.Info("prover started", "slots", n.machine.Slots, "memory_mib", budget.aim>>20, "task_memory_mib", n.machine.Memory>>20, "faults", n.faults != Faults{})
 
 	mux := http.NewServeMux()
 	wire.BoundaryCall.Handle(mux, n.boundaries.serve)

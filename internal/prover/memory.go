@@ -1,0 +1,148 @@
+package prover
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+)
+
+// A budget divides a prover's memory.
+type budget struct {
+	// aim is for the arenas and the Go runtime together. It leaves slack for the
+	// program's text, for wrong predictions and, on a small machine, for the system.
+	aim int64
+	// tasks is for the predicted memory of this prover's tasks, and hostTasks for that of
+	// all provers of the machine. The rest is for weights, keys, boundaries and garbage.
+	tasks, hostTasks int64
+}
+
+func budgetOf(config *cluster.Config) budget {
+	return newBudget(machineMemory("/"), int64(config.MemoryMiB)<<20, runtime.GOMAXPROCS(0))
+}
+
+// newBudget gives a prover 2 GiB for each core and at least 8, unless it is configured.
+func newBudget(machine, configured int64, cores int) budget {
+	total := cmp.Or(configured, int64(max(cores, 4))<<31)
+	// On a small machine half would rule out the larger batches, and the rest need less than that.
+	hostTasks := max(machine/2, min(machine-3<<29, 5<<29))
+	return budget{aim: min(total-total/16, machine-max(machine/16, 5<<27)), tasks: min(total/8*5, hostTasks), hostTasks: hostTasks}
+}
+
+// runtimeMemory returns what the Go runtime holds, and the least limit under which the
+// collector would not thrash. The heap has few pointers, so that is little over what is live.
+func runtimeMemory() (held, least int64) {
+	samples := []runtimemetrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
+	}
+	runtimemetrics.Read(samples)
+	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	held = value(0) - value(1)
+	live := held - value(2) - value(3) + value(4)
+	return held, live + max(live/8, 128<<20)
+}
+
+// BoundMemory keeps the whole process within a prover's budget, until stop is called.
+//
+// The collector can't see the arenas, so its limit is what they leave of the budget. It is
+// never set below what is live: idle pages of the arenas go first, and then tasks wait at the
+// gate. The budget is exceeded only if the models, the boundaries and one task don't fit in it.
+func BoundMemory(config *cluster.Config) (stop func()) { return bound(budgetOf(config).aim) }
+
+func bound(aim int64) (stop func()) {
+	// The limit is set in steps, since setting it stops the world.
+	const step = 32 << 20
+	var mu sync.Mutex
+	limit := debug.SetMemoryLimit(-1)
+	original := limit
+	balance := func() {
+		mu.Lock()
+		defer mu.Unlock()
+		held, least := runtimeMemory()
+		_, resident := arena.Trim(aim - least)
+		if next := max(aim-resident, least) / step * step; next != limit {
+			limit = next
+			debug.SetMemoryLimit(limit)
+			if held > limit+step {
+				debug.FreeOSMemory() // by itself the runtime would give way more slowly than an arena is filled
+			}
+		}
+	}
+	arena.BeforeGrowth(balance)
+	ctx, cancel := context.WithCancel(context.Background())
+	var balancing sync.WaitGroup
+	balancing.Go(func() {
+		for ok := true; ok; ok = cluster.Sleep(ctx, 100*time.Millisecond) {
+			balance()
+		}
+	})
+	return func() {
+		arena.BeforeGrowth(nil)
+		cancel()
+		balancing.Wait()
+		debug.SetMemoryLimit(original)
+	}
+}
+
+// A gate lets tasks in, in the order of their coming, while their predicted memory fits. The
+// scheduler counts that too, but it can't know of the tasks that it has cancelled or never
+// ordered, nor of all else that the prover holds. A task that would be alone always fits.
+type gate struct {
+	budget
+	heap func() int64 // what the runtime needs now
+	// first holds a token for the task whose turn it is, and left one if any task has left.
+	first, left chan struct{}
+
+	mu    sync.Mutex
+	taken int64
+}
+
+func newGate(b budget) *gate {
+	heap := func() int64 { _, least := runtimeMemory(); return least }
+	return &gate{budget: b, heap: heap, first: make(chan struct{}, 1), left: make(chan struct{}, 1)}
+}
+
+func (g *gate) enter(ctx context.Context, need int64) error {
+	select {
+	case g.first <- struct{}{}:
+		defer func() { <-g.first }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for !g.take(need) {
+		select {
+		case <-g.left:
+		case <-time.After(time.Second): // the heap may have shrunk
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (g *gate) take(need int64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.taken > 0 && g.taken+need > min(g.tasks, g.aim-g.heap()) {
+		return false
+	}
+	g.taken += need
+	return true
+}
+
+func (g *gate) leave(need int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.taken -= need
+	select {
+	case g.left <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,133 @@
+package prover
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"testing/fstest"
+	"testing/synctest"
+
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+)
+
+const mib, gib = 1 << 20, 1 << 30
+
+func TestBudget(t *testing.T) {
+	for _, c := range []struct {
+		machine, configured int64
+		cores               int
+		aim, tasks          int64
+	}{
+		{16 * gib, 0, 4, 7680 * mib, 5 * gib},
+		{512 * gib, 0, 4, 7680 * mib, 5 * gib},
+		{512 * gib, 0, 1, 7680 * mib, 5 * gib},
+		{512 * gib, 0, 16, 30 * gib, 20 * gib},
+		{8 * gib, 0, 4, 7552 * mib, 4 * gib},
+		{4 * gib, 0, 1, 3456 * mib, 2560 * mib},
+		{512 * gib, 4 * gib, 16, 3840 * mib, 2560 * mib},
+		{512 * gib, 16 * gib, 4, 15 * gib, 10 * gib},
+		{16 * gib, 64 * gib, 4, 15 * gib, 8 * gib},
+	} {
+		if b := newBudget(c.machine, c.configured, c.cores); b.aim != c.aim || b.tasks != c.tasks {
+			t.Errorf("%+v: %+v", c, b)
+		}
+	}
+}
+
+func TestMachineMemory(t *testing.T) {
+	for name, files := range map[string]map[string]string{
+		"a machine":   {"proc/meminfo": "MemTotal: 1024 kB", "sys/fs/cgroup/memory.max": "max"},
+		"a container": {"proc/self/cgroup": "0::/\n", "sys/fs/cgroup/memory.max": "1048576\n"},
+		"a service": {
+			"proc/self/cgroup": "0::/a.slice/b.service\n", "sys/fs/cgroup/a.slice/memory.max": "1048576\n",
+			"sys/fs/cgroup/a.slice/b.service/memory.max": "2097152\n", "sys/fs/cgroup/other.slice/memory.max": "1\n",
+		},
+		"version 1": {"proc/self/cgroup": "5:cpu:/b\n4:memory:/a\n0::/\n", "sys/fs/cgroup/memory/a/memory.limit_in_bytes": "1048576\n"},
+	} {
+		root, tree := t.TempDir(), fstest.MapFS{}
+		for path, text := range files {
+			tree[path] = &fstest.MapFile{Data: []byte(text)}
+		}
+		if err := os.CopyFS(root, tree); err != nil {
+			t.Fatal(err)
+		}
+		if got := machineMemory(root); got != mib {
+			t.Errorf("%s: %d bytes", name, got)
+		}
+	}
+}
+
+// No page here is touched, so the test takes none of the memory that it counts.
+func TestGarbageGivesWayToAnArena(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer bound(gib)()
+	runtime.KeepAlive(make([]byte, 600*mib))
+	var a arena.Arena
+	defer a.Release()
+	arena.Make[byte](&a, 700*mib)
+	heap, _ := runtimeMemory()
+	if _, resident := arena.Trim(math.MaxInt64); heap+resident > gib {
+		t.Errorf("%d MiB of heap and %d of arenas", heap/mib, resident/mib)
+	}
+}
+
+func TestIdlePagesGiveWayToWhatIsLive(t *testing.T) {
+	var a arena.Arena
+	arena.Make[byte](&a, 700*mib)
+	a.Release()
+	live := make([]byte, 600*mib)
+	runtime.GC()
+	bound(gib)() // which balances once at least
+	if _, resident := arena.Trim(math.MaxInt64); resident > gib-600*mib || resident < 200*mib {
+		t.Errorf("the arenas kept %d MiB", resident/mib)
+	}
+	runtime.KeepAlive(live)
+}
+
+func TestTheCollectorIsNotAskedTheImpossible(t *testing.T) {
+	live := make([]byte, 600*mib)
+	runtime.GC()
+	defer bound(gib)()
+	var a arena.Arena
+	defer a.Release()
+	arena.Make[byte](&a, 900*mib)
+	if limit := debug.SetMemoryLimit(-1); limit < 680*mib || limit > 800*mib {
+		t.Errorf("a limit of %d MiB", limit/mib)
+	}
+	runtime.KeepAlive(live)
+}
+
+func TestGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, heap := newGate(budget{aim: 15, tasks: 10}), int64(0)
+		g.heap = func() int64 { return heap }
+		enter := func(ctx context.Context, need int64) {
+			go g.enter(ctx, need)
+			synctest.Wait()
+		}
+		expect := func(taken int64, why string) {
+			t.Helper()
+			if synctest.Wait(); g.taken != taken {
+				t.Fatalf("%d is taken, and not %d: %s", g.taken, taken, why)
+			}
+		}
+		enter(t.Context(), 6)
+		impatient, cancel := context.WithCancel(t.Context())
+		enter(impatient, 5)
+		enter(t.Context(), 1)
+		expect(6, "a small task may not pass one that waits")
+		cancel()
+		expect(7, "a cancelled task stands in nobody's way")
+		heap = 12
+		enter(t.Context(), 3)
+		expect(7, "the heap leaves no room")
+		g.leave(6)
+		expect(1, "nor does it now")
+		heap = 100
+		g.leave(1)
+		expect(3, "a task that is alone always fits")
+	})
+}
