@@ -88,11 +88,20 @@ func (m Method[Request, Reply]) Handle(mux *http.ServeMux, h func(context.Contex
 
 // Call makes the call once. It has no time limit but that of ctx.
 func (m Method[Request, Reply]) Call(ctx context.Context, c *Credentials, to Peer, request *Request) (*Reply, error) {
+	return m.Prepare(request)(ctx, c, to)
+}
+
+// Prepare encodes a request, which it never reads again, for any number of calls.
+func (m Method[Request, Reply]) Prepare(request *Request) func(context.Context, *Credentials, Peer) (*Reply, error) {
 	pieces, _ := encodeMessage(request)
 	body := pieces[0]
 	for _, piece := range pieces[1:] {
 		body = append(body, piece...)
 	}
+	return func(ctx context.Context, c *Credentials, to Peer) (*Reply, error) { return m.send(ctx, c, to, body) }
+}
+
+func (m Method[Request, Reply]) send(ctx context.Context, c *Credentials, to Peer, body []byte) (*Reply, error) {
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.Addr+m.Path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -60,6 +60,7 @@ const PollTime = time.Second
 func ask[Request, Reply any](ctx context.Context, c *Client, m cluster.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	call := m.Prepare(request) // now, since an attempt may outlive this function
 	type attempt struct {
 		store int
 		reply *Reply
@@ -79,7 +80,7 @@ func ask[Request, Reply any](ctx context.Context, c *Client, m cluster.Method[Re
 				if !asking[i] {
 					asking[i] = true
 					go func() {
-						reply, err := m.Call(ctx, c.credentials, c.credentials.Stores()[i], request)
+						reply, err := call(ctx, c.credentials, c.credentials.Stores()[i])
 						done <- attempt{i, reply, err}
 					}()
 					break
