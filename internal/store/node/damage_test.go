@@ -102,12 +102,13 @@ func TestRunningStoresMendEachOther(t *testing.T) {
 func TestFullDisksRefuseNewWorkAndLoseNothing(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3)
-	const size = 320 << 20
+	const size, lazily = 320 << 20, 2 // MNT_DETACH
 	for _, n := range d.nodes {
 		if output, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=320m", "tmpfs", n.Data).CombinedOutput(); err != nil {
 			t.Skipf("a small disk needs the right to mount: %s", output)
 		}
-		t.Cleanup(func() { d.kill(d.all()...); check(syscall.Unmount(n.Data, 0)) })
+		// A process that another test is starting holds all our open files for a moment.
+		t.Cleanup(func() { d.kill(d.all()...); check(syscall.Unmount(n.Data, lazily)) })
 		check(os.WriteFile(filepath.Join(n.Data, "founding"), nil, 0o600))
 	}
 	fill := func(i int, leave int64) {

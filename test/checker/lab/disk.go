@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -61,7 +62,13 @@ func (d *Disk) RestorePower() error {
 	if d.image == "" {
 		return nil
 	}
-	if err := syscall.Unmount(d.folder, 0); err != nil {
+	// A process that is just being started holds, for a moment, every file that we had open.
+	err := syscall.Unmount(d.folder, 0)
+	for start := time.Now(); errors.Is(err, syscall.EBUSY) && time.Since(start) < time.Minute; {
+		time.Sleep(10 * time.Millisecond)
+		err = syscall.Unmount(d.folder, 0)
+	}
+	if err != nil {
 		return fmt.Errorf("unmounting %s: %w", d.folder, err)
 	}
 	return d.mount()
