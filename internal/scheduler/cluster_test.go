@@ -129,7 +129,7 @@ func (r *rig) check(err error) {
 func (r *rig) eventually(what string, holds func() bool) {
 	r.Helper()
 	for start := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Since(start) > patience {
+		if r.Failed() || time.Since(start) > patience {
 			r.Fatal("it never came about that", what)
 		}
 	}
@@ -137,14 +137,14 @@ func (r *rig) eventually(what string, holds func() bool) {
 
 func (r *rig) start(name string, run func(context.Context, *slog.Logger) error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan error, 1)
-	go func() { done <- run(ctx, slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name)) }()
-	r.stops[name] = func() {
-		cancel()
-		if err := <-done; err != nil {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := run(ctx, slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name)); err != nil {
 			r.Error(name, err)
 		}
-	}
+	}()
+	r.stops[name] = func() { cancel(); <-done }
 }
 
 func (r *rig) stop(name string) {
