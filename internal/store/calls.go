@@ -9,6 +9,7 @@ var (
 	ReadCall      = call[[]Key, []Status]("read", 0, 4<<20)
 	ArchivedCall  = call[[]Key, []Status]("archived", 0, 4<<20)
 	FollowCall    = call[Cursor, Page]("follow", 0, MaxSegment)
+	StretchCall   = call[Stretch, Bundles]("follow/stretch", 0, MaxSegment)
 	BatchCall     = call[BatchUpdate, None]("batch", maxBatch, 0)
 	FinishCall    = call[Finish, uint64]("finish", MaxSegment, 0)
 	HeadCall      = call[uint64, uint64]("head", 0, 0)
@@ -72,7 +73,28 @@ type Page struct {
 	Change Change
 	Next   Cursor
 	More   bool // the next page is ready
+	// Cuts are rising revisions beyond Next's, which divide the rest of a long listing
+	// into stretches. The follower may get those at once, and go on from the last that it got.
+	Cuts []int64
 }
+
+// A Stretch asks for the requests that are open by a bundle after one revision and up to
+// another, and that have no outcome in the segments up to Segment.
+type Stretch struct {
+	After, Until int64
+	Segment      uint64
+}
+
+// Bundles are a Stretch as far as the revision Reached. Each is a map in CBOR with the
+// field Requests, as the stores keep it: most are sent without being parsed.
+type Bundles struct {
+	Reached int64
+	Encoded [][]byte
+}
+
+// Detach and Attach let the bundles be sent from where they lie.
+func (b *Bundles) Detach() (any, [][]byte) { return Bundles{Reached: b.Reached}, b.Encoded }
+func (b *Bundles) Attach(parts [][]byte)   { b.Encoded = parts }
 
 // A BatchUpdate records Put, or drops the batch whose ID is Drop.
 type BatchUpdate struct {

@@ -3,10 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
-
-	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
 // Accept durably records r, provided that v is still the active version of its
@@ -79,37 +76,6 @@ func (c *Client) askArchives(ctx context.Context, keys []Key) (*[]Status, error)
 		}
 	}
 	return &statuses, nil
-}
-
-// Follow calls f with every change to the set of undecided requests, in order,
-// until ctx ends. The first change is a Reset, and so may later ones be.
-func (c *Client) Follow(ctx context.Context, f func(Change)) error {
-	var at Cursor
-	var change Change
-	for {
-		page, err := ask(ctx, c, FollowCall, &at, PollTime+quick)
-		if err != nil {
-			return err
-		}
-		if page.Change.Reset {
-			change = Change{Reset: true, Batches: page.Change.Batches}
-		}
-		change.Accepted = append(change.Accepted, page.Change.Accepted...)
-		change.Decided = page.Change.Decided
-		if at = page.Next; at.Listing {
-			continue
-		}
-		if change.Reset {
-			slices.SortStableFunc(change.Accepted, func(a, b Request) int { return a.Accepted.Compare(b.Accepted) })
-		}
-		if change.Reset || len(change.Accepted)+len(change.Decided) > 0 {
-			f(change)
-		}
-		change = Change{}
-		if !page.More {
-			cluster.Sleep(ctx, groupAge) // so that under load each call brings a good many
-		}
-	}
 }
 
 // RecordBatch durably records b, until Finish or DropBatch names it. The stores

@@ -6,12 +6,16 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/openset"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
 const (
 	// pageBytes is about the size of a page of open requests.
 	pageBytes = 4 << 20
+	// A stretch is about so many open requests. Several are on their way at once, so each
+	// answer is smaller than a page.
+	stretchRequests, stretchBytes, stretchBundles = 2048, 1 << 20, 512
 	// maxLag is the segments that a follower may be behind before it gets a new listing.
 	maxLag = 1000
 )
@@ -64,9 +68,53 @@ func (n *node) follow(ctx context.Context, at store.Cursor) (store.Page, error) 
 			}
 			page.Change.Decided, size = append(page.Change.Decided, decided...), size+64*len(decided)
 		}
-		at.Listing = at.Listing && len(bundles) > 0
+		if at.Listing = at.Listing && len(bundles) > 0; at.Listing {
+			page.Cuts = cuts(bundles)
+		}
 		page.Next, page.More = at, len(bundles) > 0 || at.Segment < head.Number
 		return page, nil
+	})
+}
+
+// cuts divides some bundles into stretches.
+func cuts(bundles []openset.Bundle) (revisions []int64) {
+	open := 0
+	for i, b := range bundles {
+		if open += b.Open; open >= stretchRequests || i == len(bundles)-1 {
+			revisions, open = append(revisions, b.Revision), 0
+		}
+	}
+	return revisions
+}
+
+// stretch answers for a part of a listing that another store may have begun.
+func (n *node) stretch(ctx context.Context, want store.Stretch) (store.Bundles, error) {
+	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (store.Bundles, error) {
+		// A view short of the revision would miss requests. One short of the segment would
+		// list some whose outcomes the follower will never be told of.
+		v := n.view.Load()
+		if err := v.until(ctx, func() bool { return v.revision >= want.Until && v.head.Number >= want.Segment }); err != nil {
+			return store.Bundles{}, err
+		}
+		reply, size := store.Bundles{Reached: want.Until}, 0
+		bundles, _ := v.after(want.After)
+		for i, b := range bundles {
+			if b.Revision > want.Until {
+				break
+			}
+			if size >= stretchBytes || len(reply.Encoded) == stretchBundles {
+				reply.Reached = bundles[i-1].Revision
+				break
+			}
+			data, err := v.encodeOpen(ctx, s, b)
+			if err != nil {
+				return store.Bundles{}, err
+			}
+			if data != nil {
+				reply.Encoded, size = append(reply.Encoded, data), size+len(data)
+			}
+		}
+		return reply, nil
 	})
 }
 

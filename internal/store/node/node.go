@@ -137,6 +137,7 @@ func (n *node) routes() http.Handler {
 	route(mux, n, store.ReadCall, n.read)
 	route(mux, n, store.ArchivedCall, n.archived)
 	route(mux, n, store.FollowCall, n.follow)
+	route(mux, n, store.StretchCall, n.stretch)
 	route(mux, n, store.BatchCall, n.updateBatch)
 	route(mux, n, store.FinishCall, n.finish)
 	route(mux, n, store.HeadCall, n.head)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/openset"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
@@ -114,4 +115,21 @@ func (v *view) openIn(ctx context.Context, s *replica.Server, b openset.Bundle) 
 	defer v.mu.RUnlock()
 	content.Requests = v.set.OpenIn(b, content.Requests)
 	return content, err
+}
+
+// encodeOpen is openIn, encoded, or nil if none is open. A bundle that was wholly
+// open when b was listed is given as etcd has it.
+func (v *view) encodeOpen(ctx context.Context, s *replica.Server, b openset.Bundle) ([]byte, error) {
+	if b.Open == b.Size {
+		kvs, err := localGet(ctx, s, b.Name)
+		if err != nil || len(kvs) == 0 {
+			return nil, err
+		}
+		return kvs[0].Value, nil
+	}
+	content, err := v.openIn(ctx, s, b)
+	if err != nil || len(content.Requests) == 0 {
+		return nil, err
+	}
+	return cluster.Marshal(content), nil
 }
