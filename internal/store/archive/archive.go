@@ -3,10 +3,11 @@
 // It promises that what it returns has just been checked against its hash, that
 // what it has been given is on disk when the call returns, and that Lookup is
 // exact for the head that it names. It notes what it finds damaged, and leaves
-// fetching a sound copy to its owner. It imports packages store and cluster.
+// fetching a sound copy to its owner. It imports packages store, cluster and parallel.
 package archive
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -27,8 +29,9 @@ var ErrMissing = errors.New("not in this store's archive")
 // An Archive is safe for concurrent use, except that only one goroutine may call
 // Advance, Mend and Close.
 type Archive struct {
-	dir folder
-	log *slog.Logger
+	dir       folder
+	log       *slog.Logger
+	shortcuts *shortcuts
 
 	mu    sync.RWMutex // held for writing only to change the fields below
 	index *index       // nil if it could not be made anew
@@ -55,7 +58,9 @@ func Open(dir string, log *slog.Logger) (*Archive, error) {
 		}
 	}
 	var err error
-	if a.index, a.mark, err = openIndex(a.dir.join("index"), false, log); err != nil {
+	a.index, a.mark, err = openIndex(a.dir.join("index"), false, log)
+	a.shortcuts = newShortcuts(a.dir, 1<<placeBits, a.mark.Head.Number+1)
+	if err != nil {
 		log.Warn("the archive's index can't be opened", "error", err)
 		return a, a.Mend()
 	}
@@ -66,6 +71,7 @@ func Open(dir string, log *slog.Logger) (*Archive, error) {
 func (a *Archive) Close() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.shortcuts.files.close()
 	if a.index == nil {
 		return nil
 	}
@@ -103,8 +109,28 @@ func (a *Archive) Lookup(keys []store.Key) ([]store.Status, store.Head, error) {
 	if a.index == nil {
 		return nil, store.Head{}, ErrMissing
 	}
-	statuses, err := a.index.outcomes(keys)
-	return statuses, a.mark.Head, err
+	var wanted []int
+	for i, key := range keys {
+		if a.index.filter.passes(entryKey(key)) {
+			wanted = append(wanted, i)
+		}
+	}
+	// In a large archive each mostly waits, for memory or for the disk.
+	const grain = 64
+	statuses, errs := make([]store.Status, len(keys)), make([]error, len(wanted)/grain+1)
+	parallel.Ranges(len(wanted), grain, func(lo, hi int) {
+		var rest []int
+		for _, i := range wanted[lo:hi] {
+			if statuses[i] = a.shortcuts.follow(keys[i]); statuses[i].State != store.Decided {
+				rest = append(rest, i)
+			}
+		}
+		errs[lo/grain] = a.index.outcomes(keys, rest, statuses)
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, a.mark.Head, err
+	}
+	return statuses, a.mark.Head, nil
 }
 
 // Find returns the head that the log had when it was number segments long.
@@ -187,6 +213,7 @@ func (a *Archive) Put(number uint64, data []byte) error {
 	if err := writeSealed(path, data, item.Hash); err != nil {
 		return err
 	}
+	a.shortcuts.files.forget(number)
 	a.damageMu.Lock()
 	defer a.damageMu.Unlock()
 	delete(a.damage, item)
@@ -208,8 +235,13 @@ func (a *Archive) Promote(h store.Head) error {
 // Advance moves the head on by one segment, if a sound child of it has been Put.
 func (a *Archive) Advance() (bool, error) {
 	old, _ := a.Head()
-	s, head, err := a.dir.readSegment(old.Number + 1)
-	if err != nil || s.Parent != old.Hash {
+	data, hash, err := readSealed(a.dir.segment(old.Number + 1))
+	if err != nil {
+		return false, nil
+	}
+	head := store.Head{Number: old.Number + 1, Hash: hash}
+	s, err := store.ParseSegment(data)
+	if err != nil || s.Number != head.Number || s.Parent != old.Hash {
 		return false, nil
 	}
 	if a.index == nil {
@@ -221,6 +253,7 @@ func (a *Archive) Advance() (bool, error) {
 	if err := a.index.add(s, m); err != nil {
 		return false, err
 	}
+	a.shortcuts.enter(s.Number, data)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.setMark(m)

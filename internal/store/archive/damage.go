@@ -57,11 +57,13 @@ func (a *Archive) Mend() error {
 	return err
 }
 
-// Scrub reads the whole archive, so that any damage is noted.
+// Scrub reads the whole archive, so that any damage is noted. The first also fills what is kept in memory.
 func (a *Archive) Scrub(ctx context.Context) {
 	head, _ := a.Head()
 	for number := head.Number; number > 0 && ctx.Err() == nil; number-- {
-		a.Segment(number)
+		if data, err := a.Segment(number); err == nil {
+			a.shortcuts.enterOlder(number, data)
+		}
 	}
 	for _, hash := range a.dir.chunks() {
 		if ctx.Err() == nil {

@@ -37,6 +37,11 @@ type entry struct {
 	Outcome store.Outcome
 }
 
+func (e entry) status() store.Status {
+	o := e.Outcome
+	return store.Status{State: store.Decided, Header: o.Header, Segment: e.Segment, Row: o.Row, Failure: o.Failure}
+}
+
 // flushEvery bounds the segments to be read again after a crash.
 const flushEvery = 256
 
@@ -93,33 +98,33 @@ func (x *index) get(key []byte, v any) (found bool, err error) {
 	return true, nil
 }
 
-// outcomes looks up some requests. Pebble's Get would read a block of the last level
-// for each that is new, instead of asking that level's own filter.
-func (x *index) outcomes(keys []store.Key) ([]store.Status, error) {
+// outcomes sets the statuses of the wanted keys. Pebble's Get would read a block of the last
+// level for each that is new, instead of asking that level's own filter.
+func (x *index) outcomes(keys []store.Key, wanted []int, statuses []store.Status) error {
+	if len(wanted) == 0 {
+		return nil
+	}
 	it, err := x.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	statuses := make([]store.Status, len(keys))
-	for i := 0; i < len(keys) && err == nil; i++ {
-		key := entryKey(keys[i])
-		if !x.filter.passes(key) {
-			continue
-		}
-		if !it.SeekPrefixGE(key) {
+	for _, i := range wanted {
+		if it.SeekPrefixGE(entryKey(keys[i])) {
+			var e entry
+			err = cluster.Unmarshal(it.Value(), &e)
+			statuses[i] = e.status()
+		} else {
 			err = it.Error() // the next seek would clear it
-			continue
 		}
-		var e entry
-		err = cluster.Unmarshal(it.Value(), &e)
-		o := e.Outcome
-		statuses[i] = store.Status{State: store.Decided, Header: o.Header, Segment: e.Segment, Row: o.Row, Failure: o.Failure}
+		if err != nil {
+			break
+		}
 	}
 	if err := errors.Join(err, it.Close()); err != nil {
 		x.broken.Store(true)
-		return nil, fmt.Errorf("the archive's index is damaged: %w", err)
+		return fmt.Errorf("the archive's index is damaged: %w", err)
 	}
-	return statuses, nil
+	return nil
 }
 
 // add enters a segment, after which the index's mark is m.
