@@ -12,7 +12,27 @@ func (n *node) read(ctx context.Context, keys []store.Key) ([]store.Status, erro
 		return nil, errTooMany
 	}
 	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) ([]store.Status, error) {
-		return n.readFrom(ctx, s, keys)
+		// An outcome is final, so only the other keys need a round among the stores.
+		statuses, _, err := n.view.Load().lookup(ctx, keys, 0)
+		var others []store.Key
+		for i, status := range statuses {
+			if status.State != store.Decided {
+				others = append(others, keys[i])
+			}
+		}
+		if err != nil || len(others) == 0 {
+			return statuses, err
+		}
+		latest, err := n.readFrom(ctx, s, others)
+		if err != nil {
+			return nil, err
+		}
+		for i := range statuses {
+			if statuses[i].State != store.Decided {
+				statuses[i], latest = latest[0], latest[1:]
+			}
+		}
+		return statuses, nil
 	})
 }
 
