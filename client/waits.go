@@ -104,6 +104,12 @@ func (c *Client) lead(ctx context.Context, p *party) {
 				delete(p.members, d.ID)
 			}
 		}
+		for _, id := range reply.Withheld {
+			if told := p.members[id]; told != nil {
+				told <- news{}
+				delete(p.members, id)
+			}
+		}
 		wanted := api.Wanted{After: max(p.after, reply.After), IDs: slices.Collect(maps.Keys(p.members))}
 		ps.mu.Unlock()
 		if len(wanted.IDs) == 0 {

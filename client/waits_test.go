@@ -86,3 +86,17 @@ func TestAWaitThatCannotBeSharedIsMadeAlone(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAWithheldResultIsAskedForAlone(t *testing.T) {
+	var asked atomic.Int32
+	c := crowded(t, func(w http.ResponseWriter, wanted api.Wanted) {
+		if asked.Add(1) > 1 {
+			t.Error("it was asked for together again")
+			w.WriteHeader(http.StatusNotFound)
+		}
+		json.NewEncoder(w).Encode(api.Decisions{After: wanted.After, Withheld: wanted.IDs})
+	})
+	if _, err := c.Score(t.Context(), proved().requests[0]); err != nil {
+		t.Error(err)
+	}
+}

@@ -136,6 +136,10 @@ paths:
                         receipt: {type: string, format: byte, description: Up to the root proof.}
                         proof_sha256: {$ref: "#/components/schemas/Digest"}
                         error: {type: string, description: Why it failed.}
+                  withheld:
+                    type: array
+                    description: Results that this gateway could not verify. Ask for each alone, and leave it out of the next call.
+                    items: {$ref: "#/components/schemas/Name"}
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/WrongToken"}

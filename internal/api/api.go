@@ -34,6 +34,8 @@ const MaxWanted = 1024
 type Decisions struct {
 	After    uint64     `json:"after"`
 	Outcomes []Decision `json:"outcomes"`
+	// Withheld are the IDs of results that this gateway could not verify.
+	Withheld []string `json:"withheld,omitempty"`
 }
 
 // A Decision has an Error, or else a Receipt that stops short of the root proof, and

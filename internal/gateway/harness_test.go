@@ -38,7 +38,7 @@ var caller = &http.Client{Transport: new(http.Transport)}
 
 type harness struct {
 	*storetest.Cluster
-	t       *testing.T
+	t       testing.TB
 	stores  *store.Client
 	network fakeNetwork
 }
@@ -180,7 +180,7 @@ func (h *harness) start() *front {
 }
 
 type reply struct {
-	t      *testing.T
+	t      testing.TB
 	code   int
 	header http.Header
 	body   string

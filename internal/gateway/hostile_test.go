@@ -209,12 +209,12 @@ func TestATenantWhoseShareIsShortGetsItsReceiptsInParts(t *testing.T) {
 	c := &call{w: w, r: r, limits: &g.limits, tenant: alice}
 	keys, _, err := c.readWanted()
 	h.must(err)
-	after, statuses, err := g.search(c, keys, 0)
+	after, statuses, err := g.search(t.Context(), alice, keys, 0, maxSearch)
 	h.must(err)
 	for c.take(g.limits.bodies, 4<<10) {
 	}
 	g.limits.bodies.give(alice, 4<<10)
-	h.must(g.sendReceipts(c, after, statuses))
+	h.must(g.sendReceipts(c, keys, after, statuses))
 	if d := (reply{t: t, code: w.Code, body: w.Body.String()}).decisions(); d.After != 0 || len(d.Outcomes) == 0 || len(d.Outcomes) == len(keys) {
 		t.Errorf("%d outcomes, after %d", len(d.Outcomes), d.After)
 	}
@@ -230,8 +230,7 @@ func TestATenantSearchesOnOneCore(t *testing.T) {
 		g.call(bob, "POST /v1/receipts", wanted).is(200)
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
-		c := &call{r: httptest.NewRequestWithContext(ctx, "POST", "/", nil), tenant: alice}
-		if after, _, _ := g.search(c, nil, 0); after > 0 {
+		if after, _, _ := g.search(ctx, alice, nil, 0, maxSearch); after > 0 {
 			t.Error("she searches twice at once")
 		}
 		return nil

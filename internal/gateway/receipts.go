@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -35,7 +37,9 @@ func (g *gateway) postReceipts(c *call) error {
 		w := g.waiters.join(anyKey)
 		var statuses []store.Status
 		head := g.head.Load() // a segment that comes later will wake w
-		after, statuses, err = g.search(c, keys, after)
+		ctx, cancel := c.storeContext()
+		after, statuses, err = g.search(ctx, c.tenant, keys, after, after+maxSearch)
+		cancel()
 		if more = more && err == nil && len(statuses) == 0 && after >= head; more {
 			select {
 			case <-w.woken:
@@ -53,7 +57,7 @@ func (g *gateway) postReceipts(c *call) error {
 		if g.waiters.leave(anyKey, w); err != nil {
 			return err
 		} else if !more {
-			return g.sendReceipts(c, after, statuses)
+			return g.sendReceipts(c, keys, after, statuses)
 		}
 	}
 }
@@ -88,16 +92,14 @@ var errTooManyIDs = problemf(http.StatusBadRequest, "ids: there must be from 1 t
 
 // search goes through the log until a segment decides any of the keys, and returns how far it got.
 // That can take a core many milliseconds, so a tenant has one search at a time.
-func (g *gateway) search(c *call, keys []hashedKey, after uint64) (_ uint64, statuses []store.Status, err error) {
-	ctx, cancel := c.storeContext()
-	defer cancel()
+func (g *gateway) search(ctx context.Context, tenant string, keys []hashedKey, after, until uint64) (_ uint64, statuses []store.Status, err error) {
 	if after >= g.head.Load() {
 		return after, nil, nil
 	}
-	err = g.limits.searching.do(ctx, c.tenant, func() (err error) {
-		for n := 0; n < maxSearch && after < g.head.Load() && len(statuses) == 0 && err == nil; n++ {
+	err = g.limits.searching.do(ctx, tenant, func() (err error) {
+		for after < min(until, g.head.Load()) && len(statuses) == 0 && err == nil {
 			after++
-			statuses, err = g.decisions(ctx, c.tenant, after, keys)
+			statuses, err = g.decisions(ctx, tenant, after, keys)
 		}
 		return err
 	})
@@ -117,34 +119,68 @@ func (g *gateway) askHead(c *call) error {
 	return err
 }
 
-// sendReceipts answers with statuses, all of the given segment, or with as many as the
-// tenant can be charged for. It encodes them first, so that a slow reader holds no batch.
-func (g *gateway) sendReceipts(c *call, segment uint64, statuses []store.Status) error {
+// sendReceipts answers with statuses, all of the given segment. If they are all withheld it searches
+// on, so that they hide no others. The answer's place stays before any outcome that it leaves out.
+func (g *gateway) sendReceipts(c *call, keys []hashedKey, segment uint64, statuses []store.Status) error {
 	ctx, cancel := c.storeContext()
 	defer cancel()
-	var outcomes [][]byte
-	size := 0
-	defer func() { c.limits.bodies.give(c.tenant, size) }()
+	var a answer
+	defer func() { c.limits.bodies.give(c.tenant, a.size) }()
+	err := g.gather(ctx, c, &a, statuses)
+	after, until := segment, segment+maxSearch
+	if len(a.outcomes) < len(statuses) {
+		after--
+	}
+	for err == nil && len(a.outcomes) == 0 && len(statuses) > 0 && len(a.withheld) < len(keys) {
+		if segment, statuses, err = g.search(ctx, c.tenant, keys, segment, until); err == nil {
+			err = g.gather(ctx, c, &a, statuses)
+		}
+	}
+	if len(a.withheld) == len(keys) {
+		return a.why
+	} else if err != nil && len(a.outcomes)+len(a.withheld) == 0 {
+		return err
+	}
+	start, end := fmt.Appendf(nil, `{"after":%d,"outcomes":[`, after), []byte("]}\n")
+	if len(a.withheld) > 0 {
+		g.log.Warn("results are withheld", "error", a.why)
+		end = fmt.Appendf(nil, `],"withheld":%s}`+"\n", bytes.TrimSpace(encode(a.withheld)))
+	}
+	c.send(http.StatusOK, "application/json", start, bytes.Join(a.outcomes, []byte(",")), end)
+	return nil
+}
+
+// An answer is encoded as it is gathered, so that a slow reader holds no batch.
+type answer struct {
+	outcomes [][]byte
+	size     int // which the tenant is charged
+	withheld []string
+	why      error
+}
+
+// gather adds statuses, all of one segment, or as many as the tenant can be charged for.
+func (g *gateway) gather(ctx context.Context, c *call, a *answer, statuses []store.Status) error {
+	var b *batch
+	var err error
 	for _, status := range statuses {
 		d := api.Decision{ID: status.Header.Key.ID, Error: status.Failure}
 		if status.Failure == "" {
-			b, err := g.batch(ctx, status)
-			if err != nil {
+			if !errors.Is(err, errUnsound) { // which no cache remembers
+				b, err = g.batch(ctx, status)
+			}
+			if errors.Is(err, errUnsound) || errors.Is(err, errMisplaced) {
+				a.withheld, a.why = append(a.withheld, d.ID), err
+				continue
+			} else if err != nil {
 				return err
 			}
 			d.Receipt, d.Proof = b.head(status.Row), new(b.proofHash)
 		}
 		outcome := encode(d)
-		if size >= maxReceiptBytes || !c.limits.bodies.take(c.tenant, len(outcome)) {
-			if size == 0 {
-				return errCrowded
-			}
-			segment-- // the caller asks it again for the rest
-			break
+		if a.size >= maxReceiptBytes || !c.limits.bodies.take(c.tenant, len(outcome)) {
+			return errCrowded
 		}
-		outcomes, size = append(outcomes, outcome), size+len(outcome)
+		a.outcomes, a.size = append(a.outcomes, outcome), a.size+len(outcome)
 	}
-	start := fmt.Appendf(nil, `{"after":%d,"outcomes":[`, segment)
-	c.send(http.StatusOK, "application/json", start, bytes.Join(outcomes, []byte(",")), []byte("]}\n"))
 	return nil
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -60,19 +59,54 @@ func TestOneWaitForManyRequests(t *testing.T) {
 	(<-waiting).is(200, `"outcomes":[]`)
 }
 
-func TestManyReceiptsAreWithheldAsOneIs(t *testing.T) {
+func TestAWithheldResultHidesNoOther(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(2)
-	for i, tamper := range []func(*receipt.Batch, []store.Outcome){
-		func(b *receipt.Batch, _ []store.Outcome) { b.Entries[0].Output[0]++ },
-		func(_ *receipt.Batch, o []store.Outcome) { o[1].Row = 0 },
-	} {
-		a, b := fmt.Sprint("a", i), fmt.Sprint("b", i)
-		g.call(alice, "PUT /v1/requests/"+a, claim("1, 2")).is(202)
-		g.call(alice, "PUT /v1/requests/"+b, claim("3, 4")).is(202)
-		h.finish(card, tamper, a, b)
-		g.call(alice, "POST /v1/receipts?wait=60", fmt.Sprintf(`{"ids": [%q, %q]}`, a, b)).is(503)
+	for _, id := range strings.Fields("a b c d e f g open") {
+		g.call(alice, "PUT /v1/requests/"+id, claim("1, 2")).is(202)
 	}
+	h.finish(card, func(b *receipt.Batch, _ []store.Outcome) { b.Entries[0].Output[0]++ }, "a", "b")
+	h.finish(card, func(_ *receipt.Batch, o []store.Outcome) { o[0].Row = 1 }, "c", "d")
+	h.finish(card, nil, "e", "f")
+	h.fail("g")
+	g.call(alice, "POST /v1/receipts?wait=60", `{"ids": ["g"], "after": 3}`).is(200, "too late") // so it knows the log's length
+
+	for _, c := range []struct {
+		ids, given, withheld string
+		after                uint64
+	}{
+		{"a b c d e f g", "d", "a b c", 0},
+		{"a b c e f g", "e f", "a b c", 0},
+		{"c g", "g", "c", 1},
+		{"c d", "d", "c", 1},
+		{"a open", "", "a", 0},
+		{"d e", "d", "", 2},
+	} {
+		d := g.call(alice, "POST /v1/receipts?wait=60", string(encode(api.Wanted{IDs: strings.Fields(c.ids)}))).decisions()
+		var given []string
+		for _, o := range d.Outcomes {
+			if given = append(given, o.ID); o.Error == "" {
+				g.call(alice, "GET /v1/requests/"+o.ID+"/receipt?proof=omit", "").is(200, string(o.Receipt))
+			}
+		}
+		if strings.Join(given, " ") != c.given || strings.Join(d.Withheld, " ") != c.withheld || d.After != c.after {
+			t.Errorf("asked for %s: given %v, withheld %v, after %d", c.ids, given, d.Withheld, d.After)
+		}
+	}
+	for _, ids := range []string{`"a"`, `"b"`, `"c"`, `"a", "b", "c"`} {
+		g.call(alice, "POST /v1/receipts?wait=60", `{"ids": [`+ids+`]}`).is(503)
+	}
+}
+
+func TestAWaitForManyVerifiesAnUnsoundBatchOnce(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	for _, id := range []string{"a", "b", "c"} {
+		g.call(alice, "PUT /v1/requests/"+id, claim("1, 2")).is(202)
+	}
+	h.finish(card, func(b *receipt.Batch, _ []store.Outcome) { b.Proof[0]++ }, "a", "b", "c")
+	g.call(alice, "POST /v1/receipts?wait=60", `{"ids": ["a", "b", "c"]}`).is(503)
+	g.call(adminName, "GET /metrics", "").is(200, "withheld_total 1\n")
 }
 
 func TestAWaitForManyIsBounded(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -14,6 +15,12 @@ import (
 // partCard is stored beside the parts that the scheduler needs.
 const partCard = "card"
 
+// Why a whole batch is withheld, and why one of its results is.
+var (
+	errUnsound   = errors.New("does not verify")
+	errMisplaced = errors.New("is not the request that it is said to decide")
+)
+
 // card returns the card whose hash is commitment.
 func (g *gateway) card(ctx context.Context, commitment receipt.Digest) (*receipt.Card, error) {
 	return g.cards.Get(ctx, commitment, func(ctx context.Context) (*receipt.Card, int, error) {
@@ -23,7 +30,7 @@ func (g *gateway) card(ctx context.Context, commitment receipt.Digest) (*receipt
 		}
 		card, err := receipt.ParseCard(data)
 		if err != nil || card.Commitment() != commitment {
-			return nil, 0, fmt.Errorf("the stored card of %v is not the one committed to", commitment)
+			return nil, 0, fmt.Errorf("the stored card of %v %w", commitment, errUnsound)
 		}
 		return card, 4 * len(data), nil
 	})
@@ -71,7 +78,7 @@ func (g *gateway) batch(ctx context.Context, status store.Status) (*batch, error
 		}
 	}
 	g.metrics.withheld.Inc()
-	return nil, fmt.Errorf("row %d of segment %d is not the request that it is said to decide", status.Row, status.Segment)
+	return nil, fmt.Errorf("row %d of segment %d %w", status.Row, status.Segment, errMisplaced)
 }
 
 func (g *gateway) loadBatch(ctx context.Context, number uint64, card *receipt.Card) (*batch, int, error) {
@@ -86,7 +93,7 @@ func (g *gateway) loadBatch(ctx context.Context, number uint64, card *receipt.Ca
 	}
 	if err != nil {
 		g.metrics.withheld.Inc()
-		return nil, 0, fmt.Errorf("segment %d does not verify: %w", number, err)
+		return nil, 0, fmt.Errorf("segment %d %w: %w", number, errUnsound, err)
 	}
 	// A copy, so that one who reads the proof slowly doesn't hold the whole payload.
 	b.Proof, b.proofHash = bytes.Clone(b.Proof), sha256.Sum256(b.Proof)
