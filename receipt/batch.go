@@ -3,8 +3,10 @@ package receipt
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/merkle"
 )
@@ -73,15 +75,29 @@ func (b *Batch) Tree(card *Card) *Tree {
 	padding := Entry{InputCommitment: blank.Commitment(), Output: b.PaddingOutput}.leaf(paddingHeader)
 	leaves := t.nodes.Leaves()
 	parallel.Ranges(b.Rows, 512, func(lo, hi int) {
-		for row := lo; row < hi; row++ {
+		for row := max(lo, len(b.Entries)); row < hi; row++ {
 			leaves[row] = padding
-			if row < len(b.Entries) {
-				leaves[row] = b.Entries[row].leaf(b.header(row))
-			}
+		}
+		if hi = min(hi, len(b.Entries)); lo < hi {
+			b.hashLeaves(leaves[lo:hi], lo)
 		}
 	})
 	t.nodes.Build()
 	return t
+}
+
+// hashLeaves is Entry.leaf for the rows from first on. It hashes them side by side, which is
+// several times faster, unless their outputs differ in length, as no model's do.
+func (b *Batch) hashLeaves(leaves []hash.Digest, first int) {
+	entries := b.Entries[first : first+len(leaves)]
+	width := len(entries[0].Output)
+	if slices.ContainsFunc(entries, func(e Entry) bool { return len(e.Output) != width }) {
+		for i, e := range entries {
+			leaves[i] = e.leaf(b.header(first + i))
+		}
+		return
+	}
+	hash.SumEach(leaves, hash.IV(hash.BatchLeaf, width), func(i int) []field.Ext { return entries[i].words(b.header(first + i)) })
 }
 
 // Root is the batch root, to which every proof of the batch is bound.

@@ -86,3 +86,19 @@ func TestParseDigest(t *testing.T) {
 		}
 	}
 }
+
+func TestLeavesHashedSideBySideAreTheSame(t *testing.T) {
+	for _, width := range []int{0, 1, 12, 13, 100} {
+		b := &Batch{Rows: 2048}
+		for k := range 1101 {
+			b.Entries = append(b.Entries, Entry{"tenant", fmt.Sprint(k), Digest{byte(k)}, bytes.Repeat([]byte{byte(k)}, width)})
+		}
+		b.Entries[600].Output = make([]byte, width+1)
+		leaves := b.Tree(&Card{}).nodes.Leaves()
+		for row, e := range b.Entries {
+			if leaves[row] != e.leaf(b.header(row)) {
+				t.Fatalf("with %d codes, row %d differs", width, row)
+			}
+		}
+	}
+}

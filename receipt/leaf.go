@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"github.com/sliceproof/sliceproof/internal/zk/circuit"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 )
 
@@ -43,8 +44,16 @@ func (e Entry) leaf(header hash.Digest) hash.Digest {
 	return digestRow(hash.BatchLeaf, e.Output, header, hash.Reduce(e.InputCommitment))
 }
 
+// words are what leaf hashes.
+func (e Entry) words(header hash.Digest) []field.Ext {
+	return rowWords(e.Output, header, hash.Reduce(e.InputCommitment))
+}
+
 // digestRow hashes some digests, and then codes as a circuit is fed them.
 func digestRow(domain hash.Domain, codes []byte, digests ...hash.Digest) hash.Digest {
-	words := append(hash.Words(digests...), circuit.Pack(codes)...)
-	return hash.Sum(hash.IV(domain, len(codes)), words...)
+	return hash.Sum(hash.IV(domain, len(codes)), rowWords(codes, digests...)...)
+}
+
+func rowWords(codes []byte, digests ...hash.Digest) []field.Ext {
+	return append(hash.Words(digests...), circuit.Pack(codes)...)
 }

@@ -53,6 +53,27 @@ func Sum(iv Digest, words ...field.Ext) Digest {
 	return iv
 }
 
+// SumEach sets each sums[i] to Sum(iv, words(i)...), side by side. All must have as many words.
+func SumEach(sums []Digest, iv Digest, words func(i int) []field.Ext) {
+	const abreast = 64
+	var rows [abreast][]field.Ext
+	var pairs [2 * abreast]Digest
+	for first := 0; first < len(sums); first += abreast {
+		states := sums[first:min(first+abreast, len(sums))]
+		for i := range states {
+			states[i], rows[i] = iv, words(first+i)
+		}
+		for at := 0; at < len(rows[0]); at += 2 {
+			for i, state := range states {
+				var block [2]field.Ext
+				copy(block[:], rows[i][at:])
+				pairs[2*i], pairs[2*i+1] = state, FromWords(block[0], block[1])
+			}
+			poseidon2.CompressPairs(states, pairs[:2*len(states)])
+		}
+	}
+}
+
 // BlockWords is how many words the wide compression takes besides its state.
 const BlockWords = 4
 
@@ -89,7 +110,7 @@ func Reduce(sum [sha256.Size]byte) (d Digest) {
 
 // Text digests byte strings of any length, outside of any circuit.
 func Text(purpose string, parts ...[]byte) Digest {
-	var b []byte
+	b := make([]byte, 0, 256)
 	for _, part := range append([][]byte{[]byte("sliceproof " + purpose)}, parts...) {
 		b = binary.LittleEndian.AppendUint64(b, uint64(len(part)))
 		b = append(b, part...)
