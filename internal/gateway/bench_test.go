@@ -47,6 +47,7 @@ func BenchmarkOldResult(b *testing.B) {
 					_, err := receipt.Verify(data, receipt.Expect{Model: example.Model})
 					return err
 				}
+				g.noteHead(1 << 20) // so that the batch is old
 				_, err := g.card(b.Context(), card.Commitment())
 				h.must(err)
 				for _, step := range []struct{ name, path string }{{"first", ""}, {"receipt", "/receipt"}, {"again", ""}} {

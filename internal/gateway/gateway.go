@@ -71,6 +71,7 @@ type gateway struct {
 	head     atomic.Uint64
 	asked    atomic.Bool // whether askHead has ever succeeded
 	waiters  waiters
+	released released
 
 	verifyRoot func(card *receipt.Card, rows int, root receipt.Digest, proof []byte) error
 	publishing chan struct{} // holds a token while a model is in memory

@@ -101,6 +101,9 @@ func (g *gateway) find(c *call) (store.Status, error) {
 	if err != nil {
 		return store.Status{}, err
 	}
+	if status, ok := g.released.find(key); ok {
+		return status, nil
+	}
 	status, err := g.await(c, key, nil)
 	if err == nil && status.State == store.Absent {
 		err = errNoRequest

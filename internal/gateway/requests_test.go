@@ -285,3 +285,19 @@ func TestFingerprintsNeverChange(t *testing.T) {
 		r.Inputs[0], r.Inputs[1] = r.Inputs[1], r.Inputs[0]
 	}
 }
+
+func TestAReleasedResultIsFoundWithoutTheStores(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	b := h.finish(card, nil, "a")
+	g.noteHead(2 + maxLag) // so that its batch is an old one
+	outcome := g.call(alice, "GET /v1/requests/a", "").is(200).body
+	g.call(bob, "GET /v1/requests/a", "").is(404)
+	h.StopStore("store-1")
+	g.call(alice, "GET /v1/requests/a", "").is(200, outcome)
+	g.call(alice, "GET /v1/requests/a/receipt", "").is(200, string(b.Tree(card).Receipt(0).Bytes()))
+	if g.segments.Has(1) {
+		t.Error("an old segment takes the room of the new")
+	}
+}

@@ -74,6 +74,7 @@ func (g *gateway) batch(ctx context.Context, status store.Status) (*batch, error
 	}
 	if status.Row >= 0 && status.Row < len(b.Entries) && b.card.Commitment() == h.Model {
 		if e := b.Entries[status.Row]; e.Tenant == h.Key.Tenant && e.ID == h.Key.ID && e.InputCommitment == h.InputCommitment {
+			g.released.note(status)
 			return b, nil
 		}
 	}
@@ -82,12 +83,12 @@ func (g *gateway) batch(ctx context.Context, status store.Status) (*batch, error
 }
 
 func (g *gateway) loadBatch(ctx context.Context, number uint64, card *receipt.Card) (*batch, int, error) {
-	segment, err := g.segment(ctx, number)
+	payload, err := g.payload(ctx, number)
 	if err != nil {
 		return nil, 0, err
 	}
 	b := &batch{card: card}
-	if b.Batch, err = receipt.ParseBatch(segment.Payload); err == nil {
+	if b.Batch, err = receipt.ParseBatch(payload); err == nil {
 		b.tree = b.Tree(card)
 		err = g.verifyRoot(card, b.Rows, b.tree.Root(), b.Proof)
 	}
@@ -98,7 +99,7 @@ func (g *gateway) loadBatch(ctx context.Context, number uint64, card *receipt.Ca
 	// A copy, so that one who reads the proof slowly doesn't hold the whole payload.
 	b.Proof, b.proofHash = bytes.Clone(b.Proof), sha256.Sum256(b.Proof)
 	const perRow = 256 // an entry, and two digests of the tree
-	return b, 2*len(segment.Payload) + perRow*b.Rows, nil
+	return b, 2*len(payload) + perRow*b.Rows, nil
 }
 
 // outcome describes an accepted request. For a decided one it depends on nothing

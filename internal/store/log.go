@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
 // This file is the calls about the log of outcomes.
@@ -50,4 +52,15 @@ func (c *Client) Segment(ctx context.Context, number uint64) (*Segment, error) {
 		return nil, err
 	}
 	return ParseSegment(*data)
+}
+
+// Payload returns a committed segment's payload, without the cost of parsing its outcomes.
+func (c *Client) Payload(ctx context.Context, number uint64) ([]byte, error) {
+	data, err := ask(ctx, c, SegmentCall, &number, bulky)
+	if err != nil {
+		return nil, err
+	}
+	var s struct{ Payload []byte }
+	err = cluster.Unmarshal(*data, &s)
+	return s.Payload, err
 }
