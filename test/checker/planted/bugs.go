@@ -45,6 +45,11 @@ var Bugs = []Bug{{
 	Story: "A wait for many requests begins one segment too late.",
 	Edits: []Edit{{"internal/gateway/requests.go", "after := g.head.Load()", "after := g.head.Load() + 1"}},
 }, {
+	// This one was real, though it took a race.
+	Name: "bundle-passed-over", Breaks: history.OneOutcome, Run: "--faults=none",
+	Story: "Now and then the scheduler is not told of a bundle, whose requests stay open.",
+	Edits: []Edit{{"internal/store/openset/openset.go", ".revision != b.Revision", ".revision != b.Revision || b.Revision%8 == 0"}},
+}, {
 	Name: "log-not-synced", Breaks: history.OneOutcome, Run: "--faults=blackout-with-open-work --rounds=3",
 	Story: "etcd acknowledges a request before it is on disk.",
 	Edits: []Edit{{"internal/store/replica/server.go", "config.ServerConfig{", "config.ServerConfig{\nUnsafeNoFsync: true,"}},
