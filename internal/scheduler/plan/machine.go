@@ -89,6 +89,7 @@ func (m *Machine) Tick(now time.Time) {
 	m.expireProvers()
 	m.allowSlots()
 	m.markStragglers()
+	m.unclog()
 	m.chooseLoads()
 	for _, v := range m.versions {
 		m.forecast(v)

@@ -41,6 +41,28 @@ func (m *Machine) markStragglers() {
 	}
 }
 
+// unclog takes one attempt from each prover whose attempts are all late, and so many that
+// it could be given no copy. Otherwise they would end only when it chose to answer. The
+// newest goes, since if the prover is merely slow the others are nearer to being done.
+// A check of a forward pass goes sooner, as there may be nobody to give its copy to.
+func (m *Machine) unclog() {
+	for _, p := range m.live {
+		if len(p.attempts) < 2*p.slots || loadOf(p).tasks > 0 {
+			continue
+		}
+		a := p.attempts[len(p.attempts)-1]
+		if check := slices.IndexFunc(p.attempts, func(a *Attempt) bool { return a.task.answer != nil }); check >= 0 {
+			a = p.attempts[check]
+		} else if len(p.attempts) == 2*p.slots {
+			continue
+		}
+		a.task.shun(p)
+		if m.cancel(a); len(a.task.attempts) == 0 {
+			a.task.copies++ // the next is one in all but name
+		}
+	}
+}
+
 // stalled reports whether every attempt at a task is late.
 func (t *task) stalled() bool {
 	return !slices.ContainsFunc(t.attempts, func(a *Attempt) bool { return !a.late || !a.delivered.IsZero() })
