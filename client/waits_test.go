@@ -42,6 +42,14 @@ func crowded(t *testing.T, answer func(http.ResponseWriter, api.Wanted)) *client
 	return c
 }
 
+func score(t *testing.T, c *client.Client, request *receipt.Request) error {
+	ticket, err := c.Submit(t.Context(), request)
+	if err == nil {
+		_, err = c.Wait(t.Context(), client.StillNew(ticket))
+	}
+	return err
+}
+
 func decision(id string, row int) api.Decision {
 	r := proved().batch.Tree(proved().card).Receipt(row)
 	hash := receipt.Digest(sha256.Sum256(r.Proof))
@@ -70,7 +78,7 @@ func TestManyWaitsShareACall(t *testing.T) {
 	for _, request := range proved().requests {
 		wg.Go(func() {
 			want := map[string]error{"1": client.ErrUnverified, "2": client.ErrFailed}[request.ID]
-			if _, err := c.Score(t.Context(), request); !errors.Is(err, want) {
+			if err := score(t, c, request); !errors.Is(err, want) {
 				t.Errorf("request %s: got %v, want %v", request.ID, err, want)
 			}
 		})
@@ -82,7 +90,7 @@ func TestManyWaitsShareACall(t *testing.T) {
 
 func TestAWaitThatCannotBeSharedIsMadeAlone(t *testing.T) {
 	c := crowded(t, func(w http.ResponseWriter, _ api.Wanted) { w.WriteHeader(http.StatusNotFound) })
-	if _, err := c.Score(t.Context(), proved().requests[0]); err != nil {
+	if err := score(t, c, proved().requests[0]); err != nil {
 		t.Error(err)
 	}
 }
