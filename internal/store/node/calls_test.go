@@ -151,7 +151,10 @@ func TestRacesHaveOneWinner(t *testing.T) {
 						batch[i] = request(id, v)
 						batch[i].Header.Fingerprint[0] = byte(g)
 						s := must(c.Accept(ctx, batch[i], v))
-						if batch[i].Header = s.Header; s.Fresh {
+						// If a store is slow to answer, another is asked too. By then the request may
+						// have its outcome, which does not say which call recorded it.
+						overtaken := step < rounds && s.State == store.Decided && s.Header == batch[i].Header
+						if batch[i].Header = s.Header; s.Fresh || overtaken {
 							fresh[id].Add(1)
 						}
 					})
