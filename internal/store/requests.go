@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
 // Accept durably records r, provided that v is still the active version of its
@@ -40,9 +42,13 @@ func (c *Client) orArchived(ctx context.Context, key Key, call func(context.Cont
 	defer cancel()
 	outcome := make(chan Status, 1)
 	defer time.AfterFunc(quick, func() {
-		if status, err := c.archived.do(ctx, key); err == nil && status.State == Decided {
-			outcome <- status
-			cancel()
+		// The one store that has it may be slow, or just starting.
+		for pause := 2 * quick; ctx.Err() == nil; pause = min(2*pause, 8*quick) {
+			if status, err := c.archived.do(ctx, key); err == nil && status.State == Decided {
+				outcome <- status
+				cancel()
+			}
+			cluster.Sleep(ctx, pause)
 		}
 	}).Stop()
 	status, err := call(ctx)

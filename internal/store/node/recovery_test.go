@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -213,6 +214,29 @@ func TestOutcomesAreServedWithoutAQuorum(t *testing.T) {
 		t.Errorf("Read gave %+v and Accept %+v", read, again)
 	}
 	must(d.client.Part(d.ctx, d.version.Model, "card"))
+}
+
+func TestAReadWithoutAQuorumAsksTheArchivesAgain(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	r := request(1, d.version)
+	must(d.client.Accept(d.ctx, r, d.version))
+	must(d.client.Finish(d.ctx, results("proof", r)))
+	d.awaitRedundant()
+	d.kill(d.all()...)
+
+	ctx, cancel := context.WithTimeout(d.ctx, patience)
+	defer cancel()
+	read := make(chan store.Status)
+	go func() {
+		status, _ := d.client.Read(ctx, r.Header.Key)
+		read <- status
+	}()
+	time.Sleep(time.Second) // so that it first asks when nobody answers
+	d.start(2)
+	if status := <-read; status.State != store.Decided {
+		t.Errorf("Read gave %+v", status)
+	}
 }
 
 var faults = flag.Int("faults", 15, "the number of faults in each run of TestRandomFaults")
