@@ -170,13 +170,13 @@ func (n *network) call(token, method, url, body string) (int, []byte) {
 // again after a 503, and otherwise expects the given code.
 func (n *network) request(t *testing.T, gateway, want int, method, path, body string) (answer []byte) {
 	t.Helper()
-	var code, tries int
+	var code int
 	eventually(t, func() bool {
 		code, answer = n.call(n.Layout.Tenants["insurer-01"], method, n.Layout.Gateways[gateway]+"/v1/requests/"+path, body)
-		tries++
 		return code != 503
 	})
-	finishedMeanwhile := tries > 1 && want == 202 && code == 200
+	// The provers may be quicker than a slow answer. That a PUT doesn't wait for them is shown in package gateway.
+	finishedMeanwhile := want == 202 && code == 200 && bytes.Contains(answer, []byte(`"status":"done"`))
 	if code != want && !finishedMeanwhile {
 		t.Fatalf("%s %s: got %d %s, want %d", method, path, code, answer, want)
 	}
