@@ -104,7 +104,7 @@ func TestAWithheldResultIsAskedForAlone(t *testing.T) {
 		}
 		json.NewEncoder(w).Encode(api.Decisions{After: wanted.After, Withheld: wanted.IDs})
 	})
-	if _, err := c.Score(t.Context(), proved().requests[0]); err != nil {
+	if err := score(t, c, proved().requests[0]); err != nil {
 		t.Error(err)
 	}
 }

@@ -93,7 +93,8 @@ func (n *node) leave() {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	if to := n.currentScheduler(); to.Name != "" {
-		wire.PollCall.Call(ctx, n.credentials, to, &wire.Poll{Leaving: true}) // if it fails, silence says the same
+		farewell := wire.Poll{Leaving: true, Offer: plan.Offer{Session: n.machine.Session}}
+		wire.PollCall.Call(ctx, n.credentials, to, &farewell) // if it fails, silence says the same
 	}
 	go func() {
 		n.running.Wait()

@@ -22,7 +22,7 @@ func (t *term) poll(ctx context.Context, from cluster.Identity, poll *wire.Poll)
 	var news <-chan struct{}
 	t.step(func(m *plan.Machine, now time.Time) {
 		if poll.Leaving {
-			m.Leave(now, from.Name)
+			m.Leave(now, from.Name, offer.Session)
 			return
 		}
 		m.Hear(now, from.Name, offer)

@@ -42,6 +42,7 @@ type prover struct {
 	name          string
 	host          *host // nil if it is dead
 	joined, heard time.Time
+	ended         uint64 // the last session to have left
 	// graced says that it has had its loadGrace, and has done no task since. It gets
 	// another only if nobody is ready, or restarting would make it capacity for ever.
 	graced   bool
@@ -91,6 +92,9 @@ func (m *Machine) Hear(now time.Time, name string, offer Offer) {
 		p = &prover{name: name, slowness: 1}
 		m.provers[name] = p
 	}
+	if offer.Session != 0 && offer.Session == p.ended {
+		return // its farewell overtook it
+	}
 	if p.host != nil && (p.Session != offer.Session || p.Host != offer.Host) {
 		m.lose(p, "it restarted")
 	}
@@ -128,10 +132,14 @@ func (m *Machine) allowSlots() {
 	}
 }
 
-// Leave says that a prover is stopping.
-func (m *Machine) Leave(now time.Time, name string) {
+// Leave says that a prover is stopping, and which session that ends, unless it is 0.
+func (m *Machine) Leave(now time.Time, name string, session uint64) {
 	m.now = now
-	if p := m.provers[name]; p != nil && p.host != nil {
+	p := m.provers[name]
+	if p == nil {
+		return
+	}
+	if p.ended = session; p.host != nil {
 		m.lose(p, "it stopped")
 		m.dispatch()
 	}

@@ -172,7 +172,7 @@ func TestBansExpireAndDouble(t *testing.T) {
 	s.only(Banned)
 	cheat()
 	s.only(Banned, "a")
-	s.m.Leave(s.now, "a") // restarting doesn't help
+	s.m.Leave(s.now, "a", 0) // restarting doesn't help
 	s.accept(1)
 	s.expect(s.room() < whole*2/3, "a banned prover is not capacity")
 	for len(s.m.batches) > 0 {
@@ -215,8 +215,20 @@ func TestNoProversMeansBusy(t *testing.T) {
 	s := newStory(t, "a")
 	s.expect(s.room() > 0, "there should be room")
 	s.beating = nil
-	s.m.Leave(s.now, "a")
+	s.m.Leave(s.now, "a", 0)
 	s.expect(s.room() == 0, "there should be none")
+}
+
+func TestALateHeartbeatBringsNoProverBack(t *testing.T) {
+	s := newStory(t, "a")
+	s.m.Hear(s.now, "a", Offer{Session: 1})
+	s.m.Leave(s.now, "a", 1)
+	s.m.Hear(s.now, "a", Offer{Session: 1})
+	s.expect(s.m.Provers() == 0, "it has left")
+	s.m.Hear(s.now, "a", Offer{Session: 2})
+	s.m.Leave(s.now, "a", 1)
+	s.m.Hear(s.now, "a", Offer{Session: 2})
+	s.expect(s.m.Provers() == 1, "nor does a late farewell keep its next session out")
 }
 
 func TestBoastsAddNoCapacity(t *testing.T) {
