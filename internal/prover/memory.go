@@ -5,7 +5,6 @@ import (
 	"context"
 	"runtime"
 	"runtime/debug"
-	runtimemetrics "runtime/metrics"
 	"sync"
 	"time"
 
@@ -35,19 +34,9 @@ func newBudget(machine, configured int64, cores int) budget {
 	return budget{aim: min(total-total/16, machine-max(machine/16, 5<<27)), tasks: min(total/8*5, hostTasks), hostTasks: hostTasks}
 }
 
-// runtimeMemory returns what the Go runtime holds, and the least limit under which the
-// collector would not thrash. The heap has few pointers, so that is little over what is live.
-func runtimeMemory() (held, least int64) {
-	samples := []runtimemetrics.Sample{
-		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
-		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
-	}
-	runtimemetrics.Read(samples)
-	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
-	held = value(0) - value(1)
-	live := held - value(2) - value(3) + value(4)
-	return held, live + max(live/8, 128<<20)
-}
+// leastLimit is the least under which the collector would not thrash. The heap has few
+// pointers, so that is little over what is live.
+func leastLimit(m cluster.Memory) int64 { return m.Live + max(m.Live/8, 128<<20) }
 
 // BoundMemory keeps the whole process within a prover's budget, until stop is called.
 //
@@ -60,17 +49,16 @@ func bound(aim int64) (stop func()) {
 	// The limit is set in steps, since setting it stops the world.
 	const step = 32 << 20
 	var mu sync.Mutex
-	limit := debug.SetMemoryLimit(-1)
-	original := limit
+	original := debug.SetMemoryLimit(-1)
 	balance := func() {
 		mu.Lock()
 		defer mu.Unlock()
-		held, least := runtimeMemory()
+		m := cluster.ReadMemory()
+		least := leastLimit(m)
 		_, resident := arena.Trim(aim - least)
-		if next := max(aim-resident, least) / step * step; next != limit {
-			limit = next
+		if limit := max(aim-resident, least) / step * step; limit != m.Limit {
 			debug.SetMemoryLimit(limit)
-			if held > limit+step {
+			if m.Held > limit+step {
 				debug.FreeOSMemory() // by itself the runtime would give way more slowly than an arena is filled
 			}
 		}
@@ -105,7 +93,7 @@ type gate struct {
 }
 
 func newGate(b budget) *gate {
-	heap := func() int64 { _, least := runtimeMemory(); return least }
+	heap := func() int64 { return leastLimit(cluster.ReadMemory()) }
 	return &gate{budget: b, heap: heap, first: make(chan struct{}, 1), left: make(chan struct{}, 1)}
 }
 
