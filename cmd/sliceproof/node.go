@@ -56,7 +56,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		return node.Run(ctx, config, log)
 	case cluster.Gateway:
 		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(7 << 28) // the scheduler's bounds keep what is live below this
+			debug.SetMemoryLimit(7 << 28) // the gateway keeps what is live well below this
 		}
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(300) // little is live, and each request leaves 60 KB behind

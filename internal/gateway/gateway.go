@@ -35,8 +35,6 @@ type provingNetwork interface {
 	// Trial returns once a batch of the stored model has been proved and verified.
 	Trial(ctx context.Context, model store.Digest) error
 	Status() scheduler.Status
-	// Holding is the number of open requests in this process's memory.
-	Holding() int
 	Snapshot(ctx context.Context) (*plan.Snapshot, error)
 }
 

@@ -47,7 +47,6 @@ type fakeNetwork struct {
 	busy            atomic.Bool
 	admitted        atomic.Int32
 	spent, refunded atomic.Int32
-	holding         atomic.Int32
 }
 
 type fakeTicket struct {
@@ -65,8 +64,6 @@ func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (ticket, time
 	n.admitted.Add(1)
 	return &fakeTicket{network: n}, 0
 }
-
-func (n *fakeNetwork) Holding() int { return int(n.holding.Load()) }
 
 func (*fakeNetwork) Trial(context.Context, store.Digest) error { return scheduler.ErrTrial }
 func (*fakeNetwork) Snapshot(context.Context) (*plan.Snapshot, error) {

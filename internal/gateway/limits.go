@@ -22,9 +22,6 @@ const (
 	maxStrangers = 4096  // connections that have never shown a token
 	maxUnpaid    = 1024  // HTTP/2 calls in progress that are in no tenant's shares
 
-	// The scheduler holds so many open requests in the memory of one wait.
-	requestsPerWait = 10
-
 	cardCacheBytes    = 16 << 20
 	batchCacheBytes   = 128 << 20
 	segmentCacheBytes = 48 << 20
@@ -44,13 +41,15 @@ func connectionLimit() int { return min(cluster.MaxFiles()/4*3, maxConns) }
 
 type limits struct {
 	bodies, calls, waits, conns, unpaid *share
-	parsing, loading, searching         turns // of a body, of a batch that is not cached, and of the log
+	parsing, loading, searching         turns     // of a body, of a batch that is not cached, and of the log
+	ends                                *sync.Map // see ending
 }
 
 func newLimits(tenants int) limits {
 	callers := tenants + 1 // and the admin
 	return limits{
 		parsing: turns{new(sync.Map)}, loading: turns{new(sync.Map)}, searching: turns{new(sync.Map)},
+		ends: new(sync.Map),
 
 		bodies: newShare(maxBodyBytes, callers),
 		calls:  newShare(maxCalls, callers),
@@ -65,10 +64,7 @@ func newLimits(tenants int) limits {
 func (l *limits) divide(tenants int) {
 	for _, s := range []*share{l.bodies, l.calls, l.waits, l.conns} {
 		s.mu.Lock()
-		s.reserve, s.borrowed = s.common/(tenants+1), 0
-		for _, held := range s.held {
-			s.borrowed += max(held-s.reserve, 0)
-		}
+		s.resize(2*s.common, tenants+1)
 		s.mu.Unlock()
 	}
 }
@@ -77,17 +73,25 @@ func (l *limits) divide(tenants int) {
 // equal parts, and the other half goes to whoever comes first. So one tenant can
 // use much of an idle gateway, and can't shut out another.
 type share struct {
-	reserve, common int
-
-	mu       sync.Mutex
-	held     map[string]int
-	borrowed int // the sum of the holdings beyond the reserves
-	aside    int // of the common half, for another use
-	total    int
+	mu                       sync.Mutex
+	callers, reserve, common int
+	held                     map[string]int
+	borrowed                 int // the sum of the holdings beyond the reserves
+	total                    int
 }
 
-func newShare(capacity, tenants int) *share {
-	return &share{reserve: capacity / 2 / tenants, common: capacity / 2, held: map[string]int{}}
+func newShare(capacity, callers int) *share {
+	s := &share{held: map[string]int{}}
+	s.resize(capacity, callers)
+	return s
+}
+
+// resize needs the lock. It takes nothing away.
+func (s *share) resize(capacity, callers int) {
+	s.callers, s.reserve, s.common, s.borrowed = callers, capacity/2/callers, capacity/2, 0
+	for _, held := range s.held {
+		s.borrowed += max(held-s.reserve, 0)
+	}
 }
 
 // take reports whether the tenant may have n more, which it must then give back.
@@ -96,18 +100,11 @@ func (s *share) take(tenant string, n int) bool {
 	defer s.mu.Unlock()
 	held := s.held[tenant]
 	borrowed := s.borrowed - max(held-s.reserve, 0) + max(held+n-s.reserve, 0)
-	if borrowed > max(s.common-s.aside, s.borrowed) { // which is greater only after divide or setAside
+	if borrowed > max(s.common, s.borrowed) { // which is greater only after resize
 		return false
 	}
 	s.held[tenant], s.borrowed, s.total = held+n, borrowed, s.total+n
 	return true
-}
-
-// setAside keeps n of the common half from being taken. The reserves stay.
-func (s *share) setAside(n int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.aside = n
 }
 
 func (s *share) give(tenant string, n int) { s.take(tenant, -n) }

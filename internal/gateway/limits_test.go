@@ -178,16 +178,3 @@ func TestAFreshValueIsNeverFromAnEarlierReading(t *testing.T) {
 		}
 	})
 }
-
-func TestAFullSchedulerKeepsOnlyTheReservesOfWaits(t *testing.T) {
-	h := newHarness(t)
-	g := h.start()
-	h.activate(2)
-	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
-	g.limits.waits.take(alice, g.limits.waits.reserve)
-	h.network.holding.Store(requestsPerWait * maxWaits / 2)
-	g.call(alice, "GET /v1/requests/a?wait=600", "").is(202)
-	if g.limits.waits.take(alice, 1) || !g.limits.waits.take(bob, 1) {
-		t.Error("Alice should have her reserve and no more, and Bob his")
-	}
-}

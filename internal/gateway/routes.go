@@ -128,11 +128,8 @@ func (g *gateway) enter(c *call, rt route) (err error) {
 		// By twice the deadline the scheduler has decided, one way or the other.
 		c.wait = 2*g.deadline + 2*storeTime
 	}
-	if c.wait > 0 {
-		g.limits.waits.setAside(g.network.Holding() / requestsPerWait)
-		if c.take(g.limits.waits, 1) {
-			return nil
-		}
+	if c.wait > 0 && c.take(g.limits.waits, 1) {
+		return nil
 	}
 	// A caller with too many waits is still answered, only at once.
 	c.wait = 0

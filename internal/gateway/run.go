@@ -54,6 +54,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		return credentials.Serve(ctx, private, g.withActivity(g.tokens.unlessRevoked(candidate.Handler())))
 	})
 	group.Go(func() error { candidate.Run(ctx); return nil })
+	group.Go(func() error { g.limits.watchMemory(ctx, cluster.ReadMemory); return nil })
 	return group.Wait()
 }
 

@@ -171,6 +171,7 @@ func (g *gateway) await(c *call, key store.Key, first func(context.Context) (sto
 				}
 				status = w.status
 			case <-timer.C:
+			case <-g.limits.ending(c.tenant):
 			case <-g.stopping:
 			case <-c.r.Context().Done():
 			}

@@ -53,14 +53,6 @@ func (c *Candidate) Status() Status {
 	return c.status
 }
 
-// Holding counts the open requests if this gateway is the scheduler, and is otherwise 0.
-func (c *Candidate) Holding() int {
-	if t := c.serving.Load(); t != nil {
-		return int(t.holding.Load())
-	}
-	return 0
-}
-
 // A Ticket is leave to accept one request. Its holder must call Spend or Refund.
 // Only the first call counts, so Spend may be deferred.
 type Ticket struct{ ticket *credit.Ticket }

@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,7 +34,6 @@ type term struct {
 	verifying, refereeing, downloading chan struct{}
 	// chatter keeps provers from filling the log.
 	chatter *rate.Limiter
-	holding atomic.Int64 // the length of requests, for those without the lock
 
 	mu       sync.Mutex
 	machine  *plan.Machine
@@ -177,7 +175,6 @@ func (t *term) apply(m *plan.Machine, now time.Time, change store.Change) {
 	for _, key := range decided {
 		delete(t.requests, key)
 	}
-	t.holding.Store(int64(len(t.requests)))
 	m.Decide(now, decided...)
 }
 
