@@ -107,3 +107,9 @@ therefore half reserved in equal parts and half common.
 `tritonclient` writes `Inference-Header-Content-Length` into its caller's dictionary of headers, where it stays for the
 next call. Our first test with it failed on that, as a user's would have. The header is now ignored if it is wrong and the
 whole body is JSON.
+
+## A withheld result in a wait for many
+
+One batch that did not verify made the whole call a 503, and the caller could not tell which ID to leave out. The Go client would give up on all
+of them after a minute. Passing over the batch in silence would lose its results for a caller whom another gateway could serve. So the answer names
+them, gives what else it can, and keeps its place before them. A client that ignores the names still gets the others that lie within 256 places, and a 503 once it asks for none but the withheld.

@@ -88,7 +88,7 @@ Memory is what binds, not CPU: etcd hashes every value that it keeps at each com
 1 GiB holds, the stores refused the rest, at 822,000 open and 1,933 MiB. We did not look for the highest rate. Filling an archive with
 requests of 8 codes ran at 33,000 and 40,000 a second.
 
-Still slow: a listing is one page after another, and took 11.5 s for 827,000 requests while 15,000 a second came in.
+A listing was still one page after another, and took 11.5 s for 827,000 requests while 15,000 a second came in: see [below](#a-new-schedulers-listing).
 
 ## A light load
 
@@ -127,8 +127,62 @@ calls them directly, in turn with stores that hold one batch. A lone call differ
 | Read any result | 5.3, 16.6 | 5.4, 16.2 |
 
 Pebble has filters, but a miss still searched its memtables and opened a table on every level. One Bloom filter of 32 MiB now stands before
-all that. By calculation it passes one new ID in ten at fifty million results, and fades from there to the first column. A hit must read
-its block, and we left that. The other figures are in [docs/performance.md](../docs/performance.md#the-stores).
+all that. By calculation it passes one new ID in ten at fifty million results, and fades from there to the first column. The other figures are
+in [docs/performance.md](../docs/performance.md#the-stores).
+
+### Shortcuts
+
+**The problem.** That left a hit at 30 µs, against 3 in a small archive. We had blamed the reading of its block. A profile gave the system call 14%
+and decompression 2%. The rest was spread thinly, by its look over misses of the processor's cache: the memtable's skip list 12%, opening a table on
+each level 13%, the block cache's own books 15%, CBOR 7%, index blocks and filters. We saw no setting of Pebble's that would remove most of that, and tried none.
+
+**Options.** A hash table on disk would serve any size, but dirties a page for each result, on the disk that etcd syncs to. Not built. A table of whole outcomes
+in memory would take over a gigabyte. Chosen: four bytes a result that lead to its place in the segment's own file, and a CRC-32C for every eight outcomes, which
+is what Pebble has for a block. It is only a cache, so it needs no recovery, and no argument for completeness changes.
+
+| µs for each of 256 keys, on one core of a busy machine | One batch | Ten million |
+|---|---|---|
+| Pebble | 2.6 | 22 to 30 |
+| Shortcuts, opening each file | | 14 to 16 |
+| With files kept open | 5.3 | 8 to 10 |
+| Passing over outcomes by hand, not through the library (chosen) | 3.8 | 6.2 to 7.5 |
+
+A group is now also spread over the cores, 64 keys at a time, and a read of outcomes skips its round among the stores, which was 1.2 of its 2.1 ms.
+
+| Median ms: one batch, ten million | Before | After |
+|---|---|---|
+| Read any result | 2.1, 2.5 | 0.83, 0.92 |
+| 40 of them | | 1.3, 1.8 |
+| 256 of them | 5.4, 16.2 | 2.4, 3.0 |
+| 256 recent ones | 5.3, 9.7 | 2.5, 2.5 |
+
+The p99 for 40 was 32 ms against 2.5. Those calls were the first to open most of the files, but we did not confirm that as the cause.
+
+**The price.** 96 MiB of heap, and up to 4,096 open files, or a sixteenth of the limit. At ten million a store held 885 MiB instead of 707. When the stores are
+full the heap's limit binds, and the peak was 1,893 MiB against 1,926 without. The first reading after a start takes 17 s instead of about 10. Beyond the latest ten to sixteen
+million results the index answers as before, and sooner if batches have fewer than eight.
+
+### An old result, through a gateway
+
+The store's lookup is a small part of that. `BenchmarkOldResult`, both sides at the same moment, for a batch of 8,192:
+
+| | Before | After |
+|---|---|---|
+| The result: ms, core-ms | 47, 58 | 36, 37 |
+| Its receipt, straight after: ms | 18 | 0.6 |
+
+The leaves were hashed one by one, 18 core-ms, and are now hashed side by side. The segment's outcomes were parsed though only its payload was wanted,
+and it then pushed new segments out of the cache. The receipt waited 15 ms for a group of reads, to learn a status that the gateway had just verified, and that
+it now remembers. Left: verifying the root proof, 7 core-ms; the rows' headers; and reading, hashing and sending the whole segment, of which the payload is
+under half. A batch of 256 costs 13 core-ms as before.
+
+## A new scheduler's listing
+
+Each page was parsed by a store, encoded again, sent and parsed again, before the next was asked for. Now eight stretches are on their way at once, from
+all the stores, and a bundle that is wholly open is sent as etcd holds it. The sort moves each request once. With 680,000 open and 15,000 a second
+coming in, on four cores that the load shared, it took 14.8 s before and 2.9 s after, in one run each. An answer is about 1 MiB, so little is held besides the listing itself.
+
+The scheduler then takes 1.3 to 1.6 s to enter so many in its maps. A standby that followed the stores would save both, for a second copy in memory. Not built.
 
 ## Notes
 
