@@ -3,10 +3,13 @@
 package lab
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -98,16 +101,32 @@ func (p *Process) Kill() {
 	}
 }
 
-// Pause freezes the process until Resume.
-func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
+// Pause freezes the process until Resume. It runs none of its own code once Pause has
+// returned, though a system call may yet be in progress.
+func (p *Process) Pause() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l := p.current; l != nil {
+		// The signal goes to one thread. The others run on until that one gets a core, and stops them.
+		for l.process.Signal(syscall.SIGSTOP) == nil && !anyThreadStopped(l.process.Pid) {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func anyThreadStopped(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
+	return slices.ContainsFunc(threads, func(path string) bool {
+		status, _ := os.ReadFile(path)
+		return bytes.Contains(status, []byte("\nState:\tT"))
+	})
+}
 
 // Resume undoes Pause.
-func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
-
-func (p *Process) signal(s syscall.Signal) {
+func (p *Process) Resume() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.current != nil {
-		p.current.process.Signal(s) // it may have ended already
+		p.current.process.Signal(syscall.SIGCONT) // it may have ended already
 	}
 }
