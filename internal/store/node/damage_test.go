@@ -12,7 +12,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
-	"github.com/sliceproof/sliceproof/internal/store/node"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
 func (d *drill) files(i int, pattern string) []string {
@@ -61,7 +61,7 @@ func TestADamagedFileIsNoticedAndRepaired(t *testing.T) {
 		i := turn % 3
 		d.stop(i)
 		c.harm(i)
-		if f := must(node.Fsck(d.ctx, d.nodes[i].Data, archive.Inventory{})); len(f.Problems) > 0 != c.archive {
+		if f := d.fsck(i, archive.Inventory{}); len(f.Problems) > 0 != c.archive {
 			t.Errorf("with %s, fsck found %q", c.name, f.Problems)
 		}
 		if !c.archive { // a store that joins would not even look at these files
@@ -71,7 +71,7 @@ func TestADamagedFileIsNoticedAndRepaired(t *testing.T) {
 		d.start(i)
 		d.awaitRedundant()
 		d.stop(i)
-		if f := must(node.Fsck(d.ctx, d.nodes[i].Data, archive.Inventory{})); len(f.Problems) > 0 {
+		if f := d.fsck(i, archive.Inventory{}); len(f.Problems) > 0 {
 			t.Errorf("after the repair of %s, fsck found %q", c.name, f.Problems)
 		}
 		d.start(i)
@@ -92,7 +92,7 @@ func TestRunningStoresMendEachOther(t *testing.T) {
 	l.auditAll()
 	eventually(t, "all are repaired", func() bool {
 		return !slices.ContainsFunc(d.all(), func(i int) bool {
-			f := must(node.Fsck(d.ctx, d.nodes[i].Data, archive.Inventory{}))
+			f := d.fsck(i, archive.Inventory{})
 			return len(f.Problems) > 0
 		})
 	})
@@ -104,8 +104,9 @@ func TestFullDisksRefuseNewWorkAndLoseNothing(t *testing.T) {
 	d := layOut(t, 3)
 	const size, lazily = 320 << 20, 2 // MNT_DETACH
 	for _, n := range d.nodes {
-		if output, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=320m", "tmpfs", n.Data).CombinedOutput(); err != nil {
-			t.Skipf("a small disk needs the right to mount: %s", output)
+		mount := exec.Command("mount", "-t", "tmpfs", "-o", "size=320m", "tmpfs", n.Data)
+		if err := errors.Join(storetest.Spawn(mount), mount.Wait()); err != nil {
+			t.Skipf("a small disk needs the right to mount: %v", err)
 		}
 		// A process that another test is starting holds all our open files for a moment.
 		t.Cleanup(func() { d.kill(d.all()...); check(syscall.Unmount(n.Data, lazily)) })

@@ -20,7 +20,9 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/archive"
 	"github.com/sliceproof/sliceproof/internal/store/node"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
 // TestMain lets the test binary be a store, so that drills have real processes to kill.
@@ -61,6 +63,7 @@ type drill struct {
 
 // layOut starts nothing.
 func layOut(t testing.TB, stores int) *drill {
+	defer storetest.NoForks()()
 	d := &drill{t: t, ctx: testContext(t), dir: t.TempDir(), running: make([]*exec.Cmd, stores)}
 	d.nodes = must(cluster.Init(d.dir, cluster.Plan{Stores: stores, Gateways: 1, Deadline: time.Minute})).Nodes[1:]
 	gateway := d.config("gateway-1")
@@ -107,7 +110,7 @@ func (d *drill) start(stores ...int) {
 		cmd := exec.Command(must(os.Executable()))
 		cmd.Env, cmd.Stderr = append(os.Environ(), "SLICEPROOF_TEST_STORE="+d.nodes[i].Config), log
 		must(cmd.StdinPipe())
-		check(cmd.Start())
+		check(storetest.Spawn(cmd))
 		log.Close()
 		d.running[i] = cmd
 	}
@@ -161,6 +164,11 @@ func (d *drill) backUp(i int) (restore func()) {
 		d.wipe(i)
 		check(os.CopyFS(d.nodes[i].Data, os.DirFS(image)))
 	}
+}
+
+func (d *drill) fsck(i int, want archive.Inventory) *archive.Findings {
+	defer storetest.NoForks()()
+	return must(node.Fsck(d.ctx, d.nodes[i].Data, want))
 }
 
 func (d *drill) await(what string, done func(store.Health) bool) {

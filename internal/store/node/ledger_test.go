@@ -137,8 +137,8 @@ func (l *ledger) settle() {
 	d.awaitRedundant()
 	want := must(node.Committed(d.ctx, d.config("admin")))
 	d.stop(d.all()...)
-	for _, n := range d.nodes {
-		if f := must(node.Fsck(d.ctx, n.Data, want)); len(f.Problems) > 0 || !f.IndexChecked || int(f.Results) < len(l.payloads) {
+	for i, n := range d.nodes {
+		if f := d.fsck(i, want); len(f.Problems) > 0 || !f.IndexChecked || int(f.Results) < len(l.payloads) {
 			d.t.Errorf("fsck of %s: %+v", n.Name, f)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
 // A network stands at every store's address, and holds back the bytes to and from
@@ -22,6 +23,7 @@ type network struct {
 
 // wire puts the stores, which must not have started, behind a network.
 func (d *drill) wire() *drill {
+	defer storetest.NoForks()()
 	d.network = &network{d: d}
 	for i, n := range d.nodes {
 		front := must(tls.Listen("tcp", d.config(n.Name).Addr, &tls.Config{

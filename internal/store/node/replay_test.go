@@ -21,7 +21,7 @@ import (
 // etcd tells its watchers of a write before a read can see it. A follower who comes in
 // between must not take the new bundle for one that has been pruned, and pass it by.
 func TestABundleThatCannotYetBeReadIsNotSkipped(t *testing.T) {
-	t.Parallel()
+	// Not in parallel: see storetest.NoForks, which this package may not import.
 	n, s := bareNode(t)
 	held, release := holdBundles(t, s)
 	var at store.Cursor

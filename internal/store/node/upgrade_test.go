@@ -11,10 +11,12 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
 // writeFirstFormat gives a lone, stopped store open records as the first format had them.
 func (d *drill) writeFirstFormat(requests []store.Request) {
+	defer storetest.NoForks()()
 	config := d.config(d.nodes[0].Name)
 	s := must(must(replica.OpenDisk(config, func() []cluster.Peer { return config.Stores }, slog.New(slog.DiscardHandler))).Start())
 	defer s.Stop()

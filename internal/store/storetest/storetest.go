@@ -30,6 +30,7 @@ type Cluster struct {
 // ports and a deadline of 90 s.
 func Start(t testing.TB, plan cluster.Plan) *Cluster {
 	t.Helper()
+	defer NoForks()()
 	plan.Stores, plan.Gateways = max(plan.Stores, 1), max(plan.Gateways, 1)
 	if plan.Deadline == 0 {
 		plan.Deadline = 90 * time.Second
