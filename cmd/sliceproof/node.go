@@ -53,6 +53,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(node.HeapLimit)
 		}
+		cluster.RelaxTimers()
 		return node.Run(ctx, config, log)
 	case cluster.Gateway:
 		if os.Getenv("GOMEMLIMIT") == "" {
@@ -61,6 +62,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(300) // little is live, and each request leaves 60 KB behind
 		}
+		cluster.RelaxTimers()
 		return gateway.Run(ctx, config, log)
 	case cluster.Prover:
 		faults, err := prover.ParseFaults(c.Faults)

@@ -39,6 +39,7 @@ func TestMain(m *testing.M) {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	config := must(cluster.LoadConfig(path))
 	debug.SetMemoryLimit(node.HeapLimit)
+	cluster.RelaxTimers()
 	if dir := os.Getenv("SLICEPROOF_TEST_PROFILES"); dir != "" {
 		check(pprof.StartCPUProfile(must(os.Create(filepath.Join(dir, config.Name+".pprof")))))
 		defer pprof.StopCPUProfile()
