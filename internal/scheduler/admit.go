@@ -107,10 +107,11 @@ func (c *Candidate) renewCredits(ctx context.Context) {
 		}
 		for ok := true; ok; {
 			ok = c.renew(ctx, scheduler) == nil
-			cluster.Sleep(ctx, renewEvery/4)
+			soonest := time.Now().Add(renewEvery / 4)
 			select {
 			case <-c.hurry:
-			case <-time.After(renewEvery * 3 / 4):
+				cluster.Sleep(ctx, time.Until(soonest))
+			case <-time.After(renewEvery):
 			case <-ctx.Done():
 				return
 			}
@@ -129,7 +130,7 @@ func (c *Candidate) renew(ctx context.Context, scheduler cluster.Peer) error {
 	c.mu.Unlock()
 
 	asked := time.Now()
-	reply, err := creditCall.Call(ctx, c.Credentials, scheduler, &request)
+	reply, err := c.askCredit(ctx, scheduler, &request)
 	if err != nil {
 		return err
 	}
@@ -140,6 +141,14 @@ func (c *Candidate) renew(ctx context.Context, scheduler cluster.Peer) error {
 	defer c.mu.Unlock()
 	c.status, c.heard = Status{scheduler.Name, reply.Provers}, time.Now()
 	return nil
+}
+
+// askCredit spares the scheduler's own gateway a call to itself.
+func (c *Candidate) askCredit(ctx context.Context, scheduler cluster.Peer, request *creditRequest) (*creditReply, error) {
+	if t := c.serving.Load(); t != nil && scheduler.Name == c.Node.Name {
+		return t.grant(ctx, cluster.Identity{Name: c.Node.Name, Role: cluster.Gateway}, request)
+	}
+	return creditCall.Call(ctx, c.Credentials, scheduler, request)
 }
 
 // grant is the scheduler's end of creditCall.
