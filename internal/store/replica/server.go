@@ -232,8 +232,23 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case s == nil || s.stopping.Err() != nil:
 		http.Error(w, ErrOff.Error(), http.StatusServiceUnavailable)
 	default:
+		if r.URL.Path == rafthttp.ProbingPrefix {
+			holdProbe(r.Context(), impatient{w})
+		}
 		s.peers.ServeHTTP(impatient{w}, r)
 		http.NewResponseController(w).SetWriteDeadline(time.Time{})
+	}
+}
+
+// holdProbe puts off the answer to a probe for a minute, with blanks that its JSON may begin with.
+// Otherwise each member opens a TLS connection to each other every four seconds, and can't be told
+// not to. Probes only feed warnings that newLogger drops: Raft notices the dead by its own messages.
+func holdProbe(ctx context.Context, w impatient) {
+	for range 15 {
+		w.Write([]byte(" "))
+		if w.Flush(); !cluster.Sleep(ctx, rafthttp.DefaultConnReadTimeout-time.Second) {
+			return
+		}
 	}
 }
 
