@@ -89,13 +89,13 @@ func (t *tokens) unlessRevoked(h http.Handler) http.Handler {
 	})
 }
 
-// readTokens learns of new changes, if the stores answer soon.
-func (g *gateway) readTokens(ctx context.Context) {
+// readTokens learns of new changes, if the stores answer soon, and reports whether they did.
+func (g *gateway) readTokens(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	changes, err := g.stores.Tokens(ctx, store.Tokens{})
 	if err != nil || !g.tokens.changes.Merge(*changes) {
-		return
+		return err == nil
 	}
 	tenants := g.tokens.apply()
 	g.limits.divide(tenants)
@@ -103,11 +103,14 @@ func (g *gateway) readTokens(ctx context.Context) {
 	if err := cluster.WriteFile(g.tokens.path(), encode(g.tokens.changes)); err != nil {
 		g.log.Warn("the changes to the tokens could not be saved", "error", err)
 	}
+	return true
 }
 
 func (g *gateway) followTokens(ctx context.Context) {
+	var known store.Digest
 	for ctx.Err() == nil {
-		cluster.Sleep(ctx, 500*time.Millisecond)
-		g.readTokens(ctx)
+		if digest := g.stores.AwaitTokens(ctx, known); g.readTokens(ctx) {
+			known = digest
+		}
 	}
 }

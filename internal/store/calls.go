@@ -21,7 +21,7 @@ var (
 	NoteCall      = call[Note, []byte]("note", 0, 0)
 	CatalogCall   = call[CatalogUpdate, Catalog]("catalog", 0, 16<<20)
 	TokensCall    = call[Tokens, Tokens]("tokens", 0, 16<<20)
-	SchedulerCall = call[Bid, Seat]("scheduler", 0, 0)
+	SchedulerCall = call[Bid, BidReply]("scheduler", 0, 0)
 	HealthCall    = call[None, StoreHealth]("health", 0, 0)
 )
 
@@ -151,4 +151,12 @@ type Seat struct {
 type Bid struct {
 	Holder, Token string
 	Stale         int64
+}
+
+// A BidReply is the seat as a Bid left it.
+type BidReply struct {
+	Seat
+	// Tokens is a digest of the changes to the tokens. Every gateway bids all the time, so
+	// this spares it a second poll. An older store leaves it zero.
+	Tokens Digest
 }

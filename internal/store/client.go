@@ -18,6 +18,7 @@ import (
 type Client struct {
 	credentials *cluster.Credentials
 	preferred   atomic.Int32 // the store that answered last
+	tokenNews   chan Digest  // from the reply to a bid
 
 	accepts  *grouper[Submission, Answer]
 	reads    *grouper[Key, Status]
@@ -26,7 +27,7 @@ type Client struct {
 
 // NewClient returns a client of the stores in config. It needs no closing.
 func NewClient(config *cluster.Config, credentials *cluster.Credentials) *Client {
-	c := &Client{credentials: credentials}
+	c := &Client{credentials: credentials, tokenNews: make(chan Digest, 1)}
 	// Gateways begin with different stores, to spread the load.
 	c.preferred.Store(int32(int(config.Name[len(config.Name)-1]) % len(config.Stores)))
 	c.accepts = &grouper[Submission, Answer]{

@@ -28,7 +28,7 @@ func (c *Client) Campaign(ctx context.Context, name string) (context.Context, Te
 	bid := Bid{Holder: name, Token: rand.Text()} // Stale is 0: take a seat that was never held
 	var seen int64
 	for missed := 0; ; {
-		seat, err := ask(ctx, c, SchedulerCall, &bid, quick)
+		seat, err := c.bid(ctx, bid)
 		switch {
 		case err != nil:
 			return nil, Term{}, err
@@ -54,12 +54,21 @@ func (c *Client) renew(held context.Context, resign context.CancelFunc, bid Bid)
 	defer resign()
 	for cluster.Sleep(held, beatEvery) {
 		ctx, cancel := context.WithTimeout(held, resignAfter)
-		seat, err := ask(ctx, c, SchedulerCall, &bid, quick)
+		seat, err := c.bid(ctx, bid)
 		cancel()
 		if err != nil || seat.Token != bid.Token {
 			return
 		}
 	}
+}
+
+func (c *Client) bid(ctx context.Context, bid Bid) (Seat, error) {
+	reply, err := ask(ctx, c, SchedulerCall, &bid, quick)
+	if err != nil {
+		return Seat{}, err
+	}
+	c.tellOfTokens(reply.Tokens)
+	return reply.Seat, nil
 }
 
 // Scheduler returns the latest term. Its holder may have died since.

@@ -31,8 +31,9 @@ const (
 	activePrefix    = "active/"    // a model commitment
 	switchPrefix    = "switch/"    // a store.CatalogUpdate that has been made
 
-	issuedPrefix  = "token/issued/"  // by a token's hash, its tenant
-	revokedPrefix = "token/revoked/" // by a token's hash, nothing
+	tokenPrefix   = "token/"
+	issuedPrefix  = tokenPrefix + "issued/"  // by a token's hash, its tenant
+	revokedPrefix = tokenPrefix + "revoked/" // by a token's hash, nothing
 )
 
 // A bundle is the requests that one transaction recorded. Those who don't need the
