@@ -115,6 +115,8 @@ We tried each suspect, nine clusters side by side, and kept none. The noise is a
 | Those last four together | 288 |
 | Groups wait up to 400 ms, which every client would feel | 285 |
 
+[A later look](light-load.md) found the wake-ups' cause, and kept the change to the probes.
+
 ## Ten million results
 
 "The archive's size doesn't show", above, was measured through the client's wait for a lull, which hid it. `BenchmarkArchive` fills whole stores, and
