@@ -64,8 +64,11 @@ func TestMachineMemory(t *testing.T) {
 // No page here is touched, so the test takes none of the memory that it counts.
 func TestGarbageGivesWayToAnArena(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	defer bound(gib)()
+	arena.Trim(0) // what earlier tests left
+	// What the last collection saw counts as live. So none may see the garbage, as one would under a limit.
+	runtime.GC()
 	runtime.KeepAlive(make([]byte, 600*mib))
+	defer bound(gib)()
 	var a arena.Arena
 	defer a.Release()
 	arena.Make[byte](&a, 700*mib)
