@@ -72,6 +72,11 @@ func (t *trial) checkAcceptance(r *request) {
 			open[c.Sent], op.Return = len(ops), int64(never)
 		}
 		ops = append(ops, op)
+		if s.submits && s.says == decided {
+			// If it was the first, the request was pending for some part of this call.
+			op.Input = step{says: unknown, submits: true, content: c.Sent}
+			ops = append(ops, op)
+		}
 	}
 	if result := porcupine.CheckOperationsTimeout(slotModel, ops, searchLimit); result != porcupine.Ok {
 		t.broke(history.OneOutcome, r, "no order of its calls explains their answers (%s)", result)
