@@ -34,11 +34,11 @@ Since 8de6e01 a view takes in a write only once it can be read. Its test holds e
 
 It is likelier at a low rate, when the scheduler's call is already waiting and is woken by that very write. And it needs busy cores.
 
-**Why this is probably that run's cause.** The generator waits 240 s for a request, so a bundle passed over in the last 135 s or so of the load would take the run beyond 430 s,
+**Why this is probably that run's cause.** The generator waits 240 s for a request, so a bundle passed over in about the last 135 s of the load would take the run beyond 430 s,
 with all other work done. The run had the bug, and about 30 of its 32 cores busy. The one run above that met it at 900/s looked the same: every other request was on time,
 and the run ended 86 s later than its fellows.
 
-**Why the checker missed it.** It demands an outcome for every request at the end of a run, and its faults bring many elections, each of which hides the bug. It does not ask that an
+**Why the long checks missed it**, we suppose. The checker demands an outcome for every request at the end of a run, and its faults bring many elections, each of which hides the bug. It does not ask that an
 outcome come soon after twice the deadline. With no faults it catches the like: see `bundle-passed-over` among its planted bugs.
 
 ## Provers full of stalled tasks

@@ -35,7 +35,7 @@ whose load average was over 100.
 | By reading, after the gateway's author had found and fixed it | `model activate` tried another gateway under a new name, so a first attempt that was held up could undo a later switch. That breaks promise 4 | One nonce a command. With the fix taken out, the checker sees it: `held-up-switch` below |
 | In the logs of the run on separate machines | After a takeover, batches were forecast ten times too long, and requests were refused for 10 s at 80% of capacity | A successor no longer counts the proofs that provers have kept as backlog |
 
-No run of the checker on the unaltered system has shown a false answer or a lost request. But it **missed one bug** that left requests with no outcome
+No run of the unaltered system has shown a false answer. But the long checks **missed one bug**, which left requests with no outcome
 until the next election: see [a-run-that-did-not-end.md](a-run-that-did-not-end.md).
 
 ## Bugs in the checker
