@@ -41,6 +41,19 @@ and the run ended 86 s later than its fellows.
 **Why the long checks missed it**, we suppose. The checker demands an outcome for every request at the end of a run, and its faults bring many elections, each of which hides the bug. It does not ask that an
 outcome come soon after twice the deadline. With no faults it catches the like: see `bundle-passed-over` among its planted bugs.
 
+## A net under it
+
+One missed message cost a request its outcome for as long as a scheduler lasted, and the next such bug would too. So each page of news now carries the store's count of open
+requests, taken under the same lock. A scheduler whose own count has differed for 5 s lists them all again, logs an error and counts it (`scheduler/tally.go`). The tests fail if that happens unprovoked, so the net hides no bug.
+
+| Option | Why not |
+|---|---|
+| List again every few minutes | Up to 400,000 requests each time, and it would hide such bugs |
+| List again when the oldest request is past twice the deadline | By then it can only be failed |
+| Send the oldest request's key | The view keeps only hashes of keys, so each page would parse a bundle |
+
+A count misses two errors that cancel, and is not sent while the follower is more than a page behind.
+
 ## Provers full of stalled tasks
 
 With 2 tasks in 5 stalled, 3 runs of 11 did nothing at all for half a minute or more, and two of them failed nearly all their requests. A late attempt keeps its place until a copy wins,

@@ -62,6 +62,7 @@ type rig struct {
 	registries []*prometheus.Registry
 	stops      map[string]func()
 	log        transcript
+	relistings float64 // that the test has given cause for
 }
 
 // A transcript is all that the nodes have logged.
@@ -103,6 +104,9 @@ func newRigOf(t testing.TB, provers int, deadline time.Duration) *rig {
 	t.Cleanup(func() {
 		for name := range r.stops {
 			r.stop(name)
+		}
+		if n := r.metric("relistings_total"); n > r.relistings {
+			t.Errorf("the scheduler lost count of the open requests %v times", n)
 		}
 		if r.log.Lock(); t.Failed() {
 			t.Log(r.log.String())

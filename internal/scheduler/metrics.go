@@ -13,7 +13,7 @@ import (
 type metrics struct {
 	incidents, outcomes, rows, verifying  *prometheus.CounterVec
 	dropped, recomputed, refereed, joined prometheus.Counter
-	rechecked                             prometheus.Counter
+	rechecked, relistings                 prometheus.Counter
 	tasks                                 *prometheus.CounterVec
 	batchSeconds                          prometheus.Histogram
 	state                                 *prometheus.GaugeVec
@@ -41,6 +41,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		recomputed: counter("recomputed_chunks_total", "Chunks that a slice's prover ran again because it could not fetch their boundaries."),
 		refereed:   counter("refereed_chunks_total", "Chunks that the scheduler ran because provers disagreed."),
 		rechecked:  counter("rechecked_slices_total", "Slices that were passed on unverified, and then had to be verified after all."),
+		relistings: counter("relistings_total", "Times that the scheduler found its open requests not to be the stores', and listed them again."),
 		joined:     counter("join_input_bytes_total", "Bytes of proofs sent to joins and roots."),
 		batchSeconds: f.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "batch_seconds", Help: "Time from a batch's closing to its root proof.", Buckets: prometheus.ExponentialBuckets(0.5, 2, 10),

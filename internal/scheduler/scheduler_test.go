@@ -68,6 +68,16 @@ func TestRequestFailsExplicitlyAtTwiceTheDeadline(t *testing.T) {
 	}
 }
 
+func TestARequestThatTheSchedulerMissedIsFoundWithoutAnElection(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.relistings = 1
+	requests := r.accept(3)
+	r.eventually("the scheduler has heard of it", func() bool { return r.candidates["gateway-1"].Forget(requests[1].Header.Key) })
+	r.startProver("prover-1", "")
+	r.results(requests)
+}
+
 func TestEachFaultIsSurvivedAndPinnedOnItsProver(t *testing.T) {
 	for fault, incident := range map[string]string{
 		"stall=1,hold=1h": "prover straggled", "corrupt=1": "prover cheated", "replay=1": "prover cheated", "lie=1": "prover cheated",

@@ -75,18 +75,29 @@ func (t *term) run() error {
 	defer t.serving.Store(nil)
 	var ticking sync.WaitGroup
 	defer ticking.Wait()
-	follow := func(change store.Change) {
-		if t.machine != nil {
-			t.step(func(m *plan.Machine, now time.Time) { t.apply(m, now, change) })
-		} else if t.takeOver(change) {
-			t.serving.Store(t)
-			ticking.Go(t.tick)
-		}
-	}
+	tally := tally{patience: tallyPatience}
 	for ok := true; ok; ok = cluster.Sleep(t.ctx, time.Second) {
-		if err := t.Store.Follow(t.ctx, follow); t.ctx.Err() == nil {
+		following, listAgain := context.WithCancel(t.ctx)
+		err := t.Store.Follow(following, func(change store.Change) {
+			if t.machine == nil {
+				if t.takeOver(change) {
+					t.serving.Store(t)
+					ticking.Go(t.tick)
+				}
+				return
+			}
+			t.step(func(m *plan.Machine, now time.Time) {
+				if t.apply(m, now, change); tally.astray(now, len(t.requests), change.Open) {
+					t.Log.Error("lost count of the open requests, and will list them again", "known", len(t.requests), "stored", change.Open)
+					t.metrics.relistings.Inc()
+					listAgain()
+				}
+			})
+		})
+		if following.Err() == nil {
 			t.Log.Error("can't follow the open requests", "error", err)
 		}
+		listAgain()
 	}
 	return context.Cause(t.ctx)
 }

@@ -33,7 +33,7 @@ func (c *Client) Follow(ctx context.Context, f func(Change)) error {
 			}
 			change, l = Change{Reset: true, Batches: l.batches, Accepted: oldestFirst(l.parts), Decided: change.Decided}, nil
 		}
-		if change.Reset || len(change.Accepted)+len(change.Decided) > 0 {
+		if change.Reset || len(change.Accepted)+len(change.Decided)+change.Open > 0 {
 			f(change)
 		}
 		if !page.More {

@@ -109,6 +109,9 @@ type Change struct {
 	Batches  []Batch
 	Accepted []Request // oldest first
 	Decided  []Key     // some may have come and gone without being Accepted
+	// Open is how many undecided requests the store then had, or 0 if it didn't count them.
+	// For a moment the changes may add up to fewer, having left out some that were just being decided.
+	Open int
 }
 
 // A Version is a name's active model.

@@ -224,10 +224,11 @@ func TestFollow(t *testing.T) {
 	}
 	accept(400, 600)
 	must(c.Finish(ctx, results("proof", requests[:599]...)))
-	for len(open) != 1 || !open[requests[599].Header.Key] {
+	for counted := 0; len(open) != 1 || !open[requests[599].Header.Key] || counted != 1; {
 		select {
 		case change := <-changes:
 			apply(change)
+			counted = change.Open
 		case <-ctx.Done():
 			t.Fatalf("%d requests are still open", len(open))
 		}

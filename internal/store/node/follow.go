@@ -31,7 +31,7 @@ func (n *node) follow(ctx context.Context, at store.Cursor) (store.Page, error) 
 				return page, err
 			}
 		}
-		bundles, head := v.after(at.Revision)
+		bundles, head, open := v.news(at.Revision)
 		// The cursor is ahead only if an operator has gone on from an older log.
 		if !at.Begun || at.Revision > s.Local().Rev() || at.Segment > head.Number || head.Number-at.Segment > maxLag {
 			at = store.Cursor{Begun: true, Listing: true, Segment: head.Number}
@@ -47,7 +47,7 @@ func (n *node) follow(ctx context.Context, at store.Cursor) (store.Page, error) 
 			if err := v.await(ctx, reply.Header.Revision); err != nil {
 				return page, err
 			}
-			bundles, _ = v.after(0)
+			bundles = v.after(0)
 		}
 
 		size := 0
@@ -72,6 +72,9 @@ func (n *node) follow(ctx context.Context, at store.Cursor) (store.Page, error) 
 			page.Cuts = cuts(bundles)
 		}
 		page.Next, page.More = at, len(bundles) > 0 || at.Segment < head.Number
+		if !page.More && !page.Change.Reset {
+			page.Change.Open = open
+		}
 		return page, nil
 	})
 }
@@ -97,7 +100,7 @@ func (n *node) stretch(ctx context.Context, want store.Stretch) (store.Bundles, 
 			return store.Bundles{}, err
 		}
 		reply, size := store.Bundles{Reached: want.Until}, 0
-		bundles, _ := v.after(want.After)
+		bundles := v.after(want.After)
 		for i, b := range bundles {
 			if b.Revision > want.Until {
 				break

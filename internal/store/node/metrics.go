@@ -45,7 +45,7 @@ func newMetrics(n *node) *metrics {
 		return max(0, float64(n.keeper.wanted().Head.Number)-float64(h.Number))
 	})
 	gauge("open_records", "Requests in etcd: undecided, or not yet pruned.", func() (count float64) {
-		bundles, _ := n.view.Load().after(0)
+		bundles := n.view.Load().after(0)
 		for _, b := range bundles {
 			count += float64(b.Size)
 		}

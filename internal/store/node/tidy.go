@@ -55,7 +55,7 @@ func (n *node) tidy(ctx context.Context, s *replica.Server, v *view) {
 // prune deletes the bundles that are spent, which they stay, and counts their records.
 func prune(ctx context.Context, s *replica.Server, v *view) (records int, _ error) {
 	var deletes []etcd.Op
-	bundles, _ := v.after(0)
+	bundles := v.after(0)
 	for _, b := range bundles {
 		if b.Spent() {
 			deletes, records = append(deletes, etcd.OpDelete(b.Name)), records+b.Size
@@ -75,7 +75,7 @@ func thin(ctx context.Context, s *replica.Server, v *view, before map[string]boo
 	sparse = map[string]bool{}
 	var ops []etcd.Op
 	size := 0
-	bundles, _ := v.after(0)
+	bundles := v.after(0)
 	for _, b := range bundles {
 		if b.Open > b.Size/4 {
 			continue

@@ -94,11 +94,17 @@ func (v *view) lookup(ctx context.Context, keys []store.Key, revision int64) (st
 	return statuses, head.Number, nil
 }
 
-// after returns the bundles that are later than a revision, and the view's head.
-func (v *view) after(revision int64) ([]openset.Bundle, store.Head) {
+// after returns the bundles that are later than a revision.
+func (v *view) after(revision int64) []openset.Bundle {
+	bundles, _, _ := v.news(revision)
+	return bundles
+}
+
+// news is after, with the view's head and its count of open requests at that same moment.
+func (v *view) news(revision int64) (_ []openset.Bundle, _ store.Head, open int) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return v.set.After(revision), v.head
+	return v.set.After(revision), v.head, v.set.Len()
 }
 
 // openIn reads a bundle's open requests, inputs and all.

@@ -1,0 +1,21 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// Forget leaves the scheduler as if it had never heard of a request, if it has.
+func (c *Candidate) Forget(key store.Key) (known bool) {
+	t := c.serving.Load()
+	if t == nil {
+		return false
+	}
+	t.step(func(m *plan.Machine, now time.Time) {
+		known = t.requests[planKey(key)] != nil
+		t.apply(m, now, store.Change{Decided: []store.Key{key}})
+	})
+	return known
+}

@@ -1,0 +1,29 @@
+package scheduler
+
+import "time"
+
+const tallyPatience = 5 * time.Second
+
+// A tally holds the scheduler's count of open requests against the stores'. They differ
+// for long only through a bug. But a request of which the scheduler has not heard would
+// get no outcome before the next election, which may be months away.
+type tally struct {
+	patience time.Duration
+	since    time.Time // from when every count has differed
+}
+
+// astray reports whether the requests should be listed again. stored is a store.Change's Open.
+func (t *tally) astray(now time.Time, known, stored int) bool {
+	switch {
+	case stored == 0:
+	case stored == known:
+		t.since = time.Time{}
+	case t.since.IsZero():
+		t.since = now
+	case now.Sub(t.since) >= t.patience:
+		// If listing doesn't mend it, listing must not become all that the stores do.
+		t.since, t.patience = time.Time{}, min(2*t.patience, time.Minute)
+		return true
+	}
+	return false
+}
