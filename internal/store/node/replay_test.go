@@ -56,6 +56,36 @@ func TestABundleThatCannotYetBeReadIsNotSkipped(t *testing.T) {
 	}
 }
 
+// A deposed leader's thinning may land after its successor's, and bring decided records back
+// before the view has heard. Listed, they would never be reported decided.
+func TestAStretchHasNoRecordThatALateThinningBroughtBack(t *testing.T) {
+	n, s := bareNode(t)
+	v, name := n.view.Load(), bundlePrefix+"thinned"
+	decided, open := store.Key{ID: "decided"}, store.Key{ID: "open"}
+	put := func(keys ...store.Key) {
+		var content bundle[store.Request]
+		for _, key := range keys {
+			content.Requests = append(content.Requests, store.Request{Header: store.Header{Key: key}})
+		}
+		for {
+			if reply, err := s.Put(t.Context(), name, encode(content)); err == nil && v.await(t.Context(), reply.Header.Revision) == nil {
+				return
+			}
+		}
+	}
+	put(decided, open)
+	v.change(func() { v.set.Decide([]store.Key{decided}) })
+	put(open)
+	listed := v.after(0)
+	put(decided, open)
+
+	var content bundle[store.Request]
+	data, err := v.encodeOpen(t.Context(), s, listed[0])
+	if err != nil || cluster.Unmarshal(data, &content) != nil || len(content.Requests) != 1 || content.Requests[0].Header.Key != open {
+		t.Errorf("got %+v, %v", content.Requests, err)
+	}
+}
+
 // holdBundles stops each write of a bundle after etcd's watchers have been told of it, and
 // sends its revision. They are told in no fixed order, so it takes the last of many to wait.
 func holdBundles(t *testing.T, s *replica.Server) (<-chan int64, chan<- struct{}) {

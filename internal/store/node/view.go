@@ -124,14 +124,17 @@ func (v *view) openIn(ctx context.Context, s *replica.Server, b openset.Bundle) 
 }
 
 // encodeOpen is openIn, encoded, or nil if none is open. A bundle that was wholly
-// open when b was listed is given as etcd has it.
+// open when b was listed is given as etcd has it, unless it has been thinned: a late
+// thinning can bring back records that an earlier one took out.
 func (v *view) encodeOpen(ctx context.Context, s *replica.Server, b openset.Bundle) ([]byte, error) {
 	if b.Open == b.Size {
 		kvs, err := localGet(ctx, s, b.Name)
 		if err != nil || len(kvs) == 0 {
 			return nil, err
 		}
-		return kvs[0].Value, nil
+		if kv := kvs[0]; kv.ModRevision == kv.CreateRevision {
+			return kv.Value, nil
+		}
 	}
 	content, err := v.openIn(ctx, s, b)
 	if err != nil || len(content.Requests) == 0 {
