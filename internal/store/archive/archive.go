@@ -235,13 +235,8 @@ func (a *Archive) Promote(h store.Head) error {
 // Advance moves the head on by one segment, if a sound child of it has been Put.
 func (a *Archive) Advance() (bool, error) {
 	old, _ := a.Head()
-	data, hash, err := readSealed(a.dir.segment(old.Number + 1))
-	if err != nil {
-		return false, nil
-	}
-	head := store.Head{Number: old.Number + 1, Hash: hash}
-	s, err := store.ParseSegment(data)
-	if err != nil || s.Number != head.Number || s.Parent != old.Hash {
+	s, data, head, err := a.dir.readSegment(old.Number + 1)
+	if err != nil || s.Parent != old.Hash {
 		return false, nil
 	}
 	if a.index == nil {

@@ -57,7 +57,7 @@ func Check(ctx context.Context, dir string, want Inventory, withIndex bool) (*Fi
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		s, head, err := c.dir.readSegment(number)
+		s, _, head, err := c.dir.readSegment(number)
 		if err != nil {
 			c.problem("segment %d: %v", number, err)
 			parentKnown = false

@@ -73,15 +73,15 @@ func readExactly(path string, want store.Digest) ([]byte, error) {
 	return data, err
 }
 
-// readSegment reads and parses the committed segment of that number.
-func (f folder) readSegment(number uint64) (*store.Segment, store.Head, error) {
+// readSegment returns the committed segment of that number, parsed and as it lies.
+func (f folder) readSegment(number uint64) (*store.Segment, []byte, store.Head, error) {
 	data, hash, err := readSealed(f.segment(number))
 	if err != nil {
-		return nil, store.Head{}, err
+		return nil, nil, store.Head{}, err
 	}
 	s, err := store.ParseSegment(data)
 	if err != nil || s.Number != number {
-		return nil, store.Head{}, fmt.Errorf("%s is not segment %d", f.segment(number), number)
+		return nil, nil, store.Head{}, fmt.Errorf("%s is not segment %d", f.segment(number), number)
 	}
-	return s, store.Head{Number: number, Hash: hash}, nil
+	return s, data, store.Head{Number: number, Hash: hash}, nil
 }

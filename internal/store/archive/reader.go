@@ -37,7 +37,7 @@ func NewReader(dir string) (*Reader, error) {
 
 // Segment returns a segment whose file matches its own hash.
 func (r *Reader) Segment(_ context.Context, number uint64) (*store.Segment, error) {
-	s, _, err := r.dir.readSegment(number)
+	s, _, _, err := r.dir.readSegment(number)
 	return s, err
 }
 
