@@ -69,3 +69,13 @@ func TestAGatewayShortOfMemoryEndsWaitsBeyondTheReserves(t *testing.T) {
 		t.Error("Bob's wait ended too, or the calls have as much room as before")
 	}
 }
+
+func TestAGatewayShortOfMemoryEndsWaitsForMany(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.limits.waits.take(alice, maxWaits/2)
+	waiting := g.begin("POST /v1/receipts?wait=600", `{"ids": ["a"]}`)
+	until(func() bool { return g.limits.waits.used() == maxWaits/2+1 })
+	until(func() bool { g.limits.fit(-1 << 40); return len(waiting) > 0 })
+	(<-waiting).is(200, `"outcomes":[]`)
+}

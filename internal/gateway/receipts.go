@@ -48,6 +48,8 @@ func (g *gateway) postReceipts(c *call) error {
 				}
 			case <-timer.C:
 				more = false
+			case <-g.limits.ending(c.tenant):
+				more = false
 			case <-g.stopping:
 				more = false
 			case <-c.r.Context().Done():
@@ -143,7 +145,7 @@ func (g *gateway) sendReceipts(c *call, keys []hashedKey, segment uint64, status
 	}
 	start, end := fmt.Appendf(nil, `{"after":%d,"outcomes":[`, after), []byte("]}\n")
 	if len(a.withheld) > 0 {
-		g.log.Warn("results are withheld", "error", a.why)
+		g.metrics.complaints.Do(func() { g.log.Warn("results are withheld", "error", a.why) })
 		end = fmt.Appendf(nil, `],"withheld":%s}`+"\n", bytes.TrimSpace(encode(a.withheld)))
 	}
 	c.send(http.StatusOK, "application/json", start, bytes.Join(a.outcomes, []byte(",")), end)

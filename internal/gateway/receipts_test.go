@@ -3,11 +3,13 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -107,6 +109,24 @@ func TestAWaitForManyVerifiesAnUnsoundBatchOnce(t *testing.T) {
 	h.finish(card, func(b *receipt.Batch, _ []store.Outcome) { b.Proof[0]++ }, "a", "b", "c")
 	g.call(alice, "POST /v1/receipts?wait=60", `{"ids": ["a", "b", "c"]}`).is(503)
 	g.call(adminName, "GET /metrics", "").is(200, "withheld_total 1\n")
+}
+
+func TestAskingForAWithheldResultDoesNotFillTheLog(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	h.finish(card, func(b *receipt.Batch, _ []store.Outcome) { b.Proof[0]++ }, "a")
+	var log strings.Builder
+	quiet := h.newGateway()
+	quiet.log, quiet.metrics.complaints.Interval = slog.New(slog.NewTextHandler(&log, nil)), time.Hour
+	quiet.noteHead(1)
+	for range 3 {
+		r, w := httptest.NewRequest("POST", "/", strings.NewReader(`{"ids": ["a", "other"]}`)), httptest.NewRecorder()
+		h.must(quiet.postReceipts(&call{w: w, r: r, limits: &quiet.limits, tenant: alice}))
+	}
+	if lines := strings.Count(log.String(), "\n"); lines != 1 {
+		t.Errorf("%d lines were logged", lines)
+	}
 }
 
 func TestAWaitForManyIsBounded(t *testing.T) {
