@@ -94,9 +94,22 @@ func (c *Cache[K, V]) fill(e *entry[K, V], load func(context.Context) (V, int, e
 	}
 	e.place = c.order.PushFront(e)
 	for c.size += e.size; c.size > c.capacity && c.order.Len() > 1; {
-		oldest := c.order.Remove(c.order.Back()).(*entry[K, V])
-		delete(c.entries, oldest.key)
-		c.size -= oldest.size
+		c.evict()
+	}
+}
+
+func (c *Cache[K, V]) evict() {
+	oldest := c.order.Remove(c.order.Back()).(*entry[K, V])
+	delete(c.entries, oldest.key)
+	c.size -= oldest.size
+}
+
+// Clear evicts every value. Loads in progress go on.
+func (c *Cache[K, V]) Clear() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.order.Len() > 0 {
+		c.evict()
 	}
 }
 

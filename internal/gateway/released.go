@@ -24,3 +24,9 @@ func (r *released) find(key store.Key) (store.Status, bool) {
 	}
 	return store.Status{}, false
 }
+
+func (r *released) clear() {
+	for i := range r {
+		r[i].Store(nil)
+	}
+}

@@ -98,6 +98,9 @@ func (g *gateway) follow(ctx context.Context) {
 			cluster.Sleep(ctx, time.Second)
 			continue
 		}
+		if head < seen {
+			g.forget(head)
+		}
 		// A call joins before it reads, so one that joins later sees these segments.
 		g.noteHead(head)
 		for n := seen + 1; n <= head && !g.waiters.empty(); n++ {
@@ -106,8 +109,19 @@ func (g *gateway) follow(ctx context.Context) {
 				break
 			}
 		}
-		seen = max(seen, head)
+		seen = head
 	}
+}
+
+// forget is for a log that has gone back to head, as when the stores are restored from a
+// backup. The later segments' numbers, and their requests' IDs, will be used again.
+func (g *gateway) forget(head uint64) {
+	g.log.Warn("the stores have gone back to an older log", "segments", head, "had", g.head.Swap(head))
+	g.segments.Clear()
+	g.indexes.Clear()
+	g.batches.Clear()
+	g.released.clear()
+	g.waiters.wakeAll()
 }
 
 func (g *gateway) noteHead(head uint64) {
@@ -116,7 +130,7 @@ func (g *gateway) noteHead(head uint64) {
 	}
 }
 
-// nextHead waits a while for the log to grow. Silence may also mean that the
+// nextHead waits a while for the log to change. Silence may also mean that the
 // gateway is cut off, or hears only from a store that is, so it then asks a majority.
 func (g *gateway) nextHead(ctx context.Context, seen uint64) (uint64, error) {
 	const silence = 3 * time.Second

@@ -31,14 +31,15 @@ func (c *Client) Head(ctx context.Context) (uint64, error) {
 	return *head, nil
 }
 
-// WaitHead waits until the log is longer than after, and returns its length.
+// WaitHead waits until the log's length is not after, which it once was, and returns it. It
+// is shorter only if a quorum says so: an operator has gone on from an older log.
 func (c *Client) WaitHead(ctx context.Context, after uint64) (uint64, error) {
 	for {
 		head, err := ask(ctx, c, HeadCall, new(after+1), PollTime+quick)
 		if err != nil {
 			return 0, err
 		}
-		if *head > after {
+		if *head != after {
 			return *head, nil
 		}
 	}
