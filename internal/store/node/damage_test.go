@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -34,6 +36,24 @@ func flip(path string, offset int64) {
 
 const segmentFiles = "archive/segments/*/*.seg"
 
+// stopForFsck stops a store as soon as all are redundant. The load goes on meanwhile, and
+// a store fetches new segments in any order, so of those alone some may be missing.
+func (d *drill) stopForFsck(i int) (problems func() []string) {
+	var held uint64
+	d.await("the stores are redundant", func(h store.Health) bool {
+		held = h.Stores[i].Segments
+		return h.Redundant
+	})
+	d.stop(i)
+	return func() []string {
+		return slices.DeleteFunc(d.fsck(i, archive.Inventory{}).Problems, func(problem string) bool {
+			var number uint64
+			fmt.Sscanf(problem, "segment %d:", &number)
+			return number > held && strings.HasSuffix(problem, syscall.ENOENT.Error())
+		})
+	}
+}
+
 func TestADamagedFileIsNoticedAndRepaired(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3).begin()
@@ -59,20 +79,18 @@ func TestADamagedFileIsNoticedAndRepaired(t *testing.T) {
 		{"a cut etcd database", false, func(i int) { check(os.Truncate(d.files(i, "etcd/member/snap/db")[0], 9000)) }},
 	} {
 		i := turn % 3
-		d.stop(i)
+		problems := d.stopForFsck(i)
 		c.harm(i)
-		if f := d.fsck(i, archive.Inventory{}); len(f.Problems) > 0 != c.archive {
-			t.Errorf("with %s, fsck found %q", c.name, f.Problems)
+		if found := problems(); len(found) > 0 != c.archive {
+			t.Errorf("with %s, fsck found %q", c.name, found)
 		}
 		if !c.archive { // a store that joins would not even look at these files
 			d.kill(d.all()...)
 			d.start((i+1)%3, (i+2)%3)
 		}
 		d.start(i)
-		d.awaitRedundant()
-		d.stop(i)
-		if f := d.fsck(i, archive.Inventory{}); len(f.Problems) > 0 {
-			t.Errorf("after the repair of %s, fsck found %q", c.name, f.Problems)
+		if found := d.stopForFsck(i)(); len(found) > 0 {
+			t.Errorf("after the repair of %s, fsck found %q", c.name, found)
 		}
 		d.start(i)
 		d.awaitRedundant()

@@ -125,7 +125,20 @@ func (d *drill) signal(sig syscall.Signal, stores ...int) {
 	}
 }
 
-func (d *drill) pause(stores ...int)  { d.signal(syscall.SIGSTOP, stores...) }
+// pause waits, where there is a /proc to ask, until the signal has been heeded: it goes
+// to one thread, and the others run on until that one gets a core.
+func (d *drill) pause(stores ...int) {
+	d.signal(syscall.SIGSTOP, stores...)
+	for _, i := range stores {
+		eventually(d.t, "it has stopped", func() bool { return d.running[i] == nil || !runs(d.running[i].Process.Pid) })
+	}
+}
+
+func runs(pid int) bool {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	return err == nil && !strings.Contains(string(status), "\nState:\tT") && !strings.Contains(string(status), "\nState:\tZ")
+}
+
 func (d *drill) resume(stores ...int) { d.signal(syscall.SIGCONT, stores...) }
 func (d *drill) kill(stores ...int)   { d.end(syscall.SIGKILL, stores) }
 
