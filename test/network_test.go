@@ -218,7 +218,19 @@ func (s *story) proversMisbehave(t *testing.T) {
 		check(t, s.Start(name, "--faults", faults))
 	}
 	s.awaitProvers(t, 3)
-	s.underLoad(t, func() {})
+	// One load may be only two batches, in which no cheat need come to the scheduler.
+	var blamed map[string]bool
+	eventually(t, func() bool {
+		s.underLoad(t, func() {})
+		blamed = s.blamed()
+		return len(blamed) > 0
+	})
+	if blamed["prover-3"] {
+		t.Errorf("the provers blamed are %v, and prover-3 is the honest one", blamed)
+	}
+}
+
+func (s *story) blamed() map[string]bool {
 	blamed := map[string]bool{}
 	for _, gateway := range s.Nodes(cluster.Gateway) {
 		for line := range bytes.Lines(must(os.ReadFile(gateway.LogPath()))) {
@@ -228,9 +240,7 @@ func (s *story) proversMisbehave(t *testing.T) {
 			}
 		}
 	}
-	if len(blamed) == 0 || blamed["prover-3"] {
-		t.Errorf("the provers blamed are %v, and prover-3 is the honest one", blamed)
-	}
+	return blamed
 }
 
 func (s *story) noProvers(t *testing.T) {
