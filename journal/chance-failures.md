@@ -1,0 +1,45 @@
+# Tests that fail by chance
+
+`make test` once failed on a race within `TestACrowdedTenantHarmsOnlyItself`: a call gives back its place after its answer can be read.
+With 20 ms added there, the old test fails and the new one passes. So we looked for the others.
+
+## How
+
+We read the tests of all that is concurrent. Then we ran them again and again for an hour on ten virtual machines of 8 cores, several at once,
+shuffled, with `GOMAXPROCS` 2, 8 and 32: as they are, under the race detector, and with delays. For those, a copy of the source had a call before every
+statement of the concurrent packages. In each process one place in 25 slept up to 40 ms, at first always and then seldom. Later one in 400 also stalled up to 1.5 s.
+
+Plain repetition is weak where the window is short: the gateway's tests passed 193 runs of 193 as they were, and failed 8 of 59 with delays.
+Delays mislead in two ways. They add up in a long loop, and they hang a `synctest` bubble if a lock is held.
+
+## In the system
+
+| What | Now |
+|---|---|
+| An accepted request [never reached the scheduler](a-run-that-did-not-end.md), in 7 of about 36 runs of `test` and `test/checker` | found and fixed by other means; no run has hung since |
+| Free ports lay within the kernel's range for outgoing connections, where that is 16384 to 32767 | the range is read |
+| A wait for many answered at once, with nothing, if a segment came just after its search | it reads the head first |
+| A second attempt at a call to the stores read the request after the call had returned | it is encoded once |
+| Without a quorum the archives were asked once, for a second, and never again | they are asked until the call ends |
+| A heartbeat that its prover's farewell had overtaken made the prover live for 5 s more | the farewell names its session |
+
+## In the tests
+
+| What | Now |
+|---|---|
+| `SIGSTOP` returns before the process stops. A store saw its disk fail in a power cut, and exited; a paused one still answered | the checker and the drills wait for the stop |
+| A child holds its parent's files until its `exec`. etcd found its own log locked, and a disk would not unmount | `storetest.Spawn`; the unmount is lazy, or tried again |
+| The judge took a `PUT` that answers "done" for one instant, so that nobody could have seen its request pending | it is an acceptance and then a read. Four new false histories are still refused |
+| A store that was stopped under load had segment 154 and not yet 153 | only segments newer than its last report may be missing |
+| One load was two batches, in which no cheat reached the scheduler | the load is repeated until one does |
+| A first `PUT` found its request done | allowed, as the API says |
+| A racing acceptance was answered by a second store, after its outcome, and so was not `Fresh` | it counts by its fingerprint |
+| A client's ticket grew a second old, and did not share a wait | the test keeps it new |
+| A caller hung up before the gateway had parsed its body | it waits to be admitted |
+| A collection saw a test's garbage while it was live, in 17 of 600 runs | it is made before there is a limit |
+
+## Left
+
+A test that makes one call fails if the machine stalls for longer than the system allows that call: 1.5 s for a store's health, 8 s at a gateway.
+One call between nodes lost its connection under the race detector, with 32 tests at once on 8 busy cores; we did not find why.
+The drills need several GB of disk at once: three runs of them together filled 21 GB.
