@@ -36,9 +36,9 @@ HTTP/2 server passes over every open stream of a connection for each frame that 
 The 202 gives the place. It is only a hint: the call never says that a request is unknown, and a client that hears nothing asks for each alone.
 The call holds no state, so any gateway can go on with it. Submissions stay one to a call, as insurers send them.
 
-Clients that wait one by one are still served. The scheduler's gateway, which once rose to 2.3 GiB under overload, now allows one wait fewer for every ten
+Clients that wait one by one are still served. The scheduler's gateway, which once rose to 2.3 GiB under overload, was then allowed one wait fewer for every ten
 open requests. With 6,000 a second offered for 80 s, each waiting alone, up to 63,000 waits at a gateway and 178,000 requests open, both gateways
-stayed between 1,714 and 1,809 MiB once full. That run was cut short, on a crowded machine, and shows nothing but memory.
+stayed between 1,714 and 1,809 MiB once full. That run was cut short, on a crowded machine, and shows nothing but memory. The rule was [not enough, and was replaced](memory.md#the-gateway).
 
 ## Accepting
 
