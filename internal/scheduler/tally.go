@@ -15,9 +15,9 @@ type tally struct {
 // astray reports whether the requests should be listed again. stored is a store.Change's Open.
 func (t *tally) astray(now time.Time, known, stored int) bool {
 	switch {
-	case stored == 0:
 	case stored == known:
 		t.since = time.Time{}
+	case stored == 0:
 	case t.since.IsZero():
 		t.since = now
 	case now.Sub(t.since) >= t.patience:

@@ -24,3 +24,12 @@ func TestOnlyALastingDifferenceCallsForAListing(t *testing.T) {
 		t.Error("it listed at", listed)
 	}
 }
+
+func TestMomentsOfDifferenceDoNotAddUpAcrossAnIdleSpell(t *testing.T) {
+	tally := tally{patience: tallyPatience}
+	for hour := range int64(3) {
+		if now := time.Unix(3600*hour, 0); tally.astray(now, 0, 1) || tally.astray(now, 0, 0) {
+			t.Fatal("it listed again")
+		}
+	}
+}
