@@ -78,6 +78,8 @@ func pronounce(v judge.Verdict, complete bool) error {
 		return fmt.Errorf("broken promises: %v", counts)
 	case !complete:
 		return errors.New("the run ended early")
+	case len(v.Figures.Calm.Schedulers) > 1:
+		return errors.New("the calm shows nothing: an election lists all that is open, and so hides a request that was passed over")
 	case v.Figures.Receipts == 0:
 		return errors.New("the run shows nothing: it saw no receipt")
 	}

@@ -24,6 +24,7 @@ type workload struct {
 	clients.Traffic
 	Duration time.Duration `default:"10s" help:"The least time for which the load lasts."`
 	Patience time.Duration `default:"4m" help:"How long the cluster may take over what it owes, such as a recovery."`
+	Calm     time.Duration `help:"Then keep it up for this long, under one scheduler and with no excuse for being late."`
 	OnTime   bool          `help:"Demand that 99% of the accepted requests meet the deadline, and that none fails."`
 }
 
@@ -43,6 +44,11 @@ func (w workload) offer(ctx context.Context, users *clients.Clients, meanwhile f
 	err := meanwhile()
 	if err == nil {
 		clients.Sleep(ctx, time.Until(end))
+	}
+	if err == nil && w.Calm > 0 {
+		log.Print("the calm begins")
+		defer users.BeginCalm(ctx)()
+		clients.Sleep(ctx, w.Calm)
 	}
 	stop()
 	if offering.Wait(); err == nil {

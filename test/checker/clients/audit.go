@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -140,4 +141,21 @@ func (c *Clients) resident(ctx context.Context, node Node) (float64, error) {
 		}
 	}
 	return 0, errors.New("no such metric")
+}
+
+// BeginCalm records that the faults are over, and who the scheduler is until end is called.
+// It can't see a gateway succeed itself: the gateways' logs tell of that.
+func (c *Clients) BeginCalm(ctx context.Context) (end func()) {
+	c.Edit(func(h *history.History) { h.Calm = c.Now() })
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for ok := true; ok; ok = Sleep(ctx, 2*time.Second) {
+			var s Status
+			if c.Run(ctx, &s, "status", "--dir", c.Dir) == nil && s.Scheduler != "" {
+				c.Edit(func(h *history.History) { h.Schedulers = slices.Compact(append(h.Schedulers, s.Scheduler)) })
+			}
+		}
+	})
+	return func() { cancel(); watching.Wait() }
 }

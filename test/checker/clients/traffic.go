@@ -16,13 +16,25 @@ import (
 
 // Traffic is the load of a run.
 type Traffic struct {
-	Rate        float64       `default:"20" help:"New requests a second."`
-	SwitchEvery time.Duration `default:"5s" help:"The mean time between version switches. 0 makes none."`
-	Wave        time.Duration `help:"Fall silent for a few seconds after each stretch this long, which makes batches start before the deadline forces them to."`
-	Seed        uint64        `default:"1" help:"Of the traffic and the faults."`
+	Rate        float64                   `default:"20" help:"New requests a second."`
+	Then        map[time.Duration]float64 `mapsep:"," placeholder:"TIME=RATE,..." help:"Other rates, each from so long into the load."`
+	RevokeEvery time.Duration             `help:"The mean life of the tokens that are issued and revoked meanwhile. 0 makes none."`
+	SwitchEvery time.Duration             `default:"5s" help:"The mean time between version switches. 0 makes none."`
+	Wave        time.Duration             `help:"Fall silent for a few seconds after each stretch this long, which makes batches start before the deadline forces them to."`
+	Seed        uint64                    `default:"1" help:"Of the traffic and the faults."`
 }
 
 const lull = 3 * time.Second
+
+func (t Traffic) rateAt(elapsed time.Duration) float64 {
+	rate, since := t.Rate, time.Duration(0)
+	for from, other := range t.Then {
+		if since <= from && from <= elapsed && other > 0 {
+			rate, since = other, from
+		}
+	}
+	return rate
+}
 
 // Offer makes requests, whatever becomes of the earlier ones, and switches versions
 // until load ends.
@@ -30,11 +42,12 @@ func (c *Clients) Offer(load context.Context, t Traffic) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { c.keepSwitching(load, t.SwitchEvery, rand.New(rand.NewPCG(t.Seed, 1))) })
+	background.Go(func() { c.keepRevoking(load, t.RevokeEvery, rand.New(rand.NewPCG(t.Seed, 5))) })
 	background.Go(func() { c.watchMemory(load) })
 
 	rng, began := rand.New(rand.NewPCG(t.Seed, 2)), c.Now()
 	for n, next := 0, began; Sleep(load, next-c.Now()); n++ {
-		next += time.Duration(rng.ExpFloat64() / t.Rate * float64(time.Second))
+		next += time.Duration(rng.ExpFloat64() / t.rateAt(next-began) * float64(time.Second))
 		if t.Wave > 0 && (next-began)%(t.Wave+lull) > t.Wave {
 			next += lull
 		}

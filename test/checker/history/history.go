@@ -22,6 +22,7 @@ type History struct {
 	Faults   []Fault
 	Demands  []Demand
 	Memory   []Memory
+	Tokens   []Token
 }
 
 // Setup is what the clients knew without asking the cluster.
@@ -32,6 +33,10 @@ type Setup struct {
 	// of all of them began.
 	Load  Span
 	Sweep time.Duration
+	// Calm is when the faults that excuse lateness had ended for good, or 0.
+	// Schedulers is those that were seen in office from then on.
+	Calm       time.Duration
+	Schedulers []string
 	// OnTime says that the run's faults, if any, are no excuse for being late.
 	OnTime   bool
 	Claims   [][]receipt.Tensor
@@ -131,6 +136,30 @@ type Demand struct {
 	Unmet   string `json:",omitempty"` // what was seen in its place
 }
 
+// A Token is issued, and later revoked, while the gateways are asked what they make of it.
+type Token struct {
+	Tenant          string
+	Issued, Revoked Change
+	Uses            []Use
+}
+
+// A Change is the runs of `sliceproof tenant add` or `revoke`, up to one that succeeded.
+// Its times are 0 until they have come.
+type Change struct {
+	Span
+	Untold []int // the gateways that it named as not having confirmed it
+}
+
+// What a gateway answers a tenant that makes the admin's call. That needs no store, so it
+// shows what the gateway makes of a token during an outage too.
+const Known, Stranger = 403, 401
+
+// A Use is one such call.
+type Use struct {
+	Span
+	Gateway, Status int
+}
+
 // Memory is one node's resident size at one time.
 type Memory struct {
 	At    time.Duration
@@ -149,4 +178,5 @@ const (
 	Busy        Promise = "5 (busy rather than late)"
 	Recovery    Promise = "6 (recovery with no operator)"
 	Contract    Promise = "7 (the API's answers)"
+	Revocation  Promise = "8 (a revoked token stays out)"
 )

@@ -42,6 +42,7 @@ type line struct {
 	Fault  *Fault  `json:",omitempty"`
 	Demand *Demand `json:",omitempty"`
 	Memory *Memory `json:",omitempty"`
+	Token  *Token  `json:",omitempty"`
 }
 
 // Write saves h as compressed lines of JSON, so that zgrep finds a request's calls.
@@ -65,6 +66,9 @@ func (h *History) Write(path string) error {
 	}
 	for i := range h.Memory {
 		put(line{Memory: &h.Memory[i]})
+	}
+	for i := range h.Tokens {
+		put(line{Token: &h.Tokens[i]})
 	}
 	for i := range h.Calls {
 		put(line{Call: &h.Calls[i]})
@@ -101,6 +105,8 @@ func Read(path string) (*History, error) {
 			h.Faults = append(h.Faults, *l.Fault)
 		case l.Demand != nil:
 			h.Demands = append(h.Demands, *l.Demand)
+		case l.Token != nil:
+			h.Tokens = append(h.Tokens, *l.Token)
 		case l.Memory != nil:
 			h.Memory = append(h.Memory, *l.Memory)
 		}

@@ -33,6 +33,8 @@ type Figures struct {
 	SmallTenants float64
 	// Memory is, for each role, the most MiB that a node held in each quarter of the load.
 	Memory map[string]*[4]int
+	Calm   Calm
+	Tokens Tokens
 }
 
 // A Gap is a time without acceptance, and the faults that were in force.
@@ -156,6 +158,12 @@ func (f Figures) String() string {
 	row("latency", "p50 %.1f s, p99 %.1f s, worst %.1f s", f.P50, f.P99, f.Worst)
 	row("calls", "%d, of which %d duplicates, %d conflicts and %d with no answer or 503", f.Calls, f.Duplicates, f.Conflicts, f.Unanswered)
 	row("switches", "%d, of which %d with an unknown effect", f.Switches, f.SwitchesUnknown)
+	if c := f.Calm; c.Schedulers != nil {
+		row("calm", "%d accepted under %v: %d on time, the worst in %.1f s", c.Accepted, c.Schedulers, c.OnTime, c.Worst)
+	}
+	if k := f.Tokens; k.Revoked > 0 {
+		row("tokens", "%d revoked, %d of them with a gateway untold; %d uses were let in and %d turned away", k.Revoked, k.Untold, k.LetIn, k.TurnedAway)
+	}
 	var faults []string
 	total := 0
 	for _, name := range slices.Sorted(maps.Keys(f.Faults)) {

@@ -58,6 +58,8 @@ func Judge(h *history.History) Verdict {
 	t.checkVersions(requests)
 	figures := t.figures(requests)
 	t.checkDeadline(figures)
+	figures.Calm = t.checkCalm(requests)
+	figures.Tokens = t.checkTokens()
 	for _, d := range h.Demands {
 		if d.Unmet != "" {
 			t.broke(d.Promise, nil, "%s: from %.1f s to %.1f s, %s", d.What, d.From.Seconds(), d.To.Seconds(), d.Unmet)

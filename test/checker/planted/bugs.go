@@ -104,4 +104,12 @@ var Bugs = []Bug{{
 	Story: "A store warns that it has no room, and then exits without saying why.",
 	Edits: []Edit{{"internal/store/node/disk.go", "\t\tos.Remove(path)\n",
 		"if os.Remove(path) == nil { println(`{\"level\":\"WARN\",\"error\":\"no space left on device\"}`); os.Exit(1) }\n"}},
+}, {
+	Name: "never-revoked", Breaks: history.Revocation, Run: "--faults=none --revoke-every=2s",
+	Story: "A gateway learns of a revocation, and goes on taking the token.",
+	Edits: []Edit{{"internal/gateway/tokens.go", "if !t.changes.Revoked[hash] {", "if true {"}},
+}, {
+	Name: "tokens-forgotten", Breaks: history.Revocation, Run: "--faults=blackout --rounds=4 --revoke-every=4s",
+	Story: "A gateway that restarts before the stores knows only the tokens that it began with.",
+	Edits: []Edit{{"internal/gateway/tokens.go", "\t\tt.changes.Merge(saved)\n", ""}},
 }}

@@ -1,0 +1,117 @@
+package clients
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/test/checker/history"
+)
+
+// A guest is a tenant that is added during the run.
+type guest struct {
+	index       int // of History.Tokens
+	name, token string
+}
+
+// keepRevoking gives one guest after another a token, and takes it back, until load ends.
+func (c *Clients) keepRevoking(load context.Context, every time.Duration, rng *rand.Rand) {
+	var knocking sync.WaitGroup
+	defer knocking.Wait()
+	for every > 0 && load.Err() == nil {
+		g, err := c.invite(c.life)
+		if err != nil {
+			return // the history has why
+		}
+		knocking.Go(func() { c.keepKnocking(load, g) })
+		if c.demandAtAll(g, "every gateway takes a new token", history.Known) != nil {
+			return
+		}
+		Sleep(load, time.Duration((0.5+rng.Float64())*float64(every)))
+		if c.revoke(c.life, g) != nil {
+			return
+		}
+		knocking.Go(func() { c.demandAtAll(g, "every gateway refuses a revoked token", history.Stranger) })
+	}
+}
+
+func (c *Clients) invite(ctx context.Context) (g guest, err error) {
+	var change history.Change
+	err = c.Demand(ctx, history.Recovery, "a tenant is added", func(ctx context.Context) (err error) {
+		g.name = fmt.Sprint("guest-", c.Now().Milliseconds()) // an attempt that failed may have taken the last name
+		change.From = c.Now()
+		g.token, change.Untold, err = c.changeTenant(ctx, "add", g.name)
+		return err
+	})
+	if change.To = c.Now(); err == nil {
+		c.Edit(func(h *history.History) {
+			g.index, h.Tokens = len(h.Tokens), append(h.Tokens, history.Token{Tenant: g.name, Issued: change})
+		})
+	}
+	return g, err
+}
+
+func (c *Clients) revoke(ctx context.Context, g guest) error {
+	c.Edit(func(h *history.History) { h.Tokens[g.index].Revoked.From = c.Now() })
+	return c.Demand(ctx, history.Recovery, "a token is revoked", func(ctx context.Context) error {
+		_, untold, err := c.changeTenant(ctx, "revoke", g.name)
+		if err == nil {
+			c.Edit(func(h *history.History) {
+				h.Tokens[g.index].Revoked.To, h.Tokens[g.index].Revoked.Untold = c.Now(), untold
+			})
+		}
+		return err
+	})
+}
+
+func (c *Clients) changeTenant(ctx context.Context, verb, name string) (token string, untold []int, err error) {
+	var result struct {
+		Token  string
+		Untold []string
+	}
+	err = c.Run(ctx, &result, "tenant", verb, name, "--dir", c.Dir)
+	for _, url := range result.Untold {
+		untold = append(untold, slices.Index(c.layout.Gateways, url))
+	}
+	return result.Token, untold, err
+}
+
+// keepKnocking tries a token at every gateway, ever less often as it ages.
+func (c *Clients) keepKnocking(ctx context.Context, g guest) {
+	var gateways sync.WaitGroup
+	for gateway := range c.layout.Gateways {
+		gateways.Go(func() {
+			for began := time.Now(); Sleep(ctx, 50*time.Millisecond+time.Since(began)/100); {
+				c.knock(ctx, g, gateway)
+			}
+		})
+	}
+	gateways.Wait()
+}
+
+func (c *Clients) demandAtAll(g guest, what string, want int) error {
+	for gateway := range c.layout.Gateways {
+		if err := c.Demand(c.life, history.Revocation, what, func(ctx context.Context) error {
+			if status := c.knock(ctx, g, gateway); status != want {
+				return fmt.Errorf("gateway-%d answered %s with %d", gateway+1, g.name, status)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Clients) knock(ctx context.Context, g guest, gateway int) int {
+	u := history.Use{Span: history.Span{From: c.Now()}, Gateway: gateway}
+	u.Status, _ = c.send(ctx, callTime, http.MethodGet, c.layout.Gateways[gateway]+"/v1/admin/status", g.token, nil, &bytes.Buffer{})
+	u.To = c.Now()
+	c.Edit(func(h *history.History) { h.Tokens[g.index].Uses = append(h.Tokens[g.index].Uses, u) })
+	return u.Status
+}
