@@ -38,7 +38,7 @@ mutate:
 SEED ?= 1
 ROUNDS ?= 7
 check: build
-	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s
+	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s --revoke-every 20s --calm 5m
 
 check-bugs:
 	go run ./test/checker plant --dir "$$(mktemp -d)"

@@ -24,7 +24,7 @@ type workload struct {
 	clients.Traffic
 	Duration time.Duration `default:"10s" help:"The least time for which the load lasts."`
 	Patience time.Duration `default:"4m" help:"How long the cluster may take over what it owes, such as a recovery."`
-	Calm     time.Duration `help:"Then keep it up for this long, under one scheduler and with no excuse for being late."`
+	Calm     time.Duration `help:"Then keep it up for this long, under one scheduler and with no excuse for being late. run starves the stores meanwhile."`
 	OnTime   bool          `help:"Demand that 99% of the accepted requests meet the deadline, and that none fails."`
 }
 
@@ -106,13 +106,20 @@ func (c *runCmd) check(ctx context.Context, o *clients.Operator, cluster *faults
 			return err
 		}
 	}
+	starving, relent := context.WithCancel(ctx)
+	defer relent()
 	if err := c.offer(ctx, users, func() error {
-		return cluster.Play(ctx, schedule, users, func(f history.Fault) {
+		err := cluster.Play(ctx, schedule, users, func(f history.Fault) {
 			log.Printf("%-21s %6.1f s to %6.1f s, over at %6.1f s  %+v", f.Name, f.From.Seconds(), f.To.Seconds(), o.Now().Seconds(), users.Progress())
 		})
+		if err == nil && c.Calm > 0 {
+			err = cluster.StarveStores(starving)
+		}
+		return err
 	}); err != nil {
 		return err
 	}
+	relent()
 
 	log.Print("checking the archives, then reading everything again without a minority of the stores")
 	if _, err := o.Await(ctx, history.Recovery, "the cluster ends redundant", func(s clients.Status) bool { return s.Redundant }); err != nil {

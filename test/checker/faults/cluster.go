@@ -150,6 +150,15 @@ func (c *Cluster) Start(ctx context.Context) error {
 	return err
 }
 
+// StarveStores makes the stores compete for two busy cores, until ctx ends.
+func (c *Cluster) StarveStores(ctx context.Context) error {
+	var stores []*lab.Process
+	for _, name := range c.stores {
+		stores = append(stores, &c.nodes[name].Process)
+	}
+	return lab.Starve(ctx, stores...)
+}
+
 // Strip prepares the last reading: a minority of the stores is lost for good, and the
 // gateways are restarted so that they remember nothing.
 func (c *Cluster) Strip(seed uint64) (err error) {

@@ -50,6 +50,11 @@ var Bugs = []Bug{{
 	Story: "Now and then the scheduler is not told of a bundle, whose requests stay open.",
 	Edits: []Edit{{"internal/store/openset/openset.go", ".revision != b.Revision", ".revision != b.Revision || b.Revision%8 == 0"}},
 }, {
+	// The real one. A run that only asks for an outcome at its end passes with it.
+	Name: "view-ahead-of-keys", Rare: true, Breaks: history.OneOutcome, Run: "--faults=kill-scheduler --calm=5m --rate=30 --stores=3 --deadline=15s",
+	Story: "A store's view takes in a bundle before that can be read, and takes it for pruned.",
+	Edits: []Edit{{"internal/store/node/replay.go", "s.AwaitReadable(ctx, news.Revision)", "error(nil)"}},
+}, {
 	Name: "log-not-synced", Breaks: history.OneOutcome, Run: "--faults=blackout-with-open-work --rounds=3",
 	Story: "etcd acknowledges a request before it is on disk.",
 	Edits: []Edit{{"internal/store/replica/server.go", "config.ServerConfig{", "config.ServerConfig{\nUnsafeNoFsync: true,"}},
