@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/test/checker/faults"
 	"github.com/sliceproof/sliceproof/test/checker/planted"
 )
 
@@ -68,6 +69,14 @@ func TestPlantedBugsStillApply(t *testing.T) {
 	for _, bug := range planted.Bugs {
 		if _, err := bug.Apply(root); err != nil {
 			t.Errorf("%v (test/checker/planted/bugs.go)", err)
+		}
+	}
+}
+
+func TestRelistingsAreStillKnownByTheirNames(t *testing.T) {
+	for file, name := range map[string]string{"term.go": faults.Relisting, "metrics.go": `"relistings_total"`} {
+		if text, _ := os.ReadFile(filepath.Join(root, "internal/scheduler", file)); !strings.Contains(string(text), name) {
+			t.Errorf("the scheduler's %s no longer has %s, so the checker can't see a relisting", file, name)
 		}
 	}
 }

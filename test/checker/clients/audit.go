@@ -1,17 +1,12 @@
 package clients
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"log"
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -112,50 +107,4 @@ func (c *Clients) Sweep(ctx context.Context) {
 		})
 	}
 	group.Wait()
-}
-
-// watchMemory samples every node's metrics.
-func (c *Clients) watchMemory(ctx context.Context) {
-	for Sleep(ctx, 5*time.Second) {
-		var group errgroup.Group
-		for _, node := range c.layout.Nodes {
-			group.Go(func() error {
-				if size, err := c.resident(ctx, node); err == nil {
-					c.Edit(func(h *history.History) {
-						h.Memory = append(h.Memory, history.Memory{At: c.Now(), Node: node.Name, Bytes: size})
-					})
-				}
-				return nil
-			})
-		}
-		group.Wait()
-	}
-}
-
-func (c *Clients) resident(ctx context.Context, node Node) (float64, error) {
-	var page bytes.Buffer
-	c.send(ctx, callTime, http.MethodGet, node.Metrics, c.layout.AdminToken, nil, &page)
-	for line := range strings.Lines(page.String()) {
-		if value, ok := strings.CutPrefix(line, "process_resident_memory_bytes "); ok {
-			return strconv.ParseFloat(strings.TrimSpace(value), 64)
-		}
-	}
-	return 0, errors.New("no such metric")
-}
-
-// BeginCalm records that the faults are over, and who the scheduler is until end is called.
-// It can't see a gateway succeed itself: the gateways' logs tell of that.
-func (c *Clients) BeginCalm(ctx context.Context) (end func()) {
-	c.Edit(func(h *history.History) { h.Calm = c.Now() })
-	ctx, cancel := context.WithCancel(ctx)
-	var watching sync.WaitGroup
-	watching.Go(func() {
-		for ok := true; ok; ok = Sleep(ctx, 2*time.Second) {
-			var s Status
-			if c.Run(ctx, &s, "status", "--dir", c.Dir) == nil && s.Scheduler != "" {
-				c.Edit(func(h *history.History) { h.Schedulers = slices.Compact(append(h.Schedulers, s.Scheduler)) })
-			}
-		}
-	})
-	return func() { cancel(); watching.Wait() }
 }

@@ -43,7 +43,7 @@ func (c *Clients) Offer(load context.Context, t Traffic) {
 	defer background.Wait()
 	background.Go(func() { c.keepSwitching(load, t.SwitchEvery, rand.New(rand.NewPCG(t.Seed, 1))) })
 	background.Go(func() { c.keepRevoking(load, t.RevokeEvery, rand.New(rand.NewPCG(t.Seed, 5))) })
-	background.Go(func() { c.watchMemory(load) })
+	go c.watchNodes(c.life)
 
 	rng, began := rand.New(rand.NewPCG(t.Seed, 2)), c.Now()
 	for n, next := 0, began; Sleep(load, next-c.Now()); n++ {

@@ -26,6 +26,9 @@ import (
 	"github.com/sliceproof/sliceproof/test/checker/lab"
 )
 
+// Relisting is what a scheduler logs when its open requests are not the stores'.
+const Relisting = "lost count of the open requests"
+
 // Size is the cluster to lay out.
 type Size struct {
 	Stores      int           `default:"5" enum:"3,5" help:"Storage nodes."`
@@ -161,10 +164,14 @@ func (c *Cluster) StarveStores(ctx context.Context) error {
 
 // Strip prepares the last reading: a minority of the stores is lost for good, and the
 // gateways are restarted so that they remember nothing.
-func (c *Cluster) Strip(seed uint64) (err error) {
+func (c *Cluster) Strip(seed uint64) error {
 	for i := range c.minority() {
 		c.nodes[c.stores[(int(seed%100)+i)%len(c.stores)]].Kill()
 	}
+	return c.restartGateways()
+}
+
+func (c *Cluster) restartGateways() (err error) {
 	for _, name := range c.gateways {
 		c.nodes[name].Kill()
 		err = errors.Join(err, c.nodes[name].Start())
@@ -172,9 +179,17 @@ func (c *Cluster) Strip(seed uint64) (err error) {
 	return err
 }
 
-// Stop kills every node.
+// Stop kills every node, and reads the gateways' logs for what their metrics lost at a restart.
 func (c *Cluster) Stop() {
 	for _, n := range c.nodes {
 		n.Kill()
+	}
+	for _, name := range c.gateways {
+		text, _ := os.ReadFile(c.nodes[name].Log) // one that never started has none
+		for line := range strings.Lines(string(text)) {
+			if strings.Contains(line, Relisting) {
+				c.operator.NoteRelisting(strings.TrimSpace(line))
+			}
+		}
 	}
 }

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -147,10 +148,15 @@ func (s *scene) play(f fault) history.Fault {
 	span := history.Span{From: s.clients.Now()}
 	f.play(s)
 	span.To = s.clients.Now()
+	undone := s.err == nil
 	s.audit("after a fault")
 	if f.lane == storeLane {
 		s.awaitRedundancy()
 	}
 	s.demandAnswer(history.Recovery, "work is accepted again", http.StatusAccepted)
+	// The run ends here, with no last reading. A gateway's memory may have hidden that results are lost too.
+	if undone && errors.Is(s.err, clients.ErrUnmet) && s.restartGateways() == nil {
+		s.clients.Audit(s.ctx, "by gateways that remember nothing")
+	}
 	return history.Fault{Span: span, Name: f.name, Steps: s.steps}
 }
