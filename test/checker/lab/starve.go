@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Starve confines the processes to two cores for good, and keeps each of those busy until ctx
+// Starve confines the processes to two cores for good, and keeps those busy until ctx
 // ends. Their threads then lose a core in the midst of steps that otherwise take microseconds.
 func Starve(ctx context.Context, processes ...*Process) error {
 	var allowed unix.CPUSet
@@ -29,9 +29,9 @@ func Starve(ctx context.Context, processes ...*Process) error {
 			return err
 		}
 	}
-	for _, core := range cores {
+	for range cores {
 		// The loop ends with the checker too, however that ends.
-		hog := exec.CommandContext(ctx, "taskset", "-c", core, "sh", "-c", "while kill -0 $PPID; do :; done")
+		hog := exec.CommandContext(ctx, "taskset", "-c", strings.Join(cores, ","), "sh", "-c", "while kill -0 $PPID; do :; done")
 		if err := hog.Start(); err != nil {
 			return err
 		}
