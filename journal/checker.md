@@ -103,6 +103,8 @@ search with the whole on 30,000 small histories, true and false. Each of four wr
 | 2 | `stale-view`: a read asks no quorum | stores cut off, or woken late | 9 |
 | 2 | `segment-skipped`: a wait for many begins too late | none | 3 |
 | 2 | `bundle-passed-over`: the scheduler is not told of some requests (added later) | none | 15 |
+| 8 | `never-revoked` (added later) | none | 2 |
+| 8 | `tokens-forgotten`: a gateway does not read what it saved (added later) | power loss | 3 |
 
 After the stores were rewritten, an independent review planted them all again, and **four of twelve were missed**. None was the
 judge's fault, and a later run caught all sixteen:
@@ -162,7 +164,8 @@ was late. None failed. Faults cost time, as they may.
 
 | Code | Where | Model, and requests a second | Faults | Accepted | Promises broken |
 |---|---|---|---|---|---|
-| dc79489 | 17 machines: [the last long check](#the-last-long-check) | 61.8M parameters in 64 slices, 600 | 66 | 788,730 | 0 |
+| f0a45b3 | 17 machines: [the last long check](#the-last-long-check) | 61.8M parameters in 64 slices, 15 to 3,000 | 45 | 894,407 | 0 |
+| dc79489 | 17 machines: [the check before it](#the-check-before-it) | 61.8M parameters in 64 slices, 600 | 66 | 788,730 | 0 |
 | becba56, 0f05b23 | One shared machine, two runs | The same, 400: more than its provers could do | 29 | 129,200 | 0 |
 | b1a9125 | Nine machines of 8 cores, a whole cluster on each; seeds 100 to 108 | 64 slices, 560: 80% of capacity | 180 | 707,499 | 0 |
 | cd7dd68 | One shared machine | 59.5M parameters in 64 slices, 60 | 10 | 5,274 | 0 |
@@ -184,6 +187,78 @@ replacing the binary under them, and two that were stopped to free their machine
 with no faults on separate machines get as far as a verdict.
 
 ## The last long check
+
+The check before this one had [missed a bug](a-run-that-did-not-end.md), and reads, listings, tokens and memory had changed since. Again someone who had written
+none of the system listed the promises, added to the checker, and ran it once on the final code (f0a45b3).
+
+### What the checker lacked
+
+| Lacked | Now |
+|---|---|
+| An outcome at the end was enough, and the last reading itself brings an election | `--calm`: a last stretch with one scheduler and starved stores. Nothing may be pending after twice the deadline, nothing may fail, and 99% must be on time |
+| The scheduler now mends a lost request by listing again, which would hide the next such bug | Any relisting, in a gateway's metrics or its log, fails the run. None was seen in any run of the unaltered system |
+| Nothing tried tokens | `--revoke-every`, and promise 8. `never-revoked` and `tokens-forgotten` are planted, and were caught |
+| Of 18 planted bugs, **`redundant-too-soon` was missed** (e37cf45). Every disk was lost, but the gateways served the sampled results from memory, and the run ended as a failed recovery | A run that ends so restarts the gateways and reads again. It was caught |
+
+**Starving the stores seldom brings that race about.** With the fix taken out (`view-ahead-of-keys`, which is tried only by name):
+
+| Where | Beside the stores | Stranded a request |
+|---|---|---|
+| A crowded machine, three stores on two cores | 2 to 8 hogs; four runs of 90 s | 2 runs, 3 requests. Only the calm's rules saw it |
+| The same, as `checker plant` does it | 2 hogs; two runs of 5 minutes | none |
+| Five stores on machines of their own | 1 to 5 hogs for 6 minutes | none |
+| Five lone stores, each on a machine | 0 to 3 hogs, on one core or two, for 160 s | none |
+| The same | Real-time hogs that take each core for about a millisecond at a time, for 75 s | 1 store, 1 request. The scheduler listed again |
+| Five stores on machines of their own | The real-time hogs that had worked, for 5 minutes | none |
+
+So a calm that passes says little about this race. It does show a stranded request whatever the cause, as does a relisting. The race's own test forces the order, and fails without the fix.
+
+### The run
+
+Five stores of 2 cores, three gateways of 4, eight provers of 4, and the checker on 8; AMD EPYC with AVX-512. Two provers cheated, and all stalled, as [before](#the-check-before-it).
+
+    checker watch --large --rate 600 --then 20s=3000,170s=600,1140s=15 --duration 960s --calm 360s \
+        --switch-every 20s --revoke-every 20s --roll-out 480s --strip --patience 5m --seed 2028
+
+The faults were dealt beforehand, and took 15 minutes. Two more, aimed at the scheduler, found no gateway in office. In the calm each store shared its cores with four hogs
+for 150 s, and waited for a core longer than it ran; then with the real-time hogs. The logs show 16 elections, and none in the calm.
+
+| Faults | |
+|---|---|
+| 10 kills | The scheduler 5 times; two stores; some provers; all provers for 30 s |
+| 8 power losses | Two stores, all stores, a gateway, a prover; and twice every node |
+| 9 partitions, 4 of them one-way | Among stores, a bridge, a split brain, and gateways from stores or provers |
+| 7 pauses | The scheduler, stores, provers |
+| 6 times two disks | Wiped, rolled back or damaged, every store in turn; the only up-to-date store hidden, and started last; only the two that had returned within reach |
+| 2 bad links, 1 slow disk, 1 turncoat, 1 wrong clock | |
+
+Three of the scheduler's deaths came in the surge. Its successor listed 103,778 open requests in 3.6 s with a store paused, 103,149 in 2.4 s with two dead, and 88,638 in 3.0 s with one paused as it was elected.
+
+| Promise | What the 9,243,187 calls showed |
+|---|---|
+| 1 | 1,907,034 receipts verified, with the scores that `prove` gives. `audit` verified the whole archive |
+| 2 | 894,407 accepted, and as many results; none failed, and nothing was listed again. 266,269 duplicates and 203,490 conflicts were answered rightly. The archive holds exactly 894,407 |
+| 3 | All were read again, byte for byte, through restarted gateways, from three stores that had each been wiped or rolled back at least twice |
+| 4 | 66 switches among three versions, one of them published during the faults. Again no switch had an unknown effect |
+| 5 | 17% were refused. **34% were seen late**: p50 59 s, p99 213 s, worst 311 s. In the calm all 113,721 were on time, the worst in 43 s |
+| 6 | No operator, no exit, and no damage by `fsck`. The longest gap in acceptance was 21 s, when the up-to-date store was started last |
+| 7 | Every answer was one that is documented |
+| 8 | 51 tokens were revoked, one while a gateway could not be told. None of 56,476 answers went back on a change |
+
+Only the three cheats were blamed: 114, 46 and 4 times. Six times a prover was rested for 5 s.
+
+**The lateness has two causes.** 60,000 of the late requests were sent in minutes 11 to 13, which had a power loss of all stores, a loss of quorum, a blackout and the loss of all provers in a row. They took up to 142 s.
+The other 248,000 came in the surge or just after, and that was a flaw of the run: 100,000 open requests, each with its own wait, were too much for the checker's machine. It was saturated for about four minutes
+and gave up on 1.8 million calls, while gateways that were asked from outside it answered at once. By the scheduler's log, the requests of the surge's worst part took about 100 to 110 s (an estimate, from counts), so some were truly late.
+The history can't tell the two apart. That bears on no other promise, since a slow client only widens its calls' spans, but wider spans are a weaker test.
+So a like surge was measured with `sliceproof load`, which shares its waits, on ten honest provers with one version: [none of 429,466 was late](../docs/performance.md#separate-machines), through two deaths of the scheduler.
+
+**Promise 5 with no excuse.** On ten other machines, two provers were offered 3,000 a second for 240 s, with `--on-time`. Of 131,059 accepted, 130,955 were seen done within the deadline, the worst in 76 s, and none failed.
+The other 104 had landed after their clients gave up, and were found only by the last reading. The smaller half of the tenants had 47% of their requests accepted, and all together 18%. A prover peaked at 5,456 MiB.
+
+On one machine, just before the final code, one round of `make check` (31 faults, 12 revocations and a calm) broke no promise. It has the full disks and the `store replace` that the separate machines lacked.
+
+## The check before it
 
 The stores, the gateway, the scheduler and the prover had all been reworked for speed, and the 60M model had been checked only at 60 requests a second.
 So someone who had written none of the system listed the promises again, and ran the checker on the final code (dc79489) on separate machines. It was run once.

@@ -50,7 +50,7 @@ var Bugs = []Bug{{
 	Story: "Now and then the scheduler is not told of a bundle, whose requests stay open.",
 	Edits: []Edit{{"internal/store/openset/openset.go", ".revision != b.Revision", ".revision != b.Revision || b.Revision%8 == 0"}},
 }, {
-	// The real one. A run that only asks for an outcome at its end passes with it.
+	// The real one. Most runs don't bring its race about: see journal/checker.md.
 	Name: "view-ahead-of-keys", Rare: true, Breaks: history.OneOutcome, Run: "--faults=kill-scheduler --calm=5m --rate=30 --stores=3 --deadline=15s",
 	Story: "A store's view takes in a bundle before that can be read, and takes it for pruned.",
 	Edits: []Edit{{"internal/store/node/replay.go", "s.AwaitReadable(ctx, news.Revision)", "error(nil)"}},
