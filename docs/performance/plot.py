@@ -20,7 +20,7 @@ def table(name):
 
 def current(name):
     """The tables keep earlier commits' rows, which these plots leave out."""
-    return [r for r in table(name) if r["commit"] in ("0f05b23", "9488571", "dc79489")]
+    return [r for r in table(name) if r["commit"] in ("0f05b23", "9488571", "dc79489", "f0a45b3")]
 
 
 def scale(ticks, start, end, log):
@@ -82,7 +82,7 @@ class Plot:
 def latency():
     runs = [r for r in current("network.csv") if r["set"] in ("load", "headline")]
     plot = Plot("Latency against load: 60M parameters, one machine",
-                ("requests offered a second", [0, 100, 200, 300, 400], False), ("seconds", [0, 25, 50, 75, 100], False))
+                ("requests offered a second", [0, 200, 400, 600, 800, 1000], False), ("seconds", [0, 25, 50, 75, 100], False))
     plot.limit("deadline", 90)
     for name, colour in ("p99", ORANGE), ("p50", BLUE):
         plot.series(name, colour, [(int(r["rate"]), float(r[name + "_s"])) for r in runs])
