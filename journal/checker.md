@@ -304,3 +304,7 @@ Of 141,671 accepted, 141,596 were seen done within the deadline, p99 was 81 s, a
 together 19%. A prover's memory rose through that run, so the load was kept up for 10 minutes more: it [levels off, a little over its target](../docs/performance.md#separate-machines).
 
 Not tried on separate machines: full disks, `store replace`, and gateways with wrong clocks. The first two were in the runs on one machine, at 400 a second.
+
+**The planted bugs at f0a45b3.** One run, stopped for lack of time after 14 of the 20: 13 were caught, and **`trusted-root` was missed**. All 879 of its results verified,
+so no false root was released for the checker to see. A liar must be given a root and happen to spoil it, which 41 batches did not bring about. It was not run again.
+Not reached: `no-repair`, the three of a choked disk, and the two of tokens.
