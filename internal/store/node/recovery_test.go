@@ -198,14 +198,20 @@ func TestEmptyDisksFoundNothing(t *testing.T) {
 	d.expectWaiting()
 }
 
-func TestOutcomesAreServedWithoutAQuorum(t *testing.T) {
-	t.Parallel()
+// killedWithAnOutcome returns three dead stores, each of which has the request's result.
+func killedWithAnOutcome(t *testing.T) (*drill, store.Request) {
 	d := layOut(t, 3).begin()
 	r := request(1, d.version)
 	must(d.client.Accept(d.ctx, r, d.version))
 	must(d.client.Finish(d.ctx, results("proof", r)))
 	d.awaitRedundant()
 	d.kill(d.all()...)
+	return d, r
+}
+
+func TestOutcomesAreServedWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	d, r := killedWithAnOutcome(t)
 	d.start(2)
 	d.await("a store answers", func(h store.Health) bool { return h.Stores[2].Phase == store.Waiting })
 
@@ -218,12 +224,7 @@ func TestOutcomesAreServedWithoutAQuorum(t *testing.T) {
 
 func TestAReadWithoutAQuorumAsksTheArchivesAgain(t *testing.T) {
 	t.Parallel()
-	d := layOut(t, 3).begin()
-	r := request(1, d.version)
-	must(d.client.Accept(d.ctx, r, d.version))
-	must(d.client.Finish(d.ctx, results("proof", r)))
-	d.awaitRedundant()
-	d.kill(d.all()...)
+	d, r := killedWithAnOutcome(t)
 
 	ctx, cancel := context.WithTimeout(d.ctx, patience)
 	defer cancel()
