@@ -49,7 +49,7 @@ func TestFraudExample(t *testing.T) {
 	execute := func(program string, args ...string) string {
 		t.Helper()
 		cmd := exec.CommandContext(t.Context(), program, args...)
-		cmd.Env = append(os.Environ(), "SLICEPROOF="+binary(), "SLICEPROOF_BIN="+binary(), "PYTHONPATH="+must(filepath.Abs("../clients/python/src")))
+		cmd.Env = append(os.Environ(), "SLICEPROOF="+binary(), "SLICEPROOF_BIN="+binary(), "PYTHONPATH="+must(filepath.Abs("../python/src")))
 		out, err := cmd.CombinedOutput()
 		if err != nil {
 			t.Fatalf("%v\n%s", err, out)

@@ -24,7 +24,7 @@ type users struct {
 	v1, v2 receipt.Digest
 }
 
-// TestUsers goes the ways of docs/regulator.md, docs/live.md and clients/python.
+// TestUsers goes the ways of docs/regulator.md, docs/live.md and python/README.md.
 func TestUsers(t *testing.T) {
 	t.Parallel()
 	u := &users{network: startNetwork(t)}
@@ -118,7 +118,7 @@ func (u *users) pythonClient(t *testing.T) {
 	if python == "" {
 		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
 	}
-	source := must(filepath.Abs("../clients/python"))
+	source := must(filepath.Abs("../python"))
 	for _, args := range [][]string{
 		{"-m", "mypy", "--strict", filepath.Join(source, "src")},
 		{"-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation", "--target", "site", source},

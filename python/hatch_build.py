@@ -12,7 +12,7 @@ from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 class BuildProgram(BuildHookInterface):
     def initialize(self, version, build_data):
         self.folder = tempfile.TemporaryDirectory()
-        repository = Path(self.root).parent.parent
+        repository = Path(self.root).parent
         if not (shutil.which("go") and (repository / "cmd/sliceproof").is_dir()):
             self.app.display_warning("No Go, or no source: the client will look for sliceproof on the PATH.")
             return
