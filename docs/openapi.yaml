@@ -42,6 +42,7 @@ paths:
         "403": {$ref: "#/components/responses/WrongToken"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/OtherVersion"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/Busy"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -502,6 +503,7 @@ components:
     WrongToken: {description: The wrong kind of token., content: *problem}
     NotFound: {description: "No such model, version or request.", content: *problem}
     Conflict: {description: "That ID was accepted with other values, salt or model name. The first stands.", content: *problem}
+    OtherVersion: {description: "The ID is new, and the active version is not among `commitments`. Not recorded.", content: *problem}
     Failed: {description: "The request was accepted, and failed.", content: *problem}
     TooLarge: {description: Too large. Not recorded., content: *problem}
     Busy:
@@ -544,6 +546,12 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Name"}
         model: {$ref: "#/components/schemas/Name"}
+        commitments:
+          description: The only versions for which a new ID may be accepted. A known ID is answered whatever the list.
+          type: array
+          minItems: 1
+          maxItems: 256
+          items: {$ref: "#/components/schemas/Digest"}
         inputs: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Tensor"}}
         parameters: {type: object, properties: {salt: {$ref: "#/components/schemas/Salt"}}}
       example:

@@ -21,9 +21,12 @@ type Tensor struct {
 
 // A Request is an inference request of the Open Inference Protocol, for one claim.
 type Request struct {
-	ID     string // empty if the request names none
-	Model  string
-	Inputs []Tensor
+	ID    string // empty if the request names none
+	Model string
+	// Commitments, if there are any, are the only versions of the model for which the
+	// request may be accepted. They are a condition, and no part of the claim.
+	Commitments []Digest
+	Inputs      []Tensor
 	// Salt keeps someone who can guess the input from confirming it by its
 	// commitment. It is optional.
 	Salt []byte
@@ -33,20 +36,24 @@ type Request struct {
 const MaxSalt = 1024
 
 type requestJSON[T any] struct {
-	ID         string `json:"id,omitempty"`
-	Model      string `json:"model,omitempty"`
-	Inputs     []T    `json:"inputs"`
-	Parameters struct {
+	ID          string          `json:"id,omitempty"`
+	Model       string          `json:"model,omitempty"`
+	Commitments json.RawMessage `json:"commitments,omitempty"`
+	Inputs      []T             `json:"inputs"`
+	Parameters  struct {
 		Salt string `json:"salt,omitempty"`
 	} `json:"parameters,omitzero"`
 }
 
-var requestFields = []string{"id", "model", "inputs", "parameters", "salt", "name", "shape", "datatype", "data"}
+var requestFields = []string{"id", "model", "commitments", "inputs", "parameters", "salt", "name", "shape", "datatype", "data"}
 
 // MarshalJSON writes a request file.
 func (r *Request) MarshalJSON() ([]byte, error) {
 	j := requestJSON[Tensor]{ID: r.ID, Model: r.Model, Inputs: r.Inputs}
 	j.Parameters.Salt = hex.EncodeToString(r.Salt)
+	if len(r.Commitments) > 0 {
+		j.Commitments, _ = json.Marshal(r.Commitments) // digests always encode
+	}
 	return json.Marshal(j)
 }
 
@@ -76,6 +83,9 @@ func parseRequest(b []byte, lifted strictjson.Arrays) (*Request, error) {
 	if r.Salt, err = hex.DecodeString(j.Parameters.Salt); err != nil || len(r.Salt) > MaxSalt {
 		return nil, fmt.Errorf("parameters.salt: must be at most %d bytes, in hex", MaxSalt)
 	}
+	if r.Commitments, err = parseCommitments(j.Commitments); err != nil {
+		return nil, fmt.Errorf("commitments: %w", err)
+	}
 	if len(j.Inputs) == 0 {
 		return nil, errors.New("inputs: there are none")
 	}
@@ -89,6 +99,27 @@ func parseRequest(b []byte, lifted strictjson.Arrays) (*Request, error) {
 		r.Inputs = append(r.Inputs, t.Tensor)
 	}
 	return r, nil
+}
+
+// parseCommitments refuses an empty list and null, since a caller who meant to pin
+// some versions would otherwise take any.
+func parseCommitments(raw json.RawMessage) ([]Digest, error) {
+	const most = 256
+	if raw == nil {
+		return nil, nil
+	}
+	var texts []string
+	if bytes.Count(raw, []byte{','}) >= most || json.Unmarshal(raw, &texts) != nil || len(texts) == 0 {
+		return nil, fmt.Errorf("must be a list of 1 to %d model commitments", most)
+	}
+	commitments := make([]Digest, len(texts))
+	for i, text := range texts {
+		var err error
+		if commitments[i], err = ParseDigest(text); err != nil {
+			return nil, err
+		}
+	}
+	return commitments, nil
 }
 
 // parseData reads valid JSON as a flat array of numbers. Package json would take

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -92,6 +93,10 @@ func (g *gateway) accept(ctx context.Context, s submission) (status store.Status
 func (g *gateway) record(ctx context.Context, s submission, header store.Header, version store.Version) (store.Status, error) {
 	if version == (store.Version{}) {
 		return store.Status{}, noModel(header.ModelName)
+	}
+	if listed := s.request.Commitments; len(listed) > 0 && !slices.Contains(listed, version.Model) {
+		return store.Status{}, problemf(http.StatusPreconditionFailed,
+			"commitments: the active version is %v, which is not listed; nothing was recorded", receipt.Digest(version.Model))
 	}
 	card, err := g.card(ctx, version.Model)
 	if err != nil {
