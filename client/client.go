@@ -31,13 +31,25 @@ type Config struct {
 	Token string
 	// Tenant, if set, must be the tenant named in each receipt.
 	Tenant string
-	// Pinned lists the model commitments whose results are acceptable. Pin both
-	// versions for the time of a rollout.
-	Pinned []receipt.Digest
+	// Pinned gives the acceptable versions of each model that will be asked for.
+	Pinned Pins
 
 	// Patience is how long a call goes on while no gateway can answer it. Zero
 	// means a minute.
 	Patience time.Duration
+}
+
+// Pins maps a model's name to the commitments whose results are acceptable for it.
+// A receipt names only a commitment, so this is all that ties a result to the name.
+// Pin both versions for the time of a rollout.
+type Pins map[string][]receipt.Digest
+
+// Check returns ErrOtherVersion unless version is pinned under that name.
+func (p Pins) Check(name string, version receipt.Digest) error {
+	if !slices.Contains(p[name], version) {
+		return fmt.Errorf("%w: %v is not pinned for %q", ErrOtherVersion, version, name)
+	}
+	return nil
 }
 
 // A Client is safe for concurrent use. Use one for many requests: it downloads
@@ -49,7 +61,7 @@ type Client struct {
 
 type shared struct {
 	gateways *gateways
-	pinned   []receipt.Digest
+	pinned   Pins
 	parties  parties
 
 	cards    *cache.Cache[receipt.Digest, *receipt.Card]
@@ -68,10 +80,14 @@ func New(config Config) (*Client, error) {
 	for range cap(buffers) {
 		buffers <- nil
 	}
+	pinned := Pins{}
+	for name, versions := range config.Pinned {
+		pinned[name] = slices.Clone(versions)
+	}
 	return &Client{tenant: config.Tenant, token: config.Token, shared: &shared{
 		gateways: gateways,
 		parties:  parties{filling: map[string]*party{}},
-		pinned:   slices.Clone(config.Pinned),
+		pinned:   pinned,
 		cards:    cache.New[receipt.Digest, *receipt.Card](16<<20, gateways.patience+answerTime),
 		proofs:   cache.New[receipt.Digest, []byte](32<<20, gateways.patience+answerTime),
 		buffers:  buffers,
@@ -99,6 +115,10 @@ var (
 	// ErrUnverified means that a gateway's answer was not proved, or was not about
 	// this request and a pinned model.
 	ErrUnverified = errors.New("not verified")
+	// ErrOtherVersion means that a version that is not pinned is active, or has already
+	// accepted the request. In the first case nothing was recorded, and the ID is still
+	// free. In the second the error matches ErrUnverified too.
+	ErrOtherVersion = errors.New("another version of the model")
 
 	// These match an *Error under errors.Is.
 	ErrNotFound = &Error{Status: 404, Detail: "not found"}

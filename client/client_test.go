@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -97,8 +98,10 @@ func (g *gateway) start(t *testing.T) string {
 	return server.URL
 }
 
+func pins() client.Pins { return client.Pins{"fraud": {proved().card.Commitment()}} }
+
 func connect(urls ...string) *client.Client {
-	return must(client.New(client.Config{Gateways: urls, Tenant: "alice", Pinned: []receipt.Digest{proved().card.Commitment()}}))
+	return must(client.New(client.Config{Gateways: urls, Tenant: "alice", Pinned: pins()}))
 }
 
 func answering(code int) func(http.ResponseWriter, *http.Request) bool {
@@ -163,7 +166,7 @@ func TestBelievesNoGateway(t *testing.T) {
 	if _, err := connect(honest).As("bob", "").Score(t.Context(), f.requests[0]); !errors.Is(err, client.ErrUnverified) {
 		t.Errorf("another tenant's receipt: %v", err)
 	}
-	unpinned := must(client.New(client.Config{Gateways: []string{honest}, Pinned: []receipt.Digest{{1}}}))
+	unpinned := must(client.New(client.Config{Gateways: []string{honest}, Pinned: client.Pins{"fraud": {{1}}}}))
 	if _, err := unpinned.Score(t.Context(), f.requests[0]); !errors.Is(err, client.ErrUnverified) {
 		t.Errorf("a version that is not pinned: %v", err)
 	}
@@ -179,5 +182,44 @@ func TestGivesUpOnSilence(t *testing.T) {
 func TestSendsNoTokenInTheClear(t *testing.T) {
 	if _, err := client.New(client.Config{Gateways: []string{"http://gateway.example"}}); err == nil {
 		t.Error("plain HTTP was allowed off loopback")
+	}
+}
+
+func TestIsBusyOnlyIfEveryGatewayIs(t *testing.T) {
+	busy := func() string { return (&gateway{before: answering(429)}).start(t) }
+	c := connect(busy(), busy(), busy(), new(gateway).start(t))
+	for _, request := range proved().requests {
+		if _, err := c.TrySubmit(t.Context(), request); err != nil {
+			t.Errorf("one gateway has room: %v", err)
+		}
+	}
+	_, err := connect(nobody, busy()).TrySubmit(t.Context(), proved().requests[0])
+	if !errors.Is(err, client.ErrBusy) {
+		t.Errorf("the only live gateway is busy: %v", err)
+	}
+}
+
+func TestAnotherPinnedModelCannotAnswer(t *testing.T) {
+	c := must(client.New(client.Config{
+		Gateways: []string{new(gateway).start(t)},
+		Pinned:   client.Pins{"fraud": {{1}}, "churn": {proved().card.Commitment()}},
+	}))
+	_, err := c.Score(t.Context(), proved().requests[0])
+	if !errors.Is(err, client.ErrUnverified) || !errors.Is(err, client.ErrOtherVersion) {
+		t.Errorf("fraud was scored by churn's version: %v", err)
+	}
+}
+
+func TestARequestListsThePinnedVersions(t *testing.T) {
+	c := connect((&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		sent := must(receipt.ParseRequest(must(io.ReadAll(r.Body))))
+		if !slices.Equal(sent.Commitments, pins()["fraud"]) {
+			t.Errorf("it lists %v", sent.Commitments)
+		}
+		return answering(412)(w, r)
+	}}).start(t))
+	_, err := c.Submit(t.Context(), proved().requests[0])
+	if !errors.Is(err, client.ErrOtherVersion) || errors.Is(err, client.ErrUnverified) {
+		t.Error(err)
 	}
 }

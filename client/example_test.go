@@ -20,7 +20,7 @@ func Example() {
 		Gateways: []string{"https://gateway-1.example:8440", "https://gateway-2.example:8440"},
 		Tenant:   "insurer-01",
 		Token:    os.Getenv("SLICEPROOF_TOKEN"),
-		Pinned:   []receipt.Digest{pinned},
+		Pinned:   client.Pins{"fraud": {pinned}},
 	})
 	if err != nil {
 		log.Fatal(err)

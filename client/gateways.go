@@ -106,12 +106,13 @@ type answer struct {
 	body   []byte
 }
 
-// do tries the gateways in turn until one gives a final answer. It gives up
-// when all have been failing for the client's patience.
+// do tries the gateways in turn until one gives a final answer. Each gateway has its
+// own share of the network's room, so do returns ErrBusy only once it has asked them
+// all. It gives up when all have been failing for the client's patience.
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	var giveUp time.Time
 	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
-		var last error
+		var last, busy error
 		for _, g := range gs.order(c.path + c.about) {
 			a, err := gs.try(ctx, g, c)
 			if final(err) {
@@ -120,8 +121,15 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 			if ctx.Err() != nil {
 				return nil, fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
 			}
+			if errors.Is(err, ErrBusy) {
+				busy = err
+				continue
+			}
 			g.shunnedAt.Store(time.Now().UnixNano())
 			last = err
+		}
+		if busy != nil {
+			return nil, busy
 		}
 		if giveUp.IsZero() {
 			giveUp = time.Now().Add(gs.patience)
@@ -159,7 +167,7 @@ func (gs *gateways) race(ctx context.Context, c call) (*answer, error) {
 // final reports whether a call succeeded, or was refused as any gateway would.
 func final(err error) bool {
 	refusal, ok := errors.AsType[*Error](err)
-	return err == nil || ok && refusal.Status < 500
+	return err == nil || ok && refusal.Status < 500 && !refusal.Is(ErrBusy)
 }
 
 // order spreads paths over the gateways, and puts last those that are shunned.

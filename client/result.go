@@ -27,7 +27,7 @@ func (r *Result) Receipt() []byte { return slices.Concat(r.head, r.proof) }
 // Wait returns an accepted request's verified result, or ErrFailed if the network
 // has given it up for good.
 func (c *Client) Wait(ctx context.Context, t Ticket) (*Result, error) {
-	if err := c.checkPinned(t.Model); err != nil {
+	if err := c.checkPinned(t); err != nil {
 		return nil, err
 	}
 	if err := receipt.CheckID(t.ID); err != nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -17,8 +16,10 @@ import (
 // A Ticket says what an accepted request's receipt must prove. It can be kept in
 // place of the request, and outlives the Client.
 type Ticket struct {
-	ID    string
-	Model receipt.Digest
+	ID string
+	// ModelName is the model that was asked for, and Model the version that accepted.
+	ModelName string
+	Model     receipt.Digest
 	// InputCommitment was computed by the client, from the request and the card.
 	InputCommitment receipt.Digest
 
@@ -50,10 +51,8 @@ func (c *Client) Submit(ctx context.Context, r *receipt.Request) (Ticket, error)
 
 // TrySubmit is Submit, but returns ErrBusy rather than wait for room.
 func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Ticket, error) {
-	if len(c.pinned) == 0 {
-		return Ticket{}, errors.New("no model commitment is pinned, so no result could be verified")
-	}
-	if err := receipt.CheckID(r.ID); err != nil {
+	r, err := c.complete(r)
+	if err != nil {
 		return Ticket{}, err
 	}
 	body, err := r.MarshalJSON()
@@ -61,6 +60,9 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Ticket, err
 		return Ticket{}, err
 	}
 	a, err := c.call(ctx, call{method: http.MethodPut, path: "/v1/requests/" + r.ID, body: body})
+	if errors.Is(err, &Error{Status: http.StatusPreconditionFailed}) {
+		return Ticket{}, fmt.Errorf("%w: %w", ErrOtherVersion, err)
+	}
 	if err != nil {
 		return Ticket{}, err
 	}
@@ -68,7 +70,8 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Ticket, err
 	if err := a.decode(&accepted); err != nil {
 		return Ticket{}, err
 	}
-	if err := c.checkPinned(accepted.ModelCommitment); err != nil {
+	t := Ticket{ID: r.ID, ModelName: r.Model, Model: accepted.ModelCommitment, InputCommitment: accepted.InputCommitment}
+	if err := c.checkPinned(t); err != nil {
 		return Ticket{}, err
 	}
 	card, err := c.Card(ctx, accepted.ModelCommitment)
@@ -79,16 +82,32 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Ticket, err
 	if err != nil || claim.Commitment() != accepted.InputCommitment {
 		return Ticket{}, fmt.Errorf("%w: the gateway recorded another input than was sent", ErrUnverified)
 	}
-	t := Ticket{ID: r.ID, Model: accepted.ModelCommitment, InputCommitment: accepted.InputCommitment}
 	if t.after, err = strconv.ParseUint(a.header.Get(api.HeaderAfter), 10, 64); err == nil {
 		t.said = time.Now()
 	}
 	return t, nil
 }
 
-func (c *Client) checkPinned(model receipt.Digest) error {
-	if !slices.Contains(c.pinned, model) {
-		return fmt.Errorf("%w: the request was accepted for version %v, which is not pinned", ErrUnverified, model)
+// complete returns the request as it is sent. It lists the pinned versions, so that
+// its ID can't be spent on another.
+func (c *Client) complete(r *receipt.Request) (*receipt.Request, error) {
+	if err := receipt.CheckID(r.ID); err != nil {
+		return nil, err
+	}
+	if len(r.Commitments) > 0 {
+		return nil, errors.New("commitments: leave them out of the request, and pin them in the client")
+	}
+	sent := *r
+	sent.Commitments = c.pinned[r.Model]
+	if len(sent.Commitments) == 0 {
+		return nil, fmt.Errorf("no version of %q is pinned, so no result could be verified", r.Model)
+	}
+	return &sent, nil
+}
+
+func (c *Client) checkPinned(t Ticket) error {
+	if err := c.pinned.Check(t.ModelName, t.Model); err != nil {
+		return fmt.Errorf("%w: the ID was accepted for %w", ErrUnverified, err)
 	}
 	return nil
 }

@@ -36,7 +36,7 @@ func crowded(t *testing.T, answer func(http.ResponseWriter, api.Wanted)) *client
 	}}).start(t))
 	for range 32 {
 		held.Add(1)
-		go c.Wait(t.Context(), client.Ticket{ID: "held", Model: proved().card.Commitment()})
+		go c.Wait(t.Context(), client.Ticket{ID: "held", ModelName: "fraud", Model: proved().card.Commitment()})
 	}
 	held.Wait()
 	return c

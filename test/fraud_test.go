@@ -85,7 +85,7 @@ func TestFraudExample(t *testing.T) {
 
 	// A negative index counts from the end.
 	*garage -= garages
-	tenant := must(client.New(client.Config{Gateways: n.Layout.Gateways, Tenant: "insurer-01", Token: n.Layout.Tenants["insurer-01"], Pinned: []receipt.Digest{first.Model}}))
+	tenant := must(client.New(client.Config{Gateways: n.Layout.Gateways, Tenant: "insurer-01", Token: n.Layout.Tenants["insurer-01"], Pinned: client.Pins{"fraud": {first.Model}}}))
 	defer tenant.Close()
 	if got, want := must(tenant.Score(t.Context(), request)).Outputs[0].Data[0], first.Outputs[0].Data[0]; got != want {
 		t.Errorf("the index %v gave %v, want %v", *garage, got, want)

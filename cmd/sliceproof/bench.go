@@ -93,7 +93,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 	if err != nil {
 		return err
 	}
-	admin, err := o.connect(operatorPatience)
+	admin, err := o.connect(operatorPatience, nil)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // operatorPatience outlasts an election or a gateway's restart.
@@ -36,7 +35,7 @@ func (d clusterDir) operator() (*operator, error) {
 }
 
 // connect returns a client with the admin's token. Its As method makes tenants.
-func (o *operator) connect(patience time.Duration, pinned ...receipt.Digest) (*client.Client, error) {
+func (o *operator) connect(patience time.Duration, pinned client.Pins) (*client.Client, error) {
 	return client.New(client.Config{Gateways: o.Gateways, RootCAs: o.roots, Token: o.AdminToken, Pinned: pinned, Patience: patience})
 }
 
@@ -45,7 +44,7 @@ func (d clusterDir) admin() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return o.connect(operatorPatience)
+	return o.connect(operatorPatience, nil)
 }
 
 // loadRoots returns nil, which means the system's roots, if path is empty.

@@ -69,7 +69,7 @@ func (c *loadCmd) Run(ctx context.Context, con *console) error {
 
 // versions finds the published versions whose cards carry the files' digests.
 func (c *loadCmd) versions(ctx context.Context, con *console, o *operator) (map[receipt.Digest]*model.Model, error) {
-	admin, err := o.connect(operatorPatience)
+	admin, err := o.connect(operatorPatience, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +107,7 @@ func (c *loadCmd) versions(ctx context.Context, con *console, o *operator) (map[
 
 // offer runs a load as all of the cluster's tenants, and adds its costs.
 func offer(ctx context.Context, con *console, o *operator, meter *load.Meter, config load.Config) (*load.Report, error) {
-	base, err := o.connect(o.Deadline.Duration, slices.Collect(maps.Keys(config.Versions))...)
+	base, err := o.connect(o.Deadline.Duration, client.Pins{config.ModelName: slices.Collect(maps.Keys(config.Versions))})
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 }
 
 func (c *submitCmd) connect() (*client.Client, error) {
-	config := client.Config{Gateways: c.Gateway, Token: c.Token, Tenant: c.Tenant, Pinned: c.Model}
+	config := client.Config{Gateways: c.Gateway, Token: c.Token, Tenant: c.Tenant, Pinned: client.Pins{c.Name: c.Model}}
 	if c.Dir != "" {
 		o, err := clusterDir{c.Dir}.operator()
 		if err != nil {
