@@ -97,5 +97,6 @@ func (c *Client) verify(ctx context.Context, t Ticket, head []byte, hash receipt
 		return nil, fmt.Errorf("%w: %w", ErrUnverified, err)
 	}
 	r.Result = *proved
+	r.Saturated = t.Saturated
 	return r, nil
 }

@@ -22,6 +22,8 @@ type Ticket struct {
 	Model     receipt.Digest
 	// InputCommitment was computed by the client, from the request and the card.
 	InputCommitment receipt.Digest
+	// Saturated lists the values that the model clamps. The result repeats it.
+	Saturated receipt.Saturations
 
 	// A gateway said, at that time, that the outcome comes after this place in the log.
 	after uint64
@@ -82,6 +84,7 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Ticket, err
 	if err != nil || claim.Commitment() != accepted.InputCommitment {
 		return Ticket{}, fmt.Errorf("%w: the gateway recorded another input than was sent", ErrUnverified)
 	}
+	t.Saturated = claim.Saturated
 	if t.after, err = strconv.ParseUint(a.header.Get(api.HeaderAfter), 10, 64); err == nil {
 		t.said = time.Now()
 	}

@@ -519,7 +519,7 @@ components:
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]*$", maxLength: 128}
     Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
-    Datatype: {type: string, enum: [FP32, INT8, UINT8, INT64]}
+    Datatype: {type: string, enum: [FP32, FP64, INT8, UINT8, INT32, INT64, BOOL, BYTES]}
     Shape: {type: array, items: {type: integer, minimum: 1}, description: "The first dimension, the batch's, is 1."}
     Salt:
       description: Hex. It keeps someone who holds the receipt from confirming a guess of the claim.
@@ -539,7 +539,7 @@ components:
         - type: object
           required: [data]
           properties:
-            data: {type: array, items: {type: number}, description: Flat.}
+            data: {type: array, items: {nullable: true}, description: "Flat: numbers, booleans or strings. A missing float is null."}
     Request:
       type: object
       required: [model, inputs]
@@ -568,6 +568,10 @@ components:
         input_commitment: {$ref: "#/components/schemas/Digest"}
         outputs: {type: array, items: {$ref: "#/components/schemas/Tensor"}, description: If it is done.}
         error: {type: string, description: If it failed.}
+        saturated:
+          description: "Only in the 202 of a PUT: the first 16 values that lie outside the model's range."
+          type: array
+          items: {type: object, required: [input, index], properties: {input: {type: string}, index: {type: integer}}}
       additionalProperties: false
     Inference:
       type: object
@@ -580,7 +584,7 @@ components:
           items:
             allOf:
               - $ref: "#/components/schemas/Port"
-              - {type: object, required: [data], properties: {data: {type: array, items: {}, description: "Numbers, flat or nested."}}}
+              - {type: object, required: [data], properties: {data: {type: array, items: {}, description: "Flat or nested."}}}
         outputs: {type: array, items: {type: object, required: [name], properties: {name: {type: string}}}}
         parameters:
           type: object
@@ -602,6 +606,7 @@ components:
             model_commitment: {$ref: "#/components/schemas/Digest"}
             input_commitment: {$ref: "#/components/schemas/Digest"}
             receipt: {type: string, description: Its path.}
+            saturated: {type: string, description: "The first 16 values that lie outside the model's range, if any do."}
       additionalProperties: false
     Model:
       type: object

@@ -9,19 +9,16 @@ import (
 // A Claim is a request as it is proved.
 type Claim struct {
 	Codes []byte // of all inputs, port after port
-	Salt  Digest // the salt's digest, or zero if there is none
-}
-
-func saltDigest(salt []byte) Digest {
-	if len(salt) == 0 {
-		return Digest{}
-	}
-	return hash.Bytes(hash.Text("salt", salt))
+	// Raw is the request's raw digest, which binds its salt and its values as they were
+	// submitted. It also blinds the input commitment, so it must not outlive the codes.
+	Raw Digest
+	// Saturated is for whoever sent the request. No proof depends on it.
+	Saturated Saturations
 }
 
 // Commitment is the input commitment.
 func (c Claim) Commitment() Digest {
-	return hash.Bytes(digestRow(hash.Input, c.Codes, hash.Reduce(c.Salt)))
+	return hash.Bytes(digestRow(hash.Input, c.Codes, hash.Reduce(c.Raw)))
 }
 
 // An Entry is what a batch's leaf says of one request.

@@ -83,7 +83,7 @@ func checkPorts(ports []Port, outputs bool) error {
 func (p Port) check(output bool) error {
 	read, staged := len(p.Readings) > 0, p.Codes != 0 || len(p.Stages) > 0
 	switch {
-	case !slices.Contains([]string{"FP32", "INT8", "UINT8", "INT64"}, p.Datatype):
+	case !slices.Contains([]string{"FP32", "INT8", "UINT8", "INT64", "INT32", "FP64", "BOOL"}, p.Datatype):
 		return fmt.Errorf("unknown datatype %.20q", p.Datatype)
 	case read && output || (staged || len(p.Values) > 0) && !output:
 		return errors.New("only an input has readings, and only an output has stages or tables")
@@ -100,8 +100,8 @@ func (p Port) check(output bool) error {
 		if width, err := checkStages(p.Stages, p.Codes, true); err != nil || width != p.Width() {
 			return cmp.Or(err, errors.New("its stages don't give its shape"))
 		}
-	case p.Datatype == "INT64":
-		return errors.New("an INT64 port needs readings or stages")
+	case p.Datatype == "INT64" || p.Datatype == "INT32" || p.Datatype == "FP64":
+		return fmt.Errorf("an %s port needs readings or stages", p.Datatype)
 	case len(p.Values) > 1 && len(p.Values) != p.Width():
 		return fmt.Errorf("%d tables for %d values", len(p.Values), p.Width())
 	case p.Datatype == "FP32" && len(p.Values) == 0 && !goodScale(p.Scale):
@@ -125,11 +125,18 @@ func (p Port) fits(v float64) error {
 	const overflow = 0x1.ffffffp127 // the least number that rounds to infinity
 	lo, hi := -p.offset(), 255-p.offset()
 	switch p.Datatype {
-	case "FP32":
-		if !(math.Abs(v) < overflow) {
-			return fmt.Errorf("%v is not a finite FP32", v)
+	case "FP32", "FP64":
+		if math.IsNaN(v) {
+			return errors.New("it is missing, and the model needs a finite number here")
+		}
+		if math.IsInf(v, 0) || p.Datatype == "FP32" && math.Abs(v) >= overflow {
+			return fmt.Errorf("%v is not a finite %s", v, p.Datatype)
 		}
 		return nil
+	case "BOOL":
+		hi = 1
+	case "INT32":
+		lo, hi = math.MinInt32, math.MaxInt32
 	case "INT64":
 		if lo, hi = 1-0x1p53, 0x1p53-1; math.Abs(v) > hi {
 			return fmt.Errorf("%v is out of range: an INT64 must be within ±2^53", v)
@@ -142,7 +149,8 @@ func (p Port) fits(v float64) error {
 }
 
 // appendCodes is ONNX's QuantizeLinear for floats, and a range check for integers.
-func (p Port) appendCodes(codes []byte, data []float64) (_ []byte, err error) {
+func (p Port) appendCodes(codes []byte, data []float64, list *Saturations) (_ []byte, err error) {
+	saturated := func(index int) { list.add(Saturation{p.Name, index}) }
 	for i, v := range data {
 		if err := p.fits(v); err != nil {
 			return nil, fmt.Errorf("data[%d]: %w", i, err)
@@ -151,10 +159,10 @@ func (p Port) appendCodes(codes []byte, data []float64) (_ []byte, err error) {
 	switch {
 	case len(p.Readings) > 0:
 		for i := 0; i < len(p.Readings) && err == nil; i++ {
-			codes, err = p.Readings[i].appendCodes(codes, data)
+			codes, err = p.Readings[i].appendCodes(codes, data, saturated)
 		}
 	case p.Datatype == "FP32":
-		return Reading{Scale: p.Scale, Zero: p.Zero}.appendCodes(codes, data)
+		return Reading{Scale: p.Scale, Zero: p.Zero}.appendCodes(codes, data, saturated)
 	default:
 		for _, v := range data {
 			codes = append(codes, byte(v+p.offset()))
@@ -209,7 +217,7 @@ func (c *Card) Quantize(r *Request) (Claim, error) {
 		}
 		given[port] = t
 	}
-	claim := Claim{Codes: make([]byte, 0, Width(c.Inputs)), Salt: saltDigest(r.Salt)}
+	claim := Claim{Codes: make([]byte, 0, Width(c.Inputs)), Raw: r.rawDigest()}
 	for i, p := range c.Inputs {
 		switch t := given[i]; {
 		case t == nil:
@@ -222,7 +230,7 @@ func (c *Card) Quantize(r *Request) (Claim, error) {
 			return Claim{}, fmt.Errorf("input %q: data has %d values, and shape %v needs %d", p.Name, len(t.Data), p.Shape, p.Width())
 		}
 		var err error
-		if claim.Codes, err = p.appendCodes(claim.Codes, given[i].Data); err != nil {
+		if claim.Codes, err = p.appendCodes(claim.Codes, given[i].Data, &claim.Saturated); err != nil {
 			return Claim{}, fmt.Errorf("input %q: %w", p.Name, err)
 		}
 	}
@@ -233,7 +241,7 @@ func (c *Card) Quantize(r *Request) (Claim, error) {
 func (c *Card) Dequantize(codes []byte) []Tensor {
 	tensors := make([]Tensor, len(c.Outputs))
 	for i, p := range c.Outputs {
-		tensors[i] = Tensor{p.Name, slices.Clone(p.Shape), p.Datatype, p.values(codes[:p.codes()])}
+		tensors[i] = Tensor{Name: p.Name, Shape: slices.Clone(p.Shape), Datatype: p.Datatype, Data: p.values(codes[:p.codes()])}
 		codes = codes[p.codes():]
 	}
 	return tensors

@@ -55,8 +55,8 @@ func (r Reading) check(port int) error {
 	return err
 }
 
-// appendCodes takes all of a port's values, which fit its type.
-func (r Reading) appendCodes(codes []byte, data []float64) ([]byte, error) {
+// appendCodes takes all of a port's values, which fit its type, and reports those that saturate.
+func (r Reading) appendCodes(codes []byte, data []float64, saturated func(index int)) ([]byte, error) {
 	column := func(i int) int {
 		if len(r.Columns) > 0 {
 			return r.Columns[i]
@@ -73,8 +73,11 @@ func (r Reading) appendCodes(codes []byte, data []float64) ([]byte, error) {
 		case math.IsNaN(float64(v)):
 			return nil, fmt.Errorf("data[%d]: the model's preprocessing turns %v into NaN", column(i), given)
 		case r.Rows == 0:
-			steps := math.RoundToEven(float64(float32(v / r.Scale)))
-			codes = append(codes, byte(min(max(steps+float64(r.Zero), 0), 255)))
+			code := math.RoundToEven(float64(float32(v/r.Scale))) + float64(r.Zero)
+			if code < 0 || code > 255 {
+				saturated(column(i))
+			}
+			codes = append(codes, byte(min(max(code, 0), 255)))
 		case -rows <= v && v < rows:
 			row := (int(v) + r.Rows) % r.Rows
 			for range r.digits() {

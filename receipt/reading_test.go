@@ -36,7 +36,7 @@ func TestReadings(t *testing.T) {
 		{data: []float64{0, 1 << 53, 0}, err: "data[1]: 9.007199254740992e+15 is out of range"},
 		{data: []float64{0, -1, 0}, err: "data[1]: the model's preprocessing turns -1 into NaN"},
 	} {
-		claim, err := card.Quantize(&Request{Inputs: []Tensor{{"x", p.Shape, "INT64", c.data}}})
+		claim, err := card.Quantize(&Request{Inputs: []Tensor{{"x", p.Shape, "INT64", c.data, nil}}})
 		if !slices.Equal(claim.Codes, c.codes) || err != nil && !strings.Contains(err.Error(), c.err) {
 			t.Errorf("%v gave %v and %v", c.data, claim.Codes, err)
 		}
@@ -89,7 +89,7 @@ func TestAnyStagesThatPassAreSafe(t *testing.T) {
 			if data := p.values([]byte{0, 200, 2}[:p.codes()]); slices.ContainsFunc(data, func(v float64) bool { return !(math.Abs(v) <= math.MaxFloat32) }) {
 				t.Fatalf("%+v gave %v", p, data)
 			}
-		} else if codes, err := p.appendCodes(nil, []float64{-3, 0, 3e38}[:p.Width()]); err == nil && len(codes) != p.codes() {
+		} else if codes, err := p.appendCodes(nil, []float64{-3, 0, 3e38}[:p.Width()], new(Saturations)); err == nil && len(codes) != p.codes() {
 			t.Fatalf("%+v gave %v", p, codes)
 		}
 	}

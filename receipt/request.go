@@ -6,18 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/sliceproof/sliceproof/internal/strictjson"
 )
-
-// A Tensor is one of the Open Inference Protocol, with flat data.
-type Tensor struct {
-	Name     string    `json:"name"`
-	Shape    []int     `json:"shape"`
-	Datatype string    `json:"datatype"`
-	Data     []float64 `json:"data"`
-}
 
 // A Request is an inference request of the Open Inference Protocol, for one claim.
 type Request struct {
@@ -45,11 +36,21 @@ type requestJSON[T any] struct {
 	} `json:"parameters,omitzero"`
 }
 
-var requestFields = []string{"id", "model", "commitments", "inputs", "parameters", "salt", "name", "shape", "datatype", "data"}
+var requestFields = []string{
+	"id", "model", "commitments", "parameters", "parameters.salt",
+	"inputs", "inputs.name", "inputs.shape", "inputs.datatype", "inputs.data",
+}
 
 // MarshalJSON writes a request file.
 func (r *Request) MarshalJSON() ([]byte, error) {
-	j := requestJSON[Tensor]{ID: r.ID, Model: r.Model, Inputs: r.Inputs}
+	j := requestJSON[tensorJSON[any]]{ID: r.ID, Model: r.Model}
+	for _, t := range r.Inputs {
+		input, err := t.toJSON()
+		if err != nil {
+			return nil, err
+		}
+		j.Inputs = append(j.Inputs, input)
+	}
 	j.Parameters.Salt = hex.EncodeToString(r.Salt)
 	if len(r.Commitments) > 0 {
 		j.Commitments, _ = json.Marshal(r.Commitments) // digests always encode
@@ -66,10 +67,7 @@ func ParseRequest(b []byte) (*Request, error) {
 }
 
 func parseRequest(b []byte, lifted strictjson.Arrays) (*Request, error) {
-	var j requestJSON[struct {
-		Tensor
-		Data json.RawMessage `json:"data"`
-	}]
+	var j requestJSON[tensorJSON[json.RawMessage]]
 	if err := strictjson.Unmarshal(b, &j, requestFields); err != nil {
 		return nil, err
 	}
@@ -89,14 +87,17 @@ func parseRequest(b []byte, lifted strictjson.Arrays) (*Request, error) {
 	if len(j.Inputs) == 0 {
 		return nil, errors.New("inputs: there are none")
 	}
-	for _, t := range j.Inputs {
-		if t.Tensor.Data = lifted.Get(t.Data); t.Tensor.Data == nil {
-			t.Tensor.Data, err = parseData(t.Data)
+	for _, input := range j.Inputs {
+		t := Tensor{Name: input.Name, Shape: input.Shape, Datatype: input.Datatype, Data: lifted.Get(input.Data)}
+		if t.Data == nil {
+			err = t.parseData(input.Data)
+		} else if t.Datatype == "BYTES" {
+			err = errors.New("numbers in place of strings")
 		}
 		if err != nil {
 			return nil, fmt.Errorf("input %.80q: %w", t.Name, err)
 		}
-		r.Inputs = append(r.Inputs, t.Tensor)
+		r.Inputs = append(r.Inputs, t)
 	}
 	return r, nil
 }
@@ -120,25 +121,4 @@ func parseCommitments(raw json.RawMessage) ([]Digest, error) {
 		}
 	}
 	return commitments, nil
-}
-
-// parseData reads valid JSON as a flat array of numbers. Package json would take
-// null for zero.
-func parseData(raw []byte) ([]float64, error) {
-	if len(raw) == 0 || raw[0] != '[' {
-		return nil, errors.New("data must be an array of numbers")
-	}
-	if raw = bytes.TrimSpace(raw[1 : len(raw)-1]); len(raw) == 0 {
-		return nil, nil
-	}
-	data := make([]float64, 0, bytes.Count(raw, []byte{','})+1)
-	for item := range bytes.SplitSeq(raw, []byte{','}) {
-		item = bytes.TrimSpace(item)
-		v, err := strconv.ParseFloat(string(item), 64)
-		if err != nil {
-			return nil, fmt.Errorf("data[%d]: %.30q is not a finite number (data must be flat)", len(data), item)
-		}
-		data = append(data, v)
-	}
-	return data, nil
 }

@@ -28,7 +28,7 @@ func quantize(request []byte) (Claim, error) {
 }
 
 func TestCodesAreInTheCardsOrder(t *testing.T) {
-	if claim := must(quantize([]byte(sampleRequest))); !bytes.Equal(claim.Codes, []byte{0, 11, 8, 14}) || claim.Salt == (Digest{}) {
+	if claim := must(quantize([]byte(sampleRequest))); !bytes.Equal(claim.Codes, []byte{0, 11, 8, 14}) || claim.Raw == (Digest{}) {
 		t.Error(claim)
 	}
 }
@@ -67,6 +67,18 @@ func TestBadRequestsGetOneClearLine(t *testing.T) {
 		{`]}]}`, `]}], "inputſ": [{"data": [9, 9, 9]}, {}]}`, "inputs: is given twice"},
 		{`"claim-17"`, `"claim-18", "Id": ""`, "id: is given twice"},
 		{`{"name": "x", "shape": [1, 3], "datatype": "FP32", "data": [0.5, -1, 2]},`, ``, `"x" is missing`},
+		{`"data"`, `"DATA"`, `inputs.data: is misspelled as "DATA"`},
+		{`"inputs"`, `"inputſ"`, "inputs: is misspelled"},
+		{`"parameters": {"salt": "9f"}`, `"salt": "9f"`, "salt: belongs in"},
+		{`"parameters"`, `"parameter"`, "salt: belongs in"},
+		{`"name"`, `"parameters": {"salt": "00"}, "name"`, "salt: belongs in"},
+		{`-128`, `null`, "only a float can be null"},
+		{`-128`, `true`, "data[0]"},
+		{`"INT8"`, `"BYTES"`, "array of strings"},
+		{`"INT8", "data": [-128]`, `"BYTES", "data": [null]`, "only a float can be null"},
+		{`"INT8", "data": [-128]`, `"BYTES", "data": ["\ud800"]`, "lone surrogate"},
+		{`"INT8", "data": [-128]`, `"BYTES", "data": ["\udc00\ud800"]`, "lone surrogate"},
+		{`"INT8", "data": [-128]`, `"BYTES", "data": ["` + "\xff" + `"]`, "not UTF-8"},
 		{`-128`, `-129`, "-129 does not fit INT8"},
 		{`-128`, `128`, "128 does not fit INT8"},
 		{`-128`, `0.5`, "0.5 does not fit INT8"},
@@ -128,7 +140,7 @@ func FuzzParseRequest(f *testing.F) {
 
 // code quantizes one value.
 func code(p Port, v float64) (byte, error) {
-	codes, err := p.appendCodes(nil, []float64{v})
+	codes, err := p.appendCodes(nil, []float64{v}, new(Saturations))
 	if err != nil {
 		return 0, err
 	}
@@ -136,7 +148,7 @@ func code(p Port, v float64) (byte, error) {
 }
 
 func TestOnlyARequestsOwnFieldsMustNotRepeat(t *testing.T) {
-	for _, extra := range []string{`"a": 1, "A": 2`, `"note": "salt", "tags": ["salt", "salt"]`, `"x": {"salt": 1}, "y": "\\"`} {
+	for _, extra := range []string{`"a": 1, "A": 2`, `"note": "salt", "tags": ["salt", "salt"]`, `"x": {"id": 1, "id": 2}, "ID": "\\ud800\ud83d\ude00"`} {
 		if _, err := quantize([]byte(strings.Replace(sampleRequest, `"salt"`, extra+`, "salt"`, 1))); err != nil {
 			t.Errorf("with %s: %v", extra, err)
 		}

@@ -24,6 +24,8 @@ type Result struct {
 	InputCommitment Digest   `json:"input_commitment"`
 	Outputs         []Tensor `json:"outputs"`
 	SecurityBits    int      `json:"security_bits"`
+	// Saturated is known only to a caller who has the request.
+	Saturated Saturations `json:"saturated,omitempty"`
 }
 
 // ErrMismatch rejects a receipt for something other than what was expected.
@@ -78,14 +80,21 @@ func (v *Verifier) Verify(file []byte, e Expect) (*Result, error) {
 	}); err != nil {
 		return nil, err
 	}
-	if err := e.check(r); err != nil {
+	result := &Result{
+		Model: e.Model, Tenant: r.Entry.Tenant, ID: r.Entry.ID, InputCommitment: r.Entry.InputCommitment,
+		Outputs: r.Card.Dequantize(r.Entry.Output), SecurityBits: known.bits,
+	}
+	err = e.checkEntry(r.Entry)
+	if err == nil && e.Request != nil {
+		result.Saturated, err = r.checkRequest(e.Request)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMismatch, err)
 	}
-	return &Result{e.Model, r.Entry.Tenant, r.Entry.ID, r.Entry.InputCommitment, r.Card.Dequantize(r.Entry.Output), known.bits}, nil
+	return result, nil
 }
 
-func (e Expect) check(r *Receipt) error {
-	got := r.Entry
+func (e Expect) checkEntry(got Entry) error {
 	switch {
 	case e.Tenant != "" && e.Tenant != got.Tenant:
 		return fmt.Errorf("its tenant is %q, not %q", got.Tenant, e.Tenant)
@@ -93,19 +102,24 @@ func (e Expect) check(r *Receipt) error {
 		return fmt.Errorf("its ID is %q, not %q", got.ID, e.ID)
 	case e.InputCommitment != nil && *e.InputCommitment != got.InputCommitment:
 		return fmt.Errorf("its input commitment is %v, not %v", got.InputCommitment, e.InputCommitment)
-	case e.Request == nil:
-		return nil
-	case e.Request.ID != "" && e.Request.ID != got.ID:
-		return fmt.Errorf("its ID is %q, and the request's is %q", got.ID, e.Request.ID)
-	}
-	claim, err := r.Card.Quantize(e.Request)
-	if err != nil {
-		return fmt.Errorf("the request does not fit the model: %w", err)
-	}
-	if claim.Commitment() != got.InputCommitment {
-		return errors.New("its input or salt is not the request's")
 	}
 	return nil
+}
+
+// checkRequest recomputes the input commitment. No proof relates the codes to the raw
+// digest, so only this shows that they are the codes of the request's values.
+func (r *Receipt) checkRequest(request *Request) (Saturations, error) {
+	if request.ID != "" && request.ID != r.Entry.ID {
+		return nil, fmt.Errorf("its ID is %q, and the request's is %q", r.Entry.ID, request.ID)
+	}
+	claim, err := r.Card.Quantize(request)
+	if err != nil {
+		return nil, fmt.Errorf("the request does not fit the model: %w", err)
+	}
+	if claim.Commitment() != r.Entry.InputCommitment {
+		return nil, errors.New("its input or salt is not the request's")
+	}
+	return claim.Saturated, nil
 }
 
 // A memo computes each key's value once, and forgets everything when it is full.

@@ -68,15 +68,17 @@ func TestTheCheckedInReceipt(t *testing.T) {
 
 func TestAReceiptForSomethingElse(t *testing.T) {
 	for name, change := range map[string]func(*Expect){
-		"model":            func(e *Expect) { e.Model[31]++ },
-		"no model":         func(e *Expect) { e.Model = Digest{} },
-		"tenant":           func(e *Expect) { e.Tenant = "insurer-0" },
-		"ID":               func(e *Expect) { e.ID = "claim-20" },
-		"input commitment": func(e *Expect) { e.InputCommitment = new(Digest) },
-		"the request's ID": func(e *Expect) { e.Request.ID = "claim-3" },
-		"one value":        func(e *Expect) { e.Request.Inputs[1].Data[12]++ },
-		"salt":             func(e *Expect) { e.Request.Salt = append(e.Request.Salt, 0) },
-		"no salt":          func(e *Expect) { e.Request.Salt = nil },
+		"model":                      func(e *Expect) { e.Model[31]++ },
+		"no model":                   func(e *Expect) { e.Model = Digest{} },
+		"tenant":                     func(e *Expect) { e.Tenant = "insurer-0" },
+		"ID":                         func(e *Expect) { e.ID = "claim-20" },
+		"input commitment":           func(e *Expect) { e.InputCommitment = new(Digest) },
+		"the request's ID":           func(e *Expect) { e.Request.ID = "claim-3" },
+		"one value":                  func(e *Expect) { e.Request.Inputs[1].Data[12]++ },
+		"a saturated value":          func(e *Expect) { e.Request.Inputs[0].Data[4] = 1e6 },
+		"a value with the same code": func(e *Expect) { e.Request.Inputs[0].Data[0] = 0.51 },
+		"salt":                       func(e *Expect) { e.Request.Salt = append(e.Request.Salt, 0) },
+		"no salt":                    func(e *Expect) { e.Request.Salt = nil },
 	} {
 		e := newExample()
 		expect := Expect{Model: e.result.Model, Request: e.request}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/progress"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 const (
@@ -54,6 +55,13 @@ func (c *console) result(object any, format string, args ...any) {
 // note writes a line to standard error.
 func (c *console) note(format string, args ...any) {
 	fmt.Fprintf(c.stderr, format+"\n", args...)
+}
+
+// noteSaturated warns of a request's values that the model clamps, if it has any.
+func (c *console) noteSaturated(id string, values receipt.Saturations) {
+	if len(values) > 0 {
+		c.note("warning: request %s is outside the model's range at %v; the model saw the nearest value inside it", id, values)
+	}
 }
 
 // ifSlow notes what is being done, and any detail, after each period until done is called.

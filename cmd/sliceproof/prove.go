@@ -57,6 +57,7 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
+	saturated := noteSaturatedLines(con, lines)
 	if err := os.MkdirAll(c.Out, 0o777); err != nil {
 		return err
 	}
@@ -86,14 +87,32 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 		cardSummary
 		Requests       int     `json:"requests"`
 		Batches        int     `json:"batches"`
+		Saturated      int     `json:"saturated_requests"`
 		CompileSeconds float64 `json:"compile_seconds"`
 		ProveSeconds   float64 `json:"prove_seconds"`
-	}{summarize(manifest.Card()), len(lines), len(batches), compiled.Sub(start).Seconds(), time.Since(compiled).Seconds()}
+	}{summarize(manifest.Card()), len(lines), len(batches), saturated, compiled.Sub(start).Seconds(), time.Since(compiled).Seconds()}
 	if !con.json {
 		con.note("%d proved in %.1f s, with receipts in %s, for the model commitment", result.Requests, result.ProveSeconds, c.Out)
 	}
 	con.result(result, "%v", result.Commitment)
 	return nil
+}
+
+// noteSaturatedLines warns of the first request that saturates, and counts them all.
+func noteSaturatedLines(con *console, lines []requestLine) (count int) {
+	for _, line := range lines {
+		if len(line.claim.Saturated) == 0 {
+			continue
+		}
+		if count == 0 {
+			con.noteSaturated(line.id, line.claim.Saturated)
+		}
+		count++
+	}
+	if count > 1 {
+		con.note("warning: %d of the %d requests have such values", count, len(lines))
+	}
+	return count
 }
 
 // readRequests quantizes the requests. A blank line has a number, and no receipt.

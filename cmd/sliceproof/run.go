@@ -22,9 +22,10 @@ type runCmd struct {
 
 // An unprovedResult has the fields of a receipt's result that don't depend on a proof.
 type unprovedResult struct {
-	ID              string           `json:"id"`
-	InputCommitment receipt.Digest   `json:"input_commitment"`
-	Outputs         []receipt.Tensor `json:"outputs"`
+	ID              string              `json:"id"`
+	InputCommitment receipt.Digest      `json:"input_commitment"`
+	Outputs         []receipt.Tensor    `json:"outputs"`
+	Saturated       receipt.Saturations `json:"saturated,omitempty"`
 }
 
 func (c *runCmd) Run(ctx context.Context, con *console) error {
@@ -37,6 +38,7 @@ func (c *runCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
+	noteSaturatedLines(con, lines)
 	const rows = 4096 // bounds the memory of a wide model's activations
 	var results []unprovedResult
 	for batch := range slices.Chunk(lines, rows) {
@@ -48,7 +50,7 @@ func (c *runCmd) Run(ctx context.Context, con *console) error {
 			inputs[k] = line.claim.Codes
 		}
 		for k, codes := range m.Run(inputs) {
-			result := unprovedResult{batch[k].id, batch[k].claim.Commitment(), card.Dequantize(codes)}
+			result := unprovedResult{batch[k].id, batch[k].claim.Commitment(), card.Dequantize(codes), batch[k].claim.Saturated}
 			if con.json {
 				results = append(results, result)
 			} else if err := json.NewEncoder(con.stdout).Encode(result); err != nil {

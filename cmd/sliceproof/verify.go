@@ -47,6 +47,9 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 	var outputs strings.Builder
 	for _, t := range result.Outputs {
 		fmt.Fprintf(&outputs, "\n  output  %q =", t.Name)
+		for _, s := range t.Text {
+			fmt.Fprintf(&outputs, " %q", s)
+		}
 		for _, v := range t.Data {
 			fmt.Fprintf(&outputs, " %v", float32(v))
 		}
@@ -54,6 +57,7 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 	// The tenant is shown in ASCII, so that a letter of another alphabet can't pass for one of ours.
 	con.result(result, "verified, with %d bits of soundness\n  model   %v\n  tenant  %+q\n  id      %q\n  input   %v%s",
 		result.SecurityBits, result.Model, result.Tenant, result.ID, result.InputCommitment, &outputs)
+	con.noteSaturated(result.ID, result.Saturated)
 	return nil
 }
 

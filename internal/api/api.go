@@ -21,6 +21,10 @@ const HeaderAfter = "Sliceproof-After"
 // HeaderElsewhere asks the caller to prefer the other gateways for a few seconds.
 const HeaderElsewhere = "Sliceproof-Elsewhere"
 
+// HeaderSaturated names, on any answer to an accepted submission, the values that the
+// model clamps, if there are any.
+const HeaderSaturated = "Sliceproof-Saturated"
+
 // Wanted asks for the outcomes of many requests, which come After a place in the log.
 type Wanted struct {
 	IDs   []string `json:"ids"`
@@ -56,6 +60,8 @@ type Outcome struct {
 	InputCommitment receipt.Digest   `json:"input_commitment"`
 	Outputs         []receipt.Tensor `json:"outputs,omitempty"`
 	Error           string           `json:"error,omitempty"`
+	// Saturated is only in the 202 of a submission, since no gateway keeps the values.
+	Saturated receipt.Saturations `json:"saturated,omitempty"`
 }
 
 // A Problem is an error as in RFC 9457. Error repeats Detail for clients of the

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -29,7 +30,7 @@ func (c *call) withSubmission(parse func(body []byte) (*receipt.Request, error),
 		s := submission{tenant: c.tenant}
 		err := c.limits.parsing.do(c.r.Context(), c.tenant, func() (err error) {
 			if s.request, err = parse(body); err == nil {
-				s.fingerprint = fingerprint(s.request)
+				s.fingerprint = s.request.Fingerprint()
 			}
 			return err
 		})
@@ -38,7 +39,10 @@ func (c *call) withSubmission(parse func(body []byte) (*receipt.Request, error),
 		}
 		size := 0
 		for _, t := range s.request.Inputs {
-			size += 8 * (len(t.Shape) + len(t.Data))
+			size += 8*(len(t.Shape)+len(t.Data)) + 16*len(t.Text)
+			for _, text := range t.Text {
+				size += len(text)
+			}
 		}
 		growth := max(0, size-len(body))
 		if !c.limits.bodies.take(c.tenant, growth) {
@@ -82,7 +86,7 @@ func (g *gateway) accept(ctx context.Context, s submission) (status store.Status
 		}
 		version = current
 	}
-	if err == nil && status.Header.Fingerprint != header.Fingerprint {
+	if err == nil && (status.Header.Fingerprint != header.Fingerprint || status.Header.ModelName != header.ModelName) {
 		return store.Status{}, errConflict
 	}
 	return status, err
@@ -120,12 +124,26 @@ func (g *gateway) record(ctx context.Context, s submission, header store.Header,
 	defer ticket.Spend()
 
 	header.Model, header.InputCommitment = version.Model, claim.Commitment()
-	status, err := g.stores.Accept(ctx, store.Request{Header: header, Codes: claim.Codes, Salt: claim.Salt, Accepted: time.Now()}, version)
+	status, err := g.stores.Accept(ctx, store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Accepted: time.Now()}, version)
 	// When the stores are silent the request may yet be recorded, and need its room.
 	if !status.Fresh && !errors.Is(err, store.ErrUnavailable) {
 		ticket.Refund()
 	}
 	return status, err
+}
+
+// saturated lists the values of an accepted request that its version clamps, and names
+// them in a header. That is only advice, so the answer does without it if there is no card.
+func (g *gateway) saturated(ctx context.Context, c *call, s submission, status store.Status) receipt.Saturations {
+	card, err := g.card(ctx, status.Header.Model)
+	if err != nil {
+		return nil
+	}
+	claim, _ := card.Quantize(s.request)
+	if len(claim.Saturated) > 0 {
+		c.w.Header().Set(api.HeaderSaturated, claim.Saturated.String())
+	}
+	return claim.Saturated
 }
 
 func activeVersion(catalog *store.Catalog, name string) store.Version {

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // A call is one HTTP exchange.
@@ -24,6 +26,8 @@ type call struct {
 	wait   time.Duration // how long it may wait for an outcome
 	status int           // as sent
 	held   []func()      // each gives back a part of a share
+
+	saturated receipt.Saturations // of the request that the call submitted
 }
 
 // take takes n of s until the call ends.

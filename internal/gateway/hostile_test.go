@@ -49,7 +49,7 @@ func TestWhatAWaitHoldsIsCharged(t *testing.T) {
 }
 
 func TestAWaitHoldsNothingThatItsAnswerDoesNotNeed(t *testing.T) {
-	_, in, err := parseInference([]byte(`{"outputs": [{"name": "y", "shape": [1], "data": [1], "datatype": "FP32", "parameters": {"salt": "00"}}],
+	_, in, err := parseInference([]byte(`{"outputs": [{"name": "y", "shape": [1], "data": [1], "datatype": "FP32", "parameters": {"binary_data_size": 10}}],
 		"parameters": {"salt": "00"}, `+claim("1")[1:]), "")
 	if got := encode(in); err != nil || bytes.ContainsAny(got, "01F") {
 		t.Errorf("it holds %s, %v", got, err)

@@ -132,6 +132,9 @@ func (g *gateway) infer(c *call) error {
 		ctx, cancel := c.storeContext()
 		defer cancel()
 		status, err = g.accept(ctx, s)
+		if err == nil {
+			c.saturated = g.saturated(ctx, c, s, status)
+		}
 		return err
 	})
 	if err != nil {
@@ -152,6 +155,6 @@ func (g *gateway) infer(c *call) error {
 	if err != nil {
 		return err
 	}
-	inference.answer(c, status.Header.ModelName, outcome)
+	inference.answer(c, status.Header.ModelName, outcome, c.saturated)
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // binaryCall is a body as tritonclient sends it by default, and its JSON's length.
@@ -72,6 +73,7 @@ func TestInferRefusals(t *testing.T) {
 		{8, "\x00\x00\xc0\x7f\x00\x00\x00\x00", allBinary, "finite"},
 		{8, tenthAnd2, `"outputs":[{"name":"w"}]`, "outputs"},
 		{8, tenthAnd2, `"parameters":{"salt":"q"}`, "salt"},
+		{8, tenthAnd2, `"salt":"00"`, "salt: belongs in"},
 		{8, tenthAnd2, `"id":"b"`, "id: is given twice"},
 		{8, tenthAnd2, `"parameters":{"salt":"00","SALT":"01"}`, "salt: is given twice"},
 		{8, tenthAnd2, `"outputs":[],"outputs":[{"name":"w"}]`, "outputs: is given twice"},
@@ -104,13 +106,43 @@ func TestHealthAndMetadata(t *testing.T) {
 	g.call(alice, "GET /v2/models/fraud/versions/1", "").is(404)
 }
 
+func TestEveryTypeMeansTheSameInBinaryAndNested(t *testing.T) {
+	for _, c := range []struct{ datatype, flat, nested, binary string }{
+		{"BOOL", `[true, false]`, `[[true, false]]`, "\x01\x00"},
+		{"INT32", `[-2, 1]`, `[[-2], [1]]`, "\xfe\xff\xff\xff\x01\x00\x00\x00"},
+		{"FP32", `[null, 2]`, `[[null, 2]]`, "\x00\x00\xc0\x7f\x00\x00\x00\x40"},
+		{"FP64", `[0, 0.1]`, `[[-0, 0.1]]`, "\x00\x00\x00\x00\x00\x00\x00\x00\x9a\x99\x99\x99\x99\x99\xb9\x3f"},
+		{"BYTES", `["\"[é]", ""]`, `[["\"[é]"], [""]]`, "\x05\x00\x00\x00\"[é]\x00\x00\x00\x00"},
+	} {
+		head := `{"inputs":[{"name":"x","shape":[1,2],"datatype":"` + c.datatype + `",`
+		want, err := receipt.ParseRequest([]byte(head + `"data":` + c.flat + `}]}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		sized := head + fmt.Sprintf(`"parameters":{"binary_data_size":%d}}]}`, len(c.binary))
+		for body, length := range map[string]string{
+			head + `"data":` + c.flat + `}]}`:   "",
+			head + `"data":` + c.nested + `}]}`: "",
+			sized + c.binary:                    strconv.Itoa(len(sized)),
+		} {
+			got, _, err := parseInference([]byte(body), length)
+			if err != nil || got.Fingerprint() != want.Fingerprint() {
+				t.Errorf("%q is %+v, %v", body, got, err)
+			}
+		}
+		if got := encodeBinary(want.Inputs[0]); string(got) != c.binary {
+			t.Errorf("%s is written as %q", c.flat, got)
+		}
+	}
+}
+
 func FuzzParseInference(f *testing.F) {
 	body, length := binaryCall("a", 8, tenthAnd2, allBinary)
 	f.Add(body, length)
 	f.Add(claim("[1], [2]"), "")
 	f.Fuzz(func(t *testing.T, body, length string) {
 		if request, _, err := parseInference([]byte(body), length); err == nil {
-			fingerprint(request)
+			request.Fingerprint()
 		}
 	})
 }

@@ -35,6 +35,9 @@ func (g *gateway) putRequest(c *call) error {
 			ctx, cancel := c.storeContext()
 			defer cancel()
 			status, err = g.accept(ctx, s)
+			if err == nil {
+				c.saturated = g.saturated(ctx, c, s, status)
+			}
 			return err
 		})
 		return status, err
@@ -125,6 +128,7 @@ func (g *gateway) sendOutcome(c *call, status store.Status) error {
 		return err
 	}
 	if outcome.Status == api.Pending {
+		outcome.Saturated = c.saturated
 		return c.sendJSON(http.StatusAccepted, outcome)
 	}
 	return c.sendJSON(http.StatusOK, outcome)

@@ -24,10 +24,12 @@ func TestARequestFromAcceptanceToItsReceipt(t *testing.T) {
 
 	waiting := g.begin("GET /v1/requests/a?wait=600", "")
 	b := h.finish(card, nil, "a")
+	request, _ := receipt.ParseRequest([]byte(claim("0.5, -1, 2")))
+	quantized, _ := card.Quantize(request)
 	// Outcomes are kept for good, so this encoding is frozen.
 	outcome := fmt.Sprintf(`{"id":"a","status":"done","model_commitment":"%v","input_commitment":"%v","outputs":[`+
 		`{"name":"y","shape":[1,1],"datatype":"FP32","data":[2]},{"name":"z","shape":[1,1],"datatype":"INT8","data":[-3]}]}`+"\n",
-		card.Commitment(), receipt.Claim{Codes: []byte{129, 126, 132}}.Commitment())
+		card.Commitment(), quantized.Commitment())
 	(<-waiting).is(200, outcome)
 
 	h.activate(4)
@@ -273,17 +275,18 @@ func TestAnAttemptThatWasHeldUpUndoesNoLaterSwitch(t *testing.T) {
 	other.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202, second.Commitment().String())
 }
 
-func TestFingerprintsNeverChange(t *testing.T) {
-	r := &receipt.Request{Model: "fraud", Salt: []byte{1}, Inputs: []receipt.Tensor{
-		{Name: "b", Shape: []int{1, 2}, Datatype: "FP32", Data: []float64{0.1, -2}},
-		{Name: "a", Shape: []int{1, 1}, Datatype: "INT8", Data: []float64{-3}},
-	}}
-	for range 2 {
-		if got := fmt.Sprintf("%x", fingerprint(r)); got != "e27a11705a7639f378327bcc3884e5e8b8c4327db4c7a018895c153b18e397a9" {
-			t.Errorf("got %s: every stored request would now conflict with itself", got)
-		}
-		r.Inputs[0], r.Inputs[1] = r.Inputs[1], r.Inputs[0]
+func TestASaturatedValueIsNamedToItsSender(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 1e6")).is(202, `"saturated":[{"input":"x","index":1}]`)
+	h.finish(card, nil, "a")
+	outcome := g.call(alice, "GET /v1/requests/a", "").is(200)
+	again := g.call(alice, "PUT /v1/requests/a", claim("1, 1e6")).is(200)
+	if again.body != outcome.body || again.header.Get(api.HeaderSaturated) != `"x"[1]` {
+		t.Errorf("sent again, it got %s with %v", again.body, again.header)
 	}
+	infer := strings.Replace(claim("1, 1e6"), "{", `{"id": "a", `, 1)
+	g.call(alice, "POST /v2/models/fraud/infer", infer).is(200, `"saturated":"\"x\"[1]"`)
 }
 
 func TestAReleasedResultIsFoundWithoutTheStores(t *testing.T) {

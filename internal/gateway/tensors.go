@@ -6,10 +6,8 @@ package gateway
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -46,8 +44,10 @@ type inference struct {
 }
 
 var inferenceFields = []string{
-	"id", "inputs", "outputs", "parameters", "name", "shape", "datatype", "data",
-	"salt", "binary_data_size", "binary_data", "binary_data_output",
+	"id", "parameters", "parameters.salt", "parameters.binary_data_output",
+	"inputs", "inputs.name", "inputs.shape", "inputs.datatype", "inputs.data",
+	"inputs.parameters", "inputs.parameters.binary_data_size",
+	"outputs", "outputs.name", "outputs.parameters", "outputs.parameters.binary_data",
 }
 
 // parseInference rewrites the body as a request file and parses that, so that
@@ -80,11 +80,11 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 			if t.Data != nil || *size < 0 || *size > len(tail) {
 				return nil, nil, fmt.Errorf("inputs[%d].parameters.binary_data_size: must replace data, and be within the body", i)
 			}
-			values, err := decodeBinary(t.Datatype, tail[:*size])
+			data, err := binaryToJSON(t.Datatype, tail[:*size])
 			if err != nil {
 				return nil, nil, fmt.Errorf("inputs[%d]: %w", i, err)
 			}
-			t.Data, tail = encode(values), tail[*size:]
+			t.Data, tail = data, tail[*size:]
 		} else if bytes.Count(t.Data, []byte("[")) > 1 {
 			t.Data = flatten(t.Data)
 		}
@@ -96,7 +96,7 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 	}
 	flat, err := json.Marshal(file)
 	if err != nil {
-		return nil, nil, fmt.Errorf("inputs: data must be numbers, flat or nested evenly")
+		return nil, nil, fmt.Errorf("inputs: data must be flat or nested evenly")
 	}
 	request, err := receipt.ParseRequest(flat)
 	// The rest is not to be held through the wait.
@@ -118,57 +118,21 @@ func (in *inference) size() int {
 
 // flatten drops the inner brackets of nested data, which the protocol allows.
 func flatten(data []byte) []byte {
-	inner := slices.DeleteFunc(data, func(b byte) bool { return b == '[' || b == ']' })
-	return slices.Concat([]byte("["), inner, []byte("]"))
-}
-
-var valueSize = map[string]int{"FP32": 4, "INT8": 1, "UINT8": 1, "INT64": 8}
-
-func decodeBinary(datatype string, data []byte) ([]float64, error) {
-	size := valueSize[datatype]
-	if size == 0 {
-		return nil, fmt.Errorf("datatype: %q is none of FP32, INT8, UINT8 and INT64", datatype)
-	}
-	if len(data)%size != 0 {
-		return nil, fmt.Errorf("%d bytes are not a whole number of %s values", len(data), datatype)
-	}
-	values := make([]float64, 0, len(data)/size)
-	for b := range slices.Chunk(data, size) {
-		var v float64
-		switch datatype {
-		case "FP32":
-			v = float64(math.Float32frombits(binary.LittleEndian.Uint32(b)))
-		case "INT8":
-			v = float64(int8(b[0]))
-		case "UINT8":
-			v = float64(b[0])
-		case "INT64":
-			v = float64(int64(binary.LittleEndian.Uint64(b)))
-		}
-		if math.IsNaN(v) || math.IsInf(v, 0) {
-			return nil, fmt.Errorf("data[%d]: is %v, and must be finite", len(values), v)
-		}
-		values = append(values, v)
-	}
-	return values, nil
-}
-
-func encodeBinary(t receipt.Tensor) (data []byte) {
-	for _, v := range t.Data {
-		switch t.Datatype {
-		case "FP32":
-			data = binary.LittleEndian.AppendUint32(data, math.Float32bits(float32(v)))
-		case "INT64":
-			data = binary.LittleEndian.AppendUint64(data, uint64(int64(v)))
-		default:
-			data = append(data, byte(int(v)))
+	flat, quoted := append(make([]byte, 0, len(data)), '['), false
+	for i := 0; i < len(data); i++ {
+		switch c := data[i]; {
+		case c == '\\':
+			flat = append(flat, c, data[i+1])
+			i++
+		case quoted || c != '[' && c != ']':
+			flat, quoted = append(flat, c), quoted != (c == '"')
 		}
 	}
-	return data
+	return append(flat, ']')
 }
 
 // answer sends the outputs that were asked for, or all if none were named.
-func (in *inference) answer(c *call, modelName string, o api.Outcome) {
+func (in *inference) answer(c *call, modelName string, o api.Outcome, saturated receipt.Saturations) {
 	outputs, parts := []any{}, [][]byte{nil}
 	for _, t := range o.Outputs {
 		asked := slices.IndexFunc(in.Outputs, func(w wireTensor) bool { return w.Name == t.Name })
@@ -188,12 +152,16 @@ func (in *inference) answer(c *call, modelName string, o api.Outcome) {
 			outputs = append(outputs, t)
 		}
 	}
+	parameters := map[string]any{
+		"model_commitment": o.ModelCommitment, "input_commitment": o.InputCommitment,
+		"receipt": "/v1/requests/" + o.ID + "/receipt",
+	}
+	if len(saturated) > 0 {
+		parameters["saturated"] = saturated.String() // the protocol allows no list here
+	}
 	parts[0] = encode(map[string]any{
 		"id": o.ID, "model_name": modelName, "model_version": o.ModelCommitment, "outputs": outputs,
-		"parameters": map[string]any{
-			"model_commitment": o.ModelCommitment, "input_commitment": o.InputCommitment,
-			"receipt": "/v1/requests/" + o.ID + "/receipt",
-		},
+		"parameters": parameters,
 	})
 	if len(parts) == 1 {
 		c.send(http.StatusOK, "application/json", parts[0])

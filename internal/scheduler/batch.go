@@ -80,7 +80,7 @@ func (b *batch) madeUp() []*store.Request {
 // claim returns a row's claim, be it a request's or padding.
 func (b *batch) claim(row int) receipt.Claim {
 	if members := b.members(); row < len(members) {
-		return receipt.Claim{Codes: members[row].Codes, Salt: members[row].Salt}
+		return receipt.Claim{Codes: members[row].Codes, Raw: members[row].Raw}
 	}
 	return receipt.Claim{Codes: make([]byte, receipt.Width(b.version.manifest.Card().Inputs))}
 }

@@ -201,10 +201,10 @@ func (r *rig) accept(n int) []store.Request {
 		q := &requests[i]
 		q.Codes, q.Accepted = make([]byte, receipt.Width(demo().manifest.Card().Inputs)), time.Now()
 		rand.Read(q.Codes)
-		rand.Read(q.Salt[:])
+		rand.Read(q.Raw[:])
 		q.Header = store.Header{
 			Key: store.Key{Tenant: fmt.Sprint("insurer-", i%3), ID: rand.Text()}, ModelName: "fraud", Model: r.commitment,
-			InputCommitment: receipt.Claim{Codes: q.Codes, Salt: q.Salt}.Commitment(),
+			InputCommitment: receipt.Claim{Codes: q.Codes, Raw: q.Raw}.Commitment(),
 		}
 		wg.Go(func() {
 			if _, err := r.store.Accept(r.Context(), *q, r.active); err != nil {

@@ -44,8 +44,8 @@ type Header struct {
 	ModelName       string
 	Model           Digest // the model commitment
 	InputCommitment Digest
-	// Fingerprint is a digest of the request as it was submitted, by which a
-	// resubmission is told from a conflict.
+	// Fingerprint is a digest of the salt and values as they were submitted. With
+	// ModelName, it tells a resubmission from a conflict.
 	Fingerprint Digest
 }
 
@@ -53,7 +53,7 @@ type Header struct {
 type Request struct {
 	Header   Header
 	Codes    []byte
-	Salt     Digest
+	Raw      Digest    // blinds the input commitment, so it must go when the codes do
 	Accepted time.Time // by the accepting gateway's clock
 }
 

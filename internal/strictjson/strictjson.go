@@ -11,50 +11,117 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
 )
 
-// Unmarshal is json.Unmarshal, but refuses an object that has one of the fields
-// twice, and words its errors for whoever wrote b. There are at most 64 fields.
+// Unmarshal is json.Unmarshal, with errors worded for whoever wrote b. The fields are
+// the paths of those that v has, such as "inputs.data", and there are at most 64.
+//
+// It refuses a field that is given twice or in another case, a string that is not valid
+// Unicode, and a salt that is not where v has one, since its sender would count on it.
 func Unmarshal(b []byte, v any, fields []string) error {
 	if err := json.Unmarshal(b, v); err != nil {
 		return explain(b, err)
 	}
-	return checkOnce(b, fields)
+	if !utf8.Valid(b) {
+		return errors.New("not valid JSON: it is not UTF-8")
+	}
+	return check(b, fields)
 }
 
-// checkOnce takes valid JSON.
-func checkOnce(b []byte, fields []string) error {
-	var seen []uint64 // a set of fields for each open object
-	var last []byte   // string, with its quotes
+// An object is one that the scan is inside.
+type object struct {
+	prefix string // of its fields' paths
+	latest string // the path of its latest key, or unknown
+	seen   uint64 // a set of fields
+}
+
+// unknown is the path of whatever is not a field, so that paths stay short.
+const unknown = "?"
+
+// check takes valid JSON.
+func check(b []byte, fields []string) error {
+	var open []object
+	var last []byte // the latest string, with its quotes
 	for i := 0; i < len(b); i++ {
+		var err error
 		switch b[i] {
 		case '{':
-			seen = append(seen, 0)
+			var o object
+			if len(open) > 0 {
+				o.prefix = open[len(open)-1].latest + "."
+			}
+			open = append(open, o)
 		case '}':
-			seen = seen[:len(seen)-1]
+			open = open[:len(open)-1]
 		case '"':
 			start := i
-			for i++; b[i] != '"'; i++ {
-				if b[i] == '\\' {
-					i++
-				}
-			}
+			i, err = endOfString(b, start)
 			last = b[start : i+1]
 		case ':':
-			var key string
-			if err := json.Unmarshal(last, &key); err != nil {
-				return err
-			}
-			if f := slices.IndexFunc(fields, func(name string) bool { return strings.EqualFold(name, key) }); f >= 0 {
-				if seen[len(seen)-1]>>f&1 != 0 {
-					return fmt.Errorf("%s: is given twice", fields[f])
-				}
-				seen[len(seen)-1] |= 1 << f
-			}
+			err = open[len(open)-1].addKey(last, fields)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (o *object) addKey(quoted []byte, fields []string) error {
+	var key string
+	if err := json.Unmarshal(quoted, &key); err != nil {
+		return err
+	}
+	path := o.prefix + key
+	f := slices.IndexFunc(fields, func(field string) bool { return strings.EqualFold(field, path) })
+	switch {
+	case f < 0 || strings.Contains(key, "."):
+		o.latest = unknown
+		if strings.EqualFold(key, "salt") || strings.EqualFold(key, "parameters.salt") {
+			return errors.New(`salt: belongs in the request's own "parameters"`)
+		}
+	case o.seen>>f&1 != 0:
+		return fmt.Errorf("%s: is given twice", fields[f])
+	case path != fields[f]:
+		return fmt.Errorf("%s: is misspelled as %+q", fields[f], key)
+	default:
+		o.latest = path
+		o.seen |= 1 << f
+	}
+	return nil
+}
+
+// endOfString finds the quote that closes the string at b[start]. Package json would read
+// every lone surrogate as U+FFFD, and so take different strings for the same.
+func endOfString(b []byte, start int) (int, error) {
+	i := start + 1
+	for b[i] != '"' {
+		switch first := escaped(b[i:]); {
+		case utf16.IsSurrogate(first):
+			if utf16.DecodeRune(first, escaped(b[i+6:])) == utf8.RuneError {
+				return i, fmt.Errorf("not valid JSON: a lone surrogate at byte %d", i+1)
+			}
+			i += 12
+		case b[i] == '\\':
+			i += 2
+		default:
+			i++
+		}
+	}
+	return i, nil
+}
+
+// escaped returns the code unit of the \u escape that begins b, or 0 if none does.
+func escaped(b []byte) rune {
+	if b[0] != '\\' || b[1] != 'u' {
+		return 0
+	}
+	unit, _ := strconv.ParseUint(string(b[2:6]), 16, 16)
+	return rune(unit)
 }
 
 // explain puts an error of package json in the user's terms.
@@ -63,12 +130,11 @@ func explain(b []byte, err error) error {
 		if e.Field == "" {
 			return errors.New("a request must be a JSON object")
 		}
-		// The path names an embedded struct too, which the JSON doesn't show.
-		return fmt.Errorf("%s: a JSON %.40s does not belong here", strings.ReplaceAll(e.Field, "Tensor.", ""), e.Value)
+		return fmt.Errorf("%s: a JSON %.40s does not belong here", e.Field, e.Value)
 	}
 	if e, ok := errors.AsType[*json.SyntaxError](err); ok && e.Offset > 0 {
 		if rest := b[e.Offset-1:]; bytes.HasPrefix(rest, []byte("NaN")) || bytes.HasPrefix(rest, []byte("Inf")) {
-			return fmt.Errorf("data: NaN or Infinity at byte %d: every value must be finite", e.Offset)
+			return fmt.Errorf("data: NaN or Infinity at byte %d: a number must be finite, and a missing one is null", e.Offset)
 		}
 	}
 	return fmt.Errorf("not valid JSON: %w", err)

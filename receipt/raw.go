@@ -1,0 +1,58 @@
+package receipt
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+	"strings"
+)
+
+// missing stands for a missing float in the raw digest. It is a NaN, so no number has these bits.
+const missing = 0x7ff8 << 48
+
+// rawDigest hashes a request's salt and its values as they were submitted (protocol.md,
+// section 3). Many values share a code, so the codes alone would not bind the request.
+// It ignores what has no meaning: the order of the tensors, and how a number is spelled.
+//
+// The raw digest is all that blinds the input commitment. Whoever has both can test
+// guesses of the codes, so it must be deleted with the request.
+func (r *Request) rawDigest() Digest {
+	b := appendBytes([]byte("sliceproof raw digest"), r.Salt)
+	byName := func(a, b Tensor) int { return strings.Compare(a.Name, b.Name) }
+	for _, t := range slices.SortedStableFunc(slices.Values(r.Inputs), byName) {
+		b = appendInt(appendBytes(appendBytes(b, t.Name), t.Datatype), len(t.Shape))
+		for _, size := range t.Shape {
+			b = binary.LittleEndian.AppendUint64(b, uint64(size))
+		}
+		b = slices.Grow(appendInt(b, t.Len()), 8*len(t.Data))
+		for _, v := range t.Data {
+			b = binary.LittleEndian.AppendUint64(b, canonical(t.Datatype, v))
+		}
+		for _, s := range t.Text {
+			b = appendBytes(b, s)
+		}
+	}
+	return sha256.Sum256(b)
+}
+
+// canonical returns the bits of the float64 that equals v as a value of its type.
+func canonical(datatype string, v float64) uint64 {
+	if datatype == "FP32" {
+		v = float64(float32(v)) // so that JSON's 0.1 equals a binary tensor's
+	}
+	switch {
+	case v == 0: // or -0
+		return 0
+	case math.IsNaN(v):
+		return missing
+	}
+	return math.Float64bits(v)
+}
+
+// Fingerprint identifies a request's salt and values, whatever its ID and model. Unlike
+// the raw digest, from which it is derived, it may be kept beside the input commitment.
+func (r *Request) Fingerprint() Digest {
+	raw := r.rawDigest()
+	return sha256.Sum256(append([]byte("sliceproof fingerprint"), raw[:]...))
+}

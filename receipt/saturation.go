@@ -1,0 +1,37 @@
+package receipt
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A Saturation names a value that lies outside the range for which the model was
+// quantized. The model saw the nearest value inside that range, so the result is
+// proved, but may be a poor answer to the request.
+type Saturation struct {
+	Input string `json:"input"`
+	Index int    `json:"index"` // in the input's flat data
+}
+
+// Saturations lists a request's first MaxSaturations saturated values.
+type Saturations []Saturation
+
+// MaxSaturations keeps the list short enough for a header or a warning.
+const MaxSaturations = 16
+
+// String lists the values on one line of ASCII, such as "amount"[0], "x"[4].
+func (list Saturations) String() string {
+	names := make([]string, len(list))
+	for i, s := range list {
+		names[i] = fmt.Sprintf("%+.40q[%d]", s.Input, s.Index)
+	}
+	return strings.Join(names, ", ")
+}
+
+// add notes a value once, though several readings may take it.
+func (list *Saturations) add(s Saturation) {
+	if len(*list) < MaxSaturations && !slices.Contains(*list, s) {
+		*list = append(*list, s)
+	}
+}
