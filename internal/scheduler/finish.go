@@ -67,6 +67,7 @@ func (t *term) expire(keys []plan.Key) {
 // still open, and so are the next scheduler's.
 func (t *term) decide(f store.Finish) bool {
 	for {
+		f.Time = time.Now()
 		_, err := t.Store.Finish(t.ctx, f)
 		if err == nil || t.ctx.Err() != nil {
 			return err == nil

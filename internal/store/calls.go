@@ -1,6 +1,10 @@
 package store
 
-import "github.com/sliceproof/sliceproof/internal/cluster"
+import (
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
 
 // The calls that a store answers. Each may be repeated, or sent to several
 // stores at once, without changing its effect. No prover may make any.
@@ -108,6 +112,8 @@ type Finish struct {
 	Batch    string
 	Outcomes []Outcome
 	Payload  []byte
+	// Time is by the scheduler's clock. The segment has this time, or its parent's if that is later.
+	Time time.Time
 }
 
 // A PartName names one of a model's files.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -271,6 +272,20 @@ func TestOnlyStoresReachEtcdAndProversReachNothing(t *testing.T) {
 			if response.Body.Close(); response.StatusCode != http.StatusForbidden {
 				t.Errorf("%s got %s from %s", name, response.Status, path)
 			}
+		}
+	}
+}
+
+func TestASegmentIsNeverDatedBeforeItsParent(t *testing.T) {
+	ctx, c := testContext(t), storetest.Start(t, cluster.Plan{Stores: 3}).Client()
+	v, now := activate(ctx, c, "v1"), time.Now()
+	for i, step := range []struct{ clock, want time.Duration }{{0, 0}, {-time.Hour, 0}, {time.Second, time.Second}} {
+		r := request(i, v)
+		must(c.Accept(ctx, r, v))
+		f := results("proof", r)
+		f.Time = now.Add(step.clock)
+		if got := must(c.Segment(ctx, must(c.Finish(ctx, f)))).Time.Sub(now); got != step.want {
+			t.Errorf("with the clock at %v, the segment is at %v", step.clock, got)
 		}
 	}
 }

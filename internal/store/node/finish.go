@@ -7,6 +7,7 @@ import (
 
 	etcd "go.etcd.io/etcd/client/v3"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
@@ -49,7 +50,11 @@ func (n *node) tryFinish(ctx context.Context, s *replica.Server, f *store.Finish
 		return 0, true, err
 	}
 
-	segment := store.Segment{Number: parent.Number + 1, Parent: parent.Hash, Time: time.Now().UTC(), Outcomes: outcomes, Payload: f.Payload}
+	when, err := n.notBefore(ctx, parent, f.Time)
+	if err != nil {
+		return 0, false, err
+	}
+	segment := store.Segment{Number: parent.Number + 1, Parent: parent.Hash, Time: when.UTC(), Outcomes: outcomes, Payload: f.Payload}
 	data, head := segment.Encode()
 	if len(data) > store.MaxSegment {
 		return 0, false, fmt.Errorf("%w: a segment of %d bytes", store.ErrInvalid, len(data))
@@ -64,6 +69,26 @@ func (n *node) tryFinish(ctx context.Context, s *replica.Server, f *store.Finish
 		return 0, false, err
 	}
 	return head.Number, true, nil
+}
+
+// notBefore returns t, or the parent segment's time if that is later. An audit refuses a
+// time that goes back, since it could hide a result in a period that was already audited.
+func (n *node) notBefore(ctx context.Context, parent store.Head, t time.Time) (time.Time, error) {
+	if parent.Number == 0 {
+		return t, nil
+	}
+	if err := n.view.Load().keeper.await(ctx, parent); err != nil {
+		return t, err
+	}
+	data, err := n.archive.Get(parent)
+	if err != nil {
+		return t, err // another store has a sound copy
+	}
+	var segment struct{ Time time.Time }
+	if err := cluster.Unmarshal(data, &segment); err != nil || t.After(segment.Time) {
+		return t, err
+	}
+	return segment.Time, nil
 }
 
 // undecided keeps the outcomes of requests that have none, each once. The others must be
