@@ -93,6 +93,15 @@ func (u *users) verifierPage(t *testing.T) {
 	page.await("#verdict", "Verified", "the input in claim.json")
 	page.screenshot("verified")
 
+	// A request file that comes before its receipt is checked too.
+	_, third := u.claim(2)
+	page.drop(u.path("other.json"))
+	page.drop(u.write(t, "third.receipt", u.read(third)))
+	page.await("#chosen", "third.receipt and other.json")
+	page.await("#verdict", "Rejected: it is for another claim")
+	page.do(chromedp.Click("#remove"))
+	page.await("#verdict", "Verified", "Add the request file")
+
 	output := bytes.Index(good, proved.InputCommitment[:]) + len(proved.InputCommitment) + 4
 	for _, forgery := range []struct {
 		name, verdict string

@@ -19,7 +19,7 @@ const verdicts = {
   "other-model": ["bad", "Rejected: it is for another model",
     "The receipt does not come from the model whose commitment you entered. It may be from another version."],
   "other-request": ["bad", "Rejected: it is for another claim",
-    "The proof holds, but not for the request file that you added."],
+    "The proof holds, but not for the request file that you added. Add the right one, or remove it."],
   "malformed": ["bad", "Rejected: this is not a whole receipt", "The file is something else, or was damaged on its way."],
   "bad-commitment": ["warn", "That is not a model commitment", "A commitment is 64 characters of 0-9 and a-f."],
   "bad-request": ["warn", "The request file can't be read", "It should be the JSON file that was submitted."],
@@ -40,8 +40,8 @@ function choose(files) {
     receipt = request = null;
     return check().then(() => show({ kind: "too-many" }));
   }
-  // A request file belongs to one receipt, and doesn't carry over to the next.
-  if (receipts.length && receipt) request = null;
+  // A request file stays until it is removed or replaced. If a new receipt made the page
+  // forget it, the verdict could be green for a claim that was never checked.
   receipt = receipts[0] ?? receipt;
   request = requests[0] ?? request;
   return check();
@@ -50,6 +50,7 @@ function choose(files) {
 async function check() {
   const turn = ++latest;
   $("chosen").textContent = [receipt, request].filter(Boolean).map((file) => file.name).join(" and ");
+  $("remove").hidden = !request;
   $("verdict").className = "";
   $("verdict").replaceChildren(receipt ? "Checking…" : "");
   if (!receipt) return;
@@ -76,6 +77,11 @@ function show({ kind, detail, result }, milliseconds) {
       `It says that it is for request ${result.id} of ${ascii(result.tenant)}, and a model that begins ${result.model_commitment.slice(0, 12)}.`));
   }
   if (kind === "verified") {
+    if (result.saturated) {
+      const values = result.saturated.map((s) => `${ascii(s.input)}[${s.index}]`).join(", ");
+      $("verdict").append(html("p", {},
+        `The claim is outside the model's range at ${values}. The model saw the nearest value inside it.`));
+    }
     $("verdict").append(facts(result), html("p", { class: "quiet small" },
       `Checked in ${Math.round(milliseconds)} ms. The proof has ${result.security_bits} bits of soundness.`));
   }
@@ -88,8 +94,8 @@ function facts(result) {
     row("Insurer", ascii(result.tenant)),
     row("Request", result.id),
     row("Input", html("code", {}, result.input_commitment), html("div", { class: "quiet small" },
-      request ? `This is the fingerprint of the input in ${request.name}.`
-        : "This is the input's fingerprint. Add the request file to see whether it is your claim's.")),
+      request ? `This is the commitment to the input in ${request.name}.`
+        : "This is the commitment to the input. Add the request file to see whether it is your claim's.")),
     row("Model", html("code", {}, result.model_commitment)));
 }
 
@@ -98,6 +104,7 @@ const ascii = (text) => text.replace(/[^ -~]/g, (c) => `\\u${c.charCodeAt(0).toS
 
 // shortest spells a float32 as the command line does: in the fewest digits that name it.
 function shortest(value) {
+  if (typeof value !== "number") return typeof value === "string" ? ascii(value) : String(value);
   for (let digits = 1; digits < 10; digits++) {
     const rounded = Number(value.toPrecision(digits));
     if (Math.fround(rounded) === value) return rounded;
@@ -106,6 +113,10 @@ function shortest(value) {
 }
 
 $("model").addEventListener("input", check);
+$("remove").addEventListener("click", () => {
+  request = null;
+  check();
+});
 $("files").addEventListener("change", ({ target }) => {
   choose([...target.files]);
   target.value = ""; // so that the same file can be chosen again
