@@ -43,6 +43,7 @@ func (f modelFile) load(con *console) ([]byte, *model.Model, error) {
 }
 
 func (f modelFile) compile(ctx context.Context, con *console, m *model.Model) (*proof.Manifest, error) {
+	con.noteIfSlow()
 	bar := con.bar("compiling")
 	defer bar.Close()
 	manifest, err := proof.Compile(ctx, m, f.Slices, bar.Set)

@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway"
 	"github.com/sliceproof/sliceproof/internal/prover"
 	"github.com/sliceproof/sliceproof/internal/store/node"
+	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 )
 
 func init() {
@@ -48,6 +49,9 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		defer pprof.StopCPUProfile()
 	}
 	log := slog.New(slog.NewJSONHandler(con.stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", config.Name)
+	if config.Role != cluster.Store && !cpu.AVX2 {
+		log.Warn(slowKernels)
+	}
 	switch config.Role {
 	case cluster.Store:
 		if os.Getenv("GOMEMLIMIT") == "" {

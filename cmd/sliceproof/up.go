@@ -66,6 +66,7 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 			provers++
 		}
 	}
+	con.noteIfSlow()
 	self, err := os.Executable()
 	if err != nil {
 		return err

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"runtime/debug"
+
+	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 )
 
 func init() {
@@ -17,10 +19,23 @@ func (versionCmd) Run(_ context.Context, con *console) error {
 	var v struct {
 		Version string `json:"version"`
 		Go      string `json:"go"`
+		Kernels string `json:"kernels"`
 	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		v.Version, v.Go = info.Main.Version, info.GoVersion
 	}
-	con.result(v, "sliceproof %s, built with %s", v.Version, v.Go)
+	v.Kernels = cpu.Kernels()
+	con.result(v, "sliceproof %s, built with %s, running %s kernels", v.Version, v.Go, v.Kernels)
+	con.noteIfSlow()
 	return nil
+}
+
+// slowKernels is for whoever runs without vector kernels, as after a plain go install.
+const slowKernels = "proving is about four times slower without vector kernels, " +
+	"which need an x86-64 processor with AVX2 and a build with GOEXPERIMENT=simd"
+
+func (c *console) noteIfSlow() {
+	if !cpu.AVX2 {
+		c.note("warning: %s", slowKernels)
+	}
 }

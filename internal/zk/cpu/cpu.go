@@ -8,3 +8,14 @@ package cpu
 // GOEXPERIMENT=simd and the processor has those instructions. AVX2 includes
 // fused multiply-add, and AVX512 implies AVX2. Only tests may change them.
 var AVX512, AVX2 = detect()
+
+// Kernels names the fastest kernels that this process may run.
+func Kernels() string {
+	switch {
+	case AVX512:
+		return "AVX-512"
+	case AVX2:
+		return "AVX2"
+	}
+	return "plain"
+}
