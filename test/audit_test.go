@@ -13,10 +13,18 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
+// audit completes a command line. Both versions are approved, unless it names some.
+func (u *users) audit(args ...any) []any {
+	if !strings.Contains(fmt.Sprint(args...), "--model") {
+		args = append(args, "--model", u.v1, "--model", u.v2)
+	}
+	return append([]any{"audit"}, args...)
+}
+
 // passes audits, and checks the results verified for each version.
 func (u *users) passes(t *testing.T, v1, v2 int, args ...any) (r audit.Report) {
 	t.Helper()
-	u.run(t, 0, &r, append([]any{"audit"}, args...)...)
+	u.run(t, 0, &r, u.audit(args...)...)
 	got := map[receipt.Digest]int{}
 	for _, v := range r.Versions {
 		got[v.Commitment] = v.Verified
@@ -30,7 +38,7 @@ func (u *users) passes(t *testing.T, v1, v2 int, args ...any) (r audit.Report) {
 // finds audits, and checks that the first problem is the given one.
 func (u *users) finds(t *testing.T, problem string, args ...any) (r audit.Report) {
 	t.Helper()
-	if u.run(t, 1, &r, append([]any{"audit"}, args...)...); len(r.Problems) == 0 || !strings.Contains(r.Problems[0], problem) {
+	if u.run(t, 1, &r, u.audit(args...)...); len(r.Problems) == 0 || !strings.Contains(r.Problems[0], problem) {
 		t.Errorf("audit %v found %q, want %q", args, r.Problems, problem)
 	}
 	return r
@@ -38,13 +46,13 @@ func (u *users) finds(t *testing.T, problem string, args ...any) (r audit.Report
 
 func (u *users) auditFolder(t *testing.T) {
 	u.passes(t, 20, 20, "receipts")
-	u.passes(t, 20, 20, "receipts --model", u.v1, "--model", u.v2)
+	u.run(t, 2, nil, "audit receipts") // a forged card's receipts verify under the commitment that they name
 	if r := u.finds(t, "not among those given", "receipts --model", u.v1); r.Verified != 20 || r.ProblemCount != 20 {
 		t.Errorf("the report is %+v", r)
 	}
-	u.run(t, 2, nil, "audit receipts --from 2020-01-01")
-	u.run(t, 2, nil, "audit")
-	u.run(t, 1, nil, "audit cluster/admin")
+	u.run(t, 2, nil, u.audit("receipts --from 2020-01-01")...)
+	u.run(t, 2, nil, u.audit()...)
+	u.run(t, 1, nil, u.audit("cluster/admin")...)
 
 	_, path := u.claim(0)
 	good := u.read(path)
@@ -59,7 +67,7 @@ func (u *users) auditFolder(t *testing.T) {
 	}
 	// Nor may the folder pass for an empty archive.
 	check(t, os.Mkdir(u.path("receipts/segments"), 0o700))
-	u.run(t, 1, nil, "audit receipts")
+	u.run(t, 1, nil, u.audit("receipts")...)
 }
 
 // A copied is a copy of a store's data folder, without the index.

@@ -26,7 +26,7 @@ func init() {
 type auditCmd struct {
 	Folder string           `arg:"" optional:"" help:"A folder of receipts, or a store's data folder or a copy of it."`
 	Dir    string           `placeholder:"D" help:"A running cluster's folder: audit its archive, or hold <folder> to what it has committed."`
-	Model  []receipt.Digest `placeholder:"COMMITMENT" help:"The approved versions. A result of any other is a problem."`
+	Model  []receipt.Digest `required:"" placeholder:"COMMITMENT" help:"The approved versions, from your own records. A result of any other is a problem."`
 
 	From moment       `group:"Archives" placeholder:"WHEN" help:"The period's start: a day in UTC, such as 2027-01-31, or a time as in RFC 3339."`
 	To   moment       `group:"Archives" placeholder:"WHEN" help:"Its end. A day is included."`
@@ -130,9 +130,6 @@ func (c *auditCmd) describe(r *audit.Report) string {
 	fmt.Fprintf(&text, "Results verified: %d. Problems: %d.", r.Verified, r.ProblemCount)
 	if r.Repeats > 0 {
 		fmt.Fprintf(&text, "\nReceipts for a request that was already counted: %d.", r.Repeats)
-	}
-	if len(c.Model) == 0 && r.Verified > 0 {
-		text.WriteString("\nCompare each model with your own records, or give the approved ones with --model.")
 	}
 	if r.Head != nil {
 		fmt.Fprintf(&text, "\nKeep this for the next audit: --head %v", r.Head)

@@ -16,9 +16,8 @@ import (
 
 // Options apply to either kind of audit.
 type Options struct {
-	// Models, if there are any, are the approved versions: a result of another is a
-	// problem. With none, the reader must compare the report's commitments with
-	// their own, since a forger can make a version under which anything verifies.
+	// Models are the approved versions, and a result of any other is a problem. They can't
+	// be taken from the results, since a forger can make a version under which anything verifies.
 	Models []receipt.Digest
 	// Progress may be nil.
 	Progress func(done, total int)
@@ -93,7 +92,7 @@ func (v *Version) decidedAt(t time.Time) {
 }
 
 func (o Options) approve(model receipt.Digest) error {
-	if len(o.Models) > 0 && !slices.Contains(o.Models, model) {
+	if !slices.Contains(o.Models, model) {
 		return fmt.Errorf("its model is %v, which is not among those given", model)
 	}
 	return nil

@@ -54,14 +54,15 @@ type Log struct {
 // readTime is how long a cluster has to supply one segment or card.
 const readTime = 30 * time.Second
 
-// Audit verifies every result of the period. It follows the chain of hashes through
-// the whole log, or a changed time could move a segment out of sight.
+// Audit verifies every result of the period. Whatever the period, it checks of the whole
+// log that the chain of hashes holds, that no time goes back, and that no request has two
+// outcomes. Otherwise a result could be hidden in a period that nobody audits again.
 func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 	for _, h := range l.Heads {
 		l.Last = max(l.Last, h.Number)
 	}
 	r := reader{Log: l, Options: o, cards: cache.New[receipt.Digest, *receipt.Card](64<<20, readTime)}
-	report, parent := newReport(), &Head{}
+	report, c := newReport(), chain{heads: l.Heads, parent: &Head{}, decided: map[requestHash]uint64{}}
 	for first := uint64(1); first <= l.Last; first += window {
 		if report.ProblemCount >= maxProblems {
 			report.problem("stopped at segment %d of %d", first, l.Last)
@@ -77,13 +78,13 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 			return nil, err
 		}
 		for i, f := range found {
-			l.add(report, first+uint64(i), f, parent)
-			parent = f.head
+			c.extend(report, first+uint64(i), f)
+			report.count(f)
 		}
 		o.progress(int(first)+len(found)-1, int(l.Last))
 	}
 	if report.ProblemCount == 0 {
-		report.Head = parent
+		report.Head = c.parent
 	}
 	return report, nil
 }
@@ -93,35 +94,21 @@ type findings struct {
 	head     *Head // nil if it could not be read
 	parent   store.Digest
 	time     time.Time
+	keys     []store.Key // of its outcomes
 	model    receipt.Digest
 	verified map[string]int // by tenant
 	failed   map[receipt.Digest]int
 	err      error
 }
 
-// add adds a segment's findings. Its parent is nil if that could not be read.
-func (l Log) add(report *Report, number uint64, f findings, parent *Head) {
-	if f.err != nil {
-		report.problem("segment %d: %v", number, f.err)
-	}
-	if f.head == nil {
-		return
-	}
-	if parent != nil && f.parent != parent.Hash {
-		report.problem("segment %d does not follow segment %d: one of them was altered", number, number-1)
-	}
-	for _, h := range l.Heads {
-		if h.Number == number && h != *f.head {
-			report.problem("segment %d is not the one in the head %v: it was altered, and perhaps some before it", number, h)
-			break
-		}
-	}
+// count adds a segment's outcomes to the report.
+func (r *Report) count(f findings) {
 	for tenant, n := range f.verified {
-		report.verified(f.model, tenant, n)
-		report.version(f.model).decidedAt(f.time)
+		r.verified(f.model, tenant, n)
+		r.version(f.model).decidedAt(f.time)
 	}
 	for model, n := range f.failed {
-		v := report.version(model)
+		v := r.version(model)
 		v.Failed += n
 		v.decidedAt(f.time)
 	}
@@ -145,6 +132,9 @@ func (r reader) read(ctx context.Context, number uint64) findings {
 	}
 	_, head := s.Encode()
 	f := findings{head: new(Head(head)), parent: s.Parent, time: s.Time}
+	for _, o := range s.Outcomes {
+		f.keys = append(f.keys, o.Header.Key)
+	}
 	if s.Time.Before(r.From) || !r.Until.IsZero() && !s.Time.Before(r.Until) {
 		return f
 	}

@@ -1,0 +1,60 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// A chain checks what must hold between the segments of a log, which it is given in order.
+type chain struct {
+	heads   []Head
+	parent  *Head // nil if that segment could not be read
+	latest  time.Time
+	dated   uint64                 // the segment that has the latest time
+	decided map[requestHash]uint64 // by the number of the segment
+}
+
+// A requestHash stands for a tenant and ID, so that an audit takes about 40 bytes an outcome.
+// A collision could only raise a false alarm.
+type requestHash [16]byte
+
+func hashRequest(key store.Key) requestHash {
+	tenant := sha256.Sum256([]byte(key.Tenant))
+	sum := sha256.Sum256(append(tenant[:], key.ID...))
+	return requestHash(sum[:])
+}
+
+func (c *chain) extend(report *Report, number uint64, f findings) {
+	parent := c.parent
+	c.parent = f.head
+	if f.err != nil {
+		report.problem("segment %d: %v", number, f.err)
+	}
+	if f.head == nil {
+		return
+	}
+	if parent != nil && f.parent != parent.Hash {
+		report.problem("segment %d does not follow segment %d: one of them was altered", number, number-1)
+	}
+	for _, h := range c.heads {
+		if h.Number == number && h != *f.head {
+			report.problem("segment %d is not the one in the head %v: it was altered, and perhaps some before it", number, h)
+			break
+		}
+	}
+	if f.time.Before(c.latest) {
+		report.problem("segment %d is dated before segment %d, by %v", number, c.dated, c.latest.Sub(f.time))
+	} else {
+		c.latest, c.dated = f.time, number
+	}
+	for _, key := range f.keys {
+		h := hashRequest(key)
+		if first, ok := c.decided[h]; ok {
+			report.problem("segment %d: request %q of %q already has an outcome in segment %d", number, key.ID, key.Tenant, first)
+		} else {
+			c.decided[h] = number
+		}
+	}
+}
