@@ -61,6 +61,10 @@ func (a *attempt) run(ctx context.Context) {
 			wire.ResultOf(a.ref).Call(late, a.credentials, a.currentScheduler(), result)
 		}
 	}
+	// The scheduler would refuse this unread, however often it was sent.
+	if size := int64(len(result.Data) + len(result.Hashes)); size > wire.ResultCall.MaxRequest-1024 {
+		result = &wire.Result{Error: fmt.Sprintf("its result has %d bytes, which is more than a message may", size)}
+	}
 	call(ctx, a.node, wire.ResultOf(a.ref), result) // which fails only if the result is no longer wanted
 }
 

@@ -19,9 +19,10 @@ func describeMachine(b budget) plan.Offer {
 		// A task uses every core, but not all of the time: it also waits for its input,
 		// and has parts that only a few cores can share. On one core a second task
 		// would only make both take twice as long.
-		Slots:      min(max(cores/4, 2), cores, 8),
-		Memory:     b.tasks,
-		HostMemory: b.hostTasks,
+		Slots:         min(max(cores/4, 2), cores, 8),
+		Memory:        b.tasks,
+		VersionMemory: b.versions,
+		HostMemory:    b.hostTasks,
 		// Provers that are pinned to different cores share nothing that matters.
 		Host:  host + " " + field("/proc/sys/kernel/random/boot_id", "") + " " + field("/proc/self/status", "Cpus_allowed_list:"),
 		Share: min(1, float64(cores)/float64(runtime.NumCPU())),

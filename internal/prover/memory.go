@@ -20,6 +20,8 @@ type budget struct {
 	// tasks is for the predicted memory of this prover's tasks, and hostTasks for that of
 	// all provers of the machine. The rest is for weights, keys, boundaries and garbage.
 	tasks, hostTasks int64
+	// versions is for the weights and keys of the versions that it keeps loaded.
+	versions int64
 }
 
 func budgetOf(config *cluster.Config) budget {
@@ -31,7 +33,10 @@ func newBudget(machine, configured int64, cores int) budget {
 	total := cmp.Or(configured, int64(max(cores, 4))<<31)
 	// On a small machine half would rule out the larger batches, and the rest need less than that.
 	hostTasks := max(machine/2, min(machine-3<<29, 5<<29))
-	return budget{aim: min(total-total/16, machine-max(machine/16, 5<<27)), tasks: min(total/8*5, hostTasks), hostTasks: hostTasks}
+	return budget{
+		aim:   min(total-total/16, machine-max(machine/16, 5<<27)),
+		tasks: min(total/8*5, hostTasks), hostTasks: hostTasks, versions: min(total/4, machine/6),
+	}
 }
 
 // leastLimit is the least under which the collector would not thrash. The heap has few

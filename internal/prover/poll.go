@@ -3,6 +3,7 @@ package prover
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -36,6 +37,11 @@ func (n *node) follow(scheduler cluster.Peer) {
 		cancel()
 		switch {
 		case err != nil && cut:
+		case errors.Is(err, wire.ErrNameTaken):
+			// After a restart this passes at once. Otherwise this process stands by for the other.
+			n.log.Warn("the scheduler refused this prover", "error", err)
+			last = nil
+			cluster.Sleep(n.ctx, wire.PollTime)
 		case err != nil:
 			n.log.Warn("lost the scheduler", "scheduler", scheduler.Name, "error", err)
 			return
@@ -55,8 +61,8 @@ func (n *node) offer() plan.Offer {
 	for _, v := range n.versions {
 		if v.prover != nil {
 			offer.Loaded = append(offer.Loaded, v.commitment)
-		} else if v.err != nil {
-			offer.Broken[v.commitment] = v.err.Error()
+		} else if v.err != nil && len(offer.Broken) < wire.MaxBroken {
+			offer.Broken[v.commitment] = fmt.Sprintf("%.300s", v.err)
 		}
 	}
 	return offer

@@ -33,7 +33,9 @@ type node struct {
 	machine     plan.Offer // the part that never changes
 	memory      *gate
 	// calls holds a token for each bulky call to the scheduler.
-	calls      chan struct{}
+	calls chan struct{}
+	// loading holds a token for each version being imported, which takes several times its size.
+	loading    chan struct{}
 	boundaries boundaries
 	running    sync.WaitGroup
 
@@ -67,7 +69,7 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 		calls: make(chan struct{}, wire.MaxBulkCalls), attempts: map[uint64]context.CancelFunc{}, works: map[plan.Part]*work{},
 	}
 	n.machine.Session, n.machine.Addr = rand.Uint64(), config.Addr
-	n.memory = newGate(budget)
+	n.memory, n.loading = newGate(budget), make(chan struct{}, 2)
 	n.boundaries.init(n.machine.Memory)
 	n.log.Info("prover started", "slots", n.machine.Slots, "memory_mib", budget.aim>>20, "task_memory_mib", n.machine.Memory>>20, "faults", n.faults != Faults{})
 

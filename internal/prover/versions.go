@@ -27,8 +27,8 @@ type version struct {
 	failed     time.Time
 }
 
-// load starts to load the wanted versions, and drops the least recently wanted
-// beyond plan.MaxLoads. It needs the node's lock.
+// load starts to load the wanted versions, and keeps as many of the others as fit, since
+// a new scheduler will soon want them again. It needs the node's lock.
 func (n *node) load(wanted []plan.Digest) {
 	for _, commitment := range slices.Backward(wanted) {
 		var v *version
@@ -43,11 +43,18 @@ func (n *node) load(wanted []plan.Digest) {
 		}
 		n.versions = slices.Insert(n.versions, 0, v)
 	}
-	for len(n.versions) > plan.MaxLoads {
-		last := len(n.versions) - 1
-		n.versions[last].cancel()
-		n.versions = slices.Delete(n.versions, last, last+1)
-	}
+	room, kept := n.machine.VersionMemory, 0
+	n.versions = slices.DeleteFunc(n.versions, func(v *version) bool {
+		if v.prover != nil {
+			room -= v.manifest.Resident()
+		}
+		if kept < len(wanted) || v.prover != nil && room >= 0 && kept < plan.MaxLoads {
+			kept++
+			return false
+		}
+		v.cancel()
+		return true
+	})
 }
 
 // ready returns a version if it is loaded. It needs the node's lock.
@@ -62,6 +69,12 @@ func (n *node) ready(commitment plan.Digest) *version {
 
 func (n *node) fetchVersion(ctx context.Context, v *version) {
 	defer v.cancel()
+	select {
+	case n.loading <- struct{}{}:
+		defer func() { <-n.loading }()
+	case <-ctx.Done():
+		return
+	}
 	start := time.Now()
 	manifest, prover, err := n.build(ctx, v.commitment)
 	if ctx.Err() != nil {

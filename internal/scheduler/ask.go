@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -73,6 +74,12 @@ func (t *term) trial(ctx context.Context, _ cluster.Identity, model *[32]byte) (
 		}
 		return &wire.None{}, t.saveTimes(ctx, *model, end.Times)
 	case <-ctx.Done():
+		t.step(func(m *plan.Machine, now time.Time) {
+			v.trials = slices.DeleteFunc(v.trials, func(waiter chan<- plan.Tried) bool { return waiter == tried })
+			if len(v.trials) == 0 {
+				m.CancelTrial(now, *model)
+			}
+		})
 		return nil, ctx.Err()
 	}
 }

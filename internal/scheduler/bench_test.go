@@ -69,7 +69,7 @@ func BenchmarkThousand(b *testing.B) {
 		name := fmt.Sprint("prover-", i+1)
 		s := standIn{shop, c.Credentials(name), c.Config("gateway-1").Self()}
 		background.Go(func() {
-			s.follow(ctx, plan.Offer{Host: name, Memory: 5 << 30, HostMemory: 5 << 30, Loaded: []plan.Digest{commitment}})
+			s.follow(ctx, plan.Offer{Host: name, Memory: 5 << 30, VersionMemory: 2 << 30, HostMemory: 5 << 30, Loaded: []plan.Digest{commitment}})
 		})
 	}
 	measure := func(unit string, warmup, d time.Duration) {

@@ -20,14 +20,18 @@ func (t *term) poll(ctx context.Context, from cluster.Identity, poll *wire.Poll)
 	offer := tidy(poll.Offer, visitOf(ctx).ip)
 	var orders plan.Orders
 	var news <-chan struct{}
+	heard := true
 	t.step(func(m *plan.Machine, now time.Time) {
 		if poll.Leaving {
 			m.Leave(now, from.Name, offer.Session)
 			return
 		}
-		m.Hear(now, from.Name, offer)
+		heard = m.Hear(now, from.Name, offer)
 		orders, news = m.Orders(from.Name), t.door(from.Name).news
 	})
+	if !heard {
+		return nil, wire.ErrNameTaken
+	}
 	if !poll.Leaving && poll.Term == t.number && poll.Revision == orders.Revision {
 		timer := time.NewTimer(wire.PollTime)
 		defer timer.Stop()
@@ -61,7 +65,7 @@ func tidy(o plan.Offer, ip string) plan.Offer {
 		if o.Broken == nil {
 			o.Broken = map[plan.Digest]string{}
 		}
-		if len(o.Broken) < 2*plan.MaxLoads {
+		if len(o.Broken) < wire.MaxBroken {
 			o.Broken[model] = clip(why)
 		}
 	}

@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/model/synth"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 )
 
 // roomy is a deadline that no machine is too slow for.
@@ -124,5 +126,34 @@ func TestSuccessorFinishesTheSameBatchWithKeptProofs(t *testing.T) {
 	}
 	if !strings.Contains(r.scrape("prover-1"), "sliceproof_prover_resumed_total") || strings.Contains(r.scrape("prover-1"), "sliceproof_prover_resumed_total 0\n") {
 		t.Error("no kept work was used")
+	}
+}
+
+func TestATrialEndsWithItsCaller(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	c := r.candidates["gateway-1"]
+	r.startProver("prover-1", "stall=1,hold=1h")
+	ctx, cancel := context.WithCancel(t.Context())
+	go c.Trial(ctx, r.commitment)
+	batches := func() []plan.BatchView { return must(c.Snapshot(t.Context())).Batches }
+	r.eventually("the trial has begun", func() bool { return len(batches()) > 0 })
+	cancel()
+	r.eventually("the trial has ended", func() bool { return len(batches()) == 0 })
+}
+
+func TestEveryChunksOutputsFitInAMessage(t *testing.T) {
+	t.Parallel()
+	const outputs = 34_000
+	for _, requests := range []int{1, 500, 1500, 16384} {
+		shape := plan.Shape{RowBytes: 8 + outputs}
+		if !shape.Deliverable(requests) {
+			continue
+		}
+		for _, chunk := range shape.Chunks(requests, requests) {
+			if size := (chunk.Hi - chunk.Lo) * outputs; int64(size) > wire.ResultCall.MaxRequest {
+				t.Errorf("a batch of %d has a chunk with %d bytes of outputs", requests, size)
+			}
+		}
 	}
 }

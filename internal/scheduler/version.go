@@ -120,11 +120,14 @@ func shapeOf(m *proof.Manifest) plan.Shape {
 		}
 		return s
 	}
-	s := plan.Shape{ClaimBytes: receipt.Width(m.Card().Inputs)}
+	s := plan.Shape{RowBytes: receipt.Width(m.Card().Inputs) + receipt.Width(m.Card().Outputs), Resident: m.Resident()}
 	for _, node := range m.Tree() {
 		s.Nodes = append(s.Nodes, plan.Node{Kind: kinds[node.Kind], Children: node.Children, Links: ints(node.Links), Reads: ints(node.Reads)})
 	}
 	for _, rows := range m.Classes() {
+		if !s.Deliverable(rows) {
+			break
+		}
 		class := plan.Class{Rows: rows, Run: plan.Cost(m.RunCost(rows))}
 		for node := range s.Nodes {
 			class.Nodes = append(class.Nodes, plan.Cost(m.Cost(node, rows)))

@@ -34,13 +34,13 @@ func (m *Machine) Grant(gateways int) credit.Grant {
 // first to say yes, and the cluster would spend itself on fixed costs.
 func (m *Machine) room(v *version) credit.Room {
 	// The forecast is as of the last tick, and the last prover may have left since.
-	if len(m.live) == 0 || v.units == 0 || v.times.largest() == 0 {
+	if len(m.live) == 0 || v.units == 0 || v.times.largest() == 0 || m.misfit(v) != "" {
 		return credit.Room{}
 	}
 	f := m.steadyClass(v)
 	rate := float64(f.Rows) / f.work
 	ahead := m.backlog() + m.otherQueues(v)
-	bound := float64(min(maxOpen, maxOpenBytes/max(1, v.layout.ClaimBytes)))
+	bound := float64(min(maxOpen, maxOpenBytes/max(1, v.layout.RowBytes)))
 	by := func(mark float64) int {
 		inTime := rate*(m.mark(mark)-ahead-f.span) - float64(len(v.queue))
 		return int(math.Floor(min(inTime, bound*mark/reserveMark-float64(len(m.open)))))

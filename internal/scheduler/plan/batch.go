@@ -98,7 +98,7 @@ func (m *Machine) openBatch(v *version, c *Class, members []*request) *batch {
 	if b.Trial() {
 		b.Requests = max(1, c.Rows-1) // so that padding is tried too
 	}
-	b.Chunks = chunks(b.Requests, b.Rows)
+	b.Chunks = v.layout.Chunks(b.Requests, b.Rows)
 	for i, chunk := range b.Chunks {
 		b.tasks = append(b.tasks, &task{batch: b, kind: Run, index: i, cost: c.runCost(chunk)})
 	}

@@ -113,7 +113,7 @@ func (r *round) place(t *task, onlyHome bool) bool {
 		}
 		switch {
 		case best != nil && wait >= bestWait:
-		case !p.hasSlot(extra) || r.draining[p.host]:
+		case t.cost.Memory > p.Memory || !p.hasSlot(extra) || r.draining[p.host]:
 		case !r.suits(t, p) && (choosy || t.answer != nil):
 		case !p.hasMemory(t.cost.Memory):
 			if cramped == nil {
@@ -144,7 +144,7 @@ func (r *round) noteFull() {
 
 // suits reports whether there is no reason to prefer that another prover do a task.
 func (m *Machine) suits(t *task, p *prover) bool {
-	return p != t.author && !slices.Contains(t.shunned, p) && t.batch.doubted[p] < 2 &&
+	return t.cost.Memory <= p.Memory && p != t.author && !slices.Contains(t.shunned, p) && t.batch.doubted[p] < 2 &&
 		!(t.kind == Run && m.now.Before(p.stingyUntil)) &&
 		!slices.ContainsFunc(t.attempts, func(a *Attempt) bool { return a.prover == p })
 }

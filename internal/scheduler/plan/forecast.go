@@ -38,8 +38,8 @@ func (m *Machine) forecast(v *version) {
 	var able []*prover
 	var memories []int64
 	for _, p := range m.live {
-		loading := v.listed.IsZero() || m.now.Sub(v.listed) < loadGrace || m.now.Sub(p.joined) < loadGrace
-		if _, broken := p.Broken[v.model]; !m.benched(p) && !broken && (loading || p.has(v.model)) {
+		loading := m.now.Sub(v.listed) < loadGrace || m.now.Sub(p.joined) < loadGrace
+		if _, broken := p.Broken[v.model]; !m.benched(p) && !broken && p.holds(v) && (loading || p.has(v.model)) {
 			able, memories = append(able, p), append(memories, p.memory())
 		}
 	}
@@ -47,7 +47,10 @@ func (m *Machine) forecast(v *version) {
 	slices.Sort(memories)
 	for i := range v.layout.Classes {
 		c := &v.layout.Classes[i]
-		// If even the smallest class doesn't fit, those that need little more are no worse.
+		// If even the smallest class needs a prover to itself, those that need little more are no worse.
+		if i > 0 && len(able) > 0 && !slices.ContainsFunc(able, func(p *prover) bool { return c.memory() <= p.Memory }) {
+			break
+		}
 		if len(memories) > 0 && c.memory() > max(memories[len(memories)/2], v.layout.Classes[0].memory()*5/4) {
 			break
 		}
@@ -69,7 +72,7 @@ func (m *Machine) forecastClass(v *version, c *Class) forecast {
 		levels[level].work += cost.CoreSeconds * f.paces[kind].service / max(1, v.units)
 		levels[level].longest = max(levels[level].longest, cost.CoreSeconds*f.paces[kind].wall)
 	}
-	for _, chunk := range chunks(c.Rows, c.Rows) {
+	for _, chunk := range l.Chunks(c.Rows, c.Rows) {
 		add(0, Run, c.runCost(chunk))
 	}
 	for i, node := range l.Nodes {

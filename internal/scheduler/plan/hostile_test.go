@@ -82,7 +82,7 @@ func TestProverThatIsForEverLoadingIsNoCapacity(t *testing.T) {
 	alone := s.room()
 	for session := range uint64(10) {
 		for range loadGrace / 2 / time.Second {
-			s.m.Hear(s.now, "b", Offer{Session: session, Host: "b", Memory: 1 << 40, HostMemory: 1 << 40})
+			s.m.Hear(s.now, "b", Offer{Session: session, Host: "b", VersionMemory: 1 << 40, Memory: 1 << 40, HostMemory: 1 << 40})
 			s.wait(time.Second)
 		}
 	}

@@ -215,10 +215,10 @@ func TestLatenessDoesNotShrinkBatches(t *testing.T) {
 	}
 }
 
-func TestTaskThatFitsNoProverDoesNotRuleOutLargerBatches(t *testing.T) {
+func TestTaskThatNeedsAProverToItselfDoesNotRuleOutLargerBatches(t *testing.T) {
 	s := newSim(t, large, 1, fleet(4, 2))
 	for _, c := range s.shape.Classes {
-		c.Nodes[len(c.Nodes)-2].Memory = 1 << 40
+		c.Nodes[len(c.Nodes)-2].Memory = 9 << 29
 	}
 	s.run(100, 2*time.Minute)
 	s.keptPromises()

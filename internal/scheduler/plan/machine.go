@@ -54,9 +54,9 @@ type Machine struct {
 	arrivals []*request     // the open requests, and some that are gone, oldest first
 	held     map[string]int // open requests by tenant
 	versions []*version
-	loads    []Digest // the versions that provers should have ready
-	batches  []*batch // in flight, the most urgent first
-	opened   uint64   // how many batches this machine has opened
+	loads    []*version // the versions that provers should have ready
+	batches  []*batch   // in flight, the most urgent first
+	opened   uint64     // how many batches this machine has opened
 
 	provers  map[string]*prover // the dead too, so that bans outlast a restart
 	live     []*prover          // by name

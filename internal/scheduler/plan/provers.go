@@ -8,8 +8,10 @@ import (
 
 const (
 	// Silence is how long a prover may go unheard before its tasks are given to others.
-	Silence  = 5 * time.Second
-	maxSlots = 16
+	Silence = 5 * time.Second
+	// sessionGap is how long a session must be unheard before another may take its name.
+	sessionGap = 2 * time.Second
+	maxSlots   = 16
 	// fewSlots are allowed to any prover: one task computes while the next is fetched.
 	fewSlots = 2
 )
@@ -24,6 +26,8 @@ type Offer struct {
 	// Slots and Memory bound the tasks that it runs side by side.
 	Slots  int
 	Memory int64
+	// VersionMemory bounds the versions that it keeps loaded.
+	VersionMemory int64
 	// Provers with the same Host share its cores and its HostMemory. Share is the
 	// part of those cores that this one uses when it is busy.
 	Host       string
@@ -69,12 +73,17 @@ type Orders struct {
 
 // Orders returns a prover's orders.
 func (m *Machine) Orders(name string) Orders {
-	o := Orders{Load: m.loads}
+	o := Orders{}
 	for _, b := range m.batches {
 		o.Batches = append(o.Batches, b.ID)
 	}
 	if p := m.provers[name]; p != nil {
 		o.Revision, o.Attempts = p.revision, slices.Clone(p.attempts)
+		for _, v := range m.loads {
+			if p.holds(v) {
+				o.Load = append(o.Load, v.model)
+			}
+		}
 	}
 	return o
 }
@@ -84,8 +93,9 @@ func (m *Machine) wake(p *prover) {
 	m.emit(Wake{p.name})
 }
 
-// Hear is a prover's heartbeat, and its first is how it joins.
-func (m *Machine) Hear(now time.Time, name string, offer Offer) {
+// Hear is a prover's heartbeat, and its first is how it joins. It reports false, and ignores
+// the offer, while another process is sending heartbeats under the same name.
+func (m *Machine) Hear(now time.Time, name string, offer Offer) bool {
 	m.now = now
 	p := m.provers[name]
 	if p == nil {
@@ -93,7 +103,10 @@ func (m *Machine) Hear(now time.Time, name string, offer Offer) {
 		m.provers[name] = p
 	}
 	if offer.Session != 0 && offer.Session == p.ended {
-		return // its farewell overtook it
+		return true // its farewell overtook it
+	}
+	if p.host != nil && p.Session != offer.Session && now.Sub(p.heard) < sessionGap {
+		return false
 	}
 	if p.host != nil && (p.Session != offer.Session || p.Host != offer.Host) {
 		m.lose(p, "it restarted")
@@ -114,6 +127,7 @@ func (m *Machine) Hear(now time.Time, name string, offer Offer) {
 		m.wake(p)
 		m.emit(Incident{name, Joined, ""})
 	}
+	return true
 }
 
 // allowSlots gives no prover more slots than the median asks for. Tasks that share
@@ -139,7 +153,8 @@ func (m *Machine) Leave(now time.Time, name string, session uint64) {
 	if p == nil {
 		return
 	}
-	if p.ended = session; p.host != nil {
+	p.ended = session
+	if p.host != nil && (session == 0 || session == p.Session) {
 		m.lose(p, "it stopped")
 		m.dispatch()
 	}
@@ -169,9 +184,15 @@ func (m *Machine) expireProvers() {
 }
 
 func (m *Machine) lose(p *prover, why string) {
-	if len(p.attempts) > 0 {
+	attempts := slices.Clone(p.attempts)
+	if len(attempts) > 0 {
 		m.abandonAll(p)
 		m.miss(p)
+	}
+	for _, a := range attempts {
+		if b := a.task.batch; b.Trial() && !b.ended {
+			m.setBack(a, "its prover died, perhaps for want of memory")
+		}
 	}
 	m.live = remove(m.live, p)
 	m.evict(p)

@@ -22,8 +22,10 @@ type Shape struct {
 	Nodes []Node
 	// Classes are the sizes that a batch may have, ascending.
 	Classes []Class
-	// ClaimBytes is the size of one request's input.
-	ClaimBytes int
+	// RowBytes is the size of one request's input and output.
+	RowBytes int
+	// Resident is the memory that a prover needs to keep the version loaded.
+	Resident int64
 }
 
 // A Node is one proof in a batch's tree.
@@ -97,16 +99,24 @@ func newLayout(s Shape) *layout {
 type Chunk struct{ Lo, Hi int }
 
 const (
-	chunkRows = 512
-	maxChunks = 32
+	// A chunk's outputs must fit in one message, and a batch's rows in the scheduler's memory
+	// and in one segment.
+	chunkRows     = 512
+	chunkBytes    = 4 << 20
+	maxChunks     = 32
+	maxBatchBytes = 64 << 20
 )
 
-// chunks splits the forward pass of so many requests in a batch of so many rows.
+// Deliverable reports whether the inputs and outputs of a batch of so many rows are small enough.
+func (s *Shape) Deliverable(rows int) bool { return rows*s.RowBytes <= maxBatchBytes }
+
+// Chunks splits the forward pass of so many requests in a batch of so many rows.
 // All padding rows are alike, so only the first is run. The split depends on
 // nothing else, so that the next scheduler arrives at the same one.
-func chunks(requests, rows int) []Chunk {
+func (s *Shape) Chunks(requests, rows int) []Chunk {
 	total := min(requests+1, rows)
-	split := make([]Chunk, min((total+chunkRows-1)/chunkRows, maxChunks))
+	count := max((total+chunkRows-1)/chunkRows, (total*s.RowBytes+chunkBytes-1)/chunkBytes)
+	split := make([]Chunk, min(count, maxChunks, total))
 	for i := range split {
 		split[i] = Chunk{i * total / len(split), (i + 1) * total / len(split)}
 	}

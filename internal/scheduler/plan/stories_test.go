@@ -221,6 +221,7 @@ func TestNoProversMeansBusy(t *testing.T) {
 
 func TestALateHeartbeatBringsNoProverBack(t *testing.T) {
 	s := newStory(t, "a")
+	s.m.Leave(s.now, "a", 0)
 	s.m.Hear(s.now, "a", Offer{Session: 1})
 	s.m.Leave(s.now, "a", 1)
 	s.m.Hear(s.now, "a", Offer{Session: 1})

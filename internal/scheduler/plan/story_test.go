@@ -43,8 +43,20 @@ func (s *story) elect() {
 	s.m.Describe(s.now, theModel, s.shape, times)
 }
 
+const storyMemory = 1 << 40
+
+// offer is that of a prover which loads at once whatever it is told to.
+func (s *story) offer(name string, session uint64) Offer {
+	return Offer{
+		Session: session, Slots: 2, Memory: storyMemory, VersionMemory: storyMemory, HostMemory: 4 * storyMemory, Host: name,
+		Loaded: append([]Digest{theModel}, s.m.Orders(name).Load...),
+	}
+}
+
 func (s *story) hear(name string, kept ...Part) {
-	s.m.Hear(s.now, name, Offer{Slots: 2, Memory: 1 << 40, HostMemory: 1 << 40, Host: name, Loaded: []Digest{theModel}, Kept: kept})
+	offer := s.offer(name, 0)
+	offer.Kept = kept
+	s.m.Hear(s.now, name, offer)
 }
 
 func (s *story) wait(d time.Duration) {

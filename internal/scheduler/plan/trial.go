@@ -35,6 +35,27 @@ func (m *Machine) Try(now time.Time, model Digest) {
 	}
 }
 
+// CancelTrial ends a version's trial, if it has one.
+func (m *Machine) CancelTrial(now time.Time, model Digest) {
+	m.now = now
+	if v := m.version(model); v.trial != nil {
+		m.endTrial(v, "it was cancelled")
+	}
+}
+
+// misfit says why no live prover could prove even a version's smallest batch, or returns "".
+func (m *Machine) misfit(v *version) string {
+	need, most := v.layout.Classes[0].memory(), int64(0)
+	for _, p := range m.live {
+		most = max(most, p.Memory)
+	}
+	if len(m.live) == 0 || need <= most {
+		return ""
+	}
+	return fmt.Sprintf("a task of its smallest batch needs %d MiB of memory, and no prover has more than %d MiB for tasks; "+
+		"cut it into more slices, or give the provers more memory", need>>20, most>>20)
+}
+
 func (m *Machine) tendTrial(v *version) {
 	if v.layout == nil {
 		return
@@ -61,6 +82,8 @@ func (m *Machine) tendTrial(v *version) {
 		t.attended = m.now
 	}
 	switch {
+	case m.misfit(v) != "":
+		m.endTrial(v, m.misfit(v))
 	case m.now.Sub(t.attended) >= trialPatience && complaint != "":
 		m.endTrial(v, complaint)
 	case m.now.Sub(t.attended) >= trialPatience:

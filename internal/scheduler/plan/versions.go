@@ -1,15 +1,21 @@
 package plan
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/credit"
 )
 
 const (
-	// MaxLoads is how many versions a prover is asked to have ready at once.
-	MaxLoads = 4
-	// maxVersions bounds the versions that are remembered with no work to do.
-	maxVersions = 32
+	// MaxLoads bounds the versions that a prover is asked to keep loaded, however small they are.
+	MaxLoads = 1024
+	// minLoads fit in any prover, or a large model could never be replaced by its next version.
+	minLoads = 2
+	// forgetAfter is how long a version that is not loaded is remembered with no work to do.
+	forgetAfter = time.Minute
 )
 
 // A version is one model commitment's queue, and what is known of its cost.
@@ -28,6 +34,8 @@ type version struct {
 	wanted time.Time // when a client last asked for it
 	listed time.Time // when the provers were told to load it; zero if they aren't
 	tried  time.Time // when its last trial ended
+	// needs is the memory of this version and of those listed before it.
+	needs int64
 
 	// As of the last tick: the provers' worth at its disposal, and the forecast for
 	// each class that they have the memory for.
@@ -62,55 +70,71 @@ func (m *Machine) Want(now time.Time, model Digest) {
 	m.version(model).wanted = now
 }
 
-// urgency is the time since which a version's oldest work has waited, or zero if
-// it has none.
-func (m *Machine) urgency(v *version) time.Time {
-	for _, b := range m.batches {
-		if b.version == v {
-			return b.oldest
-		}
-	}
-	if len(v.queue) > 0 {
-		return v.queue[0].Accepted
-	}
-	if v.trial != nil {
-		return v.trial.started
-	}
-	return time.Time{}
+func (m *Machine) hasWork(v *version) bool {
+	return len(v.queue) > 0 || v.trial != nil || slices.ContainsFunc(m.batches, func(b *batch) bool { return b.version == v })
 }
 
-// chooseLoads has the provers load the versions with the oldest work, and then
-// those that were last asked for.
+// holds reports whether a prover has the memory to keep a version loaded.
+func (p *prover) holds(v *version) bool {
+	return !v.listed.IsZero() && p.host != nil && v.needs <= p.versionMemory()
+}
+
+func (p *prover) versionMemory() int64 {
+	return max(0, min(p.VersionMemory, p.HostMemory/int64(len(p.host.provers))))
+}
+
+// chooseLoads fills the provers' memory with the versions that have work, then with those that
+// gateways may still be admitting requests for, and then with those that were last asked for.
 func (m *Machine) chooseLoads() {
-	slices.SortStableFunc(m.versions, func(a, b *version) int {
-		switch ua, ub := m.urgency(a), m.urgency(b); {
-		case ua.IsZero() && ub.IsZero():
-			return b.wanted.Compare(a.wanted)
-		case ua.IsZero() || ub.IsZero():
-			return ub.Compare(ua)
-		default:
-			return ua.Compare(ub)
-		}
-	})
-	for n := len(m.versions); n > maxVersions && m.urgency(m.versions[n-1]).IsZero(); n-- {
-		m.emit(Forget{m.versions[n-1].model})
-		m.versions = m.versions[:n-1]
-	}
-	m.loads = nil
-	news := false
+	ranks := map[*version]int{}
 	for _, v := range m.versions {
-		if v.layout == nil || len(m.loads) == MaxLoads {
+		switch listed := !v.listed.IsZero(); {
+		case m.hasWork(v) && listed:
+			ranks[v] = -3
+		case m.hasWork(v):
+			ranks[v] = -2
+		case listed && m.now.Sub(v.wanted) < credit.Lifetime:
+			ranks[v] = -1
+		}
+	}
+	slices.SortStableFunc(m.versions, func(a, b *version) int { return cmp.Or(ranks[a]-ranks[b], b.wanted.Compare(a.wanted)) })
+	var room int64
+	for _, p := range m.live {
+		room = max(room, p.versionMemory())
+	}
+	var loads []*version
+	for _, v := range m.versions {
+		if v.layout == nil || len(loads) == MaxLoads || len(loads) >= minLoads && v.layout.Resident > room {
 			v.listed = time.Time{}
 			continue
 		}
-		m.loads = append(m.loads, v.model)
+		room, loads = room-v.layout.Resident, append(loads, v)
 		if v.listed.IsZero() {
-			v.listed, news = m.now, true
+			v.listed = m.now
 		}
 	}
-	if news {
+	// A prover with less memory holds a prefix of the list, so the order must not keep changing.
+	slices.SortFunc(loads, func(a, b *version) int {
+		return cmp.Or(a.listed.Compare(b.listed), bytes.Compare(a.model[:], b.model[:]))
+	})
+	var total int64
+	for i, v := range loads {
+		total += v.layout.Resident
+		if v.needs = 0; i >= minLoads {
+			v.needs = total
+		}
+	}
+	if !slices.Equal(loads, m.loads) {
+		m.loads = loads
 		for _, p := range m.live {
 			m.wake(p)
 		}
 	}
+	m.versions = slices.DeleteFunc(m.versions, func(v *version) bool {
+		idle := ranks[v] == 0 && v.listed.IsZero() && m.now.Sub(v.wanted) > forgetAfter
+		if idle {
+			m.emit(Forget{v.model})
+		}
+		return idle
+	})
 }

@@ -20,7 +20,7 @@ var large = costs{slice: 0.15, sliceRow: 0.0002, endsRow: 0.001, join: 1, runRow
 
 // chain is the shape of a model in which slice i reads tensor i and writes i+1.
 func chain(n, arity int, c costs, classes ...int) Shape {
-	s := Shape{ClaimBytes: 1000, Nodes: []Node{{Kind: Ends, Links: []int{0, n}}}}
+	s := Shape{RowBytes: 1000, Nodes: []Node{{Kind: Ends, Links: []int{0, n}}}}
 	level := []int{0}
 	for i := range n {
 		level = append(level, len(s.Nodes))
@@ -145,7 +145,7 @@ func (p *simProver) offer(loads []Digest) (o Offer) {
 		defer p.forge(&o)
 	}
 	return Offer{
-		Slots: min(max(int(p.cores)/4, 2), int(p.cores), 8), Memory: int64(p.cores) * 3 << 29, Loaded: loads,
+		Slots: min(max(int(p.cores)/4, 2), int(p.cores), 8), Memory: max(5<<30, int64(p.cores)*3<<29), VersionMemory: 2 << 30, Loaded: loads,
 		Host: p.host.name, HostMemory: int64(p.host.cores) * 2 << 30, Share: p.cores / p.host.cores,
 	}
 }

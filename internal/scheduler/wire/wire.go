@@ -39,10 +39,15 @@ const (
 	// MaxBulkCalls is how many calls besides polls a prover may have open at the scheduler.
 	MaxBulkCalls = 4
 	// MaxKept bounds Offer.Kept.
-	MaxKept   = 2000
+	MaxKept = 1000
+	// MaxBroken bounds Offer.Broken.
+	MaxBroken = 16
 	PieceSize = 1 << 20
 	maxInput  = 512 << 20
 )
+
+// ErrNameTaken refuses a poll while another process is polling with the same certificate.
+var ErrNameTaken = &cluster.Error{Code: "name-taken", Message: "another prover with this certificate is running"}
 
 // A Poll is a heartbeat, and waits for orders newer than those it names.
 type Poll struct {
