@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -61,6 +64,22 @@ func (c *console) note(format string, args ...any) {
 func (c *console) noteSaturated(id string, values receipt.Saturations) {
 	if len(values) > 0 {
 		c.note("warning: request %s is outside the model's range at %v; the model saw the nearest value inside it", id, values)
+	}
+}
+
+// neverBlock is for commands that keep a network running. From now on, a reader of standard
+// error who stalls or leaves costs lines of the log, and neither stops nor kills the process.
+func (c *console) neverBlock() *cluster.LogWriter {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	log := cluster.NewLogWriter(c.stderr)
+	c.stderr = log
+	return log
+}
+
+// flush gives the last lines a moment to be written.
+func (c *console) flush() {
+	if log, ok := c.stderr.(*cluster.LogWriter); ok {
+		log.Flush()
 	}
 }
 

@@ -36,6 +36,7 @@ func main() {
 func run(ctx context.Context, args []string, stdout, stderr io.Writer) (code int) {
 	// A line that doesn't parse must still get its error as JSON.
 	con := &console{stdout: stdout, stderr: stderr, json: slices.Contains(args, "--json")}
+	defer con.flush()
 	defer func() {
 		if r := recover(); r != nil {
 			code = con.fail(fmt.Errorf("internal error, please report it: %v", r))

@@ -48,7 +48,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	log := slog.New(slog.NewJSONHandler(con.stderr, &slog.HandlerOptions{Level: c.LogLevel})).With("node", config.Name)
+	log := con.neverBlock().Logger(c.LogLevel).With("node", config.Name)
 	if config.Role != cluster.Store && !cpu.AVX2 {
 		log.Warn(slowKernels)
 	}

@@ -78,7 +78,7 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 	con.note("Running %d nodes. Gateways: %s\nTokens are in %s/cluster.json, and each node's log in its folder there. Interrupt to stop.",
 		len(nodes), strings.Join(layout.Gateways, " "), c.Init.Dir)
 	cluster.Launcher{
-		Log: slog.New(slog.NewTextHandler(con.stderr, nil)),
+		Log: slog.New(slog.NewTextHandler(con.neverBlock(), nil)),
 		Prepare: func(n cluster.Node, cmd *exec.Cmd) {
 			cmd.Path, cmd.Err = self, nil // the binary may have moved since init
 			// Each prover would otherwise take every core for its own, and overstate the capacity.
