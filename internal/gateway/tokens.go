@@ -27,6 +27,7 @@ const adminName = "the admin"
 type tokens struct {
 	config  *cluster.Config
 	changes store.Tokens
+	unsaved bool // whether changes has more than the file
 	// holders is by a token's hash. Looking one up takes a time that says nothing
 	// useful about any token.
 	holders atomic.Pointer[map[string]string]
@@ -89,21 +90,33 @@ func (t *tokens) unlessRevoked(h http.Handler) http.Handler {
 	})
 }
 
-// readTokens learns of new changes, if the stores answer soon, and reports whether they did.
+// save writes the changes to disk, unless they are there already.
+func (t *tokens) save() error {
+	if !t.unsaved {
+		return nil
+	}
+	err := cluster.WriteFile(t.path(), encode(t.changes))
+	t.unsaved = err != nil
+	return err
+}
+
+// readTokens learns of new changes, if the stores answer soon, and saves what has yet to be saved.
+// It reports whether both succeeded.
 func (g *gateway) readTokens(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	changes, err := g.stores.Tokens(ctx, store.Tokens{})
-	if err != nil || !g.tokens.changes.Merge(*changes) {
-		return err == nil
+	changes, readErr := g.stores.Tokens(ctx, store.Tokens{})
+	if readErr == nil && g.tokens.changes.Merge(*changes) {
+		tenants := g.tokens.apply()
+		g.limits.divide(tenants)
+		g.log.Info("the tokens have changed", "tenants", tenants)
+		g.tokens.unsaved = true
 	}
-	tenants := g.tokens.apply()
-	g.limits.divide(tenants)
-	g.log.Info("the tokens have changed", "tenants", tenants)
-	if err := cluster.WriteFile(g.tokens.path(), encode(g.tokens.changes)); err != nil {
-		g.log.Warn("the changes to the tokens could not be saved", "error", err)
+	saveErr := g.tokens.save()
+	if saveErr != nil {
+		g.metrics.complaints.Do(func() { g.log.Warn("the changes to the tokens could not be saved", "error", saveErr) })
 	}
-	return true
+	return readErr == nil && saveErr == nil
 }
 
 func (g *gateway) followTokens(ctx context.Context) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"os"
 	"testing"
 	"time"
 
@@ -81,4 +82,18 @@ func TestTheOverviewCountsRefusalsByTenant(t *testing.T) {
 	if old := g.metrics.recent.activity(time.Now().Add(activitySteps * activityStep)); len(old.Tenants) > 0 {
 		t.Errorf("ten minutes later they are %v", old.Tenants)
 	}
+}
+
+func TestARevocationThatCouldNotBeSavedIsSavedLater(t *testing.T) {
+	h := newHarness(t)
+	g := h.newGateway()
+	h.must(os.MkdirAll(g.tokens.path(), 0o700)) // no file can take a folder's place
+	_, err := h.stores.Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[alice]): true}})
+	h.must(err)
+	until(func() bool { g.readTokens(t.Context()); return len(*g.tokens.revoked.Load()) > 0 })
+
+	h.StopStore("store-1")
+	h.must(os.Remove(g.tokens.path()))
+	g.readTokens(t.Context())
+	h.start().call(alice, "GET /v1/requests/a", "").is(401)
 }
