@@ -631,6 +631,7 @@ components:
         redundant: {type: boolean, description: "Every store is caught up, its archive too."}
         scheduler: {type: string, description: "A gateway's name, or empty."}
         provers: {type: integer, description: How many are live.}
+        clock: {type: string, description: "What is wrong with this gateway's clock, if anything."}
         stores:
           type: array
           items:

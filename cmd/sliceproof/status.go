@@ -42,6 +42,9 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "ready      %s\nredundant  %s\nscheduler  %s\nprovers    %d",
 		yes[s.Ready], yes[s.Redundant], cmp.Or(s.Scheduler, "none"), s.Provers)
+	if s.Clock != "" {
+		fmt.Fprintf(&text, "\n%-10s %s", s.Gateway, s.Clock)
+	}
 	for _, store := range s.Stores {
 		fmt.Fprintf(&text, "\n%-10s %s, %d segments", store.Name, store.Phase, store.Segments)
 		if store.Detail != "" {

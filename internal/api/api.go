@@ -81,6 +81,8 @@ type Status struct {
 	Redundant bool   `json:"redundant"` // every store is caught up, its archive too
 	Scheduler string `json:"scheduler"`
 	Provers   int    `json:"provers"`
+	// Clock says what is wrong with this gateway's clock, if anything.
+	Clock string `json:"clock,omitempty"`
 
 	Stores []Store `json:"stores"`
 	Models []Model `json:"models"`

@@ -71,6 +71,9 @@ type Config struct {
 	Tenants    map[string]string `json:"tenants,omitempty"`
 	AdminToken string            `json:"admin_token,omitempty"`
 
+	// WallClock, if not nil, stands in for time.Now as the node's wall clock. Tests set it.
+	WallClock func() time.Time `json:"-"`
+
 	path string // of the file
 }
 

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 )
 
 // A store is replaced under its old name, so that the set of voters never changes.
@@ -25,10 +27,11 @@ func (c *Credentials) Stores() []Peer {
 	return c.stores
 }
 
-// withReplacement adds to h the calls that Replace makes, and shuts out replaced stores.
+// withReplacement adds to h the calls that every node answers, and shuts out replaced stores.
 func (c *Credentials) withReplacement(h http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	pingCall.Handle(mux, func(context.Context, Identity, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
+	clockCall.Handle(mux, func(context.Context, Identity, *struct{}) (*time.Time, error) { return new(c.wallClock()), nil })
 	replacedCall.Handle(mux, func(ctx context.Context, _ Identity, p *Peer) (*struct{}, error) {
 		err := c.learn(*p)
 		// Raft's streams last for good, so those that are open must be cut.
@@ -51,7 +54,7 @@ func (c *Credentials) withReplacement(h http.Handler) http.Handler {
 				return
 			}
 		}
-		if r.URL.Path == pingCall.Path || r.URL.Path == replacedCall.Path {
+		if strings.HasPrefix(r.URL.Path, "/cluster/") {
 			mux.ServeHTTP(w, r)
 		} else {
 			h.ServeHTTP(w, r)

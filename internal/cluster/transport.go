@@ -45,6 +45,7 @@ type Credentials struct {
 	configPath string
 	role       Role
 	gateways   []Peer
+	now        func() time.Time
 
 	mu         sync.Mutex
 	stores     []Peer                     // replaced, never changed in place
@@ -66,7 +67,14 @@ func (c *Config) Credentials() (*Credentials, error) {
 	if !roots.AppendCertsFromPEM(ca) {
 		return nil, fmt.Errorf("%s holds no certificate", c.CA)
 	}
-	return &Credentials{cert: cert, roots: roots, configPath: c.path, role: c.Role, gateways: c.Gateways, stores: c.Stores, transports: map[string]*http.Transport{}}, nil
+	now := c.WallClock
+	if now == nil {
+		now = time.Now
+	}
+	return &Credentials{
+		cert: cert, roots: roots, configPath: c.path, role: c.Role, gateways: c.Gateways, now: now,
+		stores: c.Stores, transports: map[string]*http.Transport{},
+	}, nil
 }
 
 // PublicTLS is the configuration of a gateway's public port.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -66,7 +65,8 @@ func (g *gateway) accept(ctx context.Context, s submission) (status store.Status
 		Fingerprint: s.fingerprint,
 	}
 	version := activeVersion(g.catalog.cached(), header.ModelName)
-	for {
+	status, known := g.released.find(header.Key) // which needs no store
+	for !known {
 		status, err = g.record(ctx, s, header, version)
 		_, refused := errors.AsType[*problem](err)
 		if !refused && !errors.Is(err, store.ErrSwitched) {
@@ -115,6 +115,10 @@ func (g *gateway) record(ctx context.Context, s submission, header store.Header,
 	if err != nil {
 		return store.Status{}, malformed(err)
 	}
+	now, err := g.clock.Now(ctx)
+	if err != nil {
+		return store.Status{}, problemf(http.StatusServiceUnavailable, "%v; send it to another gateway", err)
+	}
 	ticket, retryAfter := g.network.Admit(ctx, s.tenant, version.Model)
 	if ticket == nil {
 		busy := problemf(http.StatusTooManyRequests, "busy: it could not be proved within the deadline of %v, and was not recorded", g.deadline)
@@ -124,7 +128,7 @@ func (g *gateway) record(ctx context.Context, s submission, header store.Header,
 	defer ticket.Spend()
 
 	header.Model, header.InputCommitment = version.Model, claim.Commitment()
-	status, err := g.stores.Accept(ctx, store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Accepted: time.Now()}, version)
+	status, err := g.stores.Accept(ctx, store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Accepted: now}, version)
 	// When the stores are silent the request may yet be recorded, and need its room.
 	if !status.Fresh && !errors.Is(err, store.ErrUnavailable) {
 		ticket.Refund()

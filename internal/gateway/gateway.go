@@ -49,6 +49,7 @@ type gateway struct {
 	deadline time.Duration
 	log      *slog.Logger
 	stores   *store.Client
+	clock    *cluster.Clock
 	network  provingNetwork
 
 	gateways    []cluster.Peer
@@ -76,12 +77,16 @@ type gateway struct {
 	stopping   chan struct{} // closed to end every wait
 }
 
-func newGateway(config *cluster.Config, stores *store.Client, network provingNetwork, registry *prometheus.Registry, log *slog.Logger) *gateway {
+func newGateway(
+	config *cluster.Config, stores *store.Client, clock *cluster.Clock, network provingNetwork,
+	registry *prometheus.Registry, log *slog.Logger,
+) *gateway {
 	g := &gateway{
 		name:     config.Name,
 		deadline: config.Deadline.Duration,
 		log:      log,
 		stores:   stores,
+		clock:    clock,
 		network:  network,
 
 		gateways: config.Gateways,

@@ -41,6 +41,8 @@ type harness struct {
 	t       testing.TB
 	stores  *store.Client
 	network fakeNetwork
+
+	clockOffset atomic.Int64 // of the gateways' wall clocks, in nanoseconds
 }
 
 type fakeNetwork struct {
@@ -148,7 +150,16 @@ type front struct {
 }
 
 func (h *harness) newGateway() *gateway {
-	g := newGateway(h.Config("gateway-1"), h.Client(), &h.network, prometheus.NewRegistry(), slog.New(slog.NewTextHandler(h.t.Output(), nil)))
+	config, log := h.Config("gateway-1"), slog.New(slog.NewTextHandler(h.t.Output(), nil))
+	config.WallClock = func() time.Time { return time.Now().Add(time.Duration(h.clockOffset.Load())) }
+	credentials, err := config.Credentials()
+	h.must(err)
+	h.t.Cleanup(credentials.Close)
+	clock := cluster.NewClock(config, credentials, log)
+	var running sync.WaitGroup
+	running.Go(func() { clock.Run(h.t.Context()) })
+	h.t.Cleanup(running.Wait)
+	g := newGateway(config, h.Client(), clock, &h.network, prometheus.NewRegistry(), log)
 	g.verifyRoot = func(_ *receipt.Card, _ int, root receipt.Digest, proof []byte) error {
 		if !bytes.Equal(root[:], proof) {
 			return receipt.ErrProof

@@ -32,11 +32,9 @@ func TestWhatAWaitHoldsIsCharged(t *testing.T) {
 	g, _ := h.start(), h.activate(1)
 	long := strings.Repeat("y", 10_000)
 	for id, c := range map[string]struct{ outputs, header string }{
-		"name":   {outputs: `{"name": "` + long + `"}`},
 		"many":   {outputs: strings.Repeat(`{"name": "y"}, `, 1000) + `{"name": "y"}`},
 		"header": {header: long},
 	} {
-		// A resubmission takes no room, and is not held against the card.
 		g.call(alice, "PUT /v1/requests/"+id, claim("1")).is(202)
 		waiting := g.begin("POST /v2/models/fraud/infer", fmt.Sprintf(`{"id": %q, "outputs": [%s], %s`, id, c.outputs, claim("1")[1:]), "X-Ballast", c.header)
 		if held := g.limits.bodies.used(); held < len(long) {

@@ -4,6 +4,7 @@ package gateway
 // protocol, is its commitment.
 
 import (
+	"cmp"
 	"crypto/rand"
 	"net/http"
 	"runtime/debug"
@@ -37,7 +38,7 @@ func (g *gateway) serverReady(c *call) error {
 func (g *gateway) ready(c *call) error {
 	status, err := g.status(c.r.Context())
 	if err == nil && !status.Ready {
-		return problemf(http.StatusServiceUnavailable, "not ready: it takes a majority of the stores, a scheduler and a prover")
+		return problemf(http.StatusServiceUnavailable, "not ready: it takes a majority of the stores, a scheduler, a prover and a right clock")
 	}
 	return err
 }
@@ -121,14 +122,7 @@ func (g *gateway) infer(c *call) error {
 		if !c.take(g.limits.bodies, inference.size()) {
 			return errCrowded
 		}
-		s.check = func(card *receipt.Card) *problem {
-			for _, asked := range inference.Outputs {
-				if !slices.ContainsFunc(card.Outputs, func(p receipt.Port) bool { return p.Name == asked.Name }) {
-					return problemf(http.StatusBadRequest, "outputs: the model has none named %q", asked.Name)
-				}
-			}
-			return c.checkVersion(card)
-		}
+		s.check = func(card *receipt.Card) *problem { return cmp.Or(c.checkVersion(card), inference.checkOutputs(card)) }
 		ctx, cancel := c.storeContext()
 		defer cancel()
 		status, err = g.accept(ctx, s)
@@ -141,6 +135,9 @@ func (g *gateway) infer(c *call) error {
 		return err
 	}
 
+	if err := g.checkAccepted(c, inference, status.Header); err != nil {
+		return err
+	}
 	key := status.Header.Key
 	if status.State == store.Open {
 		status, err = g.await(c, key, nil)
@@ -156,5 +153,32 @@ func (g *gateway) infer(c *call) error {
 		return err
 	}
 	inference.answer(c, status.Header.ModelName, outcome, c.saturated)
+	return nil
+}
+
+// checkAccepted holds the call to the version that its request has. For a known ID that may not be the active one.
+func (g *gateway) checkAccepted(c *call, in *inference, h store.Header) error {
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	card, err := g.card(ctx, h.Model)
+	if err != nil {
+		return err
+	}
+	if c.checkVersion(card) != nil {
+		return problemf(http.StatusConflict, "version: that ID was accepted for %v; the first request stands", card.Commitment())
+	}
+	if p := in.checkOutputs(card); p != nil {
+		return p
+	}
+	return nil
+}
+
+// checkOutputs refuses a call that asks for an output which the model lacks.
+func (in *inference) checkOutputs(card *receipt.Card) *problem {
+	for _, asked := range in.Outputs {
+		if !slices.ContainsFunc(card.Outputs, func(p receipt.Port) bool { return p.Name == asked.Name }) {
+			return problemf(http.StatusBadRequest, "outputs: the model has none named %q", asked.Name)
+		}
+	}
 	return nil
 }

@@ -146,3 +146,16 @@ func FuzzParseInference(f *testing.F) {
 		}
 	})
 }
+
+func TestInferHoldsAKnownIDToThePathAndTheOutputs(t *testing.T) {
+	h := newHarness(t)
+	g, first := h.start(), h.activate(1)
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+	h.finish(first, nil, "a")
+	second := h.activate(2)
+	body := strings.Replace(claim("1"), "{", `{"id": "a", `, 1)
+	g.call(alice, "POST /v2/models/fraud/versions/"+second.Commitment().String()+"/infer", body).is(409, "version")
+	g.call(alice, "POST /v2/models/fraud/versions/"+first.Commitment().String()+"/infer", body).is(200)
+	unknown := strings.Replace(body, "{", `{"outputs": [{"name": "w"}], `, 1)
+	g.call(alice, "POST /v2/models/fraud/infer", unknown).is(400, "outputs")
+}

@@ -304,3 +304,32 @@ func TestAReleasedResultIsFoundWithoutTheStores(t *testing.T) {
 		t.Error("an old segment takes the room of the new")
 	}
 }
+
+func TestAResentPutIsAnsweredWheneverAGetWouldBe(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	h.finish(card, nil, "a")
+	outcome := g.call(alice, "GET /v1/requests/a", "").is(200).body
+	h.StopStore("store-1")
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(200, outcome)
+	g.call(alice, "PUT /v1/requests/a", claim("1, 3")).is(409)
+}
+
+func TestAGatewayWithAWrongClockSaysSoAndTakesNoNewWork(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+	for _, jump := range []time.Duration{-200 * time.Second, 200 * time.Second} {
+		h.clockOffset.Store(int64(jump))
+		for _, g := range []*front{g, h.start()} {
+			g.call(alice, "PUT /v1/requests/b", claim("1")).is(503, "clock")
+			g.call(alice, "GET /v1/requests/b", "").is(404)
+			g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+			g.call("", "GET /v2/health/ready", "").is(503)
+			g.call(adminName, "GET /v1/admin/status", "").is(200, `"ready":false`, `"clock":`)
+		}
+	}
+	h.clockOffset.Store(0)
+	g.call(alice, "PUT /v1/requests/b", claim("1")).is(202)
+}

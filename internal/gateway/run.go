@@ -41,10 +41,11 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 
 	registry := cluster.NewRegistry()
 	stores := store.NewClient(config, credentials)
+	clock := cluster.NewClock(config, credentials, log)
 	candidate := scheduler.NewCandidate(scheduler.Config{
-		Node: config, Credentials: credentials, Store: stores, Log: log, Metrics: registry,
+		Node: config, Credentials: credentials, Store: stores, Clock: clock, Log: log, Metrics: registry,
 	})
-	g := newGateway(config, stores, embedded{candidate}, registry, log)
+	g := newGateway(config, stores, clock, embedded{candidate}, registry, log)
 	g.credentials = credentials
 
 	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
@@ -53,6 +54,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	group.Go(func() error {
 		return credentials.Serve(ctx, private, g.withActivity(g.tokens.unlessRevoked(candidate.Handler())))
 	})
+	group.Go(func() error { clock.Run(ctx); return nil })
 	group.Go(func() error { candidate.Run(ctx); return nil })
 	group.Go(func() error { g.limits.watchMemory(ctx, cluster.ReadMemory); return nil })
 	return group.Wait()

@@ -23,6 +23,8 @@ const (
 type creditRequest struct {
 	// Models are those that clients have asked for since the last request.
 	Models [][32]byte
+	// Sought says that provers have looked for the scheduler at this gateway since then.
+	Sought bool
 }
 
 type creditReply struct {
@@ -123,7 +125,7 @@ func (c *Candidate) renew(ctx context.Context, scheduler cluster.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	c.mu.Lock()
-	request := creditRequest{Models: slices.Collect(maps.Keys(c.wanted))}
+	request := creditRequest{Models: slices.Collect(maps.Keys(c.wanted)), Sought: c.sought.Swap(false)}
 	clear(c.wanted)
 	defer close(c.renewed)
 	c.renewed = make(chan struct{})
@@ -160,6 +162,9 @@ func (t *term) grant(_ context.Context, from cluster.Identity, request *creditRe
 			m.Want(now, model)
 		}
 		t.gateways[from.Name] = now
+		if request.Sought && from.Name != t.Node.Name {
+			t.soughtElsewhere = now
+		}
 		maps.DeleteFunc(t.gateways, func(_ string, heard time.Time) bool { return now.Sub(heard) > 2*time.Second })
 		if reply.Provers = m.Provers(); m.Warm() {
 			reply.Grant = new(m.Grant(len(t.gateways)))

@@ -36,6 +36,7 @@ type Config struct {
 	Node        *cluster.Config
 	Credentials *cluster.Credentials
 	Store       *store.Client
+	Clock       *cluster.Clock
 	Log         *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
@@ -47,6 +48,11 @@ type Candidate struct {
 	metrics *metrics
 	// serving is the current term, once it has rebuilt its state.
 	serving atomic.Pointer[term]
+
+	// sought says that a prover has looked for the scheduler here, since the last request for credits.
+	sought atomic.Bool
+	// yielded says that it has given up the seat for want of provers, and has had none since.
+	yielded atomic.Bool
 
 	wallet credit.Wallet
 	// hurry asks for a grant ahead of time.
@@ -76,27 +82,43 @@ func (c *Candidate) Run(ctx context.Context) {
 	defer wg.Wait()
 	wg.Go(func() { c.renewCredits(ctx) })
 	for ok := true; ok; ok = cluster.Sleep(ctx, 100*time.Millisecond) {
-		standing, vacate := context.WithCancel(ctx)
-		if held, seat, err := c.Store.Campaign(standing, c.Node.Name); err == nil {
-			c.Log.Info("elected scheduler", "term", seat.Number)
-			why := newTerm(held, c, seat.Number).run()
-			c.Log.Info("no longer the scheduler", "term", seat.Number, "why", why)
-			if vacate(); errors.Is(why, errDeserted) {
-				cluster.Sleep(ctx, 4*time.Second) // for the others to notice
-			}
+		if _, err := c.Clock.Now(ctx); err != nil {
+			continue
 		}
-		vacate()
+		why := c.stand(ctx)
+		if errors.Is(why, errDeserted) || errors.Is(why, errStuck) {
+			cluster.Sleep(ctx, 4*time.Second) // for another gateway to take the seat
+		}
 	}
+}
+
+// stand waits to be elected, serves one term, and returns why it ended.
+// The seat is renewed for only as long as the term lasts.
+func (c *Candidate) stand(ctx context.Context) error {
+	ctx, vacate := context.WithCancel(ctx)
+	defer vacate()
+	held, seat, err := c.Store.Campaign(ctx, c.Node.Name)
+	if err != nil {
+		return err
+	}
+	t := newTerm(held, c, seat.Number)
+	context.AfterFunc(t.ctx, vacate)
+	why := t.run()
+	c.Log.Info("no longer the scheduler", "term", seat.Number, "why", why)
+	return why
 }
 
 // Handler answers the paths under /scheduler/. Serve it on the node's own port,
 // with Credentials.Serve.
 func (c *Candidate) Handler() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if t := c.serving.Load(); t != nil {
+		if t := c.serving.Load(); t != nil && t.ctx.Err() == nil {
 			t.ServeHTTP(w, r)
-		} else {
-			http.Error(w, "this gateway is not the scheduler", http.StatusMisdirectedRequest)
+			return
 		}
+		if cluster.Caller(r).Role == cluster.Prover {
+			c.sought.Store(true)
+		}
+		http.Error(w, "this gateway is not the scheduler", http.StatusMisdirectedRequest)
 	})
 }

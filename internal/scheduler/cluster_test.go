@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,6 +64,8 @@ type rig struct {
 	stops      map[string]func()
 	log        transcript
 	relistings float64 // that the test has given cause for
+
+	clockOffsets map[string]*atomic.Int64 // of each candidate's wall clock, in nanoseconds
 }
 
 // A transcript is all that the nodes have logged.
@@ -99,6 +102,7 @@ func newRigOf(t testing.TB, provers int, deadline time.Duration) *rig {
 	r := &rig{
 		TB: t, Cluster: storetest.Start(t, cluster.Plan{Gateways: 2, Provers: provers, Deadline: deadline}),
 		commitment: demo().manifest.Card().Commitment(), candidates: map[string]*scheduler.Candidate{}, stops: map[string]func(){},
+		clockOffsets: map[string]*atomic.Int64{},
 	}
 	r.store = r.Client()
 	t.Cleanup(func() {
@@ -157,10 +161,14 @@ func (r *rig) stop(name string) {
 }
 
 func (r *rig) startCandidate(name string) {
-	config, credentials, registry := r.Config(name), r.Credentials(name), prometheus.NewRegistry()
+	config, registry, offset := r.Config(name), prometheus.NewRegistry(), new(atomic.Int64)
+	r.clockOffsets[name] = offset
+	config.WallClock = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+	credentials, log := must(config.Credentials()), slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name)
+	r.Cleanup(credentials.Close)
 	c := scheduler.NewCandidate(scheduler.Config{
 		Node: config, Credentials: credentials, Store: store.NewClient(config, credentials), Metrics: registry,
-		Log: slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name),
+		Clock: cluster.NewClock(config, credentials, log), Log: log,
 	})
 	r.candidates[name], r.registries = c, append(r.registries, registry)
 	listener := must(net.Listen("tcp", config.Listen))
@@ -168,6 +176,7 @@ func (r *rig) startCandidate(name string) {
 		var wg sync.WaitGroup
 		defer wg.Wait()
 		wg.Go(func() { c.Run(ctx) })
+		wg.Go(func() { c.Clock.Run(ctx) })
 		return credentials.Serve(ctx, listener, c.Handler())
 	})
 }
@@ -194,12 +203,14 @@ func (r *rig) metric(name string) (total float64) {
 }
 
 // accept records requests, as a gateway would.
-func (r *rig) accept(n int) []store.Request {
+func (r *rig) accept(n int) []store.Request { return r.acceptAt(n, time.Now()) }
+
+func (r *rig) acceptAt(n int, accepted time.Time) []store.Request {
 	requests := make([]store.Request, n)
 	var wg sync.WaitGroup
 	for i := range requests {
 		q := &requests[i]
-		q.Codes, q.Accepted = make([]byte, receipt.Width(demo().manifest.Card().Inputs)), time.Now()
+		q.Codes, q.Accepted = make([]byte, receipt.Width(demo().manifest.Card().Inputs)), accepted
 		rand.Read(q.Codes)
 		rand.Read(q.Raw[:])
 		q.Header = store.Header{

@@ -19,3 +19,10 @@ func (c *Candidate) Forget(key store.Key) (known bool) {
 	})
 	return known
 }
+
+// Freeze stops the scheduler's every step until thaw is called.
+func (c *Candidate) Freeze() (thaw func()) {
+	t := c.serving.Load()
+	t.mu.Lock()
+	return t.mu.Unlock
+}

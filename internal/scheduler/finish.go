@@ -14,6 +14,7 @@ import (
 
 // finish stores a batch's results. It is the only way that a result is released.
 func (t *term) finish(b *batch, c plan.Finish) {
+	defer t.watch("storing results", storeLimit)()
 	results := b.seal(c.Pass).Batch
 	results.Proof = c.Proof
 	payload := results.Bytes()
@@ -54,6 +55,7 @@ func (t *term) expire(keys []plan.Key) {
 		outcomes[i] = store.Outcome{Header: t.requests[key].Header, Failure: why}
 	}
 	go func() {
+		defer t.watch("storing failures", storeLimit)()
 		for part := range slices.Chunk(outcomes, 8192) {
 			if t.decide(store.Finish{Outcomes: part}) {
 				t.Log.Warn("requests failed", "requests", len(part), "why", why)
@@ -66,6 +68,10 @@ func (t *term) expire(keys []plan.Key) {
 // decide keeps trying for as long as the term lasts. After that the requests are
 // still open, and so are the next scheduler's.
 func (t *term) decide(f store.Finish) bool {
+	var ok bool
+	if f.Time, ok = t.agreedTime(); !ok {
+		return false
+	}
 	for {
 		f.Time = time.Now()
 		_, err := t.Store.Finish(t.ctx, f)

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -43,6 +44,8 @@ type term struct {
 	batches  map[*plan.Batch]*batch
 	doors    map[string]*door     // by prover
 	gateways map[string]time.Time // when each last asked for credits
+	// soughtElsewhere is when another gateway last said that provers were calling it.
+	soughtElsewhere time.Time
 }
 
 func newTerm(ctx context.Context, c *Candidate, number int64) *term {
@@ -69,8 +72,28 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 // errDeserted ends the term of a scheduler that the stores can hear and no prover can.
 var errDeserted = errors.New("no prover has been heard from, and another gateway may do better")
 
+// rivalMayDoBetter reports whether another gateway may hear provers that this one can't. A cluster
+// that simply has none holds no elections. A gateway that is silent may be cut off from this one,
+// along with the provers, so it gets one chance. It needs the term's lock.
+func (t *term) rivalMayDoBetter(now time.Time) bool {
+	silent := len(t.gateways) < len(t.Node.Gateways)
+	return now.Sub(t.soughtElsewhere) < 2*time.Second || silent && !t.yielded.Load()
+}
+
+// agreedTime ends the term if the wall clock is wrong. The caller must then do nothing.
+func (t *term) agreedTime() (_ time.Time, ok bool) {
+	agreed, err := t.Clock.Now(t.ctx)
+	if err != nil {
+		t.resign(err)
+	}
+	return agreed, err == nil
+}
+
 // run returns why the term ended.
 func (t *term) run() error {
+	tookOver := t.watch("taking over", 2*storeLimit)
+	defer tookOver()
+	t.Log.Info("elected scheduler", "term", t.number)
 	defer t.metrics.standDown()
 	defer t.serving.Store(nil)
 	var ticking sync.WaitGroup
@@ -83,6 +106,7 @@ func (t *term) run() error {
 				if t.takeOver(change) {
 					t.serving.Store(t)
 					ticking.Go(t.tick)
+					tookOver()
 				}
 				return
 			}
@@ -95,7 +119,7 @@ func (t *term) run() error {
 			})
 		})
 		if following.Err() == nil {
-			t.Log.Error("can't follow the open requests", "error", err)
+			t.resign(fmt.Errorf("%w: it can't follow the open requests: %v", errStuck, err))
 		}
 		listAgain()
 	}
@@ -165,6 +189,10 @@ func (n names) intern(name string) string {
 func planKey(k store.Key) plan.Key { return plan.Key{Tenant: k.Tenant, ID: k.ID} }
 
 func (t *term) apply(m *plan.Machine, now time.Time, change store.Change) {
+	agreed, ok := t.agreedTime()
+	if !ok {
+		return
+	}
 	var unlisted map[plan.Key]*store.Request
 	if change.Reset {
 		unlisted = maps.Clone(t.requests)
@@ -176,7 +204,10 @@ func (t *term) apply(m *plan.Machine, now time.Time, change store.Change) {
 		if delete(unlisted, key); t.requests[key] == nil {
 			t.requests[key] = &r
 			t.version(r.Header.Model)
-			m.Accept(now, plan.Request{Key: key, Model: r.Header.Model, Accepted: r.Accepted})
+			// From here on the request ages by the monotonic clock. Whatever any wall clock has said,
+			// this scheduler has a whole deadline in which to prove it before it may fail.
+			age := min(max(agreed.Sub(r.Accepted), 0), t.Node.Deadline.Duration)
+			m.Accept(now, plan.Request{Key: key, Model: r.Header.Model, Accepted: now.Add(-age)})
 		}
 	}
 	decided := slices.Collect(maps.Keys(unlisted))
@@ -191,17 +222,25 @@ func (t *term) apply(m *plan.Machine, now time.Time, change store.Change) {
 
 func (t *term) tick() {
 	for n := 0; cluster.Sleep(t.ctx, plan.TickEvery); n++ {
+		if _, ok := t.agreedTime(); !ok {
+			return
+		}
+		done := t.watch("a tick", tickLimit)
 		t.step(func(m *plan.Machine, now time.Time) {
 			if m.Tick(now); n%20 == 0 {
 				t.metrics.observe(m.Snapshot(), len(t.requests))
 				for _, v := range t.versions {
 					v.shed(now)
 				}
-				if m.Deserted() && len(t.Node.Gateways) > 1 {
+				if m.Provers() > 0 {
+					t.yielded.Store(false)
+				} else if m.Deserted() && t.rivalMayDoBetter(now) {
+					t.yielded.Store(true)
 					t.resign(errDeserted)
 				}
 			}
 		})
+		done()
 	}
 }
 

@@ -54,7 +54,7 @@ type Request struct {
 	Header   Header
 	Codes    []byte
 	Raw      Digest    // blinds the input commitment, so it must go when the codes do
-	Accepted time.Time // by the accepting gateway's clock
+	Accepted time.Time // by the accepting gateway's cluster.Clock
 }
 
 // An Outcome decides one request.

@@ -49,7 +49,7 @@ type node struct {
 	duties        sync.WaitGroup       // the goroutine that attends to etcd
 
 	hasLog, joining, full, diverged atomic.Bool
-	frozenAt                        atomic.Int64 // in Unix nanoseconds
+	frozenAt                        atomic.Pointer[time.Time]
 	reports                         atomic.Pointer[[]*recovery.Report]
 	detail                          atomic.Value // a string: why the store is not voting
 
@@ -100,6 +100,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	// The port outlives ctx, since handing over the lead needs it.
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	n.life = life
+	n.frozenAt.Store(new(time.Time))
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var wg sync.WaitGroup
@@ -109,6 +110,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 			fail(err)
 		}
 	})
+	wg.Go(func() { cluster.NewClock(config, n.credentials, log).Run(life) }) // only to report a wrong one
 	wg.Go(func() { n.keeper.run(life) })
 	wg.Go(func() { n.keeper.scrub(life) })
 	wg.Go(func() { fail(n.watchDisk(ctx, lock)) })

@@ -57,7 +57,7 @@ func (n *node) takePart(ctx context.Context, r roundRequest) (reply roundReply, 
 	}
 	n.power.Lock()
 	defer n.power.Unlock()
-	defer func() { n.frozenAt.Store(time.Now().UnixNano()) }()
+	defer func() { n.frozenAt.Store(new(time.Now())) }()
 	if err := ctx.Err(); err != nil {
 		return reply, err // the convener has given up, or this store is stopping
 	}

@@ -74,7 +74,7 @@ func (n *node) supervise(ctx context.Context) {
 		case action == recovery.Convene:
 			// The first store convenes. The others would spoil its rounds, so they
 			// step in only after a quiet spell, in case it can't reach everyone.
-			quiet := min(time.Since(lastFine), time.Since(time.Unix(0, n.frozenAt.Load())))
+			quiet := min(time.Since(lastFine), time.Since(*n.frozenAt.Load()))
 			if quiet >= pause+time.Duration(n.self)*3*time.Second {
 				n.log.Info("no quorum: convening all stores")
 				n.explain(ctx, "convening", convene(ctx, n.credentials, recovery.NewRound(n.count)))

@@ -1,0 +1,22 @@
+package scheduler
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// How long each duty may take before the scheduler gives up its seat. Calls to the stores get
+// longer, since a successor would wait for the same stores, and must list the open requests first.
+const (
+	tickLimit  = 10 * time.Second
+	storeLimit = time.Minute
+)
+
+var errStuck = errors.New("the scheduler has stopped making progress")
+
+// watch ends the term, and so frees the seat, unless done is called within limit. The timer
+// takes no lock and writes no log, so it fires whatever has stopped the duty.
+func (t *term) watch(duty string, limit time.Duration) (done func() bool) {
+	return time.AfterFunc(limit, func() { t.resign(fmt.Errorf("%w: %s took over %v", errStuck, duty, limit)) }).Stop
+}
