@@ -5,7 +5,7 @@
 // caller has pinned, and against the request as the caller made it. Every call
 // may be repeated safely, because a request is named by its ID.
 //
-// Of the project it imports only receipt, api and cache: none of any node's code.
+// Of the project it imports only receipt, api, cache and durable: none of any node's code.
 package client
 
 import (
@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cache"
@@ -33,6 +34,13 @@ type Config struct {
 	Tenant string
 	// Pinned gives the acceptable versions of each model that will be asked for.
 	Pinned Pins
+
+	// SaltKey gives a salt to each request that has none. If it is nil, the key is in
+	// DefaultSaltKeyFile, which is made when it is first needed. Back the key up: without
+	// it a request can be neither sent again nor tied to its receipt.
+	SaltKey *SaltKey
+	// Unsalted sends such requests as they are.
+	Unsalted bool
 
 	// Patience is how long a call goes on while no gateway can answer it. Zero
 	// means a minute.
@@ -62,6 +70,7 @@ type Client struct {
 type shared struct {
 	gateways *gateways
 	pinned   Pins
+	saltKey  func() (*SaltKey, error)
 	parties  parties
 
 	cards    *cache.Cache[receipt.Digest, *receipt.Card]
@@ -88,6 +97,7 @@ func New(config Config) (*Client, error) {
 		gateways: gateways,
 		parties:  parties{filling: map[string]*party{}},
 		pinned:   pinned,
+		saltKey:  sync.OnceValues(func() (*SaltKey, error) { return saltKey(config) }),
 		cards:    cache.New[receipt.Digest, *receipt.Card](16<<20, gateways.patience+answerTime),
 		proofs:   cache.New[receipt.Digest, []byte](32<<20, gateways.patience+answerTime),
 		buffers:  buffers,

@@ -101,7 +101,7 @@ func (g *gateway) start(t *testing.T) string {
 func pins() client.Pins { return client.Pins{"fraud": {proved().card.Commitment()}} }
 
 func connect(urls ...string) *client.Client {
-	return must(client.New(client.Config{Gateways: urls, Tenant: "alice", Pinned: pins()}))
+	return must(client.New(client.Config{Gateways: urls, Tenant: "alice", Pinned: pins(), Unsalted: true}))
 }
 
 func answering(code int) func(http.ResponseWriter, *http.Request) bool {
@@ -166,7 +166,7 @@ func TestBelievesNoGateway(t *testing.T) {
 	if _, err := connect(honest).As("bob", "").Score(t.Context(), f.requests[0]); !errors.Is(err, client.ErrUnverified) {
 		t.Errorf("another tenant's receipt: %v", err)
 	}
-	unpinned := must(client.New(client.Config{Gateways: []string{honest}, Pinned: client.Pins{"fraud": {{1}}}}))
+	unpinned := must(client.New(client.Config{Gateways: []string{honest}, Pinned: client.Pins{"fraud": {{1}}}, Unsalted: true}))
 	if _, err := unpinned.Score(t.Context(), f.requests[0]); !errors.Is(err, client.ErrUnverified) {
 		t.Errorf("a version that is not pinned: %v", err)
 	}
@@ -203,6 +203,7 @@ func TestAnotherPinnedModelCannotAnswer(t *testing.T) {
 	c := must(client.New(client.Config{
 		Gateways: []string{new(gateway).start(t)},
 		Pinned:   client.Pins{"fraud": {{1}}, "churn": {proved().card.Commitment()}},
+		Unsalted: true,
 	}))
 	_, err := c.Score(t.Context(), proved().requests[0])
 	if !errors.Is(err, client.ErrUnverified) || !errors.Is(err, client.ErrOtherVersion) {

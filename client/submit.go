@@ -24,6 +24,8 @@ type Ticket struct {
 	InputCommitment receipt.Digest
 	// Saturated lists the values that the model clamps. The result repeats it.
 	Saturated receipt.Saturations
+	// Salt is the one that was sent. Whoever is to tie the receipt to the claim needs it.
+	Salt []byte
 
 	// A gateway said, at that time, that the outcome comes after this place in the log.
 	after uint64
@@ -72,7 +74,10 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Ticket, err
 	if err := a.decode(&accepted); err != nil {
 		return Ticket{}, err
 	}
-	t := Ticket{ID: r.ID, ModelName: r.Model, Model: accepted.ModelCommitment, InputCommitment: accepted.InputCommitment}
+	t := Ticket{
+		ID: r.ID, ModelName: r.Model, Salt: r.Salt,
+		Model: accepted.ModelCommitment, InputCommitment: accepted.InputCommitment,
+	}
 	if err := c.checkPinned(t); err != nil {
 		return Ticket{}, err
 	}
@@ -91,8 +96,8 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Ticket, err
 	return t, nil
 }
 
-// complete returns the request as it is sent. It lists the pinned versions, so that
-// its ID can't be spent on another.
+// complete returns the request as it is sent. It has a salt, and lists the pinned
+// versions so that its ID can't be spent on another.
 func (c *Client) complete(r *receipt.Request) (*receipt.Request, error) {
 	if err := receipt.CheckID(r.ID); err != nil {
 		return nil, err
@@ -104,6 +109,15 @@ func (c *Client) complete(r *receipt.Request) (*receipt.Request, error) {
 	sent.Commitments = c.pinned[r.Model]
 	if len(sent.Commitments) == 0 {
 		return nil, fmt.Errorf("no version of %q is pinned, so no result could be verified", r.Model)
+	}
+	if len(sent.Salt) == 0 {
+		key, err := c.saltKey()
+		if err != nil {
+			return nil, err
+		}
+		if key != nil {
+			sent.Salt = key.Salt(c.tenant, r.ID)
+		}
 	}
 	return &sent, nil
 }

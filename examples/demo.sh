@@ -6,6 +6,7 @@ set -euo pipefail
 binary=${SLICEPROOF:-$(cd "$(dirname "$0")/.." && pwd)/bin/sliceproof}
 work=$(mktemp -d)
 cd "$work"
+export SLICEPROOF_SALT_KEY=$work/salt.key # and not the user's own
 
 step() { printf '\n== %s\n' "$*"; }
 sliceproof() {
@@ -45,20 +46,23 @@ kill "$up" && wait "$up"
 tail -n 1 up.log
 
 step "Verify a receipt with no network and no weights"
-sed -n 1p claims.jsonl >claim-0.json
-sliceproof verify receipts/claim-0.receipt --model "$model" --tenant insurer-01 --request claim-0.json
+sliceproof extract receipts claim-0 --out claim-0.receipt
+sed -n 1p claims.jsonl >unsalted.json
+sliceproof salt claim-0 --tenant insurer-01 --request unsalted.json >claim-0.json
+sliceproof verify claim-0.receipt --model "$model" --tenant insurer-01 --request claim-0.json
 
 step "Forge it: change the score by one step"
 # The score's byte follows the ID, the input commitment and a length.
-id_at=$(LC_ALL=C grep -aob claim-0 receipts/claim-0.receipt | head -n 1 | cut -d: -f1)
+id_at=$(LC_ALL=C grep -aob claim-0 claim-0.receipt | head -n 1 | cut -d: -f1)
 score_at=$((id_at + 7 + 32 + 4))
-score=$(od -An -tu1 -j "$score_at" -N1 receipts/claim-0.receipt)
-cp receipts/claim-0.receipt forged.receipt
+score=$(od -An -tu1 -j "$score_at" -N1 claim-0.receipt)
+cp claim-0.receipt forged.receipt
 printf "\\$(printf %o $((score ^ 1)))" | dd of=forged.receipt bs=1 seek="$score_at" conv=notrunc 2>/dev/null
 rejected verify forged.receipt --model "$model"
 
 step "Pass the true receipt off as that of another input"
-sed -n 2p claims.jsonl | sed s/claim-1/claim-0/ >other.json
-rejected verify receipts/claim-0.receipt --model "$model" --request other.json
+sed -n 2p claims.jsonl | sed s/claim-1/claim-0/ >unsalted.json
+sliceproof salt claim-0 --tenant insurer-01 --request unsalted.json >other.json
+rejected verify claim-0.receipt --model "$model" --request other.json
 
 step "Done in $SECONDS s: every true receipt verified, and both forgeries were rejected"

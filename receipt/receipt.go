@@ -44,24 +44,33 @@ func (r *Receipt) Bytes() []byte {
 // ErrMalformed rejects a file that is no receipt.
 var ErrMalformed = errors.New("not a well-formed receipt")
 
-// parse inverts Bytes. It looks into the card only if that is the one committed to.
-func parse(file []byte, model Digest, parseCard func([]byte) (*Card, error)) (*Receipt, error) {
+// decode takes a file apart, and leaves its card as bytes.
+func decode(file []byte) (r *Receipt, card []byte, _ error) {
 	rest, ok := bytes.CutPrefix(file, []byte(magic))
 	if !ok || len(file) > MaxSize {
-		return nil, ErrMalformed
+		return nil, nil, ErrMalformed
 	}
 	in := reader{rest: rest}
 	if format := in.int(); format != Format && !in.short {
-		return nil, fmt.Errorf("%w: it is of format %d, and this verifier reads %d", ErrMalformed, format, Format)
+		return nil, nil, fmt.Errorf("%w: it is of format %d, and this verifier reads %d", ErrMalformed, format, Format)
 	}
-	card := in.bytes()
-	r := &Receipt{Entry: in.entry(), Nonce: in.digest(), Rows: in.int(), Row: in.int()}
+	card = in.bytes()
+	r = &Receipt{Entry: in.entry(), Nonce: in.digest(), Rows: in.int(), Row: in.int()}
 	for range bits.Len(uint(r.Rows)) - 1 {
 		r.Path = append(r.Path, in.digest())
 	}
 	r.Proof = in.rest
 	if in.short {
-		return nil, fmt.Errorf("%w: it is cut short", ErrMalformed)
+		return nil, nil, fmt.Errorf("%w: it is cut short", ErrMalformed)
+	}
+	return r, card, nil
+}
+
+// parse inverts Bytes. It looks into the card only if that is the one committed to.
+func parse(file []byte, model Digest, parseCard func([]byte) (*Card, error)) (*Receipt, error) {
+	r, card, err := decode(file)
+	if err != nil {
+		return nil, err
 	}
 	if err := cmp.Or(CheckTenant(r.Entry.Tenant), CheckID(r.Entry.ID)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
@@ -70,7 +79,6 @@ func parse(file []byte, model Digest, parseCard func([]byte) (*Card, error)) (*R
 	if got := Digest(sha256.Sum256(card)); got != model {
 		return nil, fmt.Errorf("%w: its model is %v, not %v", ErrMismatch, got, model)
 	}
-	var err error
 	if r.Card, err = parseCard(card); err != nil {
 		return nil, err
 	}

@@ -54,7 +54,7 @@ func (u *users) auditFolder(t *testing.T) {
 	u.run(t, 2, nil, u.audit()...)
 	u.run(t, 1, nil, u.audit("cluster/admin")...)
 
-	_, path := u.claim(0)
+	_, path := u.claim(t, 0)
 	good := u.read(path)
 	u.write(t, "receipts/z.receipt", good)
 	if r := u.passes(t, 21, 20, "receipts"); r.Repeats != 1 {

@@ -34,6 +34,7 @@ var binaryDir string
 func TestMain(m *testing.M) {
 	binaryDir = must(os.MkdirTemp("", "sliceproof-test-"))
 	defer os.RemoveAll(binaryDir)
+	os.Setenv("SLICEPROOF_SALT_KEY", filepath.Join(binaryDir, "salt.key"))
 	m.Run()
 }
 

@@ -15,6 +15,7 @@ const module = "github.com/sliceproof/sliceproof/"
 var layers = []string{
 	"cmd",
 	"internal/load", "internal/rig", "internal/submit", "internal/audit", "internal/access",
+	"internal/receiptdir",
 	"client",
 	"internal/gateway", "internal/api",
 	"internal/prover", "internal/scheduler",
@@ -26,7 +27,7 @@ var layers = []string{
 }
 
 // leaves import nothing of the project, so anyone may import them.
-var leaves = []string{"internal/cache", "internal/parallel", "internal/progress", "internal/strictjson", "web"}
+var leaves = []string{"internal/cache", "internal/durable", "internal/parallel", "internal/progress", "internal/strictjson", "web"}
 
 func under(pkg string, folders ...string) int {
 	return slices.IndexFunc(folders, func(folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") })

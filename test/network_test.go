@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/load"
-	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -38,7 +36,6 @@ func TestNetwork(t *testing.T) {
 		{"Publish", s.publish},
 		{"SubmitWaitAndVerifyOffline", s.submitWaitAndVerify},
 		{"UnmodifiedInferenceClient", s.tritonClient},
-		{"SubmitResumes", s.submitResumes},
 		{"SwitchAndRollBackUnderLoad", s.switchUnderLoad},
 		{"SchedulerAndAStoreDie", s.schedulerDies},
 		{"ProversMisbehave", s.proversMisbehave},
@@ -125,38 +122,6 @@ func (s *story) tritonClient(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	s.finished(t, 0, "triton", s.v1)
-}
-
-func (s *story) submitResumes(t *testing.T) {
-	accepted := func() (n float64) {
-		for _, gateway := range s.Nodes(cluster.Gateway) {
-			n += s.metric(gateway, "tenant_submissions_total", "insurer-02", `answer="accepted"`)
-		}
-		return n
-	}
-	args := []any{"submit claims.jsonl --name fraud --out out --dir cluster --tenant insurer-02 --model", s.v1}
-	killed := s.command(t.Context(), args...)
-	check(t, killed.Start())
-	eventually(t, func() bool { return accepted() > 0 })
-	killed.Process.Kill()
-	killed.Wait()
-
-	var first, second submit.Summary
-	s.run(t, 0, &first, args...)
-	check(t, os.Remove(s.path("out/claim-7.receipt")))
-	s.run(t, 0, &second, args...)
-	receipts := must(filepath.Glob(s.path("out/*.receipt")))
-	lines := bytes.Count(s.read("out/"+submit.ResultsFile), []byte("\n"))
-	if first.Verified != 20 || second.Resumed != 19 || len(receipts) != 20 || lines != 20 || accepted() > 20 {
-		t.Errorf("%+v, then %+v, with %d receipts, %d lines and %v accepted", first, second, len(receipts), lines, accepted())
-	}
-	s.run(t, 0, nil, "verify out/claim-7.receipt --tenant insurer-02 --id claim-7 --model", s.v1)
-
-	// The old results must not pass for those of another version, tenant or input.
-	s.run(t, 1, nil, args[0], s.v2)
-	s.run(t, 1, nil, "submit claims.jsonl --name fraud --out out --dir cluster --tenant insurer-03 --model", s.v1)
-	check(t, os.WriteFile(s.path("claims.jsonl"), bytes.Replace(s.read("claims.jsonl"), []byte("0."), []byte("1."), 1), 0o600))
-	s.run(t, 1, nil, args...)
 }
 
 // underLoad runs during while the load command offers traffic, all of which must

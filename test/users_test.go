@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -50,10 +51,13 @@ func (u *users) write(t *testing.T, name string, data []byte) string {
 	return u.path(name)
 }
 
-// claim returns the request file of one of the claims, and the path of its receipt from v1.
-func (u *users) claim(n int) (request []byte, path string) {
-	request = bytes.Split(u.read("claims.jsonl"), []byte("\n"))[n]
-	return request, "receipts/v1/" + must(receipt.ParseRequest(request)).ID + ".receipt"
+// claim returns the salted request file of one of the claims, and the path of its receipt from v1.
+func (u *users) claim(t *testing.T, n int) (request []byte, path string) {
+	id := fmt.Sprint("claim-", n)
+	u.write(t, "unsalted.json", bytes.Split(u.read("claims.jsonl"), []byte("\n"))[n])
+	u.run(t, 0, (*json.RawMessage)(&request), "salt", id, "--tenant insurer-01 --request unsalted.json")
+	u.run(t, 0, nil, "extract receipts/v1", id, "--out", id+".receipt")
+	return request, id + ".receipt"
 }
 
 func flipped(file []byte, at int) []byte {
@@ -70,8 +74,8 @@ func (u *users) verifierPage(t *testing.T) {
 	if _, served := u.call("", "GET", u.Layout.Gateways[0]+"/verify", ""); !bytes.Equal(served, u.read("verify.html")) {
 		t.Error("the gateway serves another page than the one exported")
 	}
-	request, path := u.claim(0)
-	other, _ := u.claim(1)
+	request, path := u.claim(t, 0)
+	other, _ := u.claim(t, 1)
 	good := u.read(path)
 	proved := must(receipt.Verify(good, receipt.Expect{Model: u.v1}))
 
@@ -131,7 +135,7 @@ func (u *users) pythonClient(t *testing.T) {
 	for _, args := range [][]string{
 		{"-m", "mypy", "--strict", filepath.Join(source, "src")},
 		{"-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation", "--target", "site", source},
-		{filepath.Join(source, "tests/test_client.py"), "cluster", "v2.onnx", u.v2.String()},
+		{filepath.Join(source, "tests/test_client.py"), "cluster", "v2.onnx", u.v2.String(), u.v1.String()},
 	} {
 		cmd := exec.CommandContext(t.Context(), python, args...)
 		cmd.Dir, cmd.Env = u.dir, append(os.Environ(), "PYTHONPATH="+u.path("site"), "PYTHONDONTWRITEBYTECODE=1")
@@ -142,7 +146,7 @@ func (u *users) pythonClient(t *testing.T) {
 }
 
 func (u *users) tokens(t *testing.T) {
-	_, path := u.claim(0)
+	_, path := u.claim(t, 0)
 	gives := func(token string, want int) {
 		t.Helper()
 		for _, gateway := range u.Layout.Gateways {
@@ -208,7 +212,7 @@ func (u *users) operatorPage(t *testing.T) {
 	page.await("#versions", u.v1.String(), u.v2.String()+"\tactive")
 
 	// A refusal at the other gateway.
-	request, _ := u.claim(0)
+	request, _ := u.claim(t, 0)
 	misfit := must(receipt.ParseRequest(request))
 	misfit.ID, misfit.Model, misfit.Inputs[0].Name = "", "fraud", "other"
 	eventually(t, func() bool {

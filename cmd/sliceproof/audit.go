@@ -104,7 +104,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		log.Source, log.Last, log.Heads = files, files.Last, append(log.Heads, audit.Head(files.Indexed))
 		return log.Audit(ctx, options)
 	case len(receipts) == 0:
-		return nil, fmt.Errorf("%s holds no file named *.receipt, and is not a store's data; for a cluster, use --dir", c.Folder)
+		return nil, fmt.Errorf("%s holds no receipts, and is not a store's data; for a cluster, use --dir", c.Folder)
 	case len(log.Heads) > 0 || !log.From.IsZero() || !log.Until.IsZero():
 		return nil, usageError(errors.New("--from, --to, --head and --dir are for archives: a receipt has no time"))
 	}

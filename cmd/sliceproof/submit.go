@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -19,13 +21,17 @@ func init() {
 }
 
 type submitCmd struct {
-	File       string           `arg:"" help:"A request file, or many, one a line."`
-	Name       string           `help:"The model's name, for requests that give none."`
-	Model      []receipt.Digest `required:"" placeholder:"COMMITMENT" help:"The versions whose results are acceptable."`
-	Out        string           `required:"" placeholder:"DIR" help:"Where results.jsonl and <id>.receipt go."`
-	NoReceipts bool             `help:"Verify the receipts without keeping them."`
+	File  string   `arg:"" help:"A request file, or many, one a line. Standard input is -."`
+	Name  string   `help:"The model's name, for requests and commitments that give none."`
+	Model []string `required:"" placeholder:"[NAME=]COMMITMENT" help:"The versions whose results are acceptable."`
 
-	Tenant  string   `help:"Your name, which every receipt must carry."`
+	Out        string `required:"" placeholder:"DIR" help:"The folder of receipts. It never holds claims or salts."`
+	Results    string `placeholder:"FILE" help:"Where the results go, a line for each request. The default is DIR/results.jsonl."`
+	NoReceipts bool   `help:"Verify the receipts without keeping them."`
+	NoSalt     bool   `help:"Add no salt to the requests that have none. A receipt then confirms a guess of its claim."`
+	saltKeyFlag
+
+	Tenant  string   `required:"" help:"Your name, which every receipt must carry."`
 	Gateway []string `env:"SLICEPROOF_GATEWAYS" placeholder:"URL" help:"The gateways."`
 	Token   string   `env:"SLICEPROOF_TOKEN" help:"Your token. Prefer the variable: others can see a command line."`
 	CA      string   `name:"ca" env:"SLICEPROOF_CA" placeholder:"FILE" help:"The authority of the gateways' certificates, if not a public one."`
@@ -33,57 +39,127 @@ type submitCmd struct {
 }
 
 func (c *submitCmd) Run(ctx context.Context, con *console) error {
-	tenant, err := c.connect()
+	config, err := c.config()
 	if err != nil {
-		return err
+		return usageError(err)
 	}
-	bar := con.bar("verified")
-	s, err := submit.Job{
-		Client: tenant, Tenant: c.Tenant, Pinned: c.Model,
-		File: c.File, Model: c.Name, Out: c.Out, NoReceipts: c.NoReceipts, Progress: bar.Set,
-	}.Run(ctx)
-	bar.Close()
-	if err != nil && s.Verified+s.Errors == 0 && ctx.Err() == nil {
-		return clientError(err)
+	keyFile, err := c.saltKeyFile()
+	if err != nil {
+		return usageError(err)
 	}
-
-	var text strings.Builder
-	if s.Requests == 1 && s.Verified == 1 {
-		for _, t := range s.First.Outputs {
-			fmt.Fprintf(&text, "%s = %v\n", t.Name, t.Data)
+	input, private := os.Stdin, []string{keyFile}
+	if c.File != "-" {
+		if input, err = os.Open(c.File); err != nil {
+			return err
+		}
+		defer input.Close()
+		private = append(private, c.File)
+	}
+	for _, path := range private {
+		if isInside(path, c.Out) {
+			return usageError(fmt.Errorf("%s is inside --out, which is for others to read: use another folder", path))
 		}
 	}
-	con.result(s, "%s%d of %d verified, in %s", &text, s.Verified, s.Requests, filepath.Join(c.Out, submit.ResultsFile))
+	if config.SaltKey, err = openSaltKey(con, keyFile); err != nil {
+		return err
+	}
+
+	bar := con.bar("verified")
+	summary, err := submit.Job{
+		Config: config, Input: input, Model: c.Name, Out: c.Out, Results: c.Results, NoReceipts: c.NoReceipts,
+		Progress: bar.Set, Waiting: func() { con.note("waiting for another run to finish with %s", c.Out) },
+	}.Run(ctx)
+	bar.Close()
 	switch {
-	case ctx.Err() != nil:
+	case err != nil && ctx.Err() != nil:
 		return unreachableError(errors.New("interrupted; run it again to resume"))
 	case err != nil:
 		return clientError(err)
-	case s.Errors > 0:
-		return fmt.Errorf("%d requests have no result; the first is %s", s.Errors, s.FirstError)
 	}
-	return nil
+	return reportSubmission(con, summary)
 }
 
-func (c *submitCmd) connect() (*client.Client, error) {
-	config := client.Config{Gateways: c.Gateway, Token: c.Token, Tenant: c.Tenant, Pinned: client.Pins{c.Name: c.Model}}
+func reportSubmission(con *console, s submit.Summary) error {
+	var outputs strings.Builder
+	if s.Requests == 1 {
+		for _, t := range s.First.Outputs {
+			fmt.Fprintf(&outputs, "%s = %v\n", t.Name, t.Data)
+		}
+	}
+	con.result(s, "%s%d of %d verified, in %s", &outputs, s.Verified, s.Requests, s.Results)
+	if len(s.Refusals) == 0 {
+		return nil
+	}
+	const shown = 10
+	for _, line := range s.Refusals[:min(shown, len(s.Refusals))] {
+		con.note("request %d, %s: %s", line.Index, line.ID, line.Error)
+	}
+	return fmt.Errorf("%d of %d requests have no result; --json gives every reason", len(s.Refusals), s.Requests)
+}
+
+func (c *submitCmd) config() (client.Config, error) {
+	config := client.Config{Gateways: c.Gateway, Token: c.Token, Tenant: c.Tenant, Unsalted: c.NoSalt}
+	if err := receipt.CheckTenant(c.Tenant); err != nil {
+		return config, err
+	}
+	if c.Out == "" {
+		return config, errors.New("--out can't be empty")
+	}
+	var err error
+	if config.Pinned, err = parsePins(c.Model, c.Name); err != nil {
+		return config, fmt.Errorf("--model: %w", err)
+	}
 	if c.Dir != "" {
 		o, err := clusterDir{c.Dir}.operator()
 		if err != nil {
-			return nil, err
+			return config, err
 		}
 		config.Gateways, config.Token, config.RootCAs = o.Gateways, o.Tenants[c.Tenant], o.roots
-	} else if roots, err := loadRoots(c.CA); err != nil {
-		return nil, err
-	} else {
-		config.RootCAs = roots
+	} else if config.RootCAs, err = loadRoots(c.CA); err != nil {
+		return config, err
 	}
 	if len(config.Gateways) == 0 || config.Token == "" {
-		return nil, usageError(errors.New("give --gateway and a token, or --dir and one of its tenants"))
+		return config, errors.New("give --gateway and a token, or --dir and one of its tenants")
 	}
-	tenant, err := client.New(config)
-	if err != nil {
-		return nil, usageError(err)
+	_, err = client.New(config) // a bad URL is wrong usage too
+	return config, err
+}
+
+// parsePins reads commitments, each of which belongs to defaultName unless it follows "NAME=".
+func parsePins(texts []string, defaultName string) (client.Pins, error) {
+	pins := client.Pins{}
+	for _, text := range texts {
+		name, commitment, named := strings.Cut(text, "=")
+		if !named {
+			name, commitment = "", text
+		}
+		version, err := receipt.ParseDigest(commitment)
+		if err != nil {
+			return nil, err
+		}
+		name = cmp.Or(name, defaultName)
+		if name == "" {
+			return nil, errors.New("say which model each commitment belongs to, with --name or as NAME=COMMITMENT")
+		}
+		pins[name] = append(pins[name], version)
 	}
-	return tenant, nil
+	return pins, nil
+}
+
+// isInside reports whether path lies below dir. Neither need exist yet.
+func isInside(path, dir string) bool {
+	relative, err := filepath.Rel(resolve(dir), resolve(path))
+	return err == nil && filepath.IsLocal(relative)
+}
+
+// resolve makes a path absolute, and follows the links in as much of it as exists.
+func resolve(path string) string {
+	path, _ = filepath.Abs(path)
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolve(parent), filepath.Base(path))
+	}
+	return path
 }

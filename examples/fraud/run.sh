@@ -38,5 +38,6 @@ echo "$published"
 model=$(grep -oE -m1 '[0-9a-f]{64}' <<<"$published")
 
 step "Submit the held-out claims, and verify every receipt"
-sliceproof submit "$out/claims.jsonl" --name fraud --model "$model" --out "$out/verified" --no-receipts --dir "$out/cluster" --tenant insurer-01
+sliceproof submit "$out/claims.jsonl" --name fraud --model "$model" --out "$out/verified" --no-receipts \
+	--salt-key "$out/salt.key" --dir "$out/cluster" --tenant insurer-01
 "$python" "$here/compare.py" "$out/expected.json" "$out/verified/results.jsonl"

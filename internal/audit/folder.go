@@ -2,46 +2,70 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/receiptdir"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// Receipts lists the files named *.receipt in dir and below it.
-func Receipts(dir string) (paths []string, _ error) {
+// A File is a receipt that has yet to be read.
+type File struct {
+	name string
+	// listed is the request that a folder's list says it is for, if it is in one.
+	listed receiptdir.Key
+	read   func(context.Context) ([]byte, error)
+}
+
+// Receipts lists the receipts in dir and below it: the files named *.receipt, and the
+// entries of the folders that submit wrote.
+func Receipts(dir string) (files []File, _ error) {
 	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
 		return nil, fmt.Errorf("%s is not a folder", dir)
 	}
 	err := fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && filepath.Ext(path) == ".receipt" {
-			paths = append(paths, filepath.Join(dir, path))
+		if err != nil || entry.IsDir() {
+			return err
 		}
-		return err
+		path = filepath.Join(dir, path)
+		switch {
+		case filepath.Ext(path) == ".receipt":
+			read := func(context.Context) ([]byte, error) { return receiptdir.ReadFile(path, receipt.MaxSize) }
+			files = append(files, File{name: strconv.Quote(path), read: read})
+		case entry.Name() == receiptdir.ListFile:
+			folder, err := receiptdir.Read(filepath.Dir(path))
+			if err != nil {
+				return err
+			}
+			for i, e := range folder.Entries {
+				read := func(ctx context.Context) ([]byte, error) { return folder.Receipt(ctx, e) }
+				files = append(files, File{name: fmt.Sprintf("%q, line %d", path, i+1), listed: e.Key, read: read})
+			}
+		}
+		return nil
 	})
-	return paths, err
+	return files, err
 }
 
 // Files verifies receipts. Nothing in them can show that another was left out: only
 // a Log can.
-func Files(ctx context.Context, paths []string, o Options) (*Report, error) {
+func Files(ctx context.Context, files []File, o Options) (*Report, error) {
 	type request struct {
 		model      receipt.Digest
 		tenant, id string
 	}
 	var verifier receipt.Verifier
 	report, seen, done := newReport(), map[request]bool{}, 0
-	for part := range slices.Chunk(paths, window) {
+	for part := range slices.Chunk(files, window) {
 		results, errs := make([]*receipt.Result, len(part)), make([]error, len(part))
 		parallel.For(len(part), func(i int) {
 			if ctx.Err() == nil {
-				results[i], errs[i] = o.verifyFile(&verifier, part[i])
+				results[i], errs[i] = o.verifyFile(ctx, &verifier, part[i])
 			}
 		})
 		if err := ctx.Err(); err != nil {
@@ -49,7 +73,7 @@ func Files(ctx context.Context, paths []string, o Options) (*Report, error) {
 		}
 		for i, r := range results {
 			if errs[i] != nil {
-				report.problem("%q: %v", part[i], errs[i])
+				report.problem("%s: %v", part[i].name, errs[i])
 				continue
 			}
 			report.verified(r.Model, r.Tenant, 1)
@@ -60,13 +84,13 @@ func Files(ctx context.Context, paths []string, o Options) (*Report, error) {
 			seen[key] = true
 		}
 		done += len(part)
-		o.progress(done, len(paths))
+		o.progress(done, len(files))
 	}
 	return report, nil
 }
 
-func (o Options) verifyFile(verifier *receipt.Verifier, path string) (*receipt.Result, error) {
-	file, err := readReceipt(path)
+func (o Options) verifyFile(ctx context.Context, verifier *receipt.Verifier, f File) (*receipt.Result, error) {
+	file, err := f.read(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -77,24 +101,5 @@ func (o Options) verifyFile(verifier *receipt.Verifier, path string) (*receipt.R
 	if err != nil {
 		return nil, err
 	}
-	return verifier.Verify(file, receipt.Expect{Model: model})
-}
-
-// readReceipt looks before it opens, since a pipe would never let the audit end.
-func readReceipt(path string) ([]byte, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	if !info.Mode().IsRegular() || info.Size() > receipt.MaxSize {
-		return nil, errors.New("it is too large for a receipt, or not a plain file")
-	}
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	file := make([]byte, info.Size())
-	_, err = io.ReadFull(f, file)
-	return file, err
+	return verifier.Verify(file, receipt.Expect{Model: model, Tenant: f.listed.Tenant, ID: f.listed.ID})
 }

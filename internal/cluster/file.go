@@ -1,62 +1,13 @@
 package cluster
 
-import (
-	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
+import "github.com/sliceproof/sliceproof/internal/durable"
+
+// TempPrefix is durable.TempPrefix.
+const TempPrefix = durable.TempPrefix
+
+// These are the functions of package durable.
+var (
+	WriteFile = durable.WriteFile
+	MakeDir   = durable.MakeDir
+	SyncDir   = durable.SyncDir
 )
-
-// TempPrefix begins the name of a file that WriteFile has not finished.
-const TempPrefix = ".partial-"
-
-// WriteFile replaces a file with the concatenation of parts, for its owner's
-// eyes only. After a power cut the file is whole, old or new; once WriteFile has
-// returned, it is new.
-func WriteFile(path string, parts ...[]byte) error {
-	dir := filepath.Dir(path)
-	if err := MakeDir(dir); err != nil {
-		return err
-	}
-	f, err := os.CreateTemp(dir, TempPrefix)
-	if err != nil {
-		return err
-	}
-	for _, part := range parts {
-		if err == nil {
-			_, err = f.Write(part)
-		}
-	}
-	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
-		err = os.Rename(f.Name(), path)
-	}
-	if err != nil {
-		os.Remove(f.Name())
-		return err
-	}
-	return SyncDir(dir)
-}
-
-// MakeDir makes a folder and its parents so that they outlast a power cut.
-func MakeDir(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(dir)
-	if err := MakeDir(parent); err != nil {
-		return err
-	}
-	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return SyncDir(parent)
-}
-
-// SyncDir makes the creations, renames and removals in a folder durable.
-func SyncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}

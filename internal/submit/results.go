@@ -5,100 +5,113 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"net/http"
 	"os"
-	"path/filepath"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// openResults returns the verified lines of earlier runs, and leaves only those in
-// the file. The other requests are sent again: what was wrong may have been put right.
-func (r *run) openResults() (map[string]Line, error) {
-	if err := os.MkdirAll(r.Out, 0o700); err != nil {
-		return nil, err
-	}
-	path := filepath.Join(r.Out, ResultsFile)
-	old, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	}
-	earlier := map[string]Line{}
-	var kept []byte
-	for text := range bytes.Lines(old) {
-		var line Line
-		if bytes.HasSuffix(text, []byte("\n")) && json.Unmarshal(text, &line) == nil && line.Model != nil {
-			earlier[line.ID], kept = line, append(kept, text...)
-		}
-	}
-	if err := os.WriteFile(path+".new", kept, 0o600); err != nil {
-		return nil, err
-	}
-	if err := os.Rename(path+".new", path); err != nil {
-		return nil, err
-	}
-	r.results, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	return earlier, err
+// ResultsFile is the usual name of the file of results.
+const ResultsFile = "results.jsonl"
+
+// A Line is how one request ended: with verified outputs, or with an error.
+type Line struct {
+	Index   int              `json:"index"` // in the input, from 0
+	ID      string           `json:"id"`
+	Tenant  string           `json:"tenant,omitempty"`
+	Model   *receipt.Digest  `json:"model_commitment,omitempty"`
+	Outputs []receipt.Tensor `json:"outputs,omitempty"`
+	Error   string           `json:"error,omitempty"`
 }
 
-// record writes down how a request ended, unless err is one that stops the job.
-func (r *run) record(line Line, listed bool, result *client.Result, err error) error {
-	refusal, refused := errors.AsType[*client.Error](err)
-	switch {
-	case err == nil:
-		line.Tenant, line.Model, line.Outputs = result.Tenant, &result.Model, result.Outputs
-		if !r.NoReceipts {
-			if err := r.save(line.ID, result); err != nil {
-				return err
-			}
+var errOtherReceipt = errors.New("the folder holds a receipt for that ID with other values or another salt")
+
+// refusals are the errors that concern one request alone. Any other stops the job.
+// The results give these words and not the gateway's, which may quote the claim.
+var refusals = []struct {
+	err   error
+	words string
+}{
+	{&client.Error{Status: http.StatusBadRequest}, "the request does not fit the model"},
+	{&client.Error{Status: http.StatusRequestEntityTooLarge}, "the request is too large"},
+	{client.ErrConflict, client.ErrConflict.Detail},
+	{client.ErrFailed, client.ErrFailed.Detail},
+	{client.ErrOtherVersion, "the version of the model is not one that was pinned"},
+	{errOtherReceipt, errOtherReceipt.Error()},
+}
+
+// record notes how a request ended, unless err is one that stops the job.
+func (r *run) record(line Line, result *receipt.Result, resumed bool, err error) error {
+	for _, refusal := range refusals {
+		if errors.Is(err, refusal.err) {
+			line.Error = refusal.words
 		}
-	case refused && (refusal.Status == 400 || refusal.Status == 413 || refusal.Is(client.ErrConflict) || refusal.Is(client.ErrFailed)):
-		line.Error = refusal.Detail
-	default:
+	}
+	if err != nil && line.Error == "" {
 		return fmt.Errorf("request %s: %w", line.ID, err)
 	}
-	text, err := json.Marshal(line)
-	if err != nil {
-		return err
-	}
-	if !listed { // as it is if only its receipt was missing
-		if _, err := r.results.Write(append(text, '\n')); err != nil {
-			return err
-		}
-	}
-	r.count(line, false)
-	return nil
-}
-
-// save takes the lock so that a batch's receipts are not all in memory at once.
-func (r *run) save(id string, result *client.Result) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return os.WriteFile(r.receiptPath(id), result.Receipt(), 0o600)
-}
-
-func (r *run) receiptPath(id string) string { return filepath.Join(r.Out, id+".receipt") }
-
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
-}
-
-func (r *run) count(line Line, resumed bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := &r.summary
-	if line.Index == 0 {
-		s.First = &line
-	}
-	if line.Error == "" {
+	if err != nil {
+		s.Refusals = append(s.Refusals, Line{Index: line.Index, ID: line.ID, Error: err.Error()})
+	} else {
+		line.Tenant, line.Model, line.Outputs = result.Tenant, new(result.Model), result.Outputs
 		s.Verified++
-	} else if s.Errors++; s.Errors == 1 {
-		s.FirstError = line.ID + ": " + line.Error
 	}
 	if resumed {
 		s.Resumed++
 	}
-	if r.Progress != nil {
-		r.Progress(s.Verified+s.Errors, s.Requests)
+	if line.Index == 0 {
+		s.First = &line
 	}
+	r.lines[line.Index] = line
+	if r.Progress != nil {
+		r.Progress(s.Verified+len(s.Refusals), s.Requests)
+	}
+	return nil
+}
+
+// checkOldResults refuses to replace a file that has anything but results of these
+// requests and errors, since another job has reported that file as its own.
+func (r *run) checkOldResults(ids map[string]bool) error {
+	info, err := os.Lstat(r.Results)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%s is not a plain file, so it can't take the results", r.Results)
+	}
+	old, err := os.ReadFile(r.Results)
+	if err != nil {
+		return err
+	}
+	for text := range bytes.Lines(old) {
+		var line Line
+		if json.Unmarshal(text, &line) == nil && line.Error == "" && (line.Tenant != r.Config.Tenant || !ids[line.ID]) {
+			return fmt.Errorf("%s holds the results of another input: remove it, or name another file for these", r.Results)
+		}
+	}
+	return nil
+}
+
+// writeResults replaces the file of results in one step.
+func (r *run) writeResults() error {
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	for _, line := range r.lines {
+		if err := encoder.Encode(line); err != nil {
+			return err
+		}
+	}
+	if err := durable.WriteFile(r.Results, text.Bytes()); err != nil {
+		return err
+	}
+	r.summary.Results = r.Results
+	return nil
 }

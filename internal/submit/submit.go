@@ -1,198 +1,189 @@
 // Package submit scores a file of requests, and can be interrupted at any moment.
 //
-// Running it again with the same file and folder does what is left. Nothing is
-// scored twice, because every request has the same ID each time.
+// If Run reports no error and no refusal, then each request of the input has its own
+// verified result on disk, from a version that is pinned for its model. A run trusts
+// nothing that an earlier one wrote. It verifies each kept receipt against the request
+// as it is now, sends every other request, and writes the results afresh. Nothing is
+// scored twice, because a request has the same ID and salt each time.
 //
-// It may import the public client and receipt.
+// It may import the public client, receiptdir and receipt.
 package submit
 
 import (
-	"bufio"
+	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/receiptdir"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
 const (
-	// ResultsFile, in the output folder, gets a Line for each request that has ended.
-	ResultsFile = "results.jsonl"
-
 	// Submitting is kept narrow, so that a busy network is asked again by few.
 	// Waiting must be wide, or the requests would not fill a batch.
 	submitters = 64
 	inFlight   = 16384
 )
 
-// A Job is a file of requests, and where their results go.
+// A Job is some requests, and where their results go.
 type Job struct {
-	Client *client.Client
-	// Tenant and Pinned are the client's. Earlier results are held to them too.
-	Tenant string
-	Pinned []receipt.Digest
-	// File holds request files one after another, such as one a line.
-	File string
+	// Config's Tenant and SaltKey are required.
+	Config client.Config
+	// Input holds request files one after another, such as one a line.
+	Input io.Reader
 	// Model names the model of the requests that don't.
 	Model string
-	Out   string
+	// Out is the folder of receipts. Neither claims nor salts are written to it.
+	Out string
+	// Results is the file that gets a Line for each request. The default is ResultsFile in Out.
+	Results string
 	// NoReceipts drops each receipt once it has been verified.
 	NoReceipts bool
-	Progress   func(done, total int)
+
+	// Progress may be nil. So may Waiting, which is called if another job is using Out.
+	Progress func(done, total int)
+	Waiting  func()
 }
 
-// A Line is how one request ended: with verified outputs, or for good with an error.
-type Line struct {
-	Index int    `json:"index"` // in the file, from 0
-	ID    string `json:"id"`
-	// Request is the SHA-256 of the request, re-encoded, by which a later run knows it.
-	Request receipt.Digest   `json:"request_sha256"`
-	Tenant  string           `json:"tenant,omitempty"`
-	Model   *receipt.Digest  `json:"model_commitment,omitempty"`
-	Outputs []receipt.Tensor `json:"outputs,omitempty"`
-	Error   string           `json:"error,omitempty"`
-}
-
-// A Summary counts the file's requests.
+// A Summary counts the input's requests.
 type Summary struct {
 	Requests int `json:"requests"`
-	Verified int `json:"verified"` // now or in an earlier run
-	Resumed  int `json:"resumed"`  // in an earlier run
-	Errors   int `json:"errors"`
-	// First is the file's first request, if it has ended.
-	First      *Line  `json:"first,omitempty"`
-	FirstError string `json:"first_error,omitempty"`
+	Verified int `json:"verified"`
+	// Resumed counts the verified requests whose receipts were already in the folder.
+	Resumed int `json:"resumed"`
+	// Refusals are the requests that ended with no result, in the input's order. Unlike
+	// the results, they give the gateway's own words, which may quote the claim.
+	Refusals []Line `json:"refusals,omitempty"`
+	// Results is the file of results, once it has been written.
+	Results string `json:"results,omitempty"`
+	// First is the input's first request, if it has ended.
+	First *Line `json:"first,omitempty"`
 }
 
 type run struct {
 	Job
-	fileHash [32]byte
+	client   *client.Client
+	folder   *receiptdir.Writer
+	verifier receipt.Verifier
 
 	mu      sync.Mutex
-	results *os.File
+	lines   []Line
 	summary Summary
 }
 
-// Run returns an error if it had to stop early. The errors of single requests are
-// in the results instead.
+// Run returns an error if it had to stop early, and then leaves the file of results as
+// it was. The errors of single requests are the summary's refusals instead.
 func (j Job) Run(ctx context.Context) (Summary, error) {
+	j.Results = cmp.Or(j.Results, filepath.Join(j.Out, ResultsFile))
 	r := &run{Job: j}
-	earlier, err := r.openResults()
-	if err != nil {
-		return r.summary, err
-	}
-	defer r.results.Close()
-	if err := r.survey(earlier); err != nil {
-		return r.summary, err
-	}
+	err := r.run(ctx)
+	slices.SortFunc(r.summary.Refusals, func(a, b Line) int { return a.Index - b.Index })
+	return r.summary, err
+}
 
+func (r *run) run(ctx context.Context) (err error) {
+	if r.client, err = client.New(r.Config); err != nil {
+		return err
+	}
+	defer r.client.Close()
+	input, err := readInput(r.Job)
+	if err != nil {
+		return err
+	}
+	defer input.close()
+	r.summary.Requests, r.lines = len(input.ids), make([]Line, len(input.ids))
+
+	r.folder, err = receiptdir.Open(ctx, r.Out, func() {
+		if r.Waiting != nil {
+			r.Waiting()
+		}
+	})
+	if err != nil {
+		return err
+	}
+	defer r.folder.Close()
+	if err := r.checkOldResults(input.ids); err != nil {
+		return err
+	}
+	// The receipts are synced even after an error, so that the next run finds them.
+	if err := cmp.Or(r.scoreAll(ctx, input), r.folder.Sync()); err != nil {
+		return err
+	}
+	return r.writeResults()
+}
+
+func (r *run) scoreAll(ctx context.Context, input *input) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inFlight)
 	submitting := make(chan struct{}, submitters)
-	err = r.each(func(index int, request *receipt.Request) error {
-		if line, ok := earlier[request.ID]; ok && (r.NoReceipts || exists(r.receiptPath(line.ID))) {
-			line.Index = index
-			r.count(line, true)
-			return nil
-		}
+	err := input.each(func(index int, request *receipt.Request) error {
 		select {
 		case submitting <- struct{}{}:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		line := Line{Index: index, ID: request.ID, Request: digest(request)}
-		_, listed := earlier[line.ID]
 		group.Go(func() error {
-			ticket, err := r.Client.Submit(ctx, request)
-			request = nil // not held through the wait
-			<-submitting
-			var result *client.Result
-			if err == nil {
-				result, err = r.Client.Wait(ctx, ticket)
+			line := Line{Index: index, ID: request.ID}
+			var ticket client.Ticket
+			kept, err := r.kept(ctx, request)
+			if kept == nil && err == nil {
+				ticket, err = r.client.Submit(ctx, request)
 			}
-			return r.record(line, listed, result, err)
+			request = nil // it is not held through the wait
+			<-submitting
+			result := kept
+			if kept == nil && err == nil {
+				result, err = r.fetch(ctx, ticket)
+			}
+			return r.record(line, result, kept != nil, err)
 		})
 		return nil
 	})
-	if stopped := group.Wait(); stopped != nil {
-		err = stopped
-	}
-	return r.summary, errors.Join(err, r.results.Sync())
+	return cmp.Or(group.Wait(), err)
 }
 
-// survey reads the whole file first, so that a bad request is found before any is sent.
-func (r *run) survey(earlier map[string]Line) error {
-	f, err := os.Open(r.File)
+// kept returns what the folder's receipt proves of a request. It returns nil if there is
+// none, or if it is damaged and so has to be fetched again. A sound receipt of something
+// else is never replaced.
+func (r *run) kept(ctx context.Context, request *receipt.Request) (*receipt.Result, error) {
+	file := r.folder.Receipt(ctx, receiptdir.Key{Tenant: r.Config.Tenant, ID: request.ID})
+	version, err := receipt.NamedModel(file)
 	if err != nil {
-		return err
+		return nil, nil
 	}
-	defer f.Close()
-	hash := sha256.New()
-	if _, err := io.Copy(hash, f); err != nil {
-		return err
+	expect := receipt.Expect{Model: version, Tenant: r.Config.Tenant, ID: request.ID, Request: request}
+	result, mismatch := r.verifier.Verify(file, expect)
+	if mismatch != nil {
+		expect.Request = nil
+		if _, err := r.verifier.Verify(file, expect); err != nil {
+			return nil, nil
+		}
+		return nil, fmt.Errorf("%w: %w", errOtherReceipt, mismatch)
 	}
-	hash.Sum(r.fileHash[:0])
-	seen := map[string]bool{}
-	return r.each(func(index int, request *receipt.Request) error {
-		if seen[request.ID] {
-			return fmt.Errorf("%s: request %d repeats the ID %s", r.File, index, request.ID)
-		}
-		if line, ok := earlier[request.ID]; ok {
-			if line.Request != digest(request) || !slices.Contains(r.Pinned, *line.Model) || r.Tenant != "" && r.Tenant != line.Tenant {
-				return fmt.Errorf("%s holds a result for %s of another input, tenant or version: use another folder", r.Out, line.ID)
-			}
-		}
-		seen[request.ID] = true
-		r.summary.Requests++
-		return nil
-	})
+	if err := r.Config.Pinned.Check(request.Model, version); err != nil {
+		return nil, fmt.Errorf("the folder's receipt is from %w", err)
+	}
+	return result, nil
 }
 
-func digest(request *receipt.Request) receipt.Digest {
-	encoded, _ := request.MarshalJSON() // it was parsed, so its numbers are finite
-	return sha256.Sum256(encoded)
-}
-
-// each yields the file's requests. One without an ID is named by the file's hash
-// and its place in it.
-func (r *run) each(yield func(index int, request *receipt.Request) error) error {
-	f, err := os.Open(r.File)
+// fetch waits for a request's verified result, and keeps its receipt.
+func (r *run) fetch(ctx context.Context, ticket client.Ticket) (*receipt.Result, error) {
+	result, err := r.client.Wait(ctx, ticket)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer f.Close()
-	decoder := json.NewDecoder(bufio.NewReader(f))
-	for index := 0; ; index++ {
-		var text json.RawMessage
-		var request *receipt.Request
-		if err = decoder.Decode(&text); err == io.EOF {
-			return nil
-		} else if err == nil {
-			request, err = receipt.ParseRequest(text)
-		}
-		if err != nil {
-			return fmt.Errorf("%s: request %d: %w", r.File, index, err)
-		}
-		if request.ID == "" {
-			request.ID = fmt.Sprintf("%x-%d", r.fileHash[:10], index)
-		}
-		if request.Model == "" {
-			request.Model = r.Model
-		}
-		if request.Model == "" {
-			return fmt.Errorf("%s: request %d names no model, and none was given", r.File, index)
-		}
-		if err := yield(index, request); err != nil {
-			return err
-		}
+	if !r.NoReceipts {
+		// The lock keeps a whole batch's receipts from being in memory at once.
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		err = r.folder.Add(ctx, receiptdir.Key{Tenant: result.Tenant, ID: result.ID}, result.Receipt())
 	}
+	return &result.Result, err
 }

@@ -1,10 +1,14 @@
 """Tests of the installed package against a running cluster. test/users_test.go starts
-one, and runs: python test_client.py CLUSTER MODEL.onnx COMMITMENT"""
+one, and runs: python test_client.py CLUSTER MODEL.onnx COMMITMENT OTHER_COMMITMENT"""
 
 import dataclasses
+import os
+import signal
 import sys
 import tempfile
+import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -12,11 +16,16 @@ import onnxruntime
 
 import sliceproof
 
-cluster, onnx, commitment = sys.argv[1:]
+cluster, onnx, commitment, inactive = sys.argv[1:]
 session = onnxruntime.InferenceSession(onnx)
 client = sliceproof.Client.from_cluster(cluster, tenant="insurer-02", model="fraud", commitments=[commitment])
 x = np.random.default_rng(0).normal(size=(12, session.get_inputs()[0].shape[1]))
 other_commitment = "ab" * 32
+
+
+def activate(version):
+    answer = sliceproof._program.run(["model", "activate", "fraud", version, f"--dir={cluster}"], {})
+    assert "error" not in answer, answer
 
 
 class TestClient(unittest.TestCase):
@@ -32,7 +41,54 @@ class TestClient(unittest.TestCase):
         np.testing.assert_array_equal(self.scores["score"], expected, strict=True)
         self.assertEqual(self.scores.ids, self.ids)
         self.assertEqual(set(self.scores.commitments), {commitment})
-        self.assertCountEqual(self.folder.iterdir(), self.scores.receipts)
+
+    def test_a_switch_of_versions_gives_new_scores(self):
+        before = client.score({"claim": x[:3]})
+        activate(inactive)
+        self.addCleanup(activate, commitment)
+        for pins in [commitment, inactive], [inactive]:
+            after = dataclasses.replace(client, commitments=pins).score({"claim": x[:3]})
+            self.assertEqual(set(after.commitments), {inactive})
+            self.assertNotEqual(after["score"].tolist(), before["score"].tolist())
+
+    def test_claims_are_salted_by_default(self):
+        with tempfile.TemporaryDirectory() as folder:
+            (id,) = client.score({"claim": x[4:5]}, receipts=folder).ids
+            receipt = sliceproof.extract(folder, id)
+        sliceproof.verify(receipt, commitment, inputs={"claim": x[4:5]}, salt=client.salt(id))
+        with self.assertRaises(sliceproof.Refused):
+            sliceproof.verify(receipt, commitment, inputs={"claim": x[4:5]})
+
+    def test_a_killed_call_leaves_no_claim_or_salt_behind(self):
+        salts, ids = [b"a secret salt"] * len(x), [f"killed-{row}" for row in range(len(x))]
+        with tempfile.TemporaryDirectory() as folder:
+            receipts = Path(folder, "receipts")
+            child = os.fork()
+            if child == 0:
+                try:
+                    os.setpgid(0, 0)
+                    tempfile.tempdir = os.environ["TMPDIR"] = folder
+                    client.score({"claim": x}, ids=ids, salts=salts, receipts=receipts)
+                    signal.pause()
+                finally:
+                    os._exit(1)
+            while not list(receipts.glob("*")):
+                self.assertEqual(os.waitpid(child, os.WNOHANG), (0, 0))
+                time.sleep(0.01)
+            os.killpg(child, signal.SIGKILL)
+            os.waitpid(child, 0)
+            self.assertEqual(client.score({"claim": x}, ids=ids, salts=salts, receipts=receipts).ids, ids)
+            for file in filter(Path.is_file, Path(folder).rglob("*")):
+                for secret in salts[0].hex(), repr(float(np.float32(x[0, 0]))):
+                    self.assertNotIn(secret.encode(), file.read_bytes(), file)
+            self.assertEqual(sliceproof._program.run(["audit", str(receipts), f"--model={commitment}"], {})["verified"], len(x))
+
+    def test_threads_may_share_a_folder(self):
+        with ThreadPoolExecutor() as pool:
+            calls = [pool.submit(client.score, {"claim": x[row : row + 1]}, receipts=self.folder) for row in (6, 7)]
+        for row, call in zip((6, 7), calls):
+            proved = sliceproof.verify(sliceproof.extract(self.folder, call.result().ids[0]), commitment)
+            np.testing.assert_array_equal(proved.outputs["score"], self.scores["score"][row : row + 1])
 
     def test_the_same_call_makes_the_same_requests(self):
         first, again = client.score({"claim": x[:2]}), client.score({"claim": x[:2]})
@@ -58,7 +114,7 @@ class TestClient(unittest.TestCase):
         for change in {"commitments": [other_commitment]}, {"tenant": "insurer-03"}, {"token": "wrong"}:
             with self.subTest(change), self.assertRaises(sliceproof.Refused) as caught:
                 dataclasses.replace(client, **change).score({"claim": x}, ids=self.ids, salts=self.salts)
-            self.assertNotIsInstance(caught.exception, sliceproof.Incomplete)
+            self.assertEqual(len(getattr(caught.exception, "scores", [])), 0)
 
     def test_bad_inputs_are_named(self):
         with self.assertRaisesRegex(ValueError, r"claim\[0, 1\]"):
@@ -69,9 +125,11 @@ class TestClient(unittest.TestCase):
             client.score({"claim": x}, ids=["one"])
 
     def test_verify(self):
-        receipt = self.scores.receipts[3].read_bytes()
+        receipt = sliceproof.extract(self.folder, self.ids[3])
+        path = Path(self.enterContext(tempfile.TemporaryDirectory()), "one.receipt")
+        path.write_bytes(receipt)
         known = {"tenant": "insurer-02", "id": self.ids[3], "inputs": {"claim": x[3:4]}, "salt": self.salts[3]}
-        for given in receipt, self.scores.receipts[3]:
+        for given in receipt, path:
             np.testing.assert_array_equal(sliceproof.verify(given, commitment, **known).outputs["score"], self.scores["score"][3:4])
         for change in {"tenant": "insurer-01"}, {"id": self.ids[4]}, {"inputs": {"claim": x[4:5]}}, {"salt": b"other"}:
             with self.subTest(change), self.assertRaises(sliceproof.Refused):

@@ -6,6 +6,6 @@ package only turns arrays into its files, and its files into arrays.
 
 from ._client import Client, Incomplete, Scores
 from ._program import Error, Refused, Unreachable
-from ._verify import Proved, verify
+from ._verify import Proved, extract, verify
 
-__all__ = ["Client", "Error", "Incomplete", "Proved", "Refused", "Scores", "Unreachable", "verify"]
+__all__ = ["Client", "Error", "Incomplete", "Proved", "Refused", "Scores", "Unreachable", "extract", "verify"]

@@ -6,12 +6,12 @@ import tempfile
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._program import Refused, run
+from ._program import Error, Refused, run
 from ._tensors import Arrays, check_inputs, from_tensors, request
 
 
@@ -23,8 +23,6 @@ class Scores:
     ids: list[str]
     #: The version that scored each claim.
     commitments: list[str]
-    #: Each claim's receipt, if they were kept.
-    receipts: list[Path]
 
     def __getitem__(self, name: str) -> NDArray[Any]:
         return self.outputs[name]
@@ -56,6 +54,8 @@ class Client:
     commitments: Sequence[str]
     #: The authority of the gateways' certificates, if it is not a public one.
     ca: str | os.PathLike[str] | None = None
+    #: The file of the secret from which salts are derived, if it is not in the usual place.
+    salt_key: str | os.PathLike[str] | None = None
 
     @classmethod
     def from_cluster(cls, folder: str | os.PathLike[str], *, tenant: str, model: str, commitments: Sequence[str]) -> "Client":
@@ -82,48 +82,54 @@ class Client:
         """Scores each row of the inputs, and verifies each receipt.
 
         It waits while the network is busy, and fails over between gateways. After an
-        interruption, make the same call again: nothing is scored twice, because
-        without ``ids`` they are derived from the inputs. ``receipts`` is a folder in
-        which to keep each ``<id>.receipt``.
+        interruption, make the same call again. Nothing is scored twice: without ``ids``
+        they are derived from the inputs, the model and the commitments, and without
+        ``salts`` those are derived from the salt key. ``receipts`` is a folder in which
+        to keep the receipts, and calls that share one take turns.
         """
-        if receipts is not None:
-            os.makedirs(receipts, exist_ok=True)
-        # A new folder each time, so that all that is returned was verified by this
-        # call. It is inside receipts so that they can be moved instead of copied.
-        with tempfile.TemporaryDirectory(prefix=".sliceproof-", dir=receipts) as name:
-            folder = Path(name).absolute()
-            count = _write_requests(folder / "requests.jsonl", inputs, ids, salts)
-            answer = self._submit(folder, keep=receipts is not None, progress=progress)
-            lines = _read_results(folder / "results.jsonl")
-            if len(lines) != count:
-                raise Refused(answer.get("error", "some results are missing"))
-            verified = [line for line in lines if "error" not in line]
-            kept = []
-            if receipts is not None:
-                files = [f"{line['id']}.receipt" for line in verified]
-                kept = [(folder / file).replace(Path(receipts, file)) for file in files]
+        # The requests' file has no name, so not even a kill leaves claims on the disk.
+        with tempfile.TemporaryFile("w+") as requests, tempfile.TemporaryDirectory(prefix="sliceproof-") as scratch:
+            count = _write_requests(requests, inputs, ids, salts)
+            requests.seek(0)
+            results = Path(scratch, "results.jsonl")
+            args = ["submit", "-", f"--results={results}", *self._flags()]
+            args += [f"--out={scratch}", "--no-receipts"] if receipts is None else [f"--out={os.fspath(receipts)}"]
+            # The token is not among the arguments, which other users of the machine can read.
+            answer = run(args, {"SLICEPROOF_TOKEN": self.token}, progress, stdin=requests)
+            if "results" not in answer:
+                raise Refused(answer["error"])
+            lines = [json.loads(line) for line in results.read_text().splitlines()]
+        if [line["index"] for line in lines] != list(range(count)):
+            raise Error(f"sliceproof gave {len(lines)} results for {count} rows")
 
+        verified = [line for line in lines if "error" not in line]
         rows = [from_tensors(line["outputs"]) for line in verified]
         scores = Scores(
             outputs={name: np.concatenate([row[name] for row in rows]) for name in (rows[0] if rows else ())},
             ids=[line["id"] for line in verified],
             commitments=[line["model_commitment"] for line in verified],
-            receipts=kept,
         )
         if len(verified) < count:
-            raise Incomplete({line["index"]: line["error"] for line in lines if "error" in line}, scores)
+            raise Incomplete({line["index"]: line["error"] for line in answer["refusals"]}, scores)
         return scores
 
-    def _submit(self, folder: Path, keep: bool, progress: bool) -> dict[str, Any]:
-        args = ["submit", f"{folder}/requests.jsonl", f"--out={folder}", f"--name={self.model}", f"--tenant={self.tenant}"]
-        args += [f"--gateway={gateway}" for gateway in _several(self.gateways)]
-        args += [f"--model={commitment}" for commitment in _several(self.commitments)]
+    def salt(self, id: str | int) -> bytes:
+        """Returns the salt that ``score`` gives a claim, unless it is given ``salts``."""
+        answer = run(["salt", f"--tenant={self.tenant}", *self._key_flags(), "--", _id(id)], {})
+        if "error" in answer:
+            raise Error(answer["error"])
+        return bytes.fromhex(answer["salt"])
+
+    def _flags(self) -> list[str]:
+        flags = [f"--name={self.model}", f"--tenant={self.tenant}", *self._key_flags()]
+        flags += [f"--gateway={gateway}" for gateway in _several(self.gateways)]
+        flags += [f"--model={commitment}" for commitment in _several(self.commitments)]
         if self.ca is not None:
-            args.append(f"--ca={os.fspath(self.ca)}")
-        if not keep:
-            args.append("--no-receipts")
-        # Not among the arguments, which other users of the machine can read.
-        return run(args, {"SLICEPROOF_TOKEN": self.token}, progress)
+            flags.append(f"--ca={os.fspath(self.ca)}")
+        return flags
+
+    def _key_flags(self) -> list[str]:
+        return [] if self.salt_key is None else [f"--salt-key={os.fspath(self.salt_key)}"]
 
 
 def _several(texts: Sequence[str]) -> Sequence[str]:
@@ -134,25 +140,21 @@ def _id(given: str | int) -> str:
     # Not str(given) for anything at all: a missing value would become the ID "nan".
     if not isinstance(given, (str, int, np.integer)):
         raise TypeError(f"ids must be strings or integers, and one is {given!r}")
+    if given == "":
+        raise ValueError("an ID can't be empty")
     return str(given)
 
 
-def _write_requests(path: Path, inputs: Mapping[str, ArrayLike], ids: Sequence[str | int] | None, salts: Sequence[bytes] | None) -> int:
+def _write_requests(
+    file: IO[str], inputs: Mapping[str, ArrayLike], ids: Sequence[str | int] | None, salts: Sequence[bytes] | None
+) -> int:
     arrays, count = check_inputs(inputs)
     for name, given in {"ids": ids, "salts": salts}.items():
         if given is not None and (isinstance(given, (str, bytes)) or len(given) != count):
             raise ValueError(f"{name} must be a list with one for each of the {count} rows")
     # By position, since a pandas Series would look a row's number up among its labels.
-    id_list = [None] * count if ids is None else [_id(given) for given in ids]
+    names: list[dict[str, Any]] = [{}] * count if ids is None else [{"id": _id(given)} for given in ids]
     salt_list = [b""] * count if salts is None else list(salts)
-    with path.open("w") as file:
-        for row in range(count):
-            print(json.dumps({"id": id_list[row], **request(arrays, row, salt_list[row])}), file=file)
+    for row in range(count):
+        print(json.dumps(names[row] | request(arrays, row, salt_list[row])), file=file)
     return count
-
-
-def _read_results(path: Path) -> list[dict[str, Any]]:
-    if not path.exists():
-        return []
-    with path.open() as file:
-        return sorted((json.loads(line) for line in file), key=lambda line: line["index"])

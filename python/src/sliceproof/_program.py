@@ -6,7 +6,7 @@ import shutil
 import subprocess
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 
 class Error(Exception):
@@ -29,14 +29,21 @@ def _program() -> str:
     return found
 
 
-def run(args: Sequence[str], settings: Mapping[str, str], progress: bool = False) -> dict[str, Any]:
+def run(
+    args: Sequence[str], settings: Mapping[str, str], progress: bool = False, stdin: IO[str] | None = None
+) -> dict[str, Any]:
     """Returns a command's JSON. If the command refused, that holds "error"."""
-    # Only what the caller gave counts, not what the shell happens to export.
-    inherited = {name: value for name, value in os.environ.items() if not name.startswith("SLICEPROOF_")}
+    # Only what the caller gave counts, not what the shell happens to export. The
+    # salt key is the exception, since every client on a machine must find the same one.
+    inherited = {
+        name: value
+        for name, value in os.environ.items()
+        if name == "SLICEPROOF_SALT_KEY" or not name.startswith("SLICEPROOF_")
+    }
     done = subprocess.run(
         [_program(), "--json", *args],
         env={**inherited, **settings},
-        stdin=subprocess.DEVNULL,
+        stdin=stdin or subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=None if progress else subprocess.DEVNULL,
     )

@@ -1,4 +1,4 @@
-"""Verifying one receipt, offline."""
+"""Extracting and verifying one receipt, offline."""
 
 import json
 import os
@@ -22,6 +22,19 @@ class Proved:
     input_commitment: str
     outputs: Arrays
     security_bits: int
+
+
+def extract(folder: str | os.PathLike[str], id: str | int, *, tenant: str | None = None) -> bytes:
+    """Returns one receipt of a folder that ``score`` wrote.
+
+    ``tenant`` is needed only if the folder has that ID for several.
+    """
+    with tempfile.TemporaryDirectory() as scratch:
+        file = Path(scratch, "receipt")
+        answer = run(["extract", f"--out={file}", f"--tenant={tenant or ''}", "--", os.fspath(folder), str(id)], {})
+        if "error" in answer:
+            raise Refused(answer["error"])
+        return file.read_bytes()
 
 
 def verify(

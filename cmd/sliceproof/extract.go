@@ -1,0 +1,61 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/sliceproof/sliceproof/internal/receiptdir"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Extract extractCmd `cmd:"" help:"Write one receipt of a folder that submit made as a file of its own."`
+	}{})
+}
+
+type extractCmd struct {
+	Folder string `arg:"" help:"A folder of receipts."`
+	ID     string `arg:"" help:"The request's ID."`
+	Tenant string `help:"Its tenant, if the folder has that ID for several."`
+	Out    string `required:"" placeholder:"FILE" help:"Where the receipt goes."`
+}
+
+func (c *extractCmd) Run(ctx context.Context, con *console) error {
+	folder, err := receiptdir.Read(c.Folder)
+	if err != nil {
+		return err
+	}
+	var found *receiptdir.Entry
+	for _, e := range folder.Entries {
+		if e.ID != c.ID || e.Tenant != cmp.Or(c.Tenant, e.Tenant) {
+			continue
+		}
+		if found != nil && found.Tenant != e.Tenant {
+			return usageError(fmt.Errorf("both %q and %q have that ID: choose with --tenant", found.Tenant, e.Tenant))
+		}
+		found = e
+	}
+	if found == nil {
+		return fmt.Errorf("%s holds no receipt for %q", c.Folder, c.ID)
+	}
+	file, err := folder.Receipt(ctx, found)
+	if err != nil {
+		return err
+	}
+	// This finds damage. Whether the version is an approved one is for verify to say.
+	version, err := receipt.NamedModel(file)
+	if err == nil {
+		_, err = receipt.Verify(file, receipt.Expect{Model: version, Tenant: found.Tenant, ID: c.ID})
+	}
+	if err != nil {
+		return fmt.Errorf("the receipt for %s is damaged: %w", c.ID, err)
+	}
+	if err := os.WriteFile(c.Out, file, 0o600); err != nil {
+		return err
+	}
+	con.result(map[string]string{"file": c.Out}, "wrote %s", c.Out)
+	return nil
+}
