@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -57,9 +58,15 @@ func (u *users) auditFolder(t *testing.T) {
 	_, path := u.claim(t, 0)
 	good := u.read(path)
 	u.write(t, "receipts/z.receipt", good)
-	if r := u.passes(t, 21, 20, "receipts"); r.Repeats != 1 {
+	if r := u.passes(t, 20, 20, "receipts"); r.Repeats != 1 {
 		t.Errorf("%d repeats", r.Repeats)
 	}
+	// Anyone with the model can prove another claim under the same ID.
+	other, _ := u.claim(t, 1)
+	u.write(t, "other.jsonl", bytes.Replace(other, []byte("claim-1"), []byte("claim-0"), 1))
+	u.run(t, 0, nil, "prove v1.onnx --slices 3 --tenant insurer-01 --requests other.jsonl --out offline")
+	u.write(t, "receipts/z.receipt", u.read("offline/0.receipt"))
+	u.finds(t, "has another result", "receipts")
 	// Its batch's proof has been seen to verify, which must not help it.
 	u.write(t, "receipts/z.receipt", []byte(strings.Replace(string(good), "insurer-01", "insurer-02", 1)))
 	if r := u.finds(t, `z.receipt": the proof does not verify`, "receipts"); r.Verified != 40 {

@@ -98,7 +98,7 @@ func (u *users) verifierPage(t *testing.T) {
 	page.screenshot("verified")
 
 	// A request file that comes before its receipt is checked too.
-	_, third := u.claim(2)
+	_, third := u.claim(t, 2)
 	page.drop(u.path("other.json"))
 	page.drop(u.write(t, "third.receipt", u.read(third)))
 	page.await("#chosen", "third.receipt and other.json")

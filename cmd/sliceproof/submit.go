@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/sliceproof/sliceproof/client"
@@ -83,10 +85,20 @@ func reportSubmission(con *console, s submit.Summary) error {
 	var outputs strings.Builder
 	if s.Requests == 1 {
 		for _, t := range s.First.Outputs {
-			fmt.Fprintf(&outputs, "%s = %v\n", t.Name, t.Data)
+			var values any = t.Data
+			if len(t.Text) > 0 {
+				values = t.Text
+			}
+			fmt.Fprintf(&outputs, "%s = %v\n", t.Name, values)
 		}
 	}
 	con.result(s, "%s%d of %d verified, in %s", &outputs, s.Verified, s.Requests, s.Results)
+	if ids := slices.Sorted(maps.Keys(s.Saturated)); len(ids) > 0 {
+		con.noteSaturated(ids[0], s.Saturated[ids[0]])
+		if len(ids) > 1 {
+			con.note("%d more requests have such values; --json lists them", len(ids)-1)
+		}
+	}
 	if len(s.Refusals) == 0 {
 		return nil
 	}

@@ -31,7 +31,7 @@ type Report struct {
 	Problems     []string `json:"problems"`
 	ProblemCount int      `json:"problem_count"`
 
-	// Repeats counts a folder's receipts whose request has another, in that version.
+	// Repeats counts a folder's receipts for a result that was already counted.
 	Repeats int `json:"repeats,omitempty"`
 	// Head is where a log ended. A later audit can be held to it.
 	Head *Head `json:"head,omitempty"`

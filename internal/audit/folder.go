@@ -55,12 +55,10 @@ func Receipts(dir string) (files []File, _ error) {
 // Files verifies receipts. Nothing in them can show that another was left out: only
 // a Log can.
 func Files(ctx context.Context, files []File, o Options) (*Report, error) {
-	type request struct {
-		model      receipt.Digest
-		tenant, id string
-	}
+	// A model and an input determine the outputs.
+	type scored struct{ model, input receipt.Digest }
 	var verifier receipt.Verifier
-	report, seen, done := newReport(), map[request]bool{}, 0
+	report, seen, done := newReport(), map[receiptdir.Key]scored{}, 0
 	for part := range slices.Chunk(files, window) {
 		results, errs := make([]*receipt.Result, len(part)), make([]error, len(part))
 		parallel.For(len(part), func(i int) {
@@ -76,12 +74,16 @@ func Files(ctx context.Context, files []File, o Options) (*Report, error) {
 				report.problem("%s: %v", part[i].name, errs[i])
 				continue
 			}
-			report.verified(r.Model, r.Tenant, 1)
-			key := request{r.Model, r.Tenant, r.ID}
-			if seen[key] {
+			key, this := receiptdir.Key{Tenant: r.Tenant, ID: r.ID}, scored{r.Model, r.InputCommitment}
+			switch first, repeated := seen[key]; {
+			case !repeated:
+				seen[key] = this
+				report.verified(r.Model, r.Tenant, 1)
+			case first == this:
 				report.Repeats++
+			default:
+				report.problem("%s: the request %s of %q has another result too", part[i].name, r.ID, r.Tenant)
 			}
-			seen[key] = true
 		}
 		done += len(part)
 		o.progress(done, len(files))

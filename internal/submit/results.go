@@ -61,6 +61,9 @@ func (r *run) record(line Line, result *receipt.Result, resumed bool, err error)
 	} else {
 		line.Tenant, line.Model, line.Outputs = result.Tenant, new(result.Model), result.Outputs
 		s.Verified++
+		if len(result.Saturated) > 0 {
+			s.Saturated[line.ID] = result.Saturated
+		}
 	}
 	if resumed {
 		s.Resumed++

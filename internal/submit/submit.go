@@ -61,6 +61,9 @@ type Summary struct {
 	// Refusals are the requests that ended with no result, in the input's order. Unlike
 	// the results, they give the gateway's own words, which may quote the claim.
 	Refusals []Line `json:"refusals,omitempty"`
+	// Saturated maps an ID to the values of its claim that the model clamped. The results
+	// leave them out, since they say something of the claim.
+	Saturated map[string]receipt.Saturations `json:"saturated,omitempty"`
 	// Results is the file of results, once it has been written.
 	Results string `json:"results,omitempty"`
 	// First is the input's first request, if it has ended.
@@ -82,7 +85,7 @@ type run struct {
 // it was. The errors of single requests are the summary's refusals instead.
 func (j Job) Run(ctx context.Context) (Summary, error) {
 	j.Results = cmp.Or(j.Results, filepath.Join(j.Out, ResultsFile))
-	r := &run{Job: j}
+	r := &run{Job: j, summary: Summary{Saturated: map[string]receipt.Saturations{}}}
 	err := r.run(ctx)
 	slices.SortFunc(r.summary.Refusals, func(a, b Line) int { return a.Index - b.Index })
 	return r.summary, err

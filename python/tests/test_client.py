@@ -83,6 +83,14 @@ class TestClient(unittest.TestCase):
                     self.assertNotIn(secret.encode(), file.read_bytes(), file)
             self.assertEqual(sliceproof._program.run(["audit", str(receipts), f"--model={commitment}"], {})["verified"], len(x))
 
+    def test_values_out_of_range_are_reported(self):
+        extreme = np.zeros_like(x[:2])
+        extreme[1, 2] = 1e9
+        for attempt in "sent", "resumed":
+            with self.subTest(attempt), self.assertWarnsRegex(UserWarning, "1 of 2 claims"):
+                scores = client.score({"claim": extreme}, ids=["usual", "extreme"], receipts=self.folder)
+            self.assertEqual(scores.saturated, {"extreme": [("claim", 2)]})
+
     def test_threads_may_share_a_folder(self):
         with ThreadPoolExecutor() as pool:
             calls = [pool.submit(client.score, {"claim": x[row : row + 1]}, receipts=self.folder) for row in (6, 7)]

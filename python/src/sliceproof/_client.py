@@ -3,6 +3,7 @@
 import json
 import os
 import tempfile
+import warnings
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -23,6 +24,8 @@ class Scores:
     ids: list[str]
     #: The version that scored each claim.
     commitments: list[str]
+    #: By ID, the values that lay outside the model's range and were clamped, as an input's name and a flat index.
+    saturated: dict[str, list[tuple[str, int]]]
 
     def __getitem__(self, name: str) -> NDArray[Any]:
         return self.outputs[name]
@@ -108,7 +111,14 @@ class Client:
             outputs={name: np.concatenate([row[name] for row in rows]) for name in (rows[0] if rows else ())},
             ids=[line["id"] for line in verified],
             commitments=[line["model_commitment"] for line in verified],
+            saturated={
+                id: [(value["input"], value["index"]) for value in values]
+                for id, values in answer.get("saturated", {}).items()
+            },
         )
+        if scores.saturated:
+            message = f"{len(scores.saturated)} of {count} claims have values outside the model's range: see Scores.saturated"
+            warnings.warn(message, stacklevel=2)
         if len(verified) < count:
             raise Incomplete({line["index"]: line["error"] for line in answer["refusals"]}, scores)
         return scores
