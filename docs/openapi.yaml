@@ -624,11 +624,12 @@ components:
         commitment: {$ref: "#/components/schemas/Digest"}
     Status:
       type: object
-      required: [gateway, ready, redundant, scheduler, provers, stores, models]
+      required: [gateway, ready, sound, redundant, scheduler, provers, stores, models]
       properties:
         gateway: {type: string}
         ready: {type: boolean, description: "It could accept work, given a model."}
-        redundant: {type: boolean, description: "Every store is caught up, its archive too."}
+        sound: {type: boolean, description: "Every store is caught up, its archive too, and knows of no damage."}
+        redundant: {type: boolean, description: "It is sound, and has more than one store."}
         scheduler: {type: string, description: "A gateway's name, or empty."}
         provers: {type: integer, description: How many are live.}
         clock: {type: string, description: "What is wrong with this gateway's clock, if anything."}

@@ -104,13 +104,13 @@ func (n *network) startAll(t *testing.T) {
 	n.awaitProvers(t, 3)
 }
 
-// awaitProvers waits until every gateway sees redundant stores, a scheduler, and so many provers.
+// awaitProvers waits until every gateway sees sound stores, a scheduler, and so many provers.
 func (n *network) awaitProvers(t *testing.T, provers int) (status client.Status) {
 	t.Helper()
 	for _, url := range n.Layout.Gateways {
 		eventually(t, func() bool {
 			code, body := n.call(n.Layout.AdminToken, "GET", url+"/v1/admin/status", "")
-			return code == 200 && json.Unmarshal(body, &status) == nil && status.Redundant && status.Scheduler != "" && status.Provers == provers
+			return code == 200 && json.Unmarshal(body, &status) == nil && status.Sound && status.Scheduler != "" && status.Provers == provers
 		})
 	}
 	return status

@@ -179,7 +179,7 @@ func (c *benchCmd) start(ctx context.Context, r *rig.Rig, admin *client.Client) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if _, err := rig.Await(ctx, admin, func(s client.Status) bool { return s.Ready && s.Redundant && s.Provers == c.Provers }); err != nil {
+	if _, err := rig.Await(ctx, admin, func(s client.Status) bool { return s.Ready && s.Sound && s.Provers == c.Provers }); err != nil {
 		return err
 	}
 	// A misspelled victim is better found now than minutes into the load.

@@ -14,7 +14,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Fsck fsckCmd `cmd:"" help:"Check archives from end to end. Changes nothing."`
+		Fsck fsckCmd `cmd:"" help:"Check stores' data from end to end. Changes nothing."`
 	}{})
 }
 
@@ -56,7 +56,7 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 		}
 		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model chunks", data, f.Segments, f.Results, f.Failures, f.Chunks)
 		if !f.IndexChecked {
-			line += "; index not checked"
+			line += "; running, so it checks its own index and etcd's files"
 		}
 		archives[data], lines = f, append(lines, line)
 		for _, p := range f.Problems {

@@ -19,7 +19,7 @@ func init() {
 
 type statusCmd struct {
 	clusterDir
-	Wait time.Duration `placeholder:"TIME" help:"Wait up to this long for the cluster to be ready and redundant, and exit 3 if it isn't."`
+	Wait time.Duration `placeholder:"TIME" help:"Wait up to this long for the cluster to be ready and every store caught up, and exit 3 if it isn't."`
 }
 
 func (c *statusCmd) Run(ctx context.Context, con *console) error {
@@ -31,8 +31,8 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	if c.Wait > 0 {
 		ctx, cancel := context.WithTimeout(ctx, c.Wait)
 		defer cancel()
-		if s, err = rig.Await(ctx, admin, func(s client.Status) bool { return s.Ready && s.Redundant }); err != nil {
-			return unreachableError(fmt.Errorf("the cluster was not ready and redundant within %v", c.Wait))
+		if s, err = rig.Await(ctx, admin, func(s client.Status) bool { return s.Ready && s.Sound }); err != nil {
+			return unreachableError(fmt.Errorf("the cluster was not ready, with every store caught up, within %v", c.Wait))
 		}
 	} else if s, err = admin.Status(ctx); err != nil {
 		return clientError(err)

@@ -78,7 +78,8 @@ type Problem struct {
 type Status struct {
 	Gateway   string `json:"gateway"`
 	Ready     bool   `json:"ready"`     // could accept work, given a model
-	Redundant bool   `json:"redundant"` // every store is caught up, its archive too
+	Sound     bool   `json:"sound"`     // every store is caught up, its archive too, and knows of no damage
+	Redundant bool   `json:"redundant"` // and there is more than one
 	Scheduler string `json:"scheduler"`
 	Provers   int    `json:"provers"`
 	// Clock says what is wrong with this gateway's clock, if anything.

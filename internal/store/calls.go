@@ -163,6 +163,6 @@ type Bid struct {
 type BidReply struct {
 	Seat
 	// Tokens is a digest of the changes to the tokens. Every gateway bids all the time, so
-	// this spares it a second poll. An older store leaves it zero.
+	// this spares it a second poll.
 	Tokens Digest
 }

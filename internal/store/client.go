@@ -129,7 +129,7 @@ func (c *Client) Health(ctx context.Context) Health {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	stores := c.credentials.Stores()
-	h := Health{Redundant: true, Stores: make([]StoreHealth, len(stores))}
+	h := Health{Sound: true, Stores: make([]StoreHealth, len(stores))}
 	var wg sync.WaitGroup
 	for i, peer := range stores {
 		wg.Go(func() {
@@ -144,11 +144,12 @@ func (c *Client) Health(ctx context.Context) Health {
 	withRoom := 0
 	for _, s := range h.Stores {
 		h.Ready = h.Ready || s.Quorum && s.CaughtUp
-		h.Redundant = h.Redundant && s.Quorum && s.CaughtUp && s.Sound
+		h.Sound = h.Sound && s.Quorum && s.CaughtUp && s.Sound
 		if s.Phase != Unreachable && !s.Full {
 			withRoom++
 		}
 	}
+	h.Redundant = h.Sound && len(stores) > 1
 	h.Ready = h.Ready && withRoom > len(stores)/2
 	return h
 }

@@ -45,7 +45,7 @@ func (c *Client) Follow(ctx context.Context, f func(Change)) error {
 const (
 	// listers is how many stretches of a listing are fetched at once.
 	listers = 8
-	// stretchTime is how long one call for a stretch is tried. Stores of an older release lack that call.
+	// stretchTime is how long one call for a stretch is tried.
 	stretchTime = 8 * time.Second
 )
 

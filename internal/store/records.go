@@ -135,10 +135,10 @@ type Term struct {
 
 // Health is the state of the stores as a whole.
 type Health struct {
-	// Ready says that a request could be accepted, and Redundant that every store
-	// votes and holds the whole archive.
-	Ready, Redundant bool
-	Stores           []StoreHealth
+	// Ready says that a request could be accepted, Sound that every store votes and has an
+	// undamaged copy of everything, and Redundant that there is also more than one store.
+	Ready, Sound, Redundant bool
+	Stores                  []StoreHealth
 }
 
 // The phases of a store.
@@ -157,7 +157,7 @@ type StoreHealth struct {
 	// archive holds all that had been committed by then.
 	Quorum   bool `json:"quorum"`
 	CaughtUp bool `json:"caught_up"`
-	// Sound says that it has read its archive through, and knows of no damage.
+	// Sound says that it has read its files through, knows of no damage, and has a majority's state.
 	Sound    bool   `json:"sound"`
 	Full     bool   `json:"full"`
 	Segments uint64 `json:"segments"`

@@ -56,10 +56,8 @@ func (c *Client) AwaitTokens(ctx context.Context, known Digest) Digest {
 
 // tellOfTokens may drop the news, since the next bid brings it again.
 func (c *Client) tellOfTokens(digest Digest) {
-	if digest != (Digest{}) {
-		select {
-		case c.tokenNews <- digest:
-		default:
-		}
+	select {
+	case c.tokenNews <- digest:
+	default:
 	}
 }

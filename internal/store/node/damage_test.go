@@ -81,7 +81,7 @@ func TestADamagedFileIsNoticedAndRepaired(t *testing.T) {
 		i := turn % 3
 		problems := d.stopForFsck(i)
 		c.harm(i)
-		if found := problems(); len(found) > 0 != c.archive {
+		if found := problems(); len(found) == 0 {
 			t.Errorf("with %s, fsck found %q", c.name, found)
 		}
 		if !c.archive { // a store that joins would not even look at these files

@@ -192,7 +192,7 @@ func (d *drill) await(what string, done func(store.Health) bool) {
 
 func (d *drill) awaitRedundant() {
 	d.t.Helper()
-	d.await("the stores are redundant", func(h store.Health) bool { return h.Redundant })
+	d.await("the stores are redundant", func(h store.Health) bool { return h.Sound })
 }
 
 // expectWaiting requires that no store has a quorum, for several elections' time.

@@ -10,10 +10,11 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
-// Fsck checks the archive in a store's data folder, whether or not the store is
-// running, and that it holds all of want.
+// Fsck checks a store's data folder, and that its archive holds all of want. A running store
+// holds the locks of its index and of etcd's files, and checks those itself.
 func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Findings, error) {
 	dir := filepath.Join(data, archiveFolder)
 	if _, err := os.Stat(dir); err != nil {
@@ -23,7 +24,15 @@ func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Fi
 	if err == nil {
 		defer lock.Close()
 	}
-	return archive.Check(ctx, dir, want, !errors.Is(err, errRunning))
+	stopped := !errors.Is(err, errRunning)
+	findings, err := archive.Check(ctx, dir, want, stopped)
+	if err != nil || !stopped {
+		return findings, err
+	}
+	if err := replica.Check(data); err != nil {
+		findings.Problems = append(findings.Problems, err.Error())
+	}
+	return findings, nil
 }
 
 // Committed asks a running cluster what every archive should hold. A log that has

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
-// health proves what it reports: it reads through a quorum, and then waits a moment
-// for the archive to hold all that it read.
+// health proves what it reports: it reads through a quorum, waits a moment for the archive
+// to hold all that it read, and compares its state with the others'.
 func (n *node) health(ctx context.Context, _ store.None) (store.StoreHealth, error) {
 	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
 	defer cancel()
@@ -26,5 +27,13 @@ func (n *node) health(ctx context.Context, _ store.None) (store.StoreHealth, err
 	}
 	head, _ := n.archive.Head()
 	h.Segments, h.Sound = head.Number, n.keeper.scrubbed.Load() && n.archive.Sound()
+	if h.Sound && h.Quorum {
+		_, err := withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (store.None, error) {
+			return store.None{}, n.compareDigests(ctx, s)
+		})
+		if err != nil {
+			h.Sound, h.Detail = false, err.Error()
+		}
+	}
 	return h, nil
 }

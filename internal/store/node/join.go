@@ -94,7 +94,7 @@ func (n *node) catchUpWith(ctx context.Context, donor cluster.Peer) error {
 	return err
 }
 
-const seedPath = "/peer/" + format + "/seed"
+const seedPath = "/peer/seed"
 
 // A seedRequest asks for etcd's database: from a store with a quorum, for one that
 // joins at Addr; or from a store that is frozen under Ticket, in an operator's round.
@@ -170,6 +170,9 @@ func (n *node) writeSeed(r *http.Request, name string, w io.Writer) error {
 		// The barrier. The joiner's etcd is off, so this entry is committed by a
 		// majority without it, and comes after every entry that it ever acknowledged.
 		if _, err := s.Put(ctx, epochKey, name); err != nil {
+			return none, err
+		}
+		if err := n.compareDigests(ctx, s); err != nil {
 			return none, err
 		}
 		return none, s.CopyDatabase(w)

@@ -241,7 +241,7 @@ func (k *keeper) scrub(ctx context.Context) {
 		k.n.archive.Scrub(ctx)
 		k.scrubbed.Store(true)
 		k.want(archive.Inventory{})
-		if !cluster.Sleep(ctx, max(5*time.Second, 100*time.Since(start))) {
+		if !cluster.Sleep(ctx, max(scrubEvery, 100*time.Since(start))) {
 			return
 		}
 	}

@@ -56,7 +56,6 @@ func TestALongListingIsWholeAndInOrder(t *testing.T) {
 	}
 }
 
-// As when the only store that knows the call has died, during an upgrade.
 func TestAListingGoesOnPageByPageFromAStretchThatFails(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 1)

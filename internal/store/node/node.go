@@ -35,6 +35,7 @@ type node struct {
 	metrics     *metrics
 	// life ends when the store stops. Work that outlasts its call belongs to it.
 	life context.Context
+	fail func(error) // stops the store
 
 	archive *archive.Archive
 	keeper  *keeper
@@ -46,6 +47,7 @@ type node struct {
 	// etcd is nil while it is off. It becomes settled once it may answer calls.
 	etcd, settled atomic.Pointer[replica.Server]
 	view          atomic.Pointer[view] // of the settled etcd, and empty while there is none
+	agreement     agreement            // on the state of the running etcd
 	duties        sync.WaitGroup       // the goroutine that attends to etcd
 
 	hasLog, joining, full, diverged atomic.Bool
@@ -90,6 +92,9 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	n.keeper, n.metrics = newKeeper(n), newMetrics(n)
 	n.view.Store(newView(n.keeper))
 	n.credentials.OnReplace = n.shutOut
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	n.fail = fail
 	if _, _, err := n.readLog(); err != nil {
 		return err
 	}
@@ -101,8 +106,6 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	n.life = life
 	n.frozenAt.Store(new(time.Time))
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
 	var wg sync.WaitGroup
 	wg.Go(func() { fail(n.credentials.Serve(life, listener, n.routes())) })
 	wg.Go(func() {
@@ -157,6 +160,7 @@ func (n *node) routes() http.Handler {
 	route(mux, n, reportCall, n.report)
 	route(mux, n, roundCall, n.takePart)
 	route(mux, n, inventoryCall, n.inventory)
+	route(mux, n, digestCall, n.digest)
 	route(mux, n, stageCall, n.stage)
 	route(mux, n, holdCall, n.hold)
 	route(mux, n, fetchCall, n.fetch)
@@ -200,7 +204,11 @@ func withQuorum[T any](ctx context.Context, n *node, f func(context.Context, *re
 		return none, err
 	}
 	defer cancel()
-	return f(ctx, s)
+	result, err := f(ctx, s)
+	if damage := s.Damage(); damage != nil {
+		return none, damage
+	}
+	return result, err
 }
 
 // watchDisk keeps n.full up to date, and fails if the data folder is taken from

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -29,12 +30,23 @@ func (n *node) claim() recovery.Ticket {
 // readLog returns the position of the log while etcd is off: none if it is damaged.
 func (n *node) readLog() (recovery.Position, uint64, error) {
 	last, term, err := n.disk.Position()
-	lost := errors.Is(err, replica.ErrNoLog)
-	if n.hasLog.Store(!lost); lost {
-		n.log.Warn("this store can vote only after copying another", "reason", err)
-		err = nil
+	if errors.Is(err, replica.ErrNoLog) {
+		n.lose(err)
+		return last, term, nil
 	}
+	n.hasLog.Store(true)
 	return last, term, err
+}
+
+// lose notes that this store has no log that it can use. A store with no peer has nothing to
+// copy, so if its log is damaged it stops, and leaves its files as they are.
+func (n *node) lose(reason error) {
+	n.hasLog.Store(false)
+	if n.count == 1 && n.disk.Exists() {
+		n.fail(fmt.Errorf("the only store's state is damaged, so restore a backup: %w", reason))
+		return
+	}
+	n.log.Warn("this store can vote only after copying another", "reason", reason)
 }
 
 // turnOn starts etcd. floor is a head that is known to have been committed.
@@ -68,6 +80,7 @@ func (n *node) turnOn(floor store.Head) error {
 		wg.Go(func() { n.watch(ctx, s) })
 		wg.Go(func() { v.replay(ctx, s) })
 		wg.Go(func() { n.tidy(ctx, s, v) })
+		wg.Go(func() { n.scrubState(ctx, s) })
 		wg.Wait()
 	})
 	return nil
@@ -78,7 +91,11 @@ func (n *node) turnOff() {
 		s.Stop()
 		n.duties.Wait()
 		n.settled.Store(nil)
+		n.agreement.forget()
 		n.view.Store(newView(n.keeper)) // to free its memory
+		if s.Damage() != nil {
+			n.lose(s.Damage())
+		}
 	}
 }
 
@@ -93,9 +110,6 @@ func (n *node) settle(ctx context.Context, s *replica.Server, floor store.Head) 
 	defer cancel()
 	ctx, cancel = context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	if err := upgrade(ctx, s); err != nil { // the next attempt goes on from there
-		return err
-	}
 	reply, err := s.Txn(ctx).Then(etcd.OpGet(headKey), etcd.OpPut(epochKey, n.config.Name)).Commit()
 	if err != nil {
 		return err

@@ -34,18 +34,6 @@ func TestBidsBringWordOfTheTokens(t *testing.T) {
 	}
 }
 
-func TestABidsReplyIsASeatToOlderNodes(t *testing.T) {
-	seat := store.Seat{Term: store.Term{Holder: "gateway-1", Number: 2}, Token: "t", Beat: 3}
-	var old store.Seat
-	if check(cluster.Unmarshal(cluster.Marshal(store.BidReply{Seat: seat, Tokens: store.Digest{1}}), &old)); old != seat {
-		t.Errorf("an older gateway reads %+v", old)
-	}
-	var reply store.BidReply
-	if check(cluster.Unmarshal(cluster.Marshal(seat), &reply)); reply != (store.BidReply{Seat: seat}) {
-		t.Errorf("an older store's reply reads as %+v", reply)
-	}
-}
-
 func TestEtcdsProbesAreHeld(t *testing.T) {
 	t.Parallel()
 	stores := storetest.Start(t, cluster.Plan{})

@@ -11,7 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 )
 
-var roundCall = cluster.Method[roundRequest, roundReply]{Path: "/peer/" + format + "/round", Callers: storesAndAdmin}
+var roundCall = cluster.Method[roundRequest, roundReply]{Path: "/peer/round", Callers: storesAndAdmin}
 
 type roundRequest struct {
 	Call recovery.Call

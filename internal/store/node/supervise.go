@@ -14,14 +14,14 @@ import (
 )
 
 var (
-	reportCall = cluster.Method[store.None, recovery.Report]{Path: "/peer/" + format + "/report", Callers: storesOnly}
+	reportCall = cluster.Method[store.None, recovery.Report]{Path: "/peer/report", Callers: storesOnly}
 
 	storesAndAdmin = []cluster.Role{cluster.Store, cluster.Admin}
 )
 
 func (n *node) report(context.Context, store.None) (recovery.Report, error) {
 	s := n.settled.Load()
-	return recovery.Report{Voting: n.etcd.Load() != nil, Led: s != nil && s.Led(), HasLog: n.hasLog.Load(), Full: n.full.Load()}, nil
+	return recovery.Report{Voting: n.etcd.Load() != nil, Led: s != nil && s.Led() && !s.Failed(), HasLog: n.hasLog.Load(), Full: n.full.Load()}, nil
 }
 
 // survey collects every store's report, this one's included.

@@ -2,8 +2,8 @@
 // files while it is off.
 //
 // It promises that Install replaces a member's state in one step, whenever the
-// power fails. It leaves the decision to run etcd to package recovery, and imports
-// only that and package cluster.
+// power fails, and that nothing is read from a damaged database or copied from one. It
+// leaves the decision to run etcd to package recovery, and imports only that and package cluster.
 package replica
 
 import (
@@ -16,19 +16,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"syscall"
-	"time"
 
-	"go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -45,7 +39,7 @@ func init() { wal.SegmentSizeBytes = 16 << 20 }
 // A Disk is one member's files. Its methods may be called only while its etcd is
 // off, and one at a time, except for Download.
 type Disk struct {
-	config    *cluster.Config
+	config    *cluster.Config // nil in Check, which takes any store's files
 	stores    func() []cluster.Peer
 	dir       string
 	clusterID uint64
@@ -88,30 +82,14 @@ func (d *Disk) found() error {
 		return err
 	}
 	defer seed.Discard()
-	be := backend.NewDefaultBackend(d.log, datadir.ToBackendFileName(seed.dir))
-	schema.CreateMetaBucket(be.BatchTx())
-	tx := be.BatchTx()
-	tx.LockOutsideApply()
-	schema.UnsafeUpdateConsistentIndex(tx, 1, 1)
-	schema.MustUnsafeSaveConfStateToBackend(d.log, tx, d.confState())
-	tx.Unlock()
-	d.writeMembers(be)
-	if err := be.Close(); err != nil {
+	first := recovery.Position{Term: 1, Index: 1}
+	if err := d.derive(datadir.ToBackendFileName(seed.dir), summary{Applied: first}); err != nil {
 		return err
 	}
-	if err := d.writeLog(seed, recovery.Position{Term: 1, Index: 1}); err != nil {
+	if err := d.writeLog(seed, first); err != nil {
 		return err
 	}
 	return d.Install(seed)
-}
-
-// writeMembers records the stores, at the addresses that this one now knows.
-func (d *Disk) writeMembers(be backend.Backend) {
-	members := schema.NewMembershipBackend(d.log, be)
-	members.MustCreateBackendBuckets()
-	for _, peer := range d.stores() {
-		members.MustSaveMemberToBackend(member(peer))
-	}
 }
 
 func member(p cluster.Peer) *membership.Member {
@@ -133,58 +111,96 @@ func (d *Disk) confState() *raftpb.ConfState {
 // ErrNoLog means that etcd's files are missing, or too damaged to start from.
 var ErrNoLog = errors.New("no usable log")
 
-// Position returns the end of the log and the highest term seen. An error other than
-// ErrNoLog is a passing one, and is no reason to count the log as lost.
-func (d *Disk) Position() (recovery.Position, uint64, error) {
-	last, term, err := d.position()
-	passing := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, fs.ErrPermission, bolterrors.ErrTimeout}
-	if err != nil && !slices.ContainsFunc(passing, func(e error) bool { return errors.Is(err, e) }) {
-		return recovery.Position{}, 0, fmt.Errorf("%w: %v", ErrNoLog, err)
+var errLogCut = errors.New("etcd's log ends before the entries that were applied")
+
+// Position verifies all of the files, and returns the end of the log and the highest term seen.
+// An error other than ErrNoLog is a passing one, and is no reason to count the log as lost.
+func (d *Disk) Position() (_ recovery.Position, term uint64, err error) {
+	defer classify(&err)
+	if reason, err := os.ReadFile(filepath.Join(d.dir, damageMarker)); err == nil {
+		return recovery.Position{}, 0, errors.New(string(reason))
 	}
-	return last, term, err
+	start, last, term, err := d.readLog()
+	if err != nil {
+		return recovery.Position{}, 0, err
+	}
+	database, index, err := verifyFile(d.database(start))
+	switch {
+	case err != nil:
+	case index < start.Index:
+		err = errors.New("etcd's database is older than the start of its log")
+	case last.Index < database.Applied.Index:
+		err = errLogCut
+	default:
+		return last, term, nil
+	}
+	return recovery.Position{}, 0, err
 }
 
-func (d *Disk) position() (last recovery.Position, term uint64, err error) {
-	defer func() {
-		if r := recover(); r != nil { // how etcd and bbolt report some damage
-			last, term, err = recovery.Position{}, 0, fmt.Errorf("etcd's files are damaged: %v", r)
-		}
-	}()
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	database, err := applied(datadir.ToBackendFileName(d.dir))
-	if err != nil {
-		return last, 0, err
+// classify, when deferred, turns a panic or any error that is not a passing one into ErrNoLog.
+func classify(err *error) {
+	if r := recover(); r != nil { // how etcd reports some damage
+		*err = fmt.Errorf("etcd's files are damaged: %v", r)
 	}
+	passing := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EDQUOT, fs.ErrPermission}
+	if *err != nil && !slices.ContainsFunc(passing, func(e error) bool { return errors.Is(*err, e) }) {
+		*err = fmt.Errorf("%w: %v", ErrNoLog, *err)
+	}
+}
+
+// database returns the path of the database that goes with a log. A snapshot from the leader
+// waits in a file of its own until it is applied.
+func (d *Disk) database(start recovery.Position) string {
+	if received := filepath.Join(datadir.ToSnapDir(d.dir), fmt.Sprintf("%016x.snap.db", start.Index)); exists(received) {
+		return received
+	}
+	return datadir.ToBackendFileName(d.dir)
+}
+
+// readLog returns the snapshot that the log starts from, its last entry, and the highest term seen.
+func (d *Disk) readLog() (start, last recovery.Position, term uint64, err error) {
 	snapshot, err := d.lastSnapshot()
 	if err != nil {
-		return last, 0, err
-	}
-	// A snapshot from the leader waits in a file of its own until it is applied.
-	received := filepath.Join(datadir.ToSnapDir(d.dir), fmt.Sprintf("%016x.snap.db", snapshot.GetIndex()))
-	if database.Index < snapshot.GetIndex() && !exists(received) {
-		return last, 0, errors.New("etcd's database is older than the start of its log")
+		return start, last, 0, fmt.Errorf("etcd's log: %w", err)
 	}
 	w, err := wal.OpenForRead(d.log, datadir.ToWALDir(d.dir), snapshot)
 	if err != nil {
-		return last, 0, err
+		return start, last, 0, fmt.Errorf("etcd's log: %w", err)
 	}
 	defer w.Close()
 	metadata, state, entries, err := w.ReadAll()
 	if err != nil {
-		return last, 0, err
+		return start, last, 0, fmt.Errorf("etcd's log: %w", err)
 	}
 	var owner etcdserverpb.Metadata
-	if proto.Unmarshal(metadata, &owner) != nil || !proto.Equal(&owner, d.owner()) {
-		return last, 0, errors.New("etcd's log is another store's")
+	if d.config != nil && (proto.Unmarshal(metadata, &owner) != nil || !proto.Equal(&owner, d.owner())) {
+		return start, last, 0, errors.New("etcd's log is another store's")
 	}
-	last = recovery.Position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
+	start = recovery.Position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
+	last = start
 	if len(entries) > 0 {
 		e := entries[len(entries)-1]
 		if p := (recovery.Position{Term: e.GetTerm(), Index: e.GetIndex()}); last.Before(p) {
 			last = p
 		}
 	}
-	return last, max(state.GetTerm(), last.Term), nil
+	if last.Index < state.GetCommit() {
+		return start, last, 0, errLogCut
+	}
+	return start, last, max(state.GetTerm(), last.Term), nil
+}
+
+// prepareToStart puts the database that goes with the log in its place, ready for etcd.
+func (d *Disk) prepareToStart() error {
+	snapshot, err := d.lastSnapshot()
+	if err != nil {
+		return err
+	}
+	start, path := recovery.Position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}, datadir.ToBackendFileName(d.dir)
+	if err := errors.Join(os.Rename(d.database(start), path), cluster.SyncDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return d.prepare(path, start)
 }
 
 func (d *Disk) owner() *etcdserverpb.Metadata {
@@ -224,30 +240,6 @@ func (d *Disk) RaiseTerm(term uint64) error {
 			return err
 		}
 	}
-}
-
-// applied walks etcd's database, and returns the last entry that it reflects.
-func applied(path string) (p recovery.Position, err error) {
-	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return p, err
-	}
-	defer db.Close()
-	err = db.View(func(tx *bbolt.Tx) error {
-		meta := tx.Bucket(schema.Meta.Name())
-		if meta == nil {
-			return errors.New("etcd's database is empty")
-		}
-		index, term := meta.Get(schema.MetaConsistentIndexKeyName), meta.Get(schema.MetaTermKeyName)
-		if len(index) != 8 || len(term) != 8 {
-			return errors.New("etcd's database has no position")
-		}
-		p = recovery.Position{Term: binary.BigEndian.Uint64(term), Index: binary.BigEndian.Uint64(index)}
-		return tx.ForEach(func(_ []byte, b *bbolt.Bucket) error {
-			return b.ForEach(func(_, _ []byte) error { return nil })
-		})
-	})
-	return p, err
 }
 
 func id(name string) uint64 {

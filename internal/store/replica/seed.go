@@ -31,7 +31,7 @@ func (d *Disk) newSeed() (*Seed, error) {
 // Discard deletes a seed, unless it has been installed.
 func (s *Seed) Discard() { os.RemoveAll(s.dir) }
 
-// Download makes a seed of another member's database.
+// Download makes a seed of another member's database, unless that is damaged.
 func (d *Disk) Download(database io.Reader) (_ *Seed, err error) {
 	seed, err := d.newSeed()
 	if err != nil {
@@ -51,11 +51,11 @@ func (d *Disk) Download(database io.Reader) (_ *Seed, err error) {
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return nil, err
 	}
-	at, err := applied(path)
+	s, _, err := verifyFile(path)
 	if err != nil {
 		return nil, err
 	}
-	return seed, d.writeLog(seed, at)
+	return seed, d.writeLog(seed, s.Applied)
 }
 
 // writeLog gives a seed the log that goes with a database that reflects entry at.
@@ -79,9 +79,15 @@ func (d *Disk) writeLog(seed *Seed, at recovery.Position) error {
 }
 
 // Install makes the seed this member's state. OpenDisk undoes the first rename if
-// the power fails before the second.
+// the power fails before the second. The latest state that was damaged is kept, for a post-mortem.
 func (d *Disk) Install(seed *Seed) error {
 	old := d.dir + ".old"
+	if _, _, err := d.Position(); errors.Is(err, ErrNoLog) && exists(d.dir) {
+		aside := filepath.Join(filepath.Dir(d.dir), "damaged-etcd")
+		if err := errors.Join(os.RemoveAll(aside), os.Rename(d.dir, aside)); err != nil {
+			return err
+		}
+	}
 	if exists(d.dir) {
 		if err := errors.Join(os.RemoveAll(old), os.Rename(d.dir, old)); err != nil {
 			return err
@@ -96,9 +102,16 @@ func (d *Disk) Install(seed *Seed) error {
 	return os.RemoveAll(old)
 }
 
+// Exists reports whether the member has any files, sound or not.
+func (d *Disk) Exists() bool { return exists(d.dir) }
+
 // CopyDatabase writes the database of a member whose etcd is off.
 func (d *Disk) CopyDatabase(w io.Writer) error {
-	f, err := os.Open(datadir.ToBackendFileName(d.dir))
+	start, _, _, err := d.readLog()
+	if err != nil {
+		return err
+	}
+	f, err := os.Open(d.database(start))
 	if err != nil {
 		return err
 	}

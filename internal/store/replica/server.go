@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -22,8 +23,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
-	"go.etcd.io/etcd/server/v3/storage/backend"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -45,6 +44,10 @@ type Server struct {
 	clientv3.KV
 	etcd  *etcdserver.EtcdServer
 	peers http.Handler
+	disk  *Disk
+
+	guard  atomic.Pointer[guard]
+	damage atomic.Pointer[error]
 
 	stopping context.Context
 	stop     context.CancelFunc
@@ -53,9 +56,7 @@ type Server struct {
 
 // Start runs etcd on the disk's files.
 func (d *Disk) Start() (*Server, error) {
-	be := backend.NewDefaultBackend(d.log, datadir.ToBackendFileName(d.dir))
-	d.writeMembers(be)
-	if err := be.Close(); err != nil {
+	if err := d.prepareToStart(); err != nil {
 		return nil, err
 	}
 	var names []string
@@ -66,7 +67,9 @@ func (d *Disk) Start() (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	etcd, err := etcdserver.NewServer(config.ServerConfig{
+	s := &Server{disk: d}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.etcd, err = etcdserver.NewServer(config.ServerConfig{
 		Name:        d.config.Name,
 		DataDir:     d.dir,
 		PeerURLs:    urls,
@@ -94,19 +97,34 @@ func (d *Disk) Start() (*Server, error) {
 		MaxLearners:                 1,
 		V2Deprecation:               config.V2DeprDefault,
 		ServerFeatureGate:           features.NewDefaultServerFeatureGate(d.config.Name, d.log),
-		Logger:                      d.log,
+		Logger:                      s.logger(),
 	})
 	if err != nil {
 		return nil, err
 	}
-	etcd.Start()
-	s := &Server{
-		KV:    clientv3.NewKVFromKVClient(adapter.KvServerToKvClient(v3rpc.NewKVServer(etcd)), nil),
-		etcd:  etcd,
-		peers: etcdhttp.NewPeerHandler(d.log, etcd),
+	if err := s.guardDatabase(); err != nil {
+		s.MarkDamaged(err)
 	}
-	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.etcd.Start()
+	s.KV = clientv3.NewKVFromKVClient(adapter.KvServerToKvClient(checkedKV{v3rpc.NewKVServer(s.etcd), s}), nil)
+	s.peers = etcdhttp.NewPeerHandler(d.log, s.etcd)
 	return s, nil
+}
+
+// logger returns a logger that also guards each database that the leader sends. etcd offers no
+// other hook between its taking a snapshot and its applying the next entry.
+func (s *Server) logger() *zap.Logger {
+	hook := zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{}), zapcore.AddSync(io.Discard), zap.InfoLevel)
+	return zap.New(zapcore.NewTee(s.disk.log.Core(), zapcore.RegisterHooks(hook, func(e zapcore.Entry) error {
+		if e.Message != "restored cluster configuration" {
+			return nil
+		}
+		err := s.guardDatabase()
+		if err != nil {
+			s.MarkDamaged(err)
+		}
+		return err
+	})))
 }
 
 // Enter keeps etcd's files open until leave is called. The context that it returns
@@ -176,27 +194,28 @@ func (s *Server) AwaitApplied(ctx context.Context) error {
 
 // AwaitReadable waits until Local has a revision that a watcher has been told of. etcd
 // tells them first, so for a moment a key that was just written reads as missing.
+// It fails if the watcher's news may rest on damage.
 func (s *Server) AwaitReadable(ctx context.Context, revision int64) error {
 	for s.Local().Rev() < revision {
 		if !cluster.Sleep(ctx, 200*time.Microsecond) {
 			return ctx.Err()
 		}
 	}
-	return nil
+	return s.Damage()
 }
 
-// Failed reports whether etcd has stopped of its own accord.
+// Failed reports whether etcd is damaged, or has stopped of its own accord.
 func (s *Server) Failed() bool {
 	select {
 	case <-s.etcd.StopNotify():
 		return true
 	default:
-		return false
+		return s.Damage() != nil
 	}
 }
 
 // Local is this member's own copy of the keys: committed, but perhaps behind.
-func (s *Server) Local() mvcc.WatchableKV { return s.etcd.Watchable() }
+func (s *Server) Local() mvcc.WatchableKV { return checkedLocal{s.etcd.Watchable(), s} }
 
 // Size returns the size of the database's file, and how much of it is in use.
 func (s *Server) Size() (file, used int64) {
@@ -231,6 +250,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, cluster.ErrForbidden.Message, http.StatusForbidden)
 	case s == nil || s.stopping.Err() != nil:
 		http.Error(w, ErrOff.Error(), http.StatusServiceUnavailable)
+	case r.URL.Path == rafthttp.RaftSnapshotPrefix:
+		if err := s.receiveSnapshot(w, r); err != nil {
+			s.disk.log.Error(err.Error())
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+		}
 	default:
 		if r.URL.Path == rafthttp.ProbingPrefix {
 			holdProbe(r.Context(), impatient{w})

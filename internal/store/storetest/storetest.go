@@ -109,7 +109,7 @@ func (c *Cluster) WaitRedundant() {
 	client := c.Client()
 	for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 		health := client.Health(c.t.Context())
-		if health.Redundant {
+		if health.Sound {
 			return
 		}
 		if time.Since(start) > 5*time.Minute {

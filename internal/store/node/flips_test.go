@@ -1,0 +1,210 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/archive"
+)
+
+// These tests know nothing of a store's files but that they lie in its data folder.
+
+var flips = flag.Int("flips", 12, "how many times TestDamageAnywhere damages a store")
+
+// contents reads the files in a store's folder, except those that hold nothing or were set aside.
+func (d *drill) contents(i int) map[string][]byte {
+	files := map[string][]byte{}
+	filepath.WalkDir(d.nodes[i].Data, func(path string, e fs.DirEntry, err error) error {
+		if err != nil || e.IsDir() || e.Name() == "ballast" || strings.Contains(strings.TrimPrefix(path, d.dir), "damaged") {
+			return nil
+		}
+		if data, _ := os.ReadFile(path); len(bytes.TrimRight(data, "\x00")) > 0 {
+			files[path] = bytes.TrimRight(data, "\x00")
+		}
+		return nil
+	})
+	return files
+}
+
+// flipEvery flips the last bit of each copy of some bytes in a store's files that are no log. Damage
+// to a log is the easy case, and would hide the rest.
+func (d *drill) flipEvery(i int, text []byte) {
+	eventually(d.t, fmt.Sprintf("%q is on disk", text), func() (found bool) {
+		for path, data := range d.contents(i) {
+			for at := 0; filepath.Ext(path) != ".wal" && bytes.Contains(data[at:], text); found = true {
+				at += bytes.Index(data[at:], text) + len(text)
+				flip(path, int64(at-1))
+			}
+		}
+		return found
+	})
+}
+
+// A witness knows some facts, and asks each store by itself for them.
+type witness struct {
+	d       *drill
+	ask     *cluster.Credentials
+	open    store.Request
+	tokens  store.Tokens
+	catalog store.Catalog
+}
+
+func (d *drill) witness() *witness {
+	w := &witness{d: d, ask: must(d.config("gateway-1").Credentials()), open: request("left-open-0", d.version)}
+	d.t.Cleanup(w.ask.Close)
+	w.open.Codes = []byte("the input of the open request")
+	must(d.client.Accept(d.ctx, w.open, d.version))
+	w.tokens = *must(d.client.Tokens(d.ctx, store.Tokens{Issued: map[string]string{"hash-of-token": "insurer-06"}}))
+	w.catalog = *must(d.client.Catalog(d.ctx))
+	return w
+}
+
+// answer returns nil if a store gives none, which a damaged one may.
+func answer[Request, Reply any](w *witness, i int, m cluster.Method[Request, Reply], request Request) *Reply {
+	ctx, cancel := context.WithTimeout(w.d.ctx, time.Second)
+	defer cancel()
+	reply, _ := m.Call(ctx, w.ask, w.ask.Stores()[i], &request)
+	return reply
+}
+
+// question fails the test if any store gives a wrong answer.
+func (w *witness) question() {
+	t := w.d.t
+	t.Helper()
+	// A new request makes every store act on the active version.
+	fresh := request(rand.Uint64(), w.d.version)
+	if _, err := w.d.client.Accept(w.d.ctx, fresh, w.d.version); err != nil {
+		t.Fatalf("a new request: %v", err)
+	}
+	keys := []store.Key{w.open.Header.Key, fresh.Header.Key, request("left-open-1", w.d.version).Header.Key}
+	for i, n := range w.d.nodes {
+		if got := answer(w, i, store.ReadCall, keys); got != nil {
+			if s := *got; s[0].Header != w.open.Header || s[1].Header != fresh.Header || s[2].State != store.Absent {
+				t.Fatalf("%s has two open requests and an unknown one in states %d, %d, %d", n.Name, s[0].State, s[1].State, s[2].State)
+			}
+		}
+		if got := answer(w, i, store.FollowCall, store.Cursor{}); got != nil {
+			if open := got.Change.Accepted; len(open) == 0 || open[0].Header != w.open.Header || !bytes.Equal(open[0].Codes, w.open.Codes) {
+				t.Fatalf("%s lists another request as the oldest", n.Name)
+			}
+		}
+		if got := answer(w, i, store.TokensCall, store.Tokens{}); got != nil && !reflect.DeepEqual(*got, w.tokens) {
+			t.Fatalf("%s has the tokens %v", n.Name, *got)
+		}
+		if got := answer(w, i, store.CatalogCall, store.CatalogUpdate{}); got != nil && !reflect.DeepEqual(*got, w.catalog) {
+			t.Fatalf("%s has the catalog %v", n.Name, *got)
+		}
+	}
+}
+
+func TestAFlippedFactIsNeverAnAnswer(t *testing.T) {
+	t.Parallel()
+	for name, fact := range map[string]func(*witness) []byte{
+		"a tenant":           func(*witness) []byte { return []byte("insurer-06") },
+		"a token":            func(*witness) []byte { return []byte("hash-of-token") },
+		"the active version": func(w *witness) []byte { return w.d.version.Model[:] },
+		"an ID":              func(w *witness) []byte { return []byte(w.open.Header.Key.ID) },
+		"an input":           func(w *witness) []byte { return w.open.Codes },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := layOut(t, 3).begin()
+			w := d.witness()
+			time.Sleep(time.Second) // for the stores to write out what they hold in memory
+			d.flipEvery(0, fact(w))
+			w.question()
+			d.awaitRedundant()
+			w.question()
+
+			// A stopped store's damage must not outlast a full restart, even if its log is the best.
+			time.Sleep(time.Second)
+			d.kill(d.all()...)
+			d.flipEvery(0, fact(w))
+			if len(d.fsck(0, archive.Inventory{}).Problems) == 0 {
+				t.Error("fsck finds nothing")
+			}
+			d.start(d.all()...)
+			d.awaitRedundant()
+			w.question()
+			d.stop(0)
+			if found := d.fsck(0, archive.Inventory{}).Problems; len(found) > 0 {
+				t.Errorf("after the repair, fsck finds %q", found)
+			}
+		})
+	}
+}
+
+// The damaged store leads, so it is the one that a follower that has fallen far behind is sent.
+func TestDamageDoesNotSpreadToAStoreThatLags(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).wire().begin()
+	w := d.witness()
+	lag := func() (leader, follower int) {
+		leader = d.leader()
+		follower = (leader + 1) % 3
+		d.cutOff(follower)
+		for i := range 1200 {
+			answer(w, leader, store.NoteCall, store.Note{Data: fmt.Append(nil, i)})
+		}
+		return leader, follower
+	}
+	// What a follower writes after it has been sent a sound state must be sound too.
+	_, follower := lag()
+	d.reconnect(follower)
+	d.awaitRedundant()
+	w.question()
+	d.awaitRedundant()
+	d.stop(follower)
+	if found := d.fsck(follower, archive.Inventory{}).Problems; len(found) > 0 {
+		t.Errorf("fsck finds %q", found)
+	}
+	d.start(follower)
+	d.awaitRedundant()
+
+	leader, follower := lag()
+	d.flipEvery(leader, []byte("insurer-06"))
+	d.reconnect(follower)
+	eventually(t, "the follower has caught up", func() bool {
+		h := answer(w, follower, store.HealthCall, store.None{})
+		return h != nil && h.CaughtUp
+	})
+	w.question()
+	d.awaitRedundant()
+	w.question()
+}
+
+func TestALoneStoreIsNotRedundantAndStopsOnDamage(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	if d.client.Health(d.ctx).Redundant {
+		t.Error("one store is reported redundant")
+	}
+	d.witness()
+	d.flipEvery(0, []byte("insurer-06"))
+	for range 2 { // while it runs, and when it starts again
+		eventually(t, "it exits", func() bool { return !runs(d.running[0].Process.Pid) })
+		if d.running[0].Wait() == nil {
+			t.Error("it exited with no error")
+		}
+		kept := false
+		for _, data := range d.contents(0) {
+			kept = kept || bytes.Contains(data, []byte("insurer-07"))
+		}
+		if !kept {
+			t.Error("its damaged state is gone")
+		}
+		d.start(0)
+	}
+}
