@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -72,7 +73,20 @@ func Check(ctx context.Context, dir string, want Inventory, withIndex bool) (*Fi
 		c.segment(s, head)
 		parent, parentKnown = head, true
 	}
+	for _, path := range c.dir.damagedStaged() {
+		c.problem("%s does not match its hash", path)
+	}
+	if _, _, err := readSealed(c.dir.join("parts")); err != nil && !os.IsNotExist(err) {
+		c.problem("the list of the models' parts: %v", err)
+	}
 	if c.index != nil {
+		tables, err := c.index.tables()
+		for _, table := range tables {
+			err = errors.Join(err, c.index.checkTable(table))
+		}
+		if err != nil {
+			c.problem("the index is damaged: %v", err)
+		}
 		if count, _, err := c.index.scan([]byte("r"), int(c.mark.Outcomes)+1); err != nil {
 			c.problem("the index is damaged: %v", err)
 		} else if uint64(count) != c.mark.Outcomes {

@@ -32,7 +32,10 @@ func (a *Archive) Sound() bool {
 	return a.index != nil && !a.index.broken.Load() && len(a.Damage()) == 0
 }
 
-// Mend replaces a damaged index with an empty one, for Advance to fill again.
+// damagedSuffix ends the name of what has been set aside.
+const damagedSuffix = ".damaged"
+
+// Mend sets a damaged index aside, and makes an empty one for Advance to fill again.
 func (a *Archive) Mend() error {
 	if a.index != nil && !a.index.broken.Load() {
 		return nil
@@ -45,13 +48,12 @@ func (a *Archive) Mend() error {
 		a.index = nil
 	}
 	a.setMark(mark{})
-	// Renamed first, so that a crash can't leave part of an index to be opened.
-	dir, old := a.dir.join("index"), a.dir.join("index.old")
+	// Renamed, so that a crash can't leave part of an index to be opened. The latest is kept.
+	dir, old := a.dir.join("index"), a.dir.join("index"+damagedSuffix)
 	os.RemoveAll(old)
 	if err := os.Rename(dir, old); err != nil && !os.IsNotExist(err) {
 		return err
 	}
-	os.RemoveAll(old)
 	var err error
 	a.index, _, err = openIndex(dir, false, a.log)
 	return err
@@ -70,22 +72,48 @@ func (a *Archive) Scrub(ctx context.Context) {
 			a.Get(store.Head{Hash: hash})
 		}
 	}
+	// If one of these turns out to be committed, it is fetched like any segment that is missing.
+	for _, path := range a.dir.damagedStaged() {
+		a.log.Warn("setting aside a staged segment that is damaged", "file", path, "error", os.Rename(path, path+damagedSuffix))
+	}
+	a.scrubIndex(ctx)
+}
+
+func (a *Archive) scrubIndex(ctx context.Context) {
 	a.mu.RLock()
 	x := a.index
 	a.mu.RUnlock()
-	for from := []byte("r"); ctx.Err() == nil; {
-		err := ErrMissing
+	// whileOpen runs f unless the index has been closed, and reports whether to go on.
+	whileOpen := func(f func() error) bool {
 		a.mu.RLock()
-		if x != nil && x == a.index { // or else it has been closed
-			_, from, err = x.scan(from, 10_000)
-		}
-		a.mu.RUnlock()
-		if err != nil {
+		defer a.mu.RUnlock()
+		return ctx.Err() == nil && x != nil && x == a.index && f() == nil
+	}
+	var tables []string
+	if !whileOpen(func() (err error) { tables, err = x.tables(); return err }) {
+		return
+	}
+	for _, table := range tables {
+		if ctx.Err() != nil {
 			return
 		}
-		if from == nil {
-			x.filter.complete.Store(true)
+		err := x.checkTable(table)
+		if err == nil {
+			continue
+		}
+		whileOpen(func() error {
+			// A compaction may have deleted it meanwhile.
+			if live, _ := x.tables(); slices.Contains(live, table) {
+				a.log.Warn("the archive's index is damaged", "error", err)
+				x.broken.Store(true)
+			}
+			return nil
+		})
+	}
+	for from := []byte("r"); !x.filter.complete.Load(); {
+		if !whileOpen(func() (err error) { _, from, err = x.scan(from, 10_000); return err }) {
 			return
 		}
+		x.filter.complete.Store(from == nil)
 	}
 }

@@ -47,6 +47,17 @@ func (f folder) chunks() (hashes []store.Digest) {
 	return hashes
 }
 
+// damagedStaged lists the files of staged segments that don't match their hashes.
+func (f folder) damagedStaged() (damaged []string) {
+	paths, _ := filepath.Glob(f.join("staged", "[0-9]*.seg"))
+	for _, path := range paths {
+		if _, _, err := readSealed(path); err != nil && !os.IsNotExist(err) {
+			damaged = append(damaged, path)
+		}
+	}
+	return damaged
+}
+
 func writeSealed(path string, data []byte, hash store.Digest) error {
 	return cluster.WriteFile(path, data, hash[:])
 }

@@ -1,16 +1,21 @@
 package archive
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"log/slog"
 	"os"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -20,9 +25,11 @@ import (
 // enters it in one atomic batch, so after any crash it is exactly the index of
 // some prefix of the log. It therefore needs no write-ahead log of its own.
 type index struct {
-	db     *pebble.DB
-	filter *filter
-	broken atomic.Bool // Pebble met a bad checksum, or failed a read
+	db      *pebble.DB
+	dir     string
+	options *pebble.Options
+	filter  *filter
+	broken  atomic.Bool // Pebble met a bad checksum, or failed a read
 }
 
 // A mark says how much of the log an index holds.
@@ -55,7 +62,7 @@ func entryKey(k store.Key) []byte {
 }
 
 func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, mark, error) {
-	x := &index{filter: &filter{seed: maphash.MakeSeed()}}
+	x := &index{dir: dir, filter: &filter{seed: maphash.MakeSeed()}}
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
@@ -69,6 +76,8 @@ func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, mark, error
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.EnsureDefaults()
+	x.options = options
 	var err error
 	if x.db, err = pebble.Open(dir, options); err != nil {
 		return nil, mark{}, err
@@ -164,6 +173,33 @@ func (x *index) scan(from []byte, limit int) (count int, next []byte, err error)
 		x.broken.Store(true)
 	}
 	return count, next, err
+}
+
+// tables lists the files that hold the index's entries.
+func (x *index) tables() (paths []string, _ error) {
+	levels, err := x.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		paths = append(paths, filepath.Join(x.dir, table.BackingSSTNum.String()+".sst"))
+	}
+	return paths, err
+}
+
+// checkTable reads every block of a table from its file. A scan would take them from Pebble's
+// cache, and pass over the filters.
+func (x *index) checkTable(path string) error {
+	f, err := vfs.Default.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	table, err := sstable.NewReader(context.Background(), readable, x.options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(fmt.Errorf("%s: %w", path, err), readable.Close())
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
 }
 
 type pebbleLogger struct{ log *slog.Logger }

@@ -3,7 +3,6 @@ package node_test
 import (
 	"bytes"
 	"context"
-	"flag"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -20,8 +19,6 @@ import (
 )
 
 // These tests know nothing of a store's files but that they lie in its data folder.
-
-var flips = flag.Int("flips", 12, "how many times TestDamageAnywhere damages a store")
 
 // contents reads the files in a store's folder, except those that hold nothing or were set aside.
 func (d *drill) contents(i int) map[string][]byte {

@@ -24,6 +24,8 @@ type keeper struct {
 	// replayed is closed once the archive has read what it had on disk.
 	replayed chan struct{}
 	scrubbed atomic.Bool
+	// partsSuspect asks for the saved list of parts to be read again.
+	partsSuspect atomic.Bool
 
 	mu     sync.Mutex
 	target archive.Inventory
@@ -133,6 +135,9 @@ func (k *keeper) run(ctx context.Context) {
 			err = errors.Join(k.catchUp(ctx, target.Head), k.repair(ctx, target))
 			a.DropStaged()
 		}
+		if k.partsSuspect.Swap(false) {
+			saved = a.Parts()
+		}
 		if !reflect.DeepEqual(saved, target.Parts) && a.SaveParts(target.Parts) == nil {
 			saved = target.Parts
 		}
@@ -240,6 +245,7 @@ func (k *keeper) scrub(ctx context.Context) {
 		start := time.Now()
 		k.n.archive.Scrub(ctx)
 		k.scrubbed.Store(true)
+		k.partsSuspect.Store(true)
 		k.want(archive.Inventory{})
 		if !cluster.Sleep(ctx, max(scrubEvery, 100*time.Since(start))) {
 			return

@@ -138,10 +138,11 @@ func (d *Disk) derive(path string, s summary) error {
 	tx := be.BatchTx()
 	tx.LockOutsideApply()
 	for _, bucket := range schema.AllBuckets {
+		tx.UnsafeCreateBucket(bucket) // unless it is there
 		if bucket.ID() != schema.Key.ID() {
 			tx.UnsafeDeleteBucket(bucket)
+			tx.UnsafeCreateBucket(bucket)
 		}
-		tx.UnsafeCreateBucket(bucket)
 	}
 	s.save(tx)
 	schema.UnsafeUpdateConsistentIndexForce(tx, s.Applied.Index, s.Applied.Term)

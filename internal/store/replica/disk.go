@@ -176,6 +176,11 @@ func (d *Disk) readLog() (start, last recovery.Position, term uint64, err error)
 	if d.config != nil && (proto.Unmarshal(metadata, &owner) != nil || !proto.Equal(&owner, d.owner())) {
 		return start, last, 0, errors.New("etcd's log is another store's")
 	}
+	// A record's kind has no checksum. A vote that is read as an entry has its term for a type,
+	// and the candidate's ID for a term, which would make this the best of all logs.
+	if slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return e.GetType() > raftpb.EntryConfChange || e.GetType() < 0 }) {
+		return start, last, 0, errors.New("etcd's log has an entry of an unknown type")
+	}
 	start = recovery.Position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
 	last = start
 	if len(entries) > 0 {
