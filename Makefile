@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm demo test check check-bugs thorough fuzz mutate chromium lint clean
+.PHONY: build wasm demo test check check-importer check-bugs thorough fuzz mutate chromium lint clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -37,8 +37,13 @@ mutate:
 # The long runs of the checker: see docs/promises.md.
 SEED ?= 1
 ROUNDS ?= 7
-check: build
+check: build check-importer
 	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s --revoke-every 20s --calm 5m
+
+# Random and mutated model files against ONNX Runtime, of which make test takes the first 4,000.
+check-importer: .venv/installed
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/model -run Hostile -hostile 200000
+	go test ./internal/importer/onnx -run '^$$' -fuzz FuzzRead -fuzztime 1m
 
 check-bugs:
 	go run ./test/checker plant --dir "$$(mktemp -d)"

@@ -23,6 +23,7 @@ var layers = []string{
 	"internal/proof",
 	"receipt",
 	"internal/model",
+	"internal/importer/onnx",
 	"internal/zk",
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/model/synth"
@@ -157,7 +158,7 @@ func (c *benchCmd) onnx() ([]byte, error) {
 	case "large":
 		return synth.Generate(synth.Large), nil
 	}
-	return os.ReadFile(c.Model)
+	return onnx.Load(c.Model)
 }
 
 func (c *benchCmd) startNode(r *rig.Rig, name string) error {

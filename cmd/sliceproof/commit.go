@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -23,23 +25,26 @@ type modelFile struct {
 	Slices int    `required:"" placeholder:"N" help:"How many slices to cut it into, or one a layer if it has fewer layers."`
 }
 
-// load returns the file, and the model in it.
+// load returns the file, with any external data inside it, and the model in it.
 func (f modelFile) load(con *console) ([]byte, *model.Model, error) {
 	if f.Slices < 1 {
 		return nil, nil, usageError(errors.New("--slices must be at least 1"))
 	}
-	onnx, err := os.ReadFile(f.File)
-	if err != nil {
+	file, err := onnx.Load(f.File)
+	if _, named := errors.AsType[*fs.PathError](err); named {
 		return nil, nil, err
 	}
-	m, err := model.Import(onnx)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", f.File, err)
+	}
+	m, err := model.Import(file)
 	if unsupported, ok := errors.AsType[*model.UnsupportedError](err); ok && con.json {
 		con.result(map[string]any{"unsupported": unsupported.Nodes}, "")
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", f.File, err)
 	}
-	return onnx, m, nil
+	return file, m, nil
 }
 
 func (f modelFile) compile(ctx context.Context, con *console, m *model.Model) (*proof.Manifest, error) {

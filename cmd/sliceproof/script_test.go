@@ -13,7 +13,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 func TestMain(m *testing.M) {
@@ -67,7 +67,7 @@ func scriptDamage(ts *testscript.TestScript, _ bool, args []string) {
 	case "unknown":
 		file = bytes.ReplaceAll(file, []byte("QLinearSigmoid"), []byte("QLinearUnknown"))
 	case "float":
-		g, err := onnx.Decode(file)
+		g, err := onnx.Read(file)
 		ts.Check(err)
 		g.Initializers = nil
 		g.Nodes = []*onnx.Node{{Op: "Relu", In: []string{g.Inputs[0].Name}, Out: []string{g.Outputs[0].Name}}}

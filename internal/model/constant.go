@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 // A constant is a value that doesn't depend on the request.
@@ -35,9 +35,19 @@ func (g *grid) index(dims []int) func(i int) int {
 	return func(i int) int { return i / stride % len(g.scales) }
 }
 
+// isComputable reports whether the importer computes on constants of a type.
+func isComputable(typ onnx.Type) bool {
+	return isByte(typ) || isIndex(typ) || typ == onnx.Float || typ == onnx.Double
+}
+
+// holds reports whether v is a value of an integer type, and small enough that no rounding can have made it.
+func holds(typ onnx.Type, v float64) bool { return math.Abs(v) < 1<<53 && saturate(v, typ) == v }
+
+var errOverflow = errors.New("it overflows, or computes on integers beyond 2^53: export the model with constant folding")
+
 func (c *constant) check() error {
 	switch {
-	case c.Type.Size() == 0:
+	case !isComputable(c.Type):
 		return fmt.Errorf("is %v, which is not supported: use float32, with int8 or uint8 for what is quantized", c.Type)
 	case len(c.Dims) > maxRank:
 		return errors.New("has too many dimensions")
@@ -107,32 +117,13 @@ func constantOf[T int | float32](typ onnx.Type, dims []int, elements ...T) *cons
 	return &constant{Tensor: onnx.NewTensor(typ, dims, func(i int) float64 { return float64(elements[i]) })}
 }
 
-func (im *importer) constant(n *onnx.Node, _ []value) (value, error) {
-	if t, ok := n.Attributes["value"].(*onnx.Tensor); ok {
-		return &constant{Tensor: t}, nil
-	}
-	if v, ok := n.Attributes["value_float"].(float32); ok {
-		return constantOf(onnx.Float, nil, v), nil
-	}
-	if v, ok := n.Attributes["value_floats"].([]float32); ok {
-		return constantOf(onnx.Float, []int{len(v)}, v...), nil
-	}
-	if v, ok := n.Attributes["value_int"].(int); ok {
-		return constantOf(onnx.Int64, nil, v), nil
-	}
-	if v, ok := n.Attributes["value_ints"].([]int); ok {
-		return constantOf(onnx.Int64, []int{len(v)}, v...), nil
-	}
-	return nil, errors.New("only dense, numeric constants are supported")
-}
-
 func (im *importer) constantOfShape(n *onnx.Node, in []value) (value, error) {
 	dims, err := constantInts(in[0])
 	if err != nil {
 		return nil, err
 	}
-	fill := onnx.Attribute(n, "value", constantOf(onnx.Float, nil, 0).Tensor)
-	if onnx.Count(dims) > maxWidth || fill.Type.Size() == 0 || fill.Len() != 1 {
+	fill := onnx.Attribute(n, "value", constantOf(onnx.Float, []int{1}, 0).Tensor)
+	if onnx.Count(dims) > maxWidth || !isComputable(fill.Type) || !slices.Equal(fill.Dims, []int{1}) {
 		return nil, errors.New("its shape or value is not supported: export the model with constant folding")
 	}
 	return &constant{Tensor: &onnx.Tensor{Type: fill.Type, Dims: dims, Data: slices.Repeat(fill.Data, onnx.Count(dims))}}, nil
@@ -163,13 +154,19 @@ func (im *importer) transpose(n *onnx.Node, in []value) (value, error) {
 	if len(c.Dims) != 2 {
 		return nil, unknownOperator(n.Op)
 	}
-	if slices.Equal(onnx.Attribute(n, "perm", []int(nil)), []int{0, 1}) {
+	order := onnx.Attribute(n, "perm", []int{1, 0})
+	if slices.Equal(order, []int{0, 1}) {
 		return c, nil
 	}
+	if !slices.Equal(order, []int{1, 0}) {
+		return nil, errAxis
+	}
 	rows, columns := c.Dims[0], c.Dims[1]
-	turned := &constant{Tensor: onnx.NewTensor(c.Type, []int{columns, rows}, func(i int) float64 {
-		return saturate(c.At(i%rows*columns+i/rows), c.Type)
-	})}
+	y, err := im.rearrange(&constant{Tensor: c.Tensor}, []int{columns, rows}, func(i int) int { return i%rows*columns + i/rows })
+	if err != nil {
+		return nil, err
+	}
+	turned := y.(*constant)
 	if c.grid != nil {
 		turned.grid = &grid{c.grid.scales, c.grid.zeros, 1 - c.grid.axis}
 	}
@@ -193,15 +190,25 @@ func fold(f *function, in []value) (value, error) {
 		return nil, errors.New("it expands constants: export the model with constant folding")
 	}
 	typ := operands[0].Type
-	return &constant{Tensor: onnx.NewTensor(typ, dims, func(i int) float64 {
+	if !typ.IsFloat() && f.name == "Pow" {
+		return nil, errors.New("it raises integers to a power: export the model with constant folding")
+	}
+	exact := true
+	result := onnx.NewTensor(typ, dims, func(i int) float64 {
 		var x arguments
 		for j, t := range operands {
 			x[j] = t.At(indexes[j](i))
+			exact = exact && (t.Type.IsFloat() || holds(t.Type, x[j]))
 		}
 		y := f.apply(x)
-		if typ != onnx.Float && typ != onnx.Double {
-			y = saturate(math.Trunc(y), typ)
+		if !typ.IsFloat() {
+			y = math.Trunc(y)
+			exact = exact && holds(typ, y)
 		}
 		return y
-	})}, nil
+	})
+	if !exact {
+		return nil, errOverflow
+	}
+	return &constant{Tensor: result}, nil
 }

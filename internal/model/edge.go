@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 // maxExact bounds the integers that float32, and so a stage, holds exactly.
@@ -93,13 +93,21 @@ func (im *importer) lowerInput(e *expr, q quantization) (TensorID, error) {
 
 // scaler is scikit-learn's StandardScaler.
 func (im *importer) scaler(n *onnx.Node, in []value) (value, error) {
-	y, err := im.castTo(in[0], onnx.Float)
-	for _, step := range []struct{ attribute, operator string }{{"offset", "Sub"}, {"scale", "Mul"}} {
-		if values := onnx.Attribute(n, step.attribute, []float32(nil)); len(values) > 0 && err == nil {
-			y, err = im.call(step.operator, n, y, constantOf(onnx.Float, []int{len(values)}, values...))
-		}
+	dims := dimsOf(in[0])
+	offset, scale := onnx.Attribute(n, "offset", []float32(nil)), onnx.Attribute(n, "scale", []float32(nil))
+	// On more dimensions, ONNX Runtime doesn't broadcast along the last.
+	if len(dims) != 1 && len(dims) != 2 || len(offset) != len(scale) || len(scale) != 1 && len(scale) != dims[len(dims)-1] {
+		return nil, errors.New("it must have a batch of vectors, and an offset and a scale for all columns or for each")
 	}
-	return y, err
+	y, err := im.castTo(in[0], onnx.Float)
+	if err != nil {
+		return nil, err
+	}
+	y, err = im.call("Sub", n, y, constantOf(onnx.Float, []int{len(offset)}, offset...))
+	if err != nil {
+		return nil, err
+	}
+	return im.call("Mul", n, y, constantOf(onnx.Float, []int{len(scale)}, scale...))
 }
 
 // normalizeInput is BatchNormalization as the product and the sum that ONNX Runtime
@@ -177,7 +185,13 @@ func overRequest(v value, axis int) (*activation, int, error) {
 }
 
 func (im *importer) softmax(n *onnx.Node, in []value) (value, error) {
-	x, _, err := overRequest(in[0], onnx.Attribute(n, "axis", -1))
+	axis := -1
+	if n.Domain == "" && n.Version < 13 {
+		axis = 1
+	}
+	// Before opset 13 it runs over the later axes too, and overRequest sees to it that those are of size 1.
+	n.Ignore("opset")
+	x, _, err := overRequest(in[0], onnx.Attribute(n, "axis", axis))
 	if err != nil {
 		return nil, err
 	}
@@ -217,6 +231,9 @@ func (im *importer) extractFeatures(_ *onnx.Node, in []value) (value, error) {
 		columns, err := constantIndices(in[1])
 		if err != nil {
 			return nil, err
+		}
+		if len(dimsOf(in[0])) < 2 || slices.ContainsFunc(columns, func(c int) bool { return c < 0 }) {
+			return nil, errors.New("it must pick from a batch, with indices that are not negative")
 		}
 		return im.take(in[0], -1, columns, []int{len(columns)})
 	}

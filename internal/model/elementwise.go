@@ -6,14 +6,33 @@ import (
 	"math"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 func (im *importer) elementwise(n *onnx.Node, in []value) (value, error) {
-	if rank := len(dimsOf(in[0])); n.Op == "BatchNormalization" && rank > 2 {
+	if n.Op == "BatchNormalization" {
+		return im.batchNormalization(n, in)
+	}
+	if approximate := onnx.Attribute(n, "approximate", "none"); approximate != "none" && approximate != "tanh" {
+		return nil, errors.New("its approximation must be none or tanh")
+	}
+	return im.call(n.Op, n, in...)
+}
+
+func (im *importer) batchNormalization(n *onnx.Node, in []value) (value, error) {
+	dims := dimsOf(in[0])
+	if len(dims) != 2 {
 		return nil, errors.New("it is supported only on a batch of vectors: fold it into the product before it")
 	}
-	if x, ok := in[0].(*activation); ok && n.Op == "BatchNormalization" && x.parts[0].origin().kind == rawInput {
+	// Before opset 14, having more outputs is what turns training on.
+	if onnx.Attribute(n, "training_mode", 0) != 0 || len(n.Out) > 1 {
+		return nil, errors.New("it is in training mode: export the model for inference")
+	}
+	if slices.ContainsFunc(in[1:], func(v value) bool { return !slices.Equal(dimsOf(v), dims[1:]) }) {
+		return nil, errors.New("its statistics don't have one value for each channel")
+	}
+	n.Ignore("momentum", "spatial")
+	if x, ok := in[0].(*activation); ok && x.parts[0].origin().kind == rawInput {
 		return im.normalizeInput(n, in)
 	}
 	return im.call(n.Op, n, in...)
@@ -36,7 +55,7 @@ func (im *importer) clip(n *onnx.Node, in []value) (y value, err error) {
 	y = in[0]
 	for i, side := range []struct{ attribute, operator string }{{"min", "Max"}, {"max", "Min"}} {
 		limit := in[1+i]
-		if v, ok := n.Attributes[side.attribute].(float32); ok { // before opset 11
+		if v, ok := onnx.Lookup[float32](n, side.attribute); ok { // before opset 11
 			limit = constantOf(onnx.Float, nil, v)
 		}
 		if limit != nil && err == nil {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 // CheckPromises checks all that a prover assumes of an imported model.

@@ -25,6 +25,10 @@ type expr struct {
 	quantized    bool         // literal: whether the graph holds it as integers
 	function     *function    // call
 	args         []*expr      // call
+
+	// overflows says that the graph has cast this to an integer type that may not hold it. Stages don't wrap as ONNX
+	// Runtime does, which is harmless only if such a value goes on to be refused as an index.
+	overflows bool
 }
 
 type exprKind int

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 // FuzzListedSteps compares the steps of any few functions of a product, which come from

@@ -3,7 +3,7 @@ package model
 import (
 	"math"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 const maxArity = 5

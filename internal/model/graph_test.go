@@ -3,8 +3,9 @@ package model
 import (
 	"fmt"
 	"math"
+	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 // A testGraph builds ONNX files. Its methods return the name of what they add.
@@ -32,9 +33,19 @@ func (g *testGraph) node(op string, in ...string) string {
 	return g.with(op, map[string]any{}, in...)
 }
 
+var domains = map[string]string{
+	"QGemm": onnx.Microsoft, "QLinearAdd": onnx.Microsoft, "QLinearMul": onnx.Microsoft, "QLinearConcat": onnx.Microsoft,
+	"QLinearSigmoid": onnx.Microsoft, "QLinearSoftmax": onnx.Microsoft, "QLinearLeakyRelu": onnx.Microsoft,
+	"Scaler": onnx.ML, "ArrayFeatureExtractor": onnx.ML, "ZipMap": onnx.ML,
+}
+
 func (g *testGraph) with(op string, attributes map[string]any, in ...string) string {
 	out := fmt.Sprint("t", len(g.Nodes))
-	g.Nodes = append(g.Nodes, &onnx.Node{Name: "my" + op, Op: op, In: in, Out: []string{out}, Attributes: attributes})
+	n := &onnx.Node{Name: "my" + op, Op: op, Domain: domains[op], In: in, Out: []string{out}, Attributes: attributes}
+	if slices.ContainsFunc(g.Nodes, func(other *onnx.Node) bool { return other.Op == op }) {
+		n.Name += out
+	}
+	g.Nodes = append(g.Nodes, n)
 	return out
 }
 
@@ -55,9 +66,9 @@ func (g *testGraph) weights(fanIn, width int) string {
 func (g *testGraph) product(x string) string { return g.node("MatMul", x, g.weights(3, 3)) }
 
 func (g *testGraph) file(outputs ...string) []byte {
-	g.Opset, g.Outputs = 20, nil
+	g.Opset, g.Outputs = 21, nil
 	for _, name := range outputs {
-		g.Outputs = append(g.Outputs, onnx.Value{Name: name, Type: onnx.Float})
+		g.Outputs = append(g.Outputs, onnx.Value{Name: name})
 	}
 	return g.Encode()
 }
@@ -100,8 +111,8 @@ var sampleGraphs = []func(g *testGraph) []string{
 		a := g.node("Gather", g.weights(5, 2), g.node("Max", g.node("Add", x, g.ints(0, 2)), g.ints(1)))
 		a = g.fake(g.node("ReduceMean", g.with("Transpose", map[string]any{"perm": []int{0, 2, 1}}, a), g.ints(2)), 0.1)
 		b := g.node("Gather", g.tensor(onnx.Float, []int{130, 1}, 1, -2, 0.5), g.with("Gather", across(), x, g.ints(-1)))
-		c := g.with("Scaler", map[string]any{"offset": []float32{1, 2}}, g.node("Slice", numbers, g.ints(1), g.ints(9), g.ints(1), g.ints(2)))
-		all := g.with("Concat", across(), g.node("Flatten", a), g.node("Flatten", b), c, g.with("Split", across(), numbers))
+		c := g.with("Scaler", map[string]any{"offset": []float32{1, 2}, "scale": []float32{1, 0.5}}, g.node("Slice", numbers, g.ints(1), g.ints(9), g.ints(1), g.ints(2)))
+		all := g.with("Concat", across(), g.node("Flatten", a), g.node("Flatten", b), c, g.with("Split", across(), numbers, g.ints(4)))
 		y := g.fake(g.node("Softmax", g.fake(g.node("MatMul", g.fake(all, 0.2), g.weights(9, 3)), 0.3)), 0.01)
 		return []string{g.with("Gather", across(), y, g.ints(1)), g.node("ArrayFeatureExtractor", g.ints(4, 5, 6), g.with("ArgMax", across(), y))}
 	},

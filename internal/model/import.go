@@ -8,13 +8,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 // Limits that no provable model meets. They keep a damaged file from asking for
 // a tensor far larger than itself.
 const (
-	maxNodes = 1 << 16
 	maxWidth = 1 << 18 // of one request's tensor
 	maxRank  = 8
 	maxParts = 1 << 10 // of a concatenation
@@ -27,15 +26,16 @@ const (
 // In the Model, every op leads to an output and every input is read. No op
 // lists a tensor twice, and each output has its own tensor, written by an op.
 func Import(file []byte) (*Model, error) {
-	g, err := onnx.Decode(file)
+	g, err := onnx.Read(file)
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := schedule(g)
+	inference, err := onnx.NewInference(g)
 	if err != nil {
 		return nil, err
 	}
 	im := &importer{
+		inference: inference,
 		values:    map[string]value{},
 		quantized: map[quantizedExpr]TensorID{},
 		unbiased:  map[TensorID]bool{},
@@ -46,13 +46,13 @@ func Import(file []byte) (*Model, error) {
 	for _, t := range g.Initializers {
 		im.values[t.Name] = &constant{Tensor: t}
 	}
-	if isFloatModel(g, nodes) {
+	if isFloatModel(g) {
 		return nil, ErrFloatModel
 	}
 	inputErr := im.declareInputs(g.Inputs)
 
 	var unsupported []UnsupportedNode
-	for _, n := range nodes {
+	for _, n := range g.Nodes {
 		im.node = cmp.Or(n.Name, n.Out[0])
 		if err := im.apply(n); err != nil {
 			unsupported = append(unsupported, UnsupportedNode{im.node, n.Op, err.Error()})
@@ -65,6 +65,9 @@ func Import(file []byte) (*Model, error) {
 	}
 	if inputErr != nil {
 		return nil, inputErr
+	}
+	if err := inference.Done(); err != nil {
+		return nil, err
 	}
 	for _, v := range g.Outputs {
 		im.node = v.Name
@@ -85,6 +88,8 @@ func Import(file []byte) (*Model, error) {
 // An importer runs the graph once, on symbols. Float arithmetic piles up in
 // expressions, and each becomes an op where the graph quantizes it.
 type importer struct {
+	inference *onnx.Inference
+
 	model  Model
 	batch  int              // the graph's first dimension, or 1 if that is symbolic
 	values map[string]value // by name; none for what follows a refused node
@@ -101,68 +106,10 @@ type importer struct {
 // A value is a *constant or an *activation, or nil for an omitted input.
 type value any
 
-// schedule returns the nodes that the outputs depend on, each after those that
-// it reads. It goes depth first, which keeps a layer's nodes together whatever
-// their order in the file.
-func schedule(g *onnx.Graph) ([]*onnx.Node, error) {
-	if len(g.Nodes) > maxNodes {
-		return nil, fmt.Errorf("the model has %d nodes, and the limit is %d", len(g.Nodes), maxNodes)
-	}
-	writers := map[string]*onnx.Node{}
-	for _, v := range g.Inputs {
-		writers[v.Name] = nil
-	}
-	for _, t := range g.Initializers {
-		writers[t.Name] = nil
-	}
-	for _, n := range g.Nodes {
-		for _, name := range n.Out {
-			if _, twice := writers[name]; twice && name != "" {
-				return nil, fmt.Errorf("the ONNX graph is invalid: %.80q is defined twice", name)
-			}
-			writers[name] = n
-		}
-	}
-
-	var order []*onnx.Node
-	done := map[*onnx.Node]bool{} // false while its inputs are being visited
-	var visit func(name string) error
-	visit = func(name string) error {
-		n, defined := writers[name]
-		finished, seen := done[n]
-		switch {
-		case !defined || name == "":
-			return fmt.Errorf("the ONNX graph is invalid: nothing defines %.80q", name)
-		case n == nil || finished:
-			return nil
-		case seen:
-			return fmt.Errorf("the ONNX graph is invalid: %.80q depends on itself", name)
-		}
-		done[n] = false
-		for _, in := range n.In {
-			if in == "" {
-				continue
-			}
-			if err := visit(in); err != nil {
-				return err
-			}
-		}
-		done[n] = true
-		order = append(order, n)
-		return nil
-	}
-	for _, v := range g.Outputs {
-		if err := visit(v.Name); err != nil {
-			return nil, err
-		}
-	}
-	return order, nil
-}
-
-func isFloatModel(g *onnx.Graph, nodes []*onnx.Node) bool {
+func isFloatModel(g *onnx.Graph) bool {
 	return !slices.ContainsFunc(g.Inputs, func(v onnx.Value) bool { return isByte(v.Type) }) &&
 		!slices.ContainsFunc(g.Initializers, func(t *onnx.Tensor) bool { return isByte(t.Type) }) &&
-		!slices.ContainsFunc(nodes, func(n *onnx.Node) bool { return strings.Contains(n.Op, "uantize") })
+		!slices.ContainsFunc(g.Nodes, func(n *onnx.Node) bool { return strings.Contains(n.Op, "uantize") })
 }
 
 // An operator is what Import knows of one kind of node.
@@ -193,7 +140,7 @@ var operators = map[string]operator{
 	"Min":              {1, maxTerms, variadic("Min")},
 
 	"Identity":   {1, 1, (*importer).identity},
-	"Dropout":    {1, 2, (*importer).identity},
+	"Dropout":    {1, 2, (*importer).dropout},
 	"Reshape":    {2, 2, (*importer).reshape},
 	"Flatten":    {1, 1, (*importer).flatten},
 	"Squeeze":    {1, 2, (*importer).squeeze},
@@ -213,7 +160,6 @@ var operators = map[string]operator{
 	"Scaler":                {1, 1, (*importer).scaler},
 	"ArrayFeatureExtractor": {2, 2, (*importer).extractFeatures},
 
-	"Constant":        {0, 0, (*importer).constant},
 	"ConstantOfShape": {1, 1, (*importer).constantOfShape},
 	"Shape":           {1, 1, (*importer).shape},
 }
@@ -225,8 +171,11 @@ func (im *importer) apply(n *onnx.Node) error {
 	if f, ok := functions[n.Op]; ok && !known {
 		op, known = operator{f.arity, f.arity, (*importer).elementwise}, true
 	}
-	if !known || n.Domain != "" && n.Domain != onnx.Microsoft && n.Domain != onnx.ML {
+	if !known {
 		return unknownOperator(n.Op)
+	}
+	if n.Err != nil {
+		return n.Err
 	}
 	if len(n.In) < op.required || len(n.In) > op.inputs || slices.Contains(n.In[:op.required], "") {
 		return fmt.Errorf("it has the wrong inputs for this operator (%d of them): export the model again", len(n.In))
@@ -253,10 +202,17 @@ func (im *importer) apply(n *onnx.Node) error {
 	if !several {
 		outs = []value{out}
 	}
+	inferred := make([]onnx.Value, len(outs))
 	for i, out := range outs {
 		if dims := dimsOf(out); len(dims) > maxRank || onnx.Count(dims) == math.MaxInt32 {
 			return errors.New("its output has too many dimensions or elements")
 		}
+		inferred[i] = onnx.Value{Type: typeOf(out), Dims: dimsOf(out)}
+	}
+	if err := im.inference.Node(n, inferred...); err != nil {
+		return err
+	}
+	for i, out := range outs {
 		im.values[n.Out[i]] = out
 	}
 	return nil

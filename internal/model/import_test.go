@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 func TestImportSaysWhatIsWrong(t *testing.T) {
@@ -69,7 +69,7 @@ func TestImportSaysWhatIsWrong(t *testing.T) {
 		`input "x0": it is int32`:            func(g g) string { return g.fake(g.input(onnx.Int32, 1, 3), 1) },
 		`it quantizes int64 values`:          func(g g) string { return g.fake(g.input(onnx.Int64, 1, 3), 1) },
 		`input "x0": no output depends`:      func(g g) string { g.x(); return g.x() },
-		"not computed from the inputs":       func(g g) string { g.x(); return g.float(1) },
+		"not computed from the inputs":       func(g g) string { g.x(); return g.tensor(onnx.Int8, nil, 1) },
 		`nothing defines "ghost"`:            func(g g) string { return g.node("Add", g.x(), "ghost") },
 		`"t0" depends on itself`:             func(g g) string { return g.node("Relu", "t0") },
 		"can accumulate from 2147": func(g g) string {
@@ -96,7 +96,7 @@ func TestEveryUnsupportedNodeIsListedOnce(t *testing.T) {
 	}
 	_, err := Import(g.file(x))
 	unsupported, ok := errors.AsType[*UnsupportedError](err)
-	if !ok || len(unsupported.Nodes) != 7 || !strings.HasSuffix(err.Error(), `"myConv" (Conv) and 2 more`) {
+	if !ok || len(unsupported.Nodes) != 7 || !strings.HasSuffix(err.Error(), `" (Conv) and 2 more`) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -192,7 +192,7 @@ func TestDigestFollowsTheOutputsAndNotTheNames(t *testing.T) {
 		}
 		slices.Reverse(g.Nodes)
 		for _, n := range g.Nodes {
-			n.Name = "renamed"
+			n.Name = "renamed " + n.Name
 		}
 		if mustImport(t, g.file(outputs...)).Digest() != m.Digest() {
 			t.Error("the nodes' names or order changed the digest")
@@ -253,6 +253,7 @@ func FuzzImportGraph(f *testing.F) {
 			switch r.IntN(9) {
 			case 0:
 				n.Op = pick(r, ops...)
+				n.Domain = domains[n.Op]
 			case 1, 2:
 				n.In = slices.Replace(n.In, at, min(at+1, len(n.In)), anyName())
 			case 3:

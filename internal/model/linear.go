@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/parallel"
 )
 
@@ -28,11 +29,12 @@ func (im *importer) gemm(n *onnx.Node, in []value) (value, error) {
 	if err != nil {
 		return nil, err
 	}
+	beta := onnx.Attribute(n, "beta", float32(1))
 	if len(in) < 3 || in[2] == nil {
 		return y, nil
 	}
 	bias := in[2]
-	if beta := onnx.Attribute(n, "beta", float32(1)); beta != 1 {
+	if beta != 1 {
 		if bias, err = im.call("Mul", n, bias, constantOf(onnx.Float, nil, beta)); err != nil {
 			return nil, err
 		}
@@ -57,7 +59,7 @@ func (im *importer) qGemm(n *onnx.Node, in []value) (value, error) {
 	if in[6] != nil {
 		bias, ok := in[6].(*constant)
 		dims, err := broadcastDims([]value{y, in[6]})
-		if !ok || typeOf(bias) != onnx.Int32 || err != nil || !slices.Equal(dims, y.dims) || bias.Len() > y.width() {
+		if !ok || typeOf(bias) != onnx.Int32 || err != nil || !slices.Equal(dims, y.dims) || bias.Len() > 1 && bias.Len() != bias.Dims[len(bias.Dims)-1] {
 			return nil, errors.New("its bias is not a constant int32 for each channel")
 		}
 		im.countBias(y, bias)
@@ -95,6 +97,8 @@ func (im *importer) multiply(n *onnx.Node, left, right value) (*activation, erro
 	switch {
 	case !isActivation || !isConstant || onnx.Attribute(n, "transA", 0) != 0:
 		return nil, errors.New("only an activation times constant weights, in that order, is supported")
+	case strings.HasSuffix(n.Op, "Gemm") && (len(x.dims) != 2 || len(w.Dims) != 2):
+		return nil, errors.New("it multiplies only matrices: use MatMul")
 	case x.ends():
 		return nil, errAfterEnding
 	case w.grid == nil || !isByte(w.Type):

@@ -11,7 +11,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/parallel"
 )
 
@@ -137,6 +137,9 @@ func checkIndexArithmetic(e *expr, typ onnx.Type) error {
 			operations++
 		}
 	}
+	if isClamp(name) && e.mayOverflow() {
+		return errCastOverflows
+	}
 	large := slices.ContainsFunc(e.args, func(arg *expr) bool {
 		return arg.kind == literal && max(-slices.Min(arg.values), slices.Max(arg.values)) > maxTableRows
 	})
@@ -144,6 +147,12 @@ func checkIndexArithmetic(e *expr, typ onnx.Type) error {
 		return fmt.Errorf("on %v values, only a Clip and adding a small constant are supported: do this before sending the request", typ)
 	}
 	return nil
+}
+
+var errCastOverflows = errors.New("it follows a cast to integers that may overflow: clip before the cast, and use its result only as an index")
+
+func (e *expr) mayOverflow() bool {
+	return slices.ContainsFunc(compile(e).terms, func(t term) bool { return t.overflows })
 }
 
 // castTo converts an activation.
@@ -160,9 +169,20 @@ func (im *importer) castTo(v value, to onnx.Type) (value, error) {
 			if len(compile(e).terms) >= maxTerms {
 				return nil, errTooLong
 			}
-			y.parts = append(y.parts, &expr{kind: call, width: e.width, function: &trunc, args: []*expr{e}})
+			y.parts = append(y.parts, &expr{kind: call, width: e.width, function: &trunc, args: []*expr{e},
+				overflows: to == onnx.Int32 || e.kind != rawInput})
 		}
 		return y, nil
+	case x.typ == onnx.Int64 && to == onnx.Int32 && !x.ends():
+		y := &activation{dims: x.dims, typ: to}
+		for _, e := range x.parts {
+			narrowed := *e
+			narrowed.overflows = true
+			y.parts = append(y.parts, &narrowed)
+		}
+		return y, nil
+	case to == onnx.Float && slices.ContainsFunc(x.parts, (*expr).mayOverflow):
+		return nil, errCastOverflows
 	case to == onnx.Float && slices.ContainsFunc(x.parts, func(e *expr) bool { return e.kind == call && e.function.integer }):
 		return nil, errors.New("it makes floats of the result of integer arithmetic: cast first, and compute in float32")
 	case to == onnx.Float || x.typ == to || isIndex(x.typ) && isIndex(to):

@@ -15,7 +15,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 // anyFloat returns a float32 of either sign, from 2^-20 to 2^7.

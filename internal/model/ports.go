@@ -5,18 +5,15 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"unicode/utf8"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 var datatypes = map[onnx.Type]string{onnx.Float: "FP32", onnx.Int8: "INT8", onnx.Uint8: "UINT8", onnx.Int64: "INT64"}
 
 // declareInputs makes a port and a tensor for each input. An FP32 or INT64 port gets
 // its codes later, from the nodes that read it.
-func (im *importer) declareInputs(declared []onnx.Value) error {
-	// Old files list their initializers among the inputs.
-	inputs := slices.DeleteFunc(slices.Clone(declared), func(v onnx.Value) bool { return im.values[v.Name] != nil })
+func (im *importer) declareInputs(inputs []onnx.Value) error {
 	im.batch = 1
 	for _, v := range inputs {
 		if len(v.Dims) > 1 {
@@ -37,8 +34,6 @@ func (im *importer) declareInput(v onnx.Value) error {
 		dims[0] = im.batch
 	}
 	switch {
-	case im.values[v.Name] != nil || !utf8.ValidString(v.Name):
-		return errors.New("its name is used twice, or is not text")
 	case datatypes[v.Type] == "":
 		return fmt.Errorf("it is %v, and only float32, int8, uint8 and int64 are supported", v.Type)
 	case len(dims) == 0 || slices.Contains(dims, onnx.Symbolic):
@@ -49,6 +44,12 @@ func (im *importer) declareInput(v onnx.Value) error {
 		return fmt.Errorf("it is too large: the limit is %d values a request", maxWidth)
 	}
 	width := onnx.Count(dims) / im.batch
+	if width == 0 {
+		return errors.New("it is empty")
+	}
+	if err := im.inference.Input(v, dims); err != nil {
+		return err
+	}
 	port := Port{Name: v.Name, Datatype: datatypes[v.Type], Shape: im.portShape(dims), Tensor: im.newTensor(width)}
 	im.model.Inputs = append(im.model.Inputs, port)
 	if !isByte(v.Type) {
@@ -72,9 +73,6 @@ func (im *importer) declareOutput(name string) error {
 	x, ok := im.values[name].(*activation)
 	if !ok {
 		return errors.New("it is not computed from the inputs: remove it from the graph's outputs")
-	}
-	if !utf8.ValidString(name) || slices.ContainsFunc(im.model.Outputs, func(p Port) bool { return p.Name == name }) {
-		return errors.New("its name is used twice, or is not text")
 	}
 	port := Port{Name: name, Datatype: datatypes[x.typ], Shape: im.portShape(x.dims)}
 	if x.ends() && port.Datatype != "" {

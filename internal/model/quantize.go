@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 // A quantization gives a code the value (code - zero) · scale.
@@ -139,9 +139,16 @@ func (im *importer) quantizeLinear(n *onnx.Node, in []value) (value, error) {
 		return nil, errBlocks
 	}
 	typ := onnx.Type(onnx.Attribute(n, "output_dtype", 0))
+	if typ != 0 && in[2] != nil && typ != typeOf(in[2]) {
+		return nil, errors.New("its output_dtype is not its zero point's type")
+	}
+	if precision := onnx.Type(onnx.Attribute(n, "precision", 0)); precision != 0 && precision != onnx.Float {
+		return nil, fmt.Errorf("it divides in %v, and only float32 is supported", precision)
+	}
 	if typ == 0 {
 		typ = onnx.Uint8
 	}
+	n.Ignore("saturate") // it is for floats of 8 bits
 	return im.quantizeTo(in[0], in[1], in[2], typ, onnx.Attribute(n, "axis", 1))
 }
 
@@ -175,19 +182,27 @@ func (im *importer) quantizeTo(v, scale, zero value, typ onnx.Type, axis int) (v
 func (im *importer) cast(n *onnx.Node, in []value) (value, error) {
 	from, to := typeOf(in[0]), onnx.Type(onnx.Attribute(n, "to", 0))
 	_, isActivation := in[0].(*activation)
+	n.Ignore("saturate", "round_mode") // they are for floats of 8 bits
 	switch {
 	case from == to:
 		return in[0], nil
 	case isActivation:
 		return im.castTo(in[0], to)
-	case to.Size() == 0:
+	case !isComputable(to):
 		return nil, castError(from, to)
 	}
-	t := in[0].(*constant).plain()
-	return &constant{Tensor: onnx.NewTensor(to, t.Dims, func(i int) float64 {
-		if to == onnx.Float || to == onnx.Double {
-			return t.At(i)
+	t, exact := in[0].(*constant).plain(), true
+	result := onnx.NewTensor(to, t.Dims, func(i int) float64 {
+		v := t.At(i)
+		if !to.IsFloat() {
+			v = math.Trunc(v)
 		}
-		return saturate(math.Trunc(t.At(i)), onnx.Int64) // narrower integers wrap
-	})}, nil
+		// Between integers a cast wraps. From a float that is out of range, its result depends on the processor.
+		exact = exact && (from.IsFloat() && (to.IsFloat() || holds(to, v)) || !from.IsFloat() && holds(from, v))
+		return v
+	})
+	if !exact {
+		return nil, errOverflow
+	}
+	return &constant{Tensor: result}, nil
 }

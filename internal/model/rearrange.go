@@ -9,7 +9,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 // count returns 0, 1, … n - 1.
@@ -169,6 +169,10 @@ func (im *importer) slice(n *onnx.Node, in []value) (y value, err error) {
 		if !ok || dimsOf(y)[axis] > maxCells {
 			return nil, errAxis
 		}
+		// ONNX Runtime takes the greatest integer for "to the end" even going backwards, where the standard doesn't.
+		if step < 0 && ends[i] == math.MaxInt32 {
+			return nil, errors.New("it steps backwards to an end that is beyond the last element")
+		}
 		size := dimsOf(y)[axis]
 		start, _ := resolve(starts[i], size)
 		end, _ := resolve(ends[i], size)
@@ -188,6 +192,8 @@ func (im *importer) slice(n *onnx.Node, in []value) (y value, err error) {
 	return y, nil
 }
 
+var errSplit = errors.New("its sizes don't match its input and outputs")
+
 // split returns a []value, one for each of the node's outputs.
 func (im *importer) split(n *onnx.Node, in []value) (value, error) {
 	dims := dimsOf(in[0])
@@ -199,6 +205,10 @@ func (im *importer) split(n *onnx.Node, in []value) (value, error) {
 	if err != nil {
 		return nil, err
 	}
+	outputs, uneven := onnx.Lookup[int](n, "num_outputs")
+	if uneven && outputs != len(n.Out) || !uneven && sizes == nil && dims[axis]%len(n.Out) != 0 {
+		return nil, errSplit
+	}
 	rest, pieces := count(dims[axis]), make([]value, len(n.Out))
 	for i := range pieces {
 		size := min(len(rest), (dims[axis]+len(pieces)-1)/len(pieces))
@@ -206,12 +216,15 @@ func (im *importer) split(n *onnx.Node, in []value) (value, error) {
 			size = sizes[i]
 		}
 		if size < 0 || size > len(rest) || sizes != nil && len(sizes) != len(pieces) {
-			return nil, errors.New("its sizes don't match its input and outputs")
+			return nil, errSplit
 		}
 		if pieces[i], err = im.take(in[0], axis, rest[:size], []int{size}); err != nil {
 			return nil, err
 		}
 		rest = rest[size:]
+	}
+	if len(rest) > 0 {
+		return nil, errSplit
 	}
 	return pieces, nil
 }
@@ -253,6 +266,7 @@ func (im *importer) reduce(n *onnx.Node, in []value) (value, error) {
 	if !ok || axis == 0 && im.batch > 1 {
 		return nil, errMixesRequests
 	}
+	n.Ignore("noop_with_empty_axes")
 	terms, inner, fanIn := x.dims[axis], onnx.Count(x.dims[axis+1:]), x.width()
 	width := fanIn / terms
 	if onnx.Count([]int{fanIn, width}) > maxCells {

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 // newSelector leaves the weights and the steps to its caller.

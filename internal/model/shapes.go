@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
 // An activation is a value that depends on the request.
@@ -126,14 +126,20 @@ func (im *importer) withDims(v value, dims []int) (value, error) {
 
 func (im *importer) identity(_ *onnx.Node, in []value) (value, error) { return in[0], nil }
 
+// dropout does nothing, since it takes no input that would turn training on.
+func (im *importer) dropout(n *onnx.Node, in []value) (value, error) {
+	n.Ignore("ratio", "seed")
+	return in[0], nil
+}
+
 func (im *importer) reshape(n *onnx.Node, in []value) (value, error) {
-	old := dimsOf(in[0])
+	old, copiesZeros := dimsOf(in[0]), onnx.Attribute(n, "allowzero", 0) == 0
 	dims, err := constantInts(in[1])
 	if err != nil {
 		return nil, err
 	}
 	for i, d := range dims {
-		if d == 0 && i < len(old) && onnx.Attribute(n, "allowzero", 0) == 0 {
+		if d == 0 && i < len(old) && copiesZeros {
 			dims[i] = old[i]
 		}
 	}
@@ -164,6 +170,11 @@ func (im *importer) squeeze(n *onnx.Node, in []value) (value, error) {
 	}
 	var dims []int
 	old := dimsOf(in[0])
+	for _, axis := range axes {
+		if i, ok := resolve(axis, len(old)); !ok || old[i] != 1 {
+			return nil, errors.New("its axis is out of range, or not of size 1")
+		}
+	}
 	for i, d := range old {
 		if d != 1 || len(axes) > 0 && !slices.Contains(axes, i) && !slices.Contains(axes, i-len(old)) {
 			dims = append(dims, d)

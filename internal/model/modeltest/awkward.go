@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
 )
 
 // Chain is so many dense layers of one width.

@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
 )
 
 // RandomBuilt is a few ops of any kind, with any weights, biases and multipliers that

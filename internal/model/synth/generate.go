@@ -5,8 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/onnx"
 )
 
 // samples is how many claims calibrate each layer.

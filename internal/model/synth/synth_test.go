@@ -61,7 +61,7 @@ func TestLargeIsTheModelOfTheFigures(t *testing.T) {
 // A change here changes model commitments that users may have written down.
 func TestBytesAndDigestArePinned(t *testing.T) {
 	got := fmt.Sprintf("%x %x", sha256.Sum256(Generate(Demo)), load(t, Demo).Digest())
-	const want = "f211ba01004644568e313f615e8a207c0554bbac4e31da9d29fc6217b2c10a57 64cc716b160601160e813b7fe220fb4fdef78328619182f69bb841773cd9f296"
+	const want = "f1d6c52c8c9f04faa53af1fce5811befc9a94dc8b775960284c3b9dbdb1f4bf3 64cc716b160601160e813b7fe220fb4fdef78328619182f69bb841773cd9f296"
 	if got != want {
 		t.Errorf("got %s", got)
 	}

@@ -1,0 +1,133 @@
+// Package onnx reads and writes ONNX files. Its promise is that a file means here what it means to ONNX Runtime,
+// although the file's author may be hostile: whatever two readers could take differently is refused.
+//
+// Read checks all that can be checked without knowing what the operators compute. The importer knows that, and
+// reports each value's type and shape to an Inference, which holds them against the rest of the file.
+//
+// Read accepts any bytes without panicking, and allocates a bounded amount for each. The package imports nothing
+// of the project.
+package onnx
+
+//go:generate python3 generate.py
+
+import (
+	"maps"
+	"math"
+	"slices"
+)
+
+// The domains of operators, besides the default one, whose name here is always "".
+const (
+	Microsoft = "com.microsoft" // ONNX Runtime's own operators, such as QGemm
+	ML        = "ai.onnx.ml"    // trees, linear models and preprocessing
+)
+
+// SaltKey is the key in a model's metadata whose value is Graph.Salt. All other metadata is ignored.
+const SaltKey = "sliceproof.salt"
+
+// A Graph is a model file's main graph. One from Read holds only the constants and nodes that an output depends on.
+type Graph struct {
+	Opset           int       // of the default domain
+	Inputs, Outputs []Value   // no input is a constant
+	Initializers    []*Tensor // the values of Constant nodes too
+	Nodes           []*Node   // each comes after those that it reads
+	Declared        []Value   // what else the file says of values' types and shapes
+	Salt            string
+}
+
+// A Value is a name with a type and a shape.
+type Value struct {
+	Name    string
+	Type    Type     // 0 if undeclared
+	Dims    []int    // nil if undeclared, and empty for a scalar
+	Symbols []string // by dimension, the name of each that is Symbolic and has one; nil if none has
+}
+
+// Symbolic stands in Value.Dims for a dimension that the file leaves open.
+const Symbolic = -1
+
+// A Node is one use of an operator. An empty name in In or Out omits an optional input or output.
+type Node struct {
+	Name, Op, Domain string
+	In, Out          []string
+
+	// Version is the opset that defined the operator as this node uses it: 13 for a Softmax in a file of opset 17.
+	Version int
+
+	// Attributes is for those who write graphs, and readers use Attribute. Each is a float32, int64, string or
+	// *Tensor, or a slice of one of the first three. Encode takes int and []int too.
+	Attributes map[string]any
+
+	// Err says why no importer can take the node: its operator is unknown, or it doesn't fit the operator's signature.
+	// It is not Read's error so that a refusal can name every such node at once.
+	Err error
+
+	signature *signature
+	read      map[string]bool
+}
+
+// AttributeType lists the types as which an attribute can be read.
+type AttributeType interface {
+	float32 | int | int64 | string | *Tensor | []float32 | []int | []int64 | []string
+}
+
+// Lookup returns a node's attribute, if it has one of that name and type, and notes that it was read. An int saturates
+// at 32 bits, so that int's size changes nothing: read values that may be larger as int64.
+func Lookup[T AttributeType](n *Node, name string) (T, bool) {
+	value := n.Attributes[name]
+	result, ok := value.(T)
+	if !ok {
+		result, ok = narrowed(value).(T)
+	}
+	if ok {
+		n.Ignore(name)
+	}
+	return result, ok
+}
+
+// Attribute is Lookup with a default.
+func Attribute[T AttributeType](n *Node, name string, fallback T) T {
+	value, ok := Lookup[T](n, name)
+	if !ok {
+		return fallback
+	}
+	return value
+}
+
+// Ignore notes attributes as read, for the caller knows that they don't change the node's result.
+func (n *Node) Ignore(names ...string) {
+	if n.read == nil {
+		n.read = map[string]bool{}
+	}
+	for _, name := range names {
+		n.read[name] = true
+	}
+}
+
+// Unread lists the attributes that nobody has read or ignored.
+func (n *Node) Unread() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.Attributes)), func(name string) bool { return n.read[name] })
+}
+
+func narrowed(value any) any {
+	switch v := value.(type) {
+	case int64:
+		return narrow(v)
+	case []int64:
+		return mapped(v, narrow)
+	}
+	return nil
+}
+
+func narrow(v int64) int { return int(max(-math.MaxInt32, min(v, math.MaxInt32))) }
+
+func widen(v int) int64 { return int64(v) }
+
+// mapped never returns nil.
+func mapped[From, To any](list []From, f func(From) To) []To {
+	result := make([]To, len(list))
+	for i, v := range list {
+		result[i] = f(v)
+	}
+	return result
+}

@@ -1,0 +1,154 @@
+package model_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+var hostileFiles = flag.Int("hostile", 4000, "how many random and mutated files to hold against ONNX Runtime")
+
+// TestHostileFilesMeanWhatTheyDoToONNXRuntime gives random and mutated files to Import. If ONNX Runtime runs one
+// that it takes, the outputs must be the same. It may refuse a few, for a kernel that it lacks or a fault in a part that
+// no output depends on: those have no second meaning. To look at a file, run testdata/hostile.py with its seed.
+func TestHostileFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
+	if os.Getenv("SLICEPROOF_PYTHON") == "" {
+		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
+	}
+	const group = 1000
+	for first := 0; first < *hostileFiles; first += group {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			python(t, nil, "testdata/hostile.py", dir, fmt.Sprint(first), fmt.Sprint(group))
+			var trials []trial
+			for seed := first; seed < first+group; seed++ {
+				path := filepath.Join(dir, fmt.Sprint(seed, ".onnx"))
+				m, err := model.Import(read(t, path))
+				if err == nil {
+					model.CheckPromises(t, m)
+					trials = append(trials, newTrial(t, path, m)...)
+				}
+			}
+			if len(trials) < group/5 {
+				t.Fatalf("only %d files were taken, which tests too little", len(trials))
+			}
+			judge(t, trials)
+		})
+	}
+}
+
+// A trial is a file with some requests and our outputs, by port, request and element.
+type trial struct {
+	Path            string
+	Inputs, outputs map[string][][]float32
+}
+
+// newTrial returns none if the model refuses the requests, as it does an index that is outside its table.
+func newTrial(t *testing.T, path string, m *model.Model) []trial {
+	const requests = 96
+	r := rand.New(rand.NewPCG(1, 2))
+	inputs := make([][][]float32, len(m.Inputs))
+	for i, port := range m.Inputs {
+		for range requests {
+			values := make([]float32, onnx.Count(port.Shape))
+			for c := range values {
+				values[c] = float32(r.IntN(4))
+				if port.Datatype == "FP32" {
+					values[c] = float32(r.NormFloat64())
+				}
+			}
+			inputs[i] = append(inputs[i], values)
+		}
+	}
+	card := &receipt.Card{Inputs: proof.Ports(m.Inputs)}
+	for k := range requests {
+		_, err := card.Quantize(request(card, inputs, k))
+		if err != nil {
+			return nil
+		}
+	}
+	return []trial{{path, byName(m.Inputs, inputs), byName(m.Outputs, run(t, m, inputs))}}
+}
+
+func byName(ports []model.Port, values [][][]float32) map[string][][]float32 {
+	named := map[string][][]float32{}
+	for i, port := range ports {
+		named[port.Name] = values[i]
+	}
+	return named
+}
+
+func judge(t *testing.T, trials []trial) {
+	question, err := json.Marshal(trials)
+	if err != nil {
+		t.Fatal(err)
+	}
+	answers := json.NewDecoder(bytes.NewReader(python(t, question, "testdata/oracle.py")))
+	refused := 0
+	for _, ours := range trials {
+		var theirs struct {
+			Outputs map[string][][]float32
+			Error   string
+		}
+		err := answers.Decode(&theirs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if theirs.Error != "" {
+			refused++
+			t.Logf("we take %s, and ONNX Runtime doesn't: %.400q", filepath.Base(ours.Path), theirs.Error)
+			continue
+		}
+		for name, values := range ours.outputs {
+			// The scales are arbitrary, so only a few values come near enough to a tie for rounding to tell.
+			share := differing(slices.Concat(values...), slices.Concat(theirs.Outputs[name]...))
+			if share > 0.05 {
+				t.Errorf("%s has two meanings: %.0f%% of output %s differ", filepath.Base(ours.Path), 100*share, name)
+			}
+		}
+	}
+	t.Logf("%d files were compared, and ONNX Runtime refused %d more", len(trials)-refused, refused)
+	if refused > len(trials)/10 {
+		t.Errorf("ONNX Runtime refused %d of the %d files that we take", refused, len(trials))
+	}
+}
+
+// differing returns the share of values that differ by more than float32's rounding.
+func differing(ours, theirs []float32) float64 {
+	if len(ours) != len(theirs) {
+		return 1
+	}
+	count := 0.0
+	for i, v := range ours {
+		if !(math.Abs(float64(v-theirs[i])) <= 1e-5*max(1, math.Abs(float64(v)))) {
+			count++
+		}
+	}
+	return count / float64(len(ours))
+}
+
+func python(t *testing.T, input []byte, args ...string) []byte {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), os.Getenv("SLICEPROOF_PYTHON"), append([]string{"-B"}, args...)...)
+	var stderr bytes.Buffer
+	cmd.Env, cmd.Stdin, cmd.Stderr = append(os.Environ(), "OMP_NUM_THREADS=1"), bytes.NewReader(input), &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, &stderr)
+	}
+	return out
+}
