@@ -37,7 +37,8 @@ mutate:
 # The long runs of the checker: see docs/promises.md.
 SEED ?= 1
 ROUNDS ?= 7
-check: build check-importer
+check: check-importer
+	go run ./test/checker build
 	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s --revoke-every 20s --calm 5m
 
 # Random and mutated model files against ONNX Runtime, of which make test takes the first 4,000.

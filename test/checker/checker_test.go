@@ -44,7 +44,12 @@ func TestShortRun(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	out, err := exec.Command(build(t, dir, "test/checker"), "run", "--binary", build(t, dir, "cmd/sliceproof"), "--dir", filepath.Join(dir, "run"),
+	source, _ := filepath.Abs(root)
+	binary, err := planted.Bug{}.Build(t.Context(), source, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	out, err := exec.Command(build(t, dir, "test/checker"), "run", "--binary", binary, "--dir", filepath.Join(dir, "run"),
 		"--stores=5", "--provers=3", "--layers=2", "--width=16", "--rate=10", "--wave=4s", "--switch-every=3s", "--deadline=10m", "--patience=10m",
 		"--faults=partition-stores,wipe-minority,damage-archives,hide-keeper,start-keeper-last,power-off-rejoin,fill-disks,"+
 			"kill-gateways,wake-old-scheduler,partition-provers,lose-all-provers,roll-out-among-liars",

@@ -24,6 +24,7 @@ import (
 )
 
 var commands struct {
+	Build buildCmd `cmd:"" help:"Build the system with the dials that let a run set its clocks and slow its disks."`
 	Run   runCmd   `cmd:"" help:"Start a cluster on this machine, break it under load, and judge what its clients saw."`
 	Watch watchCmd `cmd:"" help:"Load a running cluster while something else breaks it, and judge what its clients saw."`
 	Judge judgeCmd `cmd:"" help:"Judge a saved history."`

@@ -19,6 +19,19 @@ import (
 	"github.com/sliceproof/sliceproof/test/checker/planted"
 )
 
+type buildCmd struct {
+	Out    string `default:"bin/checked" type:"path" help:"The folder for the program."`
+	Source string `default:"." type:"existingdir" help:"The project's source tree."`
+}
+
+func (c *buildCmd) Run(ctx context.Context) error {
+	source, err := filepath.Abs(c.Source)
+	if err = errors.Join(err, os.MkdirAll(c.Out, 0o777)); err == nil {
+		_, err = planted.Bug{}.Build(ctx, source, c.Out)
+	}
+	return err
+}
+
 type plantCmd struct {
 	Bugs     []string `arg:"" optional:"" help:"Their names. By default, all but the rare."`
 	Dir      string   `required:"" type:"path" help:"A new folder for the builds and the runs."`

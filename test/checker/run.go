@@ -19,7 +19,7 @@ import (
 
 // workload is the flags that run and watch share.
 type workload struct {
-	Binary string `default:"bin/sliceproof" type:"existingfile" help:"The program to check."`
+	Binary string `default:"bin/checked/sliceproof" type:"existingfile" help:"The program to check. run needs one from checker build."`
 	clients.Model
 	clients.Traffic
 	Duration time.Duration `default:"10s" help:"The least time for which the load lasts."`
@@ -71,8 +71,11 @@ func (c *runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Gateways < 2 || c.Provers < 3 || c.Tenants < 1 || c.Versions < 1 || !(c.Rate > 0) {
-		return errors.New("it takes two gateways, three provers, a tenant, a version and a rate")
+	if c.Gateways < 2 || c.Provers < 3 || c.Spares >= c.Provers || c.Tenants < 1 || c.Versions < 1 || !(c.Rate > 0) {
+		return errors.New("it takes two gateways, three provers that are not all spares, a tenant, a version and a rate")
+	}
+	if has, err := lab.HasDials(c.Binary); !has {
+		return errors.Join(err, errors.New("the program must come from checker build"))
 	}
 	if err := lab.Enter(); err != nil {
 		return err

@@ -52,8 +52,66 @@ func (c *Clients) AuditArchive(ctx context.Context) error {
 	if report.Verified < least || report.Verified > most {
 		d.Unmet = fmt.Sprintf("it has %d, and should have from %d to %d", report.Verified, least, most)
 	}
-	c.Edit(func(h *history.History) { h.Demands = append(h.Demands, d) })
+	c.record(d)
+
+	// No wrong clock may have dated a result outside the run, where a period's audit would miss it.
+	var period struct{ Verified int }
+	slack := ClockSlack(c.setup.Deadline) + time.Minute
+	args = append(args, "--from", time.Now().Add(-c.Now()-slack).Format(time.RFC3339), "--to", time.Now().Add(slack).Format(time.RFC3339))
+	d.Promise, d.What, d.Unmet = history.Retrievable, "an audit of the run's period finds every result", ""
+	if err := c.Run(ctx, &period, args...); err != nil || period.Verified < report.Verified {
+		d.Unmet = fmt.Sprintf("it found %d of %d (%v)", period.Verified, report.Verified, err)
+	}
+	c.record(d)
 	return nil
+}
+
+// ClockSlack is how far all the nodes' clocks may be wrong together.
+func ClockSlack(deadline time.Duration) time.Duration { return 3 * deadline }
+
+// DemandResult submits new requests until one is accepted and done.
+func (c *Clients) DemandResult(ctx context.Context, when string) error {
+	s := story{c, rand.New(rand.NewPCG(uint64(c.Now()), 0))}
+	return c.Demand(ctx, history.Recovery, "a new request gets a result "+when, func(ctx context.Context) error {
+		key := history.Key{Tenant: s.tenant(), ID: fmt.Sprint("probe-", int64(c.Now()))}
+		answer := c.put(ctx, key, s.submission(key.Tenant))
+		if answer.Status == http.StatusAccepted || unknown(answer) {
+			c.stories.Go(func() { c.follow(c.life, key) })
+		}
+		for accepted := answer.Status == http.StatusAccepted; accepted && Sleep(ctx, 100*time.Millisecond); {
+			answer = c.call(ctx, history.Call{Kind: history.Get, Key: key}, true)
+			accepted = answer.Status == http.StatusAccepted || unknown(answer)
+		}
+		if answer.Answer.Status != "done" {
+			return fmt.Errorf("%v answered %d %s %s", key, answer.Status, answer.Answer.Status, answer.Answer.Error)
+		}
+		return nil
+	})
+}
+
+// ExpectAnswers watches the load for a while, in which every node runs and can be reached. The stores may be
+// slow, so submissions may be refused. But 95% must be told for certain whether they were recorded.
+func (c *Clients) ExpectAnswers(ctx context.Context, when string, d time.Duration) error {
+	demand := history.Demand{Span: history.Span{From: c.Now()}, Promise: history.Busy, What: "submissions get a definite answer " + when}
+	Sleep(ctx, d)
+	demand.To = c.Now()
+	var all, unsure int
+	c.Edit(func(h *history.History) {
+		for _, call := range h.Calls {
+			impatient := call.Status == history.NoAnswer && call.To-call.From < callTime/2
+			if call.Kind == history.Put && call.From > demand.From && !impatient {
+				all++
+				if unknown(call) {
+					unsure++
+				}
+			}
+		}
+	})
+	if 20*unsure > all {
+		demand.Unmet = fmt.Sprintf("%d of %d got 503 or nothing", unsure, all)
+	}
+	c.record(demand)
+	return ctx.Err()
 }
 
 // DemandAnswer submits new requests until several in a row get one of the statuses.
@@ -62,7 +120,7 @@ func (c *Clients) DemandAnswer(ctx context.Context, p history.Promise, what stri
 	return c.Demand(ctx, p, what, func(ctx context.Context) error {
 		for range 3 {
 			key := history.Key{Tenant: s.tenant(), ID: fmt.Sprint("probe-", int64(c.Now()))}
-			answer := c.put(ctx, key, s.submission())
+			answer := c.put(ctx, key, s.submission(key.Tenant))
 			if answer.Status == http.StatusAccepted || unknown(answer) {
 				c.stories.Go(func() { c.follow(c.life, key) })
 			}

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -33,17 +34,19 @@ const (
 // Clients is the tenants and the operator of one cluster.
 type Clients struct {
 	*Operator
-	model    Model
-	layout   Layout
-	tenants  []string
-	setup    history.Setup // not changed after Prepare
-	http     *http.Client
-	verifier receipt.Verifier
-	proofs   sync.Map     // of *sharedProof, by name
-	likely   atomic.Int64 // the version of the last receipt
-	ledger   ledger
-	stories  sync.WaitGroup
-	life     context.Context // of the stories
+	model     Model
+	layout    Layout
+	tenants   []string
+	setup     history.Setup // not changed after Prepare
+	http      *http.Client
+	verifier  receipt.Verifier
+	proofs    sync.Map      // of *sharedProof, by name
+	likely    atomic.Int64  // the version of the last receipt
+	verifying chan struct{} // bounds the cores that verify, so that answers are timed when they come
+	changing  sync.RWMutex  // is shared by the operator's changes
+	ledger    ledger
+	stories   sync.WaitGroup
+	life      context.Context // of the stories
 }
 
 // New returns the clients of the cluster that o operates. They follow their requests
@@ -54,6 +57,7 @@ func New(ctx context.Context, o *Operator, model Model) (*Clients, error) {
 		return nil, err
 	}
 	c := &Clients{Operator: o, life: ctx, model: model, layout: layout, tenants: slices.Sorted(maps.Keys(layout.Tenants))}
+	c.verifying = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	if c.setup.Deadline, err = time.ParseDuration(layout.Deadline); err != nil {
 		return nil, err
 	}
@@ -123,8 +127,11 @@ func (c *Clients) call(ctx context.Context, call history.Call, wait bool) histor
 	var header http.Header
 	call.Gateway, call.From = rand.IntN(len(c.layout.Gateways)), c.Now()
 	call.Status, header = c.send(ctx, limit, method, c.layout.Gateways[call.Gateway]+path, c.layout.Tenants[call.Tenant], data, &body)
-	if call.Status == http.StatusOK && strings.HasSuffix(path, omitProof) && !c.appendProof(ctx, call, header.Get("Sliceproof-Proof-Sha256"), &body) {
-		call.Status = history.NoAnswer
+	if call.Status == http.StatusOK && strings.HasSuffix(path, omitProof) {
+		call.Proof = header.Get("Sliceproof-Proof-Sha256")
+		if !c.appendProof(ctx, call, call.Proof, &body) {
+			call.Status = history.NoAnswer
+		}
 	}
 	call.To, call.RetryAfter, call.After = c.Now(), header.Get("Retry-After"), header.Get("Sliceproof-After")
 	if call.Status == http.StatusOK {

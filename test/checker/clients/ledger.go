@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/sliceproof/sliceproof/test/checker/history"
 )
@@ -17,12 +18,15 @@ type ledger struct {
 	entries  map[history.Key]*entry
 	done     []history.Key // in the order in which they were first seen done
 	recent   [4]string     // the IDs that were last accepted
+	loss     history.Span  // the last, if any
+	lost     []history.Key // what it may have freed
 	progress Progress
 }
 
 type entry struct {
 	sent                  history.Submission // the first
 	maybe, accepted, done bool
+	acceptedAt, doneAt    time.Duration // when those were first seen
 }
 
 // Progress counts the requests that are known to be accepted, and done.
@@ -41,12 +45,16 @@ func (l *ledger) note(call *history.Call) {
 	}
 	e.sent = cmp.Or(e.sent, call.Sent)
 	e.maybe = e.maybe || call.Status != http.StatusTooManyRequests && call.Status != http.StatusNotFound
+	if call.From <= l.loss.To && call.To >= l.loss.From { // the answer may no longer hold
+		return
+	}
 	if !e.accepted && (call.Status == http.StatusAccepted || call.Status == http.StatusOK) {
 		e.accepted, l.recent[l.progress.Accepted%len(l.recent)] = true, call.ID
+		e.acceptedAt = call.To
 		l.progress.Accepted++
 	}
 	if !e.done && call.Answer.Status == "done" {
-		e.done, l.done = true, append(l.done, call.Key)
+		e.done, e.doneAt, l.done = true, call.To, append(l.done, call.Key)
 		l.progress.Done++
 	}
 }
@@ -100,4 +108,32 @@ func (l *ledger) mayExist(key history.Key) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.entries[key].maybe
+}
+
+// forget takes back what the clients learned within a loss.
+func (l *ledger) forget(loss history.Span) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.loss, l.lost = loss, nil
+	for key, e := range l.entries {
+		e.done = e.done && e.doneAt < loss.From
+		if e.accepted && e.acceptedAt >= loss.From {
+			e.accepted, l.lost = false, append(l.lost, key)
+		}
+	}
+	l.done = slices.DeleteFunc(l.done, func(key history.Key) bool { return !l.entries[key].done })
+	l.progress.Done = len(l.done)
+}
+
+// lastLost lists up to 200 of the IDs that the last loss may have freed.
+func (l *ledger) lastLost() []history.Key {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lost[:min(len(l.lost), 200)]
+}
+
+func (l *ledger) lostSince(t time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.loss.To >= t
 }

@@ -8,24 +8,26 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"time"
 
 	"github.com/sliceproof/sliceproof/test/checker/history"
 )
 
 // A party is one tenant's wait for many requests: POST /v1/receipts.
 type party struct {
-	key   history.Key
-	IDs   []string `json:"ids"`
-	After uint64   `json:"after"`
+	key      history.Key
+	accepted time.Duration // no earlier than this
+	IDs      []string      `json:"ids"`
+	After    uint64        `json:"after"`
 }
 
 // followInParty follows a request in both ways at once, and demands that the wait for many
 // tells of its outcome too. That also asks for the latest IDs, which are mostly other tenants'.
-func (c *Clients) followInParty(ctx context.Context, key history.Key, after uint64) {
-	p := &party{key, append(c.ledger.latest(), key.ID), after}
+func (c *Clients) followInParty(ctx context.Context, p *party) {
+	p.IDs = append(c.ledger.latest(), p.key.ID)
 	first := make(chan error, 1)
 	go func() { first <- c.askMany(ctx, p) }()
-	if c.follow(ctx, key); <-first != nil {
+	if c.follow(ctx, p.key); <-first != nil {
 		c.Demand(ctx, history.OneOutcome, "a wait for many tells of an outcome", func(ctx context.Context) error { return c.askMany(ctx, p) })
 	}
 }
@@ -33,6 +35,9 @@ func (c *Clients) followInParty(ctx context.Context, key history.Key, after uint
 // askMany records each outcome in the answer as if its receipt had been asked for alone, so
 // the same is demanded of it. It returns nil if that of the party's own request is among them.
 func (c *Clients) askMany(ctx context.Context, p *party) error {
+	if c.ledger.lostSince(p.accepted) { // its place is in a log that was given up
+		return nil
+	}
 	asked := history.Call{Kind: history.Receipt, Key: p.key, Gateway: rand.IntN(len(c.layout.Gateways))}
 	data, _ := json.Marshal(p) // it is plain data
 	var body bytes.Buffer
@@ -52,7 +57,7 @@ func (c *Clients) askMany(ctx context.Context, p *party) error {
 		// Asking again makes up for silence or an outage, and for nothing else.
 		if status != history.NoAnswer && (status != http.StatusServiceUnavailable || header.Get("Retry-After") == "") {
 			d := history.Demand{Span: history.Span{From: asked.From, To: c.Now()}, Promise: history.Contract, What: "a wait for many answers as documented", Unmet: err.Error()}
-			c.Edit(func(h *history.History) { h.Demands = append(h.Demands, d) })
+			c.record(d)
 		}
 		return err
 	}
@@ -64,7 +69,7 @@ func (c *Clients) askMany(ctx context.Context, p *party) error {
 			if !c.appendProof(ctx, call, o.Proof, file) {
 				return fmt.Errorf("the proof of %v could not be read", call.Key)
 			}
-			call.Status, call.Body = http.StatusOK, sha256.Sum256(file.Bytes())
+			call.Status, call.Proof, call.Body = http.StatusOK, o.Proof, sha256.Sum256(file.Bytes())
 			call.Proved, call.Rejected = c.verify(file.Bytes())
 		}
 		call.To = c.Now()

@@ -39,6 +39,16 @@ func (c *Clients) watchNodes(ctx context.Context) {
 	}
 }
 
+// watchSelf records when the checker was kept from running for long enough to matter.
+func (c *Clients) watchSelf(ctx context.Context) {
+	const tick, noticeable = 10 * time.Millisecond, 50 * time.Millisecond
+	for due := c.Now() + tick; Sleep(ctx, tick); due = c.Now() + tick {
+		if now := c.Now(); now-due > noticeable {
+			c.Edit(func(h *history.History) { h.Stalls = append(h.Stalls, history.Span{From: due, To: now}) })
+		}
+	}
+}
+
 // sample is 0 if the page lacks the metric.
 func sample(page, metric string) float64 {
 	_, rest, _ := strings.Cut(page, "\n"+metric+" ")
@@ -52,7 +62,7 @@ func sample(page, metric string) float64 {
 func (o *Operator) NoteRelisting(evidence string) {
 	now := o.Now()
 	d := history.Demand{Span: history.Span{From: now, To: now}, Promise: history.OneOutcome, What: "the scheduler hears of every request", Unmet: evidence}
-	o.Edit(func(h *history.History) { h.Demands = append(h.Demands, d) })
+	o.record(d)
 }
 
 // BeginCalm records that the faults are over, and who the scheduler is until end is called.

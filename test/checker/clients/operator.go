@@ -120,11 +120,15 @@ func (o *Operator) Demand(ctx context.Context, p history.Promise, what string, t
 		return ctx.Err()
 	}
 	d.To = o.Now()
-	o.Edit(func(h *history.History) { h.Demands = append(h.Demands, d) })
+	o.record(d)
 	if d.Unmet != "" {
 		return fmt.Errorf("%w: %s", ErrUnmet, what)
 	}
 	return nil
+}
+
+func (o *Operator) record(d history.Demand) {
+	o.Edit(func(h *history.History) { h.Demands = append(h.Demands, d) })
 }
 
 // Sleep reports whether d passed before ctx ended.

@@ -43,6 +43,8 @@ func (c *Clients) appendProof(ctx context.Context, call history.Call, hash strin
 // verify says what a receipt proves under any of the versions. Whether that is
 // what it should prove is for the judge.
 func (c *Clients) verify(file []byte) (_ *receipt.Result, rejected string) {
+	c.verifying <- struct{}{}
+	defer func() { <-c.verifying }()
 	first := int(c.likely.Load())
 	for i := range c.setup.Versions {
 		i = (first + i) % len(c.setup.Versions)
@@ -51,7 +53,9 @@ func (c *Clients) verify(file []byte) (_ *receipt.Result, rejected string) {
 			c.likely.Store(int64(i))
 			return result, ""
 		}
-		rejected += fmt.Sprintf("under %.6v, %.80v; ", c.setup.Versions[i].Commitment, err)
+		if len(rejected) < 400 {
+			rejected += fmt.Sprintf("under %.6v, %.80v; ", c.setup.Versions[i].Commitment, err)
+		}
 	}
 	return nil, rejected
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/sliceproof/sliceproof/test/checker/history"
 )
 
-// A guest is a tenant that is added during the run.
-type guest struct {
+// A Guest is a tenant that is added during the run.
+type Guest struct {
 	index       int // of History.Tokens
 	name, token string
 }
@@ -40,10 +40,36 @@ func (c *Clients) keepRevoking(load context.Context, every time.Duration, rng *r
 	}
 }
 
-func (c *Clients) invite(ctx context.Context) (g guest, err error) {
+// Invite adds a tenant, and waits until every gateway knows it.
+func (c *Clients) Invite(ctx context.Context) (Guest, error) {
+	g, err := c.invite(ctx)
+	if err != nil {
+		return g, err
+	}
+	return g, c.demandAtAll(g, "every gateway takes a new token", history.Known)
+}
+
+// Expel revokes a tenant's token, and waits until every gateway refuses it.
+func (c *Clients) Expel(ctx context.Context, g Guest) error {
+	if err := c.revoke(ctx, g); err != nil {
+		return err
+	}
+	return c.demandAtAll(g, "every gateway refuses a revoked token", history.Stranger)
+}
+
+// KnockFor tries a token at every gateway for a while.
+func (c *Clients) KnockFor(ctx context.Context, g Guest, d time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	c.keepKnocking(ctx, g)
+}
+
+func (c *Clients) invite(ctx context.Context) (g Guest, err error) {
+	c.changing.RLock()
+	defer c.changing.RUnlock()
 	var change history.Change
 	err = c.Demand(ctx, history.Recovery, "a tenant is added", func(ctx context.Context) (err error) {
-		g.name = fmt.Sprint("guest-", c.Now().Milliseconds()) // an attempt that failed may have taken the last name
+		g.name = fmt.Sprint("guest-", c.Now().Microseconds()) // an attempt that failed may have taken the last name
 		change.From = c.Now()
 		g.token, change.Untold, err = c.changeTenant(ctx, "add", g.name)
 		return err
@@ -56,7 +82,9 @@ func (c *Clients) invite(ctx context.Context) (g guest, err error) {
 	return g, err
 }
 
-func (c *Clients) revoke(ctx context.Context, g guest) error {
+func (c *Clients) revoke(ctx context.Context, g Guest) error {
+	c.changing.RLock()
+	defer c.changing.RUnlock()
 	c.Edit(func(h *history.History) { h.Tokens[g.index].Revoked.From = c.Now() })
 	return c.Demand(ctx, history.Recovery, "a token is revoked", func(ctx context.Context) error {
 		_, untold, err := c.changeTenant(ctx, "revoke", g.name)
@@ -82,7 +110,7 @@ func (c *Clients) changeTenant(ctx context.Context, verb, name string) (token st
 }
 
 // keepKnocking tries a token at every gateway, ever less often as it ages.
-func (c *Clients) keepKnocking(ctx context.Context, g guest) {
+func (c *Clients) keepKnocking(ctx context.Context, g Guest) {
 	var gateways sync.WaitGroup
 	for gateway := range c.layout.Gateways {
 		gateways.Go(func() {
@@ -94,7 +122,7 @@ func (c *Clients) keepKnocking(ctx context.Context, g guest) {
 	gateways.Wait()
 }
 
-func (c *Clients) demandAtAll(g guest, what string, want int) error {
+func (c *Clients) demandAtAll(g Guest, what string, want int) error {
 	for gateway := range c.layout.Gateways {
 		if err := c.Demand(c.life, history.Revocation, what, func(ctx context.Context) error {
 			if status := c.knock(ctx, g, gateway); status != want {
@@ -108,7 +136,7 @@ func (c *Clients) demandAtAll(g guest, what string, want int) error {
 	return nil
 }
 
-func (c *Clients) knock(ctx context.Context, g guest, gateway int) int {
+func (c *Clients) knock(ctx context.Context, g Guest, gateway int) int {
 	u := history.Use{Span: history.Span{From: c.Now()}, Gateway: gateway}
 	u.Status, _ = c.send(ctx, callTime, http.MethodGet, c.layout.Gateways[gateway]+"/v1/admin/status", g.token, nil, &bytes.Buffer{})
 	u.To = c.Now()

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -44,6 +45,7 @@ func (c *Clients) Offer(load context.Context, t Traffic) {
 	background.Go(func() { c.keepSwitching(load, t.SwitchEvery, rand.New(rand.NewPCG(t.Seed, 1))) })
 	background.Go(func() { c.keepRevoking(load, t.RevokeEvery, rand.New(rand.NewPCG(t.Seed, 5))) })
 	go c.watchNodes(c.life)
+	go c.watchSelf(c.life)
 
 	rng, began := rand.New(rand.NewPCG(t.Seed, 2)), c.Now()
 	for n, next := 0, began; Sleep(load, next-c.Now()); n++ {
@@ -69,8 +71,10 @@ func (s story) tenant() string {
 	return s.tenants[int(math.Pow(float64(len(s.tenants)+1), s.rng.Float64()))-1]
 }
 
-func (s story) submission() history.Submission {
-	sent := history.Submission{Model: history.ModelName, Claim: s.rng.IntN(claims)}
+// submission is for the tenant's own model.
+func (s story) submission(tenant string) history.Submission {
+	model := modelName(slices.Index(s.tenants, tenant) % s.model.Models)
+	sent := history.Submission{Model: model, Claim: s.rng.IntN(claims)}
 	binary.BigEndian.PutUint64(sent.Salt[:], s.rng.Uint64())
 	return sent
 }
@@ -83,13 +87,13 @@ func (s story) rival(sent history.Submission) history.Submission {
 	case 1:
 		sent.Salt[0]++
 	default:
-		sent.Model = "unpublished"
+		sent.Model = history.Unpublished
 	}
 	return sent
 }
 
 func (s story) tell(ctx context.Context, key history.Key) {
-	sent := s.submission()
+	sent := s.submission(key.Tenant)
 	submit := func(sent history.Submission) {
 		s.insist(ctx, history.Call{Kind: history.Put, Key: key, Sent: sent})
 	}
@@ -123,6 +127,10 @@ func (s story) tell(ctx context.Context, key history.Key) {
 		return
 	}
 
+	// An answer of pending to this call shows that the cluster is late, however busy the client is.
+	atDeadline := time.AfterFunc(s.setup.Deadline, func() { s.get(ctx, history.Get, key) })
+	defer atDeadline.Stop()
+
 	switch draw := s.rng.IntN(100); {
 	case draw < 5:
 		submit(sent)
@@ -131,7 +139,7 @@ func (s story) tell(ctx context.Context, key history.Key) {
 	case draw < 13: // to another tenant the ID is new
 		if twin := (history.Key{Tenant: s.tenant(), ID: key.ID}); twin != key {
 			s.get(ctx, history.Get, twin)
-			sent := s.submission()
+			sent := s.submission(twin.Tenant)
 			s.stories.Go(func() {
 				s.insist(ctx, history.Call{Kind: history.Put, Key: twin, Sent: sent})
 				s.follow(ctx, twin)
@@ -139,7 +147,7 @@ func (s story) tell(ctx context.Context, key history.Key) {
 		}
 	}
 	if after, err := strconv.ParseUint(answer.After, 10, 64); err == nil && s.rng.IntN(10) == 0 {
-		s.followInParty(ctx, key, after)
+		s.followInParty(ctx, &party{key: key, accepted: answer.From, After: after})
 		return
 	}
 	s.follow(ctx, key)

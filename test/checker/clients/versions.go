@@ -26,21 +26,39 @@ type Model struct {
 	Width    int  `default:"48" help:"Of a layer."`
 	Large    bool `help:"Use the model of 60M parameters in 64 slices instead."`
 	Versions int  `default:"3" help:"Of the model. The first two are published at the start, and a rollout publishes another."`
+	Models   int  `default:"1" help:"With more than one, the tenants are dealt among them. The further ones have one version each, and from one to three times the width."`
+	Slices   int  `help:"Cut the model into exactly so many slices, and no coarser."`
 }
 
 // shape is the flags of `model generate`.
-func (m Model) shape() []string {
+func (m Model) shape(version int) []string {
 	if m.Large {
 		return []string{"--size=large"}
 	}
-	return []string{fmt.Sprint("--layers=", m.Layers), fmt.Sprint("--width=", m.Width)}
+	width := m.Width
+	if version >= m.Versions {
+		width *= 1 + version%3
+	}
+	return []string{fmt.Sprint("--layers=", m.Layers), fmt.Sprint("--width=", width)}
 }
 
-func (m Model) slices() string {
-	if m.Large {
-		return "--slices=64"
+// cut is the flags of `prove` and `model publish`.
+func (m Model) cut() []string {
+	switch {
+	case m.Slices > 0:
+		return []string{fmt.Sprint("--slices=", m.Slices), "--exact"}
+	case m.Large:
+		return []string{"--slices=64"}
 	}
-	return fmt.Sprint("--slices=", m.Layers)
+	return []string{fmt.Sprint("--slices=", m.Layers)}
+}
+
+// modelName names the models from 0.
+func modelName(i int) string {
+	if i == 0 {
+		return history.ModelName
+	}
+	return fmt.Sprintf("model-%02d", i)
 }
 
 func (c *Clients) onnx(version int) string {
@@ -54,9 +72,11 @@ func (c *Clients) Prepare(ctx context.Context) error {
 	if err := os.MkdirAll(filepath.Dir(requests), 0o777); err != nil {
 		return err
 	}
-	for v := range c.model.Versions {
+	c.setup.Versions = make([]history.Version, c.model.Versions+c.model.Models-1)
+	for v := range c.setup.Versions {
+		c.setup.Versions[v].Name = modelName(max(0, v+1-c.model.Versions))
 		generate := []string{"model", "generate", c.onnx(v), fmt.Sprint("--seed=", v), "--requests", requests, fmt.Sprint("--count=", claims)}
-		if err := c.Run(ctx, nil, append(generate, c.model.shape()...)...); err != nil {
+		if err := c.Run(ctx, nil, append(generate, c.model.shape(v)...)...); err != nil {
 			return err
 		}
 	}
@@ -71,11 +91,13 @@ func (c *Clients) Prepare(ctx context.Context) error {
 		}
 		c.setup.Claims = append(c.setup.Claims, request.Inputs)
 	}
-	c.setup.Versions = make([]history.Version, c.model.Versions)
+	var group errgroup.Group
+	group.SetLimit(3)
 	for v := range c.setup.Versions {
-		if err := c.score(ctx, c.onnx(v), requests, &c.setup.Versions[v]); err != nil {
-			return err
-		}
+		group.Go(func() error { return c.score(ctx, c.onnx(v), requests, &c.setup.Versions[v]) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	c.Edit(func(h *history.History) {
 		h.Deadline, h.Claims, h.Versions = c.setup.Deadline, c.setup.Claims, slices.Clone(c.setup.Versions)
@@ -85,8 +107,8 @@ func (c *Clients) Prepare(ctx context.Context) error {
 
 func (c *Clients) score(ctx context.Context, onnx, requests string, v *history.Version) error {
 	out := onnx + ".receipts"
-	if err := c.Run(ctx, &struct{ Commitment *receipt.Digest }{&v.Commitment}, "prove", onnx, c.model.slices(),
-		"--tenant=checker", "--requests", requests, "--out", out); err != nil {
+	prove := append([]string{"prove", onnx, "--tenant=checker", "--requests", requests, "--out", out}, c.model.cut()...)
+	if err := c.Run(ctx, &struct{ Commitment *receipt.Digest }{&v.Commitment}, prove...); err != nil {
 		return err
 	}
 	for i, inputs := range c.setup.Claims {
@@ -103,21 +125,27 @@ func (c *Clients) score(ctx context.Context, onnx, requests string, v *history.V
 	return nil
 }
 
-// Launch publishes the first two versions, and activates one.
+// Launch publishes the first two versions of the first model, and activates one of each model.
 func (c *Clients) Launch(ctx context.Context) error {
 	var group errgroup.Group
-	for v := range min(2, c.model.Versions) {
-		group.Go(func() error { return c.publish(ctx, v) })
+	group.SetLimit(2)
+	for v := range c.setup.Versions {
+		switch {
+		case v == 0 || v >= c.model.Versions:
+			group.Go(func() error { return c.rollOut(ctx, v) })
+		case v == 1:
+			group.Go(func() error { return c.publish(ctx, v) })
+		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return c.Demand(ctx, history.Recovery, "a version is activated", func(ctx context.Context) error { return c.activate(ctx, 0) })
+	return group.Wait()
 }
 
 // RollOut publishes a version, a new one while there are any, and activates it.
 func (c *Clients) RollOut(ctx context.Context) error {
-	v := min(len(c.published()), c.model.Versions-1)
+	return c.rollOut(ctx, min(len(c.published()), c.model.Versions-1))
+}
+
+func (c *Clients) rollOut(ctx context.Context, v int) error {
 	if err := c.publish(ctx, v); err != nil {
 		return err
 	}
@@ -128,7 +156,8 @@ func (c *Clients) publish(ctx context.Context, v int) error {
 	want := c.setup.Versions[v].Commitment
 	return c.Demand(ctx, history.Recovery, "a version is published", func(ctx context.Context) error {
 		var result struct{ Commitment receipt.Digest }
-		if err := c.Run(ctx, &result, "model", "publish", c.onnx(v), "--name", history.ModelName, c.model.slices(), "--dir", c.Dir); err != nil {
+		publish := []string{"model", "publish", c.onnx(v), "--name", c.setup.Versions[v].Name, "--dir", c.Dir}
+		if err := c.Run(ctx, &result, append(publish, c.model.cut()...)...); err != nil {
 			return err
 		} else if result.Commitment != want {
 			return fmt.Errorf("%v was published as %v", want, result.Commitment)
@@ -143,9 +172,10 @@ func (c *Clients) publish(ctx context.Context, v int) error {
 	})
 }
 
+// published lists those of the first model.
 func (c *Clients) published() (versions []int) {
 	c.Edit(func(h *history.History) {
-		for i, v := range h.Versions {
+		for i, v := range h.Versions[:c.model.Versions] {
 			if v.Card != nil {
 				versions = append(versions, i)
 			}
@@ -155,8 +185,10 @@ func (c *Clients) published() (versions []int) {
 }
 
 func (c *Clients) activate(ctx context.Context, v int) error {
-	s := history.Switch{Span: history.Span{From: c.Now()}, Version: c.setup.Versions[v].Commitment}
-	err := c.Run(ctx, nil, "model", "activate", history.ModelName, s.Version.String(), "--dir", c.Dir)
+	c.changing.RLock()
+	defer c.changing.RUnlock()
+	s := history.Switch{Span: history.Span{From: c.Now()}, Model: c.setup.Versions[v].Name, Version: c.setup.Versions[v].Commitment}
+	err := c.Run(ctx, nil, "model", "activate", s.Model, s.Version.String(), "--dir", c.Dir)
 	s.To, s.Exit = c.Now(), exitCode(err)
 	c.Edit(func(h *history.History) { h.Switches = append(h.Switches, s) })
 	return err

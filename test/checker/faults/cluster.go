@@ -4,7 +4,8 @@
 //
 // A schedule stays within what is promised: it destroys no more than a minority
 // of the disks between two reports of full redundancy. It never helps the cluster
-// back: it undoes the harm, and demands that the rest happen by itself.
+// back: it undoes the harm, and demands that the rest happen by itself. Only the
+// faults of restore.go go further, and do what the operator's guide says.
 //
 // Of the project it imports only clients, history and lab.
 package faults
@@ -34,7 +35,8 @@ type Size struct {
 	Stores      int           `default:"5" enum:"3,5" help:"Storage nodes."`
 	Gateways    int           `default:"2" help:"Gateways."`
 	Provers     int           `default:"4" help:"Provers."`
-	ProverCores int           `default:"2" help:"Each prover's cores."`
+	ProverCores []int         `default:"2" help:"Each prover's cores, in turn. The last figure holds for the rest."`
+	Spares      int           `help:"How many of the provers start only with the fault add-spare-provers."`
 	Tenants     int           `default:"40" help:"Tenants."`
 	Deadline    time.Duration `default:"90s" help:"The cluster's deadline."`
 }
@@ -45,16 +47,20 @@ type Cluster struct {
 	network  *lab.Network
 	nodes    map[string]*node
 
-	stores, gateways, provers []string
+	deadline time.Duration
+
+	stores, gateways, provers, spares []string
 }
 
 type node struct {
 	lab.Process
-	data string
-	// A store has a disk, and copies of its data from the oldest to the newest.
-	disk   *lab.Disk
-	copies []string
-	choke  atomic.Pointer[choke] // from when the last byte of its disk is taken
+	data  string
+	dials lab.Dials
+	// A store or a gateway has a disk. A store has copies of its data, from the oldest to the newest.
+	disk    *lab.Disk
+	copies  []string
+	choke   atomic.Pointer[choke] // from when the last byte of its disk is taken
+	mayExit atomic.Bool           // once, since its files were damaged while it ran
 }
 
 func names(role string, count int) (names []string) {
@@ -67,7 +73,7 @@ func names(role string, count int) (names []string) {
 // NewCluster lays a cluster out with `sliceproof init`, and starts nothing.
 func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster, err error) {
 	c = &Cluster{
-		operator: o, nodes: map[string]*node{},
+		operator: o, nodes: map[string]*node{}, deadline: size.Deadline,
 		stores: names("store", size.Stores), gateways: names("gateway", size.Gateways), provers: names("prover", size.Provers),
 	}
 	if c.network, err = lab.NewNetwork(c.all()); err != nil {
@@ -81,7 +87,7 @@ func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster
 		}
 		args = append(args, fmt.Sprintf("--%ss=%d", role, len(hosts)), fmt.Sprintf("--%s-hosts=%s", role, strings.Join(addresses, ",")))
 	}
-	for _, name := range c.stores {
+	for _, name := range slices.Concat(c.stores, c.gateways) {
 		if c.nodes[name].disk, err = lab.NewDisk(filepath.Join(o.Dir, name)); err != nil {
 			return nil, err
 		}
@@ -97,15 +103,27 @@ func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster
 		n := c.nodes[listed.Name]
 		n.Host, n.Argv, n.data, n.Log = listed.Name, listed.Argv, listed.Data, filepath.Join(o.Dir, listed.Name+".log")
 		n.Crashed = func(err error) { c.crashed(n, err) }
+		if n.dials, err = lab.NewDials(filepath.Join(o.Dir, listed.Name+".dials")); err != nil {
+			return nil, err
+		}
+		n.Env = []string{n.dials.Env()}
 		switch listed.Role {
 		case "prover":
-			n.Env = []string{fmt.Sprint("GOMAXPROCS=", size.ProverCores)}
+			cores := size.ProverCores[min(slices.Index(c.provers, listed.Name), len(size.ProverCores)-1)]
+			n.Env = append(n.Env, fmt.Sprint("GOMAXPROCS=", cores))
+		case "gateway":
+			err = n.disk.Sync()
 		case "store":
 			// The first copy is of a disk that has never run, and may found a cluster.
-			err = errors.Join(err, n.disk.Sync(), c.keepCopy(n))
+			err = errors.Join(n.disk.Sync(), c.keepCopy(n))
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	return c, err
+	working := size.Provers - size.Spares
+	c.provers, c.spares = c.provers[:working], c.provers[working:]
+	return c, nil
 }
 
 func (c *Cluster) all() []string { return slices.Concat(c.stores, c.gateways, c.provers) }
@@ -116,11 +134,15 @@ func (c *Cluster) minority() int { return len(c.stores) / 2 }
 // RealPowerLoss reports whether a power loss drops what was not synced.
 func (c *Cluster) RealPowerLoss() bool { return c.nodes[c.stores[0]].disk.ForgetsUnsynced() }
 
-// crashed counts as a failure, although the supervisor makes up for it. The one
-// exception is in choke.go.
+// crashed counts as a failure, although the supervisor makes up for it. The two
+// exceptions are in choke.go and damage.go.
 func (c *Cluster) crashed(n *node, err error) {
 	if n.choke.Load().excuses(err) {
 		log.Printf("with no byte left, %v", err)
+		return
+	}
+	if _, exited := errors.AsType[*lab.Exit](err); exited && n.mayExit.Swap(false) {
+		log.Printf("with its files damaged while it ran, %v", err)
 		return
 	}
 	now := c.operator.Now()

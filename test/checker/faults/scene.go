@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,9 +32,13 @@ type scene struct {
 
 func (s *scene) do(what string, f func() error) {
 	if s.err == nil {
-		s.steps = append(s.steps, fmt.Sprintf("%.2f %s", s.clients.Now().Seconds(), what))
+		s.note(what)
 		s.err = f()
 	}
+}
+
+func (s *scene) note(what string) {
+	s.steps = append(s.steps, fmt.Sprintf("%.2f %s", s.clients.Now().Seconds(), what))
 }
 
 func (s *scene) each(verb string, names []string, f func(*node) error) {
@@ -61,7 +66,7 @@ func (s *scene) start(names ...string) {
 	s.each("start", names, func(n *node) error { return n.Start() })
 }
 
-// tamper changes a stopped store's disk for good. Unsynced, the change would turn
+// tamper changes a store's disk for good. Unsynced, the change would turn
 // into damage at some later power loss, on more stores than the schedule allows.
 func (s *scene) tamper(what string, n *node, f func() error) {
 	s.do(what, func() error { return errors.Join(f(), n.disk.Sync()) })
@@ -82,10 +87,10 @@ func (s *scene) resume(names ...string) {
 // powerOff stops the nodes at one instant, and drops what they had not synced.
 func (s *scene) powerOff(names ...string) {
 	s.pause(names...)
-	stores := without(names, slices.Concat(s.gateways, s.provers)...)
-	s.each("cut the power of", stores, func(n *node) error { return n.disk.CutPower() })
+	withDisks := without(names, s.provers...)
+	s.each("cut the power of", withDisks, func(n *node) error { return n.disk.CutPower() })
 	s.kill(names...)
-	s.each("mount the disk of", stores, func(n *node) error { return n.disk.RestorePower() })
+	s.each("mount the disk of", withDisks, func(n *node) error { return n.disk.RestorePower() })
 }
 
 func (s *scene) partition(first, second []string, cut lab.Cut) (heal func()) {
@@ -128,9 +133,8 @@ func (s *scene) wipe(names ...string) {
 // rollBack gives stopped stores any of their earlier disks.
 func (s *scene) rollBack(names ...string) {
 	for _, name := range names {
-		n := s.nodes[name]
-		old := n.copies[len(n.copies)-1-s.rng.IntN(4)%len(n.copies)]
-		s.tamper("restore "+filepath.Base(old), n, func() error { return lab.Copy(old, n.data) })
+		copies := len(s.nodes[name].copies)
+		s.putBack(name, copies-1-s.rng.IntN(4)%copies)
 	}
 }
 
@@ -216,4 +220,13 @@ func (s *scene) demandAnswer(p history.Promise, what string, statuses ...int) {
 
 func (s *scene) audit(when string) {
 	s.do("read results "+when, func() error { return s.clients.Audit(s.ctx, when) })
+}
+
+// demandAcceptance also leaves some requests open, for the next step to harm.
+func (s *scene) demandAcceptance() {
+	s.demandAnswer(history.Recovery, "work is accepted", http.StatusAccepted)
+}
+
+func (s *scene) demandResult(when string) {
+	s.do("demand a result "+when, func() error { return s.clients.DemandResult(s.ctx, when) })
 }

@@ -53,6 +53,19 @@ var catalog = []fault{
 	{"choke-disks", storeLane, false, chokeDisks},
 	{"replace-store", storeLane, true, replaceStore},
 	{"blackout", storeLane, true, blackout},
+	{"flip-stopped", storeLane, false, damageStopped(flipAnywhere)},
+	{"flip-running", storeLane, false, damageRunning(flipAnywhere)},
+	{"aim-stopped", storeLane, false, damageStopped(flipAimed)},
+	{"aim-running", storeLane, false, damageRunning(flipAimed)},
+	{"truncate-stopped", storeLane, false, damageStopped(cutShort)},
+	{"truncate-running", storeLane, false, damageRunning(cutShort)},
+	{"restore-backup", storeLane, true, restoreBackup},
+	{"restore-last-backup", storeLane, true, restoreLastBackup},
+	{"go-on-and-return", storeLane, true, goOnAndReturn},
+	{"jump-store-clock", storeLane, false, jumpStoreClock},
+	{"slow-all-disks", storeLane, true, slowAllDisks},
+	{"slow-some-disks", storeLane, false, slowSomeDisks},
+	{"stall-logs", storeLane, true, stallLogs},
 
 	{"kill-gateways", workerLane, false, killGateways},
 	{"kill-scheduler", workerLane, false, killScheduler},
@@ -65,10 +78,19 @@ var catalog = []fault{
 	{"partition-provers", workerLane, false, partitionProvers},
 	{"lose-all-provers", workerLane, true, loseAllProvers},
 	{"roll-out-among-liars", workerLane, false, rollOutAmongLiars},
+	{"throttle-provers", workerLane, false, throttleProvers},
+	{"jump-scheduler-clock", workerLane, false, jumpSchedulerClock},
+	{"jump-gateway-clock", workerLane, false, jumpGatewayClock},
+	{"jump-prover-clock", workerLane, false, jumpProverClock},
+	{"jump-all-clocks", workerLane, true, jumpAllClocks},
+	{"fill-gateway-disks", workerLane, true, fillGatewayDisks},
 }
 
-// gapDrill is for a measurement, and too long to be part of every round.
-var gapDrill = fault{"kill-each-in-turn", storeLane, true, killEachInTurn}
+// drills are for measurements, and are played only by name.
+var drills = []fault{
+	{"kill-each-in-turn", storeLane, true, killEachInTurn},
+	{"add-spare-provers", workerLane, true, addSpareProvers},
+}
 
 // openDrill ends a schedule of all. It is not dealt with them, so that a seed keeps its order.
 var openDrill = fault{"blackout-with-open-work", storeLane, true, blackoutWithOpenWork}
@@ -83,15 +105,12 @@ type Schedule struct {
 // fixes their order, their victims and their pauses.
 func NewSchedule(names []string, rounds int, seed uint64) (*Schedule, error) {
 	var deck []fault
+	known := slices.Concat(catalog, drills, []fault{openDrill})
 	for _, name := range names {
-		i := slices.IndexFunc(catalog, func(f fault) bool { return f.name == name })
+		i := slices.IndexFunc(known, func(f fault) bool { return f.name == name })
 		switch {
 		case i >= 0:
-			deck = append(deck, catalog[i])
-		case name == gapDrill.name:
-			deck = append(deck, gapDrill)
-		case name == openDrill.name:
-			deck = append(deck, openDrill)
+			deck = append(deck, known[i])
 		case name == "all":
 			deck = append(deck, catalog...)
 		case name != "none":
@@ -112,10 +131,10 @@ func NewSchedule(names []string, rounds int, seed uint64) (*Schedule, error) {
 
 // Names lists the faults.
 func Names() (names []string) {
-	for _, f := range catalog {
+	for _, f := range slices.Concat(catalog, drills) {
 		names = append(names, f.name)
 	}
-	return append(names, gapDrill.name, openDrill.name)
+	return append(names, openDrill.name)
 }
 
 // Play plays a schedule to its end, and tells of each fault when the cluster is over it.

@@ -118,7 +118,7 @@ func blackout(s *scene) {
 // result, when there may be no open request to lose.
 func blackoutWithOpenWork(s *scene) {
 	s.letWorkHappen()
-	s.demandAnswer(history.Recovery, "work is accepted", http.StatusAccepted)
+	s.demandAcceptance()
 	s.cutAllPower()
 }
 

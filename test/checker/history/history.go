@@ -6,13 +6,19 @@
 package history
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// ModelName is the one name under which versions are published.
-const ModelName = "fraud"
+const (
+	// ModelName is the model whose versions are switched. Any other model has one version.
+	ModelName = "fraud"
+	// Unpublished is the name of no model.
+	Unpublished = "unpublished"
+)
 
 // A History is a whole run. Its times count from Began, on one monotonic clock.
 type History struct {
@@ -37,6 +43,11 @@ type Setup struct {
 	// Schedulers is those that were seen in office from then on.
 	Calm       time.Duration
 	Schedulers []string
+	// Losses is the stretches that a restore or a go-on may have made the cluster forget.
+	// Every node was stopped at the end of each.
+	Losses []Span
+	// Stalls is when the checker itself was kept from running.
+	Stalls []Span
 	// OnTime says that the run's faults, if any, are no excuse for being late.
 	OnTime   bool
 	Claims   [][]receipt.Tensor
@@ -45,6 +56,7 @@ type Setup struct {
 
 // A Version is a model as `sliceproof prove` knows it, with no cluster.
 type Version struct {
+	Name       string
 	Commitment receipt.Digest
 	Scores     [][]receipt.Tensor // of each of the claims
 	Card       []byte             // as the cluster served it, once published
@@ -73,6 +85,23 @@ func (s *Setup) Request(id string, sent Submission) *receipt.Request {
 	return &receipt.Request{ID: id, Model: sent.Model, Inputs: s.Claims[sent.Claim], Salt: sent.Salt[:]}
 }
 
+// Codes is the claims as the published versions of a model quantize them.
+func (s *Setup) Codes(name string) (codes [][]byte) {
+	for _, v := range s.Versions {
+		card, err := receipt.ParseCard(v.Card)
+		if err != nil || v.Name != name {
+			continue
+		}
+		for _, inputs := range s.Claims {
+			claim, err := card.Quantize(&receipt.Request{Inputs: inputs})
+			if err == nil && !slices.ContainsFunc(codes, func(c []byte) bool { return bytes.Equal(c, claim.Codes) }) {
+				codes = append(codes, claim.Codes)
+			}
+		}
+	}
+	return codes
+}
+
 // A Kind is one of the API's calls.
 type Kind string
 
@@ -98,6 +127,7 @@ type Call struct {
 	RetryAfter string         `json:",omitempty"`
 	After      string         `json:",omitempty"` // where a wait for many may begin
 	Body       receipt.Digest `json:",omitzero"`  // its SHA-256
+	Proof      string         `json:",omitempty"` // names the batch of a receipt that came without its proof
 	Answer     Answer         `json:",omitzero"`
 	// Proved is what a receipt proves, and Rejected why it proves nothing.
 	Proved   *receipt.Result `json:",omitempty"`
@@ -117,6 +147,7 @@ type Answer struct {
 // A Switch is one run of `sliceproof model activate`.
 type Switch struct {
 	Span
+	Model   string
 	Version receipt.Digest
 	Exit    int // 0 acknowledged, 1 refused, 3 unknown
 }

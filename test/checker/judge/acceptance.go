@@ -30,7 +30,7 @@ var slotModel = porcupine.Model{
 	Init: func() any { return slot{state: absent} },
 	Step: func(state, input, _ any) (bool, any) {
 		s, c := state.(slot), input.(step)
-		if s.state == absent && c.submits && c.says != absent && c.content.Model == history.ModelName {
+		if s.state == absent && c.submits && c.says != absent && c.content.Model != history.Unpublished {
 			s = slot{pending, c.content}
 		}
 		same := c.content == s.content || c.content == history.Submission{}

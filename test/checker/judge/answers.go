@@ -39,7 +39,7 @@ func flawIn(c *history.Call) string {
 		return "with no error"
 	case (c.Status == http.StatusTooManyRequests || c.Status == http.StatusServiceUnavailable) && (err != nil || seconds < 0):
 		return "with no Retry-After"
-	case c.Status == http.StatusNotFound && c.Sent.Model == history.ModelName:
+	case c.Status == http.StatusNotFound && submits(c) && c.Sent.Model != history.Unpublished:
 		return "for a model that is active"
 	case pins(c) && a.ID != c.ID:
 		return "with another ID"

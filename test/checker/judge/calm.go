@@ -37,7 +37,7 @@ func (t *trial) checkCalm(requests []*request) Calm {
 		if isFailure(r.decided) {
 			t.broke(history.Busy, r, "it failed, with no fault")
 		}
-		c.OnTime, c.Worst = c.OnTime+count(latency <= t.Deadline), max(c.Worst, latency.Seconds())
+		c.OnTime, c.Worst = c.OnTime+count(t.timingOf(r) <= overlooked), max(c.Worst, latency.Seconds())
 	}
 	if c.Accepted == 0 || 100*c.OnTime < 99*c.Accepted {
 		t.broke(history.Busy, nil, "of %d requests that were accepted after the last fault, %d were on time", c.Accepted, c.OnTime)

@@ -21,7 +21,10 @@ type Figures struct {
 	Faults                     map[string]int
 	Offered, Accepted, Refused int // requests
 	Done, Failed, OnTime       int
-	Receipts                   int // that were verified, repeats included
+	// Overlooked are among those on time, and ProvenLate among the others: see lateness.go.
+	Overlooked, ProvenLate int
+	HeldUp                 float64 // the time for which the checker itself was kept from running
+	Receipts               int     // that were verified, repeats included
 	// Latency runs from a request's first submission that was not refused, until
 	// its client has the outcome.
 	P50, P99, Worst float64
@@ -46,6 +49,7 @@ type Gap struct {
 
 func (t *trial) figures(requests []*request) Figures {
 	f := Figures{Seconds: (t.Load.To - t.Load.From).Seconds(), Calls: len(t.Calls), Switches: len(t.Switches), Faults: map[string]int{}, Memory: t.memory()}
+	f.HeldUp = t.heldUp(history.Span{To: never}).Seconds()
 	for _, s := range t.Switches {
 		f.SwitchesUnknown += count(s.Exit == 3)
 	}
@@ -69,6 +73,10 @@ func (t *trial) figures(requests []*request) Figures {
 		if f.Accepted++; r.exists.Kind == history.Put && r.exists.Status == http.StatusAccepted {
 			acceptances = append(acceptances, r.exists.To)
 		}
+		timing := t.timingOf(r)
+		f.OnTime += count(timing <= overlooked)
+		f.Overlooked += count(timing == overlooked)
+		f.ProvenLate += count(timing == provenLate)
 		if r.decided == nil {
 			continue
 		}
@@ -76,7 +84,7 @@ func (t *trial) figures(requests []*request) Figures {
 		if t.Sweep == 0 || r.exists.From < t.Sweep { // or it landed after its client was told no, and left
 			latencies = append(latencies, latency)
 		}
-		f.Done, f.Failed, f.OnTime = f.Done+count(done), f.Failed+count(!done), f.OnTime+count(done && latency <= t.Deadline)
+		f.Done, f.Failed = f.Done+count(done), f.Failed+count(!done)
 		if done && steady.From < r.decided.To && r.decided.To < steady.To {
 			f.Steady += 1 / (steady.To - steady.From).Seconds()
 		}
@@ -156,6 +164,8 @@ func (f Figures) String() string {
 	row("requests", "%d offered in %.0f s: %d accepted, %d refused; %.1f%% of the small tenants' accepted", f.Offered, f.Seconds, f.Accepted, f.Refused, 100*f.SmallTenants)
 	row("outcomes", "%d done, %d on time, %d failed; %.1f results/s when steady; %d receipts verified", f.Done, f.OnTime, f.Failed, f.Steady, f.Receipts)
 	row("latency", "p50 %.1f s, p99 %.1f s, worst %.1f s", f.P50, f.P99, f.Worst)
+	row("lateness", "%d not on time, %d of them provably; %d more were overlooked by the checker, which was held up for %.1f s",
+		f.Accepted-f.OnTime, f.ProvenLate, f.Overlooked, f.HeldUp)
 	row("calls", "%d, of which %d duplicates, %d conflicts and %d with no answer or 503", f.Calls, f.Duplicates, f.Conflicts, f.Unanswered)
 	row("switches", "%d, of which %d with an unknown effect", f.Switches, f.SwitchesUnknown)
 	if c := f.Calm; c.Schedulers != nil {

@@ -40,12 +40,13 @@ type Verdict struct {
 type trial struct {
 	*history.History
 	cards      map[receipt.Digest]*receipt.Card
+	batches    batches
 	violations []Violation
 }
 
 // Judge checks every promise.
 func Judge(h *history.History) Verdict {
-	t := &trial{History: h, cards: map[receipt.Digest]*receipt.Card{}}
+	t := &trial{History: era(h, len(h.Losses)), cards: map[receipt.Digest]*receipt.Card{}}
 	for _, v := range h.Versions {
 		if card, err := receipt.ParseCard(v.Card); err == nil && card.Commitment() == v.Commitment {
 			t.cards[v.Commitment] = card
@@ -56,6 +57,8 @@ func Judge(h *history.History) Verdict {
 	requests := t.requests()
 	t.checkEach(requests)
 	t.checkVersions(requests)
+	t.checkEras(h)
+	t.batches = batchesOf(requests)
 	figures := t.figures(requests)
 	t.checkDeadline(figures)
 	figures.Calm = t.checkCalm(requests)

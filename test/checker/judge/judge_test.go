@@ -37,9 +37,9 @@ func script(t *testing.T, text string) *history.History {
 			t.Fatal(err)
 		}
 		scores := [][]receipt.Tensor{tensor("y", float64(10*v)), tensor("y", float64(10*v+1))}
-		cards, h.Versions = append(cards, card), append(h.Versions, history.Version{Commitment: card.Commitment(), Card: card.Bytes(), Scores: scores})
+		cards, h.Versions = append(cards, card), append(h.Versions, history.Version{Name: history.ModelName, Commitment: card.Commitment(), Card: card.Bytes(), Scores: scores})
 	}
-	h.Switches = []history.Switch{{Version: cards[0].Commitment()}}
+	h.Switches = []history.Switch{{Model: history.ModelName, Version: cards[0].Commitment()}}
 
 	for line := range strings.SplitSeq(text, ";") {
 		var c history.Call
@@ -49,7 +49,7 @@ func script(t *testing.T, text string) *history.History {
 		c.From, c.To, c.Tenant = c.From*time.Second, c.To*time.Second, "insurer"
 		has := func(word string) bool { return slices.Contains(strings.Fields(line), word) }
 		if c.Kind == "activate" {
-			h.Switches = append(h.Switches, history.Switch{Span: c.Span, Version: cards[count(c.ID == "1")].Commitment(), Exit: c.Status})
+			h.Switches = append(h.Switches, history.Switch{Span: c.Span, Model: history.ModelName, Version: cards[count(c.ID == "1")].Commitment(), Exit: c.Status})
 			continue
 		}
 		if c.From >= 100*time.Second {
@@ -163,5 +163,14 @@ func TestASavedHistoryGetsTheSameVerdict(t *testing.T) {
 	}
 	if was, is := fmt.Sprint(Judge(h)), fmt.Sprint(Judge(read)); was != is {
 		t.Errorf("it was\n%s\nand is\n%s", was, is)
+	}
+}
+
+// Version 1 belongs to another model, which is active from the start too.
+func TestEachModelHasItsOwnVersions(t *testing.T) {
+	for sentTo, broken := range map[string]history.Promise{"other": "", history.ModelName: history.Verified} {
+		h := script(t, "0 0 activate 1 0; 1 2 put a 202 v=1; 3 4 put b 202")
+		h.Versions[1].Name, h.Switches[1].Model, h.Calls[0].Sent.Model = "other", "other", sentTo
+		expect(t, h, broken)
 	}
 }

@@ -74,6 +74,7 @@ func (r *request) firstSent() time.Duration {
 // checkDeadline is promise 5, for a run that gives the cluster no excuse.
 func (t *trial) checkDeadline(f Figures) {
 	if t.OnTime && (f.Failed > 0 || 100*f.OnTime < 99*f.Accepted) {
-		t.broke(history.Busy, nil, "of %d accepted requests, %d were on time and %d failed", f.Accepted, f.OnTime, f.Failed)
+		t.broke(history.Busy, nil, "of %d accepted requests, %d were on time, %d provably late, and %d failed",
+			f.Accepted, f.OnTime, f.ProvenLate, f.Failed)
 	}
 }

@@ -54,7 +54,7 @@ func released(c *history.Call) bool {
 func (t *trial) submissionOf(r *request, a history.Answer) (history.Submission, bool) {
 	card, tried := t.cards[a.Model], map[history.Submission]bool{}
 	for _, c := range r.calls {
-		if card == nil || c.Sent.Model != history.ModelName || tried[c.Sent] {
+		if card == nil || c.Sent.Model != t.nameOf(a.Model) || tried[c.Sent] {
 			continue
 		}
 		tried[c.Sent] = true
@@ -63,6 +63,16 @@ func (t *trial) submissionOf(r *request, a history.Answer) (history.Submission, 
 		}
 	}
 	return history.Submission{}, false
+}
+
+// nameOf is the model that a version belongs to, or "" if there is no such version.
+func (t *trial) nameOf(version receipt.Digest) string {
+	for _, v := range t.Versions {
+		if v.Commitment == version {
+			return v.Name
+		}
+	}
+	return ""
 }
 
 // sameScores compares values as float32, which holds every output of the models

@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,11 +28,29 @@ var versionModel = porcupine.Model{
 	},
 }
 
-// checkVersions is promise 4: the active version is one register. A request read it
-// at some instant after it was sent and last seen absent, and before it was seen to exist.
+// checkVersions is promise 4: each model's active version is one register. checkResult
+// reports a request that was given another model's version, or one that doesn't exist.
 func (t *trial) checkVersions(requests []*request) {
+	byModel := map[string][]*request{history.ModelName: nil}
+	for _, r := range requests {
+		if r.pinned != nil {
+			name := cmp.Or(t.nameOf(r.pinned.Answer.Model), history.ModelName)
+			byModel[name] = append(byModel[name], r)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(byModel)) {
+		t.checkRegister(name, byModel[name])
+	}
+}
+
+// checkRegister checks one model. A request read its active version at some instant after
+// it was sent and last seen absent, and before it was seen to exist.
+func (t *trial) checkRegister(model string, requests []*request) {
 	var writes, reads []access
 	for _, s := range t.Switches {
+		if s.Model != model {
+			continue
+		}
 		switch s.Exit {
 		case 0:
 			writes = append(writes, access{Span: s.Span, version: s.Version})
@@ -42,9 +61,6 @@ func (t *trial) checkVersions(requests []*request) {
 		}
 	}
 	for _, r := range requests {
-		if r.pinned == nil {
-			continue
-		}
 		span := history.Span{From: r.firstSent(), To: r.exists.To}
 		for _, c := range r.calls {
 			if meaningOf(c) == absent {

@@ -4,6 +4,7 @@ package lab
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -29,8 +31,10 @@ type Process struct {
 }
 
 type life struct {
-	process *os.Process
-	ended   chan struct{}
+	process   *os.Process
+	ended     chan struct{}
+	log       *logPipe
+	resumeLog atomic.Pointer[func()]
 }
 
 // Start runs the node on its host, with more arguments if there are any.
@@ -48,25 +52,32 @@ func (p *Process) start(more []string) error {
 	if err != nil {
 		return err
 	}
-	defer log.Close()
 	logged, err := log.Seek(0, io.SeekEnd)
 	if err != nil {
-		return err
+		return errors.Join(err, log.Close())
+	}
+	pipe, err := newLogPipe(log)
+	if err != nil {
+		return errors.Join(err, log.Close())
 	}
 	// nsenter leaves the mounts shared. `ip netns exec` would copy them, and keep
 	// another store's disk from being unmounted.
 	cmd := exec.Command("nsenter", append(append([]string{"--net=/run/netns/" + p.Host}, p.Argv...), more...)...)
-	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), p.Env...)
+	cmd.Stdout, cmd.Stderr, cmd.Env = pipe.in, pipe.in, append(os.Environ(), p.Env...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // out of the terminal's reach
 	if err := cmd.Start(); err != nil {
+		pipe.close()
 		return err
 	}
-	l := &life{cmd.Process, make(chan struct{})}
+	l := &life{process: cmd.Process, ended: make(chan struct{}), log: pipe}
 	p.current = l
 	go func() {
 		err := cmd.Wait()
+		at := time.Now()
+		l.readLog()
+		pipe.close()
 		close(l.ended)
-		exit := &Exit{Host: p.Host, Log: p.Log, At: time.Now(), Status: err, Cause: cause(cmd.ProcessState, p.Log, logged)}
+		exit := &Exit{Host: p.Host, Log: p.Log, At: at, Status: err, Cause: cause(cmd.ProcessState, p.Log, logged)}
 		if !p.whileCurrent(l, func() { p.Crashed(exit) }) {
 			return
 		}
@@ -128,5 +139,29 @@ func (p *Process) Resume() {
 	defer p.mu.Unlock()
 	if p.current != nil {
 		p.current.process.Signal(syscall.SIGCONT) // it may have ended already
+	}
+}
+
+// StallLog makes the process's writes to its log block, until ResumeLog or its end.
+func (p *Process) StallLog() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l := p.current; l != nil {
+		l.resumeLog.Store(new(l.log.stall()))
+	}
+}
+
+// ResumeLog undoes StallLog.
+func (p *Process) ResumeLog() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.current != nil {
+		p.current.readLog()
+	}
+}
+
+func (l *life) readLog() {
+	if resume := l.resumeLog.Load(); resume != nil {
+		(*resume)()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,12 +48,22 @@ func (b Bug) Apply(root string) (map[string]string, error) {
 	return files, nil
 }
 
-// Build writes dir/sliceproof, from the source tree at root with the bug in it.
+// Build writes dir/sliceproof, from the source tree at root with the bug and the dials in it.
+// The zero Bug builds the system as it is.
 func (b Bug) Build(ctx context.Context, root, dir string) (binary string, err error) {
 	files, err := b.Apply(root)
 	if err != nil {
 		return "", err
 	}
+	goroot, err := exec.CommandContext(ctx, "go", "env", "GOROOT").Output()
+	if err != nil {
+		return "", err
+	}
+	library, err := Bug{Name: "dials", Edits: dialEdits}.Apply(strings.TrimSpace(string(goroot)))
+	if err != nil {
+		return "", err
+	}
+	maps.Copy(files, library)
 	replace := map[string]string{}
 	for path, text := range files {
 		replace[path] = filepath.Join(dir, fmt.Sprintf("%d-%s.txt", len(replace), filepath.Base(path)))
@@ -65,7 +76,7 @@ func (b Bug) Build(ctx context.Context, root, dir string) (binary string, err er
 	if err := os.WriteFile(overlayFile, overlay, 0o666); err != nil {
 		return "", err
 	}
-	build := exec.CommandContext(ctx, "go", "build", "-trimpath", "-overlay", overlayFile, "-o", binary, "./cmd/sliceproof")
+	build := exec.CommandContext(ctx, "go", "build", "-trimpath", "-buildvcs=false", "-overlay", overlayFile, "-o", binary, "./cmd/sliceproof")
 	build.Dir = root
 	if out, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building with the bug %s: %w\n%s", b.Name, err, out)
