@@ -22,14 +22,14 @@ func (c *Clients) Landmarks() []Landmark {
 	for _, v := range c.setup.Versions[:c.model.Versions] {
 		versions.Values = append(versions.Values, slices.Clone(v.Commitment[:]), []byte(v.Commitment.String()))
 	}
-	guests, inputs := Landmark{What: "the added tenants"}, Landmark{What: "the latest claims' codes"}
+	guests, inputs := Landmark{What: "the latest guests"}, Landmark{What: "the latest claims' codes"}
 	c.Edit(func(h *history.History) {
 		for _, token := range h.Tokens[max(0, len(h.Tokens)-4):] {
 			guests.Values = append(guests.Values, []byte(token.Tenant))
 		}
 		inputs.Values = h.Codes(history.ModelName)
 	})
-	// The last bit turns the second of the tenants into the third.
-	tenant := Landmark{"a tenant's name", [][]byte{[]byte(c.tenants[min(1, len(c.tenants)-1)])}}
+	// The last bit turns the second of the tenants into the first.
+	tenant := Landmark{"a tenant's name", [][]byte{[]byte(c.tenants[1])}}
 	return []Landmark{ids, versions, guests, inputs, tenant, {"the model's name", [][]byte{[]byte(history.ModelName)}}}
 }

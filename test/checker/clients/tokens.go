@@ -3,6 +3,7 @@ package clients
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -38,6 +39,20 @@ func (c *Clients) keepRevoking(load context.Context, every time.Duration, rng *r
 		}
 		knocking.Go(func() { c.demandAtAll(g, "every gateway refuses a revoked token", history.Stranger) })
 	}
+}
+
+// addTenants makes the two busiest tenants ones whose tokens the stores keep, and whose names differ in one bit.
+func (c *Clients) addTenants(ctx context.Context) error {
+	base := fmt.Sprint("added-", time.Now().Unix(), "-")
+	for i := range 2 {
+		name := fmt.Sprint(base, i)
+		token, untold, err := c.changeTenant(ctx, "add", name)
+		if err != nil || len(untold) > 0 {
+			return errors.Join(err, fmt.Errorf("not every gateway knows %s", name))
+		}
+		c.layout.Tenants[name], c.tenants = token, slices.Insert(c.tenants, i, name)
+	}
+	return nil
 }
 
 // Invite adds a tenant, and waits until every gateway knows it.

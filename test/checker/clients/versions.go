@@ -125,8 +125,11 @@ func (c *Clients) score(ctx context.Context, onnx, requests string, v *history.V
 	return nil
 }
 
-// Launch publishes the first two versions of the first model, and activates one of each model.
+// Launch adds tenants, publishes the first two versions of the first model, and activates one of each model.
 func (c *Clients) Launch(ctx context.Context) error {
+	if err := c.addTenants(ctx); err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.SetLimit(2)
 	for v := range c.setup.Versions {

@@ -103,7 +103,7 @@ func goOnAndReturn(s *scene) {
 	s.letWorkHappen()
 	s.awaitRedundancy() // so every store has all that was acknowledged before from
 	s.backUp(kept...)
-	for range 3 { // the survivors' history must stay the longer one
+	for range 6 { // the survivors' history must stay the longer one
 		s.letWorkHappen()
 	}
 	s.kill(s.all()...)

@@ -1,6 +1,20 @@
 package planted
 
-import "github.com/sliceproof/sliceproof/test/checker/history"
+import (
+	"fmt"
+
+	"github.com/sliceproof/sliceproof/test/checker/history"
+)
+
+// pause widens a race, as a busy machine might, so that a run is certain to bring it about.
+// It needs importTime.
+func pause(milliseconds int) string {
+	return fmt.Sprintf("planted.Sleep(%d * planted.Millisecond)\n", milliseconds)
+}
+
+func importTime(file string) Edit {
+	return Edit{file, "\nimport (\n", "\nimport (\nplanted \"time\"\n"}
+}
 
 // Bugs has at least one bug for each promise.
 var Bugs = []Bug{{
@@ -8,11 +22,12 @@ var Bugs = []Bug{{
 	Story: "A gateway releases the score of the batch's first row, beside the right receipt.",
 	Edits: []Edit{{"internal/gateway/results.go", "b.Entries[status.Row].Output", "b.Entries[0].Output"}},
 }, {
-	Name: "trusted-root", Breaks: history.Verified, Run: "--faults=roll-out-among-liars --rounds=12 --provers=3",
-	Story: "Nobody verifies the root proof, so a cheating prover's is released.",
+	Name: "trusted-root", Breaks: history.Verified, Run: "--faults=none",
+	Story: "Nobody verifies the root proof, and the provers spoil every one.",
 	Edits: []Edit{
-		// Or half the time every cheat is banned before it has spoiled a root.
-		{"internal/scheduler/plan/standing.go", "p.guilt >= banAt {", "false {"},
+		// A prover that cheats at random is mostly banned before it is given a root.
+		{"internal/prover/attempt.go", "ProveJoin(ctx, in.Task, in.Children)\n", "ProveJoin(ctx, in.Task, in.Children)\n" +
+			"if err == nil && in.Task.Node == len(a.version.manifest.Tree())-1 { result.Data[len(result.Data)/2] ^= 1 }\n"},
 		{"internal/scheduler/results.go", "Node: a.Index}, result.Data)", "Node: a.Index}, result.Data)\n" +
 			"if a.Index == len(b.version.manifest.Tree())-1 { err = nil }"},
 		{"internal/scheduler/finish.go", "return card.VerifyRoot(", "return func(error) error { return nil }(card.VerifyRoot("},
@@ -27,10 +42,13 @@ var Bugs = []Bug{{
 		{"internal/store/openset/openset.go", "earlier := s.open[key]; !earlier {", "earlier := s.open[key]; earlier || true {"},
 	},
 }, {
-	// The race is a few milliseconds wide, and the usual load doesn't bring it.
 	Name: "second-record-counts", Breaks: history.OneOutcome, Run: "--faults=none --rate=200 --duration=30s",
 	Story: "Of two rivals that race past the look for an open request, the later replaces the earlier.",
-	Edits: []Edit{{"internal/store/openset/openset.go", "earlier := s.open[key]; !earlier {", "earlier := s.open[key]; earlier || true {"}},
+	Edits: []Edit{
+		{"internal/store/openset/openset.go", "earlier := s.open[key]; !earlier {", "earlier := s.open[key]; earlier || true {"},
+		{"internal/store/node/accept.go", "\trevision, err := appendBundle(", pause(20) + "revision, err := appendBundle("},
+		importTime("internal/store/node/accept.go"),
+	},
 }, {
 	Name: "decided-again", Breaks: history.OneOutcome, Run: "--faults=none",
 	Story: "A request that has left the open set is not looked for in the archive.",
