@@ -358,6 +358,13 @@ func (s *submitter) secrets(t *testing.T) {
 	s.run(t, 2, nil, s.args("secret.jsonl", "secret"), "--salt-key secret/salt.key")
 	s.run(t, 0, nil, s.args("secret.jsonl", "secret"))
 
+	// A slip in --results must not destroy the claims, the key or the receipts.
+	check(t, os.WriteFile(s.path("precious.key"), must(os.ReadFile(must(client.DefaultSaltKeyFile()))), 0o600))
+	for _, file := range []string{"secret.jsonl", "precious.key"} {
+		s.run(t, 1, nil, s.args("secret.jsonl", "secret"), "--results", file)
+	}
+	s.run(t, 2, nil, s.args("secret.jsonl", "fresh"), "--results fresh/"+receiptdir.ListFile)
+
 	// The receipt confirms the claim only together with its salt.
 	var salted json.RawMessage
 	s.run(t, 0, nil, "extract secret secret-0 --out secret.receipt")

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/receiptdir"
 	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -116,6 +117,9 @@ func (c *submitCmd) config() (client.Config, error) {
 	}
 	if c.Out == "" {
 		return config, errors.New("--out can't be empty")
+	}
+	if filepath.Base(c.Results) == receiptdir.ListFile {
+		return config, fmt.Errorf("--results: the name %s is for receipts", receiptdir.ListFile)
 	}
 	var err error
 	if config.Pinned, err = parsePins(c.Model, c.Name); err != nil {

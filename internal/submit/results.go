@@ -78,8 +78,8 @@ func (r *run) record(line Line, result *receipt.Result, resumed bool, err error)
 	return nil
 }
 
-// checkOldResults refuses to replace a file that has anything but results of these
-// requests and errors, since another job has reported that file as its own.
+// checkOldResults refuses to replace a file that is not one of results, or that has a
+// result of another request: some other job has reported that file as its own.
 func (r *run) checkOldResults(ids map[string]bool) error {
 	info, err := os.Lstat(r.Results)
 	switch {
@@ -93,6 +93,9 @@ func (r *run) checkOldResults(ids map[string]bool) error {
 	old, err := os.ReadFile(r.Results)
 	if err != nil {
 		return err
+	}
+	if len(old) > 0 && !bytes.HasPrefix(old, []byte(`{"index":`)) {
+		return fmt.Errorf("%s is not a file of results: remove it, or name another file for these", r.Results)
 	}
 	for text := range bytes.Lines(old) {
 		var line Line
