@@ -1,6 +1,6 @@
 # What a client's exit 0 means
 
-An independent review made the clients report success with work missing or wrong, in nine ways. `submit` sent nothing from a pipe, kept half a receipt
+An independent review found nine faults in the clients, most of them silent. `submit` sent nothing from a pipe, kept half a receipt
 after a full disk, gave results another claim's index, and lost lines when two runs shared a folder. Python returned an old version's scores, and left claims
 and salts among the receipts. A gateway could answer with another pinned model. A version that was rolled back spent IDs for good. One busy gateway hung a run.
 
