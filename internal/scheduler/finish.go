@@ -68,12 +68,12 @@ func (t *term) expire(keys []plan.Key) {
 // decide keeps trying for as long as the term lasts. After that the requests are
 // still open, and so are the next scheduler's.
 func (t *term) decide(f store.Finish) bool {
-	var ok bool
-	if f.Time, ok = t.agreedTime(); !ok {
-		return false
-	}
 	for {
-		f.Time = time.Now()
+		agreed, ok := t.agreedTime()
+		if !ok {
+			return false
+		}
+		f.Time = agreed
 		_, err := t.Store.Finish(t.ctx, f)
 		if err == nil || t.ctx.Err() != nil {
 			return err == nil
