@@ -31,7 +31,8 @@ func NewClient(config *cluster.Config, credentials *cluster.Credentials) *Client
 	// Gateways begin with different stores, to spread the load.
 	c.preferred.Store(int32(int(config.Name[len(config.Name)-1]) % len(config.Stores)))
 	c.accepts = &grouper[Submission, Answer]{
-		size: func(s Submission) int { return len(s.Request.Codes) },
+		size:     func(s Submission) int { return len(s.Request.Codes) },
+		patience: acceptPatience,
 		send: func(ctx context.Context, group []Submission) (*[]Answer, error) {
 			return ask(ctx, c, AcceptCall, &group, quick)
 		},
@@ -51,6 +52,9 @@ const (
 	quick = 500 * time.Millisecond
 	bulky = 2 * time.Second
 )
+
+// acceptPatience outlasts an election among the stores, and leaves a gateway time to read the ID.
+const acceptPatience = 3 * time.Second
 
 // PollTime is the longest that a store holds a call while it has no news.
 const PollTime = time.Second

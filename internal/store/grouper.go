@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 )
@@ -15,14 +16,24 @@ const (
 	groupBytes = 1 << 20                // or this large
 )
 
+// Sending more to stores that are slow only makes them slower. So a group also waits, and goes
+// on growing, while others are in flight. One that is full can gain nothing by waiting, and has more leeway.
+const (
+	maxInFlight     = 2
+	maxFullInFlight = 8
+)
+
 // A grouper sends concurrent calls as one. A call that finds it idle goes at
 // once, and no call joins a group that has been sent, which keeps reads linearizable.
 type grouper[In, Out any] struct {
 	size func(In) int
 	send func(context.Context, []In) (*[]Out, error)
+	// patience, unless it is zero, is how long a group may wait to be sent before it fails with ErrBusy.
+	patience time.Duration
 
 	mu       sync.Mutex
-	filling  *group[In, Out]
+	unsent   []*group[In, Out] // oldest first; all but the last are full
+	inFlight int
 	lastSent time.Time
 	// gap is the longest that a group has lately waited for a call that did come. Callers
 	// who wait on the last group come together, so only independent ones keep it long.
@@ -34,8 +45,9 @@ type group[In, Out any] struct {
 	in      []In
 	bytes   int
 	opened  time.Time
-	timer   *time.Timer
-	waiting int // when this falls to zero, the group is abandoned
+	due     time.Time   // when it may go, if it is not full
+	timer   *time.Timer // fires when it is due, and when patience runs out
+	waiting int         // when this falls to zero, the group is abandoned
 	ctx     context.Context
 	abandon context.CancelFunc
 
@@ -57,50 +69,85 @@ func (g *grouper[In, Out]) do(ctx context.Context, in In) (out Out, err error) {
 		defer g.mu.Unlock()
 		if mine.waiting--; mine.waiting == 0 {
 			mine.abandon()
-			g.flush(mine)
+			g.withdraw(mine)
 		}
 		return out, unavailable(context.Cause(ctx))
 	}
 }
 
+func (f *group[In, Out]) full() bool { return len(f.in) == MaxGroup || f.bytes >= groupBytes }
+
 func (g *grouper[In, Out]) add(in In) (_ *group[In, Out], place int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	f := g.filling
-	if f == nil {
-		f = &group[In, Out]{opened: time.Now(), done: make(chan struct{})}
+	now := time.Now()
+	if len(g.unsent) == 0 || g.unsent[len(g.unsent)-1].full() {
+		f := &group[In, Out]{opened: now, done: make(chan struct{})}
 		f.ctx, f.abandon = context.WithCancel(context.Background())
-		f.timer = time.AfterFunc(groupLull, func() {
-			g.mu.Lock()
-			defer g.mu.Unlock()
-			g.flush(f)
-		})
-		g.filling, g.gap = f, g.gap*3/4
+		f.timer = time.AfterFunc(groupLull, func() { g.attend(f) })
+		g.unsent, g.gap = append(g.unsent, f), g.gap*3/4
 	} else {
-		g.gap = max(g.gap, time.Since(g.lastCall))
+		g.gap = max(g.gap, min(now.Sub(g.lastCall), groupAge))
 	}
-	g.lastCall = time.Now()
+	f := g.unsent[len(g.unsent)-1]
 	f.in, f.bytes, f.waiting = append(f.in, in), f.bytes+g.size(in), f.waiting+1
-	if idle := len(f.in) == 1 && time.Since(g.lastSent) > groupAge; idle || len(f.in) == MaxGroup || f.bytes >= groupBytes {
-		g.flush(f)
-	} else {
-		f.timer.Reset(min(groupLull+2*g.gap, groupAge-time.Since(f.opened)))
+	wait := min(groupLull+2*g.gap, groupAge-now.Sub(f.opened))
+	if len(f.in) == 1 && now.Sub(g.lastSent) > groupAge {
+		wait = 0
 	}
+	f.due, g.lastCall = now.Add(wait), now
+	f.timer.Reset(wait)
+	g.dispatch()
 	return f, len(f.in) - 1
 }
 
-// flush sends a group, unless it has gone. It needs g.mu.
-func (g *grouper[In, Out]) flush(f *group[In, Out]) {
-	if g.filling != f {
+// attend is called by a group's timer.
+func (g *grouper[In, Out]) attend(f *group[In, Out]) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.dispatch()
+	if g.patience == 0 || !slices.Contains(g.unsent, f) || time.Now().Before(f.due) {
 		return
 	}
-	g.filling, g.lastSent = nil, time.Now()
+	if left := g.patience - time.Since(f.opened); left > 0 {
+		f.timer.Reset(left)
+		return
+	}
+	g.withdraw(f)
+	f.abandon()
+	f.err = ErrBusy
+	close(f.done)
+}
+
+// withdraw takes a group out of the queue, if it is there. It needs g.mu.
+func (g *grouper[In, Out]) withdraw(f *group[In, Out]) {
 	f.timer.Stop()
-	go func() {
-		defer f.abandon()
-		defer close(f.done)
-		if f.out, f.err = g.send(f.ctx, f.in); f.err == nil && len(*f.out) != len(f.in) {
-			f.err = unavailable(errors.New("a store gave the wrong number of answers"))
+	g.unsent = slices.DeleteFunc(g.unsent, func(other *group[In, Out]) bool { return other == f })
+}
+
+// dispatch sends the groups that may go. It needs g.mu.
+func (g *grouper[In, Out]) dispatch() {
+	for len(g.unsent) > 0 {
+		f := g.unsent[0]
+		mayGo := g.inFlight < maxInFlight && !time.Now().Before(f.due) || g.inFlight < maxFullInFlight && f.full()
+		if !mayGo {
+			return
 		}
-	}()
+		g.withdraw(f)
+		g.inFlight, g.lastSent = g.inFlight+1, time.Now()
+		go g.fly(f)
+	}
+}
+
+func (g *grouper[In, Out]) fly(f *group[In, Out]) {
+	f.out, f.err = g.send(f.ctx, f.in)
+	if f.err == nil && len(*f.out) != len(f.in) {
+		f.err = unavailable(errors.New("a store gave the wrong number of answers"))
+	}
+	f.abandon()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	close(f.done)
+	g.inFlight--
+	g.dispatch()
 }

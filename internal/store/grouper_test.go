@@ -81,3 +81,53 @@ func TestGrouper(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowStoresMeanLargerGroupsAndThenBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var disk sync.Mutex // guards sent
+		sent, turn := map[int]bool{}, make(chan struct{}, 1)
+		g := grouper[int, int]{
+			size: func(int) int { return 0 }, patience: acceptPatience,
+			send: func(_ context.Context, in []int) (*[]int, error) {
+				disk.Lock()
+				for _, i := range in {
+					sent[i] = true
+				}
+				disk.Unlock()
+				turn <- struct{}{} // the stores take one group at a time, whatever its size
+				time.Sleep(500 * time.Millisecond)
+				<-turn
+				return &in, nil
+			},
+		}
+		offer := func(perSecond int) (busy int) {
+			clear(sent)
+			errs := make([]error, 20*perSecond)
+			var wg sync.WaitGroup
+			for i := range errs {
+				wg.Go(func() {
+					ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+					defer cancel()
+					_, errs[i] = g.do(ctx, i)
+				})
+				time.Sleep(time.Second / time.Duration(perSecond))
+			}
+			wg.Wait()
+			time.Sleep(time.Hour)
+			for i, err := range errs {
+				if errors.Is(err, ErrBusy) && !sent[i] {
+					busy++
+				} else if err != nil {
+					t.Fatalf("at %d a second, call %d got %v; it was sent: %v", perSecond, i, err, sent[i])
+				}
+			}
+			return busy
+		}
+		if busy := offer(400); busy > 0 {
+			t.Errorf("%d were refused, though larger groups would have held them", busy)
+		}
+		if busy := offer(2000); busy == 0 {
+			t.Error("none was refused")
+		}
+	})
+}

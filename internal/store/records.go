@@ -23,6 +23,8 @@ var (
 	ErrUnavailable = &cluster.Error{Code: "unavailable", Message: "the stores could not be reached"}
 	// ErrFull means that too few stores have room for new work.
 	ErrFull = &cluster.Error{Code: "full", Message: "the stores' disks are full"}
+	// ErrBusy means that the stores are too far behind to be sent the request, so it was not recorded.
+	ErrBusy = &cluster.Error{Code: "busy", Message: "the stores are too slow for more work"}
 	// ErrSwitched means that the request was not recorded, and never will be as it
 	// stands, because its version is no longer active.
 	ErrSwitched = &cluster.Error{Code: "switched", Message: "the model's active version has changed"}

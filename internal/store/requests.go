@@ -12,6 +12,7 @@ import (
 // model's name. If its key is known already, whatever the version, Accept changes
 // nothing and returns the first request's status: compare the fingerprints.
 // Otherwise it may return ErrSwitched (read the Catalog again) or ErrFull.
+// ErrBusy says nothing of whether the key is known.
 func (c *Client) Accept(ctx context.Context, r Request, v Version) (Status, error) {
 	if r.Header.Model != v.Model || len(r.Codes) > MaxCodes {
 		return Status{}, fmt.Errorf("%w: the request is too large, or for another version", ErrInvalid)
