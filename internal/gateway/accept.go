@@ -3,10 +3,13 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -14,87 +17,141 @@ import (
 // A submission is a request that has been parsed, and not yet held against any
 // version's card.
 type submission struct {
-	tenant      string
-	request     *receipt.Request
-	fingerprint store.Digest
+	header  store.Header     // without the version and the input commitment
+	request *receipt.Request // nil once it has been found busy
 	// check, if not nil, may refuse the version that a new request would get.
 	check func(*receipt.Card) *problem
+	// crowded says that the tenant has no room for it, so it is busy if it is new.
+	crowded bool
+
+	// saturated is what the version quantizedBy clamps.
+	quantizedBy store.Digest
+	saturated   receipt.Saturations
 }
 
-// withSubmission calls use with what parse makes of the call's body. A kilobyte
-// of gzip can take a core a quarter of a second and become megabytes of values, so a
-// tenant's bodies are parsed one at a time, and it is charged for what they become.
-func (c *call) withSubmission(parse func(body []byte) (*receipt.Request, error), use func(submission) error) error {
-	return c.withBody(func(body []byte) error {
-		s := submission{tenant: c.tenant}
-		err := c.limits.parsing.do(c.r.Context(), c.tenant, func() (err error) {
-			if s.request, err = parse(body); err == nil {
-				s.fingerprint = s.request.Fingerprint()
-			}
-			return err
-		})
+// readSubmission reads and parses the call's body. A kilobyte of gzip can take a core a quarter
+// of a second and become megabytes of values, so a tenant's bodies are parsed one at a time,
+// and it is charged for what they become.
+func (c *call) readSubmission(parse func(body []byte) (*receipt.Request, error)) (*submission, error) {
+	body, err := c.readBody(quota.Submission)
+	if err != nil {
+		return nil, err
+	}
+	s := new(submission)
+	err = c.limits.parsing.Do(c.r.Context(), c.tenant, func() error {
+		r, err := parse(body)
 		if err != nil {
 			return err
 		}
-		size := 0
-		for _, t := range s.request.Inputs {
-			size += 8*(len(t.Shape)+len(t.Data)) + 16*len(t.Text)
-			for _, text := range t.Text {
-				size += len(text)
-			}
-		}
-		growth := max(0, size-len(body))
-		if !c.limits.bodies.take(c.tenant, growth) {
-			return errCrowded
-		}
-		defer c.limits.bodies.give(c.tenant, growth)
-		return use(s)
+		s.header = store.Header{Key: store.Key{Tenant: c.tenant, ID: r.ID}, ModelName: r.Model, Fingerprint: r.Fingerprint()}
+		s.request, s.crowded = r, !c.bodyCharge.Resize(parsedSize(r), quota.Submission)
+		return nil
 	})
+	return s, err
 }
 
-// accept records s, or finds that it was recorded before.
+// parsedSize estimates the memory of a request's values, and of their codes on the way to the stores.
+func parsedSize(r *receipt.Request) int {
+	size := len(r.Model) + len(r.Salt) + 32*len(r.Commitments)
+	for _, t := range r.Inputs {
+		size += 128 + len(t.Name) + 8*len(t.Shape) + 12*len(t.Data) + 20*len(t.Text)
+		for _, text := range t.Text {
+			size += len(text)
+		}
+	}
+	return size
+}
+
+// submit records s, or finds that it was recorded before. The call then holds nothing of its body.
+func (g *gateway) submit(c *call, s *submission) (store.Status, error) {
+	defer c.bodyCharge.Release()
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	status, err := g.accept(ctx, s, &c.bodyCharge)
+	if err == nil && (status.Header.Fingerprint != s.header.Fingerprint || status.Header.ModelName != s.header.ModelName) {
+		status, err = store.Status{}, errConflict
+	}
+	g.metrics.observeSubmission(ctx, c.tenant, status, err)
+	if err == nil {
+		c.saturated = g.saturated(ctx, s, status.Header.Model)
+	}
+	if len(c.saturated) > 0 {
+		c.w.Header().Set(api.HeaderSaturated, c.saturated.String())
+	}
+	s.request = nil
+	return status, err
+}
+
+// accept returns the status of the first request with s's ID, which may be s.
 //
 // The usual way takes one call to the stores: the cached catalog names a version,
 // and the stores check both that it is still active and that the ID is new. Only
 // a refusal needs more, because it must rest on neither assumption.
-func (g *gateway) accept(ctx context.Context, s submission) (status store.Status, err error) {
-	defer func() { g.metrics.observeSubmission(ctx, s.tenant, status, err) }()
-	header := store.Header{
-		Key:         store.Key{Tenant: s.tenant, ID: s.request.ID},
-		ModelName:   s.request.Model,
-		Fingerprint: s.fingerprint,
+func (g *gateway) accept(ctx context.Context, s *submission, charge *quota.Charge) (store.Status, error) {
+	key := s.header.Key
+	if status, ok := g.released.find(key); ok {
+		return status, nil
 	}
-	version := activeVersion(g.catalog.cached(), header.ModelName)
-	status, known := g.released.find(header.Key) // which needs no store
-	for !known {
-		status, err = g.record(ctx, s, header, version)
-		_, refused := errors.AsType[*problem](err)
+	version := activeVersion(g.catalog.cached(), s.header.ModelName)
+	for {
+		status, err := g.record(ctx, s, version)
+		refusal, refused := errors.AsType[*problem](err)
 		if !refused && !errors.Is(err, store.ErrSwitched) {
-			break
+			return status, err
 		}
-		refusal := err
-		if status, err = g.stores.Read(ctx, header.Key); err != nil || status.State != store.Absent {
-			break
+		if refused && refusal.status == http.StatusTooManyRequests {
+			// Under overload most calls come this way, so they hold no values and wait for one read.
+			// Another version may have room, but that is for the next attempt to find.
+			s.request = nil
+			charge.Release()
+			g.catalog.readSoon()
+			return g.refuseIfNew(ctx, key, refusal)
+		}
+		status, err = g.stores.Read(ctx, key)
+		if err != nil || status.State != store.Absent {
+			return status, err
 		}
 		catalog, err := g.catalog.fresh(ctx)
 		if err != nil {
 			return store.Status{}, err
 		}
-		current := activeVersion(catalog, header.ModelName)
+		current := activeVersion(catalog, s.header.ModelName)
 		if refused && current == version {
 			return store.Status{}, refusal
 		}
 		version = current
 	}
-	if err == nil && (status.Header.Fingerprint != header.Fingerprint || status.Header.ModelName != header.ModelName) {
-		return store.Status{}, errConflict
+}
+
+// refuseIfNew returns the status of a known ID, which is never answered busy.
+func (g *gateway) refuseIfNew(ctx context.Context, key store.Key, refusal *problem) (store.Status, error) {
+	status, err := g.stores.Read(ctx, key)
+	if err == nil && status.State == store.Absent {
+		return status, refusal
 	}
 	return status, err
 }
 
+// refuseUnread answers a PUT whose body there was no room to read. Without the body,
+// a resubmission can't be told from a conflict, so a known ID is asked to come again.
+func (g *gateway) refuseUnread(c *call, key store.Key) error {
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	status, err := g.refuseIfNew(ctx, key, errNoRoom)
+	if err == nil {
+		err = errCrowded
+	}
+	g.metrics.observeSubmission(ctx, c.tenant, status, err)
+	return err
+}
+
 // record tries to record s against version. A problem means that it would be
 // refused, if it is new and that version is active.
-func (g *gateway) record(ctx context.Context, s submission, header store.Header, version store.Version) (store.Status, error) {
+func (g *gateway) record(ctx context.Context, s *submission, version store.Version) (store.Status, error) {
+	if s.crowded {
+		return store.Status{}, errNoRoom
+	}
+	header := s.header
 	if version == (store.Version{}) {
 		return store.Status{}, noModel(header.ModelName)
 	}
@@ -115,15 +172,15 @@ func (g *gateway) record(ctx context.Context, s submission, header store.Header,
 	if err != nil {
 		return store.Status{}, malformed(err)
 	}
+	s.quantizedBy, s.saturated = version.Model, claim.Saturated
 	now, err := g.clock.Now(ctx)
 	if err != nil {
 		return store.Status{}, problemf(http.StatusServiceUnavailable, "%v; send it to another gateway", err)
 	}
-	ticket, retryAfter := g.network.Admit(ctx, s.tenant, version.Model)
+	ticket, retryAfter := g.network.Admit(ctx, header.Key.Tenant, version.Model)
 	if ticket == nil {
-		busy := problemf(http.StatusTooManyRequests, "busy: it could not be proved within the deadline of %v, and was not recorded", g.deadline)
-		busy.retryAfter = retryAfter
-		return store.Status{}, busy
+		why := fmt.Sprintf("it could not be proved within the deadline of %v", g.deadline)
+		return store.Status{}, busy(why, retryAfter)
 	}
 	defer ticket.Spend()
 
@@ -133,20 +190,23 @@ func (g *gateway) record(ctx context.Context, s submission, header store.Header,
 	if !status.Fresh && !errors.Is(err, store.ErrUnavailable) {
 		ticket.Refund()
 	}
+	if errors.Is(err, store.ErrBusy) {
+		return status, busy(err.Error(), 5*time.Second)
+	}
 	return status, err
 }
 
-// saturated lists the values of an accepted request that its version clamps, and names
-// them in a header. That is only advice, so the answer does without it if there is no card.
-func (g *gateway) saturated(ctx context.Context, c *call, s submission, status store.Status) receipt.Saturations {
-	card, err := g.card(ctx, status.Header.Model)
-	if err != nil {
+// saturated lists the values of an accepted request that its version clamps. That is
+// only advice, so the answer does without it if there is no card, or the values have been let go.
+func (g *gateway) saturated(ctx context.Context, s *submission, model store.Digest) receipt.Saturations {
+	if s.quantizedBy == model {
+		return s.saturated
+	}
+	card, err := g.card(ctx, model)
+	if err != nil || s.request == nil {
 		return nil
 	}
 	claim, _ := card.Quantize(s.request)
-	if len(claim.Saturated) > 0 {
-		c.w.Header().Set(api.HeaderSaturated, claim.Saturated.String())
-	}
 	return claim.Saturated
 }
 

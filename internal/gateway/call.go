@@ -9,10 +9,11 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -25,39 +26,24 @@ type call struct {
 	tenant string        // empty without a valid token
 	wait   time.Duration // how long it may wait for an outcome
 	status int           // as sent
-	held   []func()      // each gives back a part of a share
+
+	// The tenant is charged for the call until it ends, and for its body only until that has been dealt with.
+	charge, bodyCharge quota.Charge
+	counted            *atomic.Int64 // among the calls or the waits, if at all
 
 	saturated receipt.Saturations // of the request that the call submitted
 }
 
-// take takes n of s until the call ends.
-func (c *call) take(s *share, n int) bool {
-	if !s.take(c.tenant, n) {
-		return false
-	}
-	c.held = append(c.held, func() { s.give(c.tenant, n) })
-	return true
+func newCall(w http.ResponseWriter, r *http.Request, l *limits, tenant string) *call {
+	return &call{w: w, r: r, limits: l, tenant: tenant, charge: l.budget.Charge(tenant), bodyCharge: l.budget.Charge(tenant)}
 }
 
 func (c *call) release() {
-	for _, give := range c.held {
-		give()
+	c.charge.Release()
+	c.bodyCharge.Release()
+	if c.counted != nil {
+		c.counted.Add(-1)
 	}
-}
-
-// boundStream deals with what one HTTP/2 connection can hold and a thousand others
-// could not: bodies that nobody will read, and refusals that the caller won't.
-func (c *call) boundStream(paid bool) {
-	if !paid || c.r.Method == http.MethodGet {
-		c.r.Body.Close()
-	}
-	if paid {
-		return
-	}
-	if !c.limits.unpaid.take("", 1) {
-		panic(http.ErrAbortHandler) // resets the stream
-	}
-	c.held = append(c.held, func() { c.limits.unpaid.give("", 1) })
 }
 
 // storeContext bounds one errand to the stores.
@@ -87,44 +73,47 @@ func parseWait(r *http.Request) (time.Duration, error) {
 	return time.Duration(min(seconds, maxWait.Seconds()) * float64(time.Second)), nil
 }
 
-// firstBodyBytes hold a claim of a thousand floats.
-const firstBodyBytes = 24 << 10
-
 var errTooLarge = problemf(http.StatusRequestEntityTooLarge, "body: larger than %d bytes", maxBody)
 
-// withBody calls use with the request's body. The tenant is charged for it as it
-// arrives, so that a body which is announced and never sent costs nothing, and
-// only until use returns, so that a wait holds none.
-func (c *call) withBody(use func(body []byte) error) error {
+// inflaterBytes is the state of a decompressor.
+const inflaterBytes = 64 << 10
+
+// readBody charges the request's body to bodyCharge, and then reads it. A body whose size is
+// not known is charged as the largest. With no room, it is thrown away and the error is errCrowded.
+func (c *call) readBody(p quota.Priority) ([]byte, error) {
 	if c.r.ContentLength > maxBody {
-		return errTooLarge
+		return nil, errTooLarge
+	}
+	size, overhead := int(c.r.ContentLength), 0
+	known := size >= 0 && c.r.Header.Get("Content-Encoding") == ""
+	if !known {
+		size, overhead = maxBody, maxBody+inflaterBytes // since it is gathered in pieces, and then copied
+	}
+	if !c.bodyCharge.Resize(size+overhead, p) {
+		// A client that is still sending might otherwise see a broken pipe in place of the answer.
+		io.CopyN(io.Discard, c.r.Body, maxBody)
+		return nil, errCrowded
+	}
+	if known {
+		body := make([]byte, size)
+		if _, err := io.ReadFull(c.r.Body, body); err != nil {
+			return nil, unreadable(err)
+		}
+		return body, nil
 	}
 	source, err := decompress(c.r)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var body []byte
-	charged := 0
-	defer func() { c.limits.bodies.give(c.tenant, charged) }()
-	for err == nil {
-		if len(body) == cap(body) {
-			more := max(len(body), firstBodyBytes)
-			if !c.limits.bodies.take(c.tenant, more) {
-				return errCrowded
-			}
-			charged += more
-			body = slices.Grow(body, more)
-		}
-		var n int
-		n, err = source.Read(body[len(body):cap(body)])
-		if body = body[:len(body)+n]; len(body) > maxBody {
-			return errTooLarge
-		}
+	body, err := io.ReadAll(io.LimitReader(source, maxBody+1))
+	if err != nil {
+		return nil, unreadable(err)
 	}
-	if err != io.EOF {
-		return unreadable(err)
+	if len(body) > maxBody {
+		return nil, errTooLarge
 	}
-	return use(body)
+	c.bodyCharge.Resize(cap(body), p)
+	return body, nil
 }
 
 func decompress(r *http.Request) (source io.Reader, err error) {

@@ -58,7 +58,7 @@ func (g *gateway) loadIndex(ctx context.Context, number uint64) (index, int, err
 // decisions returns the statuses that a segment gives to any of a tenant's keys.
 func (g *gateway) decisions(ctx context.Context, tenant string, number uint64, keys []hashedKey) (statuses []store.Status, _ error) {
 	var x index
-	err := g.limits.loading.load(ctx, tenant, g.indexes.Has(number), func(ctx context.Context) (err error) {
+	err := g.limits.loading.Load(ctx, tenant, g.indexes.Has(number), func(ctx context.Context) (err error) {
 		x, err = g.indexes.Get(ctx, number, func(ctx context.Context) (index, int, error) { return g.loadIndex(ctx, number) })
 		return err
 	})
@@ -87,7 +87,7 @@ type hashedKey struct {
 }
 
 func (g *gateway) segmentInTurn(ctx context.Context, tenant string, number uint64) (s *store.Segment, err error) {
-	err = g.limits.loading.load(ctx, tenant, g.segments.Has(number), func(ctx context.Context) (err error) {
+	err = g.limits.loading.Load(ctx, tenant, g.segments.Has(number), func(ctx context.Context) (err error) {
 		s, err = g.segment(ctx, number)
 		return err
 	})

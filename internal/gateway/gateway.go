@@ -56,7 +56,7 @@ type gateway struct {
 	credentials *cluster.Credentials // with which to call them
 
 	tokens  *tokens
-	limits  limits
+	limits  *limits
 	metrics *metrics
 
 	catalog *latest[*store.Catalog]
@@ -92,7 +92,7 @@ func newGateway(
 		gateways: config.Gateways,
 
 		tokens: newTokens(config),
-		limits: newLimits(len(config.Tenants)),
+		limits: newLimits(),
 
 		catalog: newLatest(20*time.Millisecond, stores.Catalog),
 		health: newLatest(100*time.Millisecond, func(ctx context.Context) (store.Health, error) {

@@ -46,9 +46,9 @@ type harness struct {
 }
 
 type fakeNetwork struct {
-	busy            atomic.Bool
-	admitted        atomic.Int32
-	spent, refunded atomic.Int32
+	busy              atomic.Bool
+	admitted, refused atomic.Int32
+	spent, refunded   atomic.Int32
 }
 
 type fakeTicket struct {
@@ -61,6 +61,7 @@ func (t *fakeTicket) Refund() { t.once.Do(func() { t.network.refunded.Add(1) }) 
 
 func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (ticket, time.Duration) {
 	if n.busy.Load() {
+		n.refused.Add(1)
 		return nil, 2500 * time.Millisecond
 	}
 	n.admitted.Add(1)

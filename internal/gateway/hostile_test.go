@@ -15,6 +15,7 @@ import (
 	"weak"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -30,19 +31,20 @@ func until(holds func() bool) {
 func TestWhatAWaitHoldsIsCharged(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(1)
-	long := strings.Repeat("y", 10_000)
+	long := strings.Repeat("y", 7000)
 	for id, c := range map[string]struct{ outputs, header string }{
 		"many":   {outputs: strings.Repeat(`{"name": "y"}, `, 1000) + `{"name": "y"}`},
 		"header": {header: long},
 	} {
 		g.call(alice, "PUT /v1/requests/"+id, claim("1")).is(202)
+		until(func() bool { return g.limits.calls.Load()+g.limits.waits.Load() == 0 })
+		before := g.limits.budget.Used()
 		waiting := g.begin("POST /v2/models/fraud/infer", fmt.Sprintf(`{"id": %q, "outputs": [%s], %s`, id, c.outputs, claim("1")[1:]), "X-Ballast", c.header)
-		if held := g.limits.bodies.used(); held < len(long) {
+		if held := g.limits.budget.Used() - before - callBytes; held < len(long) {
 			t.Errorf("%s: it is charged %d bytes", id, held)
 		}
 		h.fail(id)
 		(<-waiting).is(410)
-		until(func() bool { return g.limits.bodies.used() == 0 })
 	}
 }
 
@@ -55,33 +57,29 @@ func TestAWaitHoldsNothingThatItsAnswerDoesNotNeed(t *testing.T) {
 }
 
 func TestATenantParsesOneBodyAtATimeAndPaysForItsValues(t *testing.T) {
-	g := &gateway{limits: newLimits(2)}
+	l := newLimits()
 	const values = 100_000
 	var parsing atomic.Int32
 	var wg sync.WaitGroup
 	for range 16 {
 		wg.Go(func() {
 			r, _ := http.NewRequest("PUT", "/", strings.NewReader("a bomb"))
-			c := &call{r: r, limits: &g.limits, tenant: alice}
-			err := c.withSubmission(func([]byte) (*receipt.Request, error) {
+			c := newCall(nil, r, l, alice)
+			defer c.release()
+			_, err := c.readSubmission(func([]byte) (*receipt.Request, error) {
 				defer parsing.Add(-1)
 				if parsing.Add(1) > 1 {
 					t.Error("one tenant has several cores parsing")
 				}
 				runtime.Gosched()
 				return &receipt.Request{Inputs: []receipt.Tensor{{Data: make([]float64, values)}}}, nil
-			}, func(submission) error {
-				if held := g.limits.bodies.used(); held < 8*values {
-					t.Errorf("it is charged %d bytes", held)
-				}
-				return nil
 			})
-			if err != nil {
-				t.Error(err)
+			if held := l.budget.Used(); err != nil || held < 8*values {
+				t.Errorf("it is charged %d bytes: %v", held, err)
 			}
 		})
 	}
-	if wg.Wait(); g.limits.bodies.used() != 0 {
+	if wg.Wait(); l.budget.Used() != 0 {
 		t.Error("a charge outlived its call")
 	}
 }
@@ -120,7 +118,7 @@ func TestOldResultsDoNotHoldUpAnotherTenants(t *testing.T) {
 	for i := range old {
 		wg.Go(func() { g.call(alice, fmt.Sprint("GET /v1/requests/", i), "") })
 	}
-	until(func() bool { return g.limits.calls.used() == old && verifying.Load() > 0 })
+	until(func() bool { return g.limits.calls.Load() == old && verifying.Load() > 0 })
 	g.call(bob, "GET /v1/requests/b", "").is(200)
 }
 
@@ -135,7 +133,7 @@ func TestHangingUpIsNoOutage(t *testing.T) {
 	go caller.Do(r)
 	until(func() bool { return h.network.admitted.Load() == 2 })
 	hangUp()
-	until(func() bool { return g.limits.calls.used() == 0 })
+	until(func() bool { return g.limits.calls.Load() == 0 })
 	metrics := g.call(adminName, "GET /metrics", "").body
 	if strings.Contains(metrics, `"unavailable"`) || strings.Contains(metrics, `"503"`) || !strings.Contains(metrics, `answer="abandoned"`) {
 		t.Error("a tenant can set off the operator's alerts")
@@ -201,17 +199,16 @@ func TestATenantWhoseShareIsShortGetsItsReceiptsInParts(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(1)
 	wanted := manyResults(h, g, card)
-	until(func() bool { return g.limits.bodies.used() == 0 })
+	until(func() bool { return g.limits.calls.Load() == 0 })
 	r := httptest.NewRequest("POST", "/", strings.NewReader(wanted))
 	w := httptest.NewRecorder()
-	c := &call{w: w, r: r, limits: &g.limits, tenant: alice}
+	c := newCall(w, r, g.limits, alice)
 	keys, _, err := c.readWanted()
 	h.must(err)
 	after, statuses, err := g.search(t.Context(), alice, keys, 0, maxSearch)
 	h.must(err)
-	for c.take(g.limits.bodies, 4<<10) {
-	}
-	g.limits.bodies.give(alice, 4<<10)
+	rest := g.exhaust(alice, quota.Brief)
+	rest.Grow(-8<<10, quota.Brief)
 	h.must(g.sendReceipts(c, keys, after, statuses))
 	if d := (reply{t: t, code: w.Code, body: w.Body.String()}).decisions(); d.After != 0 || len(d.Outcomes) == 0 || len(d.Outcomes) == len(keys) {
 		t.Errorf("%d outcomes, after %d", len(d.Outcomes), d.After)
@@ -224,7 +221,7 @@ func TestATenantSearchesOnOneCore(t *testing.T) {
 	g, card := h.start(), h.activate(1)
 	wanted := manyResults(h, g, card)
 	g.call(alice, "POST /v1/receipts", wanted).is(200)
-	g.limits.searching.do(t.Context(), alice, func() error {
+	g.limits.searching.Do(t.Context(), alice, func() error {
 		g.call(bob, "POST /v1/receipts", wanted).is(200)
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()

@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -101,11 +102,7 @@ func (c *call) checkVersion(active *receipt.Card) *problem {
 
 // infer submits a request and waits for its verified result.
 func (g *gateway) infer(c *call) error {
-	if c.wait == 0 {
-		return errCrowded
-	}
 	var inference *inference
-	var status store.Status
 	parse := func(body []byte) (request *receipt.Request, err error) {
 		if request, inference, err = parseInference(body, c.r.Header.Get(headerLength)); err != nil {
 			return nil, malformed(err)
@@ -118,19 +115,16 @@ func (g *gateway) infer(c *call) error {
 		}
 		return request, nil
 	}
-	err := c.withSubmission(parse, func(s submission) (err error) {
-		if !c.take(g.limits.bodies, inference.size()) {
-			return errCrowded
-		}
-		s.check = func(card *receipt.Card) *problem { return cmp.Or(c.checkVersion(card), inference.checkOutputs(card)) }
-		ctx, cancel := c.storeContext()
-		defer cancel()
-		status, err = g.accept(ctx, s)
-		if err == nil {
-			c.saturated = g.saturated(ctx, c, s, status)
-		}
+	s, err := c.readSubmission(parse)
+	if err != nil {
 		return err
-	})
+	}
+	if !c.charge.Grow(inference.size(), quota.Submission) {
+		return errCrowded
+	}
+	s.crowded = s.crowded || c.wait == 0 // there is no room to wait for its result
+	s.check = func(card *receipt.Card) *problem { return cmp.Or(c.checkVersion(card), inference.checkOutputs(card)) }
+	status, err := g.submit(c, s)
 	if err != nil {
 		return err
 	}

@@ -39,19 +39,24 @@ func (l *latest[V]) cached() V {
 // fresh returns a value whose reading began after the call did, and so is as
 // linearizable as read is.
 func (l *latest[V]) fresh(ctx context.Context) (value V, err error) {
-	l.mu.Lock()
-	if l.next == nil {
-		l.next = &reading[V]{done: make(chan struct{})}
-		time.AfterFunc(l.interval-time.Since(l.begun), l.refresh)
-	}
-	r := l.next
-	l.mu.Unlock()
+	r := l.readSoon()
 	select {
 	case <-r.done:
 		return r.value, r.err
 	case <-ctx.Done():
 		return value, ctx.Err()
 	}
+}
+
+// readSoon returns a reading that has yet to begin.
+func (l *latest[V]) readSoon() *reading[V] {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.next == nil {
+		l.next = &reading[V]{done: make(chan struct{})}
+		time.AfterFunc(l.interval-time.Since(l.begun), l.refresh)
+	}
+	return l.next
 }
 
 func (l *latest[V]) refresh() {

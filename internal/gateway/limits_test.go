@@ -4,52 +4,75 @@ import (
 	"bufio"
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 )
 
-func TestAGreedyTenantLeavesTheOthersTheirReserve(t *testing.T) {
-	s := newShare(80, 4)
-	taken := func(tenant string) (n int) {
-		for s.take(tenant, 1) {
-			n++
+// exhaust takes all that a tenant may have at a priority, once its calls have ended.
+func (f *front) exhaust(tenant string, p quota.Priority) *quota.Charge {
+	// A call is charged until its answer has been written, which is after we can read it.
+	until(func() bool { return f.limits.calls.Load()+f.limits.waits.Load() == 0 })
+	charge := f.limits.budget.Charge(tenant)
+	for n := budgetBytes; n > 0; n /= 2 {
+		for charge.Grow(n, p) {
 		}
-		return n
 	}
-	if a, b := taken(alice), taken(bob); a != 50 || b != 10 {
-		t.Fatalf("the first got %d and the second %d", a, b)
-	}
-	s.give(alice, 45)
-	if b := taken(bob); b != 40 {
-		t.Errorf("%d were left to borrow", b)
-	}
+	return &charge
 }
 
 func TestACrowdedTenantHarmsOnlyItself(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(1)
 	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
-	exhaust := func(s *share) {
-		// A call holds its place until its answer has been written, which is after we can read it.
-		until(func() bool { return s.used() == 0 })
-		if !s.take(alice, s.reserve+s.common) {
-			t.Fatal("Alice could not have her whole share")
-		}
-	}
 
-	exhaust(g.limits.waits)
+	g.exhaust(alice, quota.Lasting)
 	g.call(alice, "GET /v1/requests/a?wait=600", "").is(202)
-	g.call(alice, "POST /v2/models/fraud/infer", claim("1")).is(503, errCrowded.Error())
-	exhaust(g.limits.bodies)
-	g.call(alice, "PUT /v1/requests/b", claim("1")).is(503)
-	exhaust(g.limits.calls)
+	g.call(alice, "PUT /v1/requests/b?wait=600", claim("1")).is(202)
+	g.call(alice, "POST /v2/models/fraud/infer", claim("1")).is(429)
+	g.call(alice, "POST /v2/models/fraud/infer", `{"id": "a", `+claim("1")[1:]).is(503, "was accepted")
+
+	g.exhaust(alice, quota.Submission)
+	g.call(alice, "PUT /v1/requests/c", claim("1")+strings.Repeat(" ", maxBody/2)).is(429)
+	g.call(alice, "GET /v1/requests/c", "").is(404)
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(503) // a known ID is never busy
+	g.call(alice, "POST /v1/receipts", `{"ids": ["a"]}`).is(200)
+
+	g.exhaust(alice, quota.Brief)
 	g.call(alice, "GET /v1/requests/a", "").is(503)
 	g.call(bob, "PUT /v1/requests/b?wait=0.01", claim("1")).is(202)
+}
+
+func TestABusyRequestHoldsNoValuesWhileItsIDIsRead(t *testing.T) {
+	h := newHarness(t)
+	const width = 100_000
+	g, _ := h.start(), h.activate(width)
+	body := claim(strings.Repeat("1,", width-1) + "1")
+	g.call(alice, "PUT /v1/requests/a", body).is(202)
+	h.network.busy.Store(true)
+	h.StopStore("store-1") // so that the read lasts
+	until(func() bool { return g.limits.calls.Load() == 0 })
+	idle := g.limits.budget.Used()
+
+	replies := make(chan reply, 1)
+	go func() { replies <- g.call(alice, "PUT /v1/requests/b", body) }()
+	until(func() bool { return h.network.refused.Load() > 0 })
+	for {
+		if held := g.limits.budget.Used() - idle; held > 0 && held < len(body) && g.limits.calls.Load() == 1 {
+			break
+		}
+		if len(replies) > 0 {
+			t.Fatal("it held its values to the end")
+		}
+		time.Sleep(time.Millisecond)
+	}
+	(<-replies).is(503) // since the ID may be known
 }
 
 func TestABodyThatNeverArrivesRecordsNothing(t *testing.T) {
@@ -91,68 +114,6 @@ func TestAClientThatSendsBeforeItReadsStillGetsIts413(t *testing.T) {
 			t.Fatalf("after %d bytes: %v, %v", sent, response, err)
 		}
 	}
-}
-
-func TestAFullListenerEvictsStrangersAndNotTenants(t *testing.T) {
-	inner, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	l := &listener{Listener: inner, limit: 4, strangerLimit: 4, share: newShare(2, 1)}
-	defer l.Close()
-	connect := func() (far net.Conn, near *conn) {
-		far, _ = net.Dial("tcp", l.Addr().String())
-		accepted, err := l.Accept()
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { far.Close(); accepted.Close() })
-		return far, accepted.(*conn)
-	}
-	_, tenant := connect()
-	release := tenant.protect(alice)
-	stranger, _ := connect()
-	for range 10 {
-		connect()
-	}
-	if _, err := stranger.Read(make([]byte, 1)); err != io.EOF || tenant.closed || l.open != 4 {
-		t.Fatalf("%d are open; the tenant's is closed: %v; the oldest stranger read %v", l.open, tenant.closed, err)
-	}
-	release()
-	for range 10 {
-		connect()
-	}
-	if tenant.closed {
-		t.Error("strangers displaced a tenant's idle connection")
-	}
-	for range 10 {
-		_, c := connect()
-		c.protect(bob)()
-	}
-	if !tenant.closed || l.open != 4 {
-		t.Errorf("%d are open, and an idle connection is kept for ever", l.open)
-	}
-}
-
-func TestRefusalsThatAreNeverReadAreBounded(t *testing.T) {
-	h := newHarness(t)
-	g, _ := h.start(), h.activate(1)
-	deaf := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
-	deaf.Protocols.SetUnencryptedHTTP2(true)
-	defer deaf.CloseIdleConnections()
-	for held := 0; ; held++ {
-		response, err := (&http.Client{Transport: deaf}).Get("http://" + g.addr + "/v1/requests/a")
-		if err != nil && held >= maxUnpaid {
-			break
-		}
-		h.must(err)
-		defer response.Body.Close()
-		if held > 20*maxUnpaid {
-			t.Fatal("a stranger can hold any number of streams")
-		}
-	}
-	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
-	g.call("", "GET /v2/health/live", "").is(200)
 }
 
 func TestAFreshValueIsNeverFromAnEarlierReading(t *testing.T) {

@@ -1,119 +1,155 @@
 package gateway
 
 import (
-	"cmp"
 	"container/list"
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"sync"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 )
 
-// A listener bounds its connections without letting idle ones keep others out.
-// When it is full it closes the oldest that has never shown a token, or else the
-// one that has been idle longest. Slow sockets then displace each other, and not
-// the tenants.
+// A listener charges every connection to somebody. It begins as a stranger's, and moves to
+// a tenant's budget when it shows a token, if there is room. When the strangers hold too much,
+// their oldest is closed. Refusing the newest would hand the gateway to whoever connects fastest.
 type listener struct {
 	net.Listener
-	limit, strangerLimit int
-	share                *share // of the connections that are safe from eviction
+	secure *tls.Config // nil on loopback
+	budget *quota.Budget
+	// A tenant's or a stranger's connection costs at least this much. That keeps
+	// a process that may open few files from running out of them before it runs out of bytes.
+	tenantFloor, strangerFloor int
 
-	mu              sync.Mutex
-	open            int
-	strangers, idle list.List // oldest first
+	mu            sync.Mutex
+	strangers     list.List // oldest first
+	strangersHold int
 }
 
+// newListener gives the tenants half of the process's files, and strangers a quarter. The rest
+// are for the other nodes, so that the public can't cut the scheduler off from its provers.
+func newListener(inner net.Listener, secure *tls.Config, budget *quota.Budget, files int) *listener {
+	if secure != nil {
+		secure = secure.Clone()
+		secure.NextProtos = []string{"h2", "http/1.1"}
+	}
+	return &listener{
+		Listener: inner, secure: secure, budget: budget,
+		tenantFloor: budgetBytes / (files / 2), strangerFloor: strangerBytes / (files / 4),
+	}
+}
+
+// A conn is plain text to net/http, which tells HTTP/2 by its preface. TLS lies
+// below it, because the gate has to see the frames.
 type conn struct {
 	net.Conn
-	l *listener
+	socket net.Conn
+	l      *listener
+	gate   *streamGate
 
-	// Guarded by l.mu.
-	place  *list.Element // nil while protected, and once closed
-	calls  int           // in progress, that protect it
-	holder string        // the tenant whose share pays for that
-	closed bool
+	// Guarded by l.mu. An open connection has either a place among the strangers or a charge.
+	place  *list.Element
+	bytes  int // which it holds among the strangers
+	charge quota.Charge
 }
 
 func (l *listener) Accept() (net.Conn, error) {
-	inner, err := l.Listener.Accept()
+	socket, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: inner, l: l}
-	var victim *conn
+	c := &conn{Conn: socket, socket: socket, l: l}
+	if l.secure != nil {
+		c.Conn = tls.Server(socket, l.secure)
+	}
+	c.gate = newStreamGate(c.Conn, c.becomeHTTP2)
 	l.mu.Lock()
-	if l.open++; l.open > l.limit || l.strangers.Len() >= l.strangerLimit {
-		if oldest := cmp.Or(l.strangers.Front(), l.idle.Front()); oldest != nil {
-			victim = oldest.Value.(*conn)
-		}
-	}
+	defer l.mu.Unlock()
 	c.place = l.strangers.PushBack(c)
-	l.mu.Unlock()
-	if victim != nil {
-		victim.Close()
-	}
+	c.holdAsStranger(connBytes)
 	return c, nil
 }
 
-func (c *conn) Close() error {
+func (c *conn) Read(p []byte) (int, error) { return c.gate.Read(p) }
+
+func (c *conn) becomeHTTP2() {
 	c.l.mu.Lock()
-	if !c.closed {
-		c.closed = true
-		c.l.open--
-		c.unlist()
+	defer c.l.mu.Unlock()
+	if c.place != nil {
+		c.holdAsStranger(http2ConnBytes)
 	}
-	c.l.mu.Unlock()
-	return c.Conn.Close()
+}
+
+// holdAsStranger sets what c holds, and closes the oldest strangers to make room. It needs l.mu.
+func (c *conn) holdAsStranger(bytes int) {
+	l := c.l
+	bytes = max(bytes, l.strangerFloor)
+	l.strangersHold += bytes - c.bytes
+	c.bytes = bytes
+	for l.strangersHold > strangerBytes {
+		oldest := l.strangers.Front().Value.(*conn)
+		oldest.leaveStrangers()
+		oldest.gate.close()
+		oldest.socket.Close() // unlike closing TLS, this never waits for the peer
+	}
+}
+
+// leaveStrangers needs l.mu.
+func (c *conn) leaveStrangers() {
+	if c.place != nil {
+		c.l.strangers.Remove(c.place)
+		c.l.strangersHold -= c.bytes
+		c.place, c.bytes = nil, 0
+	}
+}
+
+// adopt has a tenant pay for a stranger's connection until it closes, if the tenant has room.
+func (c *conn) adopt(tenant string, r *http.Request) {
+	bytes := connBytes
+	if r.ProtoMajor == 2 {
+		bytes = http2ConnBytes
+	}
+	c.l.mu.Lock()
+	defer c.l.mu.Unlock()
+	if c.place == nil {
+		return
+	}
+	c.charge = c.l.budget.Charge(tenant)
+	if c.charge.Grow(max(bytes, c.l.tenantFloor), quota.Lasting) {
+		c.leaveStrangers()
+	}
+}
+
+// Close gives back the connection's bytes only once it is closed, which may take TLS a few seconds.
+func (c *conn) Close() error {
+	c.gate.close()
+	err := c.Conn.Close()
+	c.l.mu.Lock()
+	defer c.l.mu.Unlock()
+	c.leaveStrangers()
+	c.charge.Release()
+	return err
 }
 
 // CloseWrite lets net/http finish an error's answer before it hangs up on a
 // caller that is still sending.
 func (c *conn) CloseWrite() error {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
-		return tcp.CloseWrite()
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
 	}
 	return nil
-}
-
-func (c *conn) unlist() {
-	if c.place != nil {
-		c.l.strangers.Remove(c.place) // a list ignores another's element
-		c.l.idle.Remove(c.place)
-		c.place = nil
-	}
-}
-
-// protect keeps c from eviction until release is called, if the tenant's share of
-// the connections allows.
-func (c *conn) protect(tenant string) (release func()) {
-	c.l.mu.Lock()
-	defer c.l.mu.Unlock()
-	if c.calls == 0 {
-		if !c.l.share.take(tenant, 1) {
-			return func() {}
-		}
-		c.holder = tenant
-		c.unlist()
-	}
-	c.calls++
-	return func() {
-		c.l.mu.Lock()
-		defer c.l.mu.Unlock()
-		if c.calls--; c.calls == 0 {
-			c.l.share.give(c.holder, 1)
-			if !c.closed {
-				c.place = c.l.idle.PushBack(c)
-			}
-		}
-	}
 }
 
 type connKey struct{}
 
 // withConn is an http.Server's ConnContext.
 func withConn(ctx context.Context, c net.Conn) context.Context {
-	if secure, ok := c.(*tls.Conn); ok {
-		c = secure.NetConn()
-	}
 	return context.WithValue(ctx, connKey{}, c)
+}
+
+// connOf returns nil for a request that came through no listener.
+func connOf(r *http.Request) *conn {
+	c, _ := r.Context().Value(connKey{}).(*conn)
+	return c
 }

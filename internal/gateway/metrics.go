@@ -53,9 +53,9 @@ func newMetrics(g *gateway, totals *prometheus.Registry) *metrics {
 	gauge := func(name, help string, value func() int) {
 		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "sliceproof_gateway_" + name, Help: help}, func() float64 { return float64(value()) })
 	}
-	gauge("calls_in_progress", "Calls in progress, other than waits.", g.limits.calls.used)
-	gauge("waits_in_progress", "Calls that may wait for an outcome.", g.limits.waits.used)
-	gauge("body_bytes", "Bytes of the request bodies in progress.", g.limits.bodies.used)
+	gauge("calls_in_progress", "Calls in progress, other than waits.", func() int { return int(g.limits.calls.Load()) })
+	gauge("waits_in_progress", "Calls that may wait for an outcome.", func() int { return int(g.limits.waits.Load()) })
+	gauge("budget_used_bytes", "What the tenants' connections, calls and bodies are charged.", g.limits.budget.Used)
 	gauge("batch_cache_bytes", "Estimated size of the verified batches in memory.", g.batches.Size)
 	return m
 }

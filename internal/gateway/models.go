@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -96,15 +97,13 @@ func (g *gateway) activate(c *call) error {
 	if err != nil {
 		return err
 	}
-	var v api.Version
-	err = c.withBody(func(body []byte) error {
-		if err := json.Unmarshal(body, &v); err != nil {
-			return problemf(http.StatusBadRequest, "body: %v", err)
-		}
-		return nil
-	})
+	body, err := c.readBody(quota.Brief)
 	if err != nil {
 		return err
+	}
+	var v api.Version
+	if err := json.Unmarshal(body, &v); err != nil {
+		return problemf(http.StatusBadRequest, "body: %v", err)
 	}
 	ctx, cancel := c.storeContext()
 	defer cancel()

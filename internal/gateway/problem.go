@@ -33,7 +33,15 @@ func problemf(status int, format string, args ...any) *problem {
 
 func malformed(err error) *problem { return problemf(http.StatusBadRequest, "%v", err) }
 
+// busy refuses a request that is known to be new.
+func busy(why string, retryAfter time.Duration) *problem {
+	p := problemf(http.StatusTooManyRequests, "busy: %s, and it was not recorded", why)
+	p.retryAfter = retryAfter
+	return p
+}
+
 var (
+	errNoRoom    = busy("you have too much in progress at this gateway", 0)
 	errNoToken   = problemf(http.StatusUnauthorized, "send a valid token as \"Authorization: Bearer TOKEN\"")
 	errNoRequest = problemf(http.StatusNotFound, "you have no request with that ID")
 	errConflict  = problemf(http.StatusConflict, "that ID was accepted with other values, another salt or another model name; the first request stands")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -48,8 +49,6 @@ func (g *gateway) postReceipts(c *call) error {
 				}
 			case <-timer.C:
 				more = false
-			case <-g.limits.ending(c.tenant):
-				more = false
 			case <-g.stopping:
 				more = false
 			case <-c.r.Context().Done():
@@ -66,28 +65,34 @@ func (g *gateway) postReceipts(c *call) error {
 
 // readWanted charges the tenant for the keys until the call ends.
 func (c *call) readWanted() (keys []hashedKey, after uint64, err error) {
-	err = c.withBody(func(body []byte) error {
-		var wanted api.Wanted
-		if len(body) > maxWantedBytes {
-			return errTooManyIDs
-		} else if err := c.limits.parsing.do(c.r.Context(), c.tenant, func() error { return json.Unmarshal(body, &wanted) }); err != nil {
-			return malformed(fmt.Errorf("body: %w", err))
-		} else if len(wanted.IDs) == 0 || len(wanted.IDs) > api.MaxWanted {
-			return errTooManyIDs
+	defer c.bodyCharge.Release()
+	body, err := c.readBody(quota.Brief)
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(body) > maxWantedBytes {
+		return nil, 0, errTooManyIDs
+	}
+	var wanted api.Wanted
+	err = c.limits.parsing.Do(c.r.Context(), c.tenant, func() error { return json.Unmarshal(body, &wanted) })
+	if err != nil {
+		return nil, 0, malformed(fmt.Errorf("body: %w", err))
+	}
+	if len(wanted.IDs) == 0 || len(wanted.IDs) > api.MaxWanted {
+		return nil, 0, errTooManyIDs
+	}
+	slices.Sort(wanted.IDs)
+	for _, id := range slices.Compact(wanted.IDs) {
+		if err := receipt.CheckID(id); err != nil {
+			return nil, 0, malformed(err)
 		}
-		slices.Sort(wanted.IDs)
-		for _, id := range slices.Compact(wanted.IDs) {
-			if err := receipt.CheckID(id); err != nil {
-				return malformed(err)
-			}
-			keys = append(keys, hashedKey{id, hashKey(store.Key{Tenant: c.tenant, ID: id})})
-		}
-		if after = wanted.After; !c.take(c.limits.bodies, len(body)+32*len(keys)) {
-			return errCrowded
-		}
-		return nil
-	})
-	return keys, after, err
+		keys = append(keys, hashedKey{id, hashKey(store.Key{Tenant: c.tenant, ID: id})})
+	}
+	// Results are collected at the highest priority, so that a tenant's submissions can't keep it from them.
+	if !c.charge.Grow(len(body)+32*len(keys), quota.Brief) {
+		return nil, 0, errCrowded
+	}
+	return keys, wanted.After, nil
 }
 
 var errTooManyIDs = problemf(http.StatusBadRequest, "ids: there must be from 1 to %d", api.MaxWanted)
@@ -98,7 +103,7 @@ func (g *gateway) search(ctx context.Context, tenant string, keys []hashedKey, a
 	if after >= g.head.Load() {
 		return after, nil, nil
 	}
-	err = g.limits.searching.do(ctx, tenant, func() (err error) {
+	err = g.limits.searching.Do(ctx, tenant, func() (err error) {
 		for after < min(until, g.head.Load()) && len(statuses) == 0 && err == nil {
 			after++
 			statuses, err = g.decisions(ctx, tenant, after, keys)
@@ -127,7 +132,6 @@ func (g *gateway) sendReceipts(c *call, keys []hashedKey, segment uint64, status
 	ctx, cancel := c.storeContext()
 	defer cancel()
 	var a answer
-	defer func() { c.limits.bodies.give(c.tenant, a.size) }()
 	err := g.gather(ctx, c, &a, statuses)
 	after, until := segment, segment+maxSearch
 	if len(a.outcomes) < len(statuses) {
@@ -155,7 +159,7 @@ func (g *gateway) sendReceipts(c *call, keys []hashedKey, segment uint64, status
 // An answer is encoded as it is gathered, so that a slow reader holds no batch.
 type answer struct {
 	outcomes [][]byte
-	size     int // which the tenant is charged
+	size     int // which the tenant is charged twice, since the outcomes are joined to be sent
 	withheld []string
 	why      error
 }
@@ -179,7 +183,7 @@ func (g *gateway) gather(ctx context.Context, c *call, a *answer, statuses []sto
 			d.Receipt, d.Proof = b.head(status.Row), new(b.proofHash)
 		}
 		outcome := encode(d)
-		if a.size >= maxReceiptBytes || !c.limits.bodies.take(c.tenant, len(outcome)) {
+		if a.size >= maxReceiptBytes || !c.charge.Grow(2*len(outcome), quota.Brief) {
 			return errCrowded
 		}
 		a.outcomes, a.size = append(a.outcomes, outcome), a.size+len(outcome)

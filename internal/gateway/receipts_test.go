@@ -122,7 +122,7 @@ func TestAskingForAWithheldResultDoesNotFillTheLog(t *testing.T) {
 	quiet.noteHead(1)
 	for range 3 {
 		r, w := httptest.NewRequest("POST", "/", strings.NewReader(`{"ids": ["a", "other"]}`)), httptest.NewRecorder()
-		h.must(quiet.postReceipts(&call{w: w, r: r, limits: &quiet.limits, tenant: alice}))
+		h.must(quiet.postReceipts(newCall(w, r, quiet.limits, alice)))
 	}
 	if lines := strings.Count(log.String(), "\n"); lines != 1 {
 		t.Errorf("%d lines were logged", lines)
@@ -188,6 +188,8 @@ func TestASegmentThatComesJustAfterASearchDoesNotEndAWait(t *testing.T) {
 		until(func() bool { return g.head.Load() == 1 })
 	})}
 	r, w := httptest.NewRequestWithContext(afterTheSearch, "POST", "/", strings.NewReader(`{"ids": ["a"]}`)), httptest.NewRecorder()
-	h.must(g.postReceipts(&call{w: w, r: r, limits: &g.limits, tenant: alice, wait: maxWait}))
+	c := newCall(w, r, g.limits, alice)
+	c.wait = maxWait
+	h.must(g.postReceipts(c))
 	reply{t: t, code: w.Code, body: w.Body.String()}.is(200, `"error":"too late"`)
 }

@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"bytes"
-	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -29,18 +29,15 @@ func (g *gateway) putRequest(c *call) error {
 	}
 	placed := g.asked.Load()
 	after := g.head.Load() // now, since the request is found to be open only later
-	status, err := g.await(c, key, func(context.Context) (status store.Status, err error) {
-		parse := func(body []byte) (*receipt.Request, error) { return parseRequest(body, key.ID) }
-		err = c.withSubmission(parse, func(s submission) (err error) {
-			ctx, cancel := c.storeContext()
-			defer cancel()
-			status, err = g.accept(ctx, s)
-			if err == nil {
-				c.saturated = g.saturated(ctx, c, s, status)
-			}
-			return err
-		})
-		return status, err
+	status, err := g.await(c, key, func() (store.Status, error) {
+		s, err := c.readSubmission(func(body []byte) (*receipt.Request, error) { return parseRequest(body, key.ID) })
+		if errors.Is(err, errCrowded) {
+			return store.Status{}, g.refuseUnread(c, key)
+		}
+		if err != nil {
+			return store.Status{}, err
+		}
+		return g.submit(c, s)
 	})
 	// A place of 0 would have the caller, and all who wait with it, search the whole log.
 	// It is asked for only now, since an outcome must be given even with no quorum.

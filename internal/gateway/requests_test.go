@@ -163,8 +163,9 @@ func TestRefusalsRecordNothing(t *testing.T) {
 	}
 	g.call(alice, "GET /v1/requests/a", "").is(404)
 	g.stop()
-	if held := g.limits.bodies.used() + g.limits.calls.used() + g.limits.waits.used() + g.limits.conns.used(); held != 0 {
-		t.Errorf("%d of the shares were never given back", held)
+	until(func() bool { return g.limits.budget.Used() == 0 })
+	if calls := g.limits.calls.Load() + g.limits.waits.Load(); calls != 0 {
+		t.Errorf("%d calls never ended", calls)
 	}
 }
 

@@ -65,7 +65,7 @@ func (g *gateway) batch(ctx context.Context, status store.Status) (*batch, error
 	}
 	var b *batch
 	load := func(ctx context.Context) (*batch, int, error) { return g.loadBatch(ctx, status.Segment, card) }
-	err = g.limits.loading.load(ctx, h.Key.Tenant, g.batches.Has(status.Segment), func(ctx context.Context) (err error) {
+	err = g.limits.loading.Load(ctx, h.Key.Tenant, g.batches.Has(status.Segment), func(ctx context.Context) (err error) {
 		b, err = g.batches.Get(ctx, status.Segment, load)
 		return err
 	})

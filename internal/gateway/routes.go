@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 )
 
 // An access says whose token a route takes.
@@ -80,11 +82,11 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 	name := strings.TrimSpace(rt.method + " " + rt.path)
 	return func(w http.ResponseWriter, r *http.Request) {
 		start := time.Now()
-		c := &call{w: w, r: r, limits: &g.limits}
+		c := newCall(w, r, g.limits, g.tokens.caller(r))
 		defer c.release()
 		err := g.enter(c, rt)
-		if r.ProtoMajor == 2 {
-			c.boundStream(err == nil && rt.access != anyone)
+		if r.ProtoMajor == 2 && (err != nil || rt.access == anyone || r.Method == http.MethodGet) {
+			r.Body.Close() // or a body that nobody will read would fill the connection's window
 		}
 		if err == nil {
 			err = rt.handle(g, c)
@@ -102,9 +104,8 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 	}
 }
 
-// enter checks the caller's token, and takes the call's place in its shares.
+// enter checks the caller's token, and charges the call to its budget.
 func (g *gateway) enter(c *call, rt route) (err error) {
-	c.tenant = g.tokens.caller(c.r)
 	switch {
 	case rt.access == anyone:
 		return nil
@@ -115,11 +116,8 @@ func (g *gateway) enter(c *call, rt route) (err error) {
 	case rt.access == tenants && c.tenant == adminName:
 		return problemf(http.StatusForbidden, "this call takes a tenant's token")
 	}
-	if conn, ok := c.r.Context().Value(connKey{}).(*conn); ok {
-		c.held = append(c.held, conn.protect(c.tenant))
-	}
-	if size := headerSize(c.r); size > freeHeaders && !c.take(g.limits.bodies, size) {
-		return errCrowded
+	if conn := connOf(c.r); conn != nil {
+		conn.adopt(c.tenant, c.r)
 	}
 	if c.wait, err = parseWait(c.r); err != nil {
 		return err
@@ -128,13 +126,17 @@ func (g *gateway) enter(c *call, rt route) (err error) {
 		// By twice the deadline the scheduler has decided, one way or the other.
 		c.wait = 2*g.deadline + 2*storeTime
 	}
-	if c.wait > 0 && c.take(g.limits.waits, 1) {
-		return nil
-	}
-	// A caller with too many waits is still answered, only at once.
-	c.wait = 0
-	if !c.take(g.limits.calls, 1) {
+	size := callBytes + headerSize(c.r)
+	switch {
+	case c.wait > 0 && c.charge.Grow(size, quota.Lasting):
+		c.counted = &g.limits.waits
+	case c.charge.Grow(size, quota.Brief):
+		// A caller with no room for another wait is still answered, only at once.
+		c.wait, c.counted = 0, &g.limits.calls
+	default:
 		return errCrowded
 	}
+	c.counted.Add(1)
+	settle(c.r)
 	return nil
 }

@@ -56,7 +56,6 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	})
 	group.Go(func() error { clock.Run(ctx); return nil })
 	group.Go(func() error { candidate.Run(ctx); return nil })
-	group.Go(func() error { g.limits.watchMemory(ctx, cluster.ReadMemory); return nil })
 	return group.Wait()
 }
 

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
 // drainTime is how long the calls in progress have to finish after SIGTERM.
@@ -19,11 +21,9 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 	// HTTP/2, with or without TLS, lets thousands of waits share a connection.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true) // TLS is the listener's business
 	server := &http.Server{
-		Handler:           g.handler(),
-		TLSConfig:         secure,
+		Handler:           settling(g.handler()),
 		Protocols:         &protocols,
 		ConnContext:       withConn,
 		MaxHeaderBytes:    maxHeaders,
@@ -31,12 +31,14 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 		ReadTimeout:       bodyTime,
 		IdleTimeout:       idleTime,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: 1000, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: 256 << 10, WriteByteTimeout: writeTime,
+			MaxConcurrentStreams: 1000, MaxReadFrameSize: 16 << 10, WriteByteTimeout: writeTime,
+			MaxReceiveBufferPerConnection: http2Window, MaxReceiveBufferPerStream: http2Window,
 		},
+		DisableGeneralOptionsHandler: true,
 		// Strangers' broken handshakes are not the operator's concern.
 		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
 	}
-	l = &listener{Listener: l, limit: connectionLimit(), strangerLimit: maxStrangers, share: g.limits.conns}
+	l = newListener(l, secure, g.limits.budget, cluster.MaxFiles())
 
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
@@ -54,12 +56,7 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 		server.Close()
 	})
 
-	var err error
-	if secure != nil {
-		err = server.ServeTLS(l, "", "")
-	} else {
-		err = server.Serve(l)
-	}
+	err := server.Serve(l)
 	if err == http.ErrServerClosed {
 		return nil
 	}

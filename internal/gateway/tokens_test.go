@@ -50,23 +50,6 @@ func TestARevokedTokenStaysRevoked(t *testing.T) {
 	refused()
 }
 
-func TestFewerReservesTakeNothingThatIsHeld(t *testing.T) {
-	l := newLimits(1)
-	if !l.calls.take(alice, maxCalls*3/4) {
-		t.Fatal("refused")
-	}
-	l.divide(7)
-	if l.calls.take(alice, 1) || !l.calls.take(bob, maxCalls/16) {
-		t.Error("the new reserves are not in force")
-	}
-	for range maxCalls * 3 / 4 {
-		l.calls.give(alice, 1)
-	}
-	if used := l.calls.used(); used != maxCalls/16 {
-		t.Errorf("%d are in use", used)
-	}
-}
-
 func TestTheOverviewCountsRefusalsByTenant(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(2)

@@ -159,14 +159,14 @@ func (g *gateway) wakeFor(ctx context.Context, number uint64) bool {
 
 // await returns the status that first finds, unless the request is open: then it
 // waits up to c.wait for an outcome.
-func (g *gateway) await(c *call, key store.Key, first func(context.Context) (store.Status, error)) (store.Status, error) {
+func (g *gateway) await(c *call, key store.Key, first func() (store.Status, error)) (store.Status, error) {
 	find := func() (store.Status, error) {
+		if f := first; f != nil {
+			first = nil
+			return f()
+		}
 		ctx, cancel := c.storeContext()
 		defer cancel()
-		if f := first; f != nil {
-			first = nil // and with it the request's body
-			return f(ctx)
-		}
 		return g.stores.Read(ctx, key)
 	}
 	if c.wait == 0 {
@@ -185,7 +185,6 @@ func (g *gateway) await(c *call, key store.Key, first func(context.Context) (sto
 				}
 				status = w.status
 			case <-timer.C:
-			case <-g.limits.ending(c.tenant):
 			case <-g.stopping:
 			case <-c.r.Context().Done():
 			}

@@ -1,0 +1,180 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+func TestOneTenantsIdleConnectionsShutOutNobody(t *testing.T) {
+	const files = 256
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	limits := newLimits()
+	limits.divide(2)
+	l := newListener(inner, nil, limits.budget, files)
+	defer l.Close()
+	var all []*conn
+	connect := func() *conn {
+		far, err := net.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		near, err := l.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { far.Close(); near.Close() })
+		all = append(all, near.(*conn))
+		return near.(*conn)
+	}
+	open := func(c *conn) bool {
+		_, err := c.Write([]byte{0})
+		return err == nil
+	}
+	flood := func(n int) {
+		for range n {
+			connect().adopt(alice, new(http.Request))
+		}
+	}
+
+	flood(files)
+	bobs := connect()
+	flood(files / 8) // before his first call arrives
+	bobs.adopt(bob, new(http.Request))
+	flood(files)
+	if !open(bobs) || !open(all[0]) {
+		t.Error("a connection that a tenant had room for was closed")
+	}
+	count := 0
+	for _, c := range all {
+		if open(c) {
+			count++
+		}
+		c.Close()
+	}
+	if count > files*3/4 || limits.budget.Used() != 0 || l.strangersHold != 0 {
+		t.Errorf("%d were open, and %d and %d bytes were not given back", count, limits.budget.Used(), l.strangersHold)
+	}
+}
+
+// deafRequests opens streams as an HTTP/2 client that will take no byte of any answer's body.
+func deafRequests(streams int, path string, fields ...hpack.HeaderField) []byte {
+	out := bytes.NewBufferString(http2.ClientPreface)
+	framer := http2.NewFramer(out, nil)
+	framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	start := []hpack.HeaderField{
+		{Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "http"},
+		{Name: ":authority", Value: "x"}, {Name: ":path", Value: path},
+	}
+	for i := range streams {
+		block.Reset()
+		for _, field := range append(start, fields...) {
+			encoder.WriteField(field)
+		}
+		framer.WriteHeaders(http2.HeadersFrameParam{
+			StreamID: uint32(2*i + 1), BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true,
+		})
+	}
+	return out.Bytes()
+}
+
+func TestAStrangerCanHoldOnlyAFewStreams(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	long := hpack.HeaderField{Name: "x", Value: strings.Repeat("x", 2000)}
+	var wg sync.WaitGroup
+	for name, requests := range map[string][]byte{
+		"refusals":          deafRequests(200, "/v1/requests/a"),
+		"open calls":        deafRequests(200, "/v2"),
+		"redirects":         deafRequests(200, "//x"),
+		"forbidden headers": deafRequests(200, "/v2", hpack.HeaderField{Name: "te", Value: "x"}),
+		"long headers":      deafRequests(200, "/v2", long, long, long, long, long),
+	} {
+		c, err := net.Dial("tcp", g.addr)
+		h.must(err)
+		defer c.Close()
+		go c.Write(requests)
+		wg.Go(func() {
+			// Each stream that the gateway holds has been sent its answer's head, and no more.
+			for held, framer := 0, http2.NewFramer(nil, c); ; {
+				frame, err := framer.ReadFrame()
+				if err != nil {
+					return
+				}
+				if frame.Header().Type == http2.FrameHeaders {
+					held++
+				}
+				if held > maxUnpaid {
+					t.Errorf("%s: a stranger holds %d streams", name, held)
+					return
+				}
+			}
+		})
+	}
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+	g.call("", "GET /v2/health/live", "").is(200)
+	wg.Wait()
+}
+
+func TestATenantsConnectionHoldsManyWaitsAndSurvivesRefusals(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+	transport := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	get := func(token, path string, want int) {
+		r, _ := http.NewRequest("GET", "http://"+g.addr+path, nil)
+		r.Header.Set("Authorization", "Bearer "+token)
+		response, err := transport.RoundTrip(r)
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		io.Copy(io.Discard, response.Body)
+		response.Body.Close()
+		if response.StatusCode != want {
+			t.Errorf("%s: %s", path, response.Status)
+		}
+	}
+	const waits = 500
+	var wg sync.WaitGroup
+	for range waits {
+		wg.Go(func() { get(h.Tenants[alice], "/v1/requests/a?wait=600", 200) })
+	}
+	until(func() bool { return g.limits.waits.Load() == waits || t.Failed() })
+	for i := range 10 * maxUnpaid {
+		get("wrong", fmt.Sprint("/v1/requests/", i), 401)
+	}
+	h.fail("a")
+	wg.Wait()
+}
+
+func FuzzTheGateChangesNoByte(f *testing.F) {
+	f.Add(deafRequests(maxUnpaid, "/"))
+	f.Add([]byte("PUT / HTTP/1.1\r\n\r\n"))
+	f.Fuzz(func(t *testing.T, sent []byte) {
+		for _, r := range []io.Reader{bytes.NewReader(sent), iotest.OneByteReader(bytes.NewReader(sent))} {
+			gate := newStreamGate(r, func() {})
+			gate.unpaid = make(chan struct{}, len(sent))
+			got, _ := io.ReadAll(gate)
+			if !bytes.HasPrefix(sent, got) || len(sent)-len(got) >= frameHeaderSize {
+				t.Errorf("%q was read as %q", sent, got)
+			}
+		}
+	})
+}

@@ -1,0 +1,103 @@
+// Package quota shares a gateway among its tenants: its memory by one budget of
+// bytes, and its cores by turns.
+//
+// It promises that the tenants together hold no more than the budget, and that none
+// can take another's reserve. It does no I/O, and imports nothing of the project.
+package quota
+
+import "sync"
+
+// A Priority is how many eighths of the budget a kind of charge may fill. What lasts
+// longest gives way first, so that a tenant's waits leave room for its submissions,
+// and those leave room for the calls that are being told that there is none.
+type Priority int
+
+const (
+	Lasting    Priority = 5 // a connection, or a wait for an outcome
+	Submission Priority = 6 // a submission's body, and what it is parsed into
+	Brief      Priority = 8 // a call, or an answer with many receipts
+)
+
+// A Budget divides bytes among tenants. Half is reserved for them in equal parts, and
+// the other half is common. So one tenant can use much of an idle gateway, and
+// can't shut out another.
+type Budget struct {
+	common int
+
+	mu       sync.Mutex
+	reserve  int
+	held     map[string]int
+	borrowed int // the sum of the holdings beyond the reserves
+	total    int
+}
+
+// NewBudget returns a budget of so many bytes, for so many tenants.
+func NewBudget(bytes, tenants int) *Budget {
+	b := &Budget{common: bytes / 2, held: map[string]int{}}
+	b.Divide(tenants)
+	return b
+}
+
+// Divide fits the reserves to a new number of tenants. It takes nothing away.
+func (b *Budget) Divide(tenants int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.reserve, b.borrowed = b.common/tenants, 0
+	for _, held := range b.held {
+		b.borrowed += max(held-b.reserve, 0)
+	}
+}
+
+// Used returns the bytes that all the tenants hold.
+func (b *Budget) Used() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.total
+}
+
+// borrowedAfter is what borrowed would be if the tenant held n more. It needs the lock.
+func (b *Budget) borrowedAfter(tenant string, n int) int {
+	held := b.held[tenant]
+	return b.borrowed - max(held-b.reserve, 0) + max(held+n-b.reserve, 0)
+}
+
+// add needs the lock.
+func (b *Budget) add(tenant string, n int) {
+	b.borrowed = b.borrowedAfter(tenant, n)
+	b.held[tenant] += n
+	b.total += n
+}
+
+// A Charge is some of one tenant's bytes. It is not safe for concurrent use.
+type Charge struct {
+	budget *Budget
+	tenant string
+	bytes  int
+}
+
+// Charge returns an empty charge to a tenant.
+func (b *Budget) Charge(tenant string) Charge { return Charge{budget: b, tenant: tenant} }
+
+// Grow adds n bytes to the charge, and reports whether there was room for them.
+func (c *Charge) Grow(n int, p Priority) bool {
+	b := c.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	inReserve := b.held[c.tenant]+n <= b.reserve/8*int(p)
+	if n > 0 && !inReserve && b.borrowedAfter(c.tenant, n) > b.common/8*int(p) {
+		return false
+	}
+	b.add(c.tenant, n)
+	c.bytes += n
+	return true
+}
+
+// Resize makes the charge n bytes, and reports whether there was room. There always is for fewer.
+func (c *Charge) Resize(n int, p Priority) bool { return c.Grow(n-c.bytes, p) }
+
+// Release gives back all of the charge, which may then be used again.
+func (c *Charge) Release() {
+	if c.bytes > 0 {
+		c.Resize(0, Brief)
+	}
+}

@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// maxUnpaid bounds the streams of one HTTP/2 connection that no tenant is paying for.
+	maxUnpaid = 4
+	// unpaidTime is how long a connection may stay at that bound before it is closed.
+	unpaidTime = 5 * time.Second
+)
+
+// From RFC 9113, sections 3.4, 4.1 and 6.2.
+const (
+	http2Preface    = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	frameHeaderSize = 9
+	headersFrame    = 1
+)
+
+var errUnpaid = errors.New("too many streams that no tenant pays for")
+
+// A streamGate reads a connection for net/http, and holds back an HTTP/2 connection's next
+// stream while maxUnpaid others are open and charged to no tenant. It passes HTTP/1 through.
+//
+// Handlers can't do this counting. net/http answers some malformed requests by itself, and a
+// caller who never reads those answers could hold a thousand streams, for 15 bytes each. Such
+// a stream is never settled, so after a few of them the connection is closed.
+type streamGate struct {
+	r       io.Reader
+	onHTTP2 func()
+	unpaid  chan struct{} // holds a token for each stream that has not been settled
+	closed  chan struct{}
+	close   func()
+
+	// Only Read uses these.
+	http1      bool
+	preface    int // how much of the preface has been read
+	buffer     [frameHeaderSize]byte
+	header     []byte // what net/http has yet to get of the current frame's header
+	payload    int    // and how much of its payload
+	lastStream uint32
+}
+
+func newStreamGate(r io.Reader, onHTTP2 func()) *streamGate {
+	g := &streamGate{r: r, onHTTP2: onHTTP2, unpaid: make(chan struct{}, maxUnpaid), closed: make(chan struct{})}
+	g.close = sync.OnceFunc(func() { close(g.closed) })
+	return g
+}
+
+func (g *streamGate) Read(p []byte) (int, error) {
+	if g.http1 {
+		return g.r.Read(p)
+	}
+	if g.preface < len(http2Preface) {
+		return g.readPreface(p)
+	}
+	if len(g.header) == 0 && g.payload == 0 {
+		if err := g.nextFrame(); err != nil {
+			return 0, err
+		}
+	}
+	if len(g.header) > 0 {
+		n := copy(p, g.header)
+		g.header = g.header[n:]
+		return n, nil
+	}
+	n, err := g.r.Read(p[:min(len(p), g.payload)])
+	g.payload -= n
+	return n, err
+}
+
+func (g *streamGate) readPreface(p []byte) (int, error) {
+	rest := http2Preface[g.preface:]
+	n, err := g.r.Read(p[:min(len(p), len(rest))])
+	g.preface += n
+	g.http1 = string(p[:n]) != rest[:n]
+	if !g.http1 && g.preface == len(http2Preface) {
+		g.onHTTP2()
+	}
+	return n, err
+}
+
+// nextFrame reads a frame's header and, if the frame opens a stream, waits for leave to do so.
+func (g *streamGate) nextFrame() error {
+	h := g.buffer[:]
+	if _, err := io.ReadFull(g.r, h); err != nil {
+		return err
+	}
+	length, kind, stream := binary.BigEndian.Uint32(h)>>8, h[3], binary.BigEndian.Uint32(h[5:])&^(1<<31)
+	if kind == headersFrame && stream > g.lastStream {
+		select {
+		case g.unpaid <- struct{}{}:
+		case <-time.After(unpaidTime):
+			return errUnpaid
+		case <-g.closed:
+			return net.ErrClosed
+		}
+		g.lastStream = stream
+	}
+	g.header, g.payload = h, int(length)
+	return nil
+}
+
+type settleKey struct{}
+
+// settling settles each stream that reaches h when its answer has been sent, unless h calls settle sooner.
+func settling(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := connOf(r)
+		if c == nil || len(c.gate.unpaid) == 0 { // as it always is in HTTP/1
+			h.ServeHTTP(w, r)
+			return
+		}
+		settled := sync.OnceFunc(func() { <-c.gate.unpaid })
+		defer settled()
+		h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), settleKey{}, settled)))
+		http.NewResponseController(w).Flush() // or the mux's own redirects would be sent after they were settled
+	})
+}
+
+// settle says that a tenant is now paying for r's stream.
+func settle(r *http.Request) {
+	if settled, ok := r.Context().Value(settleKey{}).(func()); ok {
+		settled()
+	}
+}
