@@ -3,16 +3,18 @@ package cluster
 import (
 	"crypto/tls"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 )
 
 const (
-	maxProverConns  = 8 // from each, which needs one
-	maxMetricsConns = 32
+	maxProverConns   = 8   // from each, which needs one
+	maxProverStreams = 128 // on each connection to a node that provers call
+	maxMetricsConns  = 32
 )
 
-// strangerLimit bounds the connections to a node's port that have yet to make a call.
+// strangerLimit bounds the connections to a node's port that have yet to show a certificate.
 // It lets a thousand provers arrive at once, if the process may open 8,000 files.
 func strangerLimit() int { return min(MaxFiles()/8, 4096) }
 
@@ -52,9 +54,20 @@ func (l *listener) Accept() (net.Conn, error) {
 	return c, nil
 }
 
-// identify notes who has made a call on one of a listener's connections.
-func identify(secure *tls.Conn, caller Identity) {
-	c := secure.NetConn().(*conn)
+// identify is an http.Server's ConnState. A connection becomes active after its handshake and before
+// any stream, so it is counted even if net/http refuses all of its requests by itself.
+func (c *Credentials) identify(secure net.Conn, state http.ConnState) {
+	if state != http.StateActive {
+		return
+	}
+	caller := identityOf(new(secure.(*tls.Conn).ConnectionState()))
+	if c.role == Store && caller.Role == Prover {
+		caller.Name = "" // a store refuses every prover, so they all share one's allowance
+	}
+	secure.(*tls.Conn).NetConn().(*conn).heldBy(caller)
+}
+
+func (c *conn) heldBy(caller Identity) {
 	c.l.mu.Lock()
 	defer c.l.mu.Unlock()
 	if c.holder == caller || c.closed {

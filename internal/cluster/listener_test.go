@@ -2,6 +2,9 @@ package cluster
 
 import (
 	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -10,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	xhttp2 "golang.org/x/net/http2"
 )
 
 // A census counts the connections that a server has accepted and not closed.
@@ -88,5 +92,33 @@ func TestNobodyCanUseUpANodesFilesByItsMetrics(t *testing.T) {
 	must(http.Get("http://" + l.Addr().String() + "/metrics")).Body.Close()
 	if n := l.open.Load(); n > maxMetricsConns {
 		t.Errorf("strangers hold %d connections", n)
+	}
+}
+
+// net/http answers some malformed requests by itself, so a connection can hold streams and never reach a handler.
+func TestProversAreCountedThoughNoCallReachesAHandler(t *testing.T) {
+	dir := t.TempDir()
+	must(Init(dir, Plan{Stores: 1, Gateways: 1, Provers: 3, Deadline: time.Minute}))
+	for name, most := range map[string]int64{"store-1": maxProverConns, "gateway-1": 3 * maxProverConns} {
+		server := load(dir, name)
+		l := &census{Listener: must(net.Listen("tcp", server.Listen))}
+		go must(server.Credentials()).Serve(t.Context(), l, http.NotFoundHandler())
+		for i := range 12 * maxProverConns {
+			prover := must(load(dir, fmt.Sprint("prover-", 1+i%3)).Credentials())
+			c := must(tls.Dial("tcp", server.Addr, &tls.Config{
+				Certificates: []tls.Certificate{prover.cert}, RootCAs: prover.roots,
+				ServerName: serverName(name), NextProtos: []string{"h2"},
+			}))
+			defer c.Close()
+			must(io.WriteString(c, xhttp2.ClientPreface))
+			framer := xhttp2.NewFramer(c, c)
+			framer.WriteSettings()
+			framer.WritePing(false, [8]byte{})
+			for must(framer.ReadFrame()).Header().Type != xhttp2.FramePing {
+			}
+		}
+		if n := l.open.Load(); n > most {
+			t.Errorf("provers hold %d connections to %s", n, name)
+		}
 	}
 }

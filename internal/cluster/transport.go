@@ -23,11 +23,13 @@ type Identity struct {
 }
 
 // Caller says who sent a request that came through Credentials.Serve.
-func Caller(r *http.Request) Identity {
-	if r.TLS == nil || len(r.TLS.VerifiedChains) == 0 {
+func Caller(r *http.Request) Identity { return identityOf(r.TLS) }
+
+func identityOf(state *tls.ConnectionState) Identity {
+	if state == nil || len(state.VerifiedChains) == 0 {
 		return Identity{}
 	}
-	subject := r.TLS.VerifiedChains[0][0].Subject
+	subject := state.VerifiedChains[0][0].Subject
 	if len(subject.OrganizationalUnit) != 1 {
 		return Identity{}
 	}
@@ -105,19 +107,20 @@ func http2(betweenProvers bool) *http.HTTP2Config {
 // Serve answers the cluster's nodes on l until ctx ends, which also ends the
 // contexts of the calls in progress. It returns nil after a clean stop.
 func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler) error {
-	h = c.withReplacement(h)
+	limits := http2(c.role == Prover)
+	if c.role != Store {
+		limits.MaxConcurrentStreams = maxProverStreams
+	}
 	server := &http.Server{
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			identify(r.Context().Value(connKey{}).(*tls.Conn), Caller(r))
-			h.ServeHTTP(w, r)
-		}),
+		Handler:   c.withReplacement(h),
+		ConnState: c.identify,
 		TLSConfig: &tls.Config{
 			Certificates: []tls.Certificate{c.cert},
 			ClientCAs:    c.roots,
 			ClientAuth:   tls.RequireAndVerifyClientCert,
 			MinVersion:   tls.VersionTLS13,
 		},
-		HTTP2: http2(c.role == Prover),
+		HTTP2: limits,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
