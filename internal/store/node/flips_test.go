@@ -3,12 +3,15 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +22,8 @@ import (
 )
 
 // These tests know nothing of a store's files but that they lie in its data folder.
+
+var flips = flag.Int("flips", 9, "how many times TestDamageAnywhere damages a store")
 
 // contents reads the files in a store's folder, except those that hold nothing or were set aside.
 func (d *drill) contents(i int) map[string][]byte {
@@ -204,4 +209,128 @@ func TestALoneStoreIsNotRedundantAndStopsOnDamage(t *testing.T) {
 		}
 		d.start(0)
 	}
+}
+
+// harm flips bits in some of a store's files, or cuts one short, or deletes one, and says what it did.
+func (d *drill) harm(i int) (done []string) {
+	// Each folder is as likely as any other, or nearly all harm would go to the segments.
+	files, folders := d.contents(i), map[string][]string{}
+	for path := range files {
+		folders[filepath.Dir(path)] = append(folders[filepath.Dir(path)], path)
+	}
+	choices := slices.Collect(maps.Values(folders))
+	folder := choices[rand.IntN(len(choices))]
+	path := folder[rand.IntN(len(folder))]
+	data := files[path]
+	switch rand.IntN(8) {
+	case 0:
+		return []string{fmt.Sprint("deleted ", path, ": ", os.Remove(path))}
+	case 1:
+		size := rand.Int64N(int64(len(data)))
+		return []string{fmt.Sprint("cut ", path, " to ", size, ": ", os.Truncate(path, size))}
+	}
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil // a running store has deleted it
+	}
+	defer f.Close()
+	for range 1 << rand.IntN(6) {
+		offset, bit, b := rand.Int64N(int64(len(data))), rand.IntN(8), []byte{0}
+		f.ReadAt(b, offset)
+		b[0] ^= 1 << bit
+		f.WriteAt(b, offset)
+		done = append(done, fmt.Sprintf("%d.%d", offset, bit))
+	}
+	return append([]string{"flipped in " + path}, done...)
+}
+
+func TestDamageAnywhere(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	w := d.witness()
+	l := d.load()
+	for turn := range *flips {
+		i := rand.IntN(3)
+		switch turn % 3 {
+		case 0:
+			t.Log("while running:", d.harm(i))
+			for range 5 {
+				w.question()
+			}
+			// The store may have exited, and what it has not met yet it must find when it starts.
+			d.kill(i)
+			d.start(i)
+		case 1:
+			d.stop(i)
+			t.Log("while stopped:", d.harm(i))
+			d.start(i)
+		case 2: // so that its own files are used, and not replaced by a copy
+			d.kill(d.all()...)
+			t.Log("while all were stopped:", d.harm(i))
+			d.start(d.all()...)
+		}
+		w.question()
+		d.awaitRedundant()
+		w.question()
+		l.progress()
+	}
+	l.settle()
+}
+
+// Nothing reads these files while the store runs, except to check them.
+func TestARunningStoreFindsDamageByItself(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	l := d.load()
+	l.halt()
+	d.stop(0) // which writes the index out
+	d.start(0)
+	d.awaitRedundant()
+	damaged := map[string][]byte{}
+	for path, data := range d.contents(0) {
+		if slices.Contains([]string{".wal", ".sst"}, filepath.Ext(path)) || filepath.Base(path) == "parts" {
+			flip(path, 40)
+			data[40] ^= 1
+			damaged[path] = data[:41]
+		}
+	}
+	if len(damaged) < 3 {
+		t.Fatalf("only %d files to damage", len(damaged))
+	}
+	for path, start := range damaged {
+		eventually(t, path+" is replaced", func() bool { return !bytes.HasPrefix(d.contents(0)[path], start) })
+	}
+	d.awaitRedundant()
+	l.auditAll()
+	d.stop(0)
+	if found := d.fsck(0, archive.Inventory{}).Problems; len(found) > 0 {
+		t.Errorf("fsck finds %q", found)
+	}
+}
+
+// Another cluster's database has sound checksums, so only the digests can give it away.
+func TestWithNoMajorityForAStateNobodyAnswers(t *testing.T) {
+	t.Parallel()
+	other, d := layOut(t, 3).begin(), layOut(t, 3).begin()
+	must(other.client.Tokens(d.ctx, store.Tokens{Issued: map[string]string{"hash-of-token": "a stranger"}}))
+	other.awaitRedundant()
+	other.stop(0)
+	w := d.witness()
+	for range 20 { // so that the log is longer than the other's
+		w.question()
+	}
+	d.awaitRedundant()
+	d.stop(1) // so that store 0 has a log as good as any, and is chosen
+	d.kill(d.all()...)
+	const database = "etcd/member/snap/db"
+	check(os.WriteFile(d.files(0, database)[0], must(os.ReadFile(other.files(0, database)[0])), 0o600))
+	d.start(d.all()...)
+	d.await("a round has chosen it", func(h store.Health) bool { return h.Stores[0].Phase == store.Voting })
+	d.expectWaiting()
+	d.await("it says why", func(h store.Health) bool { return strings.Contains(h.Stores[0].Detail, "no majority") })
+
+	d.wipe(0)
+	d.start(0)
+	d.awaitRedundant()
+	w.question()
 }
