@@ -127,6 +127,20 @@ func (n *node) compareDigests(ctx context.Context, s *replica.Server) error {
 	return nil
 }
 
+// awaitAgreement holds back a store that has just started until a majority confirms its state.
+// It returns false if etcd is stopped first.
+func (n *node) awaitAgreement(ctx context.Context, s *replica.Server) bool {
+	for ctx.Err() == nil {
+		err := n.compareDigests(ctx, s)
+		if err == nil {
+			n.detail.Store("")
+			return true
+		}
+		n.explain(ctx, "starting", err)
+	}
+	return false
+}
+
 // scrubState looks for damage to the replicated state, about 1% of the time.
 func (n *node) scrubState(ctx context.Context, s *replica.Server) {
 	for pause := scrubEvery; cluster.Sleep(ctx, pause); {

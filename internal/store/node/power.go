@@ -72,6 +72,9 @@ func (n *node) turnOn(floor store.Head) error {
 				return
 			}
 		}
+		if !n.awaitAgreement(ctx, s) {
+			return
+		}
 		v := newView(n.keeper)
 		n.view.Store(v)
 		n.settled.Store(s)
