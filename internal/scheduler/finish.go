@@ -31,6 +31,8 @@ func (t *term) finish(b *batch, c plan.Finish) {
 	for row, r := range b.members() {
 		f.Outcomes = append(f.Outcomes, store.Outcome{Header: r.Header, Row: row})
 	}
+	t.step((*plan.Machine).Storing)
+	defer t.step((*plan.Machine).Stored)
 	if t.decide(f) {
 		t.metrics.finished(b.Batch, c.Took)
 	}

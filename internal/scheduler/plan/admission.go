@@ -39,7 +39,7 @@ func (m *Machine) room(v *version) credit.Room {
 	}
 	f := m.steadyClass(v)
 	rate := float64(f.Rows) / f.work
-	ahead := m.backlog() + m.otherQueues(v)
+	ahead := m.backlog() + m.otherQueues(v) + m.storeDelay()
 	bound := float64(min(maxOpen, maxOpenBytes/max(1, v.layout.RowBytes)))
 	by := func(mark float64) int {
 		inTime := rate*(m.mark(mark)-ahead-f.span) - float64(len(v.queue))

@@ -19,6 +19,9 @@ const (
 // closeBatches takes batches off the front of a version's queue for as long as
 // waiting would gain nothing.
 func (m *Machine) closeBatches(v *version) {
+	if len(v.queue) == 0 || m.age(v.closed) < m.hold() {
+		return
+	}
 	for len(v.queue) > 0 && len(v.forecasts) > 0 && len(m.live) > 0 && len(m.batches) < m.maxBatches() && m.Warm() {
 		flow := m.flow(v)
 		best := m.bestClass(v, flow)
@@ -31,7 +34,7 @@ func (m *Machine) closeBatches(v *version) {
 		}
 		n := min(len(v.queue), best.Rows)
 		members := slices.Clone(v.queue[:n])
-		v.queue = slices.Delete(v.queue, 0, n)
+		v.queue, v.closed = slices.Delete(v.queue, 0, n), m.now
 		m.emit(Open{m.openBatch(v, v.cover(n).Class, members).Batch})
 	}
 }

@@ -71,6 +71,7 @@ type Machine struct {
 	waryUntil time.Time
 
 	latencies []latencies
+	storing   storing
 }
 
 // New returns a machine with no requests, no provers and no knowledge of models.

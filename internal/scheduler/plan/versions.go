@@ -33,6 +33,7 @@ type version struct {
 	joined time.Time // when the scheduler last heard of a new request for it
 	wanted time.Time // when a client last asked for it
 	listed time.Time // when the provers were told to load it; zero if they aren't
+	closed time.Time // when its last batch closed
 	tried  time.Time // when its last trial ended
 	// needs is the memory of this version and of those listed before it.
 	needs int64
