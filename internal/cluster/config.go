@@ -37,6 +37,9 @@ type Peer struct {
 
 // Config is one node's configuration: the file node.json in its folder.
 type Config struct {
+	// Cluster is the random identity of the cluster. Stores and backups carry it, so that another's are refused.
+	Cluster string `json:"cluster,omitempty"`
+
 	Name string `json:"name"`
 	Role Role   `json:"role"`
 	// Data is the folder that holds all of the node's state. It may be missing.

@@ -173,10 +173,11 @@ func (p Plan) place() ([]*Config, error) {
 	stores := add(Store, p.Stores, p.StoreHosts)
 	add(Prover, p.Provers, p.ProverHosts)
 	configs = append(configs, &Config{Name: string(Admin), Role: Admin})
+	identity := rand.Text()
 	for _, c := range configs {
 		c.Gateways, c.Deadline = gateways, Duration{p.Deadline}
 		if c.Role != Prover {
-			c.Stores = stores
+			c.Cluster, c.Stores = identity, stores
 		}
 	}
 	return configs, ports.err

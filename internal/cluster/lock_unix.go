@@ -18,3 +18,11 @@ func lockDir(dir string) (unlock func() error, _ error) {
 	}
 	return f.Close, nil
 }
+
+func tryLock(f *os.File) error {
+	err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if err == syscall.EWOULDBLOCK {
+		return ErrLocked
+	}
+	return err
+}

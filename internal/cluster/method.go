@@ -64,44 +64,58 @@ func (m Method[Request, Reply]) Handle(mux *http.ServeMux, h func(context.Contex
 	}
 	mux.HandleFunc("POST "+m.Path, func(w http.ResponseWriter, r *http.Request) {
 		reply, err := serve(r)
-		status, message := http.StatusOK, any(reply)
 		if err != nil {
-			sent := &Error{Message: err.Error()}
-			if coded, ok := errors.AsType[*Error](err); ok {
-				sent.Code = coded.Code
-			}
-			status, message = http.StatusUnprocessableEntity, sent
-			if sent.Is(ErrForbidden) {
-				status = http.StatusForbidden
-			}
-		}
-		pieces, size := encodeMessage(message)
-		w.Header().Set("Content-Type", "application/cbor")
-		w.Header().Set("Content-Length", strconv.Itoa(size))
-		w.WriteHeader(status)
-		for _, piece := range pieces {
-			n, _ := w.Write(piece) // the caller notices if this fails
-			BytesSent.Add(int64(n))
+			Refuse(w, err)
+		} else {
+			respond(w, http.StatusOK, reply)
 		}
 	})
 }
 
+// Refuse answers a call with an error, as if its handler had returned that.
+func Refuse(w http.ResponseWriter, err error) {
+	sent, status := &Error{Message: err.Error()}, http.StatusUnprocessableEntity
+	if coded, ok := errors.AsType[*Error](err); ok {
+		sent.Code = coded.Code
+	}
+	if sent.Is(ErrForbidden) {
+		status = http.StatusForbidden
+	}
+	respond(w, status, sent)
+}
+
+func respond(w http.ResponseWriter, status int, message any) {
+	pieces, size := encodeMessage(message)
+	w.Header().Set("Content-Type", "application/cbor")
+	w.Header().Set("Content-Length", strconv.Itoa(size))
+	w.WriteHeader(status)
+	for _, piece := range pieces {
+		n, _ := w.Write(piece) // the caller notices if this fails
+		BytesSent.Add(int64(n))
+	}
+}
+
+// A Dialer reaches peers. Credentials are one, and may be wrapped to add something to every call.
+type Dialer interface {
+	Client(to Peer) *http.Client
+}
+
 // Call makes the call once. It has no time limit but that of ctx.
-func (m Method[Request, Reply]) Call(ctx context.Context, c *Credentials, to Peer, request *Request) (*Reply, error) {
+func (m Method[Request, Reply]) Call(ctx context.Context, c Dialer, to Peer, request *Request) (*Reply, error) {
 	return m.Prepare(request)(ctx, c, to)
 }
 
 // Prepare encodes a request, which it never reads again, for any number of calls.
-func (m Method[Request, Reply]) Prepare(request *Request) func(context.Context, *Credentials, Peer) (*Reply, error) {
+func (m Method[Request, Reply]) Prepare(request *Request) func(context.Context, Dialer, Peer) (*Reply, error) {
 	pieces, _ := encodeMessage(request)
 	body := pieces[0]
 	for _, piece := range pieces[1:] {
 		body = append(body, piece...)
 	}
-	return func(ctx context.Context, c *Credentials, to Peer) (*Reply, error) { return m.send(ctx, c, to, body) }
+	return func(ctx context.Context, c Dialer, to Peer) (*Reply, error) { return m.send(ctx, c, to, body) }
 }
 
-func (m Method[Request, Reply]) send(ctx context.Context, c *Credentials, to Peer, body []byte) (*Reply, error) {
+func (m Method[Request, Reply]) send(ctx context.Context, c Dialer, to Peer, body []byte) (*Reply, error) {
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.Addr+m.Path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"net"
+	"os"
 	"path/filepath"
 	"strconv"
 	"time"
@@ -20,6 +21,8 @@ const certificateLife = 20 * 365 * 24 * time.Hour
 type authority struct {
 	cert *x509.Certificate
 	key  any
+	// trusted is ca.pem: this authority's certificate, and those of any others that nodes are to trust.
+	trusted []byte
 }
 
 // newAuthority writes ca.pem and ca.key to dir.
@@ -42,7 +45,8 @@ func loadAuthority(dir string) (*authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &authority{pair.Leaf, pair.PrivateKey}, nil
+	trusted, err := os.ReadFile(filepath.Join(dir, "ca.pem"))
+	return &authority{pair.Leaf, pair.PrivateKey, trusted}, err
 }
 
 // issue writes ca.pem, cert.pem and key.pem to dir. The certificate names host
@@ -63,7 +67,7 @@ func (a *authority) issue(dir string, id Identity, generation int, host string) 
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	if err := writePEM(filepath.Join(dir, "ca.pem"), "CERTIFICATE", a.cert.Raw); err != nil {
+	if err := WriteFile(filepath.Join(dir, "ca.pem"), a.trusted); err != nil {
 		return err
 	}
 	return certify(template, a, filepath.Join(dir, "cert.pem"), filepath.Join(dir, "key.pem"))
@@ -76,7 +80,7 @@ func certify(template *x509.Certificate, signer *authority, certPath, keyPath st
 		return err
 	}
 	if signer == nil {
-		signer = &authority{template, key}
+		signer = &authority{cert: template, key: key}
 	}
 	template.NotBefore = time.Now().Add(-24 * time.Hour) // hosts' clocks differ
 	template.NotAfter = time.Now().Add(certificateLife)

@@ -45,7 +45,7 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 	}
 	c := &Config{
 		Name: name, Role: Store, Data: "data", Deadline: admin.Deadline, Gateways: admin.Gateways,
-		Addr: moveAddr(peer.Addr, host, port),
+		Cluster: admin.Cluster, Addr: moveAddr(peer.Addr, host, port),
 	}
 	_, portText, _ := net.SplitHostPort(c.Addr)
 	port, _ = strconv.Atoi(portText)

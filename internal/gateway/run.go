@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -18,6 +19,16 @@ import (
 
 // Run runs a gateway node until ctx ends, and returns nil after a clean stop.
 func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
+	for {
+		if err := runIncarnation(ctx, config, log); !errors.Is(err, store.ErrNewIncarnation) {
+			return err
+		}
+		log.Warn("the stores have begun a new incarnation, so the gateway starts afresh")
+	}
+}
+
+// runIncarnation serves until the stores begin a new incarnation, which voids all that the gateway has read.
+func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	credentials, err := config.Credentials()
 	if err != nil {
 		return err
@@ -42,6 +53,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	registry := cluster.NewRegistry()
 	stores := store.NewClient(config, credentials)
 	clock := cluster.NewClock(config, credentials, log)
+	bound := stores.UntilNewIncarnation(ctx)
 	candidate := scheduler.NewCandidate(scheduler.Config{
 		Node: config, Credentials: credentials, Store: stores, Clock: clock, Log: log, Metrics: registry,
 	})
@@ -49,14 +61,18 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	g.credentials = credentials
 
 	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(bound)
 	group.Go(func() error { return g.serve(ctx, public, secure) })
 	group.Go(func() error {
 		return credentials.Serve(ctx, private, g.withActivity(g.tokens.unlessRevoked(candidate.Handler())))
 	})
 	group.Go(func() error { clock.Run(ctx); return nil })
 	group.Go(func() error { candidate.Run(ctx); return nil })
-	return group.Wait()
+	err = group.Wait()
+	if cause := context.Cause(bound); errors.Is(cause, store.ErrNewIncarnation) {
+		return cause
+	}
+	return err
 }
 
 // embedded is the real proving network.

@@ -17,6 +17,7 @@ import (
 // and then returns ErrUnavailable. So give each call a deadline.
 type Client struct {
 	credentials *cluster.Credentials
+	fence       *fence
 	preferred   atomic.Int32 // the store that answered last
 	tokenNews   chan Digest  // from the reply to a bid
 
@@ -27,7 +28,7 @@ type Client struct {
 
 // NewClient returns a client of the stores in config. It needs no closing.
 func NewClient(config *cluster.Config, credentials *cluster.Credentials) *Client {
-	c := &Client{credentials: credentials, tokenNews: make(chan Digest, 1)}
+	c := &Client{credentials: credentials, fence: &fence{dialer: credentials}, tokenNews: make(chan Digest, 1)}
 	// Gateways begin with different stores, to spread the load.
 	c.preferred.Store(int32(int(config.Name[len(config.Name)-1]) % len(config.Stores)))
 	c.accepts = &grouper[Submission, Answer]{
@@ -90,7 +91,7 @@ func askFrom[Request, Reply any](ctx context.Context, c *Client, preferred *atom
 				if !asking[i] {
 					asking[i] = true
 					go func() {
-						reply, err := call(ctx, c.credentials, c.credentials.Stores()[i])
+						reply, err := call(ctx, c.fence, c.credentials.Stores()[i])
 						done <- attempt{i, reply, err}
 					}()
 					break

@@ -48,11 +48,20 @@ func (c *Client) WaitHead(ctx context.Context, after uint64) (uint64, error) {
 // Segment returns a committed segment, with or without a quorum. It never
 // changes, so the caller may cache it.
 func (c *Client) Segment(ctx context.Context, number uint64) (*Segment, error) {
+	data, err := c.EncodedSegment(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	return ParseSegment(data)
+}
+
+// EncodedSegment is Segment, as the bytes whose hash its child names.
+func (c *Client) EncodedSegment(ctx context.Context, number uint64) ([]byte, error) {
 	data, err := ask(ctx, c, SegmentCall, &number, bulky)
 	if err != nil {
 		return nil, err
 	}
-	return ParseSegment(*data)
+	return *data, nil
 }
 
 // Payload returns a committed segment's payload, without the cost of parsing its outcomes.

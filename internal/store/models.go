@@ -34,13 +34,22 @@ func (c *Client) Part(ctx context.Context, model Digest, name string) ([]byte, e
 		data = make([]byte, 0, n*MaxChunk)
 	}
 	for _, hash := range *chunks {
-		chunk, err := ask(ctx, c, GetChunkCall, &hash, bulky)
+		chunk, err := c.Chunk(ctx, hash)
 		if err != nil {
 			return nil, err
 		}
-		data = append(data, *chunk...)
+		data = append(data, chunk...)
 	}
 	return data, nil
+}
+
+// Chunk returns one piece of a part.
+func (c *Client) Chunk(ctx context.Context, hash Digest) ([]byte, error) {
+	chunk, err := ask(ctx, c, GetChunkCall, &hash, bulky)
+	if err != nil {
+		return nil, err
+	}
+	return *chunk, nil
 }
 
 // PutNote replaces a small value about a model. It is for what changes often and can be

@@ -155,6 +155,8 @@ const (
 type StoreHealth struct {
 	Name  string `json:"name"`
 	Phase string `json:"phase"`
+	// Incarnation counts the restores and go-ons that the store knows of, from 1.
+	Incarnation uint64 `json:"incarnation"`
 	// Quorum says that it has just heard from a majority, and CaughtUp that its
 	// archive holds all that had been committed by then.
 	Quorum   bool `json:"quorum"`

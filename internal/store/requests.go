@@ -67,7 +67,7 @@ func (c *Client) askArchives(ctx context.Context, keys []Key) (*[]Status, error)
 	replies := make(chan *[]Status, len(stores))
 	for _, peer := range stores {
 		go func() {
-			reply, _ := ArchivedCall.Call(ctx, c.credentials, peer, &keys)
+			reply, _ := ArchivedCall.Call(ctx, c.fence, peer, &keys)
 			replies <- reply
 		}()
 	}

@@ -24,7 +24,7 @@ import (
 )
 
 // ErrMissing means that the archive has no sound copy of what was asked for.
-var ErrMissing = errors.New("not in this store's archive")
+var ErrMissing error = &cluster.Error{Code: "missing", Message: "not in this store's archive"}
 
 // An Archive is safe for concurrent use, except that only one goroutine may call
 // Advance, Mend and Close.
@@ -159,7 +159,9 @@ func (a *Archive) Segment(number uint64) ([]byte, error) {
 	}
 	data, err := readExactly(a.dir.segment(number), h.Hash)
 	if err != nil {
-		a.noteDamage(h, err)
+		if now, _ := a.Find(number); now == h { // or else Rewind has taken it
+			a.noteDamage(h, err)
+		}
 		return nil, ErrMissing
 	}
 	return data, nil

@@ -53,6 +53,20 @@ func Check(ctx context.Context, dir string, want Inventory, withIndex bool) (*Fi
 	}
 
 	c.Segments = max(want.Head.Number, c.mark.Head.Number, c.dir.lastSegment())
+	return c.run(ctx, want)
+}
+
+// CheckCopy is Check for a folder that Copy wrote. It passes over what an interrupted Copy left beyond want.
+func CheckCopy(ctx context.Context, dir string, want Inventory) (*Findings, error) {
+	c := checker{dir: folder(dir), decided: map[[16]byte]struct{}{}}
+	c.Problems, c.Segments = []string{}, want.Head.Number
+	if _, err := os.Stat(c.dir.join("parts")); err != nil {
+		c.problem("the list of the models' parts: %v", err)
+	}
+	return c.run(ctx, want)
+}
+
+func (c *checker) run(ctx context.Context, want Inventory) (*Findings, error) {
 	parent, parentKnown := store.Head{}, true
 	for number := uint64(1); number <= c.Segments; number++ {
 		if err := ctx.Err(); err != nil {

@@ -263,7 +263,7 @@ func TestOnlyStoresReachEtcdAndProversReachNothing(t *testing.T) {
 	peer := stores.Config("store-1").Self()
 	internal := []string{
 		"/raft", "/raft/snapshot", "/raft/stream/message/1", "/members", "/version",
-		"/peer/2/seed", "/peer/2/round", "/peer/stage", "/peer/fetch", "/peer/inventory", "/cluster/replaced",
+		"/peer/seed", "/peer/round", "/peer/stage", "/peer/fetch", "/peer/inventory", "/cluster/replaced",
 	}
 	public := []string{store.AcceptCall.Path, store.ReadCall.Path, store.FollowCall.Path, store.SegmentCall.Path, store.GetChunkCall.Path}
 	for name, paths := range map[string][]string{"gateway-1": internal, "prover-1": append(public, internal...)} {

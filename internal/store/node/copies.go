@@ -68,7 +68,7 @@ func replicate[Request any](ctx context.Context, n *node, m cluster.Method[Reque
 			if i == n.self {
 				_, err = local(ctx, request)
 			} else {
-				_, err = m.Call(ctx, n.credentials, peer, &request)
+				_, err = m.Call(ctx, n.peers(), peer, &request)
 			}
 			done <- err
 		}()
@@ -113,10 +113,10 @@ func (n *node) fromPeers(ctx context.Context, item archive.Item) ([]byte, error)
 	defer cancel()
 	get := func(peer cluster.Peer) *[]byte {
 		if item.Hash == (store.Digest{}) {
-			data, _ := store.SegmentCall.Call(ctx, n.credentials, peer, &item.Number)
+			data, _ := store.SegmentCall.Call(ctx, n.peers(), peer, &item.Number)
 			return data
 		}
-		if data, err := fetchCall.Call(ctx, n.credentials, peer, &item); err == nil && sha256.Sum256(*data) == item.Hash {
+		if data, err := fetchCall.Call(ctx, n.peers(), peer, &item); err == nil && sha256.Sum256(*data) == item.Hash {
 			return data
 		}
 		return nil

@@ -2,12 +2,10 @@ package node_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -36,22 +34,11 @@ func flip(path string, offset int64) {
 
 const segmentFiles = "archive/segments/*/*.seg"
 
-// stopForFsck stops a store as soon as all are redundant. The load goes on meanwhile, and
-// a store fetches new segments in any order, so of those alone some may be missing.
+// stopForFsck stops a store as soon as all are redundant. The load goes on meanwhile.
 func (d *drill) stopForFsck(i int) (problems func() []string) {
-	var held uint64
-	d.await("the stores are redundant", func(h store.Health) bool {
-		held = h.Stores[i].Segments
-		return h.Redundant
-	})
+	d.awaitRedundant()
 	d.stop(i)
-	return func() []string {
-		return slices.DeleteFunc(d.fsck(i, archive.Inventory{}).Problems, func(problem string) bool {
-			var number uint64
-			fmt.Sscanf(problem, "segment %d:", &number)
-			return number > held && strings.HasSuffix(problem, syscall.ENOENT.Error())
-		})
-	}
+	return func() []string { return d.fsck(i, archive.Inventory{}).Problems }
 }
 
 func TestADamagedFileIsNoticedAndRepaired(t *testing.T) {

@@ -98,7 +98,7 @@ func (n *node) compareDigests(ctx context.Context, s *replica.Server) error {
 			go func() {
 				ctx, cancel := context.WithTimeout(n.life, patience) // the slower stores are left to finish
 				defer cancel()
-				digest, _ := digestCall.Call(ctx, n.credentials, peer, &digestRequest{n.config.Name, index, own})
+				digest, _ := digestCall.Call(ctx, n.peers(), peer, &digestRequest{n.config.Name, index, own})
 				votes <- vote{peer.Name, digest}
 			}()
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
@@ -54,7 +55,8 @@ func TestDigestsAreDecidedByAMajority(t *testing.T) {
 		}
 		n := &node{count: 3, life: t.Context()}
 		n.config, n.credentials = load("store-1")
-		disk, err := replica.OpenDisk(n.config, n.credentials.Stores, slog.New(slog.DiscardHandler))
+		n.current.Store(&incarnation.Record{})
+		disk, err := replica.OpenDisk(n.config, 1, n.credentials.Stores, slog.New(slog.DiscardHandler))
 		check(err)
 		s, err := disk.Start()
 		check(err)

@@ -2,15 +2,12 @@ package node
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 )
 
@@ -24,26 +21,6 @@ const (
 	// HeapLimit is for the Go runtime. With that database it keeps a store under 2 GiB.
 	HeapLimit = 832 << 20
 )
-
-var errRunning = errors.New("a store is running on it")
-
-func lockData(data string) (*os.File, error) {
-	if err := cluster.MakeDir(data); err != nil {
-		return nil, err
-	}
-	f, err := os.OpenFile(filepath.Join(data, "lock"), os.O_CREATE|os.O_RDONLY, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		f.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			err = errRunning
-		}
-		return nil, fmt.Errorf("%s: %w", data, err)
-	}
-	return f, nil
-}
 
 func diskSpace(dir string) (free, size int64, err error) {
 	var fs syscall.Statfs_t

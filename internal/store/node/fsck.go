@@ -10,24 +10,36 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/backup"
+	"github.com/sliceproof/sliceproof/internal/store/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
 // Fsck checks a store's data folder, and that its archive holds all of want. A running store
 // holds the locks of its index and of etcd's files, and checks those itself.
 func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Findings, error) {
+	if backup.Is(data) {
+		_, findings, err := backup.Check(ctx, data)
+		return findings, err
+	}
 	dir := filepath.Join(data, archiveFolder)
 	if _, err := os.Stat(dir); err != nil {
 		return nil, err
 	}
-	lock, err := lockData(data)
+	lock, err := cluster.LockFolder(data)
 	if err == nil {
 		defer lock.Close()
 	}
-	stopped := !errors.Is(err, errRunning)
+	stopped := !errors.Is(err, cluster.ErrLocked)
 	findings, err := archive.Check(ctx, dir, want, stopped)
-	if err != nil || !stopped {
-		return findings, err
+	if err != nil {
+		return nil, err
+	}
+	if _, err := incarnation.Load(data); err != nil {
+		findings.Problems = append(findings.Problems, "the record of the incarnation: "+err.Error())
+	}
+	if !stopped {
+		return findings, nil
 	}
 	if err := replica.Check(data); err != nil {
 		findings.Problems = append(findings.Problems, err.Error())
@@ -49,7 +61,7 @@ func Committed(ctx context.Context, config *cluster.Config) (archive.Inventory, 
 		if cancel(); err == nil {
 			// Archives take a moment to follow a commit. Health waits for that.
 			store.NewClient(config, credentials).Health(context.WithoutCancel(ctx))
-			return *inventory, nil
+			return inventory.Inventory, nil
 		}
 	}
 	return archive.Inventory{}, store.ErrUnavailable

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/recovery"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
@@ -24,6 +26,11 @@ func (n *node) health(ctx context.Context, _ store.None) (store.StoreHealth, err
 	if inventory, err := n.inventory(ctx, store.None{}); err == nil {
 		h.Quorum, h.CaughtUp, h.Detail = true, n.keeper.awaitAll(ctx, inventory) == nil, ""
 		h.CaughtUp = h.CaughtUp && n.view.Load().await(ctx, inventory.Revision) == nil
+	}
+	record, err := n.standing()
+	h.Incarnation = record.Counter
+	if errors.Is(err, recovery.ErrSplit) {
+		h.Detail = err.Error()
 	}
 	head, _ := n.archive.Head()
 	h.Segments, h.Sound = head.Number, n.keeper.scrubbed.Load() && n.archive.Sound()

@@ -8,25 +8,37 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
-var inventoryCall = cluster.Method[store.None, archive.Inventory]{Path: "/peer/inventory", Callers: storesAndAdmin, MaxReply: 64 << 20}
+// committed is all that an incarnation had committed at some moment.
+type committed struct {
+	archive.Inventory
+	Incarnation incarnation.Record
+}
+
+var inventoryCall = cluster.Method[store.None, committed]{Path: "/peer/inventory", Callers: storesAndAdmin, MaxReply: 64 << 20}
 
 // inventory returns all that had been committed when it was called.
-func (n *node) inventory(ctx context.Context, _ store.None) (archive.Inventory, error) {
-	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (archive.Inventory, error) {
-		if _, err := s.Get(ctx, headKey); err != nil {
-			return archive.Inventory{}, err
+func (n *node) inventory(ctx context.Context, _ store.None) (committed, error) {
+	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (c committed, err error) {
+		if c.Incarnation, err = n.standing(); err != nil {
+			return c, err
 		}
-		return localInventory(ctx, s)
+		if _, err := s.Get(ctx, headKey); err != nil {
+			return c, err
+		}
+		c.Inventory, err = localInventory(ctx, s)
+		return c, err
 	})
 }
 
@@ -75,13 +87,17 @@ func (n *node) catchUpWith(ctx context.Context, donor cluster.Peer) error {
 		return ctx.Err()
 	}
 	had, _ := n.archive.Head()
+	was := n.incarnation()
 	asking, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	inventory, err := inventoryCall.Call(asking, n.credentials, donor, &store.None{})
+	inventory, err := inventoryCall.Call(asking, n.peers(), donor, &store.None{})
 	if err != nil {
 		return err
 	}
-	if had.Number > inventory.Head.Number {
+	if err := n.adopt(ctx, donor, *inventory); err != nil {
+		return err
+	}
+	if was == inventory.Incarnation && had.Number > inventory.Head.Number {
 		return n.keeper.diverge()
 	}
 	// The keeper goes on regardless. Giving up lets the operator see how far it is.
@@ -96,8 +112,8 @@ func (n *node) catchUpWith(ctx context.Context, donor cluster.Peer) error {
 
 const seedPath = "/peer/seed"
 
-// A seedRequest asks for etcd's database: from a store with a quorum, for one that
-// joins at Addr; or from a store that is frozen under Ticket, in an operator's round.
+// A seedRequest asks for etcd's database: from a store with a quorum, for one that joins at Addr or
+// for a backup; or from a store that is frozen under Ticket, in a round that begins an incarnation.
 type seedRequest struct {
 	Addr   string
 	Ticket recovery.Ticket
@@ -106,26 +122,36 @@ type seedRequest struct {
 func (n *node) download(ctx context.Context, donor cluster.Peer, request seedRequest) (*replica.Seed, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
+	body, _, err := requestSeed(ctx, n.peers(), donor, request)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return n.disk.Download(body)
+}
+
+// requestSeed returns a donor's database, and the stamp of its incarnation.
+func requestSeed(ctx context.Context, dialer cluster.Dialer, donor cluster.Peer, request seedRequest) (_ io.ReadCloser, stamp string, _ error) {
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+donor.Addr+seedPath, bytes.NewReader(cluster.Marshal(request)))
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	response, err := n.credentials.Client(donor).Do(r)
+	response, err := dialer.Client(donor).Do(r)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
-		return nil, fmt.Errorf("%s: %s", donor.Name, bytes.TrimSpace(reason))
+		return nil, "", fmt.Errorf("%s: %s", donor.Name, bytes.TrimSpace(reason))
 	}
-	return n.disk.Download(response.Body)
+	return response.Body, response.Header.Get(store.IncarnationHeader), nil
 }
 
 // serveSeed goes through a file, so that a slow reader holds no lock of etcd's.
 func (n *node) serveSeed(w http.ResponseWriter, r *http.Request) {
 	caller := cluster.Caller(r)
-	if caller.Role != cluster.Store {
+	if !slices.Contains(storesAndAdmin, caller.Role) {
 		http.Error(w, cluster.ErrForbidden.Message, http.StatusForbidden)
 		return
 	}
@@ -164,8 +190,10 @@ func (n *node) writeSeed(r *http.Request, name string, w io.Writer) error {
 	ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
 	defer cancel()
 	_, err = withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (none store.None, _ error) {
-		if err := s.Locate(ctx, cluster.Peer{Name: name, Addr: request.Addr}); err != nil {
-			return none, err
+		if request.Addr != "" {
+			if err := s.Locate(ctx, cluster.Peer{Name: name, Addr: request.Addr}); err != nil {
+				return none, err
+			}
 		}
 		// The barrier. The joiner's etcd is off, so this entry is committed by a
 		// majority without it, and comes after every entry that it ever acknowledged.

@@ -2,8 +2,11 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"io/fs"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/incarnation"
 )
 
 var errDiverged = errors.New("this store's archive holds outcomes that the cluster went on without: " +
@@ -27,6 +31,9 @@ type keeper struct {
 	// partsSuspect asks for the saved list of parts to be read again.
 	partsSuspect atomic.Bool
 
+	// working is held while the archive's log is changed.
+	working sync.Mutex
+
 	mu     sync.Mutex
 	target archive.Inventory
 }
@@ -41,24 +48,53 @@ func (k *keeper) wanted() archive.Inventory {
 	return k.target
 }
 
-// want tells the keeper of something committed.
-func (k *keeper) want(inventory archive.Inventory) {
+// want tells the keeper of something that was committed in an incarnation.
+func (k *keeper) want(in incarnation.Record, inventory archive.Inventory) {
 	k.mu.Lock()
+	defer k.mu.Unlock()
+	if in != k.n.incarnation() {
+		return
+	}
 	if inventory.Head.Number > k.target.Head.Number {
 		k.target.Head = inventory.Head
 	}
 	if inventory.Revision > k.target.Revision {
 		k.target.Parts, k.target.Revision = inventory.Parts, inventory.Revision
 	}
-	k.mu.Unlock()
+	k.rouse()
+}
+
+func (k *keeper) rouse() {
 	select {
 	case k.wake <- struct{}{}:
 	default:
 	}
 }
 
+// rewind sets aside the segments after number keep, calls enter to change the store's incarnation, and
+// forgets what the old one had committed. It returns how many segments it moved.
+func (k *keeper) rewind(keep uint64, aside string, enter func() error) (int, error) {
+	k.working.Lock()
+	defer k.working.Unlock()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.target = archive.Inventory{}
+	moved, err := k.n.archive.Rewind(keep, aside)
+	for more := err == nil; more; {
+		more, err = k.n.archive.Advance()
+	}
+	if err != nil {
+		return moved, err
+	}
+	return moved, enter()
+}
+
 // await returns once the archive holds the log up to a committed head.
 func (k *keeper) await(ctx context.Context, head store.Head) error {
+	return k.awaitIn(ctx, k.n.incarnation(), head)
+}
+
+func (k *keeper) awaitIn(ctx context.Context, in incarnation.Record, head store.Head) error {
 	for {
 		have, grown := k.n.archive.Head()
 		if have == head {
@@ -66,12 +102,15 @@ func (k *keeper) await(ctx context.Context, head store.Head) error {
 		}
 		if have.Number >= head.Number {
 			then, err := k.n.archive.Find(head.Number)
+			if in != k.n.incarnation() {
+				return errOvertaken
+			}
 			if err == nil && then != head {
 				return k.diverge()
 			}
 			return err
 		}
-		k.want(archive.Inventory{Head: head})
+		k.want(in, archive.Inventory{Head: head})
 		select {
 		case <-grown:
 		case <-ctx.Done():
@@ -94,9 +133,9 @@ func (k *keeper) lookup(ctx context.Context, keys []store.Key, head store.Head) 
 }
 
 // awaitAll returns once the archive holds all of an inventory.
-func (k *keeper) awaitAll(ctx context.Context, inventory archive.Inventory) error {
-	k.want(inventory)
-	if err := k.await(ctx, inventory.Head); err != nil {
+func (k *keeper) awaitAll(ctx context.Context, inventory committed) error {
+	k.want(inventory.Incarnation, inventory.Inventory)
+	if err := k.awaitIn(ctx, inventory.Incarnation, inventory.Head); err != nil {
 		return err
 	}
 	for _, hash := range inventory.Chunks() {
@@ -125,16 +164,7 @@ func (k *keeper) run(ctx context.Context) {
 	var saved []store.PartList
 	var complaint string
 	for ctx.Err() == nil {
-		// An index that is rebuilt must come back as far as it was, even with no quorum.
-		head, _ := a.Head()
-		k.want(archive.Inventory{Head: head})
-		<-k.wake
-		target := k.wanted()
-		err := a.Mend()
-		if err == nil && !k.n.diverged.Load() {
-			err = errors.Join(k.catchUp(ctx, target.Head), k.repair(ctx, target))
-			a.DropStaged()
-		}
+		target, err := k.work(ctx)
 		if k.partsSuspect.Swap(false) {
 			saved = a.Parts()
 		}
@@ -159,6 +189,24 @@ func (k *keeper) run(ctx context.Context) {
 	}
 }
 
+// work makes one attempt at all that is wanted, and returns what that was.
+func (k *keeper) work(ctx context.Context) (archive.Inventory, error) {
+	k.working.Lock()
+	defer k.working.Unlock()
+	a := k.n.archive
+	// An index that is rebuilt must come back as far as it was, even with no quorum.
+	head, _ := a.Head()
+	k.want(k.n.incarnation(), archive.Inventory{Head: head})
+	<-k.wake
+	target := k.wanted()
+	err := a.Mend()
+	if err == nil && !k.n.diverged.Load() {
+		err = errors.Join(k.catchUp(ctx, target.Head), k.repair(ctx, target))
+		a.DropStaged()
+	}
+	return target, err
+}
+
 // window is how many segments are fetched at once.
 const window = 16
 
@@ -176,11 +224,7 @@ func (k *keeper) catchUp(ctx context.Context, target store.Head) error {
 		case target.Number-head.Number > 2 && fetchedAt != head.Number:
 			// Whatever the others serve by number is committed.
 			fetchedAt = head.Number
-			var wg sync.WaitGroup
-			for number := head.Number + 1; number <= min(head.Number+window, target.Number); number++ {
-				wg.Go(func() { k.n.restore(ctx, archive.Item{Number: number}) })
-			}
-			wg.Wait()
+			k.fetchWindow(ctx, head.Number+1, min(head.Number+window, target.Number))
 		default:
 			if err := k.walkBack(ctx, target, head); err != nil {
 				return err
@@ -190,30 +234,56 @@ func (k *keeper) catchUp(ctx context.Context, target store.Head) error {
 	return ctx.Err()
 }
 
+// Segments enter the archive in order, so that a store that is stopped at any moment has no gap in its log.
+
+// fetchWindow gets the committed segments from first to last, as far as they can be had.
+func (k *keeper) fetchWindow(ctx context.Context, first, last uint64) {
+	items := make([]archive.Item, last-first+1)
+	var wg sync.WaitGroup
+	for i := range items {
+		wg.Go(func() {
+			number := first + uint64(i)
+			if data, err := k.n.fromPeers(ctx, archive.Item{Number: number}); err == nil && k.n.archive.Stage(number, data) == nil {
+				items[i] = archive.Item{Number: number, Hash: sha256.Sum256(data)}
+			}
+		})
+	}
+	wg.Wait()
+	for _, item := range items {
+		if item.Number == 0 || k.n.archive.Promote(item) != nil {
+			return
+		}
+	}
+}
+
 // walkBack gets the segments after head by following hashes down from target.
 // That finds them even where they are only staged, as the newest may be everywhere.
 func (k *keeper) walkBack(ctx context.Context, target, head store.Head) error {
 	a := k.n.archive
+	var chain []store.Head
 	for target.Number > head.Number {
 		data, err := a.Get(target)
-		if err != nil || a.Promote(target) != nil {
-			if err != nil {
-				if data, err = k.n.fromPeers(ctx, target); err != nil {
-					return err
-				}
+		if err != nil {
+			if data, err = k.n.fromPeers(ctx, target); err != nil {
+				return err
 			}
-			if err := a.Put(target.Number, data); err != nil {
+			if err := a.Stage(target.Number, data); err != nil {
 				return err
 			}
 		}
-		var segment struct{ Parent store.Digest } // the rest takes long to parse
-		if err := cluster.Unmarshal(data, &segment); err != nil {
+		chain = append(chain, target)
+		if target, err = parentOf(target, data); err != nil {
 			return err
 		}
-		target = store.Head{Number: target.Number - 1, Hash: segment.Parent}
 	}
 	if target != head {
 		return k.diverge()
+	}
+	for _, segment := range slices.Backward(chain) {
+		// One that is not staged is in its place already.
+		if err := a.Promote(segment); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }
@@ -246,7 +316,7 @@ func (k *keeper) scrub(ctx context.Context) {
 		k.n.archive.Scrub(ctx)
 		k.scrubbed.Store(true)
 		k.partsSuspect.Store(true)
-		k.want(archive.Inventory{})
+		k.rouse()
 		if !cluster.Sleep(ctx, max(scrubEvery, 100*time.Since(start))) {
 			return
 		}

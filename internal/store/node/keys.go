@@ -22,6 +22,9 @@ const (
 	// epochKey is written whenever a store begins to vote. See replicate.
 	epochKey = "epoch"
 
+	// incarnationKey is the last recovery.Incarnation whose first write has been made. See salvage.
+	incarnationKey = "incarnation"
+
 	batchPrefix = "batch/"    // a store.Batch
 	seatKey     = "scheduler" // a store.Seat
 	partPrefix  = "part/"     // a store.PartList

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -85,6 +86,13 @@ func (l *ledger) submit(ctx context.Context, worker int) {
 			return
 		}
 	}
+}
+
+// copy returns what has been acknowledged so far.
+func (l *ledger) copy() *ledger {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &ledger{d: l.d, accepted: slices.Clone(l.accepted), payloads: maps.Clone(l.payloads)}
 }
 
 func (l *ledger) count() int {

@@ -23,6 +23,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
@@ -36,6 +37,10 @@ type node struct {
 	// life ends when the store stops. Work that outlasts its call belongs to it.
 	life context.Context
 	fail func(error) // stops the store
+
+	// current is the store's incarnation, and newestSeen the highest counter that a peer has reported since.
+	current    atomic.Pointer[incarnation.Record]
+	newestSeen atomic.Uint64
 
 	archive *archive.Archive
 	keeper  *keeper
@@ -77,12 +82,17 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	}
 	defer listener.Close()
 	keepBallast(config.Data)
-	lock, err := lockData(config.Data)
+	lock, err := cluster.LockFolder(config.Data)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if n.disk, err = replica.OpenDisk(config, n.credentials.Stores, log); err != nil {
+	record, err := loadIncarnation(config)
+	if err != nil {
+		return err
+	}
+	n.current.Store(&record)
+	if n.disk, err = replica.OpenDisk(config, record.ID(), n.credentials.Stores, log); err != nil {
 		return err
 	}
 	if n.archive, err = archive.Open(filepath.Join(config.Data, archiveFolder), log); err != nil {
@@ -95,12 +105,15 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	n.fail = fail
+	if n.count == 1 && record.Counter == 0 && n.disk.Exists() {
+		return errors.New("the only store's record of its incarnation is damaged or missing, so restore a backup")
+	}
 	if _, _, err := n.readLog(); err != nil {
 		return err
 	}
 	n.measureDisk()
 	head, _ := n.archive.Head()
-	log.Info("store started, with etcd off", "has_log", n.hasLog.Load(), "segments", head.Number)
+	log.Info("store started, with etcd off", "incarnation", record.Counter, "has_log", n.hasLog.Load(), "segments", head.Number)
 
 	// The port outlives ctx, since handing over the lead needs it.
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
@@ -155,18 +168,24 @@ func (n *node) routes() http.Handler {
 	route(mux, n, store.CatalogCall, n.catalog)
 	route(mux, n, store.TokensCall, n.tokens)
 	route(mux, n, store.SchedulerCall, n.bid)
-	route(mux, n, store.HealthCall, n.health)
-
-	route(mux, n, reportCall, n.report)
-	route(mux, n, roundCall, n.takePart)
-	route(mux, n, inventoryCall, n.inventory)
 	route(mux, n, digestCall, n.digest)
 	route(mux, n, stageCall, n.stage)
 	route(mux, n, holdCall, n.hold)
 	route(mux, n, fetchCall, n.fetch)
 	mux.HandleFunc("POST "+seedPath, n.serveSeed)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { n.etcd.Load().ServeHTTP(w, r) })
-	return mux
+
+	// These are how a store finds out its incarnation, so they are answered in any.
+	open, guarded := http.NewServeMux(), incarnation.Guard(mux, n.standing)
+	route(open, n, store.HealthCall, n.health)
+	route(open, n, reportCall, n.report)
+	route(open, n, roundCall, n.takePart)
+	route(open, n, inventoryCall, n.inventory)
+	route(open, n, findCall, n.find)
+	open.Handle("/store/", guarded)
+	open.Handle("/peer/", guarded)
+	// etcd keeps incarnations apart by itself.
+	open.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { n.etcd.Load().ServeHTTP(w, r) })
+	return open
 }
 
 // callLimit bounds a call whose caller has gone without a word.
@@ -223,6 +242,7 @@ func (n *node) watchDisk(ctx context.Context, lock *os.File) error {
 			return fmt.Errorf("%s was removed or replaced while the store ran", n.config.Data)
 		}
 		keepBallast(n.config.Data)
+		n.keepRecord()
 		n.measureDisk()
 	}
 	return nil

@@ -1,14 +1,12 @@
 package node_test
 
 import (
-	"context"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -100,37 +98,5 @@ func TestGoingOnFromOneDisk(t *testing.T) {
 	d.awaitRedundant()
 	if s := must(d.client.Read(d.ctx, r.Header.Key)); s.State != store.Decided || must(d.client.Head(d.ctx)) != 1 {
 		t.Errorf("the outcome is now %+v", s)
-	}
-}
-
-func TestAStoreThatWasWronglyLeftOutKeepsItsOutcomesAndStaysOut(t *testing.T) {
-	t.Parallel()
-	d := layOut(t, 3).begin()
-	d.awaitRedundant()
-	restores := []func(){d.backUp(1), d.backUp(2)}
-	finish := func(id string) {
-		r := request(id, d.version)
-		must(d.client.Accept(d.ctx, r, d.version))
-		must(d.client.Finish(d.ctx, results(id, r)))
-	}
-	finish("lost")
-	d.awaitRedundant()
-	d.kill(d.all()...)
-	restores[0]()
-	restores[1]()
-	d.start(1, 2)
-	eventually(t, "they go on", func() bool { return node.GoOn(d.ctx, d.config("admin"), []string{"store-1"}) == nil })
-	finish("instead")
-
-	d.start(0)
-	d.await("it sees the fork", func(h store.Health) bool { return strings.Contains(h.Stores[0].Detail, "went on without") })
-	d.kill(1, 2)
-	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
-	defer cancel()
-	if _, err := d.client.Segment(ctx, 1); err == nil {
-		t.Error("it serves its own segment 1")
-	}
-	if !strings.Contains(string(must(os.ReadFile(d.files(0, segmentFiles)[0]))), "claim-lost") {
-		t.Error("its archive was overwritten")
 	}
 }

@@ -113,6 +113,12 @@ func (n *node) settle(ctx context.Context, s *replica.Server, floor store.Head) 
 	defer cancel()
 	ctx, cancel = context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
+	if err := n.salvage(ctx, s); err != nil { // the next attempt goes on from there
+		return err
+	}
+	if start := n.incarnation().Start; start.Number > floor.Number {
+		floor = start
+	}
 	reply, err := s.Txn(ctx).Then(etcd.OpGet(headKey), etcd.OpPut(epochKey, n.config.Name)).Commit()
 	if err != nil {
 		return err
@@ -138,7 +144,7 @@ func (n *node) watch(ctx context.Context, s *replica.Server) {
 	stream.Watch(ctx, 2, []byte(partPrefix), []byte(etcd.GetPrefixRangeEnd(partPrefix)), 0)
 	for {
 		if inventory, err := localInventory(ctx, s); err == nil {
-			n.keeper.want(inventory)
+			n.keeper.want(n.incarnation(), inventory)
 		}
 		select {
 		case news := <-stream.Chan():

@@ -185,6 +185,11 @@ func (v *view) load(ctx context.Context, s *replica.Server) error {
 	for _, b := range v.set.After(0) {
 		gone[b.Name] = true
 	}
+	// When an incarnation begins the head may fall, and its numbers be used again.
+	marks, err := localGet(ctx, s, incarnationKey)
+	if err != nil {
+		return err
+	}
 	var arrivals []*arrival
 	for from, end := bundlePrefix, etcd.GetPrefixRangeEnd(bundlePrefix); ; {
 		page, err := s.Local().Range(ctx, []byte(from), []byte(end), mvcc.RangeOptions{Limit: 16})
@@ -201,6 +206,9 @@ func (v *view) load(ctx context.Context, s *replica.Server) error {
 				a, err := parseArrival(kv)
 				if err != nil {
 					return err
+				}
+				if len(marks) > 0 && a.revision < marks[0].ModRevision {
+					a.Checked = 0
 				}
 				arrivals = append(arrivals, a)
 			}

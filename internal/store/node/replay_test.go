@@ -123,7 +123,7 @@ func bareNode(t *testing.T) (*node, *replica.Server) {
 	config, err := cluster.LoadConfig(filepath.Join(dir, "store-1", "node.json"))
 	check(err)
 	n := &node{log: slog.New(slog.NewTextHandler(t.Output(), nil))}
-	disk, err := replica.OpenDisk(config, func() []cluster.Peer { return config.Stores }, n.log)
+	disk, err := replica.OpenDisk(config, 1, func() []cluster.Peer { return config.Stores }, n.log)
 	check(err)
 	s, err := disk.Start()
 	check(err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 )
 
@@ -15,7 +16,7 @@ var roundCall = cluster.Method[roundRequest, roundReply]{Path: "/peer/round", Ca
 
 type roundRequest struct {
 	Call recovery.Call
-	// For Start: the longest archive in the round, and the ticket of the best log.
+	// For Begin and Start: the longest archive in the round, and the ticket of the best log.
 	Floor      store.Head
 	BestTicket recovery.Ticket
 }
@@ -25,21 +26,24 @@ type roundReply struct {
 	Archive store.Head
 }
 
-// convene makes a round's calls, to the convener's own store as to any other.
-func convene(ctx context.Context, credentials *cluster.Credentials, round recovery.Round) error {
+// convene makes a round's calls, to the convener's own store as to any other. admin is
+// the operator's configuration, if the round is the operator's.
+func convene(ctx context.Context, credentials *cluster.Credentials, round recovery.Round, admin *cluster.Config) error {
 	stores := credentials.Stores()
-	tickets := make([]recovery.Ticket, len(stores))
-	var floor store.Head
+	frozen := make([]roundReply, len(stores))
 	for call := round.Call(); call.Verb != recovery.Done; call = round.Call() {
-		reply, err := roundCall.Call(ctx, credentials, stores[call.Store], &roundRequest{call, floor, tickets[call.Best]})
+		if call.Verb == recovery.Begin {
+			if err := noteCounter(admin, call.Incarnation.Counter); err != nil {
+				return err
+			}
+		}
+		request := &roundRequest{call, frozen[call.Longest].Archive, frozen[call.Best].Pledge.Ticket}
+		reply, err := roundCall.Call(ctx, credentials, stores[call.Store], request)
 		if err != nil {
 			return fmt.Errorf("%s: %w", stores[call.Store].Name, err)
 		}
 		if call.Verb == recovery.Freeze {
-			tickets[call.Store] = reply.Pledge.Ticket
-		}
-		if reply.Archive.Number > floor.Number {
-			floor = reply.Archive
+			frozen[call.Store] = *reply
 		}
 		if err := round.Succeeded(reply.Pledge); err != nil {
 			return err
@@ -64,21 +68,50 @@ func (n *node) takePart(ctx context.Context, r roundRequest) (reply roundReply, 
 	switch call := r.Call; {
 	case call.Verb == recovery.Freeze:
 		n.turnOff()
-		reply.Pledge = recovery.Pledge{Ticket: n.claim(), Full: n.full.Load()}
-		reply.Pledge.Log, reply.Pledge.Term, err = n.readLog()
 		reply.Archive, _ = n.archive.Head()
+		reply.Pledge = recovery.Pledge{
+			Ticket: n.claim(), Incarnation: n.incarnation().Incarnation, Segments: reply.Archive.Number, Full: n.full.Load(),
+		}
+		reply.Pledge.Log, reply.Pledge.Term, err = n.readLog()
 		return reply, err
 	case call.Verb == recovery.Confirm && n.gate.Holds(call.Ticket):
 		return reply, nil
+	case call.Verb == recovery.Begin && n.gate.Holds(call.Ticket):
+		return reply, n.begin(r)
 	case call.Verb == recovery.Start && n.gate.Open(call.Ticket):
 		return reply, n.startChosen(ctx, r)
 	}
 	return reply, errOvertaken
 }
 
+// next is the incarnation that a round begins.
+func (n *node) next(r roundRequest) incarnation.Record {
+	return incarnation.Record{Cluster: n.config.Cluster, Incarnation: r.Call.Incarnation, Start: r.Floor}
+}
+
+// begin takes this store's log, which is the best, into a new incarnation.
+func (n *node) begin(r roundRequest) error {
+	if err := n.disk.Carry(n.next(r).ID()); err != nil {
+		return err
+	}
+	if err := n.enter(n.next(r), r.Floor.Number); err != nil {
+		return err
+	}
+	_, _, err := n.readLog()
+	return err
+}
+
 func (n *node) startChosen(ctx context.Context, r roundRequest) error {
-	best := n.credentials.Stores()[r.Call.Best]
+	stores := n.credentials.Stores()
+	best := stores[r.Call.Best]
 	if r.Call.Copy {
+		keep, err := n.onChain(ctx, stores[r.Call.Longest], r.Floor)
+		if err != nil {
+			return err
+		}
+		if err := n.enter(n.next(r), keep); err != nil {
+			return err
+		}
 		seed, err := n.download(ctx, best, seedRequest{Ticket: r.BestTicket})
 		if err != nil {
 			return err
@@ -124,9 +157,10 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 			return fmt.Errorf("%w: %s does not answer: start it, or name it too", store.ErrUnavailable, s.Name)
 		}
 	}
-	round, err := recovery.ForcedRound(len(admin.Stores), left)
+	next := recovery.Incarnation{Counter: lastCounter(admin) + 1, Value: randomValue()}
+	round, err := recovery.ForcedRound(len(admin.Stores), left, next)
 	if err != nil {
 		return err
 	}
-	return convene(ctx, credentials, round)
+	return convene(ctx, credentials, round, admin)
 }

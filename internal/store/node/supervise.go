@@ -21,7 +21,10 @@ var (
 
 func (n *node) report(context.Context, store.None) (recovery.Report, error) {
 	s := n.settled.Load()
-	return recovery.Report{Voting: n.etcd.Load() != nil, Led: s != nil && s.Led() && !s.Failed(), HasLog: n.hasLog.Load(), Full: n.full.Load()}, nil
+	return recovery.Report{
+		Incarnation: n.incarnation().Incarnation,
+		Voting:      n.etcd.Load() != nil, Led: s != nil && s.Led() && !s.Failed(), HasLog: n.hasLog.Load(), Full: n.full.Load(),
+	}, nil
 }
 
 // survey collects every store's report, this one's included.
@@ -32,12 +35,13 @@ func (n *node) survey(ctx context.Context) []*recovery.Report {
 	var wg sync.WaitGroup
 	for i, peer := range n.credentials.Stores() {
 		if i != n.self {
-			wg.Go(func() { reports[i], _ = reportCall.Call(ctx, n.credentials, peer, &store.None{}) })
+			wg.Go(func() { reports[i], _ = reportCall.Call(ctx, n.peers(), peer, &store.None{}) })
 		}
 	}
 	wg.Wait()
 	own, _ := n.report(ctx, store.None{})
 	reports[n.self] = &own
+	n.newestSeen.Store(max(n.newestSeen.Load(), recovery.CensusOf(reports).Newest.Counter))
 	n.reports.Store(&reports)
 	return reports
 }
@@ -48,7 +52,7 @@ func (n *node) supervise(ctx context.Context) {
 	defer joiner.Wait()
 	lastFine := time.Now()
 	for pause := time.Duration(0); cluster.Sleep(ctx, pause); {
-		if s := n.etcd.Load(); s != nil && (s.Failed() || n.diverged.Load()) {
+		if s := n.etcd.Load(); s != nil && (s.Failed() || n.diverged.Load() || n.incarnation().Counter < n.newestSeen.Load()) {
 			n.power.Lock()
 			n.turnOff()
 			n.power.Unlock()
@@ -77,7 +81,7 @@ func (n *node) supervise(ctx context.Context) {
 			quiet := min(time.Since(lastFine), time.Since(*n.frozenAt.Load()))
 			if quiet >= pause+time.Duration(n.self)*3*time.Second {
 				n.log.Info("no quorum: convening all stores")
-				n.explain(ctx, "convening", convene(ctx, n.credentials, recovery.NewRound(n.count)))
+				n.explain(ctx, "convening", convene(ctx, n.credentials, recovery.NewRound(n.count, randomValue()), nil))
 				lastFine = time.Now()
 			}
 		case !reports[n.self].Voting && !n.joining.Load():
@@ -99,15 +103,17 @@ func (n *node) explain(ctx context.Context, doing string, err error) {
 
 func (n *node) whyWait(reports []*recovery.Report) error {
 	var silent []string
-	voting := 0
+	voting, census := 0, recovery.CensusOf(reports)
 	for i, r := range reports {
 		if r == nil {
 			silent = append(silent, n.config.Stores[i].Name)
-		} else if r.Voting {
+		} else if r.Voting && census.Counts(r.Incarnation) {
 			voting++
 		}
 	}
 	switch {
+	case census.Split:
+		return recovery.ErrSplit
 	case voting >= recovery.Majority(n.count):
 		return nil // they are electing a leader
 	case len(silent) > 0:

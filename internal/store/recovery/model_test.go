@@ -155,7 +155,7 @@ func (w *world) heal() bool {
 		i := attempt % w.n
 		reports := make([]*Report, w.n)
 		for k, m := range w.stores[:w.n] {
-			reports[k] = &Report{Voting: m.voting, Led: m.leads, HasLog: m.log.length > 0}
+			reports[k] = &Report{Incarnation: m.in.incarnation(), Voting: m.voting, Led: m.leads, HasLog: m.log.length > 0}
 		}
 		if w.count(func(k int) bool { return reports[k].Voting }) == w.n {
 			return true
@@ -180,7 +180,8 @@ func (w *world) heal() bool {
 		})
 		w.try(func(w *world) bool { return w.write(i) })
 		each(func(w *world, j int) bool { return j != i && w.replicate(i, j) })
-		each(func(w *world, j int) bool { return w.giveSeed(i, j) && w.endJoin(j) })
+		each(func(w *world, j int) bool { return w.giveSeed(i, j) })
+		each((*world).endJoin)
 	}
 	return false
 }

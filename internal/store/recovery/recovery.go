@@ -10,6 +10,9 @@
 //     majority that includes the best log starts. Any leader then needs the best
 //     log's vote.
 //
+// An operator may also override these rules, by a restore or by going on without some
+// stores. That begins a new Incarnation, in which the logs of older ones count as empty.
+//
 // The set of members never changes. docs/storage.md has the argument, and
 // model_test.go checks it. The package does no I/O and imports nothing of the project.
 package recovery
@@ -54,6 +57,8 @@ func (g *Gate) Open(t Ticket) bool {
 // A Report is what a store tells whoever asks. It may be stale by the time that
 // it is read, so it guides what is tried and safety never rests on it.
 type Report struct {
+	Incarnation Incarnation
+
 	Voting bool // its etcd is on
 	Led    bool // and knows of a leader
 	HasLog bool
@@ -74,11 +79,15 @@ const (
 func Next(self int, reports []*Report) (Action, []int) {
 	var answered, voting, logs int
 	var donors []int
+	census := CensusOf(reports)
 	for i, r := range reports {
 		if r == nil {
 			continue
 		}
 		answered++
+		if !census.Counts(r.Incarnation) {
+			continue
+		}
 		if r.HasLog {
 			logs++
 		}
@@ -90,7 +99,7 @@ func Next(self int, reports []*Report) (Action, []int) {
 		}
 	}
 	switch n := len(reports); {
-	case answered == n && voting < Majority(n) && logs >= Majority(n):
+	case answered == n && voting < Majority(n) && (logs >= Majority(n) || census.Restoring && logs > 0):
 		return Convene, nil
 	case !reports[self].Voting && len(donors) > 0:
 		return Join, donors

@@ -18,13 +18,20 @@ type world struct {
 	backup     disk // a copy of one store's disk
 	backupOf   int8
 	lastID     int8
-	broken     bool // a committed entry was lost
+	broken     bool // a committed entry was lost, or an undone one came back
+
+	// These are for the operator's acts, in operator_test.go.
+	archives bool                      // whether stores archive what they know to be committed
+	live     label                     // the last incarnation to begin, to which committed belongs
+	begunAt  int8                      // the last entry that was made before then
+	without  int8                      // the stores that a go-on leaves out, as a set
+	floors   [maxRounds][MaxStores]log // each store's archive, as it told each round
 }
 
 const maxRounds, maxLog = 3, 8
 
 // A budget bounds the steps that would otherwise make the world infinite.
-type budget struct{ elections, writes, crashes, losses, backups, joins, rounds int8 }
+type budget struct{ elections, writes, crashes, losses, backups, joins, rounds, goOns, restores int8 }
 
 // A flaw leaves out one rule, to show that the rule is needed and that the check can fail.
 type flaw int8
@@ -38,6 +45,11 @@ const (
 	startAll           // start every store of a round, not a bare majority
 	skipOne            // hold a round without one store
 	keepTerm           // don't raise the term
+
+	sameIncarnation // go on without beginning an incarnation
+	anyArchive      // go on from the longest archive, whatever its incarnation
+	keepSegments    // enter an incarnation without setting aside the segments that are off its chain
+	noFence         // let Raft's messages pass between incarnations
 )
 
 type entry struct{ term, id int8 }
@@ -65,6 +77,8 @@ func (l log) position() Position {
 type disk struct {
 	log        log
 	term, vote int8 // vote is a store's number plus one
+	in         label
+	archive    log // the entries whose segments it has
 }
 
 type member struct {
@@ -94,9 +108,9 @@ const joinTicket = 100
 // newWorld returns a healthy cluster, led by store 0.
 func newWorld(n int, left budget, f flaw) world {
 	first := log{1, [maxLog]entry{{1, 0}}}
-	w := world{n: n, left: left, flaw: f, committed: first, commitTerm: 1, backupOf: -1}
+	w := world{n: n, left: left, flaw: f, committed: first, commitTerm: 1, backupOf: -1, live: label{1, 1}}
 	for i := range n {
-		w.stores[i] = member{disk: disk{first, 1, 1}, memory: memory{voting: true}}
+		w.stores[i] = member{disk: disk{log: first, term: 1, vote: 1, in: w.live}, memory: memory{voting: true}}
 	}
 	w.stores[0].leads, w.stores[0].commit = true, 1
 	return w
@@ -114,6 +128,7 @@ func steps(n int) (all []step) {
 			"campaigns": (*world).campaign, "writes": (*world).write, "crashes": (*world).crash,
 			"is backed up": (*world).backUp, "is restored": (*world).restore, "is wiped": (*world).wipe,
 			"begins to join": (*world).beginJoin, "ends its join": (*world).endJoin, "trusts its disk": (*world).trust,
+			"is restored by the operator": (*world).restoreBackup,
 		} {
 			all = append(all, step{fmt.Sprint(i, " ", name), func(w *world) bool { return f(w, i) }})
 		}
@@ -129,6 +144,7 @@ func steps(n int) (all []step) {
 	}
 	for r := range maxRounds {
 		all = append(all, step{fmt.Sprint("round ", r, " makes a call"), func(w *world) bool { return w.call(r) }})
+		all = append(all, step{fmt.Sprint("round ", r, " is a go-on"), func(w *world) bool { return w.goOn(r) }})
 	}
 	return all
 }
@@ -155,7 +171,7 @@ func (w *world) campaign(i int) bool {
 
 func (w *world) vote(i, j int) bool {
 	candidate, voter := &w.stores[i], &w.stores[j]
-	if candidate.votes == 0 || candidate.votes>>j&1 == 1 || !voter.voting || voter.term > candidate.term ||
+	if !w.hears(candidate, voter) || candidate.votes == 0 || candidate.votes>>j&1 == 1 || !voter.voting || voter.term > candidate.term ||
 		voter.term == candidate.term && voter.vote != 0 || candidate.log.position().Before(voter.log.position()) {
 		return false
 	}
@@ -164,7 +180,7 @@ func (w *world) vote(i, j int) bool {
 	candidate.votes |= 1 << j
 	if w.count(func(k int) bool { return candidate.votes>>k&1 == 1 }) >= Majority(w.n) {
 		candidate.leads, candidate.votes = true, 0
-		w.broken = candidate.term >= w.commitTerm && !candidate.log.extends(w.committed)
+		w.broken = candidate.in == w.live && candidate.term >= w.commitTerm && !candidate.log.extends(w.committed)
 	}
 	return true
 }
@@ -183,7 +199,7 @@ func (w *world) write(i int) bool {
 func (w *world) replicate(i, j int) bool {
 	leader, follower := &w.stores[i], &w.stores[j]
 	end := leader.log.length
-	if !leader.leads || !follower.voting || follower.term > leader.term || leader.match[j] == end ||
+	if !w.hears(leader, follower) || !leader.leads || !follower.voting || follower.term > leader.term || leader.match[j] == end ||
 		leader.log.entries[end-1].term != leader.term || end == 1 {
 		return false
 	}
@@ -193,12 +209,16 @@ func (w *world) replicate(i, j int) bool {
 		return true
 	}
 	leader.commit = end
-	if leader.log.extends(w.committed) {
+	w.archive(leader, follower)
+	if leader.in != w.live {
+		w.broken = !w.undone(leader.log)
+	} else if leader.log.extends(w.committed) {
 		w.committed, w.commitTerm = leader.log, leader.term
 		leader.amnesiac, follower.amnesiac = false, false
 	} else {
 		w.broken = !w.committed.extends(leader.log)
 	}
+	w.broken = w.broken || w.servesUndone(leader) || w.servesUndone(follower)
 	return true
 }
 
@@ -267,6 +287,14 @@ func (w *world) giveSeed(i, j int) bool {
 	if donor.commit == 0 || !joiner.joining || joiner.seed.length > 0 {
 		return false
 	}
+	if joiner.in != donor.in {
+		// It enters the donor's incarnation, and must then ask again.
+		ok := !joiner.voting && (!joiner.in.incarnation().Begun() || joiner.in.counter < donor.in.counter)
+		joiner.gate.Claim(joinTicket)
+		joiner.since = w.lastID
+		w.enter(joiner, donor.in, donor.log.prefix(donor.commit))
+		return ok
+	}
 	joiner.seed = donor.log.prefix(donor.commit)
 	return donor.log.entries[donor.commit-1].id > joiner.since || w.flaw == noBarrier
 }
@@ -278,7 +306,8 @@ func (w *world) endJoin(i int) bool {
 	}
 	// It stays amnesiac until it has the newest entries, as Health would have it.
 	m.amnesiac = m.amnesiac && !m.seed.extends(w.committed)
-	m.disk, m.memory = disk{m.seed, int8(m.seed.position().Term), int8(i + 1)}, memory{voting: true}
+	m.log, m.term, m.vote, m.memory = m.seed, int8(m.seed.position().Term), int8(i+1), memory{voting: true}
+	w.broken = w.servesUndone(m)
 	return true
 }
 
@@ -290,13 +319,14 @@ func (w *world) call(r int) bool {
 		if r > 0 && !w.active[r-1] || !spend(&w.left.rounds) {
 			return false
 		}
-		w.active[r], *round = true, NewRound(w.n)
+		w.active[r], *round = true, NewRound(w.n, uint64(firstValue+r))
 		if w.flaw == skipOne {
-			*round, _ = ForcedRound(w.n, []int{0})
+			*round, _ = ForcedRound(w.n, []int{0}, Incarnation{})
+			round.forced = false
 		}
 	}
 	c := round.Call()
-	if c.Verb == Done || c.Copy {
+	if c.Verb == Done {
 		return false
 	}
 	m, ok := &w.stores[c.Store], true
@@ -305,11 +335,20 @@ func (w *world) call(r int) bool {
 	case Freeze:
 		m.memory = memory{joining: m.joining, since: m.since, seed: m.seed}
 		m.gate.Claim(Ticket(r + 1))
-		pledge = Pledge{Ticket: Ticket(r + 1), Log: m.log.position(), Term: uint64(m.term)}
+		w.floors[r][c.Store] = m.archive
+		pledge = Pledge{
+			Ticket: Ticket(r + 1), Incarnation: m.in.incarnation(),
+			Log: m.log.position(), Term: uint64(m.term), Segments: uint64(m.archive.length),
+		}
 	case Confirm:
 		ok = m.gate.Holds(c.Ticket) || w.flaw == noConfirm
+	case Begin:
+		if ok = m.gate.Holds(c.Ticket); ok {
+			w.begin(m, c, w.floor(r, c))
+		}
 	case Start:
-		if ok = m.gate.Open(c.Ticket); ok {
+		if ok = m.gate.Open(c.Ticket) && (!c.Copy || w.stores[c.Best].gate.Holds(c.Ticket)); ok {
+			w.copyAndRaise(m, c, w.floor(r, c))
 			w.start(m, c)
 		}
 		for k := range w.n {
@@ -319,7 +358,7 @@ func (w *world) call(r int) bool {
 		}
 	}
 	if !ok || round.Succeeded(pledge) != nil || round.Call().Verb == Done {
-		*round = Round{verb: Done}
+		*round, w.floors[r] = Round{verb: Done}, [MaxStores]log{}
 	}
 	return true
 }

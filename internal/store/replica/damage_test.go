@@ -31,7 +31,7 @@ func run(t *testing.T) (*Disk, *Server) {
 	dir := t.TempDir()
 	must(cluster.Init(dir, cluster.Plan{Stores: 1, Gateways: 1, Deadline: time.Minute}))
 	config := must(cluster.LoadConfig(filepath.Join(dir, "store-1", "node.json")))
-	d := must(OpenDisk(config, func() []cluster.Peer { return config.Stores }, slog.New(slog.DiscardHandler)))
+	d := must(OpenDisk(config, 1, func() []cluster.Peer { return config.Stores }, slog.New(slog.DiscardHandler)))
 	s := must(d.Start())
 	for !s.Led() {
 		time.Sleep(10 * time.Millisecond)

@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -42,18 +43,14 @@ type Disk struct {
 	config    *cluster.Config // nil in Check, which takes any store's files
 	stores    func() []cluster.Peer
 	dir       string
-	clusterID uint64
+	clusterID atomic.Uint64 // the ID of the incarnation
 	log       *zap.Logger
 }
 
 // OpenDisk finishes what a crash left half done, and turns a founding marker into
 // the first entry of a log. From then on a new cluster is like any stopped one.
-func OpenDisk(config *cluster.Config, stores func() []cluster.Peer, log *slog.Logger) (*Disk, error) {
-	ca, err := os.ReadFile(config.CA)
-	if err != nil {
-		return nil, err
-	}
-	d := &Disk{config, stores, filepath.Join(config.Data, "etcd"), id(string(ca)), newLogger(log)}
+func OpenDisk(config *cluster.Config, incarnation uint64, stores func() []cluster.Peer, log *slog.Logger) (*Disk, error) {
+	d := &Disk{config: config, stores: stores, dir: filepath.Join(config.Data, "etcd"), log: newLogger(log)}
 	if !exists(d.dir) && exists(d.dir+".old") {
 		if err := os.Rename(d.dir+".old", d.dir); err != nil {
 			return nil, err
@@ -62,6 +59,9 @@ func OpenDisk(config *cluster.Config, stores func() []cluster.Peer, log *slog.Lo
 	leftovers, _ := filepath.Glob(d.dir + ".*")
 	for _, path := range leftovers {
 		os.RemoveAll(path)
+	}
+	if err := d.Enter(incarnation); err != nil {
+		return nil, err
 	}
 	marker := filepath.Join(config.Data, cluster.FoundingMarker)
 	if !exists(marker) {
@@ -174,7 +174,7 @@ func (d *Disk) readLog() (start, last recovery.Position, term uint64, err error)
 	}
 	var owner etcdserverpb.Metadata
 	if d.config != nil && (proto.Unmarshal(metadata, &owner) != nil || !proto.Equal(&owner, d.owner())) {
-		return start, last, 0, errors.New("etcd's log is another store's")
+		return start, last, 0, errors.New("etcd's log is another store's, or another incarnation's")
 	}
 	// A record's kind has no checksum. A vote that is read as an entry has its term for a type,
 	// and the candidate's ID for a term, which would make this the best of all logs.
@@ -209,7 +209,7 @@ func (d *Disk) prepareToStart() error {
 }
 
 func (d *Disk) owner() *etcdserverpb.Metadata {
-	return &etcdserverpb.Metadata{NodeID: new(id(d.config.Name)), ClusterID: new(d.clusterID)}
+	return &etcdserverpb.Metadata{NodeID: new(id(d.config.Name)), ClusterID: new(d.clusterID.Load())}
 }
 
 func (d *Disk) lastSnapshot() (*walpb.Snapshot, error) {

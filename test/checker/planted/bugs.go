@@ -84,14 +84,14 @@ var Bugs = []Bug{{
 }, {
 	Name: "archive-not-synced", Breaks: history.Retrievable, Run: "--faults=blackout --rounds=3",
 	Story: "A segment counts as copied before it is on disk.",
-	Edits: []Edit{{"internal/cluster/file.go", "errors.Join(err, f.Sync(), f.Close())", "errors.Join(err, f.Close())"}},
+	Edits: []Edit{{"internal/durable/durable.go", "errors.Join(err, f.Sync(), f.Close())", "errors.Join(err, f.Close())"}},
 }, {
 	Name: "redundant-too-soon", Breaks: history.Retrievable, Run: "--faults=wipe-in-turn --stores=3 --rounds=2",
 	Story: "An emptied store copies slowly, and says that it has caught up before it has.",
 	Edits: []Edit{
 		{"internal/store/node/keeper.go", "\tclose(k.replayed)\n", "\tclose(k.replayed)\n" +
 			"if head, _ := a.Head(); head.Number == 0 && !k.n.hasLog.Load() { cluster.Sleep(ctx, 20*time.Second) }\n"},
-		{"internal/store/node/keeper.go", "inventory archive.Inventory) error {\n\tk.want(inventory)\n", "inventory archive.Inventory) error {\n\tk.want(inventory)\nreturn nil\n"},
+		{"internal/store/node/keeper.go", "inventory.Inventory)\n", "inventory.Inventory)\nreturn nil\n"},
 		{"internal/store/node/health.go", "n.view.Load().await(ctx, inventory.Revision) == nil", "true"},
 	},
 }, {

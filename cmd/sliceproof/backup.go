@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/backup"
+	"github.com/sliceproof/sliceproof/internal/store/node"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Backup backupCmd `cmd:"" help:"Write or update a backup of the stores, while they run."`
+	}{}, &struct {
+		Restore restoreCmd `cmd:"" help:"With the nodes stopped, restore the stores on this host from a backup."`
+	}{})
+}
+
+type backupCmd struct {
+	clusterDir
+	Out string `required:"" type:"path" placeholder:"B" help:"The backup's folder. An earlier backup there is brought up to date."`
+}
+
+func (c *backupCmd) Run(ctx context.Context, con *console) error {
+	admin, err := cluster.LoadAdmin(c.Dir)
+	if err != nil {
+		return usageError(fmt.Errorf("--dir: %w", err))
+	}
+	m, err := node.Backup(ctx, admin, c.Out)
+	if errors.Is(err, store.ErrUnavailable) {
+		return unreachableError(err)
+	}
+	if err != nil {
+		return err
+	}
+	con.result(describeBackup(m), "%s holds %d segments, and all else that was acknowledged before %s.",
+		c.Out, m.Inventory.Head.Number, m.Time.Format(time.RFC3339))
+	return nil
+}
+
+func describeBackup(m *backup.Manifest) map[string]any {
+	head := m.Inventory.Head
+	return map[string]any{
+		"cluster": m.Incarnation.Cluster, "incarnation": m.Incarnation.Counter, "time": m.Time,
+		"segments": head.Number, "head": fmt.Sprintf("%x", head.Hash),
+	}
+}
+
+type restoreCmd struct {
+	Backup     string   `arg:"" type:"path" placeholder:"B" help:"The backup's folder."`
+	Dir        string   `required:"" type:"path" placeholder:"D" help:"The folder that holds the stores' own folders."`
+	Stores     []string `placeholder:"STORE" help:"The stores to restore. Default: those on this host."`
+	AcceptLoss bool     `help:"Confirm that whatever the stores did after the backup is to be undone."`
+}
+
+func (c *restoreCmd) Run(ctx context.Context, con *console) error {
+	stores, err := cluster.StoresHere(c.Dir, c.Stores)
+	if err != nil {
+		return usageError(err)
+	}
+	admin, _ := cluster.LoadAdmin(c.Dir) // a store's host need not have the operator's folder
+	done, err := node.Restore(ctx, admin, c.Backup, stores, c.AcceptLoss)
+	if errors.Is(err, backup.ErrNewer) {
+		return fmt.Errorf("%w, or can't be read: add --accept-loss to undo that", err)
+	}
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, s := range stores {
+		names = append(names, s.Name)
+		if aside := done.Aside[s.Name]; aside != "" {
+			con.note("The old data of %s is in %s.", s.Name, aside)
+		}
+	}
+	con.note("warning: all that came after %s is undone. Tokens revoked since then work again, and IDs used since then are free.",
+		done.Time.Format(time.RFC3339))
+	result := describeBackup(done.Manifest)
+	result["stores"], result["old_data"] = names, done.Aside
+	con.result(result, "Restored %s, with %d segments. Restore the stores on any other hosts, and then start every node.",
+		strings.Join(names, ", "), done.Inventory.Head.Number)
+	return nil
+}

@@ -1,0 +1,45 @@
+package cluster
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// StoresHere returns the configurations of the named stores in dir, or with no names of those on this host.
+// The operator's folder has every store's configuration, so there a store is on this host only if it has
+// run here or has one of this host's addresses.
+func StoresHere(dir string, names []string) (stores []*Config, _ error) {
+	_, err := os.Stat(filepath.Join(dir, "cluster.json"))
+	operators := err == nil
+	folders, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, folder := range folders {
+		c, err := LoadConfig(filepath.Join(dir, folder.Name(), "node.json"))
+		if err != nil || c.Role != Store {
+			continue
+		}
+		if slices.Contains(names, c.Name) || len(names) == 0 && (!operators || c.isHere()) {
+			stores = append(stores, c)
+		}
+	}
+	if len(stores) < max(1, len(names)) {
+		return nil, fmt.Errorf("%s has no such stores on this host", dir)
+	}
+	return stores, nil
+}
+
+func (c *Config) isHere() bool {
+	if _, err := os.Stat(filepath.Join(c.Data, LockName)); err == nil {
+		return true
+	}
+	l, err := net.Listen("tcp", net.JoinHostPort(hostOf(c.Addr), "0"))
+	if err == nil {
+		l.Close()
+	}
+	return err == nil
+}

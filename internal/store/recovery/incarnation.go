@@ -1,0 +1,69 @@
+package recovery
+
+// An Incarnation is one unbroken history of a cluster. The first begins when the cluster is
+// founded, and another with each restore or go-on, since those may undo what was committed.
+// Logs and archives can be compared only within one incarnation.
+//
+// A store with no readable record has the zero Incarnation. A store that has been restored from a
+// backup has a Counter and no Value, until a round makes a new incarnation of it.
+type Incarnation struct {
+	Counter uint64 // grows from one incarnation to the next
+	Value   uint64 // random, to tell apart two that were begun without knowledge of each other
+}
+
+// Begun reports whether this is an incarnation in which stores may vote.
+func (i Incarnation) Begun() bool { return i.Value != 0 }
+
+// Restored reports whether the store holds a backup from which nothing has started yet.
+func (i Incarnation) Restored() bool { return i.Value == 0 && i.Counter > 0 }
+
+// A Census is what the incarnations of some stores add up to.
+type Census struct {
+	// Newest is the begun incarnation with the highest counter. Split says that another has the
+	// same counter, and then only an operator can say which history is to be kept.
+	Newest Incarnation
+	Split  bool
+	// Restoring says that the cluster is to start from a backup: a majority of its stores have
+	// been restored, or some have and the others have nothing.
+	Restoring bool
+	// Highest is the highest counter of all.
+	Highest uint64
+}
+
+// TakeCensus surveys a cluster. Stores that did not answer have the zero Incarnation.
+func TakeCensus(stores []Incarnation) (c Census) {
+	restored := 0
+	for _, i := range stores {
+		c.Highest = max(c.Highest, i.Counter)
+		switch {
+		case i.Restored():
+			restored++
+		case i.Counter > c.Newest.Counter:
+			c.Newest, c.Split = i, false
+		case i.Counter == c.Newest.Counter && i != c.Newest:
+			c.Split = true
+		}
+	}
+	c.Restoring = restored >= Majority(len(stores)) || restored > 0 && !c.Newest.Begun()
+	c.Split = c.Split && !c.Restoring
+	return c
+}
+
+// Counts reports whether the log and the archive of a store in that incarnation count for anything.
+func (c Census) Counts(i Incarnation) bool {
+	if c.Restoring {
+		return i.Restored()
+	}
+	return i.Begun() && i == c.Newest && !c.Split
+}
+
+// CensusOf is TakeCensus for reports, which are nil for the stores that did not answer.
+func CensusOf(reports []*Report) Census {
+	stores := make([]Incarnation, len(reports))
+	for i, r := range reports {
+		if r != nil {
+			stores[i] = r.Incarnation
+		}
+	}
+	return TakeCensus(stores)
+}
