@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm demo test check check-importer check-bugs thorough fuzz mutate chromium lint clean
+.PHONY: build wasm demo test check check-importer check-damage check-bugs thorough fuzz mutate chromium lint clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -37,9 +37,13 @@ mutate:
 # The long runs of the checker: see docs/promises.md.
 SEED ?= 1
 ROUNDS ?= 7
-check: check-importer
+check: check-importer check-damage
 	go run ./test/checker build
 	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s --revoke-every 20s --calm 5m
+
+# Flipped bits, and files cut or deleted, anywhere in a store's folder.
+check-damage:
+	go test -timeout 1h ./internal/store/node -run DamageAnywhere -flips 150
 
 # Random and mutated model files against ONNX Runtime, of which make test takes the first 4,000.
 check-importer: .venv/installed

@@ -257,7 +257,8 @@ func TestDamageAnywhere(t *testing.T) {
 			for range 5 {
 				w.question()
 			}
-			// The store may have exited, and what it has not met yet it must find when it starts.
+			// The store may exit, but it may not hang. What it has not met it must find when it starts.
+			d.await("it is sound or has exited", func(h store.Health) bool { return h.Sound || !runs(d.running[i].Process.Pid) })
 			d.kill(i)
 			d.start(i)
 		case 1:

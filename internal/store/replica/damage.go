@@ -13,8 +13,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
@@ -115,9 +118,11 @@ func (s *Server) Scrub(ctx context.Context) error {
 func (s *Server) readFiles() (err error) {
 	defer classify(&err)
 	applied := s.Applied()
-	if _, last, _, err := s.disk.readLog(); err != nil {
-		return err
-	} else if last.Index < applied {
+	last, err := s.disk.scanLog()
+	if err != nil {
+		return fmt.Errorf("etcd's log: %w", err)
+	}
+	if last < applied {
 		return errLogCut
 	}
 	if _, err := os.Stat(datadir.ToBackendFileName(s.disk.dir)); err != nil {
@@ -134,6 +139,45 @@ func (s *Server) readFiles() (err error) {
 	}
 	_, _, err = verify(f)
 	return err
+}
+
+// scanLog checks the log's checksums, and returns the highest index in it. Unlike readLog it
+// keeps no entries, which under load can be hundreds of megabytes.
+func (d *Disk) scanLog() (last uint64, _ error) {
+	paths, _ := filepath.Glob(filepath.Join(datadir.ToWALDir(d.dir), "*.wal"))
+	var files []fileutil.FileReader
+	for _, path := range paths {
+		f, err := os.Open(path)
+		if err != nil {
+			return 0, err
+		}
+		defer f.Close()
+		files = append(files, fileutil.NewFileReader(f))
+	}
+	for decoder, record := wal.NewDecoder(files...), new(walpb.Record); ; {
+		err := decoder.Decode(record)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) { // the last record may be half written
+			return last, nil
+		}
+		if err != nil {
+			return 0, err
+		}
+		switch record.GetType() {
+		case wal.CrcType: // each file begins with the checksum that the one before ended with
+			if before := decoder.LastCRC(); before != 0 && before != record.GetCrc() {
+				return 0, wal.ErrCRCMismatch
+			}
+			decoder.UpdateCRC(record.GetCrc())
+		case wal.EntryType:
+			last = max(last, wal.MustUnmarshalEntry(record.GetData()).GetIndex())
+		case wal.SnapshotType:
+			var snapshot walpb.Snapshot
+			if err := proto.Unmarshal(record.GetData(), &snapshot); err != nil {
+				return 0, err
+			}
+			last = max(last, snapshot.GetIndex())
+		}
+	}
 }
 
 // scratch makes a file that OpenDisk deletes if the caller has not.
