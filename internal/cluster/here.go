@@ -9,11 +9,9 @@ import (
 )
 
 // StoresHere returns the configurations of the named stores in dir, or with no names of those on this host.
-// The operator's folder has every store's configuration, so there a store is on this host only if it has
-// run here or has one of this host's addresses.
+// The operator's folder has every store's configuration. There a store is taken to be elsewhere if its data is
+// still as Init left it, and its address is not one of this host's.
 func StoresHere(dir string, names []string) (stores []*Config, _ error) {
-	_, err := os.Stat(filepath.Join(dir, "cluster.json"))
-	operators := err == nil
 	folders, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
@@ -23,7 +21,7 @@ func StoresHere(dir string, names []string) (stores []*Config, _ error) {
 		if err != nil || c.Role != Store {
 			continue
 		}
-		if slices.Contains(names, c.Name) || len(names) == 0 && (!operators || c.isHere()) {
+		if slices.Contains(names, c.Name) || len(names) == 0 && c.isHere() {
 			stores = append(stores, c)
 		}
 	}
@@ -34,7 +32,7 @@ func StoresHere(dir string, names []string) (stores []*Config, _ error) {
 }
 
 func (c *Config) isHere() bool {
-	if _, err := os.Stat(filepath.Join(c.Data, LockName)); err == nil {
+	if _, err := os.Stat(filepath.Join(c.Data, FoundingMarker)); err != nil {
 		return true
 	}
 	l, err := net.Listen("tcp", net.JoinHostPort(hostOf(c.Addr), "0"))
