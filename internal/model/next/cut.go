@@ -1,0 +1,129 @@
+package model
+
+import (
+	"math"
+	"slices"
+)
+
+// A cut is balanced for a batch of this many requests, or for one that costs this many
+// nanoseconds if that is smaller.
+const (
+	typicalRows = 2000
+	typicalCost = 60e9
+)
+
+// Cut returns min(n, layers) slices, and at least one, of about equal cost. A
+// layer is a product, with the rearrangements before it and the functions that follow it.
+//
+// The dearest slice is as cheap as it can be, since a batch waits for it. Among
+// such cuts, Cut takes the most even one. It uses integers only, so every
+// machine cuts alike.
+func (m *Model) Cut(n int) []Slice {
+	starts := m.layerStarts()
+	layers := len(starts) - 1
+	n = max(1, min(n, layers))
+	costs := m.spanCosts(starts, layers-n+1)
+
+	dearest, _ := partition(costs, n, func(before, cost int64) int64 { return max(before, cost) })
+	unit := dearest>>20 + 1 // keeps the squares small
+	_, ends := partition(costs, n, func(before, cost int64) int64 {
+		if cost > dearest {
+			return math.MaxInt64
+		}
+		return before + (cost/unit)*(cost/unit)
+	})
+
+	cut := make([]Slice, n)
+	for i := range cut {
+		cut[i] = Slice{First: starts[ends[i]], End: starts[ends[i+1]]}
+	}
+	return cut
+}
+
+// Layers counts the layers.
+func (m *Model) Layers() int { return len(m.layerStarts()) - 1 }
+
+// layerStarts returns the index of each layer's first op, and then len(m.Ops). A layer never
+// ends in a Sum, whose result is wide and would have to be committed to for the cut's sake.
+func (m *Model) layerStarts() []int {
+	starts, next, seen := []int{0}, 0, false
+	for i, op := range m.Ops {
+		sum, isSum := op.Func.(*Sum)
+		if !isSum || sum.multiplies() {
+			_, elementwise := op.Func.(interface{ elementwise() })
+			if !elementwise && seen && next > starts[len(starts)-1] {
+				starts = append(starts, next)
+			}
+			seen = seen || !elementwise
+		}
+		if !isSum {
+			next = i + 1
+		}
+	}
+	return append(starts, len(m.Ops))
+}
+
+// These functions belong to the layer of the product before them.
+func (*Steps) elementwise()      {}
+func (*Requantize) elementwise() {}
+func (*Table) elementwise()      {}
+func (*Divide) elementwise()     {}
+func (*Max) elementwise()        {}
+
+// spanCosts returns at [i][j] what a typical batch pays for the slice of layers
+// i to i+j, for slices of at most longest layers.
+func (m *Model) spanCosts(starts []int, longest int) [][]int64 {
+	whole := m.Cost(Slice{0, len(m.Ops)})
+	rows := int(max(1, min(typicalRows, typicalCost/(1+whole.Batch(1)-whole.PerBatch))))
+	layers := make([]int64, len(starts)-1)
+	for i := range layers {
+		layers[i] = m.Cost(Slice{starts[i], starts[i+1]}).Batch(rows)
+	}
+	costs := make([][]int64, len(layers))
+	paid := slices.Repeat([]int{-1}, len(m.Tensors)) // the last i whose slices hold the tensor
+	for i := range costs {
+		var cost int64
+		for layer := i; layer < min(len(costs), i+longest); layer++ {
+			cost += layers[layer]
+			for _, op := range m.Ops[starts[layer]:starts[layer+1]] {
+				for _, t := range op.In() {
+					if paid[t] != i && m.Tensors[t].Constant == nil { // the slices on both sides commit to it
+						cost += 2 * costCommit * int64(rows) * int64(m.Tensors[t].Shape.Len())
+					}
+					paid[t] = i
+				}
+				paid[op.Out] = i
+			}
+			costs[i] = append(costs[i], cost)
+		}
+	}
+	return costs
+}
+
+// partition cuts the layers into n runs so that folding their costs with add,
+// from zero, gives the least total. Run i is layers ends[i] up to ends[i+1].
+func partition(costs [][]int64, n int, add func(before, cost int64) int64) (total int64, ends []int) {
+	layers := len(costs)
+	best := slices.Repeat([]int64{math.MaxInt64}, layers+1) // by layers covered
+	best[0] = 0
+	from := make([][]int, n)
+	for run := range from {
+		from[run] = make([]int, layers+1)
+		next := slices.Repeat([]int64{math.MaxInt64}, layers+1)
+		lastEnd := layers - (n - 1 - run) // leaves a layer for each later run
+		for first := run; first < lastEnd; first++ {
+			for end := first + 1; end <= lastEnd && best[first] < math.MaxInt64; end++ {
+				if t := add(best[first], costs[first][end-first-1]); t < next[end] {
+					next[end], from[run][end] = t, first
+				}
+			}
+		}
+		best = next
+	}
+	ends = make([]int, n+1)
+	ends[n] = layers
+	for run := n - 1; run >= 0; run-- {
+		ends[run] = from[run][ends[run+1]]
+	}
+	return best[layers], ends
+}

@@ -1,0 +1,143 @@
+package model
+
+import (
+	"math"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/tensor"
+)
+
+// MaxSpread bounds the distance between the least and the greatest value that a step function
+// can be given. Beyond it, a proof could confuse two values that are equal in its field.
+const MaxSpread = 1 << 28
+
+// A Step says that every input from From up to the next step's From gives Value.
+type Step struct {
+	From, Value int32
+}
+
+// A StepFunc is a function of one wide value that changes at few places. Each channel may
+// have its own, but a batch then pays for every channel's steps.
+type StepFunc interface {
+	Func
+	// Channels is 1 if all channels have the same function.
+	Channels() int
+	// List returns a channel's steps over the given inputs. The first begins at the least
+	// of them, and neighbours differ in Value.
+	List(channel int, inputs tensor.Range) []Step
+}
+
+// Steps is a StepFunc that is given by its lists. A list's first step has no lower end.
+type Steps struct {
+	In    TensorID
+	Lists [][]Step
+}
+
+// Steps adds a step function, with one ascending list for all channels or one for each.
+func (b *Builder) Steps(x TensorID, lists ...[]Step) TensorID {
+	x = b.activation(x)
+	lists, ok := perChannel(b, x, lists)
+	if !ok {
+		return b.failSteps(x, len(lists))
+	}
+	s := &Steps{x, lists}
+	values := tensor.Range{Lo: math.MaxInt32, Hi: math.MinInt32}
+	for c, list := range lists {
+		for i := range list {
+			if i > 0 && list[i].From <= list[i-1].From {
+				list = nil
+				break
+			}
+		}
+		if len(list) == 0 {
+			return b.fail(b.Shape(x), "a step function's steps don't ascend")
+		}
+		for _, step := range s.List(c, b.Tensor(x).RangeOf(c, len(lists))) {
+			values = values.Hull(exactly(int64(step.Value)))
+		}
+	}
+	return b.emit(s, b.Shape(x), values)
+}
+
+// perChannel returns the functions to use for x's channels. One function for all is repeated for
+// each, if only then are its inputs close enough together.
+func perChannel[F any](b *Builder, x TensorID, functions []F) (_ []F, ok bool) {
+	t := b.Tensor(x)
+	if len(functions) == 1 && t.Range().Len()-1 > MaxSpread {
+		functions = slices.Repeat(functions, t.Shape[0])
+	}
+	tooWide := slices.ContainsFunc(t.Ranges, func(r tensor.Range) bool { return r.Len()-1 > MaxSpread })
+	return functions, !tooWide && (len(functions) == 1 || len(functions) == t.Shape[0])
+}
+
+func (b *Builder) failSteps(x TensorID, functions int) TensorID {
+	for c, r := range b.Tensor(x).Ranges {
+		if r.Len()-1 > MaxSpread {
+			return b.fail(b.Shape(x), "channel %d can accumulate from %d to %d, which could overflow: the limit is 2^28 apart", c, r.Lo, r.Hi)
+		}
+	}
+	return b.fail(b.Shape(x), "there are %d step functions for %d channels", functions, b.Shape(x)[0])
+}
+
+// Channels implements StepFunc.
+func (s *Steps) Channels() int { return len(s.Lists) }
+
+// List implements StepFunc.
+func (s *Steps) List(channel int, inputs tensor.Range) []Step {
+	all := s.Lists[channel]
+	first := FindStep(all, int32(inputs.Lo))
+	list := []Step{{int32(inputs.Lo), all[first].Value}}
+	for _, step := range all[first+1 : FindStep(all, int32(inputs.Hi))+1] {
+		list = appendStep(list, step)
+	}
+	return list
+}
+
+// FindStep returns the place of the step that an input is in.
+func FindStep(list []Step, x int32) int {
+	at := 0
+	for n := len(list); n > 1; n -= n / 2 {
+		// Without a branch, which would be mispredicted half the time.
+		at += n / 2 &^ int((int64(x)-int64(list[at+n/2].From))>>63)
+	}
+	return at
+}
+
+// appendStep adds the step that follows the last one, unless it changes nothing.
+func appendStep(list []Step, s Step) []Step {
+	if len(list) > 0 && list[len(list)-1].Value == s.Value {
+		return list
+	}
+	return append(list, s)
+}
+
+func (s *Steps) inputs() []*TensorID { return []*TensorID{&s.In} }
+
+func (s *Steps) run(out *tensor.Array, array func(TensorID) *tensor.Array) {
+	tensor.Map(out, len(s.Lists), []*tensor.Array{array(s.In)}, func(c int, y []int32, in [][]int32) {
+		list := s.Lists[c]
+		for i, x := range in[0] {
+			y[i] = list[FindStep(list, x)].Value
+		}
+	})
+}
+
+func (s *Steps) then(t *Table) Func {
+	lists := make([][]Step, max(len(s.Lists), len(t.Values)))
+	for c := range lists {
+		for _, step := range s.Lists[c%len(s.Lists)] {
+			lists[c] = appendStep(lists[c], Step{step.From, t.of(c, step.Value)})
+		}
+	}
+	return &Steps{s.In, lists}
+}
+
+func (s *Steps) hash(h digester) { hashLists(h, "steps", s.Lists) }
+
+func (s *Steps) cost(_ *Model, out *Tensor) Cost {
+	c := Cost{PerRequest: costStep * int64(out.Shape.Len())}
+	for _, list := range s.Lists {
+		c.PerBatch += costListedStep * int64(len(list))
+	}
+	return c
+}

@@ -1,0 +1,110 @@
+package tensor
+
+import "math"
+
+// A tile is the sums that fit in the vector registers at once, or with AVX2 in two turns.
+const (
+	tileLines   = 4
+	tileColumns = 32
+)
+
+// A pairRow interleaves two lines of one tile's columns, which is what the processor's
+// multiply-and-add-pairs instruction wants.
+type pairRow [2 * tileColumns]int16
+
+// kernels are the inner loops. Every set gives the same results as the plain one.
+type kernels struct {
+	name string
+
+	// pack interleaves the first tileColumns values of even and odd, cut to 16 bits.
+	pack func(dst *pairRow, even, odd []int32)
+
+	// tile adds to acc[c][at+r] the inner product of column r with the 2·len(x) weights
+	// from c·stride on. x is not empty.
+	tile func(acc *[tileLines][taskColumns]int32, at int, weights []int16, stride int, x []pairRow)
+
+	// dot returns the inner product of equally long vectors.
+	dot func(w, x []int16) int32
+
+	// mulAdd adds coef·a[i]·b[i] to each dst[i].
+	mulAdd func(dst, a, b []int32, coef int32)
+
+	// widen adds base to each byte, and narrow takes it off again.
+	widen  func(dst []int32, src []uint8, base int32)
+	narrow func(dst []uint8, src []int32, base int32)
+
+	// rescale is Rescale for each value.
+	rescale func(dst, src []int32, multiplier float32, lo, hi int32)
+}
+
+var plainKernels = kernels{"plain", packPlain, tilePlain, dotPlain, mulAddPlain, widenPlain, narrowPlain, rescalePlain}
+
+// kernel is the fastest set that this build has for this processor.
+var kernel = append(vectorKernels(), plainKernels)[0]
+
+// Rescale is clamp(rne(fl(fl(x)·multiplier)), lo, hi), where fl rounds to float32 and rne to the nearest
+// integer, ties to even. The multiplier must be finite, and the bounds at most 2^24 in size.
+func Rescale(x int32, multiplier float32, lo, hi int32) int32 {
+	return int32(math.RoundToEven(float64(min(max(float32(float32(x)*multiplier), float32(lo)), float32(hi)))))
+}
+
+// RescaleAll sets each dst[i] to Rescale of src[i].
+func RescaleAll(dst, src []int32, multiplier float32, lo, hi int32) {
+	kernel.rescale(dst, src[:len(dst)], multiplier, lo, hi)
+}
+
+func rescalePlain(dst, src []int32, multiplier float32, lo, hi int32) {
+	for i, x := range src {
+		dst[i] = Rescale(x, multiplier, lo, hi)
+	}
+}
+
+func packPlain(dst *pairRow, even, odd []int32) {
+	for r := range tileColumns {
+		dst[2*r], dst[2*r+1] = int16(even[r]), int16(odd[r])
+	}
+}
+
+func tilePlain(acc *[tileLines][taskColumns]int32, at int, weights []int16, stride int, x []pairRow) {
+	for c := range acc {
+		w := weights[c*stride:][:2*len(x)]
+		for r := 0; r < tileColumns; r += 4 {
+			sums := (*[4]int32)(acc[c][at+r:])
+			s0, s1, s2, s3 := sums[0], sums[1], sums[2], sums[3]
+			for k := range x {
+				even, odd, v := int32(w[2*k]), int32(w[2*k+1]), (*[8]int16)(x[k][2*r:])
+				s0 += even*int32(v[0]) + odd*int32(v[1])
+				s1 += even*int32(v[2]) + odd*int32(v[3])
+				s2 += even*int32(v[4]) + odd*int32(v[5])
+				s3 += even*int32(v[6]) + odd*int32(v[7])
+			}
+			*sums = [4]int32{s0, s1, s2, s3}
+		}
+	}
+}
+
+func dotPlain(w, x []int16) (sum int32) {
+	for k, v := range x[:len(w)] {
+		sum += int32(w[k]) * int32(v)
+	}
+	return sum
+}
+
+func mulAddPlain(dst, a, b []int32, coef int32) {
+	a, b = a[:len(dst)], b[:len(dst)]
+	for i := range dst {
+		dst[i] += coef * a[i] * b[i]
+	}
+}
+
+func widenPlain(dst []int32, src []uint8, base int32) {
+	for i, v := range src {
+		dst[i] = int32(v) + base
+	}
+}
+
+func narrowPlain(dst []uint8, src []int32, base int32) {
+	for i, v := range src {
+		dst[i] = uint8(v - base)
+	}
+}
