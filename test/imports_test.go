@@ -21,9 +21,10 @@ var layers = []string{
 	"internal/prover", "internal/scheduler",
 	"internal/store", "internal/cluster",
 	"internal/proof",
-	"receipt",
 	"internal/model",
 	"internal/importer/onnx",
+	"receipt",
+	"internal/tensor",
 	"internal/zk",
 }
 
@@ -72,7 +73,7 @@ func TestWhatPackagesMustNotDependOn(t *testing.T) {
 	for folder, forbidden := range map[string][]string{
 		"client":           {etcd, pebble, "internal/gateway", "internal/cluster", "internal/proof", "internal/model"},
 		"receipt":          {"internal/model", "net/http"},
-		"internal/model":   {"internal/zk"},
+		"internal/tensor":  {"internal/zk"},
 		"internal/gateway": {etcd, pebble},
 		"internal/prover":  {etcd, pebble},
 		"internal/store":   {"internal/proof", "receipt"},
