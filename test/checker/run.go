@@ -63,11 +63,12 @@ type runCmd struct {
 	workload
 	faults.Size
 	Faults []string `default:"all" help:"The faults of a round."`
+	Except []string `help:"Faults to leave out."`
 	Rounds int      `default:"1" help:"How often each fault is played."`
 }
 
 func (c *runCmd) Run(ctx context.Context) error {
-	schedule, err := faults.NewSchedule(c.Faults, c.Rounds, c.Seed)
+	schedule, err := faults.NewSchedule(c.Faults, c.Except, c.Rounds, c.Seed)
 	if err != nil {
 		return err
 	}

@@ -103,7 +103,7 @@ type Schedule struct {
 
 // NewSchedule deals each of the named faults, or of all, once a round. The seed
 // fixes their order, their victims and their pauses.
-func NewSchedule(names []string, rounds int, seed uint64) (*Schedule, error) {
+func NewSchedule(names, except []string, rounds int, seed uint64) (*Schedule, error) {
 	var deck []fault
 	known := slices.Concat(catalog, drills, []fault{openDrill})
 	for _, name := range names {
@@ -117,6 +117,7 @@ func NewSchedule(names []string, rounds int, seed uint64) (*Schedule, error) {
 			return nil, fmt.Errorf("no fault is named %q: there are all, none and %v", name, Names())
 		}
 	}
+	deck = slices.DeleteFunc(deck, func(f fault) bool { return slices.Contains(except, f.name) })
 	s, rng := &Schedule{seed: seed}, rand.New(rand.NewPCG(seed, 4))
 	for range rounds {
 		for _, i := range rng.Perm(len(deck)) {

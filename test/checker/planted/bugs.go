@@ -135,4 +135,35 @@ var Bugs = []Bug{{
 	Name: "tokens-forgotten", Breaks: history.Revocation, Run: "--faults=blackout --rounds=4 --revoke-every=4s",
 	Story: "A gateway that restarts before the stores knows only the tokens that it began with.",
 	Edits: []Edit{{"internal/gateway/tokens.go", "\t\tt.changes.Merge(saved)\n", ""}},
+}, {
+	// This one and all that follow were real.
+	Name: "token-not-saved", Breaks: history.Revocation, Run: "--faults=fill-gateway-disks",
+	Story: "A gateway that can't save a revocation never tries again.",
+	Edits: []Edit{{"internal/gateway/tokens.go", "t.unsaved = err != nil", "t.unsaved = false"}},
+}, {
+	Name: "log-blocks", Breaks: history.Recovery, Run: "--faults=stall-logs",
+	Story: "A node waits for the reader of its log.",
+	Edits: []Edit{{"internal/cluster/log.go", "Write(lines []byte) (int, error) {\n", "Write(lines []byte) (int, error) {\nreturn l.w.Write(lines)\n"}},
+}, {
+	Name: "wall-clock-expiry", Breaks: history.OneOutcome, Run: "--faults=jump-all-clocks --rounds=2",
+	Story: "Requests age by the scheduler's wall clock.",
+	Edits: []Edit{{"internal/scheduler/term.go", "Accepted: now.Add(-age)", "Accepted: now.Add(-age).Round(0)"},
+		{"internal/cluster/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
+}, {
+	Name: "wrong-clock-trusted", Breaks: history.Retrievable, Run: "--faults=jump-scheduler-clock --rounds=5",
+	Story: "A scheduler dates results by a clock that nobody else agrees with, so a period's audit misses them.",
+	Edits: []Edit{{"internal/cluster/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
+}, {
+	Name: "groups-never-grow", Breaks: history.Busy, Run: "--faults=slow-all-disks --rate=100",
+	Story: "A gateway sends slow stores as many groups as fast ones.",
+	Edits: []Edit{{"internal/store/grouper.go", "g.inFlight < maxInFlight && ", ""}},
+}, {
+	Name: "four-versions", Breaks: history.Busy, Run: "--faults=none --on-time --models=40 --layers=2 --width=16 --rate=35 --duration=100s --wave=0",
+	Story: "Provers hold four versions, and admission takes requests for any.",
+	Edits: []Edit{{"internal/scheduler/plan/versions.go", "len(loads) == MaxLoads", "len(loads) == 4"}},
+}, {
+	Name: "checksums-unread", Breaks: history.OneOutcome, Run: "--faults=aim-running --rounds=20 --stores=3",
+	Story: "A store believes whatever its database returns.",
+	Edits: []Edit{{"internal/store/replica/checksums.go", "if end < 0 || !bytes.Equal(record[end:], checksum(key, record[:end])) {", "if end < 0 || bytes.Equal(nil, key) {"},
+		{"internal/store/node/digests.go", "\tconst patience = 3 * time.Second\n", "return nil\nconst patience = 3 * time.Second\n"}},
 }}
