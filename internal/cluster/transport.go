@@ -111,6 +111,8 @@ func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler)
 	if c.role != Store {
 		limits.MaxConcurrentStreams = maxProverStreams
 	}
+	// Callers close their idle connections, and pings find the dead ones. With an IdleTimeout,
+	// net/http would keep for that long the buffers of each one that was closed with a stream open.
 	server := &http.Server{
 		Handler:   c.withReplacement(h),
 		ConnState: c.identify,
@@ -126,7 +128,6 @@ func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler)
 		},
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    8 << 10,
 		ErrorLog:          log.New(io.Discard, "", 0), // or strangers could fill the log
 	}

@@ -172,9 +172,13 @@ func (h *harness) newGateway() *gateway {
 
 // start starts a gateway that remembers nothing.
 func (h *harness) start() *front {
-	g := h.newGateway()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	h.must(err)
+	return h.startOn(l)
+}
+
+func (h *harness) startOn(l net.Listener) *front {
+	g := h.newGateway()
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- g.serve(ctx, l, nil) }()

@@ -34,6 +34,8 @@ const (
 	maxModel    = 1 << 30
 	maxManifest = 64 << 20
 	maxHeaders  = 8 << 10
+	// Each line of a head takes over a hundred bytes once parsed, however short it is.
+	maxHeadLines = 100
 
 	headerTime = 10 * time.Second
 	bodyTime   = 20 * time.Second

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 )
@@ -46,7 +47,8 @@ type conn struct {
 	net.Conn
 	socket net.Conn
 	l      *listener
-	gate   *streamGate
+	gate   *gate
+	idle   *time.Timer
 
 	// Guarded by l.mu. An open connection has either a place among the strangers or a charge.
 	place  *list.Element
@@ -63,7 +65,8 @@ func (l *listener) Accept() (net.Conn, error) {
 	if l.secure != nil {
 		c.Conn = tls.Server(socket, l.secure)
 	}
-	c.gate = newStreamGate(c.Conn, c.becomeHTTP2)
+	c.gate = newGate(c.Conn, c.becomeHTTP2)
+	c.idle = time.AfterFunc(idleTime, func() { c.Close() })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c.place = l.strangers.PushBack(c)
@@ -124,6 +127,7 @@ func (c *conn) adopt(tenant string, r *http.Request) {
 // Close gives back the connection's bytes only once it is closed, which may take TLS a few seconds.
 func (c *conn) Close() error {
 	c.gate.close()
+	c.idle.Stop()
 	err := c.Conn.Close()
 	c.l.mu.Lock()
 	defer c.l.mu.Unlock()
@@ -139,6 +143,18 @@ func (c *conn) CloseWrite() error {
 		return half.CloseWrite()
 	}
 	return nil
+}
+
+// noteState is an http.Server's ConnState. It stands in for IdleTimeout, whose timer net/http sets
+// again when an HTTP/2 connection is closed with a stream open, and which then keeps all of its buffers.
+func noteState(nc net.Conn, state http.ConnState) {
+	switch c := nc.(*conn); state {
+	case http.StateActive:
+		c.idle.Stop()
+	case http.StateIdle:
+		c.idle.Reset(idleTime)
+		c.gate.headLines.Store(0)
+	}
 }
 
 type connKey struct{}

@@ -1,15 +1,19 @@
 package gateway
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
 	"testing/iotest"
+	"time"
+	"weak"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -169,12 +173,79 @@ func FuzzTheGateChangesNoByte(f *testing.F) {
 	f.Add([]byte("PUT / HTTP/1.1\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		for _, r := range []io.Reader{bytes.NewReader(sent), iotest.OneByteReader(bytes.NewReader(sent))} {
-			gate := newStreamGate(r, func() {})
+			gate := newGate(r, func() {})
 			gate.unpaid = make(chan struct{}, len(sent))
-			got, _ := io.ReadAll(gate)
-			if !bytes.HasPrefix(sent, got) || len(sent)-len(got) >= frameHeaderSize {
+			got, err := io.ReadAll(gate)
+			if !bytes.HasPrefix(sent, got) || err != errLongHead && len(sent)-len(got) >= frameHeaderSize {
 				t.Errorf("%q was read as %q", sent, got)
 			}
 		}
 	})
+}
+
+func TestAClosedConnectionIsNotKept(t *testing.T) {
+	h := newHarness(t)
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	h.must(err)
+	l := watchedListener{inner, make(chan weak.Pointer[net.TCPConn], 1)}
+	g := h.startOn(l)
+	c, err := net.Dial("tcp", g.addr)
+	h.must(err)
+	c.Write(deafRequests(1, "/v2"))
+	for framer := http2.NewFramer(nil, c); ; {
+		frame, err := framer.ReadFrame()
+		h.must(err)
+		if frame.Header().Type == http2.FrameHeaders {
+			break
+		}
+	}
+	c.Close() // with its stream still open
+	socket := <-l.accepted
+	for start := time.Now(); socket.Value() != nil; time.Sleep(100 * time.Millisecond) {
+		runtime.GC()
+		if time.Since(start) > idleTime/2 {
+			t.Fatal("the gateway still holds the connection")
+		}
+	}
+}
+
+type watchedListener struct {
+	net.Listener
+	accepted chan weak.Pointer[net.TCPConn]
+}
+
+func (l watchedListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err == nil {
+		l.accepted <- weak.Make(c.(*net.TCPConn))
+	}
+	return c, err
+}
+
+func TestAHeadOfCountlessLinesIsNotRead(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	c, err := net.Dial("tcp", g.addr)
+	h.must(err)
+	defer c.Close()
+	answers := bufio.NewReader(c)
+	put := func(headers int) (code int) {
+		body := strings.Repeat("\n", 10*maxHeadLines) + claim("1") // a body's lines don't count
+		fmt.Fprintf(c, "PUT /v1/requests/a HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n%sContent-Length: %d\r\n\r\n%s",
+			h.Tenants[alice], strings.Repeat("a:\r\n", headers), len(body), body)
+		response, err := http.ReadResponse(answers, nil)
+		if err != nil {
+			return 0
+		}
+		io.Copy(io.Discard, response.Body)
+		return response.StatusCode
+	}
+	for range 3 {
+		if code := put(maxHeadLines / 2); code != 202 {
+			t.Fatalf("an ordinary head got %d", code)
+		}
+	}
+	if code := put(10 * maxHeadLines); code == 202 {
+		t.Error("a head of a thousand lines was read")
+	}
 }

@@ -29,7 +29,8 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 		MaxHeaderBytes:    maxHeaders,
 		ReadHeaderTimeout: headerTime,
 		ReadTimeout:       bodyTime,
-		IdleTimeout:       idleTime,
+		IdleTimeout:       -1, // see noteState
+		ConnState:         noteState,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: 1000, MaxReadFrameSize: 16 << 10, WriteByteTimeout: writeTime,
 			MaxReceiveBufferPerConnection: http2Window, MaxReceiveBufferPerStream: http2Window,

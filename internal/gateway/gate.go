@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,22 +26,31 @@ const (
 	headersFrame    = 1
 )
 
-var errUnpaid = errors.New("too many streams that no tenant pays for")
+var (
+	errUnpaid   = errors.New("too many streams that no tenant pays for")
+	errLongHead = errors.New("too many lines in a request's head")
+)
 
-// A streamGate reads a connection for net/http, and holds back an HTTP/2 connection's next
-// stream while maxUnpaid others are open and charged to no tenant. It passes HTTP/1 through.
+// A gate reads a connection for net/http, and bounds what a caller can make it hold before any
+// handler runs. In HTTP/1 that is the lines of a head. In HTTP/2 it is streams: the gate holds
+// back the next one while maxUnpaid others are open and charged to no tenant.
 //
 // Handlers can't do this counting. net/http answers some malformed requests by itself, and a
 // caller who never reads those answers could hold a thousand streams, for 15 bytes each. Such
 // a stream is never settled, so after a few of them the connection is closed.
-type streamGate struct {
+type gate struct {
 	r       io.Reader
 	onHTTP2 func()
 	unpaid  chan struct{} // holds a token for each stream that has not been settled
 	closed  chan struct{}
 	close   func()
 
+	// headLines counts those of the HTTP/1 head that is being read. It is -1 once the head is whole.
+	headLines atomic.Int32
+
 	// Only Read uses these.
+	tail       uint32 // the last bytes of an HTTP/1 head
+	begun      bool   // whether that head has any text yet
 	http1      bool
 	preface    int // how much of the preface has been read
 	buffer     [frameHeaderSize]byte
@@ -49,15 +59,16 @@ type streamGate struct {
 	lastStream uint32
 }
 
-func newStreamGate(r io.Reader, onHTTP2 func()) *streamGate {
-	g := &streamGate{r: r, onHTTP2: onHTTP2, unpaid: make(chan struct{}, maxUnpaid), closed: make(chan struct{})}
+func newGate(r io.Reader, onHTTP2 func()) *gate {
+	g := &gate{r: r, onHTTP2: onHTTP2, unpaid: make(chan struct{}, maxUnpaid), closed: make(chan struct{})}
 	g.close = sync.OnceFunc(func() { close(g.closed) })
 	return g
 }
 
-func (g *streamGate) Read(p []byte) (int, error) {
+func (g *gate) Read(p []byte) (int, error) {
 	if g.http1 {
-		return g.r.Read(p)
+		n, err := g.r.Read(p)
+		return g.countLines(p[:n], err)
 	}
 	if g.preface < len(http2Preface) {
 		return g.readPreface(p)
@@ -77,7 +88,7 @@ func (g *streamGate) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (g *streamGate) readPreface(p []byte) (int, error) {
+func (g *gate) readPreface(p []byte) (int, error) {
 	rest := http2Preface[g.preface:]
 	n, err := g.r.Read(p[:min(len(p), len(rest))])
 	g.preface += n
@@ -85,11 +96,40 @@ func (g *streamGate) readPreface(p []byte) (int, error) {
 	if !g.http1 && g.preface == len(http2Preface) {
 		g.onHTTP2()
 	}
+	if g.http1 {
+		return g.countLines(p[:n], err)
+	}
 	return n, err
 }
 
+// countLines passes on the result of a read, unless it takes a head beyond maxHeadLines.
+func (g *gate) countLines(read []byte, err error) (int, error) {
+	for _, b := range read {
+		lines := g.headLines.Load()
+		if lines < 0 {
+			break
+		}
+		if lines > maxHeadLines {
+			return 0, errLongHead
+		}
+		g.tail = g.tail<<8 | uint32(b)
+		// The empty lines that may come before a request don't end its head.
+		ended := g.tail&0xffff == '\n'<<8|'\n' || g.tail&0xffffff == '\n'<<16|'\r'<<8|'\n'
+		switch {
+		case ended && g.begun:
+			g.headLines.Store(-1)
+			g.begun = false
+		case b == '\n':
+			g.headLines.Add(1)
+		case b != '\r':
+			g.begun = true
+		}
+	}
+	return len(read), err
+}
+
 // nextFrame reads a frame's header and, if the frame opens a stream, waits for leave to do so.
-func (g *streamGate) nextFrame() error {
+func (g *gate) nextFrame() error {
 	h := g.buffer[:]
 	if _, err := io.ReadFull(g.r, h); err != nil {
 		return err
