@@ -5,6 +5,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -21,7 +22,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/archive"
 )
 
-// These tests know nothing of a store's files but that they lie in its data folder.
+// These tests harm a store from outside, and judge it by its answers. Few know what its files are.
 
 var flips = flag.Int("flips", 9, "how many times TestDamageAnywhere damages a store")
 
@@ -157,10 +158,16 @@ func TestDamageDoesNotSpreadToAStoreThatLags(t *testing.T) {
 		leader = d.leader()
 		follower = (leader + 1) % 3
 		d.cutOff(follower)
-		for i := range 1200 {
+		for i := range 2500 {
 			answer(w, leader, store.NoteCall, store.Note{Data: fmt.Append(nil, i)})
 		}
 		return leader, follower
+	}
+	unharmed := func(i int) {
+		t.Helper()
+		if aside := must(filepath.Glob(filepath.Join(d.nodes[i].Data, "damaged*"))); len(aside) > 0 {
+			t.Fatalf("%s was not touched, and has set aside %v", d.nodes[i].Name, aside)
+		}
 	}
 	// What a follower writes after it has been sent a sound state must be sound too.
 	_, follower := lag()
@@ -168,6 +175,7 @@ func TestDamageDoesNotSpreadToAStoreThatLags(t *testing.T) {
 	d.awaitRedundant()
 	w.question()
 	d.awaitRedundant()
+	unharmed(follower)
 	d.stop(follower)
 	if found := d.fsck(follower, archive.Inventory{}).Problems; len(found) > 0 {
 		t.Errorf("fsck finds %q", found)
@@ -185,6 +193,7 @@ func TestDamageDoesNotSpreadToAStoreThatLags(t *testing.T) {
 	w.question()
 	d.awaitRedundant()
 	w.question()
+	unharmed(follower)
 }
 
 func TestALoneStoreIsNotRedundantAndStopsOnDamage(t *testing.T) {
@@ -334,4 +343,26 @@ func TestWithNoMajorityForAStateNobodyAnswers(t *testing.T) {
 	d.start(0)
 	d.awaitRedundant()
 	w.question()
+}
+
+// In the drill above the leader often finds its own damage before it has sent any.
+func TestADamagedSnapshotIsRefused(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	d.witness()
+	var database []byte
+	eventually(t, "the tenant is on disk", func() bool {
+		database = must(os.ReadFile(d.files(0, "etcd/member/snap/db")[0]))
+		return bytes.Contains(database, []byte("insurer-06"))
+	})
+	emptyMessage := make([]byte, 8)
+	body := append(emptyMessage, bytes.ReplaceAll(database, []byte("insurer-06"), []byte("insurer-07"))...)
+	config := d.config("store-1")
+	credentials := must(config.Credentials())
+	defer credentials.Close()
+	response := must(credentials.Client(config.Self()).Post("https://"+config.Addr+"/raft/snapshot", "", bytes.NewReader(body)))
+	defer response.Body.Close()
+	if reason := must(io.ReadAll(response.Body)); !bytes.Contains(reason, []byte("database is damaged")) {
+		t.Errorf("%s: %s", response.Status, reason)
+	}
 }
