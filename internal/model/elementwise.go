@@ -69,6 +69,13 @@ func (im *importer) clip(n *onnx.Node, in []value) (y value, err error) {
 func (im *importer) call(name string, n *onnx.Node, in ...value) (value, error) {
 	f := functions[name].make(n)
 	f.name = name
+	// ONNX infers that these keep their first input's shape, and ONNX Runtime folds Shape by that even if they don't.
+	if n.Op == "PRelu" || n.Op == "Clip" || n.Op == "Gemm" && name == "Add" {
+		dims, err := broadcastDims(in)
+		if err == nil && !slices.Equal(dims, dimsOf(in[0])) {
+			return nil, errors.New("it would widen its first input")
+		}
+	}
 	first := slices.IndexFunc(in, func(v value) bool { _, ok := v.(*activation); return ok })
 	if first < 0 {
 		return fold(&f, in)

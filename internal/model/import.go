@@ -109,7 +109,7 @@ type value any
 func isFloatModel(g *onnx.Graph) bool {
 	return !slices.ContainsFunc(g.Inputs, func(v onnx.Value) bool { return isByte(v.Type) }) &&
 		!slices.ContainsFunc(g.Initializers, func(t *onnx.Tensor) bool { return isByte(t.Type) }) &&
-		!slices.ContainsFunc(g.Nodes, func(n *onnx.Node) bool { return strings.Contains(n.Op, "uantize") })
+		!slices.ContainsFunc(g.Nodes, func(n *onnx.Node) bool { return strings.Contains(n.Op, "uantize") || isTrees(n.Op) })
 }
 
 // An operator is what Import knows of one kind of node.

@@ -31,6 +31,23 @@ func TestImportSaysWhatIsWrong(t *testing.T) {
 		"an embedding that was not quantized": func(g g) string {
 			return g.fake(g.node("Add", g.x(), g.node("Gather", g.tensor(onnx.Float, []int{9, 3}, 1), g.input(onnx.Int64, 1))), 1)
 		},
+		"(MatMul): it mixes the requests":         func(g g) string { return g.product(g.fake(g.node("Reshape", g.input(onnx.Float, 3, 1), g.ints(3)), 1)) },
+		"(PRelu): it would widen its first input": func(g g) string { return g.fake(g.node("PRelu", g.float(-1), g.x()), 1) },
+		"(Gemm): it would widen its first input": func(g g) string {
+			return g.fake(g.node("Gemm", g.x(), g.weights(3, 3), g.tensor(onnx.Float, []int{1, 1, 3}, 1)), 1)
+		},
+		"trees can't be proved yet": func(g g) string { return g.node("TreeEnsembleRegressor", g.input(onnx.Float, 1, 3)) },
+		"its list of axes is empty": func(g g) string { return g.node("Squeeze", g.x(), g.ints()) },
+		"it must have a batch of vectors": func(g g) string {
+			return g.with("Scaler", map[string]any{"offset": []float32{1, 2}, "scale": []float32{3, 4}}, g.fake(g.input(onnx.Float, 1, 2, 2), 1))
+		},
+		"it overflows": func(g g) string {
+			return g.node("Max", g.input(onnx.Int8, 1, 3), g.node("Neg", g.tensor(onnx.Int8, nil, -128)))
+		},
+		"a cast to integers that may overflow": func(g g) string {
+			narrow := g.with("Cast", map[string]any{"to": int(onnx.Int32)}, g.input(onnx.Int64, 1, 3))
+			return g.fake(g.with("Cast", map[string]any{"to": int(onnx.Float)}, narrow), 1)
+		},
 		"its output is empty":          func(g g) string { return g.node("Slice", g.x(), g.ints(2), g.ints(1), g.ints(1)) },
 		`node "myEvil\nOp" (Evil\nOp)`: func(g g) string { return g.node("Evil\nOp", g.x()) },
 		`(Gather): its indices must be int64`: func(g g) string {

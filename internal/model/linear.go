@@ -127,7 +127,7 @@ func (im *importer) multiply(n *onnx.Node, left, right value) (*activation, erro
 	alpha := onnx.Attribute(n, "alpha", float32(1))
 	vectors := fanIn / shape[1-outputAxis]
 	switch {
-	case !im.keepsRequestsApart(dims):
+	case !im.keepsRequestsApart(dims) || im.batch > 1 && len(x.dims) == 1:
 		return nil, errMixesRequests
 	case vectors > 1 && onnx.Count([]int{fanIn, vectors, width}) > maxCells:
 		return nil, fmt.Errorf("its input has the shape %v, which is too many vectors for each request: flatten it", x.dims)

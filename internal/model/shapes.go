@@ -168,6 +168,10 @@ func (im *importer) squeeze(n *onnx.Node, in []value) (value, error) {
 	if err != nil {
 		return nil, err
 	}
+	// ONNX infers that an empty list removes no axis, and ONNX Runtime's kernel removes all of size 1.
+	if in[1] != nil && len(axes) == 0 {
+		return nil, errors.New("its list of axes is empty: leave it out")
+	}
 	var dims []int
 	old := dimsOf(in[0])
 	for _, axis := range axes {

@@ -158,6 +158,10 @@ func TestWhatCouldBeReadInTwoWaysIsRefused(t *testing.T) {
 		{"transB must be 0 or 1", func(m model) {
 			add(m).OpType, add(m).Attribute = new("Gemm"), []*pb.AttributeProto{encodeAttribute("transB", 2)}
 		}},
+		{"its axes are negative", func(m model) {
+			m.OpsetImport[0].Version = proto.Int64(10)
+			relu(m).OpType, relu(m).Attribute[0] = new("Unsqueeze"), encodeAttribute("axes", []int{-1})
+		}},
 		{"its attribute gamma is not supported", func(m model) { relu(m).OpType, alpha(m).Name = new("Selu"), new("gamma") }},
 
 		{"must be float32 like the others", func(m model) { weights(m).DataType = new(int32(Int32)) }},

@@ -162,7 +162,24 @@ func (n *Node) bind(p *pb.NodeProto, imported opsets) error {
 			return fmt.Errorf("it lacks the attribute %s", name)
 		}
 	}
+	if n.misleadsShapeInference() {
+		return errors.New("its axes are negative, unsorted or empty, which this opset doesn't define: use a later one")
+	}
 	return nil
+}
+
+// misleadsShapeInference reports whether ONNX infers another shape for a node than ONNX Runtime's kernel gives it. A
+// Shape node after it would then have one value with the optimizer on, and another with it off.
+func (n *Node) misleadsShapeInference() bool {
+	axes, listed := n.Attributes["axes"].([]int64)
+	negative := slices.ContainsFunc(axes, func(axis int64) bool { return axis < 0 })
+	switch n.Op {
+	case "Unsqueeze":
+		return n.Version < 11 && negative
+	case "Squeeze":
+		return listed && len(axes) == 0 || n.Version < 11 && (negative || !slices.IsSorted(axes))
+	}
+	return false
 }
 
 // readAttribute's errors are to follow the attribute's name.

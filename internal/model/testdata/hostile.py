@@ -24,7 +24,7 @@ class RandomNet(Net):
     """Each step_ method takes a quantized float value and its shape, and returns another value."""
 
     def __init__(self, r):
-        super().__init__(r.getrandbits(32), r.choice(["batch", "batch", 1, 2, 3]), r.random() < 0.2, r.randint(10, 24))
+        super().__init__(r.getrandbits(32), r.choice(["batch", "batch", 1, 2, 3]), r.random() < 0.2, r.choice([10, r.randint(10, 24), r.randint(10, 24)]))
         self.r = r
 
     def some(self, **attributes):
@@ -33,9 +33,16 @@ class RandomNet(Net):
     def axis(self, shape):
         return self.r.randrange(-len(shape), len(shape)) if self.r.random() < 0.3 else self.r.choice([-1, len(shape) - 1, 1])
 
+    def axes(self, shape):
+        return [self.axis(shape) for _ in range(self.r.choice([1, 1, 1, 2, 2, 0]))]
+
     def listed(self, op, x, since, **lists):
         """Adds a node with lists that were attributes before some opset, and are inputs since."""
-        return self(op, x, **lists) if self.opset < since else self(op, x, *(np.array(v, np.int64) for v in lists.values()))
+        if self.opset >= since:
+            return self(op, x, *(np.array(v, np.int64) for v in lists.values()))
+        y = self(op, x)
+        self.nodes[-1].attribute.extend(helper.make_attribute(*item, attr_type=onnx.AttributeProto.INTS) for item in lists.items())
+        return y
 
     def grid(self, dtype=None):
         dtype = dtype or self.r.choice([np.uint8, np.int8])
@@ -76,8 +83,9 @@ class RandomNet(Net):
         return self("Add", x, self("Mul", self("Cast", c, to=TensorProto.FLOAT), 0.0113))
 
     def step_shape(self, x, shape):
+        """Brings out ONNX's shape inference, by which ONNX Runtime folds Shape."""
         ends = self.some(start=self.r.randint(-4, 3), end=self.r.randint(-2, 4)) if self.opset >= 15 else {}
-        size = self("Gather", self("Shape", x, **ends), np.int64(self.r.choice([0, -1])))
+        size = self("Gather", self("Shape", x, **ends), np.int64(self.r.choice([0, 1, -1, -1, -2])))
         return self("Mul", x, self("Cast", size, to=TensorProto.FLOAT))
 
     def step_product(self, x, shape):
@@ -128,8 +136,8 @@ class RandomNet(Net):
             [
                 lambda: self("Reshape", x, np.array(self.r.choice([[0, -1], [0, 1, -1], [-1, shape[-1]], [0, -1, 2], [-1]]))),
                 lambda: self("Flatten", x, **self.some(axis=self.axis(shape))),
-                lambda: self.listed("Unsqueeze", x, 13, axes=[self.axis(shape + [1])]),
-                lambda: self.listed("Squeeze", x, 13, **self.some(axes=[self.axis(shape)])),
+                lambda: self.listed("Unsqueeze", x, 13, axes=self.axes(shape + [1])),
+                lambda: self.listed("Squeeze", x, 13, **self.some(axes=self.axes(shape))),
                 lambda: self("Transpose", x, **self.some(perm=[0, *self.r.sample(range(1, len(shape)), len(shape) - 1)])),
                 lambda: self("Dropout", x),
             ]
@@ -179,16 +187,18 @@ class RandomNet(Net):
 
     def shape_of(self, x):
         inferred = onnx.shape_inference.infer_shapes(self.model(x)).graph.output[0].type.tensor_type.shape
-        return [d.dim_value or 1 for d in inferred.dim]
+        return [max(d.dim_value, 1) for d in inferred.dim]
 
     def build(self):
         r = self.r
-        dims = r.choice([[2], [3], [4], [2, 3], [3, 3], [1, 2], [2, 2, 2]])
+        dims = r.choice([[2], [3], [4], [2, 3], [3, 3], [1, 2], [2, 2, 2], [1, 1, 3], [2, 1, 1]])
         x = self.fake(self.embedding(dims[0]) if r.random() < 0.1 else self.input(*dims))
         steps = [getattr(self, name) for name in dir(self) if name.startswith("step_")]
         for _ in range(r.randint(1, 3)):
             if shape := self.shape_of(x):
-                x = self.fake(r.choice(steps)(x, shape))
+                x = self.fake(r.choice(steps + [self.step_reshape])(x, shape))
+            if r.random() < 0.25:
+                x = self.fake(self.step_shape(x, shape))
         if r.random() < 0.15:
             op = r.choice(["Softmax", "LogSoftmax", "ArgMax"])
             y = self(op, x, **self.some(axis=self.axis(self.shape_of(x) or [1])))

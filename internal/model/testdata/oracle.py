@@ -19,7 +19,7 @@ def run(case):
     options.add_session_config_entry("session.disable_quant_qdq", "1")
     # These two change a quantized graph's arithmetic, whatever that setting says.
     rounding = ["DoubleQDQPairsRemover", "WeightBiasQuantization"]
-    session = ort.InferenceSession(case["Path"], options, providers=["CPUExecutionProvider"], disabled_optimizers=rounding)
+    session = ort.InferenceSession(case["Path"], options, providers=["CPUExecutionProvider"], disabled_optimizers=rounding, enable_fallback=False)
     batches = {}
     for x in session.get_inputs():
         shape = [d if isinstance(d, int) else 1 for d in x.shape]
