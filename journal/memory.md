@@ -48,6 +48,8 @@ last continues it, and the ends of 16,384 went from 3,450 MiB to 2,982 as well. 
 
 ## The gateway
 
+This controller was later [replaced by one budget](gateway-budget.md), the option that is "not built" below.
+
 The case of 2.3 GiB was repeated with claims of 1,000 values, 40 uneven tenants, and a call that waits for each request, which is what costs most. The model had 64 layers of 256, and one prover.
 A long deadline stood in for a large cluster, to let requests pile up. Each gateway had 4 cores.
 

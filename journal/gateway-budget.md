@@ -1,0 +1,63 @@
+# A gateway's memory: one budget, and what net/http holds by itself
+
+A gateway had five quotas that did not fit in its memory together, and a controller that watched the collector and ended waits
+([memory.md](memory.md#the-gateway)). An independent review still took one to 4 GB with no token, and shut a tenant out with another's idle
+connections. And under overload most refusals were 503, which leaves a client unsure whether its request was recorded.
+
+All figures are peak resident memory over 12 s, in one run each, with four cores for each node on a shared machine. Meanwhile another
+tenant made 40 calls, each on a new connection.
+
+## One budget
+
+Every connection, call and body is now charged in bytes to one budget, which is half reserved and half common as each quota was. Separate quotas had one
+virtue: waits could not crowd out submissions. Three priorities keep that. Files need no quota of their own, since a connection's charge is
+raised until the budget runs out before they do.
+
+The price is fewer waits: by the arithmetic about 10,000 for a lone tenant and 20,000 in all, where the bound was 65,536. Beyond that a wait is
+answered at once, and `POST /v1/receipts` holds 1,024 in one call.
+
+A body is now charged by its announced length before it is read. We had charged it as it arrived, so that silent sockets cost nothing. But under overload
+many bodies then run out of room half read, and a silent socket can take nothing that a tenant couldn't take by sending.
+
+| 3,000 `PUT`s of 16,000 values in flight, with no prover | 429 | 503 | Gateway |
+|---|---|---|---|
+| Before | 7,493 | 216,140 | 673 MiB |
+| After | 298,301 | 0 | 1,461 MiB |
+
+The memory is higher because the budget admits more bodies, and the collector lets the heap grow fourfold while it is far from its limit.
+
+## Streams that reach no handler
+
+net/http answers a request with `te: x`, or with too many headers, by itself. A caller with a window of zero keeps each such stream open.
+
+| Option | Why, or why not |
+|---|---|
+| A write timeout | It bounds how long a stream is held, and not how many are. Not built |
+| Close strangers when memory is short | It is the controller again. Not built |
+| Charge each connection for its 1,000 streams | About 16 MB each, by the review's figures. Not built |
+| **Read the frames' headers, and hold back a fifth stream that no tenant pays for** | Built. TLS had to move below net/http. It also replaced the quota of unread refusals |
+
+Between nodes, callers have certificates, so it was enough to count a prover's connections from the handshake, and to allow fewer streams.
+
+## Two wrong guesses
+
+We expected that to be all, and tried two more floods. Both passed 2 GiB.
+
+- A head of 12 KB in 2,500 short lines took 280 KB once parsed, on each of 4,096 connections. A head may now have 100 lines.
+- With 512 connections open, a heap profile showed the buffers of 16,000. Go 1.26 sets an HTTP/2 connection's idle timer again when it closes with a stream
+  open, and the timer keeps the connection for two minutes. We turned that timeout off, and keep our own.
+
+| Flood | At first | With the budget and the stream bound | In the end |
+|---|---|---|---|
+| 250 connections, 1,000 unread redirects each | 2,475 MiB | 264 | |
+| A prover's certificate and `te: x`, at a store | 2,326 | 688 | 556 |
+| The same at a gateway's own port | | 894 | 295 |
+| 4,000 connections with `te: x` | | 1,341 | 253 |
+| The same with unread bodies | | 2,361 | 766 |
+| 6,000 heads of short lines | | 3,556 | 161 |
+| The same, each behind a whole request | | | 1,372 |
+
+The other tenant had 34 to 36 of its 40 calls answered within 2 s at first, and all 40 in the end.
+
+What is left: in the last row, up to 4 KB of a head is read along with the request before it, and its lines go uncounted. So strangers can hold more than
+their 256 MiB. We did not run a flood against a scheduler that held its 400,000 open requests. Nothing here bounds the cores that a flood burns.
