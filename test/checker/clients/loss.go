@@ -44,8 +44,8 @@ func (c *Clients) ReuseLostIDs(ctx context.Context) error {
 }
 
 // ReadLostIDs asks about each of the IDs that the last loss may have freed.
-func (c *Clients) ReadLostIDs(ctx context.Context) {
-	patient, cancel := context.WithTimeout(ctx, c.Patience)
+func (c *Clients) ReadLostIDs(ctx context.Context, patience time.Duration) {
+	patient, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var reading sync.WaitGroup
 	for _, key := range c.ledger.lastLost() {

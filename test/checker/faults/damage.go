@@ -87,11 +87,14 @@ func (s *scene) harm(h harm, names []string) {
 	}
 }
 
-// filesIn lists the files that are not empty.
+// setAside matches what a store keeps only for the operator to look at. Damage to that would be wasted.
+var setAside = regexp.MustCompile(`damaged|set-aside|before-restore`)
+
+// filesIn lists the files that are in use, and not empty.
 func filesIn(folder string) (files []string) {
 	filepath.WalkDir(folder, func(path string, _ fs.DirEntry, _ error) error {
 		info, err := os.Lstat(path)
-		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		if err == nil && info.Mode().IsRegular() && info.Size() > 0 && !setAside.MatchString(path[len(folder):]) {
 			files = append(files, path)
 		}
 		return nil

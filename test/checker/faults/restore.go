@@ -4,9 +4,7 @@ package faults
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -82,13 +80,6 @@ func (s *scene) restore() {
 	s.demandCommand("a backup passes fsck", "fsck", s.backupFolder())
 	s.demandCommand("a backup is restored", "restore", s.backupFolder(), "--dir", s.clients.Dir, "--accept-loss")
 	s.powerOff(s.stores...)
-	s.each("delete what was moved aside on", s.stores, func(n *node) error {
-		aside, err := filepath.Glob(n.data + "?*")
-		for _, path := range aside {
-			err = errors.Join(err, os.RemoveAll(path))
-		}
-		return err
-	})
 }
 
 // goOnAndReturn has a majority go back to snapshots of their volumes, or one of them while the others are
@@ -117,16 +108,20 @@ func goOnAndReturn(s *scene) {
 	s.start(slices.Concat(s.gateways, s.provers)...)
 	s.reuseLostIDs()
 
-	alone := s.rng.IntN(2) == 0
-	if alone {
+	if s.rng.IntN(2) == 0 { // they meet the running cluster first
 		s.start(survivors...)
 		s.linger(0, 4)
-		s.do("read the reused IDs", func() error { s.clients.ReadLostIDs(s.ctx); return nil })
-		s.kill(survivors...)
+		s.readLostIDs(s.clients.Patience)
 	}
-	s.kill(slices.Concat(majority, s.gateways)...)
-	s.start(s.shuffled(slices.Concat(s.stores, s.gateways))...)
-	s.do("read the reused IDs", func() error { s.clients.ReadLostIDs(s.ctx); return nil })
+	s.kill(slices.Concat(s.stores, s.gateways)...)
+	s.start(s.shuffled(slices.Concat(survivors, s.gateways))...)
+	s.readLostIDs(5 * time.Second) // of stores that may not know that they were left out
+	s.start(majority...)
+	s.readLostIDs(s.clients.Patience)
+}
+
+func (s *scene) readLostIDs(patience time.Duration) {
+	s.do("read the lost IDs", func() error { s.clients.ReadLostIDs(s.ctx, patience); return nil })
 }
 
 // putBack gives a stopped store one of the copies of its data.
