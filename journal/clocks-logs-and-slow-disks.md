@@ -47,4 +47,8 @@ We thought that was the whole fault. But with every request accepted, results ca
 saw idle provers and kept making small ones. It now measures a commit, and closes batches no faster. It takes the median of three, and holds a batch for
 a quarter of the deadline at most. Otherwise one outage, times forty models, would stop all the batches that could correct the measurement.
 
+The checker then failed us at 300 ms, because it also switches versions every few seconds: 108 of 407 submissions had no definite answer. A call to the
+stores took about 2 s, and one that met a switch made four in a row: accept, read the ID, read the catalog, accept. The read was needless, since the
+stores say "switched" only of a new ID. And the catalog is now read in the background while submissions come, so two calls are enough.
+
 What is left: at 800 ms a fifth of the answers are still 503. Busy needs a read, to be sure that the ID is new, and that read waits for the same disks.

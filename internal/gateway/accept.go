@@ -92,35 +92,51 @@ func (g *gateway) accept(ctx context.Context, s *submission, charge *quota.Charg
 	if status, ok := g.released.find(key); ok {
 		return status, nil
 	}
+	g.catalog.renewAfter(catalogAge)
 	version := activeVersion(g.catalog.cached(), s.header.ModelName)
-	for {
+	for isNew := false; ; isNew = true {
 		status, err := g.record(ctx, s, version)
 		refusal, refused := errors.AsType[*problem](err)
-		if !refused && !errors.Is(err, store.ErrSwitched) {
-			return status, err
-		}
-		if refused && refusal.status == http.StatusTooManyRequests {
-			// Under overload most calls come this way, so they hold no values and wait for one read.
-			// Another version may have room, but that is for the next attempt to find.
+		switch {
+		case refused && refusal.status == http.StatusTooManyRequests:
+			// Under overload most calls come this way, so they hold no values and wait for one read at
+			// most. Another version may have room, but that is for the next attempt to find.
 			s.request = nil
 			charge.Release()
-			g.catalog.readSoon()
+			if isNew {
+				return store.Status{}, refusal
+			}
 			return g.refuseIfNew(ctx, key, refusal)
-		}
-		status, err = g.stores.Read(ctx, key)
-		if err != nil || status.State != store.Absent {
+		case refused:
+			status, err = g.stores.Read(ctx, key)
+			if err != nil || status.State != store.Absent {
+				return status, err
+			}
+		case !errors.Is(err, store.ErrSwitched): // which the stores say only of a new ID
 			return status, err
 		}
-		catalog, err := g.catalog.fresh(ctx)
+		tried := version
+		version, err = g.versionAfter(ctx, s.header.ModelName, tried)
 		if err != nil {
 			return store.Status{}, err
 		}
-		current := activeVersion(catalog, s.header.ModelName)
-		if refused && current == version {
+		if refused && version == tried {
 			return store.Status{}, refusal
 		}
-		version = current
 	}
+}
+
+// catalogAge is how old the cached catalog gets while submissions come. On slow stores, each one
+// that went ahead on a version that is gone, and then had to ask for the next, would run out of time.
+const catalogAge = 250 * time.Millisecond
+
+// versionAfter returns the version to try next. It returns the one that was tried only if that is still active.
+func (g *gateway) versionAfter(ctx context.Context, name string, tried store.Version) (store.Version, error) {
+	if cached := activeVersion(g.catalog.cached(), name); cached != tried {
+		return cached, nil
+	}
+	catalog, err := g.catalog.fresh(ctx)
+	return activeVersion(catalog, name), err
 }
 
 // refuseIfNew returns the status of a known ID, which is never answered busy.

@@ -48,6 +48,16 @@ func (l *latest[V]) fresh(ctx context.Context) (value V, err error) {
 	}
 }
 
+// renewAfter begins a reading in the background, if the last one began longer ago than age.
+func (l *latest[V]) renewAfter(age time.Duration) {
+	l.mu.Lock()
+	old := time.Since(l.begun) > age
+	l.mu.Unlock()
+	if old {
+		l.readSoon()
+	}
+}
+
 // readSoon returns a reading that has yet to begin.
 func (l *latest[V]) readSoon() *reading[V] {
 	l.mu.Lock()
