@@ -11,8 +11,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/audit"
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/node"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -83,7 +83,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 			return nil, err
 		}
 		defer credentials.Close()
-		log.Source, log.Heads = store.NewClient(admin, credentials), append(log.Heads, audit.Head(committed.Head))
+		log.Source, log.Heads = builtin.NewClient(admin, credentials), append(log.Heads, audit.Head(committed.Head))
 	}
 	if c.Folder == "" {
 		return log.Audit(ctx, options)

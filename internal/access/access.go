@@ -13,6 +13,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 // patience outlasts an election.
@@ -83,7 +84,7 @@ func live(ctx context.Context, dir, tenant string) (map[string]bool, error) {
 	return hashes, nil
 }
 
-// tellStores is store.Client.Tokens, with the operator's certificate.
+// tellStores is store.Store.Tokens, with the operator's certificate.
 func tellStores(ctx context.Context, dir string, changes store.Tokens) (*store.Tokens, error) {
 	admin, err := cluster.LoadAdmin(dir)
 	if err != nil {
@@ -96,5 +97,5 @@ func tellStores(ctx context.Context, dir string, changes store.Tokens) (*store.T
 	defer credentials.Close()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return store.NewClient(admin, credentials).Tokens(ctx, changes)
+	return builtin.NewClient(admin, credentials).Tokens(ctx, changes)
 }

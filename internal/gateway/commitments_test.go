@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"testing"
@@ -28,7 +29,7 @@ func TestANewRequestGetsOnlyAVersionThatItLists(t *testing.T) {
 	}
 
 	// After the rollback it remembers the version that was withdrawn.
-	h.must(h.stores.Activate(t.Context(), "fraud", old))
+	h.must(h.stores.Activate(t.Context(), "fraud", old, rand.Text()))
 	g.call(alice, "PUT /v1/requests/new", onlyOld).is(202, old.String())
 
 	for _, list := range []string{`[]`, `null`, `[null]`, `["ab"]`, `"ab"`, `[1]`} {

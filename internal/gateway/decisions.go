@@ -23,7 +23,11 @@ func (g *gateway) segment(ctx context.Context, number uint64) (*store.Segment, e
 // payload reads an old segment apart, or it would push out the new ones that the waits need.
 func (g *gateway) payload(ctx context.Context, number uint64) ([]byte, error) {
 	if !g.segments.Has(number) && number+maxLag < g.head.Load() {
-		return g.stores.Payload(ctx, number)
+		s, err := g.stores.Segment(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		return s.Payload, nil
 	}
 	s, err := g.segment(ctx, number)
 	if err != nil {

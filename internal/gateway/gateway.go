@@ -48,7 +48,7 @@ type gateway struct {
 	name     string
 	deadline time.Duration
 	log      *slog.Logger
-	stores   *store.Client
+	stores   store.Store
 	clock    *cluster.Clock
 	network  provingNetwork
 
@@ -78,7 +78,7 @@ type gateway struct {
 }
 
 func newGateway(
-	config *cluster.Config, stores *store.Client, clock *cluster.Clock, network provingNetwork,
+	config *cluster.Config, stores store.Store, clock *cluster.Clock, network provingNetwork,
 	registry *prometheus.Registry, log *slog.Logger,
 ) *gateway {
 	g := &gateway{

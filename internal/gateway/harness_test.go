@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -39,7 +40,7 @@ var caller = &http.Client{Transport: new(http.Transport)}
 type harness struct {
 	*storetest.Cluster
 	t       testing.TB
-	stores  *store.Client
+	stores  store.Store
 	network fakeNetwork
 
 	clockOffset atomic.Int64 // of the gateways' wall clocks, in nanoseconds
@@ -102,7 +103,7 @@ func (h *harness) activate(width int) *receipt.Card {
 	ctx := h.t.Context()
 	h.must(h.stores.PutPart(ctx, card.Commitment(), partCard, card.Bytes()))
 	h.must(h.stores.Publish(ctx, "fraud", card.Commitment()))
-	h.must(h.stores.Activate(ctx, "fraud", card.Commitment()))
+	h.must(h.stores.Activate(ctx, "fraud", card.Commitment(), rand.Text()))
 	return card
 }
 

@@ -107,7 +107,7 @@ func (g *gateway) activate(c *call) error {
 	}
 	ctx, cancel := c.storeContext()
 	defer cancel()
-	if err := g.stores.ActivateOnce(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text())); errors.Is(err, store.ErrNotFound) {
+	if err := g.stores.Activate(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text())); errors.Is(err, store.ErrNotFound) {
 		return problemf(http.StatusNotFound, "%v is not a published version of %q", v.Commitment, name)
 	} else if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 // Run runs a gateway node until ctx ends, and returns nil after a clean stop.
@@ -51,7 +52,7 @@ func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logge
 	}
 
 	registry := cluster.NewRegistry()
-	stores := store.NewClient(config, credentials)
+	stores := builtin.NewClient(config, credentials)
 	clock := cluster.NewClock(config, credentials, log)
 	bound := stores.UntilNewIncarnation(ctx)
 	candidate := scheduler.NewCandidate(scheduler.Config{

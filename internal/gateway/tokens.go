@@ -101,8 +101,7 @@ func (t *tokens) save() error {
 }
 
 // readTokens learns of new changes, if the stores answer soon, and saves what has yet to be saved.
-// It reports whether both succeeded.
-func (g *gateway) readTokens(ctx context.Context) bool {
+func (g *gateway) readTokens(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	changes, readErr := g.stores.Tokens(ctx, store.Tokens{})
@@ -116,14 +115,10 @@ func (g *gateway) readTokens(ctx context.Context) bool {
 	if saveErr != nil {
 		g.metrics.complaints.Do(func() { g.log.Warn("the changes to the tokens could not be saved", "error", saveErr) })
 	}
-	return readErr == nil && saveErr == nil
 }
 
 func (g *gateway) followTokens(ctx context.Context) {
-	var known store.Digest
-	for ctx.Err() == nil {
-		if digest := g.stores.AwaitTokens(ctx, known); g.readTokens(ctx) {
-			known = digest
-		}
+	for cluster.Sleep(ctx, 300*time.Millisecond) {
+		g.readTokens(ctx)
 	}
 }

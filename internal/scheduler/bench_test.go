@@ -55,7 +55,7 @@ func BenchmarkThousand(b *testing.B) {
 	r.check(r.store.PutPart(ctx, commitment, scheduler.PartONNX, onnx))
 	r.check(r.store.PutPart(ctx, commitment, scheduler.PartManifest, manifest.Bytes()))
 	r.check(r.store.Publish(ctx, "fraud", commitment))
-	r.check(r.store.Activate(ctx, "fraud", commitment))
+	r.check(r.store.Activate(ctx, "fraud", commitment, rand.Text()))
 	active := must(r.store.Catalog(ctx)).Active["fraud"]
 
 	gateway := processes.Rig{Layout: c.Layout}

@@ -35,7 +35,7 @@ const (
 type Config struct {
 	Node        *cluster.Config
 	Credentials *cluster.Credentials
-	Store       *store.Client
+	Store       store.Store
 	Clock       *cluster.Clock
 	Log         *slog.Logger
 	// Metrics may be nil.
@@ -97,7 +97,7 @@ func (c *Candidate) Run(ctx context.Context) {
 func (c *Candidate) stand(ctx context.Context) error {
 	ctx, vacate := context.WithCancel(ctx)
 	defer vacate()
-	held, seat, err := c.Store.Campaign(ctx, c.Node.Name)
+	held, seat, err := store.Campaign(ctx, c.Store, c.Node.Name)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/prover"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -56,7 +57,7 @@ var demo = sync.OnceValue(func() (p published) {
 type rig struct {
 	testing.TB
 	*storetest.Cluster
-	store      *store.Client
+	store      store.Store
 	commitment receipt.Digest
 	active     store.Version
 	candidates map[string]*scheduler.Candidate
@@ -120,7 +121,7 @@ func newRigOf(t testing.TB, provers int, deadline time.Duration) *rig {
 	r.check(r.store.PutPart(t.Context(), r.commitment, scheduler.PartONNX, demo().onnx))
 	r.check(r.store.PutPart(t.Context(), r.commitment, scheduler.PartManifest, demo().manifest.Bytes()))
 	r.check(r.store.Publish(t.Context(), "fraud", r.commitment))
-	r.check(r.store.Activate(t.Context(), "fraud", r.commitment))
+	r.check(r.store.Activate(t.Context(), "fraud", r.commitment, rand.Text()))
 	r.active = must(r.store.Catalog(t.Context())).Active["fraud"]
 	r.startCandidate("gateway-1")
 	r.eventually("there is a scheduler", func() bool { return r.candidates["gateway-1"].Status().Scheduler == "gateway-1" })
@@ -167,7 +168,7 @@ func (r *rig) startCandidate(name string) {
 	credentials, log := must(config.Credentials()), slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name)
 	r.Cleanup(credentials.Close)
 	c := scheduler.NewCandidate(scheduler.Config{
-		Node: config, Credentials: credentials, Store: store.NewClient(config, credentials), Metrics: registry,
+		Node: config, Credentials: credentials, Store: builtin.NewClient(config, credentials), Metrics: registry,
 		Clock: cluster.NewClock(config, credentials, log), Log: log,
 	})
 	r.candidates[name], r.registries = c, append(r.registries, registry)

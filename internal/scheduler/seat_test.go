@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 func TestASchedulerThatStopsLosesItsSeat(t *testing.T) {
@@ -36,7 +37,7 @@ func TestAGatewayWithAWrongClockNeverSchedules(t *testing.T) {
 	r.clockOffsets["gateway-1"].Store(int64(3 * roomy))
 	requests := r.accept(3)
 	r.results(requests)
-	if holder := must(r.store.Scheduler(t.Context())).Holder; holder != "gateway-2" {
+	if holder := must(r.store.Elect(t.Context(), store.ElectRequest{})).Term.Holder; holder != "gateway-2" {
 		t.Errorf("%s is the scheduler", holder)
 	}
 	segment := must(r.store.Segment(t.Context(), r.outcome(requests[0]).Segment))

@@ -70,7 +70,7 @@ func (t *term) version(commitment plan.Digest) *version {
 	return v
 }
 
-func (v *version) read(ctx context.Context, s *store.Client) {
+func (v *version) read(ctx context.Context, s store.Store) {
 	if v.file, v.err = s.Part(ctx, v.commitment, PartManifest); v.err == nil {
 		v.manifest, v.err = proof.ParseManifest(v.file)
 	}

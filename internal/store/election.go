@@ -8,13 +8,51 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 )
 
+// A Term is one gateway's time as the scheduler.
+type Term struct {
+	Holder string // empty if there has been none
+	Number int64  // grows from one term to the next
+}
+
+// A LeaderRecord says which gateway is the scheduler. It is zero until one has been elected.
+type LeaderRecord struct {
+	Term Term
+	// Token tells one campaign from another by the same gateway.
+	Token string
+	// Heartbeat grows whenever the record is written.
+	Heartbeat int64
+}
+
+// An ElectRequest renews the leader's record if the record has its Token, and replaces the record if its
+// heartbeat is still Stale. Otherwise, or with no Token, it only reads.
+type ElectRequest struct {
+	Holder, Token string
+	Stale         int64
+}
+
+// Wins reports whether the request changes the current record, and returns the record that follows.
+func (r ElectRequest) Wins(current LeaderRecord) (LeaderRecord, bool) {
+	switch {
+	case r.Token == "":
+		return current, false
+	case r.Token == current.Token:
+		return LeaderRecord{current.Term, r.Token, current.Heartbeat + 1}, true
+	case r.Stale == current.Heartbeat:
+		return LeaderRecord{Term{r.Holder, current.Term.Number + 1}, r.Token, current.Heartbeat + 1}, true
+	}
+	return current, false
+}
+
+// NeverStale is the Stale of a request that may only renew.
+const NeverStale = -1
+
 const (
-	beatEvery = 300 * time.Millisecond
-	// missedBeats is how many readings in a row must show no renewal before a rival
-	// takes the seat. Counting readings, not time, means that an outage of the
-	// stores, when nobody can renew, deposes nobody, and that no clocks are compared.
-	missedBeats = 6
-	// resignAfter frees the provers of a scheduler that is cut off from the stores.
+	heartbeatEvery = 300 * time.Millisecond
+	// missedHeartbeats is how many readings in a row must show no renewal before a rival takes over.
+	// Counting readings, not time, means that an outage of the store, when nobody can renew, deposes
+	// nobody, and that no clocks are compared.
+	missedHeartbeats = 6
+	// resignAfter frees the provers of a scheduler that is cut off from the store.
 	resignAfter = 6 * time.Second
 )
 
@@ -22,60 +60,42 @@ const (
 // two seconds after the last one dies. The context that it returns ends when ctx
 // does, or when the gateway learns that it is deposed, or can't tell.
 //
-// Two gateways may both believe that they hold the seat. That wastes work and
+// Two gateways may both believe that they lead. That wastes work and
 // harms nothing, since Finish does not rely on the election.
-func (c *Client) Campaign(ctx context.Context, name string) (context.Context, Term, error) {
-	bid := Bid{Holder: name, Token: rand.Text()} // Stale is 0: take a seat that was never held
+func Campaign(ctx context.Context, s Store, name string) (context.Context, Term, error) {
+	request := ElectRequest{Holder: name, Token: rand.Text()} // Stale is 0, which wins if nobody has ever led
 	var seen int64
 	for missed := 0; ; {
-		seat, err := c.bid(ctx, bid)
+		leader, err := s.Elect(ctx, request)
 		switch {
 		case err != nil:
 			return nil, Term{}, err
-		case seat.Token == bid.Token:
+		case leader.Token == request.Token:
 			held, resign := context.WithCancel(ctx)
-			go c.renew(held, resign, Bid{Holder: name, Token: bid.Token, Stale: -1})
-			return held, seat.Term, nil
-		case seat.Beat != seen:
-			seen, missed = seat.Beat, 0
+			go renew(held, resign, s, ElectRequest{Holder: name, Token: request.Token, Stale: NeverStale})
+			return held, leader.Term, nil
+		case leader.Heartbeat != seen:
+			seen, missed = leader.Heartbeat, 0
 		default:
 			missed++
 		}
-		// A seat in our own name is left from before a restart or a resignation.
-		if missed >= missedBeats || seat.Term.Holder == name {
-			bid.Stale = seen
+		// A record in our own name is left from before a restart or a resignation.
+		if missed >= missedHeartbeats || leader.Term.Holder == name {
+			request.Stale = seen
 		} else {
-			cluster.Sleep(ctx, beatEvery)
+			cluster.Sleep(ctx, heartbeatEvery)
 		}
 	}
 }
 
-func (c *Client) renew(held context.Context, resign context.CancelFunc, bid Bid) {
+func renew(held context.Context, resign context.CancelFunc, s Store, request ElectRequest) {
 	defer resign()
-	for cluster.Sleep(held, beatEvery) {
+	for cluster.Sleep(held, heartbeatEvery) {
 		ctx, cancel := context.WithTimeout(held, resignAfter)
-		seat, err := c.bid(ctx, bid)
+		leader, err := s.Elect(ctx, request)
 		cancel()
-		if err != nil || seat.Token != bid.Token {
+		if err != nil || leader.Token != request.Token {
 			return
 		}
 	}
-}
-
-func (c *Client) bid(ctx context.Context, bid Bid) (Seat, error) {
-	reply, err := ask(ctx, c, SchedulerCall, &bid, quick)
-	if err != nil {
-		return Seat{}, err
-	}
-	c.tellOfTokens(reply.Tokens)
-	return reply.Seat, nil
-}
-
-// Scheduler returns the latest term. Its holder may have died since.
-func (c *Client) Scheduler(ctx context.Context) (Term, error) {
-	seat, err := ask(ctx, c, SchedulerCall, &Bid{}, quick)
-	if err != nil {
-		return Term{}, err
-	}
-	return seat.Term, nil
 }

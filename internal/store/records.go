@@ -1,14 +1,8 @@
-// Package store is how gateways keep all that must last: open requests, the log
-// of outcomes, and models. It holds the records, the calls that stores answer,
-// and the Client that makes them. The stores themselves are in package node.
-//
-// It promises that what a call reports as done outlasts the loss of any minority
-// of stores, that every call but Part, Segment, WaitHead and Health is linearizable,
-// and that a request gets at most one outcome whoever calls Finish, however
-// often. docs/storage.md gives the argument. It imports only package cluster.
 package store
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -31,7 +25,13 @@ var (
 	ErrNotFound = &cluster.Error{Code: "not-found", Message: "not found"}
 	// ErrInvalid means that the call can't succeed, on any store.
 	ErrInvalid = &cluster.Error{Code: "invalid", Message: "invalid call"}
+	// ErrNewIncarnation means that an operator has undone some of what was committed. Segments' numbers
+	// and requests' IDs may now be used again, so nothing read earlier holds.
+	ErrNewIncarnation = errors.New("the stores have begun a new incarnation")
 )
+
+// Unavailable returns an ErrUnavailable that names its cause.
+func Unavailable(cause error) error { return fmt.Errorf("%w: %v", ErrUnavailable, cause) }
 
 // A Key names a request.
 type Key struct {
@@ -109,7 +109,7 @@ type Change struct {
 	// have been decided.
 	Reset    bool
 	Batches  []Batch
-	Accepted []Request // oldest first
+	Accepted []Request // about oldest first
 	Decided  []Key     // some may have come and gone without being Accepted
 	// Open is how many undecided requests the store then had, or 0 if it didn't count them.
 	// For a moment the changes may add up to fewer, having left out some that were just being decided.
@@ -127,12 +127,6 @@ type Version struct {
 type Catalog struct {
 	Published map[string][]Digest // oldest first
 	Active    map[string]Version
-}
-
-// A Term is one gateway's time as the scheduler.
-type Term struct {
-	Holder string // empty if there has been none
-	Number int64  // grows from one term to the next
 }
 
 // Health is the state of the stores as a whole.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -40,4 +41,50 @@ func ParseSegment(data []byte) (*Segment, error) {
 		return nil, err
 	}
 	return &s, nil
+}
+
+// Finish asks for a new segment.
+type Finish struct {
+	// Batch, if not empty, is the ID of a recorded batch to drop in the same step.
+	Batch    string
+	Outcomes []Outcome
+	Payload  []byte
+	// Time is by the scheduler's clock. The segment has this time, or its parent's if that is later.
+	Time time.Time
+}
+
+// Segment returns the segment that f adds to a log, or nil if it adds none. The log ends in parent, which
+// has the time notBefore, and statuses are those of f's outcomes' requests at that point.
+//
+// The segment has the outcomes of the open requests, each once. An audit refuses a time that goes
+// back, since that could hide a result in a period that was already audited.
+func (f *Finish) Segment(parent Head, notBefore time.Time, statuses []Status) (*Segment, error) {
+	kept, seen := make([]Outcome, 0, len(f.Outcomes)), make(map[Key]bool, len(f.Outcomes))
+	for i, o := range f.Outcomes {
+		key := o.Header.Key
+		if statuses[i].State == Decided || seen[key] {
+			continue
+		}
+		if statuses[i].State != Open || statuses[i].Header != o.Header {
+			return nil, fmt.Errorf("%w: %s of %s was not accepted as this outcome has it", ErrInvalid, key.ID, key.Tenant)
+		}
+		kept, seen[key] = append(kept, o), true
+	}
+	if len(kept) == 0 {
+		return nil, nil
+	}
+	s := &Segment{Number: parent.Number + 1, Parent: parent.Hash, Time: f.Time.UTC(), Outcomes: kept, Payload: f.Payload}
+	if s.Time.Before(notBefore) {
+		s.Time = notBefore.UTC()
+	}
+	return s, nil
+}
+
+// Keys lists the keys of some outcomes.
+func Keys(outcomes []Outcome) []Key {
+	keys := make([]Key, len(outcomes))
+	for i, o := range outcomes {
+		keys[i] = o.Header.Key
+	}
+	return keys
 }

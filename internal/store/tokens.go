@@ -1,10 +1,6 @@
 package store
 
-import (
-	"context"
-	"maps"
-	"time"
-)
+import "maps"
 
 // Tokens are the changes to the tenants' tokens since the cluster was laid out. A
 // token is known by its cluster.HashToken. Revoked also has the cluster.HashCertificate
@@ -26,38 +22,4 @@ func (t *Tokens) Merge(other Tokens) bool {
 	maps.Copy(t.Issued, other.Issued)
 	maps.Copy(t.Revoked, other.Revoked)
 	return len(t.Issued)+len(t.Revoked) > before
-}
-
-// Tokens durably makes the given changes, if any, and returns all that there have been.
-func (c *Client) Tokens(ctx context.Context, changes Tokens) (*Tokens, error) {
-	return ask(ctx, c, TokensCall, &changes, quick)
-}
-
-// tokensEvery is how often the tokens are read when no bid brings word of them.
-const tokensEvery = 500 * time.Millisecond
-
-// AwaitTokens returns when it is time to call Tokens again: when a reply to this client's
-// Campaign has another digest than known, or none has come lately. Once that call has
-// succeeded, its digest is the one that is known. The zero digest means that none is.
-func (c *Client) AwaitTokens(ctx context.Context, known Digest) Digest {
-	for {
-		select {
-		case digest := <-c.tokenNews:
-			if digest != known {
-				return digest
-			}
-		case <-time.After(tokensEvery):
-			return Digest{}
-		case <-ctx.Done():
-			return Digest{}
-		}
-	}
-}
-
-// tellOfTokens may drop the news, since the next bid brings it again.
-func (c *Client) tellOfTokens(digest Digest) {
-	select {
-	case c.tokenNews <- digest:
-	default:
-	}
 }

@@ -5,12 +5,13 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 // An Inventory says what an archive should hold.
 type Inventory struct {
 	Head  store.Head
-	Parts []store.PartList
+	Parts []builtin.PartList
 	// Revision tells a newer list of parts from an older one.
 	Revision int64
 }
@@ -24,15 +25,15 @@ func (i Inventory) Chunks() (chunks []store.Digest) {
 }
 
 // SaveParts keeps a copy of the list of parts, for when etcd is off.
-func (a *Archive) SaveParts(parts []store.PartList) error {
+func (a *Archive) SaveParts(parts []builtin.PartList) error {
 	data := cluster.Marshal(parts)
 	return writeSealed(a.dir.join("parts"), data, sha256.Sum256(data))
 }
 
 // Parts returns the list that was last saved, if it is sound.
-func (a *Archive) Parts() []store.PartList { return a.dir.parts() }
+func (a *Archive) Parts() []builtin.PartList { return a.dir.parts() }
 
-func (f folder) parts() (parts []store.PartList) {
+func (f folder) parts() (parts []builtin.PartList) {
 	data, _, err := readSealed(f.join("parts"))
 	if err != nil || cluster.Unmarshal(data, &parts) != nil {
 		return nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 	"github.com/sliceproof/sliceproof/internal/store/sealed"
 )
@@ -52,7 +53,7 @@ func Load(dir string) (Record, error) {
 // Save replaces the record in a folder.
 func (r Record) Save(dir string) error { return sealed.Save(filepath.Join(dir, FileName), r) }
 
-// Stamp is the value of store.IncarnationHeader.
+// Stamp is the value of builtin.IncarnationHeader.
 func (r Record) Stamp() string { return fmt.Sprintf("%d %016x", r.Counter, r.ID()) }
 
 // A Dialer stamps each call with the caller's incarnation.
@@ -74,7 +75,7 @@ type stamper struct {
 
 func (s stamper) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
-	r.Header.Set(store.IncarnationHeader, s.current().Stamp())
+	r.Header.Set(builtin.IncarnationHeader, s.current().Stamp())
 	return s.next.RoundTrip(r)
 }
 
@@ -83,7 +84,7 @@ func (s stamper) RoundTrip(r *http.Request) (*http.Response, error) {
 func Guard(h http.Handler, current func() (Record, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		record, err := current()
-		theirs := r.Header.Get(store.IncarnationHeader)
+		theirs := r.Header.Get(builtin.IncarnationHeader)
 		if err == nil && cluster.Caller(r).Role == cluster.Store && theirs != record.Stamp() {
 			err = fmt.Errorf("the call is from incarnation %s, and this store is in %s", theirs, record.Stamp())
 		}
@@ -91,7 +92,7 @@ func Guard(h http.Handler, current func() (Record, error)) http.Handler {
 			cluster.Refuse(w, err)
 			return
 		}
-		w.Header().Set(store.IncarnationHeader, record.Stamp())
+		w.Header().Set(builtin.IncarnationHeader, record.Stamp())
 		h.ServeHTTP(w, r)
 	})
 }

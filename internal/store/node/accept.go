@@ -9,19 +9,20 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
-var errTooMany = fmt.Errorf("%w: more than %d requests", store.ErrInvalid, store.MaxGroup)
+var errTooMany = fmt.Errorf("%w: more than %d requests", store.ErrInvalid, builtin.MaxGroup)
 
 // accept records each request whose key is new and whose version is active.
-func (n *node) accept(ctx context.Context, group []store.Submission) ([]store.Answer, error) {
-	if len(group) > store.MaxGroup {
+func (n *node) accept(ctx context.Context, group []builtin.Submission) ([]builtin.Answer, error) {
+	if len(group) > builtin.MaxGroup {
 		return nil, errTooMany
 	}
 	// A bundle has each key once, so copies share the first one's fate.
 	var keys []store.Key
-	var distinct []store.Submission
+	var distinct []builtin.Submission
 	place := map[store.Key]int{}
 	for _, s := range group {
 		key := s.Request.Header.Key
@@ -47,10 +48,10 @@ func (n *node) accept(ctx context.Context, group []store.Submission) ([]store.An
 	if err != nil {
 		return nil, err
 	}
-	answers := make([]store.Answer, len(group))
+	answers := make([]builtin.Answer, len(group))
 	for i, s := range group {
 		status := &statuses[place[s.Request.Header.Key]]
-		answers[i] = store.Answer{Status: *status, Full: !room && status.State == store.Absent}
+		answers[i] = builtin.Answer{Status: *status, Full: !room && status.State == store.Absent}
 		status.Fresh = false
 	}
 	return answers, nil
@@ -58,7 +59,7 @@ func (n *node) accept(ctx context.Context, group []store.Submission) ([]store.An
 
 // record appends the requests that seem new, and then reads what came of them. It
 // need not be right about that: of all the records of a key, only the first counts.
-func (n *node) record(ctx context.Context, s *replica.Server, keys []store.Key, group []store.Submission) ([]store.Status, error) {
+func (n *node) record(ctx context.Context, s *replica.Server, keys []store.Key, group []builtin.Submission) ([]store.Status, error) {
 	// A request that this store has already seen is only read: otherwise slow stores would
 	// be made slower by the retries, each of which would put it in Raft's log again.
 	if err := s.AwaitApplied(ctx); err != nil {
@@ -69,7 +70,7 @@ func (n *node) record(ctx context.Context, s *replica.Server, keys []store.Key, 
 	if err != nil {
 		return nil, err
 	}
-	var unseen []store.Submission
+	var unseen []builtin.Submission
 	for i, status := range before {
 		if status.State == store.Absent {
 			unseen = append(unseen, group[i])
@@ -104,13 +105,13 @@ type activation struct {
 	since      int64
 }
 
-func activationOf(s *store.Submission) activation {
+func activationOf(s *builtin.Submission) activation {
 	return activation{activePrefix + s.Request.Header.ModelName, encode(s.Request.Header.Model), s.Since}
 }
 
 // appendBundle writes, as one key, the submissions whose versions are active at that
 // instant. It returns a revision that is as late, and as late as the call.
-func appendBundle(ctx context.Context, s *replica.Server, group []store.Submission, checked uint64) (int64, error) {
+func appendBundle(ctx context.Context, s *replica.Server, group []builtin.Submission, checked uint64) (int64, error) {
 	for len(group) > 0 {
 		content := bundle[*store.Request]{Checked: checked}
 		var versions []activation
@@ -133,7 +134,7 @@ func appendBundle(ctx context.Context, s *replica.Server, group []store.Submissi
 		if reply.Succeeded {
 			return reply.Header.Revision, nil
 		}
-		group = slices.DeleteFunc(group, func(s store.Submission) bool {
+		group = slices.DeleteFunc(group, func(s builtin.Submission) bool {
 			a := activationOf(&s)
 			active := found(reply.Responses[slices.Index(versions, a)])
 			return len(active) == 0 || active[0].ModRevision != a.since || string(active[0].Value) != a.model

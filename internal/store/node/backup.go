@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
 	"github.com/sliceproof/sliceproof/internal/store/backup"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
@@ -27,7 +28,7 @@ func Backup(ctx context.Context, admin *cluster.Config, dir string) (*backup.Man
 		return nil, err
 	}
 	defer credentials.Close()
-	return backup.Take(ctx, dir, running{credentials, store.NewClient(admin, credentials)}, engine{})
+	return backup.Take(ctx, dir, running{credentials, builtin.NewClient(admin, credentials)}, engine{})
 }
 
 // Restore puts the backup in dir in place of some stopped stores' data. admin is nil on a
@@ -45,7 +46,7 @@ func Restore(ctx context.Context, admin *cluster.Config, dir string, stores []*c
 // running is a cluster as a backup sees it.
 type running struct {
 	credentials *cluster.Credentials
-	client      *store.Client
+	client      *builtin.Client
 }
 
 // backupPatience outlasts an election among the stores.
@@ -68,7 +69,7 @@ var errWriting = errors.New("the backup can't be written")
 func (r running) snapshotFrom(ctx context.Context, peer cluster.Peer, f *os.File) (none incarnation.Record, _ error) {
 	asking, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	committed, err := inventoryCall.Call(asking, r.credentials, peer, &store.None{})
+	committed, err := inventoryCall.Call(asking, r.credentials, peer, &builtin.None{})
 	if err != nil {
 		return none, err
 	}
@@ -114,8 +115,8 @@ func (engine) Inspect(snapshot string) (inventory archive.Inventory, _ error) {
 		case key == headKey:
 			inventory.Head, _, err = decode[store.Head](contents.Keys[key])
 		case isPart(key):
-			var part store.PartList
-			part, _, err = decode[store.PartList](contents.Keys[key])
+			var part builtin.PartList
+			part, _, err = decode[builtin.PartList](contents.Keys[key])
 			inventory.Parts = append(inventory.Parts, part)
 		}
 		if err != nil {

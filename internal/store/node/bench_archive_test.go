@@ -15,6 +15,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 var archived = flag.Int("archived", 1_000_000, "the results in BenchmarkArchive's stores: 2 GB of disk for each million")
@@ -75,17 +76,17 @@ func (p *probe) round(turn, group int) {
 			keys[i] = numbered(number(i), p.version, 0).Header.Key
 		}
 		timed(name, func() {
-			if got := *must(store.ReadCall.Call(p.ctx, p.credentials, peer, &keys)); got[group-1].State != want {
+			if got := *must(builtin.ReadCall.Call(p.ctx, p.credentials, peer, &keys)); got[group-1].State != want {
 				p.t.Fatalf("%s: %+v", name, got[group-1])
 			}
 		})
 	}
-	fresh := make([]store.Submission, group)
+	fresh := make([]builtin.Submission, group)
 	for i := range fresh {
-		fresh[i] = store.Submission{Request: numbered(p.next+i, p.version, 1000), Since: p.version.Since}
+		fresh[i] = builtin.Submission{Request: numbered(p.next+i, p.version, 1000), Since: p.version.Since}
 	}
 	read("read absent", store.Absent, func(i int) int { return -1 - p.next - i })
-	timed("accept", func() { must(store.AcceptCall.Call(p.ctx, p.credentials, peer, &fresh)) })
+	timed("accept", func() { must(builtin.AcceptCall.Call(p.ctx, p.credentials, peer, &fresh)) })
 	read("read open", store.Open, func(i int) int { return p.next + i })
 	read("read new", store.Decided, func(int) int { return p.size - 1 - rand.IntN(min(p.size, *batchRows)) })
 	read("read old", store.Decided, func(int) int { return rand.IntN(p.size) })
@@ -119,7 +120,7 @@ func BenchmarkArchive(b *testing.B) {
 	b.ReportMetric(full.highest("sliceproof_store_etcd_bytes")/(1<<20), "etcd-MiB")
 
 	probes := []*probe{newProbe(empty, *batchRows), newProbe(full, *archived)}
-	for _, group := range []int{1, 40, store.MaxGroup} {
+	for _, group := range []int{1, 40, builtin.MaxGroup} {
 		for turn := range 300 {
 			probes[turn%2].round(turn, group)
 			probes[1-turn%2].round(turn, group)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 var (
@@ -24,7 +25,7 @@ var (
 
 // schedule does to the stores what a scheduler does, and counts the results.
 func (d *drill) schedule(ctx context.Context, finished *atomic.Int64) {
-	go d.client.Campaign(ctx, "gateway-1")
+	go store.Campaign(ctx, d.client, "gateway-1")
 	known := map[store.Key]bool{}
 	var waiting []store.Request
 	d.client.Follow(ctx, func(c store.Change) {
@@ -71,12 +72,12 @@ func BenchmarkLoad(b *testing.B) {
 	defer stop()
 	var finished atomic.Int64
 	go d.schedule(ctx, &finished)
-	var clients []*store.Client
+	var clients []*builtin.Client
 	for i := range *gateways {
 		config := d.config("gateway-1")
 		credentials := must(config.Credentials())
 		config.Name = "gateway-" + string(rune('1'+i)) // which chooses its first store
-		c := store.NewClient(config, credentials)
+		c := builtin.NewClient(config, credentials)
 		clients = append(clients, c)
 		go func() {
 			for n := uint64(0); ctx.Err() == nil; n++ {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 // callAt asks one store until it answers, with no grouping.
@@ -22,8 +23,8 @@ func callAt[Request, Reply any](d *drill, i int, m cluster.Method[Request, Reply
 	return *reply
 }
 
-func (d *drill) acceptAt(i int, group ...store.Submission) []store.Answer {
-	return callAt(d, i, store.AcceptCall, group)
+func (d *drill) acceptAt(i int, group ...builtin.Submission) []builtin.Answer {
+	return callAt(d, i, builtin.AcceptCall, group)
 }
 
 // listing returns what a new scheduler would be told.
@@ -38,9 +39,9 @@ func TestAStaleVersionIsLeftOutOfItsGroup(t *testing.T) {
 	d := layOut(t, 1).begin()
 	v1, v2 := d.version, activate(d.ctx, d.client, "v2")
 	forged := store.Version{Model: v1.Model, Since: v2.Since}
-	var group []store.Submission
+	var group []builtin.Submission
 	for i, v := range []store.Version{v1, v2, forged, v2} {
-		group = append(group, store.Submission{Request: request(i, v), Since: v.Since})
+		group = append(group, builtin.Submission{Request: request(i, v), Since: v.Since})
 	}
 	for i, a := range d.acceptAt(0, group...) {
 		if active := i%2 == 1; (a.Status.State == store.Open) != active {
@@ -57,14 +58,14 @@ func TestOnlyTheFirstRecordCounts(t *testing.T) {
 	const rounds = 30
 	winners := map[store.Key]store.Header{}
 	for round := range rounds {
-		var answers [3][]store.Answer
+		var answers [3][]builtin.Answer
 		var wg sync.WaitGroup
 		for i := range answers {
 			// The second request keeps the bundle in etcd when the first is decided.
 			contested, own := request(round, d.version), request([]int{round, i}, d.version)
 			contested.Header.Fingerprint[0] = byte(i)
 			wg.Go(func() {
-				answers[i] = d.acceptAt(i, store.Submission{Request: contested, Since: d.version.Since}, store.Submission{Request: own, Since: d.version.Since})
+				answers[i] = d.acceptAt(i, builtin.Submission{Request: contested, Since: d.version.Since}, builtin.Submission{Request: own, Since: d.version.Since})
 			})
 		}
 		wg.Wait()
@@ -101,11 +102,11 @@ func TestOnlyTheFirstRecordCounts(t *testing.T) {
 func TestAStragglerDoesNotKeepItsBundle(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3).begin()
-	var group []store.Submission
+	var group []builtin.Submission
 	var requests []store.Request
 	for i := range 20 {
 		requests = append(requests, request(i, d.version))
-		group = append(group, store.Submission{Request: requests[i], Since: d.version.Since})
+		group = append(group, builtin.Submission{Request: requests[i], Since: d.version.Since})
 	}
 	d.acceptAt(0, group...)
 	must(d.client.Finish(d.ctx, results("proof", requests[1:]...)))
@@ -133,14 +134,16 @@ func TestAViewCatchesUpWithoutTheHistory(t *testing.T) {
 	}
 	// Of each three, the first is decided in a bundle that goes, and the second in one that stays.
 	accept := func(at, from int) {
-		submit := func(i int) store.Submission { return store.Submission{Request: requests[i], Since: d.version.Since} }
+		submit := func(i int) builtin.Submission {
+			return builtin.Submission{Request: requests[i], Since: d.version.Since}
+		}
 		d.acceptAt(at, submit(from))
 		d.acceptAt(at, submit(from+1), submit(from+2))
 	}
 	accept(asleep, 0)
 	d.pause(asleep)
 	accept(awake, 3)
-	callAt(d, awake, store.FinishCall, results("proof", requests[0], requests[1], requests[3], requests[4]))
+	callAt(d, awake, builtin.FinishCall, results("proof", requests[0], requests[1], requests[3], requests[4]))
 	// More than the sockets hold, and for longer than a write to them may take.
 	filler := make([]byte, 32<<10)
 	for i, start := 0, time.Now(); i < 1000 || time.Since(start) < 12*time.Second; i++ {
@@ -149,12 +152,12 @@ func TestAViewCatchesUpWithoutTheHistory(t *testing.T) {
 	}
 	d.resume(asleep)
 	accept(asleep, 6)
-	callAt(d, asleep, store.FinishCall, results("proof", requests[6], requests[7]))
+	callAt(d, asleep, builtin.FinishCall, results("proof", requests[6], requests[7]))
 
-	open := callAt(d, asleep, store.FollowCall, store.Cursor{}).Change.Accepted
+	open := callAt(d, asleep, builtin.FollowCall, builtin.Cursor{}).Change.Accepted
 	for i, r := range requests {
 		want := []store.State{store.Decided, store.Decided, store.Open}[i%3]
-		if got := callAt(d, asleep, store.ReadCall, []store.Key{r.Header.Key})[0]; got.State != want {
+		if got := callAt(d, asleep, builtin.ReadCall, []store.Key{r.Header.Key})[0]; got.State != want {
 			t.Errorf("request %d: %+v", i, got)
 		}
 		if len(open) != 3 || want == store.Open && open[i/3].Header != r.Header {

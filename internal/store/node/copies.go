@@ -13,13 +13,14 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 )
 
 // The calls by which stores copy segments and chunks to each other.
 var (
-	stageCall = cluster.Method[staging, store.None]{Path: "/peer/stage", Callers: storesOnly, MaxRequest: store.MaxSegment + 1<<10}
-	holdCall  = cluster.Method[[]store.Digest, store.None]{Path: "/peer/hold", Callers: storesOnly}
+	stageCall = cluster.Method[staging, builtin.None]{Path: "/peer/stage", Callers: storesOnly, MaxRequest: store.MaxSegment + 1<<10}
+	holdCall  = cluster.Method[[]store.Digest, builtin.None]{Path: "/peer/hold", Callers: storesOnly}
 	fetchCall = cluster.Method[archive.Item, []byte]{Path: "/peer/fetch", Callers: storesOnly, MaxReply: store.MaxSegment + 1<<10}
 
 	storesOnly = []cluster.Role{cluster.Store}
@@ -31,20 +32,20 @@ type staging struct {
 	Data   []byte
 }
 
-func (n *node) stage(_ context.Context, s staging) (store.None, error) {
-	return store.None{}, n.archive.Stage(s.Number, s.Data)
+func (n *node) stage(_ context.Context, s staging) (builtin.None, error) {
+	return builtin.None{}, n.archive.Stage(s.Number, s.Data)
 }
 
 // hold returns once this store has sound copies of the chunks.
-func (n *node) hold(ctx context.Context, chunks []store.Digest) (store.None, error) {
+func (n *node) hold(ctx context.Context, chunks []store.Digest) (builtin.None, error) {
 	for _, hash := range chunks {
 		if _, err := n.archive.Get(archive.Item{Hash: hash}); err != nil {
 			if err := n.restore(ctx, archive.Item{Hash: hash}); err != nil {
-				return store.None{}, err
+				return builtin.None{}, err
 			}
 		}
 	}
-	return store.None{}, nil
+	return builtin.None{}, nil
 }
 
 func (n *node) fetch(_ context.Context, item archive.Item) ([]byte, error) {
@@ -57,7 +58,7 @@ func (n *node) fetch(_ context.Context, item archive.Item) ([]byte, error) {
 // store be back, and reported redundant, having seen no such write. So read the
 // epoch first, and make the write on condition sameEpoch: a store changes the epoch
 // before it asks what it should hold.
-func replicate[Request any](ctx context.Context, n *node, m cluster.Method[Request, store.None], local func(context.Context, Request) (store.None, error), request Request) error {
+func replicate[Request any](ctx context.Context, n *node, m cluster.Method[Request, builtin.None], local func(context.Context, Request) (builtin.None, error), request Request) error {
 	done := make(chan error, n.count)
 	for i, peer := range n.credentials.Stores() {
 		go func() {
@@ -113,7 +114,7 @@ func (n *node) fromPeers(ctx context.Context, item archive.Item) ([]byte, error)
 	defer cancel()
 	get := func(peer cluster.Peer) *[]byte {
 		if item.Hash == (store.Digest{}) {
-			data, _ := store.SegmentCall.Call(ctx, n.peers(), peer, &item.Number)
+			data, _ := builtin.SegmentCall.Call(ctx, n.peers(), peer, &item.Number)
 			return data
 		}
 		if data, err := fetchCall.Call(ctx, n.peers(), peer, &item); err == nil && sha256.Sum256(*data) == item.Hash {

@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/node"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
@@ -57,7 +58,7 @@ type drill struct {
 	dir     string
 	nodes   []cluster.Node
 	running []*exec.Cmd
-	client  *store.Client
+	client  *builtin.Client
 	version store.Version
 	network *network // nil unless the stores were wired through one
 }
@@ -68,7 +69,7 @@ func layOut(t testing.TB, stores int) *drill {
 	d := &drill{t: t, ctx: testContext(t), dir: t.TempDir(), running: make([]*exec.Cmd, stores)}
 	d.nodes = must(cluster.Init(d.dir, cluster.Plan{Stores: stores, Gateways: 1, Deadline: time.Minute})).Nodes[1:]
 	gateway := d.config("gateway-1")
-	d.client = store.NewClient(gateway, must(gateway.Credentials()))
+	d.client = builtin.NewClient(gateway, must(gateway.Credentials()))
 	t.Cleanup(func() {
 		d.kill(d.all()...)
 		for _, n := range d.nodes {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
@@ -117,7 +118,7 @@ func (n *node) undecided(ctx context.Context, outcomes []store.Outcome, revision
 
 // head returns the length of the log, after waiting a while for it to reach want.
 func (n *node) head(ctx context.Context, want uint64) (uint64, error) {
-	timeout := time.After(store.PollTime)
+	timeout := time.After(builtin.PollTime)
 	for waiting := want > 0; waiting; {
 		head, grown := n.archive.Head()
 		if head.Number >= want {
@@ -149,13 +150,13 @@ func (n *node) segment(_ context.Context, number uint64) ([]byte, error) {
 	return n.archive.Segment(number)
 }
 
-func (n *node) updateBatch(ctx context.Context, u store.BatchUpdate) (store.None, error) {
+func (n *node) updateBatch(ctx context.Context, u builtin.BatchUpdate) (builtin.None, error) {
 	op := etcd.OpDelete(batchPrefix + u.Drop)
 	if u.Put != nil {
 		op = etcd.OpPut(batchPrefix+u.Put.ID, encode(u.Put))
 	}
-	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (store.None, error) {
+	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (builtin.None, error) {
 		_, err := s.Do(ctx, op)
-		return store.None{}, err
+		return builtin.None{}, err
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 // These tests harm a store from outside, and judge it by its answers. Few know what its files are.
@@ -93,20 +94,20 @@ func (w *witness) question() {
 	}
 	keys := []store.Key{w.open.Header.Key, fresh.Header.Key, request("left-open-1", w.d.version).Header.Key}
 	for i, n := range w.d.nodes {
-		if got := answer(w, i, store.ReadCall, keys); got != nil {
+		if got := answer(w, i, builtin.ReadCall, keys); got != nil {
 			if s := *got; s[0].Header != w.open.Header || s[1].Header != fresh.Header || s[2].State != store.Absent {
 				t.Fatalf("%s has two open requests and an unknown one in states %d, %d, %d", n.Name, s[0].State, s[1].State, s[2].State)
 			}
 		}
-		if got := answer(w, i, store.FollowCall, store.Cursor{}); got != nil {
+		if got := answer(w, i, builtin.FollowCall, builtin.Cursor{}); got != nil {
 			if open := got.Change.Accepted; len(open) == 0 || open[0].Header != w.open.Header || !bytes.Equal(open[0].Codes, w.open.Codes) {
 				t.Fatalf("%s lists another request as the oldest", n.Name)
 			}
 		}
-		if got := answer(w, i, store.TokensCall, store.Tokens{}); got != nil && !reflect.DeepEqual(*got, w.tokens) {
+		if got := answer(w, i, builtin.TokensCall, store.Tokens{}); got != nil && !reflect.DeepEqual(*got, w.tokens) {
 			t.Fatalf("%s has the tokens %v", n.Name, *got)
 		}
-		if got := answer(w, i, store.CatalogCall, store.CatalogUpdate{}); got != nil && !reflect.DeepEqual(*got, w.catalog) {
+		if got := answer(w, i, builtin.CatalogCall, builtin.CatalogUpdate{}); got != nil && !reflect.DeepEqual(*got, w.catalog) {
 			t.Fatalf("%s has the catalog %v", n.Name, *got)
 		}
 	}
@@ -159,7 +160,7 @@ func TestDamageDoesNotSpreadToAStoreThatLags(t *testing.T) {
 		follower = (leader + 1) % 3
 		d.cutOff(follower)
 		for i := range 2500 {
-			answer(w, leader, store.NoteCall, store.Note{Data: fmt.Append(nil, i)})
+			answer(w, leader, builtin.NoteCall, builtin.Note{Data: fmt.Append(nil, i)})
 		}
 		return leader, follower
 	}
@@ -187,7 +188,7 @@ func TestDamageDoesNotSpreadToAStoreThatLags(t *testing.T) {
 	d.flipEvery(leader, []byte("insurer-06"))
 	d.reconnect(follower)
 	eventually(t, "the follower has caught up", func() bool {
-		h := answer(w, follower, store.HealthCall, store.None{})
+		h := answer(w, follower, builtin.HealthCall, builtin.None{})
 		return h != nil && h.CaughtUp
 	})
 	w.question()

@@ -6,6 +6,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/openset"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
@@ -22,8 +23,8 @@ const (
 
 // follow returns the requests that are open by a bundle after the cursor's, and those
 // decided by a segment after the cursor's. It needs none of etcd's history.
-func (n *node) follow(ctx context.Context, at store.Cursor) (store.Page, error) {
-	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (page store.Page, err error) {
+func (n *node) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, error) {
+	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (page builtin.Page, err error) {
 		v := n.view.Load()
 		if !at.Begun || !v.awaitNews(ctx, at) {
 			// No news is an answer only from a store that would have had it.
@@ -34,7 +35,7 @@ func (n *node) follow(ctx context.Context, at store.Cursor) (store.Page, error) 
 		bundles, head, open := v.news(at.Revision)
 		// The cursor is ahead only if an operator has gone on from an older log.
 		if !at.Begun || at.Revision > s.Local().Rev() || at.Segment > head.Number || head.Number-at.Segment > maxLag {
-			at = store.Cursor{Begun: true, Listing: true, Segment: head.Number}
+			at = builtin.Cursor{Begun: true, Listing: true, Segment: head.Number}
 			reply, err := s.Get(ctx, batchPrefix, etcd.WithPrefix())
 			if err != nil {
 				return page, err
@@ -91,15 +92,15 @@ func cuts(bundles []openset.Bundle) (revisions []int64) {
 }
 
 // stretch answers for a part of a listing that another store may have begun.
-func (n *node) stretch(ctx context.Context, want store.Stretch) (store.Bundles, error) {
-	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (store.Bundles, error) {
+func (n *node) stretch(ctx context.Context, want builtin.Stretch) (builtin.Bundles, error) {
+	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (builtin.Bundles, error) {
 		// A view short of the revision would miss requests. One short of the segment would
 		// list some whose outcomes the follower will never be told of.
 		v := n.view.Load()
 		if err := v.until(ctx, func() bool { return v.revision >= want.Until && v.head.Number >= want.Segment }); err != nil {
-			return store.Bundles{}, err
+			return builtin.Bundles{}, err
 		}
-		reply, size := store.Bundles{Reached: want.Until}, 0
+		reply, size := builtin.Bundles{Reached: want.Until}, 0
 		bundles := v.after(want.After)
 		for i, b := range bundles {
 			if b.Revision > want.Until {
@@ -111,7 +112,7 @@ func (n *node) stretch(ctx context.Context, want store.Stretch) (store.Bundles, 
 			}
 			data, err := v.encodeOpen(ctx, s, b)
 			if err != nil {
-				return store.Bundles{}, err
+				return builtin.Bundles{}, err
 			}
 			if data != nil {
 				reply.Encoded, size = append(reply.Encoded, data), size+len(data)
@@ -122,8 +123,8 @@ func (n *node) stretch(ctx context.Context, want store.Stretch) (store.Bundles, 
 }
 
 // awaitNews waits a while for the view to have all that a follower has, and more.
-func (v *view) awaitNews(ctx context.Context, at store.Cursor) bool {
-	ctx, cancel := context.WithTimeout(ctx, store.PollTime)
+func (v *view) awaitNews(ctx context.Context, at builtin.Cursor) bool {
+	ctx, cancel := context.WithTimeout(ctx, builtin.PollTime)
 	defer cancel()
 	return nil == v.until(ctx, func() bool {
 		return v.revision >= at.Revision && v.head.Number >= at.Segment &&

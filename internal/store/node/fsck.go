@@ -11,6 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
 	"github.com/sliceproof/sliceproof/internal/store/backup"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
@@ -57,10 +58,10 @@ func Committed(ctx context.Context, config *cluster.Config) (archive.Inventory, 
 	defer credentials.Close()
 	for _, peer := range config.Stores {
 		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-		inventory, err := inventoryCall.Call(ctx, credentials, peer, &store.None{})
+		inventory, err := inventoryCall.Call(ctx, credentials, peer, &builtin.None{})
 		if cancel(); err == nil {
 			// Archives take a moment to follow a commit. Health waits for that.
-			store.NewClient(config, credentials).Health(context.WithoutCancel(ctx))
+			builtin.NewClient(config, credentials).Health(context.WithoutCancel(ctx))
 			return inventory.Inventory, nil
 		}
 	}

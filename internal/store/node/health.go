@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
 // health proves what it reports: it reads through a quorum, waits a moment for the archive
 // to hold all that it read, and compares its state with the others'.
-func (n *node) health(ctx context.Context, _ store.None) (store.StoreHealth, error) {
+func (n *node) health(ctx context.Context, _ builtin.None) (store.StoreHealth, error) {
 	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
 	defer cancel()
 	h := store.StoreHealth{Name: n.config.Name, Phase: store.Waiting, Full: n.full.Load()}
@@ -23,7 +24,7 @@ func (n *node) health(ctx context.Context, _ store.None) (store.StoreHealth, err
 		h.Phase = store.Joining
 	}
 	h.Detail, _ = n.detail.Load().(string)
-	if inventory, err := n.inventory(ctx, store.None{}); err == nil {
+	if inventory, err := n.inventory(ctx, builtin.None{}); err == nil {
 		h.Quorum, h.CaughtUp, h.Detail = true, n.keeper.awaitAll(ctx, inventory) == nil, ""
 		h.CaughtUp = h.CaughtUp && n.view.Load().await(ctx, inventory.Revision) == nil
 	}
@@ -35,8 +36,8 @@ func (n *node) health(ctx context.Context, _ store.None) (store.StoreHealth, err
 	head, _ := n.archive.Head()
 	h.Segments, h.Sound = head.Number, n.keeper.scrubbed.Load() && n.archive.Sound()
 	if h.Sound && h.Quorum {
-		_, err := withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (store.None, error) {
-			return store.None{}, n.compareDigests(ctx, s)
+		_, err := withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (builtin.None, error) {
+			return builtin.None{}, n.compareDigests(ctx, s)
 		})
 		if err != nil {
 			h.Sound, h.Detail = false, err.Error()

@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
@@ -26,10 +27,10 @@ type committed struct {
 	Incarnation incarnation.Record
 }
 
-var inventoryCall = cluster.Method[store.None, committed]{Path: "/peer/inventory", Callers: storesAndAdmin, MaxReply: 64 << 20}
+var inventoryCall = cluster.Method[builtin.None, committed]{Path: "/peer/inventory", Callers: storesAndAdmin, MaxReply: 64 << 20}
 
 // inventory returns all that had been committed when it was called.
-func (n *node) inventory(ctx context.Context, _ store.None) (committed, error) {
+func (n *node) inventory(ctx context.Context, _ builtin.None) (committed, error) {
 	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (c committed, err error) {
 		if c.Incarnation, err = n.standing(); err != nil {
 			return c, err
@@ -90,7 +91,7 @@ func (n *node) catchUpWith(ctx context.Context, donor cluster.Peer) error {
 	was := n.incarnation()
 	asking, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	inventory, err := inventoryCall.Call(asking, n.peers(), donor, &store.None{})
+	inventory, err := inventoryCall.Call(asking, n.peers(), donor, &builtin.None{})
 	if err != nil {
 		return err
 	}
@@ -145,7 +146,7 @@ func requestSeed(ctx context.Context, dialer cluster.Dialer, donor cluster.Peer,
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
 		return nil, "", fmt.Errorf("%s: %s", donor.Name, bytes.TrimSpace(reason))
 	}
-	return response.Body, response.Header.Get(store.IncarnationHeader), nil
+	return response.Body, response.Header.Get(builtin.IncarnationHeader), nil
 }
 
 // serveSeed goes through a file, so that a slow reader holds no lock of etcd's.
@@ -189,7 +190,7 @@ func (n *node) writeSeed(r *http.Request, name string, w io.Writer) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
 	defer cancel()
-	_, err = withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (none store.None, _ error) {
+	_, err = withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (none builtin.None, _ error) {
 		if request.Addr != "" {
 			if err := s.Locate(ctx, cluster.Peer{Name: name, Addr: request.Addr}); err != nil {
 				return none, err
@@ -216,8 +217,8 @@ func (n *node) shutOut(ctx context.Context, successor cluster.Peer) error {
 	defer n.power.Unlock()
 	for start := time.Now(); n.etcd.Load() != nil; cluster.Sleep(ctx, 100*time.Millisecond) {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		_, err := withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (store.None, error) {
-			return store.None{}, s.Locate(ctx, successor)
+		_, err := withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (builtin.None, error) {
+			return builtin.None{}, s.Locate(ctx, successor)
 		})
 		if cancel(); err == nil {
 			break

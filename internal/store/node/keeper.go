@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/incarnation"
 )
 
@@ -161,7 +162,7 @@ func (k *keeper) run(ctx context.Context) {
 		more, _ = a.Advance()
 	}
 	close(k.replayed)
-	var saved []store.PartList
+	var saved []builtin.PartList
 	var complaint string
 	for ctx.Err() == nil {
 		target, err := k.work(ctx)

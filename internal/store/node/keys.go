@@ -11,6 +11,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
@@ -27,12 +28,12 @@ const (
 
 	batchPrefix = "batch/"    // a store.Batch
 	seatKey     = "scheduler" // a store.Seat
-	partPrefix  = "part/"     // a store.PartList
+	partPrefix  = "part/"     // a builtin.PartList
 	notePrefix  = "note/"     // whatever was put
 
-	publishedPrefix = "published/" // a store.CatalogUpdate
+	publishedPrefix = "published/" // a builtin.CatalogUpdate
 	activePrefix    = "active/"    // a model commitment
-	switchPrefix    = "switch/"    // a store.CatalogUpdate that has been made
+	switchPrefix    = "switch/"    // a builtin.CatalogUpdate that has been made
 
 	tokenPrefix   = "token/"
 	issuedPrefix  = tokenPrefix + "issued/"  // by a token's hash, its tenant
@@ -47,11 +48,11 @@ type bundle[Request any] struct {
 	Requests []Request
 }
 
-func partKey(p store.PartName) string {
+func partKey(p builtin.PartName) string {
 	return partPrefix + hex.EncodeToString(p.Model[:]) + "/" + p.Name
 }
 
-func noteKey(p store.PartName) string {
+func noteKey(p builtin.PartName) string {
 	return notePrefix + hex.EncodeToString(p.Model[:]) + "/" + p.Name
 }
 

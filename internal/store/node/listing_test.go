@@ -12,6 +12,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 // There are bundles that are wholly open, partly open and spent, and one store is silent.
@@ -20,11 +21,11 @@ func TestALongListingIsWholeAndInOrder(t *testing.T) {
 	d := layOut(t, 3).begin()
 	var open, decided []store.Request
 	for bundle := range 48 {
-		var group []store.Submission
-		for row := range store.MaxGroup {
-			r := numbered(bundle*store.MaxGroup+row, d.version, 1000)
+		var group []builtin.Submission
+		for row := range builtin.MaxGroup {
+			r := numbered(bundle*builtin.MaxGroup+row, d.version, 1000)
 			r.Codes[0], r.Accepted = byte(row), time.Unix(int64(1e9-len(open)), 0)
-			if group = append(group, store.Submission{Request: r, Since: d.version.Since}); bundle%8 == 0 || bundle%8 == 1 && row%3 == 0 {
+			if group = append(group, builtin.Submission{Request: r, Since: d.version.Since}); bundle%8 == 0 || bundle%8 == 1 && row%3 == 0 {
 				decided = append(decided, r)
 			} else {
 				open = append(open, r)
@@ -35,14 +36,14 @@ func TestALongListingIsWholeAndInOrder(t *testing.T) {
 	must(d.client.Finish(d.ctx, results("proof", decided...)))
 	slices.Reverse(open)
 
-	first := callAt(d, 0, store.FollowCall, store.Cursor{})
+	first := callAt(d, 0, builtin.FollowCall, builtin.Cursor{})
 	if len(first.Cuts) < 3 {
 		t.Fatalf("the listing is cut at %v", first.Cuts)
 	}
 	credentials := must(d.config("gateway-1").Credentials())
-	for _, early := range []store.Stretch{{Until: first.Cuts[0], Segment: 2}, {Until: 1 << 40, Segment: 1}} {
+	for _, early := range []builtin.Stretch{{Until: first.Cuts[0], Segment: 2}, {Until: 1 << 40, Segment: 1}} {
 		ctx, cancel := context.WithTimeout(d.ctx, 300*time.Millisecond)
-		if _, err := store.StretchCall.Call(ctx, credentials, credentials.Stores()[0], &early); err == nil {
+		if _, err := builtin.StretchCall.Call(ctx, credentials, credentials.Stores()[0], &early); err == nil {
 			t.Errorf("a store that has not come so far answers for %+v", early)
 		}
 		cancel()
@@ -64,25 +65,25 @@ func TestAListingGoesOnPageByPageFromAStretchThatFails(t *testing.T) {
 		want = append(want, store.Request{Codes: []byte{byte(i)}})
 	}
 	mux := http.NewServeMux()
-	store.FollowCall.Handle(mux, func(_ context.Context, _ cluster.Identity, at *store.Cursor) (*store.Page, error) {
-		page := &store.Page{Next: store.Cursor{Begun: true, Listing: at.Revision < 5, Revision: at.Revision + 1}}
+	builtin.FollowCall.Handle(mux, func(_ context.Context, _ cluster.Identity, at *builtin.Cursor) (*builtin.Page, error) {
+		page := &builtin.Page{Next: builtin.Cursor{Begun: true, Listing: at.Revision < 5, Revision: at.Revision + 1}}
 		page.Change = store.Change{Reset: !at.Begun, Accepted: want[min(at.Revision, 6):min(at.Revision+1, 6)]}
 		for cut := at.Revision + 2; cut <= 6; cut++ {
 			page.Cuts = append(page.Cuts, cut)
 		}
 		return page, nil
 	})
-	store.StretchCall.Handle(mux, func(_ context.Context, _ cluster.Identity, s *store.Stretch) (*store.Bundles, error) {
+	builtin.StretchCall.Handle(mux, func(_ context.Context, _ cluster.Identity, s *builtin.Stretch) (*builtin.Bundles, error) {
 		if s.Until == 4 {
 			return nil, errors.New("no such call")
 		}
-		return &store.Bundles{Reached: s.Until, Encoded: [][]byte{cluster.Marshal(map[string]any{"Requests": want[s.After:s.Until]})}}, nil
+		return &builtin.Bundles{Reached: s.Until, Encoded: [][]byte{cluster.Marshal(map[string]any{"Requests": want[s.After:s.Until]})}}, nil
 	})
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	go must(d.config("store-1").Credentials()).Serve(d.ctx, l, mux)
 	gateway := d.config("gateway-1")
 	gateway.Stores[0].Addr = l.Addr().String()
-	d.client = store.NewClient(gateway, must(gateway.Credentials()))
+	d.client = builtin.NewClient(gateway, must(gateway.Credentials()))
 	if got := d.listing(); !reflect.DeepEqual(got, want) {
 		t.Errorf("listed %v", got)
 	}
@@ -102,7 +103,7 @@ func TestAGroupOfReadsKeepsItsOrder(t *testing.T) {
 			must(d.client.Finish(d.ctx, results("proof", r)))
 		}
 	}
-	for i, got := range callAt(d, 0, store.ReadCall, keys) {
+	for i, got := range callAt(d, 0, builtin.ReadCall, keys) {
 		if got.State != want[i] || got.State != store.Absent && got.Header.Key != keys[i] {
 			t.Errorf("request %d: %+v", i, got)
 		}

@@ -12,19 +12,20 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
-func (n *node) putChunk(ctx context.Context, data []byte) (store.None, error) {
+func (n *node) putChunk(ctx context.Context, data []byte) (builtin.None, error) {
 	if !n.roomForWork() {
-		return store.None{}, store.ErrFull
+		return builtin.None{}, store.ErrFull
 	}
-	return store.None{}, replicate(ctx, n, stageCall, n.stage, staging{Data: data})
+	return builtin.None{}, replicate(ctx, n, stageCall, n.stage, staging{Data: data})
 }
 
 // linkPart names chunks that a majority hold, as finish does a segment.
-func (n *node) linkPart(ctx context.Context, list store.PartList) (store.None, error) {
-	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (none store.None, _ error) {
+func (n *node) linkPart(ctx context.Context, list builtin.PartList) (builtin.None, error) {
+	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (none builtin.None, _ error) {
 		for {
 			epoch, err := s.Get(ctx, epochKey)
 			if err != nil {
@@ -43,7 +44,7 @@ func (n *node) linkPart(ctx context.Context, list store.PartList) (store.None, e
 
 // listPart falls back on the archive's own list, since an outcome is of no use
 // without its model's card. Only a quorum can say that there is no such part.
-func (n *node) listPart(ctx context.Context, name store.PartName) ([]store.Digest, error) {
+func (n *node) listPart(ctx context.Context, name builtin.PartName) ([]store.Digest, error) {
 	reply, err := withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) (*etcd.GetResponse, error) {
 		return s.Get(ctx, partKey(name))
 	})
@@ -58,7 +59,7 @@ func (n *node) listPart(ctx context.Context, name store.PartName) ([]store.Diges
 	if len(reply.Kvs) == 0 {
 		return nil, fmt.Errorf("%w: model %x has no %s", store.ErrNotFound, name.Model, name.Name)
 	}
-	list, _, err := decode[store.PartList](reply.Kvs...)
+	list, _, err := decode[builtin.PartList](reply.Kvs...)
 	return list.Chunks, err
 }
 
@@ -66,7 +67,7 @@ func (n *node) getChunk(_ context.Context, hash store.Digest) ([]byte, error) {
 	return n.archive.Get(archive.Item{Hash: hash})
 }
 
-func (n *node) note(ctx context.Context, note store.Note) ([]byte, error) {
+func (n *node) note(ctx context.Context, note builtin.Note) ([]byte, error) {
 	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) ([]byte, error) {
 		if len(note.Data) > 0 {
 			_, err := s.Put(ctx, noteKey(note.Name), string(note.Data))
@@ -84,7 +85,7 @@ func (n *node) note(ctx context.Context, note store.Note) ([]byte, error) {
 }
 
 // catalog makes an update, if there is one, and returns the catalog just after it.
-func (n *node) catalog(ctx context.Context, u store.CatalogUpdate) (store.Catalog, error) {
+func (n *node) catalog(ctx context.Context, u builtin.CatalogUpdate) (store.Catalog, error) {
 	ops := []etcd.Op{etcd.OpGet(publishedPrefix, etcd.WithPrefix()), etcd.OpGet(activePrefix, etcd.WithPrefix())}
 	var conditions []etcd.Cmp
 	published := publishedKey(u.Name, u.Model)
@@ -115,7 +116,7 @@ func once(key, value string, others ...etcd.Op) etcd.Op {
 func parseCatalog(published, active []*mvccpb.KeyValue) (store.Catalog, error) {
 	c := store.Catalog{Published: map[string][]store.Digest{}, Active: map[string]store.Version{}}
 	slices.SortFunc(published, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.CreateRevision, b.CreateRevision) })
-	updates, err := decodeAll[store.CatalogUpdate](published)
+	updates, err := decodeAll[builtin.CatalogUpdate](published)
 	if err != nil {
 		return c, err
 	}

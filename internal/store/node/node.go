@@ -21,8 +21,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
@@ -151,23 +151,23 @@ const archiveFolder = "archive"
 
 func (n *node) routes() http.Handler {
 	mux := http.NewServeMux()
-	route(mux, n, store.AcceptCall, n.accept)
-	route(mux, n, store.ReadCall, n.read)
-	route(mux, n, store.ArchivedCall, n.archived)
-	route(mux, n, store.FollowCall, n.follow)
-	route(mux, n, store.StretchCall, n.stretch)
-	route(mux, n, store.BatchCall, n.updateBatch)
-	route(mux, n, store.FinishCall, n.finish)
-	route(mux, n, store.HeadCall, n.head)
-	route(mux, n, store.SegmentCall, n.segment)
-	route(mux, n, store.PutChunkCall, n.putChunk)
-	route(mux, n, store.LinkPartCall, n.linkPart)
-	route(mux, n, store.ListPartCall, n.listPart)
-	route(mux, n, store.GetChunkCall, n.getChunk)
-	route(mux, n, store.NoteCall, n.note)
-	route(mux, n, store.CatalogCall, n.catalog)
-	route(mux, n, store.TokensCall, n.tokens)
-	route(mux, n, store.SchedulerCall, n.bid)
+	route(mux, n, builtin.AcceptCall, n.accept)
+	route(mux, n, builtin.ReadCall, n.read)
+	route(mux, n, builtin.ArchivedCall, n.archived)
+	route(mux, n, builtin.FollowCall, n.follow)
+	route(mux, n, builtin.StretchCall, n.stretch)
+	route(mux, n, builtin.BatchCall, n.updateBatch)
+	route(mux, n, builtin.FinishCall, n.finish)
+	route(mux, n, builtin.HeadCall, n.head)
+	route(mux, n, builtin.SegmentCall, n.segment)
+	route(mux, n, builtin.PutChunkCall, n.putChunk)
+	route(mux, n, builtin.LinkPartCall, n.linkPart)
+	route(mux, n, builtin.ListPartCall, n.listPart)
+	route(mux, n, builtin.GetChunkCall, n.getChunk)
+	route(mux, n, builtin.NoteCall, n.note)
+	route(mux, n, builtin.CatalogCall, n.catalog)
+	route(mux, n, builtin.TokensCall, n.tokens)
+	route(mux, n, builtin.ElectCall, n.elect)
 	route(mux, n, digestCall, n.digest)
 	route(mux, n, stageCall, n.stage)
 	route(mux, n, holdCall, n.hold)
@@ -176,7 +176,7 @@ func (n *node) routes() http.Handler {
 
 	// These are how a store finds out its incarnation, so they are answered in any.
 	open, guarded := http.NewServeMux(), incarnation.Guard(mux, n.standing)
-	route(open, n, store.HealthCall, n.health)
+	route(open, n, builtin.HealthCall, n.health)
 	route(open, n, reportCall, n.report)
 	route(open, n, roundCall, n.takePart)
 	route(open, n, inventoryCall, n.inventory)

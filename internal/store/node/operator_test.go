@@ -10,6 +10,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/node"
 )
 
@@ -18,7 +19,7 @@ func TestReplacingAStore(t *testing.T) {
 	d := layOut(t, 3)
 	gateway := d.config("gateway-1")
 	credentials := must(gateway.Credentials())
-	d.client = store.NewClient(gateway, credentials)
+	d.client = builtin.NewClient(gateway, credentials)
 	go credentials.Serve(d.ctx, must(net.Listen("tcp", gateway.Listen)), nil)
 
 	// The old machine has its own copy of the folder.
@@ -44,7 +45,7 @@ func TestReplacingAStore(t *testing.T) {
 	d.awaitRedundant()
 
 	oldConfig := must(cluster.LoadConfig(filepath.Join(old, "node.json")))
-	if _, err := store.HealthCall.Call(d.ctx, must(oldConfig.Credentials()), oldConfig.Stores[0], &store.None{}); err == nil {
+	if _, err := builtin.HealthCall.Call(d.ctx, must(oldConfig.Credentials()), oldConfig.Stores[0], &builtin.None{}); err == nil {
 		t.Error("the old store's certificate still works")
 	}
 	d.kill(0) // the successor is needed for a quorum

@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
@@ -169,6 +170,6 @@ func localInventory(ctx context.Context, s *replica.Server) (inventory archive.I
 		return inventory, err
 	}
 	inventory.Revision = parts.Rev
-	inventory.Parts, err = decodeAll[store.PartList](parts.KVs)
+	inventory.Parts, err = decodeAll[builtin.PartList](parts.KVs)
 	return inventory, err
 }

@@ -4,11 +4,12 @@ import (
 	"context"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
 func (n *node) read(ctx context.Context, keys []store.Key) ([]store.Status, error) {
-	if len(keys) > store.MaxGroup {
+	if len(keys) > builtin.MaxGroup {
 		return nil, errTooMany
 	}
 	return withQuorum(ctx, n, func(ctx context.Context, s *replica.Server) ([]store.Status, error) {
@@ -48,7 +49,7 @@ func (n *node) readFrom(ctx context.Context, s *replica.Server, keys []store.Key
 
 // archived returns the outcomes that this store has. Absent means nothing here.
 func (n *node) archived(_ context.Context, keys []store.Key) ([]store.Status, error) {
-	if len(keys) > store.MaxGroup {
+	if len(keys) > builtin.MaxGroup {
 		return nil, errTooMany
 	}
 	statuses, _, err := n.archive.Lookup(keys)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 // Stock etcd loses acknowledged writes here: store 1, having forgotten them, elects
@@ -143,7 +144,7 @@ func TestACopyThatWasLostDoesNotCount(t *testing.T) {
 		defer close(finished)
 		credentials, coordinator := must(d.config("gateway-1").Credentials()), d.config("store-1").Self()
 		for d.ctx.Err() == nil {
-			if _, err := store.FinishCall.Call(d.ctx, credentials, coordinator, new(results("proof", r))); err == nil {
+			if _, err := builtin.FinishCall.Call(d.ctx, credentials, coordinator, new(results("proof", r))); err == nil {
 				return
 			}
 			time.Sleep(100 * time.Millisecond)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
 
@@ -24,7 +25,7 @@ func TestABundleThatCannotYetBeReadIsNotSkipped(t *testing.T) {
 	// Not in parallel: see storetest.NoForks, which this package may not import.
 	n, s := bareNode(t)
 	held, release := holdBundles(t, s)
-	var at store.Cursor
+	var at builtin.Cursor
 	var heard []store.Request
 	follow := func(ctx context.Context) {
 		if page, err := n.follow(ctx, at); err == nil {

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -229,7 +230,7 @@ func TestARestoreRefusesToUndoAnythingUnasked(t *testing.T) {
 	for what, change := range map[string]func(){
 		"an open request": func() { must(d.client.Accept(d.ctx, request("x", d.version), d.version)) },
 		"an outcome":      func() { d.decide("x", "undone") },
-		"a switch":        func() { check(d.client.Activate(d.ctx, "fraud", d.version.Model)) },
+		"a switch":        func() { check(d.client.Activate(d.ctx, "fraud", d.version.Model, rand.Text())) },
 		"a revocation":    func() { must(d.client.Tokens(d.ctx, store.Tokens{Revoked: map[string]bool{"t": true}})) },
 	} {
 		check(d.takeBackup(dir))
@@ -244,7 +245,7 @@ func TestARestoreRefusesToUndoAnythingUnasked(t *testing.T) {
 		d.expect("kept", "kept")
 		d.expect("x", "")
 	}
-	if len(d.files(0, "before-restore-*/"+segmentFiles)) != 6 {
+	if len(d.files(0, "before-restore-*/archive/segments/*/000000001.seg")) != 5 {
 		t.Error("the old data was not kept")
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 )
@@ -138,7 +139,7 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 		return err
 	}
 	defer credentials.Close()
-	health := store.NewClient(admin, credentials).Health(ctx)
+	health := builtin.NewClient(admin, credentials).Health(ctx)
 	var left []int
 	for _, name := range without {
 		i := slices.IndexFunc(admin.Stores, func(p cluster.Peer) bool { return p.Name == name })

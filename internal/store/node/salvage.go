@@ -10,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
 )
@@ -32,7 +33,7 @@ func (n *node) salvage(ctx context.Context, s *replica.Server) error {
 	if err != nil {
 		return err
 	}
-	parts, err := decodeAll[store.PartList](found(reply.Responses[2]))
+	parts, err := decodeAll[builtin.PartList](found(reply.Responses[2]))
 	if err != nil {
 		return err
 	}

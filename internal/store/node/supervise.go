@@ -9,17 +9,17 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/recovery"
 )
 
 var (
-	reportCall = cluster.Method[store.None, recovery.Report]{Path: "/peer/report", Callers: storesOnly}
+	reportCall = cluster.Method[builtin.None, recovery.Report]{Path: "/peer/report", Callers: storesOnly}
 
 	storesAndAdmin = []cluster.Role{cluster.Store, cluster.Admin}
 )
 
-func (n *node) report(context.Context, store.None) (recovery.Report, error) {
+func (n *node) report(context.Context, builtin.None) (recovery.Report, error) {
 	s := n.settled.Load()
 	return recovery.Report{
 		Incarnation: n.incarnation().Incarnation,
@@ -35,11 +35,11 @@ func (n *node) survey(ctx context.Context) []*recovery.Report {
 	var wg sync.WaitGroup
 	for i, peer := range n.credentials.Stores() {
 		if i != n.self {
-			wg.Go(func() { reports[i], _ = reportCall.Call(ctx, n.peers(), peer, &store.None{}) })
+			wg.Go(func() { reports[i], _ = reportCall.Call(ctx, n.peers(), peer, &builtin.None{}) })
 		}
 	}
 	wg.Wait()
-	own, _ := n.report(ctx, store.None{})
+	own, _ := n.report(ctx, builtin.None{})
 	reports[n.self] = &own
 	n.newestSeen.Store(max(n.newestSeen.Load(), recovery.CensusOf(reports).Newest.Counter))
 	n.reports.Store(&reports)

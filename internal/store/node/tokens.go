@@ -2,11 +2,9 @@ package node
 
 import (
 	"context"
-	"crypto/sha256"
 	"strings"
 
 	etcd "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/replica"
@@ -35,17 +33,4 @@ func (n *node) tokens(ctx context.Context, changes store.Tokens) (store.Tokens, 
 		}
 		return all, nil
 	})
-}
-
-// digestTokens hashes the changes in this store's own copy. Their keys say which they are.
-func digestTokens(ctx context.Context, s *replica.Server) (store.Digest, error) {
-	changes, err := s.Local().Range(ctx, []byte(tokenPrefix), []byte(etcd.GetPrefixRangeEnd(tokenPrefix)), mvcc.RangeOptions{})
-	if err != nil {
-		return store.Digest{}, err
-	}
-	h := sha256.New()
-	for _, kv := range changes.KVs {
-		h.Write(kv.Key)
-	}
-	return store.Digest(h.Sum(nil)), nil
 }

@@ -1,5 +1,5 @@
-// Package storetest runs real stores, on real sockets and disks, inside a test's
-// process. Only tests may import it. It imports packages store, node and cluster.
+// Package storetest has the conformance suite of store.Store, and runs built-in stores, on real
+// sockets and disks, inside a test's process. Only tests may import it.
 package storetest
 
 import (
@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/node"
 )
 
@@ -72,8 +72,8 @@ func (c *Cluster) Credentials(name string) *cluster.Credentials {
 }
 
 // Client returns a new client with the first gateway's certificate.
-func (c *Cluster) Client() *store.Client {
-	return store.NewClient(c.Config("gateway-1"), c.Credentials("gateway-1"))
+func (c *Cluster) Client() *builtin.Client {
+	return builtin.NewClient(c.Config("gateway-1"), c.Credentials("gateway-1"))
 }
 
 // StartStore starts a store that is stopped.

@@ -156,7 +156,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "groups-never-grow", Breaks: history.Busy, Run: "--faults=slow-all-disks --rate=100",
 	Story: "A gateway sends slow stores as many groups as fast ones.",
-	Edits: []Edit{{"internal/store/grouper.go", "g.inFlight < maxInFlight && ", ""}},
+	Edits: []Edit{{"internal/store/coalesce/coalesce.go", "g.inFlight < maxInFlight && ", ""}},
 }, {
 	Name: "four-versions", Breaks: history.Busy, Run: "--faults=none --on-time --models=40 --layers=2 --width=16 --rate=35 --duration=100s --wave=0",
 	Story: "Provers hold four versions, and admission takes requests for any.",

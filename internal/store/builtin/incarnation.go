@@ -1,22 +1,18 @@
-package store
+package builtin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 // IncarnationHeader carries the incarnation of the store that makes or answers a call. Its value
 // begins with the incarnation's counter.
 const IncarnationHeader = "Sliceproof-Incarnation"
-
-// ErrNewIncarnation means that an operator has restored the stores, or gone on without some.
-// Segments' numbers and requests' IDs may now be used again, so nothing read earlier holds.
-var ErrNewIncarnation = errors.New("the stores have begun a new incarnation")
 
 // UntilNewIncarnation binds the client to the first incarnation that it meets. When it meets a later
 // one, the returned context ends with ErrNewIncarnation, and the client takes no answer from that one.
@@ -50,8 +46,8 @@ func (f *fence) admit(counter uint64) error {
 	case counter < f.counter:
 		return fmt.Errorf("the answer is from incarnation %d, and the cluster is in %d", counter, f.counter)
 	case counter > f.counter && f.counter > 0 && f.end != nil:
-		f.end(ErrNewIncarnation)
-		return ErrNewIncarnation
+		f.end(store.ErrNewIncarnation)
+		return store.ErrNewIncarnation
 	}
 	f.counter = counter
 	return nil

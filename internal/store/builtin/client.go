@@ -1,50 +1,55 @@
-package store
+// Package builtin is the client of the built-in stores, and the calls that they answer. The stores themselves
+// are in the packages below it.
+//
+// Its Client is a store.Store that survives the loss of any minority of the stores. Outcomes, segments
+// and models can be read from it with no quorum too. docs/storage.md gives the argument. It imports
+// packages store, coalesce and cluster, and no database.
+package builtin
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/coalesce"
 )
 
-// A Client calls the stores. It is safe for concurrent use.
-//
-// Every method keeps trying, on whichever store answers, until its context ends,
-// and then returns ErrUnavailable. So give each call a deadline.
+// A Client is a store.Store. Each of its calls keeps trying, on whichever store answers, until its context ends.
 type Client struct {
 	credentials *cluster.Credentials
 	fence       *fence
 	preferred   atomic.Int32 // the store that answered last
-	tokenNews   chan Digest  // from the reply to a bid
 
-	accepts  *grouper[Submission, Answer]
-	reads    *grouper[Key, Status]
-	archived *grouper[Key, Status]
+	accepts  *coalesce.Coalescer[Submission, Answer]
+	reads    *coalesce.Coalescer[store.Key, store.Status]
+	archived *coalesce.Coalescer[store.Key, store.Status]
 }
+
+var _ store.Store = (*Client)(nil)
 
 // NewClient returns a client of the stores in config. It needs no closing.
 func NewClient(config *cluster.Config, credentials *cluster.Credentials) *Client {
-	c := &Client{credentials: credentials, fence: &fence{dialer: credentials}, tokenNews: make(chan Digest, 1)}
+	c := &Client{credentials: credentials, fence: &fence{dialer: credentials}}
 	// Gateways begin with different stores, to spread the load.
 	c.preferred.Store(int32(int(config.Name[len(config.Name)-1]) % len(config.Stores)))
-	c.accepts = &grouper[Submission, Answer]{
-		size:     func(s Submission) int { return len(s.Request.Codes) },
-		patience: acceptPatience,
-		send: func(ctx context.Context, group []Submission) (*[]Answer, error) {
+	c.accepts = &coalesce.Coalescer[Submission, Answer]{
+		Size:     func(s Submission) int { return len(s.Request.Codes) },
+		Patience: acceptPatience,
+		Send: func(ctx context.Context, group []Submission) (*[]Answer, error) {
 			return ask(ctx, c, AcceptCall, &group, quick)
 		},
 	}
-	c.reads = &grouper[Key, Status]{
-		size: func(Key) int { return 0 },
-		send: func(ctx context.Context, group []Key) (*[]Status, error) {
+	c.reads = &coalesce.Coalescer[store.Key, store.Status]{
+		Size: func(store.Key) int { return 0 },
+		Send: func(ctx context.Context, group []store.Key) (*[]store.Status, error) {
 			return ask(ctx, c, ReadCall, &group, quick)
 		},
 	}
-	c.archived = &grouper[Key, Status]{size: c.reads.size, send: c.askArchives}
+	c.archived = &coalesce.Coalescer[store.Key, store.Status]{Size: c.reads.Size, Send: c.askArchives}
 	return c
 }
 
@@ -116,31 +121,41 @@ func askFrom[Request, Reply any](ctx context.Context, c *Client, preferred *atom
 				timer.Reset(0)
 			}
 		case <-ctx.Done():
-			return nil, unavailable(last)
+			return nil, store.Unavailable(last)
 		}
 	}
 }
 
 // final reports whether asking again would give the same error.
 func final(err error) bool {
-	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalid) || errors.Is(err, ErrFull) ||
+	return errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrInvalid) || errors.Is(err, store.ErrFull) ||
 		errors.Is(err, cluster.ErrForbidden) || errors.Is(err, cluster.ErrMalformed)
 }
 
-func unavailable(cause error) error { return fmt.Errorf("%w: %v", ErrUnavailable, cause) }
+func (c *Client) Tokens(ctx context.Context, changes store.Tokens) (*store.Tokens, error) {
+	return ask(ctx, c, TokensCall, &changes, quick)
+}
+
+func (c *Client) Elect(ctx context.Context, request store.ElectRequest) (store.LeaderRecord, error) {
+	leader, err := ask(ctx, c, ElectCall, &request, quick)
+	if err != nil {
+		return store.LeaderRecord{}, err
+	}
+	return *leader, nil
+}
 
 // Health asks every store how it is. It takes two seconds at most.
-func (c *Client) Health(ctx context.Context) Health {
+func (c *Client) Health(ctx context.Context) store.Health {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	stores := c.credentials.Stores()
-	h := Health{Sound: true, Stores: make([]StoreHealth, len(stores))}
+	h := store.Health{Sound: true, Stores: make([]store.StoreHealth, len(stores))}
 	var wg sync.WaitGroup
 	for i, peer := range stores {
 		wg.Go(func() {
 			s, err := HealthCall.Call(ctx, c.credentials, peer, &None{})
 			if err != nil {
-				s = &StoreHealth{Name: peer.Name, Phase: Unreachable, Detail: err.Error()}
+				s = &store.StoreHealth{Name: peer.Name, Phase: store.Unreachable, Detail: err.Error()}
 			}
 			h.Stores[i] = *s
 		})
@@ -150,7 +165,7 @@ func (c *Client) Health(ctx context.Context) Health {
 	for _, s := range h.Stores {
 		h.Ready = h.Ready || s.Quorum && s.CaughtUp
 		h.Sound = h.Sound && s.Quorum && s.CaughtUp && s.Sound
-		if s.Phase != Unreachable && !s.Full {
+		if s.Phase != store.Unreachable && !s.Full {
 			withRoom++
 		}
 	}

@@ -1,4 +1,4 @@
-package store
+package coalesce
 
 import (
 	"context"
@@ -9,15 +9,17 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-func TestGrouper(t *testing.T) {
+func TestGroups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		var sizes []int
-		g := grouper[int, int]{
-			size: func(int) int { return 0 },
-			send: func(ctx context.Context, in []int) (*[]int, error) {
+		g := Coalescer[int, int]{
+			Size: func(int) int { return 0 },
+			Send: func(ctx context.Context, in []int) (*[]int, error) {
 				mu.Lock()
 				sizes = append(sizes, len(in))
 				mu.Unlock()
@@ -33,7 +35,7 @@ func TestGrouper(t *testing.T) {
 			var wg sync.WaitGroup
 			for i := range count {
 				wg.Go(func() {
-					if out, err := g.do(t.Context(), i); out != i || err != nil {
+					if out, err := g.Do(t.Context(), i); out != i || err != nil {
 						t.Errorf("call %d got %d, %v", i, out, err)
 					}
 				})
@@ -58,7 +60,7 @@ func TestGrouper(t *testing.T) {
 		var wg sync.WaitGroup
 		rng := rand.New(rand.NewPCG(1, 1))
 		for i := range 2000 {
-			wg.Go(func() { g.do(t.Context(), i) })
+			wg.Go(func() { g.Do(t.Context(), i) })
 			time.Sleep(time.Duration(rng.ExpFloat64() * float64(50*time.Millisecond)))
 		}
 		if wg.Wait(); len(sizes) > 600 {
@@ -67,7 +69,7 @@ func TestGrouper(t *testing.T) {
 		var took time.Duration
 		for i := range 20 {
 			start := time.Now()
-			g.do(t.Context(), i)
+			g.Do(t.Context(), i)
 			took = time.Since(start)
 		}
 		if took > groupLull+time.Millisecond {
@@ -76,7 +78,7 @@ func TestGrouper(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := g.do(ctx, -1); !errors.Is(err, ErrUnavailable) {
+		if _, err := g.Do(ctx, -1); !errors.Is(err, store.ErrUnavailable) {
 			t.Errorf("a call that ran out of time: %v", err)
 		}
 	})
@@ -86,9 +88,9 @@ func TestSlowStoresMeanLargerGroupsAndThenBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var disk sync.Mutex // guards sent
 		sent, turn := map[int]bool{}, make(chan struct{}, 1)
-		g := grouper[int, int]{
-			size: func(int) int { return 0 }, patience: acceptPatience,
-			send: func(_ context.Context, in []int) (*[]int, error) {
+		g := Coalescer[int, int]{
+			Size: func(int) int { return 0 }, Patience: 3 * time.Second,
+			Send: func(_ context.Context, in []int) (*[]int, error) {
 				disk.Lock()
 				for _, i := range in {
 					sent[i] = true
@@ -108,14 +110,14 @@ func TestSlowStoresMeanLargerGroupsAndThenBusy(t *testing.T) {
 				wg.Go(func() {
 					ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 					defer cancel()
-					_, errs[i] = g.do(ctx, i)
+					_, errs[i] = g.Do(ctx, i)
 				})
 				time.Sleep(time.Second / time.Duration(perSecond))
 			}
 			wg.Wait()
 			time.Sleep(time.Hour)
 			for i, err := range errs {
-				if errors.Is(err, ErrBusy) && !sent[i] {
+				if errors.Is(err, store.ErrBusy) && !sent[i] {
 					busy++
 				} else if err != nil {
 					t.Fatalf("at %d a second, call %d got %v; it was sent: %v", perSecond, i, err, sent[i])

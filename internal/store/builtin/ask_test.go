@@ -1,4 +1,4 @@
-package store
+package builtin
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 // readings is a request that counts how often it is encoded.
@@ -32,7 +33,7 @@ func TestNoAttemptReadsTheRequest(t *testing.T) {
 	defer cancel()
 	var request readings
 	_, err = ask(ctx, NewClient(config, credentials), cluster.Method[readings, None]{Path: "/"}, &request, quick)
-	if !errors.Is(err, ErrUnavailable) || request.Load() != 1 {
+	if !errors.Is(err, store.ErrUnavailable) || request.Load() != 1 {
 		t.Errorf("with no store running it was read %d times, and the error is %v", request.Load(), err)
 	}
 }

@@ -1,4 +1,7 @@
-package store
+// Package coalesce sends concurrent calls to a store as one, since a transaction costs about as much for
+// one request as for fifty. It promises that no call joins a group that has been sent, which keeps reads
+// linearizable. It imports only package store.
+package coalesce
 
 import (
 	"context"
@@ -6,10 +9,14 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// A transaction costs the stores about as much for one request as for fifty. So a
-// group waits while calls keep coming, but not for callers who are waiting on it.
+// MaxGroup bounds the calls in a group.
+const MaxGroup = 256
+
+// A group waits while calls keep coming, but not for callers who are waiting on it.
 const (
 	groupLull  = 15 * time.Millisecond  // a group goes when no call has come for this long, and two gaps,
 	groupAge   = 200 * time.Millisecond // or when it is this old,
@@ -23,13 +30,12 @@ const (
 	maxFullInFlight = 8
 )
 
-// A grouper sends concurrent calls as one. A call that finds it idle goes at
-// once, and no call joins a group that has been sent, which keeps reads linearizable.
-type grouper[In, Out any] struct {
-	size func(In) int
-	send func(context.Context, []In) (*[]Out, error)
-	// patience, unless it is zero, is how long a group may wait to be sent before it fails with ErrBusy.
-	patience time.Duration
+// A Coalescer gathers calls of one kind. A call that finds it idle goes at once.
+type Coalescer[In, Out any] struct {
+	Size func(In) int
+	Send func(context.Context, []In) (*[]Out, error)
+	// Patience, unless it is zero, is how long a group may wait to be sent before it fails with store.ErrBusy.
+	Patience time.Duration
 
 	mu       sync.Mutex
 	unsent   []*group[In, Out] // oldest first; all but the last are full
@@ -56,7 +62,8 @@ type group[In, Out any] struct {
 	err  error
 }
 
-func (g *grouper[In, Out]) do(ctx context.Context, in In) (out Out, err error) {
+// Do returns the answer to one call, from the group that it went in.
+func (g *Coalescer[In, Out]) Do(ctx context.Context, in In) (out Out, err error) {
 	mine, place := g.add(in)
 	select {
 	case <-mine.done:
@@ -71,13 +78,13 @@ func (g *grouper[In, Out]) do(ctx context.Context, in In) (out Out, err error) {
 			mine.abandon()
 			g.withdraw(mine)
 		}
-		return out, unavailable(context.Cause(ctx))
+		return out, store.Unavailable(context.Cause(ctx))
 	}
 }
 
 func (f *group[In, Out]) full() bool { return len(f.in) == MaxGroup || f.bytes >= groupBytes }
 
-func (g *grouper[In, Out]) add(in In) (_ *group[In, Out], place int) {
+func (g *Coalescer[In, Out]) add(in In) (_ *group[In, Out], place int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
@@ -90,7 +97,7 @@ func (g *grouper[In, Out]) add(in In) (_ *group[In, Out], place int) {
 		g.gap = max(g.gap, min(now.Sub(g.lastCall), groupAge))
 	}
 	f := g.unsent[len(g.unsent)-1]
-	f.in, f.bytes, f.waiting = append(f.in, in), f.bytes+g.size(in), f.waiting+1
+	f.in, f.bytes, f.waiting = append(f.in, in), f.bytes+g.Size(in), f.waiting+1
 	wait := min(groupLull+2*g.gap, groupAge-now.Sub(f.opened))
 	if len(f.in) == 1 && now.Sub(g.lastSent) > groupAge {
 		wait = 0
@@ -102,31 +109,31 @@ func (g *grouper[In, Out]) add(in In) (_ *group[In, Out], place int) {
 }
 
 // attend is called by a group's timer.
-func (g *grouper[In, Out]) attend(f *group[In, Out]) {
+func (g *Coalescer[In, Out]) attend(f *group[In, Out]) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.dispatch()
-	if g.patience == 0 || !slices.Contains(g.unsent, f) || time.Now().Before(f.due) {
+	if g.Patience == 0 || !slices.Contains(g.unsent, f) || time.Now().Before(f.due) {
 		return
 	}
-	if left := g.patience - time.Since(f.opened); left > 0 {
+	if left := g.Patience - time.Since(f.opened); left > 0 {
 		f.timer.Reset(left)
 		return
 	}
 	g.withdraw(f)
 	f.abandon()
-	f.err = ErrBusy
+	f.err = store.ErrBusy
 	close(f.done)
 }
 
 // withdraw takes a group out of the queue, if it is there. It needs g.mu.
-func (g *grouper[In, Out]) withdraw(f *group[In, Out]) {
+func (g *Coalescer[In, Out]) withdraw(f *group[In, Out]) {
 	f.timer.Stop()
 	g.unsent = slices.DeleteFunc(g.unsent, func(other *group[In, Out]) bool { return other == f })
 }
 
 // dispatch sends the groups that may go. It needs g.mu.
-func (g *grouper[In, Out]) dispatch() {
+func (g *Coalescer[In, Out]) dispatch() {
 	for len(g.unsent) > 0 {
 		f := g.unsent[0]
 		mayGo := g.inFlight < maxInFlight && !time.Now().Before(f.due) || g.inFlight < maxFullInFlight && f.full()
@@ -139,10 +146,10 @@ func (g *grouper[In, Out]) dispatch() {
 	}
 }
 
-func (g *grouper[In, Out]) fly(f *group[In, Out]) {
-	f.out, f.err = g.send(f.ctx, f.in)
+func (g *Coalescer[In, Out]) fly(f *group[In, Out]) {
+	f.out, f.err = g.Send(f.ctx, f.in)
 	if f.err == nil && len(*f.out) != len(f.in) {
-		f.err = unavailable(errors.New("a store gave the wrong number of answers"))
+		f.err = store.Unavailable(errors.New("a store gave the wrong number of answers"))
 	}
 	f.abandon()
 	g.mu.Lock()

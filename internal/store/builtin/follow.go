@@ -1,4 +1,4 @@
-package store
+package builtin
 
 import (
 	"cmp"
@@ -10,11 +10,10 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// Follow calls f with every change to the set of undecided requests, in order,
-// until ctx ends. The first change is a Reset, and so may later ones be.
-func (c *Client) Follow(ctx context.Context, f func(Change)) error {
+func (c *Client) Follow(ctx context.Context, f func(store.Change)) error {
 	var at Cursor
 	var l *listing // while one is in progress
 	for {
@@ -31,18 +30,19 @@ func (c *Client) Follow(ctx context.Context, f func(Change)) error {
 				at.Revision = l.hasten(ctx, c, at, page.Cuts)
 				continue
 			}
-			change, l = Change{Reset: true, Batches: l.batches, Accepted: oldestFirst(l.parts), Decided: change.Decided}, nil
+			change, l = store.Change{Reset: true, Batches: l.batches, Accepted: oldestFirst(l.parts), Decided: change.Decided}, nil
 		}
 		if change.Reset || len(change.Accepted)+len(change.Decided)+change.Open > 0 {
 			f(change)
 		}
 		if !page.More {
-			cluster.Sleep(ctx, groupAge) // so that under load each call brings a good many
+			cluster.Sleep(ctx, followPause) // so that under load each call brings a good many
 		}
 	}
 }
 
 const (
+	followPause = 200 * time.Millisecond
 	// listers is how many stretches of a listing are fetched at once.
 	listers = 8
 	// stretchTime is how long one call for a stretch is tried.
@@ -51,9 +51,9 @@ const (
 
 // A listing is a Reset on its way. No request is proved until it is whole.
 type listing struct {
-	batches []Batch
-	parts   [][]Request // in the order of their bundles
-	serial  bool        // a stretch has failed, so the rest comes page by page
+	batches []store.Batch
+	parts   [][]store.Request // in the order of their bundles
+	serial  bool              // a stretch has failed, so the rest comes page by page
 }
 
 // hasten adds the stretches between the cuts, from all the stores at once. It returns
@@ -65,7 +65,7 @@ func (l *listing) hasten(ctx context.Context, c *Client, at Cursor, cuts []int64
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	edges := append([]int64{at.Revision}, cuts...)
-	got, whole := make([][][]Request, len(cuts)), make([]bool, len(cuts))
+	got, whole := make([][][]store.Request, len(cuts)), make([]bool, len(cuts))
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for lister := range int32(listers) {
@@ -91,7 +91,7 @@ func (l *listing) hasten(ctx context.Context, c *Client, at Cursor, cuts []int64
 }
 
 // stretch returns a stretch's requests, bundle by bundle.
-func (c *Client) stretch(ctx context.Context, preferred *atomic.Int32, s Stretch) (parts [][]Request, _ error) {
+func (c *Client) stretch(ctx context.Context, preferred *atomic.Int32, s Stretch) (parts [][]store.Request, _ error) {
 	for s.After < s.Until {
 		asking, cancel := context.WithTimeout(ctx, stretchTime)
 		reply, err := askFrom(asking, c, preferred, StretchCall, new(s), PollTime+quick)
@@ -102,7 +102,7 @@ func (c *Client) stretch(ctx context.Context, preferred *atomic.Int32, s Stretch
 			return nil, errors.New("a store answered for another stretch")
 		}
 		for _, data := range reply.Encoded {
-			var bundle struct{ Requests []Request }
+			var bundle struct{ Requests []store.Request }
 			if err := cluster.Unmarshal(data, &bundle); err != nil {
 				return nil, err
 			}
@@ -114,7 +114,7 @@ func (c *Client) stretch(ctx context.Context, preferred *atomic.Int32, s Stretch
 }
 
 // oldestFirst joins the parts and sorts them, stably. A Request is large, so it is moved only once.
-func oldestFirst(parts [][]Request) []Request {
+func oldestFirst(parts [][]store.Request) []store.Request {
 	type place struct {
 		accepted  int64
 		part, row int32
@@ -132,7 +132,7 @@ func oldestFirst(parts [][]Request) []Request {
 	slices.SortFunc(places, func(a, b place) int {
 		return cmp.Or(cmp.Compare(a.accepted, b.accepted), cmp.Compare(a.part, b.part), cmp.Compare(a.row, b.row))
 	})
-	sorted := make([]Request, count)
+	sorted := make([]store.Request, count)
 	for i, p := range places {
 		sorted[i] = parts[p.part][p.row]
 	}

@@ -1,32 +1,32 @@
-package store
+package builtin
 
 import (
-	"time"
-
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/coalesce"
 )
 
 // The calls that a store answers. Each may be repeated, or sent to several
 // stores at once, without changing its effect. No prover may make any.
 var (
-	AcceptCall    = call[[]Submission, []Answer]("accept", 16<<20, 0)
-	ReadCall      = call[[]Key, []Status]("read", 0, 4<<20)
-	ArchivedCall  = call[[]Key, []Status]("archived", 0, 4<<20)
-	FollowCall    = call[Cursor, Page]("follow", 0, MaxSegment)
-	StretchCall   = call[Stretch, Bundles]("follow/stretch", 0, MaxSegment)
-	BatchCall     = call[BatchUpdate, None]("batch", maxBatch, 0)
-	FinishCall    = call[Finish, uint64]("finish", MaxSegment, 0)
-	HeadCall      = call[uint64, uint64]("head", 0, 0)
-	SegmentCall   = call[uint64, []byte]("segment", 0, MaxSegment+1<<10)
-	PutChunkCall  = call[[]byte, None]("part/put", MaxChunk+1<<10, 0)
-	LinkPartCall  = call[PartList, None]("part/link", 0, 0)
-	ListPartCall  = call[PartName, []Digest]("part/list", 0, 0)
-	GetChunkCall  = call[Digest, []byte]("part/chunk", 0, MaxChunk+1<<10)
-	NoteCall      = call[Note, []byte]("note", 0, 0)
-	CatalogCall   = call[CatalogUpdate, Catalog]("catalog", 0, 16<<20)
-	TokensCall    = call[Tokens, Tokens]("tokens", 0, 16<<20)
-	SchedulerCall = call[Bid, BidReply]("scheduler", 0, 0)
-	HealthCall    = call[None, StoreHealth]("health", 0, 0)
+	AcceptCall   = call[[]Submission, []Answer]("accept", 16<<20, 0)
+	ReadCall     = call[[]store.Key, []store.Status]("read", 0, 4<<20)
+	ArchivedCall = call[[]store.Key, []store.Status]("archived", 0, 4<<20)
+	FollowCall   = call[Cursor, Page]("follow", 0, store.MaxSegment)
+	StretchCall  = call[Stretch, Bundles]("follow/stretch", 0, store.MaxSegment)
+	BatchCall    = call[BatchUpdate, None]("batch", maxBatch, 0)
+	FinishCall   = call[store.Finish, uint64]("finish", store.MaxSegment, 0)
+	HeadCall     = call[uint64, uint64]("head", 0, 0)
+	SegmentCall  = call[uint64, []byte]("segment", 0, store.MaxSegment+1<<10)
+	PutChunkCall = call[[]byte, None]("part/put", MaxChunk+1<<10, 0)
+	LinkPartCall = call[PartList, None]("part/link", 0, 0)
+	ListPartCall = call[PartName, []store.Digest]("part/list", 0, 0)
+	GetChunkCall = call[store.Digest, []byte]("part/chunk", 0, MaxChunk+1<<10)
+	NoteCall     = call[Note, []byte]("note", 0, 0)
+	CatalogCall  = call[CatalogUpdate, store.Catalog]("catalog", 0, 16<<20)
+	TokensCall   = call[store.Tokens, store.Tokens]("tokens", 0, 16<<20)
+	ElectCall    = call[store.ElectRequest, store.LeaderRecord]("elect", 0, 0)
+	HealthCall   = call[None, store.StoreHealth]("health", 0, 0)
 )
 
 func call[Request, Reply any](name string, maxRequest, maxReply int64) cluster.Method[Request, Reply] {
@@ -37,14 +37,10 @@ func call[Request, Reply any](name string, maxRequest, maxReply int64) cluster.M
 }
 
 const (
-	// MaxSegment bounds an encoded segment.
-	MaxSegment = 256 << 20
 	// MaxChunk is the size of the pieces in which a model is stored and sent.
 	MaxChunk = 8 << 20
-	// MaxCodes bounds a request's quantized input.
-	MaxCodes = 1 << 20
 	// MaxGroup bounds the requests in one AcceptCall or ReadCall.
-	MaxGroup = 256
+	MaxGroup = coalesce.MaxGroup
 
 	maxBatch = 8 << 20
 )
@@ -54,14 +50,14 @@ type None struct{}
 
 // A Submission asks to accept Request if its model has been active since Since.
 type Submission struct {
-	Request Request
+	Request store.Request
 	Since   int64
 }
 
 // An Answer is the fate of a Submission. If it is Absent, the version had
 // changed or the stores are Full.
 type Answer struct {
-	Status Status
+	Status store.Status
 	Full   bool
 }
 
@@ -74,7 +70,7 @@ type Cursor struct {
 
 // A Page is a part of a Change, and where to go on from.
 type Page struct {
-	Change Change
+	Change store.Change
 	Next   Cursor
 	More   bool // the next page is ready
 	// Cuts are rising revisions beyond Next's, which divide the rest of a long listing
@@ -102,30 +98,20 @@ func (b *Bundles) Attach(parts [][]byte)   { b.Encoded = parts }
 
 // A BatchUpdate records Put, or drops the batch whose ID is Drop.
 type BatchUpdate struct {
-	Put  *Batch
+	Put  *store.Batch
 	Drop string
-}
-
-// Finish asks for a new segment.
-type Finish struct {
-	// Batch, if not empty, is the ID of a recorded batch to drop in the same step.
-	Batch    string
-	Outcomes []Outcome
-	Payload  []byte
-	// Time is by the scheduler's clock. The segment has this time, or its parent's if that is later.
-	Time time.Time
 }
 
 // A PartName names one of a model's files.
 type PartName struct {
-	Model Digest
+	Model store.Digest
 	Name  string
 }
 
 // A PartList says which chunks make up a part.
 type PartList struct {
 	Part   PartName
-	Chunks []Digest
+	Chunks []store.Digest
 }
 
 // A Note is a small value about a model. With no Data it asks for the last one.
@@ -138,31 +124,8 @@ type Note struct {
 // With no Name it changes nothing.
 type CatalogUpdate struct {
 	Name  string
-	Model Digest
+	Model store.Digest
 	// Switch is unique to one call of Activate, so that a copy of the call that
 	// arrives late can't undo a later switch.
 	Switch string
-}
-
-// A Seat is the scheduler's record. Beat changes whenever its holder renews it.
-type Seat struct {
-	Term Term
-	// Token tells one campaign from another by the same gateway.
-	Token string
-	Beat  int64
-}
-
-// A Bid renews the seat if Token holds it, and takes it if its beat is still
-// Stale. Otherwise, or with no Token, it only reads.
-type Bid struct {
-	Holder, Token string
-	Stale         int64
-}
-
-// A BidReply is the seat as a Bid left it.
-type BidReply struct {
-	Seat
-	// Tokens is a digest of the changes to the tokens. Every gateway bids all the time, so
-	// this spares it a second poll.
-	Tokens Digest
 }

@@ -1,0 +1,54 @@
+package builtin
+
+import (
+	"context"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// This file is the calls about the log of outcomes.
+
+func (c *Client) Finish(ctx context.Context, f store.Finish) (uint64, error) {
+	number, err := ask(ctx, c, FinishCall, &f, bulky)
+	if err != nil {
+		return 0, err
+	}
+	return *number, nil
+}
+
+func (c *Client) Head(ctx context.Context) (uint64, error) {
+	head, err := ask(ctx, c, HeadCall, new(uint64(0)), quick)
+	if err != nil {
+		return 0, err
+	}
+	return *head, nil
+}
+
+func (c *Client) WaitHead(ctx context.Context, after uint64) (uint64, error) {
+	for {
+		head, err := ask(ctx, c, HeadCall, new(after+1), PollTime+quick)
+		if err != nil {
+			return 0, err
+		}
+		if *head != after {
+			return *head, nil
+		}
+	}
+}
+
+func (c *Client) Segment(ctx context.Context, number uint64) (*store.Segment, error) {
+	data, err := c.EncodedSegment(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	return store.ParseSegment(data)
+}
+
+// EncodedSegment is Segment, as the bytes whose hash its child names.
+func (c *Client) EncodedSegment(ctx context.Context, number uint64) ([]byte, error) {
+	data, err := ask(ctx, c, SegmentCall, &number, bulky)
+	if err != nil {
+		return nil, err
+	}
+	return *data, nil
+}

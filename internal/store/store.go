@@ -1,0 +1,103 @@
+// Package store is how gateways keep all that must last: open requests, the log of outcomes, and
+// models. It holds the Store interface and its records. Package builtin implements it, and
+// storetest.Conformance checks an implementation against what is written here.
+//
+// It imports only package cluster.
+package store
+
+import "context"
+
+// A Store is safe for concurrent use, by any number of processes. It gives these guarantees:
+//
+//  1. Durability. What a call reports as done is never lost or undone, within the faults that the
+//     implementation says that it survives.
+//  2. Linearizability. Every call takes effect at one instant between its start and its end,
+//     unless its comment says otherwise.
+//  3. One outcome. A key is accepted at most once, and decided at most once, whoever calls however often.
+//  4. Honest failure. A call keeps trying until its context ends, and then returns ErrUnavailable. A write
+//     may then have happened, or may yet. Any write may be repeated without harm. So give each call a deadline.
+type Store interface {
+	Requests
+	Log
+	Models
+
+	// Tokens makes the given changes, if any, and returns all that there have been.
+	Tokens(ctx context.Context, changes Tokens) (*Tokens, error)
+	// Elect applies ElectRequest.Wins to the leader's record, and returns the record as it then is.
+	// Nothing else that a Store does depends on who leads. Most callers want Campaign.
+	Elect(ctx context.Context, request ElectRequest) (LeaderRecord, error)
+
+	// Health reports within a few seconds, even if nothing answers.
+	Health(ctx context.Context) Health
+	// UntilNewIncarnation is for a caller that caches what it reads. Only an operator can break the
+	// guarantees above, as by restoring a backup. The returned context then ends with ErrNewIncarnation,
+	// before any call returns something from the new history.
+	UntilNewIncarnation(ctx context.Context) context.Context
+}
+
+// Requests are the calls that take a request from its acceptance to its outcome.
+type Requests interface {
+	// Accept records r, provided that v is the active version of its model's name at that instant.
+	// If the key is known, whatever the version, Accept changes nothing and returns the first request's
+	// status. Otherwise it may record nothing and return ErrSwitched or ErrFull. With ErrBusy it has
+	// recorded nothing either, but the key may be known.
+	Accept(ctx context.Context, r Request, v Version) (Status, error)
+	// Read returns a request's status.
+	Read(ctx context.Context, key Key) (Status, error)
+	// Follow calls f with every change to the set of open requests, in order, until ctx ends. The
+	// first change is a Reset, and so may later ones be.
+	Follow(ctx context.Context, f func(Change)) error
+	// Finish appends the segment that Finish.Segment makes, drops the batch that f names, and forgets the
+	// decided requests' inputs, all in one step. It returns the segment's number, or 0 if every request had an
+	// outcome already. It returns ErrInvalid if a header is not that of an accepted request. The caller must
+	// have verified the payload.
+	Finish(ctx context.Context, f Finish) (uint64, error)
+
+	// RecordBatch keeps b until Finish or DropBatch names it. A batch with no open member may be
+	// dropped unasked. Batches may overlap, as when a deposed scheduler has not yet noticed.
+	RecordBatch(ctx context.Context, b Batch) error
+	DropBatch(ctx context.Context, id string) error
+}
+
+// A Log is the chain of segments that Finish has appended.
+type Log interface {
+	// Head returns the number of the last segment.
+	Head(ctx context.Context) (uint64, error)
+	// WaitHead waits until the number of the last segment is not after, which it once was. It
+	// returns a number that may already be out of date.
+	WaitHead(ctx context.Context, after uint64) (uint64, error)
+	// Segment returns a segment that the caller knows to exist. Its bytes never change.
+	Segment(ctx context.Context, number uint64) (*Segment, error)
+}
+
+// Models are the calls about models and their versions.
+type Models interface {
+	// PutPart stores one of a model's files, such as "onnx" or "card", and replaces any of that name.
+	PutPart(ctx context.Context, model Digest, name string, data []byte) error
+	// Part returns what PutPart stored, or ErrNotFound. A part that has been replaced may come as it was before.
+	Part(ctx context.Context, model Digest, name string) ([]byte, error)
+	// PutNote replaces a value of up to MaxNote bytes, under any model's digest. It is for what changes
+	// often and can be made again: unlike a part, it leaves nothing behind.
+	PutNote(ctx context.Context, model Digest, name string, data []byte) error
+	// Note returns what PutNote stored, or ErrNotFound.
+	Note(ctx context.Context, model Digest, name string) ([]byte, error)
+
+	// Publish lists a model under a name, which lets it be activated. Call it once the model's parts
+	// are stored and it is known to be provable.
+	Publish(ctx context.Context, name string, model Digest) error
+	// Activate makes a published model the name's active version, or returns ErrNotFound. Of all the calls
+	// with the same arguments only the first has an effect, so one that was held up can't undo a later switch.
+	Activate(ctx context.Context, name string, model Digest, nonce string) error
+	// Catalog returns the published and the active models. A gateway may keep it for the requests that it
+	// accepts, since Accept checks the version, but should read it afresh before it refuses one.
+	Catalog(ctx context.Context) (*Catalog, error)
+}
+
+const (
+	// MaxCodes bounds a request's quantized input.
+	MaxCodes = 1 << 20
+	// MaxSegment bounds an encoded segment.
+	MaxSegment = 256 << 20
+	// MaxNote bounds a note.
+	MaxNote = 512 << 10
+)

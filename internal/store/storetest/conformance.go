@@ -1,0 +1,79 @@
+package storetest
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// A Connect returns a new client of one store, as another gateway would have.
+type Connect func() store.Store
+
+// Conformance checks an implementation against the guarantees of store.Store, with no faults.
+// start makes an empty store that lasts as long as the test that it is given.
+func Conformance(t *testing.T, start func(*testing.T) Connect) {
+	for name, test := range map[string]func(context.Context, *testing.T, Connect){
+		"the life of a request":                 lifeOfARequest,
+		"races have one winner":                 racesHaveOneWinner,
+		"an old ID stays decided":               anOldIDStaysDecided,
+		"a follower hears of every change":      aFollowerHearsOfEveryChange,
+		"segments form a chain in time's order": segmentsFormAChain,
+		"only the active version is accepted":   onlyTheActiveVersionIsAccepted,
+		"a late switch undoes nothing":          aLateSwitchUndoesNothing,
+		"parts and notes":                       partsAndNotes,
+		"tokens only grow":                      tokensOnlyGrow,
+		"the election":                          election,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			connect := start(t)
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute) // only so that a hang ends
+			defer cancel()
+			test(ctx, t, connect)
+		})
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// Activate publishes a model whose card is label under the name "fraud", and switches to it.
+func Activate(ctx context.Context, s store.Store, label string) store.Version {
+	model := sha256.Sum256([]byte(label))
+	check(s.PutPart(ctx, model, "card", []byte(label)))
+	check(s.Publish(ctx, "fraud", model))
+	check(s.Activate(ctx, "fraud", model, rand.Text()))
+	return must(s.Catalog(ctx)).Active["fraud"]
+}
+
+// Request returns a request whose ID, fingerprint and codes follow from id.
+func Request(id any, v store.Version) store.Request {
+	key := store.Key{Tenant: "insurer-01", ID: fmt.Sprint("claim-", id)}
+	fingerprint := sha256.Sum256([]byte(key.ID))
+	header := store.Header{
+		Key: key, ModelName: "fraud", Model: v.Model, InputCommitment: sha256.Sum256(fingerprint[:]), Fingerprint: fingerprint,
+	}
+	return store.Request{Header: header, Codes: []byte(key.ID), Accepted: time.Now()}
+}
+
+// Results returns a Finish with a result for each request.
+func Results(payload string, requests ...store.Request) store.Finish {
+	f := store.Finish{Payload: []byte(payload)}
+	for row, r := range requests {
+		f.Outcomes = append(f.Outcomes, store.Outcome{Header: r.Header, Row: row})
+	}
+	return f
+}

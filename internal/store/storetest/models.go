@@ -1,0 +1,106 @@
+package storetest
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+func onlyTheActiveVersionIsAccepted(ctx context.Context, t *testing.T, connect Connect) {
+	c := connect()
+	if _, err := c.Accept(ctx, Request(0, store.Version{}), store.Version{}); !errors.Is(err, store.ErrSwitched) {
+		t.Fatalf("with no version active: %v", err)
+	}
+	v1 := Activate(ctx, c, "v1")
+	must(c.Accept(ctx, Request(1, v1), v1))
+	v2 := Activate(ctx, c, "v2")
+	if _, err := c.Accept(ctx, Request(2, v1), v1); !errors.Is(err, store.ErrSwitched) {
+		t.Fatalf("the old version after a switch: %v", err)
+	}
+	if s := must(c.Accept(ctx, Request(1, v1), v1)); s.State != store.Open {
+		t.Fatalf("a duplicate after a switch: %+v", s)
+	}
+	check(c.Activate(ctx, "fraud", v1.Model, "back"))
+	if _, err := c.Accept(ctx, Request(2, v1), v1); !errors.Is(err, store.ErrSwitched) {
+		t.Fatalf("a call from before a switch, arriving after the rollback: %v", err)
+	}
+	if err := c.Activate(ctx, "other", v1.Model, "other"); !errors.Is(err, store.ErrNotFound) {
+		t.Fatalf("activating what was not published: %v", err)
+	}
+	if got := must(c.Catalog(ctx)).Published["fraud"]; !reflect.DeepEqual(got, []store.Digest{v1.Model, v2.Model}) {
+		t.Fatalf("published: %x", got)
+	}
+}
+
+func aLateSwitchUndoesNothing(ctx context.Context, t *testing.T, connect Connect) {
+	c := connect()
+	v1 := Activate(ctx, c, "v1")
+	check(c.Activate(ctx, "fraud", v1.Model, "held up"))
+	v2 := Activate(ctx, c, "v2")
+	check(connect().Activate(ctx, "fraud", v1.Model, "held up"))
+	if must(c.Catalog(ctx)).Active["fraud"] != v2 {
+		t.Fatal("the old version is active again")
+	}
+}
+
+func partsAndNotes(ctx context.Context, t *testing.T, connect Connect) {
+	c := connect()
+	for name, kind := range map[string]struct {
+		put   func(context.Context, store.Digest, string, []byte) error
+		get   func(context.Context, store.Digest, string) ([]byte, error)
+		large int
+	}{"part": {c.PutPart, c.Part, 16<<20 + 1}, "note": {c.PutNote, c.Note, store.MaxNote}} {
+		for _, size := range []int{kind.large, 1} {
+			data := make([]byte, size)
+			rand.Read(data)
+			check(kind.put(ctx, store.Digest{}, "name", data))
+			if !bytes.Equal(must(kind.get(ctx, store.Digest{}, "name")), data) {
+				t.Errorf("a %s of %d bytes came back changed", name, size)
+			}
+		}
+		if _, err := kind.get(ctx, store.Digest{1}, "name"); !errors.Is(err, store.ErrNotFound) {
+			t.Errorf("a %s that was never put: %v", name, err)
+		}
+	}
+}
+
+func tokensOnlyGrow(ctx context.Context, t *testing.T, connect Connect) {
+	c := connect()
+	want := store.Tokens{Issued: map[string]string{"a": "acme"}, Revoked: map[string]bool{"a": true}}
+	must(c.Tokens(ctx, store.Tokens{Revoked: want.Revoked}))
+	late := must(c.Tokens(ctx, store.Tokens{Issued: want.Issued}))
+	if read := must(connect().Tokens(ctx, store.Tokens{})); !reflect.DeepEqual(*late, want) || !reflect.DeepEqual(*read, want) {
+		t.Errorf("the tokens are %v, and then %v", *late, *read)
+	}
+}
+
+func election(ctx context.Context, t *testing.T, connect Connect) {
+	c := connect()
+	alive, die := context.WithCancel(ctx)
+	held, first, err := store.Campaign(alive, c, "gateway-1")
+	check(err)
+	if must(c.Elect(ctx, store.ElectRequest{})).Term != first {
+		t.Fatal("the winner is not the scheduler")
+	}
+	if must(c.Elect(ctx, store.ElectRequest{Holder: "gateway-2", Token: "rival"})).Term != first {
+		t.Fatal("a rival won with a heartbeat that is out of date")
+	}
+	die()
+	<-held.Done()
+	held, second, err := store.Campaign(ctx, connect(), "gateway-2")
+	check(err)
+	if second.Holder != "gateway-2" || second.Number <= first.Number {
+		t.Fatalf("after %v came %v", first, second)
+	}
+	_, _, err = store.Campaign(ctx, connect(), "gateway-2") // as after a restart, with the old process still running
+	check(err)
+	<-held.Done()
+	if ctx.Err() != nil {
+		t.Fatal("the deposed scheduler never noticed")
+	}
+}
