@@ -100,6 +100,8 @@ func (c *runCmd) Run(ctx context.Context) error {
 }
 
 func (c *runCmd) check(ctx context.Context, o *clients.Operator, cluster *faults.Cluster, schedule *faults.Schedule) error {
+	ctx, abandon := context.WithCancel(ctx)
+	defer abandon()
 	users, err := clients.New(ctx, o, c.Model)
 	if err != nil {
 		return err
@@ -116,6 +118,9 @@ func (c *runCmd) check(ctx context.Context, o *clients.Operator, cluster *faults
 		err := cluster.Play(ctx, schedule, users, func(f history.Fault) {
 			log.Printf("%-21s %6.1f s to %6.1f s, over at %6.1f s  %+v", f.Name, f.From.Seconds(), f.To.Seconds(), o.Now().Seconds(), users.Progress())
 		})
+		if err != nil {
+			abandon() // or the clients would wait for nodes that nobody will start
+		}
 		if err == nil && c.Calm > 0 {
 			err = cluster.StarveStores(starving)
 		}
