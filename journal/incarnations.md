@@ -27,6 +27,10 @@ counters when one disk was wiped. So `restore` only marks a store as restored, a
 A round that was cut short would then leave a worse log alone in the newest incarnation, and a second go-on would lose what the first
 would have kept. So the best log enters first, in a step of its own, and the others copy it.
 
+**A store that starts alone.** At first only gateways held off the store that was left out, by remembering the newest incarnation. The checker
+then stopped everything after a go-on, and started that store and the gateways first. They served the abandoned outcomes. Now a store that has
+just started must hear from a majority before it answers. The price is that one store, restarted alone, no longer serves old results.
+
 **A counter that everyone has forgotten.** Two go-ons from old disks can take no notice of each other, and then the store that is
 left out is not the older one. So the operator's folder remembers the last counter.
 

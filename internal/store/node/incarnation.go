@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	errNotSurveyed   = errors.New("this store has not yet asked the others which incarnation they are in")
+	errUnconfirmed   = errors.New("since it started, this store has not heard that a majority are in its incarnation")
 	errNoIncarnation = errors.New("this store is empty or has been restored, and is not yet in an incarnation")
 	errLeftOut       = errors.New("the cluster has gone on without this store")
 )
@@ -57,8 +57,8 @@ func (n *node) standing() (incarnation.Record, error) {
 	switch {
 	case !record.Begun():
 		return record, errNoIncarnation
-	case reports == nil:
-		return record, errNotSurveyed
+	case reports == nil || !n.confirmed.Load():
+		return record, errUnconfirmed
 	case record.Counter < n.newestSeen.Load():
 		return record, errLeftOut
 	}
@@ -100,6 +100,7 @@ func (n *node) enter(record incarnation.Record, keep uint64) error {
 		return err
 	}
 	n.newestSeen.Store(record.Counter)
+	n.confirmed.Store(true)
 	n.hasLog.Store(false)
 	n.log.Info("entered an incarnation", "counter", record.Counter, "start", record.Start.Number)
 	return n.disk.Enter(record.ID())

@@ -41,6 +41,7 @@ type node struct {
 	// current is the store's incarnation, and newestSeen the highest counter that a peer has reported since.
 	current    atomic.Pointer[incarnation.Record]
 	newestSeen atomic.Uint64
+	confirmed  atomic.Bool // it has entered that incarnation, or seen a majority in it, since it started
 
 	archive *archive.Archive
 	keeper  *keeper

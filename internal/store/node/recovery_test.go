@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -213,8 +214,12 @@ func killedWithAnOutcome(t *testing.T) (*drill, store.Request) {
 func TestOutcomesAreServedWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	d, r := killedWithAnOutcome(t)
-	d.start(2)
-	d.await("a store answers", func(h store.Health) bool { return h.Stores[2].Phase == store.Waiting })
+	d.start(1, 2)
+	must(d.client.Read(d.ctx, r.Header.Key))
+	d.await("they know whom they wait for", func(h store.Health) bool {
+		return strings.Contains(h.Stores[2].Detail, "no answer from store-1,")
+	})
+	d.kill(1)
 
 	read, again := must(d.client.Read(d.ctx, r.Header.Key)), must(d.client.Accept(d.ctx, r, d.version))
 	if read != again || string(must(d.client.Segment(d.ctx, read.Segment)).Payload) != "proof" {
@@ -235,7 +240,7 @@ func TestAReadWithoutAQuorumAsksTheArchivesAgain(t *testing.T) {
 		read <- status
 	}()
 	time.Sleep(time.Second) // so that it first asks when nobody answers
-	d.start(2)
+	d.start(1, 2)           // which have no quorum, since they wait for the third
 	if status := <-read; status.State != store.Decided {
 		t.Errorf("Read gave %+v", status)
 	}

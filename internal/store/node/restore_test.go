@@ -19,6 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/archive"
 	"github.com/sliceproof/sliceproof/internal/store/backup"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/node"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
@@ -119,7 +120,8 @@ func TestAStoreThatWasLeftOutIsNotBelieved(t *testing.T) {
 	d.await("it has started", func(h store.Health) bool { return strings.Contains(h.Stores[0].Detail, "no answer") })
 	ctx, cancel := context.WithTimeout(d.ctx, 2*time.Second)
 	defer cancel()
-	if status, err := d.client.Read(ctx, request("lost-1", d.version).Header.Key); err == nil {
+	gateway := d.config("gateway-1") // which has restarted too, and so has met no other incarnation
+	if status, err := builtin.NewClient(gateway, must(gateway.Credentials())).Read(ctx, request("lost-1", d.version).Header.Key); err == nil {
 		t.Errorf("an outcome that was undone is given as %+v", status)
 	}
 	d.start(1, 2)

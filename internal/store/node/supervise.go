@@ -43,6 +43,9 @@ func (n *node) survey(ctx context.Context) []*recovery.Report {
 	reports[n.self] = &own
 	n.newestSeen.Store(max(n.newestSeen.Load(), recovery.CensusOf(reports).Newest.Counter))
 	n.reports.Store(&reports)
+	if recovery.Confirms(reports, own.Incarnation) {
+		n.confirmed.Store(true)
+	}
 	return reports
 }
 

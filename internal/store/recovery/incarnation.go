@@ -67,3 +67,15 @@ func CensusOf(reports []*Report) Census {
 	}
 	return TakeCensus(stores)
 }
+
+// Confirms reports whether a majority of the stores are in an incarnation. Any later one is begun by a
+// majority too, so a store that was left out while it was down finds out before it answers anything.
+func Confirms(reports []*Report, i Incarnation) bool {
+	count := 0
+	for _, r := range reports {
+		if r != nil && r.Incarnation == i {
+			count++
+		}
+	}
+	return i.Begun() && count >= Majority(len(reports))
+}
