@@ -40,8 +40,8 @@ type fixture struct {
 
 var proved = sync.OnceValue(func() *fixture {
 	m := must(model.Import(synth.Generate(synth.Spec{Inputs: 4, Width: 8, Layers: 2, Outputs: 1})))
-	manifest := must(proof.Compile(context.Background(), m, 1, nil))
-	f := &fixture{card: manifest.Card(), batch: &receipt.Batch{Rows: manifest.Classes()[0]}}
+	manifest := must(proof.Compile(context.Background(), m, []int{1}, nil))
+	f := &fixture{card: manifest.Card(), batch: &receipt.Batch{Rows: 16, Slices: manifest.Card().Slices}}
 	var claims []receipt.Claim
 	for i := range 8 {
 		r := &receipt.Request{ID: fmt.Sprint(i), Model: "fraud", Inputs: []receipt.Tensor{

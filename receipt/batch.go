@@ -17,7 +17,7 @@ import (
 // The rows after the entries are padding. Their input is all zero codes without a
 // salt, and they are proved like any other.
 type Batch struct {
-	Rows          int // one of the model's size classes
+	Rows, Slices  int // of one of the card's classes
 	Seed          [32]byte
 	Entries       []Entry
 	PaddingOutput []byte
@@ -26,7 +26,7 @@ type Batch struct {
 
 // Bytes encodes the batch.
 func (b *Batch) Bytes() []byte {
-	out := appendInt(append(appendInt(nil, b.Rows), b.Seed[:]...), len(b.Entries))
+	out := appendInt(append(appendInt(appendInt(nil, b.Rows), b.Slices), b.Seed[:]...), len(b.Entries))
 	for _, e := range b.Entries {
 		out = e.append(out)
 	}
@@ -36,7 +36,7 @@ func (b *Batch) Bytes() []byte {
 // ParseBatch inverts Bytes. The batch shares memory with encoded.
 func ParseBatch(encoded []byte) (*Batch, error) {
 	r := reader{rest: encoded}
-	b := &Batch{Rows: r.int(), Seed: r.digest()}
+	b := &Batch{Rows: r.int(), Slices: r.int(), Seed: r.digest()}
 	for n := r.int(); n > 0 && !r.short; n-- {
 		b.Entries = append(b.Entries, r.entry())
 	}
@@ -105,7 +105,8 @@ func (t *Tree) Root() Digest { return hash.Bytes(t.nodes.Root()) }
 
 // Receipt is the receipt of one entry, with the proof that the batch has now.
 func (t *Tree) Receipt(row int) *Receipt {
-	r := &Receipt{Card: t.card, Entry: t.batch.Entries[row], Nonce: t.batch.nonce(row), Rows: t.batch.Rows, Row: row, Proof: t.batch.Proof}
+	b := t.batch
+	r := &Receipt{Card: t.card, Entry: b.Entries[row], Nonce: b.nonce(row), Slices: b.Slices, Rows: b.Rows, Row: row, Proof: b.Proof}
 	for _, sibling := range t.nodes.Path(row, 0) {
 		r.Path = append(r.Path, hash.Bytes(sibling))
 	}

@@ -9,7 +9,7 @@ import (
 
 func sampleBatch(card *Card, entries int) *Batch {
 	width := Width(card.Outputs)
-	b := &Batch{Rows: MinRows, Seed: [32]byte{1, 2, 3}, PaddingOutput: make([]byte, width), Proof: []byte("proof")}
+	b := &Batch{Rows: 16, Seed: [32]byte{1, 2, 3}, PaddingOutput: make([]byte, width), Proof: []byte("proof")}
 	for k := range entries {
 		name := fmt.Sprintf("secret-%02d", k)
 		b.Entries = append(b.Entries, Entry{"tenant-" + name, name, Claim{Codes: []byte(name)}.Commitment(), []byte(name[len(name)-width:])})
@@ -19,7 +19,7 @@ func sampleBatch(card *Card, entries int) *Batch {
 
 func TestAReceiptLeadsToTheRootAndShowsNoOtherRequest(t *testing.T) {
 	card := newExample().Card
-	for _, entries := range []int{1, 5, MinRows} {
+	for _, entries := range []int{1, 5, 16} {
 		b := sampleBatch(card, entries)
 		tree := b.Tree(card)
 		for row := range b.Entries {

@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -20,7 +21,7 @@ const Format = 1
 const (
 	MaxCardSize = 4 << 20
 	MaxWidth    = 1 << 20 // values, and codes, of all inputs, or of all outputs
-	MinRows     = 16
+	MinRows     = 1
 	MaxRows     = 1 << 20
 )
 
@@ -39,8 +40,8 @@ type Card struct {
 	Graph      Digest `json:"graph"`    // of the graph and its weights
 	Manifest   Digest `json:"manifest"` // of the shapes and keys of the proofs below the root
 	Parameters int    `json:"parameters"`
-	Slices     int    `json:"slices"`
-	// Classes is the sizes that a batch can have, in ascending order.
+	Slices     int    `json:"slices"` // of the finest cut
+	// Classes is the ways in which a batch can be proved, ascending by slices and then by rows.
 	Classes []Class `json:"classes"`
 	// Levels has, for each kind of proof, the parameters of the weakest in any class.
 	Levels []Level `json:"levels"`
@@ -49,9 +50,10 @@ type Card struct {
 	commitment Digest
 }
 
-// A Class is a size of batch, and the key of its root proofs.
+// A Class is a size of batch in one cut of the model, and the key of its root proofs.
 type Class struct {
 	Rows    int    `json:"rows"`
+	Slices  int    `json:"slices"`
 	RootKey Digest `json:"root_key"`
 }
 
@@ -101,15 +103,16 @@ func (c *Card) check() error {
 	if err := errors.Join(checkPorts(c.Inputs, false), checkPorts(c.Outputs, true)); err != nil {
 		return err
 	}
-	rows := MinRows / 2
+	var last Class
 	for _, class := range c.Classes {
-		if class.Rows <= rows || class.Rows > MaxRows || class.Rows&(class.Rows-1) != 0 {
-			return fmt.Errorf("bad size class %d", class.Rows)
+		ascends := cmp.Or(cmp.Compare(class.Slices, last.Slices), cmp.Compare(class.Rows, last.Rows)) > 0
+		if !ascends || class.Rows < MinRows || class.Rows > MaxRows || class.Rows&(class.Rows-1) != 0 {
+			return fmt.Errorf("bad size class %d in %d slices", class.Rows, class.Slices)
 		}
 		if _, err := hash.FromBytes(class.RootKey); err != nil {
 			return fmt.Errorf("the root key of size class %d: %w", class.Rows, err)
 		}
-		rows = class.Rows
+		last = class
 	}
 	if len(c.Classes) == 0 || len(c.Levels) == 0 {
 		return errors.New("no size classes, or no proof parameters")
@@ -140,10 +143,10 @@ func (c *Card) SecurityBits() int {
 	return int(math.Floor(bits))
 }
 
-func (c *Card) class(rows int) (Class, error) {
-	i := slices.IndexFunc(c.Classes, func(class Class) bool { return class.Rows == rows })
+func (c *Card) class(rows, cut int) (Class, error) {
+	i := slices.IndexFunc(c.Classes, func(class Class) bool { return class.Rows == rows && class.Slices == cut })
 	if i < 0 {
-		return Class{}, fmt.Errorf("the model has no batches of %d", rows)
+		return Class{}, fmt.Errorf("the model has no batches of %d in %d slices", rows, cut)
 	}
 	return c.Classes[i], nil
 }

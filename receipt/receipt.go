@@ -23,6 +23,7 @@ type Receipt struct {
 	Card      *Card
 	Entry     Entry
 	Nonce     [32]byte
+	Slices    int
 	Rows, Row int
 	Path      []Digest
 	Proof     []byte
@@ -34,7 +35,7 @@ func (r *Receipt) Bytes() []byte {
 	b := make([]byte, 0, len(r.Card.Bytes())+len(r.Proof)+1024)
 	b = appendBytes(appendInt(append(b, magic...), Format), r.Card.Bytes())
 	b = append(r.Entry.append(b), r.Nonce[:]...)
-	b = appendInt(appendInt(b, r.Rows), r.Row)
+	b = appendInt(appendInt(appendInt(b, r.Slices), r.Rows), r.Row)
 	for _, sibling := range r.Path {
 		b = append(b, sibling[:]...)
 	}
@@ -55,7 +56,7 @@ func decode(file []byte) (r *Receipt, card []byte, _ error) {
 		return nil, nil, fmt.Errorf("%w: it is of format %d, and this verifier reads %d", ErrMalformed, format, Format)
 	}
 	card = in.bytes()
-	r = &Receipt{Entry: in.entry(), Nonce: in.digest(), Rows: in.int(), Row: in.int()}
+	r = &Receipt{Entry: in.entry(), Nonce: in.digest(), Slices: in.int(), Rows: in.int(), Row: in.int()}
 	for range bits.Len(uint(r.Rows)) - 1 {
 		r.Path = append(r.Path, in.digest())
 	}

@@ -35,9 +35,9 @@ func RootStatement(m *machine.Machine, model, batchRoot machine.Digest) machine.
 // the leaf or its path ends here, since it changes the batch root.
 var ErrProof = errors.New("the proof does not verify")
 
-// VerifyRoot checks the root proof of a batch of so many rows.
-func (c *Card) VerifyRoot(rows int, batchRoot Digest, proof []byte) error {
-	class, err := c.class(rows)
+// VerifyRoot checks the root proof of a batch of so many rows, proved in so many slices.
+func (c *Card) VerifyRoot(rows, slices int, batchRoot Digest, proof []byte) error {
+	class, err := c.class(rows, slices)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrProof, err)
 	}

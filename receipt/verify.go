@@ -52,7 +52,7 @@ type knownCard struct {
 // A rootProof is everything that VerifyRoot's verdict depends on.
 type rootProof struct {
 	model, batchRoot, proof Digest
-	rows                    int
+	rows, slices            int
 }
 
 // Verify checks a receipt, and returns what it proves.
@@ -75,8 +75,8 @@ func (v *Verifier) Verify(file []byte, e Expect) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := v.proofs.get(rootProof{e.Model, root, sha256.Sum256(r.Proof), r.Rows}, keptProofs, func() (struct{}, error) {
-		return struct{}{}, r.Card.VerifyRoot(r.Rows, root, r.Proof)
+	if _, err := v.proofs.get(rootProof{e.Model, root, sha256.Sum256(r.Proof), r.Rows, r.Slices}, keptProofs, func() (struct{}, error) {
+		return struct{}{}, r.Card.VerifyRoot(r.Rows, r.Slices, root, r.Proof)
 	}); err != nil {
 		return nil, err
 	}

@@ -155,7 +155,7 @@ func TestTrap4NoCountComesFromTheFile(t *testing.T) {
 		"a word missing":    {func(r *Receipt) { r.Proof = r.Proof[:len(r.Proof)-hash.WordSize] }, machine.ErrLength},
 		"no proof":          {func(r *Receipt) { r.Proof = nil }, machine.ErrLength},
 	})
-	if e := newExample(); !strings.HasSuffix(fmt.Sprint(e.Card.VerifyRoot(32, must(e.batchRoot()), e.Proof)), "no batches of 32") {
+	if e := newExample(); !strings.HasSuffix(fmt.Sprint(e.Card.VerifyRoot(32, 4, must(e.batchRoot()), e.Proof)), "no batches of 32 in 4 slices") {
 		t.Error("a size of batch that the card lacks is not refused as such")
 	}
 }

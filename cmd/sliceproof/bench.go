@@ -30,7 +30,8 @@ func init() {
 
 type benchCmd struct {
 	Model  string `default:"demo" help:"\"demo\", \"large\" (60M parameters) or an ONNX file."`
-	Slices int    `default:"64" help:"How many slices to cut it into, at most."`
+	Slices int    `default:"64" help:"How many slices its finest cut has, at most."`
+	Exact  bool   `help:"Only that cut, and no coarser ones."`
 	trafficFlags
 
 	Stores      int           `default:"3" help:"Storage nodes."`
@@ -112,7 +113,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 
 	began := time.Now()
 	published := con.ifSlow(time.Minute, "publishing", func() string { return load.NewMeter(ctx, o.Layout, o.roots).Holdings(ctx) })
-	card, err := modelFile{c.Model, c.Slices}.publish(ctx, con, admin, benchModel, onnx, m)
+	card, err := modelFile{c.Model, c.Slices, c.Exact}.publish(ctx, con, admin, benchModel, onnx, m)
 	if err == nil {
 		err = admin.Activate(ctx, benchModel, card.Commitment())
 	}

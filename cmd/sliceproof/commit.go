@@ -22,7 +22,15 @@ func init() {
 // modelFile is the arguments that name a version of a model.
 type modelFile struct {
 	File   string `arg:"" help:"A quantized ONNX model."`
-	Slices int    `required:"" placeholder:"N" help:"How many slices to cut it into, or one a layer if it has fewer layers."`
+	Slices int    `default:"64" placeholder:"N" help:"How many slices its finest cut has, if the model can be cut so finely (default: 64)."`
+	Exact  bool   `help:"Only that cut, and no coarser ones."`
+}
+
+func (f modelFile) cuts() []int {
+	if f.Exact {
+		return []int{f.Slices}
+	}
+	return proof.Cuts(f.Slices)
 }
 
 // load returns the file, with any external data inside it, and the model in it.
@@ -51,7 +59,7 @@ func (f modelFile) compile(ctx context.Context, con *console, m *model.Model) (*
 	con.noteIfSlow()
 	bar := con.bar("compiling")
 	defer bar.Close()
-	manifest, err := proof.Compile(ctx, m, f.Slices, bar.Set)
+	manifest, err := proof.Compile(ctx, m, f.cuts(), bar.Set)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.File, err)
 	}

@@ -19,8 +19,7 @@ func init() {
 }
 
 type inspectCmd struct {
-	File   string `arg:"" help:"A quantized ONNX model."`
-	Slices int    `default:"8" placeholder:"N" help:"How many slices to cut it into, or one a layer if it has fewer layers (default: 8)."`
+	modelFile
 }
 
 type inspection struct {
@@ -42,7 +41,7 @@ type inspectedLayer struct {
 }
 
 func (c *inspectCmd) Run(ctx context.Context, con *console) error {
-	_, m, err := modelFile(*c).load(con)
+	_, m, err := c.load(con)
 	if unsupported, ok := errors.AsType[*model.UnsupportedError](err); ok && !con.json {
 		for _, n := range unsupported.Nodes {
 			con.result(nil, "%v", n)
@@ -52,7 +51,7 @@ func (c *inspectCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	cuts := m.Cut(c.Slices)
+	cuts := m.Cut(max(c.Slices, 2))
 	report := inspection{Parameters: m.Parameters(), Slices: len(cuts), Inputs: proof.Ports(m.Inputs), Outputs: proof.Ports(m.Outputs)}
 	for i, cut := range cuts {
 		for _, op := range m.Ops[cut.First:cut.End] {
@@ -63,7 +62,7 @@ func (c *inspectCmd) Run(ctx context.Context, con *console) error {
 			report.Layers = append(report.Layers, layer)
 		}
 	}
-	if report.Costs, err = proof.EstimateCosts(ctx, m, c.Slices); err != nil {
+	if report.Costs, err = proof.EstimateCosts(ctx, m, c.cuts()); err != nil {
 		err = fmt.Errorf("%s: %w", c.File, err)
 	}
 	con.result(report, "%s", report.text())
@@ -100,10 +99,10 @@ func (r inspection) text() string {
 		fmt.Fprintf(w, "\t%s\t%d\t%d\t%.80q\n", l.Kind, l.In, l.Out, l.Node)
 	}
 	if len(r.Costs) > 0 {
-		fmt.Fprint(w, "\nRough cost of proving, on a recent core with AVX-512:\nbatch\tcore-seconds\tfor each request\tlargest task\n")
+		fmt.Fprint(w, "\nRough cost of proving, on a recent core with AVX-512:\nslices\tbatch\tcore-seconds\tfor each request\tlargest task\n")
 	}
 	for _, c := range r.Costs {
-		fmt.Fprintf(w, "%d\t%.1f\t%.2g\t%d MiB\n", c.Rows, c.CoreSeconds, c.CoreSeconds/float64(c.Rows), c.Memory>>20)
+		fmt.Fprintf(w, "%d\t%d\t%.1f\t%.2g\t%d MiB\n", c.Slices, c.Rows, c.CoreSeconds, c.CoreSeconds/float64(c.Rows), c.Memory>>20)
 	}
 	w.Flush()
 	return strings.TrimSpace(text.String())

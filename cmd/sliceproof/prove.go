@@ -72,7 +72,7 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	compiled := time.Now()
-	largest := slices.Max(manifest.Classes())
+	largest := manifest.Cheapest(receipt.MaxRows).Rows
 	batches := slices.Collect(slices.Chunk(lines, min(cmp.Or(c.Batch, largest), largest)))
 	for i, batch := range batches {
 		bar := con.bar(fmt.Sprintf("proving batch %d of %d", i+1, len(batches)))
@@ -156,8 +156,8 @@ func readRequests(path string, card *receipt.Card) ([]requestLine, error) {
 
 // prove proves one batch, in the smallest class that holds it, and writes its receipts.
 func (c *proveCmd) prove(ctx context.Context, manifest *proof.Manifest, prover *proof.Prover, lines []requestLine, progress func(done, total int)) error {
-	class, _ := slices.BinarySearch(manifest.Classes(), len(lines))
-	batch := &receipt.Batch{Rows: manifest.Classes()[class]}
+	class := manifest.Cheapest(len(lines))
+	batch := &receipt.Batch{Rows: class.Rows, Slices: class.Slices}
 	rand.Read(batch.Seed[:])
 	var claims []receipt.Claim
 	for _, line := range lines {

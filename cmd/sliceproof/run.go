@@ -29,7 +29,7 @@ type unprovedResult struct {
 }
 
 func (c *runCmd) Run(ctx context.Context, con *console) error {
-	_, m, err := modelFile{c.File, 1}.load(con)
+	_, m, err := modelFile{File: c.File, Slices: 1}.load(con)
 	if err != nil {
 		return err
 	}

@@ -182,7 +182,7 @@ func (r reader) verify(ctx context.Context, model receipt.Digest, results []stor
 		taken[o.Row] = true
 		tenants[h.Key.Tenant]++
 	}
-	if err := card.VerifyRoot(b.Rows, b.Tree(card).Root(), b.Proof); err != nil {
+	if err := card.VerifyRoot(b.Rows, b.Slices, b.Tree(card).Root(), b.Proof); err != nil {
 		return nil, err
 	}
 	return tenants, nil

@@ -72,7 +72,7 @@ type gateway struct {
 	waiters  waiters
 	released released
 
-	verifyRoot func(card *receipt.Card, rows int, root receipt.Digest, proof []byte) error
+	verifyRoot func(card *receipt.Card, rows, slices int, root receipt.Digest, proof []byte) error
 	publishing chan struct{} // holds a token while a model is in memory
 	stopping   chan struct{} // closed to end every wait
 }

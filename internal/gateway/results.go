@@ -90,7 +90,7 @@ func (g *gateway) loadBatch(ctx context.Context, number uint64, card *receipt.Ca
 	b := &batch{card: card}
 	if b.Batch, err = receipt.ParseBatch(payload); err == nil {
 		b.tree = b.Tree(card)
-		err = g.verifyRoot(card, b.Rows, b.tree.Root(), b.Proof)
+		err = g.verifyRoot(card, b.Rows, b.Slices, b.tree.Root(), b.Proof)
 	}
 	if err != nil {
 		g.metrics.withheld.Inc()

@@ -154,11 +154,11 @@ func prove(t *testing.T, m *model.Model, inputs, want [][][]float32) {
 			t.Fatal(err)
 		}
 	}
-	manifest, err := proof.Compile(t.Context(), m, 2, nil)
+	manifest, err := proof.Compile(t.Context(), m, []int{2}, nil)
 	check(err)
 	prover, err := proof.NewProver(manifest, m)
 	check(err)
-	card, batch, claims := manifest.Card(), &receipt.Batch{Rows: receipt.MinRows}, make([]receipt.Claim, 12)
+	card, batch, claims := manifest.Card(), &receipt.Batch{Rows: 16, Slices: manifest.Card().Slices}, make([]receipt.Claim, 12)
 	for k := range claims {
 		claims[k], err = card.Quantize(request(card, inputs, k))
 		check(err)

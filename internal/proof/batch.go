@@ -8,11 +8,11 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// ProveBatch proves a whole batch on this machine. b has its rows, its seed, and
+// ProveBatch proves a whole batch on this machine. b has its class, its seed, and
 // each entry's tenant and ID; claims has each entry's claim. ProveBatch fills in the
 // rest, and verifies the root before it returns. progress may be nil.
 func (p *Prover) ProveBatch(ctx context.Context, b *receipt.Batch, claims []receipt.Claim, progress func(done, total int)) error {
-	c, err := p.manifest.class(b.Rows)
+	c, err := p.manifest.class(b.Rows, b.Slices)
 	if err != nil {
 		return err
 	}
@@ -25,7 +25,7 @@ func (p *Prover) ProveBatch(ctx context.Context, b *receipt.Batch, claims []rece
 	proofs := make([][]byte, len(c.Tree))
 	jobs := make([]job, len(c.Tree))
 	for node, n := range c.Tree {
-		t := Task{b.Rows, root, node}
+		t := Task{b.Rows, b.Slices, root, node}
 		jobs[node] = job{after: n.Children, memory: c.taskCost(node).Memory, run: func(ctx context.Context) (err error) {
 			proofs[node], err = p.prove(ctx, t, tensors, rows, proofs)
 			return err
@@ -35,12 +35,12 @@ func (p *Prover) ProveBatch(ctx context.Context, b *receipt.Batch, claims []rece
 		return err
 	}
 	b.Proof = proofs[len(proofs)-1]
-	return p.manifest.card.VerifyRoot(b.Rows, root, b.Proof)
+	return p.manifest.card.VerifyRoot(b.Rows, b.Slices, root, b.Proof)
 }
 
 // prove proves any task, from the forward pass and the proofs so far.
 func (p *Prover) prove(ctx context.Context, t Task, tensors map[model.TensorID]*model.Matrix, rows []Row, proofs [][]byte) ([]byte, error) {
-	switch n := p.manifest.Tree()[t.Node]; n.Kind {
+	switch n := p.manifest.Tree(t.Slices)[t.Node]; n.Kind {
 	case Slice:
 		return p.ProveSlice(ctx, t, tensors)
 	case Ends:
@@ -60,7 +60,7 @@ func (p *Prover) fill(b *receipt.Batch, claims []receipt.Claim) (map[model.Tenso
 		}
 		inputs[k] = rows[k].Claim.Codes
 	}
-	tensors, outputs := p.Run(inputs)
+	tensors, outputs := p.Run(b.Slices, inputs)
 	for k := range rows {
 		rows[k].Header, rows[k].Output = b.Header(k), outputs[k]
 		if k < len(claims) {

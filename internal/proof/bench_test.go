@@ -72,9 +72,9 @@ func BenchmarkTask(b *testing.B) {
 			batch, claims := newBatch(p, rows, rows, 1)
 			tensors, filled := p.fill(batch, claims)
 			root := batch.Tree(p.manifest.card).Root()
-			proofs := make([][]byte, len(p.manifest.Tree()))
-			for node, n := range p.manifest.Tree() {
-				task := Task{rows, root, node}
+			proofs := make([][]byte, len(p.manifest.Tree(batch.Slices)))
+			for node, n := range p.manifest.Tree(batch.Slices) {
+				task := Task{rows, batch.Slices, root, node}
 				prove := func() { proofs[node] = must(p.prove(b.Context(), task, tensors, filled, proofs)) }
 				if n.Kind == Slice && node != 3 && node != 4 {
 					prove()
@@ -82,8 +82,8 @@ func BenchmarkTask(b *testing.B) {
 				}
 				b.Run(fmt.Sprint(n.Kind, node), func(b *testing.B) {
 					each := measure(b, prove)
-					k := p.manifest.plan.Classes[0].Keys[node]
-					b.ReportMetric(p.manifest.Cost(node, rows).CoreSeconds, "predicted")
+					k := p.manifest.plans[0].Classes[0].Keys[node]
+					b.ReportMetric(p.manifest.Cost(Task{rows, batch.Slices, root, node}).CoreSeconds, "predicted")
 					b.ReportMetric(float64(len(proofs[node])), "proof-B")
 					b.ReportMetric(float64(k.Opening.LogRows), "log-rows")
 					if n.Kind != Slice {

@@ -30,7 +30,7 @@ func skipping(layers int) *model.Model {
 }
 
 // twoLevels has one leaf more than a join can take.
-var twoLevels = sync.OnceValue(func() *Prover { return newProver(skipping(maxArity), maxArity, receipt.MinRows) })
+var twoLevels = sync.OnceValue(func() *Prover { return newProver(skipping(maxArity), maxArity, testRows) })
 
 // mustProve proves n claims, and checks receipts against the model's own outputs.
 func mustProve(t *testing.T, p *Prover, n, rows int) {
@@ -62,12 +62,12 @@ func TestAwkwardModels(t *testing.T) {
 		if !zktest.Thorough() && name != "width one" && name != "many layers" {
 			continue
 		}
-		t.Run(name, func(t *testing.T) { mustProve(t, newProver(m, 1, receipt.MinRows), receipt.MinRows, receipt.MinRows) })
+		t.Run(name, func(t *testing.T) { mustProve(t, newProver(m, 1, testRows), testRows, testRows) })
 	}
 }
 
 func TestTheSmallestAndLargeBatches(t *testing.T) {
-	mustProve(t, published(), 1, receipt.MinRows)
+	mustProve(t, published(), 1, testRows)
 	mustProve(t, newProver(modeltest.Chain(2, 3), 2, 8192), 8192, 8192)
 }
 
@@ -76,7 +76,7 @@ func TestThreeLevelsOfJoins(t *testing.T) {
 		t.Skip("in the thorough tier")
 	}
 	const n = maxArity*maxArity + 1
-	mustProve(t, newProver(skipping(n), n, receipt.MinRows), 3, receipt.MinRows)
+	mustProve(t, newProver(skipping(n), n, testRows), 3, testRows)
 }
 
 // Two leaves that share a tensor must have it in the statement of every node up to the
@@ -124,7 +124,7 @@ func TestEveryTreeCarriesLinksUpToWhereTheyMeet(t *testing.T) {
 func TestAnHonestProverRefusesBadChildren(t *testing.T) {
 	p, f := published(), honestForger(t)
 	f.breakLink(1, f.Tree[1].Reads[0])
-	task := func(node int) Task { return Task{f.Rows, f.batch.Tree(f.card).Root(), node} }
+	task := func(node int) Task { return Task{f.Rows, len(f.Slices), f.batch.Tree(f.card).Root(), node} }
 	join, leaves := task(f.endsNode()+1), f.proofs[:f.endsNode()+1]
 	if _, err := p.ProveJoin(t.Context(), join, leaves); !errors.Is(err, ErrLink) {
 		t.Error("a broken link:", err)
@@ -166,11 +166,11 @@ func TestAManifestIsItsCards(t *testing.T) {
 func TestAManifestOfAnotherProtocolIsRefused(t *testing.T) {
 	m := published().manifest
 	var fields map[string]json.RawMessage
-	if err := json.Unmarshal(must(json.Marshal(m.plan)), &fields); err != nil {
+	if err := json.Unmarshal(must(json.Marshal(m.plans[0])), &fields); err != nil {
 		t.Fatal(err)
 	}
 	delete(fields, "protocol") // as in the first
-	card, older := *m.card, must(json.Marshal(fields))
+	card, older := *m.card, must(json.Marshal([]any{fields}))
 	card.Manifest = sha256.Sum256(older)
 	_, err := ParseManifest(slices.Concat(must(receipt.NewCard(card)).Bytes(), []byte{'\n'}, older))
 	if err == nil || !strings.Contains(err.Error(), "publish") {
@@ -185,7 +185,7 @@ func TestNoClassHasAJoinTooLargeToProve(t *testing.T) {
 	for range 200 {
 		ports = append(ports, b.Input(1))
 	}
-	estimates := must(EstimateCosts(t.Context(), b.Finish(b.Dense(2, ports...)), 1))
+	estimates := must(EstimateCosts(t.Context(), b.Finish(b.Dense(2, ports...)), []int{1}))
 	for _, e := range estimates {
 		if e.Memory > maxTaskMemory {
 			t.Errorf("%d rows: a task of %d MiB", e.Rows, e.Memory>>20)
@@ -201,5 +201,5 @@ func TestPortsThatShareATensor(t *testing.T) {
 	x, unread := b.Input(3), b.Input(2)
 	y := b.Dense(2, x, x)
 	z := b.Dense(2, y)
-	mustProve(t, newProver(b.Finish(z, x, z, unread, y), 2, receipt.MinRows), 3, receipt.MinRows)
+	mustProve(t, newProver(b.Finish(z, x, z, unread, y), 2, testRows), 3, testRows)
 }

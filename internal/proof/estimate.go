@@ -11,24 +11,31 @@ import (
 // An Estimate is a prediction of what one batch costs the provers.
 type Estimate struct {
 	Rows        int     `json:"rows"`
+	Slices      int     `json:"slices"`
 	CoreSeconds float64 `json:"core_seconds"` // of the forward pass and every proof
 	Memory      int64   `json:"task_memory"`  // of the largest task
 }
 
-// EstimateCosts predicts the cost of each size of batch that Compile would allow.
+// EstimateCosts predicts the cost of each class of each cut that Compile would make.
 // It makes no keys, and so takes a fraction of the time.
-func EstimateCosts(ctx context.Context, m *model.Model, slices int) ([]Estimate, error) {
-	p := newPlan(m, max(slices, 1))
-	if err := p.addClasses(sizeClasses); err != nil {
+func EstimateCosts(ctx context.Context, m *model.Model, cuts []int) ([]Estimate, error) {
+	plans, err := newPlans(m, cuts, sizeClasses)
+	if err != nil {
 		return nil, err
 	}
-	manifest := Manifest{card: &receipt.Card{Parameters: m.Parameters()}, plan: *p}
-	estimates := make([]Estimate, len(p.Classes))
+	var classes []class
+	for _, p := range plans {
+		for _, keys := range p.Classes {
+			classes = append(classes, class{p, keys})
+		}
+	}
+	manifest := Manifest{card: &receipt.Card{Parameters: m.Parameters()}, plans: plans}
+	estimates := make([]Estimate, len(classes))
 	parallel.For(len(estimates), func(i int) {
-		c := class{p, p.Classes[i]}
-		e := Estimate{Rows: c.Rows, CoreSeconds: manifest.RunCost(c.Rows).CoreSeconds}
-		for node := 0; node < len(p.Tree) && ctx.Err() == nil; node++ {
-			if kind := p.Tree[node].Kind; kind == Join || kind == Root {
+		c := classes[i]
+		e := Estimate{Rows: c.Rows, Slices: len(c.Slices), CoreSeconds: manifest.RunCost(c.Rows).CoreSeconds}
+		for node := 0; node < len(c.Tree) && ctx.Err() == nil; node++ {
+			if kind := c.Tree[node].Kind; kind == Join || kind == Root {
 				c.shapeCircuit(node)
 			}
 			cost := c.taskCost(node)

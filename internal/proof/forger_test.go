@@ -37,7 +37,7 @@ type forger struct {
 
 // newForger starts on three claims in a batch of the least size.
 func newForger(t *testing.T, p *Prover, runs *model.Model) *forger {
-	f := &forger{T: t, class: must(p.manifest.class(receipt.MinRows)), card: p.manifest.card, model: runs, memory: new(arena.Arena)}
+	f := &forger{T: t, class: must(p.manifest.class(testRows, p.manifest.card.Slices)), card: p.manifest.card, model: runs, memory: new(arena.Arena)}
 	t.Cleanup(f.memory.Release)
 	var claims []receipt.Claim
 	f.batch, claims = newBatch(p, 3, f.Rows, 1)

@@ -39,7 +39,7 @@ func stack(layers ...layer) *model.Model {
 }
 
 // published is the model that the forgers pretend to run, with a slice for each layer.
-var published = sync.OnceValue(func() *Prover { return newProver(stack(layerA, layerB, layerC), 3, receipt.MinRows) })
+var published = sync.OnceValue(func() *Prover { return newProver(stack(layerA, layerB, layerC), 3, testRows) })
 
 func honestForger(t *testing.T) *forger { return newForger(t, published(), published().model) }
 
@@ -75,7 +75,7 @@ func TestAnotherModelUnderTheSameKeys(t *testing.T) {
 func TestASliceOfAVersionOneWeightApart(t *testing.T) {
 	m := stack(layerA, layerB, layerC)
 	m.Ops[1].Dense.Weights[1]++
-	version := newProver(m, 3, receipt.MinRows)
+	version := newProver(m, 3, testRows)
 	t.Run("that has that weight", func(t *testing.T) {
 		other, f := newForger(t, version, m), newForger(t, published(), m)
 		other.card = f.card
@@ -233,7 +233,7 @@ func TestAnotherEntry(t *testing.T) {
 func TestTrap9APartialSpan(t *testing.T) {
 	// The first two layers are a model of their own, with keys that the forger makes. It
 	// proves that one, in the name of the whole.
-	short := newProver(stack(layerA, layerB), 2, receipt.MinRows)
+	short := newProver(stack(layerA, layerB), 2, testRows)
 	partial := newForger(t, short, short.model)
 	partial.card = published().manifest.card
 	if failures := partial.complete(len(partial.Tree)); len(failures) > 0 {

@@ -79,18 +79,20 @@ func BenchmarkMemory(b *testing.B) {
 				batch, claims := newBatch(p, rows, rows, 1)
 				tensors, filled := p.fill(batch, claims)
 				root := batch.Tree(p.manifest.card).Root()
-				proofs := make([][]byte, len(p.manifest.Tree()))
+				proofs := make([][]byte, len(p.manifest.Tree(batch.Slices)))
 				var largest [Root + 1]int64
-				for node, n := range p.manifest.Tree() {
-					peak := peakMemory(func() { proofs[node] = must(p.prove(b.Context(), Task{rows, root, node}, tensors, filled, proofs)) })
+				for node, n := range p.manifest.Tree(batch.Slices) {
+					peak := peakMemory(func() {
+						proofs[node] = must(p.prove(b.Context(), Task{rows, batch.Slices, root, node}, tensors, filled, proofs))
+					})
 					for _, id := range n.Reads {
 						peak += int64(len(tensors[id].Codes))
 					}
 					if peak > largest[n.Kind] {
 						largest[n.Kind] = peak
-						b.ReportMetric(float64(peak)/float64(p.manifest.Cost(node, rows).Memory), n.Kind.String())
+						b.ReportMetric(float64(peak)/float64(p.manifest.Cost(Task{rows, batch.Slices, root, node}).Memory), n.Kind.String())
 						if n.Kind == Join {
-							b.ReportMetric(float64(peak)/float64(must(p.manifest.class(rows)).joinMemory(node)), "join/joinMemory")
+							b.ReportMetric(float64(peak)/float64(must(p.manifest.class(rows, batch.Slices)).joinMemory(node)), "join/joinMemory")
 						}
 					}
 				}
@@ -117,8 +119,8 @@ func TestASlicesTablesAreInItsCost(t *testing.T) {
 	program := slice.NewProgram(m, p.Cuts[0])
 	tables := live() - before
 	runtime.KeepAlive(program)
-	manifest := Manifest{plan: *p}
-	if got := manifest.Cost(0, sizeClasses[0]).Memory - (class{p, p.Classes[0]}).cost(0).Memory; got < tables {
+	c := class{p, p.Classes[0]}
+	if got := c.taskCost(0).Memory - c.cost(0).Memory; got < tables {
 		t.Errorf("%d bytes are allowed for tables of %d", got, tables)
 	}
 }

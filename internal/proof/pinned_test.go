@@ -25,14 +25,14 @@ func checkExample(t *testing.T) {
 	m.Inputs[0].Datatype, m.Inputs[0].Scale, m.Inputs[0].Zero = "FP32", 0.25, 100
 	m.Outputs[0].Datatype, m.Outputs[0].Scale, m.Outputs[0].Zero = "FP32", 0.5, 3
 	m.Inputs[1].Datatype, m.Outputs[1].Datatype = "INT8", "INT8"
-	p := newProver(m, 4, receipt.MinRows)
+	p := newProver(m, 4, testRows)
 	card := p.manifest.card
 
 	request := &receipt.Request{ID: "claim-2", Salt: []byte("pepper"), Inputs: []receipt.Tensor{
 		{Name: "x0", Shape: []int{1, 5}, Datatype: "FP32", Data: []float64{0.5, -1, 2, 0.125, 1000}},
 		{Name: "x1", Shape: []int{1, 13}, Datatype: "INT8", Data: []float64{-128, 127, 0, 1, 2, 3, 5, 8, 13, 21, 34, 55, 89}},
 	}}
-	b, claims := newBatch(p, 5, receipt.MinRows, 1)
+	b, claims := newBatch(p, 5, testRows, 1)
 	for k, codes := range modeltest.Inputs(m, len(claims), 1) {
 		claims[k].Codes = codes
 	}
@@ -78,14 +78,14 @@ func TestPinnedReceiptInAPlainBuild(t *testing.T) {
 func TestTheProtocolsFirstManifestStillProves(t *testing.T) {
 	m, path := modeltest.Tangle(), fmt.Sprintf("testdata/protocol-%d.manifest", protocol)
 	if _, err := os.Stat(path); err != nil { // -update may write it, and never rewrites it
-		zktest.Golden(t, path, newProver(m, 4, receipt.MinRows, 1024).manifest.Bytes())
+		zktest.Golden(t, path, newProver(m, 4, testRows, 1024).manifest.Bytes())
 	}
 	p := must(NewProver(must(ParseManifest(must(os.ReadFile(path)))), m))
-	for _, rows := range p.manifest.Classes() {
+	for _, rows := range p.manifest.Classes(p.manifest.card.Slices) {
 		b, claims := newBatch(p, 5, rows, 1)
 		err := p.ProveBatch(t.Context(), b, claims, nil)
 		if err == nil {
-			err = p.manifest.card.VerifyRoot(rows, b.Tree(p.manifest.card).Root(), b.Proof)
+			err = p.manifest.card.VerifyRoot(rows, b.Slices, b.Tree(p.manifest.card).Root(), b.Proof)
 		}
 		if err != nil {
 			t.Errorf("if this release is meant to prove otherwise, raise protocol: %d rows: %v", rows, err)

@@ -2,6 +2,7 @@ package proof
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -10,6 +11,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/model/synth"
 	"github.com/sliceproof/sliceproof/receipt"
 )
+
+// testRows is the size of most tests' batches.
+const testRows = 16
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -21,13 +25,13 @@ func must[T any](v T, err error) T {
 func generate(spec synth.Spec) *model.Model { return must(model.Import(synth.Generate(spec))) }
 
 func newProver(m *model.Model, slices int, classes ...int) *Prover {
-	return must(NewProver(must(compile(context.Background(), m, slices, classes, nil)), m))
+	return must(NewProver(must(compile(context.Background(), m, []int{slices}, classes, nil)), m))
 }
 
 // newBatch is n random claims in a batch of so many rows.
 func newBatch(p *Prover, n, rows int, seed uint64) (*receipt.Batch, []receipt.Claim) {
 	r := rand.New(rand.NewPCG(seed, 0))
-	b := &receipt.Batch{Rows: rows, Seed: [32]byte{byte(seed)}}
+	b := &receipt.Batch{Rows: rows, Slices: p.manifest.card.Slices, Seed: [32]byte{byte(seed)}}
 	claims := make([]receipt.Claim, n)
 	for k := range claims {
 		b.Entries = append(b.Entries, receipt.Entry{Tenant: "insurer-01", ID: fmt.Sprint("claim-", k)})
@@ -39,16 +43,26 @@ func newBatch(p *Prover, n, rows int, seed uint64) (*receipt.Batch, []receipt.Cl
 	return b, claims
 }
 
-func TestDemo(t *testing.T) {
-	p := newProver(generate(synth.Demo), 4, 16, 128)
-	for _, rows := range p.manifest.Classes() {
-		b, claims := newBatch(p, rows-3, rows, 1)
+func TestEveryCutAndClassProvesUnderOneCommitment(t *testing.T) {
+	m := generate(synth.Demo)
+	p := must(NewProver(must(compile(t.Context(), m, Cuts(64), []int{1, 4, 128}, nil)), m))
+	card := p.manifest.card
+	if cuts := p.manifest.Cuts(); len(cuts) < 2 || cuts[0] != 2 || cuts[len(cuts)-1] != card.Slices {
+		t.Fatal("the cuts are", cuts)
+	}
+	for _, class := range card.Classes {
+		b, claims := newBatch(p, max(1, class.Rows-3), class.Rows, 1)
+		b.Slices = class.Slices
 		if err := p.ProveBatch(t.Context(), b, claims, nil); err != nil {
-			t.Fatal(err)
+			t.Fatal(class, err)
 		}
-		file := b.Tree(p.manifest.card).Receipt(2).Bytes()
-		if _, err := receipt.Verify(file, receipt.Expect{Model: p.manifest.card.Commitment()}); err != nil || len(file) > 200<<10 {
-			t.Errorf("a receipt of %d bytes: %v", len(file), err)
+		r, expect := b.Tree(card).Receipt(0), receipt.Expect{Model: card.Commitment()}
+		if _, err := receipt.Verify(r.Bytes(), expect); err != nil || len(r.Bytes()) > 200<<10 {
+			t.Errorf("a receipt of %d bytes: %v", len(r.Bytes()), err)
+		}
+		r.Slices = 2 + card.Slices - r.Slices
+		if _, err := receipt.Verify(r.Bytes(), expect); !errors.Is(err, receipt.ErrProof) {
+			t.Errorf("a proof in %d slices passed for one in %d: %v", b.Slices, r.Slices, err)
 		}
 	}
 }

@@ -21,9 +21,9 @@ var (
 
 // A Task is one node of one batch. With the model commitment, it names a proof.
 type Task struct {
-	Rows      int
-	BatchRoot receipt.Digest
-	Node      int
+	Rows, Slices int
+	BatchRoot    receipt.Digest
+	Node         int
 }
 
 // Links is the commitments that a proof has for its node's links. Two proofs meet
@@ -33,7 +33,7 @@ type Links map[model.TensorID]receipt.Digest
 // start checks that a task exists and is of one of the given kinds, if any are
 // given. It returns the task's span, so far without links.
 func (m *Manifest) start(t Task, kinds ...Kind) (class, spanValues, error) {
-	c, err := m.class(t.Rows)
+	c, err := m.class(t.Rows, t.Slices)
 	if err == nil && (t.Node < 0 || t.Node >= len(c.Tree) || kinds != nil && !slices.Contains(kinds, c.Tree[t.Node].Kind)) {
 		err = fmt.Errorf("the tree has no node %d of that kind", t.Node)
 	}

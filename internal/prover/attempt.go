@@ -160,10 +160,10 @@ func (a *attempt) compute(ctx, ordered context.Context, in *wire.Input) (result 
 		if lie {
 			nudge(in.Claims[0])
 		}
-		result, _ = a.forward(in.Claims)
+		result, _ = a.forward(in.Task.Slices, in.Claims)
 		return result
 	}
-	node := a.version.manifest.Tree()[in.Task.Node]
+	node := a.version.manifest.Tree(in.Task.Slices)[in.Task.Node]
 	kind, result = node.Kind.String(), &wire.Result{}
 	switch node.Kind {
 	case proof.Slice:

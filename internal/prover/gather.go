@@ -29,8 +29,8 @@ type dispute int
 func (d dispute) Error() string { return fmt.Sprintf("chunk %d of the forward pass is false", int(d)) }
 
 // forward runs a chunk, and holds its boundaries for whoever asks.
-func (a *attempt) forward(claims [][]byte) (*wire.Result, map[plan.Digest][]byte) {
-	tensors, outputs := a.version.prover.Run(claims)
+func (a *attempt) forward(cut int, claims [][]byte) (*wire.Result, map[plan.Digest][]byte) {
+	tensors, outputs := a.version.prover.Run(cut, claims)
 	result, hashes := wire.RunResult(tensors, outputs)
 	byHash := map[plan.Digest][]byte{}
 	for id, hash := range hashes {
@@ -44,7 +44,7 @@ func (a *attempt) forward(claims [][]byte) (*wire.Result, map[plan.Digest][]byte
 // to be run again.
 func (a *attempt) gather(ctx context.Context, in *wire.Input) (_ map[model.TensorID]*model.Matrix, recomputed []byte, _ error) {
 	tensors := map[model.TensorID]*model.Matrix{}
-	for _, id := range a.version.manifest.Tree()[in.Task.Node].Reads {
+	for _, id := range a.version.manifest.Tree(in.Task.Slices)[in.Task.Node].Reads {
 		tensors[id] = model.NewMatrix(a.version.manifest.Width(id), in.Task.Rows)
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -65,7 +65,7 @@ func (a *attempt) gather(ctx context.Context, in *wire.Input) (_ map[model.Tenso
 				}
 				if own == nil && codes == nil {
 					var err error
-					if codes, own, err = a.recompute(ctx, chunk, ref); err != nil {
+					if codes, own, err = a.recompute(ctx, in.Task.Slices, chunk, ref); err != nil {
 						return err
 					}
 					mu.Lock()
@@ -125,7 +125,7 @@ func (a *attempt) fetch(ctx context.Context, ref wire.BoundaryRef, size int, hol
 
 // recompute runs a chunk for the sake of one of its tensors, unless another task
 // has done so meanwhile. If it runs it, it returns the other tensors too.
-func (a *attempt) recompute(ctx context.Context, chunk int, ref wire.BoundaryRef) ([]byte, map[plan.Digest][]byte, error) {
+func (a *attempt) recompute(ctx context.Context, cut, chunk int, ref wire.BoundaryRef) ([]byte, map[plan.Digest][]byte, error) {
 	select {
 	case a.boundaries.recomputing <- struct{}{}:
 		defer func() { <-a.boundaries.recomputing }()
@@ -139,6 +139,6 @@ func (a *attempt) recompute(ctx context.Context, chunk int, ref wire.BoundaryRef
 	if err != nil {
 		return nil, nil, err
 	}
-	_, all := a.forward(*claims)
+	_, all := a.forward(cut, *claims)
 	return all[ref.Hash], all, nil
 }

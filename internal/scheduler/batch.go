@@ -53,7 +53,7 @@ func (t *term) open(of *plan.Batch) {
 		return
 	}
 	go func() {
-		record := store.Batch{ID: b.ID, Model: b.Model, Rows: b.Rows, Seed: seed}
+		record := store.Batch{ID: b.ID, Model: b.Model, Rows: b.Rows, Slices: b.Slices, Seed: seed}
 		for _, r := range b.members() {
 			record.Members = append(record.Members, r.Header.Key)
 		}
@@ -102,7 +102,7 @@ func (b *batch) seal(pass *plan.Pass) *sealed {
 	}
 	card, members := b.version.manifest.Card(), b.members()
 	width := receipt.Width(card.Outputs)
-	s := &sealed{pass: pass, Batch: receipt.Batch{Rows: b.Rows, Seed: b.seed, PaddingOutput: make([]byte, width)}}
+	s := &sealed{pass: pass, Batch: receipt.Batch{Rows: b.Rows, Slices: b.Slices, Seed: b.seed, PaddingOutput: make([]byte, width)}}
 	for i, chunk := range b.Chunks {
 		for row := chunk.Lo; row < chunk.Hi; row++ {
 			output := pass.Chunks[i].Data[(row-chunk.Lo)*width:][:width:width]

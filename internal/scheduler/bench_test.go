@@ -47,7 +47,7 @@ func BenchmarkThousand(b *testing.B) {
 	// It has the 60M model's inputs and tree, and is thin enough to prove on a few cores.
 	onnx := synth.Generate(synth.Spec{Inputs: 1000, Width: 64, Layers: 64, Outputs: 1})
 	m := must(model.Import(onnx))
-	manifest := must(proof.Compile(ctx, m, 64, nil))
+	manifest := must(proof.Compile(ctx, m, []int{64}, nil))
 	commitment := manifest.Card().Commitment()
 
 	c := storetest.Start(b, cluster.Plan{Provers: *benchProvers, Binary: binary})
@@ -160,7 +160,7 @@ func (w *workshop) do(ctx context.Context, in *wire.Input) (result *wire.Result,
 	w.benches <- struct{}{}
 	defer func() { <-w.benches }()
 	if in.Claims != nil {
-		tensors, outputs := w.prover.Run(in.Claims)
+		tensors, outputs := w.prover.Run(in.Task.Slices, in.Claims)
 		result, hashes := wire.RunResult(tensors, outputs)
 		for id, hash := range hashes {
 			w.boundaries.Store(hash, tensors[id])
@@ -169,7 +169,7 @@ func (w *workshop) do(ctx context.Context, in *wire.Input) (result *wire.Result,
 	}
 	var data []byte
 	var err error
-	switch node, rows := w.manifest.Tree()[in.Task.Node], in.Task.Rows; node.Kind {
+	switch node, rows := w.manifest.Tree(in.Task.Slices)[in.Task.Node], in.Task.Rows; node.Kind {
 	case proof.Slice:
 		tensors := map[model.TensorID]*model.Matrix{}
 		for _, id := range node.Reads {

@@ -49,7 +49,7 @@ type published struct {
 var demo = sync.OnceValue(func() (p published) {
 	p.onnx = synth.Generate(synth.Demo)
 	p.model = must(model.Import(p.onnx))
-	p.manifest = must(proof.Compile(context.Background(), p.model, 3, nil))
+	p.manifest = must(proof.Compile(context.Background(), p.model, proof.Cuts(4), nil))
 	return p
 })
 

@@ -46,7 +46,7 @@ func verifyPayload(card *receipt.Card, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	return card.VerifyRoot(b.Rows, b.Tree(card).Root(), b.Proof)
+	return card.VerifyRoot(b.Rows, b.Slices, b.Tree(card).Root(), b.Proof)
 }
 
 // expire fails requests explicitly. It needs the term's lock.

@@ -56,7 +56,7 @@ func TestLostBoundariesAreRecomputed(t *testing.T) {
 		if !order.Part.Run {
 			return &wire.Result{Error: "only runs"}
 		}
-		result, _ := wire.RunResult(demo().model.Forward(in.Claims, wire.Boundaries(demo().manifest)))
+		result, _ := wire.RunResult(demo().model.Forward(in.Claims, demo().manifest.Boundaries(in.Task.Slices)))
 		return result
 	})
 	requests := r.accept(5)
@@ -85,7 +85,7 @@ func TestJunkCostsOnlyTime(t *testing.T) {
 	r.impersonate("prover-1", func(order wire.Order, in *wire.Input) *wire.Result {
 		if order.Part.Run && sent > 0 {
 			// A well-formed invention, whose boundaries nobody has.
-			return &wire.Result{Data: make([]byte, len(in.Claims)), Hashes: make([]byte, 32*len(wire.Boundaries(demo().manifest)))}
+			return &wire.Result{Data: make([]byte, len(in.Claims)), Hashes: make([]byte, 32*len(demo().manifest.Boundaries(in.Task.Slices)))}
 		}
 		sent++
 		return junk[sent%len(junk)]

@@ -91,10 +91,10 @@ func (t *term) input(_ context.Context, from cluster.Identity, ref *wire.Ref) (*
 		return nil, err
 	}
 	if a.Kind == plan.Run {
-		return &wire.Input{Claims: b.codes(a.Index)}, nil
+		return &wire.Input{Task: proof.Task{Slices: b.Slices}, Claims: b.codes(a.Index)}, nil
 	}
 	s := b.seal(a.Pass)
-	in := &wire.Input{Task: proof.Task{Rows: b.Rows, BatchRoot: s.root, Node: a.Index}, Children: a.Children}
+	in := &wire.Input{Task: proof.Task{Rows: b.Rows, Slices: b.Slices, BatchRoot: s.root, Node: a.Index}, Children: a.Children}
 	for _, child := range a.Children {
 		t.metrics.joined.Add(float64(len(child)))
 	}
@@ -102,7 +102,7 @@ func (t *term) input(_ context.Context, from cluster.Identity, ref *wire.Ref) (*
 	case plan.Slice:
 		for i, chunk := range b.Chunks {
 			source := wire.Source{Rows: chunk.Hi - chunk.Lo, Holders: a.Holders[i], Hashes: map[model.TensorID]plan.Digest{}}
-			for _, id := range b.version.manifest.Tree()[a.Index].Reads {
+			for _, id := range b.version.manifest.Tree(b.Slices)[a.Index].Reads {
 				source.Hashes[id] = a.Pass.Chunks[i].Links[int(id)]
 			}
 			in.Sources = append(in.Sources, source)

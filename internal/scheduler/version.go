@@ -83,7 +83,7 @@ func (v *version) read(ctx context.Context, s store.Store) {
 		}
 		return
 	}
-	v.boundaries = wire.Boundaries(v.manifest)
+	v.boundaries = v.manifest.Boundaries(v.manifest.Card().Slices)
 	// Times can be measured again, so any trouble with them is no reason to stop.
 	if data, err := s.Note(ctx, v.commitment, noteTimes); err != nil || json.Unmarshal(data, &v.times) != nil {
 		v.times = nil
@@ -121,16 +121,17 @@ func shapeOf(m *proof.Manifest) plan.Shape {
 		return s
 	}
 	s := plan.Shape{RowBytes: receipt.Width(m.Card().Inputs) + receipt.Width(m.Card().Outputs), Resident: m.Resident()}
-	for _, node := range m.Tree() {
+	cut := m.Card().Slices
+	for _, node := range m.Tree(cut) {
 		s.Nodes = append(s.Nodes, plan.Node{Kind: kinds[node.Kind], Children: node.Children, Links: ints(node.Links), Reads: ints(node.Reads)})
 	}
-	for _, rows := range m.Classes() {
+	for _, rows := range m.Classes(cut) {
 		if !s.Deliverable(rows) {
 			break
 		}
 		class := plan.Class{Rows: rows, Run: plan.Cost(m.RunCost(rows))}
 		for node := range s.Nodes {
-			class.Nodes = append(class.Nodes, plan.Cost(m.Cost(node, rows)))
+			class.Nodes = append(class.Nodes, plan.Cost(m.Cost(proof.Task{Rows: rows, Slices: cut, Node: node})))
 		}
 		s.Classes = append(s.Classes, class)
 	}

@@ -98,6 +98,7 @@ type Batch struct {
 	ID      string // the scheduler's choice; never reused
 	Model   Digest
 	Rows    int
+	Slices  int
 	Seed    Digest
 	Members []Key // in the order of their rows
 }

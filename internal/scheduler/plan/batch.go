@@ -9,9 +9,9 @@ import (
 
 // A Batch is requests that are proved together. It never changes.
 type Batch struct {
-	ID    string
-	Model Digest
-	Rows  int
+	ID           string
+	Model        Digest
+	Rows, Slices int
 	// Members are in the order of their rows. A trial has none: the driver makes up
 	// as many claims as Requests says.
 	Members  []Key
@@ -84,7 +84,7 @@ func (m *Machine) openBatch(v *version, c *Class, members []*request) *batch {
 		// No two schedulers start in the same nanosecond.
 		Batch: &Batch{
 			ID:    strconv.FormatInt(m.started.UnixNano(), 36) + "-" + strconv.FormatUint(m.opened, 10),
-			Model: v.model, Rows: c.Rows, Requests: len(members),
+			Model: v.model, Rows: c.Rows, Slices: v.layout.count[Slice], Requests: len(members),
 		},
 		version: v, oldest: m.now, closed: m.now, needed: len(members), doubted: map[*prover]int{},
 		forecast: m.backlog() + m.forecastClass(v, c).span,

@@ -86,7 +86,7 @@ type Ref struct {
 type Input struct {
 	// Claims, for a run, are its rows' codes.
 	Claims [][]byte
-	// Task is the statement of any other kind.
+	// Task is the statement of any other kind. For a run it names only the cut.
 	Task proof.Task
 	// Sources, for a slice, and Rows, for the ends, stop after the first row of
 	// padding. The rest are like it.
@@ -156,16 +156,6 @@ func RunResult(tensors map[model.TensorID]*model.Matrix, outputs [][]byte) (*Res
 		r.Hashes, hashes[id] = append(r.Hashes, hash[:]...), hash
 	}
 	return r, hashes
-}
-
-// Boundaries lists, in order, the tensors that a run must keep.
-func Boundaries(m *proof.Manifest) []model.TensorID {
-	var ids []model.TensorID
-	for _, node := range m.Tree() {
-		ids = append(ids, node.Reads...)
-	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
 }
 
 // A ChunkRef asks for the claims of a chunk whose boundaries are lost. Only a

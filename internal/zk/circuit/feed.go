@@ -22,7 +22,7 @@ import (
 // linear, a sum-check ties them to the arrays. A lookup holds each element to a
 // byte, so that no other elements give the same words.
 type Feed struct {
-	Rows   int   `json:"rows"` // a power of two, at least 16
+	Rows   int   `json:"rows"` // a power of two
 	Widths []int `json:"widths"`
 }
 

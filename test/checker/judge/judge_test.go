@@ -31,7 +31,7 @@ func script(t *testing.T, text string) *history.History {
 			return []receipt.Port{{Name: name, Datatype: "FP32", Shape: []int{1, 1}, Scale: 1}}
 		}
 		card, err := receipt.NewCard(receipt.Card{
-			Inputs: port("x"), Outputs: port("y"), Parameters: v, Classes: []receipt.Class{{Rows: receipt.MinRows}}, Levels: []receipt.Level{receipt.RootLevel()},
+			Inputs: port("x"), Outputs: port("y"), Parameters: v, Classes: []receipt.Class{{Rows: 16}}, Levels: []receipt.Level{receipt.RootLevel()},
 		})
 		if err != nil {
 			t.Fatal(err)

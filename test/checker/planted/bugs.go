@@ -29,7 +29,7 @@ var Bugs = []Bug{{
 		{"internal/prover/attempt.go", "ProveJoin(ctx, in.Task, in.Children)\n", "ProveJoin(ctx, in.Task, in.Children)\n" +
 			"if err == nil && in.Task.Node == len(a.version.manifest.Tree())-1 { result.Data[len(result.Data)/2] ^= 1 }\n"},
 		{"internal/scheduler/results.go", "Node: a.Index}, result.Data)", "Node: a.Index}, result.Data)\n" +
-			"if a.Index == len(b.version.manifest.Tree())-1 { err = nil }"},
+			"if a.Index == len(b.version.manifest.Tree(b.Slices))-1 { err = nil }"},
 		{"internal/scheduler/finish.go", "return card.VerifyRoot(", "return func(error) error { return nil }(card.VerifyRoot("},
 		{"internal/scheduler/finish.go", "Root(), b.Proof)", "Root(), b.Proof))"},
 		{"internal/gateway/results.go", "err = g.verifyRoot(", "_ = g.verifyRoot("},
