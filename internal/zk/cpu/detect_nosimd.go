@@ -3,3 +3,5 @@
 package cpu
 
 func detect() (avx512, avx2 bool) { return false, false }
+
+func isIntel() bool { return false }

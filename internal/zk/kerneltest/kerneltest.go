@@ -13,8 +13,9 @@ import (
 // EachCPU runs f as a subtest or sub-benchmark once for each instruction set
 // that this machine has, ending with none. It must not run beside other tests.
 func EachCPU[T interface{ Run(string, func(T)) bool }](t T, f func(T)) {
-	avx512, avx2 := cpu.AVX512, cpu.AVX2
-	defer func() { cpu.AVX512, cpu.AVX2 = avx512, avx2 }()
+	avx512, avx2, slow := cpu.AVX512, cpu.AVX2, cpu.SlowWideProducts
+	defer func() { cpu.AVX512, cpu.AVX2, cpu.SlowWideProducts = avx512, avx2, slow }()
+	cpu.SlowWideProducts = false
 	if avx512 {
 		t.Run("avx512", f)
 	}
