@@ -51,4 +51,8 @@ The checker then failed us at 300 ms, because it also switches versions every fe
 stores took about 2 s, and one that met a switch made four in a row: accept, read the ID, read the catalog, accept. The read was needless, since the
 stores say "switched" only of a new ID. And the catalog is now read in the background while submissions come, so two calls are enough.
 
+That passed, but then failed one of three further seeds, with 37 of 295: two calls could still outlast the client's 6 s. Committing etcd's database less often,
+allowing five groups in flight, and hedging later each failed too, and five groups were far worse. So a submission that is told "switched" after more than 2 s
+is now answered busy. Six seeds then passed, at the price of refusing 10% to 47% of the requests while versions switch every few seconds.
+
 What is left: at 800 ms a fifth of the answers are still 503. Busy needs a read, to be sure that the ID is new, and that read waits for the same disks.

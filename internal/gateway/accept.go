@@ -94,6 +94,7 @@ func (g *gateway) accept(ctx context.Context, s *submission, charge *quota.Charg
 	}
 	g.catalog.renewAfter(catalogAge)
 	version := activeVersion(g.catalog.cached(), s.header.ModelName)
+	start := time.Now()
 	for isNew := false; ; isNew = true {
 		status, err := g.record(ctx, s, version)
 		refusal, refused := errors.AsType[*problem](err)
@@ -114,6 +115,8 @@ func (g *gateway) accept(ctx context.Context, s *submission, charge *quota.Charg
 			}
 		case !errors.Is(err, store.ErrSwitched): // which the stores say only of a new ID
 			return status, err
+		case time.Since(start) > retryTime:
+			return store.Status{}, busy(store.ErrBusy.Error(), 0)
 		}
 		tried := version
 		version, err = g.versionAfter(ctx, s.header.ModelName, tried)
@@ -125,6 +128,10 @@ func (g *gateway) accept(ctx context.Context, s *submission, charge *quota.Charg
 		}
 	}
 }
+
+// retryTime is how late a submission may still begin again with another version. Later, the stores
+// are so slow that it might time out. It is certain that nothing has been recorded, so busy tells the client more.
+const retryTime = storeTime / 4
 
 // catalogAge is how old the cached catalog gets while submissions come. On slow stores, each one
 // that went ahead on a version that is gone, and then had to ask for the next, would run out of time.
