@@ -100,7 +100,7 @@ func ParseCard(b []byte) (*Card, error) {
 }
 
 func (c *Card) check() error {
-	if err := errors.Join(checkPorts(c.Inputs, false), checkPorts(c.Outputs, true)); err != nil {
+	if err := CheckPorts(c.Inputs, c.Outputs); err != nil {
 		return err
 	}
 	var last Class

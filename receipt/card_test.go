@@ -82,14 +82,17 @@ func TestTrap8ACardHasOneSpelling(t *testing.T) {
 func TestHostileCardsTakeLittleMemory(t *testing.T) {
 	for _, c := range []struct{ open, item, close string }{
 		{`{"inputs":[`, `{}`, `]}`},
-		{`{"outputs":[{"values":[`, `[]`, `]}]}`},
-		{`{"outputs":[{"values":[`, `null`, `]}]}`},
-		{`{"outputs":[{"name":"\"[[","values":[`, `0`, `]}]}`},
-		{`{"outputs":[`, `{"values":[[]]}`, `]}`},
+		{`{"outputs":[{"tables":[`, `[]`, `]}]}`},
+		{`{"outputs":[{"tables":[`, `null`, `]}]}`},
+		{`{"outputs":[{"name":"\"[[","tables":[`, `0`, `]}]}`},
+		{`{"outputs":[`, `{"tables":[[]]}`, `]}`},
 		{`{"levels":[{"opening":{"oracles":[`, `0`, `]}}]}`},
 		{`{"inputs":`, `[`, `}`},
+		{`{"inputs":[{"vocabulary":[`, `0`, `]}]}`},
+		{`{"inputs":[{"name":"columns","readings":[`, `0`, `]}]}`},
+		{`{"outputs":[{"stages":[{"values":[`, `0`, `]}]}]}`},
 	} {
-		for _, items := range []int{maxCardItems - 2, (MaxCardSize - 100) / len(c.item+",")} {
+		for _, items := range []int{maxCardItems - 2, maxListItems - 2, (MaxCardSize - 100) / len(c.item+",")} {
 			hostile := []byte(c.open + strings.Repeat(c.item+",", items) + c.item + c.close)
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)

@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -8,86 +9,173 @@ import (
 	"slices"
 )
 
-// A Reading is one way in which a model takes codes from an input: it picks some of
-// the values, passes them through stages, and then either quantizes each or takes it
-// for the number of a row in an embedding table.
+// A Reading is one way in which a model takes codes from an input. It picks some of the
+// values, passes them through stages, and turns each result into a number, whose digits are its codes.
 type Reading struct {
 	Columns []int   `json:"columns,omitempty"` // all of them, if there are none
 	Stages  []Stage `json:"stages,omitempty"`
-	Scale   float32 `json:"scale,omitempty"`
-	Zero    uint8   `json:"zero,omitempty"`
-	// Rows is the length of the table. As in ONNX, an index runs from -Rows to
-	// Rows - 1, and a negative one counts from the end.
+
+	// With a Scale, the number is the value quantized, and saturates at 0 and Max. With none, it
+	// is the value plus Zero, and anything but an integer from 0 to Max is refused. A Max of 0 means 255.
+	Scale float32 `json:"scale,omitempty"`
+	Zero  int     `json:"zero,omitempty"`
+	Max   int     `json:"max,omitempty"`
+	// With Rows, the number is a row of a table of that length. As in ONNX, an index runs
+	// from -Rows to Rows - 1, and a negative one counts from the end.
 	Rows int `json:"rows,omitempty"`
+	// With a Key of 4 or 8 bytes, the number is the value's OrderKey. Only such a reading takes NaN.
+	Key int `json:"key,omitempty"`
 }
 
-// A row's codes are its digits, the least first. They have seven bits, so that the
-// third one's place value is still a 16-bit weight.
-const (
-	digitBits    = 7
-	maxTableRows = 1 << (3 * digitBits)
-)
+// maxNumber bounds a reading's Max and Rows.
+const maxNumber = 1 << 24
 
-// digits counts the codes of one value.
-func (r Reading) digits() int {
-	if r.Rows <= 1 {
-		return 1
+// OrderKey maps floats of 4 or 8 bytes to integers of that size, and keeps their order.
+// The two zeros have one key, and NaN has the key 0, which is below that of every number.
+func OrderKey(v float64, bytes int) uint64 {
+	key, sign := math.Float64bits(v), uint64(1)<<(8*bytes-1)
+	if bytes == 4 {
+		key = uint64(math.Float32bits(float32(v)))
 	}
-	return (bits.Len(uint(r.Rows-1)) + digitBits - 1) / digitBits
-}
-
-// width counts the values that r takes of a port that has so many.
-func (r Reading) width(port int) int {
-	if len(r.Columns) > 0 {
-		return len(r.Columns)
-	}
-	return port
-}
-
-func (r Reading) check(port int) error {
 	switch {
-	case slices.ContainsFunc(r.Columns, func(c int) bool { return c < 0 || c >= port }):
-		return errors.New("a column is out of range")
-	case r.Rows < 0 || r.Rows > maxTableRows || r.Rows == 0 && !goodScale(r.Scale):
-		return fmt.Errorf("a reading needs a scale, or at most %d rows", maxTableRows)
+	case math.IsNaN(v):
+		return 0
+	case key > sign:
+		return ^key & (2*sign - 1)
 	}
-	_, err := checkStages(r.Stages, r.width(port), false)
-	return err
+	return key | sign
 }
 
-// appendCodes takes all of a port's values, which fit its type, and reports those that saturate.
-func (r Reading) appendCodes(codes []byte, data []float64, saturated func(index int)) ([]byte, error) {
+// Greatest is the greatest number that a reading without a Key gives.
+func (r Reading) Greatest() int {
+	if r.Rows > 0 {
+		return r.Rows - 1
+	}
+	return cmp.Or(r.Max, math.MaxUint8)
+}
+
+// Digits returns how many codes one number takes, and the bits in each. The least digit comes first.
+func (r Reading) Digits() (digits, bitsEach int) {
+	if r.Key > 0 {
+		return r.Key, 8
+	}
+	bitsEach = 8
+	if r.Rows > 0 {
+		bitsEach = 7 // so that the third digit's place value is still a 16-bit weight
+	}
+	return max(1, (bits.Len(uint(r.Greatest()))+bitsEach-1)/bitsEach), bitsEach
+}
+
+// check returns the number of codes that r makes of so many values, and the work of its stages.
+func (r Reading) check(values int) (codes, work int, err error) {
+	quantizes := r.Scale != 0 || r.Zero != 0 || r.Max != 0
+	switch {
+	case slices.ContainsFunc(r.Columns, func(c int) bool { return c < 0 || c >= values }):
+		return 0, 0, errors.New("a column is out of range")
+	case r.Key != 0 && (r.Key != 4 && r.Key != 8 || r.Rows != 0 || quantizes) || r.Rows != 0 && quantizes:
+		return 0, 0, errors.New("a reading has a key of 4 or 8 bytes, or rows, or a quantization, and only one of those")
+	case r.Scale != 0 && !goodScale(r.Scale):
+		return 0, 0, fmt.Errorf("bad scale %v", r.Scale)
+	case min(r.Rows, r.Max) < 0 || max(r.Rows, r.Max, r.Zero) > maxNumber || r.Zero < -maxNumber:
+		return 0, 0, fmt.Errorf("a reading's numbers must be from 0 to %d", maxNumber)
+	}
+	width, work, err := checkStages(r.Stages, cmp.Or(len(r.Columns), values))
+	digits, _ := r.Digits()
+	return width * digits, work, err
+}
+
+// appendCodes takes all the values of some ports, and notes those that saturate.
+func (r Reading) appendCodes(codes []byte, in *inputValues, list *Saturations) ([]byte, error) {
+	x := in.data
+	if len(r.Columns) > 0 {
+		x = make([]float64, len(r.Columns))
+		for i, column := range r.Columns {
+			x[i] = in.data[column]
+		}
+	}
 	column := func(i int) int {
-		if len(r.Columns) > 0 {
+		if i = origin(r.Stages, len(x), i); len(r.Columns) > 0 {
 			return r.Columns[i]
 		}
 		return i
 	}
-	x := make([]float32, r.width(len(data)))
-	for i := range x {
-		x[i] = float32(data[column(i)])
-	}
-	for i, v := range runStages(r.Stages, x) {
-		given := data[column(i)]
-		switch rows := float32(r.Rows); {
-		case math.IsNaN(float64(v)):
-			return nil, fmt.Errorf("data[%d]: the model's preprocessing turns %v into NaN", column(i), given)
-		case r.Rows == 0:
-			code := math.RoundToEven(float64(float32(v/r.Scale))) + float64(r.Zero)
-			if code < 0 || code > 255 {
-				saturated(column(i))
-			}
-			codes = append(codes, byte(min(max(code, 0), 255)))
-		case -rows <= v && v < rows:
-			row := (int(v) + r.Rows) % r.Rows
-			for range r.digits() {
-				codes, row = append(codes, byte(row%(1<<digitBits))), row>>digitBits
-			}
-		case len(r.Stages) > 0:
-			return nil, fmt.Errorf("data[%d]: %v gives the index %.0f, which is out of range for a table of %d rows", column(i), given, v, r.Rows)
-		default:
-			return nil, fmt.Errorf("data[%d]: the index %.0f is out of range for a table of %d rows", column(i), given, r.Rows)
+	digits, bitsEach := r.Digits()
+	noted := 0
+	for i, v := range RunStages(r.Stages, x) {
+		number, saturated, ok := r.number(v)
+		if !ok {
+			return nil, r.refuse(in, column(i), v)
+		}
+		if saturated && noted < MaxSaturations {
+			t, index := in.find(column(i))
+			list.add(Saturation{t.Name, index})
+			noted++
+		}
+		for range digits {
+			codes, number = append(codes, byte(number&(1<<bitsEach-1))), number>>bitsEach
 		}
 	}
 	return codes, nil
+}
+
+func (r *Reading) number(v float64) (number uint64, saturated, ok bool) {
+	switch rows, greatest := float64(r.Rows), float64(r.Greatest()); {
+	case r.Key > 0:
+		return OrderKey(v, r.Key), false, true
+	case math.IsNaN(v):
+		return 0, false, false
+	case r.Rows > 0:
+		if v < -rows || v >= rows {
+			return 0, false, false
+		}
+		return uint64((int(v) + r.Rows) % r.Rows), false, true
+	case r.Scale > 0:
+		v = math.RoundToEven(float64(float32(float32(v)/r.Scale))) + float64(r.Zero)
+		return uint64(min(max(v, 0), greatest)), v < 0 || v > greatest, true
+	default:
+		number := v + float64(r.Zero)
+		return uint64(number), false, v == math.Trunc(v) && 0 <= number && number <= greatest
+	}
+}
+
+// refuse says why the value v, which came of a column, has no number.
+func (r Reading) refuse(in *inputValues, column int, v float64) error {
+	t, index := in.find(column)
+	var given any
+	if t.Datatype == "BYTES" {
+		given = fmt.Sprintf("%.80q", t.Text[index])
+	} else {
+		given = t.Data[index]
+	}
+	var reason string
+	switch {
+	case math.IsNaN(in.data[column]):
+		reason = "it is missing, and the model needs a finite number here"
+	case math.IsNaN(v):
+		reason = fmt.Sprintf("the model's preprocessing turns %v into NaN", given)
+	case r.Rows > 0 && len(r.Stages) > 0:
+		reason = fmt.Sprintf("%v gives the index %.0f, which is out of range for a table of %d rows", given, v, r.Rows)
+	case r.Rows > 0:
+		reason = fmt.Sprintf("the index %.0f is out of range for a table of %d rows", v, r.Rows)
+	case len(r.Stages) > 0 || t.Datatype == "BYTES":
+		reason = fmt.Sprintf("%v is not among the values that the model knows", given)
+	default:
+		reason = fmt.Sprintf("%v is not an integer from %d to %d", given, -r.Zero, r.Greatest()-r.Zero)
+	}
+	return fmt.Errorf("input %q: data[%d]: %s", t.Name, index, reason)
+}
+
+// inputValues are the values that a port's readings take from: those of the joined ports before it, and its own.
+type inputValues struct {
+	tensors []*Tensor
+	data    []float64
+}
+
+// find returns the tensor that a column came from, and its place there.
+func (in *inputValues) find(column int) (_ *Tensor, index int) {
+	tensors := in.tensors
+	for column >= tensors[0].Len() {
+		column, tensors = column-tensors[0].Len(), tensors[1:]
+	}
+	return tensors[0], column
 }

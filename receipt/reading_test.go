@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,7 +12,7 @@ import (
 func TestReadings(t *testing.T) {
 	p := Port{Name: "x", Datatype: "INT64", Shape: []int{1, 3}, Readings: []Reading{
 		{Columns: []int{2}, Rows: 20000},
-		{Columns: []int{0}, Stages: []Stage{{"Add", []float32{7}}}, Rows: 128},
+		{Columns: []int{0}, Stages: []Stage{{Op: "Add", Values: []float64{7}}}, Rows: 128},
 		{Columns: []int{1}, Stages: []Stage{{Op: "Sqrt"}}, Scale: 0.5, Zero: 3},
 	}}
 	card := &Card{Inputs: []Port{p}}
@@ -61,39 +62,119 @@ func TestStagesComputeAsPackageMathDoes(t *testing.T) {
 // and any codes without a panic, and give what JSON can hold.
 func TestAnyStagesThatPassAreSafe(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
-	ops := []string{"Add", "Sub", "Mul", "Div", "Max", "Min", "Round", "Trunc", "Sqrt", "Log", "Softmax", "LogSoftmax", "ArgMax", "Label", "Pick", "Tanh"}
-	numbers := []float32{0, 1, 2, 3, -1, 0.5, 3e38, -3e38}
+	ops := []string{"Softmax", "LogSoftmax", "ArgMax", "Sum", "Label", "Find", "Pick", "Concat", "Constant", "Tanh"}
+	ops = append(ops, slices.Sorted(maps.Keys(elementwise))...)
+	numbers := []float64{0, 1, 2, 3, -1, 0.5, 3e38, -3e38, 1e300}
 	stages := func() []Stage {
 		list := make([]Stage, r.IntN(4))
 		for i := range list {
-			list[i].Op = ops[r.IntN(len(ops))]
+			list[i] = Stage{Op: ops[r.IntN(len(ops))], Group: r.IntN(2) * (r.IntN(4) - 1), Double: r.IntN(2) == 0}
 			for range r.IntN(2) * r.IntN(4) {
 				list[i].Values = append(list[i].Values, numbers[r.IntN(len(numbers))])
+			}
+			for range r.IntN(2) * r.IntN(4) {
+				list[i].In = append(list[i].In, r.IntN(i+2)-r.IntN(2))
 			}
 		}
 		return list
 	}
 	passed := 0
-	for range 200_000 {
+	for range 400_000 {
 		p := Port{Datatype: "FP32", Shape: []int{1, 1 + r.IntN(3)}}
 		output := r.IntN(2) == 0
 		if output {
 			p.Codes, p.Stages = r.IntN(5)-1, stages()
 		} else {
-			p.Readings = []Reading{{Columns: []int{r.IntN(4) - 1}[:r.IntN(2)], Stages: stages(), Scale: numbers[r.IntN(len(numbers))], Rows: r.IntN(3)*200 - 200}}
+			reading := []Reading{{Scale: 0.5}, {Scale: -1}, {Rows: 200}, {Rows: -1}, {Key: 4}, {Key: 8}, {Max: 300}}[r.IntN(7)]
+			reading.Columns, reading.Stages = []int{r.IntN(4) - 1}[:r.IntN(2)], stages()
+			p.Readings = []Reading{reading}
 		}
-		if checkPorts([]Port{p}, output) != nil {
+		ports := []Port{p}
+		if checkPorts(ports, output) != nil {
 			continue
 		}
-		if passed++; output {
-			if data := p.values([]byte{0, 200, 2}[:p.codes()]); slices.ContainsFunc(data, func(v float64) bool { return !(math.Abs(v) <= math.MaxFloat32) }) {
+		passed++
+		if output {
+			data := (&Card{Outputs: ports}).Dequantize([]byte{0, 200, 2})[0].Data
+			if len(data) != p.Width() || slices.ContainsFunc(data, func(v float64) bool { return !(math.Abs(v) <= math.MaxFloat32) }) {
 				t.Fatalf("%+v gave %v", p, data)
 			}
-		} else if codes, err := p.appendCodes(nil, []float64{-3, 0, 3e38}[:p.Width()], new(Saturations)); err == nil && len(codes) != p.codes() {
-			t.Fatalf("%+v gave %v", p, codes)
+			continue
+		}
+		x := Tensor{Shape: p.Shape, Datatype: "FP32", Data: []float64{-3, math.NaN(), 3e38}[:p.Width()]}
+		claim, err := (&Card{Inputs: ports}).Quantize(&Request{Inputs: []Tensor{x}})
+		if err == nil && len(claim.Codes) != Width(ports) {
+			t.Fatalf("%+v gave %v", p, claim.Codes)
 		}
 	}
 	if passed < 10_000 {
 		t.Errorf("only %d ports passed", passed)
+	}
+}
+
+func TestKeysKeepTheOrder(t *testing.T) {
+	ascending := []float64{math.NaN(), math.Inf(-1), -3e38, -1, -1e-45, 0, 1e-45, 0.5, 1, 3e38, math.Inf(1)}
+	for _, bytes := range []int{4, 8} {
+		for i := 1; i < len(ascending); i++ {
+			if OrderKey(ascending[i-1], bytes) >= OrderKey(ascending[i], bytes) {
+				t.Errorf("in %d bytes, the key of %v is not below that of %v", bytes, ascending[i-1], ascending[i])
+			}
+		}
+		if OrderKey(math.Copysign(0, -1), bytes) != OrderKey(0, bytes) {
+			t.Errorf("in %d bytes, the two zeros differ", bytes)
+		}
+	}
+}
+
+func TestReadingsTakeFromJoinedInputs(t *testing.T) {
+	one := []int{1, 1}
+	card := &Card{Inputs: []Port{
+		{Name: "make", Datatype: "BYTES", Shape: one, Vocabulary: []string{"Audi", "Fiat"}, Joined: true},
+		{Name: "claimed", Datatype: "FP32", Shape: one, Joined: true},
+		{Name: "price", Datatype: "INT64", Shape: one, Readings: []Reading{
+			{Columns: []int{0}, Max: 1},
+			{Columns: []int{1, 2}, Key: 4, Stages: []Stage{
+				{Op: "Pick", Values: []float64{0}}, {Op: "Pick", In: []int{0}, Values: []float64{1}}, {Op: "Div", In: []int{1, 2}},
+			}},
+			{Columns: []int{2}, Scale: 2, Zero: 100, Max: 4095},
+		}},
+	}}
+	if err := checkPorts(card.Inputs, false); err != nil || Width(card.Inputs) != 7 {
+		t.Fatal(err, Width(card.Inputs))
+	}
+	quantize := func(make string, claimed, price float64) (Claim, error) {
+		return card.Quantize(&Request{Inputs: []Tensor{
+			{"price", one, "INT64", []float64{price}, nil},
+			{"make", one, "BYTES", nil, []string{make}},
+			{"claimed", one, "FP32", []float64{claimed}, nil},
+		}})
+	}
+	claim, err := quantize("Fiat", 500, 1000)
+	if err != nil || !slices.Equal(claim.Codes, []byte{1, 0, 0, 0, 0xbf, 600 % 256, 600 / 256}) {
+		t.Error(claim.Codes, err)
+	}
+	claim, err = quantize("Audi", math.NaN(), 1e6)
+	if err != nil || !slices.Equal(claim.Codes, []byte{0, 0, 0, 0, 0, 255, 15}) || claim.Saturated.String() != `"price"[0]` {
+		t.Error(claim.Codes, claim.Saturated, err)
+	}
+	_, err = quantize("Lada", 1, 1)
+	if err == nil || !strings.Contains(err.Error(), `input "make": data[0]: "Lada" is not among`) {
+		t.Error(err)
+	}
+}
+
+func TestOutputsShareWideCodes(t *testing.T) {
+	scores := []Stage{{Op: "Mul", Values: []float64{1, 256}}, {Op: "Sum", Group: 2}}
+	card := &Card{Outputs: []Port{
+		{Name: "scores", Datatype: "FP32", Shape: []int{1, 2}, Codes: 4, Stages: scores},
+		{Name: "label", Datatype: "BYTES", Shape: []int{1}, Joined: true, Vocabulary: []string{"pay", "check"},
+			Stages: append(scores, Stage{Op: "ArgMax"})},
+	}}
+	if err := checkPorts(card.Outputs, true); err != nil || Width(card.Outputs) != 4 {
+		t.Fatal(err, Width(card.Outputs))
+	}
+	got := card.Dequantize([]byte{255, 1, 0, 2})
+	if !slices.Equal(got[0].Data, []float64{511, 512}) || !slices.Equal(got[1].Text, []string{"check"}) {
+		t.Error(got)
 	}
 }

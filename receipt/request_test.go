@@ -140,11 +140,13 @@ func FuzzParseRequest(f *testing.F) {
 
 // code quantizes one value.
 func code(p Port, v float64) (byte, error) {
-	codes, err := p.appendCodes(nil, []float64{v}, new(Saturations))
+	p.Shape = []int{1}
+	x := Tensor{Name: p.Name, Shape: p.Shape, Datatype: p.Datatype, Data: []float64{v}}
+	claim, err := (&Card{Inputs: []Port{p}}).Quantize(&Request{Inputs: []Tensor{x}})
 	if err != nil {
 		return 0, err
 	}
-	return codes[0], nil
+	return claim.Codes[0], nil
 }
 
 func TestOnlyARequestsOwnFieldsMustNotRepeat(t *testing.T) {

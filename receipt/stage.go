@@ -8,140 +8,258 @@ import (
 
 // A Stage is one float operation that a model does before its first codes or after
 // its last, such as standardizing an input or a final softmax. It needs no proof:
-// it is in the card, and whoever checks a receipt does it again.
+// it is in the card, and whoever checks a receipt does it again (protocol.md, section 3).
 //
-// A stage takes and gives a vector of float32. It uses IEEE 754's basic operations
-// alone, so its results are the same on every processor.
+// A list of stages is a straight-line program over vectors. It uses IEEE 754's basic
+// operations alone, so its results are the same on every processor.
 type Stage struct {
-	Op     string    `json:"op"`
-	Values []float32 `json:"values,omitempty"`
+	Op string `json:"op"`
+	// In names the operands. Vector 0 is what the list is given, and vector k is the result of its
+	// k-th stage. A stage that names none takes the latest.
+	In []int `json:"in,omitempty"`
+	// Values is one more operand, or the stage's table.
+	Values []float64 `json:"values,omitempty"`
+	// Group is how many neighbours a Softmax, LogSoftmax, ArgMax or Sum takes together. Zero means all.
+	Group int `json:"group,omitempty"`
+	// Double stages round nothing. Any other rounds its operands and its result to float32.
+	Double bool `json:"double,omitempty"`
 }
 
-// elementwise holds the stages that keep values apart. The second operand is the
-// stage's only value, or that of the channel.
+// elementwise holds the stages that keep values apart. A shorter operand repeats.
 var elementwise = map[string]struct {
-	binary bool
-	apply  func(x, c float64) float64
+	operands int
+	apply    func(x, y, z float64) float64
 }{
-	"Add":   {true, func(x, c float64) float64 { return x + c }},
-	"Sub":   {true, func(x, c float64) float64 { return x - c }},
-	"Mul":   {true, func(x, c float64) float64 { return x * c }},
-	"Div":   {true, func(x, c float64) float64 { return x / c }},
-	"Max":   {true, func(x, c float64) float64 { return max(x, c) }},
-	"Min":   {true, func(x, c float64) float64 { return min(x, c) }},
-	"Round": {false, func(x, _ float64) float64 { return math.RoundToEven(x) }},
-	"Trunc": {false, func(x, _ float64) float64 { return math.Trunc(x) }},
-	"Sqrt":  {false, func(x, _ float64) float64 { return math.Sqrt(x) }},
-	"Log":   {false, func(x, _ float64) float64 { return log(x) }},
+	"Copy":  {1, func(x, _, _ float64) float64 { return x }},
+	"Abs":   {1, func(x, _, _ float64) float64 { return math.Abs(x) }},
+	"Round": {1, func(x, _, _ float64) float64 { return math.RoundToEven(x) }},
+	"Trunc": {1, func(x, _, _ float64) float64 { return math.Trunc(x) }},
+	"Floor": {1, func(x, _, _ float64) float64 { return math.Floor(x) }},
+	"Sqrt":  {1, func(x, _, _ float64) float64 { return math.Sqrt(x) }},
+	"Exp":   {1, func(x, _, _ float64) float64 { return exp(x) }},
+	"Log":   {1, func(x, _, _ float64) float64 { return log(x) }},
+	"Add":   {2, func(x, y, _ float64) float64 { return x + y }},
+	"Sub":   {2, func(x, y, _ float64) float64 { return x - y }},
+	"Mul":   {2, func(x, y, _ float64) float64 { return x * y }},
+	"Div":   {2, func(x, y, _ float64) float64 { return x / y }},
+	"Max":   {2, func(x, y, _ float64) float64 { return max(x, y) }},
+	"Min":   {2, func(x, y, _ float64) float64 { return min(x, y) }},
+	"Less":  {2, func(x, y, _ float64) float64 { return choose(x < y, 1, 0) }},
+	"Equal": {2, func(x, y, _ float64) float64 { return choose(x == y, 1, 0) }},
+	"Where": {3, func(x, y, z float64) float64 { return choose(x != 0, y, z) }},
 }
 
-const maxStages = 64
-
-// checkStages returns the number of values that stages make of so many. Only an
-// output's stages may mix values, and none makes more of them.
-func checkStages(stages []Stage, width int, output bool) (int, error) {
-	if len(stages) > maxStages {
-		return 0, fmt.Errorf("more than %d stages", maxStages)
+func choose(condition bool, yes, no float64) float64 {
+	if condition {
+		return yes
 	}
+	return no
+}
+
+// maxStageValues bounds the values that the stages of all inputs compute, or those of all outputs.
+const maxStageValues = 1 << 23
+
+// operands returns those of the vectors so far that the stage takes.
+func operands[V any](s Stage, vectors []V) []V {
+	if len(s.In) == 0 {
+		return []V{vectors[len(vectors)-1]}
+	}
+	taken := make([]V, len(s.In))
+	for i, k := range s.In {
+		taken[i] = vectors[k]
+	}
+	return taken
+}
+
+// checkStages returns the number of values that stages make of so many, and how many they compute on the way.
+func checkStages(stages []Stage, given int) (width, work int, err error) {
+	widths := []int{given}
 	for _, s := range stages {
-		n := len(s.Values)
-		f, ok := elementwise[s.Op]
-		switch {
-		case ok:
-			ok = f.binary && (n == 1 || n == width) || !f.binary && n == 0
-		case !output:
-		case s.Op == "Softmax" || s.Op == "LogSoftmax":
-			ok = n == 0
-		case s.Op == "ArgMax":
-			ok, width = n == 0, 1
-		case s.Op == "Label":
-			ok = n > 0
-		case s.Op == "Pick":
-			ok = 0 < n && n <= width && slices.Min(s.Values) >= 0 && slices.Max(s.Values) < float32(width)
-			width = n
+		width = 0
+		if !slices.ContainsFunc(s.In, func(k int) bool { return k < 0 || k >= len(widths) }) {
+			width = s.width(operands(s, widths))
 		}
-		if !ok {
-			return 0, fmt.Errorf("bad stage %.20q", s.Op)
+		if width < 1 || width > maxStageValues {
+			return 0, 0, fmt.Errorf("bad stage %.20q", s.Op)
 		}
+		work += max(width, operands(s, widths)[0])
+		if work > maxStageValues {
+			return 0, 0, fmt.Errorf("stages compute more than %d values", maxStageValues)
+		}
+		widths = append(widths, width)
 	}
-	return width, nil
+	return widths[len(stages)], work + given, nil
 }
 
-// runStages may overwrite x.
-func runStages(stages []Stage, x []float32) []float32 {
+// width returns the length of the stage's result, or 0 if it doesn't fit operands of these lengths.
+func (s Stage) width(in []int) int {
+	n, group := in[0], s.group(in[0])
+	switch s.Op {
+	case "Softmax", "LogSoftmax", "ArgMax", "Sum":
+		if len(in) > 1 || len(s.Values) > 0 || group < 1 || n%group != 0 {
+			return 0
+		}
+		if s.Op == "ArgMax" || s.Op == "Sum" {
+			return n / group
+		}
+		return n
+	case "Constant":
+		return len(s.Values)
+	case "Concat":
+		n = 0
+		for _, width := range in {
+			n = min(n+width, maxStageValues+1)
+		}
+		return n + len(s.Values)
+	case "Label", "Find":
+		if len(in) > 1 || len(s.Values) == 0 || s.Op == "Find" && !slices.IsSorted(s.Values) {
+			return 0
+		}
+		return n
+	case "Pick":
+		if len(in) > 1 || slices.ContainsFunc(s.Values, func(v float64) bool { return !(0 <= v && v < float64(n)) }) {
+			return 0
+		}
+		return len(s.Values)
+	}
+	if len(s.Values) > 0 {
+		in = append(in, len(s.Values))
+	}
+	n = slices.Max(in)
+	if len(in) != elementwise[s.Op].operands || slices.ContainsFunc(in, func(width int) bool { return n%width != 0 }) {
+		return 0
+	}
+	return n
+}
+
+func (s Stage) group(width int) int {
+	if s.Group == 0 {
+		return width
+	}
+	return s.Group
+}
+
+// RunStages returns what some stages, which a card's checks would pass, make of x.
+func RunStages(stages []Stage, x []float64) []float64 {
+	vectors := [][]float64{x}
 	for _, s := range stages {
-		switch s.Op {
-		case "Softmax", "LogSoftmax":
-			softmax(x, s.Op == "LogSoftmax")
-		case "ArgMax":
-			x = []float32{float32(slices.Index(x, slices.Max(x)))}
-		case "Label":
-			for i, v := range x {
-				if x[i] = 0; 0 <= v && v < float32(len(s.Values)) {
-					x[i] = s.Values[int(v)]
-				}
-			}
-		case "Pick":
-			picked := make([]float32, len(s.Values))
-			for i, channel := range s.Values {
-				picked[i] = x[int(channel)]
-			}
-			x = picked
-		default:
-			apply, c := elementwise[s.Op].apply, float32(0)
-			for i, v := range x {
-				if len(s.Values) > 0 {
-					c = s.Values[i%len(s.Values)]
-				}
-				x[i] = float32(apply(float64(v), float64(c)))
-			}
-		}
+		vectors = append(vectors, s.run(operands(s, vectors)))
 	}
-	return x
+	return vectors[len(stages)]
 }
 
-func softmax(x []float32, logarithm bool) {
-	greatest, sum := float64(slices.Max(x)), 0.0
-	for _, v := range x {
-		sum += exp(float64(v) - greatest)
+func (s Stage) round(v float64) float64 {
+	if s.Double {
+		return v
 	}
-	logSum := log(sum)
-	for i, v := range x {
-		if d := float64(v) - greatest; logarithm {
-			x[i] = float32(d - logSum)
-		} else {
-			x[i] = float32(exp(d) / sum)
-		}
-	}
+	return float64(float32(v))
 }
 
-// exp is for x ≤ 0. Package math's differs between processors in its last bit, and
-// the conversions keep the compiler from fusing a product with a sum.
-func exp(x float64) float64 {
-	const halvings = 10
-	x = max(x, -200) / (1 << halvings) // e^-200 is far below any float32
-	y := 1.0
-	for n := 12.0; n > 0; n-- {
-		y = 1 + float64(y*x)/n
+func (s Stage) run(in [][]float64) (y []float64) {
+	switch x := in[0]; s.Op {
+	case "Softmax", "LogSoftmax", "ArgMax", "Sum":
+		for group := range slices.Chunk(x, s.group(len(x))) {
+			y = s.appendGroup(y, group)
+		}
+	case "Constant":
+		y = slices.Clone(s.Values)
+	case "Concat":
+		y = append(slices.Concat(in...), s.Values...)
+	case "Label":
+		y = make([]float64, len(x))
+		for i, v := range x {
+			if v = s.round(v); 0 <= v && v < float64(len(s.Values)) {
+				y[i] = s.Values[int(v)]
+			}
+		}
+	case "Find":
+		for _, v := range x {
+			at, found := slices.BinarySearch(s.Values, s.round(v))
+			y = append(y, choose(found, float64(at), float64(len(s.Values))))
+		}
+	case "Pick":
+		for _, at := range s.Values {
+			y = append(y, x[int(at)])
+		}
+	default:
+		y = s.applyToEach(in)
 	}
-	for range halvings {
-		y = float64(y * y)
+	for i, v := range y {
+		y[i] = s.round(v)
 	}
 	return y
 }
 
-// log sums ln m = 2·atanh((m - 1)/(m + 1)), for m = x/2^e near 1.
-func log(x float64) float64 {
-	if !(0 < x && x <= math.MaxFloat64) {
-		return math.Log(x) // NaN or an infinity
+func (s Stage) applyToEach(in [][]float64) []float64 {
+	if len(s.Values) > 0 {
+		in = append(in, s.Values)
 	}
-	m, e := math.Frexp(x)
-	if m < math.Sqrt2/2 {
-		m, e = m+m, e-1
+	width, apply := 0, elementwise[s.Op].apply
+	for _, x := range in {
+		width = max(width, len(x))
 	}
-	t, sum := (m-1)/(m+1), 0.0
-	for n := 21.0; n > 0; n -= 2 {
-		sum = 2/n + float64(sum*t*t)
+	y := make([]float64, width)
+	for i := range y {
+		var v [3]float64
+		for k, x := range in {
+			v[k] = s.round(x[i%len(x)])
+		}
+		y[i] = apply(v[0], v[1], v[2])
 	}
-	return float64(float64(e)*math.Ln2) + float64(sum*t)
+	return y
+}
+
+func (s Stage) appendGroup(y, group []float64) []float64 {
+	x, sum := make([]float64, len(group)), 0.0
+	for i, v := range group {
+		x[i] = s.round(v)
+	}
+	greatest := slices.Max(x)
+	switch s.Op {
+	case "ArgMax":
+		return append(y, float64(slices.Index(x, greatest)))
+	case "Sum":
+		for _, v := range x {
+			sum = s.round(sum + v)
+		}
+		return append(y, sum)
+	}
+	for _, v := range x {
+		sum += exp(v - greatest)
+	}
+	logSum := log(sum)
+	for _, v := range x {
+		y = append(y, choose(s.Op == "Softmax", exp(v-greatest)/sum, v-greatest-logSum))
+	}
+	return y
+}
+
+// origin follows the i-th value that stages make of so many back to one of those, for the sake of a
+// message. Of several it takes the first.
+func origin(stages []Stage, given, i int) int {
+	widths := []int{given}
+	for _, s := range stages {
+		widths = append(widths, s.width(operands(s, widths)))
+	}
+	names := make([]int, len(widths))
+	for k := range names {
+		names[k] = k
+	}
+	for k := len(stages); k > 0; {
+		s := stages[k-1]
+		in := operands(s, names[:k])
+		switch s.Op {
+		case "ArgMax", "Sum":
+			i *= s.group(widths[in[0]])
+		case "Pick":
+			i = int(s.Values[i])
+		case "Concat":
+			for len(in) > 1 && i >= widths[in[0]] {
+				i, in = i-widths[in[0]], in[1:]
+			}
+		}
+		k = in[0]
+		i %= widths[k]
+	}
+	return i
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/sliceproof/sliceproof/receipt"
@@ -51,7 +52,11 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 			fmt.Fprintf(&outputs, " %q", s)
 		}
 		for _, v := range t.Data {
-			fmt.Fprintf(&outputs, " %v", float32(v))
+			if t.Datatype == "FP32" {
+				fmt.Fprintf(&outputs, " %v", float32(v))
+			} else {
+				fmt.Fprintf(&outputs, " %s", strconv.FormatFloat(v, 'f', -1, 64))
+			}
 		}
 	}
 	// The tenant is shown in ASCII, so that a letter of another alphabet can't pass for one of ours.
