@@ -52,6 +52,7 @@ func TestShortRun(t *testing.T) {
 	out, err := exec.Command(build(t, dir, "test/checker"), "run", "--binary", binary, "--dir", filepath.Join(dir, "run"),
 		"--stores=5", "--provers=3", "--layers=2", "--width=16", "--rate=10", "--wave=4s", "--switch-every=3s", "--deadline=10m", "--patience=10m",
 		"--faults=partition-stores,wipe-minority,damage-archives,hide-keeper,start-keeper-last,power-off-rejoin,fill-disks,"+
+			"aim-running,restore-backup,jump-gateway-clock,stall-logs,"+
 			"kill-gateways,wake-old-scheduler,partition-provers,lose-all-provers,roll-out-among-liars",
 	).CombinedOutput()
 	if err != nil {

@@ -36,6 +36,7 @@ type plantCmd struct {
 	Bugs     []string `arg:"" optional:"" help:"Their names. By default, all but the rare."`
 	Dir      string   `required:"" type:"path" help:"A new folder for the builds and the runs."`
 	Source   string   `default:"." type:"existingdir" help:"The project's source tree."`
+	Control  bool     `help:"Make each bug's run without the bug too, and demand that it passes."`
 	Parallel int      `default:"1" help:"How many runs at a time. Each can use 8 cores."`
 }
 
@@ -50,7 +51,7 @@ func (c *plantCmd) Run(ctx context.Context) error {
 	group.SetLimit(max(c.Parallel, 1))
 	for _, bug := range bugs {
 		group.Go(func() error {
-			caught, err := c.try(ctx, bug)
+			caught, err := c.catch(ctx, bug)
 			if err != nil {
 				fmt.Printf("MISSED %s: %v\n", bug.Name, err)
 				return errors.New("a planted bug was not caught")
@@ -62,7 +63,23 @@ func (c *plantCmd) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// try returns the violations of the very promise that the bug breaks.
+// catch returns the violations of the very promise that the bug breaks.
+func (c *plantCmd) catch(ctx context.Context, bug planted.Bug) ([]judge.Violation, error) {
+	if c.Control {
+		violations, err := c.try(ctx, planted.Bug{Name: bug.Name + "-control", Run: bug.Run})
+		if err != nil || len(violations) > 0 {
+			return nil, errors.Join(err, fmt.Errorf("its run fails without it too, with %d violations", len(violations)))
+		}
+	}
+	violations, err := c.try(ctx, bug)
+	caught := slices.DeleteFunc(violations, func(v judge.Violation) bool { return v.Promise != bug.Breaks })
+	if err == nil && len(caught) == 0 {
+		err = fmt.Errorf("promise %s seemed to hold: see %s", bug.Breaks, filepath.Join(c.Dir, bug.Name))
+	}
+	return caught, err
+}
+
+// try builds the system with a bug, and returns all that the bug's run finds.
 func (c *plantCmd) try(ctx context.Context, bug planted.Bug) ([]judge.Violation, error) {
 	dir := filepath.Join(c.Dir, bug.Name)
 	if err := errors.Join(os.MkdirAll(c.Dir, 0o777), os.Mkdir(dir, 0o777)); err != nil {
@@ -80,16 +97,12 @@ func (c *plantCmd) try(ctx context.Context, bug planted.Bug) ([]judge.Violation,
 	args := []string{"run", "--binary", binary, "--dir", filepath.Join(dir, "run"), "--deadline=40s", "--wave=4s", "--patience=60s"}
 	run := exec.CommandContext(ctx, "/proc/self/exe", append(args, strings.Fields(bug.Run)...)...)
 	run.Stdout, run.Stderr = output, output
-	run.Run() // it should fail, and the verdict says how
+	run.Run() // the verdict says whether it failed, and how
 
 	var verdict judge.Verdict
 	text, err := os.ReadFile(filepath.Join(dir, "run", verdictFile))
 	if err == nil {
 		err = json.Unmarshal(text, &verdict)
 	}
-	caught := slices.DeleteFunc(verdict.Violations, func(v judge.Violation) bool { return v.Promise != bug.Breaks })
-	if err == nil && len(caught) == 0 {
-		err = fmt.Errorf("promise %s seemed to hold: see %s", bug.Breaks, output.Name())
-	}
-	return caught, err
+	return verdict.Violations, err
 }

@@ -26,11 +26,12 @@ type workload struct {
 	Patience time.Duration `default:"4m" help:"How long the cluster may take over what it owes, such as a recovery."`
 	Calm     time.Duration `help:"Then keep it up for this long, under one scheduler and with no excuse for being late. run starves the stores meanwhile."`
 	OnTime   bool          `help:"Demand that 99% of the accepted requests meet the deadline, and that none fails."`
+	Light    bool          `help:"The load is well within the capacity, so demand that 99% of the requests are accepted."`
 }
 
 func (w workload) operator(dir string) *clients.Operator {
 	o := &clients.Operator{Recorder: history.NewRecorder(), Binary: w.Binary, Dir: dir, Patience: w.Patience}
-	o.Edit(func(h *history.History) { h.OnTime = w.OnTime })
+	o.Edit(func(h *history.History) { h.OnTime, h.Light = w.OnTime, w.Light })
 	return o
 }
 

@@ -49,7 +49,9 @@ type Setup struct {
 	// Stalls is when the checker itself was kept from running.
 	Stalls []Span
 	// OnTime says that the run's faults, if any, are no excuse for being late.
-	OnTime   bool
+	OnTime bool
+	// Light says that the load is no excuse for being busy.
+	Light    bool
 	Claims   [][]receipt.Tensor
 	Versions []Version
 }

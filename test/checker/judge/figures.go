@@ -23,6 +23,7 @@ type Figures struct {
 	Done, Failed, OnTime       int
 	// Overlooked are among those on time, and ProvenLate among the others: see lateness.go.
 	Overlooked, ProvenLate int
+	Interrupted            int     // not on time, and open during a restore or a go-on, where what was seen of them is void
 	HeldUp                 float64 // the time for which the checker itself was kept from running
 	Receipts               int     // that were verified, repeats included
 	// Latency runs from a request's first submission that was not refused, until
@@ -80,8 +81,11 @@ func (t *trial) figures(requests []*request) Figures {
 		if r.decided == nil {
 			continue
 		}
+		life := history.Span{From: r.firstSent(), To: r.decided.To}
+		interrupted := slices.ContainsFunc(t.Losses, life.Overlaps)
+		f.Interrupted += count(interrupted && timing > overlooked)
 		latency, done := r.decided.To-r.firstSent(), !isFailure(r.decided)
-		if t.Sweep == 0 || r.exists.From < t.Sweep { // or it landed after its client was told no, and left
+		if !interrupted && (t.Sweep == 0 || r.exists.From < t.Sweep) { // or it landed after its client was told no, and left
 			latencies = append(latencies, latency)
 		}
 		f.Done, f.Failed = f.Done+count(done), f.Failed+count(!done)
@@ -164,8 +168,8 @@ func (f Figures) String() string {
 	row("requests", "%d offered in %.0f s: %d accepted, %d refused; %.1f%% of the small tenants' accepted", f.Offered, f.Seconds, f.Accepted, f.Refused, 100*f.SmallTenants)
 	row("outcomes", "%d done, %d on time, %d failed; %.1f results/s when steady; %d receipts verified", f.Done, f.OnTime, f.Failed, f.Steady, f.Receipts)
 	row("latency", "p50 %.1f s, p99 %.1f s, worst %.1f s", f.P50, f.P99, f.Worst)
-	row("lateness", "%d not on time, %d of them provably; %d more were overlooked by the checker, which was held up for %.1f s",
-		f.Accepted-f.OnTime, f.ProvenLate, f.Overlooked, f.HeldUp)
+	row("lateness", "%d not on time, %d of them provably and %d across a restore; %d more were overlooked by the checker, which was held up for %.1f s",
+		f.Accepted-f.OnTime, f.ProvenLate, f.Interrupted, f.Overlooked, f.HeldUp)
 	row("calls", "%d, of which %d duplicates, %d conflicts and %d with no answer or 503", f.Calls, f.Duplicates, f.Conflicts, f.Unanswered)
 	row("switches", "%d, of which %d with an unknown effect", f.Switches, f.SwitchesUnknown)
 	if c := f.Calm; c.Schedulers != nil {

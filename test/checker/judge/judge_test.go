@@ -174,3 +174,10 @@ func TestEachModelHasItsOwnVersions(t *testing.T) {
 		expect(t, h, broken)
 	}
 }
+
+func TestBusyNeedsALoad(t *testing.T) {
+	h := script(t, "1 2 put a 202; 3 4 put b 429")
+	expect(t, h, "")
+	h.Light = true
+	expect(t, h, history.Busy)
+}

@@ -103,9 +103,14 @@ var Bugs = []Bug{{
 	},
 }, {
 	// This one was real.
-	Name: "held-up-switch", Rare: true, Breaks: history.Pinned, Run: "--faults=wake-stores-late,pause-gateway --rounds=12 --switch-every=1s --rate=100 --wave=0",
-	Story: "Each attempt at one switch counts as new, so one that was held up undoes a later switch.",
-	Edits: []Edit{{"internal/gateway/models.go", "cmp.Or(v.Nonce, rand.Text())", "cmp.Or(rand.Text())"}},
+	Name: "held-up-switch", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s --wave=0",
+	Story: "Each attempt at one switch counts as new, so a copy that was held up undoes a later switch.",
+	Edits: []Edit{
+		{"internal/gateway/models.go", "\tif err := g.stores.Activate(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text()))",
+			"go func() {" + pause(3000) + "g.stores.Activate(context.Background(), name, v.Commitment, rand.Text()) }()\n" +
+				"if err := g.stores.Activate(ctx, name, v.Commitment, cmp.Or(rand.Text()))"},
+		importTime("internal/gateway/models.go"),
+	},
 }, {
 	Name: "never-busy", Breaks: history.Busy, Run: "--faults=none --on-time --rate=1000 --duration=30s --deadline=15s --width=512 --layers=16 --provers=3 --prover-cores=1 --wave=0",
 	Story: "A gateway spends room that it doesn't have.",
@@ -158,8 +163,8 @@ var Bugs = []Bug{{
 	Story: "A gateway sends slow stores as many groups as fast ones.",
 	Edits: []Edit{{"internal/store/coalesce/coalesce.go", "g.inFlight < maxInFlight && ", ""}},
 }, {
-	Name: "four-versions", Breaks: history.Busy, Run: "--faults=none --on-time --models=40 --layers=2 --width=16 --rate=35 --duration=100s --wave=0",
-	Story: "Provers hold four versions, and admission takes requests for any.",
+	Name: "four-versions", Breaks: history.Busy, Run: "--faults=none --on-time --light --models=40 --layers=2 --width=16 --rate=35 --duration=100s --wave=0",
+	Story: "Provers hold four versions, however small they are.",
 	Edits: []Edit{{"internal/scheduler/plan/versions.go", "len(loads) == MaxLoads", "len(loads) == 4"}},
 }, {
 	Name: "checksums-unread", Breaks: history.OneOutcome, Run: "--faults=aim-running --rounds=20 --stores=3",
