@@ -70,7 +70,7 @@ func (c *Client) waitAlone(ctx context.Context, t Ticket) (*Result, error) {
 	}
 }
 
-// verify completes a receipt that came without its root proof, and checks it.
+// verify completes a receipt that came without its seal, and checks it.
 func (c *Client) verify(ctx context.Context, t Ticket, head []byte, hash receipt.Digest) (*Result, error) {
 	proof, err := c.proofs.Get(ctx, hash, func(ctx context.Context) ([]byte, int, error) {
 		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + t.ID + "/proof"})

@@ -69,14 +69,14 @@ paths:
         - $ref: "#/components/parameters/wait"
         - name: proof
           in: query
-          description: Stop short of the root proof, which ends the receipt and is the same for a whole batch.
+          description: Stop short of the seal, which ends the receipt and is the same for a whole batch.
           schema: {type: string, enum: [omit]}
       responses: &receipt
         "200":
           description: The bytes, which never change.
           headers:
             Sliceproof-Proof-Sha256:
-              description: Names the root proof.
+              description: Names the seal.
               required: true
               schema: {$ref: "#/components/schemas/Digest"}
           content:
@@ -93,7 +93,7 @@ paths:
   /v1/requests/{id}/proof:
     get:
       operationId: getProof
-      summary: The root proof that ends a request's receipt
+      summary: The seal that ends a request's receipt
       tags: [requests]
       parameters:
         - $ref: "#/components/parameters/id"
@@ -134,7 +134,7 @@ paths:
                       required: [id]
                       properties:
                         id: {$ref: "#/components/schemas/Name"}
-                        receipt: {type: string, format: byte, description: Up to the root proof.}
+                        receipt: {type: string, format: byte, description: Up to the seal.}
                         proof_sha256: {$ref: "#/components/schemas/Digest"}
                         error: {type: string, description: Why it failed.}
                   withheld:

@@ -2,6 +2,8 @@ package receipt
 
 import (
 	"crypto/sha256"
+	"crypto/sha3"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -11,17 +13,19 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/merkle"
 )
 
-// A Batch is requests that share one root proof. It holds what it takes to write
-// any of their receipts, and is the operator's to keep: its seed is secret.
+// A Batch is requests that share one seal. It holds what it takes to write any of their
+// receipts, and is the operator's to keep: its seed is secret.
 //
-// The rows after the entries are padding. Their input is all zero codes without a
-// salt, and they are proved like any other.
+// A batch has as many slots as rows. The first hold the entries, and the rest are padding, whose
+// input is all zero codes with a zero raw digest. The seed shuffles the slots into the rows, and
+// gives each a nonce. So a receipt shows neither where its request came among the others, nor
+// how many they were.
 type Batch struct {
 	Rows, Slices  int // of one of the card's classes
 	Seed          [32]byte
 	Entries       []Entry
 	PaddingOutput []byte
-	Proof         []byte
+	Proof         []byte // the seal
 }
 
 // Bytes encodes the batch.
@@ -47,66 +51,81 @@ func ParseBatch(encoded []byte) (*Batch, error) {
 	return b, nil
 }
 
-func (b *Batch) nonce(row int) [32]byte {
-	return sha256.Sum256(appendInt(append([]byte("sliceproof nonce"), b.Seed[:]...), row))
+// Order lists the slot of each row. It is a Fisher-Yates shuffle, and must never change: a stored
+// batch's seal holds for this order alone.
+func (b *Batch) Order() []int {
+	random := sha3.SumSHAKE256(append([]byte("sliceproof shuffle"), b.Seed[:]...), 8*b.Rows)
+	order := make([]int, b.Rows)
+	for i := range order {
+		j := binary.LittleEndian.Uint64(random[8*i:]) % uint64(i+1) // within 2^-44 of uniform
+		order[i] = order[j]
+		order[j] = i
+	}
+	return order
 }
 
-// Header is all that a prover learns of a row's nonce, tenant and ID.
-func (b *Batch) Header(row int) Digest { return hash.Bytes(b.header(row)) }
+func (b *Batch) nonce(slot int) [32]byte {
+	return sha256.Sum256(appendInt(append([]byte("sliceproof nonce"), b.Seed[:]...), slot))
+}
 
-func (b *Batch) header(row int) hash.Digest {
-	if row >= len(b.Entries) {
-		return paddingHeader
+// Header is all that a prover learns of a slot's nonce, tenant and ID.
+func (b *Batch) Header(slot int) Digest { return hash.Bytes(b.header(slot)) }
+
+func (b *Batch) header(slot int) hash.Digest {
+	if slot >= len(b.Entries) {
+		return paddingHeader(b.nonce(slot))
 	}
-	return b.Entries[row].header(b.nonce(row))
+	return b.Entries[slot].header(b.nonce(slot))
 }
 
 // A Tree is a batch with its leaves hashed.
 type Tree struct {
 	card  *Card
 	batch *Batch
+	rows  []int32 // by slot
 	nodes merkle.Tree
 }
 
 // Tree hashes the batch's leaves.
 func (b *Batch) Tree(card *Card) *Tree {
-	t := &Tree{card, b, make(merkle.Tree, 2*b.Rows)}
+	t := &Tree{card, b, make([]int32, b.Rows), make(merkle.Tree, 2*b.Rows)}
 	blank := Claim{Codes: make([]byte, Width(card.Inputs))}
-	padding := Entry{InputCommitment: blank.Commitment(), Output: b.PaddingOutput}.leaf(paddingHeader)
-	leaves := t.nodes.Leaves()
+	padding := Entry{InputCommitment: blank.Commitment(), Output: b.PaddingOutput}
+	order, leaves := b.Order(), t.nodes.Leaves()
 	parallel.Ranges(b.Rows, 512, func(lo, hi int) {
-		for row := max(lo, len(b.Entries)); row < hi; row++ {
-			leaves[row] = padding
+		entries, headers := slices.Repeat([]Entry{padding}, hi-lo), make([]hash.Digest, hi-lo)
+		for i, slot := range order[lo:hi] {
+			t.rows[slot], headers[i] = int32(lo+i), b.header(slot)
+			if slot < len(b.Entries) {
+				entries[i] = b.Entries[slot]
+			}
 		}
-		if hi = min(hi, len(b.Entries)); lo < hi {
-			b.hashLeaves(leaves[lo:hi], lo)
-		}
+		hashLeaves(leaves[lo:hi], entries, headers)
 	})
 	t.nodes.Build()
 	return t
 }
 
-// hashLeaves is Entry.leaf for the rows from first on. It hashes them side by side, which is
-// several times faster, unless their outputs differ in length, as no model's do.
-func (b *Batch) hashLeaves(leaves []hash.Digest, first int) {
-	entries := b.Entries[first : first+len(leaves)]
+// hashLeaves is Entry.leaf for many rows. It hashes them side by side, which is several
+// times faster, unless their outputs differ in length, as no model's do.
+func hashLeaves(leaves []hash.Digest, entries []Entry, headers []hash.Digest) {
 	width := len(entries[0].Output)
 	if slices.ContainsFunc(entries, func(e Entry) bool { return len(e.Output) != width }) {
 		for i, e := range entries {
-			leaves[i] = e.leaf(b.header(first + i))
+			leaves[i] = e.leaf(headers[i])
 		}
 		return
 	}
-	hash.SumEach(leaves, hash.IV(hash.BatchLeaf, width), func(i int) []field.Ext { return entries[i].words(b.header(first + i)) })
+	hash.SumEach(leaves, hash.IV(hash.BatchLeaf, width), func(i int) []field.Ext { return entries[i].words(headers[i]) })
 }
 
 // Root is the batch root, to which every proof of the batch is bound.
 func (t *Tree) Root() Digest { return hash.Bytes(t.nodes.Root()) }
 
-// Receipt is the receipt of one entry, with the proof that the batch has now.
-func (t *Tree) Receipt(row int) *Receipt {
-	b := t.batch
-	r := &Receipt{Card: t.card, Entry: b.Entries[row], Nonce: b.nonce(row), Slices: b.Slices, Rows: b.Rows, Row: row, Proof: b.Proof}
+// Receipt is the receipt of one entry, with the seal that the batch has now.
+func (t *Tree) Receipt(entry int) *Receipt {
+	b, row := t.batch, int(t.rows[entry])
+	r := &Receipt{Card: t.card, Entry: b.Entries[entry], Nonce: b.nonce(entry), Slices: b.Slices, Rows: b.Rows, Row: row, Proof: b.Proof}
 	for _, sibling := range t.nodes.Path(row, 0) {
 		r.Path = append(r.Path, hash.Bytes(sibling))
 	}

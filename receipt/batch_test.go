@@ -2,9 +2,13 @@ package receipt
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
 )
 
 func sampleBatch(card *Card, entries int) *Batch {
@@ -43,6 +47,33 @@ func TestNoRequestMatchesAPaddingRow(t *testing.T) {
 	b := sampleBatch(newExample().Card, 0)
 	if padding := b.header(0); padding == (Entry{}).header([32]byte{}) || padding == (Entry{}).header(b.nonce(0)) {
 		t.Error("an empty request passes for padding")
+	}
+}
+
+// Of the receipts of a batch's first and last entries, a tenant can see the rows and the siblings.
+func TestAReceiptShowsNeitherItsPlaceNorTheBatchsFill(t *testing.T) {
+	const batches, entries = 3200, 5
+	card := newExample().Card
+	b := sampleBatch(card, entries)
+	rows, gaps := make([]int, b.Rows), make([]int, b.Rows)
+	for i := range batches {
+		binary.LittleEndian.PutUint32(b.Seed[:], uint32(i))
+		tree := b.Tree(card)
+		first, last := tree.Receipt(0).Row, tree.Receipt(entries-1).Row
+		rows[last]++
+		gaps[(last-first+b.Rows)%b.Rows]++
+		seen := map[hash.Digest]bool{}
+		for _, leaf := range tree.nodes.Leaves() {
+			seen[leaf] = true
+		}
+		if len(seen) != b.Rows {
+			t.Fatal("padding can be told by its leaves, which are alike")
+		}
+	}
+	for _, counts := range [][]int{rows, gaps[1:]} {
+		if mean := batches / len(counts); slices.Min(counts) < mean*3/4 || slices.Max(counts) > mean*5/4 {
+			t.Errorf("the counts are far from uniform: %v", counts)
+		}
 	}
 }
 
@@ -95,8 +126,8 @@ func TestLeavesHashedSideBySideAreTheSame(t *testing.T) {
 		}
 		b.Entries[600].Output = make([]byte, width+1)
 		leaves := b.Tree(&Card{}).nodes.Leaves()
-		for row, e := range b.Entries {
-			if leaves[row] != e.leaf(b.header(row)) {
+		for row, slot := range b.Order() {
+			if slot < len(b.Entries) && leaves[row] != b.Entries[slot].leaf(b.header(slot)) {
 				t.Fatalf("with %d codes, row %d differs", width, row)
 			}
 		}

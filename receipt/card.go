@@ -118,8 +118,8 @@ func (c *Card) check() error {
 		return errors.New("no size classes, or no proof parameters")
 	}
 	for _, l := range c.Levels {
-		if l.Opening.Wide { // which other verifiers of this format would refuse
-			return errors.New(`a level has no field "wide"`)
+		if o := l.Opening; o.Wide || o.Hiding || o.PadGrind != 0 { // which other verifiers of this format would refuse
+			return errors.New(`a level has no field "wide", "hiding" or "pad_grind"`)
 		}
 		if len(l.Opening.Oracles) == 0 || !(l.Bits() >= soundness.Target) { // NaN fails too
 			return fmt.Errorf("the %.20q proofs have less than %d bits of security", l.Name, soundness.Target)
@@ -136,14 +136,15 @@ func (c *Card) Commitment() Digest { return c.commitment }
 
 // SecurityBits is the proven soundness of the weakest proof under a receipt.
 func (c *Card) SecurityBits() int {
-	bits := RootLevel().Bits()
+	bits := min(SealLevel().Bits(), RootLevel().Bits())
 	for _, l := range c.Levels {
 		bits = min(bits, l.Bits())
 	}
 	return int(math.Floor(bits))
 }
 
-func (c *Card) class(rows, cut int) (Class, error) {
+// Class returns the class of batches with so many rows, proved in so many slices.
+func (c *Card) Class(rows, cut int) (Class, error) {
 	i := slices.IndexFunc(c.Classes, func(class Class) bool { return class.Rows == rows && class.Slices == cut })
 	if i < 0 {
 		return Class{}, fmt.Errorf("the model has no batches of %d in %d slices", rows, cut)

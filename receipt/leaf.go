@@ -34,8 +34,9 @@ func (e Entry) header(nonce [32]byte) hash.Digest {
 	return hash.Text("request", nonce[:], []byte(e.Tenant), []byte(e.ID))
 }
 
-// paddingHeader is that of no request.
-var paddingHeader = hash.Text("padding")
+// paddingHeader is that of no request. Without a nonce all padding would have one leaf, and a
+// path would show how full its batch was.
+func paddingHeader(nonce [32]byte) hash.Digest { return hash.Text("padding", nonce[:]) }
 
 func (e Entry) leaf(header hash.Digest) hash.Digest {
 	return digestRow(hash.BatchLeaf, e.Output, header, hash.Reduce(e.InputCommitment))

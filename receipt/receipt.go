@@ -18,7 +18,7 @@ const magic = "sliceproof receipt\n"
 const MaxSize = MaxCardSize + MaxWidth + 1<<20
 
 // A Receipt is one request's leaf, its path to the batch root, and the batch's
-// root proof. It holds nothing of the other requests but hashes.
+// seal. It holds nothing of the other requests but hashes.
 type Receipt struct {
 	Card      *Card
 	Entry     Entry

@@ -34,11 +34,11 @@ var ErrMismatch = errors.New("the receipt is for something else")
 // Verify checks a receipt, and returns what it proves.
 func Verify(file []byte, e Expect) (*Result, error) { return new(Verifier).Verify(file, e) }
 
-// A Verifier checks many receipts, and a root proof that they share only once.
+// A Verifier checks many receipts, and a seal that they share only once.
 // The zero value is ready, and safe for concurrent use.
 type Verifier struct {
 	cards  memo[Digest, knownCard]
-	proofs memo[rootProof, struct{}]
+	proofs memo[sealedBatch, struct{}]
 }
 
 // A card can take megabytes, and is kept before any proof vouches for it.
@@ -49,8 +49,8 @@ type knownCard struct {
 	bits int
 }
 
-// A rootProof is everything that VerifyRoot's verdict depends on.
-type rootProof struct {
+// A sealedBatch is everything that VerifySeal's verdict depends on.
+type sealedBatch struct {
 	model, batchRoot, proof Digest
 	rows, slices            int
 }
@@ -75,8 +75,8 @@ func (v *Verifier) Verify(file []byte, e Expect) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := v.proofs.get(rootProof{e.Model, root, sha256.Sum256(r.Proof), r.Rows, r.Slices}, keptProofs, func() (struct{}, error) {
-		return struct{}{}, r.Card.VerifyRoot(r.Rows, r.Slices, root, r.Proof)
+	if _, err := v.proofs.get(sealedBatch{e.Model, root, sha256.Sum256(r.Proof), r.Rows, r.Slices}, keptProofs, func() (struct{}, error) {
+		return struct{}{}, r.Card.VerifySeal(r.Rows, r.Slices, root, r.Proof)
 	}); err != nil {
 		return nil, err
 	}

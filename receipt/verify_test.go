@@ -148,14 +148,14 @@ func TestANameThatCannotBeShown(t *testing.T) {
 
 func TestTrap4NoCountComesFromTheFile(t *testing.T) {
 	tryEdits(t, map[string]edit{
-		"a lower tree":      {func(r *Receipt) { r.Rows, r.Path = r.Rows/2, r.Path[1:] }, ErrProof},
+		"a lower tree":      {func(r *Receipt) { r.Rows, r.Row, r.Path = r.Rows/2, r.Row/2, r.Path[1:] }, ErrProof},
 		"a higher tree":     {func(r *Receipt) { r.Rows, r.Path = r.Rows*2, append(r.Path, Digest{}) }, ErrProof},
 		"no tree":           {func(r *Receipt) { r.Rows, r.Row, r.Path = 0, 0, nil }, ErrMalformed},
 		"an output missing": {func(r *Receipt) { r.Entry.Output = r.Entry.Output[1:] }, ErrMalformed},
 		"a word missing":    {func(r *Receipt) { r.Proof = r.Proof[:len(r.Proof)-hash.WordSize] }, machine.ErrLength},
 		"no proof":          {func(r *Receipt) { r.Proof = nil }, machine.ErrLength},
 	})
-	if e := newExample(); !strings.HasSuffix(fmt.Sprint(e.Card.VerifyRoot(32, 4, must(e.batchRoot()), e.Proof)), "no batches of 32 in 4 slices") {
+	if e := newExample(); !strings.HasSuffix(fmt.Sprint(e.Card.VerifySeal(32, 4, must(e.batchRoot()), e.Proof)), "no batches of 32 in 4 slices") {
 		t.Error("a size of batch that the card lacks is not refused as such")
 	}
 }

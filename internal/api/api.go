@@ -11,7 +11,7 @@ const (
 	Failed  = "failed"
 )
 
-// HeaderProof names, on a receipt, the SHA-256 of the root proof that ends it.
+// HeaderProof names, on a receipt, the SHA-256 of the seal that ends it.
 const HeaderProof = "Sliceproof-Proof-Sha256"
 
 // HeaderAfter gives, on the 202 of a submission, a place in the log of outcomes that
@@ -42,7 +42,7 @@ type Decisions struct {
 	Withheld []string `json:"withheld,omitempty"`
 }
 
-// A Decision has an Error, or else a Receipt that stops short of the root proof, and
+// A Decision has an Error, or else a Receipt that stops short of the seal, and
 // that Proof's SHA-256.
 type Decision struct {
 	ID      string          `json:"id"`

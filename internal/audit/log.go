@@ -155,7 +155,7 @@ func (r reader) read(ctx context.Context, number uint64) findings {
 	return f
 }
 
-// verify checks a batch's root proof, and that each result is the row that it names.
+// verify checks a batch's seal, and that each result is the row that it names.
 // That is all that verifying each one's receipt would do.
 func (r reader) verify(ctx context.Context, model receipt.Digest, results []store.Outcome, payload []byte) (map[string]int, error) {
 	if err := r.approve(model); err != nil {
@@ -182,7 +182,7 @@ func (r reader) verify(ctx context.Context, model receipt.Digest, results []stor
 		taken[o.Row] = true
 		tenants[h.Key.Tenant]++
 	}
-	if err := card.VerifyRoot(b.Rows, b.Slices, b.Tree(card).Root(), b.Proof); err != nil {
+	if err := card.VerifySeal(b.Rows, b.Slices, b.Tree(card).Root(), b.Proof); err != nil {
 		return nil, err
 	}
 	return tenants, nil

@@ -40,7 +40,7 @@ func BenchmarkOldResult(b *testing.B) {
 			times := map[string][]float64{}
 			for b.Loop() {
 				g := h.start()
-				g.verifyRoot = func(_ *receipt.Card, _, _ int, root receipt.Digest, proof []byte) error {
+				g.verifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, proof []byte) error {
 					if !bytes.HasPrefix(proof, root[:]) {
 						return receipt.ErrProof
 					}

@@ -2,7 +2,7 @@
 //
 // It promises that 202 means durably recorded, that a resubmission is
 // recognised before it can be refused, that a result is released only after this
-// process has verified its batch's root proof, and that whatever a caller can
+// process has verified its batch's seal, and that whatever a caller can
 // make it hold is bounded, tenant by tenant. It keeps nothing that must last.
 //
 // It may import the scheduler, which it embeds, and every package below that.
@@ -72,7 +72,7 @@ type gateway struct {
 	waiters  waiters
 	released released
 
-	verifyRoot func(card *receipt.Card, rows, slices int, root receipt.Digest, proof []byte) error
+	verifySeal func(card *receipt.Card, rows, slices int, root receipt.Digest, proof []byte) error
 	publishing chan struct{} // holds a token while a model is in memory
 	stopping   chan struct{} // closed to end every wait
 }
@@ -103,7 +103,7 @@ func newGateway(
 		indexes:  cache.New[uint64, index](indexCacheBytes, storeTime),
 		batches:  cache.New[uint64, *batch](batchCacheBytes, storeTime),
 
-		verifyRoot: (*receipt.Card).VerifyRoot,
+		verifySeal: (*receipt.Card).VerifySeal,
 		publishing: make(chan struct{}, 1),
 		stopping:   make(chan struct{}),
 	}

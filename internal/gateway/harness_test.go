@@ -162,7 +162,7 @@ func (h *harness) newGateway() *gateway {
 	running.Go(func() { clock.Run(h.t.Context()) })
 	h.t.Cleanup(running.Wait)
 	g := newGateway(config, h.Client(), clock, &h.network, prometheus.NewRegistry(), log)
-	g.verifyRoot = func(_ *receipt.Card, _, _ int, root receipt.Digest, proof []byte) error {
+	g.verifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, proof []byte) error {
 		if !bytes.Equal(root[:], proof) {
 			return receipt.ErrProof
 		}

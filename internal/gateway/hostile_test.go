@@ -105,7 +105,7 @@ func TestOldResultsDoNotHoldUpAnotherTenants(t *testing.T) {
 	// Alice's batches take until Bob has his answer.
 	var verifying atomic.Int32
 	answered := make(chan struct{})
-	g.verifyRoot = func(_ *receipt.Card, _, _ int, root receipt.Digest, _ []byte) error {
+	g.verifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, _ []byte) error {
 		if slow[root] {
 			verifying.Add(1)
 			<-answered

@@ -131,7 +131,7 @@ func (g *gateway) sendOutcome(c *call, status store.Status) error {
 	return c.sendJSON(http.StatusOK, outcome)
 }
 
-// getReceipt sends a receipt. With ?proof=omit it stops short of the root proof,
+// getReceipt sends a receipt. With ?proof=omit it stops short of the seal,
 // which ends the receipt, is nearly all of it, and is the same for a whole batch.
 func (g *gateway) getReceipt(c *call) error {
 	omit := c.r.URL.Query().Get("proof")

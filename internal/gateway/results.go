@@ -36,7 +36,7 @@ func (g *gateway) card(ctx context.Context, commitment receipt.Digest) (*receipt
 	})
 }
 
-// A batch is a segment's payload whose root proof this process has verified.
+// A batch is a segment's payload whose seal this process has verified.
 // Every result that a gateway releases comes from one.
 type batch struct {
 	*receipt.Batch
@@ -45,7 +45,7 @@ type batch struct {
 	proofHash receipt.Digest
 }
 
-// head is a row's receipt without the root proof that ends it.
+// head is a row's receipt without the seal that ends it.
 func (b *batch) head(row int) []byte {
 	r := b.tree.Receipt(row)
 	r.Proof = nil
@@ -90,7 +90,7 @@ func (g *gateway) loadBatch(ctx context.Context, number uint64, card *receipt.Ca
 	b := &batch{card: card}
 	if b.Batch, err = receipt.ParseBatch(payload); err == nil {
 		b.tree = b.Tree(card)
-		err = g.verifyRoot(card, b.Rows, b.Slices, b.tree.Root(), b.Proof)
+		err = g.verifySeal(card, b.Rows, b.Slices, b.tree.Root(), b.Proof)
 	}
 	if err != nil {
 		g.metrics.withheld.Inc()

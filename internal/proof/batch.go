@@ -10,7 +10,7 @@ import (
 
 // ProveBatch proves a whole batch on this machine. b has its class, its seed, and
 // each entry's tenant and ID; claims has each entry's claim. ProveBatch fills in the
-// rest, and verifies the root before it returns. progress may be nil.
+// rest, and verifies the seal before it returns. progress may be nil.
 func (p *Prover) ProveBatch(ctx context.Context, b *receipt.Batch, claims []receipt.Claim, progress func(done, total int)) error {
 	c, err := p.manifest.class(b.Rows, b.Slices)
 	if err != nil {
@@ -34,8 +34,11 @@ func (p *Prover) ProveBatch(ctx context.Context, b *receipt.Batch, claims []rece
 	if err := runJobs(ctx, jobs, progress); err != nil {
 		return err
 	}
-	b.Proof = proofs[len(proofs)-1]
-	return p.manifest.card.VerifyRoot(b.Rows, b.Slices, root, b.Proof)
+	b.Proof, err = Seal(ctx, p.manifest.card, b, root, proofs[len(proofs)-1])
+	if err != nil {
+		return err
+	}
+	return p.manifest.card.VerifySeal(b.Rows, b.Slices, root, b.Proof)
 }
 
 // prove proves any task, from the forward pass and the proofs so far.
@@ -50,21 +53,23 @@ func (p *Prover) prove(ctx context.Context, t Task, tensors map[model.TensorID]*
 	}
 }
 
-// fill pads the claims, runs the model, and completes the batch's entries.
+// fill pads and shuffles the claims, runs the model, and completes the batch's entries.
 func (p *Prover) fill(b *receipt.Batch, claims []receipt.Claim) (map[model.TensorID]*model.Matrix, []Row) {
 	rows, inputs := make([]Row, b.Rows), make([][]byte, b.Rows)
 	padding := receipt.Claim{Codes: make([]byte, receipt.Width(p.manifest.card.Inputs))}
-	for k := range rows {
-		if rows[k].Claim = padding; k < len(claims) {
-			rows[k].Claim = claims[k]
+	order := b.Order()
+	for k, slot := range order {
+		rows[k].Claim = padding
+		if slot < len(claims) {
+			rows[k].Claim = claims[slot]
 		}
 		inputs[k] = rows[k].Claim.Codes
 	}
 	tensors, outputs := p.Run(b.Slices, inputs)
-	for k := range rows {
-		rows[k].Header, rows[k].Output = b.Header(k), outputs[k]
-		if k < len(claims) {
-			b.Entries[k].InputCommitment, b.Entries[k].Output = claims[k].Commitment(), outputs[k]
+	for k, slot := range order {
+		rows[k].Header, rows[k].Output = b.Header(slot), outputs[k]
+		if slot < len(claims) {
+			b.Entries[slot].InputCommitment, b.Entries[slot].Output = claims[slot].Commitment(), outputs[k]
 		} else {
 			b.PaddingOutput = outputs[k]
 		}

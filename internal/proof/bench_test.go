@@ -70,6 +70,7 @@ func BenchmarkTask(b *testing.B) {
 		b.Run(fmt.Sprintf("rows=%d", rows), func(b *testing.B) {
 			p := newProver(generate(spec), spec.Layers, rows)
 			batch, claims := newBatch(p, rows, rows, 1)
+			seed := batch.Seed
 			tensors, filled := p.fill(batch, claims)
 			root := batch.Tree(p.manifest.card).Root()
 			proofs := make([][]byte, len(p.manifest.Tree(batch.Slices)))
@@ -98,7 +99,16 @@ func BenchmarkTask(b *testing.B) {
 					prove()
 				}
 			}
-			batch.Proof = proofs[len(proofs)-1]
+			seal := func() { batch.Proof = must(Seal(b.Context(), p.manifest.card, batch, root, proofs[len(proofs)-1])) }
+			b.Run("seal", func(b *testing.B) {
+				measure(b, func() {
+					batch.Seed[0]++ // so that the time is a mean over the nonces' searches
+					seal()
+				})
+				b.ReportMetric(float64(len(batch.Proof)), "proof-B")
+			})
+			batch.Seed = seed
+			seal()
 			file := batch.Tree(p.manifest.card).Receipt(0).Bytes()
 			b.Run("verify", func(b *testing.B) {
 				measure(b, func() { must(receipt.Verify(file, receipt.Expect{Model: p.manifest.card.Commitment()})) })

@@ -1,7 +1,9 @@
 package proof
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -41,6 +43,10 @@ func newForger(t *testing.T, p *Prover, runs *model.Model) *forger {
 	t.Cleanup(f.memory.Release)
 	var claims []receipt.Claim
 	f.batch, claims = newBatch(p, 3, f.Rows, 1)
+	// The shuffle is to leave the claims in the first rows, where the tests look for them.
+	for !slices.Equal(f.batch.Order()[:3], []int{0, 1, 2}) {
+		f.batch.Seed = sha256.Sum256(f.batch.Seed[:])
+	}
 	for k, codes := range modeltest.Inputs(runs, 2+len(claims), 1)[2:] {
 		claims[k].Codes = codes
 	}
@@ -168,10 +174,14 @@ func (f *forger) verifier(node int) ([]field.Ext, func(*machine.Machine)) {
 	}
 }
 
-// present hands the first claim's receipt to the public verifier.
-func (f *forger) present() error {
-	f.batch.Proof = f.proofs[f.rootNode()]
-	_, err := receipt.Verify(f.batch.Tree(f.card).Receipt(0).Bytes(), receipt.Expect{Model: f.card.Commitment()})
+// present seals the root proof, and hands the first claim's receipt to the public verifier. If the
+// seal's circuit fails, it stops there: package circuit's tests show that no proof of that verifies.
+func (f *forger) present() (err error) {
+	f.batch.Proof, err = Seal(f.Context(), f.card, f.batch, f.batch.Tree(f.card).Root(), f.proofs[f.rootNode()])
+	if err != nil {
+		return fmt.Errorf("%w: %w", receipt.ErrProof, err)
+	}
+	_, err = receipt.Verify(f.batch.Tree(f.card).Receipt(0).Bytes(), receipt.Expect{Model: f.card.Commitment()})
 	return err
 }
 

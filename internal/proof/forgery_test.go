@@ -306,6 +306,14 @@ func TestARootForAnotherStatement(t *testing.T) {
 		if err := f.present(); !errors.Is(err, receipt.ErrProof) {
 			t.Error(err)
 		}
+
+		// The seal's circuit takes any root key, and has a flawless proof for the forger's.
+		batchRoot, key := f.batch.Tree(f.card).Root(), receipt.SealKey()
+		input := hash.Words(idle.Key(receipt.RootShape()).Wiring, hash.Reduce(f.card.Commitment()), hash.Reduce(batchRoot))
+		seal := must(sealCircuit().ProveHidden(t.Context(), key.Shape, append(input, proof...), f.batch.Seed))
+		if err := f.card.VerifySeal(f.Rows, f.batch.Slices, batchRoot, hash.Encode(nil, seal...)); err == nil {
+			t.Error("a seal of a root under another key than the card's was accepted")
+		}
 	})
 }
 

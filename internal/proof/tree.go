@@ -1,6 +1,6 @@
 // Package proof is the tree of proofs for a batch: the slices, the ends that tie
 // them to the requests, the joins that verify their children inside a circuit,
-// and the root.
+// and the root. Above the tree is the seal, which hides it.
 //
 // The tree's shape is fixed when a model is compiled. Every node has a key of its
 // own, and a join's circuit has its children's keys as constants. So the root's
@@ -28,7 +28,7 @@ const (
 	Ends
 	// Join proves that its children's proofs verify, and meet.
 	Join
-	// Root is a Join of one child, in the fixed shape that a receipt carries.
+	// Root is a Join of one child, in the fixed shape that the seal verifies.
 	Root
 )
 

@@ -176,11 +176,10 @@ func (a *attempt) compute(ctx, ordered context.Context, in *wire.Input) (result 
 		}
 		result.Data, err = a.version.prover.ProveSlice(ctx, in.Task, tensors)
 	case proof.Ends:
-		rows := append(in.Rows, slices.Repeat(in.Rows[len(in.Rows)-1:], in.Task.Rows-len(in.Rows))...)
 		if lie {
-			nudge(rows[0].Claim.Codes)
+			nudge(in.Rows[0].Claim.Codes)
 		}
-		result.Data, err = a.version.prover.ProveEnds(ctx, in.Task, rows)
+		result.Data, err = a.version.prover.ProveEnds(ctx, in.Task, in.Rows)
 	default:
 		result.Data, err = a.version.prover.ProveJoin(ctx, in.Task, in.Children)
 	}

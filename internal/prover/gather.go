@@ -85,12 +85,13 @@ func (a *attempt) gather(ctx context.Context, in *wire.Input) (_ map[model.Tenso
 	if err := group.Wait(); err != nil {
 		return nil, nil, err
 	}
-	// The last row that was run is padding, unless the batch is full.
+	unshuffled := make([]byte, rows)
 	for _, whole := range tensors {
 		for c := range whole.Width {
 			channel := whole.Channel(c)
-			for k := rows; k < len(channel); k++ {
-				channel[k] = channel[rows-1]
+			copy(unshuffled, channel)
+			for row, from := range in.Order {
+				channel[row] = unshuffled[from]
 			}
 		}
 	}

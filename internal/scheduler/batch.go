@@ -19,14 +19,15 @@ type batch struct {
 	members func() []*store.Request
 
 	mu     sync.Mutex
-	sealed *sealed
+	rooted *rooted
 }
 
-// sealed is a batch with the outputs of one forward pass, and so with its root.
-type sealed struct {
+// rooted is a batch with the outputs of one forward pass, and so with its root.
+type rooted struct {
 	pass *plan.Pass
 	receipt.Batch
-	root receipt.Digest
+	root  receipt.Digest
+	order []int // the slot of each row
 }
 
 // newBatch needs the term's lock.
@@ -77,15 +78,16 @@ func (b *batch) madeUp() []*store.Request {
 	return requests
 }
 
-// claim returns a row's claim, be it a request's or padding.
-func (b *batch) claim(row int) receipt.Claim {
-	if members := b.members(); row < len(members) {
-		return receipt.Claim{Codes: members[row].Codes, Raw: members[row].Raw}
+// claim returns a slot's claim, be it a request's or padding.
+func (b *batch) claim(slot int) receipt.Claim {
+	if members := b.members(); slot < len(members) {
+		return receipt.Claim{Codes: members[slot].Codes, Raw: members[slot].Raw}
 	}
 	return receipt.Claim{Codes: make([]byte, receipt.Width(b.version.manifest.Card().Inputs))}
 }
 
-// codes returns the inputs of a chunk of the forward pass.
+// codes returns the inputs of a chunk of the forward pass, which runs the slots in order, up to
+// the first of padding.
 func (b *batch) codes(chunk int) (codes [][]byte) {
 	for row := b.Chunks[chunk].Lo; row < b.Chunks[chunk].Hi; row++ {
 		codes = append(codes, b.claim(row).Codes)
@@ -93,16 +95,16 @@ func (b *batch) codes(chunk int) (codes [][]byte) {
 	return codes
 }
 
-// seal fills in a forward pass's outputs and computes the batch root, once.
-func (b *batch) seal(pass *plan.Pass) *sealed {
+// withOutputs fills in a forward pass's outputs and computes the batch root, once.
+func (b *batch) withOutputs(pass *plan.Pass) *rooted {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.sealed != nil && b.sealed.pass == pass {
-		return b.sealed
+	if b.rooted != nil && b.rooted.pass == pass {
+		return b.rooted
 	}
 	card, members := b.version.manifest.Card(), b.members()
 	width := receipt.Width(card.Outputs)
-	s := &sealed{pass: pass, Batch: receipt.Batch{Rows: b.Rows, Slices: b.Slices, Seed: b.seed, PaddingOutput: make([]byte, width)}}
+	s := &rooted{pass: pass, Batch: receipt.Batch{Rows: b.Rows, Slices: b.Slices, Seed: b.seed, PaddingOutput: make([]byte, width)}}
 	for i, chunk := range b.Chunks {
 		for row := chunk.Lo; row < chunk.Hi; row++ {
 			output := pass.Chunks[i].Data[(row-chunk.Lo)*width:][:width:width]
@@ -114,7 +116,7 @@ func (b *batch) seal(pass *plan.Pass) *sealed {
 			s.Entries = append(s.Entries, receipt.Entry{Tenant: h.Key.Tenant, ID: h.Key.ID, InputCommitment: h.InputCommitment, Output: output})
 		}
 	}
-	s.root = s.Tree(card).Root()
-	b.sealed = s
+	s.root, s.order = s.Tree(card).Root(), s.Order()
+	b.rooted = s
 	return s
 }

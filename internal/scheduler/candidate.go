@@ -3,7 +3,7 @@
 // package plan: it follows the open requests, hands tasks to provers, verifies
 // what they return, and finishes batches. The others only ask it for credits.
 //
-// It promises to hand the stores no result whose root proof it has not verified.
+// It promises to hand the stores no result whose seal it has not verified.
 // It holds nothing that must last, and two schedulers at once only waste work.
 // docs/scheduling.md has the reasoning. It may import the packages store,
 // cluster, proof, receipt and model.

@@ -7,21 +7,25 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// finish stores a batch's results. It is the only way that a result is released.
+// maxSeals bounds the seals that are made at once. Each uses all cores, and a quarter of a gigabyte.
+const maxSeals = 2
+
+// finish seals and stores a batch's results. It is the only way that a result is released.
 func (t *term) finish(b *batch, c plan.Finish) {
-	defer t.watch("storing results", storeLimit)()
-	results := b.seal(c.Pass).Batch
-	results.Proof = c.Proof
-	payload := results.Bytes()
-	if err := verifyPayload(b.version.manifest.Card(), payload); err != nil {
-		t.Log.Error("a batch's root proof does not verify; its requests will fail", "batch", b.ID, "error", err)
+	payload, err := t.seal(b, c)
+	if err != nil {
+		if t.ctx.Err() == nil {
+			t.Log.Error("a batch can't be sealed; its requests will fail", "batch", b.ID, "error", err)
+		}
 		return
 	}
+	defer t.watch("storing results", storeLimit)()
 	t.Log.Info("batch proved", "batch", b.ID, "model", receipt.Digest(b.Model), "requests", b.Requests, "rows", b.Rows,
 		"trial", b.Trial(), "took", c.Took.Round(time.Millisecond), "forecast", c.Forecast.Round(time.Millisecond))
 	if b.Trial() {
@@ -38,6 +42,22 @@ func (t *term) finish(b *batch, c plan.Finish) {
 	}
 }
 
+// seal returns the batch as it is to be stored. The root proof goes no further: only its seal does.
+func (t *term) seal(b *batch, c plan.Finish) ([]byte, error) {
+	t.sealing <- struct{}{}
+	defer func() { <-t.sealing }()
+	defer t.watch("sealing", storeLimit)()
+	card, r := b.version.manifest.Card(), b.withOutputs(c.Pass)
+	results := r.Batch
+	var err error
+	results.Proof, err = proof.Seal(t.ctx, card, &results, r.root, c.Proof)
+	if err != nil {
+		return nil, err
+	}
+	payload := results.Bytes()
+	return payload, verifyPayload(card, payload)
+}
+
 // verifyPayload checks the very bytes that will be stored, as a client will check
 // its receipt. The root has been verified once already, as a node of the tree, but
 // this way the promise doesn't rest on the scheduler's bookkeeping.
@@ -46,7 +66,7 @@ func verifyPayload(card *receipt.Card, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	return card.VerifyRoot(b.Rows, b.Slices, b.Tree(card).Root(), b.Proof)
+	return card.VerifySeal(b.Rows, b.Slices, b.Tree(card).Root(), b.Proof)
 }
 
 // expire fails requests explicitly. It needs the term's lock.

@@ -93,13 +93,16 @@ func (t *term) input(_ context.Context, from cluster.Identity, ref *wire.Ref) (*
 	if a.Kind == plan.Run {
 		return &wire.Input{Task: proof.Task{Slices: b.Slices}, Claims: b.codes(a.Index)}, nil
 	}
-	s := b.seal(a.Pass)
+	s := b.withOutputs(a.Pass)
 	in := &wire.Input{Task: proof.Task{Rows: b.Rows, Slices: b.Slices, BatchRoot: s.root, Node: a.Index}, Children: a.Children}
 	for _, child := range a.Children {
 		t.metrics.joined.Add(float64(len(child)))
 	}
 	switch a.Kind {
 	case plan.Slice:
+		for _, slot := range s.order {
+			in.Order = append(in.Order, min(slot, b.Requests))
+		}
 		for i, chunk := range b.Chunks {
 			source := wire.Source{Rows: chunk.Hi - chunk.Lo, Holders: a.Holders[i], Hashes: map[model.TensorID]plan.Digest{}}
 			for _, id := range b.version.manifest.Tree(b.Slices)[a.Index].Reads {
@@ -108,11 +111,12 @@ func (t *term) input(_ context.Context, from cluster.Identity, ref *wire.Ref) (*
 			in.Sources = append(in.Sources, source)
 		}
 	case plan.Ends:
-		in.Rows = make([]proof.Row, min(b.Requests+1, b.Rows))
-		for i := range in.Rows {
-			in.Rows[i] = proof.Row{Header: s.Header(i), Claim: b.claim(i), Output: s.PaddingOutput}
-			if i < b.Requests {
-				in.Rows[i].Output = s.Entries[i].Output
+		in.Rows = make([]proof.Row, b.Rows)
+		padding := b.claim(b.Requests)
+		for row, slot := range s.order {
+			in.Rows[row] = proof.Row{Header: s.Header(slot), Claim: padding, Output: s.PaddingOutput}
+			if slot < b.Requests {
+				in.Rows[row].Claim, in.Rows[row].Output = b.claim(slot), s.Entries[slot].Output
 			}
 		}
 	}

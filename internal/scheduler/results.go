@@ -88,7 +88,7 @@ func (b *batch) check(a *plan.Attempt, result *wire.Result, trusted bool) (answe
 	if trusted {
 		open = b.version.manifest.ReadLinks
 	}
-	links, err := open(proof.Task{Rows: b.Rows, Slices: b.Slices, BatchRoot: b.seal(a.Pass).root, Node: a.Index}, result.Data)
+	links, err := open(proof.Task{Rows: b.Rows, Slices: b.Slices, BatchRoot: b.withOutputs(a.Pass).root, Node: a.Index}, result.Data)
 	if err != nil {
 		return nil, err
 	}

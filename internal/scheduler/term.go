@@ -32,7 +32,7 @@ type term struct {
 	number int64
 	mux    *http.ServeMux
 	// Each holds a token for every one in progress.
-	verifying, refereeing, downloading chan struct{}
+	verifying, refereeing, downloading, sealing chan struct{}
 	// chatter keeps provers from filling the log.
 	chatter *rate.Limiter
 
@@ -53,6 +53,7 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 	t := &term{
 		Candidate: c, ctx: ctx, resign: resign, number: number, mux: http.NewServeMux(),
 		verifying: make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)), refereeing: make(chan struct{}, 1),
+		sealing:     make(chan struct{}, maxSeals),
 		downloading: make(chan struct{}, maxDownloads), chatter: rate.NewLimiter(20, 500),
 		requests: map[plan.Key]*store.Request{}, versions: map[plan.Digest]*version{}, batches: map[*plan.Batch]*batch{},
 		names: names{}, doors: map[string]*door{}, gateways: map[string]time.Time{},

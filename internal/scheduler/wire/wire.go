@@ -88,9 +88,11 @@ type Input struct {
 	Claims [][]byte
 	// Task is the statement of any other kind. For a run it names only the cut.
 	Task proof.Task
-	// Sources, for a slice, and Rows, for the ends, stop after the first row of
-	// padding. The rest are like it.
-	Sources  []Source
+	// Sources, for a slice, have the forward pass, which ran the requests in the order of their
+	// acceptance and then one row of padding. Order says which of those each row of the batch is.
+	Sources []Source
+	Order   []int
+	// Rows are for the ends.
 	Rows     []proof.Row
 	Children [][]byte
 }

@@ -17,20 +17,22 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 )
 
-var goal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 300}
+var goal = whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 300, Wide: true}
 
 var errSample = errors.New("the sample's assertion")
 
-// lean is the form of the shapes that fit makes.
-var lean = false
+// hiding says whether fit makes the shapes of zero-knowledge proofs.
+var hiding = false
 
 func fit(c *Circuit) Shape {
-	s := Shape{Feeds: c.feeds, Lean: lean}
+	s := Shape{Feeds: c.feeds}
 	s.Hashes, s.Gates, s.Wides = c.Size()
-	goal := goal
-	goal.Wide = lean // as in the tree
 	_, logRows := goal.Choose([]whir.Code{goal.First}, s.Layouts)
+	if hiding {
+		logRows = max(logRows, 12) // room for the pads
+	}
 	s.Opening, _ = goal.Tune(s.Layouts(logRows)...)
+	s.Opening.Hiding = hiding
 	return s
 }
 
@@ -46,7 +48,15 @@ func randomWords(n int) []field.Ext {
 }
 
 func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds []Fed, witness trace, public hash.Digest) ([]field.Ext, error) {
-	return c.commitWiring(memory, s).prove(ctx, memory, s, feeds, witness, public)
+	return c.commitWiring(memory, s).proveAny(ctx, memory, s, feeds, witness, public)
+}
+
+// proveAny takes a hiding shape too.
+func (key provingKey) proveAny(ctx context.Context, memory *arena.Arena, s Shape, feeds []Fed, witness trace, public hash.Digest) ([]field.Ext, error) {
+	if s.Opening.Hiding {
+		return key.proveHidden(ctx, memory, s, witness, public, deriveMasks(Key{Shape: s}, nil, [32]byte{}))
+	}
+	return key.prove(ctx, memory, s, feeds, witness, public)
 }
 
 func check(k Key, public hash.Digest, proof []field.Ext, fed ...hash.Digest) error {

@@ -83,8 +83,8 @@ func TestFeedsOfAnyWidth(t *testing.T) {
 				t.Error("the circuit was not fed the packed rows")
 			}
 			a.expect(t, nil)
-			// The key, the public digest and each part's root start the transcript.
-			if b := zktest.Bind(a.proof(t), a.verify); b.Loose > 0 || b.Known != 2*(2+len(slices.Concat(a.feeds...))) {
+			// The shape, the wiring, the public digest and each part's root start the transcript.
+			if b := zktest.Bind(a.proof(t), a.verify); b.Loose > 0 || b.Known != 2*(3+len(slices.Concat(a.feeds...))) {
 				t.Error(b)
 			}
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
 	"github.com/sliceproof/sliceproof/internal/zk/transcript"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 )
 
@@ -61,7 +62,15 @@ func (a *attempt) verify(m *machine.Machine) {
 
 func (a *attempt) expect(t *testing.T, reason error) {
 	t.Helper()
-	zktest.Verdict(t, reason, a.proof(t), a.verify)
+	a.expectOf(t, a.proof(t), reason)
+}
+
+func (a *attempt) expectOf(t *testing.T, proof []field.Ext, reason error) {
+	t.Helper()
+	if a.key.Opening.Hiding && reason != nil {
+		reason = whir.ErrFinal // where every assertion about secrets ends up
+	}
+	zktest.Verdict(t, reason, proof, a.verify)
 }
 
 // A cheat runs a circuit with some wires of its own choosing. All that follows from
@@ -280,8 +289,8 @@ func TestAHashCannotPassForPadding(t *testing.T) {
 
 		key := a.commitWiring(a.memory, a.key.Shape)
 		key.columns[table][tables[table].live()-tables[table].witness][0] = 0
-		proof, _ := key.prove(t.Context(), a.memory, a.key.Shape, nil, a.witness, a.public)
-		zktest.Verdict(t, ErrColumns, proof, a.verify)
+		proof, _ := key.proveAny(t.Context(), a.memory, a.key.Shape, nil, a.witness, a.public)
+		a.expectOf(t, proof, ErrColumns)
 	}
 }
 
@@ -333,9 +342,8 @@ func TestTrap10TheKeyAndTheTracePrecedeTheChallenges(t *testing.T) {
 			t.Error("a proof holds under two keys")
 		}
 		for name, change := range map[string]func(*Key){
-			"wiring": func(k *Key) { k.Wiring[7] = k.Wiring[7].Add(field.One) },
 			"wides":  func(k *Key) { k.Wides++ },
-			"lean":   func(k *Key) { k.Lean = !k.Lean },
+			"hiding": func(k *Key) { k.Opening.Hiding = !k.Opening.Hiding },
 			"wide":   func(k *Key) { k.Opening.Wide = !k.Opening.Wide },
 		} {
 			other := a.key
@@ -347,7 +355,7 @@ func TestTrap10TheKeyAndTheTracePrecedeTheChallenges(t *testing.T) {
 	t.Run("trace", func(t *testing.T) {
 		for table := range tables {
 			a := forgeHash(t, field.ExtOne, noSBox)
-			cell := &a.witness[table][slices.Max(a.key.committed(table))][0]
+			cell := &a.witness[table][slices.Max(tables[table].committed())][0]
 			late := *cell
 			*cell, a.meddle = late.Add(field.One), func(field.Ext, []logup.List) { *cell = late }
 			a.expect(t, ErrColumns)
@@ -356,7 +364,8 @@ func TestTrap10TheKeyAndTheTracePrecedeTheChallenges(t *testing.T) {
 	t.Run("order", func(t *testing.T) {
 		a := forgeHash(t, field.ExtOne, noSBox)
 		b := zktest.Bind(a.proof(t), a.verify)
-		if b.Loose > 0 || !strings.HasSuffix(b.Order[0], "the key and the statement") || !strings.HasPrefix(b.Order[1], "absorb") {
+		const known = 6 // the words of the shape's digest, the wiring and the statement
+		if b.Known != known || b.Loose > 0 || !strings.HasSuffix(b.Order[0], "the key and the statement") || !strings.HasPrefix(b.Order[1], "absorb") {
 			t.Error(b)
 		}
 	})
@@ -404,5 +413,30 @@ func TestTrap6TheBusCannotWrap(t *testing.T) {
 	s.Gates = 1 << 29
 	if _, err := s.Profile(); err != logup.ErrTooMany {
 		t.Error(err)
+	}
+}
+
+// The S-boxes and the result are those of a true hash, but of other words than the bus has.
+func TestAHashIsOfTheWordsOnTheBus(t *testing.T) {
+	c, _ := oneOfEach()
+	for swap := range 2 {
+		values, _ := c.Run(nil, withSwap(zktest.Int(swap)))
+		for table, p := range permutations {
+			for limb := range p.Rate() {
+				a := newAttempt(t, c, fit(c), values)
+				cell := &a.witness[table][8+limb][0] // of a word that nothing else reads
+				*cell = cell.Add(field.One)
+				a.expect(t, air.ErrConstraint)
+			}
+		}
+	}
+}
+
+func TestTrap10EverySBoxIsCommitted(t *testing.T) {
+	if committed := tables[hashes].committed(); len(committed) != 1+poseidon2.NarrowSBoxes || committed[0] != hashSwap {
+		t.Error(committed)
+	}
+	if committed := tables[wides].committed(); len(committed) != poseidon2.WideSBoxes || committed[0] != wideSBox {
+		t.Error(committed)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // hashConstraints says that out is poseidon2.Compress of the two halves of in,
 // exchanged if swap is one.
-func hashConstraints(lean bool) *air.Table {
+func hashConstraints() *air.Table {
 	t := air.NewTable(hashLive + 1)
 	t.AssertEqual(t.Product(hashSwap, hashSwap), t.Product(hashSwap))
 	exchange := func(in []air.Poly) []air.Poly {
@@ -21,14 +21,14 @@ func hashConstraints(lean bool) *air.Table {
 		}
 		return out
 	}
-	compression{poseidon2.Narrow, hashIn, hashOut, hashSBox, hashLive}.constrain(t, lean, exchange)
+	compression{poseidon2.Narrow, hashIn, hashOut, hashSBox, hashLive}.constrain(t, exchange)
 	return t
 }
 
 // wideConstraints says that out is hash.Absorb of in.
-func wideConstraints(lean bool) *air.Table {
+func wideConstraints() *air.Table {
 	t := air.NewTable(wideLive + 1)
-	compression{poseidon2.Wide, wideIn, wideOut, wideSBox, wideLive}.constrain(t, lean, slices.Clone)
+	compression{poseidon2.Wide, wideIn, wideOut, wideSBox, wideLive}.constrain(t, slices.Clone)
 	return t
 }
 
@@ -41,27 +41,20 @@ type compression struct {
 // constrain says that out is the compression of arrange(in), where arrange is its own
 // inverse. It runs the permutation on polynomials, and names each S-box's input with a
 // column to keep the degree at three.
-func (c compression) constrain(t *air.Table, lean bool, arrange func([]air.Poly) []air.Poly) {
+func (c compression) constrain(t *air.Table, arrange func([]air.Poly) []air.Poly) {
 	input := make([]air.Poly, c.Width)
-	if lean {
-		// The first S-boxes' inputs determine the permutation's.
-		for i, constant := range c.Full[0] {
-			input[i] = t.Product(c.sbox+i).AddScaled(constant.Neg(), t.Product(c.live))
-		}
-		input = linearLayer(unmix, input)
-		for i, p := range arrange(input) {
-			t.Define(c.in+i, p)
-		}
-	} else {
-		for i := range input {
-			input[i] = t.Product(c.in + i)
-		}
-		input = arrange(input)
+	// The first S-boxes' inputs determine the permutation's.
+	for i, constant := range c.Full[0] {
+		input[i] = t.Product(c.sbox+i).AddScaled(constant.Neg(), t.Product(c.live))
+	}
+	input = linearLayer(unmix, input)
+	for i, p := range arrange(input) {
+		t.Define(c.in+i, p)
 	}
 
 	state, column := linearLayer(poseidon2.External, input), c.sbox
 	sbox := func(i int, constant field.Elem) {
-		if !lean || column >= c.sbox+c.Width { // else the input was defined to make it so
+		if column >= c.sbox+c.Width { // else the input was defined to make it so
 			t.AssertEqual(t.Product(column), state[i].AddScaled(constant, t.Product(c.live)))
 		}
 		state[i] = t.Product(column, column, column)
@@ -83,7 +76,7 @@ func (c compression) constrain(t *air.Table, lean bool, arrange func([]air.Poly)
 	fullRounds(c.Full[poseidon2.FullRounds/2:])
 
 	for i := range 8 {
-		result(t, lean, c.out+i, state[i].Add(input[i]))
+		t.Define(c.out+i, state[i].Add(input[i]))
 	}
 }
 

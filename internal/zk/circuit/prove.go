@@ -16,8 +16,11 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )
 
-// proveSums is a variable so that tests can cheat once the witness is committed.
-var proveSums = logup.Prove
+// These are variables so that tests can program the hash, and cheat once the witness is committed.
+var (
+	newTranscript = transcript.NewProver
+	proveSums     = logup.Prove
+)
 
 // Prove proves that the wires' values, from Run, satisfy the circuit. It checks
 // nothing, and fails only if ctx ends, so it is what tests forge with.
@@ -27,21 +30,25 @@ func (c *Circuit) Prove(ctx context.Context, s Shape, feeds []Fed, values []fiel
 	return c.commitWiring(&memory, s).prove(ctx, &memory, s, feeds, c.witness(&memory, s, values), c.public(values))
 }
 
-// RunAndProve is Run and then, if the program succeeds, Prove. Much of running is
-// serial, so the other cores commit to the key meanwhile.
+// RunAndProve is Run and then, if the program succeeds, Prove.
 func (c *Circuit) RunAndProve(ctx context.Context, s Shape, feeds []Fed, input []field.Ext) ([]field.Ext, error) {
 	var memory arena.Arena
 	defer memory.Release()
-	var key provingKey
-	var committing sync.WaitGroup
-	committing.Go(func() { key = c.commitWiring(&memory, s) })
-	defer committing.Wait() // even if Run, which reads what others sent, should panic
-	values, err := c.Run(feeds, input)
-	committing.Wait()
+	key, values, err := c.commitAndRun(&memory, s, feeds, input)
 	if err != nil {
 		return nil, err
 	}
 	return key.prove(ctx, &memory, s, feeds, c.witness(&memory, s, values), c.public(values))
+}
+
+// commitAndRun commits to the key on the other cores, since much of running is serial.
+func (c *Circuit) commitAndRun(memory *arena.Arena, s Shape, feeds []Fed, input []field.Ext) (key provingKey, values []field.Ext, err error) {
+	var committing sync.WaitGroup
+	committing.Go(func() { key = c.commitWiring(memory, s) })
+	defer committing.Wait() // even if Run, which reads what others sent, should panic
+	values, err = c.Run(feeds, input)
+	committing.Wait()
+	return key, values, err
 }
 
 // public is the digest that a run ended in.
@@ -51,25 +58,46 @@ func (c *Circuit) public(values []field.Ext) hash.Digest {
 }
 
 func (key provingKey) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds []Fed, witness trace, public hash.Digest) ([]field.Ext, error) {
+	if s.Opening.Hiding {
+		panic("circuit: a hiding shape needs ProveHidden")
+	}
+	t, opening, err := key.reduce(ctx, memory, s, feeds, witness, public, nil)
+	if err != nil {
+		return nil, err
+	}
+	opening.Open(s.Opening)
+	return t.Proof, ctx.Err()
+}
+
+// reduce proves all but the opening. If there are masks, they hide the witness and pad what is sent.
+func (key provingKey) reduce(
+	ctx context.Context, memory *arena.Arena, s Shape, feeds []Fed, witness trace, public hash.Digest, masks *whir.Masks,
+) (*transcript.Prover, *whir.Prover, error) {
 	l := s.layout(s.Opening.LogRows)
 	matrices := []*whir.Matrix{keyMatrix: key.Matrix, witnessMatrix: s.commitments(witness).matrix(memory, l.matrices[witnessMatrix], l.witness)}
-	bound := []hash.Digest{Key{s, key.Root()}.digest(), public}
+	bound := []hash.Digest{s.digest(), key.Root(), public}
 	for _, part := range slices.Concat(feeds...) {
 		matrices, bound = append(matrices, part.Matrix), append(bound, part.Matrix.Root())
 	}
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 
-	t := transcript.NewProver(bound...)
+	t := newTranscript(bound...)
 	counts := logup.Elems(countBytes(feeds))
 	if len(feeds) > 0 {
 		matrices[witnessMatrix].FillFlat(l.byteCounts.Block, counts)
 	}
+	if masks != nil {
+		matrices[witnessMatrix].Hide(*masks)
+	}
 	t.SendDigest(matrices[witnessMatrix].Commit(s.Opening, nil))
+	if masks != nil {
+		t.Pad(masks.PadWords())
+	}
 	opening := whir.NewProver(t, memory, matrices...)
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 
 	// The bus. A cell's fingerprint is β·address + word.
@@ -100,16 +128,14 @@ func (key provingKey) prove(ctx context.Context, memory *arena.Arena, s Shape, f
 		for cell := range table.cells {
 			linears = append(linears, cellLinears(table, cell, coefs)...)
 		}
-		point := s.air(i).Prove(t, points[0], all[i], linears)
+		point := table.air().Prove(t, points[0], all[i], linears)
 		for _, ref := range []whir.Ref{l.witness[i], l.key[i]} {
 			opening.Evaluate(ref, point, t.Challenges(poly.Vars(ref.Outer)))
 		}
 		points = points[len(table.cells):]
 	}
 	proveFeeds(t, opening, s.Feeds, l, feeds, points)
-
-	opening.Open(s.Opening)
-	return t.Proof, ctx.Err()
+	return t, opening, nil
 }
 
 // fingerprint lists the columns that make up a cell's fingerprint.

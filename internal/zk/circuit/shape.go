@@ -6,6 +6,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/logup"
 	"github.com/sliceproof/sliceproof/internal/zk/soundness"
+	"github.com/sliceproof/sliceproof/internal/zk/veil"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )
 
@@ -15,11 +16,7 @@ type Shape struct {
 	Hashes int `json:"hashes"`
 	Gates  int `json:"gates"`
 	// Wides counts the wide hashes. A shape with none has no table for them.
-	Wides int `json:"wides,omitempty"`
-	// Lean leaves out of the witness what the rest of a row determines: a gate's result,
-	// and all of a hash but its S-boxes and its swap. Only the root is not lean, since
-	// its shape is part of the format.
-	Lean    bool        `json:"lean,omitempty"`
+	Wides   int         `json:"wides,omitempty"`
 	Feeds   []Feed      `json:"feeds,omitempty"`
 	Opening whir.Params `json:"opening"`
 }
@@ -31,15 +28,14 @@ type Key struct {
 	Wiring hash.Digest
 }
 
-// digest starts the transcript, so that no challenge is drawn before every count
-// and the whole wiring are fixed.
-func (k Key) digest() hash.Digest {
-	shape, err := json.Marshal(k.Shape)
+// digest starts the transcript. The wiring follows it, so that no challenge is drawn before
+// the whole key is fixed.
+func (s Shape) digest() hash.Digest {
+	shape, err := json.Marshal(s)
 	if err != nil {
 		panic(err)
 	}
-	wiring := hash.Bytes(k.Wiring)
-	return hash.Text("circuit key", shape, wiring[:])
+	return hash.Text("circuit shape", shape)
 }
 
 // The matrices of a proof, in the order of opening. The feeds' follow.
@@ -75,7 +71,7 @@ func (s Shape) layout(logRows int) layout {
 	}
 	for i, rows := range s.rows() {
 		l.key = append(l.key, add(keyMatrix, rows, tables[i].key))
-		l.witness = append(l.witness, add(witnessMatrix, rows, len(s.committed(i))))
+		l.witness = append(l.witness, add(witnessMatrix, rows, len(tables[i].committed())))
 	}
 	if len(s.Feeds) > 0 {
 		l.byteCounts = add(witnessMatrix, byteValues, 1)
@@ -125,6 +121,9 @@ func (s Shape) Profile() (soundness.Profile, error) {
 	degree := 0
 	for _, t := range s.tables() {
 		degree = max(degree, t.witness+2*len(lists))
+	}
+	if s.Opening.Hiding {
+		degree = max(degree, veil.MaxAssertions)
 	}
 	return soundness.New(s.Opening, s.Layouts(s.Opening.LogRows), fractions, degree), err
 }

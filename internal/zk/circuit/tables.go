@@ -20,35 +20,15 @@ const (
 type table struct {
 	witness, key int
 	// cells lists the columns that hold the limbs of each wire of a row.
-	cells      [][]int
-	full, lean func() *air.Table
+	cells [][]int
+	// air builds the constraints when they are first wanted. A column that the rest of its row
+	// determines is defined, and so not committed: a gate's result, and all of a hash but its
+	// S-boxes and its swap.
+	air func() *air.Table
 }
 
-// air is a table's constraints. In a lean shape the columns that are polynomials of the
-// others are defined, and so not committed.
-func (s Shape) air(table int) *air.Table {
-	if s.Lean {
-		return tables[table].lean()
-	}
-	return tables[table].full()
-}
-
-// committed lists a table's columns that are in the witness's matrix.
-func (s Shape) committed(table int) []int { return s.air(table).Committed(0, tables[table].witness) }
-
-// once builds a table's constraints when they are first wanted.
-func once(build func(lean bool) *air.Table, lean bool) func() *air.Table {
-	return sync.OnceValue(func() *air.Table { return build(lean) })
-}
-
-// result makes a column hold p.
-func result(t *air.Table, lean bool, column int, p air.Poly) {
-	if lean {
-		t.Define(column, p)
-	} else {
-		t.AssertEqual(t.Product(column), p)
-	}
-}
+// committed lists the columns that are in the witness's matrix.
+func (t table) committed() []int { return t.air().Committed(0, t.witness) }
 
 func (t table) address(cell int) int { return t.witness + cell }
 func (t table) weight(cell int) int  { return t.witness + len(t.cells) + cell }
@@ -89,12 +69,12 @@ var tables = [...]table{
 			word(hashIn), word(hashIn + 4), word(hashIn + 8), word(hashIn + 12), word(hashOut), word(hashOut + 4),
 			{hashSwap}, // the bus sees zero in its other limbs
 		},
-		full: once(hashConstraints, false), lean: once(hashConstraints, true),
+		air: sync.OnceValue(hashConstraints),
 	},
 	gates: {
 		witness: gateWitness, key: gateK + 4 - gateWitness,
 		cells: [][]int{word(gateA), word(gateB), word(gateC), word(gateOut)},
-		full:  once(gateConstraints, false), lean: once(gateConstraints, true),
+		air:   sync.OnceValue(gateConstraints),
 	},
 	wides: {
 		witness: wideWitness, key: wideLive + 1 - wideWitness,
@@ -102,14 +82,14 @@ var tables = [...]table{
 			word(wideIn), word(wideIn + 4), word(wideIn + 8), word(wideIn + 12), word(wideIn + 16), word(wideIn + 20),
 			word(wideOut), word(wideOut + 4),
 		},
-		full: once(wideConstraints, false), lean: once(wideConstraints, true),
+		air: sync.OnceValue(wideConstraints),
 	},
 }
 
 func word(first int) []int { return []int{first, first + 1, first + 2, first + 3} }
 
 // gateConstraints says that out = (k ⊙ a)·b + c, limb by limb, with X^4 = 3.
-func gateConstraints(lean bool) *air.Table {
+func gateConstraints() *air.Table {
 	t := air.NewTable(gateK + 4)
 	for limb := range 4 {
 		sum := t.Product(gateC + limb)
@@ -120,7 +100,7 @@ func gateConstraints(lean bool) *air.Table {
 			}
 			sum = sum.AddScaled(wrap, t.Product(gateK+i, gateA+i, gateB+(limb-i+4)%4))
 		}
-		result(t, lean, gateOut+limb, sum)
+		t.Define(gateOut+limb, sum)
 	}
 	return t
 }

@@ -199,8 +199,8 @@ func (c *Circuit) wiring(memory *arena.Arena, s Shape) (tr trace) {
 
 // commitments is the committed columns of a witness.
 func (s Shape) commitments(witness trace) (tr trace) {
-	for t := range s.tables() {
-		for _, column := range s.committed(t) {
+	for t, table := range s.tables() {
+		for _, column := range table.committed() {
 			tr[t] = append(tr[t], witness[t][column])
 		}
 	}

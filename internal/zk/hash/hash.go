@@ -14,9 +14,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
 )
 
-// Name identifies the compression function that checking a receipt takes. The proofs
-// under it rest on the wide one too.
-const Name = "poseidon2-koalabear-w16-f8-p20"
+// Name identifies the two permutations that a receipt rests on, each by its width and its numbers
+// of full and partial rounds. Checking one takes only the first.
+const Name = "poseidon2-koalabear-w16-f8-p20+w24-f8-p23"
 
 // CollisionBits is half the size of a digest.
 const CollisionBits = 123
@@ -35,6 +35,7 @@ const (
 	BatchLeaf
 	Span
 	Root
+	Seal
 )
 
 // IV is where the hash of length units starts. Because it fixes the length, no

@@ -31,6 +31,22 @@ func Encode(codeword, message []field.Elem) {
 	}
 }
 
+// EncodeWithTop is Encode for the polynomial message + X^len(message)·top. The top must be
+// no longer than the message.
+func EncodeWithTop(codeword, message, top []field.Elem) {
+	n, k := len(codeword), len(message)
+	twiddles := twiddlesFor(n)
+	for block := range n / k {
+		// On the block's points, X^k is the square of its twiddle.
+		f, power := codeword[block*k:][:k], twiddles[block].Square()
+		copy(f, message)
+		for i, c := range top {
+			f[i] = f[i].Add(c.Mul(power))
+		}
+		evaluate(f, f, block, twiddles)
+	}
+}
+
 // evaluate sets values, which may be f, to what evaluatePlain makes of f.
 func evaluate(values, f []field.Elem, block int, twiddles []field.Elem) {
 	if !evaluateVector(values, f, block, twiddles) {

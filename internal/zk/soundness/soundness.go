@@ -43,7 +43,7 @@ func New(opening whir.Params, matrices []whir.Layout, fractions int64, degree in
 // identityBits is the Schwartz-Zippel bound, for each member of the list that the
 // commitments bind.
 func (p Profile) identityBits(degree float64) float64 {
-	return whir.FieldBits - p.Opening.Oracles[0].ListBits() - math.Log2(degree)
+	return whir.FieldBits - p.Opening.First().ListBits() - math.Log2(degree)
 }
 
 // Bits is the level of the weakest round.

@@ -24,14 +24,23 @@ type Prover struct {
 	// Proof is every word sent so far.
 	Proof []field.Ext
 
+	oracle  Oracle
+	pads    []field.Ext // unused so far, or nil if words are sent in the clear
 	state   hash.Digest
 	pending []field.Ext // absorbed, and not yet compressed
 	unused  []field.Ext // of the state's words, as challenges
 }
 
 // NewProver starts a transcript that is bound to the given digests.
-func NewProver(bound ...hash.Digest) *Prover {
-	t := &Prover{state: hash.IV(hash.Transcript, len(bound))}
+func NewProver(bound ...hash.Digest) *Prover { return Oracle(poseidon2.Compress).NewProver(bound...) }
+
+// An Oracle takes a transcript from one state to the next. Only the simulator of a
+// zero-knowledge proof, which may program the hash, has a use for another than Compress.
+type Oracle func(state, block hash.Digest) hash.Digest
+
+// NewProver starts a transcript with this oracle.
+func (o Oracle) NewProver(bound ...hash.Digest) *Prover {
+	t := &Prover{oracle: o, state: hash.IV(hash.Transcript, len(bound))}
 	t.absorb(hash.Words(bound...))
 	return t
 }
@@ -47,12 +56,27 @@ func (t *Prover) absorb(words []field.Ext) {
 func (t *Prover) step() {
 	var block [2]field.Ext
 	copy(block[:], t.pending)
-	t.state = hash.Sum(t.state, block[:]...)
+	t.state = t.oracle(t.state, hash.FromWords(block[0], block[1]))
 	t.pending, t.unused = t.pending[:0], hash.Words(t.state)
 }
 
+// Pad makes Send add the next of these pads to each word, until it is called with nil.
+func (t *Prover) Pad(pads []field.Ext) { t.pads = pads }
+
 // Send adds words to the proof, and makes every later challenge depend on them.
 func (t *Prover) Send(words ...field.Ext) {
+	if t.pads == nil {
+		t.SendClear(words...)
+		return
+	}
+	for i, w := range words {
+		t.SendClear(w.Add(t.pads[i]))
+	}
+	t.pads = t.pads[len(words):]
+}
+
+// SendClear is Send for words that are never padded.
+func (t *Prover) SendClear(words ...field.Ext) {
 	t.Proof = append(t.Proof, words...)
 	t.absorb(words)
 }
@@ -91,7 +115,7 @@ func (t *Prover) Grind(bits int) {
 	if len(t.pending) > 0 {
 		t.step()
 	}
-	t.Send(field.Lift(field.New(leastNonce(t.state, bits))))
+	t.SendClear(field.Lift(field.New(leastNonce(t.state, bits))))
 	t.Challenge()
 }
 

@@ -15,6 +15,7 @@ var ErrWork = errors.New("a proof of work is missing")
 type Verifier struct {
 	*machine.Machine
 
+	unpad   func(machine.Wire) machine.Wire
 	state   machine.Digest
 	pending []machine.Wire
 	unused  []machine.Wire
@@ -42,8 +43,22 @@ func (t *Verifier) step() {
 	t.pending, t.unused = t.pending[:0], machine.Words(t.state)
 }
 
+// Unpad makes Read return what f makes of each word, until it is called with nil.
+func (t *Verifier) Unpad(f func(padded machine.Wire) machine.Wire) { t.unpad = f }
+
 // Read takes n words that the prover sent.
 func (t *Verifier) Read(n int) []machine.Wire {
+	words := t.ReadClear(n)
+	if t.unpad != nil {
+		for i, w := range words {
+			words[i] = t.unpad(w)
+		}
+	}
+	return words
+}
+
+// ReadClear is Read, but returns the words as they are in the proof.
+func (t *Verifier) ReadClear(n int) []machine.Wire {
 	words := t.Opened(n)
 	t.absorb(words)
 	return words
@@ -89,7 +104,7 @@ func (t *Verifier) Grind(bits int) {
 	if len(t.pending) > 0 {
 		t.step()
 	}
-	t.Read(1)
+	t.ReadClear(1)
 	for _, bit := range t.LowBits(t.Challenge(), 0)[:bits] {
 		t.AssertEqual(bit, machine.Zero, ErrWork)
 	}

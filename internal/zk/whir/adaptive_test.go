@@ -51,7 +51,7 @@ func overstate(o *opening, excess field.Ext, witness int) []field.Ext {
 		}
 	}
 	t.Grind(o.params.Oracles[0].FoldGrind)
-	p.prove(o.params, combine(o.memory, columns, basis), points)
+	p.prove(o.params, combine(o.memory, columns, basis), nil, points)
 	return t.Proof
 }
 

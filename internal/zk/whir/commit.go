@@ -38,9 +38,13 @@ func (m *Matrix) commit(logRate int, wide bool, memo *Memo) hash.Digest {
 		m.rowHash = poseidon2.Wide
 	}
 	build := func() {
-		m.encode(len(m.columns[0])<<logRate, func(codewords, columns [][]field.Elem) {
+		m.encode(len(m.columns[0])<<logRate, func(codewords, columns [][]field.Elem, first int) {
 			for i, column := range columns {
-				rs.Encode(codewords[i], column)
+				if m.top == nil {
+					rs.Encode(codewords[i], column)
+				} else {
+					rs.EncodeWithTop(codewords[i], column, m.top[first+i])
+				}
 			}
 		})
 	}
@@ -60,12 +64,14 @@ func (m *Matrix) commit(logRate int, wide bool, memo *Memo) hash.Digest {
 
 // encode makes codewords of so many symbols, a few columns to each call of code, and
 // the tree over them. Unless size is a power of two, the last leaves are zero.
-func (m *Matrix) encode(size int, code func(codewords, columns [][]field.Elem)) {
+func (m *Matrix) encode(size int, code func(codewords, columns [][]field.Elem, first int)) {
 	m.codewords = make([][]field.Elem, len(m.columns))
 	for i := range m.codewords {
 		m.codewords[i] = arena.Make[field.Elem](m.memory, size)
 	}
-	parallel.Ranges(len(m.columns), max(1, 1<<16/len(m.columns[0])), func(lo, hi int) { code(m.codewords[lo:hi], m.columns[lo:hi]) })
+	parallel.Ranges(len(m.columns), max(1, 1<<16/len(m.columns[0])), func(lo, hi int) {
+		code(m.codewords[lo:hi], m.columns[lo:hi], lo)
+	})
 
 	m.tree = arena.Make[hash.Digest](m.memory, 2<<poly.Vars(size))
 	iv, leaves := hash.IV(hash.MatrixRow, m.words()), m.tree.Leaves()
@@ -106,7 +112,7 @@ func (m *Matrix) opener(rows []int) opener {
 	slices.Sort(subtrees)
 	subtrees = slices.Compact(subtrees)
 	part := *m
-	part.encode(len(subtrees)*n, func(codewords, columns [][]field.Elem) {
+	part.encode(len(subtrees)*n, func(codewords, columns [][]field.Elem, _ int) {
 		var memory arena.Arena
 		defer memory.Release()
 		scratch := arena.Make[field.Elem](&memory, len(columns[0]))

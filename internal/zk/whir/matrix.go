@@ -3,7 +3,7 @@
 //
 // A matrix has 2^LogRows rows and any number of columns. Each column is encoded
 // as the coefficients of a Reed-Solomon codeword, and the commitment is a Merkle
-// root over the codewords' rows. It has no randomness, so two provers who hold
+// root over the codewords' rows. Unless it is hiding it has no randomness, so two provers who hold
 // the same data agree on it. Matrices of one height, rate and row hash are opened
 // together, in one run.
 //
@@ -78,6 +78,7 @@ func locate[T any](b Block, inner, outer []T, zero T) (row, innerTile, outerTile
 type Matrix struct {
 	columns [][]field.Elem
 	memory  *arena.Arena
+	top     [][]field.Elem // if the matrix is hidden, each column's further coefficients
 
 	logRate int
 	rowHash *poseidon2.Instance

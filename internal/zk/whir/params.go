@@ -14,6 +14,10 @@ type Params struct {
 	// Wide hashes every oracle's rows with the wide permutation, which is cheaper. A circuit
 	// that verifies such an opening needs a table for it.
 	Wide bool `json:"wide,omitempty"`
+	// Hiding makes the opening one that shows nothing of the last matrix. PadGrind is then
+	// the bits of work before the challenge that folds the pads in.
+	Hiding   bool `json:"hiding,omitempty"`
+	PadGrind int  `json:"pad_grind,omitempty"`
 	// The first oracle is the committed matrices. The fold of the last is sent
 	// in the clear.
 	Oracles []Oracle `json:"oracles"`
@@ -25,6 +29,9 @@ type Code struct {
 	// Johnson is zero for the unique decoding radius (1-ρ)/2. Otherwise it is the
 	// m in the radius 1 - √ρ·(1 + 1/2m), which lies within the Johnson bound.
 	Johnson int `json:"johnson"`
+
+	// excess is the share by which a hiding commitment's top coefficients raise the rate.
+	excess float64
 }
 
 // An Oracle is one round's commitment, and how it is tested.
@@ -79,7 +86,16 @@ func (p Params) after(i, vars int) Oracle {
 // FieldBits is the logarithm of the size of the field of challenges.
 var FieldBits = 4 * math.Log2(field.P)
 
-func (c Code) rate() float64 { return math.Ldexp(1, -c.LogRate) }
+func (c Code) rate() float64 { return math.Ldexp(1+c.excess, -c.LogRate) }
+
+// First is the first oracle, with the code that its columns are really in.
+func (p Params) First() Oracle {
+	o := p.Oracles[0]
+	if p.Hiding {
+		o.excess = math.Ldexp(float64(o.Queries), -p.LogRows)
+	}
+	return o
+}
 
 // ListBits is the logarithm of how many codewords can be close to one word. Until
 // the opening, a cheat may still choose among them, so every earlier error is
@@ -135,10 +151,16 @@ func (c Code) outsideBits(vars int) float64 {
 // words to a row in all: that of its weakest round (Theorem 5.2 of WHIR).
 // It is zero if a tree or its strata could not exist.
 func (p Params) Bits(words int) float64 {
-	bits, vars := math.Inf(1), p.LogRows
+	bits, vars, constraints := math.Inf(1), p.LogRows, 5
+	if p.Hiding {
+		// The mask is one more word of the first fold. The pads take a fold of their own, and a constraint.
+		bits, words, constraints = p.First().foldBits(vars, 1)+float64(p.PadGrind), words+1, 6
+	}
 	for i, o := range p.Oracles {
 		folds := poly.Vars(words)
-		if i > 0 {
+		if i == 0 {
+			o = p.First()
+		} else {
 			bits = min(bits, o.outsideBits(vars))
 			folds, vars = 1, vars-o.Fold
 		}
@@ -151,7 +173,7 @@ func (p Params) Bits(words int) float64 {
 		bits = min(bits,
 			o.foldBits(vars, folds)+float64(o.FoldGrind),
 			o.queriesBits(vars+o.LogRate),
-			FieldBits-p.after(i, vars).ListBits()-math.Log2(float64(o.Queries+5)))
+			FieldBits-p.after(i, vars).ListBits()-math.Log2(float64(o.Queries+constraints)))
 	}
 	return bits
 }

@@ -12,9 +12,9 @@ import (
 )
 
 // prove is WHIR's main loop (Construction 5.1). On entering round i, f is the
-// fold of oracle i, and the verifier holds the sum of f·weights and f's values at
-// points.
-func (p *Prover) prove(params Params, f field.Vec, points [][]field.Ext) {
+// fold of oracle i, and the verifier holds the sum of f·weights its inner product with
+// each of vectors, and its values at points.
+func (p *Prover) prove(params Params, f field.Vec, vectors []field.Vec, points [][]field.Ext) {
 	t, vars := p.t, params.LogRows
 	weights := field.Vec(arena.Zeros[field.Pack](p.memory, len(f)))
 	oracle := p.matrices
@@ -37,7 +37,11 @@ func (p *Prover) prove(params Params, f field.Vec, points [][]field.Ext) {
 		xs := p.query(o, oracle, vars+o.LogRate)
 
 		// Add the new constraints to the sum, and fold.
-		coefs := poly.Powers(t.Challenge(), 1+len(points)+len(xs))[1:]
+		coefs := poly.Powers(t.Challenge(), 1+len(vectors)+len(points)+len(xs))[1:]
+		for _, vector := range vectors {
+			field.AddScaled(weights, weights, vector, coefs[0])
+			coefs = coefs[1:]
+		}
 		eq := field.Vec(arena.Make[field.Pack](p.memory, len(f)))
 		for j, point := range points {
 			poly.EqInto(eq, point, coefs[j])
@@ -47,7 +51,7 @@ func (p *Prover) prove(params Params, f field.Vec, points [][]field.Ext) {
 		product := []sumcheck.Product{{A: f, B: weights}}
 		sumcheck.ProveProducts(t, product, next.Fold, next.FoldGrind)
 		f, weights, vars = product[0].A, product[0].B, vars-next.Fold
-		oracle, points = []*Matrix{bound}, nil
+		oracle, vectors, points = []*Matrix{bound}, nil, nil
 	}
 }
 

@@ -78,7 +78,8 @@ func (g Goal) Tune(layouts ...Layout) (Params, int64) {
 	// Besides the commitment, each column is read a few times, and its value is absorbed.
 	commit := int64(costEncode*columns+hashing)<<(logRows+g.First.LogRate) +
 		int64(columns)*(2<<logRows+3*g.Hash/2) + costRow<<logRows
-	return Params{logRows, g.Wide, append(first.oracles, rest.oracles...)}, commit + first.cost + rest.cost
+	params := Params{LogRows: logRows, Wide: g.Wide, Oracles: append(first.oracles, rest.oracles...)}
+	return params, commit + first.cost + rest.cost
 }
 
 // test chooses the queries and the grinding for an oracle of so many trees, whose
@@ -130,7 +131,7 @@ func (g Goal) schedule(vars int) schedule {
 		for logRate := 1; logRate <= min(8, field.TwoAdicity-vars+fold); logRate++ {
 			commit := int64(costEncode*4<<fold+costCompress*(g.rowHashes(1<<fold)+1)) << (vars - fold + logRate)
 			for _, m := range []int{0, 3, 4, 6, 8, 12, 16} {
-				o := Oracle{Code: Code{logRate, m}, Fold: fold}
+				o := Oracle{Code: Code{LogRate: logRate, Johnson: m}, Fold: fold}
 				if o.outsideBits(vars) < float64(g.Bits) {
 					continue
 				}

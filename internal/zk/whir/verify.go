@@ -20,9 +20,10 @@ var (
 )
 
 // A constraint gives a value of f: that of its multilinear extension at point, or
-// else that of Σ f[i]·x^i.
+// that of Σ f[i]·weights[i], or else that of Σ f[i]·x^i.
 type constraint struct {
 	point   []machine.Wire
+	weights []machine.Wire
 	x       machine.Wire
 	stratum // of x's row
 	value   machine.Wire
@@ -39,9 +40,10 @@ type group struct {
 	bound       int
 }
 
-// verify checks what prove wrote. fold is the weight of each word of a row of the
-// current oracle.
-func (v *Verifier) verify(params Params, fold []machine.Wire, constraints []constraint) {
+// verify is the WHIR verifier (protocol.md, section 6). Each round reads the next commitment,
+// queries the current one, and runs a sum-check. fold is the weight of each word of a row of the
+// current oracle, and top is the fold of the first one's top coefficients, if it is hiding.
+func (v *Verifier) verify(params Params, fold []machine.Wire, constraints []constraint, top []machine.Wire) {
 	t := v.t
 	oracle, sum := v.commitments, machine.Zero
 	hashRow := t.Sum
@@ -62,14 +64,19 @@ func (v *Verifier) verify(params Params, fold []machine.Wire, constraints []cons
 			final = t.Read(1 << vars) // which is all the degree that it can have
 		}
 
-		constraints = append(constraints, v.query(o, oracle, vars+o.LogRate, fold, hashRow)...)
+		for _, c := range v.query(o, oracle, vars+o.LogRate, fold, hashRow) {
+			if top != nil {
+				v.lower(&c, vars, top)
+			}
+			constraints = append(constraints, c)
+		}
 
 		g := group{constraints, t.Challenge(), len(point)}
 		sum = v.weigh(g, sum, func(c constraint) machine.Wire { return c.value })
 		var r []machine.Wire
 		r, sum = sumcheck.VerifyProducts(t, sum, next.Fold, next.FoldGrind)
 		groups, point, fold = append(groups, g), append(point, r...), t.EqTable(r, 1<<len(r))
-		oracle, constraints = []commitment{bound}, nil
+		oracle, constraints, top = []commitment{bound}, nil, nil
 	}
 
 	weight := machine.Zero
@@ -102,6 +109,9 @@ func (v *Verifier) extensions(r []machine.Wire) func(constraint) machine.Wire {
 		return shared[s]
 	}
 	return func(c constraint) machine.Wire {
+		if c.weights != nil {
+			return t.Evaluate(c.weights, r)
+		}
 		if c.point != nil {
 			return t.Eq(c.point, r)
 		}

@@ -27,12 +27,13 @@ var Bugs = []Bug{{
 	Edits: []Edit{
 		// A prover that cheats at random is mostly banned before it is given a root.
 		{"internal/prover/attempt.go", "ProveJoin(ctx, in.Task, in.Children)\n", "ProveJoin(ctx, in.Task, in.Children)\n" +
-			"if err == nil && in.Task.Node == len(a.version.manifest.Tree())-1 { result.Data[len(result.Data)/2] ^= 1 }\n"},
+			"if err == nil && in.Task.Node == len(a.version.manifest.Tree(in.Task.Slices))-1 { result.Data[len(result.Data)/2] ^= 1 }\n"},
 		{"internal/scheduler/results.go", "Node: a.Index}, result.Data)", "Node: a.Index}, result.Data)\n" +
 			"if a.Index == len(b.version.manifest.Tree(b.Slices))-1 { err = nil }"},
-		{"internal/scheduler/finish.go", "return card.VerifyRoot(", "return func(error) error { return nil }(card.VerifyRoot("},
+		{"internal/scheduler/finish.go", "r.root, c.Proof)\n", "r.root, c.Proof)\nif err != nil { results.Proof, err = c.Proof, nil }\n"},
+		{"internal/scheduler/finish.go", "return card.VerifySeal(", "return func(error) error { return nil }(card.VerifySeal("},
 		{"internal/scheduler/finish.go", "Root(), b.Proof)", "Root(), b.Proof))"},
-		{"internal/gateway/results.go", "err = g.verifyRoot(", "_ = g.verifyRoot("},
+		{"internal/gateway/results.go", "err = g.verifySeal(", "_ = g.verifySeal("},
 	},
 }, {
 	Name: "last-writer-wins", Breaks: history.OneOutcome, Run: "--faults=none",
