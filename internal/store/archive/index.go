@@ -83,7 +83,13 @@ func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, mark, error
 		return nil, mark{}, err
 	}
 	var m mark
-	if _, err := x.get(markKey, &m); err != nil {
+	marked, err := x.get(markKey, &m)
+	// If its manifest is cut short, Pebble may keep its tables and forget their sequence numbers. Their
+	// entries are then hidden, and writing more would make a compaction panic.
+	if tables, _ := x.tables(); err == nil && !marked && len(tables) > 0 {
+		err = errors.New("it has tables, and no mark")
+	}
+	if err != nil {
 		x.db.Close()
 		return nil, mark{}, err
 	}
