@@ -157,10 +157,16 @@ func (v View) Inside(shape Shape, dims []int) bool {
 	return true
 }
 
+// maxProducts bounds the work of one term for one request.
+const maxProducts = 1 << 37
+
 // Check says why a term is malformed, if it is. shapeOf returns nil for a tensor that the term may not read.
 func (t Term) Check(result Shape, shapeOf func(ID) Shape) error {
 	if !result.Valid() || len(t.Summed) > 0 && !Shape(t.Summed).Valid() {
 		return fmt.Errorf("a tensor of shape %v, summed over %v, is empty or too large", result, t.Summed)
+	}
+	if result.Len()*Shape(t.Summed).Len() > maxProducts {
+		return fmt.Errorf("a tensor of shape %v, summed over %v, takes too many products", result, t.Summed)
 	}
 	if len(t.Factors) > 2 || !(Range{t.Coef, t.Coef}).Within(Int32) {
 		return errors.New("a term has more than two factors, or a coefficient beyond 32 bits")
@@ -184,7 +190,7 @@ func (v View) check(shape Shape, dims []int) error {
 	for _, index := range v.Indices {
 		reach := max(index.Offset, -index.Offset)
 		for _, s := range index.Steps {
-			if s.Var < 0 || s.Var >= len(dims) || used[s.Var] || s.Stride == 0 || max(s.Stride, -s.Stride) > MaxLen {
+			if s.Var < 0 || s.Var >= len(dims) || used[s.Var] || s.Stride == 0 || s.Stride < -MaxLen || s.Stride > MaxLen {
 				return errors.New("a view uses a variable twice, one that doesn't exist, or a bad stride")
 			}
 			used[s.Var] = true

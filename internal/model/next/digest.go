@@ -33,7 +33,7 @@ func (m *Model) Digest() [32]byte {
 		h.Sum(parts[i][:0])
 	})
 	h := digester{sha256.New()}
-	h.json("sliceproof model 1", []any{m.Inputs, m.Outputs, m.Input, m.Output})
+	h.json("sliceproof model 1", []any{m.Inputs, m.Outputs, m.Input, m.Output, m.Salt})
 	hashLists(h, "parts", [][][32]byte{parts})
 	return [32]byte(h.Sum(nil))
 }

@@ -69,6 +69,16 @@ type fuser interface {
 	then(t *Table) Func
 }
 
+// maxFusedCost bounds a function that all channels share, once it is repeated for each.
+const maxFusedCost = 1 << 28
+
+func channels(f fuser) int {
+	if t, ok := f.(*Table); ok {
+		return len(t.Values)
+	}
+	return f.(StepFunc).Channels()
+}
+
 // fuse folds each table of one value into the op before it, if nothing else reads that op's result.
 func (m *Model) fuse() {
 	readers, writers := m.Readers(), map[TensorID]int{}
@@ -80,7 +90,8 @@ func (m *Model) fuse() {
 			continue
 		}
 		at, written := writers[table.In[0]]
-		if f, ok := m.Ops[at].Func.(fuser); ok && written {
+		small := len(table.Values) == 1 || m.Ops[at].Func.cost(m, &m.Tensors[op.Out]).PerBatch < maxFusedCost/int64(len(table.Values))
+		if f, ok := m.Ops[at].Func.(fuser); ok && written && (small || channels(f) > 1) {
 			if fused := f.then(table); fused != nil {
 				m.Ops[at].Func, m.Ops[at].Out = fused, op.Out
 				writers[op.Out] = at

@@ -29,6 +29,8 @@ type Model struct {
 
 	// Parameters counts the weights and biases, as the model's author would.
 	Parameters int
+	// Salt is the file's secret, if it has one. It blinds the digest and the keys.
+	Salt []byte
 }
 
 // A Tensor is a constant, the input, or the result of one op. Its channels are the

@@ -120,7 +120,7 @@ func (p *Program) Commit(memory *arena.Arena, opening whir.Params, memo *whir.Me
 			}
 		}
 		for j, ref := range o.weights {
-			m.FillFlat(ref.Block, p.weights(i, j).Read)
+			m.Fill(ref.Block, func(dst []field.Elem, line, offset int) { p.weights(i, j).Read(dst, line*ref.Inner+offset) })
 		}
 		if p.Ops[i].Kind == Dense {
 			m.FillFlat(o.bias.Block, logup.Ints(p.ops[i].Dense.Bias))

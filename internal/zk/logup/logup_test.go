@@ -54,6 +54,34 @@ func verifier(alpha field.Ext, shapes ...Shape) func(*machine.Machine) {
 	return func(m *machine.Machine) { Verify(transcript.NewVerifier(m), m.Const(alpha), shapes) }
 }
 
+// A list with a point weighs its entries by eq, and one with more variables than it needs has the same sum.
+func TestListsWithAPoint(t *testing.T) {
+	for _, n := range []int{1, 2, 3, 33, 1024, 1025, 5000} {
+		for _, vars := range []int{0, 15} {
+			x, at := newSample(Shape{Len: n}), zktest.Words(n, poly.Vars(n))
+			var sum field.Ext
+			for i, e := range poly.Eq(at)[:n] {
+				sum = sum.Add(e.Mul(alpha.Sub(x.fingerprints[i]).Inv()))
+			}
+			x.list.At, x.list.Vars = at, vars
+			p := transcript.NewProver()
+			Prove(p, alpha, []List{x.list})
+			verify := func(at []field.Ext) func(*machine.Machine) []machine.Wire {
+				return func(m *machine.Machine) []machine.Wire {
+					shape := Shape{Len: n, Weighted: true, Vars: vars, At: zktest.Consts(m, at...)}
+					return []machine.Wire{Verify(transcript.NewVerifier(m), m.Const(alpha), []Shape{shape})[0].Sum}
+				}
+			}
+			if zktest.Values(t, p.Proof, verify(at))[0] != sum {
+				t.Errorf("%d entries in %d variables have the wrong sum", n, vars)
+			}
+			if n > 1 {
+				zktest.Verdict(t, ErrWeights, p.Proof, func(m *machine.Machine) { verify(zktest.Bump(at, 0))(m) })
+			}
+		}
+	}
+}
+
 func TestListsOfAnyLength(t *testing.T) {
 	var together []Shape
 	for _, n := range []int{1, 2, 3, 16, 17, 31, 33, 511, 512, 513, 1025, 5000, 70_001} {

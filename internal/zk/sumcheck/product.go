@@ -1,8 +1,8 @@
 // Package sumcheck is the sum-check protocol (Thaler, Proofs, Arguments, and
-// Zero-Knowledge, 4.1) in the two forms that the system needs. Variables are
+// Zero-Knowledge, 4.1) in the three forms that the system needs. Variables are
 // bound from the first to the last.
 //
-// In both, the prover leaves one coefficient of each round's polynomial out, and
+// In each, the prover leaves one coefficient of each round's polynomial out, and
 // the verifier solves the round's equation for it. So a round can't fail: a
 // false claim becomes another false claim, which the caller must check.
 //

@@ -45,6 +45,19 @@ func (o Oracle) NewProver(bound ...hash.Digest) *Prover {
 	return t
 }
 
+// Follow puts t in the state of a verifier that has read the whole proof so far, and whose
+// wires have the given values. So a prover that runs its own verifier need write only its messages.
+func (t *Prover) Follow(v *Verifier, values []field.Ext) {
+	t.state = hash.FromWords(values[v.state[0]], values[v.state[1]])
+	t.pending, t.unused = nil, nil
+	for _, w := range v.pending {
+		t.pending = append(t.pending, values[w])
+	}
+	for _, w := range v.unused {
+		t.unused = append(t.unused, values[w])
+	}
+}
+
 func (t *Prover) absorb(words []field.Ext) {
 	for _, w := range words {
 		if t.pending = append(t.pending, w); len(t.pending) == 2 {

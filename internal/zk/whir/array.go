@@ -2,7 +2,6 @@ package whir
 
 import (
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
-	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/poly"
 )
 
@@ -11,11 +10,6 @@ func Alone(logRows, inner, outer int) (Layout, Block) {
 	l := Layout{LogRows: logRows}
 	b := l.Add(inner, outer)
 	return l, b
-}
-
-// FillFlat is Fill from a source that has the block's lines one after another.
-func (m *Matrix) FillFlat(b Block, source func(dst []field.Elem, offset int)) {
-	m.Fill(b, func(dst []field.Elem, line, offset int) { source(dst, line*b.Inner+offset) })
 }
 
 // CommitAlone commits to a matrix that holds one block. memo may be nil.

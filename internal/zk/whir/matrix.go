@@ -25,54 +25,13 @@ type Layout struct {
 	Columns int
 	// Key says that the matrix is the same in every proof, which only tuning cares about.
 	Key bool
+
+	// holes[k] is one more than the place of 2^k free elements, or zero. Places count through the columns.
+	holes [field.TwoAdicity]int
 }
 
 // Words is the length of a row, whose columns are packed four to a word.
 func (l Layout) Words() int { return (l.Columns + 3) / 4 }
-
-// A Block is an array of Outer lines of Inner elements. It is cut into tiles of
-// 2^tileBits elements of 2^(LogRows-tileBits) lines, and each tile is a column.
-// Only tiles that hold something exist, so a size is rounded up to a tile, not to
-// a power of two.
-type Block struct {
-	Inner, Outer int
-
-	logRows, tileBits, firstColumn int
-}
-
-// tiles counts the block's tiles along each dimension.
-func (b Block) tiles() (inner, outer int) {
-	return (b.Inner-1)>>b.tileBits + 1, (b.Outer-1)>>(b.logRows-b.tileBits) + 1
-}
-
-// Columns is the number of the matrix's columns that the block takes.
-func (b Block) Columns() int {
-	inner, outer := b.tiles()
-	return inner * outer
-}
-
-// Add makes room for a block. It takes the tile that needs the fewest columns,
-// and among those the one with the longest lines.
-func (l *Layout) Add(inner, outer int) Block {
-	best := Block{inner, outer, l.LogRows, l.LogRows, l.Columns}
-	for b := best; b.tileBits >= 0; b.tileBits-- {
-		if b.Columns() < best.Columns() {
-			best = b
-		}
-	}
-	l.Columns += best.Columns()
-	return best
-}
-
-// locate turns a point of the block into a point of the matrix's rows, and the
-// coordinates that choose among the tiles. Missing coordinates are zero.
-func locate[T any](b Block, inner, outer []T, zero T) (row, innerTile, outerTile []T) {
-	row = make([]T, b.logRows)
-	for i := range row {
-		row[i] = zero
-	}
-	return row, inner[copy(row[:b.tileBits], inner):], outer[copy(row[b.tileBits:], outer):]
-}
 
 // A Matrix is the prover's side of a commitment.
 type Matrix struct {
@@ -93,27 +52,12 @@ func NewMatrix(memory *arena.Arena, l Layout) *Matrix {
 	for i := range m.columns {
 		m.columns[i] = arena.Make[field.Elem](memory, 1<<l.LogRows)
 	}
-	return m
-}
-
-// Fill sets a block, and pads it with zeros. source writes a line's elements from
-// offset on into dst.
-func (m *Matrix) Fill(b Block, source func(dst []field.Elem, line, offset int)) {
-	innerTiles, _ := b.tiles()
-	length, lines := 1<<b.tileBits, 1<<(b.logRows-b.tileBits)
-	parallel.Ranges(b.Columns(), max(1, 1<<17>>b.logRows), func(lo, hi int) {
-		for tile := lo; tile < hi; tile++ {
-			column := m.columns[b.firstColumn+tile]
-			offset, firstLine := tile%innerTiles*length, tile/innerTiles*lines
-			live := min(length, b.Inner-offset)
-			for i := range min(lines, b.Outer-firstLine) {
-				source(column[:live], firstLine+i, offset)
-				clear(column[live:length])
-				column = column[length:]
-			}
-			clear(column)
+	for k, hole := range l.holes {
+		if hole > 0 {
+			clear(m.columns[(hole-1)>>l.LogRows][(hole-1)%(1<<l.LogRows):][:1<<k])
 		}
-	})
+	}
+	return m
 }
 
 // interleave lays f out as a matrix with a word for each value of its first

@@ -106,12 +106,20 @@ func TestEveryShapeOfTile(t *testing.T) {
 			t.Run(fmt.Sprint(inner, "x", outer), func(t *testing.T) {
 				o := newOpening(t, params, 1, []size{{inner, outer}})
 				o.mustHold(t)
-				tiles[o.refs[0].tileBits] = true
+				tiles[o.refs[0].bits[0]] = true
 			})
 		}
 	}
 	if len(tiles) != MinLogRows+1 {
 		t.Errorf("only these tiles were tried: %v", tiles)
+	}
+}
+
+func TestSmallBlocksShareColumns(t *testing.T) {
+	params, _ := Goal{Bits: 100, First: Code{LogRate: 1}, Hash: 300}.Tune(Layout{LogRows: 9, Columns: 4})
+	o := newOpening(t, params, 1, []size{{3, 5}, {100, 1}, {1, 1}, {17, 3}, {600, 1}, {2, 30}, {9, 9}})
+	if o.mustHold(t); o.refs[6].firstColumn > 3 {
+		t.Errorf("the last block is in column %d", o.refs[6].firstColumn)
 	}
 }
 
