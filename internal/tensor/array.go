@@ -179,6 +179,28 @@ func (a *Array) Write(values []int32, offset int) {
 	}
 }
 
+// Select replaces each index with the value that far past an offset, or with zero unless it is from 0 to n - 1.
+func (a *Array) Select(indices []int32, offset, n int) {
+	switch {
+	case a.Bytes != nil:
+		selectFrom(indices, a.Bytes[offset:][:n], a.Base)
+	case a.Shorts != nil:
+		selectFrom(indices, a.Shorts[offset:][:n], 0)
+	default:
+		selectFrom(indices, a.Ints[offset:][:n], 0)
+	}
+}
+
+func selectFrom[T uint8 | int16 | int32](indices []int32, values []T, base int32) {
+	for i, index := range indices {
+		if uint(index) < uint(len(values)) {
+			indices[i] = int32(values[index]) + base
+		} else {
+			indices[i] = 0
+		}
+	}
+}
+
 // fitsShorts reports whether every value is an int16.
 func (a *Array) fitsShorts() bool {
 	switch {

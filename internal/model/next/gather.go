@@ -40,12 +40,7 @@ func (g *Gather) run(out *tensor.Array, array func(TensorID) *tensor.Array) {
 		return func(l tensor.Line) {
 			line := buffer[:l.Len]
 			index.Read(line, l.Offset%index.Len())
-			for i, row := range line {
-				line[i] = 0
-				if uint(row) < uint(rows) {
-					line[i] = table.At(l.Channel*rows + int(row))
-				}
-			}
+			table.Select(line, l.Channel*rows, rows)
 			out.Write(line, l.Offset)
 		}
 	})

@@ -126,16 +126,6 @@ func countBytes(feeds []Fed) []field.Elem {
 	return elems
 }
 
-// counting is the column first, first+1, ….
-func counting(first int) logup.Column {
-	return func(dst []field.Elem, offset int) {
-		next := field.New(uint32(first + offset))
-		for i := range dst {
-			dst[i], next = next, next.Add(field.One)
-		}
-	}
-}
-
 // feedLists is the feeds' share of Shape.lists. coefs is the bus's.
 func feedLists(shapes []Feed, feeds []Fed, coefs []field.Ext, counts logup.Column) (lists []logup.List) {
 	if len(feeds) == 0 {
@@ -143,7 +133,7 @@ func feedLists(shapes []Feed, feeds []Fed, coefs []field.Ext, counts logup.Colum
 	}
 	address := publicWires
 	for i, f := range shapes {
-		words := logup.List{Len: f.words() * f.Rows, Columns: []logup.Column{counting(address)}, Coefs: coefs}
+		words := logup.List{Len: f.words() * f.Rows, Columns: []logup.Column{logup.Counting(address)}, Coefs: coefs}
 		for _, limb := range f.limbs(feeds[i]) {
 			words.Columns = append(words.Columns, logup.Elems(limb))
 		}
@@ -152,7 +142,7 @@ func feedLists(shapes []Feed, feeds []Fed, coefs []field.Ext, counts logup.Colum
 			lists = append(lists, logup.List{Len: part.Inner * part.Outer, Columns: []logup.Column{part.Read}, Coefs: coefs[1:2]})
 		}
 	}
-	return append(lists, logup.List{Len: byteValues, Columns: []logup.Column{counting(0)}, Coefs: coefs[1:2], Weights: counts})
+	return append(lists, logup.List{Len: byteValues, Columns: []logup.Column{logup.Counting(0)}, Coefs: coefs[1:2], Weights: counts})
 }
 
 // proveFeeds ties the feeds' lists, at their points, to the commitments.

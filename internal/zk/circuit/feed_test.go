@@ -134,7 +134,7 @@ func TestForgedFeeds(t *testing.T) {
 		}, ErrFeed},
 		"out of range, and the table is made to have it": {carried, carried, func(_ *attempt, lists []logup.List) {
 			table := make([]field.Elem, byteValues)
-			counting(0)(table, 0)
+			logup.Counting(0)(table, 0)
 			table[255] = carried[2]
 			lists[len(lists)+tableList].Columns[0] = logup.Elems(table)
 		}, ErrByte},

@@ -1,12 +1,13 @@
 package transcript
 
 import (
+	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 )
 
 // A Follower is the backend on which a prover runs the verifier over its own proof, while
-// it is still writing that. The verifier must not get ahead of it.
+// it is still writing that. If the prover gives up, the verifier reads zeros.
 type Follower struct {
 	*machine.Native
 	prover *Prover
@@ -18,7 +19,11 @@ func (t *Prover) Follow() *Follower { return &Follower{Native: machine.NewNative
 
 // Input implements machine.Backend.
 func (f *Follower) Input() machine.Wire {
-	f.Values = append(f.Values, f.prover.Proof[f.read])
+	var word field.Ext
+	if f.read < len(f.prover.Proof) {
+		word = f.prover.Proof[f.read]
+	}
+	f.Values = append(f.Values, word)
 	f.read++
 	return machine.Wire(len(f.Values) - 1)
 }

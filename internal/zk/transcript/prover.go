@@ -45,9 +45,9 @@ func (o Oracle) NewProver(bound ...hash.Digest) *Prover {
 	return t
 }
 
-// Follow puts t in the state of a verifier that has read the whole proof so far, and whose
+// CatchUp puts t in the state of a verifier that has read the whole proof so far, and whose
 // wires have the given values. So a prover that runs its own verifier need write only its messages.
-func (t *Prover) Follow(v *Verifier, values []field.Ext) {
+func (t *Prover) CatchUp(v *Verifier, values []field.Ext) {
 	t.state = hash.FromWords(values[v.state[0]], values[v.state[1]])
 	t.pending, t.unused = nil, nil
 	for _, w := range v.pending {

@@ -74,6 +74,12 @@ func (l *Layout) Add(dims ...int) Block {
 	return b
 }
 
+// Reserve adds a column of zeros, for a matrix that would otherwise have none.
+func (l *Layout) Reserve() {
+	l.holes[l.LogRows] = l.Columns<<l.LogRows + 1
+	l.Columns++
+}
+
 // chooseTile shares at most so many bits among the axes.
 func chooseTile(dims []int, logRows int) []int {
 	type choice struct {

@@ -1,0 +1,178 @@
+package slice
+
+import (
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/logup"
+)
+
+// A binding is a sparse matrix, which takes one axis of an array from one length to another size.
+type binding struct {
+	length, size int
+	entries      []entry // in order of to
+	identity     bool    // in which case there are no entries
+}
+
+type entry struct {
+	from, to int
+	weight   field.Ext
+}
+
+// keep is the binding that leaves an axis as it is.
+func keep(length int) binding { return binding{length: length, size: length, identity: true} }
+
+// row is the matrix of a binding of size one.
+func (b binding) row() []field.Ext {
+	weights := make([]field.Ext, b.length)
+	if b.identity {
+		weights[0] = field.ExtOne
+	}
+	for _, e := range b.entries {
+		weights[e.from] = weights[e.from].Add(e.weight)
+	}
+	return weights
+}
+
+// next finds the binding that shrinks an array most, and how many values lie outside and inside its axis.
+// It returns -1 if all are the identity.
+func next(bindings []binding) (best, outer, inner int) {
+	best, outer, inner = -1, 1, 1
+	for i, b := range bindings {
+		if !b.identity && (best < 0 || b.length*bindings[best].size > bindings[best].length*b.size) {
+			best = i
+		}
+	}
+	for i, b := range bindings {
+		if i < best {
+			outer *= b.length
+		} else if i > best {
+			inner *= b.length
+		}
+	}
+	return best, outer, inner
+}
+
+// valuesPerTask is enough work to pay for waking a core.
+const valuesPerTask = 1 << 16
+
+// bindColumn applies a binding to each axis of an array of the base field.
+func bindColumn(column logup.Column, bindings []binding) []field.Ext {
+	i, outer, inner := next(bindings)
+	if i < 0 {
+		return bindBlocks(column, inner, binding{length: 1, size: 1, identity: true}, 1)
+	}
+	var words []field.Ext
+	switch b := bindings[i]; {
+	case inner >= field.Lanes:
+		words = bindLines(column, outer, b, inner)
+	case inner == 1 && b.size == 1 && b.length >= field.Lanes:
+		words = bindDots(column, outer, b)
+	default:
+		words = bindBlocks(column, outer, b, inner)
+	}
+	bindings = slices.Clone(bindings)
+	bindings[i] = keep(bindings[i].size)
+	return bindWords(words, bindings)
+}
+
+// bindLines is for an axis that has long lines within it, and adds them up.
+func bindLines(column logup.Column, outer int, b binding, inner int) []field.Ext {
+	const width, group = 256, 16
+	words, parts := make([]field.Ext, outer*b.size*inner), (inner+width-1)/width
+	parallel.Ranges(outer*parts, max(1, valuesPerTask/(width*len(b.entries)+1)), func(lo, hi int) {
+		lines, coefs := slices.Collect(slices.Chunk(make([]field.Elem, group*width), width)), make([]field.Ext, group)
+		sum, unpacked := make(field.Vec, width/field.Lanes), make([]field.Ext, width)
+		for task := lo; task < hi; task++ {
+			o, first := task/parts, task%parts*width
+			n := min(width, inner-first)
+			for entries := b.entries; len(entries) > 0; {
+				to := entries[0].to
+				clear(sum)
+				for len(entries) > 0 && entries[0].to == to {
+					k := 0
+					for ; k < group && k < len(entries) && entries[k].to == to; k++ {
+						column(lines[k][:n], (o*b.length+entries[k].from)*inner+first)
+						coefs[k] = entries[k].weight
+					}
+					field.Combine(sum[:field.Packs(n)], lines[:k], 0, coefs[:k])
+					entries = entries[k:]
+				}
+				field.Unpack(unpacked, sum)
+				copy(words[(o*b.size+to)*inner+first:], unpacked[:n])
+			}
+		}
+	})
+	return words
+}
+
+// bindDots is for the innermost axis, and takes an inner product for each line.
+func bindDots(column logup.Column, outer int, b binding) []field.Ext {
+	padded := field.Packs(b.length) * field.Lanes
+	weights, words := make(field.Vec, field.Packs(b.length)), make([]field.Ext, outer)
+	field.Repack(weights, append(b.row(), make([]field.Ext, padded-b.length)...))
+	parallel.Ranges(outer, max(1, valuesPerTask/b.length), func(lo, hi int) {
+		each := max(1, 1<<10/b.length)
+		values := make([]field.Elem, each*b.length+field.Lanes) // what follows a line meets weights of zero
+		for ; lo < hi; lo += each {
+			n := min(each, hi-lo)
+			column(values[:n*b.length], lo*b.length)
+			for i := range n {
+				words[lo+i] = field.DotBase(weights, values[i*b.length:][:padded])
+			}
+		}
+	})
+	return words
+}
+
+// bindBlocks is for any axis, and takes a value at a time.
+func bindBlocks(column logup.Column, outer int, b binding, inner int) []field.Ext {
+	words, block := make([]field.Ext, outer*b.size*inner), b.length*inner
+	parallel.Ranges(outer, max(1, valuesPerTask/4/block), func(lo, hi int) {
+		values := make([]field.Elem, (hi-lo)*block)
+		column(values, lo*block)
+		if b.identity {
+			for i, v := range values {
+				words[lo*block+i][0] = v
+			}
+			return
+		}
+		for o := lo; o < hi; o++ {
+			for _, e := range b.entries {
+				dst := words[(o*b.size+e.to)*inner:][:inner]
+				for i, v := range values[(o-lo)*block+e.from*inner:][:inner] {
+					dst[i] = dst[i].Add(e.weight.Scale(v))
+				}
+			}
+		}
+	})
+	return words
+}
+
+// bindWords applies a binding to each axis of an array of words, which it leaves as it is.
+func bindWords(words []field.Ext, bindings []binding) []field.Ext {
+	bindings = slices.Clone(bindings)
+	for {
+		i, outer, inner := next(bindings)
+		if i < 0 {
+			return words
+		}
+		b, from := bindings[i], words
+		words = make([]field.Ext, outer*b.size*inner)
+		parallel.Ranges(outer*inner, max(1, valuesPerTask/8/(len(b.entries)+1)), func(lo, hi int) {
+			for lo < hi {
+				o, first := lo/inner, lo%inner
+				n := min(hi-lo, inner-first)
+				for _, e := range b.entries {
+					dst := words[(o*b.size+e.to)*inner+first:][:n]
+					for k, x := range from[(o*b.length+e.from)*inner+first:][:n] {
+						dst[k] = dst[k].Add(e.weight.Mul(x))
+					}
+				}
+				lo += n
+			}
+		})
+		bindings[i] = keep(b.size)
+	}
+}

@@ -1,0 +1,174 @@
+package slice
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/logup"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+	"github.com/sliceproof/sliceproof/internal/zk/soundness"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+)
+
+// A Key verifies one slice's proofs for batches of one size. Its statements must pass Check.
+type Key struct {
+	Statements
+	Rows    int         `json:"rows"` // a power of two
+	Opening whir.Params `json:"opening"`
+	// Constants is the commitment to the constants.
+	Constants hash.Digest `json:"-"`
+}
+
+// digest starts the transcript.
+func (k Key) digest() hash.Digest {
+	statements, err := json.Marshal(k)
+	if err != nil {
+		panic(err)
+	}
+	constants := hash.Bytes(k.Constants)
+	return hash.Text("slice key", statements, constants[:])
+}
+
+// The matrices of a proof, in the order of opening. The links' follow, and then the pushforward's if it has one.
+const (
+	keyMatrix = iota
+	witnessMatrix
+	firstLink
+)
+
+// maxClear is the longest pushforward that is sent as it is. A commitment would cost a join about as much.
+const maxClear = 1 << 12
+
+// A layout says where everything is committed. A block's axes are the rows if the tensor is batched,
+// and then the tensor's own, the last first.
+type layout struct {
+	matrices []whir.Layout
+	// tensors is the statements', and then the pushforward's limbs if it is committed.
+	tensors []Tensor
+	refs    []whir.Ref // by tensor
+	limbs   []ID
+	// pushforward is its length, and zero if there are no Reads.
+	pushforward int
+}
+
+func (s *Statements) layout(rows, logRows int) layout {
+	l := layout{matrices: make([]whir.Layout, firstLink+len(s.Links)), tensors: slices.Clip(s.Tensors)}
+	for _, t := range s.Tensors {
+		l.pushforward = max(l.pushforward, t.Limit)
+	}
+	if l.pushforward > maxClear {
+		l.matrices = append(l.matrices, whir.Layout{})
+		for range MaxColumns {
+			l.limbs = append(l.limbs, ID(len(l.tensors)))
+			l.tensors = append(l.tensors, Tensor{Kind: Committed, Shape: tensor.Shape{l.pushforward}, Shared: true})
+		}
+	}
+	for i := range l.matrices {
+		l.matrices[i] = whir.Layout{LogRows: logRows, Key: i == keyMatrix}
+	}
+	l.refs = make([]whir.Ref, len(l.tensors))
+	for id, t := range l.tensors {
+		matrix, link := witnessMatrix, slices.Index(s.Links, ID(id))
+		switch {
+		case t.Kind == Constant:
+			matrix = keyMatrix
+		case t.Kind != Committed:
+			continue
+		case link >= 0:
+			matrix = firstLink + link
+		case id >= len(s.Tensors):
+			matrix = len(l.matrices) - 1
+		}
+		l.refs[id] = whir.Ref{Matrix: matrix, Block: l.matrices[matrix].Add(blockDims(&t, rows)...)}
+	}
+	for i := range l.matrices {
+		if l.matrices[i].Columns == 0 { // a matrix can't be empty
+			l.matrices[i].Reserve()
+		}
+	}
+	return l
+}
+
+func blockDims(t *Tensor, rows int) []int {
+	dims := slices.Clone(t.Shape)
+	if t.Batched() {
+		dims = append(dims, rows)
+	}
+	slices.Reverse(dims)
+	return dims
+}
+
+// Layouts is the matrices that a proof would open, were they of the given height.
+func (s *Statements) Layouts(rows, logRows int) []whir.Layout {
+	return s.layout(rows, logRows).matrices
+}
+
+// vars counts the variables of a shape's extension.
+func vars(shape tensor.Shape) (n int) {
+	for _, d := range shape {
+		n += poly.Vars(d)
+	}
+	return n
+}
+
+// listLen is the length of a tensor as a list of fractions: every axis but the first is padded.
+func (t *Tensor) listLen(rows int) int {
+	if !t.Batched() {
+		rows = 1
+	}
+	return rows * t.Shape[0] << vars(t.Shape[1:])
+}
+
+// sameDepth makes the lists that have a depth of their own all end at one point.
+func sameDepth(lists []logup.Shape, which func(logup.Shape) bool) {
+	depth := 0
+	for _, l := range lists {
+		if which(l) {
+			depth = max(depth, l.Depth())
+		}
+	}
+	for i := range lists {
+		if which(lists[i]) {
+			lists[i].Vars = depth
+		}
+	}
+}
+
+// memberLists has, for each Member, the list of its table and then one for each tuple.
+func (s *Statements) memberLists(rows int) (lists []logup.Shape) {
+	for _, m := range s.Members {
+		lists = append(lists, logup.Shape{Len: s.Tensors[m.Counts].listLen(rows), Weighted: true})
+		for _, tuple := range m.Tuples {
+			lists = append(lists, logup.Shape{Len: s.Tensors[tuple[0]].listLen(rows)})
+		}
+	}
+	sameDepth(lists, func(l logup.Shape) bool { return !l.Weighted })
+	return lists
+}
+
+// Lists has the length of every list of fractions: the Members', the lookups' and the pushforward's.
+func (s *Statements) Lists(rows int) []logup.Shape {
+	lists, limit := s.memberLists(rows), 0
+	for _, l := range s.lookups() {
+		lists, limit = append(lists, logup.Shape{Len: s.Tensors[l.index].listLen(rows), Weighted: true}), max(limit, l.limit)
+	}
+	if limit > maxClear {
+		limit *= MaxColumns
+	}
+	return append(lists, logup.Shape{Len: limit, Weighted: true})
+}
+
+// Profile is what the soundness of a proof depends on. It fails if there are too many
+// lookups to be sound at all. Both α's are charged with all the fractions.
+func (k Key) Profile() (soundness.Profile, error) {
+	lists := k.Lists(k.Rows)
+	fractions, err := logup.Fractions(lists)
+	// No random combination is longer than all the claims together, and no point has 64 coordinates.
+	degree := 64 + (2+MaxColumns)*len(lists) + len(k.Zeros)
+	for _, t := range k.Tensors {
+		degree += 2 + 2*len(t.Terms)
+	}
+	return soundness.New(k.Opening, k.Layouts(k.Rows, k.Opening.LogRows), fractions, degree), err
+}

@@ -1,0 +1,125 @@
+package slice
+
+import (
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+	"github.com/sliceproof/sliceproof/internal/zk/sumcheck"
+)
+
+// A lineSource returns line c of a matrix, either in buffer or where it is kept.
+type lineSource func(c int, buffer field.Vec) field.Vec
+
+// lines is the prover's side of a sum-check of Σ_c weights[c]·⟨a(c), h(c)⟩ over c. Lines from count on are zero.
+//
+// The matrices are far larger than any cache, so each round passes over them once, and the
+// first are never stored: their sources make them again.
+type lines struct {
+	memory       *arena.Arena
+	weights      []field.Ext
+	a, h         lineSource
+	count, packs int
+	stored       [2][]field.Vec // a and h, once they have been folded
+	// dots has each line's ⟨a, h⟩, and slopes that of the differences within each pair of lines.
+	dots, slopes []field.Ext
+}
+
+func newLines(memory *arena.Arena, weights []field.Ext, count, packs int, a, h lineSource) *lines {
+	l := &lines{memory: memory, weights: weights, a: a, h: h, count: count, packs: packs, dots: make([]field.Ext, max(2, len(weights)))}
+	l.pass(func(c int, buffers *[2]field.Vec, _ *[2]field.Vec) (a, h field.Vec) {
+		a, h = l.a(c, buffers[0]), l.h(c, buffers[1])
+		l.dots[c] = field.Dot(a, h)
+		return a, h
+	})
+	return l
+}
+
+// pass gets each line, and computes the slopes.
+func (l *lines) pass(line func(c int, buffers, spare *[2]field.Vec) (a, h field.Vec)) {
+	l.slopes = make([]field.Ext, (l.count+1)/2)
+	parallel.Ranges(len(l.slopes), max(1, 1<<12/l.packs), func(lo, hi int) {
+		var memory arena.Arena
+		defer memory.Release()
+		var buffers [3][2]field.Vec
+		for i := range 6 {
+			buffers[i/2][i%2] = arena.Make[field.Pack](&memory, l.packs)
+		}
+		for pair := lo; pair < hi; pair++ {
+			a, h := line(2*pair, &buffers[0], &buffers[2])
+			if 2*pair+1 < l.count {
+				a1, h1 := line(2*pair+1, &buffers[1], &buffers[2])
+				field.Sub(buffers[1][0], a1, a)
+				field.Sub(buffers[1][1], h1, h)
+				a, h = buffers[1][0], buffers[1][1]
+			}
+			l.slopes[pair] = field.Dot(a, h)
+		}
+	})
+}
+
+// Vars implements sumcheck.Term.
+func (l *lines) Vars() int { return poly.Vars(len(l.weights)) }
+
+// Value implements sumcheck.Term.
+func (l *lines) Value() field.Ext { return l.weights[0].Mul(l.dots[0]) }
+
+// quadratic is the coefficients of ⟨a, h⟩ on the line through a pair.
+func (l *lines) quadratic(pair int) []field.Ext {
+	at0, at1, slope := l.dots[2*pair], l.dots[2*pair+1], l.slopes[pair]
+	return []field.Ext{at0, at1.Sub(at0).Sub(slope), slope}
+}
+
+// Round implements sumcheck.Term.
+func (l *lines) Round() (h sumcheck.Poly) {
+	for pair := range l.slopes {
+		q, weight := l.quadratic(pair), l.weights[2*pair]
+		slope := l.weights[2*pair+1].Sub(weight)
+		h = h.Plus(sumcheck.Poly{0: weight.Mul(q[0]), 2: weight.Mul(q[2]).Add(slope.Mul(q[1])), 3: slope.Mul(q[2])})
+	}
+	return h
+}
+
+// Fold implements sumcheck.Term.
+func (l *lines) Fold(r field.Ext) {
+	dots := make([]field.Ext, len(l.dots))
+	for pair := range l.slopes {
+		dots[pair] = poly.Horner(l.quadratic(pair), r)
+	}
+	for pair := range len(l.weights) / 2 {
+		l.weights[pair] = poly.Lerp(l.weights[2*pair], l.weights[2*pair+1], r)
+	}
+	before, sources := l.count, [2]lineSource{l.a, l.h}
+	l.dots, l.weights, l.count = dots, l.weights[:len(l.weights)/2], len(l.slopes)
+
+	// A folded line takes the place of the first of its pair.
+	var folded [2][]field.Vec
+	for side := range folded {
+		var fresh field.Vec
+		if l.stored[side] == nil {
+			fresh = arena.Make[field.Pack](l.memory, l.count*l.packs)
+		}
+		for c := range l.count {
+			if fresh != nil {
+				folded[side] = append(folded[side], fresh[c*l.packs:][:l.packs])
+			} else {
+				folded[side] = append(folded[side], l.stored[side][2*c])
+			}
+		}
+	}
+	l.pass(func(c int, _, spare *[2]field.Vec) (a, h field.Vec) {
+		for side, source := range sources {
+			even, dst := source(2*c, spare[0]), folded[side][c]
+			if 2*c+1 < before {
+				field.Sub(spare[1], source(2*c+1, spare[1]), even)
+				field.AddScaled(dst, even, spare[1], r)
+			} else {
+				field.Scale(dst, even, field.ExtOne.Sub(r))
+			}
+		}
+		return folded[0][c], folded[1][c]
+	})
+	l.stored = folded
+	l.a = func(c int, _ field.Vec) field.Vec { return folded[0][c] }
+	l.h = func(c int, _ field.Vec) field.Vec { return folded[1][c] }
+}

@@ -1,0 +1,128 @@
+package slice
+
+import (
+	"context"
+	"sync"
+
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/transcript"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+)
+
+// A prover writes a proof. Its session is the verifier, which reads the proof so far.
+type prover struct {
+	*session
+	*transcript.Follower
+	ctx       context.Context
+	t         *transcript.Prover
+	witness   *Witness
+	given     []bool // by tensor: whether the witness came with it
+	committed []*whir.Matrix
+	opening   *whir.Prover
+
+	// memory lasts for the whole proof, and scratch until the opening.
+	memory, scratch *arena.Arena
+	atRows          sync.Map // of rowKey to func() []field.Ext
+
+	// meddle, which only tests set, is called around each step.
+	meddle func(p *prover, write func(*prover))
+}
+
+func (p *prover) step(write func(*prover)) {
+	if p.ctx.Err() != nil {
+		return
+	}
+	p.t.CatchUp(p.Verifier, p.Values)
+	if p.meddle != nil {
+		p.meddle(p, write)
+	} else {
+		write(p)
+	}
+}
+
+// Prove proves a witness for the given statement. constants is from CommitConstants, and
+// links from CommitLink. Prove checks nothing, and fails only if ctx ends.
+func (k Key) Prove(ctx context.Context, statement hash.Digest, w *Witness, constants *whir.Matrix, links []*whir.Matrix) ([]field.Ext, error) {
+	return k.prove(&prover{ctx: ctx, witness: w}, statement, constants, links)
+}
+
+func (k Key) prove(p *prover, statement hash.Digest, constants *whir.Matrix, links []*whir.Matrix) ([]field.Ext, error) {
+	p.memory, p.scratch = new(arena.Arena), new(arena.Arena)
+	defer p.memory.Release()
+	defer p.scratch.Release()
+	for _, a := range p.witness.Arrays {
+		p.given = append(p.given, a != nil)
+	}
+	p.t = transcript.NewProver()
+	p.Follower = p.t.Follow()
+	m := machine.New(p.Follower)
+	var roots []machine.Digest
+	for _, link := range links {
+		roots = append(roots, m.ConstDigest(link.Root()))
+	}
+	p.session = k.newSession(m, m.ConstDigest(statement), roots)
+	p.session.prover = p
+	p.committed = make([]*whir.Matrix, len(p.matrices))
+	p.committed[keyMatrix] = constants
+	copy(p.committed[firstLink:], links)
+	p.opening = whir.NewProver(p.t, p.memory, p.committed...)
+
+	p.run()
+	p.scratch.Release()
+	p.step(func(p *prover) { p.opening.Open(k.Opening) })
+	return p.t.Proof, p.ctx.Err()
+}
+
+// fill makes one of the matrices.
+func (l layout) fill(memory *arena.Arena, matrix int, arrays []*tensor.Array) *whir.Matrix {
+	m := whir.NewMatrix(memory, l.matrices[matrix])
+	for id, t := range l.tensors {
+		if (t.Kind == Constant || t.Kind == Committed) && l.refs[id].Matrix == matrix {
+			m.FillFlat(l.refs[id].Block, Column(arrays[id]))
+		}
+	}
+	return m
+}
+
+func (p *prover) commit(matrix int) {
+	p.committed[matrix] = p.fill(p.memory, matrix, p.witness.Arrays)
+	p.t.SendDigest(p.committed[matrix].Commit(p.key.Opening, nil))
+}
+
+// CommitConstants commits to the constants, which are given by tensor. The result is the same for
+// every size of batch whose openings have the same height and rate. memo may be nil.
+func (s *Statements) CommitConstants(memory *arena.Arena, opening whir.Params, constants []*tensor.Array, memo *whir.Memo) *whir.Matrix {
+	m := s.layout(1, opening.LogRows).fill(memory, keyMatrix, constants)
+	m.Commit(opening, memo)
+	return m
+}
+
+// CommitLink commits to a tensor that several proofs touch. memo may be nil.
+func CommitLink(memory *arena.Arena, opening whir.Params, a *tensor.Array, memo *whir.Memo) *whir.Matrix {
+	l := whir.Layout{LogRows: opening.LogRows}
+	block := l.Add(blockDims(&Tensor{Kind: Committed, Shape: a.Shape}, a.Rows)...)
+	m := whir.NewMatrix(memory, l)
+	m.FillFlat(block, Column(a))
+	m.Commit(opening, memo)
+	return m
+}
+
+// point is the values of some wires.
+func (p *prover) point(wires point) []field.Ext {
+	values := make([]field.Ext, len(wires))
+	for i, w := range wires {
+		values[i] = p.Values[w]
+	}
+	return values
+}
+
+func (p *prover) points(each []point) (values [][]field.Ext) {
+	for _, wires := range each {
+		values = append(values, p.point(wires))
+	}
+	return values
+}

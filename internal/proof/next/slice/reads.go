@@ -1,0 +1,200 @@
+package slice
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/logup"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+	"github.com/sliceproof/sliceproof/internal/zk/sumcheck"
+)
+
+var (
+	// ErrRead rejects a value of a Read that is not its table's.
+	ErrRead = errors.New("a value is not the one at its index")
+	// ErrPushforward rejects a pushforward that is not that of the committed indices.
+	ErrPushforward = errors.New("the pushforward is not that of the indices")
+	// ErrPositions rejects a pushforward whose list gives its entries other positions than their own.
+	ErrPositions = errors.New("the pushforward's entries are not at their positions")
+)
+
+// A reading is a lookup whose Reads are settled. It claims that
+//
+//	Σ_reads coef·value = Σ_c eq(channel, c) · Σ_j A(c, j)·H(c, j)
+//
+// where A is the tables, combined likewise, and H(c, j) is the weight that eq(row, inner)
+// puts on the elements of channel c whose index is j.
+type reading struct {
+	lookup
+	settled             []evaluation
+	coefs               []wire
+	row, inner, channel point
+}
+
+// reads reduces the claims on all Reads to claims on their tables and indices (docs/protocol.md, section 8.4).
+func (s *session) reads() {
+	readings, sum := s.settleReads()
+	if len(readings) == 0 {
+		s.unusedPushforward()
+		return
+	}
+
+	// One sum-check over the channels, and one over the lookups, leave a single line of A and of H.
+	rounds := 0
+	for _, r := range readings {
+		rounds = max(rounds, len(r.channel))
+	}
+	var each []*lines
+	s.prove(func(p *prover) { each = p.proveChannels(readings, rounds) })
+	channel, sum := sumcheck.Verify(s.Verifier, sum, rounds, 3)
+	weights := make([]wire, len(readings))
+	for i, r := range readings {
+		n := len(r.channel)
+		weights[i], r.channel = s.Mul(s.Eq(r.channel, channel[:n]), s.AllZero(channel[n:])), channel[:n]
+	}
+	var table, pushforward field.Vec
+	s.prove(func(p *prover) { table, pushforward = p.proveLookups(each, p.point(weights)) })
+	which, sum := sumcheck.Verify(s.Verifier, sum, poly.Vars(len(readings)), 3)
+	weight, shares := s.Evaluate(weights, which), s.EqTable(which, len(readings))
+
+	pushforwardAt := s.checkPushforward(readings, shares, pushforward)
+
+	// What is left is weight·Σ A·H.
+	s.prove(func(p *prover) {
+		field.Scale(table, table, p.Values[weight])
+		sumcheck.ProveProducts(p.t, []sumcheck.Product{{A: table, B: pushforward}}, poly.Vars(s.pushforward), 0)
+	})
+	position, sum := sumcheck.VerifyProducts(s.Verifier, sum, poly.Vars(s.pushforward), 0)
+	tables := machine.Zero
+	for i, r := range readings {
+		tables = s.MulAdd(shares[i], s.tablesAt(r, position), tables)
+	}
+	s.AssertEqual(s.Mul(s.Mul(weight, tables), pushforwardAt(position)), sum, ErrRead)
+}
+
+// settleReads settles the Reads that have claims, and combines their values.
+func (s *session) settleReads() (readings []*reading, sum wire) {
+	var groups [][]ID
+	for _, l := range s.key.lookups() {
+		if l.reads = slices.DeleteFunc(l.reads, func(id ID) bool { return len(s.claims[id]) == 0 }); len(l.reads) > 0 {
+			readings, groups = append(readings, &reading{lookup: l}), append(groups, l.reads)
+		}
+	}
+	settled := s.settle(groups)
+	if len(settled) == 0 {
+		return nil, machine.Zero
+	}
+	coefs := s.Powers(s.Challenge(), len(settled))
+	for i, e := range settled {
+		sum = s.MulAdd(coefs[i], e.value, sum)
+	}
+	for _, r := range readings {
+		n := len(r.reads)
+		r.settled, r.coefs, settled, coefs = settled[:n], coefs[:n], settled[n:], coefs[n:]
+		// The index's axes are a Read's last, so their coordinates are its first.
+		at := r.settled[0].at[:vars(s.tensors[r.index].Shape)]
+		inner := len(at) - poly.Vars(r.channels)
+		r.row, r.inner, r.channel = r.settled[0].row, at[:inner], at[inner:]
+	}
+	return readings, sum
+}
+
+// tablesAt is A at the reading's channel point, and at a position.
+func (s *session) tablesAt(r *reading, position point) wire {
+	sum := machine.Zero
+	for i, e := range r.settled {
+		read := &s.tensors[e.tensor]
+		shape := s.tensors[read.Table].Shape
+		n, values := poly.Vars(shape[len(shape)-1]), e.at[len(r.inner)+len(r.channel):]
+		weight := s.Mul(r.coefs[i], s.AllZero(position[n:]))
+		at := slices.Concat(position[:n], r.channel, values)
+		if !read.ByChannel { // it is the same in every channel that exists
+			weight, at = s.Mul(weight, s.Below(r.channels, r.channel)), slices.Concat(position[:n], values)
+		}
+		sum = s.MulAdd(weight, s.evaluate(read.Table, nil, at), sum)
+	}
+	return sum
+}
+
+// checkPushforward reads H and checks it by logup*. It returns the function that evaluates H.
+func (s *session) checkPushforward(readings []*reading, shares []wire, h field.Vec) func(position point) wire {
+	var entries []wire
+	if s.limbs == nil {
+		s.prove(func(p *prover) {
+			for j := range s.pushforward {
+				p.t.Send(h.At(j))
+			}
+		})
+		entries = s.Read(s.pushforward)
+	} else {
+		s.prove(func(p *prover) { p.setLimbs(h) })
+		s.commit(len(s.matrices) - 1)
+	}
+
+	alpha := s.alpha()
+	var shapes []logup.Shape
+	for _, r := range readings {
+		at := append(point{}, slices.Concat(r.row, r.inner, r.channel)...)
+		shapes = append(shapes, logup.Shape{Len: s.tensors[r.index].listLen(s.key.Rows), Weighted: true, At: at})
+	}
+	sameDepth(shapes, func(logup.Shape) bool { return true })
+	shapes = append(shapes, slices.Repeat([]logup.Shape{{Len: s.pushforward, Weighted: true}}, len(s.limbs))...)
+	s.prove(func(p *prover) { logup.Prove(p.t, p.Values[alpha], p.readLists(readings, shapes)) })
+	results := logup.Verify(s.Verifier, alpha, shapes)
+
+	ofIndices, ofZero := machine.Zero, s.Div(machine.One, alpha)
+	for i, r := range readings {
+		s.askList([]ID{r.index}, results[i].Point, results[i].Fingerprint)
+		padding := s.paddingWeight(r.index, shapes[i].At[s.rowVars:]) // whose index is zero
+		ofIndices = s.MulAdd(shares[i], s.SubMul(results[i].Sum, padding, ofZero), ofIndices)
+	}
+	ofEntries := s.fractions(entries, alpha)
+	for k, id := range s.limbs {
+		r := results[len(readings)+k]
+		s.AssertEqual(r.Fingerprint, s.IndexBelow(s.pushforward, r.Point), ErrPositions)
+		s.askList([]ID{id}, r.Point, r.Weight)
+		ofEntries = s.MulAdd(s.Basis(k), r.Sum, ofEntries)
+	}
+	s.AssertEqual(ofIndices, ofEntries, ErrPushforward)
+
+	return func(position point) wire {
+		if s.limbs == nil {
+			return s.Evaluate(entries, position)
+		}
+		value := machine.Zero
+		for k, id := range s.limbs {
+			value = s.MulAdd(s.Basis(k), s.evaluate(id, nil, position), value)
+		}
+		return value
+	}
+}
+
+// fractions is Σ entries[j]/(α - j).
+func (s *session) fractions(entries []wire, alpha wire) wire {
+	numerator, denominator := machine.Zero, machine.One
+	for _, entry := range entries {
+		numerator, denominator = s.MulAdd(entry, denominator, s.Mul(numerator, alpha)), s.Mul(denominator, alpha)
+		alpha = s.Sub(alpha, machine.One)
+	}
+	return s.Div(numerator, denominator)
+}
+
+// paddingWeight is the weight that eq(at, ·) puts on the padding within a tensor's list.
+func (s *session) paddingWeight(id ID, at point) wire {
+	shape, live := s.tensors[id].Shape, machine.One
+	axes := split(shape, at)
+	for axis := 1; axis < len(shape); axis++ {
+		live = s.Mul(live, s.Below(shape[axis], axes[axis]))
+	}
+	return s.Mul(s.Below(shape[0], axes[0]), s.Sub(machine.One, live))
+}
+
+// unusedPushforward gives the opening a root for the pushforward's matrix, when nothing depends on any Read.
+func (s *session) unusedPushforward() {
+	if s.limbs != nil {
+		s.prove(func(p *prover) { p.setLimbs(make(field.Vec, field.Packs(s.pushforward))) })
+		s.commit(len(s.matrices) - 1)
+	}
+}

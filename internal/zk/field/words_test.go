@@ -1,0 +1,33 @@
+package field_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/kerneltest"
+	"github.com/sliceproof/sliceproof/internal/zk/zktest"
+)
+
+func TestWordsAndPacks(t *testing.T) {
+	kerneltest.EachCPU(t, func(t *testing.T) {
+		words, v, back := zktest.Words(1, 3*field.Lanes), make(field.Vec, 3), make([]field.Ext, 3*field.Lanes)
+		field.Repack(v, words)
+		field.Unpack(back, v)
+		for i, w := range words {
+			if v.At(i) != w || back[i] != w {
+				t.Fatalf("word %d moved", i)
+			}
+		}
+	})
+}
+
+func TestScatter(t *testing.T) {
+	kerneltest.EachCPU(t, func(t *testing.T) {
+		w, bins := zktest.Words(2, 6), make([]field.Ext, 3)
+		field.Scatter(bins, []int32{2, 0, -1, 2, 3, 2}, w)
+		if !slices.Equal(bins, []field.Ext{w[1], {}, w[0].Add(w[3]).Add(w[5])}) {
+			t.Error("the bins are wrong")
+		}
+	})
+}
