@@ -60,7 +60,8 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 		}
 	}
 	// The tenant is shown in ASCII, so that a letter of another alphabet can't pass for one of ours.
-	con.result(result, "verified, with %d bits of soundness\n  model   %v\n  tenant  %+q\n  id      %q\n  input   %v%s",
+	con.result(result, "verified, with %d bits of soundness (in the weakest round of one proof, grinding included, if the hash is ideal)\n"+
+		"  model   %v\n  tenant  %+q\n  id      %q\n  input   %v%s",
 		result.SecurityBits, result.Model, result.Tenant, result.ID, result.InputCommitment, &outputs)
 	con.noteSaturated(result.ID, result.Saturated)
 	return nil

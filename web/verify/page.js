@@ -83,7 +83,7 @@ function show({ kind, detail, result }, milliseconds) {
         `The claim is outside the model's range at ${values}. The model saw the nearest value inside it.`));
     }
     $("verdict").append(facts(result), html("p", { class: "quiet small" },
-      `Checked in ${Math.round(milliseconds)} ms. The proof has ${result.security_bits} bits of soundness.`));
+      `Checked in ${Math.round(milliseconds)} ms. The proof has ${result.security_bits} bits of soundness: that is for its weakest round, grinding included, if the hash is ideal.`));
   }
 }
 
