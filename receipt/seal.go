@@ -25,7 +25,7 @@ func SealKey() circuit.Key {
 		LogRows: 14, Hiding: true, PadGrind: 16,
 		Oracles: []whir.Oracle{
 			{Code: whir.Code{LogRate: 5, Johnson: 3}, FoldGrind: 18, Queries: 36, Strata: 5, QueryGrind: 19},
-			{Code: whir.Code{LogRate: 7, Johnson: 3}, Fold: 5, FoldGrind: 16, Queries: 26, Strata: 4, QueryGrind: 15},
+			{Code: whir.Code{LogRate: 7, Johnson: 3}, Fold: 5, FoldGrind: 16, Queries: 25, Strata: 4, QueryGrind: 19},
 		},
 	}}}
 }

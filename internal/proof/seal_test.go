@@ -35,6 +35,9 @@ func TestTheSealsKeyIsThatOfItsCircuit(t *testing.T) {
 		t.Fatal("the specification has no place for the seal's key")
 	}
 	zktest.Golden(t, path, spec)
+	if grind := receipt.SealLevel().LookupGrind; !bytes.Contains(spec, fmt.Appendf(nil, "it is %d for the seal", grind)) {
+		t.Errorf("the specification must say that the seal's lookup grind is %d", grind)
+	}
 }
 
 func TestTheSealAndTheRootReachTheTarget(t *testing.T) {
