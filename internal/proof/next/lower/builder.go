@@ -14,18 +14,18 @@ type ID = slice.ID
 // A builder makes a Program. Whatever it adds to the statements, it also adds the step that computes it.
 type builder struct {
 	Program
-	chains  []int
-	readers []int // of the model's tensors
-	names   map[model.TensorID]ID
-	sums    map[model.TensorID]*model.Sum // those that have no name yet
-	copies  map[ID]ID                     // the committed copies of virtual tensors
-	tables  map[string]*table
-	marked  []*markedTable
+	chains   []int
+	compiler *Compiler
+	names    map[model.TensorID]ID
+	sums     map[model.TensorID]*model.Sum // those that have no name yet
+	copies   map[ID]ID                     // the committed copies of virtual tensors
+	tables   map[string]*table
+	marked   []*markedTable
 }
 
-func newBuilder(m *model.Model) *builder {
+func newBuilder(c *Compiler) *builder {
 	return &builder{
-		Program: Program{model: m}, readers: m.Readers(),
+		Program: Program{model: c.model}, compiler: c,
 		names: map[model.TensorID]ID{}, sums: map[model.TensorID]*model.Sum{}, copies: map[ID]ID{}, tables: map[string]*table{},
 	}
 }
@@ -91,7 +91,7 @@ func (b *builder) termsOf(s *model.Sum) (terms []tensor.Term) {
 // inline returns terms that add up to one of the model's tensors. If it is a Sum that nothing else reads,
 // they are its own: it then never has a name, and the caller may overwrite its values.
 func (b *builder) inline(t model.TensorID) (terms []tensor.Term, private bool) {
-	if s := b.sums[t]; s != nil && b.readers[t] == 1 {
+	if s := b.sums[t]; s != nil && b.compiler.readers[t] == 1 {
 		return b.termsOf(s), true
 	}
 	return []tensor.Term{b.whole(1, b.name(t))}, false

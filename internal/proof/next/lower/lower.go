@@ -10,6 +10,7 @@ package lower
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/model/next"
 	"github.com/sliceproof/sliceproof/internal/proof/next/slice"
@@ -60,10 +61,30 @@ func Links(m *model.Model, s model.Slice) (reads, links []model.TensorID) {
 	return reads, links
 }
 
-// Slice compiles one slice of a model. The statements' Links are in the order of the function Links.
-func Slice(m *model.Model, s model.Slice) (*Program, error) {
+// A Compiler compiles any slices of one model. It keeps the runs of the step functions that it has
+// met, which are most of the work, and the same in every cut. It is safe for concurrent use.
+type Compiler struct {
+	model   *model.Model
+	readers []int                                    // by tensor
+	runs    map[model.TensorID]func() (*runs, error) // by the function's result
+}
+
+// NewCompiler does no work yet.
+func NewCompiler(m *model.Model) *Compiler {
+	c := &Compiler{m, m.Readers(), map[model.TensorID]func() (*runs, error){}}
+	for _, op := range m.Ops {
+		if f, ok := op.Func.(model.StepFunc); ok {
+			c.runs[op.Out] = sync.OnceValues(func() (*runs, error) { return newRuns(f, &m.Tensors[op.In()[0]]) })
+		}
+	}
+	return c
+}
+
+// Slice compiles one slice. The statements' Links are in the order of the function Links.
+func (c *Compiler) Slice(s model.Slice) (*Program, error) {
+	m := c.model
 	reads, links := Links(m, s)
-	b := newBuilder(m)
+	b := newBuilder(c)
 	b.reads = reads
 	for _, t := range reads {
 		b.names[t] = b.committed(m.Tensors[t].Shape)
@@ -102,7 +123,7 @@ func (b *builder) op(op *model.Op) (err error) {
 	case *model.Max:
 		y = b.max(op, f)
 	case model.StepFunc:
-		y, err = b.stepFunc(op, f)
+		y, err = b.stepFunc(op)
 	default:
 		err = fmt.Errorf("there is no lowering for %T", f)
 	}

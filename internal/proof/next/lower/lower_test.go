@@ -24,7 +24,7 @@ type attempt struct {
 
 func newAttempt(t *testing.T, m *model.Model, s model.Slice, inputs [][]byte) *attempt {
 	t.Helper()
-	p, err := Slice(m, s)
+	p, err := NewCompiler(m).Slice(s)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -89,6 +89,16 @@ func TestRandomPrograms(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			proveAll(t, programs.Random(uint64(seed), 4+seed%17), 1+seed%4, []int{1, 2, 8, 32, 1, 4, 16}[seed%7])
+		})
+	}
+}
+
+func TestAwkwardModels(t *testing.T) {
+	for name, m := range programs.Awkward() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			proveAll(t, m, 3, 16)
+			proveAll(t, m, 1, 512)
 		})
 	}
 }

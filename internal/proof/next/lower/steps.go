@@ -7,10 +7,10 @@ import (
 
 // stepFunc commits only to the index of a run that holds each input. The run's value and its start are
 // Reads, and one Member shows that the input is in the run. See runs.go.
-func (b *builder) stepFunc(op *model.Op, f model.StepFunc) (ID, error) {
+func (b *builder) stepFunc(op *model.Op) (ID, error) {
 	in := op.In()[0]
 	x := &b.model.Tensors[in]
-	r, err := newRuns(f, x)
+	r, err := b.compiler.runs[op.Out]()
 	if err != nil {
 		return 0, err
 	}

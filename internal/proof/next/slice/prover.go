@@ -28,8 +28,9 @@ type prover struct {
 	memory, scratch *arena.Arena
 	atRows          sync.Map // of rowKey to func() []field.Ext
 
-	// meddle, which only tests set, is called around each step.
-	meddle func(p *prover, write func(*prover))
+	// Only tests that cheat set these. meddle is called in the place of each step.
+	meddle        func(p *prover, write func(*prover))
+	firstPosition int
 }
 
 func (p *prover) step(write func(*prover)) {

@@ -173,7 +173,7 @@ func (p *prover) readLists(readings []*reading, shapes []logup.Shape) (lists []l
 		lists = append(lists, l)
 	}
 	for _, id := range p.limbs {
-		positions := []logup.Column{logup.Counting(0)}
+		positions := []logup.Column{logup.Counting(p.firstPosition)}
 		lists = append(lists, logup.List{Len: p.pushforward, Columns: positions, Coefs: []field.Ext{field.ExtOne}, Weights: p.listColumn(id)})
 	}
 	return lists
