@@ -47,7 +47,7 @@ check-damage:
 
 # Random and mutated model files against ONNX Runtime, of which make test takes the first 4,000.
 check-importer: .venv/installed
-	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/model -run Hostile -hostile 200000
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/importer -run Hostile -hostile 200000
 	go test ./internal/importer/onnx -run '^$$' -fuzz FuzzRead -fuzztime 1m
 
 check-bugs:

@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -21,6 +22,7 @@ var layers = []string{
 	"internal/prover", "internal/scheduler",
 	"internal/store", "internal/cluster",
 	"internal/proof",
+	"internal/importer",
 	"internal/model",
 	"internal/importer/onnx",
 	"receipt",
@@ -32,7 +34,10 @@ var layers = []string{
 var leaves = []string{"internal/cache", "internal/durable", "internal/parallel", "internal/progress", "internal/strictjson", "web"}
 
 func under(pkg string, folders ...string) int {
-	return slices.IndexFunc(folders, func(folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") })
+	if at := slices.Index(folders, pkg); at >= 0 || !strings.Contains(pkg, "/") {
+		return at
+	}
+	return under(path.Dir(pkg), folders...)
 }
 
 // list returns one of go list's fields for each package, without the module's prefix.

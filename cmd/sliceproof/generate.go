@@ -10,7 +10,7 @@ import (
 	"math"
 	"os"
 
-	"github.com/sliceproof/sliceproof/internal/model/synth"
+	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

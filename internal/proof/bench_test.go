@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/synth"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

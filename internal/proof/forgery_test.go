@@ -7,9 +7,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/model/modeltest"
-	"github.com/sliceproof/sliceproof/internal/model/synth"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
 	"github.com/sliceproof/sliceproof/internal/zk/air"
 	"github.com/sliceproof/sliceproof/internal/zk/circuit"

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/synth"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	processes "github.com/sliceproof/sliceproof/internal/rig"
 	"github.com/sliceproof/sliceproof/internal/scheduler"

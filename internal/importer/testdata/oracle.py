@@ -26,7 +26,7 @@ def run(case):
         rows = np.array(case["Inputs"][x.name], DTYPES[x.type])
         size = math.prod(shape) // rows.shape[1]
         batches[x.name] = np.resize(rows, [-(-len(rows) // size), *shape])
-    runs = [session.run(None, dict(zip(batches, feed))) for feed in zip(*batches.values())]
+    runs = [session.run(None, dict(zip(batches, map(np.asarray, feed)))) for feed in zip(*batches.values())]
     outputs = (np.nan_to_num(np.stack(parts)).reshape(len(runs) * size, -1)[: len(rows)] for parts in zip(*runs))
     return {y.name: values.tolist() for y, values in zip(session.get_outputs(), outputs)}
 

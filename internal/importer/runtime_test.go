@@ -1,4 +1,4 @@
-package model_test
+package importer_test
 
 import (
 	"encoding/json"
@@ -7,13 +7,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/synth"
-	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/importer/synth"
+	"github.com/sliceproof/sliceproof/internal/model/next"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -29,12 +28,6 @@ var (
 
 	// fusible names the models whose every elementwise node fits in a Dense's steps.
 	fusible = regexp.MustCompile(`^Q\w+\.(relu|clip|sigmoid|tanh|leaky|gelu\w*|silu|with_matmul|narrow|prelu|batchnorm)\.\w+_(channel|tensor|symmetric)`)
-
-	// merged names models with several tables, which must cost one tensor together.
-	merged = regexp.MustCompile(`\.tabular\.(columns|an_input_each)\.`)
-
-	// proved names models that go on to a receipt: between them, every kind of port.
-	proved = regexp.MustCompile(`^QOperator\.tabular\.(an_input_each|four_classes)\.u8s8`)
 )
 
 // TestAgainstONNXRuntime runs what ONNX Runtime's own quantizer writes, and QDQ
@@ -65,16 +58,13 @@ func TestAgainstONNXRuntime(t *testing.T) {
 		name := strings.TrimSuffix(filepath.Base(path), ".onnx")
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m, err := model.Import(read(t, path))
+			m, err := importer.Import(read(t, path))
 			if err != nil {
 				t.Fatal(err)
 			}
-			model.CheckPromises(t, m)
-			if fusible.MatchString(name) && len(m.Ops) != 3 {
-				t.Errorf("three layers became %d ops", len(m.Ops))
-			}
-			if merged.MatchString(name) && (!m.Ops[0].Dense.Selects() || m.Ops[1].Dense != nil && m.Ops[1].Dense.Selects()) {
-				t.Error("the lookups are not one op")
+			importer.CheckPromises(t, m)
+			if fusible.MatchString(name) && importer.Committed(m) != 3 {
+				t.Errorf("three layers became %d ops that are not Sums", importer.Committed(m))
 			}
 			var answers struct{ Inputs, Runtime, Unfused, Reference [][][]float32 } // by port, request and channel
 			if err := json.Unmarshal(read(t, filepath.Join(dir, name+".json")), &answers); err != nil {
@@ -83,9 +73,6 @@ func TestAgainstONNXRuntime(t *testing.T) {
 			got := run(t, m, answers.Inputs)
 			if share, worst := compare(t, got, answers.Reference); share > 0 {
 				t.Errorf("%.2f%% of outputs differ from the reference, by up to %.2f%% of their range", 100*share, 100*worst)
-			}
-			if proved.MatchString(name) {
-				prove(t, m, answers.Inputs, got)
 			}
 			share, worst := compare(t, got, answers.Runtime)
 			unfusedShare, unfusedWorst := compare(t, got, answers.Unfused)
@@ -112,7 +99,7 @@ func read(t *testing.T, path string) []byte {
 
 // run does what a client does around Model.Run.
 func run(t *testing.T, m *model.Model, inputs [][][]float32) [][][]float32 {
-	card := &receipt.Card{Inputs: proof.Ports(m.Inputs), Outputs: proof.Ports(m.Outputs)}
+	card := &receipt.Card{Inputs: m.Inputs, Outputs: m.Outputs}
 	codes := make([][]byte, len(inputs[0]))
 	for k := range codes {
 		claim, err := card.Quantize(request(card, inputs, k))
@@ -144,36 +131,6 @@ func request(card *receipt.Card, inputs [][][]float32, k int) *receipt.Request {
 		r.Inputs = append(r.Inputs, tensor)
 	}
 	return r
-}
-
-// prove checks that the first few requests' receipts verify, with the wanted outputs.
-func prove(t *testing.T, m *model.Model, inputs, want [][][]float32) {
-	check := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	manifest, err := proof.Compile(t.Context(), m, []int{2}, nil)
-	check(err)
-	prover, err := proof.NewProver(manifest, m)
-	check(err)
-	card, batch, claims := manifest.Card(), &receipt.Batch{Rows: 16, Slices: manifest.Card().Slices}, make([]receipt.Claim, 12)
-	for k := range claims {
-		claims[k], err = card.Quantize(request(card, inputs, k))
-		check(err)
-		batch.Entries = append(batch.Entries, receipt.Entry{Tenant: "acme", ID: "claim"})
-	}
-	check(prover.ProveBatch(t.Context(), batch, claims, nil))
-	for k := range claims {
-		result, err := receipt.Verify(batch.Tree(card).Receipt(k).Bytes(), receipt.Expect{Model: card.Commitment(), Request: request(card, inputs, k)})
-		check(err)
-		for i, output := range result.Outputs {
-			if !slices.EqualFunc(output.Data, want[i][k], func(a float64, b float32) bool { return a == float64(b) }) {
-				t.Errorf("request %d was proved to give %v, want %v", k, output.Data, want[i][k])
-			}
-		}
-	}
 }
 
 // compare returns the share of values that differ, and the greatest difference

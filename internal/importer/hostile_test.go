@@ -1,4 +1,4 @@
-package model_test
+package importer_test
 
 import (
 	"bytes"
@@ -13,9 +13,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/model/next"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -37,9 +37,9 @@ func TestHostileFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 			var trials []trial
 			for seed := first; seed < first+group; seed++ {
 				path := filepath.Join(dir, fmt.Sprint(seed, ".onnx"))
-				m, err := model.Import(read(t, path))
+				m, err := importer.Import(read(t, path))
 				if err == nil {
-					model.CheckPromises(t, m)
+					importer.CheckPromises(t, m)
 					trials = append(trials, newTrial(t, path, m)...)
 				}
 			}
@@ -74,7 +74,7 @@ func newTrial(t *testing.T, path string, m *model.Model) []trial {
 			inputs[i] = append(inputs[i], values)
 		}
 	}
-	card := &receipt.Card{Inputs: proof.Ports(m.Inputs)}
+	card := &receipt.Card{Inputs: m.Inputs}
 	for k := range requests {
 		_, err := card.Quantize(request(card, inputs, k))
 		if err != nil {
@@ -84,7 +84,7 @@ func newTrial(t *testing.T, path string, m *model.Model) []trial {
 	return []trial{{path, byName(m.Inputs, inputs), byName(m.Outputs, run(t, m, inputs))}}
 }
 
-func byName(ports []model.Port, values [][][]float32) map[string][][]float32 {
+func byName(ports []receipt.Port, values [][][]float32) map[string][][]float32 {
 	named := map[string][][]float32{}
 	for i, port := range ports {
 		named[port.Name] = values[i]

@@ -1,4 +1,4 @@
-package model
+package importer
 
 import (
 	"fmt"
@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/model/next"
+	"github.com/sliceproof/sliceproof/internal/tensor"
 )
 
 // FuzzListedSteps compares the steps of any few functions of a product, which come from
@@ -20,7 +22,7 @@ func FuzzListedSteps(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		scale := pick[float32](r, 0.003, 0.1, 0.25, 1, 1)
-		terms, text := []*expr{(&linear{bias: []int64{0}, scales: []float32{scale}}).expr()}, fmt.Sprint("0: acc·", scale)
+		terms, text := []*expr{wide(scale)}, fmt.Sprint("0: acc·", scale)
 		for range 1 + r.IntN(4) {
 			name := pick(r, pick(r, names...), pick(r, names...), pick(r, "Mul", "Div", "Sub", "Pow", "Min", "Max", "Exp"))
 			f := functions[name].make(&onnx.Node{})
@@ -40,7 +42,7 @@ func FuzzListedSteps(f *testing.F) {
 			}
 			terms = append(terms, &expr{kind: call, function: &f, args: args})
 		}
-		checkListed(t, text, terms[len(terms)-1], quantization{pick[float32](r, 0.01, 0.3), 90}, -r.Int32N(300), r.Int32N(300))
+		checkListed(t, text, terms[len(terms)-1], quantization{pick[float32](r, 0.01, 0.3), 90, onnx.Uint8}, -r.Int32N(300), r.Int32N(300))
 	})
 }
 
@@ -51,21 +53,22 @@ func TestListedStepsKeepALoneNaN(t *testing.T) {
 		return &expr{kind: call, function: &f, args: args}
 	}
 	number := func(v float64) *expr { return &expr{kind: literal, values: []float32{float32(v)}} }
-	x := (&linear{bias: []int64{0}, scales: []float32{1}}).expr()
-	checkListed(t, "0·tanh(∞·acc)", apply("Mul", number(0), apply("Tanh", apply("Mul", number(infinity), x))), quantization{1, 90}, -5, 5)
+	x := wide(1)
+	checkListed(t, "0·tanh(∞·acc)", apply("Mul", number(0), apply("Tanh", apply("Mul", number(infinity), x))), quantization{1, 90, onnx.Uint8}, -5, 5)
 }
 
 func checkListed(t *testing.T, text string, e *expr, q quantization, lo, hi int32) {
 	p := compile(e)
-	steps, err := p.steps(0, lo, hi, q)
+	steps, err := p.steps(0, tensor.Range{Lo: int64(lo), Hi: int64(hi)}, q)
 	if err != nil {
 		t.Fatal(text, err)
 	}
-	for _, s := range steps {
-		for acc := s.Lo; acc <= s.Hi; acc++ {
-			if v := p.run(0, [2]int32{acc}); q.quantize(v) != s.Code {
-				t.Fatalf("%s: %d gives %v, and is in the step %v", text, acc, v, s)
-			}
+	for acc := lo; acc <= hi; acc++ {
+		v, s := p.run(0, [2]int32{acc}), steps[model.FindStep(steps, acc)]
+		if q.quantize(v) != s.Value {
+			t.Fatalf("%s: %d gives %v, and is in the step %v", text, acc, v, s)
 		}
 	}
 }
+
+func wide(scale float32) *expr { return &expr{kind: accumulated, scales: []float32{scale}} }

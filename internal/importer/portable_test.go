@@ -1,4 +1,4 @@
-package model
+package importer
 
 import (
 	"bytes"
@@ -67,7 +67,7 @@ func TestFunctionsGiveTheSameBitsEverywhere(t *testing.T) {
 			}
 		}
 	}
-	if got := fmt.Sprintf("%x", h.Sum(nil)); got != "13f850f6af80035de2f6bedd64029d282a42ac118e54d111acc120022bde6dec" {
+	if got := fmt.Sprintf("%x", h.Sum(nil)); got != "339e8e8a99d9af601ecc5e5b8e53504c2cbebc42a37b9bb1d252068e39cf8de7" {
 		t.Errorf("got %s", got)
 	}
 }
@@ -75,7 +75,7 @@ func TestFunctionsGiveTheSameBitsEverywhere(t *testing.T) {
 // The compiler fuses a product with a sum wherever it may on arm64, so its
 // output there shows every place that lacks a conversion.
 func TestNoProductIsFused(t *testing.T) {
-	build := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", ".", "./synth", "../../receipt")
+	build := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", ".", "./synth", "../model/next", "../tensor", "../../receipt")
 	build.Env = append(os.Environ(), "GOARCH=arm64", "GOOS=linux")
 	assembly, err := build.CombinedOutput()
 	if err != nil || !bytes.Contains(assembly, []byte("\tFMULD\t")) {

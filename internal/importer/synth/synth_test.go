@@ -7,12 +7,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/model/next"
 )
 
 func load(tb testing.TB, s Spec) *model.Model {
 	tb.Helper()
-	m, err := model.Import(Generate(s))
+	m, err := importer.Import(Generate(s))
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -34,12 +35,14 @@ func freshInputs(m *model.Model, n int) (inputs [][]byte) {
 func TestActivationsAreAliveInEveryLayer(t *testing.T) {
 	for _, s := range []Spec{Demo, Large, Sized(1e6, 16), {Inputs: 8, Width: 12, Layers: 64, Outputs: 3}, {Inputs: 5, Width: 1, Layers: 1, Outputs: 1}} {
 		m := load(t, s)
-		if got := len(m.Cut(1000)); got != s.Layers || m.Parameters() != s.Parameters() {
-			t.Errorf("%+v has %d layers and %d parameters, not %d", s, got, m.Parameters(), s.Parameters())
+		if got := len(m.Cut(1000)); got != s.Layers || m.Parameters != s.Parameters() {
+			t.Errorf("%+v has %d layers and %d parameters, not %d", s, got, m.Parameters, s.Parameters())
 		}
 		var all []model.TensorID
-		for id := range m.Widths {
-			all = append(all, model.TensorID(id))
+		for _, op := range m.Ops {
+			if m.Tensors[op.Out].Range().Len() <= 256 {
+				all = append(all, op.Out)
+			}
 		}
 		tensors, _ := m.Forward(freshInputs(m, 128), all)
 		for id, x := range tensors {
@@ -61,7 +64,7 @@ func TestLargeIsTheModelOfTheFigures(t *testing.T) {
 // A change here changes model commitments that users may have written down.
 func TestBytesAndDigestArePinned(t *testing.T) {
 	got := fmt.Sprintf("%x %x", sha256.Sum256(Generate(Demo)), load(t, Demo).Digest())
-	const want = "f1d6c52c8c9f04faa53af1fce5811befc9a94dc8b775960284c3b9dbdb1f4bf3 64cc716b160601160e813b7fe220fb4fdef78328619182f69bb841773cd9f296"
+	const want = "f1d6c52c8c9f04faa53af1fce5811befc9a94dc8b775960284c3b9dbdb1f4bf3 09a8fa43373127daf79c1d4ee79bc3075d353b90a50f2263832ea2ba3dfc73ef"
 	if got != want {
 		t.Errorf("got %s", got)
 	}
@@ -70,7 +73,7 @@ func TestBytesAndDigestArePinned(t *testing.T) {
 func TestSeedsGiveVersionsOfOneShape(t *testing.T) {
 	next := Demo
 	next.Seed++
-	if a, b := load(t, Demo), load(t, next); a.Digest() == b.Digest() || !slices.Equal(a.Widths, b.Widths) {
+	if a, b := load(t, Demo), load(t, next); a.Digest() == b.Digest() || !slices.EqualFunc(a.Tensors, b.Tensors, func(x, y model.Tensor) bool { return slices.Equal(x.Shape, y.Shape) }) {
 		t.Error("another seed should change the weights and nothing else")
 	}
 }
@@ -85,7 +88,7 @@ func BenchmarkLarge(b *testing.B) {
 		})
 	}
 	step("Generate", func() { Generate(Large) })
-	step("Import", func() { _, _ = model.Import(file) })
+	step("Import", func() { _, _ = importer.Import(file) })
 	step("Digest", func() { m.Digest() })
 	for _, rows := range []int{1, 16, 1024} {
 		inputs := freshInputs(m, rows)

@@ -6,7 +6,8 @@ import (
 	"math/rand/v2"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
-	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/next"
+	"github.com/sliceproof/sliceproof/internal/tensor"
 )
 
 // samples is how many claims calibrate each layer.
@@ -23,7 +24,7 @@ func Generate(s Spec) []byte {
 		Outputs: []onnx.Value{{Name: OutputName, Type: onnx.Float, Dims: []int{onnx.Symbolic, s.Outputs}}},
 	}}
 	x := g.input(s.Inputs)
-	var skip *tensor
+	var skip *activation
 	for i, l := range s.layers() {
 		name := fmt.Sprintf("layer%d", i)
 		switch l.role {
@@ -36,7 +37,7 @@ func Generate(s Spec) []byte {
 			x = g.dense(name, x, l.width, 8.0/255, 128)
 		}
 	}
-	y := g.tensor("probability", 1.0/256, 0, nil)
+	y := g.activation("probability", 1.0/256, 0, nil)
 	g.node("QLinearSigmoid", onnx.Microsoft, y.name, append(x.operands(), y.operands()[1:]...)...)
 	g.node("DequantizeLinear", "", OutputName, y.operands()...)
 	return g.graph.Encode()
@@ -50,28 +51,30 @@ type generator struct {
 	graph  onnx.Graph
 }
 
-// A tensor is a uint8 activation, with its codes for the samples.
-type tensor struct {
+// An activation is of uint8, with its codes for the samples.
+type activation struct {
 	name  string
 	scale float32
 	zero  uint8
 	codes *model.Matrix
 }
 
-func (t *tensor) operands() []string { return []string{t.name, t.name + "_scale", t.name + "_zero"} }
+func (t *activation) operands() []string {
+	return []string{t.name, t.name + "_scale", t.name + "_zero"}
+}
 
-func (t *tensor) value(i int) float32 {
+func (t *activation) value(i int) float32 {
 	return float32(float32(int(t.codes.Codes[i])-int(t.zero)) * t.scale)
 }
 
-func (t *tensor) set(i int, v float32) {
+func (t *activation) set(i int, v float32) {
 	t.codes.Codes[i] = uint8(min(max(math.RoundToEven(float64(v/t.scale))+float64(t.zero), 0), 255))
 }
 
-func (g *generator) tensor(name string, scale float32, zero uint8, codes *model.Matrix) *tensor {
+func (g *generator) activation(name string, scale float32, zero uint8, codes *model.Matrix) *activation {
 	g.constant(name+"_scale", onnx.Float, nil, func(int) float64 { return float64(scale) })
 	g.constant(name+"_zero", onnx.Uint8, nil, func(int) float64 { return float64(zero) })
-	return &tensor{name, scale, zero, codes}
+	return &activation{name, scale, zero, codes}
 }
 
 func (g *generator) constant(name string, typ onnx.Type, dims []int, at func(i int) float64) string {
@@ -87,8 +90,8 @@ func (g *generator) node(op, domain, out string, in ...string) *onnx.Node {
 	return n
 }
 
-func (g *generator) input(width int) *tensor {
-	x := g.tensor("input", 6.0/255, 128, model.NewMatrix(width, samples))
+func (g *generator) input(width int) *activation {
+	x := g.activation("input", 6.0/255, 128, model.NewMatrix(width, samples))
 	for i := range x.codes.Codes {
 		x.set(i, normal(g.random))
 	}
@@ -98,7 +101,7 @@ func (g *generator) input(width int) *tensor {
 
 // dense adds a layer of random weights. Each channel's scale and bias give it a
 // deviation near 1 and a mean near 0, as a folded batch normalization would.
-func (g *generator) dense(name string, x *tensor, width int, scale float32, zero uint8) *tensor {
+func (g *generator) dense(name string, x *activation, width int, scale float32, zero uint8) *activation {
 	fanIn := x.codes.Width
 	weights := make([]int16, width*fanIn)
 	for i := range weights {
@@ -106,10 +109,8 @@ func (g *generator) dense(name string, x *tensor, width int, scale float32, zero
 		bits := g.random.Uint64()
 		weights[i] = int16(bits&63) - int16(bits>>6&63)
 	}
-	y := g.tensor(name, scale, zero, model.NewMatrix(width, samples))
-	acc := make([]int32, width*samples)
-	product := model.Op{Dense: model.NewDense(fanIn, weights, make([]int32, width), make([]float32, width), 0)}
-	product.Run([]*model.Matrix{x.codes}, y.codes, acc)
+	y := g.activation(name, scale, zero, model.NewMatrix(width, samples))
+	acc := multiply(weights, x.codes)
 
 	scales, bias := make([]float32, width), make([]float64, width)
 	for c := range width {
@@ -137,6 +138,18 @@ func (g *generator) dense(name string, x *tensor, width int, scale float32, zero
 	return y
 }
 
+// multiply returns each channel's accumulator for each sample.
+func multiply(weights []int16, x *model.Matrix) []int32 {
+	width := len(weights) / x.Width
+	operands := []*tensor.Array{
+		tensor.Shorts(tensor.Shape{width, x.Width}, weights), {Shape: tensor.Shape{x.Width}, Rows: x.Rows, Bytes: x.Codes},
+	}
+	product := tensor.Term{Coef: 1, Summed: []int{x.Width}, Factors: []tensor.View{tensor.At(0, 0, 1), tensor.At(1, 1)}}
+	acc := tensor.NewArray(tensor.Heap, tensor.Shape{width}, x.Rows, tensor.Int32)
+	tensor.Sum(acc, []tensor.Term{product}, func(t tensor.ID) *tensor.Array { return operands[t] })
+	return acc.Ints
+}
+
 func moments(values []int32) (mean, deviation float64) {
 	var sum, squares float64
 	for _, v := range values {
@@ -150,14 +163,14 @@ func moments(values []int32) (mean, deviation float64) {
 }
 
 // add adds a residual connection, whose codes span the samples' sums.
-func (g *generator) add(name string, a, b *tensor) *tensor {
+func (g *generator) add(name string, a, b *activation) *activation {
 	lo, hi := float32(-1), float32(1)
 	for i := range a.codes.Codes {
 		sum := a.value(i) + b.value(i)
 		lo, hi = min(lo, sum), max(hi, sum)
 	}
 	scale := (hi - lo) / 255
-	y := g.tensor(name, scale, uint8(-lo/scale), model.NewMatrix(a.codes.Width, samples))
+	y := g.activation(name, scale, uint8(-lo/scale), model.NewMatrix(a.codes.Width, samples))
 	for i := range y.codes.Codes {
 		y.set(i, a.value(i)+b.value(i))
 	}

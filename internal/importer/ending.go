@@ -1,0 +1,62 @@
+package importer
+
+// This file is the float arithmetic after a model's last codes. It goes into the card as stages, and not into the proof.
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+var errAfterEnding = errors.New("only arithmetic with constants can follow a Softmax or ArgMax: end the model there, and do the rest on the verified output")
+
+// then returns the activation that the verifier computes from x with more stages.
+func (im *importer) then(x *activation, dims []int, typ onnx.Type, more ...receipt.Stage) (*activation, error) {
+	e := &expr{kind: ending, size: onnx.Count(dims), shape: tensor.Shape{onnx.Count(dims)}}
+	if x.has(ending) {
+		source, stages, err := chain(x.expr)
+		if err != nil || source.kind != ending || source.size > source.shape.Len() {
+			return nil, errAfterEnding
+		}
+		e.tensor, e.stages = source.tensor, stages
+	} else {
+		c, err := im.codes(x)
+		if err != nil {
+			return nil, err
+		}
+		r := im.span(c.integers)
+		if r.Len() > tensor.Byte.Len() {
+			return nil, errNotQuantized
+		}
+		e.tensor, e.stages = c.plus(-r.Lo), quantization{scale: c.scale, zero: int32(-r.Lo)}.dequantizing()
+	}
+	e.stages = append(e.stages, more...)
+	if len(e.stages) >= maxTerms {
+		return nil, errAfterEnding
+	}
+	return &activation{dims, typ, e}, nil
+}
+
+// ownStages returns those that give a leaf's elements.
+func (e *expr) ownStages() []receipt.Stage {
+	if e.kind == ending && e.from != nil {
+		return append(slices.Clone(e.stages), stage("Pick", mapped(e.from, func(i int32) float32 { return float32(i) })...))
+	}
+	return slices.Clone(e.stages)
+}
+
+// quantizing is QuantizeLinear as stages.
+func (q quantization) quantizing() []receipt.Stage {
+	r := limits[q.typ]
+	return []receipt.Stage{
+		stage("Div", q.scale), stage("Round"), stage("Add", float32(q.zero)), stage("Max", float32(r.Lo)), stage("Min", float32(r.Hi)),
+	}
+}
+
+// dequantizing undoes quantizing.
+func (q quantization) dequantizing() []receipt.Stage {
+	return []receipt.Stage{stage("Sub", float32(q.zero)), stage("Mul", q.scale)}
+}

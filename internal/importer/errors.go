@@ -1,0 +1,72 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+const quantizeAdvice = "quantize it with onnxruntime.quantization.quantize_static(…, quant_format=QuantFormat.QOperator)"
+
+// ErrFloatModel is Import's answer to a model that has not been quantized.
+var ErrFloatModel = errors.New("this is a float model, and only 8-bit models can be proved: " + quantizeAdvice)
+
+// An UnsupportedError lists the nodes that keep a model from being imported.
+type UnsupportedError struct {
+	Nodes []UnsupportedNode // in the order of execution; at least one
+}
+
+// An UnsupportedNode is a node that can't be imported.
+type UnsupportedNode struct {
+	Name     string `json:"node"` // or its output's name, if it has none
+	Operator string `json:"operator"`
+	Reason   string `json:"reason"` // what is wrong, and what to do about it
+}
+
+// Error explains the first node and names the next few, on one line.
+func (e *UnsupportedError) Error() string {
+	const named = 4
+	first, rest := e.Nodes[0], e.Nodes[1:]
+	var line strings.Builder
+	line.WriteString(first.String())
+	for i, n := range rest[:min(named, len(rest))] {
+		if i == 0 {
+			line.WriteString("; also unsupported:")
+		} else {
+			line.WriteString(",")
+		}
+		line.WriteString(" " + n.label())
+	}
+	if len(rest) > named {
+		fmt.Fprintf(&line, " and %d more", len(rest)-named)
+	}
+	return line.String()
+}
+
+func (n UnsupportedNode) String() string { return "node " + n.label() + ": " + n.Reason }
+
+// label escapes and shortens the names, which come from the file.
+func (n UnsupportedNode) label() string {
+	operator := strconv.Quote(fmt.Sprintf("%.60s", n.Operator))
+	return fmt.Sprintf("%.80q (%s)", n.Name, operator[1:len(operator)-1])
+}
+
+func isTrees(op string) bool { return strings.HasPrefix(op, "TreeEnsemble") }
+
+// unknownOperator says what to do about an operator that Import doesn't know.
+func unknownOperator(op string) error {
+	const unsupported = "this operator is not supported: "
+	if isTrees(op) {
+		return errors.New("trees can't be proved yet: only quantized networks can")
+	}
+	switch op {
+	case "DynamicQuantizeLinear", "DynamicQuantizeMatMul", "MatMulInteger", "MatMulIntegerToFloat", "MatMulNBits":
+		return errors.New("dynamic and weight-only quantization are not supported: take the float model and " + quantizeAdvice)
+	case "ZipMap":
+		return errors.New(unsupported + "export the classifier with options={'zipmap': False}")
+	case "OneHotEncoder", "OneHot", "LabelEncoder", "CategoryMapper", "Imputer":
+		return errors.New(unsupported + "do that step before sending the request, or use an embedding table (Gather on an int64 input)")
+	}
+	return errors.New(unsupported + "build the model from those that docs/models.md lists")
+}

@@ -1,0 +1,34 @@
+package importer
+
+import (
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/model/next"
+	"github.com/sliceproof/sliceproof/internal/model/next/programs"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// CheckPromises checks that a model's ports could be a card's and fit its tensors, and that any codes keep every tensor
+// within its range.
+func CheckPromises(t testing.TB, m *model.Model) {
+	t.Helper()
+	err := receipt.CheckPorts(m.Inputs, m.Outputs)
+	if err != nil || receipt.Width(m.Inputs) != m.Width(m.Input) || receipt.Width(m.Outputs) != m.Width(m.Output) {
+		t.Fatalf("the ports are malformed (%v), or don't fit the tensors", err)
+	}
+	err = m.CheckRanges(programs.Inputs(m, 4, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Committed counts the ops that a proof pays for by the element.
+func Committed(m *model.Model) (n int) {
+	for _, op := range m.Ops {
+		_, free := op.Func.(*model.Sum)
+		if !free {
+			n++
+		}
+	}
+	return n
+}

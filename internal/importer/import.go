@@ -1,0 +1,176 @@
+// Package importer turns an ONNX file into a model that has the same outputs, bit for bit, under the arithmetic of
+// docs/models.md.
+//
+// It runs the graph once, on symbols. Float arithmetic and rearrangements pile up in expressions (expr.go), and emit
+// nothing. Each expression becomes ops where the graph quantizes it (lower.go), so every spelling of a function gives
+// the same table. An operator sees ONNX's own shapes, and codes.go takes it to the model's tensors and back.
+//
+// Of the project, the package imports onnx, model, tensor and receipt.
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/model/next"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+)
+
+// maxElements bounds each tensor that the file doesn't itself hold, so that a small file can't ask for all memory.
+const maxElements = 1 << 26
+
+var errTooLarge = fmt.Errorf("its output is empty, or has more than %d dimensions or %d elements", tensor.MaxRank, maxElements)
+
+// Import reads a model that is in one file. Its errors are one line each. It does not keep the file.
+func Import(file []byte) (*model.Model, error) {
+	g, err := onnx.Read(file)
+	if err != nil {
+		return nil, err
+	}
+	if isFloatModel(g) {
+		return nil, ErrFloatModel
+	}
+	batch := fixedBatch(g.Inputs)
+	m, err := newImporter(g, batch).run()
+	if err != nil && batch > 1 {
+		// Some node may mix the rows. Then they are no batch after all, and a request is the whole tensors.
+		return newImporter(g, 1).run()
+	}
+	return m, err
+}
+
+type importer struct {
+	graph     *onnx.Graph
+	inference *onnx.Inference
+	values    map[string]value // by name; none for what follows a refused node
+	b         model.Builder
+
+	// An activation's shape is that of one request. If batch is more than 1, the graph fixes its first dimension at that
+	// many requests, and every activation has a 1 there instead.
+	batch int
+
+	inputs     []*input
+	quantized  map[quantizedExpr]*expr       // so that nothing is computed twice
+	derived    map[model.TensorID]derivation // the tensors that are tables of another
+	unbiased   map[model.TensorID]bool       // quantized products whose bias may be still to come
+	counted    map[*onnx.Tensor]bool         // among the parameters
+	parameters int
+}
+
+func newImporter(g *onnx.Graph, batch int) *importer {
+	return &importer{
+		graph: g, batch: batch, values: map[string]value{}, quantized: map[quantizedExpr]*expr{},
+		derived: map[model.TensorID]derivation{}, unbiased: map[model.TensorID]bool{}, counted: map[*onnx.Tensor]bool{},
+	}
+}
+
+func (im *importer) run() (_ *model.Model, err error) {
+	im.inference, err = onnx.NewInference(im.graph)
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range im.graph.Initializers {
+		im.values[t.Name] = &constant{Tensor: t}
+	}
+	inputErr := im.declareInputs()
+	var unsupported []UnsupportedNode
+	for _, n := range im.graph.Nodes {
+		im.b.Name = cmp.Or(n.Name, n.Out[0])
+		err := im.apply(n)
+		if err != nil {
+			unsupported = append(unsupported, UnsupportedNode{cmp.Or(n.Name, n.Out[0]), n.Op, err.Error()})
+		}
+	}
+	// An odd input often comes with the odd operator that reads it, which is the more useful of the two to hear about.
+	if unsupported != nil {
+		return nil, &UnsupportedError{unsupported}
+	}
+	err = cmp.Or(inputErr, im.inference.Done())
+	if err != nil {
+		return nil, err
+	}
+	return im.finish()
+}
+
+func isFloatModel(g *onnx.Graph) bool {
+	return !slices.ContainsFunc(g.Inputs, func(v onnx.Value) bool { return isByte(v.Type) }) &&
+		!slices.ContainsFunc(g.Initializers, func(t *onnx.Tensor) bool { return isByte(t.Type) }) &&
+		!slices.ContainsFunc(g.Nodes, func(n *onnx.Node) bool { return strings.Contains(n.Op, "uantize") || isTrees(n.Op) })
+}
+
+// apply defines a node's outputs. It passes over a known operator that reads what a refused node should have written,
+// so that one fault is reported once.
+func (im *importer) apply(n *onnx.Node) error {
+	op, known := operators[n.Op]
+	switch {
+	case !known:
+		return unknownOperator(n.Op)
+	case n.Err != nil:
+		return n.Err
+	case len(n.In) > op.inputs && slices.ContainsFunc(n.In[op.inputs:], func(name string) bool { return name != "" }):
+		return fmt.Errorf("it has more than the %d inputs that are supported for this operator", op.inputs)
+	}
+	in := make([]value, max(len(n.In), min(op.inputs, maxOptional)))
+	for i, name := range n.In {
+		if name == "" {
+			continue
+		}
+		in[i] = im.values[name]
+		switch v := in[i].(type) {
+		case nil:
+			return nil
+		case *activation:
+			if im.batch > 1 && !op.batched {
+				return errMixesRequests
+			}
+		case *constant:
+			err := v.check()
+			if err != nil {
+				return fmt.Errorf("its input %.80q %w", name, err)
+			}
+		}
+	}
+	out, err := op.apply(im, n, in)
+	err = cmp.Or(im.b.Err(), err)
+	if err != nil {
+		return err
+	}
+	outs, several := out.([]value)
+	if !several {
+		outs = []value{out}
+	}
+	return im.define(n, outs[:min(len(outs), len(n.Out))])
+}
+
+func (im *importer) define(n *onnx.Node, outs []value) error {
+	inferred := make([]onnx.Value, len(outs))
+	for i, out := range outs {
+		x, isActivation := out.(*activation)
+		switch {
+		case len(dimsOf(out)) > tensor.MaxRank || isActivation && !fits(x.dims):
+			return errTooLarge
+		case isActivation && im.batch > 1 && (len(x.dims) == 0 || x.dims[0] != 1):
+			return errMixesRequests
+		}
+		inferred[i] = onnx.Value{Type: typeOf(out), Dims: im.graphDims(out)}
+	}
+	err := im.inference.Node(n, inferred...)
+	if err != nil {
+		return err
+	}
+	for i, out := range outs {
+		im.values[n.Out[i]] = out
+	}
+	return nil
+}
+
+// count adds a constant to the model's parameters, once.
+func (im *importer) count(c *constant) {
+	if !im.counted[c.Tensor] {
+		im.counted[c.Tensor] = true
+		im.parameters += c.Len()
+	}
+}

@@ -1,0 +1,160 @@
+package importer
+
+import (
+	"math"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/model/next"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+)
+
+// A product is a Sum that is not emitted until the graph quantizes it, since it may first add a bias.
+type product struct {
+	node   string
+	shape  tensor.Shape
+	terms  []tensor.Term
+	bias   []int64 // nil, or one for each channel
+	biased bool    // whether the graph has added one
+
+	// multiplier, if set, replaces the usual fl(scale / y) for an output scale y.
+	multiplier func(y float32) float32
+
+	emitted *model.TensorID
+}
+
+// product returns the float activation of the shape dims whose integers are a sum of terms. The terms' first variables
+// run over the given axes of that shape. There is one scale, or one for each index of the first of those axes.
+func (im *importer) product(dims, axes []int, scales []float32, terms ...tensor.Term) (*activation, error) {
+	if !fits(dims) {
+		return nil, errTooLarge
+	}
+	p := &product{node: im.b.Name, shape: shapeOf(dims, axes), terms: terms}
+	return place(&expr{kind: accumulated, size: p.shape.Len(), shape: p.shape, product: p, scales: compact(scales)}, dims, axes), nil
+}
+
+// accumulators emits a product, once.
+func (im *importer) accumulators(p *product) model.TensorID {
+	if p.emitted != nil {
+		return *p.emitted
+	}
+	terms := slices.Clone(p.terms)
+	if slices.ContainsFunc(p.bias, func(b int64) bool { return b != 0 }) {
+		terms = append(terms, tensor.Times(1, tensor.At(im.b.Constant(tensor.Ints(p.shape[:1], narrowed(p.bias))), 0)))
+	}
+	if slices.ContainsFunc(p.bias, func(b int64) bool { return b != int64(int32(b)) }) {
+		terms = append(terms, tensor.Times(math.MaxInt64)) // which the builder refuses
+	}
+	name := im.b.Name
+	im.b.Name = p.node
+	p.emitted = new(im.b.Sum(p.shape, terms...))
+	im.b.Name = name
+	return *p.emitted
+}
+
+func narrowed(list []int64) []int32 { return mapped(list, func(v int64) int32 { return int32(v) }) }
+
+// plus returns a product's leaf with a bias added to its accumulators, or nil if the bias, which is given for each
+// element, varies within a channel.
+func (e *expr) plus(bias func(i int) int64) *expr {
+	sums, seen := make([]int64, e.shape[0]), make([]bool, e.shape[0])
+	for i := range e.size {
+		c, v := e.channel(i), bias(i)
+		if seen[c] && sums[c] != v {
+			return nil
+		}
+		sums[c], seen[c] = v, true
+	}
+	for c, v := range e.product.bias {
+		sums[c] += v
+	}
+	return e.withBias(sums)
+}
+
+func (e *expr) withBias(bias []int64) *expr {
+	y, p := *e, *e.product
+	y.product, p.bias, p.biased, p.emitted = &p, bias, true, nil
+	return &y
+}
+
+// plusIntegers returns x + v if x is a product and v a bias that is already in its accumulators' units, and otherwise
+// nil. Exporters round the product of two scales in different ways, so the units may be a few last places apart.
+func (x *activation) plusIntegers(v value) *expr {
+	bias, ok := v.(*constant)
+	if x.kind != accumulated || !ok || bias.grid == nil || bias.Type != onnx.Int32 {
+		return nil
+	}
+	element, scale, sameUnits := broadcast(bias.Dims, x.dims), bias.grid.index(bias.Dims), true
+	sum := x.plus(func(i int) int64 {
+		j := scale(int(element[i]))
+		sameUnits = sameUnits && math.Abs(float64(bias.grid.scales[j])/float64(x.parameter(i))-1) <= 0x1p-21
+		return bias.Int(int(element[i])) - bias.grid.zeros[j]
+	})
+	if !sameUnits {
+		return nil
+	}
+	return sum
+}
+
+// withFloatBias returns the product that e is, once a float bias is rounded to its accumulators' units as ONNX Runtime
+// would, or nil if e is anything more.
+func withFloatBias(e *expr) *expr {
+	if e.kind == accumulated {
+		return e
+	}
+	if e.kind != call || e.function.name != "Add" {
+		return nil
+	}
+	x, bias := e.args[0], e.args[1]
+	if x.kind == literal {
+		x, bias = bias, x
+	}
+	if x.kind != accumulated || x.product.biased || bias.kind != literal || bias.onGrid {
+		return nil
+	}
+	small := true
+	sum := x.plus(func(i int) int64 {
+		units := math.RoundToEven(float64(bias.parameter(i) / x.parameter(i)))
+		small = small && math.Abs(units) < 1<<30
+		return int64(saturate(units, onnx.Int32))
+	})
+	if !small {
+		return nil
+	}
+	return sum
+}
+
+// requantize emits ONNX Runtime's requantization of a product, if e is no more than one with a bias and clamps.
+func (im *importer) requantize(e *expr, q quantization) (_ model.TensorID, plain bool) {
+	inner, codes := splitClamps(e, q)
+	x := withFloatBias(inner)
+	if x == nil {
+		return 0, false
+	}
+	multipliers := mapped(x.scales, func(scale float32) float32 { return scale / q.scale })
+	if x.product.multiplier != nil {
+		multipliers = []float32{x.product.multiplier(q.scale)}
+	}
+	// Weight decay leaves units whose scale is so small that their bias fills an int32. No accumulator moves them,
+	// wrapped or not, so they lose the bias that could overflow.
+	bias := slices.Clone(x.product.bias)
+	for c, b := range bias {
+		if float32(max(b, -b, 1<<31))*at(multipliers, c) <= 0.25 {
+			bias[c] = 0
+		}
+	}
+	if !slices.Equal(bias, x.product.bias) {
+		x = x.withBias(bias)
+	}
+	y := im.b.Requantize(im.accumulators(x.product), compact(multipliers), codes)
+	im.unbiased[y] = !x.product.biased
+	return y, true
+}
+
+// countBias counts a constant among the parameters if it is the first to be added to a product.
+func (im *importer) countBias(x *activation, addend value) {
+	bias, ok := addend.(*constant)
+	if ok && (x.kind == accumulated && !x.product.biased || x.kind == held && im.unbiased[x.tensor]) {
+		im.count(bias)
+	}
+}

@@ -1,0 +1,140 @@
+package importer
+
+// This file is the float arithmetic before a model's first codes. It goes into the card as stages, and not into the proof.
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/model/next"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func stage(op string, values ...float32) receipt.Stage {
+	s := receipt.Stage{Op: op}
+	for _, v := range values {
+		s.Values = append(s.Values, float64(v))
+	}
+	return s
+}
+
+// period returns the shortest list that gives the values when it is repeated, as a stage's operand is.
+func period(values []float32) []float32 {
+	for n := 1; n <= len(values)/2; n++ {
+		if len(values)%n == 0 && slices.Equal(values[n:], values[:len(values)-n]) {
+			return values[:n]
+		}
+	}
+	return values
+}
+
+// chain returns an expression as its only source and a list of stages, the source's own included.
+func chain(e *expr) (source *expr, stages []receipt.Stage, err error) {
+	if e.kind != call {
+		return e, e.ownStages(), nil
+	}
+	x, operand := e.args[0], e.args[len(e.args)-1]
+	swapped := x.kind == literal
+	if swapped {
+		x, operand = operand, x
+	}
+	name := e.function.name
+	if len(e.args) > 2 || len(e.args) == 2 && operand.kind != literal {
+		return nil, nil, fmt.Errorf("a %s with another activation", name)
+	}
+	source, stages, err = chain(x)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case name == "Relu":
+		return source, append(stages, stage("Max", 0)), nil
+	case name == "Neg":
+		return source, append(stages, stage("Mul", -1)), nil
+	case slices.Contains([]string{"Round", "Trunc", "Sqrt", "Log"}, name):
+		return source, append(stages, stage(name)), nil
+	case name == "Div" && swapped || !slices.Contains([]string{"Add", "Sub", "Mul", "Div", "Max", "Min"}, name):
+		return nil, nil, errors.New(name)
+	case name == "Sub" && swapped:
+		name, stages = "Add", append(stages, stage("Mul", -1))
+	}
+	values := period(mapped(tensor.Count(0, e.size), operand.parameter))
+	for i, v := range values {
+		if !isFinite(v) && !isClamp(name) {
+			return nil, nil, fmt.Errorf("a %s with infinity", name)
+		}
+		values[i] = min(max(v, -math.MaxFloat32), math.MaxFloat32) // a card is JSON
+	}
+	return source, append(stages, stage(name, values...)), nil
+}
+
+// read returns the numbers of a reading, which is r once it has the columns and stages of e, a function of an input.
+// from says which number each element of e is, or is nil if they are in order.
+func (im *importer) read(e *expr, r receipt.Reading) (t model.TensorID, from order, err error) {
+	// An input that is only reordered, as an image may be, is read in its own order and needs no list of columns.
+	source := compile(e).sources[0]
+	inverse := source.from.inverse(source.shape.Len())
+	if inverse != nil {
+		e, from = e.pick(inverse), source.from
+	}
+	source, r.Stages, err = chain(e)
+	if err != nil {
+		return 0, nil, fmt.Errorf("the graph computes on an input before it quantizes it, with %w, and only arithmetic with constants, Clip, Log and Sqrt can come there: do that step before sending the request", err)
+	}
+	if source.from != nil {
+		r.Columns = mapped(source.from, func(i int32) int { return int(i) })
+	}
+	in := source.input
+	known := slices.IndexFunc(in.Readings, func(other receipt.Reading) bool { return reflect.DeepEqual(other, r) })
+	if known < 0 {
+		codes, numbers := im.b.Read(r, e.size)
+		known, in.Readings = len(in.Readings), append(in.Readings, r)
+		in.tensors, in.numbers = append(in.tensors, codes), append(in.numbers, numbers)
+	}
+	return in.numbers[known], from, nil
+}
+
+// simplified returns an input's port, without its reading if that only quantizes.
+func (in *input) simplified() receipt.Port {
+	port := in.Port
+	if len(port.Readings) == 1 && port.Datatype == "FP32" {
+		r := port.Readings[0]
+		if reflect.DeepEqual(r, receipt.Reading{Scale: r.Scale, Zero: r.Zero}) {
+			port.Scale, port.Zero, port.Readings = r.Scale, uint8(r.Zero), nil
+		}
+	}
+	return port
+}
+
+// lowerInput gives an input a quantization, which the client applies.
+func (im *importer) lowerInput(e *expr, q quantization) (*expr, error) {
+	e, clamps := splitClamps(e, q)
+	least := int32(q.codes().Lo)
+	r := receipt.Reading{Scale: q.scale, Zero: int(-least)}
+	if !isByte(q.typ) {
+		r.Max = int(q.codes().Len()) - 1
+	}
+	t, from, err := im.read(e, r)
+	if err != nil {
+		return nil, err
+	}
+	if clamps != q.codes() {
+		clamp := func(code int32) int32 { return min(max(code+least, int32(clamps.Lo)), int32(clamps.Hi)) }
+		return im.result(im.b.Table(t, clamp), from, q), nil
+	}
+	y := im.result(t, from, q)
+	y.offset += least
+	return y, nil
+}
+
+// readRows returns the rows of a table that a function of an input names.
+func (im *importer) readRows(e *expr, rows int) (*expr, error) {
+	t, from, err := im.read(e, receipt.Reading{Rows: rows})
+	if err != nil {
+		return nil, err
+	}
+	return im.result(t, from, quantization{}), nil
+}

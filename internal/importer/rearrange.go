@@ -1,0 +1,346 @@
+package importer
+
+// This file is the operators that move, repeat or drop elements.
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+)
+
+var rearrangingOperators = map[string]operator{
+	"Transpose":      {1, true, (*importer).transpose},
+	"Gather":         {2, true, (*importer).gather},
+	"GatherElements": {2, false, (*importer).gatherElements},
+	"GatherND":       {2, false, (*importer).gatherND},
+	"Slice":          {5, true, (*importer).slice},
+	"Split":          {2, true, (*importer).split},
+	"Expand":         {2, true, (*importer).expand},
+	"Tile":           {2, true, (*importer).tile},
+	"Concat":         {many, true, (*importer).concat},
+	"Pad":            {4, true, (*importer).pad},
+	"Resize":         {4, true, (*importer).resize},
+	"Upsample":       {2, true, (*importer).resize},
+	"DepthToSpace":   {1, true, (*importer).depthToSpace},
+	"SpaceToDepth":   {1, true, (*importer).spaceToDepth},
+}
+
+// rearrange returns the value of the shape dims that has some of v's elements. The order is worked out only if the
+// result is not too large.
+func (im *importer) rearrange(v value, dims []int, o func() order) (value, error) {
+	x, ok := v.(*activation)
+	switch {
+	case ok && !fits(dims) || onnx.Count(dims) > max(maxElements, onnx.Count(dimsOf(v))):
+		return nil, errTooLarge
+	case ok:
+		return &activation{dims, x.typ, x.pick(o())}, nil
+	}
+	return v.(*constant).rearranged(dims, o()), nil
+}
+
+func (im *importer) transpose(n *onnx.Node, in []value) (value, error) {
+	reversed := tensor.Count(0, len(dimsOf(in[0])))
+	slices.Reverse(reversed)
+	return im.permute(in[0], onnx.Attribute(n, "perm", reversed))
+}
+
+func (im *importer) permute(v value, axes []int) (value, error) {
+	old := dimsOf(v)
+	if !slices.Equal(slices.Sorted(slices.Values(axes)), tensor.Count(0, len(old))) {
+		return nil, errAxis
+	}
+	if isActivation(v) && im.batch > 1 && axes[0] != 0 {
+		return nil, errMixesRequests
+	}
+	return im.rearrange(v, picked(old, axes), func() order { return transposed(old, axes) })
+}
+
+func (im *importer) gather(n *onnx.Node, in []value) (value, error) {
+	axis := onnx.Attribute(n, "axis", 0)
+	index, ok := in[1].(*activation)
+	if ok {
+		return im.embed(in[0], axis, index)
+	}
+	indices, err := constantInts(in[1])
+	if err != nil {
+		return nil, err
+	}
+	return im.take(in[0], axis, indices, dimsOf(in[1])...)
+}
+
+var errIndex = errors.New("its index is out of range")
+
+// take replaces an axis by the given indices, which have a shape.
+func (im *importer) take(v value, axis int, indices []int, shape ...int) (value, error) {
+	old := dimsOf(v)
+	axis, err := im.axis(v, axis)
+	if err != nil {
+		return nil, err
+	}
+	resolved := make([]int, len(indices))
+	for i, index := range indices {
+		var ok bool
+		resolved[i], ok = resolve(index, old[axis])
+		if !ok {
+			return nil, errIndex
+		}
+	}
+	return im.rearrange(v, slices.Concat(old[:axis], shape, old[axis+1:]), func() order { return along(old, axis, resolved) })
+}
+
+func (im *importer) gatherElements(n *onnx.Node, in []value) (value, error) {
+	indices, err := constantInts(in[1])
+	if err != nil {
+		return nil, err
+	}
+	old, dims := dimsOf(in[0]), dimsOf(in[1])
+	axis, ok := resolve(onnx.Attribute(n, "axis", 0), len(old))
+	if !ok || len(dims) != len(old) || slices.ContainsFunc(otherAxes(len(old), []int{axis}), func(a int) bool { return dims[a] > old[a] }) {
+		return nil, errAxis
+	}
+	strides := stridesOf(old)
+	step := strides[axis]
+	strides[axis] = 0
+	o := strided(dims, strides, 0)
+	for i, index := range indices {
+		index, ok = resolve(index, old[axis])
+		if !ok {
+			return nil, errIndex
+		}
+		o[i] += int32(index * step)
+	}
+	return im.rearrange(in[0], dims, func() order { return o })
+}
+
+func (im *importer) gatherND(n *onnx.Node, in []value) (value, error) {
+	indices, err := constantInts(in[1])
+	if err != nil {
+		return nil, err
+	}
+	old, shape := dimsOf(in[0]), dimsOf(in[1])
+	if onnx.Attribute(n, "batch_dims", 0) != 0 || len(shape) == 0 || shape[len(shape)-1] < 1 || shape[len(shape)-1] > len(old) {
+		return nil, errors.New("it has batch_dims, which is not supported, or indices that don't fit its input")
+	}
+	depth := shape[len(shape)-1]
+	rows := make([]int, len(indices)/depth)
+	for i, index := range indices {
+		index, ok := resolve(index, old[i%depth])
+		if !ok {
+			return nil, errIndex
+		}
+		rows[i/depth] = rows[i/depth]*old[i%depth] + index
+	}
+	merged := append([]int{onnx.Count(old[:depth])}, old[depth:]...)
+	return im.rearrange(in[0], slices.Concat(shape[:len(shape)-1], old[depth:]), func() order { return along(merged, 0, rows) })
+}
+
+func (im *importer) slice(n *onnx.Node, in []value) (y value, err error) {
+	var lists [4][]int
+	for i, name := range []string{"starts", "ends", "axes", "steps"} {
+		lists[i], err = listOf(n, name, in[1+i])
+		if err != nil {
+			return nil, err
+		}
+	}
+	starts, ends, axes, steps := lists[0], lists[1], lists[2], lists[3]
+	if len(axes) == 0 {
+		axes = tensor.Count(0, len(starts))
+	}
+	if len(steps) == 0 {
+		steps = slices.Repeat([]int{1}, len(starts))
+	}
+	if len(starts) > tensor.MaxRank || len(ends) != len(starts) || len(axes) != len(starts) || len(steps) != len(starts) || slices.Contains(steps, 0) {
+		return nil, errors.New("its starts, ends, axes and steps don't match")
+	}
+	y, dims := in[0], im.graphDims(in[0])
+	for i, step := range steps {
+		axis, ok := resolve(axes[i], len(dims))
+		axes[i] = axis
+		switch {
+		case !ok || slices.Contains(axes[:i], axis) || dims[axis] > maxElements:
+			return nil, errAxis
+		case step < 0 && ends[i] == math.MaxInt32:
+			// ONNX Runtime takes the greatest integer for "to the end" even going backwards, where the standard doesn't.
+			return nil, errors.New("it steps backwards to an end that is beyond the last element")
+		}
+		indices := sliceIndices(starts[i], ends[i], step, dims[axis])
+		if len(indices) < dims[axis] || step < 0 {
+			y, err = im.take(y, axis, indices, len(indices))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return y, nil
+}
+
+func sliceIndices(start, end, step, size int) (indices []int) {
+	start, _ = resolve(start, size)
+	end, _ = resolve(end, size)
+	start = max(start, 0)
+	if step < 0 {
+		start = min(start, size-1)
+	}
+	for i := start; 0 <= i && i < size && (step > 0 && i < end || step < 0 && i > end); i += step {
+		indices = append(indices, i)
+	}
+	return indices
+}
+
+func (im *importer) split(n *onnx.Node, in []value) (value, error) {
+	errSizes := errors.New("its sizes don't match its input and outputs")
+	axis, err := im.axis(in[0], onnx.Attribute(n, "axis", 0))
+	if err != nil {
+		return nil, err
+	}
+	sizes, err := listOf(n, "split", in[1])
+	if err != nil {
+		return nil, err
+	}
+	length, pieces := dimsOf(in[0])[axis], make([]value, len(n.Out))
+	outputs, uneven := onnx.Lookup[int](n, "num_outputs")
+	if uneven && outputs != len(pieces) || !uneven && len(sizes) == 0 && length%len(pieces) != 0 ||
+		len(sizes) > 0 && len(sizes) != len(pieces) || length > maxElements {
+		return nil, errSizes
+	}
+	start := 0
+	for i := range pieces {
+		size := min(length-start, (length+len(pieces)-1)/len(pieces))
+		if len(sizes) > 0 {
+			size = sizes[i]
+		}
+		if size < 0 || size > length-start {
+			return nil, errSizes
+		}
+		pieces[i], err = im.take(in[0], axis, tensor.Count(start, start+size), size)
+		if err != nil {
+			return nil, err
+		}
+		start += size
+	}
+	if start < length {
+		return nil, errSizes
+	}
+	return pieces, nil
+}
+
+func (im *importer) expand(_ *onnx.Node, in []value) (value, error) {
+	shape, err := constantInts(in[1])
+	if err != nil {
+		return nil, err
+	}
+	if len(shape) > tensor.MaxRank {
+		return nil, errTooLarge
+	}
+	dims, err := broadcastDims(im.graphDims(in[0]), shape)
+	if err != nil {
+		return nil, err
+	}
+	dims, err = im.requestDims(in[0], dims)
+	if err != nil {
+		return nil, err
+	}
+	return im.broadcastTo(in[0], dims)
+}
+
+func (im *importer) broadcastTo(v value, dims []int) (value, error) {
+	if isActivation(v) && im.batch > 1 && len(dimsOf(v)) != len(dims) {
+		return nil, errMixesRequests
+	}
+	if isActivation(v) && onnx.Count(dimsOf(v)) == onnx.Count(dims) {
+		return im.withDims(v, dims)
+	}
+	return im.rearrange(v, dims, func() order { return broadcast(dimsOf(v), dims) })
+}
+
+func (im *importer) tile(_ *onnx.Node, in []value) (value, error) {
+	repeats, err := constantInts(in[1])
+	if err != nil {
+		return nil, err
+	}
+	old := dimsOf(in[0])
+	if len(repeats) != len(old) {
+		return nil, errAxis
+	}
+	var dims, pairs, strides []int
+	for axis, stride := range stridesOf(old) {
+		dims = append(dims, onnx.Count([]int{repeats[axis], old[axis]}))
+		pairs, strides = append(pairs, repeats[axis], old[axis]), append(strides, 0, stride)
+	}
+	return im.rearrange(in[0], dims, func() order { return strided(pairs, strides, 0) })
+}
+
+func (im *importer) concat(n *onnx.Node, in []value) (value, error) {
+	return im.join(onnx.Attribute(n, "axis", 1), slices.DeleteFunc(in, func(v value) bool { return v == nil })...)
+}
+
+// join concatenates activations and constants.
+func (im *importer) join(axis int, in ...value) (value, error) {
+	first := in[max(0, slices.IndexFunc(in, isActivation))]
+	axis, err := im.axis(first, axis)
+	if err != nil {
+		return nil, err
+	}
+	dims, typ := slices.Clone(dimsOf(first)), typeOf(first)
+	dims[axis] = 0
+	for _, v := range in {
+		own := dimsOf(v)
+		if isActivation(first) && im.batch > 1 && len(own) > 0 && own[0] > 1 {
+			return nil, errMixesRequests // a constant has a row for each request
+		}
+		if typeOf(v) != typ || len(own) != len(dims) || !slices.Equal(own[:axis], dims[:axis]) || !slices.Equal(own[axis+1:], dims[axis+1:]) {
+			return nil, errors.New("its inputs' shapes or types don't match")
+		}
+		dims[axis] += own[axis]
+	}
+	if onnx.Count(dims) > maxElements {
+		return nil, errTooLarge
+	}
+	in = slices.DeleteFunc(slices.Clone(in), func(v value) bool { return onnx.Count(dimsOf(v)) == 0 })
+
+	// The inputs are laid one after another, and the output takes a piece of each in turn.
+	o := make(order, 0, onnx.Count(dims))
+	for piece := 0; len(o) < cap(o); piece++ {
+		start := 0
+		for _, v := range in {
+			size := onnx.Count(dimsOf(v)[axis:])
+			o = append(o, strided([]int{size}, []int{1}, start+piece*size)...)
+			start += onnx.Count(dimsOf(v))
+		}
+	}
+	if !isActivation(first) {
+		all := &onnx.Tensor{Type: typ, Dims: []int{len(o)}}
+		for _, v := range in {
+			t := v.(*constant).plain()
+			all.Data, all.Strings = append(all.Data, t.Data...), append(all.Strings, t.Strings...)
+		}
+		return (&constant{Tensor: all}).rearranged(dims, o), nil
+	}
+	if slices.ContainsFunc(in, func(v value) bool { return !isActivation(v) && !v.(*constant).exactInFloat32() }) {
+		return nil, errInexact
+	}
+	return &activation{dims, typ, newJoined(mapped(in, exprOf), o)}, nil
+}
+
+var errInexact = errors.New("it combines an activation with strings, or with integers beyond 2^24")
+
+// exactInFloat32 reports whether an expression can hold the constant's values.
+func (c *constant) exactInFloat32() bool {
+	for i := range c.Len() {
+		if c.Type == onnx.String || isIndex(typeOf(c)) && math.Abs(c.At(i)) > 1<<24 {
+			return false
+		}
+	}
+	return true
+}
+
+func exprOf(v value) *expr {
+	x, ok := v.(*activation)
+	if ok {
+		return x.expr
+	}
+	return v.(*constant).literal()
+}
