@@ -122,9 +122,13 @@ func drawFiles(rng *rand.Rand, files []string, count int) (drawn []string) {
 	return drawn
 }
 
-// drawOffset mostly avoids zeros, since a log or a database may be nearly all unused space.
+// drawOffset mostly avoids zeros, since a log or a database may be nearly all unused space. It favours
+// the last bytes in use, where damage looks like a write that a crash has cut short.
 func drawOffset(rng *rand.Rand, data []byte) (at int) {
 	used := max(1, len(bytes.TrimRight(data, "\x00")))
+	if rng.IntN(3) == 0 {
+		return used - 1 - rng.IntN(min(used, 32))
+	}
 	for range 8 {
 		if at = rng.IntN(used); data[at] != 0 {
 			break
