@@ -50,7 +50,7 @@ func (im *importer) castTo(v value, to onnx.Type) (value, error) {
 }
 
 func castConstant(t *onnx.Tensor, to onnx.Type) (value, error) {
-	if t.Type == onnx.String || to != onnx.Float && to != onnx.Double && to != onnx.Bool && !isByte(to) && !isIndex(to) {
+	if t.Type == onnx.String || to != onnx.Float && to != onnx.Double && to != onnx.Bool && !isQuantized(to) && !isIndex(to) {
 		return nil, castError(t.Type, to)
 	}
 	exact := true

@@ -138,9 +138,9 @@ func (im *importer) call(name string, n *onnx.Node, in ...value) (value, error) 
 		return nil, err
 	case isIndex(operandType):
 		return y, checkIndexArithmetic(y.expr, operandType)
-	case operandType != onnx.Float && operandType != onnx.Bool && !(isByte(operandType) && (isClamp(name) || isTest(name) || name == "Where")):
+	case operandType != onnx.Float && operandType != onnx.Bool && !(isQuantized(operandType) && (isClamp(name) || isTest(name) || name == "Where")):
 		return nil, fmt.Errorf("it computes on %v values directly: dequantize them, or cast them to float32", operandType)
-	case isByte(typ):
+	case isQuantized(typ):
 		y.typ = onnx.Float
 		return im.quantize(y, integerQuantization(typ))
 	case name == "Add":

@@ -28,13 +28,13 @@ func (im *importer) embed(v value, axis int, index *activation) (value, error) {
 	switch {
 	case !ok || len(table.Dims) == 0 || table.Len() == 0 || axis != 0 && axis != -len(table.Dims):
 		return nil, errors.New("with indices that depend on the request, it is supported only for the rows of a constant table")
-	case !isIndex(index.typ) || typeOf(table) != onnx.Float && !isByte(table.Type):
-		return nil, errors.New("its indices must be int64 or int32, and its table float32, int8 or uint8")
+	case !isIndex(index.typ) || typeOf(table) != onnx.Float && !isQuantized(table.Type):
+		return nil, errors.New("its indices must be int64 or int32, and its table float32 or quantized")
 	case table.Dims[0] > model.MaxTableRows:
 		return nil, fmt.Errorf("its table has more than %d rows: hash or merge rare categories", model.MaxTableRows)
 	}
 	im.count(table)
-	if !isByte(table.Type) || table.grid != nil && len(table.grid.scales) > 1 {
+	if !isQuantized(table.Type) || table.grid != nil && len(table.grid.scales) > 1 {
 		return im.lookUp(table.plain(), index)
 	}
 	// The table's integers are codes already.

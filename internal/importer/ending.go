@@ -27,11 +27,8 @@ func (im *importer) then(x *activation, dims []int, typ onnx.Type, more ...recei
 		if err != nil {
 			return nil, err
 		}
-		r := im.span(c.integers)
-		if r.Len() > tensor.Byte.Len() {
-			return nil, errNotQuantized
-		}
-		e.tensor, e.stages = c.plus(-r.Lo), quantization{scale: c.scale, zero: int32(-r.Lo)}.dequantizing()
+		e.tensor, e.stages = im.b.Write(c.plus(0))
+		e.stages = append(e.stages, stage("Mul", c.scale))
 	}
 	e.stages = append(e.stages, more...)
 	if len(e.stages) >= maxTerms {

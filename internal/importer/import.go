@@ -97,7 +97,7 @@ func (im *importer) run() (_ *model.Model, err error) {
 
 func isFloatModel(g *onnx.Graph) bool {
 	return !slices.ContainsFunc(g.Inputs, func(v onnx.Value) bool { return isByte(v.Type) }) &&
-		!slices.ContainsFunc(g.Initializers, func(t *onnx.Tensor) bool { return isByte(t.Type) }) &&
+		!slices.ContainsFunc(g.Initializers, func(t *onnx.Tensor) bool { return isQuantized(t.Type) }) &&
 		!slices.ContainsFunc(g.Nodes, func(n *onnx.Node) bool { return strings.Contains(n.Op, "uantize") || isTrees(n.Op) })
 }
 

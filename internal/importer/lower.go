@@ -190,7 +190,7 @@ func (im *importer) emitTable(d derivation) model.TensorID {
 // emitFunction emits a program of x, as tables if x is narrow and as steps if not.
 func (im *importer) emitFunction(p *program, x model.TensorID, examples []int, q quantization) (model.TensorID, error) {
 	rows := im.b.Range(x).Len()
-	if rows <= 1<<9 || p.sources[0].kind == held && rows <= 1<<16 && rows*int64(len(examples)) <= maxTableCells {
+	if rows <= 1<<9 || p.sources[0].kind == held && rows <= 1<<17 && rows*int64(len(examples)) <= maxTableCells {
 		return im.emitTable(derivation{x, len(examples), func(c int, v int32) int32 {
 			return q.quantize(p.run(at(examples, c), [2]int32{v}))
 		}}), nil

@@ -206,8 +206,8 @@ func (im *importer) weights(v value, channels int) (model.TensorID, []float32, e
 func (im *importer) readWeights(v value, channels int) ([]int16, *constant, error) {
 	w, ok := v.(*constant)
 	switch {
-	case !ok || w.grid == nil || w.Type.Size() != 1 || w.Len() == 0:
-		return nil, nil, errors.New("its weights are not quantized to int8 or uint8: take the float model and " + quantizeAdvice + ", leaving out no node")
+	case !ok || w.grid == nil || w.Type == onnx.Int32 || w.Len() == 0:
+		return nil, nil, errors.New("its weights are not quantized: take the float model and " + quantizeAdvice + ", leaving out no node")
 	case len(w.grid.scales) > 1 && w.grid.axis != channels:
 		return nil, nil, errors.New("its weights have a scale for each input: quantize them per output channel, or per tensor")
 	}
@@ -216,18 +216,26 @@ func (im *importer) readWeights(v value, channels int) ([]int16, *constant, erro
 	if channels >= 0 {
 		rows, inner = w.Dims[channels], onnx.Count(w.Dims[channels+1:])
 	}
-	var integers [256]int16
-	for b := range integers {
-		integers[b] = int16((&onnx.Tensor{Type: w.Type, Data: []byte{byte(b)}}).Int(0))
+	if w.Type.Size() == 2 && (w.Type != onnx.Int16 || slices.ContainsFunc(w.grid.zeros, func(z int64) bool { return z != 0 })) {
+		return nil, nil, errors.New("its weights of 16 bits must be int16, with a zero point of 0")
 	}
+	var bytes [256]int16
+	for b := range bytes {
+		bytes[b] = int16((&onnx.Tensor{Type: w.Type, Data: []byte{byte(b), 0}}).Int(0))
+	}
+	narrow := w.Type.Size() == 1
 	values, outer := make([]int16, w.Len()), w.Len()/rows/inner
 	parallel.Ranges(rows, 64, func(lo, hi int) {
 		for c := lo; c < hi; c++ {
 			zero := int16(at(w.grid.zeros, c))
 			for o := range outer {
-				row := values[(c*outer+o)*inner:][:inner]
-				for i, b := range w.Data[(o*rows+c)*inner:][:inner] {
-					row[i] = integers[b] - zero
+				row, first := values[(c*outer+o)*inner:][:inner], (o*rows+c)*inner
+				for i := range row {
+					if narrow {
+						row[i] = bytes[w.Data[first+i]] - zero
+					} else {
+						row[i] = int16(w.Int(first + i))
+					}
 				}
 			}
 		}

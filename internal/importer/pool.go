@@ -62,10 +62,10 @@ func (im *importer) poolOperands(n *onnx.Node, v value) (x *codes, windows []win
 // then costs six table lookups for each output, and not eight.
 func (im *importer) maxPool(n *onnx.Node, in []value) (value, error) {
 	n.Ignore("storage_order") // it is for the indices, which are not supported
-	// Bytes are pooled less their zero point, so that nothing is added only to be taken off again.
+	// Integers are pooled less their zero point, so that nothing is added only to be taken off again.
 	input, offset := in[0], int32(0)
 	x, ok := input.(*activation)
-	if ok && isByte(x.typ) && x.kind == held {
+	if ok && isQuantized(x.typ) && x.kind == held {
 		input, offset = &activation{x.dims, x.typ, im.integersOf(x.expr)}, x.offset
 	}
 	c, windows, dims, err := im.poolOperands(n, input)
@@ -100,12 +100,25 @@ func (im *importer) maxAlong(x model.TensorID, axis int, w window) model.TensorI
 	}
 	y := tap(0)
 	for k := 1; k < w.kernel-1; k++ {
-		y = im.b.Table2(y, tap(k), func(a, b int32) int32 { return max(a, b) })
+		y = im.greater(y, tap(k), 0)
 	}
 	if w.kernel == 1 {
 		return y
 	}
-	return im.b.Table2(y, tap(w.kernel-1), func(a, b int32) int32 { return max(a, b) - int32(shift) })
+	return im.greater(y, tap(w.kernel-1), shift)
+}
+
+// greater is max(a, b) − shift. Values that are too wide for a table of both go by a table of their difference.
+func (im *importer) greater(a, b model.TensorID, shift int64) model.TensorID {
+	ra, rb, shape := im.b.Range(a), im.b.Range(b), im.b.Shape(a)
+	if ra.Len()*rb.Len() <= 1<<16 {
+		return im.b.Table2(a, b, func(a, b int32) int32 { return max(a, b) - int32(shift) })
+	}
+	difference := im.b.Sum(shape, tensor.Times(1, im.b.Whole(a)), tensor.Times(-1, im.b.Whole(b)))
+	excess := im.b.Table(difference, func(d int32) int32 { return max(d, 0) })
+	// b + max(a − b, 0) is max(a, b), which lies between the greater of their lower bounds and that of their upper.
+	bounds := tensor.Range{Lo: max(ra.Lo, rb.Lo) - shift, Hi: max(ra.Hi, rb.Hi) - shift}
+	return im.b.BoundedSum(bounds, shape, tensor.Times(1, im.b.Whole(b)), tensor.Times(1, im.b.Whole(excess)), tensor.Times(-shift))
 }
 
 // averagePool is a product whose weights are 1. Windows at an edge may average fewer values than the others, so each

@@ -128,8 +128,9 @@ func (im *importer) declareOutput(name string) (port receipt.Port, t model.Tenso
 		return port, 0, fmt.Errorf("it is %v, which is not supported, or has more than %d values", x.typ, receipt.MaxWidth)
 	}
 	port = newPort(name, x.typ, x.dims)
+	c, err := im.codes(x)
 	switch {
-	case x.has(ending):
+	case x.has(ending) || err == nil && im.span(c.integers).Len() > tensor.Byte.Len():
 		x, err = im.then(x, x.dims, x.typ)
 		if err != nil {
 			return port, 0, err
@@ -144,7 +145,7 @@ func (im *importer) declareOutput(name string) (port receipt.Port, t model.Tenso
 			return port, 0, err
 		}
 	}
-	c, err := im.codes(x)
+	c, err = im.codes(x)
 	if err != nil {
 		port.Values, t, err = im.floatTail(x.expr)
 		return port, t, err

@@ -85,8 +85,8 @@ func readGrid(scale, zero value, typ onnx.Type, dims []int, axis int) (*grid, er
 
 // perTensor reads an activation's scale and zero point.
 func perTensor(scale, zero value, typ onnx.Type) (quantization, error) {
-	if !isByte(typ) {
-		return quantization{}, fmt.Errorf("its activations are %v: quantize them to int8 or uint8", typ)
+	if !isQuantized(typ) {
+		return quantization{}, fmt.Errorf("its activations are %v: quantize them to 8 or 16 bits", typ)
 	}
 	g, err := readGrid(scale, zero, typ, nil, 0)
 	if err != nil {
@@ -110,7 +110,7 @@ func (im *importer) dequantizeLinear(n *onnx.Node, in []value) (value, error) {
 
 // onGrids reports whether constants of a type can be quantized.
 func onGrids(typ onnx.Type) bool {
-	return isByte(typ) || typ == onnx.Int4 || typ == onnx.Uint4 || typ == onnx.Int16 || typ == onnx.Uint16 || typ == onnx.Int32
+	return isQuantized(typ) || typ == onnx.Int4 || typ == onnx.Uint4 || typ == onnx.Int32
 }
 
 func (im *importer) dequantize(v, scale, zero value, axis int) (value, error) {

@@ -102,7 +102,7 @@ func (in *input) simplified() receipt.Port {
 	port := in.Port
 	if len(port.Readings) == 1 && port.Datatype == "FP32" {
 		r := port.Readings[0]
-		if reflect.DeepEqual(r, receipt.Reading{Scale: r.Scale, Zero: r.Zero}) {
+		if reflect.DeepEqual(r, receipt.Reading{Scale: r.Scale, Zero: r.Zero}) && r.Zero == int(uint8(r.Zero)) {
 			port.Scale, port.Zero, port.Readings = r.Scale, uint8(r.Zero), nil
 		}
 	}
@@ -112,16 +112,18 @@ func (in *input) simplified() receipt.Port {
 // lowerInput gives an input a quantization, which the client applies.
 func (im *importer) lowerInput(e *expr, q quantization) (*expr, error) {
 	e, clamps := splitClamps(e, q)
-	least := int32(q.codes().Lo)
-	r := receipt.Reading{Scale: q.scale, Zero: int(-least)}
+	codes, r := q.codes(), receipt.Reading{Scale: q.scale}
 	if !isByte(q.typ) {
-		r.Max = int(q.codes().Len()) - 1
+		codes = tensor.Range{Lo: clamps.Lo, Hi: max(clamps.Hi, clamps.Lo+1)} // the clamps say how wide it really is
+		r.Max = int(codes.Len()) - 1
 	}
+	least := int32(codes.Lo)
+	r.Zero = int(-least)
 	t, from, err := im.read(e, r)
 	if err != nil {
 		return nil, err
 	}
-	if clamps != q.codes() {
+	if clamps != codes {
 		clamp := func(code int32) int32 { return min(max(code+least, int32(clamps.Lo)), int32(clamps.Hi)) }
 		return im.result(im.b.Table(t, clamp), from, q), nil
 	}

@@ -47,6 +47,9 @@ func isActivation(v value) bool {
 func isByte(typ onnx.Type) bool  { return typ == onnx.Int8 || typ == onnx.Uint8 }
 func isIndex(typ onnx.Type) bool { return typ == onnx.Int64 || typ == onnx.Int32 }
 
+// isQuantized reports whether activations can be quantized to a type.
+func isQuantized(typ onnx.Type) bool { return isByte(typ) || typ == onnx.Int16 || typ == onnx.Uint16 }
+
 // fits reports whether an activation may have a shape.
 func fits(dims []int) bool {
 	return len(dims) <= tensor.MaxRank && 0 < onnx.Count(dims) && onnx.Count(dims) <= maxElements
