@@ -18,8 +18,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
-	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -39,7 +39,7 @@ type fixture struct {
 }
 
 var proved = sync.OnceValue(func() *fixture {
-	m := must(model.Import(synth.Generate(synth.Spec{Inputs: 4, Width: 8, Layers: 2, Outputs: 1})))
+	m := must(importer.Import(synth.Generate(synth.Spec{Inputs: 4, Width: 8, Layers: 2, Outputs: 1})))
 	manifest := must(proof.Compile(context.Background(), m, []int{1}, nil))
 	f := &fixture{card: manifest.Card(), batch: &receipt.Batch{Rows: 16, Slices: manifest.Card().Slices}}
 	var claims []receipt.Claim

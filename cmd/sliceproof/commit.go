@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -45,8 +46,8 @@ func (f modelFile) load(con *console) ([]byte, *model.Model, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", f.File, err)
 	}
-	m, err := model.Import(file)
-	if unsupported, ok := errors.AsType[*model.UnsupportedError](err); ok && con.json {
+	m, err := importer.Import(file)
+	if unsupported, ok := errors.AsType[*importer.UnsupportedError](err); ok && con.json {
 		con.result(map[string]any{"unsupported": unsupported.Nodes}, "")
 	}
 	if err != nil {

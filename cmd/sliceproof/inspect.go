@@ -7,6 +7,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -42,7 +43,7 @@ type inspectedLayer struct {
 
 func (c *inspectCmd) Run(ctx context.Context, con *console) error {
 	_, m, err := c.load(con)
-	if unsupported, ok := errors.AsType[*model.UnsupportedError](err); ok && !con.json {
+	if unsupported, ok := errors.AsType[*importer.UnsupportedError](err); ok && !con.json {
 		for _, n := range unsupported.Nodes {
 			con.result(nil, "%v", n)
 		}
@@ -52,12 +53,14 @@ func (c *inspectCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	cuts := m.Cut(max(c.Slices, 2))
-	report := inspection{Parameters: m.Parameters(), Slices: len(cuts), Inputs: proof.Ports(m.Inputs), Outputs: proof.Ports(m.Outputs)}
+	report := inspection{Parameters: m.Parameters, Slices: len(cuts), Inputs: m.Inputs, Outputs: m.Outputs}
 	for i, cut := range cuts {
 		for _, op := range m.Ops[cut.First:cut.End] {
-			layer := inspectedLayer{Slice: i, Node: op.Name, Kind: kindOf(op), Out: m.Widths[op.Out]}
-			for _, t := range op.In {
-				layer.In += m.Widths[t]
+			layer := inspectedLayer{Slice: i, Node: op.Name, Kind: kindOf(op), Out: m.Tensors[op.Out].Shape.Len()}
+			for _, t := range op.In() {
+				if m.Tensors[t].Constant == nil {
+					layer.In += m.Tensors[t].Shape.Len()
+				}
 			}
 			report.Layers = append(report.Layers, layer)
 		}
@@ -70,15 +73,7 @@ func (c *inspectCmd) Run(ctx context.Context, con *console) error {
 }
 
 func kindOf(op model.Op) string {
-	switch {
-	case op.Unary != nil:
-		return "function of one value"
-	case op.Binary != nil:
-		return "function of two tensors"
-	case op.Dense.Selects():
-		return "lookup"
-	}
-	return "product"
+	return strings.ToLower(strings.TrimPrefix(fmt.Sprintf("%T", op.Func), "*model."))
 }
 
 func (r inspection) text() string {

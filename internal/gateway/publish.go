@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -88,7 +88,7 @@ func readUpload(r *http.Request) (*proof.Manifest, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	m, err := model.Import(onnx)
+	m, err := importer.Import(onnx)
 	if err == nil {
 		_, err = proof.NewProver(manifest, m)
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
-	"github.com/sliceproof/sliceproof/internal/model/next"
+	"github.com/sliceproof/sliceproof/internal/model"
 )
 
 // elementwiseOperators is those of functions, and those that are made of them.

@@ -3,8 +3,8 @@ package importer
 import (
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model/next"
-	"github.com/sliceproof/sliceproof/internal/model/next/programs"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/programs"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/importer/importertest"
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
-	"github.com/sliceproof/sliceproof/internal/model/next"
-	"github.com/sliceproof/sliceproof/internal/model/next/programs"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/programs"
 )
 
 func TestImportSaysWhatIsWrong(t *testing.T) {

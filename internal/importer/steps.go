@@ -4,7 +4,7 @@ import (
 	"errors"
 	"math"
 
-	"github.com/sliceproof/sliceproof/internal/model/next"
+	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/tensor"
 )
 

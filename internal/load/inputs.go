@@ -6,13 +6,12 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // freshInputs draws inputs that spread over each port's quantized range, and now
 // and then beyond it, and over the rows of each embedding table.
-func freshInputs(ports []model.Port) []receipt.Tensor {
+func freshInputs(ports []receipt.Port) []receipt.Tensor {
 	tensors := make([]receipt.Tensor, len(ports))
 	for i, p := range ports {
 		size := 1
@@ -22,12 +21,12 @@ func freshInputs(ports []model.Port) []receipt.Tensor {
 		readings := slices.Clone(p.Readings)
 		switch {
 		case p.Datatype == "INT8":
-			readings = []model.Reading{{Scale: 1, Zero: 128}}
+			readings = []receipt.Reading{{Scale: 1, Zero: 128}}
 		case readings == nil:
-			readings = []model.Reading{{Scale: cmp.Or(p.Scale, 1), Zero: p.Zero}}
+			readings = []receipt.Reading{{Scale: cmp.Or(p.Scale, 1), Zero: int(p.Zero)}}
 		}
 		// Of those that share a value, the shortest table is the hardest to please.
-		slices.SortFunc(readings, func(a, b model.Reading) int {
+		slices.SortFunc(readings, func(a, b receipt.Reading) int {
 			return cmp.Compare(cmp.Or(b.Rows, math.MaxInt), cmp.Or(a.Rows, math.MaxInt))
 		})
 		data := make([]float64, size)
@@ -46,7 +45,7 @@ func freshInputs(ports []model.Port) []receipt.Tensor {
 }
 
 // draw picks what a reading should make of its j-th value, and undoes the stages.
-func draw(r model.Reading, j int) float64 {
+func draw(r receipt.Reading, j int) float64 {
 	v := (128 + 40*rand.NormFloat64() - float64(r.Zero)) * float64(r.Scale)
 	if r.Rows > 0 {
 		v = float64(rand.IntN(r.Rows))
@@ -54,7 +53,7 @@ func draw(r model.Reading, j int) float64 {
 	for _, s := range slices.Backward(r.Stages) {
 		var c float64
 		if len(s.Values) > 0 {
-			c = float64(s.Values[j%len(s.Values)])
+			c = s.Values[j%len(s.Values)]
 		}
 		switch s.Op {
 		case "Add":

@@ -64,7 +64,7 @@ type run struct {
 	start  time.Time
 	prefix string          // of the IDs
 	stages []atomic.Uint32 // by request
-	inputs []model.Port
+	inputs []receipt.Port
 	scores chan score
 	ended  atomic.Int64
 }

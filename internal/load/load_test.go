@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -68,7 +69,7 @@ func TestOverdueRequestsAreToldByStage(t *testing.T) {
 }
 
 func TestAScoreUnlikeTheModelsIsWrong(t *testing.T) {
-	m, err := model.Import(synth.Generate(synth.Demo))
+	m, err := importer.Import(synth.Generate(synth.Demo))
 	if err != nil {
 		t.Fatal(err)
 	}

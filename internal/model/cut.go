@@ -5,21 +5,15 @@ import (
 	"slices"
 )
 
-// What proving costs a request, in units of one committed code.
+// A cut is balanced for a batch of this many requests, or for one that costs this many
+// nanoseconds if that is smaller.
 const (
-	costBoundary    = 1 // an element that a slice reads from outside, or writes
-	costDense       = 3 // more for an element that a Dense writes
-	costElementwise = 1 // more for one that a Unary or a Binary writes
-
-	// A batch pays once for the weights and for each channel's steps.
-	costWeight    = 1
-	costChannel   = 1000
-	costTableStep = 4 // of an embedding, whose channels can have any number
-	typicalBatch  = 2000
+	typicalRows = 2000
+	typicalCost = 60e9
 )
 
 // Cut returns min(n, layers) slices, and at least one, of about equal cost. A
-// layer is a Dense and the elementwise ops that follow it.
+// layer is a product, with the rearrangements before it and the functions that follow it.
 //
 // The dearest slice is as cheap as it can be, since a batch waits for it. Among
 // such cuts, Cut takes the most even one. It uses integers only, so every
@@ -46,49 +40,61 @@ func (m *Model) Cut(n int) []Slice {
 	return cut
 }
 
-// layerStarts returns the index of each layer's first op, and then len(m.Ops).
-// Ops before the first Dense belong to its layer.
+// Layers counts the layers.
+func (m *Model) Layers() int { return len(m.layerStarts()) - 1 }
+
+// layerStarts returns the index of each layer's first op, and then len(m.Ops). A layer never
+// ends in a Sum, whose result is wide and would have to be committed to for the cut's sake.
 func (m *Model) layerStarts() []int {
-	starts, seen := []int{0}, false
+	starts, next, seen := []int{0}, 0, false
 	for i, op := range m.Ops {
-		if op.Dense != nil {
-			if seen {
-				starts = append(starts, i)
+		sum, isSum := op.Func.(*Sum)
+		if !isSum || sum.multiplies() {
+			_, elementwise := op.Func.(interface{ elementwise() })
+			if !elementwise && seen && next > starts[len(starts)-1] {
+				starts = append(starts, next)
 			}
-			seen = true
+			seen = seen || !elementwise
+		}
+		if !isSum {
+			next = i + 1
 		}
 	}
 	return append(starts, len(m.Ops))
 }
 
+// These functions belong to the layer of the product before them.
+func (*Steps) elementwise()      {}
+func (*Requantize) elementwise() {}
+func (*Table) elementwise()      {}
+func (*Divide) elementwise()     {}
+func (*Max) elementwise()        {}
+
 // spanCosts returns at [i][j] what a typical batch pays for the slice of layers
 // i to i+j, for slices of at most longest layers.
 func (m *Model) spanCosts(starts []int, longest int) [][]int64 {
-	costs := make([][]int64, len(starts)-1)
-	paid := slices.Repeat([]int{-1}, len(m.Widths)) // the last i whose slices hold the tensor
+	whole := m.Cost(Slice{0, len(m.Ops)})
+	rows := int(max(1, min(typicalRows, typicalCost/(1+whole.Batch(1)-whole.PerBatch))))
+	layers := make([]int64, len(starts)-1)
+	for i := range layers {
+		layers[i] = m.Cost(Slice{starts[i], starts[i+1]}).Batch(rows)
+	}
+	costs := make([][]int64, len(layers))
+	paid := slices.Repeat([]int{-1}, len(m.Tensors)) // the last i whose slices hold the tensor
 	for i := range costs {
-		var perRequest, perBatch int64
+		var cost int64
 		for layer := i; layer < min(len(costs), i+longest); layer++ {
+			cost += layers[layer]
 			for _, op := range m.Ops[starts[layer]:starts[layer+1]] {
-				for _, t := range op.In {
-					if paid[t] != i {
-						paid[t] = i
-						perRequest += costBoundary * int64(m.Widths[t])
+				for _, t := range op.In() {
+					if paid[t] != i && m.Tensors[t].Constant == nil { // the slices on both sides commit to it
+						cost += 2 * costCommit * int64(rows) * int64(m.Tensors[t].Shape.Len())
 					}
+					paid[t] = i
 				}
 				paid[op.Out] = i
-				width := int64(m.Widths[op.Out])
-				if op.Dense != nil {
-					perRequest += (costBoundary + costDense) * width
-					perBatch += costWeight*int64(len(op.Dense.Weights)) + costChannel*width
-					for c := 0; op.Dense.selector && c < len(op.Dense.listed); c++ {
-						perBatch += costTableStep * int64(len(op.Dense.listed[c]))
-					}
-				} else {
-					perRequest += (costBoundary + costElementwise) * width
-				}
 			}
-			costs[i] = append(costs[i], typicalBatch*perRequest+perBatch)
+			costs[i] = append(costs[i], cost)
 		}
 	}
 	return costs

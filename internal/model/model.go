@@ -1,171 +1,93 @@
-// Package model is a quantized network as exact integer arithmetic: importing
-// it from ONNX, running it, and cutting it into slices.
+// Package model is a model as a straight-line program over integer tensors: building
+// one, running it, and cutting it into slices.
 //
-// Every activation is a code, a byte: a uint8 value as it is, an int8 value
-// plus 128. Scales and zero points are gone by the time a Model exists. They
-// live on in tables and steps, which is all that a proof needs to know.
+// Every op is a total function of its inputs, and every tensor has a range that holds
+// its values for every input. A Builder works those ranges out, and refuses a program
+// in which a value could outgrow what the proof system can hold.
 //
-// The package holds no cryptography, and imports nothing of the project but
-// internal/parallel and its own reader of ONNX files.
+// The package knows nothing of ONNX, and holds no cryptography. It imports tensor,
+// and receipt for the ports.
 package model
 
-// A TensorID names one vector of codes that each request has.
-type TensorID int
-
-// A Model is a straight-line program over tensors, each written once.
-type Model struct {
-	Inputs, Outputs []Port
-	Widths          []int // by TensorID
-	Ops             []Op  // in the order of execution
-
-	parameters int // as counted in the ONNX file, if there was one
-}
-
-// A Port is a graph input or output as the ONNX file declares it.
-type Port struct {
-	Name     string
-	Datatype string // FP32, INT8, UINT8 or INT64
-	Shape    []int  // of one request: the first dimension is 1
-	Tensor   TensorID
-
-	// An FP32 port's value is (code - Zero) · Scale.
-	Scale float32
-	Zero  uint8
-
-	// Values replaces that rule for an FP32 output that the graph computes in
-	// floating point from its last codes, as with a final Sigmoid. The value is
-	// Values[0][code] if there is one table, and otherwise Values[channel][code].
-	Values [][256]float32
-
-	// Readings replace it for an input that the graph cuts up, computes on before
-	// quantizing, or uses as indices. The tensor has their codes, one after another.
-	Readings []Reading
-
-	// Stages replace it for an output that comes after a Softmax or an ArgMax. Its
-	// values are what they make of the tensor's codes, of which there are Codes.
-	Codes  int
-	Stages []Stage
-}
-
-// A Reading takes some of an input's values through stages. It quantizes each, or
-// if Rows is set, takes each for the number of a row in a table of that length.
-type Reading struct {
-	Columns []int // all of them, if nil
-	Stages  []Stage
-	Scale   float32
-	Zero    uint8
-	Rows    int
-}
-
-// A Stage is a float operation that is not proved, since whoever checks a receipt
-// repeats it. Package receipt computes them.
-type Stage struct {
-	Op     string
-	Values []float32
-}
-
-// An Op computes one tensor. Exactly one of Dense, Unary and Binary is set.
-type Op struct {
-	Name string // of the ONNX node
-	In   []TensorID
-	Out  TensorID
-
-	Dense  *Dense
-	Unary  *Unary
-	Binary *Binary
-}
-
-// MaxSpread bounds the distance between the least and the greatest accumulator
-// of a channel, and MaxAccumulator their magnitudes. Import refuses a model
-// that could exceed either, so no accumulator wraps the proof system's field.
-const (
-	MaxSpread      = 1 << 28
-	MaxAccumulator = 1<<31 - 1
+import (
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// Dense is a matrix product followed by a step function for each channel:
-//
-//	acc[c] = Bias[c] + Σ Weights[c·FanIn + k] · x[k]
-//
-// where x is the codes of the op's inputs, one tensor after another.
-type Dense struct {
-	FanIn   int
-	Weights []int16 // less their zero point
-	Bias    []int32 // with the inputs' zero points folded in
+// A TensorID is the place of a tensor in Model.Tensors.
+type TensorID = tensor.ID
 
-	// Channel c's code is after.table(c)[requantize(acc, multipliers[c], zero)].
-	multipliers []float32
-	zero        uint8
-	after       Unary
+// A Model is a straight-line program, in which every op leads to the output.
+type Model struct {
+	// Inputs say how a request becomes the Input tensor, and Outputs what the Output tensor
+	// stands for. Both tensors are bytes along one axis: the ports' codes, one port after another.
+	Inputs, Outputs []receipt.Port
+	Input, Output   TensorID
 
-	// listed replaces all three when the graph applies a float function to the
-	// product before it quantizes. It holds each channel's steps.
-	listed [][]Step
+	Tensors []Tensor
+	Ops     []Op // in the order of execution
 
-	selector bool // whether it only looks up tables and picks channels
+	// Parameters counts the weights and biases, as the model's author would.
+	Parameters int
+	// Salt is the file's secret, if it has one. It blinds the digest and the keys.
+	Salt []byte
 }
 
-// Selects reports whether the layer only looks up embeddings or picks channels.
-func (d *Dense) Selects() bool { return d.selector }
-
-// A Step says that every accumulator from Lo to Hi, inclusive, becomes Code.
-type Step struct {
-	Lo, Hi int32
-	Code   uint8
+// A Tensor is a constant, the input, or the result of one op. Its channels are the
+// indices of its first axis.
+type Tensor struct {
+	Shape tensor.Shape
+	// Ranges holds every value that the tensor can have. There is one for each channel, or one for all.
+	Ranges   []tensor.Range
+	Constant *tensor.Array // nil unless it is one
 }
 
-// Unary maps each code through a table: Tables[0] if there is only one, and
-// otherwise that of the code's channel.
-type Unary struct {
-	Tables [][256]uint8
+// Range holds every value of every channel.
+func (t *Tensor) Range() tensor.Range {
+	r := t.Ranges[0]
+	for _, other := range t.Ranges {
+		r = r.Hull(other)
+	}
+	return r
 }
 
-// Binary maps the codes a and b of two equally wide tensors to Table[a<<8|b].
-type Binary struct {
-	Table *[1 << 16]uint8
+// RangeOf holds every value of one of so many channels, which are either the tensor's own or just one.
+func (t *Tensor) RangeOf(channel, channels int) tensor.Range {
+	if channels == 1 {
+		return t.Range()
+	}
+	return t.Ranges[channel%len(t.Ranges)]
 }
 
-// A Matrix is one tensor's codes for many requests, channel by channel: request
-// k's code in channel c is Codes[c·Rows + k].
-type Matrix struct {
-	Width, Rows int
-	Codes       []uint8
+// An Op computes one tensor.
+type Op struct {
+	Name string // for people: it decides nothing
+	Out  TensorID
+	Func Func
+}
+
+// A Func is what an op computes. Each has a lowering to statements, in package lower.
+type Func interface {
+	// inputs points at the names of the tensors that it reads.
+	inputs() []*TensorID
+	// run computes out, on every core.
+	run(out *tensor.Array, array func(TensorID) *tensor.Array)
+	// hash adds everything that decides the result, but for the inputs' names.
+	hash(h digester)
+	// cost is roughly what proving it takes.
+	cost(m *Model, out *Tensor) Cost
+}
+
+// In lists the tensors that the op reads, constants and repeats included.
+func (op *Op) In() []TensorID {
+	var in []TensorID
+	for _, id := range op.Func.inputs() {
+		in = append(in, *id)
+	}
+	return in
 }
 
 // A Slice is the ops from First up to, but not including, End.
 type Slice struct {
 	First, End int
-}
-
-// Parameters counts the weights and biases, as the model's author would.
-func (m *Model) Parameters() int {
-	if m.parameters > 0 {
-		return m.parameters
-	}
-	n := 0
-	for _, op := range m.Ops {
-		if op.Dense != nil {
-			n += len(op.Dense.Weights) + len(op.Dense.Bias)
-		}
-	}
-	return n
-}
-
-// identity is the table that changes nothing.
-var identity = func() (t [256]uint8) {
-	for i := range t {
-		t[i] = uint8(i)
-	}
-	return t
-}()
-
-// table returns a channel's table. A Unary with no tables changes nothing.
-func (u *Unary) table(channel int) *[256]uint8 {
-	switch len(u.Tables) {
-	case 0:
-		return &identity
-	case 1:
-		return &u.Tables[0]
-	}
-	return &u.Tables[channel]
 }

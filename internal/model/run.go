@@ -4,48 +4,22 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/tensor"
 )
 
-// NewMatrix returns a matrix of zero codes.
-func NewMatrix(width, rows int) *Matrix {
-	return &Matrix{Width: width, Rows: rows, Codes: make([]uint8, width*rows)}
+// Arrays holds the values of some of a model's tensors.
+type Arrays map[TensorID]*tensor.Array
+
+// RunOp computes one op's result for so many requests, on every core. arrays must
+// hold what it reads, but for constants.
+func (m *Model) RunOp(alloc tensor.Allocator, op *Op, rows int, arrays Arrays) *tensor.Array {
+	t := &m.Tensors[op.Out]
+	out := tensor.NewArray(alloc, t.Shape, rows, t.Range())
+	op.Func.run(out, func(id TensorID) *tensor.Array { return m.array(id, arrays) })
+	return out
 }
 
-// Channel returns every request's code in one channel.
-func (x *Matrix) Channel(c int) []uint8 {
-	return x.Codes[c*x.Rows:][:x.Rows]
-}
-
-// Run computes out, which the caller allocates, from the matrices of op.In. If
-// acc is not nil, a Dense also leaves its accumulators there, laid out like
-// out.Codes. Run uses every core.
-func (op *Op) Run(in []*Matrix, out *Matrix, acc []int32) {
-	if op.Dense != nil {
-		op.Dense.run(in, out, acc)
-		return
-	}
-	const codesPerTask = 1 << 16
-	parallel.Ranges(out.Width, 1+codesPerTask/out.Rows, func(lo, hi int) {
-		for c := lo; c < hi; c++ {
-			y := out.Channel(c)
-			if op.Unary != nil {
-				table := op.Unary.table(c)
-				for k, a := range in[0].Channel(c) {
-					y[k] = table[a]
-				}
-				continue
-			}
-			table, b := op.Binary.Table, in[1].Channel(c)
-			for k, a := range in[0].Channel(c) {
-				y[k] = table[uint16(a)<<8|uint16(b[k])]
-			}
-		}
-	})
-}
-
-// Run returns each request's output. An input (output) is the codes of all the
-// input (output) ports, one port after another.
+// Run returns each request's output codes, given its input codes.
 func (m *Model) Run(inputs [][]byte) (outputs [][]byte) {
 	_, outputs = m.Forward(inputs, nil)
 	return outputs
@@ -53,113 +27,100 @@ func (m *Model) Run(inputs [][]byte) (outputs [][]byte) {
 
 // Forward is Run that also returns the tensors named in keep.
 func (m *Model) Forward(inputs [][]byte, keep []TensorID) (kept map[TensorID]*Matrix, outputs [][]byte) {
-	rows := len(inputs)
-	needed := m.lastReaders()
-	for _, t := range keep {
-		needed[t] = len(m.Ops)
-	}
-	tensors := make([]*Matrix, len(m.Widths))
-	for i, x := range m.scatter(inputs) {
-		tensors[m.Inputs[i].Tensor] = x
-	}
-
-	var spare [][]uint8 // of tensors that nothing reads any more
-	for i := range m.Ops {
-		op := &m.Ops[i]
-		out := &Matrix{Width: m.Widths[op.Out], Rows: rows}
-		size := out.Width * rows
-		if at := slices.IndexFunc(spare, func(b []uint8) bool { return cap(b) >= size }); at >= 0 && needed[op.Out] < len(m.Ops) {
-			out.Codes = spare[at][:size]
-			spare = slices.Delete(spare, at, at+1)
-		} else {
-			out.Codes = make([]uint8, size)
-		}
-		in := make([]*Matrix, len(op.In))
-		for j, t := range op.In {
-			in[j] = tensors[t]
-		}
-		if rows > 0 {
-			op.Run(in, out, nil)
-		}
-		tensors[op.Out] = out
-		for _, t := range op.In {
-			if needed[t] == i && tensors[t] != nil {
-				spare = append(spare, tensors[t].Codes)
-				tensors[t] = nil
-			}
-		}
-	}
-
 	kept = make(map[TensorID]*Matrix, len(keep))
 	for _, t := range keep {
-		kept[t] = tensors[t]
+		kept[t] = NewMatrix(m.Width(t), len(inputs))
 	}
-	return kept, m.gather(tensors, rows)
-}
-
-// lastReaders returns, for each tensor, the index of the last op that reads it:
-// len(m.Ops) for an output, and -1 if there is none.
-func (m *Model) lastReaders() []int {
-	last := slices.Repeat([]int{-1}, len(m.Widths))
-	for i, op := range m.Ops {
-		for _, t := range op.In {
-			last[t] = i
-		}
+	largest := 1
+	for _, op := range m.Ops {
+		largest = max(largest, m.Tensors[op.Out].Shape.Len())
 	}
-	for _, p := range m.Outputs {
-		last[p.Tensor] = len(m.Ops)
-	}
-	return last
-}
-
-// width returns the number of codes that a request has in all of the ports.
-func (m *Model) width(ports []Port) int {
-	n := 0
-	for _, p := range ports {
-		n += m.Widths[p.Tensor]
-	}
-	return n
-}
-
-// scatter transposes requests into one matrix for each input port.
-func (m *Model) scatter(inputs [][]byte) []*Matrix {
-	all := NewMatrix(m.width(m.Inputs), len(inputs))
-	for k, codes := range inputs {
-		if len(codes) != all.Width {
-			panic(fmt.Sprintf("model: input %d has %d codes, not %d", k, len(codes), all.Width))
-		}
-	}
-	const cacheLine = 64
-	parallel.Ranges(all.Rows, cacheLine, func(lo, hi int) {
-		for c := range all.Width {
-			channel := all.Channel(c)[lo:hi]
-			for k, codes := range inputs[lo:hi] {
-				channel[k] = codes[c]
+	var memory recycler
+	for group := range slices.Chunk(inputs, groupRows(int64(largest))) {
+		first := len(outputs)
+		m.forward(&memory, group, func(t TensorID, a *tensor.Array) {
+			if whole := kept[t]; whole != nil {
+				part := m.Pack(t, a)
+				for line := range whole.Width {
+					copy(whole.Channel(line)[first:], part.Channel(line))
+				}
 			}
-		}
-	})
-	ports := make([]*Matrix, len(m.Inputs))
-	rest := all.Codes
-	for i, p := range m.Inputs {
-		size := m.Widths[p.Tensor] * all.Rows
-		ports[i] = &Matrix{Width: m.Widths[p.Tensor], Rows: all.Rows, Codes: rest[:size:size]}
-		rest = rest[size:]
+			if t == m.Output {
+				outputs = append(outputs, m.Pack(t, a).Requests()...)
+			}
+		})
 	}
-	return ports
+	return kept, outputs
 }
 
-// gather transposes the output ports' matrices into one output for each request.
-func (m *Model) gather(tensors []*Matrix, rows int) [][]byte {
-	width := m.width(m.Outputs)
-	outputs := make([][]byte, rows)
-	for k := range outputs {
-		outputs[k] = make([]byte, 0, width)
-		for _, p := range m.Outputs {
-			y := tensors[p.Tensor]
-			for c := range y.Width {
-				outputs[k] = append(outputs[k], y.Codes[c*rows+k])
+// groupRows is how many requests Forward runs at a time, given the most values of any one tensor. That
+// bounds its memory, and lets small tensors stay in the cache.
+func groupRows(widest int64) int { return int(max(1, min(1<<10, 1<<24/widest))) }
+
+// ForwardMemory predicts what Forward takes besides the tensors that it keeps: a few wide ones at a time.
+func ForwardMemory(widest int64, rows int) int64 {
+	return 32 * widest * int64(min(rows, groupRows(widest)))
+}
+
+// forward shows each tensor to visit, which must not keep it.
+func (m *Model) forward(memory *recycler, inputs [][]byte, visit func(TensorID, *tensor.Array)) {
+	x := MatrixOf(m.Width(m.Input), inputs)
+	arrays := Arrays{m.Input: m.Unpack(tensor.Heap, m.Input, x)}
+	visit(m.Input, arrays[m.Input])
+	readers := m.Readers()
+	for i := range m.Ops {
+		op := &m.Ops[i]
+		arrays[op.Out] = m.RunOp(memory.take, op, len(inputs), arrays)
+		visit(op.Out, arrays[op.Out])
+		for _, t := range op.In() {
+			readers[t]--
+			if readers[t] == 0 && arrays[t] != nil && t != m.Input {
+				memory.spare = append(memory.spare, arrays[t].Memory())
+				delete(arrays, t)
 			}
 		}
 	}
-	return outputs
+}
+
+// A recycler hands out the memory of tensors that nothing reads any more.
+type recycler struct{ spare [][]byte }
+
+func (r *recycler) take(size int) []byte {
+	at := slices.IndexFunc(r.spare, func(b []byte) bool { return size <= len(b) && len(b) <= 2*size })
+	if at < 0 {
+		if len(r.spare) > 8 { // the oldest fits nothing that is still asked for
+			r.spare = r.spare[1:]
+		}
+		return tensor.Heap(size)
+	}
+	b := r.spare[at]
+	r.spare = slices.Delete(r.spare, at, at+1)
+	return b[:size]
+}
+
+// CheckRanges runs the model, and fails if a value leaves its tensor's range. That would
+// be a bug in whatever built the model, and could make its proofs unsound.
+func (m *Model) CheckRanges(inputs [][]byte) error {
+	arrays := Arrays{m.Input: m.Unpack(tensor.Heap, m.Input, MatrixOf(m.Width(m.Input), inputs))}
+	for i := range m.Ops {
+		op := &m.Ops[i]
+		t := &m.Tensors[op.Out]
+		out := tensor.NewArray(tensor.Heap, t.Shape, len(inputs), tensor.Int32)
+		op.Func.run(out, func(id TensorID) *tensor.Array { return m.array(id, arrays) })
+		each := out.Len() / len(t.Ranges)
+		for c, r := range t.Ranges {
+			if seen := tensor.RangeOf(out.Ints[c*each:][:each]); !seen.Within(r) {
+				return fmt.Errorf("op %d (%s) gave values from %d to %d, outside %d to %d", i, op.Name, seen.Lo, seen.Hi, r.Lo, r.Hi)
+			}
+		}
+		arrays[op.Out] = out
+	}
+	return nil
+}
+
+func (m *Model) array(id TensorID, arrays Arrays) *tensor.Array {
+	if constant := m.Tensors[id].Constant; constant != nil {
+		return constant
+	}
+	return arrays[id]
 }

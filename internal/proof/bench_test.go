@@ -40,11 +40,17 @@ func measure(b *testing.B, body func()) (each float64) {
 	return each
 }
 
-// BenchmarkBatch proves whole batches of the 60M model in 64 slices.
+// BenchmarkBatch proves whole batches of the 60M model, in each of its cuts.
 func BenchmarkBatch(b *testing.B) {
+	for _, slices := range Cuts(64) {
+		b.Run(fmt.Sprintf("slices=%d", slices), func(b *testing.B) { benchmarkClasses(b, slices) })
+	}
+}
+
+func benchmarkClasses(b *testing.B, slices int) {
 	for _, rows := range sizeClasses {
 		b.Run(fmt.Sprintf("rows=%d", rows), func(b *testing.B) {
-			p := newProver(large(), 64, rows)
+			p := newProver(large(), slices, rows)
 			var batch *receipt.Batch
 			seed := uint64(0)
 			each := measure(b, func() {

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/modeltest"
+	"github.com/sliceproof/sliceproof/internal/model/programs"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -20,13 +20,14 @@ import (
 
 // skipping is so many layers, the last of which also reads the first one's result.
 func skipping(layers int) *model.Model {
-	b := modeltest.New()
-	first := b.Dense(2, b.Input(2))
+	b := programs.NewMaker(0)
+	in := b.Input(2)
+	first := b.Dense(in, 2)
 	x := first
 	for range layers - 2 {
-		x = b.Dense(2, x)
+		x = b.Dense(x, 2)
 	}
-	return b.Finish(b.Dense(2, first, x))
+	return b.Finish([]model.TensorID{in}, b.Dense(b.Concat(0, x, first), 2))
 }
 
 // twoLevels has one leaf more than a join can take.
@@ -35,7 +36,7 @@ var twoLevels = sync.OnceValue(func() *Prover { return newProver(skipping(maxAri
 // mustProve proves n claims, and checks receipts against the model's own outputs.
 func mustProve(t *testing.T, p *Prover, n, rows int) {
 	b, claims := newBatch(p, n, rows, 1)
-	inputs := modeltest.Inputs(p.model, n, 1)
+	inputs := programs.Inputs(p.model, n, 1)
 	for k := range claims {
 		claims[k].Codes = inputs[k]
 	}
@@ -56,9 +57,9 @@ func mustProve(t *testing.T, p *Prover, n, rows int) {
 	}
 }
 
-// Package slice proves them all in the quick tier too, but for their joins and ends.
+// Package lower proves them all in the quick tier too, but for their joins and ends.
 func TestAwkwardModels(t *testing.T) {
-	for name, m := range modeltest.Awkward() {
+	for name, m := range programs.Awkward() {
 		if !zktest.Thorough() && name != "width one" && name != "many layers" {
 			continue
 		}
@@ -68,7 +69,7 @@ func TestAwkwardModels(t *testing.T) {
 
 func TestTheSmallestAndLargeBatches(t *testing.T) {
 	mustProve(t, published(), 1, testRows)
-	mustProve(t, newProver(modeltest.Chain(2, 3), 2, 8192), 8192, 8192)
+	mustProve(t, newProver(programs.Chain(2, 3), 2, 8192), 8192, 8192)
 }
 
 func TestThreeLevelsOfJoins(t *testing.T) {
@@ -84,16 +85,16 @@ func TestThreeLevelsOfJoins(t *testing.T) {
 func TestEveryTreeCarriesLinksUpToWhereTheyMeet(t *testing.T) {
 	for _, n := range []int{2, maxArity - 1, maxArity, 17, 64, maxArity*maxArity - 1, maxArity * maxArity, 100} {
 		m := skipping(n)
-		p := newPlan(m, n)
-		touches := make([][]int, len(m.Widths)) // by tensor, the leaves
+		p := mustPlan(m, n)
+		touches := make([][]int, len(m.Tensors)) // by tensor, the leaves
 		for leaf, cut := range p.Cuts {
 			for _, op := range m.Ops[cut.First:cut.End] {
-				for _, tensor := range append(slices.Clone(op.In), op.Out) {
+				for _, tensor := range append(op.In(), op.Out) {
 					touches[tensor] = append(touches[tensor], leaf)
 				}
 			}
 		}
-		for _, tensor := range slices.Concat(p.Inputs, p.Outputs) {
+		for _, tensor := range p.Fed {
 			touches[tensor] = append(touches[tensor], n)
 		}
 		for i, node := range p.Tree {
@@ -155,7 +156,7 @@ func TestAnHonestProverRefusesBadChildren(t *testing.T) {
 
 func TestAManifestIsItsCards(t *testing.T) {
 	encoded := published().manifest.Bytes()
-	if _, err := ParseManifest(bytes.Replace(encoded, []byte(`"widths":[2,`), []byte(`"widths":[3,`), 1)); err == nil {
+	if _, err := ParseManifest(bytes.Replace(encoded, []byte(`"widths":{"0":4`), []byte(`"widths":{"0":5`), 1)); err == nil {
 		t.Error("a changed manifest was accepted")
 	}
 	if _, err := NewProver(must(ParseManifest(encoded)), stack(layerA, layerB, layerB)); err == nil {
@@ -178,14 +179,9 @@ func TestAManifestOfAnotherProtocolIsRefused(t *testing.T) {
 	}
 }
 
-// Every port is a tree of its own, so a join over small leaves can be the largest task.
+// Every link is a tree of its own, so a join over small leaves can be the largest task.
 func TestNoClassHasAJoinTooLargeToProve(t *testing.T) {
-	b := modeltest.New()
-	var ports []model.TensorID
-	for range 200 {
-		ports = append(ports, b.Input(1))
-	}
-	estimates := must(EstimateCosts(t.Context(), b.Finish(b.Dense(2, ports...)), []int{1}))
+	estimates := must(EstimateCosts(t.Context(), manyLinks(200), []int{2}))
 	for _, e := range estimates {
 		if e.Memory > maxTaskMemory {
 			t.Errorf("%d rows: a task of %d MiB", e.Rows, e.Memory>>20)
@@ -196,10 +192,29 @@ func TestNoClassHasAJoinTooLargeToProve(t *testing.T) {
 	}
 }
 
+// manyLinks has two layers, and so many tensors between them.
+func manyLinks(n int) *model.Model {
+	b := programs.NewMaker(0)
+	in := b.Input(1)
+	x := b.Dense(in, 1)
+	var between []model.TensorID
+	for i := range int32(n) {
+		between = append(between, b.Table(x, func(x int32) int32 { return (x + i) & 255 }))
+	}
+	return b.Finish([]model.TensorID{in}, b.Dense(b.Concat(0, between...), 2))
+}
+
 func TestPortsThatShareATensor(t *testing.T) {
-	b := modeltest.New()
+	b := programs.NewMaker(0)
 	x, unread := b.Input(3), b.Input(2)
-	y := b.Dense(2, x, x)
-	z := b.Dense(2, y)
-	mustProve(t, newProver(b.Finish(z, x, z, unread, y), 2, testRows), 3, testRows)
+	y := b.Dense(b.Concat(0, x, x), 2)
+	z := b.Dense(y, 2)
+	mustProve(t, newProver(b.Finish([]model.TensorID{x, unread}, z, x, z, unread, y), 2, testRows), 3, testRows)
+}
+
+// The links between its slices are of every width and shape.
+func TestRandomPrograms(t *testing.T) {
+	for seed := 0; seed < 60; seed += zktest.Stride(20) {
+		mustProve(t, newProver(programs.Random(uint64(seed), 25), 3, 4), 3, 4)
+	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/parallel"
-	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/internal/proof/lower"
 )
 
 // An Estimate is a prediction of what one batch costs the provers.
@@ -19,7 +19,7 @@ type Estimate struct {
 // EstimateCosts predicts the cost of each class of each cut that Compile would make.
 // It makes no keys, and so takes a fraction of the time.
 func EstimateCosts(ctx context.Context, m *model.Model, cuts []int) ([]Estimate, error) {
-	plans, err := newPlans(m, cuts, sizeClasses)
+	plans, err := newPlans(m, lower.NewCompiler(m), cuts, sizeClasses)
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +29,7 @@ func EstimateCosts(ctx context.Context, m *model.Model, cuts []int) ([]Estimate,
 			classes = append(classes, class{p, keys})
 		}
 	}
-	manifest := Manifest{card: &receipt.Card{Parameters: m.Parameters()}, plans: plans}
+	manifest := Manifest{plans: plans}
 	estimates := make([]Estimate, len(classes))
 	parallel.For(len(estimates), func(i int) {
 		c := classes[i]

@@ -4,13 +4,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/modeltest"
+	"github.com/sliceproof/sliceproof/internal/model/programs"
+	"github.com/sliceproof/sliceproof/internal/proof/lower"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
+	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/circuit"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
@@ -47,7 +48,7 @@ func newForger(t *testing.T, p *Prover, runs *model.Model) *forger {
 	for !slices.Equal(f.batch.Order()[:3], []int{0, 1, 2}) {
 		f.batch.Seed = sha256.Sum256(f.batch.Seed[:])
 	}
-	for k, codes := range modeltest.Inputs(runs, 2+len(claims), 1)[2:] {
+	for k, codes := range programs.Inputs(runs, 2+len(claims), 1)[2:] {
 		claims[k].Codes = codes
 	}
 	f.tensors, f.rows = (&Prover{manifest: p.manifest, model: runs}).fill(f.batch, claims)
@@ -63,37 +64,37 @@ func (f *forger) endsNode() int { return len(f.Slices) }
 func (f *forger) rootNode() int { return len(f.Tree) - 1 }
 
 // rerun runs the model again from a slice on, and makes what comes out the batch's
-// outputs. change may alter that slice's witness.
-func (f *forger) rerun(from int, change func(*slice.Witness)) (first *slice.Witness) {
+// outputs. change may alter what that slice writes, and its witness has the same links.
+func (f *forger) rerun(from int, change func(written map[model.TensorID]*tensor.Array)) (first *slice.Witness) {
 	for node := from; node < len(f.Slices); node++ {
-		_, w := f.runSlice(node)
-		if node == from {
-			change(w)
-			first = w
-		}
-		maps.Copy(f.tensors, w.Tensors)
-	}
-	for k := range f.rows {
-		f.rows[k].Output = nil
-		for _, t := range f.Outputs {
-			for c := range f.Widths[t] {
-				f.rows[k].Output = append(f.rows[k].Output, f.tensors[t].Channel(c)[k])
+		program, w := f.runSlice(node)
+		written := map[model.TensorID]*tensor.Array{}
+		for i, t := range f.Tree[node].Links {
+			if !slices.Contains(f.Tree[node].Reads, t) {
+				written[t] = w.Arrays[program.Links[i]]
 			}
 		}
-		if k < len(f.batch.Entries) {
-			f.batch.Entries[k].Output = f.rows[k].Output
+		if node == from && change != nil {
+			change(written)
+			first = w
+		}
+		for t, a := range written {
+			f.tensors[t] = f.model.Pack(t, a)
+		}
+	}
+	outputs := f.tensors[f.model.Output].Requests()
+	for k, slot := range f.batch.Order() {
+		f.rows[k].Output = outputs[k]
+		if slot < len(f.batch.Entries) {
+			f.batch.Entries[slot].Output = outputs[k]
 		}
 	}
 	return first
 }
 
-func (f *forger) runSlice(node int) (*slice.Program, *slice.Witness) {
-	reads := map[model.TensorID]*model.Matrix{}
-	for _, t := range f.Tree[node].Reads {
-		reads[t] = f.tensors[t]
-	}
-	program := slice.NewProgram(f.model, f.Cuts[node])
-	return program, program.Run(f.memory, f.Rows, reads)
+func (f *forger) runSlice(node int) (*lower.Program, *slice.Witness) {
+	program := must(lower.NewCompiler(f.model).Slice(f.Cuts[node]))
+	return program, program.Run(f.memory, f.Rows, f.tensors)
 }
 
 // slice proves a slice, from its true witness if w is nil. It goes round the memos of
@@ -106,10 +107,11 @@ func (f *forger) slice(node int, w *slice.Witness) {
 	n, key, s := f.Tree[node], f.sliceKey(node), f.span()
 	var links []*whir.Matrix
 	for i, t := range n.Links {
-		links = append(links, whir.CommitAlone(f.memory, key.Opening, slice.Array(w.Tensors[t]), nil))
+		links = append(links, slice.CommitLink(f.memory, key.Opening, w.Arrays[key.Links[i]], nil))
 		s.links[t] = links[i].Root()
 	}
-	f.proofs[node] = s.encode(n, must(program.Prove(f.Context(), key, s.statement(n, f.Rows), w, program.Commit(f.memory, key.Opening, nil), links)))
+	constants := key.CommitConstants(f.memory, key.Opening, program.Constants, nil)
+	f.proofs[node] = s.encode(n, must(key.Prove(f.Context(), s.statement(n, f.Rows), w, constants, links)))
 }
 
 // ends proves the ends, and returns why their circuit failed, if it did.

@@ -9,11 +9,11 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/modeltest"
+	"github.com/sliceproof/sliceproof/internal/model/programs"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
+	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/air"
 	"github.com/sliceproof/sliceproof/internal/zk/circuit"
-	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
@@ -27,15 +27,17 @@ type layer [2][]int16
 // These have tables of one size, so a proof of one has the length of a proof of any.
 var layerA, layerB, layerC = layer{{3, -1}, {-1, 3}}, layer{{-1, 3}, {3, -1}}, layer{{3, -1}, {3, -1}}
 
-// stack is a model of such layers. Nothing but the ends reads its first input.
+// stack is a model of such layers. Nothing but the ends reads its first two inputs.
 func stack(layers ...layer) *model.Model {
-	b := modeltest.New()
-	b.Input(2)
-	x := b.Input(2)
+	b, two := programs.NewMaker(0), tensor.Shape{2}
+	inputs := []model.TensorID{b.Input(2), b.Input(2)}
+	x := b.Linear(inputs[1], 1, -128)
 	for _, l := range layers {
-		x = b.Layer([]modeltest.Channel{{Weights: l[0], Bias: -256, Multiplier: 0.25}, {Weights: l[1], Bias: -256, Multiplier: 0.25}}, x)
+		weights := tensor.At(b.Constant(tensor.Shorts(tensor.Shape{2, 2}, slices.Concat(l[:]...))), 0, 1)
+		acc := b.Sum(two, tensor.Term{Coef: 1, Summed: two, Factors: []tensor.View{weights, tensor.At(x, 1)}})
+		x = b.Requantize(acc, []float32{0.25, 0.25}, programs.Signed)
 	}
-	return b.Finish(x)
+	return b.Finish(inputs, x)
 }
 
 // published is the model that the forgers pretend to run, with a slice for each layer.
@@ -52,7 +54,7 @@ func nudge(x *model.Matrix) *model.Matrix {
 
 func TestAForgerWhoTellsTheTruthIsBelieved(t *testing.T) {
 	f := honestForger(t)
-	f.rerun(1, func(*slice.Witness) {})
+	f.rerun(1, nil)
 	if failures := f.complete(len(f.Tree)); len(failures) > 0 {
 		t.Fatal(failures)
 	}
@@ -73,8 +75,7 @@ func TestAnotherModelUnderTheSameKeys(t *testing.T) {
 }
 
 func TestASliceOfAVersionOneWeightApart(t *testing.T) {
-	m := stack(layerA, layerB, layerC)
-	m.Ops[1].Dense.Weights[1]++
+	m := stack(layerA, layer{{-1, 3}, {3, 0}}, layerC)
 	version := newProver(m, 3, testRows)
 	t.Run("that has that weight", func(t *testing.T) {
 		other, f := newForger(t, version, m), newForger(t, published(), m)
@@ -109,14 +110,19 @@ func TestTrueProofsInTheWrongPlace(t *testing.T) {
 func TestASliceDropped(t *testing.T) {
 	t.Run("and its input passed on", func(t *testing.T) {
 		f := honestForger(t)
-		op := f.model.Ops[1]
-		w := f.rerun(1, func(w *slice.Witness) {
-			for c := range f.Widths[op.Out] {
-				copy(w.Tensors[op.Out].Channel(c)[:len(f.batch.Entries)], w.Tensors[op.In[0]].Channel(c))
+		w := f.rerun(1, func(written map[model.TensorID]*tensor.Array) {
+			for _, y := range written {
+				for c := range 2 {
+					for k, slot := range f.batch.Order() {
+						if slot < len(f.batch.Entries) {
+							y.Bytes[c*f.Rows+k] = f.tensors[f.Tree[1].Reads[0]].Channel(c)[k]
+						}
+					}
+				}
 			}
 		})
 		f.slice(1, w)
-		f.mustFail(slice.ErrLookup)
+		f.mustFail(slice.ErrRead)
 	})
 	t.Run("and no proof given", func(t *testing.T) {
 		f := honestForger(t)
@@ -137,13 +143,13 @@ func TestASliceReplayedFromAnotherBatch(t *testing.T) {
 
 // breakLink proves the leaves before a slice honestly, and goes on from an activation
 // that is off by one. Every leaf's proof is valid.
-func (f *forger) breakLink(node int, tensor model.TensorID) {
-	honest, broken := f.tensors[tensor], nudge(f.tensors[tensor])
-	f.tensors[tensor] = broken
-	f.rerun(node, func(*slice.Witness) {}) // first, since every proof names the batch root
-	f.tensors[tensor] = honest
+func (f *forger) breakLink(node int, link model.TensorID) {
+	honest, broken := f.tensors[link], nudge(f.tensors[link])
+	f.tensors[link] = broken
+	f.rerun(node, nil) // first, since every proof names the batch root
+	f.tensors[link] = honest
 	f.complete(node)
-	f.tensors[tensor] = broken
+	f.tensors[link] = broken
 	f.complete(f.endsNode() + 1)
 	for leaf := range f.endsNode() + 1 {
 		proof, verify := f.verifier(leaf)
@@ -175,39 +181,32 @@ func TestABrokenLink(t *testing.T) {
 	})
 }
 
-func TestAWrongActivationAtARoundingStep(t *testing.T) {
+// Package lower's tests try every run that the forger could name instead.
+func TestAWrongActivation(t *testing.T) {
 	f := honestForger(t)
-	op := f.model.Ops[1]
-	w := f.rerun(1, func(w *slice.Witness) {
-		x, y := w.Tensors[op.In[0]], w.Tensors[op.Out]
-		for k := range f.batch.Entries {
-			for c := range y.Width {
-				acc := op.Dense.Bias[c] + int32(op.Dense.Weights[2*c])*int32(x.Channel(0)[k]) + int32(op.Dense.Weights[2*c+1])*int32(x.Channel(1)[k])
-				if slices.ContainsFunc(op.Dense.Steps(c), func(s model.Step) bool { return s.Hi == acc }) {
-					y.Channel(c)[k]++
-					return
-				}
-			}
+	w := f.rerun(1, func(written map[model.TensorID]*tensor.Array) {
+		for _, y := range written {
+			y.Bytes[0] ^= 1
 		}
-		t.Fatal("no accumulator ends a step")
 	})
 	f.slice(1, w)
-	f.mustFail(slice.ErrLookup)
+	f.mustFail(slice.ErrRead)
 }
 
 // 256 more in one channel and 1 less in the next leave the input commitment as it was.
 func TestAnInputOutOfRange(t *testing.T) {
 	f := honestForger(t)
+	_, w := f.runSlice(0)
+	link := &w.Arrays[f.Slices[0].Links[0]]
+	wide := tensor.NewArray(tensor.Heap, (*link).Shape, f.Rows, tensor.Int32)
+	(*link).Read(wide.Ints, 0)
+	wide.Ints[0] += 256
+	wide.Ints[f.Rows]--
+	*link = wide
+	f.slice(0, w)
+
 	feeds := endsFeeds(f.feeds(), f.rows)
-	honest := feeds[0][0].Read
-	feeds[0][0].Read = func(dst []field.Elem, offset int) {
-		honest(dst, offset)
-		for at, change := range map[int]int64{0: 256, f.Rows: -1} {
-			if at -= offset; at >= 0 && at < len(dst) {
-				dst[at] = dst[at].Add(field.FromInt(change))
-			}
-		}
-	}
+	feeds[0][0].Read = slice.Column(wide)
 	if err := f.ends(feeds); err != nil {
 		t.Fatal("the batch root should be the same:", err)
 	}
@@ -321,7 +320,7 @@ func TestARootForAnotherStatement(t *testing.T) {
 // queries must catch even that, or two leaves could open one link differently. Package
 // whir's test of this trap carries the attack out.
 func TestTrap1ALinkCannotBeOpenedTwoWays(t *testing.T) {
-	p := newPlan(generate(synth.Demo), 4)
+	p := mustPlan(generate(synth.Demo), 4)
 	for _, rows := range sizeClasses {
 		leaves := p.newClass(rows).Keys[:len(p.Slices)+1]
 		for node, k := range leaves {

@@ -1,12 +1,13 @@
 package proof
 
 import (
+	"fmt"
 	"hash/maphash"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof/slice"
+	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
@@ -42,14 +43,16 @@ type key struct {
 // A link is known by its contents, since a slice may be given other activations than
 // its neighbour computed. A collision would only make a proof that doesn't verify.
 type link struct {
-	contents                      uint64
-	width, rows, logRows, logRate int
+	contents         uint64
+	form             string // the array's shape, and how its bytes stand for values
+	logRows, logRate int
 }
 
 var linkSeed = maphash.MakeSeed()
 
 // commitLink commits to a tensor that several leaves touch.
-func commitLink(memory *arena.Arena, opening whir.Params, x *model.Matrix) *whir.Matrix {
-	memo := linkMemos.get(link{maphash.Bytes(linkSeed, x.Codes), x.Width, x.Rows, opening.LogRows, opening.Oracles[0].LogRate})
-	return whir.CommitAlone(memory, opening, slice.Array(x), memo)
+func commitLink(memory *arena.Arena, opening whir.Params, x *tensor.Array) *whir.Matrix {
+	form := fmt.Sprint(x.Shape, x.Rows, x.Base)
+	memo := linkMemos.get(link{maphash.Bytes(linkSeed, x.Memory()), form, opening.LogRows, opening.Oracles[0].LogRate})
+	return slice.CommitLink(memory, opening, x, memo)
 }

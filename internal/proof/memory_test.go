@@ -12,23 +12,17 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/modeltest"
-	"github.com/sliceproof/sliceproof/internal/proof/slice"
+	"github.com/sliceproof/sliceproof/internal/model/programs"
+	"github.com/sliceproof/sliceproof/internal/proof/lower"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 )
 
-// manyPorts has so many inputs, one dense op, and so many outputs.
-func manyPorts(inputs, width, outputs int) *model.Model {
-	b := modeltest.New()
-	var in, out []model.TensorID
-	for range inputs {
-		in = append(in, b.Input(width))
-	}
-	hidden := b.Dense(8, in...)
-	for range outputs {
-		out = append(out, b.Dense(width, hidden))
-	}
-	return b.Finish(out...)
+// convolutions has small weights, and large tensors whose sides are no powers of two.
+func convolutions() *model.Model {
+	b := programs.NewMaker(0)
+	x := b.Input(3, 56, 56)
+	y := b.Conv(b.Conv(b.Conv(b.Conv(x, 32, 3, 1), 32, 3, 1), 64, 3, 2), 1, 3, 2)
+	return b.Finish([]model.TensorID{x}, y)
 }
 
 // peakMemory samples the arenas and the live heap while f runs, so it can only err on the low side.
@@ -69,9 +63,8 @@ func BenchmarkMemory(b *testing.B) {
 		{"large", generate(spec), 9, []int{16, 2048, 16384}},
 		{"wide", generate(synth.Spec{Inputs: 100, Width: 4000, Layers: 4, Outputs: 100}), 2, []int{16, 2048}},
 		{"deep", generate(synth.Spec{Inputs: 100, Width: 256, Layers: 64, Outputs: 1}), 2, []int{16, 1024}},
-		{"inputs", manyPorts(400, 1, 1), 2, []int{16, 128}},
-		{"outputs", manyPorts(1, 1, 200), 1, []int{16, 2048}},
-		{"both", manyPorts(100, 2, 100), 9, []int{16, 8192}},
+		{"links", manyLinks(200), 2, []int{16, 2048}},
+		{"convolutions", convolutions(), 2, []int{1, 64}},
 	} {
 		for _, rows := range c.rows {
 			b.Run(fmt.Sprintf("%s/rows=%d", c.name, rows), func(b *testing.B) {
@@ -102,25 +95,20 @@ func BenchmarkMemory(b *testing.B) {
 	}
 }
 
-// The tables of a wide layer with few inputs are most of its slice.
-func TestASlicesTablesAreInItsCost(t *testing.T) {
+// The runs of a wide layer with few inputs are most of what its prover holds.
+func TestAModelsRunsAreInItsResidentMemory(t *testing.T) {
 	m := generate(synth.Spec{Inputs: 2, Width: 2000, Layers: 2, Outputs: 1})
-	p := newPlan(m, 1)
-	if err := p.addClasses(sizeClasses[:1]); err != nil {
-		t.Fatal(err)
-	}
+	manifest := Manifest{plans: []*plan{mustPlan(m, 2)}}
 	live := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&stats)
 		return int64(stats.HeapAlloc)
 	}
-	before := live()
-	program := slice.NewProgram(m, p.Cuts[0])
-	tables := live() - before
-	runtime.KeepAlive(program)
-	c := class{p, p.Classes[0]}
-	if got := c.taskCost(0).Memory - c.cost(0).Memory; got < tables {
-		t.Errorf("%d bytes are allowed for tables of %d", got, tables)
+	before, compiler := live(), lower.NewCompiler(m)
+	must(compiler.Slice(model.Slice{End: len(m.Ops)}))
+	if held := live() - before; held > manifest.Resident() {
+		t.Errorf("%d bytes are allowed for runs of %d", manifest.Resident(), held)
 	}
+	runtime.KeepAlive(compiler)
 }

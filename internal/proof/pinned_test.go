@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model/modeltest"
+	"github.com/sliceproof/sliceproof/internal/model/programs"
 	"github.com/sliceproof/sliceproof/internal/zk/kerneltest"
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -21,10 +21,16 @@ import (
 const example = "../../receipt/testdata/example"
 
 func checkExample(t *testing.T) {
-	m := modeltest.Tangle()
-	m.Inputs[0].Datatype, m.Inputs[0].Scale, m.Inputs[0].Zero = "FP32", 0.25, 100
-	m.Outputs[0].Datatype, m.Outputs[0].Scale, m.Outputs[0].Zero = "FP32", 0.5, 3
-	m.Inputs[1].Datatype, m.Outputs[1].Datatype = "INT8", "INT8"
+	m := programs.Tangle()
+	m.Inputs = []receipt.Port{
+		{Name: "x0", Datatype: "FP32", Shape: []int{1, 5}, Scale: 0.25, Zero: 100},
+		{Name: "x1", Datatype: "INT8", Shape: []int{1, 13}},
+	}
+	m.Outputs = []receipt.Port{
+		{Name: "y0", Datatype: "FP32", Shape: []int{1, 3}, Scale: 0.5, Zero: 3},
+		{Name: "y1", Datatype: "INT8", Shape: []int{1, 1}},
+		{Name: "y2", Datatype: "UINT8", Shape: []int{1, 3}},
+	}
 	p := newProver(m, 4, testRows)
 	card := p.manifest.card
 
@@ -33,7 +39,7 @@ func checkExample(t *testing.T) {
 		{Name: "x1", Shape: []int{1, 13}, Datatype: "INT8", Data: []float64{-128, 127, 0, 1, 2, 3, 5, 8, 13, 21, 34, 55, 89}},
 	}}
 	b, claims := newBatch(p, 5, testRows, 1)
-	for k, codes := range modeltest.Inputs(m, len(claims), 1) {
+	for k, codes := range programs.Inputs(m, len(claims), 1) {
 		claims[k].Codes = codes
 	}
 	claims[2] = must(card.Quantize(request))
@@ -76,7 +82,7 @@ func TestPinnedReceiptInAPlainBuild(t *testing.T) {
 // A cluster keeps its manifests through an upgrade. So a release must prove with the keys
 // of the first release of its protocol, or else raise the number and so refuse them.
 func TestTheProtocolsFirstManifestStillProves(t *testing.T) {
-	m, path := modeltest.Tangle(), fmt.Sprintf("testdata/protocol-%d.manifest", protocol)
+	m, path := programs.Tangle(), fmt.Sprintf("testdata/protocol-%d.manifest", protocol)
 	if _, err := os.Stat(path); err != nil { // -update may write it, and never rewrites it
 		zktest.Golden(t, path, newProver(m, 4, testRows, 1024).manifest.Bytes())
 	}

@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proof/lower"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -22,7 +24,11 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func generate(spec synth.Spec) *model.Model { return must(model.Import(synth.Generate(spec))) }
+func generate(spec synth.Spec) *model.Model { return must(importer.Import(synth.Generate(spec))) }
+
+func mustPlan(m *model.Model, slices int) *plan {
+	return must(newPlan(m, lower.NewCompiler(m), slices))
+}
 
 func newProver(m *model.Model, slices int, classes ...int) *Prover {
 	return must(NewProver(must(compile(context.Background(), m, []int{slices}, classes, nil)), m))

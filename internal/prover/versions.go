@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
@@ -106,7 +106,7 @@ func (n *node) build(ctx context.Context, commitment plan.Digest) (*proof.Manife
 	if file, err = n.download(ctx, wire.FileRef{Model: commitment, ONNX: true}); err != nil {
 		return nil, nil, err
 	}
-	m, err := model.Import(file)
+	m, err := importer.Import(file)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/internal/model"
@@ -46,7 +47,7 @@ func BenchmarkThousand(b *testing.B) {
 	}
 	// It has the 60M model's inputs and tree, and is thin enough to prove on a few cores.
 	onnx := synth.Generate(synth.Spec{Inputs: 1000, Width: 64, Layers: 64, Outputs: 1})
-	m := must(model.Import(onnx))
+	m := must(importer.Import(onnx))
 	manifest := must(proof.Compile(ctx, m, []int{64}, nil))
 	commitment := manifest.Card().Commitment()
 

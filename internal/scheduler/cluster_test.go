@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -48,7 +49,7 @@ type published struct {
 
 var demo = sync.OnceValue(func() (p published) {
 	p.onnx = synth.Generate(synth.Demo)
-	p.model = must(model.Import(p.onnx))
+	p.model = must(importer.Import(p.onnx))
 	p.manifest = must(proof.Compile(context.Background(), p.model, proof.Cuts(4), nil))
 	return p
 })

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
@@ -24,7 +25,7 @@ func (t *term) referee(b *batch, chunk int) {
 		var m *model.Model
 		err := t.withWeights(v, func() (err error) {
 			if v.model == nil {
-				v.model, err = model.Import(v.onnx)
+				v.model, err = importer.Import(v.onnx)
 			}
 			m = v.model
 			return err

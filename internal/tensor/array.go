@@ -96,17 +96,28 @@ func allocate[T int16 | int32](alloc Allocator, n int) []T {
 // contents are the allocator's.
 func NewArray(alloc Allocator, shape Shape, rows int, r Range) *Array {
 	a, n := &Array{Shape: shape, Rows: rows}, shape.Len()*rows
-	switch {
+	switch size := Size(r); {
 	case r.Within(Byte):
 		a.Bytes = alloc(n)
-	case r.Len() <= Byte.Len():
+	case size == 1:
 		a.Bytes, a.Base = alloc(n), int32(r.Lo)
-	case r.Within(Int16):
+	case size == 2:
 		a.Shorts = allocate[int16](alloc, n)
 	default:
 		a.Ints = allocate[int32](alloc, n)
 	}
 	return a
+}
+
+// Size is the bytes that NewArray takes for each value of a range.
+func Size(r Range) int {
+	switch {
+	case r.Len() <= Byte.Len():
+		return 1
+	case r.Within(Int16):
+		return 2
+	}
+	return 4
 }
 
 // Shorts returns the constant with the given values, which it keeps.

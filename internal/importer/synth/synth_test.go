@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
-	"github.com/sliceproof/sliceproof/internal/model/next"
+	"github.com/sliceproof/sliceproof/internal/model"
 )
 
 func load(tb testing.TB, s Spec) *model.Model {

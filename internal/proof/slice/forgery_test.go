@@ -1,308 +1,312 @@
 package slice
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/modeltest"
+	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
-	"github.com/sliceproof/sliceproof/internal/zk/logup"
-	"github.com/sliceproof/sliceproof/internal/zk/poly"
-	"github.com/sliceproof/sliceproof/internal/zk/transcript"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
+	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 )
 
-// In a model of one op on one input, these are the tensors.
-const input, output = 0, 1
-
-// recount makes the counts as good as they can be: it counts what the tables have of
-// the tuples that the prover now looks up.
-func (a *attempt) recount() {
-	lists := a.lists(a.key.Rows, a.w)
-	for _, op := range a.w.Ops {
-		for _, counts := range op.Counts {
-			var tuples [2][][3]field.Elem // looked up, and of the table
-			for side, list := range lists[:2] {
-				tuples[side] = make([][3]field.Elem, list.Len)
-				for j, column := range list.Columns {
-					values := make([]field.Elem, list.Len)
-					column(values, 0)
-					for i, v := range values {
-						tuples[side][i][3-len(list.Columns)+j] = v
-					}
-				}
-			}
-			clear(counts)
-			for _, tuple := range tuples[0] {
-				if row := slices.Index(tuples[1], tuple); row >= 0 {
-					counts[row]++
-				}
-			}
-			lists = lists[2:]
+// cheatAt makes the prover call cheat in the place of its n-th step, counted from zero.
+func (a *attempt) cheatAt(n int, cheat func(p *prover, write func())) {
+	others, step := a.prover.meddle, -1
+	a.prover.meddle = func(p *prover, write func(*prover)) {
+		honest := func() { write(p) }
+		if others != nil {
+			honest = func() { others(p, write) }
+		}
+		if step++; step == n {
+			cheat(p, honest)
+		} else {
+			honest()
 		}
 	}
 }
 
-// An edge is one of a dense op's accumulators that is the last of its step.
-type edge struct {
-	*OpWitness
-	at   int
-	code *uint8
-	// start and offset would put it in the first run of the next step: one below the
-	// run's first offset.
-	start, offset int32
+// afterCommitting changes the witness once it is committed.
+func (a *attempt) afterCommitting(change func()) {
+	a.cheatAt(0, func(_ *prover, write func()) {
+		write()
+		change()
+	})
 }
 
-// newEdge is an attempt on a layer with steps of several widths, and an edge in it.
-func newEdge(t *testing.T) (*attempt, edge) {
-	b := modeltest.New()
-	a := newAttempt(t, b.Finish(b.Layer([]modeltest.Channel{
-		{Weights: []int16{1, 1}, Bias: -255, Multiplier: 1.0 / 8},
-		{Weights: []int16{90, 127}, Bias: -30000, Multiplier: 1.0 / 300},
-	}, b.Input(2))), 128)
-	w, runs, steps := &a.w.Ops[0], a.ops[0].tables[0], a.ops[0].steps
-	for at, code := range a.w.Tensors[output].Channel(0) {
-		acc := field.FromInt(int64(w.Starts[at]) + int64(w.Offsets[at]))
-		for run := range steps.first[1] {
-			if runs[1][run] == int32(code)+1 && field.FromInt(steps.lo[run]-1) == acc {
-				return a, edge{w, at, &a.w.Tensors[output].Codes[at], runs[2][run], int32(steps.mark(steps.length[run]) - 1)}
-			}
+// newProduct claims that y = W·x in two rows, where the last of y is wrong.
+func newProduct(t *testing.T) (a *attempt, w, y ID) {
+	a = &attempt{T: t, rows: 2}
+	w, x := a.constant(tensor.Shape{2, 3}, 1, 2, 3, 4, 5, 6), a.committed(tensor.Shape{3}, 1, 0, 0, 0, 0, 1)
+	y = a.committed(tensor.Shape{2}, 1, 3, 4, 7)
+	a.equal(y, tensor.Term{Coef: 1, Summed: []int{3}, Factors: []tensor.View{tensor.At(w, 0, 1), tensor.At(x, 1)}})
+	return a, w, y
+}
+
+func TestAWrongProduct(t *testing.T) {
+	// Step 1 sends the values of the two terms.
+	copyTerm := func(to, from int) func(*attempt, ID, ID) {
+		return func(a *attempt, _, _ ID) {
+			a.cheatAt(1, func(p *prover, write func()) {
+				write()
+				values := p.t.Proof[len(p.t.Proof)-2:]
+				values[to] = values[from]
+			})
 		}
 	}
-	t.Fatal("no accumulator ends a step")
-	return nil, edge{}
-}
-
-func (e edge) place(start, offset int32) { e.Starts[e.at], e.Offsets[e.at] = start, offset }
-
-// The forger would have an accumulator round up, when it is one too small to.
-func TestOffByOneAtARoundingStep(t *testing.T) {
 	for name, c := range map[string]struct {
-		forge func(a *attempt, e edge)
+		forge func(a *attempt, w, y ID)
 		want  error
 	}{
-		"in its own run": {func(*attempt, edge) {}, ErrLookup},
-		"with a short run under a longer one's mark": {func(a *attempt, e edge) {
-			steps := a.ops[0].steps
-			offset := int32(steps.mark(uint16(len(steps.lengths)-1))) + 100
-			e.place(int32((int64(e.start)+int64(e.offset)-int64(offset))%field.P), offset)
-		}, ErrLookup},
-		"with an accumulator one greater": {func(_ *attempt, e edge) { e.place(e.start, e.offset+1) }, ErrTuples},
-		"with a table of its own": {func(a *attempt, e edge) {
-			// The true code goes too, wherever else it was looked up.
-			runs, honest := a.ops[0].tables[0], *e.code-1
-			for i := range a.ops[0].steps.first[1] {
-				if runs[1][i] == int32(honest) {
-					runs[1][i]++
-				}
-			}
-			for k, code := range a.w.Tensors[output].Channel(0) {
-				if code == honest {
-					a.w.Tensors[output].Codes[k]++
-				}
-			}
-		}, ErrTable},
+		"as it is":                    {func(*attempt, ID, ID) {}, ErrSum},
+		"with a lie about the term":   {copyTerm(0, 1), ErrProduct},
+		"with a lie about the result": {copyTerm(1, 0), ErrClaims},
+		"with another weight":         {func(a *attempt, w, _ ID) { a.afterCommitting(func() { a.arrays[w].Ints[5]++ }) }, whir.ErrClaim},
+		"with another result":         {func(a *attempt, _, y ID) { a.afterCommitting(func() { a.arrays[y].Ints[3]-- }) }, whir.ErrClaim},
 	} {
 		t.Run(name, func(t *testing.T) {
-			a, e := newEdge(t)
-			*e.code++
-			c.forge(a, e)
-			a.commitLinks()
-			a.recount()
-			a.expect(t, c.want)
+			a, w, y := newProduct(t)
+			c.forge(a, w, y)
+			a.expect(c.want)
 		})
 	}
 }
 
-// alter changes the first op, and runs it again with the tables that it had. The
-// extreme rows go, since their accumulators could leave those tables.
-func (a *attempt) alter(change func(*model.Dense)) {
-	for c := range a.reads[input].Width {
-		line := a.reads[input].Channel(c)
-		line[0], line[1] = line[2], line[2]
-	}
-	change(a.ops[0].Dense)
-	a.run()
+// A product of two batched tensors must hold in each row, and not only in their sum.
+func TestRowsDoNotMix(t *testing.T) {
+	a := &attempt{T: t, rows: 2}
+	x := a.committed(tensor.Shape{1}, 2, 3)
+	a.equal(a.committed(tensor.Shape{1}, 9, 4), tensor.Times(1, tensor.At(x, 0), tensor.At(x, 0)))
+	a.expect(ErrSum)
 }
 
-// The forger opens the true commitment, having computed with something else.
-func TestOneParameterApart(t *testing.T) {
-	for want, change := range map[error]func(*model.Dense){
-		ErrProduct: func(d *model.Dense) { d.Weights[8]++ },
-		ErrTuples:  func(d *model.Dense) { d.Bias[2]++ },
-	} {
-		a := newAttempt(t, modeltest.Chain(1, 3), 16)
-		a.alter(change)
-		a.expect(t, want)
+func TestTheRequestIsItsRow(t *testing.T) {
+	for want, rows := range map[error][]int32{nil: {0, 1, 2, 3}, ErrRequest: {0, 1, 3, 2}} {
+		a := &attempt{T: t, rows: 4}
+		request := a.add(Tensor{Kind: Request, Shape: tensor.Shape{1}}, rows...)
+		a.equal(a.committed(tensor.Shape{1}, rows...), a.whole(1, request))
+		a.expect(want)
 	}
 }
 
-func TestTrap8AnOffsetOutOfRange(t *testing.T) {
-	forge := func() (*attempt, edge) {
-		a, e := newEdge(t)
-		*e.code++
-		e.place(e.start, e.offset)
-		a.commitLinks()
-		return a, e
+// newMember looks up pairs (x, y) among (1, 10), (2, 20) and (3, 30). Its shape needs padding along both axes.
+func newMember(t *testing.T) (a *attempt, x, y, counts []int32) {
+	a = &attempt{T: t, rows: 2}
+	shape := tensor.Shape{3, 3}
+	for i := range int32(18) {
+		x, y = append(x, 1+i%3), append(y, 10+i%3*10)
 	}
-	t.Run("is not in the table", func(t *testing.T) {
-		a, _ := forge()
-		a.recount()
-		a.expect(t, ErrLookup)
-	})
-	t.Run("can't be checked in place of another", func(t *testing.T) {
-		a, e := forge()
-		inRange := func() { e.place(e.start, e.offset+1) }
-		inRange()
-		a.recount()
-		e.place(e.start, e.offset)
-		a.meddle = inRange
-		a.expect(t, ErrTuples)
-	})
+	counts = []int32{6, 6, 6}
+	a.Members = []Member{{
+		Tuples: [][]ID{{a.committed(shape, x...), a.committed(shape, y...)}},
+		Table:  []ID{a.constant(tensor.Shape{3}, 1, 2, 3), a.constant(tensor.Shape{3}, 10, 20, 30)},
+		Counts: a.add(Tensor{Kind: Committed, Shape: tensor.Shape{3}, Shared: true}, counts...),
+	}}
+	return a, x, y, counts
 }
 
-// Counts that may be chosen after α can balance any sum.
-func TestTrap6CountsAreCommitted(t *testing.T) {
-	for table := range 2 {
-		a, e := newEdge(t)
-		e.Counts[table][0]++
-		a.meddle = a.recount
-		a.expect(t, ErrTable)
-	}
-}
-
-func TestWrongActivationsOfEveryKind(t *testing.T) {
-	for kind, build := range map[Kind]func(b *modeltest.Builder, x model.TensorID) model.TensorID{
-		Dense:      func(b *modeltest.Builder, x model.TensorID) model.TensorID { return b.Dense(3, x) },
-		Unary:      func(b *modeltest.Builder, x model.TensorID) model.TensorID { return b.Unary(1, x) },
-		PerChannel: func(b *modeltest.Builder, x model.TensorID) model.TensorID { return b.Unary(3, x) },
-		Binary:     func(b *modeltest.Builder, x model.TensorID) model.TensorID { return b.Binary(x, b.Unary(1, x)) },
-	} {
-		b := modeltest.New()
-		y := build(b, b.Input(3))
-		m := b.Finish(y)
-		for _, at := range []int{0, 3*16 - 1} {
-			t.Run(string(kind)+"/looked up", func(t *testing.T) {
-				a := newAttempt(t, m, 16)
-				a.w.Tensors[y].Codes[at] ^= 1
-				a.commitLinks()
-				a.recount()
-				a.expect(t, ErrLookup)
-			})
-			t.Run(string(kind)+"/only committed", func(t *testing.T) {
-				a := newAttempt(t, m, 16)
-				a.w.Tensors[y].Codes[at] ^= 1
-				a.commitLinks()
-				a.w.Tensors[y].Codes[at] ^= 1
-				a.expect(t, ErrTuples)
-			})
-		}
-	}
-}
-
-// Each forgery has tuples that are in some table, but not in their own.
-func TestTrap6TablesDoNotCollide(t *testing.T) {
-	t.Run("of two ops", func(t *testing.T) {
-		b := modeltest.New()
-		x := b.Input(3)
-		y, z := b.Unary(1, x), b.Unary(1, x)
-		a := newAttempt(t, b.Finish(y, z), 16)
-		a.w.Tensors[y], a.w.Tensors[z] = a.w.Tensors[z], a.w.Tensors[y]
-		a.commitLinks()
-		a.expect(t, ErrLookup) // although the two sums together balance
-	})
-	t.Run("of two channels", func(t *testing.T) {
-		b := modeltest.New()
-		a := newAttempt(t, b.Finish(b.Unary(2, b.Input(2))), 16)
-		// The first row's input is zero in both.
-		codes := a.w.Tensors[output].Codes
-		codes[0], codes[16] = codes[16], codes[0]
-		a.commitLinks()
-		a.expect(t, ErrLookup)
-	})
-}
-
-// A tensor of three channels is committed with room for a fourth, and the verifier
-// can't see what that holds.
-func TestTrap6GarbageInPadding(t *testing.T) {
-	start := func(tensor model.TensorID) (*attempt, *model.Matrix) {
-		a := newAttempt(t, modeltest.Chain(1, 3), 16)
-		x := &model.Matrix{Width: 4, Rows: 16, Codes: append(slices.Clone(a.w.Tensors[tensor].Codes), slices.Repeat([]byte{1}, 16)...)}
-		padded := whir.CommitAlone(a.memory, a.key.Opening, Array(x), nil)
-		if padded.Root() == a.links[tensor].Root() {
-			t.Fatal("the garbage is not committed")
-		}
-		a.links[tensor] = padded
-		return a, x
-	}
-	t.Run("of an input does no harm", func(t *testing.T) {
-		a, x := start(input)
-		a.w.Tensors[input] = x
-		a.expect(t, nil)
-	})
-	t.Run("of an input has no weights", func(t *testing.T) {
-		a, x := start(input)
-		a.reads[input] = x
-		a.Ops = []Op{{Dense, []Tensor{{input, 4}}, a.Ops[0].Out, a.Ops[0].Tables}}
-		a.alter(func(d *model.Dense) {
-			var weights []int16
-			for row := range slices.Chunk(d.Weights, 3) {
-				weights = append(append(weights, row...), 200)
+func TestTrap6Members(t *testing.T) {
+	for name, c := range map[string]struct {
+		forge func(a *attempt, x, y, counts []int32)
+		want  error
+	}{
+		"honest":                {func(*attempt, []int32, []int32, []int32) {}, nil},
+		"a pair that is no row": {func(_ *attempt, _, y, _ []int32) { y[0] = 20 }, ErrMember},
+		"columns exchanged":     {func(_ *attempt, x, y, _ []int32) { x[0], y[0] = y[0], x[0] }, ErrMember},
+		"zeros, as in the padding": {func(_ *attempt, x, y, counts []int32) {
+			x[0], y[0] = 0, 0
+			counts[0]--
+		}, ErrMember},
+		"a true pair, once the false one is committed": {func(a *attempt, _, y, _ []int32) {
+			y[17] = 11
+			a.afterCommitting(func() { y[17] = 30 })
+		}, whir.ErrClaim},
+		"counts chosen after they were committed": {func(a *attempt, _, _, counts []int32) {
+			counts[0]++
+			a.afterCommitting(func() { counts[0]-- })
+		}, whir.ErrClaim},
+		"a table of its own": {func(a *attempt, _, y, _ []int32) {
+			for i := 0; i < len(y); i += 3 {
+				y[i] = 11
 			}
-			d.FanIn, d.Weights = 4, weights
+			a.afterCommitting(func() { a.arrays[a.Members[0].Table[1]].Ints[0] = 11 })
+		}, whir.ErrClaim},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, x, y, counts := newMember(t)
+			c.forge(a, x, y, counts)
+			a.expect(c.want)
 		})
-		a.expect(t, ErrProduct)
-	})
-	t.Run("of an output is noticed", func(t *testing.T) {
-		a, _ := start(output)
-		a.expect(t, ErrTuples)
-	})
-}
-
-// The verifier never sees a list's padding, only that it matches a commitment's. The
-// forger picks one of its denominators, knowing α, to make up for a wrong activation.
-func TestPaddingCannotBalanceALookup(t *testing.T) {
-	b := modeltest.New()
-	a := newAttempt(t, b.Finish(b.Unary(1, b.Input(3))), 16)
-	x, y := a.w.Tensors[input].Codes, a.w.Tensors[output].Codes
-	y[0] ^= 1
-	a.commitLinks()
-
-	defer func() { proveSums = logup.Prove }()
-	proveSums = func(t *transcript.Prover, alpha field.Ext, lists []logup.List) [][]field.Ext {
-		fingerprint := func(x, y uint8) field.Ext { return field.Ext{field.New(uint32(y)), field.New(uint32(x))} }
-		prints := slices.Repeat([]field.Ext{alpha.Sub(field.ExtOne)}, 4*16)
-		for i := range y {
-			prints[i] = fingerprint(x[i], y[i])
-		}
-		missing := alpha.Sub(fingerprint(x[0], y[0]^1)).Inv().Sub(alpha.Sub(prints[0]).Inv())
-		prints[len(y)] = alpha.Sub(field.ExtOne.Add(missing).Inv())
-
-		lists[0] = logup.List{Len: len(prints)}
-		for limb := range 4 {
-			var column []field.Elem
-			for _, p := range prints {
-				column = append(column, p[limb])
-			}
-			lists[0].Columns, lists[0].Coefs = append(lists[0].Columns, logup.Elems(column)), append(lists[0].Coefs, poly.Basis(limb))
-		}
-		return logup.Prove(t, alpha, lists)
 	}
-	a.expect(t, ErrTuples) // and not ErrLookup: the sums do balance
 }
 
-// A gate's sum is the same in any order of its four leaves, so only the two challenges that
-// follow tell them apart. The forger gives two requests of one gate each other's results.
+// A gate's sum is the same in any order of its leaves, so only the challenges that follow tell them apart.
 func TestResultsTradedWithinAGate(t *testing.T) {
-	for i := range 4 {
+	for i := range 3 {
 		for j := range i {
-			a := newAttempt(t, modeltest.Chain(1, 3), 16)
-			y := a.w.Tensors[output].Codes[4:]
-			y[i], y[j] = y[j], y[i]
-			a.commitLinks()
-			y[i], y[j] = y[j], y[i]
-			a.expect(t, ErrTuples)
+			a, x, y, _ := newMember(t)
+			trade := func() { x[i], x[j], y[i], y[j] = x[j], x[i], y[j], y[i] }
+			trade()
+			a.afterCommitting(trade)
+			a.expect(whir.ErrClaim)
+		}
+	}
+}
+
+// Each tuple is in some table, and the two sums together balance.
+func TestTrap6TablesDoNotCollide(t *testing.T) {
+	a, one := &attempt{T: t, rows: 1}, tensor.Shape{1}
+	for _, v := range []int32{1, 2} {
+		a.Members = append(a.Members, Member{
+			Tuples: [][]ID{{a.committed(one, v)}}, Table: []ID{a.constant(one, 3-v)},
+			Counts: a.add(Tensor{Kind: Committed, Shape: one, Shared: true}, 1),
+		})
+	}
+	a.expect(ErrMember)
+}
+
+// The forger commits to 100 in a tensor's padding, and has a sum take it in.
+func TestTrap6GarbageInPadding(t *testing.T) {
+	a := &attempt{T: t, rows: 1}
+	x := a.committed(tensor.Shape{3}, 1, 2, 3)
+	a.equal(a.committed(tensor.Shape{1}, 106), tensor.Term{Coef: 1, Summed: []int{4}, Factors: []tensor.View{tensor.At(x, 1)}})
+	longer := tensor.Ints(tensor.Shape{4}, []int32{1, 2, 3, 100})
+	for step := range 3 { // committing, the terms, and settling
+		a.cheatAt(step, func(p *prover, write func()) {
+			tensors, refs := p.tensors, p.refs
+			p.witness.Arrays[x], p.tensors = longer, slices.Clone(tensors)
+			p.tensors[x].Shape = longer.Shape
+			p.refs = (&Statements{Tensors: p.tensors}).layout(1, p.key.Opening.LogRows).refs
+			write()
+			p.tensors, p.refs = tensors, refs
+		})
+	}
+	a.expect(ErrClaims)
+}
+
+// A reader claims that y = table[c, index], for three channels of three indices in two rows.
+type reader struct {
+	*attempt
+	index, y, read []int32
+	length         int
+}
+
+func entryOf(c, j int) int32 { return int32(1 + 7*j + 1000*c) }
+
+func newLookup(t *testing.T, length int) reader {
+	r, shape := reader{attempt: &attempt{T: t, rows: 2}, length: length}, tensor.Shape{3, 3}
+	var table []int32
+	for i := range 3 * length {
+		table = append(table, entryOf(i/length, i%length))
+	}
+	for i := range 18 {
+		r.index = append(r.index, int32(1+i%4))
+		r.y = append(r.y, entryOf(i/6, 1+i%4))
+	}
+	r.read = slices.Clone(r.y)
+	read := Tensor{Kind: Read, Shape: shape, ByChannel: true, Limit: length}
+	read.Table, read.Index = r.constant(tensor.Shape{3, length}, table...), r.committed(shape, r.index...)
+	id := r.add(read, r.read...)
+	r.equal(r.committed(shape, r.y...), r.whole(1, id))
+	return r
+}
+
+// The steps of a reader's proof: the commitment, the terms, settling the Read, and then these.
+const channelsStep, pushforwardStep = 3, 5
+
+// misread gives every element the entry after its own, and makes the pushforward of those indices.
+func (r reader) misread() {
+	for i := range r.y {
+		r.y[i], r.read[i] = r.y[i]+7, r.read[i]+7
+	}
+	shift := func(by int32) {
+		for i := range r.index {
+			r.index[i] += by
+		}
+	}
+	r.cheatAt(channelsStep, func(_ *prover, write func()) {
+		shift(1)
+		write()
+		shift(-1)
+	})
+}
+
+func TestWrongReads(t *testing.T) {
+	for _, length := range []int{6, maxClear + 1} {
+		for name, c := range map[string]struct {
+			forge func(r reader)
+			want  error
+		}{
+			"honest":                  {func(reader) {}, nil},
+			"a wrong value":           {func(r reader) { r.y[4], r.read[4] = 9, 9 }, ErrRead},
+			"another channel's value": {func(r reader) { r.y[0], r.read[0] = entryOf(1, 1), entryOf(1, 1) }, ErrRead},
+			"a false pushforward":     {reader.misread, ErrPushforward},
+			"an index past the limit": {func(r reader) { r.index[0], r.y[0], r.read[0] = int32(r.length+40), 0, 0 }, ErrPushforward},
+			"a negative index":        {func(r reader) { r.index[0], r.y[0], r.read[0] = -1, 0, 0 }, ErrPushforward},
+			"an index chosen after it was committed": {func(r reader) {
+				r.y[0], r.read[0] = entryOf(0, 2), entryOf(0, 2)
+				r.afterCommitting(func() { r.index[0] = 2 })
+			}, whir.ErrClaim},
+		} {
+			t.Run(fmt.Sprint(name, "/", length), func(t *testing.T) {
+				r := newLookup(t, length)
+				c.forge(r)
+				r.expect(c.want)
+			})
+		}
+	}
+}
+
+func TestAPushforwardAtOtherPositions(t *testing.T) {
+	r := newLookup(t, maxClear+1)
+	r.misread()
+	r.cheatAt(0, func(p *prover, write func()) {
+		p.firstPosition = -1
+		write()
+	})
+	r.expect(ErrPositions)
+}
+
+// One who knew α could change a false pushforward so that its fractions add up. The forger learns α in a
+// rehearsal, but the change moves it.
+func TestAPushforwardTunedToARehearsal(t *testing.T) {
+	var alpha field.Ext
+	for _, rehearsal := range []bool{true, false} {
+		r := newLookup(t, 6)
+		r.misread()
+		r.cheatAt(pushforwardStep, func(p *prover, write func()) {
+			write()
+			if h := p.t.Proof[len(p.t.Proof)-6:]; rehearsal {
+				p.t.Grind(p.grind)
+				alpha = p.t.Challenge()
+			} else {
+				var missing field.Ext // h[j] is the true entry j - 1
+				for j := 1; j < len(h); j++ {
+					missing = missing.Add(h[j].Mul(alpha.Sub(zktest.Int(j - 1)).Inv().Sub(alpha.Sub(zktest.Int(j)).Inv())))
+				}
+				h[0] = missing.Mul(alpha)
+			}
+		})
+		proof, verify, _ := r.prove(t.Context())
+		if err := machine.Check(proof, verify); err != ErrPushforward {
+			t.Errorf("refused with %v", err)
+		}
+	}
+}
+
+func TestEveryWordMatters(t *testing.T) {
+	member, _, _, _ := newMember(t)
+	for _, a := range []*attempt{member, newLookup(t, 6).attempt, newLookup(t, maxClear+1).attempt, randomSums(t, 1)} {
+		proof, verify, _ := a.prove(t.Context())
+		if b := zktest.Bind(proof, verify); b.Loose > 0 {
+			t.Errorf("%d words are neither absorbed nor under a root", b.Loose)
+		}
+		for i := 0; i < len(proof); i += zktest.Stride(1 + len(proof)/200) {
+			if machine.Check(zktest.Bump(proof, i), verify) == nil {
+				t.Errorf("word %d of %d can be changed", i, len(proof))
+			}
 		}
 	}
 }

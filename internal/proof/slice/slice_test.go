@@ -1,166 +1,212 @@
 package slice
 
 import (
-	"crypto/rand"
-	"fmt"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/importer/synth"
-	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/model/modeltest"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/tensor/tensortest"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
-	"github.com/sliceproof/sliceproof/internal/zk/logup"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
-	"github.com/sliceproof/sliceproof/internal/zk/soundness"
-	"github.com/sliceproof/sliceproof/internal/zk/transcript"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 )
 
-// An attempt is a prover's whole state for a model in one slice, for a forger to
-// change as it likes.
+// An attempt is some statements, written by hand, with a witness that need not satisfy them.
 type attempt struct {
-	*Program
-	w         *Witness
-	key       Key
-	statement hash.Digest
-	memory    *arena.Arena
-	reads     map[model.TensorID]*model.Matrix
-	committed *whir.Matrix
-	links     []*whir.Matrix
-	// meddle runs once the witness is committed.
-	meddle func()
+	*testing.T
+	Statements
+	rows   int
+	arrays []*tensor.Array
+	prover prover
 }
 
-func whole(m *model.Model) model.Slice { return model.Slice{End: len(m.Ops)} }
+func (a *attempt) add(t Tensor, values ...int32) ID {
+	var array *tensor.Array
+	if values != nil {
+		array = &tensor.Array{Shape: t.Shape, Rows: len(values) / t.Shape.Len(), Ints: values}
+	}
+	a.Tensors, a.arrays = append(a.Tensors, t), append(a.arrays, array)
+	return ID(len(a.Tensors) - 1)
+}
 
-func newAttempt(t *testing.T, m *model.Model, rows int) *attempt {
-	a := &attempt{Program: NewProgram(m, whole(m)), statement: hash.Text("statement"), memory: new(arena.Arena)}
-	t.Cleanup(a.memory.Release)
-	goal := whir.Goal{Bits: soundness.Target, First: whir.Code{LogRate: 1}, Hash: 300}
-	layouts := func(logRows int) []whir.Layout { return a.Layouts(rows, logRows) }
-	a.key = Key{Shape: a.Shape, Rows: rows}
-	_, logRows := goal.Choose([]whir.Code{goal.First}, layouts)
-	a.key.Opening, _ = goal.Tune(layouts(logRows)...)
-	a.committed = a.Commit(a.memory, a.key.Opening, nil)
-	a.key.Weights = a.committed.Root()
+func (a *attempt) constant(shape tensor.Shape, values ...int32) ID {
+	return a.add(Tensor{Kind: Constant, Shape: shape}, values...)
+}
 
-	reads, _ := Links(m, whole(m))
-	a.reads, _ = m.Forward(modeltest.Inputs(m, rows, 1), reads)
-	a.run()
+func (a *attempt) committed(shape tensor.Shape, values ...int32) ID {
+	return a.add(Tensor{Kind: Committed, Shape: shape}, values...)
+}
+
+func (a *attempt) whole(coef int64, id ID) tensor.Term {
+	return tensor.Times(coef, tensor.Whole(id, len(a.Tensors[id].Shape)))
+}
+
+// equal asserts that some terms add up to a tensor.
+func (a *attempt) equal(y ID, terms ...tensor.Term) {
+	a.Zeros = append(a.Zeros, a.add(Tensor{Kind: Sum, Shape: a.Tensors[y].Shape, Terms: append(terms, a.whole(-1, y))}))
+}
+
+// prove returns the proof, and the program that verifies it.
+func (a *attempt) prove(ctx context.Context) ([]field.Ext, func(*machine.Machine), error) {
+	if err := a.Check(); err != nil {
+		a.Fatal(err)
+	}
+	var memory arena.Arena
+	defer memory.Release()
+	key := Key{Statements: a.Statements, Rows: a.rows}
+	key.Opening, _ = whir.Goal{Bits: 30, First: whir.Code{LogRate: 1}, Hash: 100}.Tune(a.Layouts(a.rows, 8)...)
+	constants := a.CommitConstants(&memory, key.Opening, a.arrays, nil)
+	key.Constants = constants.Root()
+	p := &prover{ctx: ctx, witness: a.NewWitness(&memory, a.rows, a.arrays), meddle: a.prover.meddle}
+	proof, err := key.prove(p, hash.Digest{}, constants, nil)
+	return proof, func(m *machine.Machine) { key.Verify(m, m.ConstDigest(hash.Digest{}), nil) }, err
+}
+
+// expect requires that the proof is refused for just this reason, or accepted if it is nil.
+func (a *attempt) expect(reason error) {
+	a.Helper()
+	proof, verify, _ := a.prove(a.Context())
+	zktest.Verdict(a, reason, proof, verify)
+}
+
+// randomSums commits to the results of random terms, over constants, committed tensors and other Sums.
+func randomSums(t *testing.T, seed uint64) *attempt {
+	random := rand.New(rand.NewPCG(seed, 0))
+	a := &attempt{T: t, rows: 1 << random.IntN(6)}
+	var shapes []tensor.Shape
+	for i := range 3 {
+		shape := tensortest.Shape(random, 7)
+		x := tensortest.Array(random, shape, []int{1, a.rows}[min(i, 1)], tensor.Range{Lo: -5, Hi: 5})
+		a.arrays[a.add(Tensor{Kind: []Kind{Constant, Committed}[min(i, 1)], Shape: shape})] = x
+		shapes = append(shapes, shape)
+	}
+	var values []int32
+	for range 2 {
+		shape := tensortest.Shape(random, 6)
+		terms := []tensor.Term{tensortest.Term(random, shape, shapes), tensortest.Term(random, shape, shapes)}
+		values = nil
+		for _, v := range tensortest.Sum(shape, a.rows, terms, func(id ID) *tensor.Array { return a.arrays[id] }) {
+			values = append(values, int32(v%field.P))
+		}
+		a.add(Tensor{Kind: Sum, Shape: shape, Terms: terms}, values...)
+		shapes = append(shapes, shape)
+	}
+	last := ID(len(shapes) - 1)
+	a.equal(a.committed(shapes[last], slices.Clone(values)...), a.whole(1, last))
 	return a
 }
 
-// run runs the program as it now is.
-func (a *attempt) run() {
-	a.w = a.Run(a.memory, a.key.Rows, a.reads)
-	a.commitLinks()
-}
-
-func (a *attempt) commitLinks() {
-	a.links = nil
-	for _, link := range a.Links {
-		a.links = append(a.links, whir.CommitAlone(a.memory, a.key.Opening, Array(a.w.Tensors[link.ID]), nil))
+func TestRandomSumsHoldAndNoOtherResultDoes(t *testing.T) {
+	for seed := 0; seed < 3000; seed += zktest.Stride(15) {
+		a := randomSums(t, uint64(seed))
+		a.expect(nil)
+		result := a.arrays[len(a.arrays)-2].Ints
+		result[seed%len(result)]++
+		a.expect(ErrSum)
 	}
 }
 
-func (a *attempt) proof(t *testing.T) []field.Ext {
-	if a.meddle != nil {
-		defer func() { proveSums = logup.Prove }()
-		proveSums = func(t *transcript.Prover, alpha field.Ext, _ []logup.List) [][]field.Ext {
-			a.meddle()
-			return logup.Prove(t, alpha, a.lists(a.key.Rows, a.w))
-		}
-	}
-	proof, err := a.Prove(t.Context(), a.key, a.statement, a.w, a.committed, a.links)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return proof
-}
+// The weights are compared at a random point, so they agree everywhere: on the padding too, where they are zero.
+func TestAViewsWeightsAreThoseOfItsDefinition(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for seed := range 2000 {
+		shape, dims := tensortest.Shape(random, 11), tensortest.Shape(random, 9)
+		view := tensortest.View(random, 0, shape, dims)
+		at, from := zktest.Words(seed, vars(shape)), split(dims, zktest.Words(-seed-1, vars(dims)))
+		summed := random.IntN(8)
 
-func (a *attempt) verify(m *machine.Machine) {
-	var links []machine.Digest
-	for _, link := range a.links {
-		links = append(links, m.ConstDigest(link.Root()))
-	}
-	a.key.Verify(m, m.ConstDigest(a.statement), links)
-}
-
-func (a *attempt) expect(t *testing.T, reason error) {
-	t.Helper()
-	zktest.Verdict(t, reason, a.proof(t), a.verify)
-}
-
-func TestAwkwardModels(t *testing.T) {
-	for name, m := range modeltest.Awkward() {
-		for _, rows := range []int{16, 512} {
-			t.Run(fmt.Sprint(name, "/", rows), func(t *testing.T) {
-				a := newAttempt(t, m, rows)
-				a.expect(t, nil)
-				if p, err := a.key.Profile(); err != nil || !(p.Bits() >= soundness.Target) {
-					t.Error(p.Bits(), err)
+		var want field.Ext
+		eqs := split(shape, at)
+		tensortest.Each(dims, func(_ int, x []int) {
+			element, inside := tensortest.Source(view, shape, x)
+			weight := field.ExtOne
+			for v := range dims {
+				if !view.Uses(v) {
+					inside = inside && x[v] == 0
+				} else if summed>>v&1 == 0 {
+					weight = weight.Mul(poly.Eq(from[v])[x[v]])
 				}
-			})
+			}
+			for axis, d := range slices.Backward(shape) {
+				weight, element = weight.Mul(poly.Eq(eqs[axis])[element%d]), element/d
+			}
+			if inside {
+				want = want.Add(weight)
+			}
+		})
+		got := zktest.Values(t, nil, func(m *machine.Machine) []wire {
+			c := claim{view: view}
+			for v, d := range dims {
+				c.vars = append(c.vars, variable{d, zktest.Consts(m, from[v]...), summed>>v&1 == 1})
+			}
+			return []wire{weightAt(m, c, shape, zktest.Consts(m, at...))}
+		})
+		if got[0] != want {
+			t.Fatalf("%+v of %v over %v has other weights", view, shape, dims)
 		}
 	}
 }
 
-func TestTrap2EveryWordIsBound(t *testing.T) {
-	a := newAttempt(t, modeltest.Tangle(), 16)
-	if b := zktest.Bind(a.proof(t), a.verify); b.Loose > 0 || b.Known != 2*(2+len(a.links)) { // the key, the statement and the links
-		t.Error(b)
+func TestProvingEndsWithItsContext(t *testing.T) {
+	for steps, done := 0, false; !done; steps++ {
+		a := newLookup(t, 5000).attempt
+		ctx, cancel := context.WithCancel(t.Context())
+		left := steps
+		a.prover.meddle = func(p *prover, write func(*prover)) {
+			write(p)
+			if left--; left < 0 {
+				cancel()
+			}
+		}
+		_, _, err := a.prove(ctx)
+		cancel()
+		if done = left >= 0; !done && !errors.Is(err, context.Canceled) {
+			t.Fatalf("cancelled after %d steps: %v", steps, err)
+		}
 	}
 }
 
-func TestTrap2TheStatementAndTheKeyAreBound(t *testing.T) {
-	a := newAttempt(t, modeltest.Chain(1, 3), 16)
-	proof, statement := a.proof(t), a.statement
-	if a.statement = hash.Text("another"); machine.Check(proof, a.verify) == nil {
-		t.Error("a proof holds for two statements")
-	}
-	a.statement = statement
-	a.key.Opening.Oracles[0].Fold++ // which nothing reads but the key's digest
-	if machine.Check(proof, a.verify) == nil {
-		t.Error("a proof holds under two keys")
-	}
-	other := a.key
-	if other.Weights = statement; other.digest() == a.key.digest() {
-		t.Error("the key's digest leaves out its weights")
+func TestMalformedStatementsAreRefused(t *testing.T) {
+	one := tensor.Shape{1}
+	for name, build := range map[string]func(a *attempt, x ID){
+		"a long chain": func(a *attempt, x ID) {
+			for range MaxChain + 1 {
+				x = a.add(Tensor{Kind: Sum, Shape: one, Terms: []tensor.Term{a.whole(1, x)}})
+			}
+		},
+		"a sum of itself": func(a *attempt, x ID) {
+			a.add(Tensor{Kind: Sum, Shape: one, Terms: []tensor.Term{tensor.Times(1, tensor.At(x+1, 0))}})
+		},
+		"a virtual index": func(a *attempt, x ID) {
+			index := a.add(Tensor{Kind: Sum, Shape: one, Terms: []tensor.Term{a.whole(1, x)}})
+			a.add(Tensor{Kind: Read, Shape: one, Table: a.constant(one, 1), Index: index, Limit: 1})
+		},
+		"a committed table":      func(a *attempt, x ID) { a.add(Tensor{Kind: Read, Shape: one, Table: x, Index: x, Limit: 1}) },
+		"counts that aren't own": func(a *attempt, x ID) { a.Members = []Member{{Table: []ID{x}, Counts: a.constant(one, 1)}} },
+		"five columns":           func(a *attempt, x ID) { a.Members = []Member{{Table: []ID{x, x, x, x, x}, Counts: x}} },
+		"a constant link":        func(a *attempt, x ID) { a.Links = []ID{a.constant(one, 1)} },
+	} {
+		a := &attempt{T: t}
+		if build(a, a.committed(one, 1)); a.Check() == nil {
+			t.Errorf("%s passed", name)
+		}
 	}
 }
 
-func TestTrap6CountsCannotWrap(t *testing.T) {
-	k := newAttempt(t, modeltest.Chain(1, 3), 16).key
-	k.Rows = 1 << 28
-	if _, err := k.Profile(); err != logup.ErrTooMany {
-		t.Error(err)
-	}
-}
-
-// BenchmarkWitness runs one layer of the 60M model.
-func BenchmarkWitness(b *testing.B) {
-	const rows = 8192
-	spec := synth.Large
-	spec.Layers = 3
-	m, err := model.Import(synth.Generate(spec))
-	if err != nil {
-		b.Fatal(err)
-	}
-	s := m.Cut(3)[1]
-	reads, _ := Links(m, s)
-	inputs := make([][]byte, rows)
-	for i := range inputs {
-		inputs[i] = make([]byte, m.Widths[m.Inputs[0].Tensor])
-		rand.Read(inputs[i])
-	}
-	tensors, _ := m.Forward(inputs, reads)
-	p := NewProgram(m, s)
-	for b.Loop() {
-		var memory arena.Arena
-		p.Run(&memory, rows, tensors)
-		memory.Release()
+// With p tuples, a count could wrap around to zero.
+func TestTooManyLookupsHaveNoKey(t *testing.T) {
+	a := &attempt{T: t}
+	x, table := a.committed(tensor.Shape{1 << 20}), a.constant(tensor.Shape{1})
+	a.Members = []Member{{Tuples: [][]ID{{x}, {x}}, Table: []ID{table}, Counts: a.add(Tensor{Kind: Committed, Shape: tensor.Shape{1}, Shared: true})}}
+	key := Key{Statements: a.Statements, Rows: 1 << 10, Opening: whir.Params{LogRows: 20, Oracles: []whir.Oracle{{}}}}
+	if _, err := key.Profile(); err == nil {
+		t.Error("2^31 lookups in one table have a profile")
 	}
 }

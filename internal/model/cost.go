@@ -1,0 +1,71 @@
+package model
+
+import "github.com/sliceproof/sliceproof/internal/tensor"
+
+// A Cost is roughly what proving takes, in nanoseconds of one core. The numbers are integers,
+// and part of the format, since every machine must cut a model alike.
+type Cost struct {
+	PerRequest, PerBatch int64
+	MulAdds              int64 // of one request's forward pass
+}
+
+// What each unit of work costs.
+const (
+	costCommit     = 28 // a value
+	costLookup     = 40
+	costProduct    = 20 // an element that is multiplied by another activation
+	costStep       = costCommit + 2*costLookup + 10
+	costConstant   = 12  // a weight, in each batch
+	costListedStep = 60  // a step that the key lists
+	costCountedRow = 100 // a row of a table whose uses are counted
+
+	mulAddsPerNanosecond = 25 // with both forward passes
+)
+
+// Plus adds two costs.
+func (c Cost) Plus(d Cost) Cost {
+	return Cost{c.PerRequest + d.PerRequest, c.PerBatch + d.PerBatch, c.MulAdds + d.MulAdds}
+}
+
+// Batch is the cost of a batch of so many requests.
+func (c Cost) Batch(rows int) int64 {
+	return c.PerBatch + int64(rows)*(c.PerRequest+c.MulAdds/mulAddsPerNanosecond)
+}
+
+// Cost is that of some ops.
+func (m *Model) Cost(s Slice) (c Cost) {
+	for _, op := range m.Ops[s.First:s.End] {
+		c = c.Plus(op.Func.cost(m, &m.Tensors[op.Out]))
+	}
+	return c
+}
+
+// A Pass is the size of the forward pass over some ops, for one request.
+type Pass struct {
+	MulAdds   int64 `json:"mul_adds"`
+	Values    int64 `json:"values"`    // that the ops write
+	Bytes     int64 `json:"bytes"`     // that those take
+	Widest    int64 `json:"widest"`    // the most values of one op
+	Constants int64 `json:"constants"` // the values that they read of those
+}
+
+// Pass measures some ops.
+func (m *Model) Pass(s Slice) Pass {
+	p, seen := Pass{MulAdds: m.Cost(s).MulAdds}, map[TensorID]bool{}
+	for _, op := range m.Ops[s.First:s.End] {
+		t := &m.Tensors[op.Out]
+		n := int64(t.Shape.Len())
+		p.Values, p.Bytes, p.Widest = p.Values+n, p.Bytes+n*int64(tensor.Size(t.Range())), max(p.Widest, n)
+		for _, in := range op.In() {
+			if constant := m.Tensors[in].Constant; constant != nil && !seen[in] {
+				p.Constants, seen[in] = p.Constants+int64(constant.Len()), true
+			}
+		}
+	}
+	return p
+}
+
+// Time predicts the nanoseconds of one core for so many requests.
+func (p Pass) Time(rows int) int64 {
+	return int64(rows)*(p.MulAdds/(2*mulAddsPerNanosecond)+p.Values) + p.Constants/4
+}

@@ -1,0 +1,152 @@
+// Package lower compiles a slice of a model to the statements of package slice, and computes their
+// witness. Section 8.6 of docs/protocol.md says why each op's statements determine its result.
+//
+// Every argument here is by induction: an op's inputs have their true values, which lie in
+// their ranges, while a committed tensor may hold any field elements until a statement bounds it.
+//
+// The package imports model, slice, tensor and zk.
+package lower
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proof/slice"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+)
+
+// A Program is a slice's statements, with all that its prover needs. It is safe for concurrent use.
+type Program struct {
+	slice.Statements
+	// Constants has the constants' values, by tensor.
+	Constants []*tensor.Array
+
+	model *model.Model
+	reads []model.TensorID
+	steps []func(*witness) // compute the witness, in order
+}
+
+// A witness is the statements' tensors, and the model's own.
+type witness struct {
+	*slice.Witness
+	model model.Arrays
+}
+
+// Links lists, in order, the model's tensors that a slice reads from outside, and all that something outside it touches.
+func Links(m *model.Model, s model.Slice) (reads, links []model.TensorID) {
+	outside := map[model.TensorID]bool{m.Output: true}
+	for _, op := range m.Ops[s.End:] {
+		for _, in := range op.In() {
+			outside[in] = true
+		}
+	}
+	known := map[model.TensorID]bool{}
+	for _, op := range m.Ops[s.First:s.End] {
+		for _, in := range op.In() {
+			if !known[in] && m.Tensors[in].Constant == nil {
+				known[in], reads = true, append(reads, in)
+			}
+		}
+		known[op.Out] = true
+		if outside[op.Out] {
+			links = append(links, op.Out)
+		}
+	}
+	links = append(links, reads...)
+	slices.Sort(reads)
+	slices.Sort(links)
+	return reads, links
+}
+
+// A Compiler compiles any slices of one model. It keeps the runs of the step functions that it has
+// met, which are most of the work, and the same in every cut. It is safe for concurrent use.
+type Compiler struct {
+	model   *model.Model
+	readers []int                                    // by tensor
+	runs    map[model.TensorID]func() (*runs, error) // by the function's result
+}
+
+// NewCompiler does no work yet.
+func NewCompiler(m *model.Model) *Compiler {
+	c := &Compiler{m, m.Readers(), map[model.TensorID]func() (*runs, error){}}
+	for _, op := range m.Ops {
+		if f, ok := op.Func.(model.StepFunc); ok {
+			c.runs[op.Out] = sync.OnceValues(func() (*runs, error) { return newRuns(f, &m.Tensors[op.In()[0]]) })
+		}
+	}
+	return c
+}
+
+// Slice compiles one slice. The statements' Links are in the order of the function Links.
+func (c *Compiler) Slice(s model.Slice) (*Program, error) {
+	m := c.model
+	reads, links := Links(m, s)
+	b := newBuilder(c)
+	b.reads = reads
+	for _, t := range reads {
+		b.names[t] = b.committed(m.Tensors[t].Shape)
+		b.holds(b.names[t], t)
+	}
+	for i := s.First; i < s.End; i++ {
+		op := &m.Ops[i]
+		b.step(func(w *witness) { w.model[op.Out] = m.RunOp(w.Alloc, op, w.Rows, w.model) })
+		if err := b.op(op); err != nil {
+			return nil, fmt.Errorf("%s: %w", op.Name, err)
+		}
+		if slices.Contains(links, op.Out) {
+			b.names[op.Out] = b.commit(b.name(op.Out))
+		}
+	}
+	for _, t := range links {
+		b.Links = append(b.Links, b.names[t])
+	}
+	b.finishTables()
+	return &b.Program, b.Check()
+}
+
+// op adds an op's statements.
+func (b *builder) op(op *model.Op) (err error) {
+	var y ID
+	switch f := op.Func.(type) {
+	case *model.Sum:
+		b.sums[op.Out] = f // which costs nothing until it is read
+		return nil
+	case *model.Table:
+		y = b.table(op, f)
+	case *model.Gather:
+		y = b.gather(op, f)
+	case *model.Divide:
+		y = b.divide(op, f)
+	case *model.Max:
+		y = b.max(op, f)
+	case model.StepFunc:
+		y, err = b.stepFunc(op)
+	default:
+		err = fmt.Errorf("there is no lowering for %T", f)
+	}
+	b.names[op.Out] = y
+	return err
+}
+
+// Run computes the witness, from the tensors that the slice reads. Those all have so many rows.
+func (p *Program) Run(memory *arena.Arena, rows int, reads map[model.TensorID]*model.Matrix) *slice.Witness {
+	w := &witness{p.NewWitness(memory, rows, p.Constants), model.Arrays{}}
+	for _, t := range p.reads {
+		w.model[t] = p.model.Unpack(w.Alloc, t, reads[t])
+	}
+	for _, m := range p.Members {
+		counts, n := &p.Tensors[m.Counts], 1
+		if counts.Batched() {
+			n = rows
+		}
+		w.Arrays[m.Counts] = tensor.NewArray(w.Alloc, counts.Shape, n, tensor.Int32)
+		clear(w.Arrays[m.Counts].Ints)
+	}
+	for _, step := range p.steps {
+		step(w)
+	}
+	return w.Witness
+}

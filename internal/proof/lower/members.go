@@ -1,0 +1,121 @@
+package lower
+
+import (
+	"fmt"
+	"math/bits"
+	"runtime"
+	"sync"
+
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/proof/slice"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+)
+
+// A table is one of the Members.
+type table struct {
+	member int
+	counts ID
+}
+
+// newTable adds a Member that has no tuples yet. Its counts start at zero.
+func (b *builder) newTable(columns ...ID) *table {
+	first := b.Tensors[columns[0]]
+	counts := b.add(slice.Tensor{Kind: slice.Committed, Shape: first.Shape, Shared: !first.Batched()})
+	b.Members = append(b.Members, slice.Member{Table: columns, Counts: counts})
+	return &table{len(b.Members) - 1, counts}
+}
+
+// sharedTable returns the table of constants that has the given name, and makes it if it is the first use.
+func (b *builder) sharedTable(name string, columns func() [][]int32) *table {
+	if b.tables[name] == nil {
+		var ids []ID
+		for _, column := range columns() {
+			ids = append(ids, b.constant(narrowest(tensor.Shape{len(column)}, column)))
+		}
+		b.tables[name] = b.newTable(ids...)
+	}
+	return b.tables[name]
+}
+
+// narrowest is a constant that takes no more memory than its values need.
+func narrowest(shape tensor.Shape, values []int32) *tensor.Array {
+	a := tensor.NewArray(tensor.Heap, shape, 1, tensor.RangeOf(values))
+	a.Write(values, 0)
+	return a
+}
+
+// member asserts that a tuple is a row of a table. The caller must add the step that counts it.
+func (b *builder) member(t *table, tuple ...ID) {
+	m := &b.Members[t.member]
+	m.Tuples = append(m.Tuples, tuple)
+}
+
+// tally shares the lines of n values among the cores, and adds what they count to a table's counts.
+// Each task calls start once, with counts of its own.
+func (w *witness) tally(t *table, n, channels int, start func(counts []int32) func(tensor.Line)) {
+	total := w.Arrays[t.counts].Ints
+	tasks := max(1, min(runtime.GOMAXPROCS(0), n/max(2*len(total), 1<<16)))
+	if tasks == 1 {
+		tensor.EachLine(n/channels, 0, n, start(total))
+		return
+	}
+	var mu sync.Mutex
+	parallel.Ranges(n, (n+tasks-1)/tasks, func(lo, hi int) {
+		counts := make([]int32, len(total))
+		tensor.EachLine(n/channels, lo, hi, start(counts))
+		mu.Lock()
+		defer mu.Unlock()
+		for i, count := range counts {
+			total[i] += count
+		}
+	})
+}
+
+const (
+	// maxRangeBits bounds a table of a range. A wider value is split at splitBits.
+	maxRangeBits = 18
+	splitBits    = 15
+)
+
+// below asserts that x is from 0 to n - 1, where n is at most 2^maxRangeBits.
+func (b *builder) below(x ID, n int) {
+	t := b.sharedTable(fmt.Sprint("below ", n), func() [][]int32 {
+		column := make([]int32, n)
+		for i := range column {
+			column[i] = int32(i)
+		}
+		return [][]int32{column}
+	})
+	b.member(t, x)
+	b.step(func(w *witness) {
+		values := w.Array(x)
+		w.tally(t, values.Len(), 1, func(counts []int32) func(tensor.Line) {
+			buffer := make([]int32, tensor.LineLen)
+			return func(l tensor.Line) {
+				for _, v := range values.Line(buffer[:l.Len], l.Offset) {
+					counts[v]++
+				}
+			}
+		})
+	})
+}
+
+// small asserts that x is from 0 to 2^k - 1, for the least k that admits the value most. That must be below 2^30.
+func (b *builder) small(x ID, most int64) {
+	k := bits.Len64(uint64(most))
+	if k <= maxRangeBits {
+		b.below(x, 1<<k)
+		return
+	}
+	high := b.committed(b.shape(x))
+	b.step(func(w *witness) {
+		w.Arrays[high] = tensor.NewArray(w.Alloc, w.Array(x).Shape, w.Rows, tensor.Range{Hi: most >> splitBits})
+		tensor.Map(w.Arrays[high], 1, []*tensor.Array{w.Array(x)}, func(_ int, out []int32, in [][]int32) {
+			for i, v := range in[0] {
+				out[i] = v >> splitBits
+			}
+		})
+	})
+	b.below(high, 1<<(k-splitBits))
+	b.below(b.sum(b.shape(x), b.whole(1, x), b.whole(-1<<splitBits, high)), 1<<splitBits)
+}
