@@ -24,7 +24,6 @@ var layers = []string{
 	"internal/proof",
 	"internal/importer",
 	"internal/model",
-	"internal/importer/onnx",
 	"receipt",
 	"internal/tensor",
 	"internal/zk",

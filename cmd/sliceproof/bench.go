@@ -147,9 +147,9 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 		Slices         int     `json:"slices"`
 		Cores          int     `json:"cores"`
 		PublishSeconds float64 `json:"publish_seconds"`
-	}{report, m.Parameters(), card.Slices, runtime.NumCPU(), publishing.Seconds()},
+	}{report, m.Parameters, card.Slices, runtime.NumCPU(), publishing.Seconds()},
 		"model      %d parameters in %d slices, published in %.1f s\ncluster    %d provers of %d cores, on a machine of %d\n%v",
-		m.Parameters(), card.Slices, publishing.Seconds(), c.Provers, c.ProverCores, runtime.NumCPU(), report)
+		m.Parameters, card.Slices, publishing.Seconds(), c.Provers, c.ProverCores, runtime.NumCPU(), report)
 	return report.Err()
 }
 

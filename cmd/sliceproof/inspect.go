@@ -56,6 +56,9 @@ func (c *inspectCmd) Run(ctx context.Context, con *console) error {
 	report := inspection{Parameters: m.Parameters, Slices: len(cuts), Inputs: m.Inputs, Outputs: m.Outputs}
 	for i, cut := range cuts {
 		for _, op := range m.Ops[cut.First:cut.End] {
+			if kindOf(op) == "sum" { // which only rearranges, and costs nothing
+				continue
+			}
 			layer := inspectedLayer{Slice: i, Node: op.Name, Kind: kindOf(op), Out: m.Tensors[op.Out].Shape.Len()}
 			for _, t := range op.In() {
 				if m.Tensors[t].Constant == nil {
@@ -73,6 +76,9 @@ func (c *inspectCmd) Run(ctx context.Context, con *console) error {
 }
 
 func kindOf(op model.Op) string {
+	if sum, ok := op.Func.(*model.Sum); ok && sum.Multiplies() {
+		return "product"
+	}
 	return strings.ToLower(strings.TrimPrefix(fmt.Sprintf("%T", op.Func), "*model."))
 }
 

@@ -53,7 +53,7 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	// Whatever can be refused is refused before the long work.
-	lines, err := readRequests(c.Requests, &receipt.Card{Inputs: proof.Ports(m.Inputs)})
+	lines, err := readRequests(c.Requests, &receipt.Card{Inputs: m.Inputs})
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -33,7 +32,7 @@ func (c *runCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	card := &receipt.Card{Inputs: proof.Ports(m.Inputs), Outputs: proof.Ports(m.Outputs)}
+	card := &receipt.Card{Inputs: m.Inputs, Outputs: m.Outputs}
 	lines, err := readRequests(c.Requests, card)
 	if err != nil {
 		return err

@@ -49,7 +49,7 @@ func (m *Model) layerStarts() []int {
 	starts, next, seen := []int{0}, 0, false
 	for i, op := range m.Ops {
 		sum, isSum := op.Func.(*Sum)
-		if !isSum || sum.multiplies() {
+		if !isSum || sum.Multiplies() {
 			_, elementwise := op.Func.(interface{ elementwise() })
 			if !elementwise && seen && next > starts[len(starts)-1] {
 				starts = append(starts, next)

@@ -150,7 +150,7 @@ func (s *Sum) cost(m *Model, out *Tensor) (c Cost) {
 	return c
 }
 
-// multiplies reports whether some term has two factors.
-func (s *Sum) multiplies() bool {
+// Multiplies reports whether some term has two factors.
+func (s *Sum) Multiplies() bool {
 	return slices.ContainsFunc(s.Terms, func(t tensor.Term) bool { return len(t.Factors) == 2 })
 }
