@@ -75,7 +75,7 @@ func TestFunctionsGiveTheSameBitsEverywhere(t *testing.T) {
 // The compiler fuses a product with a sum wherever it may on arm64, so its
 // output there shows every place that lacks a conversion.
 func TestNoProductIsFused(t *testing.T) {
-	build := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", ".", "./synth", "../model/next", "../tensor", "../../receipt")
+	build := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", ".", "./synth", "../model", "../tensor", "../../receipt")
 	build.Env = append(os.Environ(), "GOARCH=arm64", "GOOS=linux")
 	assembly, err := build.CombinedOutput()
 	if err != nil || !bytes.Contains(assembly, []byte("\tFMULD\t")) {
