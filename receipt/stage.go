@@ -20,6 +20,7 @@ type Stage struct {
 	// Values is one more operand, or the stage's table.
 	Values []float64 `json:"values,omitempty"`
 	// Group is how many neighbours a Softmax, LogSoftmax, ArgMax or Sum takes together. Zero means all.
+	// In an elementwise stage it is how many neighbours share each of Values, as an image's channel does.
 	Group int `json:"group,omitempty"`
 	// Double stages round nothing. Any other rounds its operands and its result to float32.
 	Double bool `json:"double,omitempty"`
@@ -122,8 +123,11 @@ func (s Stage) width(in []int) int {
 		}
 		return len(s.Values)
 	}
+	if s.Group < 0 || s.Group > maxStageValues {
+		return 0
+	}
 	if len(s.Values) > 0 {
-		in = append(in, len(s.Values))
+		in = append(in, len(s.Values)*max(1, s.Group))
 	}
 	n = slices.Max(in)
 	if len(in) != elementwise[s.Op].operands || slices.ContainsFunc(in, func(width int) bool { return n%width != 0 }) {
@@ -192,7 +196,13 @@ func (s Stage) run(in [][]float64) (y []float64) {
 
 func (s Stage) applyToEach(in [][]float64) []float64 {
 	if len(s.Values) > 0 {
-		in = append(in, s.Values)
+		var spread []float64
+		for _, v := range s.Values {
+			for range max(1, s.Group) {
+				spread = append(spread, v)
+			}
+		}
+		in = append(in, spread)
 	}
 	width, apply := 0, elementwise[s.Op].apply
 	for _, x := range in {

@@ -20,7 +20,7 @@ type codes struct {
 	integers *expr // as arrange takes them
 }
 
-var errNotQuantized = errors.New("its input is not quantized: take the float model and " + quantizeAdvice + ", leaving out no node")
+var errNotQuantized = errors.New("its input is not quantized: " + qdqAdvice)
 
 // codes returns a value's, if it is an activation that was quantized and then at most dequantized and rearranged.
 func (im *importer) codes(v value) (*codes, error) {

@@ -125,7 +125,7 @@ func (im *importer) call(name string, n *onnx.Node, in ...value) (value, error) 
 		return nil, err
 	case slices.ContainsFunc(in, func(v value) bool { return typeOf(v) == onnx.String }):
 		return nil, errors.New("it is not supported on strings")
-	case (n.Op == "PRelu" || n.Op == "Clip" || n.Op == "Gemm" && name == "Add") && !slices.Equal(dims, dimsOf(in[0])):
+	case (n.Op == "PRelu" || n.Op == "Clip" || n.Op == "Gemm" && name == "Add") && im.widens(in, dims):
 		// ONNX infers that these keep their first input's shape, and ONNX Runtime folds Shape by that even if they don't.
 		return nil, errors.New("it would widen its first input")
 	case !slices.ContainsFunc(in, isActivation):
@@ -152,6 +152,11 @@ func (im *importer) call(name string, n *onnx.Node, in ...value) (value, error) 
 		}
 	}
 	return y, nil
+}
+
+// widens reports whether broadcasting some values to a shape changes that of the first.
+func (im *importer) widens(in []value, dims []int) bool {
+	return !slices.Equal(dims, dimsOf(in[0])) || im.batch > 1 && slices.IndexFunc(in, isActivation) > 0
 }
 
 // callOn broadcasts some values to a shape, and calls a function on them.

@@ -21,7 +21,7 @@ func (im *importer) then(x *activation, dims []int, typ onnx.Type, more ...recei
 		if err != nil || source.kind != ending || source.size > source.shape.Len() {
 			return nil, errAfterEnding
 		}
-		e.tensor, e.stages = source.tensor, stages
+		e.tensor, e.stages, e.labels = source.tensor, stages, source.labels
 	} else {
 		c, err := im.codes(x)
 		if err != nil {

@@ -9,6 +9,9 @@ import (
 
 const quantizeAdvice = "quantize it with onnxruntime.quantization.quantize_static(…, quant_format=QuantFormat.QOperator)"
 
+// qdqAdvice is for a node that was left in floats. The QOperator form leaves so every operator that has no integer kernel.
+const qdqAdvice = "take the float model and quantize it with quantize_static(…, quant_format=QuantFormat.QDQ), leaving out no node"
+
 // ErrFloatModel is Import's answer to a model that has not been quantized.
 var ErrFloatModel = errors.New("this is a float model, and only 8-bit models can be proved: " + quantizeAdvice)
 
@@ -63,8 +66,6 @@ func unknownOperator(op string) error {
 	switch op {
 	case "DynamicQuantizeLinear", "DynamicQuantizeMatMul", "MatMulInteger", "MatMulIntegerToFloat", "MatMulNBits":
 		return errors.New("dynamic and weight-only quantization are not supported: take the float model and " + quantizeAdvice)
-	case "ZipMap":
-		return errors.New(unsupported + "export the classifier with options={'zipmap': False}")
 	case "OneHotEncoder", "OneHot", "LabelEncoder", "CategoryMapper", "Imputer":
 		return errors.New(unsupported + "do that step before sending the request, or use an embedding table (Gather on an int64 input)")
 	}

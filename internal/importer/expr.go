@@ -25,6 +25,7 @@ type expr struct {
 	lookup   *lookup         // lookedUp
 	input    *input          // rawInput
 	stages   []receipt.Stage // ending
+	labels   []string        // ending: what its numbers stand for, if it is of strings
 	values   []float32       // literal: one for all, or the shape's
 	onGrid   bool            // literal: whether the graph holds it as integers
 	function *function       // call

@@ -114,9 +114,10 @@ func judge(t *testing.T, trials []trial) {
 			continue
 		}
 		for name, values := range ours.outputs {
-			// Rounding moves a few values by a code. A float bias, which we round to the accumulator's units, moves 5%.
-			share := differing(slices.Concat(values...), slices.Concat(theirs.Outputs[name]...))
-			if share > 0.1 {
+			// Rounding moves some values by a code, which is at most 0.05 here, and later nodes make a few of those more.
+			mine, other := slices.Concat(values...), slices.Concat(theirs.Outputs[name]...)
+			if differing(mine, other, 1e-5) > 0.4 || differing(mine, other, 0.051) > 0.05 {
+				share := differing(mine, other, 1e-5)
 				t.Errorf("%s has two meanings: %.0f%% of output %s differ", filepath.Base(ours.Path), 100*share, name)
 			}
 		}
@@ -127,14 +128,14 @@ func judge(t *testing.T, trials []trial) {
 	}
 }
 
-// differing returns the share of values that differ by more than float32's rounding.
-func differing(ours, theirs []float32) float64 {
+// differing returns the share of values that differ by more than a margin.
+func differing(ours, theirs []float32, margin float64) float64 {
 	if len(ours) != len(theirs) {
 		return 1
 	}
 	count := 0.0
 	for i, v := range ours {
-		if !(math.Abs(float64(v-theirs[i])) <= 1e-5*max(1, math.Abs(float64(v)))) {
+		if !(math.Abs(float64(v-theirs[i])) <= max(margin, 1e-5*math.Abs(float64(v)))) {
 			count++
 		}
 	}

@@ -11,6 +11,7 @@ package importer
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -133,6 +134,30 @@ func (im *importer) apply(n *onnx.Node) error {
 			}
 		}
 	}
+	err := im.compute(n, op, slices.Clone(in))
+	if err != nil {
+		// If the node would do on quantized inputs, its outputs' shapes are known, and the nodes after it can be checked.
+		_ = im.compute(n, op, mapped(in, im.standIn))
+	}
+	return err
+}
+
+// standIn returns a quantized value of the same shape as one of floats.
+func (im *importer) standIn(v value) value {
+	switch {
+	case v == nil || typeOf(v) != onnx.Float:
+		return v
+	case isActivation(v):
+		x := v.(*activation)
+		return &activation{x.dims, x.typ, im.held(im.b.Input(x.size), 1)}
+	case len(dimsOf(v)) > 1 && v.(*constant).grid == nil:
+		zeros := &onnx.Tensor{Type: onnx.Int8, Dims: dimsOf(v), Data: make([]byte, onnx.Count(dimsOf(v)))}
+		return &constant{zeros, &grid{scales: []float32{1}, zeros: []int64{0}}}
+	}
+	return v
+}
+
+func (im *importer) compute(n *onnx.Node, op operator, in []value) error {
 	out, err := op.apply(im, n, in)
 	err = cmp.Or(im.b.Err(), err)
 	if err != nil {
@@ -150,7 +175,7 @@ func (im *importer) define(n *onnx.Node, outs []value) error {
 	for i, out := range outs {
 		x, isActivation := out.(*activation)
 		switch {
-		case len(dimsOf(out)) > tensor.MaxRank || isActivation && !fits(x.dims):
+		case len(dimsOf(out)) > tensor.MaxRank || isActivation && (!fits(x.dims) || x.size >= math.MaxInt32/im.batch):
 			return errTooLarge
 		case isActivation && im.batch > 1 && (len(x.dims) == 0 || x.dims[0] != 1):
 			return errMixesRequests

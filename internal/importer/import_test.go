@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/model/programs"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 func TestImportSaysWhatIsWrong(t *testing.T) {
@@ -24,7 +25,7 @@ func TestImportSaysWhatIsWrong(t *testing.T) {
 		`node "myLRN" (LRN): this operator is not supported: build the model from`: func(g g) string { return g.node("LRN", g.x()) },
 		"only arithmetic with constants can follow a Softmax":                      func(g g) string { return g.product(g.fake(g.node("Softmax", g.x()), 0.1)) },
 		"only over all of a request's values":                                      func(g g) string { return g.node("Softmax", g.fake(g.input(onnx.Float, 1, 2, 3), 1)) },
-		"zipmap': False":                                                           func(g g) string { return g.node("ZipMap", g.x()) },
+		"a label for each":                                                         func(g g) string { return g.node("ZipMap", g.x()) },
 		"its indices are computed by the model": func(g g) string {
 			return g.node("Gather", g.weights(9, 3), g.with("ArgMax", map[string]any{"axis": 1}, g.x()))
 		},
@@ -111,6 +112,42 @@ func TestEveryUnsupportedNodeIsListedOnce(t *testing.T) {
 	unsupported, ok := errors.AsType[*UnsupportedError](err)
 	if !ok || len(unsupported.Nodes) != 7 || !strings.HasSuffix(err.Error(), `" (LRN) and 2 more`) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestNodesAfterOneThatWasLeftInFloatsAreStillChecked(t *testing.T) {
+	var g testGraph
+	x := g.x()
+	for range 3 {
+		x = g.node("MatMul", g.node("Tanh", x), g.tensor(onnx.Float, []int{3, 3}, 1))
+	}
+	_, err := Import(g.file(x))
+	unsupported, ok := errors.AsType[*UnsupportedError](err)
+	if !ok || len(unsupported.Nodes) != 3 {
+		t.Errorf("got %v", err)
+	}
+}
+
+// scikit-learn's classifiers end so, unless they are told not to.
+func TestStringLabelsAndZipMap(t *testing.T) {
+	var g testGraph
+	names := []string{"fraud", "honest", "unknown"}
+	g.Initializers = append(g.Initializers, &onnx.Tensor{Name: "classes", Type: onnx.String, Dims: []int{3}, Strings: names})
+	p := g.node("Softmax", g.x())
+	label := g.node("Reshape", g.node("ArrayFeatureExtractor", "classes", g.with("ArgMax", map[string]any{"axis": 1}, p)), g.ints(-1))
+	m := mustImport(t, g.file(g.node("Identity", label), g.with("ZipMap", map[string]any{"classlabels_strings": names}, p)))
+	got := (&receipt.Card{Outputs: m.Outputs}).Dequantize(m.Run([][]byte{{0, 255, 0}})[0])
+	if !slices.Equal(got[0].Text, names[1:2]) || got[1].Datatype != "FP32" || !slices.Equal(got[1].Shape, []int{1, 3}) || got[1].Data[1] != 1 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestNormalizingAnImagePutsOneValueForEachChannelInTheCard(t *testing.T) {
+	var g testGraph
+	m := mustImport(t, g.file(g.fake(g.node("Sub", g.input(onnx.Float, 1, 3, 50, 50), g.tensor(onnx.Float, []int{3, 1, 1}, 1, 2, 3)), 1)))
+	s := m.Inputs[0].Readings[0].Stages[0]
+	if !slices.Equal(s.Values, []float64{1, 2, 3}) || s.Group != 2500 {
+		t.Errorf("got %d values in groups of %d", len(s.Values), s.Group)
 	}
 }
 

@@ -207,7 +207,7 @@ func (im *importer) readWeights(v value, channels int) ([]int16, *constant, erro
 	w, ok := v.(*constant)
 	switch {
 	case !ok || w.grid == nil || w.Type == onnx.Int32 || w.Len() == 0:
-		return nil, nil, errors.New("its weights are not quantized: take the float model and " + quantizeAdvice + ", leaving out no node")
+		return nil, nil, errors.New("its weights are not quantized: " + qdqAdvice)
 	case len(w.grid.scales) > 1 && w.grid.axis != channels:
 		return nil, nil, errors.New("its weights have a scale for each input: quantize them per output channel, or per tensor")
 	}

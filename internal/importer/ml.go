@@ -7,11 +7,14 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 var mlOperators = map[string]operator{
 	"Scaler":                {1, true, (*importer).scaler},
 	"ArrayFeatureExtractor": {2, true, (*importer).extractFeatures},
+	"ZipMap":                {1, true, (*importer).zipMap},
 }
 
 // scaler is StandardScaler.
@@ -34,7 +37,7 @@ func (im *importer) scaler(n *onnx.Node, in []value) (value, error) {
 }
 
 // extractFeatures both picks columns, and names the class that an ArgMax chose.
-func (im *importer) extractFeatures(_ *onnx.Node, in []value) (value, error) {
+func (im *importer) extractFeatures(n *onnx.Node, in []value) (value, error) {
 	class, names := in[1].(*activation)
 	if !names {
 		columns, err := constantInts(in[1])
@@ -46,9 +49,48 @@ func (im *importer) extractFeatures(_ *onnx.Node, in []value) (value, error) {
 		}
 		return im.take(in[0], -1, columns, len(columns))
 	}
-	labels, err := constantInts(in[0])
-	if err != nil || len(labels) == 0 || !in[0].(*constant).exactInFloat32() || !class.has(ending) {
-		return nil, errors.New("it is supported only for naming the class that an ArgMax chose, with integers below 2^24")
+	labels, ok := in[0].(*constant)
+	if !ok || len(labels.Dims) != 1 || !class.has(ending) || !isIndex(class.typ) || labels.Len() == 0 {
+		return nil, errors.New("with indices that depend on the request, it is supported only for naming the class that an ArgMax chose")
 	}
-	return im.then(class, class.dims, typeOf(in[0]), stage("Label", mapped(labels, func(v int) float32 { return float32(v) })...))
+	// Its result is one row, however many requests there are, so a fixed batch lasts only if that is flattened at once.
+	dims := []int{1, class.size}
+	if im.batch > 1 && !im.onlyFlattened(n.Out[0]) {
+		return nil, errMixesRequests
+	}
+	if labels.Type == onnx.String {
+		y, err := im.then(class, dims, onnx.String)
+		if err == nil {
+			y.labels = labels.Strings
+		}
+		return y, err
+	}
+	values := mapped(tensor.Count(0, labels.Len()), labels.plain().At)
+	if !holds(typeOf(labels), slices.Min(values)) || !holds(typeOf(labels), slices.Max(values)) {
+		return nil, errOverflow
+	}
+	return im.then(class, dims, typeOf(labels), receipt.Stage{Op: "Label", Values: values, Double: true})
+}
+
+// onlyFlattened reports whether nothing is done with a value but to reshape it to one dimension.
+func (im *importer) onlyFlattened(name string) bool {
+	readsOtherwise := func(n *onnx.Node) bool {
+		if n.Op != "Reshape" || len(n.In) != 2 {
+			return slices.Contains(n.In, name)
+		}
+		shape, _ := constantInts(im.values[n.In[1]])
+		return slices.Contains(n.In, name) && !slices.Equal(shape, []int{-1})
+	}
+	isOutput := slices.ContainsFunc(im.graph.Outputs, func(v onnx.Value) bool { return v.Name == name })
+	return !isOutput && !slices.ContainsFunc(im.graph.Nodes, readsOtherwise)
+}
+
+// zipMap gives its values as they are, which is in the order of its labels.
+func (im *importer) zipMap(n *onnx.Node, in []value) (value, error) {
+	x, ok := in[0].(*activation)
+	labels := len(onnx.Attribute(n, "classlabels_strings", []string(nil))) + len(onnx.Attribute(n, "classlabels_int64s", []int64(nil)))
+	if !ok || len(x.dims) == 0 || len(x.dims) > 2 || x.dims[len(x.dims)-1] != labels {
+		return nil, errors.New("it must have a label for each of a request's values")
+	}
+	return &activation{x.dims, onnx.Maps, x.expr}, nil
 }

@@ -157,7 +157,7 @@ func (im *importer) averagePool(n *onnx.Node, in []value) (value, error) {
 		factors := im.b.Constant(tensor.Ints(dims[2:], mapped(counts, func(count int) int32 { return int32(common / count) })))
 		term.Factors = append(term.Factors, tensor.At(factors, tensor.Count(len(axes)-len(windows), len(axes))...))
 	}
-	return im.product(dims, axes, []float32{x.scale / float32(common)}, term)
+	return im.pooled(dims, axes, x.scale/float32(common), term)
 }
 
 func gcd(a, b int) int {

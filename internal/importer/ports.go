@@ -15,6 +15,7 @@ import (
 
 var datatypes = map[onnx.Type]string{
 	onnx.Float: "FP32", onnx.Int8: "INT8", onnx.Uint8: "UINT8", onnx.Int64: "INT64", onnx.Int32: "INT32", onnx.Bool: "BOOL",
+	onnx.String: "BYTES",
 }
 
 // An input is a port, and the tensors of its codes so far. Unless it is of bytes, each comes from one of its readings.
@@ -66,7 +67,7 @@ func (im *importer) declareInput(v onnx.Value) error {
 	switch {
 	case im.batch > 1 && batch > 0:
 		return errMixesRequests
-	case datatypes[v.Type] == "":
+	case datatypes[v.Type] == "" || v.Type == onnx.String:
 		return fmt.Errorf("it is %v, which is not supported", v.Type)
 	case dims == nil || slices.Contains(dims, onnx.Symbolic):
 		return errors.New("its shape is left open: fix every dimension but the batch, as with python -m onnxruntime.tools.make_dynamic_shape_fixed")
@@ -108,6 +109,7 @@ func (im *importer) finish() (*model.Model, error) {
 		ports[0], tensors[0] = append(ports[0], in.simplified()), append(tensors[0], in.tensors...)
 	}
 	m, err := im.b.Finish(tensors[0], tensors[1])
+	err = cmp.Or(err, receipt.CheckPorts(ports[0], ports[1]))
 	if err != nil {
 		return nil, err
 	}
@@ -121,6 +123,9 @@ func (im *importer) finish() (*model.Model, error) {
 // declareOutput returns an output's port, and the bytes that are proved of it.
 func (im *importer) declareOutput(name string) (port receipt.Port, t model.TensorID, err error) {
 	x, ok := im.values[name].(*activation)
+	if ok && x.typ == onnx.Maps {
+		x = &activation{x.dims, onnx.Float, x.expr}
+	}
 	switch {
 	case !ok:
 		return port, 0, errors.New("it is not computed from the inputs: remove it from the graph's outputs")
@@ -135,7 +140,7 @@ func (im *importer) declareOutput(name string) (port receipt.Port, t model.Tenso
 		if err != nil {
 			return port, 0, err
 		}
-		port.Codes, port.Stages = im.b.Shape(x.tensor).Len(), x.stages
+		port.Codes, port.Stages, port.Vocabulary = im.b.Shape(x.tensor).Len(), x.stages, x.labels
 		return port, x.tensor, nil
 	case isIndex(x.typ):
 		return port, 0, fmt.Errorf("it is %v, and the only such output that is supported is a class from ArgMax", x.typ)

@@ -68,7 +68,21 @@ func chain(e *expr) (source *expr, stages []receipt.Stage, err error) {
 		}
 		values[i] = min(max(v, -math.MaxFloat32), math.MaxFloat32) // a card is JSON
 	}
-	return source, append(stages, stage(name, values...)), nil
+	return source, append(stages, grouped(stage(name, values...))), nil
+}
+
+// grouped lists once each run of a stage's values, if all runs are equally long, as the channels of an image are.
+func grouped(s receipt.Stage) receipt.Stage {
+	run := len(s.Values)
+	for i := 1; i < len(s.Values); i++ {
+		if s.Values[i] != s.Values[i-1] {
+			run = gcd(run, i)
+		}
+	}
+	if run > 1 {
+		s.Values, s.Group = picked(s.Values, strided([]int{len(s.Values) / run}, []int{run}, 0)), run
+	}
+	return s
 }
 
 // read returns the numbers of a reading, which is r once it has the columns and stages of e, a function of an input.

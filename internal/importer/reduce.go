@@ -94,7 +94,16 @@ func (im *importer) sum(x *codes, axes []int, scale float32) (*activation, error
 		// The view repeats an element along a summed axis, which only a tensor of its own can do.
 		term.Factors[0] = tensor.At(x.tensor(longAxes(x.dims)...), picked(vars, longAxes(x.dims))...)
 	}
-	return im.product(dims, kept, []float32{scale}, term)
+	return im.pooled(dims, kept, scale, term)
+}
+
+// pooled is a product that has no weights. Its unit is coarse, so a float that is added to it is not rounded as a bias is.
+func (im *importer) pooled(dims, axes []int, scale float32, term tensor.Term) (*activation, error) {
+	y, err := im.product(dims, axes, []float32{scale}, term)
+	if err == nil {
+		y.product.biased = true
+	}
+	return y, err
 }
 
 // greatest is the maximum along some axes or, with the sign -1, the minimum.

@@ -23,8 +23,12 @@ var (
 	exact = regexp.MustCompile(`^(synth\.|` +
 		`QOperator\.(with_matmul|skip_from_input|gemm_\w+|towers|relu|clip|leaky|prelu|abs|neg|sign|floor|ceil|round|sqrt)\.|` +
 		`QOperator\.tabular\.(columns|an_input_each|one_table|stacked|categories_as_floats|halves)\.|` +
+		`QOperator\.images\.(vgg|resnet|mobilenet|grouped|inception|sound|keras|normalized|averaged)\.|` +
 		`QDQ\.(towers|relu|leaky|abs|neg|sign|floor|ceil|round|sqrt)\.|` +
 		`other\.(u?int8_ports|with_float_bias)$)`)
+
+	// leftInFloats names the models that are refused with the advice to use QDQ. Their QDQ twins have followed it.
+	leftInFloats = regexp.MustCompile(`^QOperator\.images\.(squeeze_and_excite|unet)\.`)
 
 	// fusible names the models whose every elementwise node fits in a Dense's steps.
 	fusible = regexp.MustCompile(`^Q\w+\.(relu|clip|sigmoid|tanh|leaky|gelu\w*|silu|with_matmul|narrow|prelu|batchnorm)\.\w+_(channel|tensor|symmetric)`)
@@ -59,6 +63,12 @@ func TestAgainstONNXRuntime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m, err := importer.Import(read(t, path))
+			if leftInFloats.MatchString(name) {
+				if err == nil || !strings.Contains(err.Error(), "QuantFormat.QDQ") {
+					t.Errorf("got %v", err)
+				}
+				return
+			}
 			if err != nil {
 				t.Fatal(err)
 			}

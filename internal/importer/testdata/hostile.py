@@ -21,7 +21,7 @@ EDGES = [0, 1, -1, 2, 3, 100, 127, -128, 255, 2**31 - 1, 2**32 + 1, 2**53 + 1, 2
 
 
 class RandomNet(Net):
-    """Each step_ method takes a quantized float value and its shape, and returns another value."""
+    """Each step_ or image_ method takes a float value, mostly a quantized one, and its shape, and returns another."""
 
     def __init__(self, r):
         super().__init__(r.getrandbits(32), r.choice(["batch", "batch", 1, 2, 3]), r.random() < 0.2, r.choice([10, r.randint(10, 24), r.randint(10, 24)]))
@@ -170,10 +170,96 @@ class RandomNet(Net):
         return self("Concat", x, self.fake(self("Abs", x)), axis=self.axis(shape))
 
     def step_reduce(self, x, shape):
-        op, since = self.r.choice([("ReduceSum", 13), ("ReduceMean", 18)])
-        y = self.listed(op, x, since, axes=[self.axis(shape)])
+        op, since = self.r.choice([("ReduceSum", 13), ("ReduceMean", 18), ("ReduceMax", 18), ("ReduceMin", 18)])
+        y = self.listed(op, x, since, axes=self.axes(shape))
         self.nodes[-1].attribute.append(helper.make_attribute("keepdims", self.r.choice([0, 1, 1, 2])))
         return y
+
+    def window(self, shape, op):
+        r, n = self.r, max(len(shape) - 2, 1)
+        pick = lambda *choices: [r.choice(choices) for _ in range(n)]
+        attributes = self.some(strides=pick(1, 2, 2, 3), pads=pick(0, 1, 1, 2) + pick(0, 1, 1))
+        if r.random() < 0.25:
+            attributes = self.some(strides=pick(1, 2, 3)) | {"auto_pad": r.choice(["SAME_UPPER", "SAME_LOWER", "VALID"])}
+        if r.random() < 0.25 and (op != "AveragePool" or self.opset >= 19):
+            attributes["dilations"] = pick(1, 2)
+        return attributes | {"kernel_shape": pick(1, 2, 2, 3)}
+
+    def image_conv(self, x, shape):
+        r, op = self.r, self.r.choice(["Conv", "Conv", "QLinearConv", "ConvTranspose"])
+        fan_in, attributes = shape[min(1, len(shape) - 1)], self.window(shape, op)
+        group = r.choice([1, 1, 2, fan_in])
+        channels = group * r.choice([1, 2, 3])
+        dims = [channels, max(fan_in // group, 1)]
+        if op == "ConvTranspose":
+            dims, group = [fan_in, channels], 1
+            attributes |= self.some(output_padding=[r.choice([0, 1])] * len(attributes["kernel_shape"]))
+        w = self.matrix(*dims, *attributes["kernel_shape"]), r.uniform(0.005, 0.01), np.int8(r.choice([0, 3]))
+        if op != "QLinearConv":
+            return self(op, x, self("DequantizeLinear", *w), *[self.vector(channels)][: r.randint(0, 1)], group=group, **attributes)
+        a, y = self.grid(np.uint8), self.grid(np.uint8)
+        bias = (self.vector(channels) * 900).astype(np.int32)
+        return self("DequantizeLinear", self(op, self("QuantizeLinear", x, *a), *a, *w, *y, bias, group=group, **attributes), *y)
+
+    def image_pool(self, x, shape):
+        op = self.r.choice(["MaxPool", "MaxPool", "AveragePool", "AveragePool", "GlobalMaxPool", "GlobalAveragePool"])
+        attributes = {} if "Global" in op else self.window(shape, op) | self.some(ceil_mode=1)
+        attributes |= self.some(count_include_pad=1) if op == "AveragePool" else {}
+        if "Average" not in op or self.r.random() < 0.6:
+            return self(op, x, **attributes)
+        a, y = self.grid(np.uint8), self.grid(np.uint8)
+        return self("DequantizeLinear", self("QLinear" + op, self("QuantizeLinear", x, *a), *a, *y, domain=MS, **attributes), *y)
+
+    def image_resize(self, x, shape):
+        r, factors = self.r, [1, 1] + [self.r.choice([1, 2, 3, 1.5]) for _ in shape[2:]]
+        if r.random() < 0.3:
+            return self(r.choice(["DepthToSpace", "SpaceToDepth"]), x, blocksize=2, **(self.some(mode="CRD") if shape[1:2] == [4] else {}))
+        if self.opset < 11:
+            return self("Resize", x, f32(factors))
+        modes = self.some(
+            coordinate_transformation_mode=r.choice(["asymmetric", "pytorch_half_pixel", "align_corners"]),
+            nearest_mode=r.choice(["floor", "ceil", "round_prefer_ceil"]),
+        )
+        sizes = [f32([]), np.int64(np.multiply(factors[: len(shape)], shape))] if r.random() < 0.3 else [f32(factors)]
+        return self("Resize", x, f32([]), *sizes, **modes)
+
+    def step_pad(self, x, shape):
+        pads = [self.r.choice([0, 0, 1, 2, -1]) if i % len(shape) else 0 for i in range(2 * len(shape))]
+        mode, value = self.some(mode=self.r.choice(["edge", "reflect", "wrap"])), self.some(value=0.37)
+        return self("Pad", x, pads=pads, **mode, **value) if self.opset < 11 else self("Pad", x, np.array(pads), *value.values(), **mode)
+
+    def step_repeat(self, x, shape):
+        sizes = np.array([self.r.choice([1, 1, 1, d, 2]) for d in shape])
+        return self("Tile", x, sizes) if self.r.random() < 0.5 else self("Expand", x, np.append([2][: self.r.randint(0, 1)], sizes).astype(np.int64))
+
+    def step_where(self, x, shape):
+        test = self(self.r.choice(["Less", "Greater", "LessOrEqual", "Equal"]), self.r.choice([x, self.operand(shape)]), self.operand(shape))
+        if self.r.random() < 0.4:
+            test = self(self.r.choice(["And", "Or", "Xor"]), self("Not", test), self.operand(shape) > 0)
+        if self.r.random() < 0.3:
+            return self("Mul", x, self("Cast", test, to=TensorProto.FLOAT))
+        return self("Where", test, *self.r.sample([x, self.operand(shape)], 2))
+
+    def step_mask(self, x, shape):
+        n = shape[-1]
+        count = self("Range", *(np.int64(v) for v in self.r.choice([(0, n, 1), (n, 0, -1), (-3, 2 * n - 3, 2)])))
+        if self.r.random() < 0.5:
+            count = self("Mod", count, np.int64(self.r.choice([2, -3])), **self.some(fmod=1))
+        if self.r.random() < 0.5:
+            count = self("Trilu", self("Expand", count, np.array([2, n])), np.int64(self.r.randint(-1, 1)), **self.some(upper=0))
+            count = self.listed("ReduceSum", count, 13, axes=[0])
+        return self("Add", x, self("Mul", self("Cast", count, to=TensorProto.FLOAT), 0.213))
+
+    def step_gather_many(self, x, shape):
+        if self.r.random() < 0.5:
+            return self("GatherND", x, self.random.integers(-1, 1, (2, self.r.randint(1, len(shape)))))
+        return self("GatherElements", x, self.random.integers(-2, 2, [self.r.randint(1, d) for d in shape]), axis=self.axis(shape))
+
+    def step_two_activations(self, x, shape):
+        order = [*range(len(shape) - 2), len(shape) - 1, len(shape) - 2][: len(shape)]
+        turned = self.fake(self("Transpose", self("Abs", x), perm=[axis % len(shape) for axis in order]))
+        weights = self("DequantizeLinear", self.matrix(2, shape[max(len(shape) - 2, 0)]), 0.013)
+        return self("MatMul", *self.r.choice([(x, turned), (turned, x), (weights, x)]))
 
     def embedding(self, width):
         """Looks up by a float input, which the graph scales, casts and perhaps clips or casts back."""
@@ -192,13 +278,20 @@ class RandomNet(Net):
     def build(self):
         r = self.r
         dims = r.choice([[2], [3], [4], [2, 3], [3, 3], [1, 2], [2, 2, 2], [1, 1, 3], [2, 1, 1]])
-        x = self.fake(self.embedding(dims[0]) if r.random() < 0.1 else self.input(*dims))
         steps = [getattr(self, name) for name in dir(self) if name.startswith("step_")]
+        if r.random() < 0.3:
+            dims = r.choice([[2, 7], [4, 4, 6], [1, 5, 4], [3, 6, 5], [2, 3, 3, 4]])
+            steps += [self.image_conv, self.image_pool] * 15 + [self.image_resize] * 6
+        x = self.embedding(dims[0]) if r.random() < 0.1 else self.input(*dims)
+        if r.random() < 0.85:
+            x = self.fake(x)
         for _ in range(r.randint(1, 3)):
             if shape := self.shape_of(x):
-                x = self.fake(r.choice(steps + [self.step_reshape])(x, shape))
+                x = r.choice(steps + [self.step_reshape])(x, shape)
+                x = x if r.random() < 0.2 else self.fake(x)
             if r.random() < 0.25:
                 x = self.fake(self.step_shape(x, shape))
+        x = x if r.random() < 0.3 else self.fake(x)
         if r.random() < 0.15:
             op = r.choice(["Softmax", "LogSoftmax", "ArgMax"])
             y = self(op, x, **self.some(axis=self.axis(self.shape_of(x) or [1])))

@@ -100,6 +100,73 @@ def qgemm(x, sx, zx, w, sw, zw, c, sy, zy, **attributes):
     return quantize(y if c is None else replace(y, integers=y.integers + c), sy, zy)
 
 
+def windows(x, fill, kernel_shape, strides=None, dilations=None, pads=None, auto_pad=b"NOTSET", ceil_mode=0, **_):
+    """Returns each window of x, with the taps as more axes at the end."""
+    n, kernel = len(kernel_shape), np.array(kernel_shape)
+    size, strides, dilations = np.array(x.shape[2:]), np.array(strides or [1] * n), np.array(dilations or [1] * n)
+    span, pads = (kernel - 1) * dilations + 1, np.reshape(pads or [0] * 2 * n, (2, n))
+    if auto_pad.startswith(b"SAME"):
+        total = np.maximum((size - 1) // strides * strides + span - size, 0)
+        pads = np.array([total // 2, total - total // 2])[:: 1 if auto_pad == b"SAME_UPPER" else -1]
+    if ceil_mode:
+        pads[1] += (span - size - pads.sum(0)) % strides
+    x = np.pad(x, [(0, 0), (0, 0), *pads.T], constant_values=fill)
+    x = np.lib.stride_tricks.sliding_window_view(x, span, tuple(range(2, 2 + n)))
+    return x[(..., *(slice(None, None, step) for step in (*strides, *dilations)))]
+
+
+def by_channel(v, rank):
+    if isinstance(v, Scaled):
+        return Scaled(by_channel(v.integers, rank), by_channel(v.scale, rank))
+    return np.reshape(v, [-1] + [1] * (rank - 2))
+
+
+def conv(x, w, c=None, group=1, kernel_shape=None, **attributes):
+    rank = x.integers.ndim
+    taps = windows(x.integers, 0, w.integers.shape[2:], **attributes)
+    axes = [1, *range(rank, 2 * rank - 2)], list(range(1, rank))
+    sums = [np.tensordot(*pair, axes) for pair in zip(np.split(taps, group, 1), np.split(w.integers, group))]
+    y = Scaled(np.moveaxis(np.concatenate(sums, -1), -1, 1), by_channel(x.scale * w.scale, rank), is_product=True)
+    return y if c is None else add(y, by_channel(c, rank))
+
+
+def conv_transpose(x, w, c, strides, pads, output_padding, kernel_shape, group):
+    """Is a convolution, with the kernel turned round, of the input spread out with zeros."""
+    spread = np.zeros([*x.integers.shape[:2], *((np.array(x.integers.shape[2:]) - 1) * strides + 1)], np.int64)
+    spread[(..., *(slice(None, None, step) for step in strides))] = x.integers
+    pads = np.array(kernel_shape) - 1 - np.reshape(pads, (2, -1)) + [np.zeros_like(output_padding), output_padding]
+    turned = np.flip(w.integers.swapaxes(0, 1), tuple(range(2, spread.ndim)))
+    return conv(replace(x, integers=spread), replace(w, integers=turned), c, pads=pads.reshape(-1).tolist())
+
+
+def qlinear_conv(x, sx, zx, w, sw, zw, sy, zy, c=np.zeros(1, np.int64), **attributes):
+    y = conv(dequantize(x, sx, zx), dequantize(w, sw, zw, 0), **attributes)
+    return quantize(replace(y, integers=y.integers + by_channel(c, x.ndim)), sy, zy)
+
+
+def max_pool(x, **attributes):
+    if isinstance(x, Scaled):
+        return replace(x, integers=max_pool(x.integers, **attributes))
+    return windows(x, x.min(), **attributes).max(tuple(range(x.ndim, 2 * x.ndim - 2)))
+
+
+def average_pool(x, count_include_pad=0, **attributes):
+    taps = tuple(range(x.integers.ndim, 2 * x.integers.ndim - 2))
+    counts = windows(np.ones_like(x.integers[:1, :1]), count_include_pad, **attributes).sum(taps)
+    common = np.lcm.reduce(counts.reshape(-1))
+    sums = windows(x.integers, 0, **attributes).sum(taps) * (common // counts)
+    return Scaled(sums, x.scale / f32(common), is_product=True, has_bias=True)
+
+
+def global_average_pool(x):
+    return reduce(mean=True)(x, range(2, x.integers.ndim))
+
+
+def qlinear_global_average_pool(x, sx, zx, sy, zy, **_):
+    sums = global_average_pool(dequantize(x, sx, zx)).integers
+    return saturate(sums.astype(f32) * (sx / (sy * f32(math.prod(x.shape[2:])))), zy)
+
+
 def fma(a, b, c):
     return (np.longdouble(a) * np.longdouble(b) + np.longdouble(c)).astype(f32)
 
@@ -123,7 +190,7 @@ def qlinear_concat(sy, zy, *inputs, axis):
 
 def reduce(mean):
     def run(x, axes, keepdims=1):
-        scale = x.scale / f32(x.integers.shape[axes[0]] if mean else 1)
+        scale = x.scale / f32(math.prod(x.integers.shape[axis] for axis in axes) if mean else 1)
         return Scaled(x.integers.sum(tuple(axes), keepdims=bool(keepdims)), scale, is_product=True, has_bias=True)
 
     return run
@@ -135,6 +202,7 @@ def softmax(x, axis=-1, opset=None):
 
 
 def batch_normalization(x, *constants, epsilon=float(f32(1e-5))):
+    constants = [by_channel(floats(c), floats(x).ndim) for c in constants]
     if isinstance(x, Scaled):
         return once(lambda x, scale, bias, mean, variance: (x - mean) / np.sqrt(variance + epsilon) * scale + bias)(x, *constants)
     scale, bias, mean, variance = map(floats, constants)  # x is an input
@@ -165,6 +233,14 @@ OPERATORS = {
     "MatMul": gemm,
     "QGemm": qgemm,
     "QLinearMatMul": lambda *inputs: qgemm(*inputs[:6], None, *inputs[6:]),
+    "Conv": conv,
+    "ConvTranspose": conv_transpose,
+    "QLinearConv": qlinear_conv,
+    "MaxPool": max_pool,
+    "AveragePool": average_pool,
+    "GlobalAveragePool": global_average_pool,
+    "QLinearAveragePool": qlinear(average_pool),
+    "QLinearGlobalAveragePool": qlinear_global_average_pool,
     "Add": add,
     "QLinearAdd": qlinear_add,
     "QLinearMul": qlinear(once(np.multiply)),
@@ -192,7 +268,7 @@ OPERATORS = {
 def standard(node, inputs):
     """Leaves an operator to ONNX's own reference, in float64."""
     inputs = [floats(x) for x in inputs]
-    feeds = {name: x.astype(f64) if x.dtype == f32 else x for name, x in zip(node.input, inputs)}
+    feeds = {name: x.astype(f64) if x.dtype == f32 else x for name, x in zip(node.input, inputs) if name}
     return [y.astype(f32) if y.dtype == f64 else y for y in ReferenceEvaluator(node).run(None, feeds)]
 
 

@@ -6,6 +6,7 @@ Runtime, with and without its optimizer, and reference.py give for them."""
 
 import json
 import logging
+import multiprocessing
 import sys
 import zlib
 from pathlib import Path
@@ -15,12 +16,16 @@ import onnx
 import onnxruntime as ort
 from onnxruntime.quantization import CalibrationDataReader, QuantFormat, QuantType, quantize_static
 
+import images
 import networks
 import reference
 import tabular
 
 ROWS = 512
 INT8, UINT8 = QuantType.QInt8, QuantType.QUInt8
+
+# The QOperator form leaves a node of these in floats, so they have no answers.
+LEFT_IN_FLOATS = ("QOperator.images.squeeze_and_excite.", "QOperator.images.unet.")
 
 # A name, the batch dimension, and the arguments of quantize_static.
 SETTINGS = [
@@ -80,9 +85,10 @@ def write_models(folder):
         for name, build in networks.FLOAT.items():
             for setting, batch, arguments in SETTINGS:
                 quantize(f"{form}.{name}.{setting}", build, form, batch, arguments)
-        for name, build in tabular.FLOAT.items():
-            for setting, batch, arguments in SETTINGS[:3]:
-                quantize(f"{form}.tabular.{name}.{setting}", build, form, batch, arguments)
+        for family in (tabular, images):
+            for name, build in family.FLOAT.items():
+                for setting, batch, arguments in SETTINGS[:3]:
+                    quantize(f"{form}.{family.__name__}.{name}.{setting}", build, form, batch, arguments)
         for name, activation in networks.RARE_ACTIVATIONS.items():
             quantize(f"{form}.{name}.{SETTINGS[0][0]}", networks.perceptron(activation), form, *SETTINGS[0][1:])
     for name, build in (networks.BY_HAND | tabular.BY_HAND).items():
@@ -91,6 +97,7 @@ def write_models(folder):
 
 def run(path, feeds, level):
     options = ort.SessionOptions()
+    options.log_severity_level = 3
     options.intra_op_num_threads = 1
     options.graph_optimization_level = level
     options.add_session_config_entry("session.qdqisint8allowed", "1")
@@ -99,6 +106,8 @@ def run(path, feeds, level):
 
 
 def write_answers(path):
+    if path.name.startswith(LEFT_IN_FLOATS):
+        return
     model = onnx.load(path)
     feeds = batches(model, np.random.default_rng(1))
     whole = {name: np.concatenate([feed[name] for feed in feeds]) for name in feeds[0]}
@@ -116,5 +125,5 @@ if __name__ == "__main__":
     ort.set_default_logger_severity(3)
     folder = Path(sys.argv[1])
     write_models(folder)
-    for path in sorted(folder.glob("*.onnx")):
-        write_answers(path)
+    with multiprocessing.get_context("spawn").Pool(4) as pool:
+        pool.map(write_answers, sorted(folder.glob("*.onnx")), 4)
