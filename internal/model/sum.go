@@ -99,7 +99,15 @@ func (b *Builder) Concat(axis int, parts ...TensorID) TensorID {
 	if !shape.Valid() {
 		return b.fail(shape, "a tensor of shape %v is too large", shape)
 	}
-	return b.emit(s, shape, r)
+	if axis != 0 || !slices.ContainsFunc(parts, func(part TensorID) bool { return len(b.Tensor(part).Ranges) > 1 }) {
+		return b.emit(s, shape, r)
+	}
+	var ranges []tensor.Range
+	for _, part := range parts {
+		own := b.Tensor(part)
+		ranges = append(ranges, slices.Repeat(own.Ranges, own.Shape[0]/len(own.Ranges))...)
+	}
+	return b.emit(s, shape, ranges...)
 }
 
 // BoundedSum is Sum for a result that lies in r for a reason that ranges alone don't show.

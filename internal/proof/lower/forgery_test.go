@@ -50,7 +50,7 @@ func (a *attempt) complete() {
 		switch t.Kind {
 		case slice.Sum:
 			a.choose(ID(id), tensortest.Sum(t.Shape, a.Rows, t.Terms, func(id ID) *tensor.Array { return a.Arrays[id] })...)
-		case slice.Read:
+		case slice.Read, slice.Request:
 			fresh := a.NewWitness(a.memory, a.Rows, a.Arrays)
 			fresh.Arrays[id] = nil
 			a.Arrays[id] = fresh.Array(ID(id))

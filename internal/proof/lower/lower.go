@@ -122,6 +122,8 @@ func (b *builder) op(op *model.Op) (err error) {
 		y = b.divide(op, f)
 	case *model.Max:
 		y = b.max(op, f)
+	case *model.Forest:
+		y, err = b.forest(op, f)
 	case model.StepFunc:
 		y, err = b.stepFunc(op)
 	default:

@@ -1,0 +1,133 @@
+package model
+
+import (
+	"cmp"
+	"errors"
+	"math/bits"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+)
+
+// A Forest takes a vector of features down each of its trees, and adds the values of the
+// leaves that it reaches to its outputs.
+type Forest struct {
+	In    TensorID
+	Trees []Tree
+	// Depth is the most conditions that any leaf has, and at least one. Leaves and
+	// Width are the most leaves, and the most targets, of any tree.
+	Depth, Leaves, Width int
+}
+
+// maxForestTable bounds the conditions that one op lists, their padding included.
+const maxForestTable = 1 << 24
+
+// Forest adds up the leaves of some trees, in a vector of so many outputs. It makes several ops of them,
+// so that a large forest can be cut into slices. Features must not be negative, and should be dense: a batch pays
+// for each value that one can have.
+func (b *Builder) Forest(features TensorID, outputs int, trees []Tree) TensorID {
+	features = b.activation(features)
+	shape, in := tensor.Shape{outputs}, b.Shape(features)
+	if len(in) != 1 || !b.Range(features).Within(tensor.Range{Hi: MaxTableRows - 1}) || !shape.Valid() || len(trees) == 0 {
+		return b.fail(shape, "a forest needs trees, and a vector of features from 0 to %d", MaxTableRows-1)
+	}
+	alone, errs := make([]Forest, len(trees)), make([]error, len(trees))
+	parallel.For(len(trees), func(i int) {
+		t := &trees[i]
+		alone[i] = Forest{In: features, Trees: []Tree{*t}, Depth: 1, Leaves: len(t.Splits) + 1, Width: len(t.Targets)}
+		errs[i] = t.check(in[0], outputs)
+		if errs[i] == nil {
+			t.Boxes(func(_ int, box []Condition) { alone[i].Depth = max(alone[i].Depth, len(box)) })
+		}
+		if alone[i].Depth*alone[i].Leaves > maxForestTable {
+			errs[i] = errors.New("a tree is too large: its leaves times its depth may be at most 2^24")
+		}
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return b.fail(shape, "%w", err)
+	}
+	var terms []tensor.Term
+	for _, f := range mergeForests(alone) {
+		terms = append(terms, tensor.Times(1, b.Whole(b.emit(f, shape, f.ranges(outputs)...))))
+	}
+	return b.Sum(shape, terms...)
+}
+
+// mergeForests joins forests of one tree into about eight. A request pays for the greatest depth
+// in an op, and a batch for its largest tree, so trees that are alike go together. An op's number of
+// trees is padded to a power of two, so it has that many if it can.
+func mergeForests(alone []Forest) (merged []*Forest) {
+	slices.SortStableFunc(alone, func(a, b Forest) int { return cmp.Or(b.Depth-a.Depth, b.Leaves-a.Leaves) })
+	most := max(16, 1<<bits.Len(uint(len(alone)-1))/8)
+	for len(alone) > 0 {
+		var f *Forest
+		for n := most; f == nil || len(f.Trees) > 1 && max(f.Depth, f.Width)*f.Leaves*len(f.Trees) > maxForestTable; n /= 2 {
+			f = &Forest{In: alone[0].In}
+			for _, one := range alone[:min(n, len(alone))] {
+				f.Trees = append(f.Trees, one.Trees...)
+				f.Depth, f.Leaves, f.Width = max(f.Depth, one.Depth), max(f.Leaves, one.Leaves), max(f.Width, one.Width)
+			}
+		}
+		merged, alone = append(merged, f), alone[len(f.Trees):]
+	}
+	return merged
+}
+
+func (f *Forest) ranges(outputs int) []tensor.Range {
+	ranges := make([]tensor.Range, outputs)
+	for _, t := range f.Trees {
+		for w, target := range t.Targets {
+			ranges[target] = plus(ranges[target], tensor.RangeOf(t.Values[w]))
+		}
+	}
+	return ranges
+}
+
+// Reach calls visit with the leaf of each tree that each request reaches. It works on every core, but
+// never on one request in two places at once.
+func (f *Forest) Reach(features *tensor.Array, visit func(tree, request, leaf int)) {
+	const block = 64 // requests, which take each tree in turn while it is in the cache
+	width, rows := features.Shape[0], features.Rows
+	parallel.For((rows+block-1)/block, func(i int) {
+		first := i * block
+		x := make([]int32, min(block, rows-first)*width)
+		for at := range x {
+			x[at] = features.At(at%width*rows + first + at/width)
+		}
+		for t := range f.Trees {
+			for k := range len(x) / width {
+				visit(t, first+k, f.Trees[t].leaf(x[k*width:][:width]))
+			}
+		}
+	})
+}
+
+func (f *Forest) inputs() []*TensorID { return []*TensorID{&f.In} }
+
+func (f *Forest) run(out *tensor.Array, array func(TensorID) *tensor.Array) {
+	sums := make([]int32, out.Len())
+	f.Reach(array(f.In), func(tree, request, leaf int) {
+		t := &f.Trees[tree]
+		for w, target := range t.Targets {
+			sums[target*out.Rows+request] += t.Values[w][leaf]
+		}
+	})
+	out.Write(sums, 0)
+}
+
+func (f *Forest) hash(h digester) {
+	for _, t := range f.Trees {
+		h.json("tree", t)
+	}
+}
+
+func (f *Forest) cost(m *Model, out *Tensor) Cost {
+	trees, features := int64(len(f.Trees)), &m.Tensors[f.In]
+	each := costCommit + costLookup + int64(f.Depth)*(costCommit+3*costLookup)
+	return Cost{
+		PerRequest: trees*each + (costCommit+2*costLookup)*int64(features.Shape[0]),
+		PerBatch: costConstant*trees*int64(f.Leaves*(2*f.Depth+f.Width)+f.Width*out.Shape[0]) +
+			2*costCountedRow*features.Range().Len(),
+	}
+}
