@@ -147,7 +147,7 @@ func (s Stage) group(width int) int {
 func RunStages(stages []Stage, x []float64) []float64 {
 	vectors := [][]float64{x}
 	for _, s := range stages {
-		vectors = append(vectors, s.run(operands(s, vectors)))
+		vectors = append(vectors, s.Apply(operands(s, vectors)...))
 	}
 	return vectors[len(stages)]
 }
@@ -159,7 +159,8 @@ func (s Stage) round(v float64) float64 {
 	return float64(float32(v))
 }
 
-func (s Stage) run(in [][]float64) (y []float64) {
+// Apply returns the stage's result for some operands, which must fit it.
+func (s Stage) Apply(in ...[]float64) (y []float64) {
 	switch x := in[0]; s.Op {
 	case "Softmax", "LogSoftmax", "ArgMax", "Sum":
 		for group := range slices.Chunk(x, s.group(len(x))) {
@@ -202,7 +203,7 @@ func (s Stage) applyToEach(in [][]float64) []float64 {
 				spread = append(spread, v)
 			}
 		}
-		in = append(in, spread)
+		in = append(slices.Clip(in), spread)
 	}
 	width, apply := 0, elementwise[s.Op].apply
 	for _, x := range in {

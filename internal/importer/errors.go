@@ -55,14 +55,9 @@ func (n UnsupportedNode) label() string {
 	return fmt.Sprintf("%.80q (%s)", n.Name, operator[1:len(operator)-1])
 }
 
-func isTrees(op string) bool { return strings.HasPrefix(op, "TreeEnsemble") }
-
 // unknownOperator says what to do about an operator that Import doesn't know.
 func unknownOperator(op string) error {
 	const unsupported = "this operator is not supported: "
-	if isTrees(op) {
-		return errors.New("trees can't be proved yet: only quantized networks can")
-	}
 	switch op {
 	case "DynamicQuantizeLinear", "DynamicQuantizeMatMul", "MatMulInteger", "MatMulIntegerToFloat", "MatMulNBits":
 		return errors.New("dynamic and weight-only quantization are not supported: take the float model and " + quantizeAdvice)

@@ -36,7 +36,7 @@ func (g *testGraph) node(op string, in ...string) string {
 var domains = map[string]string{
 	"QGemm": onnx.Microsoft, "QLinearAdd": onnx.Microsoft, "QLinearMul": onnx.Microsoft, "QLinearConcat": onnx.Microsoft,
 	"QLinearSigmoid": onnx.Microsoft, "QLinearSoftmax": onnx.Microsoft, "QLinearLeakyRelu": onnx.Microsoft,
-	"Scaler": onnx.ML, "ArrayFeatureExtractor": onnx.ML, "ZipMap": onnx.ML, "TreeEnsembleRegressor": onnx.ML,
+	"Scaler": onnx.ML, "ArrayFeatureExtractor": onnx.ML, "ZipMap": onnx.ML,
 }
 
 func (g *testGraph) with(op string, attributes map[string]any, in ...string) string {

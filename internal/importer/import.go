@@ -5,7 +5,7 @@
 // nothing. Each expression becomes ops where the graph quantizes it (lower.go), so every spelling of a function gives
 // the same table. An operator sees ONNX's own shapes, and codes.go takes it to the model's tensors and back.
 //
-// Of the project, the package imports onnx, model, tensor and receipt.
+// Of the project, the package imports onnx, trees (which takes any graph that has trees), model, tensor and receipt.
 package importer
 
 import (
@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/trees"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/tensor"
 )
@@ -31,6 +32,9 @@ func Import(file []byte) (*model.Model, error) {
 	if err != nil {
 		return nil, err
 	}
+	if trees.Has(g) {
+		return importTrees(g)
+	}
 	if isFloatModel(g) {
 		return nil, ErrFloatModel
 	}
@@ -39,6 +43,17 @@ func Import(file []byte) (*model.Model, error) {
 	if err != nil && batch > 1 {
 		// Some node may mix the rows. Then they are no batch after all, and a request is the whole tensors.
 		return newImporter(g, 1).run()
+	}
+	return m, err
+}
+
+func importTrees(g *onnx.Graph) (*model.Model, error) {
+	var unsupported []UnsupportedNode
+	m, err := trees.Import(g, func(n *onnx.Node, reason error) {
+		unsupported = append(unsupported, UnsupportedNode{cmp.Or(n.Name, n.Out[0]), n.Op, reason.Error()})
+	})
+	if unsupported != nil {
+		return nil, &UnsupportedError{unsupported}
 	}
 	return m, err
 }
@@ -99,7 +114,7 @@ func (im *importer) run() (_ *model.Model, err error) {
 func isFloatModel(g *onnx.Graph) bool {
 	return !slices.ContainsFunc(g.Inputs, func(v onnx.Value) bool { return isByte(v.Type) }) &&
 		!slices.ContainsFunc(g.Initializers, func(t *onnx.Tensor) bool { return isQuantized(t.Type) }) &&
-		!slices.ContainsFunc(g.Nodes, func(n *onnx.Node) bool { return strings.Contains(n.Op, "uantize") || isTrees(n.Op) })
+		!slices.ContainsFunc(g.Nodes, func(n *onnx.Node) bool { return strings.Contains(n.Op, "uantize") })
 }
 
 // apply defines a node's outputs. It passes over a known operator that reads what a refused node should have written,

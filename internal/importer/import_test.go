@@ -39,7 +39,6 @@ func TestImportSaysWhatIsWrong(t *testing.T) {
 		"(Gemm): it would widen its first input": func(g g) string {
 			return g.fake(g.node("Gemm", g.x(), g.weights(3, 3), g.tensor(onnx.Float, []int{1, 1, 3}, 1)), 1)
 		},
-		"trees can't be proved yet": func(g g) string { return g.node("TreeEnsembleRegressor", g.input(onnx.Float, 1, 3)) },
 		"its list of axes is empty": func(g g) string { return g.node("Squeeze", g.x(), g.ints()) },
 		"it must have a batch of vectors": func(g g) string {
 			return g.with("Scaler", map[string]any{"offset": []float32{1, 2}, "scale": []float32{3, 4}}, g.fake(g.input(onnx.Float, 1, 2, 2), 1))

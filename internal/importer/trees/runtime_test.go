@@ -1,0 +1,146 @@
+package trees_test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/programs"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+var (
+	files = flag.String("files", "testdata", "the folder of the models to compare with ONNX Runtime")
+	rows  = flag.Int("rows", 300, "how many requests to try on each")
+)
+
+// An answer is a request with ONNX Runtime's outputs, or with none if it refused.
+type answer struct{ Inputs, Outputs []receipt.Tensor }
+
+func python(t *testing.T, args ...string) {
+	python := os.Getenv("SLICEPROOF_PYTHON")
+	if python == "" {
+		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
+	}
+	out, err := exec.CommandContext(t.Context(), python, append([]string{"-B"}, args...)...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
+// eachFile gives check each model of a folder, with ONNX Runtime's answers if that loads it.
+func eachFile(t *testing.T, folder string, rows int, check func(t *testing.T, name string, file []byte, answers []answer)) {
+	paths, _ := filepath.Glob(filepath.Join(folder, "*.onnx"))
+	if len(paths) == 0 {
+		t.Fatal("there are no models")
+	}
+	dir := t.TempDir()
+	python(t, append([]string{"testdata/answer.py", dir, fmt.Sprint(rows)}, paths...)...)
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".onnx")
+		t.Run(name, func(t *testing.T) {
+			var answers []answer
+			if text, err := os.ReadFile(filepath.Join(dir, name+".json")); err == nil {
+				must(t, json.Unmarshal(text, &answers))
+			}
+			file, err := os.ReadFile(path)
+			must(t, err)
+			check(t, name, file, answers)
+		})
+	}
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// load imports a file, and returns the model with a card of its ports, as a verifier would read them.
+func load(t testing.TB, file []byte) (*model.Model, *receipt.Card, error) {
+	m, err := importer.Import(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	text, err := json.Marshal(receipt.Card{Inputs: m.Inputs, Outputs: m.Outputs})
+	must(t, err)
+	card := new(receipt.Card)
+	must(t, json.Unmarshal(text, card))
+	if receipt.Width(card.Inputs) != m.Width(m.Input) || receipt.Width(card.Outputs) != m.Width(m.Output) {
+		t.Fatal("the ports don't fit the tensors")
+	}
+	must(t, m.CheckRanges(programs.Inputs(m, 20, 1)))
+	return m, card, nil
+}
+
+// compare returns how many requests' outputs are not ONNX Runtime's, and says how the first differs. Floats may
+// be 0.00002 apart, times the largest of that output if that is over 1. Any other value must be equal.
+func compare(t *testing.T, m *model.Model, card *receipt.Card, answers []answer) (wrong int, first string) {
+	largest, worst := map[string]float64{}, 0.0
+	for _, a := range answers {
+		for _, y := range a.Outputs {
+			for _, v := range y.Data {
+				if math.Abs(v) > largest[y.Name] {
+					largest[y.Name] = math.Abs(v)
+				}
+			}
+		}
+	}
+	same := func(got, want receipt.Tensor) bool {
+		near := func(a, b float64) bool {
+			distance := math.Abs(a-b) / max(1, largest[got.Name])
+			if distance < 2e-5 {
+				worst = max(worst, distance)
+			}
+			// A card gives a finite number for NaN and for an infinity.
+			return a == b || math.IsNaN(b) || distance < 2e-5 && strings.HasPrefix(got.Datatype, "FP")
+		}
+		return got.Name == want.Name && got.Datatype == want.Datatype && slices.Equal(got.Shape, want.Shape) &&
+			slices.Equal(got.Text, want.Text) && slices.EqualFunc(got.Data, want.Data, near)
+	}
+	for _, a := range answers {
+		var got []receipt.Tensor
+		claim, err := card.Quantize(&receipt.Request{Inputs: a.Inputs})
+		if err == nil {
+			got = card.Dequantize(m.Run([][]byte{claim.Codes})[0])
+		}
+		if !slices.EqualFunc(got, a.Outputs, same) {
+			wrong++
+			if wrong == 1 {
+				first = fmt.Sprintf("%.500s\ngave %v (%v)\nnot  %v", fmt.Sprint(a.Inputs), got, err, a.Outputs)
+			}
+		}
+	}
+	t.Logf("%d requests, %d differ; the rest are within %.2g", len(answers), wrong, worst)
+	return wrong, first
+}
+
+// refused has the exporters' files that can't be proved, and some words of the reason.
+var refused = map[string]string{"adaboost_regressor": "TopK"}
+
+// The files are those of testdata/export.py.
+func TestExportedFilesAgreeWithONNXRuntime(t *testing.T) {
+	eachFile(t, *files, *rows, func(t *testing.T, name string, file []byte, answers []answer) {
+		m, card, err := load(t, file)
+		if reason := refused[name]; reason != "" && err != nil && strings.Contains(err.Error(), reason) {
+			return
+		}
+		must(t, err)
+		if len(answers) == 0 {
+			t.Fatal("ONNX Runtime doesn't load it")
+		}
+		if wrong, first := compare(t, m, card, answers); wrong > 0 {
+			t.Error(first)
+		}
+	})
+}
