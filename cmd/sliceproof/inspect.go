@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -15,7 +17,7 @@ import (
 
 func init() {
 	modelCommands = append(modelCommands, &struct {
-		Inspect inspectCmd `cmd:"" help:"Show a model's layers, its cuts and what proving would cost, or every node that is not supported."`
+		Inspect inspectCmd `cmd:"" help:"Show a model's layers, its cuts, what its card makes public and what proving would cost, or every node that is not supported."`
 	}{})
 }
 
@@ -26,6 +28,7 @@ type inspectCmd struct {
 type inspection struct {
 	Parameters int              `json:"parameters"`
 	Slices     int              `json:"slices"`
+	Salted     bool             `json:"salted"`
 	Inputs     []receipt.Port   `json:"inputs"`
 	Outputs    []receipt.Port   `json:"outputs"`
 	Layers     []inspectedLayer `json:"layers"`
@@ -53,7 +56,7 @@ func (c *inspectCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	cuts := m.Cut(max(c.Slices, 2))
-	report := inspection{Parameters: m.Parameters, Slices: len(cuts), Inputs: m.Inputs, Outputs: m.Outputs}
+	report := inspection{Parameters: m.Parameters, Slices: len(cuts), Salted: len(m.Salt) > 0, Inputs: m.Inputs, Outputs: m.Outputs}
 	for i, cut := range cuts {
 		for _, op := range m.Ops[cut.First:cut.End] {
 			if kindOf(op) == "sum" { // which only rearranges, and costs nothing
@@ -92,6 +95,17 @@ func (r inspection) text() string {
 	for _, p := range r.Outputs {
 		fmt.Fprintf(w, "output\t%q\t%s %v\t%s\n", p.Name, p.Datatype, p.Shape, describePort(p))
 	}
+	fmt.Fprint(w, "\nThe card is in every receipt. It shows the names, shapes and scales above, and no weight, threshold or leaf.\n")
+	for _, p := range slices.Concat(r.Inputs, r.Outputs) {
+		for _, line := range publicConstants(p) {
+			fmt.Fprintf(w, "public\t%q\t%s\n", p.Name, line)
+		}
+	}
+	if r.Salted {
+		fmt.Fprintln(w, "The file has a salt, so the card can't confirm a guess at the model.")
+	} else {
+		fmt.Fprintf(w, "The file has no salt, so the card confirms a right guess at the model. To add one, put random text in its metadata under %q.\n", onnx.SaltKey)
+	}
 	fmt.Fprint(w, "\nslice\tlayer\tin\tout\tnode\n")
 	for i, l := range r.Layers {
 		if i == 0 || r.Layers[i-1].Slice != l.Slice {
@@ -107,36 +121,4 @@ func (r inspection) text() string {
 	}
 	w.Flush()
 	return strings.TrimSpace(text.String())
-}
-
-// describePort says what becomes of a port's values, and above all where they clip.
-func describePort(p receipt.Port) string {
-	var tables, quantized, staged int
-	for _, r := range p.Readings {
-		if r.Rows > 0 {
-			tables++
-		} else if quantized++; r.Stages != nil {
-			staged++
-		}
-	}
-	switch {
-	case p.Stages != nil:
-		return fmt.Sprintf("computed by the verifier from %d proved values", p.Codes)
-	case p.Values != nil:
-		return "one of 256 values in the card"
-	case p.Scale > 0:
-		return fmt.Sprintf("from %.4g to %.4g in steps of %.3g", float32(-int(p.Zero))*p.Scale, float32(255-p.Zero)*p.Scale, p.Scale)
-	case p.Readings == nil:
-		return "as it is"
-	}
-	var uses []string
-	if tables > 0 {
-		uses = append(uses, fmt.Sprintf("indices (lookups: %d)", tables))
-	}
-	if staged > 0 {
-		uses = append(uses, "preprocessed as the card says, and quantized")
-	} else if quantized > 0 {
-		uses = append(uses, "quantized")
-	}
-	return strings.Join(uses, "; ")
 }

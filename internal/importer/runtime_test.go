@@ -7,12 +7,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -29,6 +31,9 @@ var (
 
 	// leftInFloats names the models that are refused with the advice to use QDQ. Their QDQ twins have followed it.
 	leftInFloats = regexp.MustCompile(`^QOperator\.images\.(squeeze_and_excite|unet)\.`)
+
+	// proved names models that go on to a receipt: between them, every kind of port and of view.
+	proved = regexp.MustCompile(`^(QOperator\.tabular\.(an_input_each|four_classes)|QDQ\.images\.(resnet|grouped|unet))\.u8s8`)
 
 	// fusible names the models whose every elementwise node fits in a Dense's steps.
 	fusible = regexp.MustCompile(`^Q\w+\.(relu|clip|sigmoid|tanh|leaky|gelu\w*|silu|with_matmul|narrow|prelu|batchnorm)\.\w+_(channel|tensor|symmetric)`)
@@ -83,6 +88,9 @@ func TestAgainstONNXRuntime(t *testing.T) {
 			got := run(t, m, answers.Inputs)
 			if share, worst := compare(t, got, answers.Reference); share > 0 {
 				t.Errorf("%.2f%% of outputs differ from the reference, by up to %.2f%% of their range", 100*share, 100*worst)
+			}
+			if proved.MatchString(name) {
+				prove(t, m, answers.Inputs, got)
 			}
 			share, worst := compare(t, got, answers.Runtime)
 			unfusedShare, unfusedWorst := compare(t, got, answers.Unfused)
@@ -141,6 +149,36 @@ func request(card *receipt.Card, inputs [][][]float32, k int) *receipt.Request {
 		r.Inputs = append(r.Inputs, tensor)
 	}
 	return r
+}
+
+// prove checks that the first few requests' receipts verify, with the wanted outputs.
+func prove(t *testing.T, m *model.Model, inputs, want [][][]float32) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	manifest, err := proof.Compile(t.Context(), m, []int{2}, nil)
+	check(err)
+	prover, err := proof.NewProver(manifest, m)
+	check(err)
+	card, batch, claims := manifest.Card(), &receipt.Batch{Rows: 4, Slices: manifest.Card().Slices}, make([]receipt.Claim, 3)
+	for k := range claims {
+		claims[k], err = card.Quantize(request(card, inputs, k))
+		check(err)
+		batch.Entries = append(batch.Entries, receipt.Entry{Tenant: "acme", ID: "claim"})
+	}
+	check(prover.ProveBatch(t.Context(), batch, claims, nil))
+	for k := range claims {
+		result, err := receipt.Verify(batch.Tree(card).Receipt(k).Bytes(), receipt.Expect{Model: card.Commitment(), Request: request(card, inputs, k)})
+		check(err)
+		for i, output := range result.Outputs {
+			if !slices.EqualFunc(output.Data, want[i][k], func(a float64, b float32) bool { return a == float64(b) }) {
+				t.Errorf("request %d was proved to give %v, want %v", k, output.Data, want[i][k])
+			}
+		}
+	}
 }
 
 // compare returns the share of values that differ, and the greatest difference
