@@ -257,3 +257,30 @@ func TestALongChainIsCommitted(t *testing.T) {
 	a.complete()
 	a.expect(slice.ErrSum)
 }
+
+func TestWrongPairs(t *testing.T) {
+	b := programs.NewMaker(1)
+	x := b.Input(minPairLen)
+	sum := b.Table2(x, b.Requantize(b.Linear(x, 10, 0), []float32{0.01}, tensor.Byte), func(a, b int32) int32 { return (a + b) / 2 })
+	m := b.Finish([]model.TensorID{x}, sum)
+	for name, c := range map[string]struct {
+		change int64
+		want   error
+	}{
+		"honest":           {0, nil},
+		"another low part": {2, slice.ErrSum},
+		"another run":      {4 << 8, slice.ErrMember},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAttempt(t, m, model.Slice{End: len(m.Ops)}, [][]byte{slices.Repeat([]byte{100}, minPairLen)})
+			index, result := a.choices()[0], a.choices()[1]
+			indices := slices.Repeat([]int64{int64(a.Arrays[index].At(0))}, minPairLen)
+			indices[7] += c.change
+			a.choose(index, indices...)
+			a.complete()
+			a.Arrays[result] = a.Arrays[result-1] // the Read, of which the link is a copy
+			a.complete()
+			a.expect(c.want)
+		})
+	}
+}

@@ -86,6 +86,7 @@ func (c *Compiler) Slice(s model.Slice) (*Program, error) {
 	reads, links := Links(m, s)
 	b := newBuilder(c)
 	b.reads = reads
+	b.findPairs(s, links)
 	for _, t := range reads {
 		b.names[t] = b.committed(m.Tensors[t].Shape)
 		b.holds(b.names[t], t)
@@ -115,7 +116,11 @@ func (b *builder) op(op *model.Op) (err error) {
 		b.sums[op.Out] = f // which costs nothing until it is read
 		return nil
 	case *model.Table:
-		y = b.table(op, f)
+		if step := b.pairs[op.Out]; step != nil {
+			y, err = b.stepAndTable(step, op, f)
+		} else {
+			y = b.table(op, f)
+		}
 	case *model.Gather:
 		y = b.gather(op, f)
 	case *model.Divide:
@@ -125,6 +130,9 @@ func (b *builder) op(op *model.Op) (err error) {
 	case *model.Forest:
 		y, err = b.forest(op, f)
 	case model.StepFunc:
+		if b.pairs[op.Out] != nil {
+			return nil // until the table that reads it
+		}
 		y, err = b.stepFunc(op)
 	default:
 		err = fmt.Errorf("there is no lowering for %T", f)

@@ -102,3 +102,14 @@ func TestAwkwardModels(t *testing.T) {
 		})
 	}
 }
+
+func TestResidualSumsArePairedWithTheirSteps(t *testing.T) {
+	m := programs.Perceptron(1, minPairLen, 3)
+	if a := newAttempt(t, m, model.Slice{End: len(m.Ops)}, programs.Inputs(m, 1, 1)); len(a.Members) != 1 {
+		t.Errorf("there are %d tables", len(a.Members))
+	}
+	for _, rows := range []int{1, 16, 1024} {
+		proveAll(t, m, 1, rows)
+	}
+	proveAll(t, m, 3, 4)
+}

@@ -17,25 +17,26 @@ import (
 
 // bindings has a binding for each index of a claim's view. The kept variables stay free.
 func (p *prover) bindings(c claim, kept []int) []binding {
-	shape, dims := p.tensors[c.view.Tensor].Shape, lengths(c.vars)
-	bindings := make([]binding, len(c.view.Indices))
-	for i, group := range c.view.Groups(shape) {
-		index := c.view.Indices[i]
-		if index.Plain(group, dims) && (len(index.Steps) == 0 || slices.Contains(kept, index.Steps[0].Var)) {
-			bindings[i] = keep(group[0])
-			continue
-		}
-		b := binding{length: group.Len(), size: 1, entries: []entry{{from: index.Offset, weight: field.ExtOne}}}
-		for _, step := range index.Steps {
-			b = p.extend(b, c.vars[step.Var], step.Stride, slices.Contains(kept, step.Var))
-		}
-		b.entries = slices.DeleteFunc(b.entries, func(e entry) bool { return e.from < 0 || e.from >= b.length })
-		if b.size > 1 {
-			slices.SortStableFunc(b.entries, func(x, y entry) int { return cmp.Compare(x.to, y.to) })
-		}
-		bindings[i] = b
+	var bindings []binding
+	for i, group := range c.view.Groups(p.tensors[c.view.Tensor].Shape) {
+		bindings = append(bindings, p.binding(c, c.view.Indices[i], group, kept))
 	}
 	return bindings
+}
+
+func (p *prover) binding(c claim, index tensor.Index, group tensor.Shape, kept []int) binding {
+	if index.Plain(group, lengths(c.vars)) && (len(index.Steps) == 0 || slices.Contains(kept, index.Steps[0].Var)) {
+		return keep(group[0])
+	}
+	b := binding{length: group.Len(), size: 1, entries: []entry{{from: index.Offset, weight: field.ExtOne}}}
+	for _, step := range index.Steps {
+		b = p.extend(b, c.vars[step.Var], step.Stride, slices.Contains(kept, step.Var))
+	}
+	b.entries = slices.DeleteFunc(b.entries, func(e entry) bool { return e.from < 0 || e.from >= b.length })
+	if b.size > 1 {
+		slices.SortStableFunc(b.entries, func(x, y entry) int { return cmp.Compare(x.to, y.to) })
+	}
+	return b
 }
 
 // extend adds a variable to a binding.
@@ -109,8 +110,14 @@ func (p *prover) weights(shares []*share, shape tensor.Shape) (sum field.Vec) {
 	for _, c := range shares {
 		var factors [][]field.Ext
 		groups := c.view.Groups(shape)
-		for i, b := range p.bindings(c.claim, nil) {
-			factors = append(factors, pad(b.row(), groups[i]))
+		for i, index := range c.view.Indices {
+			if v := index.Steps; len(v) == 1 && index.Plain(groups[i], lengths(c.vars)) && !c.vars[v[0].Var].summed {
+				eq := poly.Eq(p.point(c.vars[v[0].Var].at))
+				clear(eq[groups[i][0]:])
+				factors = append(factors, eq)
+			} else {
+				factors = append(factors, pad(p.binding(c.claim, index, groups[i], nil).row(), groups[i]))
+			}
 		}
 		if w := p.outer(factors); sum == nil {
 			field.Scale(w, w, p.Values[c.coef])
@@ -131,7 +138,7 @@ func pad(values []field.Ext, shape tensor.Shape) []field.Ext {
 
 // padded is pad as a polynomial. If order is not nil, the values' axis i is the shape's axis order[i].
 func (p *prover) padded(values []field.Ext, shape tensor.Shape, order []int) field.Vec {
-	v := field.Vec(arena.Zeros[field.Pack](p.scratch, poly.Packs(vars(shape))))
+	v := p.zeros(poly.Packs(vars(shape)))
 	place(values, shape, order, func(at int, run []field.Ext) {
 		whole := 0
 		if at%field.Lanes == 0 {

@@ -91,6 +91,11 @@ func (s *session) askAt(id ID, row, at point, value wire) {
 
 // evaluate reads the value of a tensor's extension, and notes it as a claim.
 func (s *session) evaluate(id ID, row, at point) wire {
+	if s.tensors[id].Kind == Constant {
+		axes := s.blockPoint(evaluation{tensor: id, at: at})
+		s.prove(func(p *prover) { p.opening.Evaluate(s.refs[id], p.points(axes)...) })
+		return s.opening.Evaluate(s.refs[id], axes...)
+	}
 	c := s.claimAt(id, row, at)
 	s.prove(func(p *prover) { p.t.Send(p.valueOf(c)) })
 	c.value = s.Read(1)[0]

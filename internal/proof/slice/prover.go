@@ -112,6 +112,9 @@ func CommitLink(memory *arena.Arena, opening whir.Params, a *tensor.Array, memo 
 	return m
 }
 
+// zeros is a vector that lasts until the opening.
+func (p *prover) zeros(packs int) field.Vec { return arena.Zeros[field.Pack](p.scratch, packs) }
+
 // point is the values of some wires.
 func (p *prover) point(wires point) []field.Ext {
 	values := make([]field.Ext, len(wires))

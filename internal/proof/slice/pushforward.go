@@ -16,122 +16,209 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/sumcheck"
 )
 
-// proveChannels runs the sum-check over the channels, and returns what is left of each lookup.
-func (p *prover) proveChannels(readings []*reading, rounds int) []*lines {
-	each, terms := make([]*lines, len(readings)), make([]sumcheck.Term, len(readings))
-	parallel.For(len(readings), func(i int) {
-		r := readings[i]
-		tables, histograms := p.tableLines(r), p.histograms(r)
-		each[i] = newLines(p.scratch, poly.Eq(p.point(r.channel)), r.channels, field.Packs(r.limit), tables, histograms)
-		terms[i] = each[i]
-	})
+// channels is one lookup's part in the sum-check over the channels.
+//
+// Its tables that have channels are lines, by their shift, beside histograms of the index so shifted. All
+// the others together are linear in the channel, so they need only their Reads' values in each.
+type channels struct {
+	byShift map[int]*lines
+	others  *sumcheck.Factors // eq, whether the channel exists, and those values
+}
+
+// proveChannels runs the sum-check over the channels.
+func (p *prover) proveChannels(readings []*reading, rounds int) []*channels {
+	each := make([]*channels, len(readings))
+	parallel.For(len(readings), func(i int) { each[i] = p.newChannels(readings[i]) })
+	var terms []sumcheck.Term
+	for _, c := range each {
+		terms = append(terms, c.others)
+		for _, l := range c.byShift {
+			terms = append(terms, l)
+		}
+	}
 	sumcheck.Prove(p.t, terms, rounds, 3)
 	return each
 }
 
+func (p *prover) newChannels(r *reading) *channels {
+	vars := len(r.channel)
+	values, byShift := make(field.Vec, poly.Packs(vars)), map[int][]table{}
+	for i, e := range r.settled {
+		read, own := &p.tensors[e.tensor], []field.Ext{p.Values[e.value]}
+		if r.channels > 1 {
+			if read.ByChannel {
+				byShift[read.Shift] = append(byShift[read.Shift], p.table(r, i))
+				continue
+			}
+			own = p.atItsRow(p.claimAt(e.tensor, e.row, e.at), []int{len(read.Shape) - len(p.tensors[r.index].Shape)})
+		}
+		field.AddScaled(values, values, poly.Vec(own, vars), p.Values[r.coefs[i]])
+	}
+	exists := poly.Vec(slices.Repeat([]field.Ext{field.ExtOne}, r.channels), vars)
+	c := &channels{map[int]*lines{}, sumcheck.NewFactors(vars, poly.EqVec(p.point(r.channel)), exists, values)}
+	for by, tables := range byShift {
+		limit := (r.limit-1)>>by + 1
+		line := func(channel int, buffer field.Vec) field.Vec {
+			clear(buffer)
+			for _, t := range tables {
+				t.add(buffer, channel, r.channels)
+			}
+			return buffer
+		}
+		c.byShift[by] = newLines(p.scratch, poly.Eq(p.point(r.channel)), r.channels, field.Packs(limit), line, p.histograms(r, by, limit))
+	}
+	return c
+}
+
 // proveLookups runs the sum-check over the lookups, and returns what is left of A and of H.
-func (p *prover) proveLookups(each []*lines, weights []field.Ext) (a, h field.Vec) {
-	vars, packs := poly.Vars(len(each)), poly.Packs(poly.Vars(p.pushforward))
-	side := func(of func(*lines) lineSource) lineSource {
+func (p *prover) proveLookups(readings []*reading, each []*channels, weights []field.Ext) (a, h field.Vec) {
+	var sides [2][]field.Vec
+	sides[0], sides[1] = make([]field.Vec, len(each)), make([]field.Vec, len(each))
+	parallel.For(len(each), func(i int) { sides[0][i], sides[1][i] = p.atChannel(readings[i], each[i]) })
+	source := func(side int) lineSource {
 		return func(i int, buffer field.Vec) field.Vec {
-			n := copy(buffer, of(each[i])(0, buffer[:each[i].packs]))
-			clear(buffer[n:])
+			if len(sides[side][i]) == len(buffer) {
+				return sides[side][i]
+			}
+			clear(buffer[copy(buffer, sides[side][i]):])
 			return buffer
 		}
 	}
-	weights = append(weights, make([]field.Ext, 1<<vars-len(weights))...)
-	all := newLines(p.scratch, weights, len(each), packs, side(func(l *lines) lineSource { return l.a }), side(func(l *lines) lineSource { return l.h }))
+	vars, packs := poly.Vars(len(each)), field.Packs(p.pushforward)
+	all := newLines(p.scratch, append(weights, make([]field.Ext, 1<<vars-len(weights))...), len(each), packs, source(0), source(1))
 	sumcheck.Prove(p.t, []sumcheck.Term{all}, vars, 3)
-	return slices.Clone(all.a(0, make(field.Vec, packs))), slices.Clone(all.h(0, make(field.Vec, packs)))
+
+	a, h = p.zeros(poly.Packs(poly.Vars(p.pushforward))), p.zeros(poly.Packs(poly.Vars(p.pushforward)))
+	copy(a, all.a(0, a[:packs]))
+	copy(h, all.h(0, h[:packs]))
+	return a, h
 }
 
-// tableLines is A, a channel at a time.
-func (p *prover) tableLines(r *reading) lineSource {
-	type part struct {
-		table *tensor.Array
-		coefs []field.Ext // for each of an entry's values
-	}
-	packs := field.Packs(r.limit)
-	add := func(sum field.Vec, t part, channel, channels int) {
-		const width = 1 << 10
-		rows := t.table.Shape[len(t.table.Shape)-1]
-		var line [width]field.Elem
-		for first := 0; first < rows; first += width {
-			n := min(width, rows-first)
-			clear(line[n:min(width, n+field.Lanes)])
-			for d := range t.coefs {
-				elems(t.table, line[:n], (d*channels+channel)*rows+first)
-				field.Combine(sum[first/field.Lanes:][:field.Packs(n)], [][]field.Elem{line[:]}, 0, t.coefs[d:d+1])
+// atChannel is a lookup's A and H, at the point where the sum-check over the channels ended.
+func (p *prover) atChannel(r *reading, c *channels) (a, h field.Vec) {
+	a = p.zeros(field.Packs(r.limit))
+	// spread adds each entry of a line to all the positions that are its own once they are shifted.
+	spread := func(line field.Vec, by int) {
+		if by == 0 {
+			field.Add(a, a, line)
+			return
+		}
+		for j := 0; j < r.limit; j++ {
+			if n := 1 << by / field.Lanes; n > 0 {
+				packs := a[j/field.Lanes : min(len(a), j/field.Lanes+n)]
+				field.AddScalar(packs, packs, line.At(j>>by))
+				j += 1<<by - 1
+			} else {
+				a.Set(j, a.At(j).Add(line.At(j>>by)))
 			}
 		}
 	}
-	var byChannel []part
-	common := make(field.Vec, packs)
+	for by, l := range c.byShift {
+		spread(l.a(0, nil), by)
+	}
 	for i, e := range r.settled {
-		read := &p.tensors[e.tensor]
-		values := read.Shape[:len(read.Shape)-len(p.tensors[r.index].Shape)]
-		t := part{p.witness.Array(read.Table), p.eqOver(values, e.at[len(r.inner)+len(r.channel):], p.Values[r.coefs[i]])}
-		if read.ByChannel {
-			byChannel = append(byChannel, t)
-		} else {
-			add(common, t, 0, 1)
+		if read := &p.tensors[e.tensor]; r.channels == 1 || !read.ByChannel {
+			t, line := p.table(r, i), a
+			t.coefs = times(t.coefs, []field.Ext{c.others.Tables[1].At(0)})
+			if read.Shift > 0 {
+				line = make(field.Vec, field.Packs((r.limit-1)>>read.Shift+1))
+			}
+			if t.add(line, 0, 1); read.Shift > 0 {
+				spread(line, read.Shift)
+			}
 		}
 	}
-	return func(c int, buffer field.Vec) field.Vec {
-		copy(buffer, common)
-		for _, t := range byChannel {
-			add(buffer, t, c, r.channels)
+	if whole := c.byShift[0]; whole != nil {
+		return a, whole.h(0, nil)
+	}
+	return a, p.push(r)
+}
+
+// A table is one of a lookup's, with a coefficient for each of an entry's values.
+type table struct {
+	*tensor.Array
+	coefs []field.Ext
+}
+
+// table is that of a reading's i-th Read.
+func (p *prover) table(r *reading, i int) table {
+	read := &p.tensors[r.settled[i].tensor]
+	values := read.Shape[:len(read.Shape)-len(p.tensors[r.index].Shape)]
+	return table{p.witness.Array(read.Table), p.eqOver(values, r.settled[i].at[len(r.inner)+len(r.channel):], p.Values[r.coefs[i]])}
+}
+
+var lineBuffers = sync.Pool{New: func() any { return &[][]field.Elem{make([]field.Elem, tensor.LineLen)} }}
+
+// add adds one channel's entries to sum.
+func (t table) add(sum field.Vec, channel, channels int) {
+	buffer := lineBuffers.Get().(*[][]field.Elem)
+	defer lineBuffers.Put(buffer)
+	line, rows := (*buffer)[0], t.Shape[len(t.Shape)-1]
+	for first := 0; first < rows; first += len(line) {
+		n := min(len(line), rows-first)
+		clear(line[n:min(len(line), n+field.Lanes)])
+		for d := range t.coefs {
+			elems(t.Array, line[:n], (d*channels+channel)*rows+first)
+			field.Combine(sum[first/field.Lanes:][:field.Packs(n)], *buffer, 0, t.coefs[d:d+1])
 		}
-		return buffer
 	}
 }
 
-// histograms is H, a channel at a time.
-func (p *prover) histograms(r *reading) lineSource {
-	index, packs := p.witness.Array(r.index), field.Packs(r.limit)
-	shape, lineLen := index.Shape, index.Len()/index.Shape[0]
-	axes := split(shape, slices.Concat(r.inner, r.channel))
-	weights := p.eqOver(append(slices.Clone(shape[1:]), index.Rows), slices.Concat(r.row, join(axes[1:])), field.ExtOne)
+// lineWeights is eq(the reading's point, ·) over the index's rows and all its axes but the first, and then over that one.
+func (p *prover) lineWeights(r *reading) (within, across []field.Ext) {
+	index := p.witness.Array(r.index)
+	axes := split(index.Shape, slices.Concat(r.inner, r.channel))
+	within = p.eqOver(append(slices.Clone(index.Shape[1:]), index.Rows), slices.Concat(r.row, join(axes[1:])), field.ExtOne)
+	return within, poly.Eq(p.point(axes[0]))
+}
 
-	if r.channels == 1 {
-		h, outer := make(field.Vec, packs), poly.Eq(p.point(axes[0]))
-		packed := poly.Vec(weights, poly.Vars(lineLen))
-		var mu sync.Mutex
-		tasks := max(1, min(runtime.GOMAXPROCS(0), index.Len()/(8*r.limit+1<<14)))
-		parallel.Ranges(index.Len(), (index.Len()+tasks-1)/tasks, func(lo, hi int) {
-			own := newHistogram(r.limit)
-			var scaled [tensor.LineLen/field.Lanes + 1]field.Pack
-			var words [len(scaled) * field.Lanes]field.Ext
-			tensor.EachLine(lineLen, lo, hi, func(l tensor.Line) {
-				first := l.Offset % lineLen
-				from := packed[first/field.Lanes : field.Packs(first+l.Len)]
-				field.Scale(scaled[:len(from)], from, outer[l.Channel])
-				field.Unpack(words[:len(from)*field.Lanes], scaled[:len(from)])
-				own.add(index, l.Offset, words[first%field.Lanes:][:l.Len])
-			})
-			part := make(field.Vec, packs)
-			field.Repack(part, own.bins)
-			mu.Lock()
-			defer mu.Unlock()
-			field.Add(h, h, part)
+// push is the pushforward of a reading's index at its point.
+func (p *prover) push(r *reading) field.Vec {
+	index, h := p.witness.Array(r.index), p.zeros(field.Packs(r.limit))
+	within, across := p.lineWeights(r)
+	packed := poly.Vec(within, poly.Vars(len(within)))
+	var mu sync.Mutex
+	tasks := max(1, min(runtime.GOMAXPROCS(0), index.Len()/(16*r.limit+1<<14)))
+	parallel.Ranges(index.Len(), (index.Len()+tasks-1)/tasks, func(lo, hi int) {
+		var memory arena.Arena
+		defer memory.Release()
+		own := &histogram{bins: arena.Zeros[field.Ext](&memory, len(h)*field.Lanes)}
+		scaled := arena.Make[field.Pack](&memory, max(len(h), tensor.LineLen/field.Lanes+1))
+		words := arena.Make[field.Ext](&memory, tensor.LineLen+field.Lanes)
+		tensor.EachLine(len(within), lo, hi, func(l tensor.Line) {
+			first := l.Offset % len(within)
+			from := packed[first/field.Lanes : field.Packs(first+l.Len)]
+			field.Scale(scaled[:len(from)], from, across[l.Channel])
+			field.Unpack(words[:len(from)*field.Lanes], scaled[:len(from)])
+			own.add(index, l.Offset, words[first%field.Lanes:][:l.Len])
 		})
-		return func(int, field.Vec) field.Vec { return h }
-	}
+		field.Repack(scaled[:len(h)], own.bins)
+		mu.Lock()
+		defer mu.Unlock()
+		field.Add(h, h, scaled[:len(h)])
+	})
+	return h
+}
 
-	pool := sync.Pool{New: func() any { return newHistogram(r.limit) }}
+// histograms is H, a channel at a time, for the index shifted by so many bits. That is below limit.
+func (p *prover) histograms(r *reading, by, limit int) lineSource {
+	index, packs := p.witness.Array(r.index), field.Packs(limit)
+	weights, _ := p.lineWeights(r)
+	n := len(weights)
+	pool := sync.Pool{New: func() any { return &histogram{shift: by, bins: make([]field.Ext, packs*field.Lanes)} }}
 	count := func(c int, buffer field.Vec) field.Vec {
 		own := pool.Get().(*histogram)
 		defer pool.Put(own)
 		clear(own.bins)
-		tensor.EachLine(lineLen, c*lineLen, (c+1)*lineLen, func(l tensor.Line) { own.add(index, l.Offset, weights[l.Offset%lineLen:][:l.Len]) })
+		tensor.EachLine(n, c*n, (c+1)*n, func(l tensor.Line) { own.add(index, l.Offset, weights[l.Offset%n:][:l.Len]) })
 		field.Repack(buffer, own.bins)
 		return buffer
 	}
-	if lineLen <= r.limit { // counting twice then costs less than keeping the counts
+	if n <= limit { // counting twice then costs less than keeping the counts
 		return count
 	}
 	stored := arena.Make[field.Pack](p.scratch, r.channels*packs)
-	parallel.Ranges(r.channels, max(1, 1<<16/lineLen), func(lo, hi int) {
+	parallel.Ranges(r.channels, max(1, 1<<16/n), func(lo, hi int) {
 		for c := lo; c < hi; c++ {
 			count(c, stored[c*packs:][:packs])
 		}
@@ -141,17 +228,17 @@ func (p *prover) histograms(r *reading) lineSource {
 
 // A histogram is the total weight of each index.
 type histogram struct {
+	shift   int
 	bins    []field.Ext
 	indices [tensor.LineLen]int32
 }
 
-func newHistogram(limit int) *histogram {
-	return &histogram{bins: make([]field.Ext, field.Packs(limit)*field.Lanes)}
-}
-
 // add counts a line of indices, each with its weight.
 func (h *histogram) add(index *tensor.Array, offset int, weights []field.Ext) {
-	field.Scatter(h.bins, index.Line(h.indices[:len(weights)], offset), weights)
+	indices := h.indices[:len(weights)]
+	index.Read(indices, offset)
+	shift(indices, h.shift)
+	field.Scatter(h.bins, indices, weights)
 }
 
 // setLimbs makes the pushforward a part of the witness.

@@ -46,7 +46,7 @@ func (s *session) reads() {
 	for _, r := range readings {
 		rounds = max(rounds, len(r.channel))
 	}
-	var each []*lines
+	var each []*channels
 	s.prove(func(p *prover) { each = p.proveChannels(readings, rounds) })
 	channel, sum := sumcheck.Verify(s.Verifier, sum, rounds, 3)
 	weights := make([]wire, len(readings))
@@ -55,7 +55,7 @@ func (s *session) reads() {
 		weights[i], r.channel = s.Mul(s.Eq(r.channel, channel[:n]), s.AllZero(channel[n:])), channel[:n]
 	}
 	var table, pushforward field.Vec
-	s.prove(func(p *prover) { table, pushforward = p.proveLookups(each, p.point(weights)) })
+	s.prove(func(p *prover) { table, pushforward = p.proveLookups(readings, each, p.point(weights)) })
 	which, sum := sumcheck.Verify(s.Verifier, sum, poly.Vars(len(readings)), 3)
 	weight, shares := s.Evaluate(weights, which), s.EqTable(which, len(readings))
 
@@ -108,6 +108,7 @@ func (s *session) tablesAt(r *reading, position point) wire {
 		read := &s.tensors[e.tensor]
 		shape := s.tensors[read.Table].Shape
 		n, values := poly.Vars(shape[len(shape)-1]), e.at[len(r.inner)+len(r.channel):]
+		position := position[read.Shift:] // the table is the same whatever the lowest bits are
 		weight := s.Mul(r.coefs[i], s.AllZero(position[n:]))
 		at := slices.Concat(position[:n], r.channel, values)
 		if !read.ByChannel { // it is the same in every channel that exists

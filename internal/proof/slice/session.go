@@ -107,14 +107,20 @@ func (s *session) alpha() wire {
 
 // open hands an evaluation of what a matrix holds to the opening.
 func (s *session) open(e evaluation) {
+	axes := s.blockPoint(e)
+	s.prove(func(p *prover) { p.opening.Claim(s.refs[e.tensor], p.points(axes)...) })
+	s.opening.Claim(s.refs[e.tensor], e.value, axes...)
+}
+
+// blockPoint is an evaluation's coordinates for each axis of its tensor's block.
+func (s *session) blockPoint(e evaluation) []point {
 	t := &s.tensors[e.tensor]
 	axes := split(t.Shape, e.at)
 	if t.Batched() {
 		axes = append(axes, e.row)
 	}
 	slices.Reverse(axes)
-	s.prove(func(p *prover) { p.opening.Claim(s.refs[e.tensor], p.points(axes)...) })
-	s.opening.Claim(s.refs[e.tensor], e.value, axes...)
+	return axes
 }
 
 // split cuts the first coordinates of a point into those of each axis. The last axis has the first ones.

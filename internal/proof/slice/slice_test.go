@@ -210,3 +210,21 @@ func TestTooManyLookupsHaveNoKey(t *testing.T) {
 		t.Error("2^31 lookups in one table have a profile")
 	}
 }
+
+func TestShiftedReads(t *testing.T) {
+	for _, by := range []int{1, 3, 4, 6} {
+		for _, byChannel := range []bool{false, true} {
+			a, shape := &attempt{T: t, rows: 2}, tensor.Shape{2}
+			table, y := a.constant(tensor.Shape{3}, 5, 6, 7), []int32{5, 7, 6, 0}
+			if byChannel {
+				table, y = a.constant(tensor.Shape{2, 3}, 5, 6, 7, 8, 9, 10), []int32{5, 7, 9, 0}
+			}
+			index := a.committed(shape, 1<<by-1, 2<<by, 1<<by+1, 3<<by)
+			read := a.add(Tensor{Kind: Read, Shape: shape, Table: table, Index: index, ByChannel: byChannel, Shift: by, Limit: 3<<by + 1})
+			a.equal(a.committed(shape, y...), a.whole(1, read))
+			a.expect(nil)
+			y[2]++
+			a.expect(ErrSum)
+		}
+	}
+}

@@ -36,10 +36,12 @@ type Tensor struct {
 
 	// A Read is Table[d…, Index[i…]], or if ByChannel is set Table[d…, c, Index[c, i…]]. It is zero where
 	// the index is past the table's end, so it does not bound the index. An honest index is below Limit.
+	// The index first loses its Shift lowest bits, so one index can hold two numbers.
 	Table     ID   `json:"table,omitempty"`
 	Index     ID   `json:"index,omitempty"`
 	ByChannel bool `json:"by_channel,omitempty"`
 	Limit     int  `json:"limit,omitempty"`
+	Shift     int  `json:"shift,omitempty"`
 }
 
 // Batched reports whether the tensor has a value for each request.
@@ -160,8 +162,11 @@ func (s *Statements) checkTensor(id ID) error {
 	if t.ByChannel {
 		want = append(want, index[0])
 	}
-	if !slices.Equal(t.Shape, slices.Concat(values, index)) || !slices.Equal(table, append(want, rows)) || rows > t.Limit || t.Limit > MaxLimit {
+	if !slices.Equal(t.Shape, slices.Concat(values, index)) || !slices.Equal(table, append(want, rows)) {
 		return fmt.Errorf("a table of shape %v, read at indices of shape %v, doesn't give the shape %v", table, index, t.Shape)
+	}
+	if t.Shift < 0 || rows > t.Limit>>t.Shift || t.Limit > MaxLimit {
+		return fmt.Errorf("a table of %d rows, shifted by %d, is beyond the limit %d, or that is too high", rows, t.Shift, t.Limit)
 	}
 	return nil
 }
@@ -192,11 +197,13 @@ func (s *Statements) lookups() (lookups []lookup) {
 	return lookups
 }
 
-// TableEntries counts the entries of the Reads' tables, taking each to have every channel and the whole
-// length of its lookup. Every batch pays for them.
+// TableEntries counts the entries of the Reads' tables, and of the lookups' pushforwards. Every batch pays for them.
 func (s *Statements) TableEntries() (n int) {
 	for _, l := range s.lookups() {
-		n += l.channels * l.limit
+		n += l.limit
+		for _, id := range l.reads {
+			n += s.Tensors[s.Tensors[id].Table].Shape.Len()
+		}
 	}
 	return n
 }

@@ -19,6 +19,10 @@ func Packs(vars int) int { return max(2, field.Packs(1<<vars)) }
 // Eq is eq(point, i) for every i.
 func Eq(point []field.Ext) []field.Ext {
 	table := make([]field.Ext, 1<<len(point))
+	if len(table) >= 16*field.Lanes {
+		field.Unpack(table, EqVec(point))
+		return table
+	}
 	table[0] = field.ExtOne
 	for j, r := range point {
 		for i := range 1 << j {

@@ -1,0 +1,101 @@
+package lower
+
+import (
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
+)
+
+// A residual sum is a table of two values, one of which a step function has just made. As a pair, the two
+// ops cost a request what the step function alone does: the table's other input goes into the low bits of the
+// run's index, and the table's result is a Read at that index.
+
+const (
+	// A batch pays for every index of a pair, so there may be only so many, and the tensors must be this large.
+	maxPairLimit = 1 << 19
+	minPairLen   = 1 << 9
+)
+
+// findPairs finds the tables of a slice that can be paired with a step function.
+func (b *builder) findPairs(s model.Slice, links []model.TensorID) {
+	steps := map[model.TensorID]*model.Op{} // those whose result only one op reads
+	for i := s.First; i < s.End; i++ {
+		op := &b.model.Ops[i]
+		if _, ok := op.Func.(model.StepFunc); ok && b.compiler.readers[op.Out] == 1 && !slices.Contains(links, op.Out) {
+			steps[op.Out] = op
+		}
+		f, ok := op.Func.(*model.Table)
+		if !ok || len(f.In) != 2 || b.model.Tensors[op.Out].Shape.Len() < minPairLen {
+			continue
+		}
+		for own, x := range slices.Backward(f.In) {
+			if steps[x] == nil {
+				continue
+			}
+			r, err := b.compiler.runs[x]()
+			if err == nil && len(r.values.Shape) == 1 && r.count<<poly.Vars(int(f.Domains[1-own].Len())) <= maxPairLimit {
+				b.pairs[x], b.pairs[op.Out] = steps[x], steps[x]
+				break
+			}
+		}
+	}
+}
+
+// stepAndTable commits to run·2^bits + (other - its least value). The run holds the step function's input,
+// as always, and the low bits are read back and compared with the other input. So the index is the true one,
+// but for the choice among overlapping runs, which have one value.
+func (b *builder) stepAndTable(step, op *model.Op, f *model.Table) (ID, error) {
+	r, err := b.compiler.runs[step.Out]()
+	if err != nil {
+		return 0, err
+	}
+	own := slices.Index(f.In, step.Out)
+	other, domain := f.In[1-own], f.Domains[1-own]
+	bits := poly.Vars(int(domain.Len()))
+	index := b.committed(b.model.Tensors[op.Out].Shape)
+	b.inRun(step, r, index, bits, func(w *witness, dst []int32, offset int) {
+		w.model[other].Read(dst, offset)
+		for i := range dst {
+			dst[i] -= int32(domain.Lo)
+		}
+	})
+
+	low := b.read(b.lowBits(domain.Lo, bits, r.count), index, false, 0)
+	b.holds(low, other)
+	b.zero(b.shape(index), b.whole(1, low), b.whole(-1, b.name(other)))
+
+	results := make([]int32, r.count<<bits)
+	var inputs [2][]int32
+	inputs[own], inputs[1-own] = make([]int32, domain.Len()), make([]int32, domain.Len())
+	for i := range inputs[1-own] {
+		inputs[1-own][i] = int32(domain.Lo) + int32(i)
+	}
+	for run := range r.count {
+		line := results[run<<bits:][:domain.Len()]
+		tensor.Fill(inputs[own], r.values.At(run))
+		f.Rows(line, inputs[:])
+		for i, row := range line {
+			line[i] = f.Values[0][row]
+		}
+	}
+	y := b.read(b.constant(narrowest(tensor.Shape{len(results)}, results)), index, false, 0)
+	b.holds(y, op.Out)
+	return y, nil
+}
+
+// lowBits is the table whose row j is least + j mod 2^bits, for so many runs.
+func (b *builder) lowBits(least int64, bits, runs int) ID {
+	const rounding = 64 // lets layers share the table
+	runs = (runs + rounding - 1) / rounding * rounding
+	key := [3]int64{least, int64(bits), int64(runs)}
+	if _, ok := b.lows[key]; !ok {
+		values := make([]int32, runs<<bits)
+		for j := range values {
+			values[j] = int32(min(least+int64(j&(1<<bits-1)), tensor.Int32.Hi))
+		}
+		b.lows[key] = b.constant(narrowest(tensor.Shape{len(values)}, values))
+	}
+	return b.lows[key]
+}
