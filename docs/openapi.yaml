@@ -632,6 +632,7 @@ components:
         redundant: {type: boolean, description: "It is sound, and has more than one store."}
         scheduler: {type: string, description: "A gateway's name, or empty."}
         provers: {type: integer, description: How many are live.}
+        bytes_per_day: {type: integer, description: "How much each store's archive would grow in a day of the last minutes' traffic."}
         clock: {type: string, description: "What is wrong with this gateway's clock, if anything."}
         stores:
           type: array

@@ -19,7 +19,7 @@ var layers = []string{
 	"internal/receiptdir",
 	"client",
 	"internal/gateway", "internal/api",
-	"internal/prover", "internal/scheduler",
+	"internal/prover", "internal/scheduler", "internal/proverapi",
 	"internal/store", "internal/cluster",
 	"internal/proof",
 	"internal/importer",

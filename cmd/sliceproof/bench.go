@@ -35,12 +35,13 @@ type benchCmd struct {
 	Exact  bool   `help:"Only that cut, and no coarser ones."`
 	trafficFlags
 
-	Stores      int           `default:"3" help:"Storage nodes."`
-	Gateways    int           `default:"2" help:"Gateways."`
-	Provers     int           `default:"8" help:"Provers."`
-	ProverCores int           `placeholder:"N" help:"Each prover's cores. By default they share the machine's equally."`
-	Tenants     int           `default:"40" help:"Tenants."`
-	Deadline    time.Duration `default:"90s" help:"The cluster's deadline."`
+	Stores        int           `default:"3" help:"Storage nodes."`
+	Gateways      int           `default:"2" help:"Gateways."`
+	Provers       int           `default:"8" help:"Provers."`
+	ProverCores   int           `placeholder:"N" help:"Each prover's cores. By default they share the machine's equally."`
+	Tenants       int           `default:"40" help:"Tenants."`
+	Deadline      time.Duration `default:"90s" help:"The cluster's deadline."`
+	TargetLatency time.Duration `default:"5s" help:"The cluster's target latency."`
 
 	Faults  string     `placeholder:"LIST" help:"Every prover's --faults, such as stall=0.005,hold=120s."`
 	Kill    []rig.Kill `placeholder:"WHO@WHEN[+DOWN]" help:"Kill a node, \"scheduler\" or a part of the provers during the load, as in scheduler@2m,10%@2m,store-1@1m+20s."`
@@ -55,7 +56,10 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 	if err != nil {
 		return err
 	}
-	plan := cluster.Plan{Stores: c.Stores, Gateways: c.Gateways, Provers: c.Provers, Tenants: c.Tenants, Deadline: c.Deadline}
+	plan := cluster.Plan{
+		Stores: c.Stores, Gateways: c.Gateways, Provers: c.Provers, Tenants: c.Tenants,
+		Deadline: c.Deadline, TargetLatency: c.TargetLatency,
+	}
 	if err := plan.Check(); err != nil {
 		return usageError(err)
 	}

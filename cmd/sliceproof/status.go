@@ -45,6 +45,9 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	if s.Clock != "" {
 		fmt.Fprintf(&text, "\n%-10s %s", s.Gateway, s.Clock)
 	}
+	if s.BytesPerDay > 0 {
+		fmt.Fprintf(&text, "\ngrowth     %.3g GB a day in each store, at this rate", float64(s.BytesPerDay)/1e9)
+	}
 	for _, store := range s.Stores {
 		fmt.Fprintf(&text, "\n%-10s %s, %d segments", store.Name, store.Phase, store.Segments)
 		if store.Detail != "" {

@@ -82,6 +82,8 @@ type Status struct {
 	Redundant bool   `json:"redundant"` // and there is more than one
 	Scheduler string `json:"scheduler"`
 	Provers   int    `json:"provers"`
+	// BytesPerDay is how much each store's archive would grow in a day of the last minutes' traffic.
+	BytesPerDay int64 `json:"bytes_per_day"`
 	// Clock says what is wrong with this gateway's clock, if anything.
 	Clock string `json:"clock,omitempty"`
 

@@ -69,6 +69,8 @@ type Config struct {
 
 	// Deadline is the time in which an accepted request should have its result.
 	Deadline Duration `json:"deadline,omitzero"`
+	// TargetLatency is the p99, from arrival to receipt, that batching aims for.
+	TargetLatency Duration `json:"target_latency,omitzero"`
 	// Tenants maps each tenant to the HashToken of its token, and AdminToken is
 	// that of the operator's. Only gateways have them.
 	Tenants    map[string]string `json:"tenants,omitempty"`

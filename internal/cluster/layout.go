@@ -15,10 +15,15 @@ import (
 // deletes it before it first runs etcd, so that an emptied disk founds nothing.
 const FoundingMarker = "founding"
 
+// DefaultTargetLatency is the p99 that batching aims for, unless the operator chooses another.
+const DefaultTargetLatency = 5 * time.Second
+
 // A Plan says what Init should lay out.
 type Plan struct {
 	Stores, Gateways, Provers, Tenants int
 	Deadline                           time.Duration
+	// TargetLatency is DefaultTargetLatency if it is zero.
+	TargetLatency time.Duration
 	// BasePort is the first port used on each host. Zero takes free ports of this
 	// machine instead.
 	BasePort int
@@ -75,6 +80,8 @@ func (p Plan) Check() error {
 		return errors.New("the numbers of provers and tenants can't be negative")
 	case p.Deadline <= 0:
 		return errors.New("the deadline must be positive")
+	case p.TargetLatency < 0:
+		return errors.New("the target latency must be positive")
 	case p.BasePort < 0 || p.BasePort+2*(p.Stores+p.Gateways+p.Provers) > 1<<16:
 		return errors.New("the ports don't fit above the base port")
 	}
@@ -123,6 +130,7 @@ func Init(dir string, p Plan) (*Layout, error) {
 		folder := filepath.Join(dir, c.Name)
 		switch c.Role {
 		case Gateway:
+			c.TargetLatency = Duration{cmp.Or(p.TargetLatency, DefaultTargetLatency)}
 			c.Tenants, c.AdminToken = hashes, HashToken(l.AdminToken)
 			l.Gateways = append(l.Gateways, c.URL)
 		case Store:

@@ -40,7 +40,7 @@ func (g *gateway) status(ctx context.Context) (api.Status, error) {
 		return api.Status{}, err
 	}
 	network := g.network.Status()
-	s := api.Status{Gateway: g.name, Scheduler: network.Scheduler, Provers: network.Provers}
+	s := api.Status{Gateway: g.name, Scheduler: network.Scheduler, Provers: network.Provers, BytesPerDay: network.BytesPerDay}
 	s.Sound, s.Redundant = health.Sound, health.Redundant
 	if _, err := g.clock.Now(ctx); err != nil {
 		s.Clock = err.Error()

@@ -50,7 +50,7 @@ var holdings = [][2]string{
 	{`sliceproof_scheduler_state{of="open_requests"}`, "open_requests"},
 	{`sliceproof_scheduler_state{of="batches"}`, "batches"},
 	{`sliceproof_scheduler_state{of="provers"}`, "provers"},
-	{`sliceproof_scheduler_state{of="benched_provers"}`, "benched_provers"},
+	{`sliceproof_scheduler_state{of="suspended_provers"}`, "suspended_provers"},
 	{`sliceproof_scheduler_state{of="backlog_seconds"}`, "backlog_seconds"},
 }
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 )
 
 // maxKeptBytes bounds the answers that are kept in case the scheduler dies.
@@ -20,8 +20,8 @@ const maxKeptBytes = 128 << 20
 // An attempt is one order, from fetching its input to delivering its result.
 type attempt struct {
 	*node
-	wire.Order
-	ref     wire.Ref
+	proverapi.Order
+	ref     proverapi.Ref
 	version *version // nil if it isn't loaded
 }
 
@@ -32,14 +32,14 @@ type work struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 	// These belong to the node's lock. An orphaned work has no attempt waiting for it.
-	result   *wire.Result
+	result   *proverapi.Result
 	orphaned bool
 }
 
 func (a *attempt) run(ctx context.Context) {
-	result := &wire.Result{Error: "the version is not loaded"}
+	result := &proverapi.Result{Error: "the version is not loaded"}
 	if a.version != nil {
-		in, err := call(ctx, a.node, wire.InputCall, &a.ref)
+		in, err := call(ctx, a.node, proverapi.InputCall, &a.ref)
 		if err != nil {
 			return
 		}
@@ -58,18 +58,18 @@ func (a *attempt) run(ctx context.Context) {
 		if cluster.Sleep(a.ctx, a.faults.Hold) && ctx.Err() != nil {
 			late, cancel := context.WithTimeout(a.ctx, 5*time.Second)
 			defer cancel()
-			wire.ResultOf(a.ref).Call(late, a.credentials, a.currentScheduler(), result)
+			proverapi.ResultOf(a.ref).Call(late, a.credentials, a.currentScheduler(), result)
 		}
 	}
 	// The scheduler would refuse this unread, however often it was sent.
-	if size := int64(len(result.Data) + len(result.Hashes)); size > wire.ResultCall.MaxRequest-1024 {
-		result = &wire.Result{Error: fmt.Sprintf("its result has %d bytes, which is more than a message may", size)}
+	if size := int64(len(result.Data) + len(result.Hashes)); size > proverapi.ResultCall.MaxRequest-1024 {
+		result = &proverapi.Result{Error: fmt.Sprintf("its result has %d bytes, which is more than a message may", size)}
 	}
-	call(ctx, a.node, wire.ResultOf(a.ref), result) // which fails only if the result is no longer wanted
+	call(ctx, a.node, proverapi.ResultOf(a.ref), result) // which fails only if the result is no longer wanted
 }
 
 // start returns the work for an input, which is new unless there is some to resume.
-func (a *attempt) start(ctx context.Context, in *wire.Input, resume bool) *work {
+func (a *attempt) start(ctx context.Context, in *proverapi.Input, resume bool) *work {
 	digest := inputDigest(in)
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -102,8 +102,8 @@ func (a *attempt) start(ctx context.Context, in *wire.Input, resume bool) *work 
 
 // inputDigest leaves out who holds the boundaries, and the rows, which the batch
 // root binds.
-func inputDigest(in *wire.Input) [32]byte {
-	essence := wire.Input{Claims: in.Claims, Task: in.Task, Sources: slices.Clone(in.Sources), Children: in.Children}
+func inputDigest(in *proverapi.Input) [32]byte {
+	essence := proverapi.Input{Claims: in.Claims, Task: in.Task, Sources: slices.Clone(in.Sources), Children: in.Children}
 	for i := range essence.Sources {
 		essence.Sources[i].Holders = nil
 	}
@@ -111,7 +111,7 @@ func inputDigest(in *wire.Input) [32]byte {
 }
 
 // await returns nil if the attempt is cancelled first.
-func (a *attempt) await(ctx context.Context, w *work) *wire.Result {
+func (a *attempt) await(ctx context.Context, w *work) *proverapi.Result {
 	select {
 	case <-w.done:
 	case <-ctx.Done():
@@ -128,7 +128,7 @@ func (a *attempt) await(ctx context.Context, w *work) *wire.Result {
 }
 
 // compute does a task, and turns whatever goes wrong into its result.
-func (a *attempt) compute(ctx, ordered context.Context, in *wire.Input) (result *wire.Result) {
+func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (result *proverapi.Result) {
 	kind, start := "run", time.Now()
 	var err error
 	defer func() {
@@ -137,9 +137,9 @@ func (a *attempt) compute(ctx, ordered context.Context, in *wire.Input) (result 
 		}
 		outcome := "done"
 		if d, ok := errors.AsType[dispute](err); ok {
-			result, outcome = &wire.Result{Dispute: new(int(d))}, "disputed"
+			result, outcome = &proverapi.Result{Dispute: new(int(d))}, "disputed"
 		} else if err != nil {
-			result, outcome = &wire.Result{Error: err.Error()}, "failed"
+			result, outcome = &proverapi.Result{Error: err.Error()}, "failed"
 		}
 		if err != nil && (ctx.Err() != nil || ordered.Err() != nil) {
 			outcome = "cancelled"
@@ -164,7 +164,7 @@ func (a *attempt) compute(ctx, ordered context.Context, in *wire.Input) (result 
 		return result
 	}
 	node := a.version.manifest.Tree(in.Task.Slices)[in.Task.Node]
-	kind, result = node.Kind.String(), &wire.Result{}
+	kind, result = node.Kind.String(), &proverapi.Result{}
 	switch node.Kind {
 	case proof.Slice:
 		tensors, recomputed, gatherErr := a.gather(ordered, in)
@@ -190,7 +190,7 @@ func (a *attempt) compute(ctx, ordered context.Context, in *wire.Input) (result 
 // do keptBytes and forgetAllBut.
 func (n *node) kept() (parts []plan.Part) {
 	for part := range n.works {
-		if len(parts) < wire.MaxKept {
+		if len(parts) < proverapi.MaxKept {
 			parts = append(parts, part)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 )
 
 const (
@@ -34,7 +34,7 @@ func (b *boundaries) init(taskMemory int64) {
 	b.recomputing = make(chan struct{}, 1)
 }
 
-func (b *boundaries) get(ref wire.BoundaryRef) []byte {
+func (b *boundaries) get(ref proverapi.BoundaryRef) []byte {
 	if codes := b.held.get(ref); codes != nil {
 		return codes
 	}
@@ -46,7 +46,7 @@ func (b *boundaries) forgetAllBut(batches []string) {
 	b.borrowed.forgetAllBut(batches)
 }
 
-func (b *boundaries) serve(_ context.Context, _ cluster.Identity, ref *wire.BoundaryRef) (*[]byte, error) {
+func (b *boundaries) serve(_ context.Context, _ cluster.Identity, ref *proverapi.BoundaryRef) (*[]byte, error) {
 	if codes := b.get(*ref); codes != nil {
 		return &codes, nil
 	}
@@ -85,21 +85,21 @@ func limitCallers(h http.Handler) http.Handler {
 type cache struct {
 	mu          sync.Mutex
 	limit, size int
-	codes       map[wire.BoundaryRef][]byte
-	order       []wire.BoundaryRef
+	codes       map[proverapi.BoundaryRef][]byte
+	order       []proverapi.BoundaryRef
 }
 
-func (c *cache) get(ref wire.BoundaryRef) []byte {
+func (c *cache) get(ref proverapi.BoundaryRef) []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.codes[ref]
 }
 
-func (c *cache) put(ref wire.BoundaryRef, codes []byte) {
+func (c *cache) put(ref proverapi.BoundaryRef, codes []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.codes == nil {
-		c.codes = map[wire.BoundaryRef][]byte{}
+		c.codes = map[proverapi.BoundaryRef][]byte{}
 	}
 	if _, ok := c.codes[ref]; ok {
 		return
@@ -110,7 +110,7 @@ func (c *cache) put(ref wire.BoundaryRef, codes []byte) {
 	}
 }
 
-func (c *cache) drop(ref wire.BoundaryRef) {
+func (c *cache) drop(ref proverapi.BoundaryRef) {
 	c.size -= len(c.codes[ref])
 	delete(c.codes, ref)
 }
@@ -118,7 +118,7 @@ func (c *cache) drop(ref wire.BoundaryRef) {
 func (c *cache) forgetAllBut(batches []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.order = slices.DeleteFunc(c.order, func(ref wire.BoundaryRef) bool {
+	c.order = slices.DeleteFunc(c.order, func(ref proverapi.BoundaryRef) bool {
 		over := !slices.Contains(batches, ref.Batch)
 		if over {
 			c.drop(ref)

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 )
 
 // Faults make a prover misbehave, for drills. All but Hold are chances for each task.
@@ -56,7 +56,7 @@ func (Faults) happens(chance float64) bool { return rand.Float64() < chance }
 func nudge(codes []byte) { codes[rand.IntN(len(codes))] ^= 1 }
 
 // tamper returns the result, or a copy that is replayed or corrupt.
-func (a *attempt) tamper(honest *wire.Result) *wire.Result {
+func (a *attempt) tamper(honest *proverapi.Result) *proverapi.Result {
 	if len(honest.Data) == 0 {
 		return honest
 	}
@@ -64,7 +64,7 @@ func (a *attempt) tamper(honest *wire.Result) *wire.Result {
 	if a.faults.Replay > 0 {
 		a.mu.Lock()
 		if a.lastProof != nil && a.faults.happens(a.faults.Replay) {
-			result = wire.Result{Data: a.lastProof}
+			result = proverapi.Result{Data: a.lastProof}
 		}
 		if !a.Part.Run {
 			a.lastProof = honest.Data

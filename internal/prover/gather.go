@@ -11,8 +11,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 )
 
 const (
@@ -29,20 +29,20 @@ type dispute int
 func (d dispute) Error() string { return fmt.Sprintf("chunk %d of the forward pass is false", int(d)) }
 
 // forward runs a chunk, and holds its boundaries for whoever asks.
-func (a *attempt) forward(cut int, claims [][]byte) (*wire.Result, map[plan.Digest][]byte) {
+func (a *attempt) forward(cut int, claims [][]byte) (*proverapi.Result, map[plan.Digest][]byte) {
 	tensors, outputs := a.version.prover.Run(cut, claims)
-	result, hashes := wire.RunResult(tensors, outputs)
+	result, hashes := proverapi.RunResult(tensors, outputs)
 	byHash := map[plan.Digest][]byte{}
 	for id, hash := range hashes {
 		byHash[hash] = tensors[id].Codes
-		a.boundaries.held.put(wire.BoundaryRef{Batch: a.Part.Batch, Hash: hash}, tensors[id].Codes)
+		a.boundaries.held.put(proverapi.BoundaryRef{Batch: a.Part.Batch, Hash: hash}, tensors[id].Codes)
 	}
 	return result, byHash
 }
 
 // gather assembles the tensors that a slice reads, and lists the chunks that had
 // to be run again.
-func (a *attempt) gather(ctx context.Context, in *wire.Input) (_ map[model.TensorID]*model.Matrix, recomputed []byte, _ error) {
+func (a *attempt) gather(ctx context.Context, in *proverapi.Input) (_ map[model.TensorID]*model.Matrix, recomputed []byte, _ error) {
 	tensors := map[model.TensorID]*model.Matrix{}
 	for _, id := range a.version.manifest.Tree(in.Task.Slices)[in.Task.Node].Reads {
 		tensors[id] = model.NewMatrix(a.version.manifest.Width(id), in.Task.Rows)
@@ -57,7 +57,7 @@ func (a *attempt) gather(ctx context.Context, in *wire.Input) (_ map[model.Tenso
 		group.Go(func() error {
 			var own map[plan.Digest][]byte
 			for id, whole := range tensors {
-				ref := wire.BoundaryRef{Batch: a.Part.Batch, Hash: source.Hashes[id]}
+				ref := proverapi.BoundaryRef{Batch: a.Part.Batch, Hash: source.Hashes[id]}
 				size := whole.Width * source.Rows
 				codes := own[ref.Hash]
 				if own == nil {
@@ -99,11 +99,11 @@ func (a *attempt) gather(ctx context.Context, in *wire.Input) (_ map[model.Tenso
 }
 
 // fetch returns the codes that have a hash, or nil.
-func (a *attempt) fetch(ctx context.Context, ref wire.BoundaryRef, size int, holders []plan.Holder) []byte {
+func (a *attempt) fetch(ctx context.Context, ref proverapi.BoundaryRef, size int, holders []plan.Holder) []byte {
 	if codes := a.boundaries.get(ref); codes != nil {
 		return codes
 	}
-	get := wire.BoundaryCall
+	get := proverapi.BoundaryCall
 	get.MaxReply = int64(size) + 16
 	for _, h := range holders {
 		if h.Name == a.config.Name || a.boundaries.silent(h.Name) {
@@ -126,7 +126,7 @@ func (a *attempt) fetch(ctx context.Context, ref wire.BoundaryRef, size int, hol
 
 // recompute runs a chunk for the sake of one of its tensors, unless another task
 // has done so meanwhile. If it runs it, it returns the other tensors too.
-func (a *attempt) recompute(ctx context.Context, cut, chunk int, ref wire.BoundaryRef) ([]byte, map[plan.Digest][]byte, error) {
+func (a *attempt) recompute(ctx context.Context, cut, chunk int, ref proverapi.BoundaryRef) ([]byte, map[plan.Digest][]byte, error) {
 	select {
 	case a.boundaries.recomputing <- struct{}{}:
 		defer func() { <-a.boundaries.recomputing }()
@@ -136,7 +136,7 @@ func (a *attempt) recompute(ctx context.Context, cut, chunk int, ref wire.Bounda
 	if codes := a.boundaries.get(ref); codes != nil {
 		return codes, nil, nil
 	}
-	claims, err := call(ctx, a.node, wire.ClaimsCall, &wire.ChunkRef{Ref: a.ref, Chunk: chunk})
+	claims, err := call(ctx, a.node, proverapi.ClaimsCall, &proverapi.ChunkRef{Ref: a.ref, Chunk: chunk})
 	if err != nil {
 		return nil, nil, err
 	}

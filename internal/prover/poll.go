@@ -8,40 +8,41 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 )
 
 // pollLimit is short enough to leave a paused scheduler before its successor has
 // warmed up.
-const pollLimit = wire.PollTime + 1500*time.Millisecond
+const pollLimit = proverapi.PollTime + 1500*time.Millisecond
 
 // follow polls a scheduler until it stops answering. The polls are the prover's
 // heartbeats, and wait for nothing that a task can hold.
 func (n *node) follow(scheduler cluster.Peer) {
-	var last *wire.Orders
+	var last *proverapi.Orders
 	for n.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(n.ctx, pollLimit)
 		n.mu.Lock()
 		n.scheduler, n.repoll = scheduler, cancel
-		poll := wire.Poll{Offer: n.offer()}
+		poll := proverapi.Poll{Offer: n.offer()}
 		if last != nil {
 			poll.Term, poll.Revision = last.Term, last.Revision
 		} else {
-			poll.Offer.Kept = n.kept()
+			poll.Kept = n.kept()
 		}
 		n.mu.Unlock()
 
-		orders, err := wire.PollCall.Call(ctx, n.credentials, scheduler, &poll)
+		orders, err := proverapi.PollCall.Call(ctx, n.credentials, scheduler, &poll)
 		cut := errors.Is(ctx.Err(), context.Canceled)
 		cancel()
 		switch {
 		case err != nil && cut:
-		case errors.Is(err, wire.ErrNameTaken):
+		case errors.Is(err, proverapi.ErrNameTaken):
 			// After a restart this passes at once. Otherwise this process stands by for the other.
 			n.log.Warn("the scheduler refused this prover", "error", err)
 			last = nil
-			cluster.Sleep(n.ctx, wire.PollTime)
+			cluster.Sleep(n.ctx, proverapi.PollTime)
 		case err != nil:
 			n.log.Warn("lost the scheduler", "scheduler", scheduler.Name, "error", err)
 			return
@@ -55,13 +56,13 @@ func (n *node) follow(scheduler cluster.Peer) {
 }
 
 // offer needs the node's lock.
-func (n *node) offer() plan.Offer {
+func (n *node) offer() fleet.Offer {
 	offer := n.machine
 	offer.Broken = map[plan.Digest]string{}
 	for _, v := range n.versions {
 		if v.prover != nil {
 			offer.Loaded = append(offer.Loaded, v.commitment)
-		} else if v.err != nil && len(offer.Broken) < wire.MaxBroken {
+		} else if v.err != nil && len(offer.Broken) < proverapi.MaxBroken {
 			offer.Broken[v.commitment] = fmt.Sprintf("%.300s", v.err)
 		}
 	}
@@ -69,7 +70,7 @@ func (n *node) offer() plan.Offer {
 }
 
 // obey starts what is newly ordered, and stops what no longer is.
-func (n *node) obey(orders *wire.Orders) {
+func (n *node) obey(orders *proverapi.Orders) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if orders.Term != n.term {
@@ -81,7 +82,7 @@ func (n *node) obey(orders *wire.Orders) {
 		}
 	}
 	for id, cancel := range n.attempts {
-		if orders.Term != n.term || !slices.ContainsFunc(orders.Tasks, func(o wire.Order) bool { return o.Attempt == id }) {
+		if orders.Term != n.term || !slices.ContainsFunc(orders.Tasks, func(o proverapi.Order) bool { return o.Attempt == id }) {
 			cancel()
 			delete(n.attempts, id)
 		}
@@ -93,7 +94,7 @@ func (n *node) obey(orders *wire.Orders) {
 		if n.attempts[order.Attempt] == nil {
 			ctx, cancel := context.WithCancel(n.ctx)
 			n.attempts[order.Attempt] = cancel
-			a := &attempt{n, order, wire.Ref{Term: n.term, Attempt: order.Attempt}, n.ready(order.Model)}
+			a := &attempt{n, order, proverapi.Ref{Term: n.term, Attempt: order.Attempt}, n.ready(order.Model)}
 			n.running.Go(func() { a.run(ctx) })
 		}
 	}

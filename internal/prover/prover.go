@@ -3,7 +3,7 @@
 //
 // The network trusts it with nothing but claims' values, and it trusts other
 // provers with nothing at all. It holds only caches, each with a bound, so it can
-// be started or stopped at any time. It may import the packages wire, plan,
+// be started or stopped at any time. It may import the packages proverapi, plan,
 // cluster, proof, arena, receipt and model, and never package store.
 package prover
 
@@ -19,8 +19,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 )
 
 type node struct {
@@ -30,7 +31,7 @@ type node struct {
 	ctx         context.Context
 	credentials *cluster.Credentials
 	metrics     *metrics
-	machine     plan.Offer // the part that never changes
+	machine     fleet.Offer // the part that never changes
 	memory      *gate
 	// calls holds a token for each bulky call to the scheduler.
 	calls chan struct{}
@@ -66,7 +67,7 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 	registry, budget := cluster.NewRegistry(), budgetOf(config)
 	n := &node{
 		config: config, faults: faults, log: log, ctx: ctx, credentials: credentials, metrics: newMetrics(registry), machine: describeMachine(budget),
-		calls: make(chan struct{}, wire.MaxBulkCalls), attempts: map[uint64]context.CancelFunc{}, works: map[plan.Part]*work{},
+		calls: make(chan struct{}, proverapi.MaxBulkCalls), attempts: map[uint64]context.CancelFunc{}, works: map[plan.Part]*work{},
 	}
 	n.machine.Session, n.machine.Addr = rand.Uint64(), config.Addr
 	n.memory, n.loading = newGate(budget), make(chan struct{}, 2)
@@ -74,11 +75,11 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 	n.log.Info("prover started", "slots", n.machine.Slots, "memory_mib", budget.aim>>20, "task_memory_mib", n.machine.Memory>>20, "faults", n.faults != Faults{})
 
 	mux := http.NewServeMux()
-	wire.BoundaryCall.Handle(mux, n.boundaries.serve)
+	proverapi.BoundaryCall.Handle(mux, n.boundaries.serve)
 	servers.Go(func() error { return credentials.Serve(ctx, listener, limitCallers(mux)) })
 	servers.Go(func() error { return cluster.ServeMetrics(ctx, config.MetricsListen, registry) })
 	for {
-		scheduler, err := wire.Find(ctx, credentials, config.Gateways)
+		scheduler, err := proverapi.Find(ctx, credentials, config.Gateways)
 		if err != nil {
 			break
 		}
@@ -95,8 +96,8 @@ func (n *node) leave() {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	if to := n.currentScheduler(); to.Name != "" {
-		farewell := wire.Poll{Leaving: true, Offer: plan.Offer{Session: n.machine.Session}}
-		wire.PollCall.Call(ctx, n.credentials, to, &farewell) // if it fails, silence says the same
+		farewell := proverapi.Poll{Leaving: true, Offer: fleet.Offer{Session: n.machine.Session}}
+		proverapi.PollCall.Call(ctx, n.credentials, to, &farewell) // if it fails, silence says the same
 	}
 	go func() {
 		n.running.Wait()

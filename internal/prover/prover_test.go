@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 )
 
 // The prover is tested at work in package scheduler.
@@ -23,7 +23,9 @@ func TestParseFaults(t *testing.T) {
 
 func TestCacheKeepsItsBound(t *testing.T) {
 	c := cache{limit: 25}
-	ref := func(batch string, i byte) wire.BoundaryRef { return wire.BoundaryRef{Batch: batch, Hash: [32]byte{i}} }
+	ref := func(batch string, i byte) proverapi.BoundaryRef {
+		return proverapi.BoundaryRef{Batch: batch, Hash: [32]byte{i}}
+	}
 	c.put(ref("a", 1), make([]byte, 10))
 	c.put(ref("a", 2), make([]byte, 10))
 	c.put(ref("a", 2), make([]byte, 10))

@@ -8,8 +8,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -92,7 +92,7 @@ func (n *node) fetchVersion(ctx context.Context, v *version) {
 }
 
 func (n *node) build(ctx context.Context, commitment plan.Digest) (*proof.Manifest, *proof.Prover, error) {
-	file, err := n.download(ctx, wire.FileRef{Model: commitment})
+	file, err := n.download(ctx, proverapi.FileRef{Model: commitment})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -103,7 +103,7 @@ func (n *node) build(ctx context.Context, commitment plan.Digest) (*proof.Manife
 	if manifest.Card().Commitment() != commitment {
 		return nil, nil, errors.New("the manifest is another version's")
 	}
-	if file, err = n.download(ctx, wire.FileRef{Model: commitment, ONNX: true}); err != nil {
+	if file, err = n.download(ctx, proverapi.FileRef{Model: commitment, ONNX: true}); err != nil {
 		return nil, nil, err
 	}
 	m, err := importer.Import(file)
@@ -114,9 +114,9 @@ func (n *node) build(ctx context.Context, commitment plan.Digest) (*proof.Manife
 	return manifest, prover, err
 }
 
-func (n *node) download(ctx context.Context, ref wire.FileRef) (file []byte, _ error) {
+func (n *node) download(ctx context.Context, ref proverapi.FileRef) (file []byte, _ error) {
 	for {
-		piece, err := call(ctx, n, wire.FileCall, &ref)
+		piece, err := call(ctx, n, proverapi.FileCall, &ref)
 		if err != nil {
 			return nil, err
 		}

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/scheduler/credit"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 )
 
 const (
@@ -20,21 +20,22 @@ const (
 	statusLifetime = 5 * time.Second
 )
 
-type creditRequest struct {
+type grantRequest struct {
 	// Models are those that clients have asked for since the last request.
 	Models [][32]byte
 	// Sought says that provers have looked for the scheduler at this gateway since then.
 	Sought bool
 }
 
-type creditReply struct {
+type grantReply struct {
 	// Grant is nil while a new scheduler is still learning what there is to do.
-	Grant   *credit.Grant
-	Provers int
+	Grant       *admission.Grant
+	Provers     int
+	BytesPerDay int64
 }
 
-var creditCall = cluster.Method[creditRequest, creditReply]{
-	Path: "/scheduler/credit", Callers: []cluster.Role{cluster.Gateway},
+var grantCall = cluster.Method[grantRequest, grantReply]{
+	Path: "/scheduler/grant", Callers: []cluster.Role{cluster.Gateway},
 }
 
 // Status is what every gateway knows of the scheduler.
@@ -43,6 +44,8 @@ type Status struct {
 	Scheduler string
 	// Provers counts the live provers.
 	Provers int
+	// BytesPerDay is how much each store's archive would grow in a day of the recent traffic.
+	BytesPerDay int64
 }
 
 // Status does no I/O.
@@ -55,21 +58,21 @@ func (c *Candidate) Status() Status {
 	return c.status
 }
 
-// A Ticket is leave to accept one request. Its holder must call Spend or Refund.
+// A Permit is leave to accept one request. Its holder must call Spend or Refund.
 // Only the first call counts, so Spend may be deferred.
-type Ticket struct{ ticket *credit.Ticket }
+type Permit struct{ permit *admission.Permit }
 
 // Spend says that the request has been recorded, or may have been.
-func (t *Ticket) Spend() { t.ticket.Spend(time.Now()) }
+func (t *Permit) Spend() { t.permit.Spend(time.Now()) }
 
 // Refund says that this submission certainly recorded nothing.
-func (t *Ticket) Refund() { t.ticket.Refund() }
+func (t *Permit) Refund() { t.permit.Refund() }
 
-// Admit returns a ticket if one more request for the model could be finished in
+// Admit returns a permit if one more request for the model could be finished in
 // time. Otherwise the answer is busy, and it returns nil and the time after
 // which to try again. It waits only if the gateway has no word of the model yet,
 // as just after a start or a switch, and then for three seconds at most.
-func (c *Candidate) Admit(ctx context.Context, tenant string, model [32]byte) (*Ticket, time.Duration) {
+func (c *Candidate) Admit(ctx context.Context, tenant string, model [32]byte) (*Permit, time.Duration) {
 	for start := time.Now(); ; {
 		c.mu.Lock()
 		c.wanted[model] = true
@@ -85,13 +88,13 @@ func (c *Candidate) Admit(ctx context.Context, tenant string, model [32]byte) (*
 		case <-time.After(firstGrant - time.Since(start)):
 		}
 	}
-	ticket, wait := c.wallet.Admit(time.Now(), tenant, model)
-	if ticket == nil {
+	permit, wait := c.wallet.Admit(time.Now(), tenant, model)
+	if permit == nil {
 		// Another gateway's share may be going unspent.
 		c.renewSoon()
 		return nil, wait
 	}
-	return &Ticket{ticket}, 0
+	return &Permit{permit}, 0
 }
 
 func (c *Candidate) renewSoon() {
@@ -101,9 +104,9 @@ func (c *Candidate) renewSoon() {
 	}
 }
 
-func (c *Candidate) renewCredits(ctx context.Context) {
+func (c *Candidate) renewGrants(ctx context.Context) {
 	for {
-		scheduler, err := wire.Find(ctx, c.Credentials, c.Node.Gateways)
+		scheduler, err := proverapi.Find(ctx, c.Credentials, c.Node.Gateways)
 		if err != nil {
 			return
 		}
@@ -125,14 +128,14 @@ func (c *Candidate) renew(ctx context.Context, scheduler cluster.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	c.mu.Lock()
-	request := creditRequest{Models: slices.Collect(maps.Keys(c.wanted)), Sought: c.sought.Swap(false)}
+	request := grantRequest{Models: slices.Collect(maps.Keys(c.wanted)), Sought: c.sought.Swap(false)}
 	clear(c.wanted)
 	defer close(c.renewed)
 	c.renewed = make(chan struct{})
 	c.mu.Unlock()
 
 	asked := time.Now()
-	reply, err := c.askCredit(ctx, scheduler, &request)
+	reply, err := c.askGrant(ctx, scheduler, &request)
 	if err != nil {
 		return err
 	}
@@ -141,33 +144,34 @@ func (c *Candidate) renew(ctx context.Context, scheduler cluster.Peer) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.status, c.heard = Status{scheduler.Name, reply.Provers}, time.Now()
+	c.status, c.heard = Status{scheduler.Name, reply.Provers, reply.BytesPerDay}, time.Now()
 	return nil
 }
 
-// askCredit spares the scheduler's own gateway a call to itself.
-func (c *Candidate) askCredit(ctx context.Context, scheduler cluster.Peer, request *creditRequest) (*creditReply, error) {
+// askGrant spares the scheduler's own gateway a call to itself.
+func (c *Candidate) askGrant(ctx context.Context, scheduler cluster.Peer, request *grantRequest) (*grantReply, error) {
 	if t := c.serving.Load(); t != nil && scheduler.Name == c.Node.Name {
 		return t.grant(ctx, cluster.Identity{Name: c.Node.Name, Role: cluster.Gateway}, request)
 	}
-	return creditCall.Call(ctx, c.Credentials, scheduler, request)
+	return grantCall.Call(ctx, c.Credentials, scheduler, request)
 }
 
-// grant is the scheduler's end of creditCall.
-func (t *term) grant(_ context.Context, from cluster.Identity, request *creditRequest) (*creditReply, error) {
-	var reply creditReply
-	t.step(func(m *plan.Machine, now time.Time) {
+// grant is the scheduler's end of grantCall.
+func (t *term) grant(_ context.Context, from cluster.Identity, request *grantRequest) (*grantReply, error) {
+	var reply grantReply
+	t.step(func(p *plan.Planner, now time.Time) {
 		for _, model := range request.Models {
 			t.version(model)
-			m.Want(now, model)
+			p.Want(now, model)
 		}
 		t.gateways[from.Name] = now
 		if request.Sought && from.Name != t.Node.Name {
 			t.soughtElsewhere = now
 		}
 		maps.DeleteFunc(t.gateways, func(_ string, heard time.Time) bool { return now.Sub(heard) > 2*time.Second })
-		if reply.Provers = m.Provers(); m.Warm() {
-			reply.Grant = new(m.Grant(len(t.gateways)))
+		reply.Provers, reply.BytesPerDay = p.Provers(), p.BytesPerDay()
+		if p.Warm() {
+			reply.Grant = new(p.Grant(len(t.gateways)))
 		}
 	})
 	return &reply, nil

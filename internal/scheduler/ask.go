@@ -8,25 +8,25 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 )
 
 // ErrTrial means that the provers could not prove a version.
 var ErrTrial = &cluster.Error{Code: "trial", Message: "the trial batch could not be proved"}
 
 var (
-	trialCall = cluster.Method[[32]byte, wire.None]{
+	trialCall = cluster.Method[[32]byte, proverapi.None]{
 		Path: "/scheduler/trial", Callers: []cluster.Role{cluster.Gateway},
 	}
-	snapshotCall = cluster.Method[wire.None, plan.Snapshot]{
+	snapshotCall = cluster.Method[proverapi.None, plan.Snapshot]{
 		Path: "/scheduler/snapshot", Callers: []cluster.Role{cluster.Gateway}, MaxReply: 16 << 20,
 	}
 )
 
 // Trial has the provers prove a batch of made-up claims against a version whose
 // parts are in the stores. It returns nil once the root proof has verified and
-// the tasks' times are on record, and ErrTrial if the version can't be proved.
+// the version's costs are on record, and ErrTrial if the version can't be proved.
 // Any other error means that no scheduler answered before ctx ended.
 func (c *Candidate) Trial(ctx context.Context, model [32]byte) error {
 	_, err := ask(ctx, c, trialCall, &model)
@@ -35,13 +35,13 @@ func (c *Candidate) Trial(ctx context.Context, model [32]byte) error {
 
 // Snapshot asks the scheduler what it is doing.
 func (c *Candidate) Snapshot(ctx context.Context) (*plan.Snapshot, error) {
-	return ask(ctx, c, snapshotCall, &wire.None{})
+	return ask(ctx, c, snapshotCall, &proverapi.None{})
 }
 
 // ask calls the scheduler, and its successor if it dies first.
 func ask[Request, Reply any](ctx context.Context, c *Candidate, m cluster.Method[Request, Reply], request *Request) (*Reply, error) {
 	for {
-		scheduler, err := wire.Find(ctx, c.Credentials, c.Node.Gateways)
+		scheduler, err := proverapi.Find(ctx, c.Credentials, c.Node.Gateways)
 		if err != nil {
 			return nil, fmt.Errorf("no scheduler answered: %w", err)
 		}
@@ -54,30 +54,30 @@ func ask[Request, Reply any](ctx context.Context, c *Candidate, m cluster.Method
 }
 
 // trial is the scheduler's end of trialCall.
-func (t *term) trial(ctx context.Context, _ cluster.Identity, model *[32]byte) (*wire.None, error) {
+func (t *term) trial(ctx context.Context, _ cluster.Identity, model *[32]byte) (*proverapi.None, error) {
 	var v *version
-	t.step(func(*plan.Machine, time.Time) { v = t.version(*model) })
+	t.step(func(*plan.Planner, time.Time) { v = t.version(*model) })
 	if err := v.wait(ctx); errors.Is(err, errUnreadable) {
 		return nil, fmt.Errorf("%w: %v", ErrTrial, err)
 	} else if err != nil {
 		return nil, err
 	}
 	tried := make(chan plan.Tried, 1)
-	t.step(func(m *plan.Machine, now time.Time) {
+	t.step(func(p *plan.Planner, now time.Time) {
 		v.trials = append(v.trials, tried)
-		m.Try(now, *model)
+		p.Try(now, *model)
 	})
 	select {
 	case end := <-tried:
 		if end.Failure != "" {
 			return nil, fmt.Errorf("%w: %s", ErrTrial, end.Failure)
 		}
-		return &wire.None{}, t.saveTimes(ctx, *model, end.Times)
+		return &proverapi.None{}, t.saveTrial(ctx, end)
 	case <-ctx.Done():
-		t.step(func(m *plan.Machine, now time.Time) {
+		t.step(func(p *plan.Planner, now time.Time) {
 			v.trials = slices.DeleteFunc(v.trials, func(waiter chan<- plan.Tried) bool { return waiter == tried })
 			if len(v.trials) == 0 {
-				m.CancelTrial(now, *model)
+				p.CancelTrial(now, *model)
 			}
 		})
 		return nil, ctx.Err()
@@ -85,7 +85,7 @@ func (t *term) trial(ctx context.Context, _ cluster.Identity, model *[32]byte) (
 }
 
 // snapshot is the scheduler's end of snapshotCall.
-func (t *term) snapshot(context.Context, cluster.Identity, *wire.None) (s *plan.Snapshot, _ error) {
-	t.step(func(m *plan.Machine, _ time.Time) { s = new(m.Snapshot()) })
+func (t *term) snapshot(context.Context, cluster.Identity, *proverapi.None) (s *plan.Snapshot, _ error) {
+	t.step(func(p *plan.Planner, _ time.Time) { s = new(p.Snapshot()) })
 	return s, nil
 }

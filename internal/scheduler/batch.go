@@ -6,7 +6,9 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -16,7 +18,9 @@ type batch struct {
 	*plan.Batch
 	version *version
 	seed    [32]byte
-	members func() []*store.Request
+	// boundaries are the tensors that a run must keep.
+	boundaries []model.TensorID
+	members    func() []*store.Request
 
 	mu     sync.Mutex
 	rooted *rooted
@@ -24,7 +28,7 @@ type batch struct {
 
 // rooted is a batch with the outputs of one forward pass, and so with its root.
 type rooted struct {
-	pass *plan.Pass
+	pass *dispute.Pass
 	receipt.Batch
 	root  receipt.Digest
 	order []int // the slot of each row
@@ -33,11 +37,13 @@ type rooted struct {
 // newBatch needs the term's lock.
 func (t *term) newBatch(of *plan.Batch, seed [32]byte) *batch {
 	b := &batch{Batch: of, version: t.versions[of.Model], seed: seed}
+	b.boundaries = b.version.manifest.Boundaries(of.Slices)
 	members := make([]*store.Request, len(of.Members))
 	for i, key := range of.Members {
 		members[i] = t.requests[key]
 	}
-	if b.members = func() []*store.Request { return members }; of.Trial() {
+	b.members = func() []*store.Request { return members }
+	if of.Trial() {
 		b.members = sync.OnceValue(b.madeUp)
 	}
 	return b
@@ -96,7 +102,7 @@ func (b *batch) codes(chunk int) (codes [][]byte) {
 }
 
 // withOutputs fills in a forward pass's outputs and computes the batch root, once.
-func (b *batch) withOutputs(pass *plan.Pass) *rooted {
+func (b *batch) withOutputs(pass *dispute.Pass) *rooted {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.rooted != nil && b.rooted.pass == pass {

@@ -20,10 +20,11 @@ import (
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	processes "github.com/sliceproof/sliceproof/internal/rig"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -70,7 +71,7 @@ func BenchmarkThousand(b *testing.B) {
 		name := fmt.Sprint("prover-", i+1)
 		s := standIn{shop, c.Credentials(name), c.Config("gateway-1").Self()}
 		background.Go(func() {
-			s.follow(ctx, plan.Offer{Host: name, Memory: 5 << 30, VersionMemory: 2 << 30, HostMemory: 5 << 30, Loaded: []plan.Digest{commitment}})
+			s.follow(ctx, fleet.Offer{Host: name, Memory: 5 << 30, VersionMemory: 2 << 30, HostMemory: 5 << 30, Loaded: []plan.Digest{commitment}})
 		})
 	}
 	measure := func(unit string, warmup, d time.Duration) {
@@ -125,12 +126,12 @@ type standIn struct {
 	scheduler   cluster.Peer
 }
 
-func (s standIn) follow(ctx context.Context, offer plan.Offer) {
+func (s standIn) follow(ctx context.Context, offer fleet.Offer) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	begun := map[uint64]bool{}
-	for poll := (wire.Poll{Offer: offer}); ctx.Err() == nil; {
-		orders, err := wire.PollCall.Call(ctx, s.credentials, s.scheduler, &poll)
+	for poll := (proverapi.Poll{Offer: offer}); ctx.Err() == nil; {
+		orders, err := proverapi.PollCall.Call(ctx, s.credentials, s.scheduler, &poll)
 		if err != nil {
 			cluster.Sleep(ctx, time.Second)
 			continue
@@ -139,30 +140,30 @@ func (s standIn) follow(ctx context.Context, offer plan.Offer) {
 		for _, order := range orders.Tasks {
 			if !begun[order.Attempt] {
 				begun[order.Attempt] = true
-				tasks.Go(func() { s.answer(ctx, wire.Ref{Term: orders.Term, Attempt: order.Attempt}) })
+				tasks.Go(func() { s.answer(ctx, proverapi.Ref{Term: orders.Term, Attempt: order.Attempt}) })
 			}
 		}
 	}
 }
 
-func (s standIn) answer(ctx context.Context, ref wire.Ref) {
+func (s standIn) answer(ctx context.Context, ref proverapi.Ref) {
 	start := time.Now()
-	in, err := wire.InputCall.Call(ctx, s.credentials, s.scheduler, &ref)
+	in, err := proverapi.InputCall.Call(ctx, s.credentials, s.scheduler, &ref)
 	if err != nil {
 		return
 	}
 	result, seconds := s.do(ctx, in)
 	cluster.Sleep(ctx, time.Duration(seconds*float64(time.Second))-time.Since(start))
-	wire.ResultOf(ref).Call(ctx, s.credentials, s.scheduler, result) // which fails only if it is no longer wanted
+	proverapi.ResultOf(ref).Call(ctx, s.credentials, s.scheduler, result) // which fails only if it is no longer wanted
 }
 
 // do also returns the task's time in package plan's simulations.
-func (w *workshop) do(ctx context.Context, in *wire.Input) (result *wire.Result, seconds float64) {
+func (w *workshop) do(ctx context.Context, in *proverapi.Input) (result *proverapi.Result, seconds float64) {
 	w.benches <- struct{}{}
 	defer func() { <-w.benches }()
 	if in.Claims != nil {
 		tensors, outputs := w.prover.Run(in.Task.Slices, in.Claims)
-		result, hashes := wire.RunResult(tensors, outputs)
+		result, hashes := proverapi.RunResult(tensors, outputs)
 		for id, hash := range hashes {
 			w.boundaries.Store(hash, tensors[id])
 		}
@@ -186,12 +187,12 @@ func (w *workshop) do(ctx context.Context, in *wire.Input) (result *wire.Result,
 		seconds = 1
 	}
 	if err != nil {
-		return &wire.Result{Error: err.Error()}, 0
+		return &proverapi.Result{Error: err.Error()}, 0
 	}
-	return &wire.Result{Data: data}, seconds
+	return &proverapi.Result{Data: data}, seconds
 }
 
-func (w *workshop) gather(id model.TensorID, in *wire.Input) *model.Matrix {
+func (w *workshop) gather(id model.TensorID, in *proverapi.Input) *model.Matrix {
 	whole := model.NewMatrix(w.manifest.Width(id), in.Task.Rows)
 	for c := range whole.Width {
 		channel := whole.Channel(c)[:0]

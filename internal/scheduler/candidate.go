@@ -1,7 +1,7 @@
 // Package scheduler turns accepted requests into verified results. Every gateway
 // embeds a Candidate. The one that is elected drives the state machine of
 // package plan: it follows the open requests, hands tasks to provers, verifies
-// what they return, and finishes batches. The others only ask it for credits.
+// what they return, and finishes batches. The others only ask it for grants.
 //
 // It promises to hand the stores no result whose seal it has not verified.
 // It holds nothing that must last, and two schedulers at once only waste work.
@@ -21,7 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/scheduler/credit"
+	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -49,12 +49,12 @@ type Candidate struct {
 	// serving is the current term, once it has rebuilt its state.
 	serving atomic.Pointer[term]
 
-	// sought says that a prover has looked for the scheduler here, since the last request for credits.
+	// sought says that a prover has looked for the scheduler here, since the last request for grants.
 	sought atomic.Bool
 	// yielded says that it has given up the seat for want of provers, and has had none since.
 	yielded atomic.Bool
 
-	wallet credit.Wallet
+	wallet admission.Wallet
 	// hurry asks for a grant ahead of time.
 	hurry chan struct{}
 
@@ -75,12 +75,12 @@ func NewCandidate(config Config) *Candidate {
 	return c
 }
 
-// Run keeps the gateway's credits fresh, stands for election, and schedules
+// Run keeps the gateway's grant fresh, stands for election, and schedules
 // whenever it is elected, until ctx ends.
 func (c *Candidate) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { c.renewCredits(ctx) })
+	wg.Go(func() { c.renewGrants(ctx) })
 	for ok := true; ok; ok = cluster.Sleep(ctx, 100*time.Millisecond) {
 		if _, err := c.Clock.Now(ctx); err != nil {
 			continue

@@ -13,9 +13,9 @@ func (c *Candidate) Forget(key store.Key) (known bool) {
 	if t == nil {
 		return false
 	}
-	t.step(func(m *plan.Machine, now time.Time) {
+	t.step(func(p *plan.Planner, now time.Time) {
 		known = t.requests[planKey(key)] != nil
-		t.apply(m, now, store.Change{Decided: []store.Key{key}})
+		t.apply(p, now, store.Change{Decided: []store.Key{key}})
 	})
 	return known
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -18,6 +19,8 @@ const maxSeals = 2
 
 // finish seals and stores a batch's results. It is the only way that a result is released.
 func (t *term) finish(b *batch, c plan.Finish) {
+	stored := 0
+	defer t.step(func(p *plan.Planner, now time.Time) { p.Stored(now, c.Batch, stored) })
 	payload, err := t.seal(b, c)
 	if err != nil {
 		if t.ctx.Err() == nil {
@@ -26,7 +29,7 @@ func (t *term) finish(b *batch, c plan.Finish) {
 		return
 	}
 	defer t.watch("storing results", storeLimit)()
-	t.Log.Info("batch proved", "batch", b.ID, "model", receipt.Digest(b.Model), "requests", b.Requests, "rows", b.Rows,
+	t.Log.Info("batch proved", "batch", b.ID, "model", receipt.Digest(b.Model), "requests", b.Requests, "rows", b.Rows, "slices", b.Slices,
 		"trial", b.Trial(), "took", c.Took.Round(time.Millisecond), "forecast", c.Forecast.Round(time.Millisecond))
 	if b.Trial() {
 		return
@@ -35,9 +38,8 @@ func (t *term) finish(b *batch, c plan.Finish) {
 	for row, r := range b.members() {
 		f.Outcomes = append(f.Outcomes, store.Outcome{Header: r.Header, Row: row})
 	}
-	t.step((*plan.Machine).Storing)
-	defer t.step((*plan.Machine).Stored)
 	if t.decide(f) {
+		stored = len(payload) + len(cluster.Marshal(f.Outcomes))
 		t.metrics.finished(b.Batch, c.Took)
 	}
 }
@@ -70,7 +72,7 @@ func verifyPayload(card *receipt.Card, payload []byte) error {
 }
 
 // expire fails requests explicitly. It needs the term's lock.
-func (t *term) expire(keys []plan.Key) {
+func (t *term) expire(keys []queue.Key) {
 	why := fmt.Sprintf("no proof was made within %v, twice the deadline", 2*t.Node.Deadline.Duration)
 	outcomes := make([]store.Outcome, len(keys))
 	for i, key := range keys {

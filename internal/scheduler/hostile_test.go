@@ -12,30 +12,31 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 )
 
 // impersonate runs a prover whose every answer comes from a function. It serves
 // no boundaries.
-func (r *rig) impersonate(name string, answer func(wire.Order, *wire.Input) *wire.Result) {
+func (r *rig) impersonate(name string, answer func(proverapi.Order, *proverapi.Input) *proverapi.Result) {
 	credentials, to := r.Credentials(name), r.Config("gateway-1").Self()
-	poll := wire.Poll{Offer: plan.Offer{
+	poll := proverapi.Poll{Offer: fleet.Offer{
 		Addr: "127.0.0.1:1", Slots: math.MaxInt, Memory: math.MaxInt64, HostMemory: math.MaxInt64, Share: math.Inf(-1),
-		Host: strings.Repeat("x", 10_000), Loaded: []plan.Digest{r.commitment}, Kept: []plan.Part{{Index: -1}},
-	}}
+		Host: strings.Repeat("x", 10_000), Loaded: []plan.Digest{r.commitment},
+	}, Kept: []plan.Part{{Index: -1}}}
 	r.start(name, func(ctx context.Context, _ *slog.Logger) error {
 		for ctx.Err() == nil {
-			orders, err := wire.PollCall.Call(ctx, credentials, to, &poll)
+			orders, err := proverapi.PollCall.Call(ctx, credentials, to, &poll)
 			if err != nil {
 				continue
 			}
 			poll.Term, poll.Revision = orders.Term, orders.Revision
 			for _, order := range orders.Tasks {
-				ref := wire.Ref{Term: orders.Term, Attempt: order.Attempt}
-				wire.ClaimsCall.Call(ctx, credentials, to, &wire.ChunkRef{Ref: ref, Chunk: -1})
-				if in, err := wire.InputCall.Call(ctx, credentials, to, &ref); err == nil {
-					wire.ResultOf(ref).Call(ctx, credentials, to, answer(order, in))
+				ref := proverapi.Ref{Term: orders.Term, Attempt: order.Attempt}
+				proverapi.ClaimsCall.Call(ctx, credentials, to, &proverapi.ChunkRef{Ref: ref, Chunk: -1})
+				if in, err := proverapi.InputCall.Call(ctx, credentials, to, &ref); err == nil {
+					proverapi.ResultOf(ref).Call(ctx, credentials, to, answer(order, in))
 				}
 			}
 		}
@@ -52,11 +53,11 @@ func (r *rig) scrape(name string) string {
 func TestLostBoundariesAreRecomputed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
-	r.impersonate("prover-1", func(order wire.Order, in *wire.Input) *wire.Result {
+	r.impersonate("prover-1", func(order proverapi.Order, in *proverapi.Input) *proverapi.Result {
 		if !order.Part.Run {
-			return &wire.Result{Error: "only runs"}
+			return &proverapi.Result{Error: "only runs"}
 		}
-		result, _ := wire.RunResult(demo().model.Forward(in.Claims, demo().manifest.Boundaries(in.Task.Slices)))
+		result, _ := proverapi.RunResult(demo().model.Forward(in.Claims, demo().manifest.Boundaries(in.Task.Slices)))
 		return result
 	})
 	requests := r.accept(5)
@@ -72,20 +73,20 @@ func TestLostBoundariesAreRecomputed(t *testing.T) {
 func TestJunkCostsOnlyTime(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
-	junk := []*wire.Result{
+	junk := []*proverapi.Result{
 		{},
 		{Data: make([]byte, 1<<20), Recomputed: bytes.Repeat([]byte{255}, 1000)},
 		{Data: bytes.Repeat([]byte{255}, 24*1000)},
 		{Dispute: new(math.MinInt)},
 		{Dispute: new(0)},
 		{Error: strings.Repeat("a forged line\n", 100_000)},
-		{Data: make([]byte, wire.ResultCall.MaxRequest)},
+		{Data: make([]byte, proverapi.ResultCall.MaxRequest)},
 	}
 	sent := 0
-	r.impersonate("prover-1", func(order wire.Order, in *wire.Input) *wire.Result {
+	r.impersonate("prover-1", func(order proverapi.Order, in *proverapi.Input) *proverapi.Result {
 		if order.Part.Run && sent > 0 {
 			// A well-formed invention, whose boundaries nobody has.
-			return &wire.Result{Data: make([]byte, len(in.Claims)), Hashes: make([]byte, 32*len(demo().manifest.Boundaries(in.Task.Slices)))}
+			return &proverapi.Result{Data: make([]byte, len(in.Claims)), Hashes: make([]byte, 32*len(demo().manifest.Boundaries(in.Task.Slices)))}
 		}
 		sent++
 		return junk[sent%len(junk)]
@@ -130,7 +131,7 @@ func TestProverMayMakeOnlyProversCalls(t *testing.T) {
 	r := newRig(t, roomy)
 	credentials, to := r.Credentials("prover-1"), r.Config("gateway-1").Self()
 	for path, want := range map[string]int{
-		"credit": http.StatusForbidden, "trial": http.StatusForbidden, "snapshot": http.StatusForbidden,
+		"grant": http.StatusForbidden, "trial": http.StatusForbidden, "snapshot": http.StatusForbidden,
 		"result": http.StatusGone, "result?term=1&attempt=1": http.StatusGone,
 		"poll": http.StatusUnprocessableEntity, "input": http.StatusUnprocessableEntity,
 	} {
@@ -139,7 +140,7 @@ func TestProverMayMakeOnlyProversCalls(t *testing.T) {
 			t.Errorf("%s: %s", path, response.Status)
 		}
 	}
-	if _, err := wire.FileCall.Call(t.Context(), credentials, to, &wire.FileRef{Model: [32]byte{1}}); err == nil {
+	if _, err := proverapi.FileCall.Call(t.Context(), credentials, to, &proverapi.FileRef{Model: [32]byte{1}}); err == nil {
 		t.Error("it was served a version that it was not told to load")
 	}
 }
@@ -149,10 +150,10 @@ func TestAProverPaysForTheSizeOfItsPolls(t *testing.T) {
 	r := newRig(t, roomy)
 	credentials, to := r.Credentials("prover-1"), r.Config("gateway-1").Self()
 	// Each byte is decoded into a plan.Part. A slow machine can only help this test pass.
-	bloated := cluster.Marshal(map[string]any{"Offer": map[string]any{"Kept": make([]struct{}, 130_000)}})
+	bloated := cluster.Marshal(map[string]any{"Kept": make([]struct{}, 130_000)})
 	start := time.Now()
 	for range 16 {
-		must(credentials.Client(to).Post("https://"+to.Addr+wire.PollCall.Path, "", bytes.NewReader(bloated))).Body.Close()
+		must(credentials.Client(to).Post("https://"+to.Addr+proverapi.PollCall.Path, "", bytes.NewReader(bloated))).Body.Close()
 	}
 	if took := time.Since(start); took < 3*time.Second {
 		t.Errorf("it had 2 MB decoded in %v", took)

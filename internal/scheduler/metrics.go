@@ -46,19 +46,19 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		batchSeconds: f.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "batch_seconds", Help: "Time from a batch's closing to its root proof.", Buckets: prometheus.ExponentialBuckets(0.5, 2, 10),
 		}),
-		state:    gauges("state", "On the elected gateway: open requests, batches in flight, live and benched provers, and seconds of backlog.", "of"),
+		state:    gauges("state", "On the elected gateway: open requests, batches in flight, live and suspended provers, and seconds of backlog.", "of"),
 		capacity: gauges("capacity_per_second", "On the elected gateway: the measured throughput that the deadline allows.", "model"),
 	}
 }
 
 func (m *metrics) observe(s plan.Snapshot, open int) {
-	benched := 0
+	suspended := 0
 	for _, p := range s.Provers {
 		if p.Banned+p.Resting > 0 {
-			benched++
+			suspended++
 		}
 	}
-	for of, n := range map[string]int{"open_requests": open, "batches": len(s.Batches), "provers": len(s.Provers), "benched_provers": benched} {
+	for of, n := range map[string]int{"open_requests": open, "batches": len(s.Batches), "provers": len(s.Provers), "suspended_provers": suspended} {
 		m.state.WithLabelValues(of).Set(float64(n))
 	}
 	m.state.WithLabelValues("backlog_seconds").Set(s.Backlog)

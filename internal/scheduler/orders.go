@@ -9,31 +9,33 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
 var errNotWanted = errors.New("that attempt is not wanted")
 
 // poll takes a heartbeat, and answers with the prover's orders when they change.
-func (t *term) poll(ctx context.Context, from cluster.Identity, poll *wire.Poll) (*wire.Orders, error) {
+func (t *term) poll(ctx context.Context, from cluster.Identity, poll *proverapi.Poll) (*proverapi.Orders, error) {
 	offer := tidy(poll.Offer, visitOf(ctx).ip)
 	var orders plan.Orders
 	var news <-chan struct{}
 	heard := true
-	t.step(func(m *plan.Machine, now time.Time) {
+	t.step(func(p *plan.Planner, now time.Time) {
 		if poll.Leaving {
-			m.Leave(now, from.Name, offer.Session)
+			p.Leave(now, from.Name, offer.Session)
 			return
 		}
-		heard = m.Hear(now, from.Name, offer)
-		orders, news = m.Orders(from.Name), t.door(from.Name).news
+		heard = p.Hear(now, from.Name, offer, poll.Kept[:min(len(poll.Kept), proverapi.MaxKept)]...)
+		orders, news = p.Orders(from.Name), t.limiter(from.Name).news
 	})
 	if !heard {
-		return nil, wire.ErrNameTaken
+		return nil, proverapi.ErrNameTaken
 	}
 	if !poll.Leaving && poll.Term == t.number && poll.Revision == orders.Revision {
-		timer := time.NewTimer(wire.PollTime)
+		timer := time.NewTimer(proverapi.PollTime)
 		defer timer.Stop()
 		select {
 		case <-news:
@@ -41,13 +43,13 @@ func (t *term) poll(ctx context.Context, from cluster.Identity, poll *wire.Poll)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		t.step(func(m *plan.Machine, _ time.Time) { orders = m.Orders(from.Name) })
+		t.step(func(p *plan.Planner, _ time.Time) { orders = p.Orders(from.Name) })
 	}
-	reply := &wire.Orders{Term: t.number, Revision: orders.Revision, Load: orders.Load, Batches: orders.Batches}
+	reply := &proverapi.Orders{Term: t.number, Revision: orders.Revision, Load: orders.Load, Batches: orders.Batches}
 	for _, a := range orders.Attempts {
-		reply.Tasks = append(reply.Tasks, wire.Order{
+		reply.Tasks = append(reply.Tasks, proverapi.Order{
 			Attempt: a.ID, Model: a.Batch.Model, Memory: a.Memory, Resume: a.Resume,
-			Part: plan.Part{Batch: a.Batch.ID, Run: a.Kind == plan.Run, Index: a.Index},
+			Part: plan.Part{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index},
 		})
 	}
 	return reply, nil
@@ -55,17 +57,16 @@ func (t *term) poll(ctx context.Context, from cluster.Identity, poll *wire.Poll)
 
 // tidy bounds what is kept of an offer. A host's name is qualified by the address
 // that it calls from, so that a prover can't pass for another host's and crowd it.
-func tidy(o plan.Offer, ip string) plan.Offer {
+func tidy(o fleet.Offer, ip string) fleet.Offer {
 	o.Addr, o.Host = clip(o.Addr), ip+" "+clip(o.Host)
 	o.Loaded = slices.Clone(o.Loaded[:min(len(o.Loaded), 2*plan.MaxLoads)])
-	o.Kept = o.Kept[:min(len(o.Kept), wire.MaxKept)]
 	broken := o.Broken
 	o.Broken = nil
 	for model, why := range broken {
 		if o.Broken == nil {
 			o.Broken = map[plan.Digest]string{}
 		}
-		if len(o.Broken) < wire.MaxBroken {
+		if len(o.Broken) < proverapi.MaxBroken {
 			o.Broken[model] = clip(why)
 		}
 	}
@@ -73,7 +74,7 @@ func tidy(o plan.Offer, ip string) plan.Offer {
 }
 
 // wanted returns one of a prover's attempts, and its batch.
-func (t *term) wanted(name string, ref wire.Ref) (*plan.Attempt, *batch, error) {
+func (t *term) wanted(name string, ref proverapi.Ref) (*plan.Attempt, *batch, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	a := t.attempt(name, ref)
@@ -85,32 +86,32 @@ func (t *term) wanted(name string, ref wire.Ref) (*plan.Attempt, *batch, error) 
 
 // input gives a prover what one of its tasks is done from, and no more: a join
 // gets only proofs, and nobody gets a tenant's name or a request's ID.
-func (t *term) input(_ context.Context, from cluster.Identity, ref *wire.Ref) (*wire.Input, error) {
+func (t *term) input(_ context.Context, from cluster.Identity, ref *proverapi.Ref) (*proverapi.Input, error) {
 	a, b, err := t.wanted(from.Name, *ref)
 	if err != nil {
 		return nil, err
 	}
-	if a.Kind == plan.Run {
-		return &wire.Input{Task: proof.Task{Slices: b.Slices}, Claims: b.codes(a.Index)}, nil
+	if a.Kind == shape.Run {
+		return &proverapi.Input{Task: proof.Task{Slices: b.Slices}, Claims: b.codes(a.Index)}, nil
 	}
 	s := b.withOutputs(a.Pass)
-	in := &wire.Input{Task: proof.Task{Rows: b.Rows, Slices: b.Slices, BatchRoot: s.root, Node: a.Index}, Children: a.Children}
+	in := &proverapi.Input{Task: proof.Task{Rows: b.Rows, Slices: b.Slices, BatchRoot: s.root, Node: a.Index}, Children: a.Children}
 	for _, child := range a.Children {
 		t.metrics.joined.Add(float64(len(child)))
 	}
 	switch a.Kind {
-	case plan.Slice:
+	case shape.Slice:
 		for _, slot := range s.order {
 			in.Order = append(in.Order, min(slot, b.Requests))
 		}
 		for i, chunk := range b.Chunks {
-			source := wire.Source{Rows: chunk.Hi - chunk.Lo, Holders: a.Holders[i], Hashes: map[model.TensorID]plan.Digest{}}
+			source := proverapi.Source{Rows: chunk.Hi - chunk.Lo, Holders: a.Holders[i], Hashes: map[model.TensorID]plan.Digest{}}
 			for _, id := range b.version.manifest.Tree(b.Slices)[a.Index].Reads {
 				source.Hashes[id] = a.Pass.Chunks[i].Links[int(id)]
 			}
 			in.Sources = append(in.Sources, source)
 		}
-	case plan.Ends:
+	case shape.Ends:
 		in.Rows = make([]proof.Row, b.Rows)
 		padding := b.claim(b.Requests)
 		for row, slot := range s.order {
@@ -124,9 +125,9 @@ func (t *term) input(_ context.Context, from cluster.Identity, ref *wire.Ref) (*
 }
 
 // claims lets a slice's prover recompute boundaries that it can't fetch.
-func (t *term) claims(_ context.Context, from cluster.Identity, ref *wire.ChunkRef) (*[][]byte, error) {
+func (t *term) claims(_ context.Context, from cluster.Identity, ref *proverapi.ChunkRef) (*[][]byte, error) {
 	a, b, err := t.wanted(from.Name, ref.Ref)
-	if err != nil || a.Kind != plan.Slice || ref.Chunk < 0 || ref.Chunk >= len(b.Chunks) {
+	if err != nil || a.Kind != shape.Slice || ref.Chunk < 0 || ref.Chunk >= len(b.Chunks) {
 		return nil, errNotWanted
 	}
 	t.metrics.recomputed.Inc()

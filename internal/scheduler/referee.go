@@ -6,12 +6,13 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 )
 
 // referee runs a chunk on which provers disagree.
-func (t *term) referee(b *batch, chunk int) {
+func (t *term) referee(b *batch, c plan.Referee) {
 	t.refereeing <- struct{}{}
 	defer func() { <-t.refereeing }()
 	v := b.version
@@ -30,14 +31,14 @@ func (t *term) referee(b *batch, chunk int) {
 			m = v.model
 			return err
 		})
-		var truth *plan.Answer
+		var truth *dispute.Answer
 		if err == nil {
-			result, _ := wire.RunResult(m.Forward(b.codes(chunk), v.boundaries))
-			truth, err = b.runAnswer(chunk, result)
+			result, _ := proverapi.RunResult(m.Forward(b.codes(c.Chunk), b.boundaries))
+			truth, err = b.runAnswer(c.Chunk, result)
 		}
 		if err == nil {
 			t.metrics.refereed.Inc()
-			t.step(func(m *plan.Machine, now time.Time) { m.Refereed(now, b.Batch, chunk, truth) })
+			t.step(func(p *plan.Planner, now time.Time) { p.Refereed(now, c, truth) })
 			return
 		}
 		t.Log.Error("can't referee a forward pass", "batch", b.ID, "error", err)

@@ -9,19 +9,22 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // result takes an attempt's one answer.
-func (t *term) result(ctx context.Context, from cluster.Identity, result *wire.Result) (*wire.None, error) {
+func (t *term) result(ctx context.Context, from cluster.Identity, result *proverapi.Result) (*proverapi.None, error) {
 	var a *plan.Attempt
 	var b *batch
 	var trusted bool
-	t.step(func(m *plan.Machine, now time.Time) {
-		if a = m.Deliver(now, from.Name, visitOf(ctx).ref.Attempt); a != nil {
-			b, trusted = t.batches[a.Batch], m.Trusts(a)
+	t.step(func(p *plan.Planner, now time.Time) {
+		a = p.Deliver(now, from.Name, visitOf(ctx).ref.Attempt)
+		if a != nil {
+			b, trusted = t.batches[a.Batch], p.Trusts(a)
 			// Or a few provers could fill the scheduler's memory with junk.
 			trusted = trusted && len(result.Data) <= b.version.longest
 		}
@@ -31,11 +34,11 @@ func (t *term) result(ctx context.Context, from cluster.Identity, result *wire.R
 		return nil, errNotWanted
 	}
 	go t.judge(a, b, result, trusted)
-	return &wire.None{}, nil
+	return &proverapi.None{}, nil
 }
 
-func (t *term) judge(a *plan.Attempt, b *batch, result *wire.Result, trusted bool) {
-	var answer *plan.Answer
+func (t *term) judge(a *plan.Attempt, b *batch, result *proverapi.Result, trusted bool) {
+	var answer *dispute.Answer
 	var err error
 	if result.Error == "" && result.Dispute == nil {
 		t.verifying <- struct{}{}
@@ -44,17 +47,17 @@ func (t *term) judge(a *plan.Attempt, b *batch, result *wire.Result, trusted boo
 		t.metrics.checked(a, time.Since(start))
 		<-t.verifying
 	}
-	t.step(func(m *plan.Machine, now time.Time) {
+	t.step(func(p *plan.Planner, now time.Time) {
 		switch {
 		case result.Error != "":
-			m.Failed(now, a, clip(result.Error))
+			p.Failed(now, a, clip(result.Error))
 		case result.Dispute != nil:
-			m.Disputed(now, a, *result.Dispute)
+			p.Disputed(now, a, *result.Dispute)
 		case err != nil:
-			m.Rejected(now, a, clip(err.Error()))
+			p.Rejected(now, a, clip(err.Error()))
 		default:
 			b.version.longest = max(b.version.longest, len(answer.Data))
-			m.Answered(now, a, answer)
+			p.Answered(now, a, answer)
 		}
 	})
 }
@@ -62,20 +65,20 @@ func (t *term) judge(a *plan.Attempt, b *batch, result *wire.Result, trusted boo
 // recheck verifies a slice's proof that was passed on unchecked.
 func (t *term) recheck(b *batch, c plan.Check, data []byte) {
 	t.verifying <- struct{}{}
-	_, err := b.check(&plan.Attempt{Kind: plan.Slice, Index: c.Node, Pass: c.Pass}, &wire.Result{Data: data}, false)
+	_, err := b.check(&plan.Attempt{Task: shape.Task{Kind: shape.Slice, Index: c.Node}, Pass: c.Pass}, &proverapi.Result{Data: data}, false)
 	<-t.verifying
 	t.metrics.rechecked.Inc()
 	why := ""
 	if err != nil {
 		why = clip(err.Error())
 	}
-	t.step(func(m *plan.Machine, now time.Time) { m.Checked(now, c, why) })
+	t.step(func(p *plan.Planner, now time.Time) { p.Checked(now, c, why) })
 }
 
 // check verifies a proof for the statement that the scheduler ordered, or if it is
 // trusted only reads it. Nothing that the prover says has any part in choosing the statement.
-func (b *batch) check(a *plan.Attempt, result *wire.Result, trusted bool) (answer *plan.Answer, err error) {
-	if a.Kind == plan.Run {
+func (b *batch) check(a *plan.Attempt, result *proverapi.Result, trusted bool) (answer *dispute.Answer, err error) {
+	if a.Kind == shape.Run {
 		return b.runAnswer(a.Index, result)
 	}
 	defer func() {
@@ -92,7 +95,7 @@ func (b *batch) check(a *plan.Attempt, result *wire.Result, trusted bool) (answe
 	if err != nil {
 		return nil, err
 	}
-	answer = &plan.Answer{Data: result.Data, Links: map[int]plan.Digest{}, Unchecked: trusted}
+	answer = &dispute.Answer{Data: result.Data, Links: map[int]plan.Digest{}, Unchecked: trusted}
 	for id, commitment := range links {
 		answer.Links[int(id)] = commitment
 	}
@@ -103,13 +106,13 @@ func (b *batch) check(a *plan.Attempt, result *wire.Result, trusted bool) (answe
 }
 
 // runAnswer can check only a run's shape.
-func (b *batch) runAnswer(chunk int, result *wire.Result) (*plan.Answer, error) {
+func (b *batch) runAnswer(chunk int, result *proverapi.Result) (*dispute.Answer, error) {
 	v, rows := b.version, b.Chunks[chunk].Hi-b.Chunks[chunk].Lo
-	if len(result.Data) != rows*receipt.Width(v.manifest.Card().Outputs) || len(result.Hashes) != len(v.boundaries)*sha256.Size {
+	if len(result.Data) != rows*receipt.Width(v.manifest.Card().Outputs) || len(result.Hashes) != len(b.boundaries)*sha256.Size {
 		return nil, errors.New("its outputs or hashes are of the wrong length")
 	}
-	answer := &plan.Answer{Data: result.Data, Links: map[int]plan.Digest{}}
-	for i, id := range v.boundaries {
+	answer := &dispute.Answer{Data: result.Data, Links: map[int]plan.Digest{}}
+	for i, id := range b.boundaries {
 		answer.Links[int(id)] = plan.Digest(result.Hashes[i*sha256.Size:])
 	}
 	return answer, nil

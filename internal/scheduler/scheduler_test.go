@@ -11,7 +11,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 )
 
 // roomy is a deadline that no machine is too slow for.
@@ -26,11 +25,12 @@ func TestTrialAdmitProve(t *testing.T) {
 	r.startProver("prover-2", "")
 	r.check(follower.Trial(t.Context(), r.commitment))
 	r.eventually("a request is admitted", func() bool {
-		ticket, _ := follower.Admit(t.Context(), "insurer-1", r.commitment)
-		return ticket != nil
+		permit, _ := follower.Admit(t.Context(), "insurer-1", r.commitment)
+		return permit != nil
 	})
 	r.results(r.accept(1))
-	r.results(r.accept(700)) // in two chunks
+	r.results(r.accept(700)) // in several chunks
+	r.eventually("the archive's growth is known", func() bool { return follower.Status().BytesPerDay > 0 })
 	if r.log.count("prover cheated") > 0 {
 		t.Error("an honest prover was blamed")
 	}
@@ -38,11 +38,11 @@ func TestTrialAdmitProve(t *testing.T) {
 	r.stop("prover-1")
 	r.stop("prover-2")
 	r.eventually("with no provers the answer is busy", func() bool {
-		ticket, wait := follower.Admit(t.Context(), "insurer-1", r.commitment)
-		if ticket != nil {
-			ticket.Refund()
+		permit, wait := follower.Admit(t.Context(), "insurer-1", r.commitment)
+		if permit != nil {
+			permit.Refund()
 		}
-		return ticket == nil && wait > 0 && follower.Status() == scheduler.Status{Scheduler: "gateway-1"}
+		return permit == nil && wait > 0 && follower.Status().Scheduler == "gateway-1" && follower.Status().Provers == 0
 	})
 }
 
@@ -140,20 +140,4 @@ func TestATrialEndsWithItsCaller(t *testing.T) {
 	r.eventually("the trial has begun", func() bool { return len(batches()) > 0 })
 	cancel()
 	r.eventually("the trial has ended", func() bool { return len(batches()) == 0 })
-}
-
-func TestEveryChunksOutputsFitInAMessage(t *testing.T) {
-	t.Parallel()
-	const outputs = 34_000
-	for _, requests := range []int{1, 500, 1500, 16384} {
-		shape := plan.Shape{RowBytes: 8 + outputs}
-		if !shape.Deliverable(requests) {
-			continue
-		}
-		for _, chunk := range shape.Chunks(requests, requests) {
-			if size := (chunk.Hi - chunk.Lo) * outputs; int64(size) > wire.ResultCall.MaxRequest {
-				t.Errorf("a batch of %d has a chunk with %d bytes of outputs", requests, size)
-			}
-		}
-	}
 }

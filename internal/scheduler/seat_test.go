@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -58,7 +58,7 @@ func TestASchedulerYieldsOnlyToAGatewayThatHearsProvers(t *testing.T) {
 	r.accept(1)
 	prover, standby := r.Credentials("prover-1"), r.Config("gateway-2").Self()
 	r.eventually("the gateway that a prover can reach takes over", func() bool {
-		_, err := wire.TermCall.Call(t.Context(), prover, standby, &wire.None{})
+		_, err := proverapi.TermCall.Call(t.Context(), prover, standby, &proverapi.None{})
 		return err == nil
 	})
 }

@@ -15,15 +15,17 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 // A term is one spell as the scheduler. It starts from nothing but the stores'
 // records, and nothing of it outlasts its context.
 //
-// Events reach the machine one at a time, through step. Whatever takes longer
+// Events reach the planner one at a time, through step. Whatever takes longer
 // than a map lookup, such as verifying or calling the stores, happens outside.
 type term struct {
 	*Candidate
@@ -37,36 +39,38 @@ type term struct {
 	chatter *rate.Limiter
 
 	mu       sync.Mutex
-	machine  *plan.Machine
-	requests map[plan.Key]*store.Request
+	planner  *plan.Planner
+	requests map[queue.Key]*store.Request
 	names    names
 	versions map[plan.Digest]*version
 	batches  map[*plan.Batch]*batch
-	doors    map[string]*door     // by prover
-	gateways map[string]time.Time // when each last asked for credits
+	limiters map[string]*proverLimiter // by prover
+	gateways map[string]time.Time      // when each last asked for grants
 	// soughtElsewhere is when another gateway last said that provers were calling it.
 	soughtElsewhere time.Time
+	speedsSaved     time.Time
 }
 
 func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 	ctx, resign := context.WithCancelCause(ctx)
 	t := &term{
 		Candidate: c, ctx: ctx, resign: resign, number: number, mux: http.NewServeMux(),
-		verifying: make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)), refereeing: make(chan struct{}, 1),
+		verifying:   make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)),
+		refereeing:  make(chan struct{}, 1),
 		sealing:     make(chan struct{}, maxSeals),
 		downloading: make(chan struct{}, maxDownloads), chatter: rate.NewLimiter(20, 500),
-		requests: map[plan.Key]*store.Request{}, versions: map[plan.Digest]*version{}, batches: map[*plan.Batch]*batch{},
-		names: names{}, doors: map[string]*door{}, gateways: map[string]time.Time{},
+		requests: map[queue.Key]*store.Request{}, versions: map[plan.Digest]*version{}, batches: map[*plan.Batch]*batch{},
+		names: names{}, limiters: map[string]*proverLimiter{}, gateways: map[string]time.Time{},
 	}
-	wire.TermCall.Handle(t.mux, func(context.Context, cluster.Identity, *wire.None) (*int64, error) { return &number, nil })
-	creditCall.Handle(t.mux, t.grant)
+	proverapi.TermCall.Handle(t.mux, func(context.Context, cluster.Identity, *proverapi.None) (*int64, error) { return &number, nil })
+	grantCall.Handle(t.mux, t.grant)
 	trialCall.Handle(t.mux, t.trial)
 	snapshotCall.Handle(t.mux, t.snapshot)
-	wire.PollCall.Handle(t.mux, t.poll)
-	wire.InputCall.Handle(t.mux, t.input)
-	wire.ClaimsCall.Handle(t.mux, t.claims)
-	wire.FileCall.Handle(t.mux, t.file)
-	wire.ResultCall.Handle(t.mux, t.result)
+	proverapi.PollCall.Handle(t.mux, t.poll)
+	proverapi.InputCall.Handle(t.mux, t.input)
+	proverapi.ClaimsCall.Handle(t.mux, t.claims)
+	proverapi.FileCall.Handle(t.mux, t.file)
+	proverapi.ResultCall.Handle(t.mux, t.result)
 	return t
 }
 
@@ -103,7 +107,7 @@ func (t *term) run() error {
 	for ok := true; ok; ok = cluster.Sleep(t.ctx, time.Second) {
 		following, listAgain := context.WithCancel(t.ctx)
 		err := t.Store.Follow(following, func(change store.Change) {
-			if t.machine == nil {
+			if t.planner == nil {
 				if t.takeOver(change) {
 					t.serving.Store(t)
 					ticking.Go(t.tick)
@@ -111,8 +115,9 @@ func (t *term) run() error {
 				}
 				return
 			}
-			t.step(func(m *plan.Machine, now time.Time) {
-				if t.apply(m, now, change); tally.astray(now, len(t.requests), change.Open) {
+			t.step(func(p *plan.Planner, now time.Time) {
+				t.apply(p, now, change)
+				if tally.astray(now, len(t.requests), change.Open) {
 					t.Log.Error("lost count of the open requests, and will list them again", "known", len(t.requests), "stored", change.Open)
 					t.metrics.relistings.Inc()
 					listAgain()
@@ -127,33 +132,37 @@ func (t *term) run() error {
 	return context.Cause(t.ctx)
 }
 
-// takeOver rebuilds the machine from the first listing of what is open.
+// takeOver rebuilds the planner from the first listing of what is open.
 func (t *term) takeOver(change store.Change) bool {
-	// The recorded batches' versions are needed at once. The machine starts only
+	// The recorded batches' versions are needed at once. The planner starts only
 	// then, since it counts the provers' time to find it from its start.
 	known := map[plan.Digest]*version{}
 	for _, record := range change.Batches {
 		if known[record.Model] == nil {
 			known[record.Model] = newVersion(record.Model)
-			known[record.Model].read(t.ctx, t.Store)
+			known[record.Model].read(t)
 		}
 	}
 	if t.ctx.Err() != nil {
 		return false
 	}
-	t.machine = plan.New(time.Now(), t.Node.Deadline.Duration)
-	t.step(func(m *plan.Machine, now time.Time) {
+	var record capacity.Record
+	t.readNote(fleetNotes, noteSpeeds, &record)
+	config := plan.Config{Deadline: t.Node.Deadline.Duration, Target: t.Node.TargetLatency.Duration}
+	t.planner = plan.New(time.Now(), config, record)
+	t.step(func(p *plan.Planner, now time.Time) {
 		for model, v := range known {
 			t.versions[model] = v
-			t.describe(m, now, v)
+			t.describe(p, now, v)
 		}
-		t.apply(m, now, change)
+		t.apply(p, now, change)
 		for _, record := range change.Batches {
-			keys := make([]plan.Key, len(record.Members))
+			keys := make([]queue.Key, len(record.Members))
 			for i, key := range record.Members {
 				keys[i] = planKey(key)
 			}
-			if b := m.Recover(now, record.ID, record.Model, record.Rows, keys); b != nil {
+			recorded := plan.Batch{ID: record.ID, Model: record.Model, Rows: record.Rows, Slices: record.Slices, Members: keys}
+			if b := p.Recover(now, recorded); b != nil {
 				t.batches[b] = t.newBatch(b, record.Seed)
 			} else {
 				go t.Store.DropBatch(t.ctx, record.ID)
@@ -168,7 +177,7 @@ func (t *term) takeOver(change store.Change) bool {
 // preload has the provers get ready for the active versions before any request comes.
 func (t *term) preload() {
 	if catalog, err := t.Store.Catalog(t.ctx); err == nil {
-		t.step(func(*plan.Machine, time.Time) {
+		t.step(func(*plan.Planner, time.Time) {
 			active := slices.SortedFunc(maps.Values(catalog.Active), func(a, b store.Version) int { return int(b.Since - a.Since) })
 			for _, v := range active[:min(len(active), plan.MaxLoads)] {
 				t.version(v.Model)
@@ -187,28 +196,29 @@ func (n names) intern(name string) string {
 	return n[name]
 }
 
-func planKey(k store.Key) plan.Key { return plan.Key{Tenant: k.Tenant, ID: k.ID} }
+func planKey(k store.Key) queue.Key { return queue.Key{Tenant: k.Tenant, ID: k.ID} }
 
-func (t *term) apply(m *plan.Machine, now time.Time, change store.Change) {
+func (t *term) apply(p *plan.Planner, now time.Time, change store.Change) {
 	agreed, ok := t.agreedTime()
 	if !ok {
 		return
 	}
-	var unlisted map[plan.Key]*store.Request
+	var unlisted map[queue.Key]*store.Request
 	if change.Reset {
 		unlisted = maps.Clone(t.requests)
 	}
 	for _, r := range change.Accepted {
-		// The collector has to follow every pointer of every open request, and these few it has in its cache.
+		// Intern tenant and model names to cut GC time: 400,000 open requests share a few dozen strings.
 		r.Header.Key.Tenant, r.Header.ModelName = t.names.intern(r.Header.Key.Tenant), t.names.intern(r.Header.ModelName)
 		key := planKey(r.Header.Key)
-		if delete(unlisted, key); t.requests[key] == nil {
+		delete(unlisted, key)
+		if t.requests[key] == nil {
 			t.requests[key] = &r
 			t.version(r.Header.Model)
 			// From here on the request ages by the monotonic clock. Whatever any wall clock has said,
 			// this scheduler has a whole deadline in which to prove it before it may fail.
 			age := min(max(agreed.Sub(r.Accepted), 0), t.Node.Deadline.Duration)
-			m.Accept(now, plan.Request{Key: key, Model: r.Header.Model, Accepted: now.Add(-age)})
+			p.Accept(now, queue.Request{Key: key, Model: r.Header.Model, Accepted: now.Add(-age)})
 		}
 	}
 	decided := slices.Collect(maps.Keys(unlisted))
@@ -218,7 +228,7 @@ func (t *term) apply(m *plan.Machine, now time.Time, change store.Change) {
 	for _, key := range decided {
 		delete(t.requests, key)
 	}
-	m.Decide(now, decided...)
+	p.Decide(now, decided...)
 }
 
 func (t *term) tick() {
@@ -227,15 +237,16 @@ func (t *term) tick() {
 			return
 		}
 		done := t.watch("a tick", tickLimit)
-		t.step(func(m *plan.Machine, now time.Time) {
-			if m.Tick(now); n%20 == 0 {
-				t.metrics.observe(m.Snapshot(), len(t.requests))
+		t.step(func(p *plan.Planner, now time.Time) {
+			p.Tick(now)
+			if n%int(time.Second/plan.TickEvery) == 0 {
+				t.metrics.observe(p.Snapshot(), len(t.requests))
 				for _, v := range t.versions {
 					v.shed(now)
 				}
-				if m.Provers() > 0 {
+				if p.Provers() > 0 {
 					t.yielded.Store(false)
-				} else if m.Deserted() && t.rivalMayDoBetter(now) {
+				} else if p.Deserted() && t.rivalMayDoBetter(now) {
 					t.yielded.Store(true)
 					t.resign(errDeserted)
 				}
@@ -245,12 +256,12 @@ func (t *term) tick() {
 	}
 }
 
-// step gives f the machine, and then carries out the machine's commands.
-func (t *term) step(f func(m *plan.Machine, now time.Time)) {
+// step gives f the planner, and then carries out the planner's commands.
+func (t *term) step(f func(p *plan.Planner, now time.Time)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	f(t.machine, time.Now())
-	for _, command := range t.machine.Commands() {
+	f(t.planner, time.Now())
+	for _, command := range t.planner.Commands() {
 		t.execute(command)
 	}
 }
@@ -258,11 +269,11 @@ func (t *term) step(f func(m *plan.Machine, now time.Time)) {
 func (t *term) execute(command plan.Command) {
 	switch c := command.(type) {
 	case plan.Wake:
-		t.door(c.Prover).wake()
+		t.limiter(c.Prover).wake()
 	case plan.Open:
 		t.open(c.Batch)
 	case plan.Referee:
-		go t.referee(t.batches[c.Batch], c.Chunk)
+		go t.referee(t.batches[c.Batch], c)
 	case plan.Check:
 		go t.recheck(t.batches[c.Batch], c, c.Answer.Data)
 	case plan.Finish:

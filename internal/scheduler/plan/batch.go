@@ -5,6 +5,11 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
 // A Batch is requests that are proved together. It never changes.
@@ -12,11 +17,11 @@ type Batch struct {
 	ID           string
 	Model        Digest
 	Rows, Slices int
-	// Members are in the order of their rows. A trial has none: the driver makes up
+	// Members are in the order of their acceptance. A trial has none: the driver makes up
 	// as many claims as Requests says.
-	Members  []Key
+	Members  []queue.Key
 	Requests int
-	Chunks   []Chunk
+	Chunks   []shape.Chunk
 }
 
 // Trial reports whether the batch is one of made-up claims.
@@ -32,149 +37,182 @@ type Part struct {
 
 type batch struct {
 	*Batch
-	version        *version
-	oldest, closed time.Time
-	forecast       float64
-	needed         int // by so many members
-	recovered      bool
-	ended          bool
+	version *version
+	class   *shape.Class
+	members *queue.Group // nil for a trial
+	ledger  *dispute.Ledger
 
 	tasks       []*task // the runs and then the nodes
 	runs, nodes []*task
-	// pass is what the nodes are proved from: nil until every chunk has been run.
-	pass *Pass
-	// disputed says that two proofs have failed to meet, so that pass is in doubt.
-	disputed bool
-	doubted  map[*prover]int
+
+	oldest, closed   time.Time
+	forecast         time.Duration
+	recovered, ended bool
+	// capacity is that of the provers that it fits. As of the last tick they need left seconds
+	// for it, and before seconds for the more urgent batches.
+	capacity, left, before float64
+	work                   float64 // that was left then
 }
 
 type task struct {
-	batch *batch
-	kind  Kind
-	index int
-	cost  Cost
+	shape.Task
+	batch  *batch
+	load   shape.Load
+	memory int64
+	tries
+}
 
-	answer *Answer // the one in use
-	author *prover
+// tries are the attempts at a task under the current forward pass.
+type tries struct {
 	// attempts are those under way, oldest first, and copies counts all that were
 	// started because others were late.
 	attempts []*Attempt
 	copies   int
 	// abandoned is the last attempt whose prover vanished. It may yet answer.
 	abandoned *Attempt
-	// keeper says that it did the task for the last scheduler. It is heard only until
-	// the task is begun, or it could take every copy and check of its own work too.
-	keeper *prover
-	begun  bool
-
-	shunned  []*prover       // who has failed at it
-	turns    map[*prover]int // how often each has been given it
+	// keeper is a prover that reports a result from the previous term. Such reports are ignored
+	// once the task has been assigned, or a prover could get to check its own work.
+	keeper *fleet.Prover
+	// turns counts how often each prover has been given the task.
+	turns    map[*fleet.Prover]int
 	failures int
 	retry    time.Time
-
-	chunkState
-	leafState
 }
 
-func (t *task) String() string { return fmt.Sprintf("%v %d of batch %s", t.kind, t.index, t.batch.ID) }
+func (t *task) String() string { return fmt.Sprintf("%v of batch %s", t.Task, t.batch.ID) }
 
-func (m *Machine) openBatch(v *version, c *Class, members []*request) *batch {
-	m.opened++
+func (t *task) answer() *dispute.Answer {
+	answer, _ := t.batch.ledger.Answer(t.Task)
+	return answer
+}
+
+func (b *batch) task(t shape.Task) *task {
+	if t.Kind == shape.Run {
+		return b.runs[t.Index]
+	}
+	return b.nodes[t.Index]
+}
+
+// openBatch starts on a group of requests, or on a trial if that is nil.
+func (p *Planner) openBatch(v *version, c *shape.Class, members *queue.Group) *batch {
+	p.serial++
+	v.closed++
+	// No two schedulers start in the same nanosecond.
+	id := strconv.FormatInt(p.started.UnixNano(), 36) + "-" + strconv.FormatUint(p.serial, 10)
 	b := &batch{
-		// No two schedulers start in the same nanosecond.
-		Batch: &Batch{
-			ID:    strconv.FormatInt(m.started.UnixNano(), 36) + "-" + strconv.FormatUint(m.opened, 10),
-			Model: v.model, Rows: c.Rows, Slices: v.layout.count[Slice], Requests: len(members),
-		},
-		version: v, oldest: m.now, closed: m.now, needed: len(members), doubted: map[*prover]int{},
-		forecast: m.backlog() + m.forecastClass(v, c).span,
+		// A trial leaves a row free, so that padding is tried too.
+		Batch:   &Batch{ID: id, Model: v.model, Rows: c.Rows, Slices: c.Cut.Slices, Requests: max(1, c.Rows-1)},
+		version: v, class: c, members: members, oldest: p.now, closed: p.now,
 	}
-	for _, r := range members {
-		r.batch, b.Members = b, append(b.Members, r.Key)
-		if r.Accepted.Before(b.oldest) {
-			b.oldest = r.Accepted
-		}
+	if members != nil {
+		b.Members, b.Requests, b.oldest = members.Keys, len(members.Keys), members.Oldest
 	}
-	if b.Trial() {
-		b.Requests = max(1, c.Rows-1) // so that padding is tried too
-	}
-	b.Chunks = v.layout.Chunks(b.Requests, b.Rows)
+	b.Chunks = v.shape.Chunks(b.Requests, b.Rows)
+	b.ledger = dispute.NewLedger(c.Cut, len(b.Chunks))
 	for i, chunk := range b.Chunks {
-		b.tasks = append(b.tasks, &task{batch: b, kind: Run, index: i, cost: c.runCost(chunk)})
+		load, memory := c.Chunk(chunk)
+		b.tasks = append(b.tasks, &task{Task: shape.Task{Kind: shape.Run, Index: i}, batch: b, load: load, memory: memory})
 	}
-	for i, node := range v.layout.Nodes {
-		b.tasks = append(b.tasks, &task{batch: b, kind: node.Kind, index: i, cost: c.Nodes[i]})
+	for i := range c.Cut.Nodes {
+		load, memory := c.Node(i)
+		b.tasks = append(b.tasks, &task{Task: c.Cut.Task(i), batch: b, load: load, memory: memory})
 	}
 	b.runs, b.nodes = b.tasks[:len(b.Chunks)], b.tasks[len(b.Chunks):]
-	m.batches = append(m.batches, b)
-	slices.SortStableFunc(m.batches, func(a, b *batch) int { return a.oldest.Compare(b.oldest) })
+	b.revise()
+	b.work = p.workLeft(b)
+	p.batches = append(p.batches, b)
+	slices.SortStableFunc(p.batches, func(a, b *batch) int { return a.oldest.Compare(b.oldest) })
 	return b
 }
 
-// Recover goes on with a batch that an earlier scheduler recorded, so that the
-// proofs made for it are not wasted. It returns nil, and leaves the members to
-// new batches, unless all of them are still queued.
-func (m *Machine) Recover(now time.Time, id string, model Digest, rows int, keys []Key) *Batch {
-	m.now = now
-	v := m.version(model)
-	if v.layout == nil || len(keys) == 0 || len(keys) > rows {
+// Recover goes on with a batch that an earlier scheduler recorded, so that the proofs made for it
+// are not wasted. It needs the record's ID, model, class and members. It returns nil, and leaves
+// the members to new batches, unless all of them are still queued.
+func (p *Planner) Recover(now time.Time, record Batch) *Batch {
+	p.now = now
+	v := p.version(record.Model)
+	if v.shape == nil || len(record.Members) > record.Rows {
 		return nil
 	}
-	class := slices.IndexFunc(v.layout.Classes, func(c Class) bool { return c.Rows == rows })
-	members := make([]*request, len(keys))
-	for i, key := range keys {
-		members[i] = m.open[key]
-		if r := members[i]; class < 0 || r == nil || r.gone || r.batch != nil || r.Model != model {
-			return nil
-		}
+	class := v.shape.Class(record.Rows, record.Slices)
+	if class == nil {
+		return nil
 	}
-	b := m.openBatch(v, &v.layout.Classes[class], members)
-	b.ID, b.recovered, b.forecast = id, true, 0
-	v.queue = slices.DeleteFunc(v.queue, func(r *request) bool { return r.batch == b })
+	members := p.requests.Regroup(v.model, record.Members)
+	if members == nil {
+		return nil
+	}
+	b := p.openBatch(v, class, members)
+	b.ID, b.recovered = record.ID, true
 	return b.Batch
 }
 
 // noteKept sends each task that a prover says it has done, or is doing, back to
 // that prover. Its answer is then checked like any other, so taking over needs no
 // trust and no path of its own.
-func (m *Machine) noteKept(p *prover, kept []Part) {
-	for _, b := range m.batches {
-		for _, part := range kept {
-			tasks := b.nodes
-			if part.Run {
-				tasks = b.runs
-			}
-			if b.recovered && part.Batch == b.ID && part.Index >= 0 && part.Index < len(tasks) {
-				if t := tasks[part.Index]; t.keeper == nil && !t.begun {
-					t.keeper = p
-				}
-			}
+func (b *batch) noteKept(prover *fleet.Prover, kept []Part) {
+	for _, part := range kept {
+		tasks := b.nodes
+		if part.Run {
+			tasks = b.runs
+		}
+		if !b.recovered || part.Batch != b.ID || part.Index < 0 || part.Index >= len(tasks) {
+			continue
+		}
+		if t := tasks[part.Index]; t.keeper == nil && t.turns == nil {
+			t.keeper = prover
 		}
 	}
 }
 
-func (m *Machine) proved(b *batch) {
-	m.judgeDoubts(b, true)
-	for _, t := range b.runs {
-		for _, p := range t.holders {
-			p.proven = true
+func (p *Planner) proved(b *batch, root *dispute.Answer) {
+	for chunk := range b.runs {
+		for _, name := range b.ledger.Holders(chunk) {
+			p.fleet.Prover(name).Proven = true
 		}
 	}
-	proof := b.nodes[len(b.nodes)-1].answer.Data
-	m.emit(Finish{b.Batch, b.pass, proof, m.now.Sub(b.closed), time.Duration(b.forecast * float64(time.Second))})
-	m.end(b)
+	p.emit(Finish{b.Batch, b.ledger.Pass(), root.Data, p.now.Sub(b.closed), b.forecast})
+	p.storing.begin(p.now, b.Batch)
+	p.end(b)
+	b.version.costs.Proved = true
 	if b.Trial() {
-		m.trialProved(b.version)
+		p.trialProved(b.version)
 	} else {
-		m.emit(Measured{b.Model, slices.Clone(b.version.times)})
+		p.emit(Measured{b.Model, b.version.costs})
 	}
+}
+
+// dropUnneeded gives up the batches none of whose members is still being worked for.
+func (p *Planner) dropUnneeded() {
+	for _, b := range slices.Clone(p.batches) {
+		if b.members != nil && !b.members.Needed() {
+			p.drop(b)
+		}
+	}
+}
+
+func (p *Planner) drop(b *batch) {
+	p.end(b)
+	p.emit(Drop{b.Batch})
 }
 
 // end stops all work on a batch.
-func (m *Machine) end(b *batch) {
+func (p *Planner) end(b *batch) {
 	for _, t := range b.tasks {
-		m.cancelAll(t)
+		p.cancelAll(t)
 	}
-	m.batches = remove(m.batches, b)
-	b.ended, b.tasks, b.runs, b.nodes, b.pass = true, nil, nil, nil, nil
+	if b.members != nil {
+		b.members.End()
+	}
+	p.batches, b.ended = remove(p.batches, b), true
+}
+
+// inFlight returns nil if the batch has ended.
+func (p *Planner) inFlight(of *Batch) *batch {
+	for _, b := range p.batches {
+		if b.Batch == of {
+			return b
+		}
+	}
+	return nil
 }

@@ -1,130 +1,149 @@
 package plan
 
 import (
-	"cmp"
-	"math"
 	"slices"
-	"sort"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 )
 
-const (
-	// gather is how long, in seconds, a first request waits to see whether it is alone.
-	gather = 0.03
-	// thrift is the saving for which it is worth waiting for a larger class.
-	thrift = 0.05
-	// lead is how many seconds before the provers run out of work a batch closes.
-	lead = 2
-)
+// A batch stays open for as long as it may, since every request that joins it shares its fixed cost.
+// It closes for one of three reasons:
+//
+//  1. It would otherwise miss the target latency, or is full, or no more requests are coming; and the
+//     provers are about to need it; and fixed costs have not had more than their share of late.
+//  2. Its oldest request is past the target already, and a prover has nothing to do.
+//  3. If it grew any more, it or a batch behind it would be overdue. This keeps the deadline, which
+//     admission alone can't: a request that joins an old batch goes ahead of all younger ones.
 
-// closeBatches takes batches off the front of a version's queue for as long as
-// waiting would gain nothing.
-func (m *Machine) closeBatches(v *version) {
-	if len(v.queue) == 0 || m.age(v.closed) < m.hold() {
-		return
-	}
-	for len(v.queue) > 0 && len(v.forecasts) > 0 && len(m.live) > 0 && len(m.batches) < m.maxBatches() && m.Warm() {
-		flow := m.flow(v)
-		best := m.bestClass(v, flow)
-		idle := !slices.ContainsFunc(m.batches, func(b *batch) bool { return b.version == v })
-		stopped := flow == 0 && idle && m.age(v.queue[0].Accepted) >= gather
-		// While the provers have other work, a small batch may as well stay open.
-		full := len(v.queue) >= best.Rows && (best.Rows >= m.steadyClass(v).Rows || m.backlog() <= lead)
-		if !full && best.patience > 0 && !stopped {
-			return
+// gather is how long a first request waits to see whether it is alone.
+const gather = 20 * time.Millisecond
+
+// A pending batch is a part of a queue, of up to a bulk batch of requests.
+type pending struct {
+	version       *version
+	first, length int
+	accepted      time.Time // of its first request
+}
+
+// pendingBatches divides all the queues, and lists the parts in the order in which they would be proved.
+func (p *Planner) pendingBatches() (list []pending) {
+	for _, v := range p.versions {
+		for first, n := 0, v.queue.Len(); first < n && v.menu != nil; first += v.menu.Bulk.Rows {
+			list = append(list, pending{v, first, min(v.menu.Bulk.Rows, n-first), v.queue.Accepted(first)})
 		}
-		n := min(len(v.queue), best.Rows)
-		members := slices.Clone(v.queue[:n])
-		v.queue, v.closed = slices.Delete(v.queue, 0, n), m.now
-		m.emit(Open{m.openBatch(v, v.cover(n).Class, members).Batch})
+	}
+	slices.SortStableFunc(list, func(a, b pending) int { return a.accepted.Compare(b.accepted) })
+	return list
+}
+
+func (p *Planner) closeBatches() {
+	list := p.pendingBatches()
+	p.outstanding = max(p.measureBacklog(), p.storingBacklog())
+	// The first overdue parts are or delay one that is overdue. The first frozen have grown enough to be
+	// worth their fixed costs, and must grow no more.
+	overdue, frozen, grown := 0, 0, 0.0
+	for i, next := range list {
+		menu := next.version.menu
+		share := menu.Share(next.length)
+		own := share - menu.Share(1)
+		p.outstanding, grown = p.outstanding+share, grown+own
+		if p.age(next.accepted)+p.outstanding+menu.Cover(next.length).Tail <= p.mark(dueMark) {
+			continue
+		}
+		overdue = i + 1
+		if own >= p.mark(minGrowthMark) {
+			frozen = i + 1
+		} else if grown-own >= p.mark(minGrowthMark) {
+			frozen = i
+		}
+	}
+	switch {
+	case !p.Warm():
+	case frozen > 0:
+		for _, next := range list[:frozen] {
+			// A padded batch may have taken this one's requests too.
+			if v := next.version; v.queue.Len() > 0 {
+				p.closeBatch(v, v.menu.Now(capacity.Queue{Length: min(next.length, v.queue.Len()), Flow: v.queue.Flow(p.now)}))
+			}
+		}
+	default:
+		p.closeForTarget(list, overdue)
 	}
 }
 
-// aim is the age by which a request that waits for a larger batch should be done.
-// If even the smallest batch takes most of the deadline, slack gives way: without
-// time to fill a batch there would be next to no capacity.
-func (m *Machine) aim(v *version) float64 {
-	smallest := v.forecasts[0]
-	return max(min(m.mark(aimMark), m.mark(1)-aimSlack), min(2*(smallest.work+smallest.span), m.mark(admitMark)), m.mark(0.5))
+// backlogBefore is the seconds that the provers need for the closed batches that go before a request.
+func (p *Planner) backlogBefore(accepted time.Time) (seconds float64) {
+	for _, b := range p.batches {
+		if !b.oldest.After(accepted) {
+			seconds += b.left
+		}
+	}
+	return seconds
 }
 
-// flow is the rate at which requests are joining a queue, or 0 if there is no
-// reason to expect more: they are too few to show a rate, or they have stopped,
-// as a client's do when it has sent all that it had and waits for the results.
-func (m *Machine) flow(v *version) float64 {
-	queue, n := v.queue, len(v.queue)
-	if n < 4 {
-		return 0
+// closeForTarget closes at most one batch of each version, for the first two reasons.
+// The first overdue ones wait for nothing but the provers.
+func (p *Planner) closeForTarget(list []pending, overdue int) {
+	haste := max(0, 1-p.outstanding/p.mark(growthMark))
+	// No batch overtakes an older one that is being held back, but to feed an idle prover.
+	p.holding = false
+	for i, next := range list {
+		v, waited := next.version, p.now.Sub(next.accepted)
+		if next.first > 0 || waited < gather {
+			continue
+		}
+		backlog := p.backlogBefore(next.accepted)
+		q := capacity.Queue{Length: v.queue.Len(), Flow: v.queue.Flow(p.now), Haste: haste}
+		q.Remaining = (p.config.Target - waited).Seconds() - backlog
+		f, wait := v.menu.Choose(q)
+		provers, stores := p.pacer.allows(p.now, p.config.Target)
+		if i < overdue {
+			f, provers, stores = v.menu.Now(q), true, true
+		} else if wait {
+			continue
+		}
+		alone := q.Flow == 0 && len(p.batches) == 0 && len(p.storing.waiting) == 0
+		needed := provers && !p.holding && backlog <= f.Tail
+		if !alone && !(stores && (needed || waited >= p.config.Target && p.starving(v))) {
+			p.holding = true
+			continue
+		}
+		p.closeBatch(v, f)
 	}
-	first, last := m.age(queue[0].Accepted), m.age(queue[n-1].Accepted)
-	// Twelve mean gaps pass by chance once in 160,000 arrivals. The longer a flow has
-	// lasted, the likelier it is that a pause is only a hiccup. And the stores take
-	// requests in groups, up to a fifth of a second apart.
-	if pause := min(10, max(12*(first-last)/float64(n-1), 0.4, min(first/10, 2))); m.age(v.joined) > pause {
-		return 0
-	}
-	window := min(max(first, 0.1), 15)
-	recent := n - sort.Search(n, func(i int) bool { return m.age(queue[i].Accepted) <= window })
-	return float64(recent) / window
 }
 
-// An option is one class in which the front of a queue could be proved.
-type option struct {
-	*forecast
-	// patience is how much longer, in seconds, it could wait to fill.
-	patience float64
-	// lateness is by how much any queued request would then pass lateMark, and cost
-	// the provers' time for each request.
-	lateness, cost float64
+// starving reports whether a prover of the version has nothing to do, and would start on a new batch.
+func (p *Planner) starving(v *version) bool {
+	idle := func(prover *fleet.Prover) bool { return prover.Idle() && prover.Responsive(p.now) }
+	return !p.backedUp && len(p.underWay()) == len(p.batches) && slices.ContainsFunc(v.eligible, idle)
 }
 
-// bestClass returns the cheapest of the options that are least late. Every batch
-// pays the same fixed cost and padding costs as much as requests do, so that is
-// usually the largest class that will be full in time.
-func (m *Machine) bestClass(v *version, flow float64) option {
-	n, backlog, others := len(v.queue), m.backlog(), m.otherQueues(v)
-	// Whoever joins before the provers are free has to be finished in time too.
-	// Otherwise the few who are here would always seem best served by a batch of
-	// their own, and one late batch would breed a stream of small ones.
-	steady := m.steadyClass(v)
-	admitted := min(flow, float64(steady.Rows)/steady.work)
-	total := n + int(admitted*backlog)
-	age := func(place int) float64 {
-		if place < n {
-			return m.age(v.queue[place].Accepted)
-		}
-		return -float64(place-n) / admitted
-	}
+func (p *Planner) closeBatch(v *version, f *capacity.Forecast) {
+	b := p.openBatch(v, f.Class, v.queue.Take(min(v.queue.Len(), f.Rows)))
+	b.before = p.backlogBefore(b.oldest)
+	b.left, b.forecast = f.Work/f.Pool.Capacity, duration(b.before+f.Makespan)
+	p.pacer.charge(p.now, p.config.Target, f)
+	p.emit(Open{b.Batch})
+	p.dispatch()
+}
 
-	options := make([]option, len(v.forecasts))
-	leastLate := math.Inf(1)
-	for i := range options {
-		o := &options[i]
-		o.forecast = &v.forecasts[i]
-		o.patience = max(m.aim(v)-age(0)-o.span-others, backlog-lead)
+// A pacer holds batches' fixed costs to their share of the provers' time, and of the scheduler's and
+// the stores'. Each of its two times is when the batches so far will have been paid for.
+type pacer struct{ provers, stores time.Time }
 
-		// The rest of the queue is to follow in batches that keep up with admission.
-		// If it could follow in small ones, putting off a large one would always seem best.
-		work := 0.0
-		for front, f := 0, o.forecast; front < total; f = v.cover(min(max(o.Rows, steady.Rows), total-front)) {
-			o.lateness = max(o.lateness, age(front)+backlog+work+f.span-m.mark(lateMark))
-			front, work = front+f.Rows, work+f.work
-		}
-		if flow == 0 {
-			o.cost = work / float64(n)
-		} else {
-			// What doesn't fit will share a later batch with those yet to come.
-			o.cost = o.work / min(float64(o.Rows), float64(n)+flow*max(0, o.patience))
-		}
-		o.cost /= o.paces[Slice].margin // or a larger class would never get its chance
-		leastLate = min(leastLate, o.lateness)
+// allows lets either debt run to half of the target latency, so that a few batches may close together.
+func (c *pacer) allows(now time.Time, target time.Duration) (provers, stores bool) {
+	return c.provers.Sub(now) <= target/2, c.stores.Sub(now) <= target/2
+}
+
+// charge forgives what batches that closed for other reasons would add beyond the whole target.
+func (c *pacer) charge(now time.Time, target time.Duration, f *capacity.Forecast) {
+	add := func(paid *time.Time, seconds float64) {
+		debt := min(max(paid.Sub(now), 0), target)
+		*paid = now.Add(debt + duration(seconds/capacity.MaxFixedShare))
 	}
-	// Half of what is left of the deadline is not worth a fixed cost.
-	options = slices.DeleteFunc(options, func(o option) bool { return o.lateness > leastLate+m.mark(1-lateMark)/2 })
-	cheapest := slices.MinFunc(options, func(a, b option) int { return cmp.Compare(a.cost, b.cost) })
-	// With nobody to wait for, a smaller class saves no time. And the cost is then the whole
-	// queue's, of which one more tiny batch is always a small part, however many there have been.
-	if flow == 0 {
-		return cheapest
-	}
-	return options[slices.IndexFunc(options, func(o option) bool { return o.cost <= cheapest.cost*(1+thrift) })]
+	add(&c.provers, f.Fixed)
+	add(&c.stores, f.Storing)
 }

@@ -1,6 +1,12 @@
 package plan
 
-import "time"
+import (
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+)
 
 // A Command is something for the driver to do, or to report. None needs to be
 // finished before the next event.
@@ -22,16 +28,16 @@ type Referee struct {
 // Check says to verify a slice's Unchecked answer after all, and to call Checked.
 type Check struct {
 	Batch  *Batch
-	Pass   *Pass
+	Pass   *dispute.Pass
 	Node   int
-	Answer *Answer
+	Answer *dispute.Answer
 }
 
-// Finish says that a batch's root is proved, for the outputs of Pass. The
-// machine keeps its requests open until it hears that they are decided.
+// Finish says that a batch's root is proved, for the outputs of Pass, and to call Stored.
+// The planner keeps its requests open until it hears that they are decided.
 type Finish struct {
 	Batch *Batch
-	Pass  *Pass
+	Pass  *dispute.Pass
 	Proof []byte
 	// Took is the time since the batch closed, and Forecast what was expected then.
 	// A recovered batch counts from its recovery, and has no forecast.
@@ -42,22 +48,22 @@ type Finish struct {
 type Drop struct{ Batch *Batch }
 
 // Expire says to fail requests that have been open for twice the deadline.
-type Expire struct{ Keys []Key }
+type Expire struct{ Keys []queue.Key }
 
-// Measured says to save a version's task times for the next scheduler.
+// Measured says to save a version's costs for the next scheduler.
 type Measured struct {
 	Model Digest
-	Times Times
+	Costs capacity.Costs
 }
 
 // Tried ends a version's trial. Failure is empty if the version can be proved.
 type Tried struct {
 	Model   Digest
-	Times   Times
+	Costs   capacity.Costs
 	Failure string
 }
 
-// Forget says that the machine no longer knows a version.
+// Forget says that the planner no longer knows a version.
 type Forget struct{ Model Digest }
 
 // Incident reports something that a prover did or suffered.

@@ -3,128 +3,129 @@ package plan
 import (
 	"math"
 	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
 const (
 	// homeBias is how much worse than the best a task's home may look and still get it.
 	homeBias = 1.5
-	// laggardBias puts an idle laggard behind any other prover that has a slot.
-	laggardBias = 8
 	// turnBits is the power of two by which each turn at a task sets a prover back.
 	turnBits = 4
 )
 
 // A round is one pass over the tasks that could start, the most urgent first.
 type round struct {
-	*Machine
-	crew   []*prover // of the batch in hand
-	free   []*prover // those of them that had a slot when last looked at
-	copies int       // how many more may start
-	// full says that none of the crew has a slot, but for the tasks that get an extra one.
-	full bool
+	*Planner
+	// eligible are the responsive provers of the batch in hand, and free those of them that had a slot
+	// when last looked at. full says that none has one, but for the tasks that get an extra slot.
+	eligible []candidate
+	free     []candidate
+	full     bool
+	copies   int // how many more may start
 	// draining are the hosts that are being left to make room for a large task,
 	// which smaller ones would otherwise overtake for ever.
-	draining map[*host]bool
+	draining map[string]bool
+}
+
+type candidate struct {
+	*fleet.Prover
+	speed float64
 }
 
 // dispatch starts every task that is ready and has somewhere to run.
-func (m *Machine) dispatch() {
-	r := round{Machine: m, copies: m.spareCopies(), draining: map[*host]bool{}}
+func (p *Planner) dispatch() {
+	r := round{Planner: p, copies: p.spareCopies(), draining: map[string]bool{}}
+	p.backedUp = false
 	var last *version
-	for _, b := range m.batches {
-		ready := m.ready(b)
-		if len(ready) == 0 || b.recovered && !m.Warm() {
+	for _, b := range p.underWay() {
+		ready := p.ready(b)
+		if len(ready) == 0 || b.recovered && !p.Warm() {
 			continue
 		}
 		if b.version != last {
-			last, r.crew = b.version, m.crew(b.version)
-			r.free, r.full = slices.Clone(r.crew), false
+			last = b.version
+			r.turnTo(b.version)
 		}
-		if !r.full {
-			r.free = slices.DeleteFunc(r.free, func(p *prover) bool { return !p.hasSlot(1) })
-			r.noteFull()
-		}
-		var rest []*task
+		var fresh []*task
 		for _, t := range ready {
 			switch {
-			case t.keeper != nil && slices.Contains(r.crew, t.keeper):
-				m.assign(t, t.keeper)
-			case t.kind == Slice && len(t.attempts) == 0:
-				rest = append(rest, t)
+			case t.keeper != nil && r.isEligible(t.keeper):
+				p.assign(t, t.keeper)
+			case t.Kind == shape.Slice && len(t.attempts) == 0:
+				fresh = append(fresh, t)
 			default:
 				r.place(t, false)
 			}
 		}
-		r.placeSlices(rest)
+		r.placeSlices(fresh)
+		for _, t := range ready {
+			p.backedUp = p.backedUp || len(t.attempts) == 0 && t.answer() == nil && len(r.eligible) > 0
+		}
 	}
 }
 
 // ready lists a batch's tasks that want another attempt.
-func (m *Machine) ready(b *batch) (tasks []*task) {
-	due := func(t *task) bool { return t.stalled() && !m.now.Before(t.retry) }
+func (p *Planner) ready(b *batch) (tasks []*task) {
+	due := func(t *task) bool { return t.stalled() && !p.now.Before(t.retry) }
 	for _, t := range b.runs {
-		if (t.answer == nil || m.wantsCheck(t)) && due(t) {
+		if (t.answer() == nil || p.wantsCheck(t)) && due(t) {
 			tasks = append(tasks, t)
 		}
 	}
-	if b.pass == nil {
-		return tasks
-	}
-	for _, i := range b.version.layout.order {
-		if t := b.nodes[i]; t.answer == nil && due(t) && b.childrenMeet(t) {
+	for _, i := range b.class.Cut.Order {
+		if t := b.nodes[i]; b.ledger.Provable(i) && due(t) {
 			tasks = append(tasks, t)
 		}
 	}
 	return tasks
 }
 
+func (r *round) turnTo(v *version) {
+	r.eligible, r.free = r.eligible[:0], r.free[:0]
+	for _, prover := range v.eligible {
+		if !prover.Responsive(r.now) {
+			continue
+		}
+		c := candidate{prover, r.meter.Speed(prover.Name)}
+		r.eligible = append(r.eligible, c)
+		if prover.HasSlot(1) {
+			r.free = append(r.free, c)
+		}
+	}
+	r.noteFull()
+}
+
+func (r *round) isEligible(prover *fleet.Prover) bool {
+	return slices.ContainsFunc(r.eligible, func(c candidate) bool { return c.Prover == prover })
+}
+
+func (r *round) noteFull() {
+	r.full = !slices.ContainsFunc(r.free, func(c candidate) bool { return c.HasSlot(0) })
+}
+
 // place starts a task on the prover that should finish it first, or at a home
 // if that is nearly as good, and reports whether it did.
 func (r *round) place(t *task, onlyHome bool) bool {
 	isCopy := len(t.attempts) > 0
-	if len(r.free) == 0 || isCopy && r.copies <= 0 {
-		return false
-	}
 	// The end of a batch must not wait for the slices of the next to make way.
 	extra := 0
-	if isCopy || t.kind == Join || t.kind == Root {
+	if isCopy || t.Kind == shape.Join || t.Kind == shape.Root {
 		extra = 1
-	} else if r.full {
+	}
+	if len(r.free) == 0 || isCopy && r.copies <= 0 || extra == 0 && r.full {
 		return false
 	}
 	homes := r.homes(t)
-	if onlyHome && !slices.ContainsFunc(homes, func(p *prover) bool { return p.host != nil && p.hasSlot(extra) }) {
+	if onlyHome && !slices.ContainsFunc(homes, func(p *fleet.Prover) bool { return p.Alive() && p.HasSlot(extra) }) {
 		return false
 	}
-	choosy := slices.ContainsFunc(r.crew, func(p *prover) bool { return r.suits(t, p) })
-	var best, cramped *prover
-	var bestWait float64
-	for _, p := range r.free {
-		wait := float64(len(p.attempts)+1) * p.slowness
-		if !choosy {
-			// If nobody suits, all take turns. Otherwise the same liar could always look best.
-			wait = math.Ldexp(wait, turnBits*t.turns[p])
-		}
-		if slices.Contains(homes, p) {
-			wait /= homeBias
-		}
-		if p == t.batch.version.laggards[t.kind] {
-			wait *= laggardBias
-		}
-		switch {
-		case best != nil && wait >= bestWait:
-		case t.cost.Memory > p.Memory || !p.hasSlot(extra) || r.draining[p.host]:
-		case !r.suits(t, p) && (choosy || t.answer != nil):
-		case !p.hasMemory(t.cost.Memory):
-			if cramped == nil {
-				cramped = p
-			}
-		default:
-			best, bestWait = p, wait
-		}
-	}
+	best, cramped := r.choose(t, extra, homes)
 	if best == nil && cramped != nil && !onlyHome {
-		r.draining[cramped.host] = true
+		r.draining[cramped.Host] = true
 	}
 	if best == nil || onlyHome && !slices.Contains(homes, best) {
 		return false
@@ -138,13 +139,44 @@ func (r *round) place(t *task, onlyHome bool) bool {
 	return true
 }
 
-func (r *round) noteFull() {
-	r.full = !slices.ContainsFunc(r.free, func(p *prover) bool { return p.hasSlot(0) })
+// choose returns the best prover for a task, if any may take it now, and one that could but for its other tasks' memory.
+func (r *round) choose(t *task, extra int, homes []*fleet.Prover) (best, cramped *fleet.Prover) {
+	fastest := 0.0
+	for _, c := range r.eligible {
+		if c.speed > fastest && t.suits(r.now, c.Prover) {
+			fastest = c.speed
+		}
+	}
+	// If nobody suits, all take turns. Otherwise the same liar could always look best.
+	choosy, work := fastest > 0, t.work()
+	var bestWait float64
+	for _, c := range r.free {
+		wait := float64(len(c.Jobs())+1) / c.speed
+		if !choosy {
+			wait = math.Ldexp(wait, turnBits*t.turns[c.Prover])
+		}
+		if slices.Contains(homes, c.Prover) {
+			wait /= homeBias
+		}
+		switch {
+		case best != nil && wait >= bestWait:
+		case t.memory > c.Memory || !c.HasSlot(extra) || r.draining[c.Host]:
+		case !t.suits(r.now, c.Prover) && (choosy || t.answer() != nil):
+		case t.heldUp(c.speed, fastest, float64(len(c.Jobs())+1)*capacity.LateFactor*work/c.speed):
+		case !c.HasMemory(t.memory):
+			if cramped == nil {
+				cramped = c.Prover
+			}
+		default:
+			best, bestWait = c.Prover, wait
+		}
+	}
+	return best, cramped
 }
 
-// suits reports whether there is no reason to prefer that another prover do a task.
-func (m *Machine) suits(t *task, p *prover) bool {
-	return t.cost.Memory <= p.Memory && p != t.author && !slices.Contains(t.shunned, p) && t.batch.doubted[p] < 2 &&
-		!(t.kind == Run && m.now.Before(p.stingyUntil)) &&
-		!slices.ContainsFunc(t.attempts, func(a *Attempt) bool { return a.prover == p })
+// suits reports whether there is no reason to prefer that another prover do the task.
+func (t *task) suits(now time.Time, prover *fleet.Prover) bool {
+	return t.memory <= prover.Memory && t.batch.ledger.Suits(t.Task, prover.Name) &&
+		!(t.Kind == shape.Run && prover.Withholds(now)) &&
+		!slices.ContainsFunc(t.attempts, func(a *Attempt) bool { return a.prover == prover })
 }

@@ -3,143 +3,168 @@ package plan
 import (
 	"slices"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 )
 
-const (
-	// loadGrace is how long a prover counts towards capacity while it loads a model.
-	loadGrace = time.Minute
+// refreshEvery is how often the forecasts are made again if nothing has happened to the fleet.
+const refreshEvery = 250 * time.Millisecond
 
-	// Seconds allowed for passing a task's answer on to the next task, besides
-	// verifying it, and for storing a batch's results.
-	relayTime        = 0.05
-	finishTime       = 0.3
-	finishTimePerRow = 50e-6
-)
+// maxProofs bounds the nodes of the batches that are proved at once, and so the proofs held in memory.
+// A batch spends much of its time on a few joins, so many provers need many batches.
+func (p *Planner) maxProofs() int { return min(max(1000, 32*p.Provers()), 7200) }
 
-// maxBatches bounds the batches in flight, and so the proofs held in memory. A batch
-// spends much of its time on a few joins, so many provers need many batches.
-func (m *Machine) maxBatches() int { return min(max(12, len(m.live)/3), 96) }
-
-// A forecast is what one batch of a class would take, in seconds.
-type forecast struct {
-	*Class
-	paces [kinds]pace
-	// work is the time for which it would keep all the provers busy, and span the
-	// time from its first task to its results.
-	work, span float64
+// underWay lists the most urgent batches, as many as may be proved at once.
+func (p *Planner) underWay() []*batch {
+	proofs := 0
+	for i, b := range p.batches {
+		if proofs >= p.maxProofs() {
+			return p.batches[:i]
+		}
+		proofs += len(b.nodes)
+	}
+	return p.batches
 }
 
-// forecast brings a version's forecasts up to date.
-func (m *Machine) forecast(v *version) {
-	v.units, v.forecasts = 0, v.forecasts[:0]
-	if v.layout == nil {
-		return
-	}
-	var able []*prover
-	var memories []int64
-	for _, p := range m.live {
-		loading := m.now.Sub(v.listed) < loadGrace || m.now.Sub(p.joined) < loadGrace
-		if _, broken := p.Broken[v.model]; !m.benched(p) && !broken && p.holds(v) && (loading || p.has(v.model)) {
-			able, memories = append(able, p), append(memories, p.memory())
+// refresh works out who may prove each version, and what each of its classes would take.
+func (p *Planner) refresh() {
+	p.refreshed = p.now
+	p.fleet.AllotSlots()
+	p.reviseLoads()
+	pools := pools{meter: p.meter}
+	p.meter.Refresh(p.now, metered(p.fleet.Live()))
+	tail, growth := 0.0, p.mark(growthMark)
+	for _, v := range p.versions {
+		if v.shape == nil {
+			continue
 		}
-	}
-	v.units = units(able)
-	slices.Sort(memories)
-	for i := range v.layout.Classes {
-		c := &v.layout.Classes[i]
-		// If even the smallest class needs a prover to itself, those that need little more are no worse.
-		if i > 0 && len(able) > 0 && !slices.ContainsFunc(able, func(p *prover) bool { return c.memory() <= p.Memory }) {
-			break
+		v.chooseEligible(p.now, p.fleet.Live())
+		p.rankSpeeds(v)
+		v.rates, v.forecasts = v.costs.Rates(), make([]capacity.Forecast, 0, len(v.shape.Classes))
+		// A task that is too large for company idles the rest of its prover. That is worth it only if
+		// the version has no class that needs much less.
+		alone := v.shape.LeastMemory() * 5 / 4
+		limits := make([]int64, len(v.eligible))
+		for i, prover := range v.eligible {
+			limits[i] = min(prover.Memory, max(prover.SharedMemory(), alone))
 		}
-		if len(memories) > 0 && c.memory() > max(memories[len(memories)/2], v.layout.Classes[0].memory()*5/4) {
-			break
-		}
-		v.forecasts = append(v.forecasts, m.forecastClass(v, c))
-	}
-}
-
-// forecastClass takes the levels of the tree one after another. A level lasts as
-// long as its longest task, or as its tasks take when spread over the provers,
-// plus a ragged end. In truth levels overlap, so this errs on the safe side.
-func (m *Machine) forecastClass(v *version, c *Class) forecast {
-	f := forecast{Class: c}
-	for kind := range kinds {
-		f.paces[kind] = v.times.pace(kind, c.Rows)
-	}
-	l := v.layout
-	levels := make([]struct{ work, longest float64 }, l.height[len(l.Nodes)-1]+2)
-	add := func(level int, kind Kind, cost Cost) {
-		levels[level].work += cost.CoreSeconds * f.paces[kind].service / max(1, v.units)
-		levels[level].longest = max(levels[level].longest, cost.CoreSeconds*f.paces[kind].wall)
-	}
-	for _, chunk := range l.Chunks(c.Rows, c.Rows) {
-		add(0, Run, c.runCost(chunk))
-	}
-	for i, node := range l.Nodes {
-		add(l.height[i]+1, node.Kind, c.Nodes[i])
-	}
-	f.span = finishTime + finishTimePerRow*float64(c.Rows)
-	for _, level := range levels {
-		f.work += level.work
-		f.span += max(level.longest, level.work+level.longest/2) + relayTime + m.hop
-	}
-	// A batch has so many slices and joins that one of them may well straggle. A
-	// short wait for its copy comes out of the slack, and a long one is planned for.
-	longest := 0.0
-	for i, node := range l.Nodes {
-		if node.Kind == Slice || node.Kind == Join {
-			longest = max(longest, c.Nodes[i].CoreSeconds*f.paces[node.Kind].wall)
-		}
-	}
-	f.span += min(max(0, lateFactor*longest-m.mark(lateMark-admitMark)), m.mark(0.1))
-	f.work = max(f.work, f.span/float64(m.maxBatches()))
-	return f
-}
-
-// cover is the forecast of the smallest class that holds so many requests, or
-// else of the largest.
-func (v *version) cover(requests int) *forecast {
-	for i := range v.forecasts {
-		if f := &v.forecasts[i]; f.Rows >= requests {
-			return f
-		}
-	}
-	return &v.forecasts[len(v.forecasts)-1]
-}
-
-// pace is that of a task's kind and class, as of the last tick.
-func (t *task) pace() pace {
-	if v := t.batch.version; len(v.forecasts) > 0 {
-		return v.cover(t.batch.Rows).paces[t.kind]
-	}
-	return unmeasured
-}
-
-// backlog is how long the provers need for the batches in flight, in seconds.
-func (m *Machine) backlog() (seconds float64) {
-	for _, b := range m.batches {
-		for _, t := range b.tasks {
-			// What a prover has kept is as good as done, until it is late.
-			if t.answer != nil || t.keeper != nil || len(t.attempts) > 0 && t.attempts[0].Resume && !t.attempts[0].late {
-				continue
+		var able []*fleet.Prover
+		for _, c := range v.shape.Classes {
+			able = able[:0]
+			for i, prover := range v.eligible {
+				if c.Memory <= limits[i] {
+					able = append(able, prover)
+				}
 			}
-			left := t.cost.CoreSeconds * t.pace().service
-			if len(t.attempts) > 0 && !t.attempts[0].late {
-				left = max(0, left-t.attempts[0].service)
+			if len(able) > 0 {
+				v.forecasts = append(v.forecasts, p.meter.Forecast(c, &v.rates, pools.of(able), 1+p.maxProofs()/len(c.Nodes)))
 			}
-			seconds += left / max(1, b.version.units)
+		}
+		v.menu = capacity.NewMenu(v.forecasts, p.mark(steadyMark), p.mark(lateMark))
+		if v.menu != nil && p.now.Sub(v.wanted) < admission.Lifetime {
+			tail, growth = max(tail, v.menu.Steady.Tail), max(growth, v.menu.Steady.Busy)
 		}
 	}
-	return seconds
+	// A version that hardly fits the deadline must not take the headroom of all the others.
+	p.allowance = min(tail+growth, p.mark(admitMark-growthMark))
+	for _, b := range p.batches {
+		b.revise()
+	}
 }
 
-// otherQueues is how long they need for what is queued for other versions than v.
-func (m *Machine) otherQueues(v *version) (seconds float64) {
-	for _, other := range m.versions {
-		if n := len(other.queue); other != v && n > 0 && len(other.forecasts) > 0 {
-			f := other.cover(n)
-			seconds += f.work * max(1, float64(n)/float64(f.Rows))
+func (v *version) chooseEligible(now time.Time, live []*fleet.Prover) {
+	ready := slices.DeleteFunc(slices.Clone(live), func(p *fleet.Prover) bool { return !v.heldBy(p) || !p.Has(v.model) })
+	v.eligible = slices.DeleteFunc(slices.Clone(ready), func(p *fleet.Prover) bool { return p.Suspended(now) })
+	v.suspended = len(v.eligible) == 0
+	if v.suspended {
+		v.eligible = ready
+	}
+}
+
+func (p *Planner) rankSpeeds(v *version) {
+	v.fastest, v.fast = 0, 0
+	for _, prover := range v.eligible {
+		v.fastest = max(v.fastest, p.meter.Speed(prover.Name))
+	}
+	for _, prover := range v.eligible {
+		if speed := p.meter.Speed(prover.Name); speed*slowBias >= v.fastest {
+			v.fast += speed / prover.Crowding()
 		}
 	}
+}
+
+func metered(provers []*fleet.Prover) []capacity.Prover {
+	list := make([]capacity.Prover, len(provers))
+	for i, p := range provers {
+		list[i] = capacity.Prover{Name: p.Name, Crowding: p.Crowding()}
+	}
+	return list
+}
+
+// pools makes each pool once, since most classes of most versions have the same one.
+type pools struct {
+	meter   *capacity.Meter
+	members [][]*fleet.Prover
+	made    []*capacity.Pool
+}
+
+func (s *pools) of(provers []*fleet.Prover) *capacity.Pool {
+	i := slices.IndexFunc(s.members, func(members []*fleet.Prover) bool { return slices.Equal(members, provers) })
+	if i < 0 {
+		i = len(s.made)
+		s.members, s.made = append(s.members, slices.Clone(provers)), append(s.made, s.meter.Pool(metered(provers)))
+	}
+	return s.made[i]
+}
+
+// revise takes the latest forecast of the batch's class. If no prover is left for it, the last one stands.
+func (b *batch) revise() {
+	for _, f := range b.version.forecasts {
+		if f.Class == b.class {
+			b.capacity = f.Pool.Capacity
+		}
+	}
+}
+
+// work is what the task should take a prover of unit speed, in seconds.
+func (t *task) work() float64 { return t.batch.version.rates.Work(t.Kind, t.load) }
+
+// workLeft is what a batch's tasks still need, less what their attempts should have done by now.
+func (p *Planner) workLeft(b *batch) (total float64) {
+	for _, t := range b.tasks {
+		if t.answer() != nil || t.keeper != nil {
+			continue
+		}
+		left := t.work()
+		for _, a := range t.attempts {
+			switch {
+			case a.job.Late:
+			case a.Resume:
+				left = 0 // what a prover has kept is as good as done, until it is late
+			default:
+				left = min(left, t.work()-a.job.Service(p.now)*p.meter.Speed(a.prover.Name))
+			}
+		}
+		total += max(left, 0)
+	}
+	return total
+}
+
+// measureBacklog returns how many seconds the provers need for the closed batches, and tells
+// the meter how they are getting on.
+func (p *Planner) measureBacklog() (seconds float64) {
+	done := 0.0
+	for _, b := range p.batches {
+		work := p.workLeft(b)
+		b.before, b.left = seconds, 0
+		if b.capacity > 0 {
+			b.left, done = work/b.capacity, done+(b.work-work)/b.capacity
+		}
+		b.work, seconds = work, seconds+b.left
+	}
+	// A little backlog comes and goes with each batch, and one that waits for the stores is no fault of the provers.
+	p.meter.Tick(p.now, p.outstanding > p.mark(growthMark) && (p.backedUp || p.holding) && len(p.storing.waiting) <= 1, done)
 	return seconds
 }

@@ -3,10 +3,14 @@ package plan
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
 // In each of these, one prover of eight has a valid certificate and the worst of
@@ -14,26 +18,25 @@ import (
 
 func withHostile(t *testing.T) (s *sim, hostile *simProver, rate float64) {
 	t.Parallel()
-	rate = 0.8 * capacity(t, fleet(7, 2))
-	s = newSim(t, large, 1, fleet(8, 2))
+	rate = 0.8 * throughput(t, separate(7, 2))
+	s = newSim(t, large, 1, separate(8, 2))
 	s.run(rate, 2*time.Minute)
 	return s, s.provers[0], rate
 }
 
-func boast(o *Offer) { o.Slots, o.Memory, o.HostMemory = math.MaxInt, 1<<50, 1<<50 }
+func boast(o *fleet.Offer) { o.Slots, o.Memory, o.HostMemory = math.MaxInt, 1<<50, 1<<50 }
 
 func never(a *Attempt) time.Time { return a.started.Add(time.Hour) }
 
 func TestProverThatSaysItKeptEverything(t *testing.T) {
 	s, hostile, rate := withHostile(t)
-	for len(s.m.batches) == 0 {
+	for len(s.planner.batches) == 0 {
 		s.run(rate, time.Second)
 	}
-	hostile.delay, hostile.forge = never, func(o *Offer) {
-		for id, b := range s.recorded {
-			for i := range s.shape.Nodes {
-				o.Kept = append(o.Kept, Part{id, false, i}, Part{id, true, i % len(b.Chunks)})
-			}
+	hostile.delay = never
+	for id, b := range s.recorded {
+		for i := range s.models[0].class(b).Nodes {
+			hostile.boasted = append(hostile.boasted, Part{id, false, i}, Part{id, true, i % len(b.Chunks)})
 		}
 	}
 	s.failOver(rate)
@@ -55,20 +58,23 @@ func TestProverThatHoardsTasks(t *testing.T) {
 }
 
 func TestProverThatIsAlwaysNearlyLate(t *testing.T) {
-	for _, kind := range []Kind{Ends, Root} {
+	for _, kind := range []shape.Kind{shape.Ends, shape.Root} {
 		t.Run(kind.String(), func(t *testing.T) {
 			s, hostile, rate := withHostile(t)
 			hostile.delay = func(a *Attempt) time.Time {
 				if a.Kind != kind {
 					return s.now
 				}
-				allowed := lateFactor * a.task.cost.CoreSeconds * a.task.pace().wall
-				return a.started.Add(time.Duration(0.95 * allowed * float64(time.Second)))
+				return a.started.Add(duration(0.95 * s.planner.patience(a)))
 			}
-			usual := s.m.versions[0].times.pace(kind, 8192).wall
+			// expected is the seconds for one predicted core-second on an honest prover.
+			expected := func() float64 {
+				return s.planner.versions[0].rates[kind].Fixed / s.planner.meter.Speed(s.provers[1].name)
+			}
+			usual := expected()
 			for range 20 {
 				s.run(rate/3, time.Minute)
-				if now := s.m.versions[0].times.pace(kind, 8192).wall; now > 4*usual {
+				if now := expected(); now > 4*usual {
 					t.Fatalf("it has taught the scheduler to expect %.1f times as long", now/usual)
 				}
 			}
@@ -81,12 +87,12 @@ func TestProverThatIsForEverLoadingIsNoCapacity(t *testing.T) {
 	s := newStory(t, "a")
 	alone := s.room()
 	for session := range uint64(10) {
-		for range loadGrace / 2 / time.Second {
-			s.m.Hear(s.now, "b", Offer{Session: session, Host: "b", VersionMemory: 1 << 40, Memory: 1 << 40, HostMemory: 1 << 40})
+		for range 30 {
+			s.planner.Hear(s.now, "b", fleet.Offer{Session: session, Host: "b", VersionMemory: 1 << 40, Memory: 1 << 40, HostMemory: 1 << 40})
 			s.wait(time.Second)
 		}
 	}
-	s.expect(s.room() == alone, "restarting should not renew its time to load")
+	s.expect(s.room() == alone, "a prover that never loads the version should add no capacity")
 }
 
 func TestProverCannotCheckItsOwnForwardPass(t *testing.T) {
@@ -94,8 +100,8 @@ func TestProverCannotCheckItsOwnForwardPass(t *testing.T) {
 	s.accept(1)
 	b := commands[Open](s)[0].Batch
 	s.elect()
-	s.m.Accept(s.now, Request{b.Members[0], theModel, s.now})
-	s.m.Recover(s.now, b.ID, theModel, 2, b.Members)
+	s.planner.Accept(s.now, queue.Request{Key: b.Members[0], Model: theModel, Accepted: s.now})
+	s.planner.Recover(s.now, *b)
 	s.hear("c", Part{b.ID, true, 0})
 	s.wait(Warmup)
 	s.hear("c", Part{b.ID, true, 0})
@@ -105,25 +111,38 @@ func TestProverCannotCheckItsOwnForwardPass(t *testing.T) {
 
 // askew answers a leaf with a valid proof of the true activations, but commits to
 // those that it writes with a codeword that is wrong in a place that no query hits.
-func askew(shape Shape, a *Attempt) *Answer {
-	answer := pretend(shape, a, 0)
-	if a.Kind == Slice || a.Kind == Ends {
-		written := map[Kind]int{Ends: 0, Slice: 1}[a.Kind]
-		answer.Links[shape.Nodes[a.Index].Links[written]], answer.Data[5*written+1] = taint(1), 1
+func askew(m *simModel, a *Attempt) *dispute.Answer {
+	answer := m.pretend(a, 0)
+	if a.Kind == shape.Slice || a.Kind == shape.Ends {
+		written := map[shape.Kind]int{shape.Ends: 0, shape.Slice: 1}[a.Kind]
+		answer.Links[m.class(a.Batch).Cut.Nodes[a.Index].Links[written]], answer.Data[5*written+1] = taint(1), 1
 	}
 	// It can meet its own, of course.
-	if b := a.task.batch; a.Kind == Slice && !b.ended && b.nodes[a.Index-1].author == a.prover {
-		read := b.nodes[a.Index-1].answer.Links[a.Index-1]
+	if a.Kind != shape.Slice {
+		return answer
+	}
+	b := a.task.batch
+	if before, author := b.ledger.Answer(b.nodes[a.Index-1].Task); author == a.prover.Name {
+		read := before.Links[a.Index-1]
 		answer.Links[a.Index-1], answer.Data[1] = read, read[0]
 	}
 	return answer
+}
+
+func (s *sim) spoiler(chance float64) func(*Attempt) *dispute.Answer {
+	return func(a *Attempt) *dispute.Answer {
+		if s.rand.Float64() >= chance {
+			return nil
+		}
+		return askew(s.models[0], a)
+	}
 }
 
 func TestProverWhoseCommitmentsNobodyCanMeet(t *testing.T) {
 	for _, chance := range []float64{0.05, 1} {
 		t.Run(fmt.Sprint(chance), func(t *testing.T) {
 			s, hostile, rate := withHostile(t)
-			hostile.askew = chance
+			hostile.spoil = s.spoiler(chance)
 			s.run(rate, 5*time.Minute)
 			s.keptPromises()
 			if blamed := s.incidents[Cheated]; len(blamed) != 1 || blamed[hostile.name] == 0 {
@@ -135,10 +154,11 @@ func TestProverWhoseCommitmentsNobodyCanMeet(t *testing.T) {
 
 func TestOneHonestProverOfTwoIsEnough(t *testing.T) {
 	t.Parallel()
-	s := newSim(t, large, 1, fleet(2, 8))
-	s.provers[0].askew = 1
+	s := newSim(t, large, 1, separate(2, 8))
+	s.provers[0].spoil = s.spoiler(1)
 	s.run(100, 5*time.Minute)
-	if s.keptPromises(); s.incidents[Cheated][s.provers[1].name] > 0 {
+	s.keptPromises()
+	if s.incidents[Cheated][s.provers[1].name] > 0 {
 		t.Error("the honest one was blamed")
 	}
 }
@@ -148,17 +168,17 @@ func TestProverCannotFrameItsNeighbour(t *testing.T) {
 	s.accept(1)
 	s.do("run 0", "ends 0", "slice 1")
 	writing := s.deliver(s.latest("slice 2"))
-	spoilt := askew(s.shape, writing)
-	s.m.Answered(s.now, writing, spoilt)
+	spoilt := askew(s.model, writing)
+	s.planner.Answered(s.now, writing, spoilt)
 	s.do("slice 3", "run 0")
 
 	// The honest slice 3 has been thrown away, and its redoing falls to the same hand.
-	s.m.cancel(s.latest("slice 3"))
-	s.m.assign(s.m.batches[0].nodes[3], writing.prover)
+	s.planner.cancel(s.latest("slice 3"))
+	s.planner.assign(s.planner.batches[0].nodes[3], writing.prover)
 	reading := s.deliver(s.latest("slice 3"))
-	meeting := pretend(s.shape, reading, 0)
+	meeting := s.model.pretend(reading, 0)
 	meeting.Links[2], meeting.Data[1] = spoilt.Links[2], 1
-	s.m.Answered(s.now, reading, meeting)
+	s.planner.Answered(s.now, reading, meeting)
 	s.finish()
 	s.only(Cheated)
 }
@@ -167,12 +187,12 @@ func TestProverCannotFrameItsNeighbour(t *testing.T) {
 func TestProverCannotMakeItselfTheFirstHolder(t *testing.T) {
 	s := newStory(t, "a", "b", "c", "d")
 	s.accept(1)
-	author, b := s.do("run 0"), s.m.batches[0]
-	for i, a := range slices.DeleteFunc(s.attempts("slice"), func(a *Attempt) bool { return a.prover.name == author })[:2] {
-		answer := pretend(s.shape, a, 0)
+	author, b := s.do("run 0"), s.planner.batches[0]
+	for i, a := range slices.DeleteFunc(s.attempts("slice"), func(a *Attempt) bool { return a.prover.Name == author })[:2] {
+		answer := s.model.pretend(a, 0)
 		answer.Recomputed = []int{0}
-		s.m.Answered(s.now, s.deliver(a), answer)
-		first := s.m.holders(b)[0][0].Name
+		s.planner.Answered(s.now, s.deliver(a), answer)
+		first := s.planner.holders(b.ledger.Holders(0))[0].Name
 		s.expect((first == author) == (i == 0), "the author should come first until two have complained")
 	}
 }
@@ -182,13 +202,14 @@ func TestProverCannotMakeItselfTheFirstHolder(t *testing.T) {
 func TestOneHonestProverOfThreeGetsItsTurn(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(100) {
-		s := newSim(t, large, 1, fleet(3, 2))
-		s.rand, s.shape = rand.New(rand.NewPCG(seed, 0)), chain(3, 9, large, 16, 128, 512)
+		s := newCluster(t, seed, thrifty, separate(3, 2))
+		s.mustPublish(newSimModel(1, chain(3, 9, large, 16, 128, 512)))
 		s.elect()
 		s.run(0, 2*Warmup)
 		s.provers[0].faults, s.provers[1].faults = faults{lie: 1}, faults{corrupt: 0.75, stall: 0.2}
 		s.run(10, 6*time.Second)
-		if s.drain(); s.failed > 0 || s.quantile(1) > deadline.Seconds()/2 {
+		s.drain()
+		if s.failed > 0 || s.quantile(1) > deadline.Seconds()/2 {
 			t.Errorf("seed %d: %v", seed, s)
 		}
 	}

@@ -5,36 +5,39 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
-// describe makes more versions known, with the times of the story's own.
-func (s *story) describe(n int, shape Shape) (models []Digest) {
+// describe makes more versions known, like the story's own.
+func (s *story) describe(n int) (models []Digest) {
 	for i := range n {
 		models = append(models, Digest{2, byte(i)})
-		s.m.Describe(s.now, models[i], shape, slices.Clone(s.m.version(theModel).times))
+		s.planner.Describe(s.now, models[i], s.model.Model, s.model.costs)
 	}
 	return models
 }
 
 func TestProversHoldFortySmallVersions(t *testing.T) {
 	s := newStory(t, "a")
-	s.describe(40, s.shape)
+	s.describe(40)
 	s.wait(TickEvery)
-	s.expect(len(s.m.Orders("a").Load) == 41, "every version should be loaded")
+	s.expect(len(s.planner.Orders("a").Load) == 41, "every version should be loaded")
 }
 
 func TestAVersionBeyondWhatFitsIsBusy(t *testing.T) {
 	s := newStory(t, "a")
-	s.shape.Resident = storyMemory / 4
-	models := s.describe(6, s.shape)
+	s.model.Resident = storyMemory / 4
+	models := append([]Digest{theModel}, s.describe(5)...)
 	ask := func(models []Digest, d time.Duration) (admitted []Digest) {
 		for range d / time.Second {
 			for _, model := range models {
-				s.m.Want(s.now, model)
+				s.planner.Want(s.now, model)
 			}
 			s.wait(time.Second)
 		}
-		return slices.DeleteFunc(slices.Clone(models), func(model Digest) bool { return s.m.Grant(1).Rooms[model].Free < 1 })
+		return slices.DeleteFunc(slices.Clone(models), func(model Digest) bool { return s.roomFor(model) == 0 })
 	}
 	s.expect(slices.Equal(ask(models, 30*time.Second), models[:4]), "just the four that fit should be admitted")
 	s.expect(slices.Equal(ask(models[2:], 30*time.Second), models[2:]), "versions that nobody asks for should make way")
@@ -42,10 +45,10 @@ func TestAVersionBeyondWhatFitsIsBusy(t *testing.T) {
 
 func TestAVersionThatFitsNoProverIsRefusedUntried(t *testing.T) {
 	s := newStory(t, "a", "b")
-	for _, c := range s.shape.Classes {
-		c.Nodes[1].Memory = 2 * storyMemory
+	for _, c := range s.model.Classes {
+		c.Memory = 2 * storyMemory
 	}
-	s.m.Try(s.now, theModel)
+	s.planner.Try(s.now, theModel)
 	s.wait(time.Second)
 	tried := commands[Tried](s)
 	s.expect(len(commands[Open](s)) == 0, "no prover should be given a task that would kill it")
@@ -54,11 +57,11 @@ func TestAVersionThatFitsNoProverIsRefusedUntried(t *testing.T) {
 
 func TestATrialThatKillsItsProversEnds(t *testing.T) {
 	s := newStory(t, "a", "b")
-	s.m.Try(s.now, theModel)
+	s.planner.Try(s.now, theModel)
 	for range 10 {
 		s.wait(time.Second)
 		for _, a := range s.attempts("") {
-			s.m.Leave(s.now, a.prover.name, 0)
+			s.planner.Leave(s.now, a.prover.Name, 0)
 		}
 	}
 	s.expect(len(commands[Tried](s)) == 1 && commands[Tried](s)[0].Failure != "", "the trial should have failed")
@@ -68,15 +71,40 @@ func TestASecondProverWithTheSameNameIsRefused(t *testing.T) {
 	s := newStory(t)
 	s.accept(1)
 	for range 100 {
-		s.m.Hear(s.now, "a", s.offer("a", 1))
-		s.m.Hear(s.now, "a", s.offer("a", 2))
+		s.planner.Hear(s.now, "a", s.offer("a", 1))
+		s.planner.Hear(s.now, "a", s.offer("a", 2))
 		s.wait(TickEvery)
 	}
-	s.m.Leave(s.now, "a", 2)
+	s.planner.Leave(s.now, "a", 2)
 	s.only(Left)
-	for range Silence / TickEvery / 2 {
-		s.m.Hear(s.now, "a", s.offer("a", 3))
+	for range fleet.Silence / TickEvery / 2 {
+		s.planner.Hear(s.now, "a", s.offer("a", 3))
 		s.wait(TickEvery)
 	}
-	s.expect(s.m.provers["a"].Session == 3, "a prover that has restarted should soon be heard")
+	s.expect(s.prover("a").Session == 3, "a prover that has restarted should soon be heard")
+}
+
+func TestEveryChunksOutputsFitInAMessage(t *testing.T) {
+	for _, rowBytes := range []int{100, 34_000, 2 << 20} {
+		m := shape.NewModel(chain(2, 9, large, allSizes...), rowBytes, 0)
+		for _, c := range m.Classes {
+			for _, chunk := range m.Chunks(c.Rows, c.Rows) {
+				if size := (chunk.Hi - chunk.Lo) * rowBytes; size > 8<<20 {
+					t.Errorf("a batch of %d has a chunk of %d bytes", c.Rows, size)
+				}
+			}
+		}
+	}
+}
+
+func TestStoresThatFallBehindMeanBusy(t *testing.T) {
+	s := newStory(t, "a", "b", "c", "d")
+	s.storesStall = true
+	s.accept(1)
+	s.finish()
+	s.wait(deadline)
+	s.expect(s.room() == 0, "a batch has waited for the stores for a whole deadline")
+	s.store()
+	s.wait(TickEvery)
+	s.expect(s.room() > 0 && s.planner.Record().Storing < 1, "one outage should not be taken for their speed")
 }

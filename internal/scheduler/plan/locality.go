@@ -1,6 +1,11 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+)
 
 // Where a node is proved matters a little. A prover remembers the commitments of
 // the keys that it has used, and neighbouring slices on one prover fetch and
@@ -8,18 +13,25 @@ import "slices"
 
 // homes returns the provers that would do a task most cheaply: the one that it is
 // dealt to, in the same runs in every batch, and those of a slice's neighbours.
-func (r *round) homes(t *task) []*prover {
-	if t.kind == Run {
+func (r *round) homes(t *task) []*fleet.Prover {
+	if t.Kind == shape.Run {
 		return nil
 	}
 	b := t.batch
-	homes := []*prover{r.crew[int(b.version.layout.place[t.index]*float64(len(r.crew)))]}
-	for _, i := range []int{t.index - 1, t.index + 1} {
-		if t.kind != Slice || i < 0 || b.nodes[i].kind != Slice {
+	dealt := int(b.class.Cut.Position[t.Index] * float64(len(r.eligible)))
+	// A prover that did every root, or all the ends, could stretch what is expected of them without
+	// end, by always answering just before it is late. So these go round.
+	if t.Kind == shape.Ends || t.Kind == shape.Root {
+		dealt = b.version.closed % len(r.eligible)
+	}
+	homes := []*fleet.Prover{r.eligible[dealt].Prover}
+	for _, i := range []int{t.Index - 1, t.Index + 1} {
+		if t.Kind != shape.Slice || i < 0 || b.nodes[i].Kind != shape.Slice {
 			continue
 		}
-		if neighbour := b.nodes[i]; neighbour.author != nil {
-			homes = append(homes, neighbour.author)
+		neighbour := b.nodes[i]
+		if answer, author := b.ledger.Answer(neighbour.Task); answer != nil {
+			homes = append(homes, r.fleet.Prover(author))
 		} else if len(neighbour.attempts) > 0 {
 			homes = append(homes, neighbour.attempts[0].prover)
 		}
@@ -33,11 +45,12 @@ func (r *round) homes(t *task) []*prover {
 func (r *round) placeSlices(waiting []*task) {
 	for len(waiting) > 0 && !r.full {
 		before := len(waiting)
-		if waiting = slices.DeleteFunc(waiting, func(t *task) bool { return r.place(t, true) }); len(waiting) < before {
+		waiting = slices.DeleteFunc(waiting, func(t *task) bool { return r.place(t, true) })
+		if len(waiting) < before {
 			continue
 		}
 		middle := middleOfLongestRun(waiting)
-		if len(r.crew) > len(waiting[0].batch.nodes) || !r.place(waiting[middle], false) {
+		if len(r.eligible) > len(waiting[0].batch.nodes) || !r.place(waiting[middle], false) {
 			break
 		}
 		waiting = slices.Delete(waiting, middle, middle+1)
@@ -50,7 +63,7 @@ func (r *round) placeSlices(waiting []*task) {
 func middleOfLongestRun(tasks []*task) (middle int) {
 	first, longest := 0, 0
 	for i, t := range tasks {
-		if i > 0 && t.index != tasks[i-1].index+1 {
+		if i > 0 && t.Index != tasks[i-1].Index+1 {
 			first = i
 		}
 		if i+1-first > longest {

@@ -12,43 +12,62 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/scheduler/credit"
+	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 )
 
-// This file simulates the rest of a cluster around a Machine: clients, two
-// gateways with their wallets, the stores, and elections. Time is simulated, so
+// This file simulates the rest of a cluster around a Planner: clients, two gateways with their
+// wallets, the stores, and elections. It uses only what the driver may. Time is simulated, so
 // a run takes a second or so and always comes out the same.
 
 const (
-	step     = 10 * time.Millisecond
+	step     = 25 * time.Millisecond
 	deadline = 90 * time.Second
 	tenants  = 40
 )
 
-var theModel = Digest{1}
+var (
+	epoch = time.Unix(1_700_000_000, 0)
+	// thrifty asks for the lowest cost, and prompt is the default.
+	thrifty = Config{Deadline: deadline, Target: deadline * 3 / 4}
+	prompt  = Config{Deadline: deadline, Target: 5 * time.Second}
+)
 
 type sim struct {
 	testing.TB
-	rand  *rand.Rand
-	now   time.Time
-	shape Shape
-	limit time.Duration // the deadline
-	bias  float64       // true cost over predicted cost
-	// surcharge is how many times more the fixed costs are than that.
-	surcharge float64
-	provers   []*simProver
-	byName    map[string]*simProver
-	m         *Machine // nil during an election
-	wallets   [2]credit.Wallet
-	forged    map[*byte]bool // the proofs that would not verify
+	rand    *rand.Rand
+	now     time.Time
+	config  Config
+	models  []*simModel
+	bias    float64 // how many times slower than usual everything is
+	provers []*simProver
+	byName  map[string]*simProver
+	planner *Planner // nil during an election
+	wallets [2]admission.Wallet
+	wanted  map[Digest]bool
+	forged  map[*byte]bool // the proofs that would not verify
+
+	// Batches are sealed and committed one at a time. Each takes commitTime, and more for its rows.
+	commitTime time.Duration
+	committing []commit
 
 	// What the stores hold.
-	open     map[Key]Request
+	open     map[queue.Key]*simRequest
 	recorded map[string]*Batch
-	times    Times
-	tried    bool
+	record   capacity.Record
 
 	tally
+}
+
+type simRequest struct {
+	queue.Request
+	batched bool
+}
+
+type commit struct {
+	Finish
+	done time.Time
 }
 
 // A tally is what has happened since it was last reset.
@@ -58,71 +77,45 @@ type tally struct {
 	latencies        []float64
 	failed, padding  int
 	coreSeconds      float64
-	slices, besides  float64 // proved, and of those how many by the prover of the one before
-	classes          map[int]int
+	classes, cuts    map[int]int
 	incidents        map[Event]map[string]int
-	thinking         time.Duration // real time spent in the machine
+	thinking         time.Duration // real time spent in the planner
 }
 
 func (s *sim) reset() {
-	s.tally = tally{since: s.now, classes: map[int]int{}, incidents: map[Event]map[string]int{}}
+	s.tally = tally{since: s.now, classes: map[int]int{}, cuts: map[int]int{}, incidents: map[Event]map[string]int{}}
 }
 
 func (s *sim) timed(start time.Time) { s.thinking += time.Since(start) }
 
-// newSim starts a cluster and publishes a model of 64 slices.
-func newSim(tb testing.TB, c costs, bias float64, provers []*simProver) *sim {
-	return newSkewedSim(tb, c, bias, 0, provers)
-}
-
-func newSkewedSim(tb testing.TB, c costs, bias, surcharge float64, provers []*simProver) *sim {
+// newCluster starts a cluster with no models.
+func newCluster(tb testing.TB, seed uint64, config Config, provers []*simProver) *sim {
 	s := &sim{
-		surcharge: surcharge, forged: map[*byte]bool{},
-		TB: tb, rand: rand.New(rand.NewPCG(1, 2)), now: epoch, limit: deadline, bias: bias, provers: provers, byName: map[string]*simProver{},
-		shape: chain(64, 5, c, 16, 128, 512, 1024, 2048, 4096, 8192, 16384), open: map[Key]Request{}, recorded: map[string]*Batch{},
+		TB: tb, rand: rand.New(rand.NewPCG(seed, 2)), now: epoch, config: config, bias: 1, commitTime: 100 * time.Millisecond,
+		byName: map[string]*simProver{}, wanted: map[Digest]bool{}, forged: map[*byte]bool{},
+		open: map[queue.Key]*simRequest{}, recorded: map[string]*Batch{},
 	}
-	for _, p := range provers {
-		s.byName[p.name], p.kept = p, map[Part]bool{}
-	}
+	s.join(provers...)
 	s.reset()
 	s.elect()
-	s.m.Try(s.now, theModel)
-	for !s.tried {
-		s.run(0, time.Second)
-	}
-	s.run(0, 2*time.Second)
-	s.reset()
 	return s
 }
 
-func (s *sim) elect() {
-	s.m = New(s.now, s.limit)
-	s.m.Describe(s.now, theModel, s.shape, slices.Clone(s.times))
-	s.m.Accept(s.now, slices.SortedFunc(maps.Values(s.open), func(a, b Request) int {
-		return cmp.Or(a.Accepted.Compare(b.Accepted), strings.Compare(a.Key.ID, b.Key.ID))
-	})...)
-	for _, id := range slices.Sorted(maps.Keys(s.recorded)) {
-		if b := s.recorded[id]; s.m.Recover(s.now, id, b.Model, b.Rows, b.Members) == nil {
-			delete(s.recorded, id)
-		}
-	}
-	for _, p := range s.provers {
-		offer := p.offer([]Digest{theModel})
-		offer.Kept = slices.Collect(maps.Keys(p.kept))
-		for _, j := range p.jobs {
-			offer.Kept = append(offer.Kept, j.part())
-		}
-		if !p.dead {
-			s.m.Hear(s.now, p.name, offer)
-		}
-	}
+// newSim starts a cluster that aims for the lowest cost, and publishes a model of 64 slices.
+func newSim(tb testing.TB, c costs, bias float64, provers []*simProver) *sim {
+	s := newCluster(tb, 1, thrifty, provers)
+	s.bias = bias
+	s.mustPublish(newSimModel(1, chain(64, 5, c, allSizes[2:]...)))
+	return s
 }
 
-// failOver kills the scheduler, and goes on offering load during the election.
-func (s *sim) failOver(rate float64) {
-	s.m = nil
-	s.run(rate, 2500*time.Millisecond)
-	s.elect()
+func (s *sim) join(provers ...*simProver) {
+	for _, p := range provers {
+		if s.byName[p.name] == nil {
+			s.provers, s.byName[p.name] = append(s.provers, p), p
+		}
+		p.dead, p.session, p.loaded, p.kept, p.worked = false, p.session+1, nil, map[Part]bool{}, s.now
+	}
 }
 
 func (s *sim) kill(provers ...*simProver) {
@@ -131,119 +124,221 @@ func (s *sim) kill(provers ...*simProver) {
 	}
 }
 
-// run offers requests at random at a mean rate. Tenant i sends in proportion to
-// about 1/(i+1), and every half minute has a burst of three seconds at twice the rate.
+func (s *sim) model(digest Digest) *simModel {
+	return s.models[slices.IndexFunc(s.models, func(m *simModel) bool { return m.digest == digest })]
+}
+
+// startPublishing starts a model's trial.
+func (s *sim) startPublishing(m *simModel) {
+	s.models = append(s.models, m)
+	s.planner.Describe(s.now, m.digest, m.Model, m.costs)
+	s.planner.Try(s.now, m.digest)
+}
+
+func (s *sim) mustPublish(models ...*simModel) {
+	for _, m := range models {
+		s.startPublishing(m)
+		for end := s.now.Add(time.Hour); !m.published; s.advance() {
+			if s.now.After(end) {
+				s.Fatal("the trial failed")
+			}
+		}
+	}
+	s.run(0, 2*time.Second)
+	s.reset()
+}
+
+func (s *sim) elect() {
+	s.planner, s.committing = New(s.now, s.config, s.record), nil
+	for _, m := range s.models {
+		s.planner.Describe(s.now, m.digest, m.Model, m.costs)
+	}
+	for _, r := range slices.SortedFunc(maps.Values(s.open), func(a, b *simRequest) int {
+		return cmp.Or(a.Accepted.Compare(b.Accepted), strings.Compare(a.Key.ID, b.Key.ID))
+	}) {
+		s.planner.Accept(s.now, r.Request)
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.recorded)) {
+		if s.planner.Recover(s.now, *s.recorded[id]) == nil {
+			delete(s.recorded, id)
+		}
+	}
+	for _, p := range s.provers {
+		kept := slices.Collect(maps.Keys(p.kept))
+		for _, j := range p.jobs {
+			kept = append(kept, partOf(j.Attempt))
+		}
+		if !p.dead {
+			s.heartbeat(p, kept...)
+		}
+	}
+}
+
+// reconfigure restarts an idle scheduler with another deadline and target.
+func (s *sim) reconfigure(deadline time.Duration) {
+	s.config = Config{Deadline: deadline, Target: deadline * 3 / 4}
+	s.elect()
+	s.run(0, 2*time.Second)
+}
+
+// failOver kills the scheduler, and goes on offering load during the election.
+func (s *sim) failOver(rate float64) {
+	s.planner = nil
+	s.run(rate, 2500*time.Millisecond)
+	s.elect()
+}
+
+// run offers requests for the first model at random, at a mean rate. Tenant i sends in proportion
+// to about 1/(i+1), and every half minute has a burst of three seconds at twice the rate.
 func (s *sim) run(rate float64, d time.Duration) {
-	for end := s.now.Add(d); s.now.Before(end); {
-		s.now = s.now.Add(step)
-		elapsed := s.now.Sub(epoch)
-		mean := rate * step.Seconds() / 1.1
-		if elapsed%(30*time.Second) < 3*time.Second {
+	for end := s.now.Add(d); s.now.Before(end); s.advance() {
+		mean := rate / 1.1
+		if s.now.Sub(epoch)%(30*time.Second) < 3*time.Second {
 			mean *= 2
 		}
-		for x := s.rand.ExpFloat64(); x < mean; x += s.rand.ExpFloat64() {
-			s.submit(int(math.Pow(tenants+1, s.rand.Float64())) - 1)
-		}
-		s.compute()
-		if s.m != nil {
-			s.drive(elapsed)
+		for range s.arrivals(mean) {
+			s.submit(int(math.Pow(tenants+1, s.rand.Float64()))-1, s.models[0])
 		}
 	}
 }
 
-func (s *sim) submit(tenant int) {
+// arrivals is how many requests come in one step, at a mean rate.
+func (s *sim) arrivals(rate float64) (n int) {
+	for x := s.rand.ExpFloat64(); x < rate*step.Seconds(); x += s.rand.ExpFloat64() {
+		n++
+	}
+	return n
+}
+
+// submit returns nil if the answer is busy.
+func (s *sim) submit(tenant int, m *simModel) *simRequest {
 	s.offered[tenant]++
-	key := Key{strconv.Itoa(tenant), strconv.FormatUint(s.rand.Uint64(), 36)}
-	ticket, _ := s.wallets[s.rand.IntN(2)].Admit(s.now, key.Tenant, theModel)
-	if ticket == nil {
+	s.wanted[m.digest] = true
+	permit, _ := s.wallets[s.rand.IntN(2)].Admit(s.now, strconv.Itoa(tenant), m.digest)
+	if permit == nil {
 		s.refused[tenant]++
+		return nil
+	}
+	permit.Spend(s.now)
+	key := queue.Key{Tenant: strconv.Itoa(tenant), ID: strconv.FormatUint(s.rand.Uint64(), 36)}
+	r := &simRequest{Request: queue.Request{Key: key, Model: m.digest, Accepted: s.now}}
+	s.open[key] = r
+	if s.planner != nil {
+		s.planner.Accept(s.now, r.Request)
+	}
+	return r
+}
+
+// advance lets one step pass, and does what package scheduler does.
+func (s *sim) advance() {
+	s.now = s.now.Add(step)
+	s.compute()
+	if s.planner == nil {
 		return
 	}
-	ticket.Spend(s.now)
-	if s.open[key] = (Request{key, theModel, s.now}); s.m != nil {
-		defer s.timed(time.Now())
-		s.m.Accept(s.now, s.open[key])
-	}
-}
-
-// drive does what package scheduler does.
-func (s *sim) drive(elapsed time.Duration) {
-	start := time.Now()
-	for i := int(elapsed / step % 100); i < len(s.provers); i += 100 {
-		if p := s.provers[i]; !p.dead {
-			s.m.Hear(s.now, p.name, p.offer([]Digest{theModel}))
+	start, steps := time.Now(), int(s.now.Sub(epoch)/step)
+	const perSecond = int(time.Second / step)
+	for i := steps % perSecond; i < len(s.provers); i += perSecond {
+		if !s.provers[i].dead {
+			s.heartbeat(s.provers[i])
 		}
 	}
-	if elapsed%TickEvery == 0 {
-		s.m.Tick(s.now)
-	}
-	if elapsed%(100*time.Millisecond) == 0 && s.m.Warm() {
-		s.wallets[elapsed/(100*time.Millisecond)%2].Renew(s.now, s.m.Grant(2))
+	s.planner.Tick(s.now)
+	if steps%4 == 0 && s.planner.Warm() {
+		for _, m := range s.models {
+			if s.wanted[m.digest] {
+				s.planner.Describe(s.now, m.digest, m.Model, m.costs)
+				s.planner.Want(s.now, m.digest)
+			}
+		}
+		clear(s.wanted)
+		s.wallets[steps/4%2].Renew(s.now, s.planner.Grant(2))
 	}
 	s.timed(start)
-	for _, command := range s.m.Commands() {
-		switch c := command.(type) {
-		case Wake:
-			if p := s.byName[c.Prover]; !p.dead {
-				s.obey(p)
-			}
-		case Open:
-			if !c.Batch.Trial() {
-				s.recorded[c.Batch.ID] = c.Batch
-			}
-		case Drop:
-			delete(s.recorded, c.Batch.ID)
-		case Referee:
-			s.m.Refereed(s.now, c.Batch, c.Chunk, pretend(s.shape, &Attempt{Kind: Run}, 0))
-		case Check:
-			s.m.Checked(s.now, c, map[bool]string{true: "corrupt"}[s.forged[&c.Answer.Data[0]]])
-		case Finish:
-			s.finish(c)
-		case Expire:
-			s.failed += len(c.Keys)
-			s.decide(c.Keys)
-		case Measured:
-			s.times = c.Times
-		case Tried:
-			if s.times, s.tried = c.Times, true; c.Failure != "" {
-				s.Fatal("the trial failed:", c.Failure)
-			}
-		case Incident:
-			if s.incidents[c.What] == nil {
-				s.incidents[c.What] = map[string]int{}
-			}
-			s.incidents[c.What][c.Prover]++
-		}
+	for len(s.committing) > 0 && !s.now.Before(s.committing[0].done) {
+		s.commit(s.committing[0].Finish)
+		s.committing = s.committing[1:]
+	}
+	for _, command := range s.planner.Commands() {
+		s.execute(command)
 	}
 }
 
-func (s *sim) finish(c Finish) {
+func (s *sim) execute(command Command) {
+	switch c := command.(type) {
+	case Wake:
+		if p := s.byName[c.Prover]; !p.dead {
+			s.obey(p)
+		}
+	case Open:
+		for _, key := range c.Batch.Members {
+			s.open[key].batched, s.recorded[c.Batch.ID] = true, c.Batch
+		}
+	case Drop:
+		delete(s.recorded, c.Batch.ID)
+	case Referee:
+		s.planner.Refereed(s.now, c, pretendRun(c.Batch, 0))
+	case Check:
+		s.planner.Checked(s.now, c, map[bool]string{true: "corrupt"}[s.forged[&c.Answer.Data[0]]])
+	case Finish:
+		begin := s.now
+		if n := len(s.committing); n > 0 {
+			begin = s.committing[n-1].done
+		}
+		s.committing = append(s.committing, commit{c, begin.Add(s.commitTime + time.Duration(c.Batch.Rows)*20*time.Microsecond)})
+	case Expire:
+		s.failed += len(c.Keys)
+		s.decide(c.Keys)
+	case Measured:
+		s.model(c.Model).costs, s.record = c.Costs, s.planner.Record()
+	case Tried:
+		if m := s.model(c.Model); c.Failure == "" {
+			m.costs, m.published, s.record = c.Costs, true, s.planner.Record()
+		}
+	case Incident:
+		if s.incidents[c.What] == nil {
+			s.incidents[c.What] = map[string]int{}
+		}
+		s.incidents[c.What][c.Prover]++
+	}
+}
+
+func (s *sim) commit(c Finish) {
+	b := c.Batch
 	for _, chunk := range c.Pass.Chunks {
-		if chunk.Links[64] != (Digest{}) {
+		if chunk.Links[b.Slices] != (Digest{}) {
 			s.Fatal("a batch with false outputs reached its root")
 		}
 	}
-	for _, key := range c.Batch.Members {
+	s.planner.Stored(s.now, b, 160_000+200*len(b.Members))
+	if b.Trial() {
+		return
+	}
+	for _, key := range b.Members {
 		if r, ok := s.open[key]; ok {
 			s.latencies = append(s.latencies, s.now.Sub(r.Accepted).Seconds())
 		}
 	}
-	s.classes[c.Batch.Rows]++
-	s.padding += c.Batch.Rows - c.Batch.Requests
-	delete(s.recorded, c.Batch.ID)
-	s.decide(c.Batch.Members)
+	s.classes[b.Rows]++
+	s.cuts[b.Slices]++
+	s.padding += b.Rows - b.Requests
+	delete(s.recorded, b.ID)
+	s.decide(b.Members)
 }
 
-func (s *sim) decide(keys []Key) {
+func (s *sim) decide(keys []queue.Key) {
 	for _, key := range keys {
+		if r := s.open[key]; r != nil {
+			r.batched = true
+		}
 		delete(s.open, key)
 	}
-	s.m.Decide(s.now, keys...)
+	s.planner.Decide(s.now, keys...)
 }
 
 // drain waits for every open request's outcome.
 func (s *sim) drain() {
-	for end := s.now.Add(failMark*deadline + time.Second); len(s.open) > 0; s.run(0, time.Second) {
+	for end := s.now.Add(2*s.config.Deadline + time.Second); len(s.open) > 0; s.run(0, time.Second) {
 		if s.now.After(end) {
 			s.Fatal(len(s.open), "requests have no outcome")
 		}
@@ -258,6 +353,9 @@ func sum(counts [tenants]int) (total float64) {
 }
 
 func (t *tally) quantile(q float64) float64 {
+	if len(t.latencies) == 0 {
+		return 0
+	}
 	slices.Sort(t.latencies)
 	return t.latencies[int(q*float64(len(t.latencies)-1))]
 }
@@ -271,8 +369,10 @@ func (s *sim) String() string {
 			counts[what] += n
 		}
 	}
-	return fmt.Sprintf("%d results in %v, %.0f refused, %d failed; p50 %.1f s, p99 %.1f s, worst %.1f s; %.4f core-s each; classes %v, %d rows of padding; %.0f%% of slices beside a neighbour; %v",
-		len(s.latencies), s.now.Sub(s.since), sum(s.refused), s.failed, s.quantile(0.5), s.quantile(0.99), s.quantile(1), s.cost(), s.classes, s.padding, 100*s.besides/s.slices, counts)
+	return fmt.Sprintf("%d results in %v, %.0f refused, %d failed; p50 %.1f s, p99 %.1f s, worst %.1f s; "+
+		"%.4f core-s each; classes %v, cuts %v, %d rows of padding; %v",
+		len(s.latencies), s.now.Sub(s.since), sum(s.refused), s.failed, s.quantile(0.5), s.quantile(0.99), s.quantile(1),
+		s.cost(), s.classes, s.cuts, s.padding, counts)
 }
 
 // keptPromises drains the cluster, and checks that nothing was refused, failed or late.
@@ -280,7 +380,7 @@ func (s *sim) keptPromises() {
 	s.Helper()
 	s.drain()
 	s.Log(s)
-	if sum(s.refused) > 0 || s.failed > 0 || s.quantile(0.99) >= s.limit.Seconds() {
+	if sum(s.refused) > 0 || s.failed > 0 || s.quantile(0.99) >= s.config.Deadline.Seconds() {
 		s.Error("work was refused, failed or late")
 	}
 }

@@ -1,11 +1,15 @@
 package plan
 
-import "encoding/hex"
+import (
+	"encoding/hex"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+)
 
 // A Snapshot shows an operator what the scheduler is doing. Its times are in
 // seconds.
 type Snapshot struct {
-	// Backlog is how long the provers need for the batches in flight.
+	// Backlog is how long the provers need for the open requests.
 	Backlog float64      `json:"backlog_seconds"`
 	Models  []ModelView  `json:"models"`
 	Provers []ProverView `json:"provers"`
@@ -30,6 +34,8 @@ type ProverView struct {
 	Name  string `json:"name"`
 	Tasks int    `json:"tasks"`
 	Slots int    `json:"slots"`
+	// Speed is in proportion to the work that it does in a second.
+	Speed float64 `json:"speed"`
 	// Banned and Resting are how much longer it gets no work: for cheating, and
 	// for not delivering.
 	Banned  float64 `json:"banned_seconds,omitempty"`
@@ -41,6 +47,7 @@ type BatchView struct {
 	ID       string `json:"id"`
 	Model    string `json:"model"`
 	Rows     int    `json:"rows"`
+	Slices   int    `json:"slices"`
 	Requests int    `json:"requests"`
 	Trial    bool   `json:"trial,omitempty"`
 	// Age is that of its oldest request.
@@ -59,21 +66,27 @@ type TaskView struct {
 	Provers []string `json:"provers,omitempty"`
 }
 
-// Snapshot describes the machine as of its last event.
-func (m *Machine) Snapshot() Snapshot {
-	s := Snapshot{Backlog: m.backlog(), Models: []ModelView{}, Provers: []ProverView{}, Batches: []BatchView{}}
-	s.Open, s.Oldest, s.Latencies = len(m.open), m.oldest(), m.recentLatencies()
-	for _, v := range m.versions {
-		room := m.room(v)
-		s.Models = append(s.Models, ModelView{hex.EncodeToString(v.model[:]), len(v.queue), max(0, room.Free), room.Rate})
+// Snapshot describes the planner as of its last event.
+func (p *Planner) Snapshot() Snapshot {
+	s := Snapshot{Backlog: p.outstanding, Models: []ModelView{}, Provers: []ProverView{}, Batches: []BatchView{}}
+	s.Open, s.Oldest, s.Latencies = p.requests.Len(), p.requests.Oldest(p.now).Seconds(), p.history.recent(p.now)
+	bytes := p.openBytes()
+	for _, v := range p.versions {
+		view := ModelView{Commitment: hex.EncodeToString(v.model[:]), Queued: v.queue.Len()}
+		if terms := p.terms(v, bytes); terms.Price > 0 {
+			view.Room = int(max(0, terms.Headroom/terms.Price+1))
+			view.Capacity = float64(v.menu.Steady.Rows) / v.menu.Steady.Busy
+		}
+		s.Models = append(s.Models, view)
 	}
-	for _, p := range m.live {
+	for _, prover := range p.fleet.Live() {
+		ban, rest := prover.Suspension(p.now)
 		s.Provers = append(s.Provers, ProverView{
-			p.name, len(p.attempts), p.slots, max(0, -m.age(p.ban.until)), max(0, -m.age(p.rest.until)),
+			prover.Name, len(prover.Jobs()), prover.AllottedSlots(), p.meter.Speed(prover.Name), ban.Seconds(), rest.Seconds(),
 		})
 	}
-	for _, b := range m.batches {
-		view := BatchView{b.ID, hex.EncodeToString(b.Model[:]), b.Rows, b.Requests, b.Trial(), m.age(b.oldest), nil}
+	for _, b := range p.underWay() {
+		view := BatchView{b.ID, hex.EncodeToString(b.Model[:]), b.Rows, b.Slices, b.Requests, b.Trial(), p.age(b.oldest), nil}
 		for _, t := range b.tasks {
 			view.Tasks = append(view.Tasks, t.view())
 		}
@@ -83,19 +96,19 @@ func (m *Machine) Snapshot() Snapshot {
 }
 
 func (t *task) view() TaskView {
-	view := TaskView{Kind: t.kind.String(), Index: t.index, State: "waiting"}
-	if t.kind != Run {
-		view.Children = t.batch.version.layout.Nodes[t.index].Children
+	view := TaskView{Kind: t.Kind.String(), Index: t.Index, State: "waiting"}
+	if t.Kind != shape.Run {
+		view.Children = t.batch.class.Cut.Nodes[t.Index].Children
 	}
-	if t.answer != nil {
-		view.State, view.Provers = "done", []string{t.author.name}
+	if answer, author := t.batch.ledger.Answer(t.Task); answer != nil {
+		view.State, view.Provers = "done", []string{author}
 		return view
 	}
 	for _, a := range t.attempts {
-		view.Provers = append(view.Provers, a.prover.name)
-		if view.State = "running"; t.attempts[0].late {
-			view.State = "late"
-		}
+		view.State, view.Provers = "running", append(view.Provers, a.prover.Name)
+	}
+	if len(t.attempts) > 0 && t.attempts[0].job.Late {
+		view.State = "late"
 	}
 	return view
 }

@@ -6,6 +6,10 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 )
 
 func TestOneBatch(t *testing.T) {
@@ -19,7 +23,7 @@ func TestOneBatch(t *testing.T) {
 	slices.Sort(provers)
 	s.expect(len(slices.Compact(provers)) == 4, "the leaves should be spread over the idle provers")
 	s.do("join 4", "join 5", "join 6", "root 7")
-	s.expect(len(commands[Finish](s)) == 1 && len(s.m.attempts) == 0, "the batch should be finished")
+	s.expect(len(commands[Finish](s)) == 1 && len(s.planner.attempts) == 0, "the batch should be finished")
 	s.only(Cheated)
 }
 
@@ -31,9 +35,9 @@ func TestStragglerLosesToItsCopy(t *testing.T) {
 	s.wait(2 * time.Second)
 	s.expect(len(s.attempts("slice 2")) == 1, "it is not late yet")
 	s.wait(time.Second)
-	s.expect(s.do("slice 2") != slow.prover.name, "the copy should go to another prover")
+	s.expect(s.do("slice 2") != slow.prover.Name, "the copy should go to another prover")
 	s.expect(len(s.attempts("slice 2")) == 0, "the loser should be cancelled")
-	s.expect(s.m.Deliver(s.now, slow.prover.name, slow.ID) == nil, "its answer should be dropped")
+	s.expect(s.planner.Deliver(s.now, slow.prover.Name, slow.ID) == nil, "its answer should be dropped")
 	s.finish()
 	s.only(Cheated)
 }
@@ -51,12 +55,12 @@ func TestZombieMayStillWin(t *testing.T) {
 	s.accept(1)
 	zombie := s.latest("run 0")
 	s.beating = nil
-	s.wait(Silence + time.Second)
+	s.wait(fleet.Silence + time.Second)
 	s.only(Left, "a")
 	s.beating = []string{"b"}
 	s.wait(TickEvery)
-	s.expect(s.latest("run 0").prover.name == "b", "its task should go to another")
-	s.m.Answered(s.now, s.deliver(zombie), pretend(s.shape, zombie, 0))
+	s.expect(s.latest("run 0").prover.Name == "b", "its task should go to another")
+	s.planner.Answered(s.now, s.deliver(zombie), s.model.pretend(zombie, 0))
 	s.expect(len(s.attempts("run 0")) == 0 && len(s.attempts("ends 0")) == 1, "the first answer should win")
 }
 
@@ -64,9 +68,9 @@ func TestAnAttemptHasOneAnswerAndOneOwner(t *testing.T) {
 	s := newStory(t, "a", "b")
 	s.accept(1)
 	a := s.latest("run 0")
-	s.expect(s.m.Deliver(s.now, "b", a.ID) == nil, "another's answer should be dropped")
+	s.expect(s.planner.Deliver(s.now, "b", a.ID) == nil, "another's answer should be dropped")
 	s.deliver(a)
-	s.expect(s.m.Deliver(s.now, "a", a.ID) == nil, "a second answer should be dropped")
+	s.expect(s.planner.Deliver(s.now, "a", a.ID) == nil, "a second answer should be dropped")
 }
 
 func TestLyingSliceCostsOneRetry(t *testing.T) {
@@ -106,7 +110,7 @@ func TestTwoLiarsInLeagueAreFoundOut(t *testing.T) {
 	first := s.lie("run 0", 6)
 	s.do("ends 0", "slice 1", "slice 2", "slice 3")
 	s.lie("run 0", 6)
-	s.do("slice 3", "slice 2", "slice 3") // slice 2 is seconded, so it is redone only once
+	s.do("slice 3", "slice 2", "slice 3") // slice 2 is corroborated, so it is redone only once
 	s.referee()
 	s.finish()
 	s.only(Cheated, first)
@@ -114,7 +118,7 @@ func TestTwoLiarsInLeagueAreFoundOut(t *testing.T) {
 
 func TestFalseWitnessIsBlamed(t *testing.T) {
 	s := newStory(t, "a", "b")
-	s.m.provers["a"].proven = false
+	s.prover("a").Proven = false
 	s.accept(1)
 	s.do("run 0")
 	proving := s.latest("slice 1")
@@ -142,9 +146,10 @@ func TestDisputedBoundaries(t *testing.T) {
 		s.accept(1)
 		blamed := s.lie("run 0", lie)
 		a := s.deliver(s.latest("slice 3"))
-		s.m.Disputed(s.now, a, 0)
-		if s.referee(); lie == 0 {
-			blamed = a.prover.name
+		s.planner.Disputed(s.now, a, 0)
+		s.referee()
+		if lie == 0 {
+			blamed = a.prover.Name
 		}
 		s.wait(time.Second)
 		s.finish()
@@ -157,32 +162,32 @@ func TestJoinOfOtherProofsIsRejected(t *testing.T) {
 	s.accept(1)
 	s.do("run 0", "slice 3")
 	a := s.deliver(s.latest("join 5"))
-	s.m.Answered(s.now, a, &Answer{Links: map[int]Digest{2: taint(9), 3: taint(9)}})
+	s.planner.Answered(s.now, a, &dispute.Answer{Links: map[int]Digest{2: taint(9), 3: taint(9)}})
 	s.expect(s.latest("join 5").prover != a.prover, "another should do it")
 	s.finish()
-	s.only(Cheated, a.prover.name)
+	s.only(Cheated, a.prover.Name)
 }
 
 func TestBansExpireAndDouble(t *testing.T) {
 	s := newStory(t, "a", "b")
 	whole := s.room()
-	cheat := func() { s.m.blame(s.m.provers["a"], badProof, "") }
+	cheat := func() { s.planner.blame(s.prover("a"), fleet.BadProof, &task{batch: &batch{Batch: &Batch{}}}, "") }
 	cheat()
 	cheat()
 	s.only(Banned)
 	cheat()
 	s.only(Banned, "a")
-	s.m.Leave(s.now, "a", 0) // restarting doesn't help
+	s.planner.Leave(s.now, "a", 0) // restarting doesn't help
 	s.accept(1)
 	s.expect(s.room() < whole*2/3, "a banned prover is not capacity")
-	for len(s.m.batches) > 0 {
+	for len(s.planner.batches) > 0 {
 		s.expect(s.do("") == "b", "a banned prover gets no work")
 	}
-	s.wait(firstBan)
-	s.expect(!s.m.benched(s.m.provers["a"]), "the ban should expire")
+	s.wait(fleet.FirstBan)
+	s.expect(!s.prover("a").Suspended(s.now), "the ban should expire")
 	cheat()
-	s.wait(firstBan)
-	s.expect(s.m.benched(s.m.provers["a"]), "the next ban should come sooner and last longer")
+	s.wait(fleet.FirstBan)
+	s.expect(s.prover("a").Suspended(s.now), "the next ban should come sooner and last longer")
 }
 
 func TestProversCannotFailARequest(t *testing.T) {
@@ -190,13 +195,13 @@ func TestProversCannotFailARequest(t *testing.T) {
 	s.accept(1)
 	for s.now.Sub(epoch) < failMark*deadline {
 		for _, a := range s.attempts("") {
-			s.m.Failed(s.now, s.deliver(a), "no")
+			s.planner.Failed(s.now, s.deliver(a), "no")
 		}
 		s.wait(TickEvery)
 	}
 	s.expect(len(commands[Expire](s)) == 0, "only the clock fails a request")
 	s.wait(2 * time.Second)
-	s.expect(len(commands[Expire](s)) == 1 && len(commands[Drop](s)) == 1 && len(s.m.attempts) == 0, "at twice the deadline it fails, once")
+	s.expect(len(commands[Expire](s)) == 1 && len(commands[Drop](s)) == 1 && len(s.planner.attempts) == 0, "at twice the deadline it fails, once")
 }
 
 func TestBatchGoesOnWhileAnyMemberNeedsIt(t *testing.T) {
@@ -207,7 +212,7 @@ func TestBatchGoesOnWhileAnyMemberNeedsIt(t *testing.T) {
 	s.wait(deadline - time.Second)
 	s.beating = []string{"a"}
 	s.wait(2 * time.Second)
-	s.expect(slices.Equal(commands[Expire](s)[0].Keys, []Key{{"insurer", "1"}}), "the older should fail")
+	s.expect(slices.Equal(commands[Expire](s)[0].Keys, []queue.Key{{Tenant: "insurer", ID: "1"}}), "the older should fail")
 	s.finish()
 }
 
@@ -215,28 +220,30 @@ func TestNoProversMeansBusy(t *testing.T) {
 	s := newStory(t, "a")
 	s.expect(s.room() > 0, "there should be room")
 	s.beating = nil
-	s.m.Leave(s.now, "a", 0)
+	s.planner.Leave(s.now, "a", 0)
 	s.expect(s.room() == 0, "there should be none")
 }
 
 func TestALateHeartbeatBringsNoProverBack(t *testing.T) {
 	s := newStory(t, "a")
-	s.m.Leave(s.now, "a", 0)
-	s.m.Hear(s.now, "a", Offer{Session: 1})
-	s.m.Leave(s.now, "a", 1)
-	s.m.Hear(s.now, "a", Offer{Session: 1})
-	s.expect(s.m.Provers() == 0, "it has left")
-	s.m.Hear(s.now, "a", Offer{Session: 2})
-	s.m.Leave(s.now, "a", 1)
-	s.m.Hear(s.now, "a", Offer{Session: 2})
-	s.expect(s.m.Provers() == 1, "nor does a late farewell keep its next session out")
+	s.planner.Leave(s.now, "a", 0)
+	s.planner.Hear(s.now, "a", fleet.Offer{Session: 1})
+	s.planner.Leave(s.now, "a", 1)
+	s.planner.Hear(s.now, "a", fleet.Offer{Session: 1})
+	s.expect(s.planner.Provers() == 0, "it has left")
+	s.planner.Hear(s.now, "a", fleet.Offer{Session: 2})
+	s.planner.Leave(s.now, "a", 1)
+	s.planner.Hear(s.now, "a", fleet.Offer{Session: 2})
+	s.expect(s.planner.Provers() == 1, "nor does a late farewell keep its next session out")
 }
 
 func TestBoastsAddNoCapacity(t *testing.T) {
 	s := newStory(t, "a", "b")
 	modest := s.room()
-	s.m.Hear(s.now, "a", Offer{Slots: math.MaxInt, Memory: math.MaxInt64, Share: math.NaN(), Host: "a", Loaded: []Digest{theModel}})
-	s.m.Tick(s.now)
+	boastful := s.offer("a", 0)
+	boastful.Slots, boastful.Memory, boastful.Share = math.MaxInt, math.MaxInt64, math.NaN()
+	s.planner.Hear(s.now, "a", boastful)
+	s.planner.Tick(s.now.Add(refreshEvery))
 	s.expect(s.room() == modest, "capacity is measured")
 }
 
@@ -245,9 +252,11 @@ func TestSuccessorTakesOverKeptWork(t *testing.T) {
 	s.accept(1)
 	b := commands[Open](s)[0].Batch
 	s.elect()
-	s.m.Accept(s.now, Request{b.Members[0], theModel, s.now})
-	s.expect(s.m.Recover(s.now, "other", theModel, 2, []Key{b.Members[0], {"insurer", "decided"}}) == nil, "a batch needs all its members")
-	s.expect(s.m.Recover(s.now, b.ID, theModel, 2, b.Members) != nil, "the batch should be recovered")
+	s.planner.Accept(s.now, queue.Request{Key: b.Members[0], Model: theModel, Accepted: s.now})
+	other := *b
+	other.Members = []queue.Key{b.Members[0], {Tenant: "insurer", ID: "decided"}}
+	s.expect(s.planner.Recover(s.now, other) == nil, "a batch needs all its members")
+	s.expect(s.planner.Recover(s.now, *b) != nil, "the batch should be recovered")
 	s.wait(Warmup / 2)
 	s.hear("c", Part{b.ID, true, 0}, Part{b.ID, false, 1}, Part{b.ID, false, 99}, Part{b.ID, true, -1})
 	s.wait(Warmup / 2)
@@ -263,20 +272,20 @@ func TestTrials(t *testing.T) {
 		return commands[Tried](s)[0].Failure
 	}
 	s := newStory(t)
-	s.m.Try(s.now, theModel)
+	s.planner.Try(s.now, theModel)
 	s.wait(trialPatience)
 	s.expect(failure(s) == "there are no provers", failure(s))
 
 	for _, saboteurs := range []string{"abc", "abcd"} {
 		s = newStory(t, "a", "b", "c", "d")
-		s.m.Try(s.now, theModel)
+		s.planner.Try(s.now, theModel)
 		for len(commands[Tried](s)) == 0 {
 			s.wait(TickEvery)
 			for _, a := range s.attempts("") {
-				if strings.Contains(saboteurs, a.prover.name) {
-					s.m.Failed(s.now, s.deliver(a), "out of memory")
-				} else if s.m.Deliver(s.now, "d", a.ID) != nil {
-					s.m.Answered(s.now, a, pretend(s.shape, a, 0))
+				if strings.Contains(saboteurs, a.prover.Name) {
+					s.planner.Failed(s.now, s.deliver(a), "out of memory")
+				} else if s.planner.Deliver(s.now, "d", a.ID) != nil {
+					s.planner.Answered(s.now, a, s.model.pretend(a, 0))
 				}
 			}
 		}
@@ -286,13 +295,14 @@ func TestTrials(t *testing.T) {
 
 func TestIdleClusterThatSeemsTooSlowIsMeasuredAgain(t *testing.T) {
 	s := newStory(t, "a")
-	for i := range s.m.versions[0].times {
-		s.m.versions[0].times[i] = Timing{Kind(i), 2, 1, 100, 100, s.now.Add(-time.Hour)}
-	}
+	s.planner.versions[0].costs.Version.Log = math.Log(100)
+	s.wait(refreshEvery)
+	s.expect(s.room() == 0, "it should seem too slow")
 	for s.wait(TickEvery); s.room() <= 0; s.wait(time.Second) {
 		s.expect(s.now.Sub(epoch) < time.Minute, "it should recover")
-		s.m.Want(s.now, theModel)
+		s.planner.Want(s.now, theModel)
 		for len(s.attempts("")) > 0 {
+			s.wait(time.Second / 2)
 			s.do("")
 		}
 	}
@@ -301,7 +311,7 @@ func TestIdleClusterThatSeemsTooSlowIsMeasuredAgain(t *testing.T) {
 
 func TestCopiesNeverStarveASlowTask(t *testing.T) {
 	s := newStory(t, "a")
-	s.m.versions[0].times[Run].Cost *= 1000 // a millisecond's work, behind a slow network
+	s.planner.versions[0].costs.Version.Log = math.Log(0.001) // a millisecond's work, behind a slow network
 	s.accept(1)
 	for !slices.ContainsFunc(s.attempts("run"), func(a *Attempt) bool { return s.now.Sub(a.started) > 3*time.Second }) {
 		s.expect(s.now.Sub(epoch) < 10*time.Second, "every attempt was cancelled before it could finish")
@@ -313,11 +323,11 @@ func TestSchedulerThatNoProverReachesMakesWay(t *testing.T) {
 	s := newStory(t, "a")
 	s.beating = nil
 	s.wait(time.Minute)
-	s.expect(!s.m.Deserted(), "with nothing to do it may as well stay")
+	s.expect(!s.planner.Deserted(), "with nothing to do it may as well stay")
 	s.accept(1)
-	s.expect(s.m.Deserted(), "but not with a request waiting")
+	s.expect(s.planner.Deserted(), "but not with a request waiting")
 	s.hear("a")
-	s.expect(!s.m.Deserted(), "one prover is enough")
+	s.expect(!s.planner.Deserted(), "one prover is enough")
 }
 
 func TestKeptWorkIsNoBacklog(t *testing.T) {
@@ -325,24 +335,18 @@ func TestKeptWorkIsNoBacklog(t *testing.T) {
 	s.accept(1)
 	b := commands[Open](s)[0].Batch
 	s.elect()
-	s.m.Accept(s.now, Request{b.Members[0], theModel, s.now})
-	s.m.Recover(s.now, b.ID, theModel, 2, b.Members)
+	s.planner.Accept(s.now, queue.Request{Key: b.Members[0], Model: theModel, Accepted: s.now})
+	s.planner.Recover(s.now, *b)
+	s.hear("a")
 	s.wait(Warmup / 2)
-	whole := s.m.backlog()
+	whole := s.planner.Snapshot().Backlog
 	s.hear("a", Part{b.ID, true, 0}, Part{b.ID, false, 0}, Part{b.ID, false, 1}, Part{b.ID, false, 2}, Part{b.ID, false, 3})
 	s.wait(Warmup / 2)
-	s.expect(s.m.backlog() < whole/2, "a successor should not refuse requests for work that is done")
+	s.expect(s.planner.Snapshot().Backlog < whole/2, "a successor should not refuse requests for work that is done")
 	a := s.deliver(s.latest("run 0"))
-	s.m.Answered(s.now, a, pretend(s.shape, a, 0))
+	s.planner.Answered(s.now, a, s.model.pretend(a, 0))
 	a = s.deliver(s.latest("slice 1"))
 	s.wait(time.Second)
-	s.m.Answered(s.now, a, pretend(s.shape, a, 0))
-	s.expect(s.m.hop == 0, "nor take the rush of kept proofs for the usual wait to be verified")
-}
-
-func TestTimesAreUnlikeOnlyOnceTheyHaveMoved(t *testing.T) {
-	at := func(service float64) Times { return Times{{Slice, 16, 1, service, service, epoch}} }
-	if at(1).Unlike(at(1.1)) || !at(1).Unlike(at(1.3)) || !at(1.3).Unlike(at(1)) || !at(1).Unlike(nil) {
-		t.Fail()
-	}
+	s.planner.Answered(s.now, a, s.model.pretend(a, 0))
+	s.expect(s.planner.Record().Relay == 0, "nor take the rush of kept proofs for the usual wait to be verified")
 }

@@ -1,58 +1,69 @@
 package plan
 
 import (
-	"slices"
+	"math"
 	"time"
 )
 
-// storing is what is known of the stores' pace. They commit one batch at a time, in a few
-// syncs whatever its size. So on slow disks batches must be fewer and larger, however idle the provers are.
+// storing is the batches between their root proofs and their commits. Each seal takes all the
+// scheduler's cores, and the stores commit them one at a time, in a few syncs whatever their size. So on a small
+// scheduler or on slow disks batches must be fewer and larger, however idle the provers are.
 type storing struct {
-	waiting int        // batches that have been handed to the stores, and are not yet committed
-	since   time.Time  // when the stores could begin on the first of them
-	recent  [3]float64 // how many seconds the last commits took, the wait for earlier ones aside
+	waiting []*Batch
+	since   time.Time // when work could begin on the first of them
+
+	// bytes is what has been stored since first, each batch counting for less as it ages.
+	bytes       float64
+	first, last time.Time
 }
 
-// holdMark bounds how long slow stores keep a batch open, so that an old measurement can't make work late.
-const holdMark = 0.25
+// growthMemory is the time over which the archive's growth is averaged.
+const growthMemory = 10 * time.Minute
 
-// Storing says that a batch's results have been handed to the stores.
-func (m *Machine) Storing(now time.Time) {
-	m.now = now
-	if m.storing.waiting == 0 {
-		m.storing.since = now
+func (s *storing) begin(now time.Time, b *Batch) {
+	if len(s.waiting) == 0 {
+		s.since = now
 	}
-	m.storing.waiting++
+	s.waiting = append(s.waiting, b)
 }
 
-// Stored says that the stores are done with one of those batches.
-func (m *Machine) Stored(now time.Time) {
-	m.now = now
-	s := &m.storing
-	s.recent = [3]float64{s.recent[1], s.recent[2], m.age(s.since)}
-	s.waiting, s.since = s.waiting-1, now
+// Stored answers the command Finish: the batch is in the stores, where it takes so many bytes,
+// or else it has been given up or is a trial.
+func (p *Planner) Stored(now time.Time, b *Batch, bytes int) {
+	p.now = now
+	s := &p.storing
+	p.meter.Stored(b.Rows, p.age(s.since))
+	s.waiting, s.since = remove(s.waiting, b), now
+	if bytes == 0 {
+		return
+	}
+	if s.first.IsZero() {
+		s.first = now
+	}
+	s.bytes, s.last = s.bytes*fade(now.Sub(s.last))+float64(bytes), now
 }
 
-// commitTime is the median, which one election among the stores doesn't move.
-func (s *storing) commitTime() float64 {
-	recent := s.recent
-	slices.Sort(recent[:])
-	return recent[1]
+func fade(age time.Duration) float64 { return math.Exp(-float64(age) / float64(growthMemory)) }
+
+// BytesPerDay is how much each store's archive would grow in a day of the recent traffic.
+func (p *Planner) BytesPerDay() int64 {
+	s := &p.storing
+	observed := growthMemory.Hours() * (1 - fade(max(p.now.Sub(s.first), time.Minute)))
+	return int64(24 * s.bytes * fade(p.now.Sub(s.last)) / observed)
 }
 
-// hold is how many seconds must pass between one version's batches, for the stores to
-// commit a batch of every version that has a queue, and to catch up with those that wait.
-func (m *Machine) hold() float64 {
-	batches := m.storing.waiting
-	for _, v := range m.versions {
-		if len(v.queue) > 0 {
-			batches++
+// storingBacklog is how many seconds it will take to seal and store the closed batches.
+func (p *Planner) storingBacklog() (seconds float64) {
+	for i, b := range p.storing.waiting {
+		// One that is overdue may well take as long again.
+		if usual := p.meter.Storing(b.Rows); i == 0 {
+			seconds += math.Abs(usual - p.age(p.storing.since))
+		} else {
+			seconds += usual
 		}
 	}
-	return min(float64(batches)*m.storing.commitTime(), m.mark(holdMark))
-}
-
-// storeDelay is how many seconds the stores would add to a request that came now.
-func (m *Machine) storeDelay() float64 {
-	return m.hold() + float64(m.storing.waiting+len(m.batches))*m.storing.commitTime()
+	for _, b := range p.batches {
+		seconds += p.meter.Storing(b.Rows)
+	}
+	return seconds
 }

@@ -7,56 +7,64 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 )
 
-// A story drives a Machine by hand. Its model has three slices, and every task
+// A story drives a Planner by hand. Its model has three slices, and every task
 // is expected to take a second:
 //
 //	ends 0, slice 1, slice 2 → join 4 ┐
 //	                 slice 3 → join 5 ┴ join 6 → root 7
 type story struct {
 	*testing.T
-	m     *Machine
-	now   time.Time
-	shape Shape
+	planner *Planner
+	now     time.Time
+	model   *simModel
+	record  capacity.Record
 	// beating are the provers that send heartbeats.
 	beating []string
 	told    []Command
+	// Unless storesStall, a proved batch is stored by the next tick.
+	storesStall bool
 }
 
+var theModel = Digest{1}
+
 func newStory(t *testing.T, provers ...string) *story {
-	s := &story{T: t, now: epoch, shape: chain(3, 3, costs{slice: 1, join: 1, runRow: 1.0 / 2}, 2, 16), beating: provers}
+	s := &story{T: t, now: epoch, beating: provers}
+	s.model = newSimModel(1, chain(3, 3, costs{slice: 1, join: 1, runRow: 1.0 / 2}, 2, 16))
+	s.model.costs.Proved = true
+	s.record.Provers = map[string]capacity.Speed{"a": {Shown: 1}, "b": {Shown: 1}, "c": {Shown: 1}, "d": {Shown: 1}}
 	s.elect()
 	s.wait(Warmup)
-	for _, p := range s.m.live {
-		p.proven = true
+	for _, p := range s.planner.fleet.Live() {
+		p.Proven = true
 	}
 	return s
 }
 
 func (s *story) elect() {
-	var times Times
-	for kind := range kinds {
-		times = append(times, Timing{kind, 2, 1e6, 1e6, 1e6, s.now})
-	}
-	s.m = New(s.now, deadline)
-	s.m.Describe(s.now, theModel, s.shape, times)
+	s.planner = New(s.now, prompt, s.record)
+	s.planner.Describe(s.now, theModel, s.model.Model, s.model.costs)
 }
+
+func (s *story) prover(name string) *fleet.Prover { return s.planner.fleet.Prover(name) }
 
 const storyMemory = 1 << 40
 
 // offer is that of a prover which loads at once whatever it is told to.
-func (s *story) offer(name string, session uint64) Offer {
-	return Offer{
+func (s *story) offer(name string, session uint64) fleet.Offer {
+	return fleet.Offer{
 		Session: session, Slots: 2, Memory: storyMemory, VersionMemory: storyMemory, HostMemory: 4 * storyMemory, Host: name,
-		Loaded: append([]Digest{theModel}, s.m.Orders(name).Load...),
+		Loaded: append([]Digest{theModel}, s.planner.Orders(name).Load...),
 	}
 }
 
 func (s *story) hear(name string, kept ...Part) {
-	offer := s.offer(name, 0)
-	offer.Kept = kept
-	s.m.Hear(s.now, name, offer)
+	s.planner.Hear(s.now, name, s.offer(name, 0), kept...)
 }
 
 func (s *story) wait(d time.Duration) {
@@ -65,20 +73,23 @@ func (s *story) wait(d time.Duration) {
 		for _, name := range s.beating {
 			s.hear(name)
 		}
-		s.m.Tick(s.now)
+		s.planner.Tick(s.now)
+		if !s.storesStall {
+			s.store()
+		}
 	}
 }
 
 func (s *story) accept(id int) {
-	s.m.Accept(s.now, Request{Key{"insurer", strconv.Itoa(id)}, theModel, s.now})
-	s.wait(TickEvery)
+	s.planner.Accept(s.now, queue.Request{Key: queue.Key{Tenant: "insurer", ID: strconv.Itoa(id)}, Model: theModel, Accepted: s.now})
+	s.wait(2 * TickEvery)
 }
 
 // attempts are those on order for a task, such as "slice 2".
 func (s *story) attempts(task string) (all []*Attempt) {
-	for _, p := range s.m.live {
-		for _, a := range p.attempts {
-			if strings.HasPrefix(fmt.Sprint(a.Kind, " ", a.Index), task) {
+	for _, p := range s.planner.fleet.Live() {
+		for _, a := range s.planner.ordered(p) {
+			if strings.HasPrefix(a.Task.String(), task) {
 				all = append(all, a)
 			}
 		}
@@ -99,7 +110,7 @@ func (s *story) latest(task string) *Attempt {
 
 func (s *story) deliver(a *Attempt) *Attempt {
 	s.Helper()
-	s.expect(s.m.Deliver(s.now, a.prover.name, a.ID) != nil, "the answer should be wanted")
+	s.expect(s.planner.Deliver(s.now, a.prover.Name, a.ID) != nil, "the answer should be wanted")
 	return a
 }
 
@@ -116,14 +127,14 @@ func (s *story) do(tasks ...string) (who string) {
 func (s *story) lie(task string, lie uint64) string {
 	s.Helper()
 	a := s.deliver(s.latest(task))
-	s.m.Answered(s.now, a, pretend(s.shape, a, lie))
-	return a.prover.name
+	s.planner.Answered(s.now, a, s.model.pretend(a, lie))
+	return a.prover.Name
 }
 
 // finish lets everyone be honest until the batch is proved.
 func (s *story) finish() {
 	s.Helper()
-	for len(s.m.batches) > 0 {
+	for len(s.planner.batches) > 0 {
 		s.do("")
 	}
 	s.expect(len(commands[Finish](s)) > 0, "the batch should be finished")
@@ -133,11 +144,11 @@ func (s *story) referee() {
 	s.Helper()
 	calls := commands[Referee](s)
 	s.expect(len(calls) == 1, "the referee should have been called once")
-	s.m.Refereed(s.now, calls[0].Batch, calls[0].Chunk, pretend(s.shape, &Attempt{Kind: Run}, 0))
+	s.planner.Refereed(s.now, calls[0], pretendRun(calls[0].Batch, 0))
 }
 
 func commands[C Command](s *story) (all []C) {
-	s.told = append(s.told, s.m.Commands()...)
+	s.told = append(s.told, s.planner.Commands()...)
 	for _, command := range s.told {
 		if c, ok := command.(C); ok {
 			all = append(all, c)
@@ -165,4 +176,20 @@ func (s *story) expect(ok bool, what string) {
 	}
 }
 
-func (s *story) room() int { return s.m.Grant(1).Rooms[theModel].Free }
+// store stores the first batch that waits for it, if any does.
+func (s *story) store() {
+	if waiting := s.planner.storing.waiting; len(waiting) > 0 {
+		s.planner.Stored(s.now, waiting[0], 1000)
+	}
+}
+
+// roomFor is how many more requests for a version a light tenant could have admitted.
+func (s *story) roomFor(model Digest) int {
+	terms := s.planner.Grant(1).Terms[model]
+	if terms.Price == 0 || terms.Headroom < 0 {
+		return 0
+	}
+	return 1 + int(terms.Headroom/terms.Price)
+}
+
+func (s *story) room() int { return s.roomFor(theModel) }

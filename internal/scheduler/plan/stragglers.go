@@ -3,90 +3,119 @@ package plan
 import (
 	"math"
 	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 )
 
-const (
-	// An attempt is late once it has taken lateFactor times as long as its like have
-	// lately, and lateSlack seconds more.
-	lateFactor = 2
-	lateSlack  = 0.25
-	// maxCopies bounds the attempts at one task that are under way at once.
-	maxCopies = 3
-)
+// maxCopies bounds the attempts at one task that are under way at once.
+const maxCopies = 3
 
-// markStragglers goes by time alone, since a stalled prover may go on sending
-// heartbeats. An attempt must be late both by the clock and by its service: the
-// first alone would condemn all that share a newly crowded machine, and the second
-// all that have one to themselves and can't use every core.
-func (m *Machine) markStragglers() {
-	for _, b := range m.batches {
-		for _, t := range b.tasks {
-			if len(t.attempts) == 0 {
-				continue
-			}
-			// The allowance doubles with each copy after the first, in case it is the
-			// expectation that is at fault.
-			grown := math.Exp2(float64(max(0, t.copies-1)))
-			allowed, pace := grown*lateFactor*t.cost.CoreSeconds, t.pace()
-			for _, a := range t.attempts {
-				if a.late || !a.delivered.IsZero() || m.age(a.started) < allowed*pace.wall+grown*lateSlack {
-					continue
-				}
-				if a.prover.host.serve(m.now); a.service >= allowed*pace.service {
-					a.late = true
-					m.emit(Incident{a.prover.name, Straggled, t.String()})
-				}
+// slowBias is how many times slower than the fastest a prover must be to be thought to hold up a batch.
+const slowBias = 2
+
+// markStragglers goes by time alone, since a stalled prover may go on sending heartbeats.
+func (p *Planner) markStragglers() {
+	for _, prover := range p.fleet.Live() {
+		for _, job := range prover.Jobs() {
+			if a := p.attempts[job.ID]; !job.Late && p.straggles(a) {
+				job.Late = true
+				p.emit(Incident{prover.Name, Straggled, a.task.String()})
 			}
 		}
 	}
+}
+
+// straggles reports whether an attempt is slower than its prover should be, or its prover than its batch can afford.
+func (p *Planner) straggles(a *Attempt) bool {
+	t, left := a.task, p.patience(a)-a.job.Service(p.now)
+	speed := p.meter.Speed(a.prover.Name)
+	if left <= 0 || speed*slowBias >= t.batch.version.fastest {
+		return left <= 0
+	}
+	fastest := 0.0
+	for _, other := range t.batch.version.eligible {
+		if other.Responsive(p.now) && t.suits(p.now, other) {
+			fastest = max(fastest, p.meter.Speed(other.Name))
+		}
+	}
+	return t.heldUp(speed, fastest, float64(len(a.prover.Jobs()))*left)
+}
+
+// heldUp reports whether the task's batch would wait for a slow prover that may take so many seconds
+// over it. Batches further back can afford more, and so slow provers work on those.
+func (t *task) heldUp(speed, fastest, seconds float64) bool {
+	meanwhile := t.batch.before
+	if t.Kind.IsLeaf() {
+		meanwhile += t.batch.work / t.batch.version.fast
+	}
+	return speed*slowBias < fastest && seconds > meanwhile+slowBias*capacity.LateFactor*t.work()/fastest
+}
+
+// patience is the service after which an attempt is late. It doubles with each copy after the
+// first, in case it is the expectation that is at fault.
+func (p *Planner) patience(a *Attempt) float64 {
+	t := a.task
+	expected := p.expected(a) * t.batch.version.costs.Uncertainty(t.Kind)
+	return math.Ldexp(capacity.LateFactor*expected+capacity.LateSlack, max(0, t.copies-1))
 }
 
 // unclog takes one attempt from each prover whose attempts are all late, and so many that
 // it could be given no copy. Otherwise they would end only when it chose to answer. The
 // newest goes, since if the prover is merely slow the others are nearer to being done.
 // A check of a forward pass goes sooner, as there may be nobody to give its copy to.
-func (m *Machine) unclog() {
-	for _, p := range m.live {
-		if len(p.attempts) < 2*p.slots || loadOf(p).tasks > 0 {
+func (p *Planner) unclog() {
+	for _, prover := range p.fleet.Live() {
+		if !prover.Clogged() {
 			continue
 		}
-		a := p.attempts[len(p.attempts)-1]
-		if check := slices.IndexFunc(p.attempts, func(a *Attempt) bool { return a.task.answer != nil }); check >= 0 {
-			a = p.attempts[check]
-		} else if len(p.attempts) == 2*p.slots {
+		attempts := p.ordered(prover)
+		i := slices.IndexFunc(attempts, func(a *Attempt) bool { return a.task.answer() != nil })
+		if i < 0 && prover.HasSlot(1) {
 			continue
 		}
-		a.task.shun(p)
-		if m.cancel(a); len(a.task.attempts) == 0 {
-			a.task.copies++ // the next is one in all but name
+		if i < 0 {
+			i = len(attempts) - 1
+		}
+		t := attempts[i].task
+		t.batch.ledger.Exclude(t.Task, prover.Name)
+		p.cancel(attempts[i])
+		if len(t.attempts) == 0 {
+			t.copies++ // the next is one in all but name
 		}
 	}
 }
 
 // stalled reports whether every attempt at a task is late.
 func (t *task) stalled() bool {
-	return !slices.ContainsFunc(t.attempts, func(a *Attempt) bool { return !a.late || !a.delivered.IsZero() })
+	return !slices.ContainsFunc(t.attempts, func(a *Attempt) bool { return !a.job.Late || !a.delivered.IsZero() })
 }
 
 // spareCopies is how many more second copies may start. If everything is late,
 // copying everything would only make it later.
-func (m *Machine) spareCopies() int {
+func (p *Planner) spareCopies() int {
 	copies := 0
-	for _, b := range m.batches {
-		for _, t := range b.tasks {
-			if len(t.attempts) > 1 && !t.stalled() {
-				copies++
-			}
+	for _, a := range p.attempts {
+		if t := a.task; len(t.attempts) > 1 && t.attempts[0] == a && !t.stalled() {
+			copies++
 		}
 	}
-	return 2 + len(m.attempts)/8 - copies
+	return 2 + len(p.attempts)/8 - copies
 }
 
 // noteCopy makes way for one more attempt at a stalled task.
-func (m *Machine) noteCopy(t *task) {
-	if t.copies++; len(t.attempts) >= maxCopies {
+func (p *Planner) noteCopy(t *task) {
+	t.copies++
+	if len(t.attempts) >= maxCopies {
 		oldest := t.attempts[0]
-		m.miss(oldest.prover)
-		m.cancel(oldest)
+		p.overtake(oldest)
+		p.cancel(oldest)
+	}
+}
+
+// overtake notes that a late attempt is given up. Its prover has missed it only if it was slower than usual.
+func (p *Planner) overtake(a *Attempt) {
+	if a.job.Service(p.now) > p.expected(a) {
+		p.meter.Overtaken(&a.task.batch.version.costs, a.timing(p.now))
+		p.miss(a.prover)
 	}
 }

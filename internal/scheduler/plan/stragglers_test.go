@@ -8,7 +8,7 @@ import (
 // For a spell every task is held up, until the provers have all the late attempts that they may.
 // With no room for a copy, nothing more would be done until those were let go, two minutes later.
 func TestProversThatAreFullOfStalledTasksGetNewOnes(t *testing.T) {
-	for name, provers := range map[string][]*simProver{"one": fleet(1, 8), "two": fleet(2, 8), "two on a host": crowd(2, 16)} {
+	for name, provers := range map[string][]*simProver{"one": separate(1, 8), "two": separate(2, 8), "two on a host": crowd(2, 16)} {
 		t.Run(name, func(t *testing.T) {
 			s := newSim(t, large, 1, provers)
 			s.run(2000, 200*time.Millisecond)
@@ -24,12 +24,12 @@ func TestProversThatAreFullOfStalledTasksGetNewOnes(t *testing.T) {
 // A forward pass is checked by someone other than its author, so of two provers only one can,
 // and a check that stalls gets no copy. It must not keep its slot.
 func TestStalledChecksGiveUpTheirSlots(t *testing.T) {
-	provers := fleet(2, 8)
+	provers := separate(2, 8)
 	s := newSim(t, large, 1, provers)
-	s.m.waryUntil = s.now.Add(wariness)
+	s.planner.waryUntil = s.now.Add(wariness)
 	for _, p := range provers {
 		p.delay = func(a *Attempt) time.Time {
-			if a.task.answer != nil {
+			if a.task.answer() != nil {
 				return s.now.Add(2 * time.Minute)
 			}
 			return s.now

@@ -4,144 +4,154 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
 const (
 	trialLimit = 20 * time.Minute
-	// trialPatience is how long a trial waits for any prover to be there.
+	// trialPatience is how long a trial waits for any prover that could load the version.
 	trialPatience = 20 * time.Second
-	// retrialEvery spaces the trials of a version that seems too slow to accept.
+	// retrialEvery is the least time between the trials of a version that seems too slow to accept.
 	retrialEvery = 5 * time.Second
 	// A task of a trial is hopeless once this many provers, or all, have failed it.
 	trialWitnesses = 8
 )
 
-// A trial proves made-up claims. A batch of the smallest class shows that the
-// version can be proved and measures the fixed cost. If it would not take long, a
-// second measures the cost of rows.
+// A trial proves made-up claims. A batch of the quickest class shows that the version can be proved,
+// and measures the fixed cost. If it would not take long, a second measures the cost of rows.
 type trial struct {
 	started  time.Time
 	attended time.Time // when a prover was last there
 	batch    *batch
 	second   bool
+	// ofCosts says that it is the version that is being measured, and not only new provers.
+	ofCosts bool
+}
+
+// trials is a version's trial, if one is under way, and the time before which none starts unasked.
+type trials struct {
+	trial     *trial
+	nextTrial time.Time
 }
 
 // Try starts a trial of a version that has been described, unless one is under
 // way. It ends with the command Tried.
-func (m *Machine) Try(now time.Time, model Digest) {
-	m.now = now
-	if v := m.version(model); v.trial == nil {
-		v.trial = &trial{started: now, attended: now}
+func (p *Planner) Try(now time.Time, model Digest) {
+	p.now = now
+	if v := p.version(model); v.trial == nil {
+		v.costs.Doubt()
+		v.trial, p.refreshed = &trial{started: now, attended: now, ofCosts: true}, time.Time{}
 	}
 }
 
 // CancelTrial ends a version's trial, if it has one.
-func (m *Machine) CancelTrial(now time.Time, model Digest) {
-	m.now = now
-	if v := m.version(model); v.trial != nil {
-		m.endTrial(v, "it was cancelled")
+func (p *Planner) CancelTrial(now time.Time, model Digest) {
+	p.now = now
+	if v := p.version(model); v.trial != nil {
+		p.endTrial(v, "it was cancelled")
+	}
+}
+
+// retry starts a trial if only a measurement could end a version's being refused. What is refused
+// brings no new measurements, so one bad spell could otherwise leave the version busy for good.
+func (p *Planner) retry(v *version) {
+	if v.menu == nil || v.suspended || v.queue.Open() > 0 || !p.Warm() || p.now.Before(v.nextTrial) {
+		return
+	}
+	wanted, quickest := p.now.Sub(v.wanted) < retrialEvery, v.menu.Quickest
+	switch {
+	case wanted && (!v.costs.Proved || quickest.Latency() > p.mark(admitMark-growthMark)):
+		p.Try(p.now, v.model)
+	case v.costs.Proved && !quickest.Pool.Measured && len(p.batches) == 0:
+		v.trial = &trial{started: p.now, attended: p.now}
 	}
 }
 
 // misfit says why no live prover could prove even a version's smallest batch, or returns "".
-func (m *Machine) misfit(v *version) string {
-	need, most := v.layout.Classes[0].memory(), int64(0)
-	for _, p := range m.live {
-		most = max(most, p.Memory)
+func (p *Planner) misfit(v *version) string {
+	var most int64
+	for _, prover := range p.fleet.Live() {
+		most = max(most, prover.Memory)
 	}
-	if len(m.live) == 0 || need <= most {
-		return ""
+	if need := v.shape.LeastMemory(); p.Warm() && p.Provers() > 0 && need > most {
+		return fmt.Sprintf("a task of its smallest batch needs %d MiB of memory, and no prover has more than %d MiB for tasks; "+
+			"cut it into more slices, or give the provers more memory", need>>20, most>>20)
 	}
-	return fmt.Sprintf("a task of its smallest batch needs %d MiB of memory, and no prover has more than %d MiB for tasks; "+
-		"cut it into more slices, or give the provers more memory", need>>20, most>>20)
+	return ""
 }
 
-func (m *Machine) tendTrial(v *version) {
-	if v.layout == nil {
-		return
+// unattended says why no prover is on its way to taking a version's tasks.
+func (p *Planner) unattended(v *version) string {
+	for _, prover := range p.fleet.Live() {
+		if why, broken := prover.Broken[v.model]; broken {
+			return fmt.Sprintf("%s can't load the model: %s", prover.Name, why)
+		}
 	}
-	// With no work there are no new measurements, so one bad spell could otherwise
-	// leave an idle cluster busy for good.
-	if v.trial == nil && v.wanted.After(v.tried) && m.now.Sub(v.tried) >= retrialEvery &&
-		v.units > 0 && len(m.open) == 0 && len(m.batches) == 0 && m.Warm() && m.room(v).Free < 1 {
-		m.Try(m.now, v.model)
+	if p.Provers() > 0 {
+		return "the provers' memory is full of versions that are in use"
+	}
+	return "there are no provers"
+}
+
+func (p *Planner) tendTrial(v *version) {
+	if v.trial == nil {
+		p.retry(v)
 	}
 	t := v.trial
-	if t == nil {
+	if t == nil || v.shape == nil {
 		return
 	}
-	var complaint string
-	able := false
-	for _, p := range m.live {
-		why, broken := p.Broken[v.model]
-		if able = able || !broken; broken {
-			complaint = fmt.Sprintf("%s can't load the model: %s", p.name, why)
-		}
+	if slices.ContainsFunc(p.fleet.Live(), v.loadableBy) {
+		t.attended = p.now
 	}
-	if able {
-		t.attended = m.now
-	}
-	switch {
-	case m.misfit(v) != "":
-		m.endTrial(v, m.misfit(v))
-	case m.now.Sub(t.attended) >= trialPatience && complaint != "":
-		m.endTrial(v, complaint)
-	case m.now.Sub(t.attended) >= trialPatience:
-		m.endTrial(v, "there are no provers")
-	case m.now.Sub(t.started) >= trialLimit:
-		m.endTrial(v, fmt.Sprintf("it was not done after %v", trialLimit))
-	case t.batch == nil && able:
-		m.openTrial(v, &v.layout.Classes[0])
+	switch misfit := p.misfit(v); {
+	case misfit != "":
+		p.endTrial(v, misfit)
+	case p.now.Sub(t.attended) >= trialPatience:
+		p.endTrial(v, p.unattended(v))
+	case p.now.Sub(t.started) >= trialLimit:
+		p.endTrial(v, fmt.Sprintf("it was not done after %v", trialLimit))
+	case t.batch == nil && v.menu != nil:
+		p.openTrial(v, v.menu.Quickest.Class)
 	}
 }
 
-func (m *Machine) openTrial(v *version, c *Class) {
-	v.trial.batch = m.openBatch(v, c, nil)
-	m.emit(Open{v.trial.batch.Batch})
+func (p *Planner) openTrial(v *version, c *shape.Class) {
+	v.trial.batch = p.openBatch(v, c, nil)
+	p.emit(Open{v.trial.batch.Batch})
 }
 
-// trialProved goes on to the smallest class in which rows cost as much as all
-// the rest, or the largest that takes under a sixth of the deadline.
-func (m *Machine) trialProved(v *version) {
-	m.forecast(v)
-	var next *Class
-	for _, f := range v.forecasts[1:] {
-		if f.span > m.mark(1.0/6) {
-			break
-		}
-		if next = f.Class; next.coreSeconds() >= 2*v.layout.Classes[0].coreSeconds() {
-			break
-		}
+func (p *Planner) trialProved(v *version) {
+	p.refresh()
+	var next *shape.Class
+	if !v.trial.second && v.menu != nil {
+		next = v.menu.ForMeasuringRows(p.mark(1.0 / 6))
 	}
-	if v.trial.second || next == nil || next.Rows <= v.times.largest() {
-		m.endTrial(v, "")
+	if next == nil {
+		p.endTrial(v, "")
 		return
 	}
 	v.trial.second = true
-	m.openTrial(v, next)
+	p.openTrial(v, next)
 }
 
-// trialSetBack ends a trial if a task has now failed wherever it was tried. No
-// few provers can make it fail, since each failure sends the task to another.
-func (m *Machine) trialSetBack(t *task, why string) {
-	v := t.batch.version
-	if !t.batch.Trial() || t.failures < 3 {
-		return
+// hopeless reports whether a trial's task has failed wherever it was tried. No few provers can
+// bring that about, since each failure sends the task to another.
+func (p *Planner) hopeless(t *task) bool {
+	failed := t.batch.ledger.Excluded(t.Task)
+	untried := func(prover *fleet.Prover) bool {
+		return t.batch.version.loadableBy(prover) && t.memory <= prover.Memory && !slices.Contains(failed, prover.Name)
 	}
-	untried := slices.ContainsFunc(m.live, func(p *prover) bool {
-		_, broken := p.Broken[v.model]
-		return !broken && !slices.Contains(t.shunned, p)
-	})
-	if !untried || len(t.shunned) >= trialWitnesses {
-		m.endTrial(v, fmt.Sprintf("%v: %s", t, why))
-	}
+	return t.failures >= 3 && (len(failed) >= trialWitnesses || !slices.ContainsFunc(p.fleet.Live(), untried))
 }
 
-func (m *Machine) endTrial(v *version, failure string) {
+func (p *Planner) endTrial(v *version, failure string) {
 	if b := v.trial.batch; b != nil && !b.ended {
-		m.end(b)
-		m.emit(Drop{b.Batch})
+		p.drop(b)
 	}
-	v.trial, v.tried = nil, m.now
-	m.emit(Tried{v.model, slices.Clone(v.times), failure})
+	// A version that really is too slow must not take much of the cluster's time from the others.
+	v.trial, v.nextTrial = nil, p.now.Add(max(retrialEvery, min(2*p.now.Sub(v.trial.started), p.config.Deadline)))
+	p.emit(Tried{v.model, v.costs, failure})
 }

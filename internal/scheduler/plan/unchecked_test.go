@@ -4,13 +4,17 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 )
 
 // trustedStory has proved the ends of a batch, and all its provers have good records.
 func trustedStory(t *testing.T) *story {
 	s := newStory(t, "a", "b", "c")
-	for _, p := range s.m.live {
-		p.record = goodRecord
+	for _, p := range s.planner.fleet.Live() {
+		for range fleet.TrustAt {
+			p.NoteVerified()
+		}
 	}
 	s.accept(1)
 	s.do("run", "ends")
@@ -22,17 +26,17 @@ func (s *story) pass(task string, lie uint64) (who string) {
 	s.Helper()
 	a := s.deliver(s.latest(task))
 	a.started = a.started.Add(-time.Second)
-	s.expect(s.m.Trusts(a), "its prover should be trusted")
-	answer := pretend(s.shape, a, lie)
+	s.expect(s.planner.Trusts(a), "its prover should be trusted")
+	answer := s.model.pretend(a, lie)
 	answer.Unchecked = true
-	s.m.Answered(s.now, a, answer)
-	return a.prover.name
+	s.planner.Answered(s.now, a, answer)
+	return a.prover.Name
 }
 
 // verify answers every Check so far, and finds one node's proof false.
 func (s *story) verify(bad int) (checked []int) {
 	for _, c := range commands[Check](s) {
-		s.m.Checked(s.now, c, map[int]string{bad: "it does not verify"}[c.Node])
+		s.planner.Checked(s.now, c, map[int]string{bad: "it does not verify"}[c.Node])
 		checked = append(checked, c.Node)
 	}
 	slices.Sort(checked)
@@ -44,11 +48,11 @@ func TestHonestSlicesAreLeftToTheirJoins(t *testing.T) {
 	s.pass("slice 1", 0)
 	s.pass("slice 2", 0)
 	s.pass("slice 3", 0)
-	nodes := s.m.batches[0].nodes
+	nodes := s.planner.batches[0].nodes
 	s.do("join 4")
-	s.expect(nodes[1].answer.Data != nil, "a proof should be kept while any could be thrown away")
+	s.expect(nodes[1].answer().Data != nil, "a proof should be kept while any could be thrown away")
 	s.do("join 5")
-	s.expect(nodes[1].answer.Data == nil && nodes[4].answer.Data != nil, "just the joined proofs should be dropped")
+	s.expect(nodes[1].answer().Data == nil && nodes[4].answer().Data != nil, "just the joined proofs should be dropped")
 	s.finish()
 	s.expect(len(commands[Check](s)) == 0, "no slice should have been verified")
 }
@@ -60,11 +64,12 @@ func TestAFailedJoinHasItsSlicesVerified(t *testing.T) {
 	s.pass("slice 3", 0)
 	s.do("join 5")
 	join := s.deliver(s.latest("join 4"))
-	s.m.Failed(s.now, join, "a child does not verify")
-	s.expect(len(s.attempts("join 4")) == 0 && join.prover.misses == 0, "the join should wait, and its prover is not at fault")
+	before := join.prover.Standing
+	s.planner.Failed(s.now, join, "a child does not verify")
+	s.expect(len(s.attempts("join 4")) == 0 && join.prover.Standing == before, "the join should wait, and its prover is not at fault")
 	s.expect(slices.Equal(s.verify(2), []int{1, 2}), "the join's own slices should be verified")
 	s.only(Cheated, forger)
-	s.expect(s.latest("slice 2").prover.name != forger && s.m.provers[forger].record < 0, "the forger should be passed over, and not trusted")
+	s.expect(s.latest("slice 2").prover.Name != forger && !s.prover(forger).Trusted(), "the forger should be passed over, and not trusted")
 	s.finish()
 }
 
@@ -72,7 +77,7 @@ func TestAJoinThatFailsForNoReasonCostsOneCheck(t *testing.T) {
 	s := trustedStory(t)
 	s.pass("slice 3", 0)
 	for range 2 {
-		s.m.Failed(s.now, s.deliver(s.latest("join 5")), "no")
+		s.planner.Failed(s.now, s.deliver(s.latest("join 5")), "no")
 		s.expect(len(s.verify(-1)) == 1, "the slice should be verified once")
 	}
 	s.only(Cheated)
@@ -83,11 +88,11 @@ func TestAnUncheckedProofDiscreditsNobody(t *testing.T) {
 	s := trustedStory(t)
 	s.do("slice 1", "slice 3")
 	forger := s.pass("slice 2", 7)
-	b := s.m.batches[0]
-	s.expect(!b.disputed && b.nodes[3].answer != nil, "nothing should be thrown away on its word")
+	b := s.planner.batches[0]
+	s.expect(!b.ledger.Disputed() && b.nodes[3].answer() != nil, "nothing should be thrown away on its word")
 	s.verify(2)
 	s.only(Cheated, forger)
-	s.expect(!b.disputed && b.nodes[3].answer != nil, "its neighbour should stand")
+	s.expect(!b.ledger.Disputed() && b.nodes[3].answer() != nil, "its neighbour should stand")
 	s.finish()
 }
 
@@ -99,25 +104,26 @@ func TestAValidProofOfALieIsStillFoundOut(t *testing.T) {
 	s.expect(len(s.verify(-1)) == 3, "every slice should be verified first")
 	again := s.deliver(s.latest("slice 2"))
 	again.started = again.started.Add(-time.Second)
-	s.expect(!s.m.Trusts(again), "nothing more of the batch should be trusted")
-	s.m.Answered(s.now, again, pretend(s.shape, again, 0))
+	s.expect(!s.planner.Trusts(again), "nothing more of the batch should be trusted")
+	s.planner.Answered(s.now, again, s.model.pretend(again, 0))
 	s.finish()
 	s.only(Cheated, liar)
 }
 
 // Junk takes no time to make. Measured, it would have more work admitted than can be done.
-func TestAHastySliceIsNotTrusted(t *testing.T) {
+func TestAnImplausiblyQuickSliceIsNotTrusted(t *testing.T) {
 	s := trustedStory(t)
-	s.expect(!s.m.Trusts(s.deliver(s.latest("slice 1"))), "a slice that took no time should be verified")
+	s.expect(!s.planner.Trusts(s.deliver(s.latest("slice 1"))), "a slice that took no time should be verified")
 }
 
 func TestWhoIsCaughtHasItsOtherSlicesVerified(t *testing.T) {
 	s := trustedStory(t)
-	forger := s.m.provers[s.pass("slice 1", 0)]
+	forger := s.prover(s.pass("slice 1", 0))
+	s.planner.cancel(s.latest("slice 3"))
+	s.planner.assign(s.planner.batches[0].nodes[3], forger)
 	s.pass("slice 3", 0)
 	s.do("join 5")
-	s.m.batches[0].nodes[3].author = forger
-	s.m.blame(forger, badProof, "in another batch")
+	s.planner.blame(forger, fleet.BadProof, s.planner.batches[0].runs[0], "in another batch")
 	s.expect(slices.Equal(s.verify(1), []int{1}), "just its slice that no join has vouched for should be verified")
 }
 
@@ -125,9 +131,9 @@ func TestWhoIsCaughtHasItsOtherSlicesVerified(t *testing.T) {
 func TestWhoIsCaughtHasASliceUnderWayVerified(t *testing.T) {
 	s := trustedStory(t)
 	a := s.deliver(s.latest("slice 1"))
-	answer := pretend(s.shape, a, 0)
+	answer := s.model.pretend(a, 0)
 	answer.Unchecked = true
-	s.m.blame(a.prover, badProof, "in another batch")
-	s.m.Answered(s.now, a, answer)
+	s.planner.blame(a.prover, fleet.BadProof, s.planner.batches[0].runs[0], "in another batch")
+	s.planner.Answered(s.now, a, answer)
 	s.expect(slices.Equal(s.verify(1), []int{1}), "the slice should be verified")
 }

@@ -6,7 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/scheduler/credit"
+	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
 const (
@@ -20,122 +24,145 @@ const (
 
 // A version is one model commitment's queue, and what is known of its cost.
 type version struct {
-	model  Digest
-	layout *layout // nil until Describe
-	times  Times
-	queue  []*request // in no batch yet, oldest first
-	trial  *trial
-	// laggards are, for each kind of which a batch has one task, the last prover that
-	// was slower than expected. Were it given every one, it could stretch
-	// what is expected without end, by always answering just before it is late.
-	laggards [kinds]*prover
+	model Digest
+	shape *shape.Model // nil until Describe
+	costs capacity.Costs
+	queue *queue.Queue
+	trials
+	closed int // how many batches it has had
 
-	joined time.Time // when the scheduler last heard of a new request for it
 	wanted time.Time // when a client last asked for it
 	listed time.Time // when the provers were told to load it; zero if they aren't
-	closed time.Time // when its last batch closed
-	tried  time.Time // when its last trial ended
+	inUse  time.Time // since when it has had a claim on their memory; zero if it has none
 	// needs is the memory of this version and of those listed before it.
 	needs int64
 
-	// As of the last tick: the provers' worth at its disposal, and the forecast for
-	// each class that they have the memory for.
-	units     float64
-	forecasts []forecast
+	// The rest are as of the last refresh.
+
+	// eligible are the provers that may be given its tasks. If all that have it loaded are suspended,
+	// they are used for what has been accepted, since at worst they waste time that would pass unused.
+	eligible  []*fleet.Prover
+	suspended bool
+	// fastest is the highest of their speeds, and fast the sum of those that are not much lower.
+	fastest, fast float64
+	rates         capacity.Rates
+	forecasts     []capacity.Forecast // of each class that they have the memory for
+	menu          *capacity.Menu      // nil if there is none
 }
 
-func (m *Machine) version(model Digest) *version {
-	for _, v := range m.versions {
+func (p *Planner) version(model Digest) *version {
+	for _, v := range p.versions {
 		if v.model == model {
 			return v
 		}
 	}
-	v := &version{model: model}
-	m.versions = append(m.versions, v)
+	v := &version{model: model, queue: p.requests.Queue(model)}
+	p.versions = append(p.versions, v)
 	return v
 }
 
-// Describe makes a version known, with its tasks' times if they are on record.
-func (m *Machine) Describe(now time.Time, model Digest, shape Shape, times Times) {
-	m.now = now
-	if v := m.version(model); v.layout == nil {
-		v.layout, v.times, v.wanted = newLayout(shape), times, now
-		m.chooseLoads()
-		m.forecast(v)
+// Describe makes a version known, with its costs if they are on record.
+func (p *Planner) Describe(now time.Time, model Digest, shape *shape.Model, costs capacity.Costs) {
+	p.now = now
+	if !costs.Proved {
+		costs.Doubt()
+	}
+	if v := p.version(model); v.shape == nil {
+		v.shape, v.costs, v.rates, v.wanted = shape, costs, costs.Rates(), now
+		p.refreshed = time.Time{}
 	}
 }
 
 // Want says that a client has asked for a version, whether or not it got in.
-func (m *Machine) Want(now time.Time, model Digest) {
-	m.now = now
-	m.version(model).wanted = now
+func (p *Planner) Want(now time.Time, model Digest) {
+	p.now = now
+	p.version(model).wanted = now
 }
 
-func (m *Machine) hasWork(v *version) bool {
-	return len(v.queue) > 0 || v.trial != nil || slices.ContainsFunc(m.batches, func(b *batch) bool { return b.version == v })
+// heldBy reports whether a prover has the memory to keep the version loaded.
+func (v *version) heldBy(prover *fleet.Prover) bool {
+	return !v.listed.IsZero() && prover.Alive() && v.needs <= prover.RoomForVersions()
 }
 
-// holds reports whether a prover has the memory to keep a version loaded.
-func (p *prover) holds(v *version) bool {
-	return !v.listed.IsZero() && p.host != nil && v.needs <= p.versionMemory()
+// loadableBy reports whether a prover has the version loaded, or may yet.
+func (v *version) loadableBy(prover *fleet.Prover) bool {
+	_, broken := prover.Broken[v.model]
+	return !broken && v.heldBy(prover)
 }
 
-func (p *prover) versionMemory() int64 {
-	return max(0, min(p.VersionMemory, p.HostMemory/int64(len(p.host.provers))))
-}
+// The claims that a version may have on the provers' memory, from the strongest.
+const (
+	workingInMemory = iota
+	working
+	admitting // gateways may still be spending a grant for it
+	unused
+)
 
-// chooseLoads fills the provers' memory with the versions that have work, then with those that
-// gateways may still be admitting requests for, and then with those that were last asked for.
-func (m *Machine) chooseLoads() {
-	ranks := map[*version]int{}
-	for _, v := range m.versions {
-		switch listed := !v.listed.IsZero(); {
-		case m.hasWork(v) && listed:
-			ranks[v] = -3
-		case m.hasWork(v):
-			ranks[v] = -2
-		case listed && m.now.Sub(v.wanted) < credit.Lifetime:
-			ranks[v] = -1
-		}
+func (v *version) claim(now time.Time) int {
+	switch listed, busy := !v.listed.IsZero(), v.queue.Open() > 0 || v.trial != nil; {
+	case busy && listed:
+		return workingInMemory
+	case busy:
+		return working
+	case listed && now.Sub(v.wanted) < admission.Lifetime:
+		return admitting
 	}
-	slices.SortStableFunc(m.versions, func(a, b *version) int { return cmp.Or(ranks[a]-ranks[b], b.wanted.Compare(a.wanted)) })
-	var room int64
-	for _, p := range m.live {
-		room = max(room, p.versionMemory())
-	}
-	var loads []*version
-	for _, v := range m.versions {
-		if v.layout == nil || len(loads) == MaxLoads || len(loads) >= minLoads && v.layout.Resident > room {
-			v.listed = time.Time{}
+	return unused
+}
+
+// chooseLoads lists the versions that fit in so much memory, by their claims and then by when they
+// were last asked for. It reorders versions.
+func chooseLoads(now time.Time, versions []*version, room int64) (loads []*version) {
+	slices.SortStableFunc(versions, func(a, b *version) int { return cmp.Or(a.claim(now)-b.claim(now), b.wanted.Compare(a.wanted)) })
+	for _, v := range versions {
+		if v.shape == nil || len(loads) == MaxLoads || len(loads) >= minLoads && v.shape.Resident > room {
+			v.listed, v.inUse = time.Time{}, time.Time{}
 			continue
 		}
-		room, loads = room-v.layout.Resident, append(loads, v)
+		room, loads = room-v.shape.Resident, append(loads, v)
 		if v.listed.IsZero() {
-			v.listed = m.now
+			v.listed = now
+		}
+		if v.claim(now) == unused {
+			v.inUse = time.Time{}
+		} else if v.inUse.IsZero() {
+			v.inUse = now
 		}
 	}
-	// A prover with less memory holds a prefix of the list, so the order must not keep changing.
+	// A prover with less memory holds a prefix of the list, so a version in use must keep its place.
+	never := now.Add(time.Hour)
 	slices.SortFunc(loads, func(a, b *version) int {
-		return cmp.Or(a.listed.Compare(b.listed), bytes.Compare(a.model[:], b.model[:]))
+		return cmp.Or(cmp.Or(a.inUse, never).Compare(cmp.Or(b.inUse, never)), a.listed.Compare(b.listed), bytes.Compare(a.model[:], b.model[:]))
 	})
 	var total int64
 	for i, v := range loads {
-		total += v.layout.Resident
-		if v.needs = 0; i >= minLoads {
+		total += v.shape.Resident
+		v.needs = 0
+		if i >= minLoads {
 			v.needs = total
 		}
 	}
-	if !slices.Equal(loads, m.loads) {
-		m.loads = loads
-		for _, p := range m.live {
-			m.wake(p)
+	return loads
+}
+
+// reviseLoads tells the provers if they should load other versions, and forgets those that are long unused.
+func (p *Planner) reviseLoads() {
+	var room int64
+	for _, prover := range p.fleet.Live() {
+		room = max(room, prover.RoomForVersions())
+	}
+	if loads := chooseLoads(p.now, p.versions, room); !slices.Equal(loads, p.loads) {
+		p.loads = loads
+		for _, prover := range p.fleet.Live() {
+			p.wake(prover)
 		}
 	}
-	m.versions = slices.DeleteFunc(m.versions, func(v *version) bool {
-		idle := ranks[v] == 0 && v.listed.IsZero() && m.now.Sub(v.wanted) > forgetAfter
-		if idle {
-			m.emit(Forget{v.model})
+	p.versions = slices.DeleteFunc(p.versions, func(v *version) bool {
+		if v.claim(p.now) != unused || !v.listed.IsZero() || p.now.Sub(v.wanted) <= forgetAfter {
+			return false
 		}
-		return idle
+		p.requests.Forget(v.model)
+		p.emit(Forget{v.model})
+		return true
 	})
 }

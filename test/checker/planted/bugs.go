@@ -115,7 +115,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "never-busy", Breaks: history.Busy, Run: "--faults=none --on-time --rate=1000 --duration=30s --deadline=15s --width=512 --layers=16 --provers=3 --prover-cores=1 --wave=0",
 	Story: "A gateway spends room that it doesn't have.",
-	Edits: []Edit{{"internal/scheduler/credit/credit.go", "if free < 0.5 {", "if false {"}},
+	Edits: []Edit{{"internal/scheduler/admission/admission.go", "if free < 0 {", "if false {"}},
 }, {
 	Name: "no-repair", Breaks: history.Recovery, Run: "--faults=damage-archives --rounds=6",
 	Story: "A store notices damage, and doesn't repair it.",

@@ -1,9 +1,9 @@
-// Package wire is what provers say to the scheduler and to each other.
+// Package proverapi is what provers say to the scheduler and to each other.
 //
 // A prover makes every call to the scheduler, so it can join from anywhere and
 // needs nothing of the stores. The package holds the messages and their limits,
 // and may import cluster, plan, proof, model and receipt.
-package wire
+package proverapi
 
 import (
 	"crypto/sha256"
@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 )
 
 var provers = []cluster.Role{cluster.Prover}
@@ -38,7 +39,7 @@ const (
 	PollTime = time.Second
 	// MaxBulkCalls is how many calls besides polls a prover may have open at the scheduler.
 	MaxBulkCalls = 4
-	// MaxKept bounds Offer.Kept.
+	// MaxKept bounds Poll.Kept.
 	MaxKept = 1000
 	// MaxBroken bounds Offer.Broken.
 	MaxBroken = 16
@@ -51,7 +52,9 @@ var ErrNameTaken = &cluster.Error{Code: "name-taken", Message: "another prover w
 
 // A Poll is a heartbeat, and waits for orders newer than those it names.
 type Poll struct {
-	Offer    plan.Offer
+	Offer fleet.Offer
+	// Kept are the tasks that the prover has done, or is doing, for an earlier scheduler.
+	Kept     []plan.Part
 	Term     int64
 	Revision uint64
 	Leaving  bool

@@ -12,14 +12,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/wire"
 )
 
-// A door is one prover's way in. It bounds what the prover can cost the
+// A proverLimiter bounds what one prover can cost the
 // scheduler, before any message is read. The limits are far above what an honest
 // prover needs, and polls have their own, so that bulk never holds up a heartbeat.
-type door struct {
+type proverLimiter struct {
 	polls, bulk lane
 	uploading   map[uint64]bool // by attempt
 	downloading chan struct{}   // holds a token while it is being sent a piece of a file
@@ -35,7 +35,7 @@ type lane struct {
 }
 
 const (
-	maxOpenCalls = 2 * wire.MaxBulkCalls
+	maxOpenCalls = 2 * proverapi.MaxBulkCalls
 	// A call costs one token, and one more for every so many bytes of its reply.
 	bytesPerToken = 256 << 10
 	tokenRate     = 500
@@ -45,19 +45,19 @@ const (
 	callLimit    = 2 * time.Minute
 )
 
-// door needs the term's lock.
-func (t *term) door(name string) *door {
-	if t.doors[name] == nil {
-		t.doors[name] = &door{
+// limiter needs the term's lock.
+func (t *term) limiter(name string) *proverLimiter {
+	if t.limiters[name] == nil {
+		t.limiters[name] = &proverLimiter{
 			polls:     lane{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 512},
 			bulk:      lane{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 64 << 10},
 			uploading: map[uint64]bool{}, downloading: make(chan struct{}, 1), news: make(chan struct{}),
 		}
 	}
-	return t.doors[name]
+	return t.limiters[name]
 }
 
-func (d *door) wake() {
+func (d *proverLimiter) wake() {
 	close(d.news)
 	d.news = make(chan struct{})
 }
@@ -66,7 +66,7 @@ func (d *door) wake() {
 type visit struct {
 	ip string
 	// ref is the attempt whose result it brings.
-	ref wire.Ref
+	ref proverapi.Ref
 }
 
 type visitKey struct{}
@@ -85,7 +85,7 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 	var v visit
 	v.ip, _, _ = net.SplitHostPort(r.RemoteAddr)
-	fmt.Sscanf(r.URL.RawQuery, wire.RefFormat, &v.ref.Term, &v.ref.Attempt) // if it fails, there is no such attempt
+	fmt.Sscanf(r.URL.RawQuery, proverapi.RefFormat, &v.ref.Term, &v.ref.Attempt) // if it fails, there is no such attempt
 	d, l, leave, refusal := t.enter(from.Name, r.URL.Path, v.ref)
 	if refusal != 0 {
 		w.WriteHeader(refusal)
@@ -96,7 +96,7 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
-	if r.URL.Path == wire.FileCall.Path {
+	if r.URL.Path == proverapi.FileCall.Path {
 		for _, tokens := range []chan struct{}{d.downloading, t.downloading} {
 			select {
 			case tokens <- struct{}{}:
@@ -118,14 +118,14 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // enter counts a call in, or returns the status with which to refuse it. A result
 // is read only if it is wanted, and only one at a time for each attempt, so that
 // results in memory are bounded by the tasks that the scheduler has handed out.
-func (t *term) enter(name, path string, ref wire.Ref) (d *door, l *lane, leave func(), refusal int) {
+func (t *term) enter(name, path string, ref proverapi.Ref) (d *proverLimiter, l *lane, leave func(), refusal int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	d = t.door(name)
-	if l = &d.bulk; path == wire.PollCall.Path || path == wire.TermCall.Path {
+	d = t.limiter(name)
+	if l = &d.bulk; path == proverapi.PollCall.Path || path == proverapi.TermCall.Path {
 		l = &d.polls
 	}
-	isResult := path == wire.ResultCall.Path
+	isResult := path == proverapi.ResultCall.Path
 	switch {
 	case l.open >= maxOpenCalls || isResult && d.uploading[ref.Attempt]:
 		return nil, nil, nil, http.StatusTooManyRequests
@@ -146,11 +146,11 @@ func (t *term) enter(name, path string, ref wire.Ref) (d *door, l *lane, leave f
 }
 
 // attempt needs the term's lock.
-func (t *term) attempt(name string, ref wire.Ref) *plan.Attempt {
+func (t *term) attempt(name string, ref proverapi.Ref) *plan.Attempt {
 	if ref.Term != t.number {
 		return nil
 	}
-	return t.machine.Attempt(name, ref.Attempt)
+	return t.planner.Attempt(name, ref.Attempt)
 }
 
 // clip makes a prover's text safe to keep, and to show on one line.

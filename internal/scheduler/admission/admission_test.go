@@ -1,0 +1,133 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+var (
+	start       = time.Unix(1_700_000_000, 0)
+	dear, cheap = [32]byte{1}, [32]byte{2}
+)
+
+// grant has headroom for so many dear requests, or four times as many cheap ones.
+func grant(gateways int, free, reserve float64, held map[string]float64) Grant {
+	return Grant{Gateways: gateways, Held: held, Terms: map[[32]byte]Terms{
+		dear:  {Price: 1, Headroom: free - 1, Reserve: reserve},
+		cheap: {Price: 0.25, Headroom: free - 0.25, Reserve: reserve},
+	}}
+}
+
+// drain takes permits until it is refused.
+func drain(w *Wallet, now time.Time, tenant string, model [32]byte) (permits []*Permit) {
+	for {
+		t, _ := w.Admit(now, tenant, model)
+		if t == nil {
+			return permits
+		}
+		permits = append(permits, t)
+	}
+}
+
+func want(t *testing.T, what string, permits []*Permit, n int) {
+	t.Helper()
+	if len(permits) != n {
+		t.Errorf("%s: %d permits, want %d", what, len(permits), n)
+	}
+}
+
+func TestEmptyWalletIsBusy(t *testing.T) {
+	var w Wallet
+	if permit, wait := w.Admit(start, "a", dear); permit != nil || wait < time.Second || w.Covers(start, dear) {
+		t.Error(permit, wait)
+	}
+}
+
+func TestGatewaysSplitTheHeadroom(t *testing.T) {
+	var w Wallet
+	w.Renew(start, grant(4, 100, 0, nil))
+	want(t, "a quarter", drain(&w, start, "a", dear), 25)
+}
+
+func TestABurstThatTheSchedulerHasNotYetSeenIsNotRefused(t *testing.T) {
+	var w Wallet
+	w.Renew(start, grant(1, 1000, 300, nil))
+	for range 50 {
+		w.Admit(start, "a", dear)
+	}
+	w.Renew(start, grant(1, 1000, 300, nil))
+	want(t, "all but the reserve", drain(&w, start, "a", dear), 650)
+}
+
+func TestModelsDrawOnTheSameHeadroom(t *testing.T) {
+	var w Wallet
+	w.Renew(start, grant(1, 100, 0, nil))
+	for range 75 {
+		w.Admit(start, "a", dear)
+	}
+	want(t, "the last quarter", drain(&w, start, "a", cheap), 100)
+}
+
+func TestReserveGoesToThoseWhoHoldLeast(t *testing.T) {
+	var w Wallet
+	w.Renew(start, grant(1, 150, 100, map[string]float64{"bulk": 950, "middling": 450}))
+	want(t, "the heaviest", drain(&w, start, "bulk", dear), 50)
+	want(t, "one with half as much", drain(&w, start, "middling", dear), 60)
+	want(t, "a newcomer", drain(&w, start, "new", dear), 38)
+}
+
+func TestGrantsOutlastAnElectionAndNoLonger(t *testing.T) {
+	var w Wallet
+	w.Renew(start, grant(1, 150, 100, nil))
+	want(t, "while it is renewed", drain(&w, start, "a", dear), 50)
+	want(t, "during an election", drain(&w, start.Add(3*time.Second), "a", dear), 100)
+	w.Renew(start, grant(1, 1000, 0, nil))
+	want(t, "long after", drain(&w, start.Add(Lifetime), "a", dear), 0)
+}
+
+func TestPermitsCountUntilTheSchedulerHasSeenThem(t *testing.T) {
+	var w Wallet
+	w.Renew(start, grant(1, 10, 0, nil))
+	permits := drain(&w, start, "a", dear)
+	later := start.Add(5 * time.Second)
+	permits[0].Refund()
+	permits[1].Spend(start)
+	permits[1].Refund() // too late
+	permits[2].Spend(later)
+	// The rest are still on their way to slow stores.
+	w.Renew(later, grant(1, 10, 0, nil))
+	want(t, "one refunded and one seen", drain(&w, later, "a", dear), 2)
+}
+
+func TestNoCapacityIsBelievedOnlyWhenItIsNews(t *testing.T) {
+	var w Wallet
+	w.Renew(start, Grant{Terms: map[[32]byte]Terms{dear: {}}})
+	if w.Covers(start.Add(time.Millisecond), dear) || !w.Covers(start.Add(-time.Millisecond), dear) {
+		t.Fail()
+	}
+}
+
+func TestATenantIsWeighedByItsWorkAndNotByItsRequests(t *testing.T) {
+	var w Wallet
+	w.Renew(start, grant(1, 150, 100, map[string]float64{"dear": 100, "cheap": 0}))
+	drain(&w, start, "dear", dear)
+	if n := len(drain(&w, start, "cheap", cheap)); n < 150 {
+		t.Errorf("the tenant with less work got %d requests, which is fewer than the other holds", n)
+	}
+}
+
+func TestTheFirstRequestForAVersionPaysForItsBatch(t *testing.T) {
+	var w Wallet
+	g := Grant{Gateways: 1, Terms: map[[32]byte]Terms{}}
+	for model := range byte(40) {
+		g.Terms[[32]byte{model}] = Terms{Price: 0.001, Opening: 10, Headroom: 35}
+	}
+	w.Renew(start, g)
+	var permits []*Permit
+	for model := range g.Terms {
+		if p, _ := w.Admit(start, "a", model); p != nil {
+			permits = append(permits, p)
+		}
+	}
+	want(t, "batches", permits, 4)
+}

@@ -1,0 +1,75 @@
+package capacity
+
+const (
+	// outsideTime is the seconds that a request spends before the scheduler's clock has it and after
+	// its result is stored: being parsed, fetched and verified.
+	outsideTime = 0.3
+	// makespanMargin allows for tasks' times varying, and for their sharing provers with other batches.
+	makespanMargin = 1.3
+	// MaxFixedShare is the part of the provers' time, and of the scheduler's, that batches' fixed
+	// costs may take for the sake of the target latency.
+	MaxFixedShare = 0.5
+	// maxUtilization is the part of the cluster's time that a class must keep up within.
+	maxUtilization = 0.85
+	// overshoot is how many seconds past its time to close a class is still chosen.
+	overshoot = 0.25
+)
+
+// A Queue is one version's requests that are in no batch yet.
+type Queue struct {
+	Length int
+	// Flow is the requests that are expected to join in a second.
+	Flow float64
+	// Remaining is the seconds that are left of the target latency of the oldest request,
+	// once the batches in flight have had their time.
+	Remaining float64
+	// Haste is how much a second of this batch's own latency counts beside a second of the
+	// cluster's time: from 1 on an idle cluster to 0 on a crowded one.
+	Haste float64
+}
+
+// Choose returns the class of a queue's next batch, and whether it should wait for more requests.
+//
+// That is the class with the least cost for each request, of those that can meet the target latency.
+// If there is none, or no more requests are coming, nothing is gained by waiting. Nor is the target
+// worth a dearer class that the cluster could not keep up with.
+func (m *Menu) Choose(q Queue) (_ *Forecast, wait bool) {
+	now := m.Now(q)
+	if q.Flow == 0 {
+		return now, false
+	}
+	var best *Forecast
+	var bestFill float64
+	for _, f := range m.all {
+		patience := q.Remaining - outsideTime - makespanMargin*f.Makespan - f.Stall
+		fill := min(float64(f.Rows), float64(q.Length)+q.Flow*max(0, patience))
+		if patience >= -overshoot && 2*f.Rows > q.Length && (best == nil || f.spent()/fill < best.spent()/bestFill) {
+			best, bestFill, wait = f, fill, q.Length < f.Rows && patience > 0
+		}
+	}
+	if best == nil {
+		return now, false
+	}
+	interval := bestFill / q.Flow
+	keepsUp := best.Busy <= maxUtilization*interval && max(best.Fixed, best.Storing) <= MaxFixedShare*interval
+	if !keepsUp && now.spent()/float64(min(now.Rows, q.Length)) < best.spent()/bestFill {
+		return now, false
+	}
+	return best, wait
+}
+
+// Now returns the class of a batch that can't wait.
+func (m *Menu) Now(q Queue) *Forecast {
+	best := m.split(q.Length)
+	if q.Flow > 0 {
+		// What doesn't fit will share the next batch with those yet to come.
+		best = least(m.sizes, func(f *Forecast) float64 { return f.cost() / float64(min(f.Rows, q.Length)) })
+	}
+	score := func(f *Forecast) float64 { return f.cost() + q.Haste*f.Tail }
+	for _, f := range m.all {
+		if f.Rows == best.Rows && score(f) < score(best) {
+			best = f
+		}
+	}
+	return best
+}

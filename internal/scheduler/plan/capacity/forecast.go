@@ -1,0 +1,189 @@
+package capacity
+
+import (
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+)
+
+const (
+	// An attempt is late once it has taken LateFactor times as long as it should, and LateSlack seconds more.
+	LateFactor = 2
+	LateSlack  = 0.15
+	// messageTime is the seconds that it takes to order a task, beyond what is measured.
+	messageTime = 0.02
+)
+
+// A Forecast is what one batch of a class would take. Its times are in seconds.
+type Forecast struct {
+	*shape.Class
+	Pool *Pool
+	Work float64
+	// Busy is how long the batch holds up the next, at whichever stage is the bottleneck.
+	Busy float64
+	// Makespan is the time from its first task to its results, on an idle cluster.
+	Makespan float64
+	// Tail is how long it takes beyond Busy on a crowded cluster, where its last tasks share their provers.
+	Tail float64
+	// Stall is what one stalled task and its copy would add.
+	Stall float64
+	// Fixed is the part of the provers' time that a batch of any size would take, and Storing
+	// is the scheduler's and the stores' time.
+	Fixed, Storing float64
+	// rowShare is the part of the work that is for the rows.
+	rowShare float64
+}
+
+// Latency is the time from a batch's turn to its results, on a crowded cluster.
+func (f *Forecast) Latency() float64 { return f.Busy + f.Tail }
+
+// spent is the seconds that the batch takes of the provers, and of the scheduler and the stores.
+func (f *Forecast) spent() float64 { return f.Work/f.Pool.Capacity + f.Storing }
+
+// cost is what a queue that can't wait minimizes: the time at the bottleneck, and among equals the rest.
+func (f *Forecast) cost() float64 { return f.Busy + f.spent()/10 }
+
+// Forecast takes the levels of a class's tree one after another. In truth they overlap, so this errs
+// on the safe side. At most inFlight batches are proved at once.
+func (m *Meter) Forecast(c *shape.Class, rates *Rates, pool *Pool, inFlight int) Forecast {
+	f := Forecast{Class: c, Pool: pool, Storing: m.Storing(c.Rows)}
+	var fixed, joins float64
+	for stages := c.Stages; len(stages) > 0; {
+		var work, spread, longest float64
+		level := stages[0].Level
+		for ; len(stages) > 0 && stages[0].Level == level; stages = stages[1:] {
+			s := &stages[0]
+			total := rates.Work(s.Kind, s.Total)
+			work, fixed = work+total, fixed+rates[s.Kind].Fixed*s.Total.Fixed
+			spread = max(spread, pool.seconds(s.Tasks, total/float64(s.Tasks)))
+			longest = max(longest, pool.seconds(1, rates.Work(s.Kind, s.Longest)))
+		}
+		f.Work += work
+		f.Makespan += max(longest, spread, work/pool.total) + messageTime + m.record.Relay
+		f.Stall = max(f.Stall, LateFactor*longest+LateSlack)
+		if level > 1 {
+			joins += longest
+		}
+	}
+	f.Makespan += f.Storing
+	f.Tail = f.Makespan - f.Work/pool.total + joins/2
+	f.Fixed, f.rowShare = fixed/pool.Capacity, 1-fixed/f.Work
+	f.Busy = max(f.Work/pool.Capacity, f.Storing, f.Makespan/float64(inFlight))
+	return f
+}
+
+// A Menu is the classes in which one version's batches may be proved.
+type Menu struct {
+	all []*Forecast
+	// sizes has the cheapest of each size, by ascending rows.
+	sizes []*Forecast
+	// Quickest has the least latency, and Bulk the most throughput. Steady has the most that can be sustained.
+	Quickest, Bulk, Steady *Forecast
+}
+
+// NewMenu keeps the classes that take at most limit seconds. The steady one is chosen among those whose
+// batches can follow one another within aim seconds: a request may wait for one batch while its own fills,
+// and then for its own. Both bounds give way for classes that take little longer than the quickest.
+// NewMenu returns nil if there are no forecasts.
+func NewMenu(forecasts []Forecast, aim, limit float64) *Menu {
+	if len(forecasts) == 0 {
+		return nil
+	}
+	m := &Menu{}
+	measured := slices.ContainsFunc(forecasts, func(f Forecast) bool { return f.Pool.Measured })
+	for i := range forecasts {
+		if f := &forecasts[i]; f.Pool.Measured || !measured {
+			m.all = append(m.all, f)
+		}
+	}
+	m.Quickest = least(m.all, (*Forecast).Latency)
+	aim = max(aim, 1.25*(m.Quickest.Busy+m.Quickest.Latency()))
+	limit = max(limit, 1.15*m.Quickest.Latency())
+	m.all = slices.DeleteFunc(m.all, func(f *Forecast) bool { return f.Latency() > limit })
+	for _, f := range m.all {
+		i, found := slices.BinarySearchFunc(m.sizes, f.Rows, func(f *Forecast, rows int) int { return f.Rows - rows })
+		if !found {
+			m.sizes = slices.Insert(m.sizes, i, f)
+		} else if f.cost() < m.sizes[i].cost() {
+			m.sizes[i] = f
+		}
+	}
+	// A size that fits only some provers may be dearer than a larger one in another cut.
+	for i := len(m.sizes) - 2; i >= 0; i-- {
+		if m.sizes[i].cost() > m.sizes[i+1].cost() {
+			m.sizes = slices.Delete(m.sizes, i, i+1)
+		}
+	}
+	perRow := func(f *Forecast) float64 { return f.cost() / float64(f.Rows) }
+	m.Bulk = least(m.sizes, perRow)
+	m.Steady = least(slices.DeleteFunc(slices.Clone(m.all), func(f *Forecast) bool { return f.Busy+f.Latency() > aim }), perRow)
+	return m
+}
+
+// least returns the first of the forecasts with the lowest score.
+func least(forecasts []*Forecast, score func(*Forecast) float64) *Forecast {
+	best, lowest := forecasts[0], score(forecasts[0])
+	for _, f := range forecasts[1:] {
+		if s := score(f); s < lowest {
+			best, lowest = f, s
+		}
+	}
+	return best
+}
+
+// Cover returns the smallest size that holds so many requests, or else the largest.
+func (m *Menu) Cover(requests int) *Forecast {
+	for _, f := range m.sizes {
+		if f.Rows >= requests {
+			return f
+		}
+	}
+	return m.sizes[len(m.sizes)-1]
+}
+
+// Share is the seconds that up to a bulk batch of requests take if the batch's padding is filled by
+// those yet to come. It grows evenly, and so headroom shrinks evenly.
+func (m *Menu) Share(requests int) float64 {
+	f := m.sizes[0]
+	for _, next := range m.sizes[1:] {
+		if requests > f.Rows && requests < next.Rows {
+			return f.Busy + (next.Busy-f.Busy)*float64(requests-f.Rows)/float64(next.Rows-f.Rows)
+		}
+		f = next
+	}
+	return m.Cover(requests).Busy
+}
+
+// split returns the first of the batches in which so many requests are proved most cheaply.
+// Padding costs as much as requests do, so that may be a full batch which leaves some over.
+func (m *Menu) split(requests int) *Forecast {
+	if requests >= m.Bulk.Rows {
+		return m.Bulk
+	}
+	return least(m.sizes, func(f *Forecast) float64 {
+		cost := float64(requests/f.Rows) * f.cost()
+		if rest := requests % f.Rows; requests < f.Rows {
+			cost = f.cost()
+		} else if rest > 0 {
+			cost += m.Cover(rest).cost()
+		}
+		return cost
+	})
+}
+
+// ForMeasuringRows returns the class of a trial that measures what rows cost: in the finest cut, which
+// keeps most provers busy, the smallest that is mostly rows, or else the largest that takes under
+// so many seconds. It returns nil if only the smallest does.
+func (m *Menu) ForMeasuringRows(seconds float64) (class *shape.Class) {
+	finest := m.all[len(m.all)-1].Cut
+	for _, f := range m.all {
+		if f.Cut != finest || f.rowShare < 0.01 || f.Makespan > seconds {
+			continue
+		}
+		class = f.Class
+		if f.rowShare >= 0.5 {
+			break
+		}
+	}
+	return class
+}

@@ -1,0 +1,131 @@
+package capacity
+
+import (
+	"slices"
+	"time"
+)
+
+// The provers' speeds add up to more than the fleet can deliver if they share cores without saying
+// so, and that would not show until all were busy, by when too much would have been admitted. So a
+// prover counts for no more than its part of a throughput that the fleet has been seen to deliver.
+//
+// Even that is too much if provers idle for want of memory, or work is done twice. So while work is
+// backed up, the forecast is also scaled down to the rate at which the work really gets done.
+
+const (
+	// A throughput is believed if it is shown by at least minTasks tasks.
+	minTasks = 3
+	// A shortfall is averaged over shortfallOver while work is backed up, and otherwise fades over shortfallFades.
+	shortfallOver  = 15 * time.Second
+	shortfallFades = time.Minute
+	// A fleet that delivers nothing is stalled, and a forecast of for ever would choose no class.
+	maxShortfall = 0.9
+)
+
+type throughput struct {
+	// done are the latest tasks to finish, in the order in which they started.
+	done []mark
+	// shortfall is the part of the forecast throughput that is not delivered, as of ticked.
+	shortfall float64
+	ticked    time.Time
+}
+
+type mark struct {
+	at   time.Time
+	work float64
+}
+
+// noteDone looks for a throughput above the fleet's capacity. The tasks that both started and
+// finished within any period show that the fleet can do at least their work in that time.
+func (m *Meter) noteDone(started, ended time.Time, work float64) {
+	i, _ := slices.BinarySearchFunc(m.done, started, func(d mark, t time.Time) int { return d.at.Compare(t) })
+	m.done = slices.Insert(m.done, i, mark{started, work})
+	m.done = m.done[max(0, len(m.done)-max(128, 4*len(m.live))):]
+	var sum, shown float64
+	for i, d := range slices.Backward(m.done) {
+		sum += d.work
+		if seconds := ended.Sub(d.at).Seconds(); len(m.done)-i >= minTasks && seconds > 0 {
+			shown = max(shown, sum/seconds)
+		}
+	}
+	var capacity, speeds float64
+	for _, p := range m.live {
+		if s, ok := m.record.Provers[p.Name]; ok {
+			speed := m.speed(s) / p.Crowding
+			capacity, speeds = capacity+min(speed, s.Shown), speeds+speed
+		}
+	}
+	if shown <= capacity {
+		return
+	}
+	for _, p := range m.live {
+		if s, ok := m.record.Provers[p.Name]; ok {
+			s.Shown = shown * m.speed(s) / p.Crowding / speeds
+			m.record.Provers[p.Name] = s
+		}
+	}
+}
+
+// Tick says whether work has been backed up since the last tick, and how many seconds' worth of it
+// was done, by the pools' capacities.
+func (m *Meter) Tick(now time.Time, backedUp bool, done float64) {
+	elapsed := min(now.Sub(m.ticked), time.Second).Seconds()
+	m.ticked = now
+	if backedUp {
+		m.shortfall += (elapsed*(1-m.shortfall) - done*m.delivered()) / shortfallOver.Seconds()
+	} else {
+		m.shortfall -= m.shortfall * elapsed / shortfallFades.Seconds()
+	}
+	m.shortfall = min(max(m.shortfall, -0.1), maxShortfall)
+}
+
+func (m *Meter) delivered() float64 { return 1 - max(m.shortfall, 0) }
+
+// A Pool is some provers that can all do the same tasks.
+type Pool struct {
+	// Measured says that the provers have been seen to deliver. If not, the rest is a guess.
+	Measured bool
+	// Capacity is the work that the pool can be counted on to do in a second.
+	Capacity float64
+	// speeds are the provers' when alone, in descending order, and total their sum when all are busy.
+	speeds []float64
+	total  float64
+	// finish[n-1] is when the last of n tasks of unit work would finish, and next when each prover's next would.
+	finish, next []float64
+}
+
+// Pool returns the pool of one or more provers. One that has not been timed is taken to be
+// typical, but adds no capacity.
+func (m *Meter) Pool(provers []Prover) *Pool {
+	pool := &Pool{}
+	for _, p := range provers {
+		s, timed := m.record.Provers[p.Name]
+		if !timed {
+			s.Log = m.typical
+		}
+		speed := m.speed(s)
+		pool.speeds, pool.total = append(pool.speeds, speed), pool.total+speed/p.Crowding
+		pool.Capacity += min(s.sustained/p.Crowding, s.Shown)
+	}
+	pool.Measured = pool.Capacity > 0
+	if !pool.Measured {
+		pool.Capacity = pool.total
+	}
+	pool.Capacity *= m.delivered()
+	slices.Sort(pool.speeds)
+	slices.Reverse(pool.speeds)
+	return pool
+}
+
+// seconds is how long n tasks of the same work take, if each goes where it will finish first.
+func (p *Pool) seconds(n int, work float64) float64 {
+	for len(p.finish) < n {
+		if len(p.next) < len(p.speeds) {
+			p.next = append(p.next, 1/p.speeds[len(p.next)])
+		}
+		first := slices.Index(p.next, slices.Min(p.next))
+		p.finish = append(p.finish, p.next[first])
+		p.next[first] += 1 / p.speeds[first]
+	}
+	return work * p.finish[n-1]
+}

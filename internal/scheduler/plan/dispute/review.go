@@ -1,0 +1,130 @@
+package dispute
+
+import (
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+)
+
+// settled says, by node, which leaves' written tensors are known to be true.
+func (l *Ledger) settled() []bool {
+	seen, known := make([]bool, len(l.nodes)), make([]bool, len(l.nodes))
+	var visit func(i int) bool
+	visit = func(i int) bool {
+		if !seen[i] && l.nodes[i].answer != nil {
+			seen[i] = true
+			known[i] = l.cut.Nodes[i].Kind == shape.Ends || l.allSources(i, func(s source) bool { return s.agrees && visit(s.writer) })
+		}
+		return known[i]
+	}
+	for i := range l.leaves() {
+		visit(i)
+	}
+	return known
+}
+
+// corroborated reports whether a second prover has made the commitment that a leaf has to a tensor.
+func (l *Ledger) corroborated(leaf, tensor int) bool {
+	own := &l.nodes[leaf]
+	agrees := func(w witness) bool {
+		if w.answer == nil || w.answer.Unchecked || w.prover == own.author {
+			return false
+		}
+		commitment, linked := w.answer.Links[tensor]
+		return linked && commitment == own.answer.Links[tensor]
+	}
+	for _, n := range l.leaves() {
+		if agrees(witness{n.author, n.answer}) || slices.ContainsFunc(n.doubts, agrees) {
+			return true
+		}
+	}
+	return false
+}
+
+// review throws away each leaf that contradicts a settled one. So as not to wait for truth to get
+// that far, it also throws away, once, a leaf that contradicts one which agrees with its own
+// sources. If redoing the reader doesn't help, the writer takes its turn, unless it is corroborated.
+func (l *Ledger) review() {
+	settled := l.settled()
+	var readers []int
+	var suspects []string
+	for i, n := range l.leaves() {
+		if n.answer == nil {
+			continue
+		}
+		for s := range l.sources(i) {
+			if s.agrees || !s.proved {
+				continue
+			}
+			w := &l.nodes[s.writer]
+			if settled[s.writer] && n.asReader > w.asWriter && !l.corroborated(s.writer, s.tensor) {
+				suspects = append(suspects, w.author)
+				break
+			}
+			if settled[s.writer] || n.asReader == 0 && l.allSources(s.writer, func(s source) bool { return s.agrees }) {
+				l.Exclude(l.cut.Task(i), w.author) // who could match its own commitment, and spoil the next
+				readers = append(readers, i)
+				break
+			}
+		}
+	}
+	for _, i := range readers {
+		l.discard(i)
+		l.nodes[i].asReader++
+		if l.nodes[i].asReader >= maxAsReader {
+			for chunk := range l.chunks {
+				l.Refer(chunk)
+			}
+		}
+	}
+	// All of a suspect's leaves go at once, or a run of them would unravel one at a time.
+	for i, n := range l.leaves() {
+		doubtful := func(tensor int) bool { return l.cut.Writer[tensor] == i && !l.corroborated(i, tensor) }
+		if slices.Contains(suspects, n.author) && slices.ContainsFunc(l.cut.Nodes[i].Links, doubtful) {
+			l.discard(i)
+			n.asWriter++
+		}
+	}
+	l.judgeDoubts(false)
+}
+
+// discard throws away a leaf's proof. The fault is its prover's, its neighbour's, or that of
+// whoever ran the forward pass.
+func (l *Ledger) discard(leaf int) {
+	n := &l.nodes[leaf]
+	l.disputed = true
+	l.discarded[n.author]++
+	n.doubts = append(n.doubts, witness{n.author, &Answer{Links: n.answer.Links}})
+	l.unprove(leaf)
+}
+
+// unprove forgets a leaf's proof and those that were joined from it, and prefers another prover for it.
+func (l *Ledger) unprove(leaf int) {
+	l.Exclude(l.cut.Task(leaf), l.nodes[leaf].author)
+	for i := leaf; i >= 0; i = l.cut.Parent[i] {
+		l.rule(Cancel, l.cut.Task(i))
+		l.nodes[i].answer, l.nodes[i].author = nil, ""
+	}
+}
+
+// judgeDoubts blames a prover for a proof that was thrown away only when it is clear that it was
+// given the true activations: the forward pass has been confirmed, or has ended in a root proof,
+// and the same task has been settled with another commitment, which is corroborated.
+func (l *Ledger) judgeDoubts(rootProved bool) {
+	if !l.disputed || !rootProved && slices.ContainsFunc(l.chunks, func(c chunk) bool { return !c.confirmed }) {
+		return
+	}
+	settled := l.settled()
+	for i, n := range l.leaves() {
+		for j := len(n.doubts) - 1; j >= 0 && settled[i]; j-- {
+			doubt := n.doubts[j]
+			refuted := func(tensor int) bool {
+				return doubt.answer.Links[tensor] != n.answer.Links[tensor] && l.corroborated(i, tensor)
+			}
+			if slices.ContainsFunc(l.cut.Nodes[i].Links, refuted) {
+				n.doubts = slices.Delete(n.doubts, j, j+1)
+				l.blame(BlameSlice, l.cut.Task(i), doubt.prover, "it proved other activations than it was given")
+			}
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+)
+
+// A Job is the room that one attempt at a task takes on a prover.
+type Job struct {
+	ID     uint64
+	Memory int64
+	// Late says that it is more likely stalled than running, and so takes no slot or memory.
+	Late bool
+
+	prover  *Prover // nil once it has stopped
+	service float64
+}
+
+// A host is the cores and memory that some provers say that they share.
+type host struct {
+	provers []*Prover
+	since   time.Time // up to which service has been counted
+}
+
+// Start puts a job on a live prover.
+func (p *Prover) Start(now time.Time, j *Job) {
+	p.host.serve(now)
+	p.jobs, j.prover = append(p.jobs, j), p
+}
+
+// Stop takes a job off its prover, and reports whether it was still there.
+func (j *Job) Stop(now time.Time) bool {
+	p := j.prover
+	if p != nil {
+		p.host.serve(now)
+		p.jobs, j.prover = remove(p.jobs, j), nil
+	}
+	return p != nil
+}
+
+// Jobs lists a prover's jobs, oldest first. The caller must not change or keep the list.
+func (p *Prover) Jobs() []*Job { return p.jobs }
+
+// Service is the seconds for which a job has had its prover, as if alone on it and on its host.
+// All the jobs that share either are taken to get equal parts.
+func (j *Job) Service(now time.Time) float64 {
+	if j.prover != nil {
+		j.prover.host.serve(now)
+	}
+	return j.service
+}
+
+// serve counts service up to now. It must be called before the host's jobs change.
+func (h *host) serve(now time.Time) {
+	if !now.After(h.since) {
+		return
+	}
+	demand := 0.0
+	for _, p := range h.provers {
+		if len(p.jobs) > 0 {
+			demand += p.Share
+		}
+	}
+	seconds := now.Sub(h.since).Seconds() / max(1, demand)
+	for _, p := range h.provers {
+		for _, j := range p.jobs {
+			// Any beyond its slots are late, or were done for an earlier scheduler.
+			j.service += seconds / float64(min(len(p.jobs), p.slots+1))
+		}
+	}
+	h.since = now
+}
+
+// Crowding is how many times over the cores of a prover's host are asked for when all its provers are busy.
+func (p *Prover) Crowding() float64 {
+	demand := 0.0
+	for _, other := range p.host.provers {
+		demand += other.Share
+	}
+	return max(1, demand)
+}
+
+// running counts the jobs of some provers that are not late, and their memory.
+func running(provers ...*Prover) (jobs int, memory int64) {
+	for _, p := range provers {
+		for _, j := range p.jobs {
+			if !j.Late {
+				jobs, memory = jobs+1, memory+j.Memory
+			}
+		}
+	}
+	return jobs, memory
+}
+
+// AllottedSlots is how many tasks the prover is given at once.
+func (p *Prover) AllottedSlots() int { return p.slots }
+
+// HasSlot reports whether a prover and its host can take another task, if given so many extra slots.
+func (p *Prover) HasSlot(extra int) bool {
+	if own, _ := running(p); len(p.jobs) >= 2*p.slots+extra || own >= p.slots+extra {
+		return false
+	}
+	if len(p.host.provers) == 1 {
+		return true
+	}
+	all, _ := running(p.host.provers...)
+	return float64(all) < float64(p.slots)/p.Share+float64(extra)
+}
+
+// Idle reports whether a task would start on the prover at once, and have it to itself.
+func (p *Prover) Idle() bool {
+	own, _ := running(p)
+	return own == 0 && p.HasSlot(0)
+}
+
+// Clogged reports whether all of a prover's jobs are late, and so many that it has no slot left.
+func (p *Prover) Clogged() bool {
+	return len(p.jobs) >= 2*p.slots && !slices.ContainsFunc(p.jobs, func(j *Job) bool { return !j.Late })
+}
+
+// SharedMemory is what a prover's tasks may use together. It keeps its buffers for a while
+// after a task, so those who share a host can't each count on all of the host's.
+func (p *Prover) SharedMemory() int64 {
+	return min(p.Memory, p.HostMemory/int64(len(p.host.provers)+1)*2)
+}
+
+// HasMemory reports whether a task fits beside those that are running. One that fits the
+// prover, but is too large for any company, may run alone.
+func (p *Prover) HasMemory(need int64) bool {
+	own, ownMemory := running(p)
+	all, allMemory := running(p.host.provers...)
+	return need <= p.Memory && (own == 0 || ownMemory+need <= p.SharedMemory()) && (all == 0 || allMemory+need <= p.HostMemory)
+}
+
+// RoomForVersions is the memory in which a live prover can keep versions loaded.
+func (p *Prover) RoomForVersions() int64 {
+	return max(0, min(p.VersionMemory, p.HostMemory/int64(len(p.host.provers))))
+}

@@ -1,0 +1,90 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+)
+
+// However fast the provers are, the open requests must fit in a gateway's memory and in the stores.
+const (
+	maxOpenBytes    = 480 << 20
+	minRequestBytes = 1 << 10
+)
+
+// Grant says how much more work could be finished in time, for so many gateways to share.
+// It leaves out the versions that are still being loaded or measured.
+func (p *Planner) Grant(gateways int) admission.Grant {
+	g := admission.Grant{Gateways: gateways, Terms: map[Digest]admission.Terms{}, Held: map[string]float64{}}
+	bytes := p.openBytes()
+	for _, v := range p.versions {
+		terms := p.terms(v, bytes)
+		soon := func(prover *fleet.Prover) bool { return v.loadableBy(prover) && !prover.Suspended(p.now) }
+		if v.shape != nil && (terms.Price > 0 || !slices.ContainsFunc(p.fleet.Live(), soon) || p.misfit(v) != "") {
+			g.Terms[v.model] = terms
+		}
+		if v.menu == nil || v.queue.Open() == 0 {
+			continue
+		}
+		// A version's tenants share its batches' fixed costs.
+		each := terms.Price + v.menu.Cover(1).Busy/float64(v.queue.Open())
+		for tenant, n := range v.queue.Held() {
+			g.Held[tenant] += each * float64(n)
+		}
+	}
+	return g
+}
+
+// secondsPerByte makes the bound on the open requests' bytes one on seconds, so that there is one resource to share.
+func (p *Planner) secondsPerByte() float64 { return p.mark(dueMark) / maxOpenBytes }
+
+func (v *version) requestBytes() int { return max(v.shape.RowBytes, minRequestBytes) }
+
+// openBytes is the open requests' bytes, as seconds.
+func (p *Planner) openBytes() (seconds float64) {
+	for _, v := range p.versions {
+		if v.shape != nil {
+			seconds += float64(v.queue.Open()*v.requestBytes()) * p.secondsPerByte()
+		}
+	}
+	return seconds
+}
+
+// measured reports whether there are provers for the version, and it is known what they can deliver.
+func (v *version) measured() bool {
+	return v.menu != nil && v.menu.Steady.Pool.Measured && v.costs.Proved && !v.suspended
+}
+
+// terms price a request as in the version's steady class. To ask whether any class could finish it
+// in time would be more generous, but under overload the smallest would always be the first to say
+// yes, and the cluster would spend itself on fixed costs.
+func (p *Planner) terms(v *version, bytes float64) admission.Terms {
+	// The menu is as of the last refresh, and the last prover may have left since.
+	if !v.measured() || len(v.eligible) == 0 {
+		return admission.Terms{}
+	}
+	steady, quickest := v.menu.Steady, v.menu.Quickest
+	t := admission.Terms{Price: max(steady.Busy/float64(steady.Rows), float64(v.requestBytes())*p.secondsPerByte())}
+	if v.queue.Len() == 0 {
+		t.Opening = v.menu.Cover(1).Busy
+	}
+	// The heaviest tenant has the same limit on every version. If one with a short tail had a higher limit,
+	// a flood of it would keep the cluster too full for any other.
+	heavy := p.mark(admitMark) - p.allowance
+	light := p.mark(dueMark) - max(t.Opening, t.Price) - steady.Tail
+	// Slack gives way if it would leave no time to fill one batch during the tail of the last.
+	if steady.Latency() <= p.mark(lateMark) {
+		least := min(steady.Latency(), p.mark(lateMark)-steady.Tail) - t.Price
+		if t.Opening > 0 {
+			least -= steady.Busy - t.Price
+		}
+		heavy, light = max(heavy, least), max(light, least)
+	}
+	t.Headroom = min(light-p.outstanding, p.mark(dueMark)-bytes)
+	if p.requests.Len() == 0 && p.outstanding == 0 && quickest.Makespan <= p.mark(1) {
+		t.Headroom = max(t.Headroom, 0)
+	}
+	t.Reserve = max(0, t.Headroom-min(heavy-p.outstanding, p.mark(dueMark-growthMark)-bytes))
+	return t
+}

@@ -1,0 +1,175 @@
+// Package plan is the scheduler's reasoning, as a state machine: events in, commands out. It decides
+// when a batch closes, who does which task, and how much more work could be finished in time.
+// docs/scheduling.md has the design and its invariants.
+//
+// It composes parts that each own their state: queue holds the open requests, fleet the provers,
+// capacity the measurements, and dispute each batch's answers. None of them knows of the others.
+//
+// It does no I/O, reads no clock, starts no goroutine and draws no random number, so the same events
+// always give the same commands. No promise about results rests on it, only those about time.
+// It imports nothing of the project but those parts and package admission.
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+)
+
+// Digest is a model commitment, or the commitment to a tensor.
+type Digest = shape.Digest
+
+// The marks by which the deadline is spent, as fractions of it. What lies beyond them is
+// slack for wrong forecasts, lost provers and an election.
+const (
+	// Any tenant's request is admitted if it should be done by admitMark even after the batches that
+	// are still open have grown, by growthMark or by a whole batch. A light tenant's is admitted if it
+	// would be done by dueMark were they all to close now.
+	admitMark  = 0.75
+	growthMark = 0.2
+	// Open batches close once they have grown by minGrowthMark, if they would delay a request past dueMark.
+	dueMark       = 0.78
+	minGrowthMark = 0.15
+	// A class is used if a request could wait for one of its batches and be done in the next by steadyMark.
+	// If none can, slack gives way up to lateMark.
+	steadyMark = 0.7
+	lateMark   = 0.9
+	// At failMark a request fails explicitly.
+	failMark = 2
+)
+
+const (
+	// TickEvery is how often the driver should call Tick.
+	TickEvery = 25 * time.Millisecond
+	// Warmup is how long a new scheduler waits for the provers to find it, before it
+	// judges the cluster's capacity or redoes work that they may have kept.
+	Warmup = time.Second
+)
+
+// Config is what the operator chooses.
+type Config struct {
+	// Deadline governs admission and failure.
+	Deadline time.Duration
+	// Target is the latency that batching aims for. Nothing is refused for its sake.
+	Target time.Duration
+}
+
+// A Planner is one term's scheduler. It is not safe for concurrent use. Every
+// event carries the time, which must not go back.
+type Planner struct {
+	config   Config
+	started  time.Time
+	now      time.Time
+	commands []Command
+
+	requests queue.Table
+	fleet    fleet.Fleet
+	meter    *capacity.Meter
+	pacer    pacer
+	storing  storing
+	history  history
+
+	versions []*version
+	loads    []*version // those that provers should keep loaded, the longest in use first
+	batches  []*batch   // closed and not yet proved, the most urgent first
+	attempts map[uint64]*Attempt
+	// revisions count the changes to each prover's orders.
+	revisions map[string]uint64
+	// serial numbers the batches and the attempts.
+	serial uint64
+
+	// refreshed is when the forecasts were made, or zero if they are out of date.
+	refreshed time.Time
+	// outstanding is how many seconds the open requests' work would take, as of the last tick.
+	outstanding float64
+	// allowance is how much longer than that a request may take, for its batch's tail and for open batches to grow.
+	allowance float64
+	// backedUp says that a task is waiting for a prover, and holding that a batch is due to close and waits for them.
+	backedUp, holding bool
+	// Until waryUntil every forward pass is done twice.
+	waryUntil time.Time
+}
+
+// New returns a planner with no requests, no provers and no knowledge of models. It starts from
+// what an earlier one measured of the provers, which may be nothing.
+func New(now time.Time, config Config, record capacity.Record) *Planner {
+	config.Target = min(config.Target, duration(admitMark*config.Deadline.Seconds()))
+	return &Planner{
+		config: config, started: now, now: now, meter: capacity.NewMeter(now, record),
+		attempts: map[uint64]*Attempt{}, revisions: map[string]uint64{},
+	}
+}
+
+// Tick lets time pass.
+func (p *Planner) Tick(now time.Time) {
+	p.now = now
+	if keys := p.requests.Expire(now.Add(-failMark * p.config.Deadline)); len(keys) > 0 {
+		p.emit(Expire{keys})
+		p.dropUnneeded()
+	}
+	for _, prover := range p.fleet.Silent(now) {
+		p.lose(prover, "it fell silent")
+	}
+	if now.Sub(p.refreshed) >= refreshEvery {
+		p.refresh()
+	}
+	p.markStragglers()
+	p.unclog()
+	for _, v := range p.versions {
+		p.tendTrial(v)
+	}
+	for _, b := range slices.Clone(p.batches) {
+		p.referUncheckable(b)
+	}
+	p.dispatch()
+	p.closeBatches()
+}
+
+// Accept queues requests. Those that are open already are ignored.
+func (p *Planner) Accept(now time.Time, requests ...queue.Request) {
+	p.now = now
+	for _, r := range requests {
+		p.version(r.Model)
+		p.requests.Add(now, r)
+	}
+}
+
+// Decide says that requests have their outcomes, by this scheduler's doing or another's.
+func (p *Planner) Decide(now time.Time, keys ...queue.Key) {
+	p.now = now
+	for _, accepted := range p.requests.Decide(keys) {
+		p.history.note(now, now.Sub(accepted), p.config.Deadline)
+	}
+	p.dropUnneeded()
+}
+
+// Commands returns what the driver must do, and forgets it.
+func (p *Planner) Commands() []Command {
+	commands := p.commands
+	p.commands = nil
+	return commands
+}
+
+func (p *Planner) emit(c Command) { p.commands = append(p.commands, c) }
+
+// Warm reports whether the provers have had time to find this scheduler.
+func (p *Planner) Warm() bool { return p.now.Sub(p.started) >= Warmup }
+
+// Record is what has been measured of the provers, for the next scheduler.
+func (p *Planner) Record() capacity.Record { return p.meter.Record() }
+
+// mark is a fraction of the deadline, and age the time since t, both in seconds.
+func (p *Planner) mark(fraction float64) float64 { return fraction * p.config.Deadline.Seconds() }
+func (p *Planner) age(t time.Time) float64       { return p.now.Sub(t).Seconds() }
+
+func duration(seconds float64) time.Duration {
+	return time.Duration(min(seconds, 1e9) * float64(time.Second))
+}
+
+func remove[T comparable](s []T, x T) []T {
+	return slices.DeleteFunc(s, func(y T) bool { return y == x })
+}

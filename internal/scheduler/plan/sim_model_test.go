@@ -1,0 +1,149 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+)
+
+// This file simulates models. Nothing is proved: a tensor's commitment is a number that is 0 if
+// the tensor is true, and a task is an amount of core-seconds.
+
+// costs are the core-seconds of a model's tasks in one cut.
+type costs struct{ slice, sliceRow, endsRow, join, runRow float64 }
+
+// large has a fixed cost of 27 core-seconds, and 0.0148 a row, in 64 slices.
+var large = costs{slice: 0.15, sliceRow: 0.0002, endsRow: 0.001, join: 1, runRow: 0.001}
+
+var allSizes = []int{1, 4, 16, 64, 256, 512, 1024, 2048, 4096, 8192, 16384}
+
+type simModel struct {
+	digest Digest
+	*shape.Model
+	// bias is its true cost over its predicted one, and surcharge how many times more its fixed costs are.
+	bias, surcharge float64
+
+	// What the stores hold.
+	costs     capacity.Costs
+	published bool
+}
+
+func newSimModel(id byte, classes ...[]*shape.Class) *simModel {
+	return &simModel{digest: Digest{id}, Model: shape.NewModel(slices.Concat(classes...), 1000, 100<<20), bias: 1}
+}
+
+// chain is a cut in which slice i reads tensor i and writes i+1.
+func chain(n, arity int, c costs, sizes ...int) (classes []*shape.Class) {
+	nodes, level := []shape.Node{{Kind: shape.Ends, Links: []int{0, n}}}, []int{0}
+	for i := range n {
+		level = append(level, len(nodes))
+		nodes = append(nodes, shape.Node{Kind: shape.Slice, Reads: []int{i}, Links: []int{i, i + 1}})
+	}
+	for len(level) > 1 {
+		var next []int
+		for children := range slices.Chunk(level, arity) {
+			join := shape.Node{Kind: shape.Join, Children: children}
+			for _, child := range children {
+				for _, tensor := range nodes[child].Links {
+					if i := slices.Index(join.Links, tensor); i >= 0 {
+						join.Links = slices.Delete(join.Links, i, i+1)
+					} else {
+						join.Links = append(join.Links, tensor)
+					}
+				}
+			}
+			next, nodes = append(next, len(nodes)), append(nodes, join)
+		}
+		level = next
+	}
+	cut := shape.NewCut(append(nodes, shape.Node{Kind: shape.Root, Children: level}))
+	for _, rows := range sizes {
+		r := float64(rows)
+		class := &shape.Class{Cut: cut, Rows: rows, Run: shape.Cost{CoreSeconds: c.runRow * r, Memory: int64(rows) * 70_000}}
+		seconds := [shape.Kinds]float64{shape.Slice: c.slice + c.sliceRow*r, shape.Ends: c.slice + c.endsRow*r, shape.Join: c.join, shape.Root: c.join}
+		for _, node := range cut.Nodes {
+			class.Nodes = append(class.Nodes, shape.Cost{CoreSeconds: seconds[node.Kind], Memory: 100<<20 + int64(r*c.sliceRow*7.5e8)})
+		}
+		classes = append(classes, class)
+	}
+	return classes
+}
+
+// inCuts is a model in several cuts, whose rows cost the same in each. A finer cut has more joins.
+func inCuts(id byte, fixed, row float64, cuts ...int) *simModel {
+	var classes [][]*shape.Class
+	for _, n := range cuts {
+		c := costs{slice: fixed * (0.02 + 0.5/float64(n)), sliceRow: 0.85 * row / float64(n), endsRow: 0.05 * row, join: 0.2 * fixed, runRow: 0.1 * row}
+		classes = append(classes, chain(n, 9, c, allSizes...))
+	}
+	return newSimModel(id, classes...)
+}
+
+func (m *simModel) class(b *Batch) *shape.Class { return m.Class(b.Rows, b.Slices) }
+
+func (m *simModel) trueCost(load shape.Load) float64 {
+	return m.bias * ((1+m.surcharge)*load.Fixed + load.Rows)
+}
+
+func (m *simModel) load(a *Attempt) (load shape.Load) {
+	if a.Kind == shape.Run {
+		load, _ = m.class(a.Batch).Chunk(a.Batch.Chunks[a.Index])
+	} else {
+		load, _ = m.class(a.Batch).Node(a.Index)
+	}
+	return load
+}
+
+func taint(x uint64) Digest { return Digest{byte(x), byte(x >> 8), byte(x >> 16), byte(x >> 24)} }
+
+// pretendRun answers a run. A lie other than 0 taints the activations from some tensor on.
+func pretendRun(b *Batch, lie uint64) *dispute.Answer {
+	answer := &dispute.Answer{Links: map[int]Digest{}}
+	for tensor := int(lie % uint64(b.Slices+1)); lie != 0 && tensor <= b.Slices; tensor++ {
+		answer.Links[tensor] = taint(lie)
+	}
+	return answer
+}
+
+// pretend answers an attempt. A lie other than 0 taints all of a slice's activations.
+func (m *simModel) pretend(a *Attempt, lie uint64) *dispute.Answer {
+	if a.Kind == shape.Run {
+		return pretendRun(a.Batch, lie)
+	}
+	given := func(tensor int) (d Digest) {
+		for _, chunk := range a.Pass.Chunks {
+			if x := chunk.Links[tensor]; x != (Digest{}) {
+				d = x
+			}
+		}
+		return d
+	}
+	answer, node := &dispute.Answer{Links: map[int]Digest{}}, m.class(a.Batch).Cut.Nodes[a.Index]
+	for _, tensor := range node.Links {
+		switch {
+		case a.Kind == shape.Slice && lie != 0:
+			answer.Links[tensor] = taint(lie)
+		case a.Kind == shape.Slice:
+			answer.Links[tensor] = given(node.Reads[0])
+		case a.Kind == shape.Ends && tensor == 0:
+			answer.Links[tensor] = Digest{}
+		case a.Kind == shape.Ends:
+			answer.Links[tensor] = given(a.Batch.Slices)
+		}
+	}
+	// A proof's bytes are its links, so that a join can read its children's.
+	for _, child := range a.Children {
+		for entry := range slices.Chunk(child, 5) {
+			if slices.Contains(node.Links, int(entry[0])) {
+				answer.Links[int(entry[0])] = Digest{entry[1], entry[2], entry[3], entry[4]}
+			}
+		}
+	}
+	for _, tensor := range node.Links {
+		d := answer.Links[tensor]
+		answer.Data = append(append(answer.Data, byte(tensor)), d[:4]...)
+	}
+	return answer
+}

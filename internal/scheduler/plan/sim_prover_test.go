@@ -1,0 +1,220 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+)
+
+// This file simulates provers.
+
+// maxTaskCores is the most cores that one task can keep busy.
+const maxTaskCores = 12
+
+type faults struct {
+	stall, corrupt, lie float64
+	hold                time.Duration // of a stall, or 0 for two minutes
+}
+
+type simProver struct {
+	name   string
+	cores  float64
+	memory int64 // for tasks; it has two fifths as much for versions
+	host   *simHost
+	faults faults
+
+	dead    bool
+	session uint64
+	loaded  []Digest
+	jobs    []*job // the attempts that it was last ordered, and any orphans
+	kept    map[Part]bool
+	worked  time.Time // when it last had a job
+
+	// A hostile prover may forge its offers and answers, and choose when each answer is due.
+	forge   func(*fleet.Offer)
+	boasted []Part
+	delay   func(*Attempt) time.Time
+	spoil   func(*Attempt) *dispute.Answer
+}
+
+type simHost struct {
+	name  string
+	cores float64
+	// speed is that of one core. hidden says that its provers each seem to have a host of their own.
+	speed  float64
+	hidden bool
+	asked  float64
+}
+
+type job struct {
+	*Attempt
+	planner *Planner // that ordered it
+	left    float64  // core-seconds
+	due     time.Time
+	sent    bool
+}
+
+func partOf(a *Attempt) Part { return Part{a.Batch.ID, a.Kind == shape.Run, a.Index} }
+
+func (p *simProver) offer() fleet.Offer {
+	o := fleet.Offer{
+		Session: p.session, Slots: min(max(int(p.cores)/4, 2), int(p.cores), 8), Loaded: p.loaded,
+		Memory: p.memory, VersionMemory: p.memory / 5 * 2,
+		Host: p.host.name, HostMemory: max(4*p.memory, int64(p.host.cores)<<31), Share: p.cores / p.host.cores,
+	}
+	if p.host.hidden {
+		o.Host, o.Share = p.name, 1
+	}
+	if p.forge != nil {
+		p.forge(&o)
+	}
+	return o
+}
+
+// separate returns n provers of so many cores, each on a machine of its own.
+func separate(n int, cores float64) (provers []*simProver) {
+	for i := range n {
+		name := fmt.Sprintf("prover-%v-%04d", cores, i)
+		host := &simHost{name: name, cores: cores, speed: 1}
+		provers = append(provers, &simProver{name: name, cores: cores, memory: int64(max(4, cores)) * 5 << 28, host: host})
+	}
+	return provers
+}
+
+// crowd returns n provers that each use all the cores of the same machine.
+func crowd(n int, cores float64) []*simProver {
+	provers := separate(n, cores)
+	for _, p := range provers {
+		p.host = provers[0].host
+	}
+	return provers
+}
+
+func with(f faults, provers []*simProver) []*simProver {
+	for _, p := range provers {
+		p.faults = f
+	}
+	return provers
+}
+
+// heartbeat loads what the prover has been told to since its last, and then polls.
+func (s *sim) heartbeat(p *simProver, kept ...Part) {
+	if len(kept) == 0 && s.planner.Warm() {
+		p.loaded = s.planner.Orders(p.name).Load
+	}
+	s.planner.Hear(s.now, p.name, p.offer(), append(kept, p.boasted...)...)
+}
+
+// obey brings a prover's jobs into line with its orders.
+func (s *sim) obey(p *simProver) {
+	orders := s.planner.Orders(p.name).Attempts
+	p.jobs = slices.DeleteFunc(p.jobs, func(j *job) bool { return j.planner == s.planner && !slices.Contains(orders, j.Attempt) })
+	for _, a := range orders {
+		if slices.ContainsFunc(p.jobs, func(j *job) bool { return j.Attempt == a }) {
+			continue
+		}
+		m := s.model(a.Batch.Model)
+		j := &job{Attempt: a, planner: s.planner, left: s.bias * m.trueCost(m.load(a)) * (0.85 + 0.3*s.rand.Float64())}
+		orphan := slices.IndexFunc(p.jobs, func(j *job) bool { return j.planner != s.planner && partOf(j.Attempt) == partOf(a) })
+		if a.Resume && orphan >= 0 {
+			j.left = max(p.jobs[orphan].left, 1e-9)
+			p.jobs = slices.Delete(p.jobs, orphan, orphan+1)
+		} else if a.Resume && p.kept[partOf(a)] {
+			j.left = 1e-9
+		}
+		p.jobs = append(p.jobs, j)
+	}
+}
+
+func (p *simProver) computing() (n float64) {
+	for _, j := range p.jobs {
+		if j.left > 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// compute lets the provers work for one step, and delivers what they finish.
+func (s *sim) compute() {
+	asks := func(p *simProver) float64 { return min(p.cores, maxTaskCores*p.computing()) }
+	var busy []*simProver
+	for _, p := range s.provers {
+		if len(p.jobs) > 0 {
+			busy, p.host.asked, p.worked = append(busy, p), 0, s.now
+		}
+	}
+	for _, p := range busy {
+		p.host.asked += asks(p)
+	}
+	for _, p := range busy {
+		each := p.host.speed * asks(p) / max(1, p.computing()) / max(1, p.host.asked/p.host.cores) * step.Seconds()
+		for _, j := range slices.Clone(p.jobs) {
+			switch {
+			case j.left > 0:
+				s.coreSeconds += min(each, j.left)
+				j.left -= each
+				if j.left <= 0 {
+					s.computed(p, j)
+				}
+			case j.planner != s.planner:
+				p.jobs = slices.DeleteFunc(p.jobs, func(other *job) bool { return other == j })
+			case !j.sent && !s.now.Before(j.due):
+				j.sent = true
+				s.deliver(p, j.Attempt)
+			}
+		}
+	}
+}
+
+func (s *sim) computed(p *simProver, j *job) {
+	p.kept[partOf(j.Attempt)] = true
+	switch stalls := s.rand.Float64() < p.faults.stall; {
+	case stalls && p.faults.hold > 0:
+		j.due = s.now.Add(p.faults.hold)
+	case stalls:
+		j.due = s.now.Add(2 * time.Minute)
+	case p.delay != nil:
+		j.due = p.delay(j.Attempt)
+	}
+}
+
+func (s *sim) deliver(p *simProver, a *Attempt) {
+	defer s.timed(time.Now())
+	m := s.model(a.Batch.Model)
+	for i, child := range a.Children {
+		if nodes := m.class(a.Batch).Cut.Nodes; len(child) == 0 && len(nodes[nodes[a.Index].Children[i]].Links) > 0 {
+			s.Fatal("a join was given a proof that had been dropped")
+		}
+	}
+	if s.planner.Deliver(s.now, p.name, a.ID) == nil {
+		return
+	}
+	var answer *dispute.Answer
+	if p.spoil != nil {
+		answer = p.spoil(a)
+	}
+	switch {
+	case answer != nil:
+	case s.rand.Float64() < p.faults.corrupt:
+		if !s.planner.Trusts(a) {
+			s.planner.Rejected(s.now, a, "corrupt")
+			return
+		}
+		answer = m.pretend(a, 0)
+		s.forged[&answer.Data[0]] = true
+	case slices.ContainsFunc(a.Children, func(child []byte) bool { return len(child) > 0 && s.forged[&child[0]] }):
+		s.planner.Failed(s.now, a, "a child does not verify")
+		return
+	case s.rand.Float64() < p.faults.lie:
+		answer = m.pretend(a, 1+s.rand.Uint64N(1<<31))
+	default:
+		answer = m.pretend(a, 0)
+	}
+	answer.Unchecked = s.planner.Trusts(a)
+	s.planner.Answered(s.now, a, answer)
+}

@@ -1,0 +1,102 @@
+package plan
+
+import (
+	"testing"
+	"time"
+)
+
+// These are the cases in which counting provers and requests, and not work, went wrong on real clusters.
+
+var brisk = Config{Deadline: 40 * time.Second, Target: 5 * time.Second}
+
+// steadily offers each model's rate, as the tenant of the same number.
+func (s *sim) steadily(d time.Duration, rates ...float64) {
+	for end := s.now.Add(d); s.now.Before(end); s.advance() {
+		for i, rate := range rates {
+			for range s.arrivals(rate) {
+				s.submit(i, s.models[i])
+			}
+		}
+	}
+}
+
+func (s *sim) expectOnTime() {
+	s.Helper()
+	s.drain()
+	s.Log(s)
+	if s.failed > 0 || s.quantile(0.99) >= s.config.Deadline.Seconds() {
+		s.Error("accepted work was late")
+	}
+}
+
+func TestSmallProversBesideALargeOneMakeNothingLate(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, brisk, separate(1, 4))
+	s.mustPublish(inCuts(1, 4, 0.01, 64))
+	s.steadily(45*time.Second, 100)
+	s.join(separate(4, 1)...)
+	s.steadily(3*time.Second, 0)
+	s.steadily(6*time.Second, 8000)
+	s.expectOnTime()
+}
+
+func TestProversThatShareCoresInSecretMakeNothingLate(t *testing.T) {
+	t.Parallel()
+	provers := crowd(8, 8)
+	provers[0].host.hidden = true
+	s := newCluster(t, 1, brisk, provers)
+	s.mustPublish(inCuts(1, 2, 0.01, 2))
+	for range 3 {
+		s.steadily(2*time.Minute, 1)
+		s.steadily(3*time.Second, 20_000)
+		s.expectOnTime()
+	}
+}
+
+func TestAFullClusterMayLoseAFifthOfItsProvers(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, prompt, with(faults{stall: 0.005}, separate(10, 2)))
+	s.mustPublish(inCuts(1, 6, 0.01, 8, 64))
+	s.run(10_000, 3*time.Minute)
+	s.kill(s.provers[:2]...)
+	s.reset()
+	s.run(10_000, 2*time.Minute)
+	s.expectOnTime()
+}
+
+func TestAVersionThatWasSlowOnceIsMeasuredAgainBesideOtherTraffic(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, brisk, separate(2, 4))
+	s.mustPublish(inCuts(1, 1, 0.001, 2))
+	with(faults{stall: 1, hold: 8 * time.Second}, s.provers)
+	s.mustPublish(inCuts(2, 1, 0.001, 2))
+	with(faults{}, s.provers)
+	s.steadily(time.Minute, 20, 0)
+	s.steadily(time.Minute, 20, 1)
+	s.reset()
+	s.steadily(time.Minute, 20, 1)
+	s.keptPromises()
+}
+
+func TestAFloodOfADearModelLeavesRoomForACheapOne(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, brisk, separate(2, 4))
+	s.mustPublish(inCuts(1, 2, 0.056, 8), inCuts(2, 1, 0.001, 2))
+	s.steadily(3*time.Minute, 1000, 400)
+	s.expectOnTime()
+	if s.refused[1] > 0 {
+		t.Errorf("a tenant that uses a twentieth of the capacity had %d of %d refused", s.refused[1], s.offered[1])
+	}
+}
+
+func TestFortyModelsAreServedOnTime(t *testing.T) {
+	t.Parallel()
+	s, rates := newCluster(t, 1, prompt, separate(2, 4)), make([]float64, 40)
+	for i := range rates {
+		m := inCuts(byte(i), 2, 0.0002, 2)
+		m.Resident, rates[i] = 1<<20, 35.0/40
+		s.mustPublish(m)
+	}
+	s.steadily(5*time.Minute, rates...)
+	s.keptPromises()
+}
