@@ -2,6 +2,7 @@ package importer
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
@@ -65,6 +66,9 @@ func (im *importer) maxPool(n *onnx.Node, in []value) (value, error) {
 	// Integers are pooled less their zero point, so that nothing is added only to be taken off again.
 	input, offset := in[0], int32(0)
 	x, ok := input.(*activation)
+	if ok && x.kind == call && len(x.dims) > 2 {
+		return im.maxPoolOfFunction(n, x)
+	}
 	if ok && isQuantized(x.typ) && x.kind == held {
 		input, offset = &activation{x.dims, x.typ, im.integersOf(x.expr)}, x.offset
 	}
@@ -80,6 +84,41 @@ func (im *importer) maxPool(n *onnx.Node, in []value) (value, error) {
 	y := im.hold(t, dims, axes, c.scale)
 	y.typ, y.offset = typeOf(input), offset
 	return y, nil
+}
+
+// maxPoolOfFunction pools a float function of bytes, such as a Tanh that the quantizer left as it was. It pools each
+// value's rank among those of its channel, which is exact.
+func (im *importer) maxPoolOfFunction(n *onnx.Node, x *activation) (value, error) {
+	p, channels, inner := compile(x.expr), x.dims[1], onnx.Count(x.dims[2:])
+	source := p.sources[0]
+	if len(p.sources) > 1 || source.kind != held || im.b.Range(source.tensor).Len() > tensor.Byte.Len() ||
+		!p.alike(func(i int) int { return i / inner % channels * inner }) {
+		return nil, errNotQuantized
+	}
+	r, axes := im.b.Range(source.tensor), imageAxes(x.dims)
+	sorted := make([][]float32, channels)
+	for c := range sorted {
+		sorted[c] = mapped(tensor.Count(int(r.Lo), int(r.Hi)+1), func(v int) float32 { return p.run(c*inner, [2]int32{int32(v)}) })
+		slices.Sort(sorted[c])
+		if math.IsNaN(float64(sorted[c][0])) {
+			return nil, errors.New("its input can be NaN")
+		}
+	}
+	bytes := im.arrange(im.integersOf(source).pick(transposed(x.dims, axes)), shapeOf(x.dims, axes))
+	ranks := im.b.ChannelTable(bytes, func(c int, v int32) int32 {
+		rank, _ := slices.BinarySearch(sorted[c], p.run(c*inner, [2]int32{v}))
+		return int32(rank)
+	})
+	y, err := im.maxPool(n, []value{im.hold(ranks, x.dims, axes, 1)})
+	if err != nil {
+		return nil, err
+	}
+	unrank := &function{name: n.Op, apply: func(x arguments) float64 { return float64(sorted[int(x[1])][min(max(int(x[0]), 0), len(sorted[0])-1)]) }}
+	channel := scalar(0)
+	if !p.uniform() {
+		channel = constantOf(onnx.Float, channelDims(x.dims), tensor.Count(0, channels)...)
+	}
+	return im.callOn(unrank, dimsOf(y), x.typ, []value{y, channel})
 }
 
 func (im *importer) maxAlong(x model.TensorID, axis int, w window) model.TensorID {

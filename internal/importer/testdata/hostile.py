@@ -204,6 +204,7 @@ class RandomNet(Net):
     def image_pool(self, x, shape):
         op = self.r.choice(["MaxPool", "MaxPool", "AveragePool", "AveragePool", "GlobalMaxPool", "GlobalAveragePool"])
         attributes = {} if "Global" in op else self.window(shape, op) | self.some(ceil_mode=1)
+        x = self.step_binary(self.step_unary(x, shape), [1, *shape[1:2]] + [1] * (len(shape) - 2)) if self.r.random() < 0.2 else x
         attributes |= self.some(count_include_pad=1) if op == "AveragePool" else {}
         if "Average" not in op or self.r.random() < 0.6:
             return self(op, x, **attributes)

@@ -91,6 +91,13 @@ def squeeze_and_excite(n):
     return n.model(conv(n, n("PRelu", x, n.vector(6).reshape(6, 1, 1)), 6, 2, 3, 3))
 
 
+def faces(n):
+    """Pools after functions that have no integer kernel."""
+    x = n("PRelu", conv(n, n.input(3, 10, 10), 3, 5, 3, 3), n.vector(5).reshape(5, 1, 1))
+    x = n("Tanh", conv(n, n("MaxPool", x, kernel_shape=[3, 3], strides=[2, 2], pads=[1] * 4), 5, 4, 1, 1))
+    return n.model(conv(n, n("MaxPool", x, kernel_shape=[2, 2], strides=[2, 2]), 4, 3, 2, 2))
+
+
 def unet(n):
     x = relu_conv(n, n.input(2, 4, 6), 2, 4, 3, 3, pads=[1] * 4)
     small = relu_conv(n, x, 4, 8, 2, 2, strides=[2, 2])
@@ -99,4 +106,4 @@ def unet(n):
     return n.model(conv(n, n("Concat", x, repeated, spread, axis=1), 15, 1, 1, 1))
 
 
-FLOAT = {f.__name__: f for f in (vgg, resnet, mobilenet, grouped, inception, sound, keras, normalized, averaged, squeeze_and_excite, unet)}
+FLOAT = {f.__name__: f for f in (vgg, resnet, mobilenet, grouped, inception, sound, keras, normalized, averaged, squeeze_and_excite, faces, unet)}
