@@ -36,13 +36,15 @@ func (im *importer) castTo(v value, to onnx.Type) (value, error) {
 		return &activation{x.dims, to, &e}, nil
 	case (to == onnx.Float || to == onnx.Bool) && x.mayOverflow():
 		return nil, errCastOverflows
-	case to == onnx.Bool:
+	case to == onnx.Bool && from != onnx.Double:
 		nonzero := unary(func(x float64) float64 { return truth(x != 0) }, 0)
 		nonzero.name = "Cast to bool"
 		e, err := newCall(&nonzero, x.expr)
 		return &activation{x.dims, to, e}, err
 	case to == onnx.Float && x.contains(func(e *expr) bool { return e.kind == call && e.function.integer }):
 		return nil, errors.New("it makes floats of the result of integer arithmetic: cast first, and compute in float32")
+	case from == onnx.Double && to == onnx.Float || from == onnx.Float && to == onnx.Double && !x.has(rawInput):
+		return &activation{x.dims, to, x.expr}, nil // whatever reads an input rounds it to float32 first
 	case to == onnx.Float && from != onnx.Double || isIndex(to) && !from.IsFloat():
 		return &activation{x.dims, to, x.expr}, nil
 	}

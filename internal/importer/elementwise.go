@@ -150,6 +150,9 @@ func (im *importer) call(name string, n *onnx.Node, in ...value) (value, error) 
 		if slices.Equal(x.dims, dims) {
 			y.expr = cmp.Or(x.plusIntegers(bias), y.expr)
 		}
+		y.expr = im.sumOfProducts(y, in)
+	case name == "Mul":
+		return im.wideProduct(y, in)
 	}
 	return y, nil
 }
@@ -183,7 +186,13 @@ func (im *importer) callOn(f *function, dims []int, typ onnx.Type, in []value) (
 
 func newCall(f *function, args ...*expr) (*expr, error) {
 	e := &expr{kind: call, size: args[0].size, function: f, args: args}
-	if e.terms() > maxTerms {
+	limit := maxTerms
+	if !e.contains(func(e *expr) bool {
+		return e.kind != call && e.kind != literal && e.kind != joined && e.kind != rawInput
+	}) {
+		limit = maxInputTerms
+	}
+	if e.terms() > limit {
 		return e, errors.New("it ends too long a run of float operations: quantize their results")
 	}
 	return e, nil

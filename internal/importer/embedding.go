@@ -57,8 +57,11 @@ func (im *importer) lookUp(table *onnx.Tensor, index *activation) (*activation, 
 	l := &lookup{table: table, rows: table.Dims[0], columns: onnx.Count(table.Dims[1:])}
 	rows, err := index.byParts(func(part *expr) (*expr, error) {
 		sources := compile(part).sources
-		if len(sources) != 1 || sources[0].kind != rawInput {
-			return nil, errors.New("its indices are computed by the model, and only those of an input are supported")
+		switch {
+		case (part.kind == held || part.kind == literal) && im.span(part).Within(tensor.Range{Hi: int64(l.rows) - 1}):
+			return part, nil
+		case len(sources) != 1 || sources[0].kind != rawInput:
+			return nil, errors.New("its indices are computed by the model, and could be out of range: " + prepareAdvice)
 		}
 		return im.readRows(part, l.rows)
 	})
@@ -100,6 +103,9 @@ func (im *importer) lowerLookup(p *program, q quantization) (*expr, error) {
 		starts := im.b.Constant(tensor.Ints(source.shape[1:], strided([]int{copies}, []int{l.rows}, 0)))
 		indices = im.b.Sum(source.shape[1:], tensor.Times(1, im.b.Whole(indices)), tensor.Times(1, im.b.Whole(starts)))
 	}
-	table := im.b.Constant(tensor.Ints(tensor.Shape{l.columns, copies * l.rows}, values))
-	return im.result(im.b.Gather(table, indices), source.from, q), nil
+	table := tensor.Ints(tensor.Shape{l.columns, copies * l.rows}, values)
+	if tensor.RangeOf(values).Within(tensor.Int16) {
+		table = tensor.Shorts(table.Shape, mapped(values, func(v int32) int16 { return int16(v) }))
+	}
+	return im.result(im.b.Gather(im.b.Constant(table), indices), source.from, q), nil
 }

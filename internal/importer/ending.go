@@ -37,6 +37,33 @@ func (im *importer) then(x *activation, dims []int, typ onnx.Type, more ...recei
 	return &activation{dims, typ, e}, nil
 }
 
+// wideTail leaves a function of one wide tensor to the verifier, since its table would be too long for a card. It returns
+// any other activation as it is.
+func (im *importer) wideTail(x *activation) *activation {
+	p := compile(x.expr)
+	leaves := slices.DeleteFunc(slices.Clone(p.terms), func(t term) bool { return t.kind == call || t.kind == literal })
+	if len(leaves) != 1 || leaves[0].kind != held && leaves[0].kind != joined {
+		return x
+	}
+	last, err := im.then(&activation{x.dims, onnx.Float, leaves[0].expr}, x.dims, onnx.Float)
+	if err != nil {
+		return x
+	}
+	exprs := make([]*expr, len(p.terms))
+	for i, t := range p.terms {
+		exprs[i] = new(*t.expr)
+		exprs[i].args = picked(exprs, t.operands)
+		if t.expr == leaves[0].expr {
+			exprs[i] = last.expr
+		}
+	}
+	_, _, err = chain(exprs[len(exprs)-1])
+	if err != nil {
+		return x
+	}
+	return &activation{x.dims, x.typ, exprs[len(exprs)-1]}
+}
+
 // ownStages returns those that give a leaf's elements.
 func (e *expr) ownStages() []receipt.Stage {
 	if e.kind == ending && e.from != nil {

@@ -12,8 +12,10 @@ const quantizeAdvice = "quantize it with onnxruntime.quantization.quantize_stati
 // qdqAdvice is for a node that was left in floats. The QOperator form leaves so every operator that has no integer kernel.
 const qdqAdvice = "take the float model and quantize it with quantize_static(…, quant_format=QuantFormat.QDQ), leaving out no node"
 
+const prepareAdvice = "give the float model to Python's sliceproof.prepare(model, samples, out)"
+
 // ErrFloatModel is Import's answer to a model that has not been quantized.
-var ErrFloatModel = errors.New("this is a float model, and only 8-bit models can be proved: " + quantizeAdvice)
+var ErrFloatModel = errors.New("this is a float model, and only quantized ones can be proved: " + prepareAdvice)
 
 // An UnsupportedError lists the nodes that keep a model from being imported.
 type UnsupportedError struct {
@@ -60,9 +62,9 @@ func unknownOperator(op string) error {
 	const unsupported = "this operator is not supported: "
 	switch op {
 	case "DynamicQuantizeLinear", "DynamicQuantizeMatMul", "MatMulInteger", "MatMulIntegerToFloat", "MatMulNBits":
-		return errors.New("dynamic and weight-only quantization are not supported: take the float model and " + quantizeAdvice)
-	case "OneHotEncoder", "OneHot", "LabelEncoder", "CategoryMapper", "Imputer":
-		return errors.New(unsupported + "do that step before sending the request, or use an embedding table (Gather on an int64 input)")
+		return errors.New("dynamic and weight-only quantization are not supported: " + prepareAdvice + ", or else this one")
+	case "OneHotEncoder", "OneHot", "CategoryMapper", "Imputer":
+		return errors.New(unsupported + prepareAdvice)
 	}
-	return errors.New(unsupported + "build the model from those that docs/models.md lists")
+	return errors.New(unsupported + prepareAdvice + ", which knows many more")
 }

@@ -20,6 +20,7 @@ type expr struct {
 
 	tensor   model.TensorID  // held, ending
 	offset   int32           // held
+	wide     bool            // held: whether it was dequantized from 16 bits
 	scales   []float32       // held, accumulated: one, or one for each index of the shape's first axis
 	product  *product        // accumulated
 	lookup   *lookup         // lookedUp

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 const maxArity = 5
@@ -17,6 +18,9 @@ type function struct {
 	name    string // of its operator
 	apply   func(x arguments) float64
 	integer bool // whether the graph computes it on indices
+
+	stages       []receipt.Stage // of a LabelEncoder, which has no apply
+	distribution *distribution   // that a Softmax's results are
 
 	// Between its turns, the function is monotone in each argument, and is NaN only if it
 	// is at an end. No such list will do for an argument that is wild, given those before it.

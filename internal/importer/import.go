@@ -50,7 +50,7 @@ func Import(file []byte) (*model.Model, error) {
 func importTrees(g *onnx.Graph) (*model.Model, error) {
 	var unsupported []UnsupportedNode
 	m, err := trees.Import(g, func(n *onnx.Node, reason error) {
-		unsupported = append(unsupported, UnsupportedNode{cmp.Or(n.Name, n.Out[0]), n.Op, reason.Error()})
+		unsupported = append(unsupported, UnsupportedNode{nameOf(n), n.Op, reason.Error()})
 	})
 	if unsupported != nil {
 		return nil, &UnsupportedError{unsupported}
@@ -68,18 +68,20 @@ type importer struct {
 	// many requests, and every activation has a 1 there instead.
 	batch int
 
-	inputs     []*input
-	quantized  map[quantizedExpr]*expr       // so that nothing is computed twice
-	derived    map[model.TensorID]derivation // the tensors that are tables of another
-	unbiased   map[model.TensorID]bool       // quantized products whose bias may be still to come
-	counted    map[*onnx.Tensor]bool         // among the parameters
-	parameters int
+	inputs        []*input
+	quantized     map[quantizedExpr]*expr         // so that nothing is computed twice
+	derived       map[model.TensorID]derivation   // the tensors that are tables of another
+	unbiased      map[model.TensorID]bool         // quantized products whose bias may be still to come
+	distributions map[model.TensorID]distribution // the codes of softmaxes
+	counted       map[*onnx.Tensor]bool           // among the parameters
+	parameters    int
 }
 
 func newImporter(g *onnx.Graph, batch int) *importer {
 	return &importer{
 		graph: g, batch: batch, values: map[string]value{}, quantized: map[quantizedExpr]*expr{},
 		derived: map[model.TensorID]derivation{}, unbiased: map[model.TensorID]bool{}, counted: map[*onnx.Tensor]bool{},
+		distributions: map[model.TensorID]distribution{},
 	}
 }
 
@@ -92,12 +94,15 @@ func (im *importer) run() (_ *model.Model, err error) {
 		im.values[t.Name] = &constant{Tensor: t}
 	}
 	inputErr := im.declareInputs()
-	var unsupported []UnsupportedNode
+	unsupported := im.maskedCalibration()
+	if unsupported != nil {
+		return nil, &UnsupportedError{unsupported}
+	}
 	for _, n := range im.graph.Nodes {
-		im.b.Name = cmp.Or(n.Name, n.Out[0])
+		im.b.Name = nameOf(n)
 		err := im.apply(n)
 		if err != nil {
-			unsupported = append(unsupported, UnsupportedNode{cmp.Or(n.Name, n.Out[0]), n.Op, err.Error()})
+			unsupported = append(unsupported, UnsupportedNode{nameOf(n), n.Op, err.Error()})
 		}
 	}
 	// An odd input often comes with the odd operator that reads it, which is the more useful of the two to hear about.
@@ -110,6 +115,8 @@ func (im *importer) run() (_ *model.Model, err error) {
 	}
 	return im.finish()
 }
+
+func nameOf(n *onnx.Node) string { return cmp.Or(n.Name, n.Out[0]) }
 
 func isFloatModel(g *onnx.Graph) bool {
 	return !slices.ContainsFunc(g.Inputs, func(v onnx.Value) bool { return isByte(v.Type) }) &&

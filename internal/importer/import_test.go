@@ -19,15 +19,15 @@ import (
 func TestImportSaysWhatIsWrong(t *testing.T) {
 	type g = *testGraph
 	for want, build := range map[string]func(g) string{
-		"float model, and only 8-bit models can be proved: quantize it with onnxruntime.quantization.quantize_static": func(g g) string {
+		"float model, and only quantized ones can be proved: give the float model to Python's sliceproof.prepare": func(g g) string {
 			return g.node("Softmax", g.node("MatMul", g.input(onnx.Float, 1, 3), g.tensor(onnx.Float, []int{3, 2}, 1)))
 		},
-		`node "myLRN" (LRN): this operator is not supported: build the model from`: func(g g) string { return g.node("LRN", g.x()) },
-		"only arithmetic with constants can follow a Softmax":                      func(g g) string { return g.product(g.fake(g.node("Softmax", g.x()), 0.1)) },
-		"only over all of a request's values":                                      func(g g) string { return g.node("Softmax", g.fake(g.input(onnx.Float, 1, 2, 3), 1)) },
+		`node "myLRN" (LRN): this operator is not supported: give the float model`: func(g g) string { return g.node("LRN", g.x()) },
+		"calibrates on the huge constant of an attention mask":                     func(g g) string { return g.product(g.fake(g.node("Softmax", g.fake(g.x(), 39)), 0.1)) },
+		"only along the last axis, at the end":                                     func(g g) string { return g.product(g.fake(g.node("LogSoftmax", g.x()), 0.1)) },
 		"a label for each":                                                         func(g g) string { return g.node("ZipMap", g.x()) },
-		"its indices are computed by the model": func(g g) string {
-			return g.node("Gather", g.weights(9, 3), g.with("ArgMax", map[string]any{"axis": 1}, g.x()))
+		"its indices are computed by the model, and could be out of range": func(g g) string {
+			return g.node("Gather", g.weights(2, 3), g.with("ArgMax", map[string]any{"axis": 1}, g.x()))
 		},
 		"only a Clip and adding a small constant": func(g g) string {
 			return g.node("Gather", g.weights(9, 3), g.node("Sub", g.input(onnx.Int64, 1, 1), g.ints(1<<24+1)))
@@ -81,7 +81,6 @@ func TestImportSaysWhatIsWrong(t *testing.T) {
 		`input "x0": its shape is left open`: func(g g) string { return g.input(onnx.Uint8, 1, onnx.Symbolic) },
 		`input "x0": it is uint16`:           func(g g) string { g.input(onnx.Uint16, 1, 3); return g.x() },
 		`it quantizes int64 values`:          func(g g) string { return g.fake(g.input(onnx.Int64, 1, 3), 1) },
-		`input "x0": no output depends`:      func(g g) string { g.x(); return g.x() },
 		"not computed from the inputs":       func(g g) string { g.x(); return g.tensor(onnx.Int8, nil, 1) },
 		`nothing defines "ghost"`:            func(g g) string { return g.node("Add", g.x(), "ghost") },
 		`"t0" depends on itself`:             func(g g) string { return g.node("Relu", "t0") },

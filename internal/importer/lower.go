@@ -18,6 +18,8 @@ import (
 // maxTableCells bounds the rows of a function's tables together. A function that would need more is listed by its steps.
 const maxTableCells = 1 << 24
 
+var errTooManySteps = errors.New("each of its channels would need a table of its own, with too many codes: " + prepareAdvice)
+
 type quantizedExpr struct {
 	e *expr
 	q quantization
@@ -91,9 +93,9 @@ func (im *importer) lowerFunction(e *expr, dims []int, q quantization) (*expr, e
 	from := source.from
 	switch {
 	case examples != nil && source.kind == accumulated:
-		y, plain := im.requantize(e, q)
-		if plain {
-			return im.result(y, from, q), nil
+		y, err := im.requantize(e, dims, q)
+		if y != nil || err != nil {
+			return y, err
 		}
 		x = im.accumulators(source.product)
 	case examples != nil && source.size >= source.shape.Len():
@@ -108,6 +110,9 @@ func (im *importer) lowerFunction(e *expr, dims []int, q quantization) (*expr, e
 		}
 	}
 	y, err := im.emitFunction(p, x, examples, q)
+	if err == nil {
+		im.noteDistribution(e, x, y, q)
+	}
 	return im.result(y, from, q), err
 }
 
@@ -194,6 +199,9 @@ func (im *importer) emitFunction(p *program, x model.TensorID, examples []int, q
 		return im.emitTable(derivation{x, len(examples), func(c int, v int32) int32 {
 			return q.quantize(p.run(at(examples, c), [2]int32{v}))
 		}}), nil
+	}
+	if int64(len(examples))*q.codes().Len() > maxTableCells {
+		return x, errTooManySteps
 	}
 	lists, errs := make([][]model.Step, len(examples)), make([]error, len(examples))
 	parallel.For(len(examples), func(c int) {

@@ -152,6 +152,7 @@ func (im *importer) multiply(n *onnx.Node, left, right value) (*activation, erro
 	if fixedSide < 0 && term.Summed[0] == 1 {
 		term.Summed = nil
 	}
+	term = im.weightedMean(shapeOf(dims, axes), term)
 	return im.product(dims, axes, mapped(weightScales, func(w float32) float32 { return scale * w }), term)
 }
 

@@ -14,6 +14,7 @@ import (
 var mlOperators = map[string]operator{
 	"Scaler":                {1, true, (*importer).scaler},
 	"ArrayFeatureExtractor": {2, true, (*importer).extractFeatures},
+	"LabelEncoder":          {1, true, (*importer).labelEncoder},
 	"ZipMap":                {1, true, (*importer).zipMap},
 }
 
@@ -50,7 +51,8 @@ func (im *importer) extractFeatures(n *onnx.Node, in []value) (value, error) {
 		return im.take(in[0], -1, columns, len(columns))
 	}
 	labels, ok := in[0].(*constant)
-	if !ok || len(labels.Dims) != 1 || !class.has(ending) || !isIndex(class.typ) || labels.Len() == 0 {
+	proved := ok && class.kind == held && im.span(class.expr).Within(tensor.Range{Hi: int64(labels.Len()) - 1})
+	if !ok || len(labels.Dims) != 1 || !class.has(ending) && !proved || !isIndex(class.typ) || labels.Len() == 0 {
 		return nil, errors.New("with indices that depend on the request, it is supported only for naming the class that an ArgMax chose")
 	}
 	// Its result is one row, however many requests there are, so a fixed batch lasts only if that is flattened at once.

@@ -26,7 +26,7 @@ const (
 // operators holds every family's, by name.
 var operators = merged(
 	quantizationOperators, elementwiseOperators(), constantOperators, shapeOperators, rearrangingOperators,
-	matrixOperators, reducingOperators, convolutionOperators, poolingOperators, softmaxOperators, mlOperators,
+	matrixOperators, reducingOperators, convolutionOperators, poolingOperators, softmaxOperators, normalizingOperators, mlOperators,
 )
 
 func merged(families ...map[string]operator) map[string]operator {

@@ -15,7 +15,7 @@ import (
 
 var datatypes = map[onnx.Type]string{
 	onnx.Float: "FP32", onnx.Int8: "INT8", onnx.Uint8: "UINT8", onnx.Int64: "INT64", onnx.Int32: "INT32", onnx.Bool: "BOOL",
-	onnx.String: "BYTES",
+	onnx.String: "BYTES", onnx.Double: "FP64",
 }
 
 // An input is a port, and the tensors of its codes so far. Unless it is of bytes, each comes from one of its readings.
@@ -67,7 +67,7 @@ func (im *importer) declareInput(v onnx.Value) error {
 	switch {
 	case im.batch > 1 && batch > 0:
 		return errMixesRequests
-	case datatypes[v.Type] == "" || v.Type == onnx.String:
+	case datatypes[v.Type] == "":
 		return fmt.Errorf("it is %v, which is not supported", v.Type)
 	case dims == nil || slices.Contains(dims, onnx.Symbolic):
 		return errors.New("its shape is left open: fix every dimension but the batch, as with python -m onnxruntime.tools.make_dynamic_shape_fixed")
@@ -75,6 +75,9 @@ func (im *importer) declareInput(v onnx.Value) error {
 		return fmt.Errorf("it is empty, or too large: the limit is %d values a request", receipt.MaxWidth)
 	}
 	in := &input{Port: newPort(v.Name, v.Type, dims)}
+	if v.Type == onnx.String {
+		in.Vocabulary = im.vocabulary(v.Name)
+	}
 	x := &activation{dims, v.Type, &expr{kind: rawInput, size: in.Width(), shape: tensor.Shape{in.Width()}, input: in}}
 	if isByte(v.Type) || v.Type == onnx.Bool {
 		in.tensors = []model.TensorID{im.b.Input(in.Width())}
@@ -104,7 +107,9 @@ func (im *importer) finish() (*model.Model, error) {
 	}
 	for _, in := range im.inputs {
 		if in.tensors == nil {
-			return nil, fmt.Errorf("input %.80q: no output depends on it: remove it from the graph's inputs", in.Name)
+			// No output depends on it. A port must have a code, so it gets one that is always 0.
+			in.Readings = []receipt.Reading{{Columns: []int{0}, Stages: []receipt.Stage{stage("Constant", 0)}}}
+			in.tensors = []model.TensorID{im.b.Input(1)}
 		}
 		ports[0], tensors[0] = append(ports[0], in.simplified()), append(tensors[0], in.tensors...)
 	}
@@ -134,16 +139,19 @@ func (im *importer) declareOutput(name string) (port receipt.Port, t model.Tenso
 	}
 	port = newPort(name, x.typ, x.dims)
 	c, err := im.codes(x)
+	if err != nil && x.contains(func(e *expr) bool { return e.kind == held && im.span(e).Len() > tensor.Byte.Len() }) {
+		x = im.wideTail(x)
+	}
 	switch {
-	case x.has(ending) || err == nil && im.span(c.integers).Len() > tensor.Byte.Len():
+	case x.has(ending) || err == nil && (im.span(c.integers).Len() > tensor.Byte.Len() || isIndex(x.typ) || x.typ == onnx.Double):
 		x, err = im.then(x, x.dims, x.typ)
 		if err != nil {
 			return port, 0, err
 		}
 		port.Codes, port.Stages, port.Vocabulary = im.b.Shape(x.tensor).Len(), x.stages, x.labels
 		return port, x.tensor, nil
-	case isIndex(x.typ):
-		return port, 0, fmt.Errorf("it is %v, and the only such output that is supported is a class from ArgMax", x.typ)
+	case isIndex(x.typ) || x.typ == onnx.Double || x.typ == onnx.String:
+		return port, 0, fmt.Errorf("it is %v, and such an output must be a class from ArgMax, or a quantized value", x.typ)
 	case x.typ == onnx.Bool:
 		x, err = im.quantize(x, integerQuantization(onnx.Uint8))
 		if err != nil {

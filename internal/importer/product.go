@@ -78,7 +78,7 @@ func (e *expr) withBias(bias []int64) *expr {
 }
 
 // plusIntegers returns x + v if x is a product and v a bias that is already in its accumulators' units, and otherwise
-// nil. Exporters round the product of two scales in different ways, so the units may be a few last places apart.
+// nil.
 func (x *activation) plusIntegers(v value) *expr {
 	bias, ok := v.(*constant)
 	if x.kind != accumulated || !ok || bias.grid == nil || bias.Type != onnx.Int32 {
@@ -87,7 +87,7 @@ func (x *activation) plusIntegers(v value) *expr {
 	element, scale, sameUnits := broadcast(bias.Dims, x.dims), bias.grid.index(bias.Dims), true
 	sum := x.plus(func(i int) int64 {
 		j := scale(int(element[i]))
-		sameUnits = sameUnits && math.Abs(float64(bias.grid.scales[j])/float64(x.parameter(i))-1) <= 0x1p-21
+		sameUnits = sameUnits && sameUnit(bias.grid.scales[j], x.parameter(i))
 		return bias.Int(int(element[i])) - bias.grid.zeros[j]
 	})
 	if !sameUnits {
@@ -125,11 +125,12 @@ func withFloatBias(e *expr) *expr {
 }
 
 // requantize emits ONNX Runtime's requantization of a product, if e is no more than one with a bias and clamps.
-func (im *importer) requantize(e *expr, q quantization) (_ model.TensorID, plain bool) {
+// Otherwise it returns nil.
+func (im *importer) requantize(e *expr, dims []int, q quantization) (*expr, error) {
 	inner, codes := splitClamps(e, q)
 	x := withFloatBias(inner)
 	if x == nil {
-		return 0, false
+		return nil, nil
 	}
 	multipliers := mapped(x.scales, func(scale float32) float32 { return scale / q.scale })
 	if x.product.multiplier != nil {
@@ -146,9 +147,17 @@ func (im *importer) requantize(e *expr, q quantization) (_ model.TensorID, plain
 	if !slices.Equal(bias, x.product.bias) {
 		x = x.withBias(bias)
 	}
-	y := im.b.Requantize(im.accumulators(x.product), compact(multipliers), codes)
-	im.unbiased[y] = !x.product.biased
-	return y, true
+	multipliers = compact(multipliers)
+	if int64(len(multipliers))*codes.Len() > maxTableCells {
+		return nil, errTooManySteps
+	}
+	unbiased := !x.product.biased
+	if len(x.scales) == 1 && x.size < x.shape.Len() {
+		x = im.wholeProduct(x, dims) // so that only the elements in use are paid for
+	}
+	y := im.b.Requantize(im.accumulators(x.product), multipliers, codes)
+	im.unbiased[y] = unbiased
+	return im.result(y, x.from, q), nil
 }
 
 // countBias counts a constant among the parameters if it is the first to be added to a product.

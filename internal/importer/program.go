@@ -8,6 +8,9 @@ import (
 // maxTerms bounds the float operations between one quantization and the next.
 const maxTerms = 64
 
+// maxInputTerms bounds those before the first quantization, which become stages and are not tabulated.
+const maxInputTerms = 256
+
 // A program is an expression laid out for evaluation, the result last.
 type program struct {
 	terms   []term
@@ -97,7 +100,7 @@ func (t *term) leaf(i int, source int32) float32 {
 
 // run evaluates the i-th element, given the integers of at most two sources.
 func (p *program) run(i int, sources [2]int32) float32 {
-	var results [maxTerms]float32
+	results := slices.Grow(make([]float32, 0, maxTerms), len(p.terms))[:len(p.terms)]
 	for k := range p.terms {
 		t := &p.terms[k]
 		if t.kind != call {

@@ -139,7 +139,7 @@ func (e *expr) dequantized(q quantization) *expr {
 	y := *e
 	switch e.kind {
 	case held:
-		y.offset, y.scales = e.offset-q.zero, []float32{q.scale}
+		y.offset, y.scales, y.wide = e.offset-q.zero, []float32{q.scale}, isQuantized(q.typ) && !isByte(q.typ)
 	case literal:
 		y.values = mapped(e.values, func(v float32) float32 { return (v - float32(q.zero)) * q.scale })
 	default:

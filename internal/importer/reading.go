@@ -3,9 +3,7 @@ package importer
 // This file is the float arithmetic before a model's first codes. It goes into the card as stages, and not into the proof.
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"reflect"
 	"slices"
 
@@ -13,77 +11,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/receipt"
 )
-
-func stage(op string, values ...float32) receipt.Stage {
-	s := receipt.Stage{Op: op}
-	for _, v := range values {
-		s.Values = append(s.Values, float64(v))
-	}
-	return s
-}
-
-// period returns the shortest list that gives the values when it is repeated, as a stage's operand is.
-func period(values []float32) []float32 {
-	for n := 1; n <= len(values)/2; n++ {
-		if len(values)%n == 0 && slices.Equal(values[n:], values[:len(values)-n]) {
-			return values[:n]
-		}
-	}
-	return values
-}
-
-// chain returns an expression as its only source and a list of stages, the source's own included.
-func chain(e *expr) (source *expr, stages []receipt.Stage, err error) {
-	if e.kind != call {
-		return e, e.ownStages(), nil
-	}
-	x, operand := e.args[0], e.args[len(e.args)-1]
-	swapped := x.kind == literal
-	if swapped {
-		x, operand = operand, x
-	}
-	name := e.function.name
-	if len(e.args) > 2 || len(e.args) == 2 && operand.kind != literal {
-		return nil, nil, fmt.Errorf("a %s with another activation", name)
-	}
-	source, stages, err = chain(x)
-	switch {
-	case err != nil:
-		return nil, nil, err
-	case name == "Relu":
-		return source, append(stages, stage("Max", 0)), nil
-	case name == "Neg":
-		return source, append(stages, stage("Mul", -1)), nil
-	case slices.Contains([]string{"Round", "Trunc", "Sqrt", "Log"}, name):
-		return source, append(stages, stage(name)), nil
-	case name == "Div" && swapped || !slices.Contains([]string{"Add", "Sub", "Mul", "Div", "Max", "Min"}, name):
-		return nil, nil, errors.New(name)
-	case name == "Sub" && swapped:
-		name, stages = "Add", append(stages, stage("Mul", -1))
-	}
-	values := period(mapped(tensor.Count(0, e.size), operand.parameter))
-	for i, v := range values {
-		if !isFinite(v) && !isClamp(name) {
-			return nil, nil, fmt.Errorf("a %s with infinity", name)
-		}
-		values[i] = min(max(v, -math.MaxFloat32), math.MaxFloat32) // a card is JSON
-	}
-	return source, append(stages, grouped(stage(name, values...))), nil
-}
-
-// grouped lists once each run of a stage's values, if all runs are equally long, as the channels of an image are.
-func grouped(s receipt.Stage) receipt.Stage {
-	run := len(s.Values)
-	for i := 1; i < len(s.Values); i++ {
-		if s.Values[i] != s.Values[i-1] {
-			run = gcd(run, i)
-		}
-	}
-	if run > 1 {
-		s.Values, s.Group = picked(s.Values, strided([]int{len(s.Values) / run}, []int{run}, 0)), run
-	}
-	return s
-}
 
 // read returns the numbers of a reading, which is r once it has the columns and stages of e, a function of an input.
 // from says which number each element of e is, or is nil if they are in order.
@@ -96,7 +23,7 @@ func (im *importer) read(e *expr, r receipt.Reading) (t model.TensorID, from ord
 	}
 	source, r.Stages, err = chain(e)
 	if err != nil {
-		return 0, nil, fmt.Errorf("the graph computes on an input before it quantizes it, with %w, and only arithmetic with constants, Clip, Log and Sqrt can come there: do that step before sending the request", err)
+		return 0, nil, fmt.Errorf("the graph computes on an input before it quantizes it, with %w, which a model card can't do: %s", err, prepareAdvice)
 	}
 	if source.from != nil {
 		r.Columns = mapped(source.from, func(i int32) int { return int(i) })

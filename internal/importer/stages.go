@@ -1,0 +1,190 @@
+package importer
+
+// This file turns float arithmetic on one input, or on a model's last codes, into a card's stages.
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func stage(op string, values ...float32) receipt.Stage {
+	s := receipt.Stage{Op: op}
+	for _, v := range values {
+		s.Values = append(s.Values, float64(v))
+	}
+	return s
+}
+
+// chain returns an expression as its only source and a list of stages, the source's own included.
+func chain(e *expr) (source *expr, stages []receipt.Stage, err error) {
+	p := compile(e)
+	if len(p.sources) != 1 {
+		return nil, nil, errors.New("another activation")
+	}
+	list := &stageList{}
+	operands := make([]operand, len(p.terms))
+	for i, t := range p.terms {
+		switch {
+		case t.kind == literal:
+			operands[i].values = period(mapped(tensor.Count(0, t.size), t.parameter))
+		case t.kind == call:
+			operands[i] = list.call(t.function, picked(operands, t.operands))
+		case source == nil:
+			source, list.stages = t.expr, t.ownStages()
+			operands[i].vector = len(list.stages)
+		case len(t.stages) != len(source.stages) || len(t.stages) > 0 && &t.stages[0] != &source.stages[0]:
+			return nil, nil, errors.New("another activation")
+		default:
+			operands[i].vector = len(source.ownStages())
+		}
+	}
+	return source, list.stages, list.err
+}
+
+// An operand is some constants, or else the number of a vector.
+type operand struct {
+	values []float32
+	vector int
+}
+
+func number(v float32) operand { return operand{values: []float32{v}} }
+
+// A stageList is stages under construction, and the first reason why they can't be made.
+type stageList struct {
+	stages []receipt.Stage
+	err    error
+}
+
+// call adds the stages of one function.
+func (l *stageList) call(f *function, in []operand) operand {
+	x, y := in[0], in[len(in)-1]
+	switch f.name {
+	case "Abs", "Round", "Trunc", "Floor", "Sqrt", "Exp", "Log", "Div", "Less", "Where":
+		return l.add(f.name, in...)
+	case "Add", "Mul", "Max", "Min", "Equal":
+		if x.values != nil {
+			x, y = y, x
+		}
+		return l.add(f.name, x, y)
+	case "Sub":
+		if x.values != nil {
+			return l.add("Add", l.add("Mul", y, number(-1)), x)
+		}
+		return l.add("Sub", x, y)
+	case "Relu":
+		return l.add("Max", x, number(0))
+	case "Neg":
+		return l.add("Mul", x, number(-1))
+	case "Reciprocal":
+		return l.add("Div", number(1), x)
+	case "Greater":
+		return l.add("Less", y, x)
+	case "Not":
+		return l.add("Equal", x, number(0))
+	case "IsNaN":
+		return l.add("Equal", l.add("Equal", x, x), number(0))
+	case "Cast to bool":
+		return l.add("Equal", l.add("Equal", x, number(0)), number(0))
+	case "Sigmoid":
+		return l.add("Copy", l.double("Div", number(1), l.double("Add", l.double("Exp", l.add("Mul", x, number(-1))), number(1))))
+	case "Pow":
+		if x.values == nil && len(y.values) == 1 && isFinite(y.values[0]) {
+			return l.power(x, y.values[0])
+		}
+	case "LabelEncoder":
+		l.add("Copy", x) // its stages take the latest vector
+		l.stages = append(l.stages, f.stages...)
+		return operand{vector: len(l.stages)}
+	}
+	l.fail(errors.New(f.name))
+	return l.add("Copy", x)
+}
+
+func (l *stageList) power(x operand, exponent float32) operand {
+	whole := int(min(max(exponent, -exponent), 9))
+	if float32(math.Trunc(float64(exponent))) != exponent {
+		return l.add("Copy", l.double("Exp", l.double("Mul", l.double("Log", x), number(exponent))))
+	}
+	if whole == 0 || whole == 9 {
+		l.fail(fmt.Errorf("the power %v", exponent))
+	}
+	y := x
+	for range whole - 1 {
+		y = l.double("Mul", y, x)
+	}
+	if exponent < 0 {
+		y = l.double("Div", number(1), y)
+	}
+	return l.add("Copy", y)
+}
+
+func (l *stageList) fail(err error) {
+	if l.err == nil {
+		l.err = err
+	}
+}
+
+// add adds an elementwise stage. Constants that come last are its own values, and any others get a stage of their own.
+func (l *stageList) add(op string, in ...operand) operand {
+	s := receipt.Stage{Op: op}
+	for i, x := range in {
+		values := slices.Clone(x.values)
+		for j, v := range values {
+			if !isFinite(v) && !isClamp(op) {
+				l.fail(fmt.Errorf("a %s with infinity", op))
+			}
+			values[j] = min(max(v, -math.MaxFloat32), math.MaxFloat32) // a card is JSON
+		}
+		switch {
+		case values == nil:
+			s.In = append(s.In, x.vector)
+		case i > 0 && i == len(in)-1:
+			own := grouped(stage(op, values...))
+			s.Values, s.Group = own.Values, own.Group
+		default:
+			l.stages = append(l.stages, stage("Constant", values...))
+			s.In = append(s.In, len(l.stages))
+		}
+	}
+	if slices.Equal(s.In, []int{len(l.stages)}) {
+		s.In = nil
+	}
+	l.stages = append(l.stages, s)
+	return operand{vector: len(l.stages)}
+}
+
+// double is add for a stage that doesn't round to float32.
+func (l *stageList) double(op string, in ...operand) operand {
+	y := l.add(op, in...)
+	l.stages[len(l.stages)-1].Double = true
+	return y
+}
+
+// period returns the shortest list that gives the values when it is repeated, as a stage's operand is.
+func period(values []float32) []float32 {
+	for n := 1; n <= len(values)/2; n++ {
+		if len(values)%n == 0 && slices.Equal(values[n:], values[:len(values)-n]) {
+			return values[:n]
+		}
+	}
+	return values
+}
+
+// grouped lists once each run of a stage's values, if all runs are equally long, as the channels of an image are.
+func grouped(s receipt.Stage) receipt.Stage {
+	run := len(s.Values)
+	for i := 1; i < len(s.Values); i++ {
+		if s.Values[i] != s.Values[i-1] {
+			run = gcd(run, i)
+		}
+	}
+	if run > 1 {
+		s.Values, s.Group = picked(s.Values, strided([]int{len(s.Values) / run}, []int{run}, 0)), run
+	}
+	return s
+}
