@@ -15,9 +15,9 @@ const (
 // Cut returns min(n, layers) slices, and at least one, of about equal cost. A
 // layer is a product, with the rearrangements before it and the functions that follow it.
 //
-// The dearest slice is as cheap as it can be, since a batch waits for it. Among
-// such cuts, Cut takes the most even one. It uses integers only, so every
-// machine cuts alike.
+// The dearest slice is within a tenth of as cheap as it can be, since a batch waits for it. Among
+// such cuts, Cut takes the one whose costs have the least sum of squares, which is both even and sparing
+// of links. It uses integers only, so every machine cuts alike.
 func (m *Model) Cut(n int) []Slice {
 	starts := m.layerStarts()
 	layers := len(starts) - 1
@@ -27,7 +27,7 @@ func (m *Model) Cut(n int) []Slice {
 	dearest, _ := partition(costs, n, func(before, cost int64) int64 { return max(before, cost) })
 	unit := dearest>>20 + 1 // keeps the squares small
 	_, ends := partition(costs, n, func(before, cost int64) int64 {
-		if cost > dearest {
+		if cost > dearest+dearest/10 {
 			return math.MaxInt64
 		}
 		return before + (cost/unit)*(cost/unit)
