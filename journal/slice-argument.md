@@ -25,15 +25,14 @@ convolutions.
 **One row point.** All tuple lists are padded to one depth, so they end at one point. Everything linear then happens to vectors of one request's size, and a large batch passes over each tensor
 once. Only products of two activations move the row point.
 
-**A view is evaluated by one automaton.** Special cases for plain axes, windows and reshapes would each be cheaper in gates. A gate costs a join about a microsecond, so the general one is 60 lines and
-costs nothing that can be measured.
+**A view is evaluated by one automaton.** Special cases for plain axes, windows and reshapes would each be cheaper in gates. A gate costs a join about a microsecond, and a slice's verifier has tens of thousands
+already, so one general method was preferred.
 
-**The protocol is written once.** The prover runs the verifier, and writes its messages just before they are read. The first version of the whole argument passed 3,000 random programs on its first run, which I put down to
-that: there is no second copy of the order to get wrong.
+**The protocol is written once.** The prover runs the verifier, and writes its messages just before they are read. So there is no second copy of the order to get wrong.
 
 ## Residual sums
 
-A residual sum cost a committed value and a lookup of three limbs, about 30 of 136 core-seconds with their share of the rest. These were the options, in core-seconds saved on 8,192 rows in 8 slices:
+A residual sum cost a committed value and a lookup of three limbs. These were the options, in core-seconds saved on 8,192 rows in 8 slices:
 
 | Option | Saves | |
 |---|---|---|
@@ -47,6 +46,6 @@ The last one pays from about 450 rows, and costs a small batch little, so every 
 
 - I expected pairs of indices to be the larger gain, since the prototype measured 15. Most of that was its lookups' cost before the base-field layer, and it did not count a pushforward
   committed as four separate lists.
-- I expected to need a rewrite that splits large layers. The largest met so far, GPT-2's vocabulary, fits in one task.
+- I expected to need a rewrite that splits large layers. No model tried so far has needed it, so it is not built.
 - I looked for a way to run the forward pass once, which would save 8 core-seconds. Each slice's prover would have to be the one that ran its layers for the whole batch, in turn. That
   gives up proving slices with no messages between provers, so the second pass stays.
