@@ -5,7 +5,8 @@ package only turns arrays into its files, and its files into arrays.
 """
 
 from ._client import Client, Incomplete, Scores
+from ._preparing import prepare
 from ._program import Error, Refused, Unreachable
 from ._verify import Proved, extract, verify
 
-__all__ = ["Client", "Error", "Incomplete", "Proved", "Refused", "Scores", "Unreachable", "extract", "verify"]
+__all__ = ["Client", "Error", "Incomplete", "Proved", "Refused", "Scores", "Unreachable", "extract", "prepare", "verify"]

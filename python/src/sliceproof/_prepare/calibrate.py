@@ -1,0 +1,111 @@
+"""Finding the range of every tensor: what the samples show, and what no input can exceed."""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from .graph import COMPARISONS, MOVES, Array, Tensor, Value, ancestors
+from .writer import Program
+
+_VALUES_AT_ONCE = 1 << 25
+_VALUES_IN_ALL = 1 << 34
+
+_BOUNDS = {
+    **dict.fromkeys([*COMPARISONS, "Sigmoid", "HardSigmoid", "Softmax"], (0, 1)),
+    **dict.fromkeys(["Tanh", "Erf", "Sin", "Cos", "Sign", "Softsign"], (-1, 1)),
+    **dict.fromkeys(["Abs", "Sqrt", "Softplus", "Exp"], (0, math.inf)),
+    **dict.fromkeys(["Gelu", "HardSwish", "Mish"], (-0.375, math.inf)),
+}
+
+
+@dataclass
+class Statistics:
+    least: Array  # of each element of a raw tensor, or of all of any other
+    greatest: Array
+    rms: float
+    bounds: tuple[float, float] = (-math.inf, math.inf)
+
+    def range(self, headroom: float) -> tuple[float, float]:
+        """Returns a range that holds zero, and the samples with room to spare."""
+        lo, hi = float(self.least.min()), float(self.greatest.max())
+        floor = (hi - lo) / 4 or max(hi, -lo) or 1
+        lo, hi = lo - (headroom - 1) * max(abs(lo), floor), hi + (headroom - 1) * max(abs(hi), floor)
+        return min(max(lo, self.bounds[0]), 0), max(min(hi, self.bounds[1]), 0)
+
+
+def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dict[Tensor, Statistics]:
+    """Runs the plain graph on the samples, or on as many as a few minutes allow."""
+    tensors = [t for t in ancestors(results) if not t.strings]
+    measured = [t for t in tensors if t.raw or t.op not in ("Reshape", "Transpose", "Expand")]
+    size = sum(t.size for t in measured)
+    rows = min(len(next(iter(samples.values()))), max(32, _VALUES_IN_ALL // size))
+    program, step = Program(measured, list(samples)), max(1, _VALUES_AT_ONCE // size)
+    found = {t: Statistics(np.array(np.inf), np.array(-np.inf), 0) for t in measured}
+    for first in range(0, rows, step):
+        for t, values in zip(
+            measured, program.run({t: x[first : min(first + step, rows)] for t, x in samples.items()})
+        ):
+            s, axis = found[t], 0 if t.raw else None
+            squares = float(np.vdot(values, values))
+            if not math.isfinite(squares):
+                values = np.where(np.isfinite(values), values, np.nan).astype(np.float64)
+                squares = float(np.nansum(values**2))
+            s.least, s.greatest = (
+                np.fmin(s.least, np.fmin.reduce(values, axis)),
+                np.fmax(s.greatest, np.fmax.reduce(values, axis)),
+            )
+            s.rms = math.hypot(s.rms, math.sqrt(squares / (rows * t.size)))
+    for t in tensors:
+        s = found.get(t) or found[t.source]
+        never = s.least > s.greatest
+        s = found[t] = Statistics(np.where(never, 0, s.least), np.where(never, 0, s.greatest), s.rms)
+        is_mask = t.op == "Input" and t.integer and s.least.min() >= 0 and s.greatest.max() <= 1
+        s.bounds = (0, 1) if is_mask else _bounds(t, found)
+    return found
+
+
+def _bounds(t: Tensor, found: Mapping[Tensor, Statistics]) -> tuple[float, float]:
+    def of(x: Value) -> tuple[float, float]:
+        return found[x].bounds if isinstance(x, Tensor) else (float(x.min()), float(x.max()))
+
+    def hull(*ranges: tuple[float, float]) -> tuple[float, float]:
+        return min(lo for lo, _ in ranges), max(hi for _, hi in ranges)
+
+    def times(a: tuple[float, float], b: tuple[float, float]) -> tuple[float, float]:
+        corners = [x * y if x and y else 0 for x in a for y in b]
+        return min(corners), max(corners)
+
+    match t.op:
+        case "Add" | "Max" | "Min":
+            combine = {"Add": sum, "Max": max, "Min": min}[t.op]
+            lows, highs = zip(*map(of, t.args))
+            return combine(lows), combine(highs)  # type: ignore[operator]
+        case "Mul":
+            return times(of(t.args[0]), of(t.args[1]))
+        case "MatMul":
+            return times(times(of(t.args[0]), of(t.args[1])), (t.source.shape[-1],) * 2)
+        case "ReduceSum":
+            return times(of(t.source), (t.source.size // t.size,) * 2)
+        case "Pow" if not isinstance(t.args[1], Tensor) and (t.args[1] % 2 == 0).all():
+            return 0, math.inf
+        case "Div" if of(t.args[0])[0] >= 0 and of(t.args[1])[0] >= 0:
+            return 0, of(t.args[0])[1] / of(t.args[1])[0] if of(t.args[1])[0] else math.inf
+        case "Exp" if of(t.source)[1] < 80:
+            return 0, math.exp(of(t.source)[1])
+        case "Normalize":
+            return -math.sqrt(t.shape[-1]), math.sqrt(t.shape[-1])
+        case "ArgMax":
+            return 0, t.source.shape[-1] - 1
+        case "Embed":
+            return of(t.args[1])
+        case "Lookup":
+            return of(np.append(t.attributes["values"], t.attributes["default"]))
+        case "Where":
+            return hull(of(t.args[1]), of(t.args[2]))
+        case "Pad" | "AveragePool":
+            return hull(of(t.source), (0, 0))
+    if t.op in MOVES or t.op in ("Concat", "MaxPool", "ReduceMax"):
+        return hull(*map(of, t.args))
+    return _BOUNDS.get(t.op, (-math.inf, math.inf))

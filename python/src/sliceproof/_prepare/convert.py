@@ -1,0 +1,151 @@
+"""Turning an ONNX graph into the plain graph, for one request of known shapes.
+
+Whatever doesn't depend on the request's values is left to ONNX Runtime, a node at a time. That removes all
+arithmetic on shapes, and lets loops unroll.
+"""
+
+from collections import ChainMap
+from collections.abc import Mapping, MutableMapping, Sequence
+from typing import Any
+
+import numpy as np
+import onnx
+from onnx import helper, numpy_helper
+
+from . import graph as g
+from . import ml, operators, patterns, quantized, recurrent
+from .graph import Tensor, Unsupported
+from .node import Node, Runtime
+
+OPERATORS = operators.OPERATORS | ml.OPERATORS | quantized.OPERATORS | recurrent.OPERATORS
+MAX_STEPS = 4096
+
+_BOOLEAN = {"Equal", "Less", "Greater", "LessOrEqual", "GreaterOrEqual", "IsNaN", "IsInf"}
+_FLOAT = set(ml.OPERATORS) - {"ArrayFeatureExtractor"} | set(quantized.OPERATORS)
+
+Scope = MutableMapping[str, tuple[Any, np.dtype[Any]]]  # each name's value, and its type in the file
+
+
+class Converter:
+    def __init__(self, model: onnx.ModelProto) -> None:
+        self.runtime = Runtime(model)
+        self.refusals: list[str] = []
+
+    def graph(self, graph: onnx.GraphProto, scope: Scope) -> list[tuple[Any, np.dtype[Any]]]:
+        for constant in graph.initializer:
+            if constant.name not in scope:
+                value = numpy_helper.to_array(constant)
+                scope[constant.name] = value, value.dtype
+        return self._nodes(graph.node, [output.name for output in graph.output], scope)
+
+    def _nodes(self, nodes: Sequence[onnx.NodeProto], outputs: Sequence[str], scope: Scope) -> list[Any]:
+        for proto in _in_order(nodes, outputs):
+            node = Node(proto, [scope[name] if name else (None, np.dtype(bool)) for name in proto.input], self.runtime)
+            try:
+                results = self._node(node, scope)
+            except Unsupported as reason:
+                self.refusals.append(f"node {proto.name or proto.output[0]!r} ({proto.op_type}): {reason}")
+                # Stand-ins of the right shapes let the rest of the graph be checked too.
+                results = [(Tensor("Unknown", [], y.shape), y.dtype) for y in node.evaluate()]
+            scope.update(zip(proto.output, results))
+        return [scope[name] for name in outputs]
+
+    def _node(self, node: Node, scope: Scope) -> list[Any]:
+        if node.op == "If":
+            if isinstance(node.inputs[0], Tensor):
+                raise Unsupported("its condition depends on the request")
+            return self.graph(node.get("then_branch" if node.inputs[0].all() else "else_branch"), ChainMap({}, scope))
+        if node.op in ("Loop", "Scan"):
+            return self._loop(node, scope)
+        if (
+            node.op in ("Shape", "Size")
+            or not any(isinstance(x, (Tensor, list)) for x in node.inputs)
+            and "Sequence" not in node.op
+        ):
+            if node.op.startswith("Random") or node.op in ("Bernoulli", "Multinomial"):
+                raise Unsupported("it is random")
+            if node.op != "DynamicQuantizeLinear":
+                return [(y, y.dtype) for y in node.evaluate()]
+        if node.op not in OPERATORS:
+            return self._function(node)
+        results = OPERATORS[node.op](node)
+        if isinstance(results, Tensor) and node.op in ("Add", "Sub", "Mul", "Div"):
+            results = patterns.as_normalization(results)
+        dtype = _result_type(node)
+        cast = dtype != object and node.op not in _FLOAT
+        return [
+            (y.astype(dtype) if isinstance(y, np.ndarray) and cast else y, dtype)
+            for y in (results if isinstance(results, tuple) else [results])
+        ]
+
+    def _loop(self, node: Node, scope: Scope) -> list[Any]:
+        body, typed = node.get("body"), list(zip(node.inputs, node.types))
+        scanned = node.get("num_scan_inputs", 0)
+        if any(
+            any(node.get(f"scan_{side}_{what}", [])) for side in ("input", "output") for what in ("axes", "directions")
+        ):
+            raise Unsupported("it scans backward, or along another axis than the first")
+        limit, going = node.inputs[:2] if node.op == "Loop" else (np.array(node.inputs[-1].shape[0]), None)
+        state = typed[2:] if node.op == "Loop" else typed[:-scanned]
+        steps: list[Any] = []
+        while True:
+            if isinstance(limit, Tensor) or isinstance(going, Tensor) or len(steps) > MAX_STEPS:
+                raise Unsupported(f"its number of steps depends on the request, or is over {MAX_STEPS}")
+            if limit is not None and len(steps) >= limit.item() or going is not None and not going.all():
+                break
+            step = np.array(len(steps), np.int64)
+            if node.op == "Loop":
+                inputs = [(step, step.dtype), (np.array(True), np.dtype(bool)), *state]
+            else:
+                inputs = state + [(g.take(x, step, 0), dtype) for x, dtype in typed[-scanned:]]
+            results = self.graph(body, ChainMap({value.name: x for value, x in zip(body.input, inputs)}, scope))
+            if node.op == "Loop":
+                going = results.pop(0)[0]
+            state = results[: len(state)]
+            steps.append(results[len(state) :])
+        return state + [
+            (g.concat([g.reshape(y, (1, *y.shape)) for y, _ in column], 0), column[0][1]) for column in zip(*steps)
+        ]
+
+    def _function(self, node: Node) -> list[Any]:
+        """Converts an operator that ONNX defines in terms of others."""
+        function = node.definition()
+        if function is None:
+            raise Unsupported("prepare doesn't know this operator")
+        scope: Scope = {name: (None, np.dtype(bool)) for name in function.input}
+        scope.update(zip(function.input, zip(node.inputs, node.types)))
+        wanted = [inner for inner, outer in zip(function.output, node.proto.output) if outer]
+        return self._nodes(function.node, wanted, scope)
+
+
+def _result_type(node: Node) -> np.dtype[Any]:
+    if node.op == "Cast":
+        return np.dtype(helper.tensor_dtype_to_np_dtype(node.get("to")))
+    if node.op in _BOOLEAN:
+        return np.dtype(bool)
+    if node.op in ("ArgMax", "ArgMin"):
+        return np.dtype(np.int64)
+    if node.op in _FLOAT:
+        return np.dtype(np.int64 if node.get("values_int64s") else np.float32)
+    return node.types[{"Where": 1, "CastLike": 1, "OneHot": 2}.get(node.op, 0)]
+
+
+def _reads(node: onnx.NodeProto) -> list[str]:
+    graphs = [attribute.g for attribute in node.attribute if attribute.HasField("g")]
+    inner = [name for graph in graphs for child in graph.node for name in _reads(child)]
+    return [*node.input, *inner, *(output.name for graph in graphs for output in graph.output)]
+
+
+def _in_order(nodes: Sequence[onnx.NodeProto], outputs: Sequence[str]) -> list[onnx.NodeProto]:
+    """Lists the nodes that the outputs need, each after those that it reads."""
+    writers: Mapping[str, int] = {name: i for i, node in enumerate(nodes) for name in node.output if name}
+    order, seen = [], set()
+    pending = [(writers[name], False) for name in outputs if name in writers]
+    while pending:
+        i, ready = pending.pop()
+        if ready:
+            order.append(nodes[i])
+        elif i not in seen:
+            seen.add(i)
+            pending += [(i, True)] + [(writers[name], False) for name in _reads(nodes[i]) if name in writers]
+    return order

@@ -1,0 +1,413 @@
+"""The plain graph: what a model does to one request, in a few operators on float tensors of known shapes.
+
+Integers and truth values are floats too. A value is a Tensor if it depends on the request, and otherwise an array.
+The functions here build nodes. They fold constants, and fold gains and biases into the weights that follow them.
+"""
+
+import itertools
+import math
+from collections.abc import Iterable, Sequence
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+Array: TypeAlias = NDArray[Any]
+Shape: TypeAlias = tuple[int, ...]
+
+MOVES = {"Reshape", "Transpose", "Take", "Expand", "Pad"}
+COMPARISONS = {"Less", "Equal"}
+# A model card can do these to an input, so they are computed before anything is rounded.
+CARD_FUNCTIONS = COMPARISONS | {
+    "Add",
+    "Mul",
+    "Div",
+    "Max",
+    "Min",
+    "Where",
+    "Abs",
+    "Floor",
+    "Round",
+    "Sqrt",
+    "Exp",
+    "Log",
+    "Pow",
+}
+
+
+class Unsupported(Exception):
+    """A node has no equivalent in the plain graph."""
+
+
+class Tensor:
+    """The result of one node."""
+
+    _count = itertools.count()
+
+    def __init__(self, op: str, args: Sequence["Value"], shape: Iterable[int], **attributes: Any) -> None:
+        self.op, self.args, self.attributes = op, list(args), attributes
+        self.shape: Shape = tuple(int(d) for d in shape)
+        self.size, self.ndim = math.prod(self.shape), len(self.shape)
+        self.number = next(self._count)  # greater than its arguments'
+        self.base = self  # the earliest tensor of which this one is an elementwise function
+        self.raw = False  # whether a model card can compute it from the request
+        self.integer = self.strings = False
+        self.choice: tuple[Value, Value, Value] | None = None  # the Where that it stands for
+
+    @property
+    def tensors(self) -> list["Tensor"]:
+        return [x for x in self.args if isinstance(x, Tensor)]
+
+    @property
+    def source(self) -> "Tensor":
+        return self.tensors[0]
+
+
+Value: TypeAlias = Tensor | Array
+
+
+def ancestors(results: Iterable[Tensor], known: Iterable[Tensor] = ()) -> list[Tensor]:
+    """Lists the tensors that some results need besides those known, each after its arguments."""
+    seen, pending, found = set(known), list(results), []
+    while pending:
+        t = pending.pop()
+        if t not in seen:
+            seen.add(t)
+            found.append(t)
+            pending += t.tensors
+    return sorted(found, key=lambda t: t.number)
+
+
+def compact(c: Array) -> Array:
+    """Gives length one to every axis along which a constant doesn't change."""
+    for axis in range(c.ndim):
+        first = c.take([0], axis)
+        if (c.take([-1], axis) == first).all() and (c == first).all():
+            c = first
+    return c.reshape(()) if c.size == 1 else c
+
+
+def is_integer(x: Value) -> bool:
+    return x.integer if isinstance(x, Tensor) else x.dtype != object and bool((x == np.rint(x)).all())
+
+
+def is_scaling(t: Tensor) -> bool:
+    """Whether a node adds or multiplies by a constant, which is then its second argument."""
+    return t.op in ("Add", "Mul") and len(t.tensors) == 1 and not isinstance(t.args[1], Tensor)
+
+
+def affine(t: Tensor) -> tuple[Tensor, Array, Array]:
+    """Returns x, gain and bias such that t = x * gain + bias."""
+    gain, bias = np.ones(()), np.zeros(())
+    while is_scaling(t):
+        c = np.asarray(t.args[1])
+        gain, bias = (gain * c, bias) if t.op == "Mul" else (gain, bias + gain * c)
+        t = t.source
+    return t, gain, bias
+
+
+def _ends_a_layer(t: Tensor) -> bool:
+    """Whether t's gain and bias belong to the sum before it, rather than to what follows."""
+    leaf = affine(t)[0]
+    return leaf.op in ("MatMul", "Conv", "ConvTranspose", "Add") and not leaf.raw
+
+
+def _moved(op: str, x: Tensor, result: Iterable[int], **attributes: Any) -> Value:
+    if is_scaling(x) and op not in ("Pad", "Expand") and x.source.shape == x.shape and not _ends_a_layer(x):
+        # Constants move along, so that a later product can take them into its weights.
+        node = Tensor(op, [x], result, **attributes)
+        c = np.asarray(x.args[1])
+        return elementwise(x.op, redo(node, x.source), redo(node, np.broadcast_to(c, x.shape)) if c.ndim else c)
+    t = Tensor(op, [x], result, **attributes)
+    t.raw, t.integer, t.strings = x.raw and op != "Pad", x.integer, x.strings
+    return t
+
+
+def redo(move: Tensor, x: Value) -> Value:
+    """Does to x what a node of MOVES did to its own argument."""
+    match move.op:
+        case "Reshape":
+            return reshape(x, move.shape)
+        case "Expand":
+            return expand(x, move.shape)
+        case "Transpose":
+            return transpose(x, move.attributes["perm"])
+        case "Take":
+            return take(x, move.attributes["indices"], move.attributes["axis"])
+    return pad(x, move.attributes["widths"])
+
+
+def reshape(x: Value, shape: Iterable[int]) -> Value:
+    shape = np.broadcast_to(False, x.size).reshape(tuple(shape)).shape
+    if not isinstance(x, Tensor):
+        return x.reshape(shape)
+    if x.shape == shape:
+        return x
+    if x.op == "Reshape":
+        return reshape(x.source, shape)
+    if x.op == "Concat" and x.size == x.shape[x.attributes["axis"]] == max(shape):
+        axis = shape.index(x.size)
+        return concat([reshape(part, shape[:axis] + (-1,) + shape[axis + 1 :]) for part in x.args], axis)
+    return _moved("Reshape", x, shape)
+
+
+def with_rank(x: Value, rank: int) -> Value:
+    return reshape(x, (1,) * (rank - x.ndim) + x.shape)
+
+
+def transpose(x: Value, perm: Iterable[int]) -> Value:
+    perm = [int(axis) for axis in perm]
+    if not isinstance(x, Tensor):
+        return x.transpose(perm)
+    shape, long_axes = [x.shape[axis] for axis in perm], [axis for axis in perm if x.shape[axis] > 1]
+    return reshape(x, shape) if long_axes == sorted(long_axes) else _moved("Transpose", x, shape, perm=perm)
+
+
+def move_axis(x: Value, source: int, destination: int) -> Value:
+    perm = [axis for axis in range(x.ndim) if axis != source % x.ndim]
+    perm.insert(destination % x.ndim, source % x.ndim)
+    return transpose(x, perm)
+
+
+def take(x: Value, indices: Any, axis: int) -> Value:
+    """Picks some places along an axis, as NumPy's take does."""
+    axis, indices = axis % x.ndim, np.arange(x.shape[axis])[np.asarray(indices, np.int64)]
+    before, after = x.shape[:axis], x.shape[axis + 1 :]
+    if not isinstance(x, Tensor):
+        return np.asarray(x[(slice(None),) * axis + (indices,)])
+    if indices.size == 0:
+        return np.zeros(before + indices.shape + after)
+    if indices.ndim != 1:
+        return reshape(take(x, indices.ravel(), axis), before + indices.shape + after)
+    if np.array_equal(indices, np.arange(x.shape[axis])):
+        return x
+    if x.op == "Concat" and x.attributes["axis"] == axis:
+        first = 0
+        for part in x.args:
+            if first <= indices.min() and indices.max() < first + part.shape[axis]:
+                return take(part, indices - first, axis)
+            first += part.shape[axis]
+    return _moved("Take", x, before + indices.shape + after, indices=indices, axis=axis)
+
+
+def expand(x: Value, shape: Iterable[int]) -> Value:
+    shape = np.broadcast_shapes(x.shape, tuple(shape))
+    x = with_rank(x, len(shape))
+    if not isinstance(x, Tensor):
+        return np.broadcast_to(x, shape)
+    return x if x.shape == shape else _moved("Expand", x.source if x.op == "Expand" else x, shape)
+
+
+def pad(x: Value, widths: Sequence[tuple[int, int]]) -> Value:
+    if not isinstance(x, Tensor):
+        return np.pad(x, widths)
+    return _moved("Pad", x, np.add(x.shape, np.sum(widths, 1)), widths=widths) if np.any(widths) else x
+
+
+def concat(parts: Sequence[Value], axis: int) -> Value:
+    axis %= parts[0].ndim
+    flat: list[Value] = []
+    for part in parts:
+        nested = isinstance(part, Tensor) and part.op == "Concat" and part.attributes["axis"] == axis
+        flat += part.args if isinstance(part, Tensor) and nested else [part] * (part.size > 0)
+    if len(flat) == 1:
+        return flat[0]
+    if not any(isinstance(part, Tensor) for part in flat):
+        return np.concatenate([np.asarray(part) for part in parts], axis)
+    if len(flat) == 2 and isinstance(flat[1], Tensor) and flat[1].op == "Sigmoid" and _is_complement(flat[0], flat[1]):
+        logit = flat[1].source  # of a binary classifier, which then ends in its Sigmoid
+        return elementwise("Sigmoid", concat([mul(logit, -1), logit], axis))
+    shape = list(flat[0].shape)
+    shape[axis] = sum(part.shape[axis] for part in flat)
+    t = Tensor("Concat", flat, shape, axis=axis)
+    t.raw, t.integer = all(isinstance(part, Tensor) and part.raw for part in flat), all(map(is_integer, flat))
+    t.strings = t.source.strings
+    return t
+
+
+def _is_complement(x: Value, of: Tensor) -> bool:
+    leaf, gain, bias = affine(x) if isinstance(x, Tensor) else (None, x, x)
+    return leaf is of and x.shape == of.shape and bool((gain == -1).all() and (bias == 1).all())
+
+
+_FOLDS: dict[str, Any] = {
+    "Add": np.add, "Mul": np.multiply, "Div": np.divide, "Max": np.maximum, "Min": np.minimum, "Pow": np.power,
+    "Less": np.less, "Equal": np.equal, "Where": np.where, "Sigmoid": lambda x: 1 / (1 + np.exp(-x)), "Tanh": np.tanh,
+}  # fmt: skip
+
+
+def elementwise(op: str, *operands: Value | float, **attributes: Any) -> Value:
+    """Applies an elementwise operator of ONNX. The result is a sum, a product, or a function of one tensor."""
+    args = [x if isinstance(x, Tensor) else np.asarray(x, np.float64) for x in operands]
+    shape = np.broadcast_shapes(*(x.shape for x in args))
+    if not any(isinstance(x, Tensor) for x in args):
+        return np.asarray(_FOLDS[op](*args), np.float64)
+    args = [with_rank(x, len(shape)) if isinstance(x, Tensor) else compact(x) for x in args]
+    if op in ("Add", "Mul", "Max", "Min") and not isinstance(args[0], Tensor):
+        args.reverse()
+    if op == "Equal" and not isinstance(args[1], Tensor) and np.isinf(args[1]).all():  # which a card's JSON can't hold
+        return expand(elementwise("Less", 3.4e38, mul(args[0], np.sign(args[1]))), shape)
+    if op == "Mul" and args[0] is args[1]:
+        return elementwise("Pow", args[0], 2)
+    if op in ("Add", "Mul", "Div") and not isinstance(args[1], Tensor):
+        if op == "Div":
+            return expand(mul(args[0], 1 / args[1]), shape)
+        if (args[1] == (op == "Mul")).all():
+            return expand(args[0], shape)
+        if op == "Mul" and not args[1].any():
+            return np.zeros(shape)
+    # Broadcasting comes last, since it multiplies the work.
+    args = [_unexpanded(x) for x in args]
+    t = Tensor(op, args, np.broadcast_shapes(*(x.shape for x in args)), **attributes)
+    base = t.source.base
+    same_base = all(x.base is base for x in t.tensors) and t.shape == base.shape
+    in_card = op in CARD_FUNCTIONS and (op != "Pow" or not isinstance(args[1], Tensor) and args[1].ndim == 0)
+    t.raw = same_base and in_card and all(x.raw for x in t.tensors)
+    if (
+        t.raw
+        or same_base
+        and all(isinstance(x, Tensor) or x.ndim == 0 for x in args)
+        and not any(x.raw and x is not base for x in t.tensors)
+    ):
+        t.base = base
+    elif len(set(t.tensors)) == 1 and all(isinstance(x, Tensor) or x.ndim == 0 for x in args):
+        t.base = t.source
+    elif op not in ("Add", "Mul"):
+        return expand(_as_arithmetic(op, *args), shape)
+    keeps_integers = op in ("Add", "Mul", "Max", "Min", "Where", "Abs") or op == "Pow" and bool(np.all(args[1] == 2))
+    keeps_integers = keeps_integers and all(map(is_integer, args))
+    t.integer = keeps_integers or op in COMPARISONS or op in ("Floor", "Ceil", "Round", "Sign")
+    return expand(t, shape)
+
+
+def _as_arithmetic(op: str, a: Value, b: Value, *rest: Value) -> Value:
+    match op:
+        case "Div":
+            return mul(a, elementwise("Div", 1, b))
+        case "Max" | "Min":
+            return add(b, elementwise(op, sub(a, b), 0))
+        case "Less" | "Equal":
+            return elementwise(op, sub(a, b), 0)
+        case "Pow":
+            return elementwise("Exp", mul(b, elementwise("Log", a)))
+    largest = float(np.finfo(np.float32).max)
+    yes, no = (x if isinstance(x, Tensor) else np.clip(x, -largest, largest) for x in (b, rest[0]))
+    return add(mul(a, yes), mul(sub(1, a), no))
+
+
+def add(a: Value | float, b: Value | float) -> Value:
+    return elementwise("Add", a, b)
+
+
+def mul(a: Value | float, b: Value | float) -> Value:
+    return elementwise("Mul", a, b)
+
+
+def sub(a: Value | float, b: Value | float) -> Value:
+    return add(a, mul(b, -1))
+
+
+def where(condition: Value, yes: Value, no: Value) -> Value:
+    shape = np.broadcast_shapes(condition.shape, yes.shape, no.shape)
+    if not isinstance(condition, Tensor) and (condition.all() or not condition.any()):
+        return expand(yes if condition.all() else no, shape)
+    condition, yes, no = (_unexpanded(x) for x in (condition, yes, no))
+    chosen = elementwise("Where", condition, yes, no)
+    if isinstance(chosen, Tensor) and chosen is not condition:
+        chosen.choice = condition, yes, no
+    return expand(chosen, shape)
+
+
+def _unexpanded(x: Value) -> Value:
+    return compact(x) if not isinstance(x, Tensor) else x.source if x.op == "Expand" else x
+
+
+def matmul(a: Value, b: Value) -> Value:
+    """Multiplies as NumPy's matmul does. In the node, only the right operand may be a constant."""
+    if b.ndim == 1:
+        y = matmul(a, reshape(b, (-1, 1)))
+        return reshape(y, y.shape[:-1])
+    if a.ndim == 1:
+        y = matmul(reshape(a, (1, -1)), b)
+        return reshape(y, y.shape[:-2] + y.shape[-1:])
+    if not isinstance(a, Tensor):
+        if isinstance(b, Tensor):
+            return move_axis(matmul(move_axis(b, -1, -2), move_axis(a, -1, -2)), -1, -2)
+        return np.asarray(a @ b)
+    shape = np.broadcast_shapes(a.shape[:-2], b.shape[:-2]) + (a.shape[-2], b.shape[-1])
+    if not isinstance(b, Tensor) and b.ndim > 2 and b.size == b.shape[-2] * b.shape[-1]:
+        return reshape(matmul(a, b.reshape(b.shape[-2:])), shape)
+    if not isinstance(b, Tensor) and b.ndim == 2:
+        leaf, gain, bias = affine(a)
+        if leaf is not a and leaf.shape == a.shape and gain.shape[-1:] in ((), (gain.size,)) and not _ends_a_layer(a):
+            return add(matmul(leaf, gain.reshape(-1, 1) * b), (bias + np.zeros(b.shape[0])) @ b)
+        if a.op == "Concat" and a.attributes["axis"] == a.ndim - 1:  # each part then keeps a scale of its own
+            rows = np.split(b, np.cumsum([part.shape[-1] for part in a.args]))
+            total: Value = np.zeros(())
+            for part, weights in zip(a.args, rows):
+                total = add(total, matmul(part, weights))
+            return total
+    t = Tensor("MatMul", [with_rank(a, len(shape)), with_rank(b, len(shape)) if isinstance(b, Tensor) else b], shape)
+    t.integer = is_integer(a) and is_integer(b)
+    return t
+
+
+def reduce(op: str, x: Value, axes: Iterable[int]) -> Value:
+    """Is ReduceSum or ReduceMax, and keeps the axes."""
+    axes = tuple(sorted(axis % x.ndim for axis in axes if x.shape[axis] > 1))
+    if not isinstance(x, Tensor):
+        return np.asarray((np.sum if op == "ReduceSum" else np.max)(x, axes, keepdims=True))
+    if not axes:
+        return x
+    t = Tensor(op, [x], [1 if axis in axes else d for axis, d in enumerate(x.shape)], axes=axes)
+    t.integer = x.integer
+    return t
+
+
+def argmax(x: Value, axis: int) -> Value:
+    """Finds the first of the greatest values along an axis, which it drops."""
+    while isinstance(x, Tensor) and (
+        x.op == "Sigmoid" or x.op == "Softmax" and len(x.args) == 1 and axis % x.ndim == x.ndim - 1
+    ):
+        x = x.source
+    x = move_axis(x, axis, -1)
+    t = Tensor("ArgMax", [x], x.shape[:-1])
+    t.integer = True
+    return t
+
+
+def normalize(x: Value, axes: Sequence[int], epsilon: float, centered: bool) -> Value:
+    """Is layer normalization, or RMS normalization if not centered, with no gain or bias."""
+    axes = sorted(axis % x.ndim for axis in axes)
+    perm = [axis for axis in range(x.ndim) if axis not in axes] + axes
+    moved = transpose(x, perm)
+    rows = reshape(moved, moved.shape[: -len(axes)] + (-1,))
+    if isinstance(rows, Tensor):
+        y: Value = Tensor("Normalize", [rows], rows.shape, epsilon=float(epsilon), centered=centered)
+    else:
+        rows = rows - centered * rows.mean(-1, keepdims=True)
+        y = rows / np.sqrt((rows**2).mean(-1, keepdims=True) + epsilon)
+    return transpose(reshape(y, moved.shape), np.argsort(perm))
+
+
+def gather(data: Value, index: Value) -> Value:
+    """Picks rows of data, by indices that may depend on the request."""
+    if not isinstance(index, Tensor):
+        return take(data, index, 0)
+    shape = index.shape + data.shape[1:]
+    if isinstance(data, Tensor):
+        one_hot = elementwise("Equal", reshape(index, (-1, 1)), np.arange(data.shape[0]))
+        return reshape(matmul(one_hot, reshape(data, (data.shape[0], -1))), shape)
+    t = Tensor("Embed", [index, data], shape)
+    t.integer, t.strings = is_integer(data), data.dtype == object
+    return t
+
+
+def lookup(x: Value, keys: Array, values: Array, default: float) -> Value:
+    """Maps strings or numbers to numbers."""
+    if not isinstance(x, Tensor) or not x.raw:
+        one_hot = elementwise("Equal", reshape(x, x.shape + (1,)), keys)
+        return add(matmul(one_hot, values - default), default)
+    t = Tensor("Lookup", [x], x.shape, keys=keys, values=values, default=default)
+    t.raw, t.integer = True, is_integer(np.append(values, default))
+    return t

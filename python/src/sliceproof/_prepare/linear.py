@@ -1,0 +1,79 @@
+"""Collecting a run of products with weights, gains, biases and sums into one sum, which is then rounded only once."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from .graph import Array, Tensor, affine, compact, is_scaling
+
+
+@dataclass(frozen=True)
+class Term:
+    operand: Tensor
+    weights: Array
+    product: Tensor | None = None  # the MatMul or convolution that applies the weights, or None to multiply elementwise
+
+    def by_channel(self, weights: Array) -> Array:
+        """Gives a product's weights a column for each channel of its result, or for several of a ConvTranspose's."""
+        op = self.product.op if self.product else ""
+        if op in ("Conv", "ConvTranspose"):
+            weights = np.moveaxis(weights, int(op == "ConvTranspose"), -1)
+        return weights.reshape(-1, weights.shape[-1])
+
+    def times(self, gain: Array) -> "Term | None":
+        if self.product is None or gain.ndim == 0:
+            return replace(self, weights=self.weights * gain)
+        axis = -1 if self.product.op == "MatMul" else 1 - self.product.ndim
+        if (
+            self.product.op == "ConvTranspose"
+            or gain.ndim < -axis
+            or not gain.size == gain.shape[axis] == self.product.shape[axis]
+        ):
+            return None
+        return replace(self, weights=self.weights * gain.reshape([-1] + [1] * (self.weights.ndim - 1) * (axis != -1)))
+
+
+@dataclass(frozen=True)
+class Linear:
+    terms: list[Term]
+    bias: Array
+
+    def as_multiple(self) -> tuple[Tensor, float] | None:
+        """Returns x and g if the sum is just x times a positive number g."""
+        term = self.terms[0]
+        plain = len(self.terms) == 1 and term.product is None and term.weights.ndim == self.bias.ndim == 0
+        return (term.operand, float(term.weights)) if plain and term.weights > 0 and self.bias == 0 else None
+
+
+def is_linear(t: Tensor) -> bool:
+    if t.op in ("MatMul", "Conv", "ConvTranspose"):
+        return len(t.tensors) == 1
+    return is_scaling(t) or t.op == "Add" and t.base is t
+
+
+def collect(t: Tensor, readers: Mapping[Tensor, int]) -> Linear:
+    """Takes in all that only t reads, so that no weights are used twice."""
+
+    def operand(x: Tensor) -> Linear:
+        cheap = is_scaling(x) and not is_linear(affine(x)[0])
+        return collect(x, readers) if is_linear(x) and (cheap or readers[x] == 1) else alone(x)
+
+    if not is_linear(t):
+        return alone(t)
+    if t.op not in ("Add", "Mul"):
+        return Linear([Term(t.source, np.asarray(t.args[1], np.float64), t)], np.zeros(()))
+    first, other = operand(t.source), t.args[1]
+    if isinstance(other, Tensor):
+        second = operand(other)
+        return Linear(first.terms + second.terms, first.bias + second.bias)
+    if t.op == "Add":
+        return Linear(first.terms, first.bias + other)
+    terms = [term.times(other) for term in first.terms]
+    if None in terms:
+        return Linear([Term(t.source, other)], np.zeros(()))
+    return Linear([term for term in terms if term], compact(first.bias * other))
+
+
+def alone(x: Tensor) -> Linear:
+    return Linear([Term(x, np.ones(()))], np.zeros(()))

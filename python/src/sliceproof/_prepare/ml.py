@@ -1,0 +1,169 @@
+"""The operators of ai.onnx.ml, in which skl2onnx writes scikit-learn's linear models and preprocessing."""
+
+import itertools
+from typing import Any
+
+import numpy as np
+
+from . import graph as g
+from . import patterns
+from .graph import Array, Tensor, Unsupported, Value
+from .graph import elementwise as apply
+from .node import Node, Operator
+from .operators import is_nan, reduction, unit_length
+
+
+def _listed(n: Node, *names: str) -> Array:
+    """Returns whichever of some attributes the node has."""
+    values = next(n.get(name) for name in names if n.get(name) is not None and len(n.get(name)))
+    return np.array(values, object if isinstance(values[0], str) else None)
+
+
+def _rows(n: Node) -> Value:
+    return g.reshape(n.x, (-1, n.x.shape[-1]))
+
+
+def _transform(n: Node, scores: Value) -> Value:
+    match n.get("post_transform", "NONE"):
+        case "NONE":
+            return scores
+        case "LOGISTIC":
+            return apply("Sigmoid", scores)
+        case "SOFTMAX" | "SOFTMAX_ZERO":
+            return patterns.softmax(scores, -1)
+    raise Unsupported(f"its post_transform is {n.get('post_transform')}")
+
+
+def _linear(n: Node) -> Value:
+    weights = np.reshape(n.get("coefficients"), (-1, n.x.shape[-1]))
+    return g.add(g.matmul(_rows(n), weights.T), np.array(n.get("intercepts") or 0))
+
+
+def _linear_classifier(n: Node) -> tuple[Value, Value]:
+    scores, labels = _linear(n), _listed(n, "classlabels_ints", "classlabels_strings")
+    if scores.shape[-1] == 1:
+        scores = g.mul(scores, np.array([-1, 1]))
+    return g.gather(labels, g.argmax(scores, -1)), _transform(n, scores)
+
+
+def _kernel_sums(n: Node, weights: Array) -> Value:
+    """Returns the kernel of the input and each support vector, times some weights, plus rho."""
+    x, kind = _rows(n), n.get("kernel_type", "LINEAR")
+    vectors = np.reshape(n.get("support_vectors"), (-1, x.shape[-1]))
+    gamma, offset, degree = n.get("kernel_params", (0, 0, 0))
+    if kind == "LINEAR":
+        return g.add(g.matmul(x, vectors.T @ weights), np.array(n.get("rho")))
+    products = g.matmul(x, vectors.T)
+    if kind == "RBF":
+        distances = g.add(g.add(g.mul(products, -2), (vectors**2).sum(1)), reduction("SumSquare", x, [1]))
+        kernel = apply("Exp", g.mul(distances, -gamma))
+    else:
+        inner = g.add(g.mul(products, gamma), offset)
+        kernel = apply("Pow", inner, degree) if kind == "POLY" else apply("Tanh", inner)
+    return g.add(g.matmul(kernel, weights), np.array(n.get("rho")))
+
+
+def _svm_regressor(n: Node) -> Value:
+    weights = np.reshape(n.get("coefficients"), (-1, 1))
+    y = _kernel_sums(n, weights) if n.get("n_supports") else g.add(g.matmul(_rows(n), weights), np.array(n.get("rho")))
+    return g.sub(g.mul(apply("Less", 0, y), 2), 1) if n.get("one_class") else y
+
+
+def _svm_classifier(n: Node) -> tuple[Value, Value]:
+    labels = _listed(n, "classlabels_ints", "classlabels_strings")
+    if not n.get("vectors_per_class") or n.get("prob_a") and len(labels) > 2:
+        raise Unsupported("it has no support vectors, or couples the probabilities of more than two classes")
+    coefficients = np.reshape(n.get("coefficients"), (len(labels) - 1, -1))
+    owner = np.repeat(np.arange(len(labels)), n.get("vectors_per_class"))
+    first, second = np.array(list(itertools.combinations(range(len(labels)), 2))).T
+    margins = _kernel_sums(
+        n,
+        np.array(
+            [coefficients[j - 1] * (owner == i) + coefficients[i] * (owner == j) for i, j in zip(first, second)]
+        ).T,
+    )
+    one_hot = np.eye(len(labels))
+    votes = g.add(g.matmul(apply("Less", 0, margins), one_hot[first] - one_hot[second]), one_hot[second].sum(0))
+    if n.get("prob_a"):
+        scores = apply(
+            "Sigmoid", g.mul(g.add(g.mul(margins, n.get("prob_a")[0]), n.get("prob_b")[0]), np.array([-1, 1]))
+        )
+    else:
+        scores = _transform(n, g.mul(margins, np.array([-1, 1])) if len(labels) == 2 else margins)
+    return g.gather(labels, g.argmax(votes, -1)), scores
+
+
+def _normalizer(n: Node) -> Value:
+    kind = n.get("norm", "MAX")
+    if kind == "L2":
+        return unit_length(n.x, -1)
+    if kind == "L1" and n.x.op == "Softmax":
+        return g.reshape(n.x, n.x.shape)
+    return apply("Div", n.x, reduction("L1" if kind == "L1" else "Max", n.x, [-1]))
+
+
+def _imputer(n: Node) -> Value:
+    missing = n.get("replaced_value_float", 0) if n.get("imputed_value_floats") else n.get("replaced_value_int64", 0)
+    values = _listed(n, "imputed_value_floats", "imputed_value_int64s")
+    values = values if len(values) == n.x.shape[-1] else values[:1]
+    if not np.isnan(missing):
+        return g.where(apply("Equal", n.x, missing), values, n.x)
+    return g.where(is_nan(n.x), values, n.x)
+
+
+def _one_hot_encoder(n: Node) -> Value:
+    keys = _listed(n, "cats_int64s", "cats_strings")
+    # Without the last row, which is all zeros, a request with an unknown category is refused.
+    table = np.eye(len(keys) + n.get("zeros", 1), len(keys))
+    return g.gather(table, g.lookup(n.x, keys, np.arange(len(keys)), len(keys)))
+
+
+def _label_encoder(n: Node) -> Value:
+    if n.op == "CategoryMapper" or n.get("classes_strings"):
+        words = _listed(n, "cats_strings", "classes_strings")
+        numbers = np.array(n.get("cats_int64s", range(len(words))))
+        keys, values = (words, numbers) if n.types[0] == object else (numbers, words)
+    else:
+        keys, values = (
+            _listed(n, *(f"{side}_{kind}" for kind in ("strings", "int64s", "floats", "tensor")))
+            for side in ("keys", "values")
+        )
+    if values.dtype == object:
+        return g.gather(
+            np.append(values, n.get("default_string", "_Unused")), g.lookup(n.x, keys, np.arange(len(keys)), len(keys))
+        )
+    default = n.get("default_float", 0) if values.dtype.kind == "f" else n.get("default_int64", -1)
+    return g.lookup(n.x, keys, values, np.ravel(n.get("default_tensor", default))[0])
+
+
+def _array_feature_extractor(n: Node) -> Value:
+    index = g.reshape(n.inputs[1], [-1])
+    y = (
+        g.move_axis(g.gather(g.move_axis(n.x, -1, 0), index), 0, -1)
+        if isinstance(index, Tensor)
+        else g.take(n.x, index, -1)
+    )
+    return g.with_rank(y, max(2, y.ndim))
+
+
+def _trees(n: Node) -> Any:
+    raise Unsupported("trees need no preparing: give the float file to sliceproof as it is")
+
+
+OPERATORS: dict[str, Operator] = {
+    "LinearRegressor": lambda n: _transform(n, _linear(n)),
+    "LinearClassifier": _linear_classifier,
+    "SVMRegressor": _svm_regressor,
+    "SVMClassifier": _svm_classifier,
+    "Scaler": lambda n: g.mul(g.sub(n.x, np.array(n.get("offset", 0))), np.array(n.get("scale", 1))),
+    "Normalizer": _normalizer,
+    "Binarizer": lambda n: apply("Less", n.get("threshold", 0), n.x),
+    "Imputer": _imputer,
+    "OneHotEncoder": _one_hot_encoder,
+    "LabelEncoder": _label_encoder,
+    "CategoryMapper": _label_encoder,
+    "ArrayFeatureExtractor": _array_feature_extractor,
+    "FeatureVectorizer": lambda n: g.concat([g.reshape(x, (x.shape[0], -1)) for x in n.inputs], 1),
+    "ZipMap": lambda n: Tensor("ZipMap", [n.x], n.x.shape, **n.attributes),
+    **dict.fromkeys(("TreeEnsemble", "TreeEnsembleClassifier", "TreeEnsembleRegressor"), _trees),
+}

@@ -1,0 +1,449 @@
+"""ONNX's own operators, and ONNX Runtime's fused ones, in terms of the plain graph."""
+
+import functools
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from onnx import helper
+
+from . import graph as g
+from . import patterns
+from .graph import Array, Tensor, Unsupported, Value
+from .graph import elementwise as apply
+from .node import Node, Operator
+
+# Rearranging.
+
+
+def _reshape(n: Node) -> Value:
+    for i in range(1, len(n.inputs)):
+        n.constant(i)
+    return g.reshape(n.x, n.evaluate()[0].shape)
+
+
+def _places(n: Node) -> list[Array]:
+    """Runs a node that only moves values, to see where each of its results comes from."""
+    for i in range(1, len(n.inputs)):
+        n.constant(i)
+    if n.x.size >= 1 << 24:
+        raise Unsupported("its input is too large")
+    dtype = np.float64 if n.types[0] == np.float64 else np.float32
+    return [y.astype(np.int64) for y in n.evaluate(np.arange(n.x.size, dtype=dtype).reshape(n.x.shape))]
+
+
+def pick(x: Value, places: Array) -> Value:
+    """Takes the elements of x at some places in row-major order."""
+    if places.size == 0:
+        return np.zeros(places.shape)
+    few = g.compact(places)
+    if places.ndim == x.ndim:  # perhaps each axis is picked from by itself
+        indices = [
+            np.moveaxis(i, axis, 0).reshape(i.shape[axis], -1)[:, 0]
+            for axis, i in enumerate(np.unravel_index(places, x.shape))
+        ]
+        if np.array_equal(np.ravel_multi_index(np.ix_(*indices), x.shape), places):
+            for axis, index in enumerate(indices):
+                x = g.take(x, index[:1] if (index == index[0]).all() else index, axis)
+            return g.expand(x, places.shape)
+    return g.expand(g.take(g.reshape(x, [-1]), few, 0), places.shape)
+
+
+def _rearrange(n: Node) -> tuple[Value, ...]:
+    return tuple(pick(n.x, places) for places in _places(n))
+
+
+def _resize(n: Node) -> Value:
+    if n.get("mode", "nearest") == "nearest":
+        return _rearrange(n)[0]
+    # Interpolation is linear, and treats each axis by itself. So an impulse at each place of an axis gives its matrix.
+    y = n.x
+    for axis, (before, after) in enumerate(zip(n.x.shape, n.evaluate()[0].shape)):
+        if before != after:
+            impulses = np.eye(before, dtype=n.types[0]).reshape(
+                [before] + [-1 if i == axis else 1 for i in range(n.x.ndim)]
+            )
+            responses = [
+                np.moveaxis(n.evaluate(np.broadcast_to(e, n.x.shape))[0], axis, 0).reshape(after, -1)[:, 0]
+                for e in impulses
+            ]
+            y = g.move_axis(g.matmul(g.move_axis(y, axis, -1), np.array(responses)), -1, axis)
+    return g.reshape(y, y.shape)
+
+
+def _pad(n: Node) -> Value:
+    fill = n.setting("value", 2, 0.0)
+    n.inputs[2:3], n.types[1:3] = [None] * (len(n.inputs) > 2), n.types[1:3]
+    if n.get("mode", "constant") != "constant":
+        return _rearrange(n)[0]
+    x, widths = n.x, [(0, 0)] * n.x.ndim
+    for axis, (before, after) in zip(n.constant(3, range(x.ndim)), np.reshape(n.setting("pads", 1), (2, -1)).T):
+        x = g.take(x, np.arange(max(-before, 0), x.shape[axis] + min(after, 0)), axis)
+        widths[axis] = max(before, 0), max(after, 0)
+    return g.add(g.pad(g.sub(x, fill), widths), fill)
+
+
+def _gather(n: Node) -> Value:
+    axis, index = n.get("axis", 0) % n.x.ndim, n.inputs[1]
+    if not isinstance(index, Tensor):
+        return g.take(n.x, index, axis)
+    y = g.gather(g.move_axis(n.x, axis, 0), index)
+    return g.transpose(
+        y, [*range(index.ndim, index.ndim + axis), *range(index.ndim), *range(index.ndim + axis, y.ndim)]
+    )
+
+
+def _gather_by(x: Value, indices: Sequence[Value]) -> Value:
+    """Is NumPy's x[tuple(indices)]."""
+    row: Value = np.zeros(())
+    for length, index in zip(x.shape, indices):
+        row = g.add(g.mul(row, length), index if isinstance(index, Tensor) else index % length)
+    return g.gather(g.reshape(x, (-1, *x.shape[len(indices) :])), row)
+
+
+def _gather_nd(n: Node) -> Value:
+    index = n.inputs[1]
+    if not isinstance(index, Tensor):
+        return _rearrange(n)[0]
+    shared = np.indices(index.shape[:-1], sparse=True)[: n.get("batch_dims", 0)]
+    return _gather_by(n.x, [*shared, *(g.take(index, k, -1) for k in range(index.shape[-1]))])
+
+
+def _gather_elements(n: Node) -> Value:
+    index = n.inputs[1]
+    if not isinstance(index, Tensor):
+        return _rearrange(n)[0]
+    indices: list[Value] = list(np.indices(index.shape, sparse=True))
+    indices[n.get("axis", 0)] = index
+    return _gather_by(n.x, indices)
+
+
+def _scatter(n: Node) -> Value:
+    if n.get("reduction", "none") != "none":
+        raise Unsupported("it has a reduction")
+    x, updates = n.x, n.inputs[2]
+    numbered = np.arange(x.size + updates.size, dtype=np.float32)
+    (places,) = n.runtime.run(
+        n.proto, [numbered[: x.size].reshape(x.shape), n.constant(1), numbered[x.size :].reshape(updates.shape)]
+    )
+    return pick(g.concat([g.reshape(x, [-1]), g.reshape(updates, [-1])], 0), places.astype(np.int64))
+
+
+def _one_hot(n: Node) -> Value:
+    off, on = n.constant(2)
+    table = np.where(np.eye(int(n.constant(1).item())), on, off)
+    return g.move_axis(g.gather(table, n.x), -1, n.get("axis", -1))
+
+
+def _split_to_sequence(n: Node) -> list[Value]:
+    axis, sizes = n.get("axis", 0), n.constant(1, np.array(1))
+    places = np.arange(n.x.shape[axis])
+    pieces = np.split(places, np.cumsum(sizes)[:-1] if sizes.ndim else places[sizes::sizes])
+    return [
+        g.take(n.x, piece if n.input(1) is not None or n.get("keepdims", 1) else piece[0], axis) for piece in pieces
+    ]
+
+
+def _concat_from_sequence(n: Node) -> Value:
+    parts = [g.move_axis(g.reshape(x, (1, *x.shape)), 0, n.get("axis")) for x in n.x] if n.get("new_axis") else n.x
+    return g.concat(parts, n.get("axis"))
+
+
+# Arithmetic.
+
+
+def _truncate(x: Value) -> Value:
+    return x if g.is_integer(x) else g.mul(apply("Floor", apply("Abs", x)), g.sub(1, g.mul(apply("Less", x, 0), 2)))
+
+
+def _cast(n: Node) -> Value:
+    to = n.types[1] if n.op == "CastLike" else np.dtype(helper.tensor_dtype_to_np_dtype(n.get("to")))
+    if (to == object) != (n.types[0] == object) and n.x.op != "Embed":
+        raise Unsupported("it converts between strings and numbers")
+    if to == bool and n.types[0] != bool:
+        return g.sub(1, apply("Equal", n.x, 0))
+    return _truncate(n.x) if to.kind in "iu" and n.types[0].kind == "f" else g.reshape(n.x, n.x.shape)
+
+
+def _divide(n: Node) -> Value:
+    a, b = n.inputs
+    if n.types[0].kind == "f":
+        return apply("Div", a, b)
+    # Half a unit keeps a whole quotient from being rounded to just under itself.
+    return g.mul(apply("Floor", apply("Div", g.add(apply("Abs", a), 0.5), b)), g.sub(1, g.mul(apply("Less", a, 0), 2)))
+
+
+def _modulo(n: Node) -> Value:
+    a, b = n.inputs
+    quotient = apply("Div", g.add(a, 0.5 * (n.types[0].kind != "f")), b)
+    return g.sub(a, g.mul(_truncate(quotient) if n.get("fmod") else apply("Floor", quotient), b))
+
+
+def _equal(n: Node) -> Value:
+    if n.types[0] != object:
+        return apply("Equal", *n.inputs)
+    x, words = n.inputs if isinstance(n.x, Tensor) else n.inputs[::-1]
+    keys, numbers = np.unique(words, return_inverse=True)
+    return apply("Equal", g.lookup(x, keys, np.arange(len(keys)), -1), numbers.reshape(words.shape))
+
+
+def is_nan(x: Value) -> Value:
+    # Once quantized, nothing is NaN.
+    return g.sub(1, apply("Equal", x, x)) if isinstance(x, Tensor) and x.raw else np.zeros(x.shape)
+
+
+def _is_inf(n: Node) -> Value:
+    signs = [sign for sign, flag in ((1, "detect_positive"), (-1, "detect_negative")) if n.get(flag, 1) and n.x.raw]
+    return functools.reduce(g.add, [apply("Equal", n.x, sign * math.inf) for sign in signs], g.mul(n.x, 0))
+
+
+def _clip(n: Node) -> Value:
+    x: Value = n.x
+    for op, limit in (("Max", n.get("min", n.input(1))), ("Min", n.get("max", n.input(2)))):
+        if isinstance(limit, Tensor) or limit is not None and np.abs(limit).min() < 1e38:
+            x = apply(op, x, limit)
+    return x
+
+
+def _prelu(n: Node) -> Value:
+    return g.add(apply("Max", n.x, 0), g.mul(apply("Min", n.x, 0), n.inputs[1]))
+
+
+def _gemm(n: Node) -> Value:
+    a, b = (g.move_axis(x, -1, -2) if n.get(flag) else x for x, flag in zip(n.inputs, ("transA", "transB")))
+    return g.add(g.mul(g.matmul(a, b), n.get("alpha", 1)), g.mul(n.input(2, 0), n.get("beta", 1)))
+
+
+def _einsum(n: Node) -> Value:
+    left, arrow, result = n.get("equation").replace(" ", "").partition("->")
+    specs = left.split(",")
+    spare = "0123456789"[: max(x.ndim - len(spec.replace("...", "")) for x, spec in zip(n.inputs, specs))]
+    specs = [spec.replace("...", spare[len(spare) + len(spec) - 3 - x.ndim :]) for x, spec in zip(n.inputs, specs)]
+    result = (
+        result.replace("...", spare)
+        if arrow
+        else spare + "".join(sorted(c for c in left if c.isalpha() and left.count(c) == 1))
+    )
+    if any(len(set(spec)) < len(spec) for spec in specs):
+        raise Unsupported("it takes a diagonal")
+
+    def arrange(x: Value, spec: str, *groups: Sequence[str]) -> Value:
+        """Makes one axis of each group of letters, and sums over the other letters."""
+        kept = [spec.index(c) for group in groups for c in group]
+        summed = [axis for axis in range(x.ndim) if axis not in kept]
+        shape = [math.prod(x.shape[spec.index(c)] for c in group) for group in groups]
+        return g.reshape(g.transpose(g.reduce("ReduceSum", x, summed), kept + summed), shape)
+
+    y, letters = n.x, specs[0]
+    for i, (x, spec) in enumerate(zip(n.inputs[1:], specs[1:]), 2):
+        later = result + "".join(specs[i:])
+        shared, inner = ([c for c in letters if c in spec and (c in later) == keep] for keep in (True, False))
+        rows, columns = (
+            [c for c in letters if c not in spec and c in later],
+            [c for c in spec if c not in letters and c in later],
+        )
+        sizes = dict(zip(letters, y.shape)) | {c: d for c, d in zip(spec, x.shape) if d > 1 or c not in letters}
+        product = g.matmul(arrange(y, letters, *shared, rows, inner), arrange(x, spec, *shared, inner, columns))
+        letters = "".join(shared + rows + columns)
+        y = g.reshape(product, [sizes[c] for c in letters])
+    return arrange(y, letters, *result)
+
+
+def _cumulative_sum(n: Node) -> Value:
+    axis = int(n.constant(1).item())
+    ones = np.triu(np.ones((n.x.shape[axis],) * 2), n.get("exclusive", 0))
+    return g.move_axis(g.matmul(g.move_axis(n.x, axis, -1), ones.T if n.get("reverse") else ones), -1, axis)
+
+
+def reduction(kind: str, x: Value, axes: Sequence[int]) -> Value:
+    """Is the operator whose name is Reduce and then kind, and keeps the axes."""
+    match kind:
+        case "Sum" | "Max":
+            return g.reduce("Reduce" + kind, x, axes)
+        case "Min":
+            return g.mul(reduction("Max", g.mul(x, -1), axes), -1)
+        case "Mean":
+            return g.mul(reduction("Sum", x, axes), 1 / math.prod(x.shape[axis] for axis in axes))
+        case "L1":
+            return reduction("Sum", apply("Abs", x), axes)
+        case "SumSquare":
+            return reduction("Sum", g.mul(x, x), axes)
+        case "L2":
+            return apply("Sqrt", reduction("SumSquare", x, axes))
+        case "LogSum":
+            return apply("Log", reduction("Sum", x, axes))
+        case "LogSumExp":
+            return g.add(reduction("Max", x, axes), reduction("LogSum", apply("Exp", _below_max(x, axes)), axes))
+    for axis in axes:
+        x = functools.reduce(g.mul, [g.take(x, [i], axis) for i in range(x.shape[axis])])
+    return x
+
+
+def _below_max(x: Value, axes: Sequence[int]) -> Value:
+    return apply("Max", g.sub(x, reduction("Max", x, axes)), -16)
+
+
+def _reduce(n: Node) -> Value:
+    axes = [int(axis) % n.x.ndim for axis in np.ravel(n.setting("axes", 1, []))]
+    if not axes and not n.get("noop_with_empty_axes"):
+        axes = list(range(n.x.ndim))
+    y = reduction(n.op.removeprefix("Reduce"), n.x, axes)
+    return y if n.get("keepdims", 1) else g.reshape(y, [d for axis, d in enumerate(y.shape) if axis not in axes])
+
+
+def _argmax(n: Node) -> Value:
+    x, axis = n.x if n.op == "ArgMax" else g.mul(n.x, -1), n.get("axis", 0)
+    last = x.shape[axis] - 1
+    y = (
+        g.sub(last, g.argmax(g.take(x, range(last, -1, -1), axis), axis))
+        if n.get("select_last_index")
+        else g.argmax(x, axis)
+    )
+    return g.reshape(y, n.evaluate()[0].shape)
+
+
+def _softmax(n: Node) -> Value:
+    x, axis = n.x, n.get("axis", -1 if n.opset >= 13 else 1) % n.x.ndim
+    if n.opset < 13:
+        x = g.reshape(x, x.shape[:axis] + (-1,))
+    y = patterns.softmax(x, axis) if n.op == "Softmax" else g.sub(x, reduction("LogSumExp", x, [axis]))
+    return g.reshape(y, n.x.shape)
+
+
+def by_channel(c: Value, x: Value) -> Value:
+    return g.reshape(c, (-1,) + (1,) * (x.ndim - 2))
+
+
+def _batch_normalization(n: Node) -> Value:
+    gain, bias, mean, variance = (by_channel(c, n.x) for c in n.inputs[1:5])
+    deviation = apply("Pow", g.add(variance, n.get("epsilon", 1e-5)), 0.5)
+    return g.add(g.mul(g.sub(n.x, mean), apply("Div", gain, deviation)), bias)
+
+
+def _layer_normalization(n: Node) -> Value:
+    axes = range(n.get("axis", -1) % n.x.ndim, n.x.ndim)
+    y = g.normalize(n.x, axes, n.get("epsilon", 1e-5), centered=n.op == "LayerNormalization")
+    return g.add(g.mul(y, n.inputs[1]), n.input(2, 0))
+
+
+def _skip_layer_normalization(n: Node) -> tuple[Any, ...]:
+    centered = n.op == "SkipLayerNormalization"
+    x = g.add(g.add(n.x, n.input(3 + centered, 0)), n.inputs[1])
+    y = g.mul(g.normalize(x, [-1], n.get("epsilon", 1e-12), centered), n.inputs[2])
+    return g.add(y, n.input(3, 0) if centered else 0), None, None, x
+
+
+def _group_normalization(n: Node) -> Value:
+    groups = g.reshape(n.x, (n.x.shape[0], n.get("num_groups", n.x.shape[1]), -1))
+    y = g.reshape(g.normalize(groups, [-1], n.get("epsilon", 1e-5), centered=True), n.x.shape)
+    gain, bias = (by_channel(np.repeat(n.constant(i), y.shape[1] // n.inputs[i].size), y) for i in (1, 2))
+    return g.add(g.mul(y, gain), bias)
+
+
+def unit_length(x: Value, axis: int) -> Value:
+    return g.mul(g.normalize(x, [axis], 1e-24, centered=False), x.shape[axis] ** -0.5)
+
+
+def _lp_normalization(n: Node) -> Value:
+    axis = n.get("axis", -1)
+    return unit_length(n.x, axis) if n.get("p", 2) == 2 else apply("Div", n.x, reduction("L1", n.x, [axis]))
+
+
+def convolution(n: Node, x: Value, weights: Array, bias: Value | None, op: str = "Conv") -> Value:
+    names = ("auto_pad", "dilations", "group", "kernel_shape", "output_padding", "output_shape", "pads", "strides")
+    attributes = {name: n.get(name) for name in names if n.get(name) is not None}
+    node = helper.make_node(op, ["x", "w"], ["y"], **attributes)
+    (zeros,) = n.runtime.run(node, [np.zeros(x.shape, np.float32), weights.astype(np.float32)])
+    y = Tensor(op, [x, weights], zeros.shape, **attributes)
+    return y if bias is None else g.add(y, by_channel(bias, y))
+
+
+def _pool(n: Node) -> Value:
+    attributes = {name: value for name, value in n.attributes.items() if name != "storage_order"}
+    return Tensor(n.op, [n.x], n.evaluate()[0].shape, **attributes)
+
+
+def _function(n: Node) -> Value:
+    return apply(n.op, n.x, **n.attributes)
+
+
+def _gelu(n: Node) -> Value:
+    return apply(
+        "Gelu", g.add(n.x, n.input(1, 0)), approximate="tanh" if n.op == "FastGelu" else n.get("approximate", "none")
+    )
+
+
+def _each(names: str, operator: Operator) -> dict[str, Operator]:
+    return dict.fromkeys(names.split(), operator)
+
+
+OPERATORS: dict[str, Operator] = {
+    **_each("Reshape Flatten Squeeze Unsqueeze", _reshape),
+    **_each("Slice Split Tile ReverseSequence DepthToSpace SpaceToDepth Compress", _rearrange),
+    **_each("Resize Upsample", _resize),
+    **_each("Identity Dropout", lambda n: n.x),
+    **_each("ScatterND ScatterElements", _scatter),
+    "Transpose": lambda n: g.transpose(n.x, n.get("perm", range(n.x.ndim)[::-1])),
+    "Expand": lambda n: g.expand(n.x, n.constant(1).tolist()),
+    "Concat": lambda n: g.concat(n.inputs, n.get("axis", 1)),
+    "Trilu": lambda n: g.mul(n.x, n.evaluate(np.ones(n.x.shape, np.float32))[0]),
+    "Pad": _pad,
+    "Gather": _gather,
+    "GatherND": _gather_nd,
+    "GatherElements": _gather_elements,
+    "OneHot": _one_hot,
+    "SplitToSequence": _split_to_sequence,
+    "SequenceEmpty": lambda n: [],
+    "SequenceConstruct": lambda n: list(n.inputs),
+    "SequenceInsert": lambda n: [*n.x[: n.constant(2, len(n.x))], n.inputs[1], *n.x[n.constant(2, len(n.x)) :]],
+    "SequenceAt": lambda n: n.x[int(n.constant(1).item())],
+    "ConcatFromSequence": _concat_from_sequence,
+    **_each("Cast CastLike", _cast),
+    **_each("Add Sum", lambda n: functools.reduce(g.add, n.inputs)),
+    **_each("Mul And", lambda n: g.mul(*n.inputs)),
+    **_each("Max Min", lambda n: functools.reduce(functools.partial(apply, n.op), n.inputs)),
+    **_each("Pow Less", lambda n: apply(n.op, *n.inputs)),
+    "Mean": lambda n: g.mul(functools.reduce(g.add, n.inputs), 1 / len(n.inputs)),
+    "Sub": lambda n: g.sub(*n.inputs),
+    "Div": _divide,
+    "Mod": _modulo,
+    "Neg": lambda n: g.mul(n.x, -1),
+    "Reciprocal": lambda n: apply("Div", 1, n.x),
+    "Equal": _equal,
+    "Greater": lambda n: apply("Less", n.inputs[1], n.x),
+    "LessOrEqual": lambda n: g.sub(1, apply("Less", n.inputs[1], n.x)),
+    "GreaterOrEqual": lambda n: g.sub(1, apply("Less", *n.inputs)),
+    "Not": lambda n: g.sub(1, n.x),
+    "Or": lambda n: apply("Less", 0, g.add(*n.inputs)),
+    "Xor": lambda n: apply("Abs", g.sub(*n.inputs)),
+    "IsNaN": lambda n: is_nan(n.x),
+    "IsInf": _is_inf,
+    "Where": lambda n: g.where(*n.inputs),
+    "Relu": lambda n: apply("Max", n.x, 0),
+    "Clip": _clip,
+    "PRelu": _prelu,
+    **_each(
+        "Abs Atan Ceil Celu Cos Cosh Elu Erf Exp Floor HardSigmoid HardSwish LeakyRelu Log Mish Round Selu", _function
+    ),
+    **_each("Sigmoid Sign Sin Sinh Softplus Softsign Sqrt Tan Tanh ThresholdedRelu", _function),
+    **_each("Gelu FastGelu BiasGelu", _gelu),
+    "Erfc": lambda n: g.sub(1, apply("Erf", n.x)),  # not in ONNX, but tf2onnx writes it
+    "QuickGelu": lambda n: g.mul(n.x, apply("Sigmoid", g.mul(n.x, n.get("alpha", 1.702)))),
+    "MatMul": lambda n: g.matmul(*n.inputs),
+    **_each("Gemm FusedMatMul", _gemm),
+    "Einsum": _einsum,
+    "CumSum": _cumulative_sum,
+    **{"Reduce" + kind: _reduce for kind in "Sum Mean Max Min Prod L1 L2 SumSquare LogSum LogSumExp".split()},
+    "GlobalAveragePool": lambda n: reduction("Mean", n.x, range(2, n.x.ndim)),
+    "GlobalMaxPool": lambda n: reduction("Max", n.x, range(2, n.x.ndim)),
+    **_each("ArgMax ArgMin", _argmax),
+    **_each("Softmax LogSoftmax", _softmax),
+    "BatchNormalization": _batch_normalization,
+    **_each("LayerNormalization RMSNormalization SimplifiedLayerNormalization", _layer_normalization),
+    **_each("SkipLayerNormalization SkipSimplifiedLayerNormalization", _skip_layer_normalization),
+    **_each("InstanceNormalization GroupNormalization", _group_normalization),
+    "LpNormalization": _lp_normalization,
+    **_each("Conv ConvTranspose", lambda n: convolution(n, n.x, n.constant(1), n.input(2), n.op)),
+    **_each("MaxPool AveragePool", _pool),
+}

@@ -1,0 +1,358 @@
+"""Writing the plain graph as a quantized file.
+
+Every activation becomes int16 codes with no zero point, and a Clip says how many of them it uses. A proof can
+requantize only a sum whose values are at most 2^28 apart, for any input. That budget is all that limits precision, so
+each product shares it between its operands. Weights have one scale for the tensor: with so many bits they need no
+more, and all channels then share one table in the proof.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+from onnx import TensorProto
+
+from . import graph as g
+from .calibrate import Statistics
+from .graph import Array, Tensor
+from .linear import Linear, Term, collect, is_linear
+from .patterns import HIDDEN
+from .writer import Writer
+
+BUDGET = 0.99 * 2**28
+INT16 = 2**15 - 1
+FINE = 1 << 14  # levels for a value that no product limits
+HIDING = 20  # a masked score is this far below every other, which leaves it under 2^-28 of the probability
+
+
+@dataclass(frozen=True)
+class Codes:
+    """An int16 tensor of the file. Its values, from lo to hi, stand for themselves times the scale."""
+
+    name: str
+    scale: float
+    lo: int
+    hi: int
+
+    @property
+    def levels(self) -> int:
+        return self.hi - self.lo + 1
+
+    @property
+    def magnitude(self) -> int:
+        return max(self.hi, -self.lo)
+
+
+def _single(x: float) -> float:
+    return float(np.float32(x))
+
+
+class Quantizer:
+    """Writes each tensor when it is first asked for, since only its reader knows how many levels it may have."""
+
+    def __init__(self, results: Sequence[Tensor], statistics: dict[Tensor, Statistics], bits: int) -> None:
+        self.writer, self.statistics, self.most = Writer(), dict(statistics), 1 << bits
+        self.readers = Counter([*results, *(x for t in g.ancestors(results) for x in t.tensors)])
+        self._floats: dict[Tensor, str] = {}
+        self._raw: dict[Tensor, str] = {}
+        self._codes: dict[Tensor, list[Codes]] = {}
+        self._standardized: dict[tuple[Tensor, bool], tuple[Tensor, Array, Array]] = {}
+
+    # Codes.
+
+    def range(self, t: Tensor, levels: float) -> tuple[float, float]:
+        # The more levels there are, the more of them can be spared for values that the samples didn't show.
+        lo, hi = self.statistics[t].range(1.1 if levels <= 256 else 1.5 if levels < FINE else 2)
+        return (lo, hi) if lo < hi else (0, 1)
+
+    def codes(self, t: Tensor, levels: float, exact: bool = True) -> Codes:
+        """Quantizes t to at most so many levels. If exact, integers stay as they are where they fit."""
+        levels = max(2, int(levels))
+        lo, hi = self.range(t, levels)
+        exact = exact and t.integer and math.ceil(hi) - math.floor(lo) < levels and max(hi, -lo) <= INT16
+        for known in self._codes.setdefault(t, []):
+            if known.scale == 1 if exact else levels / 3 <= known.levels <= levels:
+                return known
+        multiple = collect(t, self.readers).as_multiple() if is_linear(t) and not exact else None
+        if multiple:
+            inner = self.codes(multiple[0], levels, exact=False)
+            made = replace(inner, scale=_single(inner.scale * multiple[1]))
+        elif t.op in g.MOVES and (t.op != "Take" or self._has(t.source, levels) or t.size > t.source.size):
+            inner = self.codes(t.source, levels, exact)
+            made = replace(inner, name=self.writer.write(t, inner.name) if t.op != "Pad" else self._same(t, inner))
+        elif t.op in ("MaxPool", "ReduceMax"):
+            inner = self.codes(t.source, min(levels, self._most(FINE)), exact)
+            made = replace(inner, name=self._same(t, inner))
+        else:
+            if t.op == "Softmax":
+                lo, hi = 0, 1
+            elif t.op == "Embed":
+                lo, hi = self.statistics[t].range(1e9)
+            scale = 1.0 if exact else _single(max((hi - lo) / (levels - 1 - (lo < 0)), max(hi, -lo) / INT16, 1e-30))
+            made = self._quantize(
+                t, Codes("", scale, round(lo / scale - 0.49 * exact), round(hi / scale + 0.49 * exact))
+            )
+        self._codes[t].append(made)
+        return made
+
+    def _has(self, t: Tensor, levels: int) -> bool:
+        return any(levels / 3 <= known.levels <= levels for known in self._codes.get(t, []))
+
+    def _most(self, levels: float) -> float:
+        return min(levels, self.most)
+
+    def _fine(self, t: Tensor, levels: float = FINE) -> Codes:
+        """Returns codes of any width that is accurate, and all of an integer's."""
+        known = max(self._codes.get(t, []), key=lambda c: c.levels, default=None)
+        if t.integer:
+            return self.codes(t, 1 << 16)
+        return known if known and known.levels >= self._most(1 << 11) else self.codes(t, self._most(levels))
+
+    def _quantize(self, t: Tensor, like: Codes) -> Codes:
+        if t.op == "Embed":
+            table = np.rint(np.asarray(t.args[1], np.float64) / like.scale).astype(np.int16)
+            return replace(like, name=self.writer.node("Gather", table, self._index(t.source, len(table))))
+        limits = (np.array(code * like.scale, np.float32) for code in (like.lo, like.hi))
+        return replace(like, name=self._rounded(self.writer.node("Clip", self.floats(t), *limits), like.scale))
+
+    def _rounded(self, name: str, scale: float) -> str:
+        return self.writer.node("QuantizeLinear", name, np.array(scale, np.float32), np.zeros((), np.int16))
+
+    def _same(self, t: Tensor, operand: Codes) -> str:
+        """Writes a node whose results are among its operand's values."""
+        return self._rounded(self.writer.write(t, self.values(operand)), operand.scale)
+
+    def values(self, codes: Codes) -> str:
+        return self.writer.node("DequantizeLinear", codes.name, np.array(codes.scale, np.float32))
+
+    def _index(self, t: Tensor, rows: int) -> str:
+        if t.raw:
+            return self.writer.node("Cast", self.raw(t), to=TensorProto.INT64)
+        if rows > INT16 + 1:
+            raise g.Unsupported(
+                f"the model computes the indices of a table of {rows} rows, and the limit for that is {INT16 + 1}"
+            )
+        return self.writer.node("Cast", self._quantize(t, Codes("", 1, 0, rows - 1)).name, to=TensorProto.INT64)
+
+    # Floats, in the forms that sliceproof can quantize.
+
+    def raw(self, t: Tensor) -> str:
+        return self.writer.write_all([t], self._raw)[0]
+
+    def floats(self, t: Tensor) -> str:
+        if t not in self._floats:
+            self._floats[t] = self._write(t)
+        return self._floats[t]
+
+    def _write(self, t: Tensor) -> str:
+        _, gain, bias = g.affine(t)
+        if t.raw and (
+            gain.ndim == bias.ndim == 0 or t in self._raw
+        ):  # a gain for each column may be weights, which are secret
+            return self.raw(t)
+        if is_linear(t):
+            linear = collect(t, self.readers)
+            multiple = linear.as_multiple()
+            if multiple:
+                inner = self._fine(multiple[0])
+                return self.values(replace(inner, scale=inner.scale * multiple[1]))
+            return self.sum(linear, t.integer)
+        match t.op:
+            case "Reshape" | "Transpose" | "Take" | "Expand" | "Concat":
+                return self.writer.write(t, *map(self.floats, t.tensors))
+            case "Max" | "Min" if t.args[0] is t.source and not isinstance(t.args[1], Tensor):
+                return self.writer.write(t, self.floats(t.source))
+            case "Embed" | "Pad" | "MaxPool" | "ReduceMax":
+                return self.values(self._fine(t))
+            case "ReduceSum" | "AveragePool":
+                count = math.prod(t.attributes.get("kernel_shape", [t.source.size // t.size]))
+                return self.writer.write(t, self.values(self.codes(t.source, min(self._most(FINE), BUDGET / count))))
+            case "Normalize":
+                lo, hi = self.range(t.source, FINE)
+                outliers = hi - lo > 40 * self.statistics[t.source].rms
+                return self.writer.write(
+                    t, self.values(self.codes(t.source, self._most(1 << 16 if outliers else FINE), exact=False))
+                )
+            case "Softmax":
+                return self.writer.node("Softmax", self._scores(t))
+            case "ArgMax":
+                return self.writer.node("Cast", self.argmax(t), to=TensorProto.FLOAT)
+        return self._product(t) if t.base is t else self.function(t, self._fine(t.base))
+
+    def function(self, t: Tensor, base: Codes) -> str:
+        return self.writer.write_all([t], {t.base: self.values(base)})[0]
+
+    def argmax(self, t: Tensor) -> str:
+        """Compares a layer's sums as they are, since rounding them would make ties."""
+        x = t.source
+        whole = is_linear(x) and not x.raw and not collect(x, self.readers).as_multiple() and self.readers[x] == 1
+        return self.writer.node("ArgMax", self.floats(x) if whole else self.values(self.output(x)), axis=-1, keepdims=0)
+
+    def output(self, t: Tensor) -> Codes:
+        return self.codes(t, max(FINE, self.most))
+
+    def _product(self, t: Tensor) -> str:
+        """Writes a product of two activations."""
+        operands, count = t.tensors, t.source.shape[-1] if t.op == "MatMul" else 1
+        if t.op == "MatMul" and (_sums_to_one(operands[0], -1) or _sums_to_one(operands[1], -2)):
+            first = int(not _sums_to_one(operands[0], -1))
+            a = self.codes(operands[first], self._most(FINE))
+            room = BUDGET / (1.02 * a.hi + count) / 2
+        else:
+            # The operand with the fewer values to tell apart chooses first, and leaves the rest of the budget to the other.
+            first = int(operands[1].integer and not operands[0].integer)
+            room = BUDGET / count / 2
+            a = self.codes(operands[first], self._levels(operands[first], math.sqrt(room)))
+            room /= a.magnitude
+        b = self.codes(operands[1 - first], self._levels(operands[1 - first], room))
+        return self.writer.write(t, *(self.values(c) for c in ((b, a) if first else (a, b))))
+
+    def _levels(self, t: Tensor, magnitude: float) -> float:
+        """Says how many levels keep t's codes within some magnitude."""
+        inner = t
+        while inner.op in g.MOVES or g.is_scaling(inner):  # whose codes may be these
+            inner = inner.source
+        known = [c for x in g.ancestors([t], inner.tensors) for c in self._codes.get(x, [])]
+        ranges = [self.range(x, levels) for x in g.ancestors([t], inner.tensors) for levels in (2, FINE)] + [
+            (c.lo, c.hi) for c in known
+        ]
+        return self._most(min(FINE, (magnitude - 2) * min((hi - lo) / max(hi, -lo) for lo, hi in ranges)))
+
+    def _scores(self, t: Tensor) -> str:
+        scores = t.source
+        lo, hi = self.range(scores, FINE)
+        if lo < HIDDEN:
+            raise g.Unsupported(
+                "a softmax is masked in a way that prepare doesn't recognize: add the mask to the scores, or use Where"
+            )
+        codes = self.codes(scores, min(max(self.most, 1 << 12), max(256, (hi - lo) * 2**11)), exact=False)
+        if len(t.args) == 1:
+            return self.values(codes)
+        penalty, kept = codes.levels + min(math.ceil(HIDING / codes.scale), 1 << 25), t.args[1]
+        total = self._times(codes, np.ones(()), codes.scale)
+        if not isinstance(kept, Tensor):
+            return self.writer.node("Add", total, self._constant((kept - 1) * penalty, codes.scale, np.int32))
+        total = self.writer.node("Add", total, self._times(self.codes(kept, 2), np.array(penalty), codes.scale))
+        return self.writer.node("Add", total, self._constant(np.array(-penalty), codes.scale, np.int32))
+
+    # Sums with weights.
+
+    def _constant(self, integers: Array, scale: float, dtype: type) -> str:
+        return self.writer.node("DequantizeLinear", np.asarray(integers, dtype), np.array(scale, np.float32))
+
+    def _times(self, codes: Codes, integers: Array, unit: float) -> str:
+        return self.writer.node("Mul", self.values(codes), self._constant(integers, unit / codes.scale, np.int32))
+
+    def sum(self, linear: Linear, integer: bool) -> str:
+        """Writes products that all have one unit, which is the finest that the budget allows, and adds them up."""
+        terms, bias = [], linear.bias
+        # The latest operand goes first, so that a layer quantizes its input before the connection that skips it does.
+        for term in sorted(linear.terms, key=lambda term: (term.product is None, -term.operand.number)):
+            if term.operand.raw and not integer:
+                term, shift = self._standardize(term)
+                bias = bias + shift
+            if term.product and not integer:
+                codes = self.codes(term.operand, self._share(term, BUDGET / len(linear.terms)), exact=False)
+            else:
+                codes = self._fine(term.operand, FINE / 2 if term.weights.ndim else FINE)
+            terms.append((replace(term, weights=term.weights * codes.scale), codes))
+
+        def spread(unit: float, rounded: bool) -> float:
+            parts = (
+                _spread(term, np.rint(term.weights / unit) if rounded else term.weights / unit, codes)
+                for term, codes in terms
+            )
+            return sum(parts) + (max(bias.max(), 0) - min(bias.min(), 0)) / unit + 2 * rounded
+
+        unit = max(
+            spread(1, False) / BUDGET,
+            *(np.abs(term.weights).max() / (INT16 - 1) for term, _ in terms if term.product),
+            1e-36,
+        )
+        if integer and unit <= 1 and all(codes.scale == 1 for _, codes in terms):
+            unit = 1.0
+        # A whole multiple of the unit carries a residual connection along with no error.
+        plain = next((abs(float(term.weights)) for term, _ in terms if term.weights.ndim == 0), 0)
+        while True:
+            unit = plain / math.floor(plain / unit) if plain > 8 * unit else unit
+            if spread(unit, True) <= BUDGET:
+                break
+            unit *= 1.01
+        names = [
+            self.writer.write(
+                term.product,
+                self.values(codes),
+                self._constant(np.rint(term.weights / unit), unit / codes.scale, np.int16),
+            )
+            if term.product
+            else self._times(codes, np.rint(term.weights / unit), unit)
+            for term, codes in terms
+        ]
+        total = names[0]
+        for name in names[1:] + [self._constant(np.rint(bias / unit), unit, np.int32)] * bool(bias.any() or bias.ndim):
+            total = self.writer.node("Add", total, name)
+        return total
+
+    def _share(self, term: Term, budget: float) -> float:
+        """Says how many levels a product's operand gets. Its rounding and the weights' then do equal harm."""
+        columns, (lo, hi) = term.by_channel(term.weights), self.range(term.operand, 1 << 12)
+        longest, size = np.abs(columns).sum(0).max(), math.sqrt(np.mean(columns**2))
+        rms = max(self.statistics[term.operand].rms, (hi - lo) / 1000)
+        return self._most(min(FINE, math.sqrt(budget * (hi - lo) * size / (longest * rms))) if size else 2)
+
+    def _standardize(self, term: Term) -> tuple[Term, Array]:
+        """Brings an input's columns to one size, since they will share a scale. Also returns the bias that this takes."""
+        x, by_column = term.operand, term.product is not None
+        if by_column and (term.product and term.product.op != "MatMul" or term.weights.ndim != 2):
+            return term, np.zeros(())
+        if (x, by_column) not in self._standardized:
+            self._standardized[x, by_column] = self._standard(x, tuple(range(x.ndim - 1)) if by_column else ())
+        standard, gain, center = self._standardized[x, by_column]
+        if by_column:
+            return replace(term, operand=standard, weights=gain.reshape(-1, 1) * term.weights), (
+                center + np.zeros(x.shape[-1])
+            ) @ term.weights
+        return replace(term, operand=standard, weights=g.compact(gain * term.weights)), g.compact(center * term.weights)
+
+    def _standard(self, x: Tensor, shared_axes: tuple[int, ...]) -> tuple[Tensor, Array, Array]:
+        s = self.statistics[x]
+        lo, hi = (
+            np.broadcast_to(s.least, x.shape).min(shared_axes),
+            np.broadcast_to(s.greatest, x.shape).max(shared_axes),
+        )
+        # These go into the public card, so they are round numbers that say little about the samples.
+        gain = 2 ** np.ceil(np.log2(np.where(lo < hi, hi - lo, np.maximum(np.abs(hi), 1)).astype(np.float64)))
+        center = np.where((lo > 0) | (hi < 0), np.rint(2 * (lo + hi) / gain) * gain / 4, 0)
+        if lo.size > 2048 or gain.max() <= 2 * gain.min() and not center.any():
+            return x, np.ones(()), np.zeros(())
+        standard = g.mul(g.add(x, -center), 1 / gain)
+        assert isinstance(standard, Tensor)
+        self.statistics[standard] = Statistics((lo - center) / gain, (hi - center) / gain, 0.2)
+        self.readers[standard] += 1
+        self.raw(standard)
+        return standard, gain, center
+
+
+def _spread(term: Term, weights: Array, codes: Codes) -> float:
+    """Bounds the distance between two values of a term, whatever the codes are."""
+    columns = term.by_channel(weights) if term.product else weights.reshape(1, -1)
+    up, down = np.maximum(columns, 0).sum(0), np.minimum(columns, 0).sum(0)
+    return float((up * codes.hi + down * codes.lo).max() - (up * codes.lo + down * codes.hi).min())
+
+
+def _sums_to_one(t: Tensor, axis: int) -> bool:
+    """Whether t is a softmax along an axis."""
+    axis %= t.ndim
+    if t.op == "Transpose":
+        return _sums_to_one(t.source, t.attributes["perm"][axis])
+    if t.op == "Reshape":
+        inner = math.prod(t.shape[axis + 1 :])
+        same = [
+            a
+            for a, d in enumerate(t.source.shape)
+            if d == t.shape[axis] and math.prod(t.source.shape[a + 1 :]) == inner
+        ]
+        return bool(same) and _sums_to_one(t.source, same[0])
+    return t.op == "Softmax" and axis == t.ndim - 1

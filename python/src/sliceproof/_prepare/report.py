@@ -1,0 +1,97 @@
+"""How far the proved outputs are from the float model's."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from .graph import Array
+
+MAX_ERROR = 0.05
+MAX_AUC_LOSS = 0.002
+MIN_AGREEMENT = 0.95
+
+
+@dataclass(frozen=True)
+class Accuracy:
+    """The accuracy of one output. A class or a token has only an agreement."""
+
+    error: float | None = None
+    """The RMS error, over the RMS of the float model's outputs."""
+    error_over_spread: float | None = None
+    """The RMS error, over that of the best constant answer. At 1, the proved outputs say nothing."""
+    agreement: float | None = None
+    """The share of the classes or tokens that are the float model's."""
+    float_auc: float | None = None
+    auc: float | None = None
+
+    def misses(self, strictness: float = 1) -> list[str]:
+        misses = []
+        for error, what in ((self.error, "size"), (self.error_over_spread, "spread")):
+            if error is not None and not error <= MAX_ERROR / strictness:
+                misses.append(f"its error is {error:.1%} of its {what}, which is over {MAX_ERROR:.0%}")
+        if self.agreement is not None and 1 - self.agreement > (1 - MIN_AGREEMENT) / strictness:
+            misses.append(f"only {self.agreement:.1%} of its values are the float model's")
+        if (
+            self.auc is not None
+            and self.float_auc is not None
+            and abs(self.auc - self.float_auc) > MAX_AUC_LOSS / strictness
+        ):
+            misses.append(f"its AUC moved by {self.auc - self.float_auc:+.4f}, which is over {MAX_AUC_LOSS}")
+        return misses
+
+    def __str__(self) -> str:
+        if self.error is None:
+            return f"{self.agreement:.2%} of its values are the float model's"
+        text = f"relative RMS error {self.error:.3%}, or {self.error_over_spread:.3%} of its spread"
+        return text if self.auc is None else f"{text}; AUC {self.auc:.4f}, and {self.float_auc:.4f} in floats"
+
+
+@dataclass(frozen=True)
+class Report:
+    """What preparing a model lost, measured on the outputs that sliceproof proves."""
+
+    outputs: Mapping[str, Accuracy]
+    bits: int
+    """The most that an activation has, but for the last ones."""
+    calibrated: int
+    held_out: int
+    """The samples that the figures are of. None of them was calibrated on."""
+    notes: list[str] = field(default_factory=list)
+
+    @property
+    def misses(self) -> list[str]:
+        """The ways in which the model is less accurate than a prepared model should be."""
+        return [f"{name}: {miss}" for name, accuracy in self.outputs.items() for miss in accuracy.misses()]
+
+    def __str__(self) -> str:
+        lines = [
+            f"Activations have up to {self.bits} bits, calibrated on {self.calibrated} samples. On {self.held_out} others:"
+        ]
+        lines += [f"  {name}: {accuracy}" for name, accuracy in self.outputs.items()]
+        return "\n".join(lines + self.notes + [f"NOT ACCURATE: {miss}" for miss in self.misses])
+
+
+def compare(expected: Array, proved: Array, labels: Array | None = None) -> Accuracy:
+    """Compares two arrays that have a row for each request."""
+    if expected.dtype.kind != "f":
+        return Accuracy(agreement=float(np.mean(expected.astype(str) == proved.astype(expected.dtype).astype(str))))
+    expected, proved = (x.reshape(len(x), -1).astype(np.float64) for x in (expected, proved))
+    error, size, spread = (
+        float(np.sqrt(np.mean(x**2))) for x in (proved - expected, expected, expected - expected.mean(0))
+    )
+    aucs = [None, None] if labels is None else [_auc(scores, labels) for scores in (expected, proved)]
+    return Accuracy(error / (size or 1), error / (spread or size or 1), None, *aucs)
+
+
+def _auc(scores: Array, labels: Array) -> float | None:
+    """Is the area under the ROC curve. With a column for each class, it is the mean of each class's against the rest."""
+    classes, labels = np.unique(labels, return_inverse=True)
+    if len(classes) < 2 or scores.shape[1] not in (len(classes), 1 if len(classes) == 2 else 0):
+        return None
+    areas = []
+    for k in range(len(classes) == 2, len(classes)):
+        column = scores[:, k - len(classes)]
+        positive, negative = column[labels == k], np.sort(column[labels != k])
+        areas.append(np.mean([np.searchsorted(negative, positive, side) for side in ("left", "right")]) / len(negative))
+    return float(np.mean(areas))

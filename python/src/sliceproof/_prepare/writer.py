@@ -1,0 +1,174 @@
+"""Writing nodes of the plain graph as ONNX, and running them. Every tensor gains a first axis for the requests."""
+
+import hashlib
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import onnx
+import onnxruntime  # type: ignore[import-untyped]
+from onnx import TensorProto, helper, numpy_helper
+
+from .graph import COMPARISONS, Array, Tensor, Value, ancestors
+
+ML = "ai.onnx.ml"
+
+
+def session(model: onnx.ModelProto, threads: int = 0) -> Any:
+    """Loads a model with no fusion, so that each node means what ONNX says."""
+    options = onnxruntime.SessionOptions()
+    options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
+    options.log_severity_level, options.intra_op_num_threads = 4, threads
+    options.add_session_config_entry("session.intra_op.allow_spinning", "0")
+    return onnxruntime.InferenceSession(model.SerializeToString(), options, providers=["CPUExecutionProvider"])
+
+
+def integers(*values: int) -> Array:
+    return np.array(values, np.int64)
+
+
+class Writer:
+    """The nodes and constants of a file."""
+
+    def __init__(self) -> None:
+        self.nodes: list[onnx.NodeProto] = []
+        self.constants: dict[str, TensorProto] = {}
+        self.opset = 21  # the first with 16-bit quantization
+
+    def constant(self, value: Array) -> str:
+        content = repr(value.tolist()).encode() if value.dtype == object else value.tobytes()
+        name = "prepared/" + hashlib.sha256(f"{value.dtype}{value.shape}".encode() + content).hexdigest()[:24]
+        if name not in self.constants:
+            self.constants[name] = numpy_helper.from_array(value, name)
+        return name
+
+    def node(self, op: str, *inputs: str | Array, domain: str = "", **attributes: Any) -> str:
+        names = [x if isinstance(x, str) else self.constant(x) for x in inputs]
+        name = f"prepared/{op}_{len(self.nodes)}"
+        self.nodes.append(helper.make_node(op, names, [name], name, domain=domain, **attributes))
+        return name
+
+    def reshape(self, x: str, shape: Sequence[int]) -> str:
+        return self.node("Reshape", x, integers(-1, *shape))
+
+    def write(self, t: Tensor, *names: str) -> str:
+        """Writes one node, given the names of its arguments that are tensors, or of all its arguments."""
+        given = iter(names)
+        args = [next(given) if isinstance(x, Tensor) or len(names) == len(t.args) else _floats(x) for x in t.args]
+        x, a = names[0] if names else "", t.attributes
+        match t.op:
+            case "Input":
+                y = (
+                    a["name"]
+                    if a["type"] in (TensorProto.STRING, TensorProto.FLOAT)
+                    else self.node("Cast", a["name"], to=TensorProto.FLOAT)
+                )
+                if a["batch_axis"]:
+                    y = self.node(
+                        "Transpose", y, perm=[a["batch_axis"], *(i for i in range(t.ndim) if i != a["batch_axis"])]
+                    )
+                return self.reshape(y, t.shape)
+            case "Reshape":
+                return self.reshape(x, t.shape)
+            case "Transpose":
+                return self.node("Transpose", x, perm=[0, *(axis + 1 for axis in a["perm"])])
+            case "Expand":
+                return self.node("Expand", x, integers(1, *t.shape))
+            case "Pad":
+                return self.node("Pad", x, np.array([(0, 0), *a["widths"]], np.int64).T.ravel())
+            case "Take":
+                return self._take(x, a["indices"], a["axis"] + 1)
+            case "Concat":
+                return self.concat(args, a["axis"] + 1)
+            case "ReduceSum" | "ReduceMax":
+                return self.node(t.op, x, integers(*a["axes"]) + 1)
+            case "Conv" | "ConvTranspose" | "MaxPool" | "AveragePool":
+                return self.reshape(self.node(t.op, self.reshape(x, t.source.shape[1:]), *args[1:], **a), t.shape)
+            case "Normalize":
+                self.opset = max(self.opset, 21 if a["centered"] else 23)
+                op = "LayerNormalization" if a["centered"] else "RMSNormalization"
+                return self.node(op, x, np.ones(t.shape[-1], np.float32), epsilon=a["epsilon"])
+            case "Softmax":
+                if len(args) > 1 and len(names) == len(t.tensors):  # the second is 1 where the first counts
+                    kept = self.node("Cast", args[1], to=TensorProto.BOOL)
+                    x = self.node("Where", kept, args[0], np.array(-1e30, np.float32))
+                return self.node("Softmax", x)
+            case "ArgMax":
+                return self.node("Cast", self.node("ArgMax", x, axis=-1, keepdims=0), to=TensorProto.FLOAT)
+            case "Embed":
+                return self.node("Gather", args[1], self.node("Cast", x, to=TensorProto.INT64))
+            case "Lookup":
+                keys = (
+                    {"keys_strings": a["keys"].tolist()}
+                    if a["keys"].dtype == object
+                    else {"keys_floats": _floats(a["keys"]).tolist()}
+                )
+                return self.node(
+                    "LabelEncoder",
+                    x,
+                    domain=ML,
+                    values_floats=_floats(a["values"]).tolist(),
+                    default_float=float(a["default"]),
+                    **keys,
+                )
+            case "Where":
+                return self.node("Where", self.node("Cast", args[0], to=TensorProto.BOOL), *args[1:])
+        y = self.node(t.op, *args, **a)
+        return self.node("Cast", y, to=TensorProto.FLOAT) if t.op in COMPARISONS else y
+
+    def _take(self, x: str, indices: Array, axis: int) -> str:
+        step = int(indices[1] - indices[0]) if len(indices) > 1 else 1
+        if step < 1 or (np.diff(indices) != step).any():
+            return self.node("Gather", x, indices, axis=axis)
+        return self.node("Slice", x, indices[:1], indices[-1:] + 1, integers(axis), integers(step))
+
+    def concat(self, parts: Sequence[str | Array], axis: int) -> str:
+        """Joins tensors, and constants that it repeats for each request."""
+        names = [part for part in parts if isinstance(part, str)]
+        if len(names) < len(parts):
+            requests = self.node("Shape", names[0], end=1)
+            names = [
+                part
+                if isinstance(part, str)
+                else self.node("Expand", part, self.node("Concat", requests, integers(*part.shape), axis=0))
+                for part in parts
+            ]
+        return self.node("Concat", *names, axis=axis)
+
+    def write_all(self, results: Sequence[Tensor], names: dict[Tensor, str]) -> list[str]:
+        """Writes all the nodes that the results need, and adds them to names."""
+        for t in ancestors(results, names):
+            names[t] = self.write(t, *(names[x] for x in t.tensors))
+        return [names[t] for t in results]
+
+    def model(self, inputs: Sequence[onnx.ValueInfoProto], outputs: Sequence[onnx.ValueInfoProto]) -> onnx.ModelProto:
+        needed, nodes = {value.name for value in outputs}, []
+        for node in reversed(self.nodes):
+            if node.output[0] in needed:
+                needed.update(node.input)
+                nodes.append(node)
+        constants = [value for name, value in self.constants.items() if name in needed]
+        graph = helper.make_graph(nodes[::-1], "prepared", inputs, outputs, constants)
+        opsets = [helper.make_opsetid("", self.opset), helper.make_opsetid(ML, 2)]
+        return helper.make_model(graph, opset_imports=opsets, ir_version=10, producer_name="sliceproof.prepare")
+
+
+def _floats(x: Value) -> Array:
+    return np.asarray(x) if np.asarray(x).dtype == object else np.asarray(x, np.float32)
+
+
+class Program:
+    """Computes some tensors from others, in floats, for any number of requests."""
+
+    def __init__(self, results: Sequence[Tensor], given: Sequence[Tensor], threads: int = 0) -> None:
+        writer, self.given = Writer(), {t: f"given_{t.number}" for t in given}
+        names = [writer.node("Identity", name) for name in writer.write_all(results, dict(self.given))]
+        inputs = [
+            helper.make_tensor_value_info(name, TensorProto.STRING if t.strings else TensorProto.FLOAT, None)
+            for t, name in self.given.items()
+        ]
+        self.session = session(writer.model(inputs, [onnx.ValueInfoProto(name=name) for name in names]), threads)
+
+    def run(self, values: Mapping[Tensor, Array]) -> list[Array]:
+        feeds = {name: values[t] if t.strings else values[t].astype(np.float32) for t, name in self.given.items()}
+        return list(self.session.run(None, feeds))
