@@ -152,7 +152,7 @@ func (s *Statements) memberLists(rows int) (lists []logup.Shape) {
 func (s *Statements) Lists(rows int) []logup.Shape {
 	lists, limit := s.memberLists(rows), 0
 	for _, l := range s.lookups() {
-		lists, limit = append(lists, logup.Shape{Len: s.Tensors[l.index].listLen(rows), Weighted: true}), max(limit, l.limit)
+		lists, limit = append(lists, logup.Shape{Len: s.Tensors[l.index].listLen(rows)}), max(limit, l.limit)
 	}
 	if limit > maxClear {
 		limit *= MaxColumns

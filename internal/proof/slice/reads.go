@@ -138,7 +138,7 @@ func (s *session) checkPushforward(readings []*reading, shares []wire, h field.V
 	var shapes []logup.Shape
 	for _, r := range readings {
 		at := append(point{}, slices.Concat(r.row, r.inner, r.channel)...)
-		shapes = append(shapes, logup.Shape{Len: s.tensors[r.index].listLen(s.key.Rows), Weighted: true, At: at})
+		shapes = append(shapes, logup.Shape{Len: s.tensors[r.index].listLen(s.key.Rows), At: at})
 	}
 	sameDepth(shapes, func(logup.Shape) bool { return true })
 	shapes = append(shapes, slices.Repeat([]logup.Shape{{Len: s.pushforward, Weighted: true}}, len(s.limbs))...)

@@ -53,6 +53,13 @@ func (m modulus8) reduceWide(even, odd u32x8) u32x8 {
 	return x.Min(x.Add(m.p)).PermuteScalarsGrouped(0, 2, 1, 3)
 }
 
+// reduce is the scalar reduce, for the even and the odd lanes.
+func (m modulus8) reduce(even, odd u32x8) u32x8 {
+	x := even.SelectFromPairGrouped(1, 3, 5, 7, odd).Sub(even.MulEvenWiden(m.inverse).AsUint32x8().MulEvenWiden(m.p).AsUint32x8().
+		SelectFromPairGrouped(1, 3, 5, 7, odd.MulEvenWiden(m.inverse).AsUint32x8().MulEvenWiden(m.p).AsUint32x8()))
+	return x.Min(x.Add(m.p)).PermuteScalarsGrouped(0, 2, 1, 3)
+}
+
 // split8 returns the even and odd elements of a followed by b.
 func split8(a, b u32x8) (even, odd u32x8) {
 	a, b = a.Select128FromPair(0, 2, b), a.Select128FromPair(1, 3, b)
@@ -62,13 +69,14 @@ func split8(a, b u32x8) (even, odd u32x8) {
 // The work on half a pack is a function of its own, for the reasons given at avx512.
 // Constants are read from memory: a broadcast from a general register is slow.
 
-// k8 is made without vector instructions, since it is made on every processor.
-var k8 = func() *[3]u32x8 {
-	k := aligned[[3][8]uint32](make([]byte, 3*64))
+// k8 is P, its inverse, and then P·2^32 and 32 in 64-bit lanes. It is made without vector
+// instructions, since it is made on every processor.
+var k8 = func() *[4]u32x8 {
+	k := aligned[[4][8]uint32](make([]byte, 3*64))
 	for i := range 8 {
-		k[0][i], k[1][i], k[2][i] = P, pInverse, P*uint32(i%2)
+		k[0][i], k[1][i], k[2][i], k[3][i] = P, pInverse, P*uint32(i%2), 32*uint32(1-i%2)
 	}
-	return (*[3]u32x8)(unsafe.Pointer(k))
+	return (*[4]u32x8)(unsafe.Pointer(k))
 }()
 
 func triple8(a, p u32x8) u32x8 {

@@ -48,6 +48,25 @@ func MulBase(dst, a, b []Elem) {
 	}
 }
 
+// SumProducts sets dst[i] = Σ_j a[j][i]·b[j][i], for one to four products.
+func SumProducts(dst []Elem, a, b [][]Elem) {
+	mustFit(len(a) == len(b) && 1 <= len(a) && len(a) <= 4)
+	for j := range a {
+		mustFit(len(a[j]) == len(dst) && len(b[j]) == len(dst))
+	}
+	i := 0
+	if cpu.AVX2 {
+		i = avx2{}.sumProducts(dst, a, b)
+	}
+	for ; i < len(dst); i++ {
+		var sum uint64
+		for j := range a {
+			sum += uint64(a[j][i]) * uint64(b[j][i])
+		}
+		dst[i] = reduceWide(sum)
+	}
+}
+
 // SplitBase is Split in the base field.
 func SplitBase(even, odd, src []Elem) {
 	mustFit(len(odd) == len(even) && len(src) == 2*len(even))

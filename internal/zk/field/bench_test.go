@@ -28,6 +28,8 @@ func calls(packs int) []call {
 		{"Split", n, func() { field.Split(dst, v[0], double) }},
 		{"Fold", n, func() { field.Fold(dst, double, c) }},
 		{"Combine", n * len(columns), func() { field.Combine(dst, columns, 0, coefs) }},
+		{"Affine", n, func() { field.Affine(dst, c, columns[:4], coefs[:4]) }},
+		{"SumProducts", n, func() { field.SumProducts(columns[0], columns[1:3], columns[3:5]) }},
 		{"DotBase", n, func() { field.DotBase(v[0], columns[0]) }},
 		{"FoldBase", n, func() { field.FoldBase(dst, long, c) }},
 		{"AddBase", n, func() { field.AddBase(columns[0], columns[1], columns[2]) }},

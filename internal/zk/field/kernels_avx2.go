@@ -100,29 +100,45 @@ func (c *sums8) addProducts(a, b *halfPack) {
 	c[3], c[4], c[5], c[6] = accumulate4(c[3], x, y.l0, o, odd.l0, p), accumulate4(c[4], x, y.l1, o, odd.l1, p), accumulate4(c[5], x, y.l2, o, odd.l2, p), accumulate4(c[6], x, y.l3, o, odd.l3, p)
 }
 
-func (avx2) dotBase(a Vec, b []Elem) Ext {
-	var sums [1]Pack
-	m, sum := newModulus8(), Vec(sums[:]).half(0)
-	for i, ys := 0, view[[2]u32x8](b); i < len(a); i++ {
-		y0, y1 := ys[i][0], ys[i][1]
-		for limb := range a[i] {
-			x0, x1 := a.half(2 * i)[2*limb], a.half(2*i + 1)[2*limb]
-			even := x0.MulEvenWiden(y0).Add(x1.MulEvenWiden(y1))
-			odd := odd8(x0).MulEvenWiden(odd8(y0)).Add(odd8(x1).MulEvenWiden(odd8(y1)))
-			sum[2*limb] = add8(sum[2*limb], m.reduceWide(even.AsUint32x8(), odd.AsUint32x8()), m.p)
-		}
-	}
-	archsimd.ClearAVXUpperBits()
-	return sumOfHalf(&sums[0])
+// A wideSum8 adds up 64-bit numbers without reducing them. wrapped is their sum modulo 2^64, and
+// high that of their upper words. Between them they give the whole sum.
+type wideSum8 struct{ wrapped, high u64x4 }
+
+func (s wideSum8) add(x, word u64x4) wideSum8 {
+	return wideSum8{s.wrapped.Add(x), s.high.Add(x.ShiftRight(word))}
 }
 
-func sumOfHalf(p *Pack) (sum Ext) {
-	for limb := range p {
-		for _, x := range p[limb][:8] {
-			sum[limb] = sum[limb].Add(x)
-		}
+// wideTotal is the Montgomery reduction of a stored wideSum8, which has fewer than 2^28 numbers in a lane.
+func wideTotal(s *[2][4]uint64) Elem {
+	wrapped, high := s[0][0]+s[0][1]+s[0][2]+s[0][3], s[1][0]+s[1][1]+s[1][2]+s[1][3]
+	return reduce(wrapped - high<<32).Add(Elem(high % P))
+}
+
+// dotLine is the sum of the products of a limb of a pack with y, whose odd lanes are given too.
+func dotLine(x *[2]u32x8, y0, y1, odd0, odd1 u32x8) u64x4 {
+	return x[0].MulEvenWiden(y0).Add(x[1].MulEvenWiden(y1)).
+		Add(x[0].PermuteScalarsGrouped(1, 1, 3, 3).MulEvenWiden(odd0).Add(x[1].PermuteScalarsGrouped(1, 1, 3, 3).MulEvenWiden(odd1)))
+}
+
+func (avx2) dotBase(a Vec, b []Elem) Ext {
+	var space [unsafe.Sizeof([4]wideSum8{}) + 64]byte
+	sums := aligned[[8]u64x4](space[:])
+	var s0, s1, s2, s3 wideSum8
+	xs := view[[4][2]u32x8](a)
+	ys := view[[2]u32x8](b)[:len(xs)]
+	for i := range xs {
+		x, y0, y1, word := &xs[i], ys[i][0], ys[i][1], k8[3].AsUint64x4()
+		odd0, odd1 := odd8(y0), odd8(y1)
+		s0 = s0.add(dotLine(&x[0], y0, y1, odd0, odd1), word)
+		s1 = s1.add(dotLine(&x[1], y0, y1, odd0, odd1), word)
+		s2 = s2.add(dotLine(&x[2], y0, y1, odd0, odd1), word)
+		s3 = s3.add(dotLine(&x[3], y0, y1, odd0, odd1), word)
 	}
-	return sum
+	sums[0], sums[1], sums[2], sums[3] = s0.wrapped, s0.high, s1.wrapped, s1.high
+	sums[4], sums[5], sums[6], sums[7] = s2.wrapped, s2.high, s3.wrapped, s3.high
+	archsimd.ClearAVXUpperBits()
+	lanes := (*[4][2][4]uint64)(unsafe.Pointer(sums))
+	return Ext{wideTotal(&lanes[0]), wideTotal(&lanes[1]), wideTotal(&lanes[2]), wideTotal(&lanes[3])}
 }
 
 func (avx2) split(even, odd, src Vec) {
@@ -178,26 +194,64 @@ func (avx2) foldBase(dst Vec, src []Elem, r *Ext) {
 		d, slope := dst.half(i), sub8(odd, even, m.p)
 		for limb := range r {
 			c := splat8(r[limb])
-			d[2*limb] = m.reduceWide(slope.MulEvenWiden(c).AsUint32x8(), odd8(slope).MulEvenWiden(c).AsUint32x8())
+			d[2*limb] = m.reduce(slope.MulEvenWiden(c).AsUint32x8(), odd8(slope).MulEvenWiden(c).AsUint32x8())
 		}
 		d[0] = add8(d[0], even, m.p)
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
+// applyAddTwo8 is applyAdd8 with the first two columns of k.
+func applyAddTwo8(dst, a *halfPack, k *matrix8, x, y u32x8) {
+	m, xOdd, yOdd := newModulus8(), odd8(x), odd8(y)
+	dst[0] = add8(m.reduce(dotTwo8(x, y, &k[0]), dotTwo8(xOdd, yOdd, &k[0])), a[0], m.p)
+	dst[2] = add8(m.reduce(dotTwo8(x, y, &k[1]), dotTwo8(xOdd, yOdd, &k[1])), a[2], m.p)
+	dst[4] = add8(m.reduce(dotTwo8(x, y, &k[2]), dotTwo8(xOdd, yOdd, &k[2])), a[4], m.p)
+	dst[6] = add8(m.reduce(dotTwo8(x, y, &k[3]), dotTwo8(xOdd, yOdd, &k[3])), a[6], m.p)
+}
+
+func dotTwo8(x, y u32x8, k *[4]u32x8) u32x8 {
+	return x.MulEvenWiden(k[0]).Add(y.MulEvenWiden(k[1])).AsUint32x8()
+}
+
+// combineFour adds up to four columns' combination to c, or to dst if c is nil.
+func (k *matrix8) combineFour(dst Vec, c *halfPack, columns [][]Elem, offset int, coefs []Ext) {
+	for j := range 4 {
+		c := splatExt8(coefficient(coefs, j))
+		k[0][j], k[1][j], k[2][j], k[3][j] = c.l0, c.l1, c.l2, c.l3
+	}
+	n := 2 * len(dst)
+	column := func(j int) []u32x8 { return view[u32x8](columns[min(j, len(columns)-1)][offset:])[:n] }
+	x0, x1, x2, x3 := column(0), column(1), column(2), column(3)
+	for i := range n {
+		d, a := dst.half(i), c
+		if a == nil {
+			a = d
+		}
+		if len(columns) <= 2 {
+			applyAddTwo8(d, a, k, x0[i], x1[i])
+		} else {
+			applyAdd8(d, a, k, limbs8{x0[i], x1[i], x2[i], x3[i]})
+		}
+	}
+}
+
 func (avx2) combine(dst Vec, columns [][]Elem, offset int, coefs []Ext) {
 	var space matrix8Space
 	k := aligned[matrix8](space[:])
 	for first := 0; first < len(columns); first += 4 {
-		for j := range 4 {
-			c := splatExt8(coefficient(coefs, first+j))
-			k[0][j], k[1][j], k[2][j], k[3][j] = c.l0, c.l1, c.l2, c.l3
-		}
-		column := func(j int) []u32x8 { return view[u32x8](columns[min(first+j, len(columns)-1)][offset:]) }
-		x0, x1, x2, x3 := column(0), column(1), column(2), column(3)
-		for i := range 2 * len(dst) {
-			applyAdd8(dst.half(i), dst.half(i), k, limbs8{x0[i], x1[i], x2[i], x3[i]})
-		}
+		k.combineFour(dst, nil, columns[first:], offset, coefs[first:])
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func (avx2) affine(dst Vec, c *Ext, columns [][]Elem, coefs []Ext) {
+	var space matrix8Space
+	var constantSpace [unsafe.Sizeof(Pack{}) + 64]byte
+	k, constant := aligned[matrix8](space[:]), aligned[halfPack](constantSpace[:])
+	constant.set(splatExt8(c))
+	for first := 0; first < len(columns); first, constant = first+4, nil {
+		k.combineFour(dst, constant, columns[first:], 0, coefs[first:])
 	}
 	archsimd.ClearAVXUpperBits()
 }

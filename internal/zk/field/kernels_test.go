@@ -129,6 +129,18 @@ func FuzzCombine(f *testing.F) {
 				}
 				return sum
 			})
+
+			if width == 0 {
+				continue
+			}
+			c := src.Ext()
+			for j := range columns {
+				columns[j] = columns[j][offset:]
+			}
+			before.Fill(c)
+			field.Combine(before, columns, 0, coefs)
+			field.Affine(dst, c, columns, coefs)
+			expect(t, "Affine", dst, before.At)
 		}
 	})
 }
@@ -156,6 +168,16 @@ func FuzzBase(f *testing.F) {
 		}
 
 		dst, odd, both := src.Elems(n), src.Elems(n), src.Elems(2*n)
+		for count := 1; count <= 4; count++ {
+			a, b := src.Columns(count, n), src.Columns(count, n)
+			field.SumProducts(dst, a, b)
+			expect("SumProducts", dst, func(i int) (sum elem) {
+				for j := range a {
+					sum = sum.Add(a[j][i].Mul(b[j][i]))
+				}
+				return sum
+			})
+		}
 		field.SplitBase(dst, odd, both)
 		expect("SplitBase", dst, func(i int) elem { return both[2*i] })
 		expect("SplitBase", odd, func(i int) elem { return both[2*i+1] })
@@ -180,16 +202,18 @@ func FuzzBase(f *testing.F) {
 func TestMismatchedLengthsPanic(t *testing.T) {
 	one, two, short, long := make(vec, 1, 4), make(vec, 2), make([]elem, 16, 64), make([]elem, 32)
 	for name, call := range map[string]func(){
-		"Add":       func() { field.Add(two, two, one) },
-		"Mul":       func() { field.Mul(two, one, two) },
-		"MulSum":    func() { field.MulSum(two, two, two, two, one) },
-		"AddScaled": func() { field.AddScaled(two, two, one, ext{}) },
-		"Dot":       func() { field.Dot(one, two) },
-		"Fold":      func() { field.Fold(one, one, ext{}) },
-		"FoldBase":  func() { field.FoldBase(one, short, ext{}) },
-		"DotBase":   func() { field.DotBase(two, short) },
-		"Combine":   func() { field.Combine(one, [][]elem{long, short}, 1, make([]ext, 2)) },
-		"MulBase":   func() { field.MulBase(long, long, short) },
+		"Add":         func() { field.Add(two, two, one) },
+		"Mul":         func() { field.Mul(two, one, two) },
+		"MulSum":      func() { field.MulSum(two, two, two, two, one) },
+		"AddScaled":   func() { field.AddScaled(two, two, one, ext{}) },
+		"Dot":         func() { field.Dot(one, two) },
+		"Fold":        func() { field.Fold(one, one, ext{}) },
+		"FoldBase":    func() { field.FoldBase(one, short, ext{}) },
+		"DotBase":     func() { field.DotBase(two, short) },
+		"Combine":     func() { field.Combine(one, [][]elem{long, short}, 1, make([]ext, 2)) },
+		"Affine":      func() { field.Affine(two, ext{}, [][]elem{long, short}, make([]ext, 2)) },
+		"SumProducts": func() { field.SumProducts(long, [][]elem{long, long}, [][]elem{long, short}) },
+		"MulBase":     func() { field.MulBase(long, long, short) },
 	} {
 		func() {
 			defer func() {

@@ -10,10 +10,11 @@ type (
 
 // The base kernels end with a plain loop, to which these leave everything.
 
-func (plain) addBase(_, _, _ []Elem) int     { return 0 }
-func (plain) subBase(_, _, _ []Elem) int     { return 0 }
-func (plain) mulBase(_, _, _ []Elem) int     { return 0 }
-func (plain) splitBase(_, _, _ []Elem) int   { return 0 }
-func (plain) fromBytes([]Elem, []uint8) int  { return 0 }
-func (plain) fromInt16s([]Elem, []int16) int { return 0 }
-func (plain) fromInt32s([]Elem, []int32) int { return 0 }
+func (plain) addBase(_, _, _ []Elem) int                 { return 0 }
+func (plain) subBase(_, _, _ []Elem) int                 { return 0 }
+func (plain) mulBase(_, _, _ []Elem) int                 { return 0 }
+func (plain) sumProducts([]Elem, [][]Elem, [][]Elem) int { return 0 }
+func (plain) splitBase(_, _, _ []Elem) int               { return 0 }
+func (plain) fromBytes([]Elem, []uint8) int              { return 0 }
+func (plain) fromInt16s([]Elem, []int16) int             { return 0 }
+func (plain) fromInt32s([]Elem, []int32) int             { return 0 }

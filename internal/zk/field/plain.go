@@ -74,6 +74,11 @@ func (plain) combine(dst Vec, columns [][]Elem, offset int, coefs []Ext) {
 	}
 }
 
+func (plain) affine(dst Vec, c *Ext, columns [][]Elem, coefs []Ext) {
+	dst.Fill(*c)
+	plain{}.combine(dst, columns, 0, coefs)
+}
+
 func (plain) dotBase(a Vec, b []Elem) Ext {
 	var sum quad
 	for i, x := range b {

@@ -2,20 +2,10 @@ package logup
 
 import "github.com/sliceproof/sliceproof/internal/zk/field"
 
-type (
-	// A roundPoly is the coefficients of some gates' share of a round's polynomial. That
-	// of X is left zero, since the claim gives it.
-	roundPoly [5]field.Ext
-	// sums are inner products, of which a roundPoly is a linear function.
-	sums [7]field.Ext
-)
-
-// blockSums is the arithmetic of one round, for one kind of gate. Each pair of gates lies on a
-// line, and counts with its entry of eq. The constant coefficient is right only if atZero.
-type blockSums interface {
-	of(g gates, s *scratch) sums
-	coefficients(sums) roundPoly
-}
+// A roundPoly is the coefficients of some gates' share of a round's polynomial. Each pair of gates
+// lies on a line, and counts with its entry of eq. The coefficient of X is left zero, since the claim
+// gives it, and the constant one is right only if atZero.
+type roundPoly [5]field.Ext
 
 // line splits a table by its first variable, and returns its slopes, its values at 0
 // and those at 1. They are side by side, so that one kernel call serves all.
@@ -33,7 +23,7 @@ type twoSums struct {
 	lambda field.Ext
 }
 
-func (k twoSums) of(g gates, s *scratch) (out sums) {
+func (k twoSums) of(g gates, s *scratch) (h roundPoly) {
 	n, used := len(k.eq), len(k.eq)
 	if k.atZero {
 		used += n
@@ -43,13 +33,12 @@ func (k twoSums) of(g gates, s *scratch) (out sums) {
 	}
 	field.AddScaled(g[p1], g[p1], g[q1], k.lambda)
 	field.MulSum(g[p0], g[p0], g[q1], g[p1], g[q0])
-	for j := range used / n {
-		out[j] = field.Dot(k.eq, g[p0][j*n:][:n])
+	h[2] = field.Dot(k.eq, g[p0][:n])
+	if k.atZero {
+		h[0] = field.Dot(k.eq, g[p0][n:])
 	}
-	return out
+	return h
 }
-
-func (twoSums) coefficients(s sums) roundPoly { return roundPoly{0: s[1], 2: s[0]} }
 
 // fourSums is for gates that add 1/a + 1/b + 1/c + 1/d. With t = 1/λ,
 //
@@ -70,7 +59,8 @@ func newFourSums(eq field.Vec, atZero bool, lambda, t field.Ext) *fourSums {
 	return k
 }
 
-func (k *fourSums) of(g gates, s *scratch) (out sums) {
+func (k *fourSums) of(g gates, s *scratch) roundPoly {
+	var out [7]field.Ext
 	n, used := len(k.eq), len(k.eq)
 	if k.atZero {
 		used += n
@@ -110,14 +100,10 @@ func (k *fourSums) of(g gates, s *scratch) (out sums) {
 	field.Add(u0, u0, u2)
 	field.Add(v0, v0, v2)
 	out[4] = field.Dot(u0, v0)
-	return out
-}
-
-func (k *fourSums) coefficients(s sums) roundPoly {
 	return roundPoly{
-		0: s[0].Mul(k.lambda).Sub(s[6].Mul(k.t)),
-		2: s[4].Sub(s[0]).Sub(s[2]).Add(s[1]).Mul(k.lambda).Sub(s[5].Mul(k.t)),
-		3: s[3].Sub(s[1]).Sub(s[2]).Mul(k.lambda),
-		4: s[2].Mul(k.lambda),
+		0: out[0].Mul(k.lambda).Sub(out[6].Mul(k.t)),
+		2: out[4].Sub(out[0]).Sub(out[2]).Add(out[1]).Mul(k.lambda).Sub(out[5].Mul(k.t)),
+		3: out[3].Sub(out[1]).Sub(out[2]).Mul(k.lambda),
+		4: out[2].Mul(k.lambda),
 	}
 }

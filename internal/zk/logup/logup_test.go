@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/kerneltest"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 	"github.com/sliceproof/sliceproof/internal/zk/poly"
 	"github.com/sliceproof/sliceproof/internal/zk/transcript"
@@ -56,30 +57,89 @@ func verifier(alpha field.Ext, shapes ...Shape) func(*machine.Machine) {
 
 // A list with a point weighs its entries by eq, and one with more variables than it needs has the same sum.
 func TestListsWithAPoint(t *testing.T) {
-	for _, n := range []int{1, 2, 3, 33, 1024, 1025, 5000} {
+	for _, n := range []int{1, 2, 3, 33, 1024, 2048, 2049, 9000} {
 		for _, vars := range []int{0, 15} {
-			x, at := newSample(Shape{Len: n}), zktest.Words(n, poly.Vars(n))
-			var sum field.Ext
-			for i, e := range poly.Eq(at)[:n] {
-				sum = sum.Add(e.Mul(alpha.Sub(x.fingerprints[i]).Inv()))
-			}
-			x.list.At, x.list.Vars = at, vars
-			p := transcript.NewProver()
-			Prove(p, alpha, []List{x.list})
-			verify := func(at []field.Ext) func(*machine.Machine) []machine.Wire {
-				return func(m *machine.Machine) []machine.Wire {
-					shape := Shape{Len: n, Weighted: true, Vars: vars, At: zktest.Consts(m, at...)}
-					return []machine.Wire{Verify(transcript.NewVerifier(m), m.Const(alpha), []Shape{shape})[0].Sum}
+			for _, x := range []sample{newSample(Shape{Len: n}), baseSample(n)} {
+				at := zktest.Words(n, poly.Vars(n))
+				var sum field.Ext
+				for i, e := range poly.Eq(at)[:n] {
+					sum = sum.Add(e.Mul(alpha.Sub(x.fingerprints[i]).Inv()))
 				}
-			}
-			if zktest.Values(t, p.Proof, verify(at))[0] != sum {
-				t.Errorf("%d entries in %d variables have the wrong sum", n, vars)
-			}
-			if n > 1 {
-				zktest.Verdict(t, ErrWeights, p.Proof, func(m *machine.Machine) { verify(zktest.Bump(at, 0))(m) })
+				x.list.At, x.list.Vars = at, vars
+				p := transcript.NewProver()
+				point := Prove(p, alpha, []List{x.list})[0]
+				got := zktest.Values(t, p.Proof, func(m *machine.Machine) []machine.Wire {
+					shape := Shape{Len: n, Vars: vars, At: zktest.Consts(m, at...)}
+					r := Verify(transcript.NewVerifier(m), m.Const(alpha), []Shape{shape})[0]
+					return []machine.Wire{r.Sum, r.Fingerprint}
+				})
+				fingerprint := zktest.Extension(point, func(i int) (f field.Ext) {
+					if i < n {
+						f = x.fingerprints[i]
+					}
+					return f
+				})
+				if got[0] != sum || got[1] != fingerprint {
+					t.Errorf("%d entries in %d variables have the wrong sum or fingerprint", n, vars)
+				}
 			}
 		}
 	}
+}
+
+// The forger weighs a list by another point than the verifier's. The layers above the last check
+// their own coordinates, and a lie about the first two shows in the fingerprints.
+func TestWeightsOfAnotherPoint(t *testing.T) {
+	const n = 100
+	x, at := baseSample(n), zktest.Words(n, poly.Vars(n))
+	x.fingerprints = append(x.fingerprints, make([]field.Ext, 1<<len(at)-n)...)
+	verify := func(m *machine.Machine) []machine.Wire {
+		shape := Shape{Len: n, At: zktest.Consts(m, at...)}
+		return []machine.Wire{Verify(transcript.NewVerifier(m), m.Const(alpha), []Shape{shape})[0].Fingerprint}
+	}
+	for i := range at {
+		x.list.At = zktest.Bump(at, i)
+		p := transcript.NewProver()
+		point := Prove(p, alpha, []List{x.list})[0]
+		committed := zktest.Extension(point, func(i int) field.Ext { return x.fingerprints[i] })
+		if i >= 2 {
+			zktest.Verdict(t, ErrLayer, p.Proof, func(m *machine.Machine) { verify(m) })
+		} else if zktest.Values(t, p.Proof, verify)[0] == committed {
+			t.Errorf("a lie about coordinate %d was accepted", i)
+		}
+	}
+}
+
+// baseSample is a list whose fingerprints are in the base field.
+func baseSample(n int) (x sample) {
+	values := zktest.Elems(n, n)
+	x.list = List{Len: n, Columns: []Column{Elems(values)}, Coefs: []field.Ext{field.ExtOne}}
+	for _, v := range values {
+		x.fingerprints = append(x.fingerprints, field.Lift(v))
+	}
+	return x
+}
+
+// A column of zeros changes no fingerprint, but keeps the prover out of the base field.
+func TestTheBaseFieldChangesNoProof(t *testing.T) {
+	kerneltest.EachCPU(t, func(t *testing.T) {
+		for seed := range uint64(kerneltest.Styles) {
+			const n = 3*blockLeaves + 5
+			for _, at := range [][]field.Ext{nil, zktest.Words(3, poly.Vars(n))} {
+				columns := []Column{Elems(kerneltest.NewSource(seed).Elems(n)), Bytes(make([]byte, n))}
+				var proofs [2][]field.Ext
+				for i := range proofs {
+					p := transcript.NewProver()
+					limbs := []field.Ext{poly.Basis(0), poly.Basis(1)}
+					Prove(p, alpha, []List{{Len: n, Columns: columns[:i+1], Coefs: limbs[:i+1], At: at}})
+					proofs[i] = p.Proof
+				}
+				if !slices.Equal(proofs[0], proofs[1]) {
+					t.Errorf("the proofs differ, with values of style %d and %d coordinates", seed, len(at))
+				}
+			}
+		}
+	})
 }
 
 func TestListsOfAnyLength(t *testing.T) {
@@ -157,18 +217,4 @@ func TestTrap6PaddingIsNoRow(t *testing.T) {
 			t.Errorf("as a table of %d rows, the list matches its commitment: %v", rows, got)
 		}
 	}
-}
-
-// BenchmarkLookups is a dense layer's two lists, for a batch of 4,096.
-func BenchmarkLookups(b *testing.B) {
-	const n = 976 << 12
-	column := Elems(zktest.Elems(1, n))
-	lists := []List{
-		{Len: n, Columns: []Column{column, Bytes(make([]byte, n)), column}, Coefs: []field.Ext{poly.Basis(2), poly.Basis(1), field.ExtOne}},
-		{Len: n, Columns: []Column{column}, Coefs: []field.Ext{field.ExtOne}},
-	}
-	for b.Loop() {
-		Prove(transcript.NewProver(), alpha, lists)
-	}
-	b.ReportMetric(float64(b.Elapsed())/float64(2*n*b.N), "ns/lookup")
 }

@@ -22,25 +22,6 @@ func (m *Machine) AllZero(point []Wire) Wire {
 	return product
 }
 
-// EqBelow is Σ eq(a, i)·eq(b, i) over i < n.
-func (m *Machine) EqBelow(n int, a, b []Wire) Wire {
-	if n >= 1<<len(a) {
-		return m.Eq(a, b)
-	}
-	below, all := Zero, One // on the bits so far
-	for i := range a {
-		ones := m.Mul(a[i], b[i])
-		zeros := m.Sub(m.Add(One, ones), m.Add(a[i], b[i]))
-		if n>>i&1 == 1 {
-			below = m.MulAdd(zeros, all, m.Mul(ones, below))
-		} else {
-			below = m.Mul(zeros, below)
-		}
-		all = m.Mul(all, m.Add(zeros, ones))
-	}
-	return below
-}
-
 // EqTable is eq(point, i) for each i below n.
 func (m *Machine) EqTable(point []Wire, n int) []Wire {
 	table := append(make([]Wire, 0, n), One)
