@@ -39,6 +39,10 @@ func (c *call) readSubmission(parse func(body []byte) (*receipt.Request, error))
 	}
 	s := new(submission)
 	err = c.limits.parsing.Do(c.r.Context(), c.tenant, func() error {
+		// What a small body is parsed into is bounded by the turn. For a large one that is not enough.
+		if len(body) > maxBody && !c.bodyCharge.Resize(parsedBytesPerByte*len(body), quota.Submission) {
+			return errCrowded
+		}
 		r, err := parse(body)
 		if err != nil {
 			return err
@@ -49,6 +53,9 @@ func (c *call) readSubmission(parse func(body []byte) (*receipt.Request, error))
 	})
 	return s, err
 }
+
+// parsedBytesPerByte allows for the body itself, and for a value in every two bytes while the list of them grows.
+const parsedBytesPerByte = 12
 
 // parsedSize estimates the memory of a request's values, and of their codes on the way to the stores.
 func parsedSize(r *receipt.Request) int {

@@ -73,7 +73,8 @@ func parseWait(r *http.Request) (time.Duration, error) {
 	return time.Duration(min(seconds, maxWait.Seconds()) * float64(time.Second)), nil
 }
 
-var errTooLarge = problemf(http.StatusRequestEntityTooLarge, "body: larger than %d bytes", maxBody)
+var errTooLarge = problemf(http.StatusRequestEntityTooLarge,
+	"body: larger than %d bytes, or than %d for a submission that has a Content-Length and is not compressed", maxBody, maxSubmission)
 
 // inflaterBytes is the state of a decompressor.
 const inflaterBytes = 64 << 10
@@ -81,7 +82,11 @@ const inflaterBytes = 64 << 10
 // readBody charges the request's body to bodyCharge, and then reads it. A body whose size is
 // not known is charged as the largest. With no room, it is thrown away and the error is errCrowded.
 func (c *call) readBody(p quota.Priority) ([]byte, error) {
-	if c.r.ContentLength > maxBody {
+	limit := int64(maxBody)
+	if p == quota.Submission {
+		limit = maxSubmission
+	}
+	if c.r.ContentLength > limit {
 		return nil, errTooLarge
 	}
 	size, overhead := int(c.r.ContentLength), 0
@@ -91,7 +96,7 @@ func (c *call) readBody(p quota.Priority) ([]byte, error) {
 	}
 	if !c.bodyCharge.Resize(size+overhead, p) {
 		// A client that is still sending might otherwise see a broken pipe in place of the answer.
-		io.CopyN(io.Discard, c.r.Body, maxBody)
+		io.CopyN(io.Discard, c.r.Body, limit)
 		return nil, errCrowded
 	}
 	if known {

@@ -30,10 +30,12 @@ const (
 
 // The bounds of one call. docs/api.md repeats these.
 const (
-	maxBody     = 1 << 20 // one request, after any decompression
-	maxModel    = 1 << 30
-	maxManifest = 64 << 20
-	maxHeaders  = 8 << 10
+	maxBody = 1 << 20 // one request, after any decompression
+	// A submission that states its length and is not compressed may be longer, as an image's is.
+	maxSubmission = 8 << 20
+	maxModel      = 1 << 30
+	maxManifest   = 64 << 20
+	maxHeaders    = 8 << 10
 	// Each line of a head takes over a hundred bytes once parsed, however short it is.
 	maxHeadLines = 100
 

@@ -49,6 +49,16 @@ func TestACrowdedTenantHarmsOnlyItself(t *testing.T) {
 	g.call(bob, "PUT /v1/requests/b?wait=0.01", claim("1")).is(202)
 }
 
+func TestAnImageFitsInABody(t *testing.T) {
+	h := newHarness(t)
+	const width = 3 * 224 * 224
+	g, _ := h.start(), h.activate(width)
+	body := claim(strings.Repeat("-0.12345678901234567, ", width-1) + "1")
+	g.call(alice, "PUT /v1/requests/a", body).is(202)
+	g.exhaust(alice, quota.Submission).Grow(-2*len(body), quota.Submission) // room to read it, but not to parse it
+	g.call(alice, "PUT /v1/requests/b", body).is(429)
+}
+
 func TestABusyRequestHoldsNoValuesWhileItsIDIsRead(t *testing.T) {
 	h := newHarness(t)
 	const width = 100_000

@@ -145,7 +145,7 @@ func TestRefusalsRecordNothing(t *testing.T) {
 		{edit("{", `{"parameters": {"salt": "xyz"}, `), 400, "salt"},
 		{edit(`"model": "fraud",`, ""), 400, "model"},
 		{edit("fraud", "unknown"), 404, "unknown"},
-		{claim("1, 2") + strings.Repeat(" ", maxBody), 413, "larger"},
+		{claim("1, 2") + strings.Repeat(" ", maxSubmission), 413, "larger"},
 	} {
 		g.call(alice, "PUT /v1/requests/a", c.body).is(c.code, c.says)
 	}
