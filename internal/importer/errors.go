@@ -10,7 +10,7 @@ import (
 const quantizeAdvice = "quantize it with onnxruntime.quantization.quantize_static(…, quant_format=QuantFormat.QOperator)"
 
 // qdqAdvice is for a node that was left in floats. The QOperator form leaves so every operator that has no integer kernel.
-const qdqAdvice = "take the float model and quantize it with quantize_static(…, quant_format=QuantFormat.QDQ), leaving out no node"
+const qdqAdvice = "take the float model and quantize it with quantize_static(…, quant_format=QuantFormat.QDQ), leaving out no node, or else " + prepareAdvice
 
 const prepareAdvice = "give the float model to Python's sliceproof.prepare(model, samples, out)"
 
