@@ -22,9 +22,23 @@ class Scaled:
     has_bias: bool = False
     float_bias: object = None  # rounded only if the product is quantized next
     clamps: tuple = ()
+    source: object = None  # the integers' type, if they were dequantized
+
+
+@dataclass
+class Arranged:
+    """Some tensors, joined or rearranged. Each is quantized by its own rule."""
+
+    arrange: object
+    parts: list
+
+    def each(self, f):
+        return self.arrange(*map(f, self.parts))
 
 
 def floats(x):
+    if isinstance(x, Arranged):
+        return x.each(floats)
     if not isinstance(x, Scaled):
         return x
     y = x.integers.astype(f32) * x.scale
@@ -47,10 +61,12 @@ def saturate(y, zero):
 
 
 def dequantize(x, scale, zero=np.zeros(()), axis=1):
-    return Scaled(x.astype(np.int64) - along(zero, x, axis).astype(np.int64), along(scale, x, axis))
+    return Scaled(x.astype(np.int64) - along(zero, x, axis).astype(np.int64), along(scale, x, axis), source=x.dtype)
 
 
 def quantize(x, scale, zero=np.zeros((), np.uint8), axis=1):
+    if isinstance(x, Arranged):
+        return x.each(lambda part: quantize(part, scale, zero))
     if not (isinstance(x, Scaled) and x.is_product):
         x = floats(x)
         return saturate(x / along(scale, x, axis), along(zero, x, axis))
@@ -65,10 +81,28 @@ def quantize(x, scale, zero=np.zeros((), np.uint8), axis=1):
 
 def multiply(x, w, alpha=1.0, transB=0, **_):
     weights = w.integers.T if transB else w.integers
-    return Scaled(x.integers @ weights, f32(alpha) * x.scale * w.scale.reshape(-1), is_product=True)
+    sums = (x.integers.astype(f64) @ weights).astype(np.int64)  # exact, and far faster than in integers
+    return Scaled(sums, f32(alpha) * x.scale * w.scale.reshape(-1), is_product=True)
+
+
+def is_sum(x):
+    return isinstance(x, Scaled) and x.is_product and x.scale.size == 1 and x.float_bias is None and not x.clamps
+
+
+def is_dequantized(x, *types):
+    return isinstance(x, Scaled) and x.source is not None and x.scale.size == 1 and x.source in types
+
+
+def mul(a, b):
+    wide = np.int16, np.uint16
+    if any(is_dequantized(x, *wide) for x in (a, b)) and all(is_dequantized(x, *wide, np.int32) for x in (a, b)):
+        return Scaled(a.integers * b.integers, a.scale * b.scale, is_product=True)
+    return floats(a) * floats(b)
 
 
 def add(a, b):
+    if is_sum(a) and (is_sum(b) or is_dequantized(b, np.int32)) and np.allclose(b.scale, a.scale, rtol=2**-21, atol=0):
+        return replace(a, integers=a.integers + b.integers, has_bias=True)
     if isinstance(b, Scaled) and b.is_product:
         a, b = b, a
     if isinstance(a, Scaled) and a.is_product and not a.has_bias and not a.clamps:
@@ -80,6 +114,8 @@ def add(a, b):
 
 
 def clip(x, lo=None, hi=None):
+    if isinstance(x, Arranged):
+        return replace(x, parts=[clip(part, lo, hi) for part in x.parts])
     clamps = tuple((f, v) for f, v in ((np.maximum, lo), (np.minimum, hi)) if v is not None)
     if isinstance(x, Scaled) and x.is_product:
         return replace(x, clamps=x.clamps + clamps)
@@ -201,6 +237,48 @@ def softmax(x, axis=-1, opset=None):
     return y / y.sum(axis, keepdims=True)
 
 
+def round12(v):
+    """Rounds to an integer of 12 significant bits."""
+    shift = np.maximum(np.frexp(v)[1] - 12, 0)
+    return np.ldexp(np.rint(np.ldexp(v, -shift)), shift).astype(np.int64)
+
+
+def proved_softmax(x, axis=-1, opset=None):
+    a = math.ceil(4096 * x.scale.item())
+    u, one = f32(x.scale.item()) / f32(a), 2.0 ** (28 - (x.integers.shape[axis] - 1).bit_length())
+    d = x.integers.max(axis, keepdims=True) - x.integers
+    sums = round12(one * np.exp(-f64(u) * a * d)).sum(axis, keepdims=True)
+    log = np.rint(np.rint(4096 * np.log(sums / one)) / (4096 * f64(u))).astype(np.int64)
+    return np.exp(-((a * d + log).astype(f32) * u).astype(f64)).astype(f32)
+
+
+def normalization(centered):
+    def run(x, gain, bias=None, axis=-1, epsilon=float(f32(1e-5)), stash_type=1):
+        rows = x.integers.reshape(*x.integers.shape[:axis], -1)
+        n = rows.shape[-1]
+        one = 2.0 ** (22 - max(0, math.ceil(math.log(n / 900, 4))))
+        sums = rows.sum(-1, keepdims=True) * centered
+        mean = (sums + n // 2) // n
+        d, rho = rows - mean, sums - n * mean
+        v = (d * d).sum(-1, keepdims=True) - (2 * rho * rho + n) // (2 * n)
+        v = np.where(v < 4095 << 16, v, (v >> 16 << 16) + (1 << 15))
+        r = round12(one / np.sqrt(np.maximum(v / n + epsilon / x.scale.item() ** 2, 1)))
+        t = d * r - (128 * rho + n) // (2 * n) * r // 64
+        y = t.reshape(x.integers.shape).astype(f32) * f32(1 / one) * floats(gain)
+        return y if bias is None else y + floats(bias)
+
+    return run
+
+
+def argmax(x, axis=0, keepdims=1):
+    return np.argmax(x.integers if is_sum(x) else floats(x), axis, keepdims=bool(keepdims))
+
+
+def label_encoder(x, values_floats, default_float, keys_strings=(), keys_floats=()):
+    table = dict(zip([key.decode() for key in keys_strings] or keys_floats, values_floats))
+    return np.vectorize(lambda key: table.get(key, default_float), otypes=[f32])(x)
+
+
 def batch_normalization(x, *constants, epsilon=float(f32(1e-5))):
     constants = [by_channel(floats(c), floats(x).ndim) for c in constants]
     if isinstance(x, Scaled):
@@ -242,6 +320,7 @@ OPERATORS = {
     "QLinearAveragePool": qlinear(average_pool),
     "QLinearGlobalAveragePool": qlinear_global_average_pool,
     "Add": add,
+    "Mul": mul,
     "QLinearAdd": qlinear_add,
     "QLinearMul": qlinear(once(np.multiply)),
     "QLinearSigmoid": qlinear(sigmoid),
@@ -255,13 +334,17 @@ OPERATORS = {
     "Erf": once(erf),
     "Softmax": once(softmax),
     "QLinearSoftmax": qlinear(once(softmax)),
+    "LayerNormalization": normalization(centered=True),
+    "RMSNormalization": normalization(centered=False),
+    "ArgMax": argmax,
+    "LabelEncoder": label_encoder,
+    "ZipMap": lambda x, **_: x,
     "BatchNormalization": batch_normalization,
     "ReduceSum": reduce(mean=False),
     "ReduceMean": reduce(mean=True),
     "Scaler": lambda x, offset, scale: (x - f32(offset)) * f32(scale),
     "ArrayFeatureExtractor": lambda labels, index: labels[index],
     "Identity": lambda x: x,
-    "Transpose": lambda x, perm=None: Scaled(x.integers.transpose(perm), x.scale.T) if isinstance(x, Scaled) else x.transpose(perm),
 }
 
 
@@ -272,13 +355,64 @@ def standard(node, inputs):
     return [y.astype(f32) if y.dtype == f64 else y for y in ReferenceEvaluator(node).run(None, feeds)]
 
 
-def run(model, feeds):
+MOVES = {"Reshape", "Flatten", "Squeeze", "Unsqueeze", "Transpose", "Slice", "Gather", "Expand", "ReduceMax"}
+
+
+def move(node, x, *others):
+    """Keeps track of the integers behind floats that are only rearranged."""
+
+    def arrange(y):
+        return standard(node, [y, *others])[0]
+
+    if isinstance(x, Scaled) and x.scale.size == 1 and x.float_bias is None:
+        return replace(x, integers=arrange(x.integers))
+    if isinstance(x, Scaled) and not x.is_product and node.op_type == "Transpose":
+        return Scaled(arrange(x.integers), x.scale.T)
+    return Arranged(arrange, [x]) if isinstance(x, Arranged) or isinstance(x, Scaled) and x.is_product else arrange(x)
+
+
+AFTER_ENDING = """QuantizeLinear DequantizeLinear Cast Identity Dropout Reshape Flatten Squeeze Unsqueeze Transpose Gather
+    Slice Split ArrayFeatureExtractor ZipMap Scaler Softmax LogSoftmax QLinearSoftmax ArgMax Add Sub Mul Div Max Min Clip
+    Relu Neg Round Log Sqrt QLinearAdd QLinearMul""".split()
+
+
+def ends_model(graph, last):
+    """Says whether all that follows a node is arithmetic with constants, which the verifier can do."""
+    varying, following = {x.name for x in graph.input}, set(last.output)
+    for node in graph.node:
+        operands = [name for name in node.input if name in varying and node.op_type != "Shape"]
+        if following.intersection(operands):
+            if len(operands) > 1 or node.op_type not in AFTER_ENDING:
+                return False
+            following.update(node.output)
+        varying.update(node.output if operands else [])
+    return True
+
+
+def apply(graph, node, inputs):
+    """Returns one node's outputs."""
+    op, attributes = node.op_type, {a.name: helper.get_attribute_value(a) for a in node.attribute}
+    if op in MOVES:
+        return [move(node, *inputs)]
+    if op == "Concat" and any(isinstance(x, (Scaled, Arranged)) for x in inputs):
+        return [Arranged(lambda *parts: np.concatenate(parts, attributes["axis"]), inputs)]
+    if op in ("Max", "Min") and len(inputs) == 2 and isinstance(inputs[1], np.ndarray) and inputs[1].shape == ():
+        return [clip(inputs[0], **{"lo" if op == "Max" else "hi": inputs[1]})]
+    if op in ("Softmax", "QLinearSoftmax"):
+        later_axes = floats(inputs[0]).shape[attributes.get("axis", -1) :][1:]
+        if math.prod(later_axes) > 1 or is_sum(inputs[0]) or not ends_model(graph, node):
+            return [(proved_softmax if op == "Softmax" else qlinear(proved_softmax))(*inputs, **attributes)]
+    return [OPERATORS[op](*inputs, **attributes)] if op in OPERATORS else standard(node, inputs)
+
+
+def trace(model, feeds):
+    """Returns every value of the graph, by its name."""
     values = {t.name: numpy_helper.to_array(t) for t in model.graph.initializer} | feeds | {"": None}
     for node in model.graph.node:
-        inputs = [values[name] for name in node.input]
-        if node.op_type in OPERATORS:
-            attributes = {a.name: helper.get_attribute_value(a) for a in node.attribute}
-            values[node.output[0]] = OPERATORS[node.op_type](*inputs, **attributes)
-        else:
-            values.update(zip(node.output, standard(node, inputs)))
+        values.update(zip(node.output, apply(model.graph, node, [values[name] for name in node.input])))
+    return values
+
+
+def run(model, feeds):
+    values = trace(model, feeds)
     return [floats(values[output.name]) for output in model.graph.output]

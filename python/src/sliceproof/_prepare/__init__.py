@@ -54,12 +54,12 @@ class Preparation:
         self.original = _loaded(model)
         self.batch_axes = ports.batch_axes(self.original, self.inputs, self.results) if self.original else None
 
-    def _feeds(self, row: int) -> dict[str, Array]:
+    def feeds(self, row: int) -> dict[str, Array]:
         return {x.declared.name: x.samples[row : row + 1].reshape(x.tensor.shape) for x in self.inputs}
 
     def run(self, runner: Any, rows: Array) -> list[Array]:
         """Runs a file in ONNX Runtime, one request at a time."""
-        outputs = [map(ports.as_array, runner.run(None, self._feeds(row))) for row in rows]
+        outputs = [map(ports.as_array, runner.run(None, self.feeds(row))) for row in rows]
         return [np.stack(values) for values in zip(*outputs)]
 
     def expected(self, rows: Array) -> list[Array]:
@@ -94,7 +94,7 @@ class Preparation:
             with requests.open("w") as file:
                 for row in rows:
                     print(
-                        json.dumps({"id": f"sample-{row}", "inputs": ports.to_tensors(self._feeds(row))}), file=file
+                        json.dumps({"id": f"sample-{row}", "inputs": ports.to_tensors(self.feeds(row))}), file=file
                     )
             answer = _program.run(["model", "run", str(path), "--requests", str(requests)], {})
         if "error" in answer:

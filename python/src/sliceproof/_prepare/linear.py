@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from .graph import Array, Tensor, affine, compact, is_scaling
+from .graph import Array, Tensor, affine, compact, is_scaling, redo
 
 
 @dataclass(frozen=True)
@@ -13,6 +13,7 @@ class Term:
     operand: Tensor
     weights: Array
     product: Tensor | None = None  # the MatMul or convolution that applies the weights, or None to multiply elementwise
+    moves: tuple[Tensor, ...] = ()  # the Reshape and Transpose nodes that follow the product
 
     def by_channel(self, weights: Array) -> Array:
         """Gives a product's weights a column for each channel of its result, or for several of a ConvTranspose's."""
@@ -26,7 +27,7 @@ class Term:
             return replace(self, weights=self.weights * gain)
         axis = -1 if self.product.op == "MatMul" else 1 - self.product.ndim
         if (
-            self.product.op == "ConvTranspose"
+            self.moves or self.product.op == "ConvTranspose"
             or gain.ndim < -axis
             or not gain.size == gain.shape[axis] == self.product.shape[axis]
         ):
@@ -56,6 +57,11 @@ def collect(t: Tensor, readers: Mapping[Tensor, int]) -> Linear:
     """Takes in all that only t reads, so that no weights are used twice."""
 
     def operand(x: Tensor) -> Linear:
+        if x.op in ("Reshape", "Transpose") and readers[x] == 1:
+            inner = operand(x.source)
+            if all(term.product and (term.moves or [term.product])[-1].shape == x.source.shape for term in inner.terms):
+                bias = compact(np.asarray(redo(x, np.broadcast_to(inner.bias, x.source.shape))))
+                return Linear([replace(term, moves=(*term.moves, x)) for term in inner.terms], bias)
         cheap = is_scaling(x) and not is_linear(affine(x)[0])
         return collect(x, readers) if is_linear(x) and (cheap or readers[x] == 1) else alone(x)
 

@@ -280,20 +280,20 @@ class Quantizer:
             if spread(unit, True) <= BUDGET:
                 break
             unit *= 1.01
-        names = [
-            self.writer.write(
-                term.product,
-                self.values(codes),
-                self._constant(np.rint(term.weights / unit), unit / codes.scale, np.int16),
-            )
-            if term.product
-            else self._times(codes, np.rint(term.weights / unit), unit)
-            for term, codes in terms
-        ]
+        names = [self._term(term, codes, unit) for term, codes in terms]
         total = names[0]
         for name in names[1:] + [self._constant(np.rint(bias / unit), unit, np.int32)] * bool(bias.any() or bias.ndim):
             total = self.writer.node("Add", total, name)
         return total
+
+    def _term(self, term: Term, codes: Codes, unit: float) -> str:
+        integers = np.rint(term.weights / unit)
+        if term.product is None:
+            return self._times(codes, integers, unit)
+        name = self.writer.write(term.product, self.values(codes), self._constant(integers, unit / codes.scale, np.int16))
+        for move in term.moves:
+            name = self.writer.write(move, name)
+        return name
 
     def _share(self, term: Term, budget: float) -> float:
         """Says how many levels a product's operand gets. Its rounding and the weights' then do equal harm."""
@@ -305,7 +305,7 @@ class Quantizer:
     def _standardize(self, term: Term) -> tuple[Term, Array]:
         """Brings an input's columns to one size, since they will share a scale. Also returns the bias that this takes."""
         x, by_column = term.operand, term.product is not None
-        if by_column and (term.product and term.product.op != "MatMul" or term.weights.ndim != 2):
+        if by_column and (term.moves or term.product and term.product.op != "MatMul" or term.weights.ndim != 2):
             return term, np.zeros(())
         if (x, by_column) not in self._standardized:
             self._standardized[x, by_column] = self._standard(x, tuple(range(x.ndim - 1)) if by_column else ())

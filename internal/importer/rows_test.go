@@ -1,0 +1,218 @@
+package importer
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// wide clips to the codes from lo to hi, quantizes to int16 and dequantizes.
+func (g *testGraph) wide(x string, scale, lo, hi float64) string {
+	s, z := g.float(scale), g.tensor(onnx.Int16, nil, 0)
+	return g.node("DequantizeLinear", g.node("QuantizeLinear", g.node("Clip", x, g.float(lo*scale), g.float(hi*scale)), s, z), s, z)
+}
+
+// hostileRow returns n codes of a magnitude up to limit, in one of the patterns that come near a lemma's bound: a level
+// with a few outliers, two levels, or noise, of any size.
+func hostileRow(random *rand.Rand, n int, limit float64) []float64 {
+	anySize := func() float64 {
+		return math.Round(math.Min(math.Pow(2*limit, random.Float64())-1, limit)) * float64(1-2*random.IntN(2))
+	}
+	level, gap := anySize(), anySize()
+	switch random.IntN(4) {
+	case 0:
+		level, gap = -limit, 2*limit
+	case 1:
+		level = 0
+	}
+	row, outliers, noisy := make([]float64, n), []int{0, 1, 1, 2, n / 2, n - 1}[random.IntN(6)], random.IntN(4) == 0
+	for i := range row {
+		row[i] = level
+		if noisy {
+			row[i] += math.Round(gap * random.NormFloat64())
+		} else if i < outliers {
+			row[i] += gap
+		}
+		row[i] = min(max(row[i], -limit), limit)
+	}
+	random.Shuffle(n, func(i, j int) { row[i], row[j] = row[j], row[i] })
+	return row
+}
+
+// attack runs a model on requests, each a list of its inputs' values, and fails if any tensor leaves its range. It returns
+// the first output, and how near the last product of one operator came to its upper bound, as a share of it.
+func attack(t *testing.T, file []byte, op string, requests [][][]float64) (outputs [][]float64, reached float64) {
+	t.Helper()
+	m, err := Import(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	card, codes := &receipt.Card{Inputs: m.Inputs, Outputs: m.Outputs}, make([][]byte, len(requests))
+	for k, values := range requests {
+		request := new(receipt.Request)
+		for i, p := range m.Inputs {
+			request.Inputs = append(request.Inputs, receipt.Tensor{Name: p.Name, Shape: p.Shape, Datatype: p.Datatype, Data: values[i]})
+		}
+		claim, err := card.Quantize(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		codes[k] = claim.Codes
+	}
+	err = m.CheckRanges(codes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The lemma's tensor is the last product that the node emits.
+	last := model.TensorID(0)
+	for _, o := range m.Ops {
+		sum, ok := o.Func.(*model.Sum)
+		if ok && o.Name == "my"+op && len(sum.Terms[0].Factors) == 2 {
+			last = o.Out
+		}
+	}
+	kept, results := m.Forward(codes, []model.TensorID{last})
+	values := m.Unpack(tensor.Heap, last, kept[last])
+	for i := range values.Len() {
+		reached = max(reached, float64(values.At(i))/float64(m.Tensors[last].Range().Hi))
+	}
+	return mapped(results, func(codes []byte) []float64 { return card.Dequantize(codes)[0].Data }), reached
+}
+
+func TestNormalizationKeepsItsBoundAndItsAccuracy(t *testing.T) {
+	for _, op := range []string{"LayerNormalization", "SimplifiedLayerNormalization"} {
+		for _, n := range []int{1, 2, 3, 64, 900, 901, 3600} {
+			for _, limit := range []float64{127, 32767} {
+				t.Run(fmt.Sprint(op, n, "x", limit), func(t *testing.T) {
+					t.Parallel()
+					const unit = 1.0 / 512
+					random, epsilon := rand.New(rand.NewPCG(uint64(n), 1)), float32(n%2)*3
+					requests := make([][][]float64, 400)
+					for k := range requests {
+						requests[k] = [][]float64{hostileRow(random, n, limit)}
+					}
+					var g testGraph
+					x := g.wide(g.input(onnx.Float, 1, n), 1, -limit, limit)
+					y := g.with(op, map[string]any{"epsilon": epsilon}, x, g.tensor(onnx.Float, []int{n}, 1))
+					outputs, reached := attack(t, g.file(g.wide(y, unit, -32767, 32767)), op, requests)
+					if n >= 64 && reached < 0.95 {
+						t.Errorf("the rows reached only %.3f of the bound", reached)
+					}
+					for k, request := range requests {
+						var mean, variance float64
+						for _, v := range request[0] {
+							mean += v / float64(n) * truth(op == "LayerNormalization")
+						}
+						for _, v := range request[0] {
+							variance += (v - mean) * (v - mean) / float64(n)
+						}
+						deviation := math.Sqrt(max(variance+float64(epsilon), 1))
+						for i, v := range request[0] {
+							want := (v - mean) / deviation
+							allowed := unit/2 + 1/(120*deviation) + math.Abs(want)*(0x1p-11+deviation/0x1p22+0.25/float64(n)/deviation/deviation)
+							if math.Abs(outputs[k][i]-want) > allowed {
+								t.Fatalf("with a deviation of %v, got %v, want %v", deviation, outputs[k][i], want)
+							}
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestSoftmaxKeepsItsBoundAndItsAccuracy(t *testing.T) {
+	for _, n := range []int{2, 33, 512} {
+		for _, scale := range []float64{0x1p-16, 0.0003, 0.1} {
+			t.Run(fmt.Sprint(n, "x", scale), func(t *testing.T) {
+				t.Parallel()
+				const unit, limit = 0x1p-14, 32767
+				random, requests := rand.New(rand.NewPCG(uint64(n), 2)), make([][][]float64, 400)
+				for k := range requests {
+					requests[k] = [][]float64{mapped(hostileRow(random, n, limit), func(v float64) float64 { return v * scale }), slices.Repeat([]float64{4000}, n)}
+				}
+				var g testGraph
+				p := g.wide(g.node("Softmax", g.wide(g.input(onnx.Float, 1, n), scale, -limit, limit)), unit, 0, 1/unit)
+				mean := g.node("MatMul", p, g.wide(g.input(onnx.Float, n, 1), 1, -4000, 4000))
+				outputs, reached := attack(t, g.file(p, g.wide(mean, 1, -limit, limit)), "MatMul", requests)
+				if n > 2 && scale > 0x1p-16 && reached < 0.97 {
+					t.Errorf("the rows reached only %.3f of the bound", reached)
+				}
+				for k, request := range requests {
+					greatest, sum := slices.Max(request[0]), 0.0
+					for _, v := range request[0] {
+						sum += math.Exp(v - greatest)
+					}
+					for i, v := range request[0] {
+						want := math.Exp(v-greatest) / sum
+						if math.Abs(outputs[k][i]-want) > unit/2+want*(0x1p-11+float64(n*n)/0x1p29) {
+							t.Fatalf("got %v, want %v", outputs[k][i], want)
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+// In each of these a product reads a softmax's codes in a way for which the lemma doesn't hold.
+func TestOnlyARowOfASoftmaxSumsToOne(t *testing.T) {
+	const n = 8
+	type g = *testGraph
+	codes := func(g g, p string) string { return g.wide(p, 0x1p-10, 0, 1024) }
+	for name, weights := range map[string]func(g g, p string) string{
+		"across the rows": func(g g, p string) string {
+			return g.with("Transpose", map[string]any{"perm": []int{0, 2, 1}}, codes(g, p))
+		},
+		"one element again and again": func(g g, p string) string {
+			return g.node("Expand", g.node("Slice", codes(g, p), g.ints(0), g.ints(1), g.ints(2)), g.ints(1, n, n))
+		},
+		"repeated before it is quantized": func(g g, p string) string {
+			return codes(g, g.node("Expand", g.node("Slice", p, g.ints(0), g.ints(1), g.ints(2)), g.ints(1, n, n)))
+		},
+		"half a row twice": func(g g, p string) string {
+			return g.node("Tile", g.node("Slice", codes(g, p), g.ints(0), g.ints(n/2), g.ints(2)), g.ints(1, 1, 2))
+		},
+		"a column, as every eighth element": func(g g, p string) string {
+			return g.node("Slice", g.node("Reshape", codes(g, p), g.ints(1, 1, -1)), g.ints(0), g.ints(n*n), g.ints(2), g.ints(n))
+		},
+		"with a floor": func(g g, p string) string { return g.wide(p, 0x1p-10, 500, 1024) },
+		"with a gain":  func(g g, p string) string { return g.wide(g.node("Mul", p, g.float(4)), 0x1p-10, 0, 4096) },
+		"with another zero point": func(g g, p string) string {
+			q := g.node("QuantizeLinear", p, g.float(0x1p-10), g.tensor(onnx.Int16, nil, 500))
+			return g.node("DequantizeLinear", q, g.float(0x1p-10))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var g testGraph
+			p := weights(&g, g.node("Softmax", g.wide(g.input(onnx.Float, 1, n, n), 0.1, -200, 200)))
+			y := g.node("MatMul", p, g.wide(g.input(onnx.Float, 1, n, 2), 1, -100, 100))
+			firstWins := slices.Repeat(append([]float64{20}, make([]float64, n-1)...), n)
+			attack(t, g.file(g.wide(y, 1, -30000, 30000)), "MatMul", [][][]float64{{firstWins, slices.Repeat([]float64{100}, 2*n)}})
+		})
+	}
+}
+
+func TestArgMaxTakesTheFirstOfEqualValues(t *testing.T) {
+	const n = maxCardScores + 1
+	random, requests := rand.New(rand.NewPCG(1, 3)), make([][][]float64, 200)
+	for k := range requests {
+		requests[k] = [][]float64{hostileRow(random, n, 32767)}
+	}
+	var g testGraph
+	y := g.with("ArgMax", map[string]any{"axis": 1}, g.wide(g.input(onnx.Float, 1, n), 1, -32767, 32767))
+	outputs, _ := attack(t, g.file(y), "ArgMax", requests)
+	for k, request := range requests {
+		want := slices.Index(request[0], slices.Max(request[0]))
+		if outputs[k][0] != float64(want) {
+			t.Errorf("got %v, want %d", outputs[k], want)
+		}
+	}
+}
