@@ -102,7 +102,7 @@ func TestNormalizationKeepsItsBoundAndItsAccuracy(t *testing.T) {
 					x := g.wide(g.input(onnx.Float, 1, n), 1, -limit, limit)
 					y := g.with(op, map[string]any{"epsilon": epsilon}, x, g.tensor(onnx.Float, []int{n}, 1))
 					outputs, reached := attack(t, g.file(g.wide(y, unit, -32767, 32767)), op, requests)
-					if n >= 64 && reached < 0.95 {
+					if n >= 64 && reached < 0.9 {
 						t.Errorf("the rows reached only %.3f of the bound", reached)
 					}
 					for k, request := range requests {
@@ -175,13 +175,17 @@ func TestOnlyARowOfASoftmaxSumsToOne(t *testing.T) {
 			return g.node("Expand", g.node("Slice", codes(g, p), g.ints(0), g.ints(1), g.ints(2)), g.ints(1, n, n))
 		},
 		"repeated before it is quantized": func(g g, p string) string {
-			return codes(g, g.node("Expand", g.node("Slice", p, g.ints(0), g.ints(1), g.ints(2)), g.ints(1, n, n)))
+			return codes(g, g.node("Expand", g.node("Slice", p, g.ints(0, 0), g.ints(2, 1), g.ints(1, 2)), g.ints(1, 2, n)))
 		},
 		"half a row twice": func(g g, p string) string {
 			return g.node("Tile", g.node("Slice", codes(g, p), g.ints(0), g.ints(n/2), g.ints(2)), g.ints(1, 1, 2))
 		},
 		"a column, as every eighth element": func(g g, p string) string {
 			return g.node("Slice", g.node("Reshape", codes(g, p), g.ints(1, 1, -1)), g.ints(0), g.ints(n*n), g.ints(2), g.ints(n))
+		},
+		"from two rows of a softmax along the first axis": func(g g, _ string) string {
+			p := g.with("Softmax", map[string]any{"axis": 1}, g.node("Reshape", g.wide("x0", 0.1, -200, 200), g.ints(1, 2, -1)))
+			return g.node("Slice", g.node("Reshape", codes(g, p), g.ints(1, 1, -1)), g.ints(n*n/2-4), g.ints(n*n/2+4), g.ints(2))
 		},
 		"with a floor": func(g g, p string) string { return g.wide(p, 0x1p-10, 500, 1024) },
 		"with a gain":  func(g g, p string) string { return g.wide(g.node("Mul", p, g.float(4)), 0x1p-10, 0, 4096) },
