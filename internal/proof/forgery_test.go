@@ -206,7 +206,7 @@ func TestAnInputOutOfRange(t *testing.T) {
 	f.slice(0, w)
 
 	feeds := endsFeeds(f.feeds(), f.rows)
-	feeds[0][0].Read = slice.Column(wide)
+	feeds[0].Read = slice.Column(wide)
 	if err := f.ends(feeds); err != nil {
 		t.Fatal("the batch root should be the same:", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/zk/machine"
 )
 
 // A variable is one of a view's, with the weight of each of its values: zero from its
@@ -101,4 +102,22 @@ func (s *session) evaluate(id ID, row, at point) wire {
 	c.value = s.Read(1)[0]
 	s.ask(c)
 	return c.value
+}
+
+// weightAt is the extension of a claim's weights, at a point of its tensor's elements. No variable is in
+// two indices, so it is a product over them, and each says that an index equals its axes' place.
+func weightAt(m *machine.Machine, c claim, shape tensor.Shape, at point) wire {
+	weight, axes := machine.One, split(shape, at)
+	for i, group := range c.view.Groups(shape) {
+		var unknowns []machine.Unknown
+		for _, step := range c.view.Indices[i].Steps {
+			v := c.vars[step.Var]
+			unknowns = append(unknowns, machine.Unknown{Length: v.length, Stride: step.Stride, At: v.at, Summed: v.summed})
+		}
+		for axis, length := range group {
+			unknowns = append(unknowns, machine.Unknown{Length: length, Stride: -group[axis+1:].Len(), At: axes[axis]})
+		}
+		weight, axes = m.Mul(weight, m.Solutions(c.view.Indices[i].Offset, unknowns...)), axes[len(group):]
+	}
+	return weight
 }

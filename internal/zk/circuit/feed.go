@@ -2,7 +2,6 @@ package circuit
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
@@ -16,24 +15,20 @@ import (
 
 // A Feed hands a circuit bytes that are committed outside it, at no cost in gates.
 //
-// Its parts are arrays with a line for each of Widths[i] channels, and an element
-// in each line for each of Rows rows. A row's bytes, part after part, arrive
-// packed into words. The words go straight on the bus, and since packing is
-// linear, a sum-check ties them to the arrays. A lookup holds each element to a
+// It is an array with a line for each of Width channels, and an element in each line for each of Rows rows.
+// A row's bytes arrive packed into words. The words go straight on the bus, and since packing is
+// linear, a sum-check ties them to the array. A lookup holds each element to a
 // byte, so that no other elements give the same words.
 type Feed struct {
-	Rows   int   `json:"rows"` // a power of two
-	Widths []int `json:"widths"`
+	Rows  int `json:"rows"` // a power of two
+	Width int `json:"width"`
 }
 
-// A Part is the prover's side of one array, with its whir.CommitAlone.
-type Part struct {
+// A Fed is the prover's side of a feed, with its whir.CommitAlone.
+type Fed struct {
 	poly.Array
 	Matrix *whir.Matrix
 }
-
-// Fed is the parts of one feed.
-type Fed = []Part
 
 var (
 	// ErrByte rejects a fed element that is not a byte.
@@ -65,43 +60,31 @@ func Pack(row []byte) []field.Ext {
 	return words
 }
 
-// Width counts a row's bytes.
-func (f Feed) Width() (n int) {
-	for _, w := range f.Widths {
-		n += w
-	}
-	return n
-}
-
-func (f Feed) words() int { return (f.Width() + bytesPerWord - 1) / bytesPerWord }
+func (f Feed) words() int { return (f.Width + bytesPerWord - 1) / bytesPerWord }
 
 // limbs packs all rows. Row k's j-th word is at j·Rows + k.
-func (f Feed) limbs(parts Fed) (limbs [4][]field.Elem) {
+func (f Feed) limbs(fed Fed) (limbs [4][]field.Elem) {
 	for i := range limbs {
 		limbs[i] = make([]field.Elem, f.words()*f.Rows)
 	}
-	parallel.For(f.words(), func(j int) {
+	parallel.Ranges(f.Width, bytesPerWord*max(1, 1<<10/f.Rows), func(lo, hi int) {
 		line, factors := make([]field.Elem, f.Rows), make([]field.Elem, f.Rows)
-		first := 0
-		for _, part := range parts {
-			for i := max(first, j*bytesPerWord); i < min(first+part.Outer, (j+1)*bytesPerWord); i++ {
-				_, limb, factor := place(i)
-				for k := range factors {
-					factors[k] = factor
-				}
-				part.Read(line, (i-first)*f.Rows)
-				field.MulBase(line, line, factors)
-				sum := limbs[limb][j*f.Rows:][:f.Rows]
-				field.AddBase(sum, sum, line)
+		for i := lo; i < hi; i++ {
+			j, limb, factor := place(i)
+			for k := range factors {
+				factors[k] = factor
 			}
-			first += part.Outer
+			fed.Read(line, i*f.Rows)
+			field.MulBase(line, line, factors)
+			sum := limbs[limb][j*f.Rows:][:f.Rows]
+			field.AddBase(sum, sum, line)
 		}
 	})
 	return limbs
 }
 
-func (f Feed) pack(parts Fed) []field.Ext {
-	limbs := f.limbs(parts)
+func (f Feed) pack(fed Fed) []field.Ext {
+	limbs := f.limbs(fed)
 	words := make([]field.Ext, len(limbs[0]))
 	for i := range words {
 		words[i] = field.Ext{limbs[0][i], limbs[1][i], limbs[2][i], limbs[3][i]}
@@ -112,10 +95,10 @@ func (f Feed) pack(parts Fed) []field.Ext {
 // countBytes is how often each byte is fed.
 func countBytes(feeds []Fed) []field.Elem {
 	var counts [byteValues]int32
-	for _, part := range slices.Concat(feeds...) {
-		line := make([]field.Elem, part.Inner)
-		for i := range part.Outer {
-			part.Read(line, i*part.Inner)
+	for _, fed := range feeds {
+		line := make([]field.Elem, fed.Inner)
+		for i := range fed.Outer {
+			fed.Read(line, i*fed.Inner)
 			for _, e := range line {
 				counts[uint8(e.Uint32())]++
 			}
@@ -137,10 +120,8 @@ func feedLists(shapes []Feed, feeds []Fed, coefs []field.Ext, counts logup.Colum
 		for _, limb := range f.limbs(feeds[i]) {
 			words.Columns = append(words.Columns, logup.Elems(limb))
 		}
-		lists, address = append(lists, words), address+words.Len
-		for _, part := range feeds[i] {
-			lists = append(lists, logup.List{Len: part.Inner * part.Outer, Columns: []logup.Column{part.Read}, Coefs: coefs[1:2]})
-		}
+		bytes := logup.List{Len: f.Width * f.Rows, Columns: []logup.Column{feeds[i].Read}, Coefs: coefs[1:2]}
+		lists, address = append(lists, words, bytes), address+words.Len
 	}
 	return append(lists, logup.List{Len: byteValues, Columns: []logup.Column{logup.Counting(0)}, Coefs: coefs[1:2], Weights: counts})
 }
@@ -150,26 +131,41 @@ func proveFeeds(t *transcript.Prover, opening *whir.Prover, shapes []Feed, l lay
 	for i, f := range shapes {
 		rowVars := poly.Vars(f.Rows)
 		row, eq := points[0][:rowVars], poly.Eq(points[0][rowVars:])
-		first := 0
-		for j, part := range feeds[i] {
-			coefs := make([]field.Ext, part.Outer)
-			for c := range coefs {
-				word, limb, factor := place(first + c)
-				coefs[c] = eq[word].Mul(poly.Basis(limb)).Scale(factor)
-			}
-			share := sumcheck.Product{A: part.FixInner(row), B: poly.Vec(coefs, poly.Vars(part.Outer))}
-			t.Send(field.Dot(share.A, share.B))
-			channel := sumcheck.ProveProducts(t, []sumcheck.Product{share}, poly.Vars(part.Outer), 0)
-			opening.Evaluate(l.fed[i][j], row, channel)
-
-			opening.Evaluate(l.fed[i][j], points[1+j][:rowVars], points[1+j][rowVars:])
-			first += part.Outer
+		coefs := make([]field.Ext, f.Width)
+		for c := range coefs {
+			word, limb, factor := place(c)
+			coefs[c] = eq[word].Mul(poly.Basis(limb)).Scale(factor)
 		}
-		points = points[1+len(f.Widths):]
+		packed := sumcheck.Product{A: feeds[i].FixInner(row), B: poly.Vec(coefs, poly.Vars(f.Width))}
+		t.Send(field.Dot(packed.A, packed.B))
+		channel := sumcheck.ProveProducts(t, []sumcheck.Product{packed}, poly.Vars(f.Width), 0)
+		opening.Evaluate(l.fed[i], row, channel)
+
+		opening.Evaluate(l.fed[i], points[1][:rowVars], points[1][rowVars:])
+		points = points[2:]
 	}
 	if len(shapes) > 0 {
 		opening.Evaluate(l.byteCounts, points[0], nil)
 	}
+}
+
+// packing is the extension of the matrix that packs a row's bytes into words: byte 12·word + 3·limb + k
+// counts X^limb·256^k times. That factor is a product over the bits of limb and of k, and so a multiple of an eq.
+func (f Feed) packing(m *machine.Machine, word, channel []machine.Wire) machine.Wire {
+	scale := field.ExtOne
+	powers := func(x field.Ext) (at []machine.Wire) {
+		for range 2 {
+			sum := x.Add(field.ExtOne)
+			at, scale, x = append(at, m.Const(x.Mul(sum.Inv()))), scale.Mul(sum), x.Square()
+		}
+		return at
+	}
+	limb, k, wordVars := powers(poly.Basis(1)), powers(field.Lift(field.New(byteValues))), poly.Vars(f.words())
+	return m.Mul(m.Mul(m.Const(scale), m.AllZero(word[wordVars:])), m.Solutions(0,
+		machine.Unknown{Length: f.words(), Stride: bytesPerWord, At: word},
+		machine.Unknown{Length: bytesPerWord / bytesPerLimb, Stride: bytesPerLimb, At: limb},
+		machine.Unknown{Length: bytesPerLimb, Stride: 1, At: k},
+		machine.Unknown{Length: f.Width, Stride: -1, At: channel}))
 }
 
 // verifyFeeds checks the feeds' lists, and returns what they add to the bus.
@@ -177,28 +173,17 @@ func verifyFeeds(t *transcript.Verifier, opening *whir.Verifier, feeds []Feed, l
 	bus, bytes := machine.Zero, machine.Zero
 	address := publicWires
 	for i, f := range feeds {
-		words, rowVars := results[0], poly.Vars(f.Rows)
-		row, eq := words.Point[:rowVars], t.EqTable(words.Point[rowVars:], f.words())
-		packed, first := machine.Zero, 0
-		for j, width := range f.Widths {
-			// The part's share of the words is Σ coefs[c]·part(row, c).
-			coefs := make([]machine.Wire, width)
-			for c := range coefs {
-				word, limb, factor := place(first + c)
-				coefs[c] = t.Mul(eq[word], t.Const(poly.Basis(limb).Scale(factor)))
-			}
-			share := t.Read(1)[0]
-			channel, product := sumcheck.VerifyProducts(t, share, poly.Vars(width), 0)
-			t.AssertEqual(t.Mul(opening.Evaluate(l.fed[i][j], row, channel), t.Evaluate(coefs, channel)), product, ErrFeed)
+		words, looked, rowVars := results[0], results[1], poly.Vars(f.Rows)
+		row, packed := words.Point[:rowVars], t.Read(1)[0]
+		channel, product := sumcheck.VerifyProducts(t, packed, poly.Vars(f.Width), 0)
+		t.AssertEqual(t.Mul(opening.Evaluate(l.fed[i], row, channel), f.packing(t.Machine, words.Point[rowVars:], channel)), product, ErrFeed)
+		t.AssertEqual(opening.Evaluate(l.fed[i], looked.Point[:rowVars], looked.Point[rowVars:]), looked.Fingerprint, ErrFeed)
+		bytes = t.Add(bytes, looked.Sum)
 
-			r := results[1+j]
-			t.AssertEqual(opening.Evaluate(l.fed[i][j], r.Point[:rowVars], r.Point[rowVars:]), r.Fingerprint, ErrFeed)
-			packed, bytes, first = t.Add(packed, share), t.Add(bytes, r.Sum), first+width
-		}
 		n := f.words() * f.Rows
 		addresses := t.MulAdd(t.Int(address), t.Below(n, words.Point), t.IndexBelow(n, words.Point))
 		t.AssertEqual(t.MulAdd(beta, addresses, packed), words.Fingerprint, ErrFeed)
-		bus, address, results = t.Add(bus, words.Sum), address+n, results[1+len(f.Widths):]
+		bus, address, results = t.Add(bus, words.Sum), address+n, results[2:]
 	}
 	if len(feeds) > 0 {
 		table := results[0]

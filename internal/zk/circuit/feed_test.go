@@ -19,23 +19,20 @@ func digestFeeds(m *machine.Machine, fed [][][]machine.Wire) machine.Digest {
 	return m.Sum(hash.Digest{}, slices.Concat(slices.Concat(fed...)...)...)
 }
 
-// A lines is the elements of a feed's parts, one after another, with a line for each channel.
+// A lines is the elements of a feed, with a line for each channel.
 type lines []field.Elem
 
 // someBytes leaves out 255, so that a forger has a row of the byte table to spare.
 func someBytes(f Feed) lines {
-	data := zktest.Elems(f.Width(), f.Rows*f.Width())
+	data := zktest.Elems(f.Width, f.Rows*f.Width)
 	for i, e := range data {
 		data[i] = field.New(e.Uint32()%254 + 1)
 	}
 	return data
 }
 
-func (l lines) parts(f Feed) (parts Fed) {
-	for _, width := range f.Widths {
-		parts, l = append(parts, Part{Array: poly.Array{Inner: f.Rows, Outer: width, Read: logup.Elems(l[:f.Rows*width])}}), l[f.Rows*width:]
-	}
-	return parts
+func (l lines) fed(f Feed) Fed {
+	return Fed{Array: poly.Array{Inner: f.Rows, Outer: f.Width, Read: logup.Elems(l)}}
 }
 
 // feedAttempt runs digestFeeds on some lines, and commits to others.
@@ -43,7 +40,7 @@ func feedAttempt(t *testing.T, shapes []Feed, fed, committed []lines) *attempt {
 	c := Record(shapes, digestFeeds)
 	var feeds []Fed
 	for i, f := range shapes {
-		feeds = append(feeds, fed[i].parts(f))
+		feeds = append(feeds, fed[i].fed(f))
 	}
 	values, err := c.Run(feeds, nil)
 	if err != nil {
@@ -51,9 +48,7 @@ func feedAttempt(t *testing.T, shapes []Feed, fed, committed []lines) *attempt {
 	}
 	a := newAttempt(t, c, fit(c), values)
 	for i, f := range shapes {
-		for j, part := range committed[i].parts(f) {
-			feeds[i][j].Matrix = whir.CommitAlone(a.memory, a.key.Opening, part.Array, nil)
-		}
+		feeds[i].Matrix = whir.CommitAlone(a.memory, a.key.Opening, committed[i].fed(f).Array, nil)
 	}
 	a.feeds = feeds
 	return a
@@ -61,8 +56,7 @@ func feedAttempt(t *testing.T, shapes []Feed, fed, committed []lines) *attempt {
 
 func TestFeedsOfAnyWidth(t *testing.T) {
 	for _, shapes := range [][]Feed{
-		{{16, []int{1}}}, {{16, []int{12}}}, {{16, []int{13}}}, {{128, []int{43}}},
-		{{16, []int{1, 1, 11, 2, 25}}, {32, []int{5, 1}}},
+		{{16, 1}}, {{16, 12}}, {{16, 13}}, {{128, 43}}, {{16, 40}, {32, 6}}, {{1, 2}}, {{2, 1}, {1, 3001}},
 	} {
 		t.Run(fmt.Sprint(shapes), func(t *testing.T) {
 			var data []lines
@@ -71,7 +65,7 @@ func TestFeedsOfAnyWidth(t *testing.T) {
 				data = append(data, someBytes(f))
 				data[i][0], data[i][1] = 0, field.New(255)
 				for k := range f.Rows {
-					row := make([]byte, f.Width())
+					row := make([]byte, f.Width)
 					for c := range row {
 						row[c] = byte(data[i][c*f.Rows+k].Uint32())
 					}
@@ -83,15 +77,15 @@ func TestFeedsOfAnyWidth(t *testing.T) {
 				t.Error("the circuit was not fed the packed rows")
 			}
 			a.expect(t, nil)
-			// The shape, the wiring, the public digest and each part's root start the transcript.
-			if b := zktest.Bind(a.proof(t), a.verify); b.Loose > 0 || b.Known != 2*(3+len(slices.Concat(a.feeds...))) {
+			// The shape, the wiring, the public digest and each feed's root start the transcript.
+			if b := zktest.Bind(a.proof(t), a.verify); b.Loose > 0 || b.Known != 2*(3+len(a.feeds)) {
 				t.Error(b)
 			}
 		})
 	}
 }
 
-// The last lists of a circuit with one feed of one part.
+// The last lists of a circuit with one feed.
 const (
 	wordList = iota - 3
 	byteList
@@ -99,7 +93,7 @@ const (
 )
 
 func TestForgedFeeds(t *testing.T) {
-	f := Feed{16, []int{14}}
+	f := Feed{16, 14}
 	honest := someBytes(f)
 	// swapped has the same bytes, so the same counts, in other words.
 	swapped := slices.Clone(honest)
@@ -111,7 +105,7 @@ func TestForgedFeeds(t *testing.T) {
 
 	// use makes one of the lists from other lines.
 	use := func(lists []logup.List, list int, l lines) {
-		other := feedLists([]Feed{f}, []Fed{l.parts(f)}, lists[len(lists)+wordList].Coefs, nil)
+		other := feedLists([]Feed{f}, []Fed{l.fed(f)}, lists[len(lists)+wordList].Coefs, nil)
 		lists[len(lists)+list] = other[len(other)+list]
 	}
 	for name, c := range map[string]struct {
@@ -124,7 +118,7 @@ func TestForgedFeeds(t *testing.T) {
 		}, ErrFeed},
 		"words of other bytes, with true shares": {swapped, honest, func(a *attempt, lists []logup.List) {
 			use(lists, byteList, honest)
-			a.feeds[0][0].Array = honest.parts(f)[0].Array
+			a.feeds[0].Array = honest.fed(f).Array
 		}, ErrFeed},
 		"a value out of range": {carried, carried, func(*attempt, []logup.List) {}, ErrByte},
 		"out of range, and a byte is looked up for it": {carried, carried, func(_ *attempt, lists []logup.List) {
@@ -140,7 +134,7 @@ func TestForgedFeeds(t *testing.T) {
 		}, ErrByte},
 		// Counts that may be chosen after α can balance any sum.
 		"counts that were not committed": {carried, honest, func(a *attempt, lists []logup.List) {
-			a.feeds[0][0].Array = honest.parts(f)[0].Array
+			a.feeds[0].Array = honest.fed(f).Array
 			use(lists, byteList, honest)
 			lists[len(lists)+tableList].Weights = logup.Elems(countBytes(a.feeds))
 		}, ErrByte},

@@ -54,7 +54,7 @@ func (a *attempt) proof(t *testing.T) []field.Ext {
 
 func (a *attempt) verify(m *machine.Machine) {
 	var roots []machine.Digest
-	for _, part := range slices.Concat(a.feeds...) {
+	for _, part := range a.feeds {
 		roots = append(roots, m.ConstDigest(part.Matrix.Root()))
 	}
 	a.key.Verify(m, m.ConstDigest(a.public), roots...)

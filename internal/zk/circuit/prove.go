@@ -76,8 +76,8 @@ func (key provingKey) reduce(
 	l := s.layout(s.Opening.LogRows)
 	matrices := []*whir.Matrix{keyMatrix: key.Matrix, witnessMatrix: s.commitments(witness).matrix(memory, l.matrices[witnessMatrix], l.witness)}
 	bound := []hash.Digest{s.digest(), key.Root(), public}
-	for _, part := range slices.Concat(feeds...) {
-		matrices, bound = append(matrices, part.Matrix), append(bound, part.Matrix.Root())
+	for _, fed := range feeds {
+		matrices, bound = append(matrices, fed.Matrix), append(bound, fed.Matrix.Root())
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, nil, err

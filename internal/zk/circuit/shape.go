@@ -47,9 +47,9 @@ const (
 // A layout says where everything is committed.
 type layout struct {
 	matrices     []whir.Layout
-	key, witness []whir.Ref   // by table
-	byteCounts   whir.Ref     // how often each byte is fed
-	fed          [][]whir.Ref // by feed and part
+	key, witness []whir.Ref // by table
+	byteCounts   whir.Ref   // how often each byte is fed
+	fed          []whir.Ref // by feed
 }
 
 // tables is those that the shape has.
@@ -77,13 +77,9 @@ func (s Shape) layout(logRows int) layout {
 		l.byteCounts = add(witnessMatrix, byteValues, 1)
 	}
 	for _, f := range s.Feeds {
-		var parts []whir.Ref
-		for _, width := range f.Widths {
-			matrix, block := whir.Alone(logRows, f.Rows, width)
-			parts = append(parts, whir.Ref{Matrix: len(l.matrices), Block: block})
-			l.matrices = append(l.matrices, matrix)
-		}
-		l.fed = append(l.fed, parts)
+		matrix, block := whir.Alone(logRows, f.Rows, f.Width)
+		l.fed = append(l.fed, whir.Ref{Matrix: len(l.matrices), Block: block})
+		l.matrices = append(l.matrices, matrix)
 	}
 	return l
 }
@@ -92,7 +88,7 @@ func (s Shape) layout(logRows int) layout {
 func (s Shape) Layouts(logRows int) []whir.Layout { return s.layout(logRows).matrices }
 
 // lists is the sums of fractions: one for each cell of each table, for each feed
-// one of its words and one of each part's bytes, and last the table of bytes.
+// one of its words and one of its bytes, and last the table of bytes.
 func (s Shape) lists() (lists []logup.Shape) {
 	for i, rows := range s.rows() {
 		for range tables[i].cells {
@@ -100,10 +96,7 @@ func (s Shape) lists() (lists []logup.Shape) {
 		}
 	}
 	for _, f := range s.Feeds {
-		lists = append(lists, logup.Shape{Len: f.words() * f.Rows})
-		for _, width := range f.Widths {
-			lists = append(lists, logup.Shape{Len: width * f.Rows})
-		}
+		lists = append(lists, logup.Shape{Len: f.words() * f.Rows}, logup.Shape{Len: f.Width * f.Rows})
 	}
 	if len(s.Feeds) > 0 {
 		lists = append(lists, logup.Shape{Len: byteValues, Weighted: true})

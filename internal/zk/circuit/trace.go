@@ -239,3 +239,11 @@ func (c *Circuit) Key(s Shape) Key {
 	defer memory.Release()
 	return Key{s, c.commitWiring(&memory, s).Root()}
 }
+
+// ShowKey calls show with the columns that Key commits to, by table, for an audit. They last only for the call.
+func (c *Circuit) ShowKey(s Shape, show func(tables [][][]field.Elem)) {
+	var memory arena.Arena
+	defer memory.Release()
+	wiring := c.wiring(&memory, s)
+	show(wiring[:len(s.tables())])
+}

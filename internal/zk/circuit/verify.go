@@ -21,7 +21,7 @@ var (
 )
 
 // Verify checks a proof that the circuit with this key ran to the public digest.
-// fed is the commitments to the parts of its feeds.
+// fed is the commitments to its feeds.
 func (k Key) Verify(m *machine.Machine, public machine.Digest, fed ...machine.Digest) {
 	k.VerifyWiring(m, m.ConstDigest(k.Wiring), public, fed...)
 }
