@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm demo test check check-importer check-damage check-bugs thorough fuzz mutate chromium lint clean
+.PHONY: build wasm demo test check check-importer check-large check-damage check-bugs thorough fuzz mutate chromium lint clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -37,7 +37,7 @@ mutate:
 # The long runs of the checker: see docs/promises.md.
 SEED ?= 1
 ROUNDS ?= 7
-check: check-importer check-damage
+check: check-importer check-large check-damage
 	go run ./test/checker build
 	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s --revoke-every 20s --calm 5m
 
@@ -49,6 +49,13 @@ check-damage:
 check-importer: .venv/installed
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/importer -run Hostile -hostile 200000
 	go test ./internal/importer/onnx -run '^$$' -fuzz FuzzRead -fuzztime 1m
+
+# VGG-16, two ResNets and MobileNetV2 against ONNX Runtime. PyTorch takes several GB, so make test goes without it.
+check-large: .venv/installed
+	.venv/bin/pip install --quiet --disable-pip-version-check torch==2.16.0 onnxscript==0.7.2
+	mkdir -p .cache/large
+	.venv/bin/python -B internal/importer/testdata/large.py .cache/large
+	go test ./internal/importer -run Large -large $(CURDIR)/.cache/large
 
 check-bugs:
 	go run ./test/checker plant --dir "$$(mktemp -d)"

@@ -30,7 +30,7 @@ its values' ranks, which is exact.
 **Averages of floats** are refused. A fine internal grid would take them to within a code, but its scale would depend on
 a tensor's proven range, which the NumPy reference can't know. The QDQ form or `prepare` quantizes them instead.
 
-**Published files.** I quantized 50 float networks from three public repositories and ONNX's own tests with
+**Published files.** I quantized 50 float files from three public repositories, eleven of them variants of one face detector, with
 `quantize_static`, in the QDQ form. 40 are imported. Of the rest, two are recurrent, four compute in floats where the
 quantizer does nothing, one is too large, one declares a false shape, and two have an output with nothing quantized in
 it. Of those small enough to compare on random inputs, two differed from ONNX Runtime in over half their outputs. Both have
