@@ -69,7 +69,7 @@ func (im *importer) lower(e *expr, dims []int, q quantization) (*expr, error) {
 	case e.has(accumulated):
 		return nil, errors.New("it combines a product that was not quantized with another activation: quantize the output of every Gemm and MatMul, as quantize_static does")
 	case len(p.sources) > 2 || !p.uniform():
-		return nil, errors.New("it combines more than two tensors in floating point: quantize the result of each Add and Mul")
+		return nil, errors.New("it combines more than two tensors in floating point: quantize the result of each Add and Mul, or " + prepareAdvice)
 	}
 	return im.lowerPair(p, dims, q), nil
 }
