@@ -113,3 +113,17 @@ func TestResidualSumsArePairedWithTheirSteps(t *testing.T) {
 	}
 	proveAll(t, m, 3, 4)
 }
+
+// BenchmarkWitness runs a slice like those of the 60M model.
+func BenchmarkWitness(b *testing.B) {
+	const width, layers, rows = 976, 3, 4096
+	m := programs.Perceptron(1, width, layers)
+	p, _ := NewCompiler(m).Slice(model.Slice{End: len(m.Ops)})
+	reads, _ := m.Forward(programs.Inputs(m, rows, 1), p.reads)
+	for b.Loop() {
+		var memory arena.Arena
+		p.Run(&memory, rows, reads)
+		memory.Release()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*width*layers*rows), "ns/activation")
+}

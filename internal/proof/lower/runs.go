@@ -127,7 +127,7 @@ func (r *runs) number() (places map[int32]place, shared bool) {
 			for value, n := range own {
 				most.byValue[value] = max(most.byValue[value], n)
 			}
-			most.runs, most.steps = max(most.runs, total), max(most.steps, len(steps))
+			most.runs, most.steps = max(most.runs, total), max(most.steps, len(steps)-1)
 		}
 		needs[lo/channelsPerTask] = most
 	})

@@ -1,6 +1,8 @@
 package lower
 
 import (
+	"slices"
+
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/tensor"
 )
@@ -63,38 +65,57 @@ func (b *builder) inRun(op *model.Op, r *runs, index ID, bits int, low func(w *w
 type placer struct {
 	*runs
 	counts []int32
-	// guesses has, by a value's low bits, the step in which it was last seen. A monotone function
-	// has one step for each value, at the same place in most channels, and so needs no search.
-	guesses []int32
-	// By the logarithm of a run's length: its mark, and its first row in the table.
-	marks, rows [32]int32
+	// guesses has, by a value's low bits, the step of this channel in which it was last seen. A monotone
+	// function has one step for each value, and so needs one search for each.
+	channel int
+	guesses []guess
+	rows    [tensor.LineLen]int32 // of the table, for the line at hand
+}
+
+// A guess is all that placing an input needs of its step.
+type guess struct {
+	from        int32  // the first input
+	width, last uint32 // of the step, and from its start to that of its last run
+	log         uint32 // of a run's length
+	first       int32  // the first run
+	mark, row   int32  // of that length, and the table's row of the remainder 0
 }
 
 func (r *runs) newPlacer(counts []int32) *placer {
-	p := &placer{runs: r, counts: counts, guesses: make([]int32, r.guesses)}
-	for i, log := range r.lengths.logs {
-		p.marks[log], p.rows[log] = int32(r.lengths.mark(i)), int32(r.lengths.rows(i))
+	return &placer{runs: r, counts: counts, guesses: make([]guess, r.guesses)}
+}
+
+func (p *placer) search(x int32) guess {
+	steps, least := p.steps[p.channel], p.least[p.channel]
+	at := model.FindStep(steps[:len(steps)-1], x-least)
+	width, log := uint32(steps[at+1].From-steps[at].From), int(steps[at].Value&(1<<logBits-1))
+	length := slices.Index(p.lengths.logs, log)
+	return guess{
+		from: steps[at].From + least, width: width, last: width - 1<<log, log: uint32(log), first: steps[at].Value >> logBits,
+		mark: int32(p.lengths.mark(length)), row: int32(p.lengths.rows(length)),
 	}
-	return p
 }
 
 // place takes some inputs of one channel, and the function's values. remainders may be the inputs' own memory.
 func (p *placer) place(channel int, inputs, values, indices, remainders []int32) {
-	steps, least, counts, guesses := p.steps[channel], p.least[channel], p.counts, p.guesses
+	if channel != p.channel {
+		p.channel = channel
+		clear(p.guesses)
+	}
+	guesses, rows := p.guesses, p.rows[:len(inputs)]
 	values, indices, remainders = values[:len(inputs)], indices[:len(inputs)], remainders[:len(inputs)]
 	for i, x := range inputs {
-		x -= least
-		guess := &guesses[int(values[i])&(len(guesses)-1)]
-		at := min(int(*guess), len(steps)-2)
-		if x < steps[at].From || x >= steps[at+1].From {
-			at = model.FindStep(steps[:len(steps)-1], x)
-			*guess = int32(at)
+		g := &guesses[int(values[i])&(len(guesses)-1)]
+		if uint32(x-g.from) >= g.width {
+			*g = p.search(x)
 		}
-		from, end := steps[at].From, steps[at+1].From
-		first, log := steps[at].Value>>logBits, steps[at].Value&(1<<logBits-1)
-		run := (x - from) >> log
-		d := x - min(from+run<<log, end-1<<log)
-		indices[i], remainders[i] = first+run, d+p.marks[log]
-		counts[p.rows[log]+d]++
+		offset, log := uint32(x-g.from), g.log&31
+		d := int32(offset - min(offset>>log<<log, g.last))
+		indices[i], remainders[i], rows[i] = g.first+int32(offset>>log), d+g.mark, g.row+d
+	}
+	// Counting has a loop of its own, where no load has to wait for the address of a count.
+	counts := p.counts
+	for _, row := range rows {
+		counts[row]++
 	}
 }
