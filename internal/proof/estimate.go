@@ -8,11 +8,11 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proof/lower"
 )
 
-// An Estimate is a prediction of what one batch costs the provers.
+// An Estimate is a prediction of what one batch costs.
 type Estimate struct {
 	Rows        int     `json:"rows"`
 	Slices      int     `json:"slices"`
-	CoreSeconds float64 `json:"core_seconds"` // of the forward pass and every proof
+	CoreSeconds float64 `json:"core_seconds"` // of the forward pass and every proof, the seal included
 	Memory      int64   `json:"task_memory"`  // of the largest task
 }
 
@@ -33,7 +33,7 @@ func EstimateCosts(ctx context.Context, m *model.Model, cuts []int) ([]Estimate,
 	estimates := make([]Estimate, len(classes))
 	parallel.For(len(estimates), func(i int) {
 		c := classes[i]
-		e := Estimate{Rows: c.Rows, Slices: len(c.Slices), CoreSeconds: manifest.RunCost(c.Rows).CoreSeconds}
+		e := Estimate{Rows: c.Rows, Slices: len(c.Slices), CoreSeconds: manifest.RunCost(c.Rows).CoreSeconds + SealSeconds}
 		for node := 0; node < len(c.Tree) && ctx.Err() == nil; node++ {
 			if kind := c.Tree[node].Kind; kind == Join || kind == Root {
 				c.shapeCircuit(node)

@@ -12,7 +12,7 @@ import (
 var modelFile = flag.String("model", "", "the ONNX file for BenchmarkFile")
 
 // BenchmarkFile proves whole batches of any model, in each class of its default cuts, and gives model inspect's
-// estimate beside the time. The time includes the seal, and the estimate doesn't.
+// estimate beside the time. Both include the seal.
 func BenchmarkFile(b *testing.B) {
 	if *modelFile == "" {
 		b.Skip("needs -model")
