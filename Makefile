@@ -48,6 +48,7 @@ check-damage:
 # Random and mutated model files against ONNX Runtime, of which make test takes the first 4,000.
 check-importer: .venv/installed
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/importer -run Hostile -hostile 200000
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/importer/trees -run Odd -odd 50000
 	go test ./internal/importer/onnx -run '^$$' -fuzz FuzzRead -fuzztime 1m
 
 # VGG-16, two ResNets and MobileNetV2 against ONNX Runtime. PyTorch takes several GB, so make test goes without it.

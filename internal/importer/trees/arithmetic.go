@@ -194,6 +194,8 @@ func (im *importer) cast(x *value, to onnx.Type) (*value, error) {
 		switch v := x.at[i]; {
 		case to == onnx.Bool:
 			return c.not(c.not(v))
+		case to.IsFloat() && integerBits[x.typ] > 0: // which has no -0
+			return im.in(to).with("Add", v, 0)
 		case to == onnx.Float && x.typ != onnx.Bool:
 			return im.apply("Copy", false, v)
 		case to.IsFloat() || x.typ == onnx.Bool:

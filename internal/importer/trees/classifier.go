@@ -3,7 +3,6 @@ package trees
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
@@ -65,14 +64,17 @@ func (e *ensemble) scoresOneClass() bool {
 // amongMany chooses the class with the greatest score. Without base values, a class needs some leaf's weight to be chosen.
 func (im *importer) amongMany(e *ensemble, scores []score, transform string) (class *scalar, results []*scalar, err error) {
 	c := im.in(onnx.Float)
-	var eligible []*scalar
+	base := append(slices.Clone(e.base), make([]float64, len(scores))...)
 	for i, s := range scores {
-		base, isGiven := 0.0, s.isGiven(c)
-		if len(e.base) > 0 {
-			base, isGiven = e.base[i], c.constant(1)
+		results = append(results, s.sum(c, base[i]))
+	}
+	eligible := slices.Clone(results)
+	if len(e.base) == 0 {
+		// A huge constant would not do for the others: it could become a leaf's value, and coarsen the fixed point.
+		belowAll := c.with("Sub", c.with("Mul", c.with("Min", c.fold("Min", results), 0), 2), 1)
+		for i, s := range scores {
+			eligible[i] = c.do("Where", s.isGiven(c), results[i], belowAll)
 		}
-		results = append(results, s.sum(c, base))
-		eligible = append(eligible, c.do("Where", isGiven, results[i], c.constant(-math.MaxFloat32)))
 	}
 	results, err = c.transform(transform, results)
 	return c.do("ArgMax", eligible...), results, err
@@ -88,11 +90,14 @@ func (im *importer) betweenTwo(e *ensemble, scores []score, transform string) (c
 	}
 	base := append(slices.Clone(e.base), 0, 0)
 	first, second := scores[0].sum(c, base[0]), scores[1].sum(c, 0)
+	if base[0] != 0 {
+		first = scores[0].ifGiven(c, first)
+	}
 	deciding, threshold := first, 0.0
 	if len(scores[1].parts) > 0 {
 		if len(e.base) == 2 {
 			second = scores[0].sum(c, base[1])
-			first = c.negate(second)
+			first = scores[0].ifGiven(c, c.negate(second))
 		}
 		deciding = second
 	}

@@ -22,7 +22,7 @@ var ensembles = map[string]operator{
 
 var (
 	modeNames  = []string{"BRANCH_LEQ", "BRANCH_LT", "BRANCH_GTE", "BRANCH_GT", "BRANCH_EQ", "BRANCH_NEQ", "", "LEAF"}
-	transforms = []string{"NONE", "SOFTMAX", "LOGISTIC", "SOFTMAX_ZERO", "PROBIT"}
+	transforms = []string{"NONE", "LOGISTIC", "SOFTMAX", "SOFTMAX_ZERO", "PROBIT"} // the standard swaps the second and third
 	aggregates = []string{"AVERAGE", "SUM", "MIN", "MAX"}
 
 	errLengths = errors.New("its lists of nodes, or of weights, differ in length")
@@ -82,8 +82,8 @@ func (im *importer) readEnsemble(n *onnx.Node, x *value, kind string) (*ensemble
 	e, places, begun := &ensemble{base: base}, map[[2]int]int{}, map[int]bool{}
 	for i, tree := range treeIDs {
 		isRoot := i == 0 || tree != treeIDs[i-1]
-		if places[[2]int{tree, nodeIDs[i]}] > 0 || isRoot && begun[tree] || max(tree, nodeIDs[i], -tree, -nodeIDs[i]) >= math.MaxInt32 {
-			return nil, errors.New("it lists a node twice or with too large a number, or the nodes of a tree apart")
+		if places[[2]int{tree, nodeIDs[i]}] > 0 || isRoot && begun[tree] || min(tree, nodeIDs[i]) < 0 || max(tree, nodeIDs[i]) >= math.MaxInt32 {
+			return nil, errors.New("it lists a node twice or with a number out of range, or the nodes of a tree apart")
 		}
 		if isRoot {
 			e.roots = append(e.roots, i)
@@ -156,8 +156,8 @@ func (im *importer) regress(e *ensemble, x *value, typ onnx.Type, targets int, a
 		return nil, errors.New("it needs a number of targets, and a base value for each or for none")
 	case aggregate != "SUM" && aggregate != "AVERAGE":
 		return nil, fmt.Errorf("it takes the %.20q of its trees, and only their sum or their average can be proved", aggregate)
-	case targets == 1 && slices.ContainsFunc(e.nodes, func(n listedNode) bool { return len(n.weights) > 1 }):
-		return nil, errors.New("a leaf has several weights for the one target, and ONNX Runtime would take only the first")
+	case targets == 1 && slices.ContainsFunc(e.nodes, func(n listedNode) bool { return n.mode == isLeaf && len(n.weights) != 1 }):
+		return nil, errors.New("with one target each leaf needs exactly one weight, or ONNX Runtime would give it another value")
 	case targets == 1 && slices.Contains(transforms[:4], transform):
 		transform = "NONE" // ONNX Runtime ignores it
 	}
@@ -174,6 +174,9 @@ func (im *importer) regress(e *ensemble, x *value, typ onnx.Type, targets int, a
 				s.parts = each(s.parts, func(part *scalar) *scalar { return c.with("Div", part, float64(len(e.roots))) })
 			}
 			results[i] = s.sum(c, base[i])
+			if targets > 1 && base[i] != 0 {
+				results[i] = s.ifGiven(c, results[i])
+			}
 		}
 		results, err = c.transform(transform, results)
 		if err != nil {
@@ -228,6 +231,7 @@ func (im *importer) treeEnsemble(n *onnx.Node, in []*value) (*value, error) {
 		}
 		if node.mode == member {
 			node.values, members = members[:end], members[end+1:]
+			node.whole = end > 30 || slices.Min(node.values) < 0 || slices.Max(node.values) > 30 // a large set is one of integers
 		}
 		e.nodes = append(e.nodes, node)
 	}

@@ -24,15 +24,33 @@ type input struct {
 	compared map[string]bool
 }
 
-func (im *importer) declareInput(v onnx.Value) error {
+// columnsRead returns how many columns of an input the trees read, or Symbolic if anything else reads it.
+func columnsRead(name string, nodes []*onnx.Node) int {
+	columns := 1
+	for _, n := range nodes {
+		switch {
+		case !slices.Contains(n.In, name):
+		case !hasTrees(n):
+			return onnx.Symbolic
+		default:
+			columns = max(columns, 1+min(slices.Max(append(ints(n, "nodes_featureids"), 0)), maxElements))
+		}
+	}
+	return columns
+}
+
+func (im *importer) declareInput(v onnx.Value, nodes []*onnx.Node) error {
 	dims, first := slices.Clone(v.Dims), 0
+	if dims == nil || len(dims) == 2 && dims[1] == onnx.Symbolic {
+		dims = append(append(dims, 1)[:1], columnsRead(v.Name, nodes))
+	}
 	if len(dims) > 0 && dims[0] == onnx.Symbolic {
 		dims[0] = 1
 	}
 	switch {
 	case datatypes[v.Type] == "":
 		return errors.New("it must be a tensor of floats, doubles, integers, bools or strings")
-	case dims == nil || slices.Contains(dims, onnx.Symbolic):
+	case slices.Contains(dims, onnx.Symbolic):
 		return errors.New("its shape is left open: export the model with every dimension fixed but the first")
 	case onnx.Count(dims) == 0:
 		return errors.New("it is empty")

@@ -24,7 +24,10 @@ var (
 )
 
 // An answer is a request with ONNX Runtime's outputs, or with none if it refused.
-type answer struct{ Inputs, Outputs []receipt.Tensor }
+type answer struct {
+	Inputs, Outputs []receipt.Tensor
+	Reference       []float64 // for a lone regressor, its output by the arithmetic of docs/models.md
+}
 
 func python(t *testing.T, args ...string) {
 	python := os.Getenv("SLICEPROOF_PYTHON")
@@ -37,24 +40,42 @@ func python(t *testing.T, args ...string) {
 	}
 }
 
-// eachFile gives check each model of a folder, with ONNX Runtime's answers if that loads it.
-func eachFile(t *testing.T, folder string, rows int, check func(t *testing.T, name string, file []byte, answers []answer)) {
+// An imported file is a model, or the reason that there is none.
+type imported struct {
+	name  string
+	model *model.Model
+	card  *receipt.Card
+	err   error
+}
+
+// eachFile gives check each file of a folder, with ONNX Runtime's answers if both Import and that take it.
+// It is not asked about the others, since it never returns from a tree with a cycle.
+func eachFile(t *testing.T, folder string, rows int, check func(t *testing.T, f imported, answers []answer)) {
 	paths, _ := filepath.Glob(filepath.Join(folder, "*.onnx"))
 	if len(paths) == 0 {
 		t.Fatal("there are no models")
 	}
 	dir := t.TempDir()
-	python(t, append([]string{"testdata/answer.py", dir, fmt.Sprint(rows)}, paths...)...)
+	args := []string{"testdata/answer.py", dir, fmt.Sprint(rows)}
+	var all []imported
 	for _, path := range paths {
-		name := strings.TrimSuffix(filepath.Base(path), ".onnx")
-		t.Run(name, func(t *testing.T) {
+		file, err := os.ReadFile(path)
+		must(t, err)
+		f := imported{name: strings.TrimSuffix(filepath.Base(path), ".onnx")}
+		f.model, f.card, f.err = load(t, file)
+		if f.err == nil {
+			args = append(args, path)
+		}
+		all = append(all, f)
+	}
+	python(t, args...)
+	for _, f := range all {
+		t.Run(f.name, func(t *testing.T) {
 			var answers []answer
-			if text, err := os.ReadFile(filepath.Join(dir, name+".json")); err == nil {
+			if text, err := os.ReadFile(filepath.Join(dir, f.name+".json")); err == nil {
 				must(t, json.Unmarshal(text, &answers))
 			}
-			file, err := os.ReadFile(path)
-			must(t, err)
-			check(t, name, file, answers)
+			check(t, f, answers)
 		})
 	}
 }
@@ -114,6 +135,9 @@ func compare(t *testing.T, m *model.Model, card *receipt.Card, answers []answer)
 		if err == nil {
 			got = card.Dequantize(m.Run([][]byte{claim.Codes})[0])
 		}
+		if err == nil && a.Reference != nil && !slices.Equal(got[0].Data, a.Reference) {
+			t.Fatalf("%v gave %v, and the reference gives %v", a.Inputs, got, a.Reference)
+		}
 		if !slices.EqualFunc(got, a.Outputs, same) {
 			wrong++
 			if wrong == 1 {
@@ -130,17 +154,43 @@ var refused = map[string]string{"adaboost_regressor": "TopK"}
 
 // The files are those of testdata/export.py.
 func TestExportedFilesAgreeWithONNXRuntime(t *testing.T) {
-	eachFile(t, *files, *rows, func(t *testing.T, name string, file []byte, answers []answer) {
-		m, card, err := load(t, file)
-		if reason := refused[name]; reason != "" && err != nil && strings.Contains(err.Error(), reason) {
+	eachFile(t, *files, *rows, func(t *testing.T, f imported, answers []answer) {
+		if reason := refused[f.name]; reason != "" && f.err != nil && strings.Contains(f.err.Error(), reason) {
 			return
 		}
-		must(t, err)
+		must(t, f.err)
 		if len(answers) == 0 {
 			t.Fatal("ONNX Runtime doesn't load it")
 		}
-		if wrong, first := compare(t, m, card, answers); wrong > 0 {
+		if wrong, first := compare(t, f.model, f.card, answers); wrong > 0 {
 			t.Error(first)
 		}
 	})
+}
+
+var odd = flag.Int("odd", 500, "how many random and damaged files to hold against ONNX Runtime")
+
+// A file may be refused. But if it is taken and ONNX Runtime runs it, the outputs must be the same.
+func TestOddFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
+	const group = 250
+	for first := 0; first < *odd; first += group {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			t.Parallel()
+			dir, compared := t.TempDir(), 0
+			python(t, "testdata/odd.py", dir, fmt.Sprint(first), fmt.Sprint(group))
+			eachFile(t, dir, 40, func(t *testing.T, f imported, answers []answer) {
+				answers = slices.DeleteFunc(answers, func(a answer) bool { return len(a.Outputs) == 0 })
+				if f.err != nil || len(answers) == 0 {
+					t.Skipf("ONNX Runtime gives %d answers, and Import says: %v", len(answers), f.err)
+				}
+				compared++
+				if wrong, first := compare(t, f.model, f.card, answers); wrong > 0 {
+					t.Error(first)
+				}
+			})
+			if compared < group/2 {
+				t.Errorf("only %d files were compared, which tests too little", compared)
+			}
+		})
+	}
 }

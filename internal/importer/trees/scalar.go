@@ -240,8 +240,7 @@ func (c calculator) softmax(x []*scalar, skipZeros bool) []*scalar {
 	powers := each(x, func(v *scalar) *scalar {
 		power := c.do("Exp", c.do("Sub", v, greatest))
 		if skipZeros {
-			small := c.do("Mul", v, c.do("Exp", c.negate(greatest)))
-			return c.do("Where", c.do("Less", c.constant(1e-7), c.do("Abs", v)), power, small)
+			return c.do("Where", c.do("Less", c.constant(1e-7), c.do("Abs", v)), power, c.constant(0))
 		}
 		return power
 	})

@@ -17,6 +17,7 @@ type listedNode struct {
 	column  int
 	values  []float64 // its threshold, or its members
 	missing bool      // whether NaN goes to yes, whatever the mode
+	whole   bool      // whether it drops the feature's fraction first
 	yes, no int
 	weights []weight
 }
@@ -41,13 +42,17 @@ type split struct {
 // A grower makes the trees of one ensemble.
 type grower struct {
 	*importer
-	nodes    []listedNode
+	listed   []listedNode
+	nodes    []listedNode // the same, as they are simplified
 	features []*scalar
 	double   bool
 
 	same   []int          // for each node, one that is the same all the way down, plus one
 	shapes map[string]int // those nodes, by what they are
+	looks  []int          // for each node, a number that it shares with those that ONNX Runtime takes for the same
 	tests  map[string]*test
+
+	dropsNodes bool // whether ONNX Runtime may leave some subtree out, as a copy of another
 }
 
 var errTooDeep = fmt.Errorf("a tree has a cycle, or is more than %d deep", model.MaxTreeDepth)
@@ -77,12 +82,13 @@ func (g *grower) simplify(at, depth int) (int, error) {
 		}
 		n.normalize()
 		next := g.nodes[n.no]
-		if n.mode == member && next.mode == member && next.column == n.column && next.yes == n.yes {
-			if next.missing != n.missing {
-				return 0, errors.New("a chain of equalities disagrees about missing values, and ONNX Runtime may go by the first alone")
-			}
-			n.values, n.no = slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.values, next.values)))), next.no
+		if n.mode == member && next.mode == member && next.column == n.column && next.whole == n.whole && next.yes == n.yes {
+			n.values, n.no, n.missing = slices.Concat(n.values, next.values), next.no, n.missing || next.missing
+			n.normalize()
 		}
+	}
+	if g.isMisread(at) {
+		return 0, errors.New("two tests of equality lead to subtrees that differ, and that ONNX Runtime would take for one")
 	}
 	g.spend(16 + len(n.values))
 	g.nodes[at] = n
@@ -92,6 +98,29 @@ func (g *grower) simplify(at, depth int) (int, error) {
 	}
 	g.same[at] = g.shapes[key]
 	return g.same[at] - 1, nil
+}
+
+// isMisread reports whether ONNX Runtime may merge a test of equality with the next, and so change the tree. It does
+// that if their subtrees look alike, but looks at neither missing values, nor targets, nor any weight but a leaf's first.
+func (g *grower) isMisread(at int) bool {
+	n := g.listed[at]
+	look := fmt.Sprint("leaf", each(n.weights[:min(1, len(n.weights))], func(w weight) float64 { return w.value + 0 }))
+	if n.mode != isLeaf {
+		look = fmt.Sprint("split", n.mode, n.column, each(n.values, func(v float64) float64 { return v + 0 }), g.looks[n.yes], g.looks[n.no])
+	}
+	if g.shapes[look] == 0 {
+		g.shapes[look] = at + 1
+	}
+	g.looks[at] = g.shapes[look]
+	if n.mode != equal || n.missing {
+		return false
+	}
+	next := g.listed[n.no]
+	if next.mode != equal || next.column != n.column || g.looks[next.yes] != g.looks[n.yes] {
+		return false
+	}
+	g.dropsNodes = g.dropsNodes || next.yes != n.yes
+	return next.missing || g.same[next.yes] != g.same[n.yes]
 }
 
 // normalize leaves a split with no threshold that is NaN, and with no test of equality but membership.
@@ -121,7 +150,7 @@ func (g *grower) grow(root int) (*scalar, error) {
 // copyInto adds a node, with all below it, and returns its number as a child.
 func (g *grower) copyInto(t *tree, at, depth int) (child int, err error) {
 	n := &g.nodes[at]
-	g.spend(32)
+	g.spend(64)
 	if n.mode == isLeaf {
 		t.leaves = append(t.leaves, n.weights)
 		return ^(len(t.leaves) - 1), nil
@@ -129,9 +158,13 @@ func (g *grower) copyInto(t *tree, at, depth int) (child int, err error) {
 	if depth == model.MaxTreeDepth {
 		return 0, errTooDeep
 	}
-	key := fmt.Sprint(n.column, n.mode, n.values, n.missing)
+	key := fmt.Sprint(n.column, n.mode, n.values, n.missing, n.whole)
 	if g.tests[key] == nil {
-		g.tests[key] = &test{g.features[n.column], g.double, n.mode, n.values, n.missing}
+		feature := g.features[n.column]
+		if n.whole {
+			feature = g.apply("Trunc", true, feature)
+		}
+		g.tests[key] = &test{feature, g.double, n.mode, n.values, n.missing}
 	}
 	child = len(t.splits)
 	t.splits = append(t.splits, split{test: g.tests[key]})
@@ -156,7 +189,11 @@ func (im *importer) scores(nodes []listedNode, roots []int, targets int, feature
 	if slices.ContainsFunc(features, func(s *scalar) bool { return s.reads&fromLeaves != 0 }) {
 		return nil, errors.New("its features come from other trees: publish the two as separate models")
 	}
-	g := &grower{im, slices.Clone(nodes), features, double, make([]int, len(nodes)), map[string]int{}, map[string]*test{}}
+	im.spend(len(nodes))
+	g := &grower{
+		importer: im, listed: nodes, nodes: slices.Clone(nodes), features: features, double: double,
+		same: make([]int, len(nodes)), looks: make([]int, len(nodes)), shapes: map[string]int{}, tests: map[string]*test{},
+	}
 	scores := make([]score, targets)
 	for _, root := range roots {
 		leaf, err := g.grow(root)
@@ -187,12 +224,20 @@ func (im *importer) scores(nodes []listedNode, roots []int, targets int, feature
 			s.parts, s.given = append(s.parts, im.label(leaf, values[target])), append(s.given, isGiven)
 		}
 	}
+	if len(roots) > 0 && nodes[roots[0]].mode == isLeaf && (g.dropsNodes || slices.Contains(g.same, 0)) {
+		return nil, errors.New("its first tree is one leaf, to which ONNX Runtime would add the weights of the nodes that it doesn't use")
+	}
 	return scores, nil
 }
 
 // sum adds the trees' parts to a base value.
 func (s score) sum(c calculator, base float64) *scalar {
 	return c.do("Sum", append(slices.Clone(s.parts), c.constant(base))...)
+}
+
+// ifGiven is v, or 0 if no tree adds to the score: ONNX Runtime then drops its base value.
+func (s score) ifGiven(c calculator, v *scalar) *scalar {
+	return c.do("Where", s.isGiven(c), v, c.constant(0))
 }
 
 // isGiven is 1 if any tree adds to the score.

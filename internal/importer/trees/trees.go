@@ -25,9 +25,9 @@ import (
 )
 
 // Has reports whether a graph has trees.
-func Has(g *onnx.Graph) bool {
-	return slices.ContainsFunc(g.Nodes, func(n *onnx.Node) bool { return strings.HasPrefix(n.Op, "TreeEnsemble") })
-}
+func Has(g *onnx.Graph) bool { return slices.ContainsFunc(g.Nodes, hasTrees) }
+
+func hasTrees(n *onnx.Node) bool { return strings.HasPrefix(n.Op, "TreeEnsemble") }
 
 // A value is a tensor of scalars, in row-major order.
 type value struct {
@@ -96,7 +96,7 @@ func Import(g *onnx.Graph, refuse func(*onnx.Node, error)) (m *model.Model, err 
 		return nil, err
 	}
 	for _, v := range g.Inputs {
-		if err := im.declareInput(v); err != nil {
+		if err := im.declareInput(v, g.Nodes); err != nil {
 			return nil, fmt.Errorf("input %.80q: %w", v.Name, err)
 		}
 	}
@@ -118,6 +118,9 @@ func Import(g *onnx.Graph, refuse func(*onnx.Node, error)) (m *model.Model, err 
 	m, err = im.finish(g.Outputs)
 	if err != nil {
 		return nil, err
+	}
+	if g.Salt != "" {
+		m.Salt = []byte(g.Salt)
 	}
 	return m, receipt.CheckPorts(m.Inputs, m.Outputs)
 }

@@ -15,6 +15,8 @@ import onnx
 import onnxruntime as ort
 from onnx import helper, numpy_helper
 
+from reference import reference_of
+
 DATATYPES = {"f4": "FP32", "f8": "FP64", "i8": "INT64", "i4": "INT32", "i1": "INT8", "u1": "UINT8", "b1": "BOOL"}
 
 
@@ -71,20 +73,24 @@ def answer(path, rows):
     options.intra_op_num_threads = 1
     session = ort.InferenceSession(path, options)
     graph, random = onnx.load(path).graph, np.random.default_rng(0)
-    found = constants(graph)
+    found, reference = constants(graph), reference_of(graph)
     types = {v.name: v.type.tensor_type.elem_type for v in graph.input}
     for row in range(rows):
         inputs = {}
         for v in session.get_inputs():
             shape, dtype = [d if isinstance(d, int) else 1 for d in v.shape], helper.tensor_dtype_to_np_dtype(types[v.name])
+            if not v.shape or len(v.shape) == 2 and not isinstance(v.shape[1], int):
+                shape = [1, 1 + max(found[2])]
             values = [draw(random, dtype, i, *found, hard=row % 3 == 0) for i in range(int(np.prod(shape)))]
             inputs[v.name] = np.array(values, dtype).reshape(shape)
+            if dtype.kind == "f" and any(n.op_type == "Div" for n in graph.node):
+                inputs[v.name] += 0  # a request's -0 is 0, and only a division could tell
         try:
             results = session.run(None, inputs)
         except Exception:
             results = []
         outputs = [in_order_of_labels(graph, tensor(v.name, y)) for v, y in zip(session.get_outputs(), results)]
-        yield {"inputs": [tensor(name, x) for name, x in inputs.items()], "outputs": outputs}
+        yield {"inputs": [tensor(name, x) for name, x in inputs.items()], "outputs": outputs, "reference": reference(inputs)}
 
 
 if __name__ == "__main__":

@@ -1,0 +1,112 @@
+package trees_test
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/importer/trees"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func graphOf(t *testing.T, name string) *onnx.Graph {
+	file, err := os.ReadFile(filepath.Join("testdata", name+".onnx"))
+	must(t, err)
+	g, err := onnx.Read(file)
+	must(t, err)
+	return g
+}
+
+// importGraph's error is the first refused node's reason, if there is one.
+func importGraph(g *onnx.Graph) (*model.Model, error) {
+	var first error
+	m, err := trees.Import(g, func(_ *onnx.Node, reason error) { first = cmp.Or(first, reason) })
+	return m, cmp.Or(first, err)
+}
+
+func TestNoThresholdOrLeafIsInTheCard(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/*.onnx")
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".onnx")
+		g := graphOf(t, name)
+		m, err := importGraph(g)
+		if refused[name] != "" {
+			continue
+		}
+		must(t, err)
+		var stages []receipt.Stage
+		for _, p := range slices.Concat(m.Inputs, m.Outputs) {
+			stages = append(stages, p.Stages...)
+			for _, r := range p.Readings {
+				stages = append(stages, r.Stages...)
+			}
+		}
+		public := map[float32]bool{}
+		for _, s := range stages {
+			for _, v := range s.Values {
+				public[float32(v)] = true
+			}
+		}
+		for _, n := range g.Nodes {
+			for _, secret := range []string{"nodes_values", "class_weights", "target_weights", "base_values", "coefficients"} {
+				for _, v := range onnx.Attribute(n, secret, []float32(nil)) {
+					// A round number may be there by chance, and a calibration's table lists scores that a forest can give.
+					if public[v] && v*1024 != float32(int(v*1024)) && name != "calibrated_isotonic" {
+						t.Errorf("the card of %s has %v, of its %s", name, v, secret)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestTheSaltReachesTheModel(t *testing.T) {
+	g := graphOf(t, "xgboost_binary")
+	g.Salt = "pepper"
+	m, err := importGraph(g)
+	if err != nil || string(m.Salt) != g.Salt {
+		t.Error(err)
+	}
+}
+
+// ONNX Runtime would merge the two tests, since the leaves' first weights are equal, and give x = 2 the first leaf.
+func TestATreeThatONNXRuntimeMisreadsIsRefused(t *testing.T) {
+	g := graphOf(t, "forest_targets")
+	g.Nodes[0].Attributes = map[string]any{
+		"n_targets": 2, "nodes_treeids": []int{0, 0, 0, 0, 0}, "nodes_nodeids": []int{0, 1, 2, 3, 4},
+		"nodes_modes":      []string{"BRANCH_EQ", "LEAF", "BRANCH_EQ", "LEAF", "LEAF"},
+		"nodes_featureids": []int{0, 0, 0, 0, 0}, "nodes_values": []float32{1, 0, 2, 0, 0},
+		"nodes_truenodeids": []int{1, 0, 3, 0, 0}, "nodes_falsenodeids": []int{2, 0, 4, 0, 0},
+		"target_treeids": []int{0, 0, 0}, "target_nodeids": []int{1, 3, 4}, "target_ids": []int{0, 1, 0}, "target_weights": []float32{1, 1, 0},
+	}
+	_, err := importGraph(g)
+	if err == nil || !strings.Contains(err.Error(), "would take for one") {
+		t.Error(err)
+	}
+}
+
+// Sixty splits that share their children make 2^60 paths.
+func TestASmallFileCannotAskForAHugeTree(t *testing.T) {
+	const depth = 60
+	g := graphOf(t, "xgboost_regressor")
+	var numbers, next []int
+	for i := range depth + 1 {
+		numbers, next = append(numbers, i), append(next, i+1)
+	}
+	zeros := make([]int, depth+1)
+	g.Nodes[0].Attributes = map[string]any{
+		"n_targets": 1, "nodes_treeids": zeros, "nodes_nodeids": numbers, "nodes_featureids": zeros,
+		"nodes_modes":  append(slices.Repeat([]string{"BRANCH_LT"}, depth), "LEAF"),
+		"nodes_values": make([]float32, depth+1), "nodes_truenodeids": next, "nodes_falsenodeids": next,
+		"target_treeids": []int{0}, "target_nodeids": []int{depth}, "target_ids": []int{0}, "target_weights": []float32{1},
+	}
+	_, err := importGraph(g)
+	if err == nil || !strings.Contains(err.Error(), "too large") {
+		t.Error(err)
+	}
+}
