@@ -162,7 +162,18 @@ func (r Reading) refuse(in *inputValues, column int, v float64) error {
 	default:
 		reason = fmt.Sprintf("%v is not an integer from %d to %d", given, -r.Zero, r.Greatest()-r.Zero)
 	}
-	return fmt.Errorf("input %q: data[%d]: %s", t.Name, index, reason)
+	return &ValueError{t.Name, index, reason}
+}
+
+// A ValueError names a value of a request that the model has no code for.
+type ValueError struct {
+	Input  string
+	Index  int // in the input's flat data
+	Reason string
+}
+
+func (e *ValueError) Error() string {
+	return fmt.Sprintf("input %q: data[%d]: %s", e.Input, e.Index, e.Reason)
 }
 
 // inputValues are the values that a port's readings take from: those of the joined ports before it, and its own.

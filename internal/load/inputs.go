@@ -2,6 +2,7 @@ package load
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,51 +10,111 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// freshInputs draws inputs that spread over each port's quantized range, and now
-// and then beyond it, and over the rows of each embedding table.
+// freshInputs draws inputs that spread over each port's quantized range, and now and then
+// beyond it, over the rows of each embedding table, and over each vocabulary.
 func freshInputs(ports []receipt.Port) []receipt.Tensor {
-	tensors := make([]receipt.Tensor, len(ports))
+	var tensors []receipt.Tensor
+	var known []float64 // the categories that the readings look for
+	width := 0
 	for i, p := range ports {
-		size := 1
-		for _, n := range p.Shape {
-			size *= n
+		width += p.Width()
+		if p.Joined {
+			continue
 		}
-		readings := slices.Clone(p.Readings)
-		switch {
-		case p.Datatype == "INT8":
-			readings = []receipt.Reading{{Scale: 1, Zero: 128}}
-		case readings == nil:
-			readings = []receipt.Reading{{Scale: cmp.Or(p.Scale, 1), Zero: int(p.Zero)}}
+		data := drawValues(p, width)
+		for _, joined := range ports[len(tensors) : i+1] {
+			t := receipt.Tensor{Name: joined.Name, Shape: joined.Shape, Datatype: joined.Datatype}
+			if t.Datatype == "BYTES" {
+				t.Text = make([]string, joined.Width())
+			} else {
+				t.Data = make([]float64, joined.Width())
+			}
+			for j := range t.Len() {
+				set(joined, t, j, data[j])
+			}
+			tensors, data = append(tensors, t), data[t.Len():]
 		}
-		// Of those that share a value, the shortest table is the hardest to please.
-		slices.SortFunc(readings, func(a, b receipt.Reading) int {
-			return cmp.Compare(cmp.Or(b.Rows, math.MaxInt), cmp.Or(a.Rows, math.MaxInt))
-		})
-		data := make([]float64, size)
-		for _, r := range readings {
-			for j := range cmp.Or(len(r.Columns), size) {
-				column := j
-				if r.Columns != nil {
-					column = r.Columns[j]
+		for _, r := range p.Readings {
+			for _, s := range r.Stages {
+				if s.Op == "Find" {
+					known = append(known, s.Values...)
 				}
-				data[column] = asType(p.Datatype, draw(r, j))
 			}
 		}
-		tensors[i] = receipt.Tensor{Name: p.Name, Shape: p.Shape, Datatype: p.Datatype, Data: data}
+		width = 0
+	}
+	// A column may take only some of the categories, and the card says which by refusing the others.
+	card := &receipt.Card{Inputs: ports}
+	for tries := 0; len(known) > 0 && tries < 10_000; tries++ {
+		_, err := card.Quantize(&receipt.Request{Inputs: tensors})
+		refused, ok := errors.AsType[*receipt.ValueError](err)
+		if !ok {
+			break
+		}
+		i := slices.IndexFunc(ports, func(p receipt.Port) bool { return p.Name == refused.Input })
+		set(ports[i], tensors[i], refused.Index, known[rand.IntN(len(known))])
 	}
 	return tensors
 }
 
-// draw picks what a reading should make of its j-th value, and undoes the stages.
+// set gives a tensor a number, or else some string of its vocabulary.
+func set(p receipt.Port, t receipt.Tensor, index int, v float64) {
+	switch {
+	case p.Datatype != "BYTES":
+		t.Data[index] = asType(p.Datatype, v)
+	case len(p.Vocabulary) > 0:
+		t.Text[index] = p.Vocabulary[rand.IntN(len(p.Vocabulary))]
+	}
+}
+
+// drawValues draws so many values for a port's readings.
+func drawValues(p receipt.Port, width int) []float64 {
+	readings := slices.Clone(p.Readings)
+	switch {
+	case readings != nil:
+	case p.Datatype == "INT8":
+		readings = []receipt.Reading{{Scale: 1, Zero: 128}}
+	default:
+		readings = []receipt.Reading{{Scale: cmp.Or(p.Scale, 1), Zero: int(p.Zero)}}
+	}
+	// Of those that share a value, the shortest table is the hardest to please.
+	choices := func(r receipt.Reading) int {
+		if r.Scale > 0 || r.Key > 0 || r.Rows == 0 && r.Stages != nil {
+			return math.MaxInt
+		}
+		return r.Greatest()
+	}
+	slices.SortFunc(readings, func(a, b receipt.Reading) int { return cmp.Compare(choices(b), choices(a)) })
+	data := make([]float64, width)
+	for _, r := range readings {
+		for j := range cmp.Or(len(r.Columns), width) {
+			column := j
+			if r.Columns != nil {
+				column = r.Columns[j]
+			}
+			data[column] = draw(r, j)
+		}
+	}
+	return data
+}
+
+// draw picks what a reading should make of its j-th value, and undoes the stages if they are a chain.
 func draw(r receipt.Reading, j int) float64 {
-	v := (128 + 40*rand.NormFloat64() - float64(r.Zero)) * float64(r.Scale)
-	if r.Rows > 0 {
-		v = float64(rand.IntN(r.Rows))
+	levels := float64(r.Greatest() + 1)
+	v := rand.NormFloat64()
+	switch {
+	case r.Scale > 0:
+		v = (levels/2 + levels/6.4*v - float64(r.Zero)) * float64(r.Scale)
+	case r.Key == 0:
+		v = float64(rand.IntN(r.Greatest()+1) - r.Zero)
+	}
+	if slices.ContainsFunc(r.Stages, func(s receipt.Stage) bool { return s.In != nil }) {
+		return v
 	}
 	for _, s := range slices.Backward(r.Stages) {
 		var c float64
 		if len(s.Values) > 0 {
-			c = s.Values[j%len(s.Values)]
+			c = s.Values[j/max(1, s.Group)%len(s.Values)]
 		}
 		switch s.Op {
 		case "Add":
@@ -77,6 +138,12 @@ func asType(datatype string, v float64) float64 {
 	switch datatype {
 	case "FP32":
 		return float64(float32(min(max(v, -math.MaxFloat32), math.MaxFloat32)))
+	case "FP64":
+		return min(max(v, -math.MaxFloat64), math.MaxFloat64)
+	case "BOOL":
+		return float64(rand.IntN(2))
+	case "INT32":
+		return math.Round(min(max(v, math.MinInt32), math.MaxInt32))
 	case "INT8":
 		return math.Round(min(max(v, -128), 127))
 	case "UINT8":
