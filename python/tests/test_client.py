@@ -126,7 +126,11 @@ class TestClient(unittest.TestCase):
 
     def test_bad_inputs_are_named(self):
         with self.assertRaisesRegex(ValueError, r"claim\[0, 1\]"):
-            client.score({"claim": [[0, np.nan]]})
+            client.score({"claim": [[0, np.inf]]})
+        with self.assertRaisesRegex(TypeError, r"make\[1\] is nan"):
+            client.score({"make": ["Audi", np.nan]})
+        with self.assertRaisesRegex(sliceproof.Refused, r"data\[0\]: it is missing"):
+            client.score({"claim": x[:1] * np.nan})
         with self.assertRaisesRegex(sliceproof.Refused, "shape"):
             client.score({"claim": x[:, :2]})
         with self.assertRaisesRegex(ValueError, "ids"):

@@ -4,16 +4,16 @@ import json
 import os
 import tempfile
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, Any
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from ._program import Error, Refused, run
-from ._tensors import Arrays, check_inputs, from_tensors, request
+from ._tensors import Arrays, Inputs, check_inputs, from_tensors, request
 
 
 @dataclass(frozen=True)
@@ -59,9 +59,13 @@ class Client:
     ca: str | os.PathLike[str] | None = None
     #: The file of the secret from which salts are derived, if it is not in the usual place.
     salt_key: str | os.PathLike[str] | None = None
+    #: Whether float64 arrays are sent as they are, for a model that takes doubles. Otherwise all floats go as float32.
+    doubles: bool = False
 
     @classmethod
-    def from_cluster(cls, folder: str | os.PathLike[str], *, tenant: str, model: str, commitments: Sequence[str]) -> "Client":
+    def from_cluster(
+        cls, folder: str | os.PathLike[str], *, tenant: str, model: str, commitments: Sequence[str], doubles: bool = False
+    ) -> "Client":
         """Takes the gateways, the authority and the tenant's token from a cluster's folder."""
         layout = json.loads(Path(folder, "cluster.json").read_text())
         return cls(
@@ -71,11 +75,12 @@ class Client:
             model=model,
             commitments=commitments,
             ca=layout["ca"],
+            doubles=doubles,
         )
 
     def score(
         self,
-        inputs: Mapping[str, ArrayLike],
+        inputs: Inputs,
         *,
         ids: Sequence[str | int] | None = None,
         salts: Sequence[bytes] | None = None,
@@ -92,7 +97,7 @@ class Client:
         """
         # The requests' file has no name, so not even a kill leaves claims on the disk.
         with tempfile.TemporaryFile("w+") as requests, tempfile.TemporaryDirectory(prefix="sliceproof-") as scratch:
-            count = _write_requests(requests, inputs, ids, salts)
+            count = _write_requests(requests, inputs, self.doubles, ids, salts)
             requests.seek(0)
             results = Path(scratch, "results.jsonl")
             args = ["submit", "-", f"--results={results}", *self._flags()]
@@ -156,9 +161,9 @@ def _id(given: str | int) -> str:
 
 
 def _write_requests(
-    file: IO[str], inputs: Mapping[str, ArrayLike], ids: Sequence[str | int] | None, salts: Sequence[bytes] | None
+    file: IO[str], inputs: Inputs, doubles: bool, ids: Sequence[str | int] | None, salts: Sequence[bytes] | None
 ) -> int:
-    arrays, count = check_inputs(inputs)
+    arrays, count = check_inputs(inputs, doubles)
     for name, given in {"ids": ids, "salts": salts}.items():
         if given is not None and (isinstance(given, (str, bytes)) or len(given) != count):
             raise ValueError(f"{name} must be a list with one for each of the {count} rows")

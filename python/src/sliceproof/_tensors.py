@@ -1,31 +1,67 @@
 """Arrays as the tensors of the Open Inference Protocol, and back."""
 
+import math
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 Arrays = dict[str, NDArray[Any]]
 
-_DTYPES = {"FP32": "float32", "INT8": "int8", "UINT8": "uint8", "INT64": "int64"}
+_DTYPES = {
+    "FP32": "float32",
+    "FP64": "float64",
+    "INT8": "int8",
+    "UINT8": "uint8",
+    "INT32": "int32",
+    "INT64": "int64",
+    "BOOL": "bool",
+    "BYTES": "object",
+}
 _DATATYPES = {dtype: datatype for datatype, dtype in _DTYPES.items()}
 
 
-def check_inputs(inputs: Mapping[str, ArrayLike]) -> tuple[Arrays, int]:
+class Frame(Protocol):
+    """A table with named columns, such as a pandas DataFrame."""
+
+    @property
+    def columns(self) -> Any: ...
+
+    def __getitem__(self, name: Any, /) -> Any: ...
+
+
+Inputs = Mapping[str, ArrayLike] | Frame
+
+
+def _typed(name: str, values: ArrayLike, doubles: bool) -> NDArray[Any]:
+    """Returns values as an array of one of the protocol's types."""
+    array = np.asarray(values)
+    # NumPy would make a string of a NaN that is in a list of strings.
+    if array.dtype.kind in "UTO":
+        array = np.asarray(values, object)
+        for index, value in np.ndenumerate(array):
+            if not isinstance(value, str):
+                raise TypeError(f"{name}{list(index)} is {value!r}, and must be a string: only a float can be missing")
+    if array.dtype.kind == "f":
+        with np.errstate(over="ignore"):
+            array = array.astype(np.float64 if doubles and array.itemsize >= 8 else np.float32, copy=False)
+        if np.isinf(array).any():
+            raise ValueError(f"{name}{np.argwhere(np.isinf(array))[0].tolist()} is not a finite {array.dtype}")
+    if array.dtype.name not in _DATATYPES:
+        raise TypeError(f"{name} is {array.dtype}, and must be a float, a string, bool, int8, uint8, int32 or int64")
+    return array
+
+
+def check_inputs(inputs: Inputs, doubles: bool) -> tuple[Arrays, int]:
     """Returns the inputs in the protocol's types, and the number of claims in them."""
+    if hasattr(inputs, "columns"):  # skl2onnx makes an input of each column
+        inputs = {str(name): np.asarray(inputs[name]).reshape(-1, 1) for name in inputs.columns}
     if not isinstance(inputs, Mapping) or not inputs:
-        raise TypeError('inputs must map each of the model\'s inputs to an array, as in {"claim": x}')
+        raise TypeError('inputs must map each of the model\'s inputs to an array, as in {"claim": x}, or be a data frame')
     arrays: Arrays = {}
     for name, values in inputs.items():
-        array = np.asarray(values)
-        if array.dtype.kind == "f":
-            with np.errstate(over="ignore"):
-                array = array.astype(np.float32, copy=False)
-            if not np.isfinite(array).all():
-                raise ValueError(f"{name}{np.argwhere(~np.isfinite(array))[0].tolist()} is not a finite float32")
-        if array.dtype.name not in _DATATYPES:
-            raise TypeError(f"{name} is {array.dtype}, and must be a float, int8, uint8 or int64")
+        array = _typed(name, values, doubles)
         if array.ndim == 0 or len(array) == 0:
             raise ValueError(f"{name} must have a row for each claim")
         arrays[name] = array
@@ -35,10 +71,18 @@ def check_inputs(inputs: Mapping[str, ArrayLike]) -> tuple[Arrays, int]:
     return arrays, counts.pop()
 
 
+def _data(array: NDArray[Any]) -> list[Any]:
+    """Returns flat values, with None for a missing float."""
+    values: list[Any] = array.ravel().tolist()
+    if array.dtype.kind == "f" and np.isnan(array).any():
+        return [None if math.isnan(value) else value for value in values]
+    return values
+
+
 def request(arrays: Arrays, row: int, salt: bytes) -> dict[str, Any]:
     """Returns the request file of one row."""
     inputs = [
-        {"name": name, "shape": [1, *a.shape[1:]], "datatype": _DATATYPES[a.dtype.name], "data": a[row].ravel().tolist()}
+        {"name": name, "shape": [1, *a.shape[1:]], "datatype": _DATATYPES[a.dtype.name], "data": _data(a[row : row + 1])}
         for name, a in arrays.items()
     ]
     return {"inputs": inputs, "parameters": {"salt": salt.hex()}}

@@ -3,14 +3,11 @@
 import json
 import os
 import tempfile
-from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-from numpy.typing import ArrayLike
-
 from ._program import Refused, run
-from ._tensors import Arrays, check_inputs, from_tensors, request
+from ._tensors import Arrays, Inputs, check_inputs, from_tensors, request
 
 
 @dataclass(frozen=True)
@@ -43,19 +40,20 @@ def verify(
     *,
     tenant: str | None = None,
     id: str | None = None,
-    inputs: Mapping[str, ArrayLike] | None = None,
+    inputs: Inputs | None = None,
     salt: bytes = b"",
+    doubles: bool = False,
 ) -> Proved:
     """Verifies a receipt, given as its bytes or its path, against a model commitment.
 
     Raises Refused if it fails, or differs from anything given. The inputs are one
-    claim's, with a first dimension of 1.
+    claim's, with a first dimension of 1. ``doubles`` is as for a Client.
     """
     args = ["verify", f"--model={commitment}"]
     args += [f"--{flag}={value}" for flag, value in {"tenant": tenant, "id": id}.items() if value is not None]
     with tempfile.TemporaryDirectory() as folder:
         if inputs is not None:
-            arrays, count = check_inputs(inputs)
+            arrays, count = check_inputs(inputs, doubles)
             if count != 1:
                 raise ValueError(f"a receipt is for one claim, and the inputs have {count} rows")
             Path(folder, "request.json").write_text(json.dumps(request(arrays, 0, salt)))
