@@ -29,6 +29,7 @@ thorough:
 fuzz:
 	for target in Verify ParseCard ParseRequest ParseBatch; do \
 		go test ./receipt -run '^$$' -fuzz "Fuzz$$target" -fuzztime 1m -fuzzminimizetime 10x || exit; done
+	go test ./internal/translog -run '^$$' -fuzz FuzzParseInclusion -fuzztime 1m
 
 # Disables each check of the verifiers in turn. Some test must fail for every one.
 mutate:

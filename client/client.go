@@ -5,7 +5,7 @@
 // caller has pinned, and against the request as the caller made it. Every call
 // may be repeated safely, because a request is named by its ID.
 //
-// Of the project it imports only receipt, api, cache and durable: none of any node's code.
+// Of the project it imports only receipt, logproof, api, cache and durable: none of any node's code.
 package client
 
 import (
@@ -42,6 +42,12 @@ type Config struct {
 	// Unsalted sends such requests as they are.
 	Unsalted bool
 
+	// LogKey is the cluster's log_key. With it, the client checks each acceptance's signature, and
+	// returns a result only once it is shown to be in the transparency log. That takes a call for each.
+	LogKey string
+	// Checkpoint, if not nil, is what an earlier client's Checkpoint returned. The log must go with it.
+	Checkpoint []byte
+
 	// Patience is how long a call goes on while no gateway can answer it. Zero
 	// means a minute.
 	Patience time.Duration
@@ -72,6 +78,7 @@ type shared struct {
 	pinned   Pins
 	saltKey  func() (*SaltKey, error)
 	parties  parties
+	log      *logView // nil without a key
 
 	cards    *cache.Cache[receipt.Digest, *receipt.Card]
 	proofs   *cache.Cache[receipt.Digest, []byte]
@@ -82,6 +89,10 @@ type shared struct {
 // New returns a client. It makes no call.
 func New(config Config) (*Client, error) {
 	gateways, err := newGateways(config)
+	if err != nil {
+		return nil, err
+	}
+	log, err := newLogView(config)
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +108,7 @@ func New(config Config) (*Client, error) {
 		gateways: gateways,
 		parties:  parties{filling: map[string]*party{}},
 		pinned:   pinned,
+		log:      log,
 		saltKey:  sync.OnceValues(func() (*SaltKey, error) { return saltKey(config) }),
 		cards:    cache.New[receipt.Digest, *receipt.Card](16<<20, gateways.patience+answerTime),
 		proofs:   cache.New[receipt.Digest, []byte](32<<20, gateways.patience+answerTime),

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // pollTime is the length of one wait at a gateway.
@@ -18,6 +19,11 @@ const pollTime = 2 * time.Minute
 // A Result is what a verified receipt proves.
 type Result struct {
 	receipt.Result
+	// Inclusion is the file that shows the receipt to be in the log, and Logged is what it proves.
+	// Both are nil if the client has no LogKey.
+	Inclusion []byte
+	Logged    *logproof.Logged
+
 	head, proof []byte // the proof is shared with the rest of the batch
 }
 
@@ -86,17 +92,28 @@ func (c *Client) verify(ctx context.Context, t Ticket, head []byte, hash receipt
 		return nil, err
 	}
 
-	whole := <-c.buffers
-	defer func() { c.buffers <- whole }()
-	whole = append(append(whole[:0], head...), proof...)
 	r := &Result{head: head, proof: proof}
-	proved, err := c.verifier.Verify(whole, receipt.Expect{
-		Model: t.Model, Tenant: c.tenant, ID: t.ID, InputCommitment: &t.InputCommitment,
+	var proved *receipt.Result
+	c.withReceipt(r, func(file []byte) {
+		proved, err = c.verifier.Verify(file, receipt.Expect{Model: t.Model, Tenant: c.tenant, ID: t.ID, InputCommitment: &t.InputCommitment})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnverified, err)
 	}
 	r.Result = *proved
 	r.Saturated = t.Saturated
+	if c.log != nil {
+		if err := c.include(ctx, t, r); err != nil {
+			return nil, err
+		}
+	}
 	return r, nil
+}
+
+// withReceipt lends use the whole of a result's receipt.
+func (c *Client) withReceipt(r *Result, use func(file []byte)) {
+	whole := <-c.buffers
+	defer func() { c.buffers <- whole }()
+	whole = append(append(whole[:0], r.head...), r.proof...)
+	use(whole)
 }

@@ -22,6 +22,11 @@ type Ticket struct {
 	Model     receipt.Digest
 	// InputCommitment was computed by the client, from the request and the card.
 	InputCommitment receipt.Digest
+	// Fingerprint is the request's, which the log must have with its result.
+	Fingerprint receipt.Digest
+	// Accepted is the body of the 202, with its signed acceptance, for an audit's --acceptances. It is nil
+	// if the request had an outcome already, or the client has no LogKey.
+	Accepted []byte
 	// Saturated lists the values that the model clamps. The result repeats it.
 	Saturated receipt.Saturations
 	// Salt is the one that was sent. Whoever is to tie the receipt to the claim needs it.
@@ -89,7 +94,13 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Ticket, err
 	if err != nil || claim.Commitment() != accepted.InputCommitment {
 		return Ticket{}, fmt.Errorf("%w: the gateway recorded another input than was sent", ErrUnverified)
 	}
-	t.Saturated = claim.Saturated
+	t.Saturated, t.Fingerprint = claim.Saturated, r.Fingerprint()
+	if c.log != nil && a.status == http.StatusAccepted {
+		if err := c.checkAcceptance(t, accepted.Acceptance); err != nil {
+			return Ticket{}, err
+		}
+		t.Accepted = a.body
+	}
 	if t.after, err = strconv.ParseUint(a.header.Get(api.HeaderAfter), 10, 64); err == nil {
 		t.said = time.Now()
 	}

@@ -100,6 +100,50 @@ paths:
         - $ref: "#/components/parameters/wait"
       responses: *receipt
 
+  /v1/requests/{id}/inclusion:
+    get:
+      operationId: getInclusion
+      summary: The proof that the transparency log holds a request's result or failure
+      tags: [log]
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {description: A c2sp.org/tlog-proof., content: &text {text/plain: {schema: {type: string}}}}
+        "202": {$ref: "#/components/responses/Pending"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "403": {$ref: "#/components/responses/WrongToken"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/checkpoint:
+    get:
+      operationId: getCheckpoint
+      summary: The transparency log's latest checkpoint
+      tags: [log]
+      security: [{tenant: []}, {admin: []}]
+      responses:
+        "200": {description: A c2sp.org/tlog-checkpoint., content: *text}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/consistency:
+    get:
+      operationId: getConsistency
+      summary: The proof that the log's tree of one size extends that of another
+      tags: [log]
+      security: [{tenant: []}, {admin: []}]
+      parameters:
+        - {name: from, in: query, required: true, schema: {type: integer, minimum: 0}}
+        - {name: to, in: query, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200": {description: "Its hashes in base64, one a line.", content: *text}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/NoToken"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/receipts:
     post:
       operationId: getReceipts
@@ -568,6 +612,7 @@ components:
         input_commitment: {$ref: "#/components/schemas/Digest"}
         outputs: {type: array, items: {$ref: "#/components/schemas/Tensor"}, description: If it is done.}
         error: {type: string, description: If it failed.}
+        acceptance: {type: string, description: "Only in the 202 of a PUT: a note, signed by the log's key, that the request was recorded."}
         saturated:
           description: "Only in the 202 of a PUT: the first 16 values that lie outside the model's range."
           type: array

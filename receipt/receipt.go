@@ -34,12 +34,19 @@ type Receipt struct {
 func (r *Receipt) Bytes() []byte {
 	b := make([]byte, 0, len(r.Card.Bytes())+len(r.Proof)+1024)
 	b = appendBytes(appendInt(append(b, magic...), Format), r.Card.Bytes())
+	return append(r.appendOwn(b), r.Proof...)
+}
+
+// Own is the part of Bytes between the card and the seal.
+func (r *Receipt) Own() []byte { return r.appendOwn(make([]byte, 0, 1024)) }
+
+func (r *Receipt) appendOwn(b []byte) []byte {
 	b = append(r.Entry.append(b), r.Nonce[:]...)
 	b = appendInt(appendInt(appendInt(b, r.Slices), r.Rows), r.Row)
 	for _, sibling := range r.Path {
 		b = append(b, sibling[:]...)
 	}
-	return append(b, r.Proof...)
+	return b
 }
 
 // ErrMalformed rejects a file that is no receipt.

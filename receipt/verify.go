@@ -24,6 +24,9 @@ type Result struct {
 	InputCommitment Digest   `json:"input_commitment"`
 	Outputs         []Tensor `json:"outputs"`
 	SecurityBits    int      `json:"security_bits"`
+	// Rows is the batch's size class, and Row the request's place in it, which is random.
+	Row  int `json:"row"`
+	Rows int `json:"rows"`
 	// Saturated is known only to a caller who has the request.
 	Saturated Saturations `json:"saturated,omitempty"`
 }
@@ -82,7 +85,7 @@ func (v *Verifier) Verify(file []byte, e Expect) (*Result, error) {
 	}
 	result := &Result{
 		Model: e.Model, Tenant: r.Entry.Tenant, ID: r.Entry.ID, InputCommitment: r.Entry.InputCommitment,
-		Outputs: r.Card.Dequantize(r.Entry.Output), SecurityBits: known.bits,
+		Outputs: r.Card.Dequantize(r.Entry.Output), SecurityBits: known.bits, Row: r.Row, Rows: r.Rows,
 	}
 	err = e.checkEntry(r.Entry)
 	if err == nil && e.Request != nil {

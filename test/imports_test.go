@@ -20,6 +20,7 @@ var layers = []string{
 	"client",
 	"internal/gateway", "internal/api",
 	"internal/prover", "internal/scheduler", "internal/proverapi",
+	"internal/translog",
 	"internal/store", "internal/cluster",
 	"internal/proof",
 	"internal/importer",

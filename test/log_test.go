@@ -2,44 +2,58 @@ package test
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
-	"os/exec"
-	"syscall"
 	"testing"
-	"time"
 
-	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/audit"
 )
 
-func TestNodesWorkWhileNobodyReadsTheirLogs(t *testing.T) {
-	t.Parallel()
-	n := &network{dir: t.TempDir()}
-	n.run(t, 0, nil, "init --dir cluster --stores 1 --gateways 1 --provers 1 --tenants 1 --base-port 0")
-	layout := must(cluster.Load(n.path("cluster")))
-	r, w, err := os.Pipe()
-	check(t, err)
-	defer r.Close()
-	defer w.Close()
-	check(t, w.SetWriteDeadline(time.Now().Add(time.Second)))
-	w.Write(bytes.Repeat([]byte("\n"), 4<<20)) // until the pipe is full
-
-	var nodes []*exec.Cmd
-	for _, node := range layout.Nodes {
-		cmd := exec.CommandContext(t.Context(), node.Argv[0], node.Argv[1:]...)
-		cmd.Stderr = w
-		check(t, cmd.Start())
-		nodes = append(nodes, cmd)
+// transparencyLog goes the ways of docs/log.md.
+func (u *users) transparencyLog(t *testing.T) {
+	request, path := u.claim(t, 0)
+	u.write(t, "claim.json", request)
+	u.run(t, 0, nil, "extract receipts/v1 claim-0 --out claim-0.receipt --inclusion claim-0.tlog-proof")
+	verify := func(code int, into any, file string) {
+		t.Helper()
+		u.run(t, code, into, "verify", file, "--model", u.v1, "--request claim.json --inclusion claim-0.tlog-proof --log-key", u.Layout.LogKey)
 	}
-	admin := must(client.New(client.Config{Gateways: layout.Gateways, Token: layout.AdminToken}))
-	eventually(t, func() bool {
-		status, err := admin.Status(t.Context())
-		return err == nil && status.Ready
-	})
+	var proved struct {
+		Rows   int
+		Logged struct{ Segment int }
+	}
+	if verify(0, &proved, path); proved.Rows == 0 || proved.Logged.Segment == 0 {
+		t.Errorf("verify says %+v", proved)
+	}
+	u.run(t, 2, nil, "verify", path, "--model", u.v1, "--inclusion claim-0.tlog-proof")
 
-	r.Close() // so that the last lines meet a broken pipe
-	for _, cmd := range nodes {
-		check(t, cmd.Process.Signal(syscall.SIGTERM))
-		check(t, cmd.Wait())
+	// Anyone with the model can make a receipt for that very request. It verifies, and is not in the log.
+	u.run(t, 0, nil, "prove v1.onnx --slices 3 --tenant insurer-01 --requests claim.json --out offline")
+	u.run(t, 0, nil, "verify offline/0.receipt --model", u.v1, "--request claim.json")
+	verify(1, nil, "offline/0.receipt")
+
+	// The archive extends what the insurers kept, and one that was cut short does not.
+	u.awaitProvers(t, 3) // and redundant stores
+	head := u.passes(t, 20, 20, "--dir cluster --checkpoint claim-0.tlog-proof --checkpoint receipts/v2/checkpoint").Head
+	cut := u.copyArchive(t, head.Number)
+	u.passes(t, 20, 20, cut.dir, "--checkpoint receipts/v2/checkpoint --log-key", u.Layout.LogKey)
+	check(t, os.Remove(cut.path(head.Number)))
+	u.finds(t, "segments of a checkpoint", cut.dir, "--checkpoint receipts/v2/checkpoint --log-key", u.Layout.LogKey)
+
+	// The copy was made before this request was accepted, so it has no outcome there.
+	body := append([]byte(`{"model": "fraud", "id": "later",`), request[bytes.Index(request, []byte(`"inputs"`)):]...)
+	token, url := u.Layout.Tenants["insurer-04"], u.Layout.Gateways[0]+"/v1/requests/later"
+	var accepted []byte
+	eventually(t, func() (done bool) {
+		code, answer := u.call(token, "PUT", url, string(body))
+		accepted = answer
+		return code == 202
+	})
+	u.write(t, "accepted.jsonl", accepted)
+	u.finds(t, `"later" of "insurer-04" was accepted`, cut.dir, "--acceptances accepted.jsonl --log-key", u.Layout.LogKey)
+	eventually(t, func() bool { code, _ := u.call(token, "GET", url+"?wait=60", ""); return code == 200 })
+	var report audit.Report
+	if u.run(t, 0, &report, u.audit("--dir cluster --acceptances accepted.jsonl")...); report.Acceptances != 1 {
+		t.Errorf("the report is %s", must(json.Marshal(report)))
 	}
 }

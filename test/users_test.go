@@ -40,6 +40,7 @@ func TestUsers(t *testing.T) {
 	}
 	t.Run("AuditAFolder", u.auditFolder)
 	t.Run("AuditTheArchive", u.auditArchive)
+	t.Run("TransparencyLog", u.transparencyLog)
 	t.Run("VerifierPage", u.verifierPage)
 	t.Run("PythonClient", u.pythonClient)
 	t.Run("Tokens", u.tokens)
@@ -105,6 +106,17 @@ func (u *users) verifierPage(t *testing.T) {
 	page.await("#verdict", "Rejected: it is for another claim")
 	page.do(chromedp.Click("#remove"))
 	page.await("#verdict", "Verified", "Add the request file")
+
+	u.run(t, 0, nil, "extract receipts/v1 claim-2 --out again.receipt --inclusion third.tlog-proof")
+	page.drop(u.path("third.tlog-proof"))
+	page.await("#verdict", "whose log")
+	page.enter("#log-key", u.Layout.LogKey)
+	page.await("#verdict", "Verified", "The operator has signed")
+	page.screenshot("logged")
+	page.drop(u.path(path))
+	page.await("#verdict", "Rejected: the log is not shown to hold it")
+	page.do(chromedp.Click("#remove-inclusion"))
+	page.await("#verdict", "Verified", "Add the inclusion file")
 
 	output := bytes.Index(good, proved.InputCommitment[:]) + len(proved.InputCommitment) + 4
 	for _, forgery := range []struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"text/tabwriter"
@@ -15,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/node"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 func init() {
@@ -31,6 +33,10 @@ type auditCmd struct {
 	From moment       `group:"Archives" placeholder:"WHEN" help:"The period's start: a day in UTC, such as 2027-01-31, or a time as in RFC 3339."`
 	To   moment       `group:"Archives" placeholder:"WHEN" help:"Its end. A day is included."`
 	Head []audit.Head `group:"Archives" placeholder:"NUMBER:HASH" help:"The head that an earlier audit printed. Shows any change to the log up to there."`
+
+	Checkpoint  []string `group:"Archives" sep:"none" placeholder:"FILE" help:"A checkpoint or inclusion file that the archive must extend."`
+	Acceptances []string `group:"Archives" sep:"none" placeholder:"FILE" help:"The body of a 202 on each line. Each must have its outcome."`
+	LogKey      string   `group:"Archives" placeholder:"KEY" help:"The key that signed those. The default is that of --dir."`
 }
 
 // A moment is an instant, or a whole day.
@@ -69,6 +75,9 @@ func (c *auditCmd) Run(ctx context.Context, con *console) error {
 
 func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Report, error) {
 	log := audit.Log{Heads: c.Head, From: c.From.start, Until: c.To.end}
+	if err := c.readEvidence(&log); err != nil {
+		return nil, err
+	}
 	if c.Dir != "" {
 		admin, err := cluster.LoadAdmin(c.Dir)
 		if err != nil {
@@ -105,10 +114,51 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		return log.Audit(ctx, options)
 	case len(receipts) == 0:
 		return nil, fmt.Errorf("%s holds no receipts, and is not a store's data; for a cluster, use --dir", c.Folder)
-	case len(log.Heads) > 0 || !log.From.IsZero() || !log.Until.IsZero():
-		return nil, usageError(errors.New("--from, --to, --head and --dir are for archives: a receipt has no time"))
+	case len(log.Heads)+len(c.Checkpoint)+len(c.Acceptances) > 0 || !log.From.IsZero() || !log.Until.IsZero():
+		return nil, usageError(errors.New("of the flags, only --model is for a folder of receipts: the others are for archives"))
 	}
 	return audit.Files(ctx, receipts, options)
+}
+
+// readEvidence adds the checkpoints and the acceptances to log, if the log's key signed them.
+func (c *auditCmd) readEvidence(log *audit.Log) error {
+	if len(c.Checkpoint)+len(c.Acceptances) == 0 {
+		return nil
+	}
+	if c.LogKey == "" && c.Dir != "" {
+		layout, err := cluster.Load(c.Dir)
+		if err != nil {
+			return usageError(fmt.Errorf("--dir: %w", err))
+		}
+		c.LogKey = layout.LogKey
+	}
+	key, err := logproof.ParseKey(c.LogKey)
+	if err != nil {
+		return usageError(fmt.Errorf("--checkpoint and --acceptances need --log-key or --dir: %w", err))
+	}
+	for _, path := range c.Checkpoint {
+		file, err := readAtMost(path, logproof.MaxInclusionSize)
+		if err != nil {
+			return err
+		}
+		checkpoint, err := audit.ReadCheckpoint(key, file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		log.Checkpoints = append(log.Checkpoints, checkpoint)
+	}
+	for _, path := range c.Acceptances {
+		file, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		acceptances, err := audit.ReadAcceptances(key, file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		log.Acceptances = append(log.Acceptances, acceptances...)
+	}
+	return nil
 }
 
 func (c *auditCmd) describe(r *audit.Report) string {
@@ -130,6 +180,12 @@ func (c *auditCmd) describe(r *audit.Report) string {
 	fmt.Fprintf(&text, "Results verified: %d. Problems: %d.", r.Verified, r.ProblemCount)
 	if r.Repeats > 0 {
 		fmt.Fprintf(&text, "\nReceipts for a request that was already counted: %d.", r.Repeats)
+	}
+	if r.Acceptances > 0 {
+		fmt.Fprintf(&text, "\nAcceptances that have their outcome: %d.", r.Acceptances)
+	}
+	for _, number := range r.Restores {
+		fmt.Fprintf(&text, "\nThe cluster was restored before segment %d, and may have lost outcomes then.", number)
 	}
 	if r.Head != nil {
 		fmt.Fprintf(&text, "\nKeep this for the next audit: --head %v", r.Head)

@@ -21,6 +21,8 @@ type extractCmd struct {
 	ID     string `arg:"" help:"The request's ID."`
 	Tenant string `help:"Its tenant, if the folder has that ID for several."`
 	Out    string `required:"" placeholder:"FILE" help:"Where the receipt goes."`
+
+	Inclusion string `placeholder:"FILE" help:"Also write the proof that the network's log holds it."`
 }
 
 func (c *extractCmd) Run(ctx context.Context, con *console) error {
@@ -52,6 +54,15 @@ func (c *extractCmd) Run(ctx context.Context, con *console) error {
 	}
 	if err != nil {
 		return fmt.Errorf("the receipt for %s is damaged: %w", c.ID, err)
+	}
+	if c.Inclusion != "" {
+		inclusion, err := folder.Inclusion(ctx, found)
+		if err != nil {
+			return fmt.Errorf("the inclusion file for %s: %w", c.ID, err)
+		}
+		if err := os.WriteFile(c.Inclusion, inclusion, 0o600); err != nil {
+			return err
+		}
 	}
 	if err := os.WriteFile(c.Out, file, 0o600); err != nil {
 		return err

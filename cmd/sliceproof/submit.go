@@ -34,11 +34,14 @@ type submitCmd struct {
 	NoSalt     bool   `help:"Add no salt to the requests that have none. A receipt then confirms a guess of its claim."`
 	saltKeyFlag
 
+	LogKey       string `env:"SLICEPROOF_LOG_KEY" placeholder:"KEY" help:"The cluster's log_key. With it, each result must be in the log."`
+	AcceptNewLog bool   `help:"Go on after a restore or an alarm, though the log does not go with the folder's checkpoint."`
+
 	Tenant  string   `required:"" help:"Your name, which every receipt must carry."`
 	Gateway []string `env:"SLICEPROOF_GATEWAYS" placeholder:"URL" help:"The gateways."`
 	Token   string   `env:"SLICEPROOF_TOKEN" help:"Your token. Prefer the variable: others can see a command line."`
 	CA      string   `name:"ca" env:"SLICEPROOF_CA" placeholder:"FILE" help:"The authority of the gateways' certificates, if not a public one."`
-	Dir     string   `placeholder:"D" help:"Take the gateways, the authority and the token of --tenant from D/cluster.json."`
+	Dir     string   `placeholder:"D" help:"Take the gateways, the authority, the log's key and the token of --tenant from D/cluster.json."`
 }
 
 func (c *submitCmd) Run(ctx context.Context, con *console) error {
@@ -70,14 +73,20 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 	bar := con.bar("verified")
 	summary, err := submit.Job{
 		Config: config, Input: input, Model: c.Name, Out: c.Out, Results: c.Results, NoReceipts: c.NoReceipts,
-		Progress: bar.Set, Waiting: func() { con.note("waiting for another run to finish with %s", c.Out) },
+		AcceptNewLog: c.AcceptNewLog,
+		Progress:     bar.Set, Waiting: func() { con.note("waiting for another run to finish with %s", c.Out) },
 	}.Run(ctx)
 	bar.Close()
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return unreachableError(errors.New("interrupted; run it again to resume"))
+	case errors.Is(err, client.ErrFork) || errors.Is(err, client.ErrNewIncarnation):
+		return fmt.Errorf("%w\nKeep both checkpoints, and ask the operator. To go on all the same, add --accept-new-log", err)
 	case err != nil:
 		return clientError(err)
+	}
+	if config.LogKey == "" {
+		con.note("note: without --log-key, the results were not checked against the network's log")
 	}
 	return reportSubmission(con, summary)
 }
@@ -111,7 +120,7 @@ func reportSubmission(con *console, s submit.Summary) error {
 }
 
 func (c *submitCmd) config() (client.Config, error) {
-	config := client.Config{Gateways: c.Gateway, Token: c.Token, Tenant: c.Tenant, Unsalted: c.NoSalt}
+	config := client.Config{Gateways: c.Gateway, Token: c.Token, Tenant: c.Tenant, Unsalted: c.NoSalt, LogKey: c.LogKey}
 	if err := receipt.CheckTenant(c.Tenant); err != nil {
 		return config, err
 	}
@@ -131,6 +140,7 @@ func (c *submitCmd) config() (client.Config, error) {
 			return config, err
 		}
 		config.Gateways, config.Token, config.RootCAs = o.Gateways, o.Tenants[c.Tenant], o.roots
+		config.LogKey = cmp.Or(config.LogKey, o.LogKey)
 	} else if config.RootCAs, err = loadRoots(c.CA); err != nil {
 		return config, err
 	}

@@ -8,8 +8,10 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 func init() {
@@ -30,6 +32,8 @@ type verifyCmd struct {
 	ID              *string         `help:"The request ID that it must be for."`
 	Request         *string         `placeholder:"R.json" help:"The request that it must be for: its input, its salt and any ID."`
 	InputCommitment *receipt.Digest `placeholder:"HEX" help:"The input commitment that it must have."`
+	Inclusion       *string         `and:"log" placeholder:"FILE" help:"The proof that the network's log holds the receipt."`
+	LogKey          *string         `and:"log" placeholder:"KEY" help:"The log's key, from your own records."`
 }
 
 func (c *verifyCmd) Run(_ context.Context, con *console) error {
@@ -45,6 +49,10 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 	if err != nil {
 		return fmt.Errorf("%s is rejected: %w", c.File, err)
 	}
+	logged, err := c.checkInclusion(file, expect.Request)
+	if err != nil {
+		return err
+	}
 	var outputs strings.Builder
 	for _, t := range result.Outputs {
 		fmt.Fprintf(&outputs, "\n  output  %q =", t.Name)
@@ -59,12 +67,43 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 			}
 		}
 	}
+	if logged != nil {
+		fmt.Fprintf(&outputs, "\n  logged  at %s, as entry %d of %s", logged.Time.Format(time.RFC3339), logged.Segment, logged.Checkpoint.Origin)
+	}
+	object := struct {
+		*receipt.Result
+		Logged *logproof.Logged `json:"logged,omitempty"`
+	}{result, logged}
 	// The tenant is shown in ASCII, so that a letter of another alphabet can't pass for one of ours.
-	con.result(result, "verified, with %d bits of soundness (in the weakest round of one proof, grinding included, if the hash is ideal)\n"+
+	con.result(object, "verified, with %d bits of soundness (in the weakest round of one proof, grinding included, if the hash is ideal)\n"+
 		"  model   %v\n  tenant  %+q\n  id      %q\n  input   %v%s",
 		result.SecurityBits, result.Model, result.Tenant, result.ID, result.InputCommitment, &outputs)
 	con.noteSaturated(result.ID, result.Saturated)
 	return nil
+}
+
+// checkInclusion returns nil if there is no inclusion file to check.
+func (c *verifyCmd) checkInclusion(file []byte, request *receipt.Request) (*logproof.Logged, error) {
+	if c.Inclusion == nil {
+		return nil, nil
+	}
+	key, err := logproof.ParseKey(*c.LogKey)
+	if err != nil {
+		return nil, usageError(err)
+	}
+	inclusion, err := readAtMost(*c.Inclusion, logproof.MaxInclusionSize)
+	if err != nil {
+		return nil, err
+	}
+	var fingerprint *receipt.Digest
+	if request != nil {
+		fingerprint = new(request.Fingerprint())
+	}
+	logged, err := key.VerifyReceipt(inclusion, file, fingerprint)
+	if err != nil {
+		return nil, fmt.Errorf("%s is rejected: %w", c.File, err)
+	}
+	return logged, nil
 }
 
 func (c *verifyCmd) expect() (receipt.Expect, error) {

@@ -62,6 +62,8 @@ type Outcome struct {
 	Error           string           `json:"error,omitempty"`
 	// Saturated is only in the 202 of a submission, since no gateway keeps the values.
 	Saturated receipt.Saturations `json:"saturated,omitempty"`
+	// Acceptance is only there too. It is a note that the log's key has signed.
+	Acceptance string `json:"acceptance,omitempty"`
 }
 
 // A Problem is an error as in RFC 9457. Error repeats Detail for clients of the

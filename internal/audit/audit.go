@@ -2,7 +2,7 @@
 // outcomes in an archive. It uses all cores, and checks each batch's proof once.
 //
 // It promises that a result is counted only if its proof verified, and that whatever
-// is not counted is a Problem. It may import store and receipt.
+// is not counted is a Problem. It may import translog, store and receipt.
 package audit
 
 import (
@@ -33,6 +33,10 @@ type Report struct {
 
 	// Repeats counts a folder's receipts for a result that was already counted.
 	Repeats int `json:"repeats,omitempty"`
+	// Acceptances counts those given that have their outcome.
+	Acceptances int `json:"acceptances,omitempty"`
+	// Restores are the segments with which the cluster went on after a restore from a backup.
+	Restores []uint64 `json:"restores,omitempty"`
 	// Head is where a log ended. A later audit can be held to it.
 	Head *Head `json:"head,omitempty"`
 }

@@ -5,15 +5,19 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/translog"
 )
 
 // A chain checks what must hold between the segments of a log, which it is given in order.
 type chain struct {
-	heads   []Head
-	parent  *Head // nil if that segment could not be read
-	latest  time.Time
-	dated   uint64                 // the segment that has the latest time
-	decided map[requestHash]uint64 // by the number of the segment
+	Log
+	entries  translog.Tree // as far as the checkpoints go
+	promises promises
+	era      uint64
+	parent   *Head // nil if that segment could not be read
+	latest   time.Time
+	dated    uint64                 // the segment that has the latest time
+	decided  map[requestHash]uint64 // by the number of the segment
 }
 
 // A requestHash stands for a tenant and ID, so that an audit takes about 40 bytes an outcome.
@@ -24,6 +28,14 @@ func hashRequest(key store.Key) requestHash {
 	tenant := sha256.Sum256([]byte(key.Tenant))
 	sum := sha256.Sum256(append(tenant[:], key.ID...))
 	return requestHash(sum[:])
+}
+
+func newChain(l Log) *chain {
+	c := &chain{Log: l, parent: &Head{}, era: 1, promises: promises{}, decided: map[requestHash]uint64{}}
+	for _, a := range l.Acceptances {
+		c.promises[keyOf(a)] = append(c.promises[keyOf(a)], a)
+	}
+	return c
 }
 
 func (c *chain) extend(report *Report, number uint64, f findings) {
@@ -38,7 +50,7 @@ func (c *chain) extend(report *Report, number uint64, f findings) {
 	if parent != nil && f.parent != parent.Hash {
 		report.problem("segment %d does not follow segment %d: one of them was altered", number, number-1)
 	}
-	for _, h := range c.heads {
+	for _, h := range c.Heads {
 		if h.Number == number && h != *f.head {
 			report.problem("segment %d is not the one in the head %v: it was altered, and perhaps some before it", number, h)
 			break
@@ -49,7 +61,15 @@ func (c *chain) extend(report *Report, number uint64, f findings) {
 	} else {
 		c.latest, c.dated = f.time, number
 	}
-	for _, key := range f.keys {
+	if f.era > c.era {
+		c.era, report.Restores = f.era, append(report.Restores, number)
+	}
+	if f.entry != nil && uint64(c.entries.Size()) == number-1 {
+		c.entries.Append(*f.entry)
+	}
+	for _, header := range f.headers {
+		c.promises.meet(report, number, header)
+		key := header.Key
 		h := hashRequest(key)
 		if first, ok := c.decided[h]; ok {
 			report.problem("segment %d: request %q of %q already has an outcome in segment %d", number, key.ID, key.Tenant, first)
@@ -57,4 +77,17 @@ func (c *chain) extend(report *Report, number uint64, f findings) {
 			c.decided[h] = number
 		}
 	}
+}
+
+// finish holds the whole log to the checkpoints and the acceptances.
+func (c *chain) finish(report *Report) {
+	for _, kept := range c.Checkpoints {
+		switch {
+		case kept.Size > c.entries.Size():
+			report.problem("the archive has only the first %d of the %d segments of a checkpoint", c.entries.Size(), kept.Size)
+		case c.entries.Root(kept.Size) != kept.Root:
+			report.problem("the archive does not extend the checkpoint of size %d: some segment up to there was altered", kept.Size)
+		}
+	}
+	c.promises.reportUnmet(report, c.Acceptances)
 }

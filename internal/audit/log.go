@@ -4,14 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/sliceproof/sliceproof/internal/cache"
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/translog"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 // A Source is a running cluster's stores, or one archive on disk. It is not trusted.
@@ -46,6 +51,11 @@ type Log struct {
 	// Heads must all be in the log. A log that was cut short, or rewritten from some
 	// point to its end, is sound in itself: only these can show it.
 	Heads []Head
+	// Checkpoints must all be of the log too. Every segment after the first of them is verified, whatever
+	// its time: the audit that kept it could not have seen those.
+	Checkpoints []logproof.Checkpoint
+	// Acceptances must each have an outcome, for their model and input commitment.
+	Acceptances []logproof.Acceptance
 	// From and Until, unless zero, bound the times of the segments whose results are
 	// verified. Until is outside the period.
 	From, Until time.Time
@@ -62,7 +72,7 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 		l.Last = max(l.Last, h.Number)
 	}
 	r := reader{Log: l, Options: o, cards: cache.New[receipt.Digest, *receipt.Card](64<<20, readTime)}
-	report, c := newReport(), chain{heads: l.Heads, parent: &Head{}, decided: map[requestHash]uint64{}}
+	report, c := newReport(), newChain(l)
 	for first := uint64(1); first <= l.Last; first += window {
 		if report.ProblemCount >= maxProblems {
 			report.problem("stopped at segment %d of %d", first, l.Last)
@@ -83,6 +93,7 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 		}
 		o.progress(int(first)+len(found)-1, int(l.Last))
 	}
+	c.finish(report)
 	if report.ProblemCount == 0 {
 		report.Head = c.parent
 	}
@@ -94,7 +105,9 @@ type findings struct {
 	head     *Head // nil if it could not be read
 	parent   store.Digest
 	time     time.Time
-	keys     []store.Key // of its outcomes
+	era      uint64
+	entry    *tlog.Hash     // if a checkpoint covers it
+	headers  []store.Header // of its outcomes
 	model    receipt.Digest
 	verified map[string]int // by tenant
 	failed   map[receipt.Digest]int
@@ -131,11 +144,21 @@ func (r reader) read(ctx context.Context, number uint64) findings {
 		return findings{err: fmt.Errorf("missing or damaged: %w", err)}
 	}
 	_, head := s.Encode()
-	f := findings{head: new(Head(head)), parent: s.Parent, time: s.Time}
+	f := findings{head: new(Head(head)), parent: s.Parent, time: s.Time, era: s.Era.Counter}
 	for _, o := range s.Outcomes {
-		f.keys = append(f.keys, o.Header.Key)
+		f.headers = append(f.headers, o.Header)
 	}
-	if s.Time.Before(r.From) || !r.Until.IsZero() && !s.Time.Before(r.Until) {
+	if slices.ContainsFunc(r.Checkpoints, func(c logproof.Checkpoint) bool { return number <= uint64(c.Size) }) {
+		block, err := translog.NewBlock(ctx, s, r.card)
+		if err != nil {
+			f.err = fmt.Errorf("its entry in the log can't be computed: %w", err)
+			return f
+		}
+		f.entry = new(block.Hash())
+	}
+	unseen := slices.ContainsFunc(r.Checkpoints, func(c logproof.Checkpoint) bool { return number > uint64(c.Size) })
+	inPeriod := !s.Time.Before(r.From) && (r.Until.IsZero() || s.Time.Before(r.Until))
+	if !inPeriod && !unseen {
 		return f
 	}
 
@@ -151,6 +174,9 @@ func (r reader) read(ctx context.Context, number uint64) findings {
 	if len(results) > 0 {
 		f.model = results[0].Header.Model
 		f.verified, f.err = r.verify(ctx, f.model, results, s.Payload)
+	}
+	if !inPeriod {
+		f.verified, f.failed = nil, nil
 	}
 	return f
 }

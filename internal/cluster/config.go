@@ -75,6 +75,8 @@ type Config struct {
 	// that of the operator's. Only gateways have them.
 	Tenants    map[string]string `json:"tenants,omitempty"`
 	AdminToken string            `json:"admin_token,omitempty"`
+	// LogSigningKey is the private key of the transparency log. Only gateways have it.
+	LogSigningKey string `json:"log_signing_key,omitempty"`
 
 	// WallClock, if not nil, stands in for time.Now as the node's wall clock. Tests set it.
 	WallClock func() time.Time `json:"-"`

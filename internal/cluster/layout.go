@@ -8,7 +8,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
+
+	"golang.org/x/mod/sumdb/note"
 )
 
 // FoundingMarker is the file that Init leaves in each store's data. A store
@@ -39,6 +42,7 @@ type Layout struct {
 	Tenants    map[string]string `json:"tenants"`
 	AdminToken string            `json:"admin_token"`
 	CA         string            `json:"ca"`
+	LogKey     string            `json:"log_key"` // public, in the form of golang.org/x/mod/sumdb/note
 	Deadline   Duration          `json:"deadline"`
 	Nodes      []Node            `json:"nodes"`
 }
@@ -121,6 +125,11 @@ func Init(dir string, p Plan) (*Layout, error) {
 	}
 
 	l := &Layout{Tenants: map[string]string{}, AdminToken: rand.Text(), CA: filepath.Join(dir, "ca.pem"), Deadline: Duration{p.Deadline}}
+	signingKey, logKey, err := note.GenerateKey(rand.Reader, "sliceproof/"+strings.ToLower(configs[0].Cluster))
+	if err != nil {
+		return nil, err
+	}
+	l.LogKey = logKey
 	hashes := map[string]string{}
 	for i := range p.Tenants {
 		tenant, token := fmt.Sprintf("insurer-%02d", i+1), rand.Text()
@@ -131,7 +140,7 @@ func Init(dir string, p Plan) (*Layout, error) {
 		switch c.Role {
 		case Gateway:
 			c.TargetLatency = Duration{cmp.Or(p.TargetLatency, DefaultTargetLatency)}
-			c.Tenants, c.AdminToken = hashes, HashToken(l.AdminToken)
+			c.Tenants, c.AdminToken, c.LogSigningKey = hashes, HashToken(l.AdminToken), signingKey
 			l.Gateways = append(l.Gateways, c.URL)
 		case Store:
 			if err := WriteFile(filepath.Join(folder, c.Data, FoundingMarker)); err != nil {

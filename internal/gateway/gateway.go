@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/translog"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -51,6 +52,7 @@ type gateway struct {
 	stores   store.Store
 	clock    *cluster.Clock
 	network  provingNetwork
+	translog *translog.Log
 
 	gateways    []cluster.Peer
 	credentials *cluster.Credentials // with which to call them
@@ -80,7 +82,7 @@ type gateway struct {
 func newGateway(
 	config *cluster.Config, stores store.Store, clock *cluster.Clock, network provingNetwork,
 	registry *prometheus.Registry, log *slog.Logger,
-) *gateway {
+) (*gateway, error) {
 	g := &gateway{
 		name:     config.Name,
 		deadline: config.Deadline.Duration,
@@ -107,7 +109,12 @@ func newGateway(
 		publishing: make(chan struct{}, 1),
 		stopping:   make(chan struct{}),
 	}
+	var err error
+	g.translog, err = translog.New(stores, g.card, config.LogSigningKey)
+	if err != nil {
+		return nil, err
+	}
 	g.limits.divide(g.tokens.apply())
 	g.metrics = newMetrics(g, registry)
-	return g
+	return g, nil
 }

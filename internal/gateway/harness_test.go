@@ -161,7 +161,8 @@ func (h *harness) newGateway() *gateway {
 	var running sync.WaitGroup
 	running.Go(func() { clock.Run(h.t.Context()) })
 	h.t.Cleanup(running.Wait)
-	g := newGateway(config, h.Client(), clock, &h.network, prometheus.NewRegistry(), log)
+	g, err := newGateway(config, h.Client(), clock, &h.network, prometheus.NewRegistry(), log)
+	h.must(err)
 	g.verifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, proof []byte) error {
 		if !bytes.Equal(root[:], proof) {
 			return receipt.ErrProof

@@ -8,7 +8,7 @@ import (
 )
 
 // A gateway's 2 GiB are divided once, here, so that its bounds hold all at the same time.
-// These come to 1,104 MiB. The scheduler's open requests take at most about 640 more.
+// With the log's 32 MiB these come to 1,136. The scheduler's open requests take at most about 640 more.
 const (
 	budgetBytes   = 640 << 20 // the tenants' connections, calls, bodies and answers
 	strangerBytes = 256 << 20 // the connections that no tenant pays for
@@ -49,8 +49,8 @@ const (
 
 type limits struct {
 	budget *quota.Budget
-	// The turns to parse a body, to load a batch that is not cached, and to search the log.
-	parsing, loading, searching quota.Turns
+	// The turns to parse a body, to load a batch that is not cached, to search the log, and to compute its hashes.
+	parsing, loading, searching, hashing quota.Turns
 	// The calls in progress are counted only for the metrics.
 	calls, waits atomic.Int64
 }

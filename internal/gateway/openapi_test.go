@@ -98,6 +98,9 @@ func TestEveryRouteAnswersAsDescribed(t *testing.T) {
 	fill := strings.NewReplacer("{id}", "a", "{name}", "fraud", "{commitment}", version, "{version}", version)
 	for _, rt := range routes {
 		body := ""
+		if rt.path == "/v1/consistency" {
+			rt.path += "?from=1&to=1"
+		}
 		if strings.HasSuffix(rt.path, "/active") {
 			body = `{"commitment": "` + version + `"}`
 		} else if rt.path == "/v1/receipts" {

@@ -47,14 +47,29 @@ func (g *gateway) putRequest(c *call) error {
 	if err != nil {
 		return err
 	}
-	if status.State == store.Open {
-		// The scheduler is the one thing that a cluster can't have more of.
-		if len(g.gateways) > 2 && g.network.Status().Scheduler == g.name {
-			c.w.Header().Set(api.HeaderElsewhere, "scheduling")
-		}
-		c.w.Header().Set(api.HeaderAfter, strconv.FormatUint(after, 10))
+	if status.State != store.Open {
+		return g.sendOutcome(c, status)
 	}
-	return g.sendOutcome(c, status)
+	// The scheduler is the one thing that a cluster can't have more of.
+	if len(g.gateways) > 2 && g.network.Status().Scheduler == g.name {
+		c.w.Header().Set(api.HeaderElsewhere, "scheduling")
+	}
+	c.w.Header().Set(api.HeaderAfter, strconv.FormatUint(after, 10))
+	return g.sendAccepted(c, status)
+}
+
+// sendAccepted answers a submission that is open, with the operator's signed word for it.
+func (g *gateway) sendAccepted(c *call, status store.Status) error {
+	outcome, err := g.outcome(c, status)
+	if err != nil {
+		return err
+	}
+	acceptance, err := g.translog.Acceptance(c.r.Context(), status)
+	if err != nil {
+		return err
+	}
+	outcome.Saturated, outcome.Acceptance = c.saturated, string(acceptance)
+	return c.sendJSON(http.StatusAccepted, outcome)
 }
 
 // place returns the log's length, and a request's status since then.
@@ -125,7 +140,6 @@ func (g *gateway) sendOutcome(c *call, status store.Status) error {
 		return err
 	}
 	if outcome.Status == api.Pending {
-		outcome.Saturated = c.saturated
 		return c.sendJSON(http.StatusAccepted, outcome)
 	}
 	return c.sendJSON(http.StatusOK, outcome)

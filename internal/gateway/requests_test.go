@@ -19,7 +19,7 @@ func TestARequestFromAcceptanceToItsReceipt(t *testing.T) {
 	g.call(alice, "GET /v1/requests/a", "").is(404)
 	pending := g.call(alice, "PUT /v1/requests/a", claim("0.5, -1, 2")).is(202, `"pending"`, card.Commitment().String())
 	for _, path := range []string{"a", "a?wait=0.01", "a/receipt", "a/proof"} {
-		g.call(alice, "GET /v1/requests/"+path, "").is(202, pending.body)
+		g.call(alice, "GET /v1/requests/"+path, "").is(202, pending.body[:strings.Index(pending.body, `,"acceptance"`)]+"}")
 	}
 
 	waiting := g.begin("GET /v1/requests/a?wait=600", "")

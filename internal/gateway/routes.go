@@ -30,9 +30,12 @@ var routes = []route{
 	{"GET", "/v1/requests/{id}", tenants, (*gateway).getRequest},
 	{"GET", "/v1/requests/{id}/receipt", tenants, (*gateway).getReceipt},
 	{"GET", "/v1/requests/{id}/proof", tenants, (*gateway).getProof},
+	{"GET", "/v1/requests/{id}/inclusion", tenants, (*gateway).getInclusion},
 	{"POST", "/v1/receipts", tenants, (*gateway).postReceipts},
 	{"GET", "/v1/models", members, (*gateway).getModels},
 	{"GET", "/v1/models/{commitment}/card", members, (*gateway).getCard},
+	{"GET", "/v1/checkpoint", members, (*gateway).getCheckpoint},
+	{"GET", "/v1/consistency", members, (*gateway).getConsistency},
 
 	{"GET", "/v1/admin/status", admin, (*gateway).getStatus},
 	{"GET", "/v1/admin/overview", admin, (*gateway).getOverview},

@@ -58,7 +58,11 @@ func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logge
 	candidate := scheduler.NewCandidate(scheduler.Config{
 		Node: config, Credentials: credentials, Store: stores, Clock: clock, Log: log, Metrics: registry,
 	})
-	g := newGateway(config, stores, clock, embedded{candidate}, registry, log)
+	g, err := newGateway(config, stores, clock, embedded{candidate}, registry, log)
+	if err != nil {
+		private.Close()
+		return err
+	}
 	g.credentials = credentials
 
 	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
@@ -67,6 +71,7 @@ func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logge
 	group.Go(func() error {
 		return credentials.Serve(ctx, private, g.withActivity(g.tokens.unlessRevoked(candidate.Handler())))
 	})
+	group.Go(func() error { g.followLog(ctx); return nil })
 	group.Go(func() error { clock.Run(ctx); return nil })
 	group.Go(func() error { candidate.Run(ctx); return nil })
 	err = group.Wait()

@@ -13,7 +13,7 @@ import (
 )
 
 // SealSeconds predicts the core-seconds of one Seal, whatever the model and the batch. See BenchmarkTask.
-const SealSeconds = 0.9
+const SealSeconds = 1.0
 
 // sealCircuit verifies the root proof of any model. Its input is the root's key, the model
 // commitment, the batch root, and then the proof.

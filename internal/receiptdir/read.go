@@ -4,7 +4,7 @@
 // The folder holds nothing but receipts, so it can be handed to a regulator. The
 // package vouches for none of them: whoever reads a receipt must verify it.
 //
-// It may import receipt.
+// It may import receipt and logproof.
 package receiptdir
 
 import (
@@ -22,6 +22,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cache"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 const (
@@ -45,6 +46,9 @@ type record struct {
 	Start receipt.Digest `json:"start"`
 	Own   []byte         `json:"own"`
 	Proof receipt.Digest `json:"proof"`
+	// If it has an inclusion file: that file without its leaf, which a batch shares, and the leaf.
+	Log  receipt.Digest `json:"log,omitzero"`
+	Leaf []byte         `json:"leaf,omitempty"`
 }
 
 // An Entry is a line of the list, which may be damaged.
@@ -98,6 +102,23 @@ func (r *Reader) Receipt(ctx context.Context, e *Entry) ([]byte, error) {
 		return nil, err
 	}
 	return slices.Concat(start, e.Own, proof), nil
+}
+
+// Inclusion puts an entry's inclusion file together.
+func (r *Reader) Inclusion(ctx context.Context, e *Entry) ([]byte, error) {
+	if e.Leaf == nil {
+		return nil, errors.New("no inclusion file was kept")
+	}
+	shared, err := r.part(ctx, e.Log)
+	if err != nil {
+		return nil, err
+	}
+	in, err := logproof.ParseInclusion(shared)
+	if err != nil {
+		return nil, err
+	}
+	in.Leaf, err = logproof.ParseLeaf(e.Leaf)
+	return in.Bytes(), err
 }
 
 func (r *Reader) part(ctx context.Context, name receipt.Digest) ([]byte, error) {

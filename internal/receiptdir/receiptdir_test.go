@@ -22,7 +22,7 @@ func TestATornLineDoesNotSpoilTheNext(t *testing.T) {
 	for _, key := range keys {
 		w, err := Open(t.Context(), dir, func() { t.Error("the folder is still locked") })
 		check(err)
-		check(w.Add(t.Context(), key, file))
+		check(w.Add(t.Context(), key, file, nil))
 		_, err = w.list.WriteString(`{"tenant":"ali`)
 		check(err)
 		check(w.Close())
@@ -32,7 +32,7 @@ func TestATornLineDoesNotSpoilTheNext(t *testing.T) {
 	check(err)
 	defer w.Close()
 	for _, key := range keys {
-		if !bytes.Equal(w.Receipt(t.Context(), key), file) {
+		if got, _ := w.Receipt(t.Context(), key); !bytes.Equal(got, file) {
 			t.Errorf("the receipt of %v was lost", key)
 		}
 	}

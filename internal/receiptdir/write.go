@@ -16,6 +16,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 const (
@@ -121,25 +122,39 @@ func (w *Writer) compact() error {
 	return nil
 }
 
-// Receipt returns the receipt that is kept for a request, or nil if none can be read.
-func (w *Writer) Receipt(ctx context.Context, key Key) []byte {
+// Receipt returns the receipt that is kept for a request, and its inclusion file. Each is nil
+// if it can't be read.
+func (w *Writer) Receipt(ctx context.Context, key Key) (file, inclusion []byte) {
 	w.mu.Lock()
 	e := w.latest[key]
 	w.mu.Unlock()
 	if e == nil {
-		return nil
+		return nil, nil
 	}
-	file, _ := w.reader.Receipt(ctx, e) // Add repairs whatever is wrong
-	return file
+	file, _ = w.reader.Receipt(ctx, e) // Add repairs whatever is wrong
+	inclusion, _ = w.reader.Inclusion(ctx, e)
+	return file, inclusion
 }
 
-// Add keeps a receipt, in place of any that the request had. It is durable after Sync.
-func (w *Writer) Add(ctx context.Context, key Key, file []byte) error {
+// Add keeps a receipt and its inclusion file, which may be nil, in place of any that the request had.
+// They are durable after Sync.
+func (w *Writer) Add(ctx context.Context, key Key, file, inclusion []byte) error {
 	start, own, proof, err := receipt.Split(file)
 	if err != nil {
 		return err
 	}
 	e := &Entry{record: record{Key: key, Start: sha256.Sum256(start), Own: own, Proof: sha256.Sum256(proof)}}
+	parts := map[receipt.Digest][]byte{e.Start: start, e.Proof: proof}
+	if inclusion != nil {
+		in, err := logproof.ParseInclusion(inclusion)
+		if err != nil {
+			return err
+		}
+		e.Leaf, in.Leaf = in.Leaf.Bytes(), logproof.Leaf{}
+		shared := in.Bytes()
+		e.Log = sha256.Sum256(shared)
+		parts[e.Log] = shared
+	}
 	text, err := json.Marshal(e.record)
 	if err != nil {
 		return err
@@ -149,8 +164,10 @@ func (w *Writer) Add(ctx context.Context, key Key, file []byte) error {
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err := errors.Join(w.share(ctx, e.Start, start), w.share(ctx, e.Proof, proof)); err != nil {
-		return err
+	for name, part := range parts {
+		if err := w.share(ctx, name, part); err != nil {
+			return err
+		}
 	}
 	if old := w.latest[key]; old != nil && string(old.text) == string(e.text) {
 		return nil // only a shared part was missing

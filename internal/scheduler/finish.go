@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -92,13 +93,18 @@ func (t *term) expire(keys []queue.Key) {
 // decide keeps trying for as long as the term lasts. After that the requests are
 // still open, and so are the next scheduler's.
 func (t *term) decide(f store.Finish) bool {
+	rand.Read(f.Seed[:])
 	for {
 		agreed, ok := t.agreedTime()
 		if !ok {
 			return false
 		}
 		f.Time = agreed
-		_, err := t.Store.Finish(t.ctx, f)
+		var err error
+		f.Era, err = t.Store.Incarnation(t.ctx)
+		if err == nil {
+			_, err = t.Store.Finish(t.ctx, f)
+		}
 		if err == nil || t.ctx.Err() != nil {
 			return err == nil
 		}

@@ -14,6 +14,10 @@ type Segment struct {
 	Number uint64
 	Parent Digest
 	Time   time.Time
+	// Era is the incarnation in which the segment was made.
+	Era Incarnation
+	// Seed is secret, and blinds the segment's leaves in the transparency log.
+	Seed Digest
 	// Outcomes are the requests that this segment decides. A row of the payload
 	// that is not listed decides nothing: its request had an outcome already.
 	Outcomes []Outcome
@@ -51,6 +55,9 @@ type Finish struct {
 	Payload  []byte
 	// Time is by the scheduler's clock. The segment has this time, or its parent's if that is later.
 	Time time.Time
+	// The segment has these as they are.
+	Era  Incarnation
+	Seed Digest
 }
 
 // Segment returns the segment that f adds to a log, or nil if it adds none. The log ends in parent, which
@@ -73,7 +80,10 @@ func (f *Finish) Segment(parent Head, notBefore time.Time, statuses []Status) (*
 	if len(kept) == 0 {
 		return nil, nil
 	}
-	s := &Segment{Number: parent.Number + 1, Parent: parent.Hash, Time: f.Time.UTC(), Outcomes: kept, Payload: f.Payload}
+	s := &Segment{
+		Number: parent.Number + 1, Parent: parent.Hash, Time: f.Time.UTC(), Era: f.Era, Seed: f.Seed,
+		Outcomes: kept, Payload: f.Payload,
+	}
 	if s.Time.Before(notBefore) {
 		s.Time = notBefore.UTC()
 	}

@@ -33,7 +33,13 @@ type Store interface {
 	// guarantees above, as by restoring a backup. The returned context then ends with ErrNewIncarnation,
 	// before any call returns something from the new history.
 	UntilNewIncarnation(ctx context.Context) context.Context
+	// Incarnation returns the one that the Store's answers are from. Once it has had any, it makes no call.
+	Incarnation(ctx context.Context) (Incarnation, error)
 }
+
+// An Incarnation names one history of a cluster. Counter starts at 1, and each restore raises it. ID
+// tells apart two that were restored from one backup.
+type Incarnation struct{ Counter, ID uint64 }
 
 // Requests are the calls that take a request from its acceptance to its outcome.
 type Requests interface {

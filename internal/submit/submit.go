@@ -10,6 +10,7 @@
 package submit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/receiptdir"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 const (
@@ -46,6 +48,8 @@ type Job struct {
 	Results string
 	// NoReceipts drops each receipt once it has been verified.
 	NoReceipts bool
+	// AcceptNewLog goes on though the log does not go with the folder's checkpoint.
+	AcceptNewLog bool
 
 	// Progress may be nil. So may Waiting, which is called if another job is using Out.
 	Progress func(done, total int)
@@ -75,27 +79,26 @@ type run struct {
 	client   *client.Client
 	folder   *receiptdir.Writer
 	verifier receipt.Verifier
+	logKey   *logproof.Key // nil if the log is not checked
 
-	mu      sync.Mutex
-	lines   []Line
-	summary Summary
+	mu          sync.Mutex
+	lines       []Line
+	summary     Summary
+	acceptances map[string][]byte // by ID, of the requests that ended with no result
 }
 
 // Run returns an error if it had to stop early, and then leaves the file of results as
 // it was. The errors of single requests are the summary's refusals instead.
 func (j Job) Run(ctx context.Context) (Summary, error) {
 	j.Results = cmp.Or(j.Results, filepath.Join(j.Out, ResultsFile))
-	r := &run{Job: j, summary: Summary{Saturated: map[string]receipt.Saturations{}}}
+	r := &run{Job: j, acceptances: map[string][]byte{}}
+	r.summary.Saturated = map[string]receipt.Saturations{}
 	err := r.run(ctx)
 	slices.SortFunc(r.summary.Refusals, func(a, b Line) int { return a.Index - b.Index })
 	return r.summary, err
 }
 
 func (r *run) run(ctx context.Context) (err error) {
-	if r.client, err = client.New(r.Config); err != nil {
-		return err
-	}
-	defer r.client.Close()
 	input, err := readInput(r.Job)
 	if err != nil {
 		return err
@@ -115,8 +118,16 @@ func (r *run) run(ctx context.Context) (err error) {
 	if err := r.checkOldResults(input.ids); err != nil {
 		return err
 	}
+	if err := r.readCheckpoint(); err != nil {
+		return err
+	}
+	r.client, err = client.New(r.Config)
+	if err != nil {
+		return err
+	}
+	defer r.client.Close()
 	// The receipts are synced even after an error, so that the next run finds them.
-	if err := cmp.Or(r.scoreAll(ctx, input), r.folder.Sync()); err != nil {
+	if err := cmp.Or(r.scoreAll(ctx, input), r.folder.Sync(), r.saveAcceptances()); err != nil {
 		return err
 	}
 	return r.writeResults()
@@ -156,7 +167,7 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 // none, or if it is damaged and so has to be fetched again. A sound receipt of something
 // else is never replaced.
 func (r *run) kept(ctx context.Context, request *receipt.Request) (*receipt.Result, error) {
-	file := r.folder.Receipt(ctx, receiptdir.Key{Tenant: r.Config.Tenant, ID: request.ID})
+	file, inclusion := r.folder.Receipt(ctx, receiptdir.Key{Tenant: r.Config.Tenant, ID: request.ID})
 	version, err := receipt.NamedModel(file)
 	if err != nil {
 		return nil, nil
@@ -173,20 +184,29 @@ func (r *run) kept(ctx context.Context, request *receipt.Request) (*receipt.Resu
 	if err := r.Config.Pinned.Check(request.Model, version); err != nil {
 		return nil, fmt.Errorf("the folder's receipt is from %w", err)
 	}
+	if r.logKey != nil {
+		if _, err := r.logKey.VerifyReceipt(inclusion, file, new(request.Fingerprint())); err != nil {
+			return nil, nil
+		}
+	}
 	return result, nil
 }
 
 // fetch waits for a request's verified result, and keeps its receipt.
 func (r *run) fetch(ctx context.Context, ticket client.Ticket) (*receipt.Result, error) {
 	result, err := r.client.Wait(ctx, ticket)
+	// The lock also keeps a whole batch's receipts from being in memory at once.
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if err != nil {
+		if ticket.Accepted != nil {
+			r.acceptances[ticket.ID] = append(bytes.TrimSpace(ticket.Accepted), '\n')
+		}
 		return nil, err
 	}
-	if !r.NoReceipts {
-		// The lock keeps a whole batch's receipts from being in memory at once.
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		err = r.folder.Add(ctx, receiptdir.Key{Tenant: result.Tenant, ID: result.ID}, result.Receipt())
+	err = r.saveCheckpoint()
+	if err == nil && !r.NoReceipts {
+		err = r.folder.Add(ctx, receiptdir.Key{Tenant: result.Tenant, ID: result.ID}, result.Receipt(), result.Inclusion)
 	}
 	return &result.Result, err
 }

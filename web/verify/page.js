@@ -20,6 +20,9 @@ const verdicts = {
     "The receipt does not come from the model whose commitment you entered. It may be from another version."],
   "other-request": ["bad", "Rejected: it is for another claim",
     "The proof holds, but not for the request file that you added. Add the right one, or remove it."],
+  "not-logged": ["bad", "Rejected: the log is not shown to hold it",
+    "The score is right for the model, but the inclusion file is not for this receipt, or was not signed by this log's key."],
+  "bad-log-key": ["warn", "Not yet verified: whose log should it be in?", "To check the inclusion file, enter the log's key above."],
   "malformed": ["bad", "Rejected: this is not a whole receipt", "The file is something else, or was damaged on its way."],
   "bad-commitment": ["warn", "That is not a model commitment", "A commitment is 64 characters of 0-9 and a-f."],
   "bad-request": ["warn", "The request file can't be read", "It should be the JSON file that was submitted."],
@@ -31,42 +34,47 @@ const verdicts = {
 const maxBytes = 64 << 20;
 const bytesOf = async (file) => new Uint8Array(await file.slice(0, maxBytes).arrayBuffer());
 
-let receipt = null, request = null, latest = 0;
+let receipt = null, request = null, inclusion = null, latest = 0;
 
 function choose(files) {
   const isRequest = (file) => /\.jsonl?$/i.test(file.name);
-  const receipts = files.filter((file) => !isRequest(file)), requests = files.filter(isRequest);
-  if (receipts.length > 1 || requests.length > 1) {
-    receipt = request = null;
+  const isInclusion = (file) => /\.(tlog-proof|inclusion)$/i.test(file.name);
+  const requests = files.filter(isRequest), inclusions = files.filter(isInclusion);
+  const receipts = files.filter((file) => !isRequest(file) && !isInclusion(file));
+  if (receipts.length > 1 || requests.length > 1 || inclusions.length > 1) {
+    receipt = request = inclusion = null;
     return check().then(() => show({ kind: "too-many" }));
   }
-  // A request file stays until it is removed or replaced. If a new receipt made the page
+  // A request or inclusion file stays until it is removed or replaced. If a new receipt made the page
   // forget it, the verdict could be green for a claim that was never checked.
   receipt = receipts[0] ?? receipt;
   request = requests[0] ?? request;
+  inclusion = inclusions[0] ?? inclusion;
   return check();
 }
 
 async function check() {
   const turn = ++latest;
-  $("chosen").textContent = [receipt, request].filter(Boolean).map((file) => file.name).join(" and ");
+  $("chosen").textContent = [receipt, request, inclusion].filter(Boolean).map((file) => file.name).join(" and ");
   $("remove").hidden = !request;
+  $("log").hidden = $("remove-inclusion").hidden = !inclusion;
   $("verdict").className = "";
   $("verdict").replaceChildren(receipt ? "Checking…" : "");
   if (!receipt) return;
   const start = performance.now();
   let verdict;
   try {
-    const [verify, file, claim] = await Promise.all([verifier, bytesOf(receipt), request && bytesOf(request)]);
+    const [verify, file, claim, proof] = await Promise.all(
+      [verifier, bytesOf(receipt), request && bytesOf(request), inclusion && bytesOf(inclusion)]);
     if (turn !== latest) return;
-    verdict = JSON.parse(verify(file, $("model").value.trim().toLowerCase(), claim));
+    verdict = JSON.parse(verify(file, $("model").value.trim().toLowerCase(), claim, proof, $("log-key").value));
   } catch (error) {
     verdict = { kind: "broken", detail: String(error) };
   }
   if (turn === latest) show(verdict, performance.now() - start);
 }
 
-function show({ kind, detail, result }, milliseconds) {
+function show({ kind, detail, result, logged }, milliseconds) {
   const [colour, heading, meaning] = verdicts[kind];
   $("verdict").className = `card ${colour}`;
   $("verdict").replaceChildren(html("h2", {}, heading), html("p", {}, meaning));
@@ -82,12 +90,12 @@ function show({ kind, detail, result }, milliseconds) {
       $("verdict").append(html("p", {},
         `The claim is outside the model's range at ${values}. The model saw the nearest value inside it.`));
     }
-    $("verdict").append(facts(result), html("p", { class: "quiet small" },
+    $("verdict").append(facts(result, logged), html("p", { class: "quiet small" },
       `Checked in ${Math.round(milliseconds)} ms. The proof has ${result.security_bits} bits of soundness: that is for its weakest round, grinding included, if the hash is ideal.`));
   }
 }
 
-function facts(result) {
+function facts(result, logged) {
   const row = (name, ...value) => [html("dt", {}, name), html("dd", {}, value)];
   return html("dl", {},
     result.outputs.map((t) => row(t.name, html("strong", { class: "score" }, t.data.map(shortest).join(", ")))),
@@ -96,7 +104,11 @@ function facts(result) {
     row("Input", html("code", {}, result.input_commitment), html("div", { class: "quiet small" },
       request ? `This is the commitment to the input in ${request.name}.`
         : "This is the commitment to the input. Add the request file to see whether it is your claim's.")),
-    row("Model", html("code", {}, result.model_commitment)));
+    row("Model", html("code", {}, result.model_commitment)),
+    row("Log", html("div", { class: "quiet small" }, logged
+      ? `The operator has signed that the network gave this very receipt, at ${logged.time}, as entry ${logged.segment} of its log. ` +
+        "It can't now drop or change it without contradicting that signature."
+      : "Add the inclusion file to see whether the network gave this receipt. Anyone with the model can make one.")));
 }
 
 // ascii keeps a letter of another alphabet from passing for one of ours.
@@ -113,6 +125,11 @@ function shortest(value) {
 }
 
 $("model").addEventListener("input", check);
+$("log-key").addEventListener("input", check);
+$("remove-inclusion").addEventListener("click", () => {
+  inclusion = null;
+  check();
+});
 $("remove").addEventListener("click", () => {
   request = null;
   check();

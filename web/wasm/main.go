@@ -3,7 +3,8 @@
 // Command wasm is package receipt's verifier, for the regulator's page. It defines
 // one JavaScript function,
 //
-//	sliceproofVerify(receipt: Uint8Array, model: string, request: Uint8Array | null): string
+//	sliceproofVerify(receipt: Uint8Array, model: string, request: Uint8Array | null,
+//		inclusion: Uint8Array | null, logKey: string): string
 //
 // which returns a verdict as JSON. The page only puts that into words.
 package main
@@ -14,6 +15,7 @@ import (
 	"syscall/js"
 
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 type verdict struct {
@@ -22,11 +24,18 @@ type verdict struct {
 	Kind   string          `json:"kind"`
 	Detail string          `json:"detail,omitempty"`
 	Result *receipt.Result `json:"result,omitempty"`
+	// Logged is set if an inclusion file was given, and holds.
+	Logged *logproof.Logged `json:"logged,omitempty"`
 }
 
 func main() {
 	js.Global().Set("sliceproofVerify", js.FuncOf(func(_ js.Value, args []js.Value) any {
-		text, _ := json.Marshal(verify(bytesOf(args[0]), args[1].String(), bytesOf(args[2])))
+		file, request, inclusion := bytesOf(args[0]), bytesOf(args[2]), bytesOf(args[3])
+		v := verify(file, args[1].String(), request)
+		if v.Kind == "verified" && inclusion != nil {
+			v = verifyInclusion(v, file, request, inclusion, args[4].String())
+		}
+		text, _ := json.Marshal(v)
 		return string(text)
 	}))
 	select {}
@@ -71,4 +80,22 @@ func verify(file []byte, model string, request []byte) verdict {
 		return verdict{Kind: "false", Detail: err.Error()}
 	}
 	return verdict{Kind: "malformed", Detail: err.Error()}
+}
+
+// verifyInclusion takes the verdict on a receipt and a request that go together.
+func verifyInclusion(v verdict, file, request, inclusion []byte, logKey string) verdict {
+	key, err := logproof.ParseKey(logKey)
+	if err != nil {
+		return verdict{Kind: "bad-log-key"}
+	}
+	var fingerprint *receipt.Digest
+	if request != nil {
+		parsed, _ := receipt.ParseRequest(request)
+		fingerprint = new(parsed.Fingerprint())
+	}
+	v.Logged, err = key.VerifyReceipt(inclusion, file, fingerprint)
+	if err != nil {
+		return verdict{Kind: "not-logged", Detail: err.Error()}
+	}
+	return v
 }

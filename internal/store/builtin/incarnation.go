@@ -11,7 +11,7 @@ import (
 )
 
 // IncarnationHeader carries the incarnation of the store that makes or answers a call. Its value
-// begins with the incarnation's counter.
+// is the incarnation's counter, and its ID in hex.
 const IncarnationHeader = "Sliceproof-Incarnation"
 
 // UntilNewIncarnation binds the client to the first incarnation that it meets. When it meets a later
@@ -24,13 +24,22 @@ func (c *Client) UntilNewIncarnation(ctx context.Context) context.Context {
 	return ctx
 }
 
+// Incarnation implements store.Store.
+func (c *Client) Incarnation(ctx context.Context) (store.Incarnation, error) {
+	if known := c.fence.current(); known.Counter > 0 {
+		return known, nil
+	}
+	_, err := c.Head(ctx)
+	return c.fence.current(), err
+}
+
 // A fence drops the answers of a store that the cluster went on without, which may not know that yet.
 type fence struct {
 	dialer cluster.Dialer
 
-	mu      sync.Mutex
-	counter uint64 // of the newest incarnation that has answered
-	end     context.CancelCauseFunc
+	mu     sync.Mutex
+	newest store.Incarnation // of those that have answered
+	end    context.CancelCauseFunc
 }
 
 func (f *fence) Client(to cluster.Peer) *http.Client {
@@ -39,17 +48,23 @@ func (f *fence) Client(to cluster.Peer) *http.Client {
 	return client
 }
 
-func (f *fence) admit(counter uint64) error {
+func (f *fence) current() store.Incarnation {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.newest
+}
+
+func (f *fence) admit(from store.Incarnation) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch {
-	case counter < f.counter:
-		return fmt.Errorf("the answer is from incarnation %d, and the cluster is in %d", counter, f.counter)
-	case counter > f.counter && f.counter > 0 && f.end != nil:
+	case from.Counter < f.newest.Counter:
+		return fmt.Errorf("the answer is from incarnation %d, and the cluster is in %d", from.Counter, f.newest.Counter)
+	case from != f.newest && f.newest.Counter > 0 && f.end != nil:
 		f.end(store.ErrNewIncarnation)
 		return store.ErrNewIncarnation
 	}
-	f.counter = counter
+	f.newest = from
 	return nil
 }
 
@@ -63,11 +78,11 @@ func (f fenced) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	var counter uint64
-	if _, err := fmt.Sscan(response.Header.Get(IncarnationHeader), &counter); err != nil {
+	var from store.Incarnation
+	if _, err := fmt.Sscanf(response.Header.Get(IncarnationHeader), "%d %x", &from.Counter, &from.ID); err != nil {
 		return response, nil // a refusal, or a report of health
 	}
-	if err := f.fence.admit(counter); err != nil {
+	if err := f.fence.admit(from); err != nil {
 		response.Body.Close()
 		return nil, err
 	}

@@ -59,6 +59,8 @@ class Client:
     ca: str | os.PathLike[str] | None = None
     #: The file of the secret from which salts are derived, if it is not in the usual place.
     salt_key: str | os.PathLike[str] | None = None
+    #: The cluster's ``log_key``. With it, each result must be in the network's transparency log.
+    log_key: str | None = None
     #: Whether float64 arrays are sent as they are, for a model that takes doubles. Otherwise all floats go as float32.
     doubles: bool = False
 
@@ -66,7 +68,7 @@ class Client:
     def from_cluster(
         cls, folder: str | os.PathLike[str], *, tenant: str, model: str, commitments: Sequence[str], doubles: bool = False
     ) -> "Client":
-        """Takes the gateways, the authority and the tenant's token from a cluster's folder."""
+        """Takes the gateways, the public keys and the tenant's token from a cluster's folder."""
         layout = json.loads(Path(folder, "cluster.json").read_text())
         return cls(
             gateways=layout["gateways"],
@@ -76,6 +78,7 @@ class Client:
             commitments=commitments,
             ca=layout["ca"],
             doubles=doubles,
+            log_key=layout["log_key"],
         )
 
     def score(
@@ -137,6 +140,7 @@ class Client:
 
     def _flags(self) -> list[str]:
         flags = [f"--name={self.model}", f"--tenant={self.tenant}", *self._key_flags()]
+        flags += [f"--log-key={self.log_key}"] if self.log_key else []
         flags += [f"--gateway={gateway}" for gateway in _several(self.gateways)]
         flags += [f"--model={commitment}" for commitment in _several(self.commitments)]
         if self.ca is not None:

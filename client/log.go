@@ -1,0 +1,136 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"github.com/sliceproof/sliceproof/receipt/logproof"
+)
+
+var (
+	// ErrFork means that the network has signed a history that does not go with one that the client saw
+	// before, or denies that one. It is logproof.ErrFork. The error's text has both checkpoints.
+	ErrFork = logproof.ErrFork
+	// ErrNewIncarnation means that the network has been restored from a backup since the client's
+	// checkpoint, and may have lost outcomes. To go on, make a client without that checkpoint.
+	ErrNewIncarnation = errors.New("the log is of a new incarnation of the cluster")
+)
+
+// A logView is one history of the log. Every checkpoint that it has accepted is a prefix of its latest.
+type logView struct {
+	key *logproof.Key
+	// fetching bounds the calls for inclusion files, since a batch ends thousands of waits at once.
+	fetching chan struct{}
+
+	mu     sync.Mutex
+	latest logproof.Checkpoint
+	signed []byte                       // nil until there is a latest
+	known  map[logproof.Checkpoint]bool // some of those accepted
+}
+
+// newLogView returns nil if there is no key.
+func newLogView(config Config) (*logView, error) {
+	if config.LogKey == "" {
+		return nil, nil
+	}
+	key, err := logproof.ParseKey(config.LogKey)
+	if err != nil {
+		return nil, err
+	}
+	v := &logView{key: key, fetching: make(chan struct{}, 64), known: map[logproof.Checkpoint]bool{}}
+	v.signed = bytes.Clone(config.Checkpoint)
+	if v.signed != nil {
+		v.latest, err = key.OpenCheckpoint(v.signed)
+	}
+	return v, err
+}
+
+// Checkpoint returns the largest checkpoint that the client has accepted, or nil. Keep it, and give
+// it to the next client as Config.Checkpoint.
+func (c *Client) Checkpoint() []byte {
+	if c.log == nil {
+		return nil
+	}
+	c.log.mu.Lock()
+	defer c.log.mu.Unlock()
+	return bytes.Clone(c.log.signed)
+}
+
+// checkAcceptance checks that a 202 carries the operator's word for this very request.
+func (c *Client) checkAcceptance(t Ticket, signed string) error {
+	a, err := c.log.key.OpenAcceptance([]byte(signed))
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnverified, err)
+	}
+	if a.ID != t.ID || a.Model != t.Model || a.InputCommitment != t.InputCommitment || c.tenant != "" && a.Tenant != c.tenant {
+		return fmt.Errorf("%w: the acceptance is for another request", ErrUnverified)
+	}
+	return nil
+}
+
+// include fetches a result's inclusion file, and checks that the client's history holds its receipt.
+func (c *Client) include(ctx context.Context, t Ticket, r *Result) error {
+	c.log.fetching <- struct{}{} // those ahead end with their contexts, or the client's patience
+	a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + t.ID + "/inclusion"})
+	<-c.log.fetching
+	if err != nil {
+		return err
+	}
+	c.withReceipt(r, func(file []byte) { r.Logged, err = c.log.key.VerifyReceipt(a.body, file, &t.Fingerprint) })
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnverified, err)
+	}
+	in, _ := logproof.ParseInclusion(a.body) // it has just been verified
+	r.Inclusion = a.body
+	return c.accept(ctx, r.Logged.Checkpoint, in.Checkpoint)
+}
+
+// accept returns nil only once a checkpoint is shown to be of the client's own history. To wait for a
+// proof that fails would not do: a cheat would never send one.
+func (c *Client) accept(ctx context.Context, checkpoint logproof.Checkpoint, signed []byte) error {
+	v := c.log
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.known[checkpoint] {
+		return nil
+	}
+	if v.signed != nil {
+		if err := c.checkConsistent(ctx, v.latest, checkpoint); err != nil {
+			return fmt.Errorf("%w\nThe client's checkpoint:\n%s\nThe network's:\n%s", err, v.signed, signed)
+		}
+	}
+	if v.signed == nil || checkpoint.Size > v.latest.Size {
+		v.latest, v.signed = checkpoint, signed
+	}
+	const remembered = 1024
+	if len(v.known) == remembered {
+		clear(v.known)
+	}
+	v.known[checkpoint] = true
+	return nil
+}
+
+func (c *Client) checkConsistent(ctx context.Context, older, newer logproof.Checkpoint) error {
+	if older.Origin != newer.Origin {
+		return ErrNewIncarnation
+	}
+	if older.Size > newer.Size {
+		older, newer = newer, older
+	}
+	if older.Size == newer.Size {
+		return newer.Extends(older, nil)
+	}
+	path := fmt.Sprintf("/v1/consistency?from=%d&to=%d", older.Size, newer.Size)
+	a, err := c.call(ctx, call{method: http.MethodGet, path: path})
+	if errors.Is(err, &Error{Status: http.StatusBadRequest}) {
+		return fmt.Errorf("%w: it denies a size that it has signed: %v", ErrFork, err)
+	}
+	if err != nil {
+		return err
+	}
+	return newer.Extends(older, a.body)
+}

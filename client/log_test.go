@@ -1,0 +1,120 @@
+package client_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/translog/logtest"
+)
+
+func header(i int) store.Header {
+	f := proved()
+	return store.Header{
+		Key: store.Key{Tenant: "alice", ID: f.requests[i].ID}, Model: f.card.Commitment(),
+		InputCommitment: f.batch.Entries[i].InputCommitment, Fingerprint: f.requests[i].Fingerprint(),
+	}
+}
+
+// decide logs the results of some requests, each in a segment of its own.
+func decide(h *logtest.History, requests ...int) *logtest.History {
+	h.Card = proved().card
+	for _, i := range requests {
+		h.Add(time.Now(), proved().batch.Bytes(), store.Outcome{Header: header(i), Row: i})
+	}
+	return h
+}
+
+// logging is a gateway that serves a history's log. lie may answer a call in its place.
+func logging(t *testing.T, h *logtest.History, lie func(http.ResponseWriter, *http.Request) bool) string {
+	log := h.Log()
+	g := &gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		ctx, id := r.Context(), strings.Split(strings.TrimPrefix(r.URL.Path, "/v1/requests/"), "/")[0]
+		switch {
+		case lie != nil && lie(w, r):
+		case r.Method == http.MethodPut:
+			h := header(must(strconv.Atoi(id)))
+			w.WriteHeader(http.StatusAccepted)
+			acceptance := string(must(log.Acceptance(ctx, store.Status{Header: h})))
+			json.NewEncoder(w).Encode(api.Outcome{ID: id, ModelCommitment: h.Model, InputCommitment: h.InputCommitment, Acceptance: acceptance})
+		case strings.HasSuffix(r.URL.Path, "/inclusion"):
+			for _, s := range h.Segments {
+				if key := s.Outcomes[0].Header.Key; key.ID == id {
+					w.Write(must(log.Inclusion(ctx, s.Number, key)))
+				}
+			}
+		case r.URL.Path == "/v1/consistency":
+			from, to := must(strconv.ParseUint(r.FormValue("from"), 10, 64)), must(strconv.ParseUint(r.FormValue("to"), 10, 64))
+			if to > h.Size() {
+				w.WriteHeader(http.StatusBadRequest)
+			} else {
+				w.Write(must(log.Consistency(ctx, from, to)))
+			}
+		default:
+			return false
+		}
+		return true
+	}}
+	return g.start(t)
+}
+
+func watching(url string, checkpoint []byte) *client.Client {
+	return must(client.New(client.Config{
+		Gateways: []string{url}, Tenant: "alice", Pinned: pins(), Unsalted: true,
+		LogKey: logtest.PublicKey, Checkpoint: checkpoint, Patience: time.Second,
+	}))
+}
+
+func TestTheClientKeepsItsLargestCheckpoint(t *testing.T) {
+	h := decide(logtest.New(), 0, 1, 2, 3, 4)
+	c := watching(logging(t, h, nil), nil)
+	for _, i := range []int{1, 3, 0, 3} {
+		if r := must(c.Score(t.Context(), proved().requests[i])); r.Logged.Segment != int64(i+1) {
+			t.Errorf("request %d is logged as %+v", i, r.Logged)
+		}
+	}
+	if want := must(h.Log().Checkpoint(t.Context(), 4)); !bytes.Equal(c.Checkpoint(), want) {
+		t.Errorf("the checkpoint is %s", c.Checkpoint())
+	}
+}
+
+func TestNoResultIsAcceptedFromAnotherHistory(t *testing.T) {
+	h := decide(logtest.New(), 0, 1, 2)
+	kept := must(h.Log().Checkpoint(t.Context(), 3))
+	restored, unlogged, misnamed := decide(h.Fork(3), 7), decide(h.Fork(3), 6), decide(h.Fork(3), 7)
+	restored.Era.Counter++
+	misnamed.Segments[3].Outcomes[0].Header.Fingerprint[0]++
+	refuse := func(path string, code int) func(http.ResponseWriter, *http.Request) bool {
+		return func(w http.ResponseWriter, r *http.Request) bool {
+			return strings.HasSuffix(r.URL.Path, path) && answering(code)(w, r)
+		}
+	}
+	for name, c := range map[string]struct {
+		url  string
+		want error
+	}{
+		"the true history":         {logging(t, decide(h.Fork(3), 7), nil), nil},
+		"a longer fork":            {logging(t, decide(h.Fork(2), 5, 7), nil), client.ErrFork},
+		"two roots for one size":   {logging(t, decide(h.Fork(2), 7), nil), client.ErrFork},
+		"a shorter fork":           {logging(t, decide(h.Fork(1), 7), nil), client.ErrFork},
+		"a fork that never proves": {logging(t, decide(h.Fork(2), 5, 7), refuse("consistency", 503)), client.ErrUnreachable},
+		"a restore":                {logging(t, restored, nil), client.ErrNewIncarnation},
+		"a receipt made offline":   {logging(t, unlogged, nil), client.ErrUnverified},
+		"another fingerprint":      {logging(t, misnamed, nil), client.ErrUnverified},
+		"an unsigned 202":          {new(gateway).start(t), client.ErrUnverified},
+	} {
+		watcher := watching(c.url, kept)
+		_, err := watcher.Score(t.Context(), proved().requests[7])
+		if !errors.Is(err, c.want) || err != nil && !bytes.Equal(watcher.Checkpoint(), kept) {
+			t.Errorf("%s: %v; want %v", name, err, c.want)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
+)
+
+// ReadCheckpoint takes a signed checkpoint, or an inclusion file for the sake of its checkpoint.
+func ReadCheckpoint(key *logproof.Key, file []byte) (logproof.Checkpoint, error) {
+	if !logproof.IsInclusion(file) {
+		return key.OpenCheckpoint(file)
+	}
+	in, err := logproof.ParseInclusion(file)
+	if err != nil {
+		return logproof.Checkpoint{}, err
+	}
+	return in.Verify(key)
+}
+
+// ReadAcceptances takes the body of a 202 on each line. It believes only what is signed.
+func ReadAcceptances(key *logproof.Key, file []byte) (all []logproof.Acceptance, _ error) {
+	number := 0
+	for line := range bytes.Lines(file) {
+		number++
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		var body struct{ Acceptance string }
+		if err := json.Unmarshal(line, &body); err != nil {
+			return nil, fmt.Errorf("line %d: %w", number, err)
+		}
+		a, err := key.OpenAcceptance([]byte(body.Acceptance))
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", number, err)
+		}
+		all = append(all, a)
+	}
+	return all, nil
+}
+
+// promises are the acceptances whose outcomes an audit has yet to meet.
+type promises map[store.Key][]logproof.Acceptance
+
+func keyOf(a logproof.Acceptance) store.Key { return store.Key{Tenant: a.Tenant, ID: a.ID} }
+
+func (p promises) meet(report *Report, number uint64, h store.Header) {
+	for _, a := range p[h.Key] {
+		if a.Model != h.Model || a.InputCommitment != h.InputCommitment {
+			report.problem("segment %d: request %q of %q has an outcome for another input or model than was accepted", number, a.ID, a.Tenant)
+		} else {
+			report.Acceptances++
+		}
+	}
+	delete(p, h.Key)
+}
+
+// reportUnmet excuses nothing for a restore, nor for being recent: the reader can see the time.
+func (p promises) reportUnmet(report *Report, all []logproof.Acceptance) {
+	for _, a := range all {
+		if p[keyOf(a)] != nil {
+			report.problem("request %q of %q was accepted at %s, and has no outcome", a.ID, a.Tenant, a.Time.Format(time.RFC3339))
+		}
+		delete(p, keyOf(a))
+	}
+}

@@ -1,0 +1,81 @@
+package submit
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
+)
+
+// The files that a folder has for the sake of the transparency log.
+const (
+	// CheckpointFile is the latest checkpoint that a run has accepted. The next run goes on from it.
+	CheckpointFile = "checkpoint"
+	// AcceptancesFile has the 202 of each request that was accepted, and that a run ended without
+	// a result for. An audit can hold the operator to them.
+	AcceptancesFile = "acceptances.jsonl"
+)
+
+// readCheckpoint gives the client the folder's checkpoint. If it is to be dropped it is only set
+// aside, since it may be evidence.
+func (r *run) readCheckpoint() (err error) {
+	if r.Config.LogKey == "" {
+		return nil
+	}
+	r.logKey, err = logproof.ParseKey(r.Config.LogKey)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(r.Out, CheckpointFile)
+	signed, err := os.ReadFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case r.AcceptNewLog:
+		sum := sha256.Sum256(signed)
+		return os.Rename(path, fmt.Sprintf("%s-before-%x", path, sum[:4]))
+	}
+	if _, err := r.logKey.OpenCheckpoint(signed); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	r.Config.Checkpoint = signed
+	return nil
+}
+
+// saveCheckpoint must come before any result under a new checkpoint is kept. It needs r.mu.
+func (r *run) saveCheckpoint() error {
+	signed := r.client.Checkpoint()
+	if bytes.Equal(signed, r.Config.Checkpoint) {
+		return nil
+	}
+	if err := durable.WriteFile(filepath.Join(r.Out, CheckpointFile), signed); err != nil {
+		return err
+	}
+	r.Config.Checkpoint = signed
+	return nil
+}
+
+// saveAcceptances adds those that still have no result to the folder's.
+func (r *run) saveAcceptances() error {
+	if len(r.acceptances) == 0 {
+		return nil
+	}
+	path := filepath.Join(r.Out, AcceptancesFile)
+	old, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	lines := slices.AppendSeq(slices.Collect(bytes.Lines(old)), maps.Values(r.acceptances))
+	slices.SortFunc(lines, bytes.Compare)
+	return durable.WriteFile(path, slices.CompactFunc(lines, bytes.Equal)...)
+}

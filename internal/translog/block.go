@@ -1,0 +1,131 @@
+// Package translog makes the transparency log of docs/log.md out of the segments of outcomes.
+//
+// It promises that every hash is a function of the committed segments alone, so that any gateway
+// signs the same root for a size, and an audit can compute it again. It may import store and receipt.
+package translog
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
+)
+
+// Cards returns the card whose hash is a model commitment.
+type Cards func(ctx context.Context, model receipt.Digest) (*receipt.Card, error)
+
+// A Block is a segment as the log has it: its entry, and the tree of its outcomes. That has a leaf
+// for each row of its batch, in the rows' order, and then one for each failure.
+type Block struct {
+	Entry logproof.Entry
+
+	records [][]byte
+	tree    Tree
+	places  map[store.Key]uint32
+}
+
+// NewBlock fails only if a card can't be had. A result that is not in the segment's batch gets no
+// leaf, and is for an audit to report: one bad segment must not stop the log.
+func NewBlock(ctx context.Context, s *store.Segment, cards Cards) (*Block, error) {
+	b := &Block{Entry: logproof.Entry{Time: s.Time, Incarnation: s.Era.Counter}, places: map[store.Key]uint32{}}
+	if err := b.addRows(ctx, s, cards); err != nil {
+		return nil, err
+	}
+	b.addFailures(s)
+	for _, record := range b.records {
+		b.tree.Append(tlog.RecordHash(record))
+	}
+	b.Entry.Leaves, b.Entry.Root = uint32(len(b.records)), b.tree.Root(b.tree.Size())
+	return b, nil
+}
+
+// nonce is that of the i-th row, or else of the i-th outcome.
+func nonce(s *store.Segment, kind string, i int) logproof.Nonce {
+	b := append([]byte("sliceproof log "+kind), s.Seed[:]...)
+	return sha256.Sum256(binary.LittleEndian.AppendUint32(b, uint32(i)))
+}
+
+// addRows makes padding of any row that decides nothing, though it may hold a request that had an
+// outcome already. Otherwise the log could hide a second score for that request.
+func (b *Block) addRows(ctx context.Context, s *store.Segment, cards Cards) error {
+	first := slices.IndexFunc(s.Outcomes, func(o store.Outcome) bool { return o.Failure == "" })
+	batch, err := receipt.ParseBatch(s.Payload)
+	if first < 0 || err != nil {
+		return nil
+	}
+	model := s.Outcomes[first].Header.Model
+	card, err := cards(ctx, model)
+	if err != nil {
+		return err
+	}
+	b.Entry.Seal, b.records = sha256.Sum256(batch.Proof), make([][]byte, batch.Rows)
+	tree := batch.Tree(card)
+	for _, o := range s.Outcomes {
+		if o.Failure != "" || o.Row < 0 || o.Row >= len(batch.Entries) {
+			continue
+		}
+		r, h := tree.Receipt(o.Row), o.Header
+		if h.Model == model && h.Key.Tenant == r.Entry.Tenant && h.Key.ID == r.Entry.ID {
+			b.records[r.Row] = logproof.ResultRecord(nonce(s, "row", r.Row), h.Fingerprint, model, r.Own())
+			b.places[h.Key] = uint32(r.Row)
+		}
+	}
+	for row, record := range b.records {
+		if record == nil {
+			b.records[row] = logproof.PaddingRecord(nonce(s, "row", row))
+		}
+	}
+	return nil
+}
+
+// addFailures sorts the failures by their records, which begin with their nonces. So a place says
+// nothing of when a request came.
+func (b *Block) addFailures(s *store.Segment) {
+	type leaf struct {
+		key    store.Key
+		record []byte
+	}
+	var leaves []leaf
+	for i, o := range s.Outcomes {
+		if o.Failure == "" {
+			continue
+		}
+		h := o.Header
+		f := logproof.Failure{
+			Fingerprint: h.Fingerprint, Model: h.Model, InputCommitment: h.InputCommitment,
+			Tenant: h.Key.Tenant, ID: h.Key.ID, Reason: o.Failure,
+		}
+		leaves = append(leaves, leaf{h.Key, f.Record(nonce(s, "failure", i))})
+	}
+	slices.SortFunc(leaves, func(a, b leaf) int { return bytes.Compare(a.record, b.record) })
+	for _, l := range leaves {
+		b.places[l.key] = uint32(len(b.records))
+		b.records = append(b.records, l.record)
+	}
+}
+
+// Leaf returns the leaf of a request's outcome, if the block has one.
+func (b *Block) Leaf(key store.Key) (logproof.Leaf, bool) {
+	place, ok := b.places[key]
+	if !ok {
+		return logproof.Leaf{}, false
+	}
+	path, _ := tlog.ProveRecord(b.tree.Size(), int64(place), &b.tree) // the tree has every hash
+	return logproof.Leaf{Place: place, Record: b.records[place], Path: path}, true
+}
+
+// Hash is that of the block's entry, as a leaf of the log.
+func (b *Block) Hash() tlog.Hash { return tlog.RecordHash(b.Entry.Record()) }
+
+// size estimates the block's bytes.
+func (b *Block) size() int {
+	const perLeaf = 320 // a record, two hashes and a key
+	return 512 + perLeaf*len(b.records)
+}

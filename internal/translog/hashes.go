@@ -1,0 +1,95 @@
+package translog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// A gateway keeps nothing, and can't read years of segments when it starts. So whoever first computes the
+// hash of a subtree of 2^notedLevel entries or more leaves it with the stores, as a note. Any hash then
+// takes one note, or fewer than 2^notedLevel segments. A note that is lost is only computed again.
+const notedLevel = 5
+
+// A subtree is the 2^level entries from index·2^level on.
+type subtree struct {
+	level int
+	index int64
+}
+
+// reader reads the log's hashes, all of which must be of committed segments.
+func (l *Log) reader(ctx context.Context) tlog.HashReaderFunc {
+	return func(indexes []int64) (hashes []tlog.Hash, _ error) {
+		for _, i := range indexes {
+			level, index := tlog.SplitStoredHashIndex(i)
+			h, err := l.hash(ctx, subtree{level, index})
+			if err != nil {
+				return nil, err
+			}
+			hashes = append(hashes, h)
+		}
+		return hashes, nil
+	}
+}
+
+func (l *Log) hash(ctx context.Context, s subtree) (h tlog.Hash, err error) {
+	h, ok := l.hashes.Get(s)
+	switch {
+	case ok:
+		return h, nil
+	case s.level == 0:
+		h, err = l.entryHash(ctx, uint64(s.index+1))
+	case s.level < notedLevel:
+		h, err = l.hashHalves(ctx, s)
+	default:
+		h, err = l.notedHash(ctx, s)
+	}
+	if err == nil {
+		l.hashes.Add(s, h)
+	}
+	return h, err
+}
+
+func (l *Log) entryHash(ctx context.Context, segment uint64) (tlog.Hash, error) {
+	b, err := l.block(ctx, segment)
+	if err != nil {
+		return tlog.Hash{}, err
+	}
+	return b.Hash(), nil
+}
+
+func (l *Log) hashHalves(ctx context.Context, s subtree) (tlog.Hash, error) {
+	left, err := l.hash(ctx, subtree{s.level - 1, 2 * s.index})
+	if err != nil {
+		return tlog.Hash{}, err
+	}
+	right, err := l.hash(ctx, subtree{s.level - 1, 2*s.index + 1})
+	return tlog.NodeHash(left, right), err
+}
+
+// notedHash names its note by the hash of the subtree's last segment, which fixes all those before
+// it. So a note from a history that was abandoned in a restore is never read.
+func (l *Log) notedHash(ctx context.Context, s subtree) (tlog.Hash, error) {
+	last, err := l.stores.Segment(ctx, uint64(s.index+1)<<s.level)
+	if err != nil {
+		return tlog.Hash{}, err
+	}
+	_, head := last.Encode()
+	name := fmt.Sprintf("log-%d-%x", s.level, head.Hash)
+	noted, err := l.stores.Note(ctx, store.Digest{}, name)
+	if err == nil && len(noted) == tlog.HashSize {
+		return tlog.Hash(noted), nil
+	}
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return tlog.Hash{}, err
+	}
+	h, err := l.hashHalves(ctx, s)
+	if err == nil {
+		l.stores.PutNote(ctx, store.Digest{}, name, h[:]) // if that fails, the next gateway to need it tries again
+	}
+	return h, err
+}

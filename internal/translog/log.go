@@ -1,0 +1,134 @@
+package translog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/sliceproof/sliceproof/internal/cache"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
+)
+
+// Stores is what a Log needs of a store.Store.
+type Stores interface {
+	Incarnation(ctx context.Context) (store.Incarnation, error)
+	Segment(ctx context.Context, number uint64) (*store.Segment, error)
+	Note(ctx context.Context, model store.Digest, name string) ([]byte, error)
+	PutNote(ctx context.Context, model store.Digest, name string, data []byte) error
+}
+
+// A Log holds at most 32 MiB.
+const (
+	blockCacheBytes = 28 << 20
+	keptHashes      = 1 << 14
+	blockTime       = 30 * time.Second // to read a segment and its card
+)
+
+// ErrNoLeaf means that a segment does not hold the outcome that it is said to.
+var ErrNoLeaf = errors.New("the segment has no leaf for that request")
+
+// A Log signs checkpoints and acceptances, and makes proofs. It is safe for concurrent use, and is for
+// one incarnation of the stores. Every size and segment that it is given must have been committed.
+type Log struct {
+	stores Stores
+	cards  Cards
+	signer note.Signer
+
+	blocks *cache.Cache[uint64, *Block]
+	hashes *lru.Cache[subtree, tlog.Hash]
+}
+
+// New returns a log that signs with a private key in package note's form.
+func New(stores Stores, cards Cards, privateKey string) (*Log, error) {
+	signer, err := note.NewSigner(privateKey)
+	if err != nil {
+		return nil, fmt.Errorf("the log's signing key: %w", err)
+	}
+	hashes, _ := lru.New[subtree, tlog.Hash](keptHashes) // fails only for a size below one
+	return &Log{stores, cards, signer, cache.New[uint64, *Block](blockCacheBytes, blockTime), hashes}, nil
+}
+
+func (l *Log) origin(ctx context.Context) (string, error) {
+	era, err := l.stores.Incarnation(ctx)
+	return fmt.Sprintf("%s/%d-%016x", l.signer.Name(), era.Counter, era.ID), err
+}
+
+func (l *Log) block(ctx context.Context, segment uint64) (*Block, error) {
+	return l.blocks.Get(ctx, segment, func(ctx context.Context) (*Block, int, error) {
+		s, err := l.stores.Segment(ctx, segment)
+		if err != nil {
+			return nil, 0, err
+		}
+		b, err := NewBlock(ctx, s, l.cards)
+		if err != nil {
+			return nil, 0, err
+		}
+		return b, b.size(), nil
+	})
+}
+
+// Cached says whether a segment's inclusion files are likely to need no call to the stores.
+func (l *Log) Cached(segment uint64) bool { return l.blocks.Has(segment) }
+
+// Checkpoint returns the signed checkpoint of the first so many segments.
+func (l *Log) Checkpoint(ctx context.Context, size uint64) ([]byte, error) {
+	origin, err := l.origin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	root, err := tlog.TreeHash(int64(size), l.reader(ctx))
+	if err != nil {
+		return nil, err
+	}
+	return logproof.Checkpoint{Origin: origin, Size: int64(size), Root: root}.Sign(l.signer)
+}
+
+// Consistency returns the proof that the tree of one size extends that of a smaller or equal one.
+func (l *Log) Consistency(ctx context.Context, from, to uint64) ([]byte, error) {
+	if from == 0 {
+		return nil, nil
+	}
+	proof, err := tlog.ProveTree(int64(to), int64(from), l.reader(ctx))
+	return logproof.FormatHashes(proof), err
+}
+
+// Inclusion returns the inclusion file of a request that a segment decides. Its checkpoint ends with
+// that segment, so within an incarnation its bytes are always the same, and a batch's files share it.
+func (l *Log) Inclusion(ctx context.Context, segment uint64, key store.Key) ([]byte, error) {
+	b, err := l.block(ctx, segment)
+	if err != nil {
+		return nil, err
+	}
+	leaf, ok := b.Leaf(key)
+	if !ok {
+		return nil, ErrNoLeaf
+	}
+	in := logproof.Inclusion{Leaf: leaf, Entry: b.Entry, Index: int64(segment - 1)}
+	in.Proof, err = tlog.ProveRecord(int64(segment), in.Index, l.reader(ctx))
+	if err != nil {
+		return nil, err
+	}
+	in.Checkpoint, err = l.Checkpoint(ctx, segment)
+	if err != nil {
+		return nil, err
+	}
+	return in.Bytes(), nil
+}
+
+// Acceptance returns the signed word that a request is open.
+func (l *Log) Acceptance(ctx context.Context, open store.Status) ([]byte, error) {
+	origin, err := l.origin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	h := open.Header
+	return logproof.Acceptance{
+		Origin: origin, Time: open.Accepted, Tenant: h.Key.Tenant, ID: h.Key.ID, Model: h.Model, InputCommitment: h.InputCommitment,
+	}.Sign(l.signer)
+}

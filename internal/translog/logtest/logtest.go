@@ -1,0 +1,106 @@
+// Package logtest is a history of segments in memory, for the tests of the transparency log and
+// of those who check it. Only tests may import it.
+package logtest
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/translog"
+	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
+)
+
+// SigningKey and PublicKey are those of every History's log, and Key is PublicKey parsed.
+var (
+	SigningKey, PublicKey, _ = note.GenerateKey(rand.Reader, "sliceproof/test")
+	Key, _                   = logproof.ParseKey(PublicKey)
+)
+
+// A History is what the stores hold. An operator may write whatever it likes in one.
+type History struct {
+	Segments []*store.Segment
+	Era      store.Incarnation
+	// Card is that of every result.
+	Card *receipt.Card
+	// Reads counts the calls of Segment.
+	Reads atomic.Int64
+
+	notes *sync.Map
+}
+
+// New returns an empty history.
+func New() *History { return &History{Era: store.Incarnation{Counter: 1}, notes: new(sync.Map)} }
+
+// Fork returns a history that has h's first segments, and shares its notes.
+func (h *History) Fork(segments int) *History {
+	return &History{Segments: slices.Clone(h.Segments[:segments]), Era: h.Era, Card: h.Card, notes: h.notes}
+}
+
+// Log returns a log that remembers nothing, as that of a gateway that has just started.
+func (h *History) Log() *translog.Log {
+	cards := func(context.Context, receipt.Digest) (*receipt.Card, error) { return h.Card, nil }
+	log, _ := translog.New(h, cards, SigningKey)
+	return log
+}
+
+// Size counts the segments.
+func (h *History) Size() uint64 { return uint64(len(h.Segments)) }
+
+// Add appends a segment.
+func (h *History) Add(when time.Time, payload []byte, outcomes ...store.Outcome) *History {
+	s := &store.Segment{Number: h.Size() + 1, Time: when, Era: h.Era, Outcomes: outcomes, Payload: payload}
+	rand.Read(s.Seed[:])
+	if len(h.Segments) > 0 {
+		_, parent := h.Segments[len(h.Segments)-1].Encode()
+		s.Parent = parent.Hash
+	}
+	h.Segments = append(h.Segments, s)
+	return h
+}
+
+// Fail appends the failures of some of a tenant's requests.
+func (h *History) Fail(when time.Time, tenant string, ids ...string) *History {
+	var outcomes []store.Outcome
+	for _, id := range ids {
+		outcomes = append(outcomes, store.Outcome{Header: store.Header{Key: store.Key{Tenant: tenant, ID: id}}, Failure: "too late"})
+	}
+	return h.Add(when, nil, outcomes...)
+}
+
+// Segment is as in store.Store, and so are the rest.
+func (h *History) Segment(_ context.Context, number uint64) (*store.Segment, error) {
+	h.Reads.Add(1)
+	if number < 1 || number > h.Size() {
+		return nil, store.ErrNotFound
+	}
+	return h.Segments[number-1], nil
+}
+
+func (h *History) Incarnation(context.Context) (store.Incarnation, error) { return h.Era, nil }
+
+func (h *History) Part(context.Context, store.Digest, string) ([]byte, error) {
+	if h.Card == nil {
+		return nil, store.ErrNotFound
+	}
+	return h.Card.Bytes(), nil
+}
+
+func (h *History) Note(_ context.Context, _ store.Digest, name string) ([]byte, error) {
+	if data, ok := h.notes.Load(name); ok {
+		return data.([]byte), nil
+	}
+	return nil, store.ErrNotFound
+}
+
+func (h *History) PutNote(_ context.Context, _ store.Digest, name string, data []byte) error {
+	h.notes.Store(name, data)
+	return nil
+}

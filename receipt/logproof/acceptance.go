@@ -1,0 +1,50 @@
+package logproof
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// acceptanceHeader is no origin, so that no reader takes an acceptance for a checkpoint.
+const acceptanceHeader = "sliceproof acceptance v1"
+
+// An Acceptance is the operator's signed word that a request was recorded. If the log never
+// gives it an outcome, its tenant can hold that against the operator.
+type Acceptance struct {
+	Origin                 string
+	Time                   time.Time
+	Tenant, ID             string
+	Model, InputCommitment receipt.Digest
+}
+
+// Sign returns the acceptance as a signed note.
+func (a Acceptance) Sign(signer note.Signer) ([]byte, error) {
+	if err := errors.Join(receipt.CheckTenant(a.Tenant), receipt.CheckID(a.ID)); err != nil {
+		return nil, err // or one of them could hold a line of its own
+	}
+	text := fmt.Sprintf("%s\n%s\n%s\n%s\n%s\n%v\n%v\n",
+		acceptanceHeader, a.Origin, a.Time.UTC().Format(time.RFC3339Nano), a.Tenant, a.ID, a.Model, a.InputCommitment)
+	return note.Sign(&note.Note{Text: text}, signer)
+}
+
+// OpenAcceptance inverts Sign.
+func (k *Key) OpenAcceptance(signed []byte) (Acceptance, error) {
+	lines, err := k.open(signed, 1)
+	if err != nil {
+		return Acceptance{}, fmt.Errorf("the acceptance: %w", err)
+	}
+	if len(lines) == 7 && lines[0] == acceptanceHeader {
+		at, badTime := time.Parse(time.RFC3339Nano, lines[2])
+		model, badModel := receipt.ParseDigest(lines[5])
+		input, badInput := receipt.ParseDigest(lines[6])
+		if errors.Join(badTime, badModel, badInput) == nil {
+			return Acceptance{lines[1], at, lines[3], lines[4], model, input}, nil
+		}
+	}
+	return Acceptance{}, fmt.Errorf("the acceptance: %w", ErrMalformed)
+}

@@ -1,0 +1,126 @@
+// Package logproof is the public format of the network's transparency log, and its verifier.
+//
+// A receipt shows that a score is right. The log shows that it is the score that the network
+// gave, and that none was left out. It has an entry for each segment of outcomes, and each entry has
+// the root of a tree with a leaf for each outcome. Both trees are those of RFC 6962, and checkpoints and
+// inclusion files are in C2SP's formats. docs/log.md specifies all of it.
+//
+// Of the project, the package imports only receipt, and it builds for WebAssembly.
+package logproof
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+var (
+	// ErrMalformed rejects a file that is not what it should be.
+	ErrMalformed = errors.New("not well formed")
+	// ErrSignature rejects a note that the log's key did not sign.
+	ErrSignature = errors.New("not signed by the log's key")
+	// ErrFork says that two signed checkpoints can't be of one history. Together they are
+	// evidence against the operator, so keep both.
+	ErrFork = errors.New("the log has been forked or rewritten")
+)
+
+// A Key verifies what one cluster's log signs. It is public.
+type Key struct{ verifier note.Verifier }
+
+// ParseKey reads a verifier key, such as log_key in cluster.json.
+func ParseKey(text string) (*Key, error) {
+	verifier, err := note.NewVerifier(strings.TrimSpace(text))
+	if err != nil {
+		return nil, fmt.Errorf("the log's key: %w", err)
+	}
+	return &Key{verifier}, nil
+}
+
+// open returns the lines of a note that k signed. The line numbered origin must name an
+// incarnation of k's log, which is the key's name, a slash and more.
+func (k *Key) open(signed []byte, origin int) ([]string, error) {
+	n, err := note.Open(signed, note.VerifierList(k.verifier))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrSignature, err)
+	}
+	lines := strings.Split(strings.TrimSuffix(n.Text, "\n"), "\n")
+	if len(lines) <= origin || !strings.HasPrefix(lines[origin], k.verifier.Name()+"/") {
+		return nil, fmt.Errorf("%w: it does not name the log as its origin", ErrMalformed)
+	}
+	return lines, nil
+}
+
+// A Checkpoint fixes the log up to some size (c2sp.org/tlog-checkpoint).
+type Checkpoint struct {
+	// Origin names the cluster and its incarnation. A restore from a backup begins a new one, since
+	// a log must never sign two histories.
+	Origin string    `json:"origin"`
+	Size   int64     `json:"size"`
+	Root   tlog.Hash `json:"root"`
+}
+
+// Sign returns the checkpoint as a signed note.
+func (c Checkpoint) Sign(signer note.Signer) ([]byte, error) {
+	return note.Sign(&note.Note{Text: fmt.Sprintf("%s\n%d\n%v\n", c.Origin, c.Size, c.Root)}, signer)
+}
+
+// OpenCheckpoint inverts Sign.
+func (k *Key) OpenCheckpoint(signed []byte) (Checkpoint, error) {
+	lines, err := k.open(signed, 0)
+	if err != nil {
+		return Checkpoint{}, fmt.Errorf("the checkpoint: %w", err)
+	}
+	if len(lines) == 3 {
+		size, badSize := parseIndex(lines[1])
+		root, badRoot := tlog.ParseHash(lines[2])
+		if badSize == nil && badRoot == nil {
+			return Checkpoint{lines[0], size, root}, nil
+		}
+	}
+	return Checkpoint{}, fmt.Errorf("the checkpoint: %w", ErrMalformed)
+}
+
+// parseIndex reads a decimal number with no sign or leading zero. Package tlog overflows on one near 2^63.
+func parseIndex(text string) (int64, error) {
+	n, err := strconv.ParseUint(text, 10, 56)
+	if err != nil || strconv.FormatUint(n, 10) != text {
+		return 0, ErrMalformed
+	}
+	return int64(n), nil
+}
+
+// Extends returns ErrFork unless the proof shows that c's tree begins with old's, which is no
+// larger. The proof is a hash in base64 on each line. It does not compare the origins.
+func (c Checkpoint) Extends(old Checkpoint, proof []byte) error {
+	hashes, err := parseHashes(string(proof))
+	if err == nil && old.Size > 0 {
+		err = tlog.CheckTree(hashes, c.Size, c.Root, old.Size, old.Root)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: its tree of size %d does not extend that of size %d: %w", ErrFork, c.Size, old.Size, err)
+	}
+	return nil
+}
+
+// FormatHashes writes a hash in base64 on each line.
+func FormatHashes(hashes []tlog.Hash) (text []byte) {
+	for _, h := range hashes {
+		text = fmt.Appendf(text, "%v\n", h)
+	}
+	return text
+}
+
+func parseHashes(text string) (hashes []tlog.Hash, _ error) {
+	for line := range strings.Lines(text) {
+		h, err := tlog.ParseHash(strings.TrimSuffix(line, "\n"))
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+		}
+		hashes = append(hashes, h)
+	}
+	return hashes, nil
+}

@@ -1,0 +1,152 @@
+package logproof
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+const inclusionHeader = "c2sp.org/tlog-proof@v1\n"
+
+// MaxInclusionSize bounds an inclusion file, so that a reader knows when to stop.
+const MaxInclusionSize = 64 << 10
+
+// ErrNotIncluded rejects an inclusion file whose paths don't lead to its checkpoint, or that is
+// for another outcome.
+var ErrNotIncluded = errors.New("the log is not shown to hold it")
+
+// An Inclusion shows that the log holds one outcome. Its file is a c2sp.org/tlog-proof of the entry,
+// with the entry and the leaf as its extra data. It is apart from the receipt, whose bytes never change.
+//
+// By itself it shows only that the operator signed that history. Comparing its checkpoint with
+// others' is what exposes a fork.
+type Inclusion struct {
+	Leaf
+	Entry Entry
+	Index int64 // of the entry, which is its segment's number less one
+	Proof tlog.RecordProof
+	// Checkpoint is signed.
+	Checkpoint []byte
+}
+
+// A Leaf is an outcome's record, and its path to its entry's root.
+type Leaf struct {
+	Place  uint32
+	Record []byte
+	Path   tlog.RecordProof
+}
+
+// Bytes encodes the leaf.
+func (l Leaf) Bytes() []byte {
+	b := binary.LittleEndian.AppendUint32(nil, l.Place)
+	b = append(binary.LittleEndian.AppendUint32(b, uint32(len(l.Record))), l.Record...)
+	for _, h := range l.Path {
+		b = append(b, h[:]...)
+	}
+	return b
+}
+
+// ParseLeaf inverts Bytes.
+func ParseLeaf(b []byte) (Leaf, error) {
+	if len(b) < 8 || uint64(binary.LittleEndian.Uint32(b[4:])) > uint64(len(b)-8) {
+		return Leaf{}, ErrMalformed
+	}
+	end := 8 + int(binary.LittleEndian.Uint32(b[4:]))
+	if (len(b)-end)%tlog.HashSize != 0 {
+		return Leaf{}, ErrMalformed
+	}
+	l := Leaf{Place: binary.LittleEndian.Uint32(b), Record: b[8:end]}
+	for h := range slices.Chunk(b[end:], tlog.HashSize) {
+		l.Path = append(l.Path, tlog.Hash(h))
+	}
+	return l, nil
+}
+
+// Bytes encodes the file.
+func (in *Inclusion) Bytes() []byte {
+	extra := base64.StdEncoding.EncodeToString(append(in.Entry.Record(), in.Leaf.Bytes()...))
+	return fmt.Appendf(nil, "%sextra %s\nindex %d\n%s\n%s", inclusionHeader, extra, in.Index, FormatHashes(in.Proof), in.Checkpoint)
+}
+
+// IsInclusion says whether a file begins as an inclusion file does.
+func IsInclusion(file []byte) bool { return bytes.HasPrefix(file, []byte(inclusionHeader)) }
+
+// ParseInclusion inverts Bytes, accepts no other spelling, and verifies nothing.
+func ParseInclusion(file []byte) (*Inclusion, error) {
+	proof, checkpoint, _ := strings.Cut(strings.TrimPrefix(string(file), inclusionHeader+"extra "), "\n\n")
+	extra, proof, _ := strings.Cut(proof+"\n", "\nindex ")
+	index, proof, _ := strings.Cut(proof, "\n")
+	decoded, badExtra := base64.StdEncoding.DecodeString(extra)
+	entry, rest, ok := cutEntry(decoded)
+	leaf, badLeaf := ParseLeaf(rest)
+	n, badIndex := parseIndex(index)
+	hashes, badProof := parseHashes(proof)
+	in := &Inclusion{leaf, entry, n, hashes, []byte(checkpoint)}
+	if !ok || errors.Join(badExtra, badLeaf, badIndex, badProof) != nil || !bytes.Equal(in.Bytes(), file) {
+		return nil, fmt.Errorf("the inclusion file is %w", ErrMalformed)
+	}
+	return in, nil
+}
+
+// Verify checks that the leaf's record is under the file's checkpoint, and returns that.
+func (in *Inclusion) Verify(k *Key) (Checkpoint, error) {
+	c, err := k.OpenCheckpoint(in.Checkpoint)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	err = errors.Join(
+		tlog.CheckRecord(in.Path, int64(in.Entry.Leaves), in.Entry.Root, int64(in.Place), tlog.RecordHash(in.Record)),
+		tlog.CheckRecord(in.Proof, c.Size, c.Root, in.Index, tlog.RecordHash(in.Entry.Record())))
+	if err != nil {
+		return Checkpoint{}, fmt.Errorf("%w: a path does not lead to its root", ErrNotIncluded)
+	}
+	return c, nil
+}
+
+// A Logged is what an inclusion file proves of a receipt.
+type Logged struct {
+	Checkpoint Checkpoint `json:"checkpoint"`
+	// Segment counts from 1. Time is the operator's word, which can't be changed once a checkpoint is out.
+	Segment int64     `json:"segment"`
+	Time    time.Time `json:"time"`
+}
+
+// VerifyReceipt checks that an inclusion file is for these very bytes of a receipt and, unless
+// fingerprint is nil, for that request. It does not verify the receipt itself.
+func (k *Key) VerifyReceipt(inclusion, file []byte, fingerprint *receipt.Digest) (*Logged, error) {
+	in, err := ParseInclusion(inclusion)
+	if err != nil {
+		return nil, err
+	}
+	c, err := in.Verify(k)
+	if err != nil {
+		return nil, err
+	}
+	_, own, seal, badReceipt := receipt.Split(file)
+	model, badCard := receipt.NamedModel(file)
+	if err := errors.Join(badReceipt, badCard); err != nil {
+		return nil, err
+	}
+	fields, isResult := bytes.CutPrefix(in.Record, []byte(resultPrefix))
+	if !isResult || len(fields) < 64 {
+		return nil, fmt.Errorf("%w: the outcome in the inclusion file is no result", ErrNotIncluded)
+	}
+	nonce, logged := Nonce(fields), receipt.Digest(fields[32:])
+	if !bytes.Equal(in.Record, ResultRecord(nonce, logged, model, own)) || in.Entry.Seal != sha256.Sum256(seal) {
+		return nil, fmt.Errorf("%w: the inclusion file is for another receipt", ErrNotIncluded)
+	}
+	if fingerprint != nil && *fingerprint != logged {
+		return nil, fmt.Errorf("%w: the log has it for another request", ErrNotIncluded)
+	}
+	return &Logged{c, in.Index + 1, in.Entry.Time}, nil
+}
