@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 	"github.com/sliceproof/sliceproof/internal/zk/soundness"
@@ -87,4 +88,24 @@ func TestASealDependsOnTheSeedAndIsRepeatable(t *testing.T) {
 	}
 	list := strings.ReplaceAll(b.String(), "circuit.Verify > circuit.VerifyWiring > circuit.verifyHidden > ", "")
 	zktest.Golden(t, "testdata/fiat-shamir-seal.txt", []byte(list))
+}
+
+// Whoever guesses a model's weights can compile them, and look for any digest of that card in the true one.
+func TestASaltBlindsEveryDigestOfTheCard(t *testing.T) {
+	seen := map[string]bool{}
+	for _, salt := range []string{"", "one secret", "another"} {
+		m := generate(synth.Spec{Inputs: 4, Width: 8, Layers: 2, Outputs: 1})
+		m.Salt = []byte(salt)
+		p := newProver(m, 2, 1, 4)
+		for _, digest := range regexp.MustCompile("[0-9a-f]{64}").FindAllString(string(p.manifest.card.Bytes()), -1) {
+			if seen[digest] {
+				t.Errorf("with the salt %q, the card still has %s", salt, digest)
+			}
+			seen[digest] = true
+		}
+		if salt == "another" {
+			b, claims := newBatch(p, 1, 1, 1)
+			must(0, p.ProveBatch(t.Context(), b, claims, nil))
+		}
+	}
 }
