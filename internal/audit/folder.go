@@ -43,7 +43,12 @@ func Receipts(dir string) (files []File, _ error) {
 				return err
 			}
 			for i, e := range folder.Entries {
-				read := func(ctx context.Context) ([]byte, error) { return folder.Receipt(ctx, e) }
+				read := func(ctx context.Context) ([]byte, error) {
+					if _, err := folder.Inclusion(ctx, e); err != nil && e.Leaf != nil {
+						return nil, fmt.Errorf("its inclusion file: %w", err)
+					}
+					return folder.Receipt(ctx, e)
+				}
 				files = append(files, File{name: fmt.Sprintf("%q, line %d", path, i+1), listed: e.Key, read: read})
 			}
 		}

@@ -136,6 +136,24 @@ func (w *Writer) Receipt(ctx context.Context, key Key) (file, inclusion []byte) 
 	return file, inclusion
 }
 
+// Checkpoints returns those of the kept inclusion files that can be read, each once.
+func (w *Writer) Checkpoints(ctx context.Context) (signed [][]byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	seen := map[receipt.Digest]bool{{}: true}
+	for _, e := range w.latest {
+		if seen[e.Log] {
+			continue
+		}
+		seen[e.Log] = true
+		shared, _ := w.reader.part(ctx, e.Log)
+		if in, err := logproof.ParseInclusion(shared); err == nil {
+			signed = append(signed, in.Checkpoint)
+		}
+	}
+	return signed
+}
+
 // Add keeps a receipt and its inclusion file, which may be nil, in place of any that the request had.
 // They are durable after Sync.
 func (w *Writer) Add(ctx context.Context, key Key, file, inclusion []byte) error {

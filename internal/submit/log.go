@@ -2,6 +2,7 @@ package submit
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -25,8 +26,8 @@ const (
 )
 
 // readCheckpoint gives the client the folder's checkpoint. If it is to be dropped it is only set
-// aside, since it may be evidence.
-func (r *run) readCheckpoint() (err error) {
+// aside, since it may be evidence. If it is lost or damaged, the receipts' largest takes its place.
+func (r *run) readCheckpoint(ctx context.Context) (err error) {
 	if r.Config.LogKey == "" {
 		return nil
 	}
@@ -37,19 +38,29 @@ func (r *run) readCheckpoint() (err error) {
 	path := filepath.Join(r.Out, CheckpointFile)
 	signed, err := os.ReadFile(path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
+	case r.AcceptNewLog && signed == nil:
+		return nil
 	case r.AcceptNewLog:
 		sum := sha256.Sum256(signed)
 		return os.Rename(path, fmt.Sprintf("%s-before-%x", path, sum[:4]))
 	}
-	if _, err := r.logKey.OpenCheckpoint(signed); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	if _, err := r.logKey.OpenCheckpoint(signed); err == nil {
+		r.Config.Checkpoint = signed
+		return nil
 	}
-	r.Config.Checkpoint = signed
-	return nil
+	var largest int64
+	for _, signed := range r.folder.Checkpoints(ctx) {
+		c, err := r.logKey.OpenCheckpoint(signed)
+		if err == nil && c.Size > largest {
+			largest, r.Config.Checkpoint = c.Size, signed
+		}
+	}
+	if largest == 0 {
+		return nil
+	}
+	return durable.WriteFile(path, r.Config.Checkpoint)
 }
 
 // saveCheckpoint must come before any result under a new checkpoint is kept. It needs r.mu.

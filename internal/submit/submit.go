@@ -118,7 +118,7 @@ func (r *run) run(ctx context.Context) (err error) {
 	if err := r.checkOldResults(input.ids); err != nil {
 		return err
 	}
-	if err := r.readCheckpoint(); err != nil {
+	if err := r.readCheckpoint(ctx); err != nil {
 		return err
 	}
 	r.client, err = client.New(r.Config)
