@@ -42,7 +42,7 @@ func (u *users) transparencyLog(t *testing.T) {
 
 	// The copy was made before this request was accepted, so it has no outcome there.
 	body := append([]byte(`{"model": "fraud", "id": "later",`), request[bytes.Index(request, []byte(`"inputs"`)):]...)
-	token, url := u.Layout.Tenants["insurer-04"], u.Layout.Gateways[0]+"/v1/requests/later"
+	token, url := u.Layout.Tenants["insurer-02"], u.Layout.Gateways[0]+"/v1/requests/later"
 	var accepted []byte
 	eventually(t, func() (done bool) {
 		code, answer := u.call(token, "PUT", url, string(body))
@@ -50,7 +50,7 @@ func (u *users) transparencyLog(t *testing.T) {
 		return code == 202
 	})
 	u.write(t, "accepted.jsonl", accepted)
-	u.finds(t, `"later" of "insurer-04" was accepted`, cut.dir, "--acceptances accepted.jsonl --log-key", u.Layout.LogKey)
+	u.finds(t, `"later" of "insurer-02" was accepted`, cut.dir, "--acceptances accepted.jsonl --log-key", u.Layout.LogKey)
 	eventually(t, func() bool { code, _ := u.call(token, "GET", url+"?wait=60", ""); return code == 200 })
 	var report audit.Report
 	if u.run(t, 0, &report, u.audit("--dir cluster --acceptances accepted.jsonl")...); report.Acceptances != 1 {
