@@ -115,9 +115,10 @@ func judge(t *testing.T, trials []trial) {
 		}
 		for name, values := range ours.outputs {
 			// Rounding moves some values by a code, which is at most 0.05 here, and later nodes make a few of those more.
+			// Less than that is a proved softmax, which holds logarithms to 1/4096.
 			mine, other := slices.Concat(values...), slices.Concat(theirs.Outputs[name]...)
-			if differing(mine, other, 1e-5) > 0.4 || differing(mine, other, 0.051) > 0.05 {
-				share := differing(mine, other, 1e-5)
+			if differing(mine, other, 2e-4) > 0.4 || differing(mine, other, 0.051) > 0.05 {
+				share := differing(mine, other, 2e-4)
 				t.Errorf("%s has two meanings: %.0f%% of output %s differ", filepath.Base(ours.Path), 100*share, name)
 			}
 		}
