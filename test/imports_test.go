@@ -3,8 +3,6 @@ package test
 import (
 	"os"
 	"os/exec"
-	"path"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -20,6 +18,7 @@ var layers = []string{
 	"client",
 	"internal/gateway", "internal/api",
 	"internal/prover", "internal/scheduler", "internal/proverapi",
+	"internal/scheduler/plan", "internal/scheduler/admission",
 	"internal/translog",
 	"internal/store", "internal/cluster",
 	"internal/proof",
@@ -33,11 +32,16 @@ var layers = []string{
 // leaves import nothing of the project, so anyone may import them.
 var leaves = []string{"internal/cache", "internal/durable", "internal/parallel", "internal/progress", "internal/strictjson", "web"}
 
+// under returns the index of the innermost of the folders that holds a package, or -1.
 func under(pkg string, folders ...string) int {
-	if at := slices.Index(folders, pkg); at >= 0 || !strings.Contains(pkg, "/") {
-		return at
+	innermost := -1
+	for i, folder := range folders {
+		holds := pkg == folder || strings.HasPrefix(pkg, folder+"/")
+		if holds && (innermost < 0 || len(folder) > len(folders[innermost])) {
+			innermost = i
+		}
 	}
-	return under(path.Dir(pkg), folders...)
+	return innermost
 }
 
 // list returns one of go list's fields for each package, without the module's prefix.
@@ -98,5 +102,18 @@ func TestTheVerifierBuildsForWebAssembly(t *testing.T) {
 	build.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
+// The planner's parts each own their state, so none may know of another. They share only plain data.
+func TestThePlannersPartsStandAlone(t *testing.T) {
+	packages := list(t, "Imports")
+	for pkg, imports := range packages {
+		for _, imported := range imports {
+			_, ours := packages[imported]
+			if ours && strings.HasPrefix(pkg, "internal/scheduler/plan/") && imported != "internal/scheduler/plan/shape" {
+				t.Errorf("%s imports %s", pkg, imported)
+			}
+		}
 	}
 }
