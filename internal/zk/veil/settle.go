@@ -58,10 +58,7 @@ var sendEnds = func(t *transcript.Prover, s, y field.Ext) { t.SendClear(s, y) }
 // Settle writes what Tape.Settle reads, and returns the weights of the pads.
 func (p Prover) Settle() []field.Ext {
 	t, tape := p.Transcript, p.Tape
-	secrets := make([]field.Ext, len(tape.padded))
-	for i, word := range tape.padded {
-		secrets[i] = p.Follower.Values[word].Sub(p.Pads[i])
-	}
+	secrets := p.secrets()
 	for _, w := range tape.inverses {
 		secrets = append(secrets, secrets[tape.factors(tape.nodes[^w].a)[0]].Inv())
 	}
@@ -73,6 +70,7 @@ func (p Prover) Settle() []field.Ext {
 
 	t.Challenge()
 	f := tape.combine(p.Verifier)
+	secrets = p.secrets()
 	y := make([]field.Ext, len(secrets))
 	for _, term := range f.terms {
 		value := p.Follower.Values[term.coef]
@@ -95,6 +93,15 @@ func (p Prover) Settle() []field.Ext {
 		weights = append(weights, p.Follower.Values[w])
 	}
 	return weights
+}
+
+// secrets takes the pads off the words that the verifier has read so far.
+func (p Prover) secrets() []field.Ext {
+	secrets := make([]field.Ext, len(p.Tape.padded))
+	for i, word := range p.Tape.padded {
+		secrets[i] = p.Follower.Values[word].Sub(p.Pads[i])
+	}
+	return secrets
 }
 
 // A pair is the numbers of two secrets, the lower first.
