@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/audit"
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 // transparencyLog goes the ways of docs/log.md.
@@ -36,6 +37,13 @@ func (u *users) transparencyLog(t *testing.T) {
 	u.awaitProvers(t, 3) // and redundant stores
 	head := u.passes(t, 20, 20, "--dir cluster --checkpoint claim-0.tlog-proof --checkpoint receipts/v2/checkpoint").Head
 	cut := u.copyArchive(t, head.Number)
+	seeds := map[store.Digest]bool{{}: true}
+	for _, s := range cut.segments {
+		if seeds[s.Seed] || s.Era.Counter != 1 {
+			t.Errorf("segment %d has no seed of its own, or is of the incarnation %d", s.Number, s.Era.Counter)
+		}
+		seeds[s.Seed] = true
+	}
 	u.passes(t, 20, 20, cut.dir, "--checkpoint receipts/v2/checkpoint --log-key", u.Layout.LogKey)
 	check(t, os.Remove(cut.path(head.Number)))
 	u.finds(t, "segments of a checkpoint", cut.dir, "--checkpoint receipts/v2/checkpoint --log-key", u.Layout.LogKey)

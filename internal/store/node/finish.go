@@ -56,6 +56,7 @@ func (n *node) tryFinish(ctx context.Context, s *replica.Server, f *store.Finish
 		return 0, false, err
 	}
 	segment := store.Segment{Number: parent.Number + 1, Parent: parent.Hash, Time: when.UTC(), Outcomes: outcomes, Payload: f.Payload}
+	segment.Era, segment.Seed = f.Era, f.Seed
 	data, head := segment.Encode()
 	if len(data) > store.MaxSegment {
 		return 0, false, fmt.Errorf("%w: a segment of %d bytes", store.ErrInvalid, len(data))
