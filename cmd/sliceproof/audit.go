@@ -12,9 +12,9 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/audit"
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/store/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
-	"github.com/sliceproof/sliceproof/internal/store/node"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -79,20 +79,20 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		return nil, err
 	}
 	if c.Dir != "" {
-		admin, err := cluster.LoadAdmin(c.Dir)
+		operator, err := cluster.LoadAdmin(c.Dir)
 		if err != nil {
 			return nil, usageError(fmt.Errorf("--dir: %w", err))
 		}
-		committed, err := node.Committed(ctx, admin)
+		committed, err := admin.Committed(ctx, operator)
 		if err != nil {
 			return nil, unreachableError(fmt.Errorf("%w; a store's data folder can be audited without them", err))
 		}
-		credentials, err := admin.Credentials()
+		credentials, err := operator.Credentials()
 		if err != nil {
 			return nil, err
 		}
 		defer credentials.Close()
-		log.Source, log.Heads = builtin.NewClient(admin, credentials), append(log.Heads, audit.Head(committed.Head))
+		log.Source, log.Heads = builtin.NewClient(operator, credentials), append(log.Heads, audit.Head(committed.Head))
 	}
 	if c.Folder == "" {
 		return log.Audit(ctx, options)

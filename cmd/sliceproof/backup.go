@@ -9,8 +9,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/backup"
-	"github.com/sliceproof/sliceproof/internal/store/node"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 )
 
 func init() {
@@ -27,11 +27,11 @@ type backupCmd struct {
 }
 
 func (c *backupCmd) Run(ctx context.Context, con *console) error {
-	admin, err := cluster.LoadAdmin(c.Dir)
+	operator, err := cluster.LoadAdmin(c.Dir)
 	if err != nil {
 		return usageError(fmt.Errorf("--dir: %w", err))
 	}
-	m, err := node.Backup(ctx, admin, c.Out)
+	m, err := admin.Backup(ctx, operator, c.Out)
 	if errors.Is(err, store.ErrUnavailable) {
 		return unreachableError(err)
 	}
@@ -63,8 +63,8 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return usageError(err)
 	}
-	admin, _ := cluster.LoadAdmin(c.Dir) // a store's host need not have the operator's folder
-	done, err := node.Restore(ctx, admin, c.Backup, stores, c.AcceptLoss)
+	operator, _ := cluster.LoadAdmin(c.Dir) // a store's host need not have the operator's folder
+	done, err := admin.Restore(ctx, operator, c.Backup, stores, c.AcceptLoss)
 	if errors.Is(err, backup.ErrNewer) {
 		return fmt.Errorf("%w, or can't be read: add --accept-loss to undo that", err)
 	}

@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/store/archive"
-	"github.com/sliceproof/sliceproof/internal/store/node"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 )
 
 func init() {
@@ -35,11 +35,11 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 				c.Data = append(c.Data, n.Data)
 			}
 		}
-		admin, err := cluster.LoadAdmin(c.Dir)
+		operator, err := cluster.LoadAdmin(c.Dir)
 		if err != nil {
 			return err
 		}
-		if want, err = node.Committed(ctx, admin); err != nil {
+		if want, err = admin.Committed(ctx, operator); err != nil {
 			con.note("The cluster does not answer, so each archive is checked on its own.")
 		}
 	}
@@ -50,7 +50,7 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	archives := map[string]*archive.Findings{}
 	var lines, problems []string
 	for _, data := range c.Data {
-		f, err := node.Fsck(ctx, data, want)
+		f, err := admin.Fsck(ctx, data, want)
 		if err != nil {
 			return err
 		}

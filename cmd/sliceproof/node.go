@@ -12,7 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway"
 	"github.com/sliceproof/sliceproof/internal/prover"
-	"github.com/sliceproof/sliceproof/internal/store/node"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/server"
 	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 )
 
@@ -55,10 +55,10 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 	switch config.Role {
 	case cluster.Store:
 		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(node.HeapLimit)
+			debug.SetMemoryLimit(server.HeapLimit)
 		}
 		cluster.RelaxTimers()
-		return node.Run(ctx, config, log)
+		return server.Run(ctx, config, log)
 	case cluster.Gateway:
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(7 << 28) // the gateway keeps what is live well below this

@@ -9,7 +9,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/node"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 )
 
 func init() {
@@ -56,11 +56,11 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) error {
 	if !c.AcceptLoss {
 		return usageError(errors.New("this can lose accepted requests and results: read docs/operations.md, and add --accept-loss"))
 	}
-	admin, err := cluster.LoadAdmin(c.Dir)
+	operator, err := cluster.LoadAdmin(c.Dir)
 	if err != nil {
 		return err
 	}
-	if err := node.GoOn(ctx, admin, c.Without); errors.Is(err, store.ErrUnavailable) {
+	if err := admin.GoOn(ctx, operator, c.Without); errors.Is(err, store.ErrUnavailable) {
 		return unreachableError(err)
 	} else if err != nil {
 		return fmt.Errorf("not going on: %w", err)

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -105,6 +106,11 @@ func LoadConfig(path string) (*Config, error) {
 
 // Self is this node as the others know it.
 func (c *Config) Self() Peer { return Peer{Name: c.Name, Addr: c.Addr} }
+
+// StoreIndex returns a store's place in the fixed order of the stores, or -1.
+func (c *Config) StoreIndex(name string) int {
+	return slices.IndexFunc(c.Stores, func(p Peer) bool { return p.Name == name })
+}
 
 // HashToken is the form in which gateways know a bearer token.
 func HashToken(token string) string {

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -32,16 +31,13 @@ func (c *Credentials) withReplacement(h http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	pingCall.Handle(mux, func(context.Context, Identity, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	clockCall.Handle(mux, func(context.Context, Identity, *struct{}) (*time.Time, error) { return new(c.wallClock()), nil })
-	replacedCall.Handle(mux, func(ctx context.Context, _ Identity, p *Peer) (*struct{}, error) {
+	replacedCall.Handle(mux, func(_ context.Context, _ Identity, p *Peer) (*struct{}, error) {
 		err := c.learn(*p)
 		// Raft's streams last for good, so those that are open must be cut.
 		for r := range c.callers.Range {
 			if r := r.(*http.Request); c.fromReplaced(r) {
 				r.Context().Value(connKey{}).(net.Conn).Close()
 			}
-		}
-		if c.OnReplace != nil {
-			err = errors.Join(err, c.OnReplace(ctx, *p))
 		}
 		return &struct{}{}, err
 	})

@@ -39,9 +39,6 @@ func identityOf(state *tls.ConnectionState) Identity {
 // Credentials let a node call its peers and be called by them. They keep one
 // HTTP/2 connection to each peer, and are safe for concurrent use.
 type Credentials struct {
-	// OnReplace, if set before Serve, is told when a store has been replaced.
-	OnReplace func(context.Context, Peer) error
-
 	cert       tls.Certificate
 	roots      *x509.CertPool
 	configPath string
@@ -139,6 +136,15 @@ func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler)
 	return nil
 }
 
+func (c *Credentials) clientTLS(to Peer) *tls.Config {
+	return &tls.Config{
+		Certificates: []tls.Certificate{c.cert},
+		RootCAs:      c.roots,
+		ServerName:   serverName(to.Name),
+		MinVersion:   tls.VersionTLS13,
+	}
+}
+
 // Client returns an HTTP client that talks to none but the named peer, at URLs
 // that begin "https://" + to.Addr. Most callers want a Method instead.
 func (c *Credentials) Client(to Peer) *http.Client {
@@ -147,12 +153,7 @@ func (c *Credentials) Client(to Peer) *http.Client {
 	t := c.transports[to.Name]
 	if t == nil {
 		t = &http.Transport{
-			TLSClientConfig: &tls.Config{
-				Certificates: []tls.Certificate{c.cert},
-				RootCAs:      c.roots,
-				ServerName:   serverName(to.Name),
-				MinVersion:   tls.VersionTLS13,
-			},
+			TLSClientConfig:     c.clientTLS(to),
 			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 			TLSHandshakeTimeout: 10 * time.Second,
 			IdleConnTimeout:     100 * time.Second,

@@ -13,7 +13,6 @@ var (
 	ReadCall     = call[[]store.Key, []store.Status]("read", 0, 4<<20)
 	ArchivedCall = call[[]store.Key, []store.Status]("archived", 0, 4<<20)
 	FollowCall   = call[Cursor, Page]("follow", 0, store.MaxSegment)
-	StretchCall  = call[Stretch, Bundles]("follow/stretch", 0, store.MaxSegment)
 	BatchCall    = call[BatchUpdate, None]("batch", maxBatch, 0)
 	FinishCall   = call[store.Finish, uint64]("finish", store.MaxSegment, 0)
 	HeadCall     = call[uint64, uint64]("head", 0, 0)
@@ -64,37 +63,21 @@ type Answer struct {
 // A Cursor is a follower's place. The zero Cursor asks for a listing of all that is open.
 type Cursor struct {
 	Begun, Listing bool
-	Revision       int64  // of the last bundle of requests that it has had
+	Sequence       uint64 // how many requests had been accepted up to the last that it has had
 	Segment        uint64 // the last that it need not be told of
 }
 
-// A Page is a part of a Change, and where to go on from.
+// A Page is a part of a store.Change, and where to go on from. Its batches and requests are encoded, as the
+// stores keep them.
 type Page struct {
-	Change store.Change
-	Next   Cursor
-	More   bool // the next page is ready
-	// Cuts are rising revisions beyond Next's, which divide the rest of a long listing
-	// into stretches. The follower may get those at once, and go on from the last that it got.
-	Cuts []int64
-}
+	Reset             bool
+	Batches, Accepted [][]byte
+	Decided           []store.Key
+	Open              int
 
-// A Stretch asks for the requests that are open by a bundle after one revision and up to
-// another, and that have no outcome in the segments up to Segment.
-type Stretch struct {
-	After, Until int64
-	Segment      uint64
+	Next Cursor
+	More bool // the next page is ready
 }
-
-// Bundles are a Stretch as far as the revision Reached. Each is a map in CBOR with the
-// field Requests, as the stores keep it: most are sent without being parsed.
-type Bundles struct {
-	Reached int64
-	Encoded [][]byte
-}
-
-// Detach and Attach let the bundles be sent from where they lie.
-func (b *Bundles) Detach() (any, [][]byte) { return Bundles{Reached: b.Reached}, b.Encoded }
-func (b *Bundles) Attach(parts [][]byte)   { b.Encoded = parts }
 
 // A BatchUpdate records Put, or drops the batch whose ID is Drop.
 type BatchUpdate struct {

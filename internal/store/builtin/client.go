@@ -69,11 +69,6 @@ const PollTime = time.Second
 // is silent, so after each spell of patience it asks one more, and never gives
 // up on one that may be merely slow.
 func ask[Request, Reply any](ctx context.Context, c *Client, m cluster.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
-	return askFrom(ctx, c, &c.preferred, m, request, patience)
-}
-
-// askFrom is ask for a caller that has its own preferred store.
-func askFrom[Request, Reply any](ctx context.Context, c *Client, preferred *atomic.Int32, m cluster.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	call := m.Prepare(request) // now, since an attempt may outlive this function
@@ -84,7 +79,7 @@ func askFrom[Request, Reply any](ctx context.Context, c *Client, preferred *atom
 	}
 	n := len(c.credentials.Stores())
 	done, asking := make(chan attempt, n), make([]bool, n)
-	next, failures, last := int(preferred.Load())%n, 0, errors.New("no answer")
+	next, failures, last := int(c.preferred.Load())%n, 0, errors.New("no answer")
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -105,7 +100,7 @@ func askFrom[Request, Reply any](ctx context.Context, c *Client, preferred *atom
 			timer.Reset(patience)
 		case a := <-done:
 			if a.err == nil {
-				preferred.Store(int32(a.store))
+				c.preferred.Store(int32(a.store))
 				return a.reply, nil
 			}
 			if final(a.err) {

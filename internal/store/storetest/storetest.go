@@ -12,7 +12,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
-	"github.com/sliceproof/sliceproof/internal/store/node"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/server"
 )
 
 // A Cluster is laid out in Dir, and only its stores are running.
@@ -83,7 +83,7 @@ func (c *Cluster) StartStore(name string) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := node.Run(ctx, config, log); err != nil {
+		if err := server.Run(ctx, config, log); err != nil {
 			c.t.Errorf("%s: %v", name, err)
 		}
 	}()

@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+)
+
+// Fsck checks a store's data folder, and that its archive holds all of want. A running store
+// checks its own index and replicated state.
+func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Findings, error) {
+	if backup.Is(data) {
+		_, findings, err := backup.Check(ctx, data)
+		return findings, err
+	}
+	dir := filepath.Join(data, archive.Folder)
+	if _, err := os.Stat(dir); err != nil {
+		return nil, err
+	}
+	lock, err := cluster.LockFolder(data)
+	if err == nil {
+		defer lock.Close()
+	}
+	stopped := !errors.Is(err, cluster.ErrLocked)
+	findings, err := archive.Check(ctx, dir, want, stopped)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := incarnation.Load(data); err != nil {
+		findings.Problems = append(findings.Problems, "the record of the incarnation: "+err.Error())
+	}
+	if !stopped {
+		return findings, nil
+	}
+	if err := replica.Check(data); err != nil {
+		findings.Problems = append(findings.Problems, err.Error())
+	}
+	return findings, nil
+}
+
+// Committed asks a running cluster what every archive should hold. A log that has
+// lost its last segments is a sound log, so only this shows such a loss for certain.
+func Committed(ctx context.Context, config *cluster.Config) (archive.Inventory, error) {
+	credentials, err := config.Credentials()
+	if err != nil {
+		return archive.Inventory{}, err
+	}
+	defer credentials.Close()
+	for _, peer := range config.Stores {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		inventory, err := member.InventoryCall.Call(ctx, credentials, peer, &builtin.None{})
+		if cancel(); err == nil {
+			// Archives take a moment to follow a commit. Health waits for that.
+			builtin.NewClient(config, credentials).Health(context.WithoutCancel(ctx))
+			return inventory.Inventory, nil
+		}
+	}
+	return archive.Inventory{}, store.ErrUnavailable
+}

@@ -1,0 +1,270 @@
+// Package archive is one store's copy of the log of outcomes, and of the models.
+//
+// It promises that what it returns has just been checked against its hash, that
+// what it has been given is on disk when the call returns, and that Lookup is
+// exact for the head that it names. It notes what it finds damaged, and leaves
+// fetching a sound copy to its owner. It imports packages store, builtin, kv, cluster and parallel.
+package archive
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// ErrMissing means that the archive has no sound copy of what was asked for.
+var ErrMissing error = &cluster.Error{Code: "missing", Message: "not in this store's archive"}
+
+// An Archive is safe for concurrent use, except that only one goroutine may call
+// Advance, Mend and Close.
+type Archive struct {
+	dir folder
+	log *slog.Logger
+
+	mu    sync.RWMutex // held for writing only to change the fields below
+	index *index       // nil if it could not be made anew
+	mark  mark
+	grown chan struct{} // closed when the head moves
+
+	damageMu sync.Mutex
+	damage   map[Item]bool
+}
+
+// Folder is the archive's name in a store's data folder, and in a backup.
+const Folder = "archive"
+
+// An Item is a segment or, if its Number is zero, a chunk.
+type Item = store.Head
+
+// Open opens or creates the archive in dir. Call Advance until it returns false.
+func Open(dir string, log *slog.Logger) (*Archive, error) {
+	a := &Archive{dir: folder(dir), log: log, grown: make(chan struct{}), damage: map[Item]bool{}}
+	if err := cluster.MakeDir(dir); err != nil {
+		return nil, err
+	}
+	for _, pattern := range []string{"*", "segments/*"} {
+		partial, _ := filepath.Glob(a.dir.join(pattern, cluster.TempPrefix+"*"))
+		for _, path := range partial {
+			os.Remove(path)
+		}
+	}
+	var err error
+	a.index, a.mark, err = openIndex(a.dir.join("index"), false, log)
+	if err != nil {
+		log.Warn("the archive's index can't be opened", "error", err)
+		return a, a.Mend()
+	}
+	return a, nil
+}
+
+// Dir returns the folder that the archive was opened in.
+func (a *Archive) Dir() string { return string(a.dir) }
+
+// Close saves the index, if that is quick: on a full disk it would never end.
+func (a *Archive) Close() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.index == nil {
+		return nil
+	}
+	if flushed, err := a.index.db.AsyncFlush(); err == nil {
+		select {
+		case <-flushed:
+		case <-time.After(3 * time.Second):
+		}
+	}
+	err := a.index.db.Close()
+	a.index = nil
+	return err
+}
+
+// Head returns the last segment up to which the archive is complete, and a channel
+// that is closed when that changes. It falls back if the index has to be rebuilt.
+func (a *Archive) Head() (store.Head, <-chan struct{}) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.mark.Head, a.grown
+}
+
+// Outcomes returns how many requests the archive has decided.
+func (a *Archive) Outcomes() uint64 {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.mark.Outcomes
+}
+
+// Lookup returns each key's outcome. The keys that are Absent had none when the
+// log ended at the head returned.
+func (a *Archive) Lookup(keys []store.Key) ([]store.Status, store.Head, error) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if a.index == nil {
+		return nil, store.Head{}, ErrMissing
+	}
+	var wanted []int
+	for i, key := range keys {
+		if a.index.filter.passes(entryKey(key)) {
+			wanted = append(wanted, i)
+		}
+	}
+	// In a large archive each mostly waits, for memory or for the disk.
+	const grain = 64
+	statuses, errs := make([]store.Status, len(keys)), make([]error, len(wanted)/grain+1)
+	parallel.Ranges(len(wanted), grain, func(lo, hi int) {
+		errs[lo/grain] = a.index.outcomes(keys, wanted[lo:hi], statuses)
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, a.mark.Head, err
+	}
+	return statuses, a.mark.Head, nil
+}
+
+// Find returns the head that the log had when it was number segments long.
+func (a *Archive) Find(number uint64) (store.Head, error) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	h := store.Head{Number: number}
+	if number == 0 {
+		return h, nil
+	}
+	if a.index == nil {
+		return h, ErrMissing
+	}
+	found, err := a.index.get(hashKey(number), &h.Hash)
+	if err == nil && !found {
+		err = ErrMissing
+	}
+	return h, err
+}
+
+// Segment returns the bytes of a committed segment.
+func (a *Archive) Segment(number uint64) ([]byte, error) {
+	h, err := a.Find(number)
+	if err != nil || number == 0 {
+		return nil, ErrMissing
+	}
+	data, err := readExactly(a.dir.segment(number), h.Hash)
+	if err != nil {
+		if now, _ := a.Find(number); now == h { // or else Rewind has taken it
+			a.noteDamage(h, err)
+		}
+		return nil, ErrMissing
+	}
+	return data, nil
+}
+
+// Get returns a chunk, or a segment whether it is committed or only staged.
+func (a *Archive) Get(item Item) ([]byte, error) {
+	if item.Number == 0 {
+		data, err := readExactly(a.dir.chunk(item.Hash), item.Hash)
+		if err == nil {
+			return data, nil
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			a.noteDamage(item, err)
+		}
+		return nil, ErrMissing
+	}
+	// In this order, since that is the way that the file moves.
+	for _, path := range []string{a.dir.staged(item), a.dir.segment(item.Number)} {
+		if data, err := readExactly(path, item.Hash); err == nil {
+			return data, nil
+		}
+	}
+	return nil, ErrMissing
+}
+
+// HasChunk reports whether the chunk's file is there, without reading it.
+func (a *Archive) HasChunk(hash store.Digest) bool {
+	_, err := os.Stat(a.dir.chunk(hash))
+	return err == nil
+}
+
+// Stage keeps a segment that may or may not be committed, until the log has
+// passed its number. With number zero it keeps a chunk, for good.
+func (a *Archive) Stage(number uint64, data []byte) error {
+	if number == 0 {
+		return a.Put(0, data)
+	}
+	hash := sha256.Sum256(data)
+	return writeSealed(a.dir.staged(Item{Number: number, Hash: hash}), data, hash)
+}
+
+// Put keeps a segment that is known to be committed or, with number zero, a
+// chunk. It replaces a damaged copy.
+func (a *Archive) Put(number uint64, data []byte) error {
+	item := Item{Number: number, Hash: sha256.Sum256(data)}
+	path := a.dir.segment(number)
+	if number == 0 {
+		path = a.dir.chunk(item.Hash)
+	}
+	if err := writeSealed(path, data, item.Hash); err != nil {
+		return err
+	}
+	a.damageMu.Lock()
+	defer a.damageMu.Unlock()
+	delete(a.damage, item)
+	return nil
+}
+
+// Promote is Put for a segment that is staged, at the cost of a rename.
+func (a *Archive) Promote(h store.Head) error {
+	path := a.dir.segment(h.Number)
+	if err := cluster.MakeDir(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Rename(a.dir.staged(h), path); err != nil {
+		return err
+	}
+	return cluster.SyncDir(filepath.Dir(path))
+}
+
+// Advance moves the head on by one segment, if a sound child of it has been Put.
+func (a *Archive) Advance() (bool, error) {
+	old, _ := a.Head()
+	s, head, err := a.dir.readSegment(old.Number + 1)
+	if err != nil || s.Parent != old.Hash {
+		return false, nil
+	}
+	if a.index == nil {
+		return false, ErrMissing
+	}
+	// Lookups go on meanwhile. They may find more than the head that they name,
+	// which is harmless: it is committed.
+	m := mark{head, a.mark.Outcomes + uint64(len(s.Outcomes))}
+	if err := a.index.add(s, m); err != nil {
+		return false, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.setMark(m)
+	return true, nil
+}
+
+func (a *Archive) setMark(m mark) {
+	close(a.grown)
+	a.mark, a.grown = m, make(chan struct{})
+}
+
+// DropStaged deletes the staged segments that the log has passed.
+func (a *Archive) DropStaged() {
+	head, _ := a.Head()
+	entries, _ := os.ReadDir(a.dir.join("staged"))
+	for _, e := range entries {
+		var number uint64
+		if _, err := fmt.Sscanf(e.Name(), "%d-", &number); err == nil && number <= head.Number {
+			os.Remove(a.dir.join("staged", e.Name()))
+		}
+	}
+}

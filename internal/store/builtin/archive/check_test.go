@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+func segment(parent store.Head, id string) ([]byte, store.Head) {
+	outcome := store.Outcome{Header: store.Header{Key: store.Key{Tenant: "insurer-01", ID: id}}}
+	return (&store.Segment{Number: parent.Number + 1, Parent: parent.Hash, Outcomes: []store.Outcome{outcome}}).Encode()
+}
+
+// filled returns an open archive of three segments, and the four heads that it has had.
+func filled(t *testing.T) (*Archive, []store.Head) {
+	a, err := Open(t.TempDir(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { a.Close() })
+	heads := []store.Head{{}}
+	for i := range 3 {
+		data, head := segment(heads[i], fmt.Sprint(i))
+		if err := a.Put(head.Number, data); err != nil {
+			t.Fatal(err)
+		}
+		if advanced, err := a.Advance(); !advanced {
+			t.Fatal(err)
+		}
+		heads = append(heads, head)
+	}
+	return a, heads
+}
+
+// These files are all properly sealed, so only the chain, the index or the cluster's
+// head can give them away. Plain damage is drilled in package server.
+func TestCheckFindsForgeries(t *testing.T) {
+	put := func(a *Archive, parent store.Head, id string) {
+		data, head := segment(parent, id)
+		a.Put(head.Number, data)
+	}
+	for _, c := range []struct {
+		name, want string
+		withIndex  bool
+		forge      func(*Archive, []store.Head)
+	}{
+		{"nothing", "", true, func(*Archive, []store.Head) {}},
+		{"a middle segment", "3 does not follow", false, func(a *Archive, h []store.Head) { put(a, h[1], "x") }},
+		{"the last segment", "not the one that was committed", false, func(a *Archive, h []store.Head) { put(a, h[2], "x") }},
+		{"the last segment, by the index", "index disagrees", true, func(a *Archive, h []store.Head) { put(a, h[2], "x") }},
+		{"a second outcome", "a second time", false, func(a *Archive, h []store.Head) { put(a, h[3], "0") }},
+		{"a shorter log", "segment 3:", false, func(a *Archive, _ []store.Head) { os.Remove(a.dir.segment(3)) }},
+		{"an extra index entry", "does not hold the 3", true, func(a *Archive, _ []store.Head) { a.index.db.Set([]byte("rx"), nil, pebble.NoSync) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			a, heads := filled(t)
+			c.forge(a, heads)
+			a.Close()
+			f, err := Check(t.Context(), string(a.dir), Inventory{Head: heads[3]}, c.withIndex)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got := strings.Join(f.Problems, "\n"); !strings.Contains(got, c.want) || c.want == "" && got != "" {
+				t.Errorf("found %q, want %q", got, c.want)
+			}
+		})
+	}
+}
+
+func TestOnlyTheCommittedChainIsServed(t *testing.T) {
+	a, heads := filled(t)
+	staged, head := segment(heads[3], "staged")
+	orphan, _ := segment(store.Head{Number: 3}, "orphan")
+	if a.Stage(4, staged) != nil || a.Put(4, orphan) != nil {
+		t.Fatal("can't write")
+	}
+	if advanced, _ := a.Advance(); advanced {
+		t.Error("the head moved to a segment with another parent")
+	}
+	if _, err := a.Segment(4); err == nil {
+		t.Error("a staged segment was served by number")
+	}
+	a.DropStaged()
+	if _, err := a.Get(head); err != nil {
+		t.Errorf("a staged segment was dropped before the log had passed it: %v", err)
+	}
+}
+
+func TestADamagedIndexNeverSaysAbsent(t *testing.T) {
+	a, heads := filled(t)
+	a.Close()
+	tables, _ := filepath.Glob(a.dir.join("index", "*.sst"))
+	table, _ := os.ReadFile(tables[0])
+	keys := []store.Key{{Tenant: "insurer-01", ID: "1"}, {Tenant: "insurer-01", ID: "10"}}
+	image := t.TempDir()
+	os.CopyFS(image, os.DirFS(string(a.dir)))
+	for offset := 0; offset < len(table); offset += 41 {
+		dir := t.TempDir()
+		os.CopyFS(dir, os.DirFS(image))
+		table[offset] ^= 1
+		os.WriteFile(filepath.Join(dir, "index", filepath.Base(tables[0])), table, 0o600)
+		table[offset] ^= 1
+		a, err := Open(dir, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, head, err := a.Lookup(keys); err == nil && head == heads[3] && got[0].State != store.Decided {
+			t.Errorf("with byte %d flipped, an outcome is lost", offset)
+		}
+		a.Mend()
+		for more := true; more; {
+			more, _ = a.Advance()
+		}
+		if got, _, err := a.Lookup(keys); err != nil || got[0].State != store.Decided || got[1].State != store.Absent {
+			t.Errorf("with byte %d flipped, after mending: %v, %v", offset, got, err)
+		}
+		a.Close()
+	}
+}

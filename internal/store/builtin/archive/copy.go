@@ -1,0 +1,131 @@
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// A Source returns a chunk by its hash, or a committed segment by its number alone.
+type Source func(context.Context, Item) ([]byte, error)
+
+// ErrOtherHistory means that a log does not extend the one that a copy already holds.
+var ErrOtherHistory = errors.New("the log does not extend the one that is already there")
+
+// copyWindow is how many segments are fetched at once.
+const copyWindow = 8
+
+// Copy makes dir an archive with no index that holds exactly the log in want, and its chunks. The
+// segments up to had are there from an earlier copy. Those are read, and replaced only if they are damaged,
+// so the earlier copy stays whole whatever becomes of this one.
+func Copy(ctx context.Context, dir string, had store.Head, want Inventory, from Source) error {
+	f := folder(dir)
+	if want.Head.Number < had.Number {
+		return ErrOtherHistory
+	}
+	if had.Number > 0 {
+		data, err := from(ctx, Item{Number: had.Number})
+		if err != nil {
+			return err
+		}
+		if sha256.Sum256(data) != had.Hash {
+			return ErrOtherHistory
+		}
+	}
+	var head store.Head
+	for head.Number < want.Head.Number {
+		links := make([]link, min(copyWindow, want.Head.Number-head.Number))
+		group, ctx := errgroup.WithContext(ctx)
+		for i := range links {
+			number := head.Number + 1 + uint64(i)
+			group.Go(func() (err error) {
+				links[i], err = f.copySegment(ctx, number, number <= had.Number, from)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		for _, l := range links {
+			if l.parent != head.Hash {
+				return fmt.Errorf("segment %d does not follow segment %d", l.head.Number, head.Number)
+			}
+			head = l.head
+		}
+	}
+	if head != want.Head {
+		return fmt.Errorf("segment %d is not the one that was committed", head.Number)
+	}
+	for number := f.lastSegment(); number > head.Number; number-- { // left by a copy that was interrupted
+		if err := os.Remove(f.segment(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	for _, hash := range want.Chunks() {
+		if err := f.copyChunk(ctx, hash, from); err != nil {
+			return err
+		}
+	}
+	parts := cluster.Marshal(want.Parts)
+	return writeSealed(f.join("parts"), parts, sha256.Sum256(parts))
+}
+
+// A link is a segment's place in the chain.
+type link struct {
+	head   store.Head
+	parent store.Digest
+}
+
+func (f folder) copySegment(ctx context.Context, number uint64, reuse bool, from Source) (link, error) {
+	if reuse {
+		if s, head, err := f.readSegment(number); err == nil {
+			return link{head, s.Parent}, nil
+		}
+	}
+	data, err := from(ctx, Item{Number: number})
+	if err != nil {
+		return link{}, fmt.Errorf("segment %d: %w", number, err)
+	}
+	s, err := store.ParseSegment(data)
+	if err != nil {
+		return link{}, fmt.Errorf("segment %d: %w", number, err)
+	}
+	head := store.Head{Number: number, Hash: sha256.Sum256(data)}
+	return link{head, s.Parent}, writeSealed(f.segment(number), data, head.Hash)
+}
+
+func (f folder) copyChunk(ctx context.Context, hash store.Digest, from Source) error {
+	if _, err := readExactly(f.chunk(hash), hash); err == nil {
+		return nil
+	}
+	data, err := from(ctx, Item{Hash: hash})
+	if err != nil {
+		return fmt.Errorf("model chunk %x: %w", hash, err)
+	}
+	if sha256.Sum256(data) != hash {
+		return fmt.Errorf("model chunk %x does not match its hash", hash)
+	}
+	return writeSealed(f.chunk(hash), data, hash)
+}
+
+// FolderSource reads from the archive in dir.
+func FolderSource(dir string) Source {
+	return func(ctx context.Context, item Item) ([]byte, error) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if item.Number == 0 {
+			return readExactly(folder(dir).chunk(item.Hash), item.Hash)
+		}
+		data, _, err := readSealed(folder(dir).segment(item.Number))
+		return data, err
+	}
+}

@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"context"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+func (a *Archive) noteDamage(item Item, err error) {
+	a.damageMu.Lock()
+	defer a.damageMu.Unlock()
+	if !a.damage[item] {
+		a.log.Warn("the archive is damaged", "error", err)
+		a.damage[item] = true
+	}
+}
+
+// Damage lists the items that were found damaged, and have not been Put since.
+func (a *Archive) Damage() []Item {
+	a.damageMu.Lock()
+	defer a.damageMu.Unlock()
+	return slices.Collect(maps.Keys(a.damage))
+}
+
+// Sound reports whether no damage is known, to an item or to the index.
+func (a *Archive) Sound() bool {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.index != nil && !a.index.broken.Load() && len(a.Damage()) == 0
+}
+
+// damagedSuffix ends the name of what has been set aside.
+const damagedSuffix = ".damaged"
+
+// Mend sets a damaged index aside, and makes an empty one for Advance to fill again.
+func (a *Archive) Mend() error {
+	if a.index != nil && !a.index.broken.Load() {
+		return nil
+	}
+	a.log.Warn("rebuilding the archive's index from its segments")
+	return a.emptyIndex("index" + damagedSuffix)
+}
+
+// emptyIndex gives the index's folder another name, and makes a new one.
+func (a *Archive) emptyIndex(aside string) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.index != nil {
+		a.index.db.Close()
+		a.index = nil
+	}
+	a.setMark(mark{})
+	// Renamed, so that a crash can't leave part of an index to be opened. The latest is kept.
+	dir, old := a.dir.join("index"), a.dir.join(aside)
+	os.RemoveAll(old)
+	if err := os.Rename(dir, old); err != nil && !os.IsNotExist(err) {
+		return err
+	}
+	if err := cluster.SyncDir(string(a.dir)); err != nil {
+		return err
+	}
+	var err error
+	a.index, _, err = openIndex(dir, false, a.log)
+	return err
+}
+
+// Scrub reads the whole archive, so that any damage is noted. The first also fills what is kept in memory.
+func (a *Archive) Scrub(ctx context.Context) {
+	head, _ := a.Head()
+	for number := head.Number; number > 0 && ctx.Err() == nil; number-- {
+		a.Segment(number)
+	}
+	for _, hash := range a.dir.chunks() {
+		if ctx.Err() == nil {
+			a.Get(store.Head{Hash: hash})
+		}
+	}
+	// If one of these turns out to be committed, it is fetched like any segment that is missing.
+	for _, path := range a.dir.damagedStaged() {
+		a.log.Warn("setting aside a staged segment that is damaged", "file", path, "error", os.Rename(path, path+damagedSuffix))
+	}
+	a.scrubIndex(ctx)
+}
+
+func (a *Archive) scrubIndex(ctx context.Context) {
+	a.mu.RLock()
+	x := a.index
+	a.mu.RUnlock()
+	// whileOpen runs f unless the index has been closed, and reports whether to go on.
+	whileOpen := func(f func() error) bool {
+		a.mu.RLock()
+		defer a.mu.RUnlock()
+		return ctx.Err() == nil && x != nil && x == a.index && f() == nil
+	}
+	var tables []string
+	if !whileOpen(func() (err error) { tables, err = x.db.Tables(); return err }) {
+		return
+	}
+	for _, table := range tables {
+		if ctx.Err() != nil {
+			return
+		}
+		err := x.db.CheckTable(table)
+		if err == nil {
+			continue
+		}
+		whileOpen(func() error {
+			// A compaction may have deleted it meanwhile.
+			if live, _ := x.db.Tables(); slices.Contains(live, table) {
+				a.log.Warn("the archive's index is damaged", "error", err)
+				x.broken.Store(true)
+			}
+			return nil
+		})
+	}
+	for from := []byte("r"); !x.filter.complete.Load(); {
+		if !whileOpen(func() (err error) { _, from, err = x.scan(from, 10_000); return err }) {
+			return
+		}
+		x.filter.complete.Store(from == nil)
+	}
+}

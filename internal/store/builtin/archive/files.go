@@ -1,0 +1,98 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// folder is an archive's place on disk:
+//
+//	segments/000012/000012345.seg   a committed segment
+//	staged/000012346-HASH.seg       one that may yet be committed
+//	chunks/HASH                     a piece of a model
+//	parts                           which chunks make up which model: a copy of what the replicated state says
+//	index/                          Pebble: derived from the segments, and expendable
+//
+// Every file but the index's is its content followed by the content's SHA-256.
+type folder string
+
+func (f folder) join(parts ...string) string {
+	return filepath.Join(append([]string{string(f)}, parts...)...)
+}
+
+func (f folder) segment(number uint64) string {
+	return f.join("segments", fmt.Sprintf("%06d", number/1000), fmt.Sprintf("%09d.seg", number))
+}
+
+func (f folder) staged(h store.Head) string {
+	return f.join("staged", fmt.Sprintf("%09d-%x.seg", h.Number, h.Hash))
+}
+
+func (f folder) chunk(hash store.Digest) string { return f.join("chunks", hex.EncodeToString(hash[:])) }
+
+// chunks lists the chunks on disk, sound or not.
+func (f folder) chunks() (hashes []store.Digest) {
+	entries, _ := os.ReadDir(f.join("chunks")) // what can't be listed counts as missing
+	for _, e := range entries {
+		if hash, err := hex.DecodeString(e.Name()); err == nil && len(hash) == sha256.Size {
+			hashes = append(hashes, store.Digest(hash))
+		}
+	}
+	return hashes
+}
+
+// damagedStaged lists the files of staged segments that don't match their hashes.
+func (f folder) damagedStaged() (damaged []string) {
+	paths, _ := filepath.Glob(f.join("staged", "[0-9]*.seg"))
+	for _, path := range paths {
+		if _, _, err := readSealed(path); err != nil && !os.IsNotExist(err) {
+			damaged = append(damaged, path)
+		}
+	}
+	return damaged
+}
+
+func writeSealed(path string, data []byte, hash store.Digest) error {
+	return cluster.WriteFile(path, data, hash[:])
+}
+
+// readSealed returns a file's content and its hash, or says how it is damaged.
+func readSealed(path string) ([]byte, store.Digest, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, store.Digest{}, err
+	}
+	end := len(file) - sha256.Size
+	if end < 0 || sha256.Sum256(file[:end]) != store.Digest(file[end:]) {
+		return nil, store.Digest{}, fmt.Errorf("%s does not match its hash", path)
+	}
+	return file[:end], store.Digest(file[end:]), nil
+}
+
+// readExactly is readSealed for a file whose hash is known.
+func readExactly(path string, want store.Digest) ([]byte, error) {
+	data, hash, err := readSealed(path)
+	if err == nil && hash != want {
+		return nil, fmt.Errorf("%s holds something else", path)
+	}
+	return data, err
+}
+
+// readSegment returns the committed segment of that number.
+func (f folder) readSegment(number uint64) (*store.Segment, store.Head, error) {
+	data, hash, err := readSealed(f.segment(number))
+	if err != nil {
+		return nil, store.Head{}, err
+	}
+	s, err := store.ParseSegment(data)
+	if err != nil || s.Number != number {
+		return nil, store.Head{}, fmt.Errorf("%s is not segment %d", f.segment(number), number)
+	}
+	return s, store.Head{Number: number, Hash: hash}, nil
+}

@@ -1,0 +1,160 @@
+package archive
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
+)
+
+// An index finds the outcome of a request, and the hash of a segment. A segment
+// enters it in one atomic batch, so after any crash it is exactly the index of
+// some prefix of the log. It therefore needs no write-ahead log of its own.
+type index struct {
+	db     *kv.DB
+	filter *filter
+	broken atomic.Bool // Pebble met a bad checksum, or failed a read
+}
+
+// A mark says how much of the log an index holds.
+type mark struct {
+	Head     store.Head
+	Outcomes uint64
+}
+
+type entry struct {
+	_       struct{} `cbor:",toarray"`
+	Segment uint64
+	Outcome store.Outcome
+}
+
+func (e entry) status() store.Status {
+	o := e.Outcome
+	return store.Status{State: store.Decided, Header: o.Header, Segment: e.Segment, Row: o.Row, Failure: o.Failure}
+}
+
+// flushEvery bounds the segments to be read again after a crash.
+const flushEvery = 256
+
+var markKey = []byte("m")
+
+func hashKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte("s"), number) }
+
+func entryKey(k store.Key) []byte {
+	key := binary.AppendUvarint([]byte("r"), uint64(len(k.Tenant)))
+	return append(append(key, k.Tenant...), k.ID...)
+}
+
+func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, mark, error) {
+	x := &index{filter: &filter{seed: maphash.MakeSeed()}}
+	options := &pebble.Options{DisableWAL: true, ReadOnly: readOnly, CacheSize: 96 << 20, MemTableSize: 32 << 20}
+	var err error
+	if x.db, err = kv.Open(dir, options, log, func(error) { x.broken.Store(true) }); err != nil {
+		return nil, mark{}, err
+	}
+	var m mark
+	marked, err := x.get(markKey, &m)
+	// If its manifest is cut short, Pebble may keep its tables and forget their sequence numbers. Their
+	// entries are then hidden, and writing more would make a compaction panic.
+	if tables, _ := x.db.Tables(); err == nil && !marked && len(tables) > 0 {
+		err = errors.New("it has tables, and no mark")
+	}
+	if err != nil {
+		x.db.Close()
+		return nil, mark{}, err
+	}
+	x.filter.complete.Store(m.Outcomes == 0) // or else the first scrub fills it
+	return x, m, nil
+}
+
+func (x *index) get(key []byte, v any) (found bool, err error) {
+	value, closer, err := x.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	}
+	if err == nil {
+		err = cluster.Unmarshal(value, v)
+		closer.Close()
+	}
+	if err != nil {
+		x.broken.Store(true)
+		return false, fmt.Errorf("the archive's index is damaged: %w", err)
+	}
+	return true, nil
+}
+
+// outcomes sets the statuses of the wanted keys. Pebble's Get would read a block of the last
+// level for each that is new, instead of asking that level's own filter.
+func (x *index) outcomes(keys []store.Key, wanted []int, statuses []store.Status) error {
+	if len(wanted) == 0 {
+		return nil
+	}
+	it, err := x.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return err
+	}
+	for _, i := range wanted {
+		if it.SeekPrefixGE(entryKey(keys[i])) {
+			var e entry
+			err = cluster.Unmarshal(it.Value(), &e)
+			statuses[i] = e.status()
+		} else {
+			err = it.Error() // the next seek would clear it
+		}
+		if err != nil {
+			break
+		}
+	}
+	if err := errors.Join(err, it.Close()); err != nil {
+		x.broken.Store(true)
+		return fmt.Errorf("the archive's index is damaged: %w", err)
+	}
+	return nil
+}
+
+// add enters a segment, after which the index's mark is m.
+func (x *index) add(s *store.Segment, m mark) error {
+	batch := x.db.NewBatch()
+	defer batch.Close()
+	// Setting a key in a batch that has no index of its own can't fail.
+	for _, o := range s.Outcomes {
+		key := entryKey(o.Header.Key)
+		x.filter.enter(key)
+		batch.Set(key, cluster.Marshal(entry{Segment: s.Number, Outcome: o}), nil)
+	}
+	batch.Set(hashKey(s.Number), cluster.Marshal(m.Head.Hash), nil)
+	batch.Set(markKey, cluster.Marshal(m), nil)
+	err := batch.Commit(pebble.NoSync)
+	if err == nil && s.Number%flushEvery == 0 {
+		_, err = x.db.AsyncFlush()
+	}
+	return err
+}
+
+// scan reads up to limit entries from a key on, which checks their blocks'
+// checksums and enters them in the filter. It returns how many it read and where to go on, nil at the end.
+func (x *index) scan(from []byte, limit int) (count int, next []byte, err error) {
+	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: []byte("s")})
+	if err != nil {
+		return 0, nil, err
+	}
+	for it.First(); it.Valid() && count < limit; it.Next() {
+		x.filter.enter(it.Key())
+		count++
+	}
+	if it.Valid() {
+		next = append(next, it.Key()...)
+	}
+	if err = it.Close(); err != nil {
+		x.broken.Store(true)
+	}
+	return count, next, err
+}

@@ -1,0 +1,42 @@
+package archive
+
+import (
+	"crypto/sha256"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+)
+
+// An Inventory says what an archive should hold.
+type Inventory struct {
+	Head  store.Head
+	Parts []builtin.PartList
+	// Revision tells a newer list of parts from an older one.
+	Revision int64
+}
+
+// Chunks lists the chunks of all the parts.
+func (i Inventory) Chunks() (chunks []store.Digest) {
+	for _, part := range i.Parts {
+		chunks = append(chunks, part.Chunks...)
+	}
+	return chunks
+}
+
+// SaveParts keeps a copy of the list of parts, for when the store is not voting.
+func (a *Archive) SaveParts(parts []builtin.PartList) error {
+	data := cluster.Marshal(parts)
+	return writeSealed(a.dir.join("parts"), data, sha256.Sum256(data))
+}
+
+// Parts returns the list that was last saved, if it is sound.
+func (a *Archive) Parts() []builtin.PartList { return a.dir.parts() }
+
+func (f folder) parts() (parts []builtin.PartList) {
+	data, _, err := readSealed(f.join("parts"))
+	if err != nil || cluster.Unmarshal(data, &parts) != nil {
+		return nil
+	}
+	return parts
+}

@@ -1,0 +1,61 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+)
+
+// A Reader reads an archive, or a copy of one, whether or not its store is running.
+// It changes nothing.
+type Reader struct {
+	dir folder
+	// Last is the highest segment that has a file.
+	Last uint64
+	// Indexed is a head that the index had reached, or zero if that can't be opened.
+	Indexed store.Head
+}
+
+// NewReader returns an error that matches fs.ErrNotExist if dir is no archive.
+func NewReader(dir string) (*Reader, error) {
+	r := &Reader{dir: folder(dir)}
+	if _, err := os.Stat(r.dir.join("segments")); err != nil {
+		if _, err := os.Stat(r.dir.join("parts")); err != nil {
+			return nil, err
+		}
+	}
+	if index, mark, err := openIndex(r.dir.join("index"), true, slog.New(slog.DiscardHandler)); err == nil {
+		r.Indexed = mark.Head
+		index.db.Close()
+	}
+	r.Last = r.dir.lastSegment()
+	return r, nil
+}
+
+// Segment returns a segment whose file matches its own hash.
+func (r *Reader) Segment(_ context.Context, number uint64) (*store.Segment, error) {
+	s, _, err := r.dir.readSegment(number)
+	return s, err
+}
+
+// Part returns one of a model's files.
+func (r *Reader) Part(_ context.Context, model store.Digest, name string) (data []byte, _ error) {
+	for _, part := range r.dir.parts() {
+		if part.Part != (builtin.PartName{Model: model, Name: name}) {
+			continue
+		}
+		for _, hash := range part.Chunks {
+			chunk, err := readExactly(r.dir.chunk(hash), hash)
+			if err != nil {
+				return nil, err
+			}
+			data = append(data, chunk...)
+		}
+		return data, nil
+	}
+	return nil, fmt.Errorf("%w in the archive", store.ErrNotFound)
+}

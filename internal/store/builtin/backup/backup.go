@@ -1,0 +1,185 @@
+// Package backup writes and checks backups of the built-in stores, and restores them.
+//
+// A backup is a folder:
+//
+//	manifest     what the backup holds, written last
+//	state-HASH   a snapshot of the replicated state
+//	archive/     the segments up to that snapshot's head, and the models
+//
+// It promises that an interrupted backup leaves the previous one whole, that a backup which
+// Check passes can be restored, and that a restore deletes nothing.
+// It imports packages store, archive, state, replica, incarnation, sealed and cluster.
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/sealed"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+// A Manifest says what a backup holds.
+type Manifest struct {
+	Version     int
+	Incarnation incarnation.Record
+	Time        time.Time
+	State       store.Digest // the hash of the snapshot
+	Meta        state.Meta
+	Inventory   archive.Inventory
+}
+
+const (
+	version      = 1
+	manifestName = "manifest"
+)
+
+func (m *Manifest) statePath(dir string) string {
+	return filepath.Join(dir, fmt.Sprintf("state-%x", m.State))
+}
+
+// Is reports whether dir is a backup or the beginning of one, and not a store's data folder.
+func Is(dir string) bool {
+	states, _ := filepath.Glob(filepath.Join(dir, "state-*"))
+	_, err := os.Stat(filepath.Join(dir, manifestName))
+	return err == nil || len(states) > 0
+}
+
+func readManifest(dir string) (*Manifest, error) {
+	var m Manifest
+	if err := sealed.Load(filepath.Join(dir, manifestName), &m); err != nil {
+		return nil, err
+	}
+	if m.Version != version {
+		return nil, fmt.Errorf("%s is a backup of version %d, and this program reads version %d", dir, m.Version, version)
+	}
+	return &m, nil
+}
+
+// A Cluster is the running stores, as a backup sees them.
+type Cluster interface {
+	// Snapshot writes a state that has all that was acknowledged before the call. It may
+	// empty the file and begin again.
+	Snapshot(context.Context, *os.File) (incarnation.Record, error)
+	// Fetch is an archive.Source.
+	Fetch(context.Context, archive.Item) ([]byte, error)
+}
+
+// Take writes a backup to dir, or brings the one there up to date.
+func Take(ctx context.Context, dir string, from Cluster) (*Manifest, error) {
+	if _, err := incarnation.Load(dir); !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is a store's data folder, or can't be read", dir)
+	}
+	lock, err := cluster.LockFolder(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	previous, err := readManifest(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		previous = &Manifest{}
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: write the backup to a new folder", err)
+	}
+	m, err := takeState(ctx, dir, previous, from)
+	if err != nil {
+		return nil, err
+	}
+	err = archive.Copy(ctx, filepath.Join(dir, archive.Folder), previous.Inventory.Head, m.Inventory, from.Fetch)
+	if errors.Is(err, archive.ErrOtherHistory) {
+		return nil, fmt.Errorf("%s holds outcomes that the cluster has since gone on without: keep it, and use a new folder", dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := sealed.Save(filepath.Join(dir, manifestName), m); err != nil {
+		return nil, err
+	}
+	states, _ := filepath.Glob(filepath.Join(dir, "state-*"))
+	for _, path := range states {
+		if path != m.statePath(dir) {
+			os.Remove(path)
+		}
+	}
+	return m, nil
+}
+
+// takeState writes a snapshot beside the previous one, and returns the manifest to go with it.
+func takeState(ctx context.Context, dir string, previous *Manifest, from Cluster) (*Manifest, error) {
+	f, err := os.OpenFile(filepath.Join(dir, "state-partial"), os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(f.Name())
+	m := &Manifest{Version: version, Time: time.Now().UTC()}
+	m.Incarnation, err = from.Snapshot(ctx, f)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return nil, err
+	}
+	if previous.Version != 0 && previous.Incarnation.Cluster != m.Incarnation.Cluster {
+		return nil, fmt.Errorf("%s is a backup of another cluster", dir)
+	}
+	if err := m.describe(f.Name()); err != nil {
+		return nil, err
+	}
+	if m.State, err = hashFile(f.Name()); err != nil {
+		return nil, err
+	}
+	return m, errors.Join(os.Rename(f.Name(), m.statePath(dir)), cluster.SyncDir(dir))
+}
+
+// describe checks a snapshot, and notes what it holds.
+func (m *Manifest) describe(snapshot string) error {
+	f, err := os.Open(snapshot)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	m.Meta, m.Inventory.Parts, err = state.InspectSnapshot(f)
+	m.Inventory.Head = m.Meta.Head
+	return err
+}
+
+func hashFile(path string) (store.Digest, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return store.Digest{}, err
+	}
+	defer f.Close()
+	h := sha256.New()
+	_, err = io.Copy(h, f)
+	return store.Digest(h.Sum(nil)), err
+}
+
+// Check reads all of a backup. If it finds no problem, the backup can be restored.
+func Check(ctx context.Context, dir string) (*Manifest, *archive.Findings, error) {
+	m, err := readManifest(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, fmt.Errorf("%s is not a finished backup: it has no manifest", dir)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	findings, err := archive.CheckCopy(ctx, filepath.Join(dir, archive.Folder), m.Inventory)
+	if err != nil {
+		return nil, nil, err
+	}
+	// These very bytes were checked when the backup was taken.
+	if hash, err := hashFile(m.statePath(dir)); err != nil {
+		findings.Problems = append(findings.Problems, "the state: "+err.Error())
+	} else if hash != m.State {
+		findings.Problems = append(findings.Problems, "the state does not match its hash")
+	}
+	return m, findings, nil
+}

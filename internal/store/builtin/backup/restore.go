@@ -1,0 +1,156 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+)
+
+// ErrNewer means that a restore would undo something that a store holds.
+var ErrNewer = errors.New("holds something newer than the backup")
+
+// A Restore puts a backup in place of some stopped stores' data.
+//
+// It begins no incarnation itself, since it runs on each host separately. It marks the stores as
+// restored, and their first round gives them all one new incarnation.
+type Restore struct {
+	Backup string
+	Stores []*cluster.Config
+	// Counter is one that the new incarnation must exceed, if the operator knows of any.
+	Counter    uint64
+	AcceptLoss bool
+}
+
+// Restored is the result of a Restore.
+type Restored struct {
+	*Manifest
+	// Aside names, for each store that had data, the folder to which that was moved.
+	Aside map[string]string
+	// Counter is the one that the new incarnation will exceed.
+	Counter uint64
+}
+
+// Run changes nothing until it has checked the backup and every store.
+func (r Restore) Run(ctx context.Context) (*Restored, error) {
+	m, findings, err := Check(ctx, r.Backup)
+	if err != nil {
+		return nil, err
+	}
+	if len(findings.Problems) > 0 {
+		return nil, fmt.Errorf("the backup is damaged:\n%s", strings.Join(findings.Problems, "\n"))
+	}
+	record := incarnation.Record{Cluster: m.Incarnation.Cluster, Start: m.Inventory.Head}
+	record.Counter = max(r.Counter, m.Incarnation.Counter)
+	for _, config := range r.Stores {
+		if config.Cluster != record.Cluster {
+			return nil, fmt.Errorf("%s is a backup of another cluster than that of %s", r.Backup, config.Name)
+		}
+		lock, err := cluster.LockFolder(config.Data)
+		if err != nil {
+			return nil, err
+		}
+		defer lock.Close()
+		old, _ := incarnation.Load(config.Data) // with no record, only the contents can tell
+		record.Counter = max(record.Counter, old.Counter)
+		if !r.AcceptLoss && newer(config.Data, old, m) {
+			return nil, fmt.Errorf("%s %w", config.Name, ErrNewer)
+		}
+	}
+	done := &Restored{Manifest: m, Aside: map[string]string{}, Counter: record.Counter}
+	for _, config := range r.Stores {
+		aside, err := moveAside(config.Data)
+		if err == nil {
+			err = r.fill(ctx, config, m, record)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", config.Name, err)
+		}
+		if aside != "" {
+			done.Aside[config.Name] = aside
+		}
+	}
+	return done, nil
+}
+
+// newer answers yes if the data is there and can't be read.
+func newer(data string, old incarnation.Record, m *Manifest) bool {
+	if old.Begun() && old.Incarnation != m.Incarnation.Incarnation {
+		return old.Counter >= m.Incarnation.Counter
+	}
+	reader, err := archive.NewReader(filepath.Join(data, archive.Folder))
+	if err == nil && reader.Last > m.Inventory.Head.Number {
+		return true
+	}
+	later, err := replica.Newer(data, m.Meta)
+	return later || err != nil
+}
+
+const asidePrefix = "before-restore-"
+
+// moveAside moves a store's data into a folder within the data folder, which may be a volume of its own.
+// The record of the incarnation goes first. From then until fill has finished, the store counts as empty.
+func moveAside(data string) (aside string, _ error) {
+	entries, err := os.ReadDir(data)
+	if err != nil {
+		return "", err
+	}
+	names := []string{cluster.FoundingMarker, incarnation.FileName}
+	for _, e := range entries {
+		name := e.Name()
+		if name != cluster.LockName && name != "ballast" && name != "lost+found" && !strings.HasPrefix(name, asidePrefix) {
+			names = append(names, name)
+		}
+	}
+	for _, name := range names {
+		if _, err := os.Lstat(filepath.Join(data, name)); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if aside == "" {
+			if aside, err = os.MkdirTemp(data, asidePrefix+time.Now().UTC().Format("20060102T150405Z-")); err != nil {
+				return "", err
+			}
+		}
+		err := os.Rename(filepath.Join(data, name), filepath.Join(aside, name))
+		if err := errors.Join(err, cluster.SyncDir(aside), cluster.SyncDir(data)); err != nil {
+			return "", err
+		}
+	}
+	return aside, nil
+}
+
+func (r Restore) fill(ctx context.Context, config *cluster.Config, m *Manifest, record incarnation.Record) error {
+	source := archive.FolderSource(filepath.Join(r.Backup, archive.Folder))
+	err := archive.Copy(ctx, filepath.Join(config.Data, archive.Folder), archive.Item{}, m.Inventory, source)
+	if err != nil {
+		return err
+	}
+	snapshot, err := os.Open(m.statePath(r.Backup))
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	disk, err := replica.OpenDisk(config, record.ID(), 0, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	seed, err := disk.Download(snapshot)
+	if err != nil {
+		return err
+	}
+	defer seed.Discard()
+	if err := disk.Install(seed); err != nil {
+		return err
+	}
+	return record.Save(config.Data)
+}

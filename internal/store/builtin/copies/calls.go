@@ -1,0 +1,238 @@
+package copies
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
+)
+
+// The calls by which stores copy segments and chunks to each other. Each is answered by the method
+// whose name it has. FindCall needs no common incarnation, since a head stands for its whole chain.
+var (
+	StageCall = cluster.Method[Staging, builtin.None]{Path: "/peer/stage", Callers: peers.StoresOnly, MaxRequest: maxItem}
+	HoldCall  = cluster.Method[[]store.Digest, builtin.None]{Path: "/peer/hold", Callers: peers.StoresOnly}
+	FetchCall = cluster.Method[archive.Item, []byte]{Path: "/peer/fetch", Callers: peers.StoresOnly, MaxReply: maxItem}
+	FindCall  = cluster.Method[FindRequest, store.Head]{Path: "/peer/find", Callers: peers.StoresOnly}
+)
+
+const (
+	maxItem  = store.MaxSegment + 1<<10
+	callTime = time.Minute
+)
+
+// A Staging is a segment that may yet be committed or, with Number zero, a chunk.
+type Staging struct {
+	Number uint64
+	Data   []byte
+}
+
+// A FindRequest asks which segment has a number, on the chain that leads to a head.
+type FindRequest struct {
+	Chain  store.Head
+	Number uint64
+}
+
+func (k *Keeper) Stage(_ context.Context, s Staging) (builtin.None, error) {
+	return builtin.None{}, k.archive.Stage(s.Number, s.Data)
+}
+
+// Hold returns once this store has sound copies of the chunks.
+func (k *Keeper) Hold(ctx context.Context, chunks []store.Digest) (none builtin.None, _ error) {
+	for _, hash := range chunks {
+		if _, err := k.archive.Get(archive.Item{Hash: hash}); err != nil {
+			if err := k.restore(ctx, archive.Item{Hash: hash}); err != nil {
+				return none, err
+			}
+		}
+	}
+	return none, nil
+}
+
+func (k *Keeper) Fetch(_ context.Context, item archive.Item) ([]byte, error) {
+	return k.archive.Get(item)
+}
+
+func (k *Keeper) Find(_ context.Context, r FindRequest) (store.Head, error) {
+	if head, err := k.archive.Find(r.Chain.Number); err != nil || head != r.Chain {
+		return store.Head{}, fmt.Errorf("a store that was asked does not have segment %d yet", r.Chain.Number)
+	}
+	return k.archive.Find(r.Number)
+}
+
+// StageOnMajority returns once a majority have a copy on disk. See state.Barrier for when those count.
+func (k *Keeper) StageOnMajority(ctx context.Context, s Staging) error {
+	return onMajority(ctx, k, StageCall, k.Stage, s)
+}
+
+// HoldOnMajority returns once a majority have sound copies of the chunks.
+func (k *Keeper) HoldOnMajority(ctx context.Context, chunks []store.Digest) error {
+	return onMajority(ctx, k, HoldCall, k.Hold, chunks)
+}
+
+// onMajority makes a call on every store, and returns once a majority have done it.
+func onMajority[Request any](
+	ctx context.Context, k *Keeper, m cluster.Method[Request, builtin.None],
+	local func(context.Context, Request) (builtin.None, error), request Request,
+) error {
+	done, call := make(chan error, k.peers.Count), m.Prepare(&request)
+	for i, peer := range k.peers.Stores() {
+		go func() {
+			// The slower stores are left to finish, or they would have to fetch it again.
+			ctx, cancel := context.WithTimeout(k.life, callTime)
+			defer cancel()
+			var err error
+			if i == k.peers.Self {
+				_, err = local(ctx, request)
+			} else {
+				_, err = call(ctx, k.peers, peer)
+			}
+			done <- err
+		}()
+	}
+	var failures []error
+	for copies := 0; copies < k.peers.Majority(); {
+		select {
+		case err := <-done:
+			if err == nil {
+				copies++
+				continue
+			}
+			failures = append(failures, err)
+			if len(failures) > k.peers.Count-k.peers.Majority() {
+				return fmt.Errorf("too few stores took a copy: %v", errors.Join(failures...))
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// restore puts another store's copy of a committed segment or a chunk in the archive.
+func (k *Keeper) restore(ctx context.Context, item archive.Item) error {
+	data, err := k.fromPeers(ctx, item)
+	if err != nil {
+		return err
+	}
+	return k.archive.Put(item.Number, data)
+}
+
+// fromPeers asks the other stores in turn for an item, not waiting long for one
+// that is silent. With no hash, it asks for the committed segment of that number.
+func (k *Keeper) fromPeers(ctx context.Context, item archive.Item) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTime)
+	defer cancel()
+	get := func(peer cluster.Peer) *[]byte {
+		if item.Hash == (store.Digest{}) {
+			data, _ := builtin.SegmentCall.Call(ctx, k.peers, peer, &item.Number)
+			return data
+		}
+		if data, err := FetchCall.Call(ctx, k.peers, peer, &item); err == nil && sha256.Sum256(*data) == item.Hash {
+			return data
+		}
+		return nil
+	}
+	others := k.peers.Answering(int(item.Number))
+	done := make(chan *[]byte, len(others))
+	for asked, failed := 0, 0; failed < len(others); {
+		if asked < len(others) {
+			go func(peer cluster.Peer) { done <- get(peer) }(others[asked])
+			asked++
+		}
+		select {
+		case data := <-done:
+			if data != nil {
+				k.fetched.Add(int64(len(*data)))
+				return *data, nil
+			}
+			failed++
+		case <-time.After(time.Second):
+		}
+	}
+	return nil, errNotAtHand(item)
+}
+
+func errNotAtHand(item archive.Item) error {
+	return fmt.Errorf("no store that answers has item %d %x", item.Number, item.Hash)
+}
+
+// ErrLost means that a majority of the stores say that they lack something, and no other gives it. That
+// can't be so of anything committed, unless more than a minority of the disks have been lost.
+var ErrLost = errors.New("a majority of the stores lack it")
+
+// SecureChain keeps copies of the segments after start, up to head, or returns ErrLost.
+func (k *Keeper) SecureChain(ctx context.Context, head, start store.Head) error {
+	for head.Number > start.Number {
+		data, err := k.secure(ctx, head)
+		if err != nil {
+			return err
+		}
+		if head, err = parentOf(head, data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SecureChunks keeps copies of some chunks, or returns ErrLost.
+func (k *Keeper) SecureChunks(ctx context.Context, chunks []store.Digest) error {
+	for _, hash := range chunks {
+		if !k.archive.HasChunk(hash) {
+			if _, err := k.secure(ctx, archive.Item{Hash: hash}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) secure(ctx context.Context, item archive.Item) ([]byte, error) {
+	if data, err := k.archive.Get(item); err == nil {
+		return data, nil
+	}
+	lacking := 1
+	for _, peer := range k.peers.Answering(0) {
+		data, err := FetchCall.Call(ctx, k.peers, peer, &item)
+		if err == nil {
+			return *data, k.archive.Stage(item.Number, *data)
+		}
+		if errors.Is(err, archive.ErrMissing) {
+			lacking++
+		}
+	}
+	if lacking < k.peers.Majority() {
+		return nil, errNotAtHand(item)
+	}
+	return nil, ErrLost
+}
+
+// OnChain returns how many of this store's segments are on the chain that leads to a peer's head.
+func (k *Keeper) OnChain(ctx context.Context, peer cluster.Peer, chain store.Head) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	head, _ := k.archive.Head()
+	var failure error
+	count := sort.Search(int(min(head.Number, chain.Number)), func(i int) bool {
+		number := uint64(i + 1)
+		own, err := k.archive.Find(number)
+		theirs, peerErr := FindCall.Call(ctx, k.peers, peer, &FindRequest{chain, number})
+		failure = errors.Join(failure, err, peerErr)
+		return failure != nil || own != *theirs
+	})
+	return uint64(count), failure
+}
+
+func parentOf(head store.Head, data []byte) (store.Head, error) {
+	var segment struct{ Parent store.Digest } // the rest takes long to parse
+	err := cluster.Unmarshal(data, &segment)
+	return store.Head{Number: head.Number - 1, Hash: segment.Parent}, err
+}

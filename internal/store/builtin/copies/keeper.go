@@ -1,0 +1,213 @@
+// Package copies keeps a store's archive whole, by copying segments and chunks between the stores.
+//
+// It promises that the archive comes to hold all that it has been told is committed, that segments enter it
+// in order, and that damage is repaired from a peer. It works whether or not the store votes. It imports
+// packages archive, peers, incarnation, builtin, store and cluster.
+package copies
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
+)
+
+var (
+	errDiverged = errors.New("this store's archive holds outcomes that the cluster does not have: " +
+		"move its data folder aside, and keep it")
+	errMoved = errors.New("the store has entered another incarnation")
+)
+
+// A Keeper is safe for concurrent use.
+type Keeper struct {
+	archive *archive.Archive
+	peers   *peers.Set
+	log     *slog.Logger
+	life    context.Context // work that outlasts its call belongs to it
+
+	wake     chan struct{}
+	replayed chan struct{} // closed once the archive has read what it had on disk
+	working  sync.Mutex    // held while the archive's log is changed
+
+	scrubbed, diverged atomic.Bool
+	partsSuspect       atomic.Bool // asks for the saved list of parts to be read again
+	fetched            atomic.Int64
+
+	mu     sync.Mutex
+	target archive.Inventory
+}
+
+// New returns a keeper that does nothing unasked until Run, and nothing at all after life has ended.
+func New(life context.Context, a *archive.Archive, others *peers.Set, log *slog.Logger) *Keeper {
+	return &Keeper{
+		archive: a, peers: others, log: log, life: life,
+		wake: make(chan struct{}, 1), replayed: make(chan struct{}), target: archive.Inventory{Parts: a.Parts()},
+	}
+}
+
+// Wanted returns all that is known to be committed.
+func (k *Keeper) Wanted() archive.Inventory {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.target
+}
+
+// Want tells the keeper of something that was committed in an incarnation.
+func (k *Keeper) Want(in incarnation.Record, inventory archive.Inventory) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if in != k.peers.Incarnation() {
+		return
+	}
+	if inventory.Head.Number > k.target.Head.Number {
+		k.target.Head = inventory.Head
+	}
+	if inventory.Revision > k.target.Revision {
+		k.target.Parts, k.target.Revision = inventory.Parts, inventory.Revision
+	}
+	k.rouse()
+}
+
+func (k *Keeper) rouse() {
+	select {
+	case k.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Head returns the end of the archive, once that has read what it had on disk.
+func (k *Keeper) Head(ctx context.Context) (store.Head, error) {
+	select {
+	case <-k.replayed:
+		head, _ := k.archive.Head()
+		return head, nil
+	case <-ctx.Done():
+		return store.Head{}, ctx.Err()
+	}
+}
+
+// Reach returns the end of the archive, once it has a segment that is wanted.
+func (k *Keeper) Reach(ctx context.Context, number uint64) (store.Head, error) {
+	for {
+		head, grown := k.archive.Head()
+		if head.Number >= number {
+			return head, nil
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return head, ctx.Err()
+		}
+	}
+}
+
+// Segment returns a segment that is wanted, once the archive has it.
+func (k *Keeper) Segment(ctx context.Context, number uint64) (*store.Segment, store.Head, error) {
+	if _, err := k.Reach(ctx, number); err != nil {
+		return nil, store.Head{}, err
+	}
+	head, err := k.archive.Find(number)
+	if err != nil {
+		return nil, head, err
+	}
+	data, err := k.archive.Segment(number)
+	if err != nil {
+		return nil, head, err
+	}
+	segment, err := store.ParseSegment(data)
+	return segment, head, err
+}
+
+// Lookup returns each key's outcome. Those that are Absent have none in the segments up to
+// checked, which is at least atLeast.
+func (k *Keeper) Lookup(ctx context.Context, keys []store.Key, atLeast uint64) (_ []store.Status, checked uint64, _ error) {
+	for {
+		if _, err := k.Reach(ctx, atLeast); err != nil {
+			return nil, 0, err
+		}
+		// The index may have been thrown away in between.
+		statuses, head, err := k.archive.Lookup(keys)
+		if err != nil || head.Number >= atLeast {
+			return statuses, head.Number, err
+		}
+	}
+}
+
+// AwaitAll returns once the archive holds all of an inventory that was committed in an incarnation.
+func (k *Keeper) AwaitAll(ctx context.Context, in incarnation.Record, inventory archive.Inventory) error {
+	k.Want(in, inventory)
+	if _, err := k.Reach(ctx, inventory.Head.Number); err != nil {
+		return err
+	}
+	own, err := k.archive.Find(inventory.Head.Number)
+	switch {
+	case err != nil:
+		return err
+	case in != k.peers.Incarnation():
+		return errMoved
+	case own != inventory.Head:
+		return k.Diverge()
+	}
+	for _, hash := range inventory.Chunks() {
+		for !k.archive.HasChunk(hash) {
+			if !cluster.Sleep(ctx, 20*time.Millisecond) {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+// Diverge notes that the archive has segments which its own incarnation does not. That takes
+// a majority that were rolled back unnoticed, and only an operator can say what to keep.
+func (k *Keeper) Diverge() error {
+	if !k.diverged.Swap(true) {
+		k.log.Error(errDiverged.Error())
+	}
+	return errDiverged
+}
+
+// Diverged returns an error after Diverge. The store must then answer nothing.
+func (k *Keeper) Diverged() error {
+	if k.diverged.Load() {
+		return errDiverged
+	}
+	return nil
+}
+
+// Sound reports whether the archive has been read through since the store started, and has no known damage.
+func (k *Keeper) Sound() bool { return k.scrubbed.Load() && k.archive.Sound() }
+
+// Fetched returns the bytes that have come from other archives, to catch up or to repair.
+func (k *Keeper) Fetched() int64 { return k.fetched.Load() }
+
+// Enter moves the store into an incarnation. It keeps the segments up to number keep, which must be on that
+// incarnation's chain, and first sets the rest aside.
+func (k *Keeper) Enter(record incarnation.Record, keep uint64) error {
+	k.working.Lock()
+	defer k.working.Unlock()
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.target = archive.Inventory{}
+	aside := filepath.Join(k.archive.Dir(), "..", "set-aside", time.Now().UTC().Format("20060102T150405.000Z"))
+	moved, err := k.archive.Rewind(keep, aside)
+	if moved > 0 {
+		k.log.Warn("set aside segments that the cluster went on without", "segments", moved, "folder", aside)
+	}
+	for more := err == nil; more; {
+		more, err = k.archive.Advance()
+	}
+	if err != nil {
+		return err
+	}
+	return k.peers.Enter(record)
+}

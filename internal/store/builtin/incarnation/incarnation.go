@@ -1,0 +1,98 @@
+// Package incarnation says which history of which cluster a store's disk belongs to, and keeps
+// stores of different histories from working together.
+//
+// It promises that a call between stores is answered only within one incarnation. Package
+// recovery decides which incarnation counts. It imports packages store, recovery, sealed and cluster.
+package incarnation
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"path/filepath"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/sealed"
+)
+
+// A Record is an incarnation as it is kept on disk.
+type Record struct {
+	Cluster string
+	recovery.Incarnation
+	// Start is the head from which the incarnation went on. The log of outcomes never falls below it.
+	Start store.Head
+}
+
+// First returns the incarnation in which a cluster is founded.
+func First(cluster string) Record {
+	r := Record{Cluster: cluster}
+	r.Incarnation = recovery.Incarnation{Counter: 1, Value: r.ID() | 1}
+	return r
+}
+
+// ID is a short name for the cluster and its incarnation together.
+func (r Record) ID() uint64 {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %d %d", r.Cluster, r.Counter, r.Value))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// FileName is the name of the record in a store's data folder.
+const FileName = "incarnation"
+
+// Load reads the record in a folder.
+func Load(dir string) (Record, error) {
+	var r Record
+	err := sealed.Load(filepath.Join(dir, FileName), &r)
+	return r, err
+}
+
+// Save replaces the record in a folder.
+func (r Record) Save(dir string) error { return sealed.Save(filepath.Join(dir, FileName), r) }
+
+// Stamp is the value of builtin.IncarnationHeader.
+func (r Record) Stamp() string { return fmt.Sprintf("%d %016x", r.Counter, r.ID()) }
+
+// A Dialer stamps each call with the caller's incarnation.
+type Dialer struct {
+	cluster.Dialer
+	Current func() Record
+}
+
+func (d Dialer) Client(to cluster.Peer) *http.Client {
+	client := d.Dialer.Client(to)
+	client.Transport = stamper{client.Transport, d.Current}
+	return client
+}
+
+type stamper struct {
+	next    http.RoundTripper
+	current func() Record
+}
+
+func (s stamper) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(builtin.IncarnationHeader, s.current().Stamp())
+	return s.next.RoundTrip(r)
+}
+
+// Guard lets h answer only while current returns no error, and a store only if its call has the same
+// stamp. The answer is stamped too, so that a gateway can tell which history it is from.
+func Guard(h http.Handler, current func() (Record, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		record, err := current()
+		theirs := r.Header.Get(builtin.IncarnationHeader)
+		if err == nil && cluster.Caller(r).Role == cluster.Store && theirs != record.Stamp() {
+			err = fmt.Errorf("the call is from incarnation %s, and this store is in %s", theirs, record.Stamp())
+		}
+		if err != nil {
+			cluster.Refuse(w, err)
+			return
+		}
+		w.Header().Set(builtin.IncarnationHeader, record.Stamp())
+		h.ServeHTTP(w, r)
+	})
+}

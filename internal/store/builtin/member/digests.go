@@ -1,0 +1,84 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+// DigestCall asks for the digest of a store's state as of an entry of the log.
+var DigestCall = cluster.Method[uint64, state.Digest]{Path: "/peer/digest", Callers: peers.StoresOnly}
+
+var errNoAgreement = errors.New("no majority of the stores confirms this one's state")
+
+// Digest answers DigestCall, even before the replica has settled.
+func (m *Member) Digest(ctx context.Context, index uint64) (digest state.Digest, _ error) {
+	r := m.running.Load()
+	err := r.Use(ctx, func(ctx context.Context) (err error) {
+		digest, err = r.Machine().Digest(ctx, index)
+		return err
+	})
+	return digest, err
+}
+
+// CompareDigests returns nil if a majority, this store included, had the same state at the last
+// entry that this one has applied. If a majority share another, this store's is marked as damaged.
+//
+// Checksums show that a store has what it wrote. Only this shows that it wrote what the others did.
+func (m *Member) CompareDigests(ctx context.Context, r *replica.Replica) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	index := r.Machine().Meta().Applied.Index
+	own, err := r.Machine().Digest(ctx, index)
+	if err != nil {
+		return err
+	}
+	answers := make(chan *state.Digest, m.Peers.Count)
+	for i, peer := range m.Peers.Stores() {
+		go func() {
+			digest := &own
+			if i != m.Peers.Self {
+				digest, _ = DigestCall.Call(ctx, m.Peers, peer, &index)
+			}
+			answers <- digest
+		}()
+	}
+	holders := map[state.Digest]int{}
+	for range m.Peers.Count {
+		digest := <-answers
+		if digest == nil {
+			continue
+		}
+		holders[*digest]++
+		if holders[*digest] < m.Peers.Majority() {
+			continue
+		}
+		if *digest != own {
+			r.MarkDamaged(fmt.Errorf("at entry %d this store's state is not the majority's", index))
+		}
+		return r.Damage()
+	}
+	return errNoAgreement
+}
+
+// scrub looks for damage to the replicated state, about 1% of the time.
+func (m *Member) scrub(ctx context.Context, r *replica.Replica) {
+	const shortestPause = 5 * time.Second
+	for pause := shortestPause; cluster.Sleep(ctx, pause); {
+		start := time.Now()
+		var err error
+		if !m.Full() { // it needs room for a copy of the write-ahead log
+			err = r.Scrub(ctx)
+		}
+		pause = max(shortestPause, 100*time.Since(start))
+		if err := errors.Join(err, m.CompareDigests(ctx, r)); err != nil {
+			m.Log.Debug("checking the replicated state", "error", err)
+		}
+	}
+}

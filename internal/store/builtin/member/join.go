@@ -1,0 +1,144 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
+)
+
+// Committed is all that an incarnation had committed at some moment.
+type Committed struct {
+	archive.Inventory
+	Incarnation incarnation.Record
+}
+
+// InventoryCall is answered in any incarnation, since it is how a store finds its own.
+var InventoryCall = cluster.Method[builtin.None, Committed]{
+	Path: "/peer/inventory", Callers: peers.StoresAndAdmin, MaxReply: 64 << 20,
+}
+
+// join makes this store a voter in a cluster that has a quorum without it.
+func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
+	start := time.Now()
+	// The bulk of the archive first, so that the seed is fresh when it is used.
+	if err := m.copyArchive(ctx, donor); err != nil {
+		return err
+	}
+	m.power.Lock()
+	if m.running.Load() != nil {
+		m.power.Unlock()
+		return nil
+	}
+	ticket := m.claim()
+	m.power.Unlock()
+
+	seed, err := m.download(ctx, donor, SnapshotRequest{Barrier: true})
+	if err != nil {
+		return err
+	}
+	defer seed.Discard()
+	if err := m.copyArchive(ctx, donor); err != nil {
+		return err
+	}
+
+	m.power.Lock()
+	defer m.power.Unlock()
+	if !m.gate.Open(ticket) {
+		return errOvertaken
+	}
+	if err := m.Disk.Install(seed); err != nil {
+		return err
+	}
+	m.Log.Info("joined", "from", donor.Name, "seconds", time.Since(start).Seconds())
+	return m.turnOn("joined", 0, store.Head{})
+}
+
+// catchUp replaces the state of a replica that is running, and lacks entries that the leader has dropped.
+// Such a store has forgotten nothing, so it needs no barrier, and may itself be part of the quorum.
+func (m *Member) catchUp(ctx context.Context, leader cluster.Peer) error {
+	r := m.running.Load()
+	seed, err := m.download(ctx, leader, SnapshotRequest{})
+	if err != nil {
+		return err
+	}
+	defer seed.Discard()
+	m.power.Lock()
+	defer m.power.Unlock()
+	if r == nil || r != m.running.Load() || !r.HaltFor(seed) {
+		return nil
+	}
+	m.turnOff()
+	if err := m.Disk.Install(seed); err != nil {
+		return err
+	}
+	m.Log.Info("caught up by a copy of the state", "from", leader.Name)
+	return m.turnOn("caught-up", 0, m.floor)
+}
+
+// copyArchive returns once the store is in the donor's incarnation, and its archive holds all that the
+// donor knows to be committed.
+func (m *Member) copyArchive(ctx context.Context, donor cluster.Peer) error {
+	was := m.Peers.Incarnation()
+	had, err := m.Keeper.Head(ctx)
+	if err != nil {
+		return err
+	}
+	asking, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	committed, err := InventoryCall.Call(asking, m.Peers, donor, &builtin.None{})
+	switch {
+	case err != nil:
+		return err
+	case was != committed.Incarnation:
+		if err := m.adopt(ctx, donor, committed); err != nil {
+			return err
+		}
+	case had.Number > committed.Head.Number:
+		return m.Keeper.Diverge()
+	}
+	// The keeper goes on regardless. Giving up lets the operator see how far it is.
+	waiting, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	err = m.Keeper.AwaitAll(waiting, committed.Incarnation, committed.Inventory)
+	if errors.Is(err, context.DeadlineExceeded) {
+		has, _ := m.Keeper.Head(ctx)
+		return fmt.Errorf("copying the archive: %d of %d segments", has.Number, committed.Head.Number)
+	}
+	return err
+}
+
+// adopt moves the store into the incarnation of a donor that has a quorum.
+func (m *Member) adopt(ctx context.Context, donor cluster.Peer, committed *Committed) error {
+	m.power.Lock()
+	defer m.power.Unlock()
+	own, theirs := m.Peers.Incarnation(), committed.Incarnation
+	if own.Cluster != theirs.Cluster || own.Begun() && own.Counter >= theirs.Counter {
+		return fmt.Errorf("%s is in incarnation %s, and this store in %s", donor.Name, theirs.Stamp(), own.Stamp())
+	}
+	keep, err := m.Keeper.OnChain(ctx, donor, committed.Head)
+	if err != nil {
+		return err
+	}
+	m.turnOff()
+	m.claim()
+	return m.enter(theirs, keep)
+}
+
+// enter moves the store into an incarnation, with its first keep segments. It needs m.power, with the replica off.
+func (m *Member) enter(record incarnation.Record, keep uint64) error {
+	if err := m.Keeper.Enter(record, keep); err != nil {
+		return err
+	}
+	m.Disk.Enter(record.ID())
+	m.hasLog.Store(false)
+	m.Log.Info("entered an incarnation", "counter", record.Counter, "start", record.Start.Number)
+	return nil
+}

@@ -1,0 +1,201 @@
+// Package member decides when a store's replica runs, by doing what package recovery advises.
+//
+// A store starts with its replica off. It turns it on by joining a quorum, or by being chosen in a round.
+// The replica then settles: it confirms its state with a majority, and announces itself by a barrier. Only
+// after that does WithQuorum let anyone use it. It is turned off when it fails, is damaged, or is left out.
+//
+// It promises that no answer comes from a replica whose disk may have forgotten something. It imports
+// packages replica, copies, peers, state, archive, incarnation, recovery, builtin, store and cluster.
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+)
+
+var errOvertaken = errors.New("the store has restarted, or been claimed by another round")
+
+// A Config is what a Member works with.
+type Config struct {
+	Disk   *replica.Disk
+	Keeper *copies.Keeper
+	Peers  *peers.Set
+	Log    *slog.Logger
+	// Full reports whether the store has no room for new work.
+	Full func() bool
+	// Started is told of each start of the replica, and how that was allowed.
+	Started func(how string)
+}
+
+// A Member is safe for concurrent use.
+type Member struct {
+	Config
+	fatal chan error // holds the reason for the store to stop
+
+	// power is held to turn the replica on or off, and to use the fields below or the disk.
+	power   sync.Mutex
+	gate    recovery.Gate
+	stopped bool
+	floor   store.Head     // as given to the last turnOn
+	duties  sync.WaitGroup // the goroutine that attends to the replica
+
+	// running is nil while the replica is off. It becomes settled once it may answer calls.
+	running, settled atomic.Pointer[replica.Replica]
+	hasLog, copying  atomic.Bool
+	frozenAt         atomic.Pointer[time.Time]
+	detail           atomic.Value // a string: why the store is not answering
+}
+
+// New reads the disk, and returns a member whose replica is off.
+func New(c Config) (*Member, error) {
+	m := &Member{Config: c, fatal: make(chan error, 1)}
+	m.frozenAt.Store(new(time.Time))
+	_, _, err := m.readLog()
+	return m, err
+}
+
+// claim takes the gate. Like readLog, turnOn and turnOff, it needs m.power.
+func (m *Member) claim() recovery.Ticket {
+	ticket := recovery.Ticket(rand.Uint64() | 1)
+	m.gate.Claim(ticket)
+	return ticket
+}
+
+// readLog returns the position of the log while the replica is off: none if it is damaged.
+func (m *Member) readLog() (recovery.Position, uint64, error) {
+	last, term, err := m.Disk.Position()
+	if errors.Is(err, replica.ErrNoLog) {
+		m.lose(err)
+		return last, term, nil
+	}
+	m.hasLog.Store(true)
+	return last, term, err
+}
+
+// lose notes that this store has no log that it can use. A store with no peer has nothing to
+// copy, so if its log is damaged it stops, and leaves its files as they are.
+func (m *Member) lose(reason error) {
+	m.hasLog.Store(false)
+	if m.Peers.Count > 1 || !m.Disk.Exists() {
+		m.Log.Warn("this store can vote only after copying another", "reason", reason)
+		return
+	}
+	select {
+	case m.fatal <- fmt.Errorf("the only store's state is damaged, so restore a backup: %w", reason):
+	default:
+	}
+}
+
+// turnOn starts the replica, in that term or a later one. floor is a head that is known to have been committed.
+func (m *Member) turnOn(how string, term uint64, floor store.Head) error {
+	if m.stopped {
+		return replica.ErrOff
+	}
+	r, err := m.Disk.Start(term, func(ctx context.Context, store int) (net.Conn, error) {
+		return m.Peers.OpenStream(ctx, store, RaftPath)
+	})
+	if err != nil {
+		return err
+	}
+	m.floor = floor
+	m.hasLog.Store(true)
+	m.running.Store(r)
+	m.detail.Store("")
+	m.Started(how)
+	m.duties.Go(func() {
+		r.Use(context.Background(), func(ctx context.Context) error { return m.attend(ctx, r, floor) })
+	})
+	return nil
+}
+
+func (m *Member) turnOff() {
+	r := m.running.Swap(nil)
+	if r == nil {
+		return
+	}
+	r.Stop()
+	m.duties.Wait()
+	m.settled.Store(nil)
+	if r.Damage() != nil {
+		m.lose(r.Damage())
+	}
+}
+
+// WithQuorum runs f if this store may answer and knows of a leader. It is up to f to prove the quorum,
+// by Propose or Sync.
+func WithQuorum[T any](ctx context.Context, m *Member, f func(context.Context, *replica.Replica) (T, error)) (result T, _ error) {
+	r := m.settled.Load()
+	err := r.Use(ctx, func(ctx context.Context) (err error) {
+		if !r.Status().Led {
+			return consensus.ErrNoLeader
+		}
+		result, err = f(ctx, r)
+		return cmp.Or(r.Damage(), err)
+	})
+	return result, err
+}
+
+// Replica returns the running replica, settled or not, or nil. It is for reporting on.
+func (m *Member) Replica() *replica.Replica { return m.running.Load() }
+
+// Phase returns one of the phases of store.StoreHealth, and what the store last found in its way.
+func (m *Member) Phase() (phase, detail string) {
+	detail, _ = m.detail.Load().(string)
+	switch {
+	case m.running.Load() != nil:
+		return store.Voting, detail
+	case m.copying.Load():
+		return store.Joining, detail
+	}
+	return store.Waiting, detail
+}
+
+// Report answers peers.ReportCall.
+func (m *Member) Report(context.Context, builtin.None) (recovery.Report, error) {
+	return m.report(), nil
+}
+
+func (m *Member) report() recovery.Report {
+	return recovery.Report{
+		Incarnation: m.Peers.Incarnation().Incarnation,
+		Voting:      m.running.Load() != nil, Led: m.settled.Load().Status().Led, HasLog: m.hasLog.Load(), Full: m.Full(),
+	}
+}
+
+// RaftPath is where ServeRaft takes the other stores' streams.
+const RaftPath = "/peer/raft"
+
+func (m *Member) ServeRaft(w http.ResponseWriter, r *http.Request) {
+	caller, running := cluster.Caller(r), m.running.Load()
+	from := slices.IndexFunc(m.Peers.Stores(), func(p cluster.Peer) bool { return p.Name == caller.Name })
+	switch {
+	case caller.Role != cluster.Store || from < 0:
+		cluster.Refuse(w, cluster.ErrForbidden)
+	case running == nil || r.Header.Get(builtin.IncarnationHeader) != m.Peers.Incarnation().Stamp():
+		// The incarnation is read after the replica, since it changes only while that is off.
+		cluster.Refuse(w, replica.ErrOff)
+	default:
+		if conn, err := cluster.AcceptStream(w); err == nil {
+			m.Log.Debug("a stream of Raft's has ended", "from", caller.Name, "reason", running.Receive(conn, from))
+		}
+	}
+}

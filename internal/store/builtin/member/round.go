@@ -1,0 +1,154 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+)
+
+// RoundCall is answered in any incarnation.
+var RoundCall = cluster.Method[RoundRequest, RoundReply]{Path: "/peer/round", Callers: peers.StoresAndAdmin}
+
+// A RoundRequest is one call of a round.
+type RoundRequest struct {
+	Call recovery.Call
+	// For Begin and Start: the longest archive that counts, and the ticket of the best log.
+	Floor      store.Head
+	BestTicket recovery.Ticket
+}
+
+// A RoundReply is empty, except for Freeze.
+type RoundReply struct {
+	Pledge  recovery.Pledge
+	Archive store.Head
+}
+
+func incarnationValue() uint64 { return rand.Uint64() | 1 }
+
+// GoOn holds an operator's round, without some stores. It begins an incarnation whose counter is above
+// after, and first tells that counter to beginning.
+func GoOn(ctx context.Context, credentials *cluster.Credentials, without []int, after uint64, beginning func(uint64) error) error {
+	stores := credentials.Stores()
+	round, err := recovery.ForcedRound(len(stores), without, recovery.Incarnation{Counter: after + 1, Value: incarnationValue()})
+	if err != nil {
+		return err
+	}
+	return convene(ctx, credentials, stores, round, beginning)
+}
+
+// convene makes a round's calls, to the convener's own store as to any other.
+func convene(ctx context.Context, dialer cluster.Dialer, stores []cluster.Peer, round recovery.Round, beginning func(uint64) error) error {
+	frozen := make([]RoundReply, len(stores))
+	for call := round.Call(); call.Verb != recovery.Done; call = round.Call() {
+		if call.Verb == recovery.Begin && beginning != nil {
+			if err := beginning(call.Incarnation.Counter); err != nil {
+				return err
+			}
+		}
+		request := &RoundRequest{call, frozen[call.Longest].Archive, frozen[call.Best].Pledge.Ticket}
+		reply, err := RoundCall.Call(ctx, dialer, stores[call.Store], request)
+		if err != nil {
+			return fmt.Errorf("%s: %w", stores[call.Store].Name, err)
+		}
+		if call.Verb == recovery.Freeze {
+			frozen[call.Store] = *reply
+		}
+		if err := round.Succeeded(reply.Pledge); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// TakePart answers RoundCall.
+func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply, _ error) {
+	if _, err := m.Keeper.Head(ctx); err != nil {
+		return none, err
+	}
+	m.power.Lock()
+	defer m.power.Unlock()
+	defer func() { m.frozenAt.Store(new(time.Now())) }()
+	switch call := r.Call; {
+	case ctx.Err() != nil:
+		return none, ctx.Err() // the convener has given up, or this store is stopping
+	case call.Verb == recovery.Freeze:
+		return m.freeze(ctx)
+	case call.Verb == recovery.Confirm && m.gate.Holds(call.Ticket):
+		return none, nil
+	case call.Verb == recovery.Begin && m.gate.Holds(call.Ticket):
+		return none, m.begin(r)
+	case call.Verb == recovery.Start && m.gate.Open(call.Ticket):
+		return none, m.startChosen(ctx, r)
+	}
+	return none, errOvertaken
+}
+
+func (m *Member) freeze(ctx context.Context) (reply RoundReply, err error) {
+	m.turnOff()
+	if reply.Archive, err = m.Keeper.Head(ctx); err != nil {
+		return reply, err
+	}
+	reply.Pledge = recovery.Pledge{
+		Ticket: m.claim(), Incarnation: m.Peers.Incarnation().Incarnation, Segments: reply.Archive.Number, Full: m.Full(),
+	}
+	reply.Pledge.Log, reply.Pledge.Term, err = m.readLog()
+	return reply, err
+}
+
+// next is the incarnation that a round begins.
+func (m *Member) next(r RoundRequest) incarnation.Record {
+	return incarnation.Record{Cluster: m.Peers.Incarnation().Cluster, Incarnation: r.Call.Incarnation, Start: r.Floor}
+}
+
+// begin takes this store's log, which is the best, into a new incarnation.
+func (m *Member) begin(r RoundRequest) error {
+	if err := m.Disk.Carry(m.next(r).ID()); err != nil {
+		return err
+	}
+	if err := m.enter(m.next(r), r.Floor.Number); err != nil {
+		return err
+	}
+	m.hasLog.Store(true)
+	return nil
+}
+
+func (m *Member) startChosen(ctx context.Context, r RoundRequest) error {
+	if r.Call.Copy {
+		if err := m.copyBest(ctx, r); err != nil {
+			return err
+		}
+	}
+	m.Log.Info("chosen to restart the cluster", "best_log", m.Peers.Stores()[r.Call.Best].Name, "term", r.Call.Term)
+	if err := m.turnOn("chosen", r.Call.Term, r.Floor); err != nil {
+		return err
+	}
+	if r.Call.Best == m.Peers.Self { // which is started last, and can win
+		m.running.Load().Campaign()
+	}
+	return nil
+}
+
+// copyBest follows the store with the best log into a new incarnation.
+func (m *Member) copyBest(ctx context.Context, r RoundRequest) error {
+	stores := m.Peers.Stores()
+	keep, err := m.Keeper.OnChain(ctx, stores[r.Call.Longest], r.Floor)
+	if err != nil {
+		return err
+	}
+	if err := m.enter(m.next(r), keep); err != nil {
+		return err
+	}
+	seed, err := m.download(ctx, stores[r.Call.Best], SnapshotRequest{Ticket: r.BestTicket})
+	if err != nil {
+		return err
+	}
+	defer seed.Discard()
+	return m.Disk.Install(seed)
+}

@@ -1,0 +1,156 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+// SnapshotPath is where ServeSnapshot answers.
+const SnapshotPath = "/peer/snapshot"
+
+// A SnapshotRequest asks a store for its state. With no field set, it asks for whatever that has applied.
+type SnapshotRequest struct {
+	// Barrier asks a store with a quorum to commit a new entry first. That is for a join, or a backup.
+	Barrier bool
+	// Ticket asks a store that is frozen under it, in a round that begins an incarnation.
+	Ticket recovery.Ticket
+}
+
+// RequestSnapshot returns a donor's state, which checks itself, and the stamp of its incarnation.
+func RequestSnapshot(
+	ctx context.Context, dialer cluster.Dialer, donor cluster.Peer, request SnapshotRequest,
+) (_ io.ReadCloser, stamp string, _ error) {
+	body := bytes.NewReader(cluster.Marshal(request))
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+donor.Addr+SnapshotPath, body)
+	if err != nil {
+		return nil, "", err
+	}
+	response, err := dialer.Client(donor).Do(r)
+	if err != nil {
+		return nil, "", err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		refusal := cluster.Error{Message: response.Status}
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 4<<10))
+		cluster.Unmarshal(reason, &refusal) // or else the status must do
+		return nil, "", fmt.Errorf("%s: %w", donor.Name, &refusal)
+	}
+	return response.Body, response.Header.Get(builtin.IncarnationHeader), nil
+}
+
+func (m *Member) download(ctx context.Context, donor cluster.Peer, request SnapshotRequest) (*replica.Seed, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
+	defer cancel()
+	body, _, err := RequestSnapshot(ctx, m.Peers, donor, request)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return m.Disk.Download(body)
+}
+
+func (m *Member) ServeSnapshot(w http.ResponseWriter, r *http.Request) {
+	if !slices.Contains(peers.StoresAndAdmin, cluster.Caller(r).Role) {
+		cluster.Refuse(w, cluster.ErrForbidden)
+		return
+	}
+	var request SnapshotRequest
+	body, err := io.ReadAll(io.LimitReader(r.Body, 1<<10))
+	out := &snapshotWriter{w: w}
+	switch err = errors.Join(err, cluster.Unmarshal(body, &request)); {
+	case err != nil:
+	case request.Ticket != 0:
+		err = m.writeFrozen(out, request.Ticket)
+	case request.Barrier:
+		err = m.writeAfterBarrier(r.Context(), out)
+	default:
+		err = m.writeApplied(r.Context(), out)
+	}
+	if err != nil && !out.begun { // otherwise the reader finds the snapshot cut short
+		cluster.Refuse(w, err)
+	}
+}
+
+func (m *Member) writeFrozen(out *snapshotWriter, ticket recovery.Ticket) error {
+	m.power.Lock()
+	defer m.power.Unlock()
+	if !m.gate.Holds(ticket) {
+		return errOvertaken
+	}
+	return m.Disk.WriteSnapshot(out)
+}
+
+func (m *Member) writeAfterBarrier(ctx context.Context, out *snapshotWriter) error {
+	_, err := WithQuorum(ctx, m, func(ctx context.Context, r *replica.Replica) (none builtin.None, _ error) {
+		// The joiner's replica is off, so this entry is committed by a majority
+		// without it, and comes after every entry that it ever acknowledged.
+		if _, err := r.Propose(ctx, state.Command{Barrier: &state.Barrier{}}); err != nil {
+			return none, err
+		}
+		if err := m.CompareDigests(ctx, r); err != nil {
+			return none, err
+		}
+		return none, out.copy(ctx, r)
+	})
+	return err
+}
+
+// writeApplied is for a follower that is behind. That follower may be needed for any majority, and it can
+// confirm no digest, so here only a majority against this store's state holds the copy back.
+func (m *Member) writeApplied(ctx context.Context, out *snapshotWriter) error {
+	r := m.running.Load()
+	return r.Use(ctx, func(ctx context.Context) error {
+		if err := m.CompareDigests(ctx, r); err != nil && !errors.Is(err, errNoAgreement) {
+			return err
+		}
+		return out.copy(ctx, r)
+	})
+}
+
+type snapshotWriter struct {
+	w     http.ResponseWriter
+	begun bool
+}
+
+func (s *snapshotWriter) Write(p []byte) (int, error) {
+	s.begun = true
+	// A reader that has stalled must not keep the replica from stopping.
+	http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(20 * time.Second))
+	n, err := s.w.Write(p)
+	cluster.BytesSent.Add(int64(n))
+	return n, err
+}
+
+// copy writes a running replica's state, until ctx ends.
+func (s *snapshotWriter) copy(ctx context.Context, r *replica.Replica) error {
+	_, err := replica.Read(r, func(v *state.View) (builtin.None, error) {
+		return builtin.None{}, v.WriteSnapshot(untilDone{ctx, s})
+	})
+	return err
+}
+
+type untilDone struct {
+	ctx context.Context
+	w   io.Writer
+}
+
+func (u untilDone) Write(p []byte) (int, error) {
+	if err := u.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return u.w.Write(p)
+}

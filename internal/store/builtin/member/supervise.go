@@ -1,0 +1,138 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+)
+
+// Run does what package recovery advises, until ctx ends or the store must stop. It then hands over the
+// lead, which needs the store's port, and turns the replica off for good.
+func (m *Member) Run(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	var copier sync.WaitGroup
+	defer func() {
+		stop()
+		copier.Wait()
+		m.shutDown()
+	}()
+	// A copy is made beside this loop, since it may take long, and surveys must go on.
+	startCopy := func(doing string, copy func(context.Context, cluster.Peer) error, donor int) {
+		if m.copying.CompareAndSwap(false, true) {
+			copier.Go(func() {
+				defer m.copying.Store(false)
+				m.explain(ctx, doing, copy(ctx, m.Peers.Stores()[donor]))
+			})
+		}
+	}
+	lastFine := time.Now()
+	for pause := time.Duration(0); cluster.Sleep(ctx, pause); {
+		m.turnOffIfUnfit()
+		if len(m.fatal) > 0 {
+			return <-m.fatal
+		}
+		reports := m.Peers.Survey(ctx, m.report)
+		own := reports[m.Peers.Self]
+		pause = 100 * time.Millisecond
+		if own.Led {
+			pause = time.Second
+		}
+		action, donors := recovery.Next(m.Peers.Self, reports)
+		if action != recovery.Convene {
+			lastFine = time.Now()
+		}
+		switch status := m.running.Load().Status(); {
+		case m.Keeper.Diverged() != nil:
+		case action == recovery.Join:
+			startCopy("joining", m.join, donors[rand.IntN(len(donors))])
+		case action == recovery.Convene:
+			// The first store convenes. The others would spoil its rounds, so they
+			// step in only after a quiet spell, in case it can't reach everyone.
+			quiet := min(time.Since(lastFine), time.Since(*m.frozenAt.Load()))
+			if quiet >= pause+time.Duration(m.Peers.Self)*3*time.Second {
+				m.Log.Info("no quorum: convening all stores")
+				round := recovery.NewRound(m.Peers.Count, incarnationValue())
+				m.explain(ctx, "convening", convene(ctx, m.Peers, m.Peers.Stores(), round, nil))
+				lastFine = time.Now()
+			}
+		case status.Led && status.Behind:
+			startCopy("catching up", m.catchUp, status.Leader)
+		case !own.Voting && !m.copying.Load():
+			m.explain(ctx, "waiting", m.whyWait(reports))
+		}
+	}
+	return nil
+}
+
+func (m *Member) turnOffIfUnfit() {
+	unfit := func() error {
+		switch r := m.running.Load(); {
+		case r == nil:
+			return nil
+		case m.Peers.LeftOut():
+			return errors.New("the cluster has begun a new incarnation")
+		default:
+			return cmp.Or(r.Err(), m.Keeper.Diverged())
+		}
+	}
+	if unfit() == nil {
+		return
+	}
+	m.power.Lock()
+	defer m.power.Unlock()
+	if reason := unfit(); reason != nil {
+		m.Log.Warn("this store stops voting", "reason", reason)
+		m.turnOff()
+	}
+}
+
+func (m *Member) shutDown() {
+	if r := m.running.Load(); r != nil {
+		r.HandOver()
+	}
+	m.power.Lock()
+	defer m.power.Unlock()
+	m.stopped = true
+	m.turnOff()
+}
+
+// explain logs an obstacle once, keeps it for Phase, and backs off.
+func (m *Member) explain(ctx context.Context, doing string, err error) {
+	if err == nil || ctx.Err() != nil {
+		return
+	}
+	detail := doing + ": " + err.Error()
+	if m.detail.Swap(detail) != detail {
+		m.Log.Warn("not answering", "while", doing, "reason", err)
+	}
+	cluster.Sleep(ctx, 200*time.Millisecond)
+}
+
+func (m *Member) whyWait(reports []*recovery.Report) error {
+	var silent []string
+	voting, census := 0, recovery.CensusOf(reports)
+	for i, r := range reports {
+		if r == nil {
+			silent = append(silent, m.Peers.Stores()[i].Name)
+		} else if r.Voting && census.Counts(r.Incarnation) {
+			voting++
+		}
+	}
+	switch {
+	case census.Split:
+		return recovery.ErrSplit
+	case voting >= m.Peers.Majority():
+		return nil // they are electing a leader
+	case len(silent) > 0:
+		return fmt.Errorf("there is no quorum, and no answer from %s, which may hold the newest log", strings.Join(silent, ", "))
+	}
+	return fmt.Errorf("%w: see `sliceproof store go-on`", recovery.ErrTooFewLogs)
+}

@@ -1,0 +1,207 @@
+// Package peers is what one store knows of the stores as a whole: where they are, what they last
+// reported, and whether its own incarnation is still theirs.
+//
+// It promises that every call made through a Set carries the store's incarnation. It imports
+// packages incarnation, recovery, sealed, builtin and cluster.
+package peers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/sealed"
+)
+
+// Who may make the calls between stores.
+var (
+	StoresOnly     = []cluster.Role{cluster.Store}
+	StoresAndAdmin = []cluster.Role{cluster.Store, cluster.Admin}
+)
+
+// ReportCall is answered in any incarnation.
+var ReportCall = cluster.Method[builtin.None, recovery.Report]{Path: "/peer/report", Callers: StoresOnly}
+
+var (
+	errNoIncarnation = errors.New("this store is empty or has been restored, and is not yet in an incarnation")
+	errUnconfirmed   = errors.New("since it started, this store has not heard that a majority are in its incarnation")
+	errLeftOut       = errors.New("the cluster has gone on without this store")
+)
+
+// A Set is safe for concurrent use. It is a cluster.Dialer.
+type Set struct {
+	// Self is this store's place among the stores, and Count their number.
+	Self, Count int
+
+	credentials *cluster.Credentials
+	data        string
+	saving      sync.Mutex // held to write the record
+
+	mu      sync.Mutex
+	record  incarnation.Record
+	reports []*recovery.Report // of the last survey; replaced, never changed in place
+	// newest is the highest counter that any store has reported since this one entered its incarnation.
+	newest uint64
+	// confirmed says that this process has entered the incarnation, or seen a majority in it.
+	confirmed bool
+}
+
+// Open reads the store's incarnation, which is the zero one if there is no sound record.
+func Open(config *cluster.Config, credentials *cluster.Credentials) (*Set, error) {
+	s := &Set{Self: config.StoreIndex(config.Name), Count: len(config.Stores), credentials: credentials, data: config.Data}
+	if s.Self < 0 || s.Count > recovery.MaxStores || config.Cluster == "" {
+		return nil, fmt.Errorf("%s must be one of at most %d stores of a named cluster", config.Name, recovery.MaxStores)
+	}
+	var err error
+	s.record, err = incarnation.Load(config.Data)
+	_, noMarker := os.Stat(filepath.Join(config.Data, cluster.FoundingMarker))
+	switch missing := errors.Is(err, fs.ErrNotExist); {
+	case missing && noMarker == nil:
+		s.record = incarnation.First(config.Cluster)
+		err = s.record.Save(config.Data)
+	case missing || errors.Is(err, sealed.ErrDamaged):
+		s.record, err = incarnation.Record{Cluster: config.Cluster}, nil
+	case err == nil && s.record.Cluster != config.Cluster:
+		err = fmt.Errorf("%s holds the data of another cluster", config.Data)
+	}
+	return s, err
+}
+
+// Stores returns all the stores, this one included, in their fixed order.
+func (s *Set) Stores() []cluster.Peer { return s.credentials.Stores() }
+
+// Majority is the size of a quorum.
+func (s *Set) Majority() int { return recovery.Majority(s.Count) }
+
+func (s *Set) Client(to cluster.Peer) *http.Client {
+	return incarnation.Dialer{Dialer: s.credentials, Current: s.Incarnation}.Client(to)
+}
+
+// OpenStream returns a stream to store number i. It fails once that store has been replaced.
+func (s *Set) OpenStream(ctx context.Context, i int, path string) (net.Conn, error) {
+	to := s.Stores()[i]
+	conn, err := s.credentials.OpenStream(ctx, to, path, http.Header{builtin.IncarnationHeader: {s.Incarnation().Stamp()}})
+	if err != nil {
+		return nil, err
+	}
+	return untilReplaced{conn, func() bool { return s.Stores()[i] != to }}, nil
+}
+
+type untilReplaced struct {
+	net.Conn
+	replaced func() bool
+}
+
+func (c untilReplaced) Write(p []byte) (int, error) {
+	if c.replaced() {
+		return 0, errors.New("the store has been replaced")
+	}
+	return c.Conn.Write(p)
+}
+
+// Incarnation returns the store's own.
+func (s *Set) Incarnation() incarnation.Record {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.record
+}
+
+// Enter durably moves the store into an incarnation that a majority have begun, or are beginning.
+func (s *Set) Enter(record incarnation.Record) error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	if err := record.Save(s.data); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.record, s.newest, s.confirmed = record, record.Counter, true
+	return nil
+}
+
+// RepairRecord writes the record again if it has been damaged while the store ran, and returns how it was.
+func (s *Set) RepairRecord() (damage error) {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	record := s.Incarnation()
+	if _, err := incarnation.Load(s.data); err != nil && record.Counter > 0 {
+		return errors.Join(err, record.Save(s.data))
+	}
+	return nil
+}
+
+// LeftOut reports whether some store has been seen in a later incarnation.
+func (s *Set) LeftOut() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.record.Counter < s.newest
+}
+
+// Standing returns the store's incarnation, and an error unless that is the cluster's as far as the store
+// knows. Until then its archive may hold outcomes that have been undone, so it must give no answer from it.
+func (s *Set) Standing() (incarnation.Record, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch census := recovery.CensusOf(s.reports); {
+	case !s.record.Begun():
+		return s.record, errNoIncarnation
+	case s.record.Counter < s.newest:
+		return s.record, errLeftOut
+	case census.Split && census.Newest.Counter == s.record.Counter: // the survey may be older than the record
+		return s.record, recovery.ErrSplit
+	case !s.confirmed:
+		return s.record, errUnconfirmed
+	}
+	return s.record, nil
+}
+
+// Survey collects every store's report, nil for those that don't answer. own is asked last.
+func (s *Set) Survey(ctx context.Context, own func() recovery.Report) []*recovery.Report {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	reports := make([]*recovery.Report, s.Count)
+	var wg sync.WaitGroup
+	for i, peer := range s.Stores() {
+		if i != s.Self {
+			wg.Go(func() { reports[i], _ = ReportCall.Call(ctx, s, peer, &builtin.None{}) })
+		}
+	}
+	wg.Wait()
+	reports[s.Self] = new(own())
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reports, s.newest = reports, max(s.newest, recovery.CensusOf(reports).Newest.Counter)
+	s.confirmed = s.confirmed || recovery.Confirms(reports, s.record.Incarnation)
+	return reports
+}
+
+// Reports returns the last survey, or nil before the first.
+func (s *Set) Reports() []*recovery.Report {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.reports
+}
+
+// Answering lists the other stores that answered the last survey, from a turn on.
+func (s *Set) Answering(turn int) (answering []cluster.Peer) {
+	reports, stores := s.Reports(), s.Stores()
+	for step := range stores {
+		i := (turn + step) % s.Count
+		if i != s.Self && (reports == nil || reports[i] != nil) {
+			answering = append(answering, stores[i])
+		}
+	}
+	return answering
+}

@@ -1,0 +1,108 @@
+// Package recovery decides when a store may vote.
+//
+// A store can't tell a crash from an old copy of its disk, and Raft is safe only
+// if voters remember what they promised. So a store starts with its replica off, and
+// turns it on in one of two ways:
+//
+//   - It joins: the others commit a new entry without it, and it takes a copy of
+//     their state from after that entry, which covers all that it ever promised.
+//   - It is chosen in a Round: every store stops and shows its log, and a bare
+//     majority that includes the best log starts. Any leader then needs the best
+//     log's vote.
+//
+// An operator may also override these rules, by a restore or by going on without some
+// stores. That begins a new Incarnation, in which the logs of older ones count as empty.
+//
+// The set of members never changes. docs/storage.md has the argument, and
+// model_test.go checks it. The package does no I/O and imports nothing of the project.
+package recovery
+
+// MaxStores is the size of the largest cluster.
+const MaxStores = 5
+
+// Majority is the size of a quorum of n stores.
+func Majority(n int) int { return n/2 + 1 }
+
+// A Position is the last entry of a Raft log. The zero Position means no log.
+type Position struct{ Term, Index uint64 }
+
+// Before is Raft's order of logs.
+func (p Position) Before(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+// A Ticket names one unbroken spell in which a store's replica is off and its log
+// unchanged. It is never zero, and is never kept on disk.
+type Ticket uint64
+
+// A Gate is the right to turn on one store's replica. At most one party, a round or
+// the store's own attempt to join, holds it, and for one use.
+type Gate struct{ ticket Ticket }
+
+// Claim gives the gate to the holder of a fresh ticket. The replica must be off.
+func (g *Gate) Claim(fresh Ticket) { g.ticket = fresh }
+
+// Holds reports whether nothing has happened since t was issued.
+func (g *Gate) Holds(t Ticket) bool { return t != 0 && g.ticket == t }
+
+// Open spends t, and reports whether the replica may start.
+func (g *Gate) Open(t Ticket) bool {
+	if !g.Holds(t) {
+		return false
+	}
+	g.ticket = 0
+	return true
+}
+
+// A Report is what a store tells whoever asks. It may be stale by the time that
+// it is read, so it guides what is tried and safety never rests on it.
+type Report struct {
+	Incarnation Incarnation
+
+	Voting bool // its replica is on
+	Led    bool // and knows of a leader
+	HasLog bool
+	Full   bool
+}
+
+// An Action is what a store should try next.
+type Action int
+
+const (
+	Wait Action = iota
+	Join
+	Convene
+)
+
+// Next says what a store should try, given every store's report, nil for those
+// that did not answer. For Join it also lists the stores to copy from.
+func Next(self int, reports []*Report) (Action, []int) {
+	var answered, voting, logs int
+	var donors []int
+	census := CensusOf(reports)
+	for i, r := range reports {
+		if r == nil {
+			continue
+		}
+		answered++
+		if !census.Counts(r.Incarnation) {
+			continue
+		}
+		if r.HasLog {
+			logs++
+		}
+		if r.Voting {
+			voting++
+		}
+		if r.Led && i != self {
+			donors = append(donors, i)
+		}
+	}
+	switch n := len(reports); {
+	case answered == n && voting < Majority(n) && (logs >= Majority(n) || census.Restoring && logs > 0):
+		return Convene, nil
+	case !reports[self].Voting && len(donors) > 0:
+		return Join, donors
+	}
+	return Wait, nil
+}

@@ -1,0 +1,202 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+)
+
+// A Pledge is a store's answer to Freeze: its replica is off, and its log will stay
+// as described for as long as its gate holds Ticket.
+type Pledge struct {
+	Ticket      Ticket
+	Incarnation Incarnation
+	Log         Position
+	Term        uint64 // the highest that it has seen
+	Segments    uint64 // the length of its archive
+	Full        bool
+}
+
+// A Verb is a kind of call in a round.
+type Verb uint8
+
+const (
+	// Freeze stops a store's replica, claims its gate, and returns a Pledge.
+	Freeze Verb = iota
+	// Confirm fails unless the gate still holds the ticket. Once all stores have
+	// confirmed, there was an instant at which all their pledges were true at once.
+	Confirm
+	// Begin moves the best log into a new incarnation, if the round may undo what was committed.
+	// The best log goes first, so that a round that is cut short leaves no worse log ahead of it.
+	Begin
+	// Start opens the gate, raises the store's term, and starts its replica.
+	Start
+	// Done means that there are no more calls.
+	Done
+)
+
+// A Call is one step of a round.
+type Call struct {
+	Verb   Verb
+	Store  int
+	Ticket Ticket
+	// Term is above every term that ever had a leader. Were one used twice, a disk
+	// restored later could show a longer log of the same term that lacks what
+	// has been committed since.
+	Term uint64
+	// Incarnation is the one in which the stores start.
+	Incarnation Incarnation
+	// Best is the store with the best log. If Copy is set, the store to be started
+	// has no log of that incarnation, and must first copy that one's state.
+	Best int
+	Copy bool
+	// Longest is the store with the longest archive of those that count. What is in it was
+	// committed, so the log of outcomes goes on from there, even if the best log is behind it.
+	Longest int
+}
+
+var (
+	ErrTooFewStores = errors.New("a majority of the stores must take part: start empty ones in place of those that are lost")
+	ErrTooFewLogs   = errors.New("most of the stores have lost their logs")
+	ErrNoLog        = errors.New("no store has a log")
+	ErrSplit        = errors.New("the stores hold two histories that were begun apart: stop those that hold the wrong one, " +
+		"and move their data aside")
+)
+
+// A Round restarts a cluster that has no quorum. Its convener makes each Call in
+// turn, reports it with Succeeded, and abandons the round if one fails. Anyone may
+// convene one at any time: rounds that overlap spoil each other's tickets.
+type Round struct {
+	stores  int
+	forced  bool
+	pledges [MaxStores]Pledge
+	// next is the incarnation to begin, if one is needed. Once the stores are chosen, it is theirs.
+	next    Incarnation
+	longest int
+
+	verb  Verb
+	step  int // how many calls of this verb are done
+	order [MaxStores]int
+	count int // the length of order
+}
+
+// NewRound returns a round that needs every store, and logs on a majority. Then
+// the best log holds all that was committed, unless a majority lost their disks.
+// If the stores have been restored, it begins an incarnation with the given random value.
+func NewRound(stores int, value uint64) Round {
+	r, _ := ForcedRound(stores, nil, Incarnation{Value: value})
+	r.forced = false
+	return r
+}
+
+// ForcedRound returns an operator's round, which goes on without some stores, and
+// with as little as one log. It loses whatever only the others knew, so it begins the
+// incarnation next, with a higher counter if some store has got as far.
+func ForcedRound(stores int, without []int, next Incarnation) (Round, error) {
+	r := Round{stores: stores, forced: true, next: next}
+	for i := range stores {
+		if !slices.Contains(without, i) {
+			r.order[r.count] = i
+			r.count++
+		}
+	}
+	if r.count < Majority(stores) {
+		return Round{}, ErrTooFewStores
+	}
+	return r, nil
+}
+
+// Call returns the next call to make.
+func (r *Round) Call() Call {
+	if r.verb == Done {
+		return Call{Verb: Done}
+	}
+	c := Call{Verb: r.verb, Store: r.order[r.step]}
+	if r.verb >= Begin {
+		for _, p := range r.pledges {
+			c.Term = max(c.Term, p.Term+1)
+		}
+		c.Incarnation, c.Best, c.Longest = r.next, r.order[r.count-1], r.longest
+		if r.verb == Begin {
+			c.Store = c.Best
+		}
+		c.Copy = c.Store != c.Best && r.pledges[c.Store].Incarnation != r.next
+	}
+	c.Ticket = r.pledges[c.Store].Ticket
+	return c
+}
+
+// Succeeded records that the call was made. Only Freeze returns a pledge.
+func (r *Round) Succeeded(p Pledge) error {
+	if r.verb == Freeze {
+		r.pledges[r.order[r.step]] = p
+	}
+	r.step++
+	if r.step < r.count && r.verb != Begin {
+		return nil
+	}
+	r.step = 0
+	r.verb++
+	if r.verb != Begin {
+		return nil
+	}
+	census := r.discount()
+	switch {
+	case census.Split:
+		return ErrSplit
+	case r.forced || census.Restoring:
+		r.forced, r.next.Counter = true, max(r.next.Counter, census.Highest+1)
+	default:
+		r.verb, r.next = Start, census.Newest
+	}
+	return r.choose()
+}
+
+// discount empties the pledges of the stores that belong to another history, and finds
+// the longest archive among the rest.
+func (r *Round) discount() Census {
+	var incarnations [MaxStores]Incarnation
+	for i, p := range r.pledges {
+		incarnations[i] = p.Incarnation
+	}
+	census := TakeCensus(incarnations[:r.stores])
+	for i := range r.stores {
+		if p := &r.pledges[i]; !census.Counts(p.Incarnation) {
+			p.Log, p.Segments = Position{}, 0
+		}
+	}
+	r.longest = slices.MaxFunc(r.order[:r.count], func(i, j int) int {
+		return cmp.Compare(r.pledges[i].Segments, r.pledges[j].Segments)
+	})
+	return census
+}
+
+// choose narrows the order to a bare majority, with the best log last, so that it
+// is still frozen while others copy it. With one store more, the best log could be outvoted.
+func (r *Round) choose() error {
+	rank := func(b bool) int {
+		if b {
+			return 1
+		}
+		return 0
+	}
+	byLog := func(i, j int) int {
+		p, q := r.pledges[i].Log, r.pledges[j].Log
+		return rank(p.Before(q)) - rank(q.Before(p))
+	}
+	byRoom := func(i, j int) int { return rank(r.pledges[i].Full) - rank(r.pledges[j].Full) }
+	lost := func(i int) int { return rank(r.pledges[i].Log == Position{}) }
+
+	stores := r.order[:r.count]
+	slices.SortStableFunc(stores, func(i, j int) int { return cmp.Or(byLog(i, j), byRoom(i, j)) })
+	slices.SortStableFunc(stores[1:], func(i, j int) int { return cmp.Or(lost(i)-lost(j), byRoom(i, j)) })
+	r.count = Majority(r.stores)
+	switch {
+	case lost(stores[0]) == 1:
+		return ErrNoLog
+	case lost(stores[r.count-1]) == 1 && !r.forced:
+		return ErrTooFewLogs
+	}
+	slices.Reverse(stores[:r.count])
+	return nil
+}

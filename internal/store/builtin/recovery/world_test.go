@@ -1,0 +1,371 @@
+package recovery
+
+import "fmt"
+
+// A world is a model of a cluster: Raft, cut down to what its safety rests on, under
+// this package's own Gate and Round. Each step is one message or one fault, so a
+// store that is paused or cut off is just one that the schedule neglects.
+type world struct {
+	n      int
+	stores [MaxStores]member
+	rounds [maxRounds]Round
+	active [maxRounds]bool
+	left   budget
+	flaw   flaw
+
+	committed  log
+	commitTerm int8
+	backup     disk // a copy of one store's disk
+	backupOf   int8
+	lastID     int8
+	broken     bool // a committed entry was lost, or an undone one came back
+
+	// These are for the operator's acts, in operator_test.go.
+	archives bool                      // whether stores archive what they know to be committed
+	live     label                     // the last incarnation to begin, to which committed belongs
+	begunAt  int8                      // the last entry that was made before then
+	without  int8                      // the stores that a go-on leaves out, as a set
+	floors   [maxRounds][MaxStores]log // each store's archive, as it told each round
+}
+
+const maxRounds, maxLog = 3, 8
+
+// A budget bounds the steps that would otherwise make the world infinite.
+type budget struct{ elections, writes, crashes, losses, backups, joins, rounds, goOns, restores int8 }
+
+// A flaw leaves out one rule, to show that the rule is needed and that the check can fail.
+type flaw int8
+
+const (
+	sound         flaw = iota
+	trustDisk          // start on whatever is there, as plain Raft does
+	noBarrier          // join with a copy of what the donor has, without a new entry
+	joinUnclaimed      // join without claiming the gate
+	noConfirm          // start without confirming the pledges
+	startAll           // start every store of a round, not a bare majority
+	skipOne            // hold a round without one store
+	keepTerm           // don't raise the term
+
+	sameIncarnation // go on without beginning an incarnation
+	anyArchive      // go on from the longest archive, whatever its incarnation
+	keepSegments    // enter an incarnation without setting aside the segments that are off its chain
+	noFence         // let Raft's messages pass between incarnations
+)
+
+type entry struct{ term, id int8 }
+
+type log struct {
+	length  int8
+	entries [maxLog]entry
+}
+
+func (l log) prefix(length int8) log {
+	clear(l.entries[length:])
+	l.length = length
+	return l
+}
+
+func (l log) extends(p log) bool { return l.length >= p.length && l.prefix(p.length) == p }
+
+func (l log) position() Position {
+	if l.length == 0 {
+		return Position{}
+	}
+	return Position{uint64(l.entries[l.length-1].term), uint64(l.length)}
+}
+
+type disk struct {
+	log        log
+	term, vote int8 // vote is a store's number plus one
+	in         label
+	archive    log // the entries whose segments it has
+}
+
+type member struct {
+	disk
+	// amnesiac is the fault model, which no store can see: this one has lost some of
+	// its disk, and has not yet been reported redundant. Only a minority may be.
+	amnesiac bool
+	memory
+}
+
+// memory is what a crash takes.
+type memory struct {
+	voting, leads bool
+	votes         int8 // a set, if it is a candidate
+	commit        int8
+	match         [MaxStores]int8
+
+	gate    Gate
+	joining bool
+	since   int8 // the last entry that was made before it began to join
+	seed    log
+}
+
+// The tickets of rounds are their numbers from 1, since each freezes a store once.
+const joinTicket = 100
+
+// newWorld returns a healthy cluster, led by store 0.
+func newWorld(n int, left budget, f flaw) world {
+	first := log{1, [maxLog]entry{{1, 0}}}
+	w := world{n: n, left: left, flaw: f, committed: first, commitTerm: 1, backupOf: -1, live: label{1, 1}}
+	for i := range n {
+		w.stores[i] = member{disk: disk{log: first, term: 1, vote: 1, in: w.live}, memory: memory{voting: true}}
+	}
+	w.stores[0].leads, w.stores[0].commit = true, 1
+	return w
+}
+
+// A step changes the world, or reports that it can't be taken.
+type step struct {
+	name string
+	take func(*world) bool
+}
+
+func steps(n int) (all []step) {
+	for i := range n {
+		for name, f := range map[string]func(*world, int) bool{
+			"campaigns": (*world).campaign, "writes": (*world).write, "crashes": (*world).crash,
+			"is backed up": (*world).backUp, "is restored": (*world).restore, "is wiped": (*world).wipe,
+			"begins to join": (*world).beginJoin, "ends its join": (*world).endJoin, "trusts its disk": (*world).trust,
+			"is restored by the operator": (*world).restoreBackup,
+		} {
+			all = append(all, step{fmt.Sprint(i, " ", name), func(w *world) bool { return f(w, i) }})
+		}
+		for name, f := range map[string]func(*world, int, int) bool{
+			"gets the vote of": (*world).vote, "replicates to": (*world).replicate, "seeds": (*world).giveSeed,
+		} {
+			for j := range n {
+				if i != j {
+					all = append(all, step{fmt.Sprint(i, " ", name, " ", j), func(w *world) bool { return f(w, i, j) }})
+				}
+			}
+		}
+	}
+	for r := range maxRounds {
+		all = append(all, step{fmt.Sprint("round ", r, " makes a call"), func(w *world) bool { return w.call(r) }})
+		all = append(all, step{fmt.Sprint("round ", r, " is a go-on"), func(w *world) bool { return w.goOn(r) }})
+	}
+	return all
+}
+
+func spend(left *int8) bool { *left--; return *left >= 0 }
+
+// Raft.
+
+func (m *member) hear(term int8) {
+	if term > m.term {
+		m.term, m.vote, m.memory = term, 0, memory{voting: true}
+	}
+}
+
+func (w *world) campaign(i int) bool {
+	m := &w.stores[i]
+	if !m.voting || m.leads || !spend(&w.left.elections) {
+		return false
+	}
+	m.hear(m.term + 1)
+	m.vote, m.votes = int8(i+1), 1<<i
+	return true
+}
+
+func (w *world) vote(i, j int) bool {
+	candidate, voter := &w.stores[i], &w.stores[j]
+	if !w.hears(candidate, voter) || candidate.votes == 0 || candidate.votes>>j&1 == 1 || !voter.voting || voter.term > candidate.term ||
+		voter.term == candidate.term && voter.vote != 0 || candidate.log.position().Before(voter.log.position()) {
+		return false
+	}
+	voter.hear(candidate.term)
+	voter.vote = int8(i + 1)
+	candidate.votes |= 1 << j
+	if w.count(func(k int) bool { return candidate.votes>>k&1 == 1 }) >= Majority(w.n) {
+		candidate.leads, candidate.votes = true, 0
+		w.broken = candidate.in == w.live && candidate.term >= w.commitTerm && !candidate.log.extends(w.committed)
+	}
+	return true
+}
+
+func (w *world) write(i int) bool {
+	m := &w.stores[i]
+	if !m.leads || m.log.length == maxLog || !spend(&w.left.writes) {
+		return false
+	}
+	w.lastID++
+	m.log.entries[m.log.length] = entry{m.term, w.lastID}
+	m.log.length++
+	return true
+}
+
+func (w *world) replicate(i, j int) bool {
+	leader, follower := &w.stores[i], &w.stores[j]
+	end := leader.log.length
+	if !w.hears(leader, follower) || !leader.leads || !follower.voting || follower.term > leader.term || leader.match[j] == end ||
+		leader.log.entries[end-1].term != leader.term || end == 1 {
+		return false
+	}
+	follower.hear(leader.term)
+	follower.votes, follower.log, leader.match[j] = 0, leader.log, end
+	if w.count(func(k int) bool { return k == i || leader.match[k] == end }) < Majority(w.n) {
+		return true
+	}
+	leader.commit = end
+	w.archive(leader, follower)
+	if leader.in != w.live {
+		w.broken = !w.undone(leader.log)
+	} else if leader.log.extends(w.committed) {
+		w.committed, w.commitTerm = leader.log, leader.term
+		leader.amnesiac, follower.amnesiac = false, false
+	} else {
+		w.broken = !w.committed.extends(leader.log)
+	}
+	w.broken = w.broken || w.servesUndone(leader) || w.servesUndone(follower)
+	return true
+}
+
+func (w *world) count(f func(int) bool) (count int) {
+	for k := range w.n {
+		if f(k) {
+			count++
+		}
+	}
+	return count
+}
+
+// Faults.
+
+func (w *world) crash(i int) bool {
+	was := w.stores[i].memory
+	w.stores[i].memory = memory{}
+	return was != memory{} && spend(&w.left.crashes)
+}
+
+func (w *world) backUp(i int) bool {
+	w.backup, w.backupOf = w.stores[i].disk, int8(i)
+	return w.left.losses > 0 && spend(&w.left.backups)
+}
+
+// restore swaps a disk with its backup, so that a second restore returns to a
+// future that the first one had undone.
+func (w *world) restore(i int) bool {
+	m := &w.stores[i]
+	m.disk, w.backup = w.backup, m.disk
+	return w.backupOf == int8(i) && m.disk != w.backup && w.lose(i)
+}
+
+func (w *world) wipe(i int) bool {
+	w.stores[i].disk = disk{}
+	return w.lose(i)
+}
+
+func (w *world) lose(i int) bool {
+	w.stores[i].amnesiac, w.stores[i].memory = true, memory{}
+	return spend(&w.left.losses) && w.count(func(k int) bool { return w.stores[k].amnesiac }) <= w.n-Majority(w.n)
+}
+
+// Recovery, in the order of package member's join and TakePart.
+
+func (w *world) trust(i int) bool {
+	was := w.stores[i].voting
+	w.stores[i].memory = memory{voting: true}
+	return w.flaw == trustDisk && !was
+}
+
+func (w *world) beginJoin(i int) bool {
+	m := &w.stores[i]
+	if m.voting || m.joining || !spend(&w.left.joins) {
+		return false
+	}
+	if w.flaw != joinUnclaimed {
+		m.gate.Claim(joinTicket)
+	}
+	m.joining, m.since = true, w.lastID
+	return true
+}
+
+func (w *world) giveSeed(i, j int) bool {
+	donor, joiner := &w.stores[i], &w.stores[j]
+	if donor.commit == 0 || !joiner.joining || joiner.seed.length > 0 {
+		return false
+	}
+	if joiner.in != donor.in {
+		// It enters the donor's incarnation, and must then ask again.
+		ok := !joiner.voting && (!joiner.in.incarnation().Begun() || joiner.in.counter < donor.in.counter)
+		joiner.gate.Claim(joinTicket)
+		joiner.since = w.lastID
+		w.enter(joiner, donor.in, donor.log.prefix(donor.commit))
+		return ok
+	}
+	joiner.seed = donor.log.prefix(donor.commit)
+	return donor.log.entries[donor.commit-1].id > joiner.since || w.flaw == noBarrier
+}
+
+func (w *world) endJoin(i int) bool {
+	m := &w.stores[i]
+	if m.seed.length == 0 || !m.gate.Open(joinTicket) && w.flaw != joinUnclaimed {
+		return false
+	}
+	// It stays amnesiac until it has the newest entries, as Health would have it.
+	m.amnesiac = m.amnesiac && !m.seed.extends(w.committed)
+	m.log, m.term, m.vote, m.memory = m.seed, int8(m.seed.position().Term), int8(i+1), memory{voting: true}
+	w.broken = w.servesUndone(m)
+	return true
+}
+
+// call makes round r's next call, or its first. Rounds begin in order, at any time,
+// and a convener that dies is a round that is never scheduled again.
+func (w *world) call(r int) bool {
+	round := &w.rounds[r]
+	if !w.active[r] {
+		if r > 0 && !w.active[r-1] || !spend(&w.left.rounds) {
+			return false
+		}
+		w.active[r], *round = true, NewRound(w.n, uint64(firstValue+r))
+		if w.flaw == skipOne {
+			*round, _ = ForcedRound(w.n, []int{0}, Incarnation{})
+			round.forced = false
+		}
+	}
+	c := round.Call()
+	if c.Verb == Done {
+		return false
+	}
+	m, ok := &w.stores[c.Store], true
+	var pledge Pledge
+	switch c.Verb {
+	case Freeze:
+		m.memory = memory{joining: m.joining, since: m.since, seed: m.seed}
+		m.gate.Claim(Ticket(r + 1))
+		w.floors[r][c.Store] = m.archive
+		pledge = Pledge{
+			Ticket: Ticket(r + 1), Incarnation: m.in.incarnation(),
+			Log: m.log.position(), Term: uint64(m.term), Segments: uint64(m.archive.length),
+		}
+	case Confirm:
+		ok = m.gate.Holds(c.Ticket) || w.flaw == noConfirm
+	case Begin:
+		if ok = m.gate.Holds(c.Ticket); ok {
+			w.begin(m, c, w.floor(r, c))
+		}
+	case Start:
+		if ok = m.gate.Open(c.Ticket) && (!c.Copy || w.stores[c.Best].gate.Holds(c.Ticket)); ok {
+			w.copyAndRaise(m, c, w.floor(r, c))
+			w.start(m, c)
+		}
+		for k := range w.n {
+			if other := &w.stores[k]; w.flaw == startAll && other.gate.Open(Ticket(r+1)) {
+				w.start(other, c)
+			}
+		}
+	}
+	if !ok || round.Succeeded(pledge) != nil || round.Call().Verb == Done {
+		*round, w.floors[r] = Round{verb: Done}, [MaxStores]log{}
+	}
+	return true
+}
+
+func (w *world) start(m *member, c Call) {
+	m.memory = memory{voting: true}
+	if w.flaw != keepTerm {
+		m.hear(int8(c.Term))
+	}
+}

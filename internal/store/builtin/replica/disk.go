@@ -1,0 +1,172 @@
+// Package replica is one store's copy of the replicated state: a Disk while it is off, and a Replica
+// while it votes. The state and its Raft log lie in one Pebble database.
+//
+// It promises that Install replaces a disk's contents in one step, whenever the power fails, and that
+// nothing is started from damaged files or answered from them. It leaves the decision to start to
+// package recovery. It imports packages state, consensus, kv, recovery and cluster.
+package replica
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+// These are in a store's data folder. Anything else whose name begins "state." is left from a crash.
+const (
+	stateFolder   = "state"
+	damagedFolder = "damaged-state" // the latest that could not be used, kept for a post-mortem
+)
+
+// A Disk is a replica's files. Its methods may be called only while the replica is off, and one
+// at a time, except for Download.
+type Disk struct {
+	dir         string
+	self, count int
+	name        string
+	incarnation uint64 // the ID of the one in which the log must be, to count
+	memTable    uint64
+	log         *slog.Logger
+}
+
+// OpenDisk finishes what a crash left half done, and turns a founding marker into the first entry of a log.
+// From then on a new cluster is like any stopped one. diskSize is that of the volume, or zero.
+func OpenDisk(config *cluster.Config, incarnation uint64, diskSize int64, log *slog.Logger) (*Disk, error) {
+	d := &Disk{
+		dir: filepath.Join(config.Data, stateFolder), self: config.StoreIndex(config.Name), count: len(config.Stores),
+		name: config.Name, incarnation: incarnation, log: log,
+		// Pebble keeps a few write-ahead logs of this size. Larger ones mean fewer compactions.
+		memTable: uint64(min(max(diskSize/128, 4<<20), 64<<20)),
+	}
+	if !exists(d.dir) && exists(d.dir+".old") {
+		if err := os.Rename(d.dir+".old", d.dir); err != nil {
+			return nil, err
+		}
+	}
+	leftovers, _ := filepath.Glob(d.dir + ".*")
+	for _, path := range leftovers {
+		os.RemoveAll(path)
+	}
+	marker := filepath.Join(config.Data, cluster.FoundingMarker)
+	if !exists(marker) {
+		return d, nil
+	}
+	if !exists(d.dir) {
+		if err := d.found(); err != nil {
+			return nil, err
+		}
+	}
+	return d, errors.Join(os.Remove(marker), durable.SyncDir(config.Data))
+}
+
+func (d *Disk) found() error {
+	seed, err := d.newSeed(state.Found)
+	if err != nil {
+		return err
+	}
+	defer seed.Discard()
+	return d.Install(seed)
+}
+
+// Exists reports whether the replica has any files, sound or not.
+func (d *Disk) Exists() bool { return exists(d.dir) }
+
+// Position verifies all of the files, and returns the end of the log and the highest term seen.
+// An error other than ErrNoLog is a passing one, and is no reason to count the log as lost.
+func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
+	err := d.inspect(func(c *contents) error {
+		last, term = c.log.Last(), c.log.Vote.Term
+		return nil
+	})
+	return last, term, err
+}
+
+// WriteSnapshot verifies the files, and writes the state.
+func (d *Disk) WriteSnapshot(w io.Writer) error {
+	var writing error // which is no sign of damage
+	err := d.inspect(func(c *contents) error {
+		writing = c.view.WriteSnapshot(w)
+		return nil
+	})
+	return errors.Join(err, writing)
+}
+
+func (d *Disk) inspect(f func(*contents) error) error {
+	return inspectStopped(d.dir, func(c *contents) error {
+		if !c.owner.includes(d.name, d.incarnation) {
+			return errors.New("the log is another store's, or another incarnation's")
+		}
+		return f(c)
+	})
+}
+
+// Enter moves the replica into an incarnation. It has no log there, unless Carry was called first.
+func (d *Disk) Enter(incarnation uint64) { d.incarnation = incarnation }
+
+// Carry makes the log count in an incarnation that is about to begin, as well as in the present one.
+// So the store's record of its incarnation alone decides when it has moved.
+func (d *Disk) Carry(incarnation uint64) error {
+	db, err := d.open(d.dir, false, func(error) {})
+	if err != nil {
+		return err
+	}
+	return errors.Join(owner{d.name, []uint64{d.incarnation, incarnation}}.save(db.DB, pebble.Sync), db.Close())
+}
+
+func (d *Disk) open(dir string, seed bool, damaged func(error)) (*kv.DB, error) {
+	options := &pebble.Options{
+		CacheSize: 64 << 20, MemTableSize: d.memTable, ErrorIfNotExists: !seed, DisableWAL: seed,
+		// Nearly all of it is inputs, which are deleted within minutes. So it pays to compact late, and not to compress.
+		MemTableStopWritesThreshold: 4, L0CompactionThreshold: 4, L0StopWritesThreshold: 64, LBaseMaxBytes: 2 << 30,
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return kv.Open(dir, options, d.log, damaged)
+}
+
+// An owner says whose log a database holds.
+type owner struct {
+	Store        string
+	Incarnations []uint64
+}
+
+var ownerKey = []byte("O")
+
+func (o owner) includes(store string, incarnation uint64) bool {
+	return o.Store == store && slices.Contains(o.Incarnations, incarnation)
+}
+
+func (o owner) save(db *pebble.DB, sync *pebble.WriteOptions) error {
+	return db.Set(ownerKey, cluster.Marshal(o), sync)
+}
+
+func readOwner(db *pebble.DB) (o owner, _ error) {
+	value, closer, err := db.Get(ownerKey)
+	if err != nil {
+		return o, err
+	}
+	defer closer.Close()
+	return o, cluster.Unmarshal(value, &o)
+}
+
+// claim writes the owner and the vote of a database that is about to be used.
+func (d *Disk) claim(db *pebble.DB, vote consensus.Vote, sync *pebble.WriteOptions) error {
+	return errors.Join(vote.Save(db), owner{d.name, []uint64{d.incarnation}}.save(db, sync))
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func openDisk(data string, incarnation uint64) *Disk {
+	config := &cluster.Config{Name: "store-1", Data: data, Stores: []cluster.Peer{{Name: "store-1"}}}
+	return must(OpenDisk(config, incarnation, 0, slog.New(slog.DiscardHandler)))
+}
+
+// written returns the data folder of a lone store that has been started twice, and has taken notes each time.
+// So it has tables and a write-ahead log.
+func written(t *testing.T) string {
+	data := t.TempDir()
+	check(os.WriteFile(filepath.Join(data, cluster.FoundingMarker), nil, 0o600))
+	d := openDisk(data, 1)
+	for life := range 2 {
+		r := must(d.Start(0, nil))
+		for r.Campaign(); !r.Leads(); {
+			time.Sleep(time.Millisecond)
+		}
+		for i := range 3 {
+			note := &builtin.Note{Name: builtin.PartName{Name: fmt.Sprint(life, i)}, Data: []byte("a note")}
+			must(r.Propose(context.Background(), state.Command{Note: note}))
+		}
+		check(r.Scrub(t.Context()))
+		r.Stop()
+	}
+	return data
+}
+
+// Pebble itself opens an older database, with no error, after many of these harms.
+func TestNoHarmToAFileLosesAnEntryUnnoticed(t *testing.T) {
+	t.Parallel()
+	data := written(t)
+	d := openDisk(data, 1)
+	want, _, err := d.Position()
+	check(err)
+	noticed := 0
+	for _, path := range must(filepath.Glob(filepath.Join(data, stateFolder, "*"))) {
+		sound := must(os.ReadFile(path))
+		try := func(what string, harm error) {
+			check(harm)
+			switch got, _, err := d.Position(); {
+			case errors.Is(err, ErrNoLog):
+				noticed++
+			case err != nil || got != want:
+				t.Fatalf("with %s %s, the log ends at %v, not %v: %v", filepath.Base(path), what, got, want, err)
+			}
+			check(os.WriteFile(path, sound, 0o600))
+		}
+		try("deleted", os.Remove(path))
+		for at := 0; at < len(sound); at += 1 + len(sound)/60 {
+			try(fmt.Sprint("cut to ", at), os.Truncate(path, int64(at)))
+			flipped := append([]byte(nil), sound...)
+			flipped[at] ^= 1 << (at % 8)
+			try(fmt.Sprint("flipped at ", at), os.WriteFile(path, flipped, 0o600))
+		}
+	}
+	if noticed < 100 {
+		t.Errorf("only %d harms mattered", noticed)
+	}
+}
+
+func TestALogCountsOnlyInTheIncarnationsThatItWasCarriedInto(t *testing.T) {
+	t.Parallel()
+	data := written(t)
+	counts := func(incarnation uint64) bool {
+		_, _, err := openDisk(data, incarnation).Position()
+		return err == nil
+	}
+	if !counts(1) || counts(2) {
+		t.Fatal("the log is not of the first incarnation alone")
+	}
+	check(openDisk(data, 1).Carry(2))
+	if !counts(1) || !counts(2) || counts(3) {
+		t.Fatal("a crash at this point would lose the log")
+	}
+	must(openDisk(data, 2).Start(0, nil)).Stop()
+	if counts(1) || !counts(2) {
+		t.Fatal("the log still counts in the first incarnation")
+	}
+}

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+// ErrNoLog means that a replica's files are missing, or too damaged to start from.
+var ErrNoLog = errors.New("no usable log")
+
+// Two files of our own lie among Pebble's.
+const (
+	// damageFile says why the files may not be used again.
+	damageFile = "damaged"
+	// watermarkFile has the index of an entry that the log had on disk. Pebble takes damage to its manifest or
+	// its write-ahead log for their end, and then opens an older database without a word. Only this shows that.
+	// It is written in place after each Apply, with no fsync, so after a power cut it may be too low.
+	watermarkFile = "watermark"
+)
+
+func encodeWatermark(index uint64) []byte {
+	data := binary.BigEndian.AppendUint64(nil, index)
+	return binary.BigEndian.AppendUint64(data, xxhash.Sum64(data))
+}
+
+func readWatermark(dir string) (uint64, error) {
+	data, err := os.ReadFile(filepath.Join(dir, watermarkFile))
+	if err != nil {
+		return 0, err
+	}
+	if len(data) < 8 || !bytes.Equal(data, encodeWatermark(binary.BigEndian.Uint64(data))) {
+		return 0, errors.New("the watermark does not match its checksum")
+	}
+	return binary.BigEndian.Uint64(data), nil
+}
+
+// contents are a database that has been verified, and is open for reading.
+type contents struct {
+	view  *state.View
+	log   *consensus.Log
+	owner owner
+}
+
+// inspectStopped verifies the files of a replica that is off, and then calls f. It changes nothing.
+func inspectStopped(dir string, f func(*contents) error) error {
+	if reason, err := os.ReadFile(filepath.Join(dir, damageFile)); err == nil {
+		return fmt.Errorf("%w: %s", ErrNoLog, reason)
+	}
+	watermark, err := readWatermark(dir)
+	if err != nil {
+		return classify(err)
+	}
+	return inspect(dir, watermark, f)
+}
+
+// inspect reads all of the database in dir, whose log must reach the watermark, and then calls f.
+func inspect(dir string, watermark uint64, f func(*contents) error) (err error) {
+	defer func() {
+		if r := recover(); r != nil { // how Pebble reports some damage
+			err = fmt.Errorf("%v", r)
+		}
+		err = classify(err)
+	}()
+	options := &pebble.Options{ReadOnly: true, MemTableSize: 64 << 20}
+	db, err := kv.Open(dir, options, slog.New(slog.DiscardHandler), func(error) {})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	if err := db.CheckTables(); err != nil {
+		return err
+	}
+	var c contents
+	if c.view, err = state.NewView(db.DB); err != nil {
+		return err
+	}
+	defer c.view.Close()
+	if err := c.view.Verify(); err != nil {
+		return err
+	}
+	if c.log, err = consensus.ReadLog(db.DB, c.view.Meta.Applied); err != nil {
+		return err
+	}
+	if last := c.log.Last().Index; last < watermark {
+		return fmt.Errorf("the Raft log ends at entry %d, and once had entry %d", last, watermark)
+	}
+	if c.owner, err = readOwner(db.DB); err != nil {
+		return err
+	}
+	return f(&c)
+}
+
+// classify turns any error but a passing one into ErrNoLog.
+func classify(err error) error {
+	passing := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EDQUOT, fs.ErrPermission}
+	if err == nil || slices.ContainsFunc(passing, func(e error) bool { return errors.Is(err, e) }) {
+		return err
+	}
+	return fmt.Errorf("%w: %v", ErrNoLog, err)
+}
+
+func stoppedFolder(data string) string {
+	dir := filepath.Join(data, stateFolder)
+	if !exists(dir) && exists(dir+".old") {
+		return dir + ".old"
+	}
+	return dir
+}
+
+// Check reads the replicated state in a stopped store's data folder, and returns what is wrong with it.
+func Check(data string) error {
+	return inspectStopped(stoppedFolder(data), func(*contents) error { return nil })
+}
+
+// Newer reports whether a stopped store's state has, or its log may have, a promise that an earlier state lacks.
+func Newer(data string, than state.Meta) (newer bool, _ error) {
+	if !exists(stoppedFolder(data)) {
+		return false, nil
+	}
+	err := inspectStopped(stoppedFolder(data), func(c *contents) error {
+		newer = c.view.Meta.Promises > than.Promises
+		for _, data := range c.log.After(max(than.Applied.Index, c.view.Meta.Applied.Index)) {
+			command, err := state.ParseCommand(data)
+			newer = newer || err != nil || command.Promises()
+		}
+		return nil
+	})
+	return newer, err
+}

@@ -1,0 +1,73 @@
+// Package room watches the free space on a store's disk.
+//
+// It promises that a disk counts as full while the accepted work can still be finished, and that a store
+// whose disk something else has filled gets room to start again. It imports nothing of the project.
+package room
+
+import (
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A disk counts as full when less than an eighth of it is free, within these bounds.
+	minReserve, maxReserve = 64 << 20, 2 << 30
+	ballast                = 64 << 20
+)
+
+// A Watch is safe for concurrent use.
+type Watch struct {
+	data       string
+	free, size atomic.Int64
+}
+
+// NewWatch measures the disk of a data folder for the first time.
+func NewWatch(data string) *Watch {
+	w := &Watch{data: data}
+	w.Measure()
+	return w
+}
+
+// Free and Size are in bytes, and zero if they could not be measured.
+func (w *Watch) Free() int64 { return w.free.Load() }
+func (w *Watch) Size() int64 { return w.size.Load() }
+
+// Full reports whether the disk is down to its reserve.
+func (w *Watch) Full() bool { return w.Size() > 0 && w.Free() < reserve(w.Size()) }
+
+func reserve(size int64) int64 { return min(max(size/8, minReserve), maxReserve) }
+
+// Measure looks at the disk again. It holds some room in a file, and gives that up when something
+// else has eaten the reserve: Pebble can't so much as start on a disk with none.
+func (w *Watch) Measure() {
+	var fs syscall.Statfs_t
+	if syscall.Statfs(w.data, &fs) != nil {
+		return
+	}
+	free, size := int64(fs.Bavail)*int64(fs.Bsize), int64(fs.Blocks)*int64(fs.Bsize)
+	w.free.Store(free)
+	w.size.Store(size)
+	path := filepath.Join(w.data, "ballast")
+	if free < minReserve/4 {
+		os.Remove(path)
+	} else if held(path) < ballast/2 && free > reserve(size)+2*ballast {
+		if f, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+			f.Preallocate(0, ballast) // or else the store does without
+			f.Close()
+		}
+	}
+}
+
+// held returns the room that a file really takes. A power cut can leave the ballast
+// empty, and a copy can bring it back as one hole.
+func held(path string) int64 {
+	var file syscall.Stat_t
+	if syscall.Stat(path, &file) != nil {
+		return 0
+	}
+	return int64(file.Blocks) * 512
+}

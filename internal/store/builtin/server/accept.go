@@ -1,0 +1,128 @@
+package server
+
+import (
+	"context"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+// A store proposes at most acceptingBytes of requests at once, and a small group counts as smallestGroup.
+// So the calls that a slow store has kept waiting find their requests recorded, and don't propose them again.
+const acceptingBytes, smallestGroup = 16 << 20, 2 << 20
+
+// accept records each request whose key is new and whose version is active.
+func (s *server) accept(ctx context.Context, group []builtin.Submission) ([]builtin.Answer, error) {
+	if len(group) > builtin.MaxGroup {
+		return nil, errTooMany
+	}
+	keys, size := make([]store.Key, len(group)), 0
+	for i := range group {
+		keys[i], size = group[i].Request.Header.Key, size+len(group[i].Request.Codes)
+	}
+	room := s.roomForWork()
+	statuses, err := member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) ([]store.Status, error) {
+		if !room {
+			return s.readLatest(ctx, r, keys)
+		}
+		weight := int64(min(max(size, smallestGroup), acceptingBytes))
+		if err := s.accepting.Acquire(ctx, weight); err != nil {
+			return nil, err
+		}
+		defer s.accepting.Release(weight)
+		for {
+			statuses, err := s.record(ctx, r, keys, group)
+			if statuses != nil || err != nil {
+				return statuses, err
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	answers, answered := make([]builtin.Answer, len(group)), make(map[store.Key]bool, len(group))
+	for i, status := range statuses {
+		status.Fresh = status.Fresh && !answered[keys[i]]
+		answered[keys[i]] = answered[keys[i]] || status.Fresh
+		answers[i] = builtin.Answer{Status: status, Full: !room && status.State == store.Absent}
+	}
+	return answers, nil
+}
+
+// record proposes the requests that seem new, and reads what came of the others. It returns nil if
+// the horizon overtook it, and it must look in the archive again.
+func (s *server) record(ctx context.Context, r *replica.Replica, keys []store.Key, group []builtin.Submission) ([]store.Status, error) {
+	before, err := s.lookUp(ctx, r, keys)
+	if err != nil || allDecided(before.statuses) {
+		return before.statuses, err
+	}
+	command, places, err := newAccept(r, before, group)
+	if err != nil {
+		return nil, err
+	}
+	// Either way, this store then has all that was committed before the call.
+	var result state.Result
+	if len(places) > 0 {
+		result, err = r.Propose(ctx, state.Command{Accept: command})
+	} else {
+		err = r.Sync(ctx)
+	}
+	if err != nil || result.Refused {
+		return nil, err
+	}
+
+	statuses := make([]store.Status, len(group))
+	for j, i := range places {
+		if mine := &group[i].Request; result.Recorded[j] {
+			statuses[i] = store.Status{State: store.Open, Header: mine.Header, Accepted: mine.Accepted, Fresh: true}
+			s.metrics.accepted.Inc()
+		}
+	}
+	var others []store.Key
+	for i, status := range statuses {
+		if !status.Fresh {
+			others = append(others, keys[i])
+		}
+	}
+	after, err := s.lookUp(ctx, r, others)
+	if err != nil {
+		return nil, err
+	}
+	for i := range statuses {
+		if statuses[i].Fresh {
+			continue
+		}
+		status, mine := after.statuses[0], &group[i].Request
+		// The record may be that of another copy of this very call. An outcome keeps no time.
+		inTime := status.Accepted.Equal(mine.Accepted) || status.State == store.Decided && before.statuses[i].State == store.Absent
+		status.Fresh = inTime && status.Header == mine.Header
+		statuses[i], after.statuses = status, after.statuses[1:]
+	}
+	return statuses, nil
+}
+
+// newAccept returns the command for a group, and its candidates' places in the group. It leaves out the requests
+// that are known, and those whose versions have been replaced, so that neither costs a write.
+func newAccept(r *replica.Replica, known lookup, group []builtin.Submission) (_ *state.Accept, places []int, _ error) {
+	command, err := replica.Read(r, func(v *state.View) (*state.Accept, error) {
+		command, active := &state.Accept{Checked: known.checked}, map[string]store.Version{}
+		for i := range group {
+			name := group[i].Request.Header.ModelName
+			if _, looked := active[name]; !looked {
+				version, err := v.Active(name)
+				if err != nil {
+					return nil, err
+				}
+				active[name] = version
+			}
+			if known.statuses[i].State == store.Absent && group[i].Since >= active[name].Since {
+				command.Candidates, places = append(command.Candidates, state.NewCandidate(&group[i])), append(places, i)
+			}
+		}
+		return command, nil
+	})
+	return command, places, err
+}

@@ -1,0 +1,196 @@
+package server_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
+)
+
+func (d *drill) files(i int, pattern string) []string {
+	paths := must(filepath.Glob(filepath.Join(d.nodes[i].Data, pattern)))
+	if len(paths) == 0 {
+		d.t.Fatalf("%s has no %s", d.nodes[i].Name, pattern)
+	}
+	return paths
+}
+
+func flip(path string, offset int64) {
+	f := must(os.OpenFile(path, os.O_RDWR, 0))
+	defer f.Close()
+	var b [1]byte
+	must(f.ReadAt(b[:], offset))
+	b[0] ^= 1
+	must(f.WriteAt(b[:], offset))
+}
+
+const segmentFiles = "archive/segments/*/*.seg"
+
+// stopForFsck stops a store as soon as all are redundant. The load goes on meanwhile.
+func (d *drill) stopForFsck(i int) (problems func() []string) {
+	d.awaitRedundant()
+	d.stop(i)
+	return func() []string { return d.fsck(i, archive.Inventory{}).Problems }
+}
+
+func TestADamagedFileIsNoticedAndRepaired(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	l := d.load()
+	for turn, c := range []struct {
+		name    string
+		archive bool
+		harm    func(i int)
+	}{
+		{"a flipped segment", true, func(i int) { flip(d.files(i, segmentFiles)[2], 100) }},
+		{"a cut segment", true, func(i int) { check(os.Truncate(d.files(i, segmentFiles)[0], 10)) }},
+		{"a missing segment", true, func(i int) { check(os.Remove(d.files(i, segmentFiles)[1])) }},
+		{"swapped segments", true, func(i int) { f := d.files(i, segmentFiles); check(os.Rename(f[3], f[4])) }},
+		{"a flipped chunk", true, func(i int) { flip(d.files(i, "archive/chunks/*")[0], 0) }},
+		{"a missing chunk", true, func(i int) { check(os.Remove(d.files(i, "archive/chunks/*")[0])) }},
+		{"a flipped index", true, func(i int) { flip(d.files(i, "archive/index/*.sst")[0], 200) }},
+		{"a missing index file", true, func(i int) { check(os.Remove(d.files(i, "archive/index/*.sst")[0])) }},
+		{"a flipped segment and no index", true, func(i int) {
+			flip(d.files(i, segmentFiles)[2], 100)
+			check(os.RemoveAll(d.files(i, "archive/index")[0]))
+		}},
+		{"a flipped Raft log", false, func(i int) { flip(d.files(i, "state/*.log")[len(d.files(i, "state/*.log"))-1], 300) }},
+		{"a cut table of the state", false, func(i int) { check(os.Truncate(d.files(i, "state/*.sst")[0], 100)) }},
+	} {
+		i := turn % 3
+		problems := d.stopForFsck(i)
+		c.harm(i)
+		if found := problems(); len(found) == 0 {
+			t.Errorf("with %s, fsck found %q", c.name, found)
+		}
+		if !c.archive { // a store that joins would not even look at these files
+			d.kill(d.all()...)
+			d.start((i+1)%3, (i+2)%3)
+		}
+		d.start(i)
+		if found := d.stopForFsck(i)(); len(found) > 0 {
+			t.Errorf("after the repair of %s, fsck found %q", c.name, found)
+		}
+		d.start(i)
+		d.awaitRedundant()
+	}
+	l.settle()
+}
+
+func TestRunningStoresMendEachOther(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	l := d.load()
+	d.awaitRedundant()
+	for i := range 3 { // each segment is left with one sound copy, and no store is whole
+		flip(d.files(i, segmentFiles)[i], 50)
+		flip(d.files(i, segmentFiles)[(i+1)%3], 50)
+	}
+	l.auditAll()
+	eventually(t, "all are repaired", func() bool {
+		return !slices.ContainsFunc(d.all(), func(i int) bool {
+			f := d.fsck(i, archive.Inventory{})
+			return len(f.Problems) > 0
+		})
+	})
+	l.settle()
+}
+
+func TestFullDisksRefuseNewWorkAndLoseNothing(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3)
+	const size, lazily = 320 << 20, 2 // MNT_DETACH
+	for _, n := range d.nodes {
+		mount := exec.Command("mount", "-t", "tmpfs", "-o", "size=320m", "tmpfs", n.Data)
+		if err := errors.Join(storetest.Spawn(mount), mount.Wait()); err != nil {
+			t.Skipf("a small disk needs the right to mount: %v", err)
+		}
+		// A process that another test is starting holds all our open files for a moment.
+		t.Cleanup(func() { d.kill(d.all()...); check(syscall.Unmount(n.Data, lazily)) })
+		check(os.WriteFile(filepath.Join(n.Data, "founding"), nil, 0o600))
+	}
+	fill := func(i int, leave int64) {
+		var fs syscall.Statfs_t
+		check(syscall.Statfs(d.nodes[i].Data, &fs))
+		f := must(os.OpenFile(filepath.Join(d.nodes[i].Data, "filler"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
+		defer f.Close()
+		f.Write(make([]byte, min(size, int64(fs.Bavail)*int64(fs.Bsize)-leave))) // the store is writing too
+	}
+	l := d.begin().load()
+	early := request("early", d.version)
+	must(d.client.Accept(d.ctx, early, d.version))
+
+	fill(0, 40<<20)
+	d.await("one is full", func(h store.Health) bool { return h.Stores[0].Full })
+	l.progress()
+	fill(1, 40<<20)
+	fill(2, 40<<20)
+	d.await("all are full", func(h store.Health) bool { return h.Stores[1].Full && h.Stores[2].Full && !h.Ready })
+	eventually(t, "work is refused", func() bool {
+		_, err := d.client.Accept(d.ctx, request(l.count(), d.version), d.version)
+		return errors.Is(err, store.ErrFull)
+	})
+	if s := must(d.client.Accept(d.ctx, early, d.version)); s.State != store.Open {
+		t.Errorf("a duplicate, on full disks: %+v", s)
+	}
+	must(d.client.Finish(d.ctx, results("proof", early)))
+
+	// The power fails, and something else takes the last byte. The ballast lets them run.
+	d.kill(d.all()...)
+	for i := range 3 {
+		fill(i, 0)
+	}
+	d.start(d.all()...)
+	d.awaitRedundant()
+	must(d.client.Read(d.ctx, early.Header.Key))
+
+	// And then takes that room too.
+	for i := range 3 {
+		fill(i, 0)
+	}
+	time.Sleep(2 * time.Second)
+	d.kill(d.all()...)
+	for _, n := range d.nodes {
+		check(os.Remove(filepath.Join(n.Data, "filler")))
+	}
+	d.start(d.all()...)
+	l.settle()
+}
+
+func TestABallastThatTakesNoRoomIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1)
+	path := filepath.Join(d.nodes[0].Data, "ballast")
+	check(os.WriteFile(path, nil, 0o600))
+	check(os.Truncate(path, 64<<20)) // one hole, as a backup restores it
+	d.begin()
+	var file syscall.Stat_t
+	if check(syscall.Stat(path, &file)); file.Blocks*512 < 64<<20 {
+		t.Errorf("the ballast takes %d blocks", file.Blocks)
+	}
+}
+
+func TestTheStateHoldsOnlyOpenWork(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	open, done := request("open", d.version), request("done", d.version)
+	for _, r := range []store.Request{open, done} {
+		must(d.client.Accept(d.ctx, r, d.version))
+		check(d.client.RecordBatch(d.ctx, store.Batch{ID: r.Header.Key.ID, Members: []store.Key{r.Header.Key}}))
+	}
+	must(d.client.Finish(d.ctx, results("proof", done)))
+	eventually(t, "one request and one batch are left", func() bool {
+		return d.metric(1, "sliceproof_store_open_records") == 1 && d.metric(1, "sliceproof_store_batch_records") == 1
+	})
+	if s := must(d.client.Accept(d.ctx, done, d.version)); s.State != store.Decided {
+		t.Errorf("a decided request was accepted again: %+v", s)
+	}
+}

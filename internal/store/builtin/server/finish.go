@@ -1,0 +1,126 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+// finish appends a segment: to a majority of archives first, and then by a Commit.
+// That is the one decision. A segment whose Commit is refused is never served.
+func (s *server) finish(ctx context.Context, f store.Finish) (uint64, error) {
+	// Two segments from one store would only make each other start again.
+	if err := s.finishing.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer s.finishing.Release(1)
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (uint64, error) {
+		for {
+			number, refused, err := s.tryFinish(ctx, r, &f)
+			if !refused {
+				return number, err
+			}
+		}
+	})
+}
+
+func (s *server) tryFinish(ctx context.Context, r *replica.Replica, f *store.Finish) (number uint64, refused bool, _ error) {
+	if err := r.Sync(ctx); err != nil {
+		return 0, false, err
+	}
+	l, err := s.lookUp(ctx, r, store.Keys(f.Outcomes))
+	if err != nil {
+		return 0, false, err
+	}
+	segment, err := f.Segment(l.meta.Head, l.meta.Time, l.statuses)
+	if err != nil {
+		return 0, false, err
+	}
+	if segment == nil {
+		_, err := r.Propose(ctx, state.Command{Batch: &state.Batch{ID: f.Batch}})
+		return 0, false, err
+	}
+	data, head := segment.Encode()
+	if len(data) > store.MaxSegment {
+		return 0, false, fmt.Errorf("%w: a segment of %d bytes", store.ErrInvalid, len(data))
+	}
+	if err := s.keeper.StageOnMajority(ctx, copies.Staging{Number: head.Number, Data: data}); err != nil {
+		return 0, false, err
+	}
+	result, err := r.Propose(ctx, state.Command{Commit: state.NewCommit(l.meta, segment, head, f.Batch)})
+	return head.Number, result.Refused, err
+}
+
+// head returns the length of the log, after waiting a while for it to reach want.
+func (s *server) head(ctx context.Context, want uint64) (uint64, error) {
+	if want > 0 {
+		waiting, cancel := context.WithTimeout(ctx, builtin.PollTime)
+		defer cancel()
+		if head, err := s.keeper.Reach(waiting, want); err == nil {
+			return head.Number, nil
+		}
+	}
+	// No news is an answer only from a store that would have had it.
+	return query(ctx, s, func(v *state.View) (uint64, error) { return v.Meta.Head.Number, nil })
+}
+
+func (s *server) segment(_ context.Context, number uint64) ([]byte, error) {
+	if number == 0 {
+		return nil, store.ErrNotFound
+	}
+	return s.archive.Segment(number)
+}
+
+func (s *server) updateBatch(ctx context.Context, u builtin.BatchUpdate) (builtin.None, error) {
+	update := &state.Batch{ID: u.Drop}
+	if u.Put != nil {
+		update = &state.Batch{ID: u.Put.ID, Record: cluster.Marshal(u.Put)}
+	}
+	_, err := s.propose(ctx, state.Command{Batch: update})
+	return builtin.None{}, err
+}
+
+// dropDeadBatches drops the batches that were left behind, as by a deposed scheduler, until ctx ends.
+// Any store could. The leader does, to save effort.
+func (s *server) dropDeadBatches(ctx context.Context) {
+	for cluster.Sleep(ctx, 10*time.Second) {
+		if !s.member.Replica().Leads() {
+			continue
+		}
+		dead, _ := query(ctx, s, deadBatches) // whatever fails is left for the next turn
+		for _, id := range dead {
+			s.propose(ctx, state.Command{Batch: &state.Batch{ID: id}})
+		}
+	}
+}
+
+// deadBatches lists the batches that have no open member.
+func deadBatches(v *state.View) (dead []string, _ error) {
+	records, err := v.Batches()
+	if err != nil {
+		return nil, err
+	}
+	for _, record := range records {
+		var batch store.Batch
+		err := cluster.Unmarshal(record, &batch)
+		var status store.Status
+		for i := 0; i < len(batch.Members) && err == nil && status.State != store.Open; i++ {
+			status, err = v.Status(batch.Members[i])
+		}
+		if err != nil {
+			return nil, err
+		}
+		if status.State != store.Open {
+			dead = append(dead, batch.ID)
+		}
+	}
+	return dead, nil
+}

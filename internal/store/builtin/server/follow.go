@@ -1,0 +1,81 @@
+package server
+
+import (
+	"context"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+const (
+	// pageBytes is about the size of a page of open requests, and of a page of decided keys.
+	pageBytes = 8 << 20
+	// maxLag is the segments that a follower may be behind before it gets a new listing.
+	maxLag = 1000
+)
+
+// follow returns the open requests that were accepted after the cursor's, and the requests that were
+// decided after the cursor's segment. A cursor means the same on every store.
+func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, error) {
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (none builtin.Page, _ error) {
+		if !at.Begun || !awaitNews(ctx, r, at) {
+			// No news is an answer only from a store that would have had it.
+			if err := r.Sync(ctx); err != nil {
+				return none, err
+			}
+		}
+		var meta state.Meta
+		page, err := replica.Read(r, func(v *state.View) (builtin.Page, error) {
+			meta = v.Meta
+			return openPage(v, at)
+		})
+		if err != nil {
+			return none, err
+		}
+		next := &page.Next
+		for size := 0; !next.Listing && next.Segment < meta.Head.Number && size < pageBytes; next.Segment++ {
+			if archived, _ := s.archive.Head(); archived.Number <= next.Segment && len(page.Accepted)+len(page.Decided) > 0 {
+				break // what there is should not wait for this store's disk
+			}
+			segment, _, err := s.keeper.Segment(ctx, next.Segment+1)
+			if err != nil {
+				return none, err
+			}
+			page.Decided, size = append(page.Decided, store.Keys(segment.Outcomes)...), size+64*len(segment.Outcomes)
+		}
+		page.More = next.Sequence < meta.Sequence || next.Segment < meta.Head.Number
+		if !page.More && !page.Reset {
+			page.Open = int(meta.Open)
+		}
+		return page, nil
+	})
+}
+
+// openPage returns the part of a page that comes from the state.
+func openPage(v *state.View, at builtin.Cursor) (page builtin.Page, err error) {
+	head := v.Meta.Head.Number
+	// The cursor is ahead only if the stores have gone back to an older state.
+	if !at.Begun || at.Sequence > v.Meta.Sequence || at.Segment > head || head-at.Segment > maxLag {
+		at, page.Reset = builtin.Cursor{Begun: true, Listing: true, Segment: head}, true
+		if page.Batches, err = v.Batches(); err != nil {
+			return page, err
+		}
+	}
+	page.Accepted, at.Sequence, err = v.Records(at.Sequence, pageBytes)
+	at.Listing = at.Listing && at.Sequence < v.Meta.Sequence
+	page.Next = at
+	return page, err
+}
+
+// awaitNews waits a while for the state to have all that a follower has, and more.
+func awaitNews(ctx context.Context, r *replica.Replica, at builtin.Cursor) bool {
+	ctx, cancel := context.WithTimeout(ctx, builtin.PollTime)
+	defer cancel()
+	_, err := r.Machine().Await(ctx, func(m state.Meta) bool {
+		return m.Sequence >= at.Sequence && m.Head.Number >= at.Segment && m.Sequence+m.Head.Number > at.Sequence+at.Segment
+	})
+	return err == nil
+}

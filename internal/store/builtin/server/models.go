@@ -1,0 +1,99 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+func (s *server) putChunk(ctx context.Context, data []byte) (builtin.None, error) {
+	if !s.roomForWork() {
+		return builtin.None{}, store.ErrFull
+	}
+	return builtin.None{}, s.keeper.StageOnMajority(ctx, copies.Staging{Data: data})
+}
+
+// linkPart names chunks that a majority hold, as finish does a segment.
+func (s *server) linkPart(ctx context.Context, list builtin.PartList) (builtin.None, error) {
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (none builtin.None, _ error) {
+		for {
+			link := &state.Link{Epoch: r.Machine().Meta().Epoch, List: list}
+			if err := s.keeper.HoldOnMajority(ctx, list.Chunks); err != nil {
+				return none, err
+			}
+			result, err := r.Propose(ctx, state.Command{Link: link})
+			if !result.Refused {
+				return none, err
+			}
+		}
+	})
+}
+
+// listPart falls back on the archive's own list, since an outcome is of no use
+// without its model's card. Only a quorum can say that there is no such part.
+func (s *server) listPart(ctx context.Context, name builtin.PartName) ([]store.Digest, error) {
+	chunks, err := query(ctx, s, func(v *state.View) ([]store.Digest, error) { return v.Part(name) })
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		for _, list := range s.keeper.Wanted().Parts {
+			if list.Part == name {
+				return list.Chunks, nil
+			}
+		}
+	}
+	return chunks, err
+}
+
+func (s *server) getChunk(_ context.Context, hash store.Digest) ([]byte, error) {
+	return s.archive.Get(archive.Item{Hash: hash})
+}
+
+func (s *server) note(ctx context.Context, note builtin.Note) ([]byte, error) {
+	if len(note.Data) == 0 {
+		return query(ctx, s, func(v *state.View) ([]byte, error) { return v.Note(note.Name) })
+	}
+	_, err := s.propose(ctx, state.Command{Note: &note})
+	return nil, err
+}
+
+// catalog makes an update, if there is one, and returns the catalog after it.
+func (s *server) catalog(ctx context.Context, u builtin.CatalogUpdate) (store.Catalog, error) {
+	if u.Name != "" {
+		result, err := s.propose(ctx, state.Command{Catalog: &u})
+		if result.Refused {
+			err = fmt.Errorf("%w: %x has not been published as %q", store.ErrNotFound, u.Model, u.Name)
+		}
+		if err != nil {
+			return store.Catalog{}, err
+		}
+	}
+	return query(ctx, s, (*state.View).Catalog)
+}
+
+func (s *server) tokens(ctx context.Context, changes store.Tokens) (store.Tokens, error) {
+	if len(changes.Issued)+len(changes.Revoked) > 0 {
+		if _, err := s.propose(ctx, state.Command{Tokens: &changes}); err != nil {
+			return store.Tokens{}, err
+		}
+	}
+	return query(ctx, s, (*state.View).Tokens)
+}
+
+// elect writes only for a request that may win. Every gateway that is not the scheduler asks all the time.
+func (s *server) elect(ctx context.Context, request store.ElectRequest) (store.LeaderRecord, error) {
+	if request.Stale != store.NeverStale {
+		current, err := query(ctx, s, (*state.View).Leader)
+		if _, wins := request.Wins(current); err != nil || !wins {
+			return current, err
+		}
+	}
+	result, err := s.propose(ctx, state.Command{Elect: &request})
+	return result.Leader, err
+}

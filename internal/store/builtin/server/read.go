@@ -1,0 +1,99 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+var errTooMany = fmt.Errorf("%w: more than %d requests", store.ErrInvalid, builtin.MaxGroup)
+
+// A lookup is what this store knows of some requests.
+type lookup struct {
+	statuses []store.Status
+	// meta is that of the state that was read. The requests that are Absent had no entry
+	// there, and no outcome in the segments up to checked.
+	meta    state.Meta
+	checked uint64
+}
+
+// lookUp reads this store's own state, and then its archive for the requests that are not open.
+func (s *server) lookUp(ctx context.Context, r *replica.Replica, keys []store.Key) (lookup, error) {
+	l, err := replica.Read(r, func(v *state.View) (l lookup, err error) {
+		l = lookup{statuses: make([]store.Status, len(keys)), meta: v.Meta}
+		for i := 0; i < len(keys) && err == nil; i++ {
+			l.statuses[i], err = v.Status(keys[i])
+		}
+		return l, err
+	})
+	if err != nil {
+		return l, err
+	}
+	var notOpen []store.Key
+	needed := l.meta.Horizon
+	for i, status := range l.statuses {
+		if status.State != store.Open {
+			notOpen, needed = append(notOpen, keys[i]), max(needed, status.Segment)
+		}
+	}
+	if len(notOpen) == 0 {
+		return l, nil
+	}
+	outcomes, checked, err := s.keeper.Lookup(ctx, notOpen, needed)
+	if err != nil {
+		return l, err
+	}
+	for i, status := range l.statuses {
+		if status.State == store.Open {
+			continue
+		}
+		if status.State == store.Decided && outcomes[0].Segment != status.Segment {
+			return l, fmt.Errorf("the archive's index lacks an outcome of segment %d", status.Segment)
+		}
+		l.statuses[i], outcomes = outcomes[0], outcomes[1:]
+	}
+	l.checked = checked
+	return l, nil
+}
+
+func (s *server) read(ctx context.Context, keys []store.Key) ([]store.Status, error) {
+	if len(keys) > builtin.MaxGroup {
+		return nil, errTooMany
+	}
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) ([]store.Status, error) {
+		// An outcome is final, so only the other answers need a round among the stores.
+		statuses, _, err := s.archive.Lookup(keys)
+		if err == nil && allDecided(statuses) {
+			return statuses, nil
+		}
+		return s.readLatest(ctx, r, keys)
+	})
+}
+
+// readLatest is linearizable.
+func (s *server) readLatest(ctx context.Context, r *replica.Replica, keys []store.Key) ([]store.Status, error) {
+	if err := r.Sync(ctx); err != nil {
+		return nil, err
+	}
+	l, err := s.lookUp(ctx, r, keys)
+	return l.statuses, err
+}
+
+func allDecided(statuses []store.Status) bool {
+	return !slices.ContainsFunc(statuses, func(s store.Status) bool { return s.State != store.Decided })
+}
+
+// archived returns the outcomes that this store has. Absent means nothing here.
+func (s *server) archived(_ context.Context, keys []store.Key) ([]store.Status, error) {
+	if len(keys) > builtin.MaxGroup {
+		return nil, errTooMany
+	}
+	statuses, _, err := s.archive.Lookup(keys)
+	return statuses, err
+}

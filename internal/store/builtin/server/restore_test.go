@@ -1,0 +1,356 @@
+package server_test
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
+)
+
+// decide accepts and finishes a request in a segment of its own.
+func (d *drill) decide(id, payload string) {
+	r := request(id, d.version)
+	must(d.client.Accept(d.ctx, r, d.version))
+	must(d.client.Finish(d.ctx, results(payload, r)))
+}
+
+// expect requires a request's result to have that payload. With none, the request must be unknown.
+func (d *drill) expect(id, payload string) {
+	d.t.Helper()
+	status, got := must(d.client.Read(d.ctx, request(id, d.version).Header.Key)), ""
+	if status.State == store.Decided {
+		got = string(must(d.client.Segment(d.ctx, status.Segment)).Payload)
+	}
+	if got != payload || status.State == store.Open {
+		d.t.Errorf("%s is in state %d with %q, and should have %q", id, status.State, got, payload)
+	}
+}
+
+func (d *drill) goOn(without ...string) {
+	d.t.Helper()
+	eventually(d.t, "they go on", func() bool { return admin.GoOn(d.ctx, d.config("admin"), without) == nil })
+}
+
+func (d *drill) takeBackup(dir string) error {
+	defer storetest.NoForks()()
+	_, err := admin.Backup(d.ctx, d.config("admin"), dir)
+	return err
+}
+
+func (d *drill) restore(dir string, acceptLoss bool, stores ...int) error {
+	defer storetest.NoForks()()
+	var configs []*cluster.Config
+	for _, i := range stores {
+		configs = append(configs, d.config(d.nodes[i].Name))
+	}
+	_, err := admin.Restore(d.ctx, nil, dir, configs, acceptLoss)
+	return err
+}
+
+func (d *drill) soundBackup(dir string) bool {
+	findings, err := admin.Fsck(d.ctx, dir, archive.Inventory{})
+	return err == nil && len(findings.Problems) == 0
+}
+
+// leaveOut returns a cluster that went on without its first store, which is stopped and has a longer archive.
+func leaveOut(t *testing.T) *drill {
+	d := layOut(t, 3).begin()
+	d.decide("kept", "kept")
+	d.awaitRedundant()
+	rollBack := d.backUp(1)
+	for _, id := range []string{"x", "lost-1", "lost-2", "lost-3"} {
+		d.decide(id, "before")
+	}
+	d.awaitRedundant()
+	d.kill(d.all()...)
+	rollBack()
+	d.wipe(2)
+	d.start(1, 2)
+	d.goOn("store-1")
+	d.decide("x", "after")
+	d.decide("new", "after")
+	return d
+}
+
+func (d *drill) expectNewHistory() {
+	d.t.Helper()
+	for id, payload := range map[string]string{"kept": "kept", "x": "after", "new": "after", "lost-3": ""} {
+		d.expect(id, payload)
+	}
+}
+
+func TestAStoreThatWasLeftOutDoesNotTakeOverAtAFullRestart(t *testing.T) {
+	t.Parallel()
+	d := leaveOut(t)
+	d.kill(d.all()...)
+	d.start(d.all()...)
+	d.awaitRedundant()
+	d.expectNewHistory()
+
+	aside := d.files(0, "set-aside/*/*.seg")
+	if len(aside) != 4 || !strings.Contains(string(must(os.ReadFile(aside[3]))), "claim-lost-3") {
+		t.Errorf("it set aside %v", aside)
+	}
+	d.kill(1, 2) // its own archive now has the new history
+	d.expect("x", "after")
+}
+
+func TestAStoreThatWasLeftOutIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	d := leaveOut(t)
+	d.kill(1, 2)
+	d.start(0) // with nobody to tell it
+	d.await("it has started", func(h store.Health) bool { return strings.Contains(h.Stores[0].Detail, "no answer") })
+	ctx, cancel := context.WithTimeout(d.ctx, 2*time.Second)
+	defer cancel()
+	gateway := d.config("gateway-1") // which has restarted too, and so has met no other incarnation
+	if status, err := builtin.NewClient(gateway, must(gateway.Credentials())).Read(ctx, request("lost-1", d.version).Header.Key); err == nil {
+		t.Errorf("an outcome that was undone is given as %+v", status)
+	}
+	d.start(1, 2)
+	d.awaitRedundant()
+	d.expectNewHistory()
+}
+
+// The stores that take part in the second go-on know nothing of the first.
+func TestAStoreThatWasLeftOutIsOlderEvenIfTheOthersForgot(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	rollBack := d.backUp(1)
+	d.kill(d.all()...)
+	d.start(0, 1)
+	d.goOn("store-3")
+	d.decide("x", "before")
+	d.kill(d.all()...)
+	rollBack()
+	d.start(1, 2)
+	d.goOn("store-1")
+	d.decide("x", "after")
+	d.start(0)
+	d.awaitRedundant()
+	d.expect("x", "after")
+}
+
+func TestAStoreWithNoRecordOfItsIncarnationRejoins(t *testing.T) {
+	t.Parallel()
+	d := leaveOut(t)
+	flip(d.files(0, "incarnation")[0], 3)
+	d.start(0)
+	d.awaitRedundant()
+	d.kill(1, 2)
+	d.expect("x", "after")
+}
+
+// A snapshot of a volume may catch the replicated state ahead of the archive.
+func TestGoingOnFromAStateThatIsAheadOfItsArchive(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.decide("kept", "kept")
+	d.awaitRedundant()
+	older := filepath.Join(t.TempDir(), "archive")
+	d.stop(0)
+	check(os.CopyFS(older, os.DirFS(filepath.Join(d.nodes[0].Data, "archive"))))
+	d.start(0)
+	d.decide("lost", "before")
+	check(d.client.PutPart(d.ctx, d.version.Model, "lost", []byte("a file that is lost")))
+	open := request("open", d.version)
+	must(d.client.Accept(d.ctx, open, d.version))
+	d.awaitRedundant()
+	d.stop(d.all()...)
+	d.wipe(1, 2)
+	archive := filepath.Join(d.nodes[0].Data, "archive")
+	check(errors.Join(os.RemoveAll(archive), os.Rename(older, archive)))
+	d.start(d.all()...)
+	d.goOn()
+	d.awaitRedundant()
+	must(d.client.Finish(d.ctx, results("after", open)))
+	d.kill(d.all()...)
+	d.start(d.all()...)
+	d.awaitRedundant()
+	d.expect("kept", "kept")
+	d.expect("open", "after")
+}
+
+func TestABackupUnderLoadHoldsAllThatWasAcknowledged(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	l, dir := d.load(), filepath.Join(t.TempDir(), "backup")
+	check(d.takeBackup(dir))
+	l.progress()
+	d.pause(0) // a store that has just resumed is behind
+	l.progress()
+	d.resume(0)
+	before := l.copy()
+	check(d.takeBackup(dir))
+	l.progress()
+	l.halt()
+	if !d.soundBackup(dir) {
+		t.Fatal("fsck refuses the backup")
+	}
+
+	d.wipe(d.all()...)
+	for _, i := range d.all() { // as on three hosts
+		check(d.restore(dir, false, i))
+	}
+	d.start(d.all()...)
+	d.awaitRedundant()
+	before.auditAll()
+	d.decide("new", "after")
+}
+
+func TestARestoreRefusesToUndoAnythingUnasked(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	dir := filepath.Join(t.TempDir(), "backup")
+	d.decide("kept", "kept")
+	check(d.takeBackup(dir))
+	if err := d.restore(dir, true, d.all()...); !errors.Is(err, cluster.ErrLocked) {
+		t.Fatalf("restoring running stores: %v", err)
+	}
+	d.stop(d.all()...)
+	check(d.restore(dir, false, d.all()...))
+	d.start(d.all()...)
+	d.awaitRedundant()
+
+	for what, change := range map[string]func(){
+		"an open request": func() { must(d.client.Accept(d.ctx, request("x", d.version), d.version)) },
+		"an outcome":      func() { d.decide("x", "undone") },
+		"a switch":        func() { check(d.client.Activate(d.ctx, "fraud", d.version.Model, rand.Text())) },
+		"a revocation":    func() { must(d.client.Tokens(d.ctx, store.Tokens{Revoked: map[string]bool{"t": true}})) },
+	} {
+		check(d.takeBackup(dir))
+		change()
+		d.kill(d.all()...)
+		if err := d.restore(dir, false, d.all()...); !errors.Is(err, backup.ErrNewer) {
+			t.Fatalf("with %s since the backup: %v", what, err)
+		}
+		check(d.restore(dir, true, 0, 1)) // the third finds out by itself
+		d.start(d.all()...)
+		d.awaitRedundant()
+		d.expect("kept", "kept")
+		d.expect("x", "")
+	}
+	if len(d.files(0, "before-restore-*/archive/segments/*/000000001.seg")) != 5 {
+		t.Error("the old data was not kept")
+	}
+}
+
+func TestAnotherClustersBackupAndDiskAreRefused(t *testing.T) {
+	t.Parallel()
+	d, other := layOut(t, 1).begin(), layOut(t, 1).begin()
+	dir := filepath.Join(t.TempDir(), "backup")
+	check(other.takeBackup(dir))
+	if d.takeBackup(dir) == nil {
+		t.Error("another cluster's backup was overwritten")
+	}
+	other.stop(0)
+	d.wipe(0)
+	if d.restore(dir, true, 0) == nil {
+		t.Error("another cluster's backup was restored")
+	}
+	check(errors.Join(os.RemoveAll(d.nodes[0].Data), os.Rename(other.nodes[0].Data, d.nodes[0].Data)))
+	d.start(0)
+	if d.running[0].Wait() == nil {
+		t.Error("a store ran on another cluster's disk")
+	}
+	d.running[0] = nil
+}
+
+func TestABackupIsWholeOrRefused(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	old, dir := filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "backup")
+	check(d.takeBackup(old))
+	d.decide("1", "1")
+	check(d.takeBackup(dir))
+	for _, pattern := range []string{"manifest", "state-*", segmentFiles, "archive/chunks/*", "archive/parts"} {
+		path := must(filepath.Glob(filepath.Join(dir, pattern)))[0]
+		data := must(os.ReadFile(path))
+		for _, harm := range []func(){func() { flip(path, 1) }, func() { check(os.Remove(path)) }} {
+			harm()
+			if d.soundBackup(dir) {
+				t.Errorf("fsck passes a backup with a bad %s", pattern)
+			}
+			check(os.WriteFile(path, data, 0o600))
+		}
+	}
+
+	// This update fails at its last step, for a folder is in a chunk's way.
+	d.decide("2", "2")
+	check(d.client.PutPart(d.ctx, d.version.Model, "more", []byte("more")))
+	hash := sha256.Sum256([]byte("more"))
+	obstacle := filepath.Join(dir, "archive", "chunks", hex.EncodeToString(hash[:]))
+	check(os.Mkdir(obstacle, 0o700))
+	if d.takeBackup(dir) == nil {
+		t.Fatal("the update was not interrupted")
+	}
+	check(os.Remove(obstacle))
+	d.stop(0)
+	check(d.restore(dir, true, 0))
+	d.start(0)
+	d.expect("1", "1")
+	d.expect("2", "")
+
+	d.stop(0)
+	check(d.restore(old, true, 0))
+	d.start(0)
+	d.decide("1", "another history")
+	d.decide("2", "another history")
+	if d.takeBackup(dir) == nil || !d.soundBackup(dir) {
+		t.Error("a backup with outcomes that the cluster has lost was overwritten")
+	}
+}
+
+func TestAddingACertificateAuthority(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	l, second := d.load(), must(os.ReadFile(filepath.Join(layOut(t, 1).dir, "ca.pem")))
+	for i, n := range d.nodes {
+		path := d.config(n.Name).CA
+		check(os.WriteFile(path, slices.Concat(must(os.ReadFile(path)), second), 0o600))
+		d.stop(i)
+		d.start(i)
+		d.awaitRedundant()
+	}
+	l.settle()
+}
+
+func TestAStoreThatIsCatchingUpHasNoGapInItsLog(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.kill(0)
+	const segments = 100
+	for i := range segments {
+		d.decide(fmt.Sprint(i), "proof")
+	}
+	d.start(0)
+	for count := 0; count < segments && d.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		d.signal(syscall.SIGSTOP, 0)
+		for runs(d.running[0].Process.Pid) {
+			time.Sleep(100 * time.Microsecond)
+		}
+		files := must(filepath.Glob(filepath.Join(d.nodes[0].Data, segmentFiles)))
+		count = len(files)
+		if count > 0 && filepath.Base(files[count-1]) != fmt.Sprintf("%09d.seg", count) {
+			t.Fatalf("it has %d segments, the last of them %s", count, files[count-1])
+		}
+		d.resume(0)
+	}
+}

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+func (s *server) routes() http.Handler {
+	guarded := http.NewServeMux()
+	route(guarded, s, builtin.AcceptCall, s.accept)
+	route(guarded, s, builtin.ReadCall, s.read)
+	route(guarded, s, builtin.ArchivedCall, s.archived)
+	route(guarded, s, builtin.FollowCall, s.follow)
+	route(guarded, s, builtin.BatchCall, s.updateBatch)
+	route(guarded, s, builtin.FinishCall, s.finish)
+	route(guarded, s, builtin.HeadCall, s.head)
+	route(guarded, s, builtin.SegmentCall, s.segment)
+	route(guarded, s, builtin.PutChunkCall, s.putChunk)
+	route(guarded, s, builtin.LinkPartCall, s.linkPart)
+	route(guarded, s, builtin.ListPartCall, s.listPart)
+	route(guarded, s, builtin.GetChunkCall, s.getChunk)
+	route(guarded, s, builtin.NoteCall, s.note)
+	route(guarded, s, builtin.CatalogCall, s.catalog)
+	route(guarded, s, builtin.TokensCall, s.tokens)
+	route(guarded, s, builtin.ElectCall, s.elect)
+
+	route(guarded, s, copies.StageCall, s.keeper.Stage)
+	route(guarded, s, copies.HoldCall, s.keeper.Hold)
+	route(guarded, s, copies.FetchCall, s.keeper.Fetch)
+	route(guarded, s, member.DigestCall, s.member.Digest)
+	guarded.HandleFunc("POST "+member.SnapshotPath, s.member.ServeSnapshot)
+
+	// These are how a store finds out its incarnation, so they are answered in any.
+	mux := http.NewServeMux()
+	route(mux, s, builtin.HealthCall, s.health)
+	route(mux, s, peers.ReportCall, s.member.Report)
+	route(mux, s, member.RoundCall, s.member.TakePart)
+	route(mux, s, member.InventoryCall, s.member.Inventory)
+	route(mux, s, copies.FindCall, s.keeper.Find)
+	mux.HandleFunc("POST "+member.RaftPath, s.member.ServeRaft) // which compares incarnations by itself
+	mux.Handle("/", incarnation.Guard(guarded, s.peers.Standing))
+	return mux
+}
+
+// callLimit bounds a call whose caller has gone without a word.
+const callLimit = time.Minute
+
+func route[Request, Reply any](
+	mux *http.ServeMux, s *server, m cluster.Method[Request, Reply], h func(context.Context, Request) (Reply, error),
+) {
+	seconds, failures := s.metrics.seconds.WithLabelValues(m.Path), s.metrics.failures.WithLabelValues(m.Path)
+	m.Handle(mux, func(ctx context.Context, _ cluster.Identity, request *Request) (*Reply, error) {
+		if err := s.keeper.Diverged(); err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, callLimit)
+		defer cancel()
+		start := time.Now()
+		reply, err := h(ctx, *request)
+		seconds.Observe(time.Since(start).Seconds())
+		if err != nil {
+			failures.Inc()
+		}
+		return &reply, err
+	})
+}
+
+// query is a linearizable read of the state.
+func query[T any](ctx context.Context, s *server, f func(*state.View) (T, error)) (T, error) {
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (none T, _ error) {
+		if err := r.Sync(ctx); err != nil {
+			return none, err
+		}
+		return replica.Read(r, f)
+	})
+}
+
+func (s *server) propose(ctx context.Context, c state.Command) (state.Result, error) {
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (state.Result, error) {
+		return r.Propose(ctx, c)
+	})
+}
+
+// meta is that of this store's own state, which may be behind, and is zero while the store is not voting.
+func (s *server) meta() state.Meta {
+	if r := s.member.Replica(); r != nil {
+		return r.Machine().Meta()
+	}
+	return state.Meta{}
+}

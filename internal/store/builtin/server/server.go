@@ -1,0 +1,192 @@
+// Package server is the store role. It puts the parts of a built-in store together, and answers the calls
+// of package builtin from the replicated state and the archive.
+//
+// It promises never to give a wrong answer from an old, empty or damaged disk, and to return to full
+// redundancy by itself. docs/storage.md has the design. It imports the other packages below builtin.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/room"
+)
+
+const (
+	// HeapLimit is for the Go runtime, whose heap has Pebble's caches too. It keeps a store under 2 GiB.
+	HeapLimit = 1536 << 20
+	// maxOpenBytes bounds the open requests, all of which the scheduler holds in memory.
+	maxOpenBytes = 1 << 30
+)
+
+// A server has no state of its own but the limits on its calls.
+type server struct {
+	name    string
+	log     *slog.Logger
+	metrics *metrics
+
+	room    *room.Watch
+	peers   *peers.Set
+	archive *archive.Archive
+	keeper  *copies.Keeper
+	member  *member.Member
+
+	// accepting bounds the bytes of requests that this store has proposed, and finishing its segments.
+	accepting, finishing *semaphore.Weighted
+}
+
+// Run runs a store until ctx ends, and then returns nil.
+func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
+	credentials, err := config.Credentials()
+	if err != nil {
+		return err
+	}
+	defer credentials.Close()
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	room.NewWatch(config.Data) // which may free the room that even the lock needs
+	lock, err := awaitLock(ctx, config.Data, log)
+	if lock == nil {
+		return err
+	}
+	defer lock.Close()
+
+	// The port outlives ctx, since handing over the lead needs it.
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	s, err := open(life, config, credentials, log)
+	if err != nil {
+		return err
+	}
+	defer s.archive.Close()
+
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var wg sync.WaitGroup
+	wg.Go(func() { fail(credentials.Serve(life, listener, s.routes())) })
+	wg.Go(func() {
+		if err := cluster.ServeMetrics(life, config.MetricsListen, s.metrics.registry); err != nil {
+			fail(err)
+		}
+	})
+	wg.Go(func() { cluster.NewClock(config, credentials, log).Run(life) }) // only to report a wrong one
+	wg.Go(s.keeper.Run)
+	wg.Go(func() { s.dropDeadBatches(ctx) })
+	wg.Go(func() { fail(s.watchFolder(ctx, lock)) })
+	fail(s.member.Run(ctx))
+	end()
+	wg.Wait()
+	log.Info("store stopped")
+	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// awaitLock waits out an fsck or a restore. It returns no file, and no error, if ctx ends first.
+func awaitLock(ctx context.Context, data string, log *slog.Logger) (*os.File, error) {
+	for first := true; ctx.Err() == nil; first = false {
+		lock, err := cluster.LockFolder(data)
+		if !errors.Is(err, cluster.ErrLocked) {
+			return lock, err
+		}
+		if first {
+			log.Warn("waiting to start", "reason", err)
+		}
+		cluster.Sleep(ctx, 100*time.Millisecond)
+	}
+	return nil, nil
+}
+
+// open reads the data folder. The caller must close the archive.
+func open(life context.Context, config *cluster.Config, credentials *cluster.Credentials, log *slog.Logger) (_ *server, err error) {
+	s := &server{
+		name: config.Name, log: log, room: room.NewWatch(config.Data),
+		accepting: semaphore.NewWeighted(acceptingBytes), finishing: semaphore.NewWeighted(1),
+	}
+	if s.peers, err = peers.Open(config, credentials); err != nil {
+		return nil, err
+	}
+	disk, err := replica.OpenDisk(config, s.peers.Incarnation().ID(), s.room.Size(), log)
+	if err != nil {
+		return nil, err
+	}
+	if s.archive, err = archive.Open(filepath.Join(config.Data, archive.Folder), log); err != nil {
+		return nil, err
+	}
+	s.keeper = copies.New(life, s.archive, s.peers, log)
+	s.metrics = newMetrics(s)
+	s.member, err = member.New(member.Config{
+		Disk: disk, Keeper: s.keeper, Peers: s.peers, Log: log, Full: s.full,
+		Started: func(how string) { s.metrics.recoveries.WithLabelValues(how).Inc() },
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.archive.Close())
+	}
+	head, _ := s.archive.Head()
+	log.Info("store started, and not yet voting", "incarnation", s.peers.Incarnation().Counter, "segments", head.Number)
+	return s, nil
+}
+
+// watchFolder keeps the measure of the disk up to date, and fails if the data folder is taken from
+// under the running store, which would otherwise go on voting with deleted files.
+func (s *server) watchFolder(ctx context.Context, lock *os.File) error {
+	locked, err := lock.Stat()
+	if err != nil {
+		return err
+	}
+	for wasFull := false; cluster.Sleep(ctx, 100*time.Millisecond); {
+		if now, err := os.Stat(lock.Name()); err != nil || !os.SameFile(locked, now) {
+			return fmt.Errorf("%s was removed or replaced while the store ran", filepath.Dir(lock.Name()))
+		}
+		s.room.Measure()
+		if full := s.full(); full != wasFull {
+			wasFull = full
+			s.log.Warn("room for new work has changed", "full", full, "free_bytes", s.room.Free())
+		}
+		if damage := s.peers.RepairRecord(); damage != nil {
+			s.log.Warn("writing the record of the incarnation again", "reason", damage)
+		}
+	}
+	return nil
+}
+
+// full reports whether this store has no room for new work.
+func (s *server) full() bool { return s.room.Full() || s.meta().OpenBytes > maxOpenBytes }
+
+// roomForWork reports whether a majority could take another segment. A store that
+// is silent is given the benefit of the doubt, unless this one is full too.
+func (s *server) roomForWork() bool {
+	if s.meta().OpenBytes > maxOpenBytes {
+		return false
+	}
+	reports, withRoom := s.peers.Reports(), 0
+	for i := range s.peers.Count {
+		if reports == nil || reports[i] == nil {
+			if !s.room.Full() {
+				withRoom++
+			}
+		} else if !reports[i].Full {
+			withRoom++
+		}
+	}
+	return withRoom >= s.peers.Majority()
+}

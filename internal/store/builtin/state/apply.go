@@ -1,0 +1,181 @@
+package state
+
+import (
+	"errors"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+)
+
+var refused = Result{Refused: true}
+
+// apply is the state machine. If a read fails, t.err is set, and nothing of the transaction may be used.
+func (t *txn) apply(c Command) Result {
+	switch {
+	case c.Accept != nil:
+		return t.accept(c.Accept)
+	case c.Commit != nil:
+		return t.commit(c.Commit)
+	case c.Batch != nil && c.Batch.Record == nil:
+		t.delete(batchTable.key(c.Batch.ID))
+	case c.Batch != nil:
+		t.set(batchTable.key(c.Batch.ID), c.Batch.Record)
+	case c.Link != nil:
+		return t.link(c.Link)
+	case c.Note != nil:
+		t.set(noteTable.ofModel(c.Note.Name.Model, c.Note.Name.Name), c.Note.Data)
+	case c.Catalog != nil && c.Catalog.Switch == "":
+		t.publish(c.Catalog)
+	case c.Catalog != nil:
+		return t.activate(c.Catalog)
+	case c.Tokens != nil:
+		t.changeTokens(c.Tokens)
+	case c.Elect != nil:
+		return t.elect(c.Elect)
+	case c.Barrier != nil:
+		t.meta.Epoch++
+	case c.Begin != nil:
+		return t.begin(c.Begin)
+	default:
+		t.fail(errors.New("a command is of no known kind, so this store may need an upgrade"))
+	}
+	return Result{}
+}
+
+func (t *txn) accept(a *Accept) Result {
+	if a.Checked < t.meta.Horizon {
+		return refused
+	}
+	recorded, active := make([]bool, len(a.Candidates)), map[string]store.Version{}
+	for i, c := range a.Candidates {
+		version, looked := active[c.ModelName]
+		if !looked {
+			t.decode(activeTable.key(c.ModelName), &version)
+			active[c.ModelName] = version
+		}
+		if version.Since == 0 || version != (store.Version{Model: c.Model, Since: c.Since}) {
+			continue
+		}
+		key := entryKey(c.Key)
+		if _, known := t.get(key); known {
+			continue
+		}
+		t.meta.Sequence++
+		t.meta.Promises++
+		t.meta.Open++
+		t.meta.OpenBytes += int64(len(c.Record))
+		t.insert(key, cluster.Marshal(entry{Sequence: t.meta.Sequence, Summary: c.Summary}))
+		t.insert(recordTable.numbered(t.meta.Sequence), c.Record)
+		recorded[i] = true
+	}
+	return Result{Recorded: recorded}
+}
+
+func (t *txn) commit(c *Commit) Result {
+	if c.Parent != t.meta.Head || c.Epoch != t.meta.Epoch {
+		return refused
+	}
+	decided := cluster.Marshal(entry{Segment: c.Head.Number})
+	for _, k := range c.Decided {
+		// A key has no entry only if an operator has gone on from a state that is behind an archive.
+		var e entry
+		key := entryKey(k)
+		if t.take(key, &e) && e.Segment == 0 {
+			t.meta.Open--
+			t.meta.OpenBytes -= int64(t.delete(recordTable.numbered(e.Sequence)))
+		}
+		t.insert(key, decided)
+	}
+	t.insert(recentTable.numbered(c.Head.Number), cluster.Marshal(c.Decided))
+	t.delete(batchTable.key(c.Batch))
+	t.meta.Head, t.meta.Time = c.Head, c.Time
+	t.meta.Promises++
+	for t.meta.Horizon < c.Horizon {
+		t.meta.Horizon++
+		t.forget(t.meta.Horizon)
+	}
+	return Result{}
+}
+
+// forget deletes the entries of the requests that a segment decides.
+func (t *txn) forget(segment uint64) {
+	var keys []store.Key
+	t.take(recentTable.numbered(segment), &keys)
+	for _, k := range keys {
+		t.delete(entryKey(k))
+	}
+}
+
+func (t *txn) link(l *Link) Result {
+	if l.Epoch != t.meta.Epoch {
+		return refused
+	}
+	t.set(partKey(l.List.Part), cluster.Marshal(l.List))
+	t.meta.Parts = t.meta.Applied.Index
+	t.meta.Promises++
+	return Result{}
+}
+
+func (t *txn) publish(u *builtin.CatalogUpdate) {
+	t.promise(publishedTable.ofModel(u.Model, u.Name), cluster.Marshal(publication{u.Name, u.Model, t.meta.Applied.Index}))
+}
+
+// activate is refused if the model has not been published under the name.
+func (t *txn) activate(u *builtin.CatalogUpdate) Result {
+	if _, published := t.get(publishedTable.ofModel(u.Model, u.Name)); !published {
+		return refused
+	}
+	if t.promise(switchTable.key(u.Switch), nil) {
+		t.set(activeTable.key(u.Name), cluster.Marshal(store.Version{Model: u.Model, Since: int64(t.meta.Applied.Index)}))
+	}
+	return Result{}
+}
+
+// changeTokens ranges over maps, whose order doesn't matter here: each key is written once.
+func (t *txn) changeTokens(changes *store.Tokens) {
+	for hash, tenant := range changes.Issued {
+		t.promise(issuedTable.key(hash), []byte(tenant))
+	}
+	for hash := range changes.Revoked {
+		t.promise(revokedTable.key(hash), nil)
+	}
+}
+
+// promise sets a key for good, unless it is set. It reports whether it did.
+func (t *txn) promise(key, value []byte) bool {
+	if _, there := t.get(key); there {
+		return false
+	}
+	t.insert(key, value)
+	t.meta.Promises++
+	return true
+}
+
+func (t *txn) elect(r *store.ElectRequest) Result {
+	var current store.LeaderRecord
+	t.decode(leaderTable.key(""), &current)
+	next, wins := r.Wins(current)
+	if wins {
+		t.set(leaderTable.key(""), cluster.Marshal(next))
+	}
+	return Result{Leader: next}
+}
+
+func (t *txn) begin(b *Begin) Result {
+	if b.Incarnation == t.meta.Incarnation {
+		return refused
+	}
+	t.meta.Incarnation = b.Incarnation
+	if b.Head.Number < t.meta.Head.Number {
+		for number := b.Head.Number + 1; number <= t.meta.Head.Number; number++ {
+			t.forget(number)
+		}
+		t.meta.Head, t.meta.Horizon = b.Head, min(t.meta.Horizon, b.Head.Number)
+	}
+	for _, part := range b.Lost {
+		t.delete(partKey(part))
+		t.meta.Parts = t.meta.Applied.Index
+	}
+	return Result{}
+}

@@ -1,0 +1,129 @@
+package state
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+)
+
+// A Command is one entry of the Raft log. One of its fields is set. Applying it twice does no harm.
+// What Apply need not understand, its proposer encodes, so that every store keeps the same bytes.
+type Command struct {
+	Accept  *Accept                `cbor:"1,keyasint,omitempty"`
+	Commit  *Commit                `cbor:"2,keyasint,omitempty"`
+	Batch   *Batch                 `cbor:"3,keyasint,omitempty"`
+	Link    *Link                  `cbor:"4,keyasint,omitempty"`
+	Note    *builtin.Note          `cbor:"5,keyasint,omitempty"`
+	Catalog *builtin.CatalogUpdate `cbor:"6,keyasint,omitempty"`
+	Tokens  *store.Tokens          `cbor:"7,keyasint,omitempty"`
+	Elect   *store.ElectRequest    `cbor:"8,keyasint,omitempty"`
+	Barrier *Barrier               `cbor:"9,keyasint,omitempty"`
+	Begin   *Begin                 `cbor:"10,keyasint,omitempty"`
+}
+
+// A Result is what Apply tells a command's proposer.
+type Result struct {
+	// Refused says that the command's condition did not hold, and that it changed nothing.
+	Refused bool
+	// Recorded says which candidates of an Accept were recorded.
+	Recorded []bool
+	// Leader is the record that an Elect left.
+	Leader store.LeaderRecord
+}
+
+// Accept records each candidate whose key is new and whose version is active. None of them has an
+// outcome in the segments up to Checked. It is refused if that is short of the horizon.
+type Accept struct {
+	Checked    uint64
+	Candidates []Candidate
+}
+
+// A Candidate is a request that may be recorded.
+type Candidate struct {
+	_               struct{} `cbor:",toarray"`
+	Key             store.Key
+	ModelName       string
+	Model           store.Digest
+	Since           int64
+	Summary, Record []byte
+}
+
+// NewCandidate encodes a submission.
+func NewCandidate(s *builtin.Submission) Candidate {
+	h := s.Request.Header
+	return Candidate{
+		Key: h.Key, ModelName: h.ModelName, Model: h.Model, Since: s.Since,
+		Summary: cluster.Marshal(summary{Header: h, Accepted: s.Request.Accepted}), Record: cluster.Marshal(&s.Request),
+	}
+}
+
+// Commit is the one decision of some requests. It makes a segment the head, deletes the records of the
+// requests that the segment decides, and drops their batch. It is refused unless the head is still Parent
+// and the epoch still Epoch.
+type Commit struct {
+	Parent, Head store.Head
+	Epoch        uint64
+	Time         time.Time
+	Decided      []store.Key
+	Batch        string
+	// Horizon is the segment up to which the requests' entries are now to be deleted.
+	Horizon uint64
+}
+
+// window is how many segments a proposer's archive may be behind before its Accept is refused.
+const window = 32
+
+// NewCommit returns the command that appends a segment, which has that head, to the log in a state.
+func NewCommit(at Meta, s *store.Segment, head store.Head, batch string) *Commit {
+	return &Commit{
+		Parent: store.Head{Number: s.Number - 1, Hash: s.Parent}, Head: head, Epoch: at.Epoch, Time: s.Time,
+		Decided: store.Keys(s.Outcomes), Batch: batch, Horizon: head.Number - min(head.Number, window),
+	}
+}
+
+// Batch keeps an encoded store.Batch, or with no Record drops it.
+type Batch struct {
+	ID     string
+	Record []byte
+}
+
+// Link names the chunks of a model's part. It is refused unless the epoch is still Epoch.
+type Link struct {
+	Epoch uint64
+	List  builtin.PartList
+}
+
+// Barrier changes the epoch.
+//
+// A store may take its copy of a segment, lose its disk, and be reported redundant again, all before the
+// segment's Commit. That copy must not count towards a majority. So a proposer reads the epoch before it
+// makes copies, and a store changes the epoch before it asks what it should hold.
+type Barrier struct{}
+
+// Begin is an incarnation's first command. It gives up the segments after Head and the parts in Lost,
+// which no store has. It is refused if the incarnation has begun already.
+type Begin struct {
+	Incarnation recovery.Incarnation
+	Head        store.Head
+	Lost        []builtin.PartName
+}
+
+// Encode returns the command's bytes, which begin with their version.
+func (c Command) Encode() []byte { return append([]byte{version}, cluster.Marshal(c)...) }
+
+// ParseCommand undoes Encode.
+func ParseCommand(data []byte) (c Command, _ error) {
+	if len(data) == 0 || data[0] != version {
+		return c, fmt.Errorf("a command is not of version %d, so this store may need an upgrade", version)
+	}
+	return c, cluster.Unmarshal(data[1:], &c)
+}
+
+// Promises reports whether a command may raise Meta.Promises.
+func (c Command) Promises() bool {
+	return c.Accept != nil || c.Commit != nil || c.Link != nil || c.Catalog != nil || c.Tokens != nil
+}

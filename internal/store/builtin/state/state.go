@@ -1,0 +1,126 @@
+// Package state is what the stores replicate: the open requests, the head of the log of outcomes, the
+// catalog, the tokens and the leader. It is one deterministic function, Apply, over a Pebble database.
+//
+// It promises that the same commands give the same keys, values and results on every store. So Apply reads
+// no clock, and knows nothing of how far this store's archive has got. These invariants hold after each command:
+//
+//  1. A request's key has an entry from its acceptance until the horizon passes its segment. Later it is
+//     only in the archives. So a command that accepts requests says up to which segment its proposer has
+//     looked there, and is refused if that is short of the horizon.
+//  2. A request's record, with its input, is there exactly while the request is open.
+//  3. Meta.Sum is the sum of the hashes of all other keys and values. So a copy of the state can be checked
+//     by itself, and two stores can compare their states by comparing their Metas.
+//
+// It imports packages store, builtin, recovery and cluster.
+package state
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+)
+
+// version is that of the commands and of the keys that they write. testdata has examples.
+const version = 1
+
+// Meta is the part of the state that has a fixed size.
+type Meta struct {
+	Version int
+	// Applied is the last entry of the Raft log that the state reflects.
+	Applied recovery.Position
+	// Incarnation is the last one whose Begin has been applied.
+	Incarnation recovery.Incarnation
+	// Epoch changes whenever a store may have lost its copies of segments and chunks. See Barrier.
+	Epoch uint64
+
+	// Head is the last segment, and Time its time.
+	Head store.Head
+	Time time.Time
+	// Horizon is the last segment whose requests have no entries.
+	Horizon uint64
+
+	// Sequence counts the requests that have been accepted. Open and OpenBytes measure the records that are left.
+	Sequence        uint64
+	Open, OpenBytes int64
+	// Parts is the index of the entry that last changed the models' parts.
+	Parts uint64
+	// Promises counts the changes that a caller has been told will last. A restore that lowers it loses something.
+	Promises uint64
+	Sum      uint64
+}
+
+// A Digest stands for a whole state. It guards against damage, and not against an adversary.
+type Digest uint64
+
+func (m *Meta) digest() Digest { return Digest(xxhash.Sum64(cluster.Marshal(m))) }
+
+func hash(key, value []byte) uint64 {
+	var h xxhash.Digest
+	h.ResetWithSeed(uint64(len(key)))
+	h.Write(key)
+	h.Write(value)
+	return h.Sum64()
+}
+
+// A table is the first byte of some keys. The state has all keys that begin with a lower-case
+// letter, and leaves the rest of the database to the Raft log.
+type table byte
+
+const (
+	activeTable    table = 'a' // by a name, its store.Version
+	batchTable     table = 'b' // by its ID, an encoded store.Batch
+	partTable      table = 'f' // by a model and a name, a builtin.PartList
+	issuedTable    table = 'i' // by a token's hash, its tenant
+	entryTable     table = 'k' // by a request's key, an entry
+	leaderTable    table = 'l' // the store.LeaderRecord
+	metaTable      table = 'm' // the Meta
+	noteTable      table = 'n' // by a model and a name, whatever was put
+	recordTable    table = 'o' // by its sequence number, an open store.Request, encoded
+	publishedTable table = 'p' // by a model and a name, a publication
+	recentTable    table = 'r' // by the number of a segment after the horizon, the keys that it decides
+	switchTable    table = 's' // by the nonce of each switch that has been made, nothing
+	revokedTable   table = 'v' // by a token's hash, nothing
+)
+
+var firstKey, afterLastKey = []byte{'a'}, []byte{'z' + 1}
+
+func (t table) key(name string) []byte { return append([]byte{byte(t)}, name...) }
+
+func (t table) numbered(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{byte(t)}, n) }
+
+func (t table) ofModel(model store.Digest, name string) []byte { return t.key(string(model[:]) + name) }
+
+func partKey(p builtin.PartName) []byte { return partTable.ofModel(p.Model, p.Name) }
+
+func entryKey(k store.Key) []byte {
+	key := append(make([]byte, 0, 3+len(k.Tenant)+len(k.ID)), byte(entryTable))
+	key = binary.AppendUvarint(key, uint64(len(k.Tenant)))
+	return append(append(key, k.Tenant...), k.ID...)
+}
+
+// An entry is what is known under a request's key: where its record is, or else where its outcome is.
+type entry struct {
+	_        struct{} `cbor:",toarray"`
+	Sequence uint64
+	Summary  []byte // an encoded summary
+	Segment  uint64 // zero while it is open
+}
+
+// A summary is what a read of an open request needs. It is kept apart from the input, which may be large.
+type summary struct {
+	_        struct{} `cbor:",toarray"`
+	Header   store.Header
+	Accepted time.Time
+}
+
+type publication struct {
+	Name  string
+	Model store.Digest
+	Index uint64 // orders a name's publications
+}

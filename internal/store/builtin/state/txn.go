@@ -1,0 +1,101 @@
+package state
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+// A txn is the writes of some commands, which are committed together. It reads its own writes, and
+// keeps Meta.Sum true. It remembers its first error, so that the commands need not check each read.
+type txn struct {
+	view    *View
+	written map[string]write
+	meta    Meta
+	err     error
+}
+
+type write struct {
+	value   []byte
+	deleted bool
+	size    int // of the value that was deleted, which tells Pebble how much room a compaction would free
+}
+
+func (t *txn) fail(err error) { t.err = cmp.Or(t.err, err) }
+
+// get returns a value, which is valid until the next read.
+func (t *txn) get(key []byte) ([]byte, bool) {
+	if w, ok := t.written[string(key)]; ok {
+		return w.value, !w.deleted
+	}
+	value, found, err := t.view.get(key)
+	t.fail(err)
+	return value, found
+}
+
+func (t *txn) decode(key []byte, v any) bool {
+	value, found := t.get(key)
+	if found {
+		t.fail(cluster.Unmarshal(value, v))
+	}
+	return found
+}
+
+// insert sets a key that has no value.
+func (t *txn) insert(key, value []byte) {
+	t.meta.Sum += hash(key, value)
+	t.written[string(key)] = write{value: value}
+}
+
+// remove takes away a key that has that value.
+func (t *txn) remove(key, value []byte) {
+	t.meta.Sum -= hash(key, value)
+	t.written[string(key)] = write{deleted: true, size: len(value)}
+}
+
+// delete takes a key away, if it is there, and returns the size of its value.
+func (t *txn) delete(key []byte) int {
+	value, found := t.get(key)
+	if found {
+		t.remove(key, value)
+	}
+	return len(value)
+}
+
+// take is decode and then delete.
+func (t *txn) take(key []byte, v any) bool {
+	value, found := t.get(key)
+	if found {
+		t.fail(cluster.Unmarshal(value, v))
+		t.remove(key, value)
+	}
+	return found
+}
+
+func (t *txn) set(key, value []byte) {
+	t.delete(key)
+	t.insert(key, value)
+}
+
+// save writes the transaction, with no fsync: after a crash the Raft log brings it back.
+func (t *txn) save(db *pebble.DB) error {
+	if t.err != nil {
+		return t.err
+	}
+	// Writing to a batch that has no index can't fail. Pebble takes keys faster in order.
+	batch := db.NewBatch()
+	for _, key := range slices.Sorted(maps.Keys(t.written)) {
+		if w := t.written[key]; w.deleted {
+			batch.DeleteSized([]byte(key), uint32(w.size), nil)
+		} else {
+			batch.Set([]byte(key), w.value, nil)
+		}
+	}
+	batch.Set(metaTable.key(""), cluster.Marshal(t.meta), nil)
+	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+}
