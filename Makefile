@@ -44,7 +44,7 @@ check: check-importer check-large check-damage
 
 # Flipped bits, and files cut or deleted, anywhere in a store's folder.
 check-damage:
-	go test -timeout 1h ./internal/store/node -run DamageAnywhere -flips 150
+	go test -timeout 1h ./internal/store/builtin/server -run DamageAnywhere -flips 150
 
 # Random and mutated model files against ONNX Runtime, of which make test takes the first 4,000.
 check-importer: .venv/installed

@@ -16,6 +16,8 @@ func importTime(file string) Edit {
 	return Edit{file, "\nimport (\n", "\nimport (\nplanted \"time\"\n"}
 }
 
+const builtin = "internal/store/builtin/"
+
 // Bugs has at least one bug for each promise.
 var Bugs = []Bug{{
 	Name: "neighbours-score", Breaks: history.Verified, Run: "--faults=none",
@@ -39,49 +41,62 @@ var Bugs = []Bug{{
 	Name: "last-writer-wins", Breaks: history.OneOutcome, Run: "--faults=none",
 	Story: "Accepting a request doesn't look for an open one with its ID.",
 	Edits: []Edit{
-		{"internal/store/node/accept.go", "if status.State == store.Absent {", "if status.State != store.Decided {"},
-		{"internal/store/openset/openset.go", "earlier := s.open[key]; !earlier {", "earlier := s.open[key]; earlier || true {"},
+		{builtin + "server/accept.go", "known.statuses[i].State == store.Absent &&", "known.statuses[i].State != store.Decided &&"},
+		{builtin + "state/apply.go", "if _, known := t.get(key); known {", "if t.delete(key); false {"},
 	},
 }, {
 	Name: "second-record-counts", Breaks: history.OneOutcome, Run: "--faults=none --rate=200 --duration=30s",
 	Story: "Of two rivals that race past the look for an open request, the later replaces the earlier.",
 	Edits: []Edit{
-		{"internal/store/openset/openset.go", "earlier := s.open[key]; !earlier {", "earlier := s.open[key]; earlier || true {"},
-		{"internal/store/node/accept.go", "\trevision, err := appendBundle(", pause(20) + "revision, err := appendBundle("},
-		importTime("internal/store/node/accept.go"),
+		{builtin + "state/apply.go", "if _, known := t.get(key); known {", "if t.delete(key); false {"},
+		{builtin + "server/accept.go", "\tvar result state.Result\n", pause(20) + "var result state.Result\n"},
+		importTime(builtin + "server/accept.go"),
 	},
 }, {
 	Name: "decided-again", Breaks: history.OneOutcome, Run: "--faults=none",
-	Story: "A request that has left the open set is not looked for in the archive.",
-	Edits: []Edit{{"internal/store/node/view.go", "if len(others) == 0 {", "if true {"}},
+	Story: "A request that has left the replicated state is not looked for in the archive.",
+	Edits: []Edit{
+		{builtin + "state/commands.go", "const window = 32", "const window = 0"},
+		{builtin + "server/read.go", "l.statuses[i], outcomes = outcomes[0], outcomes[1:]", "outcomes = outcomes[1:]"},
+		{builtin + "server/read.go", "err == nil && allDecided(statuses)", "err == nil && false"},
+	},
 }, {
-	Name: "stale-view", Breaks: history.OneOutcome, Run: "--faults=wake-stores-late,partition-stores,split-brain --rounds=3",
-	Story: "A store reads from its view of the open requests without asking a quorum how far that must have come.",
-	Edits: []Edit{{"internal/store/node/read.go", "s.Get(ctx, headKey)", "s.Get(ctx, headKey, etcd.WithSerializable())"},
-		{"internal/store/node/read.go", "\t\"context\"\n", "\t\"context\"\netcd \"go.etcd.io/etcd/client/v3\"\n"}},
+	Name: "stale-read", Breaks: history.OneOutcome, Run: "--faults=wake-stores-late,partition-stores,split-brain --rounds=3",
+	Story: "A store reads its own state without asking a quorum how far that must have come.",
+	Edits: []Edit{
+		{builtin + "server/read.go", "r.Sync(ctx)", "error(nil)"},
+	},
 }, {
 	Name: "segment-skipped", Breaks: history.OneOutcome, Run: "--faults=none",
 	Story: "A wait for many requests begins one segment too late.",
 	Edits: []Edit{{"internal/gateway/requests.go", "after := g.head.Load()", "after := g.head.Load() + 1"}},
 }, {
-	// This one was real, though it took a race.
-	Name: "bundle-passed-over", Breaks: history.OneOutcome, Run: "--faults=none",
-	Story: "Now and then the scheduler is not told of a bundle, whose requests stay open.",
-	Edits: []Edit{{"internal/store/openset/openset.go", ".revision != b.Revision", ".revision != b.Revision || b.Revision%8 == 0"}},
+	Name: "request-passed-over", Breaks: history.OneOutcome, Run: "--faults=none",
+	Story: "Now and then the scheduler is not told of a request, which stays open.",
+	Edits: []Edit{
+		{builtin + "state/view.go", "\t\tif limit <= 0 {", "if key[8]%32 == 0 { return nil }\nif limit <= 0 {"},
+	},
 }, {
-	// The real one. Most runs don't bring its race about: see journal/checker.md.
-	Name: "view-ahead-of-keys", Rare: true, Breaks: history.OneOutcome, Run: "--faults=kill-scheduler --calm=5m --rate=30 --stores=3 --deadline=15s",
-	Story: "A store's view takes in a bundle before that can be read, and takes it for pruned.",
-	Edits: []Edit{{"internal/store/node/replay.go", "s.AwaitReadable(ctx, news.Revision)", "error(nil)"}},
+	Name: "horizon-ignored", Breaks: history.OneOutcome, Run: "--faults=none",
+	Story: "A command that was held up until the horizon had passed its requests is applied, and accepts them again.",
+	Edits: []Edit{
+		{builtin + "state/commands.go", "const window = 32", "const window = 0"},
+		{builtin + "state/apply.go", "a.Checked < t.meta.Horizon", "false"},
+		{builtin + "server/accept.go", "\tvar result state.Result\n", "time.AfterFunc(15*time.Second, func() { r.Propose(context.Background(), state.Command{Accept: command}) })\nvar result state.Result\n"},
+		importTime(builtin + "server/accept.go"),
+	},
 }, {
 	Name: "log-not-synced", Breaks: history.OneOutcome, Run: "--faults=blackout-with-open-work --rounds=3",
-	Story: "etcd acknowledges a request before it is on disk.",
-	Edits: []Edit{{"internal/store/replica/server.go", "config.ServerConfig{", "config.ServerConfig{\nUnsafeNoFsync: true,"}},
+	Story: "A store acknowledges a request before it is on disk.",
+	Edits: []Edit{
+		{builtin + "consensus/storage.go", "batch.Commit(pebble.Sync)", "batch.Commit(pebble.NoSync)"},
+	},
 }, {
-	Name: "stock-etcd", Breaks: history.OneOutcome, Run: "--faults=hide-keeper,start-keeper-last --rounds=3",
-	Story: "A store votes at once with whatever log it finds, as stock etcd does.",
-	Edits: []Edit{{"internal/store/node/node.go", "\tn.supervise(ctx)\n",
-		"if n.hasLog.Load() { n.power.Lock(); n.turnOn(store.Head{}); n.power.Unlock() }\nn.supervise(ctx)\n"}},
+	Name: "disk-trusted", Breaks: history.OneOutcome, Run: "--faults=hide-keeper,start-keeper-last --rounds=3",
+	Story: "A store votes at once with whatever log it finds, as plain Raft does.",
+	Edits: []Edit{
+		{builtin + "member/supervise.go", "\tlastFine := time.Now()\n", `if m.hasLog.Load() { m.power.Lock(); m.turnOn("", 0, m.floor); m.power.Unlock() }; lastFine := time.Now();`},
+	},
 }, {
 	Name: "archive-not-synced", Breaks: history.Retrievable, Run: "--faults=blackout --rounds=3",
 	Story: "A segment counts as copied before it is on disk.",
@@ -90,17 +105,15 @@ var Bugs = []Bug{{
 	Name: "redundant-too-soon", Breaks: history.Retrievable, Run: "--faults=wipe-in-turn --stores=3 --rounds=2",
 	Story: "An emptied store copies slowly, and says that it has caught up before it has.",
 	Edits: []Edit{
-		{"internal/store/node/keeper.go", "\tclose(k.replayed)\n", "\tclose(k.replayed)\n" +
-			"if head, _ := a.Head(); head.Number == 0 && !k.n.hasLog.Load() { cluster.Sleep(ctx, 20*time.Second) }\n"},
-		{"internal/store/node/keeper.go", "inventory.Inventory)\n", "inventory.Inventory)\nreturn nil\n"},
-		{"internal/store/node/health.go", "n.view.Load().await(ctx, inventory.Revision) == nil", "true"},
+		{builtin + "copies/run.go", "\tvar saved []", "if k.peers.Incarnation().Counter == 0 { cluster.Sleep(ctx, 20*time.Second) }\nvar saved []"},
+		{builtin + "copies/keeper.go", "\tk.Want(in, inventory)\n", "k.Want(in, inventory)\nreturn nil\n"},
 	},
 }, {
 	Name: "cached-version", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s",
 	Story: "The stores take a gateway's word for the active version.",
 	Edits: []Edit{
-		{"internal/store/node/accept.go", `etcd.Compare(etcd.ModRevision(a.key), "=", a.since),`, `etcd.Compare(etcd.ModRevision(a.key), ">", 0),`},
-		{"internal/store/node/accept.go", `etcd.Compare(etcd.Value(a.key), "=", a.model),`, ""},
+		{builtin + "server/accept.go", " && group[i].Since >= active[name].Since", ""},
+		{builtin + "state/apply.go", " || version != (store.Version{Model: c.Model, Since: c.Since})", ""},
 	},
 }, {
 	// This one was real.
@@ -119,19 +132,21 @@ var Bugs = []Bug{{
 }, {
 	Name: "no-repair", Breaks: history.Recovery, Run: "--faults=damage-archives --rounds=6",
 	Story: "A store notices damage, and doesn't repair it.",
-	Edits: []Edit{{"internal/store/node/keeper.go", "items := k.n.archive.Damage()", "var items []archive.Item"}},
+	Edits: []Edit{
+		{builtin + "copies/run.go", "items := k.archive.Damage()", "var items []archive.Item"},
+	},
 }, {
 	Name: "ballast-kept", Breaks: history.Recovery, Run: "--faults=choke-disks",
 	Story: "A store with no byte left holds on to its ballast.",
-	Edits: []Edit{{"internal/store/node/disk.go", "if free < minReserve/4 {", "if false {"}},
+	Edits: []Edit{{builtin + "room/room.go", "if free < minReserve/4 {", "if false {"}},
 }, {
 	Name: "choked-and-crashing", Breaks: history.Recovery, Run: "--faults=choke-disks",
 	Story: "A store gives up its ballast, and then exits once for a reason of its own.",
-	Edits: []Edit{{"internal/store/node/disk.go", "\t\tos.Remove(path)\n", "if os.Remove(path) == nil { panic(\"a bug\") }\n"}},
+	Edits: []Edit{{builtin + "room/room.go", "\t\tos.Remove(path)\n", "if os.Remove(path) == nil { panic(\"a bug\") }\n"}},
 }, {
 	Name: "choked-and-silent", Breaks: history.Recovery, Run: "--faults=choke-disks",
 	Story: "A store warns that it has no room, and then exits without saying why.",
-	Edits: []Edit{{"internal/store/node/disk.go", "\t\tos.Remove(path)\n",
+	Edits: []Edit{{builtin + "room/room.go", "\t\tos.Remove(path)\n",
 		"if os.Remove(path) == nil { println(`{\"level\":\"WARN\",\"error\":\"no space left on device\"}`); os.Exit(1) }\n"}},
 }, {
 	Name: "never-revoked", Breaks: history.Revocation, Run: "--faults=none --revoke-every=2s",
@@ -169,7 +184,8 @@ var Bugs = []Bug{{
 	Edits: []Edit{{"internal/scheduler/plan/versions.go", "len(loads) == MaxLoads", "len(loads) == 4"}},
 }, {
 	Name: "checksums-unread", Breaks: history.OneOutcome, Run: "--faults=aim-running --rounds=20 --stores=3",
-	Story: "A store believes whatever its database returns.",
-	Edits: []Edit{{"internal/store/replica/checksums.go", "if end < 0 || !bytes.Equal(record[end:], checksum(key, record[:end])) {", "if end < 0 || bytes.Equal(nil, key) {"},
-		{"internal/store/node/digests.go", "\tconst patience = 3 * time.Second\n", "return nil\nconst patience = 3 * time.Second\n"}},
+	Story: "A store believes whatever its archive's files say.",
+	Edits: []Edit{
+		{builtin + "archive/files.go", " || sha256.Sum256(file[:end]) != store.Digest(file[end:])", ""},
+	},
 }}
