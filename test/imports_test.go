@@ -9,6 +9,8 @@ import (
 
 const module = "github.com/sliceproof/sliceproof/"
 
+const builtin = "internal/store/builtin"
+
 // layers lists the packages from the top down. A package may import those of its
 // own entry, which covers the folders below it, and those of the later entries.
 var layers = []string{
@@ -20,7 +22,12 @@ var layers = []string{
 	"internal/prover", "internal/scheduler", "internal/proverapi",
 	"internal/scheduler/plan", "internal/scheduler/admission",
 	"internal/translog",
-	"internal/store", "internal/cluster",
+	"internal/store/storetest",
+	builtin + "/server", builtin + "/admin", builtin + "/backup", builtin + "/member",
+	builtin + "/replica", builtin + "/copies", builtin + "/state", builtin + "/consensus", builtin + "/peers",
+	builtin + "/archive", builtin + "/incarnation", builtin + "/recovery",
+	builtin + "/room", builtin + "/kv", builtin + "/sealed",
+	builtin, "internal/store/coalesce", "internal/store", "internal/cluster",
 	"internal/proof",
 	"internal/importer",
 	"internal/model",
@@ -77,14 +84,14 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 func TestWhatPackagesMustNotDependOn(t *testing.T) {
-	const etcd, pebble = "go.etcd.io", "github.com/cockroachdb"
+	const raft, pebble = "go.etcd.io", "github.com/cockroachdb"
 	packages := list(t, "Deps")
 	for folder, forbidden := range map[string][]string{
-		"client":           {etcd, pebble, "internal/gateway", "internal/cluster", "internal/proof", "internal/model"},
+		"client":           {raft, pebble, "internal/gateway", "internal/cluster", "internal/proof", "internal/model"},
 		"receipt":          {"internal/model", "net/http"},
 		"internal/tensor":  {"internal/zk"},
-		"internal/gateway": {etcd, pebble},
-		"internal/prover":  {etcd, pebble},
+		"internal/gateway": {raft, pebble},
+		"internal/prover":  {raft, pebble},
 		"internal/store":   {"internal/proof", "receipt"},
 	} {
 		for pkg, deps := range packages {

@@ -56,7 +56,7 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 		}
 		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model chunks", data, f.Segments, f.Results, f.Failures, f.Chunks)
 		if !f.IndexChecked {
-			line += "; running, so it checks its own index and etcd's files"
+			line += "; running, so it checks its own index and state"
 		}
 		archives[data], lines = f, append(lines, line)
 		for _, p := range f.Problems {

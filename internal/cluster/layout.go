@@ -15,7 +15,7 @@ import (
 )
 
 // FoundingMarker is the file that Init leaves in each store's data. A store
-// deletes it before it first runs etcd, so that an emptied disk founds nothing.
+// deletes it before it first votes, so that an emptied disk founds nothing.
 const FoundingMarker = "founding"
 
 // DefaultTargetLatency is the p99 that batching aims for, unless the operator chooses another.

@@ -19,7 +19,7 @@ const (
 func strangerLimit() int { return min(MaxFiles()/8, 4096) }
 
 // A listener keeps those who are not trusted from using up the process's files,
-// without which etcd stops. When strangers, or one prover, have too many connections,
+// without which a store stops. When strangers, or one prover, have too many connections,
 // it closes their oldest. Refusing the newest would let them keep others out.
 type listener struct {
 	net.Listener

@@ -50,7 +50,7 @@ func loadAuthority(dir string) (*authority, error) {
 }
 
 // issue writes ca.pem, cert.pem and key.pem to dir. The certificate names host
-// for those who know a node by its address: tenants, and etcd.
+// for tenants, who know a gateway by its address.
 func (a *authority) issue(dir string, id Identity, generation int, host string) error {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}, SerialNumber: strconv.Itoa(generation)},
@@ -60,7 +60,7 @@ func (a *authority) issue(dir string, id Identity, generation int, host string) 
 	}
 	// A prover is not trusted, and may share a host with a gateway: its
 	// certificate must not let it pass for one.
-	if id.Role == Store || id.Role == Gateway {
+	if id.Role == Gateway {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = []net.IP{ip}
 		} else {

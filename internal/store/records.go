@@ -141,7 +141,7 @@ type Health struct {
 // The phases of a store.
 const (
 	Unreachable = "unreachable"
-	Waiting     = "waiting" // its etcd is off, and there is no quorum to join
+	Waiting     = "waiting" // it does not vote, and there is no quorum to join
 	Joining     = "joining"
 	Voting      = "voting"
 )

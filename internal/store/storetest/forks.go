@@ -7,7 +7,7 @@ import (
 
 // Between its fork and its exec, a child holds every file that its parent has open. So
 // a lock or a port that one test gives up, and at once takes again, may still be held
-// because another test is starting a process. etcd does that with its log, and exits.
+// because another test is starting a process.
 var forks sync.RWMutex
 
 // Spawn starts cmd, once no test is within NoForks.

@@ -126,7 +126,7 @@ func leaveOneKeeper(s *scene) (keeper string, forgetful []string, heal func()) {
 	return keeper, forgetful, heal
 }
 
-// hideKeeper is the first of the cases in which stock etcd loses data.
+// hideKeeper is the first of the cases in which plain Raft loses data.
 func hideKeeper(s *scene) {
 	keeper, forgetful, heal := leaveOneKeeper(s)
 	reveal := func() { s.resume(keeper) }

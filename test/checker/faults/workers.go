@@ -130,7 +130,7 @@ func (s *scene) cutAllPower() {
 	}
 }
 
-// killEachInTurn measures the gaps in acceptance: one of the stores leads etcd, and
+// killEachInTurn measures the gaps in acceptance: one of the stores leads the others, and
 // one of the gateways is the scheduler. A node dies in silence, as a machine does.
 func killEachInTurn(s *scene) {
 	for _, name := range slices.Concat(s.stores, s.gateways, s.provers[:1]) {

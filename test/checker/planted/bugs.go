@@ -57,7 +57,7 @@ var Bugs = []Bug{{
 	Story: "A request that has left the replicated state is not looked for in the archive.",
 	Edits: []Edit{
 		{builtin + "state/commands.go", "const window = 32", "const window = 0"},
-		{builtin + "server/read.go", "l.statuses[i], outcomes = outcomes[0], outcomes[1:]", "outcomes = outcomes[1:]"},
+		{builtin + "server/read.go", "l.statuses[i], outcomes = outcomes[0], outcomes[1:]", "_, outcomes = i, outcomes[1:]"},
 		{builtin + "server/read.go", "err == nil && allDecided(statuses)", "err == nil && false"},
 	},
 }, {

@@ -128,7 +128,8 @@ func (d *Disk) Carry(incarnation uint64) error {
 
 func (d *Disk) open(dir string, seed bool, damaged func(error)) (*kv.DB, error) {
 	options := &pebble.Options{
-		CacheSize: 64 << 20, MemTableSize: d.memTable, ErrorIfNotExists: !seed, DisableWAL: seed,
+		// Pebble takes its memtables out of its cache.
+		CacheSize: int64(6 * d.memTable), MemTableSize: d.memTable, ErrorIfNotExists: !seed, DisableWAL: seed,
 		// Nearly all of it is inputs, which are deleted within minutes. So it pays to compact late, and not to compress.
 		MemTableStopWritesThreshold: 4, L0CompactionThreshold: 4, L0StopWritesThreshold: 64, LBaseMaxBytes: 2 << 30,
 	}

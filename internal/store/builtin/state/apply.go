@@ -76,18 +76,25 @@ func (t *txn) commit(c *Commit) Result {
 	if c.Parent != t.meta.Head || c.Epoch != t.meta.Epoch {
 		return refused
 	}
-	decided := cluster.Marshal(entry{Segment: c.Head.Number})
+	// Unless an operator has gone on from a state that is behind an archive, every key is open.
+	decided, keys := decidedEntry(c.Head.Number), make([]store.Key, 0, len(c.Decided))
 	for _, k := range c.Decided {
-		// A key has no entry only if an operator has gone on from a state that is behind an archive.
 		var e entry
 		key := entryKey(k)
-		if t.take(key, &e) && e.Segment == 0 {
+		value, known := t.get(key)
+		if known {
+			t.fail(cluster.Unmarshal(value, &e))
+			if e.Segment > 0 {
+				continue
+			}
+			t.remove(key, value)
 			t.meta.Open--
 			t.meta.OpenBytes -= int64(t.delete(recordTable.numbered(e.Sequence)))
 		}
 		t.insert(key, decided)
+		keys = append(keys, k)
 	}
-	t.insert(recentTable.numbered(c.Head.Number), cluster.Marshal(c.Decided))
+	t.insert(recentTable.numbered(c.Head.Number), cluster.Marshal(keys))
 	t.delete(batchTable.key(c.Batch))
 	t.meta.Head, t.meta.Time = c.Head, c.Time
 	t.meta.Promises++
@@ -101,10 +108,16 @@ func (t *txn) commit(c *Commit) Result {
 // forget deletes the entries of the requests that a segment decides.
 func (t *txn) forget(segment uint64) {
 	var keys []store.Key
-	t.take(recentTable.numbered(segment), &keys)
+	t.decode(recentTable.numbered(segment), &keys)
+	t.delete(recentTable.numbered(segment))
+	decided := decidedEntry(segment)
 	for _, k := range keys {
-		t.delete(entryKey(k))
+		t.remove(entryKey(k), decided)
 	}
+}
+
+func decidedEntry(segment uint64) []byte {
+	return cluster.Marshal(entry{Segment: segment})
 }
 
 func (t *txn) link(l *Link) Result {

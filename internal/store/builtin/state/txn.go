@@ -67,16 +67,6 @@ func (t *txn) delete(key []byte) int {
 	return len(value)
 }
 
-// take is decode and then delete.
-func (t *txn) take(key []byte, v any) bool {
-	value, found := t.get(key)
-	if found {
-		t.fail(cluster.Unmarshal(value, v))
-		t.remove(key, value)
-	}
-	return found
-}
-
 func (t *txn) set(key, value []byte) {
 	t.delete(key)
 	t.insert(key, value)

@@ -1,0 +1,49 @@
+# One state machine, in place of etcd's server
+
+**The problem.** The stores used etcd as a bare log, and ran a second state machine on top of it. [storage.md](storage.md) tells how that came about:
+a key for each request was too dear, so requests went into bundles; etcd could then see no duplicates, so each store replayed a view; and that needed
+pruning, thinning, compaction and stretches. The watch once stranded accepted requests. To survive old disks we wrote etcd's files from outside, and to
+notice flipped bits we had to put a guard under its database and hook its logger. An independent review counted 14 of etcd's server packages among our imports.
+
+**Options.**
+
+1. *Keep etcd behind the new interface.* The fall-back, if the other could not pass the checker.
+2. *`go.etcd.io/raft` by its public API, with one deterministic `Apply` over Pebble.* Chosen. We own the loop, the log and the transport, and
+   nothing else is left to watch over. The last commit with etcd is the parent of "store: one state machine over Pebble".
+
+**Choices within that.**
+
+- *The log lies in the state's database.* Pebble's writes reach the disk in order, so the state is never ahead of the log, applying needs no fsync, and
+  one rename replaces both.
+- *Raft's storage writes are asynchronous.* With etcd and 300 ms fsyncs, the checker saw 28 to 41% of submissions go unanswered for 6 s, because reads
+  waited behind writes. Now a read needs no disk, and that run passes. The price is that a leader whose disk has hung goes on sending heartbeats. A test showed that it
+  then leads for good, so it hands over after 5 s.
+- *Raft's snapshots carry no data.* A follower that lags fetches a copy as a joining store does, and starts again. Our first idea was to let it simply
+  join, but that needs a quorum without it, and a lagging follower may be the second of two. So it keeps its vote, and needs no barrier.
+- *The state keeps the IDs of the last 32 segments.* Refusing every proposer whose archive is behind the head would need no window, but with slow disks
+  each commit would refuse the groups in flight. Not built.
+- *A sum of hashes, not a hash chain.* Either lets stores compare states. Only the sum also lets a copy be checked by itself.
+- *The watermark.* Pebble takes a damaged end of its write-ahead log for the end. We can't call that damage, since a power cut tears the same place on every store at
+  once. A file with the last applied index, written in place with no fsync, tells the two apart. With fsync left out as a planted bug, the stores noticed their
+  short logs and waited, so that bug now has to disable the watermark too.
+
+**A wrong guess:** that Pebble's cache and its memtables were separate. The memtables are taken out of the cache, so at first there was none, and a
+fifth of a store's time went on reading the same filters again. After that, a request's entry held its header, and a commit read each record to take its hash from the
+sum: 30 µs a result. Entries are now small, and carry that hash.
+
+**Figures.** Five stores on one machine of 32 cores that others were using, with requests of 1,000 codes. Both designs ran at the same moment.
+
+| | etcd | Now |
+|---|---|---|
+| 35 a second: core-ms a result, all five; accept p99; peak memory of a store | 4.9; 209 ms; 195 MiB | 4.2; 209 ms; 96 MiB |
+| 400 a second | 0.79; 207 ms; 359 MiB | 0.98; 210 ms; 419 MiB |
+| Longest gap in acceptance, in ten kills and ten pauses of the leader | | 1.4 s, 1.5 s |
+| Modules in `go.mod`; the binary | 87; 55 MB | 54; 42 MB |
+| Lines in `internal/store`, without tests | 9,211 | 9,078 |
+
+Most of an accept's time is the gateway's wait for a group. The lines hardly fell: what went in bundles, views, the guard and the shortcuts came back as
+the loop, the log and the transport.
+
+**The checker** ran unchanged but for its planted bugs: 756 faults on three and five stores on virtual machines, 156 of them flipped bits, and no promise broken.
+Two planted bugs could not be planted as they were. The race with etcd's watch has no counterpart, and gave way to a command that ignores the horizon. Pebble's checksums
+can't be switched off, so unread checksums are now planted in the archive.
