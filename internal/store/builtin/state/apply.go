@@ -65,8 +65,9 @@ func (t *txn) accept(a *Accept) Result {
 		t.meta.Promises++
 		t.meta.Open++
 		t.meta.OpenBytes += int64(len(c.Record))
-		t.insert(key, cluster.Marshal(entry{Sequence: t.meta.Sequence, Summary: c.Summary}))
-		t.insert(recordTable.numbered(t.meta.Sequence), c.Record)
+		e := entry{Sequence: t.meta.Sequence, Size: len(c.Record)}
+		e.Sum = t.insert(summaryTable.numbered(e.Sequence), c.Summary) + t.insert(recordTable.numbered(e.Sequence), c.Record)
+		t.insert(key, cluster.Marshal(e))
 		recorded[i] = true
 	}
 	return Result{Recorded: recorded}
@@ -88,8 +89,7 @@ func (t *txn) commit(c *Commit) Result {
 				continue
 			}
 			t.remove(key, value)
-			t.meta.Open--
-			t.meta.OpenBytes -= int64(t.delete(recordTable.numbered(e.Sequence)))
+			t.deleteRecord(e)
 		}
 		t.insert(key, decided)
 		keys = append(keys, k)
@@ -103,6 +103,14 @@ func (t *txn) commit(c *Commit) Result {
 		t.forget(t.meta.Horizon)
 	}
 	return Result{}
+}
+
+func (t *txn) deleteRecord(e entry) {
+	t.meta.Open--
+	t.meta.OpenBytes -= int64(e.Size)
+	t.meta.Sum -= e.Sum
+	t.erase(summaryTable.numbered(e.Sequence), 0)
+	t.erase(recordTable.numbered(e.Sequence), e.Size)
 }
 
 // forget deletes the entries of the requests that a segment decides.

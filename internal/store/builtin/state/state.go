@@ -7,7 +7,7 @@
 //  1. A request's key has an entry from its acceptance until the horizon passes its segment. Later it is
 //     only in the archives. So a command that accepts requests says up to which segment its proposer has
 //     looked there, and is refused if that is short of the horizon.
-//  2. A request's record, with its input, is there exactly while the request is open.
+//  2. A request's summary and its record, which has the input, are there exactly while the request is open.
 //  3. Meta.Sum is the sum of the hashes of all other keys and values. So a copy of the state can be checked
 //     by itself, and two stores can compare their states by comparing their Metas.
 //
@@ -76,6 +76,7 @@ const (
 	activeTable    table = 'a' // by a name, its store.Version
 	batchTable     table = 'b' // by its ID, an encoded store.Batch
 	partTable      table = 'f' // by a model and a name, a builtin.PartList
+	summaryTable   table = 'h' // by its sequence number, an open request's summary
 	issuedTable    table = 'i' // by a token's hash, its tenant
 	entryTable     table = 'k' // by a request's key, an entry
 	leaderTable    table = 'l' // the store.LeaderRecord
@@ -105,11 +106,15 @@ func entryKey(k store.Key) []byte {
 }
 
 // An entry is what is known under a request's key: where its record is, or else where its outcome is.
+// Entries are small, since their keys come in no order, and so Pebble rewrites them often.
 type entry struct {
 	_        struct{} `cbor:",toarray"`
+	Segment  uint64   // zero while it is open
 	Sequence uint64
-	Summary  []byte // an encoded summary
-	Segment  uint64 // zero while it is open
+	// Size is that of its record, and Sum what its record and summary add to Meta.Sum. So neither
+	// need be read to be deleted.
+	Size int
+	Sum  uint64
 }
 
 // A summary is what a read of an open request needs. It is kept apart from the input, which may be large.

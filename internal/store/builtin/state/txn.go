@@ -46,26 +46,29 @@ func (t *txn) decode(key []byte, v any) bool {
 	return found
 }
 
-// insert sets a key that has no value.
-func (t *txn) insert(key, value []byte) {
-	t.meta.Sum += hash(key, value)
+// insert sets a key that has no value, and returns what that adds to the sum.
+func (t *txn) insert(key, value []byte) uint64 {
+	h := hash(key, value)
+	t.meta.Sum += h
 	t.written[string(key)] = write{value: value}
+	return h
+}
+
+// delete takes a key away, if it is there.
+func (t *txn) delete(key []byte) {
+	if value, found := t.get(key); found {
+		t.remove(key, value)
+	}
 }
 
 // remove takes away a key that has that value.
 func (t *txn) remove(key, value []byte) {
 	t.meta.Sum -= hash(key, value)
-	t.written[string(key)] = write{deleted: true, size: len(value)}
+	t.erase(key, len(value))
 }
 
-// delete takes a key away, if it is there, and returns the size of its value.
-func (t *txn) delete(key []byte) int {
-	value, found := t.get(key)
-	if found {
-		t.remove(key, value)
-	}
-	return len(value)
-}
+// erase takes away a key whose hash the caller has taken from the sum.
+func (t *txn) erase(key []byte, size int) { t.written[string(key)] = write{deleted: true, size: size} }
 
 func (t *txn) set(key, value []byte) {
 	t.delete(key)

@@ -105,7 +105,10 @@ func (v *View) Status(key store.Key) (store.Status, error) {
 		return store.Status{State: store.Decided, Segment: e.Segment}, nil
 	}
 	var s summary
-	err = cluster.Unmarshal(e.Summary, &s)
+	found, err = v.decode(summaryTable.numbered(e.Sequence), &s)
+	if err == nil && !found {
+		err = errInconsistent
+	}
 	return store.Status{State: store.Open, Header: s.Header, Accepted: s.Accepted}, err
 }
 
