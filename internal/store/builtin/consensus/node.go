@@ -72,7 +72,7 @@ func id(member int) uint64 { return uint64(member) + 1 }
 // A Node is a running member. It is safe for concurrent use.
 type Node[R any] struct {
 	config  Config[R]
-	storage *raft.MemoryStorage // all of the log that is on disk
+	storage *raft.MemoryStorage // the entries that have been synced to disk
 
 	life context.Context // ends, with its cause, when the node stops or fails
 	end  context.CancelCauseFunc
@@ -125,8 +125,8 @@ func Start[R any](c Config[R]) (*Node[R], error) {
 	log := n.config.Log
 	n.config.Log = nil // or its entries could never be freed
 	n.work.Go(func() { n.end(n.runAppender(log.Vote)) })
-	kept := newRetention(log)
-	n.work.Go(func() { n.end(n.runApplier(kept)) })
+	inMemory, onDisk := newRetention(log, bytesInMemory), newRetention(log, bytesOnDisk)
+	n.work.Go(func() { n.end(n.runApplier(inMemory, onDisk)) })
 	n.work.Go(func() {
 		for cluster.Sleep(n.life, tick) {
 			n.drive(n.raw.Tick)

@@ -81,7 +81,7 @@ func (n *Node[R]) append(messages []*pb.Message, saved Vote) (Vote, error) {
 	return vote, err
 }
 
-func (n *Node[R]) runApplier(kept *retention) error {
+func (n *Node[R]) runApplier(inMemory, onDisk *retention) error {
 	for {
 		messages, err := n.applies.take(n.life)
 		if err != nil {
@@ -91,10 +91,11 @@ func (n *Node[R]) runApplier(kept *retention) error {
 			if err := n.apply(m); err != nil {
 				return err
 			}
-			kept.add(m.Entries)
-		}
-		if err := kept.trim(n.config.DB, n.storage); err != nil {
-			return err
+			inMemory.add(m.Entries)
+			onDisk.add(m.Entries)
+			if err := errors.Join(n.trimMemory(inMemory), n.trimDisk(onDisk)); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -120,18 +121,19 @@ func (n *Node[R]) apply(m *pb.Message) error {
 	return nil
 }
 
-// The log keeps so much of what has been applied, in memory and on disk, for followers that lag.
-const keptEntries, keptBytes = 1000, 96 << 20
+// The log keeps some of what has been applied, for followers that lag. What is on disk serves only after a
+// restart. It is kept small, so that most entries are deleted before Pebble has written them to a table.
+const keptEntries, bytesInMemory, bytesOnDisk = 1000, 96 << 20, 4 << 20
 
 // A retention tracks the applied entries that the log still has.
 type retention struct {
-	base  uint64 // the entry before the first
-	sizes []int
-	bytes int
+	base         uint64 // the entry before the first
+	sizes        []int
+	bytes, limit int
 }
 
-func newRetention(l *Log) *retention {
-	r := &retention{base: l.base.Index}
+func newRetention(l *Log, limit int) *retention {
+	r := &retention{base: l.base.Index, limit: limit}
 	r.add(l.entries[:l.applied.Index-l.base.Index])
 	return r
 }
@@ -142,20 +144,33 @@ func (r *retention) add(entries []*pb.Entry) {
 	}
 }
 
-// trim drops the oldest entries, once there are an eighth too many. The entry before the first stays on disk,
-// since Raft needs its term.
-func (r *retention) trim(db *pebble.DB, storage *raft.MemoryStorage) error {
-	if len(r.sizes) < keptEntries*9/8 && r.bytes < keptBytes*9/8 {
+// trim moves the base on, once there is an eighth too much. It returns where the base was.
+func (r *retention) trim() (was uint64) {
+	was = r.base
+	if len(r.sizes) >= keptEntries*9/8 || r.bytes >= r.limit*9/8 {
+		for len(r.sizes) > keptEntries || r.bytes > r.limit {
+			r.base, r.bytes, r.sizes = r.base+1, r.bytes-r.sizes[0], r.sizes[1:]
+		}
+	}
+	return was
+}
+
+func (n *Node[R]) trimMemory(r *retention) error {
+	if was := r.trim(); was == r.base {
 		return nil
 	}
-	batch := db.NewBatch()
+	_, err := n.storage.CreateSnapshot(r.base, nil, nil)
+	return errors.Join(err, n.storage.Compact(r.base))
+}
+
+// trimDisk leaves the base itself, since Raft needs its term.
+func (n *Node[R]) trimDisk(r *retention) error {
+	batch := n.config.DB.NewBatch()
 	defer batch.Close()
-	for len(r.sizes) > keptEntries || r.bytes > keptBytes {
-		batch.DeleteSized(entryKey(r.base), uint32(r.sizes[0]), nil) // the size is a hint, and its neighbour's will do
-		r.base, r.bytes, r.sizes = r.base+1, r.bytes-r.sizes[0], r.sizes[1:]
+	for index := r.trim(); index < r.base; index++ {
+		batch.Delete(entryKey(index), nil)
 	}
-	_, err := storage.CreateSnapshot(r.base, nil, nil)
-	return errors.Join(err, storage.Compact(r.base), batch.Commit(pebble.NoSync))
+	return batch.Commit(pebble.NoSync)
 }
 
 // A queue holds Raft's messages for a local goroutine. It has no limit, since Raft can't wait and
