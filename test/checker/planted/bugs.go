@@ -82,7 +82,7 @@ var Bugs = []Bug{{
 	Edits: []Edit{
 		{builtin + "state/commands.go", "const window = 32", "const window = 0"},
 		{builtin + "state/apply.go", "a.Checked < t.meta.Horizon", "false"},
-		{builtin + "server/accept.go", "\tvar result state.Result\n", "time.AfterFunc(15*time.Second, func() { r.Propose(context.Background(), state.Command{Accept: command}) })\nvar result state.Result\n"},
+		{builtin + "server/accept.go", "\tvar result state.Result\n", "planted.AfterFunc(15*planted.Second, func() { r.Propose(context.Background(), state.Command{Accept: command}) })\nvar result state.Result\n"},
 		importTime(builtin + "server/accept.go"),
 	},
 }, {
@@ -90,6 +90,8 @@ var Bugs = []Bug{{
 	Story: "A store acknowledges a request before it is on disk.",
 	Edits: []Edit{
 		{builtin + "consensus/storage.go", "batch.Commit(pebble.Sync)", "batch.Commit(pebble.NoSync)"},
+		// Or the stores notice that their logs are short, and wait for an operator.
+		{builtin + "replica/verify.go", "last < watermark {", "false {"},
 	},
 }, {
 	Name: "disk-trusted", Breaks: history.OneOutcome, Run: "--faults=hide-keeper,start-keeper-last --rounds=3",
