@@ -104,7 +104,7 @@ var Bugs = []Bug{{
 	Story: "A segment counts as copied before it is on disk.",
 	Edits: []Edit{{"internal/durable/durable.go", "errors.Join(err, f.Sync(), f.Close())", "errors.Join(err, f.Close())"}},
 }, {
-	Name: "redundant-too-soon", Breaks: history.Retrievable, Run: "--faults=wipe-in-turn --stores=3 --rounds=2",
+	Name: "redundant-too-soon", Breaks: history.Retrievable, Run: "--faults=wipe-in-turn,blackout --stores=3 --rounds=3",
 	Story: "An emptied store copies slowly, and says that it has caught up before it has.",
 	Edits: []Edit{
 		{builtin + "copies/run.go", "\tvar saved []", "if k.peers.Incarnation().Counter == 0 { cluster.Sleep(ctx, 20*time.Second) }\nvar saved []"},

@@ -34,15 +34,8 @@ func (n *Node[R]) Campaign() { n.drive(func() { n.raw.Campaign() }) }
 func (n *Node[R]) HandOver() {
 	var newLeader chan struct{}
 	n.drive(func() {
-		var heir, match uint64
-		n.raw.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {
-			if member != n.leader && p.Match > match {
-				heir, match = member, p.Match
-			}
-		})
-		if n.leader == id(n.config.Self) && heir != raft.None {
+		if n.transferLead() {
 			newLeader = n.newLeader
-			n.raw.TransferLeader(heir)
 		}
 	})
 	if newLeader == nil {
@@ -53,6 +46,21 @@ func (n *Node[R]) HandOver() {
 		time.Sleep(tick) // for this member's vote to be saved and sent
 	case <-time.After(time.Second):
 	}
+}
+
+// transferLead asks the most advanced follower to lead, if this member does. It needs n.mu.
+func (n *Node[R]) transferLead() bool {
+	var heir, match uint64
+	n.raw.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {
+		if member != n.leader && p.Match > match {
+			heir, match = member, p.Match
+		}
+	})
+	if n.leader != id(n.config.Self) || heir == raft.None {
+		return false
+	}
+	n.raw.TransferLeader(heir)
+	return true
 }
 
 // Err returns why the node has stopped, or nil if it is running.

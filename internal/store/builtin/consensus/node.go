@@ -23,6 +23,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,6 +45,8 @@ const (
 	tick, electionTicks = 100 * time.Millisecond, 10
 	// proposalTime is how long a proposal is waited for. Raft may drop one without a word.
 	proposalTime = 7 * time.Second
+	// stallTime is how long a leader's disk may take over one write before another member is asked to lead.
+	stallTime = 5 * time.Second
 	// readAgainAfter is how soon a read's question is asked again, which is harmless.
 	readAgainAfter = 500 * time.Millisecond
 )
@@ -80,6 +83,7 @@ type Node[R any] struct {
 
 	appends, applies *queue
 	senders          map[uint64]*sender
+	writingSince     atomic.Pointer[time.Time] // nil while the appender is idle
 
 	mu        sync.Mutex
 	raw       *raft.RawNode
@@ -129,10 +133,19 @@ func Start[R any](c Config[R]) (*Node[R], error) {
 	n.work.Go(func() { n.end(n.runApplier(inMemory, onDisk)) })
 	n.work.Go(func() {
 		for cluster.Sleep(n.life, tick) {
-			n.drive(n.raw.Tick)
+			n.drive(n.tick)
 		}
 	})
 	return n, nil
+}
+
+// tick needs n.mu. A leader can go on committing by its followers' disks alone, but it could then apply
+// nothing, and would soon refuse all proposals.
+func (n *Node[R]) tick() {
+	n.raw.Tick()
+	if since := n.writingSince.Load(); since != nil && time.Since(*since) > stallTime {
+		n.transferLead()
+	}
 }
 
 // drive calls f, which may use n.raw, and then does what Raft asks for. It does nothing once the node has stopped.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -34,9 +35,11 @@ func (n *Node[R]) runAppender(saved Vote) error {
 		if err != nil {
 			return err
 		}
+		n.writingSince.Store(new(time.Now()))
 		if saved, err = n.append(messages, saved); err != nil {
 			return err
 		}
+		n.writingSince.Store(nil)
 		n.drive(func() {
 			for _, m := range messages {
 				n.deliver(m.Responses)
