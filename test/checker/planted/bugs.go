@@ -188,9 +188,10 @@ var Bugs = []Bug{{
 	Story: "Provers hold four versions, however small they are.",
 	Edits: []Edit{{"internal/scheduler/plan/versions.go", "len(loads) == MaxLoads", "len(loads) == 4"}},
 }, {
-	Name: "checksums-unread", Breaks: history.OneOutcome, Run: "--faults=aim-running --rounds=20 --stores=3",
+	Name: "checksums-unread", Breaks: history.Recovery, Run: "--faults=aim-running --rounds=20 --stores=3",
 	Story: "A store believes whatever its archive's files say.",
 	Edits: []Edit{
-		{builtin + "archive/files.go", " || sha256.Sum256(file[:end]) != store.Digest(file[end:])", ""},
+		{builtin + "archive/files.go", "data, hash, err := readSealed(path)",
+			"data, err := os.ReadFile(path); hash := want; data = data[:max(0, len(data)-sha256.Size)]"},
 	},
 }}
