@@ -74,7 +74,7 @@ func racesHaveOneWinner(ctx context.Context, t *testing.T, connect Connect) {
 						id := step%rounds*width + i
 						batch[i] = Request(id, v)
 						batch[i].Header.Fingerprint[0] = byte(g)
-						s := must(c.Accept(ctx, batch[i], v))
+						s := AcceptPatiently(ctx, c, batch[i], v)
 						// If a store is slow to answer, another is asked too. By then the request may
 						// have its outcome, which does not say which call recorded it.
 						overtaken := step < rounds && s.State == store.Decided && s.Header == batch[i].Header
@@ -135,7 +135,7 @@ func aFollowerHearsOfEveryChange(ctx context.Context, t *testing.T, connect Conn
 		for i := from; i < to; i++ {
 			requests[i] = Request(i, v)
 			requests[i].Codes = make([]byte, 150<<10) // so that there are several pages
-			wg.Go(func() { must(c.Accept(ctx, requests[i], v)) })
+			wg.Go(func() { AcceptPatiently(ctx, c, requests[i], v) })
 		}
 		wg.Wait()
 	}
@@ -200,5 +200,15 @@ func segmentsFormAChain(ctx context.Context, t *testing.T, connect Connect) {
 		}
 		data, _ := segment.Encode()
 		parent = sha256.Sum256(data)
+	}
+}
+
+// AcceptPatiently sends a request again while the store is busy, as any may be under a burst.
+func AcceptPatiently(ctx context.Context, s store.Store, r store.Request, v store.Version) store.Status {
+	for {
+		status, err := s.Accept(ctx, r, v)
+		if !errors.Is(err, store.ErrBusy) {
+			return must(status, err)
+		}
 	}
 }

@@ -77,7 +77,7 @@ var Bugs = []Bug{{
 		{builtin + "state/view.go", "\t\tif limit <= 0 {", "if key[8]%32 == 0 { return nil }\nif limit <= 0 {"},
 	},
 }, {
-	Name: "horizon-ignored", Breaks: history.OneOutcome, Run: "--faults=none --duration=45s",
+	Name: "horizon-ignored", Breaks: history.OneOutcome, Run: "--faults=none --duration=45s --switch-every=0",
 	Story: "A command that was held up until the horizon had passed its requests is applied, and accepts them again.",
 	Edits: []Edit{
 		{builtin + "state/commands.go", "const window = 32", "const window = 0"},
@@ -178,9 +178,10 @@ var Bugs = []Bug{{
 	Edits: []Edit{{"internal/cluster/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
 }, {
 	Name: "groups-never-grow", Breaks: history.Busy, Run: "--faults=slow-all-disks --rate=100",
-	Story: "A gateway sends slow stores as many groups as fast ones, and a store takes one at a time.",
+	Story: "A gateway sends each request by itself, however slow the stores are, and a store takes one at a time.",
 	Edits: []Edit{
 		{"internal/store/coalesce/coalesce.go", "g.inFlight < maxInFlight && ", ""},
+		{"internal/store/coalesce/coalesce.go", "len(f.in) == 1 && now.Sub(g.lastSent) > groupAge {", "true {"},
 		{builtin + "server/accept.go", "= 16 << 20, 2 << 20", "= 16 << 20, 16 << 20"},
 	},
 }, {

@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
 var archived = flag.Int("archived", 1_000_000, "the results in BenchmarkArchive's stores: 2 GB of disk for each million")
@@ -39,7 +40,7 @@ func (d *drill) fill(count int) {
 			var accepts sync.WaitGroup
 			for i := range batch {
 				batch[i] = numbered(from+i, d.version, 8)
-				accepts.Go(func() { must(d.client.Accept(d.ctx, batch[i], d.version)) })
+				accepts.Go(func() { storetest.AcceptPatiently(d.ctx, d.client, batch[i], d.version) })
 			}
 			accepts.Wait()
 			must(d.client.Finish(d.ctx, results(payload(len(batch)), batch...)))

@@ -58,7 +58,7 @@ func (l *ledger) submit(ctx context.Context, worker int) {
 	for i := 0; ; i++ {
 		r := request(fmt.Sprint(worker, "-", i), l.d.version)
 		_, err := l.d.client.Accept(ctx, r, l.d.version)
-		if errors.Is(err, store.ErrFull) {
+		if errors.Is(err, store.ErrFull) || errors.Is(err, store.ErrBusy) {
 			time.Sleep(20 * time.Millisecond)
 			continue
 		}
