@@ -126,7 +126,7 @@ func TestReadsNeedNoDisk(t *testing.T) {
 	members := startThree(t)
 	members[0].commit(t, "first")
 	for _, m := range members {
-		check(m.node.Load().Sync(t.Context()))
+		eventually(t, "all have applied it", func() bool { return m.node.Load().Sync(t.Context()) == nil })
 	}
 	for _, m := range members {
 		m.stalled.Store(true)
