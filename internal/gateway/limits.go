@@ -9,6 +9,7 @@ import (
 
 // A gateway's 2 GiB are divided once, here, so that its bounds hold all at the same time.
 // With the log's 32 MiB these come to 1,136. The scheduler's open requests take at most about 640 more.
+// Its seals are not in that sum: each takes about 280 while it is made, so its gateway needs 2.5 GiB.
 const (
 	budgetBytes   = 640 << 20 // the tenants' connections, calls, bodies and answers
 	strangerBytes = 256 << 20 // the connections that no tenant pays for

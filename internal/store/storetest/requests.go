@@ -190,8 +190,11 @@ func segmentsFormAChain(ctx context.Context, t *testing.T, connect Connect) {
 		r := Request(i, v)
 		must(c.Accept(ctx, r, v))
 		f := Results("proof", r)
-		f.Time = now.Add(step.clock)
+		f.Time, f.Seed, f.Era = now.Add(step.clock), store.Digest{1, byte(i)}, must(c.Incarnation(ctx))
 		segment := must(c.Segment(ctx, must(c.Finish(ctx, f))))
+		if segment.Seed != f.Seed || segment.Era != f.Era || f.Era.Counter != 1 {
+			t.Errorf("the segment has lost its seed, or has the incarnation %v for %v", segment.Era, f.Era)
+		}
 		if got := segment.Time.Sub(now); got != step.want {
 			t.Errorf("with the clock at %v, the segment is at %v", step.clock, got)
 		}
