@@ -9,10 +9,14 @@ import (
 
 // avx2 holds the kernels for 256-bit vectors, which work on half a pack at a
 // time. What is said of avx512 holds of them too.
+//
+// Their time follows their number of instructions, so a loop of products makes no calls, and steps
+// pointers. It stops before it would step past the end, and so is never given nothing to do.
 type avx2 struct{}
 
 type (
 	u32x8 = archsimd.Uint32x8
+	i32x8 = archsimd.Int32x8
 	u64x4 = archsimd.Uint64x4
 )
 
@@ -25,39 +29,38 @@ type halfPack [7]u32x8
 
 func (v Vec) half(i int) *halfPack { return (*halfPack)(unsafe.Pointer(&v[i>>1][0][i&1*8])) }
 
-func (h *halfPack) get() limbs8  { return limbs8{h[0], h[2], h[4], h[6]} }
-func (h *halfPack) set(x limbs8) { h[0], h[2], h[4], h[6] = x.l0, x.l1, x.l2, x.l3 }
+// From one half to the next is alternately 32 bytes and the rest of a pack. A step is turned into
+// the following one by exclusive or with otherStep.
+const firstStep, otherStep = 32, 32 ^ (unsafe.Sizeof(Pack{}) - 32)
+
+func advance[T any](p *T, step uintptr) *T { return (*T)(unsafe.Add(unsafe.Pointer(p), step)) }
+
+// constants8 is read from memory, since a broadcast from a general register is slow.
+type constants8 struct {
+	p, inverse u32x8
+	word       u64x4            // 32
+	odds       archsimd.Int8x32 // a shuffle that moves the odd lanes to where MulEvenWiden reads
+}
+
+// k8 is made without vector instructions, since it is made on every processor.
+var k8 = func() *constants8 {
+	k := aligned[[4][8]uint32](make([]byte, 3*64))
+	for i := range uint32(8) {
+		k[0][i], k[1][i], k[2][i], k[3][i] = P, pInverse, 32*(1-i%2), 0x03020100+0x04040404*(i%4|1)
+	}
+	return (*constants8)(unsafe.Pointer(k))
+}()
 
 func splat8(a Elem) u32x8 { return archsimd.BroadcastUint32x8(uint32(a)) }
+
+func splatExt8(c *Ext) limbs8 { return limbs8{splat8(c[0]), splat8(c[1]), splat8(c[2]), splat8(c[3])} }
 
 func add8(a, b, p u32x8) u32x8 { a = a.Add(b); return a.Min(a.Sub(p)) }
 func sub8(a, b, p u32x8) u32x8 { a = a.Sub(b); return a.Min(a.Add(p)) }
 
-func (x limbs8) add(y limbs8) limbs8 {
-	p := k8[0]
-	return limbs8{add8(x.l0, y.l0, p), add8(x.l1, y.l1, p), add8(x.l2, y.l2, p), add8(x.l3, y.l3, p)}
-}
-
-// odd8 moves the odd lanes to where MulEvenWiden reads.
-func odd8(x u32x8) u32x8 { return x.PermuteScalarsGrouped(1, 1, 3, 3) }
-
-type modulus8 struct{ p, inverse u32x8 }
-
-func newModulus8() modulus8 { return modulus8{k8[0], k8[1]} }
-
-// reduceWide is the scalar reduceWide, for the even and the odd lanes.
-func (m modulus8) reduceWide(even, odd u32x8) u32x8 {
-	x := even.SelectFromPairGrouped(1, 3, 5, 7, odd)
-	x = x.Min(x.Sub(m.p)).Sub(even.MulEvenWiden(m.inverse).AsUint32x8().MulEvenWiden(m.p).AsUint32x8().
-		SelectFromPairGrouped(1, 3, 5, 7, odd.MulEvenWiden(m.inverse).AsUint32x8().MulEvenWiden(m.p).AsUint32x8()))
-	return x.Min(x.Add(m.p)).PermuteScalarsGrouped(0, 2, 1, 3)
-}
-
-// reduce is the scalar reduce, for the even and the odd lanes.
-func (m modulus8) reduce(even, odd u32x8) u32x8 {
-	x := even.SelectFromPairGrouped(1, 3, 5, 7, odd).Sub(even.MulEvenWiden(m.inverse).AsUint32x8().MulEvenWiden(m.p).AsUint32x8().
-		SelectFromPairGrouped(1, 3, 5, 7, odd.MulEvenWiden(m.inverse).AsUint32x8().MulEvenWiden(m.p).AsUint32x8()))
-	return x.Min(x.Add(m.p)).PermuteScalarsGrouped(0, 2, 1, 3)
+// odd8 takes k8.odds. The shuffle with a constant would need no register, but costs a NOP.
+func odd8(x u32x8, odds archsimd.Int8x32) u32x8 {
+	return x.AsUint8x32().PermuteOrZeroGrouped(odds).AsUint32x8()
 }
 
 // split8 returns the even and odd elements of a followed by b.
@@ -66,76 +69,62 @@ func split8(a, b u32x8) (even, odd u32x8) {
 	return a.SelectFromPairGrouped(0, 2, 4, 6, b), a.SelectFromPairGrouped(1, 3, 5, 7, b)
 }
 
-// The work on half a pack is a function of its own, for the reasons given at avx512.
-// Constants are read from memory: a broadcast from a general register is slow.
+// The reductions take the 64-bit sums of the even lanes and of the odd.
+type modulus8 struct{ p, inverse u32x8 }
 
-// k8 is P, its inverse, and then P·2^32 and 32 in 64-bit lanes. It is made without vector
-// instructions, since it is made on every processor.
-var k8 = func() *[4]u32x8 {
-	k := aligned[[4][8]uint32](make([]byte, 3*64))
-	for i := range 8 {
-		k[0][i], k[1][i], k[2][i], k[3][i] = P, pInverse, P*uint32(i%2), 32*uint32(1-i%2)
+// reduce is the scalar reduce.
+func (m modulus8) reduce(even, odd u32x8) u32x8 {
+	a, b := even.MulEvenWiden(m.inverse).AsUint32x8(), odd.MulEvenWiden(m.inverse).AsUint32x8()
+	a = a.MulEvenWiden(m.p).AsUint32x8().SelectFromPairGrouped(1, 3, 5, 7, b.MulEvenWiden(m.p).AsUint32x8())
+	x := even.SelectFromPairGrouped(1, 3, 5, 7, odd).Sub(a)
+	return x.Min(x.Add(m.p)).PermuteScalarsGrouped(0, 2, 1, 3)
+}
+
+// reduceWide is the scalar reduceWide.
+func (m modulus8) reduceWide(even, odd u32x8) u32x8 {
+	a, b := even.MulEvenWiden(m.inverse).AsUint32x8(), odd.MulEvenWiden(m.inverse).AsUint32x8()
+	a = a.MulEvenWiden(m.p).AsUint32x8().SelectFromPairGrouped(1, 3, 5, 7, b.MulEvenWiden(m.p).AsUint32x8())
+	x := even.SelectFromPairGrouped(1, 3, 5, 7, odd)
+	x = x.Min(x.Sub(m.p)).Sub(a)
+	return x.Min(x.Add(m.p)).PermuteScalarsGrouped(0, 2, 1, 3)
+}
+
+func (avx2) addScalar(dst, a Vec, c *Ext) {
+	p, x, ds := k8.p, splatExt8(c), view[[8]u32x8](dst)
+	for i, as := 0, view[[8]u32x8](a)[:len(ds)]; i < len(ds); i++ {
+		addLimbs8(&ds[i], &as[i], x, p)
 	}
-	return (*[4]u32x8)(unsafe.Pointer(k))
-}()
-
-func triple8(a, p u32x8) u32x8 {
-	b := a.Add(a)
-	b = b.Min(b.Sub(p)).Add(a)
-	return b.Min(b.Sub(p))
+	archsimd.ClearAVXUpperBits()
 }
 
-// matrix8 maps limbs to limbs: output i is Σ_j matrix8[i][j]·x_j.
-type matrix8 [4][4]u32x8
-
-type matrix8Space [unsafe.Sizeof(matrix8{}) + 64]byte
-
-// setProduct makes the matrix multiply by c.
-func (k *matrix8) setProduct(e *Ext) {
-	c, p := splatExt8(e), k8[0]
-	w1, w2, w3 := triple8(c.l1, p), triple8(c.l2, p), triple8(c.l3, p)
-	k[0][0], k[0][1], k[0][2], k[0][3] = c.l0, w3, w2, w1
-	k[1][0], k[1][1], k[1][2], k[1][3] = c.l1, c.l0, w3, w2
-	k[2][0], k[2][1], k[2][2], k[2][3] = c.l2, c.l1, c.l0, w3
-	k[3][0], k[3][1], k[3][2], k[3][3] = c.l3, c.l2, c.l1, c.l0
+func addLimbs8(d, a *[8]u32x8, x limbs8, p u32x8) {
+	d[0], d[1], d[2], d[3] = add8(a[0], x.l0, p), add8(a[1], x.l0, p), add8(a[2], x.l1, p), add8(a[3], x.l1, p)
+	d[4], d[5], d[6], d[7] = add8(a[4], x.l2, p), add8(a[5], x.l2, p), add8(a[6], x.l3, p), add8(a[7], x.l3, p)
 }
 
-func splatExt8(c *Ext) limbs8 { return limbs8{splat8(c[0]), splat8(c[1]), splat8(c[2]), splat8(c[3])} }
-
-// dot multiplies even lanes only.
-func (x limbs8) dot(k0, k1, k2, k3 *u32x8) u32x8 {
-	return x.l0.MulEvenWiden(*k0).Add(x.l1.MulEvenWiden(*k1)).Add(x.l2.MulEvenWiden(*k2)).Add(x.l3.MulEvenWiden(*k3)).AsUint32x8()
+func (avx2) split(even, odd, src Vec) {
+	if len(src) == 0 {
+		return
+	}
+	e, o, s := even.half(0), odd.half(0), (*[8]u32x8)(unsafe.Pointer(&src[0]))
+	for n, step := len(src), uintptr(firstStep); ; step ^= otherStep {
+		e[0], o[0] = split8(s[0], s[1])
+		e[2], o[2] = split8(s[2], s[3])
+		e[4], o[4] = split8(s[4], s[5])
+		e[6], o[6] = split8(s[6], s[7])
+		if n--; n == 0 {
+			break
+		}
+		e, o, s = advance(e, step), advance(o, step), advance(s, unsafe.Sizeof(*s))
+	}
+	archsimd.ClearAVXUpperBits()
 }
 
-// noHalf is what a kernel adds when it has nothing to add.
-var noHalf = aligned[halfPack](make([]byte, unsafe.Sizeof(Pack{})+64))
-
-// applyAdd8 sets dst = a + k·x.
-func applyAdd8(dst, a *halfPack, k *matrix8, x limbs8) {
-	m, odd := newModulus8(), limbs8{odd8(x.l0), odd8(x.l1), odd8(x.l2), odd8(x.l3)}
-	dst[0] = add8(m.reduceWide(x.dot(&k[0][0], &k[0][1], &k[0][2], &k[0][3]), odd.dot(&k[0][0], &k[0][1], &k[0][2], &k[0][3])), a[0], m.p)
-	dst[2] = add8(m.reduceWide(x.dot(&k[1][0], &k[1][1], &k[1][2], &k[1][3]), odd.dot(&k[1][0], &k[1][1], &k[1][2], &k[1][3])), a[2], m.p)
-	dst[4] = add8(m.reduceWide(x.dot(&k[2][0], &k[2][1], &k[2][2], &k[2][3]), odd.dot(&k[2][0], &k[2][1], &k[2][2], &k[2][3])), a[4], m.p)
-	dst[6] = add8(m.reduceWide(x.dot(&k[3][0], &k[3][1], &k[3][2], &k[3][3]), odd.dot(&k[3][0], &k[3][1], &k[3][2], &k[3][3])), a[6], m.p)
-}
-
-// multiplier8 multiplies by eight different values. The matrix of each is constant along
-// its diagonals, and these are the diagonals, for the even lanes and for the odd.
-type multiplier8 struct{ even, odd [7]u32x8 }
-
-type multiplier8Space [unsafe.Sizeof(multiplier8{}) + 64]byte
-
-// mul sets dst = a·b.
-func (k *multiplier8) mul(dst, a, b *halfPack) {
-	m, e, o := newModulus8(), &k.even, &k.odd
-	b0, b1, b2, b3 := b[0], b[2], b[4], b[6]
-	w1, w2, w3 := triple8(b1, m.p), triple8(b2, m.p), triple8(b3, m.p)
-	e[0], e[1], e[2], e[3], e[4], e[5], e[6] = w1, w2, w3, b0, b1, b2, b3
-	o[0], o[1], o[2], o[3], o[4], o[5], o[6] = odd8(w1), odd8(w2), odd8(w3), odd8(b0), odd8(b1), odd8(b2), odd8(b3)
-	x := limbs8{a[0], a[2], a[4], a[6]}
-	odd := limbs8{odd8(x.l0), odd8(x.l1), odd8(x.l2), odd8(x.l3)}
-	dst[6] = m.reduceWide(x.dot(&e[6], &e[5], &e[4], &e[3]), odd.dot(&o[6], &o[5], &o[4], &o[3]))
-	dst[4] = m.reduceWide(x.dot(&e[5], &e[4], &e[3], &e[2]), odd.dot(&o[5], &o[4], &o[3], &o[2]))
-	dst[2] = m.reduceWide(x.dot(&e[4], &e[3], &e[2], &e[1]), odd.dot(&o[4], &o[3], &o[2], &o[1]))
-	dst[0] = m.reduceWide(x.dot(&e[3], &e[2], &e[1], &e[0]), odd.dot(&o[3], &o[2], &o[1], &o[0]))
+func (avx2) setLimb(dst Vec, limb int, c Elem, x []Elem) {
+	p, cs, d := k8.p, splat8(c), view[[4][2]u32x8](dst)
+	for i, xs := 0, view[[2]u32x8](x)[:len(d)]; i < len(d); i++ {
+		l := &d[i][limb&3]
+		l[0], l[1] = sub8(cs, xs[i][0], p), sub8(cs, xs[i][1], p)
+	}
+	archsimd.ClearAVXUpperBits()
 }

@@ -38,7 +38,7 @@ func SubBase(dst, a, b []Elem) {
 func MulBase(dst, a, b []Elem) {
 	mustFit(len(a) == len(dst) && len(b) == len(dst))
 	i := 0
-	if cpu.AVX512 {
+	if wideProducts() {
 		i = avx512{}.mulBase(dst, a, b)
 	} else if cpu.AVX2 {
 		i = avx2{}.mulBase(dst, a, b)
@@ -113,7 +113,7 @@ func FromInt16s(dst []Elem, src []int16) {
 func FromInt32s(dst []Elem, src []int32) {
 	mustFit(len(src) == len(dst))
 	i := 0
-	if cpu.AVX512 {
+	if wideProducts() {
 		i = avx512{}.fromInt32s(dst, src)
 	} else if cpu.AVX2 {
 		i = avx2{}.fromInt32s(dst, src)

@@ -2,105 +2,157 @@
 
 package field
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+	"unsafe"
+)
+
+// These do the whole vectors, or groups of four, and return how many elements that was.
+
+type group8 = [4]u32x8
+
+// groupOf returns the first group of s, which may be read only if s is so long.
+func groupOf(s []Elem) *group8 { return unsafe.SliceData(view[group8](s)) }
+
+const groupLen, groupSize = 32, unsafe.Sizeof(group8{})
 
 func (avx2) addBase(dst, a, b []Elem) int {
-	p, d, x, y := k8[0], view[u32x8](dst), view[u32x8](a), view[u32x8](b)
-	for i := range d {
-		d[i] = add8(x[i], y[i], p)
+	p, d, x, y := k8.p, groupOf(dst), groupOf(a), groupOf(b)
+	for n := len(dst) / groupLen; n > 0; d, x, y = advance(d, groupSize), advance(x, groupSize), advance(y, groupSize) {
+		d[0], d[1], d[2], d[3] = add8(x[0], y[0], p), add8(x[1], y[1], p), add8(x[2], y[2], p), add8(x[3], y[3], p)
+		if n--; n == 0 {
+			break
+		}
 	}
 	archsimd.ClearAVXUpperBits()
-	return len(d) * 8
+	return len(dst) &^ (groupLen - 1)
 }
 
 func (avx2) subBase(dst, a, b []Elem) int {
-	p, d, x, y := k8[0], view[u32x8](dst), view[u32x8](a), view[u32x8](b)
-	for i := range d {
-		d[i] = sub8(x[i], y[i], p)
+	p, d, x, y := k8.p, groupOf(dst), groupOf(a), groupOf(b)
+	for n := len(dst) / groupLen; n > 0; d, x, y = advance(d, groupSize), advance(x, groupSize), advance(y, groupSize) {
+		d[0], d[1], d[2], d[3] = sub8(x[0], y[0], p), sub8(x[1], y[1], p), sub8(x[2], y[2], p), sub8(x[3], y[3], p)
+		if n--; n == 0 {
+			break
+		}
 	}
 	archsimd.ClearAVXUpperBits()
-	return len(d) * 8
+	return len(dst) &^ (groupLen - 1)
+}
+
+// products8 returns those of the even lanes and of the odd.
+func products8(x, y u32x8, odds archsimd.Int8x32) (even, odd u32x8) {
+	return x.MulEvenWiden(y).AsUint32x8(), odd8(x, odds).MulEvenWiden(odd8(y, odds)).AsUint32x8()
 }
 
 func (avx2) mulBase(dst, a, b []Elem) int {
-	m, d, x, y := newModulus8(), view[u32x8](dst), view[u32x8](a), view[u32x8](b)
-	for i := range d {
-		d[i] = m.reduce(x[i].MulEvenWiden(y[i]).AsUint32x8(), odd8(x[i]).MulEvenWiden(odd8(y[i])).AsUint32x8())
+	m, odds, d, x, y := modulus8{k8.p, k8.inverse}, k8.odds, groupOf(dst), groupOf(a), groupOf(b)
+	for n := len(dst) / groupLen; n > 0; d, x, y = advance(d, groupSize), advance(x, groupSize), advance(y, groupSize) {
+		d[0] = m.reduce(products8(x[0], y[0], odds))
+		d[1] = m.reduce(products8(x[1], y[1], odds))
+		d[2] = m.reduce(products8(x[2], y[2], odds))
+		d[3] = m.reduce(products8(x[3], y[3], odds))
+		if n--; n == 0 {
+			break
+		}
 	}
 	archsimd.ClearAVXUpperBits()
-	return len(d) * 8
+	return len(dst) &^ (groupLen - 1)
 }
-
-// products8 is a sum of unreduced products, of the even lanes and of the odd.
-type products8 struct{ even, odd u64x4 }
-
-func product8(x, y u32x8) products8 {
-	return products8{x.MulEvenWiden(y), x.PermuteScalarsGrouped(1, 1, 3, 3).MulEvenWiden(y.PermuteScalarsGrouped(1, 1, 3, 3))}
-}
-
-func (s products8) add(t products8) products8 { return products8{s.even.Add(t.even), s.odd.Add(t.odd)} }
 
 func (avx2) sumProducts(dst []Elem, a, b [][]Elem) int {
-	if len(a) == 1 {
+	count := len(a)
+	if count == 1 {
 		return avx2{}.mulBase(dst, a[0], b[0])
 	}
-	d := view[u32x8](dst)
-	operand := func(x [][]Elem, j int) []u32x8 { return view[u32x8](x[min(j, len(x)-1)])[:len(d)] }
-	x0, x1, x2, x3 := operand(a, 0), operand(a, 1), operand(a, 2), operand(a, 3)
-	y0, y1, y2, y3 := operand(b, 0), operand(b, 1), operand(b, 2), operand(b, 3)
-	m := newModulus8()
-	for i := range d {
-		s := product8(x0[i], y0[i]).add(product8(x1[i], y1[i]))
-		if len(a) > 2 {
-			s = s.add(product8(x2[i], y2[i]))
-		}
-		if len(a) > 3 {
-			s = s.add(product8(x3[i], y3[i]))
-		}
-		d[i] = m.reduceWide(s.even.AsUint32x8(), s.odd.AsUint32x8())
-	}
+	operand := func(x [][]Elem, j int) *u32x8 { return unsafe.SliceData(view[u32x8](x[min(j, count-1)])) }
+	sumProducts8(unsafe.SliceData(view[u32x8](dst)), operand(a, 0), operand(b, 0), operand(a, 1), operand(b, 1),
+		operand(a, 2), operand(b, 2), operand(a, 3), operand(b, 3), count, len(dst)/8)
 	archsimd.ClearAVXUpperBits()
-	return len(d) * 8
+	return len(dst) &^ 7
+}
+
+func sumProducts8(dst, x0, y0, x1, y1, x2, y2, x3, y3 *u32x8, count, n int) {
+	m, odds := modulus8{k8.p, k8.inverse}, k8.odds
+	for at := uintptr(0); at < uintptr(n)*32; at += 32 {
+		x, y := *advance(x0, at), *advance(y0, at)
+		even, odd := x.MulEvenWiden(y), odd8(x, odds).MulEvenWiden(odd8(y, odds))
+		x, y = *advance(x1, at), *advance(y1, at)
+		even, odd = even.Add(x.MulEvenWiden(y)), odd.Add(odd8(x, odds).MulEvenWiden(odd8(y, odds)))
+		if count > 2 {
+			x, y = *advance(x2, at), *advance(y2, at)
+			even, odd = even.Add(x.MulEvenWiden(y)), odd.Add(odd8(x, odds).MulEvenWiden(odd8(y, odds)))
+			if count > 3 {
+				x, y = *advance(x3, at), *advance(y3, at)
+				even, odd = even.Add(x.MulEvenWiden(y)), odd.Add(odd8(x, odds).MulEvenWiden(odd8(y, odds)))
+			}
+		}
+		*advance(dst, at) = m.reduceWide(even.AsUint32x8(), odd.AsUint32x8())
+	}
 }
 
 func (avx2) splitBase(even, odd, src []Elem) int {
-	e, o, s := view[u32x8](even), view[u32x8](odd), view[[2]u32x8](src)
-	for i := range e {
-		e[i], o[i] = split8(s[i][0], s[i][1])
+	e, o, s := groupOf(even), groupOf(odd), unsafe.SliceData(view[[8]u32x8](src))
+	for n := len(even) / groupLen; n > 0; e, o, s = advance(e, groupSize), advance(o, groupSize), advance(s, 2*groupSize) {
+		e[0], o[0] = split8(s[0], s[1])
+		e[1], o[1] = split8(s[2], s[3])
+		e[2], o[2] = split8(s[4], s[5])
+		e[3], o[3] = split8(s[6], s[7])
+		if n--; n == 0 {
+			break
+		}
 	}
 	archsimd.ClearAVXUpperBits()
-	return len(e) * 8
+	return len(even) &^ (groupLen - 1)
+}
+
+// A converter8 turns signed integers into words, by a signed Montgomery product with 2^64 mod P. That is
+// below P, so the product's upper word and that of its multiple of P are each within P/2 of zero.
+type converter8 struct {
+	p, inverse, r i32x8
+	odds          archsimd.Int8x32
+}
+
+func newConverter8() converter8 {
+	return converter8{k8.p.AsInt32x8(), k8.inverse.AsInt32x8(), splat8(rSquared).AsInt32x8(), k8.odds}
+}
+
+func (c converter8) words(x i32x8) u32x8 {
+	even := x.MulEvenWiden(c.r).AsInt32x8()
+	odd := x.AsInt8x32().PermuteOrZeroGrouped(c.odds).AsInt32x8().MulEvenWiden(c.r).AsInt32x8()
+	even = even.Sub(even.MulEvenWiden(c.inverse).AsInt32x8().MulEvenWiden(c.p).AsInt32x8())
+	odd = odd.Sub(odd.MulEvenWiden(c.inverse).AsInt32x8().MulEvenWiden(c.p).AsInt32x8())
+	y := even.SelectFromPairGrouped(1, 3, 5, 7, odd).AsUint32x8()
+	return y.Min(y.Add(c.p.AsUint32x8())).PermuteScalarsGrouped(0, 2, 1, 3)
 }
 
 func (avx2) fromBytes(dst []Elem, src []uint8) int {
-	m, r, d, s := newModulus8(), splat8(rSquared), view[[2]u32x8](dst), view[archsimd.Uint8x16](src)
+	c, d, s := newConverter8(), view[[2]u32x8](dst), view[archsimd.Uint8x16](src)
 	for i := range d {
 		wide := s[i].ExtendToUint16()
-		x, y := wide.GetLo().ExtendToUint32(), wide.GetHi().ExtendToUint32()
-		d[i][0] = m.reduce(x.MulEvenWiden(r).AsUint32x8(), odd8(x).MulEvenWiden(r).AsUint32x8())
-		d[i][1] = m.reduce(y.MulEvenWiden(r).AsUint32x8(), odd8(y).MulEvenWiden(r).AsUint32x8())
+		d[i][0], d[i][1] = c.words(wide.GetLo().ExtendToUint32().AsInt32x8()), c.words(wide.GetHi().ExtendToUint32().AsInt32x8())
 	}
 	archsimd.ClearAVXUpperBits()
 	return len(d) * 16
 }
 
 func (avx2) fromInt16s(dst []Elem, src []int16) int {
-	m, r, d, s := newModulus8(), splat8(rSquared), view[u32x8](dst), view[archsimd.Int16x8](src)
+	c, d, s := newConverter8(), view[u32x8](dst), view[archsimd.Int16x8](src)
 	for i := range d {
-		x := s[i].ExtendToInt32().AsUint32x8().Add(m.p)
-		d[i] = m.reduce(x.MulEvenWiden(r).AsUint32x8(), odd8(x).MulEvenWiden(r).AsUint32x8())
+		d[i] = c.words(s[i].ExtendToInt32())
 	}
 	archsimd.ClearAVXUpperBits()
 	return len(d) * 8
 }
 
 func (avx2) fromInt32s(dst []Elem, src []int32) int {
-	m, r, d, s := newModulus8(), splat8(rSquared), view[u32x8](dst), view[archsimd.Int32x8](src)
-	twoP := m.p.Add(m.p)
-	for i := range d {
-		x := twoP.Masked(s[i].Less(archsimd.Int32x8{})).Add(s[i].AsUint32x8())
-		d[i] = m.reduce(x.MulEvenWiden(r).AsUint32x8(), odd8(x).MulEvenWiden(r).AsUint32x8())
+	c, d, s := newConverter8(), groupOf(dst), unsafe.SliceData(view[[4]i32x8](src))
+	for n := len(dst) / groupLen; n > 0; d, s = advance(d, groupSize), advance(s, groupSize) {
+		d[0], d[1], d[2], d[3] = c.words(s[0]), c.words(s[1]), c.words(s[2]), c.words(s[3])
+		if n--; n == 0 {
+			break
+		}
 	}
 	archsimd.ClearAVXUpperBits()
-	return len(d) * 8
+	return len(dst) &^ (groupLen - 1)
 }

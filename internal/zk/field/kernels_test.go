@@ -75,6 +75,12 @@ func FuzzElementwise(f *testing.F) {
 				k.kernel(v[dst], v, c)
 				expect(t, k.name, v[dst], want.At)
 			}
+
+			// And then all of them at once.
+			x, c := src.Vec(n), src.Ext()
+			before := slices.Clone(x)
+			k.kernel(x, []vec{x, x, x, x}, c)
+			expect(t, k.name, x, func(i int) ext { return k.want(slices.Repeat([]ext{before.At(i)}, 4), c) })
 		}
 	})
 }

@@ -164,7 +164,10 @@ func (avx512) foldBase(dst Vec, src []Elem, r *Ext) {
 // combineTile is how many packs of dst stay in cache while all columns pass.
 const combineTile = 512
 
-func (avx512) combine(dst Vec, columns [][]Elem, offset int, coefs []Ext) {
+func (avx512) combine(dst Vec, c *Ext, columns [][]Elem, offset int, coefs []Ext) {
+	if c != nil {
+		dst.Fill(*c)
+	}
 	var space matrixSpace
 	k := aligned[matrix](space[:])
 	for rest := view[pack16](dst); len(rest) > 0; {

@@ -66,17 +66,15 @@ func (plain) fold(dst, src Vec, r *Ext) {
 	}
 }
 
-func (plain) combine(dst Vec, columns [][]Elem, offset int, coefs []Ext) {
+func (plain) combine(dst Vec, c *Ext, columns [][]Elem, offset int, coefs []Ext) {
+	if c != nil {
+		dst.Fill(*c)
+	}
 	for j, column := range columns {
 		for i := range len(dst) * Lanes {
 			dst.put(i, dst.get(i).add(quadOf(&coefs[j]).scale(column[offset+i])))
 		}
 	}
-}
-
-func (plain) affine(dst Vec, c *Ext, columns [][]Elem, coefs []Ext) {
-	dst.Fill(*c)
-	plain{}.combine(dst, columns, 0, coefs)
 }
 
 func (plain) dotBase(a Vec, b []Elem) Ext {
