@@ -19,4 +19,8 @@ and a client needs one proof of consistency for a batch.
 
 **A restore is not an entry of its own.** That would have needed each store's `restore` to write a segment. Each entry names its incarnation instead, so the first entry after a restore shows it, and so does the origin of every checkpoint from then on.
 
+**A bug that the tests missed.** The store of the time copied a segment's fields one by one, and dropped the new seed. Every proof still verified, but the leaves were not blinded. We saw it in the zeros of a real inclusion file. The stores' conformance suite now checks the seed.
+
+**What a client keeps.** 3,084 claims of the demo's model, in seven batches, took 5.8 MB. That is 1.6 KB a claim besides the seals, its inclusion file and its line of results included.
+
 **Not built.** Nothing replaces the log's key, and there are no witnesses. A client fetches each inclusion file in a call of its own, so `load` leaves the log unchecked.

@@ -31,12 +31,16 @@ One query fewer in the seal's second oracle, for four more bits of grinding, too
 
 `BenchmarkTask`, on one core, as the mean of twelve: the root takes 0.67 core-seconds and the seal 1.02. The seal is 105,376 bytes, and verifying a receipt takes 5.9 ms in the process. The seal has 100.22 bits, and the root 100.03.
 
+The 60M model's receipt is now 111,693 bytes at four rows, and grows by 32 for each doubling. `sliceproof verify` takes 26 ms for it as a whole process on one core, the median of 31 on a busy machine.
+
 ## The rank test, and a wrong guess
 
 With the challenges fixed, the proofs of one witness fill an affine space, and another witness's must lie in it. On a whole circuit that would take a matrix of about 12,000 elements a side, so the test runs a small protocol that has every step, with 1,076.
 
 At first it missed two planted leaks. One was hidden by accident: the test's matrix had a spare column, whose random value stood in for the missing dummy. The other, pads with none to spare, was really missed. We had thought that the hull was the distribution, but the settling's sum-check
 multiplies the first dummy by other masks, so the hull was larger. Fixing the value B fixes that dummy, and makes a proof affine in all the other masks. The test now compares distributions exactly, Merkle nodes aside, and catches all nine leaks.
+
+Disabling the verifier's new checks one at a time found a gap in the tests: none failed without the pairs' assertions. The test's prover lied about a pair, but settled with the true value, and so was refused anyway. The prover now settles with what it sent.
 
 ## The shuffle
 
