@@ -40,7 +40,19 @@ A residual sum cost a committed value and a lookup of three limbs. These were th
 | Two run indices in one committed value | about 4, estimated | The pushforward has 600,000 entries, which costs a slice 0.45 core-seconds, and only large classes can afford it |
 | **The other summand in the low bits of the run's index** | **12, measured** (136 to 124, on a busy machine) | The pushforward has 151,000 entries. The verifier needs one line: a Read may shift its index |
 
-The last one pays from about 450 rows, and costs a small batch little, so every class has the same statements.
+I first gave every class these statements, having estimated that they pay from 450 rows and cost a small batch little. Both guesses were wrong. A residual network from
+`quantize_static`, 512 wide, then cost 22% more at 16 rows than with the old argument. These are core-seconds a batch, on a busy machine and without the seal:
+
+| Model, slices and rows | Paired | Apart |
+|---|---|---|
+| 512 wide, 4, 16 | 3.3 | 2.2 |
+| 512 wide, 4, 1,024 | 4.9 | 4.0 |
+| 60M, 2, 1 | 6.2 | 5.4 |
+| 60M, 8, 1 | 9.5 | 7.1 |
+| 60M, 2, 512 | 12.9 | 13.3 |
+| 60M, 8, 512 | 16.2 | 15.0 |
+
+So a slice is now compiled for its class, and a sum is paired where the batch has eight of its results for each index. For the 60M model that is from 2,048 rows.
 
 ## Wrong guesses
 

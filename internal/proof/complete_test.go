@@ -125,7 +125,7 @@ func TestEveryTreeCarriesLinksUpToWhereTheyMeet(t *testing.T) {
 func TestAnHonestProverRefusesBadChildren(t *testing.T) {
 	p, f := published(), honestForger(t)
 	f.breakLink(1, f.Tree[1].Reads[0])
-	task := func(node int) Task { return Task{f.Rows, len(f.Slices), f.batch.Tree(f.card).Root(), node} }
+	task := func(node int) Task { return Task{f.Rows, len(f.Cuts), f.batch.Tree(f.card).Root(), node} }
 	join, leaves := task(f.endsNode()+1), f.proofs[:f.endsNode()+1]
 	if _, err := p.ProveJoin(t.Context(), join, leaves); !errors.Is(err, ErrLink) {
 		t.Error("a broken link:", err)

@@ -106,7 +106,7 @@ func TestAModelsRunsAreInItsResidentMemory(t *testing.T) {
 		return int64(stats.HeapAlloc)
 	}
 	before, compiler := live(), lower.NewCompiler(m)
-	must(compiler.Slice(model.Slice{End: len(m.Ops)}))
+	must(compiler.Slice(model.Slice{End: len(m.Ops)}, 1))
 	if held := live() - before; held > manifest.Resident() {
 		t.Errorf("%d bytes are allowed for runs of %d", manifest.Resident(), held)
 	}

@@ -27,7 +27,9 @@ func must[T any](v T, err error) T {
 func generate(spec synth.Spec) *model.Model { return must(importer.Import(synth.Generate(spec))) }
 
 func mustPlan(m *model.Model, slices int) *plan {
-	return must(newPlan(m, lower.NewCompiler(m), slices))
+	p := newPlan(m, slices)
+	must(p.addLowering(lower.NewCompiler(m), 1))
+	return p
 }
 
 func newProver(m *model.Model, slices int, classes ...int) *Prover {
@@ -69,6 +71,20 @@ func TestEveryCutAndClassProvesUnderOneCommitment(t *testing.T) {
 		r.Slices = 2 + card.Slices - r.Slices
 		if _, err := receipt.Verify(r.Bytes(), expect); !errors.Is(err, receipt.ErrProof) {
 			t.Errorf("a proof in %d slices passed for one in %d: %v", b.Slices, r.Slices, err)
+		}
+	}
+}
+
+func TestClassesWithDifferentStatements(t *testing.T) {
+	p := newProver(generate(synth.Spec{Inputs: 8, Width: 968, Layers: 5, Outputs: 1}), 2, 4, 2048)
+	if n := len(p.manifest.plans[0].Lowerings); n != 2 {
+		t.Fatalf("there are %d lowerings", n)
+	}
+	for _, rows := range p.manifest.Classes(2) {
+		b, claims := newBatch(p, 3, rows, 1)
+		err := p.ProveBatch(t.Context(), b, claims, nil)
+		if err != nil {
+			t.Errorf("%d rows: %v", rows, err)
 		}
 	}
 }

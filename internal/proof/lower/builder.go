@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"math"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/model"
@@ -27,7 +28,7 @@ type builder struct {
 
 func newBuilder(c *Compiler) *builder {
 	return &builder{
-		Program: Program{model: c.model}, compiler: c,
+		Program: Program{MaxRows: math.MaxInt, model: c.model}, compiler: c,
 		names: map[model.TensorID]ID{}, sums: map[model.TensorID]*model.Sum{}, copies: map[ID]ID{}, tables: map[string]*table{},
 		pairs: map[model.TensorID]*model.Op{}, lows: map[[3]int64]ID{},
 	}

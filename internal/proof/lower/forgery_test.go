@@ -260,7 +260,7 @@ func TestALongChainIsCommitted(t *testing.T) {
 
 func TestWrongPairs(t *testing.T) {
 	b := programs.NewMaker(1)
-	x := b.Input(minPairLen)
+	x := b.Input(pairedLen)
 	sum := b.Table2(x, b.Requantize(b.Linear(x, 10, 0), []float32{0.01}, tensor.Byte), func(a, b int32) int32 { return (a + b) / 2 })
 	m := b.Finish([]model.TensorID{x}, sum)
 	for name, c := range map[string]struct {
@@ -272,9 +272,9 @@ func TestWrongPairs(t *testing.T) {
 		"another run":      {4 << 8, slice.ErrMember},
 	} {
 		t.Run(name, func(t *testing.T) {
-			a := newAttempt(t, m, model.Slice{End: len(m.Ops)}, [][]byte{slices.Repeat([]byte{100}, minPairLen)})
+			a := newAttempt(t, m, model.Slice{End: len(m.Ops)}, [][]byte{slices.Repeat([]byte{100}, pairedLen)})
 			index, result := a.choices()[0], a.choices()[1]
-			indices := slices.Repeat([]int64{int64(a.Arrays[index].At(0))}, minPairLen)
+			indices := slices.Repeat([]int64{int64(a.Arrays[index].At(0))}, pairedLen)
 			indices[7] += c.change
 			a.choose(index, indices...)
 			a.complete()

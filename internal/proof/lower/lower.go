@@ -23,6 +23,8 @@ type Program struct {
 	slice.Statements
 	// Constants has the constants' values, by tensor.
 	Constants []*tensor.Array
+	// MaxRows is the largest batch for which the compiler would choose this program. It can prove any batch.
+	MaxRows int
 
 	model *model.Model
 	reads []model.TensorID
@@ -80,13 +82,13 @@ func NewCompiler(m *model.Model) *Compiler {
 	return c
 }
 
-// Slice compiles one slice. The statements' Links are in the order of the function Links.
-func (c *Compiler) Slice(s model.Slice) (*Program, error) {
+// Slice compiles one slice, for batches of so many rows. The statements' Links are in the order of the function Links.
+func (c *Compiler) Slice(s model.Slice, rows int) (*Program, error) {
 	m := c.model
 	reads, links := Links(m, s)
 	b := newBuilder(c)
 	b.reads = reads
-	b.findPairs(s, links)
+	b.findPairs(s, links, rows)
 	for _, t := range reads {
 		b.names[t] = b.committed(m.Tensors[t].Shape)
 		b.holds(b.names[t], t)

@@ -2,6 +2,7 @@ package lower
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/model"
@@ -22,9 +23,12 @@ type attempt struct {
 	memory *arena.Arena
 }
 
+// Attempts are compiled for a large batch, whatever their rows, so that tensors of pairedLen elements form pairs.
+const largeBatch, pairedLen = 4096, 512
+
 func newAttempt(t *testing.T, m *model.Model, s model.Slice, inputs [][]byte) *attempt {
 	t.Helper()
-	p, err := NewCompiler(m).Slice(s)
+	p, err := NewCompiler(m).Slice(s, largeBatch)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -104,9 +108,15 @@ func TestAwkwardModels(t *testing.T) {
 }
 
 func TestResidualSumsArePairedWithTheirSteps(t *testing.T) {
-	m := programs.Perceptron(1, minPairLen, 3)
+	m := programs.Perceptron(1, pairedLen, 3)
 	if a := newAttempt(t, m, model.Slice{End: len(m.Ops)}, programs.Inputs(m, 1, 1)); len(a.Members) != 1 {
 		t.Errorf("there are %d tables", len(a.Members))
+	}
+	small, _ := NewCompiler(m).Slice(model.Slice{End: len(m.Ops)}, 16)
+	same, _ := NewCompiler(m).Slice(model.Slice{End: len(m.Ops)}, small.MaxRows)
+	next, _ := NewCompiler(m).Slice(model.Slice{End: len(m.Ops)}, small.MaxRows+1)
+	if !reflect.DeepEqual(small.Statements, same.Statements) || reflect.DeepEqual(small.Statements, next.Statements) {
+		t.Errorf("the statements don't change after %d rows", small.MaxRows)
 	}
 	for _, rows := range []int{1, 16, 1024} {
 		proveAll(t, m, 1, rows)
@@ -118,7 +128,7 @@ func TestResidualSumsArePairedWithTheirSteps(t *testing.T) {
 func BenchmarkWitness(b *testing.B) {
 	const width, layers, rows = 976, 3, 4096
 	m := programs.Perceptron(1, width, layers)
-	p, _ := NewCompiler(m).Slice(model.Slice{End: len(m.Ops)})
+	p, _ := NewCompiler(m).Slice(model.Slice{End: len(m.Ops)}, rows)
 	reads, _ := m.Forward(programs.Inputs(m, rows, 1), p.reads)
 	for b.Loop() {
 		var memory arena.Arena

@@ -12,14 +12,15 @@ import (
 // ops cost a request what the step function alone does: the table's other input goes into the low bits of the
 // run's index, and the table's result is a Read at that index.
 
+// A batch pays for every index of a pair. So there may be only so many, and the batch must have
+// several of the table's results for each.
 const (
-	// A batch pays for every index of a pair, so there may be only so many, and the tensors must be this large.
-	maxPairLimit = 1 << 19
-	minPairLen   = 1 << 9
+	maxPairLimit   = 1 << 19
+	resultsPerPair = 8
 )
 
-// findPairs finds the tables of a slice that can be paired with a step function.
-func (b *builder) findPairs(s model.Slice, links []model.TensorID) {
+// findPairs finds the tables of a slice that are worth pairing with a step function, in a batch of so many rows.
+func (b *builder) findPairs(s model.Slice, links []model.TensorID, rows int) {
 	steps := map[model.TensorID]*model.Op{} // those whose result only one op reads
 	for i := s.First; i < s.End; i++ {
 		op := &b.model.Ops[i]
@@ -27,7 +28,7 @@ func (b *builder) findPairs(s model.Slice, links []model.TensorID) {
 			steps[op.Out] = op
 		}
 		f, ok := op.Func.(*model.Table)
-		if !ok || len(f.In) != 2 || b.model.Tensors[op.Out].Shape.Len() < minPairLen {
+		if !ok || len(f.In) != 2 {
 			continue
 		}
 		for own, x := range slices.Backward(f.In) {
@@ -35,10 +36,19 @@ func (b *builder) findPairs(s model.Slice, links []model.TensorID) {
 				continue
 			}
 			r, err := b.compiler.runs[x]()
-			if err == nil && len(r.values.Shape) == 1 && r.count<<poly.Vars(int(f.Domains[1-own].Len())) <= maxPairLimit {
-				b.pairs[x], b.pairs[op.Out] = steps[x], steps[x]
-				break
+			if err != nil || len(r.values.Shape) > 1 {
+				continue
 			}
+			indices := r.count << poly.Vars(int(f.Domains[1-own].Len()))
+			if indices > maxPairLimit {
+				continue
+			}
+			if tooFew := resultsPerPair * indices / b.model.Tensors[op.Out].Shape.Len(); rows <= tooFew {
+				b.MaxRows = min(b.MaxRows, tooFew)
+				continue
+			}
+			b.pairs[x], b.pairs[op.Out] = steps[x], steps[x]
+			break
 		}
 	}
 }
