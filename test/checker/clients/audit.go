@@ -37,10 +37,7 @@ func (c *Clients) Audit(ctx context.Context, when string) error {
 // versions, and there must be no fewer than clients saw, nor more than they may have been
 // promised. The sweep reads only some of the refused requests: this accounts for them all.
 func (c *Clients) AuditArchive(ctx context.Context) error {
-	args := []string{"audit", "--dir", c.Dir}
-	for _, v := range c.setup.Versions {
-		args = append(args, "--model", v.Commitment.String())
-	}
+	args := c.auditArgs()
 	var report struct{ Verified int }
 	least := c.Progress().Done
 	if err := c.Demand(ctx, history.Verified, "the archive verifies", func(ctx context.Context) error { return c.Run(ctx, &report, args...) }); err != nil {
@@ -63,7 +60,15 @@ func (c *Clients) AuditArchive(ctx context.Context) error {
 		d.Unmet = fmt.Sprintf("it found %d of %d (%v)", period.Verified, report.Verified, err)
 	}
 	c.record(d)
-	return nil
+	return c.AuditLog(ctx)
+}
+
+func (c *Clients) auditArgs() []string {
+	args := []string{"audit", "--dir", c.Dir}
+	for _, v := range c.setup.Versions {
+		args = append(args, "--model", v.Commitment.String())
+	}
+	return args
 }
 
 // ClockSlack is how far all the nodes' clocks may be wrong together.

@@ -44,6 +44,7 @@ type Clients struct {
 	likely    atomic.Int64  // the version of the last receipt
 	verifying chan struct{} // bounds the cores that verify, so that answers are timed when they come
 	changing  sync.RWMutex  // is shared by the operator's changes
+	witness   witness
 	ledger    ledger
 	stories   sync.WaitGroup
 	life      context.Context // of the stories
@@ -146,6 +147,9 @@ func (c *Clients) call(ctx context.Context, call history.Call, wait bool) histor
 		json.Unmarshal(body.Bytes(), &struct{ Error *string }{&call.Answer.Error})
 	default:
 		json.Unmarshal(body.Bytes(), &call.Answer) // the judge will miss the fields
+	}
+	if call.Kind == history.Put && call.Status == http.StatusAccepted {
+		c.keepAcceptance(call, body.Bytes())
 	}
 	c.ledger.note(&call)
 	c.Edit(func(h *history.History) { h.Calls = append(h.Calls, call) })

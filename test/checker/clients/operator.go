@@ -25,6 +25,7 @@ type Layout struct {
 	Tenants    map[string]string
 	AdminToken string `json:"admin_token"`
 	CA         string
+	LogKey     string `json:"log_key"`
 	Deadline   string
 	Nodes      []Node
 }

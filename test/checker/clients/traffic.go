@@ -46,6 +46,7 @@ func (c *Clients) Offer(load context.Context, t Traffic) {
 	background.Go(func() { c.keepRevoking(load, t.RevokeEvery, rand.New(rand.NewPCG(t.Seed, 5))) })
 	go c.watchNodes(c.life)
 	go c.watchSelf(c.life)
+	go c.watchLog(c.life)
 
 	rng, began := rand.New(rand.NewPCG(t.Seed, 2)), c.Now()
 	for n, next := 0, began; Sleep(load, next-c.Now()); n++ {

@@ -23,12 +23,13 @@ const (
 // A History is a whole run. Its times count from Began, on one monotonic clock.
 type History struct {
 	Setup
-	Calls    []Call
-	Switches []Switch
-	Faults   []Fault
-	Demands  []Demand
-	Memory   []Memory
-	Tokens   []Token
+	Calls       []Call
+	Switches    []Switch
+	Faults      []Fault
+	Demands     []Demand
+	Memory      []Memory
+	Tokens      []Token
+	Checkpoints []Checkpoint
 }
 
 // Setup is what the clients knew without asking the cluster.
@@ -193,6 +194,14 @@ type Use struct {
 	Gateway, Status int
 }
 
+// A Checkpoint is one that a gateway served, and the log's key had signed.
+type Checkpoint struct {
+	Span
+	Origin string
+	Size   int64
+	Root   receipt.Digest
+}
+
 // Memory is one node's resident size at one time.
 type Memory struct {
 	At    time.Duration
@@ -212,4 +221,5 @@ const (
 	Recovery    Promise = "6 (recovery with no operator)"
 	Contract    Promise = "7 (the API's answers)"
 	Revocation  Promise = "8 (a revoked token stays out)"
+	Logged      Promise = "9 (the log has one history, and all that was signed for)"
 )

@@ -36,13 +36,14 @@ func (r *Recorder) Edit(f func(*History)) {
 
 // A line of a history's file has one of these fields.
 type line struct {
-	Setup  *Setup  `json:",omitempty"`
-	Call   *Call   `json:",omitempty"`
-	Switch *Switch `json:",omitempty"`
-	Fault  *Fault  `json:",omitempty"`
-	Demand *Demand `json:",omitempty"`
-	Memory *Memory `json:",omitempty"`
-	Token  *Token  `json:",omitempty"`
+	Setup      *Setup      `json:",omitempty"`
+	Call       *Call       `json:",omitempty"`
+	Switch     *Switch     `json:",omitempty"`
+	Fault      *Fault      `json:",omitempty"`
+	Demand     *Demand     `json:",omitempty"`
+	Memory     *Memory     `json:",omitempty"`
+	Token      *Token      `json:",omitempty"`
+	Checkpoint *Checkpoint `json:",omitempty"`
 }
 
 // Write saves h as compressed lines of JSON, so that zgrep finds a request's calls.
@@ -69,6 +70,9 @@ func (h *History) Write(path string) error {
 	}
 	for i := range h.Tokens {
 		put(line{Token: &h.Tokens[i]})
+	}
+	for i := range h.Checkpoints {
+		put(line{Checkpoint: &h.Checkpoints[i]})
 	}
 	for i := range h.Calls {
 		put(line{Call: &h.Calls[i]})
@@ -107,6 +111,8 @@ func Read(path string) (*History, error) {
 			h.Demands = append(h.Demands, *l.Demand)
 		case l.Token != nil:
 			h.Tokens = append(h.Tokens, *l.Token)
+		case l.Checkpoint != nil:
+			h.Checkpoints = append(h.Checkpoints, *l.Checkpoint)
 		case l.Memory != nil:
 			h.Memory = append(h.Memory, *l.Memory)
 		}

@@ -58,6 +58,7 @@ func Judge(h *history.History) Verdict {
 	t.checkEach(requests)
 	t.checkVersions(requests)
 	t.checkEras(h)
+	t.checkLog()
 	t.batches = batchesOf(requests)
 	figures := t.figures(requests)
 	t.checkDeadline(figures)

@@ -181,3 +181,11 @@ func TestBusyNeedsALoad(t *testing.T) {
 	h.Light = true
 	expect(t, h, history.Busy)
 }
+
+func TestOneOriginHasOneHistory(t *testing.T) {
+	for origin, broken := range map[string]history.Promise{"before": history.Logged, "after": ""} {
+		h := script(t, "1 2 put a 202")
+		h.Checkpoints = []history.Checkpoint{{Origin: "before", Size: 3}, {Origin: origin, Size: 3, Root: receipt.Digest{1}}}
+		expect(t, h, broken)
+	}
+}
