@@ -19,6 +19,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/sliceproof/sliceproof/test/checker/clients"
 	"github.com/sliceproof/sliceproof/test/checker/history"
 	"github.com/sliceproof/sliceproof/test/checker/judge"
 )
@@ -29,6 +30,14 @@ var commands struct {
 	Watch watchCmd `cmd:"" help:"Load a running cluster while something else breaks it, and judge what its clients saw."`
 	Judge judgeCmd `cmd:"" help:"Judge a saved history."`
 	Plant plantCmd `cmd:"" help:"Build the system with each of some known bugs, and demand that a run catches it."`
+
+	Timekeeper timekeeperCmd `cmd:"" hidden:""`
+}
+
+type timekeeperCmd struct{}
+
+func (timekeeperCmd) Run(ctx context.Context) error {
+	return clients.KeepTime(ctx, os.Stdin, os.Stdout)
 }
 
 func main() {

@@ -41,10 +41,20 @@ func (w workload) offer(ctx context.Context, users *clients.Clients, meanwhile f
 	load, stop := context.WithCancel(ctx)
 	var offering sync.WaitGroup
 	offering.Go(func() { users.Offer(load, w.Traffic) })
-	end := time.Now().Add(w.Duration)
-	err := meanwhile()
+	began := users.Now()
+	endTiming := func() error { return nil }
+	var err error
+	if w.OnTime {
+		endTiming, err = users.StartTimekeeper(w.Traffic, began)
+	}
 	if err == nil {
-		clients.Sleep(ctx, time.Until(end))
+		err = meanwhile()
+	}
+	if err == nil {
+		clients.Sleep(ctx, began+w.Duration-users.Now())
+	}
+	if err == nil && w.Calm > 0 && !w.OnTime {
+		endTiming, err = users.StartTimekeeper(w.Traffic, began)
 	}
 	if err == nil && w.Calm > 0 {
 		log.Print("the calm begins")
@@ -52,8 +62,11 @@ func (w workload) offer(ctx context.Context, users *clients.Clients, meanwhile f
 		clients.Sleep(ctx, w.Calm)
 	}
 	stop()
-	if offering.Wait(); err == nil {
+	if err == nil {
 		log.Print("waiting for the last outcomes")
+		err = endTiming()
+	}
+	if offering.Wait(); err == nil {
 		users.Drain(ctx)
 	}
 	return errors.Join(err, ctx.Err())

@@ -57,6 +57,10 @@ func New(ctx context.Context, o *Operator, model Model) (*Clients, error) {
 	if err != nil {
 		return nil, err
 	}
+	return connect(ctx, o, model, layout)
+}
+
+func connect(ctx context.Context, o *Operator, model Model, layout Layout) (_ *Clients, err error) {
 	c := &Clients{Operator: o, life: ctx, model: model, layout: layout, tenants: slices.Sorted(maps.Keys(layout.Tenants))}
 	c.verifying = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	if c.setup.Deadline, err = time.ParseDuration(layout.Deadline); err != nil {

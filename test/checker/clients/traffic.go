@@ -169,19 +169,24 @@ func (s story) revisit(ctx context.Context) {
 
 // follow waits for a request's outcome, and fetches its receipt.
 func (c *Clients) follow(ctx context.Context, key history.Key) {
+	if c.awaitOutcome(ctx, key) {
+		c.insist(ctx, history.Call{Kind: history.Receipt, Key: key})
+	}
+}
+
+func (c *Clients) awaitOutcome(ctx context.Context, key history.Key) (decided bool) {
 	for pause := 100 * time.Millisecond; ; {
 		answer := c.call(ctx, history.Call{Kind: history.Get, Key: key}, true)
 		if answer.Status == http.StatusOK {
-			c.insist(ctx, history.Call{Kind: history.Receipt, Key: key})
-			return
+			return true
 		}
 		if unknown(answer) {
 			pause = min(2*pause, 4*time.Second)
 		} else if answer.Status != http.StatusAccepted {
-			return
+			return false
 		}
 		if !Sleep(ctx, pause/2+rand.N(pause)) {
-			return
+			return false
 		}
 	}
 }

@@ -124,6 +124,7 @@ type Call struct {
 	Key
 	Span
 	Gateway int
+	Sampled bool       `json:",omitempty"` // by the timekeeper
 	Sent    Submission `json:",omitzero"`
 
 	Status     int

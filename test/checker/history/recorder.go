@@ -24,6 +24,18 @@ func NewRecorder() *Recorder {
 	return &Recorder{began: now, h: History{Setup: Setup{Began: now}}}
 }
 
+// NewRecorderAt goes on with another process's clock.
+func NewRecorderAt(origin time.Time) *Recorder {
+	now := time.Now()
+	return &Recorder{began: now.Add(origin.Sub(now))}
+}
+
+// Origin is when the run's clock started, by the wall clock as it is now set.
+func (r *Recorder) Origin() time.Time {
+	now := time.Now()
+	return now.Round(0).Add(r.began.Sub(now))
+}
+
 // Now reads the run's clock.
 func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
 

@@ -8,9 +8,9 @@ import (
 
 // Calm is the figures of the requests that were first sent after the last fault.
 type Calm struct {
-	Schedulers       []string
-	Accepted, OnTime int
-	Worst            float64
+	Schedulers []string
+	Lateness   Lateness
+	Worst      float64
 }
 
 // checkCalm holds each request to the time of its outcome. An outcome at the end of a run
@@ -20,6 +20,7 @@ func (t *trial) checkCalm(requests []*request) Calm {
 	if t.Calm == 0 {
 		return c
 	}
+	var accepted []*request
 	for _, r := range requests {
 		if r.exists == nil || t.Sweep > 0 && r.exists.From >= t.Sweep { // it landed after its client was told no, and left
 			continue
@@ -30,17 +31,19 @@ func (t *trial) checkCalm(requests []*request) Calm {
 		if r.firstSent() < t.Calm {
 			continue
 		}
-		if c.Accepted++; r.decided == nil {
+		accepted = append(accepted, r)
+		if r.decided == nil {
 			continue
 		}
 		latency := r.decided.To - r.firstSent()
 		if isFailure(r.decided) {
 			t.broke(history.Busy, r, "it failed, with no fault")
 		}
-		c.OnTime, c.Worst = c.OnTime+count(t.timingOf(r) <= overlooked), max(c.Worst, latency.Seconds())
+		c.Worst = max(c.Worst, latency.Seconds())
 	}
-	if c.Accepted == 0 || 100*c.OnTime < 99*c.Accepted {
-		t.broke(history.Busy, nil, "of %d requests that were accepted after the last fault, %d were on time", c.Accepted, c.OnTime)
+	c.Lateness = t.lateness(accepted, history.Span{From: t.Calm, To: t.Load.To})
+	if len(accepted) == 0 || !c.Lateness.kept() {
+		t.broke(history.Busy, nil, "after the last fault, %v", c.Lateness)
 	}
 	return c
 }

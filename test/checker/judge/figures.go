@@ -20,12 +20,11 @@ type Figures struct {
 	Switches, SwitchesUnknown  int
 	Faults                     map[string]int
 	Offered, Accepted, Refused int // requests
-	Done, Failed, OnTime       int
-	// Overlooked are among those on time, and ProvenLate among the others: see lateness.go.
-	Overlooked, ProvenLate int
-	Interrupted            int     // not on time, and open during a restore or a go-on, where what was seen of them is void
-	HeldUp                 float64 // the time for which the checker itself was kept from running
-	Receipts               int     // that were verified, repeats included
+	Done, Failed               int
+	Lateness                   Lateness
+	// Interrupted requests were open during a restore or a go-on, so what was seen of them is void.
+	Interrupted int
+	Receipts    int // that were verified, repeats included
 	// Latency runs from a request's first submission that was not refused, until
 	// its client has the outcome.
 	P50, P99, Worst float64
@@ -50,13 +49,13 @@ type Gap struct {
 
 func (t *trial) figures(requests []*request) Figures {
 	f := Figures{Seconds: (t.Load.To - t.Load.From).Seconds(), Calls: len(t.Calls), Switches: len(t.Switches), Faults: map[string]int{}, Memory: t.memory()}
-	f.HeldUp = t.heldUp(history.Span{To: never}).Seconds()
 	for _, s := range t.Switches {
 		f.SwitchesUnknown += count(s.Exit == 3)
 	}
 	for _, fault := range t.Faults {
 		f.Faults[fault.Name]++
 	}
+	var taken []*request
 	var latencies, acceptances []time.Duration
 	offered, accepted := map[string]int{}, map[string]int{}
 	steady := history.Span{From: t.Load.From + (t.Load.To-t.Load.From)/4, To: t.Load.To}
@@ -74,16 +73,13 @@ func (t *trial) figures(requests []*request) Figures {
 		if f.Accepted++; r.exists.Kind == history.Put && r.exists.Status == http.StatusAccepted {
 			acceptances = append(acceptances, r.exists.To)
 		}
-		timing := t.timingOf(r)
-		f.OnTime += count(timing <= overlooked)
-		f.Overlooked += count(timing == overlooked)
-		f.ProvenLate += count(timing == provenLate)
+		taken = append(taken, r)
 		if r.decided == nil {
 			continue
 		}
 		life := history.Span{From: r.firstSent(), To: r.decided.To}
 		interrupted := slices.ContainsFunc(t.Losses, life.Overlaps)
-		f.Interrupted += count(interrupted && timing > overlooked)
+		f.Interrupted += count(interrupted)
 		latency, done := r.decided.To-r.firstSent(), !isFailure(r.decided)
 		if !interrupted && (t.Sweep == 0 || r.exists.From < t.Sweep) { // or it landed after its client was told no, and left
 			latencies = append(latencies, latency)
@@ -97,6 +93,7 @@ func (t *trial) figures(requests []*request) Figures {
 		at := func(percent int) float64 { return latencies[(len(latencies)*percent+99)/100-1].Seconds() }
 		f.P50, f.P99, f.Worst = at(50), at(99), at(100)
 	}
+	f.Lateness = t.lateness(taken, t.Load)
 	f.Gaps, f.SmallTenants = t.gaps(acceptances), smallHalf(offered, accepted)
 	return f
 }
@@ -166,14 +163,16 @@ func (f Figures) String() string {
 		fmt.Fprintf(&b, "%-10s "+format+"\n", append([]any{label}, args...)...)
 	}
 	row("requests", "%d offered in %.0f s: %d accepted, %d refused; %.1f%% of the small tenants' accepted", f.Offered, f.Seconds, f.Accepted, f.Refused, 100*f.SmallTenants)
-	row("outcomes", "%d done, %d on time, %d failed; %.1f results/s when steady; %d receipts verified", f.Done, f.OnTime, f.Failed, f.Steady, f.Receipts)
+	row("outcomes", "%d done, %d on time, %d failed; %.1f results/s when steady; %d receipts verified", f.Done, f.Lateness.OnTime, f.Failed, f.Steady, f.Receipts)
 	row("latency", "p50 %.1f s, p99 %.1f s, worst %.1f s", f.P50, f.P99, f.Worst)
-	row("lateness", "%d not on time, %d of them provably and %d across a restore; %d more were overlooked by the checker, which was held up for %.1f s",
-		f.Accepted-f.OnTime, f.ProvenLate, f.Interrupted, f.Overlooked, f.HeldUp)
+	row("lateness", "%v", f.Lateness)
+	if f.Interrupted > 0 {
+		row("restores", "%d requests were open during one, and have no latency", f.Interrupted)
+	}
 	row("calls", "%d, of which %d duplicates, %d conflicts and %d with no answer or 503", f.Calls, f.Duplicates, f.Conflicts, f.Unanswered)
 	row("switches", "%d, of which %d with an unknown effect", f.Switches, f.SwitchesUnknown)
 	if c := f.Calm; c.Schedulers != nil {
-		row("calm", "%d accepted under %v: %d on time, the worst in %.1f s", c.Accepted, c.Schedulers, c.OnTime, c.Worst)
+		row("calm", "under %v, the worst in %.1f s: %v", c.Schedulers, c.Worst, c.Lateness)
 	}
 	if k := f.Tokens; k.Revoked > 0 {
 		row("tokens", "%d revoked, %d of them with a gateway untold; %d uses were let in and %d turned away", k.Revoked, k.Untold, k.LetIn, k.TurnedAway)

@@ -40,7 +40,6 @@ type Verdict struct {
 type trial struct {
 	*history.History
 	cards      map[receipt.Digest]*receipt.Card
-	batches    batches
 	violations []Violation
 }
 
@@ -59,7 +58,6 @@ func Judge(h *history.History) Verdict {
 	t.checkVersions(requests)
 	t.checkEras(h)
 	t.checkLog()
-	t.batches = batchesOf(requests)
 	figures := t.figures(requests)
 	t.checkDeadline(figures)
 	figures.Calm = t.checkCalm(requests)

@@ -1,42 +1,60 @@
 package judge
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/test/checker/history"
 )
 
 // A client that sees an outcome late can't tell whether the cluster was slow or it was. Two kinds of
-// evidence settle that, and neither depends on how fast the checker's machine is.
-//
-// An answer of pending to a call that began after the deadline shows that the cluster was late. And a batch
-// is decided in one step, so what was seen of any of its requests holds for them all.
-type timing int
+// evidence don't depend on how busy the clients are. One is the timekeeper's sample. The other is an answer
+// of pending to a call that began after the deadline, which holds for the request's whole batch.
 
-const (
-	onTime timing = iota
-	// overlooked was seen late, but its batch was seen done in time, and the checker has
-	// measured that it was itself held up for longer than the excess. It counts as on time.
-	overlooked
-	seenLate // counts as late, for want of evidence
-	provenLate
-)
+// Lateness counts accepted requests.
+type Lateness struct {
+	Accepted, OnTime int
+	// ProvenLate failed, or was pending after its deadline. The rest of those not on time were only seen late.
+	ProvenLate             int
+	Sampled, SampledOnTime int
+	// HeldUp is the part of the time in which the clients were kept from running.
+	HeldUp float64
+}
 
-// A batch was decided within a span.
-type batches map[string]history.Span
+// busy says that the clients' own times are no evidence against the cluster.
+func (l Lateness) busy() bool { return l.HeldUp > 0.05 }
 
-func batchesOf(requests []*request) batches {
-	b := batches{}
+// kept is promise 5: 99% on time, by the sample, by what can be proved, and unless they were busy, by the clients.
+func (l Lateness) kept() bool {
+	seen := 100*l.OnTime >= 99*l.Accepted || l.busy() && l.Sampled >= 100
+	return seen && 100*l.SampledOnTime >= 99*l.Sampled && 100*l.ProvenLate <= l.Accepted
+}
+
+// lateness is that of the given requests, which were accepted within a span.
+func (t *trial) lateness(requests []*request, within history.Span) Lateness {
+	pendingUntil := map[string]time.Duration{} // by batch
 	for _, r := range requests {
 		if proof := r.proof(); proof != "" {
-			span, seen := b[proof]
-			if !seen {
-				span.To = never
-			}
-			b[proof] = history.Span{From: max(span.From, r.lastPending()), To: min(span.To, r.decided.To)}
+			pendingUntil[proof] = max(pendingUntil[proof], r.lastPending())
 		}
 	}
-	return b
+	l := Lateness{Accepted: len(requests)}
+	for _, r := range requests {
+		failed := r.decided != nil && isFailure(r.decided)
+		onTime := r.decided != nil && !failed && r.decided.To-r.firstSent() <= t.Deadline
+		sampled := slices.ContainsFunc(r.calls, func(c *history.Call) bool { return c.Sampled })
+		l.OnTime += count(onTime)
+		l.ProvenLate += count(failed || max(pendingUntil[r.proof()], r.lastPending()) > r.exists.To+t.Deadline)
+		l.Sampled += count(sampled)
+		l.SampledOnTime += count(sampled && onTime)
+	}
+	for _, s := range t.Stalls {
+		if s.Overlaps(within) {
+			l.HeldUp += float64(min(s.To, within.To)-max(s.From, within.From)) / float64(max(1, within.To-within.From))
+		}
+	}
+	return l
 }
 
 // proof names the request's batch, if it is known.
@@ -59,25 +77,7 @@ func (r *request) lastPending() (at time.Duration) {
 	return at
 }
 
-// timingOf a request that was accepted.
-func (t *trial) timingOf(r *request) timing {
-	due := r.firstSent() + t.Deadline
-	batch, known := t.batches[r.proof()]
-	switch {
-	case r.decided != nil && !isFailure(r.decided) && r.decided.To <= due:
-		return onTime
-	case r.decided != nil && isFailure(r.decided), max(batch.From, r.lastPending()) > r.exists.To+t.Deadline:
-		return provenLate
-	case known && batch.To <= due && t.heldUp(history.Span{From: batch.To, To: r.decided.To}) >= r.decided.To-due:
-		return overlooked
-	}
-	return seenLate
-}
-
-// heldUp is how long within a span the checker was not running.
-func (t *trial) heldUp(within history.Span) (total time.Duration) {
-	for _, s := range t.Stalls {
-		total += max(0, min(s.To, within.To)-max(s.From, within.From))
-	}
-	return total
+func (l Lateness) String() string {
+	return fmt.Sprintf("%d of %d seen on time, %d provably late; of the timekeeper's %d, %d on time; the clients were held up %.1f%% of the time",
+		l.OnTime, l.Accepted, l.ProvenLate, l.Sampled, l.SampledOnTime, 100*l.HeldUp)
 }

@@ -1,40 +1,41 @@
 package judge
 
-import (
-	"testing"
-	"time"
+import "testing"
 
-	"github.com/sliceproof/sliceproof/test/checker/history"
-)
+func TestWhoWasLate(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		Lateness
+		kept bool
+	}{
+		{"all on time", Lateness{Accepted: 1000, OnTime: 990}, true},
+		{"seen late by idle clients", Lateness{Accepted: 1000, OnTime: 989, Sampled: 100, SampledOnTime: 100}, false},
+		{"seen late by busy clients", Lateness{Accepted: 1000, OnTime: 100, Sampled: 100, SampledOnTime: 99, HeldUp: 0.3}, true},
+		{"and by the timekeeper", Lateness{Accepted: 1000, OnTime: 100, Sampled: 100, SampledOnTime: 98, HeldUp: 0.3}, false},
+		{"with too small a sample", Lateness{Accepted: 1000, OnTime: 100, Sampled: 99, SampledOnTime: 99, HeldUp: 0.3}, false},
+		{"provably late", Lateness{Accepted: 1000, OnTime: 100, ProvenLate: 11, Sampled: 100, SampledOnTime: 100, HeldUp: 0.3}, false},
+	} {
+		if c.Lateness.kept() != c.kept {
+			t.Errorf("%s: the promise was kept: %v", c.name, !c.kept)
+		}
+	}
+}
 
 // The deadline is 10 s. All the receipts are of one batch.
-func TestWhoWasLate(t *testing.T) {
-	const (
-		slow    = "1 2 put a 202; 3 15 get a 200; 16 17 receipt a 200; "
-		witness = "1 2 put b 202; 3 8 get b 200; 9 10 receipt b 200"
-	)
-	for _, c := range []struct {
-		name, script                   string
-		heldUpFrom, heldUpTo           time.Duration
-		onTime, overlooked, provenLate int
-	}{
-		{"the checker was busy", slow + witness, 9, 14, 2, 1, 0},
-		{"it was not, so a gateway was slow", slow + witness, 0, 0, 1, 0, 0},
-		{"it was busy for too short a time", slow + witness, 9, 12, 1, 0, 0},
-		{"it was busy before the batch was done", slow + witness, 2, 7, 1, 0, 0},
-		{"it was busy, and has no witness", slow + "1 2 put b 429", 3, 15, 0, 0, 0},
-		{"pending after the deadline", slow + "13 14 get a 202", 3, 15, 0, 0, 1},
-		{"its batch was pending then", slow + "12 13 put b 202; 13 14 get b 202; 14 15 receipt b 200", 3, 15, 1, 0, 1},
+func TestWhatProvesLateness(t *testing.T) {
+	const slow = "1 2 put a 202; 3 15 get a 200; 16 17 receipt a 200"
+	for text, late := range map[string]int{
+		slow:                       0,
+		slow + "; 11 14 get a 202": 0,
+		slow + "; 13 14 get a 202": 1,
+		slow + "; 12 13 put b 202; 13 14 get b 202; 14 15 receipt b 200": 1,
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			h := script(t, c.script)
-			for i := range h.Calls {
-				h.Calls[i].Proof = "one"
-			}
-			h.Stalls = []history.Span{{From: c.heldUpFrom * time.Second, To: c.heldUpTo * time.Second}}
-			if f := Judge(h).Figures; f.OnTime != c.onTime || f.Overlooked != c.overlooked || f.ProvenLate != c.provenLate {
-				t.Errorf("%d on time, %d overlooked, %d proven late", f.OnTime, f.Overlooked, f.ProvenLate)
-			}
-		})
+		h := script(t, text)
+		for i := range h.Calls {
+			h.Calls[i].Proof = "one"
+		}
+		if l := Judge(h).Figures.Lateness; l.ProvenLate != late {
+			t.Errorf("%s: %v", text, l)
+		}
 	}
 }

@@ -76,8 +76,7 @@ func (t *trial) checkDeadline(f Figures) {
 	if t.Light && 100*f.Refused > f.Offered {
 		t.broke(history.Busy, nil, "under a light load, %d of %d requests were refused", f.Refused, f.Offered)
 	}
-	if t.OnTime && (f.Failed > 0 || 100*f.OnTime < 99*f.Accepted) {
-		t.broke(history.Busy, nil, "of %d accepted requests, %d were on time, %d provably late, and %d failed",
-			f.Accepted, f.OnTime, f.ProvenLate, f.Failed)
+	if t.OnTime && (f.Failed > 0 || !f.Lateness.kept()) {
+		t.broke(history.Busy, nil, "%d failed; %v", f.Failed, f.Lateness)
 	}
 }
