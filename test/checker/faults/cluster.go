@@ -36,6 +36,7 @@ type Size struct {
 	Gateways    int           `default:"2" help:"Gateways."`
 	Provers     int           `default:"4" help:"Provers."`
 	ProverCores []int         `default:"2" help:"Each prover's cores, in turn. The last figure holds for the rest."`
+	ShareCores  int           `help:"Confine all the provers to so many cores, unknown to them, as containers on one host are."`
 	Spares      int           `help:"How many of the provers start only with the fault add-spare-provers."`
 	Tenants     int           `default:"40" help:"Tenants."`
 	Deadline    time.Duration `default:"90s" help:"The cluster's deadline."`
@@ -47,7 +48,8 @@ type Cluster struct {
 	network  *lab.Network
 	nodes    map[string]*node
 
-	deadline time.Duration
+	deadline    time.Duration
+	sharedCores int
 
 	stores, gateways, provers, spares []string
 }
@@ -73,7 +75,7 @@ func names(role string, count int) (names []string) {
 // NewCluster lays a cluster out with `sliceproof init`, and starts nothing.
 func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster, err error) {
 	c = &Cluster{
-		operator: o, nodes: map[string]*node{}, deadline: size.Deadline,
+		operator: o, nodes: map[string]*node{}, deadline: size.Deadline, sharedCores: size.ShareCores,
 		stores: names("store", size.Stores), gateways: names("gateway", size.Gateways), provers: names("prover", size.Provers),
 	}
 	if c.network, err = lab.NewNetwork(c.all()); err != nil {
@@ -172,16 +174,23 @@ func (c *Cluster) Start(ctx context.Context) error {
 	_, err := c.operator.Await(ctx, history.Recovery, "the cluster starts", func(s clients.Status) bool {
 		return s.Ready && s.Redundant && s.Provers == len(c.provers)
 	})
+	if err != nil || c.sharedCores == 0 {
+		return err
+	}
+	_, err = lab.Confine(c.sharedCores, c.processes(c.provers)...)
 	return err
+}
+
+func (c *Cluster) processes(names []string) (processes []*lab.Process) {
+	for _, name := range names {
+		processes = append(processes, &c.nodes[name].Process)
+	}
+	return processes
 }
 
 // StarveStores makes the stores compete for two busy cores, until ctx ends.
 func (c *Cluster) StarveStores(ctx context.Context) error {
-	var stores []*lab.Process
-	for _, name := range c.stores {
-		stores = append(stores, &c.nodes[name].Process)
-	}
-	return lab.Starve(ctx, stores...)
+	return lab.Starve(ctx, c.processes(c.stores)...)
 }
 
 // Strip prepares the last reading: a minority of the stores is lost for good, and the

@@ -14,20 +14,9 @@ import (
 // Starve confines the processes to two cores for good, and keeps those busy until ctx
 // ends. Their threads then lose a core in the midst of steps that otherwise take microseconds.
 func Starve(ctx context.Context, processes ...*Process) error {
-	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+	cores, err := Confine(2, processes...)
+	if err != nil {
 		return err
-	}
-	var cores []string
-	for i := 0; len(cores) < min(2, allowed.Count()); i++ {
-		if allowed.IsSet(i) {
-			cores = append(cores, fmt.Sprint(i))
-		}
-	}
-	for _, p := range processes {
-		if err := p.confine(strings.Join(cores, ",")); err != nil {
-			return err
-		}
 	}
 	for range cores {
 		// The loop ends with the checker too, however that ends.
@@ -38,6 +27,26 @@ func Starve(ctx context.Context, processes ...*Process) error {
 		go hog.Wait()
 	}
 	return nil
+}
+
+// Confine keeps running processes to the first few cores, until they end, and names those.
+func Confine(count int, processes ...*Process) ([]string, error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, err
+	}
+	var cores []string
+	for i := 0; len(cores) < min(count, allowed.Count()); i++ {
+		if allowed.IsSet(i) {
+			cores = append(cores, fmt.Sprint(i))
+		}
+	}
+	for _, p := range processes {
+		if err := p.confine(strings.Join(cores, ",")); err != nil {
+			return nil, err
+		}
+	}
+	return cores, nil
 }
 
 func (p *Process) confine(cores string) error {
