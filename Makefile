@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm demo test check check-importer check-large check-damage check-bugs thorough fuzz mutate chromium lint clean
+.PHONY: build wasm demo test check check-importer check-large check-damage check-worlds check-bugs thorough fuzz mutate chromium lint clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -38,9 +38,13 @@ mutate:
 # The long runs of the checker: see docs/promises.md.
 SEED ?= 1
 ROUNDS ?= 7
-check: check-importer check-large check-damage
+check: check-importer check-large check-damage check-worlds
 	go run ./test/checker build
 	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s --revoke-every 20s --calm 5m
+
+# The planner in simulated clusters, of which make test takes the first 32.
+check-worlds:
+	go test -timeout 2h ./internal/scheduler/plan -run TestWorlds -worlds 1000
 
 # Flipped bits, and files cut or deleted, anywhere in a store's folder.
 check-damage:

@@ -58,6 +58,7 @@ func (p *Planner) Answered(now time.Time, a *Attempt, answer *dispute.Answer) {
 	p.measure(a)
 	a.prover.Commend()
 	p.cancelAll(t)
+	t.keepers = nil
 	if t.Kind == shape.Slice {
 		p.noteRecomputed(a, answer.Recomputed)
 		if !answer.Unchecked {
@@ -79,7 +80,7 @@ func (p *Planner) Answered(now time.Time, a *Attempt, answer *dispute.Answer) {
 // measure learns from a task's first good answer, and from the attempts that it overtook.
 func (p *Planner) measure(a *Attempt) {
 	costs := &a.task.batch.version.costs
-	for _, loser := range a.task.attempts {
+	for _, loser := range slices.Clone(a.task.attempts) {
 		if loser.job.Late && loser.delivered.IsZero() && loser.started.Before(a.started) {
 			p.overtake(loser)
 		}

@@ -40,7 +40,7 @@ const maxHolders = 3
 
 func (p *Planner) assign(t *task, prover *fleet.Prover) {
 	p.serial++
-	b, kept := t.batch, t.keeper == prover
+	b, kept := t.batch, slices.Contains(t.keepers, prover)
 	a := &Attempt{
 		ID: p.serial, Batch: b.Batch, Task: t.Task, Memory: t.memory, Resume: kept,
 		task: t, prover: prover, job: fleet.Job{ID: p.serial, Memory: t.memory}, started: p.now, atypical: kept,
@@ -60,7 +60,10 @@ func (p *Planner) assign(t *task, prover *fleet.Prover) {
 		t.turns = map[*fleet.Prover]int{}
 	}
 	t.turns[prover]++
-	t.keeper, t.attempts, p.attempts[a.ID] = nil, append(t.attempts, a), a
+	t.attempts, p.attempts[a.ID], t.keepers = append(t.attempts, a), a, remove(t.keepers, prover)
+	if !kept {
+		t.keepers = nil
+	}
 	prover.Start(p.now, &a.job)
 	p.wake(prover)
 }

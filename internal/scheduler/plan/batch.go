@@ -51,7 +51,8 @@ type batch struct {
 	// capacity is that of the provers that it fits. As of the last tick they need left seconds
 	// for it, and before seconds for the more urgent batches.
 	capacity, left, before float64
-	work                   float64 // that was left then
+	// work is what was left then, and part the same as a part of the whole.
+	work, part float64
 }
 
 type task struct {
@@ -70,9 +71,9 @@ type tries struct {
 	copies   int
 	// abandoned is the last attempt whose prover vanished. It may yet answer.
 	abandoned *Attempt
-	// keeper is a prover that reports a result from the previous term. Such reports are ignored
-	// once the task has been assigned, or a prover could get to check its own work.
-	keeper *fleet.Prover
+	// keepers are the provers that report a result from the previous term, and have yet to be asked for it.
+	// Such reports are ignored once the task has been assigned, or a prover could get to check its own work.
+	keepers []*fleet.Prover
 	// turns counts how often each prover has been given the task.
 	turns    map[*fleet.Prover]int
 	failures int
@@ -102,7 +103,7 @@ func (p *Planner) openBatch(v *version, c *shape.Class, members *queue.Group) *b
 	b := &batch{
 		// A trial leaves a row free, so that padding is tried too.
 		Batch:   &Batch{ID: id, Model: v.model, Rows: c.Rows, Slices: c.Cut.Slices, Requests: max(1, c.Rows-1)},
-		version: v, class: c, members: members, oldest: p.now, closed: p.now,
+		version: v, class: c, members: members, oldest: p.now, closed: p.now, part: 1,
 	}
 	if members != nil {
 		b.Members, b.Requests, b.oldest = members.Keys, len(members.Keys), members.Oldest
@@ -119,7 +120,7 @@ func (p *Planner) openBatch(v *version, c *shape.Class, members *queue.Group) *b
 	}
 	b.runs, b.nodes = b.tasks[:len(b.Chunks)], b.tasks[len(b.Chunks):]
 	b.revise()
-	b.work = p.workLeft(b)
+	b.work, _ = p.workLeft(b)
 	p.batches = append(p.batches, b)
 	slices.SortStableFunc(p.batches, func(a, b *batch) int { return a.oldest.Compare(b.oldest) })
 	return b
@@ -159,9 +160,16 @@ func (b *batch) noteKept(prover *fleet.Prover, kept []Part) {
 		if !b.recovered || part.Batch != b.ID || part.Index < 0 || part.Index >= len(tasks) {
 			continue
 		}
-		if t := tasks[part.Index]; t.keeper == nil && t.turns == nil {
-			t.keeper = prover
+		if t := tasks[part.Index]; t.turns == nil && !slices.Contains(t.keepers, prover) {
+			t.keepers = append(t.keepers, prover)
 		}
+	}
+}
+
+// forgetKept stops believing a prover that has failed to deliver what it said it had kept.
+func (b *batch) forgetKept(prover *fleet.Prover) {
+	for _, t := range b.tasks {
+		t.keepers = remove(t.keepers, prover)
 	}
 }
 

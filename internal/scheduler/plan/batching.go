@@ -17,8 +17,13 @@ import (
 //  3. If it grew any more, it or a batch behind it would be overdue. This keeps the deadline, which
 //     admission alone can't: a request that joins an old batch goes ahead of all younger ones.
 
-// gather is how long a first request waits to see whether it is alone.
-const gather = 20 * time.Millisecond
+const (
+	// gather is how long a first request waits to see whether it is alone. While the provers have other
+	// work it waits up to busyGather, by when the gateways have heard that its batch has room.
+	gather, busyGather = 20 * time.Millisecond, 500 * time.Millisecond
+	// No batch is closed for the sake of a prover that is verySlow times slower than the fastest.
+	verySlow = 8
+)
 
 // A pending batch is a part of a queue, of up to a bulk batch of requests.
 type pending struct {
@@ -65,7 +70,7 @@ func (p *Planner) closeBatches() {
 		for _, next := range list[:frozen] {
 			// A padded batch may have taken this one's requests too.
 			if v := next.version; v.queue.Len() > 0 {
-				p.closeBatch(v, v.menu.Now(capacity.Queue{Length: min(next.length, v.queue.Len()), Flow: v.queue.Flow(p.now)}))
+				p.closeBatch(v, v.menu.Now(p.describeQueue(v)))
 			}
 		}
 	default:
@@ -83,20 +88,31 @@ func (p *Planner) backlogBefore(accepted time.Time) (seconds float64) {
 	return seconds
 }
 
+func (p *Planner) describeQueue(v *version) capacity.Queue {
+	oldest := v.queue.Accepted(0)
+	spent := p.age(oldest) + p.backlogBefore(oldest)
+	return capacity.Queue{
+		Length: v.queue.Len(), Flow: v.queue.Flow(p.now), Haste: max(0, 1-p.outstanding/p.mark(growthMark)),
+		Remaining: p.config.Target.Seconds() - spent,
+	}
+}
+
 // closeForTarget closes at most one batch of each version, for the first two reasons.
 // The first overdue ones wait for nothing but the provers.
 func (p *Planner) closeForTarget(list []pending, overdue int) {
-	haste := max(0, 1-p.outstanding/p.mark(growthMark))
 	// No batch overtakes an older one that is being held back, but to feed an idle prover.
-	p.holding = false
+	holding := false
+	p.awaited = false
 	for i, next := range list {
 		v, waited := next.version, p.now.Sub(next.accepted)
-		if next.first > 0 || waited < gather {
+		if next.first > 0 {
 			continue
 		}
 		backlog := p.backlogBefore(next.accepted)
-		q := capacity.Queue{Length: v.queue.Len(), Flow: v.queue.Flow(p.now), Haste: haste}
-		q.Remaining = (p.config.Target - waited).Seconds() - backlog
+		if waited < min(max(duration(backlog/2), gather), busyGather) {
+			continue
+		}
+		q := p.describeQueue(v)
 		f, wait := v.menu.Choose(q)
 		provers, stores := p.pacer.allows(p.now, p.config.Target)
 		if i < overdue {
@@ -104,20 +120,28 @@ func (p *Planner) closeForTarget(list []pending, overdue int) {
 		} else if wait {
 			continue
 		}
+		// A batch that can grow no more would gain nothing by waiting.
+		if q.Length >= v.menu.Bulk.Rows {
+			provers, stores = true, true
+		}
 		alone := q.Flow == 0 && len(p.batches) == 0 && len(p.storing.waiting) == 0
-		needed := provers && !p.holding && backlog <= f.Tail
-		if !alone && !(stores && (needed || waited >= p.config.Target && p.starving(v))) {
-			p.holding = true
+		needed := provers && !holding && backlog <= f.Tail
+		if !alone && !(stores && (needed || waited >= p.config.Target && p.starving(v, f, provers))) {
+			holding, p.awaited = true, p.awaited || backlog > f.Tail
 			continue
 		}
 		p.closeBatch(v, f)
 	}
 }
 
-// starving reports whether a prover of the version has nothing to do, and would start on a new batch.
-func (p *Planner) starving(v *version) bool {
-	idle := func(prover *fleet.Prover) bool { return prover.Idle() && prover.Responsive(p.now) }
-	return !p.backedUp && len(p.underWay()) == len(p.batches) && slices.ContainsFunc(v.eligible, idle)
+// starving reports whether a prover has nothing to do, and would start on a new batch. If tasks are waiting
+// that it can't take, the batch's fixed cost falls on the others too, and so must be affordable.
+func (p *Planner) starving(v *version, f *capacity.Forecast, affordable bool) bool {
+	idle := func(prover *fleet.Prover) bool {
+		useful := !p.backedUp || affordable && p.meter.Speed(prover.Name)*verySlow >= v.fastest
+		return useful && prover.Idle() && prover.Responsive(p.now) && prover.HasMemory(f.Memory)
+	}
+	return len(p.underWay()) == len(p.batches) && slices.ContainsFunc(v.eligible, idle)
 }
 
 func (p *Planner) closeBatch(v *version, f *capacity.Forecast) {

@@ -15,6 +15,8 @@ const (
 	homeBias = 1.5
 	// turnBits is the power of two by which each turn at a task sets a prover back.
 	turnBits = 4
+	// A task is long if it should take longMark of the deadline.
+	longMark = 0.04
 )
 
 // A round is one pass over the tasks that could start, the most urgent first.
@@ -52,9 +54,9 @@ func (p *Planner) dispatch() {
 		}
 		var fresh []*task
 		for _, t := range ready {
-			switch {
-			case t.keeper != nil && r.isEligible(t.keeper):
-				p.assign(t, t.keeper)
+			switch keeper := slices.IndexFunc(t.keepers, r.isEligible); {
+			case keeper >= 0:
+				p.assign(t, t.keepers[keeper])
 			case t.Kind == shape.Slice && len(t.attempts) == 0:
 				fresh = append(fresh, t)
 			default:
@@ -111,9 +113,10 @@ func (r *round) noteFull() {
 // if that is nearly as good, and reports whether it did.
 func (r *round) place(t *task, onlyHome bool) bool {
 	isCopy := len(t.attempts) > 0
-	// The end of a batch must not wait for the slices of the next to make way.
+	// The end of a batch must not wait for the slices of the next to make way. But it must not
+	// keep an older batch's tasks from ever finding a slot.
 	extra := 0
-	if isCopy || t.Kind == shape.Join || t.Kind == shape.Root {
+	if isCopy || !r.backedUp && (t.Kind == shape.Join || t.Kind == shape.Root) {
 		extra = 1
 	}
 	if len(r.free) == 0 || isCopy && r.copies <= 0 || extra == 0 && r.full {
@@ -162,6 +165,7 @@ func (r *round) choose(t *task, extra int, homes []*fleet.Prover) (best, cramped
 		case best != nil && wait >= bestWait:
 		case t.memory > c.Memory || !c.HasSlot(extra) || r.draining[c.Host]:
 		case !t.suits(r.now, c.Prover) && (choosy || t.answer() != nil):
+		case extra == 0 && r.wouldDelayOthers(t, c.Prover):
 		case t.heldUp(c.speed, fastest, float64(len(c.Jobs())+1)*capacity.LateFactor*work/c.speed):
 		case !c.HasMemory(t.memory):
 			if cramped == nil {
@@ -174,9 +178,25 @@ func (r *round) choose(t *task, extra int, homes []*fleet.Prover) (best, cramped
 	return best, cramped
 }
 
+// wouldDelayOthers reports whether a task should wait for a prover, and not slow what it is doing. A second
+// task fills the first one's gaps, but that matters only once work is piling up. And a long task has few gaps,
+// and should not be made longer still, since it is by its time that a stall is noticed.
+func (r *round) wouldDelayOthers(t *task, prover *fleet.Prover) bool {
+	piling := r.outstanding > min(r.config.Target.Seconds(), r.mark(growthMark))/2
+	others := 0
+	for _, job := range prover.Jobs() {
+		if a := r.attempts[job.ID]; !job.Late && (!piling && t.Kind != shape.Run && a.task.batch != t.batch || r.expected(a) > r.mark(longMark)) {
+			others++
+		}
+	}
+	return others > 0 && 2*others >= prover.AllottedSlots()
+}
+
 // suits reports whether there is no reason to prefer that another prover do the task.
 func (t *task) suits(now time.Time, prover *fleet.Prover) bool {
+	// A batch waits for all but the first attempts at its leaves one after another.
+	critical := !t.Kind.IsLeaf() || t.turns != nil
 	return t.memory <= prover.Memory && t.batch.ledger.Suits(t.Task, prover.Name) &&
-		!(t.Kind == shape.Run && prover.Withholds(now)) &&
+		!(t.Kind == shape.Run && prover.Withholds(now)) && !(critical && prover.Doubtful()) &&
 		!slices.ContainsFunc(t.attempts, func(a *Attempt) bool { return a.prover == prover })
 }

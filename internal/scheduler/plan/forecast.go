@@ -131,10 +131,12 @@ func (b *batch) revise() {
 // work is what the task should take a prover of unit speed, in seconds.
 func (t *task) work() float64 { return t.batch.version.rates.Work(t.Kind, t.load) }
 
-// workLeft is what a batch's tasks still need, less what their attempts should have done by now.
-func (p *Planner) workLeft(b *batch) (total float64) {
+// workLeft is what a batch's tasks still need, less what their attempts should have done by now,
+// and what they needed at first.
+func (p *Planner) workLeft(b *batch) (total, whole float64) {
 	for _, t := range b.tasks {
-		if t.answer() != nil || t.keeper != nil {
+		whole += t.work()
+		if t.answer() != nil || len(t.keepers) > 0 {
 			continue
 		}
 		left := t.work()
@@ -149,7 +151,7 @@ func (p *Planner) workLeft(b *batch) (total float64) {
 		}
 		total += max(left, 0)
 	}
-	return total
+	return total, whole
 }
 
 // measureBacklog returns how many seconds the provers need for the closed batches, and tells
@@ -157,14 +159,15 @@ func (p *Planner) workLeft(b *batch) (total float64) {
 func (p *Planner) measureBacklog() (seconds float64) {
 	done := 0.0
 	for _, b := range p.batches {
-		work := p.workLeft(b)
+		work, whole := p.workLeft(b)
 		b.before, b.left = seconds, 0
 		if b.capacity > 0 {
-			b.left, done = work/b.capacity, done+(b.work-work)/b.capacity
+			// Progress goes by the part that is left, which a new estimate of the whole does not change.
+			b.left, done = work/b.capacity, done+max(0, whole*b.part-work)/b.capacity
 		}
-		b.work, seconds = work, seconds+b.left
+		b.work, b.part, seconds = work, work/whole, seconds+b.left
 	}
 	// A little backlog comes and goes with each batch, and one that waits for the stores is no fault of the provers.
-	p.meter.Tick(p.now, p.outstanding > p.mark(growthMark) && (p.backedUp || p.holding) && len(p.storing.waiting) <= 1, done)
+	p.meter.Tick(p.now, p.outstanding > p.mark(growthMark) && (p.backedUp || p.awaited) && len(p.storing.waiting) <= 1, done)
 	return seconds
 }

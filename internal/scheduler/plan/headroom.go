@@ -72,7 +72,8 @@ func (p *Planner) terms(v *version, bytes float64) admission.Terms {
 	// The heaviest tenant has the same limit on every version. If one with a short tail had a higher limit,
 	// a flood of it would keep the cluster too full for any other.
 	heavy := p.mark(admitMark) - p.allowance
-	light := p.mark(dueMark) - max(t.Opening, t.Price) - steady.Tail
+	// A batch is not opened unless there is time for its rows to be worth its fixed cost.
+	light := p.mark(dueMark) - max(min(2*t.Opening, steady.Busy), t.Price) - steady.Tail
 	// Slack gives way if it would leave no time to fill one batch during the tail of the last.
 	if steady.Latency() <= p.mark(lateMark) {
 		least := min(steady.Latency(), p.mark(lateMark)-steady.Tail) - t.Price

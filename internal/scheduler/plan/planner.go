@@ -29,15 +29,15 @@ const (
 	// Any tenant's request is admitted if it should be done by admitMark even after the batches that
 	// are still open have grown, by growthMark or by a whole batch. A light tenant's is admitted if it
 	// would be done by dueMark were they all to close now.
-	admitMark  = 0.75
+	admitMark  = 0.66
 	growthMark = 0.2
 	// Open batches close once they have grown by minGrowthMark, if they would delay a request past dueMark.
-	dueMark       = 0.78
+	dueMark       = 0.76
 	minGrowthMark = 0.15
 	// A class is used if a request could wait for one of its batches and be done in the next by steadyMark.
 	// If none can, slack gives way up to lateMark.
 	steadyMark = 0.7
-	lateMark   = 0.9
+	lateMark   = 0.86
 	// At failMark a request fails explicitly.
 	failMark = 2
 )
@@ -88,8 +88,8 @@ type Planner struct {
 	outstanding float64
 	// allowance is how much longer than that a request may take, for its batch's tail and for open batches to grow.
 	allowance float64
-	// backedUp says that a task is waiting for a prover, and holding that a batch is due to close and waits for them.
-	backedUp, holding bool
+	// backedUp says that a task is waiting for a prover, and awaited that a batch waits for them before it closes.
+	backedUp, awaited bool
 	// Until waryUntil every forward pass is done twice.
 	waryUntil time.Time
 }
@@ -97,7 +97,7 @@ type Planner struct {
 // New returns a planner with no requests, no provers and no knowledge of models. It starts from
 // what an earlier one measured of the provers, which may be nothing.
 func New(now time.Time, config Config, record capacity.Record) *Planner {
-	config.Target = min(config.Target, duration(admitMark*config.Deadline.Seconds()))
+	config.Target = min(config.Target, duration(dueMark*config.Deadline.Seconds()))
 	return &Planner{
 		config: config, started: now, now: now, meter: capacity.NewMeter(now, record),
 		attempts: map[uint64]*Attempt{}, revisions: map[string]uint64{},

@@ -59,8 +59,11 @@ func (p *Planner) Hear(now time.Time, name string, offer fleet.Offer, kept ...Pa
 		p.refreshed = time.Time{}
 	}
 	prover, joined := p.fleet.Hear(now, name, offer)
-	for _, b := range p.batches {
-		b.noteKept(prover, kept)
+	// A prover finds a new scheduler soon, or counts as dead. Any later claim could only be a way to sit on tasks.
+	if now.Sub(p.started) < fleet.Silence {
+		for _, b := range p.batches {
+			b.noteKept(prover, kept)
+		}
 	}
 	if joined {
 		p.wake(prover)
@@ -80,7 +83,8 @@ func (p *Planner) Leave(now time.Time, name string, session uint64) {
 
 func (p *Planner) lose(prover *fleet.Prover, why string) {
 	attempts := p.ordered(prover)
-	for _, a := range attempts {
+	// Of two attempts at one task, the older is the one that may yet answer.
+	for _, a := range slices.Backward(attempts) {
 		p.abandon(a)
 	}
 	if len(attempts) > 0 {

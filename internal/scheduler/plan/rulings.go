@@ -56,6 +56,11 @@ func (p *Planner) miss(prover *fleet.Prover) {
 	if rest := prover.Miss(p.now); rest > 0 {
 		p.emit(Incident{prover.Name, Rested, fmt.Sprint("for ", rest)})
 		p.refresh()
+		for _, a := range p.ordered(prover) {
+			if v := a.task.batch.version; !v.suspended {
+				p.abandon(a)
+			}
+		}
 	}
 }
 

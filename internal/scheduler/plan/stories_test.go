@@ -32,7 +32,7 @@ func TestStragglerLosesToItsCopy(t *testing.T) {
 	s.accept(1)
 	s.do("run 0", "ends 0", "slice 1", "slice 3", "join 5")
 	slow := s.latest("slice 2")
-	s.wait(2 * time.Second)
+	s.wait(1500 * time.Millisecond)
 	s.expect(len(s.attempts("slice 2")) == 1, "it is not late yet")
 	s.wait(time.Second)
 	s.expect(s.do("slice 2") != slow.prover.Name, "the copy should go to another prover")

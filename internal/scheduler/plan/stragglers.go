@@ -29,7 +29,8 @@ func (p *Planner) markStragglers() {
 func (p *Planner) straggles(a *Attempt) bool {
 	t, left := a.task, p.patience(a)-a.job.Service(p.now)
 	speed := p.meter.Speed(a.prover.Name)
-	if left <= 0 || speed*slowBias >= t.batch.version.fastest {
+	// A copy is left to finish, or copies would go on displacing each other.
+	if left <= 0 || t.copies > 0 || speed*slowBias >= t.batch.version.fastest {
 		return left <= 0
 	}
 	fastest := 0.0
@@ -112,10 +113,18 @@ func (p *Planner) noteCopy(t *task) {
 	}
 }
 
-// overtake notes that a late attempt is given up. Its prover has missed it only if it was slower than usual.
+// overtake notes that a late attempt is given up. Its prover has missed it only if it was much slower than usual.
 func (p *Planner) overtake(a *Attempt) {
-	if a.job.Service(p.now) > p.expected(a) {
+	if a.Resume {
+		for _, b := range p.batches {
+			b.forgetKept(a.prover)
+		}
+	}
+	service, expected := a.job.Service(p.now), p.expected(a)
+	if service > expected {
 		p.meter.Overtaken(&a.task.batch.version.costs, a.timing(p.now))
+	}
+	if service > 2*expected+capacity.LateSlack {
 		p.miss(a.prover)
 	}
 }

@@ -36,7 +36,7 @@ func TestSmallProversBesideALargeOneMakeNothingLate(t *testing.T) {
 	s.steadily(45*time.Second, 100)
 	s.join(separate(4, 1)...)
 	s.steadily(3*time.Second, 0)
-	s.steadily(6*time.Second, 8000)
+	s.steadily(time.Second, 48_000)
 	s.expectOnTime()
 }
 

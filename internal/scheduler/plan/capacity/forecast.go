@@ -8,8 +8,8 @@ import (
 
 const (
 	// An attempt is late once it has taken LateFactor times as long as it should, and LateSlack seconds more.
-	LateFactor = 2
-	LateSlack  = 0.15
+	LateFactor = 1.6
+	LateSlack  = 0.2
 	// messageTime is the seconds that it takes to order a task, beyond what is measured.
 	messageTime = 0.02
 )

@@ -59,6 +59,7 @@ func (c *Costs) Doubt() {
 	for kind := range shape.Kinds {
 		c.Fixed[kind].Variance, c.Rows[kind].Variance = unknownKind, unknownKind
 	}
+	c.Fixed[shape.Run].Variance = unknownVersion
 }
 
 // Uncertainty is about how many times its Work a task may well take. It falls to 1.
@@ -71,6 +72,8 @@ func (c *Costs) Rates() (r Rates) {
 	for kind := range shape.Kinds {
 		r[kind] = shape.Load{Fixed: math.Exp(c.Version.Log + c.Fixed[kind].Log), Rows: math.Exp(c.Version.Log + c.Rows[kind].Log)}
 	}
+	// A run's fixed cost is its messages, whatever the version.
+	r[shape.Run].Fixed = math.Exp(c.Fixed[shape.Run].Log)
 	return r
 }
 
@@ -217,6 +220,9 @@ func (m *Meter) Finished(costs *Costs, t Timing) {
 		{&costs.Version, 1, versionDrift},
 		{&costs.Fixed[t.Kind], fixed, kindDrift},
 		{&costs.Rows[t.Kind], 1 - fixed, kindDrift},
+	}
+	if t.Kind == shape.Run {
+		terms[0].exponent = 1 - fixed
 	}
 	// A trial can't tell a change in the provers from an error in the prediction. If it moved their
 	// factors, that would change the forecast of every other version.

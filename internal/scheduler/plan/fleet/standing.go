@@ -103,6 +103,9 @@ func (s *Standing) Miss(now time.Time) time.Duration {
 	return s.rest.start(now, firstRest)
 }
 
+// Doubtful reports whether the prover has been rested, and has delivered nothing since.
+func (s *Standing) Doubtful() bool { return s.rest.length > 0 }
+
 // NoteVerified notes that the scheduler has verified one of the prover's slices.
 func (s *Standing) NoteVerified() { s.verified++ }
 
