@@ -154,9 +154,6 @@ func (s *Statements) Lists(rows int) []logup.Shape {
 	for _, l := range s.lookups() {
 		lists, limit = append(lists, logup.Shape{Len: s.Tensors[l.index].listLen(rows)}), max(limit, l.limit)
 	}
-	if limit > maxClear {
-		limit *= MaxColumns
-	}
 	return append(lists, logup.Shape{Len: limit, Weighted: true})
 }
 

@@ -22,7 +22,7 @@ func (s *session) members() (row point) {
 		var lists []logup.List
 		for _, m := range s.key.Members {
 			table := p.list(m.Table, shapes[len(lists)])
-			table.Weights = p.listColumn(m.Counts)
+			table.Weights = []logup.Column{p.listColumn(m.Counts)}
 			lists = append(lists, table)
 			for _, tuple := range m.Tuples {
 				lists = append(lists, p.list(tuple, shapes[len(lists)]))

@@ -252,16 +252,17 @@ func (p *prover) setLimbs(h field.Vec) {
 	}
 }
 
-// readLists is the lists of the lookups' indices, and then of the pushforward's limbs.
+// readLists is the lists of the lookups' indices, and then that of the pushforward, if it is committed.
 func (p *prover) readLists(readings []*reading, shapes []logup.Shape) (lists []logup.List) {
 	for i, r := range readings {
 		l := p.list([]ID{r.index}, shapes[i])
 		l.At = p.point(shapes[i].At)
 		lists = append(lists, l)
 	}
-	for _, id := range p.limbs {
-		positions := []logup.Column{logup.Counting(p.firstPosition)}
-		lists = append(lists, logup.List{Len: p.pushforward, Columns: positions, Coefs: []field.Ext{field.ExtOne}, Weights: p.listColumn(id)})
+	if p.limbs != nil {
+		l := p.list(p.limbs, shapes[len(readings)])
+		l.Weights, l.Columns, l.Coefs = l.Columns, []logup.Column{logup.Counting(p.firstPosition)}, l.Coefs[:1]
+		lists = append(lists, l)
 	}
 	return lists
 }

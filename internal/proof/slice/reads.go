@@ -141,7 +141,9 @@ func (s *session) checkPushforward(readings []*reading, shares []wire, h field.V
 		shapes = append(shapes, logup.Shape{Len: s.tensors[r.index].listLen(s.key.Rows), At: at})
 	}
 	sameDepth(shapes, func(logup.Shape) bool { return true })
-	shapes = append(shapes, slices.Repeat([]logup.Shape{{Len: s.pushforward, Weighted: true}}, len(s.limbs))...)
+	if s.limbs != nil {
+		shapes = append(shapes, logup.Shape{Len: s.pushforward, Weighted: true})
+	}
 	s.prove(func(p *prover) { logup.Prove(p.t, p.Values[alpha], p.readLists(readings, shapes)) })
 	results := logup.Verify(s.Verifier, alpha, shapes)
 
@@ -152,11 +154,11 @@ func (s *session) checkPushforward(readings []*reading, shares []wire, h field.V
 		ofIndices = s.MulAdd(shares[i], s.SubMul(results[i].Sum, padding, ofZero), ofIndices)
 	}
 	ofEntries := s.fractions(entries, alpha)
-	for k, id := range s.limbs {
-		r := results[len(readings)+k]
+	if s.limbs != nil {
+		r := results[len(readings)]
 		s.AssertEqual(r.Fingerprint, s.IndexBelow(s.pushforward, r.Point), ErrPositions)
-		s.askList([]ID{id}, r.Point, r.Weight)
-		ofEntries = s.MulAdd(s.Basis(k), r.Sum, ofEntries)
+		s.askList(s.limbs, r.Point, r.Weight)
+		ofEntries = r.Sum
 	}
 	s.AssertEqual(ofIndices, ofEntries, ErrPushforward)
 

@@ -123,7 +123,8 @@ func feedLists(shapes []Feed, feeds []Fed, coefs []field.Ext, counts logup.Colum
 		bytes := logup.List{Len: f.Width * f.Rows, Columns: []logup.Column{feeds[i].Read}, Coefs: coefs[1:2]}
 		lists, address = append(lists, words, bytes), address+words.Len
 	}
-	return append(lists, logup.List{Len: byteValues, Columns: []logup.Column{logup.Counting(0)}, Coefs: coefs[1:2], Weights: counts})
+	bytes, weights := []logup.Column{logup.Counting(0)}, []logup.Column{counts}
+	return append(lists, logup.List{Len: byteValues, Columns: bytes, Coefs: coefs[1:2], Weights: weights})
 }
 
 // proveFeeds ties the feeds' lists, at their points, to the commitments.

@@ -136,7 +136,7 @@ func TestForgedFeeds(t *testing.T) {
 		"counts that were not committed": {carried, honest, func(a *attempt, lists []logup.List) {
 			a.feeds[0].Array = honest.fed(f).Array
 			use(lists, byteList, honest)
-			lists[len(lists)+tableList].Weights = logup.Elems(countBytes(a.feeds))
+			lists[len(lists)+tableList].Weights[0] = logup.Elems(countBytes(a.feeds))
 		}, ErrByte},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -113,7 +113,8 @@ func (key provingKey) reduce(
 		all[i] = slices.Concat(witness[i], key.columns[i])
 		for cell := range table.cells {
 			fingerprint := table.fingerprint(cell)
-			list := logup.List{Len: s.rows()[i], Coefs: coefs[:len(fingerprint)], Weights: logup.Elems(all[i][table.weight(cell)])}
+			weights := []logup.Column{logup.Elems(all[i][table.weight(cell)])}
+			list := logup.List{Len: s.rows()[i], Coefs: coefs[:len(fingerprint)], Weights: weights}
 			for _, column := range fingerprint {
 				list.Columns = append(list.Columns, logup.Elems(all[i][column]))
 			}

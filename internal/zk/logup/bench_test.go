@@ -37,7 +37,7 @@ func BenchmarkLookups(b *testing.B) {
 		{"values", List{Columns: columns(1), Coefs: limbs[:1]}},
 		{"indices", List{Columns: columns(1), Coefs: limbs[:1], At: zktest.Words(1, poly.Vars(n))}},
 		{"triples", List{Columns: columns(3), Coefs: limbs}},
-		{"table", List{Columns: columns(1), Coefs: limbs[:1], Weights: columns(1)[0]}},
+		{"table", List{Columns: columns(1), Coefs: limbs[:1], Weights: columns(1)}},
 	} {
 		b.Run(kind.name, func(b *testing.B) {
 			all := make([]List, lists)

@@ -29,13 +29,13 @@ func newSample(s Shape) sample {
 		weights:      slices.Repeat([]field.Ext{field.ExtOne}, 1<<s.Depth()),
 	}
 	if s.Weighted {
-		x.list.Weights = Elems(w)
+		x.list.Weights = []Column{Elems(w), Elems(a)}
 		clear(x.weights)
 	}
 	for i := range s.Len {
 		x.fingerprints[i] = coefs[0].Scale(a[i]).Add(coefs[1].Scale(b[i]))
 		if s.Weighted {
-			x.weights[i] = field.Lift(w[i])
+			x.weights[i] = field.Ext{w[i], a[i]}
 		}
 	}
 	return x
@@ -207,7 +207,7 @@ func TestTrap6CountsCannotWrap(t *testing.T) {
 func TestTrap6PaddingIsNoRow(t *testing.T) {
 	column, counts := append(zktest.Elems(1, 3), 0), zktest.Elems(2, 4)
 	p := transcript.NewProver()
-	point := Prove(p, alpha, []List{{Len: 4, Columns: []Column{Elems(column)}, Coefs: []field.Ext{field.ExtOne}, Weights: Elems(counts)}})[0]
+	point := Prove(p, alpha, []List{{Len: 4, Columns: []Column{Elems(column)}, Coefs: []field.Ext{field.ExtOne}, Weights: []Column{Elems(counts)}}})[0]
 	committed := zktest.Extension(point, func(i int) field.Ext { return field.Lift(column[i]) })
 	for rows, want := range map[int]bool{4: true, 3: false} {
 		left := zktest.Values(t, p.Proof, func(m *machine.Machine) []machine.Wire {
