@@ -137,7 +137,8 @@ func (t *Tree) check(features, outputs int) error {
 	}
 	depths := make([]int, 2*leaves-1) // of the leaves from the last, and then of the splits
 	for i, s := range t.Splits {
-		if s.Feature < 0 || s.Feature >= features || !slices.IsSorted(s.Set) || len(slices.Compact(slices.Clone(s.Set))) < len(s.Set) {
+		ascends := slices.IsSorted(s.Set) && len(slices.Compact(slices.Clone(s.Set))) == len(s.Set)
+		if s.Feature < 0 || s.Feature >= features || !ascends {
 			return errors.New("a split has no such feature, or its edges don't ascend")
 		}
 		if slices.ContainsFunc(s.Set.Finite(), func(edge int32) bool { return edge < 0 || edge > MaxTableRows }) {

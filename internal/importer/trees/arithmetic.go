@@ -145,7 +145,7 @@ func broadcastDims(a, b []int) ([]int, bool) {
 }
 
 func (im *importer) equal(_ *onnx.Node, in []*value) (*value, error) {
-	if in[0].typ == onnx.String {
+	if in[0].typ == onnx.String && in[1].typ == onnx.String {
 		texts0, inputs0 := im.textsIn(in[0].at)
 		texts1, inputs1 := im.textsIn(in[1].at)
 		if len(inputs0) > 0 && len(inputs1) > 0 {

@@ -2,6 +2,8 @@ package trees_test
 
 import (
 	"cmp"
+	"flag"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/importer/trees"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/model/programs"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -82,7 +85,8 @@ func TestATreeThatONNXRuntimeMisreadsIsRefused(t *testing.T) {
 		"nodes_modes":      []string{"BRANCH_EQ", "LEAF", "BRANCH_EQ", "LEAF", "LEAF"},
 		"nodes_featureids": []int{0, 0, 0, 0, 0}, "nodes_values": []float32{1, 0, 2, 0, 0},
 		"nodes_truenodeids": []int{1, 0, 3, 0, 0}, "nodes_falsenodeids": []int{2, 0, 4, 0, 0},
-		"target_treeids": []int{0, 0, 0}, "target_nodeids": []int{1, 3, 4}, "target_ids": []int{0, 1, 0}, "target_weights": []float32{1, 1, 0},
+		"target_treeids": []int{0, 0, 0}, "target_nodeids": []int{1, 3, 4},
+		"target_ids": []int{0, 1, 0}, "target_weights": []float32{1, 1, 0},
 	}
 	_, err := importGraph(g)
 	if err == nil || !strings.Contains(err.Error(), "would take for one") {
@@ -110,3 +114,35 @@ func TestASmallFileCannotAskForAHugeTree(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A node's signature is checked only after the node has been evaluated, so each operator must stand any inputs.
+func TestNodesStandAnyInputs(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/*.onnx")
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".onnx")
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(1, 2))
+			for range *rewirings {
+				g := graphOf(t, name)
+				at := r.IntN(len(g.Nodes))
+				var earlier []string
+				for _, v := range g.Inputs {
+					earlier = append(earlier, v.Name)
+				}
+				for _, constant := range g.Initializers {
+					earlier = append(earlier, constant.Name)
+				}
+				for _, n := range g.Nodes[:at] {
+					earlier = append(earlier, n.Out[0])
+				}
+				g.Nodes[at].In[r.IntN(len(g.Nodes[at].In))] = earlier[r.IntN(len(earlier))]
+				if m, err := importGraph(g); err == nil {
+					must(t, m.CheckRanges(programs.Inputs(m, 4, 1)))
+				}
+			}
+		})
+	}
+}
+
+var rewirings = flag.Int("rewirings", 20, "how often to give some node of each file another input")

@@ -58,7 +58,7 @@ func (im *importer) classifier(n *onnx.Node, in []*value) ([]*value, error) {
 }
 
 func (e *ensemble) scoresOneClass() bool {
-	return len(e.weights) > 0 && !slices.ContainsFunc(e.weights, func(w weight) bool { return w.target != e.weights[0].target })
+	return len(slices.Compact(each(e.weights, func(w weight) int { return w.target }))) == 1
 }
 
 // amongMany chooses the class with the greatest score. Without base values, a class needs some leaf's weight to be chosen.

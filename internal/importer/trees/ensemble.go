@@ -1,6 +1,7 @@
 package trees
 
-// This file is ONNX's three operators for trees. Where the standard is vague, as for two classes, it does what ONNX Runtime does.
+// This file is ONNX's three operators for trees. Where the standard is vague, as for two classes,
+// it does what ONNX Runtime does.
 
 import (
 	"cmp"
@@ -65,7 +66,8 @@ func haveLength(n int, lengths ...int) bool {
 func (im *importer) readEnsemble(n *onnx.Node, x *value, kind string) (*ensemble, error) {
 	n.Ignore("nodes_hitrates", "nodes_hitrates_as_tensor")
 	treeIDs, nodeIDs, columns := ints(n, "nodes_treeids"), ints(n, "nodes_nodeids"), ints(n, "nodes_featureids")
-	yes, no, missing := ints(n, "nodes_truenodeids"), ints(n, "nodes_falsenodeids"), ints(n, "nodes_missing_value_tracks_true")
+	yes, no := ints(n, "nodes_truenodeids"), ints(n, "nodes_falsenodeids")
+	missing := ints(n, "nodes_missing_value_tracks_true")
 	modes := onnx.Attribute(n, "nodes_modes", []string(nil))
 	leafTrees, leafNodes, targets := ints(n, kind+"_treeids"), ints(n, kind+"_nodeids"), ints(n, kind+"_ids")
 	thresholds, err1 := im.reals(n, "nodes_values", x)
@@ -74,15 +76,17 @@ func (im *importer) readEnsemble(n *onnx.Node, x *value, kind string) (*ensemble
 	if err := cmp.Or(err1, err2, err3); err != nil {
 		return nil, err
 	}
-	if !haveLength(len(modes), len(treeIDs), len(nodeIDs), len(columns), len(yes), len(no), len(thresholds)) || len(modes) == 0 ||
-		!haveLength(len(weights), len(leafTrees), len(leafNodes), len(targets)) || len(missing) != 0 && len(missing) != len(modes) {
+	if !haveLength(len(modes), len(treeIDs), len(nodeIDs), len(columns), len(yes), len(no), len(thresholds)) ||
+		!haveLength(len(weights), len(leafTrees), len(leafNodes), len(targets)) ||
+		len(modes) == 0 || len(missing) != 0 && len(missing) != len(modes) {
 		return nil, errLengths
 	}
 
 	e, places, begun := &ensemble{base: base}, map[[2]int]int{}, map[int]bool{}
 	for i, tree := range treeIDs {
 		isRoot := i == 0 || tree != treeIDs[i-1]
-		if places[[2]int{tree, nodeIDs[i]}] > 0 || isRoot && begun[tree] || min(tree, nodeIDs[i]) < 0 || max(tree, nodeIDs[i]) >= math.MaxInt32 {
+		inRange := min(tree, nodeIDs[i]) >= 0 && max(tree, nodeIDs[i]) < math.MaxInt32
+		if !inRange || places[[2]int{tree, nodeIDs[i]}] > 0 || isRoot && begun[tree] {
 			return nil, errors.New("it lists a node twice or with a number out of range, or the nodes of a tree apart")
 		}
 		if isRoot {
@@ -148,6 +152,7 @@ func (im *importer) regressor(n *onnx.Node, in []*value) (*value, error) {
 }
 
 func (im *importer) regress(e *ensemble, x *value, typ onnx.Type, targets int, aggregate, transform string) (*value, error) {
+	isOddLeaf := func(n listedNode) bool { return n.mode == isLeaf && len(n.weights) != 1 }
 	rows, err := rowsOf(x)
 	switch {
 	case err != nil:
@@ -156,7 +161,7 @@ func (im *importer) regress(e *ensemble, x *value, typ onnx.Type, targets int, a
 		return nil, errors.New("it needs a number of targets, and a base value for each or for none")
 	case aggregate != "SUM" && aggregate != "AVERAGE":
 		return nil, fmt.Errorf("it takes the %.20q of its trees, and only their sum or their average can be proved", aggregate)
-	case targets == 1 && slices.ContainsFunc(e.nodes, func(n listedNode) bool { return n.mode == isLeaf && len(n.weights) != 1 }):
+	case targets == 1 && slices.ContainsFunc(e.nodes, isOddLeaf):
 		return nil, errors.New("with one target each leaf needs exactly one weight, or ONNX Runtime would give it another value")
 	case targets == 1 && slices.Contains(transforms[:4], transform):
 		transform = "NONE" // ONNX Runtime ignores it
@@ -200,9 +205,11 @@ func (im *importer) treeEnsemble(n *onnx.Node, in []*value) (*value, error) {
 		return im.numbersOf(t)
 	}
 	modes, thresholds := numbers("nodes_modes", onnx.Uint8), numbers("nodes_splits", x.typ)
-	members, weights, targets := numbers("membership_values", x.typ), numbers("leaf_weights", x.typ), ints(n, "leaf_targetids")
+	members := numbers("membership_values", x.typ)
+	weights, targets := numbers("leaf_weights", x.typ), ints(n, "leaf_targetids")
 	columns, missing := ints(n, "nodes_featureids"), ints(n, "nodes_missing_value_tracks_true")
-	yes, no, yesLeaf, noLeaf := ints(n, "nodes_truenodeids"), ints(n, "nodes_falsenodeids"), ints(n, "nodes_trueleafs"), ints(n, "nodes_falseleafs")
+	yes, no := ints(n, "nodes_truenodeids"), ints(n, "nodes_falsenodeids")
+	yesLeaf, noLeaf := ints(n, "nodes_trueleafs"), ints(n, "nodes_falseleafs")
 	aggregate, transform := onnx.Attribute(n, "aggregate_function", 1), onnx.Attribute(n, "post_transform", 0)
 	switch {
 	case !typesFit || uint(aggregate) >= uint(len(aggregates)) || uint(transform) >= uint(len(transforms)):
@@ -223,7 +230,8 @@ func (im *importer) treeEnsemble(n *onnx.Node, in []*value) (*value, error) {
 	}
 	e := &ensemble{roots: each(ints(n, "tree_roots"), func(root int) int { return place(root, 0) })}
 	for i, m := range modes {
-		node := listedNode{mode: mode(m), column: columns[i], values: thresholds[i:][:1], missing: len(missing) > 0 && missing[i] == 1}
+		node := listedNode{mode: mode(m), column: columns[i], values: thresholds[i:][:1]}
+		node.missing = len(missing) > 0 && missing[i] == 1
 		node.yes, node.no = place(yes[i], yesLeaf[i]), place(no[i], noLeaf[i])
 		end := slices.IndexFunc(members, math.IsNaN)
 		if node.mode > member || node.mode == member && end < 1 {

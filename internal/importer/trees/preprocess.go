@@ -184,7 +184,8 @@ func (im *importer) oneHotEncoder(n *onnx.Node, in []*value) (*value, error) {
 
 // swapLabels maps strings to integers, or those integers to the strings.
 func (im *importer) swapLabels(n *onnx.Node, x *value, texts, integers []float64) (*value, error) {
-	noText, noInteger := im.number(onnx.Attribute(n, "default_string", "_Unused")), onnx.Attribute(n, "default_int64", int64(-1))
+	noText := im.number(onnx.Attribute(n, "default_string", "_Unused"))
+	noInteger := onnx.Attribute(n, "default_int64", int64(-1))
 	if x.typ == onnx.String {
 		return im.lookUp(x, onnx.Int64, texts, integers, float64(noInteger))
 	}

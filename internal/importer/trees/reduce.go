@@ -12,8 +12,10 @@ import (
 )
 
 var reductions = map[string]operator{
-	"ReduceSum":  reduction(stage("Sum")),
-	"ReduceMean": reduction(func(c calculator, x ...*scalar) *scalar { return c.with("Div", c.do("Sum", x...), float64(len(x))) }),
+	"ReduceSum": reduction(stage("Sum")),
+	"ReduceMean": reduction(func(c calculator, x ...*scalar) *scalar {
+		return c.with("Div", c.do("Sum", x...), float64(len(x)))
+	}),
 	"ReduceMax":  reduction(func(c calculator, x ...*scalar) *scalar { return c.fold("Max", x) }),
 	"ReduceMin":  reduction(func(c calculator, x ...*scalar) *scalar { return c.fold("Min", x) }),
 	"ReduceProd": reduction(func(c calculator, x ...*scalar) *scalar { return c.chain("Mul", x) }),
@@ -142,7 +144,8 @@ func (im *importer) lpNormalization(n *onnx.Node, in []*value) (*value, error) {
 func (im *importer) matMul(_ *onnx.Node, in []*value) (*value, error) {
 	x, w := in[0], in[1]
 	switch {
-	case len(x.dims) != 2 || len(w.dims) != 2 || x.dims[1] != w.dims[0] || len(w.at) == 0 || checkNumeric(x.typ) != nil || !x.typ.IsFloat():
+	case len(x.dims) != 2 || len(w.dims) != 2 || x.dims[1] != w.dims[0] || len(w.at) == 0,
+		checkNumeric(x.typ) != nil || !x.typ.IsFloat():
 		return nil, errors.New("only a product of two matrices of floats is supported")
 	case slices.ContainsFunc(slices.Concat(x.at, w.at), func(s *scalar) bool { return s.reads&fromLeaves != 0 && !s.linear }):
 		return nil, errWeights

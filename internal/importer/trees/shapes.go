@@ -76,7 +76,7 @@ func listOf(n *onnx.Node, name string, in []*value, i int) ([]int, error) {
 
 func axesOf(n *onnx.Node, in []*value, i int) ([]int, error) { return listOf(n, "axes", in, i) }
 
-// maxRank bounds the axes of a shape that a node is given.
+// maxRank bounds the axes of a value.
 const maxRank = 16
 
 func shapeOf(v *value) ([]int, error) {
@@ -131,7 +131,9 @@ func (im *importer) shape(n *onnx.Node, in []*value) (*value, error) {
 		return min(max(i, 0), len(dims))
 	}
 	start, end := clamp(onnx.Attribute(n, "start", 0)), clamp(onnx.Attribute(n, "end", len(dims)))
-	return im.build(onnx.Int64, []int{max(end-start, 0)}, func(i int) *scalar { return im.constant(float64(dims[start+i])) }), nil
+	return im.build(onnx.Int64, []int{max(end-start, 0)}, func(i int) *scalar {
+		return im.constant(float64(dims[start+i]))
+	}), nil
 }
 
 func (im *importer) constantOfShape(n *onnx.Node, in []*value) (*value, error) {
@@ -238,7 +240,7 @@ func (im *importer) slice(n *onnx.Node, in []*value) (*value, error) {
 		steps = slices.Repeat([]int{1}, len(starts))
 	}
 	axes, ok := resolveAll(axes, len(x.dims))
-	if !ok || !haveLength(len(axes), len(starts), len(ends), len(steps)) || slices.ContainsFunc(steps, func(step int) bool { return step < 1 }) {
+	if !ok || !haveLength(len(axes), len(starts), len(ends), len(steps)) || slices.Min(append(steps, 1)) < 1 {
 		return nil, errors.New("it needs a start, an end and a positive step for each of some axes")
 	}
 	for i, axis := range axes {
@@ -286,7 +288,8 @@ func (im *importer) join(parts []*value, axis int) (*value, error) {
 	}
 	dims[axis] = 0
 	for _, part := range parts {
-		if len(part.dims) != len(dims) || !slices.Equal(part.dims[:axis], dims[:axis]) || !slices.Equal(part.dims[axis+1:], dims[axis+1:]) {
+		if len(part.dims) != len(dims) || !slices.Equal(part.dims[:axis], dims[:axis]) ||
+			!slices.Equal(part.dims[axis+1:], dims[axis+1:]) {
 			return nil, errors.New("its inputs' shapes don't fit together")
 		}
 		dims[axis] += part.dims[axis]

@@ -46,7 +46,8 @@ func (p *sums) replace(results []*scalar) []*scalar {
 	return each(results, func(s *scalar) *scalar { return p.replaced[s] })
 }
 
-// exactly is replace for an integer. One tree's label may be too large for fixed point, so its place among the labels is proved.
+// exactly is replace for an integer. One tree's label may be too large for fixed point,
+// so its place among the labels is proved.
 func (p *sums) exactly(s *scalar) *scalar {
 	if s.choice == nil {
 		return p.replace([]*scalar{s})[0]
@@ -160,7 +161,8 @@ func (f *fixedSums) emit(b *model.Builder, x *features) (model.TensorID, []recei
 	forest, constants := b.Forest(x.ranks, shape[0], trees), b.Constant(tensor.Ints(shape, f.constants))
 	// The units were chosen so that the largest leaves of all trees, and the constant, come to at most maxSum.
 	// The true range would do as well, but the card would then show it.
-	total := b.BoundedSum(tensor.Range{Lo: -maxSum, Hi: maxSum}, shape, tensor.Times(1, b.Whole(forest)), tensor.Times(1, b.Whole(constants)))
+	bound := tensor.Range{Lo: -maxSum, Hi: maxSum}
+	total := b.BoundedSum(bound, shape, tensor.Times(1, b.Whole(forest)), tensor.Times(1, b.Whole(constants)))
 	b.Name = "sums"
 	codes, stages := b.Write(total)
 	return codes, append(stages, receipt.Stage{Op: "Mul", Values: f.units, Double: true})

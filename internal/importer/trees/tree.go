@@ -104,9 +104,10 @@ func (g *grower) simplify(at, depth int) (int, error) {
 // that if their subtrees look alike, but looks at neither missing values, nor targets, nor any weight but a leaf's first.
 func (g *grower) isMisread(at int) bool {
 	n := g.listed[at]
-	look := fmt.Sprint("leaf", each(n.weights[:min(1, len(n.weights))], func(w weight) float64 { return w.value + 0 }))
+	unsigned := func(v float64) float64 { return v + 0 } // so that -0 prints as 0
+	look := fmt.Sprint("leaf", each(n.weights[:min(1, len(n.weights))], func(w weight) float64 { return unsigned(w.value) }))
 	if n.mode != isLeaf {
-		look = fmt.Sprint("split", n.mode, n.column, each(n.values, func(v float64) float64 { return v + 0 }), g.looks[n.yes], g.looks[n.no])
+		look = fmt.Sprint("split", n.mode, n.column, each(n.values, unsigned), g.looks[n.yes], g.looks[n.no])
 	}
 	if g.shapes[look] == 0 {
 		g.shapes[look] = at + 1
@@ -225,7 +226,7 @@ func (im *importer) scores(nodes []listedNode, roots []int, targets int, feature
 		}
 	}
 	if len(roots) > 0 && nodes[roots[0]].mode == isLeaf && (g.dropsNodes || slices.Contains(g.same, 0)) {
-		return nil, errors.New("its first tree is one leaf, to which ONNX Runtime would add the weights of the nodes that it doesn't use")
+		return nil, errors.New("its first tree is one leaf, to which ONNX Runtime would add the weights of unused nodes")
 	}
 	return scores, nil
 }

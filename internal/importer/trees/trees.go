@@ -90,7 +90,8 @@ func Import(g *onnx.Graph, refuse func(*onnx.Node, error)) (m *model.Model, err 
 			panic(r)
 		}
 	}()
-	im := &importer{algebra: algebra{made: map[[32]byte]*scalar{}}, values: map[string]*value{}, numbers: map[string]float64{}}
+	im := &importer{values: map[string]*value{}, numbers: map[string]float64{}}
+	im.made = map[[32]byte]*scalar{}
 	im.inference, err = onnx.NewInference(withoutFinalShapes(g))
 	if err != nil {
 		return nil, err
@@ -188,7 +189,7 @@ func (im *importer) evaluate(n *onnx.Node) error {
 
 // build returns the value whose i-th element is at(i).
 func (im *importer) build(typ onnx.Type, dims []int, at func(i int) *scalar) *value {
-	if onnx.Count(dims) > maxElements {
+	if onnx.Count(dims) > maxElements || len(dims) > maxRank {
 		panic(errTooLarge)
 	}
 	v := &value{typ, append([]int{}, dims...), make([]*scalar, onnx.Count(dims))}

@@ -68,7 +68,8 @@ func listLeaves(f *model.Forest, features *model.Tensor, outputs int) (*leafTabl
 	}
 	conditions := tensor.Shape{f.Depth, trees, f.Leaves}
 	return &leafTables{
-		values: tensor.Ints(tensor.Shape{f.Width, trees, f.Leaves}, values), targets: narrowest(tensor.Shape{outputs, f.Width, trees}, targets),
+		values:  tensor.Ints(tensor.Shape{f.Width, trees, f.Leaves}, values),
+		targets: narrowest(tensor.Shape{outputs, f.Width, trees}, targets),
 		numbers: narrowest(conditions, numbers), offsets: tensor.Ints(conditions, offsets), tape: tape,
 	}, nil
 }

@@ -50,7 +50,7 @@ class Graph:
 
     def column(self):
         """Returns a column of floats."""
-        r, kind = self.r, self.r.randrange(6)
+        r, kind = self.r, self.r.randrange(7)
         if kind == 0:
             words = r.sample(WORDS, 3)
             encoded = self.node("OneHotEncoder", self.input(TensorProto.STRING, 1), domain=ML, cats_strings=words, zeros=r.randrange(2))
@@ -61,6 +61,9 @@ class Graph:
             values = [r.choice(THRESHOLDS) * 1.0 for _ in range(3)]
             keys = r.sample([0.0, 1.0, 0.1, 5.0, math.nan], 3)
             return self.node("LabelEncoder", self.input(FLOAT, 1), domain=ML, keys_floats=keys, values_floats=values, default_float=values[0])
+        elif kind == 4:
+            other = self.constant([r.choice(WORDS)], object) if r.random() < 0.9 else self.constant([40])
+            x = self.node("Equal", self.input(TensorProto.STRING, 1), other)
         elif kind == 3:
             x = self.node("Cast", self.input(r.choice([FLOAT, INT64, DOUBLE]), 1), to=r.choice([INT32, INT64, TensorProto.BOOL]))
         else:
@@ -185,7 +188,7 @@ class Graph:
         outputs = [helper.make_tensor_value_info(name, kind, None) for name, kind in self.outputs().items()]
         if self.r.random() < 1 / 3:
             self.damage()
-        opsets = [helper.make_opsetid("", 17), helper.make_opsetid(ML, self.opset)]
+        opsets = [helper.make_opsetid("", 19), helper.make_opsetid(ML, self.opset)]
         return helper.make_model(helper.make_graph(self.nodes, "odd", self.inputs, outputs, self.constants), opset_imports=opsets, ir_version=10)
 
 
