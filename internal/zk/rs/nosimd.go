@@ -4,6 +4,6 @@ package rs
 
 import "github.com/sliceproof/sliceproof/internal/zk/field"
 
-func evaluateVector(_, _ []field.Elem, _ int, _ []field.Elem) bool { return false }
+func evaluateVector(_, _ []field.Elem, _ int, _ *table) bool { return false }
 
-func splitVector(_, _ []field.Elem, _, _ int, _ []field.Elem) bool { return false }
+func splitVector(_, _ []field.Elem, _, _ int, _ *table) bool { return false }

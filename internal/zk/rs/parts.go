@@ -37,7 +37,7 @@ type pruner struct {
 	dst      []field.Elem
 	parts    []int
 	size     int
-	twiddles []field.Elem
+	twiddles *table
 }
 
 // wants says whether the i-th of the parts starts before end.
@@ -63,7 +63,7 @@ func (e *pruner) evaluate(values, f []field.Elem, block int) {
 	if !splitVector(values, f, ways, block, e.twiddles) {
 		copy(values, f)
 		ways = 2
-		splitPlain(values, e.twiddles[block])
+		splitPlain(values, e.twiddles.words[block])
 	}
 	for i := range ways {
 		if part := values[i*n/ways:][:n/ways]; e.wants(0, block*n+(i+1)*len(part)) {

@@ -8,8 +8,6 @@ package rs
 
 import (
 	"math/bits"
-	"sync"
-	"sync/atomic"
 
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
@@ -38,7 +36,7 @@ func EncodeWithTop(codeword, message, top []field.Elem) {
 	twiddles := twiddlesFor(n)
 	for block := range n / k {
 		// On the block's points, X^k is the square of its twiddle.
-		f, power := codeword[block*k:][:k], twiddles[block].Square()
+		f, power := codeword[block*k:][:k], twiddles.words[block].Square()
 		copy(f, message)
 		for i, c := range top {
 			f[i] = f[i].Add(c.Mul(power))
@@ -48,23 +46,23 @@ func EncodeWithTop(codeword, message, top []field.Elem) {
 }
 
 // evaluate sets values, which may be f, to what evaluatePlain makes of f.
-func evaluate(values, f []field.Elem, block int, twiddles []field.Elem) {
+func evaluate(values, f []field.Elem, block int, twiddles *table) {
 	if !evaluateVector(values, f, block, twiddles) {
 		copy(values, f)
 		evaluatePlain(values, block, twiddles)
 	}
 }
 
-// evaluatePlain turns f, a remainder modulo X^len(f) - w², where w is
-// twiddles[block], into its values at the roots of that modulus. One layer of
+// evaluatePlain turns f, a remainder modulo X^len(f) - w², where w is the
+// twiddle of the block, into its values at the roots of that modulus. One layer of
 // butterflies gives the remainders modulo X^half - w and X^half + w, which
 // belong to blocks 2·block and 2·block + 1 of the next layer.
-func evaluatePlain(f []field.Elem, block int, twiddles []field.Elem) {
+func evaluatePlain(f []field.Elem, block int, twiddles *table) {
 	half := len(f) / 2
 	if half == 0 {
 		return
 	}
-	splitPlain(f, twiddles[block])
+	splitPlain(f, twiddles.words[block])
 	if half > 1 {
 		evaluatePlain(f[:half], 2*block, twiddles)
 		evaluatePlain(f[half:], 2*block+1, twiddles)
@@ -78,31 +76,4 @@ func splitPlain(f []field.Elem, w field.Elem) {
 		y := high[i].Mul(w)
 		low[i], high[i] = x.Add(y), x.Sub(y)
 	}
-}
-
-var cache struct {
-	growing  sync.Mutex
-	twiddles atomic.Pointer[[]field.Elem]
-}
-
-// twiddlesFor returns at least the first n/2 of the points ω^bitreverse(2i).
-// They do not depend on n, so one table serves every length and layer.
-func twiddlesFor(n int) []field.Elem {
-	if t := cache.twiddles.Load(); t != nil && len(*t) >= n/2 {
-		return *t
-	}
-	cache.growing.Lock()
-	defer cache.growing.Unlock()
-	if t := cache.twiddles.Load(); t != nil && len(*t) >= n/2 {
-		return *t
-	}
-	t := append(make([]field.Elem, 0, n/2), field.One)
-	for logN := 2; len(t) < n/2; logN++ {
-		root := field.RootOfUnity(logN)
-		for _, w := range t {
-			t = append(t, w.Mul(root))
-		}
-	}
-	cache.twiddles.Store(&t)
-	return t
 }
