@@ -50,7 +50,8 @@ an output that no node reads is no longer checked for trees.
 scored, swaps two of `TreeEnsemble`'s transforms, truncates a feature before it looks in a large set, gives a leaf with no weight its threshold, and hangs on a cycle. One fault was ours: a class without a score
 was ranked last by a huge constant, which became a leaf's value, and took all the fixed point's precision. Of 8,000 random files about 4,500 are now compared, and none differs.
 
-Ties can't be matched. For a forest of n pure trees that split evenly, ONNX Runtime's float32 sum and ours fall on different sides of a half for 244 of the 500 even n up to 1,000.
+Ties can't be matched. For a forest of n pure trees that split evenly, ONNX Runtime's float32 sum passes a half for 206 of the 500 even n up to 1,000, and ours did for 204, mostly others.
+A margin now gives every such tie to the first class, which is scikit-learn's answer.
 
 ## Cost
 

@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/importer/trees"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/model/programs"
+	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -146,3 +147,27 @@ func TestNodesStandAnyInputs(t *testing.T) {
 }
 
 var rewirings = flag.Int("rewirings", 20, "how often to give some node of each file another input")
+
+// That is scikit-learn's answer. ONNX Runtime's depends on how its float32 sum happens to round.
+func TestAnEvenVoteGoesToTheFirstClass(t *testing.T) {
+	for _, n := range []int{2, 20, 100, 150, 200, 1000} {
+		for votes, want := range map[int]float64{n / 2: 0, n/2 + 1: 1} {
+			g, zeros, weights := graphOf(t, "forest_binary"), make([]int, n), make([]float32, n)
+			for i := range votes {
+				weights[i] = 1 / float32(n)
+			}
+			g.Nodes[0].Attributes = map[string]any{
+				"nodes_treeids": tensor.Count(0, n), "nodes_nodeids": zeros, "nodes_featureids": zeros,
+				"nodes_modes": slices.Repeat([]string{"LEAF"}, n), "nodes_values": make([]float32, n),
+				"nodes_truenodeids": zeros, "nodes_falsenodeids": zeros, "classlabels_int64s": []int64{0, 1},
+				"class_treeids": tensor.Count(0, n), "class_nodeids": zeros, "class_ids": zeros, "class_weights": weights,
+			}
+			m, err := importGraph(g)
+			must(t, err)
+			label := (&receipt.Card{Outputs: m.Outputs}).Dequantize(m.Run(programs.Inputs(m, 1, 0))[0])[0].Data[0]
+			if label != want {
+				t.Errorf("%d votes of %d gave the class %v", votes, n, label)
+			}
+		}
+	}
+}

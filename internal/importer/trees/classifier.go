@@ -103,7 +103,8 @@ func (im *importer) betweenTwo(e *ensemble, scores []score, transform string) (c
 	}
 	isProbability := e.scoresOneClass() && !slices.ContainsFunc(e.weights, func(w weight) bool { return w.value < 0 })
 	if isProbability {
-		threshold = 0.5
+		// The margin is for the roundings of a forest's votes, so that an even split always gives the first class.
+		threshold = 0.5 + float64(len(e.roots)+16)/(1<<28)
 	}
 	if len(scores[1].parts) == 0 && len(e.base) < 2 { // The one score is the second class's.
 		first, second = c.negate(deciding), deciding
