@@ -148,6 +148,7 @@ func (u *users) pythonClient(t *testing.T) {
 		{"-m", "mypy", "--strict", filepath.Join(source, "src")},
 		{"-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation", "--target", "site", source},
 		{filepath.Join(source, "tests/test_client.py"), "cluster", "v2.onnx", u.v2.String(), u.v1.String()},
+		{filepath.Join(source, "tests/test_prepare.py")},
 	} {
 		cmd := exec.CommandContext(t.Context(), python, args...)
 		cmd.Dir, cmd.Env = u.dir, append(os.Environ(), "PYTHONPATH="+u.path("site"), "PYTHONDONTWRITEBYTECODE=1")

@@ -135,8 +135,10 @@ func (im *importer) multiply(n *onnx.Node, left, right value) (*activation, erro
 		vars[f.summed] = summed
 		if i == fixedSide {
 			var w model.TensorID
-			w, weightScales, err = im.weights(f.value, f.kept)
-			term.Factors = slices.Insert(term.Factors, 0, tensor.At(w, min(f.kept, 0), summed))
+			stack := longAxes(f.stack())
+			w, weightScales, err = im.weights(f.value, f.kept, picked(f.dims, stack)...)
+			view := tensor.At(w, slices.Concat([]int{min(f.kept, 0)}, picked(vars, stack), []int{summed})...)
+			term.Factors = slices.Insert(term.Factors, 0, view)
 		} else {
 			var c *codes
 			c, err = im.codes(f.value)
@@ -176,10 +178,7 @@ func (im *importer) productShape(n *onnx.Node, factors [2]factor) (dims []int, r
 		if f.kept >= 0 {
 			resultAxes[i][f.kept], dims = len(dims), append(dims, f.dims[f.kept])
 		}
-		switch {
-		case !isActivation(f.value) && onnx.Count(f.stack()) != 1:
-			return nil, resultAxes, errors.New("its weights are more than one matrix, which is not supported")
-		case isActivation(f.value) && im.batch > 1 && resultAxes[i][0] != 0:
+		if isActivation(f.value) && im.batch > 1 && resultAxes[i][0] != 0 {
 			return nil, resultAxes, errMixesRequests
 		}
 	}
@@ -190,8 +189,9 @@ func (im *importer) productShape(n *onnx.Node, factors [2]factor) (dims []int, r
 }
 
 // weights returns quantized weights, less their zero points, as a matrix with a row for each index of the axis of
-// channels, and their scales. With no such axis, which is -1, there is one row.
-func (im *importer) weights(v value, channels int) (model.TensorID, []float32, error) {
+// channels, and their scales. With no such axis, which is -1, there is one row. A stack of matrices has its axes
+// between the rows and the columns.
+func (im *importer) weights(v value, channels int, stack ...int) (model.TensorID, []float32, error) {
 	values, w, err := im.readWeights(v, channels)
 	if err != nil {
 		return 0, nil, err
@@ -200,7 +200,8 @@ func (im *importer) weights(v value, channels int) (model.TensorID, []float32, e
 	if channels >= 0 {
 		rows = w.Dims[channels]
 	}
-	return im.b.Constant(tensor.Shorts(tensor.Shape{rows, len(values) / rows}, values)), w.grid.scales, nil
+	shape := slices.Concat([]int{rows}, stack, []int{len(values) / rows / onnx.Count(stack)})
+	return im.b.Constant(tensor.Shorts(shape, values)), w.grid.scales, nil
 }
 
 // readWeights returns quantized weights, less their zero points, with the axis of channels moved to the front.

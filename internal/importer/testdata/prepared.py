@@ -18,7 +18,8 @@ from onnxruntime.quantization import CalibrationDataReader, QuantFormat, quantiz
 import reference
 
 sys.path.insert(0, str(Path(__file__).parents[3] / "python/src"))
-from sliceproof._prepare import Preparation, ports, session  # noqa: E402
+from sliceproof._prepare import Preparation, session  # noqa: E402
+from sliceproof._tensors import to_tensors  # noqa: E402
 
 REQUESTS = 8
 # Models that also go through quantize_static. The last has a mask, and is refused.
@@ -54,7 +55,7 @@ def write(path, model, preparation, rows):
     for row in rows:
         feeds = preparation.feeds(row)
         values = reference.trace(model, feeds)
-        answers["Requests"].append({"inputs": ports.to_tensors(feeds)})
+        answers["Requests"].append({"inputs": to_tensors(feeds)})
         answers["Reference"].append([reference.floats(values[y.name]).ravel().tolist() for y in model.graph.output])
         answers["Far"] += far_nodes(model, feeds, values) if row in rows[:2] else []
     path.with_suffix(".json").write_text(json.dumps(answers))

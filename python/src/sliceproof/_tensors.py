@@ -90,3 +90,11 @@ def request(arrays: Arrays, row: int, salt: bytes) -> dict[str, Any]:
 
 def from_tensors(tensors: Sequence[Mapping[str, Any]]) -> Arrays:
     return {t["name"]: np.array(t["data"], _DTYPES[t["datatype"]]).reshape(t["shape"]) for t in tensors}
+
+
+def to_tensors(arrays: Arrays) -> list[dict[str, Any]]:
+    """Returns one request's tensors, whatever their first dimension."""
+    return [
+        {"name": name, "shape": a.shape or [1], "datatype": _DATATYPES[a.dtype.name], "data": _data(a)}
+        for name, a in arrays.items()
+    ]

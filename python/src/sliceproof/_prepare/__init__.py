@@ -4,6 +4,7 @@ convert.py reduces the model to a plain graph, calibrate.py finds that graph's r
 Nothing here is trusted: the result is an ordinary ONNX file, and that file is what is approved and committed to.
 """
 
+import copy
 import json
 import os
 import secrets
@@ -19,10 +20,10 @@ import onnx
 from numpy.typing import ArrayLike
 from onnx import helper, inliner
 
-from .. import _program
-from . import ports, quantized
+from .. import _program, _tensors
+from . import batch, ports, quantized
 from .calibrate import calibrate
-from .convert import Converter
+from .convert import convert
 from .graph import Array, Tensor, Unsupported, ancestors
 from .quantize import Quantizer
 from .report import Accuracy, Report, compare
@@ -44,47 +45,63 @@ class Preparation:
         self.outputs, self.rows = list(model.graph.output), len(self.inputs[0].samples)
         if self.rows < 2 or any(len(x.samples) != self.rows for x in self.inputs):
             raise ValueError("samples must have the same number of rows for each input, and at least two")
-        converter = Converter(model)
-        results = converter.graph(model.graph, {x.declared.name: (x.tensor, x.samples.dtype) for x in self.inputs})
-        if converter.refusals:
-            raise Unsupported("; ".join(dict.fromkeys(converter.refusals)))
-        self.results: list[Tensor] = [result for result, _ in results]
-        self.numeric = [ports.numeric(result) for result in self.results]
-        self.was_quantized = any(node.op_type in quantized.OPERATORS for node in model.graph.node)
+        self.was_quantized = any(
+            node.op_type in quantized.OPERATORS or node.op_type == "QAttention" for node in model.graph.node
+        )
         self.original = _loaded(model)
-        self.batch_axes = ports.batch_axes(self.original, self.inputs, self.results) if self.original else None
+        if any(x.fixed_batch > 1 for x in self.inputs):
+            self.results, self.batch_axes = self._convert_batch(model)
+        else:
+            self.results = _checked(convert(model, {x.value.name: (x.tensor, x.samples.dtype) for x in self.inputs}))
+            self.batch_axes = ports.batch_axes(self.original, self.inputs, self.results)
+        self.numeric = [ports.numeric(result) for result in self.results]
+        if any(x.tensor.integer and np.abs(x.samples.astype(np.float64)).max() > 1 << 24 for x in self.inputs):
+            if any(t.raw and t.op in ("Floor", "Lookup", "Equal") for t in ancestors(self.numeric)):
+                raise Unsupported("it hashes or looks up integers beyond 2^24: do that before sending the request")
+
+    def _convert_batch(self, model: onnx.ModelProto) -> tuple[list[Tensor], list[int | None]]:
+        wholes = [copy.copy(x.tensor) for x in self.inputs]
+        for x, whole in zip(self.inputs, wholes):
+            if x.fixed_batch != self.inputs[0].fixed_batch:
+                raise ValueError("the model's inputs don't agree on the size of a batch")
+            whole.shape, whole.size, whole.base = (x.fixed_batch, *whole.shape[1:]), whole.size * x.fixed_batch, whole
+        results = _checked(convert(model, {x.value.name: (t, x.samples.dtype) for x, t in zip(self.inputs, wholes)}))
+        parts = batch.first_request(wholes, results)
+        for x, whole in zip(self.inputs, wholes):
+            x.tensor = parts[whole]
+        return [parts[t] for t in results], [batch.batch_axis(t, parts[t]) for t in results]
 
     def feeds(self, row: int) -> dict[str, Array]:
-        return {x.declared.name: x.samples[row : row + 1].reshape(x.tensor.shape) for x in self.inputs}
+        return {x.value.name: x.samples[row : row + 1].reshape(x.tensor.shape) for x in self.inputs}
 
-    def run(self, runner: Any, rows: Array) -> list[Array]:
-        """Runs a file in ONNX Runtime, one request at a time."""
-        outputs = [map(ports.as_array, runner.run(None, self.feeds(row))) for row in rows]
+    def run(self, runner: Any, rows: Array, copies: int = 1) -> list[Array]:
+        """Runs a file in ONNX Runtime, one request at a time. A fixed batch is filled with copies of it."""
+        outputs = []
+        for row in rows:
+            feeds = {name: np.repeat(x, copies, 0) if copies > 1 else x for name, x in self.feeds(row).items()}
+            ys = map(ports.as_array, runner.run(None, feeds))
+            outputs.append(
+                [np.split(y, copies, axis)[0] if axis is not None else y for y, axis in zip(ys, self.batch_axes)]
+            )
         return [np.stack(values) for values in zip(*outputs)]
 
     def expected(self, rows: Array) -> list[Array]:
         """Returns the float model's outputs."""
         if self.original and not self.was_quantized:
-            return self.run(self.original, rows)
-        program = Program(
-            self.results
-            if not any(t.op == "ZipMap" for t in self.results)
-            else [t.source if t.op == "ZipMap" else t for t in self.results],
-            [x.tensor for x in self.inputs],
-        )
+            return self.run(self.original, rows, self.inputs[0].fixed_batch)
+        program = Program([t.source if t.op == "ZipMap" else t for t in self.results], [x.tensor for x in self.inputs])
         outputs = zip(*(program.run({x.tensor: x.samples[row : row + 1] for x in self.inputs}) for row in rows))
         kinds = [value.type.tensor_type.elem_type or onnx.TensorProto.FLOAT for value in self.outputs]
-        return [
-            np.concatenate(values).astype(helper.tensor_dtype_to_np_dtype(kind)) for values, kind in zip(outputs, kinds)
-        ]
+        return [np.concatenate(y).astype(helper.tensor_dtype_to_np_dtype(kind)) for y, kind in zip(outputs, kinds)]
 
     def candidates(self, rows: Array, widths: Sequence[int]) -> Iterator[tuple[int, onnx.ModelProto]]:
         statistics = calibrate(self.numeric, {x.tensor: x.samples[rows] for x in self.inputs})
         for bits in widths:
             q = Quantizer(self.numeric, statistics, bits)
-            axes = self.batch_axes or [None] * len(self.outputs)
             with _deep_recursion(len(statistics)):
-                outputs = [ports.write_output(q, *output) for output in zip(self.outputs, self.results, axes)]
+                outputs = [
+                    ports.write_output(q, *output) for output in zip(self.outputs, self.results, self.batch_axes)
+                ]
             yield bits, q.writer.model([x.declared for x in self.inputs], outputs)
 
     def proved(self, path: Path, rows: Array) -> tuple[list[Array], int]:
@@ -93,15 +110,20 @@ class Preparation:
             requests = Path(folder, "requests.jsonl")
             with requests.open("w") as file:
                 for row in rows:
-                    print(
-                        json.dumps({"id": f"sample-{row}", "inputs": ports.to_tensors(self.feeds(row))}), file=file
-                    )
+                    request = {"id": f"sample-{row}", "inputs": _tensors.to_tensors(self.feeds(row))}
+                    print(json.dumps(request), file=file)
             answer = _program.run(["model", "run", str(path), "--requests", str(requests)], {})
         if "error" in answer:
             raise _program.Refused(f"sliceproof refuses the prepared file: {answer['error']}")
-        outputs = [{t["name"]: np.array(t["data"]) for t in result["outputs"]} for result in answer["results"]]
+        outputs = [_tensors.from_tensors(result["outputs"]) for result in answer["results"]]
         saturated = sum("saturated" in result for result in answer["results"])
         return [np.stack([output[value.name] for output in outputs]) for value in self.outputs], saturated
+
+
+def _checked(results: list[Any]) -> list[Tensor]:
+    if not all(isinstance(y, Tensor) for y in results):
+        raise Unsupported("an output is a sequence, or doesn't depend on the inputs: remove it from the graph")
+    return results
 
 
 def _loaded(model: onnx.ModelProto) -> Any:
@@ -145,17 +167,16 @@ def prepare(
             break
         if not any(a.misses(_MARGIN) for a in accuracies(expected, p.run(session(prepared), trial), trial).values()):
             break
-    helper.set_model_props(
-        prepared,
-        {entry.key: entry.value for entry in model.metadata_props} | {"sliceproof.salt": secrets.token_hex(32)},
-    )
+    metadata = {entry.key: entry.value for entry in model.metadata_props}
+    helper.set_model_props(prepared, metadata | {"sliceproof.salt": secrets.token_hex(32)})
     with tempfile.TemporaryDirectory(dir=out.parent) as folder:
         draft = Path(folder, "prepared.onnx")
         onnx.save(prepared, draft)
         proved, saturated = p.proved(draft, held_out)
         os.replace(draft, out)
-    notes = [f"In {saturated} of those an input was beyond its calibrated range, and saturated."] * bool(saturated)
-    notes += [
-        "The model was quantized already. The figures compare with its weights, and float activations."
-    ] * p.was_quantized
+    notes = []
+    if saturated:
+        notes.append(f"In {saturated} of those an input was beyond its calibrated range, and saturated.")
+    if p.was_quantized:
+        notes.append("The model was quantized already. The figures compare with its weights, and float activations.")
     return Report(accuracies(p.expected(held_out), proved, held_out), width, len(calibration), len(held_out), notes)

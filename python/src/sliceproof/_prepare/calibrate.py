@@ -25,13 +25,17 @@ class Statistics:
     least: Array  # of each element of a raw tensor, or of all of any other
     greatest: Array
     rms: float
+    count: int  # of the values seen
     bounds: tuple[float, float] = (-math.inf, math.inf)
 
-    def range(self, headroom: float) -> tuple[float, float]:
-        """Returns a range that holds zero, and the samples with room to spare."""
+    def range(self, caution: float) -> tuple[float, float]:
+        """Returns a range that holds zero, and the samples with room to spare.
+
+        The fewer values were seen, the further the next may be. With a caution of 1, the room is twice the range of
+        256 values, and half that of four million."""
         lo, hi = float(self.least.min()), float(self.greatest.max())
-        floor = (hi - lo) / 4 or max(hi, -lo) or 1
-        lo, hi = lo - (headroom - 1) * max(abs(lo), floor), hi + (headroom - 1) * max(abs(hi), floor)
+        room, floor = caution * 2 * (8 / math.log2(max(self.count, 256))) ** 1.4, (hi - lo) / 4 or max(hi, -lo) or 1
+        lo, hi = lo - room * max(abs(lo), floor), hi + room * max(abs(hi), floor)
         return min(max(lo, self.bounds[0]), 0), max(min(hi, self.bounds[1]), 0)
 
 
@@ -42,7 +46,7 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
     size = sum(t.size for t in measured)
     rows = min(len(next(iter(samples.values()))), max(32, _VALUES_IN_ALL // size))
     program, step = Program(measured, list(samples)), max(1, _VALUES_AT_ONCE // size)
-    found = {t: Statistics(np.array(np.inf), np.array(-np.inf), 0) for t in measured}
+    found = {t: Statistics(np.array(np.inf), np.array(-np.inf), 0, rows * t.size) for t in measured}
     for first in range(0, rows, step):
         for t, values in zip(
             measured, program.run({t: x[first : min(first + step, rows)] for t, x in samples.items()})
@@ -60,7 +64,7 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
     for t in tensors:
         s = found.get(t) or found[t.source]
         never = s.least > s.greatest
-        s = found[t] = Statistics(np.where(never, 0, s.least), np.where(never, 0, s.greatest), s.rms)
+        s = found[t] = Statistics(np.where(never, 0, s.least), np.where(never, 0, s.greatest), s.rms, s.count)
         is_mask = t.op == "Input" and t.integer and s.least.min() >= 0 and s.greatest.max() <= 1
         s.bounds = (0, 1) if is_mask else _bounds(t, found)
     return found

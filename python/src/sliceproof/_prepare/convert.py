@@ -6,6 +6,7 @@ arithmetic on shapes, and lets loops unroll.
 
 from collections import ChainMap
 from collections.abc import Mapping, MutableMapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -13,17 +14,34 @@ import onnx
 from onnx import helper, numpy_helper
 
 from . import graph as g
-from . import ml, operators, patterns, quantized, recurrent
+from . import fused, ml, operators, patterns, quantized, recurrent
 from .graph import Tensor, Unsupported
 from .node import Node, Runtime
 
-OPERATORS = operators.OPERATORS | ml.OPERATORS | quantized.OPERATORS | recurrent.OPERATORS
+OPERATORS = operators.OPERATORS | fused.OPERATORS | ml.OPERATORS | quantized.OPERATORS | recurrent.OPERATORS
 MAX_STEPS = 4096
 
 _BOOLEAN = {"Equal", "Less", "Greater", "LessOrEqual", "GreaterOrEqual", "IsNaN", "IsInf"}
-_FLOAT = set(ml.OPERATORS) - {"ArrayFeatureExtractor"} | set(quantized.OPERATORS)
+_FLOAT = (
+    set(ml.OPERATORS) - {"ArrayFeatureExtractor"} | set(quantized.OPERATORS) | {"EmbedLayerNormalization", "QAttention"}
+)
+_OMITTED = None, np.dtype(bool)
 
 Scope = MutableMapping[str, tuple[Any, np.dtype[Any]]]  # each name's value, and its type in the file
+
+
+class Stopped(Exception):
+    """The graph can't be followed past a refused node."""
+
+
+def convert(model: onnx.ModelProto, inputs: Scope) -> list[Any]:
+    """Returns the values of a model's outputs. Its error names every node that is in the way."""
+    converter = Converter(model)
+    with suppress(Stopped):
+        results = converter.graph(model.graph, inputs)
+    if converter.refusals:
+        raise Unsupported("; ".join(dict.fromkeys(converter.refusals)))
+    return [value for value, _ in results]
 
 
 class Converter:
@@ -39,44 +57,50 @@ class Converter:
         return self._nodes(graph.node, [output.name for output in graph.output], scope)
 
     def _nodes(self, nodes: Sequence[onnx.NodeProto], outputs: Sequence[str], scope: Scope) -> list[Any]:
-        for proto in _in_order(nodes, outputs):
-            node = Node(proto, [scope[name] if name else (None, np.dtype(bool)) for name in proto.input], self.runtime)
+        ordered = _in_order(nodes, outputs)
+        needed = {*outputs, *(name for proto in ordered for name in _reads(proto))} - {""}
+        for proto in ordered:
+            node = Node(proto, [scope[name] if name else _OMITTED for name in proto.input], self.runtime)
             try:
                 results = self._node(node, scope)
+                given = {name for name, (value, _) in zip(proto.output, results) if value is not None}
+                if needed.intersection(proto.output) - given:
+                    raise Unsupported("the graph uses an optional output of it")
             except Unsupported as reason:
                 self.refusals.append(f"node {proto.name or proto.output[0]!r} ({proto.op_type}): {reason}")
-                # Stand-ins of the right shapes let the rest of the graph be checked too.
-                results = [(Tensor("Unknown", [], y.shape), y.dtype) for y in node.evaluate()]
+                results = self._stand_ins(node)
             scope.update(zip(proto.output, results))
         return [scope[name] for name in outputs]
 
+    def _stand_ins(self, node: Node) -> list[Any]:
+        """Returns tensors of the shapes that a refused node gives, so that the rest of the graph can be checked too."""
+        try:
+            return [(Tensor("Unknown", [], y.shape), y.dtype) for y in node.evaluate()]
+        except Exception:  # ONNX Runtime can't run it either
+            raise Stopped from None
+
     def _node(self, node: Node, scope: Scope) -> list[Any]:
         if node.op == "If":
-            if isinstance(node.inputs[0], Tensor):
+            if isinstance(node.x, Tensor):
                 raise Unsupported("its condition depends on the request")
-            return self.graph(node.get("then_branch" if node.inputs[0].all() else "else_branch"), ChainMap({}, scope))
-        if node.op in ("Loop", "Scan"):
+            return self.graph(node.get("then_branch" if node.x.all() else "else_branch"), ChainMap({}, scope))
+        if node.op == "Loop" or node.op == "Scan" and node.opset > 8:
             return self._loop(node, scope)
-        if (
-            node.op in ("Shape", "Size")
-            or not any(isinstance(x, (Tensor, list)) for x in node.inputs)
-            and "Sequence" not in node.op
-        ):
-            if node.op.startswith("Random") or node.op in ("Bernoulli", "Multinomial"):
-                raise Unsupported("it is random")
-            if node.op != "DynamicQuantizeLinear":
-                return [(y, y.dtype) for y in node.evaluate()]
+        if node.op.startswith("Random") or node.op in ("Bernoulli", "Multinomial"):
+            raise Unsupported("it is random")
+        varies = any(isinstance(x, (Tensor, list)) for x in node.inputs) and node.op not in ("Shape", "Size")
+        if not varies and "Sequence" not in node.op and node.op != "DynamicQuantizeLinear":
+            return [(y, y.dtype) for y in node.evaluate()]
         if node.op not in OPERATORS:
             return self._function(node)
         results = OPERATORS[node.op](node)
         if isinstance(results, Tensor) and node.op in ("Add", "Sub", "Mul", "Div"):
             results = patterns.as_normalization(results)
-        dtype = _result_type(node)
-        cast = dtype != object and node.op not in _FLOAT
-        return [
-            (y.astype(dtype) if isinstance(y, np.ndarray) and cast else y, dtype)
-            for y in (results if isinstance(results, tuple) else [results])
-        ]
+        typed = []
+        for i, y in enumerate(results if isinstance(results, tuple) else [results]):
+            dtype = _result_type(node, i)
+            typed.append((y.astype(dtype) if isinstance(y, np.ndarray) and dtype != object else y, dtype))
+        return typed
 
     def _loop(self, node: Node, scope: Scope) -> list[Any]:
         body, typed = node.get("body"), list(zip(node.inputs, node.types))
@@ -112,21 +136,23 @@ class Converter:
         function = node.definition()
         if function is None:
             raise Unsupported("prepare doesn't know this operator")
-        scope: Scope = {name: (None, np.dtype(bool)) for name in function.input}
+        scope: Scope = {name: _OMITTED for name in function.input}
         scope.update(zip(function.input, zip(node.inputs, node.types)))
         wanted = [inner for inner, outer in zip(function.output, node.proto.output) if outer]
         return self._nodes(function.node, wanted, scope)
 
 
-def _result_type(node: Node) -> np.dtype[Any]:
+def _result_type(node: Node, output: int) -> np.dtype[Any]:
     if node.op == "Cast":
         return np.dtype(helper.tensor_dtype_to_np_dtype(node.get("to")))
     if node.op in _BOOLEAN:
         return np.dtype(bool)
-    if node.op in ("ArgMax", "ArgMin"):
+    if node.op in ("ArgMax", "ArgMin") or node.op == "TopK" and output == 1:
         return np.dtype(np.int64)
     if node.op in _FLOAT:
         return np.dtype(np.int64 if node.get("values_int64s") else np.float32)
+    if node.op.startswith("Sequence") and node.op != "SequenceAt":
+        return node.types[node.op == "SequenceInsert"] if node.types else np.dtype(np.float32)
     return node.types[{"Where": 1, "CastLike": 1, "OneHot": 2}.get(node.op, 0)]
 
 

@@ -20,14 +20,16 @@ class Term:
         op = self.product.op if self.product else ""
         if op in ("Conv", "ConvTranspose"):
             weights = np.moveaxis(weights, int(op == "ConvTranspose"), -1)
-        return weights.reshape(-1, weights.shape[-1])
+            return weights.reshape(-1, weights.shape[-1])
+        return np.moveaxis(weights, -2, 0).reshape(weights.shape[-2], -1)
 
     def times(self, gain: Array) -> "Term | None":
         if self.product is None or gain.ndim == 0:
             return replace(self, weights=self.weights * gain)
         axis = -1 if self.product.op == "MatMul" else 1 - self.product.ndim
         if (
-            self.moves or self.product.op == "ConvTranspose"
+            self.moves
+            or self.product.op == "ConvTranspose"
             or gain.ndim < -axis
             or not gain.size == gain.shape[axis] == self.product.shape[axis]
         ):

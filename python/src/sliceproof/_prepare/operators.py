@@ -1,9 +1,8 @@
-"""ONNX's own operators, and ONNX Runtime's fused ones, in terms of the plain graph."""
+"""ONNX's own operators, in terms of the plain graph."""
 
 import functools
 import math
 from collections.abc import Sequence
-from typing import Any
 
 import numpy as np
 from onnx import helper
@@ -55,6 +54,8 @@ def _rearrange(n: Node) -> tuple[Value, ...]:
 
 
 def _resize(n: Node) -> Value:
+    if n.get("coordinate_transformation_mode") == "tf_crop_and_resize":
+        raise Unsupported("it crops")
     if n.get("mode", "nearest") == "nearest":
         return _rearrange(n)[0]
     # Interpolation is linear, and treats each axis by itself. So an impulse at each place of an axis gives its matrix.
@@ -74,7 +75,6 @@ def _resize(n: Node) -> Value:
 
 def _pad(n: Node) -> Value:
     fill = n.setting("value", 2, 0.0)
-    n.inputs[2:3], n.types[1:3] = [None] * (len(n.inputs) > 2), n.types[1:3]
     if n.get("mode", "constant") != "constant":
         return _rearrange(n)[0]
     x, widths = n.x, [(0, 0)] * n.x.ndim
@@ -210,7 +210,7 @@ def _prelu(n: Node) -> Value:
     return g.add(apply("Max", n.x, 0), g.mul(apply("Min", n.x, 0), n.inputs[1]))
 
 
-def _gemm(n: Node) -> Value:
+def gemm(n: Node) -> Value:
     a, b = (g.move_axis(x, -1, -2) if n.get(flag) else x for x, flag in zip(n.inputs, ("transA", "transB")))
     return g.add(g.mul(g.matmul(a, b), n.get("alpha", 1)), g.mul(n.input(2, 0), n.get("beta", 1)))
 
@@ -303,6 +303,26 @@ def _argmax(n: Node) -> Value:
     return g.reshape(y, n.evaluate()[0].shape)
 
 
+def _top_k(n: Node) -> tuple[Value, Value]:
+    """Takes the greatest value again and again, and each time puts it below the least."""
+    axis, sign, k = n.get("axis", -1), 1 if n.get("largest", 1) else -1, int(np.ravel(n.setting("k", 1))[0])
+    x = g.mul(g.move_axis(n.x, axis, -1), sign)
+    least, greatest = reduction("Min", x, [-1]), reduction("Max", x, [-1])
+    drop = g.mul(g.sub(greatest, least), 1.125)
+    values, places = [], []
+    for _ in range(k):
+        values.append(g.mul(reduction("Max", x, [-1]), sign))
+        places.append(g.reshape(g.argmax(x, -1), greatest.shape))
+        x = g.sub(x, g.mul(apply("Equal", places[-1], np.arange(x.shape[-1])), drop))
+    return g.move_axis(g.concat(values, -1), -1, axis), g.move_axis(g.concat(places, -1), -1, axis)
+
+
+def _dropout(n: Node) -> tuple[Value, Value]:
+    if n.constant(2, False):
+        raise Unsupported("it is training: export the model in evaluation mode")
+    return n.x, np.ones(n.x.shape)
+
+
 def _softmax(n: Node) -> Value:
     x, axis = n.x, n.get("axis", -1 if n.opset >= 13 else 1) % n.x.ndim
     if n.opset < 13:
@@ -325,13 +345,6 @@ def _layer_normalization(n: Node) -> Value:
     axes = range(n.get("axis", -1) % n.x.ndim, n.x.ndim)
     y = g.normalize(n.x, axes, n.get("epsilon", 1e-5), centered=n.op == "LayerNormalization")
     return g.add(g.mul(y, n.inputs[1]), n.input(2, 0))
-
-
-def _skip_layer_normalization(n: Node) -> tuple[Any, ...]:
-    centered = n.op == "SkipLayerNormalization"
-    x = g.add(g.add(n.x, n.input(3 + centered, 0)), n.inputs[1])
-    y = g.mul(g.normalize(x, [-1], n.get("epsilon", 1e-12), centered), n.inputs[2])
-    return g.add(y, n.input(3, 0) if centered else 0), None, None, x
 
 
 def _group_normalization(n: Node) -> Value:
@@ -368,12 +381,6 @@ def _function(n: Node) -> Value:
     return apply(n.op, n.x, **n.attributes)
 
 
-def _gelu(n: Node) -> Value:
-    return apply(
-        "Gelu", g.add(n.x, n.input(1, 0)), approximate="tanh" if n.op == "FastGelu" else n.get("approximate", "none")
-    )
-
-
 def _each(names: str, operator: Operator) -> dict[str, Operator]:
     return dict.fromkeys(names.split(), operator)
 
@@ -382,7 +389,8 @@ OPERATORS: dict[str, Operator] = {
     **_each("Reshape Flatten Squeeze Unsqueeze", _reshape),
     **_each("Slice Split Tile ReverseSequence DepthToSpace SpaceToDepth Compress", _rearrange),
     **_each("Resize Upsample", _resize),
-    **_each("Identity Dropout", lambda n: n.x),
+    "Identity": lambda n: n.x,
+    "Dropout": _dropout,
     **_each("ScatterND ScatterElements", _scatter),
     "Transpose": lambda n: g.transpose(n.x, n.get("perm", range(n.x.ndim)[::-1])),
     "Expand": lambda n: g.expand(n.x, n.constant(1).tolist()),
@@ -424,24 +432,23 @@ OPERATORS: dict[str, Operator] = {
     "Clip": _clip,
     "PRelu": _prelu,
     **_each(
-        "Abs Atan Ceil Celu Cos Cosh Elu Erf Exp Floor HardSigmoid HardSwish LeakyRelu Log Mish Round Selu", _function
+        "Abs Atan Ceil Celu Cos Cosh Elu Erf Exp Floor Gelu HardSigmoid HardSwish LeakyRelu Log Mish Round Selu",
+        _function,
     ),
     **_each("Sigmoid Sign Sin Sinh Softplus Softsign Sqrt Tan Tanh ThresholdedRelu", _function),
-    **_each("Gelu FastGelu BiasGelu", _gelu),
     "Erfc": lambda n: g.sub(1, apply("Erf", n.x)),  # not in ONNX, but tf2onnx writes it
-    "QuickGelu": lambda n: g.mul(n.x, apply("Sigmoid", g.mul(n.x, n.get("alpha", 1.702)))),
     "MatMul": lambda n: g.matmul(*n.inputs),
-    **_each("Gemm FusedMatMul", _gemm),
+    "Gemm": gemm,
     "Einsum": _einsum,
     "CumSum": _cumulative_sum,
     **{"Reduce" + kind: _reduce for kind in "Sum Mean Max Min Prod L1 L2 SumSquare LogSum LogSumExp".split()},
     "GlobalAveragePool": lambda n: reduction("Mean", n.x, range(2, n.x.ndim)),
     "GlobalMaxPool": lambda n: reduction("Max", n.x, range(2, n.x.ndim)),
     **_each("ArgMax ArgMin", _argmax),
+    "TopK": _top_k,
     **_each("Softmax LogSoftmax", _softmax),
     "BatchNormalization": _batch_normalization,
     **_each("LayerNormalization RMSNormalization SimplifiedLayerNormalization", _layer_normalization),
-    **_each("SkipLayerNormalization SkipSimplifiedLayerNormalization", _skip_layer_normalization),
     **_each("InstanceNormalization GroupNormalization", _group_normalization),
     "LpNormalization": _lp_normalization,
     **_each("Conv ConvTranspose", lambda n: convolution(n, n.x, n.constant(1), n.input(2), n.op)),

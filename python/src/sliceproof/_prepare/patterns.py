@@ -3,7 +3,7 @@
 import numpy as np
 
 from . import graph as g
-from .graph import Tensor, Value
+from .graph import Array, Tensor, Value
 from .writer import Program
 
 # Adding this much to a score, or less, hides it from a softmax. BERT adds -10,000.
@@ -15,21 +15,31 @@ def softmax(x: Value, axis: int) -> Value:
     scores, kept = _unmask(x)
     scores = g.move_axis(g.expand(scores, x.shape), axis, -1)
     if not isinstance(scores, Tensor):
-        return softmax(g.add(scores, g.mul(kept, 30)), axis) if axis in (-1, x.ndim - 1) else x
+        weights = g.mul(
+            np.exp(scores - scores.max(-1, keepdims=True)), g.move_axis(g.with_rank(kept, x.ndim), axis, -1)
+        )
+        total = g.elementwise("Max", g.reduce("ReduceSum", weights, [-1]), 1e-6)
+        return g.move_axis(g.elementwise("Div", weights, total), -1, axis)
     kept = g.move_axis(g.with_rank(kept, x.ndim), axis, -1)
     masked = isinstance(kept, Tensor) or not kept.all()
     return g.move_axis(Tensor("Softmax", [scores, kept] if masked else [scores], scores.shape), -1, axis)
 
 
+def _hides(c: Array) -> Array:
+    """Says which constants are a mask's. A bias can be as low, but is then no round number, nor float16's least."""
+    with np.errstate(invalid="ignore"):
+        return np.asarray((c <= -1e8) | (c <= HIDDEN) & (c % 1000 == 0) | (c == -65504))
+
+
 def _is_hidden(x: Value) -> bool:
-    return not isinstance(x, Tensor) and bool((x <= HIDDEN).all())
+    return not isinstance(x, Tensor) and bool(_hides(x).all())
 
 
 def _unmask(x: Value) -> tuple[Value, Value]:
     """Splits x into its moderate part, and a tensor that is 0 wherever a huge number was taken from it."""
     everywhere = np.ones(())
     if not isinstance(x, Tensor):
-        return np.where(x > HIDDEN, x, 0), g.compact(np.asarray(x > HIDDEN, np.float64))
+        return np.where(_hides(x), 0, x), g.compact(np.where(_hides(x), 0.0, 1.0))
     leaf, gain, bias = g.affine(x)
     if leaf.integer and gain.ndim == bias.ndim == 0 and abs(gain) >= -HIDDEN:
         return np.zeros(()), g.elementwise("Less", HIDDEN, x)
@@ -43,7 +53,7 @@ def _unmask(x: Value) -> tuple[Value, Value]:
             return g.where(condition, yes, no), g.where(condition, yes_kept, no_kept)
     if x.op == "Max" and _is_hidden(x.args[1]):
         return _unmask(x.args[0])
-    if x.op == "Add" and not (g.is_scaling(x) and leaf.raw):
+    if x.op == "Add" and (x.integer or leaf.integer or not x.raw):
         (a, a_kept), (b, b_kept) = map(_unmask, x.args)
         kept = g.mul(a_kept, b_kept)
         if isinstance(kept, Tensor) or kept.any() and not kept.all():

@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike
 from onnx import TensorProto, helper
 
 from . import graph as g
-from .graph import Array, Shape, Tensor, Value
+from .graph import Array, Shape, Tensor
 from .quantize import Quantizer
 from .writer import ML, integers
 
@@ -28,53 +28,55 @@ def _value_info(value: onnx.ValueInfoProto, shape: Shape, batch_axis: int | None
 
 @dataclass
 class Input:
-    declared: onnx.ValueInfoProto  # with every dimension but the batch fixed
+    value: onnx.ValueInfoProto
     tensor: Tensor
     samples: Array  # a request's tensor in each row
     batch_axis: int | None  # None if the file takes one request at a time
+    fixed_batch: int  # the rows that the original file takes at once
+
+    @property
+    def declared(self) -> onnx.ValueInfoProto:
+        """Has every dimension fixed but the batch."""
+        return _value_info(self.value, self.tensor.shape, self.batch_axis)
 
 
 def read_input(value: onnx.ValueInfoProto, samples: Mapping[str, ArrayLike]) -> Input:
     if value.name not in samples:
         raise ValueError(f"samples lacks the model's input {value.name!r}")
-    kind = value.type.tensor_type.elem_type
-    rows = np.asarray(samples[value.name])
-    rows = (
-        rows.astype(str).astype(object)
-        if kind == TensorProto.STRING
-        else rows.astype(helper.tensor_dtype_to_np_dtype(kind))
-    )
-    dims = _declared(value)
-    dims = [None] * rows.ndim if dims is None else dims
-    row = rows.shape[1:]
+    kind, rows = value.type.tensor_type.elem_type, np.asarray(samples[value.name])
+    if kind in (TensorProto.FLOAT16, TensorProto.BFLOAT16):
+        raise g.Unsupported(
+            f"its input {value.name!r} has floats of 16 bits, which no request can hold: export it in float32"
+        )
+    rows = (rows.astype(str) if kind == TensorProto.STRING else rows).astype(helper.tensor_dtype_to_np_dtype(kind))
+    shape, axis, fixed_batch = _request_shape(value, rows.shape)
+    t = Tensor("Input", [], shape, name=value.name, type=kind, batch_axis=axis)
+    t.raw, t.strings = True, kind == TensorProto.STRING
+    t.integer = rows.dtype.kind in "iub" or rows.dtype.kind == "f" and bool(np.isin(rows, (0, 1)).all())
+    return Input(value, t, rows.reshape(-1, *shape), axis, fixed_batch)
+
+
+def _request_shape(value: onnx.ValueInfoProto, given: Shape) -> tuple[Shape, int | None, int]:
+    """Matches the samples' shape to the declared one. Returns a request's shape, its batch axis, and the fixed batch."""
+    dims, row = _declared(value), given[1:]
+    dims = [None] * len(given) if dims is None else dims
+
+    def fits(shape: Shape) -> bool:
+        return bool(given) and len(shape) == len(dims) and all(d in (None, n) for d, n in zip(dims, shape))
+
     # A row is a request's tensor, perhaps without its batch axis. A column of single values may lack its last axis too.
     choices = [(row[:axis] + (1,) + row[axis:], axis) for axis in range(len(row) + 1)] + [(row, 0), ((1, 1) + row, 0)]
     named = [axis for axis, d in enumerate(value.type.tensor_type.shape.dim) if "batch" in d.dim_param.lower()]
     for shape, axis in sorted(choices, key=lambda choice: choice[1] not in named):
-        if rows.ndim and len(shape) == len(dims) and all(d in (None, n) for d, n in zip(dims, shape)):
-            is_open = bool(dims) and dims[axis] is None and shape[axis] == 1
-            t = Tensor("Input", [], shape, name=value.name, type=kind, batch_axis=axis * is_open)
-            t.strings = kind == TensorProto.STRING
-            t.raw, t.integer = (
-                True,
-                rows.dtype.kind in "iub" or rows.dtype.kind == "f" and bool(np.isin(rows, (0, 1)).all()),
-            )
-            return Input(
-                _value_info(value, shape, axis if is_open else None),
-                t,
-                rows.reshape(-1, *shape),
-                axis if is_open else None,
-            )
-    raise ValueError(
-        f"the samples of {value.name!r} have the shape {rows.shape}, but the model takes {dims}: give a row for each request, "
-        "and export the model with a batch of one, or an open one"
-    )
+        if fits(shape):
+            return shape, axis if dims and dims[axis] is None and shape[axis] == 1 else None, 1
+    if dims and dims[0] and fits((dims[0], *row)):
+        return (1, *row), 0, dims[0]
+    raise ValueError(f"the samples of {value.name!r} have the shape {given}, but the model takes {dims}")
 
 
-def numeric(result: Value) -> Tensor:
+def numeric(result: Tensor) -> Tensor:
     """Returns the tensor that an output is made of, before any names are given to classes."""
-    if not isinstance(result, Tensor):
-        raise g.Unsupported("an output doesn't depend on the inputs: remove it from the graph")
     core = _unshaped(result)
     return core.source if core.op == "ZipMap" or _is_label(core) else result
 
@@ -153,28 +155,23 @@ def as_array(output: Any) -> Array:
     )
 
 
-def batch_axes(session: Any, inputs: Sequence[Input], results: Sequence[Tensor]) -> list[int | None] | None:
-    """Finds each output's batch axis, or returns None if the model takes one request at a time."""
-    if any(x.batch_axis is None for x in inputs):
-        return None
-    try:
-        outputs = session.run(None, {x.declared.name: np.concatenate([x.samples[0]] * 2, x.batch_axis) for x in inputs})
-    except Exception:  # the batch is open only in name
-        return None
-    axes: list[int | None] = []
-    for y, t in zip(map(as_array, outputs), results):
-        doubled = [axis for axis, (two, one) in enumerate(zip(y.shape, t.shape)) if (two, one) == (2, 1)]
-        if y.ndim != t.ndim or y.size != 2 * t.size or not doubled:
-            return None
-        axes.append(doubled[0])
+def batch_axes(session: Any, inputs: Sequence[Input], results: Sequence[Tensor]) -> list[int | None]:
+    """Finds each output's batch axis. If the model takes only one request at a time, its inputs lose theirs."""
+    axes: list[int | None] = [0 if t.shape[:1] == (1,) else None for t in results]
+    if session and all(x.batch_axis is not None for x in inputs):
+        try:
+            outputs = session.run(
+                None, {x.value.name: np.concatenate([x.samples[0]] * 2, x.batch_axis) for x in inputs}
+            )
+            axes = [_doubled(as_array(y).shape, t.shape) for y, t in zip(outputs, results)]
+        except Exception:  # the batch is open only in name
+            axes = [None]
+    if None in axes or any(x.batch_axis is None for x in inputs):
+        for x in inputs:
+            x.batch_axis = None
+        return [None] * len(results)
     return axes
 
 
-def to_tensors(feeds: Mapping[str, Array]) -> list[dict[str, Any]]:
-    """Returns the tensors of a request file."""
-    tensors = []
-    for name, x in feeds.items():
-        datatype = "BYTES" if x.dtype == object else x.dtype.name.upper().replace("FLOAT", "FP")
-        data = [None if v != v else v for v in x.ravel().tolist()]  # a missing float is null
-        tensors.append({"name": name, "shape": x.shape or [1], "datatype": datatype, "data": data})
-    return tensors
+def _doubled(two: Shape, one: Shape) -> int | None:
+    return next((axis for axis, d in enumerate(one) if d == 1 and two == one[:axis] + (2,) + one[axis + 1 :]), None)

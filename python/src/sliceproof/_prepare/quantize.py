@@ -18,7 +18,6 @@ from . import graph as g
 from .calibrate import Statistics
 from .graph import Array, Tensor
 from .linear import Linear, Term, collect, is_linear
-from .patterns import HIDDEN
 from .writer import Writer
 
 BUDGET = 0.99 * 2**28
@@ -63,8 +62,7 @@ class Quantizer:
     # Codes.
 
     def range(self, t: Tensor, levels: float) -> tuple[float, float]:
-        # The more levels there are, the more of them can be spared for values that the samples didn't show.
-        lo, hi = self.statistics[t].range(1.1 if levels <= 256 else 1.5 if levels < FINE else 2)
+        lo, hi = self.statistics[t].range(0.25 if levels <= 256 else 1 if levels < FINE else 2)
         return (lo, hi) if lo < hi else (0, 1)
 
     def codes(self, t: Tensor, levels: float, exact: bool = True) -> Codes:
@@ -223,19 +221,21 @@ class Quantizer:
     def _scores(self, t: Tensor) -> str:
         scores = t.source
         lo, hi = self.range(scores, FINE)
-        if lo < HIDDEN:
+        codes = self.codes(scores, min(max(self.most, 1 << 12), max(256, (hi - lo) * 2**11)), exact=False)
+        if codes.scale > 2:
             raise g.Unsupported(
                 "a softmax is masked in a way that prepare doesn't recognize: add the mask to the scores, or use Where"
             )
-        codes = self.codes(scores, min(max(self.most, 1 << 12), max(256, (hi - lo) * 2**11)), exact=False)
         if len(t.args) == 1:
             return self.values(codes)
         penalty, kept = codes.levels + min(math.ceil(HIDING / codes.scale), 1 << 25), t.args[1]
-        total = self._times(codes, np.ones(()), codes.scale)
         if not isinstance(kept, Tensor):
+            total = self._times(codes, np.ones(()), codes.scale)
             return self.writer.node("Add", total, self._constant((kept - 1) * penalty, codes.scale, np.int32))
-        total = self.writer.node("Add", total, self._times(self.codes(kept, 2), np.array(penalty), codes.scale))
-        return self.writer.node("Add", total, self._constant(np.array(-penalty), codes.scale, np.int32))
+        # A hidden score becomes 0, and every other gains the penalty. A row that is all hidden is then uniform, as in floats.
+        bits = self.codes(kept, 2)
+        total = self.writer.node("Mul", self.values(codes), self.values(bits))
+        return self.writer.node("Add", total, self._times(bits, np.array(penalty), codes.scale))
 
     # Sums with weights.
 
@@ -271,6 +271,8 @@ class Quantizer:
             *(np.abs(term.weights).max() / (INT16 - 1) for term, _ in terms if term.product),
             1e-36,
         )
+        if not math.isfinite(unit):
+            raise g.Unsupported("a weight, or a value that the samples lead to, is infinite or NaN")
         if integer and unit <= 1 and all(codes.scale == 1 for _, codes in terms):
             unit = 1.0
         # A whole multiple of the unit carries a residual connection along with no error.
@@ -290,7 +292,9 @@ class Quantizer:
         integers = np.rint(term.weights / unit)
         if term.product is None:
             return self._times(codes, integers, unit)
-        name = self.writer.write(term.product, self.values(codes), self._constant(integers, unit / codes.scale, np.int16))
+        name = self.writer.write(
+            term.product, self.values(codes), self._constant(integers, unit / codes.scale, np.int16)
+        )
         for move in term.moves:
             name = self.writer.write(move, name)
         return name
@@ -329,7 +333,7 @@ class Quantizer:
             return x, np.ones(()), np.zeros(())
         standard = g.mul(g.add(x, -center), 1 / gain)
         assert isinstance(standard, Tensor)
-        self.statistics[standard] = Statistics((lo - center) / gain, (hi - center) / gain, 0.2)
+        self.statistics[standard] = Statistics((lo - center) / gain, (hi - center) / gain, 0.2, s.count)
         self.readers[standard] += 1
         self.raw(standard)
         return standard, gain, center

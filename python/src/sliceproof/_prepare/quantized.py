@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from . import graph as g
-from .graph import Array, Tensor, Value
+from .graph import Array, Tensor, Unsupported, Value
 from .graph import elementwise as apply
 from .node import Node, Operator
 from .operators import convolution
@@ -71,7 +71,12 @@ def _dynamic_quantize(n: Node) -> tuple[Value, Value, Value]:
     return x, np.ones((), np.float32), np.zeros((), np.float32)
 
 
+def _refuse(n: Node) -> Value:
+    raise Unsupported("the file is quantized statically: give it to sliceproof as it is, or prepare the float model")
+
+
 OPERATORS: dict[str, Operator] = {
+    **dict.fromkeys(["QGemm", "QLinearMatMul", "QLinearConv", "QLinearAdd", "QLinearMul", "QLinearConcat"], _refuse),
     "QuantizeLinear": _quantize,
     "DequantizeLinear": _dequantize,
     "DynamicQuantizeLinear": _dynamic_quantize,

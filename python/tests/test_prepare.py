@@ -1,0 +1,201 @@
+"""Tests of sliceproof.prepare. They need the program sliceproof, on the PATH or in SLICEPROOF_BIN."""
+
+import logging
+import os
+import tempfile
+import unittest
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import onnx
+import onnxruntime
+from onnx import parser
+from onnxruntime.quantization import quantize_dynamic
+
+import sliceproof
+
+ZOO = Path(os.environ.get("FLOAT_MODELS", Path(__file__).parent / "zoo"))
+random = np.random.default_rng(0)
+
+
+def normal(*shape):
+    return random.normal(size=shape).astype(np.float32)
+
+
+class PrepareTest(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.out = self.folder / "prepared.onnx"
+
+    def model(self, text, opset=21, **constants):
+        model = parser.parse_model(f'<ir_version: 10, opset_import: ["": {opset}, "com.microsoft": 1]> test {text}')
+        model.graph.initializer.extend(
+            onnx.numpy_helper.from_array(np.asarray(c), name) for name, c in constants.items()
+        )
+        onnx.save(model, self.folder / "float.onnx")
+        return self.folder / "float.onnx"
+
+    def accurate(self, model, samples, limit=0.01, out=None, **options):
+        report = sliceproof.prepare(model, samples, out or self.out, quiet=True, **options)
+        self.assertEqual(report.misses, [], model)
+        for accuracy in report.outputs.values():
+            self.assertLess(accuracy.error_over_spread or 0, limit, model)
+        return report
+
+    def test_exported_models_are_accurate(self):
+        def check(path):
+            self.accurate(path, np.load(path.with_suffix(".npz")), 0.02, self.folder / path.name)
+
+        paths = sorted(ZOO.glob("*.onnx"))
+        self.assertGreater(len(paths), 30)
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(check, paths))
+
+    def test_dynamic_quantization_is_undone(self):
+        logging.disable(logging.WARNING)
+        for name in ("roberta-script14", "lstm-script14", "cnn-keras", "perceptron-sklearn"):
+            quantize_dynamic(ZOO / f"{name}.onnx", self.folder / "dynamic.onnx", per_channel=True)
+            samples = np.load(ZOO / f"{name}.npz")
+            self.assertIn("quantized already", str(self.accurate(self.folder / "dynamic.onnx", samples, 0.02)))
+            # The report's reference is our own reading of the file, so hold that against the float model too.
+            original, prepared = (self.run_all(path, samples) for path in (ZOO / f"{name}.onnx", self.out))
+            self.assertLess(np.linalg.norm(original - prepared), 0.05 * np.linalg.norm(original), name)
+
+    def run_all(self, path, samples):
+        """Returns the last output, for all the samples as one batch."""
+        y = onnxruntime.InferenceSession(path).run(None, dict(samples))[-1]
+        return np.array([list(row.values()) for row in y]) if isinstance(y, list) else y
+
+    def test_the_file_keeps_its_ports_and_gains_a_salt(self):
+        salts = set()
+        for _ in range(2):
+            self.accurate(ZOO / "ordinal-sklearn.onnx", np.load(ZOO / "ordinal-sklearn.npz"))
+            before, after = onnx.load(ZOO / "ordinal-sklearn.onnx"), onnx.load(self.out)
+            onnx.checker.check_model(after, full_check=True)
+            ports = [
+                [(v.name, v.type.tensor_type.elem_type) for v in (*m.graph.input, *m.graph.output)]
+                for m in (before, after)
+            ]
+            self.assertEqual(*ports)
+            salts |= {entry.value for entry in after.metadata_props if entry.key == "sliceproof.salt"}
+        self.assertEqual([len(salt) for salt in salts], [64, 64])
+
+    def test_the_auc_is_reported(self):
+        x, w = normal(4000, 5), normal(5, 1)
+        model = self.model("(float[N, 5] x) => (float[N, 1] y) { z = MatMul(x, w) y = Sigmoid(z) }", w=w)
+        labels = (x @ w > 0).ravel()
+        self.assertAlmostEqual(self.accurate(model, {"x": x}, labels=labels).outputs["y"].auc, 1, 3)
+        self.assertAlmostEqual(self.accurate(model, {"x": x}, labels=~labels).outputs["y"].float_auc, 0)
+
+    def test_an_output_that_says_nothing_is_reported(self):
+        # Its error is tiny beside its size, and all of its spread.
+        model = self.model(
+            "(float[N, 5] x) => (float[N, 1] y) { z = MatMul(x, w) y = Add(z, b) }", w=normal(5, 1), b=np.float32(1e5)
+        )
+        with self.assertWarnsRegex(UserWarning, "of its spread"):
+            report = sliceproof.prepare(model, {"x": normal(200, 5)}, self.out, quiet=True)
+        self.assertLess(report.outputs["y"].error, 0.001)
+        self.assertIn("NOT ACCURATE", str(report))
+
+    def test_the_report_is_of_samples_that_were_not_calibrated_on(self):
+        model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.ones((2, 1), np.float32))
+        saturated = 0
+        for outlier in range(8):
+            x = normal(8, 2)
+            x[outlier] = 1000
+            with warnings.catch_warnings(action="ignore"):
+                report = sliceproof.prepare(model, {"x": x}, self.out, quiet=True)
+            saturated += "saturated" in str(report) and bool(report.misses)
+        self.assertEqual(saturated, report.held_out)
+
+    def test_weights_stay_out_of_the_card(self):
+        w = normal(5)
+        model = self.model("(float[N, 5] x) => (float[N, 1] y) { z = Mul(x, w) y = ReduceSum(z, axes) }", w=w, axes=[1])
+        self.accurate(model, {"x": normal(200, 5)})
+        graph = onnx.load(self.out).graph
+        self.assertFalse(
+            [t for t in graph.initializer if t.data_type == onnx.TensorProto.FLOAT and np.prod(t.dims) > 1]
+        )
+
+    def test_every_blocking_node_is_named(self):
+        model = self.model(
+            "(float[N, 1, 2, 2] x) => (float[N, 1, 2, 2] y) { a = LRN<size = 1>(x) b = Relu(a) y = Hardmax(b) }"
+        )
+        with self.assertRaisesRegex(sliceproof.Refused, r"'a' \(LRN\).*'y' \(Hardmax\)"):
+            sliceproof.prepare(model, {"x": normal(8, 1, 2, 2)}, self.out)
+        self.assertFalse(self.out.exists())
+
+    def test_a_fixed_batch_is_taken_apart_unless_its_rows_mix(self):
+        text = """(float[3, 4] x) => (float[2, 3] y) {
+            a = Reshape(x, pairs) b = Concat<axis = 1>(a, ones) c = MatMul(b, w) d = Reshape(c, rows) e = %s(d) y = Transpose(e) }"""
+        constants = {"pairs": [6, 2], "ones": np.ones((6, 1), np.float32), "w": normal(3, 1), "rows": [3, 2]}
+        self.accurate(self.model(text % "Tanh", **constants), {"x": normal(200, 4)})
+        mixing = self.model(text % "Softmax<axis = 0>", **constants)
+        with self.assertRaisesRegex(sliceproof.Refused, "give samples one more dimension"):
+            sliceproof.prepare(mixing, {"x": normal(200, 4)}, self.out)
+        self.accurate(mixing, {"x": normal(200, 3, 4)})
+
+    def test_the_batch_need_not_come_first(self):
+        text = "(float[5, N, 3] x) => (float[5, 1, N, 4] y, float[1, N, 4] h) { y, h = GRU<hidden_size = 4>(x, w, r) }"
+        model, x = self.model(text, w=normal(1, 12, 3), r=normal(1, 12, 4) / 2), normal(100, 5, 3)
+        self.accurate(model, {"x": x})
+        original, prepared = (self.run_all(path, {"x": x.swapaxes(0, 1)}) for path in (model, self.out))
+        np.testing.assert_allclose(prepared, original, atol=0.05)
+
+    def test_each_kind_of_mask(self):
+        samples = {"x": normal(200, 4, 4), "mask": random.integers(0, 2, (200, 1, 4))}  # some hide a whole row
+        for masked in [
+            "kept = Cast<to = 9>(mask) z = Where(kept, x, huge)",
+            "hidden = Equal(mask, zero) z = Where(hidden, huge, x)",
+            "m = Cast<to = 1>(mask) h = Sub(one, m) a = Mul(h, huge) b = Add(a, causal) c = Max(b, huge) z = Add(x, c)",
+        ]:
+            text = (
+                "(float[N, 4, 4] x, int64[N, 1, 4] mask) => (float[N, 4, 4] y) { %s p = Softmax(z) y = MatMul(p, x) }"
+            )
+            huge = np.finfo(np.float32).min
+            constants = {"huge": huge, "zero": 0, "one": np.float32(1), "causal": np.triu(np.full((4, 4), huge), 1)}
+            self.accurate(self.model(text % masked, **constants), samples)
+
+    def test_a_low_bias_is_no_mask(self):
+        model = self.model(
+            "(float[N, 2] x) => (float[N, 2] y) { a = MatMul(x, w) z = Add(a, b) y = Softmax(z) }",
+            w=np.float32([[3.1, 0], [0, 1]]),
+            b=np.float32([-6169, 0]),
+        )
+        self.accurate(model, {"x": normal(200, 2) + np.float32([1990, 0])})
+
+    def test_fused_attention(self):
+        samples = {"ids": random.integers(0, 50, (100, 6)), "mask": np.arange(6) < random.integers(2, 7, (100, 1))}
+        shapes = {"words": (50, 8), "places": (6, 8), "gain": (8,), "bias": (8,), "w": (8, 24), "b": (24,)}
+        for attention in [
+            "a = com.microsoft.Attention<num_heads = 2>(e, w, b, lengths)",
+            "a = com.microsoft.Attention<num_heads = 2, unidirectional = 1>(e, w, b, mask)",
+            "a = com.microsoft.MultiHeadAttention<num_heads = 2>(e, e, e, b, mask)",
+            "a = Attention<q_num_heads = 2, kv_num_heads = 2, is_causal = 1, softcap = 2.0>(e, e, e)",
+        ]:
+            text = """(int32[N, 6] ids, int32[N, 6] mask) => (float[N, 6, 8] y) {
+                e, lengths = com.microsoft.EmbedLayerNormalization(ids, , words, places, , gain, bias, mask)
+                %s y = com.microsoft.SkipLayerNormalization(a, e, gain, bias) }"""
+            self.accurate(
+                self.model(text % attention, 23, **{name: normal(*s) / 2 for name, s in shapes.items()}), samples
+            )
+
+    def test_a_stack_of_weights_and_the_best_few(self):
+        text = "(float[N, 3, 1, 4] x) => (float[N, 3, 1, 2] y, int64[N, 3, 1, 2] places) { z = MatMul(x, w) y, places = TopK(z, k) }"
+        self.accurate(self.model(text, w=normal(3, 4, 9), k=[2]), {"x": normal(200, 3, 1, 4)})
+
+    def test_wrong_samples(self):
+        model = self.model("(float[N, 5] x) => (float[N, 5] y) { y = Relu(x) }")
+        for samples, message in [
+            ({}, "lacks"),
+            ({"x": normal(9, 4)}, "the shape"),
+            ({"x": normal(1, 5)}, "at least two"),
+        ]:
+            with self.assertRaisesRegex(ValueError, message):
+                sliceproof.prepare(model, samples, self.out)
+
+
+if __name__ == "__main__":
+    unittest.main()
