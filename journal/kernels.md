@@ -145,3 +145,18 @@ the wide diagonal is the narrow one's six pairs, three more, and two more entrie
 
 **The encoder** was not bound by memory, as we had guessed, but by its 29 instructions a butterfly (our count). It now does two layers a pass with Shoup's products, as with AVX-512, and
 its last three without `VPERMD`: 5.8 ns a symbol became 3.9 there.
+
+## The encoder, in 16-bit halves
+
+On Intel the encoder was hardly faster with AVX-512 than with AVX2, since Shoup's product needs the 64-bit multiplication that is slow there. But P is 32512·2^16 + 1, and 32512 is a signed
+16-bit number. So a step of Montgomery's reduction by 2^16 is one `VPMADDWD`, which Go exposes at both widths, and a product by a twiddle is three of them (`rs/twiddles.go` has the bounds).
+The twiddles' table is three times as large. Nanoseconds a symbol, on an Ice Lake Xeon, side by side:
+
+| Message | AVX-512, before | After | AVX2, before | After |
+|---|---|---|---|---|
+| 2^13 | 2.37 | 1.32 | 2.61 | 2.26 |
+| 2^16 | 2.82 | 1.63 | 3.17 | 2.80 |
+| 2^18 | 3.31 | 2.02 | 3.68 | 3.18 |
+
+It was not timed on AMD. The same trick doesn't carry over to a product in the extension, whose sums of four overflow 32 bits unless a word is cut in three. We counted a sixth less time for that, and didn't build it.
+[fractions.md](fractions.md) has the same day's work on the field's AVX2 kernels.

@@ -48,7 +48,7 @@ func MulBase(dst, a, b []Elem) {
 	}
 }
 
-// SumProducts sets dst[i] = Σ_j a[j][i]·b[j][i], for one to four products.
+// SumProducts sets dst[i] = Σ_j a[j][i]·b[j][i], for one to four products. They are reduced once.
 func SumProducts(dst []Elem, a, b [][]Elem) {
 	mustFit(len(a) == len(b) && 1 <= len(a) && len(a) <= 4)
 	for j := range a {
@@ -85,7 +85,7 @@ func SplitBase(even, odd, src []Elem) {
 func FromBytes(dst []Elem, src []uint8) {
 	mustFit(len(src) == len(dst))
 	i := 0
-	if cpu.AVX512 {
+	if wideProducts() {
 		i = avx512{}.fromBytes(dst, src)
 	} else if cpu.AVX2 {
 		i = avx2{}.fromBytes(dst, src)
@@ -99,7 +99,7 @@ func FromBytes(dst []Elem, src []uint8) {
 func FromInt16s(dst []Elem, src []int16) {
 	mustFit(len(src) == len(dst))
 	i := 0
-	if cpu.AVX512 {
+	if wideProducts() {
 		i = avx512{}.fromInt16s(dst, src)
 	} else if cpu.AVX2 {
 		i = avx2{}.fromInt16s(dst, src)

@@ -11,8 +11,8 @@ import (
 //
 // Two leaves with the fingerprints a and b add up to a fraction whose numerator and denominator are
 // linear in the features 1, a, a + b and a·b. So those of a gate are linear in the products of a
-// feature of its first pair and one of its second. The products are in the base field, where one
-// costs an eighth as much, and only their constant coefficients are not.
+// feature of its first pair and one of its second. The products are in the base field, where they
+// are far cheaper, and only their constant coefficients are not.
 type baseGates struct {
 	column Column
 	alpha  field.Ext

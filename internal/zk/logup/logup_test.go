@@ -110,6 +110,18 @@ func TestWeightsOfAnotherPoint(t *testing.T) {
 	}
 }
 
+// A coordinate of one has no ratio. If it were taken as zero, every list would have the same sum.
+func TestAPointWithACoordinateOfOne(t *testing.T) {
+	const n = 16
+	l := baseSample(n).list
+	l.At = append(zktest.Words(1, 3), field.ExtOne)
+	p := transcript.NewProver()
+	Prove(p, alpha, []List{l})
+	zktest.Verdict(t, machine.ErrDivision, p.Proof, func(m *machine.Machine) {
+		Verify(transcript.NewVerifier(m), m.Const(alpha), []Shape{{Len: n, At: zktest.Consts(m, l.At...)}})
+	})
+}
+
 // baseSample is a list whose fingerprints are in the base field.
 func baseSample(n int) (x sample) {
 	values := zktest.Elems(n, n)
