@@ -195,4 +195,16 @@ var Bugs = []Bug{{
 		{builtin + "archive/files.go", "data, hash, err := readSealed(path)",
 			"data, err := os.ReadFile(path); hash := want; data = data[:max(0, len(data)-sha256.Size)]"},
 	},
+}, {
+	Name: "survivor-answers", Breaks: history.OneOutcome, Run: "--faults=go-on-and-return --rounds=2 --stores=3",
+	Story: "A store that was left out of a go-on serves its archive before it has met the others.",
+	Edits: []Edit{{builtin + "peers/peers.go", "case !s.confirmed:", "case false:"}},
+}, {
+	Name: "backup-behind-state", Breaks: history.Retrievable, Run: "--faults=restore-last-backup --stores=3",
+	Story: "A backup lacks segments that its state names, and passes fsck.",
+	Edits: []Edit{{builtin + "backup/backup.go", "\tm.Inventory.Head = m.Meta.Head\n", ""}},
+}, {
+	Name: "origin-kept", Breaks: history.Logged, Run: "--faults=restore-backup --rounds=4 --stores=3 --wave=0",
+	Story: "After a restore the log signs another history under the same origin. This one was never real.",
+	Edits: []Edit{{"internal/translog/log.go", "era.Counter, era.ID)", "0*era.Counter, 0)"}},
 }}
