@@ -22,7 +22,7 @@ is judged as a whole history in which the answers from earlier stretches were ne
 abandoned history that returns shows as two outcomes. Versions and tokens are held still during the stretch, so their checks need no excuse at all.
 
 The first go-on fault did not find the takeover in 23ac7a9, only that the survivor never rejoined: its history had to stay longer than the
-new one. With twice the work before the stop, it found 369 false answers.
+new one. With twice the work before the stop, it found wrong scores in 2 runs of 2.
 
 **Lateness has its own process.** The first idea was to excuse a result that was seen late if another of its batch had been seen in time, and the
 checker had measured its own stall. It failed its trial. With the checker sharing one core with six busy loops, at 600 requests a second, that explained 1,005
@@ -47,7 +47,7 @@ Plants that needed luck now bring their own: `trusted-root` spoils every root, `
 |---|---|---|
 | Forty models | `--models=40`, 35 a second | Of 4,819 accepted, 3,102 provably late or failed; 292 failed |
 | A flipped bit | `aim-running` | 404 for finished requests and for the active model in one run; redundancy never returned in two. `aim-stopped` found nothing in 24 faults |
-| A survivor takes over | `go-on-and-return` | 137 wrong scores, and a cluster that stayed down |
+| A survivor takes over | `go-on-and-return` | 137 and 124 wrong scores in two runs, and a cluster that stayed down |
 | A backup that never restores | | Not played: that commit has no `backup`. It is planted as `backup-behind-state` |
 | One wrong clock | `jump-gateway-clock`, `jump-scheduler-clock`, `jump-all-clocks` | 78, 131 and 28 requests failed early |
 | Results hidden from an audit | `jump-store-clock` | The period's audit found 556 of 1,139, in six faults. Two faults had not shown it |

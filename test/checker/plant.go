@@ -33,7 +33,7 @@ func (c *buildCmd) Run(ctx context.Context) error {
 }
 
 type plantCmd struct {
-	Bugs     []string `arg:"" optional:"" help:"Their names. By default, all but the rare."`
+	Bugs     []string `arg:"" optional:"" help:"Their names. By default, all."`
 	Dir      string   `required:"" type:"path" help:"A new folder for the builds and the runs."`
 	Source   string   `default:"." type:"existingdir" help:"The project's source tree."`
 	Control  bool     `help:"Make each bug's run without the bug too, and demand that it passes."`
@@ -42,7 +42,7 @@ type plantCmd struct {
 
 func (c *plantCmd) Run(ctx context.Context) error {
 	bugs := slices.DeleteFunc(slices.Clone(planted.Bugs), func(b planted.Bug) bool {
-		return (c.Bugs != nil || b.Rare) && !slices.Contains(c.Bugs, b.Name)
+		return c.Bugs != nil && !slices.Contains(c.Bugs, b.Name)
 	})
 	if len(bugs) < len(c.Bugs) {
 		return errors.New("test/checker/planted/bugs.go has the bugs' names")

@@ -21,7 +21,6 @@ type Bug struct {
 	Name, Story string
 	Breaks      history.Promise
 	Run         string // the flags of the run that should catch it
-	Rare        bool   // it needs a race that one run may not bring, so it is tried only by name
 	Edits       []Edit
 }
 
