@@ -1,6 +1,7 @@
 package logup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -117,9 +118,12 @@ func TestAPointWithACoordinateOfOne(t *testing.T) {
 	l.At = append(zktest.Words(1, 3), field.ExtOne)
 	p := transcript.NewProver()
 	Prove(p, alpha, []List{l})
-	zktest.Verdict(t, machine.ErrDivision, p.Proof, func(m *machine.Machine) {
-		Verify(transcript.NewVerifier(m), m.Const(alpha), []Shape{{Len: n, At: zktest.Consts(m, l.At...)}})
-	})
+	native := machine.NewNative(p.Proof, 0)
+	m := machine.New(native)
+	Verify(transcript.NewVerifier(m), m.Const(alpha), []Shape{{Len: n, At: zktest.Consts(m, l.At...)}})
+	if err := native.Err(); !errors.Is(err, machine.ErrDivision) {
+		t.Errorf("the first reason to refuse is %v", err)
+	}
 }
 
 // baseSample is a list whose fingerprints are in the base field.
