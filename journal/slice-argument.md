@@ -37,7 +37,7 @@ A residual sum cost a committed value and a lookup of three limbs. These were th
 | Option | Saves | |
 |---|---|---|
 | Read it at the virtual index 256a + b | 6, measured in the prototype | Needs a round of commitment for each link of a chain of sums |
-| Two run indices in one committed value | about 4, estimated | The pushforward has 600,000 entries, which costs a slice 0.45 core-seconds, and only large classes can afford it |
+| Two run indices in one committed value | nothing, measured: see below | The pushforward has 600,000 entries |
 | **The other summand in the low bits of the run's index** | **12, measured** (136 to 124, on a busy machine) | The pushforward has 151,000 entries. The verifier needs one line: a Read may shift its index |
 
 I first gave every class these statements, having estimated that they pay from 450 rows and cost a small batch little. Both guesses were wrong. A residual network from
@@ -53,6 +53,37 @@ I first gave every class these statements, having estimated that they pay from 4
 | 60M, 8, 512 | 16.2 | 15.0 |
 
 So a slice is now compiled for its class, and a sum is paired where the batch has eight of its results for each index. For the 60M model that is from 2,048 rows.
+
+## Two runs in one index
+
+A step function that has no residual sum can pair the runs of its tensor's two halves, which halves its committed values and saves a quarter of its lookups. I built
+that (d3a19e9, merged without its changes), and ran it beside the code without it. These are core-seconds a batch on a busy machine, from one run each:
+
+| Model, slices and rows | Without | With |
+|---|---|---|
+| 60M, 8, 8,192 | 100 | 105 |
+| VGG-16, 2, 512 | 32.2 | 31.8 |
+| ResNet-18, 2, 16 | 18.3 | 18.7 |
+| A perceptron 4,096 wide, 2, 4,096 | 14.7 | 16.8 |
+
+Committing to the larger pushforward and settling claims on it cost a slice about one core-second, where I had estimated 0.45. It paired only layers of even width,
+which is half of those in the 60M model; by the profile, the other half would have brought it level and no further. It would pay if a slice had several times as many
+activations, which memory doesn't allow, or if a step needed fewer than its present 2.3 runs.
+
+## Files from the quantizer
+
+Six networks with random weights went through `quantize_static`, with full 8-bit weights. No channel falls back to anything dearer, since runs can cover any step function:
+a channel took 175 to 1,062 runs, and a layer with one scale for all channels took up to 7,419. These are core-seconds a batch in 4 slices without the seal, the best of three, with
+the old and the new code side by side on a busy machine. The residual network's new figures were taken later, once small classes had stopped pairing.
+
+| Network | 16 rows, old | New | 1,024 rows, old | New |
+|---|---|---|---|---|
+| 43-64-32-16-1 | 1.30 | 1.25 | 1.66 | 1.65 |
+| 16 layers of 32, sigmoids | 1.58 | 1.41 | 1.96 | 1.75 |
+| 256-1024-1024-256-1, tanh | 1.74 | 1.65 | 2.87 | 2.87 |
+| 8 residual layers of 512 | 2.74 | 2.16 | 4.82 | 4.04 |
+| 1024-4096-4096-1024-1, a scale for each channel | 4.35 | 3.06 | 7.53 | 6.40 |
+| The same with one scale | 3.51 | 2.57 | 6.79 | 6.21 |
 
 ## Wrong guesses
 
