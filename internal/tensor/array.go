@@ -2,6 +2,7 @@ package tensor
 
 import (
 	"math"
+	"slices"
 	"unsafe"
 )
 
@@ -128,6 +129,15 @@ func Ints(shape Shape, values []int32) *Array { return &Array{Shape: shape, Rows
 
 // Len counts the values.
 func (a *Array) Len() int { return len(a.Bytes) + len(a.Shorts) + len(a.Ints) }
+
+// Half returns the first or the second half of the array's first axis, in the same memory.
+func (a *Array) Half(which int) *Array {
+	shape := slices.Clone(a.Shape)
+	shape[0] /= 2
+	return &Array{shape, a.Rows, a.Base, half(a.Bytes, which), half(a.Shorts, which), half(a.Ints, which)}
+}
+
+func half[T any](values []T, which int) []T { return values[which*len(values)/2:][:len(values)/2] }
 
 // Memory is the bytes that hold the values.
 func (a *Array) Memory() []byte {

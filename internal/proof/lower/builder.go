@@ -15,6 +15,7 @@ type ID = slice.ID
 // A builder makes a Program. Whatever it adds to the statements, it also adds the step that computes it.
 type builder struct {
 	Program
+	rows     int // of the batches that it is for
 	chains   []int
 	compiler *Compiler
 	names    map[model.TensorID]ID

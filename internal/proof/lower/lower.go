@@ -87,8 +87,8 @@ func (c *Compiler) Slice(s model.Slice, rows int) (*Program, error) {
 	m := c.model
 	reads, links := Links(m, s)
 	b := newBuilder(c)
-	b.reads = reads
-	b.findPairs(s, links, rows)
+	b.reads, b.rows = reads, rows
+	b.findPairs(s, links)
 	for _, t := range reads {
 		b.names[t] = b.committed(m.Tensors[t].Shape)
 		b.holds(b.names[t], t)

@@ -14,29 +14,36 @@ func (b *builder) stepFunc(op *model.Op) (ID, error) {
 	if err != nil {
 		return 0, err
 	}
-	index := b.committed(b.model.Tensors[op.Out].Shape)
+	shape := b.model.Tensors[op.Out].Shape
+	if shape[0]%2 == 0 && b.affords(r.count<<runBits(r), shape.Len()) {
+		return b.stepInHalves(op, r), nil
+	}
+	index := b.committed(shape)
 	y := b.read(b.constant(r.values), index, len(r.values.Shape) > 1, 0)
 	b.holds(y, op.Out)
-	b.inRun(op, r, index, 0, nil)
+	start := b.read(b.constant(r.starts), index, len(r.starts.Shape) > 1, 0)
+	place := b.inRun(op, r, b.whole(-1, start))
+	b.step(func(w *witness) { w.Arrays[index] = place(w, 0, nil) })
 	return y, nil
 }
 
-// inRun asserts that each input of a step function is in the run that the index names, once that has lost
-// its lowest bits. It adds the step that computes the index, in which low writes those bits for a line.
-func (b *builder) inRun(op *model.Op, r *runs, index ID, bits int, low func(w *witness, dst []int32, offset int)) {
-	in, shape := op.In()[0], b.shape(index)
-	start := b.read(b.constant(r.starts), index, len(r.starts.Shape) > 1, r.count<<bits)
-	b.Tensors[start].Shift = bits
+// A placing computes the run of every input, shifted up by so many bits. If there are any, low writes them for a line.
+type placing func(w *witness, bits int, low func(dst []int32, offset int)) *tensor.Array
+
+// inRun asserts that each input of a step function is in a run. The terms add up to the negative of that run's start.
+// The caller must add a step that calls the placing.
+func (b *builder) inRun(op *model.Op, r *runs, start ...tensor.Term) placing {
+	in, shape := op.In()[0], b.model.Tensors[op.Out].Shape
 	least := tensor.At(b.constant(tensor.Ints(tensor.Shape{len(r.least)}, r.least)), tensor.First)
 	if len(r.least) > 1 {
 		least = tensor.At(least.Tensor, 0)
 	}
 	terms, private := b.inline(in)
-	remainder := b.sum(shape, append(terms, tensor.Times(-1, least), b.whole(-1, start))...)
+	remainder := b.sum(shape, slices.Concat(terms, []tensor.Term{tensor.Times(-1, least)}, start)...)
 	t := b.markedTable(r.lengths)
 	b.member(t.table, remainder)
 
-	b.step(func(w *witness) {
+	return func(w *witness, bits int, low func(dst []int32, offset int)) *tensor.Array {
 		inputs, values := w.model[in], w.model[op.Out]
 		indices, remainders := tensor.NewArray(w.Alloc, shape, w.Rows, tensor.Range{Hi: int64(r.count<<bits) - 1}), inputs
 		if !private || inputs.Ints == nil {
@@ -49,7 +56,7 @@ func (b *builder) inRun(op *model.Op, r *runs, index ID, bits int, low func(w *w
 				runs := buffer(2)
 				p.place(l.Channel, inputs.Line(buffer(0), l.Offset), values.Line(buffer(1), l.Offset), runs, remainders.Ints[l.Offset:])
 				if low != nil {
-					low(w, buffer(0), l.Offset)
+					low(buffer(0), l.Offset)
 					for i, v := range buffer(0) {
 						runs[i] = runs[i]<<(bits&31) + v
 					}
@@ -57,8 +64,9 @@ func (b *builder) inRun(op *model.Op, r *runs, index ID, bits int, low func(w *w
 				indices.Write(runs, l.Offset)
 			}
 		})
-		w.Arrays[index], w.Arrays[remainder] = indices, remainders
-	})
+		w.Arrays[remainder] = remainders
+		return indices
+	}
 }
 
 // A placer finds the runs of inputs, and counts their remainders.

@@ -18,10 +18,10 @@ import (
 
 // channels is one lookup's part in the sum-check over the channels.
 //
-// Its tables that have channels are lines, by their shift, beside histograms of the index so shifted. All
+// Its tables that have channels are lines, by the digit that they read, beside histograms of that digit. All
 // the others together are linear in the channel, so they need only their Reads' values in each.
 type channels struct {
-	byShift map[int]*lines
+	byDigit map[digit]*lines
 	others  *sumcheck.Factors // eq, whether the channel exists, and those values
 }
 
@@ -32,7 +32,7 @@ func (p *prover) proveChannels(readings []*reading, rounds int) []*channels {
 	var terms []sumcheck.Term
 	for _, c := range each {
 		terms = append(terms, c.others)
-		for _, l := range c.byShift {
+		for _, l := range c.byDigit {
 			terms = append(terms, l)
 		}
 	}
@@ -42,12 +42,12 @@ func (p *prover) proveChannels(readings []*reading, rounds int) []*channels {
 
 func (p *prover) newChannels(r *reading) *channels {
 	vars := len(r.channel)
-	values, byShift := make(field.Vec, poly.Packs(vars)), map[int][]table{}
+	values, byDigit := make(field.Vec, poly.Packs(vars)), map[digit][]table{}
 	for i, e := range r.settled {
 		read, own := &p.tensors[e.tensor], []field.Ext{p.Values[e.value]}
 		if r.channels > 1 {
 			if read.ByChannel {
-				byShift[read.Shift] = append(byShift[read.Shift], p.table(r, i))
+				byDigit[read.digit()] = append(byDigit[read.digit()], p.table(r, i))
 				continue
 			}
 			own = p.atItsRow(p.claimAt(e.tensor, e.row, e.at), []int{len(read.Shape) - len(p.tensors[r.index].Shape)})
@@ -55,9 +55,8 @@ func (p *prover) newChannels(r *reading) *channels {
 		field.AddScaled(values, values, poly.Vec(own, vars), p.Values[r.coefs[i]])
 	}
 	exists := poly.Vec(slices.Repeat([]field.Ext{field.ExtOne}, r.channels), vars)
-	c := &channels{map[int]*lines{}, sumcheck.NewFactors(vars, poly.EqVec(p.point(r.channel)), exists, values)}
-	for by, tables := range byShift {
-		limit := (r.limit-1)>>by + 1
+	c := &channels{map[digit]*lines{}, sumcheck.NewFactors(vars, poly.EqVec(p.point(r.channel)), exists, values)}
+	for d, tables := range byDigit {
 		line := func(channel int, buffer field.Vec) field.Vec {
 			clear(buffer)
 			for _, t := range tables {
@@ -65,7 +64,7 @@ func (p *prover) newChannels(r *reading) *channels {
 			}
 			return buffer
 		}
-		c.byShift[by] = newLines(p.scratch, poly.Eq(p.point(r.channel)), r.channels, field.Packs(limit), line, p.histograms(r, by, limit))
+		c.byDigit[d] = newLines(p.scratch, poly.Eq(p.point(r.channel)), r.channels, field.Packs(d.limit(r.limit)), line, p.histograms(r, d))
 	}
 	return c
 }
@@ -97,41 +96,46 @@ func (p *prover) proveLookups(readings []*reading, each []*channels, weights []f
 // atChannel is a lookup's A and H, at the point where the sum-check over the channels ended.
 func (p *prover) atChannel(r *reading, c *channels) (a, h field.Vec) {
 	a = p.zeros(field.Packs(r.limit))
-	// spread adds each entry of a line to all the positions that are its own once they are shifted.
-	spread := func(line field.Vec, by int) {
-		if by == 0 {
-			field.Add(a, a, line)
-			return
-		}
-		for j := 0; j < r.limit; j++ {
-			if n := 1 << by / field.Lanes; n > 0 {
-				packs := a[j/field.Lanes : min(len(a), j/field.Lanes+n)]
-				field.AddScalar(packs, packs, line.At(j>>by))
-				j += 1<<by - 1
-			} else {
-				a.Set(j, a.At(j).Add(line.At(j>>by)))
-			}
-		}
-	}
-	for by, l := range c.byShift {
-		spread(l.a(0, nil), by)
+	for d, l := range c.byDigit {
+		d.spread(a, l.a(0, nil), r.limit)
 	}
 	for i, e := range r.settled {
 		if read := &p.tensors[e.tensor]; r.channels == 1 || !read.ByChannel {
-			t, line := p.table(r, i), a
+			t, d := p.table(r, i), read.digit()
 			t.coefs = times(t.coefs, []field.Ext{c.others.Tables[1].At(0)})
-			if read.Shift > 0 {
-				line = make(field.Vec, field.Packs((r.limit-1)>>read.Shift+1))
+			if d == (digit{}) {
+				t.add(a, 0, 1)
+				continue
 			}
-			if t.add(line, 0, 1); read.Shift > 0 {
-				spread(line, read.Shift)
-			}
+			line := make(field.Vec, field.Packs(d.limit(r.limit)))
+			t.add(line, 0, 1)
+			d.spread(a, line, r.limit)
 		}
 	}
-	if whole := c.byShift[0]; whole != nil {
+	if whole := c.byDigit[digit{}]; whole != nil {
 		return a, whole.h(0, nil)
 	}
 	return a, p.push(r)
+}
+
+// spread adds each entry of a line to all the positions, below a limit, that have it as their digit.
+func (d digit) spread(sum, line field.Vec, limit int) {
+	switch packs := 1 << d.shift / field.Lanes; {
+	case d.shift == 0:
+		for high := range max(1, d.high) {
+			part := sum[high*len(line):][:len(line)]
+			field.Add(part, part, line)
+		}
+	case packs > 0:
+		for first := 0; first < len(sum); first += packs {
+			part := sum[first:min(len(sum), first+packs)]
+			field.AddScalar(part, part, line.At(first/packs))
+		}
+	default:
+		for j := range limit {
+			sum.Set(j, sum.At(j).Add(line.At(j>>d.shift)))
+		}
+	}
 }
 
 // A table is one of a lookup's, with a coefficient for each of an entry's values.
@@ -200,12 +204,13 @@ func (p *prover) push(r *reading) field.Vec {
 	return h
 }
 
-// histograms is H, a channel at a time, for the index shifted by so many bits. That is below limit.
-func (p *prover) histograms(r *reading, by, limit int) lineSource {
+// histograms is H, a channel at a time, for one digit of the index.
+func (p *prover) histograms(r *reading, d digit) lineSource {
+	limit := d.limit(r.limit)
 	index, packs := p.witness.Array(r.index), field.Packs(limit)
 	weights, _ := p.lineWeights(r)
 	n := len(weights)
-	pool := sync.Pool{New: func() any { return &histogram{shift: by, bins: make([]field.Ext, packs*field.Lanes)} }}
+	pool := sync.Pool{New: func() any { return &histogram{digit: d, bins: make([]field.Ext, packs*field.Lanes)} }}
 	count := func(c int, buffer field.Vec) field.Vec {
 		own := pool.Get().(*histogram)
 		defer pool.Put(own)
@@ -228,7 +233,7 @@ func (p *prover) histograms(r *reading, by, limit int) lineSource {
 
 // A histogram is the total weight of each index.
 type histogram struct {
-	shift   int
+	digit   digit
 	bins    []field.Ext
 	indices [tensor.LineLen]int32
 }
@@ -237,7 +242,7 @@ type histogram struct {
 func (h *histogram) add(index *tensor.Array, offset int, weights []field.Ext) {
 	indices := h.indices[:len(weights)]
 	index.Read(indices, offset)
-	shift(indices, h.shift)
+	h.digit.extract(indices)
 	field.Scatter(h.bins, indices, weights)
 }
 

@@ -108,8 +108,11 @@ func (s *session) tablesAt(r *reading, position point) wire {
 		read := &s.tensors[e.tensor]
 		shape := s.tensors[read.Table].Shape
 		n, values := poly.Vars(shape[len(shape)-1]), e.at[len(r.inner)+len(r.channel):]
-		position := position[read.Shift:] // the table is the same whatever the lowest bits are
-		weight := s.Mul(r.coefs[i], s.AllZero(position[n:]))
+		position, weight := position[read.Shift:], r.coefs[i] // the table is the same whatever the lowest bits are
+		if d := read.digit(); d.bits > 0 {
+			position, weight = position[:d.bits], s.Mul(weight, s.Below(d.high, position[d.bits:]))
+		}
+		weight = s.Mul(weight, s.AllZero(position[n:]))
 		at := slices.Concat(position[:n], r.channel, values)
 		if !read.ByChannel { // it is the same in every channel that exists
 			weight, at = s.Mul(weight, s.Below(r.channels, r.channel)), slices.Concat(position[:n], values)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/poly"
 )
 
@@ -36,12 +37,36 @@ type Tensor struct {
 
 	// A Read is Table[d…, Index[i…]], or if ByChannel is set Table[d…, c, Index[c, i…]]. It is zero where
 	// the index is past the table's end, so it does not bound the index. An honest index is below Limit.
-	// The index first loses its Shift lowest bits, so one index can hold two numbers.
+	//
+	// One index can hold two numbers. The high one is read with a Shift: the index first loses so many of its lowest bits.
+	// The low one is read with Bits: the index keeps only so many, and the Read is zero unless it is below Limit.
 	Table     ID   `json:"table,omitempty"`
 	Index     ID   `json:"index,omitempty"`
 	ByChannel bool `json:"by_channel,omitempty"`
 	Limit     int  `json:"limit,omitempty"`
 	Shift     int  `json:"shift,omitempty"`
+	Bits      int  `json:"bits,omitempty"`
+}
+
+// A digit is the part of an index that a Read uses. The zero value is the whole index.
+type digit struct {
+	shift, bits int
+	high        int // with bits: what the rest of the index must be below
+}
+
+func (t *Tensor) digit() digit {
+	if t.Bits > 0 {
+		return digit{bits: t.Bits, high: t.Limit >> t.Bits}
+	}
+	return digit{shift: t.Shift}
+}
+
+// limit bounds the digit of an index that is below the given limit.
+func (d digit) limit(ofIndex int) int {
+	if d.bits > 0 {
+		return 1 << d.bits
+	}
+	return (ofIndex-1)>>d.shift + 1
 }
 
 // Batched reports whether the tensor has a value for each request.
@@ -167,6 +192,9 @@ func (s *Statements) checkTensor(id ID) error {
 	}
 	if t.Shift < 0 || rows > t.Limit>>t.Shift || t.Limit > MaxLimit {
 		return fmt.Errorf("a table of %d rows, shifted by %d, is beyond the limit %d, or that is too high", rows, t.Shift, t.Limit)
+	}
+	if t.Bits != 0 && (t.Shift != 0 || t.Bits < poly.Vars(max(rows, field.Lanes)) || t.Limit>>t.Bits<<t.Bits != t.Limit) {
+		return fmt.Errorf("%d low bits don't suit a table of %d rows, the shift %d and the limit %d", t.Bits, rows, t.Shift, t.Limit)
 	}
 	return nil
 }
