@@ -284,3 +284,18 @@ func TestWrongPairs(t *testing.T) {
 		})
 	}
 }
+
+// The low bits have values to spare, which would stand for numbers past the greatest int32.
+func TestNoSpareLowPartEqualsTheOtherInput(t *testing.T) {
+	b := programs.NewMaker(1)
+	x := b.Input(pairedLen)
+	other := b.Table(x, func(x int32) int32 { return math.MaxInt32 - x%3 })
+	step := b.Requantize(b.Linear(x, 10, 0), []float32{0.01}, tensor.Byte)
+	m := b.Finish([]model.TensorID{x}, b.Table2(other, step, func(a, b int32) int32 { return a%2*100 + b/2 }))
+	a := newAttempt(t, m, model.Slice{End: len(m.Ops)}, [][]byte{make([]byte, pairedLen)})
+	index, result := a.choices()[1], a.choices()[2]
+	a.choose(index, slices.Repeat([]int64{int64(a.Arrays[index].At(0)) + 1}, pairedLen)...)
+	a.choose(result) // which is zero, where the truth is 100
+	a.complete()
+	a.expect(slice.ErrSum)
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/poly"
 )
 
@@ -95,7 +96,8 @@ func (b *builder) stepAndTable(step, op *model.Op, f *model.Table) (ID, error) {
 	return y, nil
 }
 
-// lowBits is the table whose row j is least + j mod 2^bits, for so many runs.
+// lowBits is the table whose row j is least + j mod 2^bits, for so many runs. That can be more than an int32 holds,
+// so it is reduced in the field, where no two low parts give one value.
 func (b *builder) lowBits(least int64, bits, runs int) ID {
 	const rounding = 64 // lets layers share the table
 	runs = (runs + rounding - 1) / rounding * rounding
@@ -103,7 +105,7 @@ func (b *builder) lowBits(least int64, bits, runs int) ID {
 	if _, ok := b.lows[key]; !ok {
 		values := make([]int32, runs<<bits)
 		for j := range values {
-			values[j] = int32(min(least+int64(j&(1<<bits-1)), tensor.Int32.Hi))
+			values[j] = int32((least + int64(j&(1<<bits-1))) % field.P)
 		}
 		b.lows[key] = b.constant(narrowest(tensor.Shape{len(values)}, values))
 	}
