@@ -88,6 +88,13 @@ func TestImportSaysWhatIsWrong(t *testing.T) {
 			bias := g.node("DequantizeLinear", g.tensor(onnx.Int32, []int{3}, math.MaxInt32), g.float(0.001))
 			return g.fake(g.node("Add", g.product(g.x()), bias), 1)
 		},
+		"(Softmax): its input is a product with the scale 0": func(g g) string {
+			return g.fake(g.node("Softmax", g.with("Gemm", map[string]any{"alpha": float32(0)}, g.x(), g.weights(3, 3))), 0.01)
+		},
+		"(ArgMax): its input is a product with the scale +Inf": func(g g) string {
+			y := g.with("Gemm", map[string]any{"alpha": float32(3e38)}, g.fake(g.x(), 1000), g.weights(3, 3))
+			return g.with("ArgMax", map[string]any{"axis": 1}, y)
+		},
 		"2^28 apart": func(g g) string {
 			return g.fake(g.node("MatMul", g.fake(g.input(onnx.Float, 1, 20000), 1), g.weights(20000, 1)), 1)
 		},

@@ -4,6 +4,7 @@ package importer
 // in integers, as products: this file multiplies them elementwise, and adds up products that have the same unit.
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -16,10 +17,15 @@ func sameUnit(a, b float32) bool { return math.Abs(float64(a)/float64(b)-1) <= 0
 
 // integers is codes that also takes a product, if that has one scale.
 func (im *importer) integers(x *activation) (*codes, error) {
-	if x.kind == accumulated && len(x.scales) == 1 {
-		return &codes{im, x.dims, x.scales[0], im.integersOf(x.expr)}, nil
+	if x.kind != accumulated || len(x.scales) > 1 {
+		return im.codes(x)
 	}
-	return im.codes(x)
+	// A product of scales can underflow or overflow, and the integers then don't have the order of their values.
+	scale := x.scales[0]
+	if !(scale > 0 && isFinite(scale)) {
+		return nil, fmt.Errorf("its input is a product with the scale %v: quantize the product first", scale)
+	}
+	return &codes{im, x.dims, scale, im.integersOf(x.expr)}, nil
 }
 
 // int32Constant returns a value if it is dequantized from int32, with one scale.
