@@ -191,6 +191,7 @@ func TestMalformedStatementsAreRefused(t *testing.T) {
 		"a committed table":      func(a *attempt, x ID) { a.add(Tensor{Kind: Read, Shape: one, Table: x, Index: x, Limit: 1}) },
 		"counts that aren't own": func(a *attempt, x ID) { a.Members = []Member{{Table: []ID{x}, Counts: a.constant(one, 1)}} },
 		"five columns":           func(a *attempt, x ID) { a.Members = []Member{{Table: []ID{x, x, x, x, x}, Counts: x}} },
+		"one link twice":         func(a *attempt, x ID) { a.Links = []ID{x, x} },
 		"a constant link":        func(a *attempt, x ID) { a.Links = []ID{a.constant(one, 1)} },
 	} {
 		a := &attempt{T: t}

@@ -110,9 +110,12 @@ func (s *Statements) Check() error {
 	if slices.Max(s.chains()) > MaxChain {
 		return ErrChain
 	}
-	for _, id := range s.Links {
+	for i, id := range s.Links {
 		if t := &s.Tensors[id]; t.Kind != Committed || t.Shared {
 			return fmt.Errorf("link %d is not committed for each request", id)
+		}
+		if slices.Contains(s.Links[:i], id) { // no claim would be made of its second commitment
+			return fmt.Errorf("link %d is listed twice", id)
 		}
 	}
 	for i, m := range s.Members {
