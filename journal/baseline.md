@@ -17,7 +17,7 @@ On an otherwise idle 32-core virtual machine (Zen 3: AVX2, no AVX-512), with the
 | 8 x 4 | 90 s | one request | | | 20 s | 229 |
 
 It kept every deadline that we gave it, by refusing. The shortest tried was 60 s, and cost more than twice as much as 90 s.
-`prove` took 944 core-seconds and 21.8 GiB for 4,096 requests. [Performance](../docs/performance.md) has the comparison:
+`prove` took 944 core-seconds and 21.8 GiB for 4,096 requests. [Performance](earlier-performance.md) has the comparison:
 8daf38b costs 25% less by the medians, and takes all but 0.3% of the same load.
 
 ## What measuring it taught us
@@ -34,7 +34,7 @@ It kept every deadline that we gave it, by refusing. The shortest tried was 60 s
 
 ## After the second round
 
-At 400 a second, alternately, the baseline costs 7.7 times as much on Zen 3, where it refuses 70%, and 1.8 times as much on Zen 5 ([the runs](../docs/performance.md)).
+At 400 a second, alternately, the baseline costs 7.7 times as much on Zen 3, where it refuses 70%, and 1.8 times as much on Zen 5 ([the runs](earlier-performance.md)).
 
 - **The second lesson above was wrong.** We blamed the width of AVX2 for a gap of five times, though forcing AVX2 on the newer processor made a gap of only two. The rest was [a stall](kernels.md)
   that the newer one doesn't have, and reading the machine code found it in minutes. A difference that the explanation doesn't cover is a bug until shown otherwise.

@@ -251,7 +251,7 @@ Only the three cheats were blamed: 114, 46 and 4 times. Six times a prover was r
 The other 248,000 came in the surge or just after, and that was a flaw of the run: 100,000 open requests, each with its own wait, were too much for the checker's machine. It was saturated for about four minutes
 and gave up on 1.8 million calls, while gateways that were asked from outside it answered at once. By the scheduler's log, the requests of the surge's worst part took about 100 to 110 s (an estimate, from counts), so some were truly late.
 The history can't tell the two apart. That bears on no other promise, since a slow client only widens its calls' spans, but wider spans are a weaker test.
-So a like surge was measured with `sliceproof load`, which shares its waits, on ten honest provers with one version: [none of 429,466 was late](../docs/performance.md#separate-machines), through two deaths of the scheduler.
+So a like surge was measured with `sliceproof load`, which shares its waits, on ten honest provers with one version: [none of 429,466 was late](earlier-performance.md#separate-machines), through two deaths of the scheduler.
 
 **Promise 5 with no excuse.** On ten other machines, two provers were offered 3,000 a second for 240 s, with `--on-time`. Of 131,059 accepted, 130,955 were seen done within the deadline, the worst in 76 s, and none failed.
 The other 104 had landed after their clients gave up, and were found only by the last reading. The smaller half of the tenants had 47% of their requests accepted, and all together 18%. A prover peaked at 5,456 MiB.
@@ -301,7 +301,7 @@ Each ran a second later. Under slow disks etcd logged 14 errors, for reads that 
 
 **Promise 5 with no excuse.** Beside it, on ten other machines, two provers were offered 3,000 a second for 240 s, with `--on-time`. They delivered 544 a second.
 Of 141,671 accepted, 141,596 were seen done within the deadline, p99 was 81 s, and none failed. The smaller half of the tenants had 51% of their requests accepted, and all
-together 19%. A prover's memory rose through that run, so the load was kept up for 10 minutes more: it [levels off, a little over its target](../docs/performance.md#separate-machines).
+together 19%. A prover's memory rose through that run, so the load was kept up for 10 minutes more: it [levels off, a little over its target](earlier-performance.md#separate-machines).
 
 Not tried on separate machines: full disks, `store replace`, and gateways with wrong clocks. The first two were in the runs on one machine, at 400 a second.
 

@@ -57,7 +57,7 @@ The scheduler's gateway also stopped calling itself for credits over TLS. That w
 
 ## The result
 
-It is in [docs/performance.md](../docs/performance.md#at-light-load): 27 to 30% less at 35 a second. We had hoped for half, and the rest of the way costs some margin of safety at each step.
+It is in [earlier-performance.md](earlier-performance.md#at-light-load): 27 to 30% less at 35 a second. We had hoped for half, and the rest of the way costs some margin of safety at each step.
 
 What it costs elsewhere. Under 8,000 a second the stores took 0.20 and 0.19 core-ms a result against 0.22, and the median accept was within 1 ms, but **p99 was 235 and 181 ms against 224 and 172**.
 With a single processor at 3/s the median stayed at 7 ms, and **the second slowest of 102 took 52 ms against 25**. The longest gap in acceptance over ten kills of etcd's leader was 1.4 s

@@ -11,7 +11,7 @@ and one scheduler that had only seen 400 a second can carry 10,000.
 | Asked for | Outcome |
 |---|---|
 | 253 virtual machines, 638 cores; then 40 with 150 | None could be had |
-| 18 machines, 62 cores | The first runs at 400 and 35 a second (42eb32d). `docs/performance.md` has later ones |
+| 18 machines, 62 cores | The first runs at 400 and 35 a second (42eb32d). `earlier-performance.md` has later ones |
 | 60 machines, then 50 more, then 103 more: 284 cores | The runs below |
 
 Asking for everything at once made the most important trial wait on the least. And the first requests were sized for processors with AVX2
@@ -19,7 +19,7 @@ alone: these had AVX-512, and at 400 a second the whole network kept 5 cores bus
 
 ## From 4,300 a second to 10,700
 
-Provers of one core and 4 GiB, five stores of 4 cores, four gateways of 8. Every run is a row of [provers.csv](../docs/performance/provers.csv).
+Provers of one core and 4 GiB, five stores of 4 cores, four gateways of 8. Every run is a row of [provers.csv](earlier-performance/provers.csv).
 Waits had been [made to share calls](gateway.md) beforehand, since 400,000 of them would not fit, and the stores [rebuilt](storage.md). Proving
 became faster between the rows too. In that table a commit with `~` is the nearest to what was run.
 

@@ -90,7 +90,7 @@ A batch has as many tasks however many provers there are, so only heartbeats gro
 | Verifying 75 proofs a batch | under 0.4 | real: 7.7 s by the clock on the loaded machine, at one batch in 20 s |
 
 The second row later read 0.85 to 1.02, and we looked for what we had broken. Nothing: side by side, f6da693 took 0.98, 0.93 and 0.80, and the later code 0.90, 0.93 and 0.80. It was the machine.
-Measured apart, with tasks flowing, the scheduler takes [about half a core](../docs/performance.md#a-thousand-provers-simulated). Its profile is flat: HTTP/2's goroutines, their waking and system calls
+Measured apart, with tasks flowing, the scheduler takes [about half a core](earlier-performance.md#a-thousand-provers-simulated). Its profile is flat: HTTP/2's goroutines, their waking and system calls
 are most of it, decoding a twelfth, and verifying 6%. Only fewer polls would cut it much, and they are how a prover and its scheduler notice each other's loss, so it was left.
 
 What would saturate first is the scheduler's network when a version is published, since every prover fetches it from there.

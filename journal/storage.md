@@ -130,7 +130,7 @@ calls them directly, in turn with stores that hold one batch. A lone call differ
 
 Pebble has filters, but a miss still searched its memtables and opened a table on every level. One Bloom filter of 32 MiB now stands before
 all that. By calculation it passes one new ID in ten at fifty million results, and fades from there to the first column. The other figures are
-in [docs/performance.md](../docs/performance.md#the-stores).
+in [earlier-performance.md](earlier-performance.md#the-stores).
 
 ### Shortcuts
 
