@@ -72,6 +72,13 @@ func TestEveryCutAndClassProvesUnderOneCommitment(t *testing.T) {
 		if _, err := receipt.Verify(r.Bytes(), expect); !errors.Is(err, receipt.ErrProof) {
 			t.Errorf("a proof in %d slices passed for one in %d: %v", b.Slices, r.Slices, err)
 		}
+		// A shorter path would make a leaf of an inner node, under the very same batch root.
+		for _, other := range card.Classes {
+			err := card.VerifySeal(other.Rows, other.Slices, b.Tree(card).Root(), b.Proof)
+			if (err == nil) != (other == class) {
+				t.Errorf("a seal of %v, taken for one of %v: %v", class, other, err)
+			}
+		}
 	}
 }
 
