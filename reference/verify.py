@@ -1,0 +1,879 @@
+#!/usr/bin/env python3
+"""A second verifier of sliceproof receipts, in plain Python with the standard library only.
+
+    verify.py RECEIPT --model COMMITMENT [--tenant T] [--request R.json] [--inclusion FILE --log-key KEY]
+
+It prints the result as JSON and exits with 0, or gives the reason for rejecting the receipt and exits with 1.
+Other programs can import it and call verify, which is at the end of the file.
+
+It was written from docs/protocol.md and docs/log.md, without sight of the Go verifier, and is meant to be read beside
+them. It uses their names, and each check names its section. Its parts are theirs, in an order that puts each after
+what it needs: sections 1, 2, 4, 5, 6 and 7, which check the seal, then the log, and then section 3. ports.py, beside
+it, turns a request's values into the bytes that are proved, and proved bytes into a result's values.
+
+It trusts the card once that has the expected commitment. So it leaves out two checks by which `sliceproof verify`
+guards against a careless or hostile publisher: the limits on a card's size, and the level of the proofs below the seal.
+"""
+
+import argparse
+import base64
+import hashlib
+import json
+import math
+import re
+import struct
+import sys
+import unicodedata
+from collections import namedtuple
+
+import ports
+
+
+class Rejected(Exception):
+    """The receipt, the request or the inclusion file is not acceptable."""
+
+
+def require(condition, section, reason):
+    if not condition:
+        raise Rejected(f"{reason} ({section})")
+
+
+def chunks(items, size):
+    return [items[i:i + size] for i in range(0, len(items), size)]
+
+
+def padded(items, multiple, filler):
+    return list(items) + [filler] * (-len(items) % multiple)
+
+
+class Reader:
+    """Takes bytes from the front of a file. Integers are little-endian."""
+
+    def __init__(self, data, section):
+        self.data, self.position, self.section = data, 0, section
+
+    def take(self, n):
+        require(n <= self.left(), self.section, "the file ends too soon")
+        self.position += n
+        return self.data[self.position - n:self.position]
+
+    def left(self):
+        return len(self.data) - self.position
+
+    def integer(self):
+        return int.from_bytes(self.take(4), "little")
+
+    def prefixed(self):
+        return self.take(self.integer())
+
+
+# ---- Section 1. Fields and notation ----
+
+p = 2**31 - 2**24 + 1
+
+
+class Word:
+    """An element of E = F[X]/(X^4 - 3). In a sum or a product, an integer stands for an element of F."""
+
+    def __init__(self, a=0, b=0, c=0, d=0):
+        self.limbs = (a % p, b % p, c % p, d % p)
+
+    def __eq__(self, other):
+        return self.limbs == other.limbs
+
+    def __add__(self, other):
+        if isinstance(other, Polynomial):
+            return other + self
+        other = Word(other) if isinstance(other, int) else other
+        return Word(*(a + b for a, b in zip(self.limbs, other.limbs)))
+
+    def __mul__(self, other):
+        if isinstance(other, Polynomial):
+            return other * self
+        if isinstance(other, int):
+            return Word(*(a * other for a in self.limbs))
+        return Word(*product_limbs(self.limbs, other.limbs))
+
+    __radd__, __rmul__ = __add__, __mul__
+
+    def __sub__(self, other):
+        return self + other * -1
+
+    def __rsub__(self, other):
+        return self * -1 + other
+
+    def __pow__(self, n):
+        result = ONE
+        for bit in format(n, "b"):
+            result = result * result * (self if bit == "1" else 1)
+        return result
+
+    def inverse(self):
+        require(self != ZERO, "section 1", "a denominator is zero")
+        return self ** (p**4 - 2)
+
+
+def product_limbs(a, b):
+    """The limbs of a product in E, where X^4 = 3."""
+    return (a[0] * b[0] + 3 * (a[1] * b[3] + a[2] * b[2] + a[3] * b[1]),
+            a[0] * b[1] + a[1] * b[0] + 3 * (a[2] * b[3] + a[3] * b[2]),
+            a[0] * b[2] + a[1] * b[1] + a[2] * b[0] + 3 * (a[3] * b[3]),
+            a[0] * b[3] + a[1] * b[2] + a[2] * b[1] + a[3] * b[0])
+
+
+ZERO, ONE, X = Word(0), Word(1), Word(0, 1)
+
+
+def decode_word(data):
+    limbs = struct.unpack("<4I", data)
+    require(max(limbs) < p, "section 1", "a limb is not below p")
+    return Word(*limbs)
+
+
+def decode_digest(data):
+    """A digest is a list of two words."""
+    require(len(data) == 32, "section 1", "a digest is not 32 bytes")
+    return [decode_word(data[:16]), decode_word(data[16:])]
+
+
+def sigma(word, i):
+    """σ^i, for any integer i. σ^4 is the identity."""
+    return word ** (p ** (i % 4))
+
+
+def omega(k):
+    return pow(3, 127 * 2**(24 - k), p)
+
+
+def variables(n):
+    """vars(n)."""
+    return (n - 1).bit_length()
+
+
+def eq(r, s):
+    return math.prod((a * b + (1 - a) * (1 - b) for a, b in zip(r, s, strict=True)), start=ONE)
+
+
+def eq_table(r):
+    """The list of eq(r, i), for all i below 2^len(r)."""
+    table = [ONE]
+    for coordinate in r:
+        table = [entry * (1 - coordinate) for entry in table] + [entry * coordinate for entry in table]
+    return table
+
+
+def dot(weights, values):
+    """Σ weight·value. The shorter list counts as padded with zeros."""
+    return sum((weight * value for weight, value in zip(weights, values)), ZERO)
+
+
+def extension(values, r):
+    return dot(eq_table(r), values)
+
+
+def below(n, r):
+    """Σ eq(r, i) over i < n. Such an i has 0 at some bit where n has 1, and agrees with n above that bit."""
+    if n >= 2**len(r):
+        return ONE
+    total = ZERO
+    for j, coordinate in enumerate(r):
+        total = (1 - coordinate) + coordinate * total if n >> j & 1 else (1 - coordinate) * total
+    return total
+
+
+def powers(x, n):
+    result = [ONE]
+    while len(result) < n:
+        result.append(result[-1] * x)
+    return result
+
+
+def horner(values, x):
+    return dot(powers(x, len(values)), values)
+
+
+# ---- Section 2. Hashes ----
+
+def grain_constants():
+    fields = zip((1, 0, 31, 16, 8, 20, 2**30 - 1), (2, 4, 12, 12, 10, 10, 30))
+    b = [int(bit) for number, width in fields for bit in format(number, f"0{width}b")]
+    constants, kept = [], ""
+    while len(constants) < 148:
+        for _ in range(2):
+            b.append(sum(b[k - 80] for k in (0, 13, 23, 38, 51, 62)) % 2)
+        if len(b) > 240 and b[-2] == 1:
+            kept += str(b[-1])
+        if len(kept) == 31:
+            if int(kept, 2) < p:
+                constants.append(int(kept, 2))
+            kept = ""
+    return constants
+
+
+ROUND_CONSTANTS = grain_constants()
+ROUNDS = [16] * 4 + [1] * 20 + [16] * 4  # How many S-boxes each round has.
+HALF = pow(2, -1, p)
+DIAGONAL = [d % p for d in (-2, 1, 2, HALF, 3, 4, -HALF, -3, -4, HALF**8, HALF**3, HALF**24,
+                            -HALF**8, -HALF**3, -HALF**4, -HALF**24)]
+
+
+def external_layer(state):
+    groups = [(2 * a + 3 * b + c + d, a + 2 * b + 3 * c + d, a + b + 2 * c + 3 * d, 3 * a + b + c + 2 * d)
+              for a, b, c, d in chunks(state, 4)]
+    totals = [sum(column) for column in zip(*groups)]
+    return [x + total for group in groups for x, total in zip(group, totals)]
+
+
+def internal_layer(state):
+    total = sum(state)
+    return [d * x + total for d, x in zip(DIAGONAL, state)]
+
+
+def permutation(state):
+    """P, on 16 integers."""
+    constants = iter(ROUND_CONSTANTS)
+    state = external_layer(state)
+    for boxes in ROUNDS:
+        state = [(x + next(constants))**3 for x in state[:boxes]] + state[boxes:]
+        layer = external_layer if boxes == 16 else internal_layer
+        state = [x % p for x in layer(state)]
+    return state
+
+
+def compress(a, b):
+    result = permutation([limb for word in a + b for limb in word.limbs])
+    return [Word(*result[0:4]) + a[0], Word(*result[4:8]) + a[1]]
+
+
+TRANSCRIPT, MATRIX_ROW, INPUT, BATCH_LEAF, SEAL = 1, 2, 3, 4, 7  # The domains that a receipt uses.
+
+
+def iv(domain, n):
+    return [Word(domain, n), ZERO]
+
+
+def hash_sum(state, words):
+    """sum(iv, words)."""
+    for pair in chunks(padded(words, 2, ZERO), 2):
+        state = compress(state, pair)
+    return state
+
+
+def sha256(*parts):
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+def reduce(data):
+    return [Word(*limbs) for limbs in chunks(struct.unpack("<8I", data), 4)]
+
+
+def text(purpose, *parts):
+    return reduce(sha256(*(struct.pack("<Q", len(part)) + part for part in (b"sliceproof " + purpose, *parts))))
+
+
+def pack(data):
+    limbs = [int.from_bytes(three, "little") for three in chunks(data, 3)]
+    return [Word(*four) for four in chunks(limbs, 4)]
+
+
+def climb(node, index, siblings):
+    """Follows a Merkle path upwards. Sibling k is on the left if bit k of the index is set."""
+    for k, sibling in enumerate(siblings):
+        node = compress(sibling, node) if index >> k & 1 else compress(node, sibling)
+    return node
+
+
+# ---- Section 4. The transcript, and the secrets of section 7.2 that are read through it ----
+
+class Polynomial:
+    """A polynomial over E in the secrets. terms[(i, j)] is the coefficient of s_i·s_j, where i ≤ j, and so on."""
+
+    def __init__(self, terms):
+        self.terms = terms
+
+    @staticmethod
+    def of(value):
+        return value if isinstance(value, Polynomial) else Polynomial({(): ZERO + value})
+
+    def add_term(self, factors, coefficient):
+        self.terms[factors] = self.terms[factors] + coefficient if factors in self.terms else coefficient
+
+    def __add__(self, other):
+        result = Polynomial(dict(self.terms))
+        for factors, coefficient in Polynomial.of(other).terms.items():
+            result.add_term(factors, coefficient)
+        return result
+
+    def __mul__(self, other):
+        result = Polynomial({})
+        for right, b in Polynomial.of(other).terms.items():
+            for left, a in self.terms.items():
+                result.add_term(tuple(sorted(left + right)), a * b)
+        return result
+
+    __radd__, __rmul__ = __add__, __mul__
+
+    def __sub__(self, other):
+        return self + other * -1
+
+
+class Transcript:
+    def __init__(self, digests, proof):
+        self.proof = Reader(proof, "section 4")
+        self.state, self.pending, self.unused = iv(TRANSCRIPT, len(digests)), [], []
+        self.padded_words = []  # The i-th stands for the secret s_i = word_i - P_i.
+        for digest in digests:
+            for word in digest:
+                self.absorb(word)
+
+    def step(self):
+        self.state = compress(self.state, (self.pending + [ZERO, ZERO])[:2])
+        self.pending, self.unused = [], list(self.state)
+
+    def absorb(self, word):
+        self.pending.append(word)
+        if len(self.pending) == 2:
+            self.step()
+
+    def opened(self, n):
+        return [decode_word(self.proof.take(16)) for _ in range(n)]
+
+    def read(self, n):
+        """Reads n words in the clear."""
+        words = self.opened(n)
+        for word in words:
+            self.absorb(word)
+        return words
+
+    def read_secrets(self, n):
+        """Reads n padded words, and returns the secrets that they stand for."""
+        first = len(self.padded_words)
+        self.padded_words += self.read(n)
+        return [Polynomial({(i,): ONE}) for i in range(first, first + n)]
+
+    def draw(self):
+        if self.pending or not self.unused:
+            self.step()
+        return self.unused.pop(0)
+
+    def draw_point(self, n):
+        return [self.draw() for _ in range(n)]
+
+    def grind(self, bits):
+        if bits == 0:
+            return
+        if self.pending:
+            self.step()
+        self.read(1)
+        require(self.draw().limbs[0] % 2**bits == 0, "section 4", "a proof of work is wrong")
+
+    def indices(self, widths):
+        limbs = [limb for word in self.draw_point(math.ceil(sum(widths) / 96)) for limb in word.limbs]
+        bits = sum(limb % 2**24 << 24 * i for i, limb in enumerate(limbs))
+        result = []
+        for width in widths:
+            bits, index = divmod(bits, 2**width)
+            result.append(index)
+        return result
+
+
+# ---- Section 5. Sum-checks, and sums of fractions ----
+# Where the document requires something of secrets, these functions return it as an assertion: a polynomial that must be
+# zero. settle, in section 7.2, checks them all.
+
+def products(transcript, read, claim, rounds, grind_bits):
+    """Products. read is the transcript's way of reading, either secrets or words in the clear."""
+    r = []
+    for _ in range(rounds):
+        c0, c2 = read(2)
+        c1 = claim - 2 * c0 - c2
+        transcript.grind(grind_bits)
+        r.append(transcript.draw())
+        claim = horner([c0, c1, c2], r[-1])
+    return r, claim
+
+
+def weighted(transcript, z, claim, degree):
+    r = []
+    for coordinate in z:
+        c = transcript.read_secrets(degree)
+        c0 = claim - coordinate * sum(c)
+        r.append(transcript.draw())
+        claim = horner([c0] + c, r[-1])
+    return r, claim
+
+
+FractionList = namedtuple("FractionList", "numerator denominator point weight fingerprint")
+
+
+def fractions(transcript, alpha, lengths):
+    """Fractions, for weighted lists of these lengths. A list's sum is its numerator over its denominator."""
+    depths = [max(1, variables(n)) for n in lengths]
+    sums = [transcript.read_secrets(2) for _ in lengths]  # Step 1.
+    nodes, points = list(sums), [[] for _ in lengths]
+    z, assertions = [], []
+    while len(z) < max(depths):  # Step 2.
+        active = [i for i, depth in enumerate(depths) if depth > len(z)]
+        lam = transcript.draw()
+        r, claim = weighted(transcript, z, horner([x for i in active for x in nodes[i]], lam), 2)
+        children = [transcript.read_secrets(4) for _ in active]
+        parents = [x for p0, p1, q0, q1 in children for x in (p0 * q1 + p1 * q0, q0 * q1)]
+        assertions.append(horner(parents, lam) - claim)
+        mu = transcript.draw()
+        z = [mu] + r
+        for i, (p0, p1, q0, q1) in zip(active, children):
+            nodes[i], points[i] = [p0 + mu * (p1 - p0), q0 + mu * (q1 - q0)], z
+    lists = [FractionList(*total, point, weight, 1 + (alpha - 1) * below(n, point) - q)  # Step 3.
+             for n, total, point, (weight, q) in zip(lengths, sums, points, nodes)]
+    return lists, assertions
+
+
+# ---- Section 6. Commitments ----
+
+Matrix = namedtuple("Matrix", "root words")  # words is how many a row has.
+Claim = namedtuple("Claim", "value row_point first_column weights")
+
+
+class Block:
+    """outer lines of inner elements, in tiles of 2^(h - a) lines of 2^a elements. Each tile is one column."""
+
+    def __init__(self, h, outer, inner):
+        def tiles(a):
+            return math.ceil(inner / 2**a), math.ceil(outer / 2**(h - a))
+
+        allowed = [a for a in range(variables(inner) + 1) if 0 <= h - a <= variables(outer)]
+        self.h, self.a = h, min(reversed(allowed), key=lambda a: math.prod(tiles(a)))
+        self.inner_tiles, self.outer_tiles = tiles(self.a)
+        self.columns = self.inner_tiles * self.outer_tiles
+        self.first_column = None  # Its place among the columns of all the matrices, which lay_out sets.
+
+    def evaluate(self, transcript, u, v):
+        a, b = self.a, self.h - self.a
+        weights = [outer * inner for outer in eq_table(v[b:])[:self.outer_tiles]
+                   for inner in eq_table(u[a:])[:self.inner_tiles]]
+        return Claim(transcript.read_secrets(1)[0], u[:a] + v[:b], self.first_column, weights)
+
+
+def lay_out(blocks, words_before):
+    """Puts a matrix's blocks side by side, after the words of earlier matrices. Returns the words in its row."""
+    columns = 0
+    for block in blocks:
+        block.first_column = 4 * words_before + columns
+        columns += block.columns
+    return math.ceil(columns / 4)
+
+
+def open_columns(transcript, opening, claims, words):
+    """Open's steps 1 to 3, which turn the claims into the value of every column at one point z."""
+    delta = transcript.draw()
+    s = horner([claim.value for claim in claims], delta)
+    z, s = products(transcript, transcript.read_secrets, s, opening["log_rows"], 0)
+    values = transcript.read_secrets(4 * words)
+    claimed = [eq(claim.row_point, z) * dot(claim.weights, values[claim.first_column:]) for claim in claims]
+    transcript.grind(opening["oracles"][0]["fold_grind"])
+    fold = eq_table(transcript.draw_point(variables(words)))[:words]
+    return z, values, fold, horner(claimed, delta) - s
+
+
+# A constraint says that Σ w_i·f_i is its value. Its weight is the function that gives the extension of w at a point R.
+Constraint = namedtuple("Constraint", "weight value")
+
+
+def at_point(point, value):
+    return Constraint(lambda R: eq(point, R), value)
+
+
+def at_query(x, value):
+    return Constraint(lambda R: math.prod((1 - r + r * pow(x, 2**k, p) for k, r in enumerate(R)), start=ONE), value)
+
+
+def read_cap(transcript, strata, root):
+    """Open's step 5.3. Returns the top of the tree: levels[d][i] is node i at depth d."""
+    levels = [[transcript.opened(2) for _ in range(2**strata)]]
+    while len(levels[0]) > 1:
+        levels.insert(0, [compress(left, right) for left, right in chunks(levels[0], 2)])
+    require(levels[0][0] == root, "section 6, step 5.3", "a cap does not hash to its root")
+    return levels
+
+
+def open_rows(transcript, oracle, n, matrices):
+    """Open's steps 5.2 to 5.4. Returns each query's x, and the matrices' rows there, side by side."""
+    transcript.grind(oracle["query_grind"])
+    height = n + oracle["log_rate"]
+    depths = [min(oracle["strata"], (oracle["queries"] ^ q).bit_length() - 1) for q in range(oracle["queries"])]
+    indices = transcript.indices([height - depth for depth in depths])
+    caps = [read_cap(transcript, oracle["strata"], matrix.root) for matrix in matrices]
+    queries = []
+    for q, (depth, index) in enumerate(zip(depths, indices)):
+        stratum, low, rows = q % 2**depth, height - depth, []
+        for matrix, cap in zip(matrices, caps):
+            row = transcript.opened(matrix.words)
+            siblings = [transcript.opened(2) for _ in range(low)]
+            node = climb(hash_sum(iv(MATRIX_ROW, matrix.words), row), index, siblings)
+            require(node == cap[depth][stratum], "section 6, step 5.4", "an opened row is not in its tree")
+            rows += row
+        j = stratum * 2**low + index
+        queries.append((math.prod(omega(k + 1) for k in range(height) if j >> k & 1) % p, rows))
+    return queries
+
+
+def open_oracles(transcript, opening, matrices, fold, constraints, top):
+    """Open's steps 5 and 6, which are WHIR. top is that of section 7.3, and concerns the first oracle alone."""
+    oracles, n, s = opening["oracles"], opening["log_rows"], ZERO
+    challenges, combined = [], []
+    for oracle, following in zip(oracles, oracles[1:] + [None]):
+        if following:  # Step 5.1.
+            root, point = transcript.read(2), transcript.draw_point(n)
+            constraints.append(at_point(point, transcript.read(1)[0]))
+        else:
+            final = transcript.read(2**n)
+        for x, rows in open_rows(transcript, oracle, n, matrices):
+            constraints.append(at_query(x, dot(fold, rows) - pow(x, 2**n, p) * horner(top, x)))
+        delta = transcript.draw()  # Step 5.5.
+        s += delta * horner([constraint.value for constraint in constraints], delta)
+        combined.append((delta, constraints, len(challenges)))
+        rounds, grind_bits = (following["fold"], following["fold_grind"]) if following else (n, 0)  # Step 5.6.
+        r, s = products(transcript, transcript.read, s, rounds, grind_bits)
+        challenges += r
+        n, fold = n - len(r), eq_table(r)
+        if following:
+            matrices, constraints, top = [Matrix(root, 2**len(r))], [], []
+    weight = sum(delta * horner([constraint.weight(challenges[start:]) for constraint in constraints], delta)
+                 for delta, constraints, start in combined)
+    require(s == dot(fold, final) * weight, "section 6, step 6", "the opening's constraints do not hold")
+
+
+# ---- Section 7. Circuits ----
+# A table's function takes the values of its witness columns, and of the rest of its key. It returns the limbs of each
+# cell, the constraints, and the pairs of section 7.2.
+
+def inverse_external_layer(state):
+    """The layer's four groups add up to five times the sum that it added. Take that off, and undo the matrix."""
+    sums = [sum(state[i::4]) * pow(5, -1, p) for i in range(4)]
+    inverse = [[entry * pow(35, -1, p) for entry in row]
+               for row in ((-4, 3, -11, 17), (17, -4, 3, -11), (-11, 17, -4, 3), (3, -11, 17, -4))]
+    return [dot(row, [x - total for x, total in zip(group, sums)]) for group in chunks(state, 4) for row in inverse]
+
+
+def hash_table(witness, key):
+    swap, columns, (live,) = witness[0], witness[1:], key
+    start = inverse_external_layer([c - constant * live for c, constant in zip(columns[:16], ROUND_CONSTANTS)])
+    moved = [swap * (start[8 + i] - start[i]) for i in range(8)]
+    cell_in = [start[i] + moved[i] for i in range(8)] + [start[8 + i] - moved[i] for i in range(8)]
+    constraints, state, box = [swap * swap - swap], external_layer(start), 0
+    for boxes in ROUNDS:
+        for i in range(boxes):
+            if box >= 16:
+                constraints.append(columns[box] - (state[i] + ROUND_CONSTANTS[box] * live))
+            state[i] = columns[box] * columns[box] * columns[box]
+            box += 1
+        state = external_layer(state) if boxes == 16 else internal_layer(state)
+    cell_out = [state[i] + start[i] for i in range(8)]
+    return chunks(cell_in + cell_out + [swap, 0, 0, 0], 4), constraints, [(c, c) for c in columns]
+
+
+def gate_table(witness, k):
+    a, b, c = chunks(witness, 4)
+    product = product_limbs([k[i] * a[i] for i in range(4)], b)
+    out = [product[m] + c[m] for m in range(4)]
+    return [a, b, c, out], [], [(x, y) for x in a for y in b]
+
+
+Table = namedtuple("Table", "name function cells witness_columns key_columns")
+TABLES = [Table("hashes", hash_table, 7, 1 + 148, 2 * 7 + 1), Table("gates", gate_table, 4, 3 * 4, 2 * 4 + 4)]
+
+# The one key that serves every seal (section 3), and its lookup grind (section 7.1).
+SEAL_SHAPE = ('{"hashes":4864,"gates":24576,"opening":{"log_rows":14,"hiding":true,"pad_grind":16,"oracles":['
+              '{"log_rate":5,"johnson":3,"fold":0,"fold_grind":18,"queries":36,"strata":5,"query_grind":19},'
+              '{"log_rate":7,"johnson":3,"fold":5,"fold_grind":16,"queries":25,"strata":4,"query_grind":19}]}}')
+SEAL_WIRING_ROOT = "b9f70630517ee57752a7311de208a966505b063e93ad21708d745e4332534234"
+SEAL_LOOKUP_GRIND = 1
+
+
+def verify_table(transcript, table, lists, beta, witness_block, key_block):
+    """Step 4 of section 7.1, for one table and the lists of its cells. Returns its assertions, claims and pairs."""
+    lam = transcript.draw()
+    claim = horner([x for each in lists for x in (each.fingerprint, each.weight)], lam)
+    r, claim = weighted(transcript, lists[0].point, claim, 3)
+    witness, key = transcript.read_secrets(table.witness_columns), transcript.read_secrets(table.key_columns)
+    addresses, weights, rest = key[:table.cells], key[table.cells:2 * table.cells], key[2 * table.cells:]
+    cells, constraints, pairs = table.function(witness, rest)
+    ends = [x for address, weight, limbs in zip(addresses, weights, cells, strict=True)
+            for x in (beta * address + horner(limbs, X), weight)]
+    assertions, claims = [horner(ends + constraints, lam) - claim], []
+    for block, values in ((witness_block, witness), (key_block, key)):
+        v = transcript.draw_point(variables(len(values)))
+        claims.append(block.evaluate(transcript, r, v))
+        assertions.append(claims[-1].value - extension(values, v))
+    return assertions, claims, pairs
+
+
+def settle(transcript, assertions, pairs):
+    """Section 7.2, from the dummies on. Returns w and v such that, if Σ w_i·P_i = v, every assertion holds."""
+    pairs = pairs + [transcript.read_secrets(2)]
+    product_of = {}  # Step 2. For the numbers of a pair's two secrets, the number of its m.
+    for x, y in pairs:
+        (m,) = transcript.read_secrets(1)
+        assertions = assertions + [x * y - m]
+        (factors,) = (x * y).terms
+        product_of[factors] = len(transcript.padded_words) - 1
+    n = len(transcript.padded_words)
+
+    # Step 3. A gate's k is read after its a and b, so a pair is always the first two of a term's three factors.
+    phi, y = ZERO, [Polynomial({}) for _ in range(n)]
+    for factors, coefficient in horner(assertions, transcript.draw()).terms.items():
+        if len(factors) == 3:
+            factors = tuple(sorted((product_of[factors[:2]], factors[2])))
+        if factors:
+            y[factors[-1]].add_term(factors[:-1], coefficient)
+        else:
+            phi = coefficient
+
+    r, claim = products(transcript, transcript.read_secrets, ZERO - phi, variables(n), 0)  # Step 4.
+    A, B = transcript.read(2)
+    mu = transcript.draw()
+
+    s = [Polynomial({(i,): ONE}) for i in range(n)]  # Step 5.
+    linear = horner([extension(s, r) - A, extension(y, r) - B, claim - A * B], mu)
+    w = [linear.terms.get((i,), ZERO) for i in range(len(transcript.padded_words))]
+    return w, linear.terms[()] + dot(w, transcript.padded_words)
+
+
+def verify_seal(public_digest, proof):
+    """Sections 7.1 to 7.3, for the seal's key."""
+    shape, wiring_root = json.loads(SEAL_SHAPE), decode_digest(bytes.fromhex(SEAL_WIRING_ROOT))
+    opening = shape["opening"]
+    key_blocks = [Block(opening["log_rows"], table.key_columns, shape[table.name]) for table in TABLES]
+    witness_blocks = [Block(opening["log_rows"], table.witness_columns, shape[table.name]) for table in TABLES]
+    key_words = lay_out(key_blocks, 0)
+    witness_words = lay_out(witness_blocks, key_words)
+
+    # Section 7.1, steps 1 to 4.
+    transcript = Transcript([text(b"circuit shape", SEAL_SHAPE.encode()), wiring_root, public_digest], proof)
+    witness_root = transcript.read(2)
+    transcript.grind(SEAL_LOOKUP_GRIND)
+    alpha, beta = transcript.draw(), transcript.draw()
+    lists, of_fractions = fractions(transcript, alpha, [shape[t.name] for t in TABLES for _ in range(t.cells)])
+    of_tables, claims, pairs, first = [], [], [], 0
+    for table, witness_block, key_block in zip(TABLES, witness_blocks, key_blocks):
+        its_assertions, its_claims, its_pairs = verify_table(
+            transcript, table, lists[first:first + table.cells], beta, witness_block, key_block)
+        of_tables, claims, pairs = of_tables + its_assertions, claims + its_claims, pairs + its_pairs
+        first += table.cells
+
+    # Open's steps 1 to 3, with the mask G as one more word, and what section 7.2 has in place of its step 4.
+    z, values, fold, of_opening = open_columns(transcript, opening, claims, key_words + witness_words + 1)
+    u = transcript.read(4)
+    column_folds = [fold_j * X**k for fold_j in fold for k in range(4)]
+    of_words = [dot([sigma(each, -i) for each in column_folds], values) - sigma(u[i], -i) for i in range(4)]
+
+    # Section 7.1, step 5, which needs the inverses. Then the assertions are settled, in the order of section 7.2.
+    inverses = transcript.read_secrets(len(lists))
+    of_inverses = [each.denominator * t - 1 for each, t in zip(lists, inverses)]
+    public_words = [ZERO, ONE, Word(1, 1, 1, 1)] + public_digest
+    of_bus = (dot([each.numerator for each in lists], inverses)
+              + sum((alpha - beta * i - word).inverse() for i, word in enumerate(public_words)))
+    w, v = settle(transcript, of_inverses + of_fractions + of_tables + [of_bus, of_opening] + of_words, pairs)
+
+    # Section 7.3. The witness matrix's rows end with G and the pads P.
+    pads, (c,) = transcript.read(4), transcript.read(1)
+    transcript.grind(opening["pad_grind"])
+    epsilon = transcript.draw()
+    top = transcript.read(opening["oracles"][0]["queries"])
+    constraints = [Constraint(lambda R: extension(w, R), c + epsilon * v)]
+    constraints += [at_point([sigma(each, i) for each in z], u[i] + epsilon * pads[i]) for i in range(4)]
+    matrices = [Matrix(wiring_root, key_words), Matrix(witness_root, witness_words + 2)]
+    open_oracles(transcript, opening, matrices, fold + [epsilon], constraints, top)
+    require(transcript.proof.left() == 0, "section 3, step 3", "the seal has words left over")
+
+
+# ---- The log (docs/log.md), with Ed25519 as in RFC 8032 and trees as in RFC 6962 ----
+
+ED_P = 2**255 - 19
+ED_ORDER = 2**252 + 27742317777372353535851937790883648493
+ED_D = -121665 * pow(121666, -1, ED_P)
+ED_BASE = b"\x58" + b"\x66" * 31
+
+
+def ed_decode(data):
+    sign, y = divmod(int.from_bytes(data, "little"), 2**255)
+    square = (y * y - 1) * pow(ED_D * y * y + 1, -1, ED_P) % ED_P
+    x = pow(square, (ED_P + 3) // 8, ED_P)
+    if x * x % ED_P != square:
+        x = x * pow(2, (ED_P - 1) // 4, ED_P) % ED_P
+    require(y < ED_P and x * x % ED_P == square and (x or not sign), "RFC 8032, 5.1.3", "a point is not on the curve")
+    return (x if x % 2 == sign else ED_P - x), y
+
+
+def ed_add(a, b):
+    t = ED_D * a[0] * a[1] * b[0] * b[1]
+    return ((a[0] * b[1] + a[1] * b[0]) * pow(1 + t, -1, ED_P) % ED_P,
+            (a[1] * b[1] + a[0] * b[0]) * pow(1 - t, -1, ED_P) % ED_P)
+
+
+def ed_times(n, point):
+    result = (0, 1)
+    for bit in format(n, "b"):
+        result = ed_add(ed_add(result, result), point if bit == "1" else (0, 1))
+    return result
+
+
+def ed_verify(key, message, signature):
+    r, s = signature[:32], int.from_bytes(signature[32:], "little")
+    k = int.from_bytes(hashlib.sha512(r + key + message).digest(), "little") % ED_ORDER
+    return (len(signature) == 64 and s < ED_ORDER
+            and ed_times(s, ed_decode(ED_BASE)) == ed_add(ed_decode(r), ed_times(k, ed_decode(key))))
+
+
+def unbase64(string):
+    return base64.b64decode(string, validate=True)
+
+
+def tree_root(leaf, index, size, path):
+    """The root of a tree of size leaves, from the leaf at index and its path, lowest first."""
+    require(index < size and (size == 1) == (not path), "RFC 6962, 2.1.1", "a path does not fit its tree")
+    if size == 1:
+        return sha256(b"\0", leaf)
+    left = 2**(variables(size) - 1)
+    if index < left:
+        return sha256(b"\1", tree_root(leaf, index, left, path[:-1]), path[-1])
+    return sha256(b"\1", path[-1], tree_root(leaf, index - left, size - left, path[:-1]))
+
+
+def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
+    """Returns the checkpoint under which the log holds the receipt. The fingerprint may be None."""
+    name, key_id, key = log_key.split("+", 2)
+    key_id, key = bytes.fromhex(key_id), unbase64(key)
+    require(len(key) == 33 and key[0] == 1 and key_id == sha256(name.encode(), b"\n", key)[:4],
+            "log.md", "the key is malformed")
+    parts = re.fullmatch(r"c2sp\.org/tlog-proof@v1\nextra (\S+)\nindex (0|[1-9][0-9]*)\n((?:\S{44}\n)*)\n"
+                         r"((\S+)\n([1-9][0-9]*)\n(\S{44})\n)\n((?:— \S+ \S+\n)+)", file.decode())
+    require(parts, "log.md", "the inclusion file is malformed")
+    extra, index, path, checkpoint, origin, size, root, signature_lines = parts.groups()
+    signatures = [unbase64(signature) for _, signer, signature in chunks(signature_lines.split(), 3) if signer == name]
+    require(any(each[:4] == key_id and ed_verify(key[1:], checkpoint.encode(), each[4:]) for each in signatures),
+            "log.md", "the log's key has not signed the checkpoint")
+
+    extra = Reader(unbase64(extra), "log.md")
+    log_entry, place, leaf = extra.take(104), extra.integer(), extra.prefixed()
+    leaf_path = [extra.take(32) for _ in range(math.ceil(extra.left() / 32))]
+    tag, _, incarnation, seal_hash, leaves, leaves_root = struct.unpack("<20sQQ32sI32s", log_entry)
+    require(tag == b"sliceproof entry v1\n" and origin == f"{name}/{incarnation}",
+            "log.md", "the origin is not the entry's")
+    require(tree_root(log_entry, int(index), int(size), [unbase64(line) for line in path.split()]) == unbase64(root),
+            "log.md", "the entry is not under the checkpoint")
+    require(tree_root(leaf, place, leaves, leaf_path) == leaves_root, "log.md", "the leaf is not under the entry")
+    require(leaf[:-96] == b"sliceproof result v1\n" and leaf[-32:] == receipt_hash,
+            "log.md", "the leaf is not this receipt's")
+    require(seal_hash == sha256(seal), "log.md", "the entry has another seal")
+    require(fingerprint in (None, leaf[-64:-32]), "log.md", "the leaf is for another request")
+    return {"origin": origin, "size": int(size)}
+
+
+# ---- Section 3. The receipt ----
+
+Receipt = namedtuple("Receipt", "card tenant id input_commitment codes nonce slices rows row siblings body seal")
+
+
+def parse_receipt(data):
+    reader = Reader(data, "section 3")
+    require(reader.take(19) == b"sliceproof receipt\n" and reader.integer() == 1,
+            "section 3", "this is no receipt of format 1")
+    card, start = reader.prefixed(), reader.position
+    tenant, request_id, commitment = reader.prefixed(), reader.prefixed(), reader.take(32)
+    codes, nonce = reader.prefixed(), reader.take(32)
+    slices, rows, row = reader.integer(), reader.integer(), reader.integer()
+    siblings = [decode_digest(reader.take(32)) for _ in range(variables(rows))]
+    return Receipt(card, tenant, request_id, commitment, codes, nonce, slices, rows, row, siblings,
+                   body=data[start:reader.position], seal=data[reader.position:])
+
+
+def is_tenant(name):
+    characters = name.decode()
+    return (1 <= len(name) <= 128 and characters.strip(" ") == characters
+            and all(each == " " or unicodedata.category(each)[0] in "LMNPS" for each in characters))
+
+
+def verify_receipt(receipt, model):
+    """Steps 1 to 3. Returns the card."""
+    step = "section 3, step 1"
+    require(sha256(receipt.card) == model, step, "the receipt is for another model")
+    card = json.loads(receipt.card)
+    require(card["format"] == 1 and card["hash"] == "poseidon2-koalabear-w16-f8-p20+w24-f8-p23",
+            step, "the card's format is unknown")
+    root_keys = {(each["slices"], each["rows"]): decode_digest(bytes.fromhex(each["root_key"]))
+                 for each in card["classes"]}
+    require((receipt.slices, receipt.rows) in root_keys, step, "the card has no such class")
+    require(receipt.row < receipt.rows, step, "the row is outside the batch")
+    require(len(receipt.codes) == sum(map(ports.code_count, card["outputs"])), step, "the output codes do not fit the card")
+    require(re.fullmatch(rb"[A-Za-z0-9][A-Za-z0-9._:-]{0,127}", receipt.id), step, "the ID is malformed")
+    require(is_tenant(receipt.tenant), step, "the tenant is malformed")
+
+    header = text(b"request", receipt.nonce, receipt.tenant, receipt.id)
+    input_commitment = decode_digest(receipt.input_commitment)
+    leaf = hash_sum(iv(BATCH_LEAF, len(receipt.codes)), header + input_commitment + pack(receipt.codes))
+    batch_root = climb(leaf, receipt.row, receipt.siblings)
+
+    root_key = root_keys[receipt.slices, receipt.rows]
+    verify_seal(hash_sum(iv(SEAL, 1), root_key + reduce(model) + batch_root), receipt.seal)
+    return card
+
+
+def verify_request(receipt, card, request):
+    """Step 4. Returns the request's fingerprint, and the inputs that have saturated."""
+    request = ports.parse_request(request)
+    require(request.get("id", "").encode() in (b"", receipt.id), "section 3, step 4", "the receipt is for another ID")
+    values = ports.input_values(card["inputs"], request)
+    raw = ports.raw_digest(card["inputs"], values, request.get("parameters", {}).get("salt", ""))
+    codes, saturated = ports.input_codes(card["inputs"], values)
+    require(hash_sum(iv(INPUT, len(codes)), reduce(raw) + pack(codes)) == decode_digest(receipt.input_commitment),
+            "section 3, step 4", "the receipt is for another input")
+    return sha256(b"sliceproof fingerprint", raw), saturated
+
+
+def verify(data, model, tenant=None, request=None, inclusion=None, log_key=None):
+    """Returns what a receipt proves, or raises Rejected.
+
+    data, request and inclusion are the bytes of files. model is the commitment in hex. tenant and log_key are strings.
+    """
+    try:
+        receipt, model, fingerprint = parse_receipt(data), bytes.fromhex(model), None
+        card = verify_receipt(receipt, model)
+        require(tenant in (None, receipt.tenant.decode()), "section 3, step 4", "the receipt is for another tenant")
+        result = {"model_commitment": model.hex(), "tenant": receipt.tenant.decode(), "id": receipt.id.decode(),
+                  "input_commitment": receipt.input_commitment.hex(), "row": receipt.row, "rows": receipt.rows,
+                  "outputs": ports.outputs(card["outputs"], receipt.codes)}
+        if request is not None:
+            fingerprint, result["saturated_inputs"] = verify_request(receipt, card, request)
+        require((inclusion is None) == (log_key is None), "log.md", "an inclusion file and the log's key go together")
+        if inclusion is not None:
+            receipt_hash = sha256(model, receipt.body)
+            result["checkpoint"] = verify_inclusion(inclusion, log_key, receipt_hash, receipt.seal, fingerprint)
+        return result
+    except ports.Refused as error:
+        raise Rejected(f"{error} (section 3)") from error
+    except (ValueError, LookupError, TypeError, AttributeError, OverflowError, RecursionError) as error:
+        # This is how Python reports text that is not UTF-8, JSON, hex or base64, or JSON of the wrong structure.
+        raise Rejected(f"a file or an argument is malformed: {error!r}") from error
+
+
+def main():
+    def file(path):
+        with open(path, "rb") as opened:
+            return opened.read()
+
+    parser = argparse.ArgumentParser(description="Check a sliceproof receipt, and print the result that it proves.")
+    parser.add_argument("data", metavar="RECEIPT", type=file)
+    parser.add_argument("--model", required=True, help="the commitment of the model that it must be for")
+    parser.add_argument("--tenant", help="the tenant that it must be for")
+    parser.add_argument("--request", type=file, help="the request that it must be for")
+    parser.add_argument("--inclusion", type=file, help="the proof that the network's log holds it")
+    parser.add_argument("--log-key", help="the log's key, from your own records")
+    try:
+        print(json.dumps(verify(**vars(parser.parse_args()))))
+    except (Rejected, OSError) as error:
+        sys.exit(f"rejected: {error}")
+
+
+if __name__ == "__main__":
+    main()
