@@ -21,6 +21,11 @@ def require(condition, reason):
         raise Refused(reason)
 
 
+def parse_card(data):
+    """A card spells negative zero -0, which Python would read as the integer 0."""
+    return json.loads(data, parse_int=lambda digits: -0.0 if digits == "-0" else int(digits))
+
+
 # ---- Stages ----
 
 FLOAT32_MAX = (2 - 2**-23) * 2.0**127
@@ -140,60 +145,79 @@ def run_stages(stages, given):
 
 # ---- The request and its codes ----
 
-FIELDS = ("id", "inputs", "parameters", "salt", "name", "shape", "datatype", "data")
 FLOATS = ("FP32", "FP64")
+INTEGERS = {"BOOL": (0, 1), "UINT8": (0, 255), "INT8": (-128, 127), "INT32": (-2**31, 2**31 - 1),
+            "INT64": (1 - 2**53, 2**53 - 1)}
+
+
+class Members(tuple):
+    """A JSON object as its (name, value) pairs, in which a name that is given twice still shows."""
+
+
+def has_salt(value):
+    if isinstance(value, Members):
+        return any(name.casefold() in ("salt", "parameters.salt") or has_salt(each) for name, each in value)
+    return isinstance(value, list) and any(map(has_salt, value))
+
+
+def fields(members, **types):
+    """The named fields of an object, less those that are null. Step 4 refuses what others might read differently."""
+    require(isinstance(members, Members), "the request lacks an object where it needs one")
+    found = {}
+    for name, value in members:
+        if name.casefold() not in types:
+            require(not has_salt(Members([(name, value)])), "a salt is misplaced")
+            continue
+        require(name in types and name not in found, f"{name!a} is given twice, or in another case")
+        require(value is None or type(value) is types[name], f"{name} has the wrong type")
+        found[name] = value
+    return {name: value for name, value in found.items() if value is not None}
 
 
 def parse_request(data):
-    """Step 4 refuses a file that other programs might read differently."""
-    salts = []
-
-    def to_object(pairs):
-        names = [name.casefold() for name, _ in pairs]
-        require(len(set(names)) == len(names), "the request gives a field twice")
-        require(all(name in FIELDS or name.casefold() not in FIELDS for name, _ in pairs), "the request spells a field in another case")
-        salts.extend(name for name in names if name == "salt")
-        return dict(pairs)
-
-    request = json.loads(data.decode(), object_pairs_hook=to_object)
-    json.dumps(request, ensure_ascii=False, allow_nan=False).encode()  # This fails on a lone surrogate, or on NaN.
-    require(len(salts) == ("salt" in request.get("parameters", {})), "a salt is misplaced")
-    return request
-
-
-def flatten(data):
-    return [value for each in data for value in flatten(each)] if isinstance(data, list) else [data]
+    """Returns a request file's ID, salt and tensors."""
+    members = json.loads(data.decode(), object_pairs_hook=Members,
+                         parse_constant=lambda name: require(False, f"{name} is not JSON"))
+    json.dumps(members, ensure_ascii=False).encode()  # This fails on a lone surrogate.
+    request = fields(members, id=str, model=str, commitments=list, inputs=list, parameters=Members)
+    if "commitments" in dict(members):
+        commitments = request.get("commitments", [])
+        require(1 <= len(commitments) <= 256 and all(re.fullmatch("[0-9a-fA-F]{64}", each) for each in commitments),
+                "the request's commitments are malformed")
+    salt = fields(request.get("parameters", Members()), salt=str).get("salt", "")
+    require(re.fullmatch("([0-9a-fA-F]{2}){0,1024}", salt), "the salt is not at most 1,024 bytes in hex")
+    tensors = [fields(each, name=str, shape=list, datatype=str, data=list) for each in request["inputs"]]
+    return request.get("id", ""), bytes.fromhex(salt), tensors
 
 
 def input_value(datatype, value):
     """A value of a request's data, as a string or a float64."""
-    if datatype == "BYTES" or datatype == "BOOL":
-        require(type(value) is (str if datatype == "BYTES" else bool), f"a value is not {datatype}")
-        return value if datatype == "BYTES" else float(value)
+    if datatype == "BYTES":
+        require(type(value) is str, "a value is not a string")
+        return value
     if value is None and datatype in FLOATS:
         return math.nan
-    require(type(value) in (int, float), "a value is not a number")
-    if datatype in FLOATS:
-        value = fl(float(value)) if datatype == "FP32" else float(value)
-        require(math.isfinite(value), "a value is not finite")
-    else:
-        bits = int(datatype.removeprefix("U").removeprefix("INT"))
-        least = 0 if datatype.startswith("U") else -2**(bits - 1)
-        require(value == int(value) and least <= value < least + 2**bits and abs(value) < 2**53, f"a value is not {datatype}")
-    return value + 0.0  # This also turns -0 into 0.
+    require(type(value) in (int, float) or type(value) is bool and datatype == "BOOL", "a value is not a number")
+    value = fl(float(value)) if datatype == "FP32" else float(value)
+    require(math.isfinite(value), "a value is not finite")
+    if datatype not in FLOATS:
+        least, greatest = INTEGERS[datatype]
+        require(value.is_integer() and least <= value <= greatest, f"a value does not fit {datatype}")
+    return value + 0.0  # This turns -0 into 0.
 
 
-def input_values(ports, request):
+def input_values(ports, tensors):
     """The values of each input, by its name."""
-    tensors = {tensor["name"]: tensor for tensor in request["inputs"]}
-    require(len(request["inputs"]) == len(ports) and set(tensors) == {port["name"] for port in ports}, "the request does not have the card's inputs")
-    values = {}
+    require(sorted(tensor.get("name", "") for tensor in tensors) == sorted(port["name"] for port in ports),
+            "the request does not have the card's inputs")
+    tensors, values = {tensor.get("name", ""): tensor for tensor in tensors}, {}
     for port in ports:
-        tensor = tensors[port["name"]]
-        data = flatten(tensor["data"])
-        require(tensor["datatype"] == port["datatype"] and tensor["shape"] == port["shape"]
-                and len(data) == math.prod(port["shape"]), f"{port['name']} is not as the card has it")
-        values[port["name"]] = [input_value(port["datatype"], value) for value in data]
+        name, tensor = port["name"], tensors[port["name"]]
+        shape, data = tensor.get("shape", []), tensor["data"]
+        require(tensor["datatype"] == port["datatype"], f"{name!a} has another datatype")
+        require(shape == port["shape"] and all(type(size) is int for size in shape), f"{name!a} has another shape")
+        require(len(data) == math.prod(shape), f"{name!a} has too many values, or too few")
+        values[name] = [input_value(port["datatype"], value) for value in data]
     return values
 
 
@@ -202,8 +226,7 @@ def prefixed(data):
 
 
 def raw_digest(ports, values, salt):
-    require(re.fullmatch("([0-9a-fA-F]{2})*", salt), "the salt is not hex")
-    parts = [b"sliceproof raw digest", prefixed(bytes.fromhex(salt))]
+    parts = [b"sliceproof raw digest", prefixed(salt)]
     for port in sorted(ports, key=lambda port: port["name"].encode()):
         shape, data = port["shape"], values[port["name"]]
         parts += [prefixed(port["name"].encode()), prefixed(port["datatype"].encode()),
@@ -250,8 +273,8 @@ def input_codes(ports, values):
             given.append(value)
         if port.get("joined"):
             continue
-        plain = {"scale": port.get("scale"), "zero": 128 if port["datatype"] == "INT8" else port.get("zero", 0)}
-        for reading in port.get("readings") or [plain]:
+        implied = {"FP32": {"scale": port.get("scale"), "zero": port.get("zero", 0)}, "INT8": {"zero": 128}}
+        for reading in port.get("readings") or [implied.get(port["datatype"], {})]:
             taken = [given[column] for column in reading.get("columns") or range(len(given))]
             for v in run_stages(reading.get("stages", []), taken):
                 its_codes, has_saturated = read_value(reading, v)
@@ -278,12 +301,13 @@ def output_values(port, codes):
         values = [tables[i % len(tables)][code] for i, code in enumerate(codes)]
     else:
         values = [(code - port.get("zero", 0)) * fl(port["scale"]) for code in codes]
-    values = [0.0 if math.isnan(value) else clamp(value, -FLOAT32_MAX, FLOAT32_MAX) for value in values]
+    values = [clamp(float(value), -FLOAT32_MAX, FLOAT32_MAX) for value in values]
     if datatype == "BYTES":
         return [entry(port.get("vocabulary", []), value, "") for value in values]
-    if datatype in FLOATS:
-        return [(fl(value) if datatype == "FP32" else value) + 0.0 for value in values]
-    return [bool(value) if datatype == "BOOL" else int(value) for value in values]
+    values = [0.0 if math.isnan(value) else (fl(value) if datatype == "FP32" else value) + 0.0 for value in values]
+    if datatype == "BOOL":
+        return [bool(value) if value in (0, 1) else value for value in values]
+    return [int(value) if datatype in INTEGERS and value.is_integer() else value for value in values]
 
 
 def outputs(ports, all_codes):

@@ -9,10 +9,12 @@ Other programs can import it and call verify, which is at the end of the file.
 It was written from docs/protocol.md and docs/log.md, without sight of the Go verifier, and is meant to be read beside
 them. It uses their names, and each check names its section. Its parts are theirs, in an order that puts each after
 what it needs: sections 1, 2, 4, 5, 6 and 7, which check the seal, then the log, and then section 3. ports.py, beside
-it, turns a request's values into the bytes that are proved, and proved bytes into a result's values.
+it, turns a request's values into the bytes that are proved, and proved bytes into a result's values. Both need
+Python 3.10 or later. test/reference holds them to the Go verifier.
 
-It trusts the card once that has the expected commitment. So it leaves out two checks by which `sliceproof verify`
-guards against a careless or hostile publisher: the limits on a card's size, and the level of the proofs below the seal.
+It trusts the card once that has the expected commitment. So it leaves out the checks by which `sliceproof verify`
+guards against a careless or hostile publisher: that the card is well formed and within the limits on its size, and
+that the levels which it claims for the proofs below the seal come to 100 bits.
 """
 
 import argparse
@@ -742,7 +744,7 @@ def tree_root(leaf, index, size, path):
 
 def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
     """Returns the checkpoint under which the log holds the receipt. The fingerprint may be None."""
-    name, key_id, key = log_key.split("+", 2)
+    name, key_id, key = log_key.strip().split("+", 2)
     key_id, key = bytes.fromhex(key_id), unbase64(key)
     require(len(key) == 33 and key[0] == 1 and key_id == sha256(name.encode(), b"\n", key)[:4],
             "log.md", "the key is malformed")
@@ -750,16 +752,18 @@ def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
                          r"((\S+)\n([1-9][0-9]*)\n(\S{44})\n)\n((?:— \S+ \S+\n)+)", file.decode())
     require(parts, "log.md", "the inclusion file is malformed")
     extra, index, path, checkpoint, origin, size, root, signature_lines = parts.groups()
+    require(all(base64.b64encode(unbase64(each)).decode() == each for each in [extra] + path.split()),
+            "log.md", "the inclusion file's base64 is not canonical")
     signatures = [unbase64(signature) for _, signer, signature in chunks(signature_lines.split(), 3) if signer == name]
     require(any(each[:4] == key_id and ed_verify(key[1:], checkpoint.encode(), each[4:]) for each in signatures),
             "log.md", "the log's key has not signed the checkpoint")
+    require(origin.startswith(name + "/"), "log.md", "the checkpoint is of another log")
 
     extra = Reader(unbase64(extra), "log.md")
     log_entry, place, leaf = extra.take(104), extra.integer(), extra.prefixed()
     leaf_path = [extra.take(32) for _ in range(math.ceil(extra.left() / 32))]
-    tag, _, incarnation, seal_hash, leaves, leaves_root = struct.unpack("<20sQQ32sI32s", log_entry)
-    require(tag == b"sliceproof entry v1\n" and origin == f"{name}/{incarnation}",
-            "log.md", "the origin is not the entry's")
+    tag, _, _, seal_hash, leaves, leaves_root = struct.unpack("<20sQQ32sI32s", log_entry)
+    require(tag == b"sliceproof entry v1\n", "log.md", "the extra data does not begin with an entry")
     require(tree_root(log_entry, int(index), int(size), [unbase64(line) for line in path.split()]) == unbase64(root),
             "log.md", "the entry is not under the checkpoint")
     require(tree_root(leaf, place, leaves, leaf_path) == leaves_root, "log.md", "the leaf is not under the entry")
@@ -798,14 +802,14 @@ def verify_receipt(receipt, model):
     """Steps 1 to 3. Returns the card."""
     step = "section 3, step 1"
     require(sha256(receipt.card) == model, step, "the receipt is for another model")
-    card = json.loads(receipt.card)
+    card = ports.parse_card(receipt.card)
     require(card["format"] == 1 and card["hash"] == "poseidon2-koalabear-w16-f8-p20+w24-f8-p23",
             step, "the card's format is unknown")
     root_keys = {(each["slices"], each["rows"]): decode_digest(bytes.fromhex(each["root_key"]))
                  for each in card["classes"]}
     require((receipt.slices, receipt.rows) in root_keys, step, "the card has no such class")
     require(receipt.row < receipt.rows, step, "the row is outside the batch")
-    require(len(receipt.codes) == sum(map(ports.code_count, card["outputs"])), step, "the output codes do not fit the card")
+    require(len(receipt.codes) == sum(map(ports.code_count, card["outputs"])), step, "the codes do not fit the outputs")
     require(re.fullmatch(rb"[A-Za-z0-9][A-Za-z0-9._:-]{0,127}", receipt.id), step, "the ID is malformed")
     require(is_tenant(receipt.tenant), step, "the tenant is malformed")
 
@@ -821,10 +825,10 @@ def verify_receipt(receipt, model):
 
 def verify_request(receipt, card, request):
     """Step 4. Returns the request's fingerprint, and the inputs that have saturated."""
-    request = ports.parse_request(request)
-    require(request.get("id", "").encode() in (b"", receipt.id), "section 3, step 4", "the receipt is for another ID")
-    values = ports.input_values(card["inputs"], request)
-    raw = ports.raw_digest(card["inputs"], values, request.get("parameters", {}).get("salt", ""))
+    request_id, salt, tensors = ports.parse_request(request)
+    require(request_id.encode() in (b"", receipt.id), "section 3, step 4", "the receipt is for another ID")
+    values = ports.input_values(card["inputs"], tensors)
+    raw = ports.raw_digest(card["inputs"], values, salt)
     codes, saturated = ports.input_codes(card["inputs"], values)
     require(hash_sum(iv(INPUT, len(codes)), reduce(raw) + pack(codes)) == decode_digest(receipt.input_commitment),
             "section 3, step 4", "the receipt is for another input")

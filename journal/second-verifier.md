@@ -1,0 +1,20 @@
+# A second verifier that stays
+
+Two verifiers had been written from the specification and thrown away, so nothing kept the specification true.
+`reference/verify.py` is kept, and `test/reference` holds it to the Go verifier.
+
+**How it was written.** Its author read `docs/protocol.md` and `docs/log.md`, the example receipt with its request, and the ports that `model inspect` prints for two models, and no Go.
+It accepted the example on its first run, in 1.3 s. Its check of the seal has not changed since.
+
+**What the documents lacked.** A real cluster's inclusion files were rejected, since `log.md` said that the origin ends with the incarnation, and it ends with a number and an ID.
+The rest came to light when the author, having committed the verifier, read package `receipt`. So these parts of the Python are not independent of the Go. The documents now state them all.
+
+- The request file had no definition. The guesses that were wrong: data may not be nested, a `BOOL` may be a number, `null` is a field left out, only known fields may not repeat, and a salt has a limit.
+- A card spells negative zero `-0`, which Python reads as the integer 0. A stage that divides by it would have had the wrong sign.
+- An output of integers is not rounded, and a `BYTES` output of NaN is the empty string.
+- The datatypes were not listed, and a table's "channel" was not defined.
+
+**Two files.** The aim was 1,000 lines, and the whole came to 1,141. Rather than compress it, the part that is computed and not proved (the request, readings, stages and outputs) became `ports.py`.
+
+**Why the test counts reasons.** Nearly any change to a seal fails the next proof of work, so a verifier without WHIR's last check would still reject almost every changed receipt.
+The test therefore changes each of the seal's last words too, and fails unless each of the seal's checks is the one that rejects some receipt.

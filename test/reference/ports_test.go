@@ -1,0 +1,165 @@
+package reference
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+// randomNumber is often one at which floats behave specially.
+func randomNumber(r *rand.Rand) float64 {
+	if r.IntN(2) == 0 {
+		return oneOf(r, 1, 1, 30, 1e6) * r.NormFloat64()
+	}
+	return oneOf(r, 0, math.Copysign(0, -1), 1, 2, 3, -1, 0.5, -0.5, 2.5, 1e-45, 3e38, -3e38, 1e300)
+}
+
+// randomRequest has the ports' shapes, and values that a model may or may not accept.
+func randomRequest(r *rand.Rand, ports []receipt.Port) *receipt.Request {
+	request := &receipt.Request{Salt: []byte("pepper")[:r.IntN(7)]}
+	for _, p := range ports {
+		t := receipt.Tensor{Name: p.Name, Shape: p.Shape, Datatype: p.Datatype}
+		for range p.Width() {
+			switch p.Datatype {
+			case "BYTES":
+				t.Text = append(t.Text, oneOf(r, append([]string{"unknown"}, p.Vocabulary...)...))
+			case "FP32", "FP64":
+				t.Data = append(t.Data, oneOf(r, math.NaN(), randomNumber(r), r.NormFloat64(), float64(r.IntN(5)), 0.1, -7))
+			default:
+				t.Data = append(t.Data, oneOf[float64](r, 0, 0, 1, 1, 2, -1, 200, 100000007))
+			}
+		}
+		request.Inputs = append(request.Inputs, t)
+	}
+	return request
+}
+
+var ops = strings.Fields(`Copy Abs Round Trunc Floor Sqrt Exp Log Add Sub Mul Div Max Min Less Equal Where
+	Constant Concat Pick Label Find Softmax LogSoftmax ArgMax Sum`)
+
+// randomStages returns stages that make four values of four.
+func randomStages(r *rand.Rand) []receipt.Stage {
+	var stages []receipt.Stage
+	widen := []receipt.Stage{{Op: "Concat", Values: []float64{1, 2, 3}, Double: true},
+		{Op: "Pick", Values: []float64{0, 1, 2, 3}, Double: true}}
+	for range r.IntN(5) {
+		s := receipt.Stage{Op: oneOf(r, ops...), Double: r.IntN(2) == 0}
+		for fits := false; !fits; {
+			s.Group, s.In, s.Values = r.IntN(3), nil, nil
+			for range r.IntN(4) {
+				s.In = append(s.In, r.IntN(len(stages)+1))
+			}
+			for range oneOf(r, 0, 0, 1, 2, 4) {
+				s.Values = append(s.Values, randomNumber(r))
+			}
+			p := receipt.Port{Datatype: "FP64", Shape: []int{4}, Codes: 4, Stages: append(append(stages, s), widen...)}
+			fits = receipt.CheckPorts([]receipt.Port{{Datatype: "UINT8"}}, []receipt.Port{p}) == nil
+		}
+		stages = append(stages, s)
+	}
+	return append(stages, widen...)
+}
+
+// randomCard draws from every kind of reading, stage and output, since the exported models lack some.
+func randomCard(r *rand.Rand) *receipt.Card {
+	shape := []int{1, 4}
+	reading := oneOf(r, []receipt.Reading{{Key: 4}, {Key: 8}, {Key: 8}, {Rows: 100}, {Rows: 20000}, {Zero: 7, Max: 300},
+		{Scale: 0.1, Zero: 100}, {Scale: 0.001, Zero: 30000, Max: 65535}}...)
+	reading.Columns, reading.Stages = oneOf(r, nil, []int{3, 0, 0, 1}), randomStages(r)
+	tables := make([][256]float32, oneOf(r, 0, 0, 0, 0, 0, 0, 1, 4))
+	for i := range 256 * len(tables) {
+		tables[i/256][i%256] = float32(r.NormFloat64())
+	}
+	small := func() string { return oneOf(r, "UINT8", "INT8", "BOOL", "FP32") }
+	wide := func() string { return oneOf(r, "FP32", "FP64", "FP64", "INT32", "INT64") }
+	return &receipt.Card{
+		Inputs: []receipt.Port{
+			{Name: "b", Datatype: wide(), Shape: shape, Readings: []receipt.Reading{reading}},
+			{Name: "a", Datatype: small(), Shape: []int{1}, Scale: 0.3, Zero: 9},
+		},
+		Outputs: []receipt.Port{
+			{Name: "w", Datatype: small(), Shape: shape, Scale: 0.3, Zero: 9, Values: tables},
+			{Name: "x", Datatype: wide(), Shape: shape, Codes: 4, Stages: randomStages(r)},
+			{Name: "y", Datatype: "BYTES", Shape: shape, Joined: true, Stages: randomStages(r), Vocabulary: []string{"pay", "é"}},
+		},
+	}
+}
+
+// Readings and stages are not proved, so they can be compared on far more cards than there is time to prove for.
+func TestPortsGiveTheSameCodesAndValues(t *testing.T) {
+	t.Parallel()
+	r := rand.New(rand.NewPCG(1, 2))
+	var cards []*receipt.Card
+	for _, file := range must(filepath.Glob(trees + "*.onnx")) {
+		m, err := importer.Import(must(os.ReadFile(file)))
+		if _, refused := errors.AsType[*importer.UnsupportedError](err); refused {
+			continue // a few of the files are there to be refused
+		}
+		if err != nil {
+			t.Fatal(file, err)
+		}
+		for range 20 {
+			cards = append(cards, &receipt.Card{Inputs: m.Inputs, Outputs: m.Outputs})
+		}
+	}
+	for range 10000 {
+		cards = append(cards, randomCard(r))
+	}
+
+	type question struct {
+		Card, Request string
+		Output        []byte
+	}
+	type answer struct {
+		Codes, Raw string // empty if the request is refused
+		Saturated  bool
+		Outputs    []receipt.Tensor
+	}
+	var questions []question
+	var want, got []answer
+	accepted := 0
+	for _, card := range cards {
+		if err := receipt.CheckPorts(card.Inputs, card.Outputs); err != nil {
+			t.Fatal(err)
+		}
+		request, output := randomRequest(r, card.Inputs), make([]byte, receipt.Width(card.Outputs))
+		for i := range output {
+			output[i] = byte(r.IntN(oneOf(r, 3, 256)))
+		}
+		a := answer{Outputs: card.Dequantize(output)}
+		if claim, err := card.Quantize(request); err == nil {
+			a.Codes, a.Raw, a.Saturated = hex.EncodeToString(claim.Codes), claim.Raw.String(), len(claim.Saturated) > 0
+			accepted++
+		}
+		questions = append(questions, question{string(must(json.Marshal(card))), string(must(json.Marshal(request))), output})
+		want = append(want, a)
+	}
+	if accepted < len(cards)/4 {
+		t.Errorf("only %d of %d requests have codes", accepted, len(cards))
+	}
+
+	cmd := python(t, "testdata/ports_driver.py")
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(must(json.Marshal(questions))), t.Output()
+	printed, err := cmd.Output()
+	if err != nil || json.Unmarshal(printed, &got) != nil || len(got) != len(want) {
+		t.Fatalf("%d answers to %d questions: %v", len(got), len(want), err)
+	}
+	for i, q := range questions {
+		if !reflect.DeepEqual(got[i], want[i]) {
+			t.Fatalf("for %+v\nGo gives     %+v\nPython gives %+v", q, want[i], got[i])
+		}
+	}
+}
