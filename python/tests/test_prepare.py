@@ -166,6 +166,10 @@ class PrepareTest(unittest.TestCase):
         )
         self.accurate(model, {"x": normal(200, 2) + np.float32([1990, 0])})
 
+    def test_a_function_is_given_room_beyond_its_domain(self):
+        text = "(float[N, 3] x) => (float[N, 3] y) { a = MatMul(x, w) b = Sqrt(a) y = Mul(b, x) }"
+        self.accurate(self.model(text, w=np.abs(normal(3, 3))), {"x": np.abs(normal(200, 3))})
+
     def test_fused_attention(self):
         samples = {"ids": random.integers(0, 50, (100, 6)), "mask": np.arange(6) < random.integers(2, 7, (100, 1))}
         shapes = {"words": (50, 8), "places": (6, 8), "gain": (8,), "bias": (8,), "w": (8, 24), "b": (24,)}

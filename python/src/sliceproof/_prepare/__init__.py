@@ -42,6 +42,8 @@ class Preparation:
         model = inliner.inline_local_functions(model) if model.functions else model
         constants = {t.name for t in model.graph.initializer}
         self.inputs = [ports.read_input(value, samples) for value in model.graph.input if value.name not in constants]
+        if not self.inputs:
+            raise Unsupported("it has no input")
         self.outputs, self.rows = list(model.graph.output), len(self.inputs[0].samples)
         if self.rows < 2 or any(len(x.samples) != self.rows for x in self.inputs):
             raise ValueError("samples must have the same number of rows for each input, and at least two")

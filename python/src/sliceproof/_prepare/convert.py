@@ -66,7 +66,7 @@ class Converter:
                 given = {name for name, (value, _) in zip(proto.output, results) if value is not None}
                 if needed.intersection(proto.output) - given:
                     raise Unsupported("the graph uses an optional output of it")
-            except Unsupported as reason:
+            except (Unsupported, ValueError) as reason:  # the latter is NumPy's, for a layout that is not handled
                 self.refusals.append(f"node {proto.name or proto.output[0]!r} ({proto.op_type}): {reason}")
                 results = self._stand_ins(node)
             scope.update(zip(proto.output, results))
@@ -105,12 +105,16 @@ class Converter:
     def _loop(self, node: Node, scope: Scope) -> list[Any]:
         body, typed = node.get("body"), list(zip(node.inputs, node.types))
         scanned = node.get("num_scan_inputs", 0)
-        if any(
-            any(node.get(f"scan_{side}_{what}", [])) for side in ("input", "output") for what in ("axes", "directions")
-        ):
-            raise Unsupported("it scans backward, or along another axis than the first")
-        limit, going = node.inputs[:2] if node.op == "Loop" else (np.array(node.inputs[-1].shape[0]), None)
-        state = typed[2:] if node.op == "Loop" else typed[:-scanned]
+        state, sequences = typed[2:], []
+        limit, going = node.inputs[:2]
+        if node.op == "Scan":
+            state = typed[:-scanned]
+            for i, (x, dtype) in enumerate(typed[-scanned:]):
+                axis, backward = _scanning(node, "input", i)
+                sequences.append(
+                    (g.take(g.move_axis(x, axis, 0), range(x.shape[axis])[:: -1 if backward else 1], 0), dtype)
+                )
+            limit, going = np.array(sequences[0][0].shape[0]), None
         steps: list[Any] = []
         while True:
             if isinstance(limit, Tensor) or isinstance(going, Tensor) or len(steps) > MAX_STEPS:
@@ -121,15 +125,17 @@ class Converter:
             if node.op == "Loop":
                 inputs = [(step, step.dtype), (np.array(True), np.dtype(bool)), *state]
             else:
-                inputs = state + [(g.take(x, step, 0), dtype) for x, dtype in typed[-scanned:]]
+                inputs = state + [(g.take(x, step, 0), dtype) for x, dtype in sequences]
             results = self.graph(body, ChainMap({value.name: x for value, x in zip(body.input, inputs)}, scope))
             if node.op == "Loop":
                 going = results.pop(0)[0]
             state = results[: len(state)]
             steps.append(results[len(state) :])
-        return state + [
-            (g.concat([g.reshape(y, (1, *y.shape)) for y, _ in column], 0), column[0][1]) for column in zip(*steps)
-        ]
+        for i, column in enumerate(zip(*steps)):
+            axis, backward = _scanning(node, "output", i)
+            stacked = g.concat([g.reshape(y, (1, *y.shape)) for y, _ in column[:: -1 if backward else 1]], 0)
+            state.append((g.move_axis(stacked, 0, axis), column[0][1]))
+        return state
 
     def _function(self, node: Node) -> list[Any]:
         """Converts an operator that ONNX defines in terms of others."""
@@ -140,6 +146,11 @@ class Converter:
         scope.update(zip(function.input, zip(node.inputs, node.types)))
         wanted = [inner for inner, outer in zip(function.output, node.proto.output) if outer]
         return self._nodes(function.node, wanted, scope)
+
+
+def _scanning(node: Node, side: str, i: int) -> list[int]:
+    """Returns the axis and the direction of one of a Scan's inputs or outputs."""
+    return [node.get(f"scan_{side}_{what}", [0] * (i + 1))[i] for what in ("axes", "directions")]
 
 
 def _result_type(node: Node, output: int) -> np.dtype[Any]:

@@ -66,7 +66,7 @@ def _projected(n: Node, qkv: Value, mask: Value | None, bias: Any, inputs: int) 
 
 def _multi_head_attention(n: Node) -> Value:
     _refuse(n, 6)
-    if n.input(2) is None or n.x.ndim != 3:
+    if n.input(2) is None or any(x.ndim != 3 for x in n.inputs[:3]):
         raise Unsupported("its inputs are packed")
     biases: Any = [0] * 3 if n.input(3) is None else np.split(n.constant(3), [n.x.shape[-1], 2 * n.x.shape[-1]])
     q, k, v = (g.add(x, bias) for x, bias in zip(n.inputs, biases))

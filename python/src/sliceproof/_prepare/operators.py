@@ -308,7 +308,7 @@ def _top_k(n: Node) -> tuple[Value, Value]:
     axis, sign, k = n.get("axis", -1), 1 if n.get("largest", 1) else -1, int(np.ravel(n.setting("k", 1))[0])
     x = g.mul(g.move_axis(n.x, axis, -1), sign)
     least, greatest = reduction("Min", x, [-1]), reduction("Max", x, [-1])
-    drop = g.mul(g.sub(greatest, least), 1.125)
+    drop = g.add(g.sub(greatest, least), 1) if g.is_integer(x) else g.mul(g.sub(greatest, least), 1.125)
     values, places = [], []
     for _ in range(k):
         values.append(g.mul(reduction("Max", x, [-1]), sign))

@@ -51,7 +51,7 @@ def read_input(value: onnx.ValueInfoProto, samples: Mapping[str, ArrayLike]) -> 
     rows = (rows.astype(str) if kind == TensorProto.STRING else rows).astype(helper.tensor_dtype_to_np_dtype(kind))
     shape, axis, fixed_batch = _request_shape(value, rows.shape)
     t = Tensor("Input", [], shape, name=value.name, type=kind, batch_axis=axis)
-    t.raw, t.strings = True, kind == TensorProto.STRING
+    t.raw, t.strings = rows.itemsize > 1, kind == TensorProto.STRING  # bytes are codes as they stand
     t.integer = rows.dtype.kind in "iub" or rows.dtype.kind == "f" and bool(np.isin(rows, (0, 1)).all())
     return Input(value, t, rows.reshape(-1, *shape), axis, fixed_batch)
 
@@ -117,6 +117,9 @@ def write_output(
             )
         elif core.op == "ArgMax":
             name = q.argmax(core)
+        elif kind in (TensorProto.INT8, TensorProto.UINT8):
+            zero = np.zeros((), helper.tensor_dtype_to_np_dtype(kind))
+            name = w.node("QuantizeLinear", q.values(q.codes(result, 1 << 16)), np.ones((), np.float32), zero)
         elif helper.tensor_dtype_to_np_dtype(kind).kind in "iub":
             name = q.codes(result, 1 << 16).name if result.integer else _ending(q, result)
         else:

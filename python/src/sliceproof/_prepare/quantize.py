@@ -41,7 +41,7 @@ class Codes:
 
     @property
     def magnitude(self) -> int:
-        return max(self.hi, -self.lo)
+        return max(self.hi, -self.lo, 1)
 
 
 def _single(x: float) -> float:
@@ -89,9 +89,8 @@ class Quantizer:
             elif t.op == "Embed":
                 lo, hi = self.statistics[t].range(1e9)
             scale = 1.0 if exact else _single(max((hi - lo) / (levels - 1 - (lo < 0)), max(hi, -lo) / INT16, 1e-30))
-            made = self._quantize(
-                t, Codes("", scale, round(lo / scale - 0.49 * exact), round(hi / scale + 0.49 * exact))
-            )
+            outward = 0.49 * exact
+            made = self._quantize(t, Codes("", scale, round(lo / scale - outward), round(hi / scale + outward)))
         self._codes[t].append(made)
         return made
 
@@ -146,9 +145,8 @@ class Quantizer:
 
     def _write(self, t: Tensor) -> str:
         _, gain, bias = g.affine(t)
-        if t.raw and (
-            gain.ndim == bias.ndim == 0 or t in self._raw
-        ):  # a gain for each column may be weights, which are secret
+        # A gain for each column may be weights, which must not go into the card.
+        if t.op == "Input" or t.raw and (gain.ndim == bias.ndim == 0 or t in self._raw):
             return self.raw(t)
         if is_linear(t):
             linear = collect(t, self.readers)
@@ -170,9 +168,8 @@ class Quantizer:
             case "Normalize":
                 lo, hi = self.range(t.source, FINE)
                 outliers = hi - lo > 40 * self.statistics[t.source].rms
-                return self.writer.write(
-                    t, self.values(self.codes(t.source, self._most(1 << 16 if outliers else FINE), exact=False))
-                )
+                codes = self.codes(t.source, self._most(1 << 16 if outliers else FINE), exact=False)
+                return self.writer.write(t, self.values(codes))
             case "Softmax":
                 return self.writer.node("Softmax", self._scores(t))
             case "ArgMax":
@@ -180,7 +177,12 @@ class Quantizer:
         return self._product(t) if t.base is t else self.function(t, self._fine(t.base))
 
     def function(self, t: Tensor, base: Codes) -> str:
-        return self.writer.write_all([t], {t.base: self.values(base)})[0]
+        (y,) = self.writer.write_all([t], {t.base: self.values(base)})
+        if not any(x.op in ("Sqrt", "Log", "Pow", "Div", "Exp") for x in g.ancestors([t], [t.base])):
+            return y
+        # The spare codes may lie outside the function's domain, and a NaN would pass through any Clip.
+        least = np.array(self.statistics[t].least.min(), np.float32)
+        return self.writer.node("Where", self.writer.node("IsNaN", y), least, y)
 
     def argmax(self, t: Tensor) -> str:
         """Compares a layer's sums as they are, since rounding them would make ties."""
@@ -192,31 +194,25 @@ class Quantizer:
         return self.codes(t, max(FINE, self.most))
 
     def _product(self, t: Tensor) -> str:
-        """Writes a product of two activations."""
+        """Writes a product of two activations. One chooses its codes, and leaves the rest of the budget to the other."""
         operands, count = t.tensors, t.source.shape[-1] if t.op == "MatMul" else 1
         if t.op == "MatMul" and (_sums_to_one(operands[0], -1) or _sums_to_one(operands[1], -2)):
             first = int(not _sums_to_one(operands[0], -1))
             a = self.codes(operands[first], self._most(FINE))
-            room = BUDGET / (1.02 * a.hi + count) / 2
+            total = 1.02 * a.hi + count
         else:
-            # The operand with the fewer values to tell apart chooses first, and leaves the rest of the budget to the other.
             first = int(operands[1].integer and not operands[0].integer)
-            room = BUDGET / count / 2
-            a = self.codes(operands[first], self._levels(operands[first], math.sqrt(room)))
-            room /= a.magnitude
-        b = self.codes(operands[1 - first], self._levels(operands[1 - first], room))
+            a = self._within(operands[first], math.sqrt(BUDGET / count / 2))
+            total = a.magnitude * count
+        b = self._within(operands[1 - first], BUDGET / total / 2)
         return self.writer.write(t, *(self.values(c) for c in ((b, a) if first else (a, b))))
 
-    def _levels(self, t: Tensor, magnitude: float) -> float:
-        """Says how many levels keep t's codes within some magnitude."""
-        inner = t
-        while inner.op in g.MOVES or g.is_scaling(inner):  # whose codes may be these
-            inner = inner.source
-        known = [c for x in g.ancestors([t], inner.tensors) for c in self._codes.get(x, [])]
-        ranges = [self.range(x, levels) for x in g.ancestors([t], inner.tensors) for levels in (2, FINE)] + [
-            (c.lo, c.hi) for c in known
-        ]
-        return self._most(min(FINE, (magnitude - 2) * min((hi - lo) / max(hi, -lo) for lo, hi in ranges)))
+    def _within(self, t: Tensor, magnitude: float) -> Codes:
+        """Returns codes of at most some magnitude."""
+        codes = self.codes(t, self._most(min(FINE, 2 * magnitude)))
+        while codes.magnitude > max(magnitude, 1):
+            codes = self.codes(t, codes.levels * magnitude / codes.magnitude - 1)
+        return codes
 
     def _scores(self, t: Tensor) -> str:
         scores = t.source
@@ -250,7 +246,7 @@ class Quantizer:
         terms, bias = [], linear.bias
         # The latest operand goes first, so that a layer quantizes its input before the connection that skips it does.
         for term in sorted(linear.terms, key=lambda term: (term.product is None, -term.operand.number)):
-            if term.operand.raw and not integer:
+            if term.operand.raw and term.operand.op != "Expand" and not integer:
                 term, shift = self._standardize(term)
                 bias = bias + shift
             if term.product and not integer:
@@ -259,29 +255,7 @@ class Quantizer:
                 codes = self._fine(term.operand, FINE / 2 if term.weights.ndim else FINE)
             terms.append((replace(term, weights=term.weights * codes.scale), codes))
 
-        def spread(unit: float, rounded: bool) -> float:
-            parts = (
-                _spread(term, np.rint(term.weights / unit) if rounded else term.weights / unit, codes)
-                for term, codes in terms
-            )
-            return sum(parts) + (max(bias.max(), 0) - min(bias.min(), 0)) / unit + 2 * rounded
-
-        unit = max(
-            spread(1, False) / BUDGET,
-            *(np.abs(term.weights).max() / (INT16 - 1) for term, _ in terms if term.product),
-            1e-36,
-        )
-        if not math.isfinite(unit):
-            raise g.Unsupported("a weight, or a value that the samples lead to, is infinite or NaN")
-        if integer and unit <= 1 and all(codes.scale == 1 for _, codes in terms):
-            unit = 1.0
-        # A whole multiple of the unit carries a residual connection along with no error.
-        plain = next((abs(float(term.weights)) for term, _ in terms if term.weights.ndim == 0), 0)
-        while True:
-            unit = plain / math.floor(plain / unit) if plain > 8 * unit else unit
-            if spread(unit, True) <= BUDGET:
-                break
-            unit *= 1.01
+        unit = _unit(terms, bias, integer)
         names = [self._term(term, codes, unit) for term, codes in terms]
         total = names[0]
         for name in names[1:] + [self._constant(np.rint(bias / unit), unit, np.int32)] * bool(bias.any() or bias.ndim):
@@ -292,9 +266,8 @@ class Quantizer:
         integers = np.rint(term.weights / unit)
         if term.product is None:
             return self._times(codes, integers, unit)
-        name = self.writer.write(
-            term.product, self.values(codes), self._constant(integers, unit / codes.scale, np.int16)
-        )
+        weights = self._constant(integers, unit / codes.scale, np.int16)
+        name = self.writer.write(term.product, self.values(codes), weights)
         for move in term.moves:
             name = self.writer.write(move, name)
         return name
@@ -315,17 +288,14 @@ class Quantizer:
             self._standardized[x, by_column] = self._standard(x, tuple(range(x.ndim - 1)) if by_column else ())
         standard, gain, center = self._standardized[x, by_column]
         if by_column:
-            return replace(term, operand=standard, weights=gain.reshape(-1, 1) * term.weights), (
-                center + np.zeros(x.shape[-1])
-            ) @ term.weights
+            shift = (center + np.zeros(x.shape[-1])) @ term.weights
+            return replace(term, operand=standard, weights=gain.reshape(-1, 1) * term.weights), shift
         return replace(term, operand=standard, weights=g.compact(gain * term.weights)), g.compact(center * term.weights)
 
     def _standard(self, x: Tensor, shared_axes: tuple[int, ...]) -> tuple[Tensor, Array, Array]:
         s = self.statistics[x]
-        lo, hi = (
-            np.broadcast_to(s.least, x.shape).min(shared_axes),
-            np.broadcast_to(s.greatest, x.shape).max(shared_axes),
-        )
+        lo = np.broadcast_to(s.least, x.shape).min(shared_axes)
+        hi = np.broadcast_to(s.greatest, x.shape).max(shared_axes)
         # These go into the public card, so they are round numbers that say little about the samples.
         gain = 2 ** np.ceil(np.log2(np.where(lo < hi, hi - lo, np.maximum(np.abs(hi), 1)).astype(np.float64)))
         center = np.where((lo > 0) | (hi < 0), np.rint(2 * (lo + hi) / gain) * gain / 4, 0)
@@ -337,6 +307,28 @@ class Quantizer:
         self.readers[standard] += 1
         self.raw(standard)
         return standard, gain, center
+
+
+def _unit(terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool) -> float:
+    """Returns the finest unit in which a sum keeps within the budget, and its products' weights within int16."""
+
+    def spread(weights: Sequence[Array], unit: float) -> float:
+        total = sum(_spread(term, w, codes) for (term, codes), w in zip(terms, weights))
+        return total + float(max(bias.max(), 0) - min(bias.min(), 0)) / unit
+
+    largest = max([np.abs(term.weights).max() for term, _ in terms if term.product], default=0)
+    unit = max(spread([term.weights for term, _ in terms], 1) / BUDGET, float(largest) / (INT16 - 1), 1e-36)
+    if not math.isfinite(unit):
+        raise g.Unsupported("a weight, or a value that the samples lead to, is infinite or NaN")
+    if integer and unit <= 1 and all(codes.scale == 1 for _, codes in terms):
+        unit = 1.0
+    # A whole multiple of the unit carries a residual connection along with no error.
+    plain = next((abs(float(term.weights)) for term, _ in terms if term.weights.ndim == 0), 0)
+    while True:
+        unit = plain / math.floor(plain / unit) if plain > 8 * unit else unit
+        if spread([np.rint(term.weights / unit) for term, _ in terms], unit) + 2 <= BUDGET:
+            return unit
+        unit *= 1.01
 
 
 def _spread(term: Term, weights: Array, codes: Codes) -> float:
@@ -352,11 +344,9 @@ def _sums_to_one(t: Tensor, axis: int) -> bool:
     if t.op == "Transpose":
         return _sums_to_one(t.source, t.attributes["perm"][axis])
     if t.op == "Reshape":
-        inner = math.prod(t.shape[axis + 1 :])
-        same = [
-            a
-            for a, d in enumerate(t.source.shape)
-            if d == t.shape[axis] and math.prod(t.source.shape[a + 1 :]) == inner
-        ]
-        return bool(same) and _sums_to_one(t.source, same[0])
+        for inner in range(t.source.ndim):
+            if [math.prod(t.source.shape[inner + k :]) for k in (0, 1)] == [
+                math.prod(t.shape[axis + k :]) for k in (0, 1)
+            ]:
+                return _sums_to_one(t.source, inner)
     return t.op == "Softmax" and axis == t.ndim - 1
