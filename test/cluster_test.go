@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/rig"
 )
 
@@ -73,12 +73,12 @@ type network struct {
 func startNetwork(t *testing.T) *network {
 	n := &network{dir: t.TempDir()}
 	n.run(t, 0, nil, "init --dir cluster --stores 3 --gateways 2 --provers 3 --tenants 4 --base-port 0 --deadline", patience)
-	plain := must(cluster.Load(n.path("cluster"))).Gateways[1]
+	plain := must(deploy.Load(n.path("cluster"))).Gateways[1]
 	for _, file := range []string{"cluster/cluster.json", "cluster/gateway-2/node.json"} {
 		secure := bytes.ReplaceAll(n.read(file), []byte(plain), []byte(strings.Replace(plain, "http", "https", 1)))
 		check(t, os.WriteFile(n.path(file), secure, 0o600))
 	}
-	n.Rig = &rig.Rig{Layout: must(cluster.Load(n.path("cluster"))), ProverCores: 2}
+	n.Rig = &rig.Rig{Layout: must(deploy.Load(n.path("cluster"))), ProverCores: 2}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(n.read("cluster/ca.pem"))
 	n.http = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
@@ -185,7 +185,7 @@ func (n *network) request(t *testing.T, gateway, want int, method, path, body st
 }
 
 // metric adds up a node's series whose names and labels hold all of the texts.
-func (n *network) metric(node cluster.Node, texts ...string) (sum float64) {
+func (n *network) metric(node deploy.Node, texts ...string) (sum float64) {
 	_, page := n.call(n.Layout.AdminToken, "GET", node.Metrics, "")
 lines:
 	for line := range strings.Lines(string(page)) {

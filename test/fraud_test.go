@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/internal/rig"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -65,7 +65,7 @@ func TestFraudExample(t *testing.T) {
 		t.Fatalf("the model learned too little, or its scores are not all there:\n%s", transcript)
 	}
 
-	n.Rig = &rig.Rig{Layout: must(cluster.Load(n.path("cluster"))), ProverCores: 2}
+	n.Rig = &rig.Rig{Layout: must(deploy.Load(n.path("cluster"))), ProverCores: 2}
 	t.Cleanup(func() { check(t, n.Close()) })
 	for _, node := range n.Layout.Nodes {
 		check(t, n.Start(node.Name))

@@ -27,7 +27,8 @@ var layers = []string{
 	builtin + "/replica", builtin + "/copies", builtin + "/state", builtin + "/consensus", builtin + "/peers",
 	builtin + "/archive", builtin + "/incarnation", builtin + "/recovery",
 	builtin + "/room", builtin + "/kv", builtin + "/sealed",
-	builtin, "internal/store/coalesce", "internal/store", "internal/cluster",
+	builtin, "internal/store/coalesce", "internal/store",
+	"internal/deploy", "internal/telemetry", "internal/wallclock", "internal/rpc", "internal/pki", "internal/cluster",
 	"internal/proof",
 	"internal/importer",
 	"internal/model",
@@ -37,7 +38,10 @@ var layers = []string{
 }
 
 // leaves import nothing of the project, so anyone may import them.
-var leaves = []string{"internal/cache", "internal/durable", "internal/parallel", "internal/progress", "internal/strictjson", "web"}
+var leaves = []string{
+	"internal/cache", "internal/codec", "internal/durable", "internal/parallel", "internal/process",
+	"internal/progress", "internal/strictjson", "web",
+}
 
 // under returns the index of the innermost of the folders that holds a package, or -1.
 func under(pkg string, folders ...string) int {

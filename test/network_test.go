@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -164,7 +165,7 @@ func (s *story) switchUnderLoad(t *testing.T) {
 
 func (s *story) schedulerDies(t *testing.T) {
 	scheduler := s.awaitProvers(t, 3).Scheduler
-	dead := slices.IndexFunc(s.Nodes(cluster.Gateway), func(n cluster.Node) bool { return n.Name == scheduler })
+	dead := slices.IndexFunc(s.Nodes(cluster.Gateway), func(n deploy.Node) bool { return n.Name == scheduler })
 	s.underLoad(t, func() {
 		s.request(t, dead, 202, "PUT", "orphan", s.claim)
 		check(t, s.Kill(scheduler))

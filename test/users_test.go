@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -173,7 +174,7 @@ func (u *users) tokens(t *testing.T) {
 	// change runs a command that may name gateways as yet to confirm, and waits for those.
 	change := func(command, tenant string) string {
 		t.Helper()
-		before := must(cluster.Load(u.path("cluster"))).Tenants[tenant]
+		before := must(deploy.Load(u.path("cluster"))).Tenants[tenant]
 		var answer struct {
 			Token  string
 			Untold []string
@@ -246,7 +247,7 @@ func (u *users) operatorPage(t *testing.T) {
 	page.await("#batches", "is straggling on prover-", "second copy on prover-")
 	page.screenshot("operator")
 
-	var added struct{ Node cluster.Node }
+	var added struct{ Node deploy.Node }
 	u.run(t, 0, &added, "prover add --dir cluster")
 	u.Layout.Nodes = append(u.Layout.Nodes, added.Node)
 	check(t, u.Start("prover-4"))

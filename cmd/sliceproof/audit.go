@@ -11,7 +11,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/audit"
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
@@ -79,7 +80,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		return nil, err
 	}
 	if c.Dir != "" {
-		operator, err := cluster.LoadAdmin(c.Dir)
+		operator, err := deploy.LoadAdmin(c.Dir)
 		if err != nil {
 			return nil, usageError(fmt.Errorf("--dir: %w", err))
 		}
@@ -87,7 +88,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		if err != nil {
 			return nil, unreachableError(fmt.Errorf("%w; a store's data folder can be audited without them", err))
 		}
-		credentials, err := operator.Credentials()
+		credentials, err := rpc.LoadCredentials(operator)
 		if err != nil {
 			return nil, err
 		}
@@ -126,7 +127,7 @@ func (c *auditCmd) readEvidence(log *audit.Log) error {
 		return nil
 	}
 	if c.LogKey == "" && c.Dir != "" {
-		layout, err := cluster.Load(c.Dir)
+		layout, err := deploy.Load(c.Dir)
 		if err != nil {
 			return usageError(fmt.Errorf("--dir: %w", err))
 		}

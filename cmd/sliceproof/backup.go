@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
@@ -27,7 +27,7 @@ type backupCmd struct {
 }
 
 func (c *backupCmd) Run(ctx context.Context, con *console) error {
-	operator, err := cluster.LoadAdmin(c.Dir)
+	operator, err := deploy.LoadAdmin(c.Dir)
 	if err != nil {
 		return usageError(fmt.Errorf("--dir: %w", err))
 	}
@@ -59,11 +59,11 @@ type restoreCmd struct {
 }
 
 func (c *restoreCmd) Run(ctx context.Context, con *console) error {
-	stores, err := cluster.StoresHere(c.Dir, c.Stores)
+	stores, err := deploy.StoresHere(c.Dir, c.Stores)
 	if err != nil {
 		return usageError(err)
 	}
-	operator, _ := cluster.LoadAdmin(c.Dir) // a store's host need not have the operator's folder
+	operator, _ := deploy.LoadAdmin(c.Dir) // a store's host need not have the operator's folder
 	done, err := admin.Restore(ctx, operator, c.Backup, stores, c.AcceptLoss)
 	if errors.Is(err, backup.ErrNewer) {
 		return fmt.Errorf("%w, or can't be read: add --accept-loss to undo that", err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
@@ -56,7 +57,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 	if err != nil {
 		return err
 	}
-	plan := cluster.Plan{
+	plan := deploy.Plan{
 		Stores: c.Stores, Gateways: c.Gateways, Provers: c.Provers, Tenants: c.Tenants,
 		Deadline: c.Deadline, TargetLatency: c.TargetLatency,
 	}
@@ -93,7 +94,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 			}
 		}()
 	}
-	if _, err := cluster.Init(c.Dir, plan); err != nil {
+	if _, err := deploy.Init(c.Dir, plan); err != nil {
 		return err
 	}
 	o, err := clusterDir{c.Dir}.operator()

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 )
 
 // operatorPatience outlasts an election or a gateway's restart.
@@ -21,12 +21,12 @@ type clusterDir struct {
 
 // An operator holds a cluster's tokens.
 type operator struct {
-	*cluster.Layout
+	*deploy.Layout
 	roots *x509.CertPool
 }
 
 func (d clusterDir) operator() (*operator, error) {
-	layout, err := cluster.Load(d.Dir)
+	layout, err := deploy.Load(d.Dir)
 	if err != nil {
 		return nil, usageError(fmt.Errorf("--dir: %w", err))
 	}

@@ -12,8 +12,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/progress"
+	"github.com/sliceproof/sliceproof/internal/telemetry"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -69,16 +70,16 @@ func (c *console) noteSaturated(id string, values receipt.Saturations) {
 
 // neverBlock is for commands that keep a network running. From now on, a reader of standard
 // error who stalls or leaves costs lines of the log, and neither stops nor kills the process.
-func (c *console) neverBlock() *cluster.LogWriter {
+func (c *console) neverBlock() *telemetry.LogWriter {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	log := cluster.NewLogWriter(c.stderr)
+	log := telemetry.NewLogWriter(c.stderr)
 	c.stderr = log
 	return log
 }
 
 // flush gives the last lines a moment to be written.
 func (c *console) flush() {
-	if log, ok := c.stderr.(*cluster.LogWriter); ok {
+	if log, ok := c.stderr.(*telemetry.LogWriter); ok {
 		log.Flush()
 	}
 }
@@ -88,7 +89,7 @@ func (c *console) ifSlow(period time.Duration, doing string, detail func() strin
 	ctx, cancel := context.WithCancel(context.Background())
 	var noting sync.WaitGroup
 	noting.Go(func() {
-		for spent := period; cluster.Sleep(ctx, period); spent += period {
+		for spent := period; process.Sleep(ctx, period); spent += period {
 			if c.note("still %s after %v", doing, spent); detail != nil {
 				c.note("%s", detail())
 			}

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 )
 
 func init() {
@@ -41,8 +41,8 @@ func (c *initCmd) Run(_ context.Context, con *console) error {
 	return nil
 }
 
-func (c *initCmd) layOut() (*cluster.Layout, error) {
-	plan := cluster.Plan{
+func (c *initCmd) layOut() (*deploy.Layout, error) {
+	plan := deploy.Plan{
 		Stores: c.Stores, Gateways: c.Gateways, Provers: c.Provers, Tenants: c.Tenants,
 		Deadline: c.Deadline, TargetLatency: c.TargetLatency, BasePort: c.BasePort, Binary: c.Binary,
 		StoreHosts: c.StoreHosts, GatewayHosts: c.GatewayHosts, ProverHosts: c.ProverHosts,
@@ -50,5 +50,5 @@ func (c *initCmd) layOut() (*cluster.Layout, error) {
 	if err := plan.Check(); err != nil {
 		return nil, usageError(err)
 	}
-	return cluster.Init(c.Dir, plan)
+	return deploy.Init(c.Dir, plan)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/prover"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/server"
 	"github.com/sliceproof/sliceproof/internal/zk/cpu"
@@ -57,7 +58,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		if os.Getenv("GOMEMLIMIT") == "" {
 			debug.SetMemoryLimit(server.HeapLimit)
 		}
-		cluster.RelaxTimers()
+		process.RelaxTimers()
 		return server.Run(ctx, config, log)
 	case cluster.Gateway:
 		if os.Getenv("GOMEMLIMIT") == "" {
@@ -66,7 +67,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(300) // little is live, and each request leaves 60 KB behind
 		}
-		cluster.RelaxTimers()
+		process.RelaxTimers()
 		return gateway.Run(ctx, config, log)
 	case cluster.Prover:
 		faults, err := prover.ParseFaults(c.Faults)

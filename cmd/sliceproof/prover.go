@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/access"
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 )
 
 func init() {
@@ -29,7 +29,7 @@ func (c *addProverCmd) Run(_ context.Context, con *console) error {
 	if c.Port < 0 || c.Port >= 65535 {
 		return usageError(errors.New("--port is out of range"))
 	}
-	n, err := cluster.AddProver(c.Dir, c.Host, c.Port)
+	n, err := deploy.AddProver(c.Dir, c.Host, c.Port)
 	if err != nil {
 		return err
 	}

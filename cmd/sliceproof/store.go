@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 )
@@ -32,7 +32,7 @@ func (c *replaceCmd) Run(ctx context.Context, con *console) error {
 	if c.Port < 0 || c.Port >= 65535 {
 		return usageError(errors.New("--port is out of range"))
 	}
-	n, untold, err := cluster.Replace(ctx, c.Dir, c.Name, c.Host, c.Port)
+	n, untold, err := deploy.Replace(ctx, c.Dir, c.Name, c.Host, c.Port)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) error {
 	if !c.AcceptLoss {
 		return usageError(errors.New("this can lose accepted requests and results: read docs/operations.md, and add --accept-loss"))
 	}
-	operator, err := cluster.LoadAdmin(c.Dir)
+	operator, err := deploy.LoadAdmin(c.Dir)
 	if err != nil {
 		return err
 	}

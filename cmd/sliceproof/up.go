@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 )
 
 func init() {
@@ -42,7 +43,7 @@ func (c *upCmd) AfterApply(line *kong.Context) error {
 }
 
 func (c *upCmd) Run(ctx context.Context, con *console) error {
-	layout, err := cluster.Load(c.Init.Dir)
+	layout, err := deploy.Load(c.Init.Dir)
 	laidOut := err == nil
 	if errors.Is(err, fs.ErrNotExist) {
 		layout, err = c.Init.layOut()
@@ -50,7 +51,7 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	nodes := slices.DeleteFunc(layout.Nodes, func(n cluster.Node) bool { return c.Host != "" && n.Host != c.Host })
+	nodes := slices.DeleteFunc(layout.Nodes, func(n deploy.Node) bool { return c.Host != "" && n.Host != c.Host })
 	if len(nodes) == 0 {
 		return fmt.Errorf("no node was placed on %s", c.Host)
 	}
@@ -77,9 +78,9 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.note("Running %d nodes. Gateways: %s\nTokens are in %s/cluster.json, and each node's log in its folder there. Interrupt to stop.",
 		len(nodes), strings.Join(layout.Gateways, " "), c.Init.Dir)
-	cluster.Launcher{
+	deploy.Launcher{
 		Log: slog.New(slog.NewTextHandler(con.neverBlock(), nil)),
-		Prepare: func(n cluster.Node, cmd *exec.Cmd) {
+		Prepare: func(n deploy.Node, cmd *exec.Cmd) {
 			cmd.Path, cmd.Err = self, nil // the binary may have moved since init
 			// Each prover would otherwise take every core for its own, and overstate the capacity.
 			if n.Role == cluster.Prover && os.Getenv("GOMAXPROCS") == "" {
@@ -92,7 +93,7 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 }
 
 // checkPorts turns a node that would fail again and again into one clear error.
-func checkPorts(n cluster.Node) error {
+func checkPorts(n deploy.Node) error {
 	config, err := cluster.LoadConfig(n.Config)
 	if err != nil {
 		return err

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
@@ -23,7 +25,7 @@ const patience = 15 * time.Second
 // the stores know of a token that nobody has.
 func AddTenant(ctx context.Context, dir, tenant string) (token string, err error) {
 	token = rand.Text()
-	return token, cluster.Edit(dir, func(l *cluster.Layout) error {
+	return token, deploy.Edit(dir, func(l *deploy.Layout) error {
 		if l.Tenants[tenant] != "" {
 			return fmt.Errorf("%s has a token, in cluster.json; to replace it, revoke it first", tenant)
 		}
@@ -35,7 +37,7 @@ func AddTenant(ctx context.Context, dir, tenant string) (token string, err error
 
 // RevokeTenant revokes every token of a tenant. It returns the one that was in cluster.json, if any.
 func RevokeTenant(ctx context.Context, dir, tenant string) (token string, err error) {
-	err = cluster.Edit(dir, func(l *cluster.Layout) error {
+	err = deploy.Edit(dir, func(l *deploy.Layout) error {
 		hashes, err := live(ctx, dir, tenant)
 		if err != nil {
 			return err
@@ -55,7 +57,7 @@ func RevokeTenant(ctx context.Context, dir, tenant string) (token string, err er
 
 // RevokeProver revokes a prover's certificate, and takes it out of the layout.
 func RevokeProver(ctx context.Context, dir, name string) error {
-	return cluster.RemoveProver(dir, name, func(hash string) error {
+	return deploy.RemoveProver(dir, name, func(hash string) error {
 		_, err := tellStores(ctx, dir, store.Tokens{Revoked: map[string]bool{hash: true}})
 		return err
 	})
@@ -86,11 +88,11 @@ func live(ctx context.Context, dir, tenant string) (map[string]bool, error) {
 
 // tellStores is store.Store.Tokens, with the operator's certificate.
 func tellStores(ctx context.Context, dir string, changes store.Tokens) (*store.Tokens, error) {
-	admin, err := cluster.LoadAdmin(dir)
+	admin, err := deploy.LoadAdmin(dir)
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := admin.Credentials()
+	credentials, err := rpc.LoadCredentials(admin)
 	if err != nil {
 		return nil, err
 	}

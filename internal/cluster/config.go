@@ -1,9 +1,5 @@
-// Package cluster is what the nodes of one network have in common: their
-// configuration, their certificates, the calls that they make to each other
-// over mutual TLS, and the means to lay a network out and keep it running.
-//
-// It promises that a handler runs only for a caller whose certificate has one
-// of the roles that its Method lists. It imports nothing else of the project.
+// Package cluster is a node's configuration: its role, its addresses and its peers.
+// Of the project it imports only package durable.
 package cluster
 
 import (
@@ -15,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/durable"
 )
 
 // A Role is what a certificate entitles its holder to.
@@ -82,14 +80,15 @@ type Config struct {
 	// WallClock, if not nil, stands in for time.Now as the node's wall clock. Tests set it.
 	WallClock func() time.Time `json:"-"`
 
-	path string // of the file
+	// Path is the file that this was loaded from.
+	Path string `json:"-"`
 }
 
 // LoadConfig reads a node's configuration. Paths in the file are relative to
 // it, so that a node's folder can be copied to any place on its host.
 func LoadConfig(path string) (*Config, error) {
-	c := Config{path: path}
-	if err := readJSON(path, &c); err != nil {
+	c := Config{Path: path}
+	if err := ReadJSON(path, &c); err != nil {
 		return nil, err
 	}
 	dir, err := filepath.Abs(filepath.Dir(path))
@@ -128,7 +127,8 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-func readJSON(path string, v any) error {
+// ReadJSON reads a configuration file, leaving any paths in it as they are written.
+func ReadJSON(path string, v any) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -139,10 +139,36 @@ func readJSON(path string, v any) error {
 	return nil
 }
 
-func writeJSON(path string, v any) error {
+// WriteJSON replaces a configuration file durably.
+func WriteJSON(path string, v any) error {
 	data, err := json.MarshalIndent(v, "", "  ")
 	if err != nil {
 		return err
 	}
-	return WriteFile(path, append(data, '\n'))
+	return durable.WriteFile(path, append(data, '\n'))
+}
+
+// FoundingMarker is the file that deploy.Init leaves in each store's data. A store
+// deletes it before it first votes, so that an emptied disk founds nothing.
+const FoundingMarker = "founding"
+
+// WithStore returns a copy of stores in which p replaces an earlier generation of itself.
+func WithStore(stores []Peer, p Peer) []Peer {
+	stores = slices.Clone(stores)
+	for i, old := range stores {
+		if old.Name == p.Name && old.Generation < p.Generation {
+			stores[i] = p
+		}
+	}
+	return stores
+}
+
+// SaveStore applies WithStore to the configuration file at path.
+func SaveStore(path string, p Peer) error {
+	var c Config
+	if err := ReadJSON(path, &c); err != nil {
+		return err
+	}
+	c.Stores = WithStore(c.Stores, p)
+	return WriteJSON(path, &c)
 }

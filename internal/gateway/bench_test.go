@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -25,7 +25,7 @@ import (
 // BenchmarkOldResult times what a client pays for a result whose batch the gateway has forgotten, and then
 // for its receipt. Every root proof costs the same to verify, so the example receipt's is verified for each.
 func BenchmarkOldResult(b *testing.B) {
-	c := storetest.Start(b, cluster.Plan{Stores: 3, Tenants: 2})
+	c := storetest.Start(b, deploy.Plan{Stores: 3, Tenants: 2})
 	h := &harness{Cluster: c, t: b, stores: c.Client()}
 	data, err := os.ReadFile("../../receipt/testdata/example.receipt")
 	h.must(err)

@@ -18,10 +18,12 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cache"
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/translog"
+	"github.com/sliceproof/sliceproof/internal/wallclock"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -50,12 +52,12 @@ type gateway struct {
 	deadline time.Duration
 	log      *slog.Logger
 	stores   store.Store
-	clock    *cluster.Clock
+	clock    *wallclock.Clock
 	network  provingNetwork
 	translog *translog.Log
 
 	gateways    []cluster.Peer
-	credentials *cluster.Credentials // with which to call them
+	credentials *rpc.Credentials // with which to call them
 
 	tokens  *tokens
 	limits  *limits
@@ -80,7 +82,7 @@ type gateway struct {
 }
 
 func newGateway(
-	config *cluster.Config, stores store.Store, clock *cluster.Clock, network provingNetwork,
+	config *cluster.Config, stores store.Store, clock *wallclock.Clock, network provingNetwork,
 	registry *prometheus.Registry, log *slog.Logger,
 ) (*gateway, error) {
 	g := &gateway{

@@ -20,11 +20,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/internal/wallclock"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -79,7 +81,7 @@ func (*fakeNetwork) Status() scheduler.Status {
 
 func newHarness(t *testing.T) *harness {
 	t.Parallel()
-	c := storetest.Start(t, cluster.Plan{Tenants: 2})
+	c := storetest.Start(t, deploy.Plan{Tenants: 2})
 	return &harness{Cluster: c, t: t, stores: c.Client()}
 }
 
@@ -154,10 +156,10 @@ type front struct {
 func (h *harness) newGateway() *gateway {
 	config, log := h.Config("gateway-1"), slog.New(slog.NewTextHandler(h.t.Output(), nil))
 	config.WallClock = func() time.Time { return time.Now().Add(time.Duration(h.clockOffset.Load())) }
-	credentials, err := config.Credentials()
+	credentials, err := rpc.LoadCredentials(config)
 	h.must(err)
 	h.t.Cleanup(credentials.Close)
-	clock := cluster.NewClock(config, credentials, log)
+	clock := wallclock.New(config, credentials, log)
 	var running sync.WaitGroup
 	running.Go(func() { clock.Run(h.t.Context()) })
 	h.t.Cleanup(running.Wait)

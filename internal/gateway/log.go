@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -79,7 +79,7 @@ func (g *gateway) sendFromLog(c *call, quick bool, answer func(context.Context) 
 // month to want a checkpoint would have to wait for a month's segments to be read.
 func (g *gateway) followLog(ctx context.Context) {
 	const period = 30 * time.Second
-	for cluster.Sleep(ctx, period) {
+	for process.Sleep(ctx, period) {
 		step, cancel := context.WithTimeout(ctx, period)
 		head, err := g.stores.Head(step)
 		if err == nil {

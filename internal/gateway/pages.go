@@ -10,6 +10,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/web"
 )
@@ -46,7 +48,7 @@ type gatewayView struct {
 }
 
 // activityCall asks a gateway for its activity, in steps counted from the caller's time.
-var activityCall = cluster.Method[time.Time, activity]{
+var activityCall = rpc.Method[time.Time, activity]{
 	Path: "/gateway/activity", Callers: []cluster.Role{cluster.Gateway}, MaxReply: 4 << 20,
 }
 
@@ -54,7 +56,7 @@ var activityCall = cluster.Method[time.Time, activity]{
 func (g *gateway) withActivity(rest http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", rest)
-	activityCall.Handle(mux, func(_ context.Context, _ cluster.Identity, now *time.Time) (*activity, error) {
+	activityCall.Handle(mux, func(_ context.Context, _ pki.Identity, now *time.Time) (*activity, error) {
 		return g.metrics.recent.activity(*now), nil
 	})
 	return mux

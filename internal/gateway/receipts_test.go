@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -155,7 +155,7 @@ func TestAGatewayThatHasJustStartedKnowsItsPlaceInTheLog(t *testing.T) {
 
 func TestAGatewayThatStartsWithoutAQuorumAnswersAResubmission(t *testing.T) {
 	t.Parallel()
-	c := storetest.Start(t, cluster.Plan{Stores: 3, Tenants: 2})
+	c := storetest.Start(t, deploy.Plan{Stores: 3, Tenants: 2})
 	h := &harness{Cluster: c, t: t, stores: c.Client()}
 	g, card := h.start(), h.activate(2)
 	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)

@@ -13,9 +13,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/telemetry"
+	"github.com/sliceproof/sliceproof/internal/wallclock"
 )
 
 // Run runs a gateway node until ctx ends, and returns nil after a clean stop.
@@ -30,7 +33,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 
 // runIncarnation serves until the stores begin a new incarnation, which voids all that the gateway has read.
 func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
-	credentials, err := config.Credentials()
+	credentials, err := rpc.LoadCredentials(config)
 	if err != nil {
 		return err
 	}
@@ -51,9 +54,9 @@ func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logge
 		return err
 	}
 
-	registry := cluster.NewRegistry()
+	registry := telemetry.NewRegistry()
 	stores := builtin.NewClient(config, credentials)
-	clock := cluster.NewClock(config, credentials, log)
+	clock := wallclock.New(config, credentials, log)
 	bound := stores.UntilNewIncarnation(ctx)
 	candidate := scheduler.NewCandidate(scheduler.Config{
 		Node: config, Credentials: credentials, Store: stores, Clock: clock, Log: log, Metrics: registry,

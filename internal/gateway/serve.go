@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 )
 
 // drainTime is how long the calls in progress have to finish after SIGTERM.
@@ -39,7 +39,7 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 		// Strangers' broken handshakes are not the operator's concern.
 		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
 	}
-	l = newListener(l, secure, g.limits.budget, cluster.MaxFiles())
+	l = newListener(l, secure, g.limits.budget, process.MaxFiles())
 
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup

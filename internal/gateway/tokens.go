@@ -12,6 +12,10 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -82,7 +86,7 @@ func (t *tokens) caller(r *http.Request) string {
 // stores refuse every prover, and a boundary is served only to one that knows its hash.
 func (t *tokens) unlessRevoked(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if cluster.Caller(r).Role == cluster.Prover && (*t.revoked.Load())[cluster.HashCertificate(r.TLS.PeerCertificates[0])] {
+		if rpc.Caller(r).Role == cluster.Prover && (*t.revoked.Load())[pki.HashCertificate(r.TLS.PeerCertificates[0])] {
 			w.WriteHeader(http.StatusForbidden)
 			return
 		}
@@ -95,7 +99,7 @@ func (t *tokens) save() error {
 	if !t.unsaved {
 		return nil
 	}
-	err := cluster.WriteFile(t.path(), encode(t.changes))
+	err := durable.WriteFile(t.path(), encode(t.changes))
 	t.unsaved = err != nil
 	return err
 }
@@ -118,7 +122,7 @@ func (g *gateway) readTokens(ctx context.Context) {
 }
 
 func (g *gateway) followTokens(ctx context.Context) {
-	for cluster.Sleep(ctx, 300*time.Millisecond) {
+	for process.Sleep(ctx, 300*time.Millisecond) {
 		g.readTokens(ctx)
 	}
 }

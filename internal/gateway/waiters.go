@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -95,7 +95,7 @@ func (g *gateway) follow(ctx context.Context) {
 			if ctx.Err() == nil {
 				g.waiters.wakeAll()
 			}
-			cluster.Sleep(ctx, time.Second)
+			process.Sleep(ctx, time.Second)
 			continue
 		}
 		if head < seen {

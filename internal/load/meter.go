@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/telemetry"
 )
 
 // Costs are what the nodes spent during a run.
@@ -39,7 +41,7 @@ type RoleCosts struct {
 // works wherever they run, and it follows them through restarts. It misses what
 // a node spent between the last Sample and its death.
 type Meter struct {
-	layout    *cluster.Layout
+	layout    *deploy.Layout
 	http      *http.Client
 	generator float64
 
@@ -56,7 +58,7 @@ type meteredNode struct {
 type usage struct{ started, cpu, sent, peak float64 }
 
 // NewMeter starts counting.
-func NewMeter(ctx context.Context, layout *cluster.Layout, roots *x509.CertPool) *Meter {
+func NewMeter(ctx context.Context, layout *deploy.Layout, roots *x509.CertPool) *Meter {
 	m := &Meter{
 		layout: layout, nodes: make([]meteredNode, len(layout.Nodes)),
 		http: &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
@@ -105,7 +107,7 @@ func (n *meteredNode) add(now usage) {
 	n.last, n.spent.peak = now, max(n.spent.peak, now.peak)
 }
 
-func (m *Meter) read(ctx context.Context, node cluster.Node) (u usage, ok bool) {
+func (m *Meter) read(ctx context.Context, node deploy.Node) (u usage, ok bool) {
 	values, err := m.scrape(ctx, node)
 	u = usage{
 		started: values["process_start_time_seconds"], cpu: values["process_cpu_seconds_total"],
@@ -115,7 +117,7 @@ func (m *Meter) read(ctx context.Context, node cluster.Node) (u usage, ok bool) 
 }
 
 // scrape returns a node's metrics, by their names with their labels.
-func (m *Meter) scrape(ctx context.Context, node cluster.Node) (map[string]float64, error) {
+func (m *Meter) scrape(ctx context.Context, node deploy.Node) (map[string]float64, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.Metrics, nil)
 	if err != nil {
 		return nil, err
@@ -170,7 +172,7 @@ func (m *Meter) Costs(ctx context.Context, results int) *Costs {
 
 // ownCoreSeconds reads this process as the nodes read themselves.
 func ownCoreSeconds() float64 {
-	families, _ := cluster.NewRegistry().Gather()
+	families, _ := telemetry.NewRegistry().Gather()
 	for _, f := range families {
 		if f.GetName() == "process_cpu_seconds_total" {
 			return f.GetMetric()[0].GetCounter().GetValue()

@@ -8,7 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
@@ -55,7 +56,7 @@ func (a *attempt) run(ctx context.Context) {
 	result = a.tamper(result)
 	if a.faults.happens(a.faults.Stall) {
 		// It is sent even if it has been cancelled, as a real straggler's might be.
-		if cluster.Sleep(a.ctx, a.faults.Hold) && ctx.Err() != nil {
+		if process.Sleep(a.ctx, a.faults.Hold) && ctx.Err() != nil {
 			late, cancel := context.WithTimeout(a.ctx, 5*time.Second)
 			defer cancel()
 			proverapi.ResultOf(a.ref).Call(late, a.credentials, a.currentScheduler(), result)
@@ -107,7 +108,7 @@ func inputDigest(in *proverapi.Input) [32]byte {
 	for i := range essence.Sources {
 		essence.Sources[i].Holders = nil
 	}
-	return sha256.Sum256(cluster.Marshal(essence))
+	return sha256.Sum256(codec.Marshal(essence))
 }
 
 // await returns nil if the attempt is cancelled first.

@@ -8,8 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 )
 
 const (
@@ -46,7 +47,7 @@ func (b *boundaries) forgetAllBut(batches []string) {
 	b.borrowed.forgetAllBut(batches)
 }
 
-func (b *boundaries) serve(_ context.Context, _ cluster.Identity, ref *proverapi.BoundaryRef) (*[]byte, error) {
+func (b *boundaries) serve(_ context.Context, _ pki.Identity, ref *proverapi.BoundaryRef) (*[]byte, error) {
 	if codes := b.get(*ref); codes != nil {
 		return &codes, nil
 	}
@@ -71,7 +72,7 @@ func limitCallers(h http.Handler) http.Handler {
 		return open[name]
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		name := cluster.Caller(r).Name
+		name := rpc.Caller(r).Name
 		defer add(name, -1)
 		if add(name, 1) > maxCallsPerPeer {
 			w.WriteHeader(http.StatusTooManyRequests)

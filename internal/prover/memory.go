@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 )
 
@@ -41,7 +42,7 @@ func newBudget(machine, configured int64, cores int) budget {
 
 // leastLimit is the least under which the collector would not thrash. The heap has few
 // pointers, so that is little over what is live.
-func leastLimit(m cluster.Memory) int64 { return m.Live + max(m.Live/8, 128<<20) }
+func leastLimit(m process.Memory) int64 { return m.Live + max(m.Live/8, 128<<20) }
 
 // BoundMemory keeps the whole process within a prover's budget, until stop is called.
 //
@@ -58,7 +59,7 @@ func bound(aim int64) (stop func()) {
 	balance := func() {
 		mu.Lock()
 		defer mu.Unlock()
-		m := cluster.ReadMemory()
+		m := process.ReadMemory()
 		least := leastLimit(m)
 		_, resident := arena.Trim(aim - least)
 		if limit := max(aim-resident, least) / step * step; limit != m.Limit {
@@ -72,7 +73,7 @@ func bound(aim int64) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var balancing sync.WaitGroup
 	balancing.Go(func() {
-		for ok := true; ok; ok = cluster.Sleep(ctx, 100*time.Millisecond) {
+		for ok := true; ok; ok = process.Sleep(ctx, 100*time.Millisecond) {
 			balance()
 		}
 	})
@@ -98,7 +99,7 @@ type gate struct {
 }
 
 func newGate(b budget) *gate {
-	heap := func() int64 { return leastLimit(cluster.ReadMemory()) }
+	heap := func() int64 { return leastLimit(process.ReadMemory()) }
 	return &gate{budget: b, heap: heap, first: make(chan struct{}, 1), left: make(chan struct{}, 1)}
 }
 

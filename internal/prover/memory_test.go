@@ -10,7 +10,7 @@ import (
 	"testing/fstest"
 	"testing/synctest"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 )
 
@@ -72,7 +72,7 @@ func TestGarbageGivesWayToAnArena(t *testing.T) {
 	var a arena.Arena
 	defer a.Release()
 	arena.Make[byte](&a, 700*mib)
-	heap := cluster.ReadMemory().Held
+	heap := process.ReadMemory().Held
 	if _, resident := arena.Trim(math.MaxInt64); heap+resident > gib {
 		t.Errorf("%d MiB of heap and %d of arenas", heap/mib, resident/mib)
 	}

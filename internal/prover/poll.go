@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
@@ -42,7 +43,7 @@ func (n *node) follow(scheduler cluster.Peer) {
 			// After a restart this passes at once. Otherwise this process stands by for the other.
 			n.log.Warn("the scheduler refused this prover", "error", err)
 			last = nil
-			cluster.Sleep(n.ctx, proverapi.PollTime)
+			process.Sleep(n.ctx, proverapi.PollTime)
 		case err != nil:
 			n.log.Warn("lost the scheduler", "scheduler", scheduler.Name, "error", err)
 			return

@@ -19,9 +19,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/telemetry"
 )
 
 type node struct {
@@ -29,7 +32,7 @@ type node struct {
 	faults      Faults
 	log         *slog.Logger
 	ctx         context.Context
-	credentials *cluster.Credentials
+	credentials *rpc.Credentials
 	metrics     *metrics
 	machine     fleet.Offer // the part that never changes
 	memory      *gate
@@ -54,7 +57,7 @@ type node struct {
 // Run proves until ctx ends. It then tells the scheduler, which gives its tasks
 // to others at once.
 func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.Logger) error {
-	credentials, err := config.Credentials()
+	credentials, err := rpc.LoadCredentials(config)
 	if err != nil {
 		return err
 	}
@@ -64,7 +67,7 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 		return err
 	}
 	servers, ctx := errgroup.WithContext(ctx)
-	registry, budget := cluster.NewRegistry(), budgetOf(config)
+	registry, budget := telemetry.NewRegistry(), budgetOf(config)
 	n := &node{
 		config: config, faults: faults, log: log, ctx: ctx, credentials: credentials, metrics: newMetrics(registry), machine: describeMachine(budget),
 		calls: make(chan struct{}, proverapi.MaxBulkCalls), attempts: map[uint64]context.CancelFunc{}, works: map[plan.Part]*work{},
@@ -77,14 +80,14 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 	mux := http.NewServeMux()
 	proverapi.BoundaryCall.Handle(mux, n.boundaries.serve)
 	servers.Go(func() error { return credentials.Serve(ctx, listener, limitCallers(mux)) })
-	servers.Go(func() error { return cluster.ServeMetrics(ctx, config.MetricsListen, registry) })
+	servers.Go(func() error { return rpc.ServeMetrics(ctx, config.MetricsListen, registry) })
 	for {
 		scheduler, err := proverapi.Find(ctx, credentials, config.Gateways)
 		if err != nil {
 			break
 		}
 		n.follow(scheduler)
-		cluster.Sleep(ctx, 50*time.Millisecond)
+		process.Sleep(ctx, 50*time.Millisecond)
 	}
 	n.leave()
 	return servers.Wait()
@@ -113,7 +116,7 @@ func (n *node) currentScheduler() cluster.Peer {
 }
 
 // call makes a call to the scheduler, again and again until it succeeds or ctx ends.
-func call[Request, Reply any](ctx context.Context, n *node, m cluster.Method[Request, Reply], request *Request) (*Reply, error) {
+func call[Request, Reply any](ctx context.Context, n *node, m rpc.Method[Request, Reply], request *Request) (*Reply, error) {
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		select {
 		case n.calls <- struct{}{}:
@@ -122,7 +125,7 @@ func call[Request, Reply any](ctx context.Context, n *node, m cluster.Method[Req
 		}
 		reply, err := m.Call(ctx, n.credentials, n.currentScheduler(), request)
 		<-n.calls
-		if err == nil || !cluster.Sleep(ctx, pause) {
+		if err == nil || !process.Sleep(ctx, pause) {
 			return reply, err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 )
@@ -23,16 +24,16 @@ var provers = []cluster.Role{cluster.Prover}
 
 // The calls that the scheduler answers.
 var (
-	PollCall   = cluster.Method[Poll, Orders]{Path: "/scheduler/poll", Callers: provers, MaxRequest: 128 << 10}
-	InputCall  = cluster.Method[Ref, Input]{Path: "/scheduler/input", Callers: provers, MaxRequest: 256, MaxReply: maxInput}
-	ClaimsCall = cluster.Method[ChunkRef, [][]byte]{Path: "/scheduler/claims", Callers: provers, MaxRequest: 256, MaxReply: maxInput}
-	FileCall   = cluster.Method[FileRef, FilePiece]{Path: "/scheduler/file", Callers: provers, MaxRequest: 256, MaxReply: PieceSize + 256}
+	PollCall   = rpc.Method[Poll, Orders]{Path: "/scheduler/poll", Callers: provers, MaxRequest: 128 << 10}
+	InputCall  = rpc.Method[Ref, Input]{Path: "/scheduler/input", Callers: provers, MaxRequest: 256, MaxReply: maxInput}
+	ClaimsCall = rpc.Method[ChunkRef, [][]byte]{Path: "/scheduler/claims", Callers: provers, MaxRequest: 256, MaxReply: maxInput}
+	FileCall   = rpc.Method[FileRef, FilePiece]{Path: "/scheduler/file", Callers: provers, MaxRequest: 256, MaxReply: PieceSize + 256}
 	// ResultCall must be made through ResultOf.
-	ResultCall = cluster.Method[Result, None]{Path: "/scheduler/result", Callers: provers, MaxRequest: 16 << 20}
+	ResultCall = rpc.Method[Result, None]{Path: "/scheduler/result", Callers: provers, MaxRequest: 16 << 20}
 )
 
 // BoundaryCall fetches one tensor of one chunk from the prover that ran it.
-var BoundaryCall = cluster.Method[BoundaryRef, []byte]{Path: "/prover/boundary", Callers: provers, MaxRequest: 256}
+var BoundaryCall = rpc.Method[BoundaryRef, []byte]{Path: "/prover/boundary", Callers: provers, MaxRequest: 256}
 
 const (
 	// PollTime is the longest that the scheduler holds a poll while it has no news.
@@ -48,7 +49,7 @@ const (
 )
 
 // ErrNameTaken refuses a poll while another process is polling with the same certificate.
-var ErrNameTaken = &cluster.Error{Code: "name-taken", Message: "another prover with this certificate is running"}
+var ErrNameTaken = &rpc.Error{Code: "name-taken", Message: "another prover with this certificate is running"}
 
 // A Poll is a heartbeat, and waits for orders newer than those it names.
 type Poll struct {
@@ -100,7 +101,7 @@ type Input struct {
 	Children [][]byte
 }
 
-// Detach and Attach let package cluster pass on the proofs without copying them.
+// Detach and Attach let package rpc pass on the proofs without copying them.
 func (in *Input) Detach() (any, [][]byte) {
 	rest := *in
 	rest.Children = nil
@@ -147,7 +148,7 @@ const RefFormat = "term=%d&attempt=%d"
 
 // ResultOf names the attempt in the call's URL, so that the scheduler can drop a
 // result that it doesn't want without reading it.
-func ResultOf(ref Ref) cluster.Method[Result, None] {
+func ResultOf(ref Ref) rpc.Method[Result, None] {
 	call := ResultCall
 	call.Path += "?" + fmt.Sprintf(RefFormat, ref.Term, ref.Attempt)
 	return call

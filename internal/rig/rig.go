@@ -2,7 +2,7 @@
 // benchmark or a test that means to kill them. Unlike "sliceproof up", it restarts
 // nothing unless asked.
 //
-// It may import the public client and package cluster.
+// It may import the public client and packages deploy and cluster.
 package rig
 
 import (
@@ -18,6 +18,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 )
 
 // stopTime is how long a node has to stop cleanly.
@@ -25,7 +26,7 @@ const stopTime = 20 * time.Second
 
 // A Rig is safe for concurrent use.
 type Rig struct {
-	Layout *cluster.Layout
+	Layout *deploy.Layout
 	// ProverCores, if not zero, is each prover's GOMAXPROCS.
 	ProverCores int
 
@@ -40,15 +41,15 @@ type process struct {
 }
 
 // Nodes returns the nodes of a role.
-func (r *Rig) Nodes(role cluster.Role) []cluster.Node {
-	return slices.DeleteFunc(slices.Clone(r.Layout.Nodes), func(n cluster.Node) bool { return n.Role != role })
+func (r *Rig) Nodes(role cluster.Role) []deploy.Node {
+	return slices.DeleteFunc(slices.Clone(r.Layout.Nodes), func(n deploy.Node) bool { return n.Role != role })
 }
 
 // Start starts the named node, with flags after its argv.
 func (r *Rig) Start(name string, flags ...string) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	i := slices.IndexFunc(r.Layout.Nodes, func(n cluster.Node) bool { return n.Name == name })
+	i := slices.IndexFunc(r.Layout.Nodes, func(n deploy.Node) bool { return n.Name == name })
 	if i < 0 || r.running[name] != nil {
 		return fmt.Errorf("%s is not a stopped node", name)
 	}

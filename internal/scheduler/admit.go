@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 )
@@ -34,7 +37,7 @@ type grantReply struct {
 	BytesPerDay int64
 }
 
-var grantCall = cluster.Method[grantRequest, grantReply]{
+var grantCall = rpc.Method[grantRequest, grantReply]{
 	Path: "/scheduler/grant", Callers: []cluster.Role{cluster.Gateway},
 }
 
@@ -115,7 +118,7 @@ func (c *Candidate) renewGrants(ctx context.Context) {
 			soonest := time.Now().Add(renewEvery / 4)
 			select {
 			case <-c.hurry:
-				cluster.Sleep(ctx, time.Until(soonest))
+				process.Sleep(ctx, time.Until(soonest))
 			case <-time.After(renewEvery):
 			case <-ctx.Done():
 				return
@@ -151,13 +154,13 @@ func (c *Candidate) renew(ctx context.Context, scheduler cluster.Peer) error {
 // askGrant spares the scheduler's own gateway a call to itself.
 func (c *Candidate) askGrant(ctx context.Context, scheduler cluster.Peer, request *grantRequest) (*grantReply, error) {
 	if t := c.serving.Load(); t != nil && scheduler.Name == c.Node.Name {
-		return t.grant(ctx, cluster.Identity{Name: c.Node.Name, Role: cluster.Gateway}, request)
+		return t.grant(ctx, pki.Identity{Name: c.Node.Name, Role: cluster.Gateway}, request)
 	}
 	return grantCall.Call(ctx, c.Credentials, scheduler, request)
 }
 
 // grant is the scheduler's end of grantCall.
-func (t *term) grant(_ context.Context, from cluster.Identity, request *grantRequest) (*grantReply, error) {
+func (t *term) grant(_ context.Context, from pki.Identity, request *grantRequest) (*grantReply, error) {
 	var reply grantReply
 	t.step(func(p *plan.Planner, now time.Time) {
 		for _, model := range request.Models {

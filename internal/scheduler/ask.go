@@ -8,18 +8,21 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 )
 
 // ErrTrial means that the provers could not prove a version.
-var ErrTrial = &cluster.Error{Code: "trial", Message: "the trial batch could not be proved"}
+var ErrTrial = &rpc.Error{Code: "trial", Message: "the trial batch could not be proved"}
 
 var (
-	trialCall = cluster.Method[[32]byte, proverapi.None]{
+	trialCall = rpc.Method[[32]byte, proverapi.None]{
 		Path: "/scheduler/trial", Callers: []cluster.Role{cluster.Gateway},
 	}
-	snapshotCall = cluster.Method[proverapi.None, plan.Snapshot]{
+	snapshotCall = rpc.Method[proverapi.None, plan.Snapshot]{
 		Path: "/scheduler/snapshot", Callers: []cluster.Role{cluster.Gateway}, MaxReply: 16 << 20,
 	}
 )
@@ -39,7 +42,7 @@ func (c *Candidate) Snapshot(ctx context.Context) (*plan.Snapshot, error) {
 }
 
 // ask calls the scheduler, and its successor if it dies first.
-func ask[Request, Reply any](ctx context.Context, c *Candidate, m cluster.Method[Request, Reply], request *Request) (*Reply, error) {
+func ask[Request, Reply any](ctx context.Context, c *Candidate, m rpc.Method[Request, Reply], request *Request) (*Reply, error) {
 	for {
 		scheduler, err := proverapi.Find(ctx, c.Credentials, c.Node.Gateways)
 		if err != nil {
@@ -49,12 +52,12 @@ func ask[Request, Reply any](ctx context.Context, c *Candidate, m cluster.Method
 		if err == nil || errors.Is(err, ErrTrial) {
 			return reply, err
 		}
-		cluster.Sleep(ctx, 200*time.Millisecond)
+		process.Sleep(ctx, 200*time.Millisecond)
 	}
 }
 
 // trial is the scheduler's end of trialCall.
-func (t *term) trial(ctx context.Context, _ cluster.Identity, model *[32]byte) (*proverapi.None, error) {
+func (t *term) trial(ctx context.Context, _ pki.Identity, model *[32]byte) (*proverapi.None, error) {
 	var v *version
 	t.step(func(*plan.Planner, time.Time) { v = t.version(*model) })
 	if err := v.wait(ctx); errors.Is(err, errUnreadable) {
@@ -85,7 +88,7 @@ func (t *term) trial(ctx context.Context, _ cluster.Identity, model *[32]byte) (
 }
 
 // snapshot is the scheduler's end of snapshotCall.
-func (t *term) snapshot(context.Context, cluster.Identity, *proverapi.None) (s *plan.Snapshot, _ error) {
+func (t *term) snapshot(context.Context, pki.Identity, *proverapi.None) (s *plan.Snapshot, _ error) {
 	t.step(func(p *plan.Planner, _ time.Time) { s = new(p.Snapshot()) })
 	return s, nil
 }

@@ -15,13 +15,16 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	processes "github.com/sliceproof/sliceproof/internal/rig"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
@@ -52,7 +55,7 @@ func BenchmarkThousand(b *testing.B) {
 	manifest := must(proof.Compile(ctx, m, []int{64}, nil))
 	commitment := manifest.Card().Commitment()
 
-	c := storetest.Start(b, cluster.Plan{Provers: *benchProvers, Binary: binary})
+	c := storetest.Start(b, deploy.Plan{Provers: *benchProvers, Binary: binary})
 	r := &rig{TB: b, Cluster: c, store: c.Client()}
 	r.check(r.store.PutPart(ctx, commitment, scheduler.PartONNX, onnx))
 	r.check(r.store.PutPart(ctx, commitment, scheduler.PartManifest, manifest.Bytes()))
@@ -122,7 +125,7 @@ type workshop struct {
 // A standIn makes a prover's calls. It answers no sooner than one core would for the 60M model.
 type standIn struct {
 	*workshop
-	credentials *cluster.Credentials
+	credentials *rpc.Credentials
 	scheduler   cluster.Peer
 }
 
@@ -133,7 +136,7 @@ func (s standIn) follow(ctx context.Context, offer fleet.Offer) {
 	for poll := (proverapi.Poll{Offer: offer}); ctx.Err() == nil; {
 		orders, err := proverapi.PollCall.Call(ctx, s.credentials, s.scheduler, &poll)
 		if err != nil {
-			cluster.Sleep(ctx, time.Second)
+			process.Sleep(ctx, time.Second)
 			continue
 		}
 		poll.Term, poll.Revision = orders.Term, orders.Revision
@@ -153,7 +156,7 @@ func (s standIn) answer(ctx context.Context, ref proverapi.Ref) {
 		return
 	}
 	result, seconds := s.do(ctx, in)
-	cluster.Sleep(ctx, time.Duration(seconds*float64(time.Second))-time.Since(start))
+	process.Sleep(ctx, time.Duration(seconds*float64(time.Second))-time.Since(start))
 	proverapi.ResultOf(ref).Call(ctx, s.credentials, s.scheduler, result) // which fails only if it is no longer wanted
 }
 

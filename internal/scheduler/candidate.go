@@ -21,8 +21,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/wallclock"
 )
 
 // The parts of a version that must be in the stores before its trial.
@@ -34,9 +37,9 @@ const (
 // Config is what a Candidate needs of the gateway that embeds it.
 type Config struct {
 	Node        *cluster.Config
-	Credentials *cluster.Credentials
+	Credentials *rpc.Credentials
 	Store       store.Store
-	Clock       *cluster.Clock
+	Clock       *wallclock.Clock
 	Log         *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
@@ -81,13 +84,13 @@ func (c *Candidate) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { c.renewGrants(ctx) })
-	for ok := true; ok; ok = cluster.Sleep(ctx, 100*time.Millisecond) {
+	for ok := true; ok; ok = process.Sleep(ctx, 100*time.Millisecond) {
 		if _, err := c.Clock.Now(ctx); err != nil {
 			continue
 		}
 		why := c.stand(ctx)
 		if errors.Is(why, errDeserted) || errors.Is(why, errStuck) {
-			cluster.Sleep(ctx, 4*time.Second) // for another gateway to take the seat
+			process.Sleep(ctx, 4*time.Second) // for another gateway to take the seat
 		}
 	}
 }
@@ -116,7 +119,7 @@ func (c *Candidate) Handler() http.Handler {
 			t.ServeHTTP(w, r)
 			return
 		}
-		if cluster.Caller(r).Role == cluster.Prover {
+		if rpc.Caller(r).Role == cluster.Prover {
 			c.sought.Store(true)
 		}
 		http.Error(w, "this gateway is not the scheduler", http.StatusMisdirectedRequest)

@@ -15,16 +15,18 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/prover"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/internal/wallclock"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -102,7 +104,7 @@ func newRig(t testing.TB, deadline time.Duration) *rig { return newRigOf(t, 3, d
 
 func newRigOf(t testing.TB, provers int, deadline time.Duration) *rig {
 	r := &rig{
-		TB: t, Cluster: storetest.Start(t, cluster.Plan{Gateways: 2, Provers: provers, Deadline: deadline}),
+		TB: t, Cluster: storetest.Start(t, deploy.Plan{Gateways: 2, Provers: provers, Deadline: deadline}),
 		commitment: demo().manifest.Card().Commitment(), candidates: map[string]*scheduler.Candidate{}, stops: map[string]func(){},
 		clockOffsets: map[string]*atomic.Int64{},
 	}
@@ -166,11 +168,11 @@ func (r *rig) startCandidate(name string) {
 	config, registry, offset := r.Config(name), prometheus.NewRegistry(), new(atomic.Int64)
 	r.clockOffsets[name] = offset
 	config.WallClock = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
-	credentials, log := must(config.Credentials()), slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name)
+	credentials, log := must(rpc.LoadCredentials(config)), slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name)
 	r.Cleanup(credentials.Close)
 	c := scheduler.NewCandidate(scheduler.Config{
 		Node: config, Credentials: credentials, Store: builtin.NewClient(config, credentials), Metrics: registry,
-		Clock: cluster.NewClock(config, credentials, log), Log: log,
+		Clock: wallclock.New(config, credentials, log), Log: log,
 	})
 	r.candidates[name], r.registries = c, append(r.registries, registry)
 	listener := must(net.Listen("tcp", config.Listen))

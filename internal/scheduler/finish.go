@@ -7,7 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
@@ -40,7 +41,7 @@ func (t *term) finish(b *batch, c plan.Finish) {
 		f.Outcomes = append(f.Outcomes, store.Outcome{Header: r.Header, Row: row})
 	}
 	if t.decide(f) {
-		stored = len(payload) + len(cluster.Marshal(f.Outcomes))
+		stored = len(payload) + len(codec.Marshal(f.Outcomes))
 		t.metrics.finished(b.Batch, c.Took)
 	}
 }
@@ -111,7 +112,7 @@ func (t *term) decide(f store.Finish) bool {
 		if t.chatter.Allow() {
 			t.Log.Error("can't store outcomes", "batch", f.Batch, "error", err)
 		}
-		if errors.Is(err, store.ErrInvalid) || !cluster.Sleep(t.ctx, time.Second) {
+		if errors.Is(err, store.ErrInvalid) || !process.Sleep(t.ctx, time.Second) {
 			return false
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
@@ -135,7 +135,7 @@ func TestProverMayMakeOnlyProversCalls(t *testing.T) {
 		"result": http.StatusGone, "result?term=1&attempt=1": http.StatusGone,
 		"poll": http.StatusUnprocessableEntity, "input": http.StatusUnprocessableEntity,
 	} {
-		response := must(credentials.Client(to).Post("https://"+to.Addr+"/scheduler/"+path, "", bytes.NewReader(cluster.Marshal("junk"))))
+		response := must(credentials.Client(to).Post("https://"+to.Addr+"/scheduler/"+path, "", bytes.NewReader(codec.Marshal("junk"))))
 		if response.Body.Close(); response.StatusCode != want {
 			t.Errorf("%s: %s", path, response.Status)
 		}
@@ -150,7 +150,7 @@ func TestAProverPaysForTheSizeOfItsPolls(t *testing.T) {
 	r := newRig(t, roomy)
 	credentials, to := r.Credentials("prover-1"), r.Config("gateway-1").Self()
 	// Each byte is decoded into a plan.Part. A slow machine can only help this test pass.
-	bloated := cluster.Marshal(map[string]any{"Kept": make([]struct{}, 130_000)})
+	bloated := codec.Marshal(map[string]any{"Kept": make([]struct{}, 130_000)})
 	start := time.Now()
 	for range 16 {
 		must(credentials.Client(to).Post("https://"+to.Addr+proverapi.PollCall.Path, "", bytes.NewReader(bloated))).Body.Close()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 )
 
@@ -77,7 +78,7 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
-	from := cluster.Caller(r)
+	from := rpc.Caller(r)
 	if from.Role != cluster.Prover {
 		t.mux.ServeHTTP(w, r.WithContext(ctx))
 		return

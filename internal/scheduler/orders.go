@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
@@ -18,7 +18,7 @@ import (
 var errNotWanted = errors.New("that attempt is not wanted")
 
 // poll takes a heartbeat, and answers with the prover's orders when they change.
-func (t *term) poll(ctx context.Context, from cluster.Identity, poll *proverapi.Poll) (*proverapi.Orders, error) {
+func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll) (*proverapi.Orders, error) {
 	offer := tidy(poll.Offer, visitOf(ctx).ip)
 	var orders plan.Orders
 	var news <-chan struct{}
@@ -86,7 +86,7 @@ func (t *term) wanted(name string, ref proverapi.Ref) (*plan.Attempt, *batch, er
 
 // input gives a prover what one of its tasks is done from, and no more: a join
 // gets only proofs, and nobody gets a tenant's name or a request's ID.
-func (t *term) input(_ context.Context, from cluster.Identity, ref *proverapi.Ref) (*proverapi.Input, error) {
+func (t *term) input(_ context.Context, from pki.Identity, ref *proverapi.Ref) (*proverapi.Input, error) {
 	a, b, err := t.wanted(from.Name, *ref)
 	if err != nil {
 		return nil, err
@@ -125,7 +125,7 @@ func (t *term) input(_ context.Context, from cluster.Identity, ref *proverapi.Re
 }
 
 // claims lets a slice's prover recompute boundaries that it can't fetch.
-func (t *term) claims(_ context.Context, from cluster.Identity, ref *proverapi.ChunkRef) (*[][]byte, error) {
+func (t *term) claims(_ context.Context, from pki.Identity, ref *proverapi.ChunkRef) (*[][]byte, error) {
 	a, b, err := t.wanted(from.Name, ref.Ref)
 	if err != nil || a.Kind != shape.Slice || ref.Chunk < 0 || ref.Chunk >= len(b.Chunks) {
 		return nil, errNotWanted

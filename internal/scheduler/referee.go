@@ -3,9 +3,9 @@ package scheduler
 import (
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
@@ -16,7 +16,7 @@ func (t *term) referee(b *batch, c plan.Referee) {
 	t.refereeing <- struct{}{}
 	defer func() { <-t.refereeing }()
 	v := b.version
-	for ok := t.ctx.Err() == nil; ok; ok = cluster.Sleep(t.ctx, time.Second) {
+	for ok := t.ctx.Err() == nil; ok; ok = process.Sleep(t.ctx, time.Second) {
 		t.mu.Lock()
 		wanted := t.batches[b.Batch] != nil
 		t.mu.Unlock()

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
@@ -17,7 +17,7 @@ import (
 )
 
 // result takes an attempt's one answer.
-func (t *term) result(ctx context.Context, from cluster.Identity, result *proverapi.Result) (*proverapi.None, error) {
+func (t *term) result(ctx context.Context, from pki.Identity, result *proverapi.Result) (*proverapi.None, error) {
 	var a *plan.Attempt
 	var b *batch
 	var trusted bool

@@ -14,7 +14,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
@@ -62,7 +63,7 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 		requests: map[queue.Key]*store.Request{}, versions: map[plan.Digest]*version{}, batches: map[*plan.Batch]*batch{},
 		names: names{}, limiters: map[string]*proverLimiter{}, gateways: map[string]time.Time{},
 	}
-	proverapi.TermCall.Handle(t.mux, func(context.Context, cluster.Identity, *proverapi.None) (*int64, error) { return &number, nil })
+	proverapi.TermCall.Handle(t.mux, func(context.Context, pki.Identity, *proverapi.None) (*int64, error) { return &number, nil })
 	grantCall.Handle(t.mux, t.grant)
 	trialCall.Handle(t.mux, t.trial)
 	snapshotCall.Handle(t.mux, t.snapshot)
@@ -104,7 +105,7 @@ func (t *term) run() error {
 	var ticking sync.WaitGroup
 	defer ticking.Wait()
 	tally := tally{patience: tallyPatience}
-	for ok := true; ok; ok = cluster.Sleep(t.ctx, time.Second) {
+	for ok := true; ok; ok = process.Sleep(t.ctx, time.Second) {
 		following, listAgain := context.WithCancel(t.ctx)
 		err := t.Store.Follow(following, func(change store.Change) {
 			if t.planner == nil {
@@ -232,7 +233,7 @@ func (t *term) apply(p *plan.Planner, now time.Time, change store.Change) {
 }
 
 func (t *term) tick() {
-	for n := 0; cluster.Sleep(t.ctx, plan.TickEvery); n++ {
+	for n := 0; process.Sleep(t.ctx, plan.TickEvery); n++ {
 		if _, ok := t.agreedTime(); !ok {
 			return
 		}

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
@@ -150,7 +150,7 @@ func (v *version) shed(now time.Time) {
 }
 
 // file serves a piece of a version that the provers have been told to load.
-func (t *term) file(ctx context.Context, from cluster.Identity, ref *proverapi.FileRef) (*proverapi.FilePiece, error) {
+func (t *term) file(ctx context.Context, from pki.Identity, ref *proverapi.FileRef) (*proverapi.FilePiece, error) {
 	var v *version
 	t.step(func(p *plan.Planner, _ time.Time) {
 		for _, model := range p.Orders(from.Name).Load {

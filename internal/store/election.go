@@ -5,7 +5,7 @@ import (
 	"crypto/rand"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 )
 
 // A Term is one gateway's time as the scheduler.
@@ -83,14 +83,14 @@ func Campaign(ctx context.Context, s Store, name string) (context.Context, Term,
 		if missed >= missedHeartbeats || leader.Term.Holder == name {
 			request.Stale = seen
 		} else {
-			cluster.Sleep(ctx, heartbeatEvery)
+			process.Sleep(ctx, heartbeatEvery)
 		}
 	}
 }
 
 func renew(held context.Context, resign context.CancelFunc, s Store, request ElectRequest) {
 	defer resign()
-	for cluster.Sleep(held, heartbeatEvery) {
+	for process.Sleep(held, heartbeatEvery) {
 		ctx, cancel := context.WithTimeout(held, resignAfter)
 		leader, err := s.Elect(ctx, request)
 		cancel()

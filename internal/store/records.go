@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 )
 
 // Digest is unnamed so that other packages' digests can be assigned to and from it.
@@ -14,17 +14,17 @@ type Digest = [32]byte
 var (
 	// ErrUnavailable means that no store could answer before the context ended.
 	// A write may have happened, or may yet.
-	ErrUnavailable = &cluster.Error{Code: "unavailable", Message: "the stores could not be reached"}
+	ErrUnavailable = &rpc.Error{Code: "unavailable", Message: "the stores could not be reached"}
 	// ErrFull means that too few stores have room for new work.
-	ErrFull = &cluster.Error{Code: "full", Message: "the stores' disks are full"}
+	ErrFull = &rpc.Error{Code: "full", Message: "the stores' disks are full"}
 	// ErrBusy means that the stores are too far behind to be sent the request, so it was not recorded.
-	ErrBusy = &cluster.Error{Code: "busy", Message: "the stores are too slow for more work"}
+	ErrBusy = &rpc.Error{Code: "busy", Message: "the stores are too slow for more work"}
 	// ErrSwitched means that the request was not recorded, and never will be as it
 	// stands, because its version is no longer active.
-	ErrSwitched = &cluster.Error{Code: "switched", Message: "the model's active version has changed"}
-	ErrNotFound = &cluster.Error{Code: "not-found", Message: "not found"}
+	ErrSwitched = &rpc.Error{Code: "switched", Message: "the model's active version has changed"}
+	ErrNotFound = &rpc.Error{Code: "not-found", Message: "not found"}
 	// ErrInvalid means that the call can't succeed, on any store.
-	ErrInvalid = &cluster.Error{Code: "invalid", Message: "invalid call"}
+	ErrInvalid = &rpc.Error{Code: "invalid", Message: "invalid call"}
 	// ErrNewIncarnation means that an operator has undone some of what was committed. Segments' numbers
 	// and requests' IDs may now be used again, so nothing read earlier holds.
 	ErrNewIncarnation = errors.New("the stores have begun a new incarnation")
@@ -56,7 +56,7 @@ type Request struct {
 	Header   Header
 	Codes    []byte
 	Raw      Digest    // blinds the input commitment, so it must go when the codes do
-	Accepted time.Time // by the accepting gateway's cluster.Clock
+	Accepted time.Time // by the accepting gateway's wallclock.Clock
 }
 
 // An Outcome decides one request.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 )
 
 // A Segment is one immutable entry in the log of outcomes: a batch's results, or
@@ -34,14 +34,14 @@ type Head struct {
 
 // Encode returns the segment's bytes, and the head that they make.
 func (s *Segment) Encode() ([]byte, Head) {
-	data := cluster.Marshal(s)
+	data := codec.Marshal(s)
 	return data, Head{s.Number, sha256.Sum256(data)}
 }
 
 // ParseSegment undoes Encode.
 func ParseSegment(data []byte) (*Segment, error) {
 	var s Segment
-	if err := cluster.Unmarshal(data, &s); err != nil {
+	if err := codec.Unmarshal(data, &s); err != nil {
 		return nil, err
 	}
 	return &s, nil

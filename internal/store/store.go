@@ -2,7 +2,7 @@
 // models. It holds the Store interface and its records. Package builtin implements it, and
 // storetest.Conformance checks an implementation against what is written here.
 //
-// It imports only package cluster.
+// Of the project it imports only rpc and the small tools.
 package store
 
 import "context"

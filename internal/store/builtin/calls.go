@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/coalesce"
 )
@@ -28,8 +29,8 @@ var (
 	HealthCall   = call[None, store.StoreHealth]("health", 0, 0)
 )
 
-func call[Request, Reply any](name string, maxRequest, maxReply int64) cluster.Method[Request, Reply] {
-	return cluster.Method[Request, Reply]{
+func call[Request, Reply any](name string, maxRequest, maxReply int64) rpc.Method[Request, Reply] {
+	return rpc.Method[Request, Reply]{
 		Path: "/store/" + name, Callers: []cluster.Role{cluster.Gateway, cluster.Store, cluster.Admin},
 		MaxRequest: maxRequest, MaxReply: maxReply,
 	}

@@ -14,13 +14,14 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/coalesce"
 )
 
 // A Client is a store.Store. Each of its calls keeps trying, on whichever store answers, until its context ends.
 type Client struct {
-	credentials *cluster.Credentials
+	credentials *rpc.Credentials
 	fence       *fence
 	preferred   atomic.Int32 // the store that answered last
 
@@ -32,7 +33,7 @@ type Client struct {
 var _ store.Store = (*Client)(nil)
 
 // NewClient returns a client of the stores in config. It needs no closing.
-func NewClient(config *cluster.Config, credentials *cluster.Credentials) *Client {
+func NewClient(config *cluster.Config, credentials *rpc.Credentials) *Client {
 	c := &Client{credentials: credentials, fence: &fence{dialer: credentials}}
 	// Gateways begin with different stores, to spread the load.
 	c.preferred.Store(int32(int(config.Name[len(config.Name)-1]) % len(config.Stores)))
@@ -68,7 +69,7 @@ const PollTime = time.Second
 // ask returns the first answer from any store. A store that is paused or cut off
 // is silent, so after each spell of patience it asks one more, and never gives
 // up on one that may be merely slow.
-func ask[Request, Reply any](ctx context.Context, c *Client, m cluster.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
+func ask[Request, Reply any](ctx context.Context, c *Client, m rpc.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	call := m.Prepare(request) // now, since an attempt may outlive this function
@@ -124,7 +125,7 @@ func ask[Request, Reply any](ctx context.Context, c *Client, m cluster.Method[Re
 // final reports whether asking again would give the same error.
 func final(err error) bool {
 	return errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrInvalid) || errors.Is(err, store.ErrFull) ||
-		errors.Is(err, cluster.ErrForbidden) || errors.Is(err, cluster.ErrMalformed)
+		errors.Is(err, rpc.ErrForbidden) || errors.Is(err, rpc.ErrMalformed)
 }
 
 func (c *Client) Tokens(ctx context.Context, changes store.Tokens) (*store.Tokens, error) {

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -43,7 +44,7 @@ func (c *Client) Follow(ctx context.Context, f func(store.Change)) error {
 		}
 		change, pages = store.Change{}, nil
 		if !page.More {
-			cluster.Sleep(ctx, followPause)
+			process.Sleep(ctx, followPause)
 		}
 	}
 }
@@ -52,7 +53,7 @@ func decodeAll[T any](records [][]byte) ([]T, error) {
 	values, errs := make([]T, len(records)), make([]error, len(records))
 	parallel.Ranges(len(records), 1024, func(lo, hi int) {
 		for i := lo; i < hi; i++ {
-			errs[i] = cluster.Unmarshal(records[i], &values[i])
+			errs[i] = codec.Unmarshal(records[i], &values[i])
 		}
 	})
 	return values, errors.Join(errs...)

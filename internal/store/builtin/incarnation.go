@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -35,7 +36,7 @@ func (c *Client) Incarnation(ctx context.Context) (store.Incarnation, error) {
 
 // A fence drops the answers of a store that the cluster went on without, which may not know that yet.
 type fence struct {
-	dialer cluster.Dialer
+	dialer rpc.Dialer
 
 	mu     sync.Mutex
 	newest store.Incarnation // of those that have answered

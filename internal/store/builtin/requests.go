@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -44,7 +44,7 @@ func (c *Client) orArchived(ctx context.Context, key store.Key, call func(contex
 				outcome <- status
 				cancel()
 			}
-			cluster.Sleep(ctx, pause)
+			process.Sleep(ctx, pause)
 		}
 	}).Stop()
 	status, err := call(ctx)

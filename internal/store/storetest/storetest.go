@@ -11,13 +11,15 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/server"
 )
 
 // A Cluster is laid out in Dir, and only its stores are running.
 type Cluster struct {
-	*cluster.Layout
+	*deploy.Layout
 	Dir string
 
 	t       testing.TB
@@ -28,7 +30,7 @@ type Cluster struct {
 // Start lays a cluster out, runs its stores until the test ends, and waits until
 // they are redundant. Zero fields of the plan mean one store, one gateway, free
 // ports and a deadline of 90 s.
-func Start(t testing.TB, plan cluster.Plan) *Cluster {
+func Start(t testing.TB, plan deploy.Plan) *Cluster {
 	t.Helper()
 	defer NoForks()()
 	plan.Stores, plan.Gateways = max(plan.Stores, 1), max(plan.Gateways, 1)
@@ -37,7 +39,7 @@ func Start(t testing.TB, plan cluster.Plan) *Cluster {
 	}
 	c := &Cluster{Dir: t.TempDir(), t: t, running: map[string]func(){}}
 	var err error
-	if c.Layout, err = cluster.Init(c.Dir, plan); err != nil {
+	if c.Layout, err = deploy.Init(c.Dir, plan); err != nil {
 		t.Fatal(err)
 	}
 	for _, n := range c.Nodes {
@@ -61,9 +63,9 @@ func (c *Cluster) Config(name string) *cluster.Config {
 }
 
 // Credentials returns a node's credentials.
-func (c *Cluster) Credentials(name string) *cluster.Credentials {
+func (c *Cluster) Credentials(name string) *rpc.Credentials {
 	c.t.Helper()
-	credentials, err := c.Config(name).Credentials()
+	credentials, err := rpc.LoadCredentials(c.Config(name))
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -107,7 +107,7 @@ var Bugs = []Bug{{
 	Name: "redundant-too-soon", Breaks: history.Retrievable, Run: "--faults=wipe-in-turn,blackout --stores=3 --rounds=3",
 	Story: "An emptied store copies slowly, and says that it has caught up before it has.",
 	Edits: []Edit{
-		{builtin + "copies/run.go", "\tvar saved []", "if k.peers.Incarnation().Counter == 0 { cluster.Sleep(ctx, 20*time.Second) }\nvar saved []"},
+		{builtin + "copies/run.go", "\tvar saved []", "if k.peers.Incarnation().Counter == 0 { process.Sleep(ctx, 20*time.Second) }\nvar saved []"},
 		{builtin + "copies/keeper.go", "\tk.Want(in, inventory)\n", "k.Want(in, inventory)\nreturn nil\n"},
 	},
 }, {
@@ -166,16 +166,16 @@ var Bugs = []Bug{{
 }, {
 	Name: "log-blocks", Breaks: history.Recovery, Run: "--faults=stall-logs",
 	Story: "A node waits for the reader of its log.",
-	Edits: []Edit{{"internal/cluster/log.go", "Write(lines []byte) (int, error) {\n", "Write(lines []byte) (int, error) {\nreturn l.w.Write(lines)\n"}},
+	Edits: []Edit{{"internal/telemetry/log.go", "Write(lines []byte) (int, error) {\n", "Write(lines []byte) (int, error) {\nreturn l.w.Write(lines)\n"}},
 }, {
 	Name: "wall-clock-expiry", Breaks: history.OneOutcome, Run: "--faults=jump-all-clocks --rounds=2",
 	Story: "Requests age by the scheduler's wall clock.",
 	Edits: []Edit{{"internal/scheduler/term.go", "Accepted: now.Add(-age)", "Accepted: now.Add(-age).Round(0)"},
-		{"internal/cluster/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
+		{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
 }, {
 	Name: "wrong-clock-trusted", Breaks: history.Retrievable, Run: "--faults=jump-scheduler-clock --rounds=5",
 	Story: "A scheduler dates results by a clock that nobody else agrees with, so a period's audit misses them.",
-	Edits: []Edit{{"internal/cluster/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
+	Edits: []Edit{{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
 }, {
 	Name: "groups-never-grow", Breaks: history.Busy, Run: "--faults=slow-all-disks --rate=100",
 	Story: "A gateway sends each request by itself, however slow the stores are, and a store takes one at a time.",

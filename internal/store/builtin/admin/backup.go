@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
@@ -20,7 +22,7 @@ import (
 
 // Backup writes a backup of a running cluster to dir, or brings the one there up to date.
 func Backup(ctx context.Context, admin *cluster.Config, dir string) (*backup.Manifest, error) {
-	credentials, err := admin.Credentials()
+	credentials, err := rpc.LoadCredentials(admin)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +44,7 @@ func Restore(ctx context.Context, admin *cluster.Config, dir string, stores []*c
 
 // running is a cluster as a backup sees it.
 type running struct {
-	credentials *cluster.Credentials
+	credentials *rpc.Credentials
 	client      *builtin.Client
 }
 
@@ -56,7 +58,7 @@ func (r running) Snapshot(ctx context.Context, f *os.File) (record incarnation.R
 				return record, err
 			}
 		}
-		cluster.Sleep(ctx, 200*time.Millisecond)
+		process.Sleep(ctx, 200*time.Millisecond)
 	}
 	return record, fmt.Errorf("%w: %v", store.ErrUnavailable, errors.Join(err, ctx.Err()))
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
@@ -28,11 +30,11 @@ func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Fi
 	if _, err := os.Stat(dir); err != nil {
 		return nil, err
 	}
-	lock, err := cluster.LockFolder(data)
+	lock, err := durable.LockFolder(data)
 	if err == nil {
 		defer lock.Close()
 	}
-	stopped := !errors.Is(err, cluster.ErrLocked)
+	stopped := !errors.Is(err, durable.ErrLocked)
 	findings, err := archive.Check(ctx, dir, want, stopped)
 	if err != nil {
 		return nil, err
@@ -52,7 +54,7 @@ func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Fi
 // Committed asks a running cluster what every archive should hold. A log that has
 // lost its last segments is a sound log, so only this shows such a loss for certain.
 func Committed(ctx context.Context, config *cluster.Config) (archive.Inventory, error) {
-	credentials, err := config.Credentials()
+	credentials, err := rpc.LoadCredentials(config)
 	if err != nil {
 		return archive.Inventory{}, err
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
@@ -19,7 +20,7 @@ import (
 // than those named. Whatever only they knew is lost, so nothing but an operator's
 // command calls it. It refuses if the cluster has a quorum, or a named store answers.
 func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
-	credentials, err := admin.Credentials()
+	credentials, err := rpc.LoadCredentials(admin)
 	if err != nil {
 		return err
 	}

@@ -18,13 +18,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 // ErrMissing means that the archive has no sound copy of what was asked for.
-var ErrMissing error = &cluster.Error{Code: "missing", Message: "not in this store's archive"}
+var ErrMissing error = &rpc.Error{Code: "missing", Message: "not in this store's archive"}
 
 // An Archive is safe for concurrent use, except that only one goroutine may call
 // Advance, Mend and Close.
@@ -50,11 +51,11 @@ type Item = store.Head
 // Open opens or creates the archive in dir. Call Advance until it returns false.
 func Open(dir string, log *slog.Logger) (*Archive, error) {
 	a := &Archive{dir: folder(dir), log: log, grown: make(chan struct{}), damage: map[Item]bool{}}
-	if err := cluster.MakeDir(dir); err != nil {
+	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
 	for _, pattern := range []string{"*", "segments/*"} {
-		partial, _ := filepath.Glob(a.dir.join(pattern, cluster.TempPrefix+"*"))
+		partial, _ := filepath.Glob(a.dir.join(pattern, durable.TempPrefix+"*"))
 		for _, path := range partial {
 			os.Remove(path)
 		}
@@ -221,13 +222,13 @@ func (a *Archive) Put(number uint64, data []byte) error {
 // Promote is Put for a segment that is staged, at the cost of a rename.
 func (a *Archive) Promote(h store.Head) error {
 	path := a.dir.segment(h.Number)
-	if err := cluster.MakeDir(filepath.Dir(path)); err != nil {
+	if err := durable.MakeDir(filepath.Dir(path)); err != nil {
 		return err
 	}
 	if err := os.Rename(a.dir.staged(h), path); err != nil {
 		return err
 	}
-	return cluster.SyncDir(filepath.Dir(path))
+	return durable.SyncDir(filepath.Dir(path))
 }
 
 // Advance moves the head on by one segment, if a sound child of it has been Put.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -74,7 +74,7 @@ func Copy(ctx context.Context, dir string, had store.Head, want Inventory, from 
 			return err
 		}
 	}
-	parts := cluster.Marshal(want.Parts)
+	parts := codec.Marshal(want.Parts)
 	return writeSealed(f.join("parts"), parts, sha256.Sum256(parts))
 }
 

@@ -6,7 +6,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -60,7 +60,7 @@ func (a *Archive) emptyIndex(aside string) error {
 	if err := os.Rename(dir, old); err != nil && !os.IsNotExist(err) {
 		return err
 	}
-	if err := cluster.SyncDir(string(a.dir)); err != nil {
+	if err := durable.SyncDir(string(a.dir)); err != nil {
 		return err
 	}
 	var err error

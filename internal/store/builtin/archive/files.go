@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -59,7 +59,7 @@ func (f folder) damagedStaged() (damaged []string) {
 }
 
 func writeSealed(path string, data []byte, hash store.Digest) error {
-	return cluster.WriteFile(path, data, hash[:])
+	return durable.WriteFile(path, data, hash[:])
 }
 
 // readSealed returns a file's content and its hash, or says how it is damaged.

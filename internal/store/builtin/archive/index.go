@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 )
@@ -81,7 +81,7 @@ func (x *index) get(key []byte, v any) (found bool, err error) {
 		return false, nil
 	}
 	if err == nil {
-		err = cluster.Unmarshal(value, v)
+		err = codec.Unmarshal(value, v)
 		closer.Close()
 	}
 	if err != nil {
@@ -104,7 +104,7 @@ func (x *index) outcomes(keys []store.Key, wanted []int, statuses []store.Status
 	for _, i := range wanted {
 		if it.SeekPrefixGE(entryKey(keys[i])) {
 			var e entry
-			err = cluster.Unmarshal(it.Value(), &e)
+			err = codec.Unmarshal(it.Value(), &e)
 			statuses[i] = e.status()
 		} else {
 			err = it.Error() // the next seek would clear it
@@ -128,10 +128,10 @@ func (x *index) add(s *store.Segment, m mark) error {
 	for _, o := range s.Outcomes {
 		key := entryKey(o.Header.Key)
 		x.filter.enter(key)
-		batch.Set(key, cluster.Marshal(entry{Segment: s.Number, Outcome: o}), nil)
+		batch.Set(key, codec.Marshal(entry{Segment: s.Number, Outcome: o}), nil)
 	}
-	batch.Set(hashKey(s.Number), cluster.Marshal(m.Head.Hash), nil)
-	batch.Set(markKey, cluster.Marshal(m), nil)
+	batch.Set(hashKey(s.Number), codec.Marshal(m.Head.Hash), nil)
+	batch.Set(markKey, codec.Marshal(m), nil)
 	err := batch.Commit(pebble.NoSync)
 	if err == nil && s.Number%flushEvery == 0 {
 		_, err = x.db.AsyncFlush()

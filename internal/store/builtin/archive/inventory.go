@@ -3,7 +3,7 @@ package archive
 import (
 	"crypto/sha256"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
@@ -26,7 +26,7 @@ func (i Inventory) Chunks() (chunks []store.Digest) {
 
 // SaveParts keeps a copy of the list of parts, for when the store is not voting.
 func (a *Archive) SaveParts(parts []builtin.PartList) error {
-	data := cluster.Marshal(parts)
+	data := codec.Marshal(parts)
 	return writeSealed(a.dir.join("parts"), data, sha256.Sum256(data))
 }
 
@@ -35,7 +35,7 @@ func (a *Archive) Parts() []builtin.PartList { return a.dir.parts() }
 
 func (f folder) parts() (parts []builtin.PartList) {
 	data, _, err := readSealed(f.join("parts"))
-	if err != nil || cluster.Unmarshal(data, &parts) != nil {
+	if err != nil || codec.Unmarshal(data, &parts) != nil {
 		return nil
 	}
 	return parts

@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
 )
 
 // Rewind moves the segments after number keep into the folder aside, and returns how many there were.
@@ -22,14 +22,14 @@ func (a *Archive) Rewind(keep uint64, aside string) (moved int, _ error) {
 	}
 	for number := a.dir.lastSegment(); number > keep; number-- {
 		path := a.dir.segment(number)
-		if err := cluster.MakeDir(aside); err != nil {
+		if err := durable.MakeDir(aside); err != nil {
 			return moved, err
 		}
 		err := os.Rename(path, filepath.Join(aside, filepath.Base(path)))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if err := errors.Join(err, cluster.SyncDir(aside), cluster.SyncDir(filepath.Dir(path))); err != nil {
+		if err := errors.Join(err, durable.SyncDir(aside), durable.SyncDir(filepath.Dir(path))); err != nil {
 			return moved, err
 		}
 		moved++

@@ -22,7 +22,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
@@ -81,7 +81,7 @@ func Take(ctx context.Context, dir string, from Cluster) (*Manifest, error) {
 	if _, err := incarnation.Load(dir); !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is a store's data folder, or can't be read", dir)
 	}
-	lock, err := cluster.LockFolder(dir)
+	lock, err := durable.LockFolder(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +136,7 @@ func takeState(ctx context.Context, dir string, previous *Manifest, from Cluster
 	if m.State, err = hashFile(f.Name()); err != nil {
 		return nil, err
 	}
-	return m, errors.Join(os.Rename(f.Name(), m.statePath(dir)), cluster.SyncDir(dir))
+	return m, errors.Join(os.Rename(f.Name(), m.statePath(dir)), durable.SyncDir(dir))
 }
 
 // describe checks a snapshot, and notes what it holds.

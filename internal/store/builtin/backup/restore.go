@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
@@ -56,7 +57,7 @@ func (r Restore) Run(ctx context.Context) (*Restored, error) {
 		if config.Cluster != record.Cluster {
 			return nil, fmt.Errorf("%s is a backup of another cluster than that of %s", r.Backup, config.Name)
 		}
-		lock, err := cluster.LockFolder(config.Data)
+		lock, err := durable.LockFolder(config.Data)
 		if err != nil {
 			return nil, err
 		}
@@ -108,7 +109,7 @@ func moveAside(data string) (aside string, _ error) {
 	names := []string{cluster.FoundingMarker, incarnation.FileName}
 	for _, e := range entries {
 		name := e.Name()
-		if name != cluster.LockName && name != "ballast" && name != "lost+found" && !strings.HasPrefix(name, asidePrefix) {
+		if name != durable.LockName && name != "ballast" && name != "lost+found" && !strings.HasPrefix(name, asidePrefix) {
 			names = append(names, name)
 		}
 	}
@@ -122,7 +123,7 @@ func moveAside(data string) (aside string, _ error) {
 			}
 		}
 		err := os.Rename(filepath.Join(data, name), filepath.Join(aside, name))
-		if err := errors.Join(err, cluster.SyncDir(aside), cluster.SyncDir(data)); err != nil {
+		if err := errors.Join(err, durable.SyncDir(aside), durable.SyncDir(data)); err != nil {
 			return "", err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 )
 
@@ -27,7 +27,7 @@ type Vote struct{ Term, For uint64 }
 func SpentVote(term uint64, self int) Vote { return Vote{term, id(self)} }
 
 // Save writes the vote, with no fsync.
-func (v Vote) Save(w pebble.Writer) error { return w.Set(voteKey, cluster.Marshal(v), pebble.NoSync) }
+func (v Vote) Save(w pebble.Writer) error { return w.Set(voteKey, codec.Marshal(v), pebble.NoSync) }
 
 // A Log is a member's log as it lies on disk.
 type Log struct {
@@ -48,7 +48,7 @@ func ReadLog(db *pebble.DB, applied recovery.Position) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the vote: %w", err)
 	}
-	if err := errors.Join(cluster.Unmarshal(value, &l.Vote), closer.Close()); err != nil {
+	if err := errors.Join(codec.Unmarshal(value, &l.Vote), closer.Close()); err != nil {
 		return nil, fmt.Errorf("the vote: %w", err)
 	}
 	if l.entries, err = readEntries(db); err != nil {

@@ -30,7 +30,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 )
 
@@ -132,7 +132,7 @@ func Start[R any](c Config[R]) (*Node[R], error) {
 	inMemory, onDisk := newRetention(log, bytesInMemory), newRetention(log, bytesOnDisk)
 	n.work.Go(func() { n.end(n.runApplier(inMemory, onDisk)) })
 	n.work.Go(func() {
-		for cluster.Sleep(n.life, tick) {
+		for process.Sleep(n.life, tick) {
 			n.drive(n.tick)
 		}
 	})

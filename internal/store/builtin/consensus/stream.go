@@ -11,7 +11,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 )
 
 // A stream carries one member's messages to another, each after its length. The other way goes only a byte
@@ -57,7 +58,7 @@ func (s *sender) run(ctx context.Context, lost func()) {
 			<-s.outbox
 		}
 		lost()
-		cluster.Sleep(ctx, tick/2)
+		process.Sleep(ctx, tick/2)
 	}
 }
 
@@ -81,7 +82,7 @@ func (s *sender) stream(ctx context.Context, m *pb.Message) {
 	w := bufio.NewWriterSize(conn, 64<<10)
 	for {
 		size, err := protodelim.MarshalTo(w, m)
-		cluster.BytesSent.Add(int64(size))
+		rpc.BytesSent.Add(int64(size))
 		if err != nil || len(s.outbox) == 0 && w.Flush() != nil {
 			return
 		}
@@ -100,7 +101,7 @@ func (n *Node[R]) Receive(conn net.Conn, from int) error {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	go func() {
 		defer cancel()
-		for cluster.Sleep(ctx, keepAlive) {
+		for process.Sleep(ctx, keepAlive) {
 			if _, err := conn.Write([]byte{0}); err != nil {
 				return
 			}
@@ -123,6 +124,6 @@ type counted struct{ io.Reader }
 
 func (c counted) Read(p []byte) (int, error) {
 	size, err := c.Reader.Read(p)
-	cluster.BytesReceived.Add(int64(size))
+	rpc.BytesReceived.Add(int64(size))
 	return size, err
 }

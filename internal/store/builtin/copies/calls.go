@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
@@ -18,10 +20,10 @@ import (
 // The calls by which stores copy segments and chunks to each other. Each is answered by the method
 // whose name it has. FindCall needs no common incarnation, since a head stands for its whole chain.
 var (
-	StageCall = cluster.Method[Staging, builtin.None]{Path: "/peer/stage", Callers: peers.StoresOnly, MaxRequest: maxItem}
-	HoldCall  = cluster.Method[[]store.Digest, builtin.None]{Path: "/peer/hold", Callers: peers.StoresOnly}
-	FetchCall = cluster.Method[archive.Item, []byte]{Path: "/peer/fetch", Callers: peers.StoresOnly, MaxReply: maxItem}
-	FindCall  = cluster.Method[FindRequest, store.Head]{Path: "/peer/find", Callers: peers.StoresOnly}
+	StageCall = rpc.Method[Staging, builtin.None]{Path: "/peer/stage", Callers: peers.StoresOnly, MaxRequest: maxItem}
+	HoldCall  = rpc.Method[[]store.Digest, builtin.None]{Path: "/peer/hold", Callers: peers.StoresOnly}
+	FetchCall = rpc.Method[archive.Item, []byte]{Path: "/peer/fetch", Callers: peers.StoresOnly, MaxReply: maxItem}
+	FindCall  = rpc.Method[FindRequest, store.Head]{Path: "/peer/find", Callers: peers.StoresOnly}
 )
 
 const (
@@ -80,7 +82,7 @@ func (k *Keeper) HoldOnMajority(ctx context.Context, chunks []store.Digest) erro
 
 // onMajority makes a call on every store, and returns once a majority have done it.
 func onMajority[Request any](
-	ctx context.Context, k *Keeper, m cluster.Method[Request, builtin.None],
+	ctx context.Context, k *Keeper, m rpc.Method[Request, builtin.None],
 	local func(context.Context, Request) (builtin.None, error), request Request,
 ) error {
 	done, call := make(chan error, k.peers.Count), m.Prepare(&request)
@@ -233,6 +235,6 @@ func (k *Keeper) OnChain(ctx context.Context, peer cluster.Peer, chain store.Hea
 
 func parentOf(head store.Head, data []byte) (store.Head, error) {
 	var segment struct{ Parent store.Digest } // the rest takes long to parse
-	err := cluster.Unmarshal(data, &segment)
+	err := codec.Unmarshal(data, &segment)
 	return store.Head{Number: head.Number - 1, Hash: segment.Parent}, err
 }

@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
@@ -159,7 +159,7 @@ func (k *Keeper) AwaitAll(ctx context.Context, in incarnation.Record, inventory 
 	}
 	for _, hash := range inventory.Chunks() {
 		for !k.archive.HasChunk(hash) {
-			if !cluster.Sleep(ctx, 20*time.Millisecond) {
+			if !process.Sleep(ctx, 20*time.Millisecond) {
 				return ctx.Err()
 			}
 		}

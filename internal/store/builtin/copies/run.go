@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
@@ -42,7 +42,7 @@ func (k *Keeper) Run() {
 				complaint = err.Error()
 				k.log.Warn("the archive is incomplete", "error", err)
 			}
-			cluster.Sleep(ctx, 100*time.Millisecond)
+			process.Sleep(ctx, 100*time.Millisecond)
 			continue
 		}
 		complaint = ""
@@ -178,7 +178,7 @@ func (k *Keeper) scrub(ctx context.Context) {
 		k.scrubbed.Store(true)
 		k.partsSuspect.Store(true)
 		k.rouse()
-		if !cluster.Sleep(ctx, max(5*time.Second, 100*time.Since(start))) {
+		if !process.Sleep(ctx, max(5*time.Second, 100*time.Since(start))) {
 			return
 		}
 	}

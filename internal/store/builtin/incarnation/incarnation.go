@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -58,7 +59,7 @@ func (r Record) Stamp() string { return fmt.Sprintf("%d %016x", r.Counter, r.ID(
 
 // A Dialer stamps each call with the caller's incarnation.
 type Dialer struct {
-	cluster.Dialer
+	rpc.Dialer
 	Current func() Record
 }
 
@@ -85,11 +86,11 @@ func Guard(h http.Handler, current func() (Record, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		record, err := current()
 		theirs := r.Header.Get(builtin.IncarnationHeader)
-		if err == nil && cluster.Caller(r).Role == cluster.Store && theirs != record.Stamp() {
+		if err == nil && rpc.Caller(r).Role == cluster.Store && theirs != record.Stamp() {
 			err = fmt.Errorf("the call is from incarnation %s, and this store is in %s", theirs, record.Stamp())
 		}
 		if err != nil {
-			cluster.Refuse(w, err)
+			rpc.Refuse(w, err)
 			return
 		}
 		w.Header().Set(builtin.IncarnationHeader, record.Stamp())

@@ -6,14 +6,15 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 )
 
 // DigestCall asks for the digest of a store's state as of an entry of the log.
-var DigestCall = cluster.Method[uint64, state.Digest]{Path: "/peer/digest", Callers: peers.StoresOnly}
+var DigestCall = rpc.Method[uint64, state.Digest]{Path: "/peer/digest", Callers: peers.StoresOnly}
 
 var errNoAgreement = errors.New("no majority of the stores confirms this one's state")
 
@@ -70,7 +71,7 @@ func (m *Member) CompareDigests(ctx context.Context, r *replica.Replica) error {
 // scrub looks for damage to the replicated state, about 1% of the time.
 func (m *Member) scrub(ctx context.Context, r *replica.Replica) {
 	const shortestPause = 5 * time.Second
-	for pause := shortestPause; cluster.Sleep(ctx, pause); {
+	for pause := shortestPause; process.Sleep(ctx, pause); {
 		start := time.Now()
 		var err error
 		if !m.Full() { // it needs room for a copy of the write-ahead log

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
@@ -21,7 +22,7 @@ type Committed struct {
 }
 
 // InventoryCall is answered in any incarnation, since it is how a store finds its own.
-var InventoryCall = cluster.Method[builtin.None, Committed]{
+var InventoryCall = rpc.Method[builtin.None, Committed]{
 	Path: "/peer/inventory", Callers: peers.StoresAndAdmin, MaxReply: 64 << 20,
 }
 

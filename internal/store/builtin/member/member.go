@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
@@ -185,16 +186,16 @@ func (m *Member) report() recovery.Report {
 const RaftPath = "/peer/raft"
 
 func (m *Member) ServeRaft(w http.ResponseWriter, r *http.Request) {
-	caller, running := cluster.Caller(r), m.running.Load()
+	caller, running := rpc.Caller(r), m.running.Load()
 	from := slices.IndexFunc(m.Peers.Stores(), func(p cluster.Peer) bool { return p.Name == caller.Name })
 	switch {
 	case caller.Role != cluster.Store || from < 0:
-		cluster.Refuse(w, cluster.ErrForbidden)
+		rpc.Refuse(w, rpc.ErrForbidden)
 	case running == nil || r.Header.Get(builtin.IncarnationHeader) != m.Peers.Incarnation().Stamp():
 		// The incarnation is read after the replica, since it changes only while that is off.
-		cluster.Refuse(w, replica.ErrOff)
+		rpc.Refuse(w, replica.ErrOff)
 	default:
-		if conn, err := cluster.AcceptStream(w); err == nil {
+		if conn, err := rpc.AcceptStream(w); err == nil {
 			m.Log.Debug("a stream of Raft's has ended", "from", caller.Name, "reason", running.Receive(conn, from))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
@@ -14,7 +15,7 @@ import (
 )
 
 // RoundCall is answered in any incarnation.
-var RoundCall = cluster.Method[RoundRequest, RoundReply]{Path: "/peer/round", Callers: peers.StoresAndAdmin}
+var RoundCall = rpc.Method[RoundRequest, RoundReply]{Path: "/peer/round", Callers: peers.StoresAndAdmin}
 
 // A RoundRequest is one call of a round.
 type RoundRequest struct {
@@ -34,7 +35,7 @@ func incarnationValue() uint64 { return rand.Uint64() | 1 }
 
 // GoOn holds an operator's round, without some stores. It begins an incarnation whose counter is above
 // after, and first tells that counter to beginning.
-func GoOn(ctx context.Context, credentials *cluster.Credentials, without []int, after uint64, beginning func(uint64) error) error {
+func GoOn(ctx context.Context, credentials *rpc.Credentials, without []int, after uint64, beginning func(uint64) error) error {
 	stores := credentials.Stores()
 	round, err := recovery.ForcedRound(len(stores), without, recovery.Incarnation{Counter: after + 1, Value: incarnationValue()})
 	if err != nil {
@@ -44,7 +45,7 @@ func GoOn(ctx context.Context, credentials *cluster.Credentials, without []int, 
 }
 
 // convene makes a round's calls, to the convener's own store as to any other.
-func convene(ctx context.Context, dialer cluster.Dialer, stores []cluster.Peer, round recovery.Round, beginning func(uint64) error) error {
+func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, round recovery.Round, beginning func(uint64) error) error {
 	frozen := make([]RoundReply, len(stores))
 	for call := round.Call(); call.Verb != recovery.Done; call = round.Call() {
 		if call.Verb == recovery.Begin && beginning != nil {

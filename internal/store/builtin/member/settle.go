@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
@@ -27,7 +27,7 @@ func (m *Member) attend(ctx context.Context, r *replica.Replica, floor store.Hea
 		if !errors.Is(err, consensus.ErrNoLeader) {
 			m.explain(ctx, "settling", err)
 		}
-		if !cluster.Sleep(ctx, 20*time.Millisecond) {
+		if !process.Sleep(ctx, 20*time.Millisecond) {
 			return ctx.Err()
 		}
 	}

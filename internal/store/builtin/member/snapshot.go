@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -31,9 +33,9 @@ type SnapshotRequest struct {
 
 // RequestSnapshot returns a donor's state, which checks itself, and the stamp of its incarnation.
 func RequestSnapshot(
-	ctx context.Context, dialer cluster.Dialer, donor cluster.Peer, request SnapshotRequest,
+	ctx context.Context, dialer rpc.Dialer, donor cluster.Peer, request SnapshotRequest,
 ) (_ io.ReadCloser, stamp string, _ error) {
-	body := bytes.NewReader(cluster.Marshal(request))
+	body := bytes.NewReader(codec.Marshal(request))
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+donor.Addr+SnapshotPath, body)
 	if err != nil {
 		return nil, "", err
@@ -44,9 +46,9 @@ func RequestSnapshot(
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		refusal := cluster.Error{Message: response.Status}
+		refusal := rpc.Error{Message: response.Status}
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 4<<10))
-		cluster.Unmarshal(reason, &refusal) // or else the status must do
+		codec.Unmarshal(reason, &refusal) // or else the status must do
 		return nil, "", fmt.Errorf("%s: %w", donor.Name, &refusal)
 	}
 	return response.Body, response.Header.Get(builtin.IncarnationHeader), nil
@@ -64,14 +66,14 @@ func (m *Member) download(ctx context.Context, donor cluster.Peer, request Snaps
 }
 
 func (m *Member) ServeSnapshot(w http.ResponseWriter, r *http.Request) {
-	if !slices.Contains(peers.StoresAndAdmin, cluster.Caller(r).Role) {
-		cluster.Refuse(w, cluster.ErrForbidden)
+	if !slices.Contains(peers.StoresAndAdmin, rpc.Caller(r).Role) {
+		rpc.Refuse(w, rpc.ErrForbidden)
 		return
 	}
 	var request SnapshotRequest
 	body, err := io.ReadAll(io.LimitReader(r.Body, 1<<10))
 	out := &snapshotWriter{w: w}
-	switch err = errors.Join(err, cluster.Unmarshal(body, &request)); {
+	switch err = errors.Join(err, codec.Unmarshal(body, &request)); {
 	case err != nil:
 	case request.Ticket != 0:
 		err = m.writeFrozen(out, request.Ticket)
@@ -81,7 +83,7 @@ func (m *Member) ServeSnapshot(w http.ResponseWriter, r *http.Request) {
 		err = m.writeApplied(r.Context(), out)
 	}
 	if err != nil && !out.begun { // otherwise the reader finds the snapshot cut short
-		cluster.Refuse(w, err)
+		rpc.Refuse(w, err)
 	}
 }
 
@@ -131,7 +133,7 @@ func (s *snapshotWriter) Write(p []byte) (int, error) {
 	// A reader that has stalled must not keep the replica from stopping.
 	http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(20 * time.Second))
 	n, err := s.w.Write(p)
-	cluster.BytesSent.Add(int64(n))
+	rpc.BytesSent.Add(int64(n))
 	return n, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 )
 
@@ -34,7 +35,7 @@ func (m *Member) Run(ctx context.Context) error {
 		}
 	}
 	lastFine := time.Now()
-	for pause := time.Duration(0); cluster.Sleep(ctx, pause); {
+	for pause := time.Duration(0); process.Sleep(ctx, pause); {
 		m.turnOffIfUnfit()
 		if len(m.fatal) > 0 {
 			return <-m.fatal
@@ -113,7 +114,7 @@ func (m *Member) explain(ctx context.Context, doing string, err error) {
 	if m.detail.Swap(detail) != detail {
 		m.Log.Warn("not answering", "while", doing, "reason", err)
 	}
-	cluster.Sleep(ctx, 200*time.Millisecond)
+	process.Sleep(ctx, 200*time.Millisecond)
 }
 
 func (m *Member) whyWait(reports []*recovery.Report) error {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -31,7 +32,7 @@ var (
 )
 
 // ReportCall is answered in any incarnation.
-var ReportCall = cluster.Method[builtin.None, recovery.Report]{Path: "/peer/report", Callers: StoresOnly}
+var ReportCall = rpc.Method[builtin.None, recovery.Report]{Path: "/peer/report", Callers: StoresOnly}
 
 var (
 	errNoIncarnation = errors.New("this store is empty or has been restored, and is not yet in an incarnation")
@@ -39,12 +40,12 @@ var (
 	errLeftOut       = errors.New("the cluster has gone on without this store")
 )
 
-// A Set is safe for concurrent use. It is a cluster.Dialer.
+// A Set is safe for concurrent use. It is a rpc.Dialer.
 type Set struct {
 	// Self is this store's place among the stores, and Count their number.
 	Self, Count int
 
-	credentials *cluster.Credentials
+	credentials *rpc.Credentials
 	data        string
 	saving      sync.Mutex // held to write the record
 
@@ -58,7 +59,7 @@ type Set struct {
 }
 
 // Open reads the store's incarnation, which is the zero one if there is no sound record.
-func Open(config *cluster.Config, credentials *cluster.Credentials) (*Set, error) {
+func Open(config *cluster.Config, credentials *rpc.Credentials) (*Set, error) {
 	s := &Set{Self: config.StoreIndex(config.Name), Count: len(config.Stores), credentials: credentials, data: config.Data}
 	if s.Self < 0 || s.Count > recovery.MaxStores || config.Cluster == "" {
 		return nil, fmt.Errorf("%s must be one of at most %d stores of a named cluster", config.Name, recovery.MaxStores)

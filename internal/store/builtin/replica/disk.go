@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
@@ -150,7 +151,7 @@ func (o owner) includes(store string, incarnation uint64) bool {
 }
 
 func (o owner) save(db *pebble.DB, sync *pebble.WriteOptions) error {
-	return db.Set(ownerKey, cluster.Marshal(o), sync)
+	return db.Set(ownerKey, codec.Marshal(o), sync)
 }
 
 func readOwner(db *pebble.DB) (o owner, _ error) {
@@ -159,7 +160,7 @@ func readOwner(db *pebble.DB) (o owner, _ error) {
 		return o, err
 	}
 	defer closer.Close()
-	return o, cluster.Unmarshal(value, &o)
+	return o, codec.Unmarshal(value, &o)
 }
 
 // claim writes the owner and the vote of a database that is about to be used.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
@@ -204,7 +204,7 @@ func (r *Replica) Scrub(ctx context.Context) (err error) {
 		if !errors.Is(err, ErrNoLog) {
 			return err
 		}
-		if !cluster.Sleep(ctx, 300*time.Millisecond) {
+		if !process.Sleep(ctx, 300*time.Millisecond) {
 			return ctx.Err()
 		}
 	}

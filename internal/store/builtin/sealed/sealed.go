@@ -1,7 +1,7 @@
 // Package sealed keeps a small value in a file that ends in the value's SHA-256.
 //
 // It promises that a file is replaced in one step, and that a damaged one is never read as
-// a value. It imports only package cluster.
+// a value. It imports only codec and durable.
 package sealed
 
 import (
@@ -10,7 +10,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/durable"
 )
 
 // ErrDamaged means that a file does not match its hash.
@@ -18,9 +19,9 @@ var ErrDamaged = errors.New("does not match its hash")
 
 // Save replaces the file at path, durably.
 func Save(path string, v any) error {
-	data := cluster.Marshal(v)
+	data := codec.Marshal(v)
 	hash := sha256.Sum256(data)
-	return cluster.WriteFile(path, data, hash[:])
+	return durable.WriteFile(path, data, hash[:])
 }
 
 // Load reads what Save wrote.
@@ -33,5 +34,5 @@ func Load(path string, v any) error {
 	if end < 0 || sha256.Sum256(file[:end]) != [sha256.Size]byte(file[end:]) {
 		return fmt.Errorf("%s %w", path, ErrDamaged)
 	}
-	return cluster.Unmarshal(file[:end], v)
+	return codec.Unmarshal(file[:end], v)
 }

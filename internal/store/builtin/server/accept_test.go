@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 // callAt asks one store until it answers, with no grouping.
-func callAt[Request, Reply any](d *drill, i int, m cluster.Method[Request, Reply], request Request) Reply {
-	credentials := must(d.config("gateway-1").Credentials())
+func callAt[Request, Reply any](d *drill, i int, m rpc.Method[Request, Reply], request Request) Reply {
+	credentials := must(rpc.LoadCredentials(d.config("gateway-1")))
 	defer credentials.Close()
 	var reply *Reply
 	eventually(d.t, "the store answers", func() bool {

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
@@ -53,13 +53,13 @@ func (d *drill) fill(count int) {
 // A probe times calls straight to the stores, with none of the client's waiting for a group.
 type probe struct {
 	*drill
-	credentials *cluster.Credentials
+	credentials *rpc.Credentials
 	size, next  int // the results archived, and the next number that is unused
 	times       map[string][]float64
 }
 
 func newProbe(d *drill, size int) *probe {
-	return &probe{d, must(d.config("gateway-1").Credentials()), size, size, map[string][]float64{}}
+	return &probe{d, must(rpc.LoadCredentials(d.config("gateway-1"))), size, size, map[string][]float64{}}
 }
 
 // round makes each kind of call once, for so many requests.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
@@ -75,7 +76,7 @@ func BenchmarkLoad(b *testing.B) {
 	var clients []*builtin.Client
 	for i := range *gateways {
 		config := d.config("gateway-1")
-		credentials := must(config.Credentials())
+		credentials := must(rpc.LoadCredentials(config))
 		config.Name = "gateway-" + string(rune('1'+i)) // which chooses its first store
 		c := builtin.NewClient(config, credentials)
 		clients = append(clients, c)

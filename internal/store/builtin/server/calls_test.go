@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
@@ -16,7 +16,7 @@ func TestConformance(t *testing.T) {
 		t.Run(fmt.Sprint(stores), func(t *testing.T) {
 			t.Parallel()
 			storetest.Conformance(t, func(t *testing.T) storetest.Connect {
-				c, next := storetest.Start(t, cluster.Plan{Stores: stores, Gateways: 3}), 0
+				c, next := storetest.Start(t, deploy.Plan{Stores: stores, Gateways: 3}), 0
 				return func() store.Store { // each prefers another store
 					next++
 					name := fmt.Sprint("gateway-", next%3+1)
@@ -29,7 +29,7 @@ func TestConformance(t *testing.T) {
 
 func TestOnlyStoresReachRaftAndProversReachNothing(t *testing.T) {
 	t.Parallel()
-	stores := storetest.Start(t, cluster.Plan{Provers: 1})
+	stores := storetest.Start(t, deploy.Plan{Provers: 1})
 	peer := stores.Config("store-1").Self()
 	internal := []string{
 		"/peer/raft", "/peer/snapshot", "/peer/round", "/peer/report", "/peer/digest", "/peer/inventory",

@@ -19,6 +19,9 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
@@ -41,7 +44,7 @@ func TestMain(m *testing.M) {
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	config := must(cluster.LoadConfig(path))
 	debug.SetMemoryLimit(server.HeapLimit)
-	cluster.RelaxTimers()
+	process.RelaxTimers()
 	if dir := os.Getenv("SLICEPROOF_TEST_PROFILES"); dir != "" {
 		check(pprof.StartCPUProfile(must(os.Create(filepath.Join(dir, config.Name+".pprof")))))
 		defer pprof.StopCPUProfile()
@@ -57,7 +60,7 @@ type drill struct {
 	t       testing.TB
 	ctx     context.Context
 	dir     string
-	nodes   []cluster.Node
+	nodes   []deploy.Node
 	running []*exec.Cmd
 	client  *builtin.Client
 	version store.Version
@@ -68,9 +71,9 @@ type drill struct {
 func layOut(t testing.TB, stores int) *drill {
 	defer storetest.NoForks()()
 	d := &drill{t: t, ctx: testContext(t), dir: t.TempDir(), running: make([]*exec.Cmd, stores)}
-	d.nodes = must(cluster.Init(d.dir, cluster.Plan{Stores: stores, Gateways: 1, Deadline: time.Minute})).Nodes[1:]
+	d.nodes = must(deploy.Init(d.dir, deploy.Plan{Stores: stores, Gateways: 1, Deadline: time.Minute})).Nodes[1:]
 	gateway := d.config("gateway-1")
-	d.client = builtin.NewClient(gateway, must(gateway.Credentials()))
+	d.client = builtin.NewClient(gateway, must(rpc.LoadCredentials(gateway)))
 	t.Cleanup(func() {
 		d.kill(d.all()...)
 		for _, n := range d.nodes {

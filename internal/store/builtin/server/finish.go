@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
@@ -82,7 +83,7 @@ func (s *server) segment(_ context.Context, number uint64) ([]byte, error) {
 func (s *server) updateBatch(ctx context.Context, u builtin.BatchUpdate) (builtin.None, error) {
 	update := &state.Batch{ID: u.Drop}
 	if u.Put != nil {
-		update = &state.Batch{ID: u.Put.ID, Record: cluster.Marshal(u.Put)}
+		update = &state.Batch{ID: u.Put.ID, Record: codec.Marshal(u.Put)}
 	}
 	_, err := s.propose(ctx, state.Command{Batch: update})
 	return builtin.None{}, err
@@ -91,7 +92,7 @@ func (s *server) updateBatch(ctx context.Context, u builtin.BatchUpdate) (builti
 // dropDeadBatches drops the batches that were left behind, as by a deposed scheduler, until ctx ends.
 // Any store could. The leader does, to save effort.
 func (s *server) dropDeadBatches(ctx context.Context) {
-	for cluster.Sleep(ctx, 10*time.Second) {
+	for process.Sleep(ctx, 10*time.Second) {
 		if !s.member.Replica().Leads() {
 			continue
 		}
@@ -110,7 +111,7 @@ func deadBatches(v *state.View) (dead []string, _ error) {
 	}
 	for _, record := range records {
 		var batch store.Batch
-		err := cluster.Unmarshal(record, &batch)
+		err := codec.Unmarshal(record, &batch)
 		var status store.Status
 		for i := 0; i < len(batch.Members) && err == nil && status.State != store.Open; i++ {
 			status, err = v.Status(batch.Members[i])

@@ -19,7 +19,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
@@ -62,14 +63,14 @@ func (d *drill) flipEvery(i int, text []byte) {
 // A witness knows some facts, and asks each store by itself for them.
 type witness struct {
 	d       *drill
-	ask     *cluster.Credentials
+	ask     *rpc.Credentials
 	open    store.Request
 	tokens  store.Tokens
 	catalog store.Catalog
 }
 
 func (d *drill) witness() *witness {
-	w := &witness{d: d, ask: must(d.config("gateway-1").Credentials()), open: request("left-open-0", d.version)}
+	w := &witness{d: d, ask: must(rpc.LoadCredentials(d.config("gateway-1"))), open: request("left-open-0", d.version)}
 	d.t.Cleanup(w.ask.Close)
 	w.open.Codes = []byte("the input of the open request")
 	must(d.client.Accept(d.ctx, w.open, d.version))
@@ -79,7 +80,7 @@ func (d *drill) witness() *witness {
 }
 
 // answer returns nil if a store gives none, which a damaged one may.
-func answer[Request, Reply any](w *witness, i int, m cluster.Method[Request, Reply], request Request) *Reply {
+func answer[Request, Reply any](w *witness, i int, m rpc.Method[Request, Reply], request Request) *Reply {
 	ctx, cancel := context.WithTimeout(w.d.ctx, time.Second)
 	defer cancel()
 	reply, _ := m.Call(ctx, w.ask, w.ask.Stores()[i], &request)
@@ -103,7 +104,7 @@ func (w *witness) question() {
 			}
 		}
 		if got := answer(w, i, builtin.FollowCall, builtin.Cursor{}); got != nil {
-			if len(got.Accepted) == 0 || !bytes.Equal(got.Accepted[0], cluster.Marshal(w.open)) {
+			if len(got.Accepted) == 0 || !bytes.Equal(got.Accepted[0], codec.Marshal(w.open)) {
 				t.Fatalf("%s lists another request as the oldest", n.Name)
 			}
 		}
@@ -338,7 +339,7 @@ func TestWithNoMajorityForAStateNobodyAnswers(t *testing.T) {
 	meta := must(state.NewMachine(db.DB)).Meta()
 	last := meta.Applied
 	meta.Applied.Index--
-	check(db.Set([]byte("m"), cluster.Marshal(meta), pebble.Sync))
+	check(db.Set([]byte("m"), codec.Marshal(meta), pebble.Sync))
 	command := state.Command{Tokens: &store.Tokens{Issued: map[string]string{"another-hash": "a stranger"}}}
 	must(must(state.NewMachine(db.DB)).Apply([]state.Entry{{Position: last, Command: command.Encode()}}))
 	check(db.Close())

@@ -7,10 +7,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/telemetry"
 )
 
 type metrics struct {
@@ -21,7 +22,7 @@ type metrics struct {
 }
 
 func newMetrics(s *server) *metrics {
-	registry := cluster.NewRegistry()
+	registry := telemetry.NewRegistry()
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("sliceproof_store_", registry))
 	gauge := func(name, help string, value func() float64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
@@ -90,7 +91,7 @@ func (s *server) measure(f func(*state.View) (float64, error)) func() float64 {
 func oldestOpen(v *state.View) (float64, error) {
 	records, _, err := v.Records(0, 1)
 	var first store.Request
-	if len(records) == 0 || cluster.Unmarshal(records[0], &first) != nil {
+	if len(records) == 0 || codec.Unmarshal(records[0], &first) != nil {
 		return 0, err
 	}
 	return time.Since(first.Accepted).Seconds(), nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
@@ -30,7 +31,7 @@ func (d *drill) wire() *drill {
 			Certificates: d.network.keys(n.Name), ClientAuth: tls.RequireAnyClientCert, NextProtos: []string{"h2", "http/1.1"},
 		}))
 		d.t.Cleanup(func() { front.Close() })
-		back := fmt.Sprint("127.0.0.1:", must(cluster.FreePort()))
+		back := fmt.Sprint("127.0.0.1:", must(deploy.FreePort()))
 		d.edit(i, func(c *cluster.Config) { c.Listen = back })
 		go func() {
 			for {

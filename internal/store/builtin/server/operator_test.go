@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
@@ -18,7 +21,7 @@ func TestReplacingAStore(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3)
 	gateway := d.config("gateway-1")
-	credentials := must(gateway.Credentials())
+	credentials := must(rpc.LoadCredentials(gateway))
 	d.client = builtin.NewClient(gateway, credentials)
 	go credentials.Serve(d.ctx, must(net.Listen("tcp", gateway.Listen)), nil)
 
@@ -27,14 +30,14 @@ func TestReplacingAStore(t *testing.T) {
 	check(os.CopyFS(old, os.DirFS(filepath.Dir(here.Config))))
 	d.nodes[1].Config = filepath.Join(old, "node.json")
 	l := d.begin().load()
-	if _, _, err := cluster.Replace(d.ctx, d.dir, "store-2", "", 0); err == nil {
+	if _, _, err := deploy.Replace(d.ctx, d.dir, "store-2", "", 0); err == nil {
 		t.Fatal("a running store was replaced")
 	}
 
 	d.pause(1) // it only seems to be gone
 	zombie := d.running[1]
 	t.Cleanup(func() { zombie.Process.Kill(); zombie.Wait() })
-	successor, untold, err := cluster.Replace(d.ctx, d.dir, "store-2", "localhost", must(cluster.FreePort()))
+	successor, untold, err := deploy.Replace(d.ctx, d.dir, "store-2", "localhost", must(deploy.FreePort()))
 	if check(err); len(untold) > 0 {
 		t.Fatalf("%v were not told", untold)
 	}
@@ -45,7 +48,7 @@ func TestReplacingAStore(t *testing.T) {
 	d.awaitRedundant()
 
 	oldConfig := must(cluster.LoadConfig(filepath.Join(old, "node.json")))
-	if _, err := builtin.HealthCall.Call(d.ctx, must(oldConfig.Credentials()), oldConfig.Stores[0], &builtin.None{}); err == nil {
+	if _, err := builtin.HealthCall.Call(d.ctx, must(rpc.LoadCredentials(oldConfig)), oldConfig.Stores[0], &builtin.None{}); err == nil {
 		t.Error("the old store's certificate still works")
 	}
 	d.kill(0) // the successor is needed for a quorum
@@ -105,10 +108,10 @@ func TestGoingOnFromOneDisk(t *testing.T) {
 func TestAStoreThatStartsDuringAnFsckWaitsForIt(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 1)
-	lock := must(cluster.LockFolder(d.nodes[0].Data))
+	lock := must(durable.LockFolder(d.nodes[0].Data))
 	d.start(0)
 	eventually(t, "it has met the lock", func() bool {
-		return strings.Contains(string(must(os.ReadFile(d.nodes[0].LogPath()))), cluster.ErrLocked.Error())
+		return strings.Contains(string(must(os.ReadFile(d.nodes[0].LogPath()))), durable.ErrLocked.Error())
 	})
 	check(lock.Close())
 	d.awaitRedundant()

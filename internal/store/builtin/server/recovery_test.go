@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
@@ -143,7 +144,7 @@ func TestACopyThatWasLostDoesNotCount(t *testing.T) {
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		credentials, coordinator := must(d.config("gateway-1").Credentials()), d.config("store-1").Self()
+		credentials, coordinator := must(rpc.LoadCredentials(d.config("gateway-1"))), d.config("store-1").Self()
 		for d.ctx.Err() == nil {
 			if _, err := builtin.FinishCall.Call(d.ctx, credentials, coordinator, new(results("proof", r))); err == nil {
 				return

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
@@ -121,7 +123,7 @@ func TestAStoreThatWasLeftOutIsNotBelieved(t *testing.T) {
 	ctx, cancel := context.WithTimeout(d.ctx, 2*time.Second)
 	defer cancel()
 	gateway := d.config("gateway-1") // which has restarted too, and so has met no other incarnation
-	if status, err := builtin.NewClient(gateway, must(gateway.Credentials())).Read(ctx, request("lost-1", d.version).Header.Key); err == nil {
+	if status, err := builtin.NewClient(gateway, must(rpc.LoadCredentials(gateway))).Read(ctx, request("lost-1", d.version).Header.Key); err == nil {
 		t.Errorf("an outcome that was undone is given as %+v", status)
 	}
 	d.start(1, 2)
@@ -221,7 +223,7 @@ func TestARestoreRefusesToUndoAnythingUnasked(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "backup")
 	d.decide("kept", "kept")
 	check(d.takeBackup(dir))
-	if err := d.restore(dir, true, d.all()...); !errors.Is(err, cluster.ErrLocked) {
+	if err := d.restore(dir, true, d.all()...); !errors.Is(err, durable.ErrLocked) {
 		t.Fatalf("restoring running stores: %v", err)
 	}
 	d.stop(d.all()...)

@@ -5,7 +5,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
@@ -56,10 +57,10 @@ func (s *server) routes() http.Handler {
 const callLimit = time.Minute
 
 func route[Request, Reply any](
-	mux *http.ServeMux, s *server, m cluster.Method[Request, Reply], h func(context.Context, Request) (Reply, error),
+	mux *http.ServeMux, s *server, m rpc.Method[Request, Reply], h func(context.Context, Request) (Reply, error),
 ) {
 	seconds, failures := s.metrics.seconds.WithLabelValues(m.Path), s.metrics.failures.WithLabelValues(m.Path)
-	m.Handle(mux, func(ctx context.Context, _ cluster.Identity, request *Request) (*Reply, error) {
+	m.Handle(mux, func(ctx context.Context, _ pki.Identity, request *Request) (*Reply, error) {
 		if err := s.keeper.Diverged(); err != nil {
 			return nil, err
 		}

@@ -19,12 +19,16 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/room"
+	"github.com/sliceproof/sliceproof/internal/wallclock"
 )
 
 const (
@@ -52,7 +56,7 @@ type server struct {
 
 // Run runs a store until ctx ends, and then returns nil.
 func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
-	credentials, err := config.Credentials()
+	credentials, err := rpc.LoadCredentials(config)
 	if err != nil {
 		return err
 	}
@@ -83,11 +87,11 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	var wg sync.WaitGroup
 	wg.Go(func() { fail(credentials.Serve(life, listener, s.routes())) })
 	wg.Go(func() {
-		if err := cluster.ServeMetrics(life, config.MetricsListen, s.metrics.registry); err != nil {
+		if err := rpc.ServeMetrics(life, config.MetricsListen, s.metrics.registry); err != nil {
 			fail(err)
 		}
 	})
-	wg.Go(func() { cluster.NewClock(config, credentials, log).Run(life) }) // only to report a wrong one
+	wg.Go(func() { wallclock.New(config, credentials, log).Run(life) }) // only to report a wrong one
 	wg.Go(s.keeper.Run)
 	wg.Go(func() { s.dropDeadBatches(ctx) })
 	wg.Go(func() { fail(s.watchFolder(ctx, lock)) })
@@ -104,20 +108,20 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 // awaitLock waits out an fsck or a restore. It returns no file, and no error, if ctx ends first.
 func awaitLock(ctx context.Context, data string, log *slog.Logger) (*os.File, error) {
 	for first := true; ctx.Err() == nil; first = false {
-		lock, err := cluster.LockFolder(data)
-		if !errors.Is(err, cluster.ErrLocked) {
+		lock, err := durable.LockFolder(data)
+		if !errors.Is(err, durable.ErrLocked) {
 			return lock, err
 		}
 		if first {
 			log.Warn("waiting to start", "reason", err)
 		}
-		cluster.Sleep(ctx, 100*time.Millisecond)
+		process.Sleep(ctx, 100*time.Millisecond)
 	}
 	return nil, nil
 }
 
 // open reads the data folder. The caller must close the archive.
-func open(life context.Context, config *cluster.Config, credentials *cluster.Credentials, log *slog.Logger) (_ *server, err error) {
+func open(life context.Context, config *cluster.Config, credentials *rpc.Credentials, log *slog.Logger) (_ *server, err error) {
 	s := &server{
 		name: config.Name, log: log, room: room.NewWatch(config.Data),
 		accepting: semaphore.NewWeighted(acceptingBytes), finishing: semaphore.NewWeighted(1),
@@ -153,7 +157,7 @@ func (s *server) watchFolder(ctx context.Context, lock *os.File) error {
 	if err != nil {
 		return err
 	}
-	for wasFull := false; cluster.Sleep(ctx, 100*time.Millisecond); {
+	for wasFull := false; process.Sleep(ctx, 100*time.Millisecond); {
 		if now, err := os.Stat(lock.Name()); err != nil || !os.SameFile(locked, now) {
 			return fmt.Errorf("%s was removed or replaced while the store ran", filepath.Dir(lock.Name()))
 		}

@@ -3,7 +3,7 @@ package state
 import (
 	"errors"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
@@ -67,7 +67,7 @@ func (t *txn) accept(a *Accept) Result {
 		t.meta.OpenBytes += int64(len(c.Record))
 		e := entry{Sequence: t.meta.Sequence, Size: len(c.Record)}
 		e.Sum = t.insert(summaryTable.numbered(e.Sequence), c.Summary) + t.insert(recordTable.numbered(e.Sequence), c.Record)
-		t.insert(key, cluster.Marshal(e))
+		t.insert(key, codec.Marshal(e))
 		recorded[i] = true
 	}
 	return Result{Recorded: recorded}
@@ -84,7 +84,7 @@ func (t *txn) commit(c *Commit) Result {
 		key := entryKey(k)
 		value, known := t.get(key)
 		if known {
-			t.fail(cluster.Unmarshal(value, &e))
+			t.fail(codec.Unmarshal(value, &e))
 			if e.Segment > 0 {
 				continue
 			}
@@ -94,7 +94,7 @@ func (t *txn) commit(c *Commit) Result {
 		t.insert(key, decided)
 		keys = append(keys, k)
 	}
-	t.insert(recentTable.numbered(c.Head.Number), cluster.Marshal(keys))
+	t.insert(recentTable.numbered(c.Head.Number), codec.Marshal(keys))
 	t.delete(batchTable.key(c.Batch))
 	t.meta.Head, t.meta.Time = c.Head, c.Time
 	t.meta.Promises++
@@ -125,21 +125,21 @@ func (t *txn) forget(segment uint64) {
 }
 
 func decidedEntry(segment uint64) []byte {
-	return cluster.Marshal(entry{Segment: segment})
+	return codec.Marshal(entry{Segment: segment})
 }
 
 func (t *txn) link(l *Link) Result {
 	if l.Epoch != t.meta.Epoch {
 		return refused
 	}
-	t.set(partKey(l.List.Part), cluster.Marshal(l.List))
+	t.set(partKey(l.List.Part), codec.Marshal(l.List))
 	t.meta.Parts = t.meta.Applied.Index
 	t.meta.Promises++
 	return Result{}
 }
 
 func (t *txn) publish(u *builtin.CatalogUpdate) {
-	t.promise(publishedTable.ofModel(u.Model, u.Name), cluster.Marshal(publication{u.Name, u.Model, t.meta.Applied.Index}))
+	t.promise(publishedTable.ofModel(u.Model, u.Name), codec.Marshal(publication{u.Name, u.Model, t.meta.Applied.Index}))
 }
 
 // activate is refused if the model has not been published under the name.
@@ -148,7 +148,7 @@ func (t *txn) activate(u *builtin.CatalogUpdate) Result {
 		return refused
 	}
 	if t.promise(switchTable.key(u.Switch), nil) {
-		t.set(activeTable.key(u.Name), cluster.Marshal(store.Version{Model: u.Model, Since: int64(t.meta.Applied.Index)}))
+		t.set(activeTable.key(u.Name), codec.Marshal(store.Version{Model: u.Model, Since: int64(t.meta.Applied.Index)}))
 	}
 	return Result{}
 }
@@ -178,7 +178,7 @@ func (t *txn) elect(r *store.ElectRequest) Result {
 	t.decode(leaderTable.key(""), &current)
 	next, wins := r.Wins(current)
 	if wins {
-		t.set(leaderTable.key(""), cluster.Marshal(next))
+		t.set(leaderTable.key(""), codec.Marshal(next))
 	}
 	return Result{Leader: next}
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -57,7 +57,7 @@ func NewCandidate(s *builtin.Submission) Candidate {
 	h := s.Request.Header
 	return Candidate{
 		Key: h.Key, ModelName: h.ModelName, Model: h.Model, Since: s.Since,
-		Summary: cluster.Marshal(summary{Header: h, Accepted: s.Request.Accepted}), Record: cluster.Marshal(&s.Request),
+		Summary: codec.Marshal(summary{Header: h, Accepted: s.Request.Accepted}), Record: codec.Marshal(&s.Request),
 	}
 }
 
@@ -113,14 +113,14 @@ type Begin struct {
 }
 
 // Encode returns the command's bytes, which begin with their version.
-func (c Command) Encode() []byte { return append([]byte{version}, cluster.Marshal(c)...) }
+func (c Command) Encode() []byte { return append([]byte{version}, codec.Marshal(c)...) }
 
 // ParseCommand undoes Encode.
 func ParseCommand(data []byte) (c Command, _ error) {
 	if len(data) == 0 || data[0] != version {
 		return c, fmt.Errorf("a command is not of version %d, so this store may need an upgrade", version)
 	}
-	return c, cluster.Unmarshal(data[1:], &c)
+	return c, codec.Unmarshal(data[1:], &c)
 }
 
 // Promises reports whether a command may raise Meta.Promises.

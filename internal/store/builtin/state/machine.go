@@ -8,14 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 )
 
 // Found writes the state that a new cluster begins with, as of a first entry that does nothing.
 func Found(db *pebble.DB) error {
 	meta := Meta{Version: version, Applied: recovery.Position{Term: 1, Index: 1}}
-	return db.Set(metaTable.key(""), cluster.Marshal(meta), pebble.NoSync)
+	return db.Set(metaTable.key(""), codec.Marshal(meta), pebble.NoSync)
 }
 
 // A Machine applies commands to the state in a database. One goroutine may call Apply, and any the rest.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
@@ -30,7 +30,7 @@ type tally struct {
 
 func (t *tally) add(key, value []byte) error {
 	if table(key[0]) == metaTable {
-		return cluster.Unmarshal(value, &t.meta)
+		return codec.Unmarshal(value, &t.meta)
 	}
 	t.sum += hash(key, value)
 	return nil
@@ -138,7 +138,7 @@ func InspectSnapshot(r io.Reader) (_ Meta, parts []builtin.PartList, _ error) {
 			return nil
 		}
 		parts = append(parts, builtin.PartList{})
-		return cluster.Unmarshal(value, &parts[len(parts)-1])
+		return codec.Unmarshal(value, &parts[len(parts)-1])
 	})
 	return meta, parts, err
 }

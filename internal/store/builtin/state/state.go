@@ -20,7 +20,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -58,7 +58,7 @@ type Meta struct {
 // A Digest stands for a whole state. It guards against damage, and not against an adversary.
 type Digest uint64
 
-func (m *Meta) digest() Digest { return Digest(xxhash.Sum64(cluster.Marshal(m))) }
+func (m *Meta) digest() Digest { return Digest(xxhash.Sum64(codec.Marshal(m))) }
 
 func hash(key, value []byte) uint64 {
 	var h xxhash.Digest

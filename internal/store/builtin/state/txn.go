@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 )
 
 // A txn is the writes of some commands, which are committed together. It reads its own writes, and
@@ -41,7 +41,7 @@ func (t *txn) get(key []byte) ([]byte, bool) {
 func (t *txn) decode(key []byte, v any) bool {
 	value, found := t.get(key)
 	if found {
-		t.fail(cluster.Unmarshal(value, v))
+		t.fail(codec.Unmarshal(value, v))
 	}
 	return found
 }
@@ -89,6 +89,6 @@ func (t *txn) save(db *pebble.DB) error {
 			batch.Set([]byte(key), w.value, nil)
 		}
 	}
-	batch.Set(metaTable.key(""), cluster.Marshal(t.meta), nil)
+	batch.Set(metaTable.key(""), codec.Marshal(t.meta), nil)
 	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
 }

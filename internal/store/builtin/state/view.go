@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
@@ -61,7 +61,7 @@ func (v *View) decode(key []byte, into any) (found bool, _ error) {
 	if !found {
 		return false, err
 	}
-	return true, cluster.Unmarshal(value, into)
+	return true, codec.Unmarshal(value, into)
 }
 
 var errEnough = errors.New("the scan has had enough")
@@ -88,7 +88,7 @@ func (v *View) each(t table, f func(name, value []byte) error) error {
 func decodeAll[T any](v *View, t table) (all []T, _ error) {
 	err := v.each(t, func(_, value []byte) error {
 		all = append(all, *new(T))
-		return cluster.Unmarshal(value, &all[len(all)-1])
+		return codec.Unmarshal(value, &all[len(all)-1])
 	})
 	return all, err
 }
@@ -179,7 +179,7 @@ func (v *View) Catalog() (store.Catalog, error) {
 	}
 	return c, v.each(activeTable, func(name, value []byte) error {
 		var active store.Version
-		err := cluster.Unmarshal(value, &active)
+		err := codec.Unmarshal(value, &active)
 		c.Active[string(name)] = active
 		return err
 	})

@@ -1,6 +1,0 @@
-//go:build !unix
-
-package cluster
-
-// MaxFiles is how many files and sockets the process may have open.
-func MaxFiles() int { return 1 << 20 }

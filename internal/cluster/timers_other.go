@@ -1,6 +1,0 @@
-//go:build !linux
-
-package cluster
-
-// RelaxTimers does something only on Linux.
-func RelaxTimers() {}

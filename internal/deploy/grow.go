@@ -1,0 +1,132 @@
+package deploy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+)
+
+// Edit changes dir/cluster.json, unless change fails. Edits take turns, so that
+// none is lost.
+func Edit(dir string, change func(*Layout) error) error {
+	unlock, err := durable.LockDir(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	l, err := Load(dir)
+	if err != nil {
+		return err
+	}
+	if err := change(l); err != nil {
+		return err
+	}
+	return cluster.WriteJSON(filepath.Join(dir, "cluster.json"), l)
+}
+
+// AddProver lays out one more prover, on loopback if host is empty. A port of zero
+// is the next one on that host. No other node needs to be told: a prover calls the
+// gateways, and its certificate is all that they ask for.
+func AddProver(dir, host string, port int) (n Node, _ error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return n, err
+	}
+	admin, err := LoadAdmin(dir)
+	if err != nil {
+		return n, err
+	}
+	host = cmp.Or(host, "127.0.0.1")
+	if local := isLoopback(hostOf(admin.Gateways[0].Addr)); local && !isLoopback(host) {
+		return n, errors.New("this cluster is on loopback, where another host can't reach it")
+	} else if !local && isLoopback(host) {
+		return n, errors.New("this cluster is on several hosts, so the prover's host must be given")
+	}
+	ca, err := pki.LoadAuthority(dir)
+	if err != nil {
+		return n, err
+	}
+	err = Edit(dir, func(l *Layout) error {
+		c := &cluster.Config{Name: l.nextProver(dir), Role: cluster.Prover, Data: "data", Gateways: admin.Gateways, Deadline: admin.Deadline}
+		port = cmp.Or(port, l.nextPort(admin, host))
+		c.Addr = net.JoinHostPort(host, strconv.Itoa(port))
+		c.Listen, c.MetricsListen = bindAddr(c.Addr), bindAddr(moveAddr(c.Addr, "", port+1))
+		folder := filepath.Join(dir, c.Name)
+		n = nodeOf(c, folder, l.Nodes[0].Argv[0])
+		l.Nodes = append(l.Nodes, n)
+		return writeNode(c, folder, ca)
+	})
+	return n, err
+}
+
+func (l *Layout) nextProver(dir string) string {
+	for i := 1; ; i++ {
+		name := fmt.Sprintf("%s-%d", cluster.Prover, i)
+		_, err := os.Stat(filepath.Join(dir, name))
+		if err != nil && !slices.ContainsFunc(l.Nodes, func(n Node) bool { return n.Name == name }) {
+			return name
+		}
+	}
+}
+
+// nextPort returns the first of two ports above those that the host's nodes have. On
+// this machine it also passes over those that other programs hold.
+func (l *Layout) nextPort(admin *cluster.Config, host string) int {
+	portOf := func(addr string) int {
+		_, text, _ := net.SplitHostPort(addr)
+		port, _ := strconv.Atoi(text)
+		return port
+	}
+	// A node's last port is the one for its metrics, except at a gateway.
+	var addrs []string
+	for _, n := range l.Nodes {
+		if metrics, err := url.Parse(n.Metrics); err == nil {
+			addrs = append(addrs, metrics.Host)
+		}
+	}
+	for _, g := range admin.Gateways {
+		addrs = append(addrs, g.Addr)
+	}
+	port := portOf(addrs[0]) // the base port
+	for _, addr := range addrs {
+		if hostOf(addr) == host {
+			port = max(port, portOf(addr)+1)
+		}
+	}
+	free := func(port int) bool {
+		l, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port)))
+		return err == nil && l.Close() == nil
+	}
+	for isLoopback(host) && port < 65534 && !(free(port) && free(port+1)) {
+		port++
+	}
+	return port
+}
+
+// RemoveProver takes a prover out of cluster.json, once revoke has been given the
+// HashCertificate of the certificate in its folder.
+func RemoveProver(dir, name string, revoke func(hash string) error) error {
+	c, err := cluster.LoadConfig(filepath.Join(dir, name, "node.json"))
+	if err != nil || c.Role != cluster.Prover {
+		return fmt.Errorf("%s has no folder of a prover named %s", dir, name)
+	}
+	credentials, err := rpc.LoadCredentials(c)
+	if err != nil {
+		return err
+	}
+	return Edit(dir, func(l *Layout) error {
+		l.Nodes = slices.DeleteFunc(l.Nodes, func(n Node) bool { return n.Name == c.Name })
+		return revoke(pki.HashCertificate(credentials.Certificate()))
+	})
+}

@@ -1,0 +1,45 @@
+package deploy
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+// StoresHere returns the configurations of the named stores in dir, or with no names of those on this host.
+// The operator's folder has every store's configuration. There a store is taken to be elsewhere if its data is
+// still as Init left it, and its address is not one of this host's.
+func StoresHere(dir string, names []string) (stores []*cluster.Config, _ error) {
+	folders, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, folder := range folders {
+		c, err := cluster.LoadConfig(filepath.Join(dir, folder.Name(), "node.json"))
+		if err != nil || c.Role != cluster.Store {
+			continue
+		}
+		if slices.Contains(names, c.Name) || len(names) == 0 && isHere(c) {
+			stores = append(stores, c)
+		}
+	}
+	if len(stores) < max(1, len(names)) {
+		return nil, fmt.Errorf("%s has no such stores on this host", dir)
+	}
+	return stores, nil
+}
+
+func isHere(c *cluster.Config) bool {
+	if _, err := os.Stat(filepath.Join(c.Data, cluster.FoundingMarker)); err != nil {
+		return true
+	}
+	l, err := net.Listen("tcp", net.JoinHostPort(hostOf(c.Addr), "0"))
+	if err == nil {
+		l.Close()
+	}
+	return err == nil
+}

@@ -1,0 +1,247 @@
+// Package deploy is the operator's side of a cluster: it lays out the nodes' folders, adds and replaces
+// nodes, and runs them as child processes. It may import rpc, pki and cluster.
+package deploy
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/pki"
+)
+
+// DefaultTargetLatency is the p99 that batching aims for, unless the operator chooses another.
+const DefaultTargetLatency = 5 * time.Second
+
+// A Plan says what Init should lay out.
+type Plan struct {
+	Stores, Gateways, Provers, Tenants int
+	Deadline                           time.Duration
+	// TargetLatency is DefaultTargetLatency if it is zero.
+	TargetLatency time.Duration
+	// BasePort is the first port used on each host. Zero takes free ports of this
+	// machine instead.
+	BasePort int
+	// A role's nodes are dealt to its hosts in turn. No hosts means loopback.
+	StoreHosts, GatewayHosts, ProverHosts []string
+	// Binary is the program in each node's argv: by default, this one.
+	Binary string
+}
+
+// A Layout is the file cluster.json: what operators and clients need to know.
+type Layout struct {
+	Gateways   []string          `json:"gateways"`
+	Tenants    map[string]string `json:"tenants"`
+	AdminToken string            `json:"admin_token"`
+	CA         string            `json:"ca"`
+	LogKey     string            `json:"log_key"` // public, in the form of golang.org/x/mod/sumdb/note
+	Deadline   cluster.Duration  `json:"deadline"`
+	Nodes      []Node            `json:"nodes"`
+}
+
+// A Node is one process of a Layout. The folder of Config is all that its host needs.
+type Node struct {
+	Name    string       `json:"name"`
+	Role    cluster.Role `json:"role"`
+	Host    string       `json:"host"`
+	Argv    []string     `json:"argv"`
+	Config  string       `json:"config"`
+	Data    string       `json:"data"`
+	URL     string       `json:"url,omitempty"`
+	Metrics string       `json:"metrics"`
+}
+
+// Load reads dir/cluster.json.
+func Load(dir string) (*Layout, error) {
+	var l Layout
+	if err := cluster.ReadJSON(filepath.Join(dir, "cluster.json"), &l); err != nil {
+		return nil, err
+	}
+	return &l, nil
+}
+
+// LoadAdmin reads the configuration with which the operator calls nodes.
+func LoadAdmin(dir string) (*cluster.Config, error) {
+	return cluster.LoadConfig(filepath.Join(dir, string(cluster.Admin), "node.json"))
+}
+
+// Check says what is wrong with a plan, if anything.
+func (p Plan) Check() error {
+	switch {
+	case p.Stores != 1 && p.Stores != 3 && p.Stores != 5:
+		return errors.New("a cluster has 1, 3 or 5 stores")
+	case p.Gateways < 1:
+		return errors.New("a cluster needs a gateway")
+	case p.Provers < 0 || p.Tenants < 0:
+		return errors.New("the numbers of provers and tenants can't be negative")
+	case p.Deadline <= 0:
+		return errors.New("the deadline must be positive")
+	case p.TargetLatency < 0:
+		return errors.New("the target latency must be positive")
+	case p.BasePort < 0 || p.BasePort+2*(p.Stores+p.Gateways+p.Provers) > 1<<16:
+		return errors.New("the ports don't fit above the base port")
+	}
+	remote := len(p.StoreHosts)+len(p.GatewayHosts)+len(p.ProverHosts) > 0
+	if remote && (len(p.StoreHosts) == 0 || len(p.GatewayHosts) == 0 || len(p.ProverHosts) == 0 && p.Provers > 0) {
+		return errors.New("give hosts for every role or for none: other hosts can't reach a node on loopback")
+	}
+	return nil
+}
+
+// Init writes a new cluster's keys, tokens and configurations to dir.
+func Init(dir string, p Plan) (*Layout, error) {
+	if err := p.Check(); err != nil {
+		return nil, err
+	}
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(filepath.Join(dir, "cluster.json")); err == nil {
+		return nil, fmt.Errorf("%s already holds a cluster", dir)
+	}
+	if logs, _ := filepath.Glob(filepath.Join(dir, "store-*", "data", "archive")); len(logs) > 0 {
+		return nil, fmt.Errorf("%s holds another cluster's archive", logs[0])
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	ca, err := pki.NewAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	configs, err := p.place()
+	if err != nil {
+		return nil, err
+	}
+
+	l := &Layout{Tenants: map[string]string{}, AdminToken: rand.Text(), CA: filepath.Join(dir, "ca.pem"), Deadline: cluster.Duration{Duration: p.Deadline}}
+	signingKey, logKey, err := note.GenerateKey(rand.Reader, "sliceproof/"+strings.ToLower(configs[0].Cluster))
+	if err != nil {
+		return nil, err
+	}
+	l.LogKey = logKey
+	hashes := map[string]string{}
+	for i := range p.Tenants {
+		tenant, token := fmt.Sprintf("insurer-%02d", i+1), rand.Text()
+		l.Tenants[tenant], hashes[tenant] = token, cluster.HashToken(token)
+	}
+	for _, c := range configs {
+		folder := filepath.Join(dir, c.Name)
+		switch c.Role {
+		case cluster.Gateway:
+			c.TargetLatency = cluster.Duration{Duration: cmp.Or(p.TargetLatency, DefaultTargetLatency)}
+			c.Tenants, c.AdminToken, c.LogSigningKey = hashes, cluster.HashToken(l.AdminToken), signingKey
+			l.Gateways = append(l.Gateways, c.URL)
+		case cluster.Store:
+			if err := durable.WriteFile(filepath.Join(folder, c.Data, cluster.FoundingMarker)); err != nil {
+				return nil, err
+			}
+		}
+		if err := writeNode(c, folder, ca); err != nil {
+			return nil, err
+		}
+		if c.Role != cluster.Admin {
+			l.Nodes = append(l.Nodes, nodeOf(c, folder, cmp.Or(p.Binary, self)))
+		}
+	}
+	// Last, since its presence says that the rest is there.
+	return l, cluster.WriteJSON(filepath.Join(dir, "cluster.json"), l)
+}
+
+// place gives every node its name and addresses, and tells it of its peers.
+func (p Plan) place() ([]*cluster.Config, error) {
+	ports := portDealer{base: p.BasePort, used: map[string]int{}}
+	var configs []*cluster.Config
+	add := func(role cluster.Role, count int, hosts []string) (peers []cluster.Peer) {
+		for i := range count {
+			host := "127.0.0.1"
+			if len(hosts) > 0 {
+				host = hosts[i%len(hosts)]
+			}
+			c := &cluster.Config{Name: fmt.Sprintf("%s-%d", role, i+1), Role: role, Data: "data"}
+			peer := cluster.Peer{Name: c.Name}
+			if role == cluster.Gateway {
+				public := ports.next(host)
+				c.URL, c.PublicListen = "https://"+public, bindAddr(public)
+				if isLoopback(host) {
+					c.URL = "http://" + public
+				}
+			}
+			c.Addr = ports.next(host)
+			peer.Addr, c.Listen = c.Addr, bindAddr(c.Addr)
+			if role != cluster.Gateway {
+				c.MetricsListen = bindAddr(ports.next(host))
+			}
+			configs, peers = append(configs, c), append(peers, peer)
+		}
+		return peers
+	}
+	gateways := add(cluster.Gateway, p.Gateways, p.GatewayHosts) // first, so that the base port is the API's
+	stores := add(cluster.Store, p.Stores, p.StoreHosts)
+	add(cluster.Prover, p.Provers, p.ProverHosts)
+	configs = append(configs, &cluster.Config{Name: string(cluster.Admin), Role: cluster.Admin})
+	identity := rand.Text()
+	for _, c := range configs {
+		c.Gateways, c.Deadline = gateways, cluster.Duration{Duration: p.Deadline}
+		if c.Role != cluster.Prover {
+			c.Cluster, c.Stores = identity, stores
+		}
+	}
+	return configs, ports.err
+}
+
+// writeNode gives a node a new certificate, and saves it and c in the node's folder.
+func writeNode(c *cluster.Config, folder string, ca *pki.Authority) error {
+	c.CA, c.Cert, c.Key = "ca.pem", "cert.pem", "key.pem"
+	generation := 0
+	for _, p := range c.Stores {
+		if p.Name == c.Name {
+			generation = p.Generation
+		}
+	}
+	if err := ca.Issue(folder, pki.Identity{Name: c.Name, Role: c.Role}, generation, hostOf(c.Addr)); err != nil {
+		return err
+	}
+	return cluster.WriteJSON(filepath.Join(folder, "node.json"), c)
+}
+
+func nodeOf(c *cluster.Config, folder, binary string) Node {
+	path := filepath.Join(folder, "node.json")
+	n := Node{
+		Name: c.Name, Role: c.Role, Host: hostOf(c.Addr), URL: c.URL, Metrics: c.URL + "/metrics",
+		Argv: []string{binary, "node", "--config", path}, Config: path, Data: filepath.Join(folder, "data"),
+	}
+	if _, port, err := net.SplitHostPort(c.MetricsListen); err == nil {
+		n.Metrics = "http://" + net.JoinHostPort(n.Host, port) + "/metrics"
+	}
+	return n
+}
+
+func hostOf(addr string) string {
+	host, _, _ := net.SplitHostPort(addr)
+	return host
+}
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// bindAddr is what a node binds to be reached at addr. A host may not know the
+// address by which others know it, so it binds all of its own.
+func bindAddr(addr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	if isLoopback(host) {
+		return addr
+	}
+	return net.JoinHostPort("0.0.0.0", port)
+}

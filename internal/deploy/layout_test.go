@@ -1,0 +1,61 @@
+package deploy
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func load(dir, name string) *cluster.Config {
+	return must(cluster.LoadConfig(filepath.Join(dir, name, "node.json")))
+}
+
+func TestInitOverManyHosts(t *testing.T) {
+	dir := t.TempDir()
+	plan := Plan{
+		Stores: 3, Gateways: 2, Provers: 3, Tenants: 2, Deadline: time.Minute, BasePort: 8440, Binary: "/usr/bin/sliceproof",
+		StoreHosts: []string{"10.0.0.1", "10.0.0.2", "s3"}, GatewayHosts: []string{"10.0.0.1", "g2"}, ProverHosts: []string{"g2", "p"},
+	}
+	l := must(Init(dir, plan))
+	var got []string
+	for _, n := range l.Nodes {
+		got = append(got, load(dir, n.Name).Addr)
+	}
+	const want = "[https://10.0.0.1:8440 https://g2:8440] [10.0.0.1:8441 g2:8441 10.0.0.1:8442 10.0.0.2:8440 s3:8440 g2:8442 p:8440 g2:8444]"
+	if got := fmt.Sprint(l.Gateways, got); got != want || l.Nodes[0].Argv[0] != plan.Binary {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+
+	// A node's folder works wherever it is put, and holds no secret but its own key.
+	moved := t.TempDir()
+	if err := os.CopyFS(filepath.Join(moved, "n"), os.DirFS(filepath.Join(dir, "gateway-2"))); err != nil {
+		t.Fatal(err)
+	}
+	if err := must(rpc.LoadCredentials(load(moved, "n"))).Certificate().VerifyHostname("g2"); err != nil {
+		t.Error(err)
+	}
+	for _, n := range l.Nodes {
+		if file := string(must(os.ReadFile(n.Config))); strings.Contains(file, l.AdminToken) || strings.Contains(file, l.Tenants["insurer-01"]) {
+			t.Errorf("%s is given a token", n.Name)
+		}
+	}
+	if must(rpc.LoadCredentials(load(dir, "prover-1"))).Certificate().VerifyHostname("g2") == nil {
+		t.Error("a prover could pass for the gateway on its host")
+	}
+	if _, err := Init(dir, plan); err == nil {
+		t.Error("a cluster was overwritten")
+	}
+}

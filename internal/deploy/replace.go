@@ -1,0 +1,110 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+)
+
+// Replace gives a store that is gone for good a new certificate and, unless host is
+// empty, a new address, and tells the other stores and the gateways. It returns the
+// node to start, and the names of the nodes that could not be told: their folders in
+// dir must be copied to their hosts before they next start.
+func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, untold []string, _ error) {
+	l, err := Load(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	i := slices.IndexFunc(l.Nodes, func(n Node) bool { return n.Name == name && n.Role == cluster.Store })
+	if i < 0 {
+		return nil, nil, fmt.Errorf("there is no store named %s", name)
+	}
+	admin, err := LoadAdmin(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	credentials, err := rpc.LoadCredentials(admin)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer credentials.Close()
+	peer := admin.Stores[slices.IndexFunc(admin.Stores, func(p cluster.Peer) bool { return p.Name == name })]
+	if callWithin(ctx, 3*time.Second, rpc.PingCall, credentials, peer, struct{}{}) == nil {
+		return nil, nil, fmt.Errorf("%s is running: stop it first", name)
+	}
+
+	folder, err := filepath.Abs(filepath.Join(dir, name))
+	if err != nil {
+		return nil, nil, err
+	}
+	c := &cluster.Config{
+		Name: name, Role: cluster.Store, Data: "data", Deadline: admin.Deadline, Gateways: admin.Gateways,
+		Cluster: admin.Cluster, Addr: moveAddr(peer.Addr, host, port),
+	}
+	_, portText, _ := net.SplitHostPort(c.Addr)
+	port, _ = strconv.Atoi(portText)
+	c.Listen, c.MetricsListen = bindAddr(c.Addr), bindAddr(moveAddr(c.Addr, "", port+1))
+	var old cluster.Config
+	if cluster.ReadJSON(filepath.Join(folder, "node.json"), &old) == nil && old.Addr == c.Addr {
+		c.Listen, c.MetricsListen = old.Listen, old.MetricsListen
+	}
+	peer.Addr, peer.Generation = c.Addr, peer.Generation+1
+	c.Stores = cluster.WithStore(admin.Stores, peer)
+	ca, err := pki.LoadAuthority(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The operator's copy of the folder still has the marker that Init left there.
+	if err := os.Remove(filepath.Join(folder, c.Data, cluster.FoundingMarker)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, nil, err
+	}
+	if err := errors.Join(cluster.SaveStore(admin.Path, peer), writeNode(c, folder, ca)); err != nil {
+		return nil, nil, err
+	}
+	l.Nodes[i] = nodeOf(c, folder, l.Nodes[i].Argv[0])
+	if err := cluster.WriteJSON(filepath.Join(dir, "cluster.json"), l); err != nil {
+		return nil, nil, err
+	}
+
+	for _, other := range slices.Concat(admin.Stores, admin.Gateways) {
+		if other.Name == name {
+			continue
+		}
+		if err := cluster.SaveStore(filepath.Join(dir, other.Name, "node.json"), peer); err != nil {
+			return nil, nil, err
+		}
+		if callWithin(ctx, 10*time.Second, rpc.ReplacedCall, credentials, other, peer) != nil {
+			untold = append(untold, other.Name)
+		}
+	}
+	return &l.Nodes[i], untold, nil
+}
+
+func callWithin[Request any](ctx context.Context, limit time.Duration, m rpc.Method[Request, struct{}], c *rpc.Credentials, to cluster.Peer, request Request) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_, err := m.Call(ctx, c, to, &request)
+	return err
+}
+
+// moveAddr changes an address's host and port, where they are given.
+func moveAddr(addr, host string, port int) string {
+	oldHost, portText, _ := net.SplitHostPort(addr)
+	if host == "" {
+		host = oldHost
+	}
+	if port != 0 {
+		portText = strconv.Itoa(port)
+	}
+	return net.JoinHostPort(host, portText)
+}

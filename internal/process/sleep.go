@@ -1,0 +1,18 @@
+// Package process deals with what belongs to the whole process: its timers, its memory and its limit
+// on open files. It imports nothing of the project.
+package process
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep reports whether d passed before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

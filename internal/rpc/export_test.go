@@ -1,0 +1,11 @@
+package rpc
+
+// The tests that lay out a cluster are in another package, since deploy imports this one.
+
+const MaxProverConns, MaxMetricsConns = maxProverConns, maxMetricsConns
+
+var (
+	StrangerLimit  = strangerLimit
+	ServeMetricsOn = serveMetrics
+	ClientTLS      = (*Credentials).clientTLS
+)

@@ -1,0 +1,111 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/process"
+)
+
+const (
+	maxProverConns   = 8   // from each, which needs one
+	maxProverStreams = 128 // on each connection to a node that provers call
+	maxMetricsConns  = 32
+)
+
+// strangerLimit bounds the connections to a node's port that have yet to show a certificate.
+// It lets a thousand provers arrive at once, if the process may open 8,000 files.
+func strangerLimit() int { return min(process.MaxFiles()/8, 4096) }
+
+// A listener keeps those who are not trusted from using up the process's files,
+// without which a store stops. When strangers, or one prover, have too many connections,
+// it closes their oldest. Refusing the newest would let them keep others out.
+type listener struct {
+	net.Listener
+	strangerLimit int
+
+	mu   sync.Mutex
+	held map[pki.Identity][]*conn // oldest first; strangers have the zero Identity
+}
+
+type conn struct {
+	net.Conn
+	l *listener
+
+	// Guarded by l.mu.
+	holder pki.Identity
+	closed bool
+}
+
+func limitStrangers(l net.Listener, limit int) *listener {
+	return &listener{Listener: l, strangerLimit: limit, held: map[pki.Identity][]*conn{}}
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	inner, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{Conn: inner, l: l}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c.list(l.strangerLimit)
+	return c, nil
+}
+
+// identify is an http.Server's ConnState. A connection becomes active after its handshake and before
+// any stream, so it is counted even if net/http refuses all of its requests by itself.
+func (c *Credentials) identify(secure net.Conn, state http.ConnState) {
+	if state != http.StateActive {
+		return
+	}
+	caller := pki.IdentityOf(new(secure.(*tls.Conn).ConnectionState()))
+	if c.role == cluster.Store && caller.Role == cluster.Prover {
+		caller.Name = "" // a store refuses every prover, so they all share one's allowance
+	}
+	secure.(*tls.Conn).NetConn().(*conn).heldBy(caller)
+}
+
+func (c *conn) heldBy(caller pki.Identity) {
+	c.l.mu.Lock()
+	defer c.l.mu.Unlock()
+	if c.holder == caller || c.closed {
+		return
+	}
+	c.unlist()
+	if c.holder = caller; caller.Role == cluster.Prover {
+		c.list(maxProverConns)
+	}
+}
+
+func (c *conn) Close() error {
+	c.l.mu.Lock()
+	defer c.l.mu.Unlock()
+	return c.close()
+}
+
+// The rest need the listener's lock.
+
+func (c *conn) list(limit int) {
+	if held := c.l.held[c.holder]; len(held) >= limit {
+		held[0].close()
+	}
+	c.l.held[c.holder] = append(c.l.held[c.holder], c)
+}
+
+func (c *conn) unlist() {
+	if i := slices.Index(c.l.held[c.holder], c); i >= 0 {
+		c.l.held[c.holder] = slices.Delete(c.l.held[c.holder], i, i+1)
+	}
+}
+
+func (c *conn) close() error {
+	c.closed = true
+	c.unlist()
+	return c.Conn.Close()
+}

@@ -1,0 +1,126 @@
+package rpc_test
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	xhttp2 "golang.org/x/net/http2"
+
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+)
+
+// A census counts the connections that a server has accepted and not closed.
+type census struct {
+	net.Listener
+	open atomic.Int64
+}
+
+type counted struct {
+	net.Conn
+	closing func()
+}
+
+func (l *census) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.open.Add(1)
+	return counted{c, sync.OnceFunc(func() { l.open.Add(-1) })}, nil
+}
+
+func (c counted) Close() error {
+	c.closing()
+	return c.Conn.Close()
+}
+
+// loiter opens connections that say nothing.
+func loiter(t *testing.T, addr string, n int) {
+	for range n {
+		c := must(net.Dial("tcp", addr))
+		t.Cleanup(func() { c.Close() })
+	}
+}
+
+func TestNobodyCanUseUpANodesFiles(t *testing.T) {
+	dir := t.TempDir()
+	must(deploy.Init(dir, deploy.Plan{Stores: 1, Gateways: 1, Provers: 1, Deadline: time.Minute}))
+	server := load(dir, "store-1")
+	l := &census{Listener: must(net.Listen("tcp", server.Listen))}
+	var from sync.Map // a caller's name to its address
+	go must(rpc.LoadCredentials(server)).Serve(t.Context(), l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		from.Store(rpc.Caller(r).Name, r.RemoteAddr)
+	}))
+	call := func(c *rpc.Credentials, name string) any {
+		must(c.Client(server.Self()).Get("https://" + server.Addr)).Body.Close()
+		addr, _ := from.Load(name)
+		return addr
+	}
+	gateway := must(rpc.LoadCredentials(load(dir, "gateway-1")))
+	before := call(gateway, "gateway-1")
+
+	for range 5 * rpc.MaxProverConns {
+		call(must(rpc.LoadCredentials(load(dir, "prover-1"))), "prover-1")
+	}
+	if n := l.open.Load() - 1; n > rpc.MaxProverConns {
+		t.Errorf("a prover holds %d connections", n)
+	}
+
+	loiter(t, server.Addr, rpc.StrangerLimit()+100)
+	call(must(rpc.LoadCredentials(load(dir, "admin"))), "admin") // a newcomer still gets in
+	if n := l.open.Load() - 2 - rpc.MaxProverConns; n > int64(rpc.StrangerLimit()) {
+		t.Errorf("strangers hold %d connections", n)
+	}
+	if call(gateway, "gateway-1") != before {
+		t.Error("a gateway's connection was closed")
+	}
+}
+
+func TestNobodyCanUseUpANodesFilesByItsMetrics(t *testing.T) {
+	l := &census{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go rpc.ServeMetricsOn(ctx, l, prometheus.NewRegistry())
+	loiter(t, l.Addr().String(), 5*rpc.MaxMetricsConns)
+	must(http.Get("http://" + l.Addr().String() + "/metrics")).Body.Close()
+	if n := l.open.Load(); n > rpc.MaxMetricsConns {
+		t.Errorf("strangers hold %d connections", n)
+	}
+}
+
+// net/http answers some malformed requests by itself, so a connection can hold streams and never reach a handler.
+func TestProversAreCountedThoughNoCallReachesAHandler(t *testing.T) {
+	dir := t.TempDir()
+	must(deploy.Init(dir, deploy.Plan{Stores: 1, Gateways: 1, Provers: 3, Deadline: time.Minute}))
+	for name, most := range map[string]int64{"store-1": rpc.MaxProverConns, "gateway-1": 3 * rpc.MaxProverConns} {
+		server := load(dir, name)
+		l := &census{Listener: must(net.Listen("tcp", server.Listen))}
+		go must(rpc.LoadCredentials(server)).Serve(t.Context(), l, http.NotFoundHandler())
+		for i := range 12 * rpc.MaxProverConns {
+			prover := must(rpc.LoadCredentials(load(dir, fmt.Sprint("prover-", 1+i%3))))
+			secure := rpc.ClientTLS(prover, server.Self())
+			secure.NextProtos = []string{"h2"}
+			c := must(tls.Dial("tcp", server.Addr, secure))
+			defer c.Close()
+			must(io.WriteString(c, xhttp2.ClientPreface))
+			framer := xhttp2.NewFramer(c, c)
+			framer.WriteSettings()
+			framer.WritePing(false, [8]byte{})
+			for must(framer.ReadFrame()).Header().Type != xhttp2.FramePing {
+			}
+		}
+		if n := l.open.Load(); n > most {
+			t.Errorf("provers hold %d connections to %s", n, name)
+		}
+	}
+}
