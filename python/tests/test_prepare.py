@@ -167,7 +167,7 @@ class PrepareTest(unittest.TestCase):
         self.accurate(model, {"x": normal(200, 2) + np.float32([1990, 0])})
 
     def test_a_function_is_given_room_beyond_its_domain(self):
-        text = "(float[N, 3] x) => (float[N, 3] y) { a = MatMul(x, w) b = Sqrt(a) y = Mul(b, x) }"
+        text = "(float[N, 3] x) => (float[N, 3] y) { a = MatMul(x, w) b = Sqrt(a) y = MatMul(b, w) }"
         self.accurate(self.model(text, w=np.abs(normal(3, 3))), {"x": np.abs(normal(200, 3))})
 
     def test_fused_attention(self):
