@@ -69,6 +69,8 @@ func bindColumn(column logup.Column, bindings []binding) []field.Ext {
 		words = bindLines(column, outer, b, inner)
 	case inner == 1 && b.size == 1 && b.length >= field.Lanes:
 		words = bindDots(column, outer, b)
+	case inner == 1 && b.size == 1:
+		words = bindShort(column, outer, b)
 	default:
 		words = bindBlocks(column, outer, b, inner)
 	}
@@ -121,6 +123,31 @@ func bindDots(column logup.Column, outer int, b binding) []field.Ext {
 			for i := range n {
 				words[lo+i] = field.DotBase(weights, values[i*b.length:][:padded])
 			}
+		}
+	})
+	return words
+}
+
+// bindShort is for an innermost axis that is shorter than a vector, as a small batch's rows are. It turns that axis
+// into lines, and adds them up.
+func bindShort(column logup.Column, outer int, b binding) []field.Ext {
+	const width = 256
+	weights, words := b.row(), make([]field.Ext, outer)
+	parallel.Ranges(outer, valuesPerTask/b.length, func(lo, hi int) {
+		values, lines := make([]field.Elem, b.length*width), slices.Collect(slices.Chunk(make([]field.Elem, b.length*width), width))
+		sum, unpacked := make(field.Vec, width/field.Lanes), make([]field.Ext, width)
+		for ; lo < hi; lo += width {
+			n := min(width, hi-lo)
+			column(values[:n*b.length], lo*b.length)
+			for k, line := range lines {
+				for i := range line[:n] {
+					line[i] = values[i*b.length+k]
+				}
+			}
+			clear(sum)
+			field.Combine(sum[:field.Packs(n)], lines, 0, weights)
+			field.Unpack(unpacked, sum)
+			copy(words[lo:], unpacked[:n])
 		}
 	})
 	return words
