@@ -77,7 +77,8 @@ var Bugs = []Bug{{
 		{builtin + "state/view.go", "\t\tif limit <= 0 {", "if key[8]%32 == 0 { return nil }\nif limit <= 0 {"},
 	},
 }, {
-	Name: "horizon-ignored", Breaks: history.OneOutcome, Run: "--faults=none --duration=45s --switch-every=0",
+	// Both outcomes have the same bytes, so it is fsck that finds the second.
+	Name: "horizon-ignored", Breaks: history.Recovery, Run: "--faults=none --duration=45s --switch-every=0",
 	Story: "A command that was held up until the horizon had passed its requests is applied, and accepts them again.",
 	Edits: []Edit{
 		{builtin + "state/commands.go", "const window = 32", "const window = 0"},
@@ -177,12 +178,12 @@ var Bugs = []Bug{{
 	Story: "A scheduler dates results by a clock that nobody else agrees with, so a period's audit misses them.",
 	Edits: []Edit{{"internal/wallclock/clock.go", "\town, offsets := c.offsets()\n", "\town, offsets := c.offsets()\nreturn own, nil\n"}},
 }, {
-	Name: "groups-never-grow", Breaks: history.Busy, Run: "--faults=slow-all-disks --rate=100",
-	Story: "A gateway sends each request by itself, however slow the stores are, and a store takes one at a time.",
+	// The stores were once like this.
+	Name: "reads-wait-for-disks", Breaks: history.Busy, Run: "--faults=slow-all-disks --rate=100",
+	Story: "Each read is a write, and each write has an fsync of its own.",
 	Edits: []Edit{
-		{"internal/store/coalesce/coalesce.go", "g.inFlight < maxInFlight && ", ""},
-		{"internal/store/coalesce/coalesce.go", "len(f.in) == 1 && now.Sub(g.lastSent) > groupAge {", "true {"},
-		{builtin + "server/accept.go", "= 16 << 20, 2 << 20", "= 16 << 20, 16 << 20"},
+		{builtin + "replica/replica.go", "{ return r.node.Sync(ctx) }", "{ _, err := r.Propose(ctx, state.Command{Batch: &state.Batch{}}); return err }"},
+		{builtin + "consensus/storage.go", "\t\tif m.GetTerm() != 0 {\n", "for range m.Entries { n.config.DB.LogData(nil, pebble.Sync) }\nif m.GetTerm() != 0 {\n"},
 	},
 }, {
 	Name: "four-versions", Breaks: history.Busy, Run: "--faults=none --on-time --light --models=40 --layers=2 --width=16 --rate=35 --duration=100s --wave=0",
