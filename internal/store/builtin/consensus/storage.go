@@ -124,9 +124,10 @@ func (n *Node[R]) apply(m *pb.Message) error {
 	return nil
 }
 
-// The log keeps some of what has been applied, for followers that lag. What is on disk serves only after a
-// restart. It is kept small, so that most entries are deleted before Pebble has written them to a table.
-const keptEntries, bytesInMemory, bytesOnDisk = 1000, 96 << 20, 4 << 20
+// The log keeps some of what has been applied, for followers that lag. What is in memory must outlast the
+// making of a copy of the state, or a store would be behind again as soon as it had one. What is on disk serves only
+// after a restart. It is kept small, so that most entries are deleted before Pebble has written them to a table.
+const keptEntries, bytesInMemory, bytesOnDisk = 1500, 384 << 20, 4 << 20
 
 // A retention tracks the applied entries that the log still has.
 type retention struct {

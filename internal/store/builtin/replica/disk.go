@@ -39,6 +39,7 @@ type Disk struct {
 	self, count int
 	name        string
 	incarnation uint64 // the ID of the one in which the log must be, to count
+	unusable    bool   // as Position last found, or since the log was left in an older incarnation
 	memTable    uint64
 	log         *slog.Logger
 }
@@ -92,6 +93,7 @@ func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
 		last, term = c.log.Last(), c.log.Vote.Term
 		return nil
 	})
+	d.unusable = errors.Is(err, ErrNoLog)
 	return last, term, err
 }
 
@@ -115,7 +117,7 @@ func (d *Disk) inspect(f func(*contents) error) error {
 }
 
 // Enter moves the replica into an incarnation. It has no log there, unless Carry was called first.
-func (d *Disk) Enter(incarnation uint64) { d.incarnation = incarnation }
+func (d *Disk) Enter(incarnation uint64) { d.incarnation, d.unusable = incarnation, true }
 
 // Carry makes the log count in an incarnation that is about to begin, as well as in the present one.
 // So the store's record of its incarnation alone decides when it has moved.

@@ -54,6 +54,7 @@ func (d *Disk) Start(term uint64, dial func(context.Context, int) (net.Conn, err
 	if err := r.startNode(term, dial); err != nil {
 		return nil, errors.Join(err, r.db.Close(), r.watermark.Close())
 	}
+	d.unusable = false
 	context.AfterFunc(r.life, func() { r.node.Halt(context.Cause(r.life)) })
 	return r, nil
 }

@@ -82,7 +82,7 @@ func (d *Disk) Install(s *Seed) error {
 		return err
 	}
 	old := d.dir + ".old"
-	if _, _, err := d.Position(); errors.Is(err, ErrNoLog) {
+	if d.unusable || exists(filepath.Join(d.dir, damageFile)) {
 		old = filepath.Join(filepath.Dir(d.dir), damagedFolder)
 	}
 	if exists(d.dir) {
@@ -93,5 +93,6 @@ func (d *Disk) Install(s *Seed) error {
 	if err := errors.Join(os.Rename(s.dir, d.dir), durable.SyncDir(filepath.Dir(d.dir))); err != nil {
 		return err
 	}
+	d.unusable = false
 	return os.RemoveAll(d.dir + ".old")
 }

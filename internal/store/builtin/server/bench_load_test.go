@@ -119,6 +119,7 @@ func BenchmarkLoad(b *testing.B) {
 			d.start(leader)
 			d.awaitRedundant()
 			b.ReportMetric(time.Since(start).Seconds(), "s-to-redundant")
+			b.ReportMetric(max(0, d.metric(leader, `sliceproof_store_recoveries_total{how="caught-up"}`)), "further-copies")
 			start = time.Now()
 			b.ReportMetric(float64(len(d.listing())), "listed")
 			b.ReportMetric(time.Since(start).Seconds(), "s-to-list")

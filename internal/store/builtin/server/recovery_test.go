@@ -170,7 +170,7 @@ func TestACopyThatWasLostDoesNotCount(t *testing.T) {
 	}
 }
 
-// The log keeps 1,000 entries for a follower that lags. Beyond that the follower copies the state.
+// The log keeps 1,500 entries for a follower that lags. Beyond that the follower copies the state.
 func TestAStoreThatWasCutOffForLong(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3).wire().begin()
