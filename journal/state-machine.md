@@ -31,19 +31,28 @@ notice flipped bits we had to put a guard under its database and hook its logger
 fifth of a store's time went on reading the same filters again. After that, a request's entry held its header, and a commit read each record to take its hash from the
 sum: 30 µs a result. Entries are now small, and carry that hash.
 
-**Figures.** Five stores on one machine of 32 cores that others were using, with requests of 1,000 codes. Both designs ran at the same moment.
+**A store that never caught up.** At first the leader kept 96 MiB of its log, five seconds' worth at 15,000 requests a second. A store that rejoined under that load
+was redundant only after 42 s, when the load had ended: its copy of the state takes six seconds. With 384 MiB, and no second reading of the old state, it took 13 s.
+
+**Figures.** Five stores on one machine of 32 cores that others were using, with requests of 1,000 codes. At 35 and 400 a second both designs ran at the same moment.
+At 15,000 they ran once each, etcd on a file system in memory and the new design on the disk, before its log was made longer.
 
 | | etcd | Now |
 |---|---|---|
 | 35 a second: core-ms a result, all five; accept p99; peak memory of a store | 4.9; 209 ms; 195 MiB | 4.2; 209 ms; 96 MiB |
 | 400 a second | 0.79; 207 ms; 359 MiB | 0.98; 210 ms; 419 MiB |
+| 15,000 a second, none refused | 0.21; 255 ms; 1,732 MiB | 0.40; 1,292 ms; 1,062 MiB |
+| The same with the leader killed, in memory: p99; peak; time to redundant; a listing of 777,000 | | 922 ms; 1,550 MiB; 13 s; 7.4 s |
+| Ten million results, in memory: a restarted store answers; is redundant; 256 old results are read | | 2.1 s; 14 s; 7.5 ms |
 | Longest gap in acceptance, in ten kills and ten pauses of the leader | | 1.4 s, 1.5 s |
 | Modules in `go.mod`; the binary | 87; 55 MB | 54; 42 MB |
 | Lines in `internal/store`, without tests | 9,211 | 9,078 |
 
-Most of an accept's time is the gateway's wait for a group. The lines hardly fell: what went in bundles, views, the guard and the shortcuts came back as
+Most of an accept's time is the gateway's wait for a group. At 15,000 a second the new design costs twice the processor, since every store looks each request up in Pebble
+and compacts its input, and it has a longer tail. We kept the simple code. The lines hardly fell: what went in bundles, views, the guard and the shortcuts came back as
 the loop, the log and the transport.
 
 **The checker** ran unchanged but for its planted bugs: 756 faults on three and five stores on virtual machines, 156 of them flipped bits, and no promise broken.
-Two planted bugs could not be planted as they were. The race with etcd's watch has no counterpart, and gave way to a command that ignores the horizon. Pebble's checksums
-can't be switched off, so unread checksums are now planted in the archive.
+Three planted bugs could not be planted as they were. The race with etcd's watch has no counterpart, and gave way to a command that ignores the horizon. Pebble's checksums
+can't be switched off, so unread checksums are now planted in the archive. The checker finds both of those by `fsck`. Groups that never grow no longer break a promise, since
+the surplus is answered busy, so reads that wait for disks took their place. All 17 of the store's bugs were then caught.
