@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm demo test check check-importer check-large check-damage check-worlds check-bugs thorough fuzz mutate chromium lint clean
+.PHONY: build wasm wheel release demo test check check-importer check-large check-damage check-worlds check-bugs thorough fuzz mutate chromium lint clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -14,6 +14,26 @@ wasm:
 	install -m 644 "$$(go env GOROOT)/lib/wasm/wasm_exec.js" bin/
 	gzip -nf bin/verifier.wasm
 	mv bin/verifier.wasm.gz bin/wasm_exec.js web/verify/
+
+# The Python package, with the program inside, for the platform that GOOS and GOARCH name.
+wheel: wasm .cache/hatchling/installed
+	cd python && ../.cache/hatchling/bin/hatchling build -t wheel -d ../dist
+
+.cache/hatchling/installed: requirements-test.txt
+	python3 -m venv $(@D)
+	$(@D)/bin/pip install --quiet --disable-pip-version-check -c requirements-test.txt hatchling
+	touch $@
+
+# Wheels, archives and their checksums. The same source and Go give the same bytes.
+release:
+	rm -rf dist
+	set -e; for os in linux darwin; do for arch in amd64 arm64; do \
+		GOOS=$$os GOARCH=$$arch $(MAKE) wheel; \
+		GOOS=$$os GOARCH=$$arch go build -trimpath -buildvcs=false -ldflags=-s -o bin/release/sliceproof ./cmd/sliceproof; \
+		tar -c --mtime=@0 --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX LICENSE README.md -C bin/release sliceproof | \
+			gzip -n > dist/sliceproof-$(VERSION)-$$os-$$arch.tar.gz; done; done
+	cd dist && sha256sum sliceproof-* > SHA256SUMS
+VERSION = $(shell sed -n 's/^version = "\(.*\)"/\1/p' python/pyproject.toml)
 
 demo: build
 	@examples/demo.sh
@@ -87,4 +107,4 @@ lint:
 	GOEXPERIMENT= GOOS=js GOARCH=wasm go vet ./web/wasm
 
 clean:
-	rm -rf bin .venv .cache web/verify/verifier.wasm.gz web/verify/wasm_exec.js
+	rm -rf bin dist .venv .cache web/verify/verifier.wasm.gz web/verify/wasm_exec.js

@@ -74,6 +74,8 @@ func decode(file []byte) (r *Receipt, card []byte, _ error) {
 	return r, card, nil
 }
 
+const commitmentAdvice = "two commitments are equal only for the same model, the same --slices and --exact, and the same release"
+
 // parse inverts Bytes. It looks into the card only if that is the one committed to.
 func parse(file []byte, model Digest, parseCard func([]byte) (*Card, error)) (*Receipt, error) {
 	r, card, err := decode(file)
@@ -85,7 +87,7 @@ func parse(file []byte, model Digest, parseCard func([]byte) (*Card, error)) (*R
 	}
 
 	if got := Digest(sha256.Sum256(card)); got != model {
-		return nil, fmt.Errorf("%w: its model is %v, not %v", ErrMismatch, got, model)
+		return nil, fmt.Errorf("%w: its model is %v, not %v (%s)", ErrMismatch, got, model, commitmentAdvice)
 	}
 	if r.Card, err = parseCard(card); err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ const builtin = "internal/store/builtin"
 var layers = []string{
 	"cmd",
 	"internal/load", "internal/rig", "internal/submit", "internal/audit", "internal/access",
-	"internal/receiptdir",
+	"internal/receiptdir", "internal/csvinput",
 	"client",
 	"internal/gateway", "internal/api",
 	"internal/prover", "internal/scheduler", "internal/proverapi",

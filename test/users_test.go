@@ -43,6 +43,7 @@ func TestUsers(t *testing.T) {
 	t.Run("AuditTheArchive", u.auditArchive)
 	t.Run("TransparencyLog", u.transparencyLog)
 	t.Run("VerifierPage", u.verifierPage)
+	t.Run("SubmitATable", u.submitTable)
 	t.Run("PythonClient", u.pythonClient)
 	t.Run("Tokens", u.tokens)
 	t.Run("OperatorPageAndANewProver", u.operatorPage)
@@ -139,6 +140,19 @@ func (u *users) verifierPage(t *testing.T) {
 	page.screenshot("rejected")
 }
 
+func (u *users) submitTable(t *testing.T) {
+	const values = 43
+	u.write(t, "claims.csv", []byte("id"+strings.Repeat(",x", values)+"\nfrom-a-table"+strings.Repeat(",0.25", values)+"\n"))
+	u.run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table --model", u.v2)
+	u.run(t, 0, nil, "extract table from-a-table --out table.receipt")
+	row := `{"name": "claim", "shape": [1, 43], "datatype": "FP32", "data": [0.25` + strings.Repeat(",0.25", values-1) + `]}`
+	u.write(t, "row.json", []byte(`{"inputs": [`+row+`]}`))
+	var salted json.RawMessage
+	u.run(t, 0, &salted, "salt from-a-table --tenant insurer-02 --request row.json")
+	u.write(t, "salted.json", salted)
+	u.run(t, 0, nil, "verify table.receipt --request salted.json --model", u.v2)
+}
+
 func (u *users) pythonClient(t *testing.T) {
 	python := os.Getenv("SLICEPROOF_PYTHON")
 	if python == "" {
@@ -149,6 +163,7 @@ func (u *users) pythonClient(t *testing.T) {
 		{"-m", "mypy", "--strict", filepath.Join(source, "src")},
 		{"-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation", "--target", "site", source},
 		{filepath.Join(source, "tests/test_client.py"), "cluster", "v2.onnx", u.v2.String(), u.v1.String()},
+		{filepath.Join(source, "tests/test_models.py"), "cluster", "v2.onnx", u.v2.String()},
 		{filepath.Join(source, "tests/test_prepare.py")},
 	} {
 		cmd := exec.CommandContext(t.Context(), python, args...)

@@ -22,7 +22,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Audit auditCmd `cmd:"" help:"Verify a folder of receipts, or every result in the archive, and report by model version."`
+		Audit auditCmd `cmd:"" group:"checking" help:"Verify a folder of receipts, or every result in the archive, and report by model version."`
 	}{})
 }
 

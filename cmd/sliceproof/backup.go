@@ -15,9 +15,9 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Backup backupCmd `cmd:"" help:"Write or update a backup of the stores, while they run."`
+		Backup backupCmd `cmd:"" group:"operators" help:"Write or update a backup of the stores, while they run."`
 	}{}, &struct {
-		Restore restoreCmd `cmd:"" help:"With the nodes stopped, restore the stores on this host from a backup."`
+		Restore restoreCmd `cmd:"" group:"operators" help:"With the nodes stopped, restore the stores on this host from a backup."`
 	}{})
 }
 

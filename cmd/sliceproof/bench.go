@@ -26,7 +26,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Bench benchCmd `cmd:"" help:"Start a cluster on this machine, load it, and report the cost of a verified result."`
+		Bench benchCmd `cmd:"" group:"measuring" help:"Start a cluster on this machine, load it, and report the cost of a verified result."`
 	}{})
 }
 

@@ -22,7 +22,7 @@ func init() {
 
 // modelFile is the arguments that name a version of a model.
 type modelFile struct {
-	File   string `arg:"" help:"A quantized ONNX model."`
+	File   string `arg:"" help:"An ONNX model: trees, or a quantized network."`
 	Slices int    `default:"64" placeholder:"N" help:"How many slices its finest cut has, if the model can be cut so finely (default: 64)."`
 	Exact  bool   `help:"Only that cut, and no coarser ones."`
 }

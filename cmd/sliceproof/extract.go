@@ -12,7 +12,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Extract extractCmd `cmd:"" help:"Write one receipt of a folder that submit made as a file of its own."`
+		Extract extractCmd `cmd:"" group:"tenants" help:"Write one receipt of a folder that submit made as a file of its own."`
 	}{})
 }
 

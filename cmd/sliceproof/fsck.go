@@ -15,7 +15,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Fsck fsckCmd `cmd:"" help:"Check stores' data from end to end. Changes nothing."`
+		Fsck fsckCmd `cmd:"" group:"operators" help:"Check stores' data from end to end. Changes nothing."`
 	}{})
 }
 

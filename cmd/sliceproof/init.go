@@ -10,7 +10,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Init initCmd `cmd:"" help:"Write a new cluster's keys, tokens and configurations. Starts nothing."`
+		Init initCmd `cmd:"" group:"operators" help:"Write a new cluster's keys, tokens and configurations. Starts nothing."`
 	}{})
 }
 

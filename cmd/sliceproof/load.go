@@ -16,7 +16,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Load loadCmd `cmd:"" help:"Offer traffic to a running cluster, and check every receipt and score."`
+		Load loadCmd `cmd:"" group:"measuring" help:"Offer traffic to a running cluster, and check every receipt and score."`
 	}{})
 }
 

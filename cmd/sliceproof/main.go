@@ -1,5 +1,5 @@
-// Command sliceproof proves, serves and verifies the results of quantized
-// neural networks.
+// Command sliceproof proves, serves and verifies the results of machine-learning
+// models.
 //
 // This package is flags and wiring, and may import any other. Each command lives
 // in the file named for it, adds itself to commands or modelCommands, and has
@@ -25,6 +25,15 @@ import (
 // Each entry points to a struct with one field, tagged as a kong command.
 var commands, modelCommands kong.Plugins
 
+// groups sorts the commands in the help by who uses them.
+var groups = []kong.Group{
+	{Key: "models", Title: "For whoever has a model:", Description: "sliceproof prove fraud.onnx --tenant acme --requests claims.csv --out proved"},
+	{Key: "tenants", Title: "For tenants:", Description: "sliceproof submit claims.csv --name fraud --model COMMITMENT --tenant acme --out receipts"},
+	{Key: "checking", Title: "For anyone with a receipt:", Description: "sliceproof verify claim.receipt --model COMMITMENT"},
+	{Key: "operators", Title: "For operators:", Description: "sliceproof up --dir cluster"},
+	{Key: "measuring", Title: "For measuring:", Description: "sliceproof bench --model large --rate 400"},
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal kills a command that is slow to stop.
@@ -46,7 +55,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) (code int
 	var cli struct {
 		JSON bool `help:"Write one JSON object to standard output."`
 		kong.Plugins
-		Model struct{ kong.Plugins } `cmd:"" help:"Commit to, publish and activate models."`
+		Model struct{ kong.Plugins } `cmd:"" group:"models" help:"Commit to, publish and activate models."`
 	}
 	cli.Plugins, cli.Model.Plugins = commands, modelCommands
 
@@ -61,7 +70,8 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) (code int
 	}
 	parser := kong.Must(&cli,
 		kong.Name("sliceproof"),
-		kong.Description("Runs a quantized neural network and proves the result."),
+		kong.Description("Runs a model on your input, and proves the result."),
+		kong.ExplicitGroups(groups),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Writers(helpTo, stderr),
 		kong.Exit(func(int) { helped = true }),

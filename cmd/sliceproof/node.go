@@ -19,7 +19,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Node nodeCmd `cmd:"" help:"Run one node until interrupted. cluster.json has each node's command."`
+		Node nodeCmd `cmd:"" group:"operators" help:"Run one node until interrupted. cluster.json has each node's command."`
 	}{})
 }
 

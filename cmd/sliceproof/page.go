@@ -11,7 +11,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Page pageCmd `cmd:"" help:"Write the page that verifies a receipt in a browser. It is one file, and needs no server."`
+		Page pageCmd `cmd:"" group:"checking" help:"Write the page that verifies a receipt in a browser. It is one file, and needs no server."`
 	}{})
 }
 

@@ -9,12 +9,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/csvinput"
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -22,14 +24,14 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Prove proveCmd `cmd:"" help:"Prove requests on this machine, with no cluster."`
+		Prove proveCmd `cmd:"" group:"models" help:"Prove requests on this machine, with no cluster."`
 	}{})
 }
 
 type proveCmd struct {
 	modelFile
 	Tenant   string `required:"" help:"Whose requests they are."`
-	Requests string `required:"" placeholder:"R.jsonl" help:"The requests, one a line. One without an ID gets its receipt's number."`
+	Requests string `required:"" placeholder:"R.jsonl" help:"The requests, one a line, or a .csv file. One without an ID gets its receipt's number."`
 	Out      string `required:"" placeholder:"DIR" help:"Where each <line number from 0>.receipt goes."`
 	Batch    int    `placeholder:"N" help:"Prove at most so many requests together. Smaller batches take less memory, and more time a request."`
 }
@@ -122,8 +124,14 @@ func readRequests(path string, card *receipt.Card) ([]requestLine, error) {
 		return nil, err
 	}
 	defer file.Close()
+	var requests io.Reader = file
+	if csvinput.Named(path) {
+		rows := csvinput.Requests(file, card.Inputs)
+		defer rows.Close()
+		requests = rows
+	}
 	var lines []requestLine
-	scanner := bufio.NewScanner(file)
+	scanner := bufio.NewScanner(requests)
 	scanner.Buffer(nil, maxRequestFile)
 	for number := 0; scanner.Scan(); number++ {
 		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
@@ -141,7 +149,11 @@ func readRequests(path string, card *receipt.Card) ([]requestLine, error) {
 			claim, err = card.Quantize(request)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", path, number+1, err) // as editors count
+			line := number + 1 // as editors count
+			if csvinput.Named(path) {
+				line++ // for the header
+			}
+			return nil, fmt.Errorf("%s:%d: %w", path, line, err)
 		}
 		lines = append(lines, requestLine{number, cmp.Or(request.ID, strconv.Itoa(number)), claim})
 	}

@@ -15,7 +15,7 @@ func init() {
 		Prover struct {
 			Add    addProverCmd    `cmd:"" help:"Lay out one more prover, and print its command. Nothing needs a restart."`
 			Revoke revokeProverCmd `cmd:"" help:"Revoke a prover's certificate, so that it gets no more work, claims or models."`
-		} `cmd:"" help:"Add and revoke provers."`
+		} `cmd:"" group:"operators" help:"Add and revoke provers."`
 	}{})
 }
 

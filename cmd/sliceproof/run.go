@@ -15,8 +15,8 @@ func init() {
 }
 
 type runCmd struct {
-	File     string `arg:"" help:"A quantized ONNX model."`
-	Requests string `required:"" placeholder:"R.jsonl" help:"A request file, or many, one a line."`
+	File     string `arg:"" help:"An ONNX model."`
+	Requests string `required:"" placeholder:"R.jsonl" help:"A request file, or many, one a line, or a .csv file."`
 }
 
 // An unprovedResult has the fields of a receipt's result that don't depend on a proof.

@@ -13,7 +13,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Salt saltCmd `cmd:"" help:"Show the salt that submit gave a request, so that its receipt can be tied to the claim."`
+		Salt saltCmd `cmd:"" group:"tenants" help:"Show the salt that submit gave a request, so that its receipt can be tied to the claim."`
 	}{})
 }
 

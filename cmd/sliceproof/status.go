@@ -13,7 +13,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Status statusCmd `cmd:"" help:"Show how a cluster is. Exits 0 if any gateway answers, ready or not."`
+		Status statusCmd `cmd:"" group:"operators" help:"Show how a cluster is. Exits 0 if any gateway answers, ready or not."`
 	}{})
 }
 

@@ -17,7 +17,7 @@ func init() {
 		Store struct {
 			Replace replaceCmd `cmd:"" help:"Replace a store that is gone for good."`
 			GoOn    goOnCmd    `cmd:"" help:"Restart a waiting cluster without the stores that it waits for. May lose data."`
-		} `cmd:"" help:"Deal with stores that won't come back."`
+		} `cmd:"" group:"operators" help:"Deal with stores that won't come back."`
 	}{})
 }
 

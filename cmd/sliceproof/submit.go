@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/csvinput"
 	"github.com/sliceproof/sliceproof/internal/receiptdir"
 	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -19,12 +21,12 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Submit submitCmd `cmd:"" help:"Score one request or a file of them, and verify every receipt. Run it again to resume."`
+		Submit submitCmd `cmd:"" group:"tenants" help:"Score one request or a file of them, and verify every receipt. Run it again to resume."`
 	}{})
 }
 
 type submitCmd struct {
-	File  string   `arg:"" help:"A request file, or many, one a line. Standard input is -."`
+	File  string   `arg:"" help:"A request file, or many, one a line, or a .csv file. Standard input is -."`
 	Name  string   `help:"The model's name, for requests and commitments that give none."`
 	Model []string `required:"" placeholder:"[NAME=]COMMITMENT" help:"The versions whose results are acceptable."`
 
@@ -69,10 +71,20 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 	if config.SaltKey, err = openSaltKey(con, keyFile); err != nil {
 		return err
 	}
+	var requests io.Reader = input
+	if csvinput.Named(c.File) {
+		inputs, err := c.modelInputs(ctx, config)
+		if err != nil {
+			return err
+		}
+		rows := csvinput.Requests(input, inputs)
+		defer rows.Close()
+		requests = rows
+	}
 
 	bar := con.bar("verified")
 	summary, err := submit.Job{
-		Config: config, Input: input, Model: c.Name, Out: c.Out, Results: c.Results, NoReceipts: c.NoReceipts,
+		Config: config, Input: requests, Model: c.Name, Out: c.Out, Results: c.Results, NoReceipts: c.NoReceipts,
 		AcceptNewLog: c.AcceptNewLog,
 		Progress:     bar.Set, Waiting: func() { con.note("waiting for another run to finish with %s", c.Out) },
 	}.Run(ctx)
@@ -89,6 +101,23 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 		con.note("note: without --log-key, the results were not checked against the network's log")
 	}
 	return reportSubmission(con, summary)
+}
+
+// modelInputs fetches the inputs of the first version that is pinned for --name.
+func (c *submitCmd) modelInputs(ctx context.Context, config client.Config) ([]receipt.Port, error) {
+	if len(config.Pinned[c.Name]) == 0 {
+		return nil, usageError(errors.New("a CSV file needs --name, and a commitment for that name"))
+	}
+	network, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	defer network.Close()
+	card, err := network.Card(ctx, config.Pinned[c.Name][0])
+	if err != nil {
+		return nil, clientError(err)
+	}
+	return card.Inputs, nil
 }
 
 func reportSubmission(con *console, s submit.Summary) error {

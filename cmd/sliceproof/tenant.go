@@ -16,7 +16,7 @@ func init() {
 		Tenant struct {
 			Add    addTenantCmd    `cmd:"" help:"Give a tenant a token, and print it. Nothing needs a restart."`
 			Revoke revokeTenantCmd `cmd:"" help:"Revoke a tenant's token. Its results stay, and a new token reaches them."`
-		} `cmd:"" help:"Add and revoke tenants' tokens."`
+		} `cmd:"" group:"operators" help:"Add and revoke tenants' tokens."`
 	}{})
 }
 

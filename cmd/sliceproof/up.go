@@ -21,7 +21,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Up upCmd `cmd:"" help:"Run every node as its own process until interrupted, after init if that is needed."`
+		Up upCmd `cmd:"" group:"operators" help:"Run every node as its own process until interrupted, after init if that is needed."`
 	}{})
 }
 

@@ -16,7 +16,7 @@ import (
 
 func init() {
 	commands = append(commands, &struct {
-		Verify verifyCmd `cmd:"" help:"Check a receipt, with no network and no weights."`
+		Verify verifyCmd `cmd:"" group:"checking" help:"Check a receipt, with no network and no weights."`
 	}{})
 }
 

@@ -2,7 +2,7 @@ package main
 
 import (
 	"context"
-	"runtime/debug"
+	"runtime"
 
 	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 )
@@ -13,6 +13,9 @@ func init() {
 	}{})
 }
 
+// version is that of python/pyproject.toml, and the first in CHANGELOG.md.
+const version = "0.1.0"
+
 type versionCmd struct{}
 
 func (versionCmd) Run(_ context.Context, con *console) error {
@@ -21,10 +24,7 @@ func (versionCmd) Run(_ context.Context, con *console) error {
 		Go      string `json:"go"`
 		Kernels string `json:"kernels"`
 	}
-	if info, ok := debug.ReadBuildInfo(); ok {
-		v.Version, v.Go = info.Main.Version, info.GoVersion
-	}
-	v.Kernels = cpu.Kernels()
+	v.Version, v.Go, v.Kernels = version, runtime.Version(), cpu.Kernels()
 	con.result(v, "sliceproof %s, built with %s, running %s kernels", v.Version, v.Go, v.Kernels)
 	con.noteIfSlow()
 	return nil

@@ -1,12 +1,30 @@
-"""Scores from a sliceproof network, each verified before it is returned.
+"""Model outputs that come with a proof, from this machine or from a sliceproof network.
 
-The submitting and the verifying are done by the Go program ``sliceproof``. This
-package only turns arrays into its files, and its files into arrays.
+The proving, the submitting and the verifying are done by the Go program ``sliceproof``, which
+the wheel installs. This package turns arrays into its files, and its files into arrays.
 """
 
 from ._client import Client, Incomplete, Scores
+from ._models import Proofs, commit, inspect, prove, publish, run
 from ._preparing import prepare
 from ._program import Error, Refused, Unreachable
 from ._verify import Proved, extract, verify
 
-__all__ = ["Client", "Error", "Incomplete", "Proved", "Refused", "Scores", "Unreachable", "extract", "prepare", "verify"]
+__all__ = [
+    "Client",
+    "Error",
+    "Incomplete",
+    "Proofs",
+    "Proved",
+    "Refused",
+    "Scores",
+    "Unreachable",
+    "commit",
+    "extract",
+    "inspect",
+    "prepare",
+    "prove",
+    "publish",
+    "run",
+    "verify",
+]

@@ -7,13 +7,12 @@ import warnings
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import IO, Any
+from typing import Any
 
-import numpy as np
 from numpy.typing import NDArray
 
 from ._program import Error, Refused, run
-from ._tensors import Arrays, Inputs, check_inputs, from_tensors, request
+from ._tensors import Arrays, Inputs, check_id, stack, write_requests
 
 
 @dataclass(frozen=True)
@@ -100,7 +99,7 @@ class Client:
         """
         # The requests' file has no name, so not even a kill leaves claims on the disk.
         with tempfile.TemporaryFile("w+") as requests, tempfile.TemporaryDirectory(prefix="sliceproof-") as scratch:
-            count = _write_requests(requests, inputs, self.doubles, ids, salts)
+            count = write_requests(requests, inputs, self.doubles, ids, salts)
             requests.seek(0)
             results = Path(scratch, "results.jsonl")
             args = ["submit", "-", f"--results={results}", *self._flags()]
@@ -114,9 +113,8 @@ class Client:
             raise Error(f"sliceproof gave {len(lines)} results for {count} rows")
 
         verified = [line for line in lines if "error" not in line]
-        rows = [from_tensors(line["outputs"]) for line in verified]
         scores = Scores(
-            outputs={name: np.concatenate([row[name] for row in rows]) for name in (rows[0] if rows else ())},
+            outputs=stack([line["outputs"] for line in verified]),
             ids=[line["id"] for line in verified],
             commitments=[line["model_commitment"] for line in verified],
             saturated={
@@ -133,7 +131,7 @@ class Client:
 
     def salt(self, id: str | int) -> bytes:
         """Returns the salt that ``score`` gives a claim, unless it is given ``salts``."""
-        answer = run(["salt", f"--tenant={self.tenant}", *self._key_flags(), "--", _id(id)], {})
+        answer = run(["salt", f"--tenant={self.tenant}", *self._key_flags(), "--", check_id(id)], {})
         if "error" in answer:
             raise Error(answer["error"])
         return bytes.fromhex(answer["salt"])
@@ -153,27 +151,3 @@ class Client:
 
 def _several(texts: Sequence[str]) -> Sequence[str]:
     return [texts] if isinstance(texts, str) else texts
-
-
-def _id(given: str | int) -> str:
-    # Not str(given) for anything at all: a missing value would become the ID "nan".
-    if not isinstance(given, (str, int, np.integer)):
-        raise TypeError(f"ids must be strings or integers, and one is {given!r}")
-    if given == "":
-        raise ValueError("an ID can't be empty")
-    return str(given)
-
-
-def _write_requests(
-    file: IO[str], inputs: Inputs, doubles: bool, ids: Sequence[str | int] | None, salts: Sequence[bytes] | None
-) -> int:
-    arrays, count = check_inputs(inputs, doubles)
-    for name, given in {"ids": ids, "salts": salts}.items():
-        if given is not None and (isinstance(given, (str, bytes)) or len(given) != count):
-            raise ValueError(f"{name} must be a list with one for each of the {count} rows")
-    # By position, since a pandas Series would look a row's number up among its labels.
-    names: list[dict[str, Any]] = [{}] * count if ids is None else [{"id": _id(given)} for given in ids]
-    salt_list = [b""] * count if salts is None else list(salts)
-    for row in range(count):
-        print(json.dumps(names[row] | request(arrays, row, salt_list[row])), file=file)
-    return count

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import subprocess
+import sysconfig
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import IO, Any
@@ -14,7 +15,7 @@ class Error(Exception):
 
 
 class Refused(Error):
-    """The network said no, or a receipt did not verify."""
+    """The network said no, a model can't be proved, or a receipt did not verify."""
 
 
 class Unreachable(Error):
@@ -22,8 +23,10 @@ class Unreachable(Error):
 
 
 def _program() -> str:
-    bundled = Path(__file__).parent / "bin" / "sliceproof"
-    found = os.environ.get("SLICEPROOF_BIN") or (str(bundled) if bundled.exists() else shutil.which("sliceproof"))
+    # Where pip puts a wheel's programs: with --target, in an environment, and with --user.
+    user = sysconfig.get_path("scripts", sysconfig.get_preferred_scheme("user"))
+    folders = [str(Path(__file__).parents[1] / "bin"), sysconfig.get_path("scripts"), user, *os.get_exec_path()]
+    found = os.environ.get("SLICEPROOF_BIN") or shutil.which("sliceproof", path=os.pathsep.join(folders))
     if not found:
         raise Error("the program sliceproof was not found: put it on the PATH, or name it in SLICEPROOF_BIN")
     return found

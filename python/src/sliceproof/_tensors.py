@@ -1,8 +1,9 @@
 """Arrays as the tensors of the Open Inference Protocol, and back."""
 
+import json
 import math
 from collections.abc import Mapping, Sequence
-from typing import Any, Protocol
+from typing import IO, Any, Protocol
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -92,9 +93,39 @@ def from_tensors(tensors: Sequence[Mapping[str, Any]]) -> Arrays:
     return {t["name"]: np.array(t["data"], _DTYPES[t["datatype"]]).reshape(t["shape"]) for t in tensors}
 
 
+def stack(results: Sequence[Sequence[Mapping[str, Any]]]) -> Arrays:
+    """Returns the outputs of several requests, with a row for each."""
+    rows = [from_tensors(tensors) for tensors in results]
+    return {name: np.concatenate([row[name] for row in rows]) for name in (rows[0] if rows else ())}
+
+
 def to_tensors(arrays: Arrays) -> list[dict[str, Any]]:
     """Returns one request's tensors, whatever their first dimension."""
     return [
         {"name": name, "shape": a.shape or [1], "datatype": _DATATYPES[a.dtype.name], "data": _data(a)}
         for name, a in arrays.items()
     ]
+
+
+def check_id(given: str | int) -> str:
+    # Not str(given) for anything at all: a missing value would become the ID "nan".
+    if not isinstance(given, (str, int, np.integer)):
+        raise TypeError(f"ids must be strings or integers, and one is {given!r}")
+    if given == "":
+        raise ValueError("an ID can't be empty")
+    return str(given)
+
+
+def write_requests(
+    file: IO[str], inputs: Inputs, doubles: bool, ids: Sequence[str | int] | None, salts: Sequence[bytes] | None
+) -> int:
+    arrays, count = check_inputs(inputs, doubles)
+    for name, given in {"ids": ids, "salts": salts}.items():
+        if given is not None and (isinstance(given, (str, bytes)) or len(given) != count):
+            raise ValueError(f"{name} must be a list with one for each of the {count} rows")
+    # By position, since a pandas Series would look a row's number up among its labels.
+    names: list[dict[str, Any]] = [{}] * count if ids is None else [{"id": check_id(given)} for given in ids]
+    salt_list = [b""] * count if salts is None else list(salts)
+    for row in range(count):
+        print(json.dumps(names[row] | request(arrays, row, salt_list[row])), file=file)
+    return count

@@ -1,0 +1,105 @@
+"""Working with a model's file: inspecting, running, proving and publishing it."""
+
+import os
+import re
+import secrets
+import tempfile
+import warnings
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from . import _program
+from ._program import Refused
+from ._tensors import Arrays, Inputs, check_inputs, stack, write_requests
+
+File = str | os.PathLike[str]
+
+
+@dataclass(frozen=True)
+class Proofs:
+    """What ``prove`` made, with an entry for each row of its inputs."""
+
+    commitment: str
+    receipts: list[Path]
+    #: A receipt can be tied to its inputs only with its salt. They are stored nowhere else.
+    salts: list[bytes] = field(repr=False)
+
+
+def _answer(args: Sequence[str], model: File, progress: bool = False) -> dict[str, Any]:
+    answer = _program.run([*args, os.path.abspath(model)], {}, progress)
+    if "error" in answer:
+        raise Refused(answer["error"])
+    return answer
+
+
+def _answer_for_rows(args: Sequence[str], model: File, requests: str, progress: bool = False) -> dict[str, Any]:
+    """Runs a command on a file of requests. An error names a row of the inputs, not a line of that file."""
+    try:
+        return _answer([*args, f"--requests={requests}"], model, progress)
+    except Refused as error:
+        message = re.sub(rf"{re.escape(requests)}:(\d+)", lambda line: f"row {int(line[1]) - 1}", str(error))
+        raise Refused(message) from None
+
+
+def inspect(model: File, *, slices: int = 64) -> dict[str, Any]:
+    """Returns a model's inputs, outputs and layers, and under "costs" what a batch of each size would cost.
+
+    Raises Refused, naming every node that is in the way, if the model can't be proved.
+    """
+    return _answer(["model", "inspect", f"--slices={slices}"], model)
+
+
+def commit(model: File, *, slices: int = 64, progress: bool = False) -> str:
+    """Returns a model's commitment. It depends on ``slices``, the most slices that the model is cut into."""
+    return str(_answer(["model", "commit", f"--slices={slices}"], model, progress)["commitment"])
+
+
+def publish(
+    model: File, name: str, cluster: File, *, slices: int = 64, activate: bool = False, progress: bool = False
+) -> str:
+    """Publishes a version under a name, in the cluster whose folder is given, and returns its commitment."""
+    args = ["model", "publish", f"--name={name}", f"--dir={os.fspath(cluster)}", f"--slices={slices}"]
+    return str(_answer([*args, "--activate"] if activate else args, model, progress)["commitment"])
+
+
+def run(model: File, inputs: Inputs, *, doubles: bool = False) -> Arrays:
+    """Returns the outputs that would be proved, a row for each row of the inputs, without proving them."""
+    with tempfile.NamedTemporaryFile("w") as requests:
+        write_requests(requests, inputs, doubles, None, None)
+        requests.flush()
+        results = _answer_for_rows(["model", "run"], model, requests.name)["results"]
+    _warn_if_saturated(sum("saturated" in result for result in results), len(results))
+    return stack([result["outputs"] for result in results])
+
+
+def prove(
+    model: File,
+    inputs: Inputs,
+    out: File,
+    *,
+    ids: Sequence[str | int] | None = None,
+    tenant: str = "local",
+    slices: int = 64,
+    doubles: bool = False,
+    progress: bool = False,
+) -> Proofs:
+    """Proves each row of the inputs on this machine, and writes a receipt for each into the folder ``out``.
+
+    Give it all the rows at once: they share one proof, so a thousand cost little more than one.
+    Without ``ids``, a row's ID is its number. ``doubles`` is as for a Client.
+    """
+    salts = [secrets.token_bytes(16) for _ in range(check_inputs(inputs, doubles)[1])]
+    with tempfile.NamedTemporaryFile("w") as requests:
+        write_requests(requests, inputs, doubles, ids, salts)
+        requests.flush()
+        args = ["prove", f"--out={os.fspath(out)}", f"--tenant={tenant}", f"--slices={slices}"]
+        answer = _answer_for_rows(args, model, requests.name, progress)
+    _warn_if_saturated(answer["saturated_requests"], len(salts))
+    return Proofs(answer["commitment"], [Path(out, f"{row}.receipt") for row in range(len(salts))], salts)
+
+
+def _warn_if_saturated(saturated: int, rows: int) -> None:
+    if saturated:
+        warnings.warn(f"{saturated} of {rows} rows have values outside the model's range, which were clamped", stacklevel=3)
