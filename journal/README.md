@@ -1,0 +1,63 @@
+# The journal
+
+Each page is one design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+A page tells of the code as it was then. [docs/](../docs) has the code as it is.
+
+## Proofs
+
+- [One slice argument for any tensor program](slice-argument.md)
+- [Sums of fractions over base-field lists](fractions.md)
+- [What is committed, in which code, and how often](commitments.md)
+- [Challenges from the degree-4 extension](field.md)
+- [The kernels: field, hash and encoder](kernels.md)
+- [The tree, and its keys](recursion.md)
+- [What a batch costs before its first request](joins.md)
+- [The seal](seal.md)
+- [Binding the submitted values](raw-digest.md)
+- [The security level, computed a second way](security-level.md)
+- [Testing that the verifier refuses](forgeries.md)
+- [A second verifier that stays](second-verifier.md)
+
+## Models
+
+- [One file, one model](one-file-one-model.md)
+- [Importing shaped tensors: rearrangements as lists](shaped-import.md)
+- [Proving trees from the float file](trees.md)
+- [Tabular models: embeddings, preprocessing and a final softmax](tabular-models.md)
+- [The forward pass](forward-pass.md)
+
+## The network
+
+- [One state machine, in place of etcd's server](state-machine.md)
+- [Incarnations, backup and restore](incarnations.md)
+- [Damage: checksums beneath etcd's keys](damage.md)
+- [The transparency log](log.md)
+- [When to close a batch, and how much to admit](scheduling.md)
+- [Stragglers, liars and failover](untrusted-provers.md)
+- [The gateway: a thousand waits, one read, and nothing taken on trust](gateway.md)
+- [A gateway's memory: one budget, and what net/http holds by itself](gateway-budget.md)
+- [Wrong clocks, stalled logs and slow disks](clocks-logs-and-slow-disks.md)
+- [Memory: bounds that hold together](memory.md)
+- [What a client's exit 0 means](clients.md)
+- [The pages, the audit, tokens and the Python client](users.md)
+
+## Checking and measuring
+
+- [What the reviews tried, and found](reviews.md)
+- [Attacks on the service](attacks-on-the-service.md)
+- [The checker, and the figures under faults](checker.md)
+- [Widening the checker](wider-checker.md)
+- [Tests that fail by chance](chance-failures.md)
+- [Measuring: `load` and `bench`](load.md)
+
+## Earlier designs
+
+- [The baseline](baseline.md)
+- [Two lookups and two committed values for each activation](lookups.md)
+- [Importing ONNX: run the graph on symbols](import.md)
+- [Storage: what goes where, and what it costs](storage.md)
+- [Recovery: keep the members, and copy the state](recovery.md)
+- [Light load: the cost is waking up](light-load.md)
+- [The 60M model on many machines](many-machines.md)
+- [A run that did not end](a-run-that-did-not-end.md)
+- [The performance of the earlier design](earlier-performance.md)

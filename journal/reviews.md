@@ -1,0 +1,118 @@
+# What the reviews tried, and found
+
+The latest review comes first. The others were of earlier designs, so some of the mechanisms and tests that they name are gone.
+
+## The slice argument
+
+A review attacked the specification before there was code, and found two forgeries in it ([the journal](slice-argument.md)). A second reviewer then read the
+verifier's side of the slice argument, every lowering, the lookups, the commitments, the circuits' feeds and the seal. These were found and fixed, each with a test that failed before:
+
+| Where | What was wrong |
+|---|---|
+| Pairs | The table of an index's low part was clamped at the greatest 32-bit value, so a forged slice proved 0 where the truth was 100. It took a model built by hand; no ONNX file was found that reaches it |
+| The importer | A product whose scale is zero, or underflows, gave probabilities of −1 in a softmax, and that model could be published |
+| The statements | A link could be listed twice, which left its second commitment free. The compiler never did that |
+
+These found nothing. Exact 64-bit arithmetic stayed within the proven ranges of 2,500 random programs and 685 imported models with softmax or normalization. No seal verified under another
+class or cut. An audit by ranks, on 36 slices and two circuits, asked whether any word of a proof could cancel an earlier lie. It flagged the words of two sum-checks, which the reviewer argued
+sound by hand. The security level, computed anew from the theorems as the protocol states them, agreed on 32 profiles.
+
+That review did not cover the kernels, Poseidon2, the log, or the Python and browser verifiers. It checked the seal's zero knowledge only by reading.
+
+## The proof system
+
+**Commitments and the transcript.** Tried: a false evaluation that only one of a word's four conjugates shows, errors placed
+to hide from stratified queries, and inverting the hash. No forgery came of them. The protocol's text was corrected in three
+places: `compress` has fixed points, so it is `P` that is assumed random; only a tree's fixed height keeps a leaf from passing for a
+node; and the level rested on an unstated lemma about interleaved codes.
+A second review, after the work on speed, ran Poseidon2 backwards from extreme states at every step to make processors disagree, tried 150 random
+mixes of strata, rates and pruned encodings, and compared the constants of width 24 with Plonky3's. Nothing came of them. Found and fixed: a hostile
+card's `strata` could make `verify` run for ever, or pass one query for 100 bits. Both reviews [recomputed the level with soundcalc](security-level.md).
+
+**Forgeries.** Tests play a cheating prover against every check, and fail if any one check is [disabled](forgeries.md). No false
+receipt verified. Found and fixed: a formula taken from the wrong theorem left the root at 95.5 proven bits, and a hostile card could
+make `verify` allocate gigabytes.
+
+**Layers and their tables.** Tried: balancing a wrong activation with a list's padding, and pairing every run with every offset in 400 random
+models at the accumulators' limits. No forgery came of them, and 8,824 random ONNX files gave what plain arithmetic does. Found and fixed:
+the importer made wrong steps, which proofs would have vouched for, if an unquantized product was the exponent of a negative
+number, or was multiplied by infinity.
+After the speed work a second review tried trading results within a gate of four leaves, and pairing every run with every offset in 600 layers of up to
+259 marks, 108 of them with as many as their spread allows. No forgery came of them. 265 random models, in batches of 16 to 16,384, gave the same proofs
+with AVX-512, AVX2 and plain kernels. Found and fixed: no test of the layers failed if a gate's two challenges were made one, which lets two requests trade results.
+
+**Circuits, joins and the ends.** Tried: changing single inputs and hints of a recorded verifier, against a separate tally of the key's
+addresses and weights; trading words between two feeds; and ports that share a tensor. Padding, links and spans were checked by reading. No forgery
+came of them. Found and fixed: a model with hundreds of inputs was given sizes of batch whose join needed up to 53 GiB, against a limit of 6.
+After the speed work a second review tried lean rows that pass for padding, and so hash without round constants; the feeds' forgeries on lean tables; the tally again, with wide hashes; and joins
+given junk. No forgery or panic came of them. Tables of 25 heights up to 4,097 gave the same proofs with AVX-512, AVX2 and plain kernels. In 6,000 random orders of events, a prover whose
+junk was left to its joins got no honest prover blamed and no batch stuck. Found and fixed: a slice that was being read when its prover was caught stayed unverified until its join.
+
+**The seal.** A review attacked its prototype, and found no forgery and no leak. It did find that a seal which binds only a hash of the root's key proves nothing, that masks
+could repeat under two keys, and that keeping the raw digest would undo salts. The present code was written to its conditions, with [a different settling](seal.md), which no second person has reviewed.
+
+**The receipt.** A reviewer who had read no Go wrote a second verifier, in Python, from sections 1 to 7 of the protocol and Plonky3's Poseidon2.
+On its first run it accepted the checked-in receipt, and it rejected 500 changed copies. It ran no readings or stages, whose series the page lacked;
+those and the orders that had to be guessed are now written down. It is not kept, but a later one, written in the same way, is: [reference/verify.py](../reference/verify.py). No false output verified. Found and fixed: a request file with
+both `data` and `DATA` showed one claim and matched the receipt of another; an operator could prove a tenant or ID with hidden or control
+characters, which reached the page and `--json`; a card could have a root key that isn't canonical; and an audit kept up to 4,096 unproved cards in memory.
+
+After the changes for speed, receipts of all eight size classes, from before and after, passed both binaries and another such verifier in Python. The new reader of
+requests was held against the old on 2.7 million texts. The client still checks each receipt of a shared wait against its own ticket, and remembers a root proof only
+under its model, batch root, size and bytes. No false output verified. Found and fixed: a gateway that had just started could send a shared wait through the whole log;
+and the new code took a card with `wide`, and JSON one level too deep, which the old refuses.
+
+## The service
+
+The gateways, the scheduler, the provers and the stores' ports were read, and then attacked: on a cluster of six processes on
+one machine, and for a prover's slower games, in the scheduler's simulation. Nothing found could release a wrong result or show
+one tenant another's request. These were found and fixed, each with a test that failed before
+([measurements](attacks-on-the-service.md)):
+
+| Who | Could | Now | Tests, under `internal/` |
+|---|---|---|---|
+| A stranger | Stop the stores, by opening sockets until they had no files left | Strangers' and provers' connections are bounded, and the oldest closed | `rpc/listener_test.go` |
+| A prover | Fail a whole batch, and have honest provers blamed, with one valid slice whose commitment nobody else can reproduce | The writer is redone too, and only the outvoted are blamed | `scheduler/plan/hostile_test.go` |
+| | Fail a batch after an election, or check its own forward pass, by saying that it had kept every task | That is believed once for each task | the same |
+| | Make work late by boasting of slots, by stretching the time expected of the root, or by making itself the source of every boundary | Slots are capped at the median, a slow prover makes way, and a chunk's author is asked first | the same |
+| | Count as capacity for ever by restarting, and never loading the model | The time to load is not renewed | the same |
+| | Take three of the scheduler's cores with bloated heartbeats | Calls are charged by their size | `scheduler/hostile_test.go` |
+| | Go on reading claims and weights for the 20 years of its certificate | `sliceproof prover revoke` | `../test/revoke_test.go` |
+| A tenant | Take all of a gateway's cores and 2 GiB with small gzip bodies, or hold megabytes uncharged in every wait | It parses one body at a time, and is charged for values, outputs and headers | `gateway/hostile_test.go` |
+| | Turn others' results into 503s by asking for many old ones | It has one batch loaded at a time | the same |
+| | Set off the operator's alerts by hanging up, which counted as `unavailable` | It counts as `abandoned` | the same |
+
+These held. A request's tenant comes from the token alone, so no answer, receipt or shared proof can be had for another's ID, and
+a lookup never touches another's records. A prover's certificate is refused on every path of a store that was tried, Raft's
+included, and can't deliver another prover's task. A prover's words reach the log clipped, and the pages never as HTML.
+
+## The changes for speed
+
+An earlier design of the stores, the wait for many requests and the scheduler's shortcuts had a review of their own. It ran the checker
+against them, and against a build whose views are delayed and reloaded at random and whose transactions come seconds late. That showed no
+second outcome, lost request or stale version. Found and fixed, each with a test that failed before:
+
+| Who | Could | Now | Tests, under `internal/` |
+|---|---|---|---|
+| An operator, upgrading | Get honest provers banned, by leaving an older release's model active | A manifest names its protocol | `proof/complete_test.go` |
+| A tenant | Hold a whole batch, uncharged, in each call that it read slowly; and search the log on all cores | An answer is encoded and charged first; one search at a time | `gateway/hostile_test.go` |
+| A prover with a good record | Have junk that took no time measured as work, and its junk in other batches kept after it was caught | A hasty slice is verified at once, and so are all of one who is caught | `scheduler/plan/unchecked_test.go` |
+
+## Shortcuts, listings and memory
+
+A third review took the archive's shortcuts, reads without a round, the listing in stretches, the gateway's memory of results, the word of
+tokens, held probes and the bounds on memory. These attacks found nothing:
+
+- Three stores were paused, killed, damaged and given old disks under load, with 31 followers listing at different times. None missed a request
+  or kept a decided one, and no outcome read differently twice. One run had a store of the release before.
+- 5.8 million lookups went through a ring of 64 shortcuts that was being overwritten, while files were damaged and the index rebuilt. None was wrong.
+- Provers with 64 MiB, one of which stalled a fifth of its tasks, gave all 400 results in time. Proofs kept their bytes when every page of an arena was trimmed and then
+  filled with junk. Hashes made side by side were the plain ones, with all three kinds of kernel.
+- A revoked token was refused within 50 ms, also with a store paused. Only a store's certificate gets a probe held.
+
+Found and fixed, each with a test that failed before:
+
+| When | It could | Now | Tests, under `internal/` |
+|---|---|---|---|
+| The stores were restored from a backup, and a gateway ran on | Go on giving a forgotten result, whose ID was free again | A gateway that sees the log get shorter forgets what it had read. Restart them all the same | `gateway/restore_test.go` |
+| A tenant waited with `POST /v1/receipts` | Keep those waits for ten minutes while memory was short and others' were ended; fill the log by asking for a withheld result | They are charged as others are; one line a second | `gateway/limits_test.go`, `gateway/receipts_test.go` |
