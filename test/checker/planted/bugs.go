@@ -61,10 +61,12 @@ var Bugs = []Bug{{
 		{builtin + "server/read.go", "err == nil && allDecided(statuses)", "err == nil && false"},
 	},
 }, {
-	Name: "stale-read", Breaks: history.OneOutcome, Run: "--faults=wake-stores-late,partition-stores,split-brain --rounds=3",
+	Name: "stale-read", Breaks: history.OneOutcome, Run: "--faults=wake-stores-late,partition-stores,split-brain,slow-some-disks --rounds=3",
 	Story: "A store reads its own state without asking a quorum how far that must have come.",
 	Edits: []Edit{
 		{builtin + "server/read.go", "r.Sync(ctx)", "error(nil)"},
+		// Or the gateways would keep to one store, which is seldom the one that lags.
+		{builtin + "client.go", "int(c.preferred.Load())%n", "time.Now().Nanosecond()%n"},
 	},
 }, {
 	Name: "segment-skipped", Breaks: history.OneOutcome, Run: "--faults=none",
@@ -186,7 +188,7 @@ var Bugs = []Bug{{
 		{builtin + "consensus/storage.go", "\t\tif m.GetTerm() != 0 {\n", "for range m.Entries { n.config.DB.LogData(nil, pebble.Sync) }\nif m.GetTerm() != 0 {\n"},
 	},
 }, {
-	Name: "four-versions", Breaks: history.Busy, Run: "--faults=none --on-time --light --models=40 --layers=2 --width=16 --rate=35 --duration=100s --wave=0",
+	Name: "four-versions", Breaks: history.Busy, Run: "--faults=none --on-time --light --models=40 --layers=2 --width=16 --rate=35 --duration=100s --wave=0 --deadline=90s",
 	Story: "Provers hold four versions, however small they are.",
 	Edits: []Edit{{"internal/scheduler/plan/versions.go", "len(loads) == MaxLoads", "len(loads) == 4"}},
 }, {
