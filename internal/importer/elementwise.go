@@ -228,7 +228,7 @@ func checkIndexArithmetic(e *expr, typ onnx.Type) error {
 	case !adds && e.mayOverflow():
 		return errCastOverflows
 	case operations > maxOperations || !(isClamp(name) && typ == onnx.Int64 || (adds || isTest(name) || name == "Where") && !large):
-		return fmt.Errorf("on %v values, only a Clip and adding a small constant are supported: do this before sending the request", typ)
+		return fmt.Errorf("on %v values, only a Clip and adding a small constant are supported: %s", typ, prepareAdvice)
 	}
 	return nil
 }

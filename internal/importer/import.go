@@ -181,7 +181,10 @@ func (im *importer) standIn(v value) value {
 
 func (im *importer) compute(n *onnx.Node, op operator, in []value) error {
 	out, err := op.apply(im, n, in)
-	err = cmp.Or(im.b.Err(), err)
+	unprovable := im.b.Err()
+	if unprovable != nil {
+		return fmt.Errorf("%w: use fewer bits, or %s", unprovable, prepareAdvice)
+	}
 	if err != nil {
 		return err
 	}

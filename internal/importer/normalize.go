@@ -50,86 +50,104 @@ func (im *importer) normalize(n *onnx.Node, in []value) (value, error) {
 	return y, err
 }
 
-const (
-	maxNormalized = 1 << 20
-	// meanParts is the number of parts of a code to which a mean is rounded.
-	meanParts = 64
-)
+const maxNormalized = 1 << 15
 
 // standardize returns each row less its mean, if centered, and over its deviation, in the unit 2^-K. epsilon is in
-// squared codes. A deviation of less than one code counts as one.
+// squared codes.
 //
 //	μ = round(Σx / n)      ρ = Σx − n·μ      d = x − μ
-//	V = Σd² − round(ρ²/n)
-//	R = round12(2^K / √max(V/n + ε, 1))
-//	t = d·R − ⌊round(64·ρ/n)·R / 64⌋
+//	W = Σd² − ρ²/n, to 12 bits or more
+//	R = round12(2^K / √(max(W, 1/2)/n + ε))
+//	t = d·R − ρ·⌊R/n⌋
+//
+// W is 0 or at least 1/2, and if it is 0 then so is t.
 func (r rows) standardize(centered bool, epsilon float64) (t model.TensorID, unit float32) {
 	b, n, d := r.b, r.n, r.x
 	// K is as large as leaves t in a step function's range.
 	one := float64(1 << 22)
-	for limit := int64(900); n > limit; limit *= 4 {
+	for limit := int64(1000); n > limit; limit *= 4 {
 		one /= 2
 	}
-	var fraction model.TensorID
-	var correction []tensor.Term
+	reciprocal := func(w float64) int64 { return round12(one / math.Sqrt(max(w, 0.5)/float64(n)+epsilon)) }
+	var terms []tensor.Term
 	if centered {
 		mean, remainder := b.DivMod(b.Sum(r.shape(), r.total(1, r.x), tensor.Times(n/2)), n)
 		d = b.Sum(b.Shape(r.x), tensor.Times(1, b.Whole(r.x)), tensor.Times(-1, r.across(mean)))
-		overN := func(f func(rho int64) int64) model.TensorID {
-			return b.Table(remainder, func(v int32) int32 { return int32(math.Floor(float64(f(int64(v)-n/2))/float64(n) + 0.5)) })
-		}
-		fraction = overN(func(rho int64) int64 { return meanParts * rho })
-		correction = []tensor.Term{tensor.Times(-1, b.Whole(overN(func(rho int64) int64 { return rho * rho })))}
-	}
-	reciprocal := r.ofSquares(d, correction, func(v int64) int64 {
-		return round12(one / math.Sqrt(max(float64(v)/float64(n)+epsilon, 1)))
-	})
-	terms := []tensor.Term{tensor.Times(1, b.Whole(d), r.across(reciprocal))}
-	if centered {
-		shift := b.Divide(b.Sum(r.shape(), tensor.Times(1, b.Whole(fraction), b.Whole(reciprocal))), meanParts)
-		terms = append(terms, tensor.Times(-1, r.across(shift)))
+		rho := b.Linear(remainder, 1, -(n / 2))
+		factor := r.ofDeviations(d, rho, reciprocal)
+		shift := b.Sum(r.shape(), tensor.Times(1, b.Whole(rho), b.Whole(b.Divide(factor, n))))
+		terms = []tensor.Term{tensor.Times(1, b.Whole(d), r.across(factor)), tensor.Times(-1, r.across(shift))}
+	} else {
+		_, factor := r.ofSquares(d, nil, 0, reciprocal)
+		terms = []tensor.Term{tensor.Times(1, b.Whole(d), r.across(factor))}
 	}
 
-	// Lemma. For any input, |t| ≤ 1.001·2^K·√(n + 1) + 2^K/128 + s/2 + 1, where s bounds |x − mean|.
+	// Lemma. For any input, |t| ≤ 1.001·2^K·√n + s/2 + n/2, where s bounds |x − mean|.
 	//
-	// Proof. Let m be the exact mean, or 0 if not centered, and W = Σ(x − m)². Then W = Σd² − ρ²/n ≤ V + 1/2, and each
-	// |x − m| ≤ √W. R is found from a V′ ≥ V·(1 − 2^-12), so R ≤ 1.0005·2^K/√max(V/n, 1) + 1/2, and R ≤ 2^K. The first
-	// summand times √W is at most 1.001·2^K·√(n + 1), and the second times |x − m| at most s/2. Last, t is (x − m)·R but for
-	// the rounding of the mean, which adds at most R/128, and the floor, which adds less than 1.
+	// Proof. Let m be the exact mean, or 0 if not centered. Then W = Σ(x − m)², so each |x − m| ≤ √W. R is found from a
+	// value that is at least W·(1 − 2^-12), so R ≤ 1.001·2^K·√(n/W) + 1/2, and |x − m|·R ≤ 1.001·2^K·√n + s/2. Last,
+	// x − m = d − ρ/n, so t is (x − m)·R plus ρ times the fraction that the floor drops, and |ρ| ≤ n/2.
 	s := b.Range(r.x).Hull(tensor.Range{}).Len()
-	bound := int64(1.001*one*math.Sqrt(float64(n+1))) + int64(one)/meanParts + s/2 + 3
+	bound := int64(1.001*one*math.Sqrt(float64(n))) + s/2 + n/2 + 3
 	return b.BoundedSum(tensor.Range{Lo: -bound, Hi: bound}, b.Shape(r.x), terms...), float32(1 / one)
 }
 
-// A sum of squares below exactBlocks blocks is used as it is. A greater one counts as the middle of its block.
+// A sum of squares spans more octaves than one step function can tell apart, so it has three. Each gives 0 where
+// another is in use.
 const (
-	block       = 1 << 16
-	exactBlocks = 1<<12 - 1
+	// Up to this, a sum is taken to as many parts of a unit. Beyond, it is rounded up to a whole one.
+	fine = 1 << 12
+	// From so many blocks on, a sum counts as the middle of its block.
+	block, manyBlocks = 1 << 16, 1<<12 - 1
 )
 
-// ofSquares returns a monotone function of each row's Σd² plus some terms, a sum that must not be negative. With wide d
-// it has more bits than the field, so it is then added up from d's two digits.
-func (r rows) ofSquares(d model.TensorID, terms []tensor.Term, f func(v int64) int64) model.TensorID {
+// ofDeviations returns a monotone function of each row's Σd² − ρ²/n.
+func (r rows) ofDeviations(d, rho model.TensorID, f func(w float64) int64) model.TensorID {
 	b := r.b
-	greatest := max(b.Range(d).Hi, -b.Range(d).Lo)
-	if greatest < 1<<14 && r.n*(greatest*greatest+1) < exactBlocks*block {
-		return monotone(b, b.Sum(r.shape(), append(terms, r.total(1, d, d))...), f)
+	whole := b.Table(rho, func(v int32) int32 { return int32(int64(v) * int64(v) / r.n) })
+	parts := b.Table(rho, func(v int32) int32 { return int32(int64(v) * int64(v) % r.n * fine / r.n) })
+	sum, y := r.ofSquares(d, []tensor.Term{tensor.Times(-1, b.Whole(whole))}, fine+1, f)
+	capped := monotone(b, sum, func(v int64) int64 { return min(max(v, 0), fine+1) })
+	inParts := b.Sum(r.shape(), tensor.Times(fine, b.Whole(capped)), tensor.Times(-1, b.Whole(parts)))
+	small := stepsWithin(b, inParts, tensor.Range{Hi: fine * fine}, func(v int64) int64 { return f(float64(v) / fine) })
+	return r.either(small, y)
+}
+
+// ofSquares takes each row's Σd² plus some terms, which must not be negative. It returns a value that equals that sum if
+// either is less than manyBlocks blocks, and a monotone function of the sum that is 0 below the given least.
+func (r rows) ofSquares(d model.TensorID, terms []tensor.Term, least int64, f func(w float64) int64) (sum, y model.TensorID) {
+	b := r.b
+	middling := func(sum model.TensorID) model.TensorID {
+		return stepsWithin(b, sum, tensor.Range{Lo: least, Hi: manyBlocks*block - 1}, func(v int64) int64 { return f(float64(v)) })
 	}
+	greatest := max(b.Range(d).Hi, -b.Range(d).Lo)
+	if greatest < 1<<14 && r.n*(greatest*greatest+1) < manyBlocks*block {
+		sum = b.Sum(r.shape(), append(terms, r.total(1, d, d))...)
+		return sum, middling(sum)
+	}
+	// The sum has more bits than the field, so it is added up from d's two digits. With d = 256·h + l, it is
+	// 2^16·Σh² + 2^9·Σhl + Σl². Digits on both sides of zero keep these small.
 	times := func(coef int64, t model.TensorID) tensor.Term { return tensor.Times(coef, b.Whole(t)) }
-	// With d = 256·h + l, Σd² = 2^16·Σh² + 2^9·Σhl + Σl². Digits on both sides of zero keep the sums small.
 	high, low := b.DivMod(b.Linear(d, 1, 128), 256)
 	low = b.Linear(low, 1, -128)
 	middleCarry, middle := b.DivMod(b.Sum(r.shape(), r.total(1, high, low)), 128)
 	lowCarry, rest := b.DivMod(b.Sum(r.shape(), append(terms, r.total(1, low, low), times(512, middle))...), block)
 	blocks := b.Sum(r.shape(), r.total(1, high, high), times(1, middleCarry), times(1, lowCarry))
 
-	// Of the two functions, the one that is not in use gives 0.
-	few := monotone(b, blocks, func(v int64) int64 { return min(max(v, 0), exactBlocks) })
-	small := monotoneSteps(tensor.Range{Hi: exactBlocks*block - 1}, f)
-	large := monotoneSteps(tensor.Range{Lo: exactBlocks, Hi: max(exactBlocks, b.Range(blocks).Hi)}, func(v int64) int64 {
-		return f(v*block + block/2)
+	capped := monotone(b, blocks, func(v int64) int64 { return min(max(v, 0), manyBlocks) })
+	sum = b.Sum(r.shape(), times(block, capped), times(1, rest))
+	large := stepsWithin(b, blocks, tensor.Range{Lo: manyBlocks, Hi: max(manyBlocks, b.Range(blocks).Hi)}, func(v int64) int64 {
+		return f(float64(v*block + block/2))
 	})
-	exact := b.Steps(b.Sum(r.shape(), times(block, few), times(1, rest)), append(small, model.Step{From: exactBlocks * block}))
-	rough := b.Steps(blocks, append([]model.Step{{}}, large...))
-	return b.Sum(r.shape(), times(1, exact), times(1, rough))
+	return sum, r.either(middling(sum), large)
+}
+
+// stepsWithin emits the function that is the monotone f within some range, and 0 outside it.
+func stepsWithin(b *model.Builder, x model.TensorID, r tensor.Range, f func(v int64) int64) model.TensorID {
+	return b.Steps(x, slices.Concat([]model.Step{{From: math.MinInt32}}, monotoneSteps(r, f), []model.Step{{From: int32(r.Hi + 1)}}))
+}
+
+// either adds the values of two step functions of which at most one is in use.
+func (r rows) either(x, y model.TensorID) model.TensorID {
+	return r.b.Sum(r.shape(), tensor.Times(1, r.b.Whole(x)), tensor.Times(1, r.b.Whole(y)))
 }

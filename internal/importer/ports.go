@@ -138,6 +138,9 @@ func (im *importer) declareOutput(name string) (port receipt.Port, t model.Tenso
 		return port, 0, fmt.Errorf("it is %v, which is not supported, or has more than %d values", x.typ, receipt.MaxWidth)
 	}
 	port = newPort(name, x.typ, x.dims)
+	if x.kind == accumulated && x.product.pooled && x.product.bias == nil {
+		x = &activation{x.dims, x.typ, im.integersOf(x.expr)} // quantize_static leaves a last ReduceSum in floats
+	}
 	c, err := im.codes(x)
 	if err != nil && x.contains(func(e *expr) bool { return e.kind == held && im.span(e).Len() > tensor.Byte.Len() }) {
 		x = im.wideTail(x)
@@ -207,7 +210,7 @@ func (im *importer) floatTail(e *expr) (tables [][256]float32, t model.TensorID,
 			return newLiteral(make([]float32, part.size)), nil
 		}
 		if len(sources) > 1 || sources[0].kind != held || im.b.Range(sources[0].tensor).Len() > tensor.Byte.Len() {
-			return nil, errors.New("it is a float that was never quantized: end the model with QuantizeLinear and DequantizeLinear, as quantize_static does")
+			return nil, errors.New("it is a float that was never quantized: end the model with QuantizeLinear and DequantizeLinear, or " + prepareAdvice)
 		}
 		y := im.integersOf(sources[0])
 		y.offset = -int32(im.b.Range(y.tensor).Lo)

@@ -101,7 +101,7 @@ func (im *importer) sum(x *codes, axes []int, scale float32) (*activation, error
 func (im *importer) pooled(dims, axes []int, scale float32, term tensor.Term) (*activation, error) {
 	y, err := im.product(dims, axes, []float32{scale}, term)
 	if err == nil {
-		y.product.biased = true
+		y.product.biased, y.product.pooled = true, true
 	}
 	return y, err
 }

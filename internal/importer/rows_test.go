@@ -88,7 +88,7 @@ func attack(t *testing.T, file []byte, op string, requests [][][]float64) (outpu
 
 func TestNormalizationKeepsItsBoundAndItsAccuracy(t *testing.T) {
 	for _, op := range []string{"LayerNormalization", "SimplifiedLayerNormalization"} {
-		for _, n := range []int{1, 2, 3, 64, 900, 901, 3600} {
+		for _, n := range []int{1, 2, 3, 64, 1000, 1001, 4000} {
 			for _, limit := range []float64{127, 32767} {
 				t.Run(fmt.Sprint(op, n, "x", limit), func(t *testing.T) {
 					t.Parallel()
@@ -113,10 +113,10 @@ func TestNormalizationKeepsItsBoundAndItsAccuracy(t *testing.T) {
 						for _, v := range request[0] {
 							variance += (v - mean) * (v - mean) / float64(n)
 						}
-						deviation := math.Sqrt(max(variance+float64(epsilon), 1))
+						deviation := math.Sqrt(max(variance+float64(epsilon), 1e-9))
 						for i, v := range request[0] {
 							want := (v - mean) / deviation
-							allowed := unit/2 + 1/(120*deviation) + math.Abs(want)*(0x1p-11+deviation/0x1p22+0.25/float64(n)/deviation/deviation)
+							allowed := unit/2 + float64(n)/0x1p22 + math.Abs(want)*(0x1p-11+deviation/0x1p22)
 							if math.Abs(outputs[k][i]-want) > allowed {
 								t.Fatalf("with a deviation of %v, got %v, want %v", deviation, outputs[k][i], want)
 							}

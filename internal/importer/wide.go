@@ -109,7 +109,7 @@ func (im *importer) sumOfProducts(y *activation, in []value) *expr {
 	}
 	sum := *im.wholeProduct(x, y.dims)
 	p := *sum.product
-	sum.product, p.biased, p.emitted, p.multiplier, p.terms = &p, true, nil, nil, slices.Clone(p.terms)
+	sum.product, p.biased, p.pooled, p.emitted, p.multiplier, p.terms = &p, true, false, nil, nil, slices.Clone(p.terms)
 	if !isConstant {
 		sum.scales = y.args[0].scales
 	}

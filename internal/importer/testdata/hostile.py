@@ -262,6 +262,46 @@ class RandomNet(Net):
         weights = self("DequantizeLinear", self.matrix(2, shape[max(len(shape) - 2, 0)]), 0.013)
         return self("MatMul", *self.r.choice([(x, turned), (turned, x), (weights, x)]))
 
+    def step_softmax(self, x, shape):
+        axis = self.some(axis=self.axis(shape))
+        if self.r.random() < 0.2:
+            a, y = self.grid(np.uint8), (1 / 256, np.uint8(0))
+            q = self("QLinearSoftmax", self("QuantizeLinear", x, *a), *a, *y, domain=MS, opset=self.r.choice([11, 13]), **axis)
+            return self("Tanh", self("DequantizeLinear", q, *y))
+        p = self.fake(self("Softmax", x, **axis))
+        return self.step_two_activations(p, shape) if self.r.random() < 0.5 else self("Tanh", p)
+
+    def step_argmax(self, x, shape):
+        place = self("ArgMax", x, **self.some(axis=self.axis(shape), keepdims=0))
+        return self("Gather", self.weights(7, 2), place) if self.r.random() < 0.5 else self("Sin", self("Cast", place, to=TensorProto.FLOAT))
+
+    def step_layer_normalization(self, x, shape):
+        op = self.r.choice(["LayerNormalization", "RMSNormalization" if self.opset >= 23 else "SimplifiedLayerNormalization"])
+        attributes = self.some(axis=self.axis(shape), epsilon=0.3)
+        constants = [self.random.uniform(0.5, 1, shape[attributes.get("axis", -1) :]).astype(f32) for _ in range(2)]
+        return self(op, x, *constants[: self.r.randint(1, 2) if op == "LayerNormalization" else 1], **attributes)
+
+    def step_wide(self, x, shape):
+        """Adds up products of 16-bit codes, of which all have the unit 2^-16."""
+
+        def codes(y):
+            return self("DequantizeLinear", self("QuantizeLinear", self("Clip", y, -3.0, 3.0), 2.0**-8, np.int16(0), domain=MS), 2.0**-8, domain=MS)
+
+        def integers(scale):
+            return self("DequantizeLinear", (self.operand(shape) * 0.3 / scale).astype(np.int32), scale)
+
+        stack = self("DequantizeLinear", self.matrix(*self.operand(shape).shape[:-2], shape[-1], self.r.choice([1, shape[-1]])), 2.0**-8)
+        x = codes(x)
+        terms = [self("Mul", x, integers(2.0**-8)), self("Mul", codes(self("Tanh", x)), x), self("MatMul", x, stack), integers(2.0**-16)]
+        total, *others = self.r.sample(terms, self.r.randint(2, 4))
+        for term in others:
+            total = self("Add", *self.r.sample([total, term], 2))
+        return self.step_slice(total, shape) if self.r.random() < 0.3 else total
+
+    def step_categories(self, x, shape):
+        keys = [float(self.r.randint(-2, 2)) for _ in range(3)]
+        return self("LabelEncoder", self("Round", x), domain=ML, keys_floats=keys, values_floats=[0.31, -1.1, 0.7], **self.some(default_float=0.9))
+
     def embedding(self, width):
         """Looks up by a float input, which the graph scales, casts and perhaps clips or casts back."""
         index = self("Mul", self.input(width), self.r.choice([1.0, 1.0, 1e10]))

@@ -23,7 +23,7 @@ from sliceproof._tensors import to_tensors  # noqa: E402
 
 REQUESTS = 8
 # Models that also go through quantize_static. The last has a mask, and is refused.
-STATIC = ("ft_transformer-dynamo", "vit-script17", "bert-dynamo")
+STATIC = ("ft_transformer-dynamo", "vit-script17", "dlrm-script17", "bert-dynamo")
 
 
 def far_nodes(model, feeds, values):

@@ -256,14 +256,14 @@ def normalization(centered):
     def run(x, gain, bias=None, axis=-1, epsilon=float(f32(1e-5)), stash_type=1):
         rows = x.integers.reshape(*x.integers.shape[:axis], -1)
         n = rows.shape[-1]
-        one = 2.0 ** (22 - max(0, math.ceil(math.log(n / 900, 4))))
+        one = 2.0 ** (22 - max(0, math.ceil(math.log(n / 1000, 4))))
         sums = rows.sum(-1, keepdims=True) * centered
         mean = (sums + n // 2) // n
         d, rho = rows - mean, sums - n * mean
-        v = (d * d).sum(-1, keepdims=True) - (2 * rho * rho + n) // (2 * n)
-        v = np.where(v < 4095 << 16, v, (v >> 16 << 16) + (1 << 15))
-        r = round12(one / np.sqrt(np.maximum(v / n + epsilon / x.scale.item() ** 2, 1)))
-        t = d * r - (128 * rho + n) // (2 * n) * r // 64
+        v = (d * d).sum(-1, keepdims=True) - rho * rho // n
+        w = np.select([v <= 4096, v < 4095 << 16], [v - rho * rho % n * 4096 // n / 4096, v], (v >> 16 << 16) + (1 << 15))
+        r = round12(one / np.sqrt(np.maximum(w, 0.5) / n + epsilon / x.scale.item() ** 2))
+        t = d * r - rho * (r // n)
         y = t.reshape(x.integers.shape).astype(f32) * f32(1 / one) * floats(gain)
         return y if bias is None else y + floats(bias)
 

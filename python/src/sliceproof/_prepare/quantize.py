@@ -168,7 +168,9 @@ class Quantizer:
             case "Normalize":
                 lo, hi = self.range(t.source, FINE)
                 outliers = hi - lo > 40 * self.statistics[t.source].rms
-                codes = self.codes(t.source, self._most(1 << 16 if outliers else FINE), exact=False)
+                room = BUDGET / t.shape[-1]  # for the sum of a row, and for that of its high bytes' squares
+                levels = min(1 << 16 if outliers else FINE, room, 250 * math.sqrt(room))
+                codes = self.codes(t.source, self._most(levels), exact=False)
                 return self.writer.write(t, self.values(codes))
             case "Softmax":
                 return self.writer.node("Softmax", self._scores(t))
