@@ -9,7 +9,7 @@ import (
 
 const module = "github.com/sliceproof/sliceproof/"
 
-const builtin = "internal/store/builtin"
+const gateway, builtin = "internal/gateway", "internal/store/builtin"
 
 // layers lists the packages from the top down. A package may import those of its
 // own entry, which covers the folders below it, and those of the later entries.
@@ -18,7 +18,8 @@ var layers = []string{
 	"internal/load", "internal/rig", "internal/submit", "internal/audit", "internal/access",
 	"internal/receiptdir", "internal/csvinput",
 	"client",
-	"internal/gateway", "internal/api",
+	gateway, gateway + "/intake", gateway + "/results", gateway + "/catalog", gateway + "/edge", gateway + "/tokens",
+	gateway + "/latest", gateway + "/problem", gateway + "/quota", gateway + "/limit", "internal/api",
 	"internal/prover", "internal/scheduler", "internal/proverapi",
 	"internal/scheduler/plan", "internal/scheduler/admission",
 	"internal/translog",
@@ -91,12 +92,14 @@ func TestWhatPackagesMustNotDependOn(t *testing.T) {
 	const raft, pebble = "go.etcd.io", "github.com/cockroachdb"
 	packages := list(t, "Deps")
 	for folder, forbidden := range map[string][]string{
-		"client":           {raft, pebble, "internal/gateway", "internal/cluster", "internal/proof", "internal/model"},
-		"receipt":          {"internal/model", "net/http"},
-		"internal/tensor":  {"internal/zk"},
-		"internal/gateway": {raft, pebble},
-		"internal/prover":  {raft, pebble},
-		"internal/store":   {"internal/proof", "receipt"},
+		"client":             {raft, pebble, "internal/gateway", "internal/cluster", "internal/proof", "internal/model"},
+		"receipt":            {"internal/model", "net/http"},
+		"internal/tensor":    {"internal/zk"},
+		"internal/gateway":   {raft, pebble},
+		gateway + "/intake":  {gateway + "/results", "internal/scheduler"},
+		gateway + "/results": {"internal/scheduler"},
+		"internal/prover":    {raft, pebble},
+		"internal/store":     {"internal/proof", "receipt"},
 	} {
 		for pkg, deps := range packages {
 			for _, dep := range deps {

@@ -40,15 +40,14 @@ func BenchmarkOldResult(b *testing.B) {
 			times := map[string][]float64{}
 			for b.Loop() {
 				g := h.start()
-				g.verifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, proof []byte) error {
+				g.results.VerifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, proof []byte) error {
 					if !bytes.HasPrefix(proof, root[:]) {
 						return receipt.ErrProof
 					}
 					_, err := receipt.Verify(data, receipt.Expect{Model: example.Model})
 					return err
 				}
-				g.noteHead(1 << 20) // so that the batch is old
-				_, err := g.card(b.Context(), card.Commitment())
+				_, err := g.catalog.Card(b.Context(), card.Commitment())
 				h.must(err)
 				for _, step := range []struct{ name, path string }{{"first", ""}, {"receipt", "/receipt"}, {"again", ""}} {
 					request, _ := http.NewRequest("GET", fmt.Sprintf("http://%s/v1/requests/%d-7%s", g.addr, rows, step.path), nil)

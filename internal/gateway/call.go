@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -48,7 +50,7 @@ func (c *call) release() {
 
 // storeContext bounds one errand to the stores.
 func (c *call) storeContext() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(c.r.Context(), storeTime)
+	return context.WithTimeout(c.r.Context(), limit.StoreTime)
 }
 
 // headerSize estimates the memory that a request's head takes.
@@ -68,13 +70,14 @@ func parseWait(r *http.Request) (time.Duration, error) {
 	}
 	seconds, err := strconv.ParseFloat(r.URL.Query().Get("wait"), 64)
 	if err != nil || !(seconds >= 0) {
-		return 0, problemf(http.StatusBadRequest, "wait: must be a number of seconds, not negative")
+		return 0, problem.New(http.StatusBadRequest, "wait: must be a number of seconds, not negative")
 	}
-	return time.Duration(min(seconds, maxWait.Seconds()) * float64(time.Second)), nil
+	return time.Duration(min(seconds, limit.MaxWait.Seconds()) * float64(time.Second)), nil
 }
 
-var errTooLarge = problemf(http.StatusRequestEntityTooLarge,
-	"body: larger than %d bytes, or than %d for a submission that has a Content-Length and is not compressed", maxBody, maxSubmission)
+var errTooLarge = problem.New(http.StatusRequestEntityTooLarge,
+	"body: larger than %d bytes, or than %d for a submission that has a Content-Length and is not compressed",
+	limit.MaxBody, limit.MaxSubmission)
 
 // inflaterBytes is the state of a decompressor.
 const inflaterBytes = 64 << 10
@@ -82,21 +85,21 @@ const inflaterBytes = 64 << 10
 // readBody charges the request's body to bodyCharge, and then reads it. A body whose size is
 // not known is charged as the largest. With no room, it is thrown away and the error is errCrowded.
 func (c *call) readBody(p quota.Priority) ([]byte, error) {
-	limit := int64(maxBody)
+	most := int64(limit.MaxBody)
 	if p == quota.Submission {
-		limit = maxSubmission
+		most = limit.MaxSubmission
 	}
-	if c.r.ContentLength > limit {
+	if c.r.ContentLength > most {
 		return nil, errTooLarge
 	}
 	size, overhead := int(c.r.ContentLength), 0
 	known := size >= 0 && c.r.Header.Get("Content-Encoding") == ""
 	if !known {
-		size, overhead = maxBody, maxBody+inflaterBytes // since it is gathered in pieces, and then copied
+		size, overhead = limit.MaxBody, limit.MaxBody+inflaterBytes // since it is gathered in pieces, and then copied
 	}
 	if !c.bodyCharge.Resize(size+overhead, p) {
 		// A client that is still sending might otherwise see a broken pipe in place of the answer.
-		io.CopyN(io.Discard, c.r.Body, limit)
+		io.CopyN(io.Discard, c.r.Body, most)
 		return nil, errCrowded
 	}
 	if known {
@@ -110,11 +113,11 @@ func (c *call) readBody(p quota.Priority) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	body, err := io.ReadAll(io.LimitReader(source, maxBody+1))
+	body, err := io.ReadAll(io.LimitReader(source, limit.MaxBody+1))
 	if err != nil {
 		return nil, unreadable(err)
 	}
-	if len(body) > maxBody {
+	if len(body) > limit.MaxBody {
 		return nil, errTooLarge
 	}
 	c.bodyCharge.Resize(cap(body), p)
@@ -126,11 +129,11 @@ func decompress(r *http.Request) (source io.Reader, err error) {
 	case "", "identity":
 		return r.Body, nil
 	case "gzip":
-		source, err = gzip.NewReader(io.LimitReader(r.Body, maxBody))
+		source, err = gzip.NewReader(io.LimitReader(r.Body, limit.MaxBody))
 	case "deflate":
-		source, err = zlib.NewReader(io.LimitReader(r.Body, maxBody))
+		source, err = zlib.NewReader(io.LimitReader(r.Body, limit.MaxBody))
 	default:
-		return nil, problemf(http.StatusBadRequest, "Content-Encoding: %q is neither gzip nor deflate", encoding)
+		return nil, problem.New(http.StatusBadRequest, "Content-Encoding: %q is neither gzip nor deflate", encoding)
 	}
 	if err != nil {
 		return nil, unreadable(err)
@@ -138,11 +141,11 @@ func decompress(r *http.Request) (source io.Reader, err error) {
 	return source, nil
 }
 
-func unreadable(err error) *problem {
+func unreadable(err error) *problem.Problem {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return problemf(http.StatusBadRequest, "body: it did not arrive in time")
+		return problem.New(http.StatusBadRequest, "body: it did not arrive in time")
 	}
-	return problemf(http.StatusBadRequest, "body: %v", err)
+	return problem.New(http.StatusBadRequest, "body: %v", err)
 }
 
 // send answers with the concatenation of parts, which it doesn't copy.
@@ -154,7 +157,7 @@ func (c *call) send(status int, contentType string, parts ...[]byte) {
 	c.status = status
 	c.w.Header().Set("Content-Type", contentType)
 	c.w.Header().Set("Content-Length", strconv.Itoa(length))
-	http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(writeTime))
+	http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(limit.WriteTime))
 	c.w.WriteHeader(status)
 	for _, part := range parts {
 		c.w.Write(part)

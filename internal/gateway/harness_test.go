@@ -21,6 +21,9 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/gateway/intake"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
@@ -62,7 +65,7 @@ type fakeTicket struct {
 func (t *fakeTicket) Spend()  { t.once.Do(func() { t.network.spent.Add(1) }) }
 func (t *fakeTicket) Refund() { t.once.Do(func() { t.network.refunded.Add(1) }) }
 
-func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (ticket, time.Duration) {
+func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (intake.Permit, time.Duration) {
 	if n.busy.Load() {
 		n.refused.Add(1)
 		return nil, 2500 * time.Millisecond
@@ -103,7 +106,7 @@ func (h *harness) activate(width int) *receipt.Card {
 	})
 	h.must(err)
 	ctx := h.t.Context()
-	h.must(h.stores.PutPart(ctx, card.Commitment(), partCard, card.Bytes()))
+	h.must(h.stores.PutPart(ctx, card.Commitment(), catalog.PartCard, card.Bytes()))
 	h.must(h.stores.Publish(ctx, "fraud", card.Commitment()))
 	h.must(h.stores.Activate(ctx, "fraud", card.Commitment(), rand.Text()))
 	return card
@@ -165,7 +168,7 @@ func (h *harness) newGateway() *gateway {
 	h.t.Cleanup(running.Wait)
 	g, err := newGateway(config, h.Client(), clock, &h.network, prometheus.NewRegistry(), log)
 	h.must(err)
-	g.verifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, proof []byte) error {
+	g.results.VerifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, proof []byte) error {
 		if !bytes.Equal(root[:], proof) {
 			return receipt.ErrProof
 		}
@@ -203,7 +206,7 @@ type reply struct {
 	body   string
 }
 
-// call makes a call such as "GET /path" as a tenant, as adminName, or with no
+// call makes a call such as "GET /path" as a tenant, as tokens.Admin, or with no
 // token. The headers are names and values in turn.
 func (f *front) call(who, line, body string, headers ...string) reply {
 	method, path, _ := strings.Cut(line, " ")
@@ -214,7 +217,7 @@ func (f *front) call(who, line, body string, headers ...string) reply {
 	}
 	if token, ok := f.h.Tenants[who]; ok {
 		request.Header.Set("Authorization", "Bearer "+token)
-	} else if who == adminName {
+	} else if who == tokens.Admin {
 		request.Header.Set("Authorization", "Bearer "+f.h.AdminToken)
 	}
 	for i := 0; i < len(headers); i += 2 {
@@ -238,7 +241,7 @@ func (f *front) call(who, line, body string, headers ...string) reply {
 func (f *front) begin(line, body string, headers ...string) <-chan reply {
 	replies := make(chan reply, 1)
 	go func() { replies <- f.call(alice, line, body, headers...) }()
-	for f.waiters.empty() && len(replies) == 0 {
+	for f.results.Idle() && len(replies) == 0 {
 		time.Sleep(time.Millisecond)
 	}
 	return replies

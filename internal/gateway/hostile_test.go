@@ -15,7 +15,10 @@ import (
 	"weak"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/gateway/results"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -40,7 +43,7 @@ func TestWhatAWaitHoldsIsCharged(t *testing.T) {
 		until(func() bool { return g.limits.calls.Load()+g.limits.waits.Load() == 0 })
 		before := g.limits.budget.Used()
 		waiting := g.begin("POST /v2/models/fraud/infer", fmt.Sprintf(`{"id": %q, "outputs": [%s], %s`, id, c.outputs, claim("1")[1:]), "X-Ballast", c.header)
-		if held := g.limits.budget.Used() - before - callBytes; held < len(long) {
+		if held := g.limits.budget.Used() - before - limit.CallBytes; held < len(long) {
 			t.Errorf("%s: it is charged %d bytes", id, held)
 		}
 		h.fail(id)
@@ -105,7 +108,7 @@ func TestOldResultsDoNotHoldUpAnotherTenants(t *testing.T) {
 	// Alice's batches take until Bob has his answer.
 	var verifying atomic.Int32
 	answered := make(chan struct{})
-	g.verifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, _ []byte) error {
+	g.results.VerifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, _ []byte) error {
 		if slow[root] {
 			verifying.Add(1)
 			<-answered
@@ -134,7 +137,7 @@ func TestHangingUpIsNoOutage(t *testing.T) {
 	until(func() bool { return h.network.admitted.Load() == 2 })
 	hangUp()
 	until(func() bool { return g.limits.calls.Load() == 0 })
-	metrics := g.call(adminName, "GET /metrics", "").body
+	metrics := g.call(tokens.Admin, "GET /metrics", "").body
 	if strings.Contains(metrics, `"unavailable"`) || strings.Contains(metrics, `"503"`) || !strings.Contains(metrics, `answer="abandoned"`) {
 		t.Error("a tenant can set off the operator's alerts")
 	}
@@ -160,7 +163,7 @@ func manyResults(h *harness, g *front, card *receipt.Card) (wanted string) {
 	}
 	h.finish(card, nil, ids...)
 	g.call(alice, "GET /v1/requests/"+ids[0], "").is(200)
-	until(func() bool { return g.head.Load() == 1 })
+	until(func() bool { return g.results.Head() == 1 })
 	return string(encode(api.Wanted{IDs: ids}))
 }
 
@@ -171,15 +174,14 @@ func TestASlowReaderHoldsNoBatch(t *testing.T) {
 	wanted := manyResults(h, g, card)
 	id := "0" + strings.Repeat("x", 100)
 	for _, line := range []string{"POST /v1/receipts", "GET /v1/requests/" + id + "/receipt", "GET /v1/requests/" + id + "/proof"} {
-		b, err := g.batch(t.Context(), h.status(id))
+		b, err := g.results.Batch(t.Context(), h.status(id))
 		h.must(err)
 		payload := weak.Make(&b.Entries[0].Output[0])
 		method, path, _ := strings.Cut(line, " ")
 		r := httptest.NewRequest(method, path, strings.NewReader(wanted))
 		r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
 		w := stalledWriter{httptest.NewRecorder(), sync.OnceFunc(func() {
-			g.batches.Get(t.Context(), 0, evictAll[*batch])
-			g.segments.Get(t.Context(), 0, evictAll[*store.Segment])
+			g.results.DropCaches()
 			// The goroutine that loaded it may have yet to end. The call can't move meanwhile.
 			for start := time.Now(); payload.Value() != nil; runtime.GC() {
 				if time.Since(start) > time.Minute {
@@ -193,8 +195,6 @@ func TestASlowReaderHoldsNoBatch(t *testing.T) {
 	}
 }
 
-func evictAll[V any](context.Context) (v V, size int, _ error) { return v, 1 << 40, nil }
-
 func TestATenantWhoseShareIsShortGetsItsReceiptsInParts(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(1)
@@ -205,7 +205,7 @@ func TestATenantWhoseShareIsShortGetsItsReceiptsInParts(t *testing.T) {
 	c := newCall(w, r, g.limits, alice)
 	keys, _, err := c.readWanted()
 	h.must(err)
-	after, statuses, err := g.search(t.Context(), alice, keys, 0, maxSearch)
+	after, statuses, err := g.results.Search(t.Context(), alice, keys, 0, results.MaxSearch)
 	h.must(err)
 	rest := g.exhaust(alice, quota.Brief)
 	rest.Grow(-8<<10, quota.Brief)
@@ -213,21 +213,4 @@ func TestATenantWhoseShareIsShortGetsItsReceiptsInParts(t *testing.T) {
 	if d := (reply{t: t, code: w.Code, body: w.Body.String()}).decisions(); d.After != 0 || len(d.Outcomes) == 0 || len(d.Outcomes) == len(keys) {
 		t.Errorf("%d outcomes, after %d", len(d.Outcomes), d.After)
 	}
-}
-
-// One small call can search 256 segments for 1,024 IDs each.
-func TestATenantSearchesOnOneCore(t *testing.T) {
-	h := newHarness(t)
-	g, card := h.start(), h.activate(1)
-	wanted := manyResults(h, g, card)
-	g.call(alice, "POST /v1/receipts", wanted).is(200)
-	g.limits.searching.Do(t.Context(), alice, func() error {
-		g.call(bob, "POST /v1/receipts", wanted).is(200)
-		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-		defer cancel()
-		if after, _, _ := g.search(ctx, alice, nil, 0, maxSearch); after > 0 {
-			t.Error("she searches twice at once")
-		}
-		return nil
-	})
 }

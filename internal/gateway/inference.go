@@ -10,6 +10,8 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/intake"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -39,7 +41,8 @@ func (g *gateway) serverReady(c *call) error {
 func (g *gateway) ready(c *call) error {
 	status, err := g.status(c.r.Context())
 	if err == nil && !status.Ready {
-		return problemf(http.StatusServiceUnavailable, "not ready: it takes a majority of the stores, a scheduler, a prover and a right clock")
+		return problem.New(http.StatusServiceUnavailable,
+			"not ready: it takes a majority of the stores, a scheduler, a prover and a right clock")
 	}
 	return err
 }
@@ -81,21 +84,21 @@ func (g *gateway) modelMetadata(c *call) error {
 func (g *gateway) activeCard(c *call) (*receipt.Card, error) {
 	ctx, cancel := c.storeContext()
 	defer cancel()
-	catalog, err := g.catalog.fresh(ctx)
+	catalog, err := g.catalog.Fresh(ctx)
 	if err != nil {
 		return nil, err
 	}
 	version, ok := catalog.Active[c.r.PathValue("name")]
 	if !ok {
-		return nil, noModel(c.r.PathValue("name"))
+		return nil, intake.NoModel(c.r.PathValue("name"))
 	}
-	return g.card(ctx, version.Model)
+	return g.catalog.Card(ctx, version.Model)
 }
 
 // checkVersion refuses a path that names a version other than the active one.
-func (c *call) checkVersion(active *receipt.Card) *problem {
+func (c *call) checkVersion(active *receipt.Card) *problem.Problem {
 	if v := c.r.PathValue("version"); v != "" && v != active.Commitment().String() {
-		return problemf(http.StatusNotFound, "version: the active one is %v", active.Commitment())
+		return problem.New(http.StatusNotFound, "version: the active one is %v", active.Commitment())
 	}
 	return nil
 }
@@ -105,13 +108,13 @@ func (g *gateway) infer(c *call) error {
 	var inference *inference
 	parse := func(body []byte) (request *receipt.Request, err error) {
 		if request, inference, err = parseInference(body, c.r.Header.Get(headerLength)); err != nil {
-			return nil, malformed(err)
+			return nil, problem.Malformed(err)
 		}
 		if request.Model = c.r.PathValue("name"); request.ID == "" {
 			request.ID = rand.Text()
 		}
 		if err := receipt.CheckID(request.ID); err != nil {
-			return nil, malformed(err)
+			return nil, problem.Malformed(err)
 		}
 		return request, nil
 	}
@@ -122,8 +125,10 @@ func (g *gateway) infer(c *call) error {
 	if !c.charge.Grow(inference.size(), quota.Submission) {
 		return errCrowded
 	}
-	s.crowded = s.crowded || c.wait == 0 // there is no room to wait for its result
-	s.check = func(card *receipt.Card) *problem { return cmp.Or(c.checkVersion(card), inference.checkOutputs(card)) }
+	s.Crowded = s.Crowded || c.wait == 0 // there is no room to wait for its result
+	s.Check = func(card *receipt.Card) *problem.Problem {
+		return cmp.Or(c.checkVersion(card), inference.checkOutputs(card))
+	}
 	status, err := g.submit(c, s)
 	if err != nil {
 		return err
@@ -134,10 +139,11 @@ func (g *gateway) infer(c *call) error {
 	}
 	key := status.Header.Key
 	if status.State == store.Open {
-		status, err = g.await(c, key, nil)
+		status, err = g.results.Wait(c.r.Context(), key, c.wait)
 	}
 	if err != nil || status.State != store.Decided {
-		return problemf(http.StatusServiceUnavailable, "request %s was accepted and has no outcome yet; send it again with that id", key.ID)
+		return problem.New(http.StatusServiceUnavailable,
+			"request %s was accepted and has no outcome yet; send it again with that id", key.ID)
 	}
 	if status.Failure != "" {
 		return requestFailed(status)
@@ -154,12 +160,13 @@ func (g *gateway) infer(c *call) error {
 func (g *gateway) checkAccepted(c *call, in *inference, h store.Header) error {
 	ctx, cancel := c.storeContext()
 	defer cancel()
-	card, err := g.card(ctx, h.Model)
+	card, err := g.catalog.Card(ctx, h.Model)
 	if err != nil {
 		return err
 	}
 	if c.checkVersion(card) != nil {
-		return problemf(http.StatusConflict, "version: that ID was accepted for %v; the first request stands", card.Commitment())
+		return problem.New(http.StatusConflict,
+			"version: that ID was accepted for %v; the first request stands", card.Commitment())
 	}
 	if p := in.checkOutputs(card); p != nil {
 		return p
@@ -168,10 +175,10 @@ func (g *gateway) checkAccepted(c *call, in *inference, h store.Header) error {
 }
 
 // checkOutputs refuses a call that asks for an output which the model lacks.
-func (in *inference) checkOutputs(card *receipt.Card) *problem {
+func (in *inference) checkOutputs(card *receipt.Card) *problem.Problem {
 	for _, asked := range in.Outputs {
 		if !slices.ContainsFunc(card.Outputs, func(p receipt.Port) bool { return p.Name == asked.Name }) {
-			return problemf(http.StatusBadRequest, "outputs: the model has none named %q", asked.Name)
+			return problem.New(http.StatusBadRequest, "outputs: the model has none named %q", asked.Name)
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -86,7 +87,7 @@ func TestInferRefusals(t *testing.T) {
 	twice := `{"id":"a","inputs":[{"name":"x","shape":[1,2],"datatype":"FP32","data":[1,2],"DATA":[3]}]}`
 	g.call(alice, infer, twice).is(400, "data: is given twice")
 	g.call(alice, infer, body, headerLength, "99999").is(400, headerLength)
-	g.call(alice, infer, gzipped(strings.Repeat(" ", 64*maxBody)), "Content-Encoding", "gzip").is(413)
+	g.call(alice, infer, gzipped(strings.Repeat(" ", 64*limit.MaxBody)), "Content-Encoding", "gzip").is(413)
 	g.call(alice, "POST /v2/models/unknown/infer", body, headerLength, length).is(404)
 	g.call(alice, "POST /v2/models/fraud/versions/"+hashOf("")+"/infer", body, headerLength, length).is(404)
 	g.call(alice, "GET /v1/requests/a", "").is(404)

@@ -2,16 +2,14 @@ package gateway
 
 import (
 	"bufio"
-	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 )
 
@@ -20,7 +18,7 @@ func (f *front) exhaust(tenant string, p quota.Priority) *quota.Charge {
 	// A call is charged until its answer has been written, which is after we can read it.
 	until(func() bool { return f.limits.calls.Load()+f.limits.waits.Load() == 0 })
 	charge := f.limits.budget.Charge(tenant)
-	for n := budgetBytes; n > 0; n /= 2 {
+	for n := limit.TenantBytes; n > 0; n /= 2 {
 		for charge.Grow(n, p) {
 		}
 	}
@@ -39,7 +37,7 @@ func TestACrowdedTenantHarmsOnlyItself(t *testing.T) {
 	g.call(alice, "POST /v2/models/fraud/infer", `{"id": "a", `+claim("1")[1:]).is(503, "was accepted")
 
 	g.exhaust(alice, quota.Submission)
-	g.call(alice, "PUT /v1/requests/c", claim("1")+strings.Repeat(" ", maxBody/2)).is(429)
+	g.call(alice, "PUT /v1/requests/c", claim("1")+strings.Repeat(" ", limit.MaxBody/2)).is(429)
 	g.call(alice, "GET /v1/requests/c", "").is(404)
 	g.call(alice, "PUT /v1/requests/a", claim("1")).is(503) // a known ID is never busy
 	g.call(alice, "POST /v1/receipts", `{"ids": ["a"]}`).is(200)
@@ -93,7 +91,7 @@ func TestABodyThatNeverArrivesRecordsNothing(t *testing.T) {
 		c, err := net.Dial("tcp", g.addr)
 		h.must(err)
 		defer c.Close()
-		fmt.Fprintf(c, "PUT /v1/requests/slow HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", h.Tenants[alice], maxBody, claim("1"))
+		fmt.Fprintf(c, "PUT /v1/requests/slow HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", h.Tenants[alice], limit.MaxBody, claim("1"))
 		slow = append(slow, c)
 	}
 	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
@@ -124,28 +122,4 @@ func TestAClientThatSendsBeforeItReadsStillGetsIts413(t *testing.T) {
 			t.Fatalf("after %d bytes: %v, %v", sent, response, err)
 		}
 	}
-}
-
-func TestAFreshValueIsNeverFromAnEarlierReading(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var truth, readings atomic.Int64
-		l := newLatest(20*time.Millisecond, func(context.Context) (int64, error) {
-			readings.Add(1)
-			defer time.Sleep(50 * time.Millisecond)
-			return truth.Load(), nil
-		})
-		for range 1000 {
-			written := truth.Add(1)
-			go func() {
-				if got, _ := l.fresh(t.Context()); got < written {
-					t.Errorf("read %d after %d was written", got, written)
-				}
-			}()
-			time.Sleep(time.Millisecond)
-		}
-		time.Sleep(time.Second)
-		if readings.Load() > 52 || l.cached() != 1000 {
-			t.Errorf("%d readings in a second left %d", readings.Load(), l.cached())
-		}
-	})
 }

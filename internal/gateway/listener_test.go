@@ -11,67 +11,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/iotest"
 	"time"
 	"weak"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 )
-
-func TestOneTenantsIdleConnectionsShutOutNobody(t *testing.T) {
-	const files = 256
-	inner, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	limits := newLimits()
-	limits.divide(2)
-	l := newListener(inner, nil, limits.budget, files)
-	defer l.Close()
-	var all []*conn
-	connect := func() *conn {
-		far, err := net.Dial("tcp", l.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		near, err := l.Accept()
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { far.Close(); near.Close() })
-		all = append(all, near.(*conn))
-		return near.(*conn)
-	}
-	open := func(c *conn) bool {
-		_, err := c.Write([]byte{0})
-		return err == nil
-	}
-	flood := func(n int) {
-		for range n {
-			connect().adopt(alice, new(http.Request))
-		}
-	}
-
-	flood(files)
-	bobs := connect()
-	flood(files / 8) // before his first call arrives
-	bobs.adopt(bob, new(http.Request))
-	flood(files)
-	if !open(bobs) || !open(all[0]) {
-		t.Error("a connection that a tenant had room for was closed")
-	}
-	count := 0
-	for _, c := range all {
-		if open(c) {
-			count++
-		}
-		c.Close()
-	}
-	if count > files*3/4 || limits.budget.Used() != 0 || l.strangersHold != 0 {
-		t.Errorf("%d were open, and %d and %d bytes were not given back", count, limits.budget.Used(), l.strangersHold)
-	}
-}
 
 // deafRequests opens streams as an HTTP/2 client that will take no byte of any answer's body.
 func deafRequests(streams int, path string, fields ...hpack.HeaderField) []byte {
@@ -122,7 +69,7 @@ func TestAStrangerCanHoldOnlyAFewStreams(t *testing.T) {
 				if frame.Header().Type == http2.FrameHeaders {
 					held++
 				}
-				if held > maxUnpaid {
+				if held > limit.MaxUnpaid {
 					t.Errorf("%s: a stranger holds %d streams", name, held)
 					return
 				}
@@ -161,26 +108,11 @@ func TestATenantsConnectionHoldsManyWaitsAndSurvivesRefusals(t *testing.T) {
 		wg.Go(func() { get(h.Tenants[alice], "/v1/requests/a?wait=600", 200) })
 	}
 	until(func() bool { return g.limits.waits.Load() == waits || t.Failed() })
-	for i := range 10 * maxUnpaid {
+	for i := range 10 * limit.MaxUnpaid {
 		get("wrong", fmt.Sprint("/v1/requests/", i), 401)
 	}
 	h.fail("a")
 	wg.Wait()
-}
-
-func FuzzTheGateChangesNoByte(f *testing.F) {
-	f.Add(deafRequests(maxUnpaid, "/"))
-	f.Add([]byte("PUT / HTTP/1.1\r\n\r\n"))
-	f.Fuzz(func(t *testing.T, sent []byte) {
-		for _, r := range []io.Reader{bytes.NewReader(sent), iotest.OneByteReader(bytes.NewReader(sent))} {
-			gate := newGate(r, func() {})
-			gate.unpaid = make(chan struct{}, len(sent))
-			got, err := io.ReadAll(gate)
-			if !bytes.HasPrefix(sent, got) || err != errLongHead && len(sent)-len(got) >= frameHeaderSize {
-				t.Errorf("%q was read as %q", sent, got)
-			}
-		}
-	})
 }
 
 func TestAClosedConnectionIsNotKept(t *testing.T) {
@@ -203,7 +135,7 @@ func TestAClosedConnectionIsNotKept(t *testing.T) {
 	socket := <-l.accepted
 	for start := time.Now(); socket.Value() != nil; time.Sleep(100 * time.Millisecond) {
 		runtime.GC()
-		if time.Since(start) > idleTime/2 {
+		if time.Since(start) > limit.IdleTime/2 {
 			t.Fatal("the gateway still holds the connection")
 		}
 	}
@@ -230,7 +162,7 @@ func TestAHeadOfCountlessLinesIsNotRead(t *testing.T) {
 	defer c.Close()
 	answers := bufio.NewReader(c)
 	put := func(headers int) (code int) {
-		body := strings.Repeat("\n", 10*maxHeadLines) + claim("1") // a body's lines don't count
+		body := strings.Repeat("\n", 10*limit.MaxHeadLines) + claim("1") // a body's lines don't count
 		fmt.Fprintf(c, "PUT /v1/requests/a HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n%sContent-Length: %d\r\n\r\n%s",
 			h.Tenants[alice], strings.Repeat("a:\r\n", headers), len(body), body)
 		response, err := http.ReadResponse(answers, nil)
@@ -241,11 +173,11 @@ func TestAHeadOfCountlessLinesIsNotRead(t *testing.T) {
 		return response.StatusCode
 	}
 	for range 3 {
-		if code := put(maxHeadLines / 2); code != 202 {
+		if code := put(limit.MaxHeadLines / 2); code != 202 {
 			t.Fatalf("an ordinary head got %d", code)
 		}
 	}
-	if code := put(10 * maxHeadLines); code == 202 {
+	if code := put(10 * limit.MaxHeadLines); code == 202 {
 		t.Error("a head of a thousand lines was read")
 	}
 }

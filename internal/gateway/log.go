@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -15,11 +16,11 @@ import (
 const plainText = "text/plain; charset=utf-8"
 
 func (g *gateway) getCheckpoint(c *call) error {
-	if err := g.askHead(c); err != nil {
+	if err := g.results.AskHead(c.r.Context()); err != nil {
 		return err
 	}
 	return g.sendFromLog(c, false, func(ctx context.Context) ([]byte, error) {
-		return g.translog.Checkpoint(ctx, g.head.Load())
+		return g.translog.Checkpoint(ctx, g.results.Head())
 	})
 }
 
@@ -27,15 +28,15 @@ func (g *gateway) getConsistency(c *call) error {
 	from, badFrom := strconv.ParseUint(c.r.URL.Query().Get("from"), 10, 63)
 	to, badTo := strconv.ParseUint(c.r.URL.Query().Get("to"), 10, 63)
 	if badFrom != nil || badTo != nil || from > to {
-		return problemf(http.StatusBadRequest, "from, to: must be two sizes of the log, the smaller first")
+		return problem.New(http.StatusBadRequest, "from, to: must be two sizes of the log, the smaller first")
 	}
-	if to > g.head.Load() {
-		if err := g.askHead(c); err != nil {
+	if to > g.results.Head() {
+		if err := g.results.AskHead(c.r.Context()); err != nil {
 			return err
 		}
 	}
-	if size := g.head.Load(); to > size {
-		return problemf(http.StatusBadRequest, "to: the log has only %d entries", size)
+	if size := g.results.Head(); to > size {
+		return problem.New(http.StatusBadRequest, "to: the log has only %d entries", size)
 	}
 	return g.sendFromLog(c, false, func(ctx context.Context) ([]byte, error) { return g.translog.Consistency(ctx, from, to) })
 }

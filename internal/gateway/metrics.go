@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"golang.org/x/time/rate"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -25,7 +27,6 @@ type metrics struct {
 	callSeconds       *prometheus.HistogramVec
 	submissions       *prometheus.CounterVec
 	tenantSubmissions *prometheus.CounterVec
-	withheld          prometheus.Counter
 
 	recent     recorder       // for the operator's page
 	complaints rate.Sometimes // keeps an outage from flooding the log
@@ -47,16 +48,16 @@ func newMetrics(g *gateway, totals *prometheus.Registry) *metrics {
 	m.tenantSubmissions = promauto.With(m.byTenant).NewCounterVec(prometheus.CounterOpts{
 		Name: "sliceproof_gateway_tenant_submissions_total", Help: "Well-formed submissions, by tenant and what became of them.",
 	}, []string{"tenant", "answer"})
-	m.withheld = auto.NewCounter(prometheus.CounterOpts{
+	auto.NewCounterFunc(prometheus.CounterOpts{
 		Name: "sliceproof_gateway_withheld_total", Help: "Stored results that did not verify, and were not released. Alert on any.",
-	})
+	}, func() float64 { return float64(g.results.Withheld()) })
 	gauge := func(name, help string, value func() int) {
 		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "sliceproof_gateway_" + name, Help: help}, func() float64 { return float64(value()) })
 	}
 	gauge("calls_in_progress", "Calls in progress, other than waits.", func() int { return int(g.limits.calls.Load()) })
 	gauge("waits_in_progress", "Calls that may wait for an outcome.", func() int { return int(g.limits.waits.Load()) })
 	gauge("budget_used_bytes", "What the tenants' connections, calls and bodies are charged.", g.limits.budget.Used)
-	gauge("batch_cache_bytes", "Estimated size of the verified batches in memory.", g.batches.Size)
+	gauge("batch_cache_bytes", "Estimated size of the verified batches in memory.", g.results.BatchBytes)
 	return m
 }
 
@@ -74,13 +75,14 @@ func hungUp(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canc
 func (m *metrics) observeSubmission(ctx context.Context, tenant string, status store.Status, err error) {
 	answer := "accepted"
 	if err != nil {
-		switch explain(err).status {
+		switch problem.Explain(err).Status {
 		case http.StatusTooManyRequests:
 			answer = "busy"
 		case http.StatusConflict:
 			answer = "conflict"
 		case http.StatusServiceUnavailable:
-			if answer = "unavailable"; hungUp(ctx) {
+			answer = "unavailable"
+			if hungUp(ctx) {
 				answer = "abandoned"
 			}
 		default:
@@ -101,13 +103,13 @@ func (g *gateway) getMetrics(c *call) error {
 	sources := prometheus.Gatherers{g.metrics.totals}
 	peer, _ := netip.ParseAddrPort(c.r.RemoteAddr)
 	switch {
-	case c.tenant == adminName:
+	case c.tenant == tokens.Admin:
 		sources = append(sources, g.metrics.byTenant)
 	case peer.Addr().IsLoopback():
 	case c.tenant == "":
 		return errNoToken
 	default:
-		return problemf(http.StatusForbidden, "this call takes the admin's token")
+		return problem.New(http.StatusForbidden, "this call takes the admin's token")
 	}
 	families, err := sources.Gather()
 	if err != nil {

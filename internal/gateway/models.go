@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -11,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -19,7 +19,7 @@ import (
 func (g *gateway) getModels(c *call) error {
 	ctx, cancel := c.storeContext()
 	defer cancel()
-	catalog, err := g.catalog.fresh(ctx)
+	catalog, err := g.catalog.Fresh(ctx)
 	if err != nil {
 		return err
 	}
@@ -45,19 +45,19 @@ func listModels(catalog *store.Catalog) []api.Model {
 }
 
 func (g *gateway) getCard(c *call) error {
-	errNoVersion := problemf(http.StatusNotFound, "no published version has that commitment")
+	errNoVersion := problem.New(http.StatusNotFound, "no published version has that commitment")
 	commitment, err := receipt.ParseDigest(c.r.PathValue("commitment"))
 	if err != nil {
 		return errNoVersion
 	}
 	ctx, cancel := c.storeContext()
 	defer cancel()
-	if published, err := g.published(ctx, commitment); err != nil {
+	if published, err := g.catalog.Published(ctx, commitment); err != nil {
 		return err
 	} else if !published {
 		return errNoVersion
 	}
-	card, err := g.card(ctx, commitment)
+	card, err := g.catalog.Card(ctx, commitment)
 	if err != nil {
 		return err
 	}
@@ -65,29 +65,12 @@ func (g *gateway) getCard(c *call) error {
 	return nil
 }
 
-// published reports whether a version is published under any name. That is never
-// undone, so only a no needs the stores.
-func (g *gateway) published(ctx context.Context, commitment store.Digest) (bool, error) {
-	lists := func(catalog *store.Catalog) bool {
-		for _, versions := range catalog.Published {
-			if slices.Contains(versions, commitment) {
-				return true
-			}
-		}
-		return false
-	}
-	if catalog := g.catalog.cached(); catalog != nil && lists(catalog) {
-		return true, nil
-	}
-	catalog, err := g.catalog.fresh(ctx)
-	return err == nil && lists(catalog), err
-}
-
 // modelName is the name in the path. Names follow the rule for IDs.
 func (c *call) modelName() (string, error) {
 	name := c.r.PathValue("name")
 	if receipt.CheckID(name) != nil {
-		return "", problemf(http.StatusBadRequest, "name: must be 1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit")
+		return "", problem.New(http.StatusBadRequest,
+			"name: must be 1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit")
 	}
 	return name, nil
 }
@@ -103,12 +86,12 @@ func (g *gateway) activate(c *call) error {
 	}
 	var v api.Version
 	if err := json.Unmarshal(body, &v); err != nil {
-		return problemf(http.StatusBadRequest, "body: %v", err)
+		return problem.New(http.StatusBadRequest, "body: %v", err)
 	}
 	ctx, cancel := c.storeContext()
 	defer cancel()
 	if err := g.stores.Activate(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text())); errors.Is(err, store.ErrNotFound) {
-		return problemf(http.StatusNotFound, "%v is not a published version of %q", v.Commitment, name)
+		return problem.New(http.StatusNotFound, "%v is not a published version of %q", v.Commitment, name)
 	} else if err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 )
 
 var description = sync.OnceValues(func() (*openapi3.T, routers.Router) {
@@ -109,7 +111,7 @@ func TestEveryRouteAnswersAsDescribed(t *testing.T) {
 			body = `{"id": "a", ` + claim("1, 2")[1:]
 		}
 		succeeded := false
-		for _, who := range []string{"", alice, adminName} {
+		for _, who := range []string{"", alice, tokens.Admin} {
 			succeeded = g.call(who, rt.method+" "+fill.Replace(rt.path), body).code == 200 || succeeded
 		}
 		// These two need what this harness lacks: provers, and the WebAssembly.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
@@ -19,7 +20,7 @@ import (
 func (g *gateway) verifyPage(c *call) error {
 	page, err := web.Verify()
 	if err != nil {
-		return problemf(http.StatusNotFound, "%v", err)
+		return problem.New(http.StatusNotFound, "%v", err)
 	}
 	return c.sendPage(page)
 }

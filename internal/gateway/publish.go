@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
@@ -22,7 +25,7 @@ func (g *gateway) publish(c *call) error {
 	if err != nil {
 		return err
 	}
-	http.NewResponseController(c.w).SetReadDeadline(time.Now().Add(uploadTime))
+	http.NewResponseController(c.w).SetReadDeadline(time.Now().Add(limit.UploadTime))
 	commitment, provable, err := g.storeVersion(c)
 	if err != nil {
 		return err
@@ -57,12 +60,15 @@ func (g *gateway) storeVersion(c *call) (commitment receipt.Digest, provable boo
 	card := manifest.Card()
 	commitment = card.Commitment()
 
-	ctx, cancel := context.WithTimeout(c.r.Context(), storeTime+time.Duration(len(onnx)>>20)*time.Second)
+	ctx, cancel := context.WithTimeout(c.r.Context(), limit.StoreTime+time.Duration(len(onnx)>>20)*time.Second)
 	defer cancel()
-	if provable, err = g.published(ctx, commitment); provable || err != nil {
+	if provable, err = g.catalog.Published(ctx, commitment); provable || err != nil {
 		return commitment, provable, err
 	}
-	for part, data := range map[string][]byte{scheduler.PartONNX: onnx, scheduler.PartManifest: manifest.Bytes(), partCard: card.Bytes()} {
+	parts := map[string][]byte{
+		scheduler.PartONNX: onnx, scheduler.PartManifest: manifest.Bytes(), catalog.PartCard: card.Bytes(),
+	}
+	for part, data := range parts {
 		if err := g.stores.PutPart(ctx, commitment, part, data); err != nil {
 			return commitment, false, err
 		}
@@ -76,15 +82,15 @@ func readUpload(r *http.Request) (*proof.Manifest, []byte, error) {
 	if err != nil {
 		return nil, nil, unreadable(err)
 	}
-	data, err := readPart(form, scheduler.PartManifest, maxManifest)
+	data, err := readPart(form, scheduler.PartManifest, limit.MaxManifest)
 	if err != nil {
 		return nil, nil, err
 	}
 	manifest, err := proof.ParseManifest(data)
 	if err != nil {
-		return nil, nil, problemf(http.StatusBadRequest, "manifest: %v", err)
+		return nil, nil, problem.New(http.StatusBadRequest, "manifest: %v", err)
 	}
-	onnx, err := readPart(form, scheduler.PartONNX, maxModel)
+	onnx, err := readPart(form, scheduler.PartONNX, limit.MaxModel)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -93,7 +99,7 @@ func readUpload(r *http.Request) (*proof.Manifest, []byte, error) {
 		_, err = proof.NewProver(manifest, m)
 	}
 	if err != nil {
-		return nil, nil, problemf(http.StatusBadRequest, "onnx: %v", err)
+		return nil, nil, problem.New(http.StatusBadRequest, "onnx: %v", err)
 	}
 	return manifest, onnx, nil
 }
@@ -101,14 +107,14 @@ func readUpload(r *http.Request) (*proof.Manifest, []byte, error) {
 func readPart(form *multipart.Reader, name string, limit int64) ([]byte, error) {
 	part, err := form.NextPart()
 	if err != nil || part.FormName() != name {
-		return nil, problemf(http.StatusBadRequest, "%s: must be the form's next part", name)
+		return nil, problem.New(http.StatusBadRequest, "%s: must be the form's next part", name)
 	}
 	data, err := io.ReadAll(io.LimitReader(part, limit+1))
 	if err != nil {
 		return nil, unreadable(err)
 	}
 	if int64(len(data)) > limit {
-		return nil, problemf(http.StatusRequestEntityTooLarge, "%s: larger than %d bytes", name, limit)
+		return nil, problem.New(http.StatusRequestEntityTooLarge, "%s: larger than %d bytes", name, limit)
 	}
 	return data, nil
 }
@@ -125,16 +131,16 @@ func (g *gateway) trial(ctx context.Context, commitment receipt.Digest) error {
 		select {
 		case err := <-done:
 			if errors.Is(err, scheduler.ErrTrial) {
-				return problemf(http.StatusUnprocessableEntity, "not published: %v", err)
+				return problem.New(http.StatusUnprocessableEntity, "not published: %v", err)
 			}
 			return err
 		case <-g.stopping:
-			return problemf(http.StatusServiceUnavailable, "this gateway is stopping; send it again")
+			return problem.New(http.StatusServiceUnavailable, "this gateway is stopping; send it again")
 		case <-time.After(time.Second):
 			if g.network.Status().Provers > 0 {
 				lastProver = time.Now()
 			}
 		}
 	}
-	return problemf(http.StatusUnprocessableEntity, "not published: no prover is alive to prove its trial batch")
+	return problem.New(http.StatusUnprocessableEntity, "not published: no prover is alive to prove its trial batch")
 }

@@ -8,18 +8,17 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/gateway/results"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
 const (
 	maxWantedBytes = 256 * api.MaxWanted
-	// maxSearch is how many segments one call searches without waiting.
-	maxSearch = 256
 	// maxReceiptBytes is about the most that one answer holds. A card may be large.
 	maxReceiptBytes = 4 << 20
 )
@@ -32,39 +31,15 @@ func (g *gateway) postReceipts(c *call) error {
 	if err != nil {
 		return err
 	}
-	timer := time.NewTimer(c.wait)
-	defer timer.Stop()
-	for more := true; ; {
-		w := g.waiters.join(anyKey)
-		var statuses []store.Status
-		head := g.head.Load() // a segment that comes later will wake w
-		ctx, cancel := c.storeContext()
-		after, statuses, err = g.search(ctx, c.tenant, keys, after, after+maxSearch)
-		cancel()
-		if more = more && err == nil && len(statuses) == 0 && after >= head; more {
-			select {
-			case <-w.woken:
-				if w.status.State != store.Decided {
-					err = g.askHead(c)
-				}
-			case <-timer.C:
-				more = false
-			case <-g.stopping:
-				more = false
-			case <-c.r.Context().Done():
-				more = false
-			}
-		}
-		if g.waiters.leave(anyKey, w); err != nil {
-			return err
-		} else if !more {
-			return g.sendReceipts(c, keys, after, statuses)
-		}
+	after, statuses, err := g.results.WaitAny(c.r.Context(), c.tenant, keys, after, c.wait)
+	if err != nil {
+		return err
 	}
+	return g.sendReceipts(c, keys, after, statuses)
 }
 
 // readWanted charges the tenant for the keys until the call ends.
-func (c *call) readWanted() (keys []hashedKey, after uint64, err error) {
+func (c *call) readWanted() (keys []results.Key, after uint64, err error) {
 	defer c.bodyCharge.Release()
 	body, err := c.readBody(quota.Brief)
 	if err != nil {
@@ -76,7 +51,7 @@ func (c *call) readWanted() (keys []hashedKey, after uint64, err error) {
 	var wanted api.Wanted
 	err = c.limits.parsing.Do(c.r.Context(), c.tenant, func() error { return json.Unmarshal(body, &wanted) })
 	if err != nil {
-		return nil, 0, malformed(fmt.Errorf("body: %w", err))
+		return nil, 0, problem.Malformed(fmt.Errorf("body: %w", err))
 	}
 	if len(wanted.IDs) == 0 || len(wanted.IDs) > api.MaxWanted {
 		return nil, 0, errTooManyIDs
@@ -84,9 +59,9 @@ func (c *call) readWanted() (keys []hashedKey, after uint64, err error) {
 	slices.Sort(wanted.IDs)
 	for _, id := range slices.Compact(wanted.IDs) {
 		if err := receipt.CheckID(id); err != nil {
-			return nil, 0, malformed(err)
+			return nil, 0, problem.Malformed(err)
 		}
-		keys = append(keys, hashedKey{id, hashKey(store.Key{Tenant: c.tenant, ID: id})})
+		keys = append(keys, results.NewKey(c.tenant, id))
 	}
 	// Results are collected at the highest priority, so that a tenant's submissions can't keep it from them.
 	if !c.charge.Grow(len(body)+32*len(keys), quota.Brief) {
@@ -95,50 +70,22 @@ func (c *call) readWanted() (keys []hashedKey, after uint64, err error) {
 	return keys, wanted.After, nil
 }
 
-var errTooManyIDs = problemf(http.StatusBadRequest, "ids: there must be from 1 to %d", api.MaxWanted)
-
-// search goes through the log until a segment decides any of the keys, and returns how far it got.
-// That can take a core many milliseconds, so a tenant has one search at a time.
-func (g *gateway) search(ctx context.Context, tenant string, keys []hashedKey, after, until uint64) (_ uint64, statuses []store.Status, err error) {
-	if after >= g.head.Load() {
-		return after, nil, nil
-	}
-	err = g.limits.searching.Do(ctx, tenant, func() (err error) {
-		for after < min(until, g.head.Load()) && len(statuses) == 0 && err == nil {
-			after++
-			statuses, err = g.decisions(ctx, tenant, after, keys)
-		}
-		return err
-	})
-	return after, statuses, err
-}
-
-// askHead stands in for a follower that has lost track of the log, or has yet to find it.
-// If the gateway is cut off it fails too, and sends the caller to another.
-func (g *gateway) askHead(c *call) error {
-	ctx, cancel := c.storeContext()
-	defer cancel()
-	head, err := g.stores.Head(ctx)
-	if err == nil {
-		g.noteHead(head)
-		g.asked.Store(true)
-	}
-	return err
-}
+var errTooManyIDs = problem.New(http.StatusBadRequest, "ids: there must be from 1 to %d", api.MaxWanted)
 
 // sendReceipts answers with statuses, all of the given segment. If they are all withheld it searches
 // on, so that they hide no others. The answer's place stays before any outcome that it leaves out.
-func (g *gateway) sendReceipts(c *call, keys []hashedKey, segment uint64, statuses []store.Status) error {
+func (g *gateway) sendReceipts(c *call, keys []results.Key, segment uint64, statuses []store.Status) error {
 	ctx, cancel := c.storeContext()
 	defer cancel()
 	var a answer
 	err := g.gather(ctx, c, &a, statuses)
-	after, until := segment, segment+maxSearch
+	after, until := segment, segment+results.MaxSearch
 	if len(a.outcomes) < len(statuses) {
 		after--
 	}
 	for err == nil && len(a.outcomes) == 0 && len(statuses) > 0 && len(a.withheld) < len(keys) {
-		if segment, statuses, err = g.search(ctx, c.tenant, keys, segment, until); err == nil {
+		segment, statuses, err = g.results.Search(ctx, c.tenant, keys, segment, until)
+		if err == nil {
 			err = g.gather(ctx, c, &a, statuses)
 		}
 	}
@@ -166,21 +113,21 @@ type answer struct {
 
 // gather adds statuses, all of one segment, or as many as the tenant can be charged for.
 func (g *gateway) gather(ctx context.Context, c *call, a *answer, statuses []store.Status) error {
-	var b *batch
+	var b *results.Batch
 	var err error
 	for _, status := range statuses {
 		d := api.Decision{ID: status.Header.Key.ID, Error: status.Failure}
 		if status.Failure == "" {
-			if !errors.Is(err, errUnsound) { // which no cache remembers
-				b, err = g.batch(ctx, status)
+			if !errors.Is(err, results.ErrUnsound) { // which no cache remembers
+				b, err = g.results.Batch(ctx, status)
 			}
-			if errors.Is(err, errUnsound) || errors.Is(err, errMisplaced) {
+			if errors.Is(err, results.ErrUnsound) || errors.Is(err, results.ErrMisplaced) {
 				a.withheld, a.why = append(a.withheld, d.ID), err
 				continue
 			} else if err != nil {
 				return err
 			}
-			d.Receipt, d.Proof = b.head(status.Row), new(b.proofHash)
+			d.Receipt, d.Proof = b.Head(status.Row), new(b.ProofHash)
 		}
 		outcome := encode(d)
 		if a.size >= maxReceiptBytes || !c.charge.Grow(2*len(outcome), quota.Brief) {

@@ -13,6 +13,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -108,7 +110,7 @@ func TestAWaitForManyVerifiesAnUnsoundBatchOnce(t *testing.T) {
 	}
 	h.finish(card, func(b *receipt.Batch, _ []store.Outcome) { b.Proof[0]++ }, "a", "b", "c")
 	g.call(alice, "POST /v1/receipts?wait=60", `{"ids": ["a", "b", "c"]}`).is(503)
-	g.call(adminName, "GET /metrics", "").is(200, "withheld_total 1\n")
+	g.call(tokens.Admin, "GET /metrics", "").is(200, "withheld_total 1\n")
 }
 
 func TestAskingForAWithheldResultDoesNotFillTheLog(t *testing.T) {
@@ -119,7 +121,7 @@ func TestAskingForAWithheldResultDoesNotFillTheLog(t *testing.T) {
 	var log strings.Builder
 	quiet := h.newGateway()
 	quiet.log, quiet.metrics.complaints.Interval = slog.New(slog.NewTextHandler(&log, nil)), time.Hour
-	quiet.noteHead(1)
+	h.must(quiet.results.AskHead(t.Context()))
 	for range 3 {
 		r, w := httptest.NewRequest("POST", "/", strings.NewReader(`{"ids": ["a", "other"]}`)), httptest.NewRecorder()
 		h.must(quiet.postReceipts(newCall(w, r, quiet.limits, alice)))
@@ -185,11 +187,11 @@ func TestASegmentThatComesJustAfterASearchDoesNotEndAWait(t *testing.T) {
 	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
 	afterTheSearch := errandContext{t.Context(), sync.OnceFunc(func() {
 		h.fail("a")
-		until(func() bool { return g.head.Load() == 1 })
+		until(func() bool { return g.results.Head() == 1 })
 	})}
 	r, w := httptest.NewRequestWithContext(afterTheSearch, "POST", "/", strings.NewReader(`{"ids": ["a"]}`)), httptest.NewRecorder()
 	c := newCall(w, r, g.limits, alice)
-	c.wait = maxWait
+	c.wait = limit.MaxWait
 	h.must(g.postReceipts(c))
 	reply{t: t, code: w.Code, body: w.Body.String()}.is(200, `"error":"too late"`)
 }

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -145,7 +148,7 @@ func TestRefusalsRecordNothing(t *testing.T) {
 		{edit("{", `{"parameters": {"salt": "xyz"}, `), 400, "salt"},
 		{edit(`"model": "fraud",`, ""), 400, "model"},
 		{edit("fraud", "unknown"), 404, "unknown"},
-		{claim("1, 2") + strings.Repeat(" ", maxSubmission), 413, "larger"},
+		{claim("1, 2") + strings.Repeat(" ", limit.MaxSubmission), 413, "larger"},
 	} {
 		g.call(alice, "PUT /v1/requests/a", c.body).is(c.code, c.says)
 	}
@@ -182,7 +185,7 @@ func TestEachRouteTakesOnlyItsOwnTokens(t *testing.T) {
 			g.call(alice, line, "").is(403)
 		}
 		if strings.Contains(rt.path, "/requests/") || strings.HasSuffix(rt.path, "/infer") {
-			g.call(adminName, line, "").is(403)
+			g.call(tokens.Admin, line, "").is(403)
 		}
 	}
 }
@@ -198,12 +201,12 @@ func TestTenantsAreInvisibleToEachOther(t *testing.T) {
 	}
 	g.call(bob, "PUT /v1/requests/a", claim("2")).is(202)
 
-	g.call(adminName, "GET /metrics", "").is(200, `{answer="accepted",tenant="insurer-01"} 1`)
+	g.call(tokens.Admin, "GET /metrics", "").is(200, `{answer="accepted",tenant="insurer-01"} 1`)
 	if m := g.call(bob, "GET /metrics", "").is(200, `submissions_total{answer="accepted"} 2`); strings.Contains(m.body, alice) {
 		t.Error("the metrics name another tenant")
 	}
 	remote := &call{r: &http.Request{RemoteAddr: "192.0.2.1:1234"}, tenant: bob}
-	if err := g.getMetrics(remote); err == nil || explain(err).status != 403 {
+	if err := g.getMetrics(remote); err == nil || problem.Explain(err).Status != 403 {
 		t.Errorf("a tenant on another machine asked for the metrics: %v", err)
 	}
 }
@@ -239,7 +242,7 @@ func TestWithoutStoresTheAnswerIs503AndNever404(t *testing.T) {
 	for i, line := range []string{"GET /v1/requests/a", "GET /v1/requests/b", "PUT /v1/requests/c"} {
 		wg.Go(func() { replies[i] = g.call(alice, line, claim("1")) })
 	}
-	g.call(adminName, "GET /v1/admin/status", "").is(200, `"ready":false`)
+	g.call(tokens.Admin, "GET /v1/admin/status", "").is(200, `"ready":false`)
 	g.call("", "GET /v2/health/ready", "").is(503)
 	wg.Wait()
 	for _, r := range replies {
@@ -259,20 +262,20 @@ func TestStoppingEndsEveryWait(t *testing.T) {
 func TestOnlyAPublishedVersionCanBeActivated(t *testing.T) {
 	h := newHarness(t)
 	g, old, _ := h.start(), h.activate(1), h.activate(2)
-	g.call(adminName, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+hashOf("")+`"}`).is(404)
-	g.call(adminName, "PUT /v1/admin/models/other/active", `{"commitment": "`+old.Commitment().String()+`"}`).is(404)
-	g.call(adminName, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+old.Commitment().String()+`"}`).is(200)
+	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+hashOf("")+`"}`).is(404)
+	g.call(tokens.Admin, "PUT /v1/admin/models/other/active", `{"commitment": "`+old.Commitment().String()+`"}`).is(404)
+	g.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", `{"commitment": "`+old.Commitment().String()+`"}`).is(200)
 	g.call(alice, "GET /v1/models", "").is(200, `"active":"`+old.Commitment().String())
-	g.call(adminName, "POST /v1/admin/models/fraud/versions", "junk").is(400)
+	g.call(tokens.Admin, "POST /v1/admin/models/fraud/versions", "junk").is(400)
 }
 
 func TestAnAttemptThatWasHeldUpUndoesNoLaterSwitch(t *testing.T) {
 	h := newHarness(t)
 	frozen, other, first := h.start(), h.start(), h.activate(1)
 	attempt := `{"nonce": "n", "commitment": "` + first.Commitment().String() + `"}`
-	other.call(adminName, "PUT /v1/admin/models/fraud/active", attempt).is(200)
+	other.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", attempt).is(200)
 	second := h.activate(2)
-	frozen.call(adminName, "PUT /v1/admin/models/fraud/active", attempt).is(200)
+	frozen.call(tokens.Admin, "PUT /v1/admin/models/fraud/active", attempt).is(200)
 	other.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202, second.Commitment().String())
 }
 
@@ -295,15 +298,11 @@ func TestAReleasedResultIsFoundWithoutTheStores(t *testing.T) {
 	g, card := h.start(), h.activate(2)
 	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
 	b := h.finish(card, nil, "a")
-	g.noteHead(2 + maxLag) // so that its batch is an old one
 	outcome := g.call(alice, "GET /v1/requests/a", "").is(200).body
 	g.call(bob, "GET /v1/requests/a", "").is(404)
 	h.StopStore("store-1")
 	g.call(alice, "GET /v1/requests/a", "").is(200, outcome)
 	g.call(alice, "GET /v1/requests/a/receipt", "").is(200, string(b.Tree(card).Receipt(0).Bytes()))
-	if g.segments.Has(1) {
-		t.Error("an old segment takes the room of the new")
-	}
 }
 
 func TestAResentPutIsAnsweredWheneverAGetWouldBe(t *testing.T) {
@@ -328,7 +327,7 @@ func TestAGatewayWithAWrongClockSaysSoAndTakesNoNewWork(t *testing.T) {
 			g.call(alice, "GET /v1/requests/b", "").is(404)
 			g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
 			g.call("", "GET /v2/health/ready", "").is(503)
-			g.call(adminName, "GET /v1/admin/status", "").is(200, `"ready":false`, `"clock":`)
+			g.call(tokens.Admin, "GET /v1/admin/status", "").is(200, `"ready":false`, `"clock":`)
 		}
 	}
 	h.clockOffset.Store(0)

@@ -22,7 +22,7 @@ func TestAGatewayForgetsWhatARestoreUndid(t *testing.T) {
 	copyFolder(backup, data)
 	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
 	h.finish(card, nil, "a")
-	until(func() bool { return g.head.Load() == 1 })
+	until(func() bool { return g.results.Head() == 1 })
 	g.call(alice, "POST /v1/receipts", `{"ids": ["a"]}`).is(200, `"id":"a"`)
 
 	copyFolder(data, backup)

@@ -6,7 +6,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/edge"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 )
 
 // An access says whose token a route takes.
@@ -69,14 +73,14 @@ func (g *gateway) handler() http.Handler {
 		allow := strings.Join(slices.Sorted(slices.Values(methods)), ", ")
 		mux.Handle(path, g.serveRoute(route{path: "other", handle: func(_ *gateway, c *call) error {
 			c.w.Header().Set("Allow", allow)
-			return problemf(http.StatusMethodNotAllowed, "this path takes %s", allow)
+			return problem.New(http.StatusMethodNotAllowed, "this path takes %s", allow)
 		}}))
 	}
 	mux.Handle("/", g.serveRoute(route{path: "other", handle: func(_ *gateway, c *call) error {
 		if strings.HasPrefix(c.r.URL.Path, "/v1/requests/") {
-			return problemf(http.StatusBadRequest, "id: must not be empty or hold a slash")
+			return problem.New(http.StatusBadRequest, "id: must not be empty or hold a slash")
 		}
-		return problemf(http.StatusNotFound, "no such path")
+		return problem.New(http.StatusNotFound, "no such path")
 	}}))
 	return mux
 }
@@ -85,7 +89,7 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 	name := strings.TrimSpace(rt.method + " " + rt.path)
 	return func(w http.ResponseWriter, r *http.Request) {
 		start := time.Now()
-		c := newCall(w, r, g.limits, g.tokens.caller(r))
+		c := newCall(w, r, g.limits, g.tokens.Caller(r))
 		defer c.release()
 		err := g.enter(c, rt)
 		if r.ProtoMajor == 2 && (err != nil || rt.access == anyone || r.Method == http.MethodGet) {
@@ -95,11 +99,12 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 			err = rt.handle(g, c)
 		}
 		if err != nil {
-			p := explain(err)
+			p := problem.Explain(err)
 			if p != err && r.Context().Err() == nil {
 				g.metrics.complaints.Do(func() { g.log.Warn("answering 503", "call", name, "error", err) })
 			}
-			if c.sendProblem(p); p.status == http.StatusServiceUnavailable && hungUp(r.Context()) {
+			c.sendProblem(p)
+			if p.Status == http.StatusServiceUnavailable && hungUp(r.Context()) {
 				c.status = statusHungUp
 			}
 		}
@@ -114,22 +119,21 @@ func (g *gateway) enter(c *call, rt route) (err error) {
 		return nil
 	case c.tenant == "":
 		return errNoToken
-	case rt.access == admin && c.tenant != adminName:
-		return problemf(http.StatusForbidden, "this call takes the admin's token")
-	case rt.access == tenants && c.tenant == adminName:
-		return problemf(http.StatusForbidden, "this call takes a tenant's token")
+	case rt.access == admin && c.tenant != tokens.Admin:
+		return problem.New(http.StatusForbidden, "this call takes the admin's token")
+	case rt.access == tenants && c.tenant == tokens.Admin:
+		return problem.New(http.StatusForbidden, "this call takes a tenant's token")
 	}
-	if conn := connOf(c.r); conn != nil {
-		conn.adopt(c.tenant, c.r)
-	}
-	if c.wait, err = parseWait(c.r); err != nil {
+	edge.Adopt(c.r, c.tenant)
+	c.wait, err = parseWait(c.r)
+	if err != nil {
 		return err
 	}
 	if strings.HasSuffix(rt.path, "/infer") {
 		// By twice the deadline the scheduler has decided, one way or the other.
-		c.wait = 2*g.deadline + 2*storeTime
+		c.wait = 2*g.deadline + 2*limit.StoreTime
 	}
-	size := callBytes + headerSize(c.r)
+	size := limit.CallBytes + headerSize(c.r)
 	switch {
 	case c.wait > 0 && c.charge.Grow(size, quota.Lasting):
 		c.counted = &g.limits.waits
@@ -140,6 +144,6 @@ func (g *gateway) enter(c *call, rt route) (err error) {
 		return errCrowded
 	}
 	c.counted.Add(1)
-	settle(c.r)
+	edge.Settle(c.r)
 	return nil
 }

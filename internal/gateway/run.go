@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway/intake"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -72,7 +73,7 @@ func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logge
 	group, ctx := errgroup.WithContext(bound)
 	group.Go(func() error { return g.serve(ctx, public, secure) })
 	group.Go(func() error {
-		return credentials.Serve(ctx, private, g.withActivity(g.tokens.unlessRevoked(candidate.Handler())))
+		return credentials.Serve(ctx, private, g.withActivity(g.tokens.UnlessRevoked(candidate.Handler())))
 	})
 	group.Go(func() error { g.followLog(ctx); return nil })
 	group.Go(func() error { clock.Run(ctx); return nil })
@@ -87,7 +88,7 @@ func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logge
 // embedded is the real proving network.
 type embedded struct{ *scheduler.Candidate }
 
-func (e embedded) Admit(ctx context.Context, tenant string, model store.Digest) (ticket, time.Duration) {
+func (e embedded) Admit(ctx context.Context, tenant string, model store.Digest) (intake.Permit, time.Duration) {
 	t, retryAfter := e.Candidate.Admit(ctx, tenant, model)
 	if t == nil {
 		return nil, retryAfter

@@ -3,13 +3,14 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"log/slog"
 	"net"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/edge"
 	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 // drainTime is how long the calls in progress have to finish after SIGTERM.
@@ -18,28 +19,8 @@ const drainTime = 5 * time.Second
 // serve answers the public on l until ctx ends, with TLS unless that is nil. It
 // then ends every wait, and lets the calls in progress finish.
 func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config) error {
-	// HTTP/2, with or without TLS, lets thousands of waits share a connection.
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetUnencryptedHTTP2(true) // TLS is the listener's business
-	server := &http.Server{
-		Handler:           settling(g.handler()),
-		Protocols:         &protocols,
-		ConnContext:       withConn,
-		MaxHeaderBytes:    maxHeaders,
-		ReadHeaderTimeout: headerTime,
-		ReadTimeout:       bodyTime,
-		IdleTimeout:       -1, // see noteState
-		ConnState:         noteState,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: 1000, MaxReadFrameSize: 16 << 10, WriteByteTimeout: writeTime,
-			MaxReceiveBufferPerConnection: http2Window, MaxReceiveBufferPerStream: http2Window,
-		},
-		DisableGeneralOptionsHandler: true,
-		// Strangers' broken handshakes are not the operator's concern.
-		ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelDebug),
-	}
-	l = newListener(l, secure, g.limits.budget, process.MaxFiles())
+	server := edge.NewServer(g.handler(), g.log)
+	l = edge.NewListener(l, secure, g.limits.budget, process.MaxFiles())
 
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
@@ -47,7 +28,7 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 	defer cancel()
 	g.readTokens(ctx) // before the first call, which may bring one that was revoked
 	background.Go(func() { g.followTokens(ctx) })
-	background.Go(func() { g.follow(ctx) })
+	background.Go(func() { g.results.Follow(ctx) })
 	background.Go(func() {
 		<-ctx.Done()
 		close(g.stopping)
@@ -62,4 +43,25 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 		return nil
 	}
 	return err
+}
+
+// readTokens learns of new changes, if the stores answer soon, and saves what has yet to be saved.
+func (g *gateway) readTokens(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	changes, err := g.stores.Tokens(ctx, store.Tokens{})
+	changed := err == nil && g.tokens.Merge(*changes)
+	if changed {
+		g.limits.divide(g.tokens.Tenants())
+		g.log.Info("the tokens have changed", "tenants", g.tokens.Tenants())
+	}
+	if err := g.tokens.Save(); err != nil {
+		g.metrics.complaints.Do(func() { g.log.Warn("the changes to the tokens could not be saved", "error", err) })
+	}
+}
+
+func (g *gateway) followTokens(ctx context.Context) {
+	for process.Sleep(ctx, 300*time.Millisecond) {
+		g.readTokens(ctx)
+	}
 }

@@ -21,12 +21,12 @@ func (g *gateway) statusWithModels(ctx context.Context) (api.Status, error) {
 	if err != nil {
 		return status, err
 	}
-	catalog := g.catalog.cached()
+	catalog := g.catalog.Cached()
 	// The status must come even when the stores don't answer.
 	if status.Ready {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		if fresh, err := g.catalog.fresh(ctx); err == nil {
+		if fresh, err := g.catalog.Fresh(ctx); err == nil {
 			catalog = fresh
 		}
 	}
@@ -35,7 +35,7 @@ func (g *gateway) statusWithModels(ctx context.Context) (api.Status, error) {
 }
 
 func (g *gateway) status(ctx context.Context) (api.Status, error) {
-	health, err := g.health.fresh(ctx)
+	health, err := g.health.Fresh(ctx)
 	if err != nil {
 		return api.Status{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -58,7 +59,7 @@ func TestTheOverviewCountsRefusalsByTenant(t *testing.T) {
 	g.call(bob, "PUT /v1/requests/a", claim("1, 2")).is(429)
 	g.call(bob, "GET /v1/admin/overview", "").is(403)
 	var a activity
-	h.must(json.Unmarshal([]byte(g.call(adminName, "GET /v1/admin/overview", "").is(200).body), &a))
+	h.must(json.Unmarshal([]byte(g.call(tokens.Admin, "GET /v1/admin/overview", "").is(200).body), &a))
 	if a.Tenants[alice]["accepted"] != 1 || a.Tenants[bob]["busy"] != 1 {
 		t.Errorf("the tenants are %v", a.Tenants)
 	}
@@ -70,13 +71,13 @@ func TestTheOverviewCountsRefusalsByTenant(t *testing.T) {
 func TestARevocationThatCouldNotBeSavedIsSavedLater(t *testing.T) {
 	h := newHarness(t)
 	g := h.newGateway()
-	h.must(os.MkdirAll(g.tokens.path(), 0o700)) // no file can take a folder's place
+	h.must(os.MkdirAll(g.tokens.Path(), 0o700)) // no file can take a folder's place
 	_, err := h.stores.Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[alice]): true}})
 	h.must(err)
-	until(func() bool { g.readTokens(t.Context()); return len(*g.tokens.revoked.Load()) > 0 })
+	until(func() bool { g.readTokens(t.Context()); return g.tokens.Tenants() < len(h.Tenants) })
 
 	h.StopStore("store-1")
-	h.must(os.Remove(g.tokens.path()))
+	h.must(os.Remove(g.tokens.Path()))
 	g.readTokens(t.Context())
 	h.start().call(alice, "GET /v1/requests/a", "").is(401)
 }

@@ -22,7 +22,7 @@ const builtin = "internal/store/builtin/"
 var Bugs = []Bug{{
 	Name: "neighbours-score", Breaks: history.Verified, Run: "--faults=none",
 	Story: "A gateway releases the score of the batch's first row, beside the right receipt.",
-	Edits: []Edit{{"internal/gateway/results.go", "b.Entries[status.Row].Output", "b.Entries[0].Output"}},
+	Edits: []Edit{{"internal/gateway/requests.go", "b.Entries[status.Row].Output", "b.Entries[0].Output"}},
 }, {
 	Name: "trusted-root", Breaks: history.Verified, Run: "--faults=none",
 	Story: "Nobody verifies the root proof, and the provers spoil every one.",
@@ -35,7 +35,7 @@ var Bugs = []Bug{{
 		{"internal/scheduler/finish.go", "r.root, c.Proof)\n", "r.root, c.Proof)\nif err != nil { results.Proof, err = c.Proof, nil }\n"},
 		{"internal/scheduler/finish.go", "return card.VerifySeal(", "return func(error) error { return nil }(card.VerifySeal("},
 		{"internal/scheduler/finish.go", "Root(), b.Proof)", "Root(), b.Proof))"},
-		{"internal/gateway/results.go", "err = g.verifySeal(", "_ = g.verifySeal("},
+		{"internal/gateway/results/batch.go", "err = r.VerifySeal(", "_ = r.VerifySeal("},
 	},
 }, {
 	Name: "last-writer-wins", Breaks: history.OneOutcome, Run: "--faults=none",
@@ -71,7 +71,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "segment-skipped", Breaks: history.OneOutcome, Run: "--faults=none",
 	Story: "A wait for many requests begins one segment too late.",
-	Edits: []Edit{{"internal/gateway/requests.go", "after := g.head.Load()", "after := g.head.Load() + 1"}},
+	Edits: []Edit{{"internal/gateway/submit.go", "g.results.Cursor()\n", "g.results.Cursor()\nafter++\n"}},
 }, {
 	Name: "request-passed-over", Breaks: history.OneOutcome, Run: "--faults=none",
 	Story: "Now and then the scheduler is not told of a request, which stays open.",
@@ -128,6 +128,7 @@ var Bugs = []Bug{{
 		{"internal/gateway/models.go", "\tif err := g.stores.Activate(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text()))",
 			"go func() {" + pause(3000) + "g.stores.Activate(context.Background(), name, v.Commitment, rand.Text()) }()\n" +
 				"if err := g.stores.Activate(ctx, name, v.Commitment, cmp.Or(rand.Text()))"},
+		{"internal/gateway/models.go", "\t\"cmp\"\n", "\t\"cmp\"\n\t\"context\"\n"},
 		importTime("internal/gateway/models.go"),
 	},
 }, {
@@ -156,16 +157,16 @@ var Bugs = []Bug{{
 }, {
 	Name: "never-revoked", Breaks: history.Revocation, Run: "--faults=none --revoke-every=2s",
 	Story: "A gateway learns of a revocation, and goes on taking the token.",
-	Edits: []Edit{{"internal/gateway/tokens.go", "if !t.changes.Revoked[hash] {", "if true {"}},
+	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "if !t.changes.Revoked[hash] {", "if true {"}},
 }, {
 	Name: "tokens-forgotten", Breaks: history.Revocation, Run: "--faults=blackout --rounds=4 --revoke-every=4s",
 	Story: "A gateway that restarts before the stores knows only the tokens that it began with.",
-	Edits: []Edit{{"internal/gateway/tokens.go", "\t\tt.changes.Merge(saved)\n", ""}},
+	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "\t\tt.changes.Merge(saved)\n", ""}},
 }, {
 	// This one and all that follow were real.
 	Name: "token-not-saved", Breaks: history.Revocation, Run: "--faults=fill-gateway-disks",
 	Story: "A gateway that can't save a revocation never tries again.",
-	Edits: []Edit{{"internal/gateway/tokens.go", "t.unsaved = err != nil", "t.unsaved = false"}},
+	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "t.unsaved = err != nil", "t.unsaved = false"}},
 }, {
 	Name: "log-blocks", Breaks: history.Recovery, Run: "--faults=stall-logs",
 	Story: "A node waits for the reader of its log.",

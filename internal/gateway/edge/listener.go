@@ -1,4 +1,4 @@
-package gateway
+package edge
 
 import (
 	"container/list"
@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 )
 
@@ -28,16 +29,16 @@ type listener struct {
 	strangersHold int
 }
 
-// newListener gives the tenants half of the process's files, and strangers a quarter. The rest
+// NewListener gives the tenants half of the process's files, and strangers a quarter. The rest
 // are for the other nodes, so that the public can't cut the scheduler off from its provers.
-func newListener(inner net.Listener, secure *tls.Config, budget *quota.Budget, files int) *listener {
+func NewListener(inner net.Listener, secure *tls.Config, budget *quota.Budget, files int) net.Listener {
 	if secure != nil {
 		secure = secure.Clone()
 		secure.NextProtos = []string{"h2", "http/1.1"}
 	}
 	return &listener{
 		Listener: inner, secure: secure, budget: budget,
-		tenantFloor: budgetBytes / (files / 2), strangerFloor: strangerBytes / (files / 4),
+		tenantFloor: limit.TenantBytes / (files / 2), strangerFloor: limit.StrangerBytes / (files / 4),
 	}
 }
 
@@ -66,11 +67,11 @@ func (l *listener) Accept() (net.Conn, error) {
 		c.Conn = tls.Server(socket, l.secure)
 	}
 	c.gate = newGate(c.Conn, c.becomeHTTP2)
-	c.idle = time.AfterFunc(idleTime, func() { c.Close() })
+	c.idle = time.AfterFunc(limit.IdleTime, func() { c.Close() })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c.place = l.strangers.PushBack(c)
-	c.holdAsStranger(connBytes)
+	c.holdAsStranger(limit.ConnBytes)
 	return c, nil
 }
 
@@ -80,7 +81,7 @@ func (c *conn) becomeHTTP2() {
 	c.l.mu.Lock()
 	defer c.l.mu.Unlock()
 	if c.place != nil {
-		c.holdAsStranger(http2ConnBytes)
+		c.holdAsStranger(limit.HTTP2ConnBytes)
 	}
 }
 
@@ -90,7 +91,7 @@ func (c *conn) holdAsStranger(bytes int) {
 	bytes = max(bytes, l.strangerFloor)
 	l.strangersHold += bytes - c.bytes
 	c.bytes = bytes
-	for l.strangersHold > strangerBytes {
+	for l.strangersHold > limit.StrangerBytes {
 		oldest := l.strangers.Front().Value.(*conn)
 		oldest.leaveStrangers()
 		oldest.gate.close()
@@ -109,9 +110,9 @@ func (c *conn) leaveStrangers() {
 
 // adopt has a tenant pay for a stranger's connection until it closes, if the tenant has room.
 func (c *conn) adopt(tenant string, r *http.Request) {
-	bytes := connBytes
+	bytes := limit.ConnBytes
 	if r.ProtoMajor == 2 {
-		bytes = http2ConnBytes
+		bytes = limit.HTTP2ConnBytes
 	}
 	c.l.mu.Lock()
 	defer c.l.mu.Unlock()
@@ -152,7 +153,7 @@ func noteState(nc net.Conn, state http.ConnState) {
 	case http.StateActive:
 		c.idle.Stop()
 	case http.StateIdle:
-		c.idle.Reset(idleTime)
+		c.idle.Reset(limit.IdleTime)
 		c.gate.headLines.Store(0)
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package results
 
 import (
 	"hash/maphash"

@@ -1,4 +1,4 @@
-package gateway
+package edge
 
 import (
 	"context"
@@ -10,13 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-)
 
-const (
-	// maxUnpaid bounds the streams of one HTTP/2 connection that no tenant is paying for.
-	maxUnpaid = 4
-	// unpaidTime is how long a connection may stay at that bound before it is closed.
-	unpaidTime = 5 * time.Second
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 )
 
 // From RFC 9113, sections 3.4, 4.1 and 6.2.
@@ -33,7 +28,7 @@ var (
 
 // A gate reads a connection for net/http, and bounds what a caller can make it hold before any
 // handler runs. In HTTP/1 that is the lines of a head. In HTTP/2 it is streams: the gate holds
-// back the next one while maxUnpaid others are open and charged to no tenant.
+// back the next one while limit.MaxUnpaid others are open and charged to no tenant.
 //
 // Handlers can't do this counting. net/http answers some malformed requests by itself, and a
 // caller who never reads those answers could hold a thousand streams, for 15 bytes each. Such
@@ -60,7 +55,7 @@ type gate struct {
 }
 
 func newGate(r io.Reader, onHTTP2 func()) *gate {
-	g := &gate{r: r, onHTTP2: onHTTP2, unpaid: make(chan struct{}, maxUnpaid), closed: make(chan struct{})}
+	g := &gate{r: r, onHTTP2: onHTTP2, unpaid: make(chan struct{}, limit.MaxUnpaid), closed: make(chan struct{})}
 	g.close = sync.OnceFunc(func() { close(g.closed) })
 	return g
 }
@@ -102,14 +97,14 @@ func (g *gate) readPreface(p []byte) (int, error) {
 	return n, err
 }
 
-// countLines passes on the result of a read, unless it takes a head beyond maxHeadLines.
+// countLines passes on the result of a read, unless it takes a head beyond limit.MaxHeadLines.
 func (g *gate) countLines(read []byte, err error) (int, error) {
 	for _, b := range read {
 		lines := g.headLines.Load()
 		if lines < 0 {
 			break
 		}
-		if lines > maxHeadLines {
+		if lines > limit.MaxHeadLines {
 			return 0, errLongHead
 		}
 		g.tail = g.tail<<8 | uint32(b)
@@ -138,7 +133,7 @@ func (g *gate) nextFrame() error {
 	if kind == headersFrame && stream > g.lastStream {
 		select {
 		case g.unpaid <- struct{}{}:
-		case <-time.After(unpaidTime):
+		case <-time.After(limit.UnpaidTime):
 			return errUnpaid
 		case <-g.closed:
 			return net.ErrClosed
@@ -151,7 +146,7 @@ func (g *gate) nextFrame() error {
 
 type settleKey struct{}
 
-// settling settles each stream that reaches h when its answer has been sent, unless h calls settle sooner.
+// settling settles each stream that reaches h when its answer has been sent, unless h calls Settle sooner.
 func settling(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := connOf(r)
@@ -166,8 +161,8 @@ func settling(h http.Handler) http.Handler {
 	})
 }
 
-// settle says that a tenant is now paying for r's stream.
-func settle(r *http.Request) {
+// Settle says that a tenant is now paying for r's stream.
+func Settle(r *http.Request) {
 	if settled, ok := r.Context().Value(settleKey{}).(func()); ok {
 		settled()
 	}

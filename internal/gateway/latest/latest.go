@@ -1,14 +1,17 @@
-package gateway
+// Package latest lets many callers share the readings of a value that changes.
+package latest
 
 import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 )
 
-// A latest is a value that the stores may change at any time. However many
+// A Value is a value that the stores may change at any time. However many
 // callers want it afresh, it is read at most once in each interval.
-type latest[V any] struct {
+type Value[V any] struct {
 	interval time.Duration
 	read     func(context.Context) (V, error)
 
@@ -25,20 +28,21 @@ type reading[V any] struct {
 	err   error
 }
 
-func newLatest[V any](interval time.Duration, read func(context.Context) (V, error)) *latest[V] {
-	return &latest[V]{interval: interval, read: read}
+// New returns a Value that has not been read yet.
+func New[V any](interval time.Duration, read func(context.Context) (V, error)) *Value[V] {
+	return &Value[V]{interval: interval, read: read}
 }
 
-// cached returns the newest value read, or the zero value.
-func (l *latest[V]) cached() V {
+// Cached returns the newest value read, or the zero value.
+func (l *Value[V]) Cached() V {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.value
 }
 
-// fresh returns a value whose reading began after the call did, and so is as
+// Fresh returns a value whose reading began after the call did, and so is as
 // linearizable as read is.
-func (l *latest[V]) fresh(ctx context.Context) (value V, err error) {
+func (l *Value[V]) Fresh(ctx context.Context) (value V, err error) {
 	r := l.readSoon()
 	select {
 	case <-r.done:
@@ -48,8 +52,8 @@ func (l *latest[V]) fresh(ctx context.Context) (value V, err error) {
 	}
 }
 
-// renewAfter begins a reading in the background, if the last one began longer ago than age.
-func (l *latest[V]) renewAfter(age time.Duration) {
+// RenewAfter begins a reading in the background, if the last one began longer ago than age.
+func (l *Value[V]) RenewAfter(age time.Duration) {
 	l.mu.Lock()
 	old := time.Since(l.begun) > age
 	l.mu.Unlock()
@@ -59,7 +63,7 @@ func (l *latest[V]) renewAfter(age time.Duration) {
 }
 
 // readSoon returns a reading that has yet to begin.
-func (l *latest[V]) readSoon() *reading[V] {
+func (l *Value[V]) readSoon() *reading[V] {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.next == nil {
@@ -69,14 +73,14 @@ func (l *latest[V]) readSoon() *reading[V] {
 	return l.next
 }
 
-func (l *latest[V]) refresh() {
+func (l *Value[V]) refresh() {
 	l.mu.Lock()
 	r, begun := l.next, time.Now()
 	l.next, l.begun = nil, begun
 	l.mu.Unlock()
 	defer close(r.done)
 
-	ctx, cancel := context.WithTimeout(context.Background(), storeTime)
+	ctx, cancel := context.WithTimeout(context.Background(), limit.StoreTime)
 	defer cancel()
 	r.value, r.err = l.read(ctx)
 

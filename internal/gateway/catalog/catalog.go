@@ -1,0 +1,104 @@
+// Package catalog tells a gateway which versions are published and active, and gives it their cards.
+// It promises that a card has the commitment that was asked for.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cache"
+	"github.com/sliceproof/sliceproof/internal/gateway/latest"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// PartCard is stored beside the parts that the scheduler needs.
+const PartCard = "card"
+
+// ErrForged means that a stored card does not have the hash under which it is stored.
+var ErrForged = errors.New("has another hash")
+
+// maxAge is how old the cached catalog gets while submissions come. On slow stores, each one
+// that went ahead on a version that is gone, and then had to ask for the next, would run out of time.
+const maxAge = 250 * time.Millisecond
+
+// A Catalog is a gateway's copy of the stores' catalog, and of the cards that it lists.
+type Catalog struct {
+	stores store.Store
+	latest *latest.Value[*store.Catalog]
+	cards  *cache.Cache[receipt.Digest, *receipt.Card]
+}
+
+// New returns a catalog that reads the stores when it is first used.
+func New(stores store.Store) *Catalog {
+	return &Catalog{
+		stores: stores,
+		latest: latest.New(20*time.Millisecond, stores.Catalog),
+		cards:  cache.New[receipt.Digest, *receipt.Card](limit.CardCacheBytes, limit.StoreTime),
+	}
+}
+
+// Cached returns the last catalog that was read, or nil.
+func (c *Catalog) Cached() *store.Catalog { return c.latest.Cached() }
+
+// Fresh returns a catalog that was read after the call began.
+func (c *Catalog) Fresh(ctx context.Context) (*store.Catalog, error) { return c.latest.Fresh(ctx) }
+
+// Guess returns the version that was last known to be active, or the zero Version. It never waits.
+func (c *Catalog) Guess(name string) store.Version {
+	c.latest.RenewAfter(maxAge)
+	return active(c.Cached(), name)
+}
+
+// Next returns the version to try after one that was refused. It returns that one only if it is still active.
+func (c *Catalog) Next(ctx context.Context, name string, tried store.Version) (store.Version, error) {
+	if cached := active(c.Cached(), name); cached != tried {
+		return cached, nil
+	}
+	catalog, err := c.Fresh(ctx)
+	return active(catalog, name), err
+}
+
+func active(catalog *store.Catalog, name string) store.Version {
+	if catalog == nil {
+		return store.Version{}
+	}
+	return catalog.Active[name]
+}
+
+// Published reports whether a version is published under any name. That is never
+// undone, so only a no needs the stores.
+func (c *Catalog) Published(ctx context.Context, commitment store.Digest) (bool, error) {
+	lists := func(catalog *store.Catalog) bool {
+		for _, versions := range catalog.Published {
+			if slices.Contains(versions, commitment) {
+				return true
+			}
+		}
+		return false
+	}
+	if catalog := c.Cached(); catalog != nil && lists(catalog) {
+		return true, nil
+	}
+	catalog, err := c.Fresh(ctx)
+	return err == nil && lists(catalog), err
+}
+
+// Card returns the card whose hash is commitment.
+func (c *Catalog) Card(ctx context.Context, commitment receipt.Digest) (*receipt.Card, error) {
+	return c.cards.Get(ctx, commitment, func(ctx context.Context) (*receipt.Card, int, error) {
+		data, err := c.stores.Part(ctx, commitment, PartCard)
+		if err != nil {
+			return nil, 0, err
+		}
+		card, err := receipt.ParseCard(data)
+		if err != nil || card.Commitment() != commitment {
+			return nil, 0, fmt.Errorf("the stored card of %v %w", commitment, ErrForged)
+		}
+		return card, 4 * len(data), nil
+	})
+}

@@ -1,0 +1,240 @@
+// Package intake turns a parsed request into a recorded one: it picks the active version, quantizes
+// the values, asks the scheduler for room, and has the stores record it.
+//
+// It promises that a request is accepted only once it is durable, and that a resubmission is recognised
+// before it can be refused. It may import catalog.
+package intake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/wallclock"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+var (
+	errNoRoom   = problem.Busy("you have too much in progress at this gateway", 0)
+	errConflict = problem.New(http.StatusConflict,
+		"that ID was accepted with other values, another salt or another model name; the first request stands")
+)
+
+// A Permit is room for one request. Only the first call of its methods counts.
+type Permit interface {
+	Spend()
+	Refund()
+}
+
+// An Intake accepts requests. It keeps no state of its own between them.
+type Intake struct {
+	Stores  store.Store
+	Catalog *catalog.Catalog
+	Clock   *wallclock.Clock
+	// Admit returns nil if the request could not be proved within Deadline.
+	Admit    func(ctx context.Context, tenant string, model store.Digest) (_ Permit, retryAfter time.Duration)
+	Deadline time.Duration
+	// Released returns a request's final status, if that is known without the stores.
+	Released func(store.Key) (store.Status, bool)
+}
+
+// A Submission is a request that has been parsed, and not yet held against any version's card.
+type Submission struct {
+	// Check, if not nil, may refuse the version that a new request would get.
+	Check func(*receipt.Card) *problem.Problem
+	// Crowded says that the tenant has no room for it, so it is busy if it is new.
+	Crowded bool
+
+	header  store.Header     // without the version and the input commitment
+	request *receipt.Request // nil once it has been found busy
+	charge  *quota.Charge    // for request
+
+	// saturated is what the version quantizedBy clamps.
+	quantizedBy store.Digest
+	saturated   receipt.Saturations
+}
+
+// NewSubmission resizes charge to what r's values take. Submit releases it.
+func NewSubmission(tenant string, r *receipt.Request, charge *quota.Charge) *Submission {
+	return &Submission{
+		Crowded: !charge.Resize(parsedSize(r), quota.Submission),
+		header:  store.Header{Key: store.Key{Tenant: tenant, ID: r.ID}, ModelName: r.Model, Fingerprint: r.Fingerprint()},
+		request: r,
+		charge:  charge,
+	}
+}
+
+// parsedSize estimates the memory of a request's values, and of their codes on the way to the stores.
+func parsedSize(r *receipt.Request) int {
+	size := len(r.Model) + len(r.Salt) + 32*len(r.Commitments)
+	for _, t := range r.Inputs {
+		size += 128 + len(t.Name) + 8*len(t.Shape) + 12*len(t.Data) + 20*len(t.Text)
+		for _, text := range t.Text {
+			size += len(text)
+		}
+	}
+	return size
+}
+
+// Submit records s, or finds that it was recorded before. It returns the request's status and the values
+// that its version clamps. Afterwards s holds none of its values.
+func (in *Intake) Submit(ctx context.Context, s *Submission) (store.Status, receipt.Saturations, error) {
+	defer s.dropValues()
+	status, err := in.accept(ctx, s)
+	if err != nil {
+		return store.Status{}, nil, err
+	}
+	if status.Header.Fingerprint != s.header.Fingerprint || status.Header.ModelName != s.header.ModelName {
+		return store.Status{}, nil, errConflict
+	}
+	return status, in.saturated(ctx, s, status.Header.Model), nil
+}
+
+func (s *Submission) dropValues() {
+	s.request = nil
+	s.charge.Release()
+}
+
+// RefuseUnread is for a submission whose body there was no room to read. It returns busy
+// if the ID is new, and nil if it is known.
+func (in *Intake) RefuseUnread(ctx context.Context, key store.Key) error {
+	_, err := in.refuseIfNew(ctx, key, errNoRoom)
+	return err
+}
+
+// accept returns the status of the first request with s's ID, which may be s.
+//
+// The usual way takes one call to the stores: the cached catalog names a version,
+// and the stores check both that it is still active and that the ID is new. Only
+// a refusal needs more, because it must rest on neither assumption.
+func (in *Intake) accept(ctx context.Context, s *Submission) (store.Status, error) {
+	key := s.header.Key
+	if status, ok := in.Released(key); ok {
+		return status, nil
+	}
+	version := in.Catalog.Guess(s.header.ModelName)
+	start := time.Now()
+	for isNew := false; ; isNew = true {
+		status, err := in.record(ctx, s, version)
+		refusal, refused := errors.AsType[*problem.Problem](err)
+		switch {
+		case refused && refusal.Status == http.StatusTooManyRequests:
+			// Under overload most calls come this way, so they hold no values and wait for one read at
+			// most. Another version may have room, but that is for the next attempt to find.
+			s.dropValues()
+			if isNew {
+				return store.Status{}, refusal
+			}
+			return in.refuseIfNew(ctx, key, refusal)
+		case refused:
+			status, err = in.Stores.Read(ctx, key)
+			if err != nil || status.State != store.Absent {
+				return status, err
+			}
+		case !errors.Is(err, store.ErrSwitched): // which the stores say only of a new ID
+			return status, err
+		case time.Since(start) > retryTime:
+			return store.Status{}, problem.Busy(store.ErrBusy.Error(), 0)
+		}
+		tried := version
+		version, err = in.Catalog.Next(ctx, s.header.ModelName, tried)
+		if err != nil {
+			return store.Status{}, err
+		}
+		if refused && version == tried {
+			return store.Status{}, refusal
+		}
+	}
+}
+
+// retryTime is how late a submission may still begin again with another version. Later, the stores
+// are so slow that it might time out. It is certain that nothing has been recorded, so busy tells the client more.
+const retryTime = limit.StoreTime / 4
+
+// refuseIfNew returns the status of a known ID, which is never answered busy.
+func (in *Intake) refuseIfNew(ctx context.Context, key store.Key, refusal *problem.Problem) (store.Status, error) {
+	status, err := in.Stores.Read(ctx, key)
+	if err == nil && status.State == store.Absent {
+		return status, refusal
+	}
+	return status, err
+}
+
+// record tries to record s against version. A problem means that it would be
+// refused, if it is new and that version is active.
+func (in *Intake) record(ctx context.Context, s *Submission, version store.Version) (store.Status, error) {
+	if s.Crowded {
+		return store.Status{}, errNoRoom
+	}
+	header := s.header
+	if version == (store.Version{}) {
+		return store.Status{}, NoModel(header.ModelName)
+	}
+	if listed := s.request.Commitments; len(listed) > 0 && !slices.Contains(listed, version.Model) {
+		return store.Status{}, problem.New(http.StatusPreconditionFailed,
+			"commitments: the active version is %v, which is not listed; nothing was recorded", receipt.Digest(version.Model))
+	}
+	card, err := in.Catalog.Card(ctx, version.Model)
+	if err != nil {
+		return store.Status{}, err
+	}
+	if s.Check != nil {
+		if p := s.Check(card); p != nil {
+			return store.Status{}, p
+		}
+	}
+	claim, err := card.Quantize(s.request)
+	if err != nil {
+		return store.Status{}, problem.Malformed(err)
+	}
+	s.quantizedBy, s.saturated = version.Model, claim.Saturated
+	now, err := in.Clock.Now(ctx)
+	if err != nil {
+		return store.Status{}, problem.New(http.StatusServiceUnavailable, "%v; send it to another gateway", err)
+	}
+	permit, retryAfter := in.Admit(ctx, header.Key.Tenant, version.Model)
+	if permit == nil {
+		why := fmt.Sprintf("it could not be proved within the deadline of %v", in.Deadline)
+		return store.Status{}, problem.Busy(why, retryAfter)
+	}
+	defer permit.Spend()
+
+	header.Model, header.InputCommitment = version.Model, claim.Commitment()
+	request := store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Accepted: now}
+	status, err := in.Stores.Accept(ctx, request, version)
+	// When the stores are silent the request may yet be recorded, and need its room.
+	if !status.Fresh && !errors.Is(err, store.ErrUnavailable) {
+		permit.Refund()
+	}
+	if errors.Is(err, store.ErrBusy) {
+		return status, problem.Busy(err.Error(), 5*time.Second)
+	}
+	return status, err
+}
+
+// saturated lists the values of an accepted request that its version clamps. That is
+// only advice, so the answer does without it if there is no card, or the values have been let go.
+func (in *Intake) saturated(ctx context.Context, s *Submission, model store.Digest) receipt.Saturations {
+	if s.quantizedBy == model {
+		return s.saturated
+	}
+	card, err := in.Catalog.Card(ctx, model)
+	if err != nil || s.request == nil {
+		return nil
+	}
+	claim, _ := card.Quantize(s.request)
+	return claim.Saturated
+}
+
+// NoModel refuses a name that has no active version.
+func NoModel(name string) *problem.Problem {
+	return problem.New(http.StatusNotFound, "model: none named %q is active", name)
+}

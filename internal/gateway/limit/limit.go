@@ -1,0 +1,53 @@
+// Package limit has a gateway's bounds on memory, sizes and times, in one place so that they can be added up.
+package limit
+
+import "time"
+
+// A gateway's 2 GiB are divided once, here, so that its bounds hold all at the same time.
+// With the log's 32 MiB these come to 1,136. The scheduler's open requests take at most about 640 more.
+// Its seals are not in that sum: each takes about 280 while it is made, so its gateway needs 2.5 GiB.
+const (
+	TenantBytes   = 640 << 20 // the tenants' connections, calls, bodies and answers
+	StrangerBytes = 256 << 20 // the connections that no tenant pays for
+
+	CardCacheBytes    = 16 << 20
+	BatchCacheBytes   = 128 << 20
+	SegmentCacheBytes = 48 << 20
+	IndexCacheBytes   = 16 << 20
+)
+
+// What each thing is charged, besides the bytes of its headers and body.
+const (
+	CallBytes = 20 << 10 // a goroutine's stack, a request and its answer's buffer
+	ConnBytes = 64 << 10 // two goroutines, the buffers of TLS and HTTP, and a head that is being read
+	// An HTTP/2 connection may also hold a window of unread bodies, and MaxUnpaid streams.
+	HTTP2Window    = 256 << 10
+	HTTP2ConnBytes = 512 << 10
+)
+
+// The bounds of one call. docs/api.md repeats these.
+const (
+	MaxBody = 1 << 20 // one request, after any decompression
+	// A submission that states its length and is not compressed may be longer, as an image's is.
+	MaxSubmission = 8 << 20
+	MaxModel      = 1 << 30
+	MaxManifest   = 64 << 20
+	MaxHeaders    = 8 << 10
+	// Each line of a head takes over a hundred bytes once parsed, however short it is.
+	MaxHeadLines = 100
+
+	// MaxUnpaid bounds the streams of one HTTP/2 connection that no tenant is paying for.
+	MaxUnpaid = 4
+	// UnpaidTime is how long a connection may stay at that bound before it is closed.
+	UnpaidTime = 5 * time.Second
+
+	HeaderTime = 10 * time.Second
+	BodyTime   = 20 * time.Second
+	WriteTime  = 30 * time.Second
+	IdleTime   = 2 * time.Minute
+	UploadTime = 30 * time.Minute
+	MaxWait    = 10 * time.Minute
+)
+
+// StoreTime is how long a caller is kept waiting for the stores before a 503. It outlasts an election among them.
+const StoreTime = 8 * time.Second

@@ -1,0 +1,89 @@
+package results
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// Why a whole batch is withheld, and why one of its results is.
+var (
+	ErrUnsound   = errors.New("does not verify")
+	ErrMisplaced = errors.New("is not the request that it is said to decide")
+)
+
+// A Batch is a segment's payload whose seal this process has verified.
+// Every result that a gateway releases comes from one.
+type Batch struct {
+	*receipt.Batch
+	Card      *receipt.Card
+	tree      *receipt.Tree
+	ProofHash receipt.Digest
+}
+
+// Head is a row's receipt without the seal that ends it.
+func (b *Batch) Head(row int) []byte {
+	r := b.tree.Receipt(row)
+	r.Proof = nil
+	return r.Bytes()
+}
+
+// Batch returns the batch that holds a request's result at status.Row.
+//
+// The scheduler verified the proof before it stored it. Verifying it again costs
+// little for a whole batch, and takes the scheduler, the stores and their disks
+// out of what the first promise rests on.
+func (r *Reader) Batch(ctx context.Context, status store.Status) (*Batch, error) {
+	h := status.Header
+	card, err := r.Catalog.Card(ctx, h.Model)
+	if errors.Is(err, catalog.ErrForged) {
+		return nil, fmt.Errorf("segment %d %w: %w", status.Segment, ErrUnsound, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var b *Batch
+	load := func(ctx context.Context) (*Batch, int, error) { return r.loadBatch(ctx, status.Segment, card) }
+	err = r.loading.Load(ctx, h.Key.Tenant, r.batches.Has(status.Segment), func(ctx context.Context) (err error) {
+		b, err = r.batches.Get(ctx, status.Segment, load)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if status.Row >= 0 && status.Row < len(b.Entries) && b.Card.Commitment() == h.Model {
+		if e := b.Entries[status.Row]; e.Tenant == h.Key.Tenant && e.ID == h.Key.ID && e.InputCommitment == h.InputCommitment {
+			r.released.note(status)
+			return b, nil
+		}
+	}
+	r.withheld.Add(1)
+	return nil, fmt.Errorf("row %d of segment %d %w", status.Row, status.Segment, ErrMisplaced)
+}
+
+func (r *Reader) loadBatch(ctx context.Context, number uint64, card *receipt.Card) (*Batch, int, error) {
+	payload, err := r.payload(ctx, number)
+	if err != nil {
+		return nil, 0, err
+	}
+	b := &Batch{Card: card}
+	b.Batch, err = receipt.ParseBatch(payload)
+	if err == nil {
+		b.tree = b.Tree(card)
+		err = r.VerifySeal(card, b.Rows, b.Slices, b.tree.Root(), b.Proof)
+	}
+	if err != nil {
+		r.withheld.Add(1)
+		return nil, 0, fmt.Errorf("segment %d %w: %w", number, ErrUnsound, err)
+	}
+	// A copy, so that one who reads the proof slowly doesn't hold the whole payload.
+	b.Proof, b.ProofHash = bytes.Clone(b.Proof), sha256.Sum256(b.Proof)
+	const perRow = 256 // an entry, and two digests of the tree
+	return b, 2*len(payload) + perRow*b.Rows, nil
+}

@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/intake"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// putRequest submits a request and, if the caller asked to, waits for its outcome.
+func (g *gateway) putRequest(c *call) error {
+	key, err := c.key()
+	if err != nil {
+		return err
+	}
+	// Both come before the request is found to be open, so that no outcome falls in between.
+	after, known := g.results.Cursor()
+	watch := g.results.Watch(key, c.wait)
+	defer watch.Close()
+
+	s, err := c.readSubmission(func(body []byte) (*receipt.Request, error) { return parseRequest(body, key.ID) })
+	if errors.Is(err, errCrowded) {
+		return g.refuseUnread(c, key)
+	}
+	if err != nil {
+		return err
+	}
+	status, err := g.submit(c, s)
+	if err != nil {
+		return err
+	}
+	status, err = watch.Await(c.r.Context(), status)
+	// The client resumes waiting from the cursor, and zero would make it search the whole log.
+	// Reading the head needs a quorum, so it is done only for a request that is open.
+	if err == nil && status.State == store.Open && !known {
+		after, status, err = g.results.Locate(c.r.Context(), key)
+	}
+	if err != nil {
+		return err
+	}
+	if status.State != store.Open {
+		return g.sendOutcome(c, status)
+	}
+	// The scheduler is the one thing that a cluster can't have more of.
+	if len(g.gateways) > 2 && g.network.Status().Scheduler == g.name {
+		c.w.Header().Set(api.HeaderElsewhere, "scheduling")
+	}
+	c.w.Header().Set(api.HeaderAfter, strconv.FormatUint(after, 10))
+	return g.sendAccepted(c, status)
+}
+
+// readSubmission reads and parses the call's body. A kilobyte of gzip can take a core a quarter
+// of a second and become megabytes of values, so a tenant's bodies are parsed one at a time,
+// and it is charged for what they become.
+func (c *call) readSubmission(parse func(body []byte) (*receipt.Request, error)) (*intake.Submission, error) {
+	body, err := c.readBody(quota.Submission)
+	if err != nil {
+		return nil, err
+	}
+	var s *intake.Submission
+	err = c.limits.parsing.Do(c.r.Context(), c.tenant, func() error {
+		// What a small body is parsed into is bounded by the turn. For a large one that is not enough.
+		if len(body) > limit.MaxBody && !c.bodyCharge.Resize(parsedBytesPerByte*len(body), quota.Submission) {
+			return errCrowded
+		}
+		r, err := parse(body)
+		if err != nil {
+			return err
+		}
+		s = intake.NewSubmission(c.tenant, r, &c.bodyCharge)
+		return nil
+	})
+	return s, err
+}
+
+// parsedBytesPerByte allows for the body itself, and for a value in every two bytes while the list of them grows.
+const parsedBytesPerByte = 12
+
+func parseRequest(body []byte, id string) (*receipt.Request, error) {
+	if err := checkObjects(body); err != nil {
+		return nil, problem.Malformed(err)
+	}
+	request, err := receipt.ParseRequest(body)
+	switch {
+	case err != nil:
+		return nil, problem.Malformed(err)
+	case request.ID != "" && request.ID != id:
+		return nil, problem.New(http.StatusBadRequest, "id: the body says %q and the path %q", request.ID, id)
+	case request.Model == "":
+		return nil, problem.New(http.StatusBadRequest, "model: missing")
+	}
+	request.ID = id
+	return request, nil
+}
+
+// checkObjects keeps a body of "{},{},…" from taking forty times its size to parse.
+func checkObjects(json []byte) error {
+	const most = 4096
+	if bytes.Count(json, []byte("{")) > most {
+		return fmt.Errorf("body: more than %d JSON objects", most)
+	}
+	return nil
+}
+
+// submit records s, or finds that it was recorded before. The call then holds nothing of its body.
+func (g *gateway) submit(c *call, s *intake.Submission) (status store.Status, err error) {
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	status, c.saturated, err = g.intake.Submit(ctx, s)
+	g.metrics.observeSubmission(ctx, c.tenant, status, err)
+	if len(c.saturated) > 0 {
+		c.w.Header().Set(api.HeaderSaturated, c.saturated.String())
+	}
+	return status, err
+}
+
+// refuseUnread answers a PUT whose body there was no room to read. Without the body,
+// a resubmission can't be told from a conflict, so a known ID is asked to come again.
+func (g *gateway) refuseUnread(c *call, key store.Key) error {
+	ctx, cancel := c.storeContext()
+	defer cancel()
+	err := cmp.Or[error](g.intake.RefuseUnread(ctx, key), errCrowded)
+	g.metrics.observeSubmission(ctx, c.tenant, store.Status{}, err)
+	return err
+}
+
+// sendAccepted answers a submission that is open, with the operator's signed word for it.
+func (g *gateway) sendAccepted(c *call, status store.Status) error {
+	outcome, err := g.outcome(c, status)
+	if err != nil {
+		return err
+	}
+	acceptance, err := g.translog.Acceptance(c.r.Context(), status)
+	if err != nil {
+		return err
+	}
+	outcome.Saturated, outcome.Acceptance = c.saturated, string(acceptance)
+	return c.sendJSON(http.StatusAccepted, outcome)
+}
