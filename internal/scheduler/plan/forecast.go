@@ -64,7 +64,8 @@ func (p *Planner) refresh() {
 		}
 		v.menu = capacity.NewMenu(v.forecasts, p.mark(steadyMark), p.mark(lateMark))
 		if v.menu != nil && p.now.Sub(v.wanted) < admission.Lifetime {
-			tail, growth = max(tail, v.menu.Steady.Tail), max(growth, v.menu.Steady.Busy)
+			// An open batch's fixed cost is in the backlog already, so only its rows are yet to come.
+			tail, growth = max(tail, v.menu.Steady.Tail), max(growth, v.menu.Steady.Busy-v.menu.Share(1))
 		}
 	}
 	// A version that hardly fits the deadline must not take the headroom of all the others.

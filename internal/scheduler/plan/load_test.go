@@ -34,6 +34,9 @@ func TestColdClusterTakesThePeakInLargeBatches(t *testing.T) {
 	eachLayout(t, func(t *testing.T, provers func() []*simProver) {
 		s := newSim(t, large, 1, with(faults{stall: 0.005}, provers()))
 		s.run(400, 5*time.Minute)
+		if s.padding > 0 {
+			t.Errorf("%d rows of padding under sustained load", s.padding)
+		}
 		s.keptPromises()
 		if s.cost() > 0.021 {
 			t.Error("batches were smaller than they could have been")
@@ -175,8 +178,9 @@ func TestTenfoldOverload(t *testing.T) {
 func TestBulkUploadShutsNobodyOut(t *testing.T) {
 	t.Parallel()
 	s := newSim(t, large, 1, separate(4, 2))
-	for range 30_000 {
-		for range 40 {
+	const bulkRate = 4000
+	for range 5 * time.Minute / step {
+		for range bulkRate * step / time.Second {
 			s.submit(0, s.models[0])
 		}
 		s.run(100, step)
@@ -341,7 +345,7 @@ func TestClusterRecoversFromASlowSpell(t *testing.T) {
 		s.reset()
 		s.run(400, 2*time.Minute)
 		t.Log(s)
-		if s.classes[16] > 2 {
+		if s.classes[16]+s.classes[64] > 2 {
 			t.Errorf("slowed %v times and then half that, it proved batches of 16", slow)
 		}
 		s.bias = 1

@@ -15,6 +15,9 @@ import (
 // maxTaskCores is the most cores that one task can keep busy.
 const maxTaskCores = 12
 
+// sendTime is how long an answer takes to reach the scheduler.
+const sendTime = 40 * time.Millisecond
+
 type faults struct {
 	stall, corrupt, lie float64
 	hold                time.Duration // of a stall, or 0 for two minutes
@@ -172,7 +175,7 @@ func (s *sim) compute() {
 }
 
 func (s *sim) computed(p *simProver, j *job) {
-	p.kept[partOf(j.Attempt)] = true
+	p.kept[partOf(j.Attempt)], j.due = true, s.now.Add(sendTime)
 	switch stalls := s.rand.Float64() < p.faults.stall; {
 	case stalls && p.faults.hold > 0:
 		j.due = s.now.Add(p.faults.hold)

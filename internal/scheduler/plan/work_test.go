@@ -31,13 +31,15 @@ func (s *sim) expectOnTime() {
 
 func TestSmallProversBesideALargeOneMakeNothingLate(t *testing.T) {
 	t.Parallel()
-	s := newCluster(t, 1, brisk, separate(1, 4))
-	s.mustPublish(inCuts(1, 4, 0.01, 64))
-	s.steadily(45*time.Second, 100)
-	s.join(separate(4, 1)...)
-	s.steadily(3*time.Second, 0)
-	s.steadily(time.Second, 48_000)
-	s.expectOnTime()
+	for _, burst := range []time.Duration{time.Second, 6 * time.Second} {
+		s := newCluster(t, 1, brisk, separate(1, 4))
+		s.mustPublish(inCuts(1, 4, 0.01, 64))
+		s.steadily(45*time.Second, 100)
+		s.join(separate(4, 1)...)
+		s.steadily(3*time.Second, 0)
+		s.steadily(burst, 48_000/burst.Seconds())
+		s.expectOnTime()
+	}
 }
 
 func TestProversThatShareCoresInSecretMakeNothingLate(t *testing.T) {

@@ -13,6 +13,8 @@ const (
 	maxUtilization = 0.85
 	// overshoot is how many seconds past its time to close a class is still chosen.
 	overshoot = 0.25
+	// paddingPenalty is how much cheaper a padded batch must be than a full one, whose requests wait less.
+	paddingPenalty = 1.1
 )
 
 // A Queue is one version's requests that are in no batch yet.
@@ -43,7 +45,7 @@ func (m *Menu) Choose(q Queue) (_ *Forecast, wait bool) {
 	for _, f := range m.all {
 		patience := q.Remaining - outsideTime - makespanMargin*f.Makespan - f.Stall
 		fill := min(float64(f.Rows), float64(q.Length)+q.Flow*max(0, patience))
-		if patience >= -overshoot && 2*f.Rows > q.Length && (best == nil || f.spent()/fill < best.spent()/bestFill) {
+		if patience >= -overshoot && 2*f.Rows > q.Length && (best == nil || f.perRequest(fill) < best.perRequest(bestFill)) {
 			best, bestFill, wait = f, fill, q.Length < f.Rows && patience > 0
 		}
 	}
@@ -56,6 +58,14 @@ func (m *Menu) Choose(q Queue) (_ *Forecast, wait bool) {
 		return now, false
 	}
 	return best, wait
+}
+
+// perRequest is what Choose minimizes, for a batch of so many requests.
+func (f *Forecast) perRequest(fill float64) float64 {
+	if fill < float64(f.Rows) {
+		return paddingPenalty * f.spent() / fill
+	}
+	return f.spent() / fill
 }
 
 // Now returns the class of a batch that can't wait.
