@@ -1,6 +1,9 @@
 package store
 
-import "maps"
+import (
+	"maps"
+	"slices"
+)
 
 // Tokens are the changes to the tenants' tokens since the cluster was laid out. A
 // token is known by its cluster.HashToken. Revoked also has the cluster.HashCertificate
@@ -11,6 +14,22 @@ import "maps"
 type Tokens struct {
 	Issued  map[string]string `json:"issued"` // to a tenant
 	Revoked map[string]bool   `json:"revoked"`
+	// Limits is by tenant, and nil if there are none. The higher Serial wins, and of two equal ones the first.
+	Limits map[string]Limits `json:"limits,omitempty"`
+}
+
+// Limits restrict one tenant. The zero value restricts nothing.
+type Limits struct {
+	Serial uint64 `json:"serial"`
+	// Rate is the most new requests in a second, over all gateways.
+	Rate int `json:"rate,omitempty"`
+	// Models are the only names that the tenant may use.
+	Models []string `json:"models,omitempty"`
+}
+
+// Allow reports whether the tenant may use the named model.
+func (l Limits) Allow(model string) bool {
+	return len(l.Models) == 0 || slices.Contains(l.Models, model)
 }
 
 // Merge adds other's changes to t, and reports whether any was new.
@@ -21,5 +40,14 @@ func (t *Tokens) Merge(other Tokens) bool {
 	before := len(t.Issued) + len(t.Revoked)
 	maps.Copy(t.Issued, other.Issued)
 	maps.Copy(t.Revoked, other.Revoked)
-	return len(t.Issued)+len(t.Revoked) > before
+	changed := len(t.Issued)+len(t.Revoked) > before
+	for tenant, limits := range other.Limits {
+		if limits.Serial > t.Limits[tenant].Serial {
+			if t.Limits == nil {
+				t.Limits = map[string]Limits{}
+			}
+			t.Limits[tenant], changed = limits, true
+		}
+	}
+	return changed
 }

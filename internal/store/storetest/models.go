@@ -77,6 +77,13 @@ func tokensOnlyGrow(ctx context.Context, t *testing.T, connect Connect) {
 	if read := must(connect().Tokens(ctx, store.Tokens{})); !reflect.DeepEqual(*late, want) || !reflect.DeepEqual(*read, want) {
 		t.Errorf("the tokens are %v, and then %v", *late, *read)
 	}
+	latest := store.Limits{Serial: 10, Rate: 5, Models: []string{"fraud"}}
+	for _, limits := range []store.Limits{{Serial: 2, Rate: 1}, latest, {Serial: 9}, {Serial: 10}} {
+		must(c.Tokens(ctx, store.Tokens{Limits: map[string]store.Limits{"acme": limits}}))
+	}
+	if read := must(connect().Tokens(ctx, store.Tokens{})); !reflect.DeepEqual(read.Limits["acme"], latest) {
+		t.Errorf("the limits are %v", read.Limits)
+	}
 }
 
 func election(ctx context.Context, t *testing.T, connect Connect) {

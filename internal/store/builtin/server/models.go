@@ -78,7 +78,7 @@ func (s *server) catalog(ctx context.Context, u builtin.CatalogUpdate) (store.Ca
 }
 
 func (s *server) tokens(ctx context.Context, changes store.Tokens) (store.Tokens, error) {
-	if len(changes.Issued)+len(changes.Revoked) > 0 {
+	if len(changes.Issued)+len(changes.Revoked)+len(changes.Limits) > 0 {
 		if _, err := s.propose(ctx, state.Command{Tokens: &changes}); err != nil {
 			return store.Tokens{}, err
 		}

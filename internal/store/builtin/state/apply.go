@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -160,6 +161,9 @@ func (t *txn) changeTokens(changes *store.Tokens) {
 	}
 	for hash := range changes.Revoked {
 		t.promise(revokedTable.key(hash), nil)
+	}
+	for tenant, limits := range changes.Limits {
+		t.promise(limitsTable.key(fmt.Sprintf("%s %d", tenant, limits.Serial)), codec.Marshal(limits))
 	}
 }
 

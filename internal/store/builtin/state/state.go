@@ -86,6 +86,7 @@ const (
 	publishedTable table = 'p' // by a model and a name, a publication
 	recentTable    table = 'r' // by the number of a segment after the horizon, the keys that it decides
 	switchTable    table = 's' // by the nonce of each switch that has been made, nothing
+	limitsTable    table = 't' // by a tenant and a serial number, its store.Limits
 	revokedTable   table = 'v' // by a token's hash, nothing
 )
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -192,6 +193,13 @@ func (v *View) Tokens() (store.Tokens, error) {
 		t.Issued[string(hash)] = string(tenant)
 		return nil
 	})
+	err = errors.Join(err, v.each(limitsTable, func(key, value []byte) error {
+		var limits store.Limits
+		tenant, _, _ := strings.Cut(string(key), " ")
+		err := codec.Unmarshal(value, &limits)
+		t.Merge(store.Tokens{Limits: map[string]store.Limits{tenant: limits}})
+		return err
+	}))
 	return t, errors.Join(err, v.each(revokedTable, func(hash, _ []byte) error {
 		t.Revoked[string(hash)] = true
 		return nil
