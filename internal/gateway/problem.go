@@ -13,6 +13,7 @@ import (
 
 var (
 	errNoToken   = problem.New(http.StatusUnauthorized, "send a valid token as \"Authorization: Bearer TOKEN\"")
+	errUnsure    = problem.New(http.StatusServiceUnavailable, "this gateway can't check that token now; send it to another")
 	errNoRequest = problem.New(http.StatusNotFound, "you have no request with that ID")
 	errCrowded   = problem.New(http.StatusServiceUnavailable,
 		"you have too many calls in progress at this gateway; send it again")

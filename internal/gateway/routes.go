@@ -119,6 +119,8 @@ func (g *gateway) enter(c *call, rt route) (err error) {
 		return nil
 	case c.tenant == "":
 		return errNoToken
+	case c.tenant == tokens.Unsure:
+		return errUnsure
 	case rt.access == admin && c.tenant != tokens.Admin:
 		return problem.New(http.StatusForbidden, "this call takes the admin's token")
 	case rt.access == tenants && c.tenant == tokens.Admin:

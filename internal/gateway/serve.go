@@ -53,7 +53,7 @@ func (g *gateway) readTokens(ctx context.Context) {
 	changed := err == nil && g.tokens.Merge(*changes)
 	if changed {
 		g.limits.divide(g.tokens.Tenants())
-		g.log.Info("the tokens have changed", "tenants", g.tokens.Tenants())
+		g.log.Info("read the tokens", "tenants", g.tokens.Tenants())
 	}
 	if err := g.tokens.Save(); err != nil {
 		g.metrics.complaints.Do(func() { g.log.Warn("the changes to the tokens could not be saved", "error", err) })

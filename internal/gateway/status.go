@@ -45,7 +45,7 @@ func (g *gateway) status(ctx context.Context) (api.Status, error) {
 	if _, err := g.clock.Now(ctx); err != nil {
 		s.Clock = err.Error()
 	}
-	s.Ready = health.Ready && s.Clock == "" && s.Scheduler != "" && s.Provers > 0
+	s.Ready = health.Ready && g.tokens.Heard() && s.Clock == "" && s.Scheduler != "" && s.Provers > 0
 	for _, h := range health.Stores {
 		s.Stores = append(s.Stores, api.Store{
 			Name: h.Name, Phase: h.Phase, Quorum: h.Quorum, CaughtUp: h.CaughtUp, Full: h.Full, Segments: h.Segments, Detail: h.Detail,

@@ -71,13 +71,32 @@ func TestTheOverviewCountsRefusalsByTenant(t *testing.T) {
 func TestARevocationThatCouldNotBeSavedIsSavedLater(t *testing.T) {
 	h := newHarness(t)
 	g := h.newGateway()
-	h.must(os.MkdirAll(g.tokens.Path(), 0o700)) // no file can take a folder's place
+	h.must(os.MkdirAll(g.tokens.Path()+"/x", 0o700)) // no file can take a folder's place
 	_, err := h.stores.Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[alice]): true}})
 	h.must(err)
 	until(func() bool { g.readTokens(t.Context()); return g.tokens.Tenants() < len(h.Tenants) })
 
 	h.StopStore("store-1")
-	h.must(os.Remove(g.tokens.Path()))
+	h.must(os.RemoveAll(g.tokens.Path()))
 	g.readTokens(t.Context())
 	h.start().call(alice, "GET /v1/requests/a", "").is(401)
+}
+
+func TestARevocationThatWasNeverSavedStands(t *testing.T) {
+	h := newHarness(t)
+	g := h.newGateway()
+	h.must(os.MkdirAll(g.tokens.Path()+"/x", 0o700)) // which can be neither replaced nor removed
+	_, err := h.stores.Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[alice]): true}})
+	h.must(err)
+	f := h.start()
+	until(func() bool { return f.call(bob, "GET /v1/admin/status", "").code == 403 })
+	f.call(alice, "GET /v1/admin/status", "").is(503)
+	f.stop()
+
+	h.StopStore("store-1")
+	h.must(os.RemoveAll(g.tokens.Path()))
+	f = h.start()
+	f.call(alice, "GET /v1/admin/status", "").is(503)
+	f.call("nobody", "GET /v1/admin/status", "").is(401)
+	f.call(tokens.Admin, "GET /v1/admin/status", "").is(200, `"ready":false`)
 }

@@ -1,8 +1,11 @@
-// Package tokens tells a gateway who holds a bearer token, and which provers have been revoked.
+// Package tokens tells a gateway who holds a bearer token, what that tenant's limits are, and which
+// provers have been revoked.
 package tokens
 
 import (
 	"encoding/json"
+	"errors"
+	"io/fs"
 	"maps"
 	"net/http"
 	"os"
@@ -17,26 +20,43 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// Admin stands for the admin where a tenant's name would. No tenant's name
-// has a space.
-const Admin = "the admin"
+// These stand where a tenant's name would. No tenant's name has a space.
+const (
+	Admin = "the admin"
+	// Unsure holds a token that the gateway can neither take nor refuse for good.
+	Unsure = "not sure"
+)
 
 // A Table has the tokens of the configuration, with the changes that the stores hold.
 //
-// A gateway that can't reach a quorum goes on with the last changes that it saw,
-// since it must still serve outcomes. It keeps them on disk, so that a restart in
-// such an outage does not bring a revoked token back.
+// A gateway that can't reach a quorum must still serve outcomes, so it keeps the changes in a file.
+// Three rules keep a restart in such an outage from undoing any that a caller has seen:
 //
-// Caller and UnlessRevoked are safe for concurrent use. The other methods are for one goroutine.
+//  1. A revoked token is Unsure until the file has been replaced, or else removed.
+//  2. Without the file, every tenant's token is Unsure until the stores have answered.
+//  3. Until then, so is any token that the file doesn't have.
+//
+// Merge, Save and Tenants are for one goroutine. The other methods are safe for concurrent use.
 type Table struct {
 	config  *cluster.Config
 	changes store.Tokens
-	tenants int
+	// settled are the revoked tokens that no restart could bring back.
+	settled map[string]bool
+	loaded  bool // whether there was a file
+	heard   bool // whether the stores have answered
 	unsaved bool // whether changes has more than the file
+	tenants int
+	inForce atomic.Pointer[view]
+}
+
+// A view never changes.
+type view struct {
 	// holders is by a token's hash. Looking one up takes a time that says nothing
 	// useful about any token.
-	holders atomic.Pointer[map[string]string]
-	revoked atomic.Pointer[map[string]bool]
+	holders map[string]string
+	other   string // the holder of any other token
+	revoked map[string]bool
+	limits  map[string]store.Limits
 }
 
 // Load reads the changes that were last saved, and puts them into force.
@@ -44,9 +64,11 @@ func Load(config *cluster.Config) *Table {
 	t := &Table{config: config}
 	var saved store.Tokens
 	data, err := os.ReadFile(t.Path())
-	if err == nil && json.Unmarshal(data, &saved) == nil {
+	t.loaded = err == nil && json.Unmarshal(data, &saved) == nil
+	if t.loaded {
 		t.changes.Merge(saved)
 	}
+	t.settled = maps.Clone(t.changes.Revoked)
 	t.apply()
 	return t
 }
@@ -59,10 +81,16 @@ func (t *Table) Path() string {
 
 // apply puts the changes into force.
 func (t *Table) apply() {
-	holders, tenants := map[string]string{}, map[string]bool{}
+	v := &view{holders: map[string]string{}, revoked: maps.Clone(t.changes.Revoked), limits: maps.Clone(t.changes.Limits)}
+	tenants := map[string]bool{}
 	add := func(hash, tenant string) {
-		if !t.changes.Revoked[hash] {
-			holders[hash], tenants[tenant] = tenant, true
+		switch {
+		case t.settled[hash]:
+			v.holders[hash] = ""
+		case t.changes.Revoked[hash], !t.loaded && !t.heard:
+			v.holders[hash] = Unsure
+		default:
+			v.holders[hash], tenants[tenant] = tenant, true
 		}
 	}
 	for tenant, hash := range t.config.Tenants {
@@ -71,22 +99,30 @@ func (t *Table) apply() {
 	for hash, tenant := range t.changes.Issued {
 		add(hash, tenant)
 	}
-	holders[t.config.AdminToken] = Admin
-	t.holders.Store(&holders)
-	t.revoked.Store(new(maps.Clone(t.changes.Revoked)))
+	v.holders[t.config.AdminToken] = Admin
+	if !t.heard {
+		v.other = Unsure
+	}
+	t.inForce.Store(v)
 	t.tenants = len(tenants)
 }
 
 // Tenants counts those who have a valid token.
 func (t *Table) Tenants() int { return t.tenants }
 
-// Merge puts changes into force, and reports whether any were new. Save them afterwards.
+// Heard reports whether the stores have answered since the gateway started.
+func (t *Table) Heard() bool { return t.inForce.Load().other != Unsure }
+
+// Limits returns a tenant's.
+func (t *Table) Limits(tenant string) store.Limits { return t.inForce.Load().limits[tenant] }
+
+// Merge puts the stores' answer into force, and reports whether it was news. Call Save afterwards.
 func (t *Table) Merge(changes store.Tokens) bool {
-	if !t.changes.Merge(changes) {
+	if !t.changes.Merge(changes) && t.heard {
 		return false
 	}
+	t.heard, t.unsaved = true, true
 	t.apply()
-	t.unsaved = true
 	return true
 }
 
@@ -96,14 +132,18 @@ func (t *Table) Caller(r *http.Request) string {
 	if token = strings.TrimSpace(token); token == "" || !strings.EqualFold(scheme, "Bearer") {
 		return ""
 	}
-	return (*t.holders.Load())[cluster.HashToken(token)]
+	v := t.inForce.Load()
+	if holder, ok := v.holders[cluster.HashToken(token)]; ok {
+		return holder
+	}
+	return v.other
 }
 
 // UnlessRevoked keeps revoked provers from h. They need nothing else taken away: the
 // stores refuse every prover, and a boundary is served only to one that knows its hash.
 func (t *Table) UnlessRevoked(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if rpc.Caller(r).Role == cluster.Prover && (*t.revoked.Load())[pki.HashCertificate(r.TLS.PeerCertificates[0])] {
+		if rpc.Caller(r).Role == cluster.Prover && t.inForce.Load().revoked[pki.HashCertificate(r.TLS.PeerCertificates[0])] {
 			w.WriteHeader(http.StatusForbidden)
 			return
 		}
@@ -121,5 +161,20 @@ func (t *Table) Save() error {
 		err = durable.WriteFile(t.Path(), data)
 	}
 	t.unsaved = err != nil
+	if err == nil || t.remove() {
+		t.settled = maps.Clone(t.changes.Revoked)
+		t.apply()
+	}
 	return err
+}
+
+// remove reports whether the file is gone for good. A full disk still allows that.
+func (t *Table) remove() bool {
+	os.Remove(t.Path())
+	_, err := os.Lstat(t.Path())
+	if !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	err = durable.SyncDir(t.config.Data)
+	return err == nil || errors.Is(err, fs.ErrNotExist)
 }

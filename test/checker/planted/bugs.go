@@ -157,7 +157,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "never-revoked", Breaks: history.Revocation, Run: "--faults=none --revoke-every=2s",
 	Story: "A gateway learns of a revocation, and goes on taking the token.",
-	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "if !t.changes.Revoked[hash] {", "if true {"}},
+	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "\t\tswitch {\n", "\t\tswitch {\ncase true:\nv.holders[hash], tenants[tenant] = tenant, true\n"}},
 }, {
 	Name: "tokens-forgotten", Breaks: history.Revocation, Run: "--faults=blackout --rounds=4 --revoke-every=4s",
 	Story: "A gateway that restarts before the stores knows only the tokens that it began with.",
@@ -165,8 +165,11 @@ var Bugs = []Bug{{
 }, {
 	// This one and all that follow were real.
 	Name: "token-not-saved", Breaks: history.Revocation, Run: "--faults=fill-gateway-disks",
-	Story: "A gateway that can't save a revocation never tries again.",
-	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "t.unsaved = err != nil", "t.unsaved = false"}},
+	Story: "A gateway that can't save a revocation never tries again, and keeps its old file.",
+	Edits: []Edit{
+		{"internal/gateway/tokens/tokens.go", "t.unsaved = err != nil", "t.unsaved = false"},
+		{"internal/gateway/tokens/tokens.go", "err == nil || t.remove()", "true"},
+	},
 }, {
 	Name: "log-blocks", Breaks: history.Recovery, Run: "--faults=stall-logs",
 	Story: "A node waits for the reader of its log.",
