@@ -686,7 +686,7 @@ components:
             required: [name, phase, quorum, caught_up, full, segments]
             properties:
               name: {type: string}
-              phase: {type: string, enum: [unreachable, waiting, joining, voting]}
+              phase: {type: string, enum: [unreachable, waiting, joining, voting, serving]}
               quorum: {type: boolean}
               caught_up: {type: boolean}
               full: {type: boolean}

@@ -23,7 +23,7 @@ var layers = []string{
 	"internal/prover", "internal/scheduler", "internal/proverapi",
 	"internal/scheduler/plan", "internal/scheduler/admission",
 	"internal/translog",
-	"internal/store/storetest",
+	"internal/store/storetest", "internal/store/connect", "internal/store/external",
 	builtin + "/server", builtin + "/admin", builtin + "/backup", builtin + "/member",
 	builtin + "/replica", builtin + "/copies", builtin + "/state", builtin + "/consensus", builtin + "/peers",
 	builtin + "/archive", builtin + "/incarnation", builtin + "/recovery",

@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/store/external"
 )
 
 func init() {
@@ -16,7 +19,7 @@ func init() {
 
 type initCmd struct {
 	Dir           string        `required:"" type:"path" help:"The cluster's folder."`
-	Stores        int           `default:"3" help:"Number of stores: 3 or 5, or 1 for a trial with no redundancy."`
+	Stores        *int          `placeholder:"3" help:"Number of stores: 3 or 5, or 1 for a trial with no redundancy."`
 	Gateways      int           `default:"2" help:"Number of gateways."`
 	Provers       int           `default:"8" help:"Number of provers."`
 	Tenants       int           `default:"40" help:"Number of tenants, named insurer-01 and so on."`
@@ -24,14 +27,18 @@ type initCmd struct {
 	Deadline      time.Duration `default:"90s" help:"The time in which an accepted request should have its result."`
 	TargetLatency time.Duration `default:"5s" help:"The p99, from arrival to receipt, that batching aims for. A longer one costs less."`
 
+	Database string `group:"External storage" and:"external" placeholder:"postgres://…" help:"An empty PostgreSQL database, in place of the stores."`
+	Blobs    string `group:"External storage" and:"external" placeholder:"s3://BUCKET?endpoint=…" help:"A bucket to go with it. Its keys come from the AWS_… variables."`
+	Trial    bool   `group:"External storage" help:"Allow a database that could lose a commit."`
+
 	StoreHosts   []string `group:"Many hosts" placeholder:"HOST" help:"Hosts to which the stores are dealt in turn. Default: loopback."`
 	GatewayHosts []string `group:"Many hosts" placeholder:"HOST" help:"The same for gateways. Off loopback they serve HTTPS."`
 	ProverHosts  []string `group:"Many hosts" placeholder:"HOST" help:"The same for provers."`
 	Binary       string   `group:"Many hosts" placeholder:"PATH" help:"Where this program is on the hosts. Default: where it is here."`
 }
 
-func (c *initCmd) Run(_ context.Context, con *console) error {
-	layout, err := c.layOut()
+func (c *initCmd) Run(ctx context.Context, con *console) error {
+	layout, err := c.layOut(ctx)
 	if err != nil {
 		return err
 	}
@@ -41,14 +48,32 @@ func (c *initCmd) Run(_ context.Context, con *console) error {
 	return nil
 }
 
-func (c *initCmd) layOut() (*deploy.Layout, error) {
+func (c *initCmd) layOut(ctx context.Context) (*deploy.Layout, error) {
 	plan := deploy.Plan{
-		Stores: c.Stores, Gateways: c.Gateways, Provers: c.Provers, Tenants: c.Tenants,
+		Stores: 3, Gateways: c.Gateways, Provers: c.Provers, Tenants: c.Tenants,
 		Deadline: c.Deadline, TargetLatency: c.TargetLatency, BasePort: c.BasePort, Binary: c.Binary,
 		StoreHosts: c.StoreHosts, GatewayHosts: c.GatewayHosts, ProverHosts: c.ProverHosts,
+	}
+	if c.Database != "" {
+		plan.Stores, plan.External = 0, &cluster.External{Database: c.Database, Blobs: c.Blobs, Trial: c.Trial}
+		plan.Found = func(config *cluster.Config) error { return found(ctx, config) }
+	} else if c.Trial || c.Blobs != "" {
+		return nil, usageError(errors.New("--blobs and --trial go with --database"))
+	}
+	if c.Stores != nil {
+		plan.Stores = *c.Stores
 	}
 	if err := plan.Check(); err != nil {
 		return nil, usageError(err)
 	}
 	return deploy.Init(c.Dir, plan)
+}
+
+func found(ctx context.Context, config *cluster.Config) error {
+	s, err := external.Open(config)
+	if err != nil {
+		return usageError(err)
+	}
+	defer s.Close()
+	return s.Found(ctx)
 }

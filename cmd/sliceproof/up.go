@@ -46,7 +46,7 @@ func (c *upCmd) Run(ctx context.Context, con *console) error {
 	layout, err := deploy.Load(c.Init.Dir)
 	laidOut := err == nil
 	if errors.Is(err, fs.ErrNotExist) {
-		layout, err = c.Init.layOut()
+		layout, err = c.Init.layOut(ctx)
 	}
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/connect"
 )
 
 // patience outlasts an election.
@@ -99,5 +99,10 @@ func tellStores(ctx context.Context, dir string, changes store.Tokens) (*store.T
 	defer credentials.Close()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return builtin.NewClient(admin, credentials).Tokens(ctx, changes)
+	stores, closeStores, err := connect.Store(admin, credentials)
+	if err != nil {
+		return nil, err
+	}
+	defer closeStores()
+	return stores.Tokens(ctx, changes)
 }

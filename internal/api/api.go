@@ -96,7 +96,7 @@ type Status struct {
 // A Store is the health of one storage node.
 type Store struct {
 	Name     string `json:"name"`
-	Phase    string `json:"phase"` // unreachable, waiting, joining or voting
+	Phase    string `json:"phase"` // unreachable, waiting, joining, voting or serving
 	Quorum   bool   `json:"quorum"`
 	CaughtUp bool   `json:"caught_up"`
 	Full     bool   `json:"full"`

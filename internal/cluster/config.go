@@ -34,6 +34,14 @@ type Peer struct {
 	Generation int `json:"generation,omitempty"`
 }
 
+// External is the storage of a cluster that has no store nodes.
+type External struct {
+	Database string `json:"database"` // a PostgreSQL URL
+	Blobs    string `json:"blobs"`    // an S3 URL
+	// Trial allows a database that could lose a commit.
+	Trial bool `json:"trial,omitempty"`
+}
+
 // Config is one node's configuration: the file node.json in its folder.
 type Config struct {
 	// Cluster is the random identity of the cluster. Stores and backups carry it, so that another's are refused.
@@ -62,6 +70,8 @@ type Config struct {
 	// Stores is empty in a prover's configuration.
 	Stores   []Peer `json:"stores,omitempty"`
 	Gateways []Peer `json:"gateways,omitempty"`
+	// External, if not nil, takes the place of the stores. Provers don't have it.
+	External *External `json:"external,omitempty"`
 
 	// MemoryMiB is what a prover's process is to stay within. Zero leaves it to the prover.
 	MemoryMiB uint32 `json:"memory_mib,omitempty"`

@@ -36,6 +36,10 @@ type Plan struct {
 	StoreHosts, GatewayHosts, ProverHosts []string
 	// Binary is the program in each node's argv: by default, this one.
 	Binary string
+	// External, if not nil, takes the place of the stores. Init then calls Found with a configuration that
+	// names it, and writes no node's folder if that fails.
+	External *cluster.External
+	Found    func(*cluster.Config) error
 }
 
 // A Layout is the file cluster.json: what operators and clients need to know.
@@ -78,7 +82,9 @@ func LoadAdmin(dir string) (*cluster.Config, error) {
 // Check says what is wrong with a plan, if anything.
 func (p Plan) Check() error {
 	switch {
-	case p.Stores != 1 && p.Stores != 3 && p.Stores != 5:
+	case p.External != nil && p.Stores+len(p.StoreHosts) > 0:
+		return errors.New("a cluster on a database has no stores")
+	case p.External == nil && p.Stores != 1 && p.Stores != 3 && p.Stores != 5:
 		return errors.New("a cluster has 1, 3 or 5 stores")
 	case p.Gateways < 1:
 		return errors.New("a cluster needs a gateway")
@@ -92,7 +98,8 @@ func (p Plan) Check() error {
 		return errors.New("the ports don't fit above the base port")
 	}
 	remote := len(p.StoreHosts)+len(p.GatewayHosts)+len(p.ProverHosts) > 0
-	if remote && (len(p.StoreHosts) == 0 || len(p.GatewayHosts) == 0 || len(p.ProverHosts) == 0 && p.Provers > 0) {
+	unplaced := len(p.StoreHosts) == 0 && p.Stores > 0 || len(p.ProverHosts) == 0 && p.Provers > 0
+	if remote && (unplaced || len(p.GatewayHosts) == 0) {
 		return errors.New("give hosts for every role or for none: other hosts can't reach a node on loopback")
 	}
 	return nil
@@ -124,6 +131,11 @@ func Init(dir string, p Plan) (*Layout, error) {
 	configs, err := p.place()
 	if err != nil {
 		return nil, err
+	}
+	if p.External != nil {
+		if err := p.Found(configs[0]); err != nil {
+			return nil, err
+		}
 	}
 
 	l := &Layout{Tenants: map[string]string{}, AdminToken: rand.Text(), CA: filepath.Join(dir, "ca.pem"), Deadline: cluster.Duration{Duration: p.Deadline}}
@@ -196,7 +208,7 @@ func (p Plan) place() ([]*cluster.Config, error) {
 	for _, c := range configs {
 		c.Gateways, c.Deadline = gateways, cluster.Duration{Duration: p.Deadline}
 		if c.Role != cluster.Prover {
-			c.Cluster, c.Stores = identity, stores
+			c.Cluster, c.Stores, c.External = identity, stores, p.External
 		}
 	}
 	return configs, ports.err

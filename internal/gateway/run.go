@@ -17,7 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/connect"
 	"github.com/sliceproof/sliceproof/internal/telemetry"
 	"github.com/sliceproof/sliceproof/internal/wallclock"
 )
@@ -39,6 +39,11 @@ func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logge
 		return err
 	}
 	defer credentials.Close()
+	stores, closeStores, err := connect.Store(config, credentials)
+	if err != nil {
+		return err
+	}
+	defer closeStores()
 	public, err := net.Listen("tcp", config.PublicListen)
 	if err != nil {
 		return err
@@ -56,8 +61,10 @@ func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logge
 	}
 
 	registry := telemetry.NewRegistry()
-	stores := builtin.NewClient(config, credentials)
 	clock := wallclock.New(config, credentials, log)
+	if database, ok := stores.(wallclock.Source); ok {
+		clock.Consult(database)
+	}
 	bound := stores.UntilNewIncarnation(ctx)
 	candidate := scheduler.NewCandidate(scheduler.Config{
 		Node: config, Credentials: credentials, Store: stores, Clock: clock, Log: log, Metrics: registry,

@@ -144,6 +144,7 @@ const (
 	Waiting     = "waiting" // it does not vote, and there is no quorum to join
 	Joining     = "joining"
 	Voting      = "voting"
+	Serving     = "serving" // of a database or a bucket, which are otherwise Unreachable or Waiting
 )
 
 // StoreHealth is what one store says of itself.

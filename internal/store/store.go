@@ -1,5 +1,5 @@
 // Package store is how gateways keep all that must last: open requests, the log of outcomes, and
-// models. It holds the Store interface and its records. Package builtin implements it, and
+// models. It holds the Store interface and its records. Packages builtin and external implement it, and
 // storetest.Conformance checks an implementation against what is written here.
 //
 // Of the project it imports only rpc and the small tools.

@@ -38,6 +38,7 @@ type Clock struct {
 	credentials *rpc.Credentials
 	name        string
 	gateways    []cluster.Peer
+	database    Source // nil unless it stands in for the stores
 	log         *slog.Logger
 
 	compared chan struct{} // closed after the first round of readings
@@ -57,6 +58,14 @@ func New(config *cluster.Config, credentials *rpc.Credentials, log *slog.Logger)
 		compared: make(chan struct{}), doubted: make(chan struct{}, 1), readings: map[string]reading{},
 	}
 }
+
+// A Source is a wall clock that is not a node's.
+type Source interface {
+	Time(context.Context) (time.Time, error)
+}
+
+// Consult makes a database's clock count as one more node's. Call it before Run.
+func (c *Clock) Consult(database Source) { c.database = database }
 
 // Run reads the peers' clocks until ctx ends, and logs when this node's goes wrong or is mended.
 func (c *Clock) Run(ctx context.Context) {
@@ -97,15 +106,25 @@ func (c *Clock) readPeers(ctx context.Context) {
 		wg.Go(func() {
 			asked := time.Now()
 			wall, err := rpc.ClockCall.Call(ctx, c.credentials, peer, &struct{}{})
-			if err != nil {
-				return
+			if err == nil {
+				c.note(peer.Name, reading{*wall, asked, time.Now()})
 			}
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.readings[peer.Name] = reading{*wall, asked, time.Now()}
 		})
 	}
+	if c.database != nil {
+		asked := time.Now()
+		wall, err := c.database.Time(ctx)
+		if err == nil {
+			c.note("database", reading{wall, asked, time.Now()})
+		}
+	}
 	wg.Wait()
+}
+
+func (c *Clock) note(name string, r reading) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.readings[name] = r
 }
 
 var (
@@ -133,7 +152,7 @@ func (c *Clock) Now(ctx context.Context) (time.Time, error) {
 
 func (c *Clock) agree() (time.Time, error) {
 	own, offsets := c.offsets()
-	if len(offsets) == 1 && len(c.peers()) > 0 {
+	if len(offsets) == 1 && (len(c.peers()) > 0 || c.database != nil) {
 		return time.Time{}, errUnchecked
 	}
 	slices.Sort(offsets)

@@ -1,0 +1,22 @@
+// Package connect opens whichever store a cluster has. It imports the clients of both, and neither's server.
+package connect
+
+import (
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/external"
+)
+
+// Store returns a client, and the function that closes it. It makes no call.
+func Store(config *cluster.Config, credentials *rpc.Credentials) (_ store.Store, close func(), _ error) {
+	if config.External == nil {
+		return builtin.NewClient(config, credentials), func() {}, nil
+	}
+	s, err := external.Open(config)
+	if err != nil {
+		return nil, nil, err
+	}
+	return s, s.Close, nil
+}

@@ -1,0 +1,132 @@
+// Package bucket keeps objects under one prefix of an S3 bucket. Each ends with its SHA-256, so that Get
+// returns the bytes that were put, or an error. A call makes one attempt. It imports only package store.
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// ErrExists means that Create found an object of that name.
+var ErrExists = errors.New("the object exists")
+
+// silence is how long the server may take to begin its answer.
+const silence = 10 * time.Second
+
+// A Bucket is safe for concurrent use.
+type Bucket struct {
+	client       *minio.Client
+	name, prefix string
+	// Close closes the idle connections.
+	Close func()
+}
+
+// Open takes a URL such as s3://BUCKET/FOLDER?endpoint=https://HOST&region=REGION, of which only the
+// bucket is required. The objects go in the given folder within that. It makes no call.
+func Open(rawURL, folder string) (*Bucket, error) {
+	u, err := url.Parse(rawURL)
+	if err != nil || u.Scheme != "s3" || u.Host == "" {
+		return nil, errors.New("the bucket's URL is not like s3://BUCKET?endpoint=https://HOST")
+	}
+	query := u.Query()
+	for name := range query {
+		if name != "endpoint" && name != "region" {
+			return nil, fmt.Errorf("the bucket's URL may have endpoint and region, but not %s", name)
+		}
+	}
+	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return nil, errors.New("the bucket's endpoint must begin with https:// or http://")
+	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.ResponseHeaderTimeout = silence
+	keys := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.NewChainCredentials(keys), Secure: endpoint.Scheme == "https", Transport: transport,
+		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: 1,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the bucket's endpoint: %w", err)
+	}
+	return &Bucket{client, u.Host, path.Join(strings.Trim(u.Path, "/"), folder), transport.CloseIdleConnections}, nil
+}
+
+// Check returns an error unless the bucket exists, and the keys are good for it.
+func (b *Bucket) Check(ctx context.Context) error {
+	exists, err := b.client.BucketExists(ctx, b.name)
+	if err == nil && !exists {
+		err = errors.New("it does not exist")
+	}
+	return b.explain(err)
+}
+
+// Get returns an object, or store.ErrNotFound.
+func (b *Bucket) Get(ctx context.Context, name string) ([]byte, error) {
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
+	if err != nil {
+		return nil, b.explain(err)
+	}
+	defer body.Close()
+	object, err := io.ReadAll(body)
+	if err != nil {
+		return nil, b.explain(err)
+	}
+	data := object[:max(0, len(object)-sha256.Size)]
+	if sum := sha256.Sum256(data); !bytes.Equal(sum[:], object[len(data):]) {
+		return nil, b.explain(fmt.Errorf("%s is damaged", b.key(name)))
+	}
+	return data, nil
+}
+
+// Put writes an object, and replaces any of that name.
+func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
+	return b.put(ctx, name, data, minio.PutObjectOptions{})
+}
+
+// Create writes an object, or returns ErrExists.
+func (b *Bucket) Create(ctx context.Context, name string, data []byte) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	return b.put(ctx, name, data, options)
+}
+
+func (b *Bucket) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
+	options.DisableMultipart, options.SendContentMd5 = true, true
+	sum := sha256.Sum256(data)
+	object := append(data[:len(data):len(data)], sum[:]...)
+	_, err := b.client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(object), int64(len(object)), options)
+	return b.explain(err)
+}
+
+func (b *Bucket) key(name string) string { return b.prefix + "/" + name }
+
+func (b *Bucket) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
+		return store.ErrNotFound
+	case minio.PreconditionFailed:
+		return ErrExists
+	}
+	return fmt.Errorf("the bucket %s: %w", b.name, err)
+}

@@ -1,0 +1,157 @@
+package external
+
+// This file says when a commit is durable. PostgreSQL has four ways to suggest that it is when it isn't:
+//
+//  1. A deposed primary still answers reads, and a transaction that writes nothing waits for no standby. So
+//     every transaction, even one that only reads, first increments the counter in the state's row. Once that
+//     is replicated, so is all that it read. The row's lock also puts all transactions in one order.
+//  2. A wait for replication that is cancelled ends in success, with a warning. So a warning is a failure.
+//  3. With no synchronous standby named, a commit waits for nobody. So each transaction reads the settings.
+//  4. Naming none releases the commits that are waiting, with no warning. So the settings are read again
+//     afterwards, and must not have been reloaded meanwhile.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+var errUnsafe = errors.New("the database could lose a commit")
+
+// begin overrides the settings that a role or a URL could have changed to the same ill effect.
+const begin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = on;
+	SET LOCAL client_min_messages = warning; SET LOCAL lock_timeout = '2s'; SET LOCAL search_path = sliceproof`
+
+// evictIdle ends the sessions of gateways that were paused or cut off in the midst of a transaction, and so
+// hold the state's row. PostgreSQL's own timeouts miss one that stopped halfway through a message.
+const evictIdle = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+	WHERE datname = current_database() AND usename = current_user AND application_name = 'sliceproof'
+	AND backend_xid IS NOT NULL AND wait_event_type = 'Client' AND query_start < clock_timestamp() - interval '1.5s'`
+
+const lockNotAvailable = "55P03"
+
+// warningKey is where a connection keeps the last warning that it was sent.
+const warningKey = "warning"
+
+func newPool(url string) (*pgxpool.Pool, error) {
+	config, err := pgxpool.ParseConfig(url)
+	if err != nil {
+		return nil, fmt.Errorf("the database's URL: %w", err)
+	}
+	config.MaxConns = 8 // transactions take turns, so more would only wait
+	c := config.ConnConfig
+	c.RuntimeParams["application_name"] = "sliceproof"
+	c.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite // of the URL's hosts, the primary
+	if c.ConnectTimeout == 0 {
+		c.ConnectTimeout = 2 * time.Second
+	}
+	c.OnNotice = func(conn *pgconn.PgConn, notice *pgconn.Notice) {
+		if notice.SeverityUnlocalized == "WARNING" {
+			conn.CustomData()[warningKey] = notice.Message
+		}
+	}
+	return pgxpool.NewWithConfig(context.Background(), config)
+}
+
+// settings are those of the server on which durability depends.
+type settings struct {
+	fsync    bool
+	standbys string
+	loaded   time.Time
+}
+
+const settingsColumns = `current_setting('fsync')::boolean, current_setting('synchronous_standby_names'), pg_conf_load_time()`
+
+func (s *settings) fields() []any { return []any{&s.fsync, &s.standbys, &s.loaded} }
+
+func (s settings) check() error {
+	switch {
+	case !s.fsync:
+		return fmt.Errorf("%w, since fsync is off", errUnsafe)
+	case strings.TrimSpace(s.standbys) == "":
+		return fmt.Errorf("%w, since synchronous_standby_names is empty", errUnsafe)
+	}
+	return nil
+}
+
+// commit runs f in one transaction, and saves what f made of the state. It returns nil only if that is
+// durable. After an error the transaction may still have taken effect.
+func (s *Store) commit(ctx context.Context, f func(*txn) error) error {
+	conn, err := s.pool.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Release()
+	tx, err := conn.BeginTx(ctx, pgx.TxOptions{BeginQuery: begin})
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback(ctx)
+
+	t := &txn{tx: tx, ctx: ctx}
+	err = tx.QueryRow(ctx,
+		`UPDATE state SET counter = counter + 1 RETURNING counter, record, pg_postmaster_start_time(), `+settingsColumns,
+	).Scan(append([]any{&t.counter, &t.state, &t.started}, t.settings.fields()...)...)
+	refusal, _ := errors.AsType[*pgconn.PgError](err)
+	switch {
+	case refusal != nil && refusal.Code == lockNotAvailable:
+		tx.Rollback(ctx)
+		conn.Exec(ctx, evictIdle)
+		return fmt.Errorf("an earlier transaction has not committed, as when no standby answers: %w", err)
+	case refusal != nil && refusal.Code == undefinedTable, errors.Is(err, pgx.ErrNoRows):
+		return fmt.Errorf("%w: it is empty", errOld)
+	case err != nil:
+		return err
+	case t.Cluster != s.cluster:
+		return errTaken
+	case !s.trial && t.settings.check() != nil:
+		return t.settings.check()
+	}
+
+	before := t.state
+	if err := f(t); err != nil {
+		return err
+	}
+	if t.state != before {
+		t.queue(`UPDATE state SET record = $1`, t.state)
+	}
+	if t.writes.Len() > 0 {
+		if err := tx.SendBatch(ctx, &t.writes).Close(); err != nil {
+			return err
+		}
+	}
+	notices := conn.Conn().PgConn().CustomData()
+	delete(notices, warningKey)
+	if err := tx.Commit(ctx); err != nil {
+		return fmt.Errorf("a commit was not confirmed: %w", err)
+	}
+	if warning, warned := notices[warningKey]; warned {
+		return fmt.Errorf("a commit may not have been replicated: %s", warning)
+	}
+	if s.trial {
+		return nil
+	}
+	var after settings
+	if err := conn.QueryRow(ctx, `SELECT `+settingsColumns).Scan(after.fields()...); err != nil {
+		return err
+	}
+	if !after.loaded.Equal(t.settings.loaded) {
+		return errors.New("a commit may not have been replicated: the settings were reloaded meanwhile")
+	}
+	return nil
+}
+
+// oneLine shortens an error of pgx, which gives a line to each address that it tried.
+func oneLine(err error) error {
+	if err == nil || !strings.Contains(err.Error(), "\n") {
+		return err
+	}
+	lines := strings.Split(err.Error(), "\n")
+	return fmt.Errorf("%s %s", lines[0], strings.TrimSpace(lines[len(lines)-1]))
+}

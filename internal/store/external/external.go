@@ -1,0 +1,133 @@
+// Package external is a store.Store on PostgreSQL and an S3 bucket. The database holds the requests, the
+// catalog and the head of the log. The bucket holds the segments, the models, and a mark for each head.
+//
+// It promises that an answer rests only on a commit that the database's synchronous standbys have, and that
+// an outcome which it has shown is never contradicted, even by a database that comes back old.
+// docs/external-storage.md gives the argument. It imports packages store, coalesce, bucket and cluster.
+package external
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/coalesce"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
+)
+
+// A Store is one process's client of the database and the bucket.
+type Store struct {
+	cluster string
+	trial   bool
+	pool    *pgxpool.Pool
+	bucket  *bucket.Bucket
+	seen    witness
+
+	accepts *coalesce.Coalescer[submission, store.Status]
+	reads   *coalesce.Coalescer[store.Key, store.Status]
+	// finishing admits one Finish at a time. Of two that began at one head, one would write its segment in vain.
+	finishing chan struct{}
+}
+
+var _ store.Store = (*Store)(nil)
+
+// acceptPatience leaves a gateway time to read the ID of a request that could not be sent.
+const acceptPatience = 3 * time.Second
+
+// Open returns a client of the storage that config names. It makes no call.
+func Open(config *cluster.Config) (*Store, error) {
+	objects, err := bucket.Open(config.External.Blobs, config.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	pool, err := newPool(config.External.Database)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		cluster: config.Cluster, trial: config.External.Trial, pool: pool, bucket: objects,
+		finishing: make(chan struct{}, 1),
+	}
+	s.accepts = &coalesce.Coalescer[submission, store.Status]{
+		Size: func(in submission) int { return len(in.request.Codes) }, Send: s.acceptAll, Patience: acceptPatience,
+	}
+	s.reads = &coalesce.Coalescer[store.Key, store.Status]{Size: func(store.Key) int { return 0 }, Send: s.readAll}
+	return s, nil
+}
+
+// Close waits for the calls in progress, and closes the connections.
+func (s *Store) Close() {
+	s.pool.Close()
+	s.bucket.Close()
+}
+
+// retry calls attempt until it succeeds, or fails in a way that another attempt would too, or ctx ends.
+func retry(ctx context.Context, attempt func() error) error {
+	var last error
+	for pause := 20 * time.Millisecond; ; pause = min(2*pause, 500*time.Millisecond) {
+		err := attempt()
+		if err == nil || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrInvalid) {
+			return err
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		if errors.Is(err, store.ErrNewIncarnation) || !process.Sleep(ctx, pause) {
+			return store.Unavailable(last)
+		}
+	}
+}
+
+// Time reads the database's wall clock. It makes one attempt.
+func (s *Store) Time(ctx context.Context) (now time.Time, _ error) {
+	err := s.pool.QueryRow(ctx, `SELECT clock_timestamp()`).Scan(&now)
+	return now, err
+}
+
+// Health commits a transaction and reads from the bucket. It takes two seconds at most.
+func (s *Store) Health(ctx context.Context) store.Health {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	read := make(chan error, 1)
+	go func() {
+		_, err := s.bucket.Get(ctx, incarnationName(1))
+		read <- err
+	}()
+	var last txn
+	var failure error
+	retry(ctx, func() error {
+		failure = s.attempt(ctx, func(t *txn) error { last = *t; return nil })
+		if errors.Is(failure, errOld) {
+			return nil // no wait will change that
+		}
+		return failure
+	})
+
+	database, objects := describe("database", failure), describe("bucket", <-read)
+	for _, h := range []*store.StoreHealth{&database, &objects} {
+		h.Incarnation, h.Segments = last.Incarnation.Counter, last.Head.Number
+	}
+	if failure == nil && last.settings.check() != nil {
+		database.Detail = "a trial: " + last.settings.check().Error()
+	}
+	ready := database.Sound && objects.Sound
+	return store.Health{
+		Ready: ready, Sound: ready, Redundant: ready && last.settings.check() == nil,
+		Stores: []store.StoreHealth{database, objects},
+	}
+}
+
+func describe(name string, err error) store.StoreHealth {
+	switch {
+	case err == nil:
+		return store.StoreHealth{Name: name, Phase: store.Serving, Quorum: true, CaughtUp: true, Sound: true}
+	case errors.Is(err, errOld), errors.Is(err, errUnsafe):
+		return store.StoreHealth{Name: name, Phase: store.Waiting, Detail: err.Error()}
+	}
+	return store.StoreHealth{Name: name, Phase: store.Unreachable, Detail: oneLine(err).Error()}
+}

@@ -1,0 +1,159 @@
+package external
+
+// This file notices a database that has lost commits, as after a restore. There are two witnesses. Each
+// process remembers the last commit that it saw. The bucket has a mark for each head and each incarnation,
+// and a process looks there whenever it meets a server that has started since it last looked.
+//
+// Whoever notices records that in the database, which then serves nobody until an operator runs GoOn.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+var (
+	errOld     = errors.New("the database has lost commits, and waits for sliceproof store go-on")
+	errStarted = errors.New("the database has started, and is yet to be compared with the bucket")
+)
+
+// knowledge is what the database is known to have reached.
+type knowledge struct {
+	incarnation store.Incarnation // of the last commit that this process saw
+	counter     int64             // of that commit
+
+	// These are from the bucket.
+	head   store.Head
+	begun  uint64    // the counter of an incarnation
+	vetted time.Time // the start of the server for which they were read
+}
+
+// contradiction says how a transaction's state falls short of k, if it does. k must be from before the
+// transaction began.
+func (k knowledge) contradiction(t *txn) string {
+	switch newest := max(k.begun, k.incarnation.Counter); {
+	case t.Incarnation.Counter < newest:
+		return fmt.Sprintf("it is in incarnation %d, and %d has begun", t.Incarnation.Counter, newest)
+	case t.Incarnation == k.incarnation && t.counter <= k.counter:
+		return fmt.Sprintf("it had %d commits, and a gateway had seen %d", t.counter-1, k.counter)
+	case t.Head.Number <= k.head.Number && t.Head != k.head:
+		return fmt.Sprintf("it lacks segment %d, which the bucket has", k.head.Number)
+	}
+	return ""
+}
+
+// A witness is one process's knowledge.
+type witness struct {
+	mu  sync.Mutex
+	k   knowledge
+	end context.CancelCauseFunc // if the process is bound to its first incarnation
+}
+
+func (w *witness) knowledge() knowledge {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.k
+}
+
+func (w *witness) learn(f func(*knowledge)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f(&w.k)
+}
+
+// refuses reports whether the process is bound to another incarnation.
+func (w *witness) refuses(i store.Incarnation) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.end != nil && w.k.incarnation.Counter > 0 && i != w.k.incarnation
+}
+
+// committed notes a durable transaction, and says whether its answer may be used.
+func (w *witness) committed(t *txn) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch known := w.k.incarnation; {
+	case t.Incarnation == known:
+		w.k.counter = max(w.k.counter, t.counter)
+	case t.Incarnation.Counter < known.Counter:
+		return errors.New("a later incarnation has answered meanwhile")
+	case w.end != nil && known.Counter > 0:
+		w.end(store.ErrNewIncarnation)
+		return store.ErrNewIncarnation
+	default:
+		w.k.incarnation, w.k.counter = t.Incarnation, t.counter
+	}
+	return nil
+}
+
+// attempt is commit, on a database that is not known to be old.
+func (s *Store) attempt(ctx context.Context, f func(*txn) error) error {
+	known := s.seen.knowledge()
+	var last *txn
+	err := s.commit(ctx, func(t *txn) error {
+		last = t
+		// A deposed primary looks old too, but what is recorded there is never replicated.
+		t.Old = cmp.Or(t.Old, known.contradiction(t))
+		switch {
+		case t.Old != "" || s.seen.refuses(t.Incarnation):
+			return nil
+		case !t.started.Equal(known.vetted):
+			return errStarted // the bucket may be slow, so let go of the row first
+		}
+		return f(t)
+	})
+	switch {
+	case errors.Is(err, errStarted):
+		if err := s.vet(ctx, last); err != nil {
+			return err
+		}
+		return s.attempt(ctx, f)
+	case err != nil:
+		return err
+	case last.Old != "":
+		return fmt.Errorf("%w: %s", errOld, last.Old)
+	}
+	return s.seen.committed(last)
+}
+
+// vet looks in the bucket for what would come after a transaction's state. The next transaction must have it.
+func (s *Store) vet(ctx context.Context, t *txn) error {
+	_, err := s.readMark(ctx, t.Head.Number+1)
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	next := t.Incarnation.Counter + 1
+	_, err = s.bucket.Get(ctx, incarnationName(next))
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	s.seen.learn(func(k *knowledge) {
+		k.vetted = t.started
+		if err == nil {
+			k.begun = max(k.begun, next)
+		}
+	})
+	return nil
+}
+
+func incarnationName(counter uint64) string { return fmt.Sprint("incarnations/", counter) }
+
+func (s *Store) UntilNewIncarnation(ctx context.Context) context.Context {
+	s.seen.mu.Lock()
+	defer s.seen.mu.Unlock()
+	ctx, s.seen.end = context.WithCancelCause(ctx)
+	return ctx
+}
+
+func (s *Store) Incarnation(ctx context.Context) (store.Incarnation, error) {
+	if known := s.seen.knowledge().incarnation; known.Counter > 0 {
+		return known, nil
+	}
+	err := s.transact(ctx, func(*txn) error { return nil })
+	return s.seen.knowledge().incarnation, err
+}

@@ -1,0 +1,166 @@
+package external
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// headPause comes between two looks at the head.
+const headPause = 50 * time.Millisecond
+
+func (s *Store) Finish(ctx context.Context, f store.Finish) (uint64, error) {
+	select {
+	case s.finishing <- struct{}{}:
+		defer func() { <-s.finishing }()
+	case <-ctx.Done():
+		return 0, store.Unavailable(context.Cause(ctx))
+	}
+	for {
+		segment, parent, err := s.draft(ctx, f)
+		if err != nil {
+			return 0, err
+		}
+		if segment == nil {
+			return 0, s.DropBatch(ctx, f.Batch)
+		}
+		data, head := segment.Encode()
+		if len(data) > store.MaxSegment {
+			return 0, fmt.Errorf("%w: the segment is too large", store.ErrInvalid)
+		}
+		// The segment is written first. If no head comes to name it, it is never read.
+		if err := retry(ctx, func() error { return s.bucket.Put(ctx, segmentName(head), data) }); err != nil {
+			return 0, err
+		}
+		var won bool
+		err = s.transact(ctx, func(t *txn) error {
+			if t.Head == parent {
+				t.append(segment, head)
+				t.queue(dropBatch, []byte(f.Batch))
+			}
+			won = t.Head == head
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		}
+		if won {
+			return head.Number, s.mark(ctx, head)
+		}
+	}
+}
+
+// draft returns the segment that f would add to the log as it is now, if any, and its parent, which is marked.
+// Only a new segment can decide a request, so the draft is right for as long as the parent is the head.
+func (s *Store) draft(ctx context.Context, f store.Finish) (*store.Segment, store.Head, error) {
+	var parent state
+	var statuses []store.Status
+	err := s.transact(ctx, func(t *txn) (err error) {
+		parent = t.state
+		statuses, err = t.statuses(store.Keys(f.Outcomes))
+		return err
+	})
+	if err == nil {
+		err = s.mark(ctx, parent.Head)
+	}
+	if err != nil {
+		return nil, store.Head{}, err
+	}
+	segment, err := f.Segment(parent.Head, parent.Time, statuses)
+	return segment, parent.Head, err
+}
+
+// append makes a segment the head, and records its outcomes. After a restore, the database may not know their keys.
+func (t *txn) append(segment *store.Segment, head store.Head) {
+	var headers, failures [][]byte
+	var places []int
+	for _, o := range segment.Outcomes {
+		headers, failures = append(headers, codec.Marshal(o.Header)), append(failures, []byte(o.Failure))
+		places = append(places, o.Row)
+	}
+	keys := store.Keys(segment.Outcomes)
+	tenants, ids := columns(keys)
+	t.queue(`WITH decided AS (
+			INSERT INTO requests (tenant, id, header, place, failure, segment, sequence, accepted)
+			SELECT *, $6::bigint, 0, 0 FROM unnest($1::bytea[], $2::bytea[], $3::bytea[], $4::bigint[], $5::bytea[])
+			ON CONFLICT (tenant, id) DO UPDATE
+			SET header = excluded.header, place = excluded.place, failure = excluded.failure, segment = excluded.segment
+			RETURNING sequence)
+		DELETE FROM open_requests WHERE sequence = ANY (ARRAY(SELECT sequence FROM decided))`,
+		tenants, ids, headers, places, failures, head.Number)
+	t.queue(`INSERT INTO recent_segments VALUES ($1, $2)`, head.Number, codec.Marshal(keys))
+	t.queue(`DELETE FROM recent_segments WHERE segment <= $1`, int64(head.Number)-recentSegments)
+	t.Head, t.Time, t.Open = head, segment.Time, t.Open-len(keys)
+}
+
+// Committed returns the head of the log.
+func (s *Store) Committed(ctx context.Context) (head store.Head, _ error) {
+	if err := s.transact(ctx, func(t *txn) error { head = t.Head; return nil }); err != nil {
+		return store.Head{}, err
+	}
+	if err := s.mark(ctx, head); err != nil {
+		return store.Head{}, err
+	}
+	return head, nil
+}
+
+func (s *Store) Head(ctx context.Context) (uint64, error) {
+	head, err := s.Committed(ctx)
+	return head.Number, err
+}
+
+func (s *Store) WaitHead(ctx context.Context, after uint64) (uint64, error) {
+	for {
+		if !s.seemsAt(ctx, after) {
+			head, err := s.Head(ctx)
+			if err != nil || head != after {
+				return head, err
+			}
+		}
+		if !process.Sleep(ctx, headPause) {
+			return 0, store.Unavailable(context.Cause(ctx))
+		}
+	}
+}
+
+// seemsAt looks at the head without a commit. That is cheap, and good only as a hint.
+func (s *Store) seemsAt(ctx context.Context, number uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, firstPatience)
+	defer cancel()
+	var now state
+	err := s.pool.QueryRow(ctx, `SELECT record FROM sliceproof.state`).Scan(&now)
+	return err == nil && now.Head.Number == number
+}
+
+// Segment needs only the bucket.
+func (s *Store) Segment(ctx context.Context, number uint64) (segment *store.Segment, _ error) {
+	err := retry(ctx, func() error {
+		head, err := s.readMark(ctx, number)
+		if err == nil {
+			segment, err = s.readSegment(ctx, head)
+		}
+		if errors.Is(err, store.ErrNotFound) {
+			// The caller knows that it exists, and must not tell a tenant otherwise.
+			return fmt.Errorf("the bucket lacks segment %d", number)
+		}
+		return err
+	})
+	return segment, err
+}
+
+func (s *Store) readSegment(ctx context.Context, head store.Head) (*store.Segment, error) {
+	data, err := s.bucket.Get(ctx, segmentName(head))
+	if err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(data) != head.Hash {
+		return nil, fmt.Errorf("the bucket's segment %d does not match its mark", head.Number)
+	}
+	return store.ParseSegment(data)
+}

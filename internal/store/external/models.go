@@ -1,0 +1,100 @@
+package external
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+func partName(model store.Digest, name string) string {
+	return fmt.Sprintf("models/%x/%s", model, url.PathEscape(name))
+}
+
+func (s *Store) PutPart(ctx context.Context, model store.Digest, name string, data []byte) error {
+	return retry(ctx, func() error { return s.bucket.Put(ctx, partName(model, name), data) })
+}
+
+func (s *Store) Part(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
+	err := retry(ctx, func() (err error) {
+		data, err = s.bucket.Get(ctx, partName(model, name))
+		return err
+	})
+	return data, err
+}
+
+func (s *Store) PutNote(ctx context.Context, model store.Digest, name string, data []byte) error {
+	if len(data) > store.MaxNote {
+		return fmt.Errorf("%w: the note is too large", store.ErrInvalid)
+	}
+	return s.write(ctx, `INSERT INTO notes VALUES ($1, $2, $3) ON CONFLICT (model, name) DO UPDATE SET data = $3`,
+		model[:], []byte(name), append([]byte{}, data...)) // nil would be NULL
+}
+
+func (s *Store) Note(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
+	var found bool
+	err := s.transact(ctx, func(t *txn) error {
+		found = false
+		return t.each(`SELECT data FROM notes WHERE model = $1 AND name = $2`,
+			[]any{model[:], []byte(name)}, []any{&data}, func() error { found = true; return nil })
+	})
+	if err == nil && !found {
+		err = store.ErrNotFound
+	}
+	return data, err
+}
+
+func (s *Store) Publish(ctx context.Context, name string, model store.Digest) error {
+	return s.transact(ctx, func(t *txn) error {
+		t.queue(`INSERT INTO published VALUES ($1, $2, $3) ON CONFLICT DO NOTHING`, []byte(name), model[:], t.counter)
+		return nil
+	})
+}
+
+func (s *Store) Activate(ctx context.Context, name string, model store.Digest, nonce string) error {
+	var published bool
+	err := s.transact(ctx, func(t *txn) error {
+		err := t.tx.QueryRow(t.ctx, `SELECT EXISTS (SELECT FROM published WHERE name = $1 AND model = $2)`,
+			[]byte(name), model[:]).Scan(&published)
+		if err == nil && published {
+			t.queue(`WITH first AS (INSERT INTO switches VALUES ($4) ON CONFLICT DO NOTHING RETURNING nonce)
+				INSERT INTO active SELECT $1, $2, $3 FROM first ON CONFLICT (name) DO UPDATE SET model = $2, since = $3`,
+				[]byte(name), model[:], t.counter, []byte(nonce))
+		}
+		return err
+	})
+	if err == nil && !published {
+		err = store.ErrNotFound
+	}
+	return err
+}
+
+func (s *Store) Catalog(ctx context.Context) (*store.Catalog, error) {
+	var c store.Catalog
+	err := s.transact(ctx, func(t *txn) (err error) {
+		c.Published = map[string][]store.Digest{}
+		if c.Active, err = t.active(); err != nil {
+			return err
+		}
+		var name, model []byte
+		return t.each(`SELECT name, model FROM published ORDER BY since`, nil, []any{&name, &model}, func() error {
+			c.Published[string(name)] = append(c.Published[string(name)], store.Digest(model))
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &c, nil
+}
+
+func (t *txn) active() (map[string]store.Version, error) {
+	active := map[string]store.Version{}
+	var name, model []byte
+	var since int64
+	return active, t.each(`SELECT name, model, since FROM active`, nil, []any{&name, &model, &since}, func() error {
+		active[string(name)] = store.Version{Model: store.Digest(model), Since: since}
+		return nil
+	})
+}

@@ -1,0 +1,148 @@
+package external
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+type submission struct {
+	request store.Request
+	version store.Version
+	record  []byte // the request, encoded
+}
+
+func (s *Store) Accept(ctx context.Context, r store.Request, v store.Version) (store.Status, error) {
+	if r.Header.Model != v.Model || len(r.Codes) > store.MaxCodes {
+		return store.Status{}, fmt.Errorf("%w: the request is too large, or for another version", store.ErrInvalid)
+	}
+	status, err := s.accepts.Do(ctx, submission{r, v, codec.Marshal(r)})
+	if err == nil && status.State == store.Absent {
+		err = store.ErrSwitched
+	}
+	return status, err
+}
+
+func (s *Store) Read(ctx context.Context, key store.Key) (store.Status, error) {
+	return s.reads.Do(ctx, key)
+}
+
+func (s *Store) acceptAll(ctx context.Context, group []submission) (*[]store.Status, error) {
+	tried := make([]bool, len(group)) // whether an attempt that seemed to fail may have recorded it
+	return s.answer(ctx, func(t *txn) ([]store.Status, error) { return t.accept(group, tried) })
+}
+
+func (s *Store) readAll(ctx context.Context, keys []store.Key) (*[]store.Status, error) {
+	return s.answer(ctx, func(t *txn) ([]store.Status, error) { return t.statuses(keys) })
+}
+
+// answer returns the statuses that a transaction gives, once the outcomes among them are marked.
+func (s *Store) answer(ctx context.Context, f func(*txn) ([]store.Status, error)) (*[]store.Status, error) {
+	var statuses []store.Status
+	var head store.Head
+	err := s.transact(ctx, func(t *txn) (err error) {
+		head = t.Head
+		statuses, err = f(t)
+		return err
+	})
+	if err == nil && slices.ContainsFunc(statuses, func(s store.Status) bool { return s.Segment == head.Number }) {
+		err = s.mark(ctx, head)
+	}
+	return &statuses, err
+}
+
+// accept records the requests whose keys are new and whose versions are active. The others stay Absent.
+func (t *txn) accept(group []submission, tried []bool) ([]store.Status, error) {
+	keys := make([]store.Key, len(group))
+	for i, in := range group {
+		keys[i] = in.request.Header.Key
+	}
+	statuses, err := t.statuses(keys)
+	if err != nil {
+		return nil, err
+	}
+	active, err := t.active()
+	if err != nil {
+		return nil, err
+	}
+	var fresh []store.Key
+	var sequences, times []int64
+	var headers, records [][]byte
+	added := map[store.Key]store.Status{}
+	for i, in := range group {
+		r, known := in.request, statuses[i]
+		first, twice := added[keys[i]]
+		switch {
+		case known.State != store.Absent:
+			ours := known.State == store.Decided || known.Accepted.Equal(r.Accepted)
+			statuses[i].Fresh = tried[i] && known.Header == r.Header && ours
+		case twice:
+			statuses[i] = first
+		case in.version.Since != 0 && active[r.Header.ModelName] == in.version:
+			statuses[i] = store.Status{State: store.Open, Header: r.Header, Accepted: r.Accepted}
+			added[keys[i]] = statuses[i]
+			statuses[i].Fresh, tried[i] = true, true
+			t.Sequence++
+			t.Open++
+			fresh, sequences = append(fresh, keys[i]), append(sequences, t.Sequence)
+			times, headers = append(times, r.Accepted.UnixNano()), append(headers, codec.Marshal(r.Header))
+			records = append(records, in.record)
+		}
+	}
+	if len(fresh) > 0 {
+		tenants, ids := columns(fresh)
+		t.queue(`INSERT INTO requests (tenant, id, header, sequence, accepted)
+			SELECT * FROM unnest($1::bytea[], $2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[])`,
+			tenants, ids, headers, sequences, times)
+		t.queue(`INSERT INTO open_requests SELECT * FROM unnest($1::bigint[], $2::bytea[])`, sequences, records)
+	}
+	return statuses, nil
+}
+
+func (t *txn) statuses(keys []store.Key) ([]store.Status, error) {
+	statuses := make([]store.Status, len(keys))
+	tenants, ids := columns(keys)
+	var i, place int
+	var accepted int64
+	var segment uint64
+	var header, failure []byte
+	// The LIMIT makes this a lookup in the index for each key, whatever the planner believes of the table.
+	return statuses, t.each(`SELECT k.i - 1, header, accepted, segment, place, failure
+		FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS k(tenant, id, i),
+		LATERAL (SELECT * FROM requests WHERE tenant = k.tenant AND id = k.id LIMIT 1) AS r`,
+		[]any{tenants, ids}, []any{&i, &header, &accepted, &segment, &place, &failure},
+		func() error {
+			statuses[i] = store.Status{State: store.Decided, Segment: segment, Row: place, Failure: string(failure)}
+			if segment == 0 {
+				statuses[i] = store.Status{State: store.Open, Accepted: time.Unix(0, accepted).UTC()}
+			}
+			return codec.Unmarshal(header, &statuses[i].Header)
+		})
+}
+
+func columns(keys []store.Key) (tenants, ids [][]byte) {
+	for _, key := range keys {
+		tenants, ids = append(tenants, []byte(key.Tenant)), append(ids, []byte(key.ID))
+	}
+	return tenants, ids
+}
+
+// write runs one statement in a transaction of its own.
+func (s *Store) write(ctx context.Context, sql string, args ...any) error {
+	return s.transact(ctx, func(t *txn) error { t.queue(sql, args...); return nil })
+}
+
+func (s *Store) RecordBatch(ctx context.Context, b store.Batch) error {
+	return s.write(ctx, `INSERT INTO batches VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET record = $2`,
+		[]byte(b.ID), codec.Marshal(b))
+}
+
+const dropBatch = `DELETE FROM batches WHERE id = $1`
+
+func (s *Store) DropBatch(ctx context.Context, id string) error {
+	return s.write(ctx, dropBatch, []byte(id))
+}

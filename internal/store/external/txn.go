@@ -1,0 +1,65 @@
+package external
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// state is the record in the state's row.
+type state struct {
+	Cluster     string
+	Incarnation store.Incarnation
+	// Old, unless it is empty, says how the database was found to have lost commits. Only GoOn clears it.
+	Old string
+
+	Head     store.Head
+	Time     time.Time // of the head's segment
+	Sequence int64     // of the last request that was accepted
+	Open     int
+	Leader   store.LeaderRecord
+}
+
+// A txn is a transaction that holds the state's row, so no other is running.
+type txn struct {
+	state
+	counter  int64     // of transactions, with this one
+	started  time.Time // when the server did
+	settings settings
+
+	ctx    context.Context
+	tx     pgx.Tx
+	writes pgx.Batch
+}
+
+// queue adds a statement to those that are sent together before the commit. The txn's reads don't see it.
+func (t *txn) queue(sql string, args ...any) { t.writes.Queue(sql, args...) }
+
+// each runs a query, scans each row into the given variables, and calls f.
+func (t *txn) each(sql string, args, into []any, f func() error) error {
+	rows, _ := t.tx.Query(t.ctx, sql, args...) // the rows have the error too
+	_, err := pgx.ForEachRow(rows, into, f)
+	return err
+}
+
+// The first attempt at a transaction is given up soon, since the primary may have been replaced. Later
+// ones have longer, since it may only be slow.
+const firstPatience, lastPatience = 3 * time.Second, 30 * time.Second
+
+// transact runs f in a transaction, and again until one is durable. An earlier run may have taken effect.
+func (s *Store) transact(ctx context.Context, f func(*txn) error) error {
+	patience := firstPatience
+	return retry(ctx, func() error {
+		attempt, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		err := s.attempt(attempt, f)
+		if err != nil && attempt.Err() != nil && ctx.Err() == nil {
+			patience = min(2*patience, lastPatience)
+			s.pool.Reset() // the other connections lead to the same server
+		}
+		return oneLine(err)
+	})
+}
