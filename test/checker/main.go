@@ -31,6 +31,7 @@ var commands struct {
 	Judge judgeCmd `cmd:"" help:"Judge a saved history."`
 	Plant plantCmd `cmd:"" help:"Build the system with each of some known bugs, and demand that a run catches it."`
 
+	Storage    storageCmd    `cmd:"" help:"Run PostgreSQL with a synchronous standby, and an S3 server, until interrupted."`
 	Timekeeper timekeeperCmd `cmd:"" hidden:""`
 }
 
