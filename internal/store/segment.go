@@ -32,16 +32,22 @@ type Head struct {
 	Hash   Digest
 }
 
-// Encode returns the segment's bytes, and the head that they make.
+// segmentVersion covers a segment's fields and the encoding of its payload.
+const segmentVersion = 1
+
+// Encode returns the segment's bytes, which begin with their version, and the head that they make.
 func (s *Segment) Encode() ([]byte, Head) {
-	data := codec.Marshal(s)
+	data := append([]byte{segmentVersion}, codec.Marshal(s)...)
 	return data, Head{s.Number, sha256.Sum256(data)}
 }
 
 // ParseSegment undoes Encode.
 func ParseSegment(data []byte) (*Segment, error) {
+	if len(data) == 0 || data[0] != segmentVersion {
+		return nil, fmt.Errorf("a segment is not of version %d, so this program may need an upgrade", segmentVersion)
+	}
 	var s Segment
-	if err := codec.Unmarshal(data, &s); err != nil {
+	if err := codec.Unmarshal(data[1:], &s); err != nil {
 		return nil, err
 	}
 	return &s, nil
