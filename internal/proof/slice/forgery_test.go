@@ -7,7 +7,10 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/logup"
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 )
@@ -144,9 +147,12 @@ func TestTrap6Members(t *testing.T) {
 
 // A gate's sum is the same in any order of its leaves, so only the challenges that follow tell them apart.
 func TestResultsTradedWithinAGate(t *testing.T) {
-	for i := range 3 {
+	for i := range 4 {
 		for j := range i {
-			a, x, y, _ := newMember(t)
+			a, x, y, counts := newMember(t)
+			if x[i] == x[j] { // the table's three rows can't fill a gate's four leaves
+				x[i], y[i], counts[0], counts[1] = 2, 20, 5, 7
+			}
 			trade := func() { x[i], x[j], y[i], y[j] = x[j], x[i], y[j], y[i] }
 			trade()
 			a.afterCommitting(trade)
@@ -172,8 +178,13 @@ func TestTrap6GarbageInPadding(t *testing.T) {
 	a := &attempt{T: t, rows: 1}
 	x := a.committed(tensor.Shape{3}, 1, 2, 3)
 	a.equal(a.committed(tensor.Shape{1}, 106), tensor.Term{Coef: 1, Summed: []int{4}, Factors: []tensor.View{tensor.At(x, 1)}})
-	longer := tensor.Ints(tensor.Shape{4}, []int32{1, 2, 3, 100})
-	for step := range 3 { // committing, the terms, and settling
+	a.fillPadding(x, tensor.Ints(tensor.Shape{4}, []int32{1, 2, 3, 100}), 3) // committing, the terms, and settling
+	a.expect(ErrClaims)
+}
+
+// fillPadding makes the prover take its first steps with a longer array in the place of x.
+func (a *attempt) fillPadding(x ID, longer *tensor.Array, steps int) {
+	for step := range steps {
 		a.cheatAt(step, func(p *prover, write func()) {
 			tensors, refs := p.tensors, p.refs
 			p.witness.Arrays[x], p.tensors = longer, slices.Clone(tensors)
@@ -183,7 +194,58 @@ func TestTrap6GarbageInPadding(t *testing.T) {
 			p.tensors, p.refs = tensors, refs
 		})
 	}
+}
+
+// listsStep proves the lists of the Members. The commitment and the grinding come before it.
+const listsStep = 2
+
+// The verifier takes a list's padding for tuples of zeros. The forger puts zeros in the place of a true
+// tuple, and commits to that tuple in the padding, so that the sums balance whatever α is.
+func TestTrap6ATupleTradedWithThePadding(t *testing.T) {
+	a := &attempt{T: t, rows: 1}
+	x := a.committed(tensor.Shape{1, 3}, 0, 1, 1)
+	a.Members = []Member{{
+		Tuples: [][]ID{{x}}, Table: []ID{a.constant(tensor.Shape{1}, 1)},
+		Counts: a.add(Tensor{Kind: Committed, Shape: tensor.Shape{1}, Shared: true}, 3),
+	}}
+	a.fillPadding(x, tensor.Ints(tensor.Shape{1, 4}, []int32{0, 1, 1, 1}), listsStep+3) // until it is settled
 	a.expect(ErrClaims)
+}
+
+// The forger picks a denominator of a list's padding, knowing α, to make up for a wrong activation.
+func TestPaddingCannotBalanceALookup(t *testing.T) {
+	var alpha field.Ext
+	forger := func() *attempt {
+		a, _, y, _ := newMember(t)
+		y[0] = 11
+		return a
+	}
+	rehearsal := forger()
+	rehearsal.cheatAt(listsStep-1, func(p *prover, write func()) {
+		write()
+		alpha = p.t.Challenge()
+	})
+	rehearsal.prove(t.Context())
+
+	a := forger()
+	a.cheatAt(listsStep, func(p *prover, _ func()) {
+		m, shapes := a.Members[0], a.memberLists(a.rows)
+		table, tuples := p.list(m.Table, shapes[0]), p.list(m.Tuples[0], shapes[1])
+		table.Weights = []logup.Column{p.listColumn(m.Counts)}
+		fraction := func(x, y uint32) field.Ext { return alpha.Sub(field.Ext{field.New(x), field.New(y)}).Inv() }
+		padding := alpha.Sub(fraction(0, 0).Add(fraction(1, 10)).Sub(fraction(1, 11)).Inv())
+		forged := logup.List{Len: tuples.Len, Vars: tuples.Vars}
+		for limb, value := range padding {
+			column := make([]field.Elem, tuples.Len)
+			if limb < len(tuples.Columns) {
+				tuples.Columns[limb](column, 0)
+			}
+			column[tuples.Len-1] = value
+			forged.Columns, forged.Coefs = append(forged.Columns, logup.Elems(column)), append(forged.Coefs, poly.Basis(limb))
+		}
+		logup.Prove(p.t, alpha, []logup.List{table, forged})
+	})
+	a.expect(ErrClaims) // and not ErrMember: the sums do balance
 }
 
 // A reader claims that y = table[c, index], for three channels of three indices in two rows.
@@ -293,6 +355,27 @@ func TestAPushforwardTunedToARehearsal(t *testing.T) {
 		if err := machine.Check(proof, verify); err != ErrPushforward {
 			t.Errorf("refused with %v", err)
 		}
+	}
+}
+
+func TestTrap2TheStatementAndTheKeyAreBound(t *testing.T) {
+	a, _, _, _ := newMember(t)
+	proof, _, _ := a.prove(t.Context())
+	holds := func(key Key, statement hash.Digest) bool {
+		return machine.Check(proof, func(m *machine.Machine) { key.Verify(m, m.ConstDigest(statement), nil) }) == nil
+	}
+	if !holds(a.key, hash.Digest{}) || holds(a.key, hash.Text("another")) {
+		t.Error("a proof should hold for its own statement alone")
+	}
+	other := a.key
+	other.Tensors = append(slices.Clone(other.Tensors), Tensor{Kind: Request, Shape: tensor.Shape{1}}) // which nothing reads
+	if holds(other, hash.Digest{}) {
+		t.Error("a proof holds under two keys")
+	}
+	other = a.key
+	other.Constants = hash.Text("another")
+	if other.digest() == a.key.digest() {
+		t.Error("the key's digest leaves out its constants")
 	}
 }
 

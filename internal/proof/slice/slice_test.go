@@ -25,6 +25,7 @@ type attempt struct {
 	rows   int
 	arrays []*tensor.Array
 	prover prover
+	key    Key // of the last proof
 }
 
 func (a *attempt) add(t Tensor, values ...int32) ID {
@@ -64,6 +65,7 @@ func (a *attempt) prove(ctx context.Context) ([]field.Ext, func(*machine.Machine
 	key.Opening, _ = whir.Goal{Bits: 30, First: whir.Code{LogRate: 1}, Hash: 100}.Tune(a.Layouts(a.rows, 8)...)
 	constants := a.CommitConstants(&memory, key.Opening, a.arrays, nil)
 	key.Constants = constants.Root()
+	a.key = key
 	p := &prover{ctx: ctx, witness: a.NewWitness(&memory, a.rows, a.arrays), meddle: a.prover.meddle}
 	proof, err := key.prove(p, hash.Digest{}, constants, nil)
 	return proof, func(m *machine.Machine) { key.Verify(m, m.ConstDigest(hash.Digest{}), nil) }, err
