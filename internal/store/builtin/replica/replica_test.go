@@ -57,18 +57,19 @@ func TestNoHarmToAFileLosesAnEntryUnnoticed(t *testing.T) {
 	t.Parallel()
 	data := written(t)
 	d := openDisk(data, 1)
-	want, _, err := d.Position()
+	want, term, err := d.Position()
 	check(err)
 	noticed := 0
 	for _, path := range must(filepath.Glob(filepath.Join(data, stateFolder, "*"))) {
 		sound := must(os.ReadFile(path))
 		try := func(what string, harm error) {
 			check(harm)
-			switch got, _, err := d.Position(); {
+			switch got, gotTerm, err := d.Position(); {
 			case errors.Is(err, ErrNoLog):
 				noticed++
-			case err != nil || got != want:
-				t.Fatalf("with %s %s, the log ends at %v, not %v: %v", filepath.Base(path), what, got, want, err)
+			case err != nil || got != want || gotTerm != term:
+				t.Fatalf("with %s %s, the log ends at %v in term %d, not %v in term %d: %v",
+					filepath.Base(path), what, got, gotTerm, want, term, err)
 			}
 			check(os.WriteFile(path, sound, 0o600))
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestConformance(t *testing.T) {
-	for _, stores := range []int{1, 3} {
+	for _, stores := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(stores), func(t *testing.T) {
 			t.Parallel()
 			storetest.Conformance(t, func(t *testing.T) storetest.Connect {

@@ -48,10 +48,13 @@ func (d *drill) contents(i int) map[string][]byte {
 }
 
 // flipEvery flips the last bit of each copy of some bytes in a store's files.
-func (d *drill) flipEvery(i int, text []byte) {
+func (d *drill) flipEvery(i int, text []byte) { d.flipEveryIn(i, "", text) }
+
+// flipEveryIn does so only in the files whose names end with suffix.
+func (d *drill) flipEveryIn(i int, suffix string, text []byte) {
 	eventually(d.t, fmt.Sprintf("%q is on disk", text), func() (found bool) {
 		for path, data := range d.contents(i) {
-			for at := 0; bytes.Contains(data[at:], text); found = true {
+			for at := 0; strings.HasSuffix(path, suffix) && bytes.Contains(data[at:], text); found = true {
 				at += bytes.Index(data[at:], text) + len(text)
 				flip(path, int64(at-1))
 			}
@@ -117,43 +120,58 @@ func (w *witness) question() {
 	}
 }
 
+var facts = map[string]func(*witness) []byte{
+	"a tenant":           func(*witness) []byte { return []byte("insurer-06") },
+	"a token":            func(*witness) []byte { return []byte("hash-of-token") },
+	"the active version": func(w *witness) []byte { return w.d.version.Model[:] },
+	"an ID":              func(w *witness) []byte { return []byte(w.open.Header.Key.ID) },
+	"an input":           func(w *witness) []byte { return w.open.Codes },
+}
+
 func TestAFlippedFactIsNeverAnAnswer(t *testing.T) {
 	t.Parallel()
-	for name, fact := range map[string]func(*witness) []byte{
-		"a tenant":           func(*witness) []byte { return []byte("insurer-06") },
-		"a token":            func(*witness) []byte { return []byte("hash-of-token") },
-		"the active version": func(w *witness) []byte { return w.d.version.Model[:] },
-		"an ID":              func(w *witness) []byte { return []byte(w.open.Header.Key.ID) },
-		"an input":           func(w *witness) []byte { return w.open.Codes },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			d := layOut(t, 3).begin()
-			w := d.witness()
-			time.Sleep(time.Second) // for the stores to write out what they hold in memory
-			d.flipEvery(0, fact(w))
-			eventually(t, "it has set its state aside", func() bool {
-				w.question()
-				return len(must(filepath.Glob(filepath.Join(d.nodes[0].Data, "damaged*")))) > 0
-			})
-			d.awaitRedundant()
-			w.question()
+	for name, fact := range facts {
+		t.Run(name, func(t *testing.T) { flipAFact(t, fact, "", func(*drill) {}) })
+		// A store never reads its write-ahead log to answer, and damage there would hide the rest.
+		t.Run(name+" in a table", func(t *testing.T) { flipAFact(t, fact, ".sst", (*drill).writeTables) })
+	}
+}
 
-			// A stopped store's damage must not outlast a full restart, even if its log is the best.
-			time.Sleep(time.Second)
-			d.kill(d.all()...)
-			d.flipEvery(0, fact(w))
-			if len(d.fsck(0, archive.Inventory{}).Problems) == 0 {
-				t.Error("fsck finds nothing")
-			}
-			d.start(d.all()...)
-			d.awaitRedundant()
-			w.question()
-			d.stop(0)
-			if found := d.fsck(0, archive.Inventory{}).Problems; len(found) > 0 {
-				t.Errorf("after the repair, fsck finds %q", found)
-			}
-		})
+// writeTables restarts every store at once, so that each keeps its files and moves its write-ahead log into tables.
+func (d *drill) writeTables() {
+	d.kill(d.all()...)
+	d.start(d.all()...)
+	d.awaitRedundant()
+}
+
+func flipAFact(t *testing.T, fact func(*witness) []byte, suffix string, prepare func(*drill)) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	w := d.witness()
+	time.Sleep(time.Second) // for the stores to write out what they hold in memory
+	prepare(d)
+	d.flipEveryIn(0, suffix, fact(w))
+	eventually(t, "it has set its state aside", func() bool {
+		w.question()
+		return len(must(filepath.Glob(filepath.Join(d.nodes[0].Data, "damaged*")))) > 0
+	})
+	d.awaitRedundant()
+	w.question()
+
+	// A stopped store's damage must not outlast a full restart, even if its log is the best.
+	time.Sleep(time.Second)
+	prepare(d)
+	d.kill(d.all()...)
+	d.flipEveryIn(0, suffix, fact(w))
+	if len(d.fsck(0, archive.Inventory{}).Problems) == 0 {
+		t.Error("fsck finds nothing")
+	}
+	d.start(d.all()...)
+	d.awaitRedundant()
+	w.question()
+	d.stop(0)
+	if found := d.fsck(0, archive.Inventory{}).Problems; len(found) > 0 {
+		t.Errorf("after the repair, fsck finds %q", found)
 	}
 }
 
