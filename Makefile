@@ -77,11 +77,13 @@ check-importer: .venv/installed
 	go test ./internal/importer/onnx -run '^$$' -fuzz FuzzRead -fuzztime 1m
 
 # VGG-16, two ResNets and MobileNetV2 against ONNX Runtime. PyTorch takes several GB, so make test goes without it.
-check-large: .venv/installed
+check-large: build .venv/installed
 	.venv/bin/pip install --quiet --disable-pip-version-check torch==2.16.0 onnxscript==0.7.2
 	mkdir -p .cache/large
 	.venv/bin/python -B internal/importer/testdata/large.py .cache/large
 	go test ./internal/importer -run Large -large $(CURDIR)/.cache/large
+	SLICEPROOF_BIN=$(CURDIR)/bin/sliceproof PYTHONPATH=$(CURDIR)/python/src \
+		.venv/bin/python -B python/tests/run_notebook.py examples/notebooks/transformer.ipynb
 
 # Every test model of prepare from each of PyTorch's exporters, and a trained MiniLM. make test takes a few of the former.
 check-prepare: .venv/installed build

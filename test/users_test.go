@@ -165,6 +165,7 @@ func (u *users) pythonClient(t *testing.T) {
 		{filepath.Join(source, "tests/test_client.py"), "cluster", "v2.onnx", u.v2.String(), u.v1.String()},
 		{filepath.Join(source, "tests/test_models.py"), "cluster", "v2.onnx", u.v2.String()},
 		{filepath.Join(source, "tests/test_prepare.py")},
+		{filepath.Join(source, "tests/run_notebook.py"), filepath.Join(source, "../examples/notebooks/boosted_trees.ipynb")},
 	} {
 		cmd := exec.CommandContext(t.Context(), python, args...)
 		cmd.Dir, cmd.Env = u.dir, append(os.Environ(), "PYTHONPATH="+u.path("site"), "PYTHONDONTWRITEBYTECODE=1")

@@ -3,34 +3,12 @@
 #
 # Trains boosted trees, publishes the float file on a cluster of its own, has the held-out
 # claims scored and proved, and compares the verified scores with ONNX Runtime's.
-set -euo pipefail
-[ $# -ge 2 ] || { sed -n '2s/^# //p' "$0" >&2; exit 2; }
-
-here=$(cd "$(dirname "$0")" && pwd)
-binary=${SLICEPROOF:-$here/../../bin/sliceproof}
-python=${SLICEPROOF_PYTHON:-python3}
-out=$2
-[ -x "$binary" ] || { echo "There is no $binary: run make build." >&2; exit 2; }
-[ ! -e "$out/cluster" ] || { echo "$out holds an earlier run: remove it, or name another folder." >&2; exit 2; }
-
-step() { printf '\n== %s\n' "$*"; }
-sliceproof() {
-	echo "\$ sliceproof $*" >&2
-	"$binary" "$@"
-}
+source "$(dirname "$0")/../common.sh"
 
 step "Train and export"
 "$python" -B "$here/train.py" "$@"
 
-step "Start a cluster, and publish"
-sliceproof init --dir "$out/cluster" --stores 1 --gateways 1 --provers 2 --tenants 1 --base-port 0 --deadline 10m
-"$binary" up --dir "$out/cluster" 2>"$out/up.log" >&2 &
-up=$!
-trap 'kill $up 2>/dev/null && wait $up || true' EXIT
-sliceproof status --dir "$out/cluster" --wait 2m
-published=$(sliceproof model publish "$out/model.onnx" --name fraud --slices 2 --activate --dir "$out/cluster")
-echo "$published"
+publish 2
 
 step "Submit the held-out claims, and verify every receipt"
-export SLICEPROOF_BIN=$binary SLICEPROOF_SALT_KEY=$out/salt.key PYTHONPATH=$here/../../python/src
-"$python" -B "$here/score.py" "$out" "$(grep -oE -m1 '[0-9a-f]{64}' <<<"$published")"
+"$python" -B "$here/score.py" "$out" "$model"
