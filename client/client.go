@@ -1,5 +1,5 @@
-// Package client submits requests to a sliceproof network and returns their
-// results, and never one that it has not verified itself.
+// Package client submits requests to a sliceproof network and returns their results. It promises to
+// return no result that it has not verified itself.
 //
 // It trusts no gateway: a result is checked against a model commitment that the
 // caller has pinned, and against the request as the caller made it. Every call

@@ -1,10 +1,9 @@
 // Package web is the two pages: the regulator's, which verifies a receipt, and the
 // operator's, which shows a running cluster.
 //
-// Each page is one HTML document that holds its own style and scripts, under a
-// content security policy that lets it load nothing. The regulator's can't make a
-// connection at all, so a receipt stays on the machine where it is dropped. The
-// package imports nothing of the project.
+// Each page is one HTML document that holds its own style and scripts, under a content security policy
+// that lets it load nothing. The regulator's can't make a connection at all, so the package promises
+// that a receipt stays on the machine where it is dropped. It imports nothing of the project.
 package web
 
 import (

@@ -1,5 +1,7 @@
 // Package cluster is a node's configuration: its role, its addresses and its peers.
-// Of the project it imports only package durable.
+//
+// It promises that a configuration file is replaced in one step, and that a node's folder works
+// wherever it is copied. Of the project it imports only package durable.
 package cluster
 
 import (

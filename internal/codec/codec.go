@@ -1,4 +1,6 @@
-// Package codec is the CBOR in which nodes encode their messages and records. It imports nothing of the project.
+// Package codec is the CBOR in which nodes encode their messages and records.
+//
+// It promises that equal values give equal bytes. It imports nothing of the project.
 package codec
 
 import "github.com/fxamacker/cbor/v2"

@@ -4,7 +4,8 @@
 // of its name, the other columns are ignored. Otherwise the columns are the values of all the
 // inputs, in order. In both cases a column named "id" gives the requests' IDs, unless an input has that name.
 //
-// It may import receipt.
+// It promises that a value which can't be read is reported with its line and its column. It may import
+// receipt.
 package csvinput
 
 import (

@@ -1,4 +1,7 @@
-// Package durable writes files so that they outlast a power cut. It imports nothing of the project.
+// Package durable writes files so that they outlast a power cut.
+//
+// It promises that after a power cut a file is whole, either old or new, and new if the write had
+// returned. It imports nothing of the project.
 package durable
 
 import (

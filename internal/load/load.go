@@ -1,11 +1,10 @@
 // Package load offers traffic to a network through its public API, and checks
 // everything that comes back.
 //
-// The loop is open: requests arrive on a schedule whatever the network does, and
-// latency runs from the scheduled time to the verified receipt, so a stall
-// anywhere, in the generator too, counts against the result. A busy answer is
-// counted and not sent again. Every receipt is verified, and every score is
-// compared with a plain run of the model.
+// The loop is open: requests arrive on a schedule whatever the network does, and latency runs from the
+// scheduled time to the verified receipt, so a stall anywhere, in the generator too, counts against
+// the result. A busy answer is counted and not sent again. The package promises that every receipt is
+// verified, and that every score is compared with a plain run of the model.
 //
 // It may import the public client, and the packages cluster, model and receipt.
 package load

@@ -1,9 +1,9 @@
 // Package model is a model as a straight-line program over integer tensors: building
 // one, running it, and cutting it into slices.
 //
-// Every op is a total function of its inputs, and every tensor has a range that holds
-// its values for every input. A Builder works those ranges out, and refuses a program
-// in which a value could outgrow what the proof system can hold.
+// It promises that every op is a total function of its inputs, and that every tensor has a range that
+// holds its values for every input. A Builder works those ranges out, and refuses a program in which a
+// value could outgrow what the proof system can hold.
 //
 // The package knows nothing of ONNX, and holds no cryptography. It imports tensor,
 // and receipt for the ports.

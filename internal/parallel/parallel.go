@@ -1,4 +1,6 @@
-// Package parallel spreads a loop over the processor's cores. It imports
+// Package parallel spreads a loop over the processor's cores.
+//
+// It promises that how a loop is cut into pieces does not depend on the number of cores. It imports
 // nothing of the project.
 package parallel
 

@@ -1,5 +1,7 @@
 // Package pki issues a cluster's certificates, and reads what they say of their holders.
-// It may import cluster.
+//
+// It promises that a peer has a name and a role only if a trusted authority signed its certificate. It
+// may import cluster.
 package pki
 
 import (

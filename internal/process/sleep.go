@@ -1,5 +1,8 @@
 // Package process deals with what belongs to the whole process: its timers, its memory and its limit
-// on open files. It imports nothing of the project.
+// on open files.
+//
+// It promises to build on every platform, doing without whatever one lacks. It imports nothing of the
+// project.
 package process
 
 import (

@@ -1,5 +1,7 @@
-// Package progress shows how far long work has come: as a bar on a terminal,
-// and as an occasional line in a log. It imports nothing of the project.
+// Package progress shows how far long work has come: as a bar on a terminal, and as an occasional line
+// in a log.
+//
+// It promises that work which ends quickly shows nothing. It imports nothing of the project.
 package progress
 
 import (

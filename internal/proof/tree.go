@@ -2,10 +2,9 @@
 // them to the requests, the joins that verify their children inside a circuit,
 // and the root. Above the tree is the seal, which hides it.
 //
-// The tree's shape is fixed when a model is compiled. Every node has a key of its
-// own, and a join's circuit has its children's keys as constants. So the root's
-// key pins all of it, and a child in the wrong place, of another model or of
-// another size has no key that it verifies under.
+// The tree's shape is fixed when a model is compiled. Every node has a key of its own, and a join's
+// circuit has its children's keys as constants. So the package promises that the root's key pins all
+// of it: a child in the wrong place, of another model or of another size does not verify.
 //
 // The package imports model, receipt and zk.
 package proof

@@ -1,10 +1,10 @@
 // Package prover is the node that does the work: it pulls tasks from the
 // scheduler, runs chunks of forward passes, and proves slices and joins.
 //
-// The network trusts it with nothing but claims' values, and it trusts other
-// provers with nothing at all. It holds only caches, each with a bound, so it can
-// be started or stopped at any time. It may import the packages proverapi, plan,
-// cluster, proof, arena, receipt and model, and never package store.
+// The network trusts it with nothing but claims' values, and it trusts other provers with nothing at
+// all. It promises to hold only caches, each with a bound, so it can be started or stopped at any
+// time. It may import the packages proverapi, plan, cluster, proof, arena, receipt and model, and
+// never package store.
 package prover
 
 import (

@@ -1,8 +1,8 @@
 // Package proverapi is what provers say to the scheduler and to each other.
 //
-// A prover makes every call to the scheduler, so it can join from anywhere and
-// needs nothing of the stores. The package holds the messages and their limits,
-// and may import cluster, plan, proof, model and receipt.
+// It promises that a prover makes every call to the scheduler, so it can join from anywhere and needs
+// nothing of the stores. The package holds the messages and their limits, and may import cluster,
+// plan, proof, model and receipt.
 package proverapi
 
 import (

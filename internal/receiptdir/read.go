@@ -1,8 +1,9 @@
 // Package receiptdir keeps many receipts in a folder, with each card and each proof
 // stored once. docs/clients.md describes the format.
 //
-// The folder holds nothing but receipts, so it can be handed to a regulator. The
-// package vouches for none of them: whoever reads a receipt must verify it.
+// The folder holds nothing but receipts, so it can be handed to a regulator. The package promises to
+// give back each receipt's bytes as they were put in, but not that they verify: whoever reads a
+// receipt must check it.
 //
 // It may import receipt and logproof.
 package receiptdir

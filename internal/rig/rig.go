@@ -1,6 +1,5 @@
-// Package rig runs a cluster's nodes as processes of this machine, for a
-// benchmark or a test that means to kill them. Unlike "sliceproof up", it restarts
-// nothing unless asked.
+// Package rig runs a cluster's nodes as processes of this machine, for a benchmark or a test that
+// means to kill them. Unlike "sliceproof up", it promises to restart nothing unless asked.
 //
 // It may import the public client and packages deploy and cluster.
 package rig

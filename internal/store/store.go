@@ -2,7 +2,8 @@
 // models. It holds the Store interface and its records. Packages builtin and external implement it, and
 // storetest.Conformance checks an implementation against what is written here.
 //
-// Of the project it imports only rpc and the small tools.
+// The interface promises that an accepted request is durable, has one outcome, and keeps the version
+// that was active when it was accepted. Of the project it imports only rpc and the small tools.
 package store
 
 import "context"

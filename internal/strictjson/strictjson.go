@@ -1,4 +1,4 @@
-// Package strictjson reads a request's JSON so that it has one meaning.
+// Package strictjson reads a request's JSON. It promises that what it accepts has one meaning.
 //
 // Package json ignores a field's case and lets a later one replace an earlier, so a
 // file with "data" and "DATA" would show one claim to whoever reads it, and match the

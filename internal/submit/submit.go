@@ -1,10 +1,10 @@
 // Package submit scores a file of requests, and can be interrupted at any moment.
 //
-// If Run reports no error and no refusal, then each request of the input has its own
-// verified result on disk, from a version that is pinned for its model. A run trusts
-// nothing that an earlier one wrote. It verifies each kept receipt against the request
-// as it is now, sends every other request, and writes the results afresh. Nothing is
-// scored twice, because a request has the same ID and salt each time.
+// It promises that if Run reports no error and no refusal, then each request of the input has its own
+// verified result on disk, from a version that is pinned for its model. A run trusts nothing that an
+// earlier one wrote. It verifies each kept receipt against the request as it is now, sends every other
+// request, and writes the results afresh. Nothing is scored twice, because a request has the same ID
+// and salt each time.
 //
 // It may import the public client, receiptdir and receipt.
 package submit

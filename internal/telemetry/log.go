@@ -1,4 +1,6 @@
-// Package telemetry has the log and the metrics that every node keeps. It may import rpc.
+// Package telemetry has the log and the metrics that every node keeps.
+//
+// It promises that a node never stalls because the reader of its log has. It may import rpc.
 package telemetry
 
 import (

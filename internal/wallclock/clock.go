@@ -1,4 +1,7 @@
-// Package wallclock checks a node's wall clock against its peers'. It may import rpc and cluster.
+// Package wallclock checks a node's wall clock against its peers'.
+//
+// It promises to tell the time only while this node's clock agrees with most of those that it has
+// read. It may import rpc and cluster.
 package wallclock
 
 import (

@@ -5,7 +5,8 @@
 // the root of a tree with a leaf for each outcome. Both trees are those of RFC 6962, and checkpoints and
 // inclusion files are in C2SP's formats. docs/log.md specifies all of it.
 //
-// Of the project, the package imports only receipt, and it builds for WebAssembly.
+// It promises to accept only what the log's key has signed, or what a path ties to a signed root. Of
+// the project, the package imports only receipt, and it builds for WebAssembly.
 package logproof
 
 import (

@@ -1,4 +1,7 @@
 // Package latest lets many callers share the readings of a value that changes.
+//
+// It promises that a fresh value was read after its caller asked, and that the number of readings does
+// not grow with the number of callers.
 package latest
 
 import (

@@ -1,4 +1,6 @@
 // Package limit has a gateway's bounds on memory, sizes and times, in one place so that they can be added up.
+//
+// It promises that the bounds can all be reached at once within a gateway's memory.
 package limit
 
 import "time"

@@ -1,4 +1,6 @@
 // Package problem has the errors that a gateway shows to its callers.
+//
+// It promises that their texts are short, and that none repeats what the stores say of themselves.
 package problem
 
 import (

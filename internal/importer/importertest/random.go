@@ -1,4 +1,4 @@
-// Package importertest makes random ONNX files whose outputs are known.
+// Package importertest makes random ONNX files whose outputs are known. Only tests may import it.
 package importertest
 
 import (

@@ -1,5 +1,6 @@
-// Package onnx reads and writes ONNX files. Its promise is that a file means here what it means to ONNX Runtime,
-// although the file's author may be hostile: whatever two readers could take differently is refused.
+// Package onnx reads and writes ONNX files. It promises that a file means here what it means to ONNX
+// Runtime, although the file's author may be hostile: whatever two readers could take differently is
+// refused.
 //
 // Read checks all that can be checked without knowing what the operators compute. The importer knows that, and
 // reports each value's type and shape to an Inference, which holds them against the rest of the file.

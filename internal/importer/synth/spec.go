@@ -1,10 +1,9 @@
 // Package synth generates quantized models of any size, and claims for them,
 // for demos, tests and benchmarks.
 //
-// A model is a real ONNX file in QOperator form, which ONNX Runtime runs to the
-// same outputs. Its weights are random, but its scales and biases are calibrated
-// so that every layer's activations vary with the claim. A Spec gives the same
-// bytes on every machine.
+// A model is a real ONNX file in QOperator form, which ONNX Runtime runs to the same outputs. Its
+// weights are random, but its scales and biases are calibrated so that every layer's activations vary
+// with the claim. The package promises that a Spec gives the same bytes on every machine.
 //
 // Of the project, the package imports internal/model and what that imports.
 package synth

@@ -1,6 +1,6 @@
-// Package trees imports ONNX graphs that have decision trees, with all that comes before and
-// after the trees. For any request the model reaches the leaves that ONNX Runtime does, and adds
-// up their values in fixed point. No threshold and no leaf's value enters the card.
+// Package trees imports ONNX graphs that have decision trees, with all that comes before and after the
+// trees. It promises that for any request the model reaches the leaves that ONNX Runtime does, and
+// adds up their values in fixed point. No threshold and no leaf's value enters the card.
 //
 // Such graphs have few values, so the package runs the graph on one request with an expression
 // for each element of each tensor. The expressions then fall into three parts:

@@ -1,4 +1,4 @@
-// Package programs builds small models for tests, with no ONNX file.
+// Package programs builds small models for tests, with no ONNX file. Only tests may import it.
 package programs
 
 import (

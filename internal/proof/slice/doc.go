@@ -1,9 +1,10 @@
 // Package slice is the argument that proves one slice of a model on a batch. It is
 // section 8 of docs/protocol.md.
 //
-// It knows no operators, only tensors and three statements about them: a sum of products is
-// zero, some tuples are rows of a table, and a tensor is read from a table. Package lower
-// makes those statements of a model's ops.
+// It knows no operators, only tensors and three statements about them: a sum of products is zero, some
+// tuples are rows of a table, and a tensor is read from a table. It promises that a proof verifies
+// only if the committed tensors satisfy every statement of the key, but for the chances in section 10.
+// Package lower makes those statements of a model's ops.
 //
 // The protocol is written once, as its verifier. The prover runs that verifier too, and each
 // call of session.prove writes the words that the verifier reads next. When verifying, those

@@ -1,4 +1,5 @@
-// Package tensortest makes random views and terms, and sums them the slow and obvious way.
+// Package tensortest makes random views and terms, and sums them the slow and obvious way. Only tests
+// may import it.
 package tensortest
 
 import (

@@ -1,9 +1,9 @@
 // Package air proves that every row of a table satisfies some polynomial
 // constraints of degree at most three, by one sum-check.
 //
-// A constraint is data: a coefficient for each product of columns. The prover
-// and the verifier both work from it, so they can't disagree about what is
-// checked. No constraint has a constant term, so rows of zeros pad a table.
+// A constraint is data: a coefficient for each product of columns. The prover and the verifier both
+// work from it, so the package promises that they can't disagree about what is checked. No constraint
+// has a constant term, so rows of zeros pad a table.
 //
 // A column that is a polynomial of the others can be defined rather than
 // constrained. It then needs no commitment, and claims about it are still checked.

@@ -1,9 +1,9 @@
 // Package arena lends the prover its large buffers.
 //
-// A proof needs a gigabyte for a second. Taken from the Go heap, that memory
-// would be zeroed, faulted in by small pages, and held twice over by the
-// collector. An arena takes it from a shared pool of mappings instead, and
-// gives it all back at once. The package imports nothing of the project.
+// A proof needs a gigabyte for a second. Taken from the Go heap, that memory would be zeroed, faulted
+// in by small pages, and held twice over by the collector. An arena takes it from a shared pool of
+// mappings instead, and gives it all back at once. The package promises that a buffer belongs to one
+// arena until that arena gives it back. It imports nothing of the project.
 package arena
 
 import (

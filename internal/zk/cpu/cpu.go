@@ -1,5 +1,5 @@
-// Package cpu says which vector kernels this process may run. It imports
-// nothing of this project's.
+// Package cpu says which vector kernels this process may run. It promises to allow none that the
+// processor lacks. It imports nothing of the project.
 //
 // GODEBUG=cpu.avx512f=off and GODEBUG=cpu.avx2=off turn them off.
 package cpu

@@ -1,10 +1,10 @@
 // Package field is arithmetic in KoalaBear, the prime field of order
 // P = 2^31 - 2^24 + 1, and in its quartic extension F[X]/(X^4 - 3).
 //
-// Every value is kept fully reduced, so == is equality in the field and the
-// zero value is zero. The kernels over slices run on one goroutine, allocate
-// nothing, and give the same bits on every machine: each vector version has a
-// plain twin, which defines it. Nothing here runs in constant time.
+// Every value is kept fully reduced, so == is equality in the field and the zero value is zero. The
+// package promises that the kernels over slices run on one goroutine, allocate nothing, and give the
+// same bits on every machine: each vector version has a plain twin, which defines it. Nothing here
+// runs in constant time.
 //
 // Of this project, the package imports only cpu.
 package field

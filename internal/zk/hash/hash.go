@@ -2,6 +2,7 @@
 // domains, and the hash of a list of words. A word is one element of the
 // extension field, and a digest is two words.
 //
+// It promises that lists in different domains, or of different lengths, start from different states.
 // It imports only field and poseidon2.
 package hash
 

@@ -1,9 +1,8 @@
 // Package machine is what every verifier is written against.
 //
-// A verifier never sees a value, only wires, so it can't branch on a proof or
-// take a length from one. Run on the Native backend it checks a proof; run on a
-// circuit's recorder it becomes the circuit that checks one. There is no second
-// copy of it to drift.
+// It promises that a verifier never sees a value, only wires, so it can't branch on a proof or take a
+// length from one. Run on the Native backend it checks a proof; run on a circuit's recorder it becomes
+// the circuit that checks one. There is no second copy of it to drift.
 //
 // It imports only field, poseidon2 and hash.
 package machine

@@ -1,9 +1,8 @@
 // Package merkle is binary hash trees of a fixed height.
 //
-// A leaf is a hash with its own domain, so an inner node can't pass for a leaf.
-// The reverse is not so, since a leaf's last step is a compression like any other:
-// a tree's height must never come from a proof. It imports the packages of zk up
-// to machine.
+// A leaf is a hash with its own domain, so the package promises that an inner node can't pass for a
+// leaf. The reverse is not so, since a leaf's last step is a compression like any other: a tree's
+// height must never come from a proof. It imports the packages of zk up to machine.
 package merkle
 
 import (

@@ -1,6 +1,6 @@
-// Package poly is the prover's multilinear polynomials, kept as their values on
-// the hypercube. A point's first coordinate goes with the least significant bit
-// of an index. It imports only field and parallel.
+// Package poly is the prover's multilinear polynomials, kept as their values on the hypercube. It
+// promises the verifier's order of variables: a point's first coordinate goes with the least
+// significant bit of an index. It imports only field and parallel.
 package poly
 
 import (

@@ -3,8 +3,8 @@
 // 24, and the compression functions made from it. The instances are bit for bit
 // Plonky3's default_koalabear_poseidon2_16 and default_koalabear_poseidon2_24.
 //
-// The kernels run on one goroutine, allocate nothing, and give the same bits on
-// every machine: each vector version has a plain twin, which defines it.
+// It promises that the kernels run on one goroutine, allocate nothing, and give the same bits on every
+// machine: each vector version has a plain twin, which defines it.
 //
 // Of this project, the package imports only field and cpu.
 package poseidon2

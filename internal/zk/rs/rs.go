@@ -1,9 +1,8 @@
 // Package rs is the Reed-Solomon encoder: it evaluates a polynomial on a
 // multiplicative subgroup of KoalaBear, in bit-reversed order.
 //
-// Encoding runs on one goroutine, is safe for concurrent use, and allocates only
-// when it first meets a longer codeword. Of this project, the package imports
-// only field and cpu.
+// It promises that encoding runs on one goroutine, is safe for concurrent use, and allocates only when
+// it first meets a longer codeword. Of this project, the package imports only field and cpu.
 package rs
 
 import (

@@ -1,5 +1,5 @@
-// Package soundness computes a proof's security level from its parameters, by
-// proven bounds only.
+// Package soundness computes a proof's security level from its parameters. It promises to use proven
+// bounds only, and no conjecture.
 //
 // The measure is round-by-round soundness: at b bits, no challenge turns a doomed
 // transcript into a live one with a chance above 2^-b for each hash spent on it.

@@ -2,9 +2,9 @@
 // Zero-Knowledge, 4.1) in the three forms that the system needs. Variables are
 // bound from the first to the last.
 //
-// In each, the prover leaves one coefficient of each round's polynomial out, and
-// the verifier solves the round's equation for it. So a round can't fail: a
-// false claim becomes another false claim, which the caller must check.
+// In each, the prover leaves one coefficient of each round's polynomial out, and the verifier solves
+// the round's equation for it. So a round can't fail. The package promises only that a false claim
+// becomes another false claim, which the caller must check.
 //
 // It imports the packages of zk up to transcript.
 package sumcheck

@@ -5,9 +5,8 @@
 // the key and the statement. The key fixes how many words come when, so the
 // sequence needs no framing.
 //
-// A Verifier's Read is the only way to a proof's words, except for Merkle
-// openings, which an absorbed root already binds. It imports the packages of zk
-// up to machine.
+// It promises that a Verifier's Read is the only way to a proof's words, except for Merkle openings,
+// which an absorbed root already binds. It imports the packages of zk up to machine.
 package transcript
 
 import (

@@ -7,7 +7,8 @@
 // Settling then reduces all of those to one linear claim about the pads, which the caller
 // must check against their commitment.
 //
-// The package imports those of zk up to sumcheck.
+// The package promises that this claim implies every assertion, and that no word which it sends
+// reveals a secret. It imports those of zk up to sumcheck.
 package veil
 
 import (

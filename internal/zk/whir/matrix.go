@@ -7,7 +7,8 @@
 // the same data agree on it. Matrices of one height, rate and row hash are opened
 // together, in one run.
 //
-// The package imports those of zk up to sumcheck.
+// The package promises that an opening verifies only if every claim is true of the committed data, but
+// for the chances in section 10 of docs/protocol.md. It imports those of zk up to sumcheck.
 package whir
 
 import (

@@ -1,10 +1,10 @@
 // Package capacity measures how fast the provers are and what each version costs, forecasts what
 // a batch would take, and chooses a batch's class.
 //
-// Everything is counted in work. A task's work is its predicted load, corrected by what is measured
-// of its version, and a prover's speed is the work that it does in a second. Only the scheduler's
-// own clock is evidence of either. The package does no I/O, reads no clock, and imports only
-// package shape.
+// Everything is counted in work. A task's work is its predicted load, corrected by what is measured of
+// its version, and a prover's speed is the work that it does in a second. The package promises to take
+// only the scheduler's own clock as evidence of either. It does no I/O, reads no clock, and imports
+// only package shape.
 package capacity
 
 import (

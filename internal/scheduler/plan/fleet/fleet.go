@@ -1,8 +1,8 @@
 // Package fleet keeps track of the provers: which are alive, which share a host, how much more
 // each may be given, and how each has behaved.
 //
-// What a prover says of itself can only limit what it is given. The package does no I/O, reads
-// no clock, and imports nothing of the project.
+// It promises that what a prover says of itself can only limit what it is given. The package does no
+// I/O, reads no clock, and imports nothing of the project.
 package fleet
 
 import (

@@ -1,6 +1,7 @@
-// Package queue holds the open requests: each version's queue, the groups that have been taken
-// from it to be proved, and who holds how many. It does no I/O, reads no clock, and imports nothing
-// of the project.
+// Package queue holds the open requests: each version's queue, the groups that have been taken from it
+// to be proved, and who holds how many. It promises that a request is queued once, however often it is
+// added, and stays open until it is decided. It does no I/O, reads no clock, and imports nothing of
+// the project.
 package queue
 
 import (

@@ -1,6 +1,6 @@
-// Package shape is all that scheduling knows of a model: its cuts, the tree of tasks of each,
-// and what those tasks should cost in each size of batch. It is plain data, which never changes
-// once NewModel has returned it. It imports nothing of the project.
+// Package shape is all that scheduling knows of a model: its cuts, the tree of tasks of each, and what
+// those tasks should cost in each size of batch. It is plain data, and the package promises that it
+// never changes once NewModel has returned it. It imports nothing of the project.
 package shape
 
 import (

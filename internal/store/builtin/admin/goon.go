@@ -1,5 +1,7 @@
-// Package admin is what an operator can do to the built-in stores: check them, back them up, restore them,
-// and go on without some. It imports the packages that a store is made of, and is no part of one.
+// Package admin is what an operator can do to the built-in stores: check them, back them up, restore
+// them, and go on without some. It promises that a check changes nothing, and that only an operator's
+// command gives up what was committed. It imports the packages that a store is made of, and is no part
+// of one.
 package admin
 
 import (

@@ -1,4 +1,5 @@
-// Package recovery decides when a store may vote.
+// Package recovery decides when a store may vote. It promises that no committed entry is lost while at
+// most a minority of the disks are lost or out of date.
 //
 // A store can't tell a crash from an old copy of its disk, and Raft is safe only
 // if voters remember what they promised. So a store starts with its replica off, and
