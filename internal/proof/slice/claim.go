@@ -48,7 +48,8 @@ func lengths(vars []variable) []int {
 	return dims
 }
 
-// plain returns the evaluation that a claim is, if its view only permutes axes.
+// plain returns the evaluation that a claim is, if its view only permutes axes
+// (protocol.md, section 8.2).
 func (s *session) plain(c claim) (_ evaluation, ok bool) {
 	shape := s.tensors[c.view.Tensor].Shape
 	if !c.view.Plain(shape, lengths(c.vars)) || slices.ContainsFunc(c.view.Vars(), func(v int) bool { return c.vars[v].summed }) {
@@ -63,7 +64,7 @@ func (s *session) plain(c claim) (_ evaluation, ok bool) {
 	return evaluation{c.view.Tensor, c.row, join(axes), c.value}, true
 }
 
-// ask notes a claim, whose value the transcript must already bind.
+// ask notes a claim, whose value the transcript must already bind (protocol.md, section 8.2).
 func (s *session) ask(c claim) {
 	t := &s.tensors[c.view.Tensor]
 	if !t.Batched() {
@@ -77,20 +78,21 @@ func (s *session) ask(c claim) {
 	}
 }
 
-// claimAt is a claim on a tensor's extension, so far without a value.
+// claimAt is a claim on a tensor's extension, so far without a value (protocol.md, section 8.2).
 func (s *session) claimAt(id ID, row, at point) claim {
 	shape := s.tensors[id].Shape
 	return claim{view: tensor.Whole(id, len(shape)), vars: variablesAt(shape, at), row: row}
 }
 
-// askAt notes a claim on a tensor's extension.
+// askAt notes a claim on a tensor's extension (protocol.md, section 8.2).
 func (s *session) askAt(id ID, row, at point, value wire) {
 	c := s.claimAt(id, row, at)
 	c.value = value
 	s.ask(c)
 }
 
-// evaluate reads the value of a tensor's extension, and notes it as a claim.
+// evaluate reads the value of a tensor's extension, and notes it as a claim
+// (protocol.md, section 8.2).
 func (s *session) evaluate(id ID, row, at point) wire {
 	if s.tensors[id].Kind == Constant {
 		axes := s.blockPoint(evaluation{tensor: id, at: at})
@@ -104,8 +106,9 @@ func (s *session) evaluate(id ID, row, at point) wire {
 	return c.value
 }
 
-// weightAt is the extension of a claim's weights, at a point of its tensor's elements. No variable is in
-// two indices, so it is a product over them, and each says that an index equals its axes' place.
+// weightAt is the extension of a claim's weights, at a point of its tensor's elements
+// (protocol.md, section 8.2). No variable is in two indices, so it is a product over them, and each
+// says that an index equals its axes' place.
 func weightAt(m *machine.Machine, c claim, shape tensor.Shape, at point) wire {
 	weight, axes := machine.One, split(shape, at)
 	for i, group := range c.view.Groups(shape) {

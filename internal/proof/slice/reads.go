@@ -74,7 +74,8 @@ func (s *session) reads() {
 	s.AssertEqual(s.Mul(s.Mul(weight, tables), pushforwardAt(position)), sum, ErrRead)
 }
 
-// settleReads settles the Reads that have claims, and combines their values.
+// settleReads settles the Reads that have claims, and combines their values
+// (protocol.md, section 8.4, step 1).
 func (s *session) settleReads() (readings []*reading, sum wire) {
 	var groups [][]ID
 	for _, l := range s.key.lookups() {
@@ -101,7 +102,7 @@ func (s *session) settleReads() (readings []*reading, sum wire) {
 	return readings, sum
 }
 
-// tablesAt is A at the reading's channel point, and at a position.
+// tablesAt is A at the reading's channel point, and at a position (protocol.md, section 8.4, step 5).
 func (s *session) tablesAt(r *reading, position point) wire {
 	sum := machine.Zero
 	for i, e := range r.settled {
@@ -119,7 +120,8 @@ func (s *session) tablesAt(r *reading, position point) wire {
 	return sum
 }
 
-// checkPushforward reads H and checks it by logup*. It returns the function that evaluates H.
+// checkPushforward reads H and checks it by logup* (protocol.md, section 8.4, step 4). It returns the
+// function that evaluates H.
 func (s *session) checkPushforward(readings []*reading, shares []wire, h field.Vec) func(position point) wire {
 	var entries []wire
 	if s.limbs == nil {
@@ -174,7 +176,7 @@ func (s *session) checkPushforward(readings []*reading, shares []wire, h field.V
 	}
 }
 
-// fractions is Σ entries[j]/(α - j).
+// fractions is Σ entries[j]/(α - j) (protocol.md, section 8.4, step 4).
 func (s *session) fractions(entries []wire, alpha wire) wire {
 	numerator, denominator := machine.Zero, machine.One
 	for _, entry := range entries {
@@ -184,7 +186,8 @@ func (s *session) fractions(entries []wire, alpha wire) wire {
 	return s.Div(numerator, denominator)
 }
 
-// paddingWeight is the weight that eq(at, ·) puts on the padding within a tensor's list.
+// paddingWeight is the weight that eq(at, ·) puts on the padding within a tensor's list
+// (protocol.md, section 8.4, step 4).
 func (s *session) paddingWeight(id ID, at point) wire {
 	shape, live := s.tensors[id].Shape, machine.One
 	axes := split(shape, at)
@@ -194,7 +197,8 @@ func (s *session) paddingWeight(id ID, at point) wire {
 	return s.Mul(s.Below(shape[0], axes[0]), s.Sub(machine.One, live))
 }
 
-// unusedPushforward gives the opening a root for the pushforward's matrix, when nothing depends on any Read.
+// unusedPushforward gives the opening a root for the pushforward's matrix, when nothing depends on any
+// Read (protocol.md, section 8.4, step 3).
 func (s *session) unusedPushforward() {
 	if s.limbs != nil {
 		s.prove(func(p *prover) { p.setLimbs(make(field.Vec, field.Packs(s.pushforward))) })

@@ -38,6 +38,7 @@ func (k Key) Verify(m *machine.Machine, statement machine.Digest, links []machin
 	s.opening.Open(k.Opening)
 }
 
+// newSession binds a transcript to the key, the statement and the links (protocol.md, section 8.3).
 func (k Key) newSession(m *machine.Machine, statement machine.Digest, links []machine.Digest) *session {
 	s := &session{key: k, layout: k.layout(k.Rows, k.Opening.LogRows), rowVars: poly.Vars(k.Rows)}
 	s.Verifier = transcript.NewVerifier(m, slices.Concat([]machine.Digest{m.ConstDigest(k.digest()), statement}, links)...)
@@ -50,7 +51,8 @@ func (k Key) newSession(m *machine.Machine, statement machine.Digest, links []ma
 	return s
 }
 
-// run is the protocol up to the opening. Each step turns claims into claims on tensors that are lower in the chain.
+// run is the protocol up to the opening (protocol.md, section 8.3). Each step turns claims into claims
+// on tensors that are lower in the chain.
 func (s *session) run() {
 	s.commit(witnessMatrix)
 	row := s.members()
@@ -92,7 +94,7 @@ func (s *session) prove(write func(p *prover)) {
 	}
 }
 
-// commit reads the root of a matrix.
+// commit reads the root of a matrix (protocol.md, section 8.3, step 1).
 func (s *session) commit(matrix int) {
 	s.prove(func(p *prover) { p.commit(matrix) })
 	s.opening.Bind(matrix, s.ReadDigest())
@@ -105,7 +107,7 @@ func (s *session) alpha() wire {
 	return s.Challenge()
 }
 
-// open hands an evaluation of what a matrix holds to the opening.
+// open hands an evaluation of what a matrix holds to the opening (protocol.md, section 8.3, step 6).
 func (s *session) open(e evaluation) {
 	axes := s.blockPoint(e)
 	s.prove(func(p *prover) { p.opening.Claim(s.refs[e.tensor], p.points(axes)...) })

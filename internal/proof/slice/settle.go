@@ -66,8 +66,9 @@ func (s *session) combine(shares []*share) wire {
 	return sum
 }
 
-// toOneRow moves claims to one row point, by a sum-check over the rows. It returns what they then add
-// up to. Their own values no longer hold.
+// toOneRow moves claims to one row point, by a sum-check over the rows
+// (protocol.md, section 8.2, step 2). It returns what they then add up to. Their own values no longer
+// hold.
 func (s *session) toOneRow(shares []*share) wire {
 	var rows []point
 	place := func(row point) int { return slices.IndexFunc(rows, func(r point) bool { return slices.Equal(r, row) }) }
@@ -98,7 +99,8 @@ func (s *session) toOneRow(shares []*share) wire {
 	return sum
 }
 
-// toOneElement reduces claims, which have one row point for each tensor and add up to sum, by a sum-check over the elements.
+// toOneElement reduces claims, which have one row point for each tensor and add up to sum, by a
+// sum-check over the elements (protocol.md, section 8.2, step 3).
 func (s *session) toOneElement(tensors [][]*share, sum wire) []evaluation {
 	evaluations, rounds := make([]evaluation, len(tensors)), 0
 	for i, shares := range tensors {

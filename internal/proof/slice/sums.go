@@ -112,7 +112,8 @@ func (s *session) sharedShape(t *term) (shape tensor.Shape) {
 	return shape
 }
 
-// products reduces terms of two factors to a claim on each factor, by one sum-check.
+// products reduces terms of two factors to a claim on each factor, by one sum-check
+// (protocol.md, section 8.3, step 4).
 func (s *session) products(terms []*term) {
 	if len(terms) == 0 {
 		return
