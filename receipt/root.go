@@ -23,7 +23,7 @@ func RootLevel() Level {
 	return Level{"root", profile}
 }
 
-// RootStatement is the public input of a root proof.
+// RootStatement is the public input of a root proof (protocol.md, section 9).
 func RootStatement(m *machine.Machine, model, batchRoot machine.Digest) machine.Digest {
 	return m.Sum(hash.IV(hash.Root, Format), machine.Words(model, batchRoot)...)
 }

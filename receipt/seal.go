@@ -36,8 +36,9 @@ func SealLevel() Level {
 	return Level{"seal", profile}
 }
 
-// SealStatement is the public input of a seal. It must have the root's key, since one circuit
-// seals the roots of all models, and any statement has a root proof under some key.
+// SealStatement is the public input of a seal (protocol.md, section 3, step 3). It must have the
+// root's key, since one circuit seals the roots of all models, and any statement has a root proof
+// under some key.
 func SealStatement(m *machine.Machine, rootKey, model, batchRoot machine.Digest) machine.Digest {
 	return m.Sum(hash.IV(hash.Seal, Format), machine.Words(rootKey, model, batchRoot)...)
 }

@@ -34,7 +34,7 @@ type Result struct {
 // ErrMismatch rejects a receipt for something other than what was expected.
 var ErrMismatch = errors.New("the receipt is for something else")
 
-// Verify checks a receipt, and returns what it proves.
+// Verify checks a receipt, and returns what it proves (protocol.md, section 3).
 func Verify(file []byte, e Expect) (*Result, error) { return new(Verifier).Verify(file, e) }
 
 // A Verifier checks many receipts, and a seal that they share only once.
@@ -58,7 +58,7 @@ type sealedBatch struct {
 	rows, slices            int
 }
 
-// Verify checks a receipt, and returns what it proves.
+// Verify checks a receipt, and returns what it proves (protocol.md, section 3).
 func (v *Verifier) Verify(file []byte, e Expect) (*Result, error) {
 	var known knownCard
 	r, err := parse(file, e.Model, func(b []byte) (_ *Card, err error) {
@@ -109,8 +109,8 @@ func (e Expect) checkEntry(got Entry) error {
 	return nil
 }
 
-// checkRequest recomputes the input commitment. No proof relates the codes to the raw
-// digest, so only this shows that they are the codes of the request's values.
+// checkRequest recomputes the input commitment (protocol.md, section 3, step 4). No proof relates the
+// codes to the raw digest, so only this shows that they are the codes of the request's values.
 func (r *Receipt) checkRequest(request *Request) (Saturations, error) {
 	if request.ID != "" && request.ID != r.Entry.ID {
 		return nil, fmt.Errorf("its ID is %q, and the request's is %q", r.Entry.ID, request.ID)

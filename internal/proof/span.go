@@ -22,7 +22,7 @@ type spanValues struct {
 	links        map[model.TensorID]hash.Digest
 }
 
-// readSpan takes a span with the given links from the machine's input.
+// readSpan takes a span with the given links from the machine's input (protocol.md, section 9).
 func readSpan(m *machine.Machine, links []model.TensorID) span {
 	s := span{m.InputDigest(), m.InputDigest(), map[model.TensorID]machine.Digest{}}
 	for _, t := range links {
@@ -45,7 +45,7 @@ func pick[V any](values map[model.TensorID]V, tensors []model.TensorID) []V {
 	return picked
 }
 
-// statement is the public input of a node's proof.
+// statement is the public input of a node's proof (protocol.md, section 9).
 func (s span) statement(m *machine.Machine, n Node, rows int) machine.Digest {
 	if n.Kind == Root {
 		return receipt.RootStatement(m, s.model, s.batch)

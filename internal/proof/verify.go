@@ -66,8 +66,8 @@ func (s spanValues) decode(n Node, proof []byte) (words []field.Ext, meets bool,
 	return words, meets, nil
 }
 
-// Verify checks the proof of any node by itself, with the verifier that its parent's
-// circuit is a recording of.
+// Verify checks the proof of any node by itself, with the verifier that its parent's circuit is a
+// recording of (protocol.md, section 9).
 func (m *Manifest) Verify(t Task, proof []byte) (Links, error) {
 	c, s, err := m.start(t)
 	if err != nil {

@@ -94,8 +94,9 @@ func parseIndex(text string) (int64, error) {
 	return int64(n), nil
 }
 
-// Extends returns ErrFork unless the proof shows that c's tree begins with old's, which is no
-// larger. The proof is a hash in base64 on each line. It does not compare the origins.
+// Extends returns ErrFork unless the proof shows that c's tree begins with old's, which is no larger
+// (log.md, section "Formats"). The proof is a hash in base64 on each line. It does not compare the
+// origins.
 func (c Checkpoint) Extends(old Checkpoint, proof []byte) error {
 	hashes, err := parseHashes(string(proof))
 	if err == nil && old.Size > 0 {

@@ -98,7 +98,8 @@ func ParseInclusion(file []byte) (*Inclusion, error) {
 	return in, nil
 }
 
-// Verify checks that the leaf's record is under the file's checkpoint, and returns that.
+// Verify checks that the leaf's record is under the file's checkpoint, and returns that
+// (log.md, section "Formats").
 func (in *Inclusion) Verify(k *Key) (Checkpoint, error) {
 	c, err := k.OpenCheckpoint(in.Checkpoint)
 	if err != nil {
@@ -122,7 +123,8 @@ type Logged struct {
 }
 
 // VerifyReceipt checks that an inclusion file is for these very bytes of a receipt and, unless
-// fingerprint is nil, for that request. It does not verify the receipt itself.
+// fingerprint is nil, for that request (log.md, section "Formats"). It does not verify the receipt
+// itself.
 func (k *Key) VerifyReceipt(inclusion, file []byte, fingerprint *receipt.Digest) (*Logged, error) {
 	in, err := ParseInclusion(inclusion)
 	if err != nil {

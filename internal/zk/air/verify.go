@@ -13,10 +13,10 @@ import (
 // claim about its columns.
 var ErrConstraint = errors.New("a table does not satisfy its constraints")
 
-// Verify checks that the multilinear extension of each constraint's values is
-// zero at z, and that each of the linears has its claimed value there. z must
-// have been drawn after the table was committed. Verify returns a point and every
-// committed column's value at it, which the caller must check.
+// Verify checks that the multilinear extension of each constraint's values is zero at z, and that each
+// of the linears has its claimed value there (protocol.md, section 7.1, step 4). z must have been
+// drawn after the table was committed. Verify returns a point and every committed column's value at
+// it, which the caller must check.
 func (table *Table) Verify(t *transcript.Verifier, z []machine.Wire, linears []Linear[machine.Wire], claimed []machine.Wire) (point, columns []machine.Wire) {
 	lambda := t.Challenge()
 	point, claim := sumcheck.VerifyWeighted(t, z, t.Horner(claimed, lambda), degree)

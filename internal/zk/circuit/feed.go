@@ -150,8 +150,9 @@ func proveFeeds(t *transcript.Prover, opening *whir.Prover, shapes []Feed, l lay
 	}
 }
 
-// packing is the extension of the matrix that packs a row's bytes into words: byte 12·word + 3·limb + k
-// counts X^limb·256^k times. That factor is a product over the bits of limb and of k, and so a multiple of an eq.
+// packing is the extension of the matrix that packs a row's bytes into words: byte 12·word + 3·limb +
+// k counts X^limb·256^k times (protocol.md, section 7.1, "Feeds"). That factor is a product over the
+// bits of limb and of k, and so a multiple of an eq.
 func (f Feed) packing(m *machine.Machine, word, channel []machine.Wire) machine.Wire {
 	scale := field.ExtOne
 	powers := func(x field.Ext) (at []machine.Wire) {
@@ -169,7 +170,8 @@ func (f Feed) packing(m *machine.Machine, word, channel []machine.Wire) machine.
 		machine.Unknown{Length: f.Width, Stride: -1, At: channel}))
 }
 
-// verifyFeeds checks the feeds' lists, and returns what they add to the bus.
+// verifyFeeds checks the feeds' lists, and returns what they add to the bus
+// (protocol.md, section 7.1, "Feeds").
 func verifyFeeds(t *transcript.Verifier, opening *whir.Verifier, feeds []Feed, l layout, beta machine.Wire, results []logup.Result) machine.Wire {
 	bus, bytes := machine.Zero, machine.Zero
 	address := publicWires

@@ -86,6 +86,8 @@ type hiddenVerifier struct {
 	fold    whir.VerifierFold
 }
 
+// reduceHidden runs the usual verifier on padded words, and records its assertions on a tape
+// (protocol.md, section 7.2).
 func (s Shape) reduceHidden(m *machine.Machine, wiring, public machine.Digest) hiddenVerifier {
 	t, opening := s.start(m, wiring, public)
 	tape := veil.Start(t)
@@ -93,6 +95,7 @@ func (s Shape) reduceHidden(m *machine.Machine, wiring, public machine.Digest) h
 	return hiddenVerifier{t, tape, opening, opening.Fold(s.Opening)}
 }
 
+// verifyHidden checks a zero-knowledge proof (protocol.md, sections 7.2 and 7.3).
 func (s Shape) verifyHidden(m *machine.Machine, wiring, public machine.Digest) {
 	v := s.reduceHidden(m, wiring, public)
 	claim := v.tape.Settle(v.t)

@@ -20,14 +20,15 @@ var (
 	ErrColumns = errors.New("a table's columns are not the committed ones")
 )
 
-// Verify checks a proof that the circuit with this key ran to the public digest.
-// fed is the commitments to its feeds.
+// Verify checks a proof that the circuit with this key ran to the public digest
+// (protocol.md, section 7.1). fed is the commitments to its feeds.
 func (k Key) Verify(m *machine.Machine, public machine.Digest, fed ...machine.Digest) {
 	k.VerifyWiring(m, m.ConstDigest(k.Wiring), public, fed...)
 }
 
-// VerifyWiring is Key.Verify for a wiring that is no constant. Any statement has a proof under
-// some wiring, so the caller must make the wiring part of its own statement.
+// VerifyWiring is Key.Verify for a wiring that is no constant (protocol.md, section 7.1). Any
+// statement has a proof under some wiring, so the caller must make the wiring part of its own
+// statement.
 func (s Shape) VerifyWiring(m *machine.Machine, wiring, public machine.Digest, fed ...machine.Digest) {
 	if s.Opening.Hiding {
 		s.verifyHidden(m, wiring, public)
@@ -38,7 +39,8 @@ func (s Shape) VerifyWiring(m *machine.Machine, wiring, public machine.Digest, f
 	opening.Open(s.Opening)
 }
 
-// start binds a transcript to the key and the statement, and reads the witness's commitment.
+// start binds a transcript to the key and the statement, and reads the witness's commitment
+// (protocol.md, section 7.1, step 1).
 func (s Shape) start(m *machine.Machine, wiring, public machine.Digest, fed ...machine.Digest) (*transcript.Verifier, *whir.Verifier) {
 	t := transcript.NewVerifier(m, slices.Concat([]machine.Digest{m.ConstDigest(s.digest()), wiring, public}, fed)...)
 	roots := append([]machine.Digest{keyMatrix: wiring, witnessMatrix: t.ReadDigest()}, fed...)

@@ -54,10 +54,10 @@ func Climb(node hash.Digest, leaf int, path []hash.Digest) hash.Digest {
 	return node
 }
 
-// Root is the root above one whole level of nodes, on a machine.
+// Root is the root above one whole level of nodes, on a machine (protocol.md, section 6).
 func Root(m *machine.Machine, level []machine.Digest) machine.Digest { return Nodes(m, level)[1] }
 
-// Nodes is one whole level of nodes and all above it, numbered as in a Tree.
+// Nodes is one whole level of nodes and all above it, numbered as in a Tree (protocol.md, section 6).
 func Nodes(m *machine.Machine, level []machine.Digest) []machine.Digest {
 	nodes := append(make([]machine.Digest, len(level), 2*len(level)), level...)
 	for i := len(level) - 1; i > 0; i-- {

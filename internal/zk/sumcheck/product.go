@@ -73,8 +73,8 @@ func (p Product) round() (c0, c2 field.Ext) {
 	return c0, c2
 }
 
-// VerifyProducts reduces a claim about the sum to one about the sum that is left
-// when the first variables are fixed to the returned point.
+// VerifyProducts reduces a claim about the sum to one about the sum that is left when the first
+// variables are fixed to the returned point (protocol.md, section 5, "Products").
 func VerifyProducts(t *transcript.Verifier, claim machine.Wire, rounds, grind int) ([]machine.Wire, machine.Wire) {
 	point := make([]machine.Wire, rounds)
 	for i := range point {

@@ -75,7 +75,8 @@ func Prove(t *transcript.Prover, terms []Term, rounds, degree int) []field.Ext {
 	return point
 }
 
-// Verify reduces a claim about the sum to one about the summand at the returned point.
+// Verify reduces a claim about the sum to one about the summand at the returned point
+// (protocol.md, section 8.2).
 func Verify(t *transcript.Verifier, claim machine.Wire, rounds, degree int) ([]machine.Wire, machine.Wire) {
 	point := make([]machine.Wire, rounds)
 	for i := range point {

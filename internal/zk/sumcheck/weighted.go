@@ -33,8 +33,8 @@ func ProveWeighted(t *transcript.Prover, z []field.Ext, claim field.Ext, round R
 	return point
 }
 
-// VerifyWeighted reduces the claim to the value of f, which has the given degree
-// in each variable, at the returned point.
+// VerifyWeighted reduces the claim to the value of f, which has the given degree in each variable, at
+// the returned point (protocol.md, section 5, "Weighted").
 func VerifyWeighted(t *transcript.Verifier, z []machine.Wire, claim machine.Wire, degree int) ([]machine.Wire, machine.Wire) {
 	point := make([]machine.Wire, len(z))
 	for i := range z {

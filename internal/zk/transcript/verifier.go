@@ -21,13 +21,14 @@ type Verifier struct {
 	unused  []machine.Wire
 }
 
-// NewVerifier starts a transcript that is bound to the given digests.
+// NewVerifier starts a transcript that is bound to the given digests (protocol.md, section 4).
 func NewVerifier(m *machine.Machine, bound ...machine.Digest) *Verifier {
 	t := &Verifier{Machine: m, state: m.ConstDigest(hash.IV(hash.Transcript, len(bound)))}
 	t.absorb(machine.Words(bound...))
 	return t
 }
 
+// absorb adds words to the pending ones, and steps at every second word (protocol.md, section 4).
 func (t *Verifier) absorb(words []machine.Wire) {
 	for _, w := range words {
 		if t.pending = append(t.pending, w); len(t.pending) == 2 {
@@ -36,6 +37,7 @@ func (t *Verifier) absorb(words []machine.Wire) {
 	}
 }
 
+// step compresses the pending words into the state (protocol.md, section 4).
 func (t *Verifier) step() {
 	block := machine.Digest{machine.Zero, machine.Zero}
 	copy(block[:], t.pending)
@@ -43,10 +45,11 @@ func (t *Verifier) step() {
 	t.pending, t.unused = t.pending[:0], machine.Words(t.state)
 }
 
-// Unpad makes Read return what f makes of each word, until it is called with nil.
+// Unpad makes Read return what f makes of each word, until it is called with nil
+// (protocol.md, section 7.2).
 func (t *Verifier) Unpad(f func(padded machine.Wire) machine.Wire) { t.unpad = f }
 
-// Read takes n words that the prover sent.
+// Read takes n words that the prover sent (protocol.md, section 4).
 func (t *Verifier) Read(n int) []machine.Wire {
 	words := t.ReadClear(n)
 	if t.unpad != nil {
@@ -57,17 +60,17 @@ func (t *Verifier) Read(n int) []machine.Wire {
 	return words
 }
 
-// ReadClear is Read, but returns the words as they are in the proof.
+// ReadClear is Read, but returns the words as they are in the proof (protocol.md, section 7.2).
 func (t *Verifier) ReadClear(n int) []machine.Wire {
 	words := t.Opened(n)
 	t.absorb(words)
 	return words
 }
 
-// ReadDigest takes a digest that the prover sent.
+// ReadDigest takes a digest that the prover sent (protocol.md, section 4).
 func (t *Verifier) ReadDigest() machine.Digest { return machine.Digest(t.Read(2)) }
 
-// Opened takes n words without absorbing them. The caller must check them
+// Opened takes n words without absorbing them (protocol.md, section 4). The caller must check them
 // against a commitment.
 func (t *Verifier) Opened(n int) []machine.Wire {
 	words := make([]machine.Wire, n)
@@ -77,7 +80,7 @@ func (t *Verifier) Opened(n int) []machine.Wire {
 	return words
 }
 
-// Challenge draws a word.
+// Challenge draws a word (protocol.md, section 4).
 func (t *Verifier) Challenge() machine.Wire {
 	if len(t.pending) > 0 || len(t.unused) == 0 {
 		t.step()
@@ -87,7 +90,7 @@ func (t *Verifier) Challenge() machine.Wire {
 	return c
 }
 
-// Challenges draws n words.
+// Challenges draws n words (protocol.md, section 4).
 func (t *Verifier) Challenges(n int) []machine.Wire {
 	c := make([]machine.Wire, n)
 	for i := range c {
@@ -96,7 +99,7 @@ func (t *Verifier) Challenges(n int) []machine.Wire {
 	return c
 }
 
-// Grind checks the prover's proof of work.
+// Grind checks the prover's proof of work (protocol.md, section 4).
 func (t *Verifier) Grind(bits int) {
 	if bits == 0 {
 		return
@@ -110,7 +113,8 @@ func (t *Verifier) Grind(bits int) {
 	}
 }
 
-// Indices draws numbers of the given numbers of bits, each as its bits, least first.
+// Indices draws numbers of the given numbers of bits, each as its bits, least first
+// (protocol.md, section 4).
 func (t *Verifier) Indices(widths []int) [][]machine.Wire {
 	var stream []machine.Wire
 	var challenge machine.Wire

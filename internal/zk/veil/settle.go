@@ -32,8 +32,8 @@ type Claim struct {
 	Value   machine.Wire
 }
 
-// Settle returns a claim that implies every assertion about secrets. From then on, t reads
-// words in the clear.
+// Settle returns a claim that implies every assertion about secrets (protocol.md, section 7.2). From
+// then on, t reads words in the clear.
 func (tape *Tape) Settle(t *transcript.Verifier) Claim {
 	return tape.reduce(t, tape.combine(t))
 }
@@ -138,7 +138,8 @@ func (t term) split() (i int, others []int) {
 	return t.factors[last], t.factors[:last]
 }
 
-// combine is steps 1 and 2.
+// combine reads the further secrets, and makes one quadratic polynomial of all the assertions
+// (protocol.md, section 7.2, settling steps 1 to 3).
 func (tape *Tape) combine(t *transcript.Verifier) form {
 	pairs := tape.pairs()
 	for _, word := range t.ReadClear(len(tape.inverses) + 2) {
@@ -164,7 +165,8 @@ func (tape *Tape) combine(t *transcript.Verifier) form {
 	return f
 }
 
-// reduce is step 3.
+// reduce turns that polynomial into one linear claim about the pads, by a sum-check
+// (protocol.md, section 7.2, settling steps 4 and 5).
 func (tape *Tape) reduce(t *transcript.Verifier, f form) Claim {
 	m, n := tape.public, len(tape.padded)
 	r, rest := sumcheck.VerifyProducts(t, m.Sub(machine.Zero, f.constant), poly.Vars(n), 0)

@@ -53,7 +53,7 @@ type node struct {
 	a, b, c machine.Wire
 }
 
-// Start makes every word that t reads from now on a secret.
+// Start makes every word that t reads from now on a secret (protocol.md, section 7.2).
 func Start(t *transcript.Verifier) *Tape {
 	tape := &Tape{Backend: t.Backend, public: t.Machine}
 	t.Machine = machine.New(tape)

@@ -115,7 +115,8 @@ type VerifierFold struct {
 	conjugates []constraint   // on h
 }
 
-// Fold is step 1. The columns' values are secrets, to which σ can't be applied since it is
+// Fold reduces the claims to the fold of the columns, which is step 1 above
+// (protocol.md, section 7.2). The columns' values are secrets, to which σ can't be applied since it is
 // not linear over the words. So each conjugate's equation is checked with σ^-i applied to both sides.
 func (v *Verifier) Fold(params Params) VerifierFold {
 	t := v.t
@@ -143,7 +144,8 @@ func (v *Verifier) Fold(params Params) VerifierFold {
 	return f
 }
 
-// OpenHidden is step 3. It checks every evaluation read, and that Σ padWeights[i]·P[i] is padSum.
+// OpenHidden checks every evaluation read, and that Σ padWeights[i]·P[i] is padSum
+// (protocol.md, section 7.3). It is step 3 above.
 func (v *Verifier) OpenHidden(params Params, f VerifierFold, padWeights []machine.Wire, padSum machine.Wire) {
 	if len(padWeights) > 1<<params.LogRows/2 {
 		panic("whir: too few words of P are left to hide its values")
@@ -163,7 +165,7 @@ func (v *Verifier) OpenHidden(params Params, f VerifierFold, padWeights []machin
 	v.verify(params, append(f.weights, epsilon), constraints, top)
 }
 
-// lower turns a query's value for f + x^(2^vars)·top into that for f.
+// lower turns a query's value for f + x^(2^vars)·top into that for f (protocol.md, section 7.3).
 func (v *Verifier) lower(c *constraint, vars int, top []machine.Wire) {
 	power := c.x
 	for range vars {

@@ -86,8 +86,8 @@ func (v *Verifier) verify(params Params, fold []machine.Wire, constraints []cons
 	t.AssertEqual(t.Mul(t.Dot(final, fold), weight), sum, ErrFinal)
 }
 
-// extensions returns the function that takes a constraint to the multilinear extension of
-// its weights at r. That of x^i is Π (1 - r[j] + r[j]·x^(2^j)).
+// extensions returns the function that takes a constraint to the multilinear extension of its weights
+// at r (protocol.md, section 6, step 6). That of x^i is Π (1 - r[j] + r[j]·x^(2^j)).
 func (v *Verifier) extensions(r []machine.Wire) func(constraint) machine.Wire {
 	t := v.t
 	notR := make([]machine.Wire, len(r))
@@ -126,7 +126,7 @@ func (v *Verifier) extensions(r []machine.Wire) func(constraint) machine.Wire {
 	}
 }
 
-// weigh is sum + Σ batch^(j+1)·term(constraint j).
+// weigh is sum + Σ batch^(j+1)·term(constraint j) (protocol.md, section 6, step 6).
 func (v *Verifier) weigh(g group, sum machine.Wire, term func(constraint) machine.Wire) machine.Wire {
 	terms := []machine.Wire{sum}
 	for _, c := range g.constraints {
@@ -137,7 +137,8 @@ func (v *Verifier) weigh(g group, sum machine.Wire, term func(constraint) machin
 
 type rowHash = func(iv hash.Digest, words ...machine.Wire) machine.Digest
 
-// query reads rows of an oracle, and returns what they say of its fold.
+// query reads rows of an oracle, and returns what they say of its fold
+// (protocol.md, section 6, step 5).
 func (v *Verifier) query(o Oracle, commitments []commitment, height int, fold []machine.Wire, hashRow rowHash) []constraint {
 	t := v.t
 	t.Grind(o.QueryGrind)
