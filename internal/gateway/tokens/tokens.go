@@ -1,5 +1,8 @@
 // Package tokens tells a gateway who holds a bearer token, what that tenant's limits are, and which
 // provers have been revoked.
+//
+// It promises that a revocation, once saved, outlasts a restart, even while the stores can't be
+// reached.
 package tokens
 
 import (
