@@ -1,4 +1,5 @@
-// Package connect opens whichever store a cluster has. It imports the clients of both, and neither's server.
+// Package connect opens whichever store a cluster has. It promises that its callers need not know
+// which. It imports the clients of both, and neither's server.
 package connect
 
 import (

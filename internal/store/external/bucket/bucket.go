@@ -1,5 +1,6 @@
-// Package bucket keeps objects under one prefix of an S3 bucket. Each ends with its SHA-256, so that Get
-// returns the bytes that were put, or an error. A call makes one attempt. It imports only package store.
+// Package bucket keeps objects under one prefix of an S3 bucket. Each ends with its SHA-256, so the
+// package promises that Get returns the bytes that were put, or an error. A call makes one attempt. It
+// imports only package store.
 package bucket
 
 import (
