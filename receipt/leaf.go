@@ -1,6 +1,9 @@
 package receipt
 
 import (
+	"cmp"
+	"fmt"
+
 	"github.com/sliceproof/sliceproof/internal/zk/circuit"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
@@ -26,6 +29,15 @@ type Entry struct {
 	Tenant, ID      string
 	InputCommitment Digest
 	Output          []byte // the codes of all outputs, port after port
+}
+
+// Check says why no receipt may have this entry, if none may. A seal can't tell: no circuit sees
+// the names, and one digest modulo p has several spellings.
+func (e Entry) Check() error {
+	if _, err := hash.FromBytes(e.InputCommitment); err != nil {
+		return fmt.Errorf("its input commitment: %w", err)
+	}
+	return cmp.Or(CheckTenant(e.Tenant), CheckID(e.ID))
 }
 
 // header digests the texts of a leaf, so that no circuit need handle them. The

@@ -2,7 +2,6 @@ package receipt
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -82,7 +81,7 @@ func parse(file []byte, model Digest, parseCard func([]byte) (*Card, error)) (*R
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(CheckTenant(r.Entry.Tenant), CheckID(r.Entry.ID)); err != nil {
+	if err := r.Entry.Check(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 
@@ -100,13 +99,12 @@ func parse(file []byte, model Digest, parseCard func([]byte) (*Card, error)) (*R
 
 // batchRoot climbs from the leaf.
 func (r *Receipt) batchRoot() (Digest, error) {
-	_, err := hash.FromBytes(r.Entry.InputCommitment)
 	path := make([]hash.Digest, len(r.Path))
-	for i := 0; i < len(path) && err == nil; i++ {
-		path[i], err = hash.FromBytes(r.Path[i])
-	}
-	if err != nil {
-		return Digest{}, fmt.Errorf("%w: %w", ErrMalformed, err)
+	for i, sibling := range r.Path {
+		var err error
+		if path[i], err = hash.FromBytes(sibling); err != nil {
+			return Digest{}, fmt.Errorf("%w: %w", ErrMalformed, err)
+		}
 	}
 	return hash.Bytes(merkle.Climb(r.Entry.leaf(r.Entry.header(r.Nonce)), r.Row, path)), nil
 }

@@ -33,7 +33,7 @@ type auditCmd struct {
 
 	From moment       `group:"Archives" placeholder:"WHEN" help:"The period's start: a day in UTC, such as 2027-01-31, or a time as in RFC 3339."`
 	To   moment       `group:"Archives" placeholder:"WHEN" help:"Its end. A day is included."`
-	Head []audit.Head `group:"Archives" placeholder:"NUMBER:HASH" help:"The head that an earlier audit printed. Shows any change to the log up to there."`
+	Head []audit.Head `group:"Archives" placeholder:"NUMBER:HASH" help:"The head that an earlier audit printed. Shows any change to the log up to there, and has all that follows verified."`
 
 	Checkpoint  []string `group:"Archives" sep:"none" placeholder:"FILE" help:"A checkpoint or inclusion file that the archive must extend."`
 	Acceptances []string `group:"Archives" sep:"none" placeholder:"FILE" help:"The body of a 202 on each line. Each must have its outcome."`
@@ -93,7 +93,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 			return nil, err
 		}
 		defer credentials.Close()
-		log.Source, log.Heads = builtin.NewClient(operator, credentials), append(log.Heads, audit.Head(committed.Head))
+		log.Source, log.Ends = builtin.NewClient(operator, credentials), append(log.Ends, audit.Head(committed.Head))
 	}
 	if c.Folder == "" {
 		return log.Audit(ctx, options)
@@ -111,11 +111,11 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		// Or either could be slipped in to draw the audit away from the other.
 		return nil, fmt.Errorf("%s holds both receipts and an archive: keep them apart", c.Folder)
 	case files != nil:
-		log.Source, log.Last, log.Heads = files, files.Last, append(log.Heads, audit.Head(files.Indexed))
+		log.Source, log.Last, log.Ends = files, files.Last, append(log.Ends, audit.Head(files.Indexed))
 		return log.Audit(ctx, options)
 	case len(receipts) == 0:
 		return nil, fmt.Errorf("%s holds no receipts, and is not a store's data; for a cluster, use --dir", c.Folder)
-	case len(log.Heads)+len(c.Checkpoint)+len(c.Acceptances) > 0 || !log.From.IsZero() || !log.Until.IsZero():
+	case len(log.Heads)+len(log.Ends)+len(c.Checkpoint)+len(c.Acceptances) > 0 || !log.From.IsZero() || !log.Until.IsZero():
 		return nil, usageError(errors.New("of the flags, only --model is for a folder of receipts: the others are for archives"))
 	}
 	return audit.Files(ctx, receipts, options)
@@ -184,6 +184,9 @@ func (c *auditCmd) describe(r *audit.Report) string {
 	}
 	if r.Acceptances > 0 {
 		fmt.Fprintf(&text, "\nAcceptances that have their outcome: %d.", r.Acceptances)
+	}
+	if r.Earlier > 0 {
+		fmt.Fprintf(&text, "\nOutcomes that follow your head or checkpoint, and are dated before the period: %d.", r.Earlier)
 	}
 	for _, number := range r.Restores {
 		fmt.Fprintf(&text, "\nThe cluster was restored before segment %d, and may have lost outcomes then.", number)

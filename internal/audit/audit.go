@@ -35,6 +35,9 @@ type Report struct {
 	Repeats int `json:"repeats,omitempty"`
 	// Acceptances counts those given that have their outcome.
 	Acceptances int `json:"acceptances,omitempty"`
+	// Earlier counts the outcomes that follow a kept head or checkpoint, and are dated before
+	// the period. Neither this audit nor the one that kept it has them in its other counts.
+	Earlier int `json:"earlier,omitempty"`
 	// Restores are the segments with which the cluster went on after a restore from a backup.
 	Restores []uint64 `json:"restores,omitempty"`
 	// Head is where a log ended. A later audit can be held to it.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -50,7 +51,7 @@ func (c *chain) extend(report *Report, number uint64, f findings) {
 	if parent != nil && f.parent != parent.Hash {
 		report.problem("segment %d does not follow segment %d: one of them was altered", number, number-1)
 	}
-	for _, h := range c.Heads {
+	for _, h := range slices.Concat(c.Heads, c.Ends) {
 		if h.Number == number && h != *f.head {
 			report.problem("segment %d is not the one in the head %v: it was altered, and perhaps some before it", number, h)
 			break

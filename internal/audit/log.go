@@ -48,13 +48,15 @@ type Log struct {
 	Source Source
 	// Last is the highest segment that the source says it has.
 	Last uint64
-	// Heads must all be in the log. A log that was cut short, or rewritten from some
-	// point to its end, is sound in itself: only these can show it.
-	Heads []Head
-	// Checkpoints must all be of the log too. Every segment after the first of them is verified, whatever
-	// its time: the audit that kept it could not have seen those.
+	// Ends are the heads at which the source, or its cluster, says that the log now ends. They must be in the log.
+	Ends []Head
+	// Heads and Checkpoints were kept earlier, and must be of the log too. A log that was cut short, or
+	// rewritten from some point to its end, is sound in itself: only these can show it. Every segment after
+	// the first of them is verified, whatever its time, since the audit that kept it could not have seen those.
+	Heads       []Head
 	Checkpoints []logproof.Checkpoint
-	// Acceptances must each have an outcome, for their model and input commitment.
+	// Acceptances must each have an outcome, for their model and input commitment. If that
+	// is a result it is verified, whatever its time.
 	Acceptances []logproof.Acceptance
 	// From and Until, unless zero, bound the times of the segments whose results are
 	// verified. Until is outside the period.
@@ -65,13 +67,16 @@ type Log struct {
 const readTime = 30 * time.Second
 
 // Audit verifies every result of the period. Whatever the period, it checks of the whole
-// log that the chain of hashes holds, that no time goes back, and that no request has two
-// outcomes. Otherwise a result could be hidden in a period that nobody audits again.
+// log that the chain of hashes holds, that no time goes back, that each result has its row, and that
+// no request has two outcomes. Otherwise a result could be hidden in a period that nobody audits again.
 func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
-	for _, h := range l.Heads {
+	for _, h := range slices.Concat(l.Heads, l.Ends) {
 		l.Last = max(l.Last, h.Number)
 	}
-	r := reader{Log: l, Options: o, cards: cache.New[receipt.Digest, *receipt.Card](64<<20, readTime)}
+	r := reader{Log: l, Options: o, cards: cache.New[receipt.Digest, *receipt.Card](64<<20, readTime), accepted: map[store.Key]bool{}}
+	for _, a := range l.Acceptances {
+		r.accepted[keyOf(a)] = true
+	}
 	report, c := newReport(), newChain(l)
 	for first := uint64(1); first <= l.Last; first += window {
 		if report.ProblemCount >= maxProblems {
@@ -111,11 +116,13 @@ type findings struct {
 	model    receipt.Digest
 	verified map[string]int // by tenant
 	failed   map[receipt.Digest]int
+	earlier  int
 	err      error
 }
 
 // count adds a segment's outcomes to the report.
 func (r *Report) count(f findings) {
+	r.Earlier += f.earlier
 	for tenant, n := range f.verified {
 		r.verified(f.model, tenant, n)
 		r.version(f.model).decidedAt(f.time)
@@ -130,7 +137,8 @@ func (r *Report) count(f findings) {
 type reader struct {
 	Log
 	Options
-	cards *cache.Cache[receipt.Digest, *receipt.Card]
+	cards    *cache.Cache[receipt.Digest, *receipt.Card]
+	accepted map[store.Key]bool
 }
 
 func (r reader) read(ctx context.Context, number uint64) findings {
@@ -156,62 +164,84 @@ func (r reader) read(ctx context.Context, number uint64) findings {
 		}
 		f.entry = new(block.Hash())
 	}
-	unseen := slices.ContainsFunc(r.Checkpoints, func(c logproof.Checkpoint) bool { return number > uint64(c.Size) })
-	inPeriod := !s.Time.Before(r.From) && (r.Until.IsZero() || s.Time.Before(r.Until))
-	if !inPeriod && !unseen {
+	if !time.Unix(0, s.Time.UnixNano()).Equal(s.Time) {
+		f.err = fmt.Errorf("it is dated %v, which its entry in the log can't hold", s.Time)
 		return f
 	}
-
-	var results []store.Outcome
-	f.failed = map[receipt.Digest]int{}
+	results := slices.DeleteFunc(slices.Clone(s.Outcomes), func(o store.Outcome) bool { return o.Failure != "" })
+	inPeriod := !s.Time.Before(r.From) && (r.Until.IsZero() || s.Time.Before(r.Until))
+	if len(results) > 0 {
+		f.model = results[0].Header.Model
+		var b *receipt.Batch
+		b, f.err = batchOf(results, s.Payload)
+		if f.err == nil && (inPeriod || r.unseen(number) || slices.ContainsFunc(results, r.wasAccepted)) {
+			f.err = r.verify(ctx, f.model, b)
+		}
+	}
+	if s.Time.Before(r.From) && r.unseen(number) {
+		f.earlier = len(s.Outcomes)
+	}
+	if !inPeriod {
+		return f
+	}
+	f.verified, f.failed = map[string]int{}, map[receipt.Digest]int{}
 	for _, o := range s.Outcomes {
 		if o.Failure != "" {
 			f.failed[o.Header.Model]++
-		} else {
-			results = append(results, o)
+		} else if f.err == nil {
+			f.verified[o.Header.Key.Tenant]++
 		}
-	}
-	if len(results) > 0 {
-		f.model = results[0].Header.Model
-		f.verified, f.err = r.verify(ctx, f.model, results, s.Payload)
-	}
-	if !inPeriod {
-		f.verified, f.failed = nil, nil
 	}
 	return f
 }
 
-// verify checks a batch's seal, and that each result is the row that it names.
-// That is all that verifying each one's receipt would do.
-func (r reader) verify(ctx context.Context, model receipt.Digest, results []store.Outcome, payload []byte) (map[string]int, error) {
-	if err := r.approve(model); err != nil {
-		return nil, err
-	}
-	card, err := r.card(ctx, model)
-	if err != nil {
-		return nil, fmt.Errorf("the card of %v: %w", model, err)
-	}
+// unseen reports whether a segment came after some head or checkpoint that was kept.
+func (l Log) unseen(number uint64) bool {
+	return slices.ContainsFunc(l.Heads, func(h Head) bool { return number > h.Number }) ||
+		slices.ContainsFunc(l.Checkpoints, func(c logproof.Checkpoint) bool { return number > uint64(c.Size) })
+}
+
+func (r reader) wasAccepted(o store.Outcome) bool { return r.accepted[o.Header.Key] }
+
+// batchOf returns a segment's batch, if each result is the row that it names. A checkpoint
+// covers only the rows, so this is what extends it to the results' headers.
+func batchOf(results []store.Outcome, payload []byte) (*receipt.Batch, error) {
 	b, err := receipt.ParseBatch(payload)
 	if err != nil {
 		return nil, err
 	}
-	tenants, taken, width := map[string]int{}, make([]bool, len(b.Entries)), receipt.Width(card.Outputs)
+	taken := make([]bool, len(b.Entries))
 	for _, o := range results {
 		h := o.Header
 		if o.Row < 0 || o.Row >= len(b.Entries) || taken[o.Row] {
 			return nil, fmt.Errorf("request %q of %q has no row of its own", h.Key.ID, h.Key.Tenant)
 		}
-		if e := b.Entries[o.Row]; h.Model != model || e.Tenant != h.Key.Tenant || e.ID != h.Key.ID ||
-			e.InputCommitment != h.InputCommitment || len(e.Output) != width {
+		e := b.Entries[o.Row]
+		if h.Model != results[0].Header.Model || e.Tenant != h.Key.Tenant || e.ID != h.Key.ID || e.InputCommitment != h.InputCommitment {
 			return nil, fmt.Errorf("row %d is not request %q of %q", o.Row, h.Key.ID, h.Key.Tenant)
 		}
+		if err := e.Check(); err != nil {
+			return nil, fmt.Errorf("request %q of %q: %w", h.Key.ID, h.Key.Tenant, err)
+		}
 		taken[o.Row] = true
-		tenants[h.Key.Tenant]++
 	}
-	if err := card.VerifySeal(b.Rows, b.Slices, b.Tree(card).Root(), b.Proof); err != nil {
-		return nil, err
+	return b, nil
+}
+
+// verify checks a batch's seal. With batchOf, that is all that verifying each result's receipt would do.
+func (r reader) verify(ctx context.Context, model receipt.Digest, b *receipt.Batch) error {
+	if err := r.approve(model); err != nil {
+		return err
 	}
-	return tenants, nil
+	card, err := r.card(ctx, model)
+	if err != nil {
+		return fmt.Errorf("the card of %v: %w", model, err)
+	}
+	width := receipt.Width(card.Outputs)
+	if slices.ContainsFunc(b.Entries, func(e receipt.Entry) bool { return len(e.Output) != width }) {
+		return errors.New("an output does not fit its model")
+	}
+	return card.VerifySeal(b.Rows, b.Slices, b.Tree(card).Root(), b.Proof)
 }
 
 func (r reader) card(ctx context.Context, model receipt.Digest) (*receipt.Card, error) {

@@ -79,8 +79,9 @@ func TestTheArchiveMustExtendAKeptCheckpoint(t *testing.T) {
 		}
 
 		// A result of a model that nobody approved is dated into the period that the checkpoint closed.
-		unapproved := store.Outcome{Header: store.Header{Key: store.Key{Tenant: "acme", ID: "d"}, Model: store.Digest{1}}}
-		expect(t, "not among those given", h.Fork(3).Add(march, nil, unapproved), kept)
+		unapproved, payload := result("d")
+		unapproved.Header.Model[0]++
+		expect(t, "not among those given", h.Fork(3).Add(march, payload, unapproved), kept)
 
 		restored := h.Fork(2)
 		restored.Era.Counter++
@@ -107,5 +108,70 @@ func TestEachAcceptanceMustHaveItsOutcome(t *testing.T) {
 	expect(t, "another input or model", h, accepted(store.Header{Key: a, InputCommitment: store.Digest{1}}))
 	if _, err := ReadAcceptances(logtest.Key, []byte(`{"id": "a", "status": "pending"}`)); err == nil {
 		t.Error("a 202 with no signature was believed")
+	}
+}
+
+// result returns an outcome, and the payload of a batch that has it in a row and has no true seal.
+func result(id string) (store.Outcome, []byte) {
+	b := receipt.Batch{Rows: 1, Slices: 1, Entries: []receipt.Entry{{Tenant: "acme", ID: id}}}
+	return store.Outcome{Header: store.Header{Key: store.Key{Tenant: "acme", ID: id}}}, b.Bytes()
+}
+
+func checkpointOf(t *testing.T, h *logtest.History) []logproof.Checkpoint {
+	return []logproof.Checkpoint{must(ReadCheckpoint(logtest.Key, must(h.Log().Checkpoint(t.Context(), h.Size()))))}
+}
+
+// A result that has no row has no leaf, so it can be slipped under a checkpoint.
+func TestADroppedRequestCannotBeExcusedInAnEarlierPeriod(t *testing.T) {
+	dropped, payload := result("dropped")
+	accepted := []logproof.Acceptance{{Tenant: "acme", ID: "dropped"}}
+
+	h := logtest.New().Fail(march, "acme", "a")
+	kept := checkpointOf(t, h)
+	h.Segments[0].Outcomes = append(h.Segments[0].Outcomes, dropped)
+	expect(t, "segment 1: not a well-formed batch", h, Log{From: april, Checkpoints: kept, Acceptances: accepted})
+
+	dropped.Header.InputCommitment[0]++ // which no leaf has, but for its row's
+	expect(t, `row 0 is not request "dropped"`, logtest.New().Add(march, payload, dropped), Log{From: april})
+
+	dropped.Header.InputCommitment[0]--
+	h = logtest.New().Add(march, payload, dropped)
+	expect(t, "", h, Log{From: april})
+	expect(t, "segment 1: the card", h, Log{From: april, Acceptances: accepted})
+}
+
+// An entry has its time modulo 2^64 nanoseconds, which is 584 years.
+func TestASegmentCannotLeaveItsPeriodUnderACheckpoint(t *testing.T) {
+	for _, quarter := range []time.Duration{1 << 62, -1 << 62} {
+		h := logtest.New().Fail(march, "acme", "a")
+		kept := checkpointOf(t, h)
+		for range 4 {
+			h.Segments[0].Time = h.Segments[0].Time.Add(quarter)
+		}
+		expect(t, "which its entry in the log can't hold", h, Log{From: march, Until: april, Checkpoints: kept})
+	}
+}
+
+func TestEverySegmentAfterAKeptHeadIsVerified(t *testing.T) {
+	h := logtest.New().Fail(march, "acme", "a")
+	kept := expect(t, "", h, Log{Until: april}).Head
+	if r := expect(t, "", h.Fail(march, "acme", "c", "d"), Log{From: april, Heads: []Head{*kept}}); r.Earlier != 2 {
+		t.Errorf("%d outcomes are said to be dated into the closed period", r.Earlier)
+	}
+	unapproved, payload := result("b")
+	unapproved.Header.Model[0]++
+	expect(t, "not among those given", h.Add(march, payload, unapproved), Log{From: april, Heads: []Head{*kept}})
+}
+
+// No circuit sees a name, and a seal holds for a digest with p added to a limb.
+func TestAResultMustBeOneWhoseReceiptCanVerify(t *testing.T) {
+	for want, e := range map[string]receipt.Entry{
+		"tenant: must be":      {Tenant: "acme\u200b", ID: "a"},
+		"id: must be":          {Tenant: "acme", ID: "a "},
+		"its input commitment": {Tenant: "acme", ID: "a", InputCommitment: receipt.Digest{3: 0x80}},
+	} {
+		b := receipt.Batch{Rows: 1, Entries: []receipt.Entry{e}}
+		h := store.Header{Key: store.Key{Tenant: e.Tenant, ID: e.ID}, InputCommitment: e.InputCommitment}
+		expect(t, want, logtest.New().Add(march, b.Bytes(), store.Outcome{Header: h}), Log{From: april})
 	}
 }
