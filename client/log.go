@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
@@ -66,27 +67,56 @@ func (c *Client) checkAcceptance(t Ticket, signed string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnverified, err)
 	}
-	if a.ID != t.ID || a.Model != t.Model || a.InputCommitment != t.InputCommitment || c.tenant != "" && a.Tenant != c.tenant {
+	if !c.isFor(t, a.Tenant, a.ID, a.Model, a.InputCommitment) {
 		return fmt.Errorf("%w: the acceptance is for another request", ErrUnverified)
 	}
 	return nil
 }
 
-// include fetches a result's inclusion file, and checks that the client's history holds its receipt.
-func (c *Client) include(ctx context.Context, t Ticket, r *Result) error {
+// include fetches a request's inclusion file, and returns it if verify takes it and the client's history holds it.
+func (c *Client) include(ctx context.Context, id string, verify func(inclusion []byte) (*logproof.Logged, error)) ([]byte, *logproof.Logged, error) {
 	c.log.fetching <- struct{}{} // those ahead end with their contexts, or the client's patience
-	a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + t.ID + "/inclusion"})
+	a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id + "/inclusion"})
 	<-c.log.fetching
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	c.withReceipt(r, func(file []byte) { r.Logged, err = c.log.key.VerifyReceipt(a.body, file, &t.Fingerprint) })
+	logged, err := verify(a.body)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnverified, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrUnverified, err)
 	}
 	in, _ := logproof.ParseInclusion(a.body) // it has just been verified
-	r.Inclusion = a.body
-	return c.accept(ctx, r.Logged.Checkpoint, in.Checkpoint)
+	return a.body, logged, c.accept(ctx, logged.Checkpoint, in.Checkpoint)
+}
+
+// includeResult checks that the log holds a result's receipt.
+func (c *Client) includeResult(ctx context.Context, t Ticket, r *Result) (err error) {
+	r.Inclusion, r.Logged, err = c.include(ctx, t.ID, func(inclusion []byte) (logged *logproof.Logged, err error) {
+		c.withReceipt(r, func(file []byte) { logged, err = c.log.key.VerifyReceipt(inclusion, file, &t.Fingerprint) })
+		return logged, err
+	})
+	return err
+}
+
+// includeFailure checks that the log holds a request's failure. Otherwise an operator could tell
+// a tenant that its request failed, and show a regulator a result.
+func (c *Client) includeFailure(ctx context.Context, t Ticket) error {
+	_, _, err := c.include(ctx, t.ID, func(inclusion []byte) (*logproof.Logged, error) {
+		f, logged, err := c.log.key.VerifyFailure(inclusion)
+		if err == nil && (!c.isFor(t, f.Tenant, f.ID, f.Model, f.InputCommitment) || f.Fingerprint != t.Fingerprint) {
+			err = errors.New("the failure in the log is another request's")
+		}
+		return logged, err
+	})
+	if errors.Is(err, ErrFailed) {
+		return fmt.Errorf("%w: the gateway has no inclusion file for a failure", ErrUnverified)
+	}
+	return err
+}
+
+// isFor reports whether something that the operator signed is about a ticket's request.
+func (c *Client) isFor(t Ticket, tenant, id string, model, input receipt.Digest) bool {
+	return id == t.ID && model == t.Model && input == t.InputCommitment && (c.tenant == "" || tenant == c.tenant)
 }
 
 // accept returns nil only once a checkpoint is shown to be of the client's own history. To wait for a

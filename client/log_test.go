@@ -118,3 +118,36 @@ func TestNoResultIsAcceptedFromAnotherHistory(t *testing.T) {
 		}
 	}
 }
+
+// An operator could otherwise keep a score from its tenant, or its failures from a regulator.
+func TestAFailureMustBeInTheLog(t *testing.T) {
+	h := decide(logtest.New(), 0, 1)
+	kept := must(h.Log().Checkpoint(t.Context(), 2))
+	fail := func(h *logtest.History, change func(*store.Header)) *logtest.History {
+		o := store.Outcome{Header: header(7), Failure: "too late"}
+		change(&o.Header)
+		return h.Add(time.Now(), nil, o)
+	}
+	truly := func(*store.Header) {}
+	gone := func(w http.ResponseWriter, r *http.Request) bool {
+		return strings.HasSuffix(r.URL.Path, "/receipt") && answering(http.StatusGone)(w, r)
+	}
+	for name, c := range map[string]struct {
+		*logtest.History
+		want error
+	}{
+		"a true failure":      {fail(h.Fork(2), truly), client.ErrFailed},
+		"no outcome":          {h, client.ErrUnverified},
+		"a result":            {decide(h.Fork(2), 7), client.ErrUnverified},
+		"in a fork":           {fail(h.Fork(1), truly), client.ErrFork},
+		"another tenant's":    {fail(h.Fork(2), func(h *store.Header) { h.Key.Tenant = "bob" }), client.ErrUnverified},
+		"another model's":     {fail(h.Fork(2), func(h *store.Header) { h.Model[0]++ }), client.ErrUnverified},
+		"another input's":     {fail(h.Fork(2), func(h *store.Header) { h.InputCommitment[0]++ }), client.ErrUnverified},
+		"another fingerprint": {fail(h.Fork(2), func(h *store.Header) { h.Fingerprint[0]++ }), client.ErrUnverified},
+	} {
+		_, err := watching(logging(t, c.History, gone), kept).Score(t.Context(), proved().requests[7])
+		if !errors.Is(err, c.want) || c.want != client.ErrFailed && errors.Is(err, client.ErrFailed) {
+			t.Errorf("%s: %v; want %v", name, err, c.want)
+		}
+	}
+}

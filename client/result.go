@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -31,7 +33,7 @@ type Result struct {
 func (r *Result) Receipt() []byte { return slices.Concat(r.head, r.proof) }
 
 // Wait returns an accepted request's verified result, or ErrFailed if the network
-// has given it up for good.
+// has given it up for good. With a LogKey, either is shown to be in the log.
 func (c *Client) Wait(ctx context.Context, t Ticket) (*Result, error) {
 	if err := c.checkPinned(t); err != nil {
 		return nil, err
@@ -39,6 +41,14 @@ func (c *Client) Wait(ctx context.Context, t Ticket) (*Result, error) {
 	if err := receipt.CheckID(t.ID); err != nil {
 		return nil, err
 	}
+	r, err := c.wait(ctx, t)
+	if c.log != nil && errors.Is(err, ErrFailed) {
+		return nil, cmp.Or(c.includeFailure(ctx, t), err)
+	}
+	return r, err
+}
+
+func (c *Client) wait(ctx context.Context, t Ticket) (*Result, error) {
 	defer c.parties.count(-1)
 	// The outcome of an older ticket may lie far back in the log.
 	if c.parties.count(1) > fewWaits && time.Since(t.said) < gatherTime {
@@ -103,7 +113,7 @@ func (c *Client) verify(ctx context.Context, t Ticket, head []byte, hash receipt
 	r.Result = *proved
 	r.Saturated = t.Saturated
 	if c.log != nil {
-		if err := c.include(ctx, t, r); err != nil {
+		if err := c.includeResult(ctx, t, r); err != nil {
 			return nil, err
 		}
 	}

@@ -202,7 +202,7 @@ func (r *run) fetch(ctx context.Context, ticket client.Ticket) (*receipt.Result,
 		if ticket.Accepted != nil {
 			r.acceptances[ticket.ID] = append(bytes.TrimSpace(ticket.Accepted), '\n')
 		}
-		return nil, err
+		return nil, cmp.Or(r.saveCheckpoint(), err) // a failure is under a checkpoint too
 	}
 	err = r.saveCheckpoint()
 	if err == nil && !r.NoReceipts {

@@ -152,3 +152,20 @@ func (k *Key) VerifyReceipt(inclusion, file []byte, fingerprint *receipt.Digest)
 	}
 	return &Logged{c, in.Index + 1, in.Entry.Time}, nil
 }
+
+// VerifyFailure returns the failure that an inclusion file proves. The caller must check whose it is.
+func (k *Key) VerifyFailure(inclusion []byte) (Failure, *Logged, error) {
+	in, err := ParseInclusion(inclusion)
+	if err != nil {
+		return Failure{}, nil, err
+	}
+	c, err := in.Verify(k)
+	if err != nil {
+		return Failure{}, nil, err
+	}
+	f, ok := parseFailure(in.Record)
+	if !ok {
+		return Failure{}, nil, fmt.Errorf("%w: the outcome in the inclusion file is no failure", ErrNotIncluded)
+	}
+	return f, &Logged{c, in.Index + 1, in.Entry.Time}, nil
+}

@@ -1,6 +1,7 @@
 package logproof
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -85,4 +86,22 @@ func (f Failure) Record(nonce Nonce) []byte {
 		record = append(binary.LittleEndian.AppendUint32(record, uint32(len(text))), text...)
 	}
 	return record
+}
+
+// parseFailure inverts Record.
+func parseFailure(record []byte) (f Failure, ok bool) {
+	fields, ok := bytes.CutPrefix(record, []byte(failurePrefix))
+	if !ok || len(fields) < 128 {
+		return Failure{}, false
+	}
+	f = Failure{Fingerprint: receipt.Digest(fields[32:]), Model: receipt.Digest(fields[64:]), InputCommitment: receipt.Digest(fields[96:])}
+	rest := fields[128:]
+	for _, text := range []*string{&f.Tenant, &f.ID, &f.Reason} {
+		if len(rest) < 4 || uint64(binary.LittleEndian.Uint32(rest)) > uint64(len(rest)-4) {
+			return Failure{}, false
+		}
+		end := 4 + int(binary.LittleEndian.Uint32(rest))
+		*text, rest = string(rest[4:end]), rest[end:]
+	}
+	return f, len(rest) == 0
 }
