@@ -14,7 +14,8 @@ The rest came to light when the author, having committed the verifier, read pack
 - An output of integers is not rounded, and a `BYTES` output of NaN is the empty string.
 - The datatypes were not listed, and a table's "channel" was not defined.
 
-**Two files.** The aim was 1,000 lines, and the whole came to 1,141. Rather than compress it, the part that is computed and not proved (the request, readings, stages and outputs) became `ports.py`.
+**Two files.** The aim was 1,000 lines, and the whole came to 1,141. At first the part that is computed and not proved went into a second file, which `verify.py` imported, so a reader
+still had to read both. Now `verify.py` stands alone, in 935 lines, and has all that it takes to go from a receipt to its outputs. `verify_claim.py` imports it, and adds the checks of a request file and an inclusion file.
 
 **Why the test counts reasons.** Nearly any change to a seal fails the next proof of work, so a verifier without WHIR's last check would still reject almost every changed receipt.
 The test therefore changes each of the seal's last words too, and fails unless each of the seal's checks is the one that rejects some receipt.

@@ -1,16 +1,15 @@
 #!/usr/bin/env python3
-"""A second verifier of sliceproof receipts, in plain Python with the standard library only.
+"""A second verifier of sliceproof receipts, in one file of plain Python 3.10, with the standard library only.
 
-    verify.py RECEIPT --model COMMITMENT [--tenant T] [--request R.json] [--inclusion FILE --log-key KEY]
+    verify.py RECEIPT --model COMMITMENT [--tenant T]
 
 It prints the result as JSON and exits with 0, or gives the reason for rejecting the receipt and exits with 1.
-Other programs can import it and call verify, which is at the end of the file.
+Other programs can import it and call verify, which is at the end of the file. verify_claim.py does that, and then
+also holds the receipt to a request file and to the network's log.
 
-It was written from docs/protocol.md and docs/log.md, without sight of the Go verifier, and is meant to be read beside
-them. It uses their names, and each check names its section. Its parts are theirs, in an order that puts each after
-what it needs: sections 1, 2, 4, 5, 6 and 7, which check the seal, then the log, and then section 3. ports.py, beside
-it, turns a request's values into the bytes that are proved, and proved bytes into a result's values. Both need
-Python 3.10 or later. test/reference holds them to the Go verifier.
+It was written from docs/protocol.md, without sight of the Go verifier, and is meant to be read beside that page. It
+uses its names, and each check names its section. Its parts are in an order that puts each after what it needs:
+sections 1, 2, 4, 5, 6 and 7, which check the seal, and then section 3. test/reference holds it to the Go verifier.
 
 It trusts the card once that has the expected commitment. So it leaves out the checks by which `sliceproof verify`
 guards against a careless or hostile publisher: that the card is well formed and within the limits on its size, and
@@ -18,7 +17,6 @@ that the levels which it claims for the proofs below the seal come to 100 bits.
 """
 
 import argparse
-import base64
 import hashlib
 import json
 import math
@@ -27,17 +25,25 @@ import struct
 import sys
 import unicodedata
 from collections import namedtuple
-
-import ports
+from contextlib import contextmanager
 
 
 class Rejected(Exception):
-    """The receipt, the request or the inclusion file is not acceptable."""
+    """A file is not acceptable."""
 
 
 def require(condition, section, reason):
     if not condition:
         raise Rejected(f"{reason} ({section})")
+
+
+@contextmanager
+def rejecting_malformed():
+    """These are how Python reports text that is not UTF-8, JSON, hex or base64, or JSON of the wrong structure."""
+    try:
+        yield
+    except (ValueError, LookupError, TypeError, AttributeError, OverflowError, RecursionError) as error:
+        raise Rejected(f"a file or an argument is malformed: {error!r}") from error
 
 
 def chunks(items, size):
@@ -689,89 +695,155 @@ def verify_seal(public_digest, proof):
     require(transcript.proof.left() == 0, "section 3, step 3", "the seal has words left over")
 
 
-# ---- The log (docs/log.md), with Ed25519 as in RFC 8032 and trees as in RFC 6962 ----
+# ---- Section 3. Stages and outputs ----
+# A seal proves bytes, called codes. The card says what values they stand for, and that is computed and not proved.
 
-ED_P = 2**255 - 19
-ED_ORDER = 2**252 + 27742317777372353535851937790883648493
-ED_D = -121665 * pow(121666, -1, ED_P)
-ED_BASE = b"\x58" + b"\x66" * 31
+FLOAT32_MAX = (2 - 2**-23) * 2.0**127
 
 
-def ed_decode(data):
-    sign, y = divmod(int.from_bytes(data, "little"), 2**255)
-    square = (y * y - 1) * pow(ED_D * y * y + 1, -1, ED_P) % ED_P
-    x = pow(square, (ED_P + 3) // 8, ED_P)
-    if x * x % ED_P != square:
-        x = x * pow(2, (ED_P - 1) // 4, ED_P) % ED_P
-    require(y < ED_P and x * x % ED_P == square and (x or not sign), "RFC 8032, 5.1.3", "a point is not on the curve")
-    return (x if x % 2 == sign else ED_P - x), y
+def fl(x):
+    """Rounds to float32."""
+    if abs(x) >= (2 - 2**-24) * 2.0**127:
+        return math.copysign(math.inf, x)
+    return struct.unpack("<f", struct.pack("<f", x))[0]
 
 
-def ed_add(a, b):
-    t = ED_D * a[0] * a[1] * b[0] * b[1]
-    return ((a[0] * b[1] + a[1] * b[0]) * pow(1 + t, -1, ED_P) % ED_P,
-            (a[1] * b[1] + a[0] * b[0]) * pow(1 - t, -1, ED_P) % ED_P)
+def clamp(x, low, high):
+    return low if x < low else high if x > high else x
 
 
-def ed_times(n, point):
-    result = (0, 1)
-    for bit in format(n, "b"):
-        result = ed_add(ed_add(result, result), point if bit == "1" else (0, 1))
+def to_whole(rounding):
+    """Makes one of Python's roundings behave as in IEEE 754, which keeps infinities, NaN and the sign of zero."""
+    return lambda x: math.copysign(rounding(x), x) if math.isfinite(x) else x
+
+
+def divide(x, y):
+    return x / y if y != 0 else x * math.copysign(math.inf, y)
+
+
+def maximum(x, y):
+    if math.isnan(x) or math.isnan(y):
+        return math.nan
+    return max(x, y, key=lambda v: (v, math.copysign(1, v)))
+
+
+def exp(d):
+    x, y = clamp(d, -200, 200) / 1024, 1.0
+    for n in range(12, 0, -1):
+        y = 1 + y * x / n
+    for _ in range(10):
+        y = y * y
+    return y
+
+
+def ln(x):
+    if not 0 < x < math.inf:
+        return -math.inf if x == 0 else x if x > 0 else math.nan
+    m, e = math.frexp(x)
+    if m < math.sqrt(2) / 2:
+        m, e = 2 * m, e - 1
+    t, s = (m - 1) / (m + 1), 0.0
+    for n in range(21, 0, -2):
+        s = 2 / n + s * t * t
+    return e * 0.6931471805599453 + s * t
+
+
+def entry(entries, position, otherwise):
+    return entries[math.floor(position)] if 0 <= position < len(entries) else otherwise
+
+
+def add_up(x, rounded=float):
+    """Adds from left to right, which Python's sum does not promise for floats."""
+    total = 0.0
+    for value in x:
+        total = rounded(total + value)
+    return total
+
+
+ELEMENTWISE = {
+    "Copy": float, "Abs": abs, "Round": to_whole(round), "Trunc": to_whole(math.trunc), "Floor": to_whole(math.floor),
+    "Sqrt": lambda x: math.sqrt(x) if x >= 0 else math.nan, "Exp": exp, "Log": ln,
+    "Add": lambda x, y: x + y, "Sub": lambda x, y: x - y, "Mul": lambda x, y: x * y, "Div": divide,
+    "Max": maximum, "Min": lambda x, y: -maximum(-x, -y),
+    "Less": lambda x, y: float(x < y), "Equal": lambda x, y: float(x == y),
+    "Where": lambda x, y, z: z if x == 0 else y,
+}
+
+
+def run_group(op, x, rounded):
+    """The last three rows of the table of stages, on one run of neighbours."""
+    if op == "Sum":
+        return [add_up(x, rounded)]
+    greatest = math.nan if any(map(math.isnan, x)) else max(x)
+    if op == "ArgMax":
+        return [-1 if math.isnan(greatest) else x.index(greatest)]
+    require(op in ("Softmax", "LogSoftmax"), "section 3", f"the card has the unknown stage {op}")
+    d = [value - greatest for value in x]
+    total = add_up(map(exp, d))
+    return [exp(each) / total if op == "Softmax" else each - ln(total) for each in d]
+
+
+def run_stage(stage, operands, rounded):
+    op, values, group, x = stage["op"], [float(v) for v in stage.get("values", [])], stage.get("group", 0), operands[0]
+    if op in ELEMENTWISE:
+        if values:
+            operands = operands + [[rounded(value) for value in values for _ in range(group or 1)]]
+        length = max(map(len, operands))
+        return [ELEMENTWISE[op](*each) for each in zip(*(v * (length // len(v)) for v in operands), strict=True)]
+    if op == "Constant":
+        return values
+    if op == "Concat":
+        return [value for operand in operands + [values] for value in operand]
+    if op == "Pick":
+        return [x[math.floor(j)] for j in values]
+    if op == "Label":
+        return [entry(values, position, 0) for position in x]
+    if op == "Find":
+        return [values.index(value) if value in values else len(values) for value in x]
+    size = group or len(x)
+    return [result for i in range(0, len(x), size) for result in run_group(op, x[i:i + size], rounded)]
+
+
+def run_stages(stages, given):
+    vectors = [[float(value) for value in given]]
+    for stage in stages:
+        rounded = float if stage.get("double") else fl
+        operands = [[rounded(value) for value in vectors[k]] for k in stage.get("in") or [-1]]
+        vectors.append([rounded(result) for result in run_stage(stage, operands, rounded)])
+    return vectors[-1]
+
+
+def code_count(port):
+    return 0 if port.get("joined") else port.get("codes") or math.prod(port["shape"])
+
+
+def output_values(port, codes):
+    datatype, tables = port["datatype"], port.get("tables")
+    if port.get("codes") or port.get("joined"):
+        values = run_stages(port.get("stages", []), codes)
+    elif datatype != "FP32":
+        values = [code - 128 if datatype == "INT8" else code for code in codes]
+    elif tables:
+        values = [tables[i % len(tables)][code] for i, code in enumerate(codes)]
+    else:
+        values = [(code - port.get("zero", 0)) * fl(port["scale"]) for code in codes]
+    values = [clamp(float(value), -FLOAT32_MAX, FLOAT32_MAX) for value in values]
+    if datatype == "BYTES":
+        return [entry(port.get("vocabulary", []), value, "") for value in values]
+    values = [0.0 if math.isnan(value) else (fl(value) if datatype == "FP32" else value) + 0.0 for value in values]
+    if datatype == "BOOL":
+        return [bool(value) if value in (0, 1) else value for value in values]
+    return [int(value) if datatype not in ("FP32", "FP64") and value.is_integer() else value for value in values]
+
+
+def outputs(ports, all_codes):
+    codes, result = b"", []
+    for port in ports:
+        if not port.get("joined"):
+            codes, all_codes = all_codes[:code_count(port)], all_codes[code_count(port):]
+        data = output_values(port, codes)
+        result.append({"name": port["name"], "shape": port["shape"], "datatype": port["datatype"], "data": data})
     return result
-
-
-def ed_verify(key, message, signature):
-    r, s = signature[:32], int.from_bytes(signature[32:], "little")
-    k = int.from_bytes(hashlib.sha512(r + key + message).digest(), "little") % ED_ORDER
-    return (len(signature) == 64 and s < ED_ORDER
-            and ed_times(s, ed_decode(ED_BASE)) == ed_add(ed_decode(r), ed_times(k, ed_decode(key))))
-
-
-def unbase64(string):
-    return base64.b64decode(string, validate=True)
-
-
-def tree_root(leaf, index, size, path):
-    """The root of a tree of size leaves, from the leaf at index and its path, lowest first."""
-    require(index < size and (size == 1) == (not path), "RFC 6962, 2.1.1", "a path does not fit its tree")
-    if size == 1:
-        return sha256(b"\0", leaf)
-    left = 2**(variables(size) - 1)
-    if index < left:
-        return sha256(b"\1", tree_root(leaf, index, left, path[:-1]), path[-1])
-    return sha256(b"\1", path[-1], tree_root(leaf, index - left, size - left, path[:-1]))
-
-
-def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
-    """Returns the checkpoint under which the log holds the receipt. The fingerprint may be None."""
-    name, key_id, key = log_key.strip().split("+", 2)
-    key_id, key = bytes.fromhex(key_id), unbase64(key)
-    require(len(key) == 33 and key[0] == 1 and key_id == sha256(name.encode(), b"\n", key)[:4],
-            "log.md", "the key is malformed")
-    parts = re.fullmatch(r"c2sp\.org/tlog-proof@v1\nextra (\S+)\nindex (0|[1-9][0-9]*)\n((?:\S{44}\n)*)\n"
-                         r"((\S+)\n([1-9][0-9]*)\n(\S{44})\n)\n((?:— \S+ \S+\n)+)", file.decode())
-    require(parts, "log.md", "the inclusion file is malformed")
-    extra, index, path, checkpoint, origin, size, root, signature_lines = parts.groups()
-    require(all(base64.b64encode(unbase64(each)).decode() == each for each in [extra] + path.split()),
-            "log.md", "the inclusion file's base64 is not canonical")
-    signatures = [unbase64(signature) for _, signer, signature in chunks(signature_lines.split(), 3) if signer == name]
-    require(any(each[:4] == key_id and ed_verify(key[1:], checkpoint.encode(), each[4:]) for each in signatures),
-            "log.md", "the log's key has not signed the checkpoint")
-    require(origin.startswith(name + "/"), "log.md", "the checkpoint is of another log")
-
-    extra = Reader(unbase64(extra), "log.md")
-    log_entry, place, leaf = extra.take(104), extra.integer(), extra.prefixed()
-    leaf_path = [extra.take(32) for _ in range(math.ceil(extra.left() / 32))]
-    tag, _, _, seal_hash, leaves, leaves_root = struct.unpack("<20sQQ32sI32s", log_entry)
-    require(tag == b"sliceproof entry v1\n", "log.md", "the extra data does not begin with an entry")
-    require(tree_root(log_entry, int(index), int(size), [unbase64(line) for line in path.split()]) == unbase64(root),
-            "log.md", "the entry is not under the checkpoint")
-    require(tree_root(leaf, place, leaves, leaf_path) == leaves_root, "log.md", "the leaf is not under the entry")
-    require(leaf[:-96] == b"sliceproof result v1\n" and leaf[-32:] == receipt_hash,
-            "log.md", "the leaf is not this receipt's")
-    require(seal_hash == sha256(seal), "log.md", "the entry has another seal")
-    require(fingerprint in (None, leaf[-64:-32]), "log.md", "the leaf is for another request")
-    return {"origin": origin, "size": int(size)}
 
 
 # ---- Section 3. The receipt ----
@@ -792,6 +864,11 @@ def parse_receipt(data):
                    body=data[start:reader.position], seal=data[reader.position:])
 
 
+def parse_card(data):
+    """A card spells negative zero -0, which Python would read as the integer 0."""
+    return json.loads(data, parse_int=lambda digits: -0.0 if digits == "-0" else int(digits))
+
+
 def is_tenant(name):
     characters = name.decode()
     return (1 <= len(name) <= 128 and characters.strip(" ") == characters
@@ -802,14 +879,14 @@ def verify_receipt(receipt, model):
     """Steps 1 to 3. Returns the card."""
     step = "section 3, step 1"
     require(sha256(receipt.card) == model, step, "the receipt is for another model")
-    card = ports.parse_card(receipt.card)
+    card = parse_card(receipt.card)
     require(card["format"] == 1 and card["hash"] == "poseidon2-koalabear-w16-f8-p20+w24-f8-p23",
             step, "the card's format is unknown")
     root_keys = {(each["slices"], each["rows"]): decode_digest(bytes.fromhex(each["root_key"]))
                  for each in card["classes"]}
     require((receipt.slices, receipt.rows) in root_keys, step, "the card has no such class")
     require(receipt.row < receipt.rows, step, "the row is outside the batch")
-    require(len(receipt.codes) == sum(map(ports.code_count, card["outputs"])), step, "the codes do not fit the outputs")
+    require(len(receipt.codes) == sum(map(code_count, card["outputs"])), step, "the codes do not fit the outputs")
     require(re.fullmatch(rb"[A-Za-z0-9][A-Za-z0-9._:-]{0,127}", receipt.id), step, "the ID is malformed")
     require(is_tenant(receipt.tenant), step, "the tenant is malformed")
 
@@ -823,61 +900,36 @@ def verify_receipt(receipt, model):
     return card
 
 
-def verify_request(receipt, card, request):
-    """Step 4. Returns the request's fingerprint, and the inputs that have saturated."""
-    request_id, salt, tensors = ports.parse_request(request)
-    require(request_id.encode() in (b"", receipt.id), "section 3, step 4", "the receipt is for another ID")
-    values = ports.input_values(card["inputs"], tensors)
-    raw = ports.raw_digest(card["inputs"], values, salt)
-    codes, saturated = ports.input_codes(card["inputs"], values)
-    require(hash_sum(iv(INPUT, len(codes)), reduce(raw) + pack(codes)) == decode_digest(receipt.input_commitment),
-            "section 3, step 4", "the receipt is for another input")
-    return sha256(b"sliceproof fingerprint", raw), saturated
+@rejecting_malformed()
+def verify(data, model, tenant=None):
+    """Returns what a receipt proves, or raises Rejected. data is the file's bytes, and model the commitment in hex."""
+    receipt, model = parse_receipt(data), bytes.fromhex(model)
+    card = verify_receipt(receipt, model)
+    require(tenant in (None, receipt.tenant.decode()), "section 3, step 4", "the receipt is for another tenant")
+    return {"model_commitment": model.hex(), "tenant": receipt.tenant.decode(), "id": receipt.id.decode(),
+            "input_commitment": receipt.input_commitment.hex(), "row": receipt.row, "rows": receipt.rows,
+            "outputs": outputs(card["outputs"], receipt.codes)}
 
 
-def verify(data, model, tenant=None, request=None, inclusion=None, log_key=None):
-    """Returns what a receipt proves, or raises Rejected.
-
-    data, request and inclusion are the bytes of files. model is the commitment in hex. tenant and log_key are strings.
-    """
-    try:
-        receipt, model, fingerprint = parse_receipt(data), bytes.fromhex(model), None
-        card = verify_receipt(receipt, model)
-        require(tenant in (None, receipt.tenant.decode()), "section 3, step 4", "the receipt is for another tenant")
-        result = {"model_commitment": model.hex(), "tenant": receipt.tenant.decode(), "id": receipt.id.decode(),
-                  "input_commitment": receipt.input_commitment.hex(), "row": receipt.row, "rows": receipt.rows,
-                  "outputs": ports.outputs(card["outputs"], receipt.codes)}
-        if request is not None:
-            fingerprint, result["saturated_inputs"] = verify_request(receipt, card, request)
-        require((inclusion is None) == (log_key is None), "log.md", "an inclusion file and the log's key go together")
-        if inclusion is not None:
-            receipt_hash = sha256(model, receipt.body)
-            result["checkpoint"] = verify_inclusion(inclusion, log_key, receipt_hash, receipt.seal, fingerprint)
-        return result
-    except ports.Refused as error:
-        raise Rejected(f"{error} (section 3)") from error
-    except (ValueError, LookupError, TypeError, AttributeError, OverflowError, RecursionError) as error:
-        # This is how Python reports text that is not UTF-8, JSON, hex or base64, or JSON of the wrong structure.
-        raise Rejected(f"a file or an argument is malformed: {error!r}") from error
+def read_file(path):
+    with open(path, "rb") as opened:
+        return opened.read()
 
 
-def main():
-    def file(path):
-        with open(path, "rb") as opened:
-            return opened.read()
-
+def argument_parser():
     parser = argparse.ArgumentParser(description="Check a sliceproof receipt, and print the result that it proves.")
-    parser.add_argument("data", metavar="RECEIPT", type=file)
+    parser.add_argument("data", metavar="RECEIPT", type=read_file)
     parser.add_argument("--model", required=True, help="the commitment of the model that it must be for")
     parser.add_argument("--tenant", help="the tenant that it must be for")
-    parser.add_argument("--request", type=file, help="the request that it must be for")
-    parser.add_argument("--inclusion", type=file, help="the proof that the network's log holds it")
-    parser.add_argument("--log-key", help="the log's key, from your own records")
+    return parser
+
+
+def run(parser, check):
     try:
-        print(json.dumps(verify(**vars(parser.parse_args()))))
+        print(json.dumps(check(**vars(parser.parse_args()))))
     except (Rejected, OSError) as error:
         sys.exit(f"rejected: {error}")
 
 
 if __name__ == "__main__":
-    main()
+    run(argument_parser(), verify)

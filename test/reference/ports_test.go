@@ -2,6 +2,7 @@ package reference
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -119,9 +121,54 @@ func TestPortsGiveTheSameCodesAndValues(t *testing.T) {
 		cards = append(cards, randomCard(r))
 	}
 
+	var requests [][]byte
+	for _, card := range cards {
+		requests = append(requests, must(json.Marshal(randomRequest(r, card.Inputs))))
+	}
+	if accepted := agreeOnPorts(t, r, cards, requests); accepted < len(cards)/4 {
+		t.Errorf("only %d of %d requests have codes", accepted, len(cards))
+	}
+}
+
+// oddities are pieces of JSON, and of what some parsers take for it.
+var oddities = strings.Fields(`null true false 0 -0 -0.0 1 1.0 1e0 1E+0 10e-1 01 +1 .5 1. 1e400 -1e-400 0x1 1_0 NaN Infinity ١
+	9007199254740991 9007199254740992 9007199254740991.4 16777217 1.00000005960464477539062500001 3.4028235677973366e38
+	"" "1" "é" "\u00e9" "e\u0301" "\ud83d\ude00" "\ud83d" "\ude00\ud83d" "\u0000" "\/0" ["\/0"] "AB" "claim" "FP64" "BYTES" "BOOL"
+	[] {} [1] [[1]] [null] , : [ ] { } \ " /**/ "salt" "ſalt" "s\u0061lt" "Data" "d\u0061ta" "İd" "inputs" "parameters" "parameters.salt"
+	"id":null, "id":"claim", "model":null, "data":[1], "x":{"data":[1]}, "x":[{"salt":1}], "parameters":null, "parameters":{},
+	"inputs.data":[1], "commitments":[], "shape":null, "name":null, "":0, ` + "\ufeff \x00 \xff \xed\xa0\x80 \xc0\xa2")
+
+func TestOddRequestsHaveOneReading(t *testing.T) {
+	t.Parallel()
+	r := rand.New(rand.NewPCG(3, 4))
+	token := regexp.MustCompile(`"(\\.|[^"])*"|[-+.\w]+|.`)
+	cards, requests := make([]*receipt.Card, 20000), [][]byte(nil)
+	for i := range cards {
+		port := receipt.Port{Name: "é", Shape: []int{2}, Readings: []receipt.Reading{{Key: 8}}}
+		port.Datatype = oneOf(r, "FP32", "FP64", "INT64", "INT32", "UINT8", "BOOL", "BYTES")
+		data := "0,1"
+		if port.Datatype == "BYTES" {
+			port.Vocabulary, data = []string{"", "é"}, `"1","é"`
+		}
+		cards[i] = &receipt.Card{Inputs: []receipt.Port{port}, Outputs: []receipt.Port{{Datatype: "UINT8", Shape: []int{1}}}}
+		tokens := token.FindAllString(`{"inputs":[{"name":"é","shape":[2],"datatype":"`+port.Datatype+`","data":[`+data+
+			`]}],"x":0,"parameters":{"salt":"ab"}}`, -1)
+		for range oneOf(r, 1, 1, 1, 2) {
+			at, odd := r.IntN(len(tokens)), oneOf(r, oddities...)
+			tokens[at] = oneOf(r, odd, odd, tokens[at]+odd, tokens[at]+oneOf(r, " ", "\t\r\n", "\f", "\u00a0"))
+		}
+		requests = append(requests, []byte(strings.Join(tokens, "")))
+	}
+	if accepted := agreeOnPorts(t, r, cards, requests); accepted < len(cards)/20 {
+		t.Errorf("only %d of %d requests have codes", accepted, len(cards))
+	}
+}
+
+// agreeOnPorts gives both verifiers each card, with its request and some output's codes. It returns how many requests they take.
+func agreeOnPorts(t *testing.T, r *rand.Rand, cards []*receipt.Card, requests [][]byte) (accepted int) {
 	type question struct {
-		Card, Request string
-		Output        []byte
+		Card            string
+		Request, Output []byte
 	}
 	type answer struct {
 		Codes, Raw string // empty if the request is refused
@@ -130,25 +177,23 @@ func TestPortsGiveTheSameCodesAndValues(t *testing.T) {
 	}
 	var questions []question
 	var want, got []answer
-	accepted := 0
-	for _, card := range cards {
+	for n, card := range cards {
 		if err := receipt.CheckPorts(card.Inputs, card.Outputs); err != nil {
 			t.Fatal(err)
 		}
-		request, output := randomRequest(r, card.Inputs), make([]byte, receipt.Width(card.Outputs))
+		output := make([]byte, receipt.Width(card.Outputs))
 		for i := range output {
 			output[i] = byte(r.IntN(oneOf(r, 3, 256)))
 		}
 		a := answer{Outputs: card.Dequantize(output)}
-		if claim, err := card.Quantize(request); err == nil {
-			a.Codes, a.Raw, a.Saturated = hex.EncodeToString(claim.Codes), claim.Raw.String(), len(claim.Saturated) > 0
-			accepted++
+		if request, err := receipt.ParseRequest(requests[n]); err == nil && cmp.Or(request.ID, "claim") == "claim" {
+			if claim, err := card.Quantize(request); err == nil {
+				a.Codes, a.Raw, a.Saturated = hex.EncodeToString(claim.Codes), claim.Raw.String(), len(claim.Saturated) > 0
+				accepted++
+			}
 		}
-		questions = append(questions, question{string(must(json.Marshal(card))), string(must(json.Marshal(request))), output})
+		questions = append(questions, question{string(must(json.Marshal(card))), requests[n], output})
 		want = append(want, a)
-	}
-	if accepted < len(cards)/4 {
-		t.Errorf("only %d of %d requests have codes", accepted, len(cards))
 	}
 
 	cmd := python(t, "testdata/ports_driver.py")
@@ -159,7 +204,8 @@ func TestPortsGiveTheSameCodesAndValues(t *testing.T) {
 	}
 	for i, q := range questions {
 		if !reflect.DeepEqual(got[i], want[i]) {
-			t.Fatalf("for %+v\nGo gives     %+v\nPython gives %+v", q, want[i], got[i])
+			t.Fatalf("for %s\nGo gives     %+v\nPython gives %+v", q, want[i], got[i])
 		}
 	}
+	return accepted
 }

@@ -38,7 +38,7 @@ func must[T any](v T, err error) T {
 // python runs a script with the standard library alone.
 func python(t *testing.T, args ...string) *exec.Cmd {
 	// go test runs a test again only if something that it looked at has changed.
-	for _, source := range []string{folder + "/verify.py", folder + "/ports.py", args[0]} {
+	for _, source := range []string{folder + "/verify.py", folder + "/verify_claim.py", args[0]} {
 		must(os.Stat(source))
 	}
 	cmd := exec.CommandContext(t.Context(), "python3", append([]string{"-B", "-S"}, args...)...)
@@ -81,7 +81,12 @@ func (c trial) inPython(t *testing.T) (result []byte, reason string) {
 		}
 		return filepath.Join(dir, name)
 	}
-	args := []string{folder + "/verify.py", write("receipt", c.receipt), "--model", c.model.String()}
+	// In a folder of its own, verify.py shows that it needs no other file.
+	script := write("verify.py", must(os.ReadFile(folder+"/verify.py")))
+	if c.request != nil || c.inclusion != nil {
+		script = folder + "/verify_claim.py"
+	}
+	args := []string{script, write("receipt", c.receipt), "--model", c.model.String()}
 	if c.tenant != "" {
 		args = append(args, "--tenant", c.tenant)
 	}
@@ -93,7 +98,7 @@ func (c trial) inPython(t *testing.T) (result []byte, reason string) {
 	}
 	var stderr bytes.Buffer
 	cmd := python(t, args...)
-	cmd.Stderr = &stderr
+	cmd.Env, cmd.Stderr = append(cmd.Env, "PYTHONPATH="), &stderr
 	result, err := cmd.Output()
 	reason, rejected := strings.CutPrefix(stderr.String(), "rejected: ")
 	if err != nil && (!rejected || cmd.ProcessState.ExitCode() != 1 || len(result) > 0) || err == nil && reason != "" {
@@ -155,6 +160,12 @@ func checkClass(t *testing.T, p *proof.Prover, card *receipt.Card, class receipt
 	c := trial{receipt: file, request: must(json.Marshal(last)), model: card.Commitment(), tenant: tenant}
 	if reason := c.agree(t); reason != "" {
 		t.Error("both reject it:", reason)
+	}
+}
+
+func TestAnExpertCanReadItInAnAfternoon(t *testing.T) {
+	if lines := bytes.Count(must(os.ReadFile(folder+"/verify.py")), []byte("\n")); lines > 1000 {
+		t.Errorf("verify.py has %d lines", lines)
 	}
 }
 

@@ -1,22 +1,29 @@
-"""Runs reference/ports.py on a JSON list of cases, and prints what it makes of each."""
+"""Runs the Python verifier's ports on a JSON list of cases, and prints what they make of each."""
 
 import base64
 import json
 import sys
 
-import ports
+import verify
+import verify_claim
 
 
 def answer(case):
-    card = ports.parse_card(case["Card"])
-    result = {"Outputs": ports.outputs(card["outputs"], base64.b64decode(case["Output"]))}
+    card = verify.parse_card(case["Card"])
+    result = {"Outputs": verify.outputs(card["outputs"], base64.b64decode(case["Output"]))}
     try:
-        _, salt, tensors = ports.parse_request(case["Request"].encode())
-        values = ports.input_values(card["inputs"], tensors)
-        codes, saturated = ports.input_codes(card["inputs"], values)
-    except ports.Refused:
+        with verify.rejecting_malformed():
+            request_id, salt, tensors = verify_claim.parse_request(base64.b64decode(case["Request"]))
+            values = verify_claim.input_values(card["inputs"], tensors)
+    except verify.Rejected:
         return result
-    raw = ports.raw_digest(card["inputs"], values, salt)
+    try:
+        codes, saturated = verify_claim.input_codes(card["inputs"], values)
+    except verify.Rejected:
+        return result
+    if request_id not in ("", "claim"):
+        return result
+    raw = verify_claim.raw_digest(card["inputs"], values, salt)
     return result | {"Codes": codes.hex(), "Raw": raw.hex(), "Saturated": bool(saturated)}
 
 

@@ -1,0 +1,285 @@
+#!/usr/bin/env python3
+"""verify.py, and two more checks for whoever has the files: that a receipt is for this request, and is in the log.
+
+    verify_claim.py RECEIPT --model COMMITMENT [--tenant T] [--request R.json] [--inclusion FILE --log-key KEY]
+
+They are step 4 of docs/protocol.md, section 3, and the inclusion file of docs/log.md. Neither is needed to check a
+receipt's proof, and verify.py uses nothing of this file.
+"""
+
+import base64
+import hashlib
+import json
+import math
+import re
+import struct
+
+import verify
+from verify import (INPUT, Reader, chunks, clamp, decode_digest, fl, hash_sum, iv, pack, reduce, require, run_stages,
+                    sha256, to_whole, variables)
+
+# ---- The request and its codes (protocol.md, section 3) ----
+
+FLOATS = ("FP32", "FP64")
+INTEGERS = {"BOOL": (0, 1), "UINT8": (0, 255), "INT8": (-128, 127), "INT32": (-2**31, 2**31 - 1),
+            "INT64": (1 - 2**53, 2**53 - 1)}
+
+
+def refuse_unless(condition, reason):
+    require(condition, "section 3", reason)
+
+
+class Members(tuple):
+    """A JSON object as its (name, value) pairs, in which a name that is given twice still shows."""
+
+
+def has_salt(value):
+    if isinstance(value, Members):
+        return any(name.casefold() in ("salt", "parameters.salt") or has_salt(each) for name, each in value)
+    return isinstance(value, list) and any(map(has_salt, value))
+
+
+def fields(members, **types):
+    """The named fields of an object, less those that are null. Step 4 refuses what others might read differently."""
+    refuse_unless(isinstance(members, Members), "the request lacks an object where it needs one")
+    found = {}
+    for name, value in members:
+        if name.casefold() not in types:
+            refuse_unless(not has_salt(Members([(name, value)])), "a salt is misplaced")
+            continue
+        refuse_unless(name in types and name not in found, f"{name!a} is given twice, or in another case")
+        refuse_unless(value is None or type(value) is types[name], f"{name} has the wrong type")
+        found[name] = value
+    return {name: value for name, value in found.items() if value is not None}
+
+
+def parse_request(data):
+    """Returns a request file's ID, salt and tensors."""
+    members = json.loads(data.decode(), object_pairs_hook=Members,
+                         parse_constant=lambda name: refuse_unless(False, f"{name} is not JSON"))
+    json.dumps(members, ensure_ascii=False).encode()  # This fails on a lone surrogate.
+    request = fields(members, id=str, model=str, commitments=list, inputs=list, parameters=Members)
+    if "commitments" in dict(members):
+        commitments = request.get("commitments", [])
+        refuse_unless(1 <= len(commitments) <= 256, "the request lists no commitments, or too many")
+        refuse_unless(all(re.fullmatch("[0-9a-fA-F]{64}", each) for each in commitments), "a commitment is malformed")
+    salt = fields(request.get("parameters", Members()), salt=str).get("salt", "")
+    refuse_unless(re.fullmatch("([0-9a-fA-F]{2}){0,1024}", salt), "the salt is not at most 1,024 bytes in hex")
+    tensors = [fields(each, name=str, shape=list, datatype=str, data=list) for each in request["inputs"]]
+    return request.get("id", ""), bytes.fromhex(salt), tensors
+
+
+def input_value(datatype, value):
+    """A value of a request's data, as a string or a float64."""
+    if datatype == "BYTES":
+        refuse_unless(type(value) is str, "a value is not a string")
+        return value
+    if value is None and datatype in FLOATS:
+        return math.nan
+    refuse_unless(type(value) in (int, float) or type(value) is bool and datatype == "BOOL", "a value is not a number")
+    value = fl(float(value)) if datatype == "FP32" else float(value)
+    refuse_unless(math.isfinite(value), "a value is not finite")
+    if datatype not in FLOATS:
+        least, greatest = INTEGERS[datatype]
+        refuse_unless(value.is_integer() and least <= value <= greatest, f"a value does not fit {datatype}")
+    return value + 0.0  # This turns -0 into 0.
+
+
+def input_values(ports, tensors):
+    """The values of each input, by its name."""
+    refuse_unless(sorted(tensor.get("name", "") for tensor in tensors) == sorted(port["name"] for port in ports),
+                  "the request does not have the card's inputs")
+    tensors, values = {tensor.get("name", ""): tensor for tensor in tensors}, {}
+    for port in ports:
+        name, tensor = port["name"], tensors[port["name"]]
+        shape, data = tensor.get("shape", []), tensor["data"]
+        refuse_unless(tensor["datatype"] == port["datatype"], f"{name!a} has another datatype")
+        refuse_unless(shape == port["shape"] and all(type(size) is int for size in shape),
+                      f"{name!a} has another shape")
+        refuse_unless(len(data) == math.prod(shape), f"{name!a} has too many values, or too few")
+        values[name] = [input_value(port["datatype"], value) for value in data]
+    return values
+
+
+def prefixed(data):
+    return struct.pack("<I", len(data)) + data
+
+
+def raw_digest(ports, values, salt):
+    parts = [b"sliceproof raw digest", prefixed(salt)]
+    for port in sorted(ports, key=lambda port: port["name"].encode()):
+        shape, data = port["shape"], values[port["name"]]
+        parts += [prefixed(port["name"].encode()), prefixed(port["datatype"].encode()),
+                  struct.pack(f"<I{len(shape)}qI", len(shape), *shape, len(data))]
+        for value in data:
+            if isinstance(value, str):
+                parts.append(prefixed(value.encode()))
+            else:
+                parts.append(struct.pack("<Q", 0x7ff8000000000000) if math.isnan(value) else struct.pack("<d", value))
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+def digits(number, greatest, base):
+    return [number % base] + (digits(number // base, greatest // base, base) if greatest >= base else [])
+
+
+def read_value(reading, v):
+    """The table of readings. Returns v's codes, and whether it has saturated."""
+    zero, greatest = reading.get("zero", 0), reading.get("max") or 255
+    if reading.get("key"):
+        encoded = struct.pack("<f", fl(v) + 0.0) if reading["key"] == 4 else struct.pack("<d", v + 0.0)
+        bits, top = int.from_bytes(encoded, "little"), 256**len(encoded) // 2
+        ones = 2 * top - 1
+        return digits(0 if math.isnan(v) else bits ^ ones if bits & top else bits | top, ones, 256), False
+    if reading.get("rows"):
+        refuse_unless(-reading["rows"] <= v < reading["rows"], "an index is outside its table")
+        return digits(int(v) % reading["rows"], reading["rows"] - 1, 128), False
+    if reading.get("scale"):
+        refuse_unless(not math.isnan(v), "a value is missing")
+        number = to_whole(round)(fl(fl(v) / fl(reading["scale"]))) + zero
+        return digits(int(clamp(number, 0, greatest)), greatest, 256), not 0 <= number <= greatest
+    refuse_unless(v.is_integer() and 0 <= v + zero <= greatest, "a value is outside its range")
+    return digits(int(v) + zero, greatest, 256), False
+
+
+def input_codes(ports, values):
+    """Returns the request's codes, and the names of the inputs in whose readings a value has saturated."""
+    codes, saturated, given = [], [], []
+    for port in ports:
+        vocabulary = port.get("vocabulary", [])
+        for value in values[port["name"]]:
+            if isinstance(value, str):
+                value = vocabulary.index(value) if value in vocabulary else len(vocabulary)
+            given.append(value)
+        if port.get("joined"):
+            continue
+        implied = {"FP32": {"scale": port.get("scale"), "zero": port.get("zero", 0)}, "INT8": {"zero": 128}}
+        for reading in port.get("readings") or [implied.get(port["datatype"], {})]:
+            taken = [given[column] for column in reading.get("columns") or range(len(given))]
+            for v in run_stages(reading.get("stages", []), taken):
+                its_codes, has_saturated = read_value(reading, v)
+                codes += its_codes
+                if has_saturated and port["name"] not in saturated:
+                    saturated.append(port["name"])
+        given = []
+    return bytes(codes), saturated
+
+
+def verify_request(receipt, card, request):
+    """Step 4. Returns the request's fingerprint, and the inputs that have saturated."""
+    request_id, salt, tensors = parse_request(request)
+    require(request_id.encode() in (b"", receipt.id), "section 3, step 4", "the receipt is for another ID")
+    values = input_values(card["inputs"], tensors)
+    raw = raw_digest(card["inputs"], values, salt)
+    codes, saturated = input_codes(card["inputs"], values)
+    require(hash_sum(iv(INPUT, len(codes)), reduce(raw) + pack(codes)) == decode_digest(receipt.input_commitment),
+            "section 3, step 4", "the receipt is for another input")
+    return sha256(b"sliceproof fingerprint", raw), saturated
+
+
+# ---- The log (docs/log.md), with Ed25519 as in RFC 8032 and trees as in RFC 6962 ----
+
+ED_P = 2**255 - 19
+ED_ORDER = 2**252 + 27742317777372353535851937790883648493
+ED_D = -121665 * pow(121666, -1, ED_P)
+ED_BASE = b"\x58" + b"\x66" * 31
+
+
+def ed_decode(data):
+    sign, y = divmod(int.from_bytes(data, "little"), 2**255)
+    square = (y * y - 1) * pow(ED_D * y * y + 1, -1, ED_P) % ED_P
+    x = pow(square, (ED_P + 3) // 8, ED_P)
+    if x * x % ED_P != square:
+        x = x * pow(2, (ED_P - 1) // 4, ED_P) % ED_P
+    require(y < ED_P and x * x % ED_P == square and (x or not sign), "RFC 8032, 5.1.3", "a point is not on the curve")
+    return (x if x % 2 == sign else ED_P - x), y
+
+
+def ed_add(a, b):
+    t = ED_D * a[0] * a[1] * b[0] * b[1]
+    return ((a[0] * b[1] + a[1] * b[0]) * pow(1 + t, -1, ED_P) % ED_P,
+            (a[1] * b[1] + a[0] * b[0]) * pow(1 - t, -1, ED_P) % ED_P)
+
+
+def ed_times(n, point):
+    result = (0, 1)
+    for bit in format(n, "b"):
+        result = ed_add(ed_add(result, result), point if bit == "1" else (0, 1))
+    return result
+
+
+def ed_verify(key, message, signature):
+    r, s = signature[:32], int.from_bytes(signature[32:], "little")
+    k = int.from_bytes(hashlib.sha512(r + key + message).digest(), "little") % ED_ORDER
+    return (len(signature) == 64 and s < ED_ORDER
+            and ed_times(s, ed_decode(ED_BASE)) == ed_add(ed_decode(r), ed_times(k, ed_decode(key))))
+
+
+def unbase64(string):
+    return base64.b64decode(string, validate=True)
+
+
+def tree_root(leaf, index, size, path):
+    """The root of a tree of size leaves, from the leaf at index and its path, lowest first."""
+    require(index < size and (size == 1) == (not path), "RFC 6962, 2.1.1", "a path does not fit its tree")
+    if size == 1:
+        return sha256(b"\0", leaf)
+    left = 2**(variables(size) - 1)
+    if index < left:
+        return sha256(b"\1", tree_root(leaf, index, left, path[:-1]), path[-1])
+    return sha256(b"\1", path[-1], tree_root(leaf, index - left, size - left, path[:-1]))
+
+
+def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
+    """Returns the checkpoint under which the log holds the receipt. The fingerprint may be None."""
+    name, key_id, key = log_key.strip().split("+", 2)
+    key_id, key = bytes.fromhex(key_id), unbase64(key)
+    require(len(key) == 33 and key[0] == 1 and key_id == sha256(name.encode(), b"\n", key)[:4],
+            "log.md", "the key is malformed")
+    parts = re.fullmatch(r"c2sp\.org/tlog-proof@v1\nextra (\S+)\nindex (0|[1-9][0-9]*)\n((?:\S{44}\n)*)\n"
+                         r"((\S+)\n([1-9][0-9]*)\n(\S{44})\n)\n((?:— \S+ \S+\n)+)", file.decode())
+    require(parts, "log.md", "the inclusion file is malformed")
+    extra, index, path, checkpoint, origin, size, root, signature_lines = parts.groups()
+    require(all(base64.b64encode(unbase64(each)).decode() == each for each in [extra] + path.split()),
+            "log.md", "the inclusion file's base64 is not canonical")
+    signatures = [unbase64(signature) for _, signer, signature in chunks(signature_lines.split(), 3) if signer == name]
+    require(any(each[:4] == key_id and ed_verify(key[1:], checkpoint.encode(), each[4:]) for each in signatures),
+            "log.md", "the log's key has not signed the checkpoint")
+    require(origin.startswith(name + "/"), "log.md", "the checkpoint is of another log")
+
+    extra = Reader(unbase64(extra), "log.md")
+    log_entry, place, leaf = extra.take(104), extra.integer(), extra.prefixed()
+    leaf_path = [extra.take(32) for _ in range(math.ceil(extra.left() / 32))]
+    tag, _, _, seal_hash, leaves, leaves_root = struct.unpack("<20sQQ32sI32s", log_entry)
+    require(tag == b"sliceproof entry v1\n", "log.md", "the extra data does not begin with an entry")
+    require(tree_root(log_entry, int(index), int(size), [unbase64(line) for line in path.split()]) == unbase64(root),
+            "log.md", "the entry is not under the checkpoint")
+    require(tree_root(leaf, place, leaves, leaf_path) == leaves_root, "log.md", "the leaf is not under the entry")
+    require(leaf[:-96] == b"sliceproof result v1\n" and leaf[-32:] == receipt_hash,
+            "log.md", "the leaf is not this receipt's")
+    require(seal_hash == sha256(seal), "log.md", "the entry has another seal")
+    require(fingerprint in (None, leaf[-64:-32]), "log.md", "the leaf is for another request")
+    return {"origin": origin, "size": int(size)}
+
+
+# ---- The whole check ----
+
+@verify.rejecting_malformed()
+def verify_claim(data, model, tenant=None, request=None, inclusion=None, log_key=None):
+    """Returns what verify.verify does, and more. request and inclusion are the bytes of files."""
+    result, receipt, fingerprint = verify.verify(data, model, tenant), verify.parse_receipt(data), None
+    if request is not None:
+        fingerprint, result["saturated_inputs"] = verify_request(receipt, verify.parse_card(receipt.card), request)
+    require((inclusion is None) == (log_key is None), "log.md", "an inclusion file and the log's key go together")
+    if inclusion is not None:
+        receipt_hash = sha256(sha256(receipt.card), receipt.body)
+        result["checkpoint"] = verify_inclusion(inclusion, log_key, receipt_hash, receipt.seal, fingerprint)
+    return result
+
+
+if __name__ == "__main__":
+    parser = verify.argument_parser()
+    parser.add_argument("--request", type=verify.read_file, help="the request that it must be for")
+    parser.add_argument("--inclusion", type=verify.read_file, help="the proof that the network's log holds it")
+    parser.add_argument("--log-key", help="the log's key, from your own records")
+    verify.run(parser, verify_claim)
