@@ -24,9 +24,11 @@ import (
 
 var errUnsafe = errors.New("the database could lose a commit")
 
-// begin overrides the settings that a role or a URL could have changed to the same ill effect.
+// begin overrides the settings that a role or a URL could have changed to the same ill effect. It also
+// forbids plans that read a whole table, which the planner would choose while it is small, and then keep.
 const begin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = on;
-	SET LOCAL client_min_messages = warning; SET LOCAL lock_timeout = '2s'; SET LOCAL search_path = sliceproof`
+	SET LOCAL client_min_messages = warning; SET LOCAL lock_timeout = '2s'; SET LOCAL search_path = sliceproof;
+	SET LOCAL enable_seqscan = off; SET LOCAL jit = off`
 
 // evictIdle ends the sessions of gateways that were paused or cut off in the midst of a transaction, and so
 // hold the state's row. PostgreSQL's own timeouts miss one that stopped halfway through a message.
@@ -96,7 +98,7 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error) error {
 
 	t := &txn{tx: tx, ctx: ctx}
 	err = tx.QueryRow(ctx,
-		`UPDATE state SET counter = counter + 1 RETURNING counter, record, pg_postmaster_start_time(), `+settingsColumns,
+		`UPDATE state SET counter = counter + 1 WHERE one RETURNING counter, record, pg_postmaster_start_time(), `+settingsColumns,
 	).Scan(append([]any{&t.counter, &t.state, &t.started}, t.settings.fields()...)...)
 	refusal, _ := errors.AsType[*pgconn.PgError](err)
 	switch {
@@ -119,7 +121,7 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error) error {
 		return err
 	}
 	if t.state != before {
-		t.queue(`UPDATE state SET record = $1`, t.state)
+		t.queue(`UPDATE state SET record = $1 WHERE one`, t.state)
 	}
 	if t.writes.Len() > 0 {
 		if err := tx.SendBatch(ctx, &t.writes).Close(); err != nil {

@@ -81,19 +81,17 @@ func (t *txn) append(segment *store.Segment, head store.Head) {
 	var headers, failures [][]byte
 	var places []int
 	for _, o := range segment.Outcomes {
-		headers, failures = append(headers, codec.Marshal(o.Header)), append(failures, []byte(o.Failure))
+		headers, failures = append(headers, withoutKey(o.Header)), append(failures, []byte(o.Failure))
 		places = append(places, o.Row)
 	}
 	keys := store.Keys(segment.Outcomes)
 	tenants, ids := columns(keys)
-	t.queue(`WITH decided AS (
-			INSERT INTO requests (tenant, id, header, place, failure, segment, sequence, accepted)
-			SELECT *, $6::bigint, 0, 0 FROM unnest($1::bytea[], $2::bytea[], $3::bytea[], $4::bigint[], $5::bytea[])
-			ON CONFLICT (tenant, id) DO UPDATE
-			SET header = excluded.header, place = excluded.place, failure = excluded.failure, segment = excluded.segment
-			RETURNING sequence)
-		DELETE FROM open_requests WHERE sequence = ANY (ARRAY(SELECT sequence FROM decided))`,
-		tenants, ids, headers, places, failures, head.Number)
+	t.queue(`INSERT INTO outcomes
+		SELECT $1::bigint, * FROM unnest($2::integer[], $3::bytea[], $4::bytea[], $5::bytea[], $6::bytea[])`,
+		head.Number, places, tenants, ids, headers, failures)
+	t.queue(`DELETE FROM open_requests WHERE sequence = ANY (ARRAY(
+		SELECT (SELECT sequence FROM open_requests WHERE tenant = k.tenant AND id = k.id)
+		FROM unnest($1::bytea[], $2::bytea[]) AS k(tenant, id)))`, tenants, ids)
 	t.queue(`INSERT INTO recent_segments VALUES ($1, $2)`, head.Number, codec.Marshal(keys))
 	t.queue(`DELETE FROM recent_segments WHERE segment <= $1`, int64(head.Number)-recentSegments)
 	t.Head, t.Time, t.Open = head, segment.Time, t.Open-len(keys)

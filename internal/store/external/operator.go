@@ -172,7 +172,7 @@ func (s *Store) childOf(ctx context.Context, parent, head store.Head) (*store.Se
 // rewind undoes the last segment, which lost the race for its mark, and so was never shown. Its requests'
 // inputs are gone, so they are forgotten.
 func (t *txn) rewind(parent store.Head) {
-	t.queue(`DELETE FROM requests WHERE segment > $1`, parent.Number)
+	t.queue(`DELETE FROM outcomes WHERE segment > $1`, parent.Number)
 	t.queue(`DELETE FROM recent_segments WHERE segment > $1`, parent.Number)
 	t.Head = parent
 }

@@ -69,9 +69,7 @@ func (t *txn) accept(group []submission, tried []bool) ([]store.Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	var fresh []store.Key
-	var sequences, times []int64
-	var headers, records [][]byte
+	var fresh []submission
 	added := map[store.Key]store.Status{}
 	for i, in := range group {
 		r, known := in.request, statuses[i]
@@ -86,21 +84,38 @@ func (t *txn) accept(group []submission, tried []bool) ([]store.Status, error) {
 			statuses[i] = store.Status{State: store.Open, Header: r.Header, Accepted: r.Accepted}
 			added[keys[i]] = statuses[i]
 			statuses[i].Fresh, tried[i] = true, true
-			t.Sequence++
-			t.Open++
-			fresh, sequences = append(fresh, keys[i]), append(sequences, t.Sequence)
-			times, headers = append(times, r.Accepted.UnixNano()), append(headers, codec.Marshal(r.Header))
-			records = append(records, in.record)
+			fresh = append(fresh, in)
 		}
 	}
-	if len(fresh) > 0 {
-		tenants, ids := columns(fresh)
-		t.queue(`INSERT INTO requests (tenant, id, header, sequence, accepted)
-			SELECT * FROM unnest($1::bytea[], $2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[])`,
-			tenants, ids, headers, sequences, times)
-		t.queue(`INSERT INTO open_requests SELECT * FROM unnest($1::bigint[], $2::bytea[])`, sequences, records)
-	}
+	t.open(fresh)
 	return statuses, nil
+}
+
+// open records requests whose keys are known to be new.
+func (t *txn) open(fresh []submission) {
+	if len(fresh) == 0 {
+		return
+	}
+	var sequences, times []int64
+	var keys []store.Key
+	var headers, records [][]byte
+	for _, in := range fresh {
+		t.Sequence++
+		t.Open++
+		sequences, times = append(sequences, t.Sequence), append(times, in.request.Accepted.UnixNano())
+		keys, headers = append(keys, in.request.Header.Key), append(headers, withoutKey(in.request.Header))
+		records = append(records, in.record)
+	}
+	tenants, ids := columns(keys)
+	t.queue(`INSERT INTO open_requests
+		SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::bytea[], $4::bytea[], $5::bytea[], $6::bytea[])`,
+		sequences, times, tenants, ids, headers, records)
+}
+
+// withoutKey encodes a header for a row, which has the key in columns of its own.
+func withoutKey(h store.Header) []byte {
+	h.Key = store.Key{}
+	return codec.Marshal(h)
 }
 
 func (t *txn) statuses(keys []store.Key) ([]store.Status, error) {
@@ -110,17 +125,21 @@ func (t *txn) statuses(keys []store.Key) ([]store.Status, error) {
 	var accepted int64
 	var segment uint64
 	var header, failure []byte
-	// The LIMIT makes this a lookup in the index for each key, whatever the planner believes of the table.
-	return statuses, t.each(`SELECT k.i - 1, header, accepted, segment, place, failure
-		FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS k(tenant, id, i),
-		LATERAL (SELECT * FROM requests WHERE tenant = k.tenant AND id = k.id LIMIT 1) AS r`,
+	// The LIMIT makes this a lookup in the indexes for each key, whatever the planner believes of the tables.
+	return statuses, t.each(`SELECT k.i - 1, r.* FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS k(tenant, id, i),
+		LATERAL (
+			SELECT header, accepted, 0::bigint, 0, ''::bytea FROM open_requests WHERE tenant = k.tenant AND id = k.id
+			UNION ALL SELECT header, 0, segment, place, failure FROM outcomes WHERE tenant = k.tenant AND id = k.id
+			LIMIT 1) AS r`,
 		[]any{tenants, ids}, []any{&i, &header, &accepted, &segment, &place, &failure},
 		func() error {
 			statuses[i] = store.Status{State: store.Decided, Segment: segment, Row: place, Failure: string(failure)}
 			if segment == 0 {
 				statuses[i] = store.Status{State: store.Open, Accepted: time.Unix(0, accepted).UTC()}
 			}
-			return codec.Unmarshal(header, &statuses[i].Header)
+			err := codec.Unmarshal(header, &statuses[i].Header)
+			statuses[i].Header.Key = keys[i]
+			return err
 		})
 }
 

@@ -3,33 +3,28 @@ package external
 import (
 	"context"
 
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-func (s *Store) Tokens(ctx context.Context, changes store.Tokens) (*store.Tokens, error) {
-	var all store.Tokens
-	err := s.transact(ctx, func(t *txn) error {
-		for hash, tenant := range changes.Issued {
-			t.queue(`INSERT INTO issued_tokens VALUES ($1, $2) ON CONFLICT DO NOTHING`, []byte(hash), []byte(tenant))
-		}
-		for hash := range changes.Revoked {
-			t.queue(`INSERT INTO revoked_tokens VALUES ($1) ON CONFLICT DO NOTHING`, []byte(hash))
-		}
-		all = store.Tokens{}
-		all.Merge(changes)
-		var hash, tenant []byte
-		err := t.each(`SELECT hash, tenant FROM issued_tokens`, nil, []any{&hash, &tenant},
-			func() error { all.Issued[string(hash)] = string(tenant); return nil })
-		if err != nil {
-			return err
-		}
-		return t.each(`SELECT hash FROM revoked_tokens`, nil, []any{&hash},
-			func() error { all.Revoked[string(hash)] = true; return nil })
+func (s *Store) Tokens(ctx context.Context, changes store.Tokens) (all *store.Tokens, _ error) {
+	err := s.transact(ctx, func(t *txn) (err error) {
+		all, err = t.mergeTokens(changes)
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &all, nil
+	return all, nil
+}
+
+func (t *txn) mergeTokens(changes store.Tokens) (*store.Tokens, error) {
+	var all store.Tokens
+	err := decodeEach(t, `SELECT record FROM tokens`, nil, func(saved store.Tokens) { all.Merge(saved) })
+	if all.Merge(changes) {
+		t.queue(`INSERT INTO tokens (record) VALUES ($1) ON CONFLICT (one) DO UPDATE SET record = $1`, codec.Marshal(all))
+	}
+	return &all, err
 }
 
 func (s *Store) Elect(ctx context.Context, request store.ElectRequest) (leader store.LeaderRecord, _ error) {

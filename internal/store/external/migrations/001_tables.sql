@@ -8,20 +8,27 @@ CREATE TABLE state (
     record  jsonb NOT NULL
 );
 
--- A row for each request, kept for good.
-CREATE TABLE requests (
-    sequence bigint NOT NULL,           -- its place in open_requests, while it is open
-    accepted bigint NOT NULL,           -- nanoseconds since 1970
-    segment  bigint NOT NULL DEFAULT 0, -- 0 while it is open
-    place    bigint NOT NULL DEFAULT 0, -- its row in the segment's batch
+-- A request is in exactly one of these two tables.
+CREATE TABLE open_requests (
+    sequence bigint PRIMARY KEY,
+    accepted bigint NOT NULL, -- nanoseconds since 1970
     tenant   bytea NOT NULL,
     id       bytea NOT NULL,
-    header   bytea NOT NULL,
-    failure  bytea NOT NULL DEFAULT '',
-    PRIMARY KEY (tenant, id)
-) WITH (fillfactor = 90);
+    header   bytea NOT NULL,  -- without the key
+    record   bytea NOT NULL,  -- the whole request, with its input
+    UNIQUE (tenant, id)
+) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 
-CREATE TABLE open_requests (sequence bigint PRIMARY KEY, record bytea NOT NULL);
+-- This is the only large table. Its rows never change, so it leaves vacuum nothing to reclaim.
+CREATE TABLE outcomes (
+    segment bigint NOT NULL,
+    place   integer NOT NULL, -- its row in the segment's batch
+    tenant  bytea NOT NULL,
+    id      bytea NOT NULL,
+    header  bytea NOT NULL,
+    failure bytea NOT NULL,
+    PRIMARY KEY (tenant, id)
+);
 
 -- The keys that each of the latest segments decided, for the scheduler to follow.
 CREATE TABLE recent_segments (segment bigint PRIMARY KEY, keys bytea NOT NULL);
@@ -36,6 +43,4 @@ CREATE TABLE active (name bytea PRIMARY KEY, model bytea NOT NULL, since bigint 
 
 CREATE TABLE switches (nonce bytea PRIMARY KEY);
 
-CREATE TABLE issued_tokens (hash bytea PRIMARY KEY, tenant bytea NOT NULL);
-
-CREATE TABLE revoked_tokens (hash bytea PRIMARY KEY);
+CREATE TABLE tokens (one boolean PRIMARY KEY DEFAULT true CHECK (one), record bytea NOT NULL);
