@@ -43,14 +43,25 @@ func (s *Segment) Encode() ([]byte, Head) {
 
 // ParseSegment undoes Encode.
 func ParseSegment(data []byte) (*Segment, error) {
-	if len(data) == 0 || data[0] != segmentVersion {
-		return nil, fmt.Errorf("a segment is not of version %d, so this program may need an upgrade", segmentVersion)
-	}
 	var s Segment
-	if err := codec.Unmarshal(data[1:], &s); err != nil {
+	if err := decodeSegment(data, &s); err != nil {
 		return nil, err
 	}
 	return &s, nil
+}
+
+// ParseParent reads just a segment's Parent, since the rest takes long to parse.
+func ParseParent(data []byte) (Digest, error) {
+	var s struct{ Parent Digest }
+	err := decodeSegment(data, &s)
+	return s.Parent, err
+}
+
+func decodeSegment(data []byte, into any) error {
+	if len(data) == 0 || data[0] != segmentVersion {
+		return fmt.Errorf("a segment is not of version %d, so this program may need an upgrade", segmentVersion)
+	}
+	return codec.Unmarshal(data[1:], into)
 }
 
 // Finish asks for a new segment.

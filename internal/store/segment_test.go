@@ -42,6 +42,9 @@ func TestTheExampleOfVersionOne(t *testing.T) {
 	if got, err := store.ParseSegment(example); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("the example is read as %+v: %v", got, err)
 	}
+	if parent, err := store.ParseParent(example); err != nil || parent != want.Parent {
+		t.Errorf("its parent is read as %x: %v", parent, err)
+	}
 	example[0]++
 	if _, err := store.ParseSegment(example); err == nil {
 		t.Error("a segment of a later version was read")

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
@@ -234,7 +233,6 @@ func (k *Keeper) OnChain(ctx context.Context, peer cluster.Peer, chain store.Hea
 }
 
 func parentOf(head store.Head, data []byte) (store.Head, error) {
-	var segment struct{ Parent store.Digest } // the rest takes long to parse
-	err := codec.Unmarshal(data, &segment)
-	return store.Head{Number: head.Number - 1, Hash: segment.Parent}, err
+	parent, err := store.ParseParent(data)
+	return store.Head{Number: head.Number - 1, Hash: parent}, err
 }
