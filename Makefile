@@ -55,7 +55,7 @@ fuzz:
 mutate:
 	go run ./test/mutate
 
-# The long runs of the checker: see docs/promises.md.
+# The long runs of the checker: see docs/reference/promises.md.
 SEED ?= 1
 ROUNDS ?= 7
 check: check-importer check-large check-prepare check-damage check-worlds

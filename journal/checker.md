@@ -1,7 +1,7 @@
 # The checker, and the figures under faults
 
 The problem: every test of a package shares its author's idea of what can go wrong. So the promises were listed apart
-from the code ([docs/promises.md](../docs/promises.md)), and someone who had written none of the system wrote a checker
+from the code ([docs/reference/promises.md](../docs/reference/promises.md)), and someone who had written none of the system wrote a checker
 from that list. It sees only what a client and an operator see.
 
 ## Decisions
@@ -61,7 +61,7 @@ within a second of seeing the disk with none. And the stores must make room and 
 The first run of that failed: see the table above. With the fix, the same seed passed. Not played: taking the ballast's room too.
 
 **A second independent review** compared that test with the first, from before any exit was excused. Its verdict: as strict, but
-for the one exit that [storage.md](../docs/storage.md#exact-limits) allows, and stricter in what it demands while the disks are
+for the one exit that [storage.md](../docs/design/storage.md#exact-limits) allows, and stricter in what it demands while the disks are
 choked. The victims, the 4 to 10 s, the load, the seeds and the patience are the same. Five stores were built to try it:
 
 | The store | Should | Did |

@@ -5,7 +5,7 @@ after a full disk, gave results another claim's index, and lost lines when two r
 and salts among the receipts. A gateway could answer with another pinned model. A version that was rolled back spent IDs for good. One busy gateway hung a run.
 
 We chose one rule: exit 0 means that each claim of this input has its own verified result, on disk, from the model that was asked for.
-[docs/clients.md](../docs/clients.md) says how it works now.
+[docs/guides/clients.md](../docs/guides/clients.md) says how it works now.
 
 ## The causes
 

@@ -65,7 +65,7 @@ A permutation of width 16 takes in 8 elements, and one of width 24 takes in 16. 
 A join also has half as many row hashes to prove, each with 215 S-boxes for 148. We had estimated 9% of a batch. Side by side with AVX2, a batch of 4,096 went from **172.3 core-seconds to 148.6**, in one
 pair of runs; the tuner's choices moved too.
 
-The construction is the narrow one's: a state of 8 elements, added back after each step, from an IV with the domain and the length. [Section 11](../docs/protocol.md#11-what-is-assumed) has the argument.
+The construction is the narrow one's: a state of 8 elements, added back after each step, from an IV with the domain and the length. [Section 11](../docs/reference/protocol.md#11-what-is-assumed) has the argument.
 It does add an assumption. An attacker of the wide permutation chooses twice as many elements a step, which helps the attacks that skip rounds. That is the rate and capacity at which others use this instance
 as a sponge, and we took its rounds as published. The width is a parameter of an opening, in the key. The root and its child stay narrow, so the root's circuit has no third table, and no receipt or card changed its form.
 

@@ -3,7 +3,7 @@
 **The problem.** An independent review flipped one bit in one store's database. One tenant read another's receipt, accepted
 requests became 404s, and restarts copied the bit to all three stores, while `status` said redundant. We repeated it with five
 facts (a tenant, a token, the active version, an ID and an input), and each gave a wrong answer within three seconds.
-[docs/storage.md](../docs/storage.md#damage) describes what we built.
+[docs/design/storage.md](../docs/design/storage.md#damage) describes what we built.
 
 **Options.**
 

@@ -172,7 +172,7 @@ requests 0.3 s after that, and had proved the same batch 13 s after the kill.
 These provers finish 16,384 requests in 9 to 15 s, and at 400/s are idle most of the time. The last run offered more than the 2,400 a second at which the scheduler put their capacity.
 In it the scheduler was killed twice, and started again 10 s later. With one store paused its successor listed 101,726 open requests in 2.9 s, and with two stores dead 154,060 in 1.6 s.
 
-At 35/s the stores and gateways cost 28% less than at 107fb6b, and a result 9% less. A store takes about 100 MiB more, for [its shortcuts](../docs/storage.md).
+At 35/s the stores and gateways cost 28% less than at 107fb6b, and a result 9% less. A store takes about 100 MiB more, for [its shortcuts](../docs/design/storage.md).
 **Other machines of this description gave other figures**: for the first run and the second, 0.0215 and 0.050 at dc79489, whose system is that of 107fb6b, and 0.0165 and 0.042 at the older 42eb32d.
 The machines share their hosts, so compare only runs that were made together. 42eb32d was not run beside the later code. At dc79489 a store archived 335 to 341 bytes a result at 400/s, and 419 at 35/s.
 

@@ -40,7 +40,7 @@ So the functions are our own series, within 1e-14 of `math`'s. One test pins the
 and looks for fused instructions.
 
 **What we checked.** An interpreter in NumPy, which shares no method with the Go code, agreed with it in every bit on
-294 models. `docs/models.md` lists where ONNX Runtime doesn't. We had guessed that it always agrees on QOperator files;
+294 models. `docs/reference/models.md` lists where ONNX Runtime doesn't. We had guessed that it always agrees on QOperator files;
 `QLinearMul` and `QLinearSigmoid` each differed in one model. Fuzzing (2.4M files with changed bytes, 67,000 with changed
 graphs) found nothing. A test that cuts a file at every length found that one cut off between its two operator sets was
 accepted.

@@ -1,7 +1,7 @@
 # The transparency log
 
 **The problem.** An independent review made a receipt offline for a live ID, and it verified. It cut half the segments off an archive, and that audited clean. Another logged two scores for one ID, and dated a result into a quarter that had been audited, and `audit` passed both.
-Nothing was signed, so nothing could be held against the operator. [docs/log.md](../docs/log.md) describes the cure.
+Nothing was signed, so nothing could be held against the operator. [docs/design/log.md](../docs/design/log.md) describes the cure.
 
 **Where the tree lives.** Gateways keep nothing, and there are two kinds of store.
 

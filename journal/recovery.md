@@ -1,7 +1,7 @@
 # Recovery: keep the members, and copy the state
 
 **The problem.** A store that restarts can't tell a crash from an old copy of its disk, and Raft with a forgetful voter
-loses acknowledged writes. [docs/storage.md](../docs/storage.md) has the protocol that we chose, and its argument.
+loses acknowledged writes. [docs/design/storage.md](../docs/design/storage.md) has the protocol that we chose, and its argument.
 
 **Options.**
 

@@ -3,7 +3,7 @@
 Two verifiers had been written from the specification and thrown away, so nothing kept the specification true.
 `reference/verify.py` is kept, and `test/reference` holds it to the Go verifier.
 
-**How it was written.** Its author read `docs/protocol.md` and `docs/log.md`, the example receipt with its request, and the ports that `model inspect` prints for two models, and no Go.
+**How it was written.** Its author read `docs/reference/protocol.md` and `docs/design/log.md`, the example receipt with its request, and the ports that `model inspect` prints for two models, and no Go.
 It accepted the example on its first run, in 1.3 s. Its check of the seal has not changed since.
 
 **What the documents lacked.** A real cluster's inclusion files were rejected, since `log.md` said that the origin ends with the incarnation, and it ends with a number and an ID.

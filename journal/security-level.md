@@ -7,7 +7,7 @@ A second review did it again once the tuner could choose rates, and any number o
 **How.** Every proof in all 8 size classes: 600 for the 60M model in 64 slices, and 56 for the demo's in 4. soundcalc's WHIR takes one decoding regime and derives
 each round's rate, so it can't be given our schedule whole. Its terms were called round by round, each with that oracle's rate and m. The first fold went
 through its multilinear batching term, and the lookups through its logUp term with GKR, as one column of as many rows as we have fractions.
-The terms of [section 10](../docs/protocol.md#10-soundness) were also written out afresh, to fifty digits, with each query's bits counted and the exact bias of the grinding.
+The terms of [section 10](../docs/reference/protocol.md#10-soundness) were also written out afresh, to fifty digits, with each query's bits counted and the exact bias of the grinding.
 
 Bits, the least over each kind of proof, for the 60M model and then the demo's. The top is the root's child, and is the demo's only join.
 

@@ -10,7 +10,7 @@ general products, so what generality would cost was unknown.
 
 ## What was chosen
 
-The verifier knows tensors and three statements ([protocol.md](../docs/protocol.md), section 8). The specification was written first, and attacked on paper
+The verifier knows tensors and three statements ([protocol.md](../docs/reference/protocol.md), section 8). The specification was written first, and attacked on paper
 by an independent review. That found two forgeries in the text, a maximum that picks the zero past an axis's end and counts that wrap across lists that share
 a table, and an honest index past an embedding's end that could not be proved. Each now has a test.
 

@@ -55,5 +55,5 @@ A margin now gives every such tie to the first class, which is scikit-learn's an
 
 ## Cost
 
-`docs/trees.md` has the table. For 500 trees of depth 6 the targets were 2 core-seconds for one request and 0.002 in full batches, without the seal; they take 1.3 and 0.0009. An isolation forest of 100 trees
+`docs/reference/trees.md` has the table. For 500 trees of depth 6 the targets were 2 core-seconds for one request and 0.002 in full batches, without the seal; they take 1.3 and 0.0009. An isolation forest of 100 trees
 costs one request the same, so that figure is recursion, and not the trees. On a cluster of four provers with one core each, in eight slices, 3,040 requests at 100 a second had a p99 of 4.3 s.

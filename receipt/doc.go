@@ -5,6 +5,6 @@
 // nothing else: no network, and no weights. The package promises that no file makes it panic, and that
 // its work is bounded whatever the file holds.
 //
-// docs/protocol.md specifies all of it. Of the project, the package imports only
+// docs/reference/protocol.md specifies all of it. Of the project, the package imports only
 // zk, parallel and strictjson, and it builds for WebAssembly.
 package receipt

@@ -7,7 +7,7 @@ It prints the result as JSON and exits with 0, or gives the reason for rejecting
 Other programs can import it and call verify, which is at the end of the file. verify_claim.py does that, and then
 also holds the receipt to a request file and to the network's log.
 
-It was written from docs/protocol.md, without sight of the Go verifier, and is meant to be read beside that page. It
+It was written from docs/reference/protocol.md, without sight of the Go verifier, and is meant to be read beside that page. It
 uses its names, and each check names its section. Its parts are in an order that puts each after what it needs:
 sections 1, 2, 4, 5, 6 and 7, which check the seal, and then section 3. test/reference holds it to the Go verifier.
 

@@ -3,7 +3,7 @@
 
     verify_claim.py RECEIPT --model COMMITMENT [--tenant T] [--request R.json] [--inclusion FILE --log-key KEY]
 
-They are step 4 of docs/protocol.md, section 3, and the inclusion file of docs/log.md. Neither is needed to check a
+They are step 4 of docs/reference/protocol.md, section 3, and the inclusion file of docs/design/log.md. Neither is needed to check a
 receipt's proof, and verify.py uses nothing of this file.
 """
 
@@ -177,7 +177,7 @@ def verify_request(receipt, card, request):
     return sha256(b"sliceproof fingerprint", raw), saturated
 
 
-# ---- The log (docs/log.md), with Ed25519 as in RFC 8032 and trees as in RFC 6962 ----
+# ---- The log (docs/design/log.md), with Ed25519 as in RFC 8032 and trees as in RFC 6962 ----
 
 ED_P = 2**255 - 19
 ED_ORDER = 2**252 + 27742317777372353535851937790883648493

@@ -51,7 +51,7 @@ func TestEachPackageSaysWhatItPromises(t *testing.T) {
 func TestEachVerifierFunctionCitesTheSpecification(t *testing.T) {
 	verifier := regexp.MustCompile(`^[Vv]erify|\*(machine\.Machine|transcript\.Verifier|whir\.Verifier)\b`)
 	citation := regexp.MustCompile(`protocol\.md, sections? (\d+(?:\.\d+)?)|log\.md, section "(\w+)"`)
-	specification := string(must(os.ReadFile("../docs/protocol.md"))) + string(must(os.ReadFile("../docs/log.md")))
+	specification := string(must(os.ReadFile("../docs/reference/protocol.md"))) + string(must(os.ReadFile("../docs/design/log.md")))
 	for pkg, files := range sources(t) {
 		if under(pkg, "receipt", "internal/proof", "internal/zk") < 0 || pkg == "internal/zk/zktest" {
 			continue

@@ -10,7 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// transparencyLog goes the ways of docs/log.md.
+// transparencyLog goes the ways of docs/design/log.md.
 func (u *users) transparencyLog(t *testing.T) {
 	request, path := u.claim(t, 0)
 	u.write(t, "claim.json", request)

@@ -26,7 +26,7 @@ type users struct {
 	v1, v2 receipt.Digest
 }
 
-// TestUsers goes the ways of docs/regulator.md, docs/live.md and python/README.md.
+// TestUsers goes the ways of docs/guides/regulator.md, docs/guides/live.md and python/README.md.
 func TestUsers(t *testing.T) {
 	t.Parallel()
 	u := &users{network: startNetwork(t)}

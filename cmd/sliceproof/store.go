@@ -54,7 +54,7 @@ type goOnCmd struct {
 
 func (c *goOnCmd) Run(ctx context.Context, con *console) error {
 	if !c.AcceptLoss {
-		return usageError(errors.New("this can lose accepted requests and results: read docs/operations.md, and add --accept-loss"))
+		return usageError(errors.New("this can lose accepted requests and results: read docs/guides/operations.md, and add --accept-loss"))
 	}
 	operator, err := deploy.LoadAdmin(c.Dir)
 	if err != nil {

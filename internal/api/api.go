@@ -1,4 +1,4 @@
-// Package api is the JSON that gateways and their clients exchange, as docs/api.md describes it.
+// Package api is the JSON that gateways and their clients exchange, as docs/reference/api.md describes it.
 //
 // It promises only the spelling of those messages: whoever receives one must check it. It imports
 // nothing of the project but receipt.

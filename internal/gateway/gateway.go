@@ -1,4 +1,4 @@
-// Package gateway is the network's public face: the HTTP API of docs/api.md.
+// Package gateway is the network's public face: the HTTP API of docs/reference/api.md.
 //
 // It promises that 202 means durably recorded, that a resubmission is
 // recognised before it can be refused, that a result is released only after this

@@ -232,7 +232,7 @@ func (f *front) call(who, line, body string, headers ...string) reply {
 	data, _ := io.ReadAll(response.Body)
 	r.code, r.header, r.body = response.StatusCode, response.Header, string(data)
 	if err := conforms(request, body, r.code, r.header, data); err != nil {
-		f.h.t.Errorf("%s departs from docs/openapi.yaml: %v", line, err)
+		f.h.t.Errorf("%s departs from docs/reference/openapi.yaml: %v", line, err)
 	}
 	return r
 }

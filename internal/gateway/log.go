@@ -1,6 +1,6 @@
 package gateway
 
-// This file is the calls of the transparency log (docs/log.md).
+// This file is the calls of the transparency log (docs/design/log.md).
 
 import (
 	"context"

@@ -19,7 +19,7 @@ import (
 )
 
 var description = sync.OnceValues(func() (*openapi3.T, routers.Router) {
-	doc, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")
+	doc, err := openapi3.NewLoader().LoadFromFile("../../docs/reference/openapi.yaml")
 	if err != nil {
 		panic(err)
 	}
@@ -87,7 +87,7 @@ func TestTheDescriptionHasExactlyTheRoutes(t *testing.T) {
 	}
 	slices.Sort(described)
 	if slices.Sort(served); !slices.Equal(described, served) {
-		t.Errorf("docs/openapi.yaml has\n%s\n\nand the server\n%s", strings.Join(described, "\n"), strings.Join(served, "\n"))
+		t.Errorf("docs/reference/openapi.yaml has\n%s\n\nand the server\n%s", strings.Join(described, "\n"), strings.Join(served, "\n"))
 	}
 }
 

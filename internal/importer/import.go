@@ -1,5 +1,5 @@
 // Package importer turns an ONNX file into a model. It promises that the model has the file's outputs,
-// bit for bit, under the arithmetic of docs/models.md, or else that the file is refused.
+// bit for bit, under the arithmetic of docs/reference/models.md, or else that the file is refused.
 //
 // It runs the graph once, on symbols. Float arithmetic and rearrangements pile up in expressions (expr.go), and emit
 // nothing. Each expression becomes ops where the graph quantizes it (lower.go), so every spelling of a function gives

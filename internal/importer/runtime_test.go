@@ -20,7 +20,7 @@ import (
 
 var (
 	// exact names the models that ONNX Runtime computes with the very arithmetic
-	// of docs/models.md. The rest have a float product, a QLinearMul, an Add that
+	// of docs/reference/models.md. The rest have a float product, a QLinearMul, an Add that
 	// it fuses, or a function that it approximates.
 	exact = regexp.MustCompile(`^(synth\.|` +
 		`QOperator\.(with_matmul|skip_from_input|gemm_\w+|towers|relu|clip|leaky|prelu|abs|neg|sign|floor|ceil|round|sqrt)\.|` +

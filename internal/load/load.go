@@ -46,7 +46,7 @@ const (
 	verified fate = iota
 	refused       // answered busy
 	failed        // explicitly, by the network
-	lost          // no outcome was heard, or an answer that docs/api.md doesn't allow
+	lost          // no outcome was heard, or an answer that docs/reference/api.md doesn't allow
 	wrong         // the receipt didn't verify, or the score isn't the model's
 )
 

@@ -28,7 +28,7 @@ func TestTheSealsKeyIsThatOfItsCircuit(t *testing.T) {
 	wiring := hash.Bytes(sealCircuit().Key(shape).Wiring)
 	zktest.Golden(t, "../../receipt/seal_wiring.txt", fmt.Appendf(nil, "%x\n", wiring))
 
-	const path = "../../docs/protocol.md"
+	const path = "../../docs/reference/protocol.md"
 	text := strings.ReplaceAll(string(must(json.Marshal(shape))), `{"log_rate"`, "\n "+`{"log_rate"`)
 	block := fmt.Appendf(nil, "```seal\n%s\n\n%x\n```", text, wiring)
 	spec := regexp.MustCompile("(?s)```seal\n.*?```").ReplaceAllLiteral(must(os.ReadFile(path)), block)

@@ -1,5 +1,5 @@
 // Package receiptdir keeps many receipts in a folder, with each card and each proof
-// stored once. docs/clients.md describes the format.
+// stored once. docs/guides/clients.md describes the format.
 //
 // The folder holds nothing but receipts, so it can be handed to a regulator. The package promises to
 // give back each receipt's bytes as they were put in, but not that they verify: whoever reads a

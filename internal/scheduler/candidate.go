@@ -5,7 +5,7 @@
 //
 // It promises to hand the stores no result whose seal it has not verified.
 // It holds nothing that must last, and two schedulers at once only waste work.
-// docs/scheduling.md has the reasoning. It may import the packages store,
+// docs/design/scheduling.md has the reasoning. It may import the packages store,
 // cluster, proof, receipt and model.
 package scheduler
 

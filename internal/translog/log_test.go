@@ -74,7 +74,7 @@ func TestOtherLibrariesAcceptTheLog(t *testing.T) {
 		for _, h := range p.Hashes {
 			hashes = append(hashes, h[:])
 		}
-		const entrySize = 104 // as in docs/log.md
+		const entrySize = 104 // as in docs/design/log.md
 		c, entry := open(p.Checkpoint), rfc6962.DefaultHasher.HashLeaf(p.ExtraData[:entrySize])
 		if err := proof.VerifyInclusion(rfc6962.DefaultHasher, p.Index, c.Size, entry, hashes, c.Hash); err != nil {
 			t.Fatalf("segment %d: %v", to, err)

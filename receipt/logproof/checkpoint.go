@@ -3,7 +3,7 @@
 // A receipt shows that a score is right. The log shows that it is the score that the network
 // gave, and that none was left out. It has an entry for each segment of outcomes, and each entry has
 // the root of a tree with a leaf for each outcome. Both trees are those of RFC 6962, and checkpoints and
-// inclusion files are in C2SP's formats. docs/log.md specifies all of it.
+// inclusion files are in C2SP's formats. docs/design/log.md specifies all of it.
 //
 // It promises to accept only what the log's key has signed, or what a path ties to a signed root. Of
 // the project, the package imports only receipt, and it builds for WebAssembly.

@@ -1,6 +1,6 @@
 //go:build linux
 
-// Checker tests the promises of docs/promises.md against real clusters.
+// Checker tests the promises of docs/reference/promises.md against real clusters.
 //
 // It shares no code with the system but the receipt's verifier. It runs the
 // sliceproof command and the nodes of cluster.json, speaks to them as clients do,

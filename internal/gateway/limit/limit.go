@@ -27,7 +27,7 @@ const (
 	HTTP2ConnBytes = 512 << 10
 )
 
-// The bounds of one call. docs/api.md repeats these.
+// The bounds of one call. docs/reference/api.md repeats these.
 const (
 	MaxBody = 1 << 20 // one request, after any decompression
 	// A submission that states its length and is not compressed may be longer, as an image's is.

@@ -1,4 +1,4 @@
-"""The arithmetic of docs/models.md in NumPy, written without the Go code's
+"""The arithmetic of docs/reference/models.md in NumPy, written without the Go code's
 tables, steps or fusion. run(model, feeds) returns the graph's outputs."""
 
 import math

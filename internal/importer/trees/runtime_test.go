@@ -26,7 +26,7 @@ var (
 // An answer is a request with ONNX Runtime's outputs, or with none if it refused.
 type answer struct {
 	Inputs, Outputs []receipt.Tensor
-	Reference       []float64 // for a lone regressor, its output by the arithmetic of docs/models.md
+	Reference       []float64 // for a lone regressor, its output by the arithmetic of docs/reference/models.md
 }
 
 func python(t *testing.T, args ...string) {

@@ -1,6 +1,6 @@
 // Package lower compiles a slice of a model to the statements of package slice, and computes their
 // witness. It promises that each op's statements determine its result, and section 8.6 of
-// docs/protocol.md says why.
+// docs/reference/protocol.md says why.
 //
 // Every argument here is by induction: an op's inputs have their true values, which lie in
 // their ranges, while a committed tensor may hold any field elements until a statement bounds it.

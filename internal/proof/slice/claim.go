@@ -16,7 +16,7 @@ type variable struct {
 }
 
 // A claim is that the sum of a view, under its variables' weights and at a row point, has
-// some value (docs/protocol.md, section 8.2). A tensor that isn't batched has no row point.
+// some value (docs/reference/protocol.md, section 8.2). A tensor that isn't batched has no row point.
 type claim struct {
 	view  tensor.View
 	vars  []variable

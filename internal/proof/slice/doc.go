@@ -1,5 +1,5 @@
 // Package slice is the argument that proves one slice of a model on a batch. It is
-// section 8 of docs/protocol.md.
+// section 8 of docs/reference/protocol.md.
 //
 // It knows no operators, only tensors and three statements about them: a sum of products is zero, some
 // tuples are rows of a table, and a tensor is read from a table. It promises that a proof verifies

@@ -11,7 +11,7 @@ import (
 // ErrMember rejects a tuple that is not in its table: a wrong activation.
 var ErrMember = errors.New("a value is not in its table")
 
-// members checks the Members by LogUp (docs/protocol.md, section 8.3, step 2). It returns a random row
+// members checks the Members by LogUp (docs/reference/protocol.md, section 8.3, step 2). It returns a random row
 // point, which is that of the claims on the tuples, so that later claims need not be moved to it.
 func (s *session) members() (row point) {
 	if len(s.key.Members) == 0 {

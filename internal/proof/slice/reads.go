@@ -33,7 +33,7 @@ type reading struct {
 	row, inner, channel point
 }
 
-// reads reduces the claims on all Reads to claims on their tables and indices (docs/protocol.md, section 8.4).
+// reads reduces the claims on all Reads to claims on their tables and indices (docs/reference/protocol.md, section 8.4).
 func (s *session) reads() {
 	readings, sum := s.settleReads()
 	if len(readings) == 0 {

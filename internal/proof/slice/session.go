@@ -31,7 +31,7 @@ type session struct {
 	prover  *prover   // nil when verifying
 }
 
-// Verify checks a proof for the given statement (docs/protocol.md, section 8.3). links is the commitments to the key's Links.
+// Verify checks a proof for the given statement (docs/reference/protocol.md, section 8.3). links is the commitments to the key's Links.
 func (k Key) Verify(m *machine.Machine, statement machine.Digest, links []machine.Digest) {
 	s := k.newSession(m, statement, links)
 	s.run()

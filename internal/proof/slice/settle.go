@@ -20,7 +20,7 @@ type share struct {
 	coef wire
 }
 
-// settle reduces all the claims on some tensors to one evaluation of each (docs/protocol.md, section 8.2).
+// settle reduces all the claims on some tensors to one evaluation of each (docs/reference/protocol.md, section 8.2).
 // The tensors of a group get one row point, and the points of all begin alike.
 func (s *session) settle(groups [][]ID) (settled []evaluation) {
 	var tensors [][]*share

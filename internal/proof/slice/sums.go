@@ -31,7 +31,7 @@ type term struct {
 }
 
 // sums reduces the claims on some Sums, none of which reads another, to claims on
-// their factors (docs/protocol.md, section 8.3, step 4).
+// their factors (docs/reference/protocol.md, section 8.3, step 4).
 func (s *session) sums(groups [][]ID) {
 	if len(groups) == 0 {
 		return

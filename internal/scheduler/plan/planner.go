@@ -1,6 +1,6 @@
 // Package plan is the scheduler's reasoning, as a state machine: events in, commands out. It decides
 // when a batch closes, who does which task, and how much more work could be finished in time.
-// docs/scheduling.md has the design and its invariants.
+// docs/design/scheduling.md has the design and its invariants.
 //
 // It composes parts that each own their state: queue holds the open requests, fleet the provers,
 // capacity the measurements, and dispute each batch's answers. None of them knows of the others.

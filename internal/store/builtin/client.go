@@ -2,7 +2,7 @@
 // are in the packages below it.
 //
 // It promises that its Client, a store.Store, survives the loss of any minority of the stores.
-// Outcomes, segments and models can be read from it with no quorum too. docs/storage.md gives the
+// Outcomes, segments and models can be read from it with no quorum too. docs/design/storage.md gives the
 // argument. It imports packages store, coalesce and cluster, and no database.
 package builtin
 

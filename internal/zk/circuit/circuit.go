@@ -1,6 +1,6 @@
 // Package circuit proves that a straight-line program on a machine.Machine ran without failing. It
 // promises that a proof verifies only if some input takes the key's program to the public digest, but
-// for the chances in section 10 of docs/protocol.md. Its verifier is itself such a program, which is
+// for the chances in section 10 of docs/reference/protocol.md. Its verifier is itself such a program, which is
 // all that recursion takes.
 //
 // A circuit is a table of hashes, one of gates and, if it needs one, one of wide

@@ -14,7 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/whir"
 )
 
-// A shape whose opening is hiding has zero-knowledge proofs (docs/protocol.md, section 7.2).
+// A shape whose opening is hiding has zero-knowledge proofs (docs/reference/protocol.md, section 7.2).
 // They are the usual ones, with package veil over all that precedes WHIR. Such a shape has no feeds.
 
 // masks is all the randomness of a zero-knowledge proof.

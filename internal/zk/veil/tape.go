@@ -1,5 +1,5 @@
 // Package veil hides the words of a proof from its verifier. It is a variant of VEIL
-// (ePrint 2026/683), specified in docs/protocol.md, section 7.2.
+// (ePrint 2026/683), specified in docs/reference/protocol.md, section 7.2.
 //
 // The prover commits to random pads, and adds the next one to each word that it sends.
 // The word under a pad is a secret. The unchanged verifier runs on a Tape, which can't

@@ -8,7 +8,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/poly"
 )
 
-// A hiding opening shows nothing of its last matrix (docs/protocol.md, section 7.3). That
+// A hiding opening shows nothing of its last matrix (docs/reference/protocol.md, section 7.3). That
 // matrix gains two random columns of words, the mask G and the pads P, and each of its
 // columns gains as many random coefficients above its own as the first oracle has queries.
 //

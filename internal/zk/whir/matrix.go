@@ -8,7 +8,7 @@
 // together, in one run.
 //
 // The package promises that an opening verifies only if every claim is true of the committed data, but
-// for the chances in section 10 of docs/protocol.md. It imports those of zk up to sumcheck.
+// for the chances in section 10 of docs/reference/protocol.md. It imports those of zk up to sumcheck.
 package whir
 
 import (

@@ -169,7 +169,7 @@ func (p Params) Bits(words int) float64 {
 			return 0
 		}
 		// The columns are interleaved codewords, so every fold of an oracle
-		// is one on the code of a single column (docs/protocol.md, section 10).
+		// is one on the code of a single column (docs/reference/protocol.md, section 10).
 		bits = min(bits,
 			o.foldBits(vars, folds)+float64(o.FoldGrind),
 			o.queriesBits(vars+o.LogRate),

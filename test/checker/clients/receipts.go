@@ -19,7 +19,7 @@ type sharedProof struct {
 	bytes []byte
 }
 
-// appendProof completes a receipt that came without its proof, as docs/api.md says.
+// appendProof completes a receipt that came without its proof, as docs/reference/api.md says.
 // The result must equal the receipt that is fetched whole, like any other copy.
 func (c *Clients) appendProof(ctx context.Context, call history.Call, hash string, file *bytes.Buffer) bool {
 	entry, _ := c.proofs.LoadOrStore(hash, &sharedProof{})

@@ -16,7 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/test/checker/lab"
 )
 
-// chokeDisks takes every free byte, once, as another program might. docs/storage.md
+// chokeDisks takes every free byte, once, as another program might. docs/design/storage.md
 // says that a store then gives up its ballast and carries on, perhaps after a restart.
 // So the stores must recover before they are given anything back.
 func chokeDisks(s *scene) {

@@ -210,7 +210,7 @@ type Memory struct {
 	Bytes float64
 }
 
-// A Promise is one of docs/promises.md.
+// A Promise is one of docs/reference/promises.md.
 type Promise string
 
 const (

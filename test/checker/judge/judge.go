@@ -1,4 +1,4 @@
-// Package judge holds a history against the promises of docs/promises.md. It does
+// Package judge holds a history against the promises of docs/reference/promises.md. It does
 // no I/O, and excuses nothing because of a fault: faults may cost time, and
 // answers that say "unknown", but every other answer must be true.
 //

@@ -1,4 +1,4 @@
-"""The sum of a forest's leaves in fixed point, as docs/models.md defines it."""
+"""The sum of a forest's leaves in fixed point, as docs/reference/models.md defines it."""
 
 import math
 import operator

@@ -14,7 +14,7 @@
 // An operator may also override these rules, by a restore or by going on without some
 // stores. That begins a new Incarnation, in which the logs of older ones count as empty.
 //
-// The set of members never changes. docs/storage.md has the argument, and
+// The set of members never changes. docs/design/storage.md has the argument, and
 // model_test.go checks it. The package does no I/O and imports nothing of the project.
 package recovery
 

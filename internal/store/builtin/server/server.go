@@ -2,7 +2,7 @@
 // of package builtin from the replicated state and the archive.
 //
 // It promises never to give a wrong answer from an old, empty or damaged disk, and to return to full
-// redundancy by itself. docs/storage.md has the design. It imports the other packages below builtin.
+// redundancy by itself. docs/design/storage.md has the design. It imports the other packages below builtin.
 package server
 
 import (

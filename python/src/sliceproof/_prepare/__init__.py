@@ -1,4 +1,4 @@
-"""From a float model to a file that sliceproof can prove (docs/prepare.md).
+"""From a float model to a file that sliceproof can prove (docs/guides/prepare.md).
 
 convert.py reduces the model to a plain graph, calibrate.py finds that graph's ranges, and quantize.py writes it out.
 Nothing here is trusted: the result is an ordinary ONNX file, and that file is what is approved and committed to.
