@@ -153,7 +153,8 @@ func (k *Key) VerifyReceipt(inclusion, file []byte, fingerprint *receipt.Digest)
 	return &Logged{c, in.Index + 1, in.Entry.Time}, nil
 }
 
-// VerifyFailure returns the failure that an inclusion file proves. The caller must check whose it is.
+// VerifyFailure returns the failure that an inclusion file proves (log.md, section "Formats"). The
+// caller must check whose it is.
 func (k *Key) VerifyFailure(inclusion []byte) (Failure, *Logged, error) {
 	in, err := ParseInclusion(inclusion)
 	if err != nil {
