@@ -37,3 +37,12 @@ func TestLinksLeadSomewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestTheIndexListsEveryPage(t *testing.T) {
+	index := string(must(os.ReadFile("../docs/README.md")))
+	for _, page := range append(must(filepath.Glob("../docs/*/*.md")), must(filepath.Glob("../docs/[a-z]*.md"))...) {
+		if !strings.Contains(index, "]("+strings.TrimPrefix(page, "../docs/")+")") {
+			t.Errorf("docs/README.md does not list %s", page)
+		}
+	}
+}
