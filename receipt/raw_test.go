@@ -65,6 +65,15 @@ func TestTheFingerprintDoesNotOpenTheInputCommitment(t *testing.T) {
 	}
 }
 
+func TestValuesThatSaturateAlikeAreDifferentClaims(t *testing.T) {
+	reading := Reading{Scale: 0.01}
+	card := &Card{Inputs: []Port{{Name: "x", Datatype: "FP32", Shape: []int{1, 2}, Readings: []Reading{reading, reading}}}}
+	sent, other := must(card.Quantize(oneTensor("FP32", `[20, 0]`))), must(card.Quantize(oneTensor("FP32", `[1000000, 0]`)))
+	if string(sent.Codes) != string(other.Codes) || sent.Commitment() == other.Commitment() {
+		t.Error("the two should have the same codes, and different commitments")
+	}
+}
+
 func TestSaturatedValuesAreListedOnce(t *testing.T) {
 	reading := Reading{Scale: 0.5, Zero: 10}
 	card := &Card{Inputs: []Port{{Name: "x", Datatype: "FP32", Shape: []int{1, 2}, Readings: []Reading{reading, reading}}}}

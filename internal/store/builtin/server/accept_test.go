@@ -129,3 +129,26 @@ func TestAStoreThatLagsCatchesUpWhileAnotherIsDown(t *testing.T) {
 		t.Errorf("it lists %d requests, after %v copies of the state", len(open), copies)
 	}
 }
+
+// The checker seldom meets this, since a gateway keeps to a store that answers.
+func TestAStoreThatLagsNeverSaysAbsent(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).wire().begin()
+	d.awaitRedundant()
+	leader := d.leader()
+	lagging, third := (leader+1)%3, (leader+2)%3
+	r := request(0, d.version)
+	d.cutOff(lagging)
+	d.acceptAt(leader, builtin.Submission{Request: r, Since: d.version.Since})
+	d.cutOff(leader)
+	d.cutOff(third)
+	d.reconnect(lagging)
+
+	credentials := must(rpc.LoadCredentials(d.config("gateway-1")))
+	defer credentials.Close()
+	ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
+	defer cancel()
+	if statuses, err := builtin.ReadCall.Call(ctx, credentials, credentials.Stores()[lagging], &[]store.Key{r.Header.Key}); err == nil {
+		t.Errorf("with no quorum it answers %+v", *statuses)
+	}
+}
