@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
@@ -29,6 +30,8 @@ func TestHostileFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
 	}
 	const group = 1000
+	var all tally
+	t.Cleanup(func() { all.check(t) })
 	for first := 0; first < *hostileFiles; first += group {
 		t.Run(fmt.Sprint(first), func(t *testing.T) {
 			t.Parallel()
@@ -46,7 +49,7 @@ func TestHostileFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 			if len(trials) < group/8 {
 				t.Fatalf("only %d files were taken, which tests too little", len(trials))
 			}
-			judge(t, trials)
+			judge(t, trials, &all)
 		})
 	}
 }
@@ -92,7 +95,23 @@ func byName(ports []receipt.Port, values [][][]float32) map[string][][]float32 {
 	return named
 }
 
-func judge(t *testing.T, trials []trial) {
+// A tally counts outputs. A rounding can move many values of one output, but seldom does. A second
+// meaning may move no more, but does so in every file that has the operator. So only a count tells them apart.
+type tally struct{ compared, outliers atomic.Int64 }
+
+// outlierShare is the share of its values that must differ for an output to be an outlier.
+const outlierShare = 0.05
+
+// check allows no outlier among the files that make test takes.
+func (c *tally) check(t *testing.T) {
+	compared, outliers := c.compared.Load(), c.outliers.Load()
+	t.Logf("of %d outputs, %d are outliers", compared, outliers)
+	if outliers > compared/1000 {
+		t.Error("that is more than rounding explains")
+	}
+}
+
+func judge(t *testing.T, trials []trial, all *tally) {
 	question, err := json.Marshal(trials)
 	if err != nil {
 		t.Fatal(err)
@@ -113,12 +132,20 @@ func judge(t *testing.T, trials []trial) {
 			t.Logf("we take %s, and ONNX Runtime doesn't: %.400q", filepath.Base(ours.Path), theirs.Error)
 			continue
 		}
+		margin := 1e-5
+		if file := read(t, ours.Path); bytes.Contains(file, []byte("Softmax")) || bytes.Contains(file, []byte("Normalization")) {
+			margin = 2e-4 // these are proved in fixed point, and a softmax holds logarithms to 1/4096
+		}
 		for name, values := range ours.outputs {
-			// Rounding moves some values by a code, which is at most 0.05 here, and later nodes make a few of those more.
-			// Less than that is a proved softmax, which holds logarithms to 1/4096.
 			mine, other := slices.Concat(values...), slices.Concat(theirs.Outputs[name]...)
-			if differing(mine, other, 2e-4) > 0.4 || differing(mine, other, 0.051) > 0.05 {
-				share := differing(mine, other, 2e-4)
+			share := differing(mine, other, margin)
+			all.compared.Add(1)
+			if share > outlierShare {
+				all.outliers.Add(1)
+				t.Logf("%s is an outlier: %.0f%% of output %s differ", filepath.Base(ours.Path), 100*share, name)
+			}
+			// Rounding moves some values by a code, which is at most 0.05 here, and later nodes make a few of those more.
+			if share > 0.4 || differing(mine, other, 0.051) > 0.05 {
 				t.Errorf("%s has two meanings: %.0f%% of output %s differ", filepath.Base(ours.Path), 100*share, name)
 			}
 		}
