@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
 // exhaust takes all that a tenant may have at a priority, once its calls have ended.
@@ -64,23 +66,40 @@ func TestABusyRequestHoldsNoValuesWhileItsIDIsRead(t *testing.T) {
 	body := claim(strings.Repeat("1,", width-1) + "1")
 	g.call(alice, "PUT /v1/requests/a", body).is(202)
 	h.network.busy.Store(true)
-	h.StopStore("store-1") // so that the read lasts
 	until(func() bool { return g.limits.calls.Load() == 0 })
 	idle := g.limits.budget.Used()
 
-	replies := make(chan reply, 1)
-	go func() { replies <- g.call(alice, "PUT /v1/requests/b", body) }()
-	until(func() bool { return h.network.refused.Load() > 0 })
-	for {
-		if held := g.limits.budget.Used() - idle; held > 0 && held < len(body) && g.limits.calls.Load() == 1 {
-			break
+	g.intake.Stores = troubledStores{Store: h.stores, read: func() error {
+		if held := g.limits.budget.Used() - idle; held >= len(body) {
+			t.Errorf("it holds %d bytes", held)
 		}
-		if len(replies) > 0 {
-			t.Fatal("it held its values to the end")
-		}
-		time.Sleep(time.Millisecond)
+		return store.ErrUnavailable
+	}}
+	g.call(alice, "PUT /v1/requests/b", body).is(503) // since the ID may be known
+}
+
+// troubledStores are too slow to accept anything, and their reads end as the test says.
+type troubledStores struct {
+	store.Store
+	read func() error
+}
+
+func (s troubledStores) Read(context.Context, store.Key) (store.Status, error) {
+	return store.Status{}, s.read()
+}
+
+func (troubledStores) Accept(context.Context, store.Request, store.Version) (store.Status, error) {
+	return store.Status{}, store.ErrBusy
+}
+
+func TestSlowStoresMeanBusyAndNotAnOutage(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	g.intake.Stores = troubledStores{Store: h.stores, read: func() error { return nil }}
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(429)
+	if h.network.refunded.Load() != 1 {
+		t.Error("its permit was not given back")
 	}
-	(<-replies).is(503) // since the ID may be known
 }
 
 func TestABodyThatNeverArrivesRecordsNothing(t *testing.T) {

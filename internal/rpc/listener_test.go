@@ -116,6 +116,10 @@ func TestProversAreCountedThoughNoCallReachesAHandler(t *testing.T) {
 			framer := xhttp2.NewFramer(c, c)
 			framer.WriteSettings()
 			framer.WritePing(false, [8]byte{})
+			streams, _ := must(framer.ReadFrame()).(*xhttp2.SettingsFrame).Value(xhttp2.SettingMaxConcurrentStreams)
+			if name == "gateway-1" && streams > 128 {
+				t.Fatalf("a prover may open %d streams on each connection", streams)
+			}
 			for must(framer.ReadFrame()).Header().Type != xhttp2.FramePing {
 			}
 		}
