@@ -44,14 +44,15 @@ func TestSmallProversBesideALargeOneMakeNothingLate(t *testing.T) {
 
 func TestProversThatShareCoresInSecretMakeNothingLate(t *testing.T) {
 	t.Parallel()
-	provers := crowd(8, 8)
-	provers[0].host.hidden = true
-	s := newCluster(t, 1, brisk, provers)
-	s.mustPublish(inCuts(1, 2, 0.01, 2))
-	for range 3 {
-		s.steadily(2*time.Minute, 1)
-		s.steadily(3*time.Second, 20_000)
-		s.expectOnTime()
+	for _, provers := range [][]*simProver{crowd(8, 8), crowd(24, 8), crowd(24, 2)} {
+		provers[0].host.hidden = true
+		s := newCluster(t, 1, brisk, provers)
+		s.mustPublish(inCuts(1, 2, 0.01, 2))
+		for range 3 {
+			s.steadily(2*time.Minute, 1)
+			s.steadily(3*time.Second, 20_000)
+			s.expectOnTime()
+		}
 	}
 }
 
