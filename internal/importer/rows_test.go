@@ -102,7 +102,11 @@ func TestNormalizationKeepsItsBoundAndItsAccuracy(t *testing.T) {
 					x := g.wide(g.input(onnx.Float, 1, n), 1, -limit, limit)
 					y := g.with(op, map[string]any{"epsilon": epsilon}, x, g.tensor(onnx.Float, []int{n}, 1))
 					outputs, reached := attack(t, g.file(g.wide(y, unit, -32767, 32767)), op, requests)
-					if n >= 64 && reached < 0.9 {
+					least := 0.95
+					if epsilon > 0 && limit == 127 { // which keeps a row of small values from the bound
+						least = 0.9
+					}
+					if n >= 64 && reached < least {
 						t.Errorf("the rows reached only %.3f of the bound", reached)
 					}
 					for k, request := range requests {
