@@ -35,6 +35,10 @@ type initCmd struct {
 	GatewayHosts []string `group:"Many hosts" placeholder:"HOST" help:"The same for gateways. Off loopback they serve HTTPS."`
 	ProverHosts  []string `group:"Many hosts" placeholder:"HOST" help:"The same for provers."`
 	Binary       string   `group:"Many hosts" placeholder:"PATH" help:"Where this program is on the hosts. Default: where it is here."`
+
+	PublicCert string `group:"A public certificate from another authority" and:"public" type:"path" placeholder:"FILE" help:"Where the gateways' hosts have it, in PEM. They follow changes to it."`
+	PublicKey  string `group:"A public certificate from another authority" and:"public" type:"path" placeholder:"FILE" help:"The same for its key."`
+	PublicCA   string `group:"A public certificate from another authority" name:"public-ca" type:"path" placeholder:"FILE" help:"That authority's certificate, here. Default: the system's roots."`
 }
 
 func (c *initCmd) Run(ctx context.Context, con *console) error {
@@ -53,6 +57,7 @@ func (c *initCmd) layOut(ctx context.Context) (*deploy.Layout, error) {
 		Stores: 3, Gateways: c.Gateways, Provers: c.Provers, Tenants: c.Tenants,
 		Deadline: c.Deadline, TargetLatency: c.TargetLatency, BasePort: c.BasePort, Binary: c.Binary,
 		StoreHosts: c.StoreHosts, GatewayHosts: c.GatewayHosts, ProverHosts: c.ProverHosts,
+		PublicCert: c.PublicCert, PublicKey: c.PublicKey, PublicCA: c.PublicCA,
 	}
 	if c.Database != "" {
 		plan.Stores, plan.External = 0, &cluster.External{Database: c.Database, Blobs: c.Blobs, Trial: c.Trial}

@@ -1,15 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"runtime/debug"
 	"runtime/pprof"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/prover"
@@ -28,6 +31,12 @@ type nodeCmd struct {
 	Faults   string     `placeholder:"stall=0.005,hold=120s,corrupt=0.01,replay=0.01,lie=0.01" help:"For drills: a prover's chances of misbehaving."`
 	LogLevel slog.Level `default:"info" env:"SLICEPROOF_LOG_LEVEL" help:"debug, info, warn or error."`
 	Profile  string     `placeholder:"FILE" help:"Write a CPU profile of the whole run, at a clean stop."`
+
+	Addr          string `env:"SLICEPROOF_ADDR" placeholder:"HOST:PORT" help:"For a replica: where the other provers reach this one."`
+	MetricsListen string `env:"SLICEPROOF_METRICS_LISTEN" placeholder:"[HOST]:PORT" help:"Where to serve /metrics, /livez and /readyz, in plain HTTP."`
+	Data          string `type:"path" placeholder:"DIR" help:"The data folder, in place of that in node.json."`
+	PublicCert    string `and:"public" type:"path" placeholder:"FILE" help:"For a gateway: its public certificate, from another authority."`
+	PublicKey     string `and:"public" type:"path" placeholder:"FILE" help:"That certificate's key."`
 }
 
 func (c *nodeCmd) Run(ctx context.Context, con *console) error {
@@ -37,6 +46,14 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 	}
 	if c.Faults != "" && config.Role != cluster.Prover {
 		return usageError(errors.New("only a prover takes --faults"))
+	}
+	config.MetricsListen, config.Data = cmp.Or(c.MetricsListen, config.MetricsListen), cmp.Or(c.Data, config.Data)
+	config.PublicCert, config.PublicKey = cmp.Or(c.PublicCert, config.PublicCert), cmp.Or(c.PublicKey, config.PublicKey)
+	if config.Name == cluster.Replica {
+		if _, _, err := net.SplitHostPort(c.Addr); err != nil {
+			return usageError(fmt.Errorf("a replica needs --addr HOST:PORT: %w", err))
+		}
+		config.Addr, config.Listen = c.Addr, deploy.BindAddr(c.Addr)
 	}
 	if c.Profile != "" {
 		file, err := os.Create(c.Profile)

@@ -56,10 +56,10 @@ func RevokeTenant(ctx context.Context, dir, tenant string) (token string, err er
 	return token, err
 }
 
-// RevokeProver revokes a prover's certificate, and takes it out of the layout.
+// RevokeProver revokes every certificate that a prover has had, and takes it out of the layout.
 func RevokeProver(ctx context.Context, dir, name string) error {
-	return deploy.RemoveProver(dir, name, func(hash string) error {
-		_, err := tellStores(ctx, dir, store.Tokens{Revoked: map[string]bool{hash: true}})
+	return deploy.RemoveProver(dir, name, func() error {
+		_, err := tellStores(ctx, dir, store.Tokens{Revoked: map[string]bool{store.RevokedProver(name): true}})
 		return err
 	})
 }

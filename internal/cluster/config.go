@@ -28,6 +28,13 @@ const (
 	Admin Role = "admin"
 )
 
+// Replica names the folder, and the configuration, of the provers that enrol with a token.
+// Each gets a name of its own when it does.
+const Replica = "replica"
+
+// KeysFile is beside node.json.
+const KeysFile = "keys.json"
+
 // A Peer is another node: the name in its certificate, and where to call it.
 type Peer struct {
 	Name string `json:"name"`
@@ -57,17 +64,20 @@ type Config struct {
 	// Addr is where other nodes call this one, and Listen what it binds for them.
 	Addr   string `json:"addr,omitempty"`
 	Listen string `json:"listen,omitempty"`
-	// MetricsListen is where a store or prover serves /metrics in plain HTTP, if anywhere.
+	// MetricsListen is where the node serves /metrics, /livez and /readyz in plain HTTP, if anywhere.
 	MetricsListen string `json:"metrics_listen,omitempty"`
 	// URL is a gateway's public address, and PublicListen what it binds for it.
 	// If the scheme is https, serve it with Credentials.PublicTLS.
 	URL          string `json:"url,omitempty"`
 	PublicListen string `json:"public_listen,omitempty"`
 
-	// CA, Cert and Key are the paths of PEM files.
-	CA   string `json:"ca"`
-	Cert string `json:"cert"`
-	Key  string `json:"key"`
+	// PublicCert and PublicKey are the paths of PEM files from another authority, for that port.
+	// Without them it has a certificate from the cluster's.
+	PublicCert string `json:"public_cert,omitempty"`
+	PublicKey  string `json:"public_key,omitempty"`
+
+	// Keys is the path of the node's pki.Keys. The default is KeysFile.
+	Keys string `json:"keys,omitempty"`
 
 	// Stores is empty in a prover's configuration.
 	Stores   []Peer `json:"stores,omitempty"`
@@ -82,12 +92,8 @@ type Config struct {
 	Deadline Duration `json:"deadline,omitzero"`
 	// TargetLatency is the p99, from arrival to receipt, that batching aims for.
 	TargetLatency Duration `json:"target_latency,omitzero"`
-	// Tenants maps each tenant to the HashToken of its token, and AdminToken is
-	// that of the operator's. Only gateways have them.
-	Tenants    map[string]string `json:"tenants,omitempty"`
-	AdminToken string            `json:"admin_token,omitempty"`
-	// LogSigningKey is the private key of the transparency log. Only gateways have it.
-	LogSigningKey string `json:"log_signing_key,omitempty"`
+	// Tenants maps each tenant to the HashToken of its token. Only gateways have it.
+	Tenants map[string]string `json:"tenants,omitempty"`
 
 	// WallClock, if not nil, stands in for time.Now as the node's wall clock. Tests set it.
 	WallClock func() time.Time `json:"-"`
@@ -99,7 +105,7 @@ type Config struct {
 // LoadConfig reads a node's configuration. Paths in the file are relative to
 // it, so that a node's folder can be copied to any place on its host.
 func LoadConfig(path string) (*Config, error) {
-	c := Config{Path: path}
+	c := Config{Path: path, Keys: KeysFile}
 	if err := ReadJSON(path, &c); err != nil {
 		return nil, err
 	}
@@ -107,7 +113,7 @@ func LoadConfig(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range []*string{&c.Data, &c.CA, &c.Cert, &c.Key} {
+	for _, p := range []*string{&c.Data, &c.Keys, &c.PublicCert, &c.PublicKey} {
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(dir, *p)
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/pki"
-	"github.com/sliceproof/sliceproof/internal/rpc"
 )
 
 // Edit changes dir/cluster.json, unless change fails. Edits take turns, so that
@@ -53,19 +52,19 @@ func AddProver(dir, host string, port int) (n Node, _ error) {
 	} else if !local && isLoopback(host) {
 		return n, errors.New("this cluster is on several hosts, so the prover's host must be given")
 	}
-	ca, err := pki.LoadAuthority(dir)
-	if err != nil {
-		return n, err
-	}
 	err = Edit(dir, func(l *Layout) error {
+		keys, err := loadKeyring(dir, l)
+		if err != nil {
+			return err
+		}
 		c := &cluster.Config{Name: l.nextProver(dir), Role: cluster.Prover, Data: "data", Gateways: admin.Gateways, Deadline: admin.Deadline}
 		port = cmp.Or(port, l.nextPort(admin, host))
 		c.Addr = net.JoinHostPort(host, strconv.Itoa(port))
-		c.Listen, c.MetricsListen = bindAddr(c.Addr), bindAddr(moveAddr(c.Addr, "", port+1))
+		c.Listen, c.MetricsListen = BindAddr(c.Addr), BindAddr(moveAddr(c.Addr, "", port+1))
 		folder := filepath.Join(dir, c.Name)
 		n = nodeOf(c, folder, l.Nodes[0].Argv[0])
 		l.Nodes = append(l.Nodes, n)
-		return writeNode(c, folder, ca)
+		return keys.writeNode(c, folder)
 	})
 	return n, err
 }
@@ -114,19 +113,17 @@ func (l *Layout) nextPort(admin *cluster.Config, host string) int {
 	return port
 }
 
-// RemoveProver takes a prover out of cluster.json, once revoke has been given the
-// HashCertificate of the certificate in its folder.
-func RemoveProver(dir, name string, revoke func(hash string) error) error {
-	c, err := cluster.LoadConfig(filepath.Join(dir, name, "node.json"))
-	if err != nil || c.Role != cluster.Prover {
-		return fmt.Errorf("%s has no folder of a prover named %s", dir, name)
-	}
-	credentials, err := rpc.LoadCredentials(c)
-	if err != nil {
-		return err
+// RemoveProver takes a prover out of cluster.json, once revoke has succeeded. A replica was never in it.
+// The prover's folder stays, so that its name is not given out again.
+func RemoveProver(dir, name string, revoke func() error) error {
+	if !pki.IsReplica(name) {
+		c, err := cluster.LoadConfig(filepath.Join(dir, name, "node.json"))
+		if err != nil || c.Role != cluster.Prover || c.Name != name || name == cluster.Replica {
+			return fmt.Errorf("%s has no folder of a prover named %s", dir, name)
+		}
 	}
 	return Edit(dir, func(l *Layout) error {
-		l.Nodes = slices.DeleteFunc(l.Nodes, func(n Node) bool { return n.Name == c.Name })
-		return revoke(pki.HashCertificate(credentials.Certificate()))
+		l.Nodes = slices.DeleteFunc(l.Nodes, func(n Node) bool { return n.Name == name })
+		return revoke()
 	})
 }

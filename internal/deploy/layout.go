@@ -12,14 +12,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
-
-	"golang.org/x/mod/sumdb/note"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/durable"
-	"github.com/sliceproof/sliceproof/internal/pki"
 )
 
 // DefaultTargetLatency is the p99 that batching aims for, unless the operator chooses another.
@@ -36,6 +32,9 @@ type Plan struct {
 	BasePort int
 	// A role's nodes are dealt to its hosts in turn. No hosts means loopback.
 	StoreHosts, GatewayHosts, ProverHosts []string
+	// PublicCert and PublicKey are as in cluster.Config, and make every gateway serve HTTPS. PublicCA is the file
+	// with which clients verify that certificate. Without it they use the system's roots.
+	PublicCert, PublicKey, PublicCA string
 	// Binary is the program in each node's argv: by default, this one.
 	Binary string
 	// External, if not nil, takes the place of the stores. Init then calls Found with a configuration that
@@ -53,6 +52,11 @@ type Layout struct {
 	LogKey     string            `json:"log_key"` // public, in the form of golang.org/x/mod/sumdb/note
 	Deadline   cluster.Duration  `json:"deadline"`
 	Nodes      []Node            `json:"nodes"`
+
+	// RetiredLogKeys signed for the log before LogKey did. The newest is first.
+	RetiredLogKeys []string `json:"retired_log_keys,omitempty"`
+	// EnrolmentToken is also in the replicas' folder.
+	EnrolmentToken string `json:"enrolment_token"`
 }
 
 // A Node is one process of a Layout. The folder of Config is all that its host needs.
@@ -126,10 +130,6 @@ func Init(dir string, p Plan) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	ca, err := pki.NewAuthority(dir)
-	if err != nil {
-		return nil, err
-	}
 	configs, err := p.place()
 	if err != nil {
 		return nil, err
@@ -140,12 +140,14 @@ func Init(dir string, p Plan) (*Layout, error) {
 		}
 	}
 
-	l := &Layout{Tenants: map[string]string{}, AdminToken: rand.Text(), CA: filepath.Join(dir, "ca.pem"), Deadline: cluster.Duration{Duration: p.Deadline}}
-	signingKey, logKey, err := note.GenerateKey(rand.Reader, "sliceproof/"+strings.ToLower(configs[0].Cluster))
+	l := &Layout{Tenants: map[string]string{}, CA: filepath.Join(dir, "ca.pem"), Deadline: cluster.Duration{Duration: p.Deadline}}
+	if p.PublicCert != "" {
+		l.CA = p.PublicCA
+	}
+	keys, err := newKeyring(dir, configs[0].Cluster, l)
 	if err != nil {
 		return nil, err
 	}
-	l.LogKey = logKey
 	hashes := map[string]string{}
 	for i := range p.Tenants {
 		tenant, token := fmt.Sprintf("insurer-%02d", i+1), rand.Text()
@@ -156,17 +158,17 @@ func Init(dir string, p Plan) (*Layout, error) {
 		switch c.Role {
 		case cluster.Gateway:
 			c.TargetLatency = cluster.Duration{Duration: cmp.Or(p.TargetLatency, DefaultTargetLatency)}
-			c.Tenants, c.AdminToken, c.LogSigningKey = hashes, cluster.HashToken(l.AdminToken), signingKey
+			c.Tenants, c.PublicCert, c.PublicKey = hashes, p.PublicCert, p.PublicKey
 			l.Gateways = append(l.Gateways, c.URL)
 		case cluster.Store:
 			if err := durable.WriteFile(filepath.Join(folder, c.Data, cluster.FoundingMarker)); err != nil {
 				return nil, err
 			}
 		}
-		if err := writeNode(c, folder, ca); err != nil {
+		if err := keys.writeNode(c, folder); err != nil {
 			return nil, err
 		}
-		if c.Role != cluster.Admin {
+		if c.Role != cluster.Admin && c.Name != cluster.Replica {
 			l.Nodes = append(l.Nodes, nodeOf(c, folder, cmp.Or(p.Binary, self)))
 		}
 	}
@@ -188,15 +190,15 @@ func (p Plan) place() ([]*cluster.Config, error) {
 			peer := cluster.Peer{Name: c.Name}
 			if role == cluster.Gateway {
 				public := ports.next(host)
-				c.URL, c.PublicListen = "https://"+public, bindAddr(public)
-				if isLoopback(host) {
+				c.URL, c.PublicListen = "https://"+public, BindAddr(public)
+				if isLoopback(host) && p.PublicCert == "" {
 					c.URL = "http://" + public
 				}
 			}
 			c.Addr = ports.next(host)
-			peer.Addr, c.Listen = c.Addr, bindAddr(c.Addr)
+			peer.Addr, c.Listen = c.Addr, BindAddr(c.Addr)
 			if role != cluster.Gateway {
-				c.MetricsListen = bindAddr(ports.next(host))
+				c.MetricsListen = BindAddr(ports.next(host))
 			}
 			configs, peers = append(configs, c), append(peers, peer)
 		}
@@ -205,7 +207,7 @@ func (p Plan) place() ([]*cluster.Config, error) {
 	gateways := add(cluster.Gateway, p.Gateways, p.GatewayHosts) // first, so that the base port is the API's
 	stores := add(cluster.Store, p.Stores, p.StoreHosts)
 	add(cluster.Prover, p.Provers, p.ProverHosts)
-	configs = append(configs, &cluster.Config{Name: string(cluster.Admin), Role: cluster.Admin})
+	configs = append(configs, &cluster.Config{Name: string(cluster.Admin), Role: cluster.Admin}, &cluster.Config{Name: cluster.Replica, Role: cluster.Prover})
 	identity := rand.Text()
 	for _, c := range configs {
 		c.Gateways, c.Deadline = gateways, cluster.Duration{Duration: p.Deadline}
@@ -214,21 +216,6 @@ func (p Plan) place() ([]*cluster.Config, error) {
 		}
 	}
 	return configs, ports.err
-}
-
-// writeNode gives a node a new certificate, and saves it and c in the node's folder.
-func writeNode(c *cluster.Config, folder string, ca *pki.Authority) error {
-	c.CA, c.Cert, c.Key = "ca.pem", "cert.pem", "key.pem"
-	generation := 0
-	for _, p := range c.Stores {
-		if p.Name == c.Name {
-			generation = p.Generation
-		}
-	}
-	if err := ca.Issue(folder, pki.Identity{Name: c.Name, Role: c.Role}, generation, hostOf(c.Addr)); err != nil {
-		return err
-	}
-	return cluster.WriteJSON(filepath.Join(folder, "node.json"), c)
 }
 
 func nodeOf(c *cluster.Config, folder, binary string) Node {
@@ -250,9 +237,9 @@ func hostOf(addr string) string {
 
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
-// bindAddr is what a node binds to be reached at addr. A host may not know the
+// BindAddr is what a node binds to be reached at addr. A host may not know the
 // address by which others know it, so it binds all of its own.
-func bindAddr(addr string) string {
+func BindAddr(addr string) string {
 	host, port, _ := net.SplitHostPort(addr)
 	if isLoopback(host) {
 		return addr

@@ -44,15 +44,15 @@ func TestInitOverManyHosts(t *testing.T) {
 	if err := os.CopyFS(filepath.Join(moved, "n"), os.DirFS(filepath.Join(dir, "gateway-2"))); err != nil {
 		t.Fatal(err)
 	}
-	if err := must(rpc.LoadCredentials(load(moved, "n"))).Certificate().VerifyHostname("g2"); err != nil {
+	if err := must(rpc.LoadCredentials(load(moved, "n"))).Keys().Public.Leaf.VerifyHostname("g2"); err != nil {
 		t.Error(err)
 	}
 	for _, n := range l.Nodes {
-		if file := string(must(os.ReadFile(n.Config))); strings.Contains(file, l.AdminToken) || strings.Contains(file, l.Tenants["insurer-01"]) {
+		if file := string(must(os.ReadFile(n.Config))) + string(must(os.ReadFile(load(dir, n.Name).Keys))); strings.Contains(file, l.AdminToken) || strings.Contains(file, l.Tenants["insurer-01"]) {
 			t.Errorf("%s is given a token", n.Name)
 		}
 	}
-	if must(rpc.LoadCredentials(load(dir, "prover-1"))).Certificate().VerifyHostname("g2") == nil {
+	if must(rpc.LoadCredentials(load(dir, "prover-1"))).Keys().Node.Leaf.VerifyHostname("g2") == nil {
 		t.Error("a prover could pass for the gateway on its host")
 	}
 	if _, err := Init(dir, plan); err == nil {

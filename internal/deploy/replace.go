@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 )
 
@@ -53,14 +52,14 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 	}
 	_, portText, _ := net.SplitHostPort(c.Addr)
 	port, _ = strconv.Atoi(portText)
-	c.Listen, c.MetricsListen = bindAddr(c.Addr), bindAddr(moveAddr(c.Addr, "", port+1))
+	c.Listen, c.MetricsListen = BindAddr(c.Addr), BindAddr(moveAddr(c.Addr, "", port+1))
 	var old cluster.Config
 	if cluster.ReadJSON(filepath.Join(folder, "node.json"), &old) == nil && old.Addr == c.Addr {
 		c.Listen, c.MetricsListen = old.Listen, old.MetricsListen
 	}
 	peer.Addr, peer.Generation = c.Addr, peer.Generation+1
 	c.Stores = cluster.WithStore(admin.Stores, peer)
-	ca, err := pki.LoadAuthority(dir)
+	keys, err := loadKeyring(dir, l)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -68,7 +67,7 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 	if err := os.Remove(filepath.Join(folder, c.Data, cluster.FoundingMarker)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, nil, err
 	}
-	if err := errors.Join(cluster.SaveStore(admin.Path, peer), writeNode(c, folder, ca)); err != nil {
+	if err := errors.Join(cluster.SaveStore(admin.Path, peer), keys.writeNode(c, folder)); err != nil {
 		return nil, nil, err
 	}
 	l.Nodes[i] = nodeOf(c, folder, l.Nodes[i].Argv[0])

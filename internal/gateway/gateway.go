@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/mod/sumdb/note"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
@@ -69,9 +70,9 @@ type gateway struct {
 }
 
 func newGateway(
-	config *cluster.Config, stores store.Store, clock *wallclock.Clock, network provingNetwork,
+	config *cluster.Config, credentials *rpc.Credentials, stores store.Store, clock *wallclock.Clock, network provingNetwork,
 	registry *prometheus.Registry, log *slog.Logger,
-) (*gateway, error) {
+) *gateway {
 	g := &gateway{
 		name:     config.Name,
 		deadline: config.Deadline.Duration,
@@ -80,9 +81,10 @@ func newGateway(
 		clock:    clock,
 		network:  network,
 
-		gateways: config.Gateways,
+		gateways:    config.Gateways,
+		credentials: credentials,
 
-		tokens: tokens.Load(config),
+		tokens: tokens.Load(config, credentials.Keys),
 		limits: newLimits(),
 
 		catalog: catalog.New(stores),
@@ -100,12 +102,8 @@ func newGateway(
 		Stores: stores, Catalog: g.catalog, Clock: clock,
 		Admit: network.Admit, Deadline: g.deadline, Released: g.results.Released,
 	}
-	var err error
-	g.translog, err = translog.New(stores, g.catalog.Card, config.LogSigningKey)
-	if err != nil {
-		return nil, err
-	}
+	g.translog = translog.New(stores, g.catalog.Card, func() []note.Signer { return credentials.Keys().LogSigners() })
 	g.limits.divide(g.tokens.Tenants())
 	g.metrics = newMetrics(g, registry)
-	return g, nil
+	return g
 }

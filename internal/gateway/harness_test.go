@@ -166,8 +166,7 @@ func (h *harness) newGateway() *gateway {
 	var running sync.WaitGroup
 	running.Go(func() { clock.Run(h.t.Context()) })
 	h.t.Cleanup(running.Wait)
-	g, err := newGateway(config, h.Client(), clock, &h.network, prometheus.NewRegistry(), log)
-	h.must(err)
+	g := newGateway(config, credentials, h.Client(), clock, &h.network, prometheus.NewRegistry(), log)
 	g.results.VerifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, proof []byte) error {
 		if !bytes.Equal(root[:], proof) {
 			return receipt.ErrProof

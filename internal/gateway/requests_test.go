@@ -179,7 +179,7 @@ func TestEachRouteTakesOnlyItsOwnTokens(t *testing.T) {
 		line := rt.method + " " + rt.path
 		if rt.access != anyone {
 			g.call("", line, "").is(401)
-			g.call("", line, "", "Authorization", "Bearer "+h.Config("gateway-1").AdminToken).is(401)
+			g.call("", line, "", "Authorization", "Bearer "+g.credentials.Keys().AdminTokens[0]).is(401)
 		}
 		if strings.Contains(rt.path, "/admin/") {
 			g.call(alice, line, "").is(403)

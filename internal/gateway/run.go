@@ -61,6 +61,7 @@ func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logge
 	}
 
 	registry := telemetry.NewRegistry()
+	credentials.Report(log, registry)
 	clock := wallclock.New(config, credentials, log)
 	if database, ok := stores.(wallclock.Source); ok {
 		clock.Consult(database)
@@ -69,18 +70,19 @@ func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logge
 	candidate := scheduler.NewCandidate(scheduler.Config{
 		Node: config, Credentials: credentials, Store: stores, Clock: clock, Log: log, Metrics: registry,
 	})
-	g, err := newGateway(config, stores, clock, embedded{candidate}, registry, log)
-	if err != nil {
-		private.Close()
-		return err
-	}
-	g.credentials = credentials
+	g := newGateway(config, credentials, stores, clock, embedded{candidate}, registry, log)
 
 	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
 	group, ctx := errgroup.WithContext(bound)
-	group.Go(func() error { return g.serve(ctx, public, secure) })
 	group.Go(func() error {
 		return credentials.Serve(ctx, private, g.withActivity(g.tokens.UnlessRevoked(candidate.Handler())))
+	})
+	// The probes outlast ctx, so that a gateway that is draining is alive and not ready.
+	// Readiness asks nothing of the stores: in their outage a gateway still has answers to give.
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error { defer end(); return g.serve(ctx, public, secure) })
+	group.Go(func() error {
+		return rpc.ServeMetrics(life, config.MetricsListen, registry, func() bool { return ctx.Err() == nil })
 	})
 	group.Go(func() error { g.followLog(ctx); return nil })
 	group.Go(func() error { clock.Run(ctx); return nil })

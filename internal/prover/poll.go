@@ -51,6 +51,7 @@ func (n *node) follow(scheduler cluster.Peer) {
 			last = nil // the same gateway in a new term, which must hear what was kept
 		default:
 			last = orders
+			n.heard.Store(true)
 			n.obey(orders)
 		}
 	}

@@ -3,7 +3,7 @@
 //
 // The network trusts it with nothing but claims' values, and it trusts other provers with nothing at
 // all. It promises to hold only caches, each with a bound, so it can be started or stopped at any
-// time. It may import the packages proverapi, plan, cluster, proof, arena, receipt and model, and
+// time. It may import the packages proverapi, plan, cluster, pki, proof, arena, receipt and model, and
 // never package store.
 package prover
 
@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +27,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/telemetry"
 )
+
+// searchLimit is how long a replica looks for the scheduler before it doubts its own certificate.
+const searchLimit = 10 * time.Second
 
 type node struct {
 	config      *cluster.Config
@@ -42,6 +46,8 @@ type node struct {
 	loading    chan struct{}
 	boundaries boundaries
 	running    sync.WaitGroup
+	// heard says that a scheduler answered the last poll, which makes the prover ready.
+	heard atomic.Bool
 
 	mu        sync.Mutex
 	scheduler cluster.Peer
@@ -66,6 +72,9 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 	if err != nil {
 		return err
 	}
+	defer listener.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	servers, ctx := errgroup.WithContext(ctx)
 	registry, budget := telemetry.NewRegistry(), budgetOf(config)
 	n := &node{
@@ -77,16 +86,32 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 	n.boundaries.init(n.machine.Memory)
 	n.log.Info("prover started", "slots", n.machine.Slots, "memory_mib", budget.aim>>20, "task_memory_mib", n.machine.Memory>>20, "faults", n.faults != Faults{})
 
+	credentials.Report(log, registry)
+	servers.Go(func() error { return rpc.ServeMetrics(ctx, config.MetricsListen, registry, n.heard.Load) })
+
+	enrolment := newEnrolment(credentials, log)
+	if config.Name == cluster.Replica {
+		config.Name, err = enrolment.first(ctx)
+		if ctx.Err() != nil {
+			return servers.Wait()
+		} else if err != nil {
+			return err
+		}
+		log.Info("enrolled", "name", config.Name)
+		go enrolment.renew(ctx)
+	}
 	mux := http.NewServeMux()
 	proverapi.BoundaryCall.Handle(mux, n.boundaries.serve)
 	servers.Go(func() error { return credentials.Serve(ctx, listener, limitCallers(mux)) })
-	servers.Go(func() error { return rpc.ServeMetrics(ctx, config.MetricsListen, registry) })
-	for {
-		scheduler, err := proverapi.Find(ctx, credentials, config.Gateways)
-		if err != nil {
-			break
+	for ctx.Err() == nil {
+		search, cancel := context.WithTimeout(ctx, searchLimit)
+		scheduler, err := proverapi.Find(search, credentials, config.Gateways)
+		cancel()
+		if err == nil {
+			n.follow(scheduler)
 		}
-		n.follow(scheduler)
+		n.heard.Store(false)
+		enrolment.doubt()
 		process.Sleep(ctx, 50*time.Millisecond)
 	}
 	n.leave()

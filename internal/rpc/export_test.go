@@ -7,5 +7,5 @@ const MaxProverConns, MaxMetricsConns = maxProverConns, maxMetricsConns
 var (
 	StrangerLimit  = strangerLimit
 	ServeMetricsOn = serveMetrics
-	ClientTLS      = (*Credentials).clientTLS
+	ClientTLS      = clientTLS
 )

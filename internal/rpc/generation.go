@@ -2,12 +2,9 @@ package rpc
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
@@ -17,15 +14,8 @@ import (
 // The new one has the next generation, and nodes that know of it refuse the old
 // one's certificate: two machines must never vote as one store.
 
-// Every node answers these calls.
-var (
-	// ReplacedCall tells a node of a store's next generation.
-	ReplacedCall = Method[cluster.Peer, struct{}]{Path: "/cluster/replaced", Callers: []cluster.Role{cluster.Admin}}
-	// PingCall shows whether a node is running.
-	PingCall = Method[struct{}, struct{}]{Path: "/cluster/ping", Callers: []cluster.Role{cluster.Admin}}
-	// ClockCall reads a node's wall clock.
-	ClockCall = Method[struct{}, time.Time]{Path: "/cluster/clock", Callers: []cluster.Role{cluster.Gateway, cluster.Store}, MaxRequest: 16}
-)
+// ReplacedCall tells any node of a store's next generation.
+var ReplacedCall = Method[cluster.Peer, struct{}]{Path: "/cluster/replaced", Callers: []cluster.Role{cluster.Admin}}
 
 // Stores returns the stores as this node now knows them, in their fixed order.
 func (c *Credentials) Stores() []cluster.Peer {
@@ -34,40 +24,16 @@ func (c *Credentials) Stores() []cluster.Peer {
 	return c.stores
 }
 
-// withReplacement adds to h the calls that every node answers, and shuts out replaced stores.
-func (c *Credentials) withReplacement(h http.Handler) http.Handler {
-	mux := http.NewServeMux()
-	PingCall.Handle(mux, func(context.Context, pki.Identity, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
-	ClockCall.Handle(mux, func(context.Context, pki.Identity, *struct{}) (*time.Time, error) { return new(c.WallClock()), nil })
-	ReplacedCall.Handle(mux, func(_ context.Context, _ pki.Identity, p *cluster.Peer) (*struct{}, error) {
-		err := c.learn(*p)
-		// Raft's streams last for good, so those that are open must be cut.
-		for r := range c.callers.Range {
-			if r := r.(*http.Request); c.fromReplaced(r) {
-				r.Context().Value(connKey{}).(net.Conn).Close()
-			}
+func (c *Credentials) replaced(_ context.Context, _ pki.Identity, p *cluster.Peer) (*struct{}, error) {
+	err := c.learn(*p)
+	// Raft's streams last for good, so those that are open must be cut.
+	for r := range c.callers.Range {
+		if r := r.(*http.Request); c.fromReplaced(r) {
+			connOf(r).Close()
 		}
-		return &struct{}{}, err
-	})
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if Caller(r).Role == cluster.Store {
-			c.callers.Store(r, nil)
-			defer c.callers.Delete(r)
-			if c.fromReplaced(r) {
-				http.Error(w, "this store has been replaced", http.StatusForbidden)
-				return
-			}
-		}
-		if strings.HasPrefix(r.URL.Path, "/cluster/") {
-			mux.ServeHTTP(w, r)
-		} else {
-			h.ServeHTTP(w, r)
-		}
-	})
+	}
+	return &struct{}{}, err
 }
-
-// connKey finds a request's connection in its context.
-type connKey struct{}
 
 func (c *Credentials) fromReplaced(r *http.Request) bool {
 	subject := r.TLS.VerifiedChains[0][0].Subject
@@ -84,8 +50,5 @@ func (c *Credentials) learn(p cluster.Peer) error {
 		t.CloseIdleConnections()
 		delete(c.transports, p.Name)
 	}
-	return cluster.SaveStore(c.configPath, p)
+	return cluster.SaveStore(c.config.Path, p)
 }
-
-// WallClock reads this node's own wall clock.
-func (c *Credentials) WallClock() time.Time { return c.now().Round(0) }

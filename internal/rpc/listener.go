@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"net/http"
 	"slices"
@@ -31,11 +32,14 @@ type listener struct {
 
 	mu   sync.Mutex
 	held map[pki.Identity][]*conn // oldest first; strangers have the zero Identity
+	// verified has the chains that each open connection's caller has shown.
+	verified map[*conn][][]*x509.Certificate
 }
 
 type conn struct {
 	net.Conn
-	l *listener
+	l          *listener
+	adminCalls sync.Map // the paths that have been logged
 
 	// Guarded by l.mu.
 	holder pki.Identity
@@ -43,8 +47,13 @@ type conn struct {
 }
 
 func limitStrangers(l net.Listener, limit int) *listener {
-	return &listener{Listener: l, strangerLimit: limit, held: map[pki.Identity][]*conn{}}
+	return &listener{Listener: l, strangerLimit: limit, held: map[pki.Identity][]*conn{}, verified: map[*conn][][]*x509.Certificate{}}
 }
+
+// connKey finds a request's connection in its context.
+type connKey struct{}
+
+func connOf(r *http.Request) *conn { return r.Context().Value(connKey{}).(*tls.Conn).NetConn().(*conn) }
 
 func (l *listener) Accept() (net.Conn, error) {
 	inner, err := l.Listener.Accept()
@@ -64,20 +73,38 @@ func (c *Credentials) identify(secure net.Conn, state http.ConnState) {
 	if state != http.StateActive {
 		return
 	}
-	caller := pki.IdentityOf(new(secure.(*tls.Conn).ConnectionState()))
-	if c.role == cluster.Store && caller.Role == cluster.Prover {
+	handshake := secure.(*tls.Conn).ConnectionState()
+	caller := pki.IdentityOf(&handshake)
+	if c.config.Role == cluster.Store && caller.Role == cluster.Prover {
 		caller.Name = "" // a store refuses every prover, so they all share one's allowance
 	}
-	secure.(*tls.Conn).NetConn().(*conn).heldBy(caller)
+	conn := secure.(*tls.Conn).NetConn().(*conn)
+	conn.heldBy(caller, handshake.VerifiedChains)
+	// The authority may have been retired during the handshake.
+	if caller.Role != "" && !c.Keys().Trusted.Anchor(handshake.VerifiedChains) {
+		conn.Close()
+	}
 }
 
-func (c *conn) heldBy(caller pki.Identity) {
+// closeUntrusted closes the connections whose callers were certified by none of the roots.
+func (l *listener) closeUntrusted(roots pki.Roots) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for c, chains := range l.verified {
+		if !roots.Anchor(chains) {
+			c.close()
+		}
+	}
+}
+
+func (c *conn) heldBy(caller pki.Identity, chains [][]*x509.Certificate) {
 	c.l.mu.Lock()
 	defer c.l.mu.Unlock()
 	if c.holder == caller || c.closed {
 		return
 	}
 	c.unlist()
+	c.l.verified[c] = chains
 	if c.holder = caller; caller.Role == cluster.Prover {
 		c.list(maxProverConns)
 	}
@@ -106,6 +133,7 @@ func (c *conn) unlist() {
 
 func (c *conn) close() error {
 	c.closed = true
+	delete(c.l.verified, c)
 	c.unlist()
 	return c.Conn.Close()
 }

@@ -90,7 +90,7 @@ func TestNobodyCanUseUpANodesFilesByItsMetrics(t *testing.T) {
 	l := &census{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	go rpc.ServeMetricsOn(ctx, l, prometheus.NewRegistry())
+	go rpc.ServeMetricsOn(ctx, l, prometheus.NewRegistry(), nil)
 	loiter(t, l.Addr().String(), 5*rpc.MaxMetricsConns)
 	must(http.Get("http://" + l.Addr().String() + "/metrics")).Body.Close()
 	if n := l.open.Load(); n > rpc.MaxMetricsConns {
@@ -108,7 +108,7 @@ func TestProversAreCountedThoughNoCallReachesAHandler(t *testing.T) {
 		go must(rpc.LoadCredentials(server)).Serve(t.Context(), l, http.NotFoundHandler())
 		for i := range 12 * rpc.MaxProverConns {
 			prover := must(rpc.LoadCredentials(load(dir, fmt.Sprint("prover-", 1+i%3))))
-			secure := rpc.ClientTLS(prover, server.Self())
+			secure := rpc.ClientTLS(prover.Keys(), server.Self())
 			secure.NextProtos = []string{"h2"}
 			c := must(tls.Dial("tcp", server.Addr, secure))
 			defer c.Close()

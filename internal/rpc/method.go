@@ -1,7 +1,8 @@
 // Package rpc makes and answers the calls between nodes, over mutual TLS.
 //
 // It promises that a handler runs only for a caller whose certificate has one of the roles that its
-// Method lists, and that a replaced store is shut out. It may import cluster and pki.
+// Method lists, and that a replaced store is shut out, as is whoever has a retired authority's certificate.
+// It may import cluster and pki.
 package rpc
 
 import (

@@ -64,7 +64,9 @@ func TestMethod(t *testing.T) {
 		t.Error("one node passed for another")
 	}
 	stranger := load(other, "gateway-2")
-	stranger.CA = gateway.CA
+	keys := must(rpc.LoadCredentials(stranger)).Keys()
+	keys.Trusted = must(rpc.LoadCredentials(gateway)).Keys().Trusted
+	must(0, cluster.WriteJSON(stranger.Keys, keys))
 	if _, err := call(stranger, server.Self(), "x"); err == nil {
 		t.Error("another cluster's certificate was accepted")
 	}

@@ -19,7 +19,7 @@ import (
 func (c *Credentials) OpenStream(ctx context.Context, to cluster.Peer, path string, header http.Header) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	conn, err := (&tls.Dialer{Config: c.clientTLS(to)}).DialContext(ctx, "tcp", to.Addr)
+	conn, err := (&tls.Dialer{Config: clientTLS(c.Keys(), to)}).DialContext(ctx, "tcp", to.Addr)
 	if err != nil {
 		return nil, err
 	}

@@ -3,16 +3,15 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
-	"fmt"
 	"io"
 	"log"
+	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -25,49 +24,31 @@ func Caller(r *http.Request) pki.Identity { return pki.IdentityOf(r.TLS) }
 // Credentials let a node call its peers and be called by them. They keep one
 // HTTP/2 connection to each peer, and are safe for concurrent use.
 type Credentials struct {
-	cert       tls.Certificate
-	roots      *x509.CertPool
-	configPath string
-	role       cluster.Role
-	gateways   []cluster.Peer
-	now        func() time.Time
+	config cluster.Config
+	log    *slog.Logger
+
+	keys          atomic.Pointer[pki.Keys]
+	foreignPublic atomic.Pointer[tls.Certificate]
+	reading       sync.Mutex // held while keys.json is read or written
+	keysFile      []byte     // from which keys came
 
 	mu         sync.Mutex
 	stores     []cluster.Peer             // replaced, never changed in place
 	callers    sync.Map                   // of the *http.Request that stores are making
 	transports map[string]*http.Transport // by the peer's name
+	listeners  []*listener
 }
 
-// LoadCredentials loads a node's certificate and key.
-func LoadCredentials(c *cluster.Config) (*Credentials, error) {
-	cert, err := tls.LoadX509KeyPair(c.Cert, c.Key)
-	if err != nil {
+// LoadCredentials loads a node's keys. A replica must then Enrol.
+func LoadCredentials(config *cluster.Config) (*Credentials, error) {
+	c := &Credentials{config: *config, log: slog.New(slog.DiscardHandler), stores: config.Stores, transports: map[string]*http.Transport{}}
+	if c.config.WallClock == nil {
+		c.config.WallClock = time.Now
+	}
+	if err := errors.Join(c.readKeys(nil), c.readPublic()); err != nil {
 		return nil, err
 	}
-	ca, err := os.ReadFile(c.CA)
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(ca) {
-		return nil, fmt.Errorf("%s holds no certificate", c.CA)
-	}
-	now := c.WallClock
-	if now == nil {
-		now = time.Now
-	}
-	return &Credentials{
-		cert: cert, roots: roots, configPath: c.Path, role: c.Role, gateways: c.Gateways, now: now,
-		stores: c.Stores, transports: map[string]*http.Transport{},
-	}, nil
-}
-
-// Certificate returns the node's own certificate.
-func (c *Credentials) Certificate() *x509.Certificate { return c.cert.Leaf }
-
-// PublicTLS is the configuration of a gateway's public port.
-func (c *Credentials) PublicTLS() *tls.Config {
-	return &tls.Config{Certificates: []tls.Certificate{c.cert}, MinVersion: tls.VersionTLS12}
+	return c, nil
 }
 
 // http2 pings, since a peer that loses power or is cut off closes nothing.
@@ -91,24 +72,19 @@ func http2(betweenProvers bool) *http.HTTP2Config {
 }
 
 // Serve answers the cluster's nodes on l until ctx ends, which also ends the
-// contexts of the calls in progress. It returns nil after a clean stop.
+// contexts of the calls in progress. It returns nil after a clean stop. Meanwhile it follows the node's keys.
 func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler) error {
-	limits := http2(c.role == cluster.Prover)
-	if c.role != cluster.Store {
+	limits := http2(c.config.Role == cluster.Prover)
+	if c.config.Role != cluster.Store {
 		limits.MaxConcurrentStreams = maxProverStreams
 	}
 	// Callers close their idle connections, and pings find the dead ones. With an IdleTimeout,
 	// net/http would keep for that long the buffers of each one that was closed with a stream open.
 	server := &http.Server{
-		Handler:   c.withReplacement(h),
+		Handler:   c.guard(h),
 		ConnState: c.identify,
-		TLSConfig: &tls.Config{
-			Certificates: []tls.Certificate{c.cert},
-			ClientCAs:    c.roots,
-			ClientAuth:   tls.RequireAndVerifyClientCert,
-			MinVersion:   tls.VersionTLS13,
-		},
-		HTTP2: limits,
+		TLSConfig: &tls.Config{GetConfigForClient: c.serverTLS},
+		HTTP2:     limits,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
@@ -119,19 +95,45 @@ func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler)
 	}
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.ServeTLS(limitStrangers(l, strangerLimit()), "", ""); !errors.Is(err, http.ErrServerClosed) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if c.config.Name != cluster.Replica {
+		go c.followKeys(ctx)
+	}
+	limited := limitStrangers(l, strangerLimit())
+	c.mu.Lock()
+	c.listeners = append(c.listeners, limited)
+	c.mu.Unlock()
+	if err := server.ServeTLS(limited, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
 }
 
-func (c *Credentials) clientTLS(to cluster.Peer) *tls.Config {
-	return &tls.Config{
-		Certificates: []tls.Certificate{c.cert},
-		RootCAs:      c.roots,
-		ServerName:   pki.ServerName(to.Name),
+func (c *Credentials) serverTLS(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	keys := c.Keys()
+	config := &tls.Config{
+		Certificates: []tls.Certificate{keys.Node.Certificate},
+		ClientCAs:    keys.Trusted.Pool(),
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		NextProtos:   []string{"h2", "http/1.1"},
 		MinVersion:   tls.VersionTLS13,
+		// A resumed session would outlast its authority.
+		SessionTicketsDisabled: true,
 	}
+	// A stranger gets one call at a time on a connection, and so can make a gateway hold little.
+	if keys.Issuer != nil && slices.Equal(hello.SupportedProtos, []string{enrolProtocol}) {
+		config.ClientAuth = tls.NoClientCert
+	}
+	return config, nil
+}
+
+func clientTLS(keys *pki.Keys, to cluster.Peer) *tls.Config {
+	config := &tls.Config{RootCAs: keys.Trusted.Pool(), ServerName: pki.ServerName(to.Name), MinVersion: tls.VersionTLS13}
+	if keys.Node != nil {
+		config.Certificates = []tls.Certificate{keys.Node.Certificate}
+	}
+	return config
 }
 
 // Client returns an HTTP client that talks to none but the named peer, at URLs
@@ -142,13 +144,13 @@ func (c *Credentials) Client(to cluster.Peer) *http.Client {
 	t := c.transports[to.Name]
 	if t == nil {
 		t = &http.Transport{
-			TLSClientConfig:     c.clientTLS(to),
+			TLSClientConfig:     clientTLS(c.Keys(), to),
 			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 			TLSHandshakeTimeout: 10 * time.Second,
 			IdleConnTimeout:     100 * time.Second,
 			ForceAttemptHTTP2:   true,
 			DisableCompression:  true,
-			HTTP2:               http2(c.role == cluster.Prover && !slices.ContainsFunc(c.gateways, func(g cluster.Peer) bool { return g.Name == to.Name })),
+			HTTP2:               http2(c.config.Role == cluster.Prover && !slices.ContainsFunc(c.config.Gateways, func(g cluster.Peer) bool { return g.Name == to.Name })),
 		}
 		c.transports[to.Name] = t
 	}

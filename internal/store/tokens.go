@@ -6,7 +6,7 @@ import (
 )
 
 // Tokens are the changes to the tenants' tokens since the cluster was laid out. A
-// token is known by its cluster.HashToken. Revoked also has the cluster.HashCertificate
+// token is known by its cluster.HashToken. Revoked also has the RevokedProver
 // of each revoked prover.
 //
 // Both sets only grow, and revoking wins. So changes can be merged in any order,
@@ -31,6 +31,9 @@ type Limits struct {
 func (l Limits) Allow(model string) bool {
 	return len(l.Models) == 0 || slices.Contains(l.Models, model)
 }
+
+// RevokedProver stands for a prover in Tokens.Revoked. It goes by the name, which outlasts any one certificate.
+func RevokedProver(name string) string { return "prover " + name }
 
 // Merge adds other's changes to t, and reports whether any was new.
 func (t *Tokens) Merge(other Tokens) bool {

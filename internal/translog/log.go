@@ -36,27 +36,23 @@ var ErrNoLeaf = errors.New("the segment has no leaf for that request")
 // A Log signs checkpoints and acceptances, and makes proofs. It is safe for concurrent use, and is for
 // one incarnation of the stores. Every size and segment that it is given must have been committed.
 type Log struct {
-	stores Stores
-	cards  Cards
-	signer note.Signer
+	stores  Stores
+	cards   Cards
+	signers func() []note.Signer
 
 	blocks *cache.Cache[uint64, *Block]
 	hashes *lru.Cache[subtree, tlog.Hash]
 }
 
-// New returns a log that signs with a private key in package note's form.
-func New(stores Stores, cards Cards, privateKey string) (*Log, error) {
-	signer, err := note.NewSigner(privateKey)
-	if err != nil {
-		return nil, fmt.Errorf("the log's signing key: %w", err)
-	}
+// New returns a log that signs each note with all of the keys that signers then returns. They have one name.
+func New(stores Stores, cards Cards, signers func() []note.Signer) *Log {
 	hashes, _ := lru.New[subtree, tlog.Hash](keptHashes) // fails only for a size below one
-	return &Log{stores, cards, signer, cache.New[uint64, *Block](blockCacheBytes, blockTime), hashes}, nil
+	return &Log{stores, cards, signers, cache.New[uint64, *Block](blockCacheBytes, blockTime), hashes}
 }
 
 func (l *Log) origin(ctx context.Context) (string, error) {
 	era, err := l.stores.Incarnation(ctx)
-	return fmt.Sprintf("%s/%d-%016x", l.signer.Name(), era.Counter, era.ID), err
+	return fmt.Sprintf("%s/%d-%016x", l.signers()[0].Name(), era.Counter, era.ID), err
 }
 
 func (l *Log) block(ctx context.Context, segment uint64) (*Block, error) {
@@ -86,7 +82,7 @@ func (l *Log) Checkpoint(ctx context.Context, size uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return logproof.Checkpoint{Origin: origin, Size: int64(size), Root: root}.Sign(l.signer)
+	return logproof.Checkpoint{Origin: origin, Size: int64(size), Root: root}.Sign(l.signers()...)
 }
 
 // Consistency returns the proof that the tree of one size extends that of a smaller or equal one.
@@ -99,7 +95,7 @@ func (l *Log) Consistency(ctx context.Context, from, to uint64) ([]byte, error) 
 }
 
 // Inclusion returns the inclusion file of a request that a segment decides. Its checkpoint ends with
-// that segment, so within an incarnation its bytes are always the same, and a batch's files share it.
+// that segment, so within an incarnation, and under the same keys, its bytes are always the same, and a batch's files share it.
 func (l *Log) Inclusion(ctx context.Context, segment uint64, key store.Key) ([]byte, error) {
 	b, err := l.block(ctx, segment)
 	if err != nil {
@@ -130,5 +126,5 @@ func (l *Log) Acceptance(ctx context.Context, open store.Status) ([]byte, error)
 	h := open.Header
 	return logproof.Acceptance{
 		Origin: origin, Time: open.Accepted, Tenant: h.Key.Tenant, ID: h.Key.ID, Model: h.Model, InputCommitment: h.InputCommitment,
-	}.Sign(l.signer)
+	}.Sign(l.signers()...)
 }

@@ -23,13 +23,13 @@ type Acceptance struct {
 }
 
 // Sign returns the acceptance as a signed note.
-func (a Acceptance) Sign(signer note.Signer) ([]byte, error) {
+func (a Acceptance) Sign(signers ...note.Signer) ([]byte, error) {
 	if err := errors.Join(receipt.CheckTenant(a.Tenant), receipt.CheckID(a.ID)); err != nil {
 		return nil, err // or one of them could hold a line of its own
 	}
 	text := fmt.Sprintf("%s\n%s\n%s\n%s\n%s\n%v\n%v\n",
 		acceptanceHeader, a.Origin, a.Time.UTC().Format(time.RFC3339Nano), a.Tenant, a.ID, a.Model, a.InputCommitment)
-	return note.Sign(&note.Note{Text: text}, signer)
+	return note.Sign(&note.Note{Text: text}, signers...)
 }
 
 // OpenAcceptance inverts Sign.

@@ -65,8 +65,8 @@ type Checkpoint struct {
 }
 
 // Sign returns the checkpoint as a signed note.
-func (c Checkpoint) Sign(signer note.Signer) ([]byte, error) {
-	return note.Sign(&note.Note{Text: fmt.Sprintf("%s\n%d\n%v\n", c.Origin, c.Size, c.Root)}, signer)
+func (c Checkpoint) Sign(signers ...note.Signer) ([]byte, error) {
+	return note.Sign(&note.Note{Text: fmt.Sprintf("%s\n%d\n%v\n", c.Origin, c.Size, c.Root)}, signers...)
 }
 
 // OpenCheckpoint inverts Sign.

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -42,6 +43,7 @@ const (
 // Merge, Save and Tenants are for one goroutine. The other methods are safe for concurrent use.
 type Table struct {
 	config  *cluster.Config
+	keys    func() *pki.Keys // which name the admin's tokens
 	changes store.Tokens
 	// settled are the revoked tokens that no restart could bring back.
 	settled map[string]bool
@@ -63,8 +65,8 @@ type view struct {
 }
 
 // Load reads the changes that were last saved, and puts them into force.
-func Load(config *cluster.Config) *Table {
-	t := &Table{config: config}
+func Load(config *cluster.Config, keys func() *pki.Keys) *Table {
+	t := &Table{config: config, keys: keys}
 	var saved store.Tokens
 	data, err := os.ReadFile(t.Path())
 	t.loaded = err == nil && json.Unmarshal(data, &saved) == nil
@@ -79,7 +81,7 @@ func Load(config *cluster.Config) *Table {
 // Path is the file of saved changes. It is this cluster's own, or a new one laid out in the same
 // place would take over the old one's tokens.
 func (t *Table) Path() string {
-	return filepath.Join(t.config.Data, "tokens-"+cluster.HashToken(t.config.AdminToken)[:16]+".json")
+	return filepath.Join(t.config.Data, "tokens-"+t.config.Cluster+".json")
 }
 
 // apply puts the changes into force.
@@ -102,7 +104,6 @@ func (t *Table) apply() {
 	for hash, tenant := range t.changes.Issued {
 		add(hash, tenant)
 	}
-	v.holders[t.config.AdminToken] = Admin
 	if !t.heard {
 		v.other = Unsure
 	}
@@ -135,8 +136,11 @@ func (t *Table) Caller(r *http.Request) string {
 	if token = strings.TrimSpace(token); token == "" || !strings.EqualFold(scheme, "Bearer") {
 		return ""
 	}
-	v := t.inForce.Load()
-	if holder, ok := v.holders[cluster.HashToken(token)]; ok {
+	v, hash := t.inForce.Load(), cluster.HashToken(token)
+	if slices.Contains(t.keys().AdminTokens, hash) {
+		return Admin
+	}
+	if holder, ok := v.holders[hash]; ok {
 		return holder
 	}
 	return v.other
@@ -146,7 +150,7 @@ func (t *Table) Caller(r *http.Request) string {
 // stores refuse every prover, and a boundary is served only to one that knows its hash.
 func (t *Table) UnlessRevoked(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if rpc.Caller(r).Role == cluster.Prover && t.inForce.Load().revoked[pki.HashCertificate(r.TLS.PeerCertificates[0])] {
+		if from := rpc.Caller(r); from.Role == cluster.Prover && t.inForce.Load().revoked[store.RevokedProver(from.Name)] {
 			w.WriteHeader(http.StatusForbidden)
 			return
 		}

@@ -47,7 +47,8 @@ func (h *History) Fork(segments int) *History {
 // Log returns a log that remembers nothing, as that of a gateway that has just started.
 func (h *History) Log() *translog.Log {
 	cards := func(context.Context, receipt.Digest) (*receipt.Card, error) { return h.Card, nil }
-	log, _ := translog.New(h, cards, SigningKey)
+	signer, _ := note.NewSigner(SigningKey)
+	log := translog.New(h, cards, func() []note.Signer { return []note.Signer{signer} })
 	return log
 }
 

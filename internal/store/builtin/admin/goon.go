@@ -52,7 +52,7 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 // go-on or a restore may all have forgotten it, and one that was left out must still know itself to be older.
 
 func counterPath(admin *cluster.Config) string {
-	return filepath.Join(filepath.Dir(admin.Cert), "incarnations")
+	return filepath.Join(filepath.Dir(admin.Keys), "incarnations")
 }
 
 func lastCounter(admin *cluster.Config) (counter uint64) {

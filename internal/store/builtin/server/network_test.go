@@ -4,11 +4,13 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
@@ -60,8 +62,9 @@ func (d *drill) release(from, to int) {
 }
 
 func (n *network) keys(name string) []tls.Certificate {
-	pair, _ := tls.LoadX509KeyPair(n.d.dir+"/"+name+"/cert.pem", n.d.dir+"/"+name+"/key.pem")
-	return []tls.Certificate{pair}
+	keys := pki.Keys{Node: &pki.Pair{}}
+	cluster.ReadJSON(filepath.Join(n.d.dir, name, cluster.KeysFile), &keys) // the folder is gone if the test has ended
+	return []tls.Certificate{keys.Node.Certificate}
 }
 
 func (n *network) relay(front *tls.Conn, to, addr string) {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -325,8 +324,9 @@ func TestAddingACertificateAuthority(t *testing.T) {
 	d := layOut(t, 3).begin()
 	l, second := d.load(), must(os.ReadFile(filepath.Join(layOut(t, 1).dir, "ca.pem")))
 	for i, n := range d.nodes {
-		path := d.config(n.Name).CA
-		check(os.WriteFile(path, slices.Concat(must(os.ReadFile(path)), second), 0o600))
+		keys := must(rpc.LoadCredentials(d.config(n.Name))).Keys()
+		check(keys.Trusted.UnmarshalText(second))
+		check(cluster.WriteJSON(d.config(n.Name).Keys, keys))
 		d.stop(i)
 		d.start(i)
 		d.awaitRedundant()

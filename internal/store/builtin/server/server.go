@@ -81,13 +81,14 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		return err
 	}
 	defer s.archive.Close()
+	credentials.Report(log, s.metrics.registry)
 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var wg sync.WaitGroup
 	wg.Go(func() { fail(credentials.Serve(life, listener, s.routes())) })
 	wg.Go(func() {
-		if err := rpc.ServeMetrics(life, config.MetricsListen, s.metrics.registry); err != nil {
+		if err := rpc.ServeMetrics(life, config.MetricsListen, s.metrics.registry, func() bool { return s.member.Replica() != nil }); err != nil {
 			fail(err)
 		}
 	})

@@ -1,0 +1,119 @@
+package deploy
+
+import (
+	"crypto/rand"
+	"errors"
+	"net/url"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+)
+
+// A keyring is the operator's keys, from which each node's keys.json is made.
+type keyring struct {
+	dir       string
+	authority *pki.Authority
+	secrets   pki.Secrets
+	// layout has the tokens themselves, and the log's public keys.
+	layout *Layout
+}
+
+const secretsFile = "gateway-secrets.json"
+
+// newKeyring makes a new cluster's keys. It saves all but what it puts in the layout.
+func newKeyring(dir, clusterID string, l *Layout) (*keyring, error) {
+	authority, err := pki.NewAuthority(dir, nil)
+	if err != nil {
+		return nil, err
+	}
+	k := &keyring{dir: dir, authority: authority, layout: l}
+	l.AdminToken, l.EnrolmentToken = addToken(&k.secrets.AdminTokens), addToken(&k.secrets.EnrolmentTokens)
+	if l.LogKey, err = k.addLogKey("sliceproof/" + strings.ToLower(clusterID)); err != nil {
+		return nil, err
+	}
+	return k, k.saveSecrets()
+}
+
+func loadKeyring(dir string, l *Layout) (*keyring, error) {
+	authority, err := pki.LoadAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	k := &keyring{dir: dir, authority: authority, layout: l}
+	return k, cluster.ReadJSON(filepath.Join(dir, secretsFile), &k.secrets)
+}
+
+func (k *keyring) saveSecrets() error {
+	return cluster.WriteJSON(filepath.Join(k.dir, secretsFile), k.secrets)
+}
+
+// addToken makes a token, and adds its hash to a list.
+func addToken(hashes *[]string) string {
+	token := rand.Text()
+	*hashes = append(*hashes, cluster.HashToken(token))
+	return token
+}
+
+// addLogKey adds a key to those that sign for the named log, and returns its public half.
+func (k *keyring) addLogKey(name string) (public string, _ error) {
+	private, public, err := note.GenerateKey(rand.Reader, name)
+	var key pki.LogKey
+	err = errors.Join(err, key.UnmarshalText([]byte(private)))
+	k.secrets.LogKeys = append(k.secrets.LogKeys, key)
+	return public, err
+}
+
+// writeNode gives a node new certificates, and saves them and c in the node's folder.
+func (k *keyring) writeNode(c *cluster.Config, folder string) error {
+	if err := k.writeKeys(c, filepath.Join(folder, cluster.KeysFile), true); err != nil {
+		return err
+	}
+	return cluster.WriteJSON(filepath.Join(folder, "node.json"), c)
+}
+
+// writeKeys brings a node's keys.json up to date. The node keeps its certificates, unless they
+// are to be renewed or are of an earlier authority.
+func (k *keyring) writeKeys(c *cluster.Config, path string, renew bool) error {
+	var keys pki.Keys
+	if !renew {
+		if err := cluster.ReadJSON(path, &keys); err != nil {
+			return err
+		}
+	}
+	keys.Trusted = k.authority.Trusted
+	if c.Role == cluster.Gateway {
+		keys.Secrets = k.secrets
+	}
+	if c.Name == cluster.Replica {
+		keys.EnrolmentToken = k.layout.EnrolmentToken
+	} else if !k.authority.Signed(keys.Node) {
+		if err := k.issue(c, &keys); err != nil {
+			return err
+		}
+	}
+	return cluster.WriteJSON(path, &keys)
+}
+
+func (k *keyring) issue(c *cluster.Config, keys *pki.Keys) (err error) {
+	generation := 0
+	if i := c.StoreIndex(c.Name); i >= 0 {
+		generation = c.Stores[i].Generation
+	}
+	keys.Node, err = k.authority.IssueNode(pki.Identity{Name: c.Name, Role: c.Role}, generation)
+	if err != nil || c.Role != cluster.Gateway {
+		return err
+	}
+	public, err := url.Parse(c.URL)
+	if err != nil {
+		return err
+	}
+	if keys.Public, err = k.authority.IssuePublic(public.Hostname()); err != nil {
+		return err
+	}
+	keys.Issuer, err = k.authority.IssueIssuer(c.Name)
+	return err
+}

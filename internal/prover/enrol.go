@@ -1,0 +1,75 @@
+package prover
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+)
+
+// renewEvery is how soon a replica follows a renewal of the gateways' certificates, with which its own expires.
+const renewEvery = time.Hour
+
+// An enrolment keeps a replica's certificate good.
+type enrolment struct {
+	credentials *rpc.Credentials
+	log         *slog.Logger
+	key         crypto.Signer
+	// doubts hears whenever the prover loses the scheduler, since the cause may be that its authority was retired.
+	doubts chan struct{}
+}
+
+func newEnrolment(credentials *rpc.Credentials, log *slog.Logger) *enrolment {
+	return &enrolment{credentials, log, pki.NewKey(), make(chan struct{}, 1)}
+}
+
+// first waits for a gateway, and returns the replica's name. A token that is refused will stay so.
+func (e *enrolment) first(ctx context.Context) (name string, err error) {
+	e.retry(ctx, func() error {
+		name, err = e.credentials.Enrol(ctx, e.key)
+		if errors.Is(err, rpc.ErrEnrolmentToken) {
+			err = rpc.ErrEnrolmentToken
+			return nil
+		}
+		return err
+	})
+	return name, err
+}
+
+// renew enrols again from time to time, until ctx ends. Meanwhile the last certificate serves.
+func (e *enrolment) renew(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.doubts:
+		case <-time.After(renewEvery):
+		}
+		e.retry(ctx, func() error {
+			_, err := e.credentials.Enrol(ctx, e.key)
+			return err
+		})
+	}
+}
+
+func (e *enrolment) doubt() {
+	select {
+	case e.doubts <- struct{}{}:
+	default:
+	}
+}
+
+func (e *enrolment) retry(ctx context.Context, try func() error) {
+	for pause := 100 * time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
+		err := try()
+		if err == nil || !process.Sleep(ctx, pause) {
+			return
+		}
+		e.log.Warn("could not enrol", "error", err)
+	}
+}

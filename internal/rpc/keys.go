@@ -1,0 +1,175 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/process"
+)
+
+// A node uses whatever its keys.json holds, and reads that again every second. The operator may
+// replace the file by any means, or have the node replace it.
+
+// Every node answers these calls.
+var (
+	// SetKeysCall returns once the node uses the given keys.json, and has it on disk.
+	SetKeysCall = Method[[]byte, struct{}]{Path: "/cluster/set-keys", Callers: []cluster.Role{cluster.Admin}}
+	// KeysCall says which keys the node uses.
+	KeysCall = Method[struct{}, KeysReport]{Path: "/cluster/keys", Callers: []cluster.Role{cluster.Admin}}
+)
+
+// A KeysReport has the SHA-256 of a node's keys.json, and when each of its certificates expires.
+type KeysReport struct {
+	File    [32]byte
+	Expires map[string]time.Time
+}
+
+// Keys returns the keys that are in use. Don't keep them.
+func (c *Credentials) Keys() *pki.Keys { return c.keys.Load() }
+
+// Report has a node's credentials log what the operator does to it, and publish when its certificates
+// expire. Call it before Serve.
+func (c *Credentials) Report(log *slog.Logger, metrics prometheus.Registerer) {
+	c.log = log
+	expiry := prometheus.NewDesc("sliceproof_certificate_expiry_timestamp_seconds",
+		"When the node's certificate, its authority's or a gateway's public one expires.", []string{"of"}, nil)
+	metrics.MustRegister(prometheus.CollectorFunc(func(samples chan<- prometheus.Metric) {
+		for of, at := range c.expiries() {
+			samples <- prometheus.MustNewConstMetric(expiry, prometheus.GaugeValue, float64(at.Unix()), of)
+		}
+	}))
+}
+
+func (c *Credentials) expiries() map[string]time.Time {
+	keys := c.Keys()
+	expires := map[string]time.Time{"authority": keys.Trusted[0].NotAfter}
+	if keys.Node != nil {
+		expires["node"] = keys.Node.Leaf.NotAfter
+	}
+	if public := c.publicCertificate(); public != nil {
+		expires["public"] = public.Leaf.NotAfter
+	}
+	return expires
+}
+
+// followKeys keeps to the files until ctx ends. While they are unreadable the last good keys serve.
+func (c *Credentials) followKeys(ctx context.Context) {
+	var reported string
+	for process.Sleep(ctx, time.Second) {
+		err := errors.Join(c.readKeys(nil), c.readPublic())
+		if err != nil && err.Error() != reported {
+			c.log.Warn("the node goes on with the keys that it has", "error", err)
+		}
+		reported = fmt.Sprint(err)
+	}
+}
+
+// readKeys takes up keys.json if it has changed. It first replaces the file with wanted, unless that is nil.
+func (c *Credentials) readKeys(wanted []byte) error {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	file, err := os.ReadFile(c.config.Keys)
+	write := wanted != nil && !bytes.Equal(file, wanted)
+	if write {
+		file = wanted
+	} else if err != nil || c.keysFile != nil && bytes.Equal(file, c.keysFile) {
+		return err
+	}
+	keys, err := pki.ParseKeys(file)
+	if err == nil {
+		err = c.checkOwn(keys)
+	}
+	if err == nil && write {
+		err = durable.WriteFile(c.config.Keys, file)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.config.Keys, err)
+	}
+	c.keysFile = file
+	c.use(keys)
+	c.log.Info("the keys have changed", "authorities", len(keys.Trusted), "expires", c.expiries())
+	return nil
+}
+
+// checkOwn refuses another node's keys, as when the wrong file was copied.
+func (c *Credentials) checkOwn(keys *pki.Keys) error {
+	switch {
+	case keys.Node == nil && c.config.Name == cluster.Replica:
+		return nil
+	case keys.Node == nil || keys.Node.Leaf.Subject.CommonName != c.config.Name:
+		return fmt.Errorf("these are not the keys of %s", c.config.Name)
+	case c.config.Role == cluster.Gateway && (keys.Public == nil || keys.Issuer == nil || len(keys.LogKeys) == 0):
+		return errors.New("some of a gateway's keys are missing")
+	}
+	return nil
+}
+
+// use makes new calls with the given keys. The calls in progress go on, but for those of callers
+// whose authority is no longer trusted.
+func (c *Credentials) use(keys *pki.Keys) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keys.Store(keys)
+	for _, t := range c.transports {
+		t.CloseIdleConnections()
+	}
+	clear(c.transports)
+	for _, l := range c.listeners {
+		l.closeUntrusted(keys.Trusted)
+	}
+}
+
+func (c *Credentials) setKeys(_ context.Context, _ pki.Identity, file *[]byte) (*struct{}, error) {
+	return &struct{}{}, c.readKeys(*file)
+}
+
+func (c *Credentials) reportKeys(context.Context, pki.Identity, *struct{}) (*KeysReport, error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	return &KeysReport{sha256.Sum256(c.keysFile), c.expiries()}, nil
+}
+
+// PublicTLS is the configuration of a gateway's public port.
+func (c *Credentials) PublicTLS() *tls.Config {
+	return &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.publicCertificate(), nil },
+		MinVersion:     tls.VersionTLS12,
+	}
+}
+
+func (c *Credentials) publicCertificate() *tls.Certificate {
+	if foreign := c.foreignPublic.Load(); foreign != nil {
+		return foreign
+	}
+	if own := c.Keys().Public; own != nil {
+		return &own.Certificate
+	}
+	return nil
+}
+
+// readPublic reads the public certificate from another authority, if the configuration names one.
+func (c *Credentials) readPublic() error {
+	if c.config.PublicCert == "" {
+		return nil
+	}
+	pair, err := tls.LoadX509KeyPair(c.config.PublicCert, c.config.PublicKey)
+	if err != nil {
+		return fmt.Errorf("the public certificate %s: %w", c.config.PublicCert, err)
+	}
+	if old := c.foreignPublic.Swap(&pair); old != nil && !old.Leaf.Equal(pair.Leaf) {
+		c.log.Info("the public certificate has changed", "expires", pair.Leaf.NotAfter)
+	}
+	return nil
+}
