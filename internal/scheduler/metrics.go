@@ -17,7 +17,7 @@ type metrics struct {
 	tasks                                 *prometheus.CounterVec
 	batchSeconds                          prometheus.Histogram
 	state                                 *prometheus.GaugeVec
-	capacity                              *prometheus.GaugeVec
+	capacity, wanted                      *prometheus.GaugeVec
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -46,7 +46,11 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		batchSeconds: f.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "batch_seconds", Help: "Time from a batch's closing to its root proof.", Buckets: prometheus.ExponentialBuckets(0.5, 2, 10),
 		}),
-		state:    gauges("state", "On the elected gateway: open requests, batches in flight, live and suspended provers, and seconds of backlog.", "of"),
+		state: gauges("state", "On the elected gateway: open requests, batches in flight, live and suspended provers, and seconds of backlog.", "of"),
+		// With no labels it is a vector only so that the other gateways can leave it out.
+		wanted: f.NewGaugeVec(prometheus.GaugeOpts{
+			Name: prefix + "provers_wanted", Help: "On the elected gateway: how many provers the traffic needs. Autoscale on it.",
+		}, nil),
 		capacity: gauges("capacity_per_second", "On the elected gateway: the measured throughput that the deadline allows.", "model"),
 	}
 }
@@ -62,6 +66,7 @@ func (m *metrics) observe(s plan.Snapshot, open int) {
 		m.state.WithLabelValues(of).Set(float64(n))
 	}
 	m.state.WithLabelValues("backlog_seconds").Set(s.Backlog)
+	m.wanted.WithLabelValues().Set(float64(s.ProversWanted))
 	m.capacity.Reset()
 	for _, v := range s.Models {
 		m.capacity.WithLabelValues(v.Commitment).Set(v.Capacity)
@@ -70,6 +75,7 @@ func (m *metrics) observe(s plan.Snapshot, open int) {
 
 func (m *metrics) standDown() {
 	m.state.Reset()
+	m.wanted.Reset()
 	m.capacity.Reset()
 }
 

@@ -15,6 +15,9 @@ type Snapshot struct {
 	Provers []ProverView `json:"provers"`
 	Batches []BatchView  `json:"batches"`
 
+	// ProversWanted is for an autoscaler.
+	ProversWanted int `json:"provers_wanted"`
+
 	// Open counts the requests with no outcome, and Oldest is the first one's age.
 	Open      int           `json:"open"`
 	Oldest    float64       `json:"oldest_seconds"`
@@ -70,6 +73,7 @@ type TaskView struct {
 func (p *Planner) Snapshot() Snapshot {
 	s := Snapshot{Backlog: p.outstanding, Models: []ModelView{}, Provers: []ProverView{}, Batches: []BatchView{}}
 	s.Open, s.Oldest, s.Latencies = p.requests.Len(), p.requests.Oldest(p.now).Seconds(), p.history.recent(p.now)
+	s.ProversWanted = p.proversWanted()
 	bytes := p.openBytes()
 	for _, v := range p.versions {
 		view := ModelView{Commitment: hex.EncodeToString(v.model[:]), Queued: v.queue.Len()}

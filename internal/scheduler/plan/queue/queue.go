@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -14,6 +15,7 @@ type Queue struct {
 	groups  int // that are being proved
 
 	heard time.Time // when a request last joined
+	rate  float64   // Rate at that time
 	// taken is when the newest request that has left was accepted. continues says that the
 	// waiting ones began to come before it had its result.
 	taken     time.Time
@@ -21,6 +23,7 @@ type Queue struct {
 }
 
 func (q *Queue) add(now time.Time, r *request) {
+	q.rate = q.Rate(now) + fade(now.Sub(r.Accepted))/ratePeriod
 	if len(q.waiting) == 0 {
 		q.continues = q.groups > 0
 	}
@@ -48,6 +51,14 @@ func (q *Queue) Held() map[string]int { return q.held }
 
 // Accepted is when a waiting request was accepted.
 func (q *Queue) Accepted(i int) time.Time { return q.waiting[i].Accepted }
+
+// ratePeriod is the seconds over which Rate averages.
+const ratePeriod = 30
+
+// Rate is the requests that have lately been accepted in a second, as an exponential average.
+func (q *Queue) Rate(now time.Time) float64 { return q.rate * fade(now.Sub(q.heard)) }
+
+func fade(age time.Duration) float64 { return math.Exp(-max(0, age.Seconds()) / ratePeriod) }
 
 // Flow is the requests that join in a second, or 0 if there is no reason to expect more. A client
 // that waits for each result before it sends more must not be kept waiting for requests that will
