@@ -19,7 +19,7 @@ var layers = []string{
 	"internal/receiptdir", "internal/csvinput",
 	"client",
 	gateway, gateway + "/intake", gateway + "/results", gateway + "/catalog", gateway + "/edge", gateway + "/tokens",
-	gateway + "/latest", gateway + "/problem", gateway + "/quota", gateway + "/limit", "internal/api",
+	gateway + "/rates", gateway + "/latest", gateway + "/problem", gateway + "/quota", gateway + "/limit", "internal/api",
 	"internal/prover", "internal/scheduler", "internal/proverapi",
 	"internal/scheduler/plan", "internal/scheduler/admission",
 	"internal/translog",

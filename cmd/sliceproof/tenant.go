@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/access"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -14,7 +15,7 @@ import (
 func init() {
 	commands = append(commands, &struct {
 		Tenant struct {
-			Add    addTenantCmd    `cmd:"" help:"Give a tenant a token, and print it. Nothing needs a restart."`
+			Add    addTenantCmd    `cmd:"" help:"Give a tenant a token and print it, or change its limits. Nothing needs a restart."`
 			Revoke revokeTenantCmd `cmd:"" help:"Revoke a tenant's token. Its results stay, and a new token reaches them."`
 		} `cmd:"" group:"operators" help:"Add and revoke tenants' tokens."`
 	}{})
@@ -25,46 +26,78 @@ type tenantArgs struct {
 	clusterDir
 }
 
-type addTenantCmd struct{ tenantArgs }
+type addTenantCmd struct {
+	tenantArgs
+	Rate   *int    `placeholder:"N" help:"At most N new requests a second, over all gateways. 0 lifts the limit."`
+	Models *string `placeholder:"A,B" help:"The only models that it may use. An empty list lifts the limit."`
+}
 
 func (c *addTenantCmd) Run(ctx context.Context, con *console) error {
+	change, err := c.check()
+	if err != nil {
+		return usageError(err)
+	}
+	o, err := c.operator()
+	if err != nil {
+		return err
+	}
+	token, serial, err := access.AddTenant(ctx, c.Dir, c.Name, change)
+	if err != nil {
+		return accessError(err)
+	}
+	untold := access.Await(ctx, o.Gateways, o.roots, token, http.StatusOK, serial)
+	noteUntold(con, untold)
+	con.result(map[string]any{"tenant": c.Name, "token": token, "untold": untold}, "%s", token)
+	return nil
+}
+
+func (c *addTenantCmd) check() (access.Change, error) {
+	const rule = "1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit"
+	change := access.Change{Rate: c.Rate}
 	if receipt.CheckID(c.Name) != nil {
-		return usageError(errors.New("a tenant's name is 1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit"))
+		return change, errors.New("a tenant's name is " + rule)
 	}
-	token, untold, err := c.change(ctx, con, access.AddTenant, http.StatusOK)
-	if err == nil {
-		con.result(map[string]any{"tenant": c.Name, "token": token, "untold": untold}, "%s", token)
+	if c.Rate != nil && *c.Rate < 0 {
+		return change, errors.New("--rate can't be negative")
 	}
-	return err
+	if c.Models != nil {
+		change.Models = new([]string)
+	}
+	if c.Models != nil && *c.Models != "" {
+		*change.Models = strings.Split(*c.Models, ",")
+		for _, name := range *change.Models {
+			if receipt.CheckID(name) != nil {
+				return change, errors.New("--models: a model's name is " + rule)
+			}
+		}
+	}
+	return change, nil
 }
 
 type revokeTenantCmd struct{ tenantArgs }
 
 func (c *revokeTenantCmd) Run(ctx context.Context, con *console) error {
-	_, untold, err := c.change(ctx, con, access.RevokeTenant, http.StatusUnauthorized)
-	if err == nil {
-		con.result(map[string]any{"tenant": c.Name, "untold": untold}, "Revoked the token of %s.", c.Name)
-	}
-	return err
-}
-
-// change makes an edit, and waits for the gateways to answer its token with the wanted
-// status. untold is those that did not.
-func (c *tenantArgs) change(ctx context.Context, con *console, edit func(ctx context.Context, dir, tenant string) (string, error), want int) (token string, untold []string, err error) {
 	o, err := c.operator()
 	if err != nil {
-		return "", nil, err
+		return err
 	}
-	if token, err = edit(ctx, c.Dir, c.Name); err != nil {
-		return "", nil, accessError(err)
+	token, err := access.RevokeTenant(ctx, c.Dir, c.Name)
+	if err != nil {
+		return accessError(err)
 	}
-	if untold = o.Gateways; token != "" {
-		untold = access.Await(ctx, o.Gateways, o.roots, token, want)
+	untold := o.Gateways
+	if token != "" {
+		untold = access.Await(ctx, o.Gateways, o.roots, token, http.StatusUnauthorized, 0)
 	}
-	for _, gateway := range untold {
+	noteUntold(con, untold)
+	con.result(map[string]any{"tenant": c.Name, "untold": untold}, "Revoked the token of %s.", c.Name)
+	return nil
+}
+
+func noteUntold(con *console, gateways []string) {
+	for _, gateway := range gateways {
 		con.note("%s has not confirmed the change. It will learn of it when it next reaches the stores.", gateway)
 	}
-	return token, untold, nil
 }
 
 // accessError gives an error of package access its exit code.

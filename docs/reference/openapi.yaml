@@ -207,6 +207,14 @@ paths:
                 required: [models]
                 properties:
                   models: {type: array, items: {$ref: "#/components/schemas/Model"}}
+                  limits:
+                    type: object
+                    description: The caller's, if any have been set.
+                    required: [serial]
+                    properties:
+                      serial: {type: integer, description: It rises with each change.}
+                      rate: {type: integer, description: "The most new requests in a second, over all gateways."}
+                      models: {type: array, items: {$ref: "#/components/schemas/Name"}, description: The only names that it may use.}
         "401": {$ref: "#/components/responses/NoToken"}
         "503": {$ref: "#/components/responses/Unavailable"}
 

@@ -22,18 +22,52 @@ import (
 // patience outlasts an election.
 const patience = 15 * time.Second
 
-// AddTenant gives a tenant a token, in the cluster whose folder is dir. If it fails halfway,
-// the stores know of a token that nobody has.
-func AddTenant(ctx context.Context, dir, tenant string) (token string, err error) {
-	token = rand.Text()
-	return token, deploy.Edit(dir, func(l *deploy.Layout) error {
-		if l.Tenants[tenant] != "" {
+// A Change to a tenant's limits keeps whichever is nil.
+type Change struct {
+	Rate   *int
+	Models *[]string
+}
+
+// AddTenant gives a tenant a token and limits, in the cluster whose folder is dir. One that has a token
+// keeps it. serial is that of the new limits, if any. If it fails halfway, the stores know of a token that nobody has.
+func AddTenant(ctx context.Context, dir, tenant string, change Change) (token string, serial uint64, err error) {
+	err = deploy.Edit(dir, func(l *deploy.Layout) error {
+		var changes store.Tokens
+		if change != (Change{}) {
+			limits, err := change.apply(ctx, dir, tenant)
+			if err != nil {
+				return err
+			}
+			changes.Limits, serial = map[string]store.Limits{tenant: limits}, limits.Serial
+		}
+		token = l.Tenants[tenant]
+		if token == "" {
+			token = rand.Text()
+			l.Tenants[tenant], changes.Issued = token, map[string]string{cluster.HashToken(token): tenant}
+		} else if serial == 0 {
 			return fmt.Errorf("%s has a token, in cluster.json; to replace it, revoke it first", tenant)
 		}
-		l.Tenants[tenant] = token
-		_, err := tellStores(ctx, dir, store.Tokens{Issued: map[string]string{cluster.HashToken(token): tenant}})
+		_, err := tellStores(ctx, dir, changes)
 		return err
 	})
+	return token, serial, err
+}
+
+func (c Change) apply(ctx context.Context, dir, tenant string) (store.Limits, error) {
+	known, err := tellStores(ctx, dir, store.Tokens{})
+	if err != nil {
+		return store.Limits{}, err
+	}
+	limits := known.Limits[tenant]
+	// The time keeps it above a serial that a restore took from the stores, but not from the gateways.
+	limits.Serial = max(limits.Serial+1, uint64(time.Now().UnixMicro()))
+	if c.Rate != nil {
+		limits.Rate = *c.Rate
+	}
+	if c.Models != nil {
+		limits.Models = *c.Models
+	}
+	return limits, nil
 }
 
 // RevokeTenant revokes every token of a tenant. It returns the one that was in cluster.json, if any.

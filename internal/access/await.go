@@ -4,14 +4,17 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// Await waits a few seconds for the gateways to answer a token with the wanted status,
-// and returns those that did not.
-func Await(ctx context.Context, gateways []string, roots *x509.CertPool, token string, want int) []string {
+// Await waits a few seconds for the gateways to answer a token with the wanted status, and
+// to have its limits of at least the given serial. It returns those that did not.
+func Await(ctx context.Context, gateways []string, roots *x509.CertPool, token string, want int, serial uint64) []string {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
@@ -22,7 +25,13 @@ func Await(ctx context.Context, gateways []string, roots *x509.CertPool, token s
 		}
 		request.Header.Set("Authorization", "Bearer "+token)
 		response, err := transport.RoundTrip(request)
-		return err == nil && response.Body.Close() == nil && response.StatusCode == want
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		var answer struct{ Limits store.Limits }
+		json.NewDecoder(response.Body).Decode(&answer)
+		return response.StatusCode == want && answer.Limits.Serial >= serial
 	}
 	untold := []string{}
 	var mu sync.Mutex

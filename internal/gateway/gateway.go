@@ -6,8 +6,8 @@
 // make it hold is bounded, tenant by tenant. It keeps nothing that must last.
 //
 // This package has the routes and their handlers. The packages below it each own their state:
-// edge the connections, tokens the callers, catalog the models, and results the log of outcomes.
-// A submission goes from submit.go through intake to the stores.
+// edge the connections, tokens the callers, rates their counts, catalog the models, and results the
+// log of outcomes. A submission goes from submit.go through intake to the stores.
 //
 // It may import the scheduler, which it embeds, and every package below that.
 package gateway
@@ -24,6 +24,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
 	"github.com/sliceproof/sliceproof/internal/gateway/latest"
+	"github.com/sliceproof/sliceproof/internal/gateway/rates"
 	"github.com/sliceproof/sliceproof/internal/gateway/results"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/rpc"
@@ -58,6 +59,7 @@ type gateway struct {
 	credentials *rpc.Credentials // with which to call them
 
 	tokens  *tokens.Table
+	rates   *rates.Limiter
 	catalog *catalog.Catalog
 	intake  *intake.Intake
 	results *results.Reader
@@ -86,6 +88,7 @@ func newGateway(
 
 		tokens: tokens.Load(config, credentials.Keys),
 		limits: newLimits(),
+		rates:  rates.New(config.Name, config.Gateways, credentials, func() string { return network.Status().Scheduler }),
 
 		catalog: catalog.New(stores),
 		health: latest.New(100*time.Millisecond, func(ctx context.Context) (store.Health, error) {
@@ -99,7 +102,7 @@ func newGateway(
 		Stores: stores, Catalog: g.catalog, Log: log, VerifySeal: (*receipt.Card).VerifySeal, Stopping: g.stopping,
 	})
 	g.intake = &intake.Intake{
-		Stores: stores, Catalog: g.catalog, Clock: clock,
+		Stores: stores, Catalog: g.catalog, Clock: clock, Rates: g.rates, Limits: g.tokens.Limits,
 		Admit: network.Admit, Deadline: g.deadline, Released: g.results.Released,
 	}
 	g.translog = translog.New(stores, g.catalog.Card, func() []note.Signer { return credentials.Keys().LogSigners() })

@@ -89,7 +89,7 @@ func (g *gateway) activeCard(c *call) (*receipt.Card, error) {
 		return nil, err
 	}
 	version, ok := catalog.Active[c.r.PathValue("name")]
-	if !ok {
+	if !ok || !g.tokens.Limits(c.tenant).Allow(c.r.PathValue("name")) {
 		return nil, intake.NoModel(c.r.PathValue("name"))
 	}
 	return g.catalog.Card(ctx, version.Model)

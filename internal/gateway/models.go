@@ -23,7 +23,13 @@ func (g *gateway) getModels(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.sendJSON(http.StatusOK, map[string]any{"models": listModels(catalog)})
+	limits := g.tokens.Limits(c.tenant)
+	models := slices.DeleteFunc(listModels(catalog), func(m api.Model) bool { return !limits.Allow(m.Name) })
+	answer := map[string]any{"models": models}
+	if limits.Serial > 0 {
+		answer["limits"] = limits
+	}
+	return c.sendJSON(http.StatusOK, answer)
 }
 
 func listModels(catalog *store.Catalog) []api.Model {
@@ -52,7 +58,7 @@ func (g *gateway) getCard(c *call) error {
 	}
 	ctx, cancel := c.storeContext()
 	defer cancel()
-	if published, err := g.catalog.Published(ctx, commitment); err != nil {
+	if published, err := g.catalog.Published(ctx, commitment, g.tokens.Limits(c.tenant).Allow); err != nil {
 		return err
 	} else if !published {
 		return errNoVersion

@@ -53,10 +53,11 @@ var activityCall = rpc.Method[time.Time, activity]{
 	Path: "/gateway/activity", Callers: []cluster.Role{cluster.Gateway}, MaxReply: 4 << 20,
 }
 
-// withActivity adds activityCall to what the node's own port answers.
-func (g *gateway) withActivity(rest http.Handler) http.Handler {
+// withPeerCalls adds the other gateways' calls to what the node's own port answers.
+func (g *gateway) withPeerCalls(rest http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", rest)
+	g.rates.Handle(mux)
 	activityCall.Handle(mux, func(_ context.Context, _ pki.Identity, now *time.Time) (*activity, error) {
 		return g.metrics.recent.activity(*now), nil
 	})

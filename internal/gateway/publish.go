@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -62,7 +63,7 @@ func (g *gateway) storeVersion(c *call) (commitment receipt.Digest, provable boo
 
 	ctx, cancel := context.WithTimeout(c.r.Context(), limit.StoreTime+time.Duration(len(onnx)>>20)*time.Second)
 	defer cancel()
-	if provable, err = g.catalog.Published(ctx, commitment); provable || err != nil {
+	if provable, err = g.catalog.Published(ctx, commitment, store.Limits{}.Allow); provable || err != nil {
 		return commitment, provable, err
 	}
 	parts := map[string][]byte{

@@ -75,7 +75,7 @@ func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logge
 	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
 	group, ctx := errgroup.WithContext(bound)
 	group.Go(func() error {
-		return credentials.Serve(ctx, private, g.withActivity(g.tokens.UnlessRevoked(candidate.Handler())))
+		return credentials.Serve(ctx, private, g.withPeerCalls(g.tokens.UnlessRevoked(candidate.Handler())))
 	})
 	// The probes outlast ctx, so that a gateway that is draining is alive and not ready.
 	// Readiness asks nothing of the stores: in their outage a gateway still has answers to give.

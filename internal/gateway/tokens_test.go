@@ -100,3 +100,22 @@ func TestARevocationThatWasNeverSavedStands(t *testing.T) {
 	f.call("nobody", "GET /v1/admin/status", "").is(401)
 	f.call(tokens.Admin, "GET /v1/admin/status", "").is(200, `"ready":false`)
 }
+
+func TestATenantSeesOnlyItsModels(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(1)
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+	_, err := h.stores.Tokens(t.Context(), store.Tokens{Limits: map[string]store.Limits{alice: {Serial: 1, Models: []string{"pricing"}}}})
+	h.must(err)
+	until(func() bool { return g.tokens.Limits(alice).Serial == 1 })
+
+	g.call(alice, "GET /v1/models", "").is(200, `"models":[]`, `"models":["pricing"]`)
+	for _, path := range []string{"/v1/models/" + card.Commitment().String() + "/card", "/v2/models/fraud", "/v2/models/fraud/ready"} {
+		g.call(alice, "GET "+path, "").is(404)
+		g.call(bob, "GET "+path, "").is(200)
+	}
+	g.call(alice, "PUT /v1/requests/b", claim("1")).is(404)
+	g.call(alice, "POST /v2/models/fraud/infer", claim("1")).is(404)
+	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+	g.call(bob, "PUT /v1/requests/b", claim("1")).is(202)
+}

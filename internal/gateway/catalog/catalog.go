@@ -70,12 +70,12 @@ func active(catalog *store.Catalog, name string) store.Version {
 	return catalog.Active[name]
 }
 
-// Published reports whether a version is published under any name. That is never
+// Published reports whether a version is published under any allowed name. That is never
 // undone, so only a no needs the stores.
-func (c *Catalog) Published(ctx context.Context, commitment store.Digest) (bool, error) {
+func (c *Catalog) Published(ctx context.Context, commitment store.Digest, allow func(name string) bool) (bool, error) {
 	lists := func(catalog *store.Catalog) bool {
-		for _, versions := range catalog.Published {
-			if slices.Contains(versions, commitment) {
+		for name, versions := range catalog.Published {
+			if allow(name) && slices.Contains(versions, commitment) {
 				return true
 			}
 		}

@@ -2,7 +2,7 @@
 // the values, asks the scheduler for room, and has the stores record it.
 //
 // It promises that a request is accepted only once it is durable, and that a resubmission is recognised
-// before it can be refused. It may import catalog.
+// before it can be refused. It may import catalog and rates.
 package intake
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/gateway/rates"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/wallclock"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -39,6 +40,8 @@ type Intake struct {
 	Stores  store.Store
 	Catalog *catalog.Catalog
 	Clock   *wallclock.Clock
+	Rates   *rates.Limiter
+	Limits  func(tenant string) store.Limits
 	// Admit returns nil if the request could not be proved within Deadline.
 	Admit    func(ctx context.Context, tenant string, model store.Digest) (_ Permit, retryAfter time.Duration)
 	Deadline time.Duration
@@ -175,7 +178,7 @@ func (in *Intake) record(ctx context.Context, s *Submission, version store.Versi
 		return store.Status{}, errNoRoom
 	}
 	header := s.header
-	if version == (store.Version{}) {
+	if version == (store.Version{}) || !in.Limits(header.Key.Tenant).Allow(header.ModelName) {
 		return store.Status{}, NoModel(header.ModelName)
 	}
 	if listed := s.request.Commitments; len(listed) > 0 && !slices.Contains(listed, version.Model) {
@@ -200,19 +203,30 @@ func (in *Intake) record(ctx context.Context, s *Submission, version store.Versi
 	if err != nil {
 		return store.Status{}, problem.New(http.StatusServiceUnavailable, "%v; send it to another gateway", err)
 	}
-	permit, retryAfter := in.Admit(ctx, header.Key.Tenant, version.Model)
+	header.Model, header.InputCommitment = version.Model, claim.Commitment()
+	return in.admit(ctx, store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Accepted: now}, version)
+}
+
+// admit has the stores record r, if the cluster has room and the tenant's rate allows it.
+func (in *Intake) admit(ctx context.Context, r store.Request, version store.Version) (store.Status, error) {
+	tenant := r.Header.Key.Tenant
+	permit, retryAfter := in.Admit(ctx, tenant, version.Model)
 	if permit == nil {
 		why := fmt.Sprintf("it could not be proved within the deadline of %v", in.Deadline)
 		return store.Status{}, problem.Busy(why, retryAfter)
 	}
 	defer permit.Spend()
+	rate := in.Limits(tenant).Rate
+	if !in.Rates.Take(ctx, tenant, rate) {
+		permit.Refund()
+		return store.Status{}, problem.Busy(fmt.Sprintf("your limit is %d new requests a second", rate), time.Second)
+	}
 
-	header.Model, header.InputCommitment = version.Model, claim.Commitment()
-	request := store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Accepted: now}
-	status, err := in.Stores.Accept(ctx, request, version)
+	status, err := in.Stores.Accept(ctx, r, version)
 	// When the stores are silent the request may yet be recorded, and need its room.
 	if !status.Fresh && !errors.Is(err, store.ErrUnavailable) {
 		permit.Refund()
+		in.Rates.Refund(ctx, tenant, rate)
 	}
 	if errors.Is(err, store.ErrBusy) {
 		return status, problem.Busy(err.Error(), 5*time.Second)

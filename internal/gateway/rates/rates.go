@@ -1,0 +1,124 @@
+// Package rates holds each tenant to its number of new requests in a second, over all gateways.
+//
+// The gateway that is the scheduler keeps the count, and the others ask it for each request. So a tenant
+// has its whole rate however it spreads its calls. While that gateway can't be reached, each allows an equal
+// share. Only a change of who counts can let more through, and then for one second.
+package rates
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+)
+
+// askTime is how long a request waits for the gateway that counts.
+const askTime = 500 * time.Millisecond
+
+// A request takes one of a tenant's Rate slots for a second or, with Refund, gives one back.
+type request struct {
+	Tenant string
+	Rate   int
+	Refund bool
+}
+
+// countCall returns zero, or else how long it will be until a slot is free.
+var countCall = rpc.Method[request, time.Duration]{Path: "/gateway/rate", Callers: []cluster.Role{cluster.Gateway}}
+
+// A Limiter is one gateway's part. It is safe for concurrent use.
+type Limiter struct {
+	self      string
+	gateways  []cluster.Peer
+	dialer    rpc.Dialer
+	scheduler func() string
+
+	mu    sync.Mutex
+	taken map[string][]time.Time // by tenant, oldest first
+	// full is until when a tenant is known to have no slot, so that a flood is not passed on.
+	full map[string]time.Time
+}
+
+// New returns the named gateway's Limiter. scheduler returns a gateway's name, or "".
+func New(self string, gateways []cluster.Peer, dialer rpc.Dialer, scheduler func() string) *Limiter {
+	return &Limiter{
+		self: self, gateways: gateways, dialer: dialer, scheduler: scheduler,
+		taken: map[string][]time.Time{}, full: map[string]time.Time{},
+	}
+}
+
+// Handle answers the other gateways.
+func (l *Limiter) Handle(mux *http.ServeMux) {
+	countCall.Handle(mux, func(_ context.Context, _ pki.Identity, r *request) (*time.Duration, error) {
+		return new(l.count(*r)), nil
+	})
+}
+
+// Take counts one request, if the tenant's rate allows it. Zero is no limit.
+func (l *Limiter) Take(ctx context.Context, tenant string, rate int) bool {
+	if rate == 0 {
+		return true
+	}
+	l.mu.Lock()
+	full := time.Now().Before(l.full[tenant])
+	l.mu.Unlock()
+	return !full && l.ask(ctx, request{Tenant: tenant, Rate: rate})
+}
+
+// Refund undoes a Take whose request was not recorded, or was not new.
+func (l *Limiter) Refund(ctx context.Context, tenant string, rate int) {
+	if rate > 0 {
+		l.ask(ctx, request{Tenant: tenant, Rate: rate, Refund: true})
+	}
+}
+
+func (l *Limiter) ask(ctx context.Context, r request) bool {
+	asked := time.Now()
+	wait := l.forward(ctx, r)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	// A slot may be refunded through another gateway, so a refusal is believed only briefly.
+	l.full[r.Tenant] = asked.Add(min(wait, 50*time.Millisecond))
+	return wait == 0
+}
+
+func (l *Limiter) forward(ctx context.Context, r request) time.Duration {
+	scheduler := l.scheduler()
+	if scheduler == l.self {
+		return l.count(r)
+	}
+	if i := slices.IndexFunc(l.gateways, func(p cluster.Peer) bool { return p.Name == scheduler }); i >= 0 {
+		// A caller who hangs up must not get its request counted against this gateway's share instead.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTime)
+		defer cancel()
+		if wait, err := countCall.Call(ctx, l.dialer, l.gateways[i], &r); err == nil {
+			return *wait
+		}
+	}
+	r.Rate = max(1, r.Rate/len(l.gateways))
+	return l.count(r)
+}
+
+// count is a sliding window. A token bucket would let twice the rate through in its first second.
+func (l *Limiter) count(r request) (wait time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now, taken := time.Now(), l.taken[r.Tenant]
+	for len(taken) > 0 && now.Sub(taken[0]) >= time.Second {
+		taken = taken[1:]
+	}
+	switch {
+	case r.Refund:
+		taken = taken[:max(len(taken)-1, 0)]
+	case len(taken) < r.Rate:
+		taken = append(taken, now)
+	default:
+		wait = time.Second - now.Sub(taken[len(taken)-r.Rate])
+	}
+	l.taken[r.Tenant] = taken
+	return wait
+}
