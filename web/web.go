@@ -1,5 +1,5 @@
-// Package web is the two pages: the regulator's, which verifies a receipt, and the
-// operator's, which shows a running cluster.
+// Package web is three pages: the regulator's, which verifies a receipt, the operator's,
+// which shows a running cluster, and a gateway's home page, which leads to both.
 //
 // Each page is one HTML document that holds its own style and scripts, under a content security policy
 // that lets it load nothing. The regulator's can't make a connection at all, so the package promises
@@ -19,7 +19,7 @@ import (
 // "make wasm" builds the folder wasm into the folder verify. That is not kept in
 // git, so everything else must work without it.
 //
-//go:embed style.css dom.js verify admin
+//go:embed style.css dom.js home.html verify admin
 var files embed.FS
 
 // ErrNoVerifier says that the WebAssembly was not there to be embedded.
@@ -31,6 +31,11 @@ func Verify() ([]byte, error) { return verify() }
 // Admin returns the operator's page, which a gateway must serve. It holds no
 // secret, and shows nothing until it is given the admin's token.
 func Admin() []byte { return admin() }
+
+// Home returns the page that tells a visitor what a gateway offers.
+func Home() []byte { return home() }
+
+var home = sync.OnceValue(func() []byte { return page("Gateway", "'none'", read("home.html"), "") })
 
 var verify = sync.OnceValues(func() ([]byte, error) {
 	wasm, err := files.ReadFile("verify/verifier.wasm.gz")

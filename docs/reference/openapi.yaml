@@ -496,6 +496,15 @@ paths:
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/WrongToken"}
 
+  /:
+    get:
+      operationId: homePage
+      summary: A page that leads to the others, and names the first calls to make
+      tags: [pages]
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+
   /verify:
     get:
       operationId: verifyPage
@@ -646,7 +655,7 @@ components:
             binary_data_output: {type: boolean}
     InferenceResult:
       type: object
-      required: [id, model_name, model_version, outputs, parameters]
+      required: [id, model_name, outputs, parameters]
       properties:
         id: {$ref: "#/components/schemas/Name"}
         model_name: {type: string}
@@ -654,11 +663,14 @@ components:
         outputs: {type: array, items: {$ref: "#/components/schemas/Tensor"}}
         parameters:
           type: object
+          description: Commas join the values of several rows. model_version is absent if their model commitments differ.
           required: [model_commitment, input_commitment, receipt]
           properties:
-            model_commitment: {$ref: "#/components/schemas/Digest"}
-            input_commitment: {$ref: "#/components/schemas/Digest"}
+            model_commitment: {type: string, pattern: "^[0-9a-f]{64}(,[0-9a-f]{64})*$"}
+            input_commitment: {type: string, pattern: "^[0-9a-f]{64}(,[0-9a-f]{64})*$"}
             receipt: {type: string, description: Its path.}
+            ids: {type: string, description: "With several rows, their IDs."}
+            saturated_rows: {type: string, description: "With several rows, those that have a value outside the model's range."}
             saturated: {type: string, description: "The first 16 values that lie outside the model's range, if any do."}
       additionalProperties: false
     Model:

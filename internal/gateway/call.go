@@ -16,7 +16,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
-	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // A call is one HTTP exchange.
@@ -32,8 +31,6 @@ type call struct {
 	// The tenant is charged for the call until it ends, and for its body only until that has been dealt with.
 	charge, bodyCharge quota.Charge
 	counted            *atomic.Int64 // among the calls or the waits, if at all
-
-	saturated receipt.Saturations // of the request that the call submitted
 }
 
 func newCall(w http.ResponseWriter, r *http.Request, l *limits, tenant string) *call {

@@ -160,3 +160,47 @@ func TestInferHoldsAKnownIDToThePathAndTheOutputs(t *testing.T) {
 	unknown := strings.Replace(body, "{", `{"outputs": [{"name": "w"}], `, 1)
 	g.call(alice, "POST /v2/models/fraud/infer", unknown).is(400, "outputs")
 }
+
+func rowsCall(id string, rows int, data string) string {
+	return fmt.Sprintf(`{"id":%q,"inputs":[{"name":"x","shape":[%d,2],"datatype":"FP32","data":%s}]}`, id, rows, data)
+}
+
+func TestEachRowIsARequest(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	const infer = "POST /v2/models/fraud/infer"
+	waiting := g.begin(infer, rowsCall("a", 3, "[[1, 2], [3, 4], [5, 1000]]"))
+	g.call(alice, "PUT /v1/requests/a.1", claim("3, 4")).is(202)
+	h.finish(card, nil, "a.2")
+	h.finish(card, nil, "a.0", "a.1")
+	(<-waiting).is(200, `"id":"a"`, `"ids":"a.0,a.1,a.2"`, `"saturated_rows":"2"`, `"shape":[3,1],"datatype":"FP32","data":[2,2,2]`,
+		receipt.Digest(h.status("a.2").Header.InputCommitment).String()+`"`, `"model_version"`)
+	g.call(alice, "PUT /v1/requests/a.2", claim("5, 1000")).is(200)
+	g.call(alice, infer, rowsCall("a", 3, "[1, 2, 3, 4, 5, 6]")).is(409, "row 2")
+}
+
+func TestRefusalsOfSeveralRows(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(2)
+	const infer = "POST /v2/models/fraud/infer"
+	g.call(alice, infer, rowsCall("a", 2, "[1, 2, 3, null]")).is(400, "row 1")
+	g.call(alice, infer, rowsCall("a", 2, "[1, 2, 3]")).is(400)
+	g.call(alice, infer, rowsCall(strings.Repeat("a", 128), 2, "[1, 2, 3, 4]")).is(400, "id")
+	g.call(alice, infer, rowsCall("a", limit.MaxRows+1, "["+strings.Repeat("1, 2, ", limit.MaxRows)+"1, 2]")).is(413)
+	g.call(alice, "POST /v2/models/unknown/infer", rowsCall("a", 2, "[1, 2, 3, 4]")).is(404)
+	h.network.busy.Store(true)
+	g.call(alice, infer, rowsCall("a", 2, "[1, 2, 3, 4]")).is(429)
+	g.call(alice, "GET /v1/requests/a.0", "").is(404)
+
+	// 429 would say that nothing was recorded.
+	h.network.busy.Store(false)
+	g.call(alice, "PUT /v1/requests/a.0", claim("1, 2")).is(202)
+	h.network.busy.Store(true)
+	g.call(alice, infer, rowsCall("a", 2, "[1, 2, 3, 4]")).is(503, "only some rows", "id a ")
+}
+
+func TestTheHomePageLeadsOn(t *testing.T) {
+	g := newHarness(t).start()
+	g.call("", "GET /", "").is(200, `href="/verify"`, `href="/admin"`)
+	g.call("", "GET /nothing", "").is(404)
+}

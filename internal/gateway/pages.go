@@ -1,6 +1,6 @@
 package gateway
 
-// This file serves the two pages of package web, and what the operator's one shows.
+// This file serves the pages of package web, and what the operator's one shows.
 
 import (
 	"context"
@@ -25,6 +25,7 @@ func (g *gateway) verifyPage(c *call) error {
 	return c.sendPage(page)
 }
 
+func (g *gateway) homePage(c *call) error  { return c.sendPage(web.Home()) }
 func (g *gateway) adminPage(c *call) error { return c.sendPage(web.Admin()) }
 
 func (c *call) sendPage(page []byte) error {

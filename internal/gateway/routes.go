@@ -57,6 +57,7 @@ var routes = []route{
 	{"POST", "/v2/models/{name}/versions/{version}/infer", tenants, (*gateway).infer},
 
 	{"GET", "/metrics", anyone, (*gateway).getMetrics},
+	{"GET", "/", anyone, (*gateway).homePage},
 	{"GET", "/verify", anyone, (*gateway).verifyPage},
 	{"GET", "/admin", anyone, (*gateway).adminPage},
 }
@@ -65,8 +66,12 @@ func (g *gateway) handler() http.Handler {
 	mux := http.NewServeMux()
 	allowed := map[string][]string{}
 	for _, rt := range routes {
-		mux.Handle(rt.method+" "+rt.path, g.serveRoute(rt))
-		allowed[rt.path] = append(allowed[rt.path], rt.method)
+		path := rt.path
+		if path == "/" {
+			path += "{$}" // or it would match every path
+		}
+		mux.Handle(rt.method+" "+path, g.serveRoute(rt))
+		allowed[path] = append(allowed[path], rt.method)
 	}
 	// The mux's own refusals would be plain text.
 	for path, methods := range allowed {

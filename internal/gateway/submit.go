@@ -35,10 +35,11 @@ func (g *gateway) putRequest(c *call) error {
 	if err != nil {
 		return err
 	}
-	status, err := g.submit(c, s)
+	status, saturated, err := g.submit(c, s)
 	if err != nil {
 		return err
 	}
+	c.noteSaturated(saturated)
 	status, err = watch.Await(c.r.Context(), status)
 	// The client resumes waiting from the cursor, and zero would make it search the whole log.
 	// Reading the head needs a quorum, so it is done only for a request that is open.
@@ -56,7 +57,7 @@ func (g *gateway) putRequest(c *call) error {
 		c.w.Header().Set(api.HeaderElsewhere, "scheduling")
 	}
 	c.w.Header().Set(api.HeaderAfter, strconv.FormatUint(after, 10))
-	return g.sendAccepted(c, status)
+	return g.sendAccepted(c, status, saturated)
 }
 
 // readSubmission reads and parses the call's body. A kilobyte of gzip can take a core a quarter
@@ -112,16 +113,19 @@ func checkObjects(json []byte) error {
 	return nil
 }
 
-// submit records s, or finds that it was recorded before. The call then holds nothing of its body.
-func (g *gateway) submit(c *call, s *intake.Submission) (status store.Status, err error) {
+// submit records s, or finds that it was recorded before. The call then holds nothing of s's values.
+func (g *gateway) submit(c *call, s *intake.Submission) (store.Status, receipt.Saturations, error) {
 	ctx, cancel := c.storeContext()
 	defer cancel()
-	status, c.saturated, err = g.intake.Submit(ctx, s)
+	status, saturated, err := g.intake.Submit(ctx, s)
 	g.metrics.observeSubmission(ctx, c.tenant, status, err)
-	if len(c.saturated) > 0 {
-		c.w.Header().Set(api.HeaderSaturated, c.saturated.String())
+	return status, saturated, err
+}
+
+func (c *call) noteSaturated(saturated receipt.Saturations) {
+	if len(saturated) > 0 {
+		c.w.Header().Set(api.HeaderSaturated, saturated.String())
 	}
-	return status, err
 }
 
 // refuseUnread answers a PUT whose body there was no room to read. Without the body,
@@ -135,7 +139,7 @@ func (g *gateway) refuseUnread(c *call, key store.Key) error {
 }
 
 // sendAccepted answers a submission that is open, with the operator's signed word for it.
-func (g *gateway) sendAccepted(c *call, status store.Status) error {
+func (g *gateway) sendAccepted(c *call, status store.Status, saturated receipt.Saturations) error {
 	outcome, err := g.outcome(c, status)
 	if err != nil {
 		return err
@@ -144,6 +148,6 @@ func (g *gateway) sendAccepted(c *call, status store.Status) error {
 	if err != nil {
 		return err
 	}
-	outcome.Saturated, outcome.Acceptance = c.saturated, string(acceptance)
+	outcome.Saturated, outcome.Acceptance = saturated, string(acceptance)
 	return c.sendJSON(http.StatusAccepted, outcome)
 }

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/strictjson"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -132,9 +131,13 @@ func flatten(data []byte) []byte {
 }
 
 // answer sends the outputs that were asked for, or all if none were named.
-func (in *inference) answer(c *call, modelName string, o api.Outcome, saturated receipt.Saturations) {
+func (in *inference) answer(c *call, rows []row) error {
+	joined, err := joinOutputs(rows)
+	if err != nil {
+		return err
+	}
 	outputs, parts := []any{}, [][]byte{nil}
-	for _, t := range o.Outputs {
+	for _, t := range joined {
 		asked := slices.IndexFunc(in.Outputs, func(w wireTensor) bool { return w.Name == t.Name })
 		asBinary := in.Parameters.BinaryDataOutput
 		if asked >= 0 && in.Outputs[asked].Parameters.BinaryData != nil {
@@ -152,21 +155,18 @@ func (in *inference) answer(c *call, modelName string, o api.Outcome, saturated 
 			outputs = append(outputs, t)
 		}
 	}
-	parameters := map[string]any{
-		"model_commitment": o.ModelCommitment, "input_commitment": o.InputCommitment,
-		"receipt": "/v1/requests/" + o.ID + "/receipt",
+	first := rows[0].status.Header
+	answer := map[string]any{"id": in.ID, "model_name": first.ModelName, "outputs": outputs, "parameters": describeRows(rows)}
+	// A switch may fall between two rows.
+	if !slices.ContainsFunc(rows, func(r row) bool { return r.status.Header.Model != first.Model }) {
+		answer["model_version"] = receipt.Digest(first.Model)
 	}
-	if len(saturated) > 0 {
-		parameters["saturated"] = saturated.String() // the protocol allows no list here
+	parts[0] = encode(answer)
+	contentType := "application/json"
+	if len(parts) > 1 {
+		contentType = "application/octet-stream"
+		c.w.Header().Set(headerLength, strconv.Itoa(len(parts[0])))
 	}
-	parts[0] = encode(map[string]any{
-		"id": o.ID, "model_name": modelName, "model_version": o.ModelCommitment, "outputs": outputs,
-		"parameters": parameters,
-	})
-	if len(parts) == 1 {
-		c.send(http.StatusOK, "application/json", parts[0])
-		return
-	}
-	c.w.Header().Set(headerLength, strconv.Itoa(len(parts[0])))
-	c.send(http.StatusOK, "application/octet-stream", parts...)
+	c.send(http.StatusOK, contentType, parts...)
+	return nil
 }

@@ -69,10 +69,14 @@ type Submission struct {
 func NewSubmission(tenant string, r *receipt.Request, charge *quota.Charge) *Submission {
 	return &Submission{
 		Crowded: !charge.Resize(parsedSize(r), quota.Submission),
-		header:  store.Header{Key: store.Key{Tenant: tenant, ID: r.ID}, ModelName: r.Model, Fingerprint: r.Fingerprint()},
+		header:  newHeader(tenant, r),
 		request: r,
 		charge:  charge,
 	}
+}
+
+func newHeader(tenant string, r *receipt.Request) store.Header {
+	return store.Header{Key: store.Key{Tenant: tenant, ID: r.ID}, ModelName: r.Model, Fingerprint: r.Fingerprint()}
 }
 
 // parsedSize estimates the memory of a request's values, and of their codes on the way to the stores.

@@ -32,9 +32,12 @@ const (
 	MaxBody = 1 << 20 // one request, after any decompression
 	// A submission that states its length and is not compressed may be longer, as an image's is.
 	MaxSubmission = 8 << 20
-	MaxModel      = 1 << 30
-	MaxManifest   = 64 << 20
-	MaxHeaders    = 8 << 10
+	// An infer call has at most MaxRows rows, whose results have at most MaxOutputs values in all.
+	MaxRows     = 1024
+	MaxOutputs  = 1 << 20
+	MaxModel    = 1 << 30
+	MaxManifest = 64 << 20
+	MaxHeaders  = 8 << 10
 	// Each line of a head takes over a hundred bytes once parsed, however short it is.
 	MaxHeadLines = 100
 
