@@ -51,12 +51,12 @@ func (g *gateway) readTokens(ctx context.Context) {
 	defer cancel()
 	changes, err := g.stores.Tokens(ctx, store.Tokens{})
 	changed := err == nil && g.tokens.Merge(*changes)
+	if err := g.tokens.Save(); err != nil {
+		g.metrics.complaints.Do(func() { g.log.Warn("the changes to the tokens could not be saved", "error", err) })
+	}
 	if changed {
 		g.limits.divide(g.tokens.Tenants())
 		g.log.Info("read the tokens", "tenants", g.tokens.Tenants())
-	}
-	if err := g.tokens.Save(); err != nil {
-		g.metrics.complaints.Do(func() { g.log.Warn("the changes to the tokens could not be saved", "error", err) })
 	}
 }
 

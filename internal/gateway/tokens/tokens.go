@@ -120,13 +120,12 @@ func (t *Table) Heard() bool { return t.inForce.Load().other != Unsure }
 // Limits returns a tenant's.
 func (t *Table) Limits(tenant string) store.Limits { return t.inForce.Load().limits[tenant] }
 
-// Merge puts the stores' answer into force, and reports whether it was news. Call Save afterwards.
+// Merge takes in the stores' answer, and reports whether it was news. Save puts it into force.
 func (t *Table) Merge(changes store.Tokens) bool {
 	if !t.changes.Merge(changes) && t.heard {
 		return false
 	}
 	t.heard, t.unsaved = true, true
-	t.apply()
 	return true
 }
 
@@ -158,7 +157,7 @@ func (t *Table) UnlessRevoked(h http.Handler) http.Handler {
 	})
 }
 
-// Save writes the changes to disk, unless they are there already.
+// Save writes the changes to disk, unless they are there already. They are then in force, even if that failed.
 func (t *Table) Save() error {
 	if !t.unsaved {
 		return nil
@@ -170,8 +169,8 @@ func (t *Table) Save() error {
 	t.unsaved = err != nil
 	if err == nil || t.remove() {
 		t.settled = maps.Clone(t.changes.Revoked)
-		t.apply()
 	}
+	t.apply()
 	return err
 }
 
