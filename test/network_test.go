@@ -37,6 +37,7 @@ func TestNetwork(t *testing.T) {
 		{"Publish", s.publish},
 		{"SubmitWaitAndVerifyOffline", s.submitWaitAndVerify},
 		{"UnmodifiedInferenceClient", s.tritonClient},
+		{"ATenantHasLimits", s.limits},
 		{"SwitchAndRollBackUnderLoad", s.switchUnderLoad},
 		{"SchedulerAndAStoreDie", s.schedulerDies},
 		{"ProversMisbehave", s.proversMisbehave},
@@ -123,6 +124,7 @@ func (s *story) tritonClient(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	s.finished(t, 0, "triton", s.v1)
+	s.finished(t, 0, "rows.0", s.v1)
 }
 
 // underLoad runs during while the load command offers traffic, all of which must

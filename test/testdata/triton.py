@@ -33,6 +33,14 @@ for binary, compression in (True, None), (False, None), (True, "gzip"), (True, "
     )
     np.testing.assert_array_equal(result.as_numpy(output), expected)
 
+rows = np.concatenate([values, -values, values / 2])
+several = triton.InferInput(tensor["name"], rows.shape, "FP32")
+several.set_data_from_numpy(rows)
+result = client.infer("fraud", [several], request_id="rows", parameters=claim["parameters"], headers=headers)
+session = onnxruntime.InferenceSession(model_file)
+np.testing.assert_array_equal(result.as_numpy(output), [session.run(None, {tensor["name"]: row[None]})[0][0] for row in rows])
+assert result.get_response()["parameters"]["ids"] == "rows.0,rows.1,rows.2"
+
 try:
     client.infer("fraud", [given])
     sys.exit("a call without a token was served")
