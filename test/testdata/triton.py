@@ -33,6 +33,7 @@ for binary, compression in (True, None), (False, None), (True, "gzip"), (True, "
     )
     np.testing.assert_array_equal(result.as_numpy(output), expected)
 
+headers = {"Authorization": f"Bearer {token}"}  # the client has written into the old one
 rows = np.concatenate([values, -values, values / 2])
 several = triton.InferInput(tensor["name"], rows.shape, "FP32")
 several.set_data_from_numpy(rows)
