@@ -1,8 +1,8 @@
 // Package rates holds each tenant to its number of new requests in a second, over all gateways.
 //
-// The gateway that is the scheduler keeps the count, and the others ask it for each request. So a tenant
-// has its whole rate however it spreads its calls. While that gateway can't be reached, each allows an equal
-// share. Only a change of who counts can let more through, and then for one second.
+// The gateway that is the scheduler keeps the count, and the others ask it for each request. While it can't
+// be reached, each allows an equal share. It promises that no second has more than the rate while one gateway
+// counts for all, and that a tenant has its whole rate however it spreads its calls. It may import rpc and cluster.
 package rates
 
 import (
