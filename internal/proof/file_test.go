@@ -1,36 +1,63 @@
 package proof
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/model"
 )
 
-var modelFile = flag.String("model", "", "the ONNX file for BenchmarkFile")
+var modelFile = flag.String("model", "", "the ONNX file for BenchmarkFile, or a pattern of files for BenchmarkCosts")
 
-// BenchmarkFile proves whole batches of any model, in each class of its default cuts, and gives model inspect's
-// estimate beside the time. Both include the seal.
+// BenchmarkFile proves whole batches of any model, in each class of its default cuts.
 func BenchmarkFile(b *testing.B) {
 	if *modelFile == "" {
 		b.Skip("needs -model")
 	}
 	m := must(importer.Import(must(onnx.Load(*modelFile))))
 	for _, e := range must(EstimateCosts(b.Context(), m, Cuts(64))) {
-		b.Run(fmt.Sprintf("slices=%d/rows=%d", e.Slices, e.Rows), func(b *testing.B) {
-			p := newProver(m, e.Slices, e.Rows)
-			batch, claims := newBatch(p, e.Rows, e.Rows, 1)
-			each := measure(b, func() {
-				batch.Seed[0]++
-				err := p.ProveBatch(b.Context(), batch, claims, nil)
-				if err != nil {
-					b.Fatal(err)
-				}
-			})
-			b.ReportMetric(each/float64(e.Rows), "core-s/request")
-			b.ReportMetric(e.CoreSeconds, "estimate")
+		benchmarkEstimate(b, m, e)
+	}
+}
+
+// BenchmarkCosts gives the table of docs/models.md. It proves the batch that model inspect expects to be the cheapest,
+// which is of one request, and the batch that it expects to be the cheapest for each request.
+func BenchmarkCosts(b *testing.B) {
+	for _, path := range must(filepath.Glob(*modelFile)) {
+		b.Run(filepath.Base(path), func(b *testing.B) {
+			m := must(importer.Import(must(onnx.Load(path))))
+			all := must(EstimateCosts(b.Context(), m, Cuts(64)))
+			benchmarkEstimate(b, m, slices.MinFunc(all, func(x, y Estimate) int { return cmp.Compare(x.CoreSeconds, y.CoreSeconds) }))
+			benchmarkEstimate(b, m, slices.MinFunc(all, func(x, y Estimate) int {
+				return cmp.Compare(x.CoreSeconds/float64(x.Rows), y.CoreSeconds/float64(y.Rows))
+			}))
 		})
 	}
+}
+
+// benchmarkEstimate reports a request's cost with the seal apart. The batch's cost and its estimate include the seal.
+func benchmarkEstimate(b *testing.B, m *model.Model, e Estimate) {
+	b.Run(fmt.Sprintf("slices=%d/rows=%d", e.Slices, e.Rows), func(b *testing.B) {
+		p := newProver(m, e.Slices, e.Rows)
+		batch, claims := newBatch(p, e.Rows, e.Rows, 1)
+		var seal float64
+		each := measure(b, func() {
+			batch.Seed[0]++
+			var rootProved float64
+			err := p.ProveBatch(b.Context(), batch, claims, func(int, int) { rootProved = coreSeconds() })
+			if err != nil {
+				b.Fatal(err)
+			}
+			seal = coreSeconds() - rootProved
+		})
+		b.ReportMetric((each-seal)/float64(e.Rows), "core-s/request")
+		b.ReportMetric(seal, "seal")
+		b.ReportMetric(e.CoreSeconds, "estimate")
+	})
 }
