@@ -146,7 +146,7 @@ func (im *importer) convolveTransposed(n *onnx.Node, input, filters value) (*act
 	extra := onnx.Attribute(n, "output_padding", make([]int, len(windows)))
 	switch {
 	case onnx.Attribute(n, "group", 1) != 1 || onnx.Attribute(n, "auto_pad", "NOTSET") != "NOTSET":
-		return nil, errors.New("it is supported only with one group, and without auto_pad")
+		return nil, errors.New("it is supported only with one group, and without auto_pad: " + prepareAdvice)
 	case w.Dims[0] != x.dims[1] || len(extra) != len(windows):
 		return nil, errFilters
 	}

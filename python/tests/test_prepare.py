@@ -12,7 +12,7 @@ import numpy as np
 import onnx
 import onnxruntime
 from onnx import parser
-from onnxruntime.quantization import quantize_dynamic
+from onnxruntime.quantization import CalibrationDataReader, QuantFormat, quantize_dynamic, quantize_static
 
 import sliceproof
 
@@ -22,6 +22,14 @@ random = np.random.default_rng(0)
 
 def normal(*shape):
     return random.normal(size=shape).astype(np.float32)
+
+
+class Samples(CalibrationDataReader):
+    def __init__(self, samples):
+        self.feeds = iter([dict(samples)])
+
+    def get_next(self):
+        return next(self.feeds, None)
 
 
 class PrepareTest(unittest.TestCase):
@@ -63,6 +71,25 @@ class PrepareTest(unittest.TestCase):
             # The report's reference is our own reading of the file, so hold that against the float model too.
             original, prepared = (self.run_all(path, samples) for path in (ZOO / f"{name}.onnx", self.out))
             self.assertLess(np.linalg.norm(original - prepared), 0.05 * np.linalg.norm(original), name)
+
+    def test_a_file_of_integer_operators_is_read(self):
+        logging.disable(logging.WARNING)
+        static = self.folder / "static.onnx"
+        for name in ("cnn-dynamo", "cnn-keras", "dlrm-script17", "ft_transformer-dynamo"):
+            samples = np.load(ZOO / f"{name}.npz")
+            quantize_static(onnx.load(ZOO / f"{name}.onnx"), static, Samples(samples), QuantFormat.QOperator, per_channel=True)
+            self.accurate(static, samples, 0.02)
+            original, prepared = (self.run_all(path, samples) for path in (ZOO / f"{name}.onnx", self.out))
+            self.assertLess(np.linalg.norm(original - prepared), 0.05 * np.linalg.norm(original), name)
+
+    def test_a_file_that_a_mask_has_ruined_is_refused(self):
+        logging.disable(logging.WARNING)
+        static, samples = self.folder / "static.onnx", np.load(ZOO / "roberta-script14.npz")
+        for form in QuantFormat:
+            with np.errstate(all="ignore"):
+                quantize_static(onnx.load(ZOO / "roberta-script14.onnx"), static, Samples(samples), form)
+            with self.assertRaisesRegex(sliceproof.Refused, "mask ruined the calibration: prepare the float model"):
+                sliceproof.prepare(static, samples, self.out)
 
     def run_all(self, path, samples):
         """Returns the last output, for all the samples as one batch."""
@@ -121,12 +148,57 @@ class PrepareTest(unittest.TestCase):
         )
 
     def test_every_blocking_node_is_named(self):
-        model = self.model(
-            "(float[N, 1, 2, 2] x) => (float[N, 1, 2, 2] y) { a = LRN<size = 1>(x) b = Relu(a) y = Hardmax(b) }"
-        )
-        with self.assertRaisesRegex(sliceproof.Refused, r"'a' \(LRN\).*'y' \(Hardmax\)"):
-            sliceproof.prepare(model, {"x": normal(8, 1, 2, 2)}, self.out)
-        self.assertFalse(self.out.exists())
+        text = "(float[N, 4] x) => (float[N, 4] y) { a = %s(x) b = Relu(a) y = Hardmax(b) }"
+        for first in ("com.microsoft.Nothing", "Asinh"):  # of which ONNX Runtime can't run the former either
+            with self.assertRaisesRegex(sliceproof.Refused, r"'a' \(\w+\).*; node 'y' \(Hardmax\).*extract_model") as refusal:
+                sliceproof.prepare(self.model(text % first), {"x": normal(8, 4)}, self.out)
+            self.assertNotIn("Relu", str(refusal.exception))
+            self.assertFalse(self.out.exists())
+        onnx.utils.extract_model(self.folder / "float.onnx", self.folder / "cut.onnx", ["a"], ["b"])
+        self.accurate(self.folder / "cut.onnx", {"a": np.arcsinh(normal(200, 4))})
+
+    def test_products_are_split_where_16_bits_miss(self):
+        # Large weights that cancel leave a small result, which their rounding would drown.
+        w, basis = normal(4, 4), np.linalg.qr(normal(2000, 8))[0].astype(np.float32)
+        noise = normal(2000, 4)
+        w = basis[:, :4] @ w / 3 + 3 * (noise - basis @ (basis.T @ noise))
+        model = self.model("(float[N, 2000] x) => (float[N, 4] y) { y = MatMul(x, w) }", w=w)
+        samples = {"x": normal(200, 8) @ basis.T}
+        with self.assertWarnsRegex(UserWarning, "not accurate"):
+            plain = sliceproof.prepare(model, samples, self.out, bits=16, quiet=True).outputs["y"].error
+        self.assertIn("split in two", str(self.accurate(model, samples, plain / 3)))
+
+    def test_weights_that_are_all_zero(self):
+        text = "(float[N, 3] x) => (float[N, 3] y) { a = Tanh(x) b = MatMul(a, w) y = Add(b, x) }"
+        self.accurate(self.model(text, w=np.zeros((3, 3), np.float32)), {"x": normal(200, 3)})
+
+    def test_operators_on_images(self):
+        for nodes in [
+            "y = LRN<size = 3, alpha = 0.5>(x)",
+            "y = ConvTranspose<group = 2, strides = [2, 2], pads = [1, 0, 0, 1]>(x, w)",
+            'y = ConvTranspose<auto_pad = "SAME_UPPER", strides = [2, 4]>(x, w)',
+            'y = ConvTranspose<auto_pad = "SAME_LOWER", strides = [2, 1]>(x, w)',
+            "y = ConvTranspose<output_shape = [96, 98], strides = [2, 2]>(x, w)",
+            "a = Tanh(x) y = Resize(a, , scales)",  # whose output is irregular along two axes
+        ]:
+            model = self.model(
+                "(float[N, 4, 48, 48] x) => (float[N, C, H, W] y) { %s }" % nodes,
+                w=normal(4, 2, 3, 3),
+                scales=np.float32([1, 1, 1.5, 1.5]),
+            )
+            self.accurate(model, {"x": normal(8, 4, 48, 48)})
+
+    def test_operators_that_onnx_has_dropped(self):
+        text = """(float[N, 2, 6, 6] x) => (float[N, 2, 3, 4] y) {
+            a = ImageScaler<scale = 2.0, bias = [1.0, -1.0]>(x) b = Crop<border = [2, 1, 0, 2]>(a) y = Affine<alpha = 3.0, beta = 1.0>(b) }"""
+        self.accurate(self.model(text, 8), {"x": normal(50, 2, 6, 6)})
+
+    def test_scattering_by_indices_of_the_request(self):
+        text = """(float[N, 6] x, int64[N, 2] places, float[N, 2] updates) => (float[N, 6] y) {
+            y = ScatterElements<axis = 1, reduction = "%s">(x, places, updates) }"""
+        for reduction in ("none", "add", "max"):
+            samples = {"x": normal(200, 6), "places": random.integers(0, 6, (200, 2)), "updates": normal(200, 2)}
+            self.accurate(self.model(text % reduction), samples)
 
     def test_a_fixed_batch_is_taken_apart_unless_its_rows_mix(self):
         text = """(float[3, 4] x) => (float[2, 3] y) {

@@ -18,7 +18,7 @@ from onnxruntime.quantization import CalibrationDataReader, QuantFormat, quantiz
 import reference
 
 sys.path.insert(0, str(Path(__file__).parents[3] / "python/src"))
-from sliceproof._prepare import Preparation, session  # noqa: E402
+from sliceproof._prepare import Precision, Preparation, session  # noqa: E402
 from sliceproof._tensors import to_tensors  # noqa: E402
 
 REQUESTS = 8
@@ -75,9 +75,9 @@ def quantize(source):
     out = Path(sys.argv[1])
     preparation = Preparation(onnx.load(source), np.load(source.with_suffix(".npz")))
     requests, calibration = np.split(np.arange(preparation.rows), [REQUESTS])
-    widths = [16, (8, 12)[zlib.crc32(source.name.encode()) % 2]]
-    for bits, model in preparation.candidates(calibration, widths):
-        write(out / f"{source.stem}.{bits}.onnx", model, preparation, requests)
+    other = [Precision(8), Precision(12), Precision(16, split=True)][zlib.crc32(source.name.encode()) % 3]
+    for precision, model in preparation.candidates(calibration, [Precision(16), other]):
+        write(out / f"{source.stem}.{'split' if precision.split else precision.bits}.onnx", model, preparation, requests)
     for form in (QuantFormat.QDQ, QuantFormat.QOperator) if source.stem in STATIC else ():
         path = out / f"{source.stem}.{form.name}.onnx"
         quantize_static(onnx.load(source), path, Samples(preparation, calibration), quant_format=form, per_channel=True)

@@ -10,7 +10,7 @@ import os
 import secrets
 import sys
 import tempfile
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -25,13 +25,13 @@ from . import batch, ports, quantized
 from .calibrate import calibrate
 from .convert import convert
 from .graph import Array, Tensor, Unsupported, ancestors
-from .quantize import Quantizer
+from .quantize import Precision, Quantizer
 from .report import Accuracy, Report, compare
 from .writer import Program, session
 
-WIDTHS = (8, 12, 16)
-# A narrower width is taken only if it meets the targets this many times over, since the samples are few.
-_MARGIN = 10
+# Each precision is taken if it meets the targets so many times over. The samples are few, and more bits cost little,
+# but split products double the weights that a batch pays for.
+_MARGINS = {Precision(8): 10, Precision(12): 10, Precision(16): 1.25, Precision(16, split=True): 1}
 _MAX_HELD_OUT = 20_000
 
 
@@ -96,15 +96,15 @@ class Preparation:
         kinds = [value.type.tensor_type.elem_type or onnx.TensorProto.FLOAT for value in self.outputs]
         return [np.concatenate(y).astype(helper.tensor_dtype_to_np_dtype(kind)) for y, kind in zip(outputs, kinds)]
 
-    def candidates(self, rows: Array, widths: Sequence[int]) -> Iterator[tuple[int, onnx.ModelProto]]:
+    def candidates(self, rows: Array, precisions: Iterable[Precision]) -> Iterator[tuple[Precision, onnx.ModelProto]]:
         statistics = calibrate(self.numeric, {x.tensor: x.samples[rows] for x in self.inputs})
-        for bits in widths:
-            q = Quantizer(self.numeric, statistics, bits)
+        for precision in precisions:
+            q = Quantizer(self.numeric, statistics, precision)
             with _deep_recursion(len(statistics)):
                 outputs = [
                     ports.write_output(q, *output) for output in zip(self.outputs, self.results, self.batch_axes)
                 ]
-            yield bits, q.writer.model([x.declared for x in self.inputs], outputs)
+            yield precision, q.writer.model([x.declared for x in self.inputs], outputs)
 
     def proved(self, path: Path, rows: Array) -> tuple[list[Array], int]:
         """Returns the outputs that sliceproof would prove, and the number of requests in which an input saturates."""
@@ -116,7 +116,8 @@ class Preparation:
                     print(json.dumps(request), file=file)
             answer = _program.run(["model", "run", str(path), "--requests", str(requests)], {})
         if "error" in answer:
-            raise _program.Refused(f"sliceproof refuses the prepared file: {answer['error']}")
+            reason = answer["error"].removeprefix(f"{path}: ").removeprefix(f"{folder}{os.sep}")
+            raise _program.Refused(f"sliceproof refuses the prepared file: {reason}")
         outputs = [_tensors.from_tensors(result["outputs"]) for result in answer["results"]]
         saturated = sum("saturated" in result for result in answer["results"])
         return [np.stack([output[value.name] for output in outputs]) for value in self.outputs], saturated
@@ -161,13 +162,15 @@ def prepare(
         known = None if truth is None else truth[rows]
         return {value.name: compare(x, y.reshape(x.shape), known) for value, x, y in zip(p.outputs, expected, outputs)}
 
-    # The width is chosen without the held-out samples, so that the report is no better than the truth.
+    # The precision is chosen without the held-out samples, so that the report is no better than the truth.
     trial = calibration[: max(8, min(2000, 2**28 // values))]
     expected = p.expected(trial)
-    for width, prepared in p.candidates(calibration, [bits] if bits else WIDTHS):
-        if width == (bits or WIDTHS[-1]):
+    precisions = [Precision(bits)] if bits else list(_MARGINS)
+    for precision, prepared in p.candidates(calibration, precisions):
+        if precision == precisions[-1]:
             break
-        if not any(a.misses(_MARGIN) for a in accuracies(expected, p.run(session(prepared), trial), trial).values()):
+        tried = accuracies(expected, p.run(session(prepared), trial), trial)
+        if not any(accuracy.misses(_MARGINS[precision]) for accuracy in tried.values()):
             break
     metadata = {entry.key: entry.value for entry in model.metadata_props}
     helper.set_model_props(prepared, metadata | {"sliceproof.salt": secrets.token_hex(32)})
@@ -177,8 +180,11 @@ def prepare(
         proved, saturated = p.proved(draft, held_out)
         os.replace(draft, out)
     notes = []
+    if precision.split:
+        notes.append("Each product is split in two for accuracy, which about doubles the cost. bits=16 prevents that.")
     if saturated:
         notes.append(f"In {saturated} of those an input was beyond its calibrated range, and saturated.")
     if p.was_quantized:
         notes.append("The model was quantized already. The figures compare with its weights, and float activations.")
-    return Report(accuracies(p.expected(held_out), proved, held_out), width, len(calibration), len(held_out), notes)
+    measured = accuracies(p.expected(held_out), proved, held_out)
+    return Report(measured, precision.bits, len(calibration), len(held_out), notes)

@@ -6,7 +6,6 @@ arithmetic on shapes, and lets loops unroll.
 
 from collections import ChainMap
 from collections.abc import Mapping, MutableMapping, Sequence
-from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -21,26 +20,35 @@ from .node import Node, Runtime
 OPERATORS = operators.OPERATORS | fused.OPERATORS | ml.OPERATORS | quantized.OPERATORS | recurrent.OPERATORS
 MAX_STEPS = 4096
 
+_ADVICE = (
+    "A step at either end of the model can be done before sending the request, or on the verified output: "
+    "cut it off with onnx.utils.extract_model"
+)
+
 _BOOLEAN = {"Equal", "Less", "Greater", "LessOrEqual", "GreaterOrEqual", "IsNaN", "IsInf"}
 _FLOAT = (
     set(ml.OPERATORS) - {"ArrayFeatureExtractor"} | set(quantized.OPERATORS) | {"EmbedLayerNormalization", "QAttention"}
 )
+_FOLLOWED = {"If", "Loop", "Scan", "Shape", "Size", "ConstantOfShape", "Range"}  # which leave no node behind
+_UNKNOWN = "prepare doesn't know this operator"
 _OMITTED = None, np.dtype(bool)
 
 Scope = MutableMapping[str, tuple[Any, np.dtype[Any]]]  # each name's value, and its type in the file
 
 
 class Stopped(Exception):
-    """The graph can't be followed past a refused node."""
+    """A graph's outputs depend on a refused node whose results have no known shape."""
 
 
 def convert(model: onnx.ModelProto, inputs: Scope) -> list[Any]:
     """Returns the values of a model's outputs. Its error names every node that is in the way."""
     converter = Converter(model)
-    with suppress(Stopped):
+    try:
         results = converter.graph(model.graph, inputs)
+    except Stopped:
+        converter.refusals = converter.refusals or ["some node reads a value that nothing writes"]
     if converter.refusals:
-        raise Unsupported("; ".join(dict.fromkeys(converter.refusals)))
+        raise Unsupported("; ".join(dict.fromkeys(converter.refusals)) + ". " + _ADVICE)
     return [value for value, _ in results]
 
 
@@ -60,6 +68,9 @@ class Converter:
         ordered = _in_order(nodes, outputs)
         needed = {*outputs, *(name for proto in ordered for name in _reads(proto))} - {""}
         for proto in ordered:
+            if any(name and name not in scope for name in proto.input):
+                self._check_operator(proto)
+                continue
             node = Node(proto, [scope[name] if name else _OMITTED for name in proto.input], self.runtime)
             try:
                 results = self._node(node, scope)
@@ -67,17 +78,31 @@ class Converter:
                 if needed.intersection(proto.output) - given:
                     raise Unsupported("the graph uses an optional output of it")
             except (Unsupported, ValueError) as reason:  # the latter is NumPy's, for a layout that is not handled
-                self.refusals.append(f"node {proto.name or proto.output[0]!r} ({proto.op_type}): {reason}")
+                self._refuse(proto, str(reason))
                 results = self._stand_ins(node)
+            except Stopped:
+                results = []
             scope.update(zip(proto.output, results))
+        if any(name not in scope for name in outputs):
+            raise Stopped
         return [scope[name] for name in outputs]
+
+    def _refuse(self, proto: onnx.NodeProto, reason: str) -> None:
+        self.refusals.append(f"node {proto.name or proto.output[0]!r} ({proto.op_type}): {reason}")
+
+    def _check_operator(self, proto: onnx.NodeProto) -> None:
+        """Refuses an unknown operator, which is all that can be said of a node whose inputs have no known shape."""
+        op = proto.op_type
+        defined = onnx.defs.has(op) and _is_function(onnx.defs.get_schema(op))
+        if op not in OPERATORS and op not in _FOLLOWED and not defined:
+            self._refuse(proto, _UNKNOWN)
 
     def _stand_ins(self, node: Node) -> list[Any]:
         """Returns tensors of the shapes that a refused node gives, so that the rest of the graph can be checked too."""
         try:
             return [(Tensor("Unknown", [], y.shape), y.dtype) for y in node.evaluate()]
-        except Exception:  # ONNX Runtime can't run it either
-            raise Stopped from None
+        except Exception:  # ONNX Runtime can't run it either, or it reads a sequence
+            return []
 
     def _node(self, node: Node, scope: Scope) -> list[Any]:
         if node.op == "If":
@@ -141,11 +166,15 @@ class Converter:
         """Converts an operator that ONNX defines in terms of others."""
         function = node.definition()
         if function is None:
-            raise Unsupported("prepare doesn't know this operator")
+            raise Unsupported(_UNKNOWN)
         scope: Scope = {name: _OMITTED for name in function.input}
         scope.update(zip(function.input, zip(node.inputs, node.types)))
         wanted = [inner for inner, outer in zip(function.output, node.proto.output) if outer]
         return self._nodes(function.node, wanted, scope)
+
+
+def _is_function(schema: Any) -> bool:
+    return bool(schema.has_function or schema.has_context_dependent_function)
 
 
 def _scanning(node: Node, side: str, i: int) -> list[int]:

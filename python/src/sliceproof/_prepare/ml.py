@@ -72,7 +72,7 @@ def _svm_regressor(n: Node) -> Value:
 def _svm_classifier(n: Node) -> tuple[Value, Value]:
     labels = _listed(n, "classlabels_ints", "classlabels_strings")
     if not n.get("vectors_per_class") or n.get("prob_a") and len(labels) > 2:
-        raise Unsupported("it has no support vectors, or couples the probabilities of more than two classes")
+        raise Unsupported("it needs support vectors, and for more than two classes scikit-learn's probability=False")
     coefficients = np.reshape(n.get("coefficients"), (len(labels) - 1, -1))
     owner = np.repeat(np.arange(len(labels)), n.get("vectors_per_class"))
     first, second = np.array(list(itertools.combinations(range(len(labels)), 2))).T

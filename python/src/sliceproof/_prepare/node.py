@@ -32,10 +32,13 @@ class Runtime:
         ]
         graph = helper.make_graph([node], "node", declared, [onnx.ValueInfoProto(name=name) for name in outputs])
         key = graph.SerializeToString()
-        if key not in self._sessions:
-            opsets = [helper.make_opsetid(domain, version) for domain, version in self.opsets.items()]
-            self._sessions[key] = session(helper.make_model(graph, opset_imports=opsets, ir_version=10), threads=1)
-        return [np.asarray(y) for y in self._sessions[key].run(None, feeds)]
+        try:
+            if key not in self._sessions:
+                opsets = [helper.make_opsetid(domain, version) for domain, version in self.opsets.items()]
+                self._sessions[key] = session(helper.make_model(graph, opset_imports=opsets, ir_version=10), threads=1)
+            return [np.asarray(y) for y in self._sessions[key].run(None, feeds)]
+        except Exception as error:  # ONNX Runtime's errors have no other class in common
+            raise Unsupported(f"ONNX Runtime can't run it ({str(error).strip()[:300]})") from None
 
 
 class Node:

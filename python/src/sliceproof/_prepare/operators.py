@@ -3,13 +3,14 @@
 import functools
 import math
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 from onnx import helper
 
 from . import graph as g
 from . import patterns
-from .graph import Array, Tensor, Unsupported, Value
+from .graph import Array, Shape, Tensor, Unsupported, Value
 from .graph import elementwise as apply
 from .node import Node, Operator
 
@@ -120,6 +121,8 @@ def _gather_elements(n: Node) -> Value:
 
 
 def _scatter(n: Node) -> Value:
+    if n.op == "ScatterElements" and (isinstance(n.inputs[1], Tensor) or n.get("reduction", "none") != "none"):
+        return _scatter_in_turn(n)
     if n.get("reduction", "none") != "none":
         raise Unsupported("it has a reduction")
     x, updates = n.x, n.inputs[2]
@@ -128,6 +131,25 @@ def _scatter(n: Node) -> Value:
         n.proto, [numbered[: x.size].reshape(x.shape), n.constant(1), numbered[x.size :].reshape(updates.shape)]
     )
     return pick(g.concat([g.reshape(x, [-1]), g.reshape(updates, [-1])], 0), places.astype(np.int64))
+
+
+def _scatter_in_turn(n: Node) -> Value:
+    """Writes one update of every row at a time, where the row's place equals the update's index."""
+    x, indices, updates = (g.move_axis(value, n.get("axis", 0), -1) for value in n.inputs)
+    if indices.shape[:-1] != x.shape[:-1]:
+        raise Unsupported("its indices leave out some rows")
+    combine = n.get("reduction", "none").capitalize()
+    for k in range(indices.shape[-1]):
+        update, places = g.take(updates, [k], -1), np.arange(x.shape[-1])
+        chosen = apply("Equal", g.take(indices, [k], -1), places)
+        x = g.where(chosen, update if combine == "None" else apply(combine, x, update), x)
+    return g.move_axis(x, -1, n.get("axis", 0))
+
+
+def _crop(n: Node) -> Value:
+    left, top, right, bottom = n.get("border")
+    height, width = n.get("scale") or (n.x.shape[2] - top - bottom, n.x.shape[3] - left - right)
+    return g.take(g.take(n.x, range(top, top + height), 2), range(left, left + width), 3)
 
 
 def _one_hot(n: Node) -> Value:
@@ -354,6 +376,15 @@ def _group_normalization(n: Node) -> Value:
     return g.add(g.mul(y, gain), bias)
 
 
+def _local_response_normalization(n: Node) -> Value:
+    size, channels = n.get("size"), np.arange(n.x.shape[1])
+    offsets = channels[:, None] - channels
+    near = (-((size - 1) // 2) <= offsets) & (offsets <= size // 2)
+    sums = g.matmul(g.move_axis(g.mul(n.x, n.x), 1, -1), near * (n.get("alpha", 1e-4) / size))
+    divisor = g.add(apply("Max", sums, 0), n.get("bias", 1))
+    return g.mul(n.x, g.move_axis(apply("Pow", divisor, -n.get("beta", 0.75)), -1, 1))
+
+
 def unit_length(x: Value, axis: int) -> Value:
     return g.mul(g.normalize(x, [axis], 1e-24, centered=False), x.shape[axis] ** -0.5)
 
@@ -368,8 +399,27 @@ def convolution(n: Node, x: Value, weights: Array, bias: Value | None, op: str =
     attributes = {name: n.get(name) for name in names if n.get(name) is not None}
     node = helper.make_node(op, ["x", "w"], ["y"], **attributes)
     (zeros,) = n.runtime.run(node, [np.zeros(x.shape, np.float32), weights.astype(np.float32)])
+    if op == "ConvTranspose":
+        weights, attributes = _plain_transposed(attributes, x.shape, weights, zeros.shape)
     y = Tensor(op, [x, weights], zeros.shape, **attributes)
     return y if bias is None else g.add(y, by_channel(bias, y))
+
+
+def _plain_transposed(given: dict[str, Any], x: Shape, weights: Array, y: Shape) -> tuple[Array, dict[str, Any]]:
+    """Gives a ConvTranspose one group, and pads that are spelled out."""
+    attributes = {name: value for name, value in given.items() if name not in ("group", "auto_pad", "output_shape")}
+    if given.get("auto_pad", "NOTSET") != "NOTSET" or "output_shape" in given:
+        strides, dilations = (np.array(given.get(name, 1)) for name in ("strides", "dilations"))
+        whole = (np.array(x[2:]) - 1) * strides + (np.array(weights.shape[2:]) - 1) * dilations + 1
+        total = np.maximum(whole + given.get("output_padding", 0) - y[2:], 0)
+        before = total // 2 if given.get("auto_pad") == "SAME_UPPER" else total - total // 2
+        attributes["pads"] = [*before.tolist(), *(total - before).tolist()]
+        attributes["output_padding"] = (y[2:] + total - whole).tolist()
+    groups = given.get("group", 1)
+    dense = np.zeros((groups, x[1] // groups, groups, *weights.shape[1:]))
+    for k, part in enumerate(np.split(weights, groups)):
+        dense[k, :, k] = part
+    return dense.reshape(x[1], y[1], *weights.shape[2:]), attributes
 
 
 def _pool(n: Node) -> Value:
@@ -450,7 +500,12 @@ OPERATORS: dict[str, Operator] = {
     "BatchNormalization": _batch_normalization,
     **_each("LayerNormalization RMSNormalization SimplifiedLayerNormalization", _layer_normalization),
     **_each("InstanceNormalization GroupNormalization", _group_normalization),
+    "LRN": _local_response_normalization,
     "LpNormalization": _lp_normalization,
     **_each("Conv ConvTranspose", lambda n: convolution(n, n.x, n.constant(1), n.input(2), n.op)),
     **_each("MaxPool AveragePool", _pool),
+    # ONNX has dropped these, but ONNX Runtime still runs them, and files converted from Core ML have them.
+    "Crop": _crop,
+    "Affine": lambda n: g.add(g.mul(n.x, n.get("alpha", 1)), n.get("beta", 0)),
+    "ImageScaler": lambda n: g.add(g.mul(n.x, n.get("scale", 1)), by_channel(np.array(n.get("bias", 0)), n.x)),
 }

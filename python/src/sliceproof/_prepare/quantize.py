@@ -4,6 +4,9 @@ Every activation becomes int16 codes with no zero point, and a Clip says how man
 requantize only a sum whose values are at most 2^28 apart, for any input. That budget is all that limits precision, so
 each product shares it between its operands. Weights have one scale for the tensor: with so many bits they need no
 more, and all channels then share one table in the proof.
+
+Where that is not accurate enough, each product is split in two. The first has fine activations and coarse weights. The
+second has what rounding took from those weights, and a budget of its own. Its result is small, and is added to the first.
 """
 
 import math
@@ -24,6 +27,13 @@ BUDGET = 0.99 * 2**28
 INT16 = 2**15 - 1
 FINE = 1 << 14  # levels for a value that no product limits
 HIDING = 20  # a masked score is this far below every other, which leaves it under 2^-28 of the probability
+REMAINDER = 64  # the second part of a split product has room for so many times its expected size
+
+
+@dataclass(frozen=True)
+class Precision:
+    bits: int  # the most that an activation has
+    split: bool = False  # whether each product with weights is split in two
 
 
 @dataclass(frozen=True)
@@ -51,8 +61,9 @@ def _single(x: float) -> float:
 class Quantizer:
     """Writes each tensor when it is first asked for, since only its reader knows how many levels it may have."""
 
-    def __init__(self, results: Sequence[Tensor], statistics: dict[Tensor, Statistics], bits: int) -> None:
-        self.writer, self.statistics, self.most = Writer(), dict(statistics), 1 << bits
+    def __init__(self, results: Sequence[Tensor], statistics: dict[Tensor, Statistics], precision: Precision) -> None:
+        self.writer, self.statistics = Writer(), dict(statistics)
+        self.most, self.split = 1 << precision.bits, precision.split
         self.readers = Counter([*results, *(x for t in g.ancestors(results) for x in t.tensors)])
         self._floats: dict[Tensor, str] = {}
         self._raw: dict[Tensor, str] = {}
@@ -88,7 +99,8 @@ class Quantizer:
                 lo, hi = 0, 1
             elif t.op == "Embed":
                 lo, hi = self.statistics[t].range(1e9)
-            scale = 1.0 if exact else _single(max((hi - lo) / (levels - 1 - (lo < 0)), max(hi, -lo) / INT16, 1e-30))
+            steps = max(1, levels - 1 - (lo < 0))
+            scale = 1.0 if exact else _single(max((hi - lo) / steps, max(hi, -lo) / INT16, 1e-30))
             outward = 0.49 * exact
             made = self._quantize(t, Codes("", scale, round(lo / scale - outward), round(hi / scale + outward)))
         self._codes[t].append(made)
@@ -111,8 +123,11 @@ class Quantizer:
         if t.op == "Embed":
             table = np.rint(np.asarray(t.args[1], np.float64) / like.scale).astype(np.int16)
             return replace(like, name=self.writer.node("Gather", table, self._index(t.source, len(table))))
+        return self._clipped(self.floats(t), like)
+
+    def _clipped(self, name: str, like: Codes) -> Codes:
         limits = (np.array(code * like.scale, np.float32) for code in (like.lo, like.hi))
-        return replace(like, name=self._rounded(self.writer.node("Clip", self.floats(t), *limits), like.scale))
+        return replace(like, name=self._rounded(self.writer.node("Clip", name, *limits), like.scale))
 
     def _rounded(self, name: str, scale: float) -> str:
         return self.writer.node("QuantizeLinear", name, np.array(scale, np.float32), np.zeros((), np.int16))
@@ -257,8 +272,12 @@ class Quantizer:
                 codes = self._fine(term.operand, FINE / 2 if term.weights.ndim else FINE)
             terms.append((replace(term, weights=term.weights * codes.scale), codes))
 
-        unit = _unit(terms, bias, integer)
+        split = [(term, codes) for term, codes in terms if self.split and term.product and not integer]
+        steps = [self._remainder_step(term, codes, len(split)) for term, codes in split]
+        unit = _unit(terms, bias, integer, BUDGET - FINE * sum(steps))
         names = [self._term(term, codes, unit) for term, codes in terms]
+        for (term, codes), step in zip(split, steps):
+            names += self._remainder(term, codes, unit, step)
         total = names[0]
         for name in names[1:] + [self._constant(np.rint(bias / unit), unit, np.int32)] * bool(bias.any() or bias.ndim):
             total = self.writer.node("Add", total, name)
@@ -274,12 +293,33 @@ class Quantizer:
             name = self.writer.write(move, name)
         return name
 
+    def _remainder_step(self, term: Term, codes: Codes, count: int) -> int:
+        """Returns the scale of a split product's second part, in the first part's units. Its sum has count such products."""
+        # Each weight's rounding error is uniform within half a unit, and independent of the others.
+        size = math.sqrt(len(term.by_channel(term.weights)) / 12) * self.statistics[term.operand].rms / codes.scale
+        return math.ceil(min(2 * REMAINDER * size, BUDGET / 8 / count) / FINE) or 1
+
+    def _remainder(self, term: Term, codes: Codes, unit: float, step: int) -> list[str]:
+        """Writes the second part of a split product, as a term of the given unit, unless rounding took nothing."""
+        rest = replace(term, weights=term.weights - np.rint(term.weights / unit) * unit)
+        if np.abs(rest.weights).max() < unit / 1000:
+            return []
+        product = self._term(rest, codes, _unit([(rest, codes)], np.zeros(()), False, BUDGET))
+        rounded = self._clipped(product, Codes("", _single(step * unit), -FINE // 2, FINE // 2))
+        return [self._times(rounded, np.array(step), unit)]
+
     def _share(self, term: Term, budget: float) -> float:
         """Says how many levels a product's operand gets. Its rounding and the weights' then do equal harm."""
         columns, (lo, hi) = term.by_channel(term.weights), self.range(term.operand, 1 << 12)
         longest, size = np.abs(columns).sum(0).max(), math.sqrt(np.mean(columns**2))
         rms = max(self.statistics[term.operand].rms, (hi - lo) / 1000)
-        return self._most(min(FINE, math.sqrt(budget * (hi - lo) * size / (longest * rms))) if size else 2)
+        if not size:
+            return 2
+        levels = math.sqrt(budget * (hi - lo) * size / (longest * rms))
+        if self.split:
+            # The second part refines the weights by the ratio of the first part's mean weight to its mean rounding error.
+            levels = (levels**2 * 4 * budget / len(columns)) ** (1 / 3)
+        return self._most(min(FINE, levels))
 
     def _standardize(self, term: Term) -> tuple[Term, Array]:
         """Brings an input's columns to one size, since they will share a scale. Also returns the bias that this takes."""
@@ -311,7 +351,7 @@ class Quantizer:
         return standard, gain, center
 
 
-def _unit(terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool) -> float:
+def _unit(terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool, budget: float) -> float:
     """Returns the finest unit in which a sum keeps within the budget, and its products' weights within int16."""
 
     def spread(weights: Sequence[Array], unit: float) -> float:
@@ -319,7 +359,7 @@ def _unit(terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool) -> fl
         return total + float(max(bias.max(), 0) - min(bias.min(), 0)) / unit
 
     largest = max([np.abs(term.weights).max() for term, _ in terms if term.product], default=0)
-    unit = max(spread([term.weights for term, _ in terms], 1) / BUDGET, float(largest) / (INT16 - 1), 1e-36)
+    unit = max(spread([term.weights for term, _ in terms], 1) / budget, float(largest) / (INT16 - 1), 1e-36)
     if not math.isfinite(unit):
         raise g.Unsupported("a weight, or a value that the samples lead to, is infinite or NaN")
     if integer and unit <= 1 and all(codes.scale == 1 for _, codes in terms):
@@ -328,7 +368,7 @@ def _unit(terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool) -> fl
     plain = next((abs(float(term.weights)) for term, _ in terms if term.weights.ndim == 0), 0)
     while True:
         unit = plain / math.floor(plain / unit) if plain > 8 * unit else unit
-        if spread([np.rint(term.weights / unit) for term, _ in terms], unit) + 2 <= BUDGET:
+        if spread([np.rint(term.weights / unit) for term, _ in terms], unit) + 2 <= budget:
             return unit
         unit *= 1.01
 

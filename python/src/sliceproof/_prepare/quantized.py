@@ -1,15 +1,20 @@
 """The operators of files that are quantized already. Their weights are kept, and their activations are floats again."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
+from onnx import helper
 
 from . import graph as g
+from . import operators
 from .graph import Array, Tensor, Unsupported, Value
 from .graph import elementwise as apply
 from .node import Node, Operator
 from .operators import convolution
 from .recurrent import unroll
+
+_MAX_SCALE = 1e6  # no activation is that coarse, but one that a mask has stretched often is
 
 
 def _along(c: Any, x: Value, axis: int) -> Array:
@@ -19,16 +24,61 @@ def _along(c: Any, x: Value, axis: int) -> Array:
 
 
 def _quantize(n: Node) -> Value:
-    scale, zero = (_along(c, n.x, n.get("axis", 1)) for c in (n.constant(1), n.constant(2, 0)))
-    limits = np.iinfo(n.constant(2, np.zeros((), np.uint8)).dtype)
+    return _codes(n.x, n.constant(1), n.constant(2, np.zeros((), np.uint8)), n.get("axis", 1))
+
+
+def _codes(x: Value, scale: Array, zero: Array, axis: int = 1) -> Value:
+    if not np.all(scale < _MAX_SCALE):
+        raise Unsupported("its scale shows that an attention mask ruined the calibration: prepare the float model")
+    limits = np.iinfo(zero.dtype)
+    scale, zero = _along(scale, x, axis), _along(zero, x, axis)
     # Saturation stays, since a quantizer drops any Relu that it implies.
     lo, hi = (limits.min - zero) * scale, (limits.max - zero) * scale
-    return g.add(g.mul(apply("Min", apply("Max", n.x, lo), hi), 1 / scale), zero)
+    return g.add(g.mul(apply("Min", apply("Max", x, lo), hi), 1 / scale), zero)
 
 
 def _dequantize(n: Node) -> Value:
-    scale, zero = (_along(c, n.x, n.get("axis", 1)) for c in (n.constant(1), n.constant(2, 0)))
-    return g.mul(g.sub(n.x, zero), scale)
+    return _values(n, 0, n.get("axis", 1))
+
+
+def _values(n: Node, i: int, axis: int = 1) -> Value:
+    """Dequantizes the i-th input, which its scale and its zero point follow."""
+    x = n.inputs[i]
+    return g.mul(g.sub(x, _along(n.constant(i + 2, 0), x, axis)), _along(n.constant(i + 1), x, axis))
+
+
+def _in_floats(n: Node, op: str, inputs: Sequence[Value], output: int) -> Value:
+    """Applies the float operator behind a QLinear one, and quantizes by the scale and zero point at an input."""
+    if n.get("channels_last"):
+        raise Unsupported("its channels come last, as in a file that ONNX Runtime has optimized")
+    proto = helper.make_node(op, [""] * len(inputs), ["y"])
+    proto.attribute.extend(a for a in n.proto.attribute if a.name not in ("channels_last", "opset"))
+    plain = Node(proto, [(x, np.dtype(np.float32)) for x in inputs], n.runtime)
+    y: Value = operators.OPERATORS[op](plain)
+    if n.input(output) is None:
+        return y
+    return _codes(y, n.constant(output), n.constant(output + 1, np.zeros((), np.uint8)))
+
+
+def _qlinear(n: Node) -> Value:
+    operands = range(0, len(n.inputs) - 2, 3)
+    axis = -1  # of a MatMul's weights
+    return _in_floats(n, n.op.removeprefix("QLinear"), [_values(n, i, axis) for i in operands], 3 * len(operands))
+
+
+def _qlinear_concat(n: Node) -> Value:
+    return _in_floats(n, "Concat", [_values(n, i) for i in range(2, len(n.inputs), 3)], 0)
+
+
+def _qlinear_conv(n: Node) -> Value:
+    weights = _values(n, 3, 0)
+    bias = n.constant(8, np.zeros(len(n.constant(3)))) * n.constant(1) * n.constant(4)
+    return _in_floats(n, "Conv", [_values(n, 0), weights, bias], 6)
+
+
+def _qgemm(n: Node) -> Value:
+    bias = n.constant(6, 0) * n.constant(1) * n.constant(4) * n.get("alpha", 1)
+    return _in_floats(n, "Gemm", [_values(n, 0), _values(n, 3, 0 if n.get("transB") else 1), np.asarray(bias)], 7)
 
 
 def _matmul_integer(n: Node) -> Value:
@@ -71,12 +121,11 @@ def _dynamic_quantize(n: Node) -> tuple[Value, Value, Value]:
     return x, np.ones((), np.float32), np.zeros((), np.float32)
 
 
-def _refuse(n: Node) -> Value:
-    raise Unsupported("the file is quantized statically: give it to sliceproof as it is, or prepare the float model")
-
-
 OPERATORS: dict[str, Operator] = {
-    **dict.fromkeys(["QGemm", "QLinearMatMul", "QLinearConv", "QLinearAdd", "QLinearMul", "QLinearConcat"], _refuse),
+    **{"QLinear" + op: _qlinear for op in "MatMul Add Mul Sigmoid LeakyRelu Softmax AveragePool GlobalAveragePool".split()},
+    "QLinearConcat": _qlinear_concat,
+    "QLinearConv": _qlinear_conv,
+    "QGemm": _qgemm,
     "QuantizeLinear": _quantize,
     "DequantizeLinear": _dequantize,
     "DynamicQuantizeLinear": _dynamic_quantize,
