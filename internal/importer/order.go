@@ -101,6 +101,12 @@ func (o order) affine(dims []int) ([]int, bool) {
 	return strides, slices.Equal(o, strided(dims, strides, int(o[0])))
 }
 
+// isRegular reports whether o is strided in some shape.
+func (o order) isRegular() bool {
+	_, ok := o.affine(o.ownShape())
+	return ok
+}
+
 // ownShape returns the only shape in which o may be affine, with axes as long as they can be.
 func (o order) ownShape() (dims []int) {
 	for block := 1; block < len(o); block *= dims[0] {

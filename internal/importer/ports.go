@@ -196,7 +196,12 @@ func (im *importer) span(e *expr) tensor.Range {
 
 // plus returns the integers along one axis, with a number added to each.
 func (c *codes) plus(n int64) model.TensorID {
-	return c.im.arrange(c.integers.dequantized(quantization{scale: 1, zero: int32(-n)}), tensor.Shape{c.integers.size})
+	e := c.integers.dequantized(quantization{scale: 1, zero: int32(-n)})
+	if e.kind == held && !e.elements().isRegular() {
+		// Along its own axes it has few runs, such as a reflection's three, and flattened it has some for every row.
+		return c.im.b.Reshape(c.im.arrange(e, shapeOf(c.dims, longAxes(c.dims))), e.size)
+	}
+	return c.im.arrange(e, tensor.Shape{e.size})
 }
 
 // maxTails bounds the tables of an output, which are in every receipt.

@@ -209,18 +209,34 @@ func TestOnlyARowOfASoftmaxSumsToOne(t *testing.T) {
 }
 
 func TestArgMaxTakesTheFirstOfEqualValues(t *testing.T) {
-	const n = maxCardScores + 1
-	random, requests := rand.New(rand.NewPCG(1, 3)), make([][][]float64, 200)
-	for k := range requests {
-		requests[k] = [][]float64{hostileRow(random, n, 32767)}
-	}
-	var g testGraph
-	y := g.with("ArgMax", map[string]any{"axis": 1}, g.wide(g.input(onnx.Float, 1, n), 1, -32767, 32767))
-	outputs, _ := attack(t, g.file(y), "ArgMax", requests)
-	for k, request := range requests {
-		want := slices.Index(request[0], slices.Max(request[0]))
-		if outputs[k][0] != float64(want) {
-			t.Errorf("got %v, want %d", outputs[k], want)
+	// Long rows go by blocks, of which the last may be full or nearly empty. The middle axis is the one searched.
+	for _, dims := range [][3]int{{2, 700, 1}, {1, longRow + 1, 1}, {1, 2 * longRow, 1}, {2, 1500, 3}} {
+		outer, n, inner := dims[0], dims[1], dims[2]
+		random, requests, want := rand.New(rand.NewPCG(1, 3)), make([][][]float64, 200), make([][]float64, 200)
+		for k := range requests {
+			x := make([]float64, outer*n*inner)
+			for i := range outer * inner {
+				row := hostileRow(random, n, 32767)
+				if k == 0 {
+					row = slices.Repeat([]float64{-32767}, n) // which the padding equals
+				}
+				if k == 1 {
+					row[n-1] = 32767
+				}
+				for j, v := range row {
+					x[(i/inner*n+j)*inner+i%inner] = v
+				}
+				want[k] = append(want[k], float64(slices.Index(row, slices.Max(row))))
+			}
+			requests[k] = [][]float64{x}
+		}
+		var g testGraph
+		y := g.with("ArgMax", map[string]any{"axis": 2}, g.wide(g.input(onnx.Float, 1, outer, n, inner), 1, -32767, 32767))
+		outputs, _ := attack(t, g.file(y), "ArgMax", requests)
+		for k := range requests {
+			if !slices.Equal(outputs[k], want[k]) {
+				t.Fatalf("in the shape %v: got %v, want %v", dims, outputs[k], want[k])
+			}
 		}
 	}
 }
