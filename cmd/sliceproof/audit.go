@@ -11,11 +11,14 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/audit"
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/connect"
+	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -84,16 +87,21 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		if err != nil {
 			return nil, usageError(fmt.Errorf("--dir: %w", err))
 		}
-		committed, err := admin.Committed(ctx, operator)
-		if err != nil {
-			return nil, unreachableError(fmt.Errorf("%w; a store's data folder can be audited without them", err))
-		}
 		credentials, err := rpc.LoadCredentials(operator)
 		if err != nil {
 			return nil, err
 		}
 		defer credentials.Close()
-		log.Source, log.Ends = builtin.NewClient(operator, credentials), append(log.Ends, audit.Head(committed.Head))
+		stores, closeStores, err := connect.Store(operator, credentials)
+		if err != nil {
+			return nil, err
+		}
+		defer closeStores()
+		head, err := committedHead(ctx, operator, stores)
+		if err != nil {
+			return nil, unreachableError(err)
+		}
+		log.Source, log.Ends = stores, append(log.Ends, audit.Head(head))
 	}
 	if c.Folder == "" {
 		return log.Audit(ctx, options)
@@ -119,6 +127,19 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		return nil, usageError(errors.New("of the flags, only --model is for a folder of receipts: the others are for archives"))
 	}
 	return audit.Files(ctx, receipts, options)
+}
+
+func committedHead(ctx context.Context, operator *cluster.Config, stores store.Store) (store.Head, error) {
+	if database, ok := stores.(*external.Store); ok {
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		return database.Committed(ctx)
+	}
+	committed, err := admin.Committed(ctx, operator)
+	if err != nil {
+		err = fmt.Errorf("%w; a store's data folder can be audited without them", err)
+	}
+	return committed.Head, err
 }
 
 // readEvidence adds the checkpoints and the acceptances to log, if the log's key signed them.

@@ -17,7 +17,7 @@ func init() {
 	commands = append(commands, &struct {
 		Backup backupCmd `cmd:"" group:"operators" help:"Write or update a backup of the stores, while they run."`
 	}{}, &struct {
-		Restore restoreCmd `cmd:"" group:"operators" help:"With the nodes stopped, restore the stores on this host from a backup."`
+		Restore restoreCmd `cmd:"" group:"operators" help:"With the nodes stopped, restore a backup to the stores on this host, or to external storage."`
 	}{})
 }
 
@@ -30,6 +30,9 @@ func (c *backupCmd) Run(ctx context.Context, con *console) error {
 	operator, err := deploy.LoadAdmin(c.Dir)
 	if err != nil {
 		return usageError(fmt.Errorf("--dir: %w", err))
+	}
+	if operator.External != nil {
+		return errors.New("this cluster has no stores: back up its database and its bucket with their own tools")
 	}
 	m, err := admin.Backup(ctx, operator, c.Out)
 	if errors.Is(err, store.ErrUnavailable) {
@@ -56,14 +59,19 @@ type restoreCmd struct {
 	Dir        string   `required:"" type:"path" placeholder:"D" help:"The folder that holds the stores' own folders."`
 	Stores     []string `placeholder:"STORE" help:"The stores to restore. Default: those on this host."`
 	AcceptLoss bool     `help:"Confirm that whatever the stores did after the backup is to be undone."`
+
+	externalFlags
 }
 
 func (c *restoreCmd) Run(ctx context.Context, con *console) error {
+	operator, _ := deploy.LoadAdmin(c.Dir) // a store's host need not have the operator's folder
+	if c.externalFlags != (externalFlags{}) || operator != nil && operator.External != nil {
+		return c.toExternal(ctx, con)
+	}
 	stores, err := deploy.StoresHere(c.Dir, c.Stores)
 	if err != nil {
 		return usageError(err)
 	}
-	operator, _ := deploy.LoadAdmin(c.Dir) // a store's host need not have the operator's folder
 	done, err := admin.Restore(ctx, operator, c.Backup, stores, c.AcceptLoss)
 	if errors.Is(err, backup.ErrNewer) {
 		return fmt.Errorf("%w, or can't be read: add --accept-loss to undo that", err)

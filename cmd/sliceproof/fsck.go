@@ -40,6 +40,9 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 		if err != nil {
 			return err
 		}
+		if operator.External != nil && len(c.Data) == 0 {
+			return fsckExternal(ctx, con, operator)
+		}
 		if want, err = admin.Committed(ctx, operator); err != nil {
 			con.note("The cluster does not answer, so each archive is checked on its own.")
 		}

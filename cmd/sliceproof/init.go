@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 	"time"
 
@@ -27,9 +26,7 @@ type initCmd struct {
 	Deadline      time.Duration `default:"90s" help:"The time in which an accepted request should have its result."`
 	TargetLatency time.Duration `default:"5s" help:"The p99, from arrival to receipt, that batching aims for. A longer one costs less."`
 
-	Database string `group:"External storage" and:"external" placeholder:"postgres://…" help:"An empty PostgreSQL database, in place of the stores."`
-	Blobs    string `group:"External storage" and:"external" placeholder:"s3://BUCKET?endpoint=…" help:"A bucket to go with it. Its keys come from the AWS_… variables."`
-	Trial    bool   `group:"External storage" help:"Allow a database that could lose a commit."`
+	externalFlags
 
 	StoreHosts   []string `group:"Many hosts" placeholder:"HOST" help:"Hosts to which the stores are dealt in turn. Default: loopback."`
 	GatewayHosts []string `group:"Many hosts" placeholder:"HOST" help:"The same for gateways. Off loopback they serve HTTPS."`
@@ -59,11 +56,14 @@ func (c *initCmd) layOut(ctx context.Context) (*deploy.Layout, error) {
 		StoreHosts: c.StoreHosts, GatewayHosts: c.GatewayHosts, ProverHosts: c.ProverHosts,
 		PublicCert: c.PublicCert, PublicKey: c.PublicKey, PublicCA: c.PublicCA,
 	}
-	if c.Database != "" {
-		plan.Stores, plan.External = 0, &cluster.External{Database: c.Database, Blobs: c.Blobs, Trial: c.Trial}
-		plan.Found = func(config *cluster.Config) error { return found(ctx, config) }
-	} else if c.Trial || c.Blobs != "" {
-		return nil, usageError(errors.New("--blobs and --trial go with --database"))
+	var err error
+	if plan.External, err = c.external(); err != nil {
+		return nil, err
+	}
+	if plan.External != nil {
+		plan.Stores, plan.Found = 0, func(config *cluster.Config) error {
+			return withExternal(config, func(s *external.Store) error { return s.Found(ctx) })
+		}
 	}
 	if c.Stores != nil {
 		plan.Stores = *c.Stores
@@ -72,13 +72,4 @@ func (c *initCmd) layOut(ctx context.Context) (*deploy.Layout, error) {
 		return nil, usageError(err)
 	}
 	return deploy.Init(c.Dir, plan)
-}
-
-func found(ctx context.Context, config *cluster.Config) error {
-	s, err := external.Open(config)
-	if err != nil {
-		return usageError(err)
-	}
-	defer s.Close()
-	return s.Found(ctx)
 }

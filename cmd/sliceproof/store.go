@@ -16,8 +16,9 @@ func init() {
 	commands = append(commands, &struct {
 		Store struct {
 			Replace replaceCmd `cmd:"" help:"Replace a store that is gone for good."`
-			GoOn    goOnCmd    `cmd:"" help:"Restart a waiting cluster without the stores that it waits for. May lose data."`
-		} `cmd:"" group:"operators" help:"Deal with stores that won't come back."`
+			GoOn    goOnCmd    `cmd:"" help:"Restart a waiting cluster without the stores that it waits for, or on a database that was restored. May lose data."`
+			Migrate migrateCmd `cmd:"" help:"Bring an external database's tables up to this release."`
+		} `cmd:"" group:"operators" help:"Deal with stores that won't come back, and with an external database."`
 	}{})
 }
 
@@ -59,6 +60,9 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) error {
 	operator, err := deploy.LoadAdmin(c.Dir)
 	if err != nil {
 		return err
+	}
+	if operator.External != nil {
+		return goOnExternal(ctx, con, operator)
 	}
 	if err := admin.GoOn(ctx, operator, c.Without); errors.Is(err, store.ErrUnavailable) {
 		return unreachableError(err)

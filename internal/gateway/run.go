@@ -18,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/connect"
+	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/telemetry"
 	"github.com/sliceproof/sliceproof/internal/wallclock"
 )
@@ -63,7 +64,8 @@ func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logge
 	registry := telemetry.NewRegistry()
 	credentials.Report(log, registry)
 	clock := wallclock.New(config, credentials, log)
-	if database, ok := stores.(wallclock.Source); ok {
+	if database, ok := stores.(*external.Store); ok {
+		database.Observe(log, registry)
 		clock.Consult(database)
 	}
 	bound := stores.UntilNewIncarnation(ctx)

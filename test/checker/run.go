@@ -82,7 +82,7 @@ type runCmd struct {
 }
 
 func (c *runCmd) Run(ctx context.Context) error {
-	schedule, err := faults.NewSchedule(c.Faults, c.Except, c.Rounds, c.Seed)
+	schedule, err := faults.NewSchedule(c.Faults, c.Except, c.Rounds, c.Seed, c.External)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -41,10 +43,12 @@ const lockNotAvailable = "55P03"
 // warningKey is where a connection keeps the last warning that it was sent.
 const warningKey = "warning"
 
-func newPool(url string) (*pgxpool.Pool, error) {
+// newPool begins each search for the primary at the host whose turn it is.
+func newPool(url string, turn *atomic.Uint32) (*pgxpool.Pool, error) {
 	config, err := pgxpool.ParseConfig(url)
-	if err != nil {
-		return nil, fmt.Errorf("the database's URL: %w", err)
+	if err != nil || !strings.HasPrefix(url, "postgres://") && !strings.HasPrefix(url, "postgresql://") {
+		// pgx would repeat the URL, and can't always find the password in one that is malformed.
+		return nil, errors.New("the database's URL is not like postgres://USER@HOST:PORT/NAME, or has a parameter that can't be used")
 	}
 	config.MaxConns = 8 // transactions take turns, so more would only wait
 	c := config.ConnConfig
@@ -58,7 +62,25 @@ func newPool(url string) (*pgxpool.Pool, error) {
 			conn.CustomData()[warningKey] = notice.Message
 		}
 	}
+	config.BeforeConnect = func(_ context.Context, c *pgx.ConnConfig) error {
+		rotateHosts(&c.Config, turn.Load())
+		return nil
+	}
 	return pgxpool.NewWithConfig(context.Background(), config)
+}
+
+// rotateHosts moves so many hosts from the front to the back. A host may be listed twice, with TLS and then without.
+func rotateHosts(c *pgconn.Config, turn uint32) {
+	all := append([]*pgconn.FallbackConfig{{Host: c.Host, Port: c.Port, TLSConfig: c.TLSConfig}}, c.Fallbacks...)
+	var starts []int
+	for i, h := range all {
+		if i == 0 || h.Host != all[i-1].Host || h.Port != all[i-1].Port {
+			starts = append(starts, i)
+		}
+	}
+	first := starts[int(turn)%len(starts)]
+	all = slices.Concat(all[first:], all[:first])
+	c.Host, c.Port, c.TLSConfig, c.Fallbacks = all[0].Host, all[0].Port, all[0].TLSConfig, all[1:]
 }
 
 // settings are those of the server on which durability depends.
@@ -107,7 +129,7 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error) error {
 		conn.Exec(ctx, evictIdle)
 		return fmt.Errorf("an earlier transaction has not committed, as when no standby answers: %w", err)
 	case refusal != nil && refusal.Code == undefinedTable, errors.Is(err, pgx.ErrNoRows):
-		return fmt.Errorf("%w: it is empty", errOld)
+		return fmt.Errorf("%w: %s", errOld, emptied)
 	case err != nil:
 		return err
 	case t.Cluster != s.cluster:
@@ -149,11 +171,15 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error) error {
 	return nil
 }
 
-// oneLine shortens an error of pgx, which gives a line to each address that it tried.
-func oneLine(err error) error {
-	if err == nil || !strings.Contains(err.Error(), "\n") {
+// explain shortens a failure to connect, for which pgx gives a line to each address that it tried.
+func explain(err error) error {
+	failure, ok := errors.AsType[*pgconn.ConnectError](err)
+	if !ok {
 		return err
 	}
-	lines := strings.Split(err.Error(), "\n")
-	return fmt.Errorf("%s %s", lines[0], strings.TrimSpace(lines[len(lines)-1]))
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return fmt.Errorf("the database refused the connection: %s", refusal.Message)
+	}
+	causes := slices.Compact(strings.Split(failure.Unwrap().Error(), "\n"))
+	return fmt.Errorf("no primary of the database could be reached: %s", strings.Join(causes, "; "))
 }

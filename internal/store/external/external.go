@@ -3,15 +3,17 @@
 //
 // It promises that an answer rests only on a commit that the database's synchronous standbys have, and that
 // an outcome which it has shown is never contradicted, even by a database that comes back old.
-// docs/external-storage.md gives the argument. It imports packages store, coalesce, bucket and cluster.
+// The page on external storage in docs gives the argument. It imports packages store, coalesce, bucket and cluster.
 package external
 
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/process"
@@ -25,6 +27,7 @@ type Store struct {
 	cluster string
 	trial   bool
 	pool    *pgxpool.Pool
+	turn    *atomic.Uint32 // of the URL's hosts, the one to try first
 	bucket  *bucket.Bucket
 	seen    witness
 
@@ -32,6 +35,9 @@ type Store struct {
 	reads   *coalesce.Coalescer[store.Key, store.Status]
 	// finishing admits one Finish at a time. Of two that began at one head, one would write its segment in vain.
 	finishing chan struct{}
+
+	commits, objects *monitor
+	commitTime       prometheus.Histogram
 }
 
 var _ store.Store = (*Store)(nil)
@@ -45,14 +51,16 @@ func Open(config *cluster.Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool, err := newPool(config.External.Database)
+	turn := new(atomic.Uint32)
+	pool, err := newPool(config.External.Database, turn)
 	if err != nil {
 		return nil, err
 	}
 	s := &Store{
-		cluster: config.Cluster, trial: config.External.Trial, pool: pool, bucket: objects,
+		cluster: config.Cluster, trial: config.External.Trial, pool: pool, turn: turn, bucket: objects,
 		finishing: make(chan struct{}, 1),
 	}
+	s.makeMonitors()
 	s.accepts = &coalesce.Coalescer[submission, store.Status]{
 		Size: func(in submission) int { return len(in.request.Codes) }, Send: s.acceptAll, Patience: acceptPatience,
 	}
@@ -94,18 +102,18 @@ func (s *Store) Health(ctx context.Context) store.Health {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	read := make(chan error, 1)
-	go func() {
-		_, err := s.bucket.Get(ctx, incarnationName(1))
-		read <- err
-	}()
+	go func() { read <- s.checkBucket(ctx) }()
 	var last txn
 	var failure error
 	retry(ctx, func() error {
-		failure = s.attempt(ctx, func(t *txn) error { last = *t; return nil })
-		if errors.Is(failure, errOld) {
-			return nil // no wait will change that
+		err := s.attempt(ctx, func(t *txn) error { last = *t; return nil })
+		if err == nil || failure == nil || ctx.Err() == nil { // the last attempt may only have run out of time
+			failure = err
 		}
-		return failure
+		if errors.Is(err, errOld) || errors.Is(err, errUnsafe) {
+			return nil // no short wait will change that
+		}
+		return err
 	})
 
 	database, objects := describe("database", failure), describe("bucket", <-read)
@@ -122,6 +130,15 @@ func (s *Store) Health(ctx context.Context) store.Health {
 	}
 }
 
+// checkBucket reads the object that Found wrote.
+func (s *Store) checkBucket(ctx context.Context) error {
+	_, err := s.bucket.Get(ctx, incarnationName(1))
+	if errors.Is(err, store.ErrNotFound) {
+		return errors.New("the bucket does not hold this cluster's objects")
+	}
+	return err
+}
+
 func describe(name string, err error) store.StoreHealth {
 	switch {
 	case err == nil:
@@ -129,5 +146,5 @@ func describe(name string, err error) store.StoreHealth {
 	case errors.Is(err, errOld), errors.Is(err, errUnsafe):
 		return store.StoreHealth{Name: name, Phase: store.Waiting, Detail: err.Error()}
 	}
-	return store.StoreHealth{Name: name, Phase: store.Unreachable, Detail: oneLine(err).Error()}
+	return store.StoreHealth{Name: name, Phase: store.Unreachable, Detail: explain(err).Error()}
 }

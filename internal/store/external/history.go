@@ -18,9 +18,11 @@ import (
 )
 
 var (
-	errOld     = errors.New("the database has lost commits, and waits for sliceproof store go-on")
+	errOld     = errors.New("the database waits for an operator")
 	errStarted = errors.New("the database has started, and is yet to be compared with the bucket")
 )
+
+const emptied = "it is empty; if that is meant, run sliceproof store go-on"
 
 // knowledge is what the database is known to have reached.
 type knowledge struct {
@@ -36,13 +38,14 @@ type knowledge struct {
 // contradiction says how a transaction's state falls short of k, if it does. k must be from before the
 // transaction began.
 func (k knowledge) contradiction(t *txn) string {
+	const advice = "; if it was restored, run sliceproof store go-on"
 	switch newest := max(k.begun, k.incarnation.Counter); {
 	case t.Incarnation.Counter < newest:
-		return fmt.Sprintf("it is in incarnation %d, and %d has begun", t.Incarnation.Counter, newest)
+		return fmt.Sprintf("it is in incarnation %d, and %d has begun"+advice, t.Incarnation.Counter, newest)
 	case t.Incarnation == k.incarnation && t.counter <= k.counter:
-		return fmt.Sprintf("it had %d commits, and a gateway had seen %d", t.counter-1, k.counter)
+		return fmt.Sprintf("it had %d commits, and a gateway had seen %d"+advice, t.counter-1, k.counter)
 	case t.Head.Number <= k.head.Number && t.Head != k.head:
-		return fmt.Sprintf("it lacks segment %d, which the bucket has", k.head.Number)
+		return fmt.Sprintf("it lacks segment %d, which the bucket has"+advice, k.head.Number)
 	}
 	return ""
 }

@@ -2,6 +2,7 @@ package external
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"net/url"
 
@@ -28,8 +29,12 @@ func (s *Store) PutNote(ctx context.Context, model store.Digest, name string, da
 	if len(data) > store.MaxNote {
 		return fmt.Errorf("%w: the note is too large", store.ErrInvalid)
 	}
-	return s.write(ctx, `INSERT INTO notes VALUES ($1, $2, $3) ON CONFLICT (model, name) DO UPDATE SET data = $3`,
-		model[:], []byte(name), append([]byte{}, data...)) // nil would be NULL
+	return s.transact(ctx, func(t *txn) error { t.putNote(store.FileName{Model: model, Name: name}, data); return nil })
+}
+
+func (t *txn) putNote(name store.FileName, data []byte) {
+	t.queue(`INSERT INTO notes VALUES ($1, $2, $3) ON CONFLICT (model, name) DO UPDATE SET data = $3`,
+		name.Model[:], []byte(name.Name), append([]byte{}, data...)) // nil would be NULL
 }
 
 func (s *Store) Note(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
@@ -46,10 +51,11 @@ func (s *Store) Note(ctx context.Context, model store.Digest, name string) (data
 }
 
 func (s *Store) Publish(ctx context.Context, name string, model store.Digest) error {
-	return s.transact(ctx, func(t *txn) error {
-		t.queue(`INSERT INTO published VALUES ($1, $2, $3) ON CONFLICT DO NOTHING`, []byte(name), model[:], t.counter)
-		return nil
-	})
+	return s.transact(ctx, func(t *txn) error { t.publish(name, model); return nil })
+}
+
+func (t *txn) publish(name string, model store.Digest) {
+	t.queue(`INSERT INTO published VALUES ($1, $2, $3) ON CONFLICT DO NOTHING`, []byte(name), model[:], t.counter)
 }
 
 func (s *Store) Activate(ctx context.Context, name string, model store.Digest, nonce string) error {
@@ -58,9 +64,7 @@ func (s *Store) Activate(ctx context.Context, name string, model store.Digest, n
 		err := t.tx.QueryRow(t.ctx, `SELECT EXISTS (SELECT FROM published WHERE name = $1 AND model = $2)`,
 			[]byte(name), model[:]).Scan(&published)
 		if err == nil && published {
-			t.queue(`WITH first AS (INSERT INTO switches VALUES ($4) ON CONFLICT DO NOTHING RETURNING nonce)
-				INSERT INTO active SELECT $1, $2, $3 FROM first ON CONFLICT (name) DO UPDATE SET model = $2, since = $3`,
-				[]byte(name), model[:], t.counter, []byte(nonce))
+			t.activate(name, model, nonce)
 		}
 		return err
 	})
@@ -68,6 +72,14 @@ func (s *Store) Activate(ctx context.Context, name string, model store.Digest, n
 		err = store.ErrNotFound
 	}
 	return err
+}
+
+// activate makes a switch, unless one with the same arguments has been made.
+func (t *txn) activate(name string, model store.Digest, nonce string) {
+	id := sha256.Sum256(fmt.Appendf(nil, "%q %x %q", name, model, nonce))
+	t.queue(`WITH first AS (INSERT INTO switches VALUES ($4) ON CONFLICT DO NOTHING RETURNING id)
+		INSERT INTO active SELECT $1, $2, $3 FROM first ON CONFLICT (name) DO UPDATE SET model = $2, since = $3`,
+		[]byte(name), model[:], t.counter, id[:])
 }
 
 func (s *Store) Catalog(ctx context.Context) (*store.Catalog, error) {

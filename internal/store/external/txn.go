@@ -13,12 +13,13 @@ import (
 type state struct {
 	Cluster     string
 	Incarnation store.Incarnation
-	// Old, unless it is empty, says how the database was found to have lost commits. Only GoOn clears it.
+	// Old, unless it is empty, says how the database was found to have lost commits. Only a repair clears it.
 	Old string
 
 	Head     store.Head
 	Time     time.Time // of the head's segment
 	Sequence int64     // of the last request that was accepted
+	Loaded   int64     // the same, of those that a restore brought
 	Open     int
 	Leader   store.LeaderRecord
 }
@@ -55,11 +56,18 @@ func (s *Store) transact(ctx context.Context, f func(*txn) error) error {
 	return retry(ctx, func() error {
 		attempt, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		err := s.attempt(attempt, f)
+		began, turn := time.Now(), s.turn.Load()
+		err := explain(s.attempt(attempt, f))
+		if s.commits.note(err); err == nil {
+			s.commitTime.Observe(time.Since(began).Seconds())
+		}
 		if err != nil && attempt.Err() != nil && ctx.Err() == nil {
 			patience = min(2*patience, lastPatience)
-			s.pool.Reset() // the other connections lead to the same server
+			// The server may be a deposed primary, which still takes connections and never commits.
+			if s.turn.CompareAndSwap(turn, turn+1) {
+				s.pool.Reset()
+			}
 		}
-		return oneLine(err)
+		return err
 	})
 }

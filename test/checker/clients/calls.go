@@ -34,20 +34,21 @@ const (
 // Clients is the tenants and the operator of one cluster.
 type Clients struct {
 	*Operator
-	model     Model
-	layout    Layout
-	tenants   []string
-	setup     history.Setup // not changed after Prepare
-	http      *http.Client
-	verifier  receipt.Verifier
-	proofs    sync.Map      // of *sharedProof, by name
-	likely    atomic.Int64  // the version of the last receipt
-	verifying chan struct{} // bounds the cores that verify, so that answers are timed when they come
-	changing  sync.RWMutex  // is shared by the operator's changes
-	witness   witness
-	ledger    ledger
-	stories   sync.WaitGroup
-	life      context.Context // of the stories
+	model      Model
+	layout     Layout
+	tenants    []string
+	setup      history.Setup // not changed after Prepare
+	http       *http.Client
+	verifier   receipt.Verifier
+	proofs     sync.Map      // of *sharedProof, by name
+	likely     atomic.Int64  // the version of the last receipt
+	verifying  chan struct{} // bounds the cores that verify, so that answers are timed when they come
+	changing   sync.RWMutex  // is shared by the operator's changes
+	submitting sync.RWMutex  // is shared by the calls that may record a request
+	witness    witness
+	ledger     ledger
+	stories    sync.WaitGroup
+	life       context.Context // of the stories
 }
 
 // New returns the clients of the cluster that o operates. They follow their requests
@@ -122,6 +123,8 @@ func (c *Clients) call(ctx context.Context, call history.Call, wait bool) histor
 		}
 	}
 	if method != http.MethodGet {
+		c.submitting.RLock()
+		defer c.submitting.RUnlock()
 		data, _ = json.Marshal(c.setup.Request(call.ID, call.Sent)) // it was parsed from JSON
 	}
 	if wait {

@@ -16,6 +16,22 @@ func (c *Clients) HoldChanges() (release func()) {
 	return c.changing.Unlock
 }
 
+// HoldSubmissions waits for those in progress, and keeps the clients from making more until release is called.
+func (c *Clients) HoldSubmissions() (release func()) {
+	c.submitting.Lock()
+	return c.submitting.Unlock
+}
+
+// KeepReading asks about results that are done, mostly the latest, until ctx ends.
+func (c *Clients) KeepReading(ctx context.Context) {
+	rng := rand.New(rand.NewPCG(uint64(c.Now()), 0))
+	for Sleep(ctx, 100*time.Millisecond) {
+		if key, _, ok := c.ledger.anyDone(rng); ok {
+			go c.get(ctx, history.Get, key)
+		}
+	}
+}
+
 // Lose records that the cluster may forget what it has acknowledged since from. Every node must be stopped.
 func (c *Clients) Lose(from time.Duration) {
 	loss := history.Span{From: from, To: c.Now()}

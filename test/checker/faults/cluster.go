@@ -7,7 +7,7 @@
 // back: it undoes the harm, and demands that the rest happen by itself. Only the
 // faults of restore.go go further, and do what the operator's guide says.
 //
-// Of the project it imports only clients, history and lab.
+// Of the project it imports only clients, history, lab and servers.
 package faults
 
 import (
@@ -33,6 +33,7 @@ const Relisting = "lost count of the open requests"
 // Size is the cluster to lay out.
 type Size struct {
 	Stores      int           `default:"5" enum:"3,5" help:"Storage nodes."`
+	External    bool          `help:"In place of the stores, run PostgreSQL under Patroni, and an S3 server."`
 	Gateways    int           `default:"2" help:"Gateways."`
 	Provers     int           `default:"4" help:"Provers."`
 	ProverCores []int         `default:"2" help:"Each prover's cores, in turn. The last figure holds for the rest."`
@@ -52,6 +53,7 @@ type Cluster struct {
 	sharedCores int
 
 	stores, gateways, provers, spares []string
+	helpers                           []string // the other hosts of external storage
 }
 
 type node struct {
@@ -78,14 +80,22 @@ func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster
 		operator: o, nodes: map[string]*node{}, deadline: size.Deadline, sharedCores: size.ShareCores,
 		stores: names("store", size.Stores), gateways: names("gateway", size.Gateways), provers: names("prover", size.Provers),
 	}
-	if c.network, err = lab.NewNetwork(c.all()); err != nil {
+	roles := map[string][]string{"store": c.stores, "gateway": c.gateways, "prover": c.provers}
+	if size.External {
+		c.stores, c.helpers = names("database", 3), []string{bucketHost, etcdHost}
+		delete(roles, "store")
+	}
+	if c.network, err = lab.NewNetwork(slices.Concat(c.all(), c.helpers)); err != nil {
 		return nil, err
 	}
+	for _, name := range c.all() {
+		c.nodes[name] = &node{}
+	}
 	args := []string{"init", "--dir", o.Dir, fmt.Sprint("--tenants=", size.Tenants), fmt.Sprint("--deadline=", size.Deadline), fmt.Sprint("--base-port=", lab.BasePort)}
-	for role, hosts := range map[string][]string{"store": c.stores, "gateway": c.gateways, "prover": c.provers} {
+	for role, hosts := range roles {
 		var addresses []string
 		for _, name := range hosts {
-			c.nodes[name], addresses = &node{}, append(addresses, c.network.Address(name))
+			addresses = append(addresses, c.network.Address(name))
 		}
 		args = append(args, fmt.Sprintf("--%ss=%d", role, len(hosts)), fmt.Sprintf("--%s-hosts=%s", role, strings.Join(addresses, ",")))
 	}
@@ -93,6 +103,13 @@ func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster
 		if c.nodes[name].disk, err = lab.NewDisk(filepath.Join(o.Dir, name)); err != nil {
 			return nil, err
 		}
+	}
+	if size.External {
+		flags, err := c.startExternal(ctx)
+		if err != nil {
+			return nil, err
+		}
+		args = append(args, flags...)
 	}
 	if err := errors.Join(o.Run(ctx, nil, args...), os.Mkdir(filepath.Join(o.Dir, "copies"), 0o777)); err != nil {
 		return nil, err
@@ -166,7 +183,11 @@ func (c *Cluster) keepCopy(n *node) error {
 
 // Start starts every node, and waits until all are at work.
 func (c *Cluster) Start(ctx context.Context) error {
-	for _, name := range c.all() {
+	names := c.all()
+	if c.external() { // the database has been running since before init
+		names = without(names, c.stores...)
+	}
+	for _, name := range names {
 		if err := c.nodes[name].Start(); err != nil {
 			return err
 		}

@@ -206,6 +206,9 @@ func (s *scene) await(what string, good func(clients.Status) bool) (status clien
 }
 
 func (s *scene) awaitRedundancy() {
+	if s.external() {
+		s.primary()
+	}
 	s.await("full redundancy returns", func(status clients.Status) bool { return status.Redundant })
 }
 

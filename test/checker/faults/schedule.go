@@ -86,6 +86,13 @@ var catalog = []fault{
 	{"fill-gateway-disks", workerLane, true, fillGatewayDisks},
 }
 
+func catalogFor(external bool) []fault {
+	if !external {
+		return catalog
+	}
+	return slices.Concat(databaseFaults, slices.DeleteFunc(slices.Clone(catalog), func(f fault) bool { return f.lane == storeLane }))
+}
+
 // drills are for measurements, and are played only by name.
 var drills = []fault{
 	{"kill-each-in-turn", storeLane, true, killEachInTurn},
@@ -103,8 +110,9 @@ type Schedule struct {
 
 // NewSchedule deals each of the named faults, or of all, once a round. The seed
 // fixes their order, their victims and their pauses.
-func NewSchedule(names, except []string, rounds int, seed uint64) (*Schedule, error) {
+func NewSchedule(names, except []string, rounds int, seed uint64, external bool) (*Schedule, error) {
 	var deck []fault
+	catalog := catalogFor(external)
 	known := slices.Concat(catalog, drills, []fault{openDrill})
 	for _, name := range names {
 		i := slices.IndexFunc(known, func(f fault) bool { return f.name == name })
@@ -114,7 +122,7 @@ func NewSchedule(names, except []string, rounds int, seed uint64) (*Schedule, er
 		case name == "all":
 			deck = append(deck, catalog...)
 		case name != "none":
-			return nil, fmt.Errorf("no fault is named %q: there are all, none and %v", name, Names())
+			return nil, fmt.Errorf("no fault is named %q: there are all, none and %v", name, Names(external))
 		}
 	}
 	deck = slices.DeleteFunc(deck, func(f fault) bool { return slices.Contains(except, f.name) })
@@ -131,8 +139,8 @@ func NewSchedule(names, except []string, rounds int, seed uint64) (*Schedule, er
 }
 
 // Names lists the faults.
-func Names() (names []string) {
-	for _, f := range slices.Concat(catalog, drills) {
+func Names(external bool) (names []string) {
+	for _, f := range slices.Concat(catalogFor(external), drills) {
 		names = append(names, f.name)
 	}
 	return append(names, openDrill.name)

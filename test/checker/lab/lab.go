@@ -27,6 +27,7 @@ func Enter() error {
 	if os.Getenv(insideVariable) != "" {
 		return errors.Join(
 			syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""),
+			syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_SHARED, ""), // with servers that have mounts of their own
 			syscall.Mount("proc", "/proc", "proc", 0, ""),
 			syscall.Mount("tmpfs", "/run", "tmpfs", 0, ""), // for the namespaces' names
 			os.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin:/sbin"))

@@ -23,6 +23,8 @@ type Process struct {
 	Argv []string
 	Env  []string
 	Log  string
+	// WholeHost says that it starts other processes, which Pause and Resume then reach too.
+	WholeHost bool
 	// Crashed is told of every end that Kill did not cause, as an *Exit, and of every failed restart.
 	Crashed func(error)
 
@@ -117,6 +119,9 @@ func (p *Process) Kill() {
 func (p *Process) Pause() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.WholeHost {
+		SignalHost(p.Host, "", syscall.SIGSTOP)
+	}
 	if l := p.current; l != nil {
 		// The signal goes to one thread. The others run on until that one gets a core, and stops them.
 		for l.process.Signal(syscall.SIGSTOP) == nil && !anyThreadStopped(l.process.Pid) {
@@ -137,6 +142,9 @@ func anyThreadStopped(pid int) bool {
 func (p *Process) Resume() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.WholeHost {
+		SignalHost(p.Host, "", syscall.SIGCONT)
+	}
 	if p.current != nil {
 		p.current.process.Signal(syscall.SIGCONT) // it may have ended already
 	}

@@ -34,7 +34,7 @@ func SetKeys() {
 func (b Bucket) Argv() []string {
 	const script = `mkdir -p "$1" && exec 3<"$(command -v "$0")" && mount --bind "$1" /tmp && shift && exec /proc/self/fd/3 "$@"`
 	argv := []string{
-		"unshare", "--map-root-user", "--mount", "sh", "-c", script, fromPyPI("weed"), b.Dir,
+		"unshare", "--map-root-user", "--mount", "--propagation=slave", "sh", "-c", script, fromPyPI("weed"), b.Dir,
 		"server", "-dir=/tmp", "-ip=" + b.Host, "-ip.bind=" + b.Host, "-master.telemetry=false", "-master.peers=none",
 		"-volume.max=100", "-master.volumeSizeLimitMB=1000", "-volume.minFreeSpace=100MiB",
 		"-s3", "-s3.autoCreateBucket=false", "-s3.port.iceberg=0", "-s3.port.lance=0",

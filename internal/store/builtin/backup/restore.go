@@ -44,12 +44,9 @@ type Restored struct {
 
 // Run changes nothing until it has checked the backup and every store.
 func (r Restore) Run(ctx context.Context) (*Restored, error) {
-	m, findings, err := Check(ctx, r.Backup)
+	m, err := checked(ctx, r.Backup)
 	if err != nil {
 		return nil, err
-	}
-	if len(findings.Problems) > 0 {
-		return nil, fmt.Errorf("the backup is damaged:\n%s", strings.Join(findings.Problems, "\n"))
 	}
 	record := incarnation.Record{Cluster: m.Incarnation.Cluster, Start: m.Inventory.Head}
 	record.Counter = max(r.Counter, m.Incarnation.Counter)
@@ -82,6 +79,14 @@ func (r Restore) Run(ctx context.Context) (*Restored, error) {
 		}
 	}
 	return done, nil
+}
+
+func checked(ctx context.Context, dir string) (*Manifest, error) {
+	m, findings, err := Check(ctx, dir)
+	if err == nil && len(findings.Problems) > 0 {
+		err = fmt.Errorf("the backup is damaged:\n%s", strings.Join(findings.Problems, "\n"))
+	}
+	return m, err
 }
 
 // newer answers yes if the data is there and can't be read.

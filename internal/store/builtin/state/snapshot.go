@@ -9,8 +9,10 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
@@ -141,4 +143,32 @@ func InspectSnapshot(r io.Reader) (_ Meta, parts []builtin.PartList, _ error) {
 		return codec.Unmarshal(value, &parts[len(parts)-1])
 	})
 	return meta, parts, err
+}
+
+// SnapshotContents returns what a snapshot holds, but for the parts and the segments.
+func SnapshotContents(r io.Reader) (*store.Contents, error) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	if err != nil {
+		return nil, err
+	}
+	defer db.Close()
+	if _, err := LoadSnapshot(db, r); err != nil {
+		return nil, err
+	}
+	v, err := NewView(db)
+	if err != nil {
+		return nil, err
+	}
+	defer v.Close()
+	c := &store.Contents{Head: v.Meta.Head, Notes: map[store.FileName][]byte{}}
+	var errs [4]error
+	c.Open, errs[0] = decodeAll[store.Request](v, recordTable)
+	c.Catalog, errs[1] = v.Catalog()
+	c.Tokens, errs[2] = v.Tokens()
+	errs[3] = v.each(noteTable, func(key, note []byte) error {
+		model := store.Digest(key)
+		c.Notes[store.FileName{Model: model, Name: string(key[len(model):])}] = slices.Clone(note)
+		return nil
+	})
+	return c, errors.Join(errs[:]...)
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -35,6 +36,8 @@ type Bucket struct {
 	name, prefix string
 	// Close closes the idle connections.
 	Close func()
+	// Note is told of each call. An object that is missing, or exists already, is no failure.
+	Note func(failure error)
 }
 
 // Open takes a URL such as s3://BUCKET/FOLDER?endpoint=https://HOST&region=REGION, of which only the
@@ -67,7 +70,7 @@ func Open(rawURL, folder string) (*Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the bucket's endpoint: %w", err)
 	}
-	return &Bucket{client, u.Host, path.Join(strings.Trim(u.Path, "/"), folder), transport.CloseIdleConnections}, nil
+	return &Bucket{client, u.Host, path.Join(strings.Trim(u.Path, "/"), folder), transport.CloseIdleConnections, func(error) {}}, nil
 }
 
 // Check returns an error unless the bucket exists, and the keys are good for it.
@@ -94,7 +97,7 @@ func (b *Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 	if sum := sha256.Sum256(data); !bytes.Equal(sum[:], object[len(data):]) {
 		return nil, b.explain(fmt.Errorf("%s is damaged", b.key(name)))
 	}
-	return data, nil
+	return data, b.explain(nil)
 }
 
 // Put writes an object, and replaces any of that name.
@@ -119,15 +122,23 @@ func (b *Bucket) put(ctx context.Context, name string, data []byte, options mini
 
 func (b *Bucket) key(name string) string { return b.prefix + "/" + name }
 
+// explain ends every call.
 func (b *Bucket) explain(err error) error {
-	if err == nil {
+	switch response := minio.ToErrorResponse(err); {
+	case err == nil:
+		b.Note(nil)
 		return nil
-	}
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey:
+	case response.Code == minio.NoSuchKey:
+		b.Note(nil)
 		return store.ErrNotFound
-	case minio.PreconditionFailed:
+	case response.Code == minio.PreconditionFailed:
+		b.Note(nil)
 		return ErrExists
+	case response.StatusCode == http.StatusForbidden:
+		err = fmt.Errorf("the bucket %s refused the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY: %w", b.name, err)
+	default:
+		err = fmt.Errorf("the bucket %s at %s: %w", b.name, b.client.EndpointURL(), err)
 	}
-	return fmt.Errorf("the bucket %s: %w", b.name, err)
+	b.Note(err)
+	return err
 }

@@ -41,6 +41,6 @@ CREATE TABLE published (name bytea, model bytea, since bigint NOT NULL, PRIMARY 
 
 CREATE TABLE active (name bytea PRIMARY KEY, model bytea NOT NULL, since bigint NOT NULL);
 
-CREATE TABLE switches (nonce bytea PRIMARY KEY);
+CREATE TABLE switches (id bytea PRIMARY KEY);
 
 CREATE TABLE tokens (one boolean PRIMARY KEY DEFAULT true CHECK (one), record bytea NOT NULL);

@@ -1,0 +1,161 @@
+package main
+
+// This file is what the operator's commands do for a cluster on PostgreSQL and S3.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
+	"github.com/sliceproof/sliceproof/internal/store/external"
+)
+
+type externalFlags struct {
+	Database string `group:"External storage" placeholder:"postgres://…" help:"An empty PostgreSQL database, in place of the stores. The password may come from PGPASSWORD."`
+	Blobs    string `group:"External storage" placeholder:"s3://BUCKET?endpoint=…" help:"A bucket to go with it. Its keys come from the AWS_… variables."`
+	Trial    bool   `group:"External storage" help:"Allow a database that could lose a commit."`
+}
+
+// external returns nil if none of the flags was given.
+func (f externalFlags) external() (*cluster.External, error) {
+	switch {
+	case f == externalFlags{}:
+		return nil, nil
+	case f.Database == "" || f.Blobs == "":
+		return nil, usageError(errors.New("external storage needs both --database and --blobs"))
+	}
+	return &cluster.External{Database: f.Database, Blobs: f.Blobs, Trial: f.Trial}, nil
+}
+
+func withExternal(config *cluster.Config, use func(*external.Store) error) error {
+	s, err := external.Open(config)
+	if err != nil {
+		return usageError(err)
+	}
+	defer s.Close()
+	if err = use(s); errors.Is(err, store.ErrUnavailable) {
+		return unreachableError(err)
+	}
+	return err
+}
+
+type migrateCmd struct{ clusterDir }
+
+func (c *migrateCmd) Run(ctx context.Context, con *console) error {
+	operator, err := deploy.LoadAdmin(c.Dir)
+	if err != nil {
+		return usageError(fmt.Errorf("--dir: %w", err))
+	}
+	if operator.External == nil {
+		return errors.New("this cluster has built-in stores, which need no migration")
+	}
+	return withExternal(operator, func(s *external.Store) error {
+		version, err := s.Migrate(ctx)
+		if err == nil {
+			con.result(map[string]any{"version": version}, "The database's tables are at version %d.", version)
+		}
+		return err
+	})
+}
+
+func goOnExternal(ctx context.Context, con *console, operator *cluster.Config) error {
+	return withExternal(operator, func(s *external.Store) error {
+		head, err := s.GoOn(ctx)
+		if err != nil {
+			return fmt.Errorf("not going on: %w", err)
+		}
+		con.note("warning: open requests, switches and changes to tokens that the database lost stay lost. Check the active versions, and revoke again.")
+		con.result(map[string]any{"segments": head.Number}, "The database has all %d segments of the bucket, and has begun a new incarnation.", head.Number)
+		return nil
+	})
+}
+
+func fsckExternal(ctx context.Context, con *console, operator *cluster.Config) error {
+	return withExternal(operator, func(s *external.Store) error {
+		bar := con.bar("checked")
+		f, err := s.Fsck(ctx, bar.Set)
+		bar.Close()
+		if err != nil {
+			return err
+		}
+		if len(f.Problems) > 0 {
+			return fmt.Errorf("found damage:\n%s", strings.Join(f.Problems, "\n"))
+		}
+		con.result(f, "The bucket has %d segments, and the database their %d outcomes.\nNo damage.", f.Segments, f.Outcomes)
+		return nil
+	})
+}
+
+// toExternal loads a backup into the cluster's external storage, or into that which the flags name. In the
+// second case that then takes the place of the stores, and the cluster keeps its keys and tokens.
+func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
+	named, err := c.external()
+	if err != nil {
+		return err
+	}
+	operator, err := deploy.LoadAdmin(c.Dir)
+	if err != nil {
+		return usageError(fmt.Errorf("--dir: %w", err))
+	}
+	m, contents, err := backup.Open(ctx, c.Backup)
+	if err != nil {
+		return err
+	}
+	moving := operator.External == nil
+	if moving {
+		if err := c.checkMove(operator, m); err != nil {
+			return err
+		}
+		operator.External = named
+	} else if named != nil && *named != *operator.External {
+		return usageError(errors.New("the cluster is on other external storage already"))
+	}
+	err = withExternal(operator, func(s *external.Store) error {
+		if err := s.Found(ctx); err != nil {
+			return err
+		}
+		bar := con.bar("loaded")
+		defer bar.Close()
+		return s.Load(ctx, contents, bar.Set)
+	})
+	if err == nil && moving {
+		err = deploy.MoveToExternal(c.Dir, named)
+	}
+	if err != nil {
+		return err
+	}
+	if m.Incarnation.Cluster != operator.Cluster {
+		con.note("warning: the backup is of another cluster. The log's key, and the tokens that init made, are those of %s.", c.Dir)
+	}
+	con.note("warning: all that came after %s is left out. Never start the old stores again.", m.Time.Format(time.RFC3339))
+	con.result(describeBackup(m), "The database and the bucket hold %d segments and %d open requests. Start the gateways and the provers, from the folders in %s.",
+		contents.Head.Number, len(contents.Open), c.Dir)
+	return nil
+}
+
+// checkMove looks at those of the stores that are on this host.
+func (c *restoreCmd) checkMove(operator *cluster.Config, m *backup.Manifest) error {
+	if m.Incarnation.Cluster != operator.Cluster {
+		return fmt.Errorf("%s is a backup of another cluster", c.Backup)
+	}
+	stores, _ := deploy.StoresHere(c.Dir, c.Stores)
+	if len(stores) < len(operator.Stores) && !c.AcceptLoss {
+		return errors.New("some stores are on other hosts, and may be running or newer than the backup: stop them, and add --accept-loss")
+	}
+	for _, config := range stores {
+		switch err := m.Replaces(config); {
+		case errors.Is(err, backup.ErrNewer) && c.AcceptLoss:
+		case errors.Is(err, backup.ErrNewer):
+			return fmt.Errorf("%w, or can't be read: add --accept-loss to undo that", err)
+		case err != nil:
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package deploy
+
+import (
+	"path/filepath"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+// MoveToExternal puts external storage in the place of a cluster's stores, in the gateways' and the operator's
+// configurations. The stores' folders stay as they are. It may be run again if it is interrupted.
+func MoveToExternal(dir string, external *cluster.External) error {
+	l, err := Load(dir)
+	if err != nil {
+		return err
+	}
+	l.Nodes = slices.DeleteFunc(l.Nodes, func(n Node) bool { return n.Role == cluster.Store })
+	if err := cluster.WriteJSON(filepath.Join(dir, "cluster.json"), l); err != nil {
+		return err
+	}
+	var names []string
+	for _, n := range l.Nodes {
+		if n.Role == cluster.Gateway {
+			names = append(names, n.Name)
+		}
+	}
+	// The operator's comes last, since it says which storage the cluster has.
+	for _, name := range append(names, string(cluster.Admin)) {
+		path := filepath.Join(dir, name, "node.json")
+		var c cluster.Config
+		if err := cluster.ReadJSON(path, &c); err != nil {
+			return err
+		}
+		c.Stores, c.External = nil, external
+		if err := cluster.WriteJSON(path, c); err != nil {
+			return err
+		}
+	}
+	return nil
+}

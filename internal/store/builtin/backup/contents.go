@@ -1,0 +1,67 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+// Open checks a backup, and returns its contents for another kind of store.
+func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
+	m, err := checked(ctx, dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	snapshot, err := os.Open(m.statePath(dir))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer snapshot.Close()
+	c, err := state.SnapshotContents(snapshot)
+	if err != nil {
+		return nil, nil, err
+	}
+	c.Incarnation = m.Incarnation.Counter
+	chunks := map[store.FileName][]store.Digest{}
+	for _, list := range m.Inventory.Parts {
+		name := store.FileName{Model: list.Part.Model, Name: list.Part.Name}
+		c.Parts, chunks[name] = append(c.Parts, name), list.Chunks
+	}
+	fetch := archive.FolderSource(filepath.Join(dir, archive.Folder))
+	c.Segment = func(ctx context.Context, number uint64) ([]byte, error) {
+		return fetch(ctx, archive.Item{Number: number})
+	}
+	c.Part = func(ctx context.Context, name store.FileName) (data []byte, _ error) {
+		for _, hash := range chunks[name] {
+			chunk, err := fetch(ctx, archive.Item{Hash: hash})
+			if err != nil {
+				return nil, err
+			}
+			data = append(data, chunk...)
+		}
+		return data, nil
+	}
+	return m, c, nil
+}
+
+// Replaces returns nil if a store is stopped, and holds nothing that the backup lacks. Otherwise
+// it may return ErrNewer.
+func (m *Manifest) Replaces(config *cluster.Config) error {
+	lock, err := durable.LockFolder(config.Data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if old, _ := incarnation.Load(config.Data); newer(config.Data, old, m) {
+		return fmt.Errorf("%s %w", config.Name, ErrNewer)
+	}
+	return nil
+}

@@ -1,0 +1,25 @@
+package store
+
+import "context"
+
+// Contents is what a Store held at one instant, as it passes from one implementation to another. It leaves
+// out the leader and the recorded batches, which a new scheduler can do without.
+type Contents struct {
+	Incarnation uint64 // its counter
+	Head        Head
+	Open        []Request // oldest first
+	Catalog     Catalog
+	Tokens      Tokens
+	Notes       map[FileName][]byte
+	Parts       []FileName
+
+	// Segment returns the encoding of one up to the head, and Part one of those listed.
+	Segment func(ctx context.Context, number uint64) ([]byte, error)
+	Part    func(context.Context, FileName) ([]byte, error)
+}
+
+// A FileName names a part or a note.
+type FileName struct {
+	Model Digest
+	Name  string
+}

@@ -1,0 +1,67 @@
+package external
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
+)
+
+// A repair is an operator's change to the history, in steps. From its first step until its last, the database
+// serves nobody. Each step makes one attempt, and a repair that failed may be run again.
+type repair struct {
+	*Store
+	unfinished string // what the state says meanwhile
+	now        state  // after the last step
+}
+
+func (r *repair) step(ctx context.Context, f func(*txn) error) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTime)
+	defer cancel()
+	return explain(r.commit(ctx, func(t *txn) error {
+		if r.now.Cluster != "" && (t.Head != r.now.Head || t.Old != r.unfinished) {
+			return errors.New("the database has changed meanwhile: is another go-on or restore running?")
+		}
+		err := f(t)
+		if r.now.Cluster == "" {
+			t.Old = r.unfinished
+		}
+		r.now = t.state
+		return err
+	}))
+}
+
+// patiently bounds a call that would otherwise keep trying.
+func patiently(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTime)
+	defer cancel()
+	return call(ctx)
+}
+
+// extend indexes a segment that is in the bucket, and must follow the head.
+func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.Head) error {
+	if segment.Parent != r.now.Head.Hash {
+		return fmt.Errorf("segment %d does not follow the database's head", head.Number)
+	}
+	return r.step(ctx, func(t *txn) error { t.append(segment, head); return nil })
+}
+
+// finish begins an incarnation whose counter exceeds the given one, and all that the bucket knows of. It
+// leaves no gap among them, so that a database of any older one finds its successor there.
+func (r *repair) finish(ctx context.Context, above uint64) error {
+	counter := r.now.Incarnation.Counter
+	for claimed := false; !claimed || counter <= above; {
+		counter++
+		err := r.bucket.Create(ctx, incarnationName(counter), nil)
+		if claimed = err == nil; !claimed && !errors.Is(err, bucket.ErrExists) {
+			return err
+		}
+	}
+	return r.step(ctx, func(t *txn) error {
+		t.Old, t.Incarnation = "", store.Incarnation{Counter: counter, ID: rand.Uint64()}
+		return t.tx.QueryRow(t.ctx, `SELECT count(*) FROM open_requests`).Scan(&t.Open)
+	})
+}

@@ -1,0 +1,122 @@
+package external
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/tern/v2/migrate"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
+)
+
+// A migration must leave tables that the release before it can still use, so that upgrades can roll.
+//
+//go:embed migrations/*.sql
+var migrations embed.FS
+
+const undefinedTable = "42P01"
+
+var errTaken = errors.New("the database holds another cluster")
+
+// stepTime bounds each of an operator's steps, but for a migration.
+const stepTime = 30 * time.Second
+
+// Found sets up an empty database and a bucket for a new cluster. It refuses any that could not keep the promises.
+func (s *Store) Found(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTime)
+	defer cancel()
+	conn, err := s.connectForSetup(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if err := s.foundBucket(ctx); err != nil {
+		return err
+	}
+	if _, err := s.migrate(ctx, conn, state{Incarnation: store.Incarnation{Counter: 1, ID: rand.Uint64()}}); err != nil {
+		return err
+	}
+	return s.commit(ctx, func(*txn) error { return nil })
+}
+
+// foundBucket writes the cluster's first object twice, to see that the second write is refused.
+func (s *Store) foundBucket(ctx context.Context) error {
+	if err := s.bucket.Check(ctx); err != nil {
+		return err
+	}
+	for range 2 {
+		err := s.bucket.Create(ctx, incarnationName(1), nil)
+		if errors.Is(err, bucket.ErrExists) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.New("the bucket ignores If-None-Match, which keeps the log from forking")
+}
+
+// Migrate brings the tables up to date, and returns their version. An empty database gets tables too, and
+// then waits for GoOn.
+func (s *Store) Migrate(ctx context.Context) (version int32, _ error) {
+	conn, err := s.connectForSetup(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close(ctx)
+	return s.migrate(ctx, conn, state{Old: emptied})
+}
+
+// connectForSetup refuses a database that could lose a commit, or is another cluster's, before anything is written.
+func (s *Store) connectForSetup(ctx context.Context) (*pgx.Conn, error) {
+	conn, err := pgx.ConnectConfig(ctx, s.pool.Config().ConnConfig)
+	if err != nil {
+		return nil, explain(err)
+	}
+	var now settings
+	err = conn.QueryRow(ctx, `SELECT `+settingsColumns).Scan(now.fields()...)
+	if err == nil && !s.trial && now.check() != nil {
+		err = fmt.Errorf("%w; for a trial, add --trial", now.check())
+	}
+	var found state
+	if err == nil && conn.QueryRow(ctx, `SELECT record FROM sliceproof.state`).Scan(&found) == nil && found.Cluster != s.cluster {
+		err = errTaken
+	}
+	if err != nil {
+		conn.Close(ctx)
+		return nil, err
+	}
+	return conn, nil
+}
+
+// migrate also gives the database a first state, if it has none.
+func (s *Store) migrate(ctx context.Context, conn *pgx.Conn, first state) (version int32, _ error) {
+	_, err := conn.Exec(ctx, `CREATE SCHEMA IF NOT EXISTS sliceproof; SET search_path = sliceproof`)
+	if ctx.Err() != nil {
+		return 0, errors.New("the database did not commit in time, as when no synchronous standby answers")
+	}
+	if err != nil {
+		return 0, fmt.Errorf("the database: %w", err)
+	}
+	migrator, err := migrate.NewMigrator(ctx, conn, "sliceproof.schema_version")
+	if err != nil {
+		return 0, err
+	}
+	files, _ := fs.Sub(migrations, "migrations")
+	if err := migrator.LoadMigrations(files); err != nil {
+		return 0, err
+	}
+	if err := migrator.Migrate(ctx); err != nil {
+		return 0, fmt.Errorf("migrating the database: %w", err)
+	}
+	first.Cluster = s.cluster
+	_, err = conn.Exec(ctx, `INSERT INTO sliceproof.state (counter, record) VALUES (0, $1) ON CONFLICT DO NOTHING`, first)
+	return int32(len(migrator.Migrations)), err
+}

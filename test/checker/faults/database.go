@@ -1,0 +1,193 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/sliceproof/sliceproof/test/checker/clients"
+	"github.com/sliceproof/sliceproof/test/checker/history"
+	"github.com/sliceproof/sliceproof/test/checker/lab"
+)
+
+// databaseFaults take the place of the stores' faults on external storage. The judge excuses nothing for any of them.
+var databaseFaults = []fault{
+	{"kill-primary", storeLane, false, killPrimary},
+	{"pause-primary", storeLane, false, pausePrimary},
+	{"cut-off-primary", storeLane, false, cutOffPrimary},
+	{"keep-deposed-primary", storeLane, true, keepDeposedPrimary},
+	{"lose-standbys", storeLane, false, loseStandbys},
+	{"cancel-commits", storeLane, true, cancelCommits},
+	{"return-with-old-disk", storeLane, false, returnWithOldDisk},
+	{"lead-with-old-disk", storeLane, true, leadWithOldDisk},
+	{"lose-bucket", storeLane, false, loseBucket},
+}
+
+// perhapsFailOver lets either too little time pass for the primary to lose its lease, or enough.
+func (s *scene) perhapsFailOver(standbys []string) {
+	if s.rng.IntN(3) == 0 {
+		s.linger(1, 8)
+		return
+	}
+	s.awaitFailover(standbys)
+	s.linger(0, 5)
+}
+
+func killPrimary(s *scene) {
+	primary, standbys := s.primary()
+	s.letWorkHappen()
+	s.powerOff(primary)
+	s.perhapsFailOver(standbys)
+	s.start(primary)
+}
+
+// pausePrimary wakes a server that still takes itself for the primary, with transactions in hand.
+func pausePrimary(s *scene) {
+	primary, standbys := s.primary()
+	s.letWorkHappen()
+	s.pause(primary)
+	s.perhapsFailOver(standbys)
+	s.resume(primary)
+}
+
+// cutOffPrimary may leave it its gateways.
+func cutOffPrimary(s *scene) {
+	primary, standbys := s.primary()
+	s.letWorkHappen()
+	others := slices.Concat(standbys, []string{etcdHost}, [][]string{nil, s.gateways}[s.rng.IntN(2)])
+	heal := s.partition([]string{primary}, others, lab.BothWays)
+	s.perhapsFailOver(standbys)
+	heal()
+}
+
+// keepDeposedPrimary freezes the primary's Patroni, so that nothing demotes it. One gateway can reach only
+// that server, which goes on answering reads. The others can reach both, and must find the new primary.
+func keepDeposedPrimary(s *scene) {
+	primary, standbys := s.primary()
+	s.letWorkHappen()
+	s.do("freeze Patroni on "+primary, func() error { lab.SignalHost(primary, "patroni", syscall.SIGSTOP); return nil })
+	heal := s.partition([]string{primary, s.shuffled(s.gateways)[0]}, standbys, lab.BothWays)
+	s.awaitFailover(standbys)
+	s.demandResult("beside a deposed primary")
+	s.letWorkHappen()
+	heal()
+	s.linger(0, 4)
+	s.resume(primary)
+}
+
+// loseStandbys lasts until Patroni has noticed, which is when it would turn replication off if it were not strict.
+func loseStandbys(s *scene) {
+	_, standbys := s.primary()
+	s.letWorkHappen()
+	s.powerOff(standbys...)
+	s.linger(4, 12)
+	s.demandAnswer(history.Busy, "work is refused with no standby", http.StatusServiceUnavailable, http.StatusTooManyRequests)
+	s.start(standbys...)
+}
+
+// cancelCommits cancels each wait for replication, which PostgreSQL then reports as a success. No standby
+// has those commits, and the primary is then lost with them.
+func cancelCommits(s *scene) {
+	primary, standbys := s.primary()
+	s.demandAcceptance()
+	heal := s.partition([]string{primary}, standbys, lab.BothWays)
+	s.do("cancel commits", func() error {
+		const cancel = "SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+		conn, err := pgx.Connect(s.ctx, s.database(primary).AdminURL(databaseName))
+		if err != nil {
+			return err
+		}
+		defer conn.Close(s.ctx)
+		total := 0
+		for end := time.Now().Add(6 * time.Second); err == nil && time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+			var cancelled int
+			err = conn.QueryRow(s.ctx, cancel).Scan(&cancelled)
+			total += cancelled
+		}
+		if err == nil && total == 0 {
+			return errors.New("there was no commit to cancel")
+		}
+		return err
+	})
+	s.powerOff(primary)
+	heal()
+	s.awaitFailover(standbys)
+	s.start(primary)
+}
+
+// returnWithOldDisk brings the primary back after another has taken over.
+func returnWithOldDisk(s *scene) {
+	primary, standbys := s.primary()
+	s.backUp(primary)
+	s.letWorkHappen()
+	s.powerOff(primary)
+	s.putBack(primary, len(s.nodes[primary].copies)-1)
+	s.awaitFailover(standbys)
+	s.start(primary)
+}
+
+// leadWithOldDisk brings the primary back while it still has its lease. Patroni may then let it lead, and
+// make the standbys forget what it has lost. The gateways must notice, and a go-on must bring back every result.
+// Open requests would be lost for good, as the guide says, so the clients first let them all finish.
+func leadWithOldDisk(s *scene) {
+	defer s.clients.HoldChanges()()
+	primary, _ := s.primary()
+	s.backUp(primary)
+	s.demandResult("after a snapshot")
+	s.letWorkHappen()
+	defer s.clients.HoldSubmissions()()
+	s.awaitNoOpenRequest(primary)
+	s.linger(1, 1)
+	s.awaitNoOpenRequest(primary)
+	s.powerOff(primary)
+	s.putBack(primary, len(s.nodes[primary].copies)-1)
+	if s.rng.IntN(2) == 0 { // so that only the bucket remembers
+		s.kill(s.gateways...)
+		s.start(s.gateways...)
+	}
+	s.start(primary)
+
+	ctx, stopReading := context.WithCancel(s.ctx)
+	defer stopReading()
+	go s.clients.KeepReading(ctx)
+	s.primary()
+	status := s.await("the cluster serves, or says that it waits", func(status clients.Status) bool {
+		return status.Ready || len(status.Stores) > 0 && status.Stores[0].Phase == "waiting"
+	})
+	if !status.Ready {
+		s.demandCommand("the database goes on", "store", "go-on", "--dir", s.clients.Dir, "--accept-loss")
+	}
+}
+
+func (s *scene) awaitNoOpenRequest(primary string) {
+	s.do("await that no request is open", func() error {
+		return s.clients.Demand(s.ctx, history.Recovery, "every request is decided", func(ctx context.Context) error {
+			conn, err := pgx.Connect(ctx, s.database(primary).AdminURL(databaseName))
+			if err != nil {
+				return err
+			}
+			defer conn.Close(ctx)
+			return conn.QueryRow(ctx, "SELECT WHERE NOT EXISTS (SELECT FROM sliceproof.open_requests)").Scan()
+		})
+	})
+}
+
+func loseBucket(s *scene) {
+	s.letWorkHappen()
+	var undo func()
+	if s.rng.IntN(3) == 0 {
+		s.pause(bucketHost)
+		undo = func() { s.resume(bucketHost) }
+	} else {
+		undo = s.anyCut(s.some(s.gateways, len(s.gateways)), []string{bucketHost})
+	}
+	s.linger(3, 20)
+	undo()
+}
