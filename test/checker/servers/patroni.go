@@ -31,7 +31,7 @@ func (d Database) Patroni(name, etcd string) (argv []string, _ error) {
 		"scope": "claims", "name": name, "etcd3": object{"hosts": etcd}, "watchdog": object{"mode": "off"},
 		"restapi": object{"listen": api, "connect_address": api},
 		"bootstrap": object{
-			"initdb": []string{"data-checksums", "no-locale"},
+			"initdb": []any{"data-checksums", "no-locale", object{"encoding": "UTF8"}},
 			"dcs": object{
 				"synchronous_mode": "quorum", "synchronous_mode_strict": true,
 				"ttl": 20, "loop_wait": 2, "retry_timeout": 5, // no lease may be shorter

@@ -1,0 +1,140 @@
+//go:build linux
+
+package external_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/test/checker/servers"
+)
+
+// ownPair is for a test that breaks its database.
+func ownPair(t *testing.T) *servers.Pair {
+	t.Parallel()
+	pair := startPair(t.TempDir())
+	t.Cleanup(pair.Stop)
+	return pair
+}
+
+// unanswered makes a call, and ends it once meanwhile has returned. It must have had no answer by then.
+func unanswered(t *testing.T, call func(context.Context) error, meanwhile func(context.Context)) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { defer cancel(); meanwhile(ctx) }()
+	if err := call(ctx); !errors.Is(err, store.ErrUnavailable) {
+		t.Errorf("the call returned %v, with no standby", err)
+	}
+	cancel()
+}
+
+const commitWaits = `SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'sliceproof'`
+
+// cancelCommits cancels three commits' waits for the standby. So the first two have had their effect.
+func cancelCommits(ctx context.Context, primary servers.Database) {
+	for range 3 {
+		primary.Await(ctx, `SELECT coalesce(bool_or(pg_cancel_backend(pid)), false) FROM pg_stat_activity WHERE wait_event = 'SyncRep'`)
+		primary.Await(ctx, commitWaits)
+	}
+}
+
+// A primary that has lost its standby can't tell whether that has taken over.
+func TestAPrimaryAloneAnswersNoRead(t *testing.T) {
+	pair := ownPair(t)
+	s := open(t, found(t, pair.Primary))
+	storetest.Activate(t.Context(), s, "v1")
+	pair.StopStandby()
+	for _, read := range []func(context.Context) error{
+		func(ctx context.Context) error { _, err := s.Read(ctx, store.Key{ID: "absent"}); return err },
+		func(ctx context.Context) error { _, err := s.Catalog(ctx); return err },
+		func(ctx context.Context) error { _, err := s.Head(ctx); return err },
+		func(ctx context.Context) error { _, err := s.Tokens(ctx, store.Tokens{}); return err },
+	} {
+		unanswered(t, read, func(ctx context.Context) { pair.Primary.Await(ctx, commitWaits) })
+		check(pair.Primary.Await(t.Context(), "SELECT NOT ("+commitWaits+")"))
+	}
+}
+
+// The commit is visible on the primary, so a second attempt finds the request there. That must not count either.
+func TestACancelledCommitIsNotAcknowledged(t *testing.T) {
+	pair := ownPair(t)
+	config := found(t, pair.Primary)
+	config.External.Database += "&client_min_messages=error&synchronous_commit=off" // which must make no difference
+	s := open(t, config)
+	v := storetest.Activate(t.Context(), s, "v1")
+	r := storetest.Request(1, v)
+	pair.StopStandby()
+	unanswered(t, func(ctx context.Context) error { _, err := s.Accept(ctx, r, v); return err },
+		func(ctx context.Context) { cancelCommits(ctx, pair.Primary) })
+
+	pair.StopStandby = must(servers.Start(pair.Standby.Argv(), pair.Standby.Dir+".log"))
+	if status := must(s.Read(t.Context(), r.Header.Key)); status.State != store.Open {
+		t.Errorf("the test shows nothing, since the cancelled commit left %+v", status)
+	}
+}
+
+// Patroni does this when the standbys vanish, unless it is strict. The commit that waits is released with no warning.
+func TestReplicationThatIsTurnedOffIsRefused(t *testing.T) {
+	pair := ownPair(t)
+	config := found(t, pair.Primary)
+	s := open(t, config)
+	v := storetest.Activate(t.Context(), s, "v1")
+	pair.StopStandby()
+	unanswered(t, func(ctx context.Context) error { _, err := s.Accept(ctx, storetest.Request(1, v), v); return err },
+		func(ctx context.Context) {
+			pair.Primary.Await(ctx, commitWaits)
+			pair.Primary.Set(ctx, "synchronous_standby_names", "")
+			awaitDetail(ctx, s, "synchronous_standby_names is empty")
+		})
+
+	config.External.Trial = true
+	trial := open(t, config)
+	must(trial.Accept(t.Context(), storetest.Request(2, v), v))
+	if health := awaitDetail(t.Context(), trial, "a trial"); health.Redundant {
+		t.Error("a trial is redundant")
+	}
+}
+
+// awaitDetail waits until the database's health has some text in it. Health itself gives up on a busy machine.
+func awaitDetail(ctx context.Context, s store.Store, text string) store.Health {
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		if health := s.Health(ctx); strings.Contains(health.Stores[0].Detail, text) || ctx.Err() != nil {
+			return health
+		}
+	}
+}
+
+func TestAPausedGatewayHoldsNobodyUpForLong(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	paused := must(pgx.Connect(t.Context(), config.External.Database+"&application_name=sliceproof"))
+	defer paused.Close(t.Context())
+	must(paused.Exec(t.Context(), `BEGIN; UPDATE sliceproof.state SET counter = counter + 1`))
+	must(open(t, config).Catalog(t.Context()))
+	if _, err := paused.Exec(t.Context(), `COMMIT`); err == nil {
+		t.Error("the paused transaction could still commit")
+	}
+}
+
+// The URL names the deposed primary first. It takes connections, and never commits.
+func TestTheNewPrimaryIsFoundBesideTheOld(t *testing.T) {
+	pair := ownPair(t)
+	config := found(t, pair.Primary)
+	config.External.Database = servers.URL(config.Cluster, pair.Primary, pair.Standby)
+	s := open(t, config)
+	v := storetest.Activate(t.Context(), s, "v1")
+	must(s.Accept(t.Context(), storetest.Request(1, v), v))
+
+	check(pair.Standby.Await(t.Context(), `SELECT NOT pg_is_in_recovery() OR pg_promote()`))
+	config.External.Trial = true // the new primary has no standby
+	if status := must(open(t, config).Read(t.Context(), storetest.Request(1, v).Header.Key)); status.State != store.Open {
+		t.Errorf("after the failover: %+v", status)
+	}
+}
