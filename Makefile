@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm wheel release demo test check check-importer check-large check-prepare check-damage check-worlds check-bugs thorough fuzz mutate chromium servers lint clean
+.PHONY: build wasm wheel release demo test check check-importer check-large check-prepare check-damage check-worlds check-external check-bugs thorough fuzz mutate chromium servers lint clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -58,9 +58,17 @@ mutate:
 # The long runs of the checker: see docs/reference/promises.md.
 SEED ?= 1
 ROUNDS ?= 7
-check: check-importer check-large check-prepare check-damage check-worlds
+check: check-importer check-large check-prepare check-damage check-worlds check-external
 	go run ./test/checker build
 	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s --revoke-every 20s --calm 5m
+
+# The checker on three PostgreSQL servers under Patroni, and SeaweedFS. A round has nine faults of theirs.
+check-external: servers
+	go run ./test/checker build
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --external \
+		--faults storage,kill-gateways,kill-scheduler,pause-gateway,wake-old-scheduler,cut-off-scheduler,strand-gateway \
+		--rounds $(EXTERNAL_ROUNDS) --wave 8s --revoke-every 20s
+EXTERNAL_ROUNDS ?= 12
 
 # The planner in simulated clusters, of which make test takes the first 32.
 check-worlds:
@@ -95,8 +103,8 @@ check-prepare: .venv/installed build
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 1h ./internal/importer -run Prepared -float $(CURDIR)/.cache/float
 	FLOAT_MODELS=.cache/float SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src .venv/bin/python -B python/tests/test_prepare.py -k exported
 
-check-bugs:
-	go run ./test/checker plant --dir "$$(mktemp -d)"
+check-bugs: servers
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go run ./test/checker plant --dir "$$(mktemp -d)"
 
 # Tests compare the model's arithmetic with ONNX Runtime itself, and call a gateway
 # with an unmodified tritonclient.

@@ -39,6 +39,22 @@ func dependOnSource() {
 // It measures no speed: the deadline and the patience are far beyond what a slow and
 // busy machine needs, and the lulls between waves keep batches from waiting for them.
 func TestShortRun(t *testing.T) {
+	shortRun(t, "--stores=5",
+		"--faults=partition-stores,wipe-minority,damage-archives,hide-keeper,start-keeper-last,power-off-rejoin,fill-disks,"+
+			"aim-running,restore-backup,jump-gateway-clock,stall-logs,"+
+			"kill-gateways,wake-old-scheduler,partition-provers,lose-all-provers,roll-out-among-liars")
+}
+
+// TestShortRunOnExternalStorage has two failovers of PostgreSQL under Patroni.
+func TestShortRunOnExternalStorage(t *testing.T) {
+	if os.Getenv("SLICEPROOF_PYTHON") == "" {
+		t.Skip("needs the servers that make test installs, and SLICEPROOF_PYTHON")
+	}
+	shortRun(t, "--external", "--faults=cancel-commits,keep-deposed-primary,lose-standbys,lose-bucket,kill-gateways,wake-old-scheduler")
+}
+
+func shortRun(t *testing.T, flags ...string) {
+	t.Parallel()
 	dependOnSource()
 	dir, err := os.MkdirTemp("", "sliceproof-checker-")
 	if err != nil {
@@ -49,12 +65,9 @@ func TestShortRun(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	out, err := exec.Command(build(t, dir, "test/checker"), "run", "--binary", binary, "--dir", filepath.Join(dir, "run"),
-		"--stores=5", "--provers=3", "--layers=2", "--width=16", "--rate=10", "--wave=4s", "--switch-every=3s", "--deadline=10m", "--patience=10m",
-		"--faults=partition-stores,wipe-minority,damage-archives,hide-keeper,start-keeper-last,power-off-rejoin,fill-disks,"+
-			"aim-running,restore-backup,jump-gateway-clock,stall-logs,"+
-			"kill-gateways,wake-old-scheduler,partition-provers,lose-all-provers,roll-out-among-liars",
-	).CombinedOutput()
+	out, err := exec.Command(build(t, dir, "test/checker"), append([]string{"run", "--binary", binary, "--dir", filepath.Join(dir, "run"),
+		"--provers=3", "--layers=2", "--width=16", "--rate=10", "--wave=4s", "--switch-every=3s", "--deadline=10m", "--patience=10m",
+	}, flags...)...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v; the logs and the history are in %s\n%s", err, dir, out)
 	}

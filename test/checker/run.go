@@ -76,7 +76,7 @@ type runCmd struct {
 	Dir string `required:"" type:"path" help:"A new folder for the cluster, its logs and the history."`
 	workload
 	faults.Size
-	Faults []string `default:"all" help:"The faults of a round."`
+	Faults []string `default:"all" help:"The faults of a round. With --external, storage names all those of the database and the bucket."`
 	Except []string `help:"Faults to leave out."`
 	Rounds int      `default:"1" help:"How often each fault is played."`
 }

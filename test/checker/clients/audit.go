@@ -119,6 +119,27 @@ func (c *Clients) ExpectAnswers(ctx context.Context, when string, d time.Duratio
 	return ctx.Err()
 }
 
+// ExpectNoAcceptance submits a few new requests while nothing can be made durable.
+func (c *Clients) ExpectNoAcceptance(ctx context.Context, when string) error {
+	s := story{c, rand.New(rand.NewPCG(uint64(c.Now()), 0))}
+	var group errgroup.Group
+	for i := range 8 {
+		key := history.Key{Tenant: s.tenant(), ID: fmt.Sprint("probe-", int64(c.Now()), "-", i)}
+		sent := s.submission(key.Tenant)
+		group.Go(func() error {
+			answer := c.put(ctx, key, sent)
+			d := history.Demand{Span: answer.Span, Promise: history.OneOutcome, What: "nothing is accepted " + when}
+			if !unknown(answer) && answer.Status != http.StatusTooManyRequests {
+				d.Unmet = fmt.Sprintf("%v answered %d", key, answer.Status)
+			}
+			c.record(d)
+			c.stories.Go(func() { c.follow(c.life, key) })
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
+
 // DemandAnswer submits new requests until several in a row get one of the statuses.
 func (c *Clients) DemandAnswer(ctx context.Context, p history.Promise, what string, statuses ...int) error {
 	s := story{c, rand.New(rand.NewPCG(uint64(c.Now()), 0))}

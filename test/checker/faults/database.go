@@ -5,7 +5,6 @@ package faults
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 	"syscall"
 	"time"
@@ -87,8 +86,8 @@ func loseStandbys(s *scene) {
 	_, standbys := s.primary()
 	s.letWorkHappen()
 	s.powerOff(standbys...)
-	s.linger(4, 12)
-	s.demandAnswer(history.Busy, "work is refused with no standby", http.StatusServiceUnavailable, http.StatusTooManyRequests)
+	s.linger(0, 8)
+	s.do("expect no acceptance", func() error { return s.clients.ExpectNoAcceptance(s.ctx, "with no standby") })
 	s.start(standbys...)
 }
 

@@ -121,6 +121,8 @@ func NewSchedule(names, except []string, rounds int, seed uint64, external bool)
 			deck = append(deck, known[i])
 		case name == "all":
 			deck = append(deck, catalog...)
+		case name == "storage" && external:
+			deck = append(deck, databaseFaults...)
 		case name != "none":
 			return nil, fmt.Errorf("no fault is named %q: there are all, none and %v", name, Names(external))
 		}

@@ -16,7 +16,7 @@ func importTime(file string) Edit {
 	return Edit{file, "\nimport (\n", "\nimport (\nplanted \"time\"\n"}
 }
 
-const builtin = "internal/store/builtin/"
+const builtin, external = "internal/store/builtin/", "internal/store/external/"
 
 // Bugs has at least one bug for each promise.
 var Bugs = []Bug{{
@@ -214,4 +214,16 @@ var Bugs = []Bug{{
 	Name: "origin-kept", Breaks: history.Logged, Run: "--faults=restore-backup --rounds=4 --stores=3 --wave=0",
 	Story: "After a restore the log signs another history under the same origin. This one was never real.",
 	Edits: []Edit{{"internal/translog/log.go", "era.Counter, era.ID)", "0*era.Counter, 0)"}},
+}, {
+	Name: "warning-ignored", Breaks: history.OneOutcome, Run: "--external --faults=cancel-commits",
+	Story: "A commit whose wait for the standbys was cancelled counts as durable.",
+	Edits: []Edit{{external + "commit.go", "notices[warningKey]; warned {", "notices[warningKey]; warned && false {"}},
+}, {
+	Name: "read-uncommitted", Breaks: history.OneOutcome, Run: "--external --faults=keep-deposed-primary",
+	Story: "A transaction that writes nothing is not committed, so a deposed primary can answer it.",
+	Edits: []Edit{{external + "commit.go", "\tnotices := conn", "if t.writes.Len() == 0 { t.counter--; return nil }\n\tnotices := conn"}},
+}, {
+	Name: "old-database-believed", Breaks: history.Retrievable, Run: "--external --faults=lead-with-old-disk --rounds=2",
+	Story: "Nobody compares the database with the bucket, or with what was seen of it before.",
+	Edits: []Edit{{external + "history.go", "cmp.Or(t.Old, known.contradiction(t))", "cmp.Or(t.Old)"}},
 }}

@@ -1,0 +1,173 @@
+//go:build linux
+
+package test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/audit"
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/test/checker/servers"
+)
+
+// storage is a running database and bucket.
+type storage struct {
+	*servers.Pair
+	bucket servers.Bucket
+}
+
+// flags name a new database, and the bucket.
+func (s storage) flags(t *testing.T, name string) string {
+	check(t, s.Primary.Create(t.Context(), name))
+	return fmt.Sprint("--database ", servers.URL(name, s.Primary), " --blobs ", s.bucket.URL())
+}
+
+func TestExternalStorage(t *testing.T) {
+	if os.Getenv("SLICEPROOF_PYTHON") == "" {
+		t.Skip("needs the servers that make test installs, and SLICEPROOF_PYTHON")
+	}
+	t.Parallel()
+	dir, port := t.TempDir(), func() int { return must(deploy.FreePort()) }
+	s := storage{bucket: servers.Bucket{Dir: filepath.Join(dir, "bucket"), Host: "127.0.0.1"}}
+	for i := range s.bucket.Ports {
+		s.bucket.Ports[i] = port()
+	}
+	t.Cleanup(must(s.bucket.Start(t.Context())))
+	s.Pair = must(servers.StartPair(t.Context(), dir, "127.0.0.1", [2]int{port(), port()}))
+	t.Cleanup(s.Stop)
+	t.Run("a cluster outgrows its stores", s.outgrow)
+	t.Run("each mistake gets one line", s.mistakes) // last, since it changes the database's settings
+}
+
+func (s storage) outgrow(t *testing.T) {
+	n := startNetwork(t)
+	var model struct{ Commitment string }
+	n.run(t, 0, nil, "model generate m.onnx --layers 2 --width 16 --requests claims.jsonl --count 3")
+	n.run(t, 0, &model, "model publish m.onnx --name fraud --activate --dir cluster")
+	claims := strings.Split(string(n.read("claims.jsonl")), "\n")
+	put := func(i, want int) []byte {
+		return n.request(t, 0, want, "PUT", fmt.Sprint("claim-", i), `{"model": "fraud",`+claims[i][1:])
+	}
+	outcome := func(i int) (answer []byte) {
+		eventually(t, func() bool {
+			code, body := n.call(n.Layout.Tenants["insurer-01"], "GET", fmt.Sprint(n.Layout.Gateways[1], "/v1/requests/claim-", i, "?wait=60"), "")
+			answer = body
+			return code == 200
+		})
+		return answer
+	}
+	stop := func(role cluster.Role) {
+		for _, node := range n.Nodes(role) {
+			check(t, n.Kill(node.Name))
+		}
+	}
+	put(0, 202)
+	done, receipt := outcome(0), n.request(t, 0, 200, "GET", "claim-0/receipt", "")
+	check(t, os.WriteFile(n.path("inclusion"), n.request(t, 0, 200, "GET", "claim-0/inclusion", ""), 0o666))
+	n.run(t, 0, nil, "backup --dir cluster --out early")
+	var guest struct{ Token string }
+	n.run(t, 0, &guest, "tenant add guest --dir cluster")
+	put(1, 202) // which the batching holds back for long enough, as a rule, to be open in the backup
+	stop(cluster.Prover)
+	stop(cluster.Gateway)
+	n.run(t, 0, nil, "backup --dir cluster --out last")
+
+	flags := s.flags(t, "outgrown")
+	n.run(t, 1, nil, "restore last --dir cluster", flags) // the stores are running
+	stop(cluster.Store)
+	n.run(t, 1, nil, "restore early --dir cluster", flags) // they are newer
+	n.run(t, 0, nil, "restore last --dir cluster", flags)
+	n.run(t, 0, nil, "restore last --dir cluster", flags) // as after an interruption
+	n.Layout = must(deploy.Load(n.path("cluster")))
+	if len(n.Nodes(cluster.Store)) > 0 {
+		t.Fatal("the cluster still lists its stores")
+	}
+	n.startAll(t)
+
+	if !bytes.Equal(put(0, 200), done) || !bytes.Equal(n.request(t, 1, 200, "GET", "claim-0/receipt", ""), receipt) {
+		t.Error("an outcome or a receipt has changed")
+	}
+	eventually(t, func() bool {
+		code, _ := n.call(n.Layout.Tenants["insurer-01"], "PUT", n.Layout.Gateways[0]+"/v1/requests/claim-2", `{"model": "fraud",`+claims[2][1:])
+		return code == 200
+	})
+	if answer := outcome(1); !bytes.Contains(answer, []byte(`"done"`)) {
+		t.Errorf("the open request ended in %s", answer)
+	}
+	if code, body := n.call(guest.Token, "GET", n.Layout.Gateways[0]+"/v1/requests/none", ""); code != 404 {
+		t.Errorf("the added tenant gets %d %s", code, body)
+	}
+	var report audit.Report
+	if n.run(t, 0, &report, "audit --dir cluster --checkpoint inclusion --model", model.Commitment); report.Verified != 3 || len(report.Restores) != 1 {
+		t.Errorf("the audit says %+v", report)
+	}
+	n.run(t, 0, nil, "fsck --dir cluster")
+	n.run(t, 0, nil, "store migrate --dir cluster")
+	n.run(t, 1, nil, "backup --dir cluster --out other")
+	n.run(t, 1, nil, "restore last --dir cluster --accept-loss") // it would undo claim-2
+
+	// A gateway whose password is no longer right says so once, in its log and in the status.
+	check(t, s.Primary.Query(t.Context(), "ALTER ROLE sliceproof PASSWORD 'changed'"))
+	defer s.Primary.Query(t.Context(), fmt.Sprintf("ALTER ROLE sliceproof PASSWORD '%s'", servers.Password))
+	stop(cluster.Gateway)
+	gateway := n.Nodes(cluster.Gateway)[0]
+	check(t, n.Start(gateway.Name))
+	const cause = "password authentication failed"
+	eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		var status client.Status
+		status, _ = n.admin.Status(ctx)
+		return len(status.Stores) > 0 && strings.Contains(status.Stores[0].Detail, cause) && !status.Ready &&
+			bytes.Contains(must(os.ReadFile(gateway.LogPath())), []byte(cause))
+	})
+}
+
+func (s storage) mistakes(t *testing.T) {
+	n := &network{dir: t.TempDir()}
+	good := s.flags(t, "mistakes")
+	refused := func(code int, want, flags string, env ...string) {
+		t.Helper()
+		cmd := n.command(t.Context(), "init --base-port 0 --dir refused", flags)
+		var stderr strings.Builder
+		cmd.Env, cmd.Stderr = append(os.Environ(), env...), &stderr
+		cmd.Run()
+		line := stderr.String()
+		t.Log(line)
+		if cmd.ProcessState.ExitCode() != code || strings.Count(line, "\n") != 1 || !strings.Contains(line, want) || strings.Contains(line, servers.Password) {
+			t.Errorf("%s: %v, want %d and %q", flags, cmd.ProcessState, code, want)
+		}
+		if _, err := os.Stat(n.path("refused/cluster.json")); err == nil {
+			t.Fatalf("%s: a cluster was laid out", flags)
+		}
+	}
+	with := func(old, new any) string { return strings.Replace(good, fmt.Sprint(old), fmt.Sprint(new), 1) }
+	refused(2, "both --database and --blobs", "--trial")
+	refused(2, "has no stores", good+" --stores 3")
+	refused(2, "URL is not like postgres://", with("postgres://", "mysql://"))
+	refused(2, "URL is not like postgres://", with("@", "%zz@"))
+	refused(2, "URL is not like s3://", with("s3://", "https://"))
+	refused(2, "must begin with https://", with("http://", ""))
+	refused(1, "password authentication failed", with("@", "x@"))
+	refused(1, `database "other" does not exist`, with("/mistakes", "/other"))
+	refused(1, "permission denied", with("/mistakes", "/postgres"))
+	refused(1, "connection refused", with(fmt.Sprint(":", s.Primary.Port), ":1"))
+	refused(1, "read only", with(fmt.Sprint(":", s.Primary.Port), fmt.Sprint(":", s.Standby.Port)))
+	refused(1, "does not exist", with("s3://claims", "s3://other"))
+	refused(1, "connection refused", with(fmt.Sprint(":", s.bucket.Ports[0]), ":1"))
+	refused(1, "refused the keys", good, "AWS_SECRET_ACCESS_KEY=wrong")
+	refused(1, "refused the keys", good, "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=")
+
+	check(t, s.Primary.Set(t.Context(), "synchronous_standby_names", ""))
+	refused(1, "add --trial", good)
+	n.run(t, 0, nil, "init --base-port 0 --dir trial --trial", good)
+	refused(1, "holds another cluster", good+" --trial")
+}
