@@ -35,7 +35,7 @@ func (s *scene) perhapsFailOver(standbys []string) {
 		s.linger(1, 8)
 		return
 	}
-	s.awaitFailover(standbys)
+	s.awaitLeader(standbys)
 	s.linger(0, 5)
 }
 
@@ -73,7 +73,7 @@ func keepDeposedPrimary(s *scene) {
 	s.letWorkHappen()
 	s.do("freeze Patroni on "+primary, func() error { lab.SignalHost(primary, "patroni", syscall.SIGSTOP); return nil })
 	heal := s.partition([]string{primary, s.shuffled(s.gateways)[0]}, standbys, lab.BothWays)
-	s.awaitFailover(standbys)
+	s.awaitLeader(standbys)
 	s.demandResult("beside a deposed primary")
 	s.letWorkHappen()
 	heal()
@@ -117,7 +117,7 @@ func cancelCommits(s *scene) {
 	})
 	s.powerOff(primary)
 	heal()
-	s.awaitFailover(standbys)
+	s.awaitLeader(standbys)
 	s.start(primary)
 }
 
@@ -128,16 +128,17 @@ func returnWithOldDisk(s *scene) {
 	s.letWorkHappen()
 	s.powerOff(primary)
 	s.putBack(primary, len(s.nodes[primary].copies)-1)
-	s.awaitFailover(standbys)
+	s.awaitLeader(standbys)
 	s.start(primary)
 }
 
-// leadWithOldDisk brings the primary back while it still has its lease. Patroni may then let it lead, and
-// make the standbys forget what it has lost. The gateways must notice, and a go-on must bring back every result.
+// leadWithOldDisk brings the primary back while it still has its lease. Patroni then lets it lead, and
+// the standbys can't follow it. An administrator clones them anew, so the lost commits are gone from all three.
+// The gateways must notice, and a go-on must bring back every result.
 // Open requests would be lost for good, as the guide says, so the clients first let them all finish.
 func leadWithOldDisk(s *scene) {
 	defer s.clients.HoldChanges()()
-	primary, _ := s.primary()
+	primary, standbys := s.primary()
 	s.backUp(primary)
 	s.demandResult("after a snapshot")
 	s.letWorkHappen()
@@ -156,6 +157,12 @@ func leadWithOldDisk(s *scene) {
 	ctx, stopReading := context.WithCancel(s.ctx)
 	defer stopReading()
 	go s.clients.KeepReading(ctx)
+	if s.awaitLeader(s.stores) == primary {
+		s.linger(2, 4)
+		s.kill(standbys...)
+		s.wipe(standbys...)
+		s.start(standbys...)
+	}
 	s.primary()
 	status := s.await("the cluster serves, or says that it waits", func(status clients.Status) bool {
 		return status.Ready || len(status.Stores) > 0 && status.Stores[0].Phase == "waiting"

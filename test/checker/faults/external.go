@@ -121,9 +121,11 @@ func (s *scene) primary() (primary string, standbys []string) {
 	return primary, without(s.stores, primary)
 }
 
-func (s *scene) awaitFailover(standbys []string) {
-	s.do("await a failover", func() error {
-		_, err := s.awaitPrimary(s.ctx, "Patroni promotes a standby", standbys, "true", func(map[string]string) bool { return true })
+// awaitLeader waits until Patroni has made one of the named servers the primary.
+func (s *scene) awaitLeader(among []string) (leader string) {
+	s.do(fmt.Sprint("await a leader among ", among), func() (err error) {
+		leader, err = s.awaitPrimary(s.ctx, "Patroni has a leader", among, "true", func(map[string]string) bool { return true })
 		return err
 	})
+	return leader
 }
