@@ -27,6 +27,10 @@ A gateway 200 s slow had each of its requests failed on arrival.
 The cap made another change necessary. A scheduler with no provers used to resign every 30 s, and with the cap no request would then ever have failed.
 It now resigns only if another gateway may hear provers that it can't.
 
+The cap also broke the contract: after a failover, a request could fail as late as three deadlines. To believe any age under two deadlines
+would let a jump of all the clocks fail requests early, which is worse. But a standby has a monotonic clock too, and knows for how long the
+agreed time has kept pace with it. The cap is now that long, if that is more than a deadline.
+
 ## Slow disks
 
 We added a delay to every fsync of all three stores, with `strace`, and offered 35 requests a second for 45 s. The client retries a 503.

@@ -62,3 +62,17 @@ func TestASchedulerYieldsOnlyToAGatewayThatHearsProvers(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestANewSchedulerGrantsNoNewDeadline(t *testing.T) {
+	t.Parallel()
+	const deadline = 8 * time.Second
+	r := newRig(t, deadline)
+	r.startCandidate("gateway-2")
+	r.startProver("prover-1", "")
+	standby := r.candidates["gateway-2"].Clock
+	r.eventually("the standby has watched the clocks for long enough", func() bool { return standby.Steady() > 2*deadline })
+	r.stop("gateway-1")
+	if status := r.outcome(r.acceptAt(1, time.Now().Add(-2*deadline))[0]); status.Failure == "" {
+		t.Error("a request was proved that should have failed when the scheduler took over")
+	}
+}

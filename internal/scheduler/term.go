@@ -216,9 +216,9 @@ func (t *term) apply(p *plan.Planner, now time.Time, change store.Change) {
 		if t.requests[key] == nil {
 			t.requests[key] = &r
 			t.version(r.Header.Model)
-			// From here on the request ages by the monotonic clock. Whatever any wall clock has said,
-			// this scheduler has a whole deadline in which to prove it before it may fail.
-			age := min(max(agreed.Sub(r.Accepted), 0), t.Node.Deadline.Duration)
+			// From here on the request ages by the monotonic clock. An age of over one deadline counts
+			// only as far as this process has watched the wall clocks, or setting them could fail the request at once.
+			age := min(max(agreed.Sub(r.Accepted), 0), max(t.Node.Deadline.Duration, t.Clock.Steady()))
 			p.Accept(now, queue.Request{Key: key, Model: r.Header.Model, Accepted: now.Add(-age)})
 		}
 	}

@@ -1,0 +1,32 @@
+package wallclock
+
+import (
+	"sync"
+	"time"
+)
+
+// steadiness is how long the agreed time has kept pace with this process's monotonic clock.
+type steadiness struct {
+	mu                  sync.Mutex
+	agreed, seen, since time.Time
+}
+
+// observe takes the zero time if there is no agreement.
+func (s *steadiness) observe(agreed time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if agreed.IsZero() || s.agreed.IsZero() || (agreed.Sub(s.agreed)-now.Sub(s.seen)).Abs() > MaxSkew {
+		s.since = now
+	}
+	s.agreed, s.seen = agreed, now
+}
+
+// Steady returns how long this process has seen the agreed time run without a jump, as of the last call
+// of Now. An age up to that is real. A greater one may come from all the clocks having been set at once.
+func (c *Clock) Steady() time.Duration {
+	s := &c.steadiness
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.seen.Sub(s.since)
+}
