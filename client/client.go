@@ -51,6 +51,9 @@ type Config struct {
 	// Patience is how long a call goes on while no gateway can answer it. Zero
 	// means a minute.
 	Patience time.Duration
+	// OnBusy, if not nil, is called whenever Submit finds every gateway busy. If it returns an
+	// error, Submit returns that rather than try again. It may be called from several goroutines.
+	OnBusy func(refusal *Error) error
 }
 
 // Pins maps a model's name to the commitments whose results are acceptable for it.
@@ -76,6 +79,7 @@ type Client struct {
 type shared struct {
 	gateways *gateways
 	pinned   Pins
+	onBusy   func(*Error) error
 	saltKey  func() (*SaltKey, error)
 	parties  parties
 	log      *logView // nil without a key
@@ -108,6 +112,7 @@ func New(config Config) (*Client, error) {
 		gateways: gateways,
 		parties:  parties{filling: map[string]*party{}},
 		pinned:   pinned,
+		onBusy:   config.OnBusy,
 		log:      log,
 		saltKey:  sync.OnceValues(func() (*SaltKey, error) { return saltKey(config) }),
 		cards:    cache.New[receipt.Digest, *receipt.Card](16<<20, gateways.patience+answerTime),

@@ -224,3 +224,17 @@ func TestARequestListsThePinnedVersions(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOnBusyCanEndASubmission(t *testing.T) {
+	enough := errors.New("enough")
+	c, err := client.New(client.Config{
+		Gateways: []string{(&gateway{before: answering(429)}).start(t)}, Unsalted: true,
+		Pinned: client.Pins{proved().requests[0].Model: {{}}}, OnBusy: func(*client.Error) error { return enough },
+	})
+	if err == nil {
+		_, err = c.Submit(t.Context(), proved().requests[0])
+	}
+	if !errors.Is(err, enough) {
+		t.Error(err)
+	}
+}

@@ -47,12 +47,20 @@ func (c *Client) Score(ctx context.Context, r *receipt.Request) (*Result, error)
 }
 
 // Submit returns once r is durably accepted, now or by an earlier call. While the
-// network is busy it backs off and tries again, until ctx ends.
+// network is busy it backs off and tries again, until ctx ends or Config.OnBusy says to stop.
 func (c *Client) Submit(ctx context.Context, r *receipt.Request) (Ticket, error) {
 	for delay := time.Second; ; delay = min(2*delay, 16*time.Second) {
 		ticket, err := c.TrySubmit(ctx, r)
 		refusal, ok := errors.AsType[*Error](err)
-		if !ok || !refusal.Is(ErrBusy) || !sleep(ctx, jitter(max(delay, refusal.RetryAfter))) {
+		if !ok || !refusal.Is(ErrBusy) {
+			return ticket, err
+		}
+		if c.onBusy != nil {
+			if err := c.onBusy(refusal); err != nil {
+				return Ticket{}, err
+			}
+		}
+		if !sleep(ctx, jitter(max(delay, refusal.RetryAfter))) {
 			return ticket, err
 		}
 	}

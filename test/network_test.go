@@ -221,6 +221,11 @@ func (s *story) noProvers(t *testing.T) {
 		s.request(t, gateway, 404, "GET", "unwanted", "")
 		s.request(t, gateway, 200, "PUT", "first", s.claim)
 	}
+	var refusal struct{ Error string }
+	s.run(t, 1, &refusal, "submit claims.jsonl --name fraud --dir cluster --tenant insurer-02 --out busy --busy-limit 1s --model", s.v1)
+	if !strings.Contains(refusal.Error, "no gateway has had room") {
+		t.Errorf("submit said %q", refusal.Error)
+	}
 	var status client.Status
 	if s.run(t, 0, &status, "status --dir cluster"); status.Ready {
 		t.Error("ready, with no prover")

@@ -101,7 +101,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 	if err != nil {
 		return err
 	}
-	admin, err := o.connect(operatorPatience, nil)
+	admin, err := o.connect()
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (c *benchCmd) Run(ctx context.Context, con *console) (err error) {
 			}
 		})
 	}
-	report, err := offer(ctx, con, o, meter, load.Config{
+	report, err := c.offer(ctx, con, o, meter, load.Config{
 		Traffic: traffic, ModelName: benchModel, Versions: map[receipt.Digest]*model.Model{card.Commitment(): m},
 	})
 	stopKilling()

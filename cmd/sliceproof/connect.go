@@ -34,9 +34,9 @@ func (d clusterDir) operator() (*operator, error) {
 	return &operator{layout, roots}, err
 }
 
-// connect returns a client with the admin's token. Its As method makes tenants.
-func (o *operator) connect(patience time.Duration, pinned client.Pins) (*client.Client, error) {
-	return client.New(client.Config{Gateways: o.Gateways, RootCAs: o.roots, Token: o.AdminToken, Pinned: pinned, Patience: patience})
+// connect returns a client with the admin's token.
+func (o *operator) connect() (*client.Client, error) {
+	return client.New(client.Config{Gateways: o.Gateways, RootCAs: o.roots, Token: o.AdminToken, Patience: operatorPatience})
 }
 
 func (d clusterDir) admin() (*client.Client, error) {
@@ -44,7 +44,7 @@ func (d clusterDir) admin() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return o.connect(operatorPatience, nil)
+	return o.connect()
 }
 
 // loadRoots returns nil, which means the system's roots, if path is empty.

@@ -27,6 +27,8 @@ type trafficFlags struct {
 	Burst    float64       `default:"2" help:"The rate during 5 s of every 30, as a multiple of the mean."`
 	Skew     float64       `default:"1" help:"The k-th tenant sends in proportion to k^-skew."`
 	Seed     uint64        `default:"1" help:"Of the arrivals. Inputs and IDs are always fresh."`
+
+	NoInclusion bool `help:"Don't check that each result is in the log, which takes a call for each."`
 }
 
 func (f trafficFlags) traffic() (load.Traffic, error) {
@@ -59,7 +61,7 @@ func (c *loadCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return clientError(err)
 	}
-	report, err := offer(ctx, con, o, load.NewMeter(ctx, o.Layout, o.roots), load.Config{Traffic: traffic, ModelName: c.Name, Versions: versions})
+	report, err := c.offer(ctx, con, o, load.NewMeter(ctx, o.Layout, o.roots), load.Config{Traffic: traffic, ModelName: c.Name, Versions: versions})
 	if err != nil {
 		return err
 	}
@@ -69,7 +71,7 @@ func (c *loadCmd) Run(ctx context.Context, con *console) error {
 
 // versions finds the published versions whose cards carry the files' digests.
 func (c *loadCmd) versions(ctx context.Context, con *console, o *operator) (map[receipt.Digest]*model.Model, error) {
-	admin, err := o.connect(operatorPatience, nil)
+	admin, err := o.connect()
 	if err != nil {
 		return nil, err
 	}
@@ -106,8 +108,17 @@ func (c *loadCmd) versions(ctx context.Context, con *console, o *operator) (map[
 }
 
 // offer runs a load as all of the cluster's tenants, and adds its costs.
-func offer(ctx context.Context, con *console, o *operator, meter *load.Meter, config load.Config) (*load.Report, error) {
-	base, err := o.connect(o.Deadline.Duration, client.Pins{config.ModelName: slices.Collect(maps.Keys(config.Versions))})
+func (f trafficFlags) offer(
+	ctx context.Context, con *console, o *operator, meter *load.Meter, config load.Config,
+) (*load.Report, error) {
+	settings := client.Config{
+		Gateways: o.Gateways, RootCAs: o.roots, Patience: o.Deadline.Duration,
+		Pinned: client.Pins{config.ModelName: slices.Collect(maps.Keys(config.Versions))},
+	}
+	if !f.NoInclusion {
+		settings.LogKey = o.LogKey
+	}
+	base, err := client.New(settings)
 	if err != nil {
 		return nil, err
 	}

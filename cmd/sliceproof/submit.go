@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/csvinput"
@@ -35,6 +36,7 @@ type submitCmd struct {
 	NoReceipts bool   `help:"Verify the receipts without keeping them."`
 	NoSalt     bool   `help:"Add no salt to the requests that have none. A receipt then confirms a guess of its claim."`
 	saltKeyFlag
+	BusyLimit time.Duration `default:"10m" help:"Give up once every gateway has been busy for this long. 0 waits for ever."`
 
 	LogKey       string `env:"SLICEPROOF_LOG_KEY" placeholder:"KEY" help:"The cluster's log_key. With it, each result must be in the log."`
 	AcceptNewLog bool   `help:"Go on after a restore or an alarm, though the log does not go with the folder's checkpoint."`
@@ -85,8 +87,8 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 	bar := con.bar("verified")
 	summary, err := submit.Job{
 		Config: config, Input: requests, Model: c.Name, Out: c.Out, Results: c.Results, NoReceipts: c.NoReceipts,
-		AcceptNewLog: c.AcceptNewLog,
-		Progress:     bar.Set, Waiting: func() { con.note("waiting for another run to finish with %s", c.Out) },
+		AcceptNewLog: c.AcceptNewLog, BusyLimit: c.BusyLimit, Busy: func(note string) { bar.Close(); con.note("%s", note) },
+		Progress: bar.Set, Waiting: func() { con.note("waiting for another run to finish with %s", c.Out) },
 	}.Run(ctx)
 	bar.Close()
 	switch {

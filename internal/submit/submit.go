@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,10 +51,14 @@ type Job struct {
 	NoReceipts bool
 	// AcceptNewLog goes on though the log does not go with the folder's checkpoint.
 	AcceptNewLog bool
+	// BusyLimit is how long the job goes on while every gateway is busy. Zero means for ever.
+	BusyLimit time.Duration
 
 	// Progress may be nil. So may Waiting, which is called if another job is using Out.
 	Progress func(done, total int)
 	Waiting  func()
+	// Busy, if not nil, is told now and then that every gateway has been busy for a while.
+	Busy func(note string)
 }
 
 // A Summary counts the input's requests.
@@ -79,6 +84,7 @@ type run struct {
 	client   *client.Client
 	folder   *receiptdir.Writer
 	verifier receipt.Verifier
+	busy     busyWatch
 	logKey   *logproof.Key // nil if the log is not checked
 
 	mu          sync.Mutex
@@ -121,6 +127,7 @@ func (r *run) run(ctx context.Context) (err error) {
 	if err := r.readCheckpoint(ctx); err != nil {
 		return err
 	}
+	r.busy.limit, r.busy.note, r.Config.OnBusy = r.BusyLimit, r.Busy, r.busy.refused
 	r.client, err = client.New(r.Config)
 	if err != nil {
 		return err
@@ -149,6 +156,9 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 			kept, err := r.kept(ctx, request)
 			if kept == nil && err == nil {
 				ticket, err = r.client.Submit(ctx, request)
+				if err == nil {
+					r.busy.accepted()
+				}
 			}
 			request = nil // it is not held through the wait
 			<-submitting

@@ -1,0 +1,44 @@
+package submit
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/client"
+)
+
+// A busyWatch tells the user when the network takes no request at all, and in the end gives up.
+// While it takes some, busy is only the pace being set.
+type busyWatch struct {
+	limit time.Duration
+	note  func(string)
+
+	mu           sync.Mutex
+	since, noted time.Time // since is zero unless the last answer was busy
+}
+
+func (w *busyWatch) accepted() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.since = time.Time{}
+}
+
+func (w *busyWatch) refused(refusal *client.Error) error {
+	const quietFor, noteEvery = 2 * time.Second, 30 * time.Second
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.since.IsZero() {
+		w.since = time.Now()
+	}
+	busyFor := time.Since(w.since)
+	story := fmt.Sprintf("no gateway has had room for %v (%s)", busyFor.Round(time.Second), refusal.Detail)
+	if w.limit > 0 && busyFor >= w.limit {
+		return fmt.Errorf("%s; run it again to resume", story)
+	}
+	if w.note != nil && busyFor >= quietFor && time.Since(w.noted) >= noteEvery {
+		w.noted = time.Now()
+		w.note(story + "; still trying")
+	}
+	return nil
+}
