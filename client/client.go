@@ -44,6 +44,7 @@ type Config struct {
 
 	// LogKey is the cluster's log_key. With it, the client checks each acceptance's signature, and
 	// returns a result only once it is shown to be in the transparency log. That takes a call for each.
+	// Retired keys may follow, each after a comma. They are good only for Checkpoint.
 	LogKey string
 	// Checkpoint, if not nil, is what an earlier client's Checkpoint returned. The log must go with it.
 	Checkpoint []byte

@@ -23,7 +23,7 @@ var (
 
 // A logView is one history of the log. Every checkpoint that it has accepted is a prefix of its latest.
 type logView struct {
-	key *logproof.Key
+	key *logproof.Key // the present one alone
 	// fetching bounds the calls for inclusion files, since a batch ends thousands of waits at once.
 	fetching chan struct{}
 
@@ -42,7 +42,7 @@ func newLogView(config Config) (*logView, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &logView{key: key, fetching: make(chan struct{}, 64), known: map[logproof.Checkpoint]bool{}}
+	v := &logView{key: key.Present(), fetching: make(chan struct{}, 64), known: map[logproof.Checkpoint]bool{}}
 	v.signed = bytes.Clone(config.Checkpoint)
 	if v.signed != nil {
 		v.latest, err = key.OpenCheckpoint(v.signed)

@@ -8,7 +8,7 @@ import (
 
 func init() {
 	modelCommands = append(modelCommands, &struct {
-		Activate activateCmd `cmd:"" help:"Switch a name to one of its published versions, or back."`
+		Activate activateCmd `cmd:"" logged:"" help:"Switch a name to one of its published versions, or back."`
 	}{})
 }
 

@@ -40,7 +40,7 @@ type auditCmd struct {
 
 	Checkpoint  []string `group:"Archives" sep:"none" placeholder:"FILE" help:"A checkpoint or inclusion file that the archive must extend."`
 	Acceptances []string `group:"Archives" sep:"none" placeholder:"FILE" help:"The body of a 202 on each line. Each must have its outcome."`
-	LogKey      string   `group:"Archives" placeholder:"KEY" help:"The key that signed those. The default is that of --dir."`
+	LogKey      string   `group:"Archives" placeholder:"KEY" help:"The log's key, and after commas any retired keys that signed those. The default is that of --dir."`
 }
 
 // A moment is an instant, or a whole day.
@@ -152,7 +152,7 @@ func (c *auditCmd) readEvidence(log *audit.Log) error {
 		if err != nil {
 			return usageError(fmt.Errorf("--dir: %w", err))
 		}
-		c.LogKey = layout.LogKey
+		c.LogKey = layout.LogKeys()
 	}
 	key, err := logproof.ParseKey(c.LogKey)
 	if err != nil {

@@ -86,7 +86,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) (code int
 		return con.fail(usageError(fmt.Errorf("%w (try --help)", err)))
 	}
 	con.json = cli.JSON
-	if err := command.Run(); err != nil {
+	if err := runLogged(command); err != nil {
 		return con.fail(err)
 	}
 	return con.succeed()

@@ -13,8 +13,8 @@ import (
 func init() {
 	commands = append(commands, &struct {
 		Prover struct {
-			Add    addProverCmd    `cmd:"" help:"Lay out one more prover, and print its command. Nothing needs a restart."`
-			Revoke revokeProverCmd `cmd:"" help:"Revoke a prover's certificate, so that it gets no more work, claims or models."`
+			Add    addProverCmd    `cmd:"" logged:"" help:"Lay out one more prover, and print its command. Nothing needs a restart."`
+			Revoke revokeProverCmd `cmd:"" logged:"" help:"Revoke a prover's certificate, so that it gets no more work, claims or models."`
 		} `cmd:"" group:"operators" help:"Add and revoke provers."`
 	}{})
 }

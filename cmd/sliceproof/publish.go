@@ -12,7 +12,7 @@ import (
 
 func init() {
 	modelCommands = append(modelCommands, &struct {
-		Publish publishCmd `cmd:"" help:"Store a version in a cluster, and prove a trial batch of it there."`
+		Publish publishCmd `cmd:"" logged:"" help:"Store a version in a cluster, and prove a trial batch of it there."`
 	}{})
 }
 

@@ -15,9 +15,9 @@ import (
 func init() {
 	commands = append(commands, &struct {
 		Store struct {
-			Replace replaceCmd `cmd:"" help:"Replace a store that is gone for good."`
-			GoOn    goOnCmd    `cmd:"" help:"Restart a waiting cluster without the stores that it waits for, or on a database that was restored. May lose data."`
-			Migrate migrateCmd `cmd:"" help:"Bring an external database's tables up to this release."`
+			Replace replaceCmd `cmd:"" logged:"" help:"Replace a store that is gone for good."`
+			GoOn    goOnCmd    `cmd:"" logged:"" help:"Restart a waiting cluster without the stores that it waits for, or on a database that was restored. May lose data."`
+			Migrate migrateCmd `cmd:"" logged:"" help:"Bring an external database's tables up to this release."`
 		} `cmd:"" group:"operators" help:"Deal with stores that won't come back, and with an external database."`
 	}{})
 }

@@ -38,7 +38,7 @@ type submitCmd struct {
 	saltKeyFlag
 	BusyLimit time.Duration `default:"10m" help:"Give up once every gateway has been busy for this long. 0 waits for ever."`
 
-	LogKey       string `env:"SLICEPROOF_LOG_KEY" placeholder:"KEY" help:"The cluster's log_key. With it, each result must be in the log."`
+	LogKey       string `env:"SLICEPROOF_LOG_KEY" placeholder:"KEY" help:"The cluster's log_key, and after commas any retired ones. With it, each result must be in the log."`
 	AcceptNewLog bool   `help:"Go on after a restore or an alarm, though the log does not go with the folder's checkpoint."`
 
 	Tenant  string   `required:"" help:"Your name, which every receipt must carry."`
@@ -171,7 +171,7 @@ func (c *submitCmd) config() (client.Config, error) {
 			return config, err
 		}
 		config.Gateways, config.Token, config.RootCAs = o.Gateways, o.Tenants[c.Tenant], o.roots
-		config.LogKey = cmp.Or(config.LogKey, o.LogKey)
+		config.LogKey = cmp.Or(config.LogKey, o.LogKeys())
 	} else if config.RootCAs, err = loadRoots(c.CA); err != nil {
 		return config, err
 	}

@@ -15,8 +15,8 @@ import (
 func init() {
 	commands = append(commands, &struct {
 		Tenant struct {
-			Add    addTenantCmd    `cmd:"" help:"Give a tenant a token and print it, or change its limits. Nothing needs a restart."`
-			Revoke revokeTenantCmd `cmd:"" help:"Revoke a tenant's token. Its results stay, and a new token reaches them."`
+			Add    addTenantCmd    `cmd:"" logged:"" help:"Give a tenant a token and print it, or change its limits. Nothing needs a restart."`
+			Revoke revokeTenantCmd `cmd:"" logged:"" help:"Revoke a tenant's token. Its results stay, and a new token reaches them."`
 		} `cmd:"" group:"operators" help:"Add and revoke tenants' tokens."`
 	}{})
 }

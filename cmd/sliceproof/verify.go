@@ -33,7 +33,7 @@ type verifyCmd struct {
 	Request         *string         `placeholder:"R.json" help:"The request that it must be for: its input, its salt and any ID."`
 	InputCommitment *receipt.Digest `placeholder:"HEX" help:"The input commitment that it must have."`
 	Inclusion       *string         `and:"log" placeholder:"FILE" help:"The proof that the network's log holds the receipt."`
-	LogKey          *string         `and:"log" placeholder:"KEY" help:"The log's key, from your own records."`
+	LogKey          *string         `and:"log" placeholder:"KEY" help:"The log's key, from your own records, and after commas any retired ones."`
 }
 
 func (c *verifyCmd) Run(_ context.Context, con *console) error {
@@ -69,6 +69,9 @@ func (c *verifyCmd) Run(_ context.Context, con *console) error {
 	}
 	if logged != nil {
 		fmt.Fprintf(&outputs, "\n  logged  at %s, as entry %d of %s", logged.Time.Format(time.RFC3339), logged.Segment, logged.Checkpoint.Origin)
+	}
+	if logged != nil && logged.RetiredKey {
+		con.note("note: only a retired key signed the inclusion file. If that key may have been stolen since, fetch the file again")
 	}
 	object := struct {
 		*receipt.Result

@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -57,6 +58,11 @@ type Layout struct {
 	RetiredLogKeys []string `json:"retired_log_keys,omitempty"`
 	// EnrolmentToken is also in the replicas' folder.
 	EnrolmentToken string `json:"enrolment_token"`
+}
+
+// LogKeys is LogKey and the retired keys, as logproof.ParseKey takes them.
+func (l *Layout) LogKeys() string {
+	return strings.Join(append([]string{l.LogKey}, l.RetiredLogKeys...), ",")
 }
 
 // A Node is one process of a Layout. The folder of Config is all that its host needs.

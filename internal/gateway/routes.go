@@ -113,6 +113,9 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 				c.status = statusHungUp
 			}
 		}
+		if rt.access == admin && rt.method != http.MethodGet && c.tenant == tokens.Admin {
+			g.log.Info("admin action", "call", r.Method+" "+r.URL.RequestURI(), "from", r.RemoteAddr, "status", c.status)
+		}
 		g.metrics.observeCall(name, c.status, time.Since(start))
 	}
 }

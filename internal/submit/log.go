@@ -46,16 +46,23 @@ func (r *run) readCheckpoint(ctx context.Context) (err error) {
 		sum := sha256.Sum256(signed)
 		return os.Rename(path, fmt.Sprintf("%s-before-%x", path, sum[:4]))
 	}
-	if _, err := r.logKey.OpenCheckpoint(signed); err == nil {
+	_, err = r.logKey.OpenCheckpoint(signed)
+	if err == nil {
 		r.Config.Checkpoint = signed
 		return nil
 	}
+	// To drop a checkpoint for its key would let an operator hide a fork by replacing that.
+	otherKey := errors.Is(err, logproof.ErrOtherKey)
 	var largest int64
 	for _, signed := range r.folder.Checkpoints(ctx) {
 		c, err := r.logKey.OpenCheckpoint(signed)
 		if err == nil && c.Size > largest {
 			largest, r.Config.Checkpoint = c.Size, signed
 		}
+		otherKey = otherKey || errors.Is(err, logproof.ErrOtherKey)
+	}
+	if otherKey {
+		return fmt.Errorf("a checkpoint in %s can't be checked: %w", r.Out, logproof.ErrOtherKey)
 	}
 	if largest == 0 {
 		return nil

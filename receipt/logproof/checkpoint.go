@@ -12,6 +12,7 @@ package logproof
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -24,32 +25,53 @@ var (
 	ErrMalformed = errors.New("not well formed")
 	// ErrSignature rejects a note that the log's key did not sign.
 	ErrSignature = errors.New("not signed by the log's key")
+	// ErrOtherKey comes with ErrSignature if the note claims to be signed by another key of the same log.
+	ErrOtherKey = errors.New("it names another key of this log; if the key has been replaced, get the new one from the operator, and give the old one after it and a comma")
 	// ErrFork says that two signed checkpoints can't be of one history. Together they are
 	// evidence against the operator, so keep both.
 	ErrFork = errors.New("the log has been forked or rewritten")
 )
 
 // A Key verifies what one cluster's log signs. It is public.
-type Key struct{ verifier note.Verifier }
-
-// ParseKey reads a verifier key, such as log_key in cluster.json.
-func ParseKey(text string) (*Key, error) {
-	verifier, err := note.NewVerifier(strings.TrimSpace(text))
-	if err != nil {
-		return nil, fmt.Errorf("the log's key: %w", err)
-	}
-	return &Key{verifier}, nil
+type Key struct {
+	// verifiers has the log's present key, and then any retired ones. They have one name.
+	verifiers []note.Verifier
 }
+
+// ParseKey reads a verifier key, such as log_key in cluster.json. Retired keys of the same log may follow,
+// each after a comma. What they signed is then accepted too.
+func ParseKey(text string) (*Key, error) {
+	var k Key
+	for each := range strings.SplitSeq(text, ",") {
+		v, err := note.NewVerifier(strings.TrimSpace(each))
+		if err != nil {
+			return nil, fmt.Errorf("the log's key: %w", err)
+		}
+		if slices.ContainsFunc(k.verifiers, func(other note.Verifier) bool { return other.Name() != v.Name() || other.KeyHash() == v.KeyHash() }) {
+			return nil, errors.New("the log's keys must be different keys of one log")
+		}
+		k.verifiers = append(k.verifiers, v)
+	}
+	return &k, nil
+}
+
+// Present returns k without its retired keys. Use it for whatever the network sends now,
+// since a key may have been retired because it was stolen.
+func (k *Key) Present() *Key { return &Key{k.verifiers[:1]} }
 
 // open returns the lines of a note that k signed. The line numbered origin must name an
 // incarnation of k's log, which is the key's name, a slash and more.
 func (k *Key) open(signed []byte, origin int) ([]string, error) {
-	n, err := note.Open(signed, note.VerifierList(k.verifier))
+	name := k.verifiers[0].Name()
+	n, err := note.Open(signed, note.VerifierList(k.verifiers...))
+	if unknown, ok := errors.AsType[*note.UnverifiedNoteError](err); ok && unknown.Note.UnverifiedSigs[0].Name == name {
+		err = ErrOtherKey
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrSignature, err)
 	}
 	lines := strings.Split(strings.TrimSuffix(n.Text, "\n"), "\n")
-	if len(lines) <= origin || !strings.HasPrefix(lines[origin], k.verifier.Name()+"/") {
+	if len(lines) <= origin || !strings.HasPrefix(lines[origin], name+"/") {
 		return nil, fmt.Errorf("%w: it does not name the log as its origin", ErrMalformed)
 	}
 	return lines, nil

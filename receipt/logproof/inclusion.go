@@ -120,6 +120,18 @@ type Logged struct {
 	// Segment counts from 1. Time is the operator's word, which can't be changed once a checkpoint is out.
 	Segment int64     `json:"segment"`
 	Time    time.Time `json:"time"`
+	// RetiredKey says that the log's present key has not signed the checkpoint.
+	RetiredKey bool `json:"retired_key,omitempty"`
+}
+
+// logged is for a file that Verify has found to be under c.
+func (k *Key) logged(in *Inclusion, c Checkpoint) *Logged {
+	l := &Logged{Checkpoint: c, Segment: in.Index + 1, Time: in.Entry.Time}
+	if len(k.verifiers) > 1 {
+		_, err := k.Present().OpenCheckpoint(in.Checkpoint)
+		l.RetiredKey = err != nil
+	}
+	return l
 }
 
 // VerifyReceipt checks that an inclusion file is for these very bytes of a receipt and, unless
@@ -150,7 +162,7 @@ func (k *Key) VerifyReceipt(inclusion, file []byte, fingerprint *receipt.Digest)
 	if fingerprint != nil && *fingerprint != logged {
 		return nil, fmt.Errorf("%w: the log has it for another request", ErrNotIncluded)
 	}
-	return &Logged{c, in.Index + 1, in.Entry.Time}, nil
+	return k.logged(in, c), nil
 }
 
 // VerifyFailure returns the failure that an inclusion file proves (log.md, section "Formats"). The
@@ -168,5 +180,5 @@ func (k *Key) VerifyFailure(inclusion []byte) (Failure, *Logged, error) {
 	if !ok {
 		return Failure{}, nil, fmt.Errorf("%w: the outcome in the inclusion file is no failure", ErrNotIncluded)
 	}
-	return f, &Logged{c, in.Index + 1, in.Entry.Time}, nil
+	return f, k.logged(in, c), nil
 }

@@ -58,7 +58,7 @@ class Client:
     ca: str | os.PathLike[str] | None = None
     #: The file of the secret from which salts are derived, if it is not in the usual place.
     salt_key: str | os.PathLike[str] | None = None
-    #: The cluster's ``log_key``. With it, each result must be in the network's transparency log.
+    #: The cluster's ``log_key``, and after commas any retired ones. With it, each result must be in the network's transparency log.
     log_key: str | None = None
     #: Whether float64 arrays are sent as they are, for a model that takes doubles. Otherwise all floats go as float32.
     doubles: bool = False
@@ -77,7 +77,7 @@ class Client:
             commitments=commitments,
             ca=layout["ca"],
             doubles=doubles,
-            log_key=layout["log_key"],
+            log_key=",".join([layout["log_key"], *layout.get("retired_log_keys", [])]),
         )
 
     def score(

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/user"
+	"path/filepath"
+
+	"github.com/alecthomas/kong"
+)
+
+// runLogged runs a command. If it is tagged `logged`, as those that change or copy a cluster are, admin.log in the
+// cluster's folder says who ran it and how it ended. The first line is on disk before the command does anything.
+func runLogged(command *kong.Context) error {
+	var dir string
+	for _, flag := range command.Selected().Flags {
+		if flag.Name == "dir" && command.Selected().Tag.Has("logged") {
+			dir = flag.Target.String()
+		}
+	}
+	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+		return command.Run() // which reports a wrong folder itself
+	}
+	file, err := os.OpenFile(filepath.Join(dir, "admin.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND|os.O_SYNC, 0o600)
+	if err != nil {
+		return fmt.Errorf("the command can't be logged: %w", err)
+	}
+	defer file.Close()
+	who := fmt.Sprint(os.Getuid())
+	if u, err := user.Current(); err == nil {
+		who = u.Username
+	}
+	host, _ := os.Hostname()
+	log := slog.New(slog.NewJSONHandler(file, nil)).With("user", cmp.Or(os.Getenv("SUDO_USER"), who), "host", host, "command", command.Args)
+	log.Info("began")
+	err = command.Run()
+	if err != nil {
+		log.Warn("failed", "error", err)
+	} else {
+		log.Info("succeeded")
+	}
+	return err
+}

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/deploy"
+)
+
+func init() {
+	commands = append(commands, &struct {
+		Keys struct {
+			Replace replaceKeyCmd `cmd:"" logged:"" help:"Replace a key while the cluster runs."`
+			Retire  retireKeyCmd  `cmd:"" logged:"" help:"Stop a replaced key from working, once every node has the new one."`
+			Status  keysStatusCmd `cmd:"" help:"Show which nodes have their newest keys, and when their certificates expire."`
+		} `cmd:"" group:"operators" help:"Replace the authority, certificates, tokens and the log's key."`
+	}{})
+}
+
+type replaceKeyCmd struct {
+	Kind  deploy.KeyKind `arg:"" enum:"authority,certificates,admin-token,enrolment-token,log-key" help:"One of ${enum}."`
+	Nodes []string       `arg:"" optional:"" help:"For certificates: whose. Default: every node's, and the operator's."`
+	clusterDir
+	KeepOld bool `help:"Leave the old key working until 'keys retire'. The log's key always is, since tenants have pinned it."`
+}
+
+func (c *replaceKeyCmd) Run(ctx context.Context, con *console) error {
+	if len(c.Nodes) > 0 && c.Kind != deploy.Certificates {
+		return usageError(errors.New("only certificates are replaced node by node"))
+	}
+	untold, err := deploy.ReplaceKey(ctx, c.Dir, c.Kind, c.Nodes)
+	if err != nil {
+		return err
+	}
+	keep := c.KeepOld || c.Kind == deploy.LogKey || c.Kind == deploy.Certificates
+	if len(untold) == 0 && !keep {
+		return (&retireKeyCmd{Kind: c.Kind, clusterDir: c.clusterDir}).Run(ctx, con)
+	}
+	if c.Kind == deploy.Certificates {
+		return reportKey(con, c.Dir, c.Kind, untold, "")
+	}
+	return reportKey(con, c.Dir, c.Kind, untold, fmt.Sprintf("The old one works until you run: sliceproof keys retire %s --dir %s", c.Kind, c.Dir))
+}
+
+type retireKeyCmd struct {
+	Kind deploy.KeyKind `arg:"" enum:"authority,admin-token,enrolment-token,log-key" help:"One of ${enum}."`
+	clusterDir
+	Force bool `help:"Go on without the nodes that don't answer. Each needs its keys.json copied before it can rejoin."`
+}
+
+func (c *retireKeyCmd) Run(ctx context.Context, con *console) error {
+	untold, err := deploy.RetireKey(ctx, c.Dir, c.Kind, c.Force)
+	if _, ok := errors.AsType[deploy.Untold](err); ok {
+		return unreachableError(fmt.Errorf("%w\nNothing was retired. %s Then run 'keys retire %s', or give that --force", err, copyKeys, c.Kind))
+	}
+	if err != nil {
+		return err
+	}
+	if len(untold) > 0 {
+		return reportKey(con, c.Dir, c.Kind, untold, "The old one is retired at the nodes that answered.")
+	}
+	return reportKey(con, c.Dir, c.Kind, nil, "The old one is retired.")
+}
+
+const copyKeys = "Copy each such node's keys.json to its host, where a running node takes it up within a second."
+
+// reportKey says what the key now is, and what has become of the old one.
+func reportKey(con *console, dir string, kind deploy.KeyKind, untold deploy.Untold, old string) error {
+	l, err := deploy.Load(dir)
+	if err != nil {
+		return err
+	}
+	object, text := map[string]any{"kind": kind}, "The certificates are new, and last a year."
+	switch kind {
+	case deploy.Authority:
+		text = "The new authority is in ca.pem. Tenants' older copies of that go on working."
+	case deploy.AdminToken:
+		text = "The admin's new token is in cluster.json."
+	case deploy.EnrolmentToken:
+		text = "The new enrolment token is in replica/keys.json."
+	case deploy.LogKey:
+		object["log_key"], object["retired_log_keys"] = l.LogKey, l.RetiredLogKeys
+		text = "Give tenants the log's keys, of which the first is the new one:\n  " + l.LogKeys()
+	}
+	con.result(object, "%s", strings.TrimSpace(text+"\n"+old))
+	if len(untold) > 0 {
+		return unreachableError(fmt.Errorf("%w\n%s", untold, copyKeys))
+	}
+	return nil
+}
+
+type keysStatusCmd struct{ clusterDir }
+
+func (c *keysStatusCmd) Run(ctx context.Context, con *console) error {
+	status, err := deploy.KeysOf(ctx, c.Dir)
+	if err != nil {
+		return err
+	}
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "node\tkeys\tits certificate ends\tits public one\tits authority's")
+	for _, n := range status.Nodes {
+		if n.Error != "" {
+			fmt.Fprintf(table, "%s\tunknown\t%s\n", n.Name, n.Error)
+			continue
+		}
+		fmt.Fprintf(table, "%s\t%s", n.Name, map[bool]string{true: "newest", false: "OUT OF DATE"}[n.Current])
+		for _, of := range []string{"node", "public", "authority"} {
+			if fmt.Fprint(table, "\t"); !n.Expires[of].IsZero() {
+				fmt.Fprint(table, n.Expires[of].Format(time.DateOnly))
+			}
+		}
+		fmt.Fprintln(table)
+	}
+	table.Flush()
+	for _, kind := range status.Unretired {
+		fmt.Fprintf(&text, "An earlier %s has not been retired.\n", kind)
+	}
+	con.result(status, "%s", strings.TrimSpace(text.String()))
+	return nil
+}

@@ -1,0 +1,74 @@
+package deploy
+
+import (
+	"context"
+	"crypto/sha256"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+)
+
+// A KeysStatus is what the running nodes say of their keys.
+type KeysStatus struct {
+	Nodes []NodeKeys `json:"nodes"`
+	// Unretired lists the kinds of which an earlier key still works.
+	Unretired []KeyKind `json:"unretired"`
+}
+
+// NodeKeys are one node's.
+type NodeKeys struct {
+	Name string `json:"name"`
+	// Current says that the node uses the keys.json that the operator's folder has for it.
+	Current bool                 `json:"current"`
+	Expires map[string]time.Time `json:"expires,omitempty"`
+	Error   string               `json:"error,omitempty"`
+}
+
+// KeysOf asks every node about its keys.
+func KeysOf(ctx context.Context, dir string) (*KeysStatus, error) {
+	l, err := Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	k, err := loadKeyring(dir, l)
+	if err != nil {
+		return nil, err
+	}
+	holders, err := k.holders(Certificates, nil)
+	if err != nil {
+		return nil, err
+	}
+	status := &KeysStatus{Unretired: k.unretired()}
+	var mu sync.Mutex
+	failed, err := callNodes(ctx, dir, holders, func(ctx context.Context, admin *rpc.Credentials, c *cluster.Config) error {
+		report, err := rpc.KeysCall.Call(ctx, admin, c.Self(), &struct{}{})
+		if err != nil {
+			return err
+		}
+		file, _ := os.ReadFile(c.Keys) // a node is not current with a file that is missing
+		mu.Lock()
+		defer mu.Unlock()
+		status.Nodes = append(status.Nodes, NodeKeys{Name: c.Name, Current: report.File == sha256.Sum256(file), Expires: report.Expires})
+		return nil
+	})
+	for name, err := range failed {
+		status.Nodes = append(status.Nodes, NodeKeys{Name: name, Error: err.Error()})
+	}
+	slices.SortFunc(status.Nodes, func(a, b NodeKeys) int { return strings.Compare(a.Name, b.Name) })
+	return status, err
+}
+
+func (k *keyring) unretired() []KeyKind {
+	counts := map[KeyKind]int{
+		Authority: len(k.authority.Trusted), LogKey: len(k.secrets.LogKeys),
+		AdminToken: len(k.secrets.AdminTokens), EnrolmentToken: len(k.secrets.EnrolmentTokens),
+	}
+	maps.DeleteFunc(counts, func(_ KeyKind, n int) bool { return n < 2 })
+	return append([]KeyKind{}, slices.Sorted(maps.Keys(counts))...)
+}

@@ -1,0 +1,207 @@
+package deploy
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+)
+
+// A key is replaced in two steps (docs/design/keys.md). ReplaceKey adds the new one, and RetireKey drops the old one once
+// every node has the new. Each step changes the operator's keyring, makes the nodes' keys.json from that,
+// and sends the files to the running nodes. Either may be interrupted and run again.
+
+// A KeyKind is something that can be replaced.
+type KeyKind string
+
+const (
+	Authority      KeyKind = "authority"
+	Certificates   KeyKind = "certificates"
+	AdminToken     KeyKind = "admin-token"
+	EnrolmentToken KeyKind = "enrolment-token"
+	LogKey         KeyKind = "log-key"
+)
+
+// Untold says, for each node that does not have its new keys, why not.
+type Untold map[string]error
+
+func (u Untold) Error() string {
+	var lines []string
+	for _, name := range slices.Sorted(maps.Keys(u)) {
+		lines = append(lines, fmt.Sprintf("%s does not have its new keys: %v", name, u[name]))
+	}
+	return strings.Join(lines, "\n")
+}
+
+// ReplaceKey makes a new key of a kind, and leaves the old one working. Certificates are renewed
+// for the named nodes, or with no names for all and for the operator.
+func ReplaceKey(ctx context.Context, dir string, kind KeyKind, names []string) (untold Untold, err error) {
+	err = editKeys(dir, kind, names, func(k *keyring, holders []*cluster.Config) error {
+		if err := k.replace(kind); err != nil {
+			return err
+		}
+		var err error
+		untold, err = k.distribute(ctx, holders, kind == Certificates)
+		return err
+	})
+	return untold, err
+}
+
+// RetireKey stops every earlier key of a kind from working. Unless forced, it returns Untold as its
+// error and retires nothing while a node lacks the new key, since that node would be shut out.
+func RetireKey(ctx context.Context, dir string, kind KeyKind, force bool) (untold Untold, err error) {
+	err = editKeys(dir, kind, nil, func(k *keyring, holders []*cluster.Config) error {
+		behind, err := k.distribute(ctx, holders, false)
+		if err != nil {
+			return err
+		}
+		if len(behind) > 0 && !force {
+			return behind
+		}
+		if err := k.retire(kind); err != nil {
+			return err
+		}
+		untold, err = k.distribute(ctx, holders, false)
+		return err
+	})
+	return untold, err
+}
+
+// editKeys gives change the keyring, and the configurations of those who hold a kind of key.
+func editKeys(dir string, kind KeyKind, names []string, change func(*keyring, []*cluster.Config) error) error {
+	return Edit(dir, func(l *Layout) error {
+		k, err := loadKeyring(dir, l)
+		if err != nil {
+			return err
+		}
+		holders, err := k.holders(kind, names)
+		if err != nil {
+			return err
+		}
+		return change(k, holders)
+	})
+}
+
+// holders returns the named ones' configurations, or with no names all.
+func (k *keyring) holders(kind KeyKind, names []string) (holders []*cluster.Config, _ error) {
+	all := []string{string(cluster.Admin), cluster.Replica}
+	for _, n := range k.layout.Nodes {
+		if kind == Authority || kind == Certificates || n.Role == cluster.Gateway {
+			all = append(all, n.Name)
+		}
+	}
+	if len(names) == 0 {
+		names = all
+	}
+	for _, name := range names {
+		if !slices.Contains(all, name) {
+			return nil, fmt.Errorf("cluster.json has no node named %s", name)
+		}
+		c, err := cluster.LoadConfig(filepath.Join(k.dir, name, "node.json"))
+		if err != nil {
+			return nil, err
+		}
+		holders = append(holders, c)
+	}
+	return holders, nil
+}
+
+func (k *keyring) replace(kind KeyKind) (err error) {
+	switch l := k.layout; kind {
+	case Authority:
+		k.authority, err = pki.NewAuthority(k.dir, k.authority)
+	case AdminToken:
+		l.AdminToken = addToken(&k.secrets.AdminTokens)
+	case EnrolmentToken:
+		l.EnrolmentToken = addToken(&k.secrets.EnrolmentTokens)
+	case LogKey:
+		// The name stays, and with it the checkpoints' origin: it is the same log.
+		name, _, _ := strings.Cut(l.LogKey, "+")
+		l.RetiredLogKeys = slices.Insert(l.RetiredLogKeys, 0, l.LogKey)
+		l.LogKey, err = k.addLogKey(name)
+	}
+	if err != nil {
+		return err
+	}
+	return k.saveSecrets()
+}
+
+// retire keeps what cluster.json names. After an interrupted replacement that is not the newest.
+func (k *keyring) retire(kind KeyKind) error {
+	switch s := &k.secrets; kind {
+	case Authority:
+		return k.authority.Retire(k.dir)
+	case AdminToken:
+		s.AdminTokens = []string{cluster.HashToken(k.layout.AdminToken)}
+	case EnrolmentToken:
+		s.EnrolmentTokens = []string{cluster.HashToken(k.layout.EnrolmentToken)}
+	case LogKey:
+		i := slices.IndexFunc(s.LogKeys, func(key pki.LogKey) bool { return key.Matches(k.layout.LogKey) })
+		if i < 0 {
+			return fmt.Errorf("%s lacks the log key that cluster.json names", secretsFile)
+		}
+		s.LogKeys = s.LogKeys[i : i+1]
+	}
+	return k.saveSecrets()
+}
+
+// distribute writes the holders' keys.json, and has those that are nodes take theirs up.
+func (k *keyring) distribute(ctx context.Context, holders []*cluster.Config, renew bool) (Untold, error) {
+	for _, c := range holders {
+		if err := k.writeKeys(c, c.Keys, renew); err != nil {
+			return nil, err
+		}
+	}
+	return callNodes(ctx, k.dir, holders, func(ctx context.Context, admin *rpc.Credentials, c *cluster.Config) error {
+		file, err := os.ReadFile(c.Keys)
+		if err == nil {
+			_, err = rpc.SetKeysCall.Call(ctx, admin, c.Self(), &file)
+		}
+		return err
+	})
+}
+
+// callNodes makes a call as the operator to each holder that has an address, and returns those for which it failed.
+func callNodes(ctx context.Context, dir string, holders []*cluster.Config, call func(context.Context, *rpc.Credentials, *cluster.Config) error) (Untold, error) {
+	config, err := LoadAdmin(dir)
+	if err != nil {
+		return nil, err
+	}
+	admin, err := rpc.LoadCredentials(config)
+	if err != nil {
+		return nil, err
+	}
+	defer admin.Close()
+	failed := Untold{}
+	var mu sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(128)
+	for _, c := range holders {
+		if c.Addr == "" {
+			continue
+		}
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+			defer cancel()
+			if err := call(ctx, admin, c); err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				failed[c.Name] = err
+			}
+			return nil
+		})
+	}
+	calls.Wait()
+	return failed, nil
+}
