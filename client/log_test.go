@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -10,10 +11,13 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/mod/sumdb/note"
+
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/translog/logtest"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 func header(i int) store.Header {
@@ -149,5 +153,18 @@ func TestAFailureMustBeInTheLog(t *testing.T) {
 		if !errors.Is(err, c.want) || c.want != client.ErrFailed && errors.Is(err, client.ErrFailed) {
 			t.Errorf("%s: %v; want %v", name, err, c.want)
 		}
+	}
+}
+
+// A thief who has a retired key can sign any history with it.
+func TestARetiredKeyIsGoodOnlyForTheKeptCheckpoint(t *testing.T) {
+	h := decide(logtest.New(), 0, 1)
+	_, present, _ := note.GenerateKey(rand.Reader, "sliceproof/test")
+	c := must(client.New(client.Config{
+		Gateways: []string{logging(t, h, nil)}, Pinned: pins(), Unsalted: true,
+		LogKey: present + "," + logtest.PublicKey, Checkpoint: must(h.Log().Checkpoint(t.Context(), 1)),
+	}))
+	if _, err := c.Score(t.Context(), proved().requests[1]); !errors.Is(err, logproof.ErrOtherKey) {
+		t.Errorf("got %v", err)
 	}
 }

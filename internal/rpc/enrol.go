@@ -60,7 +60,7 @@ func (c *Credentials) Enrol(ctx context.Context, key crypto.Signer) (name string
 	answers := make(chan answer, len(c.config.Gateways))
 	for _, gateway := range c.config.Gateways {
 		go func() {
-			reply, err := call(ctx, anonymous{slices.Concat(folder.Trusted, c.Keys().Trusted)}, gateway)
+			reply, err := call(ctx, anonymous{c.Keys().Trusted}, gateway)
 			answers <- answer{reply, err}
 		}()
 	}

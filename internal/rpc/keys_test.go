@@ -1,0 +1,159 @@
+package rpc_test
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+)
+
+var whoCall = rpc.Method[struct{}, pki.Identity]{Path: "/who", Callers: []cluster.Role{cluster.Gateway, cluster.Prover, cluster.Admin}}
+
+// serve runs a node that answers whoCall, and 200 on any other path.
+func serve(t *testing.T, config *cluster.Config) *rpc.Credentials {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) {})
+	whoCall.Handle(mux, func(_ context.Context, from pki.Identity, _ *struct{}) (*pki.Identity, error) { return &from, nil })
+	c := must(rpc.LoadCredentials(config))
+	go c.Serve(t.Context(), must(net.Listen("tcp", config.Listen)), mux)
+	return c
+}
+
+func layOut(t *testing.T) string {
+	dir := t.TempDir()
+	must(deploy.Init(dir, deploy.Plan{Stores: 1, Gateways: 1, Provers: 1, Deadline: time.Minute}))
+	return dir
+}
+
+// post calls a node with any certificates, in HTTP/2 or else in HTTP/1.1, and reports whether its handler was reached.
+func post(to *cluster.Config, certificates []tls.Certificate, protocol, path string) bool {
+	transport := &http.Transport{
+		TLSClientConfig:   &tls.Config{Certificates: certificates, InsecureSkipVerify: true, NextProtos: []string{protocol}},
+		ForceAttemptHTTP2: protocol == "h2", DisableKeepAlives: true,
+	}
+	response, err := (&http.Client{Transport: transport}).Post("https://"+to.Addr+path, "", nil)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}
+
+func TestAStrangerCanOnlyEnrol(t *testing.T) {
+	dir := layOut(t)
+	for _, name := range []string{"gateway-1", "store-1", "prover-1"} {
+		node := load(dir, name)
+		serve(t, node)
+		if post(node, nil, "h2", "/other") || post(node, nil, "http/1.1", "/other") {
+			t.Errorf("%s answered a stranger", name)
+		}
+	}
+	replica, key := must(rpc.LoadCredentials(load(dir, cluster.Replica))), pki.NewKey()
+	name := must(replica.Enrol(t.Context(), key))
+	if id := must(whoCall.Call(t.Context(), replica, load(dir, "prover-1").Self(), &struct{}{})); *id != (pki.Identity{Name: name, Role: cluster.Prover}) {
+		t.Errorf("%s is known as %v", name, id)
+	}
+	if must(replica.Enrol(t.Context(), key)) != name || must(replica.Enrol(t.Context(), pki.NewKey())) == name {
+		t.Error("a replica's name does not go with its key")
+	}
+}
+
+func TestAGatewaysIssuerCertifiesOnlyReplicas(t *testing.T) {
+	dir := layOut(t)
+	store := load(dir, "store-1")
+	serve(t, store)
+	keys := must(rpc.LoadCredentials(load(dir, "gateway-1"))).Keys()
+	forge := func(name string, role cluster.Role, hosts []string, ips ...net.IP) *pki.Pair {
+		key, template := pki.NewKey(), &x509.Certificate{
+			Subject:  pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
+			DNSNames: hosts, IPAddresses: ips, NotAfter: time.Now().Add(time.Hour),
+		}
+		der := must(x509.CreateCertificate(rand.Reader, template, keys.Issuer.Leaf, key.Public(), keys.Issuer.PrivateKey))
+		return must(pki.NewPair(key, [][]byte{der, keys.Issuer.Leaf.Raw}))
+	}
+	for id, want := range map[pki.Identity]bool{
+		{Name: "a.replica", Role: cluster.Prover}:  true,
+		{Name: "a.replica", Role: cluster.Admin}:   false,
+		{Name: "prover-1", Role: cluster.Prover}:   false,
+		{Name: "gateway-1", Role: cluster.Gateway}: false,
+	} {
+		if post(store, []tls.Certificate{forge(id.Name, id.Role, nil).Certificate}, "h2", "/other") != want {
+			t.Errorf("whether it can certify %v is %v", id, !want)
+		}
+	}
+	issuers := pki.Roots{keys.Issuer.Leaf}.Pool()
+	for host, want := range map[string]bool{pki.ServerName("a.replica"): true, pki.ServerName("store-1"): false, "api.example": false, "10.0.0.1": false, "::1": false} {
+		pair := forge("a.replica", cluster.Prover, []string{host})
+		if ip := net.ParseIP(host); ip != nil {
+			pair = forge("a.replica", cluster.Prover, nil, ip)
+		}
+		if _, err := pair.Leaf.Verify(x509.VerifyOptions{DNSName: host, Roots: keys.Trusted.Pool(), Intermediates: issuers}); (err == nil) != want {
+			t.Errorf("a server's certificate for %s: %v", host, err)
+		}
+	}
+}
+
+func TestAGatewaysPublicKeyOpensNoNode(t *testing.T) {
+	dir := layOut(t)
+	store := load(dir, "store-1")
+	serve(t, store)
+	gateway := must(rpc.LoadCredentials(load(dir, "gateway-1")))
+	public := must(gateway.PublicTLS().GetCertificate(nil))
+	if post(store, []tls.Certificate{*public}, "h2", "/other") || !post(store, []tls.Certificate{gateway.Keys().Node.Certificate}, "h2", "/other") {
+		t.Error("the store takes the public certificate, or refuses the node's")
+	}
+}
+
+func TestAGatewayFollowsItsFiles(t *testing.T) {
+	dir := layOut(t)
+	config, other := load(dir, "gateway-1"), must(pki.NewAuthority(t.TempDir(), nil))
+	config.PublicCert = filepath.Join(dir, "public.pem")
+	config.PublicKey = config.PublicCert
+	var gateway *rpc.Credentials
+	for _, host := range []string{"first.example", "second.example"} {
+		must(0, os.WriteFile(config.PublicCert, must(must(other.IssuePublic(host)).MarshalText()), 0o600))
+		if gateway == nil {
+			gateway = serve(t, config)
+		}
+		for !slices.Contains(must(gateway.PublicTLS().GetCertificate(nil)).Leaf.DNSNames, host) {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+
+	keys := *gateway.Keys()
+	keys.AdminTokens = []string{"another"}
+	must(0, cluster.WriteJSON(config.Keys, &keys))
+	for !slices.Contains(gateway.Keys().AdminTokens, "another") {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func TestOnlyTheOperatorSetsKeysAndOnlyTheNodesOwn(t *testing.T) {
+	dir := layOut(t)
+	store := load(dir, "store-1")
+	serve(t, store)
+	own := must(os.ReadFile(store.Keys))
+	set := func(caller string, file []byte) error {
+		_, err := rpc.SetKeysCall.Call(t.Context(), must(rpc.LoadCredentials(load(dir, caller))), store.Self(), &file)
+		return err
+	}
+	if err := set("gateway-1", own); !errors.Is(err, rpc.ErrForbidden) {
+		t.Errorf("from a gateway: %v", err)
+	}
+	for _, file := range [][]byte{must(os.ReadFile(load(dir, "prover-1").Keys)), must(os.ReadFile(load(dir, cluster.Replica).Keys)), own[:len(own)/2]} {
+		if set("admin", file) == nil || !slices.Equal(must(os.ReadFile(store.Keys)), own) {
+			t.Errorf("the store took %.40q", file)
+		}
+	}
+	must(0, set("admin", own))
+}
