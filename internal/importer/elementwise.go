@@ -209,6 +209,11 @@ func (e *expr) terms() (n int) {
 	return n
 }
 
+// isUnbounded reports whether e can be as large as a request makes it.
+func (e *expr) isUnbounded() bool {
+	return e.kind == rawInput || !(e.kind == call && isTest(e.function.name)) && slices.ContainsFunc(e.args, (*expr).isUnbounded)
+}
+
 // checkIndexArithmetic allows what float32 computes exactly wherever the result can be a row: a few clamps, and sums
 // and comparisons with constants no larger than a table.
 func checkIndexArithmetic(e *expr, typ onnx.Type) error {
@@ -224,6 +229,7 @@ func checkIndexArithmetic(e *expr, typ onnx.Type) error {
 		return arg.kind == literal && max(-slices.Min(arg.values), slices.Max(arg.values)) > model.MaxTableRows
 	})
 	adds := name == "Add" || name == "Sub"
+	large = large || (adds || isTest(name)) && len(e.args) == 2 && e.args[0].isUnbounded() && e.args[1].isUnbounded()
 	switch {
 	case !adds && e.mayOverflow():
 		return errCastOverflows

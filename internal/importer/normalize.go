@@ -2,6 +2,7 @@ package importer
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -39,6 +40,9 @@ func (im *importer) normalize(n *onnx.Node, in []value) (value, error) {
 	}
 	c.dims = append(slices.Clone(dims[:axis]), onnx.Count(dims[axis:]))
 	r := c.rows(axis)
+	if !r.squaresFit(float64(c.scale), epsilon) {
+		return nil, fmt.Errorf("its input has the scale %v, at which ONNX Runtime's squares would leave float32", c.scale)
+	}
 	t, unit := r.standardize(n.Op == "LayerNormalization", epsilon/(float64(c.scale)*float64(c.scale)))
 	var y value = &activation{dims, onnx.Float, im.hold(t, c.dims, r.axes, unit).expr}
 	for i, name := range []string{"Mul", "Add"}[:len(in)-1] {
@@ -51,6 +55,12 @@ func (im *importer) normalize(n *onnx.Node, in []value) (value, error) {
 }
 
 const maxNormalized = 1 << 15
+
+// squaresFit reports whether float32 holds every row's sum of squares, and the least variance but zero.
+func (r rows) squaresFit(scale, epsilon float64) bool {
+	spread := scale * float64(r.b.Range(r.x).Hull(tensor.Range{}).Len())
+	return float64(r.n)*spread*spread < 0x1p127 && float64(scale*scale)/float64(2*r.n)+epsilon > 0x1p-126
+}
 
 // standardize returns each row less its mean, if centered, and over its deviation, in the unit 2^-K. epsilon is in
 // squared codes.

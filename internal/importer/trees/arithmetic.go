@@ -17,7 +17,7 @@ type function func(c calculator, x ...*scalar) *scalar
 var arithmetic = map[string]operator{
 	"Add": numeric(stage("Add")), "Sub": numeric(stage("Sub")), "Mul": numeric(stage("Mul")), "Div": numeric(stage("Div")),
 	"Abs": numeric(stage("Abs")), "Floor": numeric(stage("Floor")), "Round": numeric(stage("Round")),
-	"Sqrt": numeric(stage("Sqrt")), "Exp": numeric(stage("Exp")), "Log": numeric(stage("Log")),
+	"Sqrt": numeric(stage("Sqrt")), "Exp": numeric(func(c calculator, x ...*scalar) *scalar { return c.exp(x[0]) }), "Log": numeric(stage("Log")),
 
 	"Sum": numeric(stage("Sum")),
 	"Max": numeric(func(c calculator, x ...*scalar) *scalar { return c.fold("Max", x) }),
@@ -81,6 +81,30 @@ func (im *importer) wrap(x *scalar, typ onnx.Type) *scalar {
 	return c.do("Sub", x, c.with("Mul", turns, 1<<32))
 }
 
+// exactIntegers bounds the integers that a float64 holds exactly, and so those that can be computed with.
+const exactIntegers = 1 << 53
+
+var errHugeInteger = errors.New("it has or computes an integer that is beyond its type, or beyond 2^53")
+
+func isHuge(v float64) bool { return math.Abs(v) >= exactIntegers }
+
+// requireBelow refuses an integer result that reaches a magnitude at which ONNX Runtime's would be another. If the result
+// is a constant it refuses the file, and otherwise the card refuses the request.
+func (im *importer) requireBelow(limit float64, y *value) error {
+	c := im.in(onnx.Double)
+	for _, v := range y.at {
+		reaches := c.not(c.with("Less", c.do("Abs", v), min(limit, exactIntegers)))
+		if reaches.isConstant() && reaches.values[0] != 0 {
+			return errHugeInteger
+		}
+		im.refuseIf(reaches)
+	}
+	return nil
+}
+
+// beyond is the least magnitude that overflows an integer type.
+func beyond(typ onnx.Type) float64 { return math.Ldexp(1, integerBits[typ]-1) }
+
 // numeric makes an operator whose result has the type of its first input.
 func numeric(f function) operator {
 	return one(func(im *importer, n *onnx.Node, in []*value) (*value, error) {
@@ -89,17 +113,27 @@ func numeric(f function) operator {
 		if err := checkNumeric(typ); err != nil {
 			return nil, err
 		}
-		return im.broadcast(typ, in, func(x []*scalar) *scalar {
-			y := f(c, x...)
-			switch {
-			case typ.IsFloat():
-			case n.Op == "Div":
-				y = c.do("Trunc", y)
-			case n.Op == "Pow":
-				y = c.do("Round", y)
+		y, err := im.broadcast(typ, in, func(x []*scalar) *scalar { return f(c, x...) })
+		if err != nil || typ.IsFloat() {
+			return y, err
+		}
+		switch n.Op {
+		case "Div":
+			y.at = each(y.at, func(v *scalar) *scalar { return c.do("Trunc", v) })
+		case "Pow":
+			if slices.ContainsFunc(in[1].at, func(s *scalar) bool { return !isSmallPower(s) }) {
+				return nil, errors.New("an integer's exponent must be 0, 1, 2 or 3: cast it to a float first")
 			}
-			return im.wrap(y, typ)
-		})
+			err = im.requireBelow(beyond(typ), y)
+		case "Mul":
+			err = im.requireBelow(exactIntegers, y)
+		case "Add", "Sub":
+			if typ == onnx.Int64 {
+				err = im.requireBelow(exactIntegers, y)
+			}
+		}
+		y.at = each(y.at, func(v *scalar) *scalar { return im.wrap(v, typ) })
+		return y, err
 	})
 }
 
@@ -201,7 +235,7 @@ func (im *importer) cast(x *value, to onnx.Type) (*value, error) {
 		case to.IsFloat() || x.typ == onnx.Bool:
 			return v
 		case x.typ.IsFloat(): // What doesn't fit gives the least integer, as on x86.
-			limit := math.Ldexp(1, integerBits[to]-1)
+			limit := beyond(to)
 			return c.do("Where", c.with("Less", c.do("Abs", v), limit), c.do("Trunc", v), c.constant(-limit))
 		default:
 			return im.wrap(v, to)

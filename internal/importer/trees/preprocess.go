@@ -56,6 +56,9 @@ func (im *importer) imputer(n *onnx.Node, in []*value) (*value, error) {
 	if x.typ != onnx.Float && x.typ != onnx.Int64 || !fitsColumns(x, fill) || len(x.dims) != 2 || len(other) > 0 {
 		return nil, errors.New("it must have a matrix of floats or int64, and values of that type for all columns or for each")
 	}
+	if x.typ == onnx.Int64 && slices.ContainsFunc(fill, isHuge) {
+		return nil, errHugeInteger
+	}
 	return im.build(x.typ, x.dims, func(i int) *scalar {
 		v, filled := x.at[i], c.constant(fill[i%len(fill)])
 		if math.IsNaN(replaced) {
@@ -77,7 +80,7 @@ func (im *importer) binarizer(n *onnx.Node, in []*value) (*value, error) {
 	}), nil
 }
 
-// refuseIf makes the card refuse the requests for which a condition is 1, as ONNX Runtime does.
+// refuseIf makes the card refuse the requests for which a condition is 1.
 func (im *importer) refuseIf(condition *scalar) {
 	if condition.reads == fromInputs {
 		im.unknown = append(im.unknown, condition)
@@ -119,6 +122,9 @@ func (im *importer) normalizer(n *onnx.Node, in []*value) (*value, error) {
 func (im *importer) lookUp(x *value, typ onnx.Type, keys, values []float64, fallback float64) (*value, error) {
 	if len(keys) != len(values) {
 		return nil, errors.New("its keys and its values differ in number")
+	}
+	if typ == onnx.Int64 && (isHuge(fallback) || slices.ContainsFunc(values, isHuge)) {
+		return nil, errHugeInteger
 	}
 	im.compare(x, keys)
 	table, forNaN := map[float64]float64{}, slices.IndexFunc(keys, math.IsNaN)
@@ -165,6 +171,9 @@ func (im *importer) oneHotEncoder(n *onnx.Node, in []*value) (*value, error) {
 		return nil, errors.New("its categories must be strings if its input is, and otherwise integers")
 	}
 	if x.typ.IsFloat() {
+		if slices.ContainsFunc(categories, isHuge) { // the least int64 is what ONNX Runtime makes of NaN
+			return nil, errHugeInteger
+		}
 		x = im.build(onnx.Int64, x.dims, func(i int) *scalar { return c.do("Trunc", x.at[i]) })
 	}
 	places, err := im.lookUp(x, onnx.Int64, categories, upTo(len(categories)), -1)

@@ -84,13 +84,21 @@ func reduction(f function) operator {
 			axes = count(len(x.dims))
 		}
 		c := im.in(x.typ)
-		return im.along(x, axes, keepDims, func(line []*scalar) []*scalar {
+		picks := n.Op == "ReduceMax" || n.Op == "ReduceMin"
+		y, err := im.along(x, axes, keepDims, func(line []*scalar) []*scalar {
 			y := f(c, line...)
+			if picks && x.typ.IsFloat() { // ONNX Runtime keeps a NaN or passes over it, according to its place
+				im.refuseIf(c.isNaN(y))
+			}
 			if !x.typ.IsFloat() && (n.Op == "ReduceMean" || n.Op == "ReduceL2") {
 				y = c.do("Trunc", y)
 			}
-			return []*scalar{im.wrap(y, x.typ)}
+			return []*scalar{y}
 		})
+		if err == nil && !picks && !x.typ.IsFloat() {
+			err = im.requireBelow(beyond(x.typ), y)
+		}
+		return y, err
 	})
 }
 

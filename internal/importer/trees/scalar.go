@@ -230,15 +230,24 @@ func (c calculator) chain(op string, x []*scalar) *scalar {
 	return y
 }
 
+// exp reaches all of a double's range, which the stage does not: it clamps its operand to ±200.
+func (c calculator) exp(x *scalar) *scalar {
+	if !c.double {
+		return c.do("Exp", x)
+	}
+	square := func(v *scalar) *scalar { return c.do("Mul", v, v) }
+	return square(square(c.do("Exp", c.with("Mul", x, 0.25))))
+}
+
 func (c calculator) sigmoid(x *scalar) *scalar {
-	return c.do("Div", c.constant(1), c.with("Add", c.do("Exp", c.negate(x)), 1))
+	return c.do("Div", c.constant(1), c.with("Add", c.exp(c.negate(x)), 1))
 }
 
 // softmax leaves out the values that are nearly zero if skipZeros is set, as SOFTMAX_ZERO does.
 func (c calculator) softmax(x []*scalar, skipZeros bool) []*scalar {
 	greatest := c.fold("Max", x)
 	powers := each(x, func(v *scalar) *scalar {
-		power := c.do("Exp", c.do("Sub", v, greatest))
+		power := c.exp(c.do("Sub", v, greatest))
 		if skipZeros {
 			return c.do("Where", c.do("Less", c.constant(1e-7), c.do("Abs", v)), power, c.constant(0))
 		}
@@ -248,9 +257,13 @@ func (c calculator) softmax(x []*scalar, skipZeros bool) []*scalar {
 	return each(powers, func(power *scalar) *scalar { return c.do("Div", power, sum) })
 }
 
+func isSmallPower(y *scalar) bool {
+	return y.isConstant() && slices.Contains([]float64{0, 1, 2, 3}, y.values[0])
+}
+
 func (c calculator) pow(x, y *scalar) *scalar {
 	wide := calculator{c.algebra, true}
-	if y.isConstant() && slices.Contains([]float64{0, 1, 2, 3}, y.values[0]) {
+	if isSmallPower(y) {
 		return c.chain("Mul", append([]*scalar{c.constant(1)}, slices.Repeat([]*scalar{x}, int(y.values[0]))...))
 	}
 	// The sign is NaN for a negative base unless the exponent is an integer, and then goes by its parity.
@@ -258,7 +271,7 @@ func (c calculator) pow(x, y *scalar) *scalar {
 	sign := wide.do("Where", wide.do("Equal", half, wide.do("Floor", half)), c.constant(1), c.constant(-1))
 	sign = wide.do("Where", wide.do("Equal", y, wide.do("Floor", y)), sign, c.constant(math.NaN()))
 	sign = wide.do("Where", wide.with("Less", x, 0), sign, c.constant(1))
-	power := wide.do("Mul", wide.do("Exp", wide.do("Mul", y, wide.do("Log", wide.do("Abs", x)))), sign)
+	power := wide.do("Mul", wide.exp(wide.do("Mul", y, wide.do("Log", wide.do("Abs", x)))), sign)
 	return c.do("Where", wide.not(y), c.constant(1), c.do("Copy", power))
 }
 

@@ -54,7 +54,7 @@ type importer struct {
 	inputs    []*input
 	texts     []string           // by number
 	numbers   map[string]float64 // of the texts
-	// unknown lists scalars that are 1 for a category that ONNX Runtime would refuse, and otherwise 0.
+	// unknown lists scalars that are 1 for a request that ONNX Runtime would refuse, or that we could not follow it on, and otherwise 0.
 	unknown    []*scalar
 	parameters int
 	work       int
@@ -161,6 +161,11 @@ func (im *importer) evaluate(n *onnx.Node) error {
 		in[i] = im.values[name]
 		if in[i] == nil && name != "" {
 			return nil
+		}
+		// A Slice's bounds may be the greatest int64, and saturate.
+		if in[i] != nil && in[i].typ == onnx.Int64 && (n.Op != "Slice" || i == 0) &&
+			slices.ContainsFunc(in[i].at, func(s *scalar) bool { return s.isConstant() && isHuge(s.values[0]) }) {
+			return errHugeInteger
 		}
 	}
 	out, err := op(im, n, in)
