@@ -94,6 +94,16 @@ func (u *users) verifierPage(t *testing.T) {
 	page.enter("#model", " "+strings.ToUpper(u.v1.String()))
 	t.Log(page.await("#verdict", "Verified", "insurer-01", proved.ID, proved.InputCommitment.String(), fmt.Sprint(float32(proved.Outputs[0].Data[0]))))
 
+	// Only a float32 may be shortened. These outputs, put in the verifier's mouth, were once shown as other numbers.
+	_, err := chromedp.Run(page.ctx, chromedp.Evaluate[bool](`const parse = JSON.parse;
+		JSON.parse = (text) => (JSON.parse = parse)(text, (key, value) => key !== "outputs" ? value :
+			[{name: "a", datatype: "INT64", data: [1073741824]}, {name: "b", datatype: "FP64", data: [0.10000000149011612]}]); true`))
+	check(t, err)
+	page.drop(u.path(path))
+	if shown := page.await("#verdict", "10737418"); !strings.Contains(shown, "1073741824") || !strings.Contains(shown, "0.10000000149011612") {
+		t.Errorf("the page shows %q", shown)
+	}
+
 	page.drop(u.write(t, "other.json", other))
 	page.await("#verdict", "Rejected: it is for another claim")
 	page.do(chromedp.SetUploadFiles("#files", []string{u.write(t, "claim.json", request)}))
