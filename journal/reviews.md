@@ -2,6 +2,32 @@
 
 The latest review comes first. The others were of earlier designs, so some of the mechanisms and tests that they name are gone.
 
+## The seal's zero knowledge, the log, the verifiers and the importer
+
+This review took what the next one below had left out. No false receipt verified, and nothing was learned of another tenant's claim, score or row. These were found and fixed, each with a test that failed before:
+
+| Who | Could | Tests |
+|---|---|---|
+| An operator | Drop a request, and later slip a result with no row into a segment under a kept checkpoint. It has no leaf, so an audit of a later period took it for the acceptance's outcome | `internal/audit/log_test.go` |
+| | Move a segment out of the audited period under a checkpoint, by 2^64 nanoseconds, which an entry can't see | the same |
+| | Date an unapproved model's result into a closed period, if the regulator had kept the head that `audit` prints and not a checkpoint | the same |
+| | Have `audit` count a result whose receipt `verify` refuses, for its tenant, its ID or a digest that isn't canonical | the same |
+| | Tell a client that a request had failed, whatever the log held | `client/log_test.go` |
+| A model's author | Reach other leaves than ONNX Runtime, by integers past 2^53, powers and reductions of integers, a NaN in `ReduceMax`, or a double's `Exp` or `Pow` beyond e^±200. The root of a double 0 was not 0 | `internal/importer/extremes_test.go` |
+| | Pick another row of an embedding, by subtracting or comparing two integers past 2^24; or normalize at a scale whose squares leave float32 | the same |
+| Nobody, by intent | The browser showed the `INT64` output 1073741824 as 1073741800, and shortened an `FP64` as if it were a float32 | `test/users_test.go` |
+
+**Zero knowledge.** The code was read against each condition of the protocol's section 12, and the settling's two clear values were derived again. The new test of [a whole proof](seal.md) found no leak. What a tenant does learn
+is volume, as `SECURITY.md` says, and now also lists the number of failures in its segment. A salted card's `levels` took three values over twelve small models of one shape. That matters less than the ports' scales, which
+are calibrated floats and no more hidden. `model inspect` had said that a salted card confirms no guess, and now says what it does confirm.
+
+**These found nothing.** Go and Python read 20,000 odd request files alike; the browser and the Python client run the Go parser. By reading, Python refuses some files that Go takes, for nesting or integers too large for its parser,
+and it takes an inclusion file with a bad signature before a good one. Forks, shorter logs and repeated IDs were refused. Both Poseidon2 vectors are those in Plonky3's repository. The tests reach every statement of the vector kernels on a processor with
+AVX-512, and the fuzz targets of the field and the hash ran for 25 s each. Softmax, ArgMax, `Where` and attention agreed with ONNX Runtime at extreme scales and inputs, but for ties; they were among 401 random files, with the normalizations. So did
+casts and index arithmetic in 467 more, but for the finding above and three files whose pairs of quantizations ONNX Runtime seems to merge.
+
+**Left as it is.** An int64 that is computed after the trees doesn't wrap, and a normalization with an ε of 0 gives 0 for NaN; both are documented. The lemmas of softmax and normalization were read again, but no second witness was searched for.
+
 ## The slice argument
 
 A review attacked the specification before there was code, and found two forgeries in it ([the journal](slice-argument.md)). A second reviewer then read the
@@ -49,7 +75,7 @@ given junk. No forgery or panic came of them. Tables of 25 heights up to 4,097 g
 junk was left to its joins got no honest prover blamed and no batch stuck. Found and fixed: a slice that was being read when its prover was caught stayed unverified until its join.
 
 **The seal.** A review attacked its prototype, and found no forgery and no leak. It did find that a seal which binds only a hash of the root's key proves nothing, that masks
-could repeat under two keys, and that keeping the raw digest would undo salts. The present code was written to its conditions, with [a different settling](seal.md), which no second person has reviewed.
+could repeat under two keys, and that keeping the raw digest would undo salts. The present code was written to its conditions, with [a different settling](seal.md), which the latest review covers.
 
 **The receipt.** A reviewer who had read no Go wrote a second verifier, in Python, from sections 1 to 7 of the protocol and Plonky3's Poseidon2.
 On its first run it accepted the checked-in receipt, and it rejected 500 changed copies. It ran no readings or stages, whose series the page lacked;

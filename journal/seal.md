@@ -42,6 +42,9 @@ multiplies the first dummy by other masks, so the hull was larger. Fixing the va
 
 Disabling the verifier's new checks one at a time found a gap in the tests: none failed without the pairs' assertions. The test's prover lied about a pair, but settled with the true value, and so was refused anyway. The prover now settles with what it sent.
 
+A later review reached the full size without a matrix. It takes a proof in the seal's shape, and solves for the masks with which another witness gives the same words: G, the dummies, the pads and the top coefficients, in turn.
+Of 6,577 words only the 1,098 of the witness's Merkle nodes then differ. It takes 4 s, and failed for each of five planted leaks.
+
 ## The shuffle
 
 Swapping children at random in the tree would have needed no change to the provers. But two of a tenant's rows would still show how far apart they came, and many would show the batch's fill. So all rows are shuffled, padding too. The forward pass still runs only the requests

@@ -102,7 +102,7 @@ func (r inspection) text() string {
 		}
 	}
 	if r.Salted {
-		fmt.Fprintln(w, "The file has a salt, so the card can't confirm a guess at the model.")
+		fmt.Fprintln(w, "The file has a salt, so the card's digests can't confirm a guess at the model. Its constants still can, if the guess is of the whole file.")
 	} else {
 		fmt.Fprintf(w, "The file has no salt, so the card confirms a right guess at the model. To add one, put random text in its metadata under %q.\n", onnx.SaltKey)
 	}
