@@ -72,11 +72,14 @@ func (p *prover) overRows(c claim, kept []int) []field.Ext {
 }
 
 // atItsRow is a claim's sum for each value of the kept variables.
-func (p *prover) atItsRow(c claim, kept []int) []field.Ext {
+func (p *prover) atItsRow(c claim, kept []int) []field.Ext { return p.bind(c, p.bindings(c, kept)) }
+
+// bind applies bindings to a claim's tensor, at the claim's row point.
+func (p *prover) bind(c claim, bindings []binding) []field.Ext {
 	if p.rowsOf(c.view.Tensor) == 1 {
-		return p.overRows(c, kept)
+		return bindColumn(p.column(c.view.Tensor), bindings)
 	}
-	return bindWords(p.atRow(c.view.Tensor, c.row), p.bindings(c, kept))
+	return bindWords(p.atRow(c.view.Tensor, c.row), bindings)
 }
 
 // valueOf is a claim's true value.
@@ -91,42 +94,20 @@ type rowKey struct {
 // atRow is each of a tensor's elements at a row point. Most claims have the same one, so this is
 // the only pass over most tensors. The caller must not change the result.
 func (p *prover) atRow(id ID, row point) []field.Ext {
-	compute := func() []field.Ext {
-		rows := keep(1)
-		if len(row) > 0 {
-			rows = p.extend(binding{length: p.key.Rows, size: 1, entries: []entry{{weight: field.ExtOne}}}, variable{length: p.key.Rows, at: row}, 1, false)
-		}
-		return bindColumn(p.column(id), []binding{keep(p.tensors[id].Shape.Len()), rows})
-	}
-	if len(row) == 0 {
-		return compute()
-	}
-	once, _ := p.atRows.LoadOrStore(rowKey{id, row[0]}, sync.OnceValue(compute))
+	once, _ := p.atRows.LoadOrStore(rowKey{id, row[0]}, sync.OnceValue(func() []field.Ext {
+		return bindColumn(p.column(id), []binding{keep(p.tensors[id].Shape.Len()), weigh(poly.Eq(p.point(row))[:p.key.Rows])})
+	}))
 	return once.(func() []field.Ext)()
 }
 
-// weights is the sum of some claims' weights, each times its coefficient, for every element of a padded tensor.
-func (p *prover) weights(shares []*share, shape tensor.Shape) (sum field.Vec) {
-	for _, c := range shares {
-		var factors [][]field.Ext
-		groups := c.view.Groups(shape)
-		for i, index := range c.view.Indices {
-			if v := index.Steps; len(v) == 1 && index.Plain(groups[i], lengths(c.vars)) && !c.vars[v[0].Var].summed {
-				eq := poly.Eq(p.point(c.vars[v[0].Var].at))
-				clear(eq[groups[i][0]:])
-				factors = append(factors, eq)
-			} else {
-				factors = append(factors, pad(p.binding(c.claim, index, groups[i], nil).row(), groups[i]))
-			}
-		}
-		if w := p.outer(factors); sum == nil {
-			field.Scale(w, w, p.Values[c.coef])
-			sum = w
-		} else {
-			field.AddScaled(sum, sum, w, p.Values[c.coef])
-		}
+// weights is a claim's weights along one of its indices, whose axes have the given shape and are padded.
+func (p *prover) weights(c claim, index tensor.Index, group tensor.Shape) []field.Ext {
+	if v := index.Steps; len(v) == 1 && index.Plain(group, lengths(c.vars)) && !c.vars[v[0].Var].summed {
+		eq := poly.Eq(p.point(c.vars[v[0].Var].at))
+		clear(eq[group[0]:])
+		return eq
 	}
-	return sum
+	return pad(p.binding(c, index, group, nil).row(), group)
 }
 
 // pad lays out an array with every axis padded to a power of two.
@@ -222,10 +203,10 @@ func times(outer, inner []field.Ext) []field.Ext {
 }
 
 // eqOver is scale·eq(at, e) for each element e of a shape, without padding.
-func (p *prover) eqOver(shape tensor.Shape, at point, scale field.Ext) []field.Ext {
+func eqOver(shape tensor.Shape, at []field.Ext, scale field.Ext) []field.Ext {
 	weights := []field.Ext{scale}
 	for axis, coordinates := range slices.Backward(split(shape, at)) {
-		weights = times(poly.Eq(p.point(coordinates))[:shape[axis]], weights)
+		weights = times(poly.Eq(coordinates)[:shape[axis]], weights)
 	}
 	return weights
 }

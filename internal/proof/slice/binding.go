@@ -6,6 +6,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 	"github.com/sliceproof/sliceproof/internal/zk/logup"
+	"github.com/sliceproof/sliceproof/internal/zk/poly"
 )
 
 // A binding is a sparse matrix, which takes one axis of an array from one length to another size.
@@ -22,6 +23,15 @@ type entry struct {
 
 // keep is the binding that leaves an axis as it is.
 func keep(length int) binding { return binding{length: length, size: length, identity: true} }
+
+// weigh is the binding that adds up an axis under the given weights.
+func weigh(weights []field.Ext) binding {
+	b := binding{length: len(weights), size: 1, entries: make([]entry, len(weights))}
+	for i, w := range weights {
+		b.entries[i] = entry{from: i, weight: w}
+	}
+	return b
+}
 
 // row is the matrix of a binding of size one.
 func (b binding) row() []field.Ext {
@@ -185,21 +195,57 @@ func bindWords(words []field.Ext, bindings []binding) []field.Ext {
 		if i < 0 {
 			return words
 		}
-		b, from := bindings[i], words
-		words = make([]field.Ext, outer*b.size*inner)
-		parallel.Ranges(outer*inner, max(1, valuesPerTask/8/(len(b.entries)+1)), func(lo, hi int) {
-			for lo < hi {
-				o, first := lo/inner, lo%inner
-				n := min(hi-lo, inner-first)
-				for _, e := range b.entries {
-					dst := words[(o*b.size+e.to)*inner+first:][:n]
-					for k, x := range from[(o*b.length+e.from)*inner+first:][:n] {
-						dst[k] = dst[k].Add(e.weight.Mul(x))
-					}
-				}
-				lo += n
-			}
-		})
-		bindings[i] = keep(b.size)
+		switch b := bindings[i]; {
+		case inner >= field.Lanes && len(b.entries) >= 4*b.size:
+			words = bindWordLines(words, outer, b, inner)
+		case inner == 1 && b.size == 1 && b.length >= field.Lanes:
+			words = bindWordDots(words, outer, b)
+		default:
+			words = bindEachWord(words, outer, b, inner)
+		}
+		bindings[i] = keep(bindings[i].size)
 	}
+}
+
+// bindWordLines is bindLines on the words' limbs, which it then puts together again.
+func bindWordLines(from []field.Ext, outer int, b binding, inner int) []field.Ext {
+	limbs := bindLines(logup.Elems(field.Limbs(from)), outer, b, 4*inner)
+	words := make([]field.Ext, len(limbs)/4)
+	for i := range words {
+		words[i] = poly.Horner(limbs[4*i:][:4], poly.Basis(1))
+	}
+	return words
+}
+
+// bindWordDots is bindDots for words.
+func bindWordDots(from []field.Ext, outer int, b binding) []field.Ext {
+	weights, words := poly.Vec(b.row(), poly.Vars(b.length))[:field.Packs(b.length)], make([]field.Ext, outer)
+	parallel.Ranges(outer, max(1, valuesPerTask/b.length), func(lo, hi int) {
+		line, packed := make([]field.Ext, len(weights)*field.Lanes), make(field.Vec, len(weights))
+		for o := lo; o < hi; o++ {
+			copy(line, from[o*b.length:][:b.length])
+			field.Repack(packed, line)
+			words[o] = field.Dot(weights, packed)
+		}
+	})
+	return words
+}
+
+// bindEachWord is for any axis, and takes a word at a time.
+func bindEachWord(from []field.Ext, outer int, b binding, inner int) []field.Ext {
+	words := make([]field.Ext, outer*b.size*inner)
+	parallel.Ranges(outer*inner, max(1, valuesPerTask/8/(len(b.entries)+1)), func(lo, hi int) {
+		for lo < hi {
+			o, first := lo/inner, lo%inner
+			n := min(hi-lo, inner-first)
+			for _, e := range b.entries {
+				dst := words[(o*b.size+e.to)*inner+first:][:n]
+				for k, x := range from[(o*b.length+e.from)*inner+first:][:n] {
+					dst[k] = dst[k].Add(e.weight.Mul(x))
+				}
+			}
+			lo += n
+		}
+	})
+	return words
 }

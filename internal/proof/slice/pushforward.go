@@ -144,7 +144,7 @@ type table struct {
 func (p *prover) table(r *reading, i int) table {
 	read := &p.tensors[r.settled[i].tensor]
 	values := read.Shape[:len(read.Shape)-len(p.tensors[r.index].Shape)]
-	return table{p.witness.Array(read.Table), p.eqOver(values, r.settled[i].at[len(r.inner)+len(r.channel):], p.Values[r.coefs[i]])}
+	return table{p.witness.Array(read.Table), eqOver(values, p.point(r.settled[i].at[len(r.inner)+len(r.channel):]), p.Values[r.coefs[i]])}
 }
 
 var lineBuffers = sync.Pool{New: func() any { return &[][]field.Elem{make([]field.Elem, tensor.LineLen)} }}
@@ -168,7 +168,7 @@ func (t table) add(sum field.Vec, channel, channels int) {
 func (p *prover) lineWeights(r *reading) (within, across []field.Ext) {
 	index := p.witness.Array(r.index)
 	axes := split(index.Shape, slices.Concat(r.inner, r.channel))
-	within = p.eqOver(append(slices.Clone(index.Shape[1:]), index.Rows), slices.Concat(r.row, join(axes[1:])), field.ExtOne)
+	within = eqOver(append(slices.Clone(index.Shape[1:]), index.Rows), p.point(slices.Concat(r.row, join(axes[1:]))), field.ExtOne)
 	return within, poly.Eq(p.point(axes[0]))
 }
 

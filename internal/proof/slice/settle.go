@@ -109,14 +109,10 @@ func (s *session) toOneElement(tensors [][]*share, sum wire) []evaluation {
 	}
 	s.prove(func(p *prover) {
 		terms := make([]sumcheck.Term, len(tensors))
-		parallel.For(len(terms), func(i int) {
-			e := evaluations[i]
-			shape := s.tensors[e.tensor].Shape
-			terms[i] = sumcheck.NewFactors(vars(shape), p.weights(tensors[i], shape), p.padded(p.atRow(e.tensor, e.row), shape, nil))
-		})
+		parallel.For(len(terms), func(i int) { terms[i] = p.newElements(tensors[i]) })
 		sumcheck.Prove(p.t, terms, rounds, 2)
 		for _, term := range terms {
-			p.t.Send(term.(*sumcheck.Factors).Tables[1].At(0))
+			p.t.Send(term.(*elements).tensorValue())
 		}
 	})
 	at, sum := sumcheck.Verify(s.Verifier, sum, rounds, 2)

@@ -60,3 +60,8 @@ func (plain) scatter(bins []Ext, indices []int32, weights []Ext) {
 func AsInt32s(elems []Elem) []int32 {
 	return unsafe.Slice((*int32)(unsafe.Pointer(unsafe.SliceData(elems))), len(elems))
 }
+
+// Limbs is the memory of some words, as four elements for each.
+func Limbs(words []Ext) []Elem {
+	return unsafe.Slice((*Elem)(unsafe.Pointer(unsafe.SliceData(words))), len(words)*len(Ext{}))
+}
