@@ -64,6 +64,18 @@ func applyAdd(dst, a *pack16, k, same *matrix, x0, x1, x2, x3 u32x16) {
 	dst[3] = add16(m.reduceWide(low.dot(&k[3]), high.dot(&same[3])), a[3], m.p)
 }
 
+// applyAddTwo is applyAdd for the matrix's first two columns.
+func applyAddTwo(dst, a *pack16, k, same *matrix, x0, x1 u32x16) {
+	m := k16.modulus()
+	low, high := halves(x0, x1, x0, x1)
+	dst[0] = add16(m.reduceWide(low.dotTwo(&k[0]), high.dotTwo(&same[0])), a[0], m.p)
+	dst[1] = add16(m.reduceWide(low.dotTwo(&k[1]), high.dotTwo(&same[1])), a[1], m.p)
+	dst[2] = add16(m.reduceWide(low.dotTwo(&k[2]), high.dotTwo(&same[2])), a[2], m.p)
+	dst[3] = add16(m.reduceWide(low.dotTwo(&k[3]), high.dotTwo(&same[3])), a[3], m.p)
+}
+
+func (x half) dotTwo(row *[4]u64x8) u64x8 { return x.l0.Mul(row[0]).Add(x.l1.Mul(row[1])) }
+
 func (avx512) addScalar(dst, a Vec, c *Ext) {
 	p, ds := k16.p, view[pack16](dst)
 	c0, c1 := archsimd.BroadcastUint32x16(uint32(c[0])), archsimd.BroadcastUint32x16(uint32(c[1]))
@@ -165,14 +177,24 @@ func (avx512) foldBase(dst Vec, src []Elem, r *Ext) {
 const combineTile = 512
 
 func (avx512) combine(dst Vec, c *Ext, columns [][]Elem, offset int, coefs []Ext) {
+	var space [unsafe.Sizeof(matrix{}) + unsafe.Sizeof(pack16{}) + 64]byte
+	s := aligned[struct {
+		k        matrix
+		constant [1]pack16
+	}](space[:])
+	k := &s.k
 	if c != nil {
-		dst.Fill(*c)
+		x := &s.constant[0]
+		x[0], x[1] = archsimd.BroadcastUint32x16(uint32(c[0])), archsimd.BroadcastUint32x16(uint32(c[1]))
+		x[2], x[3] = archsimd.BroadcastUint32x16(uint32(c[2])), archsimd.BroadcastUint32x16(uint32(c[3]))
 	}
-	var space matrixSpace
-	k := aligned[matrix](space[:])
 	for rest := view[pack16](dst); len(rest) > 0; {
 		tile := rest[:min(len(rest), combineTile)]
-		for first := 0; first < len(columns); first += 4 {
+		addends, mask := tile, -1
+		if c != nil {
+			addends, mask = s.constant[:], 0
+		}
+		for first := 0; first < len(columns); first, addends, mask = first+4, tile, -1 {
 			// A short last group repeats a column, with coefficient zero.
 			column := func(j int) []u32x16 {
 				return view[u32x16](columns[min(first+j, len(columns)-1)][offset:])[:len(tile)]
@@ -183,8 +205,14 @@ func (avx512) combine(dst Vec, c *Ext, columns [][]Elem, offset int, coefs []Ext
 				k[2][j], k[3][j] = archsimd.BroadcastUint64x8(uint64(c[2])), archsimd.BroadcastUint64x8(uint64(c[3]))
 			}
 			x0, x1, x2, x3 := column(0), column(1), column(2), column(3)
+			if len(columns)-first <= 2 {
+				for i := range tile {
+					applyAddTwo(&tile[i], &addends[i&mask], k, k, x0[i], x1[i])
+				}
+				continue
+			}
 			for i := range tile {
-				applyAdd(&tile[i], &tile[i], k, k, x0[i], x1[i], x2[i], x3[i])
+				applyAdd(&tile[i], &addends[i&mask], k, k, x0[i], x1[i], x2[i], x3[i])
 			}
 		}
 		rest, offset = rest[len(tile):], offset+len(tile)*Lanes
