@@ -183,7 +183,7 @@ func (im *importer) constantOfShape(n *onnx.Node, in []value) (value, error) {
 func (im *importer) shape(n *onnx.Node, in []value) (value, error) {
 	dims := im.graphDims(in[0])
 	bound := func(name string, fallback int) int {
-		i, _ := resolve(onnx.Attribute(n, name, fallback), len(dims))
+		i, _ := onnx.Resolve(onnx.Attribute(n, name, fallback), len(dims))
 		return min(max(i, 0), len(dims))
 	}
 	start := bound("start", 0)

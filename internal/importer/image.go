@@ -35,10 +35,10 @@ func (im *importer) pad(n *onnx.Node, in []value) (y value, err error) {
 	y = in[0]
 	for i := range axes {
 		before, after := pads[i], pads[len(axes)+i]
-		axis, ok := resolve(axes[i], rank)
+		axis, ok := onnx.Resolve(axes[i], rank)
 		axes[i] = axis
 		if !ok || slices.Contains(axes[:i], axis) {
-			return nil, errAxis
+			return nil, onnx.ErrAxis
 		}
 		if before != 0 || after != 0 {
 			y, err = im.padAxis(y, axis, before, after, mode, fill)

@@ -72,10 +72,10 @@ func readGrid(scale, zero value, typ onnx.Type, dims []int, axis int) (*grid, er
 	if dims == nil {
 		return nil, errors.New("it has a scale for each channel of an activation, which only weights may: quantize activations per tensor")
 	}
-	if g.axis, ok = resolve(axis, len(dims)); len(dims) == 1 {
+	if g.axis, ok = onnx.Resolve(axis, len(dims)); len(dims) == 1 {
 		g.axis = 0 // exporters leave the default of 1 on a bias
 	} else if !ok {
-		return nil, errAxis
+		return nil, onnx.ErrAxis
 	}
 	if dims[g.axis] != count {
 		return nil, fmt.Errorf("it has %d scales for axis %d of the shape %v", count, axis, dims)

@@ -42,15 +42,10 @@ func (im *importer) rearrange(v value, dims []int, o func() order) (value, error
 }
 
 func (im *importer) transpose(n *onnx.Node, in []value) (value, error) {
-	reversed := tensor.Count(0, len(dimsOf(in[0])))
-	slices.Reverse(reversed)
-	return im.permute(in[0], onnx.Attribute(n, "perm", reversed))
-}
-
-func (im *importer) permute(v value, axes []int) (value, error) {
-	old := dimsOf(v)
-	if !slices.Equal(slices.Sorted(slices.Values(axes)), tensor.Count(0, len(old))) {
-		return nil, errAxis
+	v, old := in[0], dimsOf(in[0])
+	axes, err := onnx.Permutation(n, len(old))
+	if err != nil {
+		return nil, err
 	}
 	if isActivation(v) && im.batch > 1 && axes[0] != 0 {
 		return nil, errMixesRequests
@@ -83,7 +78,7 @@ func (im *importer) take(v value, axis int, indices []int, shape ...int) (value,
 	resolved := make([]int, len(indices))
 	for i, index := range indices {
 		var ok bool
-		resolved[i], ok = resolve(index, old[axis])
+		resolved[i], ok = onnx.Resolve(index, old[axis])
 		if !ok {
 			return nil, errIndex
 		}
@@ -97,16 +92,16 @@ func (im *importer) gatherElements(n *onnx.Node, in []value) (value, error) {
 		return nil, err
 	}
 	old, dims := dimsOf(in[0]), dimsOf(in[1])
-	axis, ok := resolve(onnx.Attribute(n, "axis", 0), len(old))
+	axis, ok := onnx.Resolve(onnx.Attribute(n, "axis", 0), len(old))
 	if !ok || len(dims) != len(old) || slices.ContainsFunc(otherAxes(len(old), []int{axis}), func(a int) bool { return dims[a] > old[a] }) {
-		return nil, errAxis
+		return nil, onnx.ErrAxis
 	}
 	strides := stridesOf(old)
 	step := strides[axis]
 	strides[axis] = 0
 	o := strided(dims, strides, 0)
 	for i, index := range indices {
-		index, ok = resolve(index, old[axis])
+		index, ok = onnx.Resolve(index, old[axis])
 		if !ok {
 			return nil, errIndex
 		}
@@ -127,7 +122,7 @@ func (im *importer) gatherND(n *onnx.Node, in []value) (value, error) {
 	depth := shape[len(shape)-1]
 	rows := make([]int, len(indices)/depth)
 	for i, index := range indices {
-		index, ok := resolve(index, old[i%depth])
+		index, ok := onnx.Resolve(index, old[i%depth])
 		if !ok {
 			return nil, errIndex
 		}
@@ -137,94 +132,29 @@ func (im *importer) gatherND(n *onnx.Node, in []value) (value, error) {
 	return im.rearrange(in[0], slices.Concat(shape[:len(shape)-1], old[depth:]), func() order { return along(merged, 0, rows) })
 }
 
-func (im *importer) slice(n *onnx.Node, in []value) (y value, err error) {
-	var lists [4][]int
-	for i, name := range []string{"starts", "ends", "axes", "steps"} {
-		lists[i], err = listOf(n, name, in[1+i])
-		if err != nil {
-			return nil, err
-		}
+func (im *importer) slice(n *onnx.Node, in []value) (value, error) {
+	y := in[0]
+	runs, err := onnx.Sliced(im.graphDims(y), listsOf(n, in))
+	for i := 0; i < len(runs) && err == nil; i++ {
+		y, err = im.takeRun(y, runs[i])
 	}
-	starts, ends, axes, steps := lists[0], lists[1], lists[2], lists[3]
-	if len(axes) == 0 {
-		axes = tensor.Count(0, len(starts))
-	}
-	if len(steps) == 0 {
-		steps = slices.Repeat([]int{1}, len(starts))
-	}
-	if len(starts) > tensor.MaxRank || len(ends) != len(starts) || len(axes) != len(starts) || len(steps) != len(starts) || slices.Contains(steps, 0) {
-		return nil, errors.New("its starts, ends, axes and steps don't match")
-	}
-	y, dims := in[0], im.graphDims(in[0])
-	for i, step := range steps {
-		axis, ok := resolve(axes[i], len(dims))
-		axes[i] = axis
-		switch {
-		case !ok || slices.Contains(axes[:i], axis) || dims[axis] > maxElements:
-			return nil, errAxis
-		case step < 0 && ends[i] == math.MaxInt32:
-			// ONNX Runtime takes the greatest integer for "to the end" even going backwards, where the standard doesn't.
-			return nil, errors.New("it steps backwards to an end that is beyond the last element")
-		}
-		indices := sliceIndices(starts[i], ends[i], step, dims[axis])
-		if len(indices) < dims[axis] || step < 0 {
-			y, err = im.take(y, axis, indices, len(indices))
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return y, nil
-}
-
-func sliceIndices(start, end, step, size int) (indices []int) {
-	start, _ = resolve(start, size)
-	end, _ = resolve(end, size)
-	start = max(start, 0)
-	if step < 0 {
-		start = min(start, size-1)
-	}
-	for i := start; 0 <= i && i < size && (step > 0 && i < end || step < 0 && i > end); i += step {
-		indices = append(indices, i)
-	}
-	return indices
+	return y, err
 }
 
 func (im *importer) split(n *onnx.Node, in []value) (value, error) {
-	errSizes := errors.New("its sizes don't match its input and outputs")
-	axis, err := im.axis(in[0], onnx.Attribute(n, "axis", 0))
-	if err != nil {
-		return nil, err
+	runs, err := onnx.Split(n, im.graphDims(in[0]), listsOf(n, in))
+	pieces := make([]value, len(runs))
+	for i := 0; i < len(runs) && err == nil; i++ {
+		pieces[i], err = im.takeRun(in[0], runs[i])
 	}
-	sizes, err := listOf(n, "split", in[1])
-	if err != nil {
-		return nil, err
+	return pieces, err
+}
+
+func (im *importer) takeRun(v value, r onnx.Run) (value, error) {
+	if r.Len > maxElements {
+		return nil, errTooLarge
 	}
-	length, pieces := dimsOf(in[0])[axis], make([]value, len(n.Out))
-	outputs, uneven := onnx.Lookup[int](n, "num_outputs")
-	if uneven && outputs != len(pieces) || !uneven && len(sizes) == 0 && length%len(pieces) != 0 ||
-		len(sizes) > 0 && len(sizes) != len(pieces) || length > maxElements {
-		return nil, errSizes
-	}
-	start := 0
-	for i := range pieces {
-		size := min(length-start, (length+len(pieces)-1)/len(pieces))
-		if len(sizes) > 0 {
-			size = sizes[i]
-		}
-		if size < 0 || size > length-start {
-			return nil, errSizes
-		}
-		pieces[i], err = im.take(in[0], axis, tensor.Count(start, start+size), size)
-		if err != nil {
-			return nil, err
-		}
-		start += size
-	}
-	if start < length {
-		return nil, errSizes
-	}
-	return pieces, nil
+	return im.take(v, r.Axis, r.Indices(), r.Len)
 }
 
 func (im *importer) expand(_ *onnx.Node, in []value) (value, error) {
@@ -263,7 +193,7 @@ func (im *importer) tile(_ *onnx.Node, in []value) (value, error) {
 	}
 	old := dimsOf(in[0])
 	if len(repeats) != len(old) {
-		return nil, errAxis
+		return nil, onnx.ErrAxis
 	}
 	var dims, pairs, strides []int
 	for axis, stride := range stridesOf(old) {
@@ -284,17 +214,19 @@ func (im *importer) join(axis int, in ...value) (value, error) {
 	if err != nil {
 		return nil, err
 	}
-	dims, typ := slices.Clone(dimsOf(first)), typeOf(first)
-	dims[axis] = 0
+	typ := typeOf(first)
 	for _, v := range in {
 		own := dimsOf(v)
 		if isActivation(first) && im.batch > 1 && len(own) > 0 && own[0] > 1 {
 			return nil, errMixesRequests // a constant has a row for each request
 		}
-		if typeOf(v) != typ || len(own) != len(dims) || !slices.Equal(own[:axis], dims[:axis]) || !slices.Equal(own[axis+1:], dims[axis+1:]) {
+		if typeOf(v) != typ || len(own) != len(dimsOf(first)) {
 			return nil, errors.New("its inputs' shapes or types don't match")
 		}
-		dims[axis] += own[axis]
+	}
+	dims, err := onnx.Joined(axis, mapped(in, dimsOf)...)
+	if err != nil {
+		return nil, err
 	}
 	if onnx.Count(dims) > maxElements {
 		return nil, errTooLarge

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
@@ -56,7 +55,6 @@ func fits(dims []int) bool {
 }
 
 var (
-	errAxis          = errors.New("its axis is out of range")
 	errMixesRequests = errors.New("it mixes the requests of a batch")
 	errConstant      = errors.New("its input is a constant: export the model with constant folding")
 )
@@ -83,43 +81,23 @@ func (im *importer) requestDims(v value, dims []int) ([]int, error) {
 
 // axis resolves an axis along which a node moves or combines a value's elements.
 func (im *importer) axis(v value, axis int) (int, error) {
-	axis, ok := resolve(axis, len(dimsOf(v)))
+	axis, ok := onnx.Resolve(axis, len(dimsOf(v)))
 	switch {
 	case !ok:
-		return 0, errAxis
+		return 0, onnx.ErrAxis
 	case axis == 0 && im.batch > 1 && isActivation(v):
 		return 0, errMixesRequests
 	}
 	return axis, nil
 }
 
-// resolve turns an index below n, which may count from the end, into one that doesn't.
-func resolve(i, n int) (int, bool) {
-	if i < 0 {
-		i += n
-	}
-	return i, 0 <= i && i < n
-}
-
 // broadcastDims returns the shape that some shapes take together.
-func broadcastDims(shapes ...[]int) (dims []int, err error) {
-	for _, own := range shapes {
-		for len(dims) < len(own) {
-			dims = slices.Insert(dims, 0, 1)
-		}
-		tail := dims[len(dims)-len(own):]
-		for i, d := range own {
-			if tail[i] == 1 {
-				tail[i] = d
-			} else if d != 1 && d != tail[i] {
-				return nil, fmt.Errorf("the shapes %v and %v don't match", dims, own)
-			}
-		}
-	}
+func broadcastDims(shapes ...[]int) ([]int, error) {
+	dims, err := onnx.Broadcast(shapes...)
 	if onnx.Count(dims) > maxElements {
 		return nil, errTooLarge
 	}
-	return dims, nil
+	return dims, err
 }
 
 // at returns an element of a list that may hold one for all.

@@ -146,36 +146,17 @@ func logical(f function) operator {
 
 // broadcast applies f to each element of some values, with ONNX's broadcasting.
 func (im *importer) broadcast(typ onnx.Type, in []*value, f func(x []*scalar) *scalar) (*value, error) {
-	var dims []int
-	for _, v := range in {
-		var ok bool
-		if v != nil {
-			dims, ok = broadcastDims(dims, v.dims)
-		}
-		if !ok {
-			return nil, errors.New("its inputs' shapes don't fit together")
-		}
+	if slices.Contains(in, nil) {
+		return nil, errors.New("an input is left out")
+	}
+	dims, err := onnx.Broadcast(each(in, func(v *value) []int { return v.dims })...)
+	if err != nil {
+		return nil, err
 	}
 	expanded := each(in, func(v *value) *value { return im.expand(v, dims) })
 	return im.build(typ, dims, func(i int) *scalar {
 		return f(each(expanded, func(v *value) *scalar { return v.at[i] }))
 	}), nil
-}
-
-func broadcastDims(a, b []int) ([]int, bool) {
-	if len(a) < len(b) {
-		a, b = b, a
-	}
-	dims := slices.Clone(a)
-	for i, d := range b {
-		switch own := &dims[len(a)-len(b)+i]; {
-		case *own == 1:
-			*own = d
-		case d != 1 && d != *own:
-			return nil, false
-		}
-	}
-	return dims, true
 }
 
 func (im *importer) equal(_ *onnx.Node, in []*value) (*value, error) {

@@ -73,7 +73,7 @@ func (im *importer) along(x *value, axes []int, keepDims bool, f func(line []*sc
 func reduction(f function) operator {
 	return one(func(im *importer, n *onnx.Node, in []*value) (*value, error) {
 		x, keepDims := in[0], onnx.Attribute(n, "keepdims", 1) == 1
-		axes, err := axesOf(n, in, 1)
+		axes, err := listsOf(n, in)("axes", 1)
 		if err = cmp.Or(err, checkNumeric(x.typ)); err != nil {
 			return nil, err
 		}
@@ -128,7 +128,7 @@ func (im *importer) argMax(n *onnx.Node, in []*value) (*value, error) {
 
 func (im *importer) softmax(n *onnx.Node, in []*value) (*value, error) {
 	x, axes := in[0], []int{onnx.Attribute(n, "axis", -1)}
-	if first, ok := resolve(onnx.Attribute(n, "axis", 1), len(x.dims)); n.Version < 13 {
+	if first, ok := onnx.Resolve(onnx.Attribute(n, "axis", 1), len(x.dims)); n.Version < 13 {
 		if !ok {
 			return nil, errors.New("its input has no such axis")
 		}

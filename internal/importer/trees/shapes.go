@@ -5,7 +5,6 @@ package trees
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 
@@ -17,9 +16,9 @@ var rearrangements = map[string]operator{
 	"Shape":           one((*importer).shape),
 	"ConstantOfShape": one((*importer).constantOfShape),
 	"Reshape":         one((*importer).reshape),
-	"Flatten":         one((*importer).flatten),
-	"Squeeze":         one((*importer).squeeze),
-	"Unsqueeze":       one((*importer).unsqueeze),
+	"Flatten":         one((*importer).reshape),
+	"Squeeze":         one((*importer).reshape),
+	"Unsqueeze":       one((*importer).reshape),
 	"Transpose":       one((*importer).transpose),
 	"Expand":          one((*importer).expandTo),
 	"Slice":           one((*importer).slice),
@@ -32,21 +31,11 @@ var rearrangements = map[string]operator{
 	}),
 }
 
-var errAxis = errors.New("its input has no such axis, or it names one twice")
-
 func count(n int) []int { return each(upTo(n), func(i float64) int { return int(i) }) }
-
-// resolve counts a negative index from the end.
-func resolve(i, n int) (int, bool) {
-	if i < 0 {
-		i += n
-	}
-	return i, 0 <= i && i < n
-}
 
 func resolveAll(axes []int, rank int) (resolved []int, ok bool) {
 	for _, axis := range axes {
-		axis, ok = resolve(axis, rank)
+		axis, ok = onnx.Resolve(axis, rank)
 		if !ok || slices.Contains(resolved, axis) {
 			return nil, false
 		}
@@ -63,25 +52,21 @@ func integers(v *value) ([]int, error) {
 	case !allConstant(v.at) || integerBits[v.typ] == 0 || len(v.dims) > 1:
 		return nil, errors.New("its shape, axes or bounds must be a constant list of integers")
 	}
-	return each(v.at, func(s *scalar) int { return int(min(max(s.values[0], math.MinInt32), math.MaxInt32)) }), nil
+	return each(v.at, func(s *scalar) int { return int(min(max(s.values[0], -math.MaxInt32), math.MaxInt32)) }), nil
 }
 
-// listOf returns what old opsets have in an attribute, and new ones in the i-th input.
-func listOf(n *onnx.Node, name string, in []*value, i int) ([]int, error) {
-	if list, ok := onnx.Lookup[[]int](n, name); ok {
-		return list, nil
+func listsOf(n *onnx.Node, in []*value) onnx.Lists {
+	return func(attribute string, i int) ([]int, error) {
+		if list, ok := onnx.Lookup[[]int](n, attribute); ok {
+			return slices.Clone(list), nil
+		}
+		return integers(optional(in, i))
 	}
-	return integers(optional(in, i))
 }
-
-func axesOf(n *onnx.Node, in []*value, i int) ([]int, error) { return listOf(n, "axes", in, i) }
-
-// maxRank bounds the axes of a value.
-const maxRank = 16
 
 func shapeOf(v *value) ([]int, error) {
 	dims, err := integers(v)
-	if err == nil && (len(dims) > maxRank || slices.ContainsFunc(dims, func(d int) bool { return d < 0 })) {
+	if err == nil && (len(dims) > onnx.MaxRank || slices.ContainsFunc(dims, func(d int) bool { return d < 0 })) {
 		err = errors.New("its shape has a negative dimension, or too many")
 	}
 	return dims, err
@@ -117,9 +102,9 @@ func (im *importer) expand(x *value, dims []int) *value {
 
 func (im *importer) expandTo(_ *onnx.Node, in []*value) (*value, error) {
 	shape, err := shapeOf(in[1])
-	dims, ok := broadcastDims(in[0].dims, shape)
-	if err != nil || !ok {
-		return nil, cmp.Or(err, errors.New("its input doesn't fit that shape"))
+	dims, mismatch := onnx.Broadcast(in[0].dims, shape)
+	if err != nil || mismatch != nil {
+		return nil, cmp.Or(err, mismatch)
 	}
 	return im.expand(in[0], dims), nil
 }
@@ -127,7 +112,7 @@ func (im *importer) expandTo(_ *onnx.Node, in []*value) (*value, error) {
 func (im *importer) shape(n *onnx.Node, in []*value) (*value, error) {
 	dims := in[0].dims
 	clamp := func(i int) int {
-		i, _ = resolve(i, len(dims))
+		i, _ = onnx.Resolve(i, len(dims))
 		return min(max(i, 0), len(dims))
 	}
 	start, end := clamp(onnx.Attribute(n, "start", 0)), clamp(onnx.Attribute(n, "end", len(dims)))
@@ -145,154 +130,50 @@ func (im *importer) constantOfShape(n *onnx.Node, in []*value) (*value, error) {
 	return im.build(fill.typ, dims, func(int) *scalar { return fill.at[0] }), nil
 }
 
-func withDims(x *value, dims []int) (*value, error) {
-	if onnx.Count(dims) != len(x.at) || len(dims) > maxRank {
-		return nil, fmt.Errorf("a tensor of shape %v can't be given the shape %v", x.dims, dims[:min(len(dims), maxRank)])
-	}
-	return &value{x.typ, append([]int{}, dims...), x.at}, nil
-}
-
 func (im *importer) reshape(n *onnx.Node, in []*value) (*value, error) {
-	x, keepsZero := in[0], onnx.Attribute(n, "allowzero", 0) != 0
-	dims, err := integers(optional(in, 1))
-	if err != nil {
-		return nil, err
-	}
-	for axis, d := range dims {
-		if d == 0 && !keepsZero && axis < len(x.dims) {
-			dims[axis] = x.dims[axis]
-		}
-	}
-	if open := slices.Index(dims, -1); open >= 0 {
-		dims[open] = 1
-		dims[open] = len(x.at) / max(onnx.Count(dims), 1)
-	}
-	return withDims(x, dims)
-}
-
-func (im *importer) flatten(n *onnx.Node, in []*value) (*value, error) {
-	dims := in[0].dims
-	axis, ok := resolve(onnx.Attribute(n, "axis", 1), len(dims))
-	if !ok && axis != len(dims) {
-		return nil, errAxis
-	}
-	return withDims(in[0], []int{onnx.Count(dims[:axis]), onnx.Count(dims[axis:])})
-}
-
-func (im *importer) squeeze(n *onnx.Node, in []*value) (*value, error) {
-	axes, err := axesOf(n, in, 1)
-	axes, ok := resolveAll(axes, len(in[0].dims))
-	if err != nil || !ok {
-		return nil, cmp.Or(err, errAxis)
-	}
-	var dims []int
-	for axis, d := range in[0].dims {
-		if !slices.Contains(axes, axis) && (len(axes) > 0 || d != 1) {
-			dims = append(dims, d)
-		}
-	}
-	return withDims(in[0], dims)
-}
-
-func (im *importer) unsqueeze(n *onnx.Node, in []*value) (*value, error) {
-	axes, err := axesOf(n, in, 1)
-	axes, ok := resolveAll(axes[:min(len(axes), maxRank+1)], len(in[0].dims)+len(axes))
-	if err != nil || !ok || len(axes) > maxRank {
-		return nil, cmp.Or(err, errAxis)
-	}
-	dims := slices.Clone(in[0].dims)
-	for _, axis := range slices.Sorted(slices.Values(axes)) {
-		dims = slices.Insert(dims, axis, 1)
-	}
-	return withDims(in[0], dims)
+	dims, err := onnx.Reshaped(n, in[0].dims, listsOf(n, in))
+	return &value{in[0].typ, append([]int{}, dims...), in[0].at}, err
 }
 
 func (im *importer) transpose(n *onnx.Node, in []*value) (*value, error) {
-	order := count(len(in[0].dims))
-	slices.Reverse(order)
-	order = onnx.Attribute(n, "perm", order)
-	if !slices.Equal(slices.Sorted(slices.Values(order)), count(len(in[0].dims))) {
-		return nil, errAxis
+	order, err := onnx.Permutation(n, len(in[0].dims))
+	if err != nil {
+		return nil, err
 	}
 	return im.permute(in[0], order), nil
 }
 
-// cut takes so many elements along an axis, from a start on.
-func (im *importer) cut(x *value, axis, start, step, length int) *value {
+func (im *importer) cut(x *value, r onnx.Run) *value {
 	dims, strides := slices.Clone(x.dims), each(count(len(x.dims)), x.stride)
-	dims[axis], strides[axis] = length, step*x.stride(axis)
-	return im.view(x, dims, strides, start*x.stride(axis))
+	dims[r.Axis], strides[r.Axis] = r.Len, r.Step*x.stride(r.Axis)
+	return im.view(x, dims, strides, r.First*x.stride(r.Axis))
 }
 
 func (im *importer) slice(n *onnx.Node, in []*value) (*value, error) {
 	x := in[0]
-	starts, err1 := listOf(n, "starts", in, 1)
-	ends, err2 := listOf(n, "ends", in, 2)
-	axes, err3 := axesOf(n, in, 3)
-	steps, err4 := integers(optional(in, 4))
-	if err := cmp.Or(err1, err2, err3, err4); err != nil {
-		return nil, err
+	runs, err := onnx.Sliced(x.dims, listsOf(n, in))
+	for _, r := range runs {
+		x = im.cut(x, r)
 	}
-	if len(axes) == 0 {
-		axes = count(len(starts))
-	}
-	if len(steps) == 0 {
-		steps = slices.Repeat([]int{1}, len(starts))
-	}
-	axes, ok := resolveAll(axes, len(x.dims))
-	if !ok || !haveLength(len(axes), len(starts), len(ends), len(steps)) || slices.Min(append(steps, 1)) < 1 {
-		return nil, errors.New("it needs a start, an end and a positive step for each of some axes")
-	}
-	for i, axis := range axes {
-		clamp := func(at int) int {
-			at, _ = resolve(at, x.dims[axis])
-			return min(max(at, 0), x.dims[axis])
-		}
-		start, end := clamp(starts[i]), clamp(ends[i])
-		x = im.cut(x, axis, start, steps[i], (max(end-start, 0)+steps[i]-1)/steps[i])
-	}
-	return x, nil
+	return x, err
 }
 
-func (im *importer) split(n *onnx.Node, in []*value) (parts []*value, err error) {
-	x := in[0]
-	lengths, err := listOf(n, "split", in, 1)
-	axis, ok := resolve(onnx.Attribute(n, "axis", 0), len(x.dims))
-	if err != nil || !ok {
-		return nil, cmp.Or(err, errAxis)
-	}
-	if len(lengths) == 0 && onnx.Attribute(n, "num_outputs", len(n.Out)) == len(n.Out) {
-		lengths = slices.Repeat([]int{x.dims[axis] / len(n.Out)}, len(n.Out))
-	}
-	start := 0
-	for _, length := range lengths {
-		if length < 0 || length > x.dims[axis]-start {
-			break
-		}
-		parts, start = append(parts, im.cut(x, axis, start, 1, length)), start+length
-	}
-	if start != x.dims[axis] || !haveLength(len(n.Out), len(parts), len(lengths)) {
-		return nil, errors.New("its parts don't add up to its input")
-	}
-	return parts, nil
+func (im *importer) split(n *onnx.Node, in []*value) ([]*value, error) {
+	runs, err := onnx.Split(n, in[0].dims, listsOf(n, in))
+	return each(runs, func(r onnx.Run) *value { return im.cut(in[0], r) }), err
 }
 
 func (im *importer) join(parts []*value, axis int) (*value, error) {
 	if slices.Contains(parts, nil) {
 		return nil, errors.New("an input is left out")
 	}
-	dims := slices.Clone(parts[0].dims)
-	axis, ok := resolve(axis, len(dims))
+	axis, ok := onnx.Resolve(axis, len(parts[0].dims))
 	if !ok {
-		return nil, errAxis
+		return nil, onnx.ErrAxis
 	}
-	dims[axis] = 0
-	for _, part := range parts {
-		if len(part.dims) != len(dims) || !slices.Equal(part.dims[:axis], dims[:axis]) ||
-			!slices.Equal(part.dims[axis+1:], dims[axis+1:]) {
-			return nil, errors.New("its inputs' shapes don't fit together")
-		}
-		dims[axis] += part.dims[axis]
+	dims, err := onnx.Joined(axis, each(parts, func(part *value) []int { return part.dims })...)
+	if err != nil {
+		return nil, err
 	}
 	y := im.build(parts[0].typ, dims, func(int) *scalar { return nil })
 	for at, row := y.at, 0; len(at) > 0; row++ {
@@ -306,9 +187,9 @@ func (im *importer) join(parts []*value, axis int) (*value, error) {
 
 // gather takes indices that are constants, or else a table that is.
 func (im *importer) gather(x, indices *value, axis int) (*value, error) {
-	axis, ok := resolve(axis, len(x.dims))
+	axis, ok := onnx.Resolve(axis, len(x.dims))
 	if !ok || len(x.at) == 0 {
-		return nil, errAxis
+		return nil, onnx.ErrAxis
 	}
 	rows, inner, c := x.dims[axis], x.stride(axis), im.in(onnx.Int64)
 	for _, index := range indices.at {

@@ -194,7 +194,7 @@ func (im *importer) evaluate(n *onnx.Node) error {
 
 // build returns the value whose i-th element is at(i).
 func (im *importer) build(typ onnx.Type, dims []int, at func(i int) *scalar) *value {
-	if onnx.Count(dims) > maxElements || len(dims) > maxRank {
+	if onnx.Count(dims) > maxElements || len(dims) > onnx.MaxRank {
 		panic(errTooLarge)
 	}
 	v := &value{typ, append([]int{}, dims...), make([]*scalar, onnx.Count(dims))}
