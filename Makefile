@@ -61,6 +61,8 @@ ROUNDS ?= 7
 check: check-importer check-large check-prepare check-damage check-worlds check-external
 	go run ./test/checker build
 	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s --revoke-every 20s --calm 5m
+	go run ./test/checker run --dir "$$(mktemp -d)/run" --faults none --on-time --light --models 40 --layers 2 --width 16 --rate 35 --duration 100s --wave 0
+	go run ./test/checker run --dir "$$(mktemp -d)/run" --faults add-spare-provers --on-time --provers 5 --spares 4 --prover-cores 4,1 --deadline 40s --rate 600 --duration 100s --wave 0
 
 # The checker on three PostgreSQL servers under Patroni, and SeaweedFS. A round has nine faults of theirs.
 check-external: servers

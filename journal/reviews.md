@@ -2,6 +2,25 @@
 
 The latest review comes first. The others were of earlier designs, so some of the mechanisms and tests that they name are gone.
 
+## The fault tests, after the rebuild
+
+An independent review compared the fault tests with those of 23ac7a9, and restored what had become less strict.
+
+| Tests | What had been lost | What restoring it showed |
+|---|---|---|
+| The planner's simulator | Answers took no time, and sustained load could be padded | Admission counted an open batch's fixed cost twice, and refused part of a trickle in 9 seeds of 30; now in none. Padding was 2,000 to 7,000 rows in each of 12 seeds. With a penalty of a tenth, 10 have none; a twentieth was too little for the test |
+| The stores | Terms after damage, five stores, flips in tables, and digests by majority | Nothing |
+| Random ONNX files | The share of an output that may differ had grown from 5% to 40%, and the margin twentyfold | Nothing in the first 4,000 files, which are held to 5% again. Only a softmax or a normalization gets the wider margin. In 80,000 files, 11 outputs of 19,249 passed 5%. File 59707 fails the loosened limits too, probably because a softmax lands on 16.50004 codes and later nodes enlarge that rounding |
+| The slice's forgeries | Padding that balances a lookup, a gate's fourth leaf, and another key or statement | Nothing |
+| The planted bugs | `stale-read` shows only if gateways also pick stores at random | Nothing. The bare bug now has a test of its own |
+
+`groups-never-grow` is no longer planted, and `coalesce`'s test catches it. `four-versions` runs with a deadline of 90 s in place of 40, as the real bug did.
+
+The review then undid 56 fixes of known bugs, one at a time. Four were not noticed by the tests run against them: an audit with no model, slow stores that mean 429, a busy request that
+keeps its values, and the bound on a prover's streams. Two were noticed only by chance, in a checked-in receipt and a random world: values that saturate alike, and provers that share cores in secret.
+Each now has a test that fails without its fix. With eight such provers on one core, the simulator's p99 was still 45 s against a deadline of 40.
+Segments had neither a version nor an example, and now have both.
+
 ## The seal's zero knowledge, the log, the verifiers and the importer
 
 This review took what the next one below had left out. No false receipt verified, and nothing was learned of another tenant's claim, score or row. These were found and fixed, each with a test that failed before:
