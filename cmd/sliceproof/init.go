@@ -36,6 +36,7 @@ type initCmd struct {
 	PublicCert string `group:"A public certificate from another authority" and:"public" type:"path" placeholder:"FILE" help:"Where the gateways' hosts have it, in PEM. They follow changes to it."`
 	PublicKey  string `group:"A public certificate from another authority" and:"public" type:"path" placeholder:"FILE" help:"The same for its key."`
 	PublicCA   string `group:"A public certificate from another authority" name:"public-ca" type:"path" placeholder:"FILE" help:"That authority's certificate, here. Default: the system's roots."`
+	PublicURL  string `group:"A public certificate from another authority" placeholder:"https://…" help:"A load balancer that the certificate names. Commands then call it in place of each gateway."`
 }
 
 func (c *initCmd) Run(ctx context.Context, con *console) error {
@@ -54,7 +55,7 @@ func (c *initCmd) layOut(ctx context.Context) (*deploy.Layout, error) {
 		Stores: 3, Gateways: c.Gateways, Provers: c.Provers, Tenants: c.Tenants,
 		Deadline: c.Deadline, TargetLatency: c.TargetLatency, BasePort: c.BasePort, Binary: c.Binary,
 		StoreHosts: c.StoreHosts, GatewayHosts: c.GatewayHosts, ProverHosts: c.ProverHosts,
-		PublicCert: c.PublicCert, PublicKey: c.PublicKey, PublicCA: c.PublicCA,
+		PublicCert: c.PublicCert, PublicKey: c.PublicKey, PublicCA: c.PublicCA, PublicURL: c.PublicURL,
 	}
 	var err error
 	if plan.External, err = c.external(); err != nil {

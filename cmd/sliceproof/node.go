@@ -50,10 +50,12 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 	config.MetricsListen, config.Data = cmp.Or(c.MetricsListen, config.MetricsListen), cmp.Or(c.Data, config.Data)
 	config.PublicCert, config.PublicKey = cmp.Or(c.PublicCert, config.PublicCert), cmp.Or(c.PublicKey, config.PublicKey)
 	if config.Name == cluster.Replica {
-		if _, _, err := net.SplitHostPort(c.Addr); err != nil {
+		host, port, err := net.SplitHostPort(c.Addr)
+		if err != nil {
 			return usageError(fmt.Errorf("a replica needs --addr HOST:PORT: %w", err))
 		}
-		config.Addr, config.Listen = c.Addr, deploy.BindAddr(c.Addr)
+		// A pod's address is put in brackets, whether it is IPv6 or not.
+		config.Addr, config.Listen = net.JoinHostPort(host, port), deploy.BindAddr(c.Addr)
 	}
 	if c.Profile != "" {
 		file, err := os.Create(c.Profile)

@@ -36,6 +36,8 @@ type Plan struct {
 	// PublicCert and PublicKey are as in cluster.Config, and make every gateway serve HTTPS. PublicCA is the file
 	// with which clients verify that certificate. Without it they use the system's roots.
 	PublicCert, PublicKey, PublicCA string
+	// PublicURL, if not empty, is a load balancer in front of the gateways. Clients are then told only of that.
+	PublicURL string
 	// Binary is the program in each node's argv: by default, this one.
 	Binary string
 	// External, if not nil, takes the place of the stores. Init then calls Found with a configuration that
@@ -98,6 +100,8 @@ func (p Plan) Check() error {
 		return errors.New("a cluster on a database has no stores")
 	case p.External == nil && p.Stores != 1 && p.Stores != 3 && p.Stores != 5:
 		return errors.New("a cluster has 1, 3 or 5 stores")
+	case p.PublicURL != "" && !strings.HasPrefix(p.PublicURL, "https://"):
+		return errors.New("the public URL must begin with https://")
 	case p.Gateways < 1:
 		return errors.New("a cluster needs a gateway")
 	case p.Provers < 0 || p.Tenants < 0:
@@ -147,7 +151,7 @@ func Init(dir string, p Plan) (*Layout, error) {
 	}
 
 	l := &Layout{Tenants: map[string]string{}, CA: filepath.Join(dir, "ca.pem"), Deadline: cluster.Duration{Duration: p.Deadline}}
-	if p.PublicCert != "" {
+	if p.PublicCert != "" || p.PublicURL != "" {
 		l.CA = p.PublicCA
 	}
 	keys, err := newKeyring(dir, configs[0].Cluster, l)
@@ -177,6 +181,9 @@ func Init(dir string, p Plan) (*Layout, error) {
 		if c.Role != cluster.Admin && c.Name != cluster.Replica {
 			l.Nodes = append(l.Nodes, nodeOf(c, folder, cmp.Or(p.Binary, self)))
 		}
+	}
+	if p.PublicURL != "" {
+		l.Gateways = []string{strings.TrimSuffix(p.PublicURL, "/")}
 	}
 	// Last, since its presence says that the rest is there.
 	return l, cluster.WriteJSON(filepath.Join(dir, "cluster.json"), l)

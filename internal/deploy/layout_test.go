@@ -59,3 +59,14 @@ func TestInitOverManyHosts(t *testing.T) {
 		t.Error("a cluster was overwritten")
 	}
 }
+
+func TestClientsAreToldOfTheLoadBalancer(t *testing.T) {
+	plan := Plan{Stores: 1, Gateways: 2, Deadline: time.Minute, StoreHosts: []string{"s"}, GatewayHosts: []string{"g1", "g2"}, BasePort: 8440}
+	if plan.PublicURL = "scores.example.com"; plan.Check() == nil {
+		t.Error("a host was taken for a URL")
+	}
+	plan.PublicURL = "https://scores.example.com/"
+	if l := must(Init(t.TempDir(), plan)); fmt.Sprint(l.Gateways) != "[https://scores.example.com]" || l.CA != "" {
+		t.Errorf("clients are to call %v, and to trust %q", l.Gateways, l.CA)
+	}
+}
