@@ -138,7 +138,7 @@ func TestHangingUpIsNoOutage(t *testing.T) {
 	hangUp()
 	until(func() bool { return g.limits.calls.Load() == 0 })
 	metrics := g.call(tokens.Admin, "GET /metrics", "").body
-	if strings.Contains(metrics, `"unavailable"`) || strings.Contains(metrics, `"503"`) || !strings.Contains(metrics, `answer="abandoned"`) {
+	if !strings.Contains(metrics, "submissions_total{answer=\"unavailable\"} 0\n") || strings.Contains(metrics, `"503"`) || !strings.Contains(metrics, `answer="abandoned"`) {
 		t.Error("a tenant can set off the operator's alerts")
 	}
 }

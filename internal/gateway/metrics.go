@@ -45,6 +45,8 @@ func newMetrics(g *gateway, totals *prometheus.Registry) *metrics {
 	m.submissions = auto.NewCounterVec(prometheus.CounterOpts{
 		Name: "sliceproof_gateway_submissions_total", Help: "Well-formed submissions, by what became of them.",
 	}, []string{"answer"})
+	m.submissions.WithLabelValues("busy") // alerts watch these two, so they start at 0
+	m.submissions.WithLabelValues("unavailable")
 	m.tenantSubmissions = promauto.With(m.byTenant).NewCounterVec(prometheus.CounterOpts{
 		Name: "sliceproof_gateway_tenant_submissions_total", Help: "Well-formed submissions, by tenant and what became of them.",
 	}, []string{"tenant", "answer"})

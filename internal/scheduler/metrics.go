@@ -31,7 +31,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	gauges := func(name, help, label string) *prometheus.GaugeVec {
 		return f.NewGaugeVec(prometheus.GaugeOpts{Name: prefix + name, Help: help}, []string{label})
 	}
-	return &metrics{
+	m := &metrics{
 		incidents:  counters("incidents_total", "Provers that joined, left, straggled, failed, cheated, were banned or were rested.", "what"),
 		outcomes:   counters("outcomes_total", "Outcomes handed to the stores.", "status"),
 		rows:       counters("rows_total", "Rows of finished batches.", "content"),
@@ -46,16 +46,20 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		batchSeconds: f.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "batch_seconds", Help: "Time from a batch's closing to its root proof.", Buckets: prometheus.ExponentialBuckets(0.5, 2, 10),
 		}),
-		state: gauges("state", "On the elected gateway: open requests, batches in flight, live and suspended provers, and seconds of backlog.", "of"),
+		state: gauges("state", "On the elected gateway: open requests, batches in flight, live and suspended provers, seconds of backlog, the oldest request's age, and the deadline.", "of"),
 		// With no labels it is a vector only so that the other gateways can leave it out.
 		wanted: f.NewGaugeVec(prometheus.GaugeOpts{
 			Name: prefix + "provers_wanted", Help: "On the elected gateway: how many provers the traffic needs. Autoscale on it.",
 		}, nil),
 		capacity: gauges("capacity_per_second", "On the elected gateway: the measured throughput that the deadline allows.", "model"),
 	}
+	// Prometheus sees no increase in a series that first appears as 1, so those that alerts watch start at 0.
+	m.outcomes.WithLabelValues("failed")
+	m.incidents.WithLabelValues(string(plan.Cheated))
+	return m
 }
 
-func (m *metrics) observe(s plan.Snapshot, open int) {
+func (m *metrics) observe(s plan.Snapshot, open int, deadline time.Duration) {
 	suspended := 0
 	for _, p := range s.Provers {
 		if p.Banned+p.Resting > 0 {
@@ -66,6 +70,8 @@ func (m *metrics) observe(s plan.Snapshot, open int) {
 		m.state.WithLabelValues(of).Set(float64(n))
 	}
 	m.state.WithLabelValues("backlog_seconds").Set(s.Backlog)
+	m.state.WithLabelValues("oldest_seconds").Set(s.Oldest)
+	m.state.WithLabelValues("deadline_seconds").Set(deadline.Seconds())
 	m.wanted.WithLabelValues().Set(float64(s.ProversWanted))
 	m.capacity.Reset()
 	for _, v := range s.Models {

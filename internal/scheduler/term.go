@@ -241,7 +241,7 @@ func (t *term) tick() {
 		t.step(func(p *plan.Planner, now time.Time) {
 			p.Tick(now)
 			if n%int(time.Second/plan.TickEvery) == 0 {
-				t.metrics.observe(p.Snapshot(), len(t.requests))
+				t.metrics.observe(p.Snapshot(), len(t.requests), t.Node.Deadline.Duration)
 				for _, v := range t.versions {
 					v.shed(now)
 				}
