@@ -36,6 +36,7 @@ func TestNetwork(t *testing.T) {
 	}{
 		{"Publish", s.publish},
 		{"SubmitWaitAndVerifyOffline", s.submitWaitAndVerify},
+		{"TheAlertsAndTheDashboardReadRealMetrics", s.metricsExist},
 		{"UnmodifiedInferenceClient", s.tritonClient},
 		{"ATenantHasLimits", s.limits},
 		{"SwitchAndRollBackUnderLoad", s.switchUnderLoad},
