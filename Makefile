@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm wheel release demo test check models bench-models check-importer check-large check-prepare check-damage check-worlds check-external check-bugs thorough fuzz mutate chromium servers lint clean
+.PHONY: build wasm wheel release image demo test check models bench-models check-importer check-large check-prepare check-damage check-worlds check-external check-kubernetes check-bugs thorough fuzz mutate chromium servers prometheus podman lint clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -35,10 +35,18 @@ release:
 	cd dist && sha256sum sliceproof-* > SHA256SUMS
 VERSION = $(shell sed -n 's/^version = "\(.*\)"/\1/p' python/pyproject.toml)
 
+# The container image, as an archive that podman, docker and containerd can load.
+image: build podman
+	mkdir -p bin/image dist
+	cp bin/sliceproof /etc/ssl/certs/ca-certificates.crt bin/image/
+	podman build --quiet --timestamp 0 --file deploy/Containerfile --tag localhost/sliceproof:$(VERSION) bin/image
+	rm -f dist/sliceproof-$(VERSION)-image.tar
+	podman save --quiet --output dist/sliceproof-$(VERSION)-image.tar localhost/sliceproof:$(VERSION)
+
 demo: build
 	@examples/demo.sh
 
-test: lint wasm .venv/installed chromium servers
+test: lint wasm .venv/installed chromium servers prometheus
 	SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m ./...
 
 # The proof system's tests with every case, where make test takes a sample.
@@ -58,7 +66,7 @@ mutate:
 # The long runs of the checker: see docs/reference/promises.md.
 SEED ?= 1
 ROUNDS ?= 7
-check: check-importer check-large check-prepare check-damage check-worlds check-external
+check: check-importer check-large check-prepare check-damage check-worlds check-external check-kubernetes
 	go run ./test/checker build
 	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s --revoke-every 20s --calm 5m
 	go run ./test/checker run --dir "$$(mktemp -d)/run" --faults none --on-time --light --models 40 --layers 2 --width 16 --rate 35 --duration 100s --wave 0
@@ -119,6 +127,16 @@ check-prepare: .venv/torch build
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 1h ./internal/importer -run Prepared -float $(CURDIR)/.cache/float
 	FLOAT_MODELS=.cache/float SLICEPROOF_BIN=bin/sliceproof PYTHONPATH=python/src .venv/bin/python -B python/tests/test_prepare.py -k exported
 
+# The chart on a real control plane, with its pods run by podman: see docs/guides/kubernetes.md. It needs root.
+check-kubernetes: image servers prometheus .cache/kubernetes/installed
+	SLICEPROOF_PYTHON=$${SLICEPROOF_PYTHON:-$(CURDIR)/.venv/bin/python} PATH="$(CURDIR)/bin:$(CURDIR)/.cache/kubernetes:$$PATH" \
+		go test -v -count 1 -timeout 1h -exec 'unshare --net --mount --pid --mount-proc --kill-child catatonit --' \
+		./test/kubernetes -image $(CURDIR)/dist/sliceproof-$(VERSION)-image.tar
+
+.cache/kubernetes/installed: test/kubernetes/tools.sh
+	$< $(@D)
+	touch $@
+
 check-bugs: servers
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go run ./test/checker plant --dir "$$(mktemp -d)"
 
@@ -129,16 +147,22 @@ check-bugs: servers
 	.venv/bin/pip install --quiet --disable-pip-version-check -r requirements-test.txt
 	touch $@
 
-# The pages are tested in Debian's Chromium.
 SUDO := $(shell [ "$$(id -u)" = 0 ] || echo sudo)
+install = $(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(1)
+
+# The pages are tested in Debian's Chromium.
 chromium:
-	@command -v chromium >/dev/null || { $(SUDO) apt-get update -qq && \
-		$(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends chromium fonts-dejavu-core; }
+	@command -v chromium >/dev/null || { $(call install,chromium fonts-dejavu-core); }
 
 # External storage is tested on Debian's PostgreSQL. SeaweedFS, Patroni and its etcd come from PyPI.
 servers: .venv/installed
-	@ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || { $(SUDO) apt-get update -qq && \
-		$(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends postgresql; }
+	@ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || { $(call install,postgresql); }
+
+prometheus:
+	@command -v promtool >/dev/null || { $(call install,prometheus); }
+
+podman:
+	@which podman crun catatonit ip >/dev/null || { $(call install,podman crun catatonit iproute2); }
 
 lint:
 	@test -z "$$(gofmt -l .)" || { gofmt -l .; echo 'run gofmt'; exit 1; }

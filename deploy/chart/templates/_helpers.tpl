@@ -1,0 +1,50 @@
+{{/* The labels that select one role's pods. The argument is (list $ role). */}}
+{{- define "sliceproof.selector" -}}
+app.kubernetes.io/name: sliceproof
+app.kubernetes.io/instance: {{ (first .).Release.Name }}
+app.kubernetes.io/component: {{ last . }}
+{{- end }}
+
+{{/* What the pods of both roles have in common. The argument is (list $ role). */}}
+{{- define "sliceproof.pod" -}}
+{{- $values := (first .).Values -}}
+{{- $role := get $values (last .) -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+terminationGracePeriodSeconds: 30
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 65532
+  runAsGroup: 65532
+  fsGroup: 65532
+  seccompProfile: {type: RuntimeDefault}
+{{- with $values.image.pullSecrets }}
+imagePullSecrets: {{ toJson . }}
+{{- end }}
+{{- with $role.nodeSelector }}
+nodeSelector: {{ toJson . }}
+{{- end }}
+{{- with $role.tolerations }}
+tolerations: {{ toJson . }}
+{{- end }}
+{{- end }}
+
+{{/* What their containers have in common. */}}
+{{- define "sliceproof.container" -}}
+image: {{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
+imagePullPolicy: {{ .Values.image.pullPolicy }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+# A node that is busy may answer slowly, and restarting it would only add to the load. So it gets a minute.
+livenessProbe:
+  httpGet: {path: /livez, port: metrics}
+  periodSeconds: 10
+  timeoutSeconds: 5
+  failureThreshold: 6
+readinessProbe:
+  httpGet: {path: /readyz, port: metrics}
+  periodSeconds: 2
+  timeoutSeconds: 2
+{{- end }}

@@ -1,0 +1,57 @@
+# docs/guides/kubernetes.md says how to install this chart. No key or password is ever a value.
+
+image:
+  repository: localhost/sliceproof
+  # The default is the chart's appVersion.
+  tag: ""
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+# debug, info, warn or error.
+logLevel: info
+
+gateway:
+  # This must be the number that was given to `sliceproof init --gateways`.
+  count: 2
+  # A Secret whose keys become the gateways' environment: PGPASSWORD, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+  storageSecret: sliceproof-storage
+  # A Secret of type kubernetes.io/tls, with the certificate that tenants see. It must name the
+  # host that was given to `sliceproof init --public-url`.
+  tlsSecret: sliceproof-tls
+  service:
+    type: ClusterIP
+    port: 8440
+    annotations: {}
+  # Any gateway may be elected scheduler, which also makes the seals.
+  resources:
+    requests: {cpu: 4, memory: 3Gi}
+    limits: {memory: 3Gi}
+  nodeSelector: {}
+  tolerations: []
+
+prover:
+  # Each prover requests this many cores and uses no more. It keeps within its memory by itself.
+  cores: 4
+  memory: 8Gi
+  # The number of provers, unless autoscaling is enabled.
+  count: 2
+  autoscaling:
+    # This needs an adapter that serves sliceproof_scheduler_provers_wanted as an external metric.
+    enabled: false
+    # With no prover nothing is accepted, so nothing would ever ask for one.
+    min: 2
+    max: 32
+    # A new prover has to load the models, so keep provers for this long after they were last wanted.
+    scaleDownSeconds: 300
+  # How many provers may be evicted at once. The others must absorb their work.
+  maxUnavailable: 10%
+  nodeSelector: {}
+  tolerations: []
+
+monitoring:
+  # A PodMonitor and a PrometheusRule, for the Prometheus Operator.
+  operator: false
+  # A ConfigMap with the dashboard, labelled for Grafana's sidecar.
+  dashboard: false
+  # Labels by which your Prometheus selects the first two.
+  labels: {}

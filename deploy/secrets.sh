@@ -1,0 +1,17 @@
+#!/bin/sh
+# Creates or updates the Secrets that the chart mounts, from the folder that `sliceproof init` wrote.
+# The authority's key and the tokens in cluster.json stay where they are.
+set -eu
+[ $# = 3 ] || { echo "usage: $0 FOLDER RELEASE NAMESPACE" >&2; exit 2; }
+release=$2 namespace=$3
+
+# A client-side apply would copy the keys into an annotation.
+store() {
+	secret=$(kubectl create secret generic "$release-$1" --dry-run=client --output json --from-file "$2/node.json" --from-file "$2/keys.json")
+	printf '%s\n' "$secret" | kubectl apply --server-side --namespace "$namespace" --filename -
+}
+
+for folder in "$1"/gateway-[0-9]*; do
+	store "${folder##*/}" "$folder"
+done
+store prover "$1/replica"
