@@ -33,6 +33,9 @@ One query fewer in the seal's second oracle, for four more bits of grinding, too
 
 The 60M model's receipt is now 111,693 bytes at four rows, and grows by 32 for each doubling. `sliceproof verify` takes 26 ms for it as a whole process on one core, the median of 31 on a busy machine.
 
+A fifth cut later took the card to 7,035 bytes, and a receipt past 110 KiB from 16 rows on. The card no longer lists the root's parameters, which every verifier knows. A receipt is now 112,151 bytes at one row, and so
+112,599 at 16,384. That leaves 41 bytes for a longer ID than `claim-0`, and no test holds it there.
+
 ## The rank test, and a wrong guess
 
 With the challenges fixed, the proofs of one witness fill an affine space, and another witness's must lie in it. On a whole circuit that would take a matrix of about 12,000 elements a side, so the test runs a small protocol that has every step, with 1,076.

@@ -43,7 +43,7 @@ type Card struct {
 	Slices     int    `json:"slices"` // of the finest cut
 	// Classes is the ways in which a batch can be proved, ascending by slices and then by rows.
 	Classes []Class `json:"classes"`
-	// Levels has, for each kind of proof, the parameters of the weakest in any class.
+	// Levels has, for each kind of proof below the root, the parameters of the weakest in any class.
 	Levels []Level `json:"levels"`
 
 	encoded    []byte

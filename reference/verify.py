@@ -13,7 +13,7 @@ sections 1, 2, 4, 5, 6 and 7, which check the seal, and then section 3. test/ref
 
 It trusts the card once that has the expected commitment. So it leaves out the checks by which `sliceproof verify`
 guards against a careless or hostile publisher: that the card is well formed and within the limits on its size, and
-that the levels which it claims for the proofs below the seal come to 100 bits.
+that the levels which it claims for the proofs below the root come to 100 bits.
 """
 
 import argparse
