@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/prover"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/server"
@@ -81,7 +82,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 		return server.Run(ctx, config, log)
 	case cluster.Gateway:
 		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(7 << 28) // the gateway keeps what is live well below this
+			debug.SetMemoryLimit(limit.HeapBytes)
 		}
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(300) // little is live, and each request leaves 60 KB behind

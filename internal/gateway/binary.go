@@ -5,10 +5,8 @@ package gateway
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"math"
-	"strconv"
 	"unicode/utf8"
 
 	"github.com/sliceproof/sliceproof/receipt"
@@ -16,33 +14,27 @@ import (
 
 var valueSize = map[string]int{"BOOL": 1, "INT8": 1, "UINT8": 1, "INT32": 4, "INT64": 8, "FP32": 4, "FP64": 8}
 
-// binaryToJSON rewrites a binary tensor's values as a request file has them. NaN is a missing float.
-func binaryToJSON(datatype string, data []byte) (json.RawMessage, error) {
-	if datatype == "BYTES" {
-		return stringsToJSON(data)
+// decodeBinary gives t its values. NaN is a missing float.
+func decodeBinary(t *receipt.Tensor, data []byte) (err error) {
+	if t.Datatype == "BYTES" {
+		t.Text, err = decodeStrings(data)
+		return err
 	}
-	size := valueSize[datatype]
+	size := valueSize[t.Datatype]
 	if size == 0 {
-		return nil, fmt.Errorf("datatype: %.20q is not supported", datatype)
+		return fmt.Errorf("datatype: %.20q is not supported", t.Datatype)
 	}
 	if len(data)%size != 0 {
-		return nil, fmt.Errorf("%d bytes are not a whole number of %s values", len(data), datatype)
+		return fmt.Errorf("%d bytes are not a whole number of %s values", len(data), t.Datatype)
 	}
-	text := []byte("[")
-	for i := range len(data) / size {
-		if i > 0 {
-			text = append(text, ',')
-		}
-		switch v := decodeNumber(datatype, data[i*size:]); {
-		case math.IsInf(v, 0):
-			return nil, fmt.Errorf("data[%d]: is %v, and must be finite", i, v)
-		case math.IsNaN(v):
-			text = append(text, "null"...)
-		default:
-			text = strconv.AppendFloat(text, v, 'g', -1, 64)
+	t.Data = make([]float64, len(data)/size)
+	for i := range t.Data {
+		t.Data[i] = decodeNumber(t.Datatype, data[i*size:])
+		if math.IsInf(t.Data[i], 0) {
+			return fmt.Errorf("data[%d]: is %v, and must be finite", i, t.Data[i])
 		}
 	}
-	return append(text, ']'), nil
+	return nil
 }
 
 func decodeNumber(datatype string, b []byte) float64 {
@@ -61,8 +53,7 @@ func decodeNumber(datatype string, b []byte) float64 {
 	return float64(b[0])
 }
 
-func stringsToJSON(data []byte) (json.RawMessage, error) {
-	values := []string{}
+func decodeStrings(data []byte) (values []string, _ error) {
 	for len(data) > 0 {
 		if len(data) < 4 || uint64(binary.LittleEndian.Uint32(data)) > uint64(len(data)-4) {
 			return nil, fmt.Errorf("data[%d]: is cut short", len(values))
@@ -73,7 +64,7 @@ func stringsToJSON(data []byte) (json.RawMessage, error) {
 		}
 		values, data = append(values, string(data[4:end])), data[end:]
 	}
-	return json.Marshal(values)
+	return values, nil
 }
 
 func encodeBinary(t receipt.Tensor) (data []byte) {

@@ -68,7 +68,7 @@ func TestInferRefusals(t *testing.T) {
 	}{
 		{9, tenthAnd2, allBinary, "within the body"},
 		{-1, tenthAnd2, allBinary, "within the body"},
-		{7, tenthAnd2, allBinary, "whole number"},
+		{7, tenthAnd2[:7], allBinary, "whole number"},
 		{4, tenthAnd2, allBinary, "follow"},
 		{4, tenthAnd2[:4], allBinary, "needs 2"},
 		{8, "\x00\x00\xc0\x7f\x00\x00\x00\x00", allBinary, "finite"},

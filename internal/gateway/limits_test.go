@@ -55,8 +55,20 @@ func TestAnImageFitsInABody(t *testing.T) {
 	g, _ := h.start(), h.activate(width)
 	body := claim(strings.Repeat("-0.12345678901234567, ", width-1) + "1")
 	g.call(alice, "PUT /v1/requests/a", body).is(202)
-	g.exhaust(alice, quota.Submission).Grow(-2*len(body), quota.Submission) // room to read it, but not to parse it
+	taken := g.exhaust(alice, quota.Submission)
 	g.call(alice, "PUT /v1/requests/b", body).is(429)
+
+	// With room to read it but not to parse it, it waits for the room that all tenants share.
+	taken.Grow(-2*len(body), quota.Submission)
+	h.must(g.limits.parseRoom.Acquire(t.Context(), limit.ParseBytes))
+	replies := make(chan reply, 1)
+	go func() { replies <- g.call(alice, "PUT /v1/requests/b", body) }()
+	until(func() bool { return len(replies) > 0 || !g.limits.parseRoom.TryAcquire(0) })
+	if len(replies) > 0 {
+		t.Fatal("it was parsed with no room")
+	}
+	g.limits.parseRoom.Release(limit.ParseBytes)
+	(<-replies).is(202)
 }
 
 func TestABusyRequestHoldsNoValuesWhileItsIDIsRead(t *testing.T) {

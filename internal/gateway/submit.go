@@ -70,9 +70,13 @@ func (c *call) readSubmission(parse func(body []byte) (*receipt.Request, error))
 	}
 	var s *intake.Submission
 	err = c.limits.parsing.Do(c.r.Context(), c.tenant, func() error {
-		// What a small body is parsed into is bounded by the turn. For a large one that is not enough.
-		if len(body) > limit.MaxBody && !c.bodyCharge.Resize(parsedBytesPerByte*len(body), quota.Submission) {
-			return errCrowded
+		// A tenant that can't be charged for the parsing queues for room that all share.
+		size := len(body) * limit.ParsedPerByte
+		if !c.bodyCharge.Resize(size, quota.Submission) {
+			if err := c.limits.parseRoom.Acquire(c.r.Context(), int64(size)); err != nil {
+				return err
+			}
+			defer c.limits.parseRoom.Release(int64(size))
 		}
 		r, err := parse(body)
 		if err != nil {
@@ -83,9 +87,6 @@ func (c *call) readSubmission(parse func(body []byte) (*receipt.Request, error))
 	})
 	return s, err
 }
-
-// parsedBytesPerByte allows for the body itself, and for a value in every two bytes while the list of them grows.
-const parsedBytesPerByte = 12
 
 func parseRequest(body []byte, id string) (*receipt.Request, error) {
 	if err := checkObjects(body); err != nil {

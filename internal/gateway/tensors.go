@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -74,16 +75,13 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 		return nil, nil, err
 	}
 	file := inference{ID: in.ID, Parameters: wireParameters{Salt: in.Parameters.Salt}}
+	binary := map[int][]byte{} // by input
 	for i, t := range in.Inputs {
 		if size := t.Parameters.BinaryDataSize; size != nil {
 			if t.Data != nil || *size < 0 || *size > len(tail) {
 				return nil, nil, fmt.Errorf("inputs[%d].parameters.binary_data_size: must replace data, and be within the body", i)
 			}
-			data, err := binaryToJSON(t.Datatype, tail[:*size])
-			if err != nil {
-				return nil, nil, fmt.Errorf("inputs[%d]: %w", i, err)
-			}
-			t.Data, tail = data, tail[*size:]
+			t.Data, binary[i], tail = json.RawMessage("[]"), tail[:*size], tail[*size:]
 		} else if bytes.Count(t.Data, []byte("[")) > 1 {
 			t.Data = flatten(t.Data)
 		}
@@ -98,12 +96,20 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 		return nil, nil, fmt.Errorf("inputs: data must be flat or nested evenly")
 	}
 	request, err := receipt.ParseRequest(flat)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, i := range slices.Sorted(maps.Keys(binary)) {
+		if err := decodeBinary(&request.Inputs[i], binary[i]); err != nil {
+			return nil, nil, fmt.Errorf("inputs[%d]: %w", i, err)
+		}
+	}
 	// The rest is not to be held through the wait.
 	in.Inputs, in.Parameters.Salt = nil, nil
 	for i, t := range in.Outputs {
 		in.Outputs[i] = wireTensor{Name: t.Name, Parameters: wireParameters{BinaryData: t.Parameters.BinaryData}}
 	}
-	return request, &in, err
+	return request, &in, nil
 }
 
 // size estimates the memory that a parsed inference takes.

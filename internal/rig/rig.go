@@ -154,3 +154,10 @@ func Await(ctx context.Context, admin *client.Client, ok func(client.Status) boo
 		}
 	}
 }
+
+// PID returns the process ID of a node that is running.
+func (r *Rig) PID(name string) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.running[name].cmd.Process.Pid
+}

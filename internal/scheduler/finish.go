@@ -16,8 +16,8 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// maxSeals bounds the seals that are made at once. Each uses all cores, and a quarter of a gigabyte.
-const maxSeals = 2
+// maxSeals bounds the seals that are made at once. One uses all cores, and a gateway has memory for no more.
+const maxSeals = 1
 
 // finish seals and stores a batch's results. It is the only way that a result is released.
 func (t *term) finish(b *batch, c plan.Finish) {

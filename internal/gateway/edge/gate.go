@@ -21,6 +21,9 @@ const (
 	headersFrame    = 1
 )
 
+// net/http reads HTTP/1 through a buffer of httpBuffer bytes. Only a body is read in larger pieces.
+const httpBuffer, maxReadAhead = 4 << 10, 1 << 10
+
 var (
 	errUnpaid   = errors.New("too many streams that no tenant pays for")
 	errLongHead = errors.New("too many lines in a request's head")
@@ -62,6 +65,10 @@ func newGate(r io.Reader, onHTTP2 func()) *gate {
 
 func (g *gate) Read(p []byte) (int, error) {
 	if g.http1 {
+		// What net/http buffers along with one request may be the next one's head, whose lines go uncounted.
+		if len(p) <= httpBuffer {
+			p = p[:min(len(p), maxReadAhead)]
+		}
 		n, err := g.r.Read(p)
 		return g.countLines(p[:n], err)
 	}

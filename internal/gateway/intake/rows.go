@@ -15,10 +15,10 @@ import (
 
 // Rows returns a submission for each row of s, with the IDs "ID.0", "ID.1" and so on, once all are
 // known to be well formed. They are paid for by s's charge, which the caller must release. If s is one
-// request, Rows returns just s. outputs is how many values each row's result will have.
+// request, or is to be refused for want of room, Rows returns just s. outputs is how many values each row's result will have.
 func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, outputs int, _ error) {
 	n := leadingDimension(s.request)
-	if n < 2 {
+	if n < 2 || s.Crowded {
 		return []*Submission{s}, 0, nil
 	}
 	card, err := in.activeCard(ctx, s)
@@ -37,7 +37,7 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 		return nil, 0, problem.New(http.StatusRequestEntityTooLarge, "inputs: %d rows, and one call takes at most %d", n, most)
 	}
 	const perRow, perTensor = 1024, 128
-	if s.Crowded || !s.charge.Grow(n*(perRow+perTensor*len(s.request.Inputs)), quota.Submission) {
+	if !s.charge.Grow(n*(perRow+perTensor*len(s.request.Inputs)), quota.Submission) {
 		return nil, 0, problem.New(http.StatusServiceUnavailable, "you have too much in progress at this gateway; send it again")
 	}
 	for i := range n {

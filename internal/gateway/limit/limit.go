@@ -6,20 +6,29 @@ package limit
 import "time"
 
 // A gateway's 2 GiB are divided once, here, so that its bounds hold all at the same time.
-// With the log's 32 MiB these come to 1,136. The scheduler's open requests take at most about 640 more.
-// Its seals are not in that sum: each takes about 280 while it is made, so its gateway needs 2.5 GiB.
+//
+// The collector can't see the program's text, nor the arenas of the one seal that the scheduler makes at a
+// time, so HeapBytes leaves 448 MiB for those. The rest are parts of the heap. With the log's 32 MiB they
+// come to 992, and the scheduler's open requests take at most about 600 more.
 const (
-	TenantBytes   = 640 << 20 // the tenants' connections, calls, bodies and answers
-	StrangerBytes = 256 << 20 // the connections that no tenant pays for
+	HeapBytes = 1600 << 20
+
+	TenantBytes   = 512 << 20 // the tenants' connections, calls, bodies and answers
+	StrangerBytes = 160 << 20 // the connections that no tenant pays for
+	// ParseBytes is for parsing the submissions whose tenants have no room for that.
+	ParseBytes = MaxSubmission * ParsedPerByte
 
 	CardCacheBytes    = 16 << 20
-	BatchCacheBytes   = 128 << 20
-	SegmentCacheBytes = 48 << 20
+	BatchCacheBytes   = 96 << 20
+	SegmentCacheBytes = 32 << 20
 	IndexCacheBytes   = 16 << 20
 )
 
 // What each thing is charged, besides the bytes of its headers and body.
 const (
+	// ParsedPerByte allows for copies of a body, and for a value in every two bytes while the list of them grows.
+	ParsedPerByte = 16
+
 	CallBytes = 20 << 10 // a goroutine's stack, a request and its answer's buffer
 	ConnBytes = 64 << 10 // two goroutines, the buffers of TLS and HTTP, and a head that is being read
 	// An HTTP/2 connection may also hold a window of unread bodies, and MaxUnpaid streams.
