@@ -78,12 +78,12 @@ type Client struct {
 }
 
 type shared struct {
-	gateways *gateways
-	pinned   Pins
-	onBusy   func(*Error) error
-	saltKey  func() (*SaltKey, error)
-	parties  parties
-	log      *logView // nil without a key
+	gateways    *gateways
+	pinned      Pins
+	onBusy      func(*Error) error
+	saltKey     func() (*SaltKey, error)
+	sharedPolls sharedPolls
+	log         *logView // nil without a key
 
 	cards    *cache.Cache[receipt.Digest, *receipt.Card]
 	proofs   *cache.Cache[receipt.Digest, []byte]
@@ -110,15 +110,15 @@ func New(config Config) (*Client, error) {
 		pinned[name] = slices.Clone(versions)
 	}
 	return &Client{tenant: config.Tenant, token: config.Token, shared: &shared{
-		gateways: gateways,
-		parties:  parties{filling: map[string]*party{}},
-		pinned:   pinned,
-		onBusy:   config.OnBusy,
-		log:      log,
-		saltKey:  sync.OnceValues(func() (*SaltKey, error) { return saltKey(config) }),
-		cards:    cache.New[receipt.Digest, *receipt.Card](16<<20, gateways.patience+answerTime),
-		proofs:   cache.New[receipt.Digest, []byte](32<<20, gateways.patience+answerTime),
-		buffers:  buffers,
+		gateways:    gateways,
+		sharedPolls: sharedPolls{filling: map[string]*sharedPoll{}},
+		pinned:      pinned,
+		onBusy:      config.OnBusy,
+		log:         log,
+		saltKey:     sync.OnceValues(func() (*SaltKey, error) { return saltKey(config) }),
+		cards:       cache.New[receipt.Digest, *receipt.Card](16<<20, gateways.patience+answerTime),
+		proofs:      cache.New[receipt.Digest, []byte](32<<20, gateways.patience+answerTime),
+		buffers:     buffers,
 	}}, nil
 }
 

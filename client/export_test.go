@@ -2,8 +2,8 @@ package client
 
 import "time"
 
-// StillNew keeps a new ticket from growing too old to share a wait, however slow the machine.
-func StillNew(t Ticket) Ticket {
+// StillNew keeps a new submission from growing too old to share a wait, however slow the machine.
+func StillNew(t Submission) Submission {
 	t.said = t.said.Add(time.Hour)
 	return t
 }

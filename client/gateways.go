@@ -27,9 +27,9 @@ import (
 const (
 	// answerTime is a little more than a gateway waits for the stores.
 	answerTime = 15 * time.Second
-	// shunTime is how long a gateway that failed, or asked for it, is tried only after the others.
-	shunTime  = 3 * time.Second
-	maxAnswer = 16 << 20
+	// excludeTime is how long a gateway that failed, or asked for it, is tried only after the others.
+	excludeTime = 3 * time.Second
+	maxAnswer   = 16 << 20
 )
 
 // gateways sends each call to whichever gateway answers it.
@@ -42,9 +42,9 @@ type gateways struct {
 }
 
 type gateway struct {
-	url       string
-	http      *http.Client
-	shunnedAt atomic.Int64 // Unix nanoseconds
+	url        string
+	http       *http.Client
+	excludedAt atomic.Int64 // Unix nanoseconds
 }
 
 func newGateways(config Config) (*gateways, error) {
@@ -125,7 +125,7 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 				busy = err
 				continue
 			}
-			g.shunnedAt.Store(time.Now().UnixNano())
+			g.excludedAt.Store(time.Now().UnixNano())
 			last = err
 		}
 		if busy != nil {
@@ -170,12 +170,12 @@ func final(err error) bool {
 	return err == nil || ok && refusal.Status < 500 && !refusal.Is(ErrBusy)
 }
 
-// order spreads paths over the gateways, and puts last those that are shunned.
+// order spreads paths over the gateways, and puts last those that are excluded.
 func (gs *gateways) order(path string) []*gateway {
-	var healthy, shunned []*gateway
+	var healthy, excluded []*gateway
 	for _, g := range gs.all {
-		if time.Since(time.Unix(0, g.shunnedAt.Load())) < shunTime {
-			shunned = append(shunned, g)
+		if time.Since(time.Unix(0, g.excludedAt.Load())) < excludeTime {
+			excluded = append(excluded, g)
 		} else {
 			healthy = append(healthy, g)
 		}
@@ -185,7 +185,7 @@ func (gs *gateways) order(path string) []*gateway {
 		first := hash % uint64(max(len(s), 1))
 		return slices.Concat(s[first:], s[:first])
 	}
-	return append(rotate(healthy), rotate(shunned)...)
+	return append(rotate(healthy), rotate(excluded)...)
 }
 
 func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error) {
@@ -211,7 +211,7 @@ func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error
 		return nil, err
 	}
 	if response.Header.Get(api.HeaderElsewhere) != "" {
-		g.shunnedAt.Store(time.Now().UnixNano())
+		g.excludedAt.Store(time.Now().UnixNano())
 	}
 	if response.StatusCode < 300 {
 		return &answer{response.StatusCode, response.Header, body}, nil

@@ -62,7 +62,7 @@ func (c *Client) Checkpoint() []byte {
 }
 
 // checkAcceptance checks that a 202 carries the operator's word for this very request.
-func (c *Client) checkAcceptance(t Ticket, signed string) error {
+func (c *Client) checkAcceptance(t Submission, signed string) error {
 	a, err := c.log.key.OpenAcceptance([]byte(signed))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnverified, err)
@@ -90,7 +90,7 @@ func (c *Client) include(ctx context.Context, id string, verify func(inclusion [
 }
 
 // includeResult checks that the log holds a result's receipt.
-func (c *Client) includeResult(ctx context.Context, t Ticket, r *Result) (err error) {
+func (c *Client) includeResult(ctx context.Context, t Submission, r *Result) (err error) {
 	r.Inclusion, r.Logged, err = c.include(ctx, t.ID, func(inclusion []byte) (logged *logproof.Logged, err error) {
 		c.withReceipt(r, func(file []byte) { logged, err = c.log.key.VerifyReceipt(inclusion, file, &t.Fingerprint) })
 		return logged, err
@@ -100,7 +100,7 @@ func (c *Client) includeResult(ctx context.Context, t Ticket, r *Result) (err er
 
 // includeFailure checks that the log holds a request's failure. Otherwise an operator could tell
 // a tenant that its request failed, and show a regulator a result.
-func (c *Client) includeFailure(ctx context.Context, t Ticket) error {
+func (c *Client) includeFailure(ctx context.Context, t Submission) error {
 	_, _, err := c.include(ctx, t.ID, func(inclusion []byte) (*logproof.Logged, error) {
 		f, logged, err := c.log.key.VerifyFailure(inclusion)
 		if err == nil && (!c.isFor(t, f.Tenant, f.ID, f.Model, f.InputCommitment) || f.Fingerprint != t.Fingerprint) {
@@ -114,8 +114,8 @@ func (c *Client) includeFailure(ctx context.Context, t Ticket) error {
 	return err
 }
 
-// isFor reports whether something that the operator signed is about a ticket's request.
-func (c *Client) isFor(t Ticket, tenant, id string, model, input receipt.Digest) bool {
+// isFor reports whether something that the operator signed is about a submission's request.
+func (c *Client) isFor(t Submission, tenant, id string, model, input receipt.Digest) bool {
 	return id == t.ID && model == t.Model && input == t.InputCommitment && (c.tenant == "" || tenant == c.tenant)
 }
 

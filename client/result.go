@@ -34,7 +34,7 @@ func (r *Result) Receipt() []byte { return slices.Concat(r.head, r.proof) }
 
 // Wait returns an accepted request's verified result, or ErrFailed if the network
 // has given it up for good. With a LogKey, either is shown to be in the log.
-func (c *Client) Wait(ctx context.Context, t Ticket) (*Result, error) {
+func (c *Client) Wait(ctx context.Context, t Submission) (*Result, error) {
 	if err := c.checkPinned(t); err != nil {
 		return nil, err
 	}
@@ -48,10 +48,10 @@ func (c *Client) Wait(ctx context.Context, t Ticket) (*Result, error) {
 	return r, err
 }
 
-func (c *Client) wait(ctx context.Context, t Ticket) (*Result, error) {
-	defer c.parties.count(-1)
-	// The outcome of an older ticket may lie far back in the log.
-	if c.parties.count(1) > fewWaits && time.Since(t.said) < gatherTime {
+func (c *Client) wait(ctx context.Context, t Submission) (*Result, error) {
+	defer c.sharedPolls.count(-1)
+	// The outcome of an older submission may lie far back in the log.
+	if c.sharedPolls.count(1) > fewWaits && time.Since(t.said) < gatherTime {
 		switch n := c.waitTogether(ctx, t); {
 		case n.err != nil:
 			return nil, n.err
@@ -64,7 +64,7 @@ func (c *Client) wait(ctx context.Context, t Ticket) (*Result, error) {
 	return c.waitAlone(ctx, t)
 }
 
-func (c *Client) waitAlone(ctx context.Context, t Ticket) (*Result, error) {
+func (c *Client) waitAlone(ctx context.Context, t Submission) (*Result, error) {
 	path := fmt.Sprintf("/v1/requests/%s/receipt?proof=omit&wait=%.0f", t.ID, pollTime.Seconds())
 	for {
 		asked := time.Now()
@@ -87,7 +87,7 @@ func (c *Client) waitAlone(ctx context.Context, t Ticket) (*Result, error) {
 }
 
 // verify completes a receipt that came without its seal, and checks it.
-func (c *Client) verify(ctx context.Context, t Ticket, head []byte, hash receipt.Digest) (*Result, error) {
+func (c *Client) verify(ctx context.Context, t Submission, head []byte, hash receipt.Digest) (*Result, error) {
 	proof, err := c.proofs.Get(ctx, hash, func(ctx context.Context) ([]byte, int, error) {
 		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + t.ID + "/proof"})
 		if err != nil {

@@ -13,9 +13,9 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// A Ticket says what an accepted request's receipt must prove. It can be kept in
+// A Submission says what an accepted request's receipt must prove. It can be kept in
 // place of the request, and outlives the Client.
-type Ticket struct {
+type Submission struct {
 	ID string
 	// ModelName is the model that was asked for, and Model the version that accepted.
 	ModelName string
@@ -39,73 +39,73 @@ type Ticket struct {
 
 // Score submits a request and waits for its verified result.
 func (c *Client) Score(ctx context.Context, r *receipt.Request) (*Result, error) {
-	ticket, err := c.Submit(ctx, r)
+	submission, err := c.Submit(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	return c.Wait(ctx, ticket)
+	return c.Wait(ctx, submission)
 }
 
 // Submit returns once r is durably accepted, now or by an earlier call. While the
 // network is busy it backs off and tries again, until ctx ends or Config.OnBusy says to stop.
-func (c *Client) Submit(ctx context.Context, r *receipt.Request) (Ticket, error) {
+func (c *Client) Submit(ctx context.Context, r *receipt.Request) (Submission, error) {
 	for delay := time.Second; ; delay = min(2*delay, 16*time.Second) {
-		ticket, err := c.TrySubmit(ctx, r)
+		submission, err := c.TrySubmit(ctx, r)
 		refusal, ok := errors.AsType[*Error](err)
 		if !ok || !refusal.Is(ErrBusy) {
-			return ticket, err
+			return submission, err
 		}
 		if c.onBusy != nil {
 			if err := c.onBusy(refusal); err != nil {
-				return Ticket{}, err
+				return Submission{}, err
 			}
 		}
 		if !sleep(ctx, jitter(max(delay, refusal.RetryAfter))) {
-			return ticket, err
+			return submission, err
 		}
 	}
 }
 
 // TrySubmit is Submit, but returns ErrBusy rather than wait for room.
-func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Ticket, error) {
+func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Submission, error) {
 	r, err := c.complete(r)
 	if err != nil {
-		return Ticket{}, err
+		return Submission{}, err
 	}
 	body, err := r.MarshalJSON()
 	if err != nil {
-		return Ticket{}, err
+		return Submission{}, err
 	}
 	a, err := c.call(ctx, call{method: http.MethodPut, path: "/v1/requests/" + r.ID, body: body})
 	if errors.Is(err, &Error{Status: http.StatusPreconditionFailed}) {
-		return Ticket{}, fmt.Errorf("%w: %w", ErrOtherVersion, err)
+		return Submission{}, fmt.Errorf("%w: %w", ErrOtherVersion, err)
 	}
 	if err != nil {
-		return Ticket{}, err
+		return Submission{}, err
 	}
 	var accepted api.Outcome
 	if err := a.decode(&accepted); err != nil {
-		return Ticket{}, err
+		return Submission{}, err
 	}
-	t := Ticket{
+	t := Submission{
 		ID: r.ID, ModelName: r.Model, Salt: r.Salt,
 		Model: accepted.ModelCommitment, InputCommitment: accepted.InputCommitment,
 	}
 	if err := c.checkPinned(t); err != nil {
-		return Ticket{}, err
+		return Submission{}, err
 	}
 	card, err := c.Card(ctx, accepted.ModelCommitment)
 	if err != nil {
-		return Ticket{}, err
+		return Submission{}, err
 	}
 	claim, err := card.Quantize(r)
 	if err != nil || claim.Commitment() != accepted.InputCommitment {
-		return Ticket{}, fmt.Errorf("%w: the gateway recorded another input than was sent", ErrUnverified)
+		return Submission{}, fmt.Errorf("%w: the gateway recorded another input than was sent", ErrUnverified)
 	}
 	t.Saturated, t.Fingerprint = claim.Saturated, r.Fingerprint()
 	if c.log != nil && a.status == http.StatusAccepted {
 		if err := c.checkAcceptance(t, accepted.Acceptance); err != nil {
-			return Ticket{}, err
+			return Submission{}, err
 		}
 		t.Accepted = a.body
 	}
@@ -141,7 +141,7 @@ func (c *Client) complete(r *receipt.Request) (*receipt.Request, error) {
 	return &sent, nil
 }
 
-func (c *Client) checkPinned(t Ticket) error {
+func (c *Client) checkPinned(t Submission) error {
 	if err := c.pinned.Check(t.ModelName, t.Model); err != nil {
 		return fmt.Errorf("%w: the ID was accepted for %w", ErrUnverified, err)
 	}

@@ -20,15 +20,15 @@ const (
 	gatherTime = time.Second
 )
 
-// parties are the shared waits. They only save work: whatever one fails to learn,
+// sharedPolls are waits for many requests at once. They only save work: whatever one fails to learn,
 // its members ask for alone.
-type parties struct {
+type sharedPolls struct {
 	mu      sync.Mutex
 	waits   int
-	filling map[string]*party // by token
+	filling map[string]*sharedPoll // by token
 }
 
-type party struct {
+type sharedPoll struct {
 	after   uint64
 	members map[string]chan news // by ID
 	full    chan struct{}
@@ -42,21 +42,21 @@ type news struct {
 }
 
 // count adds to the number of waits in progress.
-func (ps *parties) count(n int) int {
+func (ps *sharedPolls) count(n int) int {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ps.waits += n
 	return ps.waits
 }
 
-// waitTogether waits for a ticket's outcome in a party.
-func (c *Client) waitTogether(ctx context.Context, t Ticket) news {
-	ps := &c.parties
+// waitTogether waits for a submission's outcome in a shared poll.
+func (c *Client) waitTogether(ctx context.Context, t Submission) news {
+	ps := &c.sharedPolls
 	ps.mu.Lock()
 	p := ps.filling[c.token]
 	if p == nil {
 		asking, cancel := context.WithTimeout(context.Background(), pollTime)
-		p = &party{after: t.after, members: map[string]chan news{}, full: make(chan struct{}), cancel: cancel}
+		p = &sharedPoll{after: t.after, members: map[string]chan news{}, full: make(chan struct{}), cancel: cancel}
 		ps.filling[c.token] = p
 		go c.lead(asking, p)
 	} else if p.members[t.ID] != nil {
@@ -84,14 +84,14 @@ func (c *Client) waitTogether(ctx context.Context, t Ticket) news {
 	}
 }
 
-// lead asks for a party's outcomes until it has them all, or ctx ends.
-func (c *Client) lead(ctx context.Context, p *party) {
+// lead asks for a shared poll's outcomes until it has them all, or ctx ends.
+func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 	defer p.cancel()
 	select {
 	case <-time.After(gatherTime):
 	case <-p.full:
 	}
-	ps := &c.parties
+	ps := &c.sharedPolls
 	var reply api.Decisions
 	for {
 		ps.mu.Lock()

@@ -36,16 +36,16 @@ func crowded(t *testing.T, answer func(http.ResponseWriter, api.Wanted)) *client
 	}}).start(t))
 	for range 32 {
 		held.Add(1)
-		go c.Wait(t.Context(), client.Ticket{ID: "held", ModelName: "fraud", Model: proved().card.Commitment()})
+		go c.Wait(t.Context(), client.Submission{ID: "held", ModelName: "fraud", Model: proved().card.Commitment()})
 	}
 	held.Wait()
 	return c
 }
 
 func score(t *testing.T, c *client.Client, request *receipt.Request) error {
-	ticket, err := c.Submit(t.Context(), request)
+	submission, err := c.Submit(t.Context(), request)
 	if err == nil {
-		_, err = c.Wait(t.Context(), client.StillNew(ticket))
+		_, err = c.Wait(t.Context(), client.StillNew(submission))
 	}
 	return err
 }

@@ -153,9 +153,9 @@ func (f *flood) during(start func()) {
 			defer cancel()
 			began, claim := time.Now(), *f.claims["fraud"]
 			claim.ID = fmt.Sprint("polite", f.ids.Add(1))
-			ticket, err := polite.TrySubmit(patient, &claim)
+			submission, err := polite.TrySubmit(patient, &claim)
 			if err == nil && f.Layout.Deadline.Duration == usualDeadline {
-				_, err = polite.Wait(patient, ticket)
+				_, err = polite.Wait(patient, submission)
 			}
 			f.mu.Lock()
 			defer f.mu.Unlock()

@@ -25,7 +25,7 @@ func TestANewRequestGetsOnlyAVersionThatItLists(t *testing.T) {
 	g.call(alice, "PUT /v1/requests/known", onlyOld).is(202, first.body)
 	g.call(alice, "PUT /v1/requests/known", listing(fmt.Sprintf(`["%v"]`, other))).is(202, first.body)
 	if spent := h.network.spent.Load(); spent != 1 {
-		t.Errorf("one request spent %d tickets", spent)
+		t.Errorf("one request spent %d permits", spent)
 	}
 
 	// After the rollback it remembers the version that was withdrawn.

@@ -57,13 +57,13 @@ type fakeNetwork struct {
 	spent, refunded   atomic.Int32
 }
 
-type fakeTicket struct {
+type fakePermit struct {
 	once    sync.Once
 	network *fakeNetwork
 }
 
-func (t *fakeTicket) Spend()  { t.once.Do(func() { t.network.spent.Add(1) }) }
-func (t *fakeTicket) Refund() { t.once.Do(func() { t.network.refunded.Add(1) }) }
+func (t *fakePermit) Spend()  { t.once.Do(func() { t.network.spent.Add(1) }) }
+func (t *fakePermit) Refund() { t.once.Do(func() { t.network.refunded.Add(1) }) }
 
 func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (intake.Permit, time.Duration) {
 	if n.busy.Load() {
@@ -71,7 +71,7 @@ func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (intake.Permi
 		return nil, 2500 * time.Millisecond
 	}
 	n.admitted.Add(1)
-	return &fakeTicket{network: n}, 0
+	return &fakePermit{network: n}, 0
 }
 
 func (*fakeNetwork) Trial(context.Context, store.Digest) error { return scheduler.ErrTrial }

@@ -89,7 +89,7 @@ func TestAResubmissionIsRecognisedBeforeItCanBeRefused(t *testing.T) {
 	h.finish(card, nil, "a")
 	check(200, `"done"`)
 	if spent := h.network.spent.Load(); spent != 1 {
-		t.Errorf("one request spent %d tickets", spent)
+		t.Errorf("one request spent %d permits", spent)
 	}
 }
 

@@ -142,19 +142,19 @@ func (r *run) score(ctx context.Context, tenant *client.Client, id string, stage
 	request := &receipt.Request{ID: id, Model: r.ModelName, Inputs: freshInputs(r.inputs), Salt: make([]byte, 16)}
 	rand.Read(request.Salt)
 	stage.Store(submitted)
-	ticket, err := tenant.TrySubmit(ctx, request)
+	submission, err := tenant.TrySubmit(ctx, request)
 	if err != nil {
 		return s, err
 	}
 	stage.Store(accepted)
-	if s.card, err = tenant.Card(ctx, ticket.Model); err != nil {
+	if s.card, err = tenant.Card(ctx, submission.Model); err != nil {
 		return s, err
 	}
 	// Only the codes are held through the wait: they are an eighth of the request.
 	if s.claim, err = s.card.Quantize(request); err != nil {
 		return s, err
 	}
-	s.result, err = tenant.Wait(ctx, ticket)
+	s.result, err = tenant.Wait(ctx, submission)
 	return s, err
 }
 

@@ -54,7 +54,7 @@ type Candidate struct {
 
 	// sought says that a prover has looked for the scheduler here, since the last request for grants.
 	sought atomic.Bool
-	// yielded says that it has given up the seat for want of provers, and has had none since.
+	// yielded says that it has resigned for want of provers, and has had none since.
 	yielded atomic.Bool
 
 	wallet admission.Wallet
@@ -90,24 +90,24 @@ func (c *Candidate) Run(ctx context.Context) {
 		}
 		why := c.stand(ctx)
 		if errors.Is(why, errDeserted) || errors.Is(why, errStuck) {
-			process.Sleep(ctx, 4*time.Second) // for another gateway to take the seat
+			process.Sleep(ctx, 4*time.Second) // for another gateway to be elected
 		}
 	}
 }
 
 // stand waits to be elected, serves one term, and returns why it ended.
-// The seat is renewed for only as long as the term lasts.
+// Heartbeats go on for only as long as the term lasts.
 func (c *Candidate) stand(ctx context.Context) error {
 	ctx, vacate := context.WithCancel(ctx)
 	defer vacate()
-	held, seat, err := store.Campaign(ctx, c.Store, c.Node.Name)
+	held, leader, err := store.Campaign(ctx, c.Store, c.Node.Name)
 	if err != nil {
 		return err
 	}
-	t := newTerm(held, c, seat.Number)
+	t := newTerm(held, c, leader.Number)
 	context.AfterFunc(t.ctx, vacate)
 	why := t.run()
-	c.Log.Info("no longer the scheduler", "term", seat.Number, "why", why)
+	c.Log.Info("no longer the scheduler", "term", leader.Number, "why", why)
 	return why
 }
 

@@ -21,13 +21,13 @@ import (
 // scheduler, before any message is read. The limits are far above what an honest
 // prover needs, and polls have their own, so that bulk never holds up a heartbeat.
 type proverLimiter struct {
-	polls, bulk lane
+	polls, bulk callLimiter
 	uploading   map[uint64]bool // by attempt
 	downloading chan struct{}   // holds a token while it is being sent a piece of a file
 	news        chan struct{}   // closed when its orders change
 }
 
-type lane struct {
+type callLimiter struct {
 	open    int
 	limiter *rate.Limiter
 	// A call's request costs a token for every so many bytes: fewer where they are
@@ -50,8 +50,8 @@ const (
 func (t *term) limiter(name string) *proverLimiter {
 	if t.limiters[name] == nil {
 		t.limiters[name] = &proverLimiter{
-			polls:     lane{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 512},
-			bulk:      lane{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 64 << 10},
+			polls:     callLimiter{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 512},
+			bulk:      callLimiter{limiter: rate.NewLimiter(tokenRate, tokenBurst), requestBytes: 64 << 10},
 			uploading: map[uint64]bool{}, downloading: make(chan struct{}, 1), news: make(chan struct{}),
 		}
 	}
@@ -119,7 +119,7 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // enter counts a call in, or returns the status with which to refuse it. A result
 // is read only if it is wanted, and only one at a time for each attempt, so that
 // results in memory are bounded by the tasks that the scheduler has handed out.
-func (t *term) enter(name, path string, ref proverapi.Ref) (d *proverLimiter, l *lane, leave func(), refusal int) {
+func (t *term) enter(name, path string, ref proverapi.Ref) (d *proverLimiter, l *callLimiter, leave func(), refusal int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	d = t.limiter(name)

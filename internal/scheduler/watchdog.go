@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// How long each duty may take before the scheduler gives up its seat. Calls to the stores get
+// How long each duty may take before the scheduler resigns. Calls to the stores get
 // longer, since a successor would wait for the same stores, and must list the open requests first.
 const (
 	tickLimit  = 10 * time.Second
@@ -15,7 +15,7 @@ const (
 
 var errStuck = errors.New("the scheduler has stopped making progress")
 
-// watch ends the term, and so frees the seat, unless done is called within limit. The timer
+// watch ends the term, and so lets another be elected, unless done is called within limit. The timer
 // takes no lock and writes no log, so it fires whatever has stopped the duty.
 func (t *term) watch(duty string, limit time.Duration) (done func() bool) {
 	return time.AfterFunc(limit, func() { t.resign(fmt.Errorf("%w: %s took over %v", errStuck, duty, limit)) }).Stop

@@ -152,10 +152,10 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 		}
 		group.Go(func() error {
 			line := Line{Index: index, ID: request.ID}
-			var ticket client.Ticket
+			var submission client.Submission
 			kept, err := r.kept(ctx, request)
 			if kept == nil && err == nil {
-				ticket, err = r.client.Submit(ctx, request)
+				submission, err = r.client.Submit(ctx, request)
 				if err == nil {
 					r.busy.accepted()
 				}
@@ -164,7 +164,7 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 			<-submitting
 			result := kept
 			if kept == nil && err == nil {
-				result, err = r.fetch(ctx, ticket)
+				result, err = r.fetch(ctx, submission)
 			}
 			return r.record(line, result, kept != nil, err)
 		})
@@ -203,14 +203,14 @@ func (r *run) kept(ctx context.Context, request *receipt.Request) (*receipt.Resu
 }
 
 // fetch waits for a request's verified result, and keeps its receipt.
-func (r *run) fetch(ctx context.Context, ticket client.Ticket) (*receipt.Result, error) {
-	result, err := r.client.Wait(ctx, ticket)
+func (r *run) fetch(ctx context.Context, submission client.Submission) (*receipt.Result, error) {
+	result, err := r.client.Wait(ctx, submission)
 	// The lock also keeps a whole batch's receipts from being in memory at once.
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil {
-		if ticket.Accepted != nil {
-			r.acceptances[ticket.ID] = append(bytes.TrimSpace(ticket.Accepted), '\n')
+		if submission.Accepted != nil {
+			r.acceptances[submission.ID] = append(bytes.TrimSpace(submission.Accepted), '\n')
 		}
 		return nil, cmp.Or(r.saveCheckpoint(), err) // a failure is under a checkpoint too
 	}

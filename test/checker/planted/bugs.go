@@ -111,7 +111,7 @@ var Bugs = []Bug{{
 	Story: "An emptied store copies slowly, and says that it has caught up before it has.",
 	Edits: []Edit{
 		{builtin + "copies/run.go", "\tvar saved []", "if k.peers.Incarnation().Counter == 0 { process.Sleep(ctx, 20*time.Second) }\nvar saved []"},
-		{builtin + "copies/keeper.go", "\tk.Want(in, inventory)\n", "k.Want(in, inventory)\nreturn nil\n"},
+		{builtin + "copies/syncer.go", "\tk.Want(in, inventory)\n", "k.Want(in, inventory)\nreturn nil\n"},
 	},
 }, {
 	Name: "cached-version", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s",

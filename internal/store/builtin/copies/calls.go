@@ -42,12 +42,12 @@ type FindRequest struct {
 	Number uint64
 }
 
-func (k *Keeper) Stage(_ context.Context, s Staging) (builtin.None, error) {
+func (k *Syncer) Stage(_ context.Context, s Staging) (builtin.None, error) {
 	return builtin.None{}, k.archive.Stage(s.Number, s.Data)
 }
 
 // Hold returns once this store has sound copies of the chunks.
-func (k *Keeper) Hold(ctx context.Context, chunks []store.Digest) (none builtin.None, _ error) {
+func (k *Syncer) Hold(ctx context.Context, chunks []store.Digest) (none builtin.None, _ error) {
 	for _, hash := range chunks {
 		if _, err := k.archive.Get(archive.Item{Hash: hash}); err != nil {
 			if err := k.restore(ctx, archive.Item{Hash: hash}); err != nil {
@@ -58,11 +58,11 @@ func (k *Keeper) Hold(ctx context.Context, chunks []store.Digest) (none builtin.
 	return none, nil
 }
 
-func (k *Keeper) Fetch(_ context.Context, item archive.Item) ([]byte, error) {
+func (k *Syncer) Fetch(_ context.Context, item archive.Item) ([]byte, error) {
 	return k.archive.Get(item)
 }
 
-func (k *Keeper) Find(_ context.Context, r FindRequest) (store.Head, error) {
+func (k *Syncer) Find(_ context.Context, r FindRequest) (store.Head, error) {
 	if head, err := k.archive.Find(r.Chain.Number); err != nil || head != r.Chain {
 		return store.Head{}, fmt.Errorf("a store that was asked does not have segment %d yet", r.Chain.Number)
 	}
@@ -70,18 +70,18 @@ func (k *Keeper) Find(_ context.Context, r FindRequest) (store.Head, error) {
 }
 
 // StageOnMajority returns once a majority have a copy on disk. See state.Barrier for when those count.
-func (k *Keeper) StageOnMajority(ctx context.Context, s Staging) error {
+func (k *Syncer) StageOnMajority(ctx context.Context, s Staging) error {
 	return onMajority(ctx, k, StageCall, k.Stage, s)
 }
 
 // HoldOnMajority returns once a majority have sound copies of the chunks.
-func (k *Keeper) HoldOnMajority(ctx context.Context, chunks []store.Digest) error {
+func (k *Syncer) HoldOnMajority(ctx context.Context, chunks []store.Digest) error {
 	return onMajority(ctx, k, HoldCall, k.Hold, chunks)
 }
 
 // onMajority makes a call on every store, and returns once a majority have done it.
 func onMajority[Request any](
-	ctx context.Context, k *Keeper, m rpc.Method[Request, builtin.None],
+	ctx context.Context, k *Syncer, m rpc.Method[Request, builtin.None],
 	local func(context.Context, Request) (builtin.None, error), request Request,
 ) error {
 	done, call := make(chan error, k.peers.Count), m.Prepare(&request)
@@ -119,7 +119,7 @@ func onMajority[Request any](
 }
 
 // restore puts another store's copy of a committed segment or a chunk in the archive.
-func (k *Keeper) restore(ctx context.Context, item archive.Item) error {
+func (k *Syncer) restore(ctx context.Context, item archive.Item) error {
 	data, err := k.fromPeers(ctx, item)
 	if err != nil {
 		return err
@@ -129,7 +129,7 @@ func (k *Keeper) restore(ctx context.Context, item archive.Item) error {
 
 // fromPeers asks the other stores in turn for an item, not waiting long for one
 // that is silent. With no hash, it asks for the committed segment of that number.
-func (k *Keeper) fromPeers(ctx context.Context, item archive.Item) ([]byte, error) {
+func (k *Syncer) fromPeers(ctx context.Context, item archive.Item) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
 	get := func(peer cluster.Peer) *[]byte {
@@ -171,7 +171,7 @@ func errNotAtHand(item archive.Item) error {
 var ErrLost = errors.New("a majority of the stores lack it")
 
 // SecureChain keeps copies of the segments after start, up to head, or returns ErrLost.
-func (k *Keeper) SecureChain(ctx context.Context, head, start store.Head) error {
+func (k *Syncer) SecureChain(ctx context.Context, head, start store.Head) error {
 	for head.Number > start.Number {
 		data, err := k.secure(ctx, head)
 		if err != nil {
@@ -185,7 +185,7 @@ func (k *Keeper) SecureChain(ctx context.Context, head, start store.Head) error 
 }
 
 // SecureChunks keeps copies of some chunks, or returns ErrLost.
-func (k *Keeper) SecureChunks(ctx context.Context, chunks []store.Digest) error {
+func (k *Syncer) SecureChunks(ctx context.Context, chunks []store.Digest) error {
 	for _, hash := range chunks {
 		if !k.archive.HasChunk(hash) {
 			if _, err := k.secure(ctx, archive.Item{Hash: hash}); err != nil {
@@ -196,7 +196,7 @@ func (k *Keeper) SecureChunks(ctx context.Context, chunks []store.Digest) error 
 	return nil
 }
 
-func (k *Keeper) secure(ctx context.Context, item archive.Item) ([]byte, error) {
+func (k *Syncer) secure(ctx context.Context, item archive.Item) ([]byte, error) {
 	if data, err := k.archive.Get(item); err == nil {
 		return data, nil
 	}
@@ -217,7 +217,7 @@ func (k *Keeper) secure(ctx context.Context, item archive.Item) ([]byte, error) 
 }
 
 // OnChain returns how many of this store's segments are on the chain that leads to a peer's head.
-func (k *Keeper) OnChain(ctx context.Context, peer cluster.Peer, chain store.Head) (uint64, error) {
+func (k *Syncer) OnChain(ctx context.Context, peer cluster.Peer, chain store.Head) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	head, _ := k.archive.Head()

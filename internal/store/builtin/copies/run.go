@@ -16,8 +16,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 )
 
-// Run catches up, repairs and scrubs, until the keeper's life ends.
-func (k *Keeper) Run() {
+// Run catches up, repairs and scrubs, until the syncer's life ends.
+func (k *Syncer) Run() {
 	ctx := k.life
 	for more := true; more && ctx.Err() == nil; {
 		more, _ = k.archive.Advance()
@@ -55,7 +55,7 @@ func (k *Keeper) Run() {
 }
 
 // work makes one attempt at all that is wanted, and returns what that was.
-func (k *Keeper) work(ctx context.Context) (archive.Inventory, error) {
+func (k *Syncer) work(ctx context.Context) (archive.Inventory, error) {
 	k.working.Lock()
 	defer k.working.Unlock()
 	// An index that is rebuilt must come back as far as it was, even with no quorum.
@@ -74,7 +74,7 @@ func (k *Keeper) work(ctx context.Context) (archive.Inventory, error) {
 // fetchAtOnce is how many segments are fetched at once, by a store that is further behind than it has staged.
 const fetchAtOnce = 16
 
-func (k *Keeper) catchUp(ctx context.Context, target store.Head) error {
+func (k *Syncer) catchUp(ctx context.Context, target store.Head) error {
 	for fetchedAt := ^uint64(0); ctx.Err() == nil; {
 		head, _ := k.archive.Head()
 		if head.Number >= target.Number {
@@ -99,7 +99,7 @@ func (k *Keeper) catchUp(ctx context.Context, target store.Head) error {
 
 // fetchAfter gets the next segments by their numbers, as far as they can be had. Whatever the others
 // serve so is committed.
-func (k *Keeper) fetchAfter(ctx context.Context, head uint64) {
+func (k *Syncer) fetchAfter(ctx context.Context, head uint64) {
 	var items [fetchAtOnce]archive.Item
 	var wg sync.WaitGroup
 	for i := range items {
@@ -121,7 +121,7 @@ func (k *Keeper) fetchAfter(ctx context.Context, head uint64) {
 
 // walkBack gets the segments after head by following hashes down from target.
 // That finds them even where they are only staged, as the newest may be everywhere.
-func (k *Keeper) walkBack(ctx context.Context, target, head store.Head) error {
+func (k *Syncer) walkBack(ctx context.Context, target, head store.Head) error {
 	var chain []store.Head
 	for target.Number > head.Number {
 		data, err := k.archive.Get(target)
@@ -152,7 +152,7 @@ func (k *Keeper) walkBack(ctx context.Context, target, head store.Head) error {
 
 // repair fetches what is damaged, and the chunks that are missing. It stops early
 // if the log has grown, since calls may be waiting for that.
-func (k *Keeper) repair(ctx context.Context, target archive.Inventory) (failure error) {
+func (k *Syncer) repair(ctx context.Context, target archive.Inventory) (failure error) {
 	items := k.archive.Damage()
 	for _, hash := range target.Chunks() {
 		if !k.archive.HasChunk(hash) {
@@ -171,7 +171,7 @@ func (k *Keeper) repair(ctx context.Context, target archive.Inventory) (failure 
 }
 
 // scrub reads the whole archive at the start, and from then on about 1% of the time.
-func (k *Keeper) scrub(ctx context.Context) {
+func (k *Syncer) scrub(ctx context.Context) {
 	for {
 		start := time.Now()
 		k.archive.Scrub(ctx)

@@ -38,7 +38,7 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 		m.power.Unlock()
 		return nil
 	}
-	ticket := m.claim()
+	nonce := m.claim()
 	m.power.Unlock()
 
 	seed, err := m.download(ctx, donor, SnapshotRequest{Barrier: true})
@@ -52,7 +52,7 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 
 	m.power.Lock()
 	defer m.power.Unlock()
-	if !m.gate.Open(ticket) {
+	if !m.gate.Open(nonce) {
 		return errOvertaken
 	}
 	if err := m.Disk.Install(seed); err != nil {
@@ -88,7 +88,7 @@ func (m *Member) catchUp(ctx context.Context, leader cluster.Peer) error {
 // donor knows to be committed.
 func (m *Member) copyArchive(ctx context.Context, donor cluster.Peer) error {
 	was := m.Peers.Incarnation()
-	had, err := m.Keeper.Head(ctx)
+	had, err := m.Syncer.Head(ctx)
 	if err != nil {
 		return err
 	}
@@ -103,14 +103,14 @@ func (m *Member) copyArchive(ctx context.Context, donor cluster.Peer) error {
 			return err
 		}
 	case had.Number > committed.Head.Number:
-		return m.Keeper.Diverge()
+		return m.Syncer.Diverge()
 	}
-	// The keeper goes on regardless. Giving up lets the operator see how far it is.
+	// The syncer goes on regardless. Giving up lets the operator see how far it is.
 	waiting, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	err = m.Keeper.AwaitAll(waiting, committed.Incarnation, committed.Inventory)
+	err = m.Syncer.AwaitAll(waiting, committed.Incarnation, committed.Inventory)
 	if errors.Is(err, context.DeadlineExceeded) {
-		has, _ := m.Keeper.Head(ctx)
+		has, _ := m.Syncer.Head(ctx)
 		return fmt.Errorf("copying the archive: %d of %d segments", has.Number, committed.Head.Number)
 	}
 	return err
@@ -124,7 +124,7 @@ func (m *Member) adopt(ctx context.Context, donor cluster.Peer, committed *Commi
 	if own.Cluster != theirs.Cluster || own.Begun() && own.Counter >= theirs.Counter {
 		return fmt.Errorf("%s is in incarnation %s, and this store in %s", donor.Name, theirs.Stamp(), own.Stamp())
 	}
-	keep, err := m.Keeper.OnChain(ctx, donor, committed.Head)
+	keep, err := m.Syncer.OnChain(ctx, donor, committed.Head)
 	if err != nil {
 		return err
 	}
@@ -135,7 +135,7 @@ func (m *Member) adopt(ctx context.Context, donor cluster.Peer, committed *Commi
 
 // enter moves the store into an incarnation, with its first keep segments. It needs m.power, with the replica off.
 func (m *Member) enter(record incarnation.Record, keep uint64) error {
-	if err := m.Keeper.Enter(record, keep); err != nil {
+	if err := m.Syncer.Enter(record, keep); err != nil {
 		return err
 	}
 	m.Disk.Enter(record.ID())

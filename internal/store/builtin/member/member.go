@@ -38,7 +38,7 @@ var errOvertaken = errors.New("the store has restarted, or been claimed by anoth
 // A Config is what a Member works with.
 type Config struct {
 	Disk   *replica.Disk
-	Keeper *copies.Keeper
+	Syncer *copies.Syncer
 	Peers  *peers.Set
 	Log    *slog.Logger
 	// Full reports whether the store has no room for new work.
@@ -75,10 +75,10 @@ func New(c Config) (*Member, error) {
 }
 
 // claim takes the gate. Like readLog, turnOn and turnOff, it needs m.power.
-func (m *Member) claim() recovery.Ticket {
-	ticket := recovery.Ticket(rand.Uint64() | 1)
-	m.gate.Claim(ticket)
-	return ticket
+func (m *Member) claim() recovery.Nonce {
+	nonce := recovery.Nonce(rand.Uint64() | 1)
+	m.gate.Claim(nonce)
+	return nonce
 }
 
 // readLog returns the position of the log while the replica is off: none if it is damaged.

@@ -20,9 +20,9 @@ var RoundCall = rpc.Method[RoundRequest, RoundReply]{Path: "/peer/round", Caller
 // A RoundRequest is one call of a round.
 type RoundRequest struct {
 	Call recovery.Call
-	// For Begin and Start: the longest archive that counts, and the ticket of the best log.
-	Floor      store.Head
-	BestTicket recovery.Ticket
+	// For Begin and Start: the longest archive that counts, and the nonce of the best log.
+	Floor     store.Head
+	BestNonce recovery.Nonce
 }
 
 // A RoundReply is empty, except for Freeze.
@@ -53,7 +53,7 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 				return err
 			}
 		}
-		request := &RoundRequest{call, frozen[call.Longest].Archive, frozen[call.Best].Pledge.Ticket}
+		request := &RoundRequest{call, frozen[call.Longest].Archive, frozen[call.Best].Pledge.Nonce}
 		reply, err := RoundCall.Call(ctx, dialer, stores[call.Store], request)
 		if err != nil {
 			return fmt.Errorf("%s: %w", stores[call.Store].Name, err)
@@ -70,7 +70,7 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 
 // TakePart answers RoundCall.
 func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply, _ error) {
-	if _, err := m.Keeper.Head(ctx); err != nil {
+	if _, err := m.Syncer.Head(ctx); err != nil {
 		return none, err
 	}
 	m.power.Lock()
@@ -81,11 +81,11 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 		return none, ctx.Err() // the convener has given up, or this store is stopping
 	case call.Verb == recovery.Freeze:
 		return m.freeze(ctx)
-	case call.Verb == recovery.Confirm && m.gate.Holds(call.Ticket):
+	case call.Verb == recovery.Confirm && m.gate.Holds(call.Nonce):
 		return none, nil
-	case call.Verb == recovery.Begin && m.gate.Holds(call.Ticket):
+	case call.Verb == recovery.Begin && m.gate.Holds(call.Nonce):
 		return none, m.begin(r)
-	case call.Verb == recovery.Start && m.gate.Open(call.Ticket):
+	case call.Verb == recovery.Start && m.gate.Open(call.Nonce):
 		return none, m.startChosen(ctx, r)
 	}
 	return none, errOvertaken
@@ -93,11 +93,11 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 
 func (m *Member) freeze(ctx context.Context) (reply RoundReply, err error) {
 	m.turnOff()
-	if reply.Archive, err = m.Keeper.Head(ctx); err != nil {
+	if reply.Archive, err = m.Syncer.Head(ctx); err != nil {
 		return reply, err
 	}
 	reply.Pledge = recovery.Pledge{
-		Ticket: m.claim(), Incarnation: m.Peers.Incarnation().Incarnation, Segments: reply.Archive.Number, Full: m.Full(),
+		Nonce: m.claim(), Incarnation: m.Peers.Incarnation().Incarnation, Segments: reply.Archive.Number, Full: m.Full(),
 	}
 	reply.Pledge.Log, reply.Pledge.Term, err = m.readLog()
 	return reply, err
@@ -139,14 +139,14 @@ func (m *Member) startChosen(ctx context.Context, r RoundRequest) error {
 // copyBest follows the store with the best log into a new incarnation.
 func (m *Member) copyBest(ctx context.Context, r RoundRequest) error {
 	stores := m.Peers.Stores()
-	keep, err := m.Keeper.OnChain(ctx, stores[r.Call.Longest], r.Floor)
+	keep, err := m.Syncer.OnChain(ctx, stores[r.Call.Longest], r.Floor)
 	if err != nil {
 		return err
 	}
 	if err := m.enter(m.next(r), keep); err != nil {
 		return err
 	}
-	seed, err := m.download(ctx, stores[r.Call.Best], SnapshotRequest{Ticket: r.BestTicket})
+	seed, err := m.download(ctx, stores[r.Call.Best], SnapshotRequest{Nonce: r.BestNonce})
 	if err != nil {
 		return err
 	}

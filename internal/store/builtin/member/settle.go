@@ -37,7 +37,7 @@ func (m *Member) attend(ctx context.Context, r *replica.Replica, floor store.Hea
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { m.scrub(ctx, r) })
-	return m.feedKeeper(ctx, r)
+	return m.feedSyncer(ctx, r)
 }
 
 // settle does what must come before a replica's first answer. An attempt that fails leaves less for the next.
@@ -73,7 +73,7 @@ func (m *Member) beginIncarnation(ctx context.Context, r *replica.Replica) error
 		return err
 	}
 	begin := &state.Begin{Incarnation: record.Incarnation, Head: inventory.Head}
-	switch err := m.Keeper.SecureChain(ctx, inventory.Head, record.Start); {
+	switch err := m.Syncer.SecureChain(ctx, inventory.Head, record.Start); {
 	case errors.Is(err, copies.ErrLost):
 		m.Log.Warn("segments are lost", "head", inventory.Head.Number, "going_on_from", record.Start.Number)
 		begin.Head = record.Start
@@ -81,7 +81,7 @@ func (m *Member) beginIncarnation(ctx context.Context, r *replica.Replica) error
 		return err
 	}
 	for _, part := range inventory.Parts {
-		switch err := m.Keeper.SecureChunks(ctx, part.Chunks); {
+		switch err := m.Syncer.SecureChunks(ctx, part.Chunks); {
 		case errors.Is(err, copies.ErrLost):
 			m.Log.Warn("a model's file is lost, and must be published again", "model", fmt.Sprintf("%x", part.Part.Model))
 			begin.Lost = append(begin.Lost, part.Part)
@@ -96,13 +96,13 @@ func (m *Member) beginIncarnation(ctx context.Context, r *replica.Replica) error
 // raiseHead commits again the segments that some archive has and the state lacks, so that no outcome is undone.
 func (m *Member) raiseHead(ctx context.Context, r *replica.Replica, floor store.Head) error {
 	for meta := r.Machine().Meta(); meta.Head.Number < floor.Number; meta = r.Machine().Meta() {
-		m.Keeper.Want(m.Peers.Incarnation(), archive.Inventory{Head: floor})
-		segment, head, err := m.Keeper.Segment(ctx, meta.Head.Number+1)
+		m.Syncer.Want(m.Peers.Incarnation(), archive.Inventory{Head: floor})
+		segment, head, err := m.Syncer.Segment(ctx, meta.Head.Number+1)
 		if err != nil {
 			return err
 		}
 		if segment.Parent != meta.Head.Hash {
-			return m.Keeper.Diverge()
+			return m.Syncer.Diverge()
 		}
 		m.Log.Warn("the log is behind an archive", "head", meta.Head.Number, "archive", floor.Number)
 		if _, err := r.Propose(ctx, state.Command{Commit: state.NewCommit(meta, segment, head, "")}); err != nil {
@@ -112,8 +112,8 @@ func (m *Member) raiseHead(ctx context.Context, r *replica.Replica, floor store.
 	return nil
 }
 
-// feedKeeper tells the keeper of every new segment and part.
-func (m *Member) feedKeeper(ctx context.Context, r *replica.Replica) error {
+// feedSyncer tells the syncer of every new segment and part.
+func (m *Member) feedSyncer(ctx context.Context, r *replica.Replica) error {
 	var told archive.Inventory
 	for {
 		meta, err := r.Machine().Await(ctx, func(meta state.Meta) bool { return meta.Head != told.Head || revision(meta) != told.Revision })
@@ -127,7 +127,7 @@ func (m *Member) feedKeeper(ctx context.Context, r *replica.Replica) error {
 				return err
 			}
 		}
-		m.Keeper.Want(m.Peers.Incarnation(), told)
+		m.Syncer.Want(m.Peers.Incarnation(), told)
 	}
 }
 

@@ -27,8 +27,8 @@ const SnapshotPath = "/peer/snapshot"
 type SnapshotRequest struct {
 	// Barrier asks a store with a quorum to commit a new entry first. That is for a join, or a backup.
 	Barrier bool
-	// Ticket asks a store that is frozen under it, in a round that begins an incarnation.
-	Ticket recovery.Ticket
+	// Nonce asks a store that is frozen under it, in a round that begins an incarnation.
+	Nonce recovery.Nonce
 }
 
 // RequestSnapshot returns a donor's state, which checks itself, and the stamp of its incarnation.
@@ -75,8 +75,8 @@ func (m *Member) ServeSnapshot(w http.ResponseWriter, r *http.Request) {
 	out := &snapshotWriter{w: w}
 	switch err = errors.Join(err, codec.Unmarshal(body, &request)); {
 	case err != nil:
-	case request.Ticket != 0:
-		err = m.writeFrozen(out, request.Ticket)
+	case request.Nonce != 0:
+		err = m.writeFrozen(out, request.Nonce)
 	case request.Barrier:
 		err = m.writeAfterBarrier(r.Context(), out)
 	default:
@@ -87,10 +87,10 @@ func (m *Member) ServeSnapshot(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (m *Member) writeFrozen(out *snapshotWriter, ticket recovery.Ticket) error {
+func (m *Member) writeFrozen(out *snapshotWriter, nonce recovery.Nonce) error {
 	m.power.Lock()
 	defer m.power.Unlock()
-	if !m.gate.Holds(ticket) {
+	if !m.gate.Holds(nonce) {
 		return errOvertaken
 	}
 	return m.Disk.WriteSnapshot(out)

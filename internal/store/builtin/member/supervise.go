@@ -51,7 +51,7 @@ func (m *Member) Run(ctx context.Context) error {
 			lastFine = time.Now()
 		}
 		switch status := m.running.Load().Status(); {
-		case m.Keeper.Diverged() != nil:
+		case m.Syncer.Diverged() != nil:
 		case action == recovery.Join:
 			startCopy("joining", m.join, donors[rand.IntN(len(donors))])
 		case action == recovery.Convene:
@@ -81,7 +81,7 @@ func (m *Member) turnOffIfUnfit() {
 		case m.Peers.LeftOut():
 			return errors.New("the cluster has begun a new incarnation")
 		default:
-			return cmp.Or(r.Err(), m.Keeper.Diverged())
+			return cmp.Or(r.Err(), m.Syncer.Diverged())
 		}
 	}
 	if unfit() == nil {

@@ -185,7 +185,7 @@ func TestTwoIncarnationsWithOneCounterWaitForTheOperator(t *testing.T) {
 	}
 	var err error
 	for err == nil && round.Call().Verb != Done {
-		err = round.Succeeded(Pledge{Ticket: 1, Incarnation: pledges[round.Call().Store], Log: Position{1, 1}})
+		err = round.Succeeded(Pledge{Nonce: 1, Incarnation: pledges[round.Call().Store], Log: Position{1, 1}})
 	}
 	if err != ErrSplit {
 		t.Errorf("a round ends with %v", err)

@@ -32,26 +32,26 @@ func (p Position) Before(q Position) bool {
 	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
 }
 
-// A Ticket names one unbroken spell in which a store's replica is off and its log
+// A Nonce names one unbroken spell in which a store's replica is off and its log
 // unchanged. It is never zero, and is never kept on disk.
-type Ticket uint64
+type Nonce uint64
 
 // A Gate is the right to turn on one store's replica. At most one party, a round or
 // the store's own attempt to join, holds it, and for one use.
-type Gate struct{ ticket Ticket }
+type Gate struct{ nonce Nonce }
 
-// Claim gives the gate to the holder of a fresh ticket. The replica must be off.
-func (g *Gate) Claim(fresh Ticket) { g.ticket = fresh }
+// Claim gives the gate to the holder of a fresh nonce. The replica must be off.
+func (g *Gate) Claim(fresh Nonce) { g.nonce = fresh }
 
 // Holds reports whether nothing has happened since t was issued.
-func (g *Gate) Holds(t Ticket) bool { return t != 0 && g.ticket == t }
+func (g *Gate) Holds(t Nonce) bool { return t != 0 && g.nonce == t }
 
 // Open spends t, and reports whether the replica may start.
-func (g *Gate) Open(t Ticket) bool {
+func (g *Gate) Open(t Nonce) bool {
 	if !g.Holds(t) {
 		return false
 	}
-	g.ticket = 0
+	g.nonce = 0
 	return true
 }
 

@@ -7,9 +7,9 @@ import (
 )
 
 // A Pledge is a store's answer to Freeze: its replica is off, and its log will stay
-// as described for as long as its gate holds Ticket.
+// as described for as long as its gate holds Nonce.
 type Pledge struct {
-	Ticket      Ticket
+	Nonce       Nonce
 	Incarnation Incarnation
 	Log         Position
 	Term        uint64 // the highest that it has seen
@@ -23,7 +23,7 @@ type Verb uint8
 const (
 	// Freeze stops a store's replica, claims its gate, and returns a Pledge.
 	Freeze Verb = iota
-	// Confirm fails unless the gate still holds the ticket. Once all stores have
+	// Confirm fails unless the gate still holds the nonce. Once all stores have
 	// confirmed, there was an instant at which all their pledges were true at once.
 	Confirm
 	// Begin moves the best log into a new incarnation, if the round may undo what was committed.
@@ -37,9 +37,9 @@ const (
 
 // A Call is one step of a round.
 type Call struct {
-	Verb   Verb
-	Store  int
-	Ticket Ticket
+	Verb  Verb
+	Store int
+	Nonce Nonce
 	// Term is above every term that ever had a leader. Were one used twice, a disk
 	// restored later could show a longer log of the same term that lacks what
 	// has been committed since.
@@ -65,7 +65,7 @@ var (
 
 // A Round restarts a cluster that has no quorum. Its convener makes each Call in
 // turn, reports it with Succeeded, and abandons the round if one fails. Anyone may
-// convene one at any time: rounds that overlap spoil each other's tickets.
+// convene one at any time: rounds that overlap spoil each other's nonces.
 type Round struct {
 	stores  int
 	forced  bool
@@ -122,7 +122,7 @@ func (r *Round) Call() Call {
 		}
 		c.Copy = c.Store != c.Best && r.pledges[c.Store].Incarnation != r.next
 	}
-	c.Ticket = r.pledges[c.Store].Ticket
+	c.Nonce = r.pledges[c.Store].Nonce
 	return c
 }
 

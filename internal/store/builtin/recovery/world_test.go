@@ -102,8 +102,8 @@ type memory struct {
 	seed    log
 }
 
-// The tickets of rounds are their numbers from 1, since each freezes a store once.
-const joinTicket = 100
+// The nonces of rounds are their numbers from 1, since each freezes a store once.
+const joinNonce = 100
 
 // newWorld returns a healthy cluster, led by store 0.
 func newWorld(n int, left budget, f flaw) world {
@@ -276,7 +276,7 @@ func (w *world) beginJoin(i int) bool {
 		return false
 	}
 	if w.flaw != joinUnclaimed {
-		m.gate.Claim(joinTicket)
+		m.gate.Claim(joinNonce)
 	}
 	m.joining, m.since = true, w.lastID
 	return true
@@ -290,7 +290,7 @@ func (w *world) giveSeed(i, j int) bool {
 	if joiner.in != donor.in {
 		// It enters the donor's incarnation, and must then ask again.
 		ok := !joiner.voting && (!joiner.in.incarnation().Begun() || joiner.in.counter < donor.in.counter)
-		joiner.gate.Claim(joinTicket)
+		joiner.gate.Claim(joinNonce)
 		joiner.since = w.lastID
 		w.enter(joiner, donor.in, donor.log.prefix(donor.commit))
 		return ok
@@ -301,7 +301,7 @@ func (w *world) giveSeed(i, j int) bool {
 
 func (w *world) endJoin(i int) bool {
 	m := &w.stores[i]
-	if m.seed.length == 0 || !m.gate.Open(joinTicket) && w.flaw != joinUnclaimed {
+	if m.seed.length == 0 || !m.gate.Open(joinNonce) && w.flaw != joinUnclaimed {
 		return false
 	}
 	// It stays amnesiac until it has the newest entries, as Health would have it.
@@ -334,25 +334,25 @@ func (w *world) call(r int) bool {
 	switch c.Verb {
 	case Freeze:
 		m.memory = memory{joining: m.joining, since: m.since, seed: m.seed}
-		m.gate.Claim(Ticket(r + 1))
+		m.gate.Claim(Nonce(r + 1))
 		w.floors[r][c.Store] = m.archive
 		pledge = Pledge{
-			Ticket: Ticket(r + 1), Incarnation: m.in.incarnation(),
+			Nonce: Nonce(r + 1), Incarnation: m.in.incarnation(),
 			Log: m.log.position(), Term: uint64(m.term), Segments: uint64(m.archive.length),
 		}
 	case Confirm:
-		ok = m.gate.Holds(c.Ticket) || w.flaw == noConfirm
+		ok = m.gate.Holds(c.Nonce) || w.flaw == noConfirm
 	case Begin:
-		if ok = m.gate.Holds(c.Ticket); ok {
+		if ok = m.gate.Holds(c.Nonce); ok {
 			w.begin(m, c, w.floor(r, c))
 		}
 	case Start:
-		if ok = m.gate.Open(c.Ticket) && (!c.Copy || w.stores[c.Best].gate.Holds(c.Ticket)); ok {
+		if ok = m.gate.Open(c.Nonce) && (!c.Copy || w.stores[c.Best].gate.Holds(c.Nonce)); ok {
 			w.copyAndRaise(m, c, w.floor(r, c))
 			w.start(m, c)
 		}
 		for k := range w.n {
-			if other := &w.stores[k]; w.flaw == startAll && other.gate.Open(Ticket(r+1)) {
+			if other := &w.stores[k]; w.flaw == startAll && other.gate.Open(Nonce(r+1)) {
 				w.start(other, c)
 			}
 		}

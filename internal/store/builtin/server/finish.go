@@ -53,7 +53,7 @@ func (s *server) tryFinish(ctx context.Context, r *replica.Replica, f *store.Fin
 	if len(data) > store.MaxSegment {
 		return 0, false, fmt.Errorf("%w: a segment of %d bytes", store.ErrInvalid, len(data))
 	}
-	if err := s.keeper.StageOnMajority(ctx, copies.Staging{Number: head.Number, Data: data}); err != nil {
+	if err := s.syncer.StageOnMajority(ctx, copies.Staging{Number: head.Number, Data: data}); err != nil {
 		return 0, false, err
 	}
 	result, err := r.Propose(ctx, state.Command{Commit: state.NewCommit(l.meta, segment, head, f.Batch)})
@@ -65,7 +65,7 @@ func (s *server) head(ctx context.Context, want uint64) (uint64, error) {
 	if want > 0 {
 		waiting, cancel := context.WithTimeout(ctx, builtin.PollTime)
 		defer cancel()
-		if head, err := s.keeper.Reach(waiting, want); err == nil {
+		if head, err := s.syncer.Reach(waiting, want); err == nil {
 			return head.Number, nil
 		}
 	}

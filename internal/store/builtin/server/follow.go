@@ -40,7 +40,7 @@ func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, e
 			if archived, _ := s.archive.Head(); archived.Number <= next.Segment && len(page.Accepted)+len(page.Decided) > 0 {
 				break // what there is should not wait for this store's disk
 			}
-			segment, _, err := s.keeper.Segment(ctx, next.Segment+1)
+			segment, _, err := s.syncer.Segment(ctx, next.Segment+1)
 			if err != nil {
 				return none, err
 			}

@@ -18,14 +18,14 @@ func (s *server) health(ctx context.Context, none builtin.None) (store.StoreHeal
 	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
 	defer cancel()
 	record, standing := s.peers.Standing()
-	h := store.StoreHealth{Name: s.name, Incarnation: record.Counter, Full: s.full(), Sound: s.keeper.Sound()}
+	h := store.StoreHealth{Name: s.name, Incarnation: record.Counter, Full: s.full(), Sound: s.syncer.Sound()}
 	h.Phase, h.Detail = s.member.Phase()
 	if errors.Is(standing, recovery.ErrSplit) {
 		h.Detail = standing.Error()
 	}
 	if committed, err := s.member.Inventory(ctx, none); err == nil {
 		h.Quorum, h.Detail = true, ""
-		h.CaughtUp = s.keeper.AwaitAll(ctx, committed.Incarnation, committed.Inventory) == nil
+		h.CaughtUp = s.syncer.AwaitAll(ctx, committed.Incarnation, committed.Inventory) == nil
 		_, err := member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (builtin.None, error) {
 			return none, s.member.CompareDigests(ctx, r)
 		})

@@ -50,7 +50,7 @@ func newMetrics(s *server) *metrics {
 	gauge("archive_outcomes", "Requests decided in the archive.", func() float64 { return float64(s.archive.Outcomes()) })
 	gauge("archive_segments", "Segments in the archive.", archived)
 	gauge("archive_lag_segments", "Committed segments that the archive lacks.", func() float64 {
-		return max(0, float64(s.keeper.Wanted().Head.Number)-archived())
+		return max(0, float64(s.syncer.Wanted().Head.Number)-archived())
 	})
 	gauge("disk_free_bytes", "Room on the data folder's disk.", func() float64 { return float64(s.room.Free()) })
 	gauge("open_records", "Requests that have no outcome.", func() float64 { return float64(s.meta().Open) })
@@ -63,7 +63,7 @@ func newMetrics(s *server) *metrics {
 	}))
 	with.NewCounterFunc(
 		prometheus.CounterOpts{Name: "fetched_bytes_total", Help: "Bytes fetched from other archives, to catch up or repair."},
-		func() float64 { return float64(s.keeper.Fetched()) },
+		func() float64 { return float64(s.syncer.Fetched()) },
 	)
 	return &metrics{
 		registry: registry,

@@ -18,7 +18,7 @@ func (s *server) putChunk(ctx context.Context, data []byte) (builtin.None, error
 	if !s.roomForWork() {
 		return builtin.None{}, store.ErrFull
 	}
-	return builtin.None{}, s.keeper.StageOnMajority(ctx, copies.Staging{Data: data})
+	return builtin.None{}, s.syncer.StageOnMajority(ctx, copies.Staging{Data: data})
 }
 
 // linkPart names chunks that a majority hold, as finish does a segment.
@@ -26,7 +26,7 @@ func (s *server) linkPart(ctx context.Context, list builtin.PartList) (builtin.N
 	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (none builtin.None, _ error) {
 		for {
 			link := &state.Link{Epoch: r.Machine().Meta().Epoch, List: list}
-			if err := s.keeper.HoldOnMajority(ctx, list.Chunks); err != nil {
+			if err := s.syncer.HoldOnMajority(ctx, list.Chunks); err != nil {
 				return none, err
 			}
 			result, err := r.Propose(ctx, state.Command{Link: link})
@@ -42,7 +42,7 @@ func (s *server) linkPart(ctx context.Context, list builtin.PartList) (builtin.N
 func (s *server) listPart(ctx context.Context, name builtin.PartName) ([]store.Digest, error) {
 	chunks, err := query(ctx, s, func(v *state.View) ([]store.Digest, error) { return v.Part(name) })
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
-		for _, list := range s.keeper.Wanted().Parts {
+		for _, list := range s.syncer.Wanted().Parts {
 			if list.Part == name {
 				return list.Chunks, nil
 			}

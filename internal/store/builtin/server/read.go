@@ -45,7 +45,7 @@ func (s *server) lookUp(ctx context.Context, r *replica.Replica, keys []store.Ke
 	if len(notOpen) == 0 {
 		return l, nil
 	}
-	outcomes, checked, err := s.keeper.Lookup(ctx, notOpen, needed)
+	outcomes, checked, err := s.syncer.Lookup(ctx, notOpen, needed)
 	if err != nil {
 		return l, err
 	}

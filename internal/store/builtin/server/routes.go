@@ -35,9 +35,9 @@ func (s *server) routes() http.Handler {
 	route(guarded, s, builtin.TokensCall, s.tokens)
 	route(guarded, s, builtin.ElectCall, s.elect)
 
-	route(guarded, s, copies.StageCall, s.keeper.Stage)
-	route(guarded, s, copies.HoldCall, s.keeper.Hold)
-	route(guarded, s, copies.FetchCall, s.keeper.Fetch)
+	route(guarded, s, copies.StageCall, s.syncer.Stage)
+	route(guarded, s, copies.HoldCall, s.syncer.Hold)
+	route(guarded, s, copies.FetchCall, s.syncer.Fetch)
 	route(guarded, s, member.DigestCall, s.member.Digest)
 	guarded.HandleFunc("POST "+member.SnapshotPath, s.member.ServeSnapshot)
 
@@ -47,7 +47,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, peers.ReportCall, s.member.Report)
 	route(mux, s, member.RoundCall, s.member.TakePart)
 	route(mux, s, member.InventoryCall, s.member.Inventory)
-	route(mux, s, copies.FindCall, s.keeper.Find)
+	route(mux, s, copies.FindCall, s.syncer.Find)
 	mux.HandleFunc("POST "+member.RaftPath, s.member.ServeRaft) // which compares incarnations by itself
 	mux.Handle("/", incarnation.Guard(guarded, s.peers.Standing))
 	return mux
@@ -61,7 +61,7 @@ func route[Request, Reply any](
 ) {
 	seconds, failures := s.metrics.seconds.WithLabelValues(m.Path), s.metrics.failures.WithLabelValues(m.Path)
 	m.Handle(mux, func(ctx context.Context, _ pki.Identity, request *Request) (*Reply, error) {
-		if err := s.keeper.Diverged(); err != nil {
+		if err := s.syncer.Diverged(); err != nil {
 			return nil, err
 		}
 		ctx, cancel := context.WithTimeout(ctx, callLimit)

@@ -47,7 +47,7 @@ type server struct {
 	room    *room.Watch
 	peers   *peers.Set
 	archive *archive.Archive
-	keeper  *copies.Keeper
+	syncer  *copies.Syncer
 	member  *member.Member
 
 	// accepting bounds the bytes of requests that this store has proposed, and finishing its segments.
@@ -93,7 +93,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		}
 	})
 	wg.Go(func() { wallclock.New(config, credentials, log).Run(life) }) // only to report a wrong one
-	wg.Go(s.keeper.Run)
+	wg.Go(s.syncer.Run)
 	wg.Go(func() { s.dropDeadBatches(ctx) })
 	wg.Go(func() { fail(s.watchFolder(ctx, lock)) })
 	fail(s.member.Run(ctx))
@@ -137,10 +137,10 @@ func open(life context.Context, config *cluster.Config, credentials *rpc.Credent
 	if s.archive, err = archive.Open(filepath.Join(config.Data, archive.Folder), log); err != nil {
 		return nil, err
 	}
-	s.keeper = copies.New(life, s.archive, s.peers, log)
+	s.syncer = copies.New(life, s.archive, s.peers, log)
 	s.metrics = newMetrics(s)
 	s.member, err = member.New(member.Config{
-		Disk: disk, Keeper: s.keeper, Peers: s.peers, Log: log, Full: s.full,
+		Disk: disk, Syncer: s.syncer, Peers: s.peers, Log: log, Full: s.full,
 		Started: func(how string) { s.metrics.recoveries.WithLabelValues(how).Inc() },
 	})
 	if err != nil {

@@ -27,8 +27,8 @@ var (
 	errMoved = errors.New("the store has entered another incarnation")
 )
 
-// A Keeper is safe for concurrent use.
-type Keeper struct {
+// A Syncer is safe for concurrent use.
+type Syncer struct {
 	archive *archive.Archive
 	peers   *peers.Set
 	log     *slog.Logger
@@ -46,23 +46,23 @@ type Keeper struct {
 	target archive.Inventory
 }
 
-// New returns a keeper that does nothing unasked until Run, and nothing at all after life has ended.
-func New(life context.Context, a *archive.Archive, others *peers.Set, log *slog.Logger) *Keeper {
-	return &Keeper{
+// New returns a syncer that does nothing unasked until Run, and nothing at all after life has ended.
+func New(life context.Context, a *archive.Archive, others *peers.Set, log *slog.Logger) *Syncer {
+	return &Syncer{
 		archive: a, peers: others, log: log, life: life,
 		wake: make(chan struct{}, 1), replayed: make(chan struct{}), target: archive.Inventory{Parts: a.Parts()},
 	}
 }
 
 // Wanted returns all that is known to be committed.
-func (k *Keeper) Wanted() archive.Inventory {
+func (k *Syncer) Wanted() archive.Inventory {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.target
 }
 
-// Want tells the keeper of something that was committed in an incarnation.
-func (k *Keeper) Want(in incarnation.Record, inventory archive.Inventory) {
+// Want tells the syncer of something that was committed in an incarnation.
+func (k *Syncer) Want(in incarnation.Record, inventory archive.Inventory) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if in != k.peers.Incarnation() {
@@ -77,7 +77,7 @@ func (k *Keeper) Want(in incarnation.Record, inventory archive.Inventory) {
 	k.rouse()
 }
 
-func (k *Keeper) rouse() {
+func (k *Syncer) rouse() {
 	select {
 	case k.wake <- struct{}{}:
 	default:
@@ -85,7 +85,7 @@ func (k *Keeper) rouse() {
 }
 
 // Head returns the end of the archive, once that has read what it had on disk.
-func (k *Keeper) Head(ctx context.Context) (store.Head, error) {
+func (k *Syncer) Head(ctx context.Context) (store.Head, error) {
 	select {
 	case <-k.replayed:
 		head, _ := k.archive.Head()
@@ -96,7 +96,7 @@ func (k *Keeper) Head(ctx context.Context) (store.Head, error) {
 }
 
 // Reach returns the end of the archive, once it has a segment that is wanted.
-func (k *Keeper) Reach(ctx context.Context, number uint64) (store.Head, error) {
+func (k *Syncer) Reach(ctx context.Context, number uint64) (store.Head, error) {
 	for {
 		head, grown := k.archive.Head()
 		if head.Number >= number {
@@ -111,7 +111,7 @@ func (k *Keeper) Reach(ctx context.Context, number uint64) (store.Head, error) {
 }
 
 // Segment returns a segment that is wanted, once the archive has it.
-func (k *Keeper) Segment(ctx context.Context, number uint64) (*store.Segment, store.Head, error) {
+func (k *Syncer) Segment(ctx context.Context, number uint64) (*store.Segment, store.Head, error) {
 	if _, err := k.Reach(ctx, number); err != nil {
 		return nil, store.Head{}, err
 	}
@@ -129,7 +129,7 @@ func (k *Keeper) Segment(ctx context.Context, number uint64) (*store.Segment, st
 
 // Lookup returns each key's outcome. Those that are Absent have none in the segments up to
 // checked, which is at least atLeast.
-func (k *Keeper) Lookup(ctx context.Context, keys []store.Key, atLeast uint64) (_ []store.Status, checked uint64, _ error) {
+func (k *Syncer) Lookup(ctx context.Context, keys []store.Key, atLeast uint64) (_ []store.Status, checked uint64, _ error) {
 	for {
 		if _, err := k.Reach(ctx, atLeast); err != nil {
 			return nil, 0, err
@@ -143,7 +143,7 @@ func (k *Keeper) Lookup(ctx context.Context, keys []store.Key, atLeast uint64) (
 }
 
 // AwaitAll returns once the archive holds all of an inventory that was committed in an incarnation.
-func (k *Keeper) AwaitAll(ctx context.Context, in incarnation.Record, inventory archive.Inventory) error {
+func (k *Syncer) AwaitAll(ctx context.Context, in incarnation.Record, inventory archive.Inventory) error {
 	k.Want(in, inventory)
 	if _, err := k.Reach(ctx, inventory.Head.Number); err != nil {
 		return err
@@ -169,7 +169,7 @@ func (k *Keeper) AwaitAll(ctx context.Context, in incarnation.Record, inventory 
 
 // Diverge notes that the archive has segments which its own incarnation does not. That takes
 // a majority that were rolled back unnoticed, and only an operator can say what to keep.
-func (k *Keeper) Diverge() error {
+func (k *Syncer) Diverge() error {
 	if !k.diverged.Swap(true) {
 		k.log.Error(errDiverged.Error())
 	}
@@ -177,7 +177,7 @@ func (k *Keeper) Diverge() error {
 }
 
 // Diverged returns an error after Diverge. The store must then answer nothing.
-func (k *Keeper) Diverged() error {
+func (k *Syncer) Diverged() error {
 	if k.diverged.Load() {
 		return errDiverged
 	}
@@ -185,14 +185,14 @@ func (k *Keeper) Diverged() error {
 }
 
 // Sound reports whether the archive has been read through since the store started, and has no known damage.
-func (k *Keeper) Sound() bool { return k.scrubbed.Load() && k.archive.Sound() }
+func (k *Syncer) Sound() bool { return k.scrubbed.Load() && k.archive.Sound() }
 
 // Fetched returns the bytes that have come from other archives, to catch up or to repair.
-func (k *Keeper) Fetched() int64 { return k.fetched.Load() }
+func (k *Syncer) Fetched() int64 { return k.fetched.Load() }
 
 // Enter moves the store into an incarnation. It keeps the segments up to number keep, which must be on that
 // incarnation's chain, and first sets the rest aside.
-func (k *Keeper) Enter(record incarnation.Record, keep uint64) error {
+func (k *Syncer) Enter(record incarnation.Record, keep uint64) error {
 	k.working.Lock()
 	defer k.working.Unlock()
 	k.mu.Lock()

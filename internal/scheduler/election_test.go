@@ -8,7 +8,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-func TestASchedulerThatStopsLosesItsSeat(t *testing.T) {
+func TestASchedulerThatStopsIsReplaced(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
 	r.startCandidate("gateway-2")
