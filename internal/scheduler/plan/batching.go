@@ -23,6 +23,8 @@ const (
 	gather, busyGather = 20 * time.Millisecond, 500 * time.Millisecond
 	// No batch is closed for the sake of a prover that is verySlow times slower than the fastest.
 	verySlow = 8
+	// A fixed cost of under noticeMark of the deadline comes out of the slack.
+	noticeMark = 0.04
 )
 
 // A pending batch is a part of a queue, of up to a bulk batch of requests.
@@ -54,7 +56,7 @@ func (p *Planner) closeBatches() {
 		share := menu.Share(next.length)
 		own := share - menu.Share(1)
 		p.outstanding, grown = p.outstanding+share, grown+own
-		if p.age(next.accepted)+p.outstanding+menu.Cover(next.length).Tail <= p.mark(dueMark) {
+		if p.age(next.accepted)+p.outstanding+menu.Cover(next.length).Tail <= p.mark(closeMark) {
 			continue
 		}
 		overdue = i + 1
@@ -93,7 +95,7 @@ func (p *Planner) describeQueue(v *version) capacity.Queue {
 	spent := p.age(oldest) + p.backlogBefore(oldest)
 	return capacity.Queue{
 		Length: v.queue.Len(), Flow: v.queue.Flow(p.now), Haste: max(0, 1-p.outstanding/p.mark(growthMark)),
-		Remaining: p.config.Target.Seconds() - spent,
+		Remaining: p.config.Target.Seconds() - spent, Due: p.mark(dueMark) - spent,
 	}
 }
 
@@ -125,14 +127,29 @@ func (p *Planner) closeForTarget(list []pending, overdue int) {
 			provers, stores = true, true
 		}
 		alone := q.Flow == 0 && len(p.batches) == 0 && len(p.storing.waiting) == 0
-		needed := provers && !holding && backlog <= f.Tail
+		needed := provers && !holding && backlog <= f.Drain
 		if !alone && !(stores && (needed || waited >= p.config.Target && p.starving(v, f, provers))) {
-			holding, p.awaited = true, p.awaited || backlog > f.Tail
+			holding, p.awaited = true, p.awaited || backlog > f.Drain
 			continue
 		}
 		p.closeBatch(v, f)
 	}
 }
+
+// giveNotice reports whether a version's batch may close now. Gateways admit requests into an open batch
+// without counting its fixed cost, and those that came just after it closed would open another that
+// nobody had made room for. Where that matters, they are first told to count it.
+func (p *Planner) giveNotice(v *version) bool {
+	if v.menu.Share(1) < p.mark(noticeMark) || p.outstanding < p.mark(growthMark) {
+		return true
+	}
+	if !v.closing(p.now) {
+		v.notice = p.now
+	}
+	return p.now.Sub(v.notice) >= busyGather
+}
+
+func (v *version) closing(now time.Time) bool { return now.Sub(v.notice) < 2*busyGather }
 
 // starving reports whether a prover has nothing to do, and would start on a new batch. If tasks are waiting
 // that it can't take, the batch's fixed cost falls on the others too, and so must be affordable.
@@ -145,6 +162,9 @@ func (p *Planner) starving(v *version, f *capacity.Forecast, affordable bool) bo
 }
 
 func (p *Planner) closeBatch(v *version, f *capacity.Forecast) {
+	if v.queue.Len() < f.Rows && !p.giveNotice(v) {
+		return
+	}
 	b := p.openBatch(v, f.Class, v.queue.Take(min(v.queue.Len(), f.Rows)))
 	b.before = p.backlogBefore(b.oldest)
 	b.left, b.forecast = f.Work/f.Pool.Capacity, duration(b.before+f.Makespan)

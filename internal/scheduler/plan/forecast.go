@@ -90,7 +90,7 @@ func (p *Planner) rankSpeeds(v *version) {
 		v.fastest = max(v.fastest, p.meter.Speed(prover.Name))
 	}
 	for _, prover := range v.eligible {
-		if speed := p.meter.Speed(prover.Name); speed*slowBias >= v.fastest {
+		if speed := p.meter.Speed(prover.Name); speed*capacity.SlowBias >= v.fastest {
 			v.fast += speed / prover.Crowding()
 		}
 	}

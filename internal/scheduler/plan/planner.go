@@ -31,8 +31,9 @@ const (
 	// would be done by dueMark were they all to close now.
 	admitMark  = 0.66
 	growthMark = 0.2
-	// Open batches close once they have grown by minGrowthMark, if they would delay a request past dueMark.
-	dueMark       = 0.76
+	dueMark    = 0.76
+	// Open batches close once they have grown by minGrowthMark, if they would delay a request past closeMark.
+	closeMark     = 0.8
 	minGrowthMark = 0.15
 	// A class is used if a request could wait for one of its batches and be done in the next by steadyMark.
 	// If none can, slack gives way up to lateMark.

@@ -24,6 +24,9 @@ type simModel struct {
 	*shape.Model
 	// bias is its true cost over its predicted one, and surcharge how many times more its fixed costs are.
 	bias, surcharge float64
+	// keys is the core-seconds that a cut's slices take in all to hash their keys. Each prover does so
+	// when it first proves a slice in a small class, and again in a large one.
+	keys float64
 
 	// What the stores hold.
 	costs     capacity.Costs
@@ -94,6 +97,23 @@ func (m *simModel) load(a *Attempt) (load shape.Load) {
 		load, _ = m.class(a.Batch).Node(a.Index)
 	}
 	return load
+}
+
+// A simKey names a slice's key.
+type simKey struct {
+	model        Digest
+	slices, node int
+	large        bool
+}
+
+// hashKey returns what an attempt takes beyond its load, because its prover has not used its key before.
+func (m *simModel) hashKey(p *simProver, a *Attempt) float64 {
+	key := simKey{m.digest, a.Batch.Slices, a.Index, a.Batch.Rows > 512}
+	if a.Kind != shape.Slice || p.hashed[key] {
+		return 0
+	}
+	p.hashed[key] = true
+	return m.keys / float64(a.Batch.Slices)
 }
 
 func taint(x uint64) Digest { return Digest{byte(x), byte(x >> 8), byte(x >> 16), byte(x >> 24)} }

@@ -35,6 +35,7 @@ type simProver struct {
 	loaded  []Digest
 	jobs    []*job // the attempts that it was last ordered, and any orphans
 	kept    map[Part]bool
+	hashed  map[simKey]bool
 	worked  time.Time // when it last had a job
 
 	// A hostile prover may forge its offers and answers, and choose when each answer is due.
@@ -121,7 +122,7 @@ func (s *sim) obey(p *simProver) {
 			continue
 		}
 		m := s.model(a.Batch.Model)
-		j := &job{Attempt: a, planner: s.planner, left: s.bias * m.trueCost(m.load(a)) * (0.85 + 0.3*s.rand.Float64())}
+		j := &job{Attempt: a, planner: s.planner, left: s.bias * (m.trueCost(m.load(a)) + m.hashKey(p, a)) * (0.85 + 0.3*s.rand.Float64())}
 		orphan := slices.IndexFunc(p.jobs, func(j *job) bool { return j.planner != s.planner && partOf(j.Attempt) == partOf(a) })
 		if a.Resume && orphan >= 0 {
 			j.left = max(p.jobs[orphan].left, 1e-9)

@@ -115,6 +115,7 @@ func (s *sim) join(provers ...*simProver) {
 			s.provers, s.byName[p.name] = append(s.provers, p), p
 		}
 		p.dead, p.session, p.loaded, p.kept, p.worked = false, p.session+1, nil, map[Part]bool{}, s.now
+		p.hashed = map[simKey]bool{}
 	}
 }
 

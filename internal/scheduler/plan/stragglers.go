@@ -10,9 +10,6 @@ import (
 // maxCopies bounds the attempts at one task that are under way at once.
 const maxCopies = 3
 
-// slowBias is how many times slower than the fastest a prover must be to be thought to hold up a batch.
-const slowBias = 2
-
 // markStragglers goes by time alone, since a stalled prover may go on sending heartbeats.
 func (p *Planner) markStragglers() {
 	for _, prover := range p.fleet.Live() {
@@ -30,7 +27,7 @@ func (p *Planner) straggles(a *Attempt) bool {
 	t, left := a.task, p.patience(a)-a.job.Service(p.now)
 	speed := p.meter.Speed(a.prover.Name)
 	// A copy is left to finish, or copies would go on displacing each other.
-	if left <= 0 || t.copies > 0 || speed*slowBias >= t.batch.version.fastest {
+	if left <= 0 || t.copies > 0 || speed*capacity.SlowBias >= t.batch.version.fastest {
 		return left <= 0
 	}
 	fastest := 0.0
@@ -49,7 +46,7 @@ func (t *task) heldUp(speed, fastest, seconds float64) bool {
 	if t.Kind.IsLeaf() {
 		meanwhile += t.batch.work / t.batch.version.fast
 	}
-	return speed*slowBias < fastest && seconds > meanwhile+slowBias*capacity.LateFactor*t.work()/fastest
+	return speed*capacity.SlowBias < fastest && seconds > meanwhile+capacity.SlowBias*capacity.LateFactor*t.work()/fastest
 }
 
 // patience is the service after which an attempt is late. It doubles with each copy after the

@@ -31,6 +31,7 @@ type version struct {
 	trials
 	closed int // how many batches it has had
 
+	notice time.Time // when the gateways were last told that its open batch is about to close
 	wanted time.Time // when a client last asked for it
 	listed time.Time // when the provers were told to load it; zero if they aren't
 	inUse  time.Time // since when it has had a claim on their memory; zero if it has none

@@ -29,6 +29,15 @@ func (s *sim) expectOnTime() {
 	}
 }
 
+// expectSlack asks for a tenth of the deadline to spare, since real tasks' times vary more than simulated ones.
+func (s *sim) expectSlack() {
+	s.Helper()
+	s.expectOnTime()
+	if len(s.latencies) == 0 || s.quantile(0.99) >= 0.9*s.config.Deadline.Seconds() {
+		s.Error("nothing was accepted, or there was no time to spare")
+	}
+}
+
 func TestSmallProversBesideALargeOneMakeNothingLate(t *testing.T) {
 	t.Parallel()
 	for _, burst := range []time.Duration{time.Second, 6 * time.Second} {
@@ -52,6 +61,41 @@ func TestProversThatShareCoresInSecretMakeNothingLate(t *testing.T) {
 			s.steadily(2*time.Minute, 1)
 			s.steadily(3*time.Second, 20_000)
 			s.expectOnTime()
+		}
+	}
+}
+
+// A coarse cut's tasks are long, and they slow down as each further prover starts on one.
+func TestAFloodFromTheStartOnProversThatShareCoresInSecret(t *testing.T) {
+	t.Parallel()
+	for _, fixed := range []float64{1, 2, 4} {
+		for _, row := range []float64{0.002, 0.003, 0.005, 0.008} {
+			provers, host := separate(6, 2), &simHost{name: "shared", cores: 2, speed: 1, hidden: true}
+			for _, p := range provers {
+				p.host = host
+			}
+			s, m := newCluster(t, 1, brisk, provers), inCuts(1, fixed, row, 2, 4, 16)
+			m.keys = fixed
+			s.mustPublish(m)
+			s.run(800, 2*time.Minute)
+			s.expectSlack()
+		}
+	}
+}
+
+func TestAFloodOnThreeProversOfOneCoreUnderAShortDeadline(t *testing.T) {
+	t.Parallel()
+	for _, fixed := range []float64{2, 3, 4} {
+		for _, row := range []float64{0.002, 0.003, 0.005} {
+			s := newCluster(t, 1, Config{Deadline: 20 * time.Second, Target: 5 * time.Second}, separate(3, 1))
+			a, b := inCuts(1, fixed, row, 2, 4, 8), inCuts(2, fixed, row, 2, 4, 8)
+			a.keys, b.keys = fixed, fixed
+			s.mustPublish(a, b)
+			for range 9 {
+				s.steadily(5*time.Second, 1000, 0)
+				s.steadily(5*time.Second, 0, 1000)
+			}
+			s.expectSlack()
 		}
 	}
 }

@@ -25,6 +25,8 @@ type Queue struct {
 	// Remaining is the seconds that are left of the target latency of the oldest request,
 	// once the batches in flight have had their time.
 	Remaining float64
+	// Due is the same for the time by which admission counted on its being done.
+	Due float64
 	// Haste is how much a second of this batch's own latency counts beside a second of the
 	// cluster's time: from 1 on an idle cluster to 0 on a crowded one.
 	Haste float64
@@ -75,7 +77,8 @@ func (m *Menu) Now(q Queue) *Forecast {
 		// What doesn't fit will share the next batch with those yet to come.
 		best = least(m.sizes, func(f *Forecast) float64 { return f.cost() / float64(min(f.Rows, q.Length)) })
 	}
-	score := func(f *Forecast) float64 { return f.cost() + q.Haste*f.Tail }
+	// Of the cuts of that size, a coarse one is cheaper but has a longer tail, which the deadline may not allow.
+	score := func(f *Forecast) float64 { return f.cost() + q.Haste*f.Drain + max(0, f.Latency()-q.Due) }
 	for _, f := range m.all {
 		if f.Rows == best.Rows && score(f) < score(best) {
 			best = f

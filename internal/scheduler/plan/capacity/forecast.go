@@ -23,7 +23,9 @@ type Forecast struct {
 	Busy float64
 	// Makespan is the time from its first task to its results, on an idle cluster.
 	Makespan float64
-	// Tail is how long it takes beyond Busy on a crowded cluster, where its last tasks share their provers.
+	// Drain is how long it goes on beyond Busy, with too few tasks for all the provers.
+	Drain float64
+	// Tail is the most that it should take beyond Busy, if other batches' tasks hold the provers that it needs.
 	Tail float64
 	// Stall is what one stalled task and its copy would add.
 	Stall float64
@@ -47,26 +49,35 @@ func (f *Forecast) cost() float64 { return f.Busy + f.spent()/10 }
 // on the safe side. At most inFlight batches are proved at once.
 func (m *Meter) Forecast(c *shape.Class, rates *Rates, pool *Pool, inFlight int) Forecast {
 	f := Forecast{Class: c, Pool: pool, Storing: m.Storing(c.Rows)}
-	var fixed, joins float64
+	// path is the longest chain of tasks through a slice, and sharing is what crowding adds to its joins.
+	var fixed, computing, path, sharing float64
+	outside := f.Storing
 	for stages := c.Stages; len(stages) > 0; {
 		var work, spread, longest float64
-		level := stages[0].Level
-		for ; len(stages) > 0 && stages[0].Level == level; stages = stages[1:] {
+		for level := stages[0].Level; len(stages) > 0 && stages[0].Level == level; stages = stages[1:] {
 			s := &stages[0]
-			total := rates.Work(s.Kind, s.Total)
+			total, one := rates.Work(s.Kind, s.Total), pool.seconds(1, rates.Work(s.Kind, s.Longest))
 			work, fixed = work+total, fixed+rates[s.Kind].Fixed*s.Total.Fixed
-			spread = max(spread, pool.seconds(s.Tasks, total/float64(s.Tasks)))
-			longest = max(longest, pool.seconds(1, rates.Work(s.Kind, s.Longest)))
+			spread, longest = max(spread, pool.seconds(s.Tasks, total/float64(s.Tasks))), max(longest, one)
+			if s.Kind != shape.Ends {
+				path += one
+			}
+			// A join starts beside another batch's task. And it may have been timed only while the other provers
+			// were idle. If they share its cores in secret, it will slow down as much as the slices have.
+			if s.Level > 1 {
+				sharing += max(one/2, pool.seconds(1, rates.Work(shape.Slice, s.Longest))-one)
+			}
 		}
 		f.Work += work
-		f.Makespan += max(longest, spread, work/pool.total) + messageTime + m.record.Relay
+		computing += max(longest, spread, work/pool.total)
+		outside += messageTime + m.record.Relay
 		f.Stall = max(f.Stall, LateFactor*longest+LateSlack)
-		if level > 1 {
-			joins += longest
-		}
 	}
-	f.Makespan += f.Storing
-	f.Tail = f.Makespan - f.Work/pool.total + joins/2
+	f.Makespan = computing + outside
+	f.Drain = f.Makespan - f.Work/pool.total + sharing
+	// A batch's last slice may find a prover only as the last of the work before it does. That gives Graham's
+	// bound for list scheduling (1966): the path, less its part of the work.
+	f.Tail = max(f.Drain, path*(pool.slowdown-pool.speeds[0]/pool.total)+sharing+outside)
 	f.Fixed, f.rowShare = fixed/pool.Capacity, 1-fixed/f.Work
 	f.Busy = max(f.Work/pool.Capacity, f.Storing, f.Makespan/float64(inFlight))
 	return f

@@ -90,6 +90,8 @@ type Pool struct {
 	// speeds are the provers' when alone, in descending order, and total their sum when all are busy.
 	speeds []float64
 	total  float64
+	// slowdown is how many times longer a task takes on whichever prover is free than on the fastest.
+	slowdown float64
 	// finish[n-1] is when the last of n tasks of unit work would finish, and next when each prover's next would.
 	finish, next []float64
 }
@@ -111,10 +113,25 @@ func (m *Meter) Pool(provers []Prover) *Pool {
 	if !pool.Measured {
 		pool.Capacity = pool.total
 	}
-	pool.Capacity *= m.delivered()
 	slices.Sort(pool.speeds)
 	slices.Reverse(pool.speeds)
+	pool.slowdown = pool.speeds[0] / meanOfFast(pool.speeds)
+	pool.Capacity *= m.delivered()
 	return pool
+}
+
+// SlowBias is how many times slower than the fastest a prover must be to get no task that a batch would wait for.
+const SlowBias = 2
+
+// meanOfFast takes speeds in descending order.
+func meanOfFast(speeds []float64) float64 {
+	var sum, n float64
+	for _, speed := range speeds {
+		if speed*SlowBias >= speeds[0] {
+			sum, n = sum+speed, n+1
+		}
+	}
+	return sum / n
 }
 
 // seconds is how long n tasks of the same work take, if each goes where it will finish first.
