@@ -13,8 +13,12 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// reloadAfter is how long a version that could not be loaded is left alone.
-const reloadAfter = 30 * time.Second
+const (
+	// reloadAfter is how long a version that could not be loaded is left alone.
+	reloadAfter = 30 * time.Second
+	// warmTime is the longest that an idle prover prepares for a version before it offers to prove it.
+	warmTime = 6 * time.Second
+)
 
 // A version is one that the scheduler has asked the prover to have ready. It is
 // loading until it has a prover or an error.
@@ -77,6 +81,9 @@ func (n *node) fetchVersion(ctx context.Context, v *version) {
 	}
 	start := time.Now()
 	manifest, prover, err := n.build(ctx, v.commitment)
+	if err == nil {
+		n.warm(ctx, prover)
+	}
 	if ctx.Err() != nil {
 		return
 	}
@@ -89,6 +96,17 @@ func (n *node) fetchVersion(ctx context.Context, v *version) {
 	defer n.mu.Unlock()
 	v.manifest, v.prover, v.err, v.failed = manifest, prover, err, time.Now()
 	n.repoll()
+}
+
+// warm stops as soon as there is a task to do, since the scheduler has counted on this prover's time.
+func (n *node) warm(ctx context.Context, prover *proof.Prover) {
+	ctx, cancel := context.WithTimeout(ctx, warmTime)
+	defer cancel()
+	prover.Warm(n.machine.Memory/int64(cap(n.loading)+1), func() bool {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return ctx.Err() == nil && len(n.attempts) == 0
+	})
 }
 
 func (n *node) build(ctx context.Context, commitment plan.Digest) (*proof.Manifest, *proof.Prover, error) {
