@@ -17,6 +17,8 @@ import (
 type (
 	// Status is one gateway's view of the cluster.
 	Status = api.Status
+	// A Wait is some open requests, and what they are waiting for.
+	Wait = api.Wait
 	// A Model is a name and the versions published under it.
 	Model = api.Model
 )

@@ -45,6 +45,10 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	if s.Clock != "" {
 		fmt.Fprintf(&text, "\n%-10s %s", s.Gateway, s.Clock)
 	}
+	fmt.Fprintf(&text, "\nlatency    a target of %g s, and a deadline of %g s", s.TargetLatency, s.Deadline)
+	for _, w := range s.Waiting {
+		fmt.Fprintf(&text, "\nwaiting    %d for %s", w.Requests, w.For)
+	}
 	if s.BytesPerDay > 0 {
 		fmt.Fprintf(&text, "\ngrowth     %.3g GB a day in each store, at this rate", float64(s.BytesPerDay)/1e9)
 	}

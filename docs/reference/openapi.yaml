@@ -698,6 +698,12 @@ components:
         scheduler: {type: string, description: "A gateway's name, or empty."}
         provers: {type: integer, description: How many are live.}
         bytes_per_day: {type: integer, description: "How much each store's archive would grow in a day of the last minutes' traffic."}
+        target_latency_seconds: {type: number, description: "The p99 that batching aims for."}
+        deadline_seconds: {type: number, description: "What could not be done within this time is answered busy."}
+        waiting:
+          description: What the open requests are waiting for. The words are for people, and may change.
+          type: array
+          items: {type: object, required: [requests, for], properties: {requests: {type: integer}, for: {type: string}}}
         clock: {type: string, description: "What is wrong with this gateway's clock, if anything."}
         stores:
           type: array

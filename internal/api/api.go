@@ -88,11 +88,22 @@ type Status struct {
 	Provers   int    `json:"provers"`
 	// BytesPerDay is how much each store's archive would grow in a day of the last minutes' traffic.
 	BytesPerDay int64 `json:"bytes_per_day"`
+	// TargetLatency is the p99 that batching aims for, and Deadline governs what is accepted. Both are seconds.
+	TargetLatency float64 `json:"target_latency_seconds"`
+	Deadline      float64 `json:"deadline_seconds"`
+	// Waiting says what the open requests are waiting for.
+	Waiting []Wait `json:"waiting"`
 	// Clock says what is wrong with this gateway's clock, if anything.
 	Clock string `json:"clock,omitempty"`
 
 	Stores []Store `json:"stores"`
 	Models []Model `json:"models"`
+}
+
+// A Wait is some open requests, and what they are waiting for, in words.
+type Wait struct {
+	Requests int    `json:"requests"`
+	For      string `json:"for"`
 }
 
 // A Store is the health of one storage node.

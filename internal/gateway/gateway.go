@@ -49,6 +49,7 @@ type provingNetwork interface {
 type gateway struct {
 	name     string
 	deadline time.Duration
+	target   time.Duration // latency
 	log      *slog.Logger
 	stores   store.Store
 	clock    *wallclock.Clock
@@ -78,6 +79,7 @@ func newGateway(
 	g := &gateway{
 		name:     config.Name,
 		deadline: config.Deadline.Duration,
+		target:   config.TargetLatency.Duration,
 		log:      log,
 		stores:   stores,
 		clock:    clock,

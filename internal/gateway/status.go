@@ -41,6 +41,10 @@ func (g *gateway) status(ctx context.Context) (api.Status, error) {
 	}
 	network := g.network.Status()
 	s := api.Status{Gateway: g.name, Scheduler: network.Scheduler, Provers: network.Provers, BytesPerDay: network.BytesPerDay}
+	s.TargetLatency, s.Deadline, s.Waiting = g.target.Seconds(), g.deadline.Seconds(), []api.Wait{}
+	for _, w := range network.Waiting {
+		s.Waiting = append(s.Waiting, api.Wait(w))
+	}
 	s.Sound, s.Redundant = health.Sound, health.Redundant
 	if _, err := g.clock.Now(ctx); err != nil {
 		s.Clock = err.Error()

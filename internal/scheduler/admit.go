@@ -32,9 +32,8 @@ type grantRequest struct {
 
 type grantReply struct {
 	// Grant is nil while a new scheduler is still learning what there is to do.
-	Grant       *admission.Grant
-	Provers     int
-	BytesPerDay int64
+	Grant  *admission.Grant
+	Status Status
 }
 
 var grantCall = rpc.Method[grantRequest, grantReply]{
@@ -49,6 +48,8 @@ type Status struct {
 	Provers int
 	// BytesPerDay is how much each store's archive would grow in a day of the recent traffic.
 	BytesPerDay int64
+	// Waiting says what the open requests are waiting for.
+	Waiting []plan.Wait
 }
 
 // Status does no I/O.
@@ -147,7 +148,7 @@ func (c *Candidate) renew(ctx context.Context, scheduler cluster.Peer) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.status, c.heard = Status{scheduler.Name, reply.Provers, reply.BytesPerDay}, time.Now()
+	c.status, c.heard = reply.Status, time.Now()
 	return nil
 }
 
@@ -172,7 +173,7 @@ func (t *term) grant(_ context.Context, from pki.Identity, request *grantRequest
 			t.soughtElsewhere = now
 		}
 		maps.DeleteFunc(t.gateways, func(_ string, heard time.Time) bool { return now.Sub(heard) > 2*time.Second })
-		reply.Provers, reply.BytesPerDay = p.Provers(), p.BytesPerDay()
+		reply.Status = Status{t.Node.Name, p.Provers(), p.BytesPerDay(), p.Waiting()}
 		if p.Warm() {
 			reply.Grant = new(p.Grant(len(t.gateways)))
 		}

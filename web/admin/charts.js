@@ -36,11 +36,17 @@ function loadChart(steps) {
   }));
 }
 
-function latencyChart(latencies, deadline) {
-  const most = Math.max(deadline, ...latencies.map((l) => l.slowest_seconds));
+// The deadline is drawn only once latencies near it, or those around the target could not be told apart.
+function latencyChart(latencies, target, deadline) {
+  const slowest = Math.max(target, ...latencies.map((l) => l.slowest_seconds));
+  const most = 3 * slowest < deadline ? 1.5 * slowest : Math.max(deadline, slowest);
+  const limit = (x, y, name, state, at) => [
+    svg("line", { class: `${state} limit`, x1: x(span), x2: x(0), y1: y(at), y2: y(at) }),
+    svg("text", { x: x(span) + 4, y: y(at) + (at < most / 4 ? -4 : 13) }, `${name}, ${at} s`),
+  ];
   return chart(most, (x, y) => [
-    svg("line", { class: "bad limit", x1: x(span), x2: x(0), y1: y(deadline), y2: y(deadline) }),
-    svg("text", { x: x(span) + 4, y: y(deadline) + 13 }, `deadline, ${deadline} s`),
+    limit(x, y, "target", "warn", target),
+    deadline <= most ? limit(x, y, "deadline", "bad", deadline) : [],
     latencies.map((l) => svg("g", { class: l.late ? "bad" : "good" },
       svg("title", {}, `${l.requests} requests: mean ${seconds(l.mean_seconds)}, slowest ${seconds(l.slowest_seconds)}`),
       svg("line", { x1: x(l.age_seconds), x2: x(l.age_seconds), y1: y(l.mean_seconds), y2: y(l.slowest_seconds), "stroke-width": 2 }),

@@ -20,7 +20,7 @@ const panels = {
     html("span", { class: "quiet" }, `seen from ${status.gateway}`),
   ],
 
-  figures({ load, scheduler, deadline_seconds: deadline }) {
+  figures({ status, load, scheduler, deadline_seconds: deadline }) {
     const figure = (value, label, state = "") =>
       html("div", { class: state }, html("strong", {}, value), html("span", { class: "quiet small" }, label));
     const recent = load.slice(1, 3); // the newest step is not over
@@ -34,11 +34,14 @@ const panels = {
       figure(seconds(scheduler.oldest_seconds), "age of the oldest", scheduler.oldest_seconds > deadline ? "bad" : ""),
       figure(seconds(scheduler.backlog_seconds), "backlog of work"),
       figure(count(late), `late, of the last ${count(all)}`, late ? "bad" : ""),
+      figure(seconds(status.target_latency_seconds), "target latency"),
+      figure(`${count(status.bytes_per_day / 1e9)} GB`, "a day in each store, at this rate"),
     ];
   },
 
   load: ({ load }) => loadChart(load),
-  latency: ({ scheduler, deadline_seconds: deadline }) => latencyChart(scheduler?.latencies ?? [], deadline),
+  latency: ({ status, scheduler }) => latencyChart(scheduler?.latencies ?? [], status.target_latency_seconds, status.deadline_seconds),
+  waiting: ({ status }) => table(["Requests", "Waiting for"], status.waiting.map((w) => [count(w.requests), w.for]), "None."),
 
   batches({ scheduler }) {
     if (!scheduler?.batches.length) return quiet(scheduler ? "None." : "No scheduler answers.");

@@ -110,6 +110,7 @@ func (p *Planner) closeForTarget(list []pending, overdue int) {
 		if next.first > 0 {
 			continue
 		}
+		v.waiting = filling
 		backlog := p.backlogBefore(next.accepted)
 		if waited < min(max(duration(backlog/2), gather), busyGather) {
 			continue
@@ -130,6 +131,16 @@ func (p *Planner) closeForTarget(list []pending, overdue int) {
 		needed := provers && !holding && backlog <= f.Drain
 		if !alone && !(stores && (needed || waited >= p.config.Target && p.starving(v, f, provers))) {
 			holding, p.awaited = true, p.awaited || backlog > f.Drain
+			switch {
+			case backlog > f.Drain:
+				v.waiting = busyProvers
+			case !stores:
+				v.waiting = busyStores
+			case !provers:
+				v.waiting = fixedCosts
+			default:
+				v.waiting = busyProvers
+			}
 			continue
 		}
 		p.closeBatch(v, f)
@@ -177,17 +188,18 @@ func (p *Planner) closeBatch(v *version, f *capacity.Forecast) {
 // the stores'. Each of its two times is when the batches so far will have been paid for.
 type pacer struct{ provers, stores time.Time }
 
-// allows lets either debt run to half of the target latency, so that a few batches may close together.
+// allows lets either debt run to a fifth of the target latency, so that a few batches may close together.
+// What they leave to be done delays every request after them.
 func (c *pacer) allows(now time.Time, target time.Duration) (provers, stores bool) {
-	return c.provers.Sub(now) <= target/2, c.stores.Sub(now) <= target/2
+	return c.provers.Sub(now) <= target/5, c.stores.Sub(now) <= target/5
 }
 
 // charge forgives what batches that closed for other reasons would add beyond the whole target.
 func (c *pacer) charge(now time.Time, target time.Duration, f *capacity.Forecast) {
-	add := func(paid *time.Time, seconds float64) {
+	add := func(paid *time.Time, seconds, share float64) {
 		debt := min(max(paid.Sub(now), 0), target)
-		*paid = now.Add(debt + duration(seconds/capacity.MaxFixedShare))
+		*paid = now.Add(debt + duration(seconds/share))
 	}
-	add(&c.provers, f.Fixed)
-	add(&c.stores, f.Storing)
+	add(&c.provers, f.Fixed, capacity.MaxFixedShare)
+	add(&c.stores, f.Storing, capacity.MaxUtilization)
 }

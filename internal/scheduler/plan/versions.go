@@ -29,7 +29,8 @@ type version struct {
 	costs capacity.Costs
 	queue *queue.Queue
 	trials
-	closed int // how many batches it has had
+	closed  int    // how many batches it has had
+	waiting reason // why its queue is not a batch yet
 
 	notice time.Time // when the gateways were last told that its open batch is about to close
 	wanted time.Time // when a client last asked for it

@@ -6,11 +6,10 @@ const (
 	outsideTime = 0.3
 	// makespanMargin allows for tasks' times varying, and for their sharing provers with other batches.
 	makespanMargin = 1.3
-	// MaxFixedShare is the part of the provers' time, and of the scheduler's, that batches' fixed
-	// costs may take for the sake of the target latency.
+	// MaxFixedShare is the part of the provers' time that batches' fixed costs may take for the sake of the target latency.
 	MaxFixedShare = 0.5
-	// maxUtilization is the part of the cluster's time that a class must keep up within.
-	maxUtilization = 0.85
+	// MaxUtilization is the part of the provers' time, and of the time for sealing and storing, that a class must keep up within.
+	MaxUtilization = 0.85
 	// overshoot is how many seconds past its time to close a class is still chosen.
 	overshoot = 0.25
 	// paddingPenalty is how much cheaper a padded batch must be than a full one, whose requests wait less.
@@ -55,7 +54,7 @@ func (m *Menu) Choose(q Queue) (_ *Forecast, wait bool) {
 		return now, false
 	}
 	interval := bestFill / q.Flow
-	keepsUp := best.Busy <= maxUtilization*interval && max(best.Fixed, best.Storing) <= MaxFixedShare*interval
+	keepsUp := best.Busy <= MaxUtilization*interval && best.Fixed <= MaxFixedShare*interval
 	if !keepsUp && now.spent()/float64(min(now.Rows, q.Length)) < best.spent()/bestFill {
 		return now, false
 	}
