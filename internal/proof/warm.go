@@ -12,7 +12,7 @@ const maxWarmRows = 1024
 
 // Warm does ahead of time what would make the first proof of a slice several times slower than the next.
 // It compiles the step functions, and then hashes the slices' keys, the coarsest cut first, since its slices
-// take longest. It skips the tasks that need more than so much memory, and stops once more returns false.
+// take longest. It skips the slices whose proofs need more than so much memory, and stops once more returns false.
 // It changes no proof, and leaves any error for a proof to report.
 func (p *Prover) Warm(memory int64, more func() bool) {
 	plans := p.manifest.plans

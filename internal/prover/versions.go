@@ -102,7 +102,7 @@ func (n *node) fetchVersion(ctx context.Context, v *version) {
 func (n *node) warm(ctx context.Context, prover *proof.Prover) {
 	ctx, cancel := context.WithTimeout(ctx, warmTime)
 	defer cancel()
-	prover.Warm(n.machine.Memory/int64(cap(n.loading)+1), func() bool {
+	prover.Warm(n.machine.Memory, func() bool {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		return ctx.Err() == nil && len(n.attempts) == 0

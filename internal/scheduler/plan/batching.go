@@ -51,11 +51,15 @@ func (p *Planner) closeBatches() {
 	// The first overdue parts are or delay one that is overdue. The first frozen have grown enough to be
 	// worth their fixed costs, and must grow no more.
 	overdue, frozen, grown := 0, 0, 0.0
+	// Admission leaves room for one open batch to be filled or padded, but not for those of many versions.
+	mostPadding := 0.0
 	for i, next := range list {
 		menu := next.version.menu
 		share := menu.Share(next.length)
 		own := share - menu.Share(1)
-		p.outstanding, grown = p.outstanding+share, grown+own
+		padding := max(0, menu.Closed(next.length)-share)
+		p.outstanding, grown = p.outstanding+share+min(padding, mostPadding), grown+own
+		mostPadding = max(mostPadding, padding)
 		if p.age(next.accepted)+p.outstanding+menu.Cover(next.length).Tail <= p.mark(closeMark) {
 			continue
 		}
@@ -151,7 +155,7 @@ func (p *Planner) closeForTarget(list []pending, overdue int) {
 // without counting its fixed cost, and those that came just after it closed would open another that
 // nobody had made room for. Where that matters, they are first told to count it.
 func (p *Planner) giveNotice(v *version) bool {
-	if v.menu.Share(1) < p.mark(noticeMark) || p.outstanding < p.mark(growthMark) {
+	if opening := v.menu.Share(1); opening < p.mark(noticeMark) || p.outstanding+opening+v.menu.Steady.Tail < p.mark(admitMark) {
 		return true
 	}
 	if !v.closing(p.now) {
@@ -201,5 +205,5 @@ func (c *pacer) charge(now time.Time, target time.Duration, f *capacity.Forecast
 		*paid = now.Add(debt + duration(seconds/share))
 	}
 	add(&c.provers, f.Fixed, capacity.MaxFixedShare)
-	add(&c.stores, f.Storing, capacity.MaxUtilization)
+	add(&c.stores, f.Storing, capacity.MaxStoringShare)
 }

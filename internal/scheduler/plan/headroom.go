@@ -74,19 +74,17 @@ func (p *Planner) terms(v *version, bytes float64) admission.Terms {
 	heavy := p.mark(admitMark) - p.allowance
 	// A batch is not opened unless there is time for its rows to be worth its fixed cost.
 	light := p.mark(dueMark) - max(min(2*t.Opening, steady.Busy), t.Price) - steady.Tail
-	// Slack gives way if it would leave no time to fill one batch during the tail of the last. But there must
-	// still be time for that filling, and for twice the tail, which is the least certain part of the forecast.
+	// Slack gives way if it would leave no time to fill one batch during the tail of the last.
 	if steady.Latency() <= p.mark(lateMark) {
-		filling := steady.Busy - v.menu.Share(1)
-		least := min(steady.Latency(), p.mark(lateMark)-filling-2*steady.Tail) - t.Price
+		least := v.menu.Depth - t.Price
 		if t.Opening > 0 {
 			least -= steady.Busy - t.Price
 		}
 		heavy, light = max(heavy, least), max(light, least)
 	}
 	if v.queue.Len() > 0 && v.closing(p.now) {
-		// A request may now open the next batch. Half of that may come out of the light tenants' slack.
-		heavy, light = heavy-v.menu.Share(1), light-v.menu.Share(1)/2
+		// A request may now be the one that opens the next batch.
+		heavy, light = heavy-v.menu.Share(1), light-v.menu.Share(1)
 	}
 	t.Headroom = min(light-p.outstanding, p.mark(dueMark)-bytes)
 	if p.requests.Len() == 0 && p.outstanding == 0 && quickest.Makespan <= p.mark(1) {

@@ -108,7 +108,11 @@ func with(f faults, provers []*simProver) []*simProver {
 // heartbeat loads what the prover has been told to since its last, and then polls.
 func (s *sim) heartbeat(p *simProver, kept ...Part) {
 	if len(kept) == 0 && s.planner.Warm() {
-		p.loaded = s.planner.Orders(p.name).Load
+		load := s.planner.Orders(p.name).Load
+		if len(p.loaded) == 0 {
+			p.worked = s.now // it can take no work until it has loaded something
+		}
+		p.loaded = load
 	}
 	s.planner.Hear(s.now, p.name, p.offer(), append(kept, p.boasted...)...)
 }

@@ -6,10 +6,11 @@ const (
 	outsideTime = 0.3
 	// makespanMargin allows for tasks' times varying, and for their sharing provers with other batches.
 	makespanMargin = 1.3
-	// MaxFixedShare is the part of the provers' time that batches' fixed costs may take for the sake of the target latency.
-	MaxFixedShare = 0.5
-	// MaxUtilization is the part of the provers' time, and of the time for sealing and storing, that a class must keep up within.
-	MaxUtilization = 0.85
+	// MaxFixedShare is the part of the provers' time that batches' fixed costs may take for the sake of the target
+	// latency. Sealing and storing may take MaxStoringShare of the time, since they crowd out no other work.
+	MaxFixedShare, MaxStoringShare = 0.5, 0.7
+	// maxUtilization is the part of the cluster's time that a class must keep up within.
+	maxUtilization = 0.85
 	// overshoot is how many seconds past its time to close a class is still chosen.
 	overshoot = 0.25
 	// paddingPenalty is how much cheaper a padded batch must be than a full one, whose requests wait less.
@@ -34,8 +35,8 @@ type Queue struct {
 // Choose returns the class of a queue's next batch, and whether it should wait for more requests.
 //
 // That is the class with the least cost for each request, of those that can meet the target latency.
-// If there is none, or no more requests are coming, nothing is gained by waiting. Nor is the target
-// worth a dearer class that the cluster could not keep up with.
+// If no more requests are coming, nothing is gained by waiting. If there is no such class, or the cluster
+// could not keep up with it, the margins for stalls and slow tasks go to filling the batch.
 func (m *Menu) Choose(q Queue) (_ *Forecast, wait bool) {
 	now := m.Now(q)
 	if q.Flow == 0 {
@@ -50,15 +51,16 @@ func (m *Menu) Choose(q Queue) (_ *Forecast, wait bool) {
 			best, bestFill, wait = f, fill, q.Length < f.Rows && patience > 0
 		}
 	}
-	if best == nil {
-		return now, false
+	if best != nil && best.keepsUp(bestFill/q.Flow) {
+		return best, wait
 	}
-	interval := bestFill / q.Flow
-	keepsUp := best.Busy <= MaxUtilization*interval && best.Fixed <= MaxFixedShare*interval
-	if !keepsUp && now.spent()/float64(min(now.Rows, q.Length)) < best.spent()/bestFill {
-		return now, false
-	}
-	return best, wait
+	fill := float64(min(now.Rows, q.Length))
+	return now, q.Length < m.Steady.Rows && !now.keepsUp(fill/q.Flow) && q.Remaining > outsideTime+now.Makespan
+}
+
+// keepsUp reports whether the cluster could go on proving a batch of the class every so many seconds.
+func (f *Forecast) keepsUp(interval float64) bool {
+	return f.Busy <= maxUtilization*interval && f.Fixed <= MaxFixedShare*interval && f.Storing <= MaxStoringShare*interval
 }
 
 // perRequest is what Choose minimizes, for a batch of so many requests.

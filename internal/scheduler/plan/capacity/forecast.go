@@ -90,6 +90,10 @@ type Menu struct {
 	sizes []*Forecast
 	// Quickest has the least latency, and Bulk the most throughput. Steady has the most that can be sustained.
 	Quickest, Bulk, Steady *Forecast
+	// Depth is the seconds of work that must be outstanding for steady batches to follow one another, or as much
+	// of that as is safe. There must be time for a batch to fill, and for twice its tail, which is the least certain
+	// part of a forecast.
+	Depth float64
 }
 
 // NewMenu keeps the classes that take at most limit seconds. The steady one is chosen among those whose
@@ -108,6 +112,7 @@ func NewMenu(forecasts []Forecast, aim, limit float64) *Menu {
 		}
 	}
 	m.Quickest = least(m.all, (*Forecast).Latency)
+	late := limit
 	aim = max(aim, 1.25*(m.Quickest.Busy+m.Quickest.Latency()))
 	limit = max(limit, 1.15*m.Quickest.Latency())
 	m.all = slices.DeleteFunc(m.all, func(f *Forecast) bool { return f.Latency() > limit })
@@ -127,7 +132,11 @@ func NewMenu(forecasts []Forecast, aim, limit float64) *Menu {
 	}
 	perRow := func(f *Forecast) float64 { return f.cost() / float64(f.Rows) }
 	m.Bulk = least(m.sizes, perRow)
-	m.Steady = least(slices.DeleteFunc(slices.Clone(m.all), func(f *Forecast) bool { return f.Busy+f.Latency() > aim }), perRow)
+	safe := func(f *Forecast) float64 { return late - (f.Busy - m.Share(1)) - 2*f.Tail }
+	// A class that is not safe at its full depth leaves the provers idle for a part of the time.
+	sustained := func(f *Forecast) float64 { return perRow(f) * max(1, (f.Busy+f.Drain)/max(safe(f), late/4)) }
+	m.Steady = least(slices.DeleteFunc(slices.Clone(m.all), func(f *Forecast) bool { return f.Busy+f.Latency() > aim }), sustained)
+	m.Depth = min(m.Steady.Latency(), safe(m.Steady))
 	return m
 }
 
@@ -171,15 +180,24 @@ func (m *Menu) split(requests int) *Forecast {
 	if requests >= m.Bulk.Rows {
 		return m.Bulk
 	}
-	return least(m.sizes, func(f *Forecast) float64 {
-		cost := float64(requests/f.Rows) * f.cost()
-		if rest := requests % f.Rows; requests < f.Rows {
-			cost = f.cost()
-		} else if rest > 0 {
-			cost += m.Cover(rest).cost()
-		}
-		return cost
-	})
+	return least(m.sizes, func(f *Forecast) float64 { return m.inBatches(f, requests, (*Forecast).cost) })
+}
+
+// inBatches adds up a measure of as many full batches of one size as the requests make, and of one for the rest.
+func (m *Menu) inBatches(f *Forecast, requests int, measure func(*Forecast) float64) float64 {
+	if requests < f.Rows {
+		return measure(f)
+	}
+	total := float64(requests/f.Rows) * measure(f)
+	if rest := requests % f.Rows; rest > 0 {
+		total += measure(m.Cover(rest))
+	}
+	return total
+}
+
+// Closed is the seconds that so many requests take if no more come, padding included.
+func (m *Menu) Closed(requests int) float64 {
+	return m.inBatches(m.split(requests), requests, func(f *Forecast) float64 { return f.Busy })
 }
 
 // ForMeasuringRows returns the class of a trial that measures what rows cost: in the finest cut, which
