@@ -271,6 +271,8 @@ func (u *users) operatorPage(t *testing.T) {
 	check(t, submit.Start())
 	page.await("#batches g:has(.copy)", "late, prover-")
 	page.await("#batches", "is straggling on prover-", "second copy on prover-")
+	page.await("#waiting", "their batch to be proved")
+	page.await("#figures", "target latency", "a day in each store")
 	page.screenshot("operator")
 
 	var added struct{ Node deploy.Node }
