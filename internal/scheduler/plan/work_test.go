@@ -51,6 +51,19 @@ func TestSmallProversBesideALargeOneMakeNothingLate(t *testing.T) {
 	}
 }
 
+// With nothing left to prove, the newcomers have not been timed when the burst comes.
+func TestSmallProversThatJoinAnIdleClusterMakeNothingLate(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, brisk, separate(1, 4))
+	s.mustPublish(inCuts(1, 4, 0.01, 64))
+	s.steadily(45*time.Second, 100)
+	s.drain()
+	s.join(separate(4, 1)...)
+	s.steadily(3*time.Second, 0)
+	s.steadily(6*time.Second, 8000)
+	s.expectOnTime()
+}
+
 func TestProversThatShareCoresInSecretMakeNothingLate(t *testing.T) {
 	t.Parallel()
 	for _, provers := range [][]*simProver{crowd(8, 8), crowd(24, 8), crowd(24, 2)} {
