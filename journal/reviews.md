@@ -45,7 +45,8 @@ and it takes an inclusion file with a bad signature before a good one. Forks, sh
 AVX-512, and the fuzz targets of the field and the hash ran for 25 s each. Softmax, ArgMax, `Where` and attention agreed with ONNX Runtime at extreme scales and inputs, but for ties; they were among 401 random files, with the normalizations. So did
 casts and index arithmetic in 467 more, but for the finding above and three files whose pairs of quantizations ONNX Runtime seems to merge.
 
-**Left as it is.** An int64 that is computed after the trees doesn't wrap, and a normalization with an ε of 0 gives 0 for NaN; both are documented. The lemmas of softmax and normalization were read again, but no second witness was searched for.
+**Left as it is.** An int64 that is computed after the trees doesn't wrap, and a normalization with an ε of 0 gives 0 for NaN; both are documented. The lemmas of softmax and normalization were read again,
+and 120 such files were proved on extreme rows and gave what `model run` does. No second witness was searched for.
 
 ## The slice argument
 
