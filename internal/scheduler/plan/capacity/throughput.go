@@ -51,9 +51,8 @@ func (m *Meter) noteDone(started, ended time.Time, work float64) {
 	var capacity, speeds float64
 	for _, p := range m.live {
 		if s, ok := m.record.Provers[p.Name]; ok {
-			// A moment's dip in the speeds must not let a low throughput replace a high one.
-			capacity += min(max(m.speed(s), s.sustained)/p.Crowding, s.Shown)
-			speeds += m.speed(s) / p.Crowding
+			speed := m.speed(s) / p.Crowding
+			capacity, speeds = capacity+min(speed, s.Shown), speeds+speed
 		}
 	}
 	if shown <= capacity {
