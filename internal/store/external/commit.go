@@ -171,9 +171,14 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error) error {
 	return nil
 }
 
-// explain shortens a failure to connect, for which pgx gives a line to each address that it tried.
+var errLate = errors.New("the database did not commit in time, as when its primary or its standbys don't answer")
+
+// explain puts a failure in one line. For a connection, pgx gives a line to each address that it tried.
 func explain(err error) error {
 	failure, ok := errors.AsType[*pgconn.ConnectError](err)
+	if !ok && errors.Is(err, context.DeadlineExceeded) {
+		return errLate
+	}
 	if !ok {
 		return err
 	}

@@ -113,7 +113,7 @@ func (s *Store) attempt(ctx context.Context, f func(*txn) error) error {
 	switch {
 	case errors.Is(err, errStarted):
 		if err := s.vet(ctx, last); err != nil {
-			return err
+			return fmt.Errorf("%w: %v", errStarted, err)
 		}
 		return s.attempt(ctx, f)
 	case err != nil:

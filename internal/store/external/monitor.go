@@ -4,19 +4,25 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync/atomic"
+	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
 
 // A monitor counts the calls to the database or to the bucket. It logs one line when they begin to fail,
-// and one when they succeed again.
+// one if the cause has changed a while later, and one when they succeed again.
 type monitor struct {
-	name    string
-	log     *slog.Logger
-	calls   *prometheus.CounterVec
-	failing atomic.Bool
+	name  string
+	log   *slog.Logger
+	calls *prometheus.CounterVec
+
+	mu     sync.Mutex
+	cause  string // as last logged; empty while calls succeed
+	logged time.Time
 }
+
+const betweenCauses = 10 * time.Second
 
 func newMonitor(name, metric, help string) *monitor {
 	m := &monitor{name: name, log: slog.New(slog.DiscardHandler)}
@@ -27,16 +33,20 @@ func newMonitor(name, metric, help string) *monitor {
 }
 
 func (m *monitor) note(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	switch {
 	case errors.Is(err, context.Canceled): // the caller left
 	case err == nil:
 		m.calls.WithLabelValues("ok").Inc()
-		if m.failing.Swap(false) {
+		if m.cause != "" {
 			m.log.Info("the " + m.name + " serves again")
 		}
+		m.cause = ""
 	default:
 		m.calls.WithLabelValues("failed").Inc()
-		if !m.failing.Swap(true) {
+		if m.cause == "" || m.cause != err.Error() && time.Since(m.logged) > betweenCauses {
+			m.cause, m.logged = err.Error(), time.Now()
 			m.log.Warn("the "+m.name+" does not serve", "error", err)
 		}
 	}

@@ -100,7 +100,7 @@ func (s *Store) connectForSetup(ctx context.Context) (*pgx.Conn, error) {
 func (s *Store) migrate(ctx context.Context, conn *pgx.Conn, first state) (version int32, _ error) {
 	_, err := conn.Exec(ctx, `CREATE SCHEMA IF NOT EXISTS sliceproof; SET search_path = sliceproof`)
 	if ctx.Err() != nil {
-		return 0, errors.New("the database did not commit in time, as when no synchronous standby answers")
+		return 0, errLate
 	}
 	if err != nil {
 		return 0, fmt.Errorf("the database: %w", err)
