@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/tern/v2/migrate"
+	"github.com/jackc/pgx/v5/stdlib"
+	"github.com/pressly/goose/v3"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
@@ -65,7 +66,7 @@ func (s *Store) foundBucket(ctx context.Context) error {
 
 // Migrate brings the tables up to date, and returns their version. An empty database gets tables too, and
 // then waits for GoOn.
-func (s *Store) Migrate(ctx context.Context) (version int32, _ error) {
+func (s *Store) Migrate(ctx context.Context) (version int64, _ error) {
 	conn, err := s.connectForSetup(ctx)
 	if err != nil {
 		return 0, err
@@ -97,26 +98,28 @@ func (s *Store) connectForSetup(ctx context.Context) (*pgx.Conn, error) {
 }
 
 // migrate also gives the database a first state, if it has none.
-func (s *Store) migrate(ctx context.Context, conn *pgx.Conn, first state) (version int32, _ error) {
-	_, err := conn.Exec(ctx, `CREATE SCHEMA IF NOT EXISTS sliceproof; SET search_path = sliceproof`)
+func (s *Store) migrate(ctx context.Context, conn *pgx.Conn, first state) (version int64, _ error) {
+	_, err := conn.Exec(ctx, `CREATE SCHEMA IF NOT EXISTS sliceproof`)
 	if ctx.Err() != nil {
 		return 0, errLate
 	}
 	if err != nil {
 		return 0, fmt.Errorf("the database: %w", err)
 	}
-	migrator, err := migrate.NewMigrator(ctx, conn, "sliceproof.schema_version")
+	db := stdlib.OpenDB(*conn.Config())
+	defer db.Close()
+	files, _ := fs.Sub(migrations, "migrations")
+	migrator, err := goose.NewProvider(goose.DialectPostgres, db, files, goose.WithTableName("sliceproof.migrations"))
 	if err != nil {
 		return 0, err
 	}
-	files, _ := fs.Sub(migrations, "migrations")
-	if err := migrator.LoadMigrations(files); err != nil {
-		return 0, err
-	}
-	if err := migrator.Migrate(ctx); err != nil {
+	if _, err := migrator.Up(ctx); err != nil {
 		return 0, fmt.Errorf("migrating the database: %w", err)
 	}
 	first.Cluster = s.cluster
 	_, err = conn.Exec(ctx, `INSERT INTO sliceproof.state (counter, record) VALUES (0, $1) ON CONFLICT DO NOTHING`, first)
-	return int32(len(migrator.Migrations)), err
+	if err != nil {
+		return 0, err
+	}
+	return migrator.GetDBVersion(ctx)
 }

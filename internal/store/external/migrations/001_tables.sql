@@ -1,3 +1,6 @@
+-- +goose Up
+SET LOCAL search_path = sliceproof;
+
 -- Whatever comes from a caller is bytea, since text refuses some strings, and one such
 -- string would fail all the calls that share its transaction.
 
