@@ -90,6 +90,9 @@ func (s storage) outgrow(t *testing.T) {
 	if len(n.Nodes(cluster.Store)) > 0 {
 		t.Fatal("the cluster still lists its stores")
 	}
+	if bytes.Contains(n.read("cluster/admin.log"), []byte(servers.Password)) {
+		t.Error("admin.log has the database's password")
+	}
 	n.startAll(t)
 
 	if !bytes.Equal(put(0, 200), done) || !bytes.Equal(n.request(t, 1, 200, "GET", "claim-0/receipt", ""), receipt) {

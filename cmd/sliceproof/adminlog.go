@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"regexp"
 
 	"github.com/alecthomas/kong"
 )
@@ -33,7 +34,7 @@ func runLogged(command *kong.Context) error {
 		who = u.Username
 	}
 	host, _ := os.Hostname()
-	log := slog.New(slog.NewJSONHandler(file, nil)).With("user", cmp.Or(os.Getenv("SUDO_USER"), who), "host", host, "command", command.Args)
+	log := slog.New(slog.NewJSONHandler(file, nil)).With("user", cmp.Or(os.Getenv("SUDO_USER"), who), "host", host, "command", withoutPasswords(command.Args))
 	log.Info("began")
 	err = command.Run()
 	if err != nil {
@@ -42,4 +43,13 @@ func runLogged(command *kong.Context) error {
 		log.Info("succeeded")
 	}
 	return err
+}
+
+// withoutPasswords hides them in a database's URL, where one may follow the user or be a parameter.
+func withoutPasswords(args []string) (hidden []string) {
+	password := regexp.MustCompile(`(://[^:/@]*:).*(@)|(password=)[^&]*`)
+	for _, arg := range args {
+		hidden = append(hidden, password.ReplaceAllString(arg, "$1$3…$2"))
+	}
+	return hidden
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -37,6 +38,7 @@ type verifyCmd struct {
 }
 
 func (c *verifyCmd) Run(_ context.Context, con *console) error {
+	debug.SetGCPercent(800) // one receipt then needs no collection, which would take a third of the time
 	expect, err := c.expect()
 	if err != nil {
 		return err

@@ -217,7 +217,11 @@ var Bugs = []Bug{{
 }, {
 	Name: "warning-ignored", Breaks: history.OneOutcome, Run: "--external --faults=cancel-commits",
 	Story: "A commit whose wait for the standbys was cancelled counts as durable.",
-	Edits: []Edit{{external + "commit.go", "notices[warningKey]; warned {", "notices[warningKey]; warned && false {"}},
+	Edits: []Edit{
+		{external + "commit.go", "notices[warningKey]; warned {", "notices[warningKey]; warned && false {"},
+		// Or the gateways would find the new primary old, and stop before a client could see the loss.
+		{external + "history.go", "cmp.Or(t.Old, known.contradiction(t))", "cmp.Or(t.Old)"},
+	},
 }, {
 	Name: "read-uncommitted", Breaks: history.OneOutcome, Run: "--external --faults=keep-deposed-primary",
 	Story: "A transaction that writes nothing is not committed, so a deposed primary can answer it.",
