@@ -24,7 +24,11 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
-var errUnsafe = errors.New("the database could lose a commit")
+var (
+	errUnsafe  = errors.New("the database could lose a commit")
+	errLate    = errors.New("the database did not commit in time, as when its primary or its standbys don't answer")
+	errBlocked = errors.New("an earlier transaction has not committed, as when no standby answers")
+)
 
 // begin overrides the settings that a role or a URL could have changed to the same ill effect. It also
 // forbids plans that read a whole table, which the planner would choose while it is small, and then keep.
@@ -127,7 +131,7 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error) error {
 	case refusal != nil && refusal.Code == lockNotAvailable:
 		tx.Rollback(ctx)
 		conn.Exec(ctx, evictIdle)
-		return fmt.Errorf("an earlier transaction has not committed, as when no standby answers: %w", err)
+		return errBlocked
 	case refusal != nil && refusal.Code == undefinedTable, errors.Is(err, pgx.ErrNoRows):
 		return fmt.Errorf("%w: %s", errOld, emptied)
 	case err != nil:
@@ -170,8 +174,6 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error) error {
 	}
 	return nil
 }
-
-var errLate = errors.New("the database did not commit in time, as when its primary or its standbys don't answer")
 
 // explain puts a failure in one line. For a connection, pgx gives a line to each address that it tried.
 func explain(err error) error {

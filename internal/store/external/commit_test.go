@@ -134,7 +134,15 @@ func TestTheNewPrimaryIsFoundBesideTheOld(t *testing.T) {
 
 	check(pair.Standby.Await(t.Context(), `SELECT NOT pg_is_in_recovery() OR pg_promote()`))
 	config.External.Trial = true // the new primary has no standby
-	if status := must(open(t, config).Read(t.Context(), storetest.Request(1, v).Header.Key)); status.State != store.Open {
-		t.Errorf("after the failover: %+v", status)
+	if state := stateOf(t, open(t, config), 1); state != store.Open {
+		t.Errorf("after the failover the request is in state %d", state)
 	}
+
+	// A gateway that can reach only the old primary has a commit waiting there, so no other gets as far as its own.
+	stranded := must(pgx.Connect(t.Context(), pair.Primary.AdminURL(config.Cluster)))
+	defer stranded.Close(t.Context())
+	must(stranded.Exec(t.Context(), `BEGIN; UPDATE sliceproof.state SET counter = counter + 1`))
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // only so that a hang ends
+	defer cancel()
+	must(open(t, config).Head(ctx))
 }

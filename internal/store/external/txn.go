@@ -2,6 +2,7 @@ package external
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -61,12 +62,13 @@ func (s *Store) transact(ctx context.Context, f func(*txn) error) error {
 		if s.commits.note(err); err == nil {
 			s.commitTime.Observe(time.Since(began).Seconds())
 		}
-		if err != nil && attempt.Err() != nil && ctx.Err() == nil {
+		late := err != nil && attempt.Err() != nil && ctx.Err() == nil
+		if late {
 			patience = min(2*patience, lastPatience)
-			// The server may be a deposed primary, which still takes connections and never commits.
-			if s.turn.CompareAndSwap(turn, turn+1) {
-				s.pool.Reset()
-			}
+		}
+		// The server may be a deposed primary, which still takes connections and never commits.
+		if (late || errors.Is(err, errBlocked)) && s.turn.CompareAndSwap(turn, turn+1) {
+			s.pool.Reset()
 		}
 		return err
 	})
