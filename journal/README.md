@@ -33,6 +33,7 @@ A page tells of the code as it was then. [docs/](../docs) has the code as it is.
 - [Incarnations, backup and restore](incarnations.md)
 - [Damage: checksums beneath etcd's keys](damage.md)
 - [The transparency log](log.md)
+- [Keys that can be replaced, and provers that enrol](keys.md)
 - [When to close a batch, and how much to admit](scheduling.md)
 - [Stragglers, liars and failover](untrusted-provers.md)
 - [The gateway: a thousand waits, one read, and nothing taken on trust](gateway.md)

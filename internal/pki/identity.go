@@ -1,7 +1,7 @@
 // Package pki makes a cluster's keys and certificates, and reads what they say of their holders.
 //
 // It promises that a certificate names one node and one role, and that a gateway's issuer can make
-// none but a replica's. It may import cluster.
+// none but a replica's. docs/design/keys.md has the design. It may import cluster.
 package pki
 
 import (

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base32"
@@ -128,8 +129,8 @@ func (k *Keys) CertifyReplica(host string, publicKey []byte) (name string, chain
 		return "", nil, err
 	}
 	sum := sha256.Sum256(publicKey)
-	name = fmt.Sprintf("%s-%s.%s", hostLabel.FindString(strings.ToLower(host)+"-"), base32.StdEncoding.EncodeToString(sum[:10]), replicaDomain)
-	name = strings.ToLower(strings.TrimLeft(strings.ReplaceAll(name, "--", "-"), "-"))
+	label := cmp.Or(hostLabel.FindString(strings.ToLower(host)), string(cluster.Prover))
+	name = fmt.Sprintf("%s-%s.%s", label, strings.ToLower(base32.StdEncoding.EncodeToString(sum[:10])), replicaDomain)
 	template := nodeTemplate(Identity{name, cluster.Prover}, 0)
 	template.NotAfter = k.Issuer.Leaf.NotAfter
 	chain, err = k.Issuer.sign(template, key, k.Issuer.Certificate.Certificate)

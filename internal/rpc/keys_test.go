@@ -157,3 +157,38 @@ func TestOnlyTheOperatorSetsKeysAndOnlyTheNodesOwn(t *testing.T) {
 	}
 	must(0, set("admin", own))
 }
+
+func TestACallInProgressEndsOnlyWhenItsAuthorityIsRetired(t *testing.T) {
+	dir := layOut(t)
+	store, began, finish := load(dir, "store-1"), make(chan bool), make(chan bool)
+	mux := http.NewServeMux()
+	whoCall.Handle(mux, func(ctx context.Context, from pki.Identity, _ *struct{}) (*pki.Identity, error) {
+		began <- true
+		select {
+		case <-finish:
+		case <-ctx.Done():
+		}
+		return &from, nil
+	})
+	go must(rpc.LoadCredentials(store)).Serve(t.Context(), must(net.Listen("tcp", store.Listen)), mux)
+	old, ended := must(rpc.LoadCredentials(load(dir, "gateway-1"))), make(chan error)
+	for range 2 {
+		go func() {
+			_, err := whoCall.Call(t.Context(), old, store.Self(), &struct{}{})
+			ended <- err
+		}()
+		<-began
+	}
+
+	if untold := must(deploy.ReplaceKey(t.Context(), dir, deploy.Authority, nil)); untold["store-1"] != nil {
+		t.Fatal(untold)
+	}
+	finish <- true
+	if err := <-ended; err != nil {
+		t.Errorf("the new authority cut a call: %v", err)
+	}
+	must(deploy.RetireKey(t.Context(), dir, deploy.Authority, true))
+	if <-ended == nil {
+		t.Error("a call outlasted its authority")
+	}
+}
