@@ -3,7 +3,6 @@ package test
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"slices"
 	"strings"
@@ -13,11 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/deploy"
 )
 
-func freeAddr() string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer l.Close()
-	return l.Addr().String()
-}
+func freeAddr() string { return fmt.Sprint("127.0.0.1:", must(deploy.FreePort())) }
 
 // startReplica runs a prover from a folder of replicas. The rig knows it by the given name.
 func (n *network) startReplica(t *testing.T, name, folder string) deploy.Node {

@@ -1,5 +1,5 @@
 // Package deploy is the operator's side of a cluster: it lays out the nodes' folders, adds and
-// replaces nodes, and runs them as child processes.
+// replaces nodes and keys, and runs them as child processes.
 //
 // It promises never to lay a new cluster over an old one. It may import rpc, pki and cluster.
 package deploy
