@@ -132,9 +132,12 @@ func judge(t *testing.T, trials []trial, all *tally) {
 			t.Logf("we take %s, and ONNX Runtime doesn't: %.400q", filepath.Base(ours.Path), theirs.Error)
 			continue
 		}
-		margin := 1e-5
+		margin, step := 1e-5, 0.051
 		if file := read(t, ours.Path); bytes.Contains(file, []byte("Softmax")) || bytes.Contains(file, []byte("Normalization")) {
 			margin = 2e-4 // these are proved in fixed point, and a softmax holds logarithms to 1/4096
+			// So a value near a tie goes the other way in every request that has it, and quantizing it again can add a
+			// code. Such an output is still an outlier.
+			step *= 2
 		}
 		for name, values := range ours.outputs {
 			mine, other := slices.Concat(values...), slices.Concat(theirs.Outputs[name]...)
@@ -145,7 +148,7 @@ func judge(t *testing.T, trials []trial, all *tally) {
 				t.Logf("%s is an outlier: %.0f%% of output %s differ", filepath.Base(ours.Path), 100*share, name)
 			}
 			// Rounding moves some values by a code, which is at most 0.05 here, and later nodes make a few of those more.
-			if share > 0.4 || differing(mine, other, 0.051) > 0.05 {
+			if share > 0.4 || differing(mine, other, step) > 0.05 {
 				t.Errorf("%s has two meanings: %.0f%% of output %s differ", filepath.Base(ours.Path), 100*share, name)
 			}
 		}

@@ -225,7 +225,9 @@ def qlinear_concat(sy, zy, *inputs, axis):
 
 
 def reduce(mean):
-    def run(x, axes, keepdims=1):
+    def run(x, axes=None, keepdims=1, noop_with_empty_axes=0):
+        if axes is None or not len(axes):
+            axes = [] if noop_with_empty_axes else range(x.integers.ndim)
         scale = x.scale / f32(math.prod(x.integers.shape[axis] for axis in axes) if mean else 1)
         return Scaled(x.integers.sum(tuple(axes), keepdims=bool(keepdims)), scale, is_product=True, has_bias=True)
 
@@ -279,7 +281,7 @@ def label_encoder(x, values_floats, default_float, keys_strings=(), keys_floats=
     return np.vectorize(lambda key: table.get(key, default_float), otypes=[f32])(x)
 
 
-def batch_normalization(x, *constants, epsilon=float(f32(1e-5))):
+def batch_normalization(x, *constants, epsilon=float(f32(1e-5)), **_for_training):
     constants = [by_channel(floats(c), floats(x).ndim) for c in constants]
     if isinstance(x, Scaled):
         return once(lambda x, scale, bias, mean, variance: (x - mean) / np.sqrt(variance + epsilon) * scale + bias)(x, *constants)
