@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/model/programs"
 	"github.com/sliceproof/sliceproof/internal/proof/lower"
+	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
 )
 
@@ -111,4 +112,17 @@ func TestAModelsRunsAreInItsResidentMemory(t *testing.T) {
 		t.Errorf("%d bytes are allowed for runs of %d", manifest.Resident(), held)
 	}
 	runtime.KeepAlive(compiler)
+}
+
+// A prover refuses to load more versions than it predicts room for, so the prediction must not be far too high either.
+func TestAnEmbeddingIsResidentOnce(t *testing.T) {
+	const rows, width = 1 << 8, 1 << 14
+	var b model.Builder
+	x := b.Input(1)
+	table := b.Constant(tensor.Shorts(tensor.Shape{width, rows}, make([]int16, width*rows)))
+	m := must(b.Finish([]model.TensorID{x}, []model.TensorID{b.Gather(table, x)}))
+	manifest := Manifest{plans: []*plan{mustPlan(m, 2)}}
+	if held := int64(2 * width * rows); manifest.Resident() > 2*held {
+		t.Errorf("%d bytes are allowed for a table of %d", manifest.Resident(), held)
+	}
 }
