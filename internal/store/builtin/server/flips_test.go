@@ -32,10 +32,17 @@ import (
 
 var flips = flag.Int("flips", 9, "how many times TestDamageAnywhere damages a store")
 
+// checkpointFolder has hard links to the state's tables while a store scrubs them.
+const checkpointFolder = "state.checkpoint"
+
 // contents reads the files in a store's folder, except those that hold nothing or were set aside.
+// It gives each file under one name, since a bit that is flipped under two is as it was.
 func (d *drill) contents(i int) map[string][]byte {
 	files := map[string][]byte{}
 	filepath.WalkDir(d.nodes[i].Data, func(path string, e fs.DirEntry, err error) error {
+		if filepath.Base(path) == checkpointFolder {
+			return fs.SkipDir
+		}
 		if err != nil || e.IsDir() || e.Name() == "ballast" || strings.Contains(strings.TrimPrefix(path, d.dir), "damaged") {
 			return nil
 		}
@@ -144,6 +151,16 @@ func (d *drill) writeTables() {
 	d.awaitRedundant()
 }
 
+// interruptScrub leaves in a stopped store's folder what a kill during a scrub does: a second name for each table.
+func (d *drill) interruptScrub(i int) {
+	dir := filepath.Join(d.nodes[i].Data, checkpointFolder)
+	check(os.RemoveAll(dir))
+	check(os.Mkdir(dir, 0o700))
+	for _, table := range d.files(i, "state/*.sst") {
+		check(os.Link(table, filepath.Join(dir, filepath.Base(table))))
+	}
+}
+
 func flipAFact(t *testing.T, fact func(*witness) []byte, suffix string, prepare func(*drill)) {
 	t.Parallel()
 	d := layOut(t, 3).begin()
@@ -162,6 +179,7 @@ func flipAFact(t *testing.T, fact func(*witness) []byte, suffix string, prepare 
 	time.Sleep(time.Second)
 	prepare(d)
 	d.kill(d.all()...)
+	d.interruptScrub(0)
 	d.flipEveryIn(0, suffix, fact(w))
 	if len(d.fsck(0, archive.Inventory{}).Problems) == 0 {
 		t.Error("fsck finds nothing")
