@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"syscall"
 
 	"github.com/sliceproof/sliceproof/test/checker/clients"
 	"github.com/sliceproof/sliceproof/test/checker/history"
@@ -90,12 +91,17 @@ func (s *scene) harm(h harm, names []string) {
 // setAside matches what a store keeps only for the operator to look at. Damage to that would be wasted.
 var setAside = regexp.MustCompile(`damaged|set-aside|before-restore`)
 
-// filesIn lists the files that are in use, and not empty.
+// filesIn lists the files that are in use, and not empty. It gives each under one name, since a bit that
+// is flipped through two hard links is as it was.
 func filesIn(folder string) (files []string) {
+	seen := map[uint64]bool{}
 	filepath.WalkDir(folder, func(path string, _ fs.DirEntry, _ error) error {
 		info, err := os.Lstat(path)
-		if err == nil && info.Mode().IsRegular() && info.Size() > 0 && !setAside.MatchString(path[len(folder):]) {
-			files = append(files, path)
+		if err != nil || !info.Mode().IsRegular() || info.Size() == 0 || setAside.MatchString(path[len(folder):]) {
+			return nil
+		}
+		if inode := info.Sys().(*syscall.Stat_t).Ino; !seen[inode] {
+			seen[inode], files = true, append(files, path)
 		}
 		return nil
 	})
