@@ -179,6 +179,36 @@ tests:
         eval_time: 45m
         exp_samples: [{labels: '{namespace="bad",severity="warning"}', value: 1}, {labels: '{namespace="bad",severity="critical"}', value: 1}]
 
+  - name: SliceproofDatabaseFailing
+    interval: 1m
+    input_series:
+      - {series: 'sliceproof_database_commits_total{result="failed",namespace="bad"}', values: 0+20x9}
+      - {series: 'sliceproof_database_commits_total{result="failed",namespace="good"}', values: 0+5x9}
+      - {series: 'sliceproof_database_commits_total{result="ok",namespace="bad"}', values: 0+80x9}
+      - {series: 'sliceproof_database_commits_total{result="ok",namespace="good"}', values: 0+95x9}
+    promql_expr_test:
+      - expr: &databaseFailing count by (namespace, severity) (ALERTS{alertname="SliceproofDatabaseFailing",alertstate="firing"})
+        eval_time: 3m
+        exp_samples: []
+      - expr: *databaseFailing
+        eval_time: 5m
+        exp_samples: [{labels: '{namespace="bad",severity="critical"}', value: 1}]
+
+  - name: SliceproofBucketFailing
+    interval: 1m
+    input_series:
+      - {series: 'sliceproof_bucket_calls_total{result="failed",namespace="bad"}', values: 0+20x9}
+      - {series: 'sliceproof_bucket_calls_total{result="failed",namespace="good"}', values: 0+5x9}
+      - {series: 'sliceproof_bucket_calls_total{result="ok",namespace="bad"}', values: 0+80x9}
+      - {series: 'sliceproof_bucket_calls_total{result="ok",namespace="good"}', values: 0+95x9}
+    promql_expr_test:
+      - expr: &bucketFailing count by (namespace, severity) (ALERTS{alertname="SliceproofBucketFailing",alertstate="firing"})
+        eval_time: 3m
+        exp_samples: []
+      - expr: *bucketFailing
+        eval_time: 5m
+        exp_samples: [{labels: '{namespace="bad",severity="critical"}', value: 1}]
+
   - name: SliceproofStoreNotVoting
     interval: 1m
     input_series:

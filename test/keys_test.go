@@ -43,7 +43,9 @@ func TestKeysAreReplacedUnderLoadOnADatabase(t *testing.T) {
 	pair := must(servers.StartPair(context.Background(), dir, "127.0.0.1", [2]int{must(deploy.FreePort()), must(deploy.FreePort())}))
 	t.Cleanup(func() { pair.Stop() })
 	check(t, pair.Primary.Create(t.Context(), "keys"))
-	replaceKeysUnderLoad(t, startNetworkOn(t, "--database", servers.URL("keys", pair.Primary), "--blobs", bucket.URL()))
+	n := startNetworkOn(t, "--database", servers.URL("keys", pair.Primary), "--blobs", bucket.URL())
+	replaceKeysUnderLoad(t, n)
+	n.metricsExist(t, true)
 }
 
 // A rotation is a cluster whose operator works in a copy of its folder, as on another host.

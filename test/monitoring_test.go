@@ -54,13 +54,15 @@ func TestAlertsFireAndQueriesParse(t *testing.T) {
 
 // metricsExist requires that some node exports each series that an alert or the dashboard selects.
 // Prometheus takes a misspelt name for a series with no samples, and such an alert would never fire.
-func (s *story) metricsExist(t *testing.T) {
+// It takes either the series of external storage, or all the others.
+func (n *network) metricsExist(t *testing.T, external bool) {
 	var pages []byte
-	for _, node := range s.Layout.Nodes {
-		_, page := s.call("", "GET", node.Metrics, "")
+	for _, node := range n.Layout.Nodes {
+		_, page := n.call("", "GET", node.Metrics, "")
 		pages = append(pages, page...)
 	}
 	selector := regexp.MustCompile(`\b((?:sliceproof|process)_\w+)(\{[^}]*\})?`)
+	ofExternal := regexp.MustCompile(`^sliceproof_(database|bucket)_`)
 	matcher := regexp.MustCompile(`(\w+)="[^"]*"`)
 	for _, selected := range selector.FindAllStringSubmatch(fmt.Sprint(string(must(os.ReadFile(alertRules))), dashboardQueries(t)), -1) {
 		series := `(?m)^` + selected[1] + `\b`
@@ -69,7 +71,7 @@ func (s *story) metricsExist(t *testing.T) {
 				series += `.*\b` + regexp.QuoteMeta(label[0])
 			}
 		}
-		if !regexp.MustCompile(series).Match(pages) {
+		if ofExternal.MatchString(selected[1]) == external && !regexp.MustCompile(series).Match(pages) {
 			t.Errorf("no node exports %s", selected[0])
 		}
 	}

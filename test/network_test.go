@@ -36,7 +36,7 @@ func TestNetwork(t *testing.T) {
 	}{
 		{"Publish", s.publish},
 		{"SubmitWaitAndVerifyOffline", s.submitWaitAndVerify},
-		{"TheAlertsAndTheDashboardReadRealMetrics", s.metricsExist},
+		{"TheAlertsAndTheDashboardReadRealMetrics", func(t *testing.T) { s.metricsExist(t, false) }},
 		{"UnmodifiedInferenceClient", s.tritonClient},
 		{"ATenantHasLimits", s.limits},
 		{"SwitchAndRollBackUnderLoad", s.switchUnderLoad},

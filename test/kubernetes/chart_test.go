@@ -61,6 +61,7 @@ func TestChart(t *testing.T) {
 		{"ScoreAClaim", r.score},
 		{"TheBudgetKeepsAGateway", r.evict},
 		{"UpgradeUnderLoad", r.upgrade},
+		{"ReplaceKeysUnderLoad", r.replaceKeys},
 		{"ProversFollowTheLoad", r.autoscale},
 		{"TheDashboardHasData", r.dashboard},
 	} {
@@ -93,16 +94,24 @@ func startStorage(t *testing.T) {
 	t.Setenv("BLOBS", bucket.URL())
 }
 
-// install runs the guide's own commands.
-func (r *release) install(t *testing.T) {
-	run(t, `openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 90 -keyout tls.key -out tls.crt \
-			-subj /CN=sliceproof -addext subjectAltName=DNS:sliceproof.%s.svc
-		cp tls.crt public-ca.pem
-		echo 'prover: {cores: 1}' >values.yaml`, namespace)
-	_, guide, _ := strings.Cut(string(must(os.ReadFile("deploy/../docs/guides/kubernetes.md"))), "## Install\n")
+// fromTheGuide returns the commands under one of its headings.
+func fromTheGuide(heading string) string {
+	_, guide, _ := strings.Cut(string(must(os.ReadFile("deploy/../docs/guides/kubernetes.md"))), "## "+heading+"\n")
 	_, commands, _ := strings.Cut(guide, "```sh\n")
 	commands, _, _ = strings.Cut(commands, "```")
-	run(t, "PUBLIC_URL=%s\n%s", publicURL, commands)
+	return commands
+}
+
+// makePublicCertificate writes NAME.crt, which signs itself, and NAME.key, and has the operator trust it.
+func makePublicCertificate(t *testing.T, name string, days int) {
+	run(t, `openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days %[2]d -keyout %[1]s.key -out %[1]s.crt \
+			-subj /CN=%[1]s -addext subjectAltName=DNS:sliceproof.%[3]s.svc
+		cat %[1]s.crt >>public-ca.pem`, name, days, namespace)
+}
+
+func (r *release) install(t *testing.T) {
+	makePublicCertificate(t, "tls", 90)
+	run(t, "echo 'prover: {cores: 1}' >values.yaml; PUBLIC_URL=%s\n%s", publicURL, fromTheGuide("Install"))
 	r.awaitProvers(t, 2)
 
 	// Neither the authority's key nor a token of the operator's or of a tenant's may have left the operator's folder.
@@ -192,6 +201,22 @@ func (r *release) upgrade(t *testing.T) {
 		t.Errorf("the upgrade took %v, and so outlasted the load", took)
 	}
 	finish()
+	r.awaitProvers(t, 2)
+}
+
+// replaceKeys changes the authority and the public certificate through the Secrets.
+func (r *release) replaceKeys(t *testing.T) {
+	makePublicCertificate(t, "renewed", 180)
+	old, finish := run(t, "cat cluster/ca.pem"), offer(t, "--rate 20 --duration 40s")
+	// The agent passes a Secret on sooner than a kubelet does.
+	run(t, "sleep 5; sleep() { command sleep 10; }\n%s", fromTheGuide("Replace a key"))
+	run(t, `kubectl create secret tls sliceproof-tls --cert renewed.crt --key renewed.key --dry-run=client --output json | kubectl replace --filename -`)
+	finish()
+	if now := run(t, "cat cluster/ca.pem"); strings.Count(now, "BEGIN") != 1 || now == old {
+		t.Errorf("the authorities are now\n%s", now)
+	}
+	await(t, `[ "$(sliceproof keys status --dir cluster | grep -c newest)" = 2 ]`)
+	run(t, "cp renewed.crt public-ca.pem")
 	r.awaitProvers(t, 2)
 }
 

@@ -76,15 +76,34 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: A certificate ends within 30 days. Replace it.
+          summary: A certificate ends within 30 days. Run sliceproof keys replace, or renew the public one.
       - alert: SliceproofCertificateExpiring
         expr: sliceproof_certificate_expiry_timestamp_seconds - time() < 7 * 86400
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: A certificate ends within 7 days. Replace it.
+          summary: A certificate ends within 7 days. Run sliceproof keys replace, or renew the public one.
 
-  # A cluster on PostgreSQL has none of these metrics. Watch its database and bucket with their own tools.
+  # These two see only what a gateway does. Watch the database's disks and standbys with its own tools.
+  - name: sliceproof-external-storage
+    rules:
+      - alert: SliceproofDatabaseFailing
+        expr: |
+          sum without (result) (rate(sliceproof_database_commits_total{result="failed"}[2m]))
+            > 0.1 * sum without (result) (rate(sliceproof_database_commits_total[2m]))
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: Over a tenth of a gateway's transactions fail. Its log says why.
+      - alert: SliceproofBucketFailing
+        expr: |
+          sum without (result) (rate(sliceproof_bucket_calls_total{result="failed"}[2m]))
+            > 0.1 * sum without (result) (rate(sliceproof_bucket_calls_total[2m]))
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: Over a tenth of a gateway's calls to the bucket fail. Its log says why.
+
   - name: sliceproof-built-in-stores
     rules:
       - alert: SliceproofStoreNotVoting
