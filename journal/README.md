@@ -42,6 +42,7 @@ A page tells of the code as it was then. [docs/](../docs) has the code as it is.
 - [Memory: bounds that hold together](memory.md)
 - [What a client's exit 0 means](clients.md)
 - [The pages, the audit, tokens and the Python client](users.md)
+- [Kubernetes: a chart that is checked without a kubelet](kubernetes.md)
 
 ## Checking and measuring
 

@@ -28,17 +28,25 @@ a way to name a load balancer (`init --public-url`), and the oldest request's ag
 
 The stand-in could hide a mistake by ignoring a field. So it refuses any field of a container that it does not know, and it never restarts one.
 
-We meant to run prometheus-adapter too, but the module proxy refused it. A handler of 20 lines serves the metric from Prometheus instead. So the guide gives the query, and no adapter's
+We meant to run prometheus-adapter too, but the module proxy refused it. A small handler serves the metric from Prometheus instead. So the guide gives the query, and no adapter's
 configuration that nobody has run.
 
-RESULTS
+One run took 378 s, on a machine of 32 cores whose load average was over 100 from other work. The model had 2M parameters, and each prover one core. So these figures show
+that nothing was lost, and say little of speed.
+
+| While | Offered | Verified | Busy | Late | p99 |
+|---|---|---|---|---|---|
+| One gateway was evicted | 10 | 10 | 0 | 0 | 3.6 s |
+| Every pod was replaced, at 20 a second | 2,387 | 2,387 | 0 | 0 | 13.1 s |
+| The authority and the public certificate were replaced | 796 | 796 | 0 | 0 | 3.9 s |
+| The autoscaler went from one prover to three, at 1,000 a second | 90,028 | 90,028 | 0 | 0 | 22.7 s |
 
 ## What it found
 
 - **A counter that first appears as 1 sets off no alert.** Prometheus's `increase` needs two samples, and a labelled counter has none until its first event. So the first failed request
-  and the first cheat would have gone unreported. The test that every selected series exists failed on eight selectors, and those counters now start at 0.
-- **A gateway that comes back at once takes its seat back before the provers can find it.** In one upgrade the scheduler's pod was replaced within a second, at a new address. It found its own name in
+  and the first cheat would have gone unreported. The test that every selected series exists failed on four such counters, which now start at 0.
+- **A gateway that comes back at once takes its seat back before the provers can find it.** In an earlier run's upgrade the scheduler's pod was replaced within a second, at a new address. It found its own name in
   the election's record, and led again. The provers took 5 s to reach it, and 13 of 2,387 requests were answered busy. None was late. We left that as it is: a scheduler that hears no prover for 10 s gives way
   to one that does, which should bound the wait however long DNS keeps the old address.
-- **Our own first mistake was in the stand-in.** It waited a minute before each stop, on a podman command that needs control groups. The upgrade passed all the same, with most of it after the load had ended.
+- **Our own first mistake was in the stand-in.** It waited a minute before each stop, on a podman command that needs control groups. The upgrade passed all the same, though the last pod was replaced after the load had ended.
   The check now fails if the upgrade outlasts the load.

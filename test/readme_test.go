@@ -46,3 +46,12 @@ func TestTheIndexListsEveryPage(t *testing.T) {
 		}
 	}
 }
+
+func TestEachDesignPageHasADiagramAndInvariants(t *testing.T) {
+	diagram := regexp.MustCompile("(?s)```\n[^`]*[─│╱]")
+	for _, page := range append(must(filepath.Glob("../docs/design/*.md")), "../ARCHITECTURE.md", "../docs/reference/protocol.md") {
+		if text := string(must(os.ReadFile(page))); !diagram.MatchString(text) || !strings.Contains(text, "\n## Invariants\n") {
+			t.Errorf(`%s needs a diagram, and a section "Invariants"`, page)
+		}
+	}
+}
