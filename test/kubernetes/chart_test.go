@@ -113,6 +113,7 @@ func (r *release) install(t *testing.T) {
 	makePublicCertificate(t, "tls", 90)
 	run(t, "echo 'prover: {cores: 1}' >values.yaml; PUBLIC_URL=%s\n%s", publicURL, fromTheGuide("Install"))
 	r.awaitProvers(t, 2)
+	run(t, "! grep 'read-only file system' sliceproof-*.log") // a gateway that can't save its tokens only warns
 
 	// Neither the authority's key nor a token of the operator's or of a tenant's may have left the operator's folder.
 	var layout struct {
