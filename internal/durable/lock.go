@@ -3,8 +3,11 @@ package durable
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/gofrs/flock"
 )
 
 // LockName is the file in a folder that LockFolder locks.
@@ -13,18 +16,24 @@ const LockName = "lock"
 // ErrLocked means that another process holds a folder's lock.
 var ErrLocked = errors.New("is in use by another process")
 
-// LockFolder makes a folder, and keeps it for this process until the returned file is closed.
-func LockFolder(dir string) (*os.File, error) {
+// LockFolder makes a folder, and keeps it for this process until the returned lock is closed.
+func LockFolder(dir string) (io.Closer, error) {
 	if err := MakeDir(dir); err != nil {
 		return nil, err
 	}
-	f, err := os.OpenFile(filepath.Join(dir, LockName), os.O_CREATE|os.O_RDONLY, 0o600)
-	if err != nil {
-		return nil, err
+	lock := flock.New(filepath.Join(dir, LockName))
+	locked, err := lock.TryLock()
+	if err == nil && !locked {
+		err = ErrLocked
 	}
-	if err := tryLock(f); err != nil {
-		f.Close()
+	if err != nil {
 		return nil, fmt.Errorf("%s %w", dir, err)
 	}
-	return f, nil
+	return lock, nil
+}
+
+// LockDir waits until this process alone holds the lock of an existing folder.
+func LockDir(dir string) (unlock func() error, _ error) {
+	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY))
+	return lock.Close, lock.Lock()
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -106,8 +107,8 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	return nil
 }
 
-// awaitLock waits out an fsck or a restore. It returns no file, and no error, if ctx ends first.
-func awaitLock(ctx context.Context, data string, log *slog.Logger) (*os.File, error) {
+// awaitLock waits out an fsck or a restore. It returns no lock, and no error, if ctx ends first.
+func awaitLock(ctx context.Context, data string, log *slog.Logger) (io.Closer, error) {
 	for first := true; ctx.Err() == nil; first = false {
 		lock, err := durable.LockFolder(data)
 		if !errors.Is(err, durable.ErrLocked) {
