@@ -20,7 +20,7 @@ var layers = []string{
 	"client",
 	gateway, gateway + "/intake", gateway + "/results", gateway + "/catalog", gateway + "/edge", gateway + "/tokens",
 	gateway + "/rates", gateway + "/latest", gateway + "/problem", gateway + "/quota", gateway + "/limit", "internal/api",
-	"internal/prover", "internal/scheduler", "internal/proverapi",
+	"internal/scheduler", "internal/prover", "internal/proverapi",
 	"internal/scheduler/plan", "internal/scheduler/admission",
 	"internal/translog",
 	"internal/store/storetest", "internal/store/connect", "internal/store/external",
@@ -41,7 +41,7 @@ var layers = []string{
 // leaves import nothing of the project, so anyone may import them.
 var leaves = []string{
 	"internal/cache", "internal/codec", "internal/durable", "internal/parallel", "internal/process",
-	"internal/progress", "internal/strictjson", "web",
+	"internal/progress", "internal/proverapi/duty", "internal/strictjson", "web",
 }
 
 // under returns the index of the innermost of the folders that holds a package, or -1.
@@ -125,7 +125,7 @@ func TestThePlannersPartsStandAlone(t *testing.T) {
 	for pkg, imports := range packages {
 		for _, imported := range imports {
 			_, ours := packages[imported]
-			if ours && strings.HasPrefix(pkg, "internal/scheduler/plan/") && imported != "internal/scheduler/plan/shape" {
+			if ours && strings.HasPrefix(pkg, "internal/scheduler/plan/") && imported != "internal/scheduler/plan/shape" && imported != "internal/proverapi/duty" {
 				t.Errorf("%s imports %s", pkg, imported)
 			}
 		}

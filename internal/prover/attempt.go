@@ -12,7 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 )
 
 // maxKeptBytes bounds the answers that are kept in case the scheduler dies.
@@ -189,7 +189,7 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 
 // kept lists the tasks that are done or being done. It needs the node's lock, as
 // do keptBytes and forgetAllBut.
-func (n *node) kept() (parts []plan.Part) {
+func (n *node) kept() (parts []duty.Part) {
 	for part := range n.works {
 		if len(parts) < proverapi.MaxKept {
 			parts = append(parts, part)

@@ -12,7 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 )
 
 const (
@@ -29,10 +29,10 @@ type dispute int
 func (d dispute) Error() string { return fmt.Sprintf("chunk %d of the forward pass is false", int(d)) }
 
 // forward runs a chunk, and holds its boundaries for whoever asks.
-func (a *attempt) forward(cut int, claims [][]byte) (*proverapi.Result, map[plan.Digest][]byte) {
+func (a *attempt) forward(cut int, claims [][]byte) (*proverapi.Result, map[duty.Digest][]byte) {
 	tensors, outputs := a.version.prover.Run(cut, claims)
 	result, hashes := proverapi.RunResult(tensors, outputs)
-	byHash := map[plan.Digest][]byte{}
+	byHash := map[duty.Digest][]byte{}
 	for id, hash := range hashes {
 		byHash[hash] = tensors[id].Codes
 		a.boundaries.held.put(proverapi.BoundaryRef{Batch: a.Part.Batch, Hash: hash}, tensors[id].Codes)
@@ -55,7 +55,7 @@ func (a *attempt) gather(ctx context.Context, in *proverapi.Input) (_ map[model.
 		first := rows
 		rows += source.Rows
 		group.Go(func() error {
-			var own map[plan.Digest][]byte
+			var own map[duty.Digest][]byte
 			for id, whole := range tensors {
 				ref := proverapi.BoundaryRef{Batch: a.Part.Batch, Hash: source.Hashes[id]}
 				size := whole.Width * source.Rows
@@ -99,7 +99,7 @@ func (a *attempt) gather(ctx context.Context, in *proverapi.Input) (_ map[model.
 }
 
 // fetch returns the codes that have a hash, or nil.
-func (a *attempt) fetch(ctx context.Context, ref proverapi.BoundaryRef, size int, holders []plan.Holder) []byte {
+func (a *attempt) fetch(ctx context.Context, ref proverapi.BoundaryRef, size int, holders []duty.Holder) []byte {
 	if codes := a.boundaries.get(ref); codes != nil {
 		return codes
 	}
@@ -126,7 +126,7 @@ func (a *attempt) fetch(ctx context.Context, ref proverapi.BoundaryRef, size int
 
 // recompute runs a chunk for the sake of one of its tensors, unless another task
 // has done so meanwhile. If it runs it, it returns the other tensors too.
-func (a *attempt) recompute(ctx context.Context, cut, chunk int, ref proverapi.BoundaryRef) ([]byte, map[plan.Digest][]byte, error) {
+func (a *attempt) recompute(ctx context.Context, cut, chunk int, ref proverapi.BoundaryRef) ([]byte, map[duty.Digest][]byte, error) {
 	select {
 	case a.boundaries.recomputing <- struct{}{}:
 		defer func() { <-a.boundaries.recomputing }()

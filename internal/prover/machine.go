@@ -7,15 +7,15 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 )
 
 // describeMachine decides how much to take on. It is asked of Linux; elsewhere the
 // prover goes by the host's name alone.
-func describeMachine(b budget) fleet.Offer {
+func describeMachine(b budget) duty.Offer {
 	cores := runtime.GOMAXPROCS(0)
 	host, _ := os.Hostname()
-	return fleet.Offer{
+	return duty.Offer{
 		// A task uses every core, but not all of the time: it also waits for its input,
 		// and has parts that only a few cores can share. On one core a second task
 		// would only make both take twice as long.

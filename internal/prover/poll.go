@@ -10,8 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 )
 
 // pollLimit is short enough to leave a paused scheduler before its successor has
@@ -58,9 +57,9 @@ func (n *node) follow(scheduler cluster.Peer) {
 }
 
 // offer needs the node's lock.
-func (n *node) offer() fleet.Offer {
+func (n *node) offer() duty.Offer {
 	offer := n.machine
-	offer.Broken = map[plan.Digest]string{}
+	offer.Broken = map[duty.Digest]string{}
 	for _, v := range n.versions {
 		if v.prover != nil {
 			offer.Loaded = append(offer.Loaded, v.commitment)

@@ -22,9 +22,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/telemetry"
 )
 
@@ -38,7 +37,7 @@ type node struct {
 	ctx         context.Context
 	credentials *rpc.Credentials
 	metrics     *metrics
-	machine     fleet.Offer // the part that never changes
+	machine     duty.Offer // the part that never changes
 	memory      *gate
 	// calls holds a token for each bulky call to the scheduler.
 	calls chan struct{}
@@ -53,7 +52,7 @@ type node struct {
 	scheduler cluster.Peer
 	term      int64
 	attempts  map[uint64]context.CancelFunc
-	works     map[plan.Part]*work
+	works     map[duty.Part]*work
 	versions  []*version // the most recently wanted first
 	// repoll cuts the current poll short, so that the next can bring the scheduler news.
 	repoll    context.CancelFunc
@@ -79,7 +78,7 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 	registry, budget := telemetry.NewRegistry(), budgetOf(config)
 	n := &node{
 		config: config, faults: faults, log: log, ctx: ctx, credentials: credentials, metrics: newMetrics(registry), machine: describeMachine(budget),
-		calls: make(chan struct{}, proverapi.MaxBulkCalls), attempts: map[uint64]context.CancelFunc{}, works: map[plan.Part]*work{},
+		calls: make(chan struct{}, proverapi.MaxBulkCalls), attempts: map[uint64]context.CancelFunc{}, works: map[duty.Part]*work{},
 	}
 	n.machine.Session, n.machine.Addr = rand.Uint64(), config.Addr
 	n.memory, n.loading = newGate(budget), make(chan struct{}, 2)
@@ -124,7 +123,7 @@ func (n *node) leave() {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	if to := n.currentScheduler(); to.Name != "" {
-		farewell := proverapi.Poll{Leaving: true, Offer: fleet.Offer{Session: n.machine.Session}}
+		farewell := proverapi.Poll{Leaving: true, Offer: duty.Offer{Session: n.machine.Session}}
 		proverapi.PollCall.Call(ctx, n.credentials, to, &farewell) // if it fails, silence says the same
 	}
 	go func() {

@@ -9,7 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -23,7 +23,7 @@ const (
 // A version is one that the scheduler has asked the prover to have ready. It is
 // loading until it has a prover or an error.
 type version struct {
-	commitment plan.Digest
+	commitment duty.Digest
 	cancel     context.CancelFunc
 	manifest   *proof.Manifest
 	prover     *proof.Prover
@@ -33,7 +33,7 @@ type version struct {
 
 // load starts to load the wanted versions, and keeps as many of the others as fit, since
 // a new scheduler will soon want them again. It needs the node's lock.
-func (n *node) load(wanted []plan.Digest) {
+func (n *node) load(wanted []duty.Digest) {
 	for _, commitment := range slices.Backward(wanted) {
 		var v *version
 		if i := slices.IndexFunc(n.versions, func(v *version) bool { return v.commitment == commitment }); i >= 0 {
@@ -52,7 +52,7 @@ func (n *node) load(wanted []plan.Digest) {
 		if v.prover != nil {
 			room -= v.manifest.Resident()
 		}
-		if kept < len(wanted) || v.prover != nil && room >= 0 && kept < plan.MaxLoads {
+		if kept < len(wanted) || v.prover != nil && room >= 0 && kept < duty.MaxLoads {
 			kept++
 			return false
 		}
@@ -62,7 +62,7 @@ func (n *node) load(wanted []plan.Digest) {
 }
 
 // ready returns a version if it is loaded. It needs the node's lock.
-func (n *node) ready(commitment plan.Digest) *version {
+func (n *node) ready(commitment duty.Digest) *version {
 	for _, v := range n.versions {
 		if v.commitment == commitment && v.prover != nil {
 			return v
@@ -109,7 +109,7 @@ func (n *node) warm(ctx context.Context, prover *proof.Prover) {
 	})
 }
 
-func (n *node) build(ctx context.Context, commitment plan.Digest) (*proof.Manifest, *proof.Prover, error) {
+func (n *node) build(ctx context.Context, commitment duty.Digest) (*proof.Manifest, *proof.Prover, error) {
 	file, err := n.download(ctx, proverapi.FileRef{Model: commitment})
 	if err != nil {
 		return nil, nil, err

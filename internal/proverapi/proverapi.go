@@ -2,7 +2,7 @@
 //
 // It promises that a prover makes every call to the scheduler, so it can join from anywhere and needs
 // nothing of the stores. The package holds the messages and their limits, and may import cluster,
-// plan, proof, model and receipt.
+// duty, proof, model and receipt.
 package proverapi
 
 import (
@@ -15,9 +15,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 )
 
 var provers = []cluster.Role{cluster.Prover}
@@ -53,9 +52,9 @@ var ErrNameTaken = &rpc.Error{Code: "name-taken", Message: "another prover with 
 
 // A Poll is a heartbeat, and waits for orders newer than those it names.
 type Poll struct {
-	Offer fleet.Offer
+	Offer duty.Offer
 	// Kept are the tasks that the prover has done, or is doing, for an earlier scheduler.
-	Kept     []plan.Part
+	Kept     []duty.Part
 	Term     int64
 	Revision uint64
 	Leaving  bool
@@ -65,7 +64,7 @@ type Poll struct {
 type Orders struct {
 	Term     int64
 	Revision uint64
-	Load     []plan.Digest
+	Load     []duty.Digest
 	Batches  []string
 	Tasks    []Order
 }
@@ -73,8 +72,8 @@ type Orders struct {
 // An Order is one attempt at a task.
 type Order struct {
 	Attempt uint64
-	Model   plan.Digest
-	Part    plan.Part
+	Model   duty.Digest
+	Part    duty.Part
 	Memory  int64
 	// Resume says to answer with what was kept from an earlier term, if it fits.
 	Resume bool
@@ -113,8 +112,8 @@ func (in *Input) Attach(parts [][]byte) { in.Children = parts }
 // A Source says where a slice finds one chunk's part of the tensors that it reads.
 type Source struct {
 	Rows    int
-	Hashes  map[model.TensorID]plan.Digest
-	Holders []plan.Holder
+	Hashes  map[model.TensorID]duty.Digest
+	Holders []duty.Holder
 }
 
 // A Result is an attempt's answer, or else has an Error or a Dispute.
@@ -155,8 +154,8 @@ func ResultOf(ref Ref) rpc.Method[Result, None] {
 }
 
 // RunResult is the answer to a run.
-func RunResult(tensors map[model.TensorID]*model.Matrix, outputs [][]byte) (*Result, map[model.TensorID]plan.Digest) {
-	r, hashes := &Result{Data: slices.Concat(outputs...)}, map[model.TensorID]plan.Digest{}
+func RunResult(tensors map[model.TensorID]*model.Matrix, outputs [][]byte) (*Result, map[model.TensorID]duty.Digest) {
+	r, hashes := &Result{Data: slices.Concat(outputs...)}, map[model.TensorID]duty.Digest{}
 	for _, id := range slices.Sorted(maps.Keys(tensors)) {
 		hash := sha256.Sum256(tensors[id].Codes)
 		r.Hashes, hashes[id] = append(r.Hashes, hash[:]...), hash
@@ -173,7 +172,7 @@ type ChunkRef struct {
 
 // A FileRef asks for a piece of a version's ONNX file, or else of its manifest.
 type FileRef struct {
-	Model  plan.Digest
+	Model  duty.Digest
 	ONNX   bool
 	Offset int
 }
@@ -187,5 +186,5 @@ type FilePiece struct {
 // A BoundaryRef names a tensor's codes by their SHA-256.
 type BoundaryRef struct {
 	Batch string
-	Hash  plan.Digest
+	Hash  duty.Digest
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
@@ -33,7 +34,7 @@ type Attempt struct {
 }
 
 // A Holder is a prover that should have some boundaries.
-type Holder struct{ Name, Addr string }
+type Holder = duty.Holder
 
 // maxHolders bounds the provers that a slice is told to try for each chunk.
 const maxHolders = 3
@@ -76,9 +77,9 @@ func (p *Planner) holders(names []string) (picked []Holder) {
 		switch prover := p.fleet.Prover(name); {
 		case !prover.Alive():
 		case i == 0 && !prover.Withholds(p.now):
-			picked = slices.Insert(picked, 0, Holder{name, prover.Addr})
+			picked = slices.Insert(picked, 0, Holder{Name: name, Addr: prover.Addr})
 		case i == 0 || len(picked) < maxHolders-1:
-			picked = append(picked, Holder{name, prover.Addr})
+			picked = append(picked, Holder{Name: name, Addr: prover.Addr})
 		}
 	}
 	return picked

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
@@ -27,13 +28,8 @@ type Batch struct {
 // Trial reports whether the batch is one of made-up claims.
 func (b *Batch) Trial() bool { return len(b.Members) == 0 }
 
-// A Part names a task to those who keep its answer: a chunk of a batch's forward
-// pass if Run is set, and otherwise a node of its tree.
-type Part struct {
-	Batch string
-	Run   bool
-	Index int
-}
+// A Part names a task to those who keep its answer.
+type Part = duty.Part
 
 type batch struct {
 	*Batch

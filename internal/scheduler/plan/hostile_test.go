@@ -36,7 +36,7 @@ func TestProverThatSaysItKeptEverything(t *testing.T) {
 	hostile.delay = never
 	for id, b := range s.recorded {
 		for i := range s.models[0].class(b).Nodes {
-			hostile.boasted = append(hostile.boasted, Part{id, false, i}, Part{id, true, i % len(b.Chunks)})
+			hostile.boasted = append(hostile.boasted, Part{Batch: id, Run: false, Index: i}, Part{Batch: id, Run: true, Index: i % len(b.Chunks)})
 		}
 	}
 	s.failOver(rate)
@@ -102,9 +102,9 @@ func TestProverCannotCheckItsOwnForwardPass(t *testing.T) {
 	s.elect()
 	s.planner.Accept(s.now, queue.Request{Key: b.Members[0], Model: theModel, Accepted: s.now})
 	s.planner.Recover(s.now, *b)
-	s.hear("c", Part{b.ID, true, 0})
+	s.hear("c", Part{Batch: b.ID, Run: true, Index: 0})
 	s.wait(Warmup)
-	s.hear("c", Part{b.ID, true, 0})
+	s.hear("c", Part{Batch: b.ID, Run: true, Index: 0})
 	s.expect(s.lie("run 0", 6) == "c", "the run should go back to its prover")
 	s.expect(s.do("run 0") != "c", "another should check it")
 }

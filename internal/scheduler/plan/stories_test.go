@@ -258,7 +258,7 @@ func TestSuccessorTakesOverKeptWork(t *testing.T) {
 	s.expect(s.planner.Recover(s.now, other) == nil, "a batch needs all its members")
 	s.expect(s.planner.Recover(s.now, *b) != nil, "the batch should be recovered")
 	s.wait(Warmup / 2)
-	s.hear("c", Part{b.ID, true, 0}, Part{b.ID, false, 1}, Part{b.ID, false, 99}, Part{b.ID, true, -1})
+	s.hear("c", Part{Batch: b.ID, Run: true, Index: 0}, Part{Batch: b.ID, Run: false, Index: 1}, Part{Batch: b.ID, Run: false, Index: 99}, Part{Batch: b.ID, Run: true, Index: -1})
 	s.wait(Warmup / 2)
 	s.expect(s.latest("run 0").Resume && s.do("run 0") == "c", "the run should go back to its prover")
 	s.expect(s.latest("slice 1").Resume && s.do("slice 1") == "c" && !s.latest("slice 2").Resume, "and so should its slice")
@@ -340,7 +340,7 @@ func TestKeptWorkIsNoBacklog(t *testing.T) {
 	s.hear("a")
 	s.wait(Warmup / 2)
 	whole := s.planner.Snapshot().Backlog
-	s.hear("a", Part{b.ID, true, 0}, Part{b.ID, false, 0}, Part{b.ID, false, 1}, Part{b.ID, false, 2}, Part{b.ID, false, 3})
+	s.hear("a", Part{Batch: b.ID, Run: true, Index: 0}, Part{Batch: b.ID, Run: false, Index: 0}, Part{Batch: b.ID, Run: false, Index: 1}, Part{Batch: b.ID, Run: false, Index: 2}, Part{Batch: b.ID, Run: false, Index: 3})
 	s.wait(Warmup / 2)
 	s.expect(s.planner.Snapshot().Backlog < whole/2, "a successor should not refuse requests for work that is done")
 	a := s.deliver(s.latest("run 0"))

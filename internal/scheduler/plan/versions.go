@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// MaxLoads bounds the versions that a prover is asked to keep loaded, however small they are.
-	MaxLoads = 1024
+	MaxLoads = duty.MaxLoads
 	// minLoads fit in any prover, or a large model could never be replaced by its next version.
 	minLoads = 2
 	// forgetAfter is how long a version that is not loaded is remembered with no work to do.

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 )
 
 const (
@@ -23,25 +25,7 @@ const (
 )
 
 // An Offer is what a prover says of itself in each heartbeat.
-type Offer struct {
-	// Session changes when the prover restarts.
-	Session uint64
-	// Addr is where other provers fetch boundaries from it.
-	Addr string
-	// Slots and Memory bound the tasks that it runs side by side.
-	Slots  int
-	Memory int64
-	// VersionMemory bounds the versions that it keeps loaded.
-	VersionMemory int64
-	// Provers with the same Host share its cores and its HostMemory. Share is the
-	// part of those cores that this one uses when it is busy.
-	Host       string
-	HostMemory int64
-	Share      float64
-	// Loaded are the versions that it is ready to prove. Broken says why it can't load others.
-	Loaded [][32]byte
-	Broken map[[32]byte]string
-}
+type Offer = duty.Offer
 
 // A Prover is one name's record. It outlasts the prover's sessions, so that a restart ends no penalty.
 type Prover struct {

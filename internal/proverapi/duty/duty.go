@@ -1,0 +1,42 @@
+// Package duty is the plain data that a prover and the planner share.
+//
+// It promises to import nothing of the project, so that neither of them depends on the other.
+package duty
+
+// Digest is a model commitment, or the commitment to a tensor.
+type Digest = [32]byte
+
+// MaxLoads bounds the versions that a prover is asked to keep loaded, however small they are.
+const MaxLoads = 1024
+
+// An Offer is what a prover says of itself in each heartbeat.
+type Offer struct {
+	// Session changes when the prover restarts.
+	Session uint64
+	// Addr is where other provers fetch boundaries from it.
+	Addr string
+	// Slots and Memory bound the tasks that it runs side by side.
+	Slots  int
+	Memory int64
+	// VersionMemory bounds the versions that it keeps loaded.
+	VersionMemory int64
+	// Provers with the same Host share its cores and its HostMemory. Share is the
+	// part of those cores that this one uses when it is busy.
+	Host       string
+	HostMemory int64
+	Share      float64
+	// Loaded are the versions that it is ready to prove. Broken says why it can't load others.
+	Loaded [][32]byte
+	Broken map[[32]byte]string
+}
+
+// A Part names a task to those who keep its answer: a chunk of a batch's forward
+// pass if Run is set, and otherwise a node of its tree.
+type Part struct {
+	Batch string
+	Run   bool
+	Index int
+}
+
+// A Holder is a prover that should have some boundaries.
+type Holder struct{ Name, Addr string }
