@@ -3,7 +3,6 @@ package durable
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
@@ -17,7 +16,7 @@ const LockName = "lock"
 var ErrLocked = errors.New("is in use by another process")
 
 // LockFolder makes a folder, and keeps it for this process until the returned lock is closed.
-func LockFolder(dir string) (io.Closer, error) {
+func LockFolder(dir string) (*flock.Flock, error) {
 	if err := MakeDir(dir); err != nil {
 		return nil, err
 	}

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -17,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -108,7 +108,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 }
 
 // awaitLock waits out an fsck or a restore. It returns no lock, and no error, if ctx ends first.
-func awaitLock(ctx context.Context, data string, log *slog.Logger) (io.Closer, error) {
+func awaitLock(ctx context.Context, data string, log *slog.Logger) (*flock.Flock, error) {
 	for first := true; ctx.Err() == nil; first = false {
 		lock, err := durable.LockFolder(data)
 		if !errors.Is(err, durable.ErrLocked) {
@@ -154,14 +154,14 @@ func open(life context.Context, config *cluster.Config, credentials *rpc.Credent
 
 // watchFolder keeps the measure of the disk up to date, and fails if the data folder is taken from
 // under the running store, which would otherwise go on voting with deleted files.
-func (s *server) watchFolder(ctx context.Context, lock *os.File) error {
+func (s *server) watchFolder(ctx context.Context, lock *flock.Flock) error {
 	locked, err := lock.Stat()
 	if err != nil {
 		return err
 	}
 	for wasFull := false; process.Sleep(ctx, 100*time.Millisecond); {
-		if now, err := os.Stat(lock.Name()); err != nil || !os.SameFile(locked, now) {
-			return fmt.Errorf("%s was removed or replaced while the store ran", filepath.Dir(lock.Name()))
+		if now, err := os.Stat(lock.Path()); err != nil || !os.SameFile(locked, now) {
+			return fmt.Errorf("%s was removed or replaced while the store ran", filepath.Dir(lock.Path()))
 		}
 		s.room.Measure()
 		if full := s.full(); full != wasFull {
