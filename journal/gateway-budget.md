@@ -61,3 +61,23 @@ The other tenant had 34 to 36 of its 40 calls answered within 2 s at first, and 
 
 What is left: in the last row, up to 4 KB of a head is read along with the request before it, and its lines go uncounted. So strangers can hold more than
 their 256 MiB. We did not run a flood against a scheduler that held its 400,000 open requests. Nothing here bounds the cores that a flood burns.
+
+## Seals and parsing
+
+Three things were still outside the sum. A seal's arenas are outside the Go heap, so the collector's limit of 1,792 MiB did not see them, and two seals could be
+made at once. A body of under 1 MiB was parsed uncharged, by every tenant at once. And binary tensors were rewritten as JSON to be parsed.
+
+Now there is one seal at a time, as the planner already supposed, and the heap's limit is 1,600 MiB. The tenants have 512 MiB and strangers 160. Parsing is charged, binary values are
+decoded directly, and at most 1 KiB of the next head is read along with a request.
+
+`TestFloodOfEverything` runs two floods of strangers, 5,000 waits, large requests and bodies of 8 MiB at once, against a gateway of 4 cores that is also the scheduler. Single runs, on a busy machine:
+
+| | Peak MiB | |
+|---|---|---|
+| Before | 2,319 | 26,451 requests of 16,000 values were accepted |
+| A heap of 1,664 MiB, and one queue for all parsing | 2,003 | Only 1,019 were: five tenants' largest bodies held up everyone's |
+| A heap of 1,600 MiB; a tenant queues only if it has no room of its own | 1,938 | 3,716 were, at a load average of 250 |
+| The same, after 38,410 such requests had filled the cluster | 1,936 | The store peaked at 1,274 |
+
+The polite tenant, on one connection, was never refused. Many of the flooding tenants' calls got no answer, probably because their new connections were closed as the oldest strangers'.
+A model's file, while it is being published or passed to provers, is still outside the sum.

@@ -1,0 +1,47 @@
+# The service in parts: what went, and what it weighs now
+
+A review of 23ac7a9 found three structs that every file could touch, and mechanisms that only made up for other mechanisms. It
+expected a rebuild to remove about 2,100 lines. The concepts went, but the service grew, since the same release added
+backups, incarnations, a transparency log, external storage, key rotation, enrolment and tenants' limits. We did not count the rebuild apart from those.
+
+| Lines without tests | 23ac7a9 | After the split |
+|---|---|---|
+| The gateway | 3,142 | 4,551 |
+| The scheduler, and the provers' messages | 4,937 | 7,149 |
+| The stores | 6,331 | 11,278, of which 1,916 are for PostgreSQL and S3 |
+| `cluster`, and the packages that came of it | 1,775 | 3,367 |
+| The prover | 1,129 | 1,286 |
+| All | 17,314 | 27,631 |
+
+| Methods of one struct | 23ac7a9 | After the split |
+|---|---|---|
+| The store's `node`, now `server` | 55 | 29 |
+| `gateway` | 59 | 52. Most are handlers; the tokens, the catalog, the connections and the log's reader have packages of their own |
+| `plan.Machine`, now `Planner` | 95 | 96, though the queues, the fleet, the measurements and the disputes have moved out |
+
+**What went.** From the store: the embedded etcd server, bundles, views, thinning, stretches, shortcuts and the watch. From the gateway:
+the memory controller, five separate quotas, and tokens that rode on heartbeats. Everywhere: the code for upgrades from releases that never
+existed. Provers no longer import the planner: the three records that they shared are in `proverapi/duty`.
+
+**What stayed, though the review would have removed it.** A gateway still has two ways to wait, for one request and for many, on one
+follower of the log. It still caches segments, their indexes, verified batches and the latest released statuses. A wait for many costs the
+stores no read and the gateway one call's memory, and [the budget](gateway-budget.md) has room for too few single waits to do without it.
+
+## The review's libraries
+
+These choices were made by reading, and none was measured.
+
+| For | Library | |
+|---|---|---|
+| ONNX | generated protobuf types | Adopted |
+| Locks | `gofrs/flock` | Adopted |
+| Atomic files | `renameio` | Not adopted. We would still need our own syncs of folders, and a creation that refuses to replace |
+| The cache | `otter` | Not adopted. Ours bounds its loads in progress and says which keys are being loaded, and the tenants' turns rest on both |
+| Strict JSON | `encoding/json/v2` | Not adopted. It needs a second experiment, which everyone who imports `receipt` would have to turn on |
+| The progress bar, control groups, reading metrics | `progressbar`, `automemlimit`, `expfmt` | Not adopted. Each would replace under 70 lines |
+
+## The race detector
+
+We first left the arithmetic uninstrumented, to save time. That gave 362 reports, and those that we read were false: the detector no
+longer saw the synchronization in code that had been inlined there. With everything instrumented it found no race. The scheduler's tests then took 15 minutes on a busy
+machine, so those that prove are in `make check`.
