@@ -62,7 +62,9 @@ type job struct {
 	sent    bool
 }
 
-func partOf(a *Attempt) Part { return Part{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index} }
+func partOf(a *Attempt) Part {
+	return Part{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index}
+}
 
 func (p *simProver) offer() fleet.Offer {
 	o := fleet.Offer{
