@@ -52,7 +52,7 @@ test: lint test-race wasm .venv/installed chromium servers prometheus
 # Every package but those whose tests prove, import or simulate at length, or start servers or the built binary.
 SLOW := cmd/sliceproof|test|test/.*|importer|importer/trees|proof|proof/lower|circuit|whir|scheduler|plan|recovery|server|external
 test-short:
-	go test $$(go list ./... | grep -Ev '/($(SLOW))$$')
+	go test -short $$(go list ./... | grep -Ev '/($(SLOW))$$')
 	go test ./test -run 'Imports|Depend|StandAlone|TestEach|Links'
 
 # The service under the race detector, which needs cgo. Proving is many times slower there, so the packages

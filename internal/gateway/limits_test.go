@@ -115,6 +115,9 @@ func TestSlowStoresMeanBusyAndNotAnOutage(t *testing.T) {
 }
 
 func TestABodyThatNeverArrivesRecordsNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits out the gateway's timeouts")
+	}
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(1)
 	var slow []net.Conn

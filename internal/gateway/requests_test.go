@@ -231,6 +231,9 @@ func TestNothingUnverifiedIsReleased(t *testing.T) {
 }
 
 func TestWithoutStoresTheAnswerIs503AndNever404(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits out the gateway's timeouts")
+	}
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(1)
 	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
