@@ -24,6 +24,7 @@ A page tells of the code as it was then. [docs/](../docs) has the code as it is.
 - [One file, one model](one-file-one-model.md)
 - [Importing shaped tensors: rearrangements as lists](shaped-import.md)
 - [Proving trees from the float file](trees.md)
+- [Preparing float models: 28 bits for each product](prepare.md)
 - [Tabular models: embeddings, preprocessing and a final softmax](tabular-models.md)
 - [The forward pass](forward-pass.md)
 

@@ -31,7 +31,8 @@ def prepare(
     label for each sample, it has the AUC too. It is printed to standard error unless quiet, and if the model is not
     accurate there is a warning.
 
-    Activations get the fewest of 8, 12 and 16 bits that are accurate, or at most the given bits, from 8 to 16.
+    Activations get the fewest of 8, 12 and 16 bits that are accurate, and if none is, each product is split in two.
+    With bits, from 8 to 16, they get at most so many, and nothing is split.
     Raises Refused, naming every node that is in the way, if the model can't be prepared.
     """
     if bits is not None and not 8 <= bits <= 16:

@@ -181,7 +181,7 @@ def prepare(
         os.replace(draft, out)
     notes = []
     if precision.split:
-        notes.append("Each product is split in two for accuracy, which about doubles the cost. bits=16 prevents that.")
+        notes.append("Each product is split in two for accuracy, which doubles the weights. bits=16 prevents that.")
     if saturated:
         notes.append(f"In {saturated} of those an input was beyond its calibrated range, and saturated.")
     if p.was_quantized:
