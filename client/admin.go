@@ -26,8 +26,8 @@ type (
 // publishTime bounds one attempt to upload a model and prove its trial batch.
 const publishTime = time.Hour
 
-// Models lists the published models. This is a gateway's word: pin a commitment
-// only once you, or someone you trust, have computed it from the ONNX file.
+// Models lists the published models. Nothing proves the list, so pin a commitment only once you, or someone you
+// trust, have computed it from the ONNX file.
 func (c *Client) Models(ctx context.Context) ([]Model, error) {
 	var reply struct{ Models []Model }
 	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/models"}, &reply)

@@ -42,11 +42,12 @@ type Config struct {
 	// Unsalted sends such requests as they are.
 	Unsalted bool
 
-	// LogKey is the cluster's log_key. With it, the client checks each acceptance's signature, and
-	// returns a result only once it is shown to be in the transparency log. That takes a call for each.
-	// Retired keys may follow, each after a comma. They are good only for Checkpoint.
+	// LogKey is the cluster's log_key. With it, the client checks each acceptance's signature, and returns a
+	// result only once it is shown to be in the transparency log. That takes a call for each. Retired keys may
+	// follow, each after a comma. They are used only to verify Checkpoint.
 	LogKey string
-	// Checkpoint, if not nil, is what an earlier client's Checkpoint returned. The log must go with it.
+	// Checkpoint, if not nil, is what an earlier client's Checkpoint returned. Every checkpoint that the network
+	// sends must be consistent with it.
 	Checkpoint []byte
 
 	// Patience is how long a call goes on while no gateway can answer it. Zero

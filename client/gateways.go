@@ -94,7 +94,7 @@ type call struct {
 	method, path, token string
 	contentType         string
 	body                []byte
-	// about spreads calls over the gateways when their paths are the same.
+	// about is hashed with the path to choose a gateway, so that calls with the same path don't all go to one.
 	about string
 	// extraTime is how much longer than usual a healthy gateway may take.
 	extraTime time.Duration
@@ -106,9 +106,9 @@ type answer struct {
 	body   []byte
 }
 
-// do tries the gateways in turn until one gives a final answer. Each gateway has its
-// own share of the network's room, so do returns ErrBusy only once it has asked them
-// all. It gives up when all have been failing for the client's patience.
+// do tries the gateways in turn until one gives a final answer. Each gateway admits its own share of the network's
+// capacity, so do returns ErrBusy only once it has asked them all. It gives up when all have been failing for the
+// client's patience.
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	var giveUp time.Time
 	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {

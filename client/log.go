@@ -13,11 +13,11 @@ import (
 )
 
 var (
-	// ErrFork means that the network has signed a history that does not go with one that the client saw
-	// before, or denies that one. It is logproof.ErrFork. The error's text has both checkpoints.
+	// ErrFork means that the network has signed a checkpoint that is inconsistent with one that the client saw
+	// before, or denies the earlier one. It is logproof.ErrFork. The error's text has both checkpoints.
 	ErrFork = logproof.ErrFork
-	// ErrNewIncarnation means that the network has been restored from a backup since the client's
-	// checkpoint, and may have lost outcomes. To go on, make a client without that checkpoint.
+	// ErrNewIncarnation means that the network has been restored from a backup since the client's checkpoint, and
+	// may have lost outcomes. To continue, make a client without that checkpoint.
 	ErrNewIncarnation = errors.New("the log is of a new incarnation of the cluster")
 )
 
@@ -61,7 +61,7 @@ func (c *Client) Checkpoint() []byte {
 	return bytes.Clone(c.log.signed)
 }
 
-// checkAcceptance checks that a 202 carries the operator's word for this very request.
+// checkAcceptance checks that a 202 carries a signed acceptance of this request.
 func (c *Client) checkAcceptance(t Submission, signed string) error {
 	a, err := c.log.key.OpenAcceptance([]byte(signed))
 	if err != nil {
@@ -73,9 +73,10 @@ func (c *Client) checkAcceptance(t Submission, signed string) error {
 	return nil
 }
 
-// include fetches a request's inclusion file, and returns it if verify takes it and the client's history holds it.
+// include fetches a request's inclusion file. It returns the file if verify accepts it and its checkpoint is
+// consistent with those that the client has seen.
 func (c *Client) include(ctx context.Context, id string, verify func(inclusion []byte) (*logproof.Logged, error)) ([]byte, *logproof.Logged, error) {
-	c.log.fetching <- struct{}{} // those ahead end with their contexts, or the client's patience
+	c.log.fetching <- struct{}{} // no need to watch ctx: the calls that hold the slots all time out
 	a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id + "/inclusion"})
 	<-c.log.fetching
 	if err != nil {
@@ -119,8 +120,8 @@ func (c *Client) isFor(t Submission, tenant, id string, model, input receipt.Dig
 	return id == t.ID && model == t.Model && input == t.InputCommitment && (c.tenant == "" || tenant == c.tenant)
 }
 
-// accept returns nil only once a checkpoint is shown to be of the client's own history. To wait for a
-// proof that fails would not do: a cheat would never send one.
+// accept returns nil only once a checkpoint is proved consistent with the client's latest. A missing proof counts
+// as a failed one, since a cheating operator would simply withhold it.
 func (c *Client) accept(ctx context.Context, checkpoint logproof.Checkpoint, signed []byte) error {
 	v := c.log
 	v.mu.Lock()

@@ -50,7 +50,8 @@ func (c *Client) Wait(ctx context.Context, t Submission) (*Result, error) {
 
 func (c *Client) wait(ctx context.Context, t Submission) (*Result, error) {
 	defer c.sharedPolls.count(-1)
-	// The outcome of an older submission may lie far back in the log.
+	// Only a recent submission joins a shared poll. An older one's outcome may lie far back in the log, and the
+	// gateway would have to search from there for the whole poll.
 	if c.sharedPolls.count(1) > fewWaits && time.Since(t.said) < gatherTime {
 		switch n := c.waitTogether(ctx, t); {
 		case n.err != nil:
@@ -120,7 +121,7 @@ func (c *Client) verify(ctx context.Context, t Submission, head []byte, hash rec
 	return r, nil
 }
 
-// withReceipt lends use the whole of a result's receipt.
+// withReceipt assembles a result's receipt in a pooled buffer, and passes it to use, which must not keep it.
 func (c *Client) withReceipt(r *Result, use func(file []byte)) {
 	whole := <-c.buffers
 	defer func() { c.buffers <- whole }()

@@ -32,7 +32,7 @@ type Submission struct {
 	// Salt is the one that was sent. Whoever is to tie the receipt to the claim needs it.
 	Salt []byte
 
-	// A gateway said, at that time, that the outcome comes after this place in the log.
+	// The outcome comes later than the position after in the log of outcomes. A gateway said so at the time said.
 	after uint64
 	said  time.Time
 }

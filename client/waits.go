@@ -20,8 +20,8 @@ const (
 	gatherTime = time.Second
 )
 
-// sharedPolls are waits for many requests at once. They only save work: whatever one fails to learn,
-// its members ask for alone.
+// sharedPolls are long polls that each wait for many requests. They are only an optimization: if a shared poll
+// misses an outcome, the caller who wants it asks again alone.
 type sharedPolls struct {
 	mu      sync.Mutex
 	waits   int
@@ -35,7 +35,7 @@ type sharedPoll struct {
 	cancel  context.CancelFunc
 }
 
-// news is all nil if the member must ask for itself.
+// news is what a shared poll tells one of its members. If both fields are nil, the member must ask alone.
 type news struct {
 	decision *api.Decision
 	err      error
@@ -117,7 +117,8 @@ func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 		}
 		var err error
 		if reply, err = c.askTogether(ctx, wanted); err != nil {
-			// Each would only spend the client's patience again.
+			// The members now ask alone, unless no gateway could be reached. In that case they get the error,
+			// since asking alone would only make each of them time out again.
 			if !errors.Is(err, ErrUnreachable) || ctx.Err() != nil {
 				err = nil
 			}

@@ -106,8 +106,8 @@ func (b *Batch) Tree(card *Card) *Tree {
 	return t
 }
 
-// hashLeaves is Entry.leaf for many rows. It hashes them side by side, which is several
-// times faster, unless their outputs differ in length, as no model's do.
+// hashLeaves is Entry.leaf for many rows. It hashes them side by side, which is several times faster. That needs
+// outputs of one length, so for a malformed batch it hashes them one by one.
 func hashLeaves(leaves []hash.Digest, entries []Entry, headers []hash.Digest) {
 	width := len(entries[0].Output)
 	if slices.ContainsFunc(entries, func(e Entry) bool { return len(e.Output) != width }) {

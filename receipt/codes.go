@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// fits says why a number is not of the port's type, if it is not.
+// fits returns an error unless v is a value of the port's datatype.
 func (p Port) fits(v float64) error {
 	const overflow = 0x1.ffffffp127 // the least number that rounds to infinity
 	lo, hi := -p.offset(), 255-p.offset()

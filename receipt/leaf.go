@@ -31,8 +31,8 @@ type Entry struct {
 	Output          []byte // the codes of all outputs, port after port
 }
 
-// Check says why no receipt may have this entry, if none may. A seal can't tell: no circuit sees
-// the names, and one digest modulo p has several spellings.
+// Check returns an error if the entry's tenant, ID or input commitment is not well formed. The seal does not check
+// these: no circuit sees the names, and several byte strings reduce to the same digest modulo p.
 func (e Entry) Check() error {
 	if _, err := hash.FromBytes(e.InputCommitment); err != nil {
 		return fmt.Errorf("its input commitment: %w", err)
@@ -46,8 +46,8 @@ func (e Entry) header(nonce [32]byte) hash.Digest {
 	return hash.Text("request", nonce[:], []byte(e.Tenant), []byte(e.ID))
 }
 
-// paddingHeader is that of no request. Without a nonce all padding would have one leaf, and a
-// path would show how full its batch was.
+// paddingHeader is the header of a padding row, and can't equal a request's. Without a nonce all padding would
+// have one leaf, and a path would show how full its batch was.
 func paddingHeader(nonce [32]byte) hash.Digest { return hash.Text("padding", nonce[:]) }
 
 func (e Entry) leaf(header hash.Digest) hash.Digest {

@@ -17,8 +17,8 @@ type Port struct {
 	Name     string `json:"name"`
 	Datatype string `json:"datatype"`
 	Shape    []int  `json:"shape"`
-	// Vocabulary turns the strings of a BYTES port into numbers: their places in it. An
-	// input's ascends, and any string that it lacks has its length for a number.
+	// Vocabulary turns the strings of a BYTES port into numbers: their places in it. An input's vocabulary is
+	// sorted, and a string that is not in it gets the number len(Vocabulary).
 	Vocabulary []string `json:"vocabulary,omitempty"`
 	// An FP32 code stands for (code - Zero)·Scale, unless there are Values: one
 	// table for all of an output's channels, or one for each.
@@ -64,7 +64,7 @@ func Width(ports []Port) (n int) {
 	return n
 }
 
-// CheckPorts says why a card could not have these inputs and outputs, if it could not.
+// CheckPorts returns an error unless a card may have these inputs and outputs.
 func CheckPorts(inputs, outputs []Port) error {
 	return errors.Join(checkPorts(inputs, false), checkPorts(outputs, true))
 }
@@ -176,7 +176,7 @@ func (p Port) check(output bool) error {
 
 func goodScale(s float32) bool { return s > 0 && s <= math.MaxFloat32/256 }
 
-// offset is what an integer port's values are less than their codes.
+// offset is added to an integer port's value to give its code.
 func (p Port) offset() float64 {
 	if p.Datatype == "INT8" {
 		return 128

@@ -2,8 +2,8 @@ package receipt
 
 import "math"
 
-// exp is e^x. Package math's differs between processors in its last bit, and
-// the conversions keep the compiler from fusing a product with a sum.
+// exp is e^x, with the same result on every processor, which math.Exp does not promise. The conversions to float64
+// keep the compiler from fusing a product with a sum.
 func exp(x float64) float64 {
 	const halvings = 10
 	x = min(max(x, -200), 200) / (1 << halvings) // e^200 is far beyond any float32

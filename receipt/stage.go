@@ -245,8 +245,8 @@ func (s Stage) appendGroup(y, group []float64) []float64 {
 	return y
 }
 
-// origin follows the i-th value that stages make of so many back to one of those, for the sake of a
-// message. Of several it takes the first.
+// origin traces the i-th result of some stages back to one of the values that they were given, so that an error
+// can name it. Where a result depends on several values, it follows the first.
 func origin(stages []Stage, given, i int) int {
 	widths := []int{given}
 	for _, s := range stages {

@@ -50,7 +50,7 @@ func (t Tensor) toJSON() (tensorJSON[any], error) {
 	case t.Datatype == "BYTES":
 		j.Data = t.Text
 		for i, s := range t.Text {
-			if !utf8.ValidString(s) { // which package json would change without a word
+			if !utf8.ValidString(s) { // which package json would silently replace
 				return j, fmt.Errorf("input %.80q: data[%d] is not UTF-8", t.Name, i)
 			}
 		}

@@ -44,7 +44,7 @@ type Verifier struct {
 	proofs memo[sealedBatch, struct{}]
 }
 
-// A card can take megabytes, and is kept before any proof vouches for it.
+// Few cards are kept, since one can take megabytes and is cached before any proof has been checked against it.
 const keptCards, keptProofs = 32, 4096
 
 type knownCard struct {

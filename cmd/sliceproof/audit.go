@@ -116,7 +116,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 	}
 	switch {
 	case files != nil && len(receipts) > 0:
-		// Or either could be slipped in to draw the audit away from the other.
+		// If the audit chose one, an attacker could add it to the folder to keep the other from being checked.
 		return nil, fmt.Errorf("%s holds both receipts and an archive: keep them apart", c.Folder)
 	case files != nil:
 		log.Source, log.Last, log.Ends = files, files.Last, append(log.Ends, audit.Head(files.Indexed))

@@ -209,7 +209,7 @@ func (c *benchCmd) kill(ctx context.Context, con *console, r *rig.Rig, admin *cl
 	if err != nil {
 		return err
 	}
-	meter.Sample(ctx) // what they have spent dies with them
+	meter.Sample(ctx) // their counters are lost when they die
 	for _, name := range victims {
 		err = errors.Join(err, r.Kill(name))
 	}

@@ -38,12 +38,12 @@ func usageError(err error) error { return exitError{err, exitUsage} }
 // unreachableError marks err as a failure to hear from the cluster.
 func unreachableError(err error) error { return exitError{err, exitUnreachable} }
 
-// A console is where a command speaks. Standard output carries its result and
-// nothing else, so that with --json it is always exactly one object.
+// A console is a command's output. Standard output carries its result and nothing else, so that with --json it is
+// always exactly one object.
 type console struct {
 	stdout, stderr io.Writer
 	json           bool
-	object         any // held back, because an error may yet join it
+	object         any // printed at the end, since an error may have to be added to it
 }
 
 // result reports what the command found: object with --json, and otherwise the

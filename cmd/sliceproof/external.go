@@ -92,8 +92,8 @@ func fsckExternal(ctx context.Context, con *console, operator *cluster.Config) e
 	})
 }
 
-// toExternal loads a backup into the cluster's external storage, or into that which the flags name. In the
-// second case that then takes the place of the stores, and the cluster keeps its keys and tokens.
+// toExternal loads a backup into external storage. If the cluster has built-in stores, the flags name the external
+// storage that replaces them, and the cluster keeps its keys and tokens.
 func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 	named, err := c.external()
 	if err != nil {
@@ -139,7 +139,8 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 	return nil
 }
 
-// checkMove looks at those of the stores that are on this host.
+// checkMove refuses a move that could lose something, unless the operator accepts that. It can inspect only the
+// stores on this host.
 func (c *restoreCmd) checkMove(operator *cluster.Config, m *backup.Manifest) error {
 	if m.Incarnation.Cluster != operator.Cluster {
 		return fmt.Errorf("%s is a backup of another cluster", c.Backup)

@@ -85,7 +85,7 @@ func (c *nodeCmd) Run(ctx context.Context, con *console) error {
 			debug.SetMemoryLimit(limit.HeapBytes)
 		}
 		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(300) // little is live, and each request leaves 60 KB behind
+			debug.SetGCPercent(300) // the live heap is small, and each request makes 60 KB of garbage
 		}
 		process.RelaxTimers()
 		return gateway.Run(ctx, config, log)

@@ -54,7 +54,7 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	// Whatever can be refused is refused before the long work.
+	// Read the requests first, so that a bad one is refused before the slow compilation.
 	lines, err := readRequests(c.Requests, &receipt.Card{Inputs: m.Inputs})
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	// Before the minutes of compiling, not after them.
+	// Check that the cluster answers before spending minutes on compiling.
 	if _, err := admin.Models(ctx); err != nil {
 		return clientError(err)
 	}
@@ -62,8 +62,7 @@ func (c *publishCmd) Run(ctx context.Context, con *console) error {
 	return nil
 }
 
-// publish compiles here, so that the commitment is the publisher's own and not a
-// gateway's word.
+// publish compiles the model locally, so that the publisher need not trust a gateway for the commitment.
 func (f modelFile) publish(ctx context.Context, con *console, admin *client.Client, name string, onnx []byte, m *model.Model) (*receipt.Card, error) {
 	manifest, err := f.compile(ctx, con, m)
 	if err != nil {

@@ -39,7 +39,7 @@ type submitCmd struct {
 	BusyLimit time.Duration `default:"10m" help:"Give up once every gateway has been busy for this long. 0 waits for ever."`
 
 	LogKey       string `env:"SLICEPROOF_LOG_KEY" placeholder:"KEY" help:"The cluster's log_key, and after commas any retired ones. With it, each result must be in the log."`
-	AcceptNewLog bool   `help:"Go on after a restore or an alarm, though the log does not go with the folder's checkpoint."`
+	AcceptNewLog bool   `help:"Continue after a restore or an alarm, though the log is inconsistent with the folder's checkpoint."`
 
 	Tenant  string   `required:"" help:"Your name, which every receipt must carry."`
 	Gateway []string `env:"SLICEPROOF_GATEWAYS" placeholder:"URL" help:"The gateways."`

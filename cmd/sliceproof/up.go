@@ -29,7 +29,7 @@ type upCmd struct {
 	Init initCmd `embed:""`
 	Host string  `group:"Many hosts" help:"Run only the nodes that were placed on this host."`
 
-	initFlags []string // those that were given, but for --dir
+	initFlags []string // the flags of init that were given, other than --dir
 }
 
 // AfterApply is called by the parser.

@@ -28,8 +28,9 @@ type Change struct {
 	Models *[]string
 }
 
-// AddTenant gives a tenant a token and limits, in the cluster whose folder is dir. One that has a token
-// keeps it. serial is that of the new limits, if any. If it fails halfway, the stores know of a token that nobody has.
+// AddTenant gives a tenant a token and limits, in the cluster whose folder is dir. A tenant that has a token
+// already keeps it. serial is the serial number of the new limits, or zero if there are none. A failure halfway
+// leaves the stores with a token that nobody has, which is harmless.
 func AddTenant(ctx context.Context, dir, tenant string, change Change) (token string, serial uint64, err error) {
 	err = deploy.Edit(dir, func(l *deploy.Layout) error {
 		var changes store.Tokens
@@ -59,7 +60,8 @@ func (c Change) apply(ctx context.Context, dir, tenant string) (store.Limits, er
 		return store.Limits{}, err
 	}
 	limits := known.Limits[tenant]
-	// The time keeps it above a serial that a restore took from the stores, but not from the gateways.
+	// After a restore the gateways may remember a higher serial number than the stores do. Using the time keeps
+	// the new one above it.
 	limits.Serial = max(limits.Serial+1, uint64(time.Now().UnixMicro()))
 	if c.Rate != nil {
 		limits.Rate = *c.Rate
@@ -98,8 +100,8 @@ func RevokeProver(ctx context.Context, dir, name string) error {
 	})
 }
 
-// live is the hashes by which the gateways know a tenant. They decide, since a token may
-// have been taken out of cluster.json, or given from another copy of the folder.
+// live returns the hashes of the tenant's tokens that the gateways accept. cluster.json is not enough, since a
+// token may have been deleted from it, or issued from another copy of the folder.
 func live(ctx context.Context, dir, tenant string) (map[string]bool, error) {
 	known, err := tellStores(ctx, dir, store.Tokens{})
 	if err != nil {

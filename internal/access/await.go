@@ -12,8 +12,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// Await waits a few seconds for the gateways to answer a token with the wanted status, and
-// to have its limits of at least the given serial. It returns those that did not.
+// Await waits a few seconds for every gateway to answer a token with the wanted status, and to report limits with
+// at least the given serial number. It returns the gateways that did not.
 func Await(ctx context.Context, gateways []string, roots *x509.CertPool, token string, want int, serial uint64) []string {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()

@@ -35,12 +35,13 @@ type Report struct {
 	Repeats int `json:"repeats,omitempty"`
 	// Acceptances counts those given that have their outcome.
 	Acceptances int `json:"acceptances,omitempty"`
-	// Earlier counts the outcomes that follow a kept head or checkpoint, and are dated before
-	// the period. Neither this audit nor the one that kept it has them in its other counts.
+	// Earlier counts the outcomes that were logged after a kept head or checkpoint, but are dated before the
+	// period. The earlier audit could not see them and this one's period excludes them, so no other count has
+	// them.
 	Earlier int `json:"earlier,omitempty"`
 	// Restores are the segments with which the cluster went on after a restore from a backup.
 	Restores []uint64 `json:"restores,omitempty"`
-	// Head is where a log ended. A later audit can be held to it.
+	// Head is where the log ended. A later audit can check that the log still extends it.
 	Head *Head `json:"head,omitempty"`
 }
 

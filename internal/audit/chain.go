@@ -80,7 +80,7 @@ func (c *chain) extend(report *Report, number uint64, f findings) {
 	}
 }
 
-// finish holds the whole log to the checkpoints and the acceptances.
+// finish checks the whole log against the checkpoints and the acceptances.
 func (c *chain) finish(report *Report) {
 	for _, kept := range c.Checkpoints {
 		switch {

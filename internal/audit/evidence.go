@@ -59,7 +59,8 @@ func (p promises) meet(report *Report, number uint64, h store.Header) {
 	delete(p, h.Key)
 }
 
-// reportUnmet excuses nothing for a restore, nor for being recent: the reader can see the time.
+// reportUnmet reports every acceptance that has no outcome, even a recent one or one from before a restore. The
+// report gives its time, so that the reader can judge.
 func (p promises) reportUnmet(report *Report, all []logproof.Acceptance) {
 	for _, a := range all {
 		if p[keyOf(a)] != nil {

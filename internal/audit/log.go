@@ -50,9 +50,10 @@ type Log struct {
 	Last uint64
 	// Ends are the heads at which the source, or its cluster, says that the log now ends. They must be in the log.
 	Ends []Head
-	// Heads and Checkpoints were kept earlier, and must be of the log too. A log that was cut short, or
-	// rewritten from some point to its end, is sound in itself: only these can show it. Every segment after
-	// the first of them is verified, whatever its time, since the audit that kept it could not have seen those.
+	// Heads and Checkpoints were saved by earlier audits or by tenants, and the log must extend them. Nothing else
+	// can expose a log that was truncated, or rewritten from some point on, since such a log is consistent in
+	// itself. Every segment after the earliest of them is verified, whatever its date, because the earlier audit
+	// could not have seen it.
 	Heads       []Head
 	Checkpoints []logproof.Checkpoint
 	// Acceptances must each have an outcome, for their model and input commitment. If that
@@ -203,8 +204,8 @@ func (l Log) unseen(number uint64) bool {
 
 func (r reader) wasAccepted(o store.Outcome) bool { return r.accepted[o.Header.Key] }
 
-// batchOf returns a segment's batch, if each result is the row that it names. A checkpoint
-// covers only the rows, so this is what extends it to the results' headers.
+// batchOf returns a segment's batch, if each result is the row that it names. A checkpoint covers the rows and not
+// the results' headers, so this check is what ties the headers to it.
 func batchOf(results []store.Outcome, payload []byte) (*receipt.Batch, error) {
 	b, err := receipt.ParseBatch(payload)
 	if err != nil {

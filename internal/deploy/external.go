@@ -24,7 +24,7 @@ func MoveToExternal(dir string, external *cluster.External) error {
 			names = append(names, n.Name)
 		}
 	}
-	// The operator's comes last, since it says which storage the cluster has.
+	// The operator's configuration is changed last, since commands read it to learn whether the move is done.
 	for _, name := range append(names, string(cluster.Admin)) {
 		path := filepath.Join(dir, name, "node.json")
 		var c cluster.Config

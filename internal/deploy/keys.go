@@ -24,7 +24,8 @@ type keyring struct {
 
 const secretsFile = "gateway-secrets.json"
 
-// newKeyring makes a new cluster's keys. It saves all but what it puts in the layout.
+// newKeyring makes a new cluster's keys. It saves them, except for the tokens and the log's public key, which it
+// puts in l for the caller to save.
 func newKeyring(dir, clusterID string, l *Layout) (*keyring, error) {
 	authority, err := pki.NewAuthority(dir, nil)
 	if err != nil {

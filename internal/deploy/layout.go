@@ -93,7 +93,7 @@ func LoadAdmin(dir string) (*cluster.Config, error) {
 	return cluster.LoadConfig(filepath.Join(dir, string(cluster.Admin), "node.json"))
 }
 
-// Check says what is wrong with a plan, if anything.
+// Check returns an error if the plan can't be laid out.
 func (p Plan) Check() error {
 	switch {
 	case p.External != nil && p.Stores+len(p.StoreHosts) > 0:
@@ -250,8 +250,8 @@ func hostOf(addr string) string {
 
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
-// BindAddr is what a node binds to be reached at addr. A host may not know the
-// address by which others know it, so it binds all of its own.
+// BindAddr is what a node binds to be reached at addr. Behind NAT a host does not own the address by which others
+// reach it, so it binds all of its interfaces.
 func BindAddr(addr string) string {
 	host, port, _ := net.SplitHostPort(addr)
 	if isLoopback(host) {

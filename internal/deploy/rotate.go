@@ -93,7 +93,8 @@ func editKeys(dir string, kind KeyKind, names []string, change func(*keyring, []
 	})
 }
 
-// holders returns the named ones' configurations, or with no names all.
+// holders returns the configurations of the named holders of a kind of key, or of all its holders if there are no
+// names.
 func (k *keyring) holders(kind KeyKind, names []string) (holders []*cluster.Config, _ error) {
 	all := []string{string(cluster.Admin), cluster.Replica}
 	for _, n := range k.layout.Nodes {
@@ -137,7 +138,8 @@ func (k *keyring) replace(kind KeyKind) (err error) {
 	return k.saveSecrets()
 }
 
-// retire keeps what cluster.json names. After an interrupted replacement that is not the newest.
+// retire drops every key of a kind but the one that cluster.json names. That is not always the newest, since a
+// replacement may have been interrupted before it saved cluster.json.
 func (k *keyring) retire(kind KeyKind) error {
 	switch s := &k.secrets; kind {
 	case Authority:
@@ -156,7 +158,7 @@ func (k *keyring) retire(kind KeyKind) error {
 	return k.saveSecrets()
 }
 
-// distribute writes the holders' keys.json, and has those that are nodes take theirs up.
+// distribute writes each holder's keys.json, and sends it to the running node.
 func (k *keyring) distribute(ctx context.Context, holders []*cluster.Config, renew bool) (Untold, error) {
 	for _, c := range holders {
 		if err := k.writeKeys(c, c.Keys, renew); err != nil {

@@ -77,7 +77,7 @@ func drawValues(p receipt.Port, width int) []float64 {
 	default:
 		readings = []receipt.Reading{{Scale: cmp.Or(p.Scale, 1), Zero: int(p.Zero)}}
 	}
-	// Of those that share a value, the shortest table is the hardest to please.
+	// Where several readings take one value, the one that allows the fewest values draws last, and so decides it.
 	choices := func(r receipt.Reading) int {
 		if r.Scale > 0 || r.Key > 0 || r.Rows == 0 && r.Stages != nil {
 			return math.MaxInt

@@ -32,8 +32,8 @@ type Keys struct {
 	Secrets
 }
 
-// Secrets are what all gateways have alike. Each list has more than one entry only between a
-// replacement and the retirement of what it replaced.
+// Secrets are the same on every gateway. Each list has more than one entry only between a replacement and the
+// retirement of what it replaced.
 type Secrets struct {
 	// AdminTokens and EnrolmentTokens hold the cluster.HashToken of each.
 	AdminTokens     []string `json:"admin_tokens,omitempty"`
@@ -112,7 +112,7 @@ func (r Roots) Pool() *x509.CertPool {
 	return pool
 }
 
-// Anchor says whether any of a peer's verified chains ends with one of the roots.
+// Anchor reports whether any of a peer's verified chains ends with one of the roots.
 func (r Roots) Anchor(chains [][]*x509.Certificate) bool {
 	return slices.ContainsFunc(chains, func(chain []*x509.Certificate) bool { return slices.ContainsFunc(r, chain[len(chain)-1].Equal) })
 }

@@ -7,12 +7,11 @@ import (
 	"github.com/sliceproof/sliceproof/internal/codec"
 )
 
-// A message that is mostly a few long strings of bytes can have them follow it as they
-// are, after a list of their lengths. They are then sent from where they lie, and left
-// where they arrive. Inside CBOR each would be copied several times, and the scheduler
-// passes on a hundred megabytes of proofs a second.
+// An attached message is mostly a few long byte strings, such as proofs. They are sent raw, after the CBOR of the
+// rest and a list of their lengths. Inside CBOR each would be copied several times, and the scheduler passes on a
+// hundred megabytes of proofs a second.
 type attached interface {
-	// Detach returns a copy of the message that lacks them, and the strings.
+	// Detach returns the byte strings, and a copy of the message without them.
 	Detach() (rest any, parts [][]byte)
 	Attach(parts [][]byte)
 }
@@ -53,7 +52,7 @@ func decodeMessage(body []byte, v any) error {
 		return errAttached
 	}
 	if len(rest) < len(body)/8*7 {
-		rest = bytes.Clone(rest) // or whoever keeps a part would keep all that padding
+		rest = bytes.Clone(rest) // so that a small part, if it is kept, does not keep a large body alive
 	}
 	parts := make([][]byte, len(lengths))
 	for i, n := range lengths {

@@ -26,7 +26,7 @@ func (c *Credentials) Stores() []cluster.Peer {
 
 func (c *Credentials) replaced(_ context.Context, _ pki.Identity, p *cluster.Peer) (*struct{}, error) {
 	err := c.learn(*p)
-	// Raft's streams last for good, so those that are open must be cut.
+	// Raft's streams never end by themselves, so the replaced store's open connections must be closed.
 	for r := range c.callers.Range {
 		if r := r.(*http.Request); c.fromReplaced(r) {
 			connOf(r).Close()

@@ -36,7 +36,7 @@ type KeysReport struct {
 	Expires map[string]time.Time
 }
 
-// Keys returns the keys that are in use. Don't keep them.
+// Keys returns the keys that are in use. They may be replaced at any time, so call it again for each use.
 func (c *Credentials) Keys() *pki.Keys { return c.keys.Load() }
 
 // Report has a node's credentials log what the operator does to it, and publish when its certificates
@@ -64,7 +64,8 @@ func (c *Credentials) expiries() map[string]time.Time {
 	return expires
 }
 
-// followKeys keeps to the files until ctx ends. While they are unreadable the last good keys serve.
+// followKeys reads the key files again every second until ctx ends. While they are unreadable, the node uses the
+// last good keys.
 func (c *Credentials) followKeys(ctx context.Context) {
 	var reported string
 	for process.Sleep(ctx, time.Second) {
@@ -76,7 +77,7 @@ func (c *Credentials) followKeys(ctx context.Context) {
 	}
 }
 
-// readKeys takes up keys.json if it has changed. It first replaces the file with wanted, unless that is nil.
+// readKeys starts using keys.json if it has changed. It first replaces the file with wanted, unless that is nil.
 func (c *Credentials) readKeys(wanted []byte) error {
 	c.reading.Lock()
 	defer c.reading.Unlock()
@@ -116,8 +117,8 @@ func (c *Credentials) checkOwn(keys *pki.Keys) error {
 	return nil
 }
 
-// use makes new calls with the given keys. The calls in progress go on, but for those of callers
-// whose authority is no longer trusted.
+// use makes new calls with the given keys. Calls in progress continue, unless the caller's authority is no longer
+// trusted.
 func (c *Credentials) use(keys *pki.Keys) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

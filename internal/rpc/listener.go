@@ -23,9 +23,9 @@ const (
 // It lets a thousand provers arrive at once, if the process may open 8,000 files.
 func strangerLimit() int { return min(process.MaxFiles()/8, 4096) }
 
-// A listener keeps those who are not trusted from using up the process's files,
-// without which a store stops. When strangers, or one prover, have too many connections,
-// it closes their oldest. Refusing the newest would let them keep others out.
+// A listener keeps untrusted callers from using up the process's file descriptors, which would stop a store. When
+// strangers, or one prover, have too many connections, it closes their oldest. Refusing the newest would let them
+// keep others out.
 type listener struct {
 	net.Listener
 	strangerLimit int
@@ -76,7 +76,7 @@ func (c *Credentials) identify(secure net.Conn, state http.ConnState) {
 	handshake := secure.(*tls.Conn).ConnectionState()
 	caller := pki.IdentityOf(&handshake)
 	if c.config.Role == cluster.Store && caller.Role == cluster.Prover {
-		caller.Name = "" // a store refuses every prover, so they all share one's allowance
+		caller.Name = "" // a store refuses every prover, so they all share one quota of connections
 	}
 	conn := secure.(*tls.Conn).NetConn().(*conn)
 	conn.heldBy(caller, handshake.VerifiedChains)

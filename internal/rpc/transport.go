@@ -51,10 +51,10 @@ func LoadCredentials(config *cluster.Config) (*Credentials, error) {
 	return c, nil
 }
 
-// http2 pings, since a peer that loses power or is cut off closes nothing.
+// http2 turns on pings, since a peer that loses power or is cut off never closes its connections.
 //
-// Between provers it seldom does. Each has a connection to most of the others, and
-// their calls have short limits of their own.
+// Provers ping each other rarely. Each has a connection to most of the others, and their calls have short limits
+// of their own.
 func http2(betweenProvers bool) *http.HTTP2Config {
 	quiet := 3 * time.Second
 	if betweenProvers {
@@ -78,8 +78,9 @@ func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler)
 	if c.config.Role != cluster.Store {
 		limits.MaxConcurrentStreams = maxProverStreams
 	}
-	// Callers close their idle connections, and pings find the dead ones. With an IdleTimeout,
-	// net/http would keep for that long the buffers of each one that was closed with a stream open.
+	// The server has no IdleTimeout: callers close their idle connections, and pings find the dead ones. With one,
+	// net/http would hold a connection's buffers until the timeout if the connection was closed with a stream
+	// open.
 	server := &http.Server{
 		Handler:   c.guard(h),
 		ConnState: c.identify,
@@ -121,7 +122,8 @@ func (c *Credentials) serverTLS(hello *tls.ClientHelloInfo) (*tls.Config, error)
 		// A resumed session would outlast its authority.
 		SessionTicketsDisabled: true,
 	}
-	// A stranger gets one call at a time on a connection, and so can make a gateway hold little.
+	// Enrolment needs no certificate. It is allowed only over HTTP/1.1, which has one call at a time on a
+	// connection, so that an unauthenticated caller can tie up little of a gateway's memory.
 	if keys.Issuer != nil && slices.Equal(hello.SupportedProtos, []string{enrolProtocol}) {
 		config.ClientAuth = tls.NoClientCert
 	}

@@ -13,7 +13,7 @@ type Contents struct {
 	Notes       map[FileName][]byte
 	Parts       []FileName
 
-	// Segment returns the encoding of one up to the head, and Part one of those listed.
+	// Segment returns an encoded segment, up to the head. Part returns the contents of one of Parts.
 	Segment func(ctx context.Context, number uint64) ([]byte, error)
 	Part    func(context.Context, FileName) ([]byte, error)
 }

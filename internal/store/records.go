@@ -19,8 +19,8 @@ var (
 	ErrFull = &rpc.Error{Code: "full", Message: "the stores' disks are full"}
 	// ErrBusy means that the stores are too far behind to be sent the request, so it was not recorded.
 	ErrBusy = &rpc.Error{Code: "busy", Message: "the stores are too slow for more work"}
-	// ErrSwitched means that the request was not recorded, and never will be as it
-	// stands, because its version is no longer active.
+	// ErrSwitched means that the request was not recorded because its version is no longer active. Repeating the
+	// same call can't succeed.
 	ErrSwitched = &rpc.Error{Code: "switched", Message: "the model's active version has changed"}
 	ErrNotFound = &rpc.Error{Code: "not-found", Message: "not found"}
 	// ErrInvalid means that the call can't succeed, on any store.
@@ -82,8 +82,8 @@ const (
 type Status struct {
 	State  State
 	Header Header // unless Absent
-	// Accepted is set if the request is Open. Fresh says that it was this call of
-	// Accept that recorded it or, if it is Decided already, may have been.
+	// Accepted is set if the request is Open. Fresh says that this call of Accept recorded the request. If the
+	// request is Decided already, it says only that this call may have.
 	Accepted time.Time
 	Fresh    bool
 	// If it is Decided: the number of the segment, and the Outcome's fields.
@@ -112,8 +112,8 @@ type Change struct {
 	Batches  []Batch
 	Accepted []Request // about oldest first
 	Decided  []Key     // some may have come and gone without being Accepted
-	// Open is how many undecided requests the store then had, or 0 if it didn't count them.
-	// For a moment the changes may add up to fewer, having left out some that were just being decided.
+	// Open is how many undecided requests the store had at that moment, or 0 if it didn't count them. The changes
+	// may briefly add up to fewer, since they omit requests that were being decided just then.
 	Open int
 }
 

@@ -72,7 +72,7 @@ type Finish struct {
 	Payload  []byte
 	// Time is by the scheduler's clock. The segment has this time, or its parent's if that is later.
 	Time time.Time
-	// The segment has these as they are.
+	// These are copied to the segment.
 	Era  Incarnation
 	Seed Digest
 }

@@ -70,8 +70,8 @@ type Requests interface {
 type Log interface {
 	// Head returns the number of the last segment.
 	Head(ctx context.Context) (uint64, error)
-	// WaitHead waits until the number of the last segment is not after, which it once was. It
-	// returns a number that may already be out of date.
+	// WaitHead waits until the number of the last segment differs from after, which must be a number that the log
+	// has had. The number that it returns may already be out of date.
 	WaitHead(ctx context.Context, after uint64) (uint64, error)
 	// Segment returns a segment that the caller knows to exist. Its bytes never change.
 	Segment(ctx context.Context, number uint64) (*Segment, error)

@@ -8,8 +8,8 @@ import (
 	"github.com/sliceproof/sliceproof/client"
 )
 
-// A busyWatch tells the user when the network takes no request at all, and in the end gives up.
-// While it takes some, busy is only the pace being set.
+// A busyWatch tells the user when the network takes no request at all, and in the end gives up. While the network
+// accepts some requests, a busy answer is only backpressure.
 type busyWatch struct {
 	limit time.Duration
 	note  func(string)

@@ -25,8 +25,9 @@ const (
 	AcceptancesFile = "acceptances.jsonl"
 )
 
-// readCheckpoint gives the client the folder's checkpoint. If it is to be dropped it is only set
-// aside, since it may be evidence. If it is lost or damaged, the receipts' largest takes its place.
+// readCheckpoint gives the client the folder's checkpoint. With AcceptNewLog it renames the file instead, since
+// that may be evidence. If the file is missing or damaged, it uses the largest checkpoint among the folder's
+// inclusion files.
 func (r *run) readCheckpoint(ctx context.Context) (err error) {
 	if r.Config.LogKey == "" {
 		return nil
@@ -51,7 +52,8 @@ func (r *run) readCheckpoint(ctx context.Context) (err error) {
 		r.Config.Checkpoint = signed
 		return nil
 	}
-	// To drop a checkpoint for its key would let an operator hide a fork by replacing that.
+	// A checkpoint that is signed by an unknown key is an error. If it were ignored, an operator could hide a fork
+	// by replacing the log's key.
 	otherKey := errors.Is(err, logproof.ErrOtherKey)
 	var largest int64
 	for _, signed := range r.folder.Checkpoints(ctx) {

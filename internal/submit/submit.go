@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	// Submitting is kept narrow, so that a busy network is asked again by few.
-	// Waiting must be wide, or the requests would not fill a batch.
+	// Few requests are submitted at once, so that a busy network gets few retries. Many wait at once, since
+	// otherwise they would not fill a batch.
 	submitters = 64
 	inFlight   = 16384
 )
@@ -49,7 +49,7 @@ type Job struct {
 	Results string
 	// NoReceipts drops each receipt once it has been verified.
 	NoReceipts bool
-	// AcceptNewLog goes on though the log does not go with the folder's checkpoint.
+	// AcceptNewLog continues even if the log is inconsistent with the folder's checkpoint.
 	AcceptNewLog bool
 	// BusyLimit is how long the job goes on while every gateway is busy. Zero means for ever.
 	BusyLimit time.Duration

@@ -52,8 +52,8 @@ func nonce(s *store.Segment, kind string, i int) logproof.Nonce {
 	return sha256.Sum256(binary.LittleEndian.AppendUint32(b, uint32(i)))
 }
 
-// addRows makes padding of any row that decides nothing, though it may hold a request that had an
-// outcome already. Otherwise the log could hide a second score for that request.
+// addRows gives each row of the batch a leaf. A row that decides no request gets a padding leaf, even if it holds
+// a request that had an outcome already. Otherwise the log would vouch for a second score for that request.
 func (b *Block) addRows(ctx context.Context, s *store.Segment, cards Cards) error {
 	first := slices.IndexFunc(s.Outcomes, func(o store.Outcome) bool { return o.Failure == "" })
 	batch, err := receipt.ParseBatch(s.Payload)
@@ -85,8 +85,8 @@ func (b *Block) addRows(ctx context.Context, s *store.Segment, cards Cards) erro
 	return nil
 }
 
-// addFailures sorts the failures by their records, which begin with their nonces. So a place says
-// nothing of when a request came.
+// addFailures sorts the failures by their records, which begin with their nonces. So a failure's position reveals
+// nothing about when its request arrived.
 func (b *Block) addFailures(s *store.Segment) {
 	type leaf struct {
 		key    store.Key

@@ -10,9 +10,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// A gateway keeps nothing, and can't read years of segments when it starts. So whoever first computes the
-// hash of a subtree of 2^notedLevel entries or more leaves it with the stores, as a note. Any hash then
-// takes one note, or fewer than 2^notedLevel segments. A note that is lost is only computed again.
+// A gateway has no disk, and can't read years of segments when it starts. So whoever first computes the hash of a
+// subtree of 2^notedLevel entries or more leaves it with the stores, as a note. Any hash then takes one note, or
+// fewer than 2^notedLevel segments. A note that is lost is only computed again.
 const notedLevel = 5
 
 // A subtree is the 2^level entries from index·2^level on.

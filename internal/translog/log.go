@@ -117,7 +117,7 @@ func (l *Log) Inclusion(ctx context.Context, segment uint64, key store.Key) ([]b
 	return in.Bytes(), nil
 }
 
-// Acceptance returns the signed word that a request is open.
+// Acceptance returns a signed note that says that an open request was accepted.
 func (l *Log) Acceptance(ctx context.Context, open store.Status) ([]byte, error) {
 	origin, err := l.origin(ctx)
 	if err != nil {

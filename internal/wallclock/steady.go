@@ -22,8 +22,9 @@ func (s *steadiness) observe(agreed time.Time) {
 	s.agreed, s.seen = agreed, now
 }
 
-// Steady returns how long this process has seen the agreed time run without a jump, as of the last call
-// of Now. An age up to that is real. A greater one may come from all the clocks having been set at once.
+// Steady returns how long this process has seen the agreed time run without a jump, as of the last call of Now. A
+// timestamp's age can be trusted up to that duration. A greater age may only mean that all the clocks were set
+// forward together.
 func (c *Clock) Steady() time.Duration {
 	s := &c.steadiness
 	s.mu.Lock()

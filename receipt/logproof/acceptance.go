@@ -10,11 +10,12 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// acceptanceHeader is no origin, so that no reader takes an acceptance for a checkpoint.
+// acceptanceHeader is the first line, where a checkpoint has its origin. No origin looks like it, so an acceptance
+// can't pass for a checkpoint.
 const acceptanceHeader = "sliceproof acceptance v1"
 
-// An Acceptance is the operator's signed word that a request was recorded. If the log never
-// gives it an outcome, its tenant can hold that against the operator.
+// An Acceptance is the operator's signed statement that a request was recorded. If the log never gives the request
+// an outcome, the acceptance is the tenant's evidence of that.
 type Acceptance struct {
 	Origin                 string
 	Time                   time.Time
@@ -25,7 +26,7 @@ type Acceptance struct {
 // Sign returns the acceptance as a signed note.
 func (a Acceptance) Sign(signers ...note.Signer) ([]byte, error) {
 	if err := errors.Join(receipt.CheckTenant(a.Tenant), receipt.CheckID(a.ID)); err != nil {
-		return nil, err // or one of them could hold a line of its own
+		return nil, err // a newline in either would forge the lines that follow
 	}
 	text := fmt.Sprintf("%s\n%s\n%s\n%s\n%s\n%v\n%v\n",
 		acceptanceHeader, a.Origin, a.Time.UTC().Format(time.RFC3339Nano), a.Tenant, a.ID, a.Model, a.InputCommitment)

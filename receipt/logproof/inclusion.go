@@ -117,7 +117,8 @@ func (in *Inclusion) Verify(k *Key) (Checkpoint, error) {
 // A Logged is what an inclusion file proves of a receipt.
 type Logged struct {
 	Checkpoint Checkpoint `json:"checkpoint"`
-	// Segment counts from 1. Time is the operator's word, which can't be changed once a checkpoint is out.
+	// Segment counts from 1. Time is chosen by the operator, who can't change it once a checkpoint has been
+	// published.
 	Segment int64     `json:"segment"`
 	Time    time.Time `json:"time"`
 	// RetiredKey says that the log's present key has not signed the checkpoint.

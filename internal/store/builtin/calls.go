@@ -61,11 +61,11 @@ type Answer struct {
 	Full   bool
 }
 
-// A Cursor is a follower's place. The zero Cursor asks for a listing of all that is open.
+// A Cursor is how far a caller of Follow has got. The zero Cursor asks for a listing of all that is open.
 type Cursor struct {
 	Begun, Listing bool
-	Sequence       uint64 // how many requests had been accepted up to the last that it has had
-	Segment        uint64 // the last that it need not be told of
+	Sequence       uint64 // the sequence number of the last accepted request that it has received
+	Segment        uint64 // the last segment whose decisions it need not receive
 }
 
 // A Page is a part of a store.Change, and where to go on from. Its batches and requests are encoded, as the

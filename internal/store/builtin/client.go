@@ -66,9 +66,9 @@ const acceptPatience = 3 * time.Second
 // PollTime is the longest that a store holds a call while it has no news.
 const PollTime = time.Second
 
-// ask returns the first answer from any store. A store that is paused or cut off
-// is silent, so after each spell of patience it asks one more, and never gives
-// up on one that may be merely slow.
+// ask returns the first answer from any store. A store that is paused or cut off never answers, so whenever
+// patience runs out, ask tries one more store. It leaves the earlier calls open, since those stores may only be
+// slow.
 func ask[Request, Reply any](ctx context.Context, c *Client, m rpc.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

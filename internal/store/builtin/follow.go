@@ -12,7 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// followPause comes between two calls, so that under load each brings a good many requests.
+// followPause comes between two calls, so that under load each call returns many requests.
 const followPause = 200 * time.Millisecond
 
 func (c *Client) Follow(ctx context.Context, f func(store.Change)) error {

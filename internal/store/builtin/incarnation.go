@@ -34,7 +34,8 @@ func (c *Client) Incarnation(ctx context.Context) (store.Incarnation, error) {
 	return c.fence.current(), err
 }
 
-// A fence drops the answers of a store that the cluster went on without, which may not know that yet.
+// A fence drops answers from an earlier incarnation. A store that was left out of a restore or a go-on may not
+// know that yet, and would answer from the abandoned history.
 type fence struct {
 	dialer rpc.Dialer
 

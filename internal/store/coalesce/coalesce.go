@@ -16,11 +16,11 @@ import (
 // MaxGroup bounds the calls in a group.
 const MaxGroup = 256
 
-// A group waits while calls keep coming, but not for callers who are waiting on it.
+// A group stays open while calls keep arriving, and is sent at the first of these limits.
 const (
-	groupLull  = 15 * time.Millisecond  // a group goes when no call has come for this long, and two gaps,
-	groupAge   = 200 * time.Millisecond // or when it is this old,
-	groupBytes = 1 << 20                // or this large
+	groupLull  = 15 * time.Millisecond  // no call has arrived for this long, plus twice Coalescer.gap
+	groupAge   = 200 * time.Millisecond // the group is this old
+	groupBytes = 1 << 20                // the group is this large
 )
 
 // Sending more to stores that are slow only makes them slower. So a group also waits, and goes
@@ -41,8 +41,9 @@ type Coalescer[In, Out any] struct {
 	unsent   []*group[In, Out] // oldest first; all but the last are full
 	inFlight int
 	lastSent time.Time
-	// gap is the longest that a group has lately waited for a call that did come. Callers
-	// who wait on the last group come together, so only independent ones keep it long.
+	// gap is the longest recent pause between two calls of one group. Callers who were all waiting for the
+	// previous group arrive together, and keep it short. Independent callers keep it long, so groups wait longer
+	// for them.
 	gap      time.Duration
 	lastCall time.Time
 }

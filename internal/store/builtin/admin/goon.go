@@ -48,8 +48,9 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 	return member.GoOn(ctx, credentials, left, lastCounter(admin), func(counter uint64) error { return noteCounter(admin, counter) })
 }
 
-// The operator's folder remembers the highest counter that has been used. The stores that take part in a
-// go-on or a restore may all have forgotten it, and one that was left out must still know itself to be older.
+// The operator's folder records the highest incarnation counter that has been used, since the stores in a go-on or
+// a restore may all have forgotten it. The new counter must exceed it, so that a store that was left out can see
+// that its own incarnation is older.
 
 func counterPath(admin *cluster.Config) string {
 	return filepath.Join(filepath.Dir(admin.Keys), "incarnations")

@@ -119,7 +119,7 @@ func (a *Archive) Lookup(keys []store.Key) ([]store.Status, store.Head, error) {
 			wanted = append(wanted, i)
 		}
 	}
-	// In a large archive each mostly waits, for memory or for the disk.
+	// Look the keys up in parallel, since in a large archive each lookup mostly waits for memory or the disk.
 	const grain = 64
 	statuses, errs := make([]store.Status, len(keys)), make([]error, len(wanted)/grain+1)
 	parallel.Ranges(len(wanted), grain, func(lo, hi int) {
@@ -157,7 +157,7 @@ func (a *Archive) Segment(number uint64) ([]byte, error) {
 	}
 	data, err := readExactly(a.dir.segment(number), h.Hash)
 	if err != nil {
-		if now, _ := a.Find(number); now == h { // or else Rewind has taken it
+		if now, _ := a.Find(number); now == h { // otherwise Rewind has just moved the file, which is not damage
 			a.noteDamage(h, err)
 		}
 		return nil, ErrMissing
@@ -177,7 +177,7 @@ func (a *Archive) Get(item Item) ([]byte, error) {
 		}
 		return nil, ErrMissing
 	}
-	// In this order, since that is the way that the file moves.
+	// Try the staged path first. A concurrent Promote moves the file from there, so the other order could miss it.
 	for _, path := range []string{a.dir.staged(item), a.dir.segment(item.Number)} {
 		if data, err := readExactly(path, item.Hash); err == nil {
 			return data, nil

@@ -68,7 +68,7 @@ func (a *Archive) emptyIndex(aside string) error {
 	return err
 }
 
-// Scrub reads the whole archive, so that any damage is noted. The first also fills what is kept in memory.
+// Scrub reads the whole archive, so that any damage is noted. The first call also fills the index's Bloom filter.
 func (a *Archive) Scrub(ctx context.Context) {
 	head, _ := a.Head()
 	for number := head.Number; number > 0 && ctx.Err() == nil; number-- {

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 )
 
-// A filter says of most new keys that the index lacks them, in one look at memory however
-// large the index is. It is a Bloom filter with a key's five bits in one word. At 32 MiB
-// it passes about one new key in 1,000 with ten million entered, and one in ten with fifty.
+// A filter is a Bloom filter in front of the index. A key's five bits lie in one word, so most new keys are ruled
+// out by one memory access, however large the index is. At 32 MiB it passes about one new key in 1,000 with ten
+// million entered, and one in ten with fifty.
 type filter struct {
 	seed  maphash.Seed // so that nobody can choose keys that fill it faster
 	words [1 << 22]atomic.Uint64

@@ -52,8 +52,8 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 	return m, c, nil
 }
 
-// Replaces returns nil if a store is stopped, and holds nothing that the backup lacks. Otherwise
-// it may return ErrNewer.
+// Replaces returns nil if the backup can replace a store without loss. It returns ErrNewer if the store holds
+// something that the backup lacks, and another error if the store is running.
 func (m *Manifest) Replaces(config *cluster.Config) error {
 	lock, err := durable.LockFolder(config.Data)
 	if err != nil {

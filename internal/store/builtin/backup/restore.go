@@ -28,7 +28,8 @@ var ErrNewer = errors.New("holds something newer than the backup")
 type Restore struct {
 	Backup string
 	Stores []*cluster.Config
-	// Counter is one that the new incarnation must exceed, if the operator knows of any.
+	// Counter is the highest incarnation counter that the operator knows of, or zero. The new incarnation's will
+	// exceed it.
 	Counter    uint64
 	AcceptLoss bool
 }
@@ -89,7 +90,8 @@ func checked(ctx context.Context, dir string) (*Manifest, error) {
 	return m, err
 }
 
-// newer answers yes if the data is there and can't be read.
+// newer reports whether a store's data folder holds something that the backup lacks. Data that can't be read
+// counts as newer.
 func newer(data string, old incarnation.Record, m *Manifest) bool {
 	if old.Begun() && old.Incarnation != m.Incarnation.Incarnation {
 		return old.Counter >= m.Incarnation.Counter

@@ -75,9 +75,10 @@ func (n *Node[R]) Stop() {
 	n.work.Wait()
 }
 
-// HaltFor halts a member whose log and state are to be replaced by a copy of the state at a committed entry,
-// and returns the vote to go with that copy. It refuses if the log has that entry, for then the member may
-// have acknowledged later ones. Otherwise whatever it has from that index on can never be committed.
+// HaltFor halts a member so that its log and state can be replaced by a copy of the state as of the committed
+// entry at. It returns the vote to install with that copy. It refuses if the member's log has that entry, since
+// the member may then have acknowledged later ones. If the log lacks it, the log's entries from that index on
+// conflict with a committed one, and are safe to discard.
 func (n *Node[R]) HaltFor(at recovery.Position) (vote Vote, halted bool) {
 	n.drive(func() {
 		status := n.raw.BasicStatus()

@@ -22,8 +22,8 @@ func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte
 // A Vote is the highest term that a member has seen, and whom it voted for in that term, if anyone.
 type Vote struct{ Term, For uint64 }
 
-// SpentVote is for a member that may have voted in a term and forgotten. It has voted for itself, which
-// elects nobody.
+// SpentVote is the vote of a member that may have voted in a term and forgotten for whom. Recording a vote for
+// itself keeps it from voting twice in that term, and elects nobody.
 func SpentVote(term uint64, self int) Vote { return Vote{term, id(self)} }
 
 // Save writes the vote, with no fsync.

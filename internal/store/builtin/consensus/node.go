@@ -43,11 +43,11 @@ var (
 const (
 	// A dead leader is replaced in one to two seconds.
 	tick, electionTicks = 100 * time.Millisecond, 10
-	// proposalTime is how long a proposal is waited for. Raft may drop one without a word.
+	// proposalTime is how long a proposal is waited for. Raft may drop one silently.
 	proposalTime = 7 * time.Second
 	// stallTime is how long a leader's disk may take over one write before another member is asked to lead.
 	stallTime = 5 * time.Second
-	// readAgainAfter is how soon a read's question is asked again, which is harmless.
+	// readAgainAfter is how soon an unanswered ReadIndex is sent again. Repeating one is harmless.
 	readAgainAfter = 500 * time.Millisecond
 )
 
@@ -139,8 +139,8 @@ func Start[R any](c Config[R]) (*Node[R], error) {
 	return n, nil
 }
 
-// tick needs n.mu. A leader can go on committing by its followers' disks alone, but it could then apply
-// nothing, and would soon refuse all proposals.
+// tick needs n.mu. A leader whose disk has stalled hands over the lead. It could still commit on its followers'
+// disks, but it could apply nothing, and would soon refuse all proposals.
 func (n *Node[R]) tick() {
 	n.raw.Tick()
 	if since := n.writingSince.Load(); since != nil && time.Since(*since) > stallTime {
@@ -209,7 +209,8 @@ func (n *Node[R]) step(m *pb.Message) {
 		n.raw.Step(m) // Raft may ignore any message
 		return
 	}
-	// The leader's log now begins after this entry, which is committed. That is what an empty append says too.
+	// A snapshot says that the leader's log now begins after this committed entry. Pass that to Raft as an empty
+	// append, which commits the entry if this member has it. If it doesn't, the member is behind.
 	at := m.GetSnapshot().GetMetadata()
 	n.raw.Step(&pb.Message{
 		Type: pb.MsgApp.Enum(), From: m.From, To: m.To, Term: m.Term, Index: at.Index, LogTerm: at.Term, Commit: at.Index,
@@ -249,8 +250,8 @@ func (n *Node[R]) Sync(ctx context.Context) error {
 	}
 }
 
-// ask puts something to the leader, and waits for its answer under a number. What was sent to a leader
-// that died is never answered, and is better sent again at once, so a change of leader ends the wait.
+// ask sends a proposal or a read to the leader, and waits for the answer that bears its number. A change of leader
+// ends the wait, since the old leader will never answer and the caller should retry at once.
 func ask[T, R any](ctx context.Context, n *Node[R], waiting map[uint64]chan T, number uint64, send func() error) (none T, _ error) {
 	reply, err := make(chan T, 1), errStopped
 	var newLeader chan struct{}

@@ -124,9 +124,10 @@ func (n *Node[R]) apply(m *pb.Message) error {
 	return nil
 }
 
-// The log keeps some of what has been applied, for followers that lag. What is in memory must outlast the
-// making of a copy of the state, or a store would be behind again as soon as it had one. What is on disk serves only
-// after a restart. It is kept small, so that most entries are deleted before Pebble has written them to a table.
+// The log keeps some of what has been applied, for followers that lag. The entries in memory must cover the time
+// that it takes to copy the state, or a store would be behind again as soon as it had its copy. The entries on
+// disk are needed only after a restart. They are kept few, so that most entries are deleted before Pebble has
+// written them to a table.
 const keptEntries, bytesInMemory, bytesOnDisk = 1500, 384 << 20, 4 << 20
 
 // A retention tracks the applied entries that the log still has.
@@ -148,7 +149,7 @@ func (r *retention) add(entries []*pb.Entry) {
 	}
 }
 
-// trim moves the base on, once there is an eighth too much. It returns where the base was.
+// trim drops the oldest entries once a limit is exceeded by an eighth. It returns the previous base.
 func (r *retention) trim() (was uint64) {
 	was = r.base
 	if len(r.sizes) >= keptEntries*9/8 || r.bytes >= r.limit*9/8 {

@@ -15,9 +15,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 )
 
-// A stream carries one member's messages to another, each after its length. The other way goes only a byte
-// every keepAlive. Without those the sender opens a new stream, since a member that has lost power or been
-// cut off closes nothing.
+// A stream carries one member's messages to another, each after its length. The receiver sends back one byte every
+// keepAlive. If those stop, the sender opens a new stream, since a member that has lost power or been cut off
+// never closes the old one.
 const (
 	keepAlive, silence = time.Second, 4 * time.Second
 	maxMessage         = 512 << 20

@@ -166,8 +166,8 @@ func errNotAtHand(item archive.Item) error {
 	return fmt.Errorf("no store that answers has item %d %x", item.Number, item.Hash)
 }
 
-// ErrLost means that a majority of the stores say that they lack something, and no other gives it. That
-// can't be so of anything committed, unless more than a minority of the disks have been lost.
+// ErrLost means that a majority of the stores say that they lack something, and no other gives it. For something
+// that was committed, this happens only if a majority of the disks have been lost.
 var ErrLost = errors.New("a majority of the stores lack it")
 
 // SecureChain keeps copies of the segments after start, up to head, or returns ErrLost.

@@ -97,8 +97,8 @@ func (k *Syncer) catchUp(ctx context.Context, target store.Head) error {
 	return ctx.Err()
 }
 
-// fetchAfter gets the next segments by their numbers, as far as they can be had. Whatever the others
-// serve so is committed.
+// fetchAfter gets the next segments by their numbers, up to the first that no peer has. A peer serves a segment by
+// its number only if it is committed.
 func (k *Syncer) fetchAfter(ctx context.Context, head uint64) {
 	var items [fetchAtOnce]archive.Item
 	var wg sync.WaitGroup
@@ -119,8 +119,8 @@ func (k *Syncer) fetchAfter(ctx context.Context, head uint64) {
 	}
 }
 
-// walkBack gets the segments after head by following hashes down from target.
-// That finds them even where they are only staged, as the newest may be everywhere.
+// walkBack gets the segments after head by following parent hashes back from target. Asking by hash also finds a
+// segment that is only staged, which the newest may be on every store.
 func (k *Syncer) walkBack(ctx context.Context, target, head store.Head) error {
 	var chain []store.Head
 	for target.Number > head.Number {

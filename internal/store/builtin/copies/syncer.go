@@ -46,7 +46,7 @@ type Syncer struct {
 	target archive.Inventory
 }
 
-// New returns a syncer that does nothing unasked until Run, and nothing at all after life has ended.
+// New returns a syncer. Run starts its background work, and the end of life stops all of its work.
 func New(life context.Context, a *archive.Archive, others *peers.Set, log *slog.Logger) *Syncer {
 	return &Syncer{
 		archive: a, peers: others, log: log, life: life,
@@ -167,8 +167,8 @@ func (k *Syncer) AwaitAll(ctx context.Context, in incarnation.Record, inventory 
 	return nil
 }
 
-// Diverge notes that the archive has segments which its own incarnation does not. That takes
-// a majority that were rolled back unnoticed, and only an operator can say what to keep.
+// Diverge notes that the archive has segments that are not in its incarnation's log. That happens only if a
+// majority of the stores were rolled back unnoticed, and only an operator can decide what to keep.
 func (k *Syncer) Diverge() error {
 	if !k.diverged.Swap(true) {
 		k.log.Error(errDiverged.Error())

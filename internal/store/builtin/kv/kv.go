@@ -97,8 +97,8 @@ func (logger) Infof(string, ...any) {}
 
 func (l logger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
 
-// Fatalf must not return. A reader may recover from the panic. A writer has goroutines of Pebble's own
-// that can't, so the process ends, and its supervisor starts it again.
+// Fatalf must not return. In a read-only database it panics, and the caller may recover. A writable one calls it
+// from Pebble's own goroutines, where nobody can recover, so the process exits and its supervisor restarts it.
 func (l logger) Fatalf(format string, args ...any) {
 	if l.readOnly {
 		panic(fmt.Errorf(format, args...))

@@ -29,7 +29,7 @@ var InventoryCall = rpc.Method[builtin.None, Committed]{
 // join makes this store a voter in a cluster that has a quorum without it.
 func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 	start := time.Now()
-	// The bulk of the archive first, so that the seed is fresh when it is used.
+	// Copy most of the archive first, so that the seed is still recent when it is installed.
 	if err := m.copyArchive(ctx, donor); err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (m *Member) copyArchive(ctx context.Context, donor cluster.Peer) error {
 	case had.Number > committed.Head.Number:
 		return m.Syncer.Diverge()
 	}
-	// The syncer goes on regardless. Giving up lets the operator see how far it is.
+	// The syncer continues after this timeout. The error only shows the operator how far the copy has got.
 	waiting, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	err = m.Syncer.AwaitAll(waiting, committed.Incarnation, committed.Inventory)

@@ -57,7 +57,7 @@ type Member struct {
 	gate    recovery.Gate
 	stopped bool
 	floor   store.Head     // as given to the last turnOn
-	duties  sync.WaitGroup // the goroutine that attends to the replica
+	duties  sync.WaitGroup // the goroutine that runs attend
 
 	// running is nil while the replica is off. It becomes settled once it may answer calls.
 	running, settled atomic.Pointer[replica.Replica]
@@ -158,7 +158,7 @@ func WithQuorum[T any](ctx context.Context, m *Member, f func(context.Context, *
 // Replica returns the running replica, settled or not, or nil. It is for reporting on.
 func (m *Member) Replica() *replica.Replica { return m.running.Load() }
 
-// Phase returns one of the phases of store.StoreHealth, and what the store last found in its way.
+// Phase returns one of the phases of store.StoreHealth, and the latest reason why the store is not answering.
 func (m *Member) Phase() (phase, detail string) {
 	detail, _ = m.detail.Load().(string)
 	switch {

@@ -33,8 +33,8 @@ type RoundReply struct {
 
 func incarnationValue() uint64 { return rand.Uint64() | 1 }
 
-// GoOn holds an operator's round, without some stores. It begins an incarnation whose counter is above
-// after, and first tells that counter to beginning.
+// GoOn holds an operator's round, without some stores. It begins an incarnation whose counter is greater than
+// after, and calls beginning with that counter first.
 func GoOn(ctx context.Context, credentials *rpc.Credentials, without []int, after uint64, beginning func(uint64) error) error {
 	stores := credentials.Stores()
 	round, err := recovery.ForcedRound(len(stores), without, recovery.Incarnation{Counter: after + 1, Value: incarnationValue()})

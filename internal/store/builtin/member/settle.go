@@ -40,7 +40,7 @@ func (m *Member) attend(ctx context.Context, r *replica.Replica, floor store.Hea
 	return m.feedSyncer(ctx, r)
 }
 
-// settle does what must come before a replica's first answer. An attempt that fails leaves less for the next.
+// settle does what must come before a replica's first answer. It may be called again after a failure.
 func (m *Member) settle(ctx context.Context, r *replica.Replica, floor store.Head) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()

@@ -111,8 +111,8 @@ func (m *Member) writeAfterBarrier(ctx context.Context, out *snapshotWriter) err
 	return err
 }
 
-// writeApplied is for a follower that is behind. That follower may be needed for any majority, and it can
-// confirm no digest, so here only a majority against this store's state holds the copy back.
+// writeApplied sends the state to a follower that is behind. That follower can't confirm a digest, and there may
+// be no majority without it. So the copy is withheld only if a majority disagrees with this store's state.
 func (m *Member) writeApplied(ctx context.Context, out *snapshotWriter) error {
 	r := m.running.Load()
 	return r.Use(ctx, func(ctx context.Context) error {

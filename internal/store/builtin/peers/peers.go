@@ -131,7 +131,8 @@ func (s *Set) Enter(record incarnation.Record) error {
 	return nil
 }
 
-// RepairRecord writes the record again if it has been damaged while the store ran, and returns how it was.
+// RepairRecord writes the record again if it has been damaged while the store ran, and returns the damage that it
+// found.
 func (s *Set) RepairRecord() (damage error) {
 	s.saving.Lock()
 	defer s.saving.Unlock()
@@ -195,7 +196,7 @@ func (s *Set) Reports() []*recovery.Report {
 	return s.reports
 }
 
-// Answering lists the other stores that answered the last survey, from a turn on.
+// Answering lists the other stores that answered the last survey. turn rotates the list, to spread the load.
 func (s *Set) Answering(turn int) (answering []cluster.Peer) {
 	reports, stores := s.Reports(), s.Stores()
 	for step := range stores {

@@ -49,7 +49,8 @@ func TakeCensus(stores []Incarnation) (c Census) {
 	return c
 }
 
-// Counts reports whether the log and the archive of a store in that incarnation count for anything.
+// Counts reports whether a store in incarnation i is part of the history that the cluster keeps. The log and the
+// archive of any other store are treated as empty.
 func (c Census) Counts(i Incarnation) bool {
 	if c.Restoring {
 		return i.Restored()

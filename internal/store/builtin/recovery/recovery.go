@@ -32,8 +32,8 @@ func (p Position) Before(q Position) bool {
 	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
 }
 
-// A Nonce names one unbroken spell in which a store's replica is off and its log
-// unchanged. It is never zero, and is never kept on disk.
+// A Nonce names one unbroken period in which a store's replica is off and its log unchanged. It is never zero, and
+// is never kept on disk.
 type Nonce uint64
 
 // A Gate is the right to turn on one store's replica. At most one party, a round or

@@ -40,9 +40,8 @@ type Call struct {
 	Verb  Verb
 	Store int
 	Nonce Nonce
-	// Term is above every term that ever had a leader. Were one used twice, a disk
-	// restored later could show a longer log of the same term that lacks what
-	// has been committed since.
+	// Term is above every term that ever had a leader. If a term were used twice, a disk restored later could show
+	// a longer log of the same term that lacks what has been committed since.
 	Term uint64
 	// Incarnation is the one in which the stores start.
 	Incarnation Incarnation

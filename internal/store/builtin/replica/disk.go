@@ -38,8 +38,8 @@ type Disk struct {
 	dir         string
 	self, count int
 	name        string
-	incarnation uint64 // the ID of the one in which the log must be, to count
-	unusable    bool   // as Position last found, or since the log was left in an older incarnation
+	incarnation uint64 // the current one's ID; a log of any other counts as empty
+	unusable    bool   // Position found the log damaged, or the log belongs to an older incarnation
 	memTable    uint64
 	log         *slog.Logger
 }
@@ -86,8 +86,8 @@ func (d *Disk) found() error {
 // Exists reports whether the replica has any files, sound or not.
 func (d *Disk) Exists() bool { return exists(d.dir) }
 
-// Position verifies all of the files, and returns the end of the log and the highest term seen.
-// An error other than ErrNoLog is a passing one, and is no reason to count the log as lost.
+// Position verifies all of the files, and returns the end of the log and the highest term seen. An error other
+// than ErrNoLog is transient, and is no reason to count the log as lost.
 func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
 	err := d.inspect(func(c *contents) error {
 		last, term = c.log.Last(), c.log.Vote.Term
@@ -119,8 +119,8 @@ func (d *Disk) inspect(f func(*contents) error) error {
 // Enter moves the replica into an incarnation. It has no log there, unless Carry was called first.
 func (d *Disk) Enter(incarnation uint64) { d.incarnation, d.unusable = incarnation, true }
 
-// Carry makes the log count in an incarnation that is about to begin, as well as in the present one.
-// So the store's record of its incarnation alone decides when it has moved.
+// Carry makes the log count in an incarnation that is about to begin, as well as in the present one. The move then
+// takes effect in one step, when the store's record of its incarnation is replaced.
 func (d *Disk) Carry(incarnation uint64) error {
 	db, err := d.open(d.dir, false, func(error) {})
 	if err != nil {

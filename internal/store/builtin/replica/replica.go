@@ -196,8 +196,8 @@ func (r *Replica) Damage() error {
 	return nil
 }
 
-// Scrub checks that the replica could start again from its files, and marks it as damaged if not.
-// Any other error passes.
+// Scrub checks that the replica could start again from its files, and marks it as damaged if not. Any other error
+// is transient.
 func (r *Replica) Scrub(ctx context.Context) (err error) {
 	// The write-ahead log changes while it is copied, so only damage that is seen three times counts.
 	for range 3 {

@@ -27,8 +27,8 @@ var ErrNoLog = errors.New("no usable log")
 const (
 	// damageFile says why the files may not be used again.
 	damageFile = "damaged"
-	// watermarkFile has the index of an entry that the log had on disk. Pebble takes damage to its manifest or
-	// its write-ahead log for their end, and then opens an older database without a word. Only this shows that.
+	// watermarkFile has the index of an entry that the log had on disk. Pebble takes damage to its manifest or its
+	// write-ahead log for their end, and then silently opens an older database. Only the watermark reveals that.
 	// It is written in place after each Apply, with no fsync, so after a power cut it may be too low.
 	watermarkFile = "watermark"
 )
@@ -105,7 +105,7 @@ func inspect(dir string, watermark uint64, f func(*contents) error) (err error) 
 	return f(&c)
 }
 
-// classify turns any error but a passing one into ErrNoLog.
+// classify turns any error but a transient one into ErrNoLog.
 func classify(err error) error {
 	passing := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EDQUOT, fs.ErrPermission}
 	if err == nil || slices.ContainsFunc(passing, func(e error) bool { return errors.Is(err, e) }) {
@@ -127,7 +127,8 @@ func Check(data string) error {
 	return inspectStopped(stoppedFolder(data), func(*contents) error { return nil })
 }
 
-// Newer reports whether a stopped store's state has, or its log may have, a promise that an earlier state lacks.
+// Newer reports whether a stopped store may have acknowledged a change that the state than lacks. It looks in the
+// store's state, and in the entries of its log that have yet to be applied.
 func Newer(data string, than state.Meta) (newer bool, _ error) {
 	if !exists(stoppedFolder(data)) {
 		return false, nil

@@ -41,8 +41,8 @@ func (w *Watch) Full() bool { return w.Size() > 0 && w.Free() < reserve(w.Size()
 
 func reserve(size int64) int64 { return min(max(size/8, minReserve), maxReserve) }
 
-// Measure looks at the disk again. It holds some room in a file, and gives that up when something
-// else has eaten the reserve: Pebble can't so much as start on a disk with none.
+// Measure looks at the disk again. It keeps a ballast file, and deletes that when another program has nearly
+// filled the disk, since Pebble can't even start on a full one.
 func (w *Watch) Measure() {
 	var fs syscall.Statfs_t
 	if syscall.Statfs(w.data, &fs) != nil {

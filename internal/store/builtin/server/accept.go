@@ -10,8 +10,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 )
 
-// A store proposes at most acceptingBytes of requests at once, and a small group counts as smallestGroup.
-// So the calls that a slow store has kept waiting find their requests recorded, and don't propose them again.
+// A store has at most acceptingBytes of requests in proposals at once, and counts each group as at least
+// smallestGroup. On a slow store, a retried call therefore waits its turn, and then finds its requests already
+// recorded rather than proposing them again.
 const acceptingBytes, smallestGroup = 16 << 20, 2 << 20
 
 // accept records each request whose key is new and whose version is active.
@@ -52,8 +53,8 @@ func (s *server) accept(ctx context.Context, group []builtin.Submission) ([]buil
 	return answers, nil
 }
 
-// record proposes the requests that seem new, and reads what came of the others. It returns nil if
-// the horizon overtook it, and it must look in the archive again.
+// record proposes the requests that seem new, and reads what came of the others. It returns nil if the proposal
+// was refused because the horizon had passed what it checked in the archive. The caller must then try again.
 func (s *server) record(ctx context.Context, r *replica.Replica, keys []store.Key, group []builtin.Submission) ([]store.Status, error) {
 	before, err := s.lookUp(ctx, r, keys)
 	if err != nil || allDecided(before.statuses) {
@@ -96,7 +97,9 @@ func (s *server) record(ctx context.Context, r *replica.Replica, keys []store.Ke
 			continue
 		}
 		status, mine := after.statuses[0], &group[i].Request
-		// The record may be that of another copy of this very call. An outcome keeps no time.
+		// The client may have sent this call to another store too, which recorded the request first. It still
+		// counts as fresh if the record has its time. An outcome has no time, so it counts if the request was
+		// absent at the start.
 		inTime := status.Accepted.Equal(mine.Accepted) || status.State == store.Decided && before.statuses[i].State == store.Absent
 		status.Fresh = inTime && status.Header == mine.Header
 		statuses[i], after.statuses = status, after.statuses[1:]

@@ -18,7 +18,8 @@ import (
 // finish appends a segment: to a majority of archives first, and then by a Commit.
 // That is the one decision. A segment whose Commit is refused is never served.
 func (s *server) finish(ctx context.Context, f store.Finish) (uint64, error) {
-	// Two segments from one store would only make each other start again.
+	// Finish one segment at a time. Two would have the same parent, and one would be refused and have to start
+	// again.
 	if err := s.finishing.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
@@ -69,7 +70,7 @@ func (s *server) head(ctx context.Context, want uint64) (uint64, error) {
 			return head.Number, nil
 		}
 	}
-	// No news is an answer only from a store that would have had it.
+	// Before answering "no news", make sure that this store is up to date.
 	return query(ctx, s, func(v *state.View) (uint64, error) { return v.Meta.Head.Number, nil })
 }
 

@@ -22,7 +22,7 @@ const (
 func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, error) {
 	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (none builtin.Page, _ error) {
 		if !at.Begun || !awaitNews(ctx, r, at) {
-			// No news is an answer only from a store that would have had it.
+			// Before answering "no news", make sure that this store is up to date.
 			if err := r.Sync(ctx); err != nil {
 				return none, err
 			}
@@ -38,7 +38,7 @@ func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, e
 		next := &page.Next
 		for size := 0; !next.Listing && next.Segment < meta.Head.Number && size < pageBytes; next.Segment++ {
 			if archived, _ := s.archive.Head(); archived.Number <= next.Segment && len(page.Accepted)+len(page.Decided) > 0 {
-				break // what there is should not wait for this store's disk
+				break // send what is ready, rather than wait for this store's archive
 			}
 			segment, _, err := s.syncer.Segment(ctx, next.Segment+1)
 			if err != nil {

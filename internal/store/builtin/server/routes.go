@@ -53,7 +53,7 @@ func (s *server) routes() http.Handler {
 	return mux
 }
 
-// callLimit bounds a call whose caller has gone without a word.
+// callLimit bounds a call whose caller has vanished without closing it.
 const callLimit = time.Minute
 
 func route[Request, Reply any](

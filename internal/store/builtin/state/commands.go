@@ -10,8 +10,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 )
 
-// A Command is one entry of the Raft log. One of its fields is set. Applying it twice does no harm.
-// What Apply need not understand, its proposer encodes, so that every store keeps the same bytes.
+// A Command is one entry of the Raft log. One of its fields is set. Applying it twice does no harm. Records that
+// Apply only stores are encoded by the proposer, so that every store keeps the same bytes.
 type Command struct {
 	Accept  *Accept                `cbor:"1,keyasint,omitempty"`
 	Commit  *Commit                `cbor:"2,keyasint,omitempty"`

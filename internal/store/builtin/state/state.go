@@ -50,7 +50,7 @@ type Meta struct {
 	Open, OpenBytes int64
 	// Parts is the index of the entry that last changed the models' parts.
 	Parts uint64
-	// Promises counts the changes that a caller has been told will last. A restore that lowers it loses something.
+	// Promises counts the changes that were acknowledged as durable. A restore that lowers it loses some of them.
 	Promises uint64
 	Sum      uint64
 }
