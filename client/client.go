@@ -5,7 +5,7 @@
 // caller has pinned, and against the request as the caller made it. Every call
 // may be repeated safely, because a request is named by its ID.
 //
-// Of the project it imports only receipt, logproof, api, cache and durable: none of any node's code.
+// Of the project it imports only receipt, logproof, api and a few small tools: none of any node's code.
 package client
 
 import (

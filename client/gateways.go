@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/process"
 )
 
 const (
@@ -134,7 +135,7 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 		if giveUp.IsZero() {
 			giveUp = time.Now().Add(gs.patience)
 		}
-		if time.Until(giveUp) < delay || !sleep(ctx, jitter(delay)) {
+		if time.Until(giveUp) < delay || !process.Sleep(ctx, jitter(delay)) {
 			return nil, fmt.Errorf("%w: %v", ErrUnreachable, last)
 		}
 	}
@@ -228,13 +229,3 @@ func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error
 
 // jitter keeps callers that failed together from coming back together.
 func jitter(d time.Duration) time.Duration { return d + rand.N(d/2+1) }
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -62,12 +62,12 @@ func (c *Client) Checkpoint() []byte {
 }
 
 // checkAcceptance checks that a 202 carries a signed acceptance of this request.
-func (c *Client) checkAcceptance(t Submission, signed string) error {
+func (c *Client) checkAcceptance(s Submission, signed string) error {
 	a, err := c.log.key.OpenAcceptance([]byte(signed))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnverified, err)
 	}
-	if !c.isFor(t, a.Tenant, a.ID, a.Model, a.InputCommitment) {
+	if !c.isFor(s, a.Tenant, a.ID, a.Model, a.InputCommitment) {
 		return fmt.Errorf("%w: the acceptance is for another request", ErrUnverified)
 	}
 	return nil
@@ -91,9 +91,9 @@ func (c *Client) include(ctx context.Context, id string, verify func(inclusion [
 }
 
 // includeResult checks that the log holds a result's receipt.
-func (c *Client) includeResult(ctx context.Context, t Submission, r *Result) (err error) {
-	r.Inclusion, r.Logged, err = c.include(ctx, t.ID, func(inclusion []byte) (logged *logproof.Logged, err error) {
-		c.withReceipt(r, func(file []byte) { logged, err = c.log.key.VerifyReceipt(inclusion, file, &t.Fingerprint) })
+func (c *Client) includeResult(ctx context.Context, s Submission, r *Result) (err error) {
+	r.Inclusion, r.Logged, err = c.include(ctx, s.ID, func(inclusion []byte) (logged *logproof.Logged, err error) {
+		c.withReceipt(r, func(file []byte) { logged, err = c.log.key.VerifyReceipt(inclusion, file, &s.Fingerprint) })
 		return logged, err
 	})
 	return err
@@ -101,10 +101,10 @@ func (c *Client) includeResult(ctx context.Context, t Submission, r *Result) (er
 
 // includeFailure checks that the log holds a request's failure. Otherwise an operator could tell
 // a tenant that its request failed, and show a regulator a result.
-func (c *Client) includeFailure(ctx context.Context, t Submission) error {
-	_, _, err := c.include(ctx, t.ID, func(inclusion []byte) (*logproof.Logged, error) {
+func (c *Client) includeFailure(ctx context.Context, s Submission) error {
+	_, _, err := c.include(ctx, s.ID, func(inclusion []byte) (*logproof.Logged, error) {
 		f, logged, err := c.log.key.VerifyFailure(inclusion)
-		if err == nil && (!c.isFor(t, f.Tenant, f.ID, f.Model, f.InputCommitment) || f.Fingerprint != t.Fingerprint) {
+		if err == nil && (!c.isFor(s, f.Tenant, f.ID, f.Model, f.InputCommitment) || f.Fingerprint != s.Fingerprint) {
 			err = errors.New("the failure in the log is another request's")
 		}
 		return logged, err
@@ -116,8 +116,8 @@ func (c *Client) includeFailure(ctx context.Context, t Submission) error {
 }
 
 // isFor reports whether something that the operator signed is about a submission's request.
-func (c *Client) isFor(t Submission, tenant, id string, model, input receipt.Digest) bool {
-	return id == t.ID && model == t.Model && input == t.InputCommitment && (c.tenant == "" || tenant == c.tenant)
+func (c *Client) isFor(s Submission, tenant, id string, model, input receipt.Digest) bool {
+	return id == s.ID && model == s.Model && input == s.InputCommitment && (c.tenant == "" || tenant == c.tenant)
 }
 
 // accept returns nil only once a checkpoint is proved consistent with the client's latest. A missing proof counts

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -34,39 +35,39 @@ func (r *Result) Receipt() []byte { return slices.Concat(r.head, r.proof) }
 
 // Wait returns an accepted request's verified result, or ErrFailed if the network
 // has given it up for good. With a LogKey, either is shown to be in the log.
-func (c *Client) Wait(ctx context.Context, t Submission) (*Result, error) {
-	if err := c.checkPinned(t); err != nil {
+func (c *Client) Wait(ctx context.Context, s Submission) (*Result, error) {
+	if err := c.checkPinned(s); err != nil {
 		return nil, err
 	}
-	if err := receipt.CheckID(t.ID); err != nil {
+	if err := receipt.CheckID(s.ID); err != nil {
 		return nil, err
 	}
-	r, err := c.wait(ctx, t)
+	r, err := c.wait(ctx, s)
 	if c.log != nil && errors.Is(err, ErrFailed) {
-		return nil, cmp.Or(c.includeFailure(ctx, t), err)
+		return nil, cmp.Or(c.includeFailure(ctx, s), err)
 	}
 	return r, err
 }
 
-func (c *Client) wait(ctx context.Context, t Submission) (*Result, error) {
+func (c *Client) wait(ctx context.Context, s Submission) (*Result, error) {
 	defer c.sharedPolls.count(-1)
 	// Only a recent submission joins a shared poll. An older one's outcome may lie far back in the log, and the
 	// gateway would have to search from there for the whole poll.
-	if c.sharedPolls.count(1) > fewWaits && time.Since(t.said) < gatherTime {
-		switch n := c.waitTogether(ctx, t); {
+	if c.sharedPolls.count(1) > fewWaits && time.Since(s.said) < gatherTime {
+		switch n := c.waitTogether(ctx, s); {
 		case n.err != nil:
 			return nil, n.err
 		case n.decision != nil && n.decision.Proof != nil:
-			return c.verify(ctx, t, n.decision.Receipt, *n.decision.Proof)
+			return c.verify(ctx, s, n.decision.Receipt, *n.decision.Proof)
 		case n.decision != nil && n.decision.Error != "":
-			return nil, &Error{Status: ErrFailed.Status, Detail: fmt.Sprintf("request %s failed: %s", t.ID, n.decision.Error)}
+			return nil, &Error{Status: ErrFailed.Status, Detail: fmt.Sprintf("request %s failed: %s", s.ID, n.decision.Error)}
 		}
 	}
-	return c.waitAlone(ctx, t)
+	return c.waitAlone(ctx, s)
 }
 
-func (c *Client) waitAlone(ctx context.Context, t Submission) (*Result, error) {
-	path := fmt.Sprintf("/v1/requests/%s/receipt?proof=omit&wait=%.0f", t.ID, pollTime.Seconds())
+func (c *Client) waitAlone(ctx context.Context, s Submission) (*Result, error) {
+	path := fmt.Sprintf("/v1/requests/%s/receipt?proof=omit&wait=%.0f", s.ID, pollTime.Seconds())
 	for {
 		asked := time.Now()
 		a, err := c.call(ctx, call{method: http.MethodGet, path: path, extraTime: pollTime})
@@ -78,19 +79,19 @@ func (c *Client) waitAlone(ctx context.Context, t Submission) (*Result, error) {
 			if err != nil {
 				return nil, fmt.Errorf("%w: the gateway names no proof", ErrUnverified)
 			}
-			return c.verify(ctx, t, a.body, hash)
+			return c.verify(ctx, s, a.body, hash)
 		}
 		// A gateway that is stopping or crowded doesn't wait, and must not be hammered.
-		if !sleep(ctx, jitter(time.Second)-time.Since(asked)) {
+		if !process.Sleep(ctx, jitter(time.Second)-time.Since(asked)) {
 			return nil, ctx.Err()
 		}
 	}
 }
 
 // verify completes a receipt that came without its seal, and checks it.
-func (c *Client) verify(ctx context.Context, t Submission, head []byte, hash receipt.Digest) (*Result, error) {
+func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash receipt.Digest) (*Result, error) {
 	proof, err := c.proofs.Get(ctx, hash, func(ctx context.Context) ([]byte, int, error) {
-		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + t.ID + "/proof"})
+		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + s.ID + "/proof"})
 		if err != nil {
 			return nil, 0, err
 		}
@@ -106,15 +107,15 @@ func (c *Client) verify(ctx context.Context, t Submission, head []byte, hash rec
 	r := &Result{head: head, proof: proof}
 	var proved *receipt.Result
 	c.withReceipt(r, func(file []byte) {
-		proved, err = c.verifier.Verify(file, receipt.Expect{Model: t.Model, Tenant: c.tenant, ID: t.ID, InputCommitment: &t.InputCommitment})
+		proved, err = c.verifier.Verify(file, receipt.Expect{Model: s.Model, Tenant: c.tenant, ID: s.ID, InputCommitment: &s.InputCommitment})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnverified, err)
 	}
 	r.Result = *proved
-	r.Saturated = t.Saturated
+	r.Saturated = s.Saturated
 	if c.log != nil {
-		if err := c.includeResult(ctx, t, r); err != nil {
+		if err := c.includeResult(ctx, s, r); err != nil {
 			return nil, err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -60,7 +61,7 @@ func (c *Client) Submit(ctx context.Context, r *receipt.Request) (Submission, er
 				return Submission{}, err
 			}
 		}
-		if !sleep(ctx, jitter(max(delay, refusal.RetryAfter))) {
+		if !process.Sleep(ctx, jitter(max(delay, refusal.RetryAfter))) {
 			return submission, err
 		}
 	}
@@ -87,11 +88,11 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Submission,
 	if err := a.decode(&accepted); err != nil {
 		return Submission{}, err
 	}
-	t := Submission{
+	s := Submission{
 		ID: r.ID, ModelName: r.Model, Salt: r.Salt,
 		Model: accepted.ModelCommitment, InputCommitment: accepted.InputCommitment,
 	}
-	if err := c.checkPinned(t); err != nil {
+	if err := c.checkPinned(s); err != nil {
 		return Submission{}, err
 	}
 	card, err := c.Card(ctx, accepted.ModelCommitment)
@@ -102,17 +103,17 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Submission,
 	if err != nil || claim.Commitment() != accepted.InputCommitment {
 		return Submission{}, fmt.Errorf("%w: the gateway recorded another input than was sent", ErrUnverified)
 	}
-	t.Saturated, t.Fingerprint = claim.Saturated, r.Fingerprint()
+	s.Saturated, s.Fingerprint = claim.Saturated, r.Fingerprint()
 	if c.log != nil && a.status == http.StatusAccepted {
-		if err := c.checkAcceptance(t, accepted.Acceptance); err != nil {
+		if err := c.checkAcceptance(s, accepted.Acceptance); err != nil {
 			return Submission{}, err
 		}
-		t.Accepted = a.body
+		s.Accepted = a.body
 	}
-	if t.after, err = strconv.ParseUint(a.header.Get(api.HeaderAfter), 10, 64); err == nil {
-		t.said = time.Now()
+	if s.after, err = strconv.ParseUint(a.header.Get(api.HeaderAfter), 10, 64); err == nil {
+		s.said = time.Now()
 	}
-	return t, nil
+	return s, nil
 }
 
 // complete returns the request as it is sent. It has a salt, and lists the pinned
@@ -141,8 +142,8 @@ func (c *Client) complete(r *receipt.Request) (*receipt.Request, error) {
 	return &sent, nil
 }
 
-func (c *Client) checkPinned(t Submission) error {
-	if err := c.pinned.Check(t.ModelName, t.Model); err != nil {
+func (c *Client) checkPinned(s Submission) error {
+	if err := c.pinned.Check(s.ModelName, s.Model); err != nil {
 		return fmt.Errorf("%w: the ID was accepted for %w", ErrUnverified, err)
 	}
 	return nil

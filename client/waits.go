@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/process"
 )
 
 const (
@@ -50,21 +51,21 @@ func (ps *sharedPolls) count(n int) int {
 }
 
 // waitTogether waits for a submission's outcome in a shared poll.
-func (c *Client) waitTogether(ctx context.Context, t Submission) news {
+func (c *Client) waitTogether(ctx context.Context, s Submission) news {
 	ps := &c.sharedPolls
 	ps.mu.Lock()
 	p := ps.filling[c.token]
 	if p == nil {
 		asking, cancel := context.WithTimeout(context.Background(), pollTime)
-		p = &sharedPoll{after: t.after, members: map[string]chan news{}, full: make(chan struct{}), cancel: cancel}
+		p = &sharedPoll{after: s.after, members: map[string]chan news{}, full: make(chan struct{}), cancel: cancel}
 		ps.filling[c.token] = p
 		go c.lead(asking, p)
-	} else if p.members[t.ID] != nil {
+	} else if p.members[s.ID] != nil {
 		ps.mu.Unlock()
 		return news{}
 	}
 	told := make(chan news, 1)
-	p.members[t.ID], p.after = told, min(p.after, t.after)
+	p.members[s.ID], p.after = told, min(p.after, s.after)
 	if len(p.members) == api.MaxWanted {
 		delete(ps.filling, c.token)
 		close(p.full)
@@ -77,7 +78,7 @@ func (c *Client) waitTogether(ctx context.Context, t Submission) news {
 	case <-ctx.Done():
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
-		if delete(p.members, t.ID); len(p.members) == 0 {
+		if delete(p.members, s.ID); len(p.members) == 0 {
 			p.cancel()
 		}
 		return news{err: ctx.Err()}
@@ -142,7 +143,7 @@ func (c *Client) askTogether(ctx context.Context, wanted api.Wanted) (reply api.
 		return reply, err
 	}
 	if !slices.ContainsFunc(reply.Outcomes, func(d api.Decision) bool { return slices.Contains(wanted.IDs, d.ID) }) {
-		sleep(ctx, jitter(time.Second)-time.Since(asked)) // as in waitAlone
+		process.Sleep(ctx, jitter(time.Second)-time.Since(asked)) // as in waitAlone
 	}
 	return reply, nil
 }

@@ -10,10 +10,13 @@ import (
 
 var idPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]*$`)
 
+// IDRule says in words what CheckID allows. The names of models, and of new tenants, follow it too.
+const IDRule = "1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit"
+
 // CheckID says whether a request may have this ID.
 func CheckID(id string) error {
 	if len(id) > 128 || !idPattern.MatchString(id) {
-		return errors.New("id: must be 1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit")
+		return errors.New("id: must be " + IDRule)
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ var layers = []string{
 	builtin + "/server", builtin + "/admin", builtin + "/backup", builtin + "/member",
 	builtin + "/replica", builtin + "/copies", builtin + "/state", builtin + "/consensus", builtin + "/peers",
 	builtin + "/archive", builtin + "/incarnation", builtin + "/recovery",
-	builtin + "/room", builtin + "/kv", builtin + "/sealed",
+	builtin + "/room", builtin + "/kv", builtin + "/checksummed",
 	builtin, "internal/store/coalesce", "internal/store",
 	"internal/deploy", "internal/telemetry", "internal/wallclock", "internal/rpc", "internal/pki", "internal/cluster",
 	"internal/proof",

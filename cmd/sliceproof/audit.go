@@ -83,9 +83,9 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		return nil, err
 	}
 	if c.Dir != "" {
-		operator, err := deploy.LoadAdmin(c.Dir)
+		operator, err := loadAdmin(c.Dir)
 		if err != nil {
-			return nil, usageError(fmt.Errorf("--dir: %w", err))
+			return nil, err
 		}
 		credentials, err := rpc.LoadCredentials(operator)
 		if err != nil {

@@ -27,9 +27,9 @@ type backupCmd struct {
 }
 
 func (c *backupCmd) Run(ctx context.Context, con *console) error {
-	operator, err := deploy.LoadAdmin(c.Dir)
+	operator, err := loadAdmin(c.Dir)
 	if err != nil {
-		return usageError(fmt.Errorf("--dir: %w", err))
+		return err
 	}
 	if operator.External != nil {
 		return errors.New("this cluster has no stores: back up its database and its bucket with their own tools")

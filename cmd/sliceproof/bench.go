@@ -19,6 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/load"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/prover"
 	"github.com/sliceproof/sliceproof/internal/rig"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -200,9 +201,7 @@ func (c *benchCmd) start(ctx context.Context, r *rig.Rig, admin *client.Client) 
 }
 
 func (c *benchCmd) kill(ctx context.Context, con *console, r *rig.Rig, admin *client.Client, meter *load.Meter, k rig.Kill) error {
-	select {
-	case <-time.After(k.At):
-	case <-ctx.Done():
+	if !process.Sleep(ctx, k.At) {
 		return nil
 	}
 	victims, err := r.Victims(ctx, admin, k)
@@ -217,9 +216,7 @@ func (c *benchCmd) kill(ctx context.Context, con *console, r *rig.Rig, admin *cl
 	if k.Down == 0 {
 		return err
 	}
-	select {
-	case <-time.After(k.Down):
-	case <-ctx.Done():
+	if !process.Sleep(ctx, k.Down) {
 		return nil
 	}
 	for _, name := range victims {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 )
 
@@ -45,6 +46,15 @@ func (d clusterDir) admin() (*client.Client, error) {
 		return nil, err
 	}
 	return o.connect()
+}
+
+// loadAdmin reads the configuration with which the operator calls nodes. dir is the value of --dir.
+func loadAdmin(dir string) (*cluster.Config, error) {
+	config, err := deploy.LoadAdmin(dir)
+	if err != nil {
+		return nil, usageError(fmt.Errorf("--dir: %w", err))
+	}
+	return config, nil
 }
 
 // loadRoots returns nil, which means the system's roots, if path is empty.

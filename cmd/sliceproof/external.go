@@ -48,9 +48,9 @@ func withExternal(config *cluster.Config, use func(*external.Store) error) error
 type migrateCmd struct{ clusterDir }
 
 func (c *migrateCmd) Run(ctx context.Context, con *console) error {
-	operator, err := deploy.LoadAdmin(c.Dir)
+	operator, err := loadAdmin(c.Dir)
 	if err != nil {
-		return usageError(fmt.Errorf("--dir: %w", err))
+		return err
 	}
 	if operator.External == nil {
 		return errors.New("this cluster has built-in stores, which need no migration")
@@ -99,9 +99,9 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	operator, err := deploy.LoadAdmin(c.Dir)
+	operator, err := loadAdmin(c.Dir)
 	if err != nil {
-		return usageError(fmt.Errorf("--dir: %w", err))
+		return err
 	}
 	m, contents, err := backup.Open(ctx, c.Backup)
 	if err != nil {

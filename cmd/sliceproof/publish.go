@@ -25,7 +25,7 @@ type publishCmd struct {
 
 func (c *publishCmd) Validate() error {
 	if c.Name != "" && receipt.CheckID(c.Name) != nil {
-		return errors.New("--name must be 1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit")
+		return errors.New("--name must be " + receipt.IDRule)
 	}
 	return nil
 }

@@ -52,10 +52,9 @@ func (c *addTenantCmd) Run(ctx context.Context, con *console) error {
 }
 
 func (c *addTenantCmd) check() (access.Change, error) {
-	const rule = "1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit"
 	change := access.Change{Rate: c.Rate}
 	if receipt.CheckID(c.Name) != nil {
-		return change, errors.New("a tenant's name is " + rule)
+		return change, errors.New("a tenant's name is " + receipt.IDRule)
 	}
 	if c.Rate != nil && *c.Rate < 0 {
 		return change, errors.New("--rate can't be negative")
@@ -67,7 +66,7 @@ func (c *addTenantCmd) check() (access.Change, error) {
 		*change.Models = strings.Split(*c.Models, ",")
 		for _, name := range *change.Models {
 			if receipt.CheckID(name) != nil {
-				return change, errors.New("--models: a model's name is " + rule)
+				return change, errors.New("--models: a model's name is " + receipt.IDRule)
 			}
 		}
 	}

@@ -1,8 +1,8 @@
 // Package access changes who may use a running cluster: tenants by their tokens, and provers
 // by their certificates. The stores hold the hashes, which the gateways follow.
 //
-// It promises that a token or a revocation is durable in the stores before it is reported. It imports
-// store and cluster.
+// It promises that a token or a revocation is durable in the stores before it is reported. It may import store,
+// deploy and the packages below those.
 package access
 
 import (

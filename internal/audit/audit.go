@@ -1,8 +1,8 @@
 // Package audit verifies results in bulk: a folder of receipts, or the log of
 // outcomes in an archive. It uses all cores, and checks each batch's proof once.
 //
-// It promises that a result is counted only if its proof verified, and that whatever
-// is not counted is a Problem. It may import translog, store and receipt.
+// It promises that a result is counted only if its proof verified, and that whatever is not counted is a Problem.
+// It may import receiptdir, translog, store, receipt and logproof.
 package audit
 
 import (

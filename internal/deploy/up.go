@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 )
 
 // A Launcher runs nodes as child processes of this one.
@@ -71,9 +72,7 @@ func (l Launcher) keep(ctx context.Context, n Node) {
 			wait = first
 		}
 		l.Log.Warn("a node exited, and will be started again", "node", n.Name, "status", err, "log", n.LogPath())
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
+		if !process.Sleep(ctx, wait) {
 			return
 		}
 	}

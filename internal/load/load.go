@@ -6,7 +6,7 @@
 // the result. A busy answer is counted and not sent again. The package promises that every receipt is
 // verified, and that every score is compared with a plain run of the model.
 //
-// It may import the public client, and the packages cluster, model and receipt.
+// It may import the public client, and the packages deploy, telemetry, cluster, model and receipt.
 package load
 
 import (
@@ -20,6 +20,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -89,10 +90,7 @@ func Run(ctx context.Context, config Config) *Report {
 	background.Go(func() { r.showProgress(records, finished) })
 	begun := 0
 	for i := range records {
-		select {
-		case <-time.After(time.Until(r.start.Add(records[i].arrival))):
-		case <-ctx.Done():
-		}
+		process.Sleep(ctx, time.Until(r.start.Add(records[i].arrival)))
 		if ctx.Err() != nil {
 			break
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/telemetry"
 )
 
@@ -70,13 +71,8 @@ func NewMeter(ctx context.Context, layout *deploy.Layout, roots *x509.CertPool) 
 
 // Run samples now and then until ctx ends.
 func (m *Meter) Run(ctx context.Context) {
-	for {
-		select {
-		case <-time.After(5 * time.Second):
-			m.Sample(ctx)
-		case <-ctx.Done():
-			return
-		}
+	for process.Sleep(ctx, 5*time.Second) {
+		m.Sample(ctx)
 	}
 }
 

@@ -6,7 +6,7 @@
 // circuit has its children's keys as constants. So the package promises that the root's key pins all
 // of it: a child in the wrong place, of another model or of another size does not verify.
 //
-// The package imports model, receipt and zk.
+// The package imports slice, lower, model, tensor, receipt and zk.
 package proof
 
 import (

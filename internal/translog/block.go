@@ -1,7 +1,7 @@
 // Package translog makes the transparency log of docs/design/log.md out of the segments of outcomes.
 //
-// It promises that every hash is a function of the committed segments alone, so that any gateway
-// signs the same root for a size, and an audit can compute it again. It may import store and receipt.
+// It promises that every hash is a function of the committed segments alone, so that any gateway signs the same
+// root for a size, and an audit can compute it again. It may import store, receipt and logproof.
 package translog
 
 import (

@@ -1,9 +1,9 @@
 // Package builtin is the client of the built-in stores, and the calls that they answer. The stores themselves
 // are in the packages below it.
 //
-// It promises that its Client, a store.Store, survives the loss of any minority of the stores.
-// Outcomes, segments and models can be read from it with no quorum too. docs/design/storage.md gives the
-// argument. It imports packages store, coalesce and cluster, and no database.
+// It promises that its Client, a store.Store, survives the loss of any minority of the stores. Outcomes, segments
+// and models can be read from it with no quorum too. docs/design/storage.md gives the argument. It imports
+// packages store, coalesce, rpc and cluster, and no database.
 package builtin
 
 import (

@@ -64,8 +64,8 @@ type group[In, Out any] struct {
 }
 
 // Do returns the answer to one call, from the group that it went in.
-func (g *Coalescer[In, Out]) Do(ctx context.Context, in In) (out Out, err error) {
-	mine, place := g.add(in)
+func (c *Coalescer[In, Out]) Do(ctx context.Context, in In) (out Out, err error) {
+	mine, place := c.add(in)
 	select {
 	case <-mine.done:
 		if mine.err != nil {
@@ -73,89 +73,89 @@ func (g *Coalescer[In, Out]) Do(ctx context.Context, in In) (out Out, err error)
 		}
 		return (*mine.out)[place], nil
 	case <-ctx.Done():
-		g.mu.Lock()
-		defer g.mu.Unlock()
+		c.mu.Lock()
+		defer c.mu.Unlock()
 		if mine.waiting--; mine.waiting == 0 {
 			mine.abandon()
-			g.withdraw(mine)
+			c.withdraw(mine)
 		}
 		return out, store.Unavailable(context.Cause(ctx))
 	}
 }
 
-func (f *group[In, Out]) full() bool { return len(f.in) == MaxGroup || f.bytes >= groupBytes }
+func (g *group[In, Out]) full() bool { return len(g.in) == MaxGroup || g.bytes >= groupBytes }
 
-func (g *Coalescer[In, Out]) add(in In) (_ *group[In, Out], place int) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
+func (c *Coalescer[In, Out]) add(in In) (_ *group[In, Out], place int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	now := time.Now()
-	if len(g.unsent) == 0 || g.unsent[len(g.unsent)-1].full() {
-		f := &group[In, Out]{opened: now, done: make(chan struct{})}
-		f.ctx, f.abandon = context.WithCancel(context.Background())
-		f.timer = time.AfterFunc(groupLull, func() { g.attend(f) })
-		g.unsent, g.gap = append(g.unsent, f), g.gap*3/4
+	if len(c.unsent) == 0 || c.unsent[len(c.unsent)-1].full() {
+		g := &group[In, Out]{opened: now, done: make(chan struct{})}
+		g.ctx, g.abandon = context.WithCancel(context.Background())
+		g.timer = time.AfterFunc(groupLull, func() { c.onTimer(g) })
+		c.unsent, c.gap = append(c.unsent, g), c.gap*3/4
 	} else {
-		g.gap = max(g.gap, min(now.Sub(g.lastCall), groupAge))
+		c.gap = max(c.gap, min(now.Sub(c.lastCall), groupAge))
 	}
-	f := g.unsent[len(g.unsent)-1]
-	f.in, f.bytes, f.waiting = append(f.in, in), f.bytes+g.Size(in), f.waiting+1
-	wait := min(groupLull+2*g.gap, groupAge-now.Sub(f.opened))
-	if len(f.in) == 1 && now.Sub(g.lastSent) > groupAge {
+	g := c.unsent[len(c.unsent)-1]
+	g.in, g.bytes, g.waiting = append(g.in, in), g.bytes+c.Size(in), g.waiting+1
+	wait := min(groupLull+2*c.gap, groupAge-now.Sub(g.opened))
+	if len(g.in) == 1 && now.Sub(c.lastSent) > groupAge {
 		wait = 0
 	}
-	f.due, g.lastCall = now.Add(wait), now
-	f.timer.Reset(wait)
-	g.dispatch()
-	return f, len(f.in) - 1
+	g.due, c.lastCall = now.Add(wait), now
+	g.timer.Reset(wait)
+	c.dispatch()
+	return g, len(g.in) - 1
 }
 
-// attend is called by a group's timer.
-func (g *Coalescer[In, Out]) attend(f *group[In, Out]) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.dispatch()
-	if g.Patience == 0 || !slices.Contains(g.unsent, f) || time.Now().Before(f.due) {
+// onTimer is called by a group's timer.
+func (c *Coalescer[In, Out]) onTimer(g *group[In, Out]) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dispatch()
+	if c.Patience == 0 || !slices.Contains(c.unsent, g) || time.Now().Before(g.due) {
 		return
 	}
-	if left := g.Patience - time.Since(f.opened); left > 0 {
-		f.timer.Reset(left)
+	if left := c.Patience - time.Since(g.opened); left > 0 {
+		g.timer.Reset(left)
 		return
 	}
-	g.withdraw(f)
-	f.abandon()
-	f.err = store.ErrBusy
-	close(f.done)
+	c.withdraw(g)
+	g.abandon()
+	g.err = store.ErrBusy
+	close(g.done)
 }
 
-// withdraw takes a group out of the queue, if it is there. It needs g.mu.
-func (g *Coalescer[In, Out]) withdraw(f *group[In, Out]) {
-	f.timer.Stop()
-	g.unsent = slices.DeleteFunc(g.unsent, func(other *group[In, Out]) bool { return other == f })
+// withdraw takes a group out of the queue, if it is there. It needs c.mu.
+func (c *Coalescer[In, Out]) withdraw(g *group[In, Out]) {
+	g.timer.Stop()
+	c.unsent = slices.DeleteFunc(c.unsent, func(other *group[In, Out]) bool { return other == g })
 }
 
-// dispatch sends the groups that may go. It needs g.mu.
-func (g *Coalescer[In, Out]) dispatch() {
-	for len(g.unsent) > 0 {
-		f := g.unsent[0]
-		mayGo := g.inFlight < maxInFlight && !time.Now().Before(f.due) || g.inFlight < maxFullInFlight && f.full()
+// dispatch sends the groups that may go. It needs c.mu.
+func (c *Coalescer[In, Out]) dispatch() {
+	for len(c.unsent) > 0 {
+		g := c.unsent[0]
+		mayGo := c.inFlight < maxInFlight && !time.Now().Before(g.due) || c.inFlight < maxFullInFlight && g.full()
 		if !mayGo {
 			return
 		}
-		g.withdraw(f)
-		g.inFlight, g.lastSent = g.inFlight+1, time.Now()
-		go g.fly(f)
+		c.withdraw(g)
+		c.inFlight, c.lastSent = c.inFlight+1, time.Now()
+		go c.send(g)
 	}
 }
 
-func (g *Coalescer[In, Out]) fly(f *group[In, Out]) {
-	f.out, f.err = g.Send(f.ctx, f.in)
-	if f.err == nil && len(*f.out) != len(f.in) {
-		f.err = store.Unavailable(errors.New("a store gave the wrong number of answers"))
+func (c *Coalescer[In, Out]) send(g *group[In, Out]) {
+	g.out, g.err = c.Send(g.ctx, g.in)
+	if g.err == nil && len(*g.out) != len(g.in) {
+		g.err = store.Unavailable(errors.New("a store gave the wrong number of answers"))
 	}
-	f.abandon()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	close(f.done)
-	g.inFlight--
-	g.dispatch()
+	g.abandon()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	close(g.done)
+	c.inFlight--
+	c.dispatch()
 }

@@ -199,7 +199,7 @@ var Bugs = []Bug{{
 	Name: "checksums-unread", Breaks: history.Recovery, Run: "--faults=aim-running --rounds=20 --stores=3",
 	Story: "A store believes whatever its archive's files say.",
 	Edits: []Edit{
-		{builtin + "archive/files.go", "data, hash, err := readSealed(path)",
+		{builtin + "archive/files.go", "data, hash, err := checksummed.Read(path)",
 			"data, err := os.ReadFile(path); hash := want; data = data[:max(0, len(data)-sha256.Size)]"},
 	},
 }, {

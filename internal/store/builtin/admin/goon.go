@@ -14,8 +14,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/sealed"
 )
 
 // GoOn restarts a cluster that is waiting, from the best log among the stores other
@@ -58,7 +58,7 @@ func counterPath(admin *cluster.Config) string {
 
 func lastCounter(admin *cluster.Config) (counter uint64) {
 	if admin != nil {
-		sealed.Load(counterPath(admin), &counter) // without it, the stores' own counters must do
+		checksummed.Load(counterPath(admin), &counter) // without it, the stores' own counters must do
 	}
 	return counter
 }
@@ -67,5 +67,5 @@ func noteCounter(admin *cluster.Config, counter uint64) error {
 	if admin == nil || counter <= lastCounter(admin) {
 		return nil
 	}
-	return sealed.Save(counterPath(admin), counter)
+	return checksummed.Save(counterPath(admin), counter)
 }

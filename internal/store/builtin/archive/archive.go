@@ -1,9 +1,8 @@
 // Package archive is one store's copy of the log of outcomes, and of the models.
 //
-// It promises that what it returns has just been checked against its hash, that
-// what it has been given is on disk when the call returns, and that Lookup is
-// exact for the head that it names. It notes what it finds damaged, and leaves
-// fetching a sound copy to its owner. It imports packages store, builtin, kv, cluster and parallel.
+// It promises that what it returns has just been checked against its hash, that what it has been given is on disk
+// when the call returns, and that Lookup is exact for the head that it names. It notes what it finds damaged, and
+// leaves fetching a sound copy to its owner. It imports packages store, builtin, kv, checksummed and rpc.
 package archive
 
 import (
@@ -22,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 )
 
 // ErrMissing means that the archive has no sound copy of what was asked for.
@@ -199,7 +199,7 @@ func (a *Archive) Stage(number uint64, data []byte) error {
 		return a.Put(0, data)
 	}
 	hash := sha256.Sum256(data)
-	return writeSealed(a.dir.staged(Item{Number: number, Hash: hash}), data, hash)
+	return checksummed.Write(a.dir.staged(Item{Number: number, Hash: hash}), data, hash)
 }
 
 // Put keeps a segment that is known to be committed or, with number zero, a
@@ -210,7 +210,7 @@ func (a *Archive) Put(number uint64, data []byte) error {
 	if number == 0 {
 		path = a.dir.chunk(item.Hash)
 	}
-	if err := writeSealed(path, data, item.Hash); err != nil {
+	if err := checksummed.Write(path, data, item.Hash); err != nil {
 		return err
 	}
 	a.damageMu.Lock()

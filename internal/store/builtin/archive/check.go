@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 )
 
 // Findings are the result of Check.
@@ -89,7 +90,7 @@ func (c *checker) run(ctx context.Context, want Inventory) (*Findings, error) {
 	for _, path := range c.dir.damagedStaged() {
 		c.problem("%s does not match its hash", path)
 	}
-	if _, _, err := readSealed(c.dir.join("parts")); err != nil && !os.IsNotExist(err) {
+	if _, _, err := checksummed.Read(c.dir.join("parts")); err != nil && !os.IsNotExist(err) {
 		c.problem("the list of the models' parts: %v", err)
 	}
 	if c.index != nil {

@@ -39,7 +39,7 @@ func filled(t *testing.T) (*Archive, []store.Head) {
 	return a, heads
 }
 
-// These files are all properly sealed, so only the chain, the index or the cluster's
+// These files all match their hashes, so only the chain, the index or the cluster's
 // head can give them away. Plain damage is drilled in package server.
 func TestCheckFindsForgeries(t *testing.T) {
 	put := func(a *Archive, parent store.Head, id string) {

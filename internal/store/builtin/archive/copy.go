@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 )
 
 // A Source returns a chunk by its hash, or a committed segment by its number alone.
@@ -74,8 +74,7 @@ func Copy(ctx context.Context, dir string, had store.Head, want Inventory, from 
 			return err
 		}
 	}
-	parts := codec.Marshal(want.Parts)
-	return writeSealed(f.join("parts"), parts, sha256.Sum256(parts))
+	return checksummed.Save(f.join("parts"), want.Parts)
 }
 
 // A link is a segment's place in the chain.
@@ -99,7 +98,7 @@ func (f folder) copySegment(ctx context.Context, number uint64, reuse bool, from
 		return link{}, fmt.Errorf("segment %d: %w", number, err)
 	}
 	head := store.Head{Number: number, Hash: sha256.Sum256(data)}
-	return link{head, s.Parent}, writeSealed(f.segment(number), data, head.Hash)
+	return link{head, s.Parent}, checksummed.Write(f.segment(number), data, head.Hash)
 }
 
 func (f folder) copyChunk(ctx context.Context, hash store.Digest, from Source) error {
@@ -113,7 +112,7 @@ func (f folder) copyChunk(ctx context.Context, hash store.Digest, from Source) e
 	if sha256.Sum256(data) != hash {
 		return fmt.Errorf("model chunk %x does not match its hash", hash)
 	}
-	return writeSealed(f.chunk(hash), data, hash)
+	return checksummed.Write(f.chunk(hash), data, hash)
 }
 
 // FolderSource reads from the archive in dir.
@@ -125,7 +124,7 @@ func FolderSource(dir string) Source {
 		if item.Number == 0 {
 			return readExactly(folder(dir).chunk(item.Hash), item.Hash)
 		}
-		data, _, err := readSealed(folder(dir).segment(item.Number))
+		data, _, err := checksummed.Read(folder(dir).segment(item.Number))
 		return data, err
 	}
 }

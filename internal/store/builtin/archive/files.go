@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 )
 
 // folder is an archive's place on disk:
@@ -51,33 +51,16 @@ func (f folder) chunks() (hashes []store.Digest) {
 func (f folder) damagedStaged() (damaged []string) {
 	paths, _ := filepath.Glob(f.join("staged", "[0-9]*.seg"))
 	for _, path := range paths {
-		if _, _, err := readSealed(path); err != nil && !os.IsNotExist(err) {
+		if _, _, err := checksummed.Read(path); err != nil && !os.IsNotExist(err) {
 			damaged = append(damaged, path)
 		}
 	}
 	return damaged
 }
 
-func writeSealed(path string, data []byte, hash store.Digest) error {
-	return durable.WriteFile(path, data, hash[:])
-}
-
-// readSealed returns a file's content and its hash, or says how it is damaged.
-func readSealed(path string) ([]byte, store.Digest, error) {
-	file, err := os.ReadFile(path)
-	if err != nil {
-		return nil, store.Digest{}, err
-	}
-	end := len(file) - sha256.Size
-	if end < 0 || sha256.Sum256(file[:end]) != store.Digest(file[end:]) {
-		return nil, store.Digest{}, fmt.Errorf("%s does not match its hash", path)
-	}
-	return file[:end], store.Digest(file[end:]), nil
-}
-
-// readExactly is readSealed for a file whose hash is known.
+// readExactly is checksummed.Read for a file whose hash is known.
 func readExactly(path string, want store.Digest) ([]byte, error) {
-	data, hash, err := readSealed(path)
+	data, hash, err := checksummed.Read(path)
 	if err == nil && hash != want {
 		return nil, fmt.Errorf("%s holds something else", path)
 	}
@@ -86,7 +69,7 @@ func readExactly(path string, want store.Digest) ([]byte, error) {
 
 // readSegment returns the committed segment of that number.
 func (f folder) readSegment(number uint64) (*store.Segment, store.Head, error) {
-	data, hash, err := readSealed(f.segment(number))
+	data, hash, err := checksummed.Read(f.segment(number))
 	if err != nil {
 		return nil, store.Head{}, err
 	}

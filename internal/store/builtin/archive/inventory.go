@@ -1,11 +1,9 @@
 package archive
 
 import (
-	"crypto/sha256"
-
-	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 )
 
 // An Inventory says what an archive should hold.
@@ -26,16 +24,14 @@ func (i Inventory) Chunks() (chunks []store.Digest) {
 
 // SaveParts keeps a copy of the list of parts, for when the store is not voting.
 func (a *Archive) SaveParts(parts []builtin.PartList) error {
-	data := codec.Marshal(parts)
-	return writeSealed(a.dir.join("parts"), data, sha256.Sum256(data))
+	return checksummed.Save(a.dir.join("parts"), parts)
 }
 
 // Parts returns the list that was last saved, if it is sound.
 func (a *Archive) Parts() []builtin.PartList { return a.dir.parts() }
 
 func (f folder) parts() (parts []builtin.PartList) {
-	data, _, err := readSealed(f.join("parts"))
-	if err != nil || codec.Unmarshal(data, &parts) != nil {
+	if checksummed.Load(f.join("parts"), &parts) != nil {
 		return nil
 	}
 	return parts

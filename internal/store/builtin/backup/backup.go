@@ -8,7 +8,7 @@
 //
 // It promises that an interrupted backup leaves the previous one whole, that a backup which
 // Check passes can be restored, and that a restore deletes nothing.
-// It imports packages store, archive, state, replica, incarnation, sealed and cluster.
+// It imports packages store, archive, state, replica, incarnation, checksummed and cluster.
 package backup
 
 import (
@@ -25,8 +25,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/sealed"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 )
 
@@ -58,7 +58,7 @@ func Is(dir string) bool {
 
 func readManifest(dir string) (*Manifest, error) {
 	var m Manifest
-	if err := sealed.Load(filepath.Join(dir, manifestName), &m); err != nil {
+	if err := checksummed.Load(filepath.Join(dir, manifestName), &m); err != nil {
 		return nil, err
 	}
 	if m.Version != version {
@@ -103,7 +103,7 @@ func Take(ctx context.Context, dir string, from Cluster) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := sealed.Save(filepath.Join(dir, manifestName), m); err != nil {
+	if err := checksummed.Save(filepath.Join(dir, manifestName), m); err != nil {
 		return nil, err
 	}
 	states, _ := filepath.Glob(filepath.Join(dir, "state-*"))

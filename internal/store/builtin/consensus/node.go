@@ -11,7 +11,7 @@
 // lacks entries which the leader has dropped says that it is Behind, and its owner starts it again from a copy.
 //
 // It promises that Propose and Sync are linearizable, provided that no member is started on a disk that has
-// forgotten something. Package recovery sees to that. It imports packages recovery and cluster.
+// forgotten something. Package recovery sees to that. It imports packages recovery and rpc.
 package consensus
 
 import (

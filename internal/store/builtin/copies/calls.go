@@ -42,15 +42,15 @@ type FindRequest struct {
 	Number uint64
 }
 
-func (k *Syncer) Stage(_ context.Context, s Staging) (builtin.None, error) {
-	return builtin.None{}, k.archive.Stage(s.Number, s.Data)
+func (s *Syncer) Stage(_ context.Context, staging Staging) (builtin.None, error) {
+	return builtin.None{}, s.archive.Stage(staging.Number, staging.Data)
 }
 
 // Hold returns once this store has sound copies of the chunks.
-func (k *Syncer) Hold(ctx context.Context, chunks []store.Digest) (none builtin.None, _ error) {
+func (s *Syncer) Hold(ctx context.Context, chunks []store.Digest) (none builtin.None, _ error) {
 	for _, hash := range chunks {
-		if _, err := k.archive.Get(archive.Item{Hash: hash}); err != nil {
-			if err := k.restore(ctx, archive.Item{Hash: hash}); err != nil {
+		if _, err := s.archive.Get(archive.Item{Hash: hash}); err != nil {
+			if err := s.restore(ctx, archive.Item{Hash: hash}); err != nil {
 				return none, err
 			}
 		}
@@ -58,49 +58,49 @@ func (k *Syncer) Hold(ctx context.Context, chunks []store.Digest) (none builtin.
 	return none, nil
 }
 
-func (k *Syncer) Fetch(_ context.Context, item archive.Item) ([]byte, error) {
-	return k.archive.Get(item)
+func (s *Syncer) Fetch(_ context.Context, item archive.Item) ([]byte, error) {
+	return s.archive.Get(item)
 }
 
-func (k *Syncer) Find(_ context.Context, r FindRequest) (store.Head, error) {
-	if head, err := k.archive.Find(r.Chain.Number); err != nil || head != r.Chain {
+func (s *Syncer) Find(_ context.Context, r FindRequest) (store.Head, error) {
+	if head, err := s.archive.Find(r.Chain.Number); err != nil || head != r.Chain {
 		return store.Head{}, fmt.Errorf("a store that was asked does not have segment %d yet", r.Chain.Number)
 	}
-	return k.archive.Find(r.Number)
+	return s.archive.Find(r.Number)
 }
 
 // StageOnMajority returns once a majority have a copy on disk. See state.Barrier for when those count.
-func (k *Syncer) StageOnMajority(ctx context.Context, s Staging) error {
-	return onMajority(ctx, k, StageCall, k.Stage, s)
+func (s *Syncer) StageOnMajority(ctx context.Context, staging Staging) error {
+	return onMajority(ctx, s, StageCall, s.Stage, staging)
 }
 
 // HoldOnMajority returns once a majority have sound copies of the chunks.
-func (k *Syncer) HoldOnMajority(ctx context.Context, chunks []store.Digest) error {
-	return onMajority(ctx, k, HoldCall, k.Hold, chunks)
+func (s *Syncer) HoldOnMajority(ctx context.Context, chunks []store.Digest) error {
+	return onMajority(ctx, s, HoldCall, s.Hold, chunks)
 }
 
 // onMajority makes a call on every store, and returns once a majority have done it.
 func onMajority[Request any](
-	ctx context.Context, k *Syncer, m rpc.Method[Request, builtin.None],
+	ctx context.Context, s *Syncer, m rpc.Method[Request, builtin.None],
 	local func(context.Context, Request) (builtin.None, error), request Request,
 ) error {
-	done, call := make(chan error, k.peers.Count), m.Prepare(&request)
-	for i, peer := range k.peers.Stores() {
+	done, call := make(chan error, s.peers.Count), m.Prepare(&request)
+	for i, peer := range s.peers.Stores() {
 		go func() {
 			// The slower stores are left to finish, or they would have to fetch it again.
-			ctx, cancel := context.WithTimeout(k.life, callTime)
+			ctx, cancel := context.WithTimeout(s.life, callTime)
 			defer cancel()
 			var err error
-			if i == k.peers.Self {
+			if i == s.peers.Self {
 				_, err = local(ctx, request)
 			} else {
-				_, err = call(ctx, k.peers, peer)
+				_, err = call(ctx, s.peers, peer)
 			}
 			done <- err
 		}()
 	}
 	var failures []error
-	for copies := 0; copies < k.peers.Majority(); {
+	for copies := 0; copies < s.peers.Majority(); {
 		select {
 		case err := <-done:
 			if err == nil {
@@ -108,7 +108,7 @@ func onMajority[Request any](
 				continue
 			}
 			failures = append(failures, err)
-			if len(failures) > k.peers.Count-k.peers.Majority() {
+			if len(failures) > s.peers.Count-s.peers.Majority() {
 				return fmt.Errorf("too few stores took a copy: %v", errors.Join(failures...))
 			}
 		case <-ctx.Done():
@@ -119,30 +119,30 @@ func onMajority[Request any](
 }
 
 // restore puts another store's copy of a committed segment or a chunk in the archive.
-func (k *Syncer) restore(ctx context.Context, item archive.Item) error {
-	data, err := k.fromPeers(ctx, item)
+func (s *Syncer) restore(ctx context.Context, item archive.Item) error {
+	data, err := s.fromPeers(ctx, item)
 	if err != nil {
 		return err
 	}
-	return k.archive.Put(item.Number, data)
+	return s.archive.Put(item.Number, data)
 }
 
 // fromPeers asks the other stores in turn for an item, not waiting long for one
 // that is silent. With no hash, it asks for the committed segment of that number.
-func (k *Syncer) fromPeers(ctx context.Context, item archive.Item) ([]byte, error) {
+func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
 	get := func(peer cluster.Peer) *[]byte {
 		if item.Hash == (store.Digest{}) {
-			data, _ := builtin.SegmentCall.Call(ctx, k.peers, peer, &item.Number)
+			data, _ := builtin.SegmentCall.Call(ctx, s.peers, peer, &item.Number)
 			return data
 		}
-		if data, err := FetchCall.Call(ctx, k.peers, peer, &item); err == nil && sha256.Sum256(*data) == item.Hash {
+		if data, err := FetchCall.Call(ctx, s.peers, peer, &item); err == nil && sha256.Sum256(*data) == item.Hash {
 			return data
 		}
 		return nil
 	}
-	others := k.peers.Answering(int(item.Number))
+	others := s.peers.Answering(int(item.Number))
 	done := make(chan *[]byte, len(others))
 	for asked, failed := 0, 0; failed < len(others); {
 		if asked < len(others) {
@@ -152,7 +152,7 @@ func (k *Syncer) fromPeers(ctx context.Context, item archive.Item) ([]byte, erro
 		select {
 		case data := <-done:
 			if data != nil {
-				k.fetched.Add(int64(len(*data)))
+				s.fetched.Add(int64(len(*data)))
 				return *data, nil
 			}
 			failed++
@@ -171,9 +171,9 @@ func errNotAtHand(item archive.Item) error {
 var ErrLost = errors.New("a majority of the stores lack it")
 
 // SecureChain keeps copies of the segments after start, up to head, or returns ErrLost.
-func (k *Syncer) SecureChain(ctx context.Context, head, start store.Head) error {
+func (s *Syncer) SecureChain(ctx context.Context, head, start store.Head) error {
 	for head.Number > start.Number {
-		data, err := k.secure(ctx, head)
+		data, err := s.secure(ctx, head)
 		if err != nil {
 			return err
 		}
@@ -185,10 +185,10 @@ func (k *Syncer) SecureChain(ctx context.Context, head, start store.Head) error 
 }
 
 // SecureChunks keeps copies of some chunks, or returns ErrLost.
-func (k *Syncer) SecureChunks(ctx context.Context, chunks []store.Digest) error {
+func (s *Syncer) SecureChunks(ctx context.Context, chunks []store.Digest) error {
 	for _, hash := range chunks {
-		if !k.archive.HasChunk(hash) {
-			if _, err := k.secure(ctx, archive.Item{Hash: hash}); err != nil {
+		if !s.archive.HasChunk(hash) {
+			if _, err := s.secure(ctx, archive.Item{Hash: hash}); err != nil {
 				return err
 			}
 		}
@@ -196,36 +196,36 @@ func (k *Syncer) SecureChunks(ctx context.Context, chunks []store.Digest) error 
 	return nil
 }
 
-func (k *Syncer) secure(ctx context.Context, item archive.Item) ([]byte, error) {
-	if data, err := k.archive.Get(item); err == nil {
+func (s *Syncer) secure(ctx context.Context, item archive.Item) ([]byte, error) {
+	if data, err := s.archive.Get(item); err == nil {
 		return data, nil
 	}
 	lacking := 1
-	for _, peer := range k.peers.Answering(0) {
-		data, err := FetchCall.Call(ctx, k.peers, peer, &item)
+	for _, peer := range s.peers.Answering(0) {
+		data, err := FetchCall.Call(ctx, s.peers, peer, &item)
 		if err == nil {
-			return *data, k.archive.Stage(item.Number, *data)
+			return *data, s.archive.Stage(item.Number, *data)
 		}
 		if errors.Is(err, archive.ErrMissing) {
 			lacking++
 		}
 	}
-	if lacking < k.peers.Majority() {
+	if lacking < s.peers.Majority() {
 		return nil, errNotAtHand(item)
 	}
 	return nil, ErrLost
 }
 
 // OnChain returns how many of this store's segments are on the chain that leads to a peer's head.
-func (k *Syncer) OnChain(ctx context.Context, peer cluster.Peer, chain store.Head) (uint64, error) {
+func (s *Syncer) OnChain(ctx context.Context, peer cluster.Peer, chain store.Head) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	head, _ := k.archive.Head()
+	head, _ := s.archive.Head()
 	var failure error
 	count := sort.Search(int(min(head.Number, chain.Number)), func(i int) bool {
 		number := uint64(i + 1)
-		own, err := k.archive.Find(number)
-		theirs, peerErr := FindCall.Call(ctx, k.peers, peer, &FindRequest{chain, number})
+		own, err := s.archive.Find(number)
+		theirs, peerErr := FindCall.Call(ctx, s.peers, peer, &FindRequest{chain, number})
 		failure = errors.Join(failure, err, peerErr)
 		return failure != nil || own != *theirs
 	})

@@ -1,8 +1,8 @@
 // Package copies keeps a store's archive whole, by copying segments and chunks between the stores.
 //
-// It promises that the archive comes to hold all that it has been told is committed, that segments enter it
-// in order, and that damage is repaired from a peer. It works whether or not the store votes. It imports
-// packages archive, peers, incarnation, builtin, store and cluster.
+// It promises that the archive comes to hold all that it has been told is committed, that segments enter it in
+// order, and that damage is repaired from a peer. It works whether or not the store votes. It imports packages
+// archive, peers, incarnation, builtin, store, rpc and cluster.
 package copies
 
 import (
@@ -55,40 +55,40 @@ func New(life context.Context, a *archive.Archive, others *peers.Set, log *slog.
 }
 
 // Wanted returns all that is known to be committed.
-func (k *Syncer) Wanted() archive.Inventory {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.target
+func (s *Syncer) Wanted() archive.Inventory {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.target
 }
 
 // Want tells the syncer of something that was committed in an incarnation.
-func (k *Syncer) Want(in incarnation.Record, inventory archive.Inventory) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if in != k.peers.Incarnation() {
+func (s *Syncer) Want(in incarnation.Record, inventory archive.Inventory) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if in != s.peers.Incarnation() {
 		return
 	}
-	if inventory.Head.Number > k.target.Head.Number {
-		k.target.Head = inventory.Head
+	if inventory.Head.Number > s.target.Head.Number {
+		s.target.Head = inventory.Head
 	}
-	if inventory.Revision > k.target.Revision {
-		k.target.Parts, k.target.Revision = inventory.Parts, inventory.Revision
+	if inventory.Revision > s.target.Revision {
+		s.target.Parts, s.target.Revision = inventory.Parts, inventory.Revision
 	}
-	k.rouse()
+	s.rouse()
 }
 
-func (k *Syncer) rouse() {
+func (s *Syncer) rouse() {
 	select {
-	case k.wake <- struct{}{}:
+	case s.wake <- struct{}{}:
 	default:
 	}
 }
 
 // Head returns the end of the archive, once that has read what it had on disk.
-func (k *Syncer) Head(ctx context.Context) (store.Head, error) {
+func (s *Syncer) Head(ctx context.Context) (store.Head, error) {
 	select {
-	case <-k.replayed:
-		head, _ := k.archive.Head()
+	case <-s.replayed:
+		head, _ := s.archive.Head()
 		return head, nil
 	case <-ctx.Done():
 		return store.Head{}, ctx.Err()
@@ -96,9 +96,9 @@ func (k *Syncer) Head(ctx context.Context) (store.Head, error) {
 }
 
 // Reach returns the end of the archive, once it has a segment that is wanted.
-func (k *Syncer) Reach(ctx context.Context, number uint64) (store.Head, error) {
+func (s *Syncer) Reach(ctx context.Context, number uint64) (store.Head, error) {
 	for {
-		head, grown := k.archive.Head()
+		head, grown := s.archive.Head()
 		if head.Number >= number {
 			return head, nil
 		}
@@ -111,15 +111,15 @@ func (k *Syncer) Reach(ctx context.Context, number uint64) (store.Head, error) {
 }
 
 // Segment returns a segment that is wanted, once the archive has it.
-func (k *Syncer) Segment(ctx context.Context, number uint64) (*store.Segment, store.Head, error) {
-	if _, err := k.Reach(ctx, number); err != nil {
+func (s *Syncer) Segment(ctx context.Context, number uint64) (*store.Segment, store.Head, error) {
+	if _, err := s.Reach(ctx, number); err != nil {
 		return nil, store.Head{}, err
 	}
-	head, err := k.archive.Find(number)
+	head, err := s.archive.Find(number)
 	if err != nil {
 		return nil, head, err
 	}
-	data, err := k.archive.Segment(number)
+	data, err := s.archive.Segment(number)
 	if err != nil {
 		return nil, head, err
 	}
@@ -129,13 +129,13 @@ func (k *Syncer) Segment(ctx context.Context, number uint64) (*store.Segment, st
 
 // Lookup returns each key's outcome. Those that are Absent have none in the segments up to
 // checked, which is at least atLeast.
-func (k *Syncer) Lookup(ctx context.Context, keys []store.Key, atLeast uint64) (_ []store.Status, checked uint64, _ error) {
+func (s *Syncer) Lookup(ctx context.Context, keys []store.Key, atLeast uint64) (_ []store.Status, checked uint64, _ error) {
 	for {
-		if _, err := k.Reach(ctx, atLeast); err != nil {
+		if _, err := s.Reach(ctx, atLeast); err != nil {
 			return nil, 0, err
 		}
 		// The index may have been thrown away in between.
-		statuses, head, err := k.archive.Lookup(keys)
+		statuses, head, err := s.archive.Lookup(keys)
 		if err != nil || head.Number >= atLeast {
 			return statuses, head.Number, err
 		}
@@ -143,22 +143,22 @@ func (k *Syncer) Lookup(ctx context.Context, keys []store.Key, atLeast uint64) (
 }
 
 // AwaitAll returns once the archive holds all of an inventory that was committed in an incarnation.
-func (k *Syncer) AwaitAll(ctx context.Context, in incarnation.Record, inventory archive.Inventory) error {
-	k.Want(in, inventory)
-	if _, err := k.Reach(ctx, inventory.Head.Number); err != nil {
+func (s *Syncer) AwaitAll(ctx context.Context, in incarnation.Record, inventory archive.Inventory) error {
+	s.Want(in, inventory)
+	if _, err := s.Reach(ctx, inventory.Head.Number); err != nil {
 		return err
 	}
-	own, err := k.archive.Find(inventory.Head.Number)
+	own, err := s.archive.Find(inventory.Head.Number)
 	switch {
 	case err != nil:
 		return err
-	case in != k.peers.Incarnation():
+	case in != s.peers.Incarnation():
 		return errMoved
 	case own != inventory.Head:
-		return k.Diverge()
+		return s.Diverge()
 	}
 	for _, hash := range inventory.Chunks() {
-		for !k.archive.HasChunk(hash) {
+		for !s.archive.HasChunk(hash) {
 			if !process.Sleep(ctx, 20*time.Millisecond) {
 				return ctx.Err()
 			}
@@ -169,45 +169,45 @@ func (k *Syncer) AwaitAll(ctx context.Context, in incarnation.Record, inventory 
 
 // Diverge notes that the archive has segments that are not in its incarnation's log. That happens only if a
 // majority of the stores were rolled back unnoticed, and only an operator can decide what to keep.
-func (k *Syncer) Diverge() error {
-	if !k.diverged.Swap(true) {
-		k.log.Error(errDiverged.Error())
+func (s *Syncer) Diverge() error {
+	if !s.diverged.Swap(true) {
+		s.log.Error(errDiverged.Error())
 	}
 	return errDiverged
 }
 
 // Diverged returns an error after Diverge. The store must then answer nothing.
-func (k *Syncer) Diverged() error {
-	if k.diverged.Load() {
+func (s *Syncer) Diverged() error {
+	if s.diverged.Load() {
 		return errDiverged
 	}
 	return nil
 }
 
 // Sound reports whether the archive has been read through since the store started, and has no known damage.
-func (k *Syncer) Sound() bool { return k.scrubbed.Load() && k.archive.Sound() }
+func (s *Syncer) Sound() bool { return s.scrubbed.Load() && s.archive.Sound() }
 
 // Fetched returns the bytes that have come from other archives, to catch up or to repair.
-func (k *Syncer) Fetched() int64 { return k.fetched.Load() }
+func (s *Syncer) Fetched() int64 { return s.fetched.Load() }
 
 // Enter moves the store into an incarnation. It keeps the segments up to number keep, which must be on that
 // incarnation's chain, and first sets the rest aside.
-func (k *Syncer) Enter(record incarnation.Record, keep uint64) error {
-	k.working.Lock()
-	defer k.working.Unlock()
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.target = archive.Inventory{}
-	aside := filepath.Join(k.archive.Dir(), "..", "set-aside", time.Now().UTC().Format("20060102T150405.000Z"))
-	moved, err := k.archive.Rewind(keep, aside)
+func (s *Syncer) Enter(record incarnation.Record, keep uint64) error {
+	s.working.Lock()
+	defer s.working.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.target = archive.Inventory{}
+	aside := filepath.Join(s.archive.Dir(), "..", "set-aside", time.Now().UTC().Format("20060102T150405.000Z"))
+	moved, err := s.archive.Rewind(keep, aside)
 	if moved > 0 {
-		k.log.Warn("set aside segments that the cluster went on without", "segments", moved, "folder", aside)
+		s.log.Warn("set aside segments that the cluster went on without", "segments", moved, "folder", aside)
 	}
 	for more := err == nil; more; {
-		more, err = k.archive.Advance()
+		more, err = s.archive.Advance()
 	}
 	if err != nil {
 		return err
 	}
-	return k.peers.Enter(record)
+	return s.peers.Enter(record)
 }

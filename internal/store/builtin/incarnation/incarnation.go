@@ -1,8 +1,8 @@
 // Package incarnation says which history of which cluster a store's disk belongs to, and keeps
 // stores of different histories from working together.
 //
-// It promises that a call between stores is answered only within one incarnation. Package
-// recovery decides which incarnation counts. It imports packages store, recovery, sealed and cluster.
+// It promises that a call between stores is answered only within one incarnation. Package recovery decides which
+// incarnation counts. It imports packages store, builtin, recovery, checksummed, rpc and cluster.
 package incarnation
 
 import (
@@ -16,8 +16,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/sealed"
 )
 
 // A Record is an incarnation as it is kept on disk.
@@ -47,12 +47,12 @@ const FileName = "incarnation"
 // Load reads the record in a folder.
 func Load(dir string) (Record, error) {
 	var r Record
-	err := sealed.Load(filepath.Join(dir, FileName), &r)
+	err := checksummed.Load(filepath.Join(dir, FileName), &r)
 	return r, err
 }
 
 // Save replaces the record in a folder.
-func (r Record) Save(dir string) error { return sealed.Save(filepath.Join(dir, FileName), r) }
+func (r Record) Save(dir string) error { return checksummed.Save(filepath.Join(dir, FileName), r) }
 
 // Stamp is the value of builtin.IncarnationHeader.
 func (r Record) Stamp() string { return fmt.Sprintf("%d %016x", r.Counter, r.ID()) }

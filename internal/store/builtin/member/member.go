@@ -4,8 +4,8 @@
 // The replica then settles: it confirms its state with a majority, and announces itself by a barrier. Only
 // after that does WithQuorum let anyone use it. It is turned off when it fails, is damaged, or is left out.
 //
-// It promises that no answer comes from a replica whose disk may have forgotten something. It imports
-// packages replica, copies, peers, state, archive, incarnation, recovery, builtin, store and cluster.
+// It promises that no answer comes from a replica whose disk may have forgotten something. It imports packages
+// replica, copies, peers, state, consensus, archive, incarnation, recovery, builtin, store, rpc and cluster.
 package member
 
 import (

@@ -1,8 +1,8 @@
 // Package peers is what one store knows of the stores as a whole: where they are, what they last
 // reported, and whether its own incarnation is still theirs.
 //
-// It promises that every call made through a Set carries the store's incarnation. It imports
-// packages incarnation, recovery, sealed, builtin and cluster.
+// It promises that every call made through a Set carries the store's incarnation. It imports packages incarnation,
+// recovery, checksummed, builtin, rpc and cluster.
 package peers
 
 import (
@@ -20,9 +20,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/sealed"
 )
 
 // Who may make the calls between stores.
@@ -71,7 +71,7 @@ func Open(config *cluster.Config, credentials *rpc.Credentials) (*Set, error) {
 	case missing && noMarker == nil:
 		s.record = incarnation.First(config.Cluster)
 		err = s.record.Save(config.Data)
-	case missing || errors.Is(err, sealed.ErrDamaged):
+	case missing || errors.Is(err, checksummed.ErrDamaged):
 		s.record, err = incarnation.Record{Cluster: config.Cluster}, nil
 	case err == nil && s.record.Cluster != config.Cluster:
 		err = fmt.Errorf("%s holds the data of another cluster", config.Data)

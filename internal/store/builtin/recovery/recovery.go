@@ -43,12 +43,12 @@ type Gate struct{ nonce Nonce }
 // Claim gives the gate to the holder of a fresh nonce. The replica must be off.
 func (g *Gate) Claim(fresh Nonce) { g.nonce = fresh }
 
-// Holds reports whether nothing has happened since t was issued.
-func (g *Gate) Holds(t Nonce) bool { return t != 0 && g.nonce == t }
+// Holds reports whether nothing has happened since nonce was issued.
+func (g *Gate) Holds(nonce Nonce) bool { return nonce != 0 && g.nonce == nonce }
 
-// Open spends t, and reports whether the replica may start.
-func (g *Gate) Open(t Nonce) bool {
-	if !g.Holds(t) {
+// Open spends nonce, and reports whether the replica may start.
+func (g *Gate) Open(nonce Nonce) bool {
+	if !g.Holds(nonce) {
 		return false
 	}
 	g.nonce = 0
