@@ -110,8 +110,8 @@ var Bugs = []Bug{{
 	Name: "redundant-too-soon", Breaks: history.Retrievable, Run: "--faults=wipe-in-turn,blackout --stores=3 --rounds=3",
 	Story: "An emptied store copies slowly, and says that it has caught up before it has.",
 	Edits: []Edit{
-		{builtin + "copies/run.go", "\tvar saved []", "if k.peers.Incarnation().Counter == 0 { process.Sleep(ctx, 20*time.Second) }\nvar saved []"},
-		{builtin + "copies/syncer.go", "\tk.Want(in, inventory)\n", "k.Want(in, inventory)\nreturn nil\n"},
+		{builtin + "copies/run.go", "\tvar saved []", "if s.peers.Incarnation().Counter == 0 { process.Sleep(ctx, 20*time.Second) }\nvar saved []"},
+		{builtin + "copies/syncer.go", "\ts.Want(in, inventory)\n", "s.Want(in, inventory)\nreturn nil\n"},
 	},
 }, {
 	Name: "cached-version", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s",
@@ -139,7 +139,7 @@ var Bugs = []Bug{{
 	Name: "no-repair", Breaks: history.Recovery, Run: "--faults=damage-archives --rounds=6",
 	Story: "A store notices damage, and doesn't repair it.",
 	Edits: []Edit{
-		{builtin + "copies/run.go", "items := k.archive.Damage()", "var items []archive.Item"},
+		{builtin + "copies/run.go", "items := s.archive.Damage()", "var items []archive.Item"},
 	},
 }, {
 	Name: "ballast-kept", Breaks: history.Recovery, Run: "--faults=choke-disks",
