@@ -12,11 +12,16 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 )
 
+// maxReadings may run at once. A database commits them in turn with every other call, so if it is
+// slow, more would only delay those.
+const maxReadings = 2
+
 // A Value is a value that the stores may change at any time. However many
 // callers want it afresh, it is read at most once in each interval.
 type Value[V any] struct {
 	interval time.Duration
 	read     func(context.Context) (V, error)
+	running  chan struct{} // holds a token for each reading
 
 	mu    sync.Mutex
 	value V
@@ -33,7 +38,7 @@ type reading[V any] struct {
 
 // New returns a Value that has not been read yet.
 func New[V any](interval time.Duration, read func(context.Context) (V, error)) *Value[V] {
-	return &Value[V]{interval: interval, read: read}
+	return &Value[V]{interval: interval, read: read, running: make(chan struct{}, maxReadings)}
 }
 
 // Cached returns the newest value read, or the zero value.
@@ -77,6 +82,8 @@ func (l *Value[V]) readSoon() *reading[V] {
 }
 
 func (l *Value[V]) refresh() {
+	l.running <- struct{}{}
+	defer func() { <-l.running }()
 	l.mu.Lock()
 	r, begun := l.next, time.Now()
 	l.next, l.begun = nil, begun

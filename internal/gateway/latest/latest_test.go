@@ -31,3 +31,26 @@ func TestAFreshValueIsNeverFromAnEarlierReading(t *testing.T) {
 		}
 	})
 }
+
+// A database commits its readings one at a time, so those that pile up delay every other call.
+func TestSlowReadingsDoNotPileUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var running atomic.Int64
+		l := New(20*time.Millisecond, func(context.Context) (int, error) {
+			defer running.Add(-1)
+			running.Add(1)
+			time.Sleep(time.Second)
+			return 0, nil
+		})
+		most := int64(0)
+		for range 1000 {
+			go l.Fresh(t.Context())
+			time.Sleep(time.Millisecond)
+			most = max(most, running.Load())
+		}
+		time.Sleep(time.Minute)
+		if most > 2 {
+			t.Errorf("%d readings ran at once", most)
+		}
+	})
+}

@@ -96,7 +96,7 @@ func (r *Reader) Cursor() (after uint64, known bool) {
 func (r *Reader) AskHead(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
-	head, err := r.Stores.Head(ctx)
+	head, err := r.asking.Fresh(ctx)
 	if err == nil {
 		r.noteHead(head)
 		r.asked.Store(true)

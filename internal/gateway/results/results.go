@@ -8,9 +8,11 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cache"
 	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/gateway/latest"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -37,7 +39,8 @@ type Reader struct {
 	indexes  *cache.Cache[uint64, index]
 	batches  *cache.Cache[uint64, *Batch]
 	head     atomic.Uint64
-	asked    atomic.Bool // whether AskHead has ever succeeded
+	asked    atomic.Bool           // whether AskHead has ever succeeded
+	asking   *latest.Value[uint64] // shares a reading of the head among AskHead's callers
 	waiters  waiters
 	released released
 	withheld atomic.Int64
@@ -50,6 +53,7 @@ type Reader struct {
 func NewReader(config Config) *Reader {
 	return &Reader{
 		Config:   config,
+		asking:   latest.New(20*time.Millisecond, func(ctx context.Context) (uint64, error) { return config.Stores.Head(ctx) }),
 		segments: cache.New[uint64, *store.Segment](limit.SegmentCacheBytes, limit.StoreTime),
 		indexes:  cache.New[uint64, index](limit.IndexCacheBytes, limit.StoreTime),
 		batches:  cache.New[uint64, *Batch](limit.BatchCacheBytes, limit.StoreTime),

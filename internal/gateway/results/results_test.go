@@ -2,7 +2,10 @@ package results
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -44,5 +47,31 @@ func TestATenantSearchesOnOneCore(t *testing.T) {
 			t.Error("she searches twice at once")
 		}
 		return nil
+	})
+}
+
+type countedHeads struct {
+	store.Store
+	calls atomic.Int64
+}
+
+func (s *countedHeads) Head(context.Context) (uint64, error) {
+	s.calls.Add(1)
+	return 7, nil
+}
+
+// Any tenant may ask for the checkpoint, and a database commits once for each reading of the head.
+func TestCallersShareAReadingOfTheHead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stores countedHeads
+		r := NewReader(Config{Stores: &stores})
+		var callers sync.WaitGroup
+		for range 1000 {
+			callers.Go(func() { r.AskHead(t.Context()) })
+		}
+		callers.Wait()
+		if stores.calls.Load() > 2 || r.Head() != 7 {
+			t.Errorf("%d readings gave the head %d", stores.calls.Load(), r.Head())
+		}
 	})
 }
