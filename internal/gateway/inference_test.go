@@ -179,6 +179,22 @@ func TestEachRowIsARequest(t *testing.T) {
 	g.call(alice, infer, rowsCall("a", 3, "[1, 2, 3, 4, 5, 6]")).is(409, "row 2")
 }
 
+func TestRowsThatAreSentAgainKeepTheirVersion(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	const infer = "POST /v2/models/fraud/infer"
+	body := rowsCall("a", 2, "[1, 2, 3, 4]")
+	g.call(alice, "PUT /v1/requests/a.0", claim("1, 2")).is(202)
+	g.call(alice, "PUT /v1/requests/a.1", claim("3, 4")).is(202)
+	h.finish(card, nil, "a.0", "a.1")
+	first := g.call(alice, infer, body).is(200)
+
+	h.activate(3)
+	g.call(alice, infer, body).is(200, first.body)
+	g.call(alice, infer, rowsCall("b", 2, "[1, 2, 3, 4]")).is(400)
+	g.call(alice, "POST /v2/models/pricing/infer", body).is(409)
+}
+
 func TestRefusalsOfSeveralRows(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(2)

@@ -21,7 +21,7 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 	if n < 2 || s.Crowded {
 		return []*Submission{s}, 0, nil
 	}
-	card, err := in.activeCard(ctx, s)
+	card, err := in.cardOfRows(ctx, s)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -55,9 +55,18 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 	return rows, outputs, nil
 }
 
-// activeCard returns nil if the tenant has no such model. It asks the stores, since a
-// refusal must not rest on a version that is gone.
-func (in *Intake) activeCard(ctx context.Context, s *Submission) (*receipt.Card, error) {
+// cardOfRows returns the card of the first row's version if the call is being sent again, and otherwise the active
+// one, or nil if the tenant has no such model. It asks the stores, since a refusal must not rest on a version that is gone.
+func (in *Intake) cardOfRows(ctx context.Context, s *Submission) (*receipt.Card, error) {
+	first, err := in.Stores.Read(ctx, store.Key{Tenant: s.header.Key.Tenant, ID: rowID(s.request, 0)})
+	switch {
+	case err != nil:
+		return nil, err
+	case first.State != store.Absent && first.Header.ModelName != s.header.ModelName:
+		return nil, errConflict
+	case first.State != store.Absent:
+		return in.Catalog.Card(ctx, first.Header.Model)
+	}
 	catalog, err := in.Catalog.Fresh(ctx)
 	if err != nil {
 		return nil, err
@@ -80,9 +89,11 @@ func leadingDimension(r *receipt.Request) (n int) {
 	return n
 }
 
+func rowID(r *receipt.Request, i int) string { return fmt.Sprintf("%s.%d", r.ID, i) }
+
 // row returns the ith of r's n rows, which shares its values.
 func row(r *receipt.Request, i, n int) *receipt.Request {
-	one := &receipt.Request{ID: fmt.Sprintf("%s.%d", r.ID, i), Model: r.Model, Salt: r.Salt}
+	one := &receipt.Request{ID: rowID(r, i), Model: r.Model, Salt: r.Salt}
 	for _, t := range r.Inputs {
 		t.Shape = append([]int{1}, t.Shape[1:]...)
 		t.Data, t.Text = part(t.Data, i, n), part(t.Text, i, n)
