@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 )
 
@@ -20,6 +21,11 @@ import (
 // node to start, and the names of the nodes that could not be told: their folders in
 // dir must be copied to their hosts before they next start.
 func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, untold []string, _ error) {
+	unlock, err := durable.LockDir(dir) // as Edit does, which would save cluster.json only once every node is told
+	if err != nil {
+		return nil, nil, err
+	}
+	defer unlock()
 	l, err := Load(dir)
 	if err != nil {
 		return nil, nil, err
