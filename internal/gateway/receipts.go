@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,7 +33,7 @@ func (g *gateway) postReceipts(c *call) error {
 		return err
 	}
 	after, statuses, err := g.results.WaitAny(c.r.Context(), c.tenant, keys, after, c.wait)
-	if err != nil {
+	if err := cmp.Or(err, g.recheck(c)); err != nil {
 		return err
 	}
 	return g.sendReceipts(c, keys, after, statuses)

@@ -122,8 +122,11 @@ func TestAskingForAWithheldResultDoesNotFillTheLog(t *testing.T) {
 	quiet := h.newGateway()
 	quiet.log, quiet.metrics.complaints.Interval = slog.New(slog.NewTextHandler(&log, nil)), time.Hour
 	h.must(quiet.results.AskHead(t.Context()))
+	until(func() bool { quiet.readTokens(t.Context()); return quiet.tokens.Heard() })
+	log.Reset()
 	for range 3 {
 		r, w := httptest.NewRequest("POST", "/", strings.NewReader(`{"ids": ["a", "other"]}`)), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
 		h.must(quiet.postReceipts(newCall(w, r, quiet.limits, alice)))
 	}
 	if lines := strings.Count(log.String(), "\n"); lines != 1 {
@@ -190,6 +193,7 @@ func TestASegmentThatComesJustAfterASearchDoesNotEndAWait(t *testing.T) {
 		until(func() bool { return g.results.Head() == 1 })
 	})}
 	r, w := httptest.NewRequestWithContext(afterTheSearch, "POST", "/", strings.NewReader(`{"ids": ["a"]}`)), httptest.NewRecorder()
+	r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
 	c := newCall(w, r, g.limits, alice)
 	c.wait = limit.MaxWait
 	h.must(g.postReceipts(c))

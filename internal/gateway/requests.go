@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -33,7 +34,7 @@ func (g *gateway) find(c *call) (store.Status, error) {
 	if err == nil && status.State == store.Absent {
 		err = errNoRequest
 	}
-	return status, err
+	return status, cmp.Or(err, g.recheck(c))
 }
 
 func (g *gateway) getRequest(c *call) error {

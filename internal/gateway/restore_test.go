@@ -1,31 +1,43 @@
 package gateway
 
 import (
+	"context"
+	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/store"
+	stores "github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 )
+
+// copyFolder copies the store's data to a backup, or back, while the store is stopped.
+func (h *harness) copyFolder(to, from string) {
+	h.StopStore("store-1")
+	os.Remove(filepath.Join(from, "ballast")) // only to spare the test's disk
+	h.must(os.RemoveAll(to))
+	h.must(os.CopyFS(to, os.DirFS(from)))
+	h.StartStore("store-1")
+	h.WaitRedundant()
+}
 
 // After a restore an ID is free again, and a segment's number is another batch's.
 func TestAGatewayForgetsWhatARestoreUndid(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(1)
 	data, backup := h.Config("store-1").Data, filepath.Join(t.TempDir(), "backup")
-	copyFolder := func(to, from string) {
-		h.StopStore("store-1")
-		os.Remove(filepath.Join(from, "ballast")) // only to spare the test's disk
-		h.must(os.RemoveAll(to))
-		h.must(os.CopyFS(to, os.DirFS(from)))
-		h.StartStore("store-1")
-		h.WaitRedundant()
-	}
-	copyFolder(backup, data)
+	h.copyFolder(backup, data)
 	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
 	h.finish(card, nil, "a")
 	until(func() bool { return g.results.Head() == 1 })
 	g.call(alice, "POST /v1/receipts", `{"ids": ["a"]}`).is(200, `"id":"a"`)
 
-	copyFolder(data, backup)
+	h.copyFolder(data, backup)
 	until(func() bool { return g.call(alice, "GET /v1/requests/a", "").code == 404 })
 	g.call(alice, "PUT /v1/requests/b", claim("3")).is(202)
 	g.call(alice, "PUT /v1/requests/a", claim("2")).is(202)
@@ -34,4 +46,65 @@ func TestAGatewayForgetsWhatARestoreUndid(t *testing.T) {
 	b := h.finish(card, nil, "b", "a")
 	(<-waiting).is(200, `"id":"b"`)
 	g.call(alice, "GET /v1/requests/a/receipt", "").is(200, string(b.Tree(card).Receipt(1).Bytes()))
+}
+
+// Otherwise the gateways would disagree for good, and no command could revoke a token that only they know of.
+func TestAGatewayGivesBackTheTokensThatARestoreUndid(t *testing.T) {
+	h := newHarness(t)
+	data, backup := h.Config("store-1").Data, filepath.Join(t.TempDir(), "backup")
+	h.copyFolder(backup, data)
+	h.Tenants["second"] = "alice's second token"
+	_, err := h.stores.Tokens(t.Context(), store.Tokens{
+		Revoked: map[string]bool{cluster.HashToken(h.Tenants[alice]): true},
+		Issued:  map[string]string{cluster.HashToken(h.Tenants["second"]): alice},
+	})
+	h.must(err)
+	g := h.newGateway()
+	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() })
+
+	h.copyFolder(data, backup)
+	g = h.newGateway()
+	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() })
+	h.must(os.Remove(g.tokens.Path()))
+	fresh := h.start()
+	until(fresh.tokens.Heard)
+	fresh.call(alice, "GET /v1/models", "").is(401)
+	fresh.call("second", "GET /v1/models", "").is(200)
+}
+
+func TestAGatewayThatStartsAfreshRemembersAReplacedStore(t *testing.T) {
+	h := newHarness(t)
+	config := h.Config("gateway-1")
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- Run(ctx, config, slog.New(slog.NewTextHandler(t.Output(), nil))) }()
+	defer func() { stop(); h.must(<-done) }()
+	g := &front{h: h, addr: config.PublicListen}
+	awaitOrigin := func(incarnation string) {
+		t.Helper()
+		for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+			r := g.call(alice, "GET /v1/checkpoint", "")
+			if origin, _, _ := strings.Cut(r.body, "\n"); r.code == 200 && strings.Contains(origin, incarnation) {
+				return
+			} else if time.Since(start) > time.Minute {
+				t.Fatalf("got %d %s", r.code, r.body)
+			}
+		}
+	}
+	awaitOrigin("/1-")
+
+	backup := t.TempDir()
+	_, err := stores.Backup(ctx, h.Config("admin"), backup)
+	h.must(err)
+	h.StopStore("store-1")
+	_, port, _ := net.SplitHostPort(h.Config("store-1").Addr)
+	if l, err := net.Listen("tcp", "127.0.0.2:"+port); err != nil || l.Close() != nil {
+		t.Skip("there is no second loopback address")
+	}
+	_, _, err = deploy.Replace(ctx, h.Dir, "store-1", "127.0.0.2", 0)
+	h.must(err)
+	_, err = stores.Restore(ctx, h.Config("admin"), backup, []*cluster.Config{h.Config("store-1")}, true)
+	h.must(err)
+	h.StartStore("store-1")
+	awaitOrigin("/2-")
 }

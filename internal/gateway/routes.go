@@ -120,6 +120,17 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 	}
 }
 
+// recheck is for the end of a wait, during which the caller's token may have been revoked.
+func (g *gateway) recheck(c *call) error {
+	switch g.tokens.Caller(c.r) {
+	case c.tenant:
+		return nil
+	case tokens.Unsure:
+		return errUnsure
+	}
+	return errNoToken
+}
+
 // enter checks the caller's token, and charges the call to its budget.
 func (g *gateway) enter(c *call, rt route) (err error) {
 	switch {

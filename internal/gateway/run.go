@@ -26,19 +26,21 @@ import (
 // Run runs a gateway node until ctx ends, and returns nil after a clean stop.
 func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	for {
-		if err := runIncarnation(ctx, config, log); !errors.Is(err, store.ErrNewIncarnation) {
+		credentials, err := rpc.LoadCredentials(config)
+		if err != nil {
 			return err
 		}
+		if err := runIncarnation(ctx, config, credentials, log); !errors.Is(err, store.ErrNewIncarnation) {
+			return err
+		}
+		config = new(*config)
+		config.Stores = credentials.Stores() // some of which may have been replaced since the start
 		log.Warn("the stores have begun a new incarnation, so the gateway starts afresh")
 	}
 }
 
 // runIncarnation serves until the stores begin a new incarnation, which voids all that the gateway has read.
-func runIncarnation(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
-	credentials, err := rpc.LoadCredentials(config)
-	if err != nil {
-		return err
-	}
+func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rpc.Credentials, log *slog.Logger) error {
 	defer credentials.Close()
 	stores, closeStores, err := connect.Store(config, credentials)
 	if err != nil {

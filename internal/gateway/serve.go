@@ -58,6 +58,12 @@ func (g *gateway) readTokens(ctx context.Context) {
 		g.limits.divide(g.tokens.Tenants())
 		g.log.Info("read the tokens", "tenants", g.tokens.Tenants())
 	}
+	// Only a restore takes changes from the stores. They are put back, so that all gateways agree again.
+	if err == nil && g.tokens.AddTo(changes) {
+		if _, err := g.stores.Tokens(ctx, *changes); err == nil {
+			g.log.Warn("gave the stores the changes to the tokens that they had lost")
+		}
+	}
 }
 
 func (g *gateway) followTokens(ctx context.Context) {

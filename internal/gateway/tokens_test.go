@@ -119,3 +119,31 @@ func TestATenantSeesOnlyItsModels(t *testing.T) {
 	g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
 	g.call(bob, "PUT /v1/requests/b", claim("1")).is(202)
 }
+
+// IDs can be guessed, and one wait lasts ten minutes.
+func TestARevokedTokenGetsNothingFromAWaitThatItBegan(t *testing.T) {
+	for line, body := range map[string]string{"POST /v1/receipts?wait=600": `{"ids": ["a"]}`, "GET /v1/requests/a?wait=600": ""} {
+		t.Run(line[:3], func(t *testing.T) {
+			h := newHarness(t)
+			g, card := h.start(), h.activate(1)
+			g.call(alice, "PUT /v1/requests/a", claim("1")).is(202)
+			waiting := g.begin(line, body)
+			_, err := h.stores.Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[alice]): true}})
+			h.must(err)
+			until(func() bool { return g.call(alice, "GET /v1/models", "").code == 401 })
+			h.finish(card, nil, "a")
+			(<-waiting).is(401)
+		})
+	}
+}
+
+// Whoever steals a store's folder can write tokens, and no replacement of a key would remove this one.
+func TestTheStoresCannotIssueAnAdminsToken(t *testing.T) {
+	h := newHarness(t)
+	h.Tenants["thief"] = "a token of the thief's"
+	_, err := h.stores.Tokens(t.Context(), store.Tokens{Issued: map[string]string{cluster.HashToken(h.Tenants["thief"]): tokens.Admin}})
+	h.must(err)
+	g := h.start()
+	until(g.tokens.Heard)
+	g.call("thief", "GET /v1/admin/status", "").is(401)
+}

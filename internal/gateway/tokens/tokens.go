@@ -22,6 +22,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // These stand where a tenant's name would. No tenant's name has a space.
@@ -40,7 +41,7 @@ const (
 //  2. Without the file, every tenant's token is Unsure until the stores have answered.
 //  3. Until then, so is any token that the file doesn't have.
 //
-// Merge, Save and Tenants are for one goroutine. The other methods are safe for concurrent use.
+// Merge, AddTo, Save and Tenants are for one goroutine. The other methods are safe for concurrent use.
 type Table struct {
 	config  *cluster.Config
 	keys    func() *pki.Keys // which name the admin's tokens
@@ -102,7 +103,9 @@ func (t *Table) apply() {
 		add(hash, tenant)
 	}
 	for hash, tenant := range t.changes.Issued {
-		add(hash, tenant)
+		if receipt.CheckID(tenant) == nil { // or whoever can write to the stores could name the Admin
+			add(hash, tenant)
+		}
 	}
 	if !t.heard {
 		v.other = Unsure
@@ -128,6 +131,9 @@ func (t *Table) Merge(changes store.Tokens) bool {
 	t.heard, t.unsaved = true, true
 	return true
 }
+
+// AddTo adds the changes that the table knows of to the stores' answer, and reports whether that lacked any.
+func (t *Table) AddTo(answer *store.Tokens) bool { return answer.Merge(t.changes) }
 
 // Caller returns the holder of r's token, or "".
 func (t *Table) Caller(r *http.Request) string {
