@@ -44,9 +44,9 @@ func (m *Model) Cost(s Slice) (c Cost) {
 type Pass struct {
 	MulAdds   int64 `json:"mul_adds"`
 	Values    int64 `json:"values"`    // that the ops write
-	Bytes     int64 `json:"bytes"`     // that those take
+	Bytes     int64 `json:"bytes"`     // that those values take
 	Widest    int64 `json:"widest"`    // the most values of one op
-	Constants int64 `json:"constants"` // the values that they read of those
+	Constants int64 `json:"constants"` // the values of the constants that they read
 }
 
 // Pass measures some ops.

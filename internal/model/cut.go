@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// A cut is balanced for a batch of this many requests, or for one that costs this many
-// nanoseconds if that is smaller.
+// A cut is balanced for a typical batch. That has typicalRows requests, or fewer if those would cost more than
+// typicalCost nanoseconds.
 const (
 	typicalRows = 2000
 	typicalCost = 60e9
@@ -15,14 +15,14 @@ const (
 // Cut returns min(n, layers) slices, and at least one, of about equal cost. A
 // layer is a product, with the rearrangements before it and the functions that follow it.
 //
-// The dearest slice is within a tenth of as cheap as it can be, since a batch waits for it. Among
-// such cuts, Cut takes the one whose costs have the least sum of squares, which is both even and sparing
-// of links. It uses integers only, so every machine cuts alike.
+// A batch waits for its most expensive slice, so Cut keeps that within a tenth of the least possible cost. Among
+// such cuts it takes the one whose costs have the least sum of squares, which favours even slices and few links.
+// It uses integers only, so every machine cuts alike.
 func (m *Model) Cut(n int) []Slice {
 	starts := m.layerStarts()
 	layers := len(starts) - 1
 	n = max(1, min(n, layers))
-	costs := m.spanCosts(starts, layers-n+1)
+	costs := m.sliceCosts(starts, layers-n+1)
 
 	dearest, _ := partition(costs, n, func(before, cost int64) int64 { return max(before, cost) })
 	unit := dearest>>20 + 1 // keeps the squares small
@@ -43,8 +43,8 @@ func (m *Model) Cut(n int) []Slice {
 // Layers counts the layers.
 func (m *Model) Layers() int { return len(m.layerStarts()) - 1 }
 
-// layerStarts returns the index of each layer's first op, and then len(m.Ops). A layer never
-// ends in a Sum, whose result is wide and would have to be committed to for the cut's sake.
+// layerStarts returns the index of each layer's first op, and then len(m.Ops). A layer never ends in a Sum. A
+// Sum's result is wide, and a cut after it would force the prover to commit to it.
 func (m *Model) layerStarts() []int {
 	starts, next, seen := []int{0}, 0, false
 	for i, op := range m.Ops {
@@ -70,9 +70,9 @@ func (*Table) elementwise()      {}
 func (*Divide) elementwise()     {}
 func (*Max) elementwise()        {}
 
-// spanCosts returns at [i][j] what a typical batch pays for the slice of layers
+// sliceCosts returns at [i][j] what a typical batch pays for the slice of layers
 // i to i+j, for slices of at most longest layers.
-func (m *Model) spanCosts(starts []int, longest int) [][]int64 {
+func (m *Model) sliceCosts(starts []int, longest int) [][]int64 {
 	whole := m.Cost(Slice{0, len(m.Ops)})
 	rows := int(max(1, min(typicalRows, typicalCost/(1+whole.Batch(1)-whole.PerBatch))))
 	layers := make([]int64, len(starts)-1)

@@ -23,9 +23,9 @@ type Forest struct {
 // maxForestTable bounds the conditions that one op lists, their padding included.
 const maxForestTable = 1 << 24
 
-// Forest adds up the leaves of some trees, in a vector of so many outputs. It makes several ops of them,
-// so that a large forest can be cut into slices. Features must not be negative, and should be dense: a batch pays
-// for each value that one can have.
+// Forest adds up the leaves of some trees, in a vector of so many outputs. It makes several ops of them, so that a
+// large forest can be cut into slices. Features must not be negative. Their ranges should be small, since a batch
+// pays for every value in them.
 func (b *Builder) Forest(features TensorID, outputs int, trees []Tree) TensorID {
 	features = b.activation(features)
 	shape, in := tensor.Shape{outputs}, b.Shape(features)
@@ -54,9 +54,9 @@ func (b *Builder) Forest(features TensorID, outputs int, trees []Tree) TensorID 
 	return b.Sum(shape, terms...)
 }
 
-// mergeForests joins forests of one tree into about eight. A request pays for the greatest depth
-// in an op, and a batch for its largest tree, so trees that are alike go together. An op's number of
-// trees is padded to a power of two, so it has that many if it can.
+// mergeForests joins forests of one tree into about eight. A request pays for the greatest depth in an op, and a
+// batch for its largest tree, so trees that are alike go together. The proof pads an op's trees to a power of two,
+// so each op gets a power of two of them where possible.
 func mergeForests(alone []Forest) (merged []*Forest) {
 	slices.SortStableFunc(alone, func(a, b Forest) int { return cmp.Or(b.Depth-a.Depth, b.Leaves-a.Leaves) })
 	most := max(16, 1<<bits.Len(uint(len(alone)-1))/8)

@@ -92,8 +92,9 @@ func (m *Model) Pack(id TensorID, a *tensor.Array) *Matrix {
 	return x
 }
 
-// Unpack inverts Pack. The matrix may come from a liar, so Unpack brings each value into its range:
-// the ops that read it then can't fail, and the lie shows in the commitment to the tensor.
+// Unpack inverts Pack. The matrix may come from a dishonest prover, so Unpack clamps each value to its range. The
+// ops that read it then can't fail, and a false tensor is caught later, when its commitment differs from the true
+// one.
 func (m *Model) Unpack(alloc tensor.Allocator, id TensorID, x *Matrix) *tensor.Array {
 	t := &m.Tensors[id]
 	r, n := t.Range(), t.Shape.Len()*x.Rows

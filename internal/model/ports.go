@@ -38,8 +38,8 @@ func (b *Builder) Read(r receipt.Reading, shape ...int) (codes, numbers TensorID
 	return codes, b.BoundedSum(tensor.Range{Hi: int64(greatest)}, shape, product)
 }
 
-// Write splits x into codes for an output. The stages give x's values back exactly, in row-major order.
-// They show the least value that x can have, so the card will.
+// Write splits x into codes for an output. The stages give x's values back exactly, in row-major order. They
+// contain the least value that x can have, so the card makes that public.
 func (b *Builder) Write(x TensorID) (codes TensorID, stages []receipt.Stage) {
 	n, least := b.Shape(x).Len(), b.Range(x).Lo
 	rest := b.Linear(b.Reshape(x, n, 1), 1, -least)

@@ -88,7 +88,7 @@ type recycler struct{ spare [][]byte }
 func (r *recycler) take(size int) []byte {
 	at := slices.IndexFunc(r.spare, func(b []byte) bool { return size <= len(b) && len(b) <= 2*size })
 	if at < 0 {
-		if len(r.spare) > 8 { // the oldest fits nothing that is still asked for
+		if len(r.spare) > 8 { // drop the oldest, which is unlikely to fit a later tensor
 			r.spare = r.spare[1:]
 		}
 		return tensor.Heap(size)

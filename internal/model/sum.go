@@ -1,19 +1,29 @@
 package model
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/tensor"
 )
 
-// A Sum is a sum of products of views. Its result is never committed to, so all that is linear costs
-// a request next to nothing: matrix products, convolutions, and any rearrangement.
+// A Sum is a sum of products of views: a matrix product, a convolution or any rearrangement. Its result is never
+// committed to, so it adds almost nothing to the cost of each request.
 type Sum struct {
 	Terms []tensor.Term
 }
 
 // Sum adds a Sum whose result has the given shape.
 func (b *Builder) Sum(shape tensor.Shape, terms ...tensor.Term) TensorID {
+	s, err := b.newSum(shape, terms)
+	if err != nil {
+		return b.fail(shape, "%w", err)
+	}
+	return b.emit(s, shape, b.model.sumRanges(shape, terms)...)
+}
+
+// newSum checks some terms, and copies them, since Finish renames their tensors.
+func (b *Builder) newSum(shape tensor.Shape, terms []tensor.Term) (*Sum, error) {
 	shapeOf := func(t TensorID) tensor.Shape {
 		if t < 0 || int(t) >= len(b.model.Tensors) {
 			return nil
@@ -21,16 +31,16 @@ func (b *Builder) Sum(shape tensor.Shape, terms ...tensor.Term) TensorID {
 		return b.Shape(t)
 	}
 	if !shape.Valid() {
-		return b.fail(shape, "a tensor of shape %v is empty or too large", shape)
+		return nil, fmt.Errorf("a tensor of shape %v is empty or too large", shape)
 	}
 	s := &Sum{}
 	for _, t := range terms {
 		if err := t.Check(shape, shapeOf); err != nil {
-			return b.fail(shape, "%w", err)
+			return nil, err
 		}
-		s.Terms = append(s.Terms, t.Renamed(func(t TensorID) TensorID { return t })) // a copy, which Finish may change
+		s.Terms = append(s.Terms, t.Renamed(func(t TensorID) TensorID { return t }))
 	}
-	return b.emit(s, shape, b.model.sumRanges(shape, terms)...)
+	return s, nil
 }
 
 // Linear adds the Sum scale·x + shift.
@@ -115,12 +125,9 @@ func (b *Builder) Concat(axis int, parts ...TensorID) TensorID {
 // Soundness rests on that reason. It must hold for every request, however hostile, given
 // only that the ops before this one are computed as they are defined. State it where you call this.
 func (b *Builder) BoundedSum(r tensor.Range, shape tensor.Shape, terms ...tensor.Term) TensorID {
-	s := &Sum{}
-	for _, t := range terms {
-		if err := t.Check(shape, b.Shape); err != nil {
-			return b.fail(shape, "%w", err)
-		}
-		s.Terms = append(s.Terms, t.Renamed(func(t TensorID) TensorID { return t }))
+	s, err := b.newSum(shape, terms)
+	if err != nil {
+		return b.fail(shape, "%w", err)
 	}
 	return b.emit(s, shape, r)
 }

@@ -85,8 +85,8 @@ func (t *Tree) Boxes(visit func(leaf int, box []Condition)) {
 	descend(t.root(), nil)
 }
 
-// narrow returns a box with one more condition. It makes one of two conditions on a feature if that has no
-// more edges than one of them, as with two lower bounds.
+// narrow returns a box with one more condition. It merges two conditions on the same feature if the result has no
+// more edges than the larger of them, as with two lower bounds.
 func narrow(box []Condition, c Condition) []Condition {
 	narrowed := make([]Condition, 0, len(box)+1)
 	for _, old := range box {
@@ -124,7 +124,7 @@ func (t *Tree) leaf(features []int32) int {
 // MaxTreeDepth bounds the splits on the way to a leaf.
 const MaxTreeDepth = 1 << 10
 
-// check sees to it that exactly one path leads to each split and to each leaf.
+// check returns an error unless exactly one path leads to each split and to each leaf.
 func (t *Tree) check(features, outputs int) error {
 	leaves := len(t.Splits) + 1
 	if leaves > MaxTableRows || len(t.Targets) == 0 || len(t.Values) != len(t.Targets) {

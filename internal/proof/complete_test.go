@@ -87,7 +87,7 @@ func TestEveryTreeCarriesLinksUpToWhereTheyMeet(t *testing.T) {
 		m := skipping(n)
 		p := mustPlan(m, n)
 		touches := make([][]int, len(m.Tensors)) // by tensor, the leaves
-		for leaf, cut := range p.Cuts {
+		for leaf, cut := range p.Slices {
 			for _, op := range m.Ops[cut.First:cut.End] {
 				for _, tensor := range append(op.In(), op.Out) {
 					touches[tensor] = append(touches[tensor], leaf)
@@ -125,7 +125,7 @@ func TestEveryTreeCarriesLinksUpToWhereTheyMeet(t *testing.T) {
 func TestAnHonestProverRefusesBadChildren(t *testing.T) {
 	p, f := published(), honestForger(t)
 	f.breakLink(1, f.Tree[1].Reads[0])
-	task := func(node int) Task { return Task{f.Rows, len(f.Cuts), f.batch.Tree(f.card).Root(), node} }
+	task := func(node int) Task { return Task{f.Rows, len(f.Slices), f.batch.Tree(f.card).Root(), node} }
 	join, leaves := task(f.endsNode()+1), f.proofs[:f.endsNode()+1]
 	if _, err := p.ProveJoin(t.Context(), join, leaves); !errors.Is(err, ErrLink) {
 		t.Error("a broken link:", err)

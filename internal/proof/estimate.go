@@ -33,7 +33,7 @@ func EstimateCosts(ctx context.Context, m *model.Model, cuts []int) ([]Estimate,
 	estimates := make([]Estimate, len(classes))
 	parallel.For(len(estimates), func(i int) {
 		c := classes[i]
-		e := Estimate{Rows: c.Rows, Slices: len(c.Cuts), CoreSeconds: manifest.RunCost(c.Rows).CoreSeconds + SealSeconds}
+		e := Estimate{Rows: c.Rows, Slices: len(c.Slices), CoreSeconds: manifest.RunCost(c.Rows).CoreSeconds + SealSeconds}
 		for node := 0; node < len(c.Tree) && ctx.Err() == nil; node++ {
 			if kind := c.Tree[node].Kind; kind == Join || kind == Root {
 				c.shapeCircuit(node)

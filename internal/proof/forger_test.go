@@ -60,13 +60,13 @@ func (f *forger) span() spanValues {
 	return spanValues{hash.Reduce(f.card.Commitment()), hash.Reduce(f.batch.Tree(f.card).Root()), map[model.TensorID]hash.Digest{}}
 }
 
-func (f *forger) endsNode() int { return len(f.Cuts) }
+func (f *forger) endsNode() int { return len(f.Slices) }
 func (f *forger) rootNode() int { return len(f.Tree) - 1 }
 
 // rerun runs the model again from a slice on, and makes what comes out the batch's
 // outputs. change may alter what that slice writes, and its witness has the same links.
 func (f *forger) rerun(from int, change func(written map[model.TensorID]*tensor.Array)) (first *slice.Witness) {
-	for node := from; node < len(f.Cuts); node++ {
+	for node := from; node < len(f.Slices); node++ {
 		program, w := f.runSlice(node)
 		written := map[model.TensorID]*tensor.Array{}
 		for i, t := range f.Tree[node].Links {
@@ -93,7 +93,7 @@ func (f *forger) rerun(from int, change func(written map[model.TensorID]*tensor.
 }
 
 func (f *forger) runSlice(node int) (*lower.Program, *slice.Witness) {
-	program := must(lower.NewCompiler(f.model).Slice(f.Cuts[node], f.Rows))
+	program := must(lower.NewCompiler(f.model).Slice(f.Slices[node], f.Rows))
 	return program, program.Run(f.memory, f.Rows, f.tensors)
 }
 

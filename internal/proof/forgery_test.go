@@ -172,7 +172,7 @@ func TestABrokenLink(t *testing.T) {
 	})
 	t.Run("between joins", func(t *testing.T) {
 		f := newForger(t, twoLevels(), twoLevels().model)
-		last := len(f.Cuts) - 1
+		last := len(f.Slices) - 1
 		f.breakLink(last, f.Tree[last].Reads[0]) // written by the first slice, and passing all the others
 		if failures := f.complete(f.rootNode() - 1); len(failures) > 0 {
 			t.Fatal("the lower joins should hold:", failures)
@@ -322,7 +322,7 @@ func TestARootForAnotherStatement(t *testing.T) {
 func TestTrap1ALinkCannotBeOpenedTwoWays(t *testing.T) {
 	p := mustPlan(generate(synth.Demo), 4)
 	for _, rows := range sizeClasses {
-		leaves := p.newClass(rows).Keys[:len(p.Cuts)+1]
+		leaves := p.newClass(rows).Keys[:len(p.Slices)+1]
 		for node, k := range leaves {
 			o := k.Opening.Oracles[0]
 			agreement := (1 + math.Exp2(-float64(o.LogRate))) / 2

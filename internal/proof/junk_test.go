@@ -15,7 +15,7 @@ func TestAJoinGivenJunk(t *testing.T) {
 	p, f := published(), honestForger(t)
 	join := f.endsNode() + 1
 	f.complete(join)
-	task := func(node int) Task { return Task{f.Rows, len(f.Cuts), f.batch.Tree(f.card).Root(), node} }
+	task := func(node int) Task { return Task{f.Rows, len(f.Slices), f.batch.Tree(f.card).Root(), node} }
 	links := 2 * len(f.Tree[1].Links) * hash.WordSize
 	head, body := f.proofs[1][:links], f.proofs[1][links:]
 	words := must(hash.Decode(body))

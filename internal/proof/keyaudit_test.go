@@ -55,7 +55,7 @@ func TestNoKeyLeavesAWireFree(t *testing.T) {
 	// The first has a committed pushforward and lookups enough to need grinding, and the second every kind of op.
 	for _, p := range []*Prover{newProver(programs.Perceptron(1, 600, 4), 2, 8192), newProver(programs.Random(1, 40), 3, 4), twoLevels()} {
 		c := class{p.manifest.plans[0], p.manifest.plans[0].Classes[0]}
-		for node := len(c.Cuts); node < len(c.Tree); node++ {
+		for node := len(c.Slices); node < len(c.Tree); node++ {
 			r := keyaudit.Audit(c.circuit(node), c.circuitKey(node).Shape)
 			if r.Faults != (keyaudit.Faults{}) || r.Counts != c.calledFor(node) {
 				t.Errorf("%v %d has %+v and %+v; want %+v", c.Tree[node].Kind, node, r.Faults, r.Counts, c.calledFor(node))
@@ -85,7 +85,7 @@ func (f forgetful) AssertEqual(a, b machine.Wire, reason error) {
 
 func TestTheAuditNoticesAMissingAssertion(t *testing.T) {
 	c := must(published().manifest.class(testRows, 3))
-	node := len(c.Cuts) + 1
+	node := len(c.Slices) + 1
 	for _, reason := range []error{whir.ErrPath, whir.ErrCap, machine.ErrBits, machine.ErrBit, machine.ErrDivision, transcript.ErrWork} {
 		weak := circuit.Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
 			m.Backend = forgetful{m.Backend, reason}

@@ -34,14 +34,14 @@ func (m memos[K]) get(key K) *whir.Memo {
 	return memo
 }
 
-// A key is known by its model and the root that the manifest gives for it.
+// A key's memo is found by its model and by the root that the manifest gives for it.
 type key struct {
 	model hash.Digest
 	root  receipt.Digest
 }
 
-// A link is known by its contents, since a slice may be given other activations than
-// its neighbour computed. A collision would only make a proof that doesn't verify.
+// A link's memo is found by the link's contents, since a slice may be given other activations than its neighbour
+// computed. A collision would only make a proof that doesn't verify.
 type link struct {
 	contents         uint64
 	form             string // the array's shape, and how its bytes stand for values

@@ -104,8 +104,8 @@ func TestTrap2WhatEntersFiatShamir(t *testing.T) {
 	f := honestForger(t)
 	f.complete(len(f.Tree))
 	var list bytes.Buffer
-	for node, n := range f.Tree[len(f.Cuts)-1:] {
-		b := zktest.Bind(f.verifier(len(f.Cuts) - 1 + node))
+	for node, n := range f.Tree[len(f.Slices)-1:] {
+		b := zktest.Bind(f.verifier(len(f.Slices) - 1 + node))
 		if b.Loose > 0 {
 			t.Errorf("%d words of the %v's proof are neither absorbed nor under a root", b.Loose, n.Kind)
 		}

@@ -30,8 +30,8 @@ var sealCircuit = sync.OnceValue(func() *circuit.Circuit {
 // Seal proves in zero knowledge that a batch's root proof verifies. The seal is the only proof
 // that tenants see, so it hides whatever the proofs below it show of their rivals' claims.
 //
-// It is no task for a prover. Its masks come from the batch's secret seed, and whoever chooses
-// those could hide anything in them. Equal arguments give equal bytes.
+// Sealing is never given to a prover. The masks come from the batch's secret seed, and a prover that chose its own
+// could use them to leak other tenants' claims. Equal arguments give equal bytes.
 func Seal(ctx context.Context, card *receipt.Card, b *receipt.Batch, batchRoot receipt.Digest, rootProof []byte) ([]byte, error) {
 	class, err := card.Class(b.Rows, b.Slices)
 	if err != nil {

@@ -86,8 +86,7 @@ func (m *Manifest) Verify(t Task, proof []byte) (Links, error) {
 	return s.exposed(), nil
 }
 
-// ReadLinks returns what Verify would if the proof is valid, and does not find out
-// whether it is.
+// ReadLinks returns the links that a proof claims, without verifying it.
 func (m *Manifest) ReadLinks(t Task, proof []byte) (Links, error) {
 	c, s, err := m.start(t)
 	if err == nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// maxWarmRows leaves out the classes whose rows take so long that their keys add little.
+// maxWarmRows leaves out the large classes, where hashing the key is a small part of a proof's time.
 const maxWarmRows = 1024
 
 // Warm does ahead of time what would make the first proof of a slice several times slower than the next.
@@ -17,16 +17,16 @@ const maxWarmRows = 1024
 func (p *Prover) Warm(memory int64, more func() bool) {
 	plans := p.manifest.plans
 	finest := plans[len(plans)-1]
-	parallel.For(len(finest.Cuts), func(node int) {
+	parallel.For(len(finest.Slices), func(node int) {
 		if more() {
-			p.compiler.Slice(finest.Cuts[node], 1)
+			p.compiler.Slice(finest.Slices[node], 1)
 		}
 	})
 	hashed := map[receipt.Digest]bool{}
 	for _, plan := range plans {
 		for _, keys := range plan.Classes {
 			c := class{plan, keys}
-			for node := range plan.Cuts {
+			for node := range plan.Slices {
 				root := c.Keys[node].Root
 				if hashed[root] || c.Rows > maxWarmRows || c.taskCost(node).Memory > memory {
 					continue
@@ -42,7 +42,7 @@ func (p *Prover) Warm(memory int64, more func() bool) {
 }
 
 func (p *Prover) hashKey(c class, node int) {
-	program, err := p.compiler.Slice(c.Cuts[node], c.Rows)
+	program, err := p.compiler.Slice(c.Slices[node], c.Rows)
 	if err != nil {
 		return
 	}

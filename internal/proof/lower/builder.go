@@ -92,8 +92,9 @@ func (b *builder) termsOf(s *model.Sum) (terms []tensor.Term) {
 	return terms
 }
 
-// inline returns terms that add up to one of the model's tensors. If it is a Sum that nothing else reads,
-// they are its own: it then never has a name, and the caller may overwrite its values.
+// inline returns terms that add up to one of the model's tensors. If that is a Sum with no other reader, they are
+// the Sum's own terms, and private is true: the Sum then gets no tensor in the statements, and the caller may
+// overwrite its values.
 func (b *builder) inline(t model.TensorID) (terms []tensor.Term, private bool) {
 	if s := b.sums[t]; s != nil && b.compiler.readers[t] == 1 {
 		return b.termsOf(s), true

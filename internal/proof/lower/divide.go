@@ -21,7 +21,8 @@ func (b *builder) divide(op *model.Op, f *model.Divide) ID {
 	return quotient
 }
 
-// remainders spares the witness from computing the dividend again.
+// remainders computes them from the model's own tensors, so that the witness need not evaluate the dividend's Sum
+// again.
 func remainders(w *witness, op *model.Op, f *model.Divide) *tensor.Array {
 	x, quotient := w.model[f.In], w.model[op.Out]
 	a := tensor.NewArray(w.Alloc, x.Shape, w.Rows, tensor.Range{Hi: int64(f.By) - 1})

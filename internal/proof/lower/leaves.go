@@ -16,8 +16,8 @@ type leafTables struct {
 	tape
 }
 
-// A tape is a set of integers, its marks, that stands for all of a forest's conditions. Each has an offset
-// such that, for every x in its feature's range, x is in its set just if x + offset is a mark.
+// A tape is a set of integers, its marks, that stands for all of a forest's conditions. Each condition has an
+// offset such that, for every x in its feature's range, x is in its set if and only if x + offset is a mark.
 //
 // Sets that are shifts of one another share a stretch of the tape, so all of a forest's thresholds take two.
 type tape struct {

@@ -13,8 +13,8 @@ import (
 // ops cost a request what the step function alone does: the table's other input goes into the low bits of the
 // run's index, and the table's result is a Read at that index.
 
-// A batch pays for every index of a pair. So there may be only so many, and the batch must have
-// several of the table's results for each.
+// A batch pays for every index that a pair can have. So a pair has at most maxPairLimit indices, and is used only
+// if the batch has at least resultsPerPair results of the table for each index.
 const (
 	maxPairLimit   = 1 << 19
 	resultsPerPair = 8

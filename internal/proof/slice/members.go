@@ -53,8 +53,9 @@ func (s *session) members() (row point) {
 	return row
 }
 
-// askList turns the end of a list into claims on its columns (protocol.md, section 8.3, step 2).
-// Column k is limb k of the fingerprint, and the first column's value is what the others leave.
+// askList turns the end of a list into claims on its columns (protocol.md, section 8.3, step 2). Column k is limb
+// k of the fingerprint. The prover sends the values of all columns but the first, whose value then follows from
+// the fingerprint.
 func (s *session) askList(columns []ID, end point, fingerprint wire) {
 	t := &s.tensors[columns[0]]
 	var row point

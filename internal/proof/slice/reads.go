@@ -109,7 +109,7 @@ func (s *session) tablesAt(r *reading, position point) wire {
 		read := &s.tensors[e.tensor]
 		shape := s.tensors[read.Table].Shape
 		n, values := poly.Vars(shape[len(shape)-1]), e.at[len(r.inner)+len(r.channel):]
-		position := position[read.Shift:] // the table is the same whatever the lowest bits are
+		position := position[read.Shift:] // the table's entry does not depend on the bits that are shifted out
 		weight := s.Mul(r.coefs[i], s.AllZero(position[n:]))
 		at := slices.Concat(position[:n], r.channel, values)
 		if !read.ByChannel { // it is the same in every channel that exists

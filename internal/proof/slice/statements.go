@@ -70,7 +70,7 @@ const (
 	// MaxChain bounds the Sums and Reads between a statement and the committed tensors. A long chain
 	// is a circuit that could compute the transcript's hash (ePrint 2025/118).
 	MaxChain = 6
-	// MaxColumns is the limbs of a word, which is a tuple's fingerprint.
+	// MaxColumns bounds a tuple's length. Its fingerprint is one extension element, with a column in each limb.
 	MaxColumns = 4
 	// MaxLimit bounds the length of a pushforward.
 	MaxLimit = 1 << 21
@@ -100,7 +100,7 @@ func (s *Statements) chains() (chains []int) {
 // ErrChain refuses statements whose virtual tensors are too far from the committed ones.
 var ErrChain = errors.New("a chain of sums and reads is too long")
 
-// Check says why the statements are malformed, if they are. No key may be made of such statements.
+// Check returns an error if the statements are malformed. No key may be made of such statements.
 func (s *Statements) Check() error {
 	for id := range s.Tensors {
 		if err := s.checkTensor(ID(id)); err != nil {
