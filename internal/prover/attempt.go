@@ -26,8 +26,8 @@ type attempt struct {
 	version *version // nil if it isn't loaded
 }
 
-// A work is the computing that an attempt asks for. It outlives the attempt if
-// the scheduler is replaced, and its result is kept until its batch ends.
+// A work is the computation that an attempt starts. It outlives the attempt if the scheduler is replaced, and its
+// result is kept until its batch ends.
 type work struct {
 	input  [32]byte // a digest of all that decides the result
 	cancel context.CancelFunc
@@ -46,7 +46,7 @@ func (a *attempt) run(ctx context.Context) {
 		}
 		result = a.await(ctx, a.start(ctx, in, a.Resume))
 		if result != nil && result.Error != "" && a.Resume {
-			// It was still waiting for something from the last scheduler.
+			// The kept work failed, probably because it still needed the last scheduler. Start it afresh.
 			result = a.await(ctx, a.start(ctx, in, false))
 		}
 		if result == nil {
@@ -83,7 +83,7 @@ func (a *attempt) start(ctx context.Context, in *proverapi.Input, resume bool) *
 	if old != nil && old.orphaned {
 		old.cancel()
 	}
-	// Proving stops with the work. What needs the scheduler stops with the attempt too.
+	// Proving continues until the work is cancelled. Steps that need the scheduler also stop when the attempt is.
 	proving, cancel := context.WithCancel(a.ctx)
 	w := &work{input: digest, cancel: cancel, done: make(chan struct{}), orphaned: a.ref.Term != a.term}
 	a.works[a.Part] = w

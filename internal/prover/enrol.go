@@ -12,7 +12,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 )
 
-// renewEvery is how soon a replica follows a renewal of the gateways' certificates, with which its own expires.
+// renewEvery is how often a replica enrols again. Its certificate expires with the gateway's issuer, so it must
+// pick up that issuer's replacement.
 const renewEvery = time.Hour
 
 // An enrolment keeps a replica's certificate good.
@@ -20,7 +21,8 @@ type enrolment struct {
 	credentials *rpc.Credentials
 	log         *slog.Logger
 	key         crypto.Signer
-	// doubts hears whenever the prover loses the scheduler, since the cause may be that its authority was retired.
+	// doubts gets a signal whenever the prover loses the scheduler. The cause may be that its authority was
+	// retired, so it enrols again.
 	doubts chan struct{}
 }
 
@@ -28,7 +30,7 @@ func newEnrolment(credentials *rpc.Credentials, log *slog.Logger) *enrolment {
 	return &enrolment{credentials, log, pki.NewKey(), make(chan struct{}, 1)}
 }
 
-// first waits for a gateway, and returns the replica's name. A token that is refused will stay so.
+// first waits for a gateway, and returns the replica's name. It does not retry a token that has been refused.
 func (e *enrolment) first(ctx context.Context) (name string, err error) {
 	e.retry(ctx, func() error {
 		name, err = e.credentials.Enrol(ctx, e.key)

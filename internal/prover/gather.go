@@ -23,7 +23,7 @@ const (
 	fetchWidth = 8
 )
 
-// A dispute is a chunk that came out otherwise than the scheduler says it should.
+// A dispute is a chunk whose boundaries, when this prover ran it, differed from those that the scheduler named.
 type dispute int
 
 func (d dispute) Error() string { return fmt.Sprintf("chunk %d of the forward pass is false", int(d)) }

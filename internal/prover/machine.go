@@ -10,8 +10,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 )
 
-// describeMachine decides how much to take on. It is asked of Linux; elsewhere the
-// prover goes by the host's name alone.
+// describeMachine returns the prover's offer of slots and memory. It tells hosts apart by Linux's boot ID and CPU
+// affinity, and elsewhere by the host's name alone.
 func describeMachine(b budget) duty.Offer {
 	cores := runtime.GOMAXPROCS(0)
 	host, _ := os.Hostname()
@@ -24,7 +24,7 @@ func describeMachine(b budget) duty.Offer {
 		VersionMemory: b.versions,
 		HostMemory:    b.hostTasks,
 		// Provers that are pinned to different cores share nothing that matters.
-		Host:  host + " " + field("/proc/sys/kernel/random/boot_id", "") + " " + field("/proc/self/status", "Cpus_allowed_list:"),
+		Host:  host + " " + wordAfter("/proc/sys/kernel/random/boot_id", "") + " " + wordAfter("/proc/self/status", "Cpus_allowed_list:"),
 		Share: min(1, float64(cores)/float64(runtime.NumCPU())),
 	}
 }
@@ -33,15 +33,15 @@ func describeMachine(b budget) duty.Offer {
 // control group and of those above it. root is "/" but in tests. Off Linux it supposes 16 GiB.
 func machineMemory(root string) int64 {
 	memory := int64(16 << 30)
-	if kib, err := strconv.ParseInt(field(path.Join(root, "proc/meminfo"), "MemTotal:"), 10, 64); err == nil {
+	if kib, err := strconv.ParseInt(wordAfter(path.Join(root, "proc/meminfo"), "MemTotal:"), 10, 64); err == nil {
 		memory = kib << 10
 	}
 	for _, version := range []struct{ label, mount, file string }{
 		{"0::", "sys/fs/cgroup", "memory.max"},
 		{":memory:", "sys/fs/cgroup/memory", "memory.limit_in_bytes"},
 	} {
-		for group := path.Clean("/" + field(path.Join(root, "proc/self/cgroup"), version.label)); ; group = path.Dir(group) {
-			if limit, err := strconv.ParseInt(field(path.Join(root, version.mount, group, version.file), ""), 10, 64); err == nil {
+		for group := path.Clean("/" + wordAfter(path.Join(root, "proc/self/cgroup"), version.label)); ; group = path.Dir(group) {
+			if limit, err := strconv.ParseInt(wordAfter(path.Join(root, version.mount, group, version.file), ""), 10, 64); err == nil {
 				memory = min(memory, limit)
 			}
 			if group == "/" {
@@ -52,8 +52,8 @@ func machineMemory(root string) int64 {
 	return memory
 }
 
-// field returns the word after a label in a file, or "".
-func field(file, label string) string {
+// wordAfter returns the word after a label in a file, or "".
+func wordAfter(file, label string) string {
 	text, _ := os.ReadFile(file)
 	_, rest, _ := strings.Cut(string(text), label)
 	for word := range strings.FieldsSeq(rest) {

@@ -32,7 +32,8 @@ func budgetOf(config *cluster.Config) budget {
 // newBudget gives a prover 2 GiB for each core and at least 8, unless it is configured.
 func newBudget(machine, configured int64, cores int) budget {
 	total := cmp.Or(configured, int64(max(cores, 4))<<31)
-	// On a small machine half would rule out the larger batches, and the rest need less than that.
+	// Tasks get half of the machine. On a small one that would rule out the larger batches, so there they get all
+	// but 1.5 GiB, up to 2.5 GiB.
 	hostTasks := max(machine/2, min(machine-3<<29, 5<<29))
 	return budget{
 		aim:   min(total-total/16, machine-max(machine/16, 5<<27)),
@@ -40,14 +41,14 @@ func newBudget(machine, configured int64, cores int) budget {
 	}
 }
 
-// leastLimit is the least under which the collector would not thrash. The heap has few
-// pointers, so that is little over what is live.
+// leastLimit is the lowest memory limit at which the collector would not thrash. The heap has few pointers, so
+// collections are cheap, and the limit can be close to what is live.
 func leastLimit(m process.Memory) int64 { return m.Live + max(m.Live/8, 128<<20) }
 
 // BoundMemory keeps the whole process within a prover's budget, until stop is called.
 //
-// The collector can't see the arenas, so its limit is what they leave of the budget. It is
-// never set below what is live: idle pages of the arenas go first, and then tasks wait at the
+// The collector can't see the arenas, so its limit is what they leave of the budget. The limit is never set below
+// what is live. If memory is short, the arenas' idle pages are released first, and then new tasks wait at the
 // gate. The budget is exceeded only if the models, the boundaries and one task don't fit in it.
 func BoundMemory(config *cluster.Config) (stop func()) { return bound(budgetOf(config).aim) }
 

@@ -39,7 +39,8 @@ func (n *node) follow(scheduler cluster.Peer) {
 		switch {
 		case err != nil && cut:
 		case errors.Is(err, proverapi.ErrNameTaken):
-			// After a restart this passes at once. Otherwise this process stands by for the other.
+			// Another process is polling with this certificate. If it is this prover's own predecessor, the
+			// refusal soon ends. Otherwise this process waits as a standby.
 			n.log.Warn("the scheduler refused this prover", "error", err)
 			last = nil
 			process.Sleep(n.ctx, proverapi.PollTime)

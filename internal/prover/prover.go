@@ -1,10 +1,9 @@
 // Package prover is the node that does the work: it pulls tasks from the
 // scheduler, runs chunks of forward passes, and proves slices and joins.
 //
-// The network trusts it with nothing but claims' values, and it trusts other provers with nothing at
-// all. It promises to hold only caches, each with a bound, so it can be started or stopped at any
-// time. It may import the packages proverapi, plan, cluster, pki, proof, arena, receipt and model, and
-// never package store.
+// The network trusts it with nothing but claims' values, and it trusts other provers with nothing at all. It
+// promises to hold only caches, each with a bound, so it can be started or stopped at any time. It may import
+// proverapi and the packages for calls, models and proofs, and never package store or the scheduler.
 package prover
 
 import (
@@ -124,7 +123,7 @@ func (n *node) leave() {
 	defer cancel()
 	if to := n.currentScheduler(); to.Name != "" {
 		farewell := proverapi.Poll{Leaving: true, Offer: duty.Offer{Session: n.machine.Session}}
-		proverapi.PollCall.Call(ctx, n.credentials, to, &farewell) // if it fails, silence says the same
+		proverapi.PollCall.Call(ctx, n.credentials, to, &farewell) // if it fails, the scheduler notices the missing heartbeats
 	}
 	go func() {
 		n.running.Wait()

@@ -1,8 +1,7 @@
 // Package proverapi is what provers say to the scheduler and to each other.
 //
-// It promises that a prover makes every call to the scheduler, so it can join from anywhere and needs
-// nothing of the stores. The package holds the messages and their limits, and may import cluster,
-// duty, proof, model and receipt.
+// It promises that a prover makes every call to the scheduler, so it can join from anywhere and needs nothing of
+// the stores. The package holds the messages and their limits, and may import rpc, cluster, duty, proof and model.
 package proverapi
 
 import (
@@ -85,14 +84,14 @@ type Ref struct {
 	Attempt uint64
 }
 
-// An Input is what a task is done from. Which fields are set depends on its kind.
+// An Input is the data that a task needs. Which fields are set depends on its kind.
 type Input struct {
 	// Claims, for a run, are its rows' codes.
 	Claims [][]byte
 	// Task is the statement of any other kind. For a run it names only the cut.
 	Task proof.Task
-	// Sources, for a slice, have the forward pass, which ran the requests in the order of their
-	// acceptance and then one row of padding. Order says which of those each row of the batch is.
+	// Sources, for a slice, are the chunks of the forward pass. That ran the requests in the order of their
+	// acceptance, and then one row of padding. Row i of the batch is row Order[i] of the forward pass.
 	Sources []Source
 	Order   []int
 	// Rows are for the ends.

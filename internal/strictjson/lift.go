@@ -8,13 +8,13 @@ import (
 // Arrays are the arrays of numbers that Lift took out of some JSON.
 type Arrays [][]float64
 
-// A stub holds a string that begins with an escape, and Lift takes no text that has one.
-// It is an array, so that package json's limit on depth refuses the same texts.
+// A stub holds a string that begins with an escape. Lift leaves alone any text that has an escape, so a caller
+// can't forge a stub. It is an array, so that package json's limit on depth refuses the same texts.
 const stubPrefix, stubSuffix = `["\/`, `"]`
 
-// Lift reads the flat arrays of finite numbers that are values of the key, and returns b
-// with a stub in place of each. They are nearly all of a request, and package json
-// takes six times as long over them. The rest is valid JSON just if b is.
+// Lift reads the flat arrays of finite numbers that are values of the key, and returns b with a stub in place of
+// each. They are nearly all of a request, and package json takes six times as long over them. The rest is valid
+// JSON if and only if b is.
 func Lift(b []byte, key string) (rest []byte, arrays Arrays) {
 	if bytes.IndexByte(b, '\\') >= 0 {
 		return b, nil
@@ -55,7 +55,8 @@ func numbers(b []byte, i int) (values []float64, end int) {
 	if byteAt(b, i) != '[' {
 		return nil, 0
 	}
-	// Up to the next key at most, or a body of keys would be read once for each.
+	// Count commas only up to the next key. Counting to the end would take quadratic time on a body with many
+	// keys.
 	text, _, _ := bytes.Cut(b[i:], []byte{'"'})
 	values = make([]float64, 0, bytes.Count(text, []byte{','})+1)
 	for {

@@ -30,8 +30,8 @@ type Offer struct {
 	Broken map[[32]byte]string
 }
 
-// A Part names a task to those who keep its answer: a chunk of a batch's forward
-// pass if Run is set, and otherwise a node of its tree.
+// A Part names a task in a way that outlasts a scheduler's term: a chunk of a batch's forward pass if Run is set,
+// and otherwise a node of its tree.
 type Part struct {
 	Batch string
 	Run   bool
