@@ -32,7 +32,6 @@ A page tells of the code as it was then. [docs/](../docs) has the code as it is.
 
 - [One state machine, in place of etcd's server](state-machine.md)
 - [Incarnations, backup and restore](incarnations.md)
-- [Damage: checksums beneath etcd's keys](damage.md)
 - [The transparency log](log.md)
 - [Keys that can be replaced, and provers that enrol](keys.md)
 - [When to close a batch, and how much to admit](scheduling.md)
@@ -62,6 +61,7 @@ A page tells of the code as it was then. [docs/](../docs) has the code as it is.
 - [Two lookups and two committed values for each activation](lookups.md)
 - [Importing ONNX: run the graph on symbols](import.md)
 - [Storage: what goes where, and what it costs](storage.md)
+- [Damage: checksums beneath etcd's keys](damage.md)
 - [Recovery: keep the members, and copy the state](recovery.md)
 - [Light load: the cost is waking up](light-load.md)
 - [The 60M model on many machines](many-machines.md)

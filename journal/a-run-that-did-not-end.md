@@ -1,5 +1,7 @@
 # A run that did not end
 
+The bundles and watches on this page belonged to the stores on etcd, which [one state machine](state-machine.md) has since replaced.
+
 `bench` at 900 requests a second (60M, two provers, Zen 3, 1 task in 200 stalled, dc79489) had not ended when it was stopped at 430 s, and its
 output was lost. A repeat took 351 s. The first had used about as much processor time, so it had done nearly all its work and then waited.
 Looking for why found two bugs. **The first broke promise 2, and very likely is what that run met. That can't be shown**, since nothing of the run is left.

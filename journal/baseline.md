@@ -1,5 +1,7 @@
 # The baseline
 
+The baseline's [slice argument](slice-argument.md) and [stores](state-machine.md) have since been replaced. It is kept as a point of comparison.
+
 Commit **c4ca6ae** is the first on which the whole network worked, before any tuning. Later versions are measured against it with one command,
 alternately, at least three times each:
 

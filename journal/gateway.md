@@ -1,5 +1,7 @@
 # The gateway: a thousand waits, one read, and nothing taken on trust
 
+This page was written when the stores ran on etcd, which has since been [replaced](state-machine.md). The bounds on memory were [replaced too](gateway-budget.md).
+
 At 400 requests a second and a deadline of 90 s, up to 36,000 requests are open at once, and their owners all want to be
 told. The provers need about 25 ms of a core for a result, so a few milliseconds spent here show in the total.
 

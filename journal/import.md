@@ -1,5 +1,7 @@
 # Importing ONNX: run the graph on symbols
 
+This page describes the first importer, which knew only flat vectors and has since been [replaced](shaped-import.md).
+
 **The problem.** One network reaches us in many spellings. `quantize_static` alone writes a Gelu as one float node
 between a dequantization and a quantization, or as five to eight nodes of which some are quantized and some not, and a
 bias as an input of `QGemm`, a `QLinearAdd` with a constant, or an `Add`. Other exporters add casts, transposes and float

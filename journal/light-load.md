@@ -1,5 +1,7 @@
 # Light load: the cost is waking up
 
+These figures are from the stores as they were on etcd, which [one state machine](state-machine.md) has since replaced.
+
 At 35 requests a second, over a third of a result's cost was the stores' and gateways'. [An earlier look](storage.md#a-light-load) blamed Raft's messages.
 
 All figures are from real clusters of five stores, two gateways and two provers, with a small model of 1,000 inputs, on one virtual machine that other work

@@ -1,5 +1,7 @@
 # Two lookups and two committed values for each activation
 
+This page describes a slice argument that has since been [replaced](slice-argument.md). It knew three operators on flat tensors.
+
 **The problem.** Requantizing is a step function of the accumulator, different for every channel, and must be bit for bit ONNX
 Runtime's. A batch's cost is nearly all per activation: a committed element costs about 27 ns and a lookup about 55
 (`BenchmarkBatch`, all cores busy). So the count of each is the cost of the system.

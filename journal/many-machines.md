@@ -1,5 +1,7 @@
 # The 60M model on many machines
 
+These runs were of an earlier design: its [slice argument](slice-argument.md) and its [stores](state-machine.md) have since been replaced, and it had no seal and no target latency.
+
 ## The question
 
 Does the network hold 400 results a second on separate machines, through the loss of its scheduler and a tenth of its provers? And does

@@ -1,5 +1,7 @@
 # Memory: bounds that hold together
 
+The gateway's memory controller, which this page describes, has since been [replaced by one budget](gateway-budget.md). The prover's bounds still hold.
+
 A prover of 4 cores may have 8 GiB, and a gateway 2. Each had been seen above that in overload. In both, every part had a bound and the sum had none.
 
 All runs were on one Zen 5 of 32 cores that other work kept at a load average of 20 to 90, and each was made once.

@@ -1,5 +1,7 @@
 # Recovery: keep the members, and copy the state
 
+The rules chosen here, to join after a barrier or be chosen in a round, still hold. What the page says of etcd describes a design that has since been [replaced](state-machine.md).
+
 **The problem.** A store that restarts can't tell a crash from an old copy of its disk, and Raft with a forgetful voter
 loses acknowledged writes. [docs/design/storage.md](../docs/design/storage.md) has the protocol that we chose, and its argument.
 

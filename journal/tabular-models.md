@@ -1,5 +1,7 @@
 # Tabular models: embeddings, preprocessing and a final softmax
 
+A lookup is no longer proved as a dense layer, as it is on this page: [the slice argument](slice-argument.md) now reads a table directly. The stages that need no proof still work as described.
+
 **The problem.** Import took multilayer perceptrons, and our tests agreed, because we had written their models. So we
 exported eight tabular networks with both of PyTorch 2.16's exporters and four scikit-learn pipelines with skl2onnx 1.20,
 and quantized each in both forms: 40 files. Only 2 imported. The rest had a lookup, `(x - mean) / std` or a
