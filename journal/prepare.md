@@ -66,6 +66,8 @@ We left out 13 more public files: ONNX Runtime can't load nine, and four failed 
 Ten QOperator files of convolutional networks were taken as they were, among them AlexNet, GoogLeNet, RegNet, ShuffleNet, Keras's MobileNetV2 and networks in one and three dimensions.
 Nine equalled ONNX Runtime in every bit. SqueezeNet ends in a mean of floats, and differed in its last bit.
 
+The prepared FT-Transformer, BERT-base and GPT-2 each equalled the NumPy reference in every bit, on one request.
+
 ## Seven models on one cluster
 
 Four models at once worked at the first try. With seven, every request for BERT-base and GPT-2 was answered busy. A prover keeps its models in a quarter of its memory, by a prediction,

@@ -64,7 +64,7 @@ func (r rows) counting(first, step int) tensor.View {
 // longRow is the length beyond which a row is searched by blocks.
 const longRow = 1 << 10
 
-// firstGreatestByBlocks is firstGreatest at about a third of the cost. It cuts each row into about √n blocks, finds the
+// firstGreatestByBlocks is a cheaper firstGreatest for long rows. It cuts each row into about √n blocks, finds the
 // first block that has the row's maximum, and searches that block alone. So only one Max pays for the whole row.
 func (r rows) firstGreatestByBlocks() model.TensorID {
 	b, shape, values := r.b, r.b.Shape(r.x), r.b.Range(r.x)
