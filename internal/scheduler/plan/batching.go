@@ -133,7 +133,7 @@ func (p *Planner) closeForTarget(list []pending, overdue int) {
 		}
 		alone := q.Flow == 0 && len(p.batches) == 0 && len(p.storing.waiting) == 0
 		needed := provers && !holding && backlog <= f.Drain
-		if !alone && !(stores && (needed || waited >= p.config.Target && p.starving(v, f, provers))) {
+		if !alone && !(stores && (needed || waited >= p.config.Target && p.starving(v, f, provers || p.pacer.nearlyAllows(p.now, p.config.Target)))) {
 			holding, p.awaited = true, p.awaited || backlog > f.Drain
 			switch {
 			case backlog > f.Drain:
@@ -196,6 +196,11 @@ type pacer struct{ provers, stores time.Time }
 // What they leave to be done delays every request after them.
 func (c *pacer) allows(now time.Time, target time.Duration) (provers, stores bool) {
 	return c.provers.Sub(now) <= target/5, c.stores.Sub(now) <= target/5
+}
+
+// nearlyAllows is more lenient, for the sake of a prover that would otherwise be idle.
+func (c *pacer) nearlyAllows(now time.Time, target time.Duration) bool {
+	return c.provers.Sub(now) <= target/2
 }
 
 // charge forgives what batches that closed for other reasons would add beyond the whole target.
