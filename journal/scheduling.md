@@ -5,6 +5,8 @@
 `sliceproof bench` on a 32-core machine that other work was loading to between 50 and 140 runnable threads, so they show
 behaviour and not speed.
 
+This page is of the first planner. [The present one](target-latency.md) counts work, and aims for a target latency.
+
 ## The problem
 
 A batch pays its fixed cost whatever its size, so cost per result is decided by how full batches are, and the deadline by

@@ -1,0 +1,104 @@
+# The target latency, and the slack in the deadline
+
+[The design page](../docs/design/scheduling.md) says how the planner works now. This page records two things that were wrong after it was
+rebuilt to count work: accepted requests were late with no fault, and p99 missed the 5 s target. *Real* figures are from virtual
+machines of 8 EPYC cores that ran nothing else, unless said. Each is one run. *Simulated* figures are from `internal/scheduler/plan`'s tests.
+
+## Late with no fault
+
+The checker found two cases, both overloads under a short deadline:
+
+    --stores=3 --on-time --faults=none --rate=1000 --duration=90s --deadline=20s --width=2048 --layers=8 --provers=3 --prover-cores=1 --versions=2
+    --on-time --faults=none --rate=800 --duration=120s --deadline=40s --width=1024 --layers=16 --provers=6 --versions=1 --share-cores=2
+
+| Real | Accepted | Not seen on time | p99 | Small tenants accepted |
+|---|---|---|---|---|
+| Three provers of one core, before | 80,853 | 1 | 16.1 s of 20 | 99.4% |
+| After, twice | 80,681 and 87,740 | none | 11.7 and 10.8 s | 100% |
+| Six provers that share two cores in secret, before, twice | 86,153 and 71,362 | 3.3% and 9.7% | 42.1 and 44.8 s of 40 | 96.7% and 82.3% |
+| After, twice | 90,636 and 82,478 | none | 26.0 and 29.7 s | 100% |
+
+The first case had been 1.8% late on a busy machine. It was on time on a quiet one, and in the simulator, so it was not reproduced.
+
+We expected capacity to be overestimated in the second. A trace of every task showed that the backlog was about right, and the **tail** was not.
+One batch was forecast at 29 s and took 42: its two slices took 14 and 17 s, and its join took 8 s beside another batch's slice. The causes:
+
+1. The tail assumed that a batch's slices start together, on the fastest provers. On a crowded cluster the last starts when a prover comes free.
+   The tail is now Graham's bound for list scheduling, at the speed of an ordinary prover.
+2. A trial times its joins while the other provers are idle, so on shared cores they seemed several times cheaper than they would be.
+   For the tail, a join is now taken to have slowed as much as the slices.
+3. Admission assumed the steady class's tail, but a batch then took the cheapest cut, whatever its tail. The cut now depends on the time that is left.
+4. Under a short deadline the marks gave way so far that the forecast itself came to the whole deadline. They now leave time for the open batch to fill, and for twice the tail.
+5. Requests that were admitted into a batch just as it closed opened another, whose fixed cost nobody had counted. Simulated, on a slowed cluster, telling
+   the gateways first took the results of two minutes from 8,666 to 16,550.
+6. Padding was not counted, since an open batch might yet fill. With twelve versions it added up, and a simulated world had 20% late.
+
+What we tried and dropped:
+
+| Tried | Result |
+|---|---|
+| Provers report their kernel's identity, and younger batches wait while the oldest is urgent | Not kept. It would watch over a wrong forecast, and cloned virtual machines share that identity |
+| Scale the tail by the throughput that has not yet been shown | Simulated: 200 separate provers under a 16 s deadline refused nearly everything |
+| The longer tail also decides when the provers need the next batch | Simulated: batches closed early and padded, at 0.052 core-seconds a result against 0.045. That decision has its own forecast, the drain |
+| Admission priced in the cheapest class, however long its tail | Real: on time, but only 50,210 and 63,133 accepted. The steady class now pays for the depth that it can't safely have |
+
+The factor of two and the marks were chosen among some thirty simulated variants. They are not derived. In the hardest simulated flood p99 is still near nine tenths of the deadline.
+
+## Where a request's time goes
+
+The 60M model at 400/s, on 8 provers of 4 cores over four machines, with 1 task in 200 stalled. Once warm, a batch of 256 to 512 stays open for about 1 s and is proved
+in 1.3 to 2 s, of which the join takes 0.33 and the root 0.17. Sealing and storing take 0.25 s. That met the target. All of the miss was in the first ten seconds:
+
+- A prover's first slice of the coarsest cut took 2.6 s, and its next 0.4. It compiles the step functions (1.7 core-seconds), hashes the key (1.6) and touches new memory.
+  That also made good provers seem slow, and started copies on provers that were just as cold. Provers now do this when they load a version, for at most 6 s.
+  Putting the tops of the keys' trees in the manifest would add about 13 MB to it (an estimate), and would save only the hashing.
+- With those times no class of 256 seemed to meet the target, so the planner closed a batch of 64 every 0.2 s, each of which took the provers 0.3 s. It now gives up
+  its margin for stalls before it closes batches that it can't keep up with.
+
+| Real, from cold | p99 | The first 5 s | Core-seconds a result |
+|---|---|---|---|
+| 400/s for 70 s, before | 6.5 s | 6.8 s | 0.037 |
+| 400/s for 5 minutes, after | 4.4 s | 3.2 s | 0.031 |
+| 35/s for 5 minutes, after that | 3.7 s | | 0.101 |
+| 400/s for 100 s, warm, the scheduler and a prover killed at 23 s | 7.0 s; under 5 s in every period from 25 s on, and none refused, failed or late | | 0.033 |
+
+The archive grew by 20 GB a day at 400/s, and by 11 at 35/s.
+
+**Without AVX-512 the target is missed.** On one EPYC machine of 32 virtual cores with AVX2 only, which also ran the generator, a minute at 400/s from cold gave a p99 of
+8.6 s with 2 provers, 8.2 with 4 and 10.3 with 8, at 0.06 to 0.09 core-seconds a result. That is most of the machine, and the slow periods follow the bursts. At 35/s, after the first
+5 s, no period passed 4.8 s with 2 provers, or 4.0 with 8. With the scheduler and one of 4 provers killed, none was refused, failed or late, and p99 was still 5.0 to 7.2 s after 30 s.
+We suspect that half of the provers' time is too much for fixed costs when the rows need most of the rest, but did not trace it. The median of five nearly lone requests was 1.75 s.
+With a target of 60 s it cost 0.023, in full batches of 8,192 in 8 slices.
+
+## Forty models
+
+A batch holds one version, and the seal is a batch's narrowest stage. With 40 small models at 35/s on 8 cores, p99 is about the time that 40 batches take:
+
+| The share of the time that sealing and storing may take | p99 | GB a day |
+|---|---|---|
+| 0.5, as before | 18.4 s | 22 |
+| **0.7** | 12.8 s | 32 |
+| 0.85 | 10.2 s | 37 |
+
+None was late. From 0.75 up, simulated stores that take 3 s to commit built a queue. The middle row is of later code, which makes one seal at a time.
+
+## The worlds
+
+`make check-worlds` holds 1,000 random clusters to three properties: on time, not refused under half of the capacity or of a share, and no request waiting beside an idle prover.
+
+**One of the 1,000 still fails.** In world 434 a light tenant has 1 of 565 requests refused, when a dip in the provers' speeds lowers the throughput that they are held to have
+shown. Ignoring such dips fixed it, and made 4 of 800 others fail, two of them by lateness, so it was taken back. Any change deals the worlds anew, and each version that we ran had one to four failures.
+
+To see what the worlds can find, we ran the first 100 on the planner of 23ac7a9, through an adapter that is not kept. That planner has no target latency, so the third property is left out here.
+
+| Worlds with | Late in the turmoil | Late anywhere | Refused in the calm | A light tenant refused |
+|---|---|---|---|---|
+| The old planner | 20 | 60 | 5 | 63 |
+| Its limit of four loaded versions lifted (B1 of the reviews) | 8 | 55 | 1 | 57 |
+| That, and a slow version measured again beside other traffic (E8) | 8 | 58 | 0 | 60 |
+| That limit lifted, and all machines alike (E3) | 7 | 39 | 0 | 34 |
+| That limit lifted, and all models of one size (E14) | 10 | 56 | 1 | 64 |
+
+So the worlds find B1, E8 and E3. They refuse light tenants in most worlds, but for more causes than E14, so they do not single it out. Each of the four also has a test of its own
+in `work_test.go`, which fails on the old planner: a p99 of 51 s of 40 (E3), 54 refusals on an idle cluster (E8), 23% of a light tenant's requests refused (E14), and 2,413 failures (B1).
+Our first test of E3 passed on the old planner, so we added one in which the newcomers join an idle cluster.
