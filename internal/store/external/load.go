@@ -14,15 +14,15 @@ import (
 
 const loading = "a restore has not finished: run it again"
 
-var errUsed = errors.New("the database has requests or outcomes that the backup lacks: restore into an empty one")
+var errUsed = errors.New("the database has requests, outcomes or switches that the backup lacks: restore into an empty one")
 
 // Load copies another store's contents in, and begins a new incarnation. It gives up nothing, so it refuses
-// a database that has accepted a request, or whose log is not a beginning of the other's. A second Load
+// a database that has accepted a request or a switch, or whose log is not a beginning of the other's. A second Load
 // copies only the segments that the first did not.
 func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done, total int)) error {
 	r := &repair{Store: s, unfinished: loading}
 	err := r.step(ctx, func(t *txn) error {
-		if t.Sequence != t.Loaded || t.Head.Number > c.Head.Number {
+		if t.Sequence != t.Loaded || t.Switched || t.Head.Number > c.Head.Number {
 			return errUsed
 		}
 		if t.Head.Number == 0 {

@@ -65,6 +65,7 @@ func (s *Store) Activate(ctx context.Context, name string, model store.Digest, n
 			[]byte(name), model[:]).Scan(&published)
 		if err == nil && published {
 			t.activate(name, model, nonce)
+			t.Switched = true
 		}
 		return err
 	})

@@ -21,6 +21,7 @@ type state struct {
 	Time     time.Time // of the head's segment
 	Sequence int64     // of the last request that was accepted
 	Loaded   int64     // the same, of those that a restore brought
+	Switched bool      // whether an admin has made a switch here
 	Open     int
 	Leader   store.LeaderRecord
 }
