@@ -42,6 +42,23 @@ type Secrets struct {
 	LogKeys []LogKey `json:"log_keys,omitempty"`
 }
 
+// Follow reports whether s can be one step of a replacement away from earlier. No step changes all the entries of a list.
+func (s Secrets) Follow(earlier Secrets) bool {
+	return overlap(s.AdminTokens, earlier.AdminTokens) && overlap(s.EnrolmentTokens, earlier.EnrolmentTokens) &&
+		overlap(s.logKeyTexts(), earlier.logKeyTexts())
+}
+
+func overlap(now, earlier []string) bool {
+	return len(earlier) == 0 || slices.ContainsFunc(now, func(entry string) bool { return slices.Contains(earlier, entry) })
+}
+
+func (s Secrets) logKeyTexts() (texts []string) {
+	for _, key := range s.LogKeys {
+		texts = append(texts, key.text)
+	}
+	return texts
+}
+
 // ParseKeys reads a keys.json.
 func ParseKeys(file []byte) (*Keys, error) {
 	var k Keys

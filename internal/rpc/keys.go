@@ -77,6 +77,10 @@ func (c *Credentials) followKeys(ctx context.Context) {
 	}
 }
 
+// errOutOfStep keeps an old copy of the operator's folder from bringing retired secrets back.
+var errOutOfStep = errors.New("the gateway has other tokens or another log key than the operator's folder: " +
+	"either it missed a replacement, or that folder is an old copy and must not be used")
+
 // readKeys starts using keys.json if it has changed. It first replaces the file with wanted, unless that is nil.
 func (c *Credentials) readKeys(wanted []byte) error {
 	c.reading.Lock()
@@ -91,6 +95,9 @@ func (c *Credentials) readKeys(wanted []byte) error {
 	keys, err := pki.ParseKeys(file)
 	if err == nil {
 		err = c.checkOwn(keys)
+	}
+	if err == nil && write && !keys.Follow(c.Keys().Secrets) {
+		err = errOutOfStep
 	}
 	if err == nil && write {
 		err = durable.WriteFile(c.config.Keys, file)

@@ -192,3 +192,21 @@ func TestACallInProgressEndsOnlyWhenItsAuthorityIsRetired(t *testing.T) {
 		t.Error("a call outlasted its authority")
 	}
 }
+
+// A timer that renews certificates may run from a copy of the operator's folder, or the folder may have been restored.
+func TestAnOldCopyOfTheFolderBringsNoRetiredKeyBack(t *testing.T) {
+	for _, kind := range []deploy.KeyKind{deploy.AdminToken, deploy.EnrolmentToken, deploy.LogKey} {
+		dir, old := layOut(t), t.TempDir()
+		if err := os.CopyFS(old, os.DirFS(dir)); err != nil {
+			t.Fatal(err)
+		}
+		gateway := serve(t, load(dir, "gateway-1"))
+		must(deploy.ReplaceKey(t.Context(), dir, kind, nil))
+		must(deploy.RetireKey(t.Context(), dir, kind, false))
+		newest := gateway.Keys()
+		untold := must(deploy.ReplaceKey(t.Context(), old, deploy.Certificates, []string{"gateway-1"}))
+		if untold["gateway-1"] == nil || gateway.Keys() != newest {
+			t.Errorf("the gateway took the retired %s", kind)
+		}
+	}
+}
