@@ -86,7 +86,7 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 			con.note("The old data of %s is in %s.", s.Name, aside)
 		}
 	}
-	con.note("warning: all that came after %s is undone. Tokens revoked since then work again, and IDs used since then are free.",
+	con.note("warning: all that came after %s is undone. Check the active versions. IDs used since then are free, and tokens revoked since then work again unless a gateway has kept its data.",
 		done.Time.Format(time.RFC3339))
 	result := describeBackup(done.Manifest)
 	result["stores"], result["old_data"] = names, done.Aside
