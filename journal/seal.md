@@ -34,7 +34,10 @@ One query fewer in the seal's second oracle, for four more bits of grinding, too
 The 60M model's receipt is now 111,693 bytes at four rows, and grows by 32 for each doubling. `sliceproof verify` takes 26 ms for it as a whole process on one core, the median of 31 on a busy machine.
 
 A fifth cut later took the card to 7,035 bytes, and a receipt past 110 KiB from 16 rows on. The card no longer lists the root's parameters, which every verifier knows. A receipt is now 112,151 bytes at one row, and so
-112,599 at 16,384. That leaves 41 bytes for a longer ID than `claim-0`, and no test holds it there.
+112,599 at 16,384. That left 41 bytes for longer names, and a tenant and an ID may each have 128, so the longest receipt had 112,838 bytes.
+
+The card's 49 classes now call their `root_key` just `key`, which takes the card to 6,397 bytes and the longest receipt to 112,593, against the limit of 112,640. A test builds the card with zeros for its keys, in
+about 25 core-seconds, and fails beyond the limit. Listing the classes by cut would save more, but needs an encoder of its own, so that waits until the card must grow.
 
 ## The rank test, and a wrong guess
 

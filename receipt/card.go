@@ -54,7 +54,7 @@ type Card struct {
 type Class struct {
 	Rows    int    `json:"rows"`
 	Slices  int    `json:"slices"`
-	RootKey Digest `json:"root_key"`
+	RootKey Digest `json:"key"` // a short name, since every receipt carries it for every class
 }
 
 // A Level is the parameters of one kind of proof.

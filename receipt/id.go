@@ -8,6 +8,9 @@ import (
 	"unicode/utf8"
 )
 
+// MaxName bounds the bytes of an ID, and of a tenant.
+const MaxName = 128
+
 var idPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]*$`)
 
 // IDRule says in words what CheckID allows. The names of models, and of new tenants, follow it too.
@@ -15,7 +18,7 @@ const IDRule = "1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter o
 
 // CheckID says whether a request may have this ID.
 func CheckID(id string) error {
-	if len(id) > 128 || !idPattern.MatchString(id) {
+	if len(id) > MaxName || !idPattern.MatchString(id) {
 		return errors.New("id: must be " + IDRule)
 	}
 	return nil
@@ -25,7 +28,7 @@ func CheckID(id string) error {
 // so only this keeps out characters that don't show, or that reorder others.
 func CheckTenant(name string) error {
 	hidden := func(r rune) bool { return !strconv.IsPrint(r) }
-	if name == "" || len(name) > 128 || !utf8.ValidString(name) || strings.ContainsFunc(name, hidden) || name != strings.TrimSpace(name) {
+	if name == "" || len(name) > MaxName || !utf8.ValidString(name) || strings.ContainsFunc(name, hidden) || name != strings.TrimSpace(name) {
 		return errors.New("tenant: must be 1 to 128 bytes of printable text, with no space at either end")
 	}
 	return nil

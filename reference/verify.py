@@ -882,7 +882,7 @@ def verify_receipt(receipt, model):
     card = parse_card(receipt.card)
     require(card["format"] == 1 and card["hash"] == "poseidon2-koalabear-w16-f8-p20+w24-f8-p23",
             step, "the card's format is unknown")
-    root_keys = {(each["slices"], each["rows"]): decode_digest(bytes.fromhex(each["root_key"]))
+    root_keys = {(each["slices"], each["rows"]): decode_digest(bytes.fromhex(each["key"]))
                  for each in card["classes"]}
     require((receipt.slices, receipt.rows) in root_keys, step, "the card has no such class")
     require(receipt.row < receipt.rows, step, "the row is outside the batch")
