@@ -94,14 +94,23 @@ func (c *Cache[K, V]) fill(e *entry[K, V], load func(context.Context) (V, int, e
 	}
 	e.place = c.order.PushFront(e)
 	for c.size += e.size; c.size > c.capacity && c.order.Len() > 1; {
-		c.evict()
+		c.evict(c.order.Back())
 	}
 }
 
-func (c *Cache[K, V]) evict() {
-	oldest := c.order.Remove(c.order.Back()).(*entry[K, V])
-	delete(c.entries, oldest.key)
-	c.size -= oldest.size
+func (c *Cache[K, V]) evict(place *list.Element) {
+	e := c.order.Remove(place).(*entry[K, V])
+	delete(c.entries, e.key)
+	c.size -= e.size
+}
+
+// Remove evicts key's value, if it is held.
+func (c *Cache[K, V]) Remove(key K) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.entries[key]; e != nil && e.place != nil {
+		c.evict(e.place)
+	}
 }
 
 // Clear evicts every value. Loads in progress go on.
@@ -109,7 +118,7 @@ func (c *Cache[K, V]) Clear() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.order.Len() > 0 {
-		c.evict()
+		c.evict(c.order.Back())
 	}
 }
 

@@ -137,7 +137,7 @@ func (g *gateway) awaitRow(c *call, in *inference, r *row, until time.Time) (err
 	}
 	key := r.status.Header.Key
 	if r.status.State == store.Open {
-		r.status, err = g.results.Wait(c.r.Context(), key, time.Until(until))
+		r.status, err = g.results.Wait(c.r.Context(), key, until)
 	}
 	if err != nil || r.status.State != store.Decided {
 		return problem.New(http.StatusServiceUnavailable,

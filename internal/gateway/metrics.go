@@ -59,7 +59,7 @@ func newMetrics(g *gateway, totals *prometheus.Registry) *metrics {
 	gauge("calls_in_progress", "Calls in progress, other than waits.", func() int { return int(g.limits.calls.Load()) })
 	gauge("waits_in_progress", "Calls that may wait for an outcome.", func() int { return int(g.limits.waits.Load()) })
 	gauge("budget_used_bytes", "What the tenants' connections, calls and bodies are charged.", g.limits.budget.Used)
-	gauge("batch_cache_bytes", "Estimated size of the verified batches in memory.", g.results.BatchBytes)
+	gauge("batch_cache_bytes", "Estimated size of the log's segments in memory.", g.results.CachedBytes)
 	return m
 }
 

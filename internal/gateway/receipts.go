@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
@@ -28,19 +29,19 @@ const (
 // and a goroutine, and cost the stores a read: this one only searches the segments
 // that the gateway reads anyway. It answers with the first that decides any of them.
 func (g *gateway) postReceipts(c *call) error {
-	keys, after, err := c.readWanted()
+	ids, after, err := c.readWanted()
 	if err != nil {
 		return err
 	}
-	after, statuses, err := g.results.WaitAny(c.r.Context(), c.tenant, keys, after, c.wait)
+	after, statuses, err := g.results.WaitAny(c.r.Context(), c.tenant, ids, after, time.Now().Add(c.wait))
 	if err := cmp.Or(err, g.recheck(c)); err != nil {
 		return err
 	}
-	return g.sendReceipts(c, keys, after, statuses)
+	return g.sendReceipts(c, ids, after, statuses)
 }
 
-// readWanted charges the tenant for the keys until the call ends.
-func (c *call) readWanted() (keys []results.Key, after uint64, err error) {
+// readWanted charges the tenant for the IDs until the call ends.
+func (c *call) readWanted() (ids []string, after uint64, err error) {
 	defer c.bodyCharge.Release()
 	body, err := c.readBody(quota.Brief)
 	if err != nil {
@@ -58,24 +59,24 @@ func (c *call) readWanted() (keys []results.Key, after uint64, err error) {
 		return nil, 0, errTooManyIDs
 	}
 	slices.Sort(wanted.IDs)
-	for _, id := range slices.Compact(wanted.IDs) {
+	ids = slices.Compact(wanted.IDs)
+	for _, id := range ids {
 		if err := receipt.CheckID(id); err != nil {
 			return nil, 0, problem.Malformed(err)
 		}
-		keys = append(keys, results.NewKey(c.tenant, id))
 	}
 	// Results are collected at the highest priority, so that a tenant's submissions can't keep it from them.
-	if !c.charge.Grow(len(body)+32*len(keys), quota.Brief) {
+	if !c.charge.Grow(len(body)+32*len(wanted.IDs), quota.Brief) {
 		return nil, 0, errCrowded
 	}
-	return keys, wanted.After, nil
+	return ids, wanted.After, nil
 }
 
 var errTooManyIDs = problem.New(http.StatusBadRequest, "ids: there must be from 1 to %d", api.MaxWanted)
 
 // sendReceipts answers with statuses, all of the given segment. If they are all withheld it searches
 // on, so that they hide no others. The answer's place stays before any outcome that it leaves out.
-func (g *gateway) sendReceipts(c *call, keys []results.Key, segment uint64, statuses []store.Status) error {
+func (g *gateway) sendReceipts(c *call, ids []string, segment uint64, statuses []store.Status) error {
 	ctx, cancel := c.storeContext()
 	defer cancel()
 	var a answer
@@ -84,13 +85,13 @@ func (g *gateway) sendReceipts(c *call, keys []results.Key, segment uint64, stat
 	if len(a.outcomes) < len(statuses) {
 		after--
 	}
-	for err == nil && len(a.outcomes) == 0 && len(statuses) > 0 && len(a.withheld) < len(keys) {
-		segment, statuses, err = g.results.Search(ctx, c.tenant, keys, segment, until)
+	for err == nil && len(a.outcomes) == 0 && len(statuses) > 0 && len(a.withheld) < len(ids) {
+		segment, statuses, err = g.results.Search(ctx, c.tenant, ids, segment, until)
 		if err == nil {
 			err = g.gather(ctx, c, &a, statuses)
 		}
 	}
-	if len(a.withheld) == len(keys) {
+	if len(a.withheld) == len(ids) {
 		return a.why
 	} else if err != nil && len(a.outcomes)+len(a.withheld) == 0 {
 		return err

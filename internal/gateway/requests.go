@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"net/http"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
@@ -30,7 +31,7 @@ func (g *gateway) find(c *call) (store.Status, error) {
 	if status, ok := g.results.Released(key); ok {
 		return status, nil
 	}
-	status, err := g.results.Wait(c.r.Context(), key, c.wait)
+	status, err := g.results.Wait(c.r.Context(), key, time.Now().Add(c.wait))
 	if err == nil && status.State == store.Absent {
 		err = errNoRequest
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
@@ -23,10 +24,9 @@ func (g *gateway) putRequest(c *call) error {
 	if err != nil {
 		return err
 	}
-	// Both come before the request is found to be open, so that no outcome falls in between.
+	// The cursor is taken before the request is found to be open, so that no outcome falls in between.
 	after, known := g.results.Cursor()
-	watch := g.results.Watch(key, c.wait)
-	defer watch.Close()
+	until := time.Now().Add(c.wait)
 
 	s, err := c.readSubmission(func(body []byte) (*receipt.Request, error) { return parseRequest(body, key.ID) })
 	if errors.Is(err, errCrowded) {
@@ -40,11 +40,13 @@ func (g *gateway) putRequest(c *call) error {
 		return err
 	}
 	c.noteSaturated(saturated)
-	status, err = watch.Await(c.r.Context(), status)
-	// The client resumes waiting from the cursor, and zero would make it search the whole log.
+	// A wait goes on from the cursor, and zero would make it search the whole log.
 	// Reading the head needs a quorum, so it is done only for a request that is open.
-	if err == nil && status.State == store.Open && !known {
+	if status.State == store.Open && !known {
 		after, status, err = g.results.Locate(c.r.Context(), key)
+	}
+	if err == nil {
+		status, err = g.results.Await(c.r.Context(), status, after, until)
 	}
 	if err != nil {
 		return err

@@ -19,9 +19,7 @@ const (
 	ParseBytes = MaxSubmission * ParsedPerByte
 
 	CardCacheBytes    = 16 << 20
-	BatchCacheBytes   = 96 << 20
-	SegmentCacheBytes = 32 << 20
-	IndexCacheBytes   = 16 << 20
+	SegmentCacheBytes = 144 << 20
 )
 
 // What each thing is charged, besides the bytes of its headers and body.

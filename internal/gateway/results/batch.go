@@ -48,10 +48,13 @@ func (r *Reader) Batch(ctx context.Context, status store.Status) (*Batch, error)
 	if err != nil {
 		return nil, err
 	}
+	s, err := r.segment(ctx, h.Key.Tenant, status.Segment)
+	if err != nil {
+		return nil, err
+	}
 	var b *Batch
-	load := func(ctx context.Context) (*Batch, int, error) { return r.loadBatch(ctx, status.Segment, card) }
-	err = r.loading.Load(ctx, h.Key.Tenant, r.batches.Has(status.Segment), func(ctx context.Context) (err error) {
-		b, err = r.batches.Get(ctx, status.Segment, load)
+	err = r.loading.Load(ctx, h.Key.Tenant, s.batch.Load() != nil, func(context.Context) (err error) {
+		b, err = r.verify(s, card)
 		return err
 	})
 	if err != nil {
@@ -67,23 +70,28 @@ func (r *Reader) Batch(ctx context.Context, status store.Status) (*Batch, error)
 	return nil, fmt.Errorf("row %d of segment %d %w", status.Row, status.Segment, ErrMisplaced)
 }
 
-func (r *Reader) loadBatch(ctx context.Context, number uint64, card *receipt.Card) (*Batch, int, error) {
-	payload, err := r.payload(ctx, number)
-	if err != nil {
-		return nil, 0, err
+// verify returns a segment's batch, and checks its seal unless that has been done.
+func (r *Reader) verify(s *segment, card *receipt.Card) (*Batch, error) {
+	s.verifying.Lock()
+	defer s.verifying.Unlock()
+	if b := s.batch.Load(); b != nil {
+		return b, nil
 	}
-	b := &Batch{Card: card}
-	b.Batch, err = receipt.ParseBatch(payload)
+	r.verifiers <- struct{}{}
+	defer func() { <-r.verifiers }()
+	parsed, err := receipt.ParseBatch(s.Payload)
+	b := &Batch{Batch: parsed, Card: card}
 	if err == nil {
 		b.tree = b.Tree(card)
 		err = r.VerifySeal(card, b.Rows, b.Slices, b.tree.Root(), b.Proof)
 	}
 	if err != nil {
 		r.withheld.Add(1)
-		return nil, 0, fmt.Errorf("segment %d %w: %w", number, ErrUnsound, err)
+		r.segments.Remove(s.Number) // another store may have a sound copy
+		return nil, fmt.Errorf("segment %d %w: %w", s.Number, ErrUnsound, err)
 	}
 	// A copy, so that one who reads the proof slowly doesn't hold the whole payload.
 	b.Proof, b.ProofHash = bytes.Clone(b.Proof), sha256.Sum256(b.Proof)
-	const perRow = 256 // an entry, and two digests of the tree
-	return b, 2*len(payload) + perRow*b.Rows, nil
+	s.batch.Store(b)
+	return b, nil
 }

@@ -9,11 +9,21 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// maxLag is the number of unread segments beyond which it is cheaper for the
-// waiters to read again, as when the gateway has just started.
-const maxLag = 32
+// A change is the next thing that the follower has to tell the waits.
+type change struct {
+	done chan struct{}
+	// lost is set before done is closed. It says that the follower has lost track of the log.
+	lost bool
+}
 
-// Follow wakes the waiters as their outcomes are committed, until ctx ends.
+// announce wakes every wait.
+func (r *Reader) announce(lost bool) {
+	c := r.next.Swap(&change{done: make(chan struct{})})
+	c.lost = lost
+	close(c.done)
+}
+
+// Follow wakes the waits as segments are committed, until ctx ends.
 func (r *Reader) Follow(ctx context.Context) {
 	var seen uint64
 	for ctx.Err() == nil {
@@ -21,7 +31,7 @@ func (r *Reader) Follow(ctx context.Context) {
 		if err != nil {
 			// Their own reads will fail too, and send the callers to another gateway.
 			if ctx.Err() == nil {
-				r.waiters.wakeAll()
+				r.announce(true)
 			}
 			process.Sleep(ctx, time.Second)
 			continue
@@ -29,13 +39,9 @@ func (r *Reader) Follow(ctx context.Context) {
 		if head < seen {
 			r.forget(head)
 		}
-		// A call joins before it reads, so one that joins later sees these segments.
 		r.noteHead(head)
-		for n := seen + 1; n <= head && !r.waiters.empty(); n++ {
-			if head-n > maxLag || !r.wakeFor(ctx, n) {
-				r.waiters.wakeAll()
-				break
-			}
+		if head > seen {
+			r.announce(false)
 		}
 		seen = head
 	}
@@ -46,7 +52,7 @@ func (r *Reader) Follow(ctx context.Context) {
 func (r *Reader) forget(head uint64) {
 	r.Log.Warn("the stores have gone back to an older log", "segments", head, "had", r.head.Swap(head))
 	r.DropCaches()
-	r.waiters.wakeAll()
+	r.announce(true)
 }
 
 func (r *Reader) noteHead(head uint64) {
@@ -64,22 +70,12 @@ func (r *Reader) nextHead(ctx context.Context, seen uint64) (uint64, error) {
 	if head, err := r.Stores.WaitHead(quiet, seen); err == nil {
 		return head, nil
 	}
-	if r.waiters.empty() {
+	if r.Idle() {
 		return seen, nil
 	}
 	asking, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
 	return r.Stores.Head(asking)
-}
-
-func (r *Reader) wakeFor(ctx context.Context, number uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
-	defer cancel()
-	segment, err := r.segment(ctx, number)
-	if err == nil {
-		r.waiters.wake(segment)
-	}
-	return err == nil
 }
 
 // Head returns the number of the last segment that this gateway knows of.

@@ -11,6 +11,8 @@ import (
 // soon asks for its receipt or its proof, and each call would wait for a group of reads to learn what is final.
 type released [1 << 14]atomic.Pointer[store.Status]
 
+var keySeed = maphash.MakeSeed()
+
 func (r *released) place(key store.Key) *atomic.Pointer[store.Status] {
 	return &r[maphash.Comparable(keySeed, key)%uint64(len(r))]
 }

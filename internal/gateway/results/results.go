@@ -30,20 +30,23 @@ type Config struct {
 	Stopping <-chan struct{}
 }
 
+// maxVerifiers bounds the cores and the memory that callers can take by asking for old results.
+const maxVerifiers = 4
+
 // A Reader finds outcomes in the log. Its waits end early only while Follow runs.
 type Reader struct {
 	Config
 
-	// These are by the number of a segment, and head is the last that is known of.
-	segments *cache.Cache[uint64, *store.Segment]
-	indexes  *cache.Cache[uint64, index]
-	batches  *cache.Cache[uint64, *Batch]
-	head     atomic.Uint64
-	asked    atomic.Bool           // whether AskHead has ever succeeded
-	asking   *latest.Value[uint64] // shares a reading of the head among AskHead's callers
-	waiters  waiters
-	released released
-	withheld atomic.Int64
+	segments  *cache.Cache[uint64, *segment] // by number
+	released  released
+	withheld  atomic.Int64
+	verifiers chan struct{} // holds a token for each seal that is being verified
+
+	head   atomic.Uint64         // the last segment that is known of
+	asked  atomic.Bool           // whether AskHead has ever succeeded
+	asking *latest.Value[uint64] // shares a reading of the head among AskHead's callers
+	next   atomic.Pointer[change]
+	waits  atomic.Int64
 
 	// The tenants' turns to load what is not cached, and to search the log.
 	loading, searching quota.Turns
@@ -51,13 +54,14 @@ type Reader struct {
 
 // NewReader returns a Reader that knows nothing of the log yet.
 func NewReader(config Config) *Reader {
-	return &Reader{
-		Config:   config,
-		asking:   latest.New(20*time.Millisecond, func(ctx context.Context) (uint64, error) { return config.Stores.Head(ctx) }),
-		segments: cache.New[uint64, *store.Segment](limit.SegmentCacheBytes, limit.StoreTime),
-		indexes:  cache.New[uint64, index](limit.IndexCacheBytes, limit.StoreTime),
-		batches:  cache.New[uint64, *Batch](limit.BatchCacheBytes, limit.StoreTime),
+	r := &Reader{
+		Config:    config,
+		asking:    latest.New(20*time.Millisecond, func(ctx context.Context) (uint64, error) { return config.Stores.Head(ctx) }),
+		segments:  cache.New[uint64, *segment](limit.SegmentCacheBytes, limit.StoreTime),
+		verifiers: make(chan struct{}, maxVerifiers),
 	}
+	r.next.Store(&change{done: make(chan struct{})})
+	return r
 }
 
 // Released returns the status of a result that was released lately, without asking the stores.
@@ -66,17 +70,15 @@ func (r *Reader) Released(key store.Key) (store.Status, bool) { return r.release
 // Withheld counts the times that a stored result did not verify.
 func (r *Reader) Withheld() int64 { return r.withheld.Load() }
 
-// BatchBytes estimates the size of the verified batches in memory.
-func (r *Reader) BatchBytes() int { return r.batches.Size() }
+// CachedBytes estimates the size of the segments in memory.
+func (r *Reader) CachedBytes() int { return r.segments.Size() }
 
 // Idle reports whether nobody is waiting.
-func (r *Reader) Idle() bool { return r.waiters.empty() }
+func (r *Reader) Idle() bool { return r.waits.Load() == 0 }
 
 // DropCaches forgets all that has been read of the segments.
 func (r *Reader) DropCaches() {
 	r.segments.Clear()
-	r.indexes.Clear()
-	r.batches.Clear()
 	r.released.clear()
 }
 
@@ -84,32 +86,4 @@ func (r *Reader) read(ctx context.Context, key store.Key) (store.Status, error) 
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
 	return r.Stores.Read(ctx, key)
-}
-
-// segment returns a segment of the log, which is read once for all that need it.
-func (r *Reader) segment(ctx context.Context, number uint64) (*store.Segment, error) {
-	return r.segments.Get(ctx, number, func(ctx context.Context) (*store.Segment, int, error) {
-		s, err := r.Stores.Segment(ctx, number)
-		if err != nil {
-			return nil, 0, err
-		}
-		const perOutcome = 256
-		return s, len(s.Payload) + perOutcome*len(s.Outcomes), nil
-	})
-}
-
-// payload reads an old segment apart, or it would push out the new ones that the waits need.
-func (r *Reader) payload(ctx context.Context, number uint64) ([]byte, error) {
-	if !r.segments.Has(number) && number+maxLag < r.head.Load() {
-		s, err := r.Stores.Segment(ctx, number)
-		if err != nil {
-			return nil, err
-		}
-		return s.Payload, nil
-	}
-	s, err := r.segment(ctx, number)
-	if err != nil {
-		return nil, err
-	}
-	return s.Payload, nil
 }

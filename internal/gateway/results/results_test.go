@@ -24,16 +24,6 @@ func readerAt(head uint64) *Reader {
 	return r
 }
 
-func TestAnOldSegmentDoesNotTakeTheRoomOfTheNew(t *testing.T) {
-	r := readerAt(2 + maxLag)
-	for number, kept := range map[uint64]bool{1: false, 2: true} {
-		_, err := r.payload(t.Context(), number)
-		if err != nil || r.segments.Has(number) != kept {
-			t.Errorf("segment %d: kept is %v: %v", number, !kept, err)
-		}
-	}
-}
-
 // One small call can search 256 segments for 1,024 IDs each.
 func TestATenantSearchesOnOneCore(t *testing.T) {
 	r := readerAt(1)

@@ -1,0 +1,58 @@
+package results
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// A segment is all that a gateway keeps of one entry of the log.
+type segment struct {
+	*store.Segment
+	index map[store.Key]int // into Outcomes
+
+	// The payload is verified when a result of it is first wanted, since a search passes over most segments.
+	verifying sync.Mutex
+	batch     atomic.Pointer[Batch]
+}
+
+// segment returns a segment of the log, which is read once for all that need it.
+func (r *Reader) segment(ctx context.Context, tenant string, number uint64) (s *segment, err error) {
+	load := func(ctx context.Context) (*segment, int, error) { return r.loadSegment(ctx, number) }
+	err = r.loading.Load(ctx, tenant, r.segments.Has(number), func(ctx context.Context) (err error) {
+		s, err = r.segments.Get(ctx, number, load)
+		return err
+	})
+	return s, err
+}
+
+// loadSegment also returns the size that the segment will have once it is verified.
+func (r *Reader) loadSegment(ctx context.Context, number uint64) (*segment, int, error) {
+	stored, err := r.Stores.Segment(ctx, number)
+	if err != nil {
+		return nil, 0, err
+	}
+	s := &segment{Segment: stored, index: make(map[store.Key]int, len(stored.Outcomes))}
+	for i, o := range s.Outcomes {
+		s.index[o.Header.Key] = i
+	}
+	// An outcome has its header, its place in the index, its entry in the batch, and the tree's digests
+	// for its row and for some rows of padding.
+	const perOutcome = 768
+	return s, 2*len(s.Payload) + perOutcome*(1+len(s.Outcomes)), nil
+}
+
+// decisions returns the statuses that s gives to any of a tenant's IDs.
+func (s *segment) decisions(tenant string, ids []string) (statuses []store.Status) {
+	for _, id := range ids {
+		if i, ok := s.index[store.Key{Tenant: tenant, ID: id}]; ok {
+			o := s.Outcomes[i]
+			statuses = append(statuses, store.Status{
+				State: store.Decided, Header: o.Header, Segment: s.Number, Row: o.Row, Failure: o.Failure,
+			})
+		}
+	}
+	return statuses
+}
