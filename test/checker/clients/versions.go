@@ -24,7 +24,7 @@ const claims = 16
 type Model struct {
 	Layers   int  `default:"4" help:"The model's layers, each of which is a slice."`
 	Width    int  `default:"48" help:"Of a layer."`
-	Large    bool `help:"Use the model of 60M parameters in 64 slices instead."`
+	Large    bool `help:"Make the first model that of 60M parameters in 64 slices. Its second version has no coarser cut."`
 	Versions int  `default:"3" help:"Of the model. The first two are published at the start, and a rollout publishes another."`
 	Models   int  `default:"1" help:"With more than one, the tenants are dealt among them. The further ones have one version each, and from one to three times the width."`
 	Slices   int  `help:"Cut the model into exactly so many slices, and no coarser."`
@@ -32,22 +32,30 @@ type Model struct {
 
 // shape is the flags of `model generate`.
 func (m Model) shape(version int) []string {
-	if m.Large {
+	if m.isLarge(version) {
 		return []string{"--size=large"}
 	}
 	width := m.Width
 	if version >= m.Versions {
 		width *= 1 + version%3
 	}
-	return []string{fmt.Sprint("--layers=", m.Layers), fmt.Sprint("--width=", width)}
+	flags := []string{fmt.Sprint("--layers=", m.Layers), fmt.Sprint("--width=", width)}
+	if m.Large { // all models take the same claims
+		flags = append(flags, "--size=large")
+	}
+	return flags
 }
 
+func (m Model) isLarge(version int) bool { return m.Large && version < m.Versions }
+
 // cut is the flags of `prove` and `model publish`.
-func (m Model) cut() []string {
+func (m Model) cut(version int) []string {
 	switch {
 	case m.Slices > 0:
 		return []string{fmt.Sprint("--slices=", m.Slices), "--exact"}
-	case m.Large:
+	case m.isLarge(version) && version == 1:
+		return []string{"--slices=64", "--exact"}
+	case m.isLarge(version):
 		return []string{"--slices=64"}
 	}
 	return []string{fmt.Sprint("--slices=", m.Layers)}
@@ -94,7 +102,7 @@ func (c *Clients) Prepare(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(3)
 	for v := range c.setup.Versions {
-		group.Go(func() error { return c.score(ctx, c.onnx(v), requests, &c.setup.Versions[v]) })
+		group.Go(func() error { return c.score(ctx, v, requests) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -105,9 +113,10 @@ func (c *Clients) Prepare(ctx context.Context) error {
 	return nil
 }
 
-func (c *Clients) score(ctx context.Context, onnx, requests string, v *history.Version) error {
+func (c *Clients) score(ctx context.Context, version int, requests string) error {
+	onnx, v := c.onnx(version), &c.setup.Versions[version]
 	out := onnx + ".receipts"
-	prove := append([]string{"prove", onnx, "--tenant=checker", "--requests", requests, "--out", out}, c.model.cut()...)
+	prove := append([]string{"prove", onnx, "--tenant=checker", "--requests", requests, "--out", out}, c.model.cut(version)...)
 	if err := c.Run(ctx, &struct{ Commitment *receipt.Digest }{&v.Commitment}, prove...); err != nil {
 		return err
 	}
@@ -160,7 +169,7 @@ func (c *Clients) publish(ctx context.Context, v int) error {
 	return c.Demand(ctx, history.Recovery, "a version is published", func(ctx context.Context) error {
 		var result struct{ Commitment receipt.Digest }
 		publish := []string{"model", "publish", c.onnx(v), "--name", c.setup.Versions[v].Name, "--dir", c.Dir}
-		if err := c.Run(ctx, &result, append(publish, c.model.cut()...)...); err != nil {
+		if err := c.Run(ctx, &result, append(publish, c.model.cut(v)...)...); err != nil {
 			return err
 		} else if result.Commitment != want {
 			return fmt.Errorf("%v was published as %v", want, result.Commitment)

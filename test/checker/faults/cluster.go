@@ -51,6 +51,7 @@ type Cluster struct {
 
 	deadline    time.Duration
 	sharedCores int
+	replaced    map[string]int // how often each kind of key has been
 
 	stores, gateways, provers, spares []string
 	helpers                           []string // the other hosts of external storage
@@ -77,7 +78,7 @@ func names(role string, count int) (names []string) {
 // NewCluster lays a cluster out with `sliceproof init`, and starts nothing.
 func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster, err error) {
 	c = &Cluster{
-		operator: o, nodes: map[string]*node{}, deadline: size.Deadline, sharedCores: size.ShareCores,
+		operator: o, nodes: map[string]*node{}, replaced: map[string]int{}, deadline: size.Deadline, sharedCores: size.ShareCores,
 		stores: names("store", size.Stores), gateways: names("gateway", size.Gateways), provers: names("prover", size.Provers),
 	}
 	roles := map[string][]string{"store": c.stores, "gateway": c.gateways, "prover": c.provers}

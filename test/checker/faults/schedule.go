@@ -84,6 +84,8 @@ var catalog = []fault{
 	{"jump-prover-clock", workerLane, false, jumpProverClock},
 	{"jump-all-clocks", workerLane, true, jumpAllClocks},
 	{"fill-gateway-disks", workerLane, true, fillGatewayDisks},
+	{"replace-keys", workerLane, true, replaceKeys},
+	{"churn-replicas", workerLane, false, churnReplicas},
 }
 
 func catalogFor(external bool) []fault {

@@ -22,6 +22,7 @@ type Figures struct {
 	Offered, Accepted, Refused int // requests
 	Done, Failed               int
 	Lateness                   Lateness
+	Late                       []Stretch
 	// Interrupted requests were open during a restore or a go-on, so what was seen of them is void.
 	Interrupted int
 	Receipts    int // that were verified, repeats included
@@ -93,7 +94,7 @@ func (t *trial) figures(requests []*request) Figures {
 		at := func(percent int) float64 { return latencies[(len(latencies)*percent+99)/100-1].Seconds() }
 		f.P50, f.P99, f.Worst = at(50), at(99), at(100)
 	}
-	f.Lateness = t.lateness(taken, t.Load)
+	f.Lateness, f.Late = t.lateness(taken, t.Load), t.lateStretches(taken)
 	f.Gaps, f.SmallTenants = t.gaps(acceptances), smallHalf(offered, accepted)
 	return f
 }
@@ -125,15 +126,18 @@ func (t *trial) gaps(acceptances []time.Duration) (gaps []Gap) {
 	}
 	slices.SortFunc(spans, func(a, b history.Span) int { return cmp.Compare(b.To-b.From, a.To-a.From) })
 	for _, s := range spans[:min(5, len(spans))] {
-		g := Gap{Began: t.Began.Add(s.From), Seconds: (s.To - s.From).Seconds()}
-		for _, fault := range t.Faults {
-			if fault.Overlaps(s) {
-				g.During = append(g.During, fault.Name)
-			}
-		}
-		gaps = append(gaps, g)
+		gaps = append(gaps, Gap{Began: t.Began.Add(s.From), Seconds: (s.To - s.From).Seconds(), During: t.faultsDuring(s)})
 	}
 	return gaps
+}
+
+func (t *trial) faultsDuring(s history.Span) (names []string) {
+	for _, fault := range t.Faults {
+		if fault.Overlaps(s) {
+			names = append(names, fault.Name)
+		}
+	}
+	return names
 }
 
 func smallHalf(offered, accepted map[string]int) float64 {
@@ -166,6 +170,9 @@ func (f Figures) String() string {
 	row("outcomes", "%d done, %d on time, %d failed; %.1f results/s when steady; %d receipts verified", f.Done, f.Lateness.OnTime, f.Failed, f.Steady, f.Receipts)
 	row("latency", "p50 %.1f s, p99 %.1f s, worst %.1f s", f.P50, f.P99, f.Worst)
 	row("lateness", "%v", f.Lateness)
+	for _, s := range f.Late {
+		row("late", "%v", s)
+	}
 	if f.Interrupted > 0 {
 		row("restores", "%d requests were open during one, and have no latency", f.Interrupted)
 	}

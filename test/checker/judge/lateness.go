@@ -1,8 +1,10 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/test/checker/history"
@@ -55,6 +57,46 @@ func (t *trial) lateness(requests []*request, within history.Span) Lateness {
 		}
 	}
 	return l
+}
+
+// A Stretch is late requests that were sent close together. Each needs a reason that promise 5 allows.
+type Stretch struct {
+	First, Last time.Time // when they were sent
+	Requests    int
+	Failed      int
+	Worst       float64  // seconds
+	During      []string // the faults from First until the last one's deadline
+}
+
+// lateStretches leaves out requests that were open during a restore, or that landed after their client had left.
+func (t *trial) lateStretches(requests []*request) (stretches []Stretch) {
+	const apart = 10 * time.Second
+	late := slices.DeleteFunc(slices.Clone(requests), func(r *request) bool {
+		if r.decided == nil || t.Sweep > 0 && r.exists.From >= t.Sweep {
+			return true
+		}
+		life := history.Span{From: r.firstSent(), To: r.decided.To}
+		return life.To-life.From <= t.Deadline && !isFailure(r.decided) || slices.ContainsFunc(t.Losses, life.Overlaps)
+	})
+	slices.SortFunc(late, func(a, b *request) int { return cmp.Compare(a.firstSent(), b.firstSent()) })
+	for _, r := range late {
+		at := t.Began.Add(r.firstSent())
+		if len(stretches) == 0 || at.Sub(stretches[len(stretches)-1].Last) > apart {
+			stretches = append(stretches, Stretch{First: at})
+		}
+		s := &stretches[len(stretches)-1]
+		s.Last, s.Requests, s.Failed = at, s.Requests+1, s.Failed+count(isFailure(r.decided))
+		s.Worst = max(s.Worst, (r.decided.To - r.firstSent()).Seconds())
+	}
+	for i, s := range stretches {
+		stretches[i].During = t.faultsDuring(history.Span{From: s.First.Sub(t.Began), To: s.Last.Sub(t.Began) + t.Deadline})
+	}
+	return stretches
+}
+
+func (s Stretch) String() string {
+	return fmt.Sprintf("%d sent from %s to %s, %d of them failed, the worst in %.1f s %s",
+		s.Requests, s.First.Format(time.TimeOnly), s.Last.Format(time.TimeOnly), s.Failed, s.Worst, strings.Join(s.During, ", "))
 }
 
 // proof names the request's batch, if it is known.
