@@ -39,3 +39,11 @@ func TestWhatProvesLateness(t *testing.T) {
 		}
 	}
 }
+
+func TestLateRequestsAreListedInStretches(t *testing.T) {
+	h := script(t, "1 2 put a 202; 3 15 get a 200; 4 5 put b 202; 6 20 get b 200; 7 8 put c 202; 9 10 get c 200; 30 31 put d 202; 32 45 get d 200")
+	late := Judge(h).Figures.Late
+	if len(late) != 2 || late[0].Requests != 2 || late[0].Worst != 16 || late[1].Requests != 1 {
+		t.Errorf("%v", late)
+	}
+}

@@ -18,6 +18,10 @@ func importTime(file string) Edit {
 
 const builtin, external = "internal/store/builtin/", "internal/store/external/"
 
+// noWitness keeps a gateway from noticing that the database has lost commits. One that notices stops
+// the cluster before a client can see a false answer.
+var noWitness = Edit{external + "history.go", "cmp.Or(t.Old, known.contradiction(t))", "cmp.Or(t.Old)"}
+
 // Bugs has at least one bug for each promise.
 var Bugs = []Bug{{
 	Name: "neighbours-score", Breaks: history.Verified, Run: "--faults=none",
@@ -161,7 +165,11 @@ var Bugs = []Bug{{
 }, {
 	Name: "tokens-forgotten", Breaks: history.Revocation, Run: "--faults=blackout --rounds=4 --revoke-every=4s",
 	Story: "A gateway that restarts before the stores knows only the tokens that it began with.",
-	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "\t\tt.changes.Merge(saved)\n", ""}},
+	Edits: []Edit{
+		{"internal/gateway/tokens/tokens.go", "\t\tt.changes.Merge(saved)\n", ""},
+		// Or it answers the others with 503, which is no false answer.
+		{"internal/gateway/tokens/tokens.go", "\t\tv.other = Unsure\n", ""},
+	},
 }, {
 	// This one and all that follow were real.
 	Name: "token-not-saved", Breaks: history.Revocation, Run: "--faults=fill-gateway-disks",
@@ -219,15 +227,14 @@ var Bugs = []Bug{{
 	Story: "A commit whose wait for the standbys was cancelled counts as durable.",
 	Edits: []Edit{
 		{external + "commit.go", "notices[warningKey]; warned {", "notices[warningKey]; warned && false {"},
-		// Or the gateways would find the new primary old, and stop before a client could see the loss.
-		{external + "history.go", "cmp.Or(t.Old, known.contradiction(t))", "cmp.Or(t.Old)"},
+		noWitness,
 	},
 }, {
 	Name: "read-uncommitted", Breaks: history.OneOutcome, Run: "--external --faults=keep-deposed-primary",
 	Story: "A transaction that writes nothing is not committed, so a deposed primary can answer it.",
-	Edits: []Edit{{external + "commit.go", "\tnotices := conn", "if t.writes.Len() == 0 { t.counter--; return nil }\n\tnotices := conn"}},
+	Edits: []Edit{{external + "commit.go", "\tnotices := conn", "if t.writes.Len() == 0 { t.counter--; return nil }\n\tnotices := conn"}, noWitness},
 }, {
 	Name: "old-database-believed", Breaks: history.Retrievable, Run: "--external --faults=lead-with-old-disk --rounds=2",
 	Story: "Nobody compares the database with the bucket, or with what was seen of it before.",
-	Edits: []Edit{{external + "history.go", "cmp.Or(t.Old, known.contradiction(t))", "cmp.Or(t.Old)"}},
+	Edits: []Edit{noWitness},
 }}
