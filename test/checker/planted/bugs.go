@@ -136,7 +136,7 @@ var Bugs = []Bug{{
 		importTime("internal/gateway/models.go"),
 	},
 }, {
-	Name: "never-busy", Breaks: history.Busy, Run: "--faults=none --on-time --rate=1000 --duration=40s --deadline=20s --width=2048 --layers=8 --versions=1 --provers=3 --prover-cores=1 --wave=0",
+	Name: "never-busy", Breaks: history.Busy, Run: "--faults=none --on-time --rate=1500 --duration=50s --deadline=20s --width=2048 --layers=16 --versions=1 --provers=3 --prover-cores=1 --wave=0",
 	Story: "A gateway spends room that it doesn't have.",
 	Edits: []Edit{{"internal/scheduler/admission/admission.go", "if free < 0 {", "if false {"}},
 }, {
