@@ -20,7 +20,9 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-var hostileFiles = flag.Int("hostile", 4000, "how many random and mutated files to hold against ONNX Runtime")
+const usualFiles = 4000
+
+var hostileFiles = flag.Int("hostile", usualFiles, "how many random and mutated files to hold against ONNX Runtime")
 
 // TestHostileFilesMeanWhatTheyDoToONNXRuntime gives random and mutated files to Import. If ONNX Runtime runs one
 // that it takes, the outputs must be the same. It may refuse a few, for a kernel that it lacks or a fault in a part that
@@ -106,7 +108,7 @@ const outlierShare = 0.05
 func (c *tally) check(t *testing.T) {
 	compared, outliers := c.compared.Load(), c.outliers.Load()
 	t.Logf("of %d outputs, %d are outliers", compared, outliers)
-	if outliers > compared/1000 {
+	if outliers > compared/1000 || outliers > 0 && *hostileFiles <= usualFiles {
 		t.Error("that is more than rounding explains")
 	}
 }
