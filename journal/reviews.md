@@ -2,6 +2,50 @@
 
 The latest review comes first. The others were of earlier designs, so some of the mechanisms and tests that they name are gone.
 
+## The service, on both kinds of storage
+
+An independent review took what the earlier ones could not: the two stores, enrolment and the replacement of keys, tenants' limits, calls of several rows, and restores.
+It read that code, and attacked clusters of two gateways and two provers on one busy machine. No wrong result was released, no tenant read another's request, and no
+acknowledged request was lost without `--accept-loss`. These were found and fixed, each with a test that failed before:
+
+| Who | Could | Now | Tests, under `internal/` |
+|---|---|---|---|
+| A tenant, on PostgreSQL | Depose the scheduler, and have others refused, by asking for the checkpoint. Each call was a commit, and commits take turns | Callers share a reading of the head, and at most two readings of a value run at once | `gateway/results/results_test.go`, `gateway/latest/latest_test.go` |
+| A tenant, by no intent | Get 400 for an `infer` of several rows that had been accepted, by sending it again after a switch to other inputs | The first row's version is used | `gateway/inference_test.go` |
+| The thief of a token | Collect results for ten minutes after its revocation, by a wait that he had begun. A wait for many may name IDs that are yet to be used | A wait's token is checked again at its end | `gateway/tokens_test.go` |
+| The thief of a store's folder | Issue a token to the tenant "the admin". It had the admin's rights, and outlasted every replacement of a key | The stores can name only tenants. The guide says to replace the tenants' tokens too | the same |
+| An operator | Bring back a retired admin's token, enrolment token and log key, with exit 0, by renewing certificates from an old copy of the folder | A gateway refuses secrets that have nothing in common with its own | `rpc/keys_test.go` |
+| | Undo an acknowledged switch with no flag, by running `restore` again on a running cluster on PostgreSQL that had yet to accept a request | It is refused | `store/external/load_test.go` |
+| | Leave the gateways at odds for good after a restore: one that kept its data refused a revoked token, and one that did not took it | Gateways give the stores what those have lost | `gateway/restore_test.go` |
+| | Cut a running gateway off, by replacing a store and later going on. The gateway started afresh with the old address and generation | It keeps the stores that it has learnt of | the same |
+| | Lose a new token from `cluster.json`, if `store replace` was running at the time | That takes the folder's lock | `deploy/replace_test.go` |
+
+In the first attack one tenant kept 3,000 calls open for 14 s, and another sent 20 requests. With no attack a `PUT` took 11 ms at the median. The load average was 120 to 160 on 32 cores.
+
+| Storage | The other's requests refused | Its median `PUT` | Its slowest result | The scheduler |
+|---|---|---|---|---|
+| PostgreSQL, before, twice | 8 and 9 | 6.6 and 7.1 s | 14 and 17 s | deposed both times |
+| PostgreSQL, after | 0 | 0.16 s | 11 s | stayed |
+| Built-in, before | 0 | 0.28 s | 8 s | stayed |
+
+These held:
+
+- On PostgreSQL, 1,500 readers of an unknown ID, 1,500 of the list of models, and callers that hung up within 25 ms, in the midst of commits. The other tenant was never refused.
+- Forty calls of 1,024 rows at a time. The other tenant's slowest result took 10 s. With `--rate 20`, 261 rows were accepted in 14 s over two gateways.
+- A restore of one store of three, which rejoined and lost nothing; of two, which the third followed under a new origin; and from two different backups, of which the newer won.
+- A move to PostgreSQL while the stores ran, into another cluster's database, or from an old backup without the flag: each was refused. After a move that followed new keys, `fsck` and `audit` passed.
+- The operator's old certificate, after the authority was replaced.
+
+By reading alone, a prover's or replica's certificate reaches no call of a store or between gateways, and the enrolment token gives nothing but such a certificate.
+No hostile prover was run against the scheduler's planner, and no standby was promoted: those are left to the simulator and the checker.
+
+Left as they are:
+
+- The keys of an old folder still pass if it was copied between a replacement and its retirement, or if they are copied to the gateway by hand.
+- A gateway with no saved tokens refuses no revoked prover until it has read the stores, which it tries every 300 ms.
+- A `PUT` or `infer` that was waiting when its token was revoked still gets its own result.
+- A tenant that a thief has written into the stores stays until it is revoked, and no command lists the tenants that the stores know.
+
 ## The fault tests, after the rebuild
 
 An independent review compared the fault tests with those of 23ac7a9, and restored what had become less strict.
