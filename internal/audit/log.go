@@ -247,7 +247,7 @@ func (r reader) verify(ctx context.Context, model receipt.Digest, b *receipt.Bat
 
 func (r reader) card(ctx context.Context, model receipt.Digest) (*receipt.Card, error) {
 	return r.cards.Get(ctx, model, func(ctx context.Context) (*receipt.Card, int, error) {
-		data, err := r.Source.Part(ctx, model, "card")
+		data, err := r.Source.Part(ctx, model, store.PartCard)
 		if err != nil {
 			return nil, 0, err
 		}

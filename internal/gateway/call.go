@@ -45,7 +45,7 @@ func (c *call) release() {
 	}
 }
 
-// storeContext bounds one errand to the stores.
+// storeContext limits the time that one step of a call may wait for the stores.
 func (c *call) storeContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.r.Context(), limit.StoreTime)
 }
@@ -159,7 +159,8 @@ func (c *call) send(status int, contentType string, parts ...[]byte) {
 	for _, part := range parts {
 		c.w.Write(part)
 	}
-	// Here, a caller who doesn't read is still charged for the call.
+	// Flush before returning, so that the call stays charged to its tenant for as long as the caller takes to
+	// read.
 	http.NewResponseController(c.w).Flush()
 }
 

@@ -21,7 +21,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/deploy"
-	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/rpc"
@@ -106,7 +105,7 @@ func (h *harness) activate(width int) *receipt.Card {
 	})
 	h.must(err)
 	ctx := h.t.Context()
-	h.must(h.stores.PutPart(ctx, card.Commitment(), catalog.PartCard, card.Bytes()))
+	h.must(h.stores.PutPart(ctx, card.Commitment(), store.PartCard, card.Bytes()))
 	h.must(h.stores.Publish(ctx, "fraud", card.Commitment()))
 	h.must(h.stores.Activate(ctx, "fraud", card.Commitment(), rand.Text()))
 	return card

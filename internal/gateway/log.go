@@ -84,7 +84,7 @@ func (g *gateway) followLog(ctx context.Context) {
 		step, cancel := context.WithTimeout(ctx, period)
 		head, err := g.stores.Head(step)
 		if err == nil {
-			g.translog.Checkpoint(step, head) // what it had no time for, the next step goes on with
+			g.translog.Checkpoint(step, head) // if it runs out of time, the next step continues
 		}
 		cancel()
 	}

@@ -75,8 +75,7 @@ func (g *gateway) getCard(c *call) error {
 func (c *call) modelName() (string, error) {
 	name := c.r.PathValue("name")
 	if receipt.CheckID(name) != nil {
-		return "", problem.New(http.StatusBadRequest,
-			"name: must be 1 to 128 characters of A-Z a-z 0-9 . _ : -, the first a letter or digit")
+		return "", problem.New(http.StatusBadRequest, "name: must be "+receipt.IDRule)
 	}
 	return name, nil
 }

@@ -27,8 +27,8 @@ func (c *call) sendProblem(p *problem.Problem) {
 		seconds := max(1, (p.RetryAfter+time.Second-1)/time.Second)
 		c.w.Header().Set("Retry-After", strconv.Itoa(int(seconds)))
 	}
-	// Many clients read nothing until they have sent everything, and would see a
-	// broken pipe in place of the 413. So answer at once, and then hear them out.
+	// Many clients read nothing until they have sent everything, and would see a broken pipe in place of the 413.
+	// So answer at once, and then read the rest of the body.
 	if p.Status == http.StatusRequestEntityTooLarge && c.r.ProtoMajor == 1 {
 		c.w.Header().Set("Connection", "close")
 		http.NewResponseController(c.w).EnableFullDuplex()

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
-	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/importer"
@@ -67,7 +66,7 @@ func (g *gateway) storeVersion(c *call) (commitment receipt.Digest, provable boo
 		return commitment, provable, err
 	}
 	parts := map[string][]byte{
-		scheduler.PartONNX: onnx, scheduler.PartManifest: manifest.Bytes(), catalog.PartCard: card.Bytes(),
+		store.PartONNX: onnx, store.PartManifest: manifest.Bytes(), store.PartCard: card.Bytes(),
 	}
 	for part, data := range parts {
 		if err := g.stores.PutPart(ctx, commitment, part, data); err != nil {
@@ -83,7 +82,7 @@ func readUpload(r *http.Request) (*proof.Manifest, []byte, error) {
 	if err != nil {
 		return nil, nil, unreadable(err)
 	}
-	data, err := readPart(form, scheduler.PartManifest, limit.MaxManifest)
+	data, err := readPart(form, store.PartManifest, limit.MaxManifest)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -91,7 +90,7 @@ func readUpload(r *http.Request) (*proof.Manifest, []byte, error) {
 	if err != nil {
 		return nil, nil, problem.New(http.StatusBadRequest, "manifest: %v", err)
 	}
-	onnx, err := readPart(form, scheduler.PartONNX, limit.MaxModel)
+	onnx, err := readPart(form, store.PartONNX, limit.MaxModel)
 	if err != nil {
 		return nil, nil, err
 	}

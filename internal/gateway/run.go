@@ -102,9 +102,9 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 type embedded struct{ *scheduler.Candidate }
 
 func (e embedded) Admit(ctx context.Context, tenant string, model store.Digest) (intake.Permit, time.Duration) {
-	t, retryAfter := e.Candidate.Admit(ctx, tenant, model)
-	if t == nil {
+	permit, retryAfter := e.Candidate.Admit(ctx, tenant, model)
+	if permit == nil {
 		return nil, retryAfter
 	}
-	return t, 0
+	return permit, 0
 }

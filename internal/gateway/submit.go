@@ -54,7 +54,7 @@ func (g *gateway) putRequest(c *call) error {
 	if status.State != store.Open {
 		return g.sendOutcome(c, status)
 	}
-	// The scheduler is the one thing that a cluster can't have more of.
+	// A cluster has only one scheduler, so spare its gateway: ask the client to use another.
 	if len(g.gateways) > 2 && g.network.Status().Scheduler == g.name {
 		c.w.Header().Set(api.HeaderElsewhere, "scheduling")
 	}
@@ -141,7 +141,7 @@ func (g *gateway) refuseUnread(c *call, key store.Key) error {
 	return err
 }
 
-// sendAccepted answers a submission that is open, with the operator's signed word for it.
+// sendAccepted answers a submission that is open, with its signed acceptance.
 func (g *gateway) sendAccepted(c *call, status store.Status, saturated receipt.Saturations) error {
 	outcome, err := g.outcome(c, status)
 	if err != nil {

@@ -17,7 +17,7 @@ import (
 
 const (
 	renewEvery = 200 * time.Millisecond
-	// firstGrant is how long a request may wait for word of its model.
+	// firstGrant is how long a request may wait for a grant that covers its model.
 	firstGrant = 3 * time.Second
 	// statusLifetime covers an election, so that the status doesn't flicker.
 	statusLifetime = 5 * time.Second
@@ -62,20 +62,19 @@ func (c *Candidate) Status() Status {
 	return c.status
 }
 
-// A Permit is leave to accept one request. Its holder must call Spend or Refund.
-// Only the first call counts, so Spend may be deferred.
+// A Permit allows one request to be accepted. Its holder must call Spend or Refund. Only the first call counts, so
+// Spend may be deferred.
 type Permit struct{ permit *admission.Permit }
 
 // Spend says that the request has been recorded, or may have been.
-func (t *Permit) Spend() { t.permit.Spend(time.Now()) }
+func (p *Permit) Spend() { p.permit.Spend(time.Now()) }
 
 // Refund says that this submission certainly recorded nothing.
-func (t *Permit) Refund() { t.permit.Refund() }
+func (p *Permit) Refund() { p.permit.Refund() }
 
-// Admit returns a permit if one more request for the model could be finished in
-// time. Otherwise the answer is busy, and it returns nil and the time after
-// which to try again. It waits only if the gateway has no word of the model yet,
-// as just after a start or a switch, and then for three seconds at most.
+// Admit returns a permit if one more request for the model could be finished in time. Otherwise the answer is
+// busy, and it returns nil and the time after which to try again. It waits only if the gateway has no grant for
+// the model yet, as just after a start or a switch, and then for three seconds at most.
 func (c *Candidate) Admit(ctx context.Context, tenant string, model [32]byte) (*Permit, time.Duration) {
 	for start := time.Now(); ; {
 		c.mu.Lock()

@@ -25,7 +25,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	processes "github.com/sliceproof/sliceproof/internal/rig"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -57,8 +56,8 @@ func BenchmarkThousand(b *testing.B) {
 
 	c := storetest.Start(b, deploy.Plan{Provers: *benchProvers, Binary: binary})
 	r := &rig{TB: b, Cluster: c, store: c.Client()}
-	r.check(r.store.PutPart(ctx, commitment, scheduler.PartONNX, onnx))
-	r.check(r.store.PutPart(ctx, commitment, scheduler.PartManifest, manifest.Bytes()))
+	r.check(r.store.PutPart(ctx, commitment, store.PartONNX, onnx))
+	r.check(r.store.PutPart(ctx, commitment, store.PartManifest, manifest.Bytes()))
 	r.check(r.store.Publish(ctx, "fraud", commitment))
 	r.check(r.store.Activate(ctx, "fraud", commitment, rand.Text()))
 	active := must(r.store.Catalog(ctx)).Active["fraud"]

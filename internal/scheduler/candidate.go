@@ -3,10 +3,9 @@
 // package plan: it follows the open requests, hands tasks to provers, verifies
 // what they return, and finishes batches. The others only ask it for grants.
 //
-// It promises to hand the stores no result whose seal it has not verified.
-// It holds nothing that must last, and two schedulers at once only waste work.
-// docs/design/scheduling.md has the reasoning. It may import the packages store,
-// cluster, proof, receipt and model.
+// It promises to hand the stores no result whose seal it has not verified. It holds nothing that must last, and
+// two schedulers at once only waste work. docs/design/scheduling.md has the reasoning. It never imports the
+// gateway or the prover.
 package scheduler
 
 import (
@@ -26,12 +25,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/wallclock"
-)
-
-// The parts of a version that must be in the stores before its trial.
-const (
-	PartONNX     = "onnx"
-	PartManifest = "manifest"
 )
 
 // Config is what a Candidate needs of the gateway that embeds it.

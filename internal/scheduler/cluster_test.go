@@ -121,8 +121,8 @@ func newRigOf(t testing.TB, provers int, deadline time.Duration) *rig {
 		}
 		r.log.Unlock()
 	})
-	r.check(r.store.PutPart(t.Context(), r.commitment, scheduler.PartONNX, demo().onnx))
-	r.check(r.store.PutPart(t.Context(), r.commitment, scheduler.PartManifest, demo().manifest.Bytes()))
+	r.check(r.store.PutPart(t.Context(), r.commitment, store.PartONNX, demo().onnx))
+	r.check(r.store.PutPart(t.Context(), r.commitment, store.PartManifest, demo().manifest.Bytes()))
 	r.check(r.store.Publish(t.Context(), "fraud", r.commitment))
 	r.check(r.store.Activate(t.Context(), "fraud", r.commitment, rand.Text()))
 	r.active = must(r.store.Catalog(t.Context())).Active["fraud"]

@@ -58,9 +58,9 @@ func (t *term) limiter(name string) *proverLimiter {
 	return t.limiters[name]
 }
 
-func (d *proverLimiter) wake() {
-	close(d.news)
-	d.news = make(chan struct{})
+func (p *proverLimiter) wake() {
+	close(p.news)
+	p.news = make(chan struct{})
 }
 
 // A visit is what handlers learn of a prover's call besides its message.

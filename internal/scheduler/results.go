@@ -25,7 +25,7 @@ func (t *term) result(ctx context.Context, from pki.Identity, result *proverapi.
 		a = p.Deliver(now, from.Name, visitOf(ctx).ref.Attempt)
 		if a != nil {
 			b, trusted = t.batches[a.Batch], p.Trusts(a)
-			// Or a few provers could fill the scheduler's memory with junk.
+			// An unchecked answer is kept in memory, so it must be no longer than a real proof.
 			trusted = trusted && len(result.Data) <= b.version.longest
 		}
 	})
@@ -82,7 +82,7 @@ func (b *batch) check(a *plan.Attempt, result *proverapi.Result, trusted bool) (
 		return b.runAnswer(a.Index, result)
 	}
 	defer func() {
-		// The verifier is not meant to panic, but a prover must not be able to find out.
+		// The verifier is not meant to panic, but if a prover's answer makes it, the scheduler must survive.
 		if p := recover(); p != nil {
 			answer, err = nil, fmt.Errorf("the verifier panicked: %v", p)
 		}

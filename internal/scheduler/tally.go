@@ -4,9 +4,9 @@ import "time"
 
 const tallyPatience = 5 * time.Second
 
-// A tally holds the scheduler's count of open requests against the stores'. They differ
-// for long only through a bug. But a request of which the scheduler has not heard would
-// get no outcome before the next election, which may be months away.
+// A tally compares the scheduler's count of open requests with the stores'. They differ for long only through a
+// bug. But a request of which the scheduler has not heard would get no outcome before the next election, which may
+// be months away.
 type tally struct {
 	patience time.Duration
 	since    time.Time // from when every count has differed
@@ -21,7 +21,7 @@ func (t *tally) astray(now time.Time, known, stored int) bool {
 	case t.since.IsZero():
 		t.since = now
 	case now.Sub(t.since) >= t.patience:
-		// If listing doesn't mend it, listing must not become all that the stores do.
+		// Back off, so that a difference which listing doesn't mend can't keep the stores busy with listings.
 		t.since, t.patience = time.Time{}, min(2*t.patience, time.Minute)
 		return true
 	}

@@ -23,8 +23,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// A term is one spell as the scheduler. It starts from nothing but the stores'
-// records, and nothing of it outlasts its context.
+// A term is the time from one gateway's election as scheduler until it stops being that. It starts from nothing
+// but the stores' records, and nothing of it outlasts its context.
 //
 // Events reach the planner one at a time, through step. Whatever takes longer
 // than a map lookup, such as verifying or calling the stores, happens outside.

@@ -65,7 +65,7 @@ func (t *term) version(commitment plan.Digest) *version {
 }
 
 func (v *version) read(t *term) {
-	v.file, v.err = t.Store.Part(t.ctx, v.commitment, PartManifest)
+	v.file, v.err = t.Store.Part(t.ctx, v.commitment, store.PartManifest)
 	if v.err == nil {
 		v.manifest, v.err = proof.ParseManifest(v.file)
 	}
@@ -132,7 +132,7 @@ func (t *term) withWeights(v *version, f func() error) (err error) {
 	v.weights.Lock()
 	defer v.weights.Unlock()
 	if v.onnx == nil {
-		if v.onnx, err = t.Store.Part(t.ctx, v.commitment, PartONNX); err != nil {
+		if v.onnx, err = t.Store.Part(t.ctx, v.commitment, store.PartONNX); err != nil {
 			return err
 		}
 	}

@@ -77,9 +77,16 @@ type Log interface {
 	Segment(ctx context.Context, number uint64) (*Segment, error)
 }
 
+// The names of a version's parts. The first two must be stored before its trial.
+const (
+	PartONNX     = "onnx"
+	PartManifest = "manifest"
+	PartCard     = "card"
+)
+
 // Models are the calls about models and their versions.
 type Models interface {
-	// PutPart stores one of a model's files, such as "onnx" or "card", and replaces any of that name.
+	// PutPart stores one of a model's files, such as PartONNX, and replaces any of that name.
 	PutPart(ctx context.Context, model Digest, name string, data []byte) error
 	// Part returns what PutPart stored, or ErrNotFound. A part that has been replaced may come as it was before.
 	Part(ctx context.Context, model Digest, name string) ([]byte, error)

@@ -16,14 +16,11 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// PartCard is stored beside the parts that the scheduler needs.
-const PartCard = "card"
-
 // ErrForged means that a stored card does not have the hash under which it is stored.
 var ErrForged = errors.New("has another hash")
 
-// maxAge is how old the cached catalog gets while submissions come. On slow stores, each one
-// that went ahead on a version that is gone, and then had to ask for the next, would run out of time.
+// maxAge is how stale the cached catalog may be while submissions arrive. A submission that picks a version which
+// is no longer active needs a second call to the stores, and on slow stores it would run out of time.
 const maxAge = 250 * time.Millisecond
 
 // A Catalog is a gateway's copy of the stores' catalog, and of the cards that it lists.
@@ -70,8 +67,8 @@ func active(catalog *store.Catalog, name string) store.Version {
 	return catalog.Active[name]
 }
 
-// Published reports whether a version is published under any allowed name. That is never
-// undone, so only a no needs the stores.
+// Published reports whether a version is published under any allowed name. Publishing is never undone, so the
+// stores are asked only if the cached catalog lacks the version.
 func (c *Catalog) Published(ctx context.Context, commitment store.Digest, allow func(name string) bool) (bool, error) {
 	lists := func(catalog *store.Catalog) bool {
 		for name, versions := range catalog.Published {
@@ -91,7 +88,7 @@ func (c *Catalog) Published(ctx context.Context, commitment store.Digest, allow 
 // Card returns the card whose hash is commitment.
 func (c *Catalog) Card(ctx context.Context, commitment receipt.Digest) (*receipt.Card, error) {
 	return c.cards.Get(ctx, commitment, func(ctx context.Context) (*receipt.Card, int, error) {
-		data, err := c.stores.Part(ctx, commitment, PartCard)
+		data, err := c.stores.Part(ctx, commitment, store.PartCard)
 		if err != nil {
 			return nil, 0, err
 		}

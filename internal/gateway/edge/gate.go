@@ -130,7 +130,7 @@ func (g *gate) countLines(read []byte, err error) (int, error) {
 	return len(read), err
 }
 
-// nextFrame reads a frame's header and, if the frame opens a stream, waits for leave to do so.
+// nextFrame reads a frame's header and, if the frame opens a stream, waits until another stream is allowed.
 func (g *gate) nextFrame() error {
 	h := g.buffer[:]
 	if _, err := io.ReadFull(g.r, h); err != nil {

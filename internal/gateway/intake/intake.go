@@ -49,7 +49,7 @@ type Intake struct {
 	Released func(store.Key) (store.Status, bool)
 }
 
-// A Submission is a request that has been parsed, and not yet held against any version's card.
+// A Submission is a request that has been parsed, but not yet checked against any version's card.
 type Submission struct {
 	// Check, if not nil, may refuse the version that a new request would get.
 	Check func(*receipt.Card) *problem.Problem
@@ -119,9 +119,9 @@ func (in *Intake) RefuseUnread(ctx context.Context, key store.Key) error {
 
 // accept returns the status of the first request with s's ID, which may be s.
 //
-// The usual way takes one call to the stores: the cached catalog names a version,
-// and the stores check both that it is still active and that the ID is new. Only
-// a refusal needs more, because it must rest on neither assumption.
+// The usual way takes one call to the stores: the cached catalog names a version, and the stores check both that
+// it is still active and that the ID is new. Only a refusal needs more calls, because it must not rely on the
+// cached version being active, or on the ID being new.
 func (in *Intake) accept(ctx context.Context, s *Submission) (store.Status, error) {
 	key := s.header.Key
 	if status, ok := in.Released(key); ok {
@@ -162,8 +162,9 @@ func (in *Intake) accept(ctx context.Context, s *Submission) (store.Status, erro
 	}
 }
 
-// retryTime is how late a submission may still begin again with another version. Later, the stores
-// are so slow that it might time out. It is certain that nothing has been recorded, so busy tells the client more.
+// retryTime is how far into a submission it may still start again with another version. Any later, the stores are
+// so slow that a second call might time out. It is answered busy instead, which tells the client that nothing was
+// recorded.
 const retryTime = limit.StoreTime / 4
 
 // refuseIfNew returns the status of a known ID, which is never answered busy.

@@ -7,9 +7,9 @@ package quota
 
 import "sync"
 
-// A Priority is how many eighths of the budget a kind of charge may fill. What lasts
-// longest gives way first, so that a tenant's waits leave room for its submissions,
-// and those leave room for the calls that are being told that there is none.
+// A Priority is how many eighths of the budget a kind of charge may fill. Longer-lasting charges are refused
+// first. So a tenant's waits leave room for its submissions, and its submissions leave room for the brief calls
+// that answer busy.
 type Priority int
 
 const (

@@ -7,8 +7,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// released remembers where some of the latest results were found, in about 4 MiB. Who has had a result
-// soon asks for its receipt or its proof, and each call would wait for a group of reads to learn what is final.
+// released remembers where some of the latest results were found, in about 4 MiB. A client that has had a result
+// soon asks for its receipt or its proof. Without this, each of those calls would wait for the stores to repeat
+// something that can't change.
 type released [1 << 14]atomic.Pointer[store.Status]
 
 var keySeed = maphash.MakeSeed()
@@ -17,7 +18,7 @@ func (r *released) place(key store.Key) *atomic.Pointer[store.Status] {
 	return &r[maphash.Comparable(keySeed, key)%uint64(len(r))]
 }
 
-// note is only for a status that a verified batch has borne out.
+// note remembers a status. Call it only once the status has been checked against its verified batch.
 func (r *released) note(status store.Status) { r.place(status.Header.Key).Store(&status) }
 
 func (r *released) find(key store.Key) (store.Status, bool) {

@@ -120,7 +120,7 @@ func (t *Table) Tenants() int { return t.tenants }
 // Heard reports whether the stores have answered since the gateway started.
 func (t *Table) Heard() bool { return t.inForce.Load().other != Unsure }
 
-// Limits returns a tenant's.
+// Limits returns a tenant's limits.
 func (t *Table) Limits(tenant string) store.Limits { return t.inForce.Load().limits[tenant] }
 
 // Merge takes in the stores' answer, and reports whether it was news. Save puts it into force.

@@ -3,7 +3,7 @@
 // refused.
 //
 // Read checks all that can be checked without knowing what the operators compute. The importer knows that, and
-// reports each value's type and shape to an Inference, which holds them against the rest of the file.
+// reports each value's type and shape to an Inference, which checks them against the rest of the file.
 //
 // Read accepts any bytes without panicking, and allocates a bounded amount for each. The package imports nothing
 // of the project.

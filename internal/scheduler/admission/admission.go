@@ -62,8 +62,8 @@ type Wallet struct {
 	opened  map[[32]byte]bool
 }
 
-// A Permit is leave to accept one request. Call Spend or Refund once it is known
-// what became of the request. Only the first call counts.
+// A Permit allows one request to be accepted. Call Spend or Refund once it is known what became of the request.
+// Only the first call counts.
 type Permit struct {
 	wallet *Wallet
 	tenant string
@@ -106,9 +106,9 @@ func (w *Wallet) count(p *Permit) {
 
 func (w *Wallet) held(tenant string) float64 { return w.grant.Held[tenant] + w.spentBy[tenant] }
 
-// weight rises from 0 for a tenant that holds nothing to 1 for the heaviest. Half
-// of it is in proportion, which levels the heavy tenants with each other. Half is a
-// soft step at the mean, or beside one giant all the others would look alike.
+// weight rises from 0 for a tenant that holds nothing to 1 for the heaviest. One half is proportional to what the
+// tenant holds, which evens out the heavy tenants. The other half is a smooth step at the mean: without it, one
+// giant tenant would make all the others weigh nearly the same.
 func (w *Wallet) weight(held float64) float64 {
 	if held <= 0 {
 		return 0
@@ -117,9 +117,8 @@ func (w *Wallet) weight(held float64) float64 {
 	return (held/w.heaviest + step(held)/max(step(w.heaviest), 1e-9)) / 2
 }
 
-// Covers reports whether the wallet knows enough to answer a request for the
-// model that arrived at the given time. That there is no capacity at all is
-// believed only of a grant that is newer than the request.
+// Covers reports whether the wallet knows enough to answer a request for the model that arrived at the given time.
+// A grant that shows no capacity at all counts only if it is newer than the request.
 func (w *Wallet) Covers(arrived time.Time, model [32]byte) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -11,7 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
-// An Attempt is one prover's go at one task. Its exported fields never change.
+// An Attempt is one task as assigned to one prover. Its exported fields never change.
 type Attempt struct {
 	ID    uint64
 	Batch *Batch

@@ -28,7 +28,7 @@ type Batch struct {
 // Trial reports whether the batch is one of made-up claims.
 func (b *Batch) Trial() bool { return len(b.Members) == 0 }
 
-// A Part names a task to those who keep its answer.
+// A Part is how a prover names a task whose answer it has kept.
 type Part = duty.Part
 
 type batch struct {
@@ -44,10 +44,10 @@ type batch struct {
 	oldest, closed   time.Time
 	forecast         time.Duration
 	recovered, ended bool
-	// capacity is that of the provers that it fits. As of the last tick they need left seconds
-	// for it, and before seconds for the more urgent batches.
+	// capacity is that of the provers that have the memory for the batch. As of the last tick, they need `left`
+	// seconds to finish it, and `before` seconds for the more urgent batches.
 	capacity, left, before float64
-	// work is what was left then, and part the same as a part of the whole.
+	// work is the work that remained at that tick, and part is the same as a fraction of the batch's total.
 	work, part float64
 }
 

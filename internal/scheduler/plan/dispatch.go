@@ -178,9 +178,9 @@ func (r *round) choose(t *task, extra int, homes []*fleet.Prover) (best, cramped
 	return best, cramped
 }
 
-// wouldDelayOthers reports whether a task should wait for a prover, and not slow what it is doing. A second
-// task fills the first one's gaps, but that matters only once work is piling up. And a long task has few gaps,
-// and should not be made longer still, since it is by its time that a stall is noticed.
+// wouldDelayOthers reports whether a task should wait, rather than share a prover that is already working. A
+// second task uses the cores that the first leaves idle, but that gain matters only once work is piling up. A long
+// task leaves few cores idle, and slowing it would also delay noticing a stall.
 func (r *round) wouldDelayOthers(t *task, prover *fleet.Prover) bool {
 	piling := r.outstanding > min(r.config.Target.Seconds(), r.mark(growthMark))/2
 	others := 0
@@ -194,7 +194,7 @@ func (r *round) wouldDelayOthers(t *task, prover *fleet.Prover) bool {
 
 // suits reports whether there is no reason to prefer that another prover do the task.
 func (t *task) suits(now time.Time, prover *fleet.Prover) bool {
-	// A batch waits for all but the first attempts at its leaves one after another.
+	// Joins and retries are on the batch's critical path. Only the first attempts at its leaves run side by side.
 	critical := !t.Kind.IsLeaf() || t.turns != nil
 	return t.memory <= prover.Memory && t.batch.ledger.Suits(t.Task, prover.Name) &&
 		!(t.Kind == shape.Run && prover.Withholds(now)) && !(critical && prover.Doubtful()) &&

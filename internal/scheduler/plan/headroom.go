@@ -56,9 +56,9 @@ func (v *version) measured() bool {
 	return v.menu != nil && v.menu.Steady.Pool.Measured && v.costs.Proved && !v.suspended
 }
 
-// terms price a request as in the version's steady class. To ask whether any class could finish it
-// in time would be more generous, but under overload the smallest would always be the first to say
-// yes, and the cluster would spend itself on fixed costs.
+// terms price a request as in the version's steady class. Asking whether any class could finish it in time would
+// admit more, but under overload the smallest would always be the first to say yes, and the cluster would spend
+// itself on fixed costs.
 func (p *Planner) terms(v *version, bytes float64) admission.Terms {
 	// The menu is as of the last refresh, and the last prover may have left since.
 	if !v.measured() || len(v.eligible) == 0 {

@@ -5,9 +5,9 @@
 // It composes parts that each own their state: queue holds the open requests, fleet the provers,
 // capacity the measurements, and dispute each batch's answers. None of them knows of the others.
 //
-// It does no I/O, reads no clock, starts no goroutine and draws no random number, so it promises that
-// the same events always give the same commands. No promise about results rests on it, only those
-// about time. It imports nothing of the project but those parts and package admission.
+// It does no I/O, reads no clock, starts no goroutine and draws no random number, so it promises that the same
+// events always give the same commands. No promise about results rests on it, only those about time. Of the
+// project it imports only those parts, admission and duty.
 package plan
 
 import (

@@ -39,8 +39,8 @@ func (p *Planner) straggles(a *Attempt) bool {
 	return t.heldUp(speed, fastest, float64(len(a.prover.Jobs()))*left)
 }
 
-// heldUp reports whether the task's batch would wait for a slow prover that may take so many seconds
-// over it. Batches further back can afford more, and so slow provers work on those.
+// heldUp reports whether a slow prover, taking so many seconds over the task, would delay the task's batch. Less
+// urgent batches can afford more, so slow provers end up working on those.
 func (t *task) heldUp(speed, fastest, seconds float64) bool {
 	meanwhile := t.batch.before
 	if t.Kind.IsLeaf() {
@@ -57,10 +57,10 @@ func (p *Planner) patience(a *Attempt) float64 {
 	return math.Ldexp(capacity.LateFactor*expected+capacity.LateSlack, max(0, t.copies-1))
 }
 
-// unclog takes one attempt from each prover whose attempts are all late, and so many that
-// it could be given no copy. Otherwise they would end only when it chose to answer. The
-// newest goes, since if the prover is merely slow the others are nearer to being done.
-// A check of a forward pass goes sooner, as there may be nobody to give its copy to.
+// unclog cancels one attempt of each prover that is too full of late attempts to be given a copy of any task.
+// Otherwise they would end only when the prover chose to answer. It cancels the newest, since if the prover is
+// merely slow the others are nearer to being done. A check of a forward pass is cancelled sooner, as no other
+// prover may be able to take its copy.
 func (p *Planner) unclog() {
 	for _, prover := range p.fleet.Live() {
 		if !prover.Clogged() {

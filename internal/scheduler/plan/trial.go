@@ -54,8 +54,8 @@ func (p *Planner) CancelTrial(now time.Time, model Digest) {
 	}
 }
 
-// retry starts a trial if only a measurement could end a version's being refused. What is refused
-// brings no new measurements, so one bad spell could otherwise leave the version busy for good.
+// retry starts a trial of a version whose requests are refused because of its measured costs. Refused requests
+// bring no new measurements, so one slow period could otherwise leave the version busy for good.
 func (p *Planner) retry(v *version) {
 	if v.menu == nil || v.suspended || v.queue.Open() > 0 || !p.Warm() || p.now.Before(v.nextTrial) {
 		return
@@ -137,8 +137,8 @@ func (p *Planner) trialProved(v *version) {
 	p.openTrial(v, next)
 }
 
-// hopeless reports whether a trial's task has failed wherever it was tried. No few provers can
-// bring that about, since each failure sends the task to another.
+// hopeless reports whether a trial's task has failed wherever it was tried. A few bad provers can't bring that
+// about, since each failure sends the task to another.
 func (p *Planner) hopeless(t *task) bool {
 	failed := t.batch.ledger.Excluded(t.Task)
 	untried := func(prover *fleet.Prover) bool {

@@ -5,14 +5,14 @@ import (
 	"slices"
 )
 
-// A slice's proof is valid for whatever activations its prover fed it, so it is provisional until
-// its links match its neighbours'. The ends' inputs are true, being bound to the batch root, and a
-// valid proof that reads true tensors writes true ones. So truth flows down the slices, and a
-// proof that it has reached is settled.
+// A slice's proof is valid for whatever activations its prover fed it, so it is provisional until its links match
+// its neighbours'. The ends' inputs are true, being bound to the batch root, and a valid proof that reads true
+// tensors writes true ones. So by induction, a proof whose links match all the way back to the inputs is right.
+// Such a proof is called settled.
 //
-// But a true tensor has many commitments that verify: a codeword with a few wrong symbols passes
-// for the right one. Honest provers all make the same one, and can't match any other. So a settled
-// proof may have to be redone too, and nobody is blamed on the word of one prover.
+// But a true tensor has many commitments that verify: a codeword with a few wrong symbols passes for the right
+// one. Honest provers all make the same one, and can't match any other. So a settled proof may have to be redone
+// too, and one prover's answer is never enough to blame another.
 
 type node struct {
 	entry

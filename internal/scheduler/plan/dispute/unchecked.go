@@ -1,9 +1,9 @@
 package dispute
 
-// Verifying the slices' proofs would be half of all that the scheduler does, and their joins
-// verify them again. So a trusted prover's slice is passed on unchecked, and is verified only if
-// its join fails, if the batch's leaves don't all match, or if the prover is caught elsewhere.
-// Until then nobody else's proof is thrown away, and nobody is blamed, on its word.
+// Verifying the slices' proofs would be half of all that the scheduler does, and their joins verify them again. So
+// a trusted prover's slice is passed on unchecked, and is verified only if its join fails, if the batch's leaves
+// don't all match, or if the prover is caught elsewhere. Until it is verified, it is never grounds for throwing
+// away another proof or for blaming a prover.
 
 func (n *node) unchecked() bool     { return n.answer != nil && n.answer.Unchecked }
 func (n *node) beingVerified() bool { return n.unchecked() && n.verifying == n.answer }

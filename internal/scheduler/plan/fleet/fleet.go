@@ -2,7 +2,7 @@
 // each may be given, and how each has behaved.
 //
 // It promises that what a prover says of itself can only limit what it is given. The package does no
-// I/O, reads no clock, and imports nothing of the project.
+// I/O, reads no clock, and of the project imports only duty.
 package fleet
 
 import (
@@ -151,8 +151,8 @@ func (f *Fleet) Remove(p *Prover) {
 	p.host = nil
 }
 
-// AllotSlots gives no prover more slots than the median asks for. Tasks that share
-// a prover are allowed longer, so one that boasted could sit on much of a batch.
+// AllotSlots gives no prover more slots than the median asks for. Tasks that share a prover are allowed longer, so
+// one that overstated its slots could hold up much of a batch.
 func (f *Fleet) AllotSlots() {
 	var offers [maxSlots + 1]int
 	for _, p := range f.live {
