@@ -10,16 +10,16 @@ type Contents struct {
 	Open        []Request // oldest first
 	Catalog     Catalog
 	Tokens      Tokens
-	Notes       map[FileName][]byte
-	Parts       []FileName
+	Notes       map[PartName][]byte
+	Parts       []PartName
 
 	// Segment returns an encoded segment, up to the head. Part returns the contents of one of Parts.
 	Segment func(ctx context.Context, number uint64) ([]byte, error)
-	Part    func(context.Context, FileName) ([]byte, error)
+	Part    func(context.Context, PartName) ([]byte, error)
 }
 
-// A FileName names a part or a note.
-type FileName struct {
+// A PartName names a part or a note.
+type PartName struct {
 	Model Digest
 	Name  string
 }

@@ -20,7 +20,7 @@ var (
 	SegmentCall  = call[uint64, []byte]("segment", 0, store.MaxSegment+1<<10)
 	PutChunkCall = call[[]byte, None]("part/put", MaxChunk+1<<10, 0)
 	LinkPartCall = call[PartList, None]("part/link", 0, 0)
-	ListPartCall = call[PartName, []store.Digest]("part/list", 0, 0)
+	ListPartCall = call[store.PartName, []store.Digest]("part/list", 0, 0)
 	GetChunkCall = call[store.Digest, []byte]("part/chunk", 0, MaxChunk+1<<10)
 	NoteCall     = call[Note, []byte]("note", 0, 0)
 	CatalogCall  = call[CatalogUpdate, store.Catalog]("catalog", 0, 16<<20)
@@ -86,21 +86,15 @@ type BatchUpdate struct {
 	Drop string
 }
 
-// A PartName names one of a model's files.
-type PartName struct {
-	Model store.Digest
-	Name  string
-}
-
 // A PartList says which chunks make up a part.
 type PartList struct {
-	Part   PartName
+	Part   store.PartName
 	Chunks []store.Digest
 }
 
 // A Note is a small value about a model. With no Data it asks for the last one.
 type Note struct {
-	Name PartName
+	Name store.PartName
 	Data []byte
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func (c *Client) PutPart(ctx context.Context, model store.Digest, name string, data []byte) error {
-	list := PartList{Part: PartName{model, name}}
+	list := PartList{Part: store.PartName{Model: model, Name: name}}
 	for chunk := range slices.Chunk(data, MaxChunk) {
 		if _, err := ask(ctx, c, PutChunkCall, &chunk, bulky); err != nil {
 			return err
@@ -22,7 +22,7 @@ func (c *Client) PutPart(ctx context.Context, model store.Digest, name string, d
 }
 
 func (c *Client) Part(ctx context.Context, model store.Digest, name string) ([]byte, error) {
-	chunks, err := ask(ctx, c, ListPartCall, &PartName{model, name}, quick)
+	chunks, err := ask(ctx, c, ListPartCall, &store.PartName{Model: model, Name: name}, quick)
 	if err != nil {
 		return nil, err
 	}
@@ -50,12 +50,12 @@ func (c *Client) Chunk(ctx context.Context, hash store.Digest) ([]byte, error) {
 }
 
 func (c *Client) PutNote(ctx context.Context, model store.Digest, name string, data []byte) error {
-	_, err := ask(ctx, c, NoteCall, &Note{PartName{model, name}, data}, quick)
+	_, err := ask(ctx, c, NoteCall, &Note{store.PartName{Model: model, Name: name}, data}, quick)
 	return err
 }
 
 func (c *Client) Note(ctx context.Context, model store.Digest, name string) ([]byte, error) {
-	data, err := ask(ctx, c, NoteCall, &Note{Name: PartName{model, name}}, quick)
+	data, err := ask(ctx, c, NoteCall, &Note{Name: store.PartName{Model: model, Name: name}}, quick)
 	if err != nil {
 		return nil, err
 	}

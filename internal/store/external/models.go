@@ -29,10 +29,10 @@ func (s *Store) PutNote(ctx context.Context, model store.Digest, name string, da
 	if len(data) > store.MaxNote {
 		return fmt.Errorf("%w: the note is too large", store.ErrInvalid)
 	}
-	return s.transact(ctx, func(t *txn) error { t.putNote(store.FileName{Model: model, Name: name}, data); return nil })
+	return s.transact(ctx, func(t *txn) error { t.putNote(store.PartName{Model: model, Name: name}, data); return nil })
 }
 
-func (t *txn) putNote(name store.FileName, data []byte) {
+func (t *txn) putNote(name store.PartName, data []byte) {
 	t.queue(`INSERT INTO notes VALUES ($1, $2, $3) ON CONFLICT (model, name) DO UPDATE SET data = $3`,
 		name.Model[:], []byte(name.Name), append([]byte{}, data...)) // nil would be NULL
 }

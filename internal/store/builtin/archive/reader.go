@@ -7,7 +7,6 @@ import (
 	"os"
 
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 // A Reader reads an archive, or a copy of one, whether or not its store is running.
@@ -45,7 +44,7 @@ func (r *Reader) Segment(_ context.Context, number uint64) (*store.Segment, erro
 // Part returns one of a model's files.
 func (r *Reader) Part(_ context.Context, model store.Digest, name string) (data []byte, _ error) {
 	for _, part := range r.dir.parts() {
-		if part.Part != (builtin.PartName{Model: model, Name: name}) {
+		if part.Part != (store.PartName{Model: model, Name: name}) {
 			continue
 		}
 		for _, hash := range part.Chunks {

@@ -30,16 +30,16 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 		return nil, nil, err
 	}
 	c.Incarnation = m.Incarnation.Counter
-	chunks := map[store.FileName][]store.Digest{}
+	chunks := map[store.PartName][]store.Digest{}
 	for _, list := range m.Inventory.Parts {
-		name := store.FileName{Model: list.Part.Model, Name: list.Part.Name}
+		name := list.Part
 		c.Parts, chunks[name] = append(c.Parts, name), list.Chunks
 	}
 	fetch := archive.FolderSource(filepath.Join(dir, archive.Folder))
 	c.Segment = func(ctx context.Context, number uint64) ([]byte, error) {
 		return fetch(ctx, archive.Item{Number: number})
 	}
-	c.Part = func(ctx context.Context, name store.FileName) (data []byte, _ error) {
+	c.Part = func(ctx context.Context, name store.PartName) (data []byte, _ error) {
 		for _, hash := range chunks[name] {
 			chunk, err := fetch(ctx, archive.Item{Hash: hash})
 			if err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 )
@@ -43,7 +44,7 @@ func written(t *testing.T) string {
 			time.Sleep(time.Millisecond)
 		}
 		for i := range 3 {
-			note := &builtin.Note{Name: builtin.PartName{Name: fmt.Sprint(life, i)}, Data: []byte("a note")}
+			note := &builtin.Note{Name: store.PartName{Name: fmt.Sprint(life, i)}, Data: []byte("a note")}
 			must(r.Propose(context.Background(), state.Command{Note: note}))
 		}
 		check(r.Scrub(t.Context()))

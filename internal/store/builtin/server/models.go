@@ -39,7 +39,7 @@ func (s *server) linkPart(ctx context.Context, list builtin.PartList) (builtin.N
 
 // listPart falls back on the archive's own list, since an outcome is of no use
 // without its model's card. Only a quorum can say that there is no such part.
-func (s *server) listPart(ctx context.Context, name builtin.PartName) ([]store.Digest, error) {
+func (s *server) listPart(ctx context.Context, name store.PartName) ([]store.Digest, error) {
 	chunks, err := query(ctx, s, func(v *state.View) ([]store.Digest, error) { return v.Part(name) })
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
 		for _, list := range s.syncer.Wanted().Parts {

@@ -109,7 +109,7 @@ type Barrier struct{}
 type Begin struct {
 	Incarnation recovery.Incarnation
 	Head        store.Head
-	Lost        []builtin.PartName
+	Lost        []store.PartName
 }
 
 // Encode returns the command's bytes, which begin with their version.

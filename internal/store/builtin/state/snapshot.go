@@ -160,14 +160,14 @@ func SnapshotContents(r io.Reader) (*store.Contents, error) {
 		return nil, err
 	}
 	defer v.Close()
-	c := &store.Contents{Head: v.Meta.Head, Notes: map[store.FileName][]byte{}}
+	c := &store.Contents{Head: v.Meta.Head, Notes: map[store.PartName][]byte{}}
 	var errs [4]error
 	c.Open, errs[0] = decodeAll[store.Request](v, recordTable)
 	c.Catalog, errs[1] = v.Catalog()
 	c.Tokens, errs[2] = v.Tokens()
 	errs[3] = v.each(noteTable, func(key, note []byte) error {
 		model := store.Digest(key)
-		c.Notes[store.FileName{Model: model, Name: string(key[len(model):])}] = slices.Clone(note)
+		c.Notes[store.PartName{Model: model, Name: string(key[len(model):])}] = slices.Clone(note)
 		return nil
 	})
 	return c, errors.Join(errs[:]...)

@@ -22,7 +22,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 )
 
@@ -98,7 +97,7 @@ func (t table) numbered(n uint64) []byte { return binary.BigEndian.AppendUint64(
 
 func (t table) ofModel(model store.Digest, name string) []byte { return t.key(string(model[:]) + name) }
 
-func partKey(p builtin.PartName) []byte { return partTable.ofModel(p.Model, p.Name) }
+func partKey(p store.PartName) []byte { return partTable.ofModel(p.Model, p.Name) }
 
 func entryKey(k store.Key) []byte {
 	key := append(make([]byte, 0, 3+len(k.Tenant)+len(k.ID)), byte(entryTable))

@@ -146,7 +146,7 @@ func TestACommitNeedsItsParentAndItsEpoch(t *testing.T) {
 // everyKind tells a story with each kind of command, in an order that seed decides.
 func everyKind(t *testing.T, seed uint64, steps int) *story {
 	s, random := begin(t), rand.New(rand.NewPCG(seed, 0))
-	part := builtin.PartName{Name: "card"}
+	part := store.PartName{Name: "card"}
 	for step := range steps {
 		meta, id := s.Meta(), random.IntN(steps/2)
 		switch step % 11 {
@@ -170,7 +170,7 @@ func everyKind(t *testing.T, seed uint64, steps int) *story {
 			s.do(Command{Barrier: &Barrier{}})
 		case 10:
 			head := store.Head{Number: meta.Head.Number - min(meta.Head.Number, uint64(id%2))}
-			s.do(Command{Begin: &Begin{recovery.Incarnation{Counter: uint64(step), Value: 1}, head, []builtin.PartName{part}[:id%2]}})
+			s.do(Command{Begin: &Begin{recovery.Incarnation{Counter: uint64(step), Value: 1}, head, []store.PartName{part}[:id%2]}})
 		}
 	}
 	return s

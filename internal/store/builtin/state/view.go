@@ -143,7 +143,7 @@ func (v *View) Batches() (batches [][]byte, _ error) {
 func (v *View) Parts() ([]builtin.PartList, error) { return decodeAll[builtin.PartList](v, partTable) }
 
 // Part returns a part's chunks, or store.ErrNotFound.
-func (v *View) Part(name builtin.PartName) ([]store.Digest, error) {
+func (v *View) Part(name store.PartName) ([]store.Digest, error) {
 	var list builtin.PartList
 	found, err := v.decode(partKey(name), &list)
 	if err == nil && !found {
@@ -153,7 +153,7 @@ func (v *View) Part(name builtin.PartName) ([]store.Digest, error) {
 }
 
 // Note returns a note, or store.ErrNotFound.
-func (v *View) Note(name builtin.PartName) ([]byte, error) {
+func (v *View) Note(name store.PartName) ([]byte, error) {
 	value, found, err := v.get(noteTable.ofModel(name.Model, name.Name))
 	if err == nil && !found {
 		err = store.ErrNotFound
