@@ -44,7 +44,7 @@ func (c *initCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(c.Dir, "cluster.json")
+	path := filepath.Join(c.Dir, deploy.LayoutFile)
 	con.result(map[string]any{"cluster": path, "gateways": layout.Gateways},
 		"Laid out %d nodes. Their commands, and the tokens, are in %s", len(layout.Nodes), path)
 	return nil

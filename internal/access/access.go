@@ -107,7 +107,7 @@ func live(ctx context.Context, dir, tenant string) (map[string]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	gateway, err := cluster.LoadConfig(filepath.Join(dir, "gateway-1", "node.json"))
+	gateway, err := cluster.LoadConfig(filepath.Join(dir, "gateway-1", cluster.ConfigFile))
 	if err != nil {
 		return nil, err
 	}

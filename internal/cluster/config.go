@@ -102,6 +102,9 @@ type Config struct {
 	Path string `json:"-"`
 }
 
+// ConfigFile is the name of the Config in a node's folder.
+const ConfigFile = "node.json"
+
 // LoadConfig reads a node's configuration. Paths in the file are relative to
 // it, so that a node's folder can be copied to any place on its host.
 func LoadConfig(path string) (*Config, error) {

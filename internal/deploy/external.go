@@ -15,7 +15,7 @@ func MoveToExternal(dir string, external *cluster.External) error {
 		return err
 	}
 	l.Nodes = slices.DeleteFunc(l.Nodes, func(n Node) bool { return n.Role == cluster.Store })
-	if err := cluster.WriteJSON(filepath.Join(dir, "cluster.json"), l); err != nil {
+	if err := l.save(dir); err != nil {
 		return err
 	}
 	var names []string
@@ -26,7 +26,7 @@ func MoveToExternal(dir string, external *cluster.External) error {
 	}
 	// The operator's configuration is changed last, since commands read it to learn whether the move is done.
 	for _, name := range append(names, string(cluster.Admin)) {
-		path := filepath.Join(dir, name, "node.json")
+		path := filepath.Join(dir, name, cluster.ConfigFile)
 		var c cluster.Config
 		if err := cluster.ReadJSON(path, &c); err != nil {
 			return err

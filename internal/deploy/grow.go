@@ -31,7 +31,7 @@ func Edit(dir string, change func(*Layout) error) error {
 	if err := change(l); err != nil {
 		return err
 	}
-	return cluster.WriteJSON(filepath.Join(dir, "cluster.json"), l)
+	return l.save(dir)
 }
 
 // AddProver lays out one more prover, on loopback if host is empty. A port of zero
@@ -117,7 +117,7 @@ func (l *Layout) nextPort(admin *cluster.Config, host string) int {
 // The prover's folder stays, so that its name is not given out again.
 func RemoveProver(dir, name string, revoke func() error) error {
 	if !pki.IsReplica(name) {
-		c, err := cluster.LoadConfig(filepath.Join(dir, name, "node.json"))
+		c, err := cluster.LoadConfig(filepath.Join(dir, name, cluster.ConfigFile))
 		if err != nil || c.Role != cluster.Prover || c.Name != name || name == cluster.Replica {
 			return fmt.Errorf("%s has no folder of a prover named %s", dir, name)
 		}

@@ -19,7 +19,7 @@ func StoresHere(dir string, names []string) (stores []*cluster.Config, _ error) 
 		return nil, err
 	}
 	for _, folder := range folders {
-		c, err := cluster.LoadConfig(filepath.Join(dir, folder.Name(), "node.json"))
+		c, err := cluster.LoadConfig(filepath.Join(dir, folder.Name(), cluster.ConfigFile))
 		if err != nil || c.Role != cluster.Store {
 			continue
 		}

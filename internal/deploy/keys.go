@@ -73,7 +73,7 @@ func (k *keyring) writeNode(c *cluster.Config, folder string) error {
 	if err := k.writeKeys(c, filepath.Join(folder, cluster.KeysFile), true); err != nil {
 		return err
 	}
-	return cluster.WriteJSON(filepath.Join(folder, "node.json"), c)
+	return cluster.WriteJSON(filepath.Join(folder, cluster.ConfigFile), c)
 }
 
 // writeKeys brings a node's keys.json up to date. The node keeps its certificates, unless they

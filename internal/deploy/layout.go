@@ -79,18 +79,23 @@ type Node struct {
 	Metrics string       `json:"metrics"`
 }
 
-// Load reads dir/cluster.json.
+// LayoutFile is the name of the Layout in a cluster's folder.
+const LayoutFile = "cluster.json"
+
+// Load reads the layout of the cluster in dir.
 func Load(dir string) (*Layout, error) {
 	var l Layout
-	if err := cluster.ReadJSON(filepath.Join(dir, "cluster.json"), &l); err != nil {
+	if err := cluster.ReadJSON(filepath.Join(dir, LayoutFile), &l); err != nil {
 		return nil, err
 	}
 	return &l, nil
 }
 
+func (l *Layout) save(dir string) error { return cluster.WriteJSON(filepath.Join(dir, LayoutFile), l) }
+
 // LoadAdmin reads the configuration with which the operator calls nodes.
 func LoadAdmin(dir string) (*cluster.Config, error) {
-	return cluster.LoadConfig(filepath.Join(dir, string(cluster.Admin), "node.json"))
+	return cluster.LoadConfig(filepath.Join(dir, string(cluster.Admin), cluster.ConfigFile))
 }
 
 // Check returns an error if the plan can't be laid out.
@@ -130,7 +135,7 @@ func Init(dir string, p Plan) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(filepath.Join(dir, "cluster.json")); err == nil {
+	if _, err := os.Stat(filepath.Join(dir, LayoutFile)); err == nil {
 		return nil, fmt.Errorf("%s already holds a cluster", dir)
 	}
 	if logs, _ := filepath.Glob(filepath.Join(dir, "store-*", "data", "archive")); len(logs) > 0 {
@@ -186,7 +191,7 @@ func Init(dir string, p Plan) (*Layout, error) {
 		l.Gateways = []string{strings.TrimSuffix(p.PublicURL, "/")}
 	}
 	// Last, since its presence says that the rest is there.
-	return l, cluster.WriteJSON(filepath.Join(dir, "cluster.json"), l)
+	return l, l.save(dir)
 }
 
 // place gives every node its name and addresses, and tells it of its peers.
@@ -232,7 +237,7 @@ func (p Plan) place() ([]*cluster.Config, error) {
 }
 
 func nodeOf(c *cluster.Config, folder, binary string) Node {
-	path := filepath.Join(folder, "node.json")
+	path := filepath.Join(folder, cluster.ConfigFile)
 	n := Node{
 		Name: c.Name, Role: c.Role, Host: hostOf(c.Addr), URL: c.URL, Metrics: c.URL + "/metrics",
 		Argv: []string{binary, "node", "--config", path}, Config: path, Data: filepath.Join(folder, "data"),

@@ -60,7 +60,7 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 	port, _ = strconv.Atoi(portText)
 	c.Listen, c.MetricsListen = BindAddr(c.Addr), BindAddr(moveAddr(c.Addr, "", port+1))
 	var old cluster.Config
-	if cluster.ReadJSON(filepath.Join(folder, "node.json"), &old) == nil && old.Addr == c.Addr {
+	if cluster.ReadJSON(filepath.Join(folder, cluster.ConfigFile), &old) == nil && old.Addr == c.Addr {
 		c.Listen, c.MetricsListen = old.Listen, old.MetricsListen
 	}
 	peer.Addr, peer.Generation = c.Addr, peer.Generation+1
@@ -77,7 +77,7 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 		return nil, nil, err
 	}
 	l.Nodes[i] = nodeOf(c, folder, l.Nodes[i].Argv[0])
-	if err := cluster.WriteJSON(filepath.Join(dir, "cluster.json"), l); err != nil {
+	if err := l.save(dir); err != nil {
 		return nil, nil, err
 	}
 
@@ -85,7 +85,7 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 		if other.Name == name {
 			continue
 		}
-		if err := cluster.SaveStore(filepath.Join(dir, other.Name, "node.json"), peer); err != nil {
+		if err := cluster.SaveStore(filepath.Join(dir, other.Name, cluster.ConfigFile), peer); err != nil {
 			return nil, nil, err
 		}
 		if callWithin(ctx, 10*time.Second, rpc.ReplacedCall, credentials, other, peer) != nil {

@@ -109,7 +109,7 @@ func (k *keyring) holders(kind KeyKind, names []string) (holders []*cluster.Conf
 		if !slices.Contains(all, name) {
 			return nil, fmt.Errorf("cluster.json has no node named %s", name)
 		}
-		c, err := cluster.LoadConfig(filepath.Join(k.dir, name, "node.json"))
+		c, err := cluster.LoadConfig(filepath.Join(k.dir, name, cluster.ConfigFile))
 		if err != nil {
 			return nil, err
 		}
