@@ -87,7 +87,7 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var v visit
 	v.ip, _, _ = net.SplitHostPort(r.RemoteAddr)
 	fmt.Sscanf(r.URL.RawQuery, proverapi.RefFormat, &v.ref.Term, &v.ref.Attempt) // if it fails, there is no such attempt
-	d, l, leave, refusal := t.enter(from.Name, r.URL.Path, v.ref)
+	p, l, leave, refusal := t.enter(from.Name, r.URL.Path, v.ref)
 	if refusal != 0 {
 		w.WriteHeader(refusal)
 		return
@@ -98,7 +98,7 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if r.URL.Path == proverapi.FileCall.Path {
-		for _, tokens := range []chan struct{}{d.downloading, t.downloading} {
+		for _, tokens := range []chan struct{}{p.downloading, t.downloading} {
 			select {
 			case tokens <- struct{}{}:
 				defer func() { <-tokens }()
@@ -119,29 +119,29 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // enter counts a call in, or returns the status with which to refuse it. A result
 // is read only if it is wanted, and only one at a time for each attempt, so that
 // results in memory are bounded by the tasks that the scheduler has handed out.
-func (t *term) enter(name, path string, ref proverapi.Ref) (d *proverLimiter, l *callLimiter, leave func(), refusal int) {
+func (t *term) enter(name, path string, ref proverapi.Ref) (p *proverLimiter, l *callLimiter, leave func(), refusal int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	d = t.limiter(name)
-	if l = &d.bulk; path == proverapi.PollCall.Path || path == proverapi.TermCall.Path {
-		l = &d.polls
+	p = t.limiter(name)
+	if l = &p.bulk; path == proverapi.PollCall.Path || path == proverapi.TermCall.Path {
+		l = &p.polls
 	}
 	isResult := path == proverapi.ResultCall.Path
 	switch {
-	case l.open >= maxOpenCalls || isResult && d.uploading[ref.Attempt]:
+	case l.open >= maxOpenCalls || isResult && p.uploading[ref.Attempt]:
 		return nil, nil, nil, http.StatusTooManyRequests
 	case isResult && t.attempt(name, ref) == nil:
 		t.metrics.dropped.Inc()
 		return nil, nil, nil, http.StatusGone
 	case isResult:
-		d.uploading[ref.Attempt] = true
+		p.uploading[ref.Attempt] = true
 	}
 	l.open++
-	return d, l, func() {
+	return p, l, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if l.open--; isResult {
-			delete(d.uploading, ref.Attempt)
+			delete(p.uploading, ref.Attempt)
 		}
 	}, 0
 }

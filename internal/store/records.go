@@ -69,6 +69,11 @@ type Outcome struct {
 	Failure string
 }
 
+// Status is the request's status once the given segment holds this outcome.
+func (o Outcome) Status(segment uint64) Status {
+	return Status{State: Decided, Header: o.Header, Segment: segment, Row: o.Row, Failure: o.Failure}
+}
+
 // A State is how far a request has come.
 type State uint8
 

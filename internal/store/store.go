@@ -6,7 +6,11 @@
 // that was active when it was accepted. Of the project it imports only rpc and the small tools.
 package store
 
-import "context"
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+)
 
 // A Store is safe for concurrent use, by any number of processes. It gives these guarantees:
 //
@@ -83,6 +87,11 @@ const (
 	PartManifest = "manifest"
 	PartCard     = "card"
 )
+
+// SwitchID identifies an Activate call by its arguments, so that a store can tell a repeat.
+func SwitchID(name string, model Digest, nonce string) Digest {
+	return sha256.Sum256(fmt.Appendf(nil, "%q %x %q", name, model, nonce))
+}
 
 // Models are the calls about models and their versions.
 type Models interface {

@@ -5,8 +5,8 @@
 // Read checks all that can be checked without knowing what the operators compute. The importer knows that, and
 // reports each value's type and shape to an Inference, which checks them against the rest of the file.
 //
-// Read accepts any bytes without panicking, and allocates a bounded amount for each. The package imports nothing
-// of the project.
+// Read accepts any bytes without panicking, and allocates a bounded amount for each. Of the project it imports
+// only its generated messages, in pb.
 package onnx
 
 //go:generate python3 generate.py

@@ -68,7 +68,7 @@ func (c *Client) Publish(ctx context.Context, name string, model store.Digest) e
 }
 
 func (c *Client) Activate(ctx context.Context, name string, model store.Digest, nonce string) error {
-	id := sha256.Sum256(fmt.Appendf(nil, "%q %x %q", name, model, nonce))
+	id := store.SwitchID(name, model, nonce)
 	_, err := ask(ctx, c, CatalogCall, &CatalogUpdate{Name: name, Model: model, Switch: fmt.Sprintf("%x", id[:16])}, quick)
 	return err
 }

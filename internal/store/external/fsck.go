@@ -58,8 +58,7 @@ func (s *Store) checkIndex(ctx context.Context, segment *store.Segment) error {
 		return err
 	}
 	for i, o := range segment.Outcomes {
-		want := store.Status{State: store.Decided, Header: o.Header, Segment: segment.Number, Row: o.Row, Failure: o.Failure}
-		if (*statuses)[i] != want {
+		if (*statuses)[i] != o.Status(segment.Number) {
 			return fmt.Errorf("the database does not have %s of %s as segment %d does", o.Header.Key.ID, o.Header.Key.Tenant, segment.Number)
 		}
 	}

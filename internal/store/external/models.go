@@ -2,7 +2,6 @@ package external
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"net/url"
 
@@ -77,7 +76,7 @@ func (s *Store) Activate(ctx context.Context, name string, model store.Digest, n
 
 // activate makes a switch, unless one with the same arguments has been made.
 func (t *txn) activate(name string, model store.Digest, nonce string) {
-	id := sha256.Sum256(fmt.Appendf(nil, "%q %x %q", name, model, nonce))
+	id := store.SwitchID(name, model, nonce)
 	t.queue(`WITH first AS (INSERT INTO switches VALUES ($4) ON CONFLICT DO NOTHING RETURNING id)
 		INSERT INTO active SELECT $1, $2, $3 FROM first ON CONFLICT (name) DO UPDATE SET model = $2, since = $3`,
 		[]byte(name), model[:], t.counter, id[:])

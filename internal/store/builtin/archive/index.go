@@ -36,11 +36,6 @@ type entry struct {
 	Outcome store.Outcome
 }
 
-func (e entry) status() store.Status {
-	o := e.Outcome
-	return store.Status{State: store.Decided, Header: o.Header, Segment: e.Segment, Row: o.Row, Failure: o.Failure}
-}
-
 // flushEvery bounds the segments to be read again after a crash.
 const flushEvery = 256
 
@@ -105,7 +100,7 @@ func (x *index) outcomes(keys []store.Key, wanted []int, statuses []store.Status
 		if it.SeekPrefixGE(entryKey(keys[i])) {
 			var e entry
 			err = codec.Unmarshal(it.Value(), &e)
-			statuses[i] = e.status()
+			statuses[i] = e.Outcome.Status(e.Segment)
 		} else {
 			err = it.Error() // the next seek would clear it
 		}

@@ -32,8 +32,7 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 	c.Incarnation = m.Incarnation.Counter
 	chunks := map[store.PartName][]store.Digest{}
 	for _, list := range m.Inventory.Parts {
-		name := list.Part
-		c.Parts, chunks[name] = append(c.Parts, name), list.Chunks
+		c.Parts, chunks[list.Part] = append(c.Parts, list.Part), list.Chunks
 	}
 	fetch := archive.FolderSource(filepath.Join(dir, archive.Folder))
 	c.Segment = func(ctx context.Context, number uint64) ([]byte, error) {
