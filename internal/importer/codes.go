@@ -87,7 +87,7 @@ func (c *codes) view(vars ...int) tensor.View {
 	return tensor.At(c.tensor(axes...), picked(vars, axes)...)
 }
 
-// longAxes lists the axes of a shape that are longer than one, but for some.
+// longAxes lists the axes of a shape that are longer than one, leaving out those in except.
 func longAxes(dims []int, except ...int) []int {
 	return slices.DeleteFunc(tensor.Count(0, len(dims)), func(axis int) bool { return dims[axis] == 1 || slices.Contains(except, axis) })
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/model"
 )
 
-// elementwiseOperators is those of functions, and those that are made of them.
+// elementwiseOperators returns an operator for each entry of functions, and the operators that are composed of
+// those.
 func elementwiseOperators() map[string]operator {
 	all := map[string]operator{}
 	for name, f := range functions {
@@ -198,7 +199,7 @@ func newCall(f *function, args ...*expr) (*expr, error) {
 	return e, nil
 }
 
-// terms bounds those of the program of any part of e.
+// terms is an upper bound on the number of terms in the program of any part of e.
 func (e *expr) terms() (n int) {
 	for _, t := range compile(e).terms {
 		n++

@@ -64,7 +64,7 @@ func (im *importer) wideTail(x *activation) *activation {
 	return &activation{x.dims, x.typ, exprs[len(exprs)-1]}
 }
 
-// ownStages returns those that give a leaf's elements.
+// ownStages returns the stages that give a leaf's elements.
 func (e *expr) ownStages() []receipt.Stage {
 	if e.kind == ending && e.from != nil {
 		return append(slices.Clone(e.stages), stage("Pick", mapped(e.from, func(i int32) float32 { return float32(i) })...))

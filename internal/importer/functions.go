@@ -22,8 +22,9 @@ type function struct {
 	stages       []receipt.Stage // of a LabelEncoder, which has no apply
 	distribution *distribution   // that a Softmax's results are
 
-	// Between its turns, the function is monotone in each argument, and is NaN only if it
-	// is at an end. No such list will do for an argument that is wild, given those before it.
+	// turns are the points between which the function is monotone in each argument. There it can be NaN only if it
+	// is NaN at an end. wild reports that, given the arguments before it, an argument has turns that are not
+	// listed.
 	turns []float64
 	wild  func(x arguments, argument int) bool
 }
@@ -83,8 +84,9 @@ func truth(b bool) float64 {
 	return 0
 }
 
-// meeting is the function that is the given bool where its arguments are equal. No list can say where that is.
-func meeting(result float64) family {
+// equality is the function that gives result where its arguments are equal, and the opposite elsewhere. Where that
+// is depends on the other argument, so it has no fixed turns.
+func equality(result float64) family {
 	return family{2, func(*onnx.Node) function {
 		return function{
 			apply: func(x arguments) float64 { return truth(truth(x[0] == x[1]) == result) },
@@ -126,10 +128,10 @@ var functions = map[string]family{
 	"LessOrEqual":    dyadic(func(a, b float64) float64 { return truth(a <= b) }),
 	"Greater":        dyadic(func(a, b float64) float64 { return truth(a > b) }),
 	"GreaterOrEqual": dyadic(func(a, b float64) float64 { return truth(a >= b) }),
-	"Equal":          meeting(1),
+	"Equal":          equality(1),
 	"And":            dyadic(func(a, b float64) float64 { return min(a, b) }),
 	"Or":             dyadic(func(a, b float64) float64 { return max(a, b) }),
-	"Xor":            meeting(0),
+	"Xor":            equality(0),
 	"Not":            fixed(unary(func(x float64) float64 { return 1 - x })),
 	"IsNaN":          fixed(unary(func(x float64) float64 { return truth(math.IsNaN(x)) })),
 	"Where":          {3, where},

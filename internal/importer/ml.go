@@ -55,7 +55,8 @@ func (im *importer) extractFeatures(n *onnx.Node, in []value) (value, error) {
 	if !ok || len(labels.Dims) != 1 || !class.has(ending) && !proved || !isIndex(class.typ) || labels.Len() == 0 {
 		return nil, errors.New("with indices that depend on the request, it is supported only for naming the class that an ArgMax chose")
 	}
-	// Its result is one row, however many requests there are, so a fixed batch lasts only if that is flattened at once.
+	// Its result is one row however many requests there are, so with a fixed batch that row must be flattened at
+	// once.
 	dims := []int{1, class.size}
 	if im.batch > 1 && !im.onlyFlattened(n.Out[0]) {
 		return nil, errMixesRequests

@@ -105,9 +105,9 @@ func (r rows) standardize(centered bool, epsilon float64) (t model.TensorID, uni
 // A sum of squares spans more octaves than one step function can tell apart, so it has three. Each gives 0 where
 // another is in use.
 const (
-	// Up to this, a sum is taken to as many parts of a unit. Beyond, it is rounded up to a whole one.
+	// A sum up to fine is measured in units of 1/fine. A larger one is rounded up to an integer.
 	fine = 1 << 12
-	// From so many blocks on, a sum counts as the middle of its block.
+	// A sum of manyBlocks blocks or more is replaced by the middle of its block.
 	block, manyBlocks = 1 << 16, 1<<12 - 1
 )
 

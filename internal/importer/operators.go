@@ -6,13 +6,13 @@ import (
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 )
 
-// An operator is what the importer knows of one kind of node. Package onnx has already held the node against the
-// operator's signature, so its required inputs and attributes are there.
+// An operator is what the importer knows of one kind of node. Package onnx has already checked the node against
+// the operator's signature, so its required inputs and attributes are there.
 type operator struct {
-	// inputs is how many it supports. Those that the node omits are nil, up to maxOptional.
+	// inputs is how many inputs it supports. Those that the node omits are nil, up to maxOptional.
 	inputs int
-	// batched says that apply refuses to mix the requests of a fixed batch, as resolving each axis with im.axis does.
-	// A graph with any other operator takes such a batch as one request.
+	// batched says that apply refuses to mix the requests of a fixed batch. Resolving each axis with im.axis
+	// ensures that. A graph with any other operator takes such a batch as one request.
 	batched bool
 	// apply returns a value, or a []value for several outputs. It must read or ignore each attribute.
 	apply func(im *importer, n *onnx.Node, in []value) (value, error)
@@ -23,7 +23,7 @@ const (
 	many        = 1 << 12 // inputs
 )
 
-// operators holds every family's, by name.
+// operators holds every supported operator, by name.
 var operators = merged(
 	quantizationOperators, elementwiseOperators(), constantOperators, shapeOperators, rearrangingOperators,
 	matrixOperators, reducingOperators, convolutionOperators, poolingOperators, softmaxOperators, normalizingOperators, mlOperators,

@@ -178,7 +178,7 @@ func (im *importer) declareOutput(name string) (port receipt.Port, t model.Tenso
 	return port, c.plus(-r.Lo), nil
 }
 
-// span holds the integers of an expression, as arrange takes it.
+// span returns a range that holds every integer of an expression that arrange could take.
 func (im *importer) span(e *expr) tensor.Range {
 	switch e.kind {
 	case held:

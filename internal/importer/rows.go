@@ -61,7 +61,7 @@ func (r rows) total(coef int64, factors ...model.TensorID) tensor.Term {
 // belowMax returns how far each element is below the greatest of its row.
 func (r rows) belowMax() model.TensorID {
 	b := r.b
-	// Both are in x's range, and by the definition of Max the first is not the lesser.
+	// Both are in x's range, and by the definition of Max their difference is not negative.
 	distance := tensor.Range{Hi: b.Range(r.x).Len() - 1}
 	return b.BoundedSum(distance, b.Shape(r.x), tensor.Times(1, r.across(b.Max(r.x, r.axis))), tensor.Times(-1, b.Whole(r.x)))
 }

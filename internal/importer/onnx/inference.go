@@ -7,8 +7,8 @@ import (
 	"slices"
 )
 
-// An Inference holds the types and shapes that an importer works out against those that the file declares, and against
-// the operators' signatures. A false declaration changes a model: ONNX Runtime folds a Shape node from it.
+// An Inference checks the types and shapes that an importer works out against those that the file declares, and
+// against the operators' signatures. A false declaration changes a model: ONNX Runtime folds a Shape node from it.
 //
 // An importer calls Input for each input, Node for each node once it has read the node's attributes, and then Done.
 // The shapes are those of one run, so none is Symbolic.
@@ -116,7 +116,8 @@ func (f *Inference) confirm(v Value) error {
 	return nil
 }
 
-// matches holds each dimension's name to one size, since ONNX Runtime's optimizer takes equal names for equal sizes.
+// matches requires each dimension's name to stand for one size, since ONNX Runtime's optimizer takes equal names
+// for equal sizes.
 func (f *Inference) matches(declared Value, dims []int) bool {
 	if len(declared.Dims) != len(dims) {
 		return false

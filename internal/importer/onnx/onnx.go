@@ -59,8 +59,8 @@ type Node struct {
 	// *Tensor, or a slice of one of the first three. Encode takes int and []int too.
 	Attributes map[string]any
 
-	// Err says why no importer can take the node: its operator is unknown, or it doesn't fit the operator's signature.
-	// It is not Read's error so that a refusal can name every such node at once.
+	// Err says why no importer can take the node: its operator is unknown, or it doesn't fit the operator's
+	// signature. Read doesn't fail on it, so that a refusal can name every such node at once.
 	Err error
 
 	signature *signature

@@ -61,7 +61,8 @@ func (e *ensemble) scoresOneClass() bool {
 	return len(slices.Compact(each(e.weights, func(w weight) int { return w.target }))) == 1
 }
 
-// amongMany chooses the class with the greatest score. Without base values, a class needs some leaf's weight to be chosen.
+// amongMany chooses the class with the greatest score. Without base values, a class needs some leaf's weight to be
+// chosen.
 func (im *importer) amongMany(e *ensemble, scores []score, transform string) (class *scalar, results []*scalar, err error) {
 	c := im.in(onnx.Float)
 	base := append(slices.Clone(e.base), make([]float64, len(scores))...)

@@ -64,7 +64,7 @@ func (im *importer) rank(b *model.Builder, trees []*tree) *features {
 			}
 		}
 	}
-	if len(groups) == 0 { // A model needs an input, though its trees have one leaf each.
+	if len(groups) == 0 { // A model needs an input, even if its trees have one leaf each.
 		note(keySet{feature: feature{im.constant(0), encoding{bytes: 1}}})
 	}
 
