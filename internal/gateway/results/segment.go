@@ -49,9 +49,7 @@ func (s *segment) decisions(tenant string, ids []string) (statuses []store.Statu
 	for _, id := range ids {
 		if i, ok := s.index[store.Key{Tenant: tenant, ID: id}]; ok {
 			o := s.Outcomes[i]
-			statuses = append(statuses, store.Status{
-				State: store.Decided, Header: o.Header, Segment: s.Number, Row: o.Row, Failure: o.Failure,
-			})
+			statuses = append(statuses, o.Status(s.Number))
 		}
 	}
 	return statuses
