@@ -123,7 +123,7 @@ func (p *Planner) Failed(now time.Time, a *Attempt, why string) {
 	}
 	b := a.task.batch
 	p.emit(Incident{a.prover.Name, Failed, fmt.Sprintf("%v: %s", a.task, why)})
-	// A join that was given a false proof has no choice.
+	// A join that was given a false proof can only fail, so that is not its prover's fault.
 	if a.Kind == shape.Run || !b.ledger.VerifyChildren(a.Index) {
 		p.miss(a.prover)
 	}
@@ -148,8 +148,8 @@ func (p *Planner) Disputed(now time.Time, a *Attempt, chunk int) {
 	p.dispatch()
 }
 
-// setBack has a task tried again, elsewhere if possible. However often it fails,
-// only the clock fails a request: otherwise provers could.
+// setBack has a task tried again, elsewhere if possible. No number of failures fails a request, only its deadline
+// does. Otherwise bad provers could fail requests at will.
 func (p *Planner) setBack(a *Attempt, why string) {
 	t := a.task
 	t.batch.ledger.Exclude(t.Task, a.prover.Name)

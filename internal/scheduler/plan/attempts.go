@@ -29,7 +29,7 @@ type Attempt struct {
 	prover             *fleet.Prover
 	job                fleet.Job
 	started, delivered time.Time
-	// atypical says that its time would mislead.
+	// atypical says that its duration must not be used as a measurement.
 	atypical bool
 }
 
@@ -69,9 +69,9 @@ func (p *Planner) assign(t *task, prover *fleet.Prover) {
 	p.wake(prover)
 }
 
-// holders picks the live provers that last had a chunk's boundaries, and the first that did. That one
-// leads unless it has let others down, since anyone can say that it has recomputed every chunk, and
-// then serve them all slowly.
+// holders picks the live provers that last had a chunk's boundaries, and the first that did. The first is listed
+// first, unless others have failed to fetch from it. Otherwise any prover could claim to have recomputed every
+// chunk, and then serve them all slowly.
 func (p *Planner) holders(names []string) (picked []Holder) {
 	for i, name := range slices.Backward(names) {
 		switch prover := p.fleet.Prover(name); {

@@ -12,7 +12,7 @@ import (
 // It closes for one of three reasons:
 //
 //  1. It would otherwise miss the target latency, or is full, or no more requests are coming; and the
-//     provers are about to need it; and fixed costs have not had more than their share of late.
+//     provers are about to need it; and recent batches' fixed costs are within their share.
 //  2. Its oldest request is past the target already, and a prover has nothing to do.
 //  3. If it grew any more, it or a batch behind it would be overdue. This keeps the deadline, which
 //     admission alone can't: a request that joins an old batch goes ahead of all younger ones.
@@ -23,7 +23,7 @@ const (
 	gather, busyGather = 20 * time.Millisecond, 500 * time.Millisecond
 	// No batch is closed for the sake of a prover that is verySlow times slower than the fastest.
 	verySlow = 8
-	// A fixed cost of under noticeMark of the deadline comes out of the slack.
+	// A fixed cost of under noticeMark of the deadline is too small to warn the gateways of (see giveNotice).
 	noticeMark = 0.04
 )
 
@@ -48,8 +48,8 @@ func (p *Planner) pendingBatches() (list []pending) {
 func (p *Planner) closeBatches() {
 	list := p.pendingBatches()
 	p.outstanding = max(p.measureBacklog(), p.storingBacklog())
-	// The first overdue parts are or delay one that is overdue. The first frozen have grown enough to be
-	// worth their fixed costs, and must grow no more.
+	// list[:overdue] are the parts that are overdue, or that delay one which is. list[:frozen] are those of them
+	// that have grown enough to be worth their fixed costs, and so are closed now.
 	overdue, frozen, grown := 0, 0, 0.0
 	// Admission leaves room for one open batch to be filled or padded, but not for those of many versions.
 	mostPadding := 0.0
@@ -103,10 +103,10 @@ func (p *Planner) describeQueue(v *version) capacity.Queue {
 	}
 }
 
-// closeForTarget closes at most one batch of each version, for the first two reasons.
-// The first overdue ones wait for nothing but the provers.
+// closeForTarget closes at most one batch of each version, for the first two reasons. The batches in
+// list[:overdue] wait for nothing but the provers.
 func (p *Planner) closeForTarget(list []pending, overdue int) {
-	// No batch overtakes an older one that is being held back, but to feed an idle prover.
+	// No batch overtakes an older one that is being held back, except to feed an idle prover.
 	holding := false
 	p.awaited = false
 	for i, next := range list {
@@ -151,9 +151,10 @@ func (p *Planner) closeForTarget(list []pending, overdue int) {
 	}
 }
 
-// giveNotice reports whether a version's batch may close now. Gateways admit requests into an open batch
-// without counting its fixed cost, and those that came just after it closed would open another that
-// nobody had made room for. Where that matters, they are first told to count it.
+// giveNotice reports whether a version's batch may close now. Gateways admit requests into an open batch without
+// counting its fixed cost. Requests admitted just after it closed would open another batch, whose fixed cost
+// nobody had made room for. So if that cost is large and the cluster nearly full, the grants include it for a
+// while before the batch closes.
 func (p *Planner) giveNotice(v *version) bool {
 	if opening := v.menu.Share(1); opening < p.mark(noticeMark) || p.outstanding+opening+v.menu.Steady.Tail < p.mark(admitMark) {
 		return true
@@ -188,12 +189,12 @@ func (p *Planner) closeBatch(v *version, f *capacity.Forecast) {
 	p.dispatch()
 }
 
-// A pacer holds batches' fixed costs to their share of the provers' time, and of the scheduler's and
-// the stores'. Each of its two times is when the batches so far will have been paid for.
+// A pacer limits batches' fixed costs to a share of the provers' time, and to a share of the scheduler's and the
+// stores'. Each batch adds to two debts, which time pays off. The fields are the times at which they will be paid.
 type pacer struct{ provers, stores time.Time }
 
-// allows lets either debt run to a fifth of the target latency, so that a few batches may close together.
-// What they leave to be done delays every request after them.
+// allows lets either debt run to a fifth of the target latency, so that a few batches may close together. It
+// allows no more, since their work delays every request after them.
 func (c *pacer) allows(now time.Time, target time.Duration) (provers, stores bool) {
 	return c.provers.Sub(now) <= target/5, c.stores.Sub(now) <= target/5
 }
@@ -203,7 +204,8 @@ func (c *pacer) nearlyAllows(now time.Time, target time.Duration) bool {
 	return c.provers.Sub(now) <= target/2
 }
 
-// charge forgives what batches that closed for other reasons would add beyond the whole target.
+// charge adds a batch's fixed costs to the debts. Earlier debt beyond the target latency is forgiven: it comes
+// from batches that had to close whatever the pacer said.
 func (c *pacer) charge(now time.Time, target time.Duration, f *capacity.Forecast) {
 	add := func(paid *time.Time, seconds, share float64) {
 		debt := min(max(paid.Sub(now), 0), target)

@@ -19,8 +19,8 @@ func (r *round) homes(t *task) []*fleet.Prover {
 	}
 	b := t.batch
 	dealt := int(b.class.Cut.Position[t.Index] * float64(len(r.eligible)))
-	// A prover that did every root, or all the ends, could stretch what is expected of them without
-	// end, by always answering just before it is late. So these go round.
+	// Roots and ends are dealt to the provers in turn. A prover that did all of them could make their expected
+	// time grow without end, by always answering just before it is late.
 	if t.Kind == shape.Ends || t.Kind == shape.Root {
 		dealt = b.version.closed % len(r.eligible)
 	}
@@ -39,9 +39,9 @@ func (r *round) homes(t *task) []*fleet.Prover {
 	return homes
 }
 
-// placeSlices starts slices, given in order, which are all equally urgent. A
-// prover that has run out of its own begins anew in the middle of the longest run
-// that is left, where it has most room to go on.
+// placeSlices starts slices, given in order, which are all equally urgent. A prover that has finished the slices
+// dealt to it starts in the middle of the longest run of slices that is left, where it can do most neighbours in a
+// row.
 func (r *round) placeSlices(waiting []*task) {
 	for len(waiting) > 0 && !r.full {
 		before := len(waiting)

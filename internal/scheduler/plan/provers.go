@@ -59,7 +59,8 @@ func (p *Planner) Hear(now time.Time, name string, offer fleet.Offer, kept ...Pa
 		p.refreshed = time.Time{}
 	}
 	prover, joined := p.fleet.Hear(now, name, offer)
-	// A prover finds a new scheduler soon, or counts as dead. Any later claim could only be a way to sit on tasks.
+	// A prover finds a new scheduler soon, or counts as dead. So a later report of kept tasks is ignored: it could
+	// only serve to hold them up.
 	if now.Sub(p.started) < fleet.Silence {
 		for _, b := range p.batches {
 			b.noteKept(prover, kept)

@@ -64,9 +64,9 @@ func (p *Planner) miss(prover *fleet.Prover) {
 	}
 }
 
-// wantsCheck reports whether a second prover should run a chunk. The slices don't
-// wait for it. A lie that only they uncover costs the whole batch, and checking
-// costs a few percent, so it is done when there is any reason to expect one.
+// wantsCheck reports whether a second prover should run a chunk. The slices don't wait for it. A false pass that
+// is found only by its slices costs the whole batch, and a check costs a few percent. So a chunk is checked
+// whenever there is any reason to suspect it.
 func (p *Planner) wantsCheck(run *task) bool {
 	l := run.batch.ledger
 	_, author := l.Answer(run.Task)

@@ -42,8 +42,8 @@ type version struct {
 
 	// The rest are as of the last refresh.
 
-	// eligible are the provers that may be given its tasks. If all that have it loaded are suspended,
-	// they are used for what has been accepted, since at worst they waste time that would pass unused.
+	// eligible are the provers that may be given its tasks. If all that have it loaded are suspended, those are
+	// still used for the requests already accepted, since nobody else could do the work.
 	eligible  []*fleet.Prover
 	suspended bool
 	// fastest is the highest of their speeds, and fast the sum of those that are not much lower.
@@ -93,7 +93,7 @@ func (v *version) loadableBy(prover *fleet.Prover) bool {
 	return !broken && v.heldBy(prover)
 }
 
-// The claims that a version may have on the provers' memory, from the strongest.
+// The reasons for which a version may claim the provers' memory, the strongest first.
 const (
 	workingInMemory = iota
 	working

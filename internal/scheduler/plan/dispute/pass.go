@@ -25,7 +25,7 @@ func runOf(chunk int) shape.Task { return shape.Task{Kind: shape.Run, Index: chu
 // Pass is what the nodes are proved from. It is nil until every chunk has been run.
 func (l *Ledger) Pass() *Pass { return l.pass }
 
-// Unconfirmed reports whether a chunk's answer rests on one prover's word, and is not before the referee.
+// Unconfirmed reports whether a chunk's answer comes from one prover only, and has not been sent to the referee.
 func (l *Ledger) Unconfirmed(chunk int) bool {
 	c := &l.chunks[chunk]
 	return c.answer != nil && !c.confirmed && !c.refereeing

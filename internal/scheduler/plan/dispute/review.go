@@ -41,9 +41,9 @@ func (l *Ledger) corroborated(leaf, tensor int) bool {
 	return false
 }
 
-// review throws away each leaf that contradicts a settled one. So as not to wait for truth to get
-// that far, it also throws away, once, a leaf that contradicts one which agrees with its own
-// sources. If redoing the reader doesn't help, the writer takes its turn, unless it is corroborated.
+// review throws away each leaf that contradicts a settled one. To save time, it also throws away, once, a leaf
+// that contradicts one which is not settled yet but agrees with its own sources. If redoing the leaf that reads
+// the tensor doesn't help, the leaf that wrote it is redone, unless that is corroborated.
 func (l *Ledger) review() {
 	settled := l.settled()
 	var readers []int

@@ -29,8 +29,8 @@ from .quantize import Precision, Quantizer
 from .report import Accuracy, Report, compare
 from .writer import Program, session
 
-# Each precision is taken if it meets the targets so many times over. The samples are few, and more bits cost little,
-# but split products double the weights that a batch pays for.
+# A precision is taken if it beats the targets by this factor. The first margins are wide, since the samples are few and
+# more bits cost little. The last are narrow, since split products double the weights that a batch pays for.
 _MARGINS = {Precision(8): 10, Precision(12): 10, Precision(16): 1.25, Precision(16, split=True): 1}
 _MAX_HELD_OUT = 20_000
 
