@@ -11,6 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 )
 
 func init() {
@@ -59,7 +60,7 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 			return err
 		}
 		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model chunks", data, f.Segments, f.Results, f.Failures, f.Chunks)
-		if !f.IndexChecked {
+		if !f.IndexChecked && !backup.Is(data) {
 			line += "; running, so it checks its own index and state"
 		}
 		archives[data], lines = f, append(lines, line)

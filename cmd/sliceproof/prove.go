@@ -63,6 +63,11 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	if err := os.MkdirAll(c.Out, 0o777); err != nil {
 		return err
 	}
+	_, err = os.Stat(c.receiptFile(lines[0]))
+	replaces := err == nil
+	if replaces {
+		con.note("warning: %s already has receipts. Those with the same numbers are replaced, and the others stay", c.Out)
+	}
 
 	start := time.Now()
 	manifest, err := c.compile(ctx, con, m)
@@ -90,9 +95,10 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 		Requests       int     `json:"requests"`
 		Batches        int     `json:"batches"`
 		Saturated      int     `json:"saturated_requests"`
+		Replaced       bool    `json:"replaced_receipts"`
 		CompileSeconds float64 `json:"compile_seconds"`
 		ProveSeconds   float64 `json:"prove_seconds"`
-	}{summarize(manifest.Card()), len(lines), len(batches), saturated, compiled.Sub(start).Seconds(), time.Since(compiled).Seconds()}
+	}{summarize(manifest.Card()), len(lines), len(batches), saturated, replaces, compiled.Sub(start).Seconds(), time.Since(compiled).Seconds()}
 	if !con.json {
 		con.note("%d proved in %.1f s, with receipts in %s, for the model commitment", result.Requests, result.ProveSeconds, c.Out)
 	}
@@ -181,7 +187,11 @@ func (c *proveCmd) prove(ctx context.Context, manifest *proof.Manifest, prover *
 	}
 	tree, errs := batch.Tree(manifest.Card()), make([]error, len(lines))
 	parallel.For(len(lines), func(row int) {
-		errs[row] = os.WriteFile(filepath.Join(c.Out, fmt.Sprintf("%d.receipt", lines[row].number)), tree.Receipt(row).Bytes(), 0o666)
+		errs[row] = os.WriteFile(c.receiptFile(lines[row]), tree.Receipt(row).Bytes(), 0o666)
 	})
 	return cmp.Or(errs...)
+}
+
+func (c *proveCmd) receiptFile(line requestLine) string {
+	return filepath.Join(c.Out, fmt.Sprintf("%d.receipt", line.number))
 }

@@ -1,13 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/csvinput"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -21,6 +26,7 @@ type saltCmd struct {
 	ID      string `arg:"" help:"The request's ID."`
 	Tenant  string `required:"" help:"Your name."`
 	Request string `placeholder:"R.json" help:"Print this request file with the ID and the salt added, for verify --request."`
+	Receipt string `placeholder:"FILE" help:"The request's receipt. --request may then be all that was submitted, a .csv file too, and the claim is found in it."`
 	saltKeyFlag
 }
 
@@ -38,26 +44,87 @@ func (c *saltCmd) Run(_ context.Context, con *console) error {
 		con.result(map[string]string{"salt": hex.EncodeToString(salt)}, "%x", salt)
 		return nil
 	}
-	file, err := readAtMost(c.Request, maxRequestFile)
+	read := c.readRequest
+	if c.Receipt != "" {
+		read = c.findRequest
+	}
+	request, err := read(salt)
 	if err != nil {
 		return err
-	}
-	request, err := receipt.ParseRequest(file)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.Request, err)
 	}
 	if request.ID != "" && request.ID != c.ID {
 		return fmt.Errorf("%s has the ID %s", c.Request, request.ID)
 	}
 	request.ID = c.ID
-	if len(request.Salt) == 0 { // submit keeps a request's own salt too
-		request.Salt = salt
-	}
-	if file, err = request.MarshalJSON(); err != nil {
+	file, err := request.MarshalJSON()
+	if err != nil {
 		return err
 	}
 	con.result(request, "%s", file)
 	return nil
+}
+
+// readRequest reads a file of one request.
+func (c *saltCmd) readRequest(salt []byte) (*receipt.Request, error) {
+	if csvinput.Named(c.Request) {
+		return nil, usageError(errors.New("a .csv file needs --receipt, whose card says how its columns are read"))
+	}
+	file, err := readAtMost(c.Request, maxRequestFile)
+	if err != nil {
+		return nil, err
+	}
+	return c.parseSalted(file, salt)
+}
+
+// findRequest searches a file of many requests for the one that has the receipt's input commitment.
+func (c *saltCmd) findRequest(salt []byte) (*receipt.Request, error) {
+	encoded, err := readAtMost(c.Receipt, receipt.MaxSize)
+	if err != nil {
+		return nil, err
+	}
+	r, err := receipt.ParseUnverified(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", c.Receipt, err)
+	}
+	file, err := os.Open(c.Request)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	requests := json.NewDecoder(file)
+	if csvinput.Named(c.Request) {
+		rows := csvinput.Requests(file, r.Card.Inputs)
+		defer rows.Close()
+		requests = json.NewDecoder(rows)
+	}
+	for {
+		var line json.RawMessage
+		if err := requests.Decode(&line); err == io.EOF {
+			return nil, fmt.Errorf("no claim of %s is the one that %s is for, under this ID, tenant and salt key", c.Request, c.Receipt)
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: %w", c.Request, err)
+		}
+		request, err := c.parseSalted(line, salt)
+		if err != nil {
+			return nil, err
+		}
+		claim, err := r.Card.Quantize(request) // this may fail for a claim to another model
+		if err == nil && claim.Commitment() == r.Entry.InputCommitment && cmp.Or(request.ID, c.ID) == c.ID {
+			return request, nil
+		}
+	}
+}
+
+// parseSalted adds the salt unless the request has its own, as submit does.
+func (c *saltCmd) parseSalted(file, salt []byte) (*receipt.Request, error) {
+	request, err := receipt.ParseRequest(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", c.Request, err)
+	}
+	if len(request.Salt) == 0 {
+		request.Salt = salt
+	}
+	return request, nil
 }
 
 type saltKeyFlag struct {

@@ -171,12 +171,15 @@ func (c *submitCmd) config() (client.Config, error) {
 			return config, err
 		}
 		config.Gateways, config.Token, config.RootCAs = o.Gateways, o.Tenants[c.Tenant], o.roots
+		if config.Token == "" {
+			return config, fmt.Errorf("the cluster in %s has no tenant %q: sliceproof tenant add makes one", c.Dir, c.Tenant)
+		}
 		config.LogKey = cmp.Or(config.LogKey, o.LogKeys())
 	} else if config.RootCAs, err = loadRoots(c.CA); err != nil {
 		return config, err
 	}
 	if len(config.Gateways) == 0 || config.Token == "" {
-		return config, errors.New("give --gateway and a token, or --dir and one of its tenants")
+		return config, errors.New("give --gateway and a token in SLICEPROOF_TOKEN, or --dir and one of its tenants")
 	}
 	_, err = client.New(config) // a bad URL is wrong usage too
 	return config, err

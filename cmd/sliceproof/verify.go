@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/csvinput"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
@@ -125,6 +126,9 @@ func (c *verifyCmd) expect() (receipt.Expect, error) {
 		e.ID = *c.ID
 	}
 	if c.Request != nil {
+		if csvinput.Named(*c.Request) {
+			return e, usageError(errors.New("--request can't be a table: make the claim's file with sliceproof salt --receipt"))
+		}
 		file, err := readAtMost(*c.Request, maxRequestFile)
 		if err != nil {
 			return e, err

@@ -51,7 +51,7 @@ func listModels(catalog *store.Catalog) []api.Model {
 }
 
 func (g *gateway) getCard(c *call) error {
-	errNoVersion := problem.New(http.StatusNotFound, "no published version has that commitment")
+	errNoVersion := problem.New(http.StatusNotFound, "no published version that you may use has that commitment")
 	commitment, err := receipt.ParseDigest(c.r.PathValue("commitment"))
 	if err != nil {
 		return errNoVersion
