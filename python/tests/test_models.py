@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import onnxruntime
+import pandas
 
 import sliceproof
 
@@ -46,6 +47,21 @@ class TestModels(unittest.TestCase):
         bad[3, 7] = np.nan
         with self.assertRaisesRegex(sliceproof.Refused, r"^row 3: .*claim.*\[7\]"):
             sliceproof.prove(onnx, {"claim": bad}, self.folder)
+
+    def test_a_data_frame_that_does_not_fit_is_explained(self):
+        frame = pandas.DataFrame(x)
+        with self.assertRaisesRegex(sliceproof.Refused, r"no input .*frame\[columns\]"):
+            sliceproof.run(onnx, frame)
+        np.testing.assert_array_equal(sliceproof.run(onnx, {"claim": frame.astype("float32")})["score"], expected)
+
+    def test_replacing_receipts_gives_a_warning(self):
+        (self.folder / "0.receipt").touch()
+        with self.assertWarnsRegex(UserWarning, "already had receipts"):
+            sliceproof.prove(onnx, {"claim": x[:1]}, self.folder, slices=1)
+
+    def test_an_unknown_tenant_is_named(self):
+        with self.assertRaisesRegex(ValueError, "no tenant 'acne'.*insurer-01"):
+            sliceproof.Client.from_cluster(cluster, tenant="acne", model="fraud", commitments=[commitment])
 
     def test_a_published_model_scores(self):
         published = sliceproof.publish(onnx, "from-python", cluster, slices=2, activate=True)

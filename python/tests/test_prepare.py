@@ -264,11 +264,12 @@ class PrepareTest(unittest.TestCase):
         self.accurate(self.model(text, w=normal(3, 4, 9), k=[2]), {"x": normal(200, 3, 1, 4)})
 
     def test_wrong_samples(self):
-        model = self.model("(float[N, 5] x) => (float[N, 5] y) { y = Relu(x) }")
+        model = self.model("(float[N, 5] x) => (float[N, 5] y) { y = Neg(x) }")
         for samples, message in [
             ({}, "lacks"),
             ({"x": normal(9, 4)}, "the shape"),
             ({"x": normal(1, 5)}, "at least two"),
+            ({"x": np.where(np.arange(500).reshape(100, 5) == 7, np.nan, 1)}, r"x\[1, 2\] is NaN"),
         ]:
             with self.assertRaisesRegex(ValueError, message):
                 sliceproof.prepare(model, samples, self.out)

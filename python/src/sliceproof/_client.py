@@ -12,7 +12,7 @@ from typing import Any
 from numpy.typing import NDArray
 
 from ._program import Error, Refused, run
-from ._tensors import Arrays, Inputs, check_id, stack, write_requests
+from ._tensors import Arrays, Inputs, check_id, explaining_frames, stack, write_requests
 
 
 @dataclass(frozen=True)
@@ -69,6 +69,8 @@ class Client:
     ) -> "Client":
         """Takes the gateways, the public keys and the tenant's token from a cluster's folder."""
         layout = json.loads(Path(folder, "cluster.json").read_text())
+        if tenant not in layout["tenants"]:
+            raise ValueError(f"the cluster has no tenant {tenant!r}, but has {', '.join(layout['tenants'])}")
         return cls(
             gateways=layout["gateways"],
             tenant=tenant,
@@ -126,7 +128,8 @@ class Client:
             message = f"{len(scores.saturated)} of {count} claims have values outside the model's range: see Scores.saturated"
             warnings.warn(message, stacklevel=2)
         if len(verified) < count:
-            raise Incomplete({line["index"]: line["error"] for line in answer["refusals"]}, scores)
+            with explaining_frames(inputs):
+                raise Incomplete({line["index"]: line["error"] for line in answer["refusals"]}, scores)
         return scores
 
     def salt(self, id: str | int) -> bytes:

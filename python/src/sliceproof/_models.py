@@ -12,7 +12,7 @@ from typing import Any
 
 from . import _program
 from ._program import Refused
-from ._tensors import Arrays, Inputs, check_inputs, stack, write_requests
+from ._tensors import Arrays, Inputs, check_inputs, explaining_frames, stack, write_requests
 
 File = str | os.PathLike[str]
 
@@ -66,7 +66,7 @@ def publish(
 
 def run(model: File, inputs: Inputs, *, doubles: bool = False) -> Arrays:
     """Returns the outputs that would be proved, a row for each row of the inputs, without proving them."""
-    with tempfile.NamedTemporaryFile("w") as requests:
+    with tempfile.NamedTemporaryFile("w") as requests, explaining_frames(inputs):
         write_requests(requests, inputs, doubles, None, None)
         requests.flush()
         results = _answer_for_rows(["model", "run"], model, requests.name)["results"]
@@ -91,12 +91,14 @@ def prove(
     Without ``ids``, a row's ID is its number. ``doubles`` is as for a Client.
     """
     salts = [secrets.token_bytes(16) for _ in range(check_inputs(inputs, doubles)[1])]
-    with tempfile.NamedTemporaryFile("w") as requests:
+    with tempfile.NamedTemporaryFile("w") as requests, explaining_frames(inputs):
         write_requests(requests, inputs, doubles, ids, salts)
         requests.flush()
         args = ["prove", f"--out={os.fspath(out)}", f"--tenant={tenant}", f"--slices={slices}"]
         answer = _answer_for_rows(args, model, requests.name, progress)
     _warn_if_saturated(answer["saturated_requests"], len(salts))
+    if answer["replaced_receipts"]:
+        warnings.warn(f"{out} already had receipts, and those with the same numbers were replaced", stacklevel=2)
     return Proofs(answer["commitment"], [Path(out, f"{row}.receipt") for row in range(len(salts))], salts)
 
 

@@ -2,11 +2,14 @@
 
 import json
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import IO, Any, Protocol
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
+
+from ._program import Refused
 
 Arrays = dict[str, NDArray[Any]]
 
@@ -33,6 +36,11 @@ class Frame(Protocol):
 
 
 Inputs = Mapping[str, ArrayLike] | Frame
+
+FRAME_ADVICE = (
+    "Each column of a data frame is taken for one input, so give only the model's columns. "
+    'If one input holds them all, give {"its name": frame[columns].astype("float32")}'
+)
 
 
 def _typed(name: str, values: ArrayLike, doubles: bool) -> NDArray[Any]:
@@ -70,6 +78,17 @@ def check_inputs(inputs: Inputs, doubles: bool) -> tuple[Arrays, int]:
     if len(counts) > 1:
         raise ValueError("the inputs have different numbers of rows")
     return arrays, counts.pop()
+
+
+@contextmanager
+def explaining_frames(inputs: Inputs | None) -> Iterator[None]:
+    """Adds advice to the refusal of a data frame whose columns are not the model's inputs."""
+    try:
+        yield
+    except Refused as error:
+        if hasattr(inputs, "columns") and "the model has no input" in str(error):
+            error.args = (f"{error}. {FRAME_ADVICE}",)
+        raise
 
 
 def _data(array: NDArray[Any]) -> list[Any]:

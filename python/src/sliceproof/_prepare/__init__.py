@@ -96,6 +96,15 @@ class Preparation:
         kinds = [value.type.tensor_type.elem_type or onnx.TensorProto.FLOAT for value in self.outputs]
         return [np.concatenate(y).astype(helper.tensor_dtype_to_np_dtype(kind)) for y, kind in zip(outputs, kinds)]
 
+    def refuse_missing(self, rows: Array, outputs: list[Array]) -> None:
+        """Refuses a sample whose NaN reaches an output, since no error can be measured against that."""
+        for y in (y for y in outputs if y.dtype.kind == "f"):
+            for row in rows[np.isnan(y).reshape(len(rows), -1).any(axis=1)]:
+                for x in self.inputs:
+                    if x.samples.dtype.kind == "f" and np.isnan(x.samples[row]).any():
+                        place = f"{x.value.name}[{row}, {np.isnan(x.samples[row]).argmax()}]"
+                        raise ValueError(f"the sample {place} is NaN, and the model does not impute it")
+
     def candidates(self, rows: Array, precisions: Iterable[Precision]) -> Iterator[tuple[Precision, onnx.ModelProto]]:
         statistics = calibrate(self.numeric, {x.tensor: x.samples[rows] for x in self.inputs})
         for precision in precisions:
@@ -165,6 +174,7 @@ def prepare(
     # The precision is chosen without the held-out samples, so that the report is no better than the truth.
     trial = calibration[: max(8, min(2000, 2**28 // values))]
     expected = p.expected(trial)
+    p.refuse_missing(trial, expected)
     precisions = [Precision(bits)] if bits else list(_MARGINS)
     for precision, prepared in p.candidates(calibration, precisions):
         if precision == precisions[-1]:

@@ -42,7 +42,7 @@ class Input:
 
 def read_input(value: onnx.ValueInfoProto, samples: Mapping[str, ArrayLike]) -> Input:
     if value.name not in samples:
-        raise ValueError(f"samples lacks the model's input {value.name!r}")
+        raise ValueError(f"samples lacks the model's input {value.name!r}: give it as {{{value.name!r}: rows}}, or as a column of that name")
     kind, rows = value.type.tensor_type.elem_type, np.asarray(samples[value.name])
     if kind in (TensorProto.FLOAT16, TensorProto.BFLOAT16):
         raise g.Unsupported(
