@@ -56,8 +56,9 @@ func (e *expr) view(shape []int) (tensor.View, bool) {
 			rest.Steps = append(rest.Steps, tensor.Step{Var: variable, Stride: stride})
 		}
 	}
-	// The verifier pays for the product of the axes that one index runs over. So from the last axis on, each gets its
-	// own index as soon as that can't carry into the axes before it.
+	// rest is one flat index into the whole tensor. An index costs the verifier the product of the axes that it spans, so
+	// split it into as many as possible. Going back from the last axis, write rest = outer·length + inner. If inner
+	// always stays below length, it becomes the index of those axes. Otherwise they are merged with the axis before.
 	view, length := tensor.View{Tensor: e.tensor}, 1
 	for axis, d := range slices.Backward(e.shape) {
 		length *= d

@@ -48,8 +48,10 @@ type floatGroup struct {
 	pairSums    [2][pairCount]f64x8
 }
 
-// shrinks picks two rounds in eight, one of each parity, the last two included.
+// shrinks reports whether a partial round reduces the elements that grow slowly, to keep them exact in a
+// float64. It picks two rounds in eight, one of each parity, the last two included.
 //
+// A pair is two elements whose factors on the internal diagonal are d and -d (see batch.go), and a single is any other.
 // Pairs and singles whose factor is a fraction are made whole every round. The
 // pair of 127, which is -1/2^24, is reduced every round, from at most 2^51. Those
 // of 2, 3 and 4 gain at most 2 bits a round, and stay below 2^51 if reduced in

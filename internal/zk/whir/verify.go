@@ -19,13 +19,14 @@ var (
 	ErrFinal = errors.New("the final polynomial does not meet its constraints")
 )
 
-// A constraint gives a value of f: that of its multilinear extension at point, or
-// that of Σ f[i]·weights[i], or else that of Σ f[i]·x^i.
+// A constraint claims that a weighted sum of f's entries equals value. It has one of three forms. With
+// weights, the sum is Σ f[i]·weights[i]. With point, it is f's multilinear extension there. With
+// neither, it comes from a query of one row of the oracle, and is Σ f[i]·x^i for that row's x.
 type constraint struct {
 	point   []machine.Wire
 	weights []machine.Wire
 	x       machine.Wire
-	stratum // of x's row
+	stratum // the range from which the query was drawn
 	value   machine.Wire
 }
 

@@ -59,7 +59,7 @@ func NewNetwork(names []string) (*Network, error) {
 	return n, err
 }
 
-// Address is a host's.
+// Address returns the IP address of the named host.
 func (n *Network) Address(name string) string { return address(n.hosts[name]) }
 
 // A Cut says which packets between two sides are lost, with no word to the sender.

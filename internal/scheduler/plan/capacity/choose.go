@@ -63,7 +63,8 @@ func (f *Forecast) keepsUp(interval float64) bool {
 	return f.Busy <= maxUtilization*interval && f.Fixed <= MaxFixedShare*interval && f.Storing <= MaxStoringShare*interval
 }
 
-// perRequest is what Choose minimizes, for a batch of so many requests.
+// perRequest is the cost of each request when fill requests share a batch, which Choose minimizes.
+// A batch that is not full is charged a penalty for its padding.
 func (f *Forecast) perRequest(fill float64) float64 {
 	if fill < float64(f.Rows) {
 		return paddingPenalty * f.spent() / fill
