@@ -46,6 +46,27 @@ Left as they are:
 - A `PUT` or `infer` that was waiting when its token was revoked still gets its own result.
 - A tenant that a thief has written into the stores stays until it is revoked, and no command lists the tenants that the stores know.
 
+## The first hour, as a newcomer
+
+An independent review began with only the README. It worked as an insurer, a data scientist with the wheel and no Go, a regulator and an operator, with its own
+forest, logistic regression and perceptron on the claims data. The demo, the trees' notebook, both pages, both verifiers, the audits, a restore and three replacements of keys worked as written.
+
+| What stopped or misled it | Now |
+|---|---|
+| A claim that was submitted in a CSV file could not be tied to its receipt, since `salt` and `verify` read only JSON | `salt --receipt` finds the claim in whatever was submitted |
+| A second `prove` into one folder replaced the first's receipts, and said nothing | It warns. Refusing would stop a notebook's cell from running twice |
+| `prepare` took a NaN that the model does not impute, could measure no error, and so doubled the weights | It names the row and the column |
+| A data frame was refused if it had spare columns, or if the model had one input for all | It still is, since Python does not know the model's inputs. The error says what to write |
+| `fsck` called a backup a running store. An unknown tenant was a `KeyError`. A model that a tenant may not use was "not published" | Each says what is so |
+| The insurer's guide showed no request, and did not say what to ask the operator for. The README led to no guide to Kubernetes or keys | They do |
+
+One thing was left. `submit` backs off for up to 16 s, so under a limit of 5 a second it keeps nearly that pace until its last claims: 300 took 92 s, and 30 took 25 s.
+
+Of ten comments picked at random, it could explain seven after one reading. The other three, on a WHIR constraint, a view's indices and Poseidon2's reductions, are rewritten.
+
+`make release` gave the same bytes three times: twice in one clone, and once in a clone at another path with another umask. All were on one machine.
+Without Go, `pip install` of the source fails, and says that it needs Go.
+
 ## The fault tests, after the rebuild
 
 An independent review compared the fault tests with those of 23ac7a9, and restored what had become less strict.
