@@ -5,11 +5,13 @@ package external_test
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
@@ -145,4 +147,16 @@ func TestTheNewPrimaryIsFoundBesideTheOld(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // only so that a hang ends
 	defer cancel()
 	must(open(t, config).Head(ctx))
+}
+
+func TestACallerWhoGivesUpIsNoOutage(t *testing.T) {
+	t.Parallel()
+	var log strings.Builder
+	s := open(t, found(t, shared.Primary))
+	s.Observe(slog.New(slog.NewTextHandler(&log, nil)), prometheus.NewRegistry())
+	late, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	if _, err := s.Head(late); err == nil || log.Len() > 0 {
+		t.Errorf("the call returned %v, and logged %s", err, &log)
+	}
 }

@@ -3,7 +3,7 @@
 //
 // It promises that an answer rests only on a commit that the database's synchronous standbys have, and that
 // an outcome which it has shown is never contradicted, even by a database that comes back old.
-// The page on external storage in docs gives the argument. It imports packages store, coalesce, bucket and cluster.
+// docs/design/external-storage.md gives the argument. It imports packages store, coalesce, bucket and cluster.
 package external
 
 import (

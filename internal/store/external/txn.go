@@ -60,10 +60,13 @@ func (s *Store) transact(ctx context.Context, f func(*txn) error) error {
 		defer cancel()
 		began, turn := time.Now(), s.turn.Load()
 		err := explain(s.attempt(attempt, f))
+		if err != nil && ctx.Err() != nil {
+			return err // the caller has left, which says nothing of the database
+		}
 		if s.commits.note(err); err == nil {
 			s.commitTime.Observe(time.Since(began).Seconds())
 		}
-		late := err != nil && attempt.Err() != nil && ctx.Err() == nil
+		late := err != nil && attempt.Err() != nil
 		if late {
 			patience = min(2*patience, lastPatience)
 		}
