@@ -32,6 +32,7 @@ A page tells of the code as it was then. [docs/](../docs) has the code as it is.
 
 - [One state machine, in place of etcd's server](state-machine.md)
 - [Incarnations, backup and restore](incarnations.md)
+- [PostgreSQL and S3](external-storage.md)
 - [The transparency log](log.md)
 - [Keys that can be replaced, and provers that enrol](keys.md)
 - [When to close a batch, and how much to admit](scheduling.md)
