@@ -54,7 +54,7 @@ func newPool(url string, turn *atomic.Uint32) (*pgxpool.Pool, error) {
 		// pgx would repeat the URL, and can't always find the password in one that is malformed.
 		return nil, errors.New("the database's URL is not like postgres://USER@HOST:PORT/NAME, or has a parameter that can't be used")
 	}
-	config.MaxConns = 8 // transactions take turns, so more would only wait
+	config.MaxConns = 16 // transactions take turns, so most of these are for prefetching
 	c := config.ConnConfig
 	c.RuntimeParams["application_name"] = "sliceproof"
 	c.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite // of the URL's hosts, the primary

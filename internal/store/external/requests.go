@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -33,11 +36,35 @@ func (s *Store) Read(ctx context.Context, key store.Key) (store.Status, error) {
 
 func (s *Store) acceptAll(ctx context.Context, group []submission) (*[]store.Status, error) {
 	tried := make([]bool, len(group)) // whether an attempt that seemed to fail may have recorded it
-	return s.answer(ctx, func(t *txn) ([]store.Status, error) { return t.accept(group, tried) })
+	keys := make([]store.Key, len(group))
+	for i, in := range group {
+		keys[i] = in.request.Header.Key
+	}
+	s.prefetch(ctx, keys)
+	return s.answer(ctx, func(t *txn) ([]store.Status, error) { return t.accept(group, keys, tried) })
 }
 
 func (s *Store) readAll(ctx context.Context, keys []store.Key) (*[]store.Status, error) {
+	s.prefetch(ctx, keys)
 	return s.answer(ctx, func(t *txn) ([]store.Status, error) { return t.statuses(keys) })
+}
+
+// prefetch brings the keys' pages into the database's memory, on several connections and with no lock.
+// Otherwise every transaction would wait while one reads the disk, a page at a time. No answer rests on it.
+func (s *Store) prefetch(ctx context.Context, keys []store.Key) {
+	const connections, leastKeys = 4, 8
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var fetching sync.WaitGroup
+	for some := range slices.Chunk(keys, max(leastKeys, len(keys)/connections+1)) {
+		tenants, ids := columns(some)
+		fetching.Go(func() {
+			// With no prepared statement, no plan is kept from when the table was small.
+			s.pool.Exec(ctx, `SELECT count((SELECT segment FROM sliceproof.outcomes WHERE tenant = k.tenant AND id = k.id))
+				FROM unnest($1::bytea[], $2::bytea[]) AS k(tenant, id)`, pgx.QueryExecModeCacheDescribe, tenants, ids)
+		})
+	}
+	fetching.Wait()
 }
 
 // answer returns the statuses that a transaction gives, once the outcomes among them are marked.
@@ -56,11 +83,7 @@ func (s *Store) answer(ctx context.Context, f func(*txn) ([]store.Status, error)
 }
 
 // accept records the requests whose keys are new and whose versions are active. The others stay Absent.
-func (t *txn) accept(group []submission, tried []bool) ([]store.Status, error) {
-	keys := make([]store.Key, len(group))
-	for i, in := range group {
-		keys[i] = in.request.Header.Key
-	}
+func (t *txn) accept(group []submission, keys []store.Key, tried []bool) ([]store.Status, error) {
 	statuses, err := t.statuses(keys)
 	if err != nil {
 		return nil, err
