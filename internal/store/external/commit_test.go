@@ -32,7 +32,7 @@ func unanswered(t *testing.T, call func(context.Context) error, meanwhile func(c
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { defer cancel(); meanwhile(ctx) }()
 	if err := call(ctx); !errors.Is(err, store.ErrUnavailable) {
-		t.Errorf("the call returned %v, with no standby", err)
+		t.Errorf("the call returned %v, and should have had no answer", err)
 	}
 	cancel()
 }
