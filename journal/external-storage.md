@@ -1,0 +1,90 @@
+# PostgreSQL and S3
+
+A review from a buyer's side said that the built-in stores would not do for a billion results a year: every store holds all of them, and reads them all at each start.
+It asked for PostgreSQL and an object store. [The design page](../docs/design/external-storage.md) has what was built. This page has the choices and the measurements.
+
+## One row, written by every transaction
+
+The hard part was not the schema, but knowing when PostgreSQL's answer is durable. We could have used serializable transactions and left reads alone. But a read on a deposed primary succeeds
+at any isolation level, and so does a read of a commit that no standby has. Only a write waits for a standby. So every transaction writes one counter, which also orders them and numbers the requests.
+
+The price is a global lock and a commit for each read, which the grouping of calls pays for. It has two costs that we found later.
+
+- **Whatever a transaction waits for, all wait for.** That showed at 100 million IDs, below.
+- **A long snapshot makes the row slow.** With one open, `pgbench` updated the row 41,378 times in 90 s, and an update went from 1.0 ms to 3.8 ms. The guide says to keep `pg_dump` off this database.
+
+One trap was not in the first list. Emptying `synchronous_standby_names` releases the commits that are waiting, with no warning, so checking the setting at a transaction's start is not enough.
+A transaction now also fails if the settings were reloaded while it ran. Each of these checks was removed in turn, and a test on real servers failed for each.
+
+## Two tables for requests
+
+The first draft kept one row for each request, and updated it with the outcome. That leaves a dead row for every result in the one table that grows without end. Now open requests have a small table, and
+outcomes a large one that is only inserted into. We did not measure the first.
+
+## 100 million IDs
+
+The database was a virtual machine with 4 cores and 16 GiB, holding 19.1 GB of rows and a 6.4 GB index, which is 255 bytes an ID. IDs were 16 random hex digits under 40 tenants. Commits waited for `pg_receivewal --synchronous`
+on another machine. Each run began with the kernel's cache emptied, and lasted 60 s at 400 accepts and 400 reads of random old IDs a second, while the new requests were being finished.
+
+| p50 and p99, in ms | Accept | Read |
+|---|---|---|
+| As first written | 134, 496 | 136, 451 |
+| **As it is now**: the keys' pages are read first, on four connections and with no lock | 124, 325 | 123, 351 |
+| And a group waits 50 ms at most, in place of 200 | 46, 198 | 46, 211 |
+
+The aim was a p99 under 300 ms, and only the last row meets it. **We took that change back**, because the 60M model's p99 was then 10 s (see below). In this benchmark the client was on the database's machine, which hid the cost of more transactions.
+
+As first written, that database took 4,796 of 5,000 accepts a second, with a p99 of 5 s, and finished only 922 a second. We did not run that again. **At that rate the index must fit in memory.**
+
+## 5,000 accepts a second
+
+`BenchmarkLoad` offers requests of 1,000 codes through two clients, while a third finishes them in segments of 1,024. The database starts empty, and has a synchronous standby.
+
+| Where | Lasted | Accepted a second | Failed | p99 | Finished a second |
+|---|---|---|---|---|---|
+| One busy machine of 32 cores, as first written | 20 s | 4,986 | 0 | 246 ms | 4,403, with the start included |
+| The primary on a virtual machine of 2 cores, 1.7 ms away | 30 s | 4,991 | 0 | 2.3 s | 2,287 |
+
+Offered 10,000 a second, the second accepted 5,682. It can take a burst of 5,000 a second, but it does not finish them as fast, so it could not keep that up.
+
+## The 60M model at 400 a second
+
+`sliceproof load`, with bursts of twice the mean and one task in 200 stalled for 120 s. The provers had 8 cores each, and the primary had a machine with 2. One machine with 8 ran both gateways, the standby, SeaweedFS and the
+load. These were virtual machines with AMD EPYC processors, whose speeds vary. Each row is one run, in which every request was accepted and verified.
+
+| Storage | Provers | Requests | p50 | p99 | Core-seconds a result, in our own processes |
+|---|---|---|---|---|---|
+| Three built-in stores, on the gateways' machine | 2 | 95,746 | 2.99 s | 5.96 s | 0.0242 |
+| PostgreSQL and S3, as first written | 2 | 95,746 | 3.23 s | 6.21 s | 0.0239 |
+| The same, with the pages read first and groups of 50 ms | 3 | 71,607 | 3.88 s | 9.97 s | 0.0294 |
+| And with a lock that is granted in order, for 2 minutes | 2 | | 4.90 s | 10.34 s | 0.0283 |
+
+**No run met the target of 5 s**, the built-in stores' included. The code as it is now, which is the second row with the pages read first, was not run.
+
+In the last two runs the lock was saturated. A transaction holds it for about five round trips, each of 1.7 ms there, and the gateways made 70 to 80 a second, which took 150 to 230 ms each on average. We guessed
+that the long waits came from a row's lock not being granted in order, and tried an advisory lock before it. That made no difference, and is gone. What should help is fewer round trips under the lock, by sending a
+transaction's statements together. That has not been tried.
+
+The second run left 214 segments of 44.0 MB in the bucket, or 459 bytes a result, and 289 bytes a result in the database, whose IDs had 21 characters.
+
+## Under faults
+
+Four runs of `make check-external`'s faults, with the seeds 1 to 4 and three rounds each, lasted about 14 minutes side by side on one overloaded machine. They played **108 faults of the database and the bucket, and 72 of the gateways,
+and no promise was broken**. All 39,115 accepted requests got a verified result, and 392 of them were seen later than 90 s. The longest time with no acceptance was 28.3 s. Those runs came before the pages were read first.
+
+What the checker's first runs taught:
+
+- **We guessed that Patroni would rewind the standbys of a primary that returns with an old disk.** It lets that primary lead, and the standbys wait for a log that it doesn't have. Nothing commits, which is safe.
+  The loss comes when an administrator clones the standbys anew, so the fault does that.
+- **Two of three planted bugs were at first reported as the wrong broken promise.** With the warning ignored, or with reads left uncommitted, a gateway remembers a counter that the new primary lacks, and stops the cluster before
+  any client sees a loss. Those plants now disable that second defence too, and all three are caught.
+- **A gateway could stay with a deposed primary for good.** It moved to the next host only when its own commit hung. Behind another gateway's hanging commit it only ever timed out on the lock. We found this while looking
+  for the cause of the point above, which it was not.
+
+## The libraries
+
+pgx, minio-go and goose make the stripped binary 37.5 MB, from 29.9. Their init functions allocate 0.4 MB. The first draft migrated with tern, which brings a template library. With its 0.3 MB more, every command
+began with a garbage collection.
+
+`verify` spent about a third of its time collecting garbage that it never needs back, so it now collects less often. The median of 150 runs on a quiet virtual machine, for the demonstration's model, is 23.3 ms for the whole process.
+Without the three libraries it is 20.6 ms.
