@@ -14,7 +14,7 @@ The price is a global lock and a commit for each read, which the grouping of cal
 - **A long snapshot makes the row slow.** With one open, `pgbench` updated the row 41,378 times in 90 s, and an update went from 1.0 ms to 3.8 ms. The guide says to keep `pg_dump` off this database.
 
 One trap was not in the first list. Emptying `synchronous_standby_names` releases the commits that are waiting, with no warning, so checking the setting at a transaction's start is not enough.
-A transaction now also fails if the settings were reloaded while it ran. Each of these checks was removed in turn, and a test on real servers failed for each.
+A transaction now also fails if the settings were reloaded while it ran. We removed that check, the one for warnings, the commit of reads and the memory of the counter, one at a time, and a test on real servers failed for each.
 
 ## Two tables for requests
 
@@ -71,6 +71,7 @@ The second run left 214 segments of 44.0 MB in the bucket, or 459 bytes a result
 
 Four runs of `make check-external`'s faults, with the seeds 1 to 4 and three rounds each, lasted about 14 minutes side by side on one overloaded machine. They played **108 faults of the database and the bucket, and 72 of the gateways,
 and no promise was broken**. All 39,115 accepted requests got a verified result, and 392 of them were seen later than 90 s. The longest time with no acceptance was 28.3 s. Those runs came before the pages were read first.
+Seven more runs, three before them and four after, were stopped early: for a fix, and for want of disk. They played 260 faults of both kinds, with no last reading, and their histories break no promise.
 
 What the checker's first runs taught:
 
