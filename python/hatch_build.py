@@ -34,6 +34,7 @@ class BuildProgram(BuildHookInterface):
         run("go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s", "-o", program, "./cmd/sliceproof")
         platform = PLATFORMS[tuple(run("go", "env", "GOOS", "GOARCH").split())]
         build_data["shared_scripts"][str(program)] = "sliceproof"
+        build_data["extra_metadata"][str(repository / "LICENSE")] = "LICENSE"
         build_data.update(pure_python=False, tag=f"py3-none-{platform}")
 
     def finalize(self, version, build_data, artifact_path):
