@@ -36,6 +36,8 @@ func TestBadCards(t *testing.T) {
 		"an input with a table": {func(c *Card) { c.Inputs[0].Scale, c.Inputs[0].Values = 0, make([][256]float32, 1) }, "only an output"},
 		"no levels":             {func(c *Card) { c.Levels = nil }, "no proof parameters"},
 		"a field from below":    {func(c *Card) { c.Levels[0].Opening.Wide = true }, "no field"},
+		"a level that hides":    {func(c *Card) { c.Levels[0].Opening.Hiding = true }, "no field"},
+		"a level with pads":     {func(c *Card) { c.Levels[0].Opening.PadGrind = 1 }, "no field"},
 		"no oracles":            {func(c *Card) { c.Levels[0].Opening.Oracles = nil }, "less than 100 bits"},
 		"too few queries":       {func(c *Card) { c.Levels[1].Opening.Oracles[0].Queries /= 2 }, "less than 100 bits"},
 		"too many lookups":      {func(c *Card) { c.Levels[0].Fractions = 1 << 30 }, "less than 100 bits"},

@@ -30,6 +30,10 @@ var sources = []struct {
 	{"internal/zk/logup/logup.go", true},
 	{"internal/zk/machine/native.go", true},
 	{"receipt/card.go", true},
+	{"receipt/id.go", true},
+	{"receipt/leaf.go", true},
+	{"receipt/logproof/*.go", true},
+	{"receipt/seal.go", true},
 	{"receipt/size.go", true},
 	{"receipt/receipt.go", true},
 	{"receipt/root.go", true},
@@ -38,6 +42,9 @@ var sources = []struct {
 
 // witnesses is the packages whose tests are asked if a check's own are all content.
 var witnesses = []string{"./internal/zk/circuit", "./internal/proof/slice", "./receipt", "./internal/proof"}
+
+// logWitnesses takes their place for the checks of the log, which no proof depends on.
+var logWitnesses = []string{"./internal/translog", "./internal/audit"}
 
 func main() {
 	log.SetFlags(0)
@@ -54,7 +61,7 @@ func main() {
 	for _, m := range mutants {
 		all = append(all, m.pkg())
 	}
-	if test := firstFailure(all); test != "" {
+	if test := firstFailure(slices.Compact(all)); test != "" {
 		log.Fatalf("%s fails with every check in place", test)
 	}
 
@@ -89,7 +96,11 @@ var failure = regexp.MustCompile(`--- FAIL: (\S+)`)
 // firstFailure names the first test to fail, of some packages and then the witnesses.
 func firstFailure(packages []string, flags ...string) string {
 	args := append([]string{"test", "-failfast", "-vet=off"}, flags...)
-	packages = append(packages, witnesses...)
+	if slices.Equal(packages, []string{"./receipt/logproof"}) {
+		packages = append(packages, logWitnesses...)
+	} else {
+		packages = append(packages, witnesses...)
+	}
 	for i, pkg := range packages {
 		if slices.Contains(packages[:i], pkg) {
 			continue

@@ -223,7 +223,9 @@ func compress(p *poseidon2.Instance, values []field.Ext, row []machine.Wire, wro
 		state = append(state, values[w][:]...)
 	}
 	for i := 0; p.Width == poseidon2.NarrowWidth && i < 8; i++ {
-		exchange := state[8+i].Sub(state[i]).Mul(values[row[6]][0])
+		// The table defines in from the state. This inverts that for any swap, and is the swap itself for a bit.
+		swap := values[row[6]][0]
+		exchange := state[8+i].Sub(state[i]).Mul(swap).Mul(swap.Add(swap).Sub(field.One).Inv())
 		state[i], state[8+i] = state[i].Add(exchange), state[8+i].Sub(exchange)
 	}
 	in := slices.Clone(state)

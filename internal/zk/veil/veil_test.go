@@ -196,3 +196,12 @@ func TestWhatATapeCannotCheckIsNotIgnored(t *testing.T) {
 		})
 	}
 }
+
+// A seal's first two proofs of work are checked while its tape runs.
+func TestATapeStillChecksWhatIsPublic(t *testing.T) {
+	zktest.Verdict(t, errToy, nil, func(m *machine.Machine) {
+		v := transcript.NewVerifier(m)
+		Start(v)
+		v.AssertEqual(machine.One, machine.Zero, errToy)
+	})
+}

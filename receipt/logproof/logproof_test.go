@@ -1,0 +1,161 @@
+package logproof
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// These tests play an operator who will sign anything. Those of package translog check what an honest one signs.
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newKey(name string) (note.Signer, string) {
+	private, public, err := note.GenerateKey(rand.Reader, name)
+	return must(note.NewSigner(must(private, err))), public
+}
+
+var (
+	signer, public = newKey("log")
+	key            = must(ParseKey(public))
+	stranger, _    = newKey("log")
+)
+
+func signed(text string) []byte { return must(note.Sign(&note.Note{Text: text}, signer)) }
+
+func expect(t *testing.T, what string, err, want error) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Errorf("%s: got %v, want %v", what, err, want)
+	}
+}
+
+// include returns the inclusion of a log that has one record.
+func include(record []byte, seal receipt.Digest, by note.Signer) *Inclusion {
+	in := &Inclusion{Leaf: Leaf{Record: record}, Entry: Entry{Time: time.Unix(1, 0), Seal: seal, Leaves: 1, Root: tlog.RecordHash(record)}}
+	in.Checkpoint = must(Checkpoint{"log/1", 1, tlog.RecordHash(in.Entry.Record())}.Sign(by))
+	return in
+}
+
+func TestBadKeys(t *testing.T) {
+	_, other := newKey("another")
+	for _, text := range []string{"log", public + "," + public, public + "," + other} {
+		if _, err := ParseKey(text); err == nil {
+			t.Errorf("accepted %s", text)
+		}
+	}
+}
+
+func TestSignedNotesThatAreNoCheckpoints(t *testing.T) {
+	root := tlog.Hash{}.String() + "\n"
+	for text, want := range map[string]error{
+		"log/1\n7\n" + root:                 nil,
+		"logs/1\n7\n" + root:                ErrMalformed,
+		"log/1\n07\n" + root:                ErrMalformed,
+		"log/1\n72057594037927936\n" + root: ErrMalformed,
+		"log/1\n72057594037927935\n" + root: nil,
+		"log/1\n7\nroot\n":                  ErrMalformed,
+		"log/1\n7\n" + root + "more\n":      ErrMalformed,
+	} {
+		_, err := key.OpenCheckpoint(signed(text))
+		expect(t, text, err, want)
+	}
+	_, err := key.OpenCheckpoint(must(Checkpoint{Origin: "log/1"}.Sign(stranger)))
+	expect(t, "a stranger's", err, ErrSignature)
+}
+
+func TestAnAcceptanceHasItsOwnLines(t *testing.T) {
+	if _, err := (Acceptance{Origin: "log/1", Tenant: "acme\nclaim", ID: "1"}).Sign(signer); err == nil {
+		t.Error("a tenant has two lines")
+	}
+	_, err := key.OpenAcceptance(signed(acceptanceHeader + "\n"))
+	expect(t, "a header alone", err, ErrMalformed)
+}
+
+func TestAForkDoesNotExtendItsRival(t *testing.T) {
+	a, b := tlog.RecordHash([]byte("a")), tlog.RecordHash([]byte("b"))
+	both, proof := Checkpoint{Size: 2, Root: tlog.NodeHash(a, b)}, FormatHashes([]tlog.Hash{b})
+	expect(t, "its own past", both.Extends(Checkpoint{Size: 1, Root: a}, proof), nil)
+	expect(t, "another past", both.Extends(Checkpoint{Size: 1, Root: b}, proof), ErrFork)
+	expect(t, "a proof that is no hash", both.Extends(Checkpoint{}, []byte("b\n")), ErrMalformed)
+}
+
+func TestAnInclusionFileHasOneSpelling(t *testing.T) {
+	in := include([]byte("record"), receipt.Digest{}, signer)
+	file, extra := string(in.Bytes()), append(in.Entry.Record(), in.Leaf.Bytes()...)
+	withExtra := func(other []byte) string {
+		return strings.Replace(file, base64.StdEncoding.EncodeToString(extra), base64.StdEncoding.EncodeToString(other), 1)
+	}
+	must(ParseInclusion([]byte(file)))
+	for name, other := range map[string]string{
+		"no header":         strings.TrimPrefix(file, inclusionHeader+"extra "),
+		"a carriage return": strings.Replace(file, "\nindex", "\r\nindex", 1),
+		"a leading zero":    strings.Replace(file, "index ", "index 0", 1),
+		"no leaf":           withExtra(in.Entry.Record()),
+		"a short entry":     withExtra(extra[:30]),
+		"another prefix":    withExtra(bytes.Replace(extra, []byte("v1"), []byte("v2"), 1)),
+	} {
+		_, err := ParseInclusion([]byte(other))
+		expect(t, name, err, ErrMalformed)
+	}
+}
+
+func TestOnlyAResultIsAReceiptsOutcome(t *testing.T) {
+	file := must(os.ReadFile("../testdata/example.receipt"))
+	_, own, seal, _ := receipt.Split(file)
+	result := ResultRecord(Nonce{}, receipt.Digest{}, must(receipt.NamedModel(file)), own)
+	verify := func(record, file []byte, by note.Signer) error {
+		_, err := key.VerifyReceipt(include(record, sha256.Sum256(seal), by).Bytes(), file, nil)
+		return err
+	}
+	expect(t, "its result", verify(result, file, signer), nil)
+	expect(t, "a stranger's log", verify(result, file, stranger), ErrSignature)
+	expect(t, "no receipt", verify(result, file[1:], signer), receipt.ErrMalformed)
+	for name, record := range map[string][]byte{"a short result": result[:len(resultPrefix)+63], "a failure": Failure{}.Record(Nonce{})} {
+		if err := verify(record, file, signer); err == nil || !strings.Contains(err.Error(), "is no result") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestOnlyAFailureIsAFailure(t *testing.T) {
+	want := Failure{Tenant: "acme", ID: "1", Reason: "late"}
+	record := want.Record(Nonce{})
+	verify := func(record []byte, by note.Signer) (Failure, error) {
+		f, _, err := key.VerifyFailure(include(record, receipt.Digest{}, by).Bytes())
+		return f, err
+	}
+	if got := must(verify(record, signer)); got != want {
+		t.Errorf("got %+v", got)
+	}
+	_, err := verify(record, stranger)
+	expect(t, "a stranger's log", err, ErrSignature)
+	_, _, err = key.VerifyFailure(nil)
+	expect(t, "no file", err, ErrMalformed)
+
+	others := [][]byte{record[len(failurePrefix):], append(slices.Clone(record), 0)}
+	for n := range record {
+		others = append(others, record[:n])
+	}
+	for _, other := range others {
+		_, err := verify(other, signer)
+		expect(t, string(other), err, ErrNotIncluded)
+	}
+}
