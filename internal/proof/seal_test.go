@@ -41,6 +41,16 @@ func TestTheSealsKeyIsThatOfItsCircuit(t *testing.T) {
 	}
 }
 
+// No card has the root's level, so the specification must, or nobody could compute a receipt's from the two.
+func TestTheSpecificationHasTheFixedLevels(t *testing.T) {
+	spec := regexp.MustCompile(`\s`).ReplaceAll(must(os.ReadFile("../../docs/reference/protocol.md")), nil)
+	for _, level := range []receipt.Level{receipt.RootLevel(), receipt.SealLevel()} {
+		if text := must(json.Marshal(level)); !bytes.Contains(spec, text) {
+			t.Errorf("it lacks %s", text)
+		}
+	}
+}
+
 func TestTheSealAndTheRootReachTheTarget(t *testing.T) {
 	for _, level := range []receipt.Level{receipt.SealLevel(), receipt.RootLevel()} {
 		if level.Bits() < soundness.Target {

@@ -46,6 +46,14 @@ var witnesses = []string{"./internal/zk/circuit", "./internal/proof/slice", "./r
 // logWitnesses takes their place for the checks of the log, which no proof depends on.
 var logWitnesses = []string{"./internal/translog", "./internal/audit"}
 
+// redundant is the checks that no test can miss, by their functions. These parsers end by encoding what they have
+// read and comparing it with their input, which refuses all that their earlier checks do.
+var redundant = map[string][]string{
+	"parseIndex":     {"err != nil"},
+	"ParseInclusion": {"!ok", "errors.Join(badExtra, badLeaf, badIndex, badProof) != nil"},
+	"cutEntry":       {"err != nil", "string(e.Prefix[:]) != entryPrefix"},
+}
+
 func main() {
 	log.SetFlags(0)
 	filter := regexp.MustCompile(strings.Join(os.Args[1:], "|"))
@@ -57,6 +65,7 @@ func main() {
 			}
 		}
 	}
+	mutants = slices.DeleteFunc(mutants, func(m mutant) bool { return slices.Contains(redundant[m.function], m.check) })
 	var all []string
 	for _, m := range mutants {
 		all = append(all, m.pkg())

@@ -10,10 +10,10 @@ import (
 
 // A mutant is a source file with one check disabled.
 type mutant struct {
-	file   string
-	line   int
-	check  string
-	source []byte
+	file, function string
+	line           int
+	check          string
+	source         []byte
 }
 
 // assertions is the methods by which a program on a machine fails, and by which a table
@@ -33,10 +33,11 @@ func mutate(file string, refusals bool) (mutants []mutant, err error) {
 		return nil, err
 	}
 	offset := func(p token.Pos) int { return positions.Position(p).Offset }
+	var function string // the one that the walk is in
 	// disable puts text around one part of a check.
 	disable := func(check, part ast.Node, before, after string) {
 		from, to := offset(part.Pos()), offset(part.End())
-		mutants = append(mutants, mutant{file, positions.Position(check.Pos()).Line, string(source[offset(check.Pos()):offset(check.End())]),
+		mutants = append(mutants, mutant{file, function, positions.Position(check.Pos()).Line, string(source[offset(check.Pos()):offset(check.End())]),
 			slices.Concat(source[:from], []byte(before), source[from:to], []byte(after), source[to:])})
 	}
 	var alternatives func(ast.Expr)
@@ -50,6 +51,8 @@ func mutate(file string, refusals bool) (mutants []mutant, err error) {
 	}
 	ast.Inspect(tree, func(n ast.Node) bool {
 		switch n := n.(type) {
+		case *ast.FuncDecl:
+			function = n.Name.Name
 		case *ast.CallExpr:
 			// The arguments are still computed. Some read from the proof, and without
 			// them even a true one would fail.
