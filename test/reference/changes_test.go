@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -159,12 +160,15 @@ func TestChangedRequests(t *testing.T) {
 		"a fraction in a shape":         {`[1,5]`, `[1.0,5]`},
 		"another datatype":              {`FP32`, `FP64`},
 		"another name":                  {`x1`, `x0`},
+		"one more input":                {`"inputs":[`, `"inputs":[{"name":"x2"},`},
+		"an input that is no object":    {`"inputs":[`, `"inputs":[[],`},
+		"a short commitment":            {id, `"commitments":["00"],`},
 	} {
 		c := example()
 		c.request = bytes.Replace(exampleRequest(), []byte(change[0]), []byte(change[1]), 1)
 		trials[name] = c
 	}
-	agreeOnAll(t, trials, "another ID", "another input")
+	agreeOnAll(t, trials, "another ID", "another input", "lacks an object")
 }
 
 // prove puts a record at an index of a tree of so many, and returns the root and the record's path.
@@ -249,8 +253,30 @@ func TestChangedInclusionFiles(t *testing.T) {
 		change(in)
 		add(name, in.Bytes())
 	}
+	spare := bytes.Index(file, []byte("=\n\n")) - 1 // the last character of a hash, whose low bits are unused
+	add("another spelling", slices.Concat(file[:spare], []byte{file[spare] + 1}, file[spare+1:]))
+	add("another kind of entry", bytes.Replace(file, []byte("extra c2"), []byte("extra d2"), 1))
 	add("cut short", file[:len(file)-1])
 	add("extended", append(bytes.Clone(file), '\n'))
 	agreeOnAll(t, trials, "is malformed", "has not signed", "of another log", "does not fit its tree", "not under the checkpoint",
-		"not under the entry", "not this receipt's", "another seal", "another request")
+		"not under the entry", "not this receipt's", "another seal", "another request", "not begin with an entry")
+}
+
+// No trial reaches these checks: they take a wrong argument, a hostile card with a seal, or a challenge that can't be found.
+func TestRefusalsOfPythonAlone(t *testing.T) {
+	t.Parallel()
+	file := "v.read_file('../../receipt/testdata/example.receipt')"
+	for call, reason := range map[string]string{
+		`v.ZERO.inverse()`:                                                            "a denominator is zero",
+		`v.decode_digest(bytes(48))`:                                                  "not 32 bytes",
+		`v.run_stages([{"op": "Sine"}], [1.0])`:                                       "unknown stage",
+		`c.ed_decode(bytes([2]) + bytes(31))`:                                         "not on the curve",
+		`c.verify_inclusion(b"", "log+00000000+" + "A" * 44, b"", b"", None)`:         "key is malformed",
+		fmt.Sprintf(`c.verify_claim(%s, "%v", log_key="key")`, file, example().model): "go together",
+	} {
+		out, _ := python(t, "-c", "import verify as v, verify_claim as c; "+call).CombinedOutput()
+		if !regexp.MustCompile(`Rejected: .*` + reason).Match(out) {
+			t.Errorf("%s: %s", call, out)
+		}
+	}
 }

@@ -39,7 +39,9 @@ func must[T any](v T, err error) T {
 func python(t *testing.T, args ...string) *exec.Cmd {
 	// go test runs a test again only if something that it looked at has changed.
 	for _, source := range []string{folder + "/verify.py", folder + "/verify_claim.py", args[0]} {
-		must(os.Stat(source))
+		if source != "-c" {
+			must(os.Stat(source))
+		}
 	}
 	cmd := exec.CommandContext(t.Context(), "python3", append([]string{"-B", "-S"}, args...)...)
 	cmd.Env = append(os.Environ(), "PYTHONPATH="+folder)
