@@ -52,7 +52,7 @@ No false receipt verified, and no awkward model failed to prove.
 ## Disabling each check
 
 `make mutate` disables one check at a time, and names a test that fails. There were 84: 36 assertions and constraints, and 48 conditions
-under which a decoder or `receipt` refuses. After the work on speed, in which [a lean column's definition](joins.md) became a check too, there are 89. Each is missed by some test.
+under which a decoder or `receipt` refuses. After the work on speed, in which [a lean column's definition](joins.md) became a check too, there were 89, and each was missed by some test. [A later review](reviews.md) added those of the seal and the log.
 
 | The first run | What was done |
 |---|---|

@@ -2,6 +2,43 @@
 
 The latest review comes first. The others were of earlier designs, so some of the mechanisms and tests that they name are gone.
 
+## Asserted ranges, second witnesses, disabled checks and the level
+
+An independent review took what the two reviews of the proofs below had left. It found no forgery, and no false lemma. What it found was in the tests and the documents.
+
+**Asserted ranges.** All ten calls of `BoundedSum` were proved again by hand, for a hostile author as well as a hostile request. The blocked ArgMax's three were also run on every row of 2 to 9 places and three values,
+below zero, above it and at the ends of 32 bits, and on files with masks, clips, extreme zero points and a product whose scores have different ranges. `make test` now proves that ArgMax in three shapes.
+In a single run, 3,018 random and mutated files kept every range on 512 inputs each, most of them two levels of codes.
+
+**A second witness.** `lower/search_test.go` lists every witness of a tiny slice, over the whole field. It knows the statements and no op. A statement that is affine in one unchosen element leaves that element one value
+for each row of its table, and an index has a case for each row and one for the rest, so backtracking misses nothing. Fifteen instances cover every lowering, on every input if that is one byte, and otherwise on all combinations of a few bytes.
+None has a witness with another output. Without any one statement the search finds one, or an element that nothing bounds. It takes one request, so it does not try a forest's features from another; a test by hand does.
+
+**Disabled checks.** `make mutate` now takes the seal's checks, the names' and the log's too, which makes 143. The Python verifier's 54 were tried in a single run, which repeated each refused trial without the check that refused it.
+
+| Not missed by a test | Now |
+|---|---|
+| That a seal's tape passes on an assertion about public values, as its first two proofs of work are | `veil.TestATapeStillChecksWhatIsPublic` |
+| That a hash's swap is a bit. Only the checked-in receipt missed it. The forgery aimed at it had been incomplete since the table began to define its input from the state, and was refused for another constraint | The forgery inverts that definition, and is accepted without the check |
+| A card's level with `hiding` or `pad_grind` | `receipt.TestBadCards` |
+| 26 of the 37 in `receipt/logproof`, by the tests of the log and the audit. Among them were a checkpoint's origin, the proof that one checkpoint extends another, and the verdict on a failure's inclusion file | 21 have tests in the package. The other 5 are repeated by a later comparison, and the tool lists them |
+| 11 in Python, among them a request with one input too many, and base64 that is not canonical | `test/reference/changes_test.go` |
+
+The tool disables only conditions under which a function refuses, so it does not see one under which a function accepts, such as a checkpoint's number of lines.
+
+**The level**, written out afresh from section 10 with the exact bias of each limb's bits, for the 60M model's card:
+
+| | Slice | Ends | Join | Root | Seal |
+|---|---|---|---|---|---|
+| Ours | 100.008 | 100.008 | 100.015 | 100.029 | 100.220 |
+| Afresh | 100.023 | 100.023 | 100.026 | 100.037 | 100.220 |
+| The weakest round | first queries | first queries | first queries | last oracle's fold | first fold |
+
+The root's level was redundant in the card for soundness, since the seal's key pins the root's shape and `verify` still counts it. But nothing else outside the Go source had its parameters, so an auditor could no longer compute
+a receipt's level. The protocol now has them, and a test holds it to the code.
+
+**The longest receipt** of the 60M model was 198 bytes over 110 KiB. It is now [47 under](seal.md), and a test holds it there.
+
 ## The service, on both kinds of storage
 
 An independent review took what the earlier ones could not: the two stores, enrolment and the replacement of keys, tenants' limits, calls of several rows, and restores.
