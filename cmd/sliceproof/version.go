@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 )
 
@@ -13,9 +14,6 @@ func init() {
 	}{})
 }
 
-// version is that of python/pyproject.toml, and the first in CHANGELOG.md.
-const version = "0.1.0"
-
 type versionCmd struct{}
 
 func (versionCmd) Run(_ context.Context, con *console) error {
@@ -24,7 +22,7 @@ func (versionCmd) Run(_ context.Context, con *console) error {
 		Go      string `json:"go"`
 		Kernels string `json:"kernels"`
 	}
-	v.Version, v.Go, v.Kernels = version, runtime.Version(), cpu.Kernels()
+	v.Version, v.Go, v.Kernels = api.Release, runtime.Version(), cpu.Kernels()
 	con.result(v, "sliceproof %s, built with %s, running %s kernels", v.Version, v.Go, v.Kernels)
 	con.noteIfSlow()
 	return nil

@@ -132,3 +132,6 @@ type Version struct {
 	// held up in a frozen gateway then can't undo a later switch.
 	Nonce string `json:"nonce,omitempty"`
 }
+
+// Release is this program's version. It is also that of python/pyproject.toml, and the first in CHANGELOG.md.
+const Release = "0.1.0"

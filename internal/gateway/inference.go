@@ -5,20 +5,16 @@ package gateway
 
 import (
 	"net/http"
-	"runtime/debug"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
 func (g *gateway) serverMetadata(c *call) error {
-	version := "unknown"
-	if info, ok := debug.ReadBuildInfo(); ok {
-		version = info.Main.Version
-	}
 	return c.sendJSON(http.StatusOK, map[string]any{
-		"name": "sliceproof", "version": version, "extensions": []string{"binary_tensor_data"},
+		"name": "sliceproof", "version": api.Release, "extensions": []string{"binary_tensor_data"},
 	})
 }
 
