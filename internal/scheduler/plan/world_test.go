@@ -8,7 +8,10 @@ import (
 	"time"
 )
 
-var worlds = flag.Int("worlds", 32, "how many worlds TestWorlds draws")
+var (
+	worlds     = flag.Int("worlds", 32, "how many worlds TestWorlds draws")
+	firstWorld = flag.Uint64("first-world", 0, "the seed of the first of them")
+)
 
 // TestWorlds holds the planner to three properties, in worlds that nobody chose:
 //
@@ -17,7 +20,7 @@ var worlds = flag.Int("worlds", 32, "how many worlds TestWorlds draws")
 //     tenant under half of its share.
 //  3. No request waits past the target latency beside an idle prover that could take it.
 func TestWorlds(t *testing.T) {
-	for seed := range uint64(*worlds) {
+	for seed := *firstWorld; seed < *firstWorld+uint64(*worlds); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := drawWorld(t, seed)
@@ -25,7 +28,7 @@ func TestWorlds(t *testing.T) {
 			w.turmoil()
 			w.calm()
 			w.flood()
-			t.Log(w.describe())
+			t.Log(w.describe(), w.sim)
 		})
 	}
 }
