@@ -107,13 +107,19 @@ func (w *Wallet) count(p *Permit) {
 func (w *Wallet) held(tenant string) float64 { return w.grant.Held[tenant] + w.spentBy[tenant] }
 
 // weight rises from 0 for a tenant that holds nothing to 1 for the heaviest. One half is proportional to what the
-// tenant holds, which evens out the heavy tenants. The other half is a smooth step at the mean: without it, one
+// tenant holds, which evens out the heavy tenants. The other half is a smooth step: without it, one
 // giant tenant would make all the others weigh nearly the same.
+//
+// The step is at the mean, which by Little's law is what a tenant holds if it uses an equal share. One that uses
+// half of that may come near the mean when its requests bunch up, so beside a giant, which holds over ten times the
+// mean, the step moves up to twice the mean. It can't always be there: many heavy tenants would then fill the reserve,
+// which is also slack for the deadline.
 func (w *Wallet) weight(held float64) float64 {
 	if held <= 0 {
 		return 0
 	}
-	step := func(held float64) float64 { return 1 - 1/(1+math.Pow(held/max(w.mean, 1e-9), 4)) }
+	middle := max(min(2*w.mean, w.heaviest/10), w.mean, 1e-9)
+	step := func(held float64) float64 { return 1 - 1/(1+math.Pow(held/middle, 4)) }
 	return (held/w.heaviest + step(held)/max(step(w.heaviest), 1e-9)) / 2
 }
 

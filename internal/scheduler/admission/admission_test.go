@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"strconv"
 	"testing"
 	"time"
 )
@@ -74,6 +75,20 @@ func TestReserveGoesToThoseWhoHoldLeast(t *testing.T) {
 	want(t, "the heaviest", drain(&w, start, "bulk", dear), 50)
 	want(t, "one with half as much", drain(&w, start, "middling", dear), 60)
 	want(t, "a newcomer", drain(&w, start, "new", dear), 38)
+}
+
+// A dip in the measured capacity can take most of the reserve at once.
+func TestATenantUnderAnEqualShareMayUseNearlyAllTheReserve(t *testing.T) {
+	held := map[string]float64{"giant": 1400, "light": 60}
+	for i := range 35 {
+		held[strconv.Itoa(i)] = 30
+	}
+	var w Wallet
+	w.Renew(start, grant(1, 100, 1700, held))
+	if permit, _ := w.Admit(start, "light", dear); permit == nil {
+		t.Error("a tenant that holds less than the mean was refused")
+	}
+	want(t, "the giant", drain(&w, start, "giant", dear), 0)
 }
 
 func TestGrantsOutlastAnElectionAndNoLonger(t *testing.T) {
