@@ -17,7 +17,11 @@ backups, incarnations, a transparency log, external storage, key rotation, enrol
 |---|---|---|
 | The store's `node`, now `server` | 55 | 29 |
 | `gateway` | 59 | 52. Most are handlers; the tokens, the catalog, the connections and the log's reader have packages of their own |
-| `plan.Machine`, now `Planner` | 95 | 96, though the queues, the fleet, the measurements and the disputes have moved out |
+| `plan.Machine`, now `Planner` | 95 | 32, of which 28 are the driver's events and questions. The largest of its parts are `workload` with 18 and `judge` with 17 |
+
+The planner still had 96 methods after the queues, the fleet, the measurements and the disputes had moved out. The rest became
+[eight parts](../docs/design/scheduling.md), none of which holds the planner or calls back into a later part. They are types of one package, because they
+all read the same records of versions, batches and tasks, and some write to those too. So the compiler does not guard those records' fields, as it does the packages'.
 
 **What went.** From the store: the embedded etcd server, bundles, views, thinning, stretches, shortcuts and the watch. From the gateway:
 the memory controller, five separate quotas, and tokens that rode on heartbeats. Everywhere: the code for upgrades from releases that never

@@ -39,12 +39,12 @@ type Holder = duty.Holder
 // maxHolders bounds the provers that a slice is told to try for each chunk.
 const maxHolders = 3
 
-func (p *Planner) assign(t *task, prover *fleet.Prover) {
-	p.serial++
+func (w *workload) assign(t *task, prover *fleet.Prover) {
+	w.serial++
 	b, kept := t.batch, slices.Contains(t.keepers, prover)
 	a := &Attempt{
-		ID: p.serial, Batch: b.Batch, Task: t.Task, Memory: t.memory, Resume: kept,
-		task: t, prover: prover, job: fleet.Job{ID: p.serial, Memory: t.memory}, started: p.now, atypical: kept,
+		ID: w.serial, Batch: b.Batch, Task: t.Task, Memory: t.memory, Resume: kept,
+		task: t, prover: prover, job: fleet.Job{ID: w.serial, Memory: t.memory}, started: w.now, atypical: kept,
 	}
 	if t.Kind != shape.Run {
 		a.Pass = b.ledger.Pass()
@@ -54,29 +54,29 @@ func (p *Planner) assign(t *task, prover *fleet.Prover) {
 	}
 	if t.Kind == shape.Slice {
 		for chunk := range b.runs {
-			a.Holders = append(a.Holders, p.holders(b.ledger.Holders(chunk)))
+			a.Holders = append(a.Holders, w.holders(b.ledger.Holders(chunk)))
 		}
 	}
 	if t.turns == nil {
 		t.turns = map[*fleet.Prover]int{}
 	}
 	t.turns[prover]++
-	t.attempts, p.attempts[a.ID], t.keepers = append(t.attempts, a), a, remove(t.keepers, prover)
+	t.attempts, w.attempts[a.ID], t.keepers = append(t.attempts, a), a, remove(t.keepers, prover)
 	if !kept {
 		t.keepers = nil
 	}
-	prover.Start(p.now, &a.job)
-	p.wake(prover)
+	prover.Start(w.now, &a.job)
+	w.wake(prover)
 }
 
 // holders picks the live provers that last had a chunk's boundaries, and the first that did. The first is listed
 // first, unless others have failed to fetch from it. Otherwise any prover could claim to have recomputed every
 // chunk, and then serve them all slowly.
-func (p *Planner) holders(names []string) (picked []Holder) {
+func (w *workload) holders(names []string) (picked []Holder) {
 	for i, name := range slices.Backward(names) {
-		switch prover := p.fleet.Prover(name); {
+		switch prover := w.fleet.Prover(name); {
 		case !prover.Alive():
-		case i == 0 && !prover.Withholds(p.now):
+		case i == 0 && !prover.Withholds(w.now):
 			picked = slices.Insert(picked, 0, Holder{Name: name, Addr: prover.Addr})
 		case i == 0 || len(picked) < maxHolders-1:
 			picked = append(picked, Holder{Name: name, Addr: prover.Addr})
@@ -86,16 +86,16 @@ func (p *Planner) holders(names []string) (picked []Holder) {
 }
 
 // release takes an attempt off its prover's orders.
-func (p *Planner) release(a *Attempt) {
-	if a.job.Stop(p.now) {
-		p.wake(a.prover)
+func (w *workload) release(a *Attempt) {
+	if a.job.Stop(w.now) {
+		w.wake(a.prover)
 	}
 }
 
 // cancel forgets an attempt. Its answer will be dropped unread.
-func (p *Planner) cancel(a *Attempt) {
-	p.release(a)
-	delete(p.attempts, a.ID)
+func (w *workload) cancel(a *Attempt) {
+	w.release(a)
+	delete(w.attempts, a.ID)
 	t := a.task
 	t.attempts = remove(t.attempts, a)
 	if t.abandoned == a {
@@ -103,45 +103,45 @@ func (p *Planner) cancel(a *Attempt) {
 	}
 }
 
-func (p *Planner) cancelAll(t *task) {
+func (w *workload) cancelAll(t *task) {
 	for len(t.attempts) > 0 {
-		p.cancel(t.attempts[0])
+		w.cancel(t.attempts[0])
 	}
 	if t.abandoned != nil {
-		p.cancel(t.abandoned)
+		w.cancel(t.abandoned)
 	}
 }
 
 // ordered lists the attempts that a prover has been given and has not answered, oldest first.
-func (p *Planner) ordered(prover *fleet.Prover) (attempts []*Attempt) {
+func (w *workload) ordered(prover *fleet.Prover) (attempts []*Attempt) {
 	for _, job := range prover.Jobs() {
-		attempts = append(attempts, p.attempts[job.ID])
+		attempts = append(attempts, w.attempts[job.ID])
 	}
 	return attempts
 }
 
 // abandon gives an attempt's task to others, but will still take its answer if that comes first.
 // No lease is needed: any proof that verifies will do.
-func (p *Planner) abandon(a *Attempt) {
+func (w *workload) abandon(a *Attempt) {
 	t := a.task
 	if t.abandoned != nil {
-		p.cancel(t.abandoned)
+		w.cancel(t.abandoned)
 	}
-	p.release(a)
+	w.release(a)
 	t.attempts, t.abandoned, a.atypical = remove(t.attempts, a), a, true
 }
 
 // Attempt returns one of a prover's attempts, or nil if its answer is not wanted.
 func (p *Planner) Attempt(name string, id uint64) *Attempt {
-	if a := p.attempts[id]; a != nil && a.prover.Name == name && a.delivered.IsZero() {
+	if a := p.work.attempts[id]; a != nil && a.prover.Name == name && a.delivered.IsZero() {
 		return a
 	}
 	return nil
 }
 
 // expected is the seconds that an attempt should take with its prover to itself.
-func (p *Planner) expected(a *Attempt) float64 {
-	return a.task.work() / p.meter.Speed(a.prover.Name)
+func (w *workload) expected(a *Attempt) float64 {
+	return a.task.work() / w.meter.Speed(a.prover.Name)
 }
 
 func (a *Attempt) timing(ended time.Time) capacity.Timing {

@@ -91,15 +91,15 @@ func (b *batch) task(t shape.Task) *task {
 }
 
 // openBatch starts on a group of requests, or on a trial if that is nil.
-func (p *Planner) openBatch(v *version, c *shape.Class, members *queue.Group) *batch {
-	p.serial++
+func (w *workload) openBatch(v *version, c *shape.Class, members *queue.Group) *batch {
+	w.serial++
 	v.closed++
 	// No two schedulers start in the same nanosecond.
-	id := strconv.FormatInt(p.started.UnixNano(), 36) + "-" + strconv.FormatUint(p.serial, 10)
+	id := strconv.FormatInt(w.started.UnixNano(), 36) + "-" + strconv.FormatUint(w.serial, 10)
 	b := &batch{
 		// A trial leaves a row free, so that padding is tried too.
 		Batch:   &Batch{ID: id, Model: v.model, Rows: c.Rows, Slices: c.Cut.Slices, Requests: max(1, c.Rows-1)},
-		version: v, class: c, members: members, oldest: p.now, closed: p.now, part: 1,
+		version: v, class: c, members: members, oldest: w.now, closed: w.now, part: 1,
 	}
 	if members != nil {
 		b.Members, b.Requests, b.oldest = members.Keys, len(members.Keys), members.Oldest
@@ -116,9 +116,9 @@ func (p *Planner) openBatch(v *version, c *shape.Class, members *queue.Group) *b
 	}
 	b.runs, b.nodes = b.tasks[:len(b.Chunks)], b.tasks[len(b.Chunks):]
 	b.revise()
-	b.work, _ = p.workLeft(b)
-	p.batches = append(p.batches, b)
-	slices.SortStableFunc(p.batches, func(a, b *batch) int { return a.oldest.Compare(b.oldest) })
+	b.work, _ = w.workLeft(b)
+	w.batches = append(w.batches, b)
+	slices.SortStableFunc(w.batches, func(a, b *batch) int { return a.oldest.Compare(b.oldest) })
 	return b
 }
 
@@ -127,7 +127,7 @@ func (p *Planner) openBatch(v *version, c *shape.Class, members *queue.Group) *b
 // the members to new batches, unless all of them are still queued.
 func (p *Planner) Recover(now time.Time, record Batch) *Batch {
 	p.now = now
-	v := p.version(record.Model)
+	v := p.catalog.version(record.Model)
 	if v.shape == nil || len(record.Members) > record.Rows {
 		return nil
 	}
@@ -139,7 +139,7 @@ func (p *Planner) Recover(now time.Time, record Batch) *Batch {
 	if members == nil {
 		return nil
 	}
-	b := p.openBatch(v, class, members)
+	b := p.work.openBatch(v, class, members)
 	b.ID, b.recovered = record.ID, true
 	return b.Batch
 }
@@ -169,51 +169,34 @@ func (b *batch) forgetKept(prover *fleet.Prover) {
 	}
 }
 
-func (p *Planner) proved(b *batch, root *dispute.Answer) {
-	for chunk := range b.runs {
-		for _, name := range b.ledger.Holders(chunk) {
-			p.fleet.Prover(name).Proven = true
-		}
-	}
-	p.emit(Finish{b.Batch, b.ledger.Pass(), root.Data, p.now.Sub(b.closed), b.forecast})
-	p.storing.begin(p.now, b.Batch)
-	p.end(b)
-	b.version.costs.Proved = true
-	if b.Trial() {
-		p.trialProved(b.version)
-	} else {
-		p.emit(Measured{b.Model, b.version.costs})
-	}
-}
-
 // dropUnneeded gives up the batches none of whose members is still being worked for.
-func (p *Planner) dropUnneeded() {
-	for _, b := range slices.Clone(p.batches) {
+func (w *workload) dropUnneeded() {
+	for _, b := range slices.Clone(w.batches) {
 		if b.members != nil && !b.members.Needed() {
-			p.drop(b)
+			w.drop(b)
 		}
 	}
 }
 
-func (p *Planner) drop(b *batch) {
-	p.end(b)
-	p.emit(Drop{b.Batch})
+func (w *workload) drop(b *batch) {
+	w.end(b)
+	w.emit(Drop{b.Batch})
 }
 
 // end stops all work on a batch.
-func (p *Planner) end(b *batch) {
+func (w *workload) end(b *batch) {
 	for _, t := range b.tasks {
-		p.cancelAll(t)
+		w.cancelAll(t)
 	}
 	if b.members != nil {
 		b.members.End()
 	}
-	p.batches, b.ended = remove(p.batches, b), true
+	w.batches, b.ended = remove(w.batches, b), true
 }
 
 // inFlight returns nil if the batch has ended.
-func (p *Planner) inFlight(of *Batch) *batch {
-	for _, b := range p.batches {
+func (w *workload) inFlight(of *Batch) *batch {
+	for _, b := range w.batches {
 		if b.Batch == of {
 			return b
 		}

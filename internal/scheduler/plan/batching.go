@@ -27,6 +27,22 @@ const (
 	noticeMark = 0.04
 )
 
+// A batcher decides when each version's queue becomes a batch, and in which class.
+type batcher struct {
+	*frame
+	meter      *capacity.Meter
+	storing    *storing
+	catalog    *catalog
+	work       *workload
+	dispatcher *dispatcher
+
+	pacer pacer
+	// outstanding is how many seconds the open requests' work would take, as of the last tick.
+	outstanding float64
+	// awaited says that a batch waits for the provers before it closes.
+	awaited bool
+}
+
 // A pending batch is a part of a queue, of up to a bulk batch of requests.
 type pending struct {
 	version       *version
@@ -35,8 +51,8 @@ type pending struct {
 }
 
 // pendingBatches divides all the queues, and lists the parts in the order in which they would be proved.
-func (p *Planner) pendingBatches() (list []pending) {
-	for _, v := range p.versions {
+func (c *batcher) pendingBatches() (list []pending) {
+	for _, v := range c.catalog.versions {
 		for first, n := 0, v.queue.Len(); first < n && v.menu != nil; first += v.menu.Bulk.Rows {
 			list = append(list, pending{v, first, min(v.menu.Bulk.Rows, n-first), v.queue.Accepted(first)})
 		}
@@ -45,9 +61,9 @@ func (p *Planner) pendingBatches() (list []pending) {
 	return list
 }
 
-func (p *Planner) closeBatches() {
-	list := p.pendingBatches()
-	p.outstanding = max(p.measureBacklog(), p.storingBacklog())
+func (c *batcher) closeBatches() {
+	list := c.pendingBatches()
+	c.outstanding = c.closedBacklog()
 	// list[:overdue] are the parts that are overdue, or that delay one which is. list[:frozen] are those of them
 	// that have grown enough to be worth their fixed costs, and so are closed now.
 	overdue, frozen, grown := 0, 0, 0.0
@@ -58,70 +74,70 @@ func (p *Planner) closeBatches() {
 		share := menu.Share(next.length)
 		own := share - menu.Share(1)
 		padding := max(0, menu.Closed(next.length)-share)
-		p.outstanding, grown = p.outstanding+share+min(padding, mostPadding), grown+own
+		c.outstanding, grown = c.outstanding+share+min(padding, mostPadding), grown+own
 		mostPadding = max(mostPadding, padding)
-		if p.age(next.accepted)+p.outstanding+menu.Cover(next.length).Tail <= p.mark(closeMark) {
+		if c.age(next.accepted)+c.outstanding+menu.Cover(next.length).Tail <= c.mark(closeMark) {
 			continue
 		}
 		overdue = i + 1
-		if own >= p.mark(minGrowthMark) {
+		if own >= c.mark(minGrowthMark) {
 			frozen = i + 1
-		} else if grown-own >= p.mark(minGrowthMark) {
+		} else if grown-own >= c.mark(minGrowthMark) {
 			frozen = i
 		}
 	}
+	c.dispatcher.noteBacklog(c.outstanding)
 	switch {
-	case !p.Warm():
+	case !c.Warm():
 	case frozen > 0:
 		for _, next := range list[:frozen] {
 			// A padded batch may have taken this one's requests too.
 			if v := next.version; v.queue.Len() > 0 {
-				p.closeBatch(v, v.menu.Now(p.describeQueue(v)))
+				c.closeBatch(v, v.menu.Now(c.describeQueue(v)))
 			}
 		}
 	default:
-		p.closeForTarget(list, overdue)
+		c.closeForTarget(list, overdue)
 	}
 }
 
-// backlogBefore is the seconds that the provers need for the closed batches that go before a request.
-func (p *Planner) backlogBefore(accepted time.Time) (seconds float64) {
-	for _, b := range p.batches {
-		if !b.oldest.After(accepted) {
-			seconds += b.left
-		}
-	}
-	return seconds
+// closedBacklog returns how many seconds the closed batches need, of the provers or of the stores, and tells
+// the meter how the provers are getting on.
+func (c *batcher) closedBacklog() float64 {
+	proving, done := c.work.measureBacklog()
+	// A little backlog comes and goes with each batch, and one that waits for the stores is no fault of the provers.
+	c.meter.Tick(c.now, c.outstanding > c.mark(growthMark) && (c.dispatcher.backedUp || c.awaited) && len(c.storing.waiting) <= 1, done)
+	return max(proving, c.storing.backlog(c.now, c.work.batches))
 }
 
-func (p *Planner) describeQueue(v *version) capacity.Queue {
+func (c *batcher) describeQueue(v *version) capacity.Queue {
 	oldest := v.queue.Accepted(0)
-	spent := p.age(oldest) + p.backlogBefore(oldest)
+	spent := c.age(oldest) + c.work.backlogBefore(oldest)
 	return capacity.Queue{
-		Length: v.queue.Len(), Flow: v.queue.Flow(p.now), Haste: max(0, 1-p.outstanding/p.mark(growthMark)),
-		Remaining: p.config.Target.Seconds() - spent, Due: p.mark(dueMark) - spent,
+		Length: v.queue.Len(), Flow: v.queue.Flow(c.now), Haste: max(0, 1-c.outstanding/c.mark(growthMark)),
+		Remaining: c.config.Target.Seconds() - spent, Due: c.mark(dueMark) - spent,
 	}
 }
 
 // closeForTarget closes at most one batch of each version, for the first two reasons. The batches in
 // list[:overdue] wait for nothing but the provers.
-func (p *Planner) closeForTarget(list []pending, overdue int) {
+func (c *batcher) closeForTarget(list []pending, overdue int) {
 	// No batch overtakes an older one that is being held back, except to feed an idle prover.
 	holding := false
-	p.awaited = false
+	c.awaited = false
 	for i, next := range list {
-		v, waited := next.version, p.now.Sub(next.accepted)
+		v, waited := next.version, c.now.Sub(next.accepted)
 		if next.first > 0 {
 			continue
 		}
 		v.waiting = filling
-		backlog := p.backlogBefore(next.accepted)
+		backlog := c.work.backlogBefore(next.accepted)
 		if waited < min(max(duration(backlog/2), gather), busyGather) {
 			continue
 		}
-		q := p.describeQueue(v)
+		q := c.describeQueue(v)
 		f, wait := v.menu.Choose(q)
-		provers, stores := p.pacer.allows(p.now, p.config.Target)
+		provers, stores := c.pacer.allows(c.now, c.config.Target)
 		if i < overdue {
 			f, provers, stores = v.menu.Now(q), true, true
 		} else if wait {
@@ -131,10 +147,10 @@ func (p *Planner) closeForTarget(list []pending, overdue int) {
 		if q.Length >= v.menu.Bulk.Rows {
 			provers, stores = true, true
 		}
-		alone := q.Flow == 0 && len(p.batches) == 0 && len(p.storing.waiting) == 0
+		alone := q.Flow == 0 && len(c.work.batches) == 0 && len(c.storing.waiting) == 0
 		needed := provers && !holding && backlog <= f.Drain
-		if !alone && !(stores && (needed || waited >= p.config.Target && p.starving(v, f, provers || p.pacer.nearlyAllows(p.now, p.config.Target)))) {
-			holding, p.awaited = true, p.awaited || backlog > f.Drain
+		if !alone && !(stores && (needed || waited >= c.config.Target && c.starving(v, f, provers || c.pacer.nearlyAllows(c.now, c.config.Target)))) {
+			holding, c.awaited = true, c.awaited || backlog > f.Drain
 			switch {
 			case backlog > f.Drain:
 				v.waiting = busyProvers
@@ -147,7 +163,7 @@ func (p *Planner) closeForTarget(list []pending, overdue int) {
 			}
 			continue
 		}
-		p.closeBatch(v, f)
+		c.closeBatch(v, f)
 	}
 }
 
@@ -155,38 +171,38 @@ func (p *Planner) closeForTarget(list []pending, overdue int) {
 // counting its fixed cost. Requests admitted just after it closed would open another batch, whose fixed cost
 // nobody had made room for. So if that cost is large and the cluster nearly full, the grants include it for a
 // while before the batch closes.
-func (p *Planner) giveNotice(v *version) bool {
-	if opening := v.menu.Share(1); opening < p.mark(noticeMark) || p.outstanding+opening+v.menu.Steady.Tail < p.mark(admitMark) {
+func (c *batcher) giveNotice(v *version) bool {
+	if opening := v.menu.Share(1); opening < c.mark(noticeMark) || c.outstanding+opening+v.menu.Steady.Tail < c.mark(admitMark) {
 		return true
 	}
-	if !v.closing(p.now) {
-		v.notice = p.now
+	if !v.closing(c.now) {
+		v.notice = c.now
 	}
-	return p.now.Sub(v.notice) >= busyGather
+	return c.now.Sub(v.notice) >= busyGather
 }
 
 func (v *version) closing(now time.Time) bool { return now.Sub(v.notice) < 2*busyGather }
 
 // starving reports whether a prover has nothing to do, and would start on a new batch. If tasks are waiting
 // that it can't take, the batch's fixed cost falls on the others too, and so must be affordable.
-func (p *Planner) starving(v *version, f *capacity.Forecast, affordable bool) bool {
+func (c *batcher) starving(v *version, f *capacity.Forecast, affordable bool) bool {
 	idle := func(prover *fleet.Prover) bool {
-		useful := !p.backedUp || affordable && p.meter.Speed(prover.Name)*verySlow >= v.fastest
-		return useful && prover.Idle() && prover.Responsive(p.now) && prover.HasMemory(f.Memory)
+		useful := !c.dispatcher.backedUp || affordable && c.meter.Speed(prover.Name)*verySlow >= v.fastest
+		return useful && prover.Idle() && prover.Responsive(c.now) && prover.HasMemory(f.Memory)
 	}
-	return len(p.underWay()) == len(p.batches) && slices.ContainsFunc(v.eligible, idle)
+	return len(c.work.underWay()) == len(c.work.batches) && slices.ContainsFunc(v.eligible, idle)
 }
 
-func (p *Planner) closeBatch(v *version, f *capacity.Forecast) {
-	if v.queue.Len() < f.Rows && !p.giveNotice(v) {
+func (c *batcher) closeBatch(v *version, f *capacity.Forecast) {
+	if v.queue.Len() < f.Rows && !c.giveNotice(v) {
 		return
 	}
-	b := p.openBatch(v, f.Class, v.queue.Take(min(v.queue.Len(), f.Rows)))
-	b.before = p.backlogBefore(b.oldest)
+	b := c.work.openBatch(v, f.Class, v.queue.Take(min(v.queue.Len(), f.Rows)))
+	b.before = c.work.backlogBefore(b.oldest)
 	b.left, b.forecast = f.Work/f.Pool.Capacity, duration(b.before+f.Makespan)
-	p.pacer.charge(p.now, p.config.Target, f)
-	p.emit(Open{b.Batch})
-	p.dispatch()
+	c.pacer.charge(c.now, c.config.Target, f)
+	c.emit(Open{b.Batch})
+	c.dispatcher.dispatch()
 }
 
 // A pacer limits batches' fixed costs to a share of the provers' time, and to a share of the scheduler's and the

@@ -19,9 +19,26 @@ const (
 	longMark = 0.04
 )
 
+// A dispatcher decides which prover does which task, and when a late one gets a copy.
+type dispatcher struct {
+	*frame
+	fleet *fleet.Fleet
+	meter *capacity.Meter
+	work  *workload
+	judge *judge
+
+	// backedUp says that a task is waiting for a prover, and piling that the backlog is more than comes and goes.
+	backedUp, piling bool
+}
+
+// noteBacklog takes the seconds that the open requests' work would take.
+func (d *dispatcher) noteBacklog(seconds float64) {
+	d.piling = seconds > min(d.config.Target.Seconds(), d.mark(growthMark))/2
+}
+
 // A round is one pass over the tasks that could start, the most urgent first.
 type round struct {
-	*Planner
+	*dispatcher
 	// eligible are the responsive provers of the batch in hand, and free those of them that had a slot
 	// when last looked at. full says that none has one, but for the tasks that get an extra slot.
 	eligible []candidate
@@ -39,13 +56,13 @@ type candidate struct {
 }
 
 // dispatch starts every task that is ready and has somewhere to run.
-func (p *Planner) dispatch() {
-	r := round{Planner: p, copies: p.spareCopies(), draining: map[string]bool{}}
-	p.backedUp = false
+func (d *dispatcher) dispatch() {
+	r := round{dispatcher: d, copies: d.spareCopies(), draining: map[string]bool{}}
+	d.backedUp = false
 	var last *version
-	for _, b := range p.underWay() {
-		ready := p.ready(b)
-		if len(ready) == 0 || b.recovered && !p.Warm() {
+	for _, b := range d.work.underWay() {
+		ready := d.ready(b)
+		if len(ready) == 0 || b.recovered && !d.Warm() {
 			continue
 		}
 		if b.version != last {
@@ -56,7 +73,7 @@ func (p *Planner) dispatch() {
 		for _, t := range ready {
 			switch keeper := slices.IndexFunc(t.keepers, r.isEligible); {
 			case keeper >= 0:
-				p.assign(t, t.keepers[keeper])
+				d.work.assign(t, t.keepers[keeper])
 			case t.Kind == shape.Slice && len(t.attempts) == 0:
 				fresh = append(fresh, t)
 			default:
@@ -65,16 +82,16 @@ func (p *Planner) dispatch() {
 		}
 		r.placeSlices(fresh)
 		for _, t := range ready {
-			p.backedUp = p.backedUp || len(t.attempts) == 0 && t.answer() == nil && len(r.eligible) > 0
+			d.backedUp = d.backedUp || len(t.attempts) == 0 && t.answer() == nil && len(r.eligible) > 0
 		}
 	}
 }
 
 // ready lists a batch's tasks that want another attempt.
-func (p *Planner) ready(b *batch) (tasks []*task) {
-	due := func(t *task) bool { return t.stalled() && !p.now.Before(t.retry) }
+func (d *dispatcher) ready(b *batch) (tasks []*task) {
+	due := func(t *task) bool { return t.stalled() && !d.now.Before(t.retry) }
 	for _, t := range b.runs {
-		if (t.answer() == nil || p.wantsCheck(t)) && due(t) {
+		if (t.answer() == nil || d.judge.wantsCheck(t)) && due(t) {
 			tasks = append(tasks, t)
 		}
 	}
@@ -137,7 +154,7 @@ func (r *round) place(t *task, onlyHome bool) bool {
 		r.copies--
 		r.noteCopy(t)
 	}
-	r.assign(t, best)
+	r.work.assign(t, best)
 	r.noteFull()
 	return true
 }
@@ -182,10 +199,9 @@ func (r *round) choose(t *task, extra int, homes []*fleet.Prover) (best, cramped
 // second task uses the cores that the first leaves idle, but that gain matters only once work is piling up. A long
 // task leaves few cores idle, and slowing it would also delay noticing a stall.
 func (r *round) wouldDelayOthers(t *task, prover *fleet.Prover) bool {
-	piling := r.outstanding > min(r.config.Target.Seconds(), r.mark(growthMark))/2
 	others := 0
 	for _, job := range prover.Jobs() {
-		if a := r.attempts[job.ID]; !job.Late && (!piling && t.Kind != shape.Run && a.task.batch != t.batch || r.expected(a) > r.mark(longMark)) {
+		if a := r.work.attempts[job.ID]; !job.Late && (!r.piling && t.Kind != shape.Run && a.task.batch != t.batch || r.work.expected(a) > r.mark(longMark)) {
 			others++
 		}
 	}

@@ -14,34 +14,22 @@ const refreshEvery = 250 * time.Millisecond
 
 // maxProofs bounds the nodes of the batches that are proved at once, and so the proofs held in memory.
 // A batch spends much of its time on a few joins, so many provers need many batches.
-func (p *Planner) maxProofs() int { return min(max(1000, 32*p.Provers()), 7200) }
-
-// underWay lists the most urgent batches, as many as may be proved at once.
-func (p *Planner) underWay() []*batch {
-	proofs := 0
-	for i, b := range p.batches {
-		if proofs >= p.maxProofs() {
-			return p.batches[:i]
-		}
-		proofs += len(b.nodes)
-	}
-	return p.batches
-}
+func maxProofs(provers *fleet.Fleet) int { return min(max(1000, 32*len(provers.Live())), 7200) }
 
 // refresh works out who may prove each version, and what each of its classes would take.
-func (p *Planner) refresh() {
-	p.refreshed = p.now
-	p.fleet.AllotSlots()
-	p.reviseLoads()
-	pools := pools{meter: p.meter}
-	p.meter.Refresh(p.now, metered(p.fleet.Live()))
-	tail, growth := 0.0, p.mark(growthMark)
-	for _, v := range p.versions {
+func (c *catalog) refresh() {
+	c.refreshed = c.now
+	c.fleet.AllotSlots()
+	c.reviseLoads()
+	pools := pools{meter: c.meter}
+	c.meter.Refresh(c.now, metered(c.fleet.Live()))
+	tail, growth := 0.0, c.mark(growthMark)
+	for _, v := range c.versions {
 		if v.shape == nil {
 			continue
 		}
-		v.chooseEligible(p.now, p.fleet.Live())
-		p.rankSpeeds(v)
+		v.chooseEligible(c.now, c.fleet.Live())
+		c.rankSpeeds(v)
 		v.rates, v.forecasts = v.costs.Rates(), make([]capacity.Forecast, 0, len(v.shape.Classes))
 		// A task that is too large for company idles the rest of its prover. That is worth it only if
 		// the version has no class that needs much less.
@@ -51,28 +39,25 @@ func (p *Planner) refresh() {
 			limits[i] = min(prover.Memory, max(prover.SharedMemory(), alone))
 		}
 		var able []*fleet.Prover
-		for _, c := range v.shape.Classes {
+		for _, class := range v.shape.Classes {
 			able = able[:0]
 			for i, prover := range v.eligible {
-				if c.Memory <= limits[i] {
+				if class.Memory <= limits[i] {
 					able = append(able, prover)
 				}
 			}
 			if len(able) > 0 {
-				v.forecasts = append(v.forecasts, p.meter.Forecast(c, &v.rates, pools.of(able), 1+p.maxProofs()/len(c.Nodes)))
+				v.forecasts = append(v.forecasts, c.meter.Forecast(class, &v.rates, pools.of(able), 1+maxProofs(c.fleet)/len(class.Nodes)))
 			}
 		}
-		v.menu = capacity.NewMenu(v.forecasts, p.mark(steadyMark), p.mark(lateMark))
-		if v.menu != nil && p.now.Sub(v.wanted) < admission.Lifetime {
+		v.menu = capacity.NewMenu(v.forecasts, c.mark(steadyMark), c.mark(lateMark))
+		if v.menu != nil && c.now.Sub(v.wanted) < admission.Lifetime {
 			// An open batch's fixed cost is in the backlog already, so only its rows are yet to come.
 			tail, growth = max(tail, v.menu.Steady.Tail), max(growth, v.menu.Steady.Busy-v.menu.Share(1))
 		}
 	}
 	// A version that hardly fits the deadline must not take the headroom of all the others.
-	p.allowance = min(tail+growth, p.mark(admitMark-growthMark))
-	for _, b := range p.batches {
-		b.revise()
-	}
+	c.allowance = min(tail+growth, c.mark(admitMark-growthMark))
 }
 
 func (v *version) chooseEligible(now time.Time, live []*fleet.Prover) {
@@ -84,13 +69,13 @@ func (v *version) chooseEligible(now time.Time, live []*fleet.Prover) {
 	}
 }
 
-func (p *Planner) rankSpeeds(v *version) {
+func (c *catalog) rankSpeeds(v *version) {
 	v.fastest, v.fast = 0, 0
 	for _, prover := range v.eligible {
-		v.fastest = max(v.fastest, p.meter.Speed(prover.Name))
+		v.fastest = max(v.fastest, c.meter.Speed(prover.Name))
 	}
 	for _, prover := range v.eligible {
-		if speed := p.meter.Speed(prover.Name); speed*capacity.SlowBias >= v.fastest {
+		if speed := c.meter.Speed(prover.Name); speed*capacity.SlowBias >= v.fastest {
 			v.fast += speed / prover.Crowding()
 		}
 	}
@@ -118,57 +103,4 @@ func (s *pools) of(provers []*fleet.Prover) *capacity.Pool {
 		s.members, s.made = append(s.members, slices.Clone(provers)), append(s.made, s.meter.Pool(metered(provers)))
 	}
 	return s.made[i]
-}
-
-// revise takes the latest forecast of the batch's class. If no prover is left for it, the last one stands.
-func (b *batch) revise() {
-	for _, f := range b.version.forecasts {
-		if f.Class == b.class {
-			b.capacity = f.Pool.Capacity
-		}
-	}
-}
-
-// work is what the task should take a prover of unit speed, in seconds.
-func (t *task) work() float64 { return t.batch.version.rates.Work(t.Kind, t.load) }
-
-// workLeft is what a batch's tasks still need, less what their attempts should have done by now,
-// and what they needed at first.
-func (p *Planner) workLeft(b *batch) (total, whole float64) {
-	for _, t := range b.tasks {
-		whole += t.work()
-		if t.answer() != nil || len(t.keepers) > 0 {
-			continue
-		}
-		left := t.work()
-		for _, a := range t.attempts {
-			switch {
-			case a.job.Late:
-			case a.Resume:
-				left = 0 // what a prover has kept is as good as done, until it is late
-			default:
-				left = min(left, t.work()-a.job.Service(p.now)*p.meter.Speed(a.prover.Name))
-			}
-		}
-		total += max(left, 0)
-	}
-	return total, whole
-}
-
-// measureBacklog returns how many seconds the provers need for the closed batches, and tells
-// the meter how they are getting on.
-func (p *Planner) measureBacklog() (seconds float64) {
-	done := 0.0
-	for _, b := range p.batches {
-		work, whole := p.workLeft(b)
-		b.before, b.left = seconds, 0
-		if b.capacity > 0 {
-			// Progress goes by the part that is left, which a new estimate of the whole does not change.
-			b.left, done = work/b.capacity, done+max(0, whole*b.part-work)/b.capacity
-		}
-		b.work, b.part, seconds = work, work/whole, seconds+b.left
-	}
-	// A little backlog comes and goes with each batch, and one that waits for the stores is no fault of the provers.
-	p.meter.Tick(p.now, p.outstanding > p.mark(growthMark) && (p.backedUp || p.awaited) && len(p.storing.waiting) <= 1, done)
-	return seconds
 }

@@ -13,15 +13,31 @@ const (
 	minRequestBytes = 1 << 10
 )
 
+// A headroom works out what may be admitted, as of one moment. It changes nothing.
+type headroom struct {
+	*frame
+	fleet   *fleet.Fleet
+	catalog *catalog
+	// open counts the requests with no outcome, and outstanding is how many seconds their work would take.
+	open        int
+	outstanding float64
+}
+
+func (p *Planner) headroom() *headroom {
+	return &headroom{p.frame, p.fleet, p.catalog, p.requests.Len(), p.batcher.outstanding}
+}
+
 // Grant says how much more work could be finished in time, for so many gateways to share.
 // It leaves out the versions that are still being loaded or measured.
-func (p *Planner) Grant(gateways int) admission.Grant {
+func (p *Planner) Grant(gateways int) admission.Grant { return p.headroom().grant(gateways) }
+
+func (h *headroom) grant(gateways int) admission.Grant {
 	g := admission.Grant{Gateways: gateways, Terms: map[Digest]admission.Terms{}, Held: map[string]float64{}}
-	bytes := p.openBytes()
-	for _, v := range p.versions {
-		terms := p.terms(v, bytes)
-		soon := func(prover *fleet.Prover) bool { return v.loadableBy(prover) && !prover.Suspended(p.now) }
-		if v.shape != nil && (terms.Price > 0 || !slices.ContainsFunc(p.fleet.Live(), soon) || p.misfit(v) != "") {
+	bytes := h.openBytes()
+	for _, v := range h.catalog.versions {
+		terms := h.terms(v, bytes)
+		soon := func(prover *fleet.Prover) bool { return v.loadableBy(prover) && !prover.Suspended(h.now) }
+		if v.shape != nil && (terms.Price > 0 || !slices.ContainsFunc(h.fleet.Live(), soon) || h.catalog.misfit(v) != "") {
 			g.Terms[v.model] = terms
 		}
 		if v.menu == nil || v.queue.Open() == 0 {
@@ -37,15 +53,15 @@ func (p *Planner) Grant(gateways int) admission.Grant {
 }
 
 // secondsPerByte makes the bound on the open requests' bytes one on seconds, so that there is one resource to share.
-func (p *Planner) secondsPerByte() float64 { return p.mark(dueMark) / maxOpenBytes }
+func (h *headroom) secondsPerByte() float64 { return h.mark(dueMark) / maxOpenBytes }
 
 func (v *version) requestBytes() int { return max(v.shape.RowBytes, minRequestBytes) }
 
 // openBytes is the open requests' bytes, as seconds.
-func (p *Planner) openBytes() (seconds float64) {
-	for _, v := range p.versions {
+func (h *headroom) openBytes() (seconds float64) {
+	for _, v := range h.catalog.versions {
 		if v.shape != nil {
-			seconds += float64(v.queue.Open()*v.requestBytes()) * p.secondsPerByte()
+			seconds += float64(v.queue.Open()*v.requestBytes()) * h.secondsPerByte()
 		}
 	}
 	return seconds
@@ -59,37 +75,37 @@ func (v *version) measured() bool {
 // terms price a request as in the version's steady class. Asking whether any class could finish it in time would
 // admit more, but under overload the smallest would always be the first to say yes, and the cluster would spend
 // itself on fixed costs.
-func (p *Planner) terms(v *version, bytes float64) admission.Terms {
+func (h *headroom) terms(v *version, bytes float64) admission.Terms {
 	// The menu is as of the last refresh, and the last prover may have left since.
 	if !v.measured() || len(v.eligible) == 0 {
 		return admission.Terms{}
 	}
 	steady, quickest := v.menu.Steady, v.menu.Quickest
-	t := admission.Terms{Price: max(steady.Busy/float64(steady.Rows), float64(v.requestBytes())*p.secondsPerByte())}
+	t := admission.Terms{Price: max(steady.Busy/float64(steady.Rows), float64(v.requestBytes())*h.secondsPerByte())}
 	if v.queue.Len() == 0 {
 		t.Opening = v.menu.Cover(1).Busy
 	}
 	// The heaviest tenant has the same limit on every version. If one with a short tail had a higher limit,
 	// a flood of it would keep the cluster too full for any other.
-	heavy := p.mark(admitMark) - p.allowance
+	heavy := h.mark(admitMark) - h.catalog.allowance
 	// A batch is not opened unless there is time for its rows to be worth its fixed cost.
-	light := p.mark(dueMark) - max(min(2*t.Opening, steady.Busy), t.Price) - steady.Tail
+	light := h.mark(dueMark) - max(min(2*t.Opening, steady.Busy), t.Price) - steady.Tail
 	// Slack gives way if it would leave no time to fill one batch during the tail of the last.
-	if steady.Latency() <= p.mark(lateMark) {
+	if steady.Latency() <= h.mark(lateMark) {
 		least := v.menu.Depth - t.Price
 		if t.Opening > 0 {
 			least -= steady.Busy - t.Price
 		}
 		heavy, light = max(heavy, least), max(light, least)
 	}
-	if v.queue.Len() > 0 && v.closing(p.now) {
+	if v.queue.Len() > 0 && v.closing(h.now) {
 		// A request may now be the one that opens the next batch.
 		heavy, light = heavy-v.menu.Share(1), light-v.menu.Share(1)
 	}
-	t.Headroom = min(light-p.outstanding, p.mark(dueMark)-bytes)
-	if p.requests.Len() == 0 && p.outstanding == 0 && quickest.Makespan <= p.mark(1) {
+	t.Headroom = min(light-h.outstanding, h.mark(dueMark)-bytes)
+	if h.open == 0 && h.outstanding == 0 && quickest.Makespan <= h.mark(1) {
 		t.Headroom = max(t.Headroom, 0)
 	}
-	t.Reserve = max(0, t.Headroom-min(heavy-p.outstanding, p.mark(dueMark-growthMark)-bytes))
+	t.Reserve = max(0, t.Headroom-min(heavy-h.outstanding, h.mark(dueMark-growthMark)-bytes))
 	return t
 }

@@ -30,7 +30,7 @@ func never(a *Attempt) time.Time { return a.started.Add(time.Hour) }
 
 func TestProverThatSaysItKeptEverything(t *testing.T) {
 	s, hostile, rate := withHostile(t)
-	for len(s.planner.batches) == 0 {
+	for len(s.planner.work.batches) == 0 {
 		s.run(rate, time.Second)
 	}
 	hostile.delay = never
@@ -65,11 +65,11 @@ func TestProverThatIsAlwaysNearlyLate(t *testing.T) {
 				if a.Kind != kind {
 					return s.now
 				}
-				return a.started.Add(duration(0.95 * s.planner.patience(a)))
+				return a.started.Add(duration(0.95 * s.planner.dispatcher.patience(a)))
 			}
 			// expected is the seconds for one predicted core-second on an honest prover.
 			expected := func() float64 {
-				return s.planner.versions[0].rates[kind].Fixed / s.planner.meter.Speed(s.provers[1].name)
+				return s.planner.catalog.versions[0].rates[kind].Fixed / s.planner.meter.Speed(s.provers[1].name)
 			}
 			usual := expected()
 			for range 20 {
@@ -173,8 +173,8 @@ func TestProverCannotFrameItsNeighbour(t *testing.T) {
 	s.do("slice 3", "run 0")
 
 	// The honest slice 3 has been thrown away, and its redoing falls to the same hand.
-	s.planner.cancel(s.latest("slice 3"))
-	s.planner.assign(s.planner.batches[0].nodes[3], writing.prover)
+	s.planner.work.cancel(s.latest("slice 3"))
+	s.planner.work.assign(s.planner.work.batches[0].nodes[3], writing.prover)
 	reading := s.deliver(s.latest("slice 3"))
 	meeting := s.model.pretend(reading, 0)
 	meeting.Links[2], meeting.Data[1] = spoilt.Links[2], 1
@@ -187,12 +187,12 @@ func TestProverCannotFrameItsNeighbour(t *testing.T) {
 func TestProverCannotMakeItselfTheFirstHolder(t *testing.T) {
 	s := newStory(t, "a", "b", "c", "d")
 	s.accept(1)
-	author, b := s.do("run 0"), s.planner.batches[0]
+	author, b := s.do("run 0"), s.planner.work.batches[0]
 	for i, a := range slices.DeleteFunc(s.attempts("slice"), func(a *Attempt) bool { return a.prover.Name == author })[:2] {
 		answer := s.model.pretend(a, 0)
 		answer.Recomputed = []int{0}
 		s.planner.Answered(s.now, s.deliver(a), answer)
-		first := s.planner.holders(b.ledger.Holders(0))[0].Name
+		first := s.planner.work.holders(b.ledger.Holders(0))[0].Name
 		s.expect((first == author) == (i == 0), "the author should come first until two have complained")
 	}
 }

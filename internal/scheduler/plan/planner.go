@@ -4,6 +4,9 @@
 //
 // It composes parts that each own their state: queue holds the open requests, fleet the provers,
 // capacity the measurements, and dispute each batch's answers. None of them knows of the others.
+// Above those, a catalog holds the versions and their forecasts, and a workload the batches with their tasks and
+// attempts. An examiner runs trials, a judge takes answers, a dispatcher starts tasks, and a batcher closes batches.
+// The Planner only passes each event to them, in order.
 //
 // It does no I/O, reads no clock, starts no goroutine and draws no random number, so it promises that the same
 // events always give the same commands. No promise about results rests on it, only those about time. Of the
@@ -62,47 +65,36 @@ type Config struct {
 // A Planner is one term's scheduler. It is not safe for concurrent use. Every
 // event carries the time, which must not go back.
 type Planner struct {
-	config   Config
-	started  time.Time
-	now      time.Time
-	commands []Command
-
-	requests queue.Table
-	fleet    fleet.Fleet
+	*frame
+	requests *queue.Table
+	fleet    *fleet.Fleet
 	meter    *capacity.Meter
-	pacer    pacer
-	storing  storing
 	history  history
 
-	versions []*version
-	loads    []*version // those that provers should keep loaded, the longest in use first
-	batches  []*batch   // closed and not yet proved, the most urgent first
-	attempts map[uint64]*Attempt
-	// revisions count the changes to each prover's orders.
-	revisions map[string]uint64
-	// serial numbers the batches and the attempts.
-	serial uint64
-
-	// refreshed is when the forecasts were made, or zero if they are out of date.
-	refreshed time.Time
-	// outstanding is how many seconds the open requests' work would take, as of the last tick.
-	outstanding float64
-	// allowance is how much longer than that a request may take, for its batch's tail and for open batches to grow.
-	allowance float64
-	// backedUp says that a task is waiting for a prover, and awaited that a batch waits for them before it closes.
-	backedUp, awaited bool
-	// Until waryUntil every forward pass is done twice.
-	waryUntil time.Time
+	// Each of these holds only those above it that it needs, and none holds the planner.
+	storing    *storing
+	catalog    *catalog
+	work       *workload
+	examiner   *examiner
+	judge      *judge
+	dispatcher *dispatcher
+	batcher    *batcher
 }
 
 // New returns a planner with no requests, no provers and no knowledge of models. It starts from
 // what an earlier one measured of the provers, which may be nothing.
 func New(now time.Time, config Config, record capacity.Record) *Planner {
 	config.Target = min(config.Target, duration(dueMark*config.Deadline.Seconds()))
-	return &Planner{
-		config: config, started: now, now: now, meter: capacity.NewMeter(now, record),
-		attempts: map[uint64]*Attempt{}, revisions: map[string]uint64{},
-	}
+	f := &frame{config: config, started: now, now: now, revisions: map[string]uint64{}}
+	p := &Planner{frame: f, requests: &queue.Table{}, fleet: &fleet.Fleet{}, meter: capacity.NewMeter(now, record)}
+	p.storing = &storing{meter: p.meter}
+	p.catalog = &catalog{frame: f, requests: p.requests, fleet: p.fleet, meter: p.meter}
+	p.work = &workload{frame: f, fleet: p.fleet, meter: p.meter, catalog: p.catalog, attempts: map[uint64]*Attempt{}}
+	p.examiner = &examiner{frame: f, fleet: p.fleet, catalog: p.catalog, work: p.work}
+	p.judge = &judge{frame: f, fleet: p.fleet, meter: p.meter, storing: p.storing, work: p.work, examiner: p.examiner}
+	p.dispatcher = &dispatcher{frame: f, fleet: p.fleet, meter: p.meter, work: p.work, judge: p.judge}
+	p.batcher = &batcher{frame: f, meter: p.meter, storing: p.storing, catalog: p.catalog, work: p.work, dispatcher: p.dispatcher}
+	return p
 }
 
 // Tick lets time pass.
@@ -110,31 +102,31 @@ func (p *Planner) Tick(now time.Time) {
 	p.now = now
 	if keys := p.requests.Expire(now.Add(-failMark * p.config.Deadline)); len(keys) > 0 {
 		p.emit(Expire{keys})
-		p.dropUnneeded()
+		p.work.dropUnneeded()
 	}
 	for _, prover := range p.fleet.Silent(now) {
 		p.lose(prover, "it fell silent")
 	}
-	if now.Sub(p.refreshed) >= refreshEvery {
-		p.refresh()
+	if p.catalog.due() {
+		p.work.refresh()
 	}
-	p.markStragglers()
-	p.unclog()
-	for _, v := range p.versions {
-		p.tendTrial(v)
+	p.dispatcher.markStragglers()
+	p.dispatcher.unclog()
+	for _, v := range p.catalog.versions {
+		p.examiner.tendTrial(v)
 	}
-	for _, b := range slices.Clone(p.batches) {
-		p.referUncheckable(b)
+	for _, b := range slices.Clone(p.work.batches) {
+		p.judge.referUncheckable(b)
 	}
-	p.dispatch()
-	p.closeBatches()
+	p.dispatcher.dispatch()
+	p.batcher.closeBatches()
 }
 
 // Accept queues requests. Those that are open already are ignored.
 func (p *Planner) Accept(now time.Time, requests ...queue.Request) {
 	p.now = now
 	for _, r := range requests {
-		p.version(r.Model)
+		p.catalog.version(r.Model)
 		p.requests.Add(now, r)
 	}
 }
@@ -145,7 +137,7 @@ func (p *Planner) Decide(now time.Time, keys ...queue.Key) {
 	for _, accepted := range p.requests.Decide(keys) {
 		p.history.note(now, now.Sub(accepted), p.config.Deadline)
 	}
-	p.dropUnneeded()
+	p.work.dropUnneeded()
 }
 
 // Commands returns what the driver must do, and forgets it.
@@ -155,17 +147,8 @@ func (p *Planner) Commands() []Command {
 	return commands
 }
 
-func (p *Planner) emit(c Command) { p.commands = append(p.commands, c) }
-
-// Warm reports whether the provers have had time to find this scheduler.
-func (p *Planner) Warm() bool { return p.now.Sub(p.started) >= Warmup }
-
 // Record is what has been measured of the provers, for the next scheduler.
 func (p *Planner) Record() capacity.Record { return p.meter.Record() }
-
-// mark is a fraction of the deadline, and age the time since t, both in seconds.
-func (p *Planner) mark(fraction float64) float64 { return fraction * p.config.Deadline.Seconds() }
-func (p *Planner) age(t time.Time) float64       { return p.now.Sub(t).Seconds() }
 
 func duration(seconds float64) time.Duration {
 	return time.Duration(min(seconds, 1e9) * float64(time.Second))

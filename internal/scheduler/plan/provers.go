@@ -21,25 +21,20 @@ type Orders struct {
 // Orders returns a prover's orders.
 func (p *Planner) Orders(name string) Orders {
 	o := Orders{Revision: p.revisions[name]}
-	for _, b := range p.batches {
+	for _, b := range p.work.batches {
 		o.Batches = append(o.Batches, b.ID)
 	}
 	prover := p.fleet.Prover(name)
 	if prover == nil {
 		return o
 	}
-	for _, v := range p.loads {
+	for _, v := range p.catalog.loads {
 		if v.heldBy(prover) {
 			o.Load = append(o.Load, v.model)
 		}
 	}
-	o.Attempts = p.ordered(prover)
+	o.Attempts = p.work.ordered(prover)
 	return o
-}
-
-func (p *Planner) wake(prover *fleet.Prover) {
-	p.revisions[prover.Name]++
-	p.emit(Wake{prover.Name})
 }
 
 // Hear is a prover's heartbeat, and its first is how it joins. kept are the tasks that it has done, or is
@@ -56,13 +51,13 @@ func (p *Planner) Hear(now time.Time, name string, offer fleet.Offer, kept ...Pa
 		p.lose(p.fleet.Prover(name), "it restarted")
 	}
 	if prover := p.fleet.Prover(name); prover == nil || !prover.Alive() || len(prover.Loaded) != len(offer.Loaded) {
-		p.refreshed = time.Time{}
+		p.catalog.outdate()
 	}
 	prover, joined := p.fleet.Hear(now, name, offer)
 	// A prover finds a new scheduler soon, or counts as dead. So a later report of kept tasks is ignored: it could
 	// only serve to hold them up.
 	if now.Sub(p.started) < fleet.Silence {
-		for _, b := range p.batches {
+		for _, b := range p.work.batches {
 			b.noteKept(prover, kept)
 		}
 	}
@@ -78,29 +73,26 @@ func (p *Planner) Leave(now time.Time, name string, session uint64) {
 	p.now = now
 	if prover := p.fleet.Farewell(name, session); prover != nil {
 		p.lose(prover, "it stopped")
-		p.dispatch()
+		p.dispatcher.dispatch()
 	}
 }
 
 func (p *Planner) lose(prover *fleet.Prover, why string) {
-	attempts := p.ordered(prover)
+	attempts := p.work.ordered(prover)
 	// Of two attempts at one task, the older is the one that may yet answer.
 	for _, a := range slices.Backward(attempts) {
-		p.abandon(a)
+		p.work.abandon(a)
 	}
 	if len(attempts) > 0 {
-		p.miss(prover)
+		p.judge.miss(prover)
 	}
 	for _, a := range attempts {
 		if b := a.task.batch; b.Trial() && !b.ended {
-			p.setBack(a, "its prover died, perhaps for want of memory")
+			p.judge.setBack(a, "its prover died, perhaps for want of memory")
 		}
 	}
 	p.fleet.Remove(prover)
-	for _, v := range p.versions {
-		v.eligible = remove(v.eligible, prover)
-	}
-	p.refreshed = time.Time{}
+	p.catalog.forgetProver(prover)
 	p.emit(Incident{prover.Name, Left, why})
 }
 
@@ -115,6 +107,6 @@ func (p *Planner) Deserted() bool {
 	if since.IsZero() {
 		since, limit = p.started, trialPatience+2*fleet.Silence
 	}
-	asked := slices.ContainsFunc(p.versions, func(v *version) bool { return p.now.Sub(v.wanted) < fleet.Silence })
+	asked := slices.ContainsFunc(p.catalog.versions, func(v *version) bool { return p.now.Sub(v.wanted) < fleet.Silence })
 	return p.now.Sub(since) > limit && (asked || p.requests.Len() > 0)
 }

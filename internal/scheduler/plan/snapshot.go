@@ -71,13 +71,14 @@ type TaskView struct {
 
 // Snapshot describes the planner as of its last event.
 func (p *Planner) Snapshot() Snapshot {
-	s := Snapshot{Backlog: p.outstanding, Models: []ModelView{}, Provers: []ProverView{}, Batches: []BatchView{}}
+	s := Snapshot{Backlog: p.batcher.outstanding, Models: []ModelView{}, Provers: []ProverView{}, Batches: []BatchView{}}
 	s.Open, s.Oldest, s.Latencies = p.requests.Len(), p.requests.Oldest(p.now).Seconds(), p.history.recent(p.now)
-	s.ProversWanted = p.proversWanted()
-	bytes := p.openBytes()
-	for _, v := range p.versions {
+	s.ProversWanted = p.catalog.proversWanted()
+	headroom := p.headroom()
+	bytes := headroom.openBytes()
+	for _, v := range p.catalog.versions {
 		view := ModelView{Commitment: hex.EncodeToString(v.model[:]), Queued: v.queue.Len()}
-		if terms := p.terms(v, bytes); terms.Price > 0 {
+		if terms := headroom.terms(v, bytes); terms.Price > 0 {
 			view.Room = int(max(0, terms.Headroom/terms.Price+1))
 			view.Capacity = float64(v.menu.Steady.Rows) / v.menu.Steady.Busy
 		}
@@ -89,7 +90,7 @@ func (p *Planner) Snapshot() Snapshot {
 			prover.Name, len(prover.Jobs()), prover.AllottedSlots(), p.meter.Speed(prover.Name), ban.Seconds(), rest.Seconds(),
 		})
 	}
-	for _, b := range p.underWay() {
+	for _, b := range p.work.underWay() {
 		view := BatchView{b.ID, hex.EncodeToString(b.Model[:]), b.Rows, b.Slices, b.Requests, b.Trial(), p.age(b.oldest), nil}
 		for _, t := range b.tasks {
 			view.Tasks = append(view.Tasks, t.view())

@@ -23,7 +23,7 @@ func TestOneBatch(t *testing.T) {
 	slices.Sort(provers)
 	s.expect(len(slices.Compact(provers)) == 4, "the leaves should be spread over the idle provers")
 	s.do("join 4", "join 5", "join 6", "root 7")
-	s.expect(len(commands[Finish](s)) == 1 && len(s.planner.attempts) == 0, "the batch should be finished")
+	s.expect(len(commands[Finish](s)) == 1 && len(s.planner.work.attempts) == 0, "the batch should be finished")
 	s.only(Cheated)
 }
 
@@ -171,7 +171,9 @@ func TestJoinOfOtherProofsIsRejected(t *testing.T) {
 func TestBansExpireAndDouble(t *testing.T) {
 	s := newStory(t, "a", "b")
 	whole := s.room()
-	cheat := func() { s.planner.blame(s.prover("a"), fleet.BadProof, &task{batch: &batch{Batch: &Batch{}}}, "") }
+	cheat := func() {
+		s.planner.judge.blame(s.prover("a"), fleet.BadProof, &task{batch: &batch{Batch: &Batch{}}}, "")
+	}
 	cheat()
 	cheat()
 	s.only(Banned)
@@ -180,7 +182,7 @@ func TestBansExpireAndDouble(t *testing.T) {
 	s.planner.Leave(s.now, "a", 0) // restarting doesn't help
 	s.accept(1)
 	s.expect(s.room() < whole*2/3, "a banned prover is not capacity")
-	for len(s.planner.batches) > 0 {
+	for len(s.planner.work.batches) > 0 {
 		s.expect(s.do("") == "b", "a banned prover gets no work")
 	}
 	s.wait(fleet.FirstBan)
@@ -201,7 +203,7 @@ func TestProversCannotFailARequest(t *testing.T) {
 	}
 	s.expect(len(commands[Expire](s)) == 0, "only the clock fails a request")
 	s.wait(2 * time.Second)
-	s.expect(len(commands[Expire](s)) == 1 && len(commands[Drop](s)) == 1 && len(s.planner.attempts) == 0, "at twice the deadline it fails, once")
+	s.expect(len(commands[Expire](s)) == 1 && len(commands[Drop](s)) == 1 && len(s.planner.work.attempts) == 0, "at twice the deadline it fails, once")
 }
 
 func TestBatchGoesOnWhileAnyMemberNeedsIt(t *testing.T) {
@@ -295,7 +297,7 @@ func TestTrials(t *testing.T) {
 
 func TestIdleClusterThatSeemsTooSlowIsMeasuredAgain(t *testing.T) {
 	s := newStory(t, "a")
-	s.planner.versions[0].costs.Version.Log = math.Log(100)
+	s.planner.catalog.versions[0].costs.Version.Log = math.Log(100)
 	s.wait(refreshEvery)
 	s.expect(s.room() == 0, "it should seem too slow")
 	for s.wait(TickEvery); s.room() <= 0; s.wait(time.Second) {
@@ -311,7 +313,7 @@ func TestIdleClusterThatSeemsTooSlowIsMeasuredAgain(t *testing.T) {
 
 func TestCopiesNeverStarveASlowTask(t *testing.T) {
 	s := newStory(t, "a")
-	s.planner.versions[0].costs.Version.Log = math.Log(0.001) // a millisecond's work, behind a slow network
+	s.planner.catalog.versions[0].costs.Version.Log = math.Log(0.001) // a millisecond's work, behind a slow network
 	s.accept(1)
 	for !slices.ContainsFunc(s.attempts("run"), func(a *Attempt) bool { return s.now.Sub(a.started) > 3*time.Second }) {
 		s.expect(s.now.Sub(epoch) < 10*time.Second, "every attempt was cancelled before it could finish")

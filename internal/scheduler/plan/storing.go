@@ -3,12 +3,15 @@ package plan
 import (
 	"math"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 )
 
 // storing is the batches between their root proofs and their commits. Each seal takes all the
 // scheduler's cores, and the stores commit them one at a time, in a few syncs whatever their size. So on a small
 // scheduler or on slow disks batches must be fewer and larger, however idle the provers are.
 type storing struct {
+	meter   *capacity.Meter
 	waiting []*Batch
 	since   time.Time // when work could begin on the first of them
 
@@ -31,8 +34,11 @@ func (s *storing) begin(now time.Time, b *Batch) {
 // or else it has been given up or is a trial.
 func (p *Planner) Stored(now time.Time, b *Batch, bytes int) {
 	p.now = now
-	s := &p.storing
-	p.meter.Stored(b.Rows, p.age(s.since))
+	p.storing.end(now, b, bytes)
+}
+
+func (s *storing) end(now time.Time, b *Batch, bytes int) {
+	s.meter.Stored(b.Rows, now.Sub(s.since).Seconds())
 	s.waiting, s.since = remove(s.waiting, b), now
 	if bytes == 0 {
 		return
@@ -46,24 +52,25 @@ func (p *Planner) Stored(now time.Time, b *Batch, bytes int) {
 func fade(age time.Duration) float64 { return math.Exp(-float64(age) / float64(growthMemory)) }
 
 // BytesPerDay is how much each store's archive would grow in a day of the recent traffic.
-func (p *Planner) BytesPerDay() int64 {
-	s := &p.storing
-	observed := growthMemory.Hours() * (1 - fade(max(p.now.Sub(s.first), time.Minute)))
-	return int64(24 * s.bytes * fade(p.now.Sub(s.last)) / observed)
+func (p *Planner) BytesPerDay() int64 { return p.storing.bytesPerDay(p.now) }
+
+func (s *storing) bytesPerDay(now time.Time) int64 {
+	observed := growthMemory.Hours() * (1 - fade(max(now.Sub(s.first), time.Minute)))
+	return int64(24 * s.bytes * fade(now.Sub(s.last)) / observed)
 }
 
-// storingBacklog is how many seconds it will take to seal and store the closed batches.
-func (p *Planner) storingBacklog() (seconds float64) {
-	for i, b := range p.storing.waiting {
+// backlog is how many seconds it will take to seal and store the batches that wait, and those that are being proved.
+func (s *storing) backlog(now time.Time, proving []*batch) (seconds float64) {
+	for i, b := range s.waiting {
 		// One that is overdue may well take as long again.
-		if usual := p.meter.Storing(b.Rows); i == 0 {
-			seconds += math.Abs(usual - p.age(p.storing.since))
+		if usual := s.meter.Storing(b.Rows); i == 0 {
+			seconds += math.Abs(usual - now.Sub(s.since).Seconds())
 		} else {
 			seconds += usual
 		}
 	}
-	for _, b := range p.batches {
-		seconds += p.meter.Storing(b.Rows)
+	for _, b := range proving {
+		seconds += s.meter.Storing(b.Rows)
 	}
 	return seconds
 }

@@ -88,7 +88,7 @@ func (s *story) accept(id int) {
 // attempts are those on order for a task, such as "slice 2".
 func (s *story) attempts(task string) (all []*Attempt) {
 	for _, p := range s.planner.fleet.Live() {
-		for _, a := range s.planner.ordered(p) {
+		for _, a := range s.planner.work.ordered(p) {
 			if strings.HasPrefix(a.Task.String(), task) {
 				all = append(all, a)
 			}
@@ -134,7 +134,7 @@ func (s *story) lie(task string, lie uint64) string {
 // finish lets everyone be honest until the batch is proved.
 func (s *story) finish() {
 	s.Helper()
-	for len(s.planner.batches) > 0 {
+	for len(s.planner.work.batches) > 0 {
 		s.do("")
 	}
 	s.expect(len(commands[Finish](s)) > 0, "the batch should be finished")

@@ -11,29 +11,29 @@ import (
 const maxCopies = 3
 
 // markStragglers goes by time alone, since a stalled prover may go on sending heartbeats.
-func (p *Planner) markStragglers() {
-	for _, prover := range p.fleet.Live() {
+func (d *dispatcher) markStragglers() {
+	for _, prover := range d.fleet.Live() {
 		for _, job := range prover.Jobs() {
-			if a := p.attempts[job.ID]; !job.Late && p.straggles(a) {
+			if a := d.work.attempts[job.ID]; !job.Late && d.straggles(a) {
 				job.Late = true
-				p.emit(Incident{prover.Name, Straggled, a.task.String()})
+				d.emit(Incident{prover.Name, Straggled, a.task.String()})
 			}
 		}
 	}
 }
 
 // straggles reports whether an attempt is slower than its prover should be, or its prover than its batch can afford.
-func (p *Planner) straggles(a *Attempt) bool {
-	t, left := a.task, p.patience(a)-a.job.Service(p.now)
-	speed := p.meter.Speed(a.prover.Name)
+func (d *dispatcher) straggles(a *Attempt) bool {
+	t, left := a.task, d.patience(a)-a.job.Service(d.now)
+	speed := d.meter.Speed(a.prover.Name)
 	// A copy is left to finish, or copies would go on displacing each other.
 	if left <= 0 || t.copies > 0 || speed*capacity.SlowBias >= t.batch.version.fastest {
 		return left <= 0
 	}
 	fastest := 0.0
 	for _, other := range t.batch.version.eligible {
-		if other.Responsive(p.now) && t.suits(p.now, other) {
-			fastest = max(fastest, p.meter.Speed(other.Name))
+		if other.Responsive(d.now) && t.suits(d.now, other) {
+			fastest = max(fastest, d.meter.Speed(other.Name))
 		}
 	}
 	return t.heldUp(speed, fastest, float64(len(a.prover.Jobs()))*left)
@@ -51,9 +51,9 @@ func (t *task) heldUp(speed, fastest, seconds float64) bool {
 
 // patience is the service after which an attempt is late. It doubles with each copy after the
 // first, in case it is the expectation that is at fault.
-func (p *Planner) patience(a *Attempt) float64 {
+func (d *dispatcher) patience(a *Attempt) float64 {
 	t := a.task
-	expected := p.expected(a) * t.batch.version.costs.Uncertainty(t.Kind)
+	expected := d.work.expected(a) * t.batch.version.costs.Uncertainty(t.Kind)
 	return math.Ldexp(capacity.LateFactor*expected+capacity.LateSlack, max(0, t.copies-1))
 }
 
@@ -61,12 +61,12 @@ func (p *Planner) patience(a *Attempt) float64 {
 // Otherwise they would end only when the prover chose to answer. It cancels the newest, since if the prover is
 // merely slow the others are nearer to being done. A check of a forward pass is cancelled sooner, as no other
 // prover may be able to take its copy.
-func (p *Planner) unclog() {
-	for _, prover := range p.fleet.Live() {
+func (d *dispatcher) unclog() {
+	for _, prover := range d.fleet.Live() {
 		if !prover.Clogged() {
 			continue
 		}
-		attempts := p.ordered(prover)
+		attempts := d.work.ordered(prover)
 		i := slices.IndexFunc(attempts, func(a *Attempt) bool { return a.task.answer() != nil })
 		if i < 0 && prover.HasSlot(1) {
 			continue
@@ -76,7 +76,7 @@ func (p *Planner) unclog() {
 		}
 		t := attempts[i].task
 		t.batch.ledger.Exclude(t.Task, prover.Name)
-		p.cancel(attempts[i])
+		d.work.cancel(attempts[i])
 		if len(t.attempts) == 0 {
 			t.copies++ // the next is one in all but name
 		}
@@ -90,38 +90,22 @@ func (t *task) stalled() bool {
 
 // spareCopies is how many more second copies may start. If everything is late,
 // copying everything would only make it later.
-func (p *Planner) spareCopies() int {
+func (d *dispatcher) spareCopies() int {
 	copies := 0
-	for _, a := range p.attempts {
+	for _, a := range d.work.attempts {
 		if t := a.task; len(t.attempts) > 1 && t.attempts[0] == a && !t.stalled() {
 			copies++
 		}
 	}
-	return 2 + len(p.attempts)/8 - copies
+	return 2 + len(d.work.attempts)/8 - copies
 }
 
 // noteCopy makes way for one more attempt at a stalled task.
-func (p *Planner) noteCopy(t *task) {
+func (d *dispatcher) noteCopy(t *task) {
 	t.copies++
 	if len(t.attempts) >= maxCopies {
 		oldest := t.attempts[0]
-		p.overtake(oldest)
-		p.cancel(oldest)
-	}
-}
-
-// overtake notes that a late attempt is given up. Its prover has missed it only if it was much slower than usual.
-func (p *Planner) overtake(a *Attempt) {
-	if a.Resume {
-		for _, b := range p.batches {
-			b.forgetKept(a.prover)
-		}
-	}
-	service, expected := a.job.Service(p.now), p.expected(a)
-	if service > expected {
-		p.meter.Overtaken(&a.task.batch.version.costs, a.timing(p.now))
-	}
-	if service > 2*expected+capacity.LateSlack {
-		p.miss(a.prover)
+		d.judge.overtake(oldest)
+		d.work.cancel(oldest)
 	}
 }

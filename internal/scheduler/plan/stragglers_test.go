@@ -26,7 +26,7 @@ func TestProversThatAreFullOfStalledTasksGetNewOnes(t *testing.T) {
 func TestStalledChecksGiveUpTheirSlots(t *testing.T) {
 	provers := separate(2, 8)
 	s := newSim(t, large, 1, provers)
-	s.planner.waryUntil = s.now.Add(wariness)
+	s.planner.judge.waryUntil = s.now.Add(wariness)
 	for _, p := range provers {
 		p.delay = func(a *Attempt) time.Time {
 			if a.task.answer() != nil {

@@ -48,7 +48,7 @@ func TestHonestSlicesAreLeftToTheirJoins(t *testing.T) {
 	s.pass("slice 1", 0)
 	s.pass("slice 2", 0)
 	s.pass("slice 3", 0)
-	nodes := s.planner.batches[0].nodes
+	nodes := s.planner.work.batches[0].nodes
 	s.do("join 4")
 	s.expect(nodes[1].answer().Data != nil, "a proof should be kept while any could be thrown away")
 	s.do("join 5")
@@ -88,7 +88,7 @@ func TestAnUncheckedProofDiscreditsNobody(t *testing.T) {
 	s := trustedStory(t)
 	s.do("slice 1", "slice 3")
 	forger := s.pass("slice 2", 7)
-	b := s.planner.batches[0]
+	b := s.planner.work.batches[0]
 	s.expect(!b.ledger.Disputed() && b.nodes[3].answer() != nil, "nothing should be thrown away on its word")
 	s.verify(2)
 	s.only(Cheated, forger)
@@ -119,11 +119,11 @@ func TestAnImplausiblyQuickSliceIsNotTrusted(t *testing.T) {
 func TestWhoIsCaughtHasItsOtherSlicesVerified(t *testing.T) {
 	s := trustedStory(t)
 	forger := s.prover(s.pass("slice 1", 0))
-	s.planner.cancel(s.latest("slice 3"))
-	s.planner.assign(s.planner.batches[0].nodes[3], forger)
+	s.planner.work.cancel(s.latest("slice 3"))
+	s.planner.work.assign(s.planner.work.batches[0].nodes[3], forger)
 	s.pass("slice 3", 0)
 	s.do("join 5")
-	s.planner.blame(forger, fleet.BadProof, s.planner.batches[0].runs[0], "in another batch")
+	s.planner.judge.blame(forger, fleet.BadProof, s.planner.work.batches[0].runs[0], "in another batch")
 	s.expect(slices.Equal(s.verify(1), []int{1}), "just its slice that no join has vouched for should be verified")
 }
 
@@ -133,7 +133,7 @@ func TestWhoIsCaughtHasASliceUnderWayVerified(t *testing.T) {
 	a := s.deliver(s.latest("slice 1"))
 	answer := s.model.pretend(a, 0)
 	answer.Unchecked = true
-	s.planner.blame(a.prover, fleet.BadProof, s.planner.batches[0].runs[0], "in another batch")
+	s.planner.judge.blame(a.prover, fleet.BadProof, s.planner.work.batches[0].runs[0], "in another batch")
 	s.planner.Answered(s.now, a, answer)
 	s.expect(slices.Equal(s.verify(1), []int{1}), "the slice should be verified")
 }

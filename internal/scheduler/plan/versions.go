@@ -3,6 +3,7 @@ package plan
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -53,14 +54,43 @@ type version struct {
 	menu          *capacity.Menu      // nil if there is none
 }
 
-func (p *Planner) version(model Digest) *version {
-	for _, v := range p.versions {
+// A catalog is the versions that are known: which of them the provers keep loaded, who may prove each,
+// and what its batches would take. It knows nothing of batches or tasks.
+type catalog struct {
+	*frame
+	requests *queue.Table
+	fleet    *fleet.Fleet
+	meter    *capacity.Meter
+
+	versions []*version
+	loads    []*version // those that provers should keep loaded, the longest in use first
+	// refreshed is when the forecasts were made, or zero if they are out of date.
+	refreshed time.Time
+	// allowance is how much longer than the backlog a request may take, for its batch's tail and for open batches to grow.
+	allowance float64
+}
+
+// outdate has the forecasts made again at the next tick.
+func (c *catalog) outdate() { c.refreshed = time.Time{} }
+
+func (c *catalog) due() bool { return c.now.Sub(c.refreshed) >= refreshEvery }
+
+// forgetProver takes a prover that has gone out of the forecasts.
+func (c *catalog) forgetProver(prover *fleet.Prover) {
+	for _, v := range c.versions {
+		v.eligible = remove(v.eligible, prover)
+	}
+	c.outdate()
+}
+
+func (c *catalog) version(model Digest) *version {
+	for _, v := range c.versions {
 		if v.model == model {
 			return v
 		}
 	}
-	v := &version{model: model, queue: p.requests.Queue(model)}
-	p.versions = append(p.versions, v)
+	v := &version{model: model, queue: c.requests.Queue(model)}
+	c.versions = append(c.versions, v)
 	return v
 }
 
@@ -70,16 +100,16 @@ func (p *Planner) Describe(now time.Time, model Digest, shape *shape.Model, cost
 	if !costs.Proved {
 		costs.Doubt()
 	}
-	if v := p.version(model); v.shape == nil {
+	if v := p.catalog.version(model); v.shape == nil {
 		v.shape, v.costs, v.rates, v.wanted = shape, costs, costs.Rates(), now
-		p.refreshed = time.Time{}
+		p.catalog.outdate()
 	}
 }
 
 // Want says that a client has asked for a version, whether or not it got in.
 func (p *Planner) Want(now time.Time, model Digest) {
 	p.now = now
-	p.version(model).wanted = now
+	p.catalog.version(model).wanted = now
 }
 
 // heldBy reports whether a prover has the memory to keep the version loaded.
@@ -149,23 +179,49 @@ func chooseLoads(now time.Time, versions []*version, room int64) (loads []*versi
 }
 
 // reviseLoads tells the provers if they should load other versions, and forgets those that are long unused.
-func (p *Planner) reviseLoads() {
+func (c *catalog) reviseLoads() {
 	var room int64
-	for _, prover := range p.fleet.Live() {
+	for _, prover := range c.fleet.Live() {
 		room = max(room, prover.RoomForVersions())
 	}
-	if loads := chooseLoads(p.now, p.versions, room); !slices.Equal(loads, p.loads) {
-		p.loads = loads
-		for _, prover := range p.fleet.Live() {
-			p.wake(prover)
+	if loads := chooseLoads(c.now, c.versions, room); !slices.Equal(loads, c.loads) {
+		c.loads = loads
+		for _, prover := range c.fleet.Live() {
+			c.wake(prover)
 		}
 	}
-	p.versions = slices.DeleteFunc(p.versions, func(v *version) bool {
-		if v.claim(p.now) != unused || !v.listed.IsZero() || p.now.Sub(v.wanted) <= forgetAfter {
+	c.versions = slices.DeleteFunc(c.versions, func(v *version) bool {
+		if v.claim(c.now) != unused || !v.listed.IsZero() || c.now.Sub(v.wanted) <= forgetAfter {
 			return false
 		}
-		p.requests.Forget(v.model)
-		p.emit(Forget{v.model})
+		c.requests.Forget(v.model)
+		c.emit(Forget{v.model})
 		return true
 	})
+}
+
+// misfit says why no live prover could prove even a version's smallest batch, or returns "".
+func (c *catalog) misfit(v *version) string {
+	var most int64
+	for _, prover := range c.fleet.Live() {
+		most = max(most, prover.Memory)
+	}
+	if need := v.shape.LeastMemory(); c.Warm() && len(c.fleet.Live()) > 0 && need > most {
+		return fmt.Sprintf("a task of its smallest batch needs %d MiB of memory, and no prover has more than %d MiB for tasks; "+
+			"cut it into more slices, or give the provers more memory", need>>20, most>>20)
+	}
+	return ""
+}
+
+// unattended says why no prover is on its way to taking a version's tasks.
+func (c *catalog) unattended(v *version) string {
+	for _, prover := range c.fleet.Live() {
+		if why, broken := prover.Broken[v.model]; broken {
+			return fmt.Sprintf("%s can't load the model: %s", prover.Name, why)
+		}
+	}
+	if len(c.fleet.Live()) > 0 {
+		return "the provers' memory is full of versions that are in use"
+	}
+	return "there are no provers"
 }

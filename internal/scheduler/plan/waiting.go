@@ -33,14 +33,14 @@ type Wait struct {
 // Waiting says why the open requests have no outcomes yet, as of the last tick.
 func (p *Planner) Waiting() (waits []Wait) {
 	var counts [reasons]int
-	for _, v := range p.versions {
+	for _, v := range p.catalog.versions {
 		if v.menu == nil {
 			counts[noProver] += v.queue.Open()
 		} else {
 			counts[v.waiting] += v.queue.Len()
 		}
 	}
-	for _, b := range p.batches {
+	for _, b := range p.work.batches {
 		if b.version.menu != nil {
 			counts[beingProved] += len(b.Members)
 		}
