@@ -49,6 +49,9 @@ func (c *statusCmd) Run(ctx context.Context, con *console) error {
 	for _, w := range s.Waiting {
 		fmt.Fprintf(&text, "\nwaiting    %d for %s", w.Requests, w.For)
 	}
+	for _, r := range s.Refused {
+		fmt.Fprintf(&text, "\nrefused    %v: %s", r.Version, r.Why)
+	}
 	if s.BytesPerDay > 0 {
 		fmt.Fprintf(&text, "\ngrowth     %.3g GB a day in each store, at this rate", float64(s.BytesPerDay)/1e9)
 	}

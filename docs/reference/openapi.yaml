@@ -704,6 +704,10 @@ components:
           description: What the open requests are waiting for. The words are for people, and may change.
           type: array
           items: {type: object, required: [requests, for], properties: {requests: {type: integer}, for: {type: string}}}
+        refused:
+          description: The versions that clients ask for and no prover can take, so that every request is answered busy. The words are for people, and may change.
+          type: array
+          items: {type: object, required: [version, why], properties: {version: {type: string}, why: {type: string}}}
         clock: {type: string, description: "What is wrong with this gateway's clock, if anything."}
         stores:
           type: array

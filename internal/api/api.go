@@ -93,6 +93,8 @@ type Status struct {
 	Deadline      float64 `json:"deadline_seconds"`
 	// Waiting says what the open requests are waiting for.
 	Waiting []Wait `json:"waiting"`
+	// Refused lists the versions that clients ask for and no prover can take.
+	Refused []Refusal `json:"refused,omitempty"`
 	// Clock says what is wrong with this gateway's clock, if anything.
 	Clock string `json:"clock,omitempty"`
 
@@ -104,6 +106,12 @@ type Status struct {
 type Wait struct {
 	Requests int    `json:"requests"`
 	For      string `json:"for"`
+}
+
+// A Refusal says, in words, why every request for a version is answered busy.
+type Refusal struct {
+	Version receipt.Digest `json:"version"`
+	Why     string         `json:"why"`
 }
 
 // A Store is the health of one storage node.

@@ -45,6 +45,9 @@ func (g *gateway) status(ctx context.Context) (api.Status, error) {
 	for _, w := range network.Waiting {
 		s.Waiting = append(s.Waiting, api.Wait(w))
 	}
+	for _, r := range network.Refusals {
+		s.Refused = append(s.Refused, api.Refusal{Version: r.Model, Why: r.Why})
+	}
 	s.Sound, s.Redundant = health.Sound, health.Redundant
 	if _, err := g.clock.Now(ctx); err != nil {
 		s.Clock = err.Error()

@@ -50,6 +50,8 @@ type Status struct {
 	BytesPerDay int64
 	// Waiting says what the open requests are waiting for.
 	Waiting []plan.Wait
+	// Refusals are the versions that clients ask for and no prover can take.
+	Refusals []plan.Refusal
 }
 
 // Status does no I/O.
@@ -172,7 +174,7 @@ func (t *term) grant(_ context.Context, from pki.Identity, request *grantRequest
 			t.soughtElsewhere = now
 		}
 		maps.DeleteFunc(t.gateways, func(_ string, heard time.Time) bool { return now.Sub(heard) > 2*time.Second })
-		reply.Status = Status{t.Node.Name, p.Provers(), p.BytesPerDay(), p.Waiting()}
+		reply.Status = Status{t.Node.Name, p.Provers(), p.BytesPerDay(), p.Waiting(), p.Refusals()}
 		if p.Warm() {
 			reply.Grant = new(p.Grant(len(t.gateways)))
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // A term is the time from one gateway's election as scheduler until it stops being that. It starts from nothing
@@ -295,6 +296,8 @@ func (t *term) execute(command plan.Command) {
 		v.trials = nil
 	case plan.Forget:
 		delete(t.versions, c.Model)
+	case plan.Refusal:
+		t.Log.Warn("requests for a version are refused", "model", receipt.Digest(c.Model), "why", c.Why)
 	case plan.Incident:
 		t.metrics.incidents.WithLabelValues(string(c.What)).Inc()
 		level := slog.LevelWarn

@@ -91,7 +91,8 @@ const panels = {
   versions: ({ status, scheduler }) => table(["Model", "Commitment", "State", "Queued", "Capacity a second"],
     status.models.flatMap((m) => m.versions.toReversed().map((version) => {
       const queue = scheduler?.models.find((v) => v.commitment === version);
-      return [m.name, html("code", {}, version), version === m.active ? dot("good", "active") : dot("idle", "published"),
+      const state = version === m.active ? dot("good", "active") : dot("idle", "published");
+      return [m.name, html("code", {}, version), queue?.refused ? dot("bad", `refused: ${queue.refused}`) : state,
         queue ? count(queue.queued) : "", queue ? count(queue.capacity_per_second) : ""];
     })),
     "No model has been published."),

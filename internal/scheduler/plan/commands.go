@@ -96,4 +96,5 @@ func (Expire) command()   {}
 func (Measured) command() {}
 func (Tried) command()    {}
 func (Forget) command()   {}
+func (Refusal) command()  {}
 func (Incident) command() {}

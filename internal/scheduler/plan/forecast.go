@@ -28,6 +28,7 @@ func (c *catalog) refresh() {
 		if v.shape == nil {
 			continue
 		}
+		c.noteRefusal(v)
 		v.chooseEligible(c.now, c.fleet.Live())
 		c.rankSpeeds(v)
 		v.rates, v.forecasts = v.costs.Rates(), make([]capacity.Forecast, 0, len(v.shape.Classes))

@@ -40,7 +40,14 @@ func TestAVersionBeyondWhatFitsIsBusy(t *testing.T) {
 		return slices.DeleteFunc(slices.Clone(models), func(model Digest) bool { return s.roomFor(model) == 0 })
 	}
 	s.expect(slices.Equal(ask(models, 30*time.Second), models[:4]), "just the four that fit should be admitted")
+	refusals := s.planner.Refusals()
+	s.expect(len(refusals) == 2 && len(commands[Refusal](s)) == 2, "each of the others should be reported, once")
+	for _, r := range refusals {
+		shown := slices.ContainsFunc(s.planner.Snapshot().Models, func(m ModelView) bool { return m.Refused == r.Why })
+		s.expect(slices.Contains(models[4:], r.Model) && strings.Contains(r.Why, "memory") && shown, "the operator should be told why")
+	}
 	s.expect(slices.Equal(ask(models[2:], 30*time.Second), models[2:]), "versions that nobody asks for should make way")
+	s.expect(len(s.planner.Refusals()) == 0, "nothing is refused any more")
 }
 
 func TestAVersionThatFitsNoProverIsRefusedUntried(t *testing.T) {

@@ -30,6 +30,8 @@ type ModelView struct {
 	Queued     int     `json:"queued"`
 	Room       int     `json:"room"`
 	Capacity   float64 `json:"capacity_per_second"`
+	// Refused says why no prover can take the version, if clients ask for it and none can.
+	Refused string `json:"refused,omitempty"`
 }
 
 // A ProverView is one live prover.
@@ -77,7 +79,7 @@ func (p *Planner) Snapshot() Snapshot {
 	headroom := p.headroom()
 	bytes := headroom.openBytes()
 	for _, v := range p.catalog.versions {
-		view := ModelView{Commitment: hex.EncodeToString(v.model[:]), Queued: v.queue.Len()}
+		view := ModelView{Commitment: hex.EncodeToString(v.model[:]), Queued: v.queue.Len(), Refused: v.refusal}
 		if terms := headroom.terms(v, bytes); terms.Price > 0 {
 			view.Room = int(max(0, terms.Headroom/terms.Price+1))
 			view.Capacity = float64(v.menu.Steady.Rows) / v.menu.Steady.Busy

@@ -3,7 +3,6 @@ package plan
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -52,6 +51,7 @@ type version struct {
 	rates         capacity.Rates
 	forecasts     []capacity.Forecast // of each class that they have the memory for
 	menu          *capacity.Menu      // nil if there is none
+	refusal       string              // why no prover can take it, if clients ask for it and none can
 }
 
 // A catalog is the versions that are known: which of them the provers keep loaded, who may prove each,
@@ -178,13 +178,17 @@ func chooseLoads(now time.Time, versions []*version, room int64) (loads []*versi
 	return loads
 }
 
+// room is the most memory that any prover has for versions.
+func (c *catalog) room() (most int64) {
+	for _, prover := range c.fleet.Live() {
+		most = max(most, prover.RoomForVersions())
+	}
+	return most
+}
+
 // reviseLoads tells the provers if they should load other versions, and forgets those that are long unused.
 func (c *catalog) reviseLoads() {
-	var room int64
-	for _, prover := range c.fleet.Live() {
-		room = max(room, prover.RoomForVersions())
-	}
-	if loads := chooseLoads(c.now, c.versions, room); !slices.Equal(loads, c.loads) {
+	if loads := chooseLoads(c.now, c.versions, c.room()); !slices.Equal(loads, c.loads) {
 		c.loads = loads
 		for _, prover := range c.fleet.Live() {
 			c.wake(prover)
@@ -198,30 +202,4 @@ func (c *catalog) reviseLoads() {
 		c.emit(Forget{v.model})
 		return true
 	})
-}
-
-// misfit says why no live prover could prove even a version's smallest batch, or returns "".
-func (c *catalog) misfit(v *version) string {
-	var most int64
-	for _, prover := range c.fleet.Live() {
-		most = max(most, prover.Memory)
-	}
-	if need := v.shape.LeastMemory(); c.Warm() && len(c.fleet.Live()) > 0 && need > most {
-		return fmt.Sprintf("a task of its smallest batch needs %d MiB of memory, and no prover has more than %d MiB for tasks; "+
-			"cut it into more slices, or give the provers more memory", need>>20, most>>20)
-	}
-	return ""
-}
-
-// unattended says why no prover is on its way to taking a version's tasks.
-func (c *catalog) unattended(v *version) string {
-	for _, prover := range c.fleet.Live() {
-		if why, broken := prover.Broken[v.model]; broken {
-			return fmt.Sprintf("%s can't load the model: %s", prover.Name, why)
-		}
-	}
-	if len(c.fleet.Live()) > 0 {
-		return "the provers' memory is full of versions that are in use"
-	}
-	return "there are no provers"
 }
