@@ -19,6 +19,8 @@ type (
 	Status = api.Status
 	// A Wait is some open requests, and what they are waiting for.
 	Wait = api.Wait
+	// A Refusal says why every request for a version is answered busy.
+	Refusal = api.Refusal
 	// A Model is a name and the versions published under it.
 	Model = api.Model
 )
