@@ -22,7 +22,7 @@ var layers = []string{
 	gateway + "/rates", gateway + "/latest", gateway + "/problem", gateway + "/quota", gateway + "/limit", "internal/api",
 	"internal/scheduler", "internal/prover", "internal/proverapi",
 	"internal/scheduler/plan", "internal/scheduler/admission",
-	"internal/translog",
+	"internal/translog", "internal/store/modelfile",
 	"internal/store/storetest", "internal/store/connect", "internal/store/external",
 	builtin + "/server", builtin + "/admin", builtin + "/backup", builtin + "/member",
 	builtin + "/replica", builtin + "/copies", builtin + "/state", builtin + "/consensus", builtin + "/peers",

@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -65,9 +66,10 @@ func (g *gateway) storeVersion(c *call) (commitment receipt.Digest, provable boo
 	if provable, err = g.catalog.Published(ctx, commitment, store.Limits{}.Allow); provable || err != nil {
 		return commitment, provable, err
 	}
-	parts := map[string][]byte{
-		store.PartONNX: onnx, store.PartManifest: manifest.Bytes(), store.PartCard: card.Bytes(),
+	if err := modelfile.Put(ctx, g.stores, commitment, onnx); err != nil {
+		return commitment, false, err
 	}
+	parts := map[string][]byte{store.PartManifest: manifest.Bytes(), store.PartCard: card.Bytes()}
 	for part, data := range parts {
 		if err := g.stores.PutPart(ctx, commitment, part, data); err != nil {
 			return commitment, false, err

@@ -28,6 +28,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -56,7 +57,7 @@ func BenchmarkThousand(b *testing.B) {
 
 	c := storetest.Start(b, deploy.Plan{Provers: *benchProvers, Binary: binary})
 	r := &rig{TB: b, Cluster: c, store: c.Client()}
-	r.check(r.store.PutPart(ctx, commitment, store.PartONNX, onnx))
+	r.check(modelfile.Put(ctx, r.store, commitment, onnx))
 	r.check(r.store.PutPart(ctx, commitment, store.PartManifest, manifest.Bytes()))
 	r.check(r.store.Publish(ctx, "fraud", commitment))
 	r.check(r.store.Activate(ctx, "fraud", commitment, rand.Text()))

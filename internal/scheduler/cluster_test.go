@@ -25,6 +25,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/internal/wallclock"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -121,7 +122,7 @@ func newRigOf(t testing.TB, provers int, deadline time.Duration) *rig {
 		}
 		r.log.Unlock()
 	})
-	r.check(r.store.PutPart(t.Context(), r.commitment, store.PartONNX, demo().onnx))
+	r.check(modelfile.Put(t.Context(), r.store, r.commitment, demo().onnx))
 	r.check(r.store.PutPart(t.Context(), r.commitment, store.PartManifest, demo().manifest.Bytes()))
 	r.check(r.store.Publish(t.Context(), "fraud", r.commitment))
 	r.check(r.store.Activate(t.Context(), "fraud", r.commitment, rand.Text()))

@@ -9,6 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
 // referee runs a chunk on which provers disagree.
@@ -26,7 +27,7 @@ func (t *term) referee(b *batch, c plan.Referee) {
 		var m *model.Model
 		err := t.withWeights(v, func() (err error) {
 			if v.model == nil {
-				v.model, err = importer.Import(v.onnx)
+				v.model, err = t.importModel(v.onnx)
 			}
 			m = v.model
 			return err
@@ -43,4 +44,12 @@ func (t *term) referee(b *batch, c plan.Referee) {
 		}
 		t.Log.Error("can't referee a forward pass", "batch", b.ID, "error", err)
 	}
+}
+
+func (t *term) importModel(f *modelfile.File) (*model.Model, error) {
+	onnx, err := t.files.All(t.ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	return importer.Import(onnx)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
-	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
 // roomy is a deadline that no machine is too slow for.
@@ -55,7 +55,7 @@ func TestVersionThatCannotBeProvedFailsItsTrial(t *testing.T) {
 	}
 	other := synth.Demo
 	other.Seed++
-	r.check(r.store.PutPart(t.Context(), r.commitment, store.PartONNX, synth.Generate(other)))
+	r.check(modelfile.Put(t.Context(), r.store, r.commitment, synth.Generate(other)))
 	r.startProver("prover-1", "")
 	if err := r.candidates["gateway-1"].Trial(t.Context(), r.commitment); !errors.Is(err, scheduler.ErrTrial) || !strings.Contains(err.Error(), "can't load") {
 		t.Error("with other weights:", err)

@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -35,6 +36,7 @@ type term struct {
 	resign context.CancelCauseFunc
 	number int64
 	mux    *http.ServeMux
+	files  *modelfile.Reader
 	// Each holds a token for every one in progress.
 	verifying, refereeing, downloading, sealing chan struct{}
 	// chatter keeps provers from filling the log.
@@ -57,6 +59,7 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 	ctx, resign := context.WithCancelCause(ctx)
 	t := &term{
 		Candidate: c, ctx: ctx, resign: resign, number: number, mux: http.NewServeMux(),
+		files:       modelfile.NewReader(c.Store),
 		verifying:   make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)),
 		refereeing:  make(chan struct{}, 1),
 		sealing:     make(chan struct{}, maxSeals),

@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -40,7 +41,7 @@ type version struct {
 
 	// The weights are needed only to pass to provers, and to referee.
 	weights sync.Mutex
-	onnx    []byte
+	onnx    *modelfile.File
 	model   *model.Model
 	used    time.Time
 }
@@ -132,7 +133,7 @@ func (t *term) withWeights(v *version, f func() error) (err error) {
 	v.weights.Lock()
 	defer v.weights.Unlock()
 	if v.onnx == nil {
-		if v.onnx, err = t.Store.Part(t.ctx, v.commitment, store.PartONNX); err != nil {
+		if v.onnx, err = t.files.Open(t.ctx, v.commitment); err != nil {
 			return err
 		}
 	}
@@ -162,14 +163,23 @@ func (t *term) file(ctx context.Context, from pki.Identity, ref *proverapi.FileR
 	if v == nil {
 		return nil, errors.New("that version is not one to load")
 	}
-	data := v.file
-	if ref.ONNX {
-		if err := t.withWeights(v, func() error { data = v.onnx; return nil }); errors.Is(err, store.ErrNotFound) {
-			return &proverapi.FilePiece{}, nil // for the prover to report, as it would any bad file
-		} else if err != nil {
-			return nil, err
-		}
+	if !ref.ONNX {
+		return pieceOf(v.file[min(max(ref.Offset, 0), len(v.file)):], len(v.file)), nil
 	}
-	rest := data[min(max(ref.Offset, 0), len(data)):]
-	return &proverapi.FilePiece{Data: rest[:min(len(rest), proverapi.PieceSize)], Size: len(data)}, nil
+	var onnx *modelfile.File
+	var rest []byte
+	err := t.withWeights(v, func() error { onnx = v.onnx; return nil })
+	if err == nil {
+		rest, err = t.files.From(ctx, onnx, ref.Offset)
+	}
+	if errors.Is(err, store.ErrNotFound) {
+		return &proverapi.FilePiece{}, nil // for the prover to report, as it would any bad file
+	} else if err != nil {
+		return nil, err
+	}
+	return pieceOf(rest, onnx.Size), nil
+}
+
+func pieceOf(rest []byte, size int) *proverapi.FilePiece {
+	return &proverapi.FilePiece{Data: rest[:min(len(rest), proverapi.PieceSize)], Size: size}
 }

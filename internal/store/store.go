@@ -83,7 +83,7 @@ type Log interface {
 
 // The names of a version's parts. The first two must be stored before its trial.
 const (
-	PartONNX     = "onnx"
+	PartONNX     = "onnx" // lists the pieces of the file; see package modelfile
 	PartManifest = "manifest"
 	PartCard     = "card"
 )
@@ -95,7 +95,7 @@ func SwitchID(name string, model Digest, nonce string) Digest {
 
 // Models are the calls about models and their versions.
 type Models interface {
-	// PutPart stores one of a model's files, such as PartONNX, and replaces any of that name.
+	// PutPart stores one of a model's files, such as PartManifest, and replaces any of that name.
 	PutPart(ctx context.Context, model Digest, name string, data []byte) error
 	// Part returns what PutPart stored, or ErrNotFound. A part that has been replaced may come as it was before.
 	Part(ctx context.Context, model Digest, name string) ([]byte, error)

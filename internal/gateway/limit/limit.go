@@ -8,8 +8,9 @@ import "time"
 // A gateway's 2 GiB are divided once, here, so that its bounds hold all at the same time.
 //
 // The collector can't see the program's text, nor the arenas of the one seal that the scheduler makes at a
-// time, so HeapBytes leaves 448 MiB for those. The rest are parts of the heap. With the log's 32 MiB they
-// come to 992, and the scheduler's open requests take at most about 600 more.
+// time, so HeapBytes leaves 448 MiB for those. The rest are parts of the heap. With the log's 32 MiB and
+// the 64 of model files on their way to provers they come to 992, and the scheduler's open requests take at
+// most about 600 more. A model that is being imported, to be published or to referee, is outside the sum.
 const (
 	HeapBytes = 1600 << 20
 
@@ -19,7 +20,7 @@ const (
 	ParseBytes = MaxSubmission * ParsedPerByte
 
 	CardCacheBytes    = 16 << 20
-	SegmentCacheBytes = 144 << 20
+	SegmentCacheBytes = 80 << 20
 )
 
 // What each thing is charged, besides the bytes of its headers and body.
