@@ -60,8 +60,9 @@ test-short:
 SERVICE := $(addprefix ./internal/,$(addsuffix /...,cache deploy gateway prover rpc store telemetry translog wallclock))
 test-race: cc
 	CGO_ENABLED=1 go test -race $$(go list $(SERVICE) | grep -Ev '/(recovery|server|external)$$')
+# The vector kernels are slower than the plain ones under the detector, and too many tests at once run out of patience.
 check-race: cc .venv/installed servers
-	CGO_ENABLED=1 SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -race -timeout 2h -p 1 \
+	GOEXPERIMENT= CGO_ENABLED=1 SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -race -timeout 2h -p 1 -parallel 4 \
 		./client ./internal/scheduler ./internal/store/builtin/server ./internal/store/external
 
 # The proof system's tests with every case, where make test takes a sample.

@@ -50,7 +50,8 @@ func (t *term) finish(b *batch, c plan.Finish) {
 func (t *term) seal(b *batch, c plan.Finish) ([]byte, error) {
 	t.sealing <- struct{}{}
 	defer func() { <-t.sealing }()
-	defer t.watch("sealing", storeLimit)()
+	// A successor may seal no faster, and would begin again. So a long deadline allows a slow seal.
+	defer t.watch("sealing", max(storeLimit, t.Node.Deadline.Duration/2))()
 	card, r := b.version.manifest.Card(), b.withOutputs(c.Pass)
 	results := r.Batch
 	var err error
