@@ -80,4 +80,27 @@ decoded directly, and at most 1 KiB of the next head is read along with a reques
 | The same, after 38,410 such requests had filled the cluster | 1,936 | The store peaked at 1,274 |
 
 The polite tenant, on one connection, was never refused. Many of the flooding tenants' calls got no answer, probably because their new connections were closed as the oldest strangers'.
-A model's file, while it is being published or passed to provers, is still outside the sum.
+
+## Images, and large models
+
+The same flood with ResNet-50, whose requests have 150,528 values, peaked at 1,936 MiB at the gateway and 1,483 at the store. The cluster was busy after 2,418 of them,
+and the polite tenant was never refused. Every bound is in bytes, so nothing had to change.
+
+The scheduler held the whole file of each version that a prover was loading. Provers join under overload, which is when it has no memory to spare.
+
+| Option | Why, or why not |
+|---|---|
+| Ranged reads in the `Store` interface | Both stores would need them, and an object in S3 has one checksum, at its end. Not built |
+| A part for each MiB, which is what a prover asks for | The built-in stores keep a list of all parts, and write it whole. Not built |
+| **A part for each 4 MiB, a list of their hashes, and a cache of 64 MiB** | Built. It needs nothing new of the stores, and the 60M model fits in the cache |
+
+| The gateway's peak, with GPT-2's 325 MB, in one run each | Before | After |
+|---|---|---|
+| Restarted, and passing it to three provers | 1,365 MiB | 475 |
+| Publishing it, with no other work | 1,936 | 1,936 |
+
+**An import is still outside the sum.** A gateway imports an upload to check that it is the manifest's model, and the scheduler imports a model to referee a
+forward pass. With the collector run eagerly, GPT-2's import peaks at 1,148 MiB and BERT's at 774, or 3.7 times the file. An import can't be streamed. We could
+leave the check to the trial, but a prover that already holds the version doesn't read the file again, so a wrong file could be published for good. The manifest
+can't name the file's hash either, since the commitment covers the manifest and must not depend on how the model is spelled. So the check stays. By that
+ratio a file of over about 450 MB takes even an idle gateway past its heap's limit, though the API takes 1 GiB.

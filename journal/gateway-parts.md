@@ -27,9 +27,7 @@ all read the same records of versions, batches and tasks, and some write to thos
 the memory controller, five separate quotas, and tokens that rode on heartbeats. Everywhere: the code for upgrades from releases that never
 existed. Provers no longer import the planner: the three records that they shared are in `proverapi/duty`.
 
-**What stayed, though the review would have removed it.** A gateway still has two ways to wait, for one request and for many, on one
-follower of the log. It still caches segments, their indexes, verified batches and the latest released statuses. A wait for many costs the
-stores no read and the gateway one call's memory, and [the budget](gateway-budget.md) has room for too few single waits to do without it.
+At first a gateway kept two ways to wait and four caches. They were [merged later](one-wait-one-cache.md).
 
 ## The review's libraries
 
@@ -49,3 +47,9 @@ These choices were made by reading, and none was measured.
 We first left the arithmetic uninstrumented, to save time. That gave 362 reports, and those that we read were false: the detector no
 longer saw the synchronization in code that had been inlined there. With everything instrumented it found no race. The scheduler's tests then took 15 minutes on a busy
 machine, so those that prove are in `make check`.
+
+One of them, with a prover that corrupts its proofs, waited ten minutes for an outcome and failed. We took that for slowness, and it was slowness that the scheduler
+turned into a loop. The detector slows the vector kernel that hashes rows of width 24 from 0.26 µs a permutation to 64, and the plain one from 1.4 to 51. The seal then
+took over a minute, so the scheduler resigned as stuck, was elected again, and began the batch again. We saw that with both kernels. The limit is now half the
+deadline if that is longer, which changes nothing at 90 s, and `make check-race` uses the plain kernels. That test then passed alone in 90 s, with its model compiled
+beforehand and a seal of about 40 s. A gateway that can't seal within the limit still finishes nothing. The whole target has yet to be run to its end.
