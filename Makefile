@@ -92,7 +92,7 @@ check: check-race check-floods check-importer check-large check-prepare check-da
 check-external: servers
 	go run ./test/checker build
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --external \
-		--faults storage,kill-gateways,kill-scheduler,pause-gateway,wake-old-scheduler,cut-off-scheduler,strand-gateway \
+		--faults storage,kill-gateways,kill-scheduler,pause-gateway,wake-old-scheduler,cut-off-scheduler,strand-gateway,replace-keys,churn-replicas \
 		--rounds $(EXTERNAL_ROUNDS) --wave 8s --revoke-every 20s
 EXTERNAL_ROUNDS ?= 12
 

@@ -47,6 +47,8 @@ func replaceKeys(s *scene) {
 	}
 	if s.rng.IntN(2) == 0 && !s.external() {
 		s.cutAllPower()
+	} else { // or the tenants would keep their connections, and never see a new certificate
+		s.do("restart the gateways", s.restartGateways)
 	}
 	s.demandResult("with the old keys retired")
 }

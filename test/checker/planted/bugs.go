@@ -223,6 +223,10 @@ var Bugs = []Bug{{
 	Story: "After a restore the log signs another history under the same origin. This one was never real.",
 	Edits: []Edit{{"internal/translog/log.go", "era.Counter, era.ID)", "0*era.Counter, 0)"}},
 }, {
+	Name: "old-authority-forgotten", Breaks: history.Recovery, Run: "--faults=replace-keys --rounds=3 --stores=3",
+	Story: "A tenant's copy of the authority outlasts two replacements, and not the third.",
+	Edits: []Edit{{"internal/pki/authority.go", "maxCrossCertificates = 3", "maxCrossCertificates = 2"}},
+}, {
 	Name: "warning-ignored", Breaks: history.OneOutcome, Run: "--external --faults=cancel-commits",
 	Story: "A commit whose wait for the standbys was cancelled counts as durable.",
 	Edits: []Edit{
