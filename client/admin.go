@@ -36,10 +36,14 @@ func (c *Client) Models(ctx context.Context) ([]Model, error) {
 	return reply.Models, err
 }
 
-// Status asks all gateways once how the cluster is, and returns the first answer,
-// so that one that has frozen costs no time. It takes the admin's token.
+// Status asks all gateways once how the cluster is. It returns the first answer that names a scheduler, so
+// that a gateway that has frozen costs no time, and one that can't reach the stores hides no other.
+// If none comes soon, it returns the first of any kind. It takes the admin's token.
 func (c *Client) Status(ctx context.Context) (s Status, err error) {
-	a, err := c.gateways.race(ctx, call{method: http.MethodGet, path: "/v1/admin/status", token: c.token})
+	a, err := c.gateways.race(ctx, call{method: http.MethodGet, path: "/v1/admin/status", token: c.token}, func(a *answer) bool {
+		var s Status
+		return json.Unmarshal(a.body, &s) == nil && s.Scheduler != ""
+	})
 	if err == nil {
 		err = json.Unmarshal(a.body, &s)
 	}

@@ -141,8 +141,12 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	}
 }
 
-// race makes the call once at every gateway, and returns the first final answer.
-func (gs *gateways) race(ctx context.Context, c call) (*answer, error) {
+// betterTime is how long race waits for a good answer once it has a poor one.
+const betterTime = 2 * time.Second
+
+// race makes the call once at every gateway, and returns the first good answer or final refusal.
+// Failing that, it returns the first answer.
+func (gs *gateways) race(ctx context.Context, c call, good func(*answer) bool) (*answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type attempt struct {
@@ -157,10 +161,19 @@ func (gs *gateways) race(ctx context.Context, c call) (*answer, error) {
 		}()
 	}
 	var last attempt
+	var poor *answer
 	for range gs.all {
-		if last = <-attempts; final(last.err) {
+		switch last = <-attempts; {
+		case !final(last.err):
+		case last.err != nil || good(last.answer):
 			return last.answer, last.err
+		case poor == nil:
+			poor = last.answer
+			defer time.AfterFunc(betterTime, cancel).Stop()
 		}
+	}
+	if poor != nil {
+		return poor, nil
 	}
 	return nil, fmt.Errorf("%w: %v", ErrUnreachable, last.err)
 }
