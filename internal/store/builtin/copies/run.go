@@ -173,12 +173,11 @@ func (s *Syncer) repair(ctx context.Context, target archive.Inventory) (failure 
 // scrub reads the whole archive at the start, and from then on about 1% of the time.
 func (s *Syncer) scrub(ctx context.Context) {
 	for {
-		start := time.Now()
-		s.archive.Scrub(ctx)
+		took := process.Time(func() { s.archive.Scrub(ctx) })
 		s.scrubbed.Store(true)
 		s.partsSuspect.Store(true)
 		s.rouse()
-		if !process.Sleep(ctx, max(5*time.Second, 100*time.Since(start))) {
+		if !process.Sleep(ctx, max(5*time.Second, 100*took)) {
 			return
 		}
 	}

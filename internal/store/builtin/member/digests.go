@@ -72,12 +72,12 @@ func (m *Member) CompareDigests(ctx context.Context, r *replica.Replica) error {
 func (m *Member) scrub(ctx context.Context, r *replica.Replica) {
 	const shortestPause = 5 * time.Second
 	for pause := shortestPause; process.Sleep(ctx, pause); {
-		start := time.Now()
 		var err error
+		var took time.Duration
 		if !m.Full() { // it needs room for a copy of the write-ahead log
-			err = r.Scrub(ctx)
+			took = process.Time(func() { err = r.Scrub(ctx) })
 		}
-		pause = max(shortestPause, 100*time.Since(start))
+		pause = max(shortestPause, 100*took)
 		if err := errors.Join(err, m.CompareDigests(ctx, r)); err != nil {
 			m.Log.Debug("checking the replicated state", "error", err)
 		}
