@@ -52,4 +52,5 @@ One of them, with a prover that corrupts its proofs, waited ten minutes for an o
 turned into a loop. The detector slows the vector kernel that hashes rows of width 24 from 0.26 µs a permutation to 64, and the plain one from 1.4 to 51. The seal then
 took over a minute, so the scheduler resigned as stuck, was elected again, and began the batch again. We saw that with both kernels. The limit is now half the
 deadline if that is longer, which changes nothing at 90 s, and `make check-race` uses the plain kernels. That test then passed alone in 90 s, with its model compiled
-beforehand and a seal of about 40 s. A gateway that can't seal within the limit still finishes nothing. The whole target has yet to be run to its end.
+beforehand and a seal of about 40 s. With four cases at once the seals took about two minutes, and every one was finished.
+A gateway that can't seal within the limit still finishes nothing. The whole target has yet to be run to its end.
