@@ -161,9 +161,13 @@ func (r *round) place(t *task, onlyHome bool) bool {
 
 // choose returns the best prover for a task, if any may take it now, and one that could but for its other tasks' memory.
 func (r *round) choose(t *task, extra int, homes []*fleet.Prover) (best, cramped *fleet.Prover) {
+	// A replica can take any number of names, and sit on a task under each. So only a task's first attempt is
+	// risked on a newcomer, unless no other prover suits.
+	wary := t.turns != nil && slices.ContainsFunc(r.eligible, func(c candidate) bool { return c.Known && t.suits(r.now, c.Prover) })
+	suits := func(c candidate) bool { return (!wary || c.Known) && t.suits(r.now, c.Prover) }
 	fastest := 0.0
 	for _, c := range r.eligible {
-		if c.speed > fastest && t.suits(r.now, c.Prover) {
+		if c.speed > fastest && suits(c) {
 			fastest = c.speed
 		}
 	}
@@ -181,7 +185,7 @@ func (r *round) choose(t *task, extra int, homes []*fleet.Prover) (best, cramped
 		switch {
 		case best != nil && wait >= bestWait:
 		case t.memory > c.Memory || !c.HasSlot(extra) || r.draining[c.Host]:
-		case !t.suits(r.now, c.Prover) && (choosy || t.answer() != nil):
+		case !suits(c) && (choosy || t.answer() != nil):
 		case extra == 0 && r.wouldDelayOthers(t, c.Prover):
 		case t.heldUp(c.speed, fastest, float64(len(c.Jobs())+1)*capacity.LateFactor*work/c.speed):
 		case !c.HasMemory(t.memory):

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -39,11 +40,12 @@ func (c *catalog) refresh() {
 		for i, prover := range v.eligible {
 			limits[i] = min(prover.Memory, max(prover.SharedMemory(), alone))
 		}
+		most := spareMemory(limits, v.shape.LeastMemory())
 		var able []*fleet.Prover
 		for _, class := range v.shape.Classes {
 			able = able[:0]
 			for i, prover := range v.eligible {
-				if class.Memory <= limits[i] {
+				if class.Memory <= min(limits[i], most) {
 					able = append(able, prover)
 				}
 			}
@@ -59,6 +61,17 @@ func (c *catalog) refresh() {
 	}
 	// A version that hardly fits the deadline must not take the headroom of all the others.
 	c.allowance = min(tail+growth, c.mark(admitMark-growthMark))
+}
+
+// spareMemory returns the most that a class may need, which is the second highest of the provers' limits. A batch
+// keeps its class, so its requests would fail if the only prover with the memory for it died, or had lied. If no
+// second prover has the least that the version needs, there is no choice but to depend on one.
+func spareMemory(limits []int64, least int64) int64 {
+	sorted := slices.Sorted(slices.Values(limits))
+	if n := len(sorted); n >= 2 && sorted[n-2] >= least {
+		return sorted[n-2]
+	}
+	return math.MaxInt64
 }
 
 func (v *version) chooseEligible(now time.Time, live []*fleet.Prover) {

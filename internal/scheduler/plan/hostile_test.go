@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
@@ -213,4 +214,45 @@ func TestOneHonestProverOfThreeGetsItsTurn(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, s)
 		}
 	}
+}
+
+func TestACopyDoesNotGoToANewcomer(t *testing.T) {
+	s := newStory(t, "d")
+	s.wait(fleet.Silence)
+	// These names are one replica's, which could as well have taken a thousand.
+	s.beating = []string{"a", "b", "c", "d"}
+	s.wait(time.Second)
+	s.accept(1)
+	s.expect(s.latest("run 0").prover.Name != "d", "the first attempt should go to a newcomer")
+	for len(s.attempts("run 0")) < 2 {
+		s.wait(TickEvery)
+	}
+	s.expect(s.latest("run 0").prover.Name == "d", "the copy should go to the prover that is known")
+}
+
+func TestNoBatchDependsOnOneProversMemory(t *testing.T) {
+	s := newStory(t, "a", "b")
+	large := s.model.Classes[len(s.model.Classes)-1]
+	large.Memory = 2 * storyMemory
+	offered := func(boasters ...string) bool {
+		for _, name := range boasters {
+			offer := s.offer(name, 0)
+			boast(&offer)
+			s.planner.Hear(s.now, name, offer)
+		}
+		s.now = s.now.Add(refreshEvery)
+		s.planner.Tick(s.now)
+		return slices.ContainsFunc(s.planner.catalog.versions[0].forecasts, func(f capacity.Forecast) bool { return f.Class == large })
+	}
+	s.expect(!offered("c"), "if that prover died or stalled, nobody could finish such a batch")
+	s.expect(offered("c", "d"), "two provers should be enough")
+}
+
+func TestLittleIsKeptOfANameThatHasLeft(t *testing.T) {
+	s := newStory(t, "a")
+	offer := s.offer("b", 1)
+	offer.Loaded, offer.Broken = make([]Digest, 2*MaxLoads), map[Digest]string{theModel: "broken"}
+	s.planner.Hear(s.now, "b", offer)
+	s.wait(fleet.Silence + time.Second)
+	s.expect(s.prover("b").Loaded == nil && s.prover("b").Broken == nil, "its lists of versions should be dropped")
 }

@@ -57,6 +57,7 @@ func (p *Planner) Hear(now time.Time, name string, offer fleet.Offer, kept ...Pa
 	// A prover finds a new scheduler soon, or counts as dead. So a later report of kept tasks is ignored: it could
 	// only serve to hold them up.
 	if now.Sub(p.started) < fleet.Silence {
+		prover.Known = true
 		for _, b := range p.work.batches {
 			b.noteKept(prover, kept)
 		}

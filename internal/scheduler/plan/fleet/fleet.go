@@ -148,7 +148,8 @@ func (f *Fleet) Remove(p *Prover) {
 	if len(p.host.provers) == 0 {
 		delete(f.hosts, p.Host)
 	}
-	p.host = nil
+	// The record is kept for good, and a replica can take any number of names, so it must be small.
+	p.host, p.Loaded, p.Broken = nil, nil, nil
 }
 
 // AllotSlots gives no prover more slots than the median asks for. Tasks that share a prover are allowed longer, so

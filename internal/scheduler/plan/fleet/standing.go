@@ -34,6 +34,8 @@ const (
 type Standing struct {
 	// Proven says that a forward pass of its own has ended in a root proof.
 	Proven bool
+	// Known says that it is no newcomer: it was there when the term began, or a slice of its own has verified.
+	Known bool
 
 	penalty   Penalty
 	misses    int
@@ -107,7 +109,7 @@ func (s *Standing) Miss(now time.Time) time.Duration {
 func (s *Standing) Doubtful() bool { return s.rest.length > 0 }
 
 // NoteVerified notes that the scheduler has verified one of the prover's slices.
-func (s *Standing) NoteVerified() { s.verified++ }
+func (s *Standing) NoteVerified() { s.verified, s.Known = s.verified+1, true }
 
 // Trusted reports whether the prover's slices may be left for their joins to verify.
 func (s *Standing) Trusted() bool { return s.verified >= TrustAt }
