@@ -22,6 +22,7 @@ backups, incarnations, a transparency log, external storage, key rotation, enrol
 The planner still had 96 methods after the queues, the fleet, the measurements and the disputes had moved out. The rest became
 [eight parts](../docs/design/scheduling.md), none of which holds the planner or calls back into a later part. They are types of one package, because they
 all read the same records of versions, batches and tasks, and some write to those too. So the compiler does not guard those records' fields, as it does the packages'.
+Each of the 1,000 simulated worlds ended with the same tally before and after that change.
 
 **What went.** From the store: the embedded etcd server, bundles, views, thinning, stretches, shortcuts and the watch. From the gateway:
 the memory controller, five separate quotas, and tokens that rode on heartbeats. Everywhere: the code for upgrades from releases that never

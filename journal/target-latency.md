@@ -86,8 +86,23 @@ None was late. From 0.75 up, simulated stores that take 3 s to commit built a qu
 
 `make check-worlds` holds 1,000 random clusters to three properties: on time, not refused under half of the capacity or of a share, and no request waiting beside an idle prover.
 
-**One of the 1,000 still fails.** In world 434 a light tenant has 1 of 565 requests refused, when a dip in the provers' speeds lowers the throughput that they are held to have
-shown. Ignoring such dips fixed it, and made 4 of 800 others fail, two of them by lateness, so it was taken back. Any change deals the worlds anew, and each version that we ran had one to four failures.
+**The 1,000 pass, but 2 of the next 1,000 seeds fail** (`-first-world 1000`). So the planner still has less slack than these properties ask for.
+
+World 434 used to refuse a light tenant, for two reasons together. The measured capacity dipped by a quarter within a second, which took the headroom from 10.7 s to 4.0.
+And the tenant, which held 0.6 s of work beside a giant's 14.2, had to leave about a fifth of the 17.6 s reserve, because its weight had a step at the mean of about 0.7 s.
+
+| Tried | Result |
+|---|---|
+| Ignore such dips | It fixed world 434, and 4 of 800 others failed, two by lateness |
+| The step at twice the mean, once the heaviest tenant holds four times the mean | None of 402 worlds failed, but two tests of overload did. Forty unequal heavy tenants filled the reserve, and one p99 rose from 31.2 to 36.4 s of 40 |
+| **The step rises from the mean to twice that, as the heaviest goes from ten times the mean to twenty** | All pass. Of seeds 1,000 to 1,999, 2 fail where 4 did |
+
+The ten was chosen and not derived, and the dips remain. The change alters the course of 151 of those 1,000 worlds, so the two that it mended, 1133 and 1375, may be luck.
+The other two failed before it too:
+
+- World 1953 refuses 4 of 1,496 requests in the calm, within a tenth of a second and with 3.7 s of headroom beyond the reserve. We suspect that a new batch's fixed cost
+  is counted twice for that moment, by the grant and by the wallet, but did not confirm it.
+- In world 1955 a request waits 21.45 s, with a target of 20, beside an idle prover. No batch is being proved, but the pacer still holds a debt of 5.3 s for sealing and storing.
 
 To see what the worlds can find, we ran the first 100 on the planner of 23ac7a9, through an adapter that is not kept. That planner has no target latency, so the third property is left out here.
 
