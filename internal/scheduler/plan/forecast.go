@@ -37,10 +37,14 @@ func (c *catalog) refresh() {
 		// the version has no class that needs much less.
 		alone := v.shape.LeastMemory() * 5 / 4
 		limits := make([]int64, len(v.eligible))
+		var known []int64
 		for i, prover := range v.eligible {
-			limits[i] = min(prover.Memory, max(prover.SharedMemory(), alone))
+			if limits[i] = min(prover.Memory, max(prover.SharedMemory(), alone)); prover.Known {
+				known = append(known, limits[i])
+			}
 		}
-		most := spareMemory(limits, v.shape.LeastMemory())
+		// Two newcomers may be one replica, so they can't raise what the known provers allow.
+		most := min(spareMemory(limits, v.shape.LeastMemory()), spareMemory(known, v.shape.LeastMemory()))
 		var able []*fleet.Prover
 		for _, class := range v.shape.Classes {
 			able = able[:0]

@@ -245,7 +245,11 @@ func TestNoBatchDependsOnOneProversMemory(t *testing.T) {
 		return slices.ContainsFunc(s.planner.catalog.versions[0].forecasts, func(f capacity.Forecast) bool { return f.Class == large })
 	}
 	s.expect(!offered("c"), "if that prover died or stalled, nobody could finish such a batch")
-	s.expect(offered("c", "d"), "two provers should be enough")
+	s.wait(2 * fleet.Silence)
+	s.expect(!offered("d", "e"), "two newcomers may be one replica")
+	s.prover("d").NoteVerified()
+	s.prover("e").NoteVerified()
+	s.expect(offered("d", "e"), "two provers that have done work should be enough")
 }
 
 func TestLittleIsKeptOfANameThatHasLeft(t *testing.T) {
