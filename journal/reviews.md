@@ -2,6 +2,55 @@
 
 The latest review comes first. The others were of earlier designs, so some of the mechanisms and tests that they name are gone.
 
+## A hostile prover, and a client that keeps its checkpoint
+
+An independent review wrote a prover of its own, which is not kept, and ran it beside two honest ones, with a prover's certificate or with only the enrolment token.
+Each cluster had one store, one gateway and a deadline of 30 s, and was offered 30 s of load. Every receipt and score was checked. Each figure is of one run, on one machine with
+32 cores and a load average of 20 to 170. No wrong result was released, no honest prover was blamed, and no node crashed.
+
+With a model of 950 parameters, 312 requests were offered. The hostile prover boasted of slots and memory wherever it was our own program.
+
+| The hostile prover | Refused | Late | Failed | p99 |
+|---|---|---|---|---|
+| None | 0 | 0 | 0 | 5.1 s |
+| One name, in seven runs: it sits on its tasks; also invents any forward pass that it gets; disputes every slice; reports every version broken; sends junk of up to 17 MiB and absurd offers; lies and replays; or answers 0.4 s late | 0 | 0 | 0 | 4.8 to 6.8 s |
+| 20 names, new every 5 s, that invent forward passes and sit on the rest: before | 0 | 167 | 29 | 60 s |
+| The same, after | 41 | 0 | 0 | 13 s |
+| 20 such names that dispute every slice: before, and after | 2, 25 | 8, 0 | 0, 0 | 31 s, 14 s |
+| 200 such names that sit on everything: before, and after | 50, 133 | 0, 0 | 0, 0 | 25 s, 15 s |
+| After: 100 such names that send junk, 20 that fail every task, or 50 lasting ones that invent | 0 | 0 | 0 | 4.1 to 4.7 s |
+
+With a model of 1.2 million parameters and honest provers of 520 MiB, 6,013 requests were offered, which is an overload. The table counts accepted requests that failed.
+
+| Beside them | Before | After |
+|---|---|---|
+| One prover that boasts of memory, invents forward passes and sits on the rest | 954 | 0 |
+| One honest prover with 7,680 MiB, which is killed | 2,019 | 0 |
+| Six names that act as the first does, new every 5 s | 5,241, with only the rule of two provers | 0 |
+
+These were fixed, each with a test in `internal/scheduler/plan/hostile_test.go` that failed before:
+
+- **A batch could have a class that only one prover had the memory for.** A batch keeps its class, so nobody else could finish it. A class now needs two provers, and
+  newcomers can't raise what two known provers allow. A prover is known if it was there in the term's first 5 s, or once a slice of its own has verified.
+- **A task's copy could go to one new name after another**, each with twice the time. Only a first attempt now goes to a newcomer, unless no known prover suits.
+  We first counted only verified slices. That changed how an honest fleet starts, and `TestAFloodFromTheStartOnProversThatShareCoresInSecret` failed, so those there from the start count too.
+- **The scheduler kept the last offer of every name**, with up to 64 KiB of versions. 3,313 names in 30 s took the gateway to 1,085 MiB, against 435 with no attack. With those lists dropped,
+  3,876 names took it to 669 MiB. A small record of each name still lasts for the term. A million names were not tried.
+
+With either credential we called 50 paths, some 40 of them real, on a store, a gateway and a prover. All but the provers' own calls gave 403 or 404, and a path with `..` only a redirect. By reading, a prover
+gets inputs only for its own attempts, and they hold no seed, salt, tenant or ID.
+
+`submit` kept one folder through a replacement of the log's key, a restore that lost a result, and a move to PostgreSQL:
+
+| After | `submit` | `audit`, with a checkpoint from before |
+|---|---|---|
+| `keys replace log-key` | Went on with the old key | |
+| `keys retire log-key` | Stopped with the old key alone, and at a kept checkpoint with the new key alone. Went on with both | Passed |
+| The restore | Stopped and printed both checkpoints, until `--accept-new-log`, which set the old one aside | Failed if the checkpoint had the lost result, and otherwise passed |
+| The move | The same, though nothing was lost. The guide to the move did not warn of that, and now does | Passed |
+
+Not tried: the Python client, a hostile prover during an election, and names that each prove a slice before they turn. [SECURITY.md](../SECURITY.md#what-remains) has what remains.
+
 ## Asserted ranges, second witnesses, disabled checks and the level
 
 An independent review took what the two reviews of the proofs below had left. It found no forgery, and no false lemma. What it found was in the tests and the documents.
@@ -74,7 +123,7 @@ These held:
 - The operator's old certificate, after the authority was replaced.
 
 By reading alone, a prover's or replica's certificate reaches no call of a store or between gateways, and the enrolment token gives nothing but such a certificate.
-No hostile prover was run against the scheduler's planner, and no standby was promoted: those are left to the simulator and the checker.
+This review ran no hostile prover, which [a later one](#a-hostile-prover-and-a-client-that-keeps-its-checkpoint) did, and it left the promotion of a standby to the checker.
 
 Left as they are:
 
