@@ -70,7 +70,37 @@ every damage, and restores volume snapshots that were taken under load.
 | 88e6d78 | `flip-stopped` | A store that started while `fsck` held its lock exited. Fixed |
 | ac4ebcd | none; overload | With a deadline of 20 s, 924 of 51,909 accepted requests were late, 139 provably |
 | a81cb86 | none; six provers on two cores | 10,206 of 47,551 were provably late |
+| b35b806 | `wake-stores-late`, then `flip-running` | A flipped bit in a segment was still there after 4 minutes. A scrub rests for a hundred times as long as it took, by the clock, and the fault before had paused stores. That cause is inferred, and was not reproduced. Frozen time no longer counts |
+| b35b806 | `jump-gateway-clock` beside a restart of the stores | `status` said that there was no scheduler and no store while the other gateway worked, since the broken gateway answered first. Fixed |
 
 ## Runs
 
-Each run is a whole cluster on one virtual machine of 8 cores, most of them two to a machine. The commits are the checker's, on top of the system as it then was.
+An independent review made these. Each run is a whole cluster on one virtual machine of 8 cores, with three or five stores, a deadline of 40 s and revocations.
+Each ends in a calm of 45 s to 3 minutes, where lateness is judged. The load is 20 requests a second, or 200 with seeds 129 to 131.
+
+| Commit | Seeds | Faults | Of them flipped bits | Accepted | Failed, or provably late | Seen late | Promises broken |
+|---|---|---|---|---|---|---|---|
+| e84edb5 | 24 to 31 | 714 | 128 | 97,919 | 0 | 185 | 0 |
+| b35b806, with the checker of 028051a | 124 to 131 | 691 | over 120 | 318,848 | 0 | 424 | **1**: the scrub above, which ended seed 128 after 36 faults |
+| 280cd21, with both fixes | 128; 224 to 227; 229 to 234 | 563 | 116 | 64,267 | 0 | 42 | 0 |
+
+"Seen late" leaves out requests that were open during a restore. None was late in a calm. Most of the late ones met a gateway whose clock was wrong. In the two cases that were
+looked into it was a year off, so it took every certificate for invalid and could make no new connection. The clients choose a gateway at random for each call, and waited at that one: the worst
+saw its result after 158 s.
+
+**Planted bugs.** All 35 were run to the end at e84edb5, each with its control, and **four were missed**.
+
+| Missed | Why | Now |
+|---|---|---|
+| `tokens-forgotten` | A gateway answers a token that it doesn't know with 503 until it has heard from the stores | The bug removes that too. The judge still can't tell that 503 from a rightful one |
+| `never-busy` | The provers kept up with the 1,000 requests a second | Twice the layers, at 1,500 a second |
+| `warning-ignored`, `read-uncommitted` | The runs failed, but by another promise: the cluster stopped before a false answer was seen | Both also keep the gateways from noticing a loss |
+
+All four were then caught, and the other 30 of the built-in stores again. `old-authority-forgotten` is new, and was caught at 280cd21.
+
+**On 16 machines**, b35b806 ran the 60M model beside three small ones, at 400 requests a second, for 16 minutes. One of its three versions had exactly 64 slices. There were
+84 faults, most of them real partitions and power losses, and 13 replacements of the certificates. All 391,485 accepted requests had a verified result within 34 s, and the
+longest gap in acceptance was 20 s. The script of the faults failed to start one store again, so the run had **no audit and no last reading**, and is only a rehearsal.
+
+**A test that undid its own damage.** `TestAFlippedFactIsNeverAnAnswer` once failed because `fsck` found nothing. A store that is killed during a scrub leaves hard links to its
+tables, so the test had flipped each bit twice. With those links made on purpose it failed in 9 cases of 10. It now makes them every time, and both it and the checker damage each file under one name.
