@@ -37,6 +37,8 @@ These were fixed, each with a test in `internal/scheduler/plan/hostile_test.go` 
 - **The scheduler kept the last offer of every name**, with up to 64 KiB of versions. 3,313 names in 30 s took the gateway to 1,085 MiB, against 435 with no attack. With those lists dropped,
   3,876 names took it to 669 MiB. A small record of each name still lasts for the term. A million names were not tried.
 
+All of the planner's first 1,000 worlds pass with these changes.
+
 With either credential we called 50 paths, some 40 of them real, on a store, a gateway and a prover. All but the provers' own calls gave 403 or 404, and a path with `..` only a redirect. By reading, a prover
 gets inputs only for its own attempts, and they hold no seed, salt, tenant or ID.
 
