@@ -213,7 +213,7 @@ func (t *term) apply(p *plan.Planner, now time.Time, change store.Change) {
 		unlisted = maps.Clone(t.requests)
 	}
 	for _, r := range change.Accepted {
-		// Intern tenant and model names to cut GC time: 400,000 open requests share a few dozen strings.
+		// Intern tenant and model names to cut GC time: 200,000 open requests share a few dozen strings.
 		r.Header.Key.Tenant, r.Header.ModelName = t.names.intern(r.Header.Key.Tenant), t.names.intern(r.Header.ModelName)
 		key := planKey(r.Header.Key)
 		delete(unlisted, key)

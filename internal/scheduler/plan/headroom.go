@@ -8,9 +8,10 @@ import (
 )
 
 // However fast the provers are, the open requests must fit in a gateway's memory and in the stores.
+// A small request also has its header, and its share of the proofs that wait to be joined.
 const (
 	maxOpenBytes    = 480 << 20
-	minRequestBytes = 1 << 10
+	minRequestBytes = 2 << 10
 )
 
 // A headroom works out what may be admitted, as of one moment. It changes nothing.

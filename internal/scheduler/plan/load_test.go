@@ -370,3 +370,17 @@ func TestTheQueueLeftByAnOverloadIsProvedInLargeBatches(t *testing.T) {
 		t.Error("it was nibbled at")
 	}
 }
+
+// A real scheduler for 200 provers did little but collect garbage once 335,000 requests were open.
+func TestOverloadOfALargeClusterFitsTheSchedulersMemory(t *testing.T) {
+	t.Parallel()
+	s := newSim(t, large, 1, separate(50, 8))
+	for range 25 {
+		if s.run(40_000, time.Second); len(s.open) > 250_000 {
+			t.Fatalf("%d requests are open", len(s.open))
+		}
+	}
+	if len(s.open) < 100_000 {
+		t.Errorf("only %d requests are open", len(s.open))
+	}
+}
