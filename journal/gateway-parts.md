@@ -17,7 +17,7 @@ backups, incarnations, a transparency log, external storage, key rotation, enrol
 |---|---|---|
 | The store's `node`, now `server` | 55 | 29 |
 | `gateway` | 59 | 52. Most are handlers; the tokens, the catalog, the connections and the log's reader have packages of their own |
-| `plan.Machine`, now `Planner` | 95 | 32, of which 29 are the driver's events and questions. The largest of its parts are `workload` with 18 and `judge` with 17 |
+| `plan.Machine`, now `Planner` | 95 | 33, of which 30 are the driver's events and questions. The largest of its parts are `workload` with 18 and `judge` with 17 |
 
 The planner still had 96 methods after the queues, the fleet, the measurements and the disputes had moved out. The rest became
 [eight parts](../docs/design/scheduling.md), none of which holds the planner or calls back into a later part. They are types of one package, because they

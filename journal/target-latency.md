@@ -86,7 +86,7 @@ None was late. From 0.75 up, simulated stores that take 3 s to commit built a qu
 
 `make check-worlds` holds 1,000 random clusters to three properties: on time, not refused under half of the capacity or of a share, and no request waiting beside an idle prover.
 
-**The 1,000 pass, but 2 of the next 1,000 seeds fail** (`-first-world 1000`). So the planner still has less slack than these properties ask for.
+**At df90a45 the 1,000 pass, but 4 of the next 1,000 seeds fail** (`-first-world 1000`). So the planner still has less slack than these properties ask for.
 
 World 434 used to refuse a light tenant, for two reasons together. The measured capacity dipped by a quarter within a second, which took the headroom from 10.7 s to 4.0.
 And the tenant, which held 0.6 s of work beside a giant's 14.2, had to leave about a fifth of the 17.6 s reserve, because its weight had a step at the mean of about 0.7 s.
@@ -103,6 +103,9 @@ The other two failed before it too:
 - World 1953 refuses 4 of 1,496 requests in the calm, within a tenth of a second and with 3.7 s of headroom beyond the reserve. We suspect that a new batch's fixed cost
   is counted twice for that moment, by the grant and by the wallet, but did not confirm it.
 - In world 1955 a request waits 21.45 s, with a target of 20, beside an idle prover. No batch is being proved, but the pacer still holds a debt of 5.3 s for sealing and storing.
+
+Those figures are of 78b5e7c. The rules of 9342212, on newcomers and on memory, then altered the course of half of the worlds. World 1955's wait grew to 40 s, and two more fail:
+of 1494 and 1676, one has 4.7% of its requests late in the turmoil, at up to 41.7 s, and the other refuses 19 of a light tenant's 27,262. We have not traced them.
 
 To see what the worlds can find, we ran the first 100 on the planner of 23ac7a9, through an adapter that is not kept. That planner has no target latency, so the third property is left out here.
 
