@@ -108,28 +108,37 @@ func (s settings) check() error {
 	return nil
 }
 
-// commit runs f in one transaction, and saves what f made of the state. It returns nil only if that is
-// durable. After an error the transaction may still have taken effect.
-func (s *Store) commit(ctx context.Context, f func(*txn) error) error {
+// commit makes the reads and runs f in one transaction, and saves what f made of the state. It returns nil only
+// if that is durable. After an error the transaction may still have taken effect.
+//
+// All other transactions wait while this one holds the state's row, so it holds it for only one round trip: the
+// reads are sent with the statement that takes the row, and the writes with the commit. PostgreSQL runs a batch's
+// statements in order, each with a new snapshot, so the reads see every earlier transaction.
+func (s *Store) commit(ctx context.Context, f func(*txn) error, reads ...read) error {
 	conn, err := s.pool.Acquire(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Release()
-	tx, err := conn.BeginTx(ctx, pgx.TxOptions{BeginQuery: begin})
-	if err != nil {
+	if _, err := conn.Exec(ctx, begin); err != nil {
 		return err
 	}
-	defer tx.Rollback(ctx)
+	defer rollBack(ctx, conn)
 
-	t := &txn{tx: tx, ctx: ctx}
-	err = tx.QueryRow(ctx,
-		`UPDATE state SET counter = counter + 1 WHERE one RETURNING counter, record, pg_postmaster_start_time(), `+settingsColumns,
-	).Scan(append([]any{&t.counter, &t.state, &t.started}, t.settings.fields()...)...)
+	t := new(txn)
+	var first pgx.Batch
+	first.Queue(`UPDATE state SET counter = counter + 1 WHERE one RETURNING counter, record, pg_postmaster_start_time(), ` + settingsColumns).
+		QueryRow(func(row pgx.Row) error {
+			return row.Scan(append([]any{&t.counter, &t.state, &t.started}, t.settings.fields()...)...)
+		})
+	for _, queue := range reads {
+		queue(&first)
+	}
+	err = conn.SendBatch(ctx, &first).Close()
 	refusal, _ := errors.AsType[*pgconn.PgError](err)
 	switch {
 	case refusal != nil && refusal.Code == lockNotAvailable:
-		tx.Rollback(ctx)
+		rollBack(ctx, conn)
 		conn.Exec(ctx, evictIdle)
 		return errBlocked
 	case refusal != nil && refusal.Code == undefinedTable, errors.Is(err, pgx.ErrNoRows):
@@ -149,14 +158,10 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error) error {
 	if t.state != before {
 		t.queue(`UPDATE state SET record = $1 WHERE one`, t.state)
 	}
-	if t.writes.Len() > 0 {
-		if err := tx.SendBatch(ctx, &t.writes).Close(); err != nil {
-			return err
-		}
-	}
 	notices := conn.Conn().PgConn().CustomData()
 	delete(notices, warningKey)
-	if err := tx.Commit(ctx); err != nil {
+	t.queue(`COMMIT`) // which is skipped if a statement before it fails
+	if err := conn.SendBatch(ctx, &t.writes).Close(); err != nil {
 		return fmt.Errorf("a commit was not confirmed: %w", err)
 	}
 	if warning, warned := notices[warningKey]; warned {
@@ -173,6 +178,13 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error) error {
 		return errors.New("a commit may not have been replicated: the settings were reloaded meanwhile")
 	}
 	return nil
+}
+
+// rollBack ends a transaction that has not committed. If it can't, the pool closes the connection.
+func rollBack(ctx context.Context, conn *pgxpool.Conn) {
+	if conn.Conn().PgConn().TxStatus() != 'I' {
+		conn.Exec(ctx, `ROLLBACK`)
+	}
 }
 
 // explain puts a failure in one line. For a connection, pgx gives a line to each address that it tried.

@@ -2,7 +2,10 @@ package external
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/process"
@@ -37,11 +40,7 @@ func (s *Store) Follow(ctx context.Context, f func(store.Change)) error {
 	var at cursor
 	var change store.Change
 	for {
-		var p *page
-		err := s.transact(ctx, func(t *txn) (err error) {
-			p, err = t.page(at)
-			return err
-		})
+		p, err := s.page(ctx, at)
 		if err != nil {
 			return err
 		}
@@ -61,52 +60,52 @@ func (s *Store) Follow(ctx context.Context, f func(store.Change)) error {
 }
 
 // page reports no decision during a listing. Those that were made meanwhile come in the page after it.
-func (t *txn) page(at cursor) (*page, error) {
+func (s *Store) page(ctx context.Context, at cursor) (*page, error) {
 	p := &page{next: at}
-	var err error
-	switch {
-	case at.incarnation != t.Incarnation || at.segment+recentSegments < t.Head.Number:
-		p.Reset, p.next = true, cursor{incarnation: t.Incarnation, segment: t.Head.Number, listing: true}
-		err = decodeEach(t, `SELECT record FROM batches ORDER BY id`, nil,
-			func(b store.Batch) { p.Batches = append(p.Batches, b) })
-	case !at.listing && at.segment < t.Head.Number:
-		p.next.segment = t.Head.Number
-		err = decodeEach(t, `SELECT keys FROM recent_segments WHERE segment > $1 ORDER BY segment`, []any{at.segment},
-			func(keys []store.Key) { p.Decided = append(p.Decided, keys...) })
+	p.Reset = at == cursor{}
+	var decided [][]store.Key
+	reads := []read{p.readAccepted(at.sequence)}
+	if p.Reset {
+		reads = append(reads, readRecords(&p.Batches, `SELECT record FROM batches ORDER BY id`))
+	} else if !at.listing {
+		reads = append(reads, readRecords(&decided, `SELECT keys FROM recent_segments WHERE segment > $1 ORDER BY segment`, at.segment))
 	}
-	if err != nil {
+	var now state
+	if err := s.transact(ctx, func(t *txn) error { now = t.state; return nil }, reads...); err != nil {
 		return nil, err
 	}
-	if p.next.sequence < t.Sequence {
+	switch {
+	case p.Reset:
+		p.next.incarnation, p.next.segment, p.next.listing = now.Incarnation, now.Head.Number, true
+	case at.incarnation != now.Incarnation || at.segment+recentSegments < now.Head.Number:
+		return s.page(ctx, cursor{})
+	case !at.listing:
+		p.Decided, p.next.segment = slices.Concat(decided...), now.Head.Number
+	}
+	if len(p.Accepted) == 0 {
+		p.next.sequence = now.Sequence
+	}
+	p.more = p.next.sequence < now.Sequence
+	if !p.more && !p.next.listing {
+		p.Open = now.Open
+	}
+	p.next.listing = p.next.listing && p.more
+	return p, nil
+}
+
+// readAccepted fills the page with the open requests after a sequence number, and moves its cursor past them.
+func (p *page) readAccepted(after int64) read {
+	return func(b *pgx.Batch) {
+		p.Accepted = nil
 		var record []byte
-		err = t.each(`SELECT sequence, record FROM (
+		each(b, `SELECT sequence, record FROM (
 				SELECT *, sum(length(record)) OVER (ORDER BY sequence) - length(record) AS before
 				FROM open_requests WHERE sequence > $1 ORDER BY sequence LIMIT $2) AS first
 			WHERE before < $3 ORDER BY sequence`,
-			[]any{p.next.sequence, pageRequests, pageBytes}, []any{&p.next.sequence, &record},
+			[]any{after, pageRequests, pageBytes}, []any{&p.next.sequence, &record},
 			func() error {
 				p.Accepted = append(p.Accepted, store.Request{})
 				return codec.Unmarshal(record, &p.Accepted[len(p.Accepted)-1])
 			})
 	}
-	if len(p.Accepted) == 0 {
-		p.next.sequence = t.Sequence
-	}
-	p.more = p.next.sequence < t.Sequence
-	if !p.more && !p.next.listing {
-		p.Open = t.Open
-	}
-	p.next.listing = p.next.listing && p.more
-	return p, err
-}
-
-// decodeEach calls f with each value of a query's one column.
-func decodeEach[T any](t *txn, sql string, args []any, f func(T)) error {
-	var data []byte
-	return t.each(sql, args, []any{&data}, func() error {
-		var value T
-		err := codec.Unmarshal(data, &value)
-		f(value)
-		return err
-	})
 }

@@ -95,7 +95,7 @@ func (w *witness) committed(t *txn) error {
 }
 
 // attempt is commit, on a database that is not known to be old.
-func (s *Store) attempt(ctx context.Context, f func(*txn) error) error {
+func (s *Store) attempt(ctx context.Context, f func(*txn) error, reads ...read) error {
 	known := s.seen.knowledge()
 	var last *txn
 	err := s.commit(ctx, func(t *txn) error {
@@ -109,13 +109,13 @@ func (s *Store) attempt(ctx context.Context, f func(*txn) error) error {
 			return errStarted // the bucket may be slow, so let go of the row first
 		}
 		return f(t)
-	})
+	}, reads...)
 	switch {
 	case errors.Is(err, errStarted):
 		if err := s.vet(ctx, last); err != nil {
 			return fmt.Errorf("%w: %v", errStarted, err)
 		}
-		return s.attempt(ctx, f)
+		return s.attempt(ctx, f, reads...)
 	case err != nil:
 		return err
 	case last.Old != "":
@@ -157,6 +157,6 @@ func (s *Store) Incarnation(ctx context.Context) (store.Incarnation, error) {
 	if known := s.seen.knowledge().incarnation; known.Counter > 0 {
 		return known, nil
 	}
-	err := s.transact(ctx, func(*txn) error { return nil })
+	err := s.transact(ctx, onlyRead)
 	return s.seen.knowledge().incarnation, err
 }

@@ -100,13 +100,14 @@ func (r *repair) loadCatalog(ctx context.Context, c *store.Contents) error {
 			}
 		}
 	}
+	var saved []store.Tokens
 	return r.step(ctx, func(t *txn) error {
 		for name, version := range c.Catalog.Active {
 			t.activate(name, version.Model, fmt.Sprint("load ", t.counter))
 		}
-		_, err := t.mergeTokens(c.Tokens)
-		return err
-	})
+		t.mergeTokens(saved, c.Tokens)
+		return nil
+	}, readTokens(&saved))
 }
 
 func (r *repair) loadOpen(ctx context.Context, c *store.Contents) error {

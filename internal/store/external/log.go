@@ -61,11 +61,7 @@ func (s *Store) Finish(ctx context.Context, f store.Finish) (uint64, error) {
 func (s *Store) draft(ctx context.Context, f store.Finish) (*store.Segment, store.Head, error) {
 	var parent state
 	var statuses []store.Status
-	err := s.transact(ctx, func(t *txn) (err error) {
-		parent = t.state
-		statuses, err = t.statuses(store.Keys(f.Outcomes))
-		return err
-	})
+	err := s.transact(ctx, func(t *txn) error { parent = t.state; return nil }, readStatuses(&statuses, store.Keys(f.Outcomes)))
 	if err == nil {
 		err = s.mark(ctx, parent.Head)
 	}

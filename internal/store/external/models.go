@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/url"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -38,9 +40,9 @@ func (t *txn) putNote(name store.PartName, data []byte) {
 
 func (s *Store) Note(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
 	var found bool
-	err := s.transact(ctx, func(t *txn) error {
+	err := s.transact(ctx, onlyRead, func(b *pgx.Batch) {
 		found = false
-		return t.each(`SELECT data FROM notes WHERE model = $1 AND name = $2`,
+		each(b, `SELECT data FROM notes WHERE model = $1 AND name = $2`,
 			[]any{model[:], []byte(name)}, []any{&data}, func() error { found = true; return nil })
 	})
 	if err == nil && !found {
@@ -60,14 +62,12 @@ func (t *txn) publish(name string, model store.Digest) {
 func (s *Store) Activate(ctx context.Context, name string, model store.Digest, nonce string) error {
 	var published bool
 	err := s.transact(ctx, func(t *txn) error {
-		err := t.tx.QueryRow(t.ctx, `SELECT EXISTS (SELECT FROM published WHERE name = $1 AND model = $2)`,
-			[]byte(name), model[:]).Scan(&published)
-		if err == nil && published {
+		if published {
 			t.activate(name, model, nonce)
 			t.Switched = true
 		}
-		return err
-	})
+		return nil
+	}, readValue(&published, `SELECT EXISTS (SELECT FROM published WHERE name = $1 AND model = $2)`, []byte(name), model[:]))
 	if err == nil && !published {
 		err = store.ErrNotFound
 	}
@@ -84,29 +84,33 @@ func (t *txn) activate(name string, model store.Digest, nonce string) {
 
 func (s *Store) Catalog(ctx context.Context) (*store.Catalog, error) {
 	var c store.Catalog
-	err := s.transact(ctx, func(t *txn) (err error) {
-		c.Published = map[string][]store.Digest{}
-		if c.Active, err = t.active(); err != nil {
-			return err
-		}
-		var name, model []byte
-		return t.each(`SELECT name, model FROM published ORDER BY since`, nil, []any{&name, &model}, func() error {
-			c.Published[string(name)] = append(c.Published[string(name)], store.Digest(model))
-			return nil
-		})
-	})
-	if err != nil {
+	if err := s.transact(ctx, onlyRead, readActive(&c.Active), readPublished(&c.Published)); err != nil {
 		return nil, err
 	}
 	return &c, nil
 }
 
-func (t *txn) active() (map[string]store.Version, error) {
-	active := map[string]store.Version{}
-	var name, model []byte
-	var since int64
-	return active, t.each(`SELECT name, model, since FROM active`, nil, []any{&name, &model, &since}, func() error {
-		active[string(name)] = store.Version{Model: store.Digest(model), Since: since}
-		return nil
-	})
+func readActive(into *map[string]store.Version) read {
+	return func(b *pgx.Batch) {
+		active := map[string]store.Version{}
+		*into = active
+		var name, model []byte
+		var since int64
+		each(b, `SELECT name, model, since FROM active`, nil, []any{&name, &model, &since}, func() error {
+			active[string(name)] = store.Version{Model: store.Digest(model), Since: since}
+			return nil
+		})
+	}
+}
+
+func readPublished(into *map[string][]store.Digest) read {
+	return func(b *pgx.Batch) {
+		published := map[string][]store.Digest{}
+		*into = published
+		var name, model []byte
+		each(b, `SELECT name, model FROM published ORDER BY since`, nil, []any{&name, &model}, func() error {
+			published[string(name)] = append(published[string(name)], store.Digest(model))
+			return nil
+		})
+	}
 }

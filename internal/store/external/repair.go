@@ -18,7 +18,7 @@ type repair struct {
 	now        state  // after the last step
 }
 
-func (r *repair) step(ctx context.Context, f func(*txn) error) error {
+func (r *repair) step(ctx context.Context, f func(*txn) error, reads ...read) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTime)
 	defer cancel()
 	return explain(r.commit(ctx, func(t *txn) error {
@@ -31,7 +31,7 @@ func (r *repair) step(ctx context.Context, f func(*txn) error) error {
 		}
 		r.now = t.state
 		return err
-	}))
+	}, reads...))
 }
 
 // patiently bounds a call that would otherwise keep trying.
@@ -60,8 +60,9 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 			return err
 		}
 	}
+	var open int
 	return r.step(ctx, func(t *txn) error {
-		t.Old, t.Incarnation = "", store.Incarnation{Counter: counter, ID: rand.Uint64()}
-		return t.tx.QueryRow(t.ctx, `SELECT count(*) FROM open_requests`).Scan(&t.Open)
-	})
+		t.Old, t.Incarnation, t.Open = "", store.Incarnation{Counter: counter, ID: rand.Uint64()}, open
+		return nil
+	}, readValue(&open, `SELECT count(*) FROM open_requests`))
 }

@@ -40,13 +40,12 @@ func (s *Store) acceptAll(ctx context.Context, group []submission) (*[]store.Sta
 	for i, in := range group {
 		keys[i] = in.request.Header.Key
 	}
-	s.prefetch(ctx, keys)
-	return s.answer(ctx, func(t *txn) ([]store.Status, error) { return t.accept(group, keys, tried) })
+	var active map[string]store.Version
+	return s.answer(ctx, keys, func(t *txn, statuses []store.Status) { t.accept(group, statuses, active, tried) }, readActive(&active))
 }
 
 func (s *Store) readAll(ctx context.Context, keys []store.Key) (*[]store.Status, error) {
-	s.prefetch(ctx, keys)
-	return s.answer(ctx, func(t *txn) ([]store.Status, error) { return t.statuses(keys) })
+	return s.answer(ctx, keys, func(*txn, []store.Status) {})
 }
 
 // prefetch brings the keys' pages into the database's memory, on several connections and with no lock.
@@ -67,36 +66,29 @@ func (s *Store) prefetch(ctx context.Context, keys []store.Key) {
 	fetching.Wait()
 }
 
-// answer returns the statuses that a transaction gives, once the outcomes among them are marked.
-func (s *Store) answer(ctx context.Context, f func(*txn) ([]store.Status, error)) (*[]store.Status, error) {
+// answer reads the keys' statuses in a transaction, and lets f change them. It returns them once the outcomes among them are marked.
+func (s *Store) answer(ctx context.Context, keys []store.Key, f func(*txn, []store.Status), reads ...read) (*[]store.Status, error) {
+	s.prefetch(ctx, keys)
 	var statuses []store.Status
 	var head store.Head
-	err := s.transact(ctx, func(t *txn) (err error) {
+	err := s.transact(ctx, func(t *txn) error {
 		head = t.Head
-		statuses, err = f(t)
-		return err
-	})
+		f(t, statuses)
+		return nil
+	}, append(reads, readStatuses(&statuses, keys))...)
 	if err == nil && slices.ContainsFunc(statuses, func(s store.Status) bool { return s.Segment == head.Number }) {
 		err = s.mark(ctx, head)
 	}
 	return &statuses, err
 }
 
-// accept records the requests whose keys are new and whose versions are active. The others stay Absent.
-func (t *txn) accept(group []submission, keys []store.Key, tried []bool) ([]store.Status, error) {
-	statuses, err := t.statuses(keys)
-	if err != nil {
-		return nil, err
-	}
-	active, err := t.active()
-	if err != nil {
-		return nil, err
-	}
+// accept records the requests whose keys are new and whose versions are active, and updates their statuses. The others stay Absent.
+func (t *txn) accept(group []submission, statuses []store.Status, active map[string]store.Version, tried []bool) {
 	var fresh []submission
 	added := map[store.Key]store.Status{}
 	for i, in := range group {
 		r, known := in.request, statuses[i]
-		first, twice := added[keys[i]]
+		first, twice := added[r.Header.Key]
 		switch {
 		case known.State != store.Absent:
 			ours := known.State == store.Decided || known.Accepted.Equal(r.Accepted)
@@ -105,13 +97,12 @@ func (t *txn) accept(group []submission, keys []store.Key, tried []bool) ([]stor
 			statuses[i] = first
 		case in.version.Since != 0 && active[r.Header.ModelName] == in.version:
 			statuses[i] = store.Status{State: store.Open, Header: r.Header, Accepted: r.Accepted}
-			added[keys[i]] = statuses[i]
+			added[r.Header.Key] = statuses[i]
 			statuses[i].Fresh, tried[i] = true, true
 			fresh = append(fresh, in)
 		}
 	}
 	t.open(fresh)
-	return statuses, nil
 }
 
 // open records requests whose keys are known to be new.
@@ -141,29 +132,32 @@ func withoutKey(h store.Header) []byte {
 	return codec.Marshal(h)
 }
 
-func (t *txn) statuses(keys []store.Key) ([]store.Status, error) {
-	statuses := make([]store.Status, len(keys))
+func readStatuses(into *[]store.Status, keys []store.Key) read {
 	tenants, ids := columns(keys)
-	var i, place int
-	var accepted int64
-	var segment uint64
-	var header, failure []byte
-	// The LIMIT makes this a lookup in the indexes for each key, whatever the planner believes of the tables.
-	return statuses, t.each(`SELECT k.i - 1, r.* FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS k(tenant, id, i),
-		LATERAL (
-			SELECT header, accepted, 0::bigint, 0, ''::bytea FROM open_requests WHERE tenant = k.tenant AND id = k.id
-			UNION ALL SELECT header, 0, segment, place, failure FROM outcomes WHERE tenant = k.tenant AND id = k.id
-			LIMIT 1) AS r`,
-		[]any{tenants, ids}, []any{&i, &header, &accepted, &segment, &place, &failure},
-		func() error {
-			statuses[i] = store.Status{State: store.Decided, Segment: segment, Row: place, Failure: string(failure)}
-			if segment == 0 {
-				statuses[i] = store.Status{State: store.Open, Accepted: time.Unix(0, accepted).UTC()}
-			}
-			err := codec.Unmarshal(header, &statuses[i].Header)
-			statuses[i].Header.Key = keys[i]
-			return err
-		})
+	return func(b *pgx.Batch) {
+		statuses := make([]store.Status, len(keys))
+		*into = statuses
+		var i, place int
+		var accepted int64
+		var segment uint64
+		var header, failure []byte
+		// The LIMIT makes this a lookup in the indexes for each key, whatever the planner believes of the tables.
+		each(b, `SELECT k.i - 1, r.* FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS k(tenant, id, i),
+			LATERAL (
+				SELECT header, accepted, 0::bigint, 0, ''::bytea FROM open_requests WHERE tenant = k.tenant AND id = k.id
+				UNION ALL SELECT header, 0, segment, place, failure FROM outcomes WHERE tenant = k.tenant AND id = k.id
+				LIMIT 1) AS r`,
+			[]any{tenants, ids}, []any{&i, &header, &accepted, &segment, &place, &failure},
+			func() error {
+				statuses[i] = store.Status{State: store.Decided, Segment: segment, Row: place, Failure: string(failure)}
+				if segment == 0 {
+					statuses[i] = store.Status{State: store.Open, Accepted: time.Unix(0, accepted).UTC()}
+				}
+				err := codec.Unmarshal(header, &statuses[i].Header)
+				statuses[i].Header.Key = keys[i]
+				return err
+			})
+	}
 }
 
 func columns(keys []store.Key) (tenants, ids [][]byte) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -32,34 +33,58 @@ type txn struct {
 	counter  int64     // of transactions, with this one
 	started  time.Time // when the server did
 	settings settings
-
-	ctx    context.Context
-	tx     pgx.Tx
-	writes pgx.Batch
+	writes   pgx.Batch
 }
 
-// queue adds a statement to those that are sent together before the commit. The txn's reads don't see it.
+// queue adds a statement to those that are sent together with the commit.
 func (t *txn) queue(sql string, args ...any) { t.writes.Queue(sql, args...) }
 
-// each runs a query, scans each row into the given variables, and calls f.
-func (t *txn) each(sql string, args, into []any, f func() error) error {
-	rows, _ := t.tx.Query(t.ctx, sql, args...) // the rows have the error too
-	_, err := pgx.ForEachRow(rows, into, f)
-	return err
+// A read adds a query to the batch that begins a transaction. Its variables are set before the transaction's
+// function runs. It is called again for each attempt, and must then forget what an earlier one found.
+type read func(*pgx.Batch)
+
+// each adds a query whose rows are scanned, one by one, into the given variables. It calls f after each.
+func each(b *pgx.Batch, sql string, args, into []any, f func() error) {
+	b.Queue(sql, args...).Query(func(rows pgx.Rows) error {
+		_, err := pgx.ForEachRow(rows, into, f)
+		return err
+	})
 }
+
+// readValue reads the result of a query that gives one row of one column.
+func readValue(into any, sql string, args ...any) read {
+	return func(b *pgx.Batch) { each(b, sql, args, []any{into}, func() error { return nil }) }
+}
+
+// readRecords decodes each value of a query's one column.
+func readRecords[T any](into *[]T, sql string, args ...any) read {
+	return func(b *pgx.Batch) {
+		*into = nil
+		var data []byte
+		each(b, sql, args, []any{&data}, func() error {
+			var record T
+			err := codec.Unmarshal(data, &record)
+			*into = append(*into, record)
+			return err
+		})
+	}
+}
+
+// onlyRead is the function of a transaction that changes nothing.
+func onlyRead(*txn) error { return nil }
 
 // The first attempt at a transaction is given up soon, since the primary may have been replaced. Later
 // ones have longer, since it may only be slow.
 const firstPatience, lastPatience = 3 * time.Second, 30 * time.Second
 
-// transact runs f in a transaction, and again until one is durable. An earlier run may have taken effect.
-func (s *Store) transact(ctx context.Context, f func(*txn) error) error {
+// transact makes the reads and runs f in a transaction, and again until one is durable. An earlier run may have taken effect.
+func (s *Store) transact(ctx context.Context, f func(*txn) error, reads ...read) error {
 	patience := firstPatience
 	return retry(ctx, func() error {
 		attempt, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		began, turn := time.Now(), s.turn.Load()
-		err := explain(s.attempt(attempt, f))
+		err := explain(s.attempt(attempt, f, reads...))
 		if err != nil && ctx.Err() != nil {
 			return err // the caller has left, which says nothing of the database
 		}
