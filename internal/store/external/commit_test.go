@@ -5,8 +5,10 @@ package external_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -110,6 +112,50 @@ func awaitDetail(ctx context.Context, s store.Store, text string) store.Health {
 		if health := s.Health(ctx); strings.Contains(health.Stores[0].Detail, text) || ctx.Err() != nil {
 			return health
 		}
+	}
+}
+
+// The read is sent before its transaction has the state's row. It must still see what the row's last holder wrote.
+func TestAReadSeesTheTransactionThatItWaitedFor(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	s := open(t, config)
+	must(s.Head(t.Context())) // a process's first transaction is made twice
+	holder := must(pgx.Connect(t.Context(), config.External.Database))
+	defer holder.Close(t.Context())
+	must(holder.Exec(t.Context(), `BEGIN; UPDATE sliceproof.state SET counter = counter + 1`))
+	must(holder.Exec(t.Context(), `INSERT INTO sliceproof.notes VALUES ($1, 'note', 'written')`, make([]byte, len(store.Digest{}))))
+	var committing sync.WaitGroup
+	defer committing.Wait()
+	committing.Go(func() {
+		check(shared.Primary.Await(t.Context(),
+			fmt.Sprintf(`SELECT count(*) > 0 FROM pg_stat_activity WHERE %d = ANY (pg_blocking_pids(pid))`, holder.PgConn().PID())))
+		must(holder.Exec(t.Context(), `COMMIT`))
+	})
+	if note, err := s.Note(t.Context(), store.Digest{}, "note"); string(note) != "written" {
+		t.Errorf("the read gave %q and %v", note, err)
+	}
+}
+
+// The commit is sent with the writes, before any of them is known to have succeeded.
+func TestAFailedWriteCommitsNothing(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	s := open(t, config)
+	v := storetest.Activate(t.Context(), s, "v1")
+	conn := must(pgx.Connect(t.Context(), config.External.Database))
+	defer conn.Close(t.Context())
+	// This fails an acceptance's last write. The sequence counts the attempts, since no rollback undoes it.
+	must(conn.Exec(t.Context(), `CREATE SEQUENCE sliceproof.attempts; ALTER TABLE sliceproof.state
+		ADD CHECK (CASE WHEN record->>'Open' = '0' THEN true ELSE nextval('sliceproof.attempts') < 0 END)`))
+	unanswered(t, func(ctx context.Context) error { _, err := s.Accept(ctx, storetest.Request(1, v), v); return err },
+		func(ctx context.Context) {
+			for attempts := 0; attempts < 2 && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				conn.QueryRow(ctx, `SELECT last_value FROM sliceproof.attempts`).Scan(&attempts)
+			}
+		})
+	if state := stateOf(t, s, 1); state != store.Absent {
+		t.Errorf("the request is in state %d", state)
 	}
 }
 
