@@ -107,6 +107,13 @@ The other two failed before it too:
 Those figures are of 78b5e7c. The rules of 9342212, on newcomers and on memory, then altered the course of half of the worlds. World 1955's wait grew to 40 s, and two more fail:
 of 1494 and 1676, one has 4.7% of its requests late in the turmoil, at up to 41.7 s, and the other refuses 19 of a light tenant's 27,262. We have not traced them.
 
+A later change to a constant made world 854 fail, with 1.2% late, and that was a real bug. A copy may take a slot beyond a host's usual number. On the one fast host a
+stream of younger batches' copies kept those slots full, so the oldest batch's slice, which was too slow anywhere else, waited 30 s without an attempt. A copy now gets that slot only if
+no older batch is waiting. That world's p99 fell from 40.9 s to 16.7, and the 1,000 pass again.
+
+We also traced two of the other four, and left them. In world 1494 a slice and then its copy both stall, in a batch that had closed late. In world 1955 one version's full batches, which the pacer lets
+through, run up its debt, and another version's partial batch waits for that to be paid.
+
 To see what the worlds can find, we ran the first 100 on the planner of 23ac7a9, through an adapter that is not kept. That planner has no target latency, so the third property is left out here.
 
 | Worlds with | Late in the turmoil | Late anywhere | Refused in the calm | A light tenant refused |

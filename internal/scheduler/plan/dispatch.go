@@ -130,10 +130,10 @@ func (r *round) noteFull() {
 // if that is nearly as good, and reports whether it did.
 func (r *round) place(t *task, onlyHome bool) bool {
 	isCopy := len(t.attempts) > 0
-	// The end of a batch must not wait for the slices of the next to make way. But it must not
-	// keep an older batch's tasks from ever finding a slot.
+	// A copy, or the end of a batch, must not wait for the slices of the next to make way. But a stream of them
+	// must not keep an older batch's tasks from ever finding a slot.
 	extra := 0
-	if isCopy || !r.backedUp && (t.Kind == shape.Join || t.Kind == shape.Root) {
+	if !r.backedUp && (isCopy || t.Kind == shape.Join || t.Kind == shape.Root) {
 		extra = 1
 	}
 	if len(r.free) == 0 || isCopy && r.copies <= 0 || extra == 0 && r.full {

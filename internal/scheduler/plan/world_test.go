@@ -21,16 +21,21 @@ var (
 //  3. No request waits past the target latency beside an idle prover that could take it.
 func TestWorlds(t *testing.T) {
 	for seed := *firstWorld; seed < *firstWorld+uint64(*worlds); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			w := drawWorld(t, seed)
-			w.publish()
-			w.turmoil()
-			w.calm()
-			w.flood()
-			t.Log(w.describe(), w.sim)
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWorld(t, seed) })
 	}
+}
+
+// In this world the oldest batches' slices wait for the one fast host, while slow provers' tasks keep needing copies there.
+func TestCopiesDoNotStarveAnOlderBatch(t *testing.T) { playWorld(t, 854) }
+
+func playWorld(t *testing.T, seed uint64) {
+	t.Parallel()
+	w := drawWorld(t, seed)
+	w.publish()
+	w.turmoil()
+	w.calm()
+	w.flood()
+	t.Log(w.describe(), w.sim)
 }
 
 // publish publishes all but a few of the models, which turmoil may.
