@@ -199,6 +199,25 @@ func TestIsBusyOnlyIfEveryGatewayIs(t *testing.T) {
 	}
 }
 
+func TestRefusalsAreNotPassedToTheScheduler(t *testing.T) {
+	var calls atomic.Int32
+	busy := func() string { return (&gateway{before: answering(429)}).start(t) }
+	c := connect(busy(), busy(), (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		calls.Add(1)
+		w.Header().Set(api.HeaderElsewhere, "scheduling")
+		return answering(429)(w, r)
+	}}).start(t))
+	const tries = 20
+	for range tries {
+		if _, err := c.TrySubmit(t.Context(), proved().requests[0]); !errors.Is(err, client.ErrBusy) {
+			t.Fatal(err)
+		}
+	}
+	if n := calls.Load(); n > tries/2 {
+		t.Errorf("the scheduler's gateway had %d of %d refused requests", n, tries)
+	}
+}
+
 func TestAnotherPinnedModelCannotAnswer(t *testing.T) {
 	c := must(client.New(client.Config{
 		Gateways: []string{new(gateway).start(t)},

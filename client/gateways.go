@@ -46,6 +46,7 @@ type gateway struct {
 	url        string
 	http       *http.Client
 	excludedAt atomic.Int64 // Unix nanoseconds
+	hintedAt   atomic.Int64 // when it last asked callers to go elsewhere
 }
 
 func newGateways(config Config) (*gateways, error) {
@@ -108,13 +109,16 @@ type answer struct {
 }
 
 // do tries the gateways in turn until one gives a final answer. Each gateway admits its own share of the network's
-// capacity, so do returns ErrBusy only once it has asked them all. It gives up when all have been failing for the
-// client's patience.
+// capacity, so do returns ErrBusy only once it has asked them all. The exception is the scheduler's, which an overload's
+// refused requests would starve. do gives up when all have been failing for the client's patience.
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	var giveUp time.Time
 	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
 		var last, busy error
 		for _, g := range gs.order(c.path + c.about) {
+			if busy != nil && time.Since(time.Unix(0, g.hintedAt.Load())) < excludeTime {
+				continue
+			}
 			a, err := gs.try(ctx, g, c)
 			if final(err) {
 				return a, err
@@ -226,6 +230,7 @@ func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error
 	}
 	if response.Header.Get(api.HeaderElsewhere) != "" {
 		g.excludedAt.Store(time.Now().UnixNano())
+		g.hintedAt.Store(time.Now().UnixNano())
 	}
 	if response.StatusCode < 300 {
 		return &answer{response.StatusCode, response.Header, body}, nil

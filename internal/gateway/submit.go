@@ -24,6 +24,10 @@ func (g *gateway) putRequest(c *call) error {
 	if err != nil {
 		return err
 	}
+	// A cluster has only one scheduler, so spare its gateway: ask the client to use another.
+	if len(g.gateways) > 2 && g.network.Status().Scheduler == g.name {
+		c.w.Header().Set(api.HeaderElsewhere, "scheduling")
+	}
 	// The cursor is taken before the request is found to be open, so that no outcome falls in between.
 	after, known := g.results.Cursor()
 	until := time.Now().Add(c.wait)
@@ -53,10 +57,6 @@ func (g *gateway) putRequest(c *call) error {
 	}
 	if status.State != store.Open {
 		return g.sendOutcome(c, status)
-	}
-	// A cluster has only one scheduler, so spare its gateway: ask the client to use another.
-	if len(g.gateways) > 2 && g.network.Status().Scheduler == g.name {
-		c.w.Header().Set(api.HeaderElsewhere, "scheduling")
 	}
 	c.w.Header().Set(api.HeaderAfter, strconv.FormatUint(after, 10))
 	return g.sendAccepted(c, status, saturated)
