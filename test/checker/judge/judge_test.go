@@ -125,6 +125,8 @@ func TestVerdicts(t *testing.T) {
 		{"the same, in a crowd", "1 20 activate 1 0; 2 3 put a 202; 4 7 put b 202 v=1; 5 9 put c 202; 8 11 put d 202; 10 12 put e 202 v=1", history.Pinned},
 		{"proved against another version", "1 2 put a 202; 3 4 activate 1 0; 5 6 receipt a 200 v=1", history.Pinned},
 
+		{"a tenant's token is forgotten", "1 2 put a 401", history.Revocation},
+
 		{"an undocumented status", "1 2 put a 500", history.Contract},
 		{"busy, and no time to come back", "1 2 put a 429 retry", history.Contract},
 		{"unknown, and no time to come back", "1 2 put a 503 retry", history.Contract},
