@@ -73,7 +73,8 @@ var Bugs = []Bug{{
 		{builtin + "client.go", "int(c.preferred.Load())%n", "time.Now().Nanosecond()%n"},
 	},
 }, {
-	Name: "segment-skipped", Breaks: history.OneOutcome, Run: "--faults=none",
+	// It shows only if the very next segment decides a request, and the clients follow one in ten that way.
+	Name: "segment-skipped", Breaks: history.OneOutcome, Run: "--faults=none --duration=60s",
 	Story: "A wait for many requests begins one segment too late.",
 	Edits: []Edit{{"internal/gateway/submit.go", "g.results.Cursor()\n", "g.results.Cursor()\nafter++\n"}},
 }, {
