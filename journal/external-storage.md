@@ -23,13 +23,15 @@ outcomes a large one that is only inserted into. We did not measure the first.
 
 ## 100 million IDs
 
+In this section and the next two, a transaction sent its statements one at a time. [Two batches](#two-batches) has the present code's figures.
+
 The database was a virtual machine with 4 cores and 16 GiB, holding 19.1 GB of rows and a 6.4 GB index, which is 255 bytes an ID. IDs were 16 random hex digits under 40 tenants. Commits waited for `pg_receivewal --synchronous`
 on another machine. Each run began with the kernel's cache emptied, and lasted 60 s at 400 accepts and 400 reads of random old IDs a second, while the new requests were being finished.
 
 | p50 and p99, in ms | Accept | Read |
 |---|---|---|
 | As first written | 134, 496 | 136, 451 |
-| **As it is now**: the keys' pages are read first, on four connections and with no lock | 124, 325 | 123, 351 |
+| **Kept**: the keys' pages are read first, on four connections and with no lock | 124, 325 | 123, 351 |
 | And a group waits 50 ms at most, in place of 200 | 46, 198 | 46, 211 |
 
 The aim was a p99 under 300 ms, and only the last row meets it. **We took that change back**, because the 60M model's p99 was then 10 s (see below). In this benchmark the client was on the database's machine, which hid the cost of more transactions.
@@ -59,13 +61,59 @@ load. These were virtual machines with AMD EPYC processors, whose speeds vary. E
 | The same, with the pages read first and groups of 50 ms | 3 | 71,607 | 3.88 s | 9.97 s | 0.0294 |
 | And with a lock that is granted in order, for 2 minutes | 2 | | 4.90 s | 10.34 s | 0.0283 |
 
-**No run met the target of 5 s**, the built-in stores' included. The code as it is now, which is the second row with the pages read first, was not run.
+**No run met the target of 5 s**, the built-in stores' included.
 
 In the last two runs the lock was saturated. A transaction holds it for about five round trips, each of 1.7 ms there, and the gateways made 70 to 80 a second, which took 150 to 230 ms each on average. We guessed
-that the long waits came from a row's lock not being granted in order, and tried an advisory lock before it. That made no difference, and is gone. What should help is fewer round trips under the lock, by sending a
-transaction's statements together. That has not been tried.
+that the long waits came from a row's lock not being granted in order, and tried an advisory lock before it. That made no difference, and is gone.
 
 The second run left 214 segments of 44.0 MB in the bucket, or 459 bytes a result, and 289 bytes a result in the database, whose IDs had 21 characters.
+
+## Two batches
+
+The cause of the saturated lock was the round trips made under it. No query of ours depends on another's answer, but for the follower's, which now starts again if its cursor proves stale. So a transaction's reads
+are sent behind the statement that takes the lock, and its commit behind its writes. That leaves one round trip to the gateway, and the wait for the standby. A transaction's function no longer has a connection at all.
+
+We considered three ways to go further, and built none.
+
+- A transaction that only reads could send its commit in the first batch. But it would then advance an old database's counter before the gateway had compared it, and could not record the finding in the same commit.
+- The second reading of the settings could go behind the commit. It holds no lock, so that would gain little, and would give a reload less time to reach the session.
+- Inputs could be written to a table of their own before the lock is taken. That is a second table and a second step for the follower, and 5,000 a second is reached without it.
+
+All runs below are on AMD EPYC virtual machines. The primary and the standby had 4 cores each, and the primary was 1.8 ms from the clients' machine, which had 8 and also ran SeaweedFS. Sending it 300 KB took 6 ms. `shared_buffers`
+and `max_wal_size` were 4 GB. The rows are all of `BenchmarkLoad`'s runs on a new database, in the order in which they were made. The benchmark holds each segment for 2 s, so "finished" is always a little under the rate.
+
+| Statements | Offered a second | Lasted | Accepted a second | Failed | p99 | Finished a second |
+|---|---|---|---|---|---|---|
+| In two batches, on servers just started | 5,000 | 60 s | 4,383 | 37,314 | 5 s, the limit | 785 |
+| One at a time | 5,000 | 60 s | 5,009 | 0 | 558 ms | 4,198 |
+| In two batches | 3,500 | 40 s | 3,505 | 0 | 247 ms | 3,302 |
+| In two batches | 5,000 | 60 s | 5,000 | 0 | 883 ms | 4,523 |
+| One at a time | 5,000 | 60 s | 4,993 | 0 | 1.8 s | 4,164 |
+| **In two batches** | 5,000 | 300 s | 5,003 | 0 | 337 ms | 4,966 |
+| One at a time | 5,000 | 300 s | 4,981 | 6,767 | 3.7 s | 4,949 |
+| In two batches | 6,500 | 120 s | 6,495 | 0 | 161 ms | 6,383 |
+
+In the run in bold, 11,266 requests were open after 39 s, and as many after 257 s. We did not find the cause of the first row. It was those machines' first work, so we suspect memory and disk that were touched for the first time.
+The last row is better than those with less load, which shows how much the machines vary.
+
+**We expected more of this change than it gave.** At 5,000 a second the groups are full, and only about 45 transactions a second are needed. Most of the lock's time then goes to moving bytes and to the standby. In 300 samples of each of two
+runs, the lock was held about 92% of the time before, and 73% now, of which the wait for the standby is over a quarter. Much of the gain over the earlier table is from the machines, since the old code did better here too.
+
+The 100 million IDs were made as before, on a primary of 4 cores and 16 GiB. This time the clients and `pg_receivewal` were on the other machine. Each run lasted 60 s, with 400 reads a second.
+
+| p50 and p99, in ms | Accept | Read |
+|---|---|---|
+| One at a time, with the caches emptied | 131, 267 | 128, 260 |
+| **In two batches**, with the caches emptied | 123, 228 | 123, 240 |
+| The same again, with the caches left | 124, 231 | 125, 242 |
+| In two batches, at 5,000 accepts a second | 207, 2,462 | 258, 1,771 |
+
+At 400 a second the aim of 300 ms is met, and on these machines the old code met it too. Up to 200 ms of each figure is the wait for a group. In the last row 256 accepts failed, and only 3,089 a second were finished.
+**So 5,000 a second is sustained on a new database, and not on this one.**
+
+The 60M model ran once, at 400 a second for 5 minutes, with the same bursts and stalls as before, on 8 provers of 4 cores that had a machine each. All 119,668 requests were accepted and verified, with a p50 of 2.70 s and
+**a p99 of 4.82 s**, at 0.031 core-seconds a result in our own processes. The first minute's p99 was 5.4 s, and the others' 4.1 to 4.4 s. The built-in stores [reach 4.4 s](target-latency.md) on as many provers.
+We did not run the old code on 32 cores, so we can't say how much of the step from 6.2 s is the provers'.
 
 ## Under faults
 
