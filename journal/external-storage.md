@@ -94,10 +94,10 @@ and `max_wal_size` were 4 GB. The rows are all of `BenchmarkLoad`'s runs on a ne
 | In two batches | 6,500 | 120 s | 6,495 | 0 | 161 ms | 6,383 |
 
 In the run in bold, 11,266 requests were open after 39 s, and as many after 257 s. We did not find the cause of the first row. It was those machines' first work, so we suspect memory and disk that were touched for the first time.
-The last row is better than those with less load, which shows how much the machines vary.
+The last row is better than those with less load, which shows how much the machines vary. The second and third runs overlapped by about 10 s.
 
 **We expected more of this change than it gave.** At 5,000 a second the groups are full, and only about 45 transactions a second are needed. Most of the lock's time then goes to moving bytes and to the standby. In 300 samples of each of two
-runs, the lock was held about 92% of the time before, and 73% now, of which the wait for the standby is over a quarter. Much of the gain over the earlier table is from the machines, since the old code did better here too.
+runs, the lock was held about 90% of the time before, and 73% now, of which the wait for the standby is over a quarter. Much of the gain over the earlier table is from the machines, since the old code did better here too.
 
 The 100 million IDs were made as before, on a primary of 4 cores and 16 GiB. This time the clients and `pg_receivewal` were on the other machine. Each run lasted 60 s, with 400 reads a second.
 
@@ -117,8 +117,11 @@ We did not run the old code on 32 cores, so we can't say how much of the step fr
 
 ## Under faults
 
-Four runs of `make check-external`'s faults, with the seeds 1 to 4 and three rounds each, lasted about 14 minutes side by side on one overloaded machine. They played **108 faults of the database and the bucket, and 72 of the gateways,
-and no promise was broken**. All 39,115 accepted requests got a verified result, and 392 of them were seen later than 90 s. The longest time with no acceptance was 28.3 s. Those runs came before the pages were read first.
+On the present code, at a58937e, `make check-external EXTERNAL_ROUNDS=3` ran with the seeds 2 to 5, for about 15 minutes side by side on one busy machine. The four played **108 faults of the database and the bucket,
+and 96 others, and no promise was broken**. All 38,666 accepted requests got a verified result. In one run 252 were seen later than 90 s, and the longest time with no acceptance was 37.0 s. The three planted bugs of this store are still caught.
+
+Earlier, four runs of `make check-external`'s faults, with the seeds 1 to 4 and three rounds each, lasted about 14 minutes side by side on one overloaded machine. They played 108 faults of the database and the bucket, and 72 of the gateways,
+and no promise was broken. All 39,115 accepted requests got a verified result, and 392 of them were seen later than 90 s. The longest time with no acceptance was 28.3 s. Those runs came before the pages were read first.
 Seven more runs, three before them and four after, were stopped early: for a fix, and for want of disk. They played 260 faults of both kinds, with no last reading, and their histories break no promise.
 
 What the checker's first runs taught:
