@@ -1,0 +1,80 @@
+# Measuring the present design, and what broke on 200 provers
+
+[docs/performance.md](../docs/performance.md) has the figures. This page has the layouts, the commits and the runs that went badly.
+Every run of the 60M model is a row of [runs.csv](../docs/performance/runs.csv) or [provers.csv](../docs/performance/provers.csv).
+In the former, `4x8` is four machines or provers of 8 cores, and `14x8/8192` is 14 batches of 8 slices and 8,192 rows.
+
+All machines were virtual, with AMD EPYC cores of the Zen 5 generation and 4 GiB for each core. They shared their hosts, and during heavy traffic
+some lost a quarter of their time to them. Their traffic went through tunnels, whose time is not in the costs. "AVX2" is the same processor with `GODEBUG=cpu.avx512f=off`.
+
+## Against the earlier design
+
+Three machines of 8 cores each ran `bench --model large --provers 2` six times, for 5 minutes, alternating 23ac7a9 and 7fec8ec with seeds 1 to 3. The generator shared the cores.
+The proof system is the same in 7fec8ec as in the commit of the other runs. None was refused or late.
+
+| Core-ms a result | 23ac7a9 | 7fec8ec, with a target of 60 s | Ratio of the medians | Its usual batch |
+|---|---|---|---|---|
+| AVX-512, 400/s | 15.5, 15.0, 15.1 | 11.2, 11.7, 10.7 | 0.74 | 8,192 in 8 slices |
+| AVX2, 200/s | 27.9, 26.9, 25.6 | 16.5, 16.5, 15.4 | 0.61 | 4,096 in 4 |
+| AVX-512, 400/s, `--exact --slices 64` | 16.2, 15.4, 15.4 | 16.0, 15.7, 15.0 | 1.01 | 8,192 in 64 |
+
+We wanted 0.5. In the same cut the provers are only 3% cheaper than before, so on this processor **nearly all of the gain is from the coarser cuts**.
+The stores and gateways went from 1.4 to 2.0 core-ms. They now sign each acceptance, serve an inclusion file for each result, and make the seals.
+
+## On 32 cores
+
+Four machines of 8 cores held three stores, two gateways and the provers, and a fifth held the generator. Five such groups ran side by side at 88f0d28,
+each run on a new cluster. There was one run of each setting, and the points of the curve come from different groups. Some lasted only 2 or 4 minutes: see the column `seconds`.
+In these runs `stored_bytes` was read from a running store, which had not yet written its index of about 100 bytes a result.
+
+**The lowest p99 at 400/s was 3.7 s, at the default target.** Targets of 1 s gave 4.1 and 4.3 s, and 3 s gave 5.4, each at 0.04 to 0.05 core-seconds. They lowered the median by 0.6 s at most.
+A target of 60 s gave 65 s, where the smaller clusters above had given 42 to 46. A prover of 8 cores peaked at 8.4 GiB in that run.
+
+In the run with the kill, the scheduler's gateway and one of eight provers got SIGKILL at about 125 s, and stayed down. The two periods of 5 s around it had p99s of 7.1 and 5.9 s.
+Three of the 34 later periods passed 5 s, the worst at 6.8, as had one before the kill.
+
+The lone requests came 2 s apart after the runs at 35/s, seven on each cluster. They took 0.95 to 1.22 s with provers of 8 cores, and 1.24 to 1.48 s with provers of 4.
+
+For the 6 cores, every role was pinned to six of a machine's eight, with two provers of 3. With AVX2 on 8 cores p99 rose through the run, from 18 s in its first fifth to 34 s in its last,
+so that cluster is near its limit. The 40 small models had two layers and widths of 16 to 48, and one generator each: 10,652 results came in 976 batches, at 0.14 core-seconds each, over half of it the gateways'.
+
+The fixed cost is `BenchmarkBatch` for one row in 2 slices, 3.89 core-seconds, less the seal's 0.67. The root took 0.43. Those are means of 5 and 10, on 4 cores.
+`verify` took from 17.9 to 21.9 ms in 63 runs, with a median of 19.9.
+
+## Two hundred provers
+
+There were 25 machines of 8 cores, each with eight provers that were pinned to a core and held to 4 GiB. Five stores had 4 cores each, six gateways 8, and 24 generators shared eight machines of 8.
+The overloads ran with a target of 60 s and `--no-inclusion`. The earlier design gave 10,747 a second, but the two were not run together, so the difference may be the machines'.
+
+| Commit | Offered a second | Results a second | What happened |
+|---|---|---|---|
+| 01cda0b | 12,000 for a minute, then 18,000 | 13,088 in the second half of that minute, then 3,745 | Collapsed at 335,000 open requests. 75,072 accepted requests failed, and the generators were stopped with 792,379 unanswered |
+| The same with half the bound on open requests, on what the first run left | 15,600 | 1,839 | Collapsed at once, and was stopped |
+| 88f0d28 with the client's change of 8540431 (`bf251f5` in the table) | 10,800 for a minute, then 14,900 for two | **12,152** | 6.3% refused, none failed, and **5.4% reached their clients late** |
+
+**Refusals starved the scheduler.** A client passed a busy answer on to every gateway, so each refused request was sent six times, and once to the scheduler's gateway.
+In the second run that gateway had 1.3 million submissions in two minutes. Its tenants' budget was full, and it peaked at 2,383 MiB in the first run, in which a quarter of its time went to collecting garbage and an eighth to TLS handshakes.
+The provers went idle, so the scheduler's estimate of their capacity fell, and it refused more.
+
+Our first guess was the heap alone, and we made each open request count for 2 KiB in place of 1. The second run showed that this was not enough. We kept it, since the third run had it and peaked at 1,940 MiB.
+The scheduler's gateway now sends its hint with every answer to a submission, and a client that has been refused elsewhere leaves it alone. In the third run it had 48,000 submissions.
+The runs differ in load and in their start, so **they don't show that 18,000 a second would now be survived**.
+
+**Late results, not fixed.** In the third run the scheduler never held a request for over 24 s, yet 124,155 results reached their clients after the deadline, most after 110 to 128 s.
+At 120 s a client gives up a shared wait and asks for each result alone. The gateways had been answering those waits with 503, for running out of time.
+The likely cause is [the cache of segments](one-wait-one-cache.md), which holds about 8 s of the log at this rate. A wait that falls further behind must read each segment from the stores again, which pushes out those that the others need.
+The cache was full, and the stores were too busy to serve their metrics. We did not confirm it by changing the cache.
+
+**What saturates otherwise** is the provers. They used 130 to 186 of their 200 cores, while the gateways used under 30 of 48 and the stores under 9 of 20. Most batches had 4,096 rows in 17 slices, at 12.9 core-ms a result,
+against 9 for 8,192 in 8 slices on provers of 4 cores and 8 GiB. 15,000 a second would need 97% of the cores at that cost. In bursts it was the bound on open requests that refused.
+
+**At 400 a second**, warm and with a target of 1 s, p99 was 6.3 s over 2 minutes, at 0.084 core-seconds a result. Most batches had 256 rows in 17 slices. No other target was tried.
+
+## One client process has limits too
+
+Rehearsals with a thin model of 1,000 inputs and four gateways fell behind and did not recover, with three generators at 6,000 or 3,000 a second each, and with 24 at 500 on the same three machines.
+The generators' cores were full, so these runs prove little. They showed three things that we left:
+
+- A submission took 2.6 s on average at the gateway. We suspect the HTTP/2 window: it is 256 KiB for a connection, or about a dozen bodies.
+- A client that falls behind opens thousands of connections, which the gateways then close as strangers'.
+- A client fetches at most 64 inclusion files at a time. They took 60 ms each, which allows about 1,000 results a second.
