@@ -63,9 +63,9 @@ The runs differ in load and in their start, so **they don't show that 18,000 a s
 **Late results, not fixed.** In the third run the scheduler never held a request for over 24 s, yet 124,155 results reached their clients after the deadline, most after 110 to 128 s.
 At 120 s a client gives up a shared wait and asks for each result alone. The gateways had been answering those waits with 503, for running out of time.
 The likely cause is [the cache of segments](one-wait-one-cache.md), which holds about 8 s of the log at this rate. A wait that falls further behind must read each segment from the stores again, which pushes out those that the others need.
-The cache was full, and the stores were too busy to serve their metrics. We did not confirm it by changing the cache.
+The cache was full, and the stores were too busy to serve their metrics. We did not confirm it by changing the cache. We also restarted the gateways for the next run, about 25 s after the load had ended. Results were already overdue by then, but it may have added to their number.
 
-**What saturates otherwise** is the provers. They used 130 to 186 of their 200 cores, while the gateways used under 30 of 48 and the stores under 9 of 20. Most batches had 4,096 rows in 17 slices, at 12.9 core-ms a result,
+**What saturates otherwise** is the provers. Under the higher load they used 130 to 186 of their 200 cores, while the gateways used under 30 of 48 and the stores under 9 of 20. Most batches had 4,096 rows in 17 slices, at 12.9 core-ms a result,
 against 9 for 8,192 in 8 slices on provers of 4 cores and 8 GiB. 15,000 a second would need 97% of the cores at that cost. In bursts it was the bound on open requests that refused.
 
 **At 400 a second**, warm and with a target of 1 s, p99 was 6.3 s over 2 minutes, at 0.084 core-seconds a result. Most batches had 256 rows in 17 slices. No other target was tried.
