@@ -21,6 +21,15 @@ The proof system is the same in 7fec8ec as in the commit of the other runs. None
 We wanted 0.5. In the same cut the provers are only 3% cheaper than before, so on this processor **nearly all of the gain is from the coarser cuts**.
 The stores and gateways went from 1.4 to 2.0 core-ms. They now sign each acceptance, serve an inclusion file for each result, and make the seals.
 
+One machine of 32 EPYC cores without AVX-512 ran a62844b and 23ac7a9 alternately, at 400 a second for 5 minutes with two provers. No run refused a request or was late.
+
+| | Core-milliseconds a result | Of which gateways and stores | p99, in seconds | Provers' peak, in GiB | Usual batch |
+|---|---|---|---|---|---|
+| 23ac7a9 | 31.4, 30.6, 32.3 | 1.7 to 1.9 | 60, 60, 62 | 8.9 to 9.3 | 16,384 in 64 slices |
+| a62844b, with a target of 60 s | 22.3, 22.7, 22.4 | 2.6 to 2.7 | 39, 45, 38 | 13.5 to 13.7 | 8,192 in 8 |
+
+The medians' ratio is 0.71. Publishing took 27.5 s, against 18.6. The new generator also checks each result's inclusion in the log, which the old could not.
+
 ## On 32 cores
 
 Four machines of 8 cores held three stores, two gateways and the provers, and a fifth held the generator. Five such groups ran side by side at 88f0d28,

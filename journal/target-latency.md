@@ -86,7 +86,7 @@ None was late. From 0.75 up, simulated stores that take 3 s to commit built a qu
 
 `make check-worlds` holds 1,000 random clusters to three properties: on time, not refused under half of the capacity or of a share, and no request waiting beside an idle prover.
 
-**At df90a45 the 1,000 pass, but 4 of the next 1,000 seeds fail** (`-first-world 1000`). So the planner still has less slack than these properties ask for.
+**The 1,000 pass, but 3 or 4 of the next 1,000 seeds fail** (`-first-world 1000`). So the planner still has less slack than these properties ask for.
 
 World 434 used to refuse a light tenant, for two reasons together. The measured capacity dipped by a quarter within a second, which took the headroom from 10.7 s to 4.0.
 And the tenant, which held 0.6 s of work beside a giant's 14.2, had to leave about a fifth of the 17.6 s reserve, because its weight had a step at the mean of about 0.7 s.
@@ -109,7 +109,7 @@ of 1494 and 1676, one has 4.7% of its requests late in the turmoil, at up to 41.
 
 A later change to a constant made world 854 fail, with 1.2% late, and that was a real bug. A copy may take a slot beyond a host's usual number. On the one fast host a
 stream of younger batches' copies kept those slots full, so the oldest batch's slice, which was too slow anywhere else, waited 30 s without an attempt. A copy now gets that slot only if
-no older batch is waiting. That world's p99 fell from 40.9 s to 16.7, and the 1,000 pass again.
+no older batch is waiting. That world's p99 fell from 40.9 s to 16.7, and the 1,000 pass again. Of seeds 1,000 to 1,999, three then fail, none by lateness: 1018, 1953 and 1955.
 
 We also traced two of the other four, and left them. In world 1494 a slice and then its copy both stall, in a batch that had closed late. In world 1955 one version's full batches, which the pacer lets
 through, run up its debt, and another version's partial batch waits for that to be paid.
