@@ -66,7 +66,7 @@ func TestSmallProversThatJoinAnIdleClusterMakeNothingLate(t *testing.T) {
 
 func TestProversThatShareCoresInSecretMakeNothingLate(t *testing.T) {
 	t.Parallel()
-	for _, provers := range [][]*simProver{crowd(8, 8), crowd(24, 8), crowd(24, 2)} {
+	for _, provers := range [][]*simProver{crowd(8, 8), crowd(24, 8), crowd(24, 2), crowd(8, 1), crowd(10, 1), crowd(24, 1)} {
 		provers[0].host.hidden = true
 		s := newCluster(t, 1, brisk, provers)
 		s.mustPublish(inCuts(1, 2, 0.01, 2))
