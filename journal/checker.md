@@ -166,7 +166,7 @@ was late. None failed. Faults cost time, as they may.
 
 | Code | Where | Model, and requests a second | Faults | Accepted | Promises broken |
 |---|---|---|---|---|---|
-| f0a45b3 | 17 machines: [the last long check](#the-last-long-check) | 61.8M parameters in 64 slices, 15 to 3,000 | 45 | 894,407 | 0 |
+| f0a45b3 | 17 machines: [the last long check](#the-last-long-check-of-the-earlier-design) | 61.8M parameters in 64 slices, 15 to 3,000 | 45 | 894,407 | 0 |
 | dc79489 | 17 machines: [the check before it](#the-check-before-it) | 61.8M parameters in 64 slices, 600 | 66 | 788,730 | 0 |
 | becba56, 0f05b23 | One shared machine, two runs | The same, 400: more than its provers could do | 29 | 129,200 | 0 |
 | b1a9125 | Nine machines of 8 cores, a whole cluster on each; seeds 100 to 108 | 64 slices, 560: 80% of capacity | 180 | 707,499 | 0 |
@@ -188,7 +188,7 @@ Runs that ended early are not counted, since they have no last reading: two that
 replacing the binary under them, and two that were stopped to free their machines. Nor did three runs of the checker
 with no faults on separate machines get as far as a verdict.
 
-## The last long check
+## The last long check of the earlier design
 
 The check before this one had [missed a bug](a-run-that-did-not-end.md), and reads, listings, tokens and memory had changed since. Again someone who had written
 none of the system listed the promises, added to the checker, and ran it once on the final code (f0a45b3).

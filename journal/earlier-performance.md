@@ -184,7 +184,7 @@ Their memory did not grow, but it peaked at 7,307 and 8,599 MiB, over the target
 Since then a prover's budget bounds its whole process. Side by side on one machine, in six minutes of overload with batches of 16,384 and a switch of versions, a prover of 4 cores
 peaked at 8,333 MiB before (2e7702e) and **7,636** after (58cf54e), at 16.5 and 16.3 core-ms a result. Gateways peaked at **1,813 MiB** at ten times overload with a wait for each request,
 and with 397,000 open requests of 1,000 values through a change of scheduler. [The journal](memory.md) has those runs.
-On separate machines, through [the long check's](checker.md#the-last-long-check) overload, faults and three versions, samples every 5 s showed at most 7,166 MiB for a prover, 1,814 for a gateway and 991 for a store (f0a45b3).
+On separate machines, through [the long check's](checker.md#the-last-long-check-of-the-earlier-design) overload, faults and three versions, samples every 5 s showed at most 7,166 MiB for a prover, 1,814 for a gateway and 991 for a store (f0a45b3).
 
 ### Two hundred provers
 

@@ -104,3 +104,75 @@ longest gap in acceptance was 20 s. The script of the faults failed to start one
 
 **A test that undid its own damage.** `TestAFlippedFactIsNeverAnAnswer` once failed because `fsck` found nothing. A store that is killed during a scrub leaves hard links to its
 tables, so the test had flipped each bit twice. With those links made on purpose it failed in 9 cases of 10. It now makes them every time, and both it and the checker damage each file under one name.
+
+## The long check
+
+An independent review, which had written none of the code, ran a07d464 once on 16 virtual machines (AMD EPYC, AVX-512). There were five stores of 2 cores, two gateways of 4, four provers and four
+replicas of 4, and the checker on 8. The 60M model had three versions, one in exactly 64 slices and one rolled out among the faults.
+
+    checker watch --large --models 4 --rate 400 --switch-every 40s --revoke-every 20s --duration 900s --calm 120s --roll-out 200s --strip --patience 10m
+
+The faults were drawn from three seeds, and came one after another, about 1.5 s apart, for 14 minutes. A blackout was added at the end. The certificates were replaced 14 times among them.
+
+| Faults | |
+|---|---|
+| 49 partitions, 17 of them one-way | Among stores and among provers, a split brain, a gateway from the stores, and a replica from the gateways; 6 to 10 s each |
+| 37 power losses, which drop unsynced writes | One store, two, a gateway or a prover; all the stores 10 times; every node once |
+| 9 pauses | Stores and provers, for 6 or 8 s |
+| 8 flipped bits, 6 wiped stores | Always on the same two stores, while they were stopped. Every bit fell in a segment |
+
+| Promise | What the 2,603,765 calls showed |
+|---|---|
+| 1 | 891,572 receipts verified, and `audit` verified the archive |
+| 2 | 417,623 accepted, and as many results; none failed, and nothing was listed again. 138,977 duplicates and 99,125 conflicts were answered rightly |
+| 3 | All were read again, through restarted gateways, from three stores of which two had been wiped |
+| 4 | 29 switches, none with an unknown effect |
+| 5 | 0.5% were refused. None was seen late, or provably late: p50 3.3 s, p99 15.0 s, worst 27.6 s. In the calm the worst of 50,401 took 5.6 s |
+| 6 | No exit, and no damage by `fsck`. The longest gap in acceptance was 7.6 s, at the blackout |
+| 7 | Every answer was one that is documented. 140,613 calls got 503 or nothing |
+| 8 | 47 tokens were revoked, two while a gateway could not be told. None of 38,185 answers went back on a change |
+| 9 | The archive held all that was signed for |
+
+Four results were found only by the last reading, so their times are unknown. Each had a submission with no answer, and then a 429 and a 404, which promise 2 allows.
+At their peaks a prover held 6,454 MiB, a gateway 1,790 and a store 926.
+
+Faults did not overlap, and the load was within the capacity. Wrong clocks, full or slow disks, lying provers, restores and external storage were not tried on separate machines.
+
+Two changes to the scheduler came after a07d464, so **6dd29f1 had a shorter run** on the same machines: 315 s, with a fourth seed's 8 partitions, 7 power losses, 8 pauses, 2 flipped bits and a wiped store.
+It too ended with the audit and the last reading, and broke no promise. All 129,376 requests were accepted and on time: p50 3.0 s, p99 9.0 s, worst 15.6 s.
+
+### The planted bugs
+
+All 36 were run at a07d464, each after its control. 33 were caught, and **three were not**.
+
+| Missed | Why | Now |
+|---|---|---|
+| `segment-skipped` | It shows only if the very next segment decides a request. That was so for 21 of 150, and the clients use the wait for many for one in ten, so the run had about one chance in nine of missing it | The run lasts 60 s, not 10. Caught in 4 runs of 4 |
+| `tokens-forgotten` | The run failed, but by promise 7. The tenants with the most calls got 401, and only the guests' tokens counted for promise 8 | A 401 to any tenant breaks promise 8. The same history now shows that 78 times, and 4 new runs of 4 caught it |
+| `never-busy` | Its control failed: see below | Run alone at 6dd29f1, it was caught: 70,841 of 78,337 provably late |
+
+The review also checked the earlier changes to these tests.
+
+| Change | As strict as before? |
+|---|---|
+| `TestAFlippedFactIsNeverAnAnswer` | Yes. It fails if it flips both names of a table, and if the store ignores what its inspection finds. `TestDamageAnywhere` no longer harms a scrub's leftover folder, which the checker still does |
+| `tokens-forgotten` | No: the bug is now a grosser one. A gateway that ignores its file, and answers 503, escapes the checker. Three tests of `internal/gateway` fail with it |
+| `warning-ignored`, `read-uncommitted` | Each now removes two defences. With only the second removed, both runs passed, so it is the first that is caught. With only the first removed, a test of `internal/store/external` fails for each |
+| `never-busy` | The bug is the same, and the heavier load makes its control harder to pass |
+
+### A flood from cold under a short deadline
+
+**This bug is open.** The control of `never-busy` offers 1,500 requests a second, from cold, to three provers of one core that deliver a few hundred. The deadline is 20 s, and a batch of 2,048 rows takes about half of that.
+In it 394 of 16,812 results were late, 272 provably, and the worst took 21.2 s. All had been sent 5 to 6 s into the flood.
+
+The first batch of 2,048 rows took 1.1 to 1.8 times its forecast in the runs below, while the first of 1,024 mostly kept to theirs. The provers then touch new memory, and they hash keys
+ahead only up to 1,024 rows. We did not separate those causes. The machine that failed was also the slowest of five, and in a later run its host took away up to 1.6 of its 8 cores.
+
+| Code | p99 on that machine | p99 on four others | Why it was dropped |
+|---|---|---|---|
+| a07d464 | **20.4 s** | 12.7 to 18.6 s, in 8 runs | |
+| A trial's second batch may take three times the quickest, and not just a sixth of the deadline | **20.7** and 14.5 s | 12.5 to 19.3 s, in 8 runs | It did not help, and 4 of the 1,000 worlds failed |
+| The same, and half a steady batch less is admitted until one of that size has been timed | 15.4 and 13.0 s | 11.6 to 18.9 s, in 7 runs | It mostly puts the first large batch off. With this rule alone at least 3 worlds failed, and one simulated flood went from 18.4 to 29.8 s |
+
+The first guess was that the rows' cost had never been measured, since the failing run's trial had no second batch. That gap is real in simulation: with rows that cost eight times the prediction, p99 was 24.6 s,
+and 13.4 s with the longer trial. But it was not the cause here. Warming the provers for the steady class has not been tried.
