@@ -114,7 +114,8 @@ func (e *examiner) trialProved(v *version) {
 	e.work.refresh()
 	var next *shape.Class
 	if !v.trial.second && v.menu != nil {
-		next = v.menu.ForMeasuringRows(e.mark(1.0 / 6))
+		// If the fixed cost alone takes a sixth of the deadline, an error in the rows' cost matters all the more.
+		next = v.menu.ForMeasuringRows(max(e.mark(1.0/6), 3*v.menu.Quickest.Makespan))
 	}
 	if next == nil {
 		e.endTrial(v, "")

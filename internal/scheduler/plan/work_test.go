@@ -113,6 +113,19 @@ func TestAFloodOnThreeProversOfOneCoreUnderAShortDeadline(t *testing.T) {
 	}
 }
 
+// Even a batch of one row takes nearly a sixth of the deadline, and the rows cost far more than predicted.
+func TestTheRowsOfASlowVersionAreMeasuredBeforeAFlood(t *testing.T) {
+	t.Parallel()
+	for _, fixed := range []float64{3, 3.5} {
+		s := newCluster(t, 1, Config{Deadline: 20 * time.Second, Target: 5 * time.Second}, separate(3, 1))
+		m := inCuts(1, fixed, 0.001, 2, 4, 8, 16)
+		m.bias, m.surcharge, m.keys = 8, 1.0/8-1, fixed
+		s.mustPublish(m)
+		s.steadily(50*time.Second, 1500)
+		s.expectSlack()
+	}
+}
+
 func TestAFullClusterMayLoseAFifthOfItsProvers(t *testing.T) {
 	t.Parallel()
 	s := newCluster(t, 1, prompt, with(faults{stall: 0.005}, separate(10, 2)))
