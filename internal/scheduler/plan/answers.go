@@ -156,7 +156,7 @@ func (j *judge) proved(b *batch, root *dispute.Answer) {
 	j.emit(Finish{b.Batch, b.ledger.Pass(), root.Data, j.now.Sub(b.closed), b.forecast})
 	j.storing.begin(j.now, b.Batch)
 	j.work.end(b)
-	b.version.costs.Proved = true
+	b.version.costs.Proved, b.version.largest = true, max(b.version.largest, b.Rows)
 	if b.Trial() {
 		j.examiner.trialProved(b.version)
 	} else {

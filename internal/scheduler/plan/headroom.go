@@ -99,6 +99,10 @@ func (h *headroom) terms(v *version, bytes float64) admission.Terms {
 		}
 		heavy, light = max(heavy, least), max(light, least)
 	}
+	// The first batches of a new size take longer than forecast, since the provers touch new memory and hash new keys.
+	if v.largest < steady.Rows {
+		heavy, light = heavy-steady.Busy/2, light-steady.Busy/2
+	}
 	if v.queue.Len() > 0 && v.closing(h.now) {
 		// A request may now be the one that opens the next batch.
 		heavy, light = heavy-v.menu.Share(1), light-v.menu.Share(1)

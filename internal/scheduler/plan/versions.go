@@ -31,6 +31,7 @@ type version struct {
 	queue *queue.Queue
 	trials
 	closed  int    // how many batches it has had
+	largest int    // the most rows of any that this scheduler has timed
 	waiting reason // why its queue is not a batch yet
 
 	notice time.Time // when the gateways were last told that its open batch is about to close
