@@ -1,4 +1,4 @@
-# Why a full batch costs two thirds of what it did, and not half
+# Why a full batch costs 0.7 of what it did, and not half
 
 **The problem.** The goal for the new slice argument was half the core-seconds of 23ac7a9, in large batches. On an Intel Xeon a batch of 8,192 of the 60M model took
 101.5 core-seconds against 173.8, which is 0.58. I assumed that the ratio would carry over to AMD. It didn't: on a Zen 5 virtual machine the new code took 77.7, and the old 99.0 and

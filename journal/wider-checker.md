@@ -176,3 +176,4 @@ ahead only up to 1,024 rows. We did not separate those causes. The machine that 
 
 The first guess was that the rows' cost had never been measured, since the failing run's trial had no second batch. That gap is real in simulation: with rows that cost eight times the prediction, p99 was 24.6 s,
 and 13.4 s with the longer trial. But it was not the cause here. Warming the provers for the steady class has not been tried.
+The two attempts are 37bc5e3 and 33b6608, merged without their changes.
