@@ -120,6 +120,8 @@ We did not run the old code on 32 cores, so we can't say how much of the step fr
 On the present code, at a58937e, `make check-external EXTERNAL_ROUNDS=3` ran with the seeds 2 to 5, for about 15 minutes side by side on one busy machine. The four played **108 faults of the database and the bucket,
 and 96 others, and no promise was broken**. All 38,666 accepted requests got a verified result. In one run 252 were seen later than 90 s, and the longest time with no acceptance was 37.0 s. The three planted bugs of this store are still caught.
 
+The whole target, with its 12 rounds and seed 1, took 54 minutes on that code. It played 180 faults and broke no promise. All 37,436 accepted requests got a verified result, and 14 were seen later than 90 s.
+
 Earlier, four runs of `make check-external`'s faults, with the seeds 1 to 4 and three rounds each, lasted about 14 minutes side by side on one overloaded machine. They played 108 faults of the database and the bucket, and 72 of the gateways,
 and no promise was broken. All 39,115 accepted requests got a verified result, and 392 of them were seen later than 90 s. The longest time with no acceptance was 28.3 s. Those runs came before the pages were read first.
 Seven more runs, three before them and four after, were stopped early: for a fix, and for want of disk. They played 260 faults of both kinds, with no last reading, and their histories break no promise.
