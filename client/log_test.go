@@ -94,7 +94,7 @@ func TestNoResultIsAcceptedFromAnotherHistory(t *testing.T) {
 	h := decide(logtest.New(), 0, 1, 2)
 	kept := must(h.Log().Checkpoint(t.Context(), 3))
 	restored, unlogged, misnamed := decide(h.Fork(3), 7), decide(h.Fork(3), 6), decide(h.Fork(3), 7)
-	restored.Era.Counter++
+	restored.Current.Counter++
 	misnamed.Segments[3].Outcomes[0].Header.Fingerprint[0]++
 	refuse := func(path string, code int) func(http.ResponseWriter, *http.Request) bool {
 		return func(w http.ResponseWriter, r *http.Request) bool {

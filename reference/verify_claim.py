@@ -248,13 +248,13 @@ def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
     require(origin.startswith(name + "/"), "log.md", "the checkpoint is of another log")
 
     extra = Reader(unbase64(extra), "log.md")
-    log_entry, place, leaf = extra.take(104), extra.integer(), extra.prefixed()
+    log_entry, position, leaf = extra.take(104), extra.integer(), extra.prefixed()
     leaf_path = [extra.take(32) for _ in range(math.ceil(extra.left() / 32))]
     tag, _, _, seal_hash, leaves, leaves_root = struct.unpack("<20sQQ32sI32s", log_entry)
     require(tag == b"sliceproof entry v1\n", "log.md", "the extra data does not begin with an entry")
     require(tree_root(log_entry, int(index), int(size), [unbase64(line) for line in path.split()]) == unbase64(root),
             "log.md", "the entry is not under the checkpoint")
-    require(tree_root(leaf, place, leaves, leaf_path) == leaves_root, "log.md", "the leaf is not under the entry")
+    require(tree_root(leaf, position, leaves, leaf_path) == leaves_root, "log.md", "the leaf is not under the entry")
     require(leaf[:-96] == b"sliceproof result v1\n" and leaf[-32:] == receipt_hash,
             "log.md", "the leaf is not this receipt's")
     require(seal_hash == sha256(seal), "log.md", "the entry has another seal")

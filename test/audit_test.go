@@ -87,10 +87,10 @@ type copied struct {
 func (u *users) copyArchive(t *testing.T, last uint64) *copied {
 	c := &copied{t: t, dir: t.TempDir()}
 	from := u.path("cluster/store-1/data/archive")
-	for _, folder := range []string{"segments", "chunks"} {
+	for _, folder := range []string{"segments", "blobs"} {
 		check(t, os.CopyFS(filepath.Join(c.dir, "archive", folder), os.DirFS(filepath.Join(from, folder))))
 	}
-	check(t, os.WriteFile(filepath.Join(c.dir, "archive/parts"), must(os.ReadFile(filepath.Join(from, "parts"))), 0o600))
+	check(t, os.WriteFile(filepath.Join(c.dir, "archive/model-files"), must(os.ReadFile(filepath.Join(from, "model-files"))), 0o600))
 	for number := range last {
 		file := must(os.ReadFile(c.path(number + 1)))
 		c.segments = append(c.segments, must(store.ParseSegment(file[:len(file)-32])))

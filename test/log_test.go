@@ -39,8 +39,8 @@ func (u *users) transparencyLog(t *testing.T) {
 	cut := u.copyArchive(t, head.Number)
 	seeds := map[store.Digest]bool{{}: true}
 	for _, s := range cut.segments {
-		if seeds[s.Seed] || s.Era.Counter != 1 {
-			t.Errorf("segment %d has no seed of its own, or is of the incarnation %d", s.Number, s.Era.Counter)
+		if seeds[s.Seed] || s.Incarnation.Counter != 1 {
+			t.Errorf("segment %d has no seed of its own, or is of the incarnation %d", s.Number, s.Incarnation.Counter)
 		}
 		seeds[s.Seed] = true
 	}

@@ -59,7 +59,7 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 		if err != nil {
 			return err
 		}
-		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model chunks", data, f.Segments, f.Results, f.Failures, f.Chunks)
+		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model blobs", data, f.Segments, f.Results, f.Failures, f.Blobs)
 		if !f.IndexChecked && !backup.Is(data) {
 			line += "; running, so it checks its own index and state"
 		}

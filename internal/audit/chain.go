@@ -12,13 +12,13 @@ import (
 // A chain checks what must hold between the segments of a log, which it is given in order.
 type chain struct {
 	Log
-	entries  translog.Tree // as far as the checkpoints go
-	promises promises
-	era      uint64
-	parent   *Head // nil if that segment could not be read
-	latest   time.Time
-	dated    uint64                 // the segment that has the latest time
-	decided  map[requestHash]uint64 // by the number of the segment
+	entries     translog.Tree // as far as the checkpoints go
+	promises    promises
+	incarnation uint64
+	parent      *Head // nil if that segment could not be read
+	latest      time.Time
+	dated       uint64                 // the segment that has the latest time
+	decided     map[requestHash]uint64 // by the number of the segment
 }
 
 // A requestHash stands for a tenant and ID, so that an audit takes about 40 bytes an outcome.
@@ -32,7 +32,7 @@ func hashRequest(key store.Key) requestHash {
 }
 
 func newChain(l Log) *chain {
-	c := &chain{Log: l, parent: &Head{}, era: 1, promises: promises{}, decided: map[requestHash]uint64{}}
+	c := &chain{Log: l, parent: &Head{}, incarnation: 1, promises: promises{}, decided: map[requestHash]uint64{}}
 	for _, a := range l.Acceptances {
 		c.promises[keyOf(a)] = append(c.promises[keyOf(a)], a)
 	}
@@ -62,8 +62,8 @@ func (c *chain) extend(report *Report, number uint64, f findings) {
 	} else {
 		c.latest, c.dated = f.time, number
 	}
-	if f.era > c.era {
-		c.era, report.Restores = f.era, append(report.Restores, number)
+	if f.incarnation > c.incarnation {
+		c.incarnation, report.Restores = f.incarnation, append(report.Restores, number)
 	}
 	if f.entry != nil && uint64(c.entries.Size()) == number-1 {
 		c.entries.Append(*f.entry)

@@ -22,7 +22,7 @@ import (
 // A Source is a running cluster's stores, or one archive on disk. It is not trusted.
 type Source interface {
 	Segment(ctx context.Context, number uint64) (*store.Segment, error)
-	Part(ctx context.Context, model store.Digest, name string) ([]byte, error)
+	File(ctx context.Context, model store.Digest, name string) ([]byte, error)
 }
 
 // A Head names a segment, and so the whole log up to it. It is written NUMBER:HASH.
@@ -108,17 +108,17 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 
 // findings are what is kept of a segment once it has been checked by itself.
 type findings struct {
-	head     *Head // nil if it could not be read
-	parent   store.Digest
-	time     time.Time
-	era      uint64
-	entry    *tlog.Hash     // if a checkpoint covers it
-	headers  []store.Header // of its outcomes
-	model    receipt.Digest
-	verified map[string]int // by tenant
-	failed   map[receipt.Digest]int
-	earlier  int
-	err      error
+	head        *Head // nil if it could not be read
+	parent      store.Digest
+	time        time.Time
+	incarnation uint64
+	entry       *tlog.Hash     // if a checkpoint covers it
+	headers     []store.Header // of its outcomes
+	model       receipt.Digest
+	verified    map[string]int // by tenant
+	failed      map[receipt.Digest]int
+	earlier     int
+	err         error
 }
 
 // count adds a segment's outcomes to the report.
@@ -153,7 +153,7 @@ func (r reader) read(ctx context.Context, number uint64) findings {
 		return findings{err: fmt.Errorf("missing or damaged: %w", err)}
 	}
 	_, head := s.Encode()
-	f := findings{head: new(Head(head)), parent: s.Parent, time: s.Time, era: s.Era.Counter}
+	f := findings{head: new(Head(head)), parent: s.Parent, time: s.Time, incarnation: s.Incarnation.Counter}
 	for _, o := range s.Outcomes {
 		f.headers = append(f.headers, o.Header)
 	}
@@ -247,7 +247,7 @@ func (r reader) verify(ctx context.Context, model receipt.Digest, b *receipt.Bat
 
 func (r reader) card(ctx context.Context, model receipt.Digest) (*receipt.Card, error) {
 	return r.cards.Get(ctx, model, func(ctx context.Context) (*receipt.Card, int, error) {
-		data, err := r.Source.Part(ctx, model, store.PartCard)
+		data, err := r.Source.File(ctx, model, store.CardFile)
 		if err != nil {
 			return nil, 0, err
 		}

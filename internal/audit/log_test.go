@@ -84,7 +84,7 @@ func TestTheArchiveMustExtendAKeptCheckpoint(t *testing.T) {
 		expect(t, "not among those given", h.Fork(3).Add(march, payload, unapproved), kept)
 
 		restored := h.Fork(2)
-		restored.Era.Counter++
+		restored.Current.Counter++
 		report := expect(t, "does not extend", restored.Fail(april, "acme", "d").Fail(april, "acme", "e"), kept)
 		if !slices.Equal(report.Restores, []uint64{3}) {
 			t.Errorf("the restores are %v", report.Restores)

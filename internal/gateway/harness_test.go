@@ -105,7 +105,7 @@ func (h *harness) activate(width int) *receipt.Card {
 	})
 	h.must(err)
 	ctx := h.t.Context()
-	h.must(h.stores.PutPart(ctx, card.Commitment(), store.PartCard, card.Bytes()))
+	h.must(h.stores.PutFile(ctx, card.Commitment(), store.CardFile, card.Bytes()))
 	h.must(h.stores.Publish(ctx, "fraud", card.Commitment()))
 	h.must(h.stores.Activate(ctx, "fraud", card.Commitment(), rand.Text()))
 	return card

@@ -69,9 +69,9 @@ func (g *gateway) storeVersion(c *call) (commitment receipt.Digest, provable boo
 	if err := modelfile.Put(ctx, g.stores, commitment, onnx); err != nil {
 		return commitment, false, err
 	}
-	parts := map[string][]byte{store.PartManifest: manifest.Bytes(), store.PartCard: card.Bytes()}
+	parts := map[string][]byte{store.ManifestFile: manifest.Bytes(), store.CardFile: card.Bytes()}
 	for part, data := range parts {
-		if err := g.stores.PutPart(ctx, commitment, part, data); err != nil {
+		if err := g.stores.PutFile(ctx, commitment, part, data); err != nil {
 			return commitment, false, err
 		}
 	}
@@ -84,7 +84,7 @@ func readUpload(r *http.Request) (*proof.Manifest, []byte, error) {
 	if err != nil {
 		return nil, nil, unreadable(err)
 	}
-	data, err := readPart(form, store.PartManifest, limit.MaxManifest)
+	data, err := readPart(form, store.ManifestFile, limit.MaxManifest)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -92,7 +92,7 @@ func readUpload(r *http.Request) (*proof.Manifest, []byte, error) {
 	if err != nil {
 		return nil, nil, problem.New(http.StatusBadRequest, "manifest: %v", err)
 	}
-	onnx, err := readPart(form, store.PartONNX, limit.MaxModel)
+	onnx, err := readPart(form, store.ONNXFile, limit.MaxModel)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -58,7 +58,7 @@ func BenchmarkThousand(b *testing.B) {
 	c := storetest.Start(b, deploy.Plan{Provers: *benchProvers, Binary: binary})
 	r := &rig{TB: b, Cluster: c, store: c.Client()}
 	r.check(modelfile.Put(ctx, r.store, commitment, onnx))
-	r.check(r.store.PutPart(ctx, commitment, store.PartManifest, manifest.Bytes()))
+	r.check(r.store.PutFile(ctx, commitment, store.ManifestFile, manifest.Bytes()))
 	r.check(r.store.Publish(ctx, "fraud", commitment))
 	r.check(r.store.Activate(ctx, "fraud", commitment, rand.Text()))
 	active := must(r.store.Catalog(ctx)).Active["fraud"]

@@ -123,7 +123,7 @@ func newRigOf(t testing.TB, provers int, deadline time.Duration) *rig {
 		r.log.Unlock()
 	})
 	r.check(modelfile.Put(t.Context(), r.store, r.commitment, demo().onnx))
-	r.check(r.store.PutPart(t.Context(), r.commitment, store.PartManifest, demo().manifest.Bytes()))
+	r.check(r.store.PutFile(t.Context(), r.commitment, store.ManifestFile, demo().manifest.Bytes()))
 	r.check(r.store.Publish(t.Context(), "fraud", r.commitment))
 	r.check(r.store.Activate(t.Context(), "fraud", r.commitment, rand.Text()))
 	r.active = must(r.store.Catalog(t.Context())).Active["fraud"]

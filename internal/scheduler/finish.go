@@ -103,7 +103,7 @@ func (t *term) decide(f store.Finish) bool {
 		}
 		f.Time = agreed
 		var err error
-		f.Era, err = t.Store.Incarnation(t.ctx)
+		f.Incarnation, err = t.Store.Incarnation(t.ctx)
 		if err == nil {
 			_, err = t.Store.Finish(t.ctx, f)
 		}

@@ -152,7 +152,7 @@ func (t *term) takeOver(change store.Change) bool {
 		return false
 	}
 	var record capacity.Record
-	t.readNote(fleetNotes, noteSpeeds, &record)
+	t.loadMeasured(fleetKey, speedsName, &record)
 	config := plan.Config{Deadline: t.Node.Deadline.Duration, Target: t.Node.TargetLatency.Duration}
 	t.planner = plan.New(time.Now(), config, record)
 	t.step(func(p *plan.Planner, now time.Time) {

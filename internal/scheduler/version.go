@@ -66,7 +66,7 @@ func (t *term) version(commitment plan.Digest) *version {
 }
 
 func (v *version) read(t *term) {
-	v.file, v.err = t.Store.Part(t.ctx, v.commitment, store.PartManifest)
+	v.file, v.err = t.Store.File(t.ctx, v.commitment, store.ManifestFile)
 	if v.err == nil {
 		v.manifest, v.err = proof.ParseManifest(v.file)
 	}
@@ -74,7 +74,7 @@ func (v *version) read(t *term) {
 		v.err = errors.New("it is another version's")
 	}
 	if v.err == nil {
-		t.readNote(v.commitment, noteCosts, &v.costs)
+		t.loadMeasured(v.commitment, costsName, &v.costs)
 	} else if t.ctx.Err() == nil {
 		v.err = fmt.Errorf("%w: %v", errUnreadable, v.err)
 	}

@@ -10,16 +10,16 @@ type Contents struct {
 	Open        []Request // oldest first
 	Catalog     Catalog
 	Tokens      Tokens
-	Notes       map[PartName][]byte
-	Parts       []PartName
+	Cached      map[ModelKey][]byte
+	Files       []ModelKey
 
-	// Segment returns an encoded segment, up to the head. Part returns the contents of one of Parts.
+	// Segment returns an encoded segment, up to the head. File returns the contents of one of Files.
 	Segment func(ctx context.Context, number uint64) ([]byte, error)
-	Part    func(context.Context, PartName) ([]byte, error)
+	File    func(context.Context, ModelKey) ([]byte, error)
 }
 
-// A PartName names a part or a note.
-type PartName struct {
+// A ModelKey names a model file or a cached value.
+type ModelKey struct {
 	Model Digest
 	Name  string
 }

@@ -63,7 +63,7 @@ type Request struct {
 type Outcome struct {
 	_      struct{} `cbor:",toarray"`
 	Header Header
-	// Row is the result's place in its segment's payload.
+	// Row is the result's index in its segment's payload.
 	Row int
 	// Failure, if not empty, says why there is no result.
 	Failure string

@@ -14,8 +14,8 @@ type Segment struct {
 	Number uint64
 	Parent Digest
 	Time   time.Time
-	// Era is the incarnation in which the segment was made.
-	Era Incarnation
+	// Incarnation is the incarnation in which the segment was made.
+	Incarnation Incarnation
 	// Seed is secret, and blinds the segment's leaves in the transparency log.
 	Seed Digest
 	// Outcomes are the requests that this segment decides. A row of the payload
@@ -73,8 +73,8 @@ type Finish struct {
 	// Time is by the scheduler's clock. The segment has this time, or its parent's if that is later.
 	Time time.Time
 	// These are copied to the segment.
-	Era  Incarnation
-	Seed Digest
+	Incarnation Incarnation
+	Seed        Digest
 }
 
 // Segment returns the segment that f adds to a log, or nil if it adds none. The log ends in parent, which
@@ -98,7 +98,7 @@ func (f *Finish) Segment(parent Head, notBefore time.Time, statuses []Status) (*
 		return nil, nil
 	}
 	s := &Segment{
-		Number: parent.Number + 1, Parent: parent.Hash, Time: f.Time.UTC(), Era: f.Era, Seed: f.Seed,
+		Number: parent.Number + 1, Parent: parent.Hash, Time: f.Time.UTC(), Incarnation: f.Incarnation, Seed: f.Seed,
 		Outcomes: kept, Payload: f.Payload,
 	}
 	if s.Time.Before(notBefore) {

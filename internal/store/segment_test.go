@@ -28,7 +28,7 @@ func TestTheExampleOfVersionOne(t *testing.T) {
 	}
 	want := &store.Segment{
 		Number: 7, Parent: store.Digest{8}, Time: time.Date(2027, 1, 2, 3, 4, 5, 6, time.UTC),
-		Era: store.Incarnation{Counter: 9, ID: 10}, Seed: store.Digest{11}, Payload: batch.Bytes(),
+		Incarnation: store.Incarnation{Counter: 9, ID: 10}, Seed: store.Digest{11}, Payload: batch.Bytes(),
 		Outcomes: []store.Outcome{{Header: header("claim-1")}, {Header: header("claim-2"), Row: 1, Failure: "too late"}},
 	}
 	text, err := os.ReadFile("testdata/segment-1.txt")

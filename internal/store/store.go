@@ -81,11 +81,11 @@ type Log interface {
 	Segment(ctx context.Context, number uint64) (*Segment, error)
 }
 
-// The names of a version's parts. The first two must be stored before its trial.
+// The names of a version's files. The first two must be stored before its trial.
 const (
-	PartONNX     = "onnx" // lists the pieces of the file; see package modelfile
-	PartManifest = "manifest"
-	PartCard     = "card"
+	ONNXFile     = "onnx" // lists the pieces of the file; see package modelfile
+	ManifestFile = "manifest"
+	CardFile     = "card"
 )
 
 // SwitchID identifies an Activate call by its arguments, so that a store can tell a repeat.
@@ -95,17 +95,17 @@ func SwitchID(name string, model Digest, nonce string) Digest {
 
 // Models are the calls about models and their versions.
 type Models interface {
-	// PutPart stores one of a model's files, such as PartManifest, and replaces any of that name.
-	PutPart(ctx context.Context, model Digest, name string, data []byte) error
-	// Part returns what PutPart stored, or ErrNotFound. A part that has been replaced may come as it was before.
-	Part(ctx context.Context, model Digest, name string) ([]byte, error)
-	// PutNote replaces a value of up to MaxNote bytes, under any model's digest. It is for what changes
-	// often and can be made again: unlike a part, it leaves nothing behind.
-	PutNote(ctx context.Context, model Digest, name string, data []byte) error
-	// Note returns what PutNote stored, or ErrNotFound.
-	Note(ctx context.Context, model Digest, name string) ([]byte, error)
+	// PutFile stores one of a model's files, such as ManifestFile, and replaces any of that name.
+	PutFile(ctx context.Context, model Digest, name string, data []byte) error
+	// File returns what PutFile stored, or ErrNotFound. A file that has been replaced may come as it was before.
+	File(ctx context.Context, model Digest, name string) ([]byte, error)
+	// PutCached replaces a value of up to MaxCached bytes, under any model's digest. It is for what changes
+	// often and can be made again: unlike a file, it leaves nothing behind.
+	PutCached(ctx context.Context, model Digest, name string, data []byte) error
+	// Cached returns what PutCached stored, or ErrNotFound.
+	Cached(ctx context.Context, model Digest, name string) ([]byte, error)
 
-	// Publish lists a model under a name, which lets it be activated. Call it once the model's parts
+	// Publish lists a model under a name, which lets it be activated. Call it once the model's files
 	// are stored and it is known to be provable.
 	Publish(ctx context.Context, name string, model Digest) error
 	// Activate makes a published model the name's active version, or returns ErrNotFound. Of all the calls
@@ -121,6 +121,6 @@ const (
 	MaxCodes = 1 << 20
 	// MaxSegment bounds an encoded segment.
 	MaxSegment = 256 << 20
-	// MaxNote bounds a note.
-	MaxNote = 512 << 10
+	// MaxCached bounds a cached value.
+	MaxCached = 512 << 10
 )

@@ -26,15 +26,15 @@ type Cards func(ctx context.Context, model receipt.Digest) (*receipt.Card, error
 type Block struct {
 	Entry logproof.Entry
 
-	records [][]byte
-	tree    Tree
-	places  map[store.Key]uint32
+	records   [][]byte
+	tree      Tree
+	positions map[store.Key]uint32
 }
 
 // NewBlock fails only if a card can't be had. A result that is not in the segment's batch gets no
 // leaf, and is for an audit to report: one bad segment must not stop the log.
 func NewBlock(ctx context.Context, s *store.Segment, cards Cards) (*Block, error) {
-	b := &Block{Entry: logproof.Entry{Time: s.Time, Incarnation: s.Era.Counter}, places: map[store.Key]uint32{}}
+	b := &Block{Entry: logproof.Entry{Time: s.Time, Incarnation: s.Incarnation.Counter}, positions: map[store.Key]uint32{}}
 	if err := b.addRows(ctx, s, cards); err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func (b *Block) addRows(ctx context.Context, s *store.Segment, cards Cards) erro
 		r, h := tree.Receipt(o.Row), o.Header
 		if h.Model == model && h.Key.Tenant == r.Entry.Tenant && h.Key.ID == r.Entry.ID {
 			b.records[r.Row] = logproof.ResultRecord(nonce(s, "row", r.Row), h.Fingerprint, model, r.Own())
-			b.places[h.Key] = uint32(r.Row)
+			b.positions[h.Key] = uint32(r.Row)
 		}
 	}
 	for row, record := range b.records {
@@ -106,19 +106,19 @@ func (b *Block) addFailures(s *store.Segment) {
 	}
 	slices.SortFunc(leaves, func(a, b leaf) int { return bytes.Compare(a.record, b.record) })
 	for _, l := range leaves {
-		b.places[l.key] = uint32(len(b.records))
+		b.positions[l.key] = uint32(len(b.records))
 		b.records = append(b.records, l.record)
 	}
 }
 
 // Leaf returns the leaf of a request's outcome, if the block has one.
 func (b *Block) Leaf(key store.Key) (logproof.Leaf, bool) {
-	place, ok := b.places[key]
+	position, ok := b.positions[key]
 	if !ok {
 		return logproof.Leaf{}, false
 	}
-	path, _ := tlog.ProveRecord(b.tree.Size(), int64(place), &b.tree) // the tree has every hash
-	return logproof.Leaf{Place: place, Record: b.records[place], Path: path}, true
+	path, _ := tlog.ProveRecord(b.tree.Size(), int64(position), &b.tree) // the tree has every hash
+	return logproof.Leaf{Position: position, Record: b.records[position], Path: path}, true
 }
 
 // Hash is that of the block's entry, as a leaf of the log.

@@ -11,9 +11,9 @@ import (
 )
 
 // A gateway has no disk, and can't read years of segments when it starts. So whoever first computes the hash of a
-// subtree of 2^notedLevel entries or more leaves it with the stores, as a note. Any hash then takes one note, or
-// fewer than 2^notedLevel segments. A note that is lost is only computed again.
-const notedLevel = 5
+// subtree of 2^cachedLevel entries or more leaves it in the stores' cache. Any hash then takes one read, or
+// fewer than 2^cachedLevel segments. A hash that is lost is only computed again.
+const cachedLevel = 5
 
 // A subtree is the 2^level entries from index·2^level on.
 type subtree struct {
@@ -43,10 +43,10 @@ func (l *Log) hash(ctx context.Context, s subtree) (h tlog.Hash, err error) {
 		return h, nil
 	case s.level == 0:
 		h, err = l.entryHash(ctx, uint64(s.index+1))
-	case s.level < notedLevel:
+	case s.level < cachedLevel:
 		h, err = l.hashHalves(ctx, s)
 	default:
-		h, err = l.notedHash(ctx, s)
+		h, err = l.cachedHash(ctx, s)
 	}
 	if err == nil {
 		l.hashes.Add(s, h)
@@ -71,25 +71,25 @@ func (l *Log) hashHalves(ctx context.Context, s subtree) (tlog.Hash, error) {
 	return tlog.NodeHash(left, right), err
 }
 
-// notedHash names its note by the hash of the subtree's last segment, which fixes all those before
-// it. So a note from a history that was abandoned in a restore is never read.
-func (l *Log) notedHash(ctx context.Context, s subtree) (tlog.Hash, error) {
+// cachedHash names its value by the hash of the subtree's last segment, which fixes all those before
+// it. So a value from a history that was abandoned in a restore is never read.
+func (l *Log) cachedHash(ctx context.Context, s subtree) (tlog.Hash, error) {
 	last, err := l.stores.Segment(ctx, uint64(s.index+1)<<s.level)
 	if err != nil {
 		return tlog.Hash{}, err
 	}
 	_, head := last.Encode()
 	name := fmt.Sprintf("log-%d-%x", s.level, head.Hash)
-	noted, err := l.stores.Note(ctx, store.Digest{}, name)
-	if err == nil && len(noted) == tlog.HashSize {
-		return tlog.Hash(noted), nil
+	cached, err := l.stores.Cached(ctx, store.Digest{}, name)
+	if err == nil && len(cached) == tlog.HashSize {
+		return tlog.Hash(cached), nil
 	}
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
 		return tlog.Hash{}, err
 	}
 	h, err := l.hashHalves(ctx, s)
 	if err == nil {
-		l.stores.PutNote(ctx, store.Digest{}, name, h[:]) // if that fails, the next gateway to need it tries again
+		l.stores.PutCached(ctx, store.Digest{}, name, h[:]) // if that fails, the next gateway to need it tries again
 	}
 	return h, err
 }

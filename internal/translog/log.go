@@ -19,8 +19,8 @@ import (
 type Stores interface {
 	Incarnation(ctx context.Context) (store.Incarnation, error)
 	Segment(ctx context.Context, number uint64) (*store.Segment, error)
-	Note(ctx context.Context, model store.Digest, name string) ([]byte, error)
-	PutNote(ctx context.Context, model store.Digest, name string, data []byte) error
+	Cached(ctx context.Context, model store.Digest, name string) ([]byte, error)
+	PutCached(ctx context.Context, model store.Digest, name string, data []byte) error
 }
 
 // A Log holds at most 32 MiB.
@@ -51,8 +51,8 @@ func New(stores Stores, cards Cards, signers func() []note.Signer) *Log {
 }
 
 func (l *Log) origin(ctx context.Context) (string, error) {
-	era, err := l.stores.Incarnation(ctx)
-	return fmt.Sprintf("%s/%d-%016x", l.signers()[0].Name(), era.Counter, era.ID), err
+	incarnation, err := l.stores.Incarnation(ctx)
+	return fmt.Sprintf("%s/%d-%016x", l.signers()[0].Name(), incarnation.Counter, incarnation.ID), err
 }
 
 func (l *Log) block(ctx context.Context, segment uint64) (*Block, error) {

@@ -112,7 +112,7 @@ func TestANewGatewayReadsFewSegmentsAndSignsTheSameRoot(t *testing.T) {
 		t.Errorf("after %d reads it signed\n%s\nand not\n%s", h.Reads.Load(), second, first)
 	}
 
-	// After a restore, the notes of the abandoned history are not used.
+	// After a restore, the cached hashes of the abandoned history are not used.
 	restored := grow(h.Fork(500), 1000)
 	var tree translog.Tree
 	for _, s := range restored.Segments {

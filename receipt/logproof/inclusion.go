@@ -41,14 +41,14 @@ type Inclusion struct {
 
 // A Leaf is an outcome's record, and its path to its entry's root.
 type Leaf struct {
-	Place  uint32
-	Record []byte
-	Path   tlog.RecordProof
+	Position uint32
+	Record   []byte
+	Path     tlog.RecordProof
 }
 
 // Bytes encodes the leaf.
 func (l Leaf) Bytes() []byte {
-	b := binary.LittleEndian.AppendUint32(nil, l.Place)
+	b := binary.LittleEndian.AppendUint32(nil, l.Position)
 	b = append(binary.LittleEndian.AppendUint32(b, uint32(len(l.Record))), l.Record...)
 	for _, h := range l.Path {
 		b = append(b, h[:]...)
@@ -65,7 +65,7 @@ func ParseLeaf(b []byte) (Leaf, error) {
 	if (len(b)-end)%tlog.HashSize != 0 {
 		return Leaf{}, ErrMalformed
 	}
-	l := Leaf{Place: binary.LittleEndian.Uint32(b), Record: b[8:end]}
+	l := Leaf{Position: binary.LittleEndian.Uint32(b), Record: b[8:end]}
 	for h := range slices.Chunk(b[end:], tlog.HashSize) {
 		l.Path = append(l.Path, tlog.Hash(h))
 	}
@@ -106,7 +106,7 @@ func (in *Inclusion) Verify(k *Key) (Checkpoint, error) {
 		return Checkpoint{}, err
 	}
 	err = errors.Join(
-		tlog.CheckRecord(in.Path, int64(in.Entry.Leaves), in.Entry.Root, int64(in.Place), tlog.RecordHash(in.Record)),
+		tlog.CheckRecord(in.Path, int64(in.Entry.Leaves), in.Entry.Root, int64(in.Position), tlog.RecordHash(in.Record)),
 		tlog.CheckRecord(in.Proof, c.Size, c.Root, in.Index, tlog.RecordHash(in.Entry.Record())))
 	if err != nil {
 		return Checkpoint{}, fmt.Errorf("%w: a path does not lead to its root", ErrNotIncluded)

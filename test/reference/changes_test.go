@@ -199,7 +199,7 @@ type logged struct {
 }
 
 func (l logged) inclusion() []byte {
-	in := logproof.Inclusion{Leaf: logproof.Leaf{Place: 10, Record: l.leaf}, Index: l.index}
+	in := logproof.Inclusion{Leaf: logproof.Leaf{Position: 10, Record: l.leaf}, Index: l.index}
 	in.Entry = logproof.Entry{Time: time.Unix(1, 0), Incarnation: 1, Seal: l.seal, Leaves: 19}
 	in.Entry.Root, in.Path = prove(l.leaf, 10, 19)
 	checkpoint := logproof.Checkpoint{Origin: l.origin, Size: l.size}
@@ -238,12 +238,12 @@ func TestChangedInclusionFiles(t *testing.T) {
 	}
 	file := truth.inclusion()
 	for name, change := range map[string]func(*logproof.Inclusion){
-		"another time":   func(in *logproof.Inclusion) { in.Entry.Time = time.Unix(2, 0) },
-		"another index":  func(in *logproof.Inclusion) { in.Index-- },
-		"another place":  func(in *logproof.Inclusion) { in.Place++ },
-		"another nonce":  func(in *logproof.Inclusion) { in.Record = flipped(leaf, 30) },
-		"a shorter path": func(in *logproof.Inclusion) { in.Path = in.Path[1:] },
-		"a longer proof": func(in *logproof.Inclusion) { in.Proof = append(in.Proof, tlog.Hash{}) },
+		"another time":     func(in *logproof.Inclusion) { in.Entry.Time = time.Unix(2, 0) },
+		"another index":    func(in *logproof.Inclusion) { in.Index-- },
+		"another position": func(in *logproof.Inclusion) { in.Position++ },
+		"another nonce":    func(in *logproof.Inclusion) { in.Record = flipped(leaf, 30) },
+		"a shorter path":   func(in *logproof.Inclusion) { in.Path = in.Path[1:] },
+		"a longer proof":   func(in *logproof.Inclusion) { in.Proof = append(in.Proof, tlog.Hash{}) },
 		"another size": func(in *logproof.Inclusion) {
 			in.Checkpoint = bytes.Replace(in.Checkpoint, []byte("\n7"), []byte("\n8"), 1)
 		},

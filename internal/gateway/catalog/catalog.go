@@ -88,7 +88,7 @@ func (c *Catalog) Published(ctx context.Context, commitment store.Digest, allow 
 // Card returns the card whose hash is commitment.
 func (c *Catalog) Card(ctx context.Context, commitment receipt.Digest) (*receipt.Card, error) {
 	return c.cards.Get(ctx, commitment, func(ctx context.Context) (*receipt.Card, int, error) {
-		data, err := c.stores.Part(ctx, commitment, store.PartCard)
+		data, err := c.stores.File(ctx, commitment, store.CardFile)
 		if err != nil {
 			return nil, 0, err
 		}

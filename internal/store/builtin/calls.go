@@ -18,11 +18,11 @@ var (
 	FinishCall   = call[store.Finish, uint64]("finish", store.MaxSegment, 0)
 	HeadCall     = call[uint64, uint64]("head", 0, 0)
 	SegmentCall  = call[uint64, []byte]("segment", 0, store.MaxSegment+1<<10)
-	PutChunkCall = call[[]byte, None]("part/put", MaxChunk+1<<10, 0)
-	LinkPartCall = call[PartList, None]("part/link", 0, 0)
-	ListPartCall = call[store.PartName, []store.Digest]("part/list", 0, 0)
-	GetChunkCall = call[store.Digest, []byte]("part/chunk", 0, MaxChunk+1<<10)
-	NoteCall     = call[Note, []byte]("note", 0, 0)
+	PutBlobCall  = call[[]byte, None]("blob/put", MaxBlob+1<<10, 0)
+	LinkFileCall = call[FileBlobs, None]("file/link", 0, 0)
+	ListFileCall = call[store.ModelKey, []store.Digest]("file/list", 0, 0)
+	GetBlobCall  = call[store.Digest, []byte]("blob/get", 0, MaxBlob+1<<10)
+	CachedCall   = call[CachedValue, []byte]("cached", 0, 0)
 	CatalogCall  = call[CatalogUpdate, store.Catalog]("catalog", 0, 16<<20)
 	TokensCall   = call[store.Tokens, store.Tokens]("tokens", 0, 16<<20)
 	ElectCall    = call[store.ElectRequest, store.LeaderRecord]("elect", 0, 0)
@@ -37,8 +37,8 @@ func call[Request, Reply any](name string, maxRequest, maxReply int64) rpc.Metho
 }
 
 const (
-	// MaxChunk is the size of the pieces in which a model is stored and sent.
-	MaxChunk = 8 << 20
+	// MaxBlob is the size of the pieces in which a model is stored and sent.
+	MaxBlob = 8 << 20
 	// MaxGroup bounds the requests in one AcceptCall or ReadCall.
 	MaxGroup = coalesce.MaxGroup
 
@@ -86,15 +86,15 @@ type BatchUpdate struct {
 	Drop string
 }
 
-// A PartList says which chunks make up a part.
-type PartList struct {
-	Part   store.PartName
-	Chunks []store.Digest
+// FileBlobs says which blobs make up a model file.
+type FileBlobs struct {
+	File  store.ModelKey
+	Blobs []store.Digest
 }
 
-// A Note is a small value about a model. With no Data it asks for the last one.
-type Note struct {
-	Name store.PartName
+// A CachedValue is an argument of PutCached. With no Data it asks for the last one.
+type CachedValue struct {
+	Name store.ModelKey
 	Data []byte
 }
 

@@ -9,53 +9,53 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-func (c *Client) PutPart(ctx context.Context, model store.Digest, name string, data []byte) error {
-	list := PartList{Part: store.PartName{Model: model, Name: name}}
-	for chunk := range slices.Chunk(data, MaxChunk) {
-		if _, err := ask(ctx, c, PutChunkCall, &chunk, bulky); err != nil {
+func (c *Client) PutFile(ctx context.Context, model store.Digest, name string, data []byte) error {
+	list := FileBlobs{File: store.ModelKey{Model: model, Name: name}}
+	for blob := range slices.Chunk(data, MaxBlob) {
+		if _, err := ask(ctx, c, PutBlobCall, &blob, bulky); err != nil {
 			return err
 		}
-		list.Chunks = append(list.Chunks, sha256.Sum256(chunk))
+		list.Blobs = append(list.Blobs, sha256.Sum256(blob))
 	}
-	_, err := ask(ctx, c, LinkPartCall, &list, 2*bulky)
+	_, err := ask(ctx, c, LinkFileCall, &list, 2*bulky)
 	return err
 }
 
-func (c *Client) Part(ctx context.Context, model store.Digest, name string) ([]byte, error) {
-	chunks, err := ask(ctx, c, ListPartCall, &store.PartName{Model: model, Name: name}, quick)
+func (c *Client) File(ctx context.Context, model store.Digest, name string) ([]byte, error) {
+	blobs, err := ask(ctx, c, ListFileCall, &store.ModelKey{Model: model, Name: name}, quick)
 	if err != nil {
 		return nil, err
 	}
 	var data []byte
-	if n := len(*chunks); n > 1 {
-		data = make([]byte, 0, n*MaxChunk)
+	if n := len(*blobs); n > 1 {
+		data = make([]byte, 0, n*MaxBlob)
 	}
-	for _, hash := range *chunks {
-		chunk, err := c.Chunk(ctx, hash)
+	for _, hash := range *blobs {
+		blob, err := c.Blob(ctx, hash)
 		if err != nil {
 			return nil, err
 		}
-		data = append(data, chunk...)
+		data = append(data, blob...)
 	}
 	return data, nil
 }
 
-// Chunk returns one piece of a part.
-func (c *Client) Chunk(ctx context.Context, hash store.Digest) ([]byte, error) {
-	chunk, err := ask(ctx, c, GetChunkCall, &hash, bulky)
+// Blob returns one piece of a file.
+func (c *Client) Blob(ctx context.Context, hash store.Digest) ([]byte, error) {
+	blob, err := ask(ctx, c, GetBlobCall, &hash, bulky)
 	if err != nil {
 		return nil, err
 	}
-	return *chunk, nil
+	return *blob, nil
 }
 
-func (c *Client) PutNote(ctx context.Context, model store.Digest, name string, data []byte) error {
-	_, err := ask(ctx, c, NoteCall, &Note{store.PartName{Model: model, Name: name}, data}, quick)
+func (c *Client) PutCached(ctx context.Context, model store.Digest, name string, data []byte) error {
+	_, err := ask(ctx, c, CachedCall, &CachedValue{store.ModelKey{Model: model, Name: name}, data}, quick)
 	return err
 }
 
-func (c *Client) Note(ctx context.Context, model store.Digest, name string) ([]byte, error) {
-	data, err := ask(ctx, c, NoteCall, &Note{Name: store.PartName{Model: model, Name: name}}, quick)
+func (c *Client) Cached(ctx context.Context, model store.Digest, name string) ([]byte, error) {
+	data, err := ask(ctx, c, CachedCall, &CachedValue{Name: store.ModelKey{Model: model, Name: name}}, quick)
 	if err != nil {
 		return nil, err
 	}

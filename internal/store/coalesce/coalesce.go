@@ -65,13 +65,13 @@ type group[In, Out any] struct {
 
 // Do returns the answer to one call, from the group that it went in.
 func (c *Coalescer[In, Out]) Do(ctx context.Context, in In) (out Out, err error) {
-	mine, place := c.add(in)
+	mine, index := c.add(in)
 	select {
 	case <-mine.done:
 		if mine.err != nil {
 			return out, mine.err
 		}
-		return (*mine.out)[place], nil
+		return (*mine.out)[index], nil
 	case <-ctx.Done():
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -85,7 +85,7 @@ func (c *Coalescer[In, Out]) Do(ctx context.Context, in In) (out Out, err error)
 
 func (g *group[In, Out]) full() bool { return len(g.in) == MaxGroup || g.bytes >= groupBytes }
 
-func (c *Coalescer[In, Out]) add(in In) (_ *group[In, Out], place int) {
+func (c *Coalescer[In, Out]) add(in In) (_ *group[In, Out], index int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()

@@ -124,7 +124,7 @@ func TestAReadSeesTheTransactionThatItWaitedFor(t *testing.T) {
 	holder := must(pgx.Connect(t.Context(), config.External.Database))
 	defer holder.Close(t.Context())
 	must(holder.Exec(t.Context(), `BEGIN; UPDATE sliceproof.state SET counter = counter + 1`))
-	must(holder.Exec(t.Context(), `INSERT INTO sliceproof.notes VALUES ($1, 'note', 'written')`, make([]byte, len(store.Digest{}))))
+	must(holder.Exec(t.Context(), `INSERT INTO sliceproof.cached_values VALUES ($1, 'name', 'written')`, make([]byte, len(store.Digest{}))))
 	var committing sync.WaitGroup
 	defer committing.Wait()
 	committing.Go(func() {
@@ -132,8 +132,8 @@ func TestAReadSeesTheTransactionThatItWaitedFor(t *testing.T) {
 			fmt.Sprintf(`SELECT count(*) > 0 FROM pg_stat_activity WHERE %d = ANY (pg_blocking_pids(pid))`, holder.PgConn().PID())))
 		must(holder.Exec(t.Context(), `COMMIT`))
 	})
-	if note, err := s.Note(t.Context(), store.Digest{}, "note"); string(note) != "written" {
-		t.Errorf("the read gave %q and %v", note, err)
+	if value, err := s.Cached(t.Context(), store.Digest{}, "name"); string(value) != "written" {
+		t.Errorf("the read gave %q and %v", value, err)
 	}
 }
 

@@ -76,7 +76,7 @@ func (w *witness) refuses(i store.Incarnation) bool {
 	return w.end != nil && w.k.incarnation.Counter > 0 && i != w.k.incarnation
 }
 
-// committed notes a durable transaction, and says whether its answer may be used.
+// committed records a durable transaction, and says whether its answer may be used.
 func (w *witness) committed(t *txn) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -169,7 +169,7 @@ func TestFsckFindsDamage(t *testing.T) {
 	config := found(t, shared.Primary)
 	s, objects := open(t, config), must(bucket.Open(config.External.Blobs, config.Cluster))
 	decide(t, s, storetest.Activate(t.Context(), s, "v1"), 1, 2, 3)
-	execute(t, config, `UPDATE sliceproof.outcomes SET place = 7 WHERE segment = 3`)
+	execute(t, config, `UPDATE sliceproof.outcomes SET batch_row = 7 WHERE segment = 3`)
 	check(objects.Put(t.Context(), "heads/000000000002", nil))
 	first := must(objects.Get(t.Context(), "heads/000000000001"))
 	check(objects.Put(t.Context(), fmt.Sprintf("segments/%012d-%x", 1, first), []byte("other bytes")))

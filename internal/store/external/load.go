@@ -74,18 +74,18 @@ func (r *repair) loadSegment(ctx context.Context, c *store.Contents, number uint
 }
 
 func (r *repair) loadFiles(ctx context.Context, c *store.Contents) error {
-	for _, name := range c.Parts {
-		data, err := c.Part(ctx, name)
+	for _, name := range c.Files {
+		data, err := c.File(ctx, name)
 		if err == nil {
-			err = r.bucket.Put(ctx, partName(name.Model, name.Name), data)
+			err = r.bucket.Put(ctx, fileName(name.Model, name.Name), data)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return r.step(ctx, func(t *txn) error {
-		for name, data := range c.Notes {
-			t.putNote(name, data)
+		for name, data := range c.Cached {
+			t.putCached(name, data)
 		}
 		return nil
 	})

@@ -75,16 +75,16 @@ func (s *Store) draft(ctx context.Context, f store.Finish) (*store.Segment, stor
 // append makes a segment the head, and records its outcomes. After a restore, the database may not know their keys.
 func (t *txn) append(segment *store.Segment, head store.Head) {
 	var headers, failures [][]byte
-	var places []int
+	var rows []int
 	for _, o := range segment.Outcomes {
 		headers, failures = append(headers, withoutKey(o.Header)), append(failures, []byte(o.Failure))
-		places = append(places, o.Row)
+		rows = append(rows, o.Row)
 	}
 	keys := store.Keys(segment.Outcomes)
 	tenants, ids := columns(keys)
 	t.queue(`INSERT INTO outcomes
 		SELECT $1::bigint, * FROM unnest($2::integer[], $3::bytea[], $4::bytea[], $5::bytea[], $6::bytea[])`,
-		head.Number, places, tenants, ids, headers, failures)
+		head.Number, rows, tenants, ids, headers, failures)
 	t.queue(`DELETE FROM open_requests WHERE sequence = ANY (ARRAY(
 		SELECT (SELECT sequence FROM open_requests WHERE tenant = k.tenant AND id = k.id)
 		FROM unnest($1::bytea[], $2::bytea[]) AS k(tenant, id)))`, tenants, ids)

@@ -10,39 +10,39 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-func partName(model store.Digest, name string) string {
+func fileName(model store.Digest, name string) string {
 	return fmt.Sprintf("models/%x/%s", model, url.PathEscape(name))
 }
 
-func (s *Store) PutPart(ctx context.Context, model store.Digest, name string, data []byte) error {
-	return retry(ctx, func() error { return s.bucket.Put(ctx, partName(model, name), data) })
+func (s *Store) PutFile(ctx context.Context, model store.Digest, name string, data []byte) error {
+	return retry(ctx, func() error { return s.bucket.Put(ctx, fileName(model, name), data) })
 }
 
-func (s *Store) Part(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
+func (s *Store) File(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
 	err := retry(ctx, func() (err error) {
-		data, err = s.bucket.Get(ctx, partName(model, name))
+		data, err = s.bucket.Get(ctx, fileName(model, name))
 		return err
 	})
 	return data, err
 }
 
-func (s *Store) PutNote(ctx context.Context, model store.Digest, name string, data []byte) error {
-	if len(data) > store.MaxNote {
-		return fmt.Errorf("%w: the note is too large", store.ErrInvalid)
+func (s *Store) PutCached(ctx context.Context, model store.Digest, name string, data []byte) error {
+	if len(data) > store.MaxCached {
+		return fmt.Errorf("%w: the value is too large", store.ErrInvalid)
 	}
-	return s.transact(ctx, func(t *txn) error { t.putNote(store.PartName{Model: model, Name: name}, data); return nil })
+	return s.transact(ctx, func(t *txn) error { t.putCached(store.ModelKey{Model: model, Name: name}, data); return nil })
 }
 
-func (t *txn) putNote(name store.PartName, data []byte) {
-	t.queue(`INSERT INTO notes VALUES ($1, $2, $3) ON CONFLICT (model, name) DO UPDATE SET data = $3`,
+func (t *txn) putCached(name store.ModelKey, data []byte) {
+	t.queue(`INSERT INTO cached_values VALUES ($1, $2, $3) ON CONFLICT (model, name) DO UPDATE SET data = $3`,
 		name.Model[:], []byte(name.Name), append([]byte{}, data...)) // nil would be NULL
 }
 
-func (s *Store) Note(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
+func (s *Store) Cached(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
 	var found bool
 	err := s.transact(ctx, onlyRead, func(b *pgx.Batch) {
 		found = false
-		each(b, `SELECT data FROM notes WHERE model = $1 AND name = $2`,
+		each(b, `SELECT data FROM cached_values WHERE model = $1 AND name = $2`,
 			[]any{model[:], []byte(name)}, []any{&data}, func() error { found = true; return nil })
 	})
 	if err == nil && !found {

@@ -32,7 +32,7 @@ func newMonitor(name, metric, help string) *monitor {
 	return m
 }
 
-func (m *monitor) note(err error) {
+func (m *monitor) observe(err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	switch {
@@ -61,7 +61,7 @@ func (s *Store) Observe(log *slog.Logger, registry prometheus.Registerer) {
 func (s *Store) makeMonitors() {
 	s.commits = newMonitor("database", "sliceproof_database_commits_total", "Attempts at a transaction.")
 	s.objects = newMonitor("bucket", "sliceproof_bucket_calls_total", "Attempts to read or write an object.")
-	s.bucket.Note = s.objects.note
+	s.bucket.Observe = s.objects.observe
 	s.commitTime = prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: "sliceproof_database_commit_seconds", Help: "How long a transaction took, with the wait for its turn.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),

@@ -137,7 +137,7 @@ func readStatuses(into *[]store.Status, keys []store.Key) read {
 	return func(b *pgx.Batch) {
 		statuses := make([]store.Status, len(keys))
 		*into = statuses
-		var i, place int
+		var i, row int
 		var accepted int64
 		var segment uint64
 		var header, failure []byte
@@ -145,11 +145,11 @@ func readStatuses(into *[]store.Status, keys []store.Key) read {
 		each(b, `SELECT k.i - 1, r.* FROM unnest($1::bytea[], $2::bytea[]) WITH ORDINALITY AS k(tenant, id, i),
 			LATERAL (
 				SELECT header, accepted, 0::bigint, 0, ''::bytea FROM open_requests WHERE tenant = k.tenant AND id = k.id
-				UNION ALL SELECT header, 0, segment, place, failure FROM outcomes WHERE tenant = k.tenant AND id = k.id
+				UNION ALL SELECT header, 0, segment, batch_row, failure FROM outcomes WHERE tenant = k.tenant AND id = k.id
 				LIMIT 1) AS r`,
-			[]any{tenants, ids}, []any{&i, &header, &accepted, &segment, &place, &failure},
+			[]any{tenants, ids}, []any{&i, &header, &accepted, &segment, &row, &failure},
 			func() error {
-				statuses[i] = store.Status{State: store.Decided, Segment: segment, Row: place, Failure: string(failure)}
+				statuses[i] = store.Status{State: store.Decided, Segment: segment, Row: row, Failure: string(failure)}
 				if segment == 0 {
 					statuses[i] = store.Status{State: store.Open, Accepted: time.Unix(0, accepted).UTC()}
 				}

@@ -88,7 +88,7 @@ func (s *Store) transact(ctx context.Context, f func(*txn) error, reads ...read)
 		if err != nil && ctx.Err() != nil {
 			return err // the caller has left, which says nothing of the database
 		}
-		if s.commits.note(err); err == nil {
+		if s.commits.observe(err); err == nil {
 			s.commitTime.Observe(time.Since(began).Seconds())
 		}
 		late := err != nil && attempt.Err() != nil

@@ -32,19 +32,19 @@ type File struct {
 	Pieces []store.Digest
 }
 
-func piecePart(hash store.Digest) string { return fmt.Sprintf("%s-%x", store.PartONNX, hash[:]) }
+func pieceName(hash store.Digest) string { return fmt.Sprintf("%s-%x", store.ONNXFile, hash[:]) }
 
 // Put stores a version's file, and replaces any that it had.
 func Put(ctx context.Context, stores store.Models, model store.Digest, data []byte) error {
 	f := File{Model: model, Size: len(data)}
 	for piece := range slices.Chunk(data, pieceSize) {
 		hash := sha256.Sum256(piece)
-		if err := stores.PutPart(ctx, model, piecePart(hash), piece); err != nil {
+		if err := stores.PutFile(ctx, model, pieceName(hash), piece); err != nil {
 			return err
 		}
 		f.Pieces = append(f.Pieces, hash)
 	}
-	return stores.PutPart(ctx, model, store.PartONNX, codec.Marshal(f))
+	return stores.PutFile(ctx, model, store.ONNXFile, codec.Marshal(f))
 }
 
 // A Reader reads files through one cache of pieces. It is safe for concurrent use.
@@ -60,7 +60,7 @@ func NewReader(stores store.Models) *Reader {
 
 // Open returns the list that Put stored, or store.ErrNotFound.
 func (r *Reader) Open(ctx context.Context, model store.Digest) (*File, error) {
-	data, err := r.stores.Part(ctx, model, store.PartONNX)
+	data, err := r.stores.File(ctx, model, store.ONNXFile)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func (r *Reader) From(ctx context.Context, f *File, offset int) ([]byte, error) 
 	}
 	hash := f.Pieces[offset/pieceSize]
 	piece, err := r.pieces.Get(ctx, hash, func(ctx context.Context) ([]byte, int, error) {
-		piece, err := r.stores.Part(ctx, f.Model, piecePart(hash))
+		piece, err := r.stores.File(ctx, f.Model, pieceName(hash))
 		return piece, cap(piece), err
 	})
 	return piece[min(offset%pieceSize, len(piece)):], err

@@ -10,14 +10,14 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// parts holds one model's parts, and fails once it has had so many puts.
-type parts struct {
+// files holds one model's files, and fails once it has had so many puts.
+type files struct {
 	store.Models
 	byName map[string][]byte
 	puts   int
 }
 
-func (p *parts) PutPart(_ context.Context, _ store.Digest, name string, data []byte) error {
+func (p *files) PutFile(_ context.Context, _ store.Digest, name string, data []byte) error {
 	if p.puts == 0 {
 		return store.ErrUnavailable
 	}
@@ -26,7 +26,7 @@ func (p *parts) PutPart(_ context.Context, _ store.Digest, name string, data []b
 	return nil
 }
 
-func (p *parts) Part(_ context.Context, _ store.Digest, name string) ([]byte, error) {
+func (p *files) File(_ context.Context, _ store.Digest, name string) ([]byte, error) {
 	if data, ok := p.byName[name]; ok {
 		return data, nil
 	}
@@ -41,7 +41,7 @@ func random(n int) []byte {
 
 func TestAFileOfAnySizeIsReadInBoundedMemory(t *testing.T) {
 	for _, size := range []int{0, 1, pieceSize, pieceSize + 1, CacheBytes + 2*pieceSize} {
-		stores, want := &parts{byName: map[string][]byte{}, puts: 100}, random(size)
+		stores, want := &files{byName: map[string][]byte{}, puts: 100}, random(size)
 		r := NewReader(stores)
 		if _, err := r.Open(t.Context(), store.Digest{}); !errors.Is(err, store.ErrNotFound) {
 			t.Fatal("before it is stored:", err)
@@ -64,7 +64,7 @@ func TestAFileOfAnySizeIsReadInBoundedMemory(t *testing.T) {
 }
 
 func TestAnInterruptedUploadLeavesTheLastOneWhole(t *testing.T) {
-	stores, first := &parts{byName: map[string][]byte{}, puts: 3 + 1}, random(2*pieceSize)
+	stores, first := &files{byName: map[string][]byte{}, puts: 3 + 1}, random(2*pieceSize)
 	if Put(t.Context(), stores, store.Digest{}, first) != nil || Put(t.Context(), stores, store.Digest{}, random(2*pieceSize)) == nil {
 		t.Fatal("only the second upload should fail")
 	}

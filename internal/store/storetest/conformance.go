@@ -25,7 +25,7 @@ func Conformance(t *testing.T, start func(*testing.T) Connect) {
 		"segments form a chain in time's order": segmentsFormAChain,
 		"only the active version is accepted":   onlyTheActiveVersionIsAccepted,
 		"a late switch undoes nothing":          aLateSwitchUndoesNothing,
-		"parts and notes":                       partsAndNotes,
+		"files and cached values":               filesAndCachedValues,
 		"tokens only grow":                      tokensOnlyGrow,
 		"the election":                          election,
 	} {
@@ -53,7 +53,7 @@ func check(err error) {
 // Activate publishes a model whose card is label under the name "fraud", and switches to it.
 func Activate(ctx context.Context, s store.Store, label string) store.Version {
 	model := sha256.Sum256([]byte(label))
-	check(s.PutPart(ctx, model, "card", []byte(label)))
+	check(s.PutFile(ctx, model, "card", []byte(label)))
 	check(s.Publish(ctx, "fraud", model))
 	check(s.Activate(ctx, "fraud", model, rand.Text()))
 	return must(s.Catalog(ctx)).Active["fraud"]

@@ -48,13 +48,13 @@ func aLateSwitchUndoesNothing(ctx context.Context, t *testing.T, connect Connect
 	}
 }
 
-func partsAndNotes(ctx context.Context, t *testing.T, connect Connect) {
+func filesAndCachedValues(ctx context.Context, t *testing.T, connect Connect) {
 	c := connect()
 	for name, kind := range map[string]struct {
 		put   func(context.Context, store.Digest, string, []byte) error
 		get   func(context.Context, store.Digest, string) ([]byte, error)
 		large int
-	}{"part": {c.PutPart, c.Part, 16<<20 + 1}, "note": {c.PutNote, c.Note, store.MaxNote}} {
+	}{"file": {c.PutFile, c.File, 16<<20 + 1}, "cached value": {c.PutCached, c.Cached, store.MaxCached}} {
 		for _, size := range []int{kind.large, 1} {
 			data := make([]byte, size)
 			rand.Read(data)

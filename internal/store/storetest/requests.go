@@ -190,10 +190,10 @@ func segmentsFormAChain(ctx context.Context, t *testing.T, connect Connect) {
 		r := Request(i, v)
 		must(c.Accept(ctx, r, v))
 		f := Results("proof", r)
-		f.Time, f.Seed, f.Era = now.Add(step.clock), store.Digest{1, byte(i)}, must(c.Incarnation(ctx))
+		f.Time, f.Seed, f.Incarnation = now.Add(step.clock), store.Digest{1, byte(i)}, must(c.Incarnation(ctx))
 		segment := must(c.Segment(ctx, must(c.Finish(ctx, f))))
-		if segment.Seed != f.Seed || segment.Era != f.Era || f.Era.Counter != 1 {
-			t.Errorf("the segment has lost its seed, or has the incarnation %v for %v", segment.Era, f.Era)
+		if segment.Seed != f.Seed || segment.Incarnation != f.Incarnation || f.Incarnation.Counter != 1 {
+			t.Errorf("the segment has lost its seed, or has the incarnation %v for %v", segment.Incarnation, f.Incarnation)
 		}
 		if got := segment.Time.Sub(now); got != step.want {
 			t.Errorf("with the clock at %v, the segment is at %v", step.clock, got)

@@ -27,21 +27,21 @@ var (
 // A History is what the stores hold. An operator may write whatever it likes in one.
 type History struct {
 	Segments []*store.Segment
-	Era      store.Incarnation
+	Current  store.Incarnation
 	// Card is that of every result.
 	Card *receipt.Card
 	// Reads counts the calls of Segment.
 	Reads atomic.Int64
 
-	notes *sync.Map
+	cached *sync.Map
 }
 
 // New returns an empty history.
-func New() *History { return &History{Era: store.Incarnation{Counter: 1}, notes: new(sync.Map)} }
+func New() *History { return &History{Current: store.Incarnation{Counter: 1}, cached: new(sync.Map)} }
 
-// Fork returns a history that has h's first segments, and shares its notes.
+// Fork returns a history that has h's first segments, and shares its cached values.
 func (h *History) Fork(segments int) *History {
-	return &History{Segments: slices.Clone(h.Segments[:segments]), Era: h.Era, Card: h.Card, notes: h.notes}
+	return &History{Segments: slices.Clone(h.Segments[:segments]), Current: h.Current, Card: h.Card, cached: h.cached}
 }
 
 // Log returns a log that remembers nothing, as that of a gateway that has just started.
@@ -57,7 +57,7 @@ func (h *History) Size() uint64 { return uint64(len(h.Segments)) }
 
 // Add appends a segment.
 func (h *History) Add(when time.Time, payload []byte, outcomes ...store.Outcome) *History {
-	s := &store.Segment{Number: h.Size() + 1, Time: when, Era: h.Era, Outcomes: outcomes, Payload: payload}
+	s := &store.Segment{Number: h.Size() + 1, Time: when, Incarnation: h.Current, Outcomes: outcomes, Payload: payload}
 	rand.Read(s.Seed[:])
 	if len(h.Segments) > 0 {
 		_, parent := h.Segments[len(h.Segments)-1].Encode()
@@ -85,23 +85,23 @@ func (h *History) Segment(_ context.Context, number uint64) (*store.Segment, err
 	return h.Segments[number-1], nil
 }
 
-func (h *History) Incarnation(context.Context) (store.Incarnation, error) { return h.Era, nil }
+func (h *History) Incarnation(context.Context) (store.Incarnation, error) { return h.Current, nil }
 
-func (h *History) Part(context.Context, store.Digest, string) ([]byte, error) {
+func (h *History) File(context.Context, store.Digest, string) ([]byte, error) {
 	if h.Card == nil {
 		return nil, store.ErrNotFound
 	}
 	return h.Card.Bytes(), nil
 }
 
-func (h *History) Note(_ context.Context, _ store.Digest, name string) ([]byte, error) {
-	if data, ok := h.notes.Load(name); ok {
+func (h *History) Cached(_ context.Context, _ store.Digest, name string) ([]byte, error) {
+	if data, ok := h.cached.Load(name); ok {
 		return data.([]byte), nil
 	}
 	return nil, store.ErrNotFound
 }
 
-func (h *History) PutNote(_ context.Context, _ store.Digest, name string, data []byte) error {
-	h.notes.Store(name, data)
+func (h *History) PutCached(_ context.Context, _ store.Digest, name string, data []byte) error {
+	h.cached.Store(name, data)
 	return nil
 }

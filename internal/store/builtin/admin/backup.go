@@ -39,7 +39,7 @@ func Restore(ctx context.Context, admin *cluster.Config, dir string, stores []*c
 	if err != nil {
 		return nil, err
 	}
-	return done, noteCounter(admin, done.Counter+1)
+	return done, saveCounter(admin, done.Counter+1)
 }
 
 // running is a cluster as a backup sees it.
@@ -95,7 +95,7 @@ func (r running) Fetch(ctx context.Context, item archive.Item) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	if item.Number == 0 {
-		return r.client.Chunk(ctx, item.Hash)
+		return r.client.Blob(ctx, item.Hash)
 	}
 	return r.client.EncodedSegment(ctx, item.Number)
 }

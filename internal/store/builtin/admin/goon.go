@@ -45,7 +45,7 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 			return fmt.Errorf("%w: %s does not answer: start it, or name it too", store.ErrUnavailable, s.Name)
 		}
 	}
-	return member.GoOn(ctx, credentials, left, lastCounter(admin), func(counter uint64) error { return noteCounter(admin, counter) })
+	return member.GoOn(ctx, credentials, left, lastCounter(admin), func(counter uint64) error { return saveCounter(admin, counter) })
 }
 
 // The operator's folder records the highest incarnation counter that has been used, since the stores in a go-on or
@@ -63,7 +63,7 @@ func lastCounter(admin *cluster.Config) (counter uint64) {
 	return counter
 }
 
-func noteCounter(admin *cluster.Config, counter uint64) error {
+func saveCounter(admin *cluster.Config, counter uint64) error {
 	if admin == nil || counter <= lastCounter(admin) {
 		return nil
 	}

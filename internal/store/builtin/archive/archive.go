@@ -1,7 +1,7 @@
 // Package archive is one store's copy of the log of outcomes, and of the models.
 //
 // It promises that what it returns has just been checked against its hash, that what it has been given is on disk
-// when the call returns, and that Lookup is exact for the head that it names. It notes what it finds damaged, and
+// when the call returns, and that Lookup is exact for the head that it names. It records what it finds damaged, and
 // leaves fetching a sound copy to its owner. It imports packages store, builtin, kv, checksummed and rpc.
 package archive
 
@@ -45,7 +45,7 @@ type Archive struct {
 // Folder is the archive's name in a store's data folder, and in a backup.
 const Folder = "archive"
 
-// An Item is a segment or, if its Number is zero, a chunk.
+// An Item is a segment or, if its Number is zero, a blob.
 type Item = store.Head
 
 // Open opens or creates the archive in dir. Call Advance until it returns false.
@@ -158,22 +158,22 @@ func (a *Archive) Segment(number uint64) ([]byte, error) {
 	data, err := readExactly(a.dir.segment(number), h.Hash)
 	if err != nil {
 		if now, _ := a.Find(number); now == h { // otherwise Rewind has just moved the file, which is not damage
-			a.noteDamage(h, err)
+			a.recordDamage(h, err)
 		}
 		return nil, ErrMissing
 	}
 	return data, nil
 }
 
-// Get returns a chunk, or a segment whether it is committed or only staged.
+// Get returns a blob, or a segment whether it is committed or only staged.
 func (a *Archive) Get(item Item) ([]byte, error) {
 	if item.Number == 0 {
-		data, err := readExactly(a.dir.chunk(item.Hash), item.Hash)
+		data, err := readExactly(a.dir.blob(item.Hash), item.Hash)
 		if err == nil {
 			return data, nil
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
-			a.noteDamage(item, err)
+			a.recordDamage(item, err)
 		}
 		return nil, ErrMissing
 	}
@@ -186,14 +186,14 @@ func (a *Archive) Get(item Item) ([]byte, error) {
 	return nil, ErrMissing
 }
 
-// HasChunk reports whether the chunk's file is there, without reading it.
-func (a *Archive) HasChunk(hash store.Digest) bool {
-	_, err := os.Stat(a.dir.chunk(hash))
+// HasBlob reports whether the blob's file is there, without reading it.
+func (a *Archive) HasBlob(hash store.Digest) bool {
+	_, err := os.Stat(a.dir.blob(hash))
 	return err == nil
 }
 
 // Stage keeps a segment that may or may not be committed, until the log has
-// passed its number. With number zero it keeps a chunk, for good.
+// passed its number. With number zero it keeps a blob, for good.
 func (a *Archive) Stage(number uint64, data []byte) error {
 	if number == 0 {
 		return a.Put(0, data)
@@ -203,12 +203,12 @@ func (a *Archive) Stage(number uint64, data []byte) error {
 }
 
 // Put keeps a segment that is known to be committed or, with number zero, a
-// chunk. It replaces a damaged copy.
+// blob. It replaces a damaged copy.
 func (a *Archive) Put(number uint64, data []byte) error {
 	item := Item{Number: number, Hash: sha256.Sum256(data)}
 	path := a.dir.segment(number)
 	if number == 0 {
-		path = a.dir.chunk(item.Hash)
+		path = a.dir.blob(item.Hash)
 	}
 	if err := checksummed.Write(path, data, item.Hash); err != nil {
 		return err

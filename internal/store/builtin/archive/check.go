@@ -18,7 +18,7 @@ type Findings struct {
 	Segments uint64 `json:"segments"`
 	Results  uint64 `json:"results"`
 	Failures uint64 `json:"failures"`
-	Chunks   int    `json:"chunks"`
+	Blobs    int    `json:"blobs"`
 	// IndexChecked is false if the store is running, since it holds the index's lock.
 	IndexChecked bool     `json:"index_checked"`
 	Problems     []string `json:"problems"`
@@ -60,8 +60,8 @@ func Check(ctx context.Context, dir string, want Inventory, withIndex bool) (*Fi
 func CheckCopy(ctx context.Context, dir string, want Inventory) (*Findings, error) {
 	c := checker{dir: folder(dir), decided: map[[16]byte]struct{}{}}
 	c.Problems, c.Segments = []string{}, want.Head.Number
-	if _, err := os.Stat(c.dir.join("parts")); err != nil {
-		c.problem("the list of the models' parts: %v", err)
+	if _, err := os.Stat(c.dir.join("model-files")); err != nil {
+		c.problem("the list of the models' files: %v", err)
 	}
 	return c.run(ctx, want)
 }
@@ -90,8 +90,8 @@ func (c *checker) run(ctx context.Context, want Inventory) (*Findings, error) {
 	for _, path := range c.dir.damagedStaged() {
 		c.problem("%s does not match its hash", path)
 	}
-	if _, _, err := checksummed.Read(c.dir.join("parts")); err != nil && !os.IsNotExist(err) {
-		c.problem("the list of the models' parts: %v", err)
+	if _, _, err := checksummed.Read(c.dir.join("model-files")); err != nil && !os.IsNotExist(err) {
+		c.problem("the list of the models' files: %v", err)
 	}
 	if c.index != nil {
 		if err := c.index.db.CheckTables(); err != nil {
@@ -104,18 +104,18 @@ func (c *checker) run(ctx context.Context, want Inventory) (*Findings, error) {
 		}
 	}
 
-	chunks := c.dir.chunks()
-	for _, hash := range append(want.Chunks(), Inventory{Parts: c.dir.parts()}.Chunks()...) {
-		if !slices.Contains(chunks, hash) {
-			chunks = append(chunks, hash)
+	blobs := c.dir.blobs()
+	for _, hash := range append(want.Blobs(), Inventory{Files: c.dir.modelFiles()}.Blobs()...) {
+		if !slices.Contains(blobs, hash) {
+			blobs = append(blobs, hash)
 		}
 	}
-	for _, hash := range chunks {
-		if _, err := readExactly(c.dir.chunk(hash), hash); err != nil {
-			c.problem("model chunk: %v", err)
+	for _, hash := range blobs {
+		if _, err := readExactly(c.dir.blob(hash), hash); err != nil {
+			c.problem("model blob: %v", err)
 		}
 	}
-	c.Chunks = len(chunks)
+	c.Blobs = len(blobs)
 	return &c.Findings, nil
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 )
 
-// A Source returns a chunk by its hash, or a committed segment by its number alone.
+// A Source returns a blob by its hash, or a committed segment by its number alone.
 type Source func(context.Context, Item) ([]byte, error)
 
 // ErrOtherHistory means that a log does not extend the one that a copy already holds.
@@ -23,7 +23,7 @@ var ErrOtherHistory = errors.New("the log does not extend the one that is alread
 // copyWindow is how many segments are fetched at once.
 const copyWindow = 8
 
-// Copy makes dir an archive with no index that holds exactly the log in want, and its chunks. The
+// Copy makes dir an archive with no index that holds exactly the log in want, and its blobs. The
 // segments up to had are there from an earlier copy. Those are read, and replaced only if they are damaged,
 // so the earlier copy stays whole whatever becomes of this one.
 func Copy(ctx context.Context, dir string, had store.Head, want Inventory, from Source) error {
@@ -69,15 +69,15 @@ func Copy(ctx context.Context, dir string, had store.Head, want Inventory, from 
 			return err
 		}
 	}
-	for _, hash := range want.Chunks() {
-		if err := f.copyChunk(ctx, hash, from); err != nil {
+	for _, hash := range want.Blobs() {
+		if err := f.copyBlob(ctx, hash, from); err != nil {
 			return err
 		}
 	}
-	return checksummed.Save(f.join("parts"), want.Parts)
+	return checksummed.Save(f.join("model-files"), want.Files)
 }
 
-// A link is a segment's place in the chain.
+// A link is a segment's position in the chain.
 type link struct {
 	head   store.Head
 	parent store.Digest
@@ -101,18 +101,18 @@ func (f folder) copySegment(ctx context.Context, number uint64, reuse bool, from
 	return link{head, s.Parent}, checksummed.Write(f.segment(number), data, head.Hash)
 }
 
-func (f folder) copyChunk(ctx context.Context, hash store.Digest, from Source) error {
-	if _, err := readExactly(f.chunk(hash), hash); err == nil {
+func (f folder) copyBlob(ctx context.Context, hash store.Digest, from Source) error {
+	if _, err := readExactly(f.blob(hash), hash); err == nil {
 		return nil
 	}
 	data, err := from(ctx, Item{Hash: hash})
 	if err != nil {
-		return fmt.Errorf("model chunk %x: %w", hash, err)
+		return fmt.Errorf("model blob %x: %w", hash, err)
 	}
 	if sha256.Sum256(data) != hash {
-		return fmt.Errorf("model chunk %x does not match its hash", hash)
+		return fmt.Errorf("model blob %x does not match its hash", hash)
 	}
-	return checksummed.Write(f.chunk(hash), data, hash)
+	return checksummed.Write(f.blob(hash), data, hash)
 }
 
 // FolderSource reads from the archive in dir.
@@ -122,7 +122,7 @@ func FolderSource(dir string) Source {
 			return nil, err
 		}
 		if item.Number == 0 {
-			return readExactly(folder(dir).chunk(item.Hash), item.Hash)
+			return readExactly(folder(dir).blob(item.Hash), item.Hash)
 		}
 		data, _, err := checksummed.Read(folder(dir).segment(item.Number))
 		return data, err

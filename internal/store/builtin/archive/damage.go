@@ -10,7 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-func (a *Archive) noteDamage(item Item, err error) {
+func (a *Archive) recordDamage(item Item, err error) {
 	a.damageMu.Lock()
 	defer a.damageMu.Unlock()
 	if !a.damage[item] {
@@ -68,13 +68,13 @@ func (a *Archive) emptyIndex(aside string) error {
 	return err
 }
 
-// Scrub reads the whole archive, so that any damage is noted. The first call also fills the index's Bloom filter.
+// Scrub reads the whole archive, so that any damage is recorded. The first call also fills the index's Bloom filter.
 func (a *Archive) Scrub(ctx context.Context) {
 	head, _ := a.Head()
 	for number := head.Number; number > 0 && ctx.Err() == nil; number-- {
 		a.Segment(number)
 	}
-	for _, hash := range a.dir.chunks() {
+	for _, hash := range a.dir.blobs() {
 		if ctx.Err() == nil {
 			a.Get(store.Head{Hash: hash})
 		}

@@ -11,19 +11,19 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 )
 
-// folder is an archive's place on disk:
+// folder is an archive's folder, which holds:
 //
 //	segments/000012/000012345.seg   a committed segment
 //	staged/000012346-HASH.seg       one that may yet be committed
-//	chunks/HASH                     a piece of a model
-//	parts                           which chunks make up which model: a copy of what the replicated state says
+//	blobs/HASH                      a piece of a model file
+//	model-files                     which blobs make up which file: a copy of what the replicated state says
 //	index/                          Pebble: derived from the segments, and expendable
 //
 // Every file but the index's is its content followed by the content's SHA-256.
 type folder string
 
-func (f folder) join(parts ...string) string {
-	return filepath.Join(append([]string{string(f)}, parts...)...)
+func (f folder) join(names ...string) string {
+	return filepath.Join(append([]string{string(f)}, names...)...)
 }
 
 func (f folder) segment(number uint64) string {
@@ -34,11 +34,11 @@ func (f folder) staged(h store.Head) string {
 	return f.join("staged", fmt.Sprintf("%09d-%x.seg", h.Number, h.Hash))
 }
 
-func (f folder) chunk(hash store.Digest) string { return f.join("chunks", hex.EncodeToString(hash[:])) }
+func (f folder) blob(hash store.Digest) string { return f.join("blobs", hex.EncodeToString(hash[:])) }
 
-// chunks lists the chunks on disk, sound or not.
-func (f folder) chunks() (hashes []store.Digest) {
-	entries, _ := os.ReadDir(f.join("chunks")) // what can't be listed counts as missing
+// blobs lists the blobs on disk, sound or not.
+func (f folder) blobs() (hashes []store.Digest) {
+	entries, _ := os.ReadDir(f.join("blobs")) // what can't be listed counts as missing
 	for _, e := range entries {
 		if hash, err := hex.DecodeString(e.Name()); err == nil && len(hash) == sha256.Size {
 			hashes = append(hashes, store.Digest(hash))

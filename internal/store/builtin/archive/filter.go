@@ -15,7 +15,7 @@ type filter struct {
 	complete atomic.Bool
 }
 
-func (f *filter) place(key []byte) (word *atomic.Uint64, bits uint64) {
+func (f *filter) slot(key []byte) (word *atomic.Uint64, bits uint64) {
 	h := maphash.Bytes(f.seed, key)
 	for range 5 {
 		bits, h = bits|1<<(h%64), h/64
@@ -24,11 +24,11 @@ func (f *filter) place(key []byte) (word *atomic.Uint64, bits uint64) {
 }
 
 func (f *filter) enter(key []byte) {
-	word, bits := f.place(key)
+	word, bits := f.slot(key)
 	word.Or(bits)
 }
 
 func (f *filter) passes(key []byte) bool {
-	word, bits := f.place(key)
+	word, bits := f.slot(key)
 	return !f.complete.Load() || word.Load()&bits == bits
 }

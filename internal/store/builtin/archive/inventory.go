@@ -9,30 +9,30 @@ import (
 // An Inventory says what an archive should hold.
 type Inventory struct {
 	Head  store.Head
-	Parts []builtin.PartList
-	// Revision tells a newer list of parts from an older one.
+	Files []builtin.FileBlobs
+	// Revision tells a newer list of model files from an older one.
 	Revision int64
 }
 
-// Chunks lists the chunks of all the parts.
-func (i Inventory) Chunks() (chunks []store.Digest) {
-	for _, part := range i.Parts {
-		chunks = append(chunks, part.Chunks...)
+// Blobs lists the blobs of all the files.
+func (i Inventory) Blobs() (blobs []store.Digest) {
+	for _, file := range i.Files {
+		blobs = append(blobs, file.Blobs...)
 	}
-	return chunks
+	return blobs
 }
 
-// SaveParts keeps a copy of the list of parts, for when the store is not voting.
-func (a *Archive) SaveParts(parts []builtin.PartList) error {
-	return checksummed.Save(a.dir.join("parts"), parts)
+// SaveFiles keeps a copy of the list of model files, for when the store is not voting.
+func (a *Archive) SaveFiles(files []builtin.FileBlobs) error {
+	return checksummed.Save(a.dir.join("model-files"), files)
 }
 
-// Parts returns the list that was last saved, if it is sound.
-func (a *Archive) Parts() []builtin.PartList { return a.dir.parts() }
+// Files returns the list that was last saved, if it is sound.
+func (a *Archive) Files() []builtin.FileBlobs { return a.dir.modelFiles() }
 
-func (f folder) parts() (parts []builtin.PartList) {
-	if checksummed.Load(f.join("parts"), &parts) != nil {
+func (f folder) modelFiles() (files []builtin.FileBlobs) {
+	if checksummed.Load(f.join("model-files"), &files) != nil {
 		return nil
 	}
-	return parts
+	return files
 }

@@ -23,7 +23,7 @@ type Reader struct {
 func NewReader(dir string) (*Reader, error) {
 	r := &Reader{dir: folder(dir)}
 	if _, err := os.Stat(r.dir.join("segments")); err != nil {
-		if _, err := os.Stat(r.dir.join("parts")); err != nil {
+		if _, err := os.Stat(r.dir.join("model-files")); err != nil {
 			return nil, err
 		}
 	}
@@ -41,18 +41,18 @@ func (r *Reader) Segment(_ context.Context, number uint64) (*store.Segment, erro
 	return s, err
 }
 
-// Part returns one of a model's files.
-func (r *Reader) Part(_ context.Context, model store.Digest, name string) (data []byte, _ error) {
-	for _, part := range r.dir.parts() {
-		if part.Part != (store.PartName{Model: model, Name: name}) {
+// File returns one of a model's files.
+func (r *Reader) File(_ context.Context, model store.Digest, name string) (data []byte, _ error) {
+	for _, file := range r.dir.modelFiles() {
+		if file.File != (store.ModelKey{Model: model, Name: name}) {
 			continue
 		}
-		for _, hash := range part.Chunks {
-			chunk, err := readExactly(r.dir.chunk(hash), hash)
+		for _, hash := range file.Blobs {
+			blob, err := readExactly(r.dir.blob(hash), hash)
 			if err != nil {
 				return nil, err
 			}
-			data = append(data, chunk...)
+			data = append(data, blob...)
 		}
 		return data, nil
 	}

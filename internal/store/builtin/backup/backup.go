@@ -139,14 +139,14 @@ func takeState(ctx context.Context, dir string, previous *Manifest, from Cluster
 	return m, errors.Join(os.Rename(f.Name(), m.statePath(dir)), durable.SyncDir(dir))
 }
 
-// describe checks a snapshot, and notes what it holds.
+// describe checks a snapshot, and records what it holds.
 func (m *Manifest) describe(snapshot string) error {
 	f, err := os.Open(snapshot)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	m.Meta, m.Inventory.Parts, err = state.InspectSnapshot(f)
+	m.Meta, m.Inventory.Files, err = state.InspectSnapshot(f)
 	m.Inventory.Head = m.Meta.Head
 	return err
 }

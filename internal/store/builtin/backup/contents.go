@@ -30,21 +30,21 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 		return nil, nil, err
 	}
 	c.Incarnation = m.Incarnation.Counter
-	chunks := map[store.PartName][]store.Digest{}
-	for _, list := range m.Inventory.Parts {
-		c.Parts, chunks[list.Part] = append(c.Parts, list.Part), list.Chunks
+	blobs := map[store.ModelKey][]store.Digest{}
+	for _, list := range m.Inventory.Files {
+		c.Files, blobs[list.File] = append(c.Files, list.File), list.Blobs
 	}
 	fetch := archive.FolderSource(filepath.Join(dir, archive.Folder))
 	c.Segment = func(ctx context.Context, number uint64) ([]byte, error) {
 		return fetch(ctx, archive.Item{Number: number})
 	}
-	c.Part = func(ctx context.Context, name store.PartName) (data []byte, _ error) {
-		for _, hash := range chunks[name] {
-			chunk, err := fetch(ctx, archive.Item{Hash: hash})
+	c.File = func(ctx context.Context, name store.ModelKey) (data []byte, _ error) {
+		for _, hash := range blobs[name] {
+			blob, err := fetch(ctx, archive.Item{Hash: hash})
 			if err != nil {
 				return nil, err
 			}
-			data = append(data, chunk...)
+			data = append(data, blob...)
 		}
 		return data, nil
 	}

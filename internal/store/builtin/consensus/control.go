@@ -12,7 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 )
 
-// A Status is what a member knows of its place in the cluster.
+// A Status is what a member knows of the cluster.
 type Status struct {
 	// Led says that it knows of a leader, which is member number Leader.
 	Led    bool

@@ -16,7 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 )
 
-// The calls by which stores copy segments and chunks to each other. Each is answered by the method
+// The calls by which stores copy segments and blobs to each other. Each is answered by the method
 // whose name it has. FindCall needs no common incarnation, since a head stands for its whole chain.
 var (
 	StageCall = rpc.Method[Staging, builtin.None]{Path: "/peer/stage", Callers: peers.StoresOnly, MaxRequest: maxItem}
@@ -30,7 +30,7 @@ const (
 	callTime = time.Minute
 )
 
-// A Staging is a segment that may yet be committed or, with Number zero, a chunk.
+// A Staging is a segment that may yet be committed or, with Number zero, a blob.
 type Staging struct {
 	Number uint64
 	Data   []byte
@@ -46,9 +46,9 @@ func (s *Syncer) Stage(_ context.Context, staging Staging) (builtin.None, error)
 	return builtin.None{}, s.archive.Stage(staging.Number, staging.Data)
 }
 
-// Hold returns once this store has sound copies of the chunks.
-func (s *Syncer) Hold(ctx context.Context, chunks []store.Digest) (none builtin.None, _ error) {
-	for _, hash := range chunks {
+// Hold returns once this store has sound copies of the blobs.
+func (s *Syncer) Hold(ctx context.Context, blobs []store.Digest) (none builtin.None, _ error) {
+	for _, hash := range blobs {
 		if _, err := s.archive.Get(archive.Item{Hash: hash}); err != nil {
 			if err := s.restore(ctx, archive.Item{Hash: hash}); err != nil {
 				return none, err
@@ -74,9 +74,9 @@ func (s *Syncer) StageOnMajority(ctx context.Context, staging Staging) error {
 	return onMajority(ctx, s, StageCall, s.Stage, staging)
 }
 
-// HoldOnMajority returns once a majority have sound copies of the chunks.
-func (s *Syncer) HoldOnMajority(ctx context.Context, chunks []store.Digest) error {
-	return onMajority(ctx, s, HoldCall, s.Hold, chunks)
+// HoldOnMajority returns once a majority have sound copies of the blobs.
+func (s *Syncer) HoldOnMajority(ctx context.Context, blobs []store.Digest) error {
+	return onMajority(ctx, s, HoldCall, s.Hold, blobs)
 }
 
 // onMajority makes a call on every store, and returns once a majority have done it.
@@ -118,7 +118,7 @@ func onMajority[Request any](
 	return nil
 }
 
-// restore puts another store's copy of a committed segment or a chunk in the archive.
+// restore puts another store's copy of a committed segment or a blob in the archive.
 func (s *Syncer) restore(ctx context.Context, item archive.Item) error {
 	data, err := s.fromPeers(ctx, item)
 	if err != nil {
@@ -184,10 +184,10 @@ func (s *Syncer) SecureChain(ctx context.Context, head, start store.Head) error 
 	return nil
 }
 
-// SecureChunks keeps copies of some chunks, or returns ErrLost.
-func (s *Syncer) SecureChunks(ctx context.Context, chunks []store.Digest) error {
-	for _, hash := range chunks {
-		if !s.archive.HasChunk(hash) {
+// SecureBlobs keeps copies of some blobs, or returns ErrLost.
+func (s *Syncer) SecureBlobs(ctx context.Context, blobs []store.Digest) error {
+	for _, hash := range blobs {
+		if !s.archive.HasBlob(hash) {
 			if _, err := s.secure(ctx, archive.Item{Hash: hash}); err != nil {
 				return err
 			}

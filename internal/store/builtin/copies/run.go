@@ -27,15 +27,15 @@ func (s *Syncer) Run() {
 	defer scrubbing.Wait()
 	scrubbing.Go(func() { s.scrub(ctx) })
 
-	var saved []builtin.PartList
+	var saved []builtin.FileBlobs
 	var complaint string
 	for ctx.Err() == nil {
 		target, err := s.work(ctx)
-		if s.partsSuspect.Swap(false) {
-			saved = s.archive.Parts()
+		if s.filesSuspect.Swap(false) {
+			saved = s.archive.Files()
 		}
-		if !reflect.DeepEqual(saved, target.Parts) && s.archive.SaveParts(target.Parts) == nil {
-			saved = target.Parts
+		if !reflect.DeepEqual(saved, target.Files) && s.archive.SaveFiles(target.Files) == nil {
+			saved = target.Files
 		}
 		if err != nil {
 			if err.Error() != complaint && ctx.Err() == nil {
@@ -150,12 +150,12 @@ func (s *Syncer) walkBack(ctx context.Context, target, head store.Head) error {
 	return nil
 }
 
-// repair fetches what is damaged, and the chunks that are missing. It stops early
+// repair fetches what is damaged, and the blobs that are missing. It stops early
 // if the log has grown, since calls may be waiting for that.
 func (s *Syncer) repair(ctx context.Context, target archive.Inventory) (failure error) {
 	items := s.archive.Damage()
-	for _, hash := range target.Chunks() {
-		if !s.archive.HasChunk(hash) {
+	for _, hash := range target.Blobs() {
+		if !s.archive.HasBlob(hash) {
 			items = append(items, archive.Item{Hash: hash})
 		}
 	}
@@ -175,7 +175,7 @@ func (s *Syncer) scrub(ctx context.Context) {
 	for {
 		took := process.Time(func() { s.archive.Scrub(ctx) })
 		s.scrubbed.Store(true)
-		s.partsSuspect.Store(true)
+		s.filesSuspect.Store(true)
 		s.rouse()
 		if !process.Sleep(ctx, max(5*time.Second, 100*took)) {
 			return

@@ -1,4 +1,4 @@
-// Package copies keeps a store's archive whole, by copying segments and chunks between the stores.
+// Package copies keeps a store's archive whole, by copying segments and blobs between the stores.
 //
 // It promises that the archive comes to hold all that it has been told is committed, that segments enter it in
 // order, and that damage is repaired from a peer. It works whether or not the store votes. It imports packages
@@ -39,7 +39,7 @@ type Syncer struct {
 	working  sync.Mutex    // held while the archive's log is changed
 
 	scrubbed, diverged atomic.Bool
-	partsSuspect       atomic.Bool // asks for the saved list of parts to be read again
+	filesSuspect       atomic.Bool // asks for the saved list of model files to be read again
 	fetched            atomic.Int64
 
 	mu     sync.Mutex
@@ -50,7 +50,7 @@ type Syncer struct {
 func New(life context.Context, a *archive.Archive, others *peers.Set, log *slog.Logger) *Syncer {
 	return &Syncer{
 		archive: a, peers: others, log: log, life: life,
-		wake: make(chan struct{}, 1), replayed: make(chan struct{}), target: archive.Inventory{Parts: a.Parts()},
+		wake: make(chan struct{}, 1), replayed: make(chan struct{}), target: archive.Inventory{Files: a.Files()},
 	}
 }
 
@@ -72,7 +72,7 @@ func (s *Syncer) Want(in incarnation.Record, inventory archive.Inventory) {
 		s.target.Head = inventory.Head
 	}
 	if inventory.Revision > s.target.Revision {
-		s.target.Parts, s.target.Revision = inventory.Parts, inventory.Revision
+		s.target.Files, s.target.Revision = inventory.Files, inventory.Revision
 	}
 	s.rouse()
 }
@@ -157,8 +157,8 @@ func (s *Syncer) AwaitAll(ctx context.Context, in incarnation.Record, inventory 
 	case own != inventory.Head:
 		return s.Diverge()
 	}
-	for _, hash := range inventory.Chunks() {
-		for !s.archive.HasChunk(hash) {
+	for _, hash := range inventory.Blobs() {
+		for !s.archive.HasBlob(hash) {
 			if !process.Sleep(ctx, 20*time.Millisecond) {
 				return ctx.Err()
 			}
@@ -167,7 +167,7 @@ func (s *Syncer) AwaitAll(ctx context.Context, in incarnation.Record, inventory 
 	return nil
 }
 
-// Diverge notes that the archive has segments that are not in its incarnation's log. That happens only if a
+// Diverge records that the archive has segments that are not in its incarnation's log. That happens only if a
 // majority of the stores were rolled back unnoticed, and only an operator can decide what to keep.
 func (s *Syncer) Diverge() error {
 	if !s.diverged.Swap(true) {

@@ -92,7 +92,7 @@ func (m *Member) readLog() (recovery.Position, uint64, error) {
 	return last, term, err
 }
 
-// lose notes that this store has no log that it can use. A store with no peer has nothing to
+// lose records that this store has no log that it can use. A store with no peer has nothing to
 // copy, so if its log is damaged it stops, and leaves its files as they are.
 func (m *Member) lose(reason error) {
 	m.hasLog.Store(false)

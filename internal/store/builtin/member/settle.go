@@ -64,7 +64,7 @@ func (m *Member) settle(ctx context.Context, r *replica.Replica, floor store.Hea
 }
 
 // beginIncarnation proposes the incarnation's first command, unless that has been applied. If an operator
-// went on from old copies of disks, the state may name segments and chunks that no store has. Waiting for
+// went on from old copies of disks, the state may name segments and blobs that no store has. Waiting for
 // those would stop the cluster for good, so they are given up.
 func (m *Member) beginIncarnation(ctx context.Context, r *replica.Replica) error {
 	record := m.Peers.Incarnation()
@@ -80,11 +80,11 @@ func (m *Member) beginIncarnation(ctx context.Context, r *replica.Replica) error
 	case err != nil:
 		return err
 	}
-	for _, part := range inventory.Parts {
-		switch err := m.Syncer.SecureChunks(ctx, part.Chunks); {
+	for _, file := range inventory.Files {
+		switch err := m.Syncer.SecureBlobs(ctx, file.Blobs); {
 		case errors.Is(err, copies.ErrLost):
-			m.Log.Warn("a model's file is lost, and must be published again", "model", fmt.Sprintf("%x", part.Part.Model))
-			begin.Lost = append(begin.Lost, part.Part)
+			m.Log.Warn("a model's file is lost, and must be published again", "model", fmt.Sprintf("%x", file.File.Model))
+			begin.Lost = append(begin.Lost, file.File)
 		case err != nil:
 			return err
 		}
@@ -112,7 +112,7 @@ func (m *Member) raiseHead(ctx context.Context, r *replica.Replica, floor store.
 	return nil
 }
 
-// feedSyncer tells the syncer of every new segment and part.
+// feedSyncer tells the syncer of every new segment and file.
 func (m *Member) feedSyncer(ctx context.Context, r *replica.Replica) error {
 	var told archive.Inventory
 	for {
@@ -131,12 +131,12 @@ func (m *Member) feedSyncer(ctx context.Context, r *replica.Replica) error {
 	}
 }
 
-// revision is that of a state's inventory. It is above zero even with no parts, so that it replaces an older list.
-func revision(meta state.Meta) int64 { return int64(meta.Parts) + 1 }
+// revision is that of a state's inventory. It is above zero even with no files, so that it replaces an older list.
+func revision(meta state.Meta) int64 { return int64(meta.Files) + 1 }
 
 func readInventory(v *state.View) (archive.Inventory, error) {
-	parts, err := v.Parts()
-	return archive.Inventory{Head: v.Meta.Head, Parts: parts, Revision: revision(v.Meta)}, err
+	files, err := v.Files()
+	return archive.Inventory{Head: v.Meta.Head, Files: files, Revision: revision(v.Meta)}, err
 }
 
 // Inventory answers InventoryCall with all that had been committed when it was called.

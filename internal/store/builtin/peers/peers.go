@@ -42,7 +42,7 @@ var (
 
 // A Set is safe for concurrent use. It is a rpc.Dialer.
 type Set struct {
-	// Self is this store's place among the stores, and Count their number.
+	// Self is this store's index among the stores, and Count their number.
 	Self, Count int
 
 	credentials *rpc.Credentials

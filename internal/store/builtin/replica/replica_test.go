@@ -32,7 +32,7 @@ func openDisk(data string, incarnation uint64) *Disk {
 	return must(OpenDisk(config, incarnation, 0, slog.New(slog.DiscardHandler)))
 }
 
-// written returns the data folder of a lone store that has been started twice, and has taken notes each time.
+// written returns the data folder of a lone store that has been started twice, and has cached some values each time.
 // So it has tables and a write-ahead log.
 func written(t *testing.T) string {
 	data := t.TempDir()
@@ -44,8 +44,8 @@ func written(t *testing.T) string {
 			time.Sleep(time.Millisecond)
 		}
 		for i := range 3 {
-			note := &builtin.Note{Name: store.PartName{Name: fmt.Sprint(life, i)}, Data: []byte("a note")}
-			must(r.Propose(context.Background(), state.Command{Note: note}))
+			value := &builtin.CachedValue{Name: store.ModelKey{Name: fmt.Sprint(life, i)}, Data: []byte("a value")}
+			must(r.Propose(context.Background(), state.Command{Cached: value}))
 		}
 		check(r.Scrub(t.Context()))
 		r.Stop()

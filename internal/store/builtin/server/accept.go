@@ -60,13 +60,13 @@ func (s *server) record(ctx context.Context, r *replica.Replica, keys []store.Ke
 	if err != nil || allDecided(before.statuses) {
 		return before.statuses, err
 	}
-	command, places, err := newAccept(r, before, group)
+	command, indexes, err := newAccept(r, before, group)
 	if err != nil {
 		return nil, err
 	}
 	// Either way, this store then has all that was committed before the call.
 	var result state.Result
-	if len(places) > 0 {
+	if len(indexes) > 0 {
 		result, err = r.Propose(ctx, state.Command{Accept: command})
 	} else {
 		err = r.Sync(ctx)
@@ -76,7 +76,7 @@ func (s *server) record(ctx context.Context, r *replica.Replica, keys []store.Ke
 	}
 
 	statuses := make([]store.Status, len(group))
-	for j, i := range places {
+	for j, i := range indexes {
 		if mine := &group[i].Request; result.Recorded[j] {
 			statuses[i] = store.Status{State: store.Open, Header: mine.Header, Accepted: mine.Accepted, Fresh: true}
 			s.metrics.accepted.Inc()
@@ -107,9 +107,9 @@ func (s *server) record(ctx context.Context, r *replica.Replica, keys []store.Ke
 	return statuses, nil
 }
 
-// newAccept returns the command for a group, and its candidates' places in the group. It leaves out the requests
+// newAccept returns the command for a group, and its candidates' indexes in the group. It leaves out the requests
 // that are known, and those whose versions have been replaced, so that neither costs a write.
-func newAccept(r *replica.Replica, known lookup, group []builtin.Submission) (_ *state.Accept, places []int, _ error) {
+func newAccept(r *replica.Replica, known lookup, group []builtin.Submission) (_ *state.Accept, indexes []int, _ error) {
 	command, err := replica.Read(r, func(v *state.View) (*state.Accept, error) {
 		command, active := &state.Accept{Checked: known.checked}, map[string]store.Version{}
 		for i := range group {
@@ -122,10 +122,10 @@ func newAccept(r *replica.Replica, known lookup, group []builtin.Submission) (_ 
 				active[name] = version
 			}
 			if known.statuses[i].State == store.Absent && group[i].Since >= active[name].Since {
-				command.Candidates, places = append(command.Candidates, state.NewCandidate(&group[i])), append(places, i)
+				command.Candidates, indexes = append(command.Candidates, state.NewCandidate(&group[i])), append(indexes, i)
 			}
 		}
 		return command, nil
 	})
-	return command, places, err
+	return command, indexes, err
 }

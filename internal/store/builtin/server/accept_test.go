@@ -113,7 +113,7 @@ func TestAStoreThatLagsCatchesUpWhileAnotherIsDown(t *testing.T) {
 	// More than the sockets hold, and for longer than a stream may be silent.
 	filler := make([]byte, 32<<10)
 	for i, start := 0, time.Now(); i < 2500 || time.Since(start) < 6*time.Second; i++ {
-		check(d.client.PutNote(d.ctx, store.Digest{}, "filler", filler))
+		check(d.client.PutCached(d.ctx, store.Digest{}, "filler", filler))
 	}
 	d.kill(third)
 	d.resume(asleep)

@@ -35,7 +35,7 @@ func TestOnlyStoresReachRaftAndProversReachNothing(t *testing.T) {
 		"/peer/raft", "/peer/snapshot", "/peer/round", "/peer/report", "/peer/digest", "/peer/inventory",
 		"/peer/stage", "/peer/hold", "/peer/fetch", "/peer/find", "/cluster/replaced",
 	}
-	public := []string{builtin.AcceptCall.Path, builtin.ReadCall.Path, builtin.FollowCall.Path, builtin.SegmentCall.Path, builtin.GetChunkCall.Path}
+	public := []string{builtin.AcceptCall.Path, builtin.ReadCall.Path, builtin.FollowCall.Path, builtin.SegmentCall.Path, builtin.GetBlobCall.Path}
 	for name, paths := range map[string][]string{"gateway-1": internal, "prover-1": append(public, internal...)} {
 		for _, path := range paths {
 			response := must(stores.Credentials(name).Client(peer).Post("https://"+peer.Addr+path, "", http.NoBody))

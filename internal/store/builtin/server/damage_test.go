@@ -54,8 +54,8 @@ func TestADamagedFileIsNoticedAndRepaired(t *testing.T) {
 		{"a cut segment", true, func(i int) { check(os.Truncate(d.files(i, segmentFiles)[0], 10)) }},
 		{"a missing segment", true, func(i int) { check(os.Remove(d.files(i, segmentFiles)[1])) }},
 		{"swapped segments", true, func(i int) { f := d.files(i, segmentFiles); check(os.Rename(f[3], f[4])) }},
-		{"a flipped chunk", true, func(i int) { flip(d.files(i, "archive/chunks/*")[0], 0) }},
-		{"a missing chunk", true, func(i int) { check(os.Remove(d.files(i, "archive/chunks/*")[0])) }},
+		{"a flipped blob", true, func(i int) { flip(d.files(i, "archive/blobs/*")[0], 0) }},
+		{"a missing blob", true, func(i int) { check(os.Remove(d.files(i, "archive/blobs/*")[0])) }},
 		{"a flipped index", true, func(i int) { flip(d.files(i, "archive/index/*.sst")[0], 200) }},
 		{"a missing index file", true, func(i int) { check(os.Remove(d.files(i, "archive/index/*.sst")[0])) }},
 		{"a flipped segment and no index", true, func(i int) {

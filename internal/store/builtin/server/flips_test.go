@@ -203,7 +203,7 @@ func TestDamageDoesNotSpreadToAStoreThatLags(t *testing.T) {
 		follower = (leader + 1) % 3
 		d.cutOff(follower)
 		for i := range 2500 {
-			answer(w, leader, builtin.NoteCall, builtin.Note{Data: fmt.Append(nil, i)})
+			answer(w, leader, builtin.CachedCall, builtin.CachedValue{Data: fmt.Append(nil, i)})
 		}
 		return leader, follower
 	}
@@ -342,7 +342,7 @@ func TestARunningStoreFindsDamageByItself(t *testing.T) {
 	d.awaitRedundant()
 	damaged := map[string][]byte{}
 	for path, data := range d.contents(0) {
-		if slices.Contains([]string{".log", ".sst"}, filepath.Ext(path)) || filepath.Base(path) == "parts" {
+		if slices.Contains([]string{".log", ".sst"}, filepath.Ext(path)) || filepath.Base(path) == "model-files" {
 			flip(path, 40)
 			data[40] ^= 1
 			damaged[path] = data[:41]

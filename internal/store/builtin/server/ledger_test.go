@@ -14,7 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 )
 
-// A ledger keeps a drill under load, notes what the stores acknowledge, and all the
+// A ledger keeps a drill under load, records what the stores acknowledge, and all the
 // while checks that no answer goes back on it.
 type ledger struct {
 	d    *drill
@@ -168,7 +168,7 @@ func (l *ledger) auditAll() {
 		}
 		wg.Wait()
 	}
-	if card := must(l.d.client.Part(l.d.ctx, l.d.version.Model, "card")); string(card) != "v1" {
+	if card := must(l.d.client.File(l.d.ctx, l.d.version.Model, "card")); string(card) != "v1" {
 		l.d.t.Errorf("the card is now %q", card)
 	}
 }

@@ -14,19 +14,19 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 )
 
-func (s *server) putChunk(ctx context.Context, data []byte) (builtin.None, error) {
+func (s *server) putBlob(ctx context.Context, data []byte) (builtin.None, error) {
 	if !s.roomForWork() {
 		return builtin.None{}, store.ErrFull
 	}
 	return builtin.None{}, s.syncer.StageOnMajority(ctx, copies.Staging{Data: data})
 }
 
-// linkPart names chunks that a majority hold, as finish does a segment.
-func (s *server) linkPart(ctx context.Context, list builtin.PartList) (builtin.None, error) {
+// linkFile names blobs that a majority hold, as finish does a segment.
+func (s *server) linkFile(ctx context.Context, list builtin.FileBlobs) (builtin.None, error) {
 	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (none builtin.None, _ error) {
 		for {
 			link := &state.Link{Epoch: r.Machine().Meta().Epoch, List: list}
-			if err := s.syncer.HoldOnMajority(ctx, list.Chunks); err != nil {
+			if err := s.syncer.HoldOnMajority(ctx, list.Blobs); err != nil {
 				return none, err
 			}
 			result, err := r.Propose(ctx, state.Command{Link: link})
@@ -37,29 +37,29 @@ func (s *server) linkPart(ctx context.Context, list builtin.PartList) (builtin.N
 	})
 }
 
-// listPart falls back on the archive's own list, since an outcome is of no use
-// without its model's card. Only a quorum can say that there is no such part.
-func (s *server) listPart(ctx context.Context, name store.PartName) ([]store.Digest, error) {
-	chunks, err := query(ctx, s, func(v *state.View) ([]store.Digest, error) { return v.Part(name) })
+// listFile falls back on the archive's own list, since an outcome is of no use
+// without its model's card. Only a quorum can say that there is no such file.
+func (s *server) listFile(ctx context.Context, name store.ModelKey) ([]store.Digest, error) {
+	blobs, err := query(ctx, s, func(v *state.View) ([]store.Digest, error) { return v.File(name) })
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
-		for _, list := range s.syncer.Wanted().Parts {
-			if list.Part == name {
-				return list.Chunks, nil
+		for _, list := range s.syncer.Wanted().Files {
+			if list.File == name {
+				return list.Blobs, nil
 			}
 		}
 	}
-	return chunks, err
+	return blobs, err
 }
 
-func (s *server) getChunk(_ context.Context, hash store.Digest) ([]byte, error) {
+func (s *server) getBlob(_ context.Context, hash store.Digest) ([]byte, error) {
 	return s.archive.Get(archive.Item{Hash: hash})
 }
 
-func (s *server) note(ctx context.Context, note builtin.Note) ([]byte, error) {
-	if len(note.Data) == 0 {
-		return query(ctx, s, func(v *state.View) ([]byte, error) { return v.Note(note.Name) })
+func (s *server) cached(ctx context.Context, value builtin.CachedValue) ([]byte, error) {
+	if len(value.Data) == 0 {
+		return query(ctx, s, func(v *state.View) ([]byte, error) { return v.Cached(value.Name) })
 	}
-	_, err := s.propose(ctx, state.Command{Note: &note})
+	_, err := s.propose(ctx, state.Command{Cached: &value})
 	return nil, err
 }
 

@@ -226,7 +226,7 @@ func TestOutcomesAreServedWithoutAQuorum(t *testing.T) {
 	if read != again || string(must(d.client.Segment(d.ctx, read.Segment)).Payload) != "proof" {
 		t.Errorf("Read gave %+v and Accept %+v", read, again)
 	}
-	must(d.client.Part(d.ctx, d.version.Model, "card"))
+	must(d.client.File(d.ctx, d.version.Model, "card"))
 }
 
 func TestAReadWithoutAQuorumAsksTheArchivesAgain(t *testing.T) {

@@ -170,7 +170,7 @@ func TestGoingOnFromAStateThatIsAheadOfItsArchive(t *testing.T) {
 	check(os.CopyFS(older, os.DirFS(filepath.Join(d.nodes[0].Data, "archive"))))
 	d.start(0)
 	d.decide("lost", "before")
-	check(d.client.PutPart(d.ctx, d.version.Model, "lost", []byte("a file that is lost")))
+	check(d.client.PutFile(d.ctx, d.version.Model, "lost", []byte("a file that is lost")))
 	open := request("open", d.version)
 	must(d.client.Accept(d.ctx, open, d.version))
 	d.awaitRedundant()
@@ -281,7 +281,7 @@ func TestABackupIsWholeOrRefused(t *testing.T) {
 	check(d.takeBackup(old))
 	d.decide("1", "1")
 	check(d.takeBackup(dir))
-	for _, pattern := range []string{"manifest", "state-*", segmentFiles, "archive/chunks/*", "archive/parts"} {
+	for _, pattern := range []string{"manifest", "state-*", segmentFiles, "archive/blobs/*", "archive/model-files"} {
 		path := must(filepath.Glob(filepath.Join(dir, pattern)))[0]
 		data := must(os.ReadFile(path))
 		for _, harm := range []func(){func() { flip(path, 1) }, func() { check(os.Remove(path)) }} {
@@ -293,11 +293,11 @@ func TestABackupIsWholeOrRefused(t *testing.T) {
 		}
 	}
 
-	// This update fails at its last step, for a folder is in a chunk's way.
+	// This update fails at its last step, for a folder is in a blob's way.
 	d.decide("2", "2")
-	check(d.client.PutPart(d.ctx, d.version.Model, "more", []byte("more")))
+	check(d.client.PutFile(d.ctx, d.version.Model, "more", []byte("more")))
 	hash := sha256.Sum256([]byte("more"))
-	obstacle := filepath.Join(dir, "archive", "chunks", hex.EncodeToString(hash[:]))
+	obstacle := filepath.Join(dir, "archive", "blobs", hex.EncodeToString(hash[:]))
 	check(os.Mkdir(obstacle, 0o700))
 	if d.takeBackup(dir) == nil {
 		t.Fatal("the update was not interrupted")

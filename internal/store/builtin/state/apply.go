@@ -24,8 +24,8 @@ func (t *txn) apply(c Command) Result {
 		t.set(batchTable.key(c.Batch.ID), c.Batch.Record)
 	case c.Link != nil:
 		return t.link(c.Link)
-	case c.Note != nil:
-		t.set(noteTable.ofModel(c.Note.Name.Model, c.Note.Name.Name), c.Note.Data)
+	case c.Cached != nil:
+		t.set(cachedTable.ofModel(c.Cached.Name.Model, c.Cached.Name.Name), c.Cached.Data)
 	case c.Catalog != nil && c.Catalog.Switch == "":
 		t.publish(c.Catalog)
 	case c.Catalog != nil:
@@ -133,8 +133,8 @@ func (t *txn) link(l *Link) Result {
 	if l.Epoch != t.meta.Epoch {
 		return refused
 	}
-	t.set(partKey(l.List.Part), codec.Marshal(l.List))
-	t.meta.Parts = t.meta.Applied.Index
+	t.set(fileKey(l.List.File), codec.Marshal(l.List))
+	t.meta.Files = t.meta.Applied.Index
 	t.meta.Promises++
 	return Result{}
 }
@@ -198,9 +198,9 @@ func (t *txn) begin(b *Begin) Result {
 		}
 		t.meta.Head, t.meta.Horizon = b.Head, min(t.meta.Horizon, b.Head.Number)
 	}
-	for _, part := range b.Lost {
-		t.delete(partKey(part))
-		t.meta.Parts = t.meta.Applied.Index
+	for _, file := range b.Lost {
+		t.delete(fileKey(file))
+		t.meta.Files = t.meta.Applied.Index
 	}
 	return Result{}
 }

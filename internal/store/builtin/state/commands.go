@@ -17,7 +17,7 @@ type Command struct {
 	Commit  *Commit                `cbor:"2,keyasint,omitempty"`
 	Batch   *Batch                 `cbor:"3,keyasint,omitempty"`
 	Link    *Link                  `cbor:"4,keyasint,omitempty"`
-	Note    *builtin.Note          `cbor:"5,keyasint,omitempty"`
+	Cached  *builtin.CachedValue   `cbor:"5,keyasint,omitempty"`
 	Catalog *builtin.CatalogUpdate `cbor:"6,keyasint,omitempty"`
 	Tokens  *store.Tokens          `cbor:"7,keyasint,omitempty"`
 	Elect   *store.ElectRequest    `cbor:"8,keyasint,omitempty"`
@@ -91,10 +91,10 @@ type Batch struct {
 	Record []byte
 }
 
-// Link names the chunks of a model's part. It is refused unless the epoch is still Epoch.
+// Link names the blobs of a model's file. It is refused unless the epoch is still Epoch.
 type Link struct {
 	Epoch uint64
-	List  builtin.PartList
+	List  builtin.FileBlobs
 }
 
 // Barrier changes the epoch.
@@ -104,12 +104,12 @@ type Link struct {
 // makes copies, and a store changes the epoch before it asks what it should hold.
 type Barrier struct{}
 
-// Begin is an incarnation's first command. It gives up the segments after Head and the parts in Lost,
+// Begin is an incarnation's first command. It gives up the segments after Head and the files in Lost,
 // which no store has. It is refused if the incarnation has begun already.
 type Begin struct {
 	Incarnation recovery.Incarnation
 	Head        store.Head
-	Lost        []store.PartName
+	Lost        []store.ModelKey
 }
 
 // Encode returns the command's bytes, which begin with their version.

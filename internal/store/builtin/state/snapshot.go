@@ -133,19 +133,19 @@ func LoadSnapshot(db *pebble.DB, r io.Reader) (Meta, error) {
 	return meta, batch.Commit(pebble.NoSync)
 }
 
-// InspectSnapshot checks a snapshot, and returns its Meta and the parts that it names.
-func InspectSnapshot(r io.Reader) (_ Meta, parts []builtin.PartList, _ error) {
+// InspectSnapshot checks a snapshot, and returns its Meta and the files that it names.
+func InspectSnapshot(r io.Reader) (_ Meta, files []builtin.FileBlobs, _ error) {
 	meta, err := readSnapshot(r, func(key, value []byte) error {
-		if table(key[0]) != partTable {
+		if table(key[0]) != fileTable {
 			return nil
 		}
-		parts = append(parts, builtin.PartList{})
-		return codec.Unmarshal(value, &parts[len(parts)-1])
+		files = append(files, builtin.FileBlobs{})
+		return codec.Unmarshal(value, &files[len(files)-1])
 	})
-	return meta, parts, err
+	return meta, files, err
 }
 
-// SnapshotContents returns what a snapshot holds, but for the parts and the segments.
+// SnapshotContents returns what a snapshot holds, but for the files and the segments.
 func SnapshotContents(r io.Reader) (*store.Contents, error) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	if err != nil {
@@ -160,14 +160,14 @@ func SnapshotContents(r io.Reader) (*store.Contents, error) {
 		return nil, err
 	}
 	defer v.Close()
-	c := &store.Contents{Head: v.Meta.Head, Notes: map[store.PartName][]byte{}}
+	c := &store.Contents{Head: v.Meta.Head, Cached: map[store.ModelKey][]byte{}}
 	var errs [4]error
 	c.Open, errs[0] = decodeAll[store.Request](v, recordTable)
 	c.Catalog, errs[1] = v.Catalog()
 	c.Tokens, errs[2] = v.Tokens()
-	errs[3] = v.each(noteTable, func(key, note []byte) error {
+	errs[3] = v.each(cachedTable, func(key, value []byte) error {
 		model := store.Digest(key)
-		c.Notes[store.PartName{Model: model, Name: string(key[len(model):])}] = slices.Clone(note)
+		c.Cached[store.ModelKey{Model: model, Name: string(key[len(model):])}] = slices.Clone(value)
 		return nil
 	})
 	return c, errors.Join(errs[:]...)

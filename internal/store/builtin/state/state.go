@@ -35,7 +35,7 @@ type Meta struct {
 	Applied recovery.Position
 	// Incarnation is the last one whose Begin has been applied.
 	Incarnation recovery.Incarnation
-	// Epoch changes whenever a store may have lost its copies of segments and chunks. See Barrier.
+	// Epoch changes whenever a store may have lost its copies of segments and blobs. See Barrier.
 	Epoch uint64
 
 	// Head is the last segment, and Time its time.
@@ -47,8 +47,8 @@ type Meta struct {
 	// Sequence counts the requests that have been accepted. Open and OpenBytes measure the records that are left.
 	Sequence        uint64
 	Open, OpenBytes int64
-	// Parts is the index of the entry that last changed the models' parts.
-	Parts uint64
+	// Files is the index of the entry that last changed the models' files.
+	Files uint64
 	// Promises counts the changes that were acknowledged as durable. A restore that lowers it loses some of them.
 	Promises uint64
 	Sum      uint64
@@ -74,13 +74,13 @@ type table byte
 const (
 	activeTable    table = 'a' // by a name, its store.Version
 	batchTable     table = 'b' // by its ID, an encoded store.Batch
-	partTable      table = 'f' // by a model and a name, a builtin.PartList
+	fileTable      table = 'f' // by a model and a name, a builtin.FileBlobs
 	summaryTable   table = 'h' // by its sequence number, an open request's summary
 	issuedTable    table = 'i' // by a token's hash, its tenant
 	entryTable     table = 'k' // by a request's key, an entry
 	leaderTable    table = 'l' // the store.LeaderRecord
 	metaTable      table = 'm' // the Meta
-	noteTable      table = 'n' // by a model and a name, whatever was put
+	cachedTable    table = 'n' // by a model and a name, whatever was put
 	recordTable    table = 'o' // by its sequence number, an open store.Request, encoded
 	publishedTable table = 'p' // by a model and a name, a publication
 	recentTable    table = 'r' // by the number of a segment after the horizon, the keys that it decides
@@ -97,7 +97,7 @@ func (t table) numbered(n uint64) []byte { return binary.BigEndian.AppendUint64(
 
 func (t table) ofModel(model store.Digest, name string) []byte { return t.key(string(model[:]) + name) }
 
-func partKey(p store.PartName) []byte { return partTable.ofModel(p.Model, p.Name) }
+func fileKey(p store.ModelKey) []byte { return fileTable.ofModel(p.Model, p.Name) }
 
 func entryKey(k store.Key) []byte {
 	key := append(make([]byte, 0, 3+len(k.Tenant)+len(k.ID)), byte(entryTable))

@@ -146,7 +146,7 @@ func TestACommitNeedsItsParentAndItsEpoch(t *testing.T) {
 // everyKind tells a story with each kind of command, in an order that seed decides.
 func everyKind(t *testing.T, seed uint64, steps int) *story {
 	s, random := begin(t), rand.New(rand.NewPCG(seed, 0))
-	part := store.PartName{Name: "card"}
+	file := store.ModelKey{Name: "card"}
 	for step := range steps {
 		meta, id := s.Meta(), random.IntN(steps/2)
 		switch step % 11 {
@@ -157,9 +157,9 @@ func everyKind(t *testing.T, seed uint64, steps int) *story {
 		case 3:
 			s.do(Command{Batch: &Batch{ID: "batch", Record: [][]byte{{1}, nil}[id%2]}})
 		case 4:
-			s.do(Command{Link: &Link{Epoch: meta.Epoch, List: builtin.PartList{Part: part, Chunks: []store.Digest{{byte(id)}}}}})
+			s.do(Command{Link: &Link{Epoch: meta.Epoch, List: builtin.FileBlobs{File: file, Blobs: []store.Digest{{byte(id)}}}}})
 		case 5:
-			s.do(Command{Note: &builtin.Note{Name: part, Data: []byte{byte(id)}}})
+			s.do(Command{Cached: &builtin.CachedValue{Name: file, Data: []byte{byte(id)}}})
 		case 6:
 			s.activate(byte(id % 3))
 		case 7:
@@ -170,7 +170,7 @@ func everyKind(t *testing.T, seed uint64, steps int) *story {
 			s.do(Command{Barrier: &Barrier{}})
 		case 10:
 			head := store.Head{Number: meta.Head.Number - min(meta.Head.Number, uint64(id%2))}
-			s.do(Command{Begin: &Begin{recovery.Incarnation{Counter: uint64(step), Value: 1}, head, []store.PartName{part}[:id%2]}})
+			s.do(Command{Begin: &Begin{recovery.Incarnation{Counter: uint64(step), Value: 1}, head, []store.ModelKey{file}[:id%2]}})
 		}
 	}
 	return s

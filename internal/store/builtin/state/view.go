@@ -139,22 +139,24 @@ func (v *View) Batches() (batches [][]byte, _ error) {
 	return batches, err
 }
 
-// Parts lists the parts of all models.
-func (v *View) Parts() ([]builtin.PartList, error) { return decodeAll[builtin.PartList](v, partTable) }
+// Files lists the files of all models.
+func (v *View) Files() ([]builtin.FileBlobs, error) {
+	return decodeAll[builtin.FileBlobs](v, fileTable)
+}
 
-// Part returns a part's chunks, or store.ErrNotFound.
-func (v *View) Part(name store.PartName) ([]store.Digest, error) {
-	var list builtin.PartList
-	found, err := v.decode(partKey(name), &list)
+// File returns a file's blobs, or store.ErrNotFound.
+func (v *View) File(name store.ModelKey) ([]store.Digest, error) {
+	var list builtin.FileBlobs
+	found, err := v.decode(fileKey(name), &list)
 	if err == nil && !found {
 		err = fmt.Errorf("%w: model %x has no %s", store.ErrNotFound, name.Model, name.Name)
 	}
-	return list.Chunks, err
+	return list.Blobs, err
 }
 
-// Note returns a note, or store.ErrNotFound.
-func (v *View) Note(name store.PartName) ([]byte, error) {
-	value, found, err := v.get(noteTable.ofModel(name.Model, name.Name))
+// Cached returns a cached value, or store.ErrNotFound.
+func (v *View) Cached(name store.ModelKey) ([]byte, error) {
+	value, found, err := v.get(cachedTable.ofModel(name.Model, name.Name))
 	if err == nil && !found {
 		err = store.ErrNotFound
 	}

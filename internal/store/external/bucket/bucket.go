@@ -36,8 +36,8 @@ type Bucket struct {
 	name, prefix string
 	// Close closes the idle connections.
 	Close func()
-	// Note is told of each call. An object that is missing, or exists already, is no failure.
-	Note func(failure error)
+	// Observe is told of each call. An object that is missing, or exists already, is no failure.
+	Observe func(failure error)
 }
 
 // Open takes a URL such as s3://BUCKET/FOLDER?endpoint=https://HOST&region=REGION, of which only the
@@ -126,19 +126,19 @@ func (b *Bucket) key(name string) string { return b.prefix + "/" + name }
 func (b *Bucket) explain(err error) error {
 	switch response := minio.ToErrorResponse(err); {
 	case err == nil:
-		b.Note(nil)
+		b.Observe(nil)
 		return nil
 	case response.Code == minio.NoSuchKey:
-		b.Note(nil)
+		b.Observe(nil)
 		return store.ErrNotFound
 	case response.Code == minio.PreconditionFailed:
-		b.Note(nil)
+		b.Observe(nil)
 		return ErrExists
 	case response.StatusCode == http.StatusForbidden:
 		err = fmt.Errorf("the bucket %s refused the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY: %w", b.name, err)
 	default:
 		err = fmt.Errorf("the bucket %s at %s: %w", b.name, b.client.EndpointURL(), err)
 	}
-	b.Note(err)
+	b.Observe(err)
 	return err
 }

@@ -24,12 +24,12 @@ CREATE TABLE open_requests (
 
 -- This is the only large table. Its rows never change, so it leaves vacuum nothing to reclaim.
 CREATE TABLE outcomes (
-    segment bigint NOT NULL,
-    place   integer NOT NULL, -- its row in the segment's batch
-    tenant  bytea NOT NULL,
-    id      bytea NOT NULL,
-    header  bytea NOT NULL,
-    failure bytea NOT NULL,
+    segment   bigint NOT NULL,
+    batch_row integer NOT NULL,
+    tenant    bytea NOT NULL,
+    id        bytea NOT NULL,
+    header    bytea NOT NULL,
+    failure   bytea NOT NULL,
     PRIMARY KEY (tenant, id)
 );
 
@@ -38,7 +38,7 @@ CREATE TABLE recent_segments (segment bigint PRIMARY KEY, keys bytea NOT NULL);
 
 CREATE TABLE batches (id bytea PRIMARY KEY, record bytea NOT NULL);
 
-CREATE TABLE notes (model bytea, name bytea, data bytea NOT NULL, PRIMARY KEY (model, name));
+CREATE TABLE cached_values (model bytea, name bytea, data bytea NOT NULL, PRIMARY KEY (model, name));
 
 CREATE TABLE published (name bytea, model bytea, since bigint NOT NULL, PRIMARY KEY (name, model));
 
