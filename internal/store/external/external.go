@@ -1,5 +1,5 @@
 // Package external is a store.Store on PostgreSQL and an S3 bucket. The database holds the requests, the
-// catalog and the head of the log. The bucket holds the segments, the models, and a mark for each head.
+// catalog and the head of the log. The bucket holds the segments, the models, and a commit marker for each head.
 //
 // It promises that an answer rests only on a commit that the database's synchronous standbys have, and that
 // an outcome which it has shown is never contradicted, even by a database that comes back old.

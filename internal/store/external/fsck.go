@@ -30,9 +30,9 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Find
 	// From the head down, so that each segment is checked against the hash that its child has.
 	for want := head; want.Number > 0 && len(f.Problems) < maxProblems; {
 		progress(int(head.Number-want.Number), int(head.Number))
-		marked, markErr := s.readMark(ctx, want.Number)
-		if markErr != nil || marked != want {
-			f.Problems = append(f.Problems, fmt.Sprintf("the mark of segment %d is missing, unreadable or wrong", want.Number))
+		marked, markerErr := s.readMarker(ctx, want.Number)
+		if markerErr != nil || marked != want {
+			f.Problems = append(f.Problems, fmt.Sprintf("the marker of segment %d is missing, unreadable or wrong", want.Number))
 		}
 		segment, err := s.readSegment(ctx, want)
 		if err != nil {

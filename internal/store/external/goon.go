@@ -38,10 +38,10 @@ func (s *Store) GoOn(ctx context.Context) (store.Head, error) {
 	return r.now.Head, r.finish(ctx, 0)
 }
 
-// markOrRewind undoes the last segment if another has its mark. Such a segment was never shown. Its
+// markOrRewind undoes the last segment if another has its marker. Such a segment was never shown. Its
 // requests' inputs are gone, so they are forgotten.
 func (r *repair) markOrRewind(ctx context.Context) error {
-	err := patiently(ctx, func(ctx context.Context) error { return r.mark(ctx, r.now.Head) })
+	err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) })
 	if !errors.Is(err, errForked) {
 		return err
 	}
@@ -62,7 +62,7 @@ func (r *repair) markOrRewind(ctx context.Context) error {
 // catchUp indexes the marked segments after the database's head.
 func (r *repair) catchUp(ctx context.Context) error {
 	for {
-		head, err := r.readMark(ctx, r.now.Head.Number+1)
+		head, err := r.readMarker(ctx, r.now.Head.Number+1)
 		if errors.Is(err, store.ErrNotFound) {
 			return nil
 		}

@@ -1,7 +1,7 @@
 package external
 
 // This file notices a database that has lost commits, as after a restore. There are two witnesses. Each
-// process remembers the last commit that it saw. The bucket has a mark for each head and each incarnation,
+// process remembers the last commit that it saw. The bucket has a marker for each head and each incarnation,
 // and a process looks there whenever it meets a server that has started since it last looked.
 //
 // Whoever notices records that in the database, which then serves nobody until an operator runs GoOn.
@@ -126,7 +126,7 @@ func (s *Store) attempt(ctx context.Context, f func(*txn) error, reads ...read) 
 
 // vet looks in the bucket for what would come after a transaction's state. The next transaction must have it.
 func (s *Store) vet(ctx context.Context, t *txn) error {
-	_, err := s.readMark(ctx, t.Head.Number+1)
+	_, err := s.readMarker(ctx, t.Head.Number+1)
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
 		return err
 	}

@@ -120,8 +120,8 @@ func TestADatabaseOfAnOldIncarnationIsRefused(t *testing.T) {
 	refuses(t, open(t, config), "2 has begun")
 }
 
-// A scheduler commits a segment, and pauses. The database is restored and goes on, and the mark comes late.
-func TestASegmentThatLosesItsMarkIsNeverShown(t *testing.T) {
+// A scheduler commits a segment, and pauses. The database is restored and goes on, and the marker comes late.
+func TestASegmentThatLosesItsMarkerIsNeverShown(t *testing.T) {
 	t.Parallel()
 	config := found(t, shared.Primary)
 	objects := must(bucket.Open(config.External.Blobs, config.Cluster))
@@ -131,7 +131,7 @@ func TestASegmentThatLosesItsMarkIsNeverShown(t *testing.T) {
 	decide(t, s, v, 1)
 	late := must(objects.Get(t.Context(), "heads/000000000001"))
 
-	// The same database, with a bucket that has no mark yet.
+	// The same database, with a bucket that has no marker yet.
 	restore()
 	config.External.Blobs = strings.Replace(config.External.Blobs, "?", "/other?", 1)
 	other := must(bucket.Open(config.External.Blobs, config.Cluster))
@@ -148,7 +148,7 @@ func TestASegmentThatLosesItsMarkIsNeverShown(t *testing.T) {
 	}
 	must(s.GoOn(t.Context()))
 	if s = open(t, config); stateOf(t, s, 1) != store.Decided || stateOf(t, s, 2) != store.Absent {
-		t.Error("the database does not follow the marks")
+		t.Error("the database does not follow the markers")
 	}
 }
 

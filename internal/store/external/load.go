@@ -38,7 +38,7 @@ func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done,
 		return err
 	}
 	for {
-		if err := patiently(ctx, func(ctx context.Context) error { return r.mark(ctx, r.now.Head) }); err != nil {
+		if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
 			return err
 		}
 		progress(int(r.now.Head.Number), int(c.Head.Number))

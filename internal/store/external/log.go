@@ -51,7 +51,7 @@ func (s *Store) Finish(ctx context.Context, f store.Finish) (uint64, error) {
 			return 0, err
 		}
 		if won {
-			return head.Number, s.mark(ctx, head)
+			return head.Number, s.ensureMarker(ctx, head)
 		}
 	}
 }
@@ -63,7 +63,7 @@ func (s *Store) draft(ctx context.Context, f store.Finish) (*store.Segment, stor
 	var statuses []store.Status
 	err := s.transact(ctx, func(t *txn) error { parent = t.state; return nil }, readStatuses(&statuses, store.Keys(f.Outcomes)))
 	if err == nil {
-		err = s.mark(ctx, parent.Head)
+		err = s.ensureMarker(ctx, parent.Head)
 	}
 	if err != nil {
 		return nil, store.Head{}, err
@@ -98,7 +98,7 @@ func (s *Store) Committed(ctx context.Context) (head store.Head, _ error) {
 	if err := s.transact(ctx, func(t *txn) error { head = t.Head; return nil }); err != nil {
 		return store.Head{}, err
 	}
-	if err := s.mark(ctx, head); err != nil {
+	if err := s.ensureMarker(ctx, head); err != nil {
 		return store.Head{}, err
 	}
 	return head, nil
@@ -135,7 +135,7 @@ func (s *Store) seemsAt(ctx context.Context, number uint64) bool {
 // Segment needs only the bucket.
 func (s *Store) Segment(ctx context.Context, number uint64) (segment *store.Segment, _ error) {
 	err := retry(ctx, func() error {
-		head, err := s.readMark(ctx, number)
+		head, err := s.readMarker(ctx, number)
 		if err == nil {
 			segment, err = s.readSegment(ctx, head)
 		}
@@ -154,7 +154,7 @@ func (s *Store) readSegment(ctx context.Context, head store.Head) (*store.Segmen
 		return nil, err
 	}
 	if sha256.Sum256(data) != head.Hash {
-		return nil, fmt.Errorf("the bucket's segment %d does not match its mark", head.Number)
+		return nil, fmt.Errorf("the bucket's segment %d does not match its marker", head.Number)
 	}
 	return store.ParseSegment(data)
 }

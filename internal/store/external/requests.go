@@ -77,7 +77,7 @@ func (s *Store) answer(ctx context.Context, keys []store.Key, f func(*txn, []sto
 		return nil
 	}, append(reads, readStatuses(&statuses, keys))...)
 	if err == nil && slices.ContainsFunc(statuses, func(s store.Status) bool { return s.Segment == head.Number }) {
-		err = s.mark(ctx, head)
+		err = s.ensureMarker(ctx, head)
 	}
 	return &statuses, err
 }

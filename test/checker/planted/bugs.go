@@ -68,7 +68,7 @@ var Bugs = []Bug{{
 	Name: "stale-read", Breaks: history.OneOutcome, Run: "--faults=wake-stores-late,partition-stores,split-brain,slow-some-disks --rounds=3",
 	Story: "A store reads its own state without asking a quorum how far that must have come.",
 	Edits: []Edit{
-		{builtin + "server/read.go", "r.Sync(ctx)", "error(nil)"},
+		{builtin + "server/read.go", "v.Sync(ctx)", "error(nil)"},
 		// Or the gateways would keep to one store, which is seldom the one that lags.
 		{builtin + "client.go", "int(c.preferred.Load())%n", "time.Now().Nanosecond()%n"},
 	},
@@ -90,7 +90,7 @@ var Bugs = []Bug{{
 	Edits: []Edit{
 		{builtin + "state/commands.go", "const window = 32", "const window = 0"},
 		{builtin + "state/apply.go", "a.Checked < t.meta.Horizon", "false"},
-		{builtin + "server/accept.go", "\tvar result state.Result\n", "planted.AfterFunc(15*planted.Second, func() { r.Propose(context.Background(), state.Command{Accept: command}) })\nvar result state.Result\n"},
+		{builtin + "server/accept.go", "\tvar result state.Result\n", "planted.AfterFunc(15*planted.Second, func() { v.Propose(context.Background(), state.Command{Accept: command}) })\nvar result state.Result\n"},
 		importTime(builtin + "server/accept.go"),
 	},
 }, {
@@ -99,13 +99,13 @@ var Bugs = []Bug{{
 	Edits: []Edit{
 		{builtin + "consensus/storage.go", "batch.Commit(pebble.Sync)", "batch.Commit(pebble.NoSync)"},
 		// Or the stores notice that their logs are short, and wait for an operator.
-		{builtin + "replica/verify.go", "last < watermark {", "false {"},
+		{builtin + "voter/verify.go", "last < watermark {", "false {"},
 	},
 }, {
 	Name: "disk-trusted", Breaks: history.OneOutcome, Run: "--faults=hide-keeper,start-keeper-last --rounds=3",
 	Story: "A store votes at once with whatever log it finds, as plain Raft does.",
 	Edits: []Edit{
-		{builtin + "member/supervise.go", "\tlastFine := time.Now()\n", `if m.hasLog.Load() { m.power.Lock(); m.turnOn("", 0, m.floor); m.power.Unlock() }; lastFine := time.Now();`},
+		{builtin + "member/supervise.go", "\tlastFine := time.Now()\n", `if m.hasLog.Load() { m.lifecycle.Lock(); m.turnOn("", 0, m.floor); m.lifecycle.Unlock() }; lastFine := time.Now();`},
 	},
 }, {
 	Name: "archive-not-synced", Breaks: history.Retrievable, Run: "--faults=blackout --rounds=3",
@@ -149,15 +149,15 @@ var Bugs = []Bug{{
 }, {
 	Name: "ballast-kept", Breaks: history.Recovery, Run: "--faults=choke-disks",
 	Story: "A store with no byte left holds on to its ballast.",
-	Edits: []Edit{{builtin + "room/room.go", "if free < minReserve/4 {", "if false {"}},
+	Edits: []Edit{{builtin + "diskspace/diskspace.go", "if free < minReserve/4 {", "if false {"}},
 }, {
 	Name: "choked-and-crashing", Breaks: history.Recovery, Run: "--faults=choke-disks",
 	Story: "A store gives up its ballast, and then exits once for a reason of its own.",
-	Edits: []Edit{{builtin + "room/room.go", "\t\tos.Remove(path)\n", "if os.Remove(path) == nil { panic(\"a bug\") }\n"}},
+	Edits: []Edit{{builtin + "diskspace/diskspace.go", "\t\tos.Remove(path)\n", "if os.Remove(path) == nil { panic(\"a bug\") }\n"}},
 }, {
 	Name: "choked-and-silent", Breaks: history.Recovery, Run: "--faults=choke-disks",
 	Story: "A store warns that it has no room, and then exits without saying why.",
-	Edits: []Edit{{builtin + "room/room.go", "\t\tos.Remove(path)\n",
+	Edits: []Edit{{builtin + "diskspace/diskspace.go", "\t\tos.Remove(path)\n",
 		"if os.Remove(path) == nil { println(`{\"level\":\"WARN\",\"error\":\"no space left on device\"}`); os.Exit(1) }\n"}},
 }, {
 	Name: "never-revoked", Breaks: history.Revocation, Run: "--faults=none --revoke-every=2s",
@@ -197,7 +197,7 @@ var Bugs = []Bug{{
 	Name: "reads-wait-for-disks", Breaks: history.Busy, Run: "--faults=slow-all-disks --rate=100",
 	Story: "Each read is a write, and each write has an fsync of its own.",
 	Edits: []Edit{
-		{builtin + "replica/replica.go", "{ return r.node.Sync(ctx) }", "{ _, err := r.Propose(ctx, state.Command{Batch: &state.Batch{}}); return err }"},
+		{builtin + "voter/voter.go", "{ return v.node.Sync(ctx) }", "{ _, err := v.Propose(ctx, state.Command{Batch: &state.Batch{}}); return err }"},
 		{builtin + "consensus/storage.go", "\t\tif m.GetTerm() != 0 {\n", "for range m.Entries { n.config.DB.LogData(nil, pebble.Sync) }\nif m.GetTerm() != 0 {\n"},
 	},
 }, {

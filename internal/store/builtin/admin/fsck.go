@@ -16,7 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // Fsck checks a store's data folder, and that its archive holds all of want. A running store
@@ -45,7 +45,7 @@ func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Fi
 	if !stopped {
 		return findings, nil
 	}
-	if err := replica.Check(data); err != nil {
+	if err := voter.Check(data); err != nil {
 		findings.Problems = append(findings.Problems, err.Error())
 	}
 	return findings, nil

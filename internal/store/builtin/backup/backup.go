@@ -8,7 +8,7 @@
 //
 // It promises that an interrupted backup leaves the previous one whole, that a backup which
 // Check passes can be restored, and that a restore deletes nothing.
-// It imports packages store, archive, state, replica, incarnation, checksummed and cluster.
+// It imports packages store, archive, state, voter, incarnation, checksummed and cluster.
 package backup
 
 import (

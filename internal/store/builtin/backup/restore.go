@@ -15,7 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // ErrNewer means that a restore would undo something that a store holds.
@@ -100,7 +100,7 @@ func newer(data string, old incarnation.Record, m *Manifest) bool {
 	if err == nil && reader.Last > m.Inventory.Head.Number {
 		return true
 	}
-	later, err := replica.Newer(data, m.Meta)
+	later, err := voter.Newer(data, m.Meta)
 	return later || err != nil
 }
 
@@ -148,7 +148,7 @@ func (r Restore) fill(ctx context.Context, config *cluster.Config, m *Manifest, 
 		return err
 	}
 	defer snapshot.Close()
-	disk, err := replica.OpenDisk(config, record.ID(), 0, slog.New(slog.DiscardHandler))
+	disk, err := voter.OpenDisk(config, record.ID(), 0, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}

@@ -50,16 +50,16 @@ func (n *Node[R]) HandOver() {
 
 // transferLead asks the most advanced follower to lead, if this member does. It needs n.mu.
 func (n *Node[R]) transferLead() bool {
-	var heir, match uint64
+	var successor, match uint64
 	n.raw.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {
 		if member != n.leader && p.Match > match {
-			heir, match = member, p.Match
+			successor, match = member, p.Match
 		}
 	})
-	if n.leader != id(n.config.Self) || heir == raft.None {
+	if n.leader != id(n.config.Self) || successor == raft.None {
 		return false
 	}
-	n.raw.TransferLeader(heir)
+	n.raw.TransferLeader(successor)
 	return true
 }
 

@@ -176,7 +176,7 @@ func (s *Syncer) scrub(ctx context.Context) {
 		took := process.Time(func() { s.archive.Scrub(ctx) })
 		s.scrubbed.Store(true)
 		s.filesSuspect.Store(true)
-		s.rouse()
+		s.signal()
 		if !process.Sleep(ctx, max(5*time.Second, 100*took)) {
 			return
 		}

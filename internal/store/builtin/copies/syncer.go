@@ -74,10 +74,10 @@ func (s *Syncer) Want(in incarnation.Record, inventory archive.Inventory) {
 	if inventory.Revision > s.target.Revision {
 		s.target.Files, s.target.Revision = inventory.Files, inventory.Revision
 	}
-	s.rouse()
+	s.signal()
 }
 
-func (s *Syncer) rouse() {
+func (s *Syncer) signal() {
 	select {
 	case s.wake <- struct{}{}:
 	default:

@@ -9,8 +9,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // DigestCall asks for the digest of a store's state as of an entry of the log.
@@ -18,11 +18,11 @@ var DigestCall = rpc.Method[uint64, state.Digest]{Path: "/peer/digest", Callers:
 
 var errNoAgreement = errors.New("no majority of the stores confirms this one's state")
 
-// Digest answers DigestCall, even before the replica has settled.
+// Digest answers DigestCall, even before the voter has settled.
 func (m *Member) Digest(ctx context.Context, index uint64) (digest state.Digest, _ error) {
-	r := m.running.Load()
-	err := r.Use(ctx, func(ctx context.Context) (err error) {
-		digest, err = r.Machine().Digest(ctx, index)
+	v := m.running.Load()
+	err := v.Use(ctx, func(ctx context.Context) (err error) {
+		digest, err = v.Machine().Digest(ctx, index)
 		return err
 	})
 	return digest, err
@@ -32,11 +32,11 @@ func (m *Member) Digest(ctx context.Context, index uint64) (digest state.Digest,
 // entry that this one has applied. If a majority share another, this store's is marked as damaged.
 //
 // Checksums show that a store has what it wrote. Only this shows that it wrote what the others did.
-func (m *Member) CompareDigests(ctx context.Context, r *replica.Replica) error {
+func (m *Member) CompareDigests(ctx context.Context, v *voter.Voter) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	index := r.Machine().Meta().Applied.Index
-	own, err := r.Machine().Digest(ctx, index)
+	index := v.Machine().Meta().Applied.Index
+	own, err := v.Machine().Digest(ctx, index)
 	if err != nil {
 		return err
 	}
@@ -61,24 +61,24 @@ func (m *Member) CompareDigests(ctx context.Context, r *replica.Replica) error {
 			continue
 		}
 		if *digest != own {
-			r.MarkDamaged(fmt.Errorf("at entry %d this store's state is not the majority's", index))
+			v.MarkDamaged(fmt.Errorf("at entry %d this store's state is not the majority's", index))
 		}
-		return r.Damage()
+		return v.Damage()
 	}
 	return errNoAgreement
 }
 
 // scrub looks for damage to the replicated state, about 1% of the time.
-func (m *Member) scrub(ctx context.Context, r *replica.Replica) {
+func (m *Member) scrub(ctx context.Context, v *voter.Voter) {
 	const shortestPause = 5 * time.Second
 	for pause := shortestPause; process.Sleep(ctx, pause); {
 		var err error
 		var took time.Duration
 		if !m.Full() { // it needs room for a copy of the write-ahead log
-			took = process.Time(func() { err = r.Scrub(ctx) })
+			took = process.Time(func() { err = v.Scrub(ctx) })
 		}
 		pause = max(shortestPause, 100*took)
-		if err := errors.Join(err, m.CompareDigests(ctx, r)); err != nil {
+		if err := errors.Join(err, m.CompareDigests(ctx, v)); err != nil {
 			m.Log.Debug("checking the replicated state", "error", err)
 		}
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 func must[T any](v T, err error) T {
@@ -47,20 +47,20 @@ func TestDigestsAreDecidedByAMajority(t *testing.T) {
 		}
 		config, credentials := load("store-1")
 		m := &Member{Config: Config{Peers: must(peers.Open(config, credentials))}}
-		disk := must(replica.OpenDisk(config, 1, 0, slog.New(slog.DiscardHandler)))
-		r := must(disk.Start(0, func(context.Context, int) (net.Conn, error) { return nil, os.ErrClosed }))
+		disk := must(voter.OpenDisk(config, 1, 0, slog.New(slog.DiscardHandler)))
+		v := must(disk.Start(0, func(context.Context, int) (net.Conn, error) { return nil, os.ErrClosed }))
 		for i, name := range []string{"store-2", "store-3"} {
 			config, credentials := load(name)
 			mux := http.NewServeMux()
 			DigestCall.Handle(mux, func(ctx context.Context, _ pki.Identity, index *uint64) (*state.Digest, error) {
-				digest, err := r.Machine().Digest(ctx, *index)
+				digest, err := v.Machine().Digest(ctx, *index)
 				digest += c.others[i]
 				return &digest, err
 			})
 			go credentials.Serve(t.Context(), must(net.Listen("tcp", config.Listen)), mux)
 		}
-		err := m.CompareDigests(t.Context(), r)
-		r.Stop()
+		err := m.CompareDigests(t.Context(), v)
+		v.Stop()
 		_, _, lost := disk.Position()
 		if (err == nil) != c.confirmed || (lost != nil) != c.damaged {
 			t.Errorf("with the others at %v, the comparison gives %v, and the log %v", c.others, err, lost)

@@ -33,13 +33,13 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 	if err := m.copyArchive(ctx, donor); err != nil {
 		return err
 	}
-	m.power.Lock()
+	m.lifecycle.Lock()
 	if m.running.Load() != nil {
-		m.power.Unlock()
+		m.lifecycle.Unlock()
 		return nil
 	}
 	nonce := m.claim()
-	m.power.Unlock()
+	m.lifecycle.Unlock()
 
 	seed, err := m.download(ctx, donor, SnapshotRequest{Barrier: true})
 	if err != nil {
@@ -50,8 +50,8 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 		return err
 	}
 
-	m.power.Lock()
-	defer m.power.Unlock()
+	m.lifecycle.Lock()
+	defer m.lifecycle.Unlock()
 	if !m.gate.Open(nonce) {
 		return errOvertaken
 	}
@@ -62,18 +62,18 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 	return m.turnOn("joined", 0, store.Head{})
 }
 
-// catchUp replaces the state of a replica that is running, and lacks entries that the leader has dropped.
+// catchUp replaces the state of a voter that is running, and lacks entries that the leader has dropped.
 // Such a store has forgotten nothing, so it needs no barrier, and may itself be part of the quorum.
 func (m *Member) catchUp(ctx context.Context, leader cluster.Peer) error {
-	r := m.running.Load()
+	v := m.running.Load()
 	seed, err := m.download(ctx, leader, SnapshotRequest{})
 	if err != nil {
 		return err
 	}
 	defer seed.Discard()
-	m.power.Lock()
-	defer m.power.Unlock()
-	if r == nil || r != m.running.Load() || !r.HaltFor(seed) {
+	m.lifecycle.Lock()
+	defer m.lifecycle.Unlock()
+	if v == nil || v != m.running.Load() || !v.HaltFor(seed) {
 		return nil
 	}
 	m.turnOff()
@@ -118,8 +118,8 @@ func (m *Member) copyArchive(ctx context.Context, donor cluster.Peer) error {
 
 // adopt moves the store into the incarnation of a donor that has a quorum.
 func (m *Member) adopt(ctx context.Context, donor cluster.Peer, committed *Committed) error {
-	m.power.Lock()
-	defer m.power.Unlock()
+	m.lifecycle.Lock()
+	defer m.lifecycle.Unlock()
 	own, theirs := m.Peers.Incarnation(), committed.Incarnation
 	if own.Cluster != theirs.Cluster || own.Begun() && own.Counter >= theirs.Counter {
 		return fmt.Errorf("%s is in incarnation %s, and this store in %s", donor.Name, theirs.Stamp(), own.Stamp())
@@ -133,7 +133,7 @@ func (m *Member) adopt(ctx context.Context, donor cluster.Peer, committed *Commi
 	return m.enter(theirs, keep)
 }
 
-// enter moves the store into an incarnation, with its first keep segments. It needs m.power, with the replica off.
+// enter moves the store into an incarnation, with its first keep segments. It needs m.lifecycle, with the voter off.
 func (m *Member) enter(record incarnation.Record, keep uint64) error {
 	if err := m.Syncer.Enter(record, keep); err != nil {
 		return err

@@ -1,11 +1,11 @@
-// Package member decides when a store's replica runs, by doing what package recovery advises.
+// Package member decides when a store's voter runs, by doing what package recovery advises.
 //
-// A store starts with its replica off. It turns it on by joining a quorum, or by being chosen in a round.
-// The replica then settles: it confirms its state with a majority, and announces itself by a barrier. Only
+// A store starts with its voter off. It turns it on by joining a quorum, or by being chosen in a round.
+// The voter then settles: it confirms its state with a majority, and announces itself by a barrier. Only
 // after that does WithQuorum let anyone use it. It is turned off when it fails, is damaged, or is left out.
 //
-// It promises that no answer comes from a replica whose disk may have forgotten something. It imports packages
-// replica, copies, peers, state, consensus, archive, incarnation, recovery, builtin, store, rpc and cluster.
+// It promises that no answer comes from a voter whose disk may have forgotten something. It imports packages
+// voter, copies, peers, state, consensus, archive, incarnation, recovery, builtin, store, rpc and cluster.
 package member
 
 import (
@@ -30,20 +30,20 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 var errOvertaken = errors.New("the store has restarted, or been claimed by another round")
 
 // A Config is what a Member works with.
 type Config struct {
-	Disk   *replica.Disk
+	Disk   *voter.Disk
 	Syncer *copies.Syncer
 	Peers  *peers.Set
 	Log    *slog.Logger
 	// Full reports whether the store has no room for new work.
 	Full func() bool
-	// Started is told of each start of the replica, and how that was allowed.
+	// Started is told of each start of the voter, and how that was allowed.
 	Started func(how string)
 }
 
@@ -52,21 +52,21 @@ type Member struct {
 	Config
 	fatal chan error // holds the reason for the store to stop
 
-	// power is held to turn the replica on or off, and to use the fields below or the disk.
-	power   sync.Mutex
-	gate    recovery.Gate
-	stopped bool
-	floor   store.Head     // as given to the last turnOn
-	duties  sync.WaitGroup // the goroutine that runs attend
+	// lifecycle is held to turn the voter on or off, and to use the fields below or the disk.
+	lifecycle sync.Mutex
+	gate      recovery.Gate
+	stopped   bool
+	floor     store.Head     // as given to the last turnOn
+	duties    sync.WaitGroup // the goroutine that runs attend
 
-	// running is nil while the replica is off. It becomes settled once it may answer calls.
-	running, settled atomic.Pointer[replica.Replica]
+	// running is nil while the voter is off. It becomes settled once it may answer calls.
+	running, settled atomic.Pointer[voter.Voter]
 	hasLog, copying  atomic.Bool
 	frozenAt         atomic.Pointer[time.Time]
 	detail           atomic.Value // a string: why the store is not answering
 }
 
-// New reads the disk, and returns a member whose replica is off.
+// New reads the disk, and returns a member whose voter is off.
 func New(c Config) (*Member, error) {
 	m := &Member{Config: c, fatal: make(chan error, 1)}
 	m.frozenAt.Store(new(time.Time))
@@ -74,17 +74,17 @@ func New(c Config) (*Member, error) {
 	return m, err
 }
 
-// claim takes the gate. Like readLog, turnOn and turnOff, it needs m.power.
+// claim takes the gate. Like readLog, turnOn and turnOff, it needs m.lifecycle.
 func (m *Member) claim() recovery.Nonce {
 	nonce := recovery.Nonce(rand.Uint64() | 1)
 	m.gate.Claim(nonce)
 	return nonce
 }
 
-// readLog returns the position of the log while the replica is off: none if it is damaged.
+// readLog returns the position of the log while the voter is off: none if it is damaged.
 func (m *Member) readLog() (recovery.Position, uint64, error) {
 	last, term, err := m.Disk.Position()
-	if errors.Is(err, replica.ErrNoLog) {
+	if errors.Is(err, voter.ErrNoLog) {
 		m.lose(err)
 		return last, term, nil
 	}
@@ -106,12 +106,12 @@ func (m *Member) lose(reason error) {
 	}
 }
 
-// turnOn starts the replica, in that term or a later one. floor is a head that is known to have been committed.
+// turnOn starts the voter, in that term or a later one. floor is a head that is known to have been committed.
 func (m *Member) turnOn(how string, term uint64, floor store.Head) error {
 	if m.stopped {
-		return replica.ErrOff
+		return voter.ErrOff
 	}
-	r, err := m.Disk.Start(term, func(ctx context.Context, store int) (net.Conn, error) {
+	v, err := m.Disk.Start(term, func(ctx context.Context, store int) (net.Conn, error) {
 		return m.Peers.OpenStream(ctx, store, RaftPath)
 	})
 	if err != nil {
@@ -119,44 +119,44 @@ func (m *Member) turnOn(how string, term uint64, floor store.Head) error {
 	}
 	m.floor = floor
 	m.hasLog.Store(true)
-	m.running.Store(r)
+	m.running.Store(v)
 	m.detail.Store("")
 	m.Started(how)
 	m.duties.Go(func() {
-		r.Use(context.Background(), func(ctx context.Context) error { return m.attend(ctx, r, floor) })
+		v.Use(context.Background(), func(ctx context.Context) error { return m.attend(ctx, v, floor) })
 	})
 	return nil
 }
 
 func (m *Member) turnOff() {
-	r := m.running.Swap(nil)
-	if r == nil {
+	v := m.running.Swap(nil)
+	if v == nil {
 		return
 	}
-	r.Stop()
+	v.Stop()
 	m.duties.Wait()
 	m.settled.Store(nil)
-	if r.Damage() != nil {
-		m.lose(r.Damage())
+	if v.Damage() != nil {
+		m.lose(v.Damage())
 	}
 }
 
 // WithQuorum runs f if this store may answer and knows of a leader. It is up to f to prove the quorum,
 // by Propose or Sync.
-func WithQuorum[T any](ctx context.Context, m *Member, f func(context.Context, *replica.Replica) (T, error)) (result T, _ error) {
-	r := m.settled.Load()
-	err := r.Use(ctx, func(ctx context.Context) (err error) {
-		if !r.Status().Led {
+func WithQuorum[T any](ctx context.Context, m *Member, f func(context.Context, *voter.Voter) (T, error)) (result T, _ error) {
+	v := m.settled.Load()
+	err := v.Use(ctx, func(ctx context.Context) (err error) {
+		if !v.Status().Led {
 			return consensus.ErrNoLeader
 		}
-		result, err = f(ctx, r)
-		return cmp.Or(r.Damage(), err)
+		result, err = f(ctx, v)
+		return cmp.Or(v.Damage(), err)
 	})
 	return result, err
 }
 
-// Replica returns the running replica, settled or not, or nil. It is for reporting on.
-func (m *Member) Replica() *replica.Replica { return m.running.Load() }
+// Voter returns the running voter, settled or not, or nil. It is for reporting on.
+func (m *Member) Voter() *voter.Voter { return m.running.Load() }
 
 // Phase returns one of the phases of store.StoreHealth, and the latest reason why the store is not answering.
 func (m *Member) Phase() (phase, detail string) {
@@ -192,8 +192,8 @@ func (m *Member) ServeRaft(w http.ResponseWriter, r *http.Request) {
 	case caller.Role != cluster.Store || from < 0:
 		rpc.Refuse(w, rpc.ErrForbidden)
 	case running == nil || r.Header.Get(builtin.IncarnationHeader) != m.Peers.Incarnation().Stamp():
-		// The incarnation is read after the replica, since it changes only while that is off.
-		rpc.Refuse(w, replica.ErrOff)
+		// The incarnation is read after the voter, since it changes only while that is off.
+		rpc.Refuse(w, voter.ErrOff)
 	default:
 		if conn, err := rpc.AcceptStream(w); err == nil {
 			m.Log.Debug("a stream of Raft's has ended", "from", caller.Name, "reason", running.Receive(conn, from))

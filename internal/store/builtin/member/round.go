@@ -73,8 +73,8 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 	if _, err := m.Syncer.Head(ctx); err != nil {
 		return none, err
 	}
-	m.power.Lock()
-	defer m.power.Unlock()
+	m.lifecycle.Lock()
+	defer m.lifecycle.Unlock()
 	defer func() { m.frozenAt.Store(new(time.Now())) }()
 	switch call := r.Call; {
 	case ctx.Err() != nil:

@@ -13,14 +13,14 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
-// attend settles a replica that has just started, and then looks after it until it stops.
-func (m *Member) attend(ctx context.Context, r *replica.Replica, floor store.Head) error {
+// attend settles a voter that has just started, and then looks after it until it stops.
+func (m *Member) attend(ctx context.Context, v *voter.Voter, floor store.Head) error {
 	for {
-		err := m.settle(ctx, r, floor)
+		err := m.settle(ctx, v, floor)
 		if err == nil {
 			break
 		}
@@ -32,44 +32,44 @@ func (m *Member) attend(ctx context.Context, r *replica.Replica, floor store.Hea
 		}
 	}
 	m.detail.Store("")
-	m.settled.Store(r)
+	m.settled.Store(v)
 	m.Log.Info("voting and answering")
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { m.scrub(ctx, r) })
-	return m.feedSyncer(ctx, r)
+	wg.Go(func() { m.scrub(ctx, v) })
+	return m.feedSyncer(ctx, v)
 }
 
-// settle does what must come before a replica's first answer. It may be called again after a failure.
-func (m *Member) settle(ctx context.Context, r *replica.Replica, floor store.Head) error {
+// settle does what must come before a voter's first answer. It may be called again after a failure.
+func (m *Member) settle(ctx context.Context, v *voter.Voter, floor store.Head) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	if err := r.Sync(ctx); err != nil {
+	if err := v.Sync(ctx); err != nil {
 		return err
 	}
-	if err := m.CompareDigests(ctx, r); err != nil {
+	if err := m.CompareDigests(ctx, v); err != nil {
 		return err
 	}
-	if err := m.beginIncarnation(ctx, r); err != nil {
+	if err := m.beginIncarnation(ctx, v); err != nil {
 		return err
 	}
 	if start := m.Peers.Incarnation().Start; start.Number > floor.Number {
 		floor = start
 	}
-	if err := m.raiseHead(ctx, r, floor); err != nil {
+	if err := m.raiseHead(ctx, v, floor); err != nil {
 		return err
 	}
-	_, err := r.Propose(ctx, state.Command{Barrier: &state.Barrier{}})
+	_, err := v.Propose(ctx, state.Command{Barrier: &state.Barrier{}})
 	return err
 }
 
 // beginIncarnation proposes the incarnation's first command, unless that has been applied. If an operator
 // went on from old copies of disks, the state may name segments and blobs that no store has. Waiting for
 // those would stop the cluster for good, so they are given up.
-func (m *Member) beginIncarnation(ctx context.Context, r *replica.Replica) error {
+func (m *Member) beginIncarnation(ctx context.Context, v *voter.Voter) error {
 	record := m.Peers.Incarnation()
-	inventory, err := replica.Read(r, readInventory)
-	if err != nil || r.Machine().Meta().Incarnation == record.Incarnation {
+	inventory, err := voter.Read(v, readInventory)
+	if err != nil || v.Machine().Meta().Incarnation == record.Incarnation {
 		return err
 	}
 	begin := &state.Begin{Incarnation: record.Incarnation, Head: inventory.Head}
@@ -89,13 +89,13 @@ func (m *Member) beginIncarnation(ctx context.Context, r *replica.Replica) error
 			return err
 		}
 	}
-	_, err = r.Propose(ctx, state.Command{Begin: begin}) // which is refused if another store was first
+	_, err = v.Propose(ctx, state.Command{Begin: begin}) // which is refused if another store was first
 	return err
 }
 
 // raiseHead commits again the segments that some archive has and the state lacks, so that no outcome is undone.
-func (m *Member) raiseHead(ctx context.Context, r *replica.Replica, floor store.Head) error {
-	for meta := r.Machine().Meta(); meta.Head.Number < floor.Number; meta = r.Machine().Meta() {
+func (m *Member) raiseHead(ctx context.Context, v *voter.Voter, floor store.Head) error {
+	for meta := v.Machine().Meta(); meta.Head.Number < floor.Number; meta = v.Machine().Meta() {
 		m.Syncer.Want(m.Peers.Incarnation(), archive.Inventory{Head: floor})
 		segment, head, err := m.Syncer.Segment(ctx, meta.Head.Number+1)
 		if err != nil {
@@ -105,7 +105,7 @@ func (m *Member) raiseHead(ctx context.Context, r *replica.Replica, floor store.
 			return m.Syncer.Diverge()
 		}
 		m.Log.Warn("the log is behind an archive", "head", meta.Head.Number, "archive", floor.Number)
-		if _, err := r.Propose(ctx, state.Command{Commit: state.NewCommit(meta, segment, head, "")}); err != nil {
+		if _, err := v.Propose(ctx, state.Command{Commit: state.NewCommit(meta, segment, head, "")}); err != nil {
 			return err
 		}
 	}
@@ -113,17 +113,17 @@ func (m *Member) raiseHead(ctx context.Context, r *replica.Replica, floor store.
 }
 
 // feedSyncer tells the syncer of every new segment and file.
-func (m *Member) feedSyncer(ctx context.Context, r *replica.Replica) error {
+func (m *Member) feedSyncer(ctx context.Context, v *voter.Voter) error {
 	var told archive.Inventory
 	for {
-		meta, err := r.Machine().Await(ctx, func(meta state.Meta) bool { return meta.Head != told.Head || revision(meta) != told.Revision })
+		meta, err := v.Machine().Await(ctx, func(meta state.Meta) bool { return meta.Head != told.Head || revision(meta) != told.Revision })
 		if err != nil {
 			return err
 		}
 		told.Head = meta.Head
 		if revision(meta) != told.Revision {
-			if told, err = replica.Read(r, readInventory); err != nil {
-				r.MarkDamaged(err)
+			if told, err = voter.Read(v, readInventory); err != nil {
+				v.MarkDamaged(err)
 				return err
 			}
 		}
@@ -134,21 +134,21 @@ func (m *Member) feedSyncer(ctx context.Context, r *replica.Replica) error {
 // revision is that of a state's inventory. It is above zero even with no files, so that it replaces an older list.
 func revision(meta state.Meta) int64 { return int64(meta.Files) + 1 }
 
-func readInventory(v *state.View) (archive.Inventory, error) {
-	files, err := v.Files()
-	return archive.Inventory{Head: v.Meta.Head, Files: files, Revision: revision(v.Meta)}, err
+func readInventory(view *state.View) (archive.Inventory, error) {
+	files, err := view.Files()
+	return archive.Inventory{Head: view.Meta.Head, Files: files, Revision: revision(view.Meta)}, err
 }
 
 // Inventory answers InventoryCall with all that had been committed when it was called.
 func (m *Member) Inventory(ctx context.Context, _ builtin.None) (Committed, error) {
-	return WithQuorum(ctx, m, func(ctx context.Context, r *replica.Replica) (c Committed, err error) {
+	return WithQuorum(ctx, m, func(ctx context.Context, v *voter.Voter) (c Committed, err error) {
 		if c.Incarnation, err = m.Peers.Standing(); err != nil {
 			return c, err
 		}
-		if err := r.Sync(ctx); err != nil {
+		if err := v.Sync(ctx); err != nil {
 			return c, err
 		}
-		c.Inventory, err = replica.Read(r, readInventory)
+		c.Inventory, err = voter.Read(v, readInventory)
 		return c, err
 	})
 }

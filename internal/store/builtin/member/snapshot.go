@@ -16,8 +16,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // SnapshotPath is where ServeSnapshot answers.
@@ -54,7 +54,7 @@ func RequestSnapshot(
 	return response.Body, response.Header.Get(builtin.IncarnationHeader), nil
 }
 
-func (m *Member) download(ctx context.Context, donor cluster.Peer, request SnapshotRequest) (*replica.Seed, error) {
+func (m *Member) download(ctx context.Context, donor cluster.Peer, request SnapshotRequest) (*voter.Seed, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
 	body, _, err := RequestSnapshot(ctx, m.Peers, donor, request)
@@ -88,8 +88,8 @@ func (m *Member) ServeSnapshot(w http.ResponseWriter, r *http.Request) {
 }
 
 func (m *Member) writeFrozen(out *snapshotWriter, nonce recovery.Nonce) error {
-	m.power.Lock()
-	defer m.power.Unlock()
+	m.lifecycle.Lock()
+	defer m.lifecycle.Unlock()
 	if !m.gate.Holds(nonce) {
 		return errOvertaken
 	}
@@ -97,16 +97,16 @@ func (m *Member) writeFrozen(out *snapshotWriter, nonce recovery.Nonce) error {
 }
 
 func (m *Member) writeAfterBarrier(ctx context.Context, out *snapshotWriter) error {
-	_, err := WithQuorum(ctx, m, func(ctx context.Context, r *replica.Replica) (none builtin.None, _ error) {
-		// The joiner's replica is off, so this entry is committed by a majority
+	_, err := WithQuorum(ctx, m, func(ctx context.Context, v *voter.Voter) (none builtin.None, _ error) {
+		// The joiner's voter is off, so this entry is committed by a majority
 		// without it, and comes after every entry that it ever acknowledged.
-		if _, err := r.Propose(ctx, state.Command{Barrier: &state.Barrier{}}); err != nil {
+		if _, err := v.Propose(ctx, state.Command{Barrier: &state.Barrier{}}); err != nil {
 			return none, err
 		}
-		if err := m.CompareDigests(ctx, r); err != nil {
+		if err := m.CompareDigests(ctx, v); err != nil {
 			return none, err
 		}
-		return none, out.copy(ctx, r)
+		return none, out.copy(ctx, v)
 	})
 	return err
 }
@@ -114,12 +114,12 @@ func (m *Member) writeAfterBarrier(ctx context.Context, out *snapshotWriter) err
 // writeApplied sends the state to a follower that is behind. That follower can't confirm a digest, and there may
 // be no majority without it. So the copy is withheld only if a majority disagrees with this store's state.
 func (m *Member) writeApplied(ctx context.Context, out *snapshotWriter) error {
-	r := m.running.Load()
-	return r.Use(ctx, func(ctx context.Context) error {
-		if err := m.CompareDigests(ctx, r); err != nil && !errors.Is(err, errNoAgreement) {
+	v := m.running.Load()
+	return v.Use(ctx, func(ctx context.Context) error {
+		if err := m.CompareDigests(ctx, v); err != nil && !errors.Is(err, errNoAgreement) {
 			return err
 		}
-		return out.copy(ctx, r)
+		return out.copy(ctx, v)
 	})
 }
 
@@ -130,17 +130,17 @@ type snapshotWriter struct {
 
 func (s *snapshotWriter) Write(p []byte) (int, error) {
 	s.begun = true
-	// A reader that has stalled must not keep the replica from stopping.
+	// A reader that has stalled must not keep the voter from stopping.
 	http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(20 * time.Second))
 	n, err := s.w.Write(p)
 	rpc.BytesSent.Add(int64(n))
 	return n, err
 }
 
-// copy writes a running replica's state, until ctx ends.
-func (s *snapshotWriter) copy(ctx context.Context, r *replica.Replica) error {
-	_, err := replica.Read(r, func(v *state.View) (builtin.None, error) {
-		return builtin.None{}, v.WriteSnapshot(untilDone{ctx, s})
+// copy writes a running voter's state, until ctx ends.
+func (s *snapshotWriter) copy(ctx context.Context, v *voter.Voter) error {
+	_, err := voter.Read(v, func(view *state.View) (builtin.None, error) {
+		return builtin.None{}, view.WriteSnapshot(untilDone{ctx, s})
 	})
 	return err
 }

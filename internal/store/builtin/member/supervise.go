@@ -16,7 +16,7 @@ import (
 )
 
 // Run does what package recovery advises, until ctx ends or the store must stop. It then hands over the
-// lead, which needs the store's port, and turns the replica off for good.
+// lead, which needs the store's port, and turns the voter off for good.
 func (m *Member) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	var copier sync.WaitGroup
@@ -75,20 +75,20 @@ func (m *Member) Run(ctx context.Context) error {
 
 func (m *Member) turnOffIfUnfit() {
 	unfit := func() error {
-		switch r := m.running.Load(); {
-		case r == nil:
+		switch v := m.running.Load(); {
+		case v == nil:
 			return nil
 		case m.Peers.LeftOut():
 			return errors.New("the cluster has begun a new incarnation")
 		default:
-			return cmp.Or(r.Err(), m.Syncer.Diverged())
+			return cmp.Or(v.Err(), m.Syncer.Diverged())
 		}
 	}
 	if unfit() == nil {
 		return
 	}
-	m.power.Lock()
-	defer m.power.Unlock()
+	m.lifecycle.Lock()
+	defer m.lifecycle.Unlock()
 	if reason := unfit(); reason != nil {
 		m.Log.Warn("this store stops voting", "reason", reason)
 		m.turnOff()
@@ -96,11 +96,11 @@ func (m *Member) turnOffIfUnfit() {
 }
 
 func (m *Member) shutDown() {
-	if r := m.running.Load(); r != nil {
-		r.HandOver()
+	if v := m.running.Load(); v != nil {
+		v.HandOver()
 	}
-	m.power.Lock()
-	defer m.power.Unlock()
+	m.lifecycle.Lock()
+	defer m.lifecycle.Unlock()
 	m.stopped = true
 	m.turnOff()
 }

@@ -2,7 +2,7 @@
 // most a minority of the disks are lost or out of date.
 //
 // A store can't tell a crash from an old copy of its disk, and Raft is safe only
-// if voters remember what they promised. So a store starts with its replica off, and
+// if voters remember what they promised. So a store starts with its voter off, and
 // turns it on in one of two ways:
 //
 //   - It joins: the others commit a new entry without it, and it takes a copy of
@@ -32,21 +32,21 @@ func (p Position) Before(q Position) bool {
 	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
 }
 
-// A Nonce names one unbroken period in which a store's replica is off and its log unchanged. It is never zero, and
+// A Nonce names one unbroken period in which a store's voter is off and its log unchanged. It is never zero, and
 // is never kept on disk.
 type Nonce uint64
 
-// A Gate is the right to turn on one store's replica. At most one party, a round or
+// A Gate is the right to turn on one store's voter. At most one party, a round or
 // the store's own attempt to join, holds it, and for one use.
 type Gate struct{ nonce Nonce }
 
-// Claim gives the gate to the holder of a fresh nonce. The replica must be off.
+// Claim gives the gate to the holder of a fresh nonce. The voter must be off.
 func (g *Gate) Claim(fresh Nonce) { g.nonce = fresh }
 
 // Holds reports whether nothing has happened since nonce was issued.
 func (g *Gate) Holds(nonce Nonce) bool { return nonce != 0 && g.nonce == nonce }
 
-// Open spends nonce, and reports whether the replica may start.
+// Open spends nonce, and reports whether the voter may start.
 func (g *Gate) Open(nonce Nonce) bool {
 	if !g.Holds(nonce) {
 		return false
@@ -60,7 +60,7 @@ func (g *Gate) Open(nonce Nonce) bool {
 type Report struct {
 	Incarnation Incarnation
 
-	Voting bool // its replica is on
+	Voting bool // its voter is on
 	Led    bool // and knows of a leader
 	HasLog bool
 	Full   bool

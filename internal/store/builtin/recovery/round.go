@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A Pledge is a store's answer to Freeze: its replica is off, and its log will stay
+// A Pledge is a store's answer to Freeze: its voter is off, and its log will stay
 // as described for as long as its gate holds Nonce.
 type Pledge struct {
 	Nonce       Nonce
@@ -21,7 +21,7 @@ type Pledge struct {
 type Verb uint8
 
 const (
-	// Freeze stops a store's replica, claims its gate, and returns a Pledge.
+	// Freeze stops a store's voter, claims its gate, and returns a Pledge.
 	Freeze Verb = iota
 	// Confirm fails unless the gate still holds the nonce. Once all stores have
 	// confirmed, there was an instant at which all their pledges were true at once.
@@ -29,7 +29,7 @@ const (
 	// Begin moves the best log into a new incarnation, if the round may undo what was committed.
 	// The best log goes first, so that a round that is cut short leaves no worse log ahead of it.
 	Begin
-	// Start opens the gate, raises the store's term, and starts its replica.
+	// Start opens the gate, raises the store's term, and starts its voter.
 	Start
 	// Done means that there are no more calls.
 	Done

@@ -6,8 +6,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // A store has at most acceptingBytes of requests in proposals at once, and counts each group as at least
@@ -25,9 +25,9 @@ func (s *server) accept(ctx context.Context, group []builtin.Submission) ([]buil
 		keys[i], size = group[i].Request.Header.Key, size+len(group[i].Request.Codes)
 	}
 	room := s.roomForWork()
-	statuses, err := member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) ([]store.Status, error) {
+	statuses, err := member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) ([]store.Status, error) {
 		if !room {
-			return s.readLatest(ctx, r, keys)
+			return s.readLatest(ctx, v, keys)
 		}
 		weight := int64(min(max(size, smallestGroup), acceptingBytes))
 		if err := s.accepting.Acquire(ctx, weight); err != nil {
@@ -35,7 +35,7 @@ func (s *server) accept(ctx context.Context, group []builtin.Submission) ([]buil
 		}
 		defer s.accepting.Release(weight)
 		for {
-			statuses, err := s.record(ctx, r, keys, group)
+			statuses, err := s.record(ctx, v, keys, group)
 			if statuses != nil || err != nil {
 				return statuses, err
 			}
@@ -55,21 +55,21 @@ func (s *server) accept(ctx context.Context, group []builtin.Submission) ([]buil
 
 // record proposes the requests that seem new, and reads what came of the others. It returns nil if the proposal
 // was refused because the horizon had passed what it checked in the archive. The caller must then try again.
-func (s *server) record(ctx context.Context, r *replica.Replica, keys []store.Key, group []builtin.Submission) ([]store.Status, error) {
-	before, err := s.lookUp(ctx, r, keys)
+func (s *server) record(ctx context.Context, v *voter.Voter, keys []store.Key, group []builtin.Submission) ([]store.Status, error) {
+	before, err := s.lookUp(ctx, v, keys)
 	if err != nil || allDecided(before.statuses) {
 		return before.statuses, err
 	}
-	command, indexes, err := newAccept(r, before, group)
+	command, indexes, err := newAccept(v, before, group)
 	if err != nil {
 		return nil, err
 	}
 	// Either way, this store then has all that was committed before the call.
 	var result state.Result
 	if len(indexes) > 0 {
-		result, err = r.Propose(ctx, state.Command{Accept: command})
+		result, err = v.Propose(ctx, state.Command{Accept: command})
 	} else {
-		err = r.Sync(ctx)
+		err = v.Sync(ctx)
 	}
 	if err != nil || result.Refused {
 		return nil, err
@@ -88,7 +88,7 @@ func (s *server) record(ctx context.Context, r *replica.Replica, keys []store.Ke
 			others = append(others, keys[i])
 		}
 	}
-	after, err := s.lookUp(ctx, r, others)
+	after, err := s.lookUp(ctx, v, others)
 	if err != nil {
 		return nil, err
 	}
@@ -109,13 +109,13 @@ func (s *server) record(ctx context.Context, r *replica.Replica, keys []store.Ke
 
 // newAccept returns the command for a group, and its candidates' indexes in the group. It leaves out the requests
 // that are known, and those whose versions have been replaced, so that neither costs a write.
-func newAccept(r *replica.Replica, known lookup, group []builtin.Submission) (_ *state.Accept, indexes []int, _ error) {
-	command, err := replica.Read(r, func(v *state.View) (*state.Accept, error) {
+func newAccept(v *voter.Voter, known lookup, group []builtin.Submission) (_ *state.Accept, indexes []int, _ error) {
+	command, err := voter.Read(v, func(view *state.View) (*state.Accept, error) {
 		command, active := &state.Accept{Checked: known.checked}, map[string]store.Version{}
 		for i := range group {
 			name := group[i].Request.Header.ModelName
 			if _, looked := active[name]; !looked {
-				version, err := v.Active(name)
+				version, err := view.Active(name)
 				if err != nil {
 					return nil, err
 				}

@@ -11,8 +11,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // finish appends a segment: to a majority of archives first, and then by a Commit.
@@ -24,9 +24,9 @@ func (s *server) finish(ctx context.Context, f store.Finish) (uint64, error) {
 		return 0, err
 	}
 	defer s.finishing.Release(1)
-	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (uint64, error) {
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (uint64, error) {
 		for {
-			number, refused, err := s.tryFinish(ctx, r, &f)
+			number, refused, err := s.tryFinish(ctx, v, &f)
 			if !refused {
 				return number, err
 			}
@@ -34,11 +34,11 @@ func (s *server) finish(ctx context.Context, f store.Finish) (uint64, error) {
 	})
 }
 
-func (s *server) tryFinish(ctx context.Context, r *replica.Replica, f *store.Finish) (number uint64, refused bool, _ error) {
-	if err := r.Sync(ctx); err != nil {
+func (s *server) tryFinish(ctx context.Context, v *voter.Voter, f *store.Finish) (number uint64, refused bool, _ error) {
+	if err := v.Sync(ctx); err != nil {
 		return 0, false, err
 	}
-	l, err := s.lookUp(ctx, r, store.Keys(f.Outcomes))
+	l, err := s.lookUp(ctx, v, store.Keys(f.Outcomes))
 	if err != nil {
 		return 0, false, err
 	}
@@ -47,7 +47,7 @@ func (s *server) tryFinish(ctx context.Context, r *replica.Replica, f *store.Fin
 		return 0, false, err
 	}
 	if segment == nil {
-		_, err := r.Propose(ctx, state.Command{Batch: &state.Batch{ID: f.Batch}})
+		_, err := v.Propose(ctx, state.Command{Batch: &state.Batch{ID: f.Batch}})
 		return 0, false, err
 	}
 	data, head := segment.Encode()
@@ -57,7 +57,7 @@ func (s *server) tryFinish(ctx context.Context, r *replica.Replica, f *store.Fin
 	if err := s.syncer.StageOnMajority(ctx, copies.Staging{Number: head.Number, Data: data}); err != nil {
 		return 0, false, err
 	}
-	result, err := r.Propose(ctx, state.Command{Commit: state.NewCommit(l.meta, segment, head, f.Batch)})
+	result, err := v.Propose(ctx, state.Command{Commit: state.NewCommit(l.meta, segment, head, f.Batch)})
 	return head.Number, result.Refused, err
 }
 
@@ -71,7 +71,7 @@ func (s *server) head(ctx context.Context, want uint64) (uint64, error) {
 		}
 	}
 	// Before answering "no news", make sure that this store is up to date.
-	return query(ctx, s, func(v *state.View) (uint64, error) { return v.Meta.Head.Number, nil })
+	return query(ctx, s, func(view *state.View) (uint64, error) { return view.Meta.Head.Number, nil })
 }
 
 func (s *server) segment(_ context.Context, number uint64) ([]byte, error) {
@@ -94,7 +94,7 @@ func (s *server) updateBatch(ctx context.Context, u builtin.BatchUpdate) (builti
 // Any store could. The leader does, to save effort.
 func (s *server) dropDeadBatches(ctx context.Context) {
 	for process.Sleep(ctx, 10*time.Second) {
-		if !s.member.Replica().Leads() {
+		if !s.member.Voter().Leads() {
 			continue
 		}
 		dead, _ := query(ctx, s, deadBatches) // whatever fails is left for the next turn
@@ -105,8 +105,8 @@ func (s *server) dropDeadBatches(ctx context.Context) {
 }
 
 // deadBatches lists the batches that have no open member.
-func deadBatches(v *state.View) (dead []string, _ error) {
-	records, err := v.Batches()
+func deadBatches(view *state.View) (dead []string, _ error) {
+	records, err := view.Batches()
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func deadBatches(v *state.View) (dead []string, _ error) {
 		err := codec.Unmarshal(record, &batch)
 		var status store.Status
 		for i := 0; i < len(batch.Members) && err == nil && status.State != store.Open; i++ {
-			status, err = v.Status(batch.Members[i])
+			status, err = view.Status(batch.Members[i])
 		}
 		if err != nil {
 			return nil, err

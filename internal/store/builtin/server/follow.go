@@ -6,8 +6,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 const (
@@ -20,17 +20,17 @@ const (
 // follow returns the open requests that were accepted after the cursor's, and the requests that were
 // decided after the cursor's segment. A cursor means the same on every store.
 func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, error) {
-	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (none builtin.Page, _ error) {
-		if !at.Begun || !awaitNews(ctx, r, at) {
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (none builtin.Page, _ error) {
+		if !at.Begun || !awaitNews(ctx, v, at) {
 			// Before answering "no news", make sure that this store is up to date.
-			if err := r.Sync(ctx); err != nil {
+			if err := v.Sync(ctx); err != nil {
 				return none, err
 			}
 		}
 		var meta state.Meta
-		page, err := replica.Read(r, func(v *state.View) (builtin.Page, error) {
-			meta = v.Meta
-			return openPage(v, at)
+		page, err := voter.Read(v, func(view *state.View) (builtin.Page, error) {
+			meta = view.Meta
+			return openPage(view, at)
 		})
 		if err != nil {
 			return none, err
@@ -55,26 +55,26 @@ func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, e
 }
 
 // openPage returns the part of a page that comes from the state.
-func openPage(v *state.View, at builtin.Cursor) (page builtin.Page, err error) {
-	head := v.Meta.Head.Number
+func openPage(view *state.View, at builtin.Cursor) (page builtin.Page, err error) {
+	head := view.Meta.Head.Number
 	// The cursor is ahead only if the stores have gone back to an older state.
-	if !at.Begun || at.Sequence > v.Meta.Sequence || at.Segment > head || head-at.Segment > maxLag {
+	if !at.Begun || at.Sequence > view.Meta.Sequence || at.Segment > head || head-at.Segment > maxLag {
 		at, page.Reset = builtin.Cursor{Begun: true, Listing: true, Segment: head}, true
-		if page.Batches, err = v.Batches(); err != nil {
+		if page.Batches, err = view.Batches(); err != nil {
 			return page, err
 		}
 	}
-	page.Accepted, at.Sequence, err = v.Records(at.Sequence, pageBytes)
-	at.Listing = at.Listing && at.Sequence < v.Meta.Sequence
+	page.Accepted, at.Sequence, err = view.Records(at.Sequence, pageBytes)
+	at.Listing = at.Listing && at.Sequence < view.Meta.Sequence
 	page.Next = at
 	return page, err
 }
 
 // awaitNews waits a while for the state to have all that a follower has, and more.
-func awaitNews(ctx context.Context, r *replica.Replica, at builtin.Cursor) bool {
+func awaitNews(ctx context.Context, v *voter.Voter, at builtin.Cursor) bool {
 	ctx, cancel := context.WithTimeout(ctx, builtin.PollTime)
 	defer cancel()
-	_, err := r.Machine().Await(ctx, func(m state.Meta) bool {
+	_, err := v.Machine().Await(ctx, func(m state.Meta) bool {
 		return m.Sequence >= at.Sequence && m.Head.Number >= at.Segment && m.Sequence+m.Head.Number > at.Sequence+at.Segment
 	})
 	return err == nil

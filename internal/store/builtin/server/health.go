@@ -9,7 +9,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // health proves what it reports: it reads through a quorum, waits a moment for the archive
@@ -26,8 +26,8 @@ func (s *server) health(ctx context.Context, none builtin.None) (store.StoreHeal
 	if committed, err := s.member.Inventory(ctx, none); err == nil {
 		h.Quorum, h.Detail = true, ""
 		h.CaughtUp = s.syncer.AwaitAll(ctx, committed.Incarnation, committed.Inventory) == nil
-		_, err := member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (builtin.None, error) {
-			return none, s.member.CompareDigests(ctx, r)
+		_, err := member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (builtin.None, error) {
+			return none, s.member.CompareDigests(ctx, v)
 		})
 		if err != nil {
 			h.Sound, h.Detail = false, err.Error()

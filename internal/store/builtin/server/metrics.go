@@ -9,8 +9,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 	"github.com/sliceproof/sliceproof/internal/telemetry"
 )
 
@@ -42,9 +42,9 @@ func newMetrics(s *server) *metrics {
 		head, _ := s.archive.Head()
 		return float64(head.Number)
 	}
-	flag("voting", "Whether this store votes.", func() bool { return s.member.Replica() != nil })
-	flag("has_leader", "Whether this store knows of a leader.", func() bool { return s.member.Replica().Status().Led })
-	flag("is_leader", "Whether this store leads the others.", func() bool { return s.member.Replica().Leads() })
+	flag("voting", "Whether this store votes.", func() bool { return s.member.Voter() != nil })
+	flag("has_leader", "Whether this store knows of a leader.", func() bool { return s.member.Voter().Status().Led })
+	flag("is_leader", "Whether this store leads the others.", func() bool { return s.member.Voter().Leads() })
 	flag("full", "Whether this store has no room for new work.", s.full)
 	flag("archive_sound", "Whether the archive has no known damage.", s.archive.Sound)
 	gauge("archive_outcomes", "Requests decided in the archive.", func() float64 { return float64(s.archive.Outcomes()) })
@@ -52,13 +52,13 @@ func newMetrics(s *server) *metrics {
 	gauge("archive_lag_segments", "Committed segments that the archive lacks.", func() float64 {
 		return max(0, float64(s.syncer.Wanted().Head.Number)-archived())
 	})
-	gauge("disk_free_bytes", "Room on the data folder's disk.", func() float64 { return float64(s.room.Free()) })
+	gauge("disk_free_bytes", "Room on the data folder's disk.", func() float64 { return float64(s.space.Free()) })
 	gauge("open_records", "Requests that have no outcome.", func() float64 { return float64(s.meta().Open) })
 	gauge("open_bytes", "The size of those requests.", func() float64 { return float64(s.meta().OpenBytes) })
 	// The scheduler has this figure too, but only of the requests that it has heard of.
 	gauge("oldest_open_seconds", "Age of the first request that has no outcome.", s.measure(oldestOpen))
-	gauge("batch_records", "Batches that are recorded.", s.measure(func(v *state.View) (float64, error) {
-		batches, err := v.Batches()
+	gauge("batch_records", "Batches that are recorded.", s.measure(func(view *state.View) (float64, error) {
+		batches, err := view.Batches()
 		return float64(len(batches)), err
 	}))
 	with.NewCounterFunc(
@@ -79,17 +79,17 @@ func newMetrics(s *server) *metrics {
 // measure returns a gauge of this store's own state, which is 0 while the store is not voting.
 func (s *server) measure(f func(*state.View) (float64, error)) func() float64 {
 	return func() (value float64) {
-		r := s.member.Replica()
-		r.Use(context.Background(), func(context.Context) (err error) {
-			value, err = replica.Read(r, f)
+		v := s.member.Voter()
+		v.Use(context.Background(), func(context.Context) (err error) {
+			value, err = voter.Read(v, f)
 			return err
 		})
 		return value
 	}
 }
 
-func oldestOpen(v *state.View) (float64, error) {
-	records, _, err := v.Records(0, 1)
+func oldestOpen(view *state.View) (float64, error) {
+	records, _, err := view.Records(0, 1)
 	var first store.Request
 	if len(records) == 0 || codec.Unmarshal(records[0], &first) != nil {
 		return 0, err

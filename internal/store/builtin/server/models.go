@@ -10,8 +10,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 func (s *server) putBlob(ctx context.Context, data []byte) (builtin.None, error) {
@@ -23,13 +23,13 @@ func (s *server) putBlob(ctx context.Context, data []byte) (builtin.None, error)
 
 // linkFile names blobs that a majority hold, as finish does a segment.
 func (s *server) linkFile(ctx context.Context, list builtin.FileBlobs) (builtin.None, error) {
-	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (none builtin.None, _ error) {
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (none builtin.None, _ error) {
 		for {
-			link := &state.Link{Epoch: r.Machine().Meta().Epoch, List: list}
+			link := &state.Link{Epoch: v.Machine().Meta().Epoch, List: list}
 			if err := s.syncer.HoldOnMajority(ctx, list.Blobs); err != nil {
 				return none, err
 			}
-			result, err := r.Propose(ctx, state.Command{Link: link})
+			result, err := v.Propose(ctx, state.Command{Link: link})
 			if !result.Refused {
 				return none, err
 			}
@@ -40,7 +40,7 @@ func (s *server) linkFile(ctx context.Context, list builtin.FileBlobs) (builtin.
 // listFile falls back on the archive's own list, since an outcome is of no use
 // without its model's card. Only a quorum can say that there is no such file.
 func (s *server) listFile(ctx context.Context, name store.ModelKey) ([]store.Digest, error) {
-	blobs, err := query(ctx, s, func(v *state.View) ([]store.Digest, error) { return v.File(name) })
+	blobs, err := query(ctx, s, func(view *state.View) ([]store.Digest, error) { return view.File(name) })
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
 		for _, list := range s.syncer.Wanted().Files {
 			if list.File == name {
@@ -57,7 +57,7 @@ func (s *server) getBlob(_ context.Context, hash store.Digest) ([]byte, error) {
 
 func (s *server) cached(ctx context.Context, value builtin.CachedValue) ([]byte, error) {
 	if len(value.Data) == 0 {
-		return query(ctx, s, func(v *state.View) ([]byte, error) { return v.Cached(value.Name) })
+		return query(ctx, s, func(view *state.View) ([]byte, error) { return view.Cached(value.Name) })
 	}
 	_, err := s.propose(ctx, state.Command{Cached: &value})
 	return nil, err

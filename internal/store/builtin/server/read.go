@@ -8,8 +8,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 var errTooMany = fmt.Errorf("%w: more than %d requests", store.ErrInvalid, builtin.MaxGroup)
@@ -24,11 +24,11 @@ type lookup struct {
 }
 
 // lookUp reads this store's own state, and then its archive for the requests that are not open.
-func (s *server) lookUp(ctx context.Context, r *replica.Replica, keys []store.Key) (lookup, error) {
-	l, err := replica.Read(r, func(v *state.View) (l lookup, err error) {
-		l = lookup{statuses: make([]store.Status, len(keys)), meta: v.Meta}
+func (s *server) lookUp(ctx context.Context, v *voter.Voter, keys []store.Key) (lookup, error) {
+	l, err := voter.Read(v, func(view *state.View) (l lookup, err error) {
+		l = lookup{statuses: make([]store.Status, len(keys)), meta: view.Meta}
 		for i := 0; i < len(keys) && err == nil; i++ {
-			l.statuses[i], err = v.Status(keys[i])
+			l.statuses[i], err = view.Status(keys[i])
 		}
 		return l, err
 	})
@@ -66,22 +66,22 @@ func (s *server) read(ctx context.Context, keys []store.Key) ([]store.Status, er
 	if len(keys) > builtin.MaxGroup {
 		return nil, errTooMany
 	}
-	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) ([]store.Status, error) {
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) ([]store.Status, error) {
 		// An outcome is final, so only the other answers need a round among the stores.
 		statuses, _, err := s.archive.Lookup(keys)
 		if err == nil && allDecided(statuses) {
 			return statuses, nil
 		}
-		return s.readLatest(ctx, r, keys)
+		return s.readLatest(ctx, v, keys)
 	})
 }
 
 // readLatest is linearizable.
-func (s *server) readLatest(ctx context.Context, r *replica.Replica, keys []store.Key) ([]store.Status, error) {
-	if err := r.Sync(ctx); err != nil {
+func (s *server) readLatest(ctx context.Context, v *voter.Voter, keys []store.Key) ([]store.Status, error) {
+	if err := v.Sync(ctx); err != nil {
 		return nil, err
 	}
-	l, err := s.lookUp(ctx, r, keys)
+	l, err := s.lookUp(ctx, v, keys)
 	return l.statuses, err
 }
 

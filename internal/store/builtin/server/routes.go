@@ -12,8 +12,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 func (s *server) routes() http.Handler {
@@ -78,24 +78,24 @@ func route[Request, Reply any](
 
 // query is a linearizable read of the state.
 func query[T any](ctx context.Context, s *server, f func(*state.View) (T, error)) (T, error) {
-	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (none T, _ error) {
-		if err := r.Sync(ctx); err != nil {
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (none T, _ error) {
+		if err := v.Sync(ctx); err != nil {
 			return none, err
 		}
-		return replica.Read(r, f)
+		return voter.Read(v, f)
 	})
 }
 
 func (s *server) propose(ctx context.Context, c state.Command) (state.Result, error) {
-	return member.WithQuorum(ctx, s.member, func(ctx context.Context, r *replica.Replica) (state.Result, error) {
-		return r.Propose(ctx, c)
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (state.Result, error) {
+		return v.Propose(ctx, c)
 	})
 }
 
 // meta is that of this store's own state, which may be behind, and is zero while the store is not voting.
 func (s *server) meta() state.Meta {
-	if r := s.member.Replica(); r != nil {
-		return r.Machine().Meta()
+	if v := s.member.Voter(); v != nil {
+		return v.Machine().Meta()
 	}
 	return state.Meta{}
 }

@@ -25,10 +25,10 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/diskspace"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/replica"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/room"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 	"github.com/sliceproof/sliceproof/internal/wallclock"
 )
 
@@ -45,7 +45,7 @@ type server struct {
 	log     *slog.Logger
 	metrics *metrics
 
-	room    *room.Watch
+	space   *diskspace.Watch
 	peers   *peers.Set
 	archive *archive.Archive
 	syncer  *copies.Syncer
@@ -67,7 +67,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		return err
 	}
 	defer listener.Close()
-	room.NewWatch(config.Data) // which may free the room that even the lock needs
+	diskspace.NewWatch(config.Data) // which may free the room that even the lock needs
 	lock, err := awaitLock(ctx, config.Data, log)
 	if lock == nil {
 		return err
@@ -89,7 +89,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 	var wg sync.WaitGroup
 	wg.Go(func() { fail(credentials.Serve(life, listener, s.routes())) })
 	wg.Go(func() {
-		if err := rpc.ServeMetrics(life, config.MetricsListen, s.metrics.registry, func() bool { return s.member.Replica() != nil }); err != nil {
+		if err := rpc.ServeMetrics(life, config.MetricsListen, s.metrics.registry, func() bool { return s.member.Voter() != nil }); err != nil {
 			fail(err)
 		}
 	})
@@ -125,13 +125,13 @@ func awaitLock(ctx context.Context, data string, log *slog.Logger) (*flock.Flock
 // open reads the data folder. The caller must close the archive.
 func open(life context.Context, config *cluster.Config, credentials *rpc.Credentials, log *slog.Logger) (_ *server, err error) {
 	s := &server{
-		name: config.Name, log: log, room: room.NewWatch(config.Data),
+		name: config.Name, log: log, space: diskspace.NewWatch(config.Data),
 		accepting: semaphore.NewWeighted(acceptingBytes), finishing: semaphore.NewWeighted(1),
 	}
 	if s.peers, err = peers.Open(config, credentials); err != nil {
 		return nil, err
 	}
-	disk, err := replica.OpenDisk(config, s.peers.Incarnation().ID(), s.room.Size(), log)
+	disk, err := voter.OpenDisk(config, s.peers.Incarnation().ID(), s.space.Size(), log)
 	if err != nil {
 		return nil, err
 	}
@@ -163,10 +163,10 @@ func (s *server) watchFolder(ctx context.Context, lock *flock.Flock) error {
 		if now, err := os.Stat(lock.Path()); err != nil || !os.SameFile(locked, now) {
 			return fmt.Errorf("%s was removed or replaced while the store ran", filepath.Dir(lock.Path()))
 		}
-		s.room.Measure()
+		s.space.Measure()
 		if full := s.full(); full != wasFull {
 			wasFull = full
-			s.log.Warn("room for new work has changed", "full", full, "free_bytes", s.room.Free())
+			s.log.Warn("room for new work has changed", "full", full, "free_bytes", s.space.Free())
 		}
 		if damage := s.peers.RepairRecord(); damage != nil {
 			s.log.Warn("writing the record of the incarnation again", "reason", damage)
@@ -176,7 +176,7 @@ func (s *server) watchFolder(ctx context.Context, lock *flock.Flock) error {
 }
 
 // full reports whether this store has no room for new work.
-func (s *server) full() bool { return s.room.Full() || s.meta().OpenBytes > maxOpenBytes }
+func (s *server) full() bool { return s.space.Full() || s.meta().OpenBytes > maxOpenBytes }
 
 // roomForWork reports whether a majority could take another segment. A store that
 // is silent is given the benefit of the doubt, unless this one is full too.
@@ -187,7 +187,7 @@ func (s *server) roomForWork() bool {
 	reports, withRoom := s.peers.Reports(), 0
 	for i := range s.peers.Count {
 		if reports == nil || reports[i] == nil {
-			if !s.room.Full() {
+			if !s.space.Full() {
 				withRoom++
 			}
 		} else if !reports[i].Full {

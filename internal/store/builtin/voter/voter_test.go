@@ -1,4 +1,4 @@
-package replica
+package voter
 
 import (
 	"context"
@@ -39,16 +39,16 @@ func written(t *testing.T) string {
 	check(os.WriteFile(filepath.Join(data, cluster.FoundingMarker), nil, 0o600))
 	d := openDisk(data, 1)
 	for life := range 2 {
-		r := must(d.Start(0, nil))
-		for r.Campaign(); !r.Leads(); {
+		v := must(d.Start(0, nil))
+		for v.Campaign(); !v.Leads(); {
 			time.Sleep(time.Millisecond)
 		}
 		for i := range 3 {
 			value := &builtin.CachedValue{Name: store.ModelKey{Name: fmt.Sprint(life, i)}, Data: []byte("a value")}
-			must(r.Propose(context.Background(), state.Command{Cached: value}))
+			must(v.Propose(context.Background(), state.Command{Cached: value}))
 		}
-		check(r.Scrub(t.Context()))
-		r.Stop()
+		check(v.Scrub(t.Context()))
+		v.Stop()
 	}
 	return data
 }

@@ -1,4 +1,4 @@
-package replica
+package voter
 
 import (
 	"errors"
@@ -75,7 +75,7 @@ func (d *Disk) seal(s *Seed) error {
 	return durable.WriteFile(filepath.Join(s.dir, watermarkFile), encodeWatermark(s.at.Index))
 }
 
-// Install makes the seed this replica's state. OpenDisk undoes the first rename if the power fails before
+// Install makes the seed this voter's state. OpenDisk undoes the first rename if the power fails before
 // the second. Files that can't be used are kept aside.
 func (d *Disk) Install(s *Seed) error {
 	if err := d.seal(s); err != nil {

@@ -1,10 +1,10 @@
-// Package replica is one store's copy of the replicated state: a Disk while it is off, and a Replica
+// Package voter is one store's copy of the replicated state: a Disk while it is off, and a Voter
 // while it votes. The state and its Raft log lie in one Pebble database.
 //
 // It promises that Install replaces a disk's contents in one step, whenever the power fails, and that
 // nothing is started from damaged files or answered from them. It leaves the decision to start to
 // package recovery. It imports packages state, consensus, kv, recovery and cluster.
-package replica
+package voter
 
 import (
 	"errors"
@@ -32,7 +32,7 @@ const (
 	damagedFolder = "damaged-state" // the latest that could not be used, kept for a post-mortem
 )
 
-// A Disk is a replica's files. Its methods may be called only while the replica is off, and one
+// A Disk is a voter's files. Its methods may be called only while the voter is off, and one
 // at a time, except for Download.
 type Disk struct {
 	dir         string
@@ -83,7 +83,7 @@ func (d *Disk) found() error {
 	return d.Install(seed)
 }
 
-// Exists reports whether the replica has any files, sound or not.
+// Exists reports whether the voter has any files, sound or not.
 func (d *Disk) Exists() bool { return exists(d.dir) }
 
 // Position verifies all of the files, and returns the end of the log and the highest term seen. An error other
@@ -116,7 +116,7 @@ func (d *Disk) inspect(f func(*contents) error) error {
 	})
 }
 
-// Enter moves the replica into an incarnation. It has no log there, unless Carry was called first.
+// Enter moves the voter into an incarnation. It has no log there, unless Carry was called first.
 func (d *Disk) Enter(incarnation uint64) { d.incarnation, d.unusable = incarnation, true }
 
 // Carry makes the log count in an incarnation that is about to begin, as well as in the present one. The move then

@@ -1,4 +1,4 @@
-package replica
+package voter
 
 import (
 	"bytes"
@@ -20,7 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 )
 
-// ErrNoLog means that a replica's files are missing, or too damaged to start from.
+// ErrNoLog means that a voter's files are missing, or too damaged to start from.
 var ErrNoLog = errors.New("no usable log")
 
 // Two files of our own lie among Pebble's.
@@ -56,7 +56,7 @@ type contents struct {
 	owner owner
 }
 
-// inspectStopped verifies the files of a replica that is off, and then calls f. It changes nothing.
+// inspectStopped verifies the files of a voter that is off, and then calls f. It changes nothing.
 func inspectStopped(dir string, f func(*contents) error) error {
 	if reason, err := os.ReadFile(filepath.Join(dir, damageFile)); err == nil {
 		return fmt.Errorf("%w: %s", ErrNoLog, reason)

@@ -1,8 +1,8 @@
-// Package room watches the free space on a store's disk.
+// Package diskspace watches the free space on a store's disk.
 //
 // It promises that a disk counts as full while the accepted work can still be finished, and that a store
 // whose disk something else has filled gets room to start again. It imports nothing of the project.
-package room
+package diskspace
 
 import (
 	"os"

@@ -1,11 +1,11 @@
 package external
 
-// A mark is an object that gives the hash of the segment with a given number. Marks make the bucket a whole
+// A commit marker is an object that gives the hash of the segment with a given number. Markers make the bucket a whole
 // copy of the log, which outlives any restore of the database:
 //
-//  1. A mark is written only for a head whose commit is durable, and is never replaced.
+//  1. A marker is written only for a head whose commit is durable, and is never replaced.
 //  2. A head is marked before any answer shows it, or an outcome in it.
-//  3. A head is marked before its child is committed. So the marks have no gap, and only the last head may lack one.
+//  3. A head is marked before its child is committed. So the markers have no gap, and only the last head may lack one.
 
 import (
 	"context"
@@ -17,25 +17,25 @@ import (
 
 var errForked = errors.New("the bucket has marked another segment with that number")
 
-func markName(number uint64) string { return fmt.Sprintf("heads/%012d", number) }
+func markerName(number uint64) string { return fmt.Sprintf("heads/%012d", number) }
 
 func segmentName(h store.Head) string { return fmt.Sprintf("segments/%012d-%x", h.Number, h.Hash) }
 
-// readMark returns the marked head that has a number, or store.ErrNotFound.
-func (s *Store) readMark(ctx context.Context, number uint64) (store.Head, error) {
-	hash, err := s.bucket.Get(ctx, markName(number))
+// readMarker returns the marked head that has a number, or store.ErrNotFound.
+func (s *Store) readMarker(ctx context.Context, number uint64) (store.Head, error) {
+	hash, err := s.bucket.Get(ctx, markerName(number))
 	if err != nil {
 		return store.Head{}, err
 	}
 	if len(hash) != len(store.Digest{}) {
-		return store.Head{}, fmt.Errorf("the object %s is no mark", markName(number))
+		return store.Head{}, fmt.Errorf("the object %s is no marker", markerName(number))
 	}
 	head := store.Head{Number: number, Hash: store.Digest(hash)}
-	s.noteMark(head)
+	s.rememberHead(head)
 	return head, nil
 }
 
-func (s *Store) noteMark(head store.Head) {
+func (s *Store) rememberHead(head store.Head) {
 	s.seen.learn(func(k *knowledge) {
 		if head.Number > k.head.Number {
 			k.head = head
@@ -43,19 +43,19 @@ func (s *Store) noteMark(head store.Head) {
 	})
 }
 
-// mark makes sure that a head which a durable transaction saw is marked.
-func (s *Store) mark(ctx context.Context, head store.Head) error {
+// ensureMarker makes sure that a head which a durable transaction saw is marked.
+func (s *Store) ensureMarker(ctx context.Context, head store.Head) error {
 	if head.Number == 0 || head == s.seen.knowledge().head {
 		return nil
 	}
 	marked := head
 	err := retry(ctx, func() (err error) {
-		marked, err = s.readMark(ctx, head.Number)
+		marked, err = s.readMarker(ctx, head.Number)
 		if !errors.Is(err, store.ErrNotFound) {
 			return err
 		}
 		marked = head
-		return s.bucket.Create(ctx, markName(head.Number), head.Hash[:])
+		return s.bucket.Create(ctx, markerName(head.Number), head.Hash[:])
 	})
 	if err != nil {
 		return err
@@ -63,6 +63,6 @@ func (s *Store) mark(ctx context.Context, head store.Head) error {
 	if marked != head {
 		return fmt.Errorf("%w: %w", store.ErrUnavailable, errForked) // and the next transaction finds the database old
 	}
-	s.noteMark(head)
+	s.rememberHead(head)
 	return nil
 }
