@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -18,7 +19,10 @@ var layers = []string{
 	"internal/load", "internal/rig", "internal/submit", "internal/audit", "internal/access",
 	"internal/receiptdir", "internal/csvinput",
 	"client",
-	gateway, gateway + "/intake", gateway + "/results", gateway + "/catalog", gateway + "/edge", gateway + "/tokens",
+	gateway,
+	gateway + "/requests", gateway + "/inference", gateway + "/transparency", gateway + "/models", gateway + "/status", gateway + "/pages",
+	gateway + "/metrics", gateway + "/call",
+	gateway + "/intake", gateway + "/results", gateway + "/catalog", gateway + "/edge", gateway + "/tokens",
 	gateway + "/rates", gateway + "/latest", gateway + "/problem", gateway + "/quota", gateway + "/limit", "internal/api",
 	"internal/scheduler", "internal/prover", "internal/proverapi",
 	"internal/scheduler/plan", "internal/scheduler/admission",
@@ -127,6 +131,22 @@ func TestThePlannersPartsStandAlone(t *testing.T) {
 			_, ours := packages[imported]
 			if ours && strings.HasPrefix(pkg, "internal/scheduler/plan/") && imported != "internal/scheduler/plan/shape" && imported != "internal/proverapi/duty" {
 				t.Errorf("%s imports %s", pkg, imported)
+			}
+		}
+	}
+}
+
+// Only the gateway's root package puts its groups of handlers together. The layers keep each from being handed the root.
+func TestTheGatewaysHandlersStandAlone(t *testing.T) {
+	packages := list(t, "Imports")
+	for _, group := range []string{"requests", "inference", "transparency", "models", "status", "pages"} {
+		group = gateway + "/" + group
+		if packages[group] == nil {
+			t.Errorf("there is no package %s", group)
+		}
+		for pkg, imports := range packages {
+			if pkg != gateway && slices.Contains(imports, group) {
+				t.Errorf("%s imports %s", pkg, group)
 			}
 		}
 	}

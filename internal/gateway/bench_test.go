@@ -47,7 +47,7 @@ func BenchmarkOldResult(b *testing.B) {
 					_, err := receipt.Verify(data, receipt.Expect{Model: example.Model})
 					return err
 				}
-				_, err := g.catalog.Card(b.Context(), card.Commitment())
+				_, err := g.results.Catalog.Card(b.Context(), card.Commitment())
 				h.must(err)
 				for _, step := range []struct{ name, path string }{{"first", ""}, {"receipt", "/receipt"}, {"again", ""}} {
 					request, _ := http.NewRequest("GET", fmt.Sprintf("http://%s/v1/requests/%d-7%s", g.addr, rows, step.path), nil)

@@ -5,9 +5,10 @@
 // process has verified its batch's seal, and that whatever a caller can
 // make it hold is bounded, tenant by tenant. It keeps nothing that must last.
 //
-// This package has the routes and their handlers. The packages below it each own their state:
-// edge the connections, tokens the callers, rates their counts, catalog the models, and results the
-// log of outcomes. A submission goes from submit.go through intake to the stores.
+// This package is the wiring, the routes and the check of tokens. Each group of handlers is a package below it, which
+// is given only what it uses: requests, inference, transparency, models, status, metrics and pages. They stand on
+// packages that each own some state: edge the connections, tokens the callers, rates their counts, catalog the
+// models, and results the log of outcomes. A submission goes from requests through intake to the stores.
 //
 // It may import the scheduler, which it embeds, and every package below that.
 package gateway
@@ -19,17 +20,22 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/gateway/inference"
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
-	"github.com/sliceproof/sliceproof/internal/gateway/latest"
+	"github.com/sliceproof/sliceproof/internal/gateway/metrics"
+	"github.com/sliceproof/sliceproof/internal/gateway/models"
 	"github.com/sliceproof/sliceproof/internal/gateway/rates"
+	"github.com/sliceproof/sliceproof/internal/gateway/requests"
 	"github.com/sliceproof/sliceproof/internal/gateway/results"
+	"github.com/sliceproof/sliceproof/internal/gateway/status"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
+	"github.com/sliceproof/sliceproof/internal/gateway/transparency"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/scheduler"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/translog"
 	"github.com/sliceproof/sliceproof/internal/wallclock"
@@ -40,75 +46,79 @@ import (
 type provingNetwork interface {
 	// Admit returns a permit for one request, or nil if there is no room.
 	Admit(ctx context.Context, tenant string, model store.Digest) (_ intake.Permit, retryAfter time.Duration)
-	// Trial returns once a batch of the stored model has been proved and verified.
-	Trial(ctx context.Context, model store.Digest) error
-	Status() scheduler.Status
-	Snapshot(ctx context.Context) (*plan.Snapshot, error)
+	models.Provers
+	status.Scheduler
 }
 
 type gateway struct {
-	name     string
 	deadline time.Duration
-	target   time.Duration // latency
-	log      *slog.Logger
+	log      *logger
 	stores   store.Store
-	clock    *wallclock.Clock
-	network  provingNetwork
-	translog *translog.Log
 
-	gateways    []cluster.Peer
-	credentials *rpc.Credentials // with which to call them
+	tokens    *tokens.Table
+	rates     *rates.Limiter
+	resources *call.Resources
+	results   *results.Reader
+	handlers  handlers
 
-	tokens  *tokens.Table
-	rates   *rates.Limiter
-	catalog *catalog.Catalog
-	intake  *intake.Intake
-	results *results.Reader
-	health  *latest.Value[store.Health]
-	limits  *limits
-	metrics *metrics
-
-	publishing chan struct{} // holds a token while a model is in memory
-	stopping   chan struct{} // closed to end every wait
+	stopping chan struct{} // closed to end every wait
 }
 
 func newGateway(
 	config *cluster.Config, credentials *rpc.Credentials, stores store.Store, clock *wallclock.Clock, network provingNetwork,
 	registry *prometheus.Registry, log *slog.Logger,
 ) *gateway {
+	leader := func() string { return network.Status().Scheduler }
 	g := &gateway{
-		name:     config.Name,
-		deadline: config.Deadline.Duration,
-		target:   config.TargetLatency.Duration,
-		log:      log,
-		stores:   stores,
-		clock:    clock,
-		network:  network,
-
-		gateways:    config.Gateways,
-		credentials: credentials,
-
-		tokens: tokens.Load(config, credentials.Keys),
-		limits: newLimits(),
-		rates:  rates.New(config.Name, config.Gateways, credentials, func() string { return network.Status().Scheduler }),
-
-		catalog: catalog.New(stores),
-		health: latest.New(100*time.Millisecond, func(ctx context.Context) (store.Health, error) {
-			return stores.Health(ctx), nil
-		}),
-
-		publishing: make(chan struct{}, 1),
-		stopping:   make(chan struct{}),
+		deadline:  config.Deadline.Duration,
+		log:       &logger{Logger: log, sometimes: rate.Sometimes{Interval: time.Second}},
+		stores:    stores,
+		tokens:    tokens.Load(config, credentials.Keys),
+		rates:     rates.New(config.Name, config.Gateways, credentials, leader),
+		resources: call.NewResources(),
+		stopping:  make(chan struct{}),
 	}
+	g.divideBudget()
+
+	versions := catalog.New(stores)
 	g.results = results.NewReader(results.Config{
-		Stores: stores, Catalog: g.catalog, Log: log, VerifySeal: (*receipt.Card).VerifySeal, Stopping: g.stopping,
+		Stores: stores, Catalog: versions, Log: log, VerifySeal: (*receipt.Card).VerifySeal, Stopping: g.stopping,
 	})
-	g.intake = &intake.Intake{
-		Stores: stores, Catalog: g.catalog, Clock: clock, Rates: g.rates, Limits: g.tokens.Limits,
-		Admit: network.Admit, Deadline: g.deadline, Released: g.results.Released,
+	signed := translog.New(stores, versions.Card, func() []note.Signer { return credentials.Keys().LogSigners() })
+	counts := metrics.New(registry, g.resources, g.results, log)
+	in := &intake.Intake{
+		Stores: stores, Catalog: versions, Clock: clock, Rates: g.rates, Limits: g.tokens.Limits,
+		Admit: network.Admit, Deadline: g.deadline, Released: g.results.Released, Observe: counts.ObserveSubmission,
 	}
-	g.translog = translog.New(stores, g.catalog.Card, func() []note.Signer { return credentials.Keys().LogSigners() })
-	g.limits.divide(g.tokens.Tenants())
-	g.metrics = newMetrics(g, registry)
+	state := status.New(status.Config{
+		Node: config, Dialer: credentials, Health: stores.Health, Scheduler: network, Catalog: versions, Clock: clock,
+		TokensHeard: g.tokens.Heard, Activity: counts.Activity,
+	})
+	g.handlers = handlers{
+		requests: &requests.Handler{
+			Intake: in, Results: g.results, Acceptance: signed.Acceptance, Warn: g.log.warnSometimes,
+			// A cluster has only one scheduler, so its gateway is spared if there are enough others.
+			Spare: func() bool { return len(config.Gateways) > 2 && leader() == config.Name },
+		},
+		inference: &inference.Handler{
+			Intake: in, Results: g.results, Catalog: versions, Limits: g.tokens.Limits, Status: state.Summary,
+		},
+		log: &transparency.Handler{Log: signed, Results: g.results, Head: stores.Head},
+		models: models.New(models.Config{
+			Stores: stores, Catalog: versions, Provers: network, Limits: g.tokens.Limits, Log: log, Stopping: g.stopping,
+		}),
+		status:  state,
+		metrics: counts,
+	}
 	return g
+}
+
+type logger struct {
+	*slog.Logger
+	sometimes rate.Sometimes
+}
+
+// warnSometimes keeps an outage, or a caller, from flooding the log.
+func (l *logger) warnSometimes(message string, args ...any) {
+	l.sometimes.Do(func() { l.Warn(message, args...) })
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -15,9 +14,10 @@ import (
 	"weak"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/intake"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
-	"github.com/sliceproof/sliceproof/internal/gateway/results"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -40,10 +40,10 @@ func TestWhatAWaitHoldsIsCharged(t *testing.T) {
 		"header": {header: long},
 	} {
 		g.call(alice, "PUT /v1/requests/"+id, claim("1")).is(202)
-		until(func() bool { return g.limits.calls.Load()+g.limits.waits.Load() == 0 })
-		before := g.limits.budget.Used()
+		until(func() bool { return g.resources.Calls.Load()+g.resources.Waits.Load() == 0 })
+		before := g.resources.Budget.Used()
 		waiting := g.begin("POST /v2/models/fraud/infer", fmt.Sprintf(`{"id": %q, "outputs": [%s], %s`, id, c.outputs, claim("1")[1:]), "X-Ballast", c.header)
-		if held := g.limits.budget.Used() - before - limit.CallBytes; held < len(long) {
+		if held := g.resources.Budget.Used() - before - limit.CallBytes; held < len(long) {
 			t.Errorf("%s: it is charged %d bytes", id, held)
 		}
 		h.fail(id)
@@ -51,38 +51,31 @@ func TestWhatAWaitHoldsIsCharged(t *testing.T) {
 	}
 }
 
-func TestAWaitHoldsNothingThatItsAnswerDoesNotNeed(t *testing.T) {
-	_, in, err := parseInference([]byte(`{"outputs": [{"name": "y", "shape": [1], "data": [1], "datatype": "FP32", "parameters": {"binary_data_size": 10}}],
-		"parameters": {"salt": "00"}, `+claim("1")[1:]), "")
-	if got := encode(in); err != nil || bytes.ContainsAny(got, "01F") {
-		t.Errorf("it holds %s, %v", got, err)
-	}
-}
-
 func TestATenantParsesOneBodyAtATimeAndPaysForItsValues(t *testing.T) {
-	l := newLimits()
+	l := call.NewResources()
 	const values = 100_000
 	var parsing atomic.Int32
 	var wg sync.WaitGroup
 	for range 16 {
 		wg.Go(func() {
 			r, _ := http.NewRequest("PUT", "/", strings.NewReader("a bomb"))
-			c := newCall(nil, r, l, alice)
-			defer c.release()
-			_, err := c.readSubmission(func([]byte) (*receipt.Request, error) {
+			c := call.New(nil, r, l, func(*http.Request) string { return "alice" })
+			defer c.Release()
+			err := c.ParseSubmission(func([]byte) error {
 				defer parsing.Add(-1)
 				if parsing.Add(1) > 1 {
 					t.Error("one tenant has several cores parsing")
 				}
 				runtime.Gosched()
-				return &receipt.Request{Inputs: []receipt.Tensor{{Data: make([]float64, values)}}}, nil
+				intake.NewSubmission(c.Tenant, &receipt.Request{Inputs: []receipt.Tensor{{Data: make([]float64, values)}}}, &c.BodyCharge)
+				return nil
 			})
-			if held := l.budget.Used(); err != nil || held < 8*values {
+			if held := l.Budget.Used(); err != nil || held < 8*values {
 				t.Errorf("it is charged %d bytes: %v", held, err)
 			}
 		})
 	}
-	if wg.Wait(); l.budget.Used() != 0 {
+	if wg.Wait(); l.Budget.Used() != 0 {
 		t.Error("a charge outlived its call")
 	}
 }
@@ -121,7 +114,7 @@ func TestOldResultsDoNotHoldUpAnotherTenants(t *testing.T) {
 	for i := range old {
 		wg.Go(func() { g.call(alice, fmt.Sprint("GET /v1/requests/", i), "") })
 	}
-	until(func() bool { return g.limits.calls.Load() == old && verifying.Load() > 0 })
+	until(func() bool { return g.resources.Calls.Load() == old && verifying.Load() > 0 })
 	g.call(bob, "GET /v1/requests/b", "").is(200)
 }
 
@@ -136,7 +129,7 @@ func TestHangingUpIsNoOutage(t *testing.T) {
 	go caller.Do(r)
 	until(func() bool { return h.network.admitted.Load() == 2 })
 	hangUp()
-	until(func() bool { return g.limits.calls.Load() == 0 })
+	until(func() bool { return g.resources.Calls.Load() == 0 })
 	metrics := g.call(tokens.Admin, "GET /metrics", "").body
 	if !strings.Contains(metrics, "submissions_total{answer=\"unavailable\"} 0\n") || strings.Contains(metrics, `"503"`) || !strings.Contains(metrics, `answer="abandoned"`) {
 		t.Error("a tenant can set off the operator's alerts")
@@ -164,7 +157,7 @@ func manyResults(h *harness, g *front, card *receipt.Card) (wanted string) {
 	h.finish(card, nil, ids...)
 	g.call(alice, "GET /v1/requests/"+ids[0], "").is(200)
 	until(func() bool { return g.results.Head() == 1 })
-	return string(encode(api.Wanted{IDs: ids}))
+	return string(call.Encode(api.Wanted{IDs: ids}))
 }
 
 // Or each of thousands of calls would keep megabytes that no cache or share counts.
@@ -199,18 +192,12 @@ func TestATenantWhoseShareIsShortGetsItsReceiptsInParts(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(1)
 	wanted := manyResults(h, g, card)
-	until(func() bool { return g.limits.calls.Load() == 0 })
-	r := httptest.NewRequest("POST", "/", strings.NewReader(wanted))
-	w := httptest.NewRecorder()
-	c := newCall(w, r, g.limits, alice)
-	keys, _, err := c.readWanted()
-	h.must(err)
-	after, statuses, err := g.results.Search(t.Context(), alice, keys, 0, results.MaxSearch)
-	h.must(err)
+	r, w := httptest.NewRequest("POST", "/", strings.NewReader(wanted)), httptest.NewRecorder()
+	r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
 	rest := g.exhaust(alice, quota.Brief)
-	rest.Grow(-8<<10, quota.Brief)
-	h.must(g.sendReceipts(c, keys, after, statuses))
-	if d := (reply{t: t, code: w.Code, body: w.Body.String()}).decisions(); d.After != 0 || len(d.Outcomes) == 0 || len(d.Outcomes) == len(keys) {
+	rest.Grow(-len(wanted)-8<<10, quota.Brief)
+	h.must(g.handlers.requests.Receipts(call.New(w, r, g.resources, g.tokens.Caller)))
+	if d := (reply{t: t, code: w.Code, body: w.Body.String()}).decisions(); d.After != 0 || len(d.Outcomes) == 0 || len(d.Outcomes) == 16 {
 		t.Errorf("%d outcomes, after %d", len(d.Outcomes), d.After)
 	}
 }

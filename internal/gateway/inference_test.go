@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/inference"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -38,21 +39,21 @@ func TestInferWaitsForTheResult(t *testing.T) {
 	g, card := h.start(), h.activate(2)
 	const infer = "POST /v2/models/fraud/infer"
 	body, length := binaryCall("a", 8, tenthAnd2, allBinary)
-	waiting := g.begin(infer, body, headerLength, length)
+	waiting := g.begin(infer, body, inference.HeaderLength, length)
 	for h.status("a").State != store.Open {
 		time.Sleep(time.Millisecond)
 	}
 	h.finish(card, nil, "a")
 	r := (<-waiting).is(200, `"model_name":"fraud"`, `"model_version":"`+card.Commitment().String(), `"binary_data_size":4`)
-	if n, _ := strconv.Atoi(r.header.Get(headerLength)); r.body[n:] != "\x00\x00\x00\x40\xfd" {
+	if n, _ := strconv.Atoi(r.header.Get(inference.HeaderLength)); r.body[n:] != "\x00\x00\x00\x40\xfd" {
 		t.Errorf("the binary outputs are %x", r.body[n:])
 	}
 
 	body, length = binaryCall("a", 8, tenthAnd2, `"outputs":[{"name":"z","parameters":{"binary_data":false}}],`+allBinary)
-	g.call(alice, infer, body, headerLength, length).is(200, `"outputs":[{"name":"z","shape":[1,1],"datatype":"INT8","data":[-3]}]`)
+	g.call(alice, infer, body, inference.HeaderLength, length).is(200, `"outputs":[{"name":"z","shape":[1,1],"datatype":"INT8","data":[-3]}]`)
 	nested := `{"id":"a","inputs":[{"name":"x","shape":[1,2],"datatype":"FP32","data":[[0.1, 2]]}]}`
 	g.call(alice, infer, nested).is(200, `"data":[2]`)
-	g.call(alice, infer, nested, headerLength, "20").is(200, `"data":[2]`)
+	g.call(alice, infer, nested, inference.HeaderLength, "20").is(200, `"data":[2]`)
 	g.call(alice, infer, gzipped(nested), "Content-Encoding", "gzip").is(200, `"data":[2]`)
 	g.call(alice, "PUT /v1/requests/a", claim("0.1, 2")).is(200)
 }
@@ -81,15 +82,15 @@ func TestInferRefusals(t *testing.T) {
 		{8, tenthAnd2, `"outputs":7`, "outputs: a JSON number does not belong here"},
 	} {
 		body, length := binaryCall("a", c.size, c.data, c.rest)
-		g.call(alice, infer, body, headerLength, length).is(400, c.says)
+		g.call(alice, infer, body, inference.HeaderLength, length).is(400, c.says)
 	}
 	body, length := binaryCall("a", 8, tenthAnd2, allBinary)
 	twice := `{"id":"a","inputs":[{"name":"x","shape":[1,2],"datatype":"FP32","data":[1,2],"DATA":[3]}]}`
 	g.call(alice, infer, twice).is(400, "data: is given twice")
-	g.call(alice, infer, body, headerLength, "99999").is(400, headerLength)
+	g.call(alice, infer, body, inference.HeaderLength, "99999").is(400, inference.HeaderLength)
 	g.call(alice, infer, gzipped(strings.Repeat(" ", 64*limit.MaxBody)), "Content-Encoding", "gzip").is(413)
-	g.call(alice, "POST /v2/models/unknown/infer", body, headerLength, length).is(404)
-	g.call(alice, "POST /v2/models/fraud/versions/"+hashOf("")+"/infer", body, headerLength, length).is(404)
+	g.call(alice, "POST /v2/models/unknown/infer", body, inference.HeaderLength, length).is(404)
+	g.call(alice, "POST /v2/models/fraud/versions/"+hashOf("")+"/infer", body, inference.HeaderLength, length).is(404)
 	g.call(alice, "GET /v1/requests/a", "").is(404)
 }
 
@@ -105,47 +106,6 @@ func TestHealthAndMetadata(t *testing.T) {
 	}
 	g.call(alice, "GET /v2/models/unknown/ready", "").is(404)
 	g.call(alice, "GET /v2/models/fraud/versions/1", "").is(404)
-}
-
-func TestEveryTypeMeansTheSameInBinaryAndNested(t *testing.T) {
-	for _, c := range []struct{ datatype, flat, nested, binary string }{
-		{"BOOL", `[true, false]`, `[[true, false]]`, "\x01\x00"},
-		{"INT32", `[-2, 1]`, `[[-2], [1]]`, "\xfe\xff\xff\xff\x01\x00\x00\x00"},
-		{"FP32", `[null, 2]`, `[[null, 2]]`, "\x00\x00\xc0\x7f\x00\x00\x00\x40"},
-		{"FP64", `[0, 0.1]`, `[[-0, 0.1]]`, "\x00\x00\x00\x00\x00\x00\x00\x00\x9a\x99\x99\x99\x99\x99\xb9\x3f"},
-		{"BYTES", `["\"[é]", ""]`, `[["\"[é]"], [""]]`, "\x05\x00\x00\x00\"[é]\x00\x00\x00\x00"},
-	} {
-		head := `{"inputs":[{"name":"x","shape":[1,2],"datatype":"` + c.datatype + `",`
-		want, err := receipt.ParseRequest([]byte(head + `"data":` + c.flat + `}]}`))
-		if err != nil {
-			t.Fatal(err)
-		}
-		sized := head + fmt.Sprintf(`"parameters":{"binary_data_size":%d}}]}`, len(c.binary))
-		for body, length := range map[string]string{
-			head + `"data":` + c.flat + `}]}`:   "",
-			head + `"data":` + c.nested + `}]}`: "",
-			sized + c.binary:                    strconv.Itoa(len(sized)),
-		} {
-			got, _, err := parseInference([]byte(body), length)
-			if err != nil || got.Fingerprint() != want.Fingerprint() {
-				t.Errorf("%q is %+v, %v", body, got, err)
-			}
-		}
-		if got := encodeBinary(want.Inputs[0]); string(got) != c.binary {
-			t.Errorf("%s is written as %q", c.flat, got)
-		}
-	}
-}
-
-func FuzzParseInference(f *testing.F) {
-	body, length := binaryCall("a", 8, tenthAnd2, allBinary)
-	f.Add(body, length)
-	f.Add(claim("[1], [2]"), "")
-	f.Fuzz(func(t *testing.T, body, length string) {
-		if request, _, err := parseInference([]byte(body), length); err == nil {
-			request.Fingerprint()
-		}
-	})
 }
 
 func TestInferHoldsAKnownIDToThePathAndTheOutputs(t *testing.T) {

@@ -18,8 +18,8 @@ import (
 // exhaust takes all that a tenant may have at a priority, once its calls have ended.
 func (f *front) exhaust(tenant string, p quota.Priority) *quota.Charge {
 	// A call is charged until its answer has been written, which is after we can read it.
-	until(func() bool { return f.limits.calls.Load()+f.limits.waits.Load() == 0 })
-	charge := f.limits.budget.Charge(tenant)
+	until(func() bool { return f.resources.Calls.Load()+f.resources.Waits.Load() == 0 })
+	charge := f.resources.Budget.Charge(tenant)
 	for n := limit.TenantBytes; n > 0; n /= 2 {
 		for charge.Grow(n, p) {
 		}
@@ -60,14 +60,14 @@ func TestAnImageFitsInABody(t *testing.T) {
 
 	// With room to read it but not to parse it, it waits for the room that all tenants share.
 	taken.Grow(-2*len(body), quota.Submission)
-	h.must(g.limits.parseRoom.Acquire(t.Context(), limit.ParseBytes))
+	h.must(g.resources.ParseBytes.Acquire(t.Context(), limit.ParseBytes))
 	replies := make(chan reply, 1)
 	go func() { replies <- g.call(alice, "PUT /v1/requests/b", body) }()
-	until(func() bool { return len(replies) > 0 || !g.limits.parseRoom.TryAcquire(0) })
+	until(func() bool { return len(replies) > 0 || !g.resources.ParseBytes.TryAcquire(0) })
 	if len(replies) > 0 {
 		t.Fatal("it was parsed with no room")
 	}
-	g.limits.parseRoom.Release(limit.ParseBytes)
+	g.resources.ParseBytes.Release(limit.ParseBytes)
 	(<-replies).is(202)
 }
 
@@ -78,11 +78,11 @@ func TestABusyRequestHoldsNoValuesWhileItsIDIsRead(t *testing.T) {
 	body := claim(strings.Repeat("1,", width-1) + "1")
 	g.call(alice, "PUT /v1/requests/a", body).is(202)
 	h.network.busy.Store(true)
-	until(func() bool { return g.limits.calls.Load() == 0 })
-	idle := g.limits.budget.Used()
+	until(func() bool { return g.resources.Calls.Load() == 0 })
+	idle := g.resources.Budget.Used()
 
-	g.intake.Stores = troubledStores{Store: h.stores, read: func() error {
-		if held := g.limits.budget.Used() - idle; held >= len(body) {
+	g.handlers.requests.Intake.Stores = troubledStores{Store: h.stores, read: func() error {
+		if held := g.resources.Budget.Used() - idle; held >= len(body) {
 			t.Errorf("it holds %d bytes", held)
 		}
 		return store.ErrUnavailable
@@ -107,7 +107,7 @@ func (troubledStores) Accept(context.Context, store.Request, store.Version) (sto
 func TestSlowStoresMeanBusyAndNotAnOutage(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(1)
-	g.intake.Stores = troubledStores{Store: h.stores, read: func() error { return nil }}
+	g.handlers.requests.Intake.Stores = troubledStores{Store: h.stores, read: func() error { return nil }}
 	g.call(alice, "PUT /v1/requests/a", claim("1")).is(429)
 	if h.network.refunded.Load() != 1 {
 		t.Error("its permit was not given back")

@@ -107,7 +107,7 @@ func TestATenantsConnectionHoldsManyWaitsAndSurvivesRefusals(t *testing.T) {
 	for range waits {
 		wg.Go(func() { get(h.Tenants[alice], "/v1/requests/a?wait=600", 200) })
 	}
-	until(func() bool { return g.limits.waits.Load() == waits || t.Failed() })
+	until(func() bool { return g.resources.Waits.Load() == waits || t.Failed() })
 	for i := range 10 * limit.MaxUnpaid {
 		get("wrong", fmt.Sprint("/v1/requests/", i), 401)
 	}

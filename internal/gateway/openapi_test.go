@@ -15,6 +15,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/inference"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 )
 
@@ -46,7 +47,7 @@ func conforms(request *http.Request, body string, code int, header http.Header, 
 		Request: request.Clone(context.Background()), PathParams: parameters, Route: route,
 		Options: &openapi3filter.Options{IncludeResponseStatus: true, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
 	}
-	if code < 300 && request.Header.Get(headerLength)+request.Header.Get("Content-Encoding") == "" {
+	if code < 300 && request.Header.Get(inference.HeaderLength)+request.Header.Get("Content-Encoding") == "" {
 		in.Request.Body = io.NopCloser(strings.NewReader(body))
 		if in.Request.Header.Get("Content-Type") == "" {
 			in.Request.Header.Set("Content-Type", "application/json")
@@ -82,7 +83,7 @@ func TestTheDescriptionHasExactlyTheRoutes(t *testing.T) {
 			described = append(described, method+" "+path+" "+strings.Join(tokens, " or "))
 		}
 	}
-	for _, rt := range routes {
+	for _, rt := range (handlers{}).routes() {
 		served = append(served, rt.method+" "+rt.path+" "+map[access]string{members: "tenant or admin", tenants: "tenant", admin: "admin"}[rt.access])
 	}
 	slices.Sort(described)
@@ -98,7 +99,7 @@ func TestEveryRouteAnswersAsDescribed(t *testing.T) {
 	h.finish(card, nil, "a")
 	version := card.Commitment().String()
 	fill := strings.NewReplacer("{id}", "a", "{name}", "fraud", "{commitment}", version, "{version}", version)
-	for _, rt := range routes {
+	for _, rt := range (handlers{}).routes() {
 		body := ""
 		if rt.path == "/v1/consistency" {
 			rt.path += "?from=1&to=1"

@@ -13,6 +13,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -86,7 +87,7 @@ func TestAWithheldResultHidesNoOther(t *testing.T) {
 		{"a open", "", "a", 0},
 		{"d e", "d", "", 2},
 	} {
-		d := g.call(alice, "POST /v1/receipts?wait=60", string(encode(api.Wanted{IDs: strings.Fields(c.ids)}))).decisions()
+		d := g.call(alice, "POST /v1/receipts?wait=60", string(call.Encode(api.Wanted{IDs: strings.Fields(c.ids)}))).decisions()
 		var given []string
 		for _, o := range d.Outcomes {
 			if given = append(given, o.ID); o.Error == "" {
@@ -120,14 +121,14 @@ func TestAskingForAWithheldResultDoesNotFillTheLog(t *testing.T) {
 	h.finish(card, func(b *receipt.Batch, _ []store.Outcome) { b.Proof[0]++ }, "a")
 	var log strings.Builder
 	quiet := h.newGateway()
-	quiet.log, quiet.metrics.complaints.Interval = slog.New(slog.NewTextHandler(&log, nil)), time.Hour
+	quiet.log.Logger, quiet.log.sometimes.Interval = slog.New(slog.NewTextHandler(&log, nil)), time.Hour
 	h.must(quiet.results.AskHead(t.Context()))
 	until(func() bool { quiet.readTokens(t.Context()); return quiet.tokens.Heard() })
 	log.Reset()
 	for range 3 {
 		r, w := httptest.NewRequest("POST", "/", strings.NewReader(`{"ids": ["a", "other"]}`)), httptest.NewRecorder()
 		r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
-		h.must(quiet.postReceipts(newCall(w, r, quiet.limits, alice)))
+		h.must(quiet.handlers.requests.Receipts(call.New(w, r, quiet.resources, quiet.tokens.Caller)))
 	}
 	if lines := strings.Count(log.String(), "\n"); lines != 1 {
 		t.Errorf("%d lines were logged", lines)
@@ -142,8 +143,8 @@ func TestAWaitForManyIsBounded(t *testing.T) {
 	g.call(alice, "POST /v1/receipts", `{"ids": ["a"], "after": 18446744073709551615}`).is(200, `"outcomes":[]`)
 }
 
-// From a place of 0, a wait for many would read the whole log before it came to their outcomes.
-func TestAGatewayThatHasJustStartedKnowsItsPlaceInTheLog(t *testing.T) {
+// From a cursor of 0, a wait for many would read the whole log before it came to their outcomes.
+func TestAGatewayThatHasJustStartedKnowsTheLogsHead(t *testing.T) {
 	h := newHarness(t)
 	h.activate(2)
 	h.start().call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
@@ -194,8 +195,8 @@ func TestASegmentThatComesJustAfterASearchDoesNotEndAWait(t *testing.T) {
 	})}
 	r, w := httptest.NewRequestWithContext(afterTheSearch, "POST", "/", strings.NewReader(`{"ids": ["a"]}`)), httptest.NewRecorder()
 	r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
-	c := newCall(w, r, g.limits, alice)
-	c.wait = limit.MaxWait
-	h.must(g.postReceipts(c))
+	c := call.New(w, r, g.resources, g.tokens.Caller)
+	c.Wait = limit.MaxWait
+	h.must(g.handlers.requests.Receipts(c))
 	reply{t: t, code: w.Code, body: w.Body.String()}.is(200, `"error":"too late"`)
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
@@ -166,8 +168,8 @@ func TestRefusalsRecordNothing(t *testing.T) {
 	}
 	g.call(alice, "GET /v1/requests/a", "").is(404)
 	g.stop()
-	until(func() bool { return g.limits.budget.Used() == 0 })
-	if calls := g.limits.calls.Load() + g.limits.waits.Load(); calls != 0 {
+	until(func() bool { return g.resources.Budget.Used() == 0 })
+	if calls := g.resources.Calls.Load() + g.resources.Waits.Load(); calls != 0 {
 		t.Errorf("%d calls never ended", calls)
 	}
 }
@@ -175,11 +177,11 @@ func TestRefusalsRecordNothing(t *testing.T) {
 func TestEachRouteTakesOnlyItsOwnTokens(t *testing.T) {
 	h := newHarness(t)
 	g := h.start()
-	for _, rt := range routes {
+	for _, rt := range (handlers{}).routes() {
 		line := rt.method + " " + rt.path
 		if rt.access != anyone {
 			g.call("", line, "").is(401)
-			g.call("", line, "", "Authorization", "Bearer "+g.credentials.Keys().AdminTokens[0]).is(401)
+			g.call("", line, "", "Authorization", "Bearer "+cluster.HashToken(h.AdminToken)).is(401)
 		}
 		if strings.Contains(rt.path, "/admin/") {
 			g.call(alice, line, "").is(403)
@@ -205,8 +207,8 @@ func TestTenantsAreInvisibleToEachOther(t *testing.T) {
 	if m := g.call(bob, "GET /metrics", "").is(200, `submissions_total{answer="accepted"} 2`); strings.Contains(m.body, alice) {
 		t.Error("the metrics name another tenant")
 	}
-	remote := &call{r: &http.Request{RemoteAddr: "192.0.2.1:1234"}, tenant: bob}
-	if err := g.getMetrics(remote); err == nil || problem.Explain(err).Status != 403 {
+	remote := &call.Call{R: &http.Request{RemoteAddr: "192.0.2.1:1234"}, Tenant: bob}
+	if err := g.handlers.metrics.Serve(remote); err == nil || problem.Explain(err).Status != 403 {
 		t.Errorf("a tenant on another machine asked for the metrics: %v", err)
 	}
 }

@@ -3,14 +3,22 @@ package gateway
 import (
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/edge"
+	"github.com/sliceproof/sliceproof/internal/gateway/inference"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/metrics"
+	"github.com/sliceproof/sliceproof/internal/gateway/models"
+	"github.com/sliceproof/sliceproof/internal/gateway/pages"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
-	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/gateway/requests"
+	"github.com/sliceproof/sliceproof/internal/gateway/status"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
+	"github.com/sliceproof/sliceproof/internal/gateway/transparency"
 )
 
 // An access says whose token a route takes.
@@ -26,46 +34,58 @@ const (
 type route struct {
 	method, path string
 	access       access
-	handle       func(*gateway, *call) error
+	handle       func(*call.Call) error
 }
 
-var routes = []route{
-	{"PUT", "/v1/requests/{id}", tenants, (*gateway).putRequest},
-	{"GET", "/v1/requests/{id}", tenants, (*gateway).getRequest},
-	{"GET", "/v1/requests/{id}/receipt", tenants, (*gateway).getReceipt},
-	{"GET", "/v1/requests/{id}/proof", tenants, (*gateway).getProof},
-	{"GET", "/v1/requests/{id}/inclusion", tenants, (*gateway).getInclusion},
-	{"POST", "/v1/receipts", tenants, (*gateway).postReceipts},
-	{"GET", "/v1/models", members, (*gateway).getModels},
-	{"GET", "/v1/models/{commitment}/card", members, (*gateway).getCard},
-	{"GET", "/v1/checkpoint", members, (*gateway).getCheckpoint},
-	{"GET", "/v1/consistency", members, (*gateway).getConsistency},
+// handlers are the groups of calls. None of them knows of another.
+type handlers struct {
+	requests  *requests.Handler
+	inference *inference.Handler
+	log       *transparency.Handler
+	models    *models.Handler
+	status    *status.Handler
+	metrics   *metrics.Metrics
+}
 
-	{"GET", "/v1/admin/status", admin, (*gateway).getStatus},
-	{"GET", "/v1/admin/overview", admin, (*gateway).getOverview},
-	{"POST", "/v1/admin/models/{name}/versions", admin, (*gateway).publish},
-	{"PUT", "/v1/admin/models/{name}/active", admin, (*gateway).activate},
+func (h handlers) routes() []route {
+	return []route{
+		{"PUT", "/v1/requests/{id}", tenants, h.requests.Put},
+		{"GET", "/v1/requests/{id}", tenants, h.requests.Get},
+		{"GET", "/v1/requests/{id}/receipt", tenants, h.requests.Receipt},
+		{"GET", "/v1/requests/{id}/proof", tenants, h.requests.Proof},
+		{"GET", "/v1/requests/{id}/inclusion", tenants, h.requests.OnceDecided(h.log.Inclusion)},
+		{"POST", "/v1/receipts", tenants, h.requests.Receipts},
+		{"GET", "/v1/models", members, h.models.List},
+		{"GET", "/v1/models/{commitment}/card", members, h.models.Card},
+		{"GET", "/v1/checkpoint", members, h.log.Checkpoint},
+		{"GET", "/v1/consistency", members, h.log.Consistency},
 
-	{"GET", "/v2", anyone, (*gateway).serverMetadata},
-	{"GET", "/v2/health/live", anyone, (*gateway).serverLive},
-	{"GET", "/v2/health/ready", anyone, (*gateway).serverReady},
-	{"GET", "/v2/models/{name}", members, (*gateway).modelMetadata},
-	{"GET", "/v2/models/{name}/ready", members, (*gateway).modelReady},
-	{"POST", "/v2/models/{name}/infer", tenants, (*gateway).infer},
-	{"GET", "/v2/models/{name}/versions/{version}", members, (*gateway).modelMetadata},
-	{"GET", "/v2/models/{name}/versions/{version}/ready", members, (*gateway).modelReady},
-	{"POST", "/v2/models/{name}/versions/{version}/infer", tenants, (*gateway).infer},
+		{"GET", "/v1/admin/status", admin, h.status.Status},
+		{"GET", "/v1/admin/overview", admin, h.status.Overview},
+		{"POST", "/v1/admin/models/{name}/versions", admin, h.models.Publish},
+		{"PUT", "/v1/admin/models/{name}/active", admin, h.models.Activate},
 
-	{"GET", "/metrics", anyone, (*gateway).getMetrics},
-	{"GET", "/", anyone, (*gateway).homePage},
-	{"GET", "/verify", anyone, (*gateway).verifyPage},
-	{"GET", "/admin", anyone, (*gateway).adminPage},
+		{"GET", "/v2", anyone, h.inference.ServerMetadata},
+		{"GET", "/v2/health/live", anyone, h.inference.ServerLive},
+		{"GET", "/v2/health/ready", anyone, h.inference.ServerReady},
+		{"GET", "/v2/models/{name}", members, h.inference.ModelMetadata},
+		{"GET", "/v2/models/{name}/ready", members, h.inference.ModelReady},
+		{"POST", "/v2/models/{name}/infer", tenants, h.inference.Infer},
+		{"GET", "/v2/models/{name}/versions/{version}", members, h.inference.ModelMetadata},
+		{"GET", "/v2/models/{name}/versions/{version}/ready", members, h.inference.ModelReady},
+		{"POST", "/v2/models/{name}/versions/{version}/infer", tenants, h.inference.Infer},
+
+		{"GET", "/metrics", anyone, h.metrics.Serve},
+		{"GET", "/", anyone, pages.Home},
+		{"GET", "/verify", anyone, pages.Verify},
+		{"GET", "/admin", anyone, pages.Admin},
+	}
 }
 
 func (g *gateway) handler() http.Handler {
 	mux := http.NewServeMux()
 	allowed := map[string][]string{}
-	for _, rt := range routes {
+	for _, rt := range g.handlers.routes() {
 		path := rt.path
 		if path == "/" {
 			path += "{$}" // or it would match every path
@@ -76,13 +96,13 @@ func (g *gateway) handler() http.Handler {
 	// The mux's own refusals would be plain text.
 	for path, methods := range allowed {
 		allow := strings.Join(slices.Sorted(slices.Values(methods)), ", ")
-		mux.Handle(path, g.serveRoute(route{path: "other", handle: func(_ *gateway, c *call) error {
-			c.w.Header().Set("Allow", allow)
+		mux.Handle(path, g.serveRoute(route{path: "other", handle: func(c *call.Call) error {
+			c.W.Header().Set("Allow", allow)
 			return problem.New(http.StatusMethodNotAllowed, "this path takes %s", allow)
 		}}))
 	}
-	mux.Handle("/", g.serveRoute(route{path: "other", handle: func(_ *gateway, c *call) error {
-		if strings.HasPrefix(c.r.URL.Path, "/v1/requests/") {
+	mux.Handle("/", g.serveRoute(route{path: "other", handle: func(c *call.Call) error {
+		if strings.HasPrefix(c.R.URL.Path, "/v1/requests/") {
 			return problem.New(http.StatusBadRequest, "id: must not be empty or hold a slash")
 		}
 		return problem.New(http.StatusNotFound, "no such path")
@@ -94,77 +114,69 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 	name := strings.TrimSpace(rt.method + " " + rt.path)
 	return func(w http.ResponseWriter, r *http.Request) {
 		start := time.Now()
-		c := newCall(w, r, g.limits, g.tokens.Caller(r))
-		defer c.release()
+		c := call.New(w, r, g.resources, g.tokens.Caller)
+		defer c.Release()
 		err := g.enter(c, rt)
 		if r.ProtoMajor == 2 && (err != nil || rt.access == anyone || r.Method == http.MethodGet) {
 			r.Body.Close() // or a body that nobody will read would fill the connection's window
 		}
 		if err == nil {
-			err = rt.handle(g, c)
+			err = rt.handle(c)
 		}
 		if err != nil {
 			p := problem.Explain(err)
 			if p != err && r.Context().Err() == nil {
-				g.metrics.complaints.Do(func() { g.log.Warn("answering 503", "call", name, "error", err) })
+				g.log.warnSometimes("answering 503", "call", name, "error", err)
 			}
-			c.sendProblem(p)
-			if p.Status == http.StatusServiceUnavailable && hungUp(r.Context()) {
-				c.status = statusHungUp
+			c.SendProblem(p)
+			if p.Status == http.StatusServiceUnavailable && metrics.HungUp(r.Context()) {
+				c.Status = metrics.StatusHungUp
 			}
 		}
-		if rt.access == admin && rt.method != http.MethodGet && c.tenant == tokens.Admin {
-			g.log.Info("admin action", "call", r.Method+" "+r.URL.RequestURI(), "from", r.RemoteAddr, "status", c.status)
+		if rt.access == admin && rt.method != http.MethodGet && c.Tenant == tokens.Admin {
+			g.log.Info("admin action", "call", r.Method+" "+r.URL.RequestURI(), "from", r.RemoteAddr, "status", c.Status)
 		}
-		g.metrics.observeCall(name, c.status, time.Since(start))
+		g.handlers.metrics.ObserveCall(name, c.Status, time.Since(start))
 	}
-}
-
-// recheck is for the end of a wait, during which the caller's token may have been revoked.
-func (g *gateway) recheck(c *call) error {
-	switch g.tokens.Caller(c.r) {
-	case c.tenant:
-		return nil
-	case tokens.Unsure:
-		return errUnsure
-	}
-	return errNoToken
 }
 
 // enter checks the caller's token, and charges the call to its budget.
-func (g *gateway) enter(c *call, rt route) (err error) {
+func (g *gateway) enter(c *call.Call, rt route) error {
 	switch {
 	case rt.access == anyone:
 		return nil
-	case c.tenant == "":
-		return errNoToken
-	case c.tenant == tokens.Unsure:
-		return errUnsure
-	case rt.access == admin && c.tenant != tokens.Admin:
+	case c.Tenant == "":
+		return call.ErrNoToken
+	case c.Tenant == tokens.Unsure:
+		return call.ErrUnsure
+	case rt.access == admin && c.Tenant != tokens.Admin:
 		return problem.New(http.StatusForbidden, "this call takes the admin's token")
-	case rt.access == tenants && c.tenant == tokens.Admin:
+	case rt.access == tenants && c.Tenant == tokens.Admin:
 		return problem.New(http.StatusForbidden, "this call takes a tenant's token")
 	}
-	edge.Adopt(c.r, c.tenant)
-	c.wait, err = parseWait(c.r)
+	edge.Adopt(c.R, c.Tenant)
+	wait, err := parseWait(c.R)
 	if err != nil {
 		return err
 	}
 	if strings.HasSuffix(rt.path, "/infer") {
 		// By twice the deadline the scheduler has decided, one way or the other.
-		c.wait = 2*g.deadline + 2*limit.StoreTime
+		wait = 2*g.deadline + 2*limit.StoreTime
 	}
-	size := limit.CallBytes + headerSize(c.r)
-	switch {
-	case c.wait > 0 && c.charge.Grow(size, quota.Lasting):
-		c.counted = &g.limits.waits
-	case c.charge.Grow(size, quota.Brief):
-		// A caller with no room for another wait is still answered, only at once.
-		c.wait, c.counted = 0, &g.limits.calls
-	default:
-		return errCrowded
+	if err := c.Admit(wait); err != nil {
+		return err
 	}
-	c.counted.Add(1)
-	edge.Settle(c.r)
+	edge.Settle(c.R)
 	return nil
+}
+
+func parseWait(r *http.Request) (time.Duration, error) {
+	if r.URL.RawQuery == "" || !r.URL.Query().Has("wait") {
+		return 0, nil
+	}
+	seconds, err := strconv.ParseFloat(r.URL.Query().Get("wait"), 64)
+	if err != nil || !(seconds >= 0) {
+		return 0, problem.New(http.StatusBadRequest, "wait: must be a number of seconds, not negative")
+	}
+	return time.Duration(min(seconds, limit.MaxWait.Seconds()) * float64(time.Second)), nil
 }

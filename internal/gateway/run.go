@@ -79,7 +79,7 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
 	group, ctx := errgroup.WithContext(bound)
 	group.Go(func() error {
-		return credentials.Serve(ctx, private, g.withPeerCalls(g.tokens.UnlessRevoked(candidate.Handler())))
+		return credentials.Serve(ctx, private, g.peerHandler(candidate.Handler()))
 	})
 	// The probes outlast ctx, so that a gateway that is draining is alive and not ready.
 	// Readiness asks nothing of the stores: in their outage a gateway still has answers to give.
@@ -88,7 +88,7 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 	group.Go(func() error {
 		return rpc.ServeMetrics(life, config.MetricsListen, registry, func() bool { return ctx.Err() == nil })
 	})
-	group.Go(func() error { g.followLog(ctx); return nil })
+	group.Go(func() error { g.handlers.log.Follow(ctx); return nil })
 	group.Go(func() error { clock.Run(ctx); return nil })
 	group.Go(func() error { candidate.Run(ctx); return nil })
 	err = group.Wait()

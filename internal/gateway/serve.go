@@ -19,8 +19,8 @@ const drainTime = 5 * time.Second
 // serve answers the public on l until ctx ends, with TLS unless that is nil. It
 // then ends every wait, and lets the calls in progress finish.
 func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config) error {
-	server := edge.NewServer(g.handler(), g.log)
-	l = edge.NewListener(l, secure, g.limits.budget, process.MaxFiles())
+	server := edge.NewServer(g.handler(), g.log.Logger)
+	l = edge.NewListener(l, secure, g.resources.Budget, process.MaxFiles())
 
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
@@ -45,6 +45,15 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 	return err
 }
 
+// peerHandler answers the node's own port: the other gateways' calls, and the scheduler's.
+func (g *gateway) peerHandler(scheduler http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", g.tokens.UnlessRevoked(scheduler))
+	g.rates.Handle(mux)
+	g.handlers.status.Handle(mux)
+	return mux
+}
+
 // readTokens learns of new changes, if the stores answer soon, and saves what has yet to be saved.
 func (g *gateway) readTokens(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
@@ -52,10 +61,10 @@ func (g *gateway) readTokens(ctx context.Context) {
 	changes, err := g.stores.Tokens(ctx, store.Tokens{})
 	changed := err == nil && g.tokens.Merge(*changes)
 	if err := g.tokens.Save(); err != nil {
-		g.metrics.complaints.Do(func() { g.log.Warn("the changes to the tokens could not be saved", "error", err) })
+		g.log.warnSometimes("the changes to the tokens could not be saved", "error", err)
 	}
 	if changed {
-		g.limits.divide(g.tokens.Tenants())
+		g.divideBudget()
 		g.log.Info("read the tokens", "tenants", g.tokens.Tenants())
 	}
 	// Only a restore takes changes from the stores. They are put back, so that all gateways agree again.
@@ -65,6 +74,9 @@ func (g *gateway) readTokens(ctx context.Context) {
 		}
 	}
 }
+
+// divideBudget gives a reserve to each tenant, and one to the admin.
+func (g *gateway) divideBudget() { g.resources.Budget.Divide(g.tokens.Tenants() + 1) }
 
 func (g *gateway) followTokens(ctx context.Context) {
 	for process.Sleep(ctx, 300*time.Millisecond) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway/metrics"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -58,12 +59,12 @@ func TestTheOverviewCountsRefusalsByTenant(t *testing.T) {
 	h.network.busy.Store(true)
 	g.call(bob, "PUT /v1/requests/a", claim("1, 2")).is(429)
 	g.call(bob, "GET /v1/admin/overview", "").is(403)
-	var a activity
+	var a metrics.Activity
 	h.must(json.Unmarshal([]byte(g.call(tokens.Admin, "GET /v1/admin/overview", "").is(200).body), &a))
 	if a.Tenants[alice]["accepted"] != 1 || a.Tenants[bob]["busy"] != 1 {
 		t.Errorf("the tenants are %v", a.Tenants)
 	}
-	if old := g.metrics.recent.activity(time.Now().Add(activitySteps * activityStep)); len(old.Tenants) > 0 {
+	if old := g.handlers.metrics.Activity(time.Now().Add(10 * time.Minute)); len(old.Tenants) > 0 {
 		t.Errorf("ten minutes later they are %v", old.Tenants)
 	}
 }

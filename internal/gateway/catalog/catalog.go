@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/cache"
 	"github.com/sliceproof/sliceproof/internal/gateway/latest"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
@@ -65,6 +67,25 @@ func active(catalog *store.Catalog, name string) store.Version {
 		return store.Version{}
 	}
 	return catalog.Active[name]
+}
+
+// List describes the models of a catalog, which may be nil, in the order of their names.
+func List(catalog *store.Catalog) []api.Model {
+	models := []api.Model{}
+	if catalog == nil {
+		return models
+	}
+	for _, name := range slices.Sorted(maps.Keys(catalog.Published)) {
+		m := api.Model{Name: name}
+		for _, version := range catalog.Published[name] {
+			m.Versions = append(m.Versions, version)
+		}
+		if active, ok := catalog.Active[name]; ok {
+			m.Active = new(receipt.Digest(active.Model))
+		}
+		models = append(models, m)
+	}
+	return models
 }
 
 // Published reports whether a version is published under any allowed name. Publishing is never undone, so the

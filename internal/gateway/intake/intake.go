@@ -6,6 +6,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ type Intake struct {
 	Deadline time.Duration
 	// Released returns a request's final status, if that is known without the stores.
 	Released func(store.Key) (store.Status, bool)
+	// Observe is told what became of each submission.
+	Observe func(ctx context.Context, tenant string, status store.Status, err error)
 }
 
 // A Submission is a request that has been parsed, but not yet checked against any version's card.
@@ -95,12 +98,15 @@ func parsedSize(r *receipt.Request) int {
 // that its version clamps. Afterwards s holds none of its values.
 func (in *Intake) Submit(ctx context.Context, s *Submission) (store.Status, receipt.Saturations, error) {
 	defer s.dropValues()
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
 	status, err := in.accept(ctx, s)
+	if err == nil && (status.Header.Fingerprint != s.header.Fingerprint || status.Header.ModelName != s.header.ModelName) {
+		err = errConflict
+	}
+	in.Observe(ctx, s.header.Key.Tenant, status, err)
 	if err != nil {
 		return store.Status{}, nil, err
-	}
-	if status.Header.Fingerprint != s.header.Fingerprint || status.Header.ModelName != s.header.ModelName {
-		return store.Status{}, nil, errConflict
 	}
 	return status, in.saturated(ctx, s, status.Header.Model), nil
 }
@@ -110,10 +116,14 @@ func (s *Submission) dropValues() {
 	s.charge.Release()
 }
 
-// RefuseUnread is for a submission whose body there was no room to read. It returns busy
-// if the ID is new, and nil if it is known.
-func (in *Intake) RefuseUnread(ctx context.Context, key store.Key) error {
+// RefuseUnread is for a submission whose body there was no room to read. It returns busy if the ID is new.
+// Without the body a resubmission can't be told from a conflict, so a known ID gets ifKnown.
+func (in *Intake) RefuseUnread(ctx context.Context, key store.Key, ifKnown error) error {
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
 	_, err := in.refuseIfNew(ctx, key, errNoRoom)
+	err = cmp.Or(err, ifKnown)
+	in.Observe(ctx, key.Tenant, store.Status{}, err)
 	return err
 }
 

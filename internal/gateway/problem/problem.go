@@ -42,6 +42,11 @@ func Busy(why string, retryAfter time.Duration) *Problem {
 	return p
 }
 
+// Failed answers a call that wants the result of a request which has failed.
+func Failed(status store.Status) *Problem {
+	return New(http.StatusGone, "request %s failed: %s", status.Header.Key.ID, status.Failure)
+}
+
 // Explain turns any error into what the caller is told. What the stores say of
 // themselves is for the log only.
 func Explain(err error) *Problem {

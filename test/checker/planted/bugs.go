@@ -26,7 +26,7 @@ var noWitness = Edit{external + "history.go", "cmp.Or(t.Old, known.contradiction
 var Bugs = []Bug{{
 	Name: "neighbours-score", Breaks: history.Verified, Run: "--faults=none",
 	Story: "A gateway releases the score of the batch's first row, beside the right receipt.",
-	Edits: []Edit{{"internal/gateway/requests.go", "b.Entries[status.Row].Output", "b.Entries[0].Output"}},
+	Edits: []Edit{{"internal/gateway/results/outcome.go", "b.Entries[status.Row].Output", "b.Entries[0].Output"}},
 }, {
 	Name: "trusted-root", Breaks: history.Verified, Run: "--faults=none",
 	Story: "Nobody verifies the root proof, and the provers spoil every one.",
@@ -76,7 +76,7 @@ var Bugs = []Bug{{
 	// It shows only if the very next segment decides a request, and the clients follow one in ten that way.
 	Name: "segment-skipped", Breaks: history.OneOutcome, Run: "--faults=none --duration=60s",
 	Story: "A wait for many requests begins one segment too late.",
-	Edits: []Edit{{"internal/gateway/submit.go", "g.results.Cursor()\n", "g.results.Cursor()\nafter++\n"}},
+	Edits: []Edit{{"internal/gateway/requests/put.go", "h.Results.Cursor()\n", "h.Results.Cursor()\nafter++\n"}},
 }, {
 	Name: "request-passed-over", Breaks: history.OneOutcome, Run: "--faults=none",
 	Story: "Now and then the scheduler is not told of a request, which stays open.",
@@ -130,11 +130,10 @@ var Bugs = []Bug{{
 	Name: "held-up-switch", Breaks: history.Pinned, Run: "--faults=none --duration=30s --switch-every=2s --wave=0",
 	Story: "Each attempt at one switch counts as new, so a copy that was held up undoes a later switch.",
 	Edits: []Edit{
-		{"internal/gateway/models.go", "\tif err := g.stores.Activate(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text()))",
-			"go func() {" + pause(3000) + "g.stores.Activate(context.Background(), name, v.Commitment, rand.Text()) }()\n" +
-				"if err := g.stores.Activate(ctx, name, v.Commitment, cmp.Or(rand.Text()))"},
-		{"internal/gateway/models.go", "\t\"cmp\"\n", "\t\"cmp\"\n\t\"context\"\n"},
-		importTime("internal/gateway/models.go"),
+		{"internal/gateway/models/models.go", "\tif err := h.Stores.Activate(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text()))",
+			"go func() {" + pause(3000) + "h.Stores.Activate(context.Background(), name, v.Commitment, rand.Text()) }()\n" +
+				"if err := h.Stores.Activate(ctx, name, v.Commitment, cmp.Or(rand.Text()))"},
+		importTime("internal/gateway/models/models.go"),
 	},
 }, {
 	Name: "never-busy", Breaks: history.Busy, Run: "--faults=none --on-time --rate=1500 --duration=50s --deadline=20s --width=2048 --layers=16 --versions=1 --provers=3 --prover-cores=1 --wave=0",

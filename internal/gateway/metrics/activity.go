@@ -1,4 +1,4 @@
-package gateway
+package metrics
 
 import (
 	"sync"
@@ -14,28 +14,30 @@ const (
 // answers counts submissions by what became of them, as the metrics name it.
 type answers map[string]int
 
-// An activity is the recent submissions at one gateway, or at several.
-type activity struct {
+// An Activity is the recent submissions at one gateway, or at several.
+type Activity struct {
 	Load    [activitySteps]answers `json:"load"` // the newest step first
 	Tenants map[string]answers     `json:"tenants"`
 }
 
-func newActivity() *activity {
-	a := &activity{Tenants: map[string]answers{}}
+// NewActivity returns an empty Activity.
+func NewActivity() *Activity {
+	a := &Activity{Tenants: map[string]answers{}}
 	for i := range a.Load {
 		a.Load[i] = answers{}
 	}
 	return a
 }
 
-func (a *activity) tenant(name string) answers {
+func (a *Activity) tenant(name string) answers {
 	if a.Tenants[name] == nil {
 		a.Tenants[name] = answers{}
 	}
 	return a.Tenants[name]
 }
 
-func (a *activity) add(other *activity) {
+// Add adds another gateway's activity to a.
+func (a *Activity) Add(other *Activity) {
 	for i, step := range other.Load {
 		for answer, n := range step {
 			a.Load[i][answer] += n
@@ -72,10 +74,10 @@ func (r *recorder) record(now time.Time, tenant, answer string) {
 	step.counts[tenantAnswer{tenant, answer}]++
 }
 
-func (r *recorder) activity(now time.Time) *activity {
+func (r *recorder) activity(now time.Time) *Activity {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a := newActivity()
+	a := NewActivity()
 	for _, step := range r.steps {
 		if age := stepAt(now) - step.number; age >= 0 && age < activitySteps {
 			for key, n := range step.counts {

@@ -1,4 +1,4 @@
-package gateway
+package inference
 
 // This file is the Open Inference Protocol's bodies, with the binary tensor
 // extension: JSON, followed by the little-endian values of each tensor that gives
@@ -13,12 +13,13 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/strictjson"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// headerLength gives the length of the JSON in a body that has binary tensors.
-const headerLength = "Inference-Header-Content-Length"
+// HeaderLength gives the length of the JSON in a body that has binary tensors.
+const HeaderLength = "Inference-Header-Content-Length"
 
 type wireTensor struct {
 	Name       string          `json:"name"`
@@ -64,10 +65,10 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 			// tritonclient writes the header into its caller's dictionary, where it
 			// stays for a later call that has no binary tensors.
 		default:
-			return nil, nil, fmt.Errorf("%s: must be the length of the JSON that begins the body", headerLength)
+			return nil, nil, fmt.Errorf("%s: must be the length of the JSON that begins the body", HeaderLength)
 		}
 	}
-	if err := checkObjects(body); err != nil {
+	if err := call.CheckObjects(body); err != nil {
 		return nil, nil, err
 	}
 	var in inference
@@ -137,7 +138,7 @@ func flatten(data []byte) []byte {
 }
 
 // answer sends the outputs that were asked for, or all if none were named.
-func (in *inference) answer(c *call, rows []row) error {
+func (in *inference) answer(c *call.Call, rows []row) error {
 	joined, err := joinOutputs(rows)
 	if err != nil {
 		return err
@@ -167,12 +168,12 @@ func (in *inference) answer(c *call, rows []row) error {
 	if !slices.ContainsFunc(rows, func(r row) bool { return r.status.Header.Model != first.Model }) {
 		answer["model_version"] = receipt.Digest(first.Model)
 	}
-	parts[0] = encode(answer)
+	parts[0] = call.Encode(answer)
 	contentType := "application/json"
 	if len(parts) > 1 {
 		contentType = "application/octet-stream"
-		c.w.Header().Set(headerLength, strconv.Itoa(len(parts[0])))
+		c.W.Header().Set(HeaderLength, strconv.Itoa(len(parts[0])))
 	}
-	c.send(http.StatusOK, contentType, parts...)
+	c.Send(http.StatusOK, contentType, parts...)
 	return nil
 }

@@ -1,9 +1,13 @@
-package gateway
+// Package metrics counts a gateway's calls and submissions, for Prometheus and for the operator's page.
+//
+// It promises that whatever names a tenant is shown only to the admin. It may import call and results.
+package metrics
 
 import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"strconv"
@@ -12,14 +16,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/common/expfmt"
-	"golang.org/x/time/rate"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/gateway/results"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-type metrics struct {
+// Metrics are one gateway's counts. They are safe for concurrent use.
+type Metrics struct {
 	// Whatever names a tenant is registered apart, and shown only to the admin.
 	totals, byTenant *prometheus.Registry
 
@@ -28,12 +34,13 @@ type metrics struct {
 	submissions       *prometheus.CounterVec
 	tenantSubmissions *prometheus.CounterVec
 
-	recent     recorder       // for the operator's page
-	complaints rate.Sometimes // keeps an outage from flooding the log
+	recent recorder // for the operator's page
+	log    *slog.Logger
 }
 
-func newMetrics(g *gateway, totals *prometheus.Registry) *metrics {
-	m := &metrics{totals: totals, byTenant: prometheus.NewRegistry(), complaints: rate.Sometimes{Interval: time.Second}}
+// New registers a gateway's metrics in totals.
+func New(totals *prometheus.Registry, resources *call.Resources, reader *results.Reader, log *slog.Logger) *Metrics {
+	m := &Metrics{totals: totals, byTenant: prometheus.NewRegistry(), log: log}
 	auto := promauto.With(totals)
 	m.calls = auto.NewCounterVec(prometheus.CounterOpts{
 		Name: "sliceproof_gateway_calls_total", Help: "HTTP calls answered.",
@@ -52,29 +59,32 @@ func newMetrics(g *gateway, totals *prometheus.Registry) *metrics {
 	}, []string{"tenant", "answer"})
 	auto.NewCounterFunc(prometheus.CounterOpts{
 		Name: "sliceproof_gateway_withheld_total", Help: "Stored results that did not verify, and were not released. Alert on any.",
-	}, func() float64 { return float64(g.results.Withheld()) })
+	}, func() float64 { return float64(reader.Withheld()) })
 	gauge := func(name, help string, value func() int) {
 		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "sliceproof_gateway_" + name, Help: help}, func() float64 { return float64(value()) })
 	}
-	gauge("calls_in_progress", "Calls in progress, other than waits.", func() int { return int(g.limits.calls.Load()) })
-	gauge("waits_in_progress", "Calls that may wait for an outcome.", func() int { return int(g.limits.waits.Load()) })
-	gauge("budget_used_bytes", "What the tenants' connections, calls and bodies are charged.", g.limits.budget.Used)
-	gauge("batch_cache_bytes", "Estimated size of the log's segments in memory.", g.results.CachedBytes)
+	gauge("calls_in_progress", "Calls in progress, other than waits.", func() int { return int(resources.Calls.Load()) })
+	gauge("waits_in_progress", "Calls that may wait for an outcome.", func() int { return int(resources.Waits.Load()) })
+	gauge("budget_used_bytes", "What the tenants' connections, calls and bodies are charged.", resources.Budget.Used)
+	gauge("batch_cache_bytes", "Estimated size of the log's segments in memory.", reader.CachedBytes)
 	return m
 }
 
-func (m *metrics) observeCall(name string, status int, took time.Duration) {
+// ObserveCall counts a call that has been answered.
+func (m *Metrics) ObserveCall(name string, status int, took time.Duration) {
 	m.calls.WithLabelValues(name, strconv.Itoa(status)).Inc()
 	m.callSeconds.WithLabelValues(name).Observe(took.Seconds())
 }
 
-// statusHungUp is never sent. It is counted, as by nginx, for a call that failed
+// StatusHungUp is never sent. It is counted, as by nginx, for a call that failed
 // because its caller left. As a 503 it would let any tenant set off the alerts.
-const statusHungUp = 499
+const StatusHungUp = 499
 
-func hungUp(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canceled) }
+// HungUp reports whether a call's caller has left.
+func HungUp(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canceled) }
 
-func (m *metrics) observeSubmission(ctx context.Context, tenant string, status store.Status, err error) {
+// ObserveSubmission counts a well-formed submission by what became of it.
+func (m *Metrics) ObserveSubmission(ctx context.Context, tenant string, status store.Status, err error) {
 	answer := "accepted"
 	if err != nil {
 		switch problem.Explain(err).Status {
@@ -84,7 +94,7 @@ func (m *metrics) observeSubmission(ctx context.Context, tenant string, status s
 			answer = "conflict"
 		case http.StatusServiceUnavailable:
 			answer = "unavailable"
-			if hungUp(ctx) {
+			if HungUp(ctx) {
 				answer = "abandoned"
 			}
 		default:
@@ -98,29 +108,32 @@ func (m *metrics) observeSubmission(ctx context.Context, tenant string, status s
 	m.recent.record(time.Now(), tenant, answer)
 }
 
-// getMetrics answers the admin, and anyone on the gateway's own machine. Even
+// Activity returns the recent submissions, in steps counted back from now.
+func (m *Metrics) Activity(now time.Time) *Activity { return m.recent.activity(now) }
+
+// Serve answers the admin, and anyone on the gateway's own machine. Even
 // the totals are kept from the network, since they would tell one of two tenants
 // just what the other does.
-func (g *gateway) getMetrics(c *call) error {
-	sources := prometheus.Gatherers{g.metrics.totals}
-	peer, _ := netip.ParseAddrPort(c.r.RemoteAddr)
+func (m *Metrics) Serve(c *call.Call) error {
+	sources := prometheus.Gatherers{m.totals}
+	peer, _ := netip.ParseAddrPort(c.R.RemoteAddr)
 	switch {
-	case c.tenant == tokens.Admin:
-		sources = append(sources, g.metrics.byTenant)
+	case c.Tenant == tokens.Admin:
+		sources = append(sources, m.byTenant)
 	case peer.Addr().IsLoopback():
-	case c.tenant == "":
-		return errNoToken
+	case c.Tenant == "":
+		return call.ErrNoToken
 	default:
 		return problem.New(http.StatusForbidden, "this call takes the admin's token")
 	}
 	families, err := sources.Gather()
 	if err != nil {
-		g.log.Warn("some metrics could not be gathered", "error", err)
+		m.log.Warn("some metrics could not be gathered", "error", err)
 	}
 	var text bytes.Buffer
 	for _, family := range families {
 		expfmt.MetricFamilyToText(&text, family)
 	}
-	c.send(http.StatusOK, string(expfmt.NewFormat(expfmt.TypeTextPlain)), text.Bytes())
+	c.Send(http.StatusOK, string(expfmt.NewFormat(expfmt.TypeTextPlain)), text.Bytes())
 	return nil
 }

@@ -1,4 +1,4 @@
-package gateway
+package inference
 
 // This file is the values of the Open Inference Protocol's binary tensors. They are
 // little-endian, and each string comes after its length in four bytes.

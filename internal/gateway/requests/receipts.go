@@ -1,4 +1,4 @@
-package gateway
+package requests
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/gateway/results"
@@ -25,25 +26,25 @@ const (
 	maxReceiptBytes = 4 << 20
 )
 
-// postReceipts is one wait for many requests. A wait for each would hold a stream
+// Receipts is one wait for many requests. A wait for each would hold a stream
 // and a goroutine, and cost the stores a read: this one only searches the segments
 // that the gateway reads anyway. It answers with the first that decides any of them.
-func (g *gateway) postReceipts(c *call) error {
-	ids, after, err := c.readWanted()
+func (h *Handler) Receipts(c *call.Call) error {
+	ids, after, err := readWanted(c)
 	if err != nil {
 		return err
 	}
-	after, statuses, err := g.results.WaitAny(c.r.Context(), c.tenant, ids, after, time.Now().Add(c.wait))
-	if err := cmp.Or(err, g.recheck(c)); err != nil {
+	after, statuses, err := h.Results.WaitAny(c.R.Context(), c.Tenant, ids, after, time.Now().Add(c.Wait))
+	if err := cmp.Or(err, c.CheckToken()); err != nil {
 		return err
 	}
-	return g.sendReceipts(c, ids, after, statuses)
+	return h.sendReceipts(c, ids, after, statuses)
 }
 
 // readWanted charges the tenant for the IDs until the call ends.
-func (c *call) readWanted() (ids []string, after uint64, err error) {
-	defer c.bodyCharge.Release()
-	body, err := c.readBody(quota.Brief)
+func readWanted(c *call.Call) (ids []string, after uint64, err error) {
+	defer c.BodyCharge.Release()
+	body, err := c.ReadBody(quota.Brief)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -51,7 +52,7 @@ func (c *call) readWanted() (ids []string, after uint64, err error) {
 		return nil, 0, errTooManyIDs
 	}
 	var wanted api.Wanted
-	err = c.limits.parsing.Do(c.r.Context(), c.tenant, func() error { return json.Unmarshal(body, &wanted) })
+	err = c.Parse(func() error { return json.Unmarshal(body, &wanted) })
 	if err != nil {
 		return nil, 0, problem.Malformed(fmt.Errorf("body: %w", err))
 	}
@@ -66,8 +67,8 @@ func (c *call) readWanted() (ids []string, after uint64, err error) {
 		}
 	}
 	// Results are collected at the highest priority, so that a tenant's submissions can't keep it from them.
-	if !c.charge.Grow(len(body)+32*len(wanted.IDs), quota.Brief) {
-		return nil, 0, errCrowded
+	if !c.Charge.Grow(len(body)+32*len(wanted.IDs), quota.Brief) {
+		return nil, 0, call.ErrCrowded
 	}
 	return ids, wanted.After, nil
 }
@@ -75,20 +76,20 @@ func (c *call) readWanted() (ids []string, after uint64, err error) {
 var errTooManyIDs = problem.New(http.StatusBadRequest, "ids: there must be from 1 to %d", api.MaxWanted)
 
 // sendReceipts answers with statuses, all of the given segment. If they are all withheld it searches
-// on, so that they hide no others. The answer's place stays before any outcome that it leaves out.
-func (g *gateway) sendReceipts(c *call, ids []string, segment uint64, statuses []store.Status) error {
-	ctx, cancel := c.storeContext()
+// on, so that they hide no others. The answer's cursor stays before any outcome that it leaves out.
+func (h *Handler) sendReceipts(c *call.Call, ids []string, segment uint64, statuses []store.Status) error {
+	ctx, cancel := c.StoreContext()
 	defer cancel()
 	var a answer
-	err := g.gather(ctx, c, &a, statuses)
+	err := h.gather(ctx, c, &a, statuses)
 	after, until := segment, segment+results.MaxSearch
 	if len(a.outcomes) < len(statuses) {
 		after--
 	}
 	for err == nil && len(a.outcomes) == 0 && len(statuses) > 0 && len(a.withheld) < len(ids) {
-		segment, statuses, err = g.results.Search(ctx, c.tenant, ids, segment, until)
+		segment, statuses, err = h.Results.Search(ctx, c.Tenant, ids, segment, until)
 		if err == nil {
-			err = g.gather(ctx, c, &a, statuses)
+			err = h.gather(ctx, c, &a, statuses)
 		}
 	}
 	if len(a.withheld) == len(ids) {
@@ -98,10 +99,10 @@ func (g *gateway) sendReceipts(c *call, ids []string, segment uint64, statuses [
 	}
 	start, end := fmt.Appendf(nil, `{"after":%d,"outcomes":[`, after), []byte("]}\n")
 	if len(a.withheld) > 0 {
-		g.metrics.complaints.Do(func() { g.log.Warn("results are withheld", "error", a.why) })
-		end = fmt.Appendf(nil, `],"withheld":%s}`+"\n", bytes.TrimSpace(encode(a.withheld)))
+		h.Warn("results are withheld", "error", a.why)
+		end = fmt.Appendf(nil, `],"withheld":%s}`+"\n", bytes.TrimSpace(call.Encode(a.withheld)))
 	}
-	c.send(http.StatusOK, "application/json", start, bytes.Join(a.outcomes, []byte(",")), end)
+	c.Send(http.StatusOK, "application/json", start, bytes.Join(a.outcomes, []byte(",")), end)
 	return nil
 }
 
@@ -114,14 +115,14 @@ type answer struct {
 }
 
 // gather adds statuses, all of one segment, or as many as the tenant can be charged for.
-func (g *gateway) gather(ctx context.Context, c *call, a *answer, statuses []store.Status) error {
+func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses []store.Status) error {
 	var b *results.Batch
 	var err error
 	for _, status := range statuses {
 		d := api.Decision{ID: status.Header.Key.ID, Error: status.Failure}
 		if status.Failure == "" {
 			if !errors.Is(err, results.ErrUnsound) { // which no cache remembers
-				b, err = g.results.Batch(ctx, status)
+				b, err = h.Results.Batch(ctx, status)
 			}
 			if errors.Is(err, results.ErrUnsound) || errors.Is(err, results.ErrMisplaced) {
 				a.withheld, a.why = append(a.withheld, d.ID), err
@@ -131,9 +132,9 @@ func (g *gateway) gather(ctx context.Context, c *call, a *answer, statuses []sto
 			}
 			d.Receipt, d.Proof = b.Head(status.Row), new(b.ProofHash)
 		}
-		outcome := encode(d)
-		if a.size >= maxReceiptBytes || !c.charge.Grow(2*len(outcome), quota.Brief) {
-			return errCrowded
+		outcome := call.Encode(d)
+		if a.size >= maxReceiptBytes || !c.Charge.Grow(2*len(outcome), quota.Brief) {
+			return call.ErrCrowded
 		}
 		a.outcomes, a.size = append(a.outcomes, outcome), a.size+len(outcome)
 	}

@@ -1,4 +1,4 @@
-package gateway
+package inference
 
 // This file is the Open Inference Protocol's infer call. Each of its rows is a request of its own.
 
@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
@@ -39,17 +40,17 @@ type row struct {
 	outcome    api.Outcome
 }
 
-// infer submits the call's rows and waits for their verified results.
-func (g *gateway) infer(c *call) error {
-	in, rows, err := g.readRows(c)
+// Infer submits the call's rows and waits for their verified results.
+func (h *Handler) Infer(c *call.Call) error {
+	in, rows, err := h.readRows(c)
 	if err != nil {
 		return err
 	}
-	until := time.Now().Add(c.wait)
-	if err := g.submitRows(c, in, rows); err != nil {
+	until := time.Now().Add(c.Wait)
+	if err := h.submitRows(c, in, rows); err != nil {
 		return err
 	}
-	err = eachRow(rows, 0, func(r *row) error { return g.awaitRow(c, in, r, until) })
+	err = eachRow(rows, 0, func(r *row) error { return h.awaitRow(c, in, r, until) })
 	if err != nil {
 		return err
 	}
@@ -57,32 +58,35 @@ func (g *gateway) infer(c *call) error {
 }
 
 // readRows charges the call for its rows and for their results.
-func (g *gateway) readRows(c *call) (in *inference, rows []row, _ error) {
-	s, err := c.readSubmission(func(body []byte) (request *receipt.Request, err error) {
-		request, in, err = parseInference(body, c.r.Header.Get(headerLength))
-		if err == nil {
-			in.ID = cmp.Or(request.ID, rand.Text())
-			request.ID, request.Model = in.ID, c.r.PathValue("name")
-			return request, nil
+func (h *Handler) readRows(c *call.Call) (in *inference, rows []row, _ error) {
+	var s *intake.Submission
+	err := c.ParseSubmission(func(body []byte) (err error) {
+		var request *receipt.Request
+		request, in, err = parseInference(body, c.R.Header.Get(HeaderLength))
+		if err != nil {
+			return problem.Malformed(err)
 		}
-		return nil, problem.Malformed(err)
+		in.ID = cmp.Or(request.ID, rand.Text())
+		request.ID, request.Model = in.ID, c.R.PathValue("name")
+		s = intake.NewSubmission(c.Tenant, request, &c.BodyCharge)
+		return nil
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	s.Check = func(card *receipt.Card) *problem.Problem { return cmp.Or(c.checkVersion(card), in.checkOutputs(card)) }
-	ctx, cancel := c.storeContext()
+	s.Check = func(card *receipt.Card) *problem.Problem { return cmp.Or(checkVersion(c, card), in.checkOutputs(card)) }
+	ctx, cancel := c.StoreContext()
 	defer cancel()
-	submissions, outputs, err := g.intake.Rows(ctx, s)
+	submissions, outputs, err := h.Intake.Rows(ctx, s)
 	if err != nil {
 		return nil, nil, err
 	}
 	n := len(submissions)
-	if !c.charge.Grow(in.size()+(min(n, rowsAtOnce)-1)*limit.CallBytes+n*(1024+outputs*outputBytes), quota.Submission) {
-		return nil, nil, errCrowded
+	if !c.Charge.Grow(in.size()+(min(n, rowsAtOnce)-1)*limit.CallBytes+n*(1024+outputs*outputBytes), quota.Submission) {
+		return nil, nil, call.ErrCrowded
 	}
 	for _, s := range submissions {
-		s.Crowded = s.Crowded || c.wait == 0 // there is no room to wait for its result
+		s.Crowded = s.Crowded || c.Wait == 0 // there is no room to wait for its result
 		rows = append(rows, row{submission: s})
 	}
 	return in, rows, nil
@@ -90,15 +94,15 @@ func (g *gateway) readRows(c *call) (in *inference, rows []row, _ error) {
 
 // submitRows sends the first row alone, so that a refusal of the whole call records nothing.
 // The call then holds nothing of its body.
-func (g *gateway) submitRows(c *call, in *inference, rows []row) error {
-	defer c.bodyCharge.Release()
+func (h *Handler) submitRows(c *call.Call, in *inference, rows []row) error {
+	defer c.BodyCharge.Release()
 	submit := func(r *row) (err error) {
-		r.status, r.saturated, err = g.submit(c, r.submission)
+		r.status, r.saturated, err = h.Intake.Submit(c.R.Context(), r.submission)
 		return err
 	}
 	err := submit(&rows[0])
 	if len(rows) == 1 {
-		c.noteSaturated(rows[0].saturated)
+		c.NoteSaturated(rows[0].saturated)
 	}
 	if err != nil {
 		return err
@@ -131,22 +135,22 @@ func eachRow(rows []row, first int, f func(*row) error) error {
 	return group.Wait()
 }
 
-func (g *gateway) awaitRow(c *call, in *inference, r *row, until time.Time) (err error) {
-	if err := g.checkAccepted(c, in, r.status.Header); err != nil {
+func (h *Handler) awaitRow(c *call.Call, in *inference, r *row, until time.Time) (err error) {
+	if err := h.checkAccepted(c, in, r.status.Header); err != nil {
 		return err
 	}
 	key := r.status.Header.Key
 	if r.status.State == store.Open {
-		r.status, err = g.results.Wait(c.r.Context(), key, until)
+		r.status, err = h.Results.Wait(c.R.Context(), key, until)
 	}
 	if err != nil || r.status.State != store.Decided {
 		return problem.New(http.StatusServiceUnavailable,
 			"request %s was accepted and has no outcome yet; send the call again with the id %s", key.ID, in.ID)
 	}
 	if r.status.Failure != "" {
-		return requestFailed(r.status)
+		return problem.Failed(r.status)
 	}
-	r.outcome, err = g.outcome(c, r.status)
+	r.outcome, err = h.Results.Outcome(c.R.Context(), r.status)
 	return err
 }
 
@@ -202,14 +206,14 @@ func describeRows(rows []row) map[string]string {
 func join(texts []string) string { return strings.Join(texts, ",") }
 
 // checkAccepted holds the call to the version that its request has. For a known ID that may not be the active one.
-func (g *gateway) checkAccepted(c *call, in *inference, h store.Header) error {
-	ctx, cancel := c.storeContext()
+func (h *Handler) checkAccepted(c *call.Call, in *inference, header store.Header) error {
+	ctx, cancel := c.StoreContext()
 	defer cancel()
-	card, err := g.catalog.Card(ctx, h.Model)
+	card, err := h.Catalog.Card(ctx, header.Model)
 	if err != nil {
 		return err
 	}
-	if c.checkVersion(card) != nil {
+	if checkVersion(c, card) != nil {
 		return problem.New(http.StatusConflict,
 			"version: that ID was accepted for %v; the first request stands", card.Commitment())
 	}

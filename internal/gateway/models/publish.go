@@ -1,4 +1,4 @@
-package gateway
+package models
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/importer"
@@ -19,59 +20,59 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// publish stores a version, has the provers prove a trial batch of it, and only
+// Publish stores a version, has the provers prove a trial batch of it, and only
 // then lists it. So a version that can't be proved can't be activated.
-func (g *gateway) publish(c *call) error {
-	name, err := c.modelName()
+func (h *Handler) Publish(c *call.Call) error {
+	name, err := modelName(c)
 	if err != nil {
 		return err
 	}
-	http.NewResponseController(c.w).SetReadDeadline(time.Now().Add(limit.UploadTime))
-	commitment, provable, err := g.storeVersion(c)
+	http.NewResponseController(c.W).SetReadDeadline(time.Now().Add(limit.UploadTime))
+	commitment, provable, err := h.storeVersion(c)
 	if err != nil {
 		return err
 	}
 	if !provable {
-		if err := g.trial(c.r.Context(), commitment); err != nil {
+		if err := h.trial(c.R.Context(), commitment); err != nil {
 			return err
 		}
 	}
-	ctx, cancel := c.storeContext()
+	ctx, cancel := c.StoreContext()
 	defer cancel()
-	if err := g.stores.Publish(ctx, name, commitment); err != nil {
+	if err := h.Stores.Publish(ctx, name, commitment); err != nil {
 		return err
 	}
-	g.log.Info("published", "model", name, "commitment", commitment)
-	return c.sendJSON(http.StatusOK, api.Version{Name: name, Commitment: commitment})
+	h.Log.Info("published", "model", name, "commitment", commitment)
+	return c.SendJSON(http.StatusOK, api.Version{Name: name, Commitment: commitment})
 }
 
 // storeVersion makes an upload durable. It leaves alone the files of a version
 // that has been published before, and reports that it is known to be provable.
-func (g *gateway) storeVersion(c *call) (commitment receipt.Digest, provable bool, err error) {
+func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provable bool, err error) {
 	select {
-	case g.publishing <- struct{}{}:
-		defer func() { <-g.publishing }()
-	case <-c.r.Context().Done():
-		return commitment, false, c.r.Context().Err()
+	case h.publishing <- struct{}{}:
+		defer func() { <-h.publishing }()
+	case <-c.R.Context().Done():
+		return commitment, false, c.R.Context().Err()
 	}
-	manifest, onnx, err := readUpload(c.r)
+	manifest, onnx, err := readUpload(c.R)
 	if err != nil {
 		return commitment, false, err
 	}
 	card := manifest.Card()
 	commitment = card.Commitment()
 
-	ctx, cancel := context.WithTimeout(c.r.Context(), limit.StoreTime+time.Duration(len(onnx)>>20)*time.Second)
+	ctx, cancel := context.WithTimeout(c.R.Context(), limit.StoreTime+time.Duration(len(onnx)>>20)*time.Second)
 	defer cancel()
-	if provable, err = g.catalog.Published(ctx, commitment, store.Limits{}.Allow); provable || err != nil {
+	if provable, err = h.Catalog.Published(ctx, commitment, store.Limits{}.Allow); provable || err != nil {
 		return commitment, provable, err
 	}
-	if err := modelfile.Put(ctx, g.stores, commitment, onnx); err != nil {
+	if err := modelfile.Put(ctx, h.Stores, commitment, onnx); err != nil {
 		return commitment, false, err
 	}
 	parts := map[string][]byte{store.ManifestFile: manifest.Bytes(), store.CardFile: card.Bytes()}
 	for part, data := range parts {
-		if err := g.stores.PutFile(ctx, commitment, part, data); err != nil {
+		if err := h.Stores.PutFile(ctx, commitment, part, data); err != nil {
 			return commitment, false, err
 		}
 	}
@@ -82,7 +83,7 @@ func (g *gateway) storeVersion(c *call) (commitment receipt.Digest, provable boo
 func readUpload(r *http.Request) (*proof.Manifest, []byte, error) {
 	form, err := r.MultipartReader()
 	if err != nil {
-		return nil, nil, unreadable(err)
+		return nil, nil, call.Unreadable(err)
 	}
 	data, err := readPart(form, store.ManifestFile, limit.MaxManifest)
 	if err != nil {
@@ -113,7 +114,7 @@ func readPart(form *multipart.Reader, name string, limit int64) ([]byte, error) 
 	}
 	data, err := io.ReadAll(io.LimitReader(part, limit+1))
 	if err != nil {
-		return nil, unreadable(err)
+		return nil, call.Unreadable(err)
 	}
 	if int64(len(data)) > limit {
 		return nil, problem.New(http.StatusRequestEntityTooLarge, "%s: larger than %d bytes", name, limit)
@@ -124,11 +125,11 @@ func readPart(form *multipart.Reader, name string, limit int64) ([]byte, error) 
 // proverPatience is how long a trial goes on with no prover alive.
 const proverPatience = 30 * time.Second
 
-func (g *gateway) trial(ctx context.Context, commitment receipt.Digest) error {
+func (h *Handler) trial(ctx context.Context, commitment receipt.Digest) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan error, 1)
-	go func() { done <- g.network.Trial(ctx, commitment) }()
+	go func() { done <- h.Provers.Trial(ctx, commitment) }()
 	for lastProver := time.Now(); time.Since(lastProver) < proverPatience; {
 		select {
 		case err := <-done:
@@ -136,10 +137,10 @@ func (g *gateway) trial(ctx context.Context, commitment receipt.Digest) error {
 				return problem.New(http.StatusUnprocessableEntity, "not published: %v", err)
 			}
 			return err
-		case <-g.stopping:
+		case <-h.Stopping:
 			return problem.New(http.StatusServiceUnavailable, "this gateway is stopping; send it again")
 		case <-time.After(time.Second):
-			if g.network.Status().Provers > 0 {
+			if h.Provers.Status().Provers > 0 {
 				lastProver = time.Now()
 			}
 		}

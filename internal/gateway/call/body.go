@@ -1,0 +1,124 @@
+package call
+
+import (
+	"bytes"
+	"compress/gzip"
+	"compress/zlib"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+)
+
+var errTooLarge = problem.New(http.StatusRequestEntityTooLarge,
+	"body: larger than %d bytes, or than %d for a submission that has a Content-Length and is not compressed",
+	limit.MaxBody, limit.MaxSubmission)
+
+// inflaterBytes is the state of a decompressor.
+const inflaterBytes = 64 << 10
+
+// ReadBody charges the request's body to BodyCharge, and then reads it. A body whose size is
+// not known is charged as the largest. With no room, it is thrown away and the error is ErrCrowded.
+func (c *Call) ReadBody(p quota.Priority) ([]byte, error) {
+	most := int64(limit.MaxBody)
+	if p == quota.Submission {
+		most = limit.MaxSubmission
+	}
+	if c.R.ContentLength > most {
+		return nil, errTooLarge
+	}
+	size, overhead := int(c.R.ContentLength), 0
+	known := size >= 0 && c.R.Header.Get("Content-Encoding") == ""
+	if !known {
+		size, overhead = limit.MaxBody, limit.MaxBody+inflaterBytes // since it is gathered in pieces, and then copied
+	}
+	if !c.BodyCharge.Resize(size+overhead, p) {
+		// A client that is still sending might otherwise see a broken pipe in place of the answer.
+		io.CopyN(io.Discard, c.R.Body, most)
+		return nil, ErrCrowded
+	}
+	if known {
+		body := make([]byte, size)
+		if _, err := io.ReadFull(c.R.Body, body); err != nil {
+			return nil, Unreadable(err)
+		}
+		return body, nil
+	}
+	source, err := decompress(c.R)
+	if err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(io.LimitReader(source, limit.MaxBody+1))
+	if err != nil {
+		return nil, Unreadable(err)
+	}
+	if len(body) > limit.MaxBody {
+		return nil, errTooLarge
+	}
+	c.BodyCharge.Resize(cap(body), p)
+	return body, nil
+}
+
+func decompress(r *http.Request) (source io.Reader, err error) {
+	switch encoding := r.Header.Get("Content-Encoding"); encoding {
+	case "", "identity":
+		return r.Body, nil
+	case "gzip":
+		source, err = gzip.NewReader(io.LimitReader(r.Body, limit.MaxBody))
+	case "deflate":
+		source, err = zlib.NewReader(io.LimitReader(r.Body, limit.MaxBody))
+	default:
+		return nil, problem.New(http.StatusBadRequest, "Content-Encoding: %q is neither gzip nor deflate", encoding)
+	}
+	if err != nil {
+		return nil, Unreadable(err)
+	}
+	return source, nil
+}
+
+// Unreadable is the problem of a body that could not be read.
+func Unreadable(err error) *problem.Problem {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return problem.New(http.StatusBadRequest, "body: it did not arrive in time")
+	}
+	return problem.New(http.StatusBadRequest, "body: %v", err)
+}
+
+// Parse calls parse once the tenant has no other body being parsed. A kilobyte of gzip can take a core a
+// quarter of a second, and become megabytes of values.
+func (c *Call) Parse(parse func() error) error {
+	return c.resources.parsing.Do(c.R.Context(), c.Tenant, parse)
+}
+
+// ParseSubmission reads the body and parses it. Meanwhile the tenant is charged for the most that it could become,
+// and parse should resize BodyCharge to what it did become.
+func (c *Call) ParseSubmission(parse func(body []byte) error) error {
+	body, err := c.ReadBody(quota.Submission)
+	if err != nil {
+		return err
+	}
+	return c.Parse(func() error {
+		size := len(body) * limit.ParsedPerByte
+		if !c.BodyCharge.Resize(size, quota.Submission) {
+			if err := c.resources.ParseBytes.Acquire(c.R.Context(), int64(size)); err != nil {
+				return err
+			}
+			defer c.resources.ParseBytes.Release(int64(size))
+		}
+		return parse(body)
+	})
+}
+
+// CheckObjects keeps a body of "{},{},…" from taking forty times its size to parse.
+func CheckObjects(json []byte) error {
+	const most = 4096
+	if bytes.Count(json, []byte("{")) > most {
+		return fmt.Errorf("body: more than %d JSON objects", most)
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package call
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// Send answers with the concatenation of parts, which it doesn't copy.
+func (c *Call) Send(status int, contentType string, parts ...[]byte) {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	c.Status = status
+	c.W.Header().Set("Content-Type", contentType)
+	c.W.Header().Set("Content-Length", strconv.Itoa(length))
+	http.NewResponseController(c.W).SetWriteDeadline(time.Now().Add(limit.WriteTime))
+	c.W.WriteHeader(status)
+	for _, part := range parts {
+		c.W.Write(part)
+	}
+	// Flush before returning, so that the call stays charged to its tenant for as long as the caller takes to
+	// read.
+	http.NewResponseController(c.W).Flush()
+}
+
+// SendJSON answers with v. It returns nil, so that a handler can end with it.
+func (c *Call) SendJSON(status int, v any) error {
+	c.Send(status, "application/json", Encode(v))
+	return nil
+}
+
+// Encode is for the gateway's own types, all of whose numbers are finite.
+func Encode(v any) []byte {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return append(data, '\n')
+}
+
+// SendProblem answers with a refusal or an error.
+func (c *Call) SendProblem(p *problem.Problem) {
+	switch p.Status {
+	case http.StatusUnauthorized:
+		c.W.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		seconds := max(1, (p.RetryAfter+time.Second-1)/time.Second)
+		c.W.Header().Set("Retry-After", strconv.Itoa(int(seconds)))
+	}
+	// Many clients read nothing until they have sent everything, and would see a broken pipe in place of the 413.
+	// So answer at once, and then read the rest of the body.
+	if p.Status == http.StatusRequestEntityTooLarge && c.R.ProtoMajor == 1 {
+		c.W.Header().Set("Connection", "close")
+		http.NewResponseController(c.W).EnableFullDuplex()
+		defer io.CopyN(io.Discard, c.R.Body, limit.MaxModel)
+	}
+	c.Send(p.Status, "application/problem+json", Encode(api.Problem{
+		Type: "about:blank", Title: http.StatusText(p.Status), Status: p.Status, Detail: p.Detail, Error: p.Detail,
+	}))
+}
+
+// NoteSaturated names in a header the values that were clamped, if there are any.
+func (c *Call) NoteSaturated(saturated receipt.Saturations) {
+	if len(saturated) > 0 {
+		c.W.Header().Set(api.HeaderSaturated, saturated.String())
+	}
+}

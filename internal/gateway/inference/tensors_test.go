@@ -1,0 +1,64 @@
+package inference
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+func inputs(values string) string {
+	return `"inputs": [{"name": "x", "shape": [1, 2], "datatype": "FP32", ` + values + `}]`
+}
+
+func TestEveryTypeMeansTheSameInBinaryAndNested(t *testing.T) {
+	for _, c := range []struct{ datatype, flat, nested, binary string }{
+		{"BOOL", `[true, false]`, `[[true, false]]`, "\x01\x00"},
+		{"INT32", `[-2, 1]`, `[[-2], [1]]`, "\xfe\xff\xff\xff\x01\x00\x00\x00"},
+		{"FP32", `[null, 2]`, `[[null, 2]]`, "\x00\x00\xc0\x7f\x00\x00\x00\x40"},
+		{"FP64", `[0, 0.1]`, `[[-0, 0.1]]`, "\x00\x00\x00\x00\x00\x00\x00\x00\x9a\x99\x99\x99\x99\x99\xb9\x3f"},
+		{"BYTES", `["\"[é]", ""]`, `[["\"[é]"], [""]]`, "\x05\x00\x00\x00\"[é]\x00\x00\x00\x00"},
+	} {
+		head := `{"inputs":[{"name":"x","shape":[1,2],"datatype":"` + c.datatype + `",`
+		want, err := receipt.ParseRequest([]byte(head + `"data":` + c.flat + `}]}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		sized := head + fmt.Sprintf(`"parameters":{"binary_data_size":%d}}]}`, len(c.binary))
+		for body, length := range map[string]string{
+			head + `"data":` + c.flat + `}]}`:   "",
+			head + `"data":` + c.nested + `}]}`: "",
+			sized + c.binary:                    strconv.Itoa(len(sized)),
+		} {
+			got, _, err := parseInference([]byte(body), length)
+			if err != nil || got.Fingerprint() != want.Fingerprint() {
+				t.Errorf("%q is %+v, %v", body, got, err)
+			}
+		}
+		if got := encodeBinary(want.Inputs[0]); string(got) != c.binary {
+			t.Errorf("%s is written as %q", c.flat, got)
+		}
+	}
+}
+
+func FuzzParseInference(f *testing.F) {
+	head := `{"id": "a", "parameters": {"binary_data_output": true}, ` + inputs(`"parameters": {"binary_data_size": 8}`) + `}`
+	f.Add(head+"\xcd\xcc\xcc\x3d\x00\x00\x00\x40", strconv.Itoa(len(head)))
+	f.Add(`{`+inputs(`"data": [[1], [2]]`)+`}`, "")
+	f.Fuzz(func(t *testing.T, body, length string) {
+		if request, _, err := parseInference([]byte(body), length); err == nil {
+			request.Fingerprint()
+		}
+	})
+}
+
+func TestAWaitHoldsNothingThatItsAnswerDoesNotNeed(t *testing.T) {
+	_, in, err := parseInference([]byte(`{"outputs": [{"name": "y", "shape": [1], "data": [1], "datatype": "FP32", "parameters": {"binary_data_size": 10}}],
+		"parameters": {"salt": "00"}, `+inputs(`"data": [1, 1]`)+`}`), "")
+	if got := call.Encode(in); err != nil || bytes.ContainsAny(got, "01F") {
+		t.Errorf("it holds %s, %v", got, err)
+	}
+}

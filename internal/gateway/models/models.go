@@ -1,0 +1,125 @@
+// Package models answers the calls that list, publish and activate models.
+//
+// It promises that a version is listed only after a batch of it has been proved, and that a tenant sees only the
+// models that it may use. It may import call and catalog, but no other handlers.
+package models
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// Provers are what publishing needs of the scheduler.
+type Provers interface {
+	// Trial returns once a batch of the stored model has been proved and verified.
+	Trial(ctx context.Context, model store.Digest) error
+	Status() scheduler.Status
+}
+
+// Config is what a Handler needs.
+type Config struct {
+	Stores  store.Store
+	Catalog *catalog.Catalog
+	Provers Provers
+	Limits  func(tenant string) store.Limits
+	Log     *slog.Logger
+	// Stopping is closed to end every trial.
+	Stopping <-chan struct{}
+}
+
+// A Handler answers the calls about models.
+type Handler struct {
+	Config
+	publishing chan struct{} // holds a token while a model is in memory
+}
+
+// New returns a Handler that is publishing nothing.
+func New(config Config) *Handler { return &Handler{Config: config, publishing: make(chan struct{}, 1)} }
+
+// List sends the models that the caller may use, and its limits if it has any.
+func (h *Handler) List(c *call.Call) error {
+	ctx, cancel := c.StoreContext()
+	defer cancel()
+	fresh, err := h.Catalog.Fresh(ctx)
+	if err != nil {
+		return err
+	}
+	limits := h.Limits(c.Tenant)
+	models := slices.DeleteFunc(catalog.List(fresh), func(m api.Model) bool { return !limits.Allow(m.Name) })
+	answer := map[string]any{"models": models}
+	if limits.Serial > 0 {
+		answer["limits"] = limits
+	}
+	return c.SendJSON(http.StatusOK, answer)
+}
+
+// Card sends the card of a published version.
+func (h *Handler) Card(c *call.Call) error {
+	errNoVersion := problem.New(http.StatusNotFound, "no published version that you may use has that commitment")
+	commitment, err := receipt.ParseDigest(c.R.PathValue("commitment"))
+	if err != nil {
+		return errNoVersion
+	}
+	ctx, cancel := c.StoreContext()
+	defer cancel()
+	if published, err := h.Catalog.Published(ctx, commitment, h.Limits(c.Tenant).Allow); err != nil {
+		return err
+	} else if !published {
+		return errNoVersion
+	}
+	card, err := h.Catalog.Card(ctx, commitment)
+	if err != nil {
+		return err
+	}
+	c.Send(http.StatusOK, "application/json", card.Bytes())
+	return nil
+}
+
+// modelName is the name in the path. Names follow the rule for IDs.
+func modelName(c *call.Call) (string, error) {
+	name := c.R.PathValue("name")
+	if receipt.CheckID(name) != nil {
+		return "", problem.New(http.StatusBadRequest, "name: must be "+receipt.IDRule)
+	}
+	return name, nil
+}
+
+// Activate makes a published version the one that new requests get.
+func (h *Handler) Activate(c *call.Call) error {
+	name, err := modelName(c)
+	if err != nil {
+		return err
+	}
+	body, err := c.ReadBody(quota.Brief)
+	if err != nil {
+		return err
+	}
+	var v api.Version
+	if err := json.Unmarshal(body, &v); err != nil {
+		return problem.New(http.StatusBadRequest, "body: %v", err)
+	}
+	ctx, cancel := c.StoreContext()
+	defer cancel()
+	if err := h.Stores.Activate(ctx, name, v.Commitment, cmp.Or(v.Nonce, rand.Text())); errors.Is(err, store.ErrNotFound) {
+		return problem.New(http.StatusNotFound, "%v is not a published version of %q", v.Commitment, name)
+	} else if err != nil {
+		return err
+	}
+	h.Log.Info("activated", "model", name, "commitment", v.Commitment)
+	return c.SendJSON(http.StatusOK, api.Version{Name: name, Commitment: v.Commitment})
+}

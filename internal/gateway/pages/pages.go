@@ -1,0 +1,32 @@
+// Package pages serves the pages of package web. It promises that no other site can frame them.
+package pages
+
+import (
+	"net/http"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/web"
+)
+
+// Home sends the page that leads to the others.
+func Home(c *call.Call) error { return send(c, web.Home()) }
+
+// Admin sends the operator's page, which holds no data until it is given the admin's token.
+func Admin(c *call.Call) error { return send(c, web.Admin()) }
+
+// Verify sends the page that checks a receipt in the browser.
+func Verify(c *call.Call) error {
+	page, err := web.Verify()
+	if err != nil {
+		return problem.New(http.StatusNotFound, "%v", err)
+	}
+	return send(c, page)
+}
+
+func send(c *call.Call, page []byte) error {
+	// A page carries the rest of its policy itself, but this part must be a header.
+	c.W.Header().Set("Content-Security-Policy", "frame-ancestors 'none'")
+	c.Send(http.StatusOK, "text/html; charset=utf-8", page)
+	return nil
+}

@@ -1,0 +1,31 @@
+package results
+
+import (
+	"context"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// Outcome describes an accepted request. For a decided one it depends on nothing
+// but the committed log, so every gateway gives the same bytes for good.
+func (r *Reader) Outcome(ctx context.Context, status store.Status) (api.Outcome, error) {
+	h := status.Header
+	o := api.Outcome{ID: h.Key.ID, ModelCommitment: h.Model, InputCommitment: h.InputCommitment}
+	switch {
+	case status.State == store.Open:
+		o.Status = api.Pending
+	case status.Failure != "":
+		o.Status, o.Error = api.Failed, status.Failure
+	default:
+		ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+		defer cancel()
+		b, err := r.Batch(ctx, status)
+		if err != nil {
+			return api.Outcome{}, err
+		}
+		o.Status, o.Outputs = api.Done, b.Card.Dequantize(b.Entries[status.Row].Output)
+	}
+	return o, nil
+}

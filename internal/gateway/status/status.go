@@ -1,0 +1,111 @@
+// Package status tells the operator how the cluster is, as this gateway sees it.
+//
+// It promises an answer even while the stores, the scheduler or other gateways give none.
+// It may import call, catalog and metrics.
+package status
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/gateway/latest"
+	"github.com/sliceproof/sliceproof/internal/gateway/metrics"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/scheduler"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/wallclock"
+)
+
+// A Scheduler tells of the provers and their work, wherever it runs.
+type Scheduler interface {
+	Status() scheduler.Status
+	Snapshot(ctx context.Context) (*plan.Snapshot, error)
+}
+
+// Config is what a Handler needs.
+type Config struct {
+	Node      *cluster.Config
+	Dialer    rpc.Dialer // for the other gateways
+	Health    func(context.Context) store.Health
+	Scheduler Scheduler
+	Catalog   *catalog.Catalog
+	Clock     *wallclock.Clock
+	// TokensHeard reports whether the gateway has read the tokens from the stores.
+	TokensHeard func() bool
+	// Activity returns this gateway's recent submissions, in steps counted back from now.
+	Activity func(now time.Time) *metrics.Activity
+}
+
+// A Handler answers the operator's calls about the cluster's state.
+type Handler struct {
+	Config
+	health *latest.Value[store.Health]
+}
+
+// New returns a Handler whose callers share each reading of the stores' health.
+func New(config Config) *Handler {
+	read := func(ctx context.Context) (store.Health, error) { return config.Health(ctx), nil }
+	return &Handler{Config: config, health: latest.New(100*time.Millisecond, read)}
+}
+
+// Status sends the cluster's state and its models.
+func (h *Handler) Status(c *call.Call) error {
+	status, err := h.statusWithModels(c.R.Context())
+	if err != nil {
+		return err
+	}
+	return c.SendJSON(http.StatusOK, status)
+}
+
+func (h *Handler) statusWithModels(ctx context.Context) (api.Status, error) {
+	status, err := h.Summary(ctx)
+	if err != nil {
+		return status, err
+	}
+	known := h.Catalog.Cached()
+	// The status must come even when the stores don't answer.
+	if status.Ready {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if fresh, err := h.Catalog.Fresh(ctx); err == nil {
+			known = fresh
+		}
+	}
+	status.Models = catalog.List(known)
+	return status, nil
+}
+
+// Summary returns the cluster's state, without its models.
+func (h *Handler) Summary(ctx context.Context) (api.Status, error) {
+	health, err := h.health.Fresh(ctx)
+	if err != nil {
+		return api.Status{}, err
+	}
+	network := h.Scheduler.Status()
+	s := api.Status{Gateway: h.Node.Name, Scheduler: network.Scheduler, Provers: network.Provers, BytesPerDay: network.BytesPerDay}
+	s.TargetLatency, s.Deadline, s.Waiting = h.Node.TargetLatency.Seconds(), h.Node.Deadline.Seconds(), []api.Wait{}
+	for _, w := range network.Waiting {
+		s.Waiting = append(s.Waiting, api.Wait(w))
+	}
+	for _, r := range network.Refusals {
+		s.Refused = append(s.Refused, api.Refusal{Version: r.Model, Why: r.Why})
+	}
+	s.Sound, s.Redundant = health.Sound, health.Redundant
+	if _, err := h.Clock.Now(ctx); err != nil {
+		s.Clock = err.Error()
+	}
+	s.Ready = health.Ready && h.TokensHeard() && s.Clock == "" && s.Scheduler != "" && s.Provers > 0
+	for _, st := range health.Stores {
+		s.Stores = append(s.Stores, api.Store{
+			Name: st.Name, Phase: st.Phase, Quorum: st.Quorum, CaughtUp: st.CaughtUp,
+			Full: st.Full, Segments: st.Segments, Detail: st.Detail,
+		})
+	}
+	return s, nil
+}

@@ -1,0 +1,103 @@
+// Package transparency answers the calls of the transparency log (docs/design/log.md).
+//
+// It promises that a checkpoint covers every segment that was committed before the call, and that a tenant has old
+// hashes computed for one call at a time. It may import call and results, but no other handlers.
+package transparency
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/gateway/results"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/translog"
+)
+
+const plainText = "text/plain; charset=utf-8"
+
+// A Handler answers the calls of the transparency log.
+type Handler struct {
+	Log     *translog.Log
+	Results *results.Reader
+	// Head asks the stores for the number of the last segment.
+	Head func(context.Context) (uint64, error)
+
+	hashing quota.Turns
+}
+
+// Checkpoint sends the log's signed size and hash.
+func (h *Handler) Checkpoint(c *call.Call) error {
+	if err := h.Results.AskHead(c.R.Context()); err != nil {
+		return err
+	}
+	return h.sendFromLog(c, false, func(ctx context.Context) ([]byte, error) {
+		return h.Log.Checkpoint(ctx, h.Results.Head())
+	})
+}
+
+// Consistency sends the proof that one size of the log extends another.
+func (h *Handler) Consistency(c *call.Call) error {
+	from, badFrom := strconv.ParseUint(c.R.URL.Query().Get("from"), 10, 63)
+	to, badTo := strconv.ParseUint(c.R.URL.Query().Get("to"), 10, 63)
+	if badFrom != nil || badTo != nil || from > to {
+		return problem.New(http.StatusBadRequest, "from, to: must be two sizes of the log, the smaller first")
+	}
+	if to > h.Results.Head() {
+		if err := h.Results.AskHead(c.R.Context()); err != nil {
+			return err
+		}
+	}
+	if size := h.Results.Head(); to > size {
+		return problem.New(http.StatusBadRequest, "to: the log has only %d entries", size)
+	}
+	return h.sendFromLog(c, false, func(ctx context.Context) ([]byte, error) { return h.Log.Consistency(ctx, from, to) })
+}
+
+// Inclusion sends the proof that the log holds a decided request.
+func (h *Handler) Inclusion(c *call.Call, status store.Status) error {
+	return h.sendFromLog(c, h.Log.Cached(status.Segment), func(ctx context.Context) ([]byte, error) {
+		return h.Log.Inclusion(ctx, status.Segment, status.Header.Key)
+	})
+}
+
+// sendFromLog makes its answer in the tenant's turn, unless that will be quick. An old hash can
+// take some tens of segments to compute.
+func (h *Handler) sendFromLog(c *call.Call, quick bool, answer func(context.Context) ([]byte, error)) error {
+	ctx, cancel := c.StoreContext()
+	defer cancel()
+	var body []byte
+	compute := func() (err error) {
+		body, err = answer(ctx)
+		return err
+	}
+	var err error
+	if quick {
+		err = compute()
+	} else {
+		err = h.hashing.Do(ctx, c.Tenant, compute)
+	}
+	if err == nil {
+		c.Send(http.StatusOK, plainText, body)
+	}
+	return err
+}
+
+// Follow keeps the log's hashes up to date until ctx ends. Otherwise the first caller in a
+// month to want a checkpoint would have to wait for a month's segments to be read.
+func (h *Handler) Follow(ctx context.Context) {
+	const period = 30 * time.Second
+	for process.Sleep(ctx, period) {
+		step, cancel := context.WithTimeout(ctx, period)
+		head, err := h.Head(step)
+		if err == nil {
+			h.Log.Checkpoint(step, head) // if it runs out of time, the next step continues
+		}
+		cancel()
+	}
+}
