@@ -32,7 +32,7 @@ paths:
         "202":
           description: Durably accepted, and with no outcome yet.
           headers:
-            Sliceproof-After: {required: true, description: A place in the log that comes before its outcome., schema: {type: integer}}
+            Sliceproof-After: {required: true, description: A position in the log that comes before its outcome., schema: {type: integer}}
             Sliceproof-Elsewhere: {description: Prefer the other gateways for a few seconds., schema: {type: string}}
           content:
             application/json:

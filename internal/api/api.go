@@ -16,7 +16,7 @@ const (
 // HeaderProof names, on a receipt, the SHA-256 of the seal that ends it.
 const HeaderProof = "Sliceproof-Proof-Sha256"
 
-// HeaderAfter gives, on the 202 of a submission, a place in the log of outcomes that
+// HeaderAfter gives, on the 202 of a submission, a position in the log of outcomes that
 // comes before the request's own.
 const HeaderAfter = "Sliceproof-After"
 
@@ -27,7 +27,7 @@ const HeaderElsewhere = "Sliceproof-Elsewhere"
 // model clamps, if there are any.
 const HeaderSaturated = "Sliceproof-Saturated"
 
-// Wanted asks for the outcomes of many requests, which come After a place in the log.
+// Wanted asks for the outcomes of many requests, which come After a position in the log.
 type Wanted struct {
 	IDs   []string `json:"ids"`
 	After uint64   `json:"after"`

@@ -29,15 +29,15 @@ type Cache[K comparable, V any] struct {
 }
 
 type entry[K comparable, V any] struct {
-	key    K
-	loaded chan struct{}
-	value  V
-	err    error
-	size   int
-	place  *list.Element
+	key     K
+	loaded  chan struct{}
+	value   V
+	err     error
+	size    int
+	element *list.Element
 }
 
-// New returns a cache that gives each load loadTime, its wait for a turn included.
+// New returns a cache that gives each load loadTime, its wait for the other loads included.
 func New[K comparable, V any](capacity int, loadTime time.Duration) *Cache[K, V] {
 	return &Cache[K, V]{capacity: capacity, loadTime: loadTime, loads: make(chan struct{}, maxLoads), entries: map[K]*entry[K, V]{}}
 }
@@ -52,8 +52,8 @@ func (c *Cache[K, V]) Get(ctx context.Context, key K, load func(context.Context)
 		e = &entry[K, V]{key: key, loaded: make(chan struct{})}
 		c.entries[key] = e
 		go c.fill(e, load)
-	case e.place != nil:
-		c.order.MoveToFront(e.place)
+	case e.element != nil:
+		c.order.MoveToFront(e.element)
 	}
 	c.mu.Unlock()
 
@@ -92,14 +92,14 @@ func (c *Cache[K, V]) fill(e *entry[K, V], load func(context.Context) (V, int, e
 		delete(c.entries, e.key)
 		return
 	}
-	e.place = c.order.PushFront(e)
+	e.element = c.order.PushFront(e)
 	for c.size += e.size; c.size > c.capacity && c.order.Len() > 1; {
 		c.evict(c.order.Back())
 	}
 }
 
-func (c *Cache[K, V]) evict(place *list.Element) {
-	e := c.order.Remove(place).(*entry[K, V])
+func (c *Cache[K, V]) evict(element *list.Element) {
+	e := c.order.Remove(element).(*entry[K, V])
 	delete(c.entries, e.key)
 	c.size -= e.size
 }
@@ -108,8 +108,8 @@ func (c *Cache[K, V]) evict(place *list.Element) {
 func (c *Cache[K, V]) Remove(key K) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e := c.entries[key]; e != nil && e.place != nil {
-		c.evict(e.place)
+	if e := c.entries[key]; e != nil && e.element != nil {
+		c.evict(e.element)
 	}
 }
 

@@ -34,7 +34,7 @@ type Resources struct {
 	// The calls in progress are counted only for the metrics.
 	Calls, Waits atomic.Int64
 
-	parsing quota.Turns
+	parsing quota.TenantLock
 }
 
 // NewResources returns a gateway's resources, all free.

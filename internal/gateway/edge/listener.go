@@ -51,10 +51,10 @@ type conn struct {
 	gate   *gate
 	idle   *time.Timer
 
-	// Guarded by l.mu. An open connection has either a place among the strangers or a charge.
-	place  *list.Element
-	bytes  int // which it holds among the strangers
-	charge quota.Charge
+	// Guarded by l.mu. An open connection is either in the list of strangers or has a charge.
+	stranger *list.Element
+	bytes    int // which it holds among the strangers
+	charge   quota.Charge
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -70,7 +70,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	c.idle = time.AfterFunc(limit.IdleTime, func() { c.Close() })
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c.place = l.strangers.PushBack(c)
+	c.stranger = l.strangers.PushBack(c)
 	c.holdAsStranger(limit.ConnBytes)
 	return c, nil
 }
@@ -80,7 +80,7 @@ func (c *conn) Read(p []byte) (int, error) { return c.gate.Read(p) }
 func (c *conn) becomeHTTP2() {
 	c.l.mu.Lock()
 	defer c.l.mu.Unlock()
-	if c.place != nil {
+	if c.stranger != nil {
 		c.holdAsStranger(limit.HTTP2ConnBytes)
 	}
 }
@@ -101,10 +101,10 @@ func (c *conn) holdAsStranger(bytes int) {
 
 // leaveStrangers needs l.mu.
 func (c *conn) leaveStrangers() {
-	if c.place != nil {
-		c.l.strangers.Remove(c.place)
+	if c.stranger != nil {
+		c.l.strangers.Remove(c.stranger)
 		c.l.strangersHold -= c.bytes
-		c.place, c.bytes = nil, 0
+		c.stranger, c.bytes = nil, 0
 	}
 }
 
@@ -116,7 +116,7 @@ func (c *conn) adopt(tenant string, r *http.Request) {
 	}
 	c.l.mu.Lock()
 	defer c.l.mu.Unlock()
-	if c.place == nil {
+	if c.stranger == nil {
 		return
 	}
 	c.charge = c.l.budget.Charge(tenant)

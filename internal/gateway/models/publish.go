@@ -70,9 +70,9 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 	if err := modelfile.Put(ctx, h.Stores, commitment, onnx); err != nil {
 		return commitment, false, err
 	}
-	parts := map[string][]byte{store.ManifestFile: manifest.Bytes(), store.CardFile: card.Bytes()}
-	for part, data := range parts {
-		if err := h.Stores.PutFile(ctx, commitment, part, data); err != nil {
+	files := map[string][]byte{store.ManifestFile: manifest.Bytes(), store.CardFile: card.Bytes()}
+	for name, data := range files {
+		if err := h.Stores.PutFile(ctx, commitment, name, data); err != nil {
 			return commitment, false, err
 		}
 	}

@@ -1,5 +1,5 @@
 // Package quota shares a gateway among its tenants: its memory by one budget of
-// bytes, and its cores by turns.
+// bytes, and its cores by a lock for each tenant.
 //
 // It promises that the tenants together hold no more than the budget, and that none
 // can take another's reserve. It does no I/O, and imports nothing of the project.

@@ -14,15 +14,15 @@ type released [1 << 14]atomic.Pointer[store.Status]
 
 var keySeed = maphash.MakeSeed()
 
-func (r *released) place(key store.Key) *atomic.Pointer[store.Status] {
+func (r *released) slot(key store.Key) *atomic.Pointer[store.Status] {
 	return &r[maphash.Comparable(keySeed, key)%uint64(len(r))]
 }
 
 // note remembers a status. Call it only once the status has been checked against its verified batch.
-func (r *released) note(status store.Status) { r.place(status.Header.Key).Store(&status) }
+func (r *released) note(status store.Status) { r.slot(status.Header.Key).Store(&status) }
 
 func (r *released) find(key store.Key) (store.Status, bool) {
-	if status := r.place(key).Load(); status != nil && status.Header.Key == key {
+	if status := r.slot(key).Load(); status != nil && status.Header.Key == key {
 		return *status, true
 	}
 	return store.Status{}, false

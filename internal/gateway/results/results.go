@@ -48,8 +48,8 @@ type Reader struct {
 	next   atomic.Pointer[change]
 	waits  atomic.Int64
 
-	// The tenants' turns to load what is not cached, and to search the log.
-	loading, searching quota.Turns
+	// A tenant holds these locks to load what is not cached, and to search the log.
+	loading, searching quota.TenantLock
 }
 
 // NewReader returns a Reader that knows nothing of the log yet.

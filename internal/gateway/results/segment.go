@@ -38,7 +38,7 @@ func (r *Reader) loadSegment(ctx context.Context, number uint64) (*segment, int,
 	for i, o := range s.Outcomes {
 		s.index[o.Header.Key] = i
 	}
-	// An outcome has its header, its place in the index, its entry in the batch, and the tree's digests
+	// An outcome has its header, its key in the index, its entry in the batch, and the tree's digests
 	// for its row and for some rows of padding.
 	const perOutcome = 768
 	return s, 2*len(s.Payload) + perOutcome*(1+len(s.Outcomes)), nil

@@ -28,7 +28,7 @@ type Handler struct {
 	// Head asks the stores for the number of the last segment.
 	Head func(context.Context) (uint64, error)
 
-	hashing quota.Turns
+	hashing quota.TenantLock
 }
 
 // Checkpoint sends the log's signed size and hash.
@@ -66,7 +66,7 @@ func (h *Handler) Inclusion(c *call.Call, status store.Status) error {
 	})
 }
 
-// sendFromLog makes its answer in the tenant's turn, unless that will be quick. An old hash can
+// sendFromLog makes its answer with the tenant's lock, unless that will be quick. An old hash can
 // take some tens of segments to compute.
 func (h *Handler) sendFromLog(c *call.Call, quick bool, answer func(context.Context) ([]byte, error)) error {
 	ctx, cancel := c.StoreContext()
