@@ -67,10 +67,10 @@ Defences that aren't checks were removed by hand, from prover and verifier toget
 | the unique decoding radius for links (a spliced link opens after 2^78 tries) | `proof.TestTrap1…` |
 | the public input in the transcript (the forger solves for another) | `circuit.TestTrap2…` |
 | the key in the transcript | `circuit.TestTrap10…` |
-| evaluations, or the lookups' totals, in the transcript | `slice.TestTrap2EveryWordIsBound` |
+| evaluations, or the lookups' totals, in the transcript | `slice.TestEveryElementMatters` |
 | a slice's links, or the ends' tensors, in the transcript | `proof.TestTrap2…`, once it counted what a transcript starts from |
 | the length, or the domain, in a hash | `hash.TestTrap3…`, `whir.TestTrap3…` |
-| the limit on marks (one more than fits) | `slice.TestTheTablesAllowTheTrueCodeAndNoOther` |
+| the limit on marks (one more than fits) | a test of the earlier slice argument. `lower.TestTrap8NoOtherRunHoldsAnAccumulator` has taken its place |
 | the model, the batch or the links in a span | `proof.TestASliceOfAVersionOneWeightApart`, `…ReplayedFromAnotherBatch`, `TestABrokenLink` |
 
 ## What it costs

@@ -18,4 +18,4 @@ The rest came to light when the author, having committed the verifier, read pack
 still had to read both. Now `verify.py` stands alone, in 935 lines, and has all that it takes to go from a receipt to its outputs. `verify_claim.py` imports it, and adds the checks of a request file and an inclusion file.
 
 **Why the test counts reasons.** Nearly any change to a seal fails the next proof of work, so a verifier without WHIR's last check would still reject almost every changed receipt.
-The test therefore changes each of the seal's last words too, and fails unless each of the seal's checks is the one that rejects some receipt.
+The test therefore changes each of the seal's last elements too, and fails unless each of the seal's checks is the one that rejects some receipt.

@@ -116,7 +116,7 @@ func hashLeaves(leaves []hash.Digest, entries []Entry, headers []hash.Digest) {
 		}
 		return
 	}
-	hash.SumEach(leaves, hash.IV(hash.BatchLeaf, width), func(i int) []field.Ext { return entries[i].words(headers[i]) })
+	hash.SumEach(leaves, hash.IV(hash.BatchLeaf, width), func(i int) []field.Ext { return entries[i].exts(headers[i]) })
 }
 
 // Root is the batch root, to which every proof of the batch is bound.

@@ -54,16 +54,16 @@ func (e Entry) leaf(header hash.Digest) hash.Digest {
 	return digestRow(hash.BatchLeaf, e.Output, header, hash.Reduce(e.InputCommitment))
 }
 
-// words are what leaf hashes.
-func (e Entry) words(header hash.Digest) []field.Ext {
-	return rowWords(e.Output, header, hash.Reduce(e.InputCommitment))
+// exts lists the extension elements that leaf hashes.
+func (e Entry) exts(header hash.Digest) []field.Ext {
+	return rowExts(e.Output, header, hash.Reduce(e.InputCommitment))
 }
 
 // digestRow hashes some digests, and then codes as a circuit is fed them.
 func digestRow(domain hash.Domain, codes []byte, digests ...hash.Digest) hash.Digest {
-	return hash.Sum(hash.IV(domain, len(codes)), rowWords(codes, digests...)...)
+	return hash.Sum(hash.IV(domain, len(codes)), rowExts(codes, digests...)...)
 }
 
-func rowWords(codes []byte, digests ...hash.Digest) []field.Ext {
-	return append(hash.Words(digests...), circuit.Pack(codes)...)
+func rowExts(codes []byte, digests ...hash.Digest) []field.Ext {
+	return append(hash.Exts(digests...), circuit.Pack(codes)...)
 }

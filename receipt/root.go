@@ -25,5 +25,5 @@ func RootLevel() Level {
 
 // RootStatement is the public input of a root proof (protocol.md, section 9).
 func RootStatement(m *machine.Machine, model, batchRoot machine.Digest) machine.Digest {
-	return m.Sum(hash.IV(hash.Root, Format), machine.Words(model, batchRoot)...)
+	return m.Sum(hash.IV(hash.Root, Format), machine.Exts(model, batchRoot)...)
 }

@@ -40,7 +40,7 @@ func SealLevel() Level {
 // root's key, since one circuit seals the roots of all models, and any statement has a root proof
 // under some key.
 func SealStatement(m *machine.Machine, rootKey, model, batchRoot machine.Digest) machine.Digest {
-	return m.Sum(hash.IV(hash.Seal, Format), machine.Words(rootKey, model, batchRoot)...)
+	return m.Sum(hash.IV(hash.Seal, Format), machine.Exts(rootKey, model, batchRoot)...)
 }
 
 // ErrProof rejects a receipt whose proof does not hold for its leaf. Any change to
@@ -54,9 +54,9 @@ func (c *Card) VerifySeal(rows, slices int, batchRoot Digest, seal []byte) error
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrProof, err)
 	}
-	words, err := hash.Decode(seal)
+	exts, err := hash.Decode(seal)
 	if err == nil {
-		err = machine.Check(words, func(m *machine.Machine) {
+		err = machine.Check(exts, func(m *machine.Machine) {
 			known := func(d Digest) machine.Digest { return m.ConstDigest(hash.Reduce(d)) }
 			SealKey().Verify(m, SealStatement(m, known(class.RootKey), known(c.commitment), known(batchRoot)))
 		})

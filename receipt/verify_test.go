@@ -130,7 +130,7 @@ func TestAnEditedLeaf(t *testing.T) {
 		"output":                  {func(r *Receipt) { r.Entry.Output[6]++ }, ErrProof},
 		"nonce":                   {func(r *Receipt) { r.Nonce[0]++ }, ErrProof},
 		"row":                     {func(r *Receipt) { r.Row++ }, ErrProof},
-		"proof":                   {func(r *Receipt) { clear(r.Proof[:hash.WordSize]) }, ErrProof},
+		"proof":                   {func(r *Receipt) { clear(r.Proof[:hash.ExtSize]) }, ErrProof},
 	})
 }
 
@@ -148,19 +148,19 @@ func TestANameThatCannotBeShown(t *testing.T) {
 
 func TestTrap4NoCountComesFromTheFile(t *testing.T) {
 	tryEdits(t, map[string]edit{
-		"a lower tree":      {func(r *Receipt) { r.Rows, r.Row, r.Path = r.Rows/2, r.Row/2, r.Path[1:] }, ErrProof},
-		"a higher tree":     {func(r *Receipt) { r.Rows, r.Path = r.Rows*2, append(r.Path, Digest{}) }, ErrProof},
-		"no tree":           {func(r *Receipt) { r.Rows, r.Row, r.Path = 0, 0, nil }, ErrMalformed},
-		"an output missing": {func(r *Receipt) { r.Entry.Output = r.Entry.Output[1:] }, ErrMalformed},
-		"a word missing":    {func(r *Receipt) { r.Proof = r.Proof[:len(r.Proof)-hash.WordSize] }, machine.ErrLength},
-		"no proof":          {func(r *Receipt) { r.Proof = nil }, machine.ErrLength},
+		"a lower tree":       {func(r *Receipt) { r.Rows, r.Row, r.Path = r.Rows/2, r.Row/2, r.Path[1:] }, ErrProof},
+		"a higher tree":      {func(r *Receipt) { r.Rows, r.Path = r.Rows*2, append(r.Path, Digest{}) }, ErrProof},
+		"no tree":            {func(r *Receipt) { r.Rows, r.Row, r.Path = 0, 0, nil }, ErrMalformed},
+		"an output missing":  {func(r *Receipt) { r.Entry.Output = r.Entry.Output[1:] }, ErrMalformed},
+		"an element missing": {func(r *Receipt) { r.Proof = r.Proof[:len(r.Proof)-hash.ExtSize] }, machine.ErrLength},
+		"no proof":           {func(r *Receipt) { r.Proof = nil }, machine.ErrLength},
 	})
 	if e := newExample(); !strings.HasSuffix(fmt.Sprint(e.Card.VerifySeal(32, 4, must(e.batchRoot()), e.Proof)), "no batches of 32 in 4 slices") {
 		t.Error("a size of batch that the card lacks is not refused as such")
 	}
 }
 
-// Each of these would leave the batch root and the proof's words as they were.
+// Each of these would leave the batch root and the proof's extension elements as they were.
 func TestTrap8AReceiptHasOneEncoding(t *testing.T) {
 	tryEdits(t, map[string]edit{
 		"an input commitment plus P": {func(r *Receipt) { alias(r.Entry.InputCommitment[:]) }, ErrMalformed},
@@ -169,7 +169,7 @@ func TestTrap8AReceiptHasOneEncoding(t *testing.T) {
 		"a row with a high bit":      {func(r *Receipt) { r.Row += r.Rows }, ErrMalformed},
 		"a size with a low bit":      {func(r *Receipt) { r.Rows++ }, ErrProof},
 		"an output with a zero":      {func(r *Receipt) { r.Entry.Output = append(r.Entry.Output, 0) }, ErrMalformed},
-		"a word to spare":            {func(r *Receipt) { r.Proof = append(r.Proof, make([]byte, hash.WordSize)...) }, machine.ErrLength},
+		"an element to spare":        {func(r *Receipt) { r.Proof = append(r.Proof, make([]byte, hash.ExtSize)...) }, machine.ErrLength},
 		"a byte to spare":            {func(r *Receipt) { r.Proof = append(r.Proof, 0) }, hash.ErrEncoding},
 	})
 }

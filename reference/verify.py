@@ -7,9 +7,9 @@ It prints the result as JSON and exits with 0, or gives the reason for rejecting
 Other programs can import it and call verify, which is at the end of the file. verify_claim.py does that, and then
 also holds the receipt to a request file and to the network's log.
 
-It was written from docs/reference/protocol.md, without sight of the Go verifier, and is meant to be read beside that page. It
-uses its names, and each check names its section. Its parts are in an order that puts each after what it needs:
-sections 1, 2, 4, 5, 6 and 7, which check the seal, and then section 3. test/reference holds it to the Go verifier.
+It was written from docs/reference/protocol.md, without sight of the Go verifier, and is meant to be read beside that
+page. It uses the page's names, and each check names its section. Each part comes after the parts that it uses: first
+sections 1, 2, 4, 5, 6 and 7, which check the seal, and then section 3. test/reference compares it with the Go verifier.
 
 It trusts the card once that has the expected commitment. So it leaves out the checks by which `sliceproof verify`
 guards against a careless or hostile publisher: that the card is well formed and within the limits on its size, and
@@ -39,7 +39,7 @@ def require(condition, section, reason):
 
 @contextmanager
 def rejecting_malformed():
-    """These are how Python reports text that is not UTF-8, JSON, hex or base64, or JSON of the wrong structure."""
+    """Rejects on the errors by which Python reports bad UTF-8, JSON, hex or base64, or JSON of the wrong structure."""
     try:
         yield
     except (ValueError, LookupError, TypeError, AttributeError, OverflowError, RecursionError) as error:
@@ -80,7 +80,7 @@ class Reader:
 p = 2**31 - 2**24 + 1
 
 
-class Word:
+class Ext:
     """An element of E = F[X]/(X^4 - 3). In a sum or a product, an integer stands for an element of F."""
 
     def __init__(self, a=0, b=0, c=0, d=0):
@@ -92,15 +92,15 @@ class Word:
     def __add__(self, other):
         if isinstance(other, Polynomial):
             return other + self
-        other = Word(other) if isinstance(other, int) else other
-        return Word(*(a + b for a, b in zip(self.limbs, other.limbs)))
+        other = Ext(other) if isinstance(other, int) else other
+        return Ext(*(a + b for a, b in zip(self.limbs, other.limbs)))
 
     def __mul__(self, other):
         if isinstance(other, Polynomial):
             return other * self
         if isinstance(other, int):
-            return Word(*(a * other for a in self.limbs))
-        return Word(*product_limbs(self.limbs, other.limbs))
+            return Ext(*(a * other for a in self.limbs))
+        return Ext(*product_limbs(self.limbs, other.limbs))
 
     __radd__, __rmul__ = __add__, __mul__
 
@@ -129,24 +129,24 @@ def product_limbs(a, b):
             a[0] * b[3] + a[1] * b[2] + a[2] * b[1] + a[3] * b[0])
 
 
-ZERO, ONE, X = Word(0), Word(1), Word(0, 1)
+ZERO, ONE, X = Ext(0), Ext(1), Ext(0, 1)
 
 
-def decode_word(data):
+def decode_ext(data):
     limbs = struct.unpack("<4I", data)
     require(max(limbs) < p, "section 1", "a limb is not below p")
-    return Word(*limbs)
+    return Ext(*limbs)
 
 
 def decode_digest(data):
-    """A digest is a list of two words."""
+    """A digest is a list of two extension elements."""
     require(len(data) == 32, "section 1", "a digest is not 32 bytes")
-    return [decode_word(data[:16]), decode_word(data[16:])]
+    return [decode_ext(data[:16]), decode_ext(data[16:])]
 
 
-def sigma(word, i):
+def sigma(ext, i):
     """σ^i, for any integer i. σ^4 is the identity."""
-    return word ** (p ** (i % 4))
+    return ext ** (p ** (i % 4))
 
 
 def omega(k):
@@ -249,20 +249,20 @@ def permutation(state):
 
 
 def compress(a, b):
-    result = permutation([limb for word in a + b for limb in word.limbs])
-    return [Word(*result[0:4]) + a[0], Word(*result[4:8]) + a[1]]
+    result = permutation([limb for ext in a + b for limb in ext.limbs])
+    return [Ext(*result[0:4]) + a[0], Ext(*result[4:8]) + a[1]]
 
 
 TRANSCRIPT, MATRIX_ROW, INPUT, BATCH_LEAF, SEAL = 1, 2, 3, 4, 7  # The domains that a receipt uses.
 
 
 def iv(domain, n):
-    return [Word(domain, n), ZERO]
+    return [Ext(domain, n), ZERO]
 
 
-def hash_sum(state, words):
-    """sum(iv, words)."""
-    for pair in chunks(padded(words, 2, ZERO), 2):
+def hash_sum(state, exts):
+    """sum(iv, list)."""
+    for pair in chunks(padded(exts, 2, ZERO), 2):
         state = compress(state, pair)
     return state
 
@@ -272,7 +272,7 @@ def sha256(*parts):
 
 
 def reduce(data):
-    return [Word(*limbs) for limbs in chunks(struct.unpack("<8I", data), 4)]
+    return [Ext(*limbs) for limbs in chunks(struct.unpack("<8I", data), 4)]
 
 
 def text(purpose, *parts):
@@ -281,7 +281,7 @@ def text(purpose, *parts):
 
 def pack(data):
     limbs = [int.from_bytes(three, "little") for three in chunks(data, 3)]
-    return [Word(*four) for four in chunks(limbs, 4)]
+    return [Ext(*four) for four in chunks(limbs, 4)]
 
 
 def climb(node, index, siblings):
@@ -329,34 +329,34 @@ class Transcript:
     def __init__(self, digests, proof):
         self.proof = Reader(proof, "section 4")
         self.state, self.pending, self.unused = iv(TRANSCRIPT, len(digests)), [], []
-        self.padded_words = []  # The i-th stands for the secret s_i = word_i - P_i.
+        self.padded = []  # The i-th stands for the secret s_i = padded_i - P_i.
         for digest in digests:
-            for word in digest:
-                self.absorb(word)
+            for ext in digest:
+                self.absorb(ext)
 
     def step(self):
         self.state = compress(self.state, (self.pending + [ZERO, ZERO])[:2])
         self.pending, self.unused = [], list(self.state)
 
-    def absorb(self, word):
-        self.pending.append(word)
+    def absorb(self, ext):
+        self.pending.append(ext)
         if len(self.pending) == 2:
             self.step()
 
     def opened(self, n):
-        return [decode_word(self.proof.take(16)) for _ in range(n)]
+        return [decode_ext(self.proof.take(16)) for _ in range(n)]
 
     def read(self, n):
-        """Reads n words in the clear."""
-        words = self.opened(n)
-        for word in words:
-            self.absorb(word)
-        return words
+        """Reads n elements in the clear."""
+        exts = self.opened(n)
+        for ext in exts:
+            self.absorb(ext)
+        return exts
 
     def read_secrets(self, n):
-        """Reads n padded words, and returns the secrets that they stand for."""
-        first = len(self.padded_words)
-        self.padded_words += self.read(n)
+        """Reads n padded elements, and returns the secrets that they stand for."""
+        first = len(self.padded)
+        self.padded += self.read(n)
         return [Polynomial({(i,): ONE}) for i in range(first, first + n)]
 
     def draw(self):
@@ -376,7 +376,7 @@ class Transcript:
         require(self.draw().limbs[0] % 2**bits == 0, "section 4", "a proof of work is wrong")
 
     def indices(self, widths):
-        limbs = [limb for word in self.draw_point(math.ceil(sum(widths) / 96)) for limb in word.limbs]
+        limbs = [limb for ext in self.draw_point(math.ceil(sum(widths) / 96)) for limb in ext.limbs]
         bits = sum(limb % 2**24 << 24 * i for i, limb in enumerate(limbs))
         result = []
         for width in widths:
@@ -390,7 +390,7 @@ class Transcript:
 # zero. settle, in section 7.2, checks them all.
 
 def products(transcript, read, claim, rounds, grind_bits):
-    """Products. read is the transcript's way of reading, either secrets or words in the clear."""
+    """Products. read is the transcript's way of reading, either secrets or values in the clear."""
     r = []
     for _ in range(rounds):
         c0, c2 = read(2)
@@ -438,7 +438,7 @@ def fractions(transcript, alpha, lengths):
 
 # ---- Section 6. Commitments ----
 
-Matrix = namedtuple("Matrix", "root words")  # words is how many a row has.
+Matrix = namedtuple("Matrix", "root exts")  # exts is how many extension elements a row has.
 Claim = namedtuple("Claim", "value row_point first_column weights")
 
 
@@ -462,24 +462,24 @@ class Block:
         return Claim(transcript.read_secrets(1)[0], u[:a] + v[:b], self.first_column, weights)
 
 
-def lay_out(blocks, words_before):
-    """Puts a matrix's blocks side by side, after the words of earlier matrices. Returns the words in its row."""
+def lay_out(blocks, exts_before):
+    """Puts a matrix's blocks side by side, after earlier matrices. Returns the extension elements in its row."""
     columns = 0
     for block in blocks:
-        block.first_column = 4 * words_before + columns
+        block.first_column = 4 * exts_before + columns
         columns += block.columns
     return math.ceil(columns / 4)
 
 
-def open_columns(transcript, opening, claims, words):
+def open_columns(transcript, opening, claims, exts):
     """Open's steps 1 to 3, which turn the claims into the value of every column at one point z."""
     delta = transcript.draw()
     s = horner([claim.value for claim in claims], delta)
     z, s = products(transcript, transcript.read_secrets, s, opening["log_rows"], 0)
-    values = transcript.read_secrets(4 * words)
+    values = transcript.read_secrets(4 * exts)
     claimed = [eq(claim.row_point, z) * dot(claim.weights, values[claim.first_column:]) for claim in claims]
     transcript.grind(opening["oracles"][0]["fold_grind"])
-    fold = eq_table(transcript.draw_point(variables(words)))[:words]
+    fold = eq_table(transcript.draw_point(variables(exts)))[:exts]
     return z, values, fold, horner(claimed, delta) - s
 
 
@@ -515,9 +515,9 @@ def open_rows(transcript, oracle, n, matrices):
     for q, (depth, index) in enumerate(zip(depths, indices)):
         stratum, low, rows = q % 2**depth, height - depth, []
         for matrix, cap in zip(matrices, caps):
-            row = transcript.opened(matrix.words)
+            row = transcript.opened(matrix.exts)
             siblings = [transcript.opened(2) for _ in range(low)]
-            node = climb(hash_sum(iv(MATRIX_ROW, matrix.words), row), index, siblings)
+            node = climb(hash_sum(iv(MATRIX_ROW, matrix.exts), row), index, siblings)
             require(node == cap[depth][stratum], "section 6, step 5.4", "an opened row is not in its tree")
             rows += row
         j = stratum * 2**low + index
@@ -619,13 +619,13 @@ def verify_table(transcript, table, lists, beta, witness_block, key_block):
 def settle(transcript, assertions, pairs):
     """Section 7.2, from the dummies on. Returns w and v such that, if Σ w_i·P_i = v, every assertion holds."""
     pairs = pairs + [transcript.read_secrets(2)]
-    product_of = {}  # Step 2. For the numbers of a pair's two secrets, the number of its m.
+    product_of = {}  # Step 2. This maps the numbers of a pair's two secrets to the number of its m.
     for x, y in pairs:
         (m,) = transcript.read_secrets(1)
         assertions = assertions + [x * y - m]
         (factors,) = (x * y).terms
-        product_of[factors] = len(transcript.padded_words) - 1
-    n = len(transcript.padded_words)
+        product_of[factors] = len(transcript.padded) - 1
+    n = len(transcript.padded)
 
     # Step 3. A gate's k is read after its a and b, so a pair is always the first two of a term's three factors.
     phi, y = ZERO, [Polynomial({}) for _ in range(n)]
@@ -643,8 +643,8 @@ def settle(transcript, assertions, pairs):
 
     s = [Polynomial({(i,): ONE}) for i in range(n)]  # Step 5.
     linear = horner([extension(s, r) - A, extension(y, r) - B, claim - A * B], mu)
-    w = [linear.terms.get((i,), ZERO) for i in range(len(transcript.padded_words))]
-    return w, linear.terms[()] + dot(w, transcript.padded_words)
+    w = [linear.terms.get((i,), ZERO) for i in range(len(transcript.padded))]
+    return w, linear.terms[()] + dot(w, transcript.padded)
 
 
 def verify_seal(public_digest, proof):
@@ -653,8 +653,8 @@ def verify_seal(public_digest, proof):
     opening = shape["opening"]
     key_blocks = [Block(opening["log_rows"], table.key_columns, shape[table.name]) for table in TABLES]
     witness_blocks = [Block(opening["log_rows"], table.witness_columns, shape[table.name]) for table in TABLES]
-    key_words = lay_out(key_blocks, 0)
-    witness_words = lay_out(witness_blocks, key_words)
+    key_exts = lay_out(key_blocks, 0)
+    witness_exts = lay_out(witness_blocks, key_exts)
 
     # Section 7.1, steps 1 to 4.
     transcript = Transcript([text(b"circuit shape", SEAL_SHAPE.encode()), wiring_root, public_digest], proof)
@@ -669,19 +669,19 @@ def verify_seal(public_digest, proof):
         of_tables, claims, pairs = of_tables + its_assertions, claims + its_claims, pairs + its_pairs
         first += table.cells
 
-    # Open's steps 1 to 3, with the mask G as one more word, and what section 7.2 has in place of its step 4.
-    z, values, fold, of_opening = open_columns(transcript, opening, claims, key_words + witness_words + 1)
+    # Open's steps 1 to 3, with the mask G as one more element, and what section 7.2 has in place of its step 4.
+    z, values, fold, of_opening = open_columns(transcript, opening, claims, key_exts + witness_exts + 1)
     u = transcript.read(4)
     column_folds = [fold_j * X**k for fold_j in fold for k in range(4)]
-    of_words = [dot([sigma(each, -i) for each in column_folds], values) - sigma(u[i], -i) for i in range(4)]
+    of_conjugates = [dot([sigma(each, -i) for each in column_folds], values) - sigma(u[i], -i) for i in range(4)]
 
     # Section 7.1, step 5, which needs the inverses. Then the assertions are settled, in the order of section 7.2.
     inverses = transcript.read_secrets(len(lists))
     of_inverses = [each.denominator * t - 1 for each, t in zip(lists, inverses)]
-    public_words = [ZERO, ONE, Word(1, 1, 1, 1)] + public_digest
+    public_values = [ZERO, ONE, Ext(1, 1, 1, 1)] + public_digest
     of_bus = (dot([each.numerator for each in lists], inverses)
-              + sum((alpha - beta * i - word).inverse() for i, word in enumerate(public_words)))
-    w, v = settle(transcript, of_inverses + of_fractions + of_tables + [of_bus, of_opening] + of_words, pairs)
+              + sum((alpha - beta * i - ext).inverse() for i, ext in enumerate(public_values)))
+    w, v = settle(transcript, of_inverses + of_fractions + of_tables + [of_bus, of_opening] + of_conjugates, pairs)
 
     # Section 7.3. The witness matrix's rows end with G and the pads P.
     pads, (c,) = transcript.read(4), transcript.read(1)
@@ -690,9 +690,9 @@ def verify_seal(public_digest, proof):
     top = transcript.read(opening["oracles"][0]["queries"])
     constraints = [Constraint(lambda R: extension(w, R), c + epsilon * v)]
     constraints += [at_point([sigma(each, i) for each in z], u[i] + epsilon * pads[i]) for i in range(4)]
-    matrices = [Matrix(wiring_root, key_words), Matrix(witness_root, witness_words + 2)]
+    matrices = [Matrix(wiring_root, key_exts), Matrix(witness_root, witness_exts + 2)]
     open_oracles(transcript, opening, matrices, fold + [epsilon], constraints, top)
-    require(transcript.proof.left() == 0, "section 3, step 3", "the seal has words left over")
+    require(transcript.proof.left() == 0, "section 3, step 3", "the seal has elements left over")
 
 
 # ---- Section 3. Stages and outputs ----

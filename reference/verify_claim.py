@@ -3,8 +3,8 @@
 
     verify_claim.py RECEIPT --model COMMITMENT [--tenant T] [--request R.json] [--inclusion FILE --log-key KEY]
 
-They are step 4 of docs/reference/protocol.md, section 3, and the inclusion file of docs/design/log.md. Neither is needed to check a
-receipt's proof, and verify.py uses nothing of this file.
+They are step 4 of docs/reference/protocol.md, section 3, and the inclusion file of docs/design/log.md. Neither is
+needed to check a receipt's proof, and verify.py uses nothing of this file.
 """
 
 import base64

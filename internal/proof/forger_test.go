@@ -163,11 +163,11 @@ func (f *forger) complete(end int) (failures []error) {
 // verifier is a node's proof as a machine takes it, and the program that checks it.
 func (f *forger) verifier(node int) ([]field.Ext, func(*machine.Machine)) {
 	s, n := f.span(), f.Tree[node]
-	words, _, err := s.decode(n, f.proofs[node])
+	exts, _, err := s.decode(n, f.proofs[node])
 	if err != nil {
 		f.Fatal(err)
 	}
-	return words, func(m *machine.Machine) {
+	return exts, func(m *machine.Machine) {
 		known := span{m.ConstDigest(s.model), m.ConstDigest(s.batch), map[model.TensorID]machine.Digest{}}
 		for _, t := range n.Links {
 			known.links[t] = m.ConstDigest(s.links[t])

@@ -127,7 +127,7 @@ func TestASliceDropped(t *testing.T) {
 	t.Run("and no proof given", func(t *testing.T) {
 		f := honestForger(t)
 		f.slice(1, nil)
-		f.proofs[1] = f.proofs[1][:len(f.Tree[1].Links)*2*hash.WordSize]
+		f.proofs[1] = f.proofs[1][:len(f.Tree[1].Links)*2*hash.ExtSize]
 		f.mustFail(machine.ErrLength)
 	})
 }
@@ -256,7 +256,7 @@ func TestTrap9APartialSpan(t *testing.T) {
 		top := f.rootNode() - 1
 		lower := f.Tree[top].Children[0]
 		f.complete(lower + 1)
-		f.proofs[top] = f.proofs[lower][len(f.Tree[lower].Links)*2*hash.WordSize:]
+		f.proofs[top] = f.proofs[lower][len(f.Tree[lower].Links)*2*hash.ExtSize:]
 		f.skipBelow(top)
 		f.mustFail(errAny)
 	})
@@ -288,7 +288,7 @@ func TestARootForAnotherStatement(t *testing.T) {
 		f, statement := start(t)
 		recorded := f.circuit(root)
 		values := must(recorded.Run(nil, honest.inputOf(root, honest.span())))
-		copy(values[len(values)-2:], hash.Words(statement)) // the public wires come last
+		copy(values[len(values)-2:], hash.Exts(statement)) // the public wires come last
 		f.proofs[root] = hash.Encode(nil, must(recorded.Prove(t.Context(), receipt.RootShape(), nil, values))...)
 		proof, verify := f.verifier(root)
 		zktest.Verdict(t, air.ErrConstraint, proof, verify)
@@ -298,8 +298,8 @@ func TestARootForAnotherStatement(t *testing.T) {
 	})
 	t.Run("with a circuit that verifies nothing", func(t *testing.T) {
 		f, statement := start(t)
-		idle := circuit.Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest { return m.InputDigest() })
-		proof := must(idle.Prove(t.Context(), receipt.RootShape(), nil, must(idle.Run(nil, hash.Words(statement)))))
+		idle := circuit.Shape{}.Record(func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest { return m.InputDigest() })
+		proof := must(idle.Prove(t.Context(), receipt.RootShape(), nil, must(idle.Run(nil, hash.Exts(statement)))))
 		zktest.Verdict(t, nil, proof, func(m *machine.Machine) { idle.Key(receipt.RootShape()).Verify(m, m.ConstDigest(statement)) })
 		f.proofs[root] = hash.Encode(nil, proof...)
 		if err := f.present(); !errors.Is(err, receipt.ErrProof) {
@@ -308,7 +308,7 @@ func TestARootForAnotherStatement(t *testing.T) {
 
 		// The seal's circuit takes any root key, and has a flawless proof for the forger's.
 		batchRoot, key := f.batch.Tree(f.card).Root(), receipt.SealKey()
-		input := hash.Words(idle.Key(receipt.RootShape()).Wiring, hash.Reduce(f.card.Commitment()), hash.Reduce(batchRoot))
+		input := hash.Exts(idle.Key(receipt.RootShape()).Wiring, hash.Reduce(f.card.Commitment()), hash.Reduce(batchRoot))
 		seal := must(sealCircuit().ProveHidden(t.Context(), key.Shape, append(input, proof...), f.batch.Seed))
 		if err := f.card.VerifySeal(f.Rows, f.batch.Slices, batchRoot, hash.Encode(nil, seal...)); err == nil {
 			t.Error("a seal of a root under another key than the card's was accepted")

@@ -16,19 +16,19 @@ func TestAJoinGivenJunk(t *testing.T) {
 	join := f.endsNode() + 1
 	f.complete(join)
 	task := func(node int) Task { return Task{f.Rows, len(f.Slices), f.batch.Tree(f.card).Root(), node} }
-	links := 2 * len(f.Tree[1].Links) * hash.WordSize
+	links := 2 * len(f.Tree[1].Links) * hash.ExtSize
 	head, body := f.proofs[1][:links], f.proofs[1][links:]
-	words := must(hash.Decode(body))
+	exts := must(hash.Decode(body))
 	for name, junk := range map[string][]byte{
-		"nothing":        nil,
-		"a byte":         {1},
-		"zeros":          make([]byte, len(body)),
-		"no elements":    bytes.Repeat([]byte{0xff}, len(body)),
-		"minus ones":     bytes.Repeat([]byte{0, 0, 0, 0x7f}, len(body)/4),
-		"random words":   hash.Encode(nil, zktest.Words(1, len(words))...),
-		"a word short":   body[hash.WordSize:],
-		"twice as long":  slices.Concat(body, body),
-		"one wrong word": hash.Encode(nil, zktest.Bump(words, len(words)-1)...),
+		"nothing":           nil,
+		"a byte":            {1},
+		"zeros":             make([]byte, len(body)),
+		"no elements":       bytes.Repeat([]byte{0xff}, len(body)),
+		"minus ones":        bytes.Repeat([]byte{0, 0, 0, 0x7f}, len(body)/4),
+		"random elements":   hash.Encode(nil, zktest.Exts(1, len(exts))...),
+		"an element short":  body[hash.ExtSize:],
+		"twice as long":     slices.Concat(body, body),
+		"one wrong element": hash.Encode(nil, zktest.Bump(exts, len(exts)-1)...),
 	} {
 		children := slices.Clone(f.proofs[:join])
 		children[1] = slices.Concat(head, junk)

@@ -29,19 +29,19 @@ func (c class) calledFor(node int) (want keyaudit.Counts) {
 		want.GrindBits += alphas * p.LookupGrind
 		vars := p.Opening.LogRows
 		for i, o := range p.Opening.Oracles {
-			words := []int{1 << o.Fold} // of each tree's rows
+			exts := []int{1 << o.Fold} // of each tree's rows
 			if i == 0 {
-				words = nil
+				exts = nil
 				for _, l := range c.layouts(child) {
-					words = append(words, l.Words())
+					exts = append(exts, l.Exts())
 				}
 			}
 			vars -= o.Fold
 			want.GrindBits += max(1, o.Fold)*o.FoldGrind + o.QueryGrind
 			for d := range bits.Len(uint(o.Queries)) {
-				want.MerkleSteps += len(words) * (o.Queries & (1 << d)) * (vars + o.LogRate - min(d, o.Strata))
+				want.MerkleSteps += len(exts) * (o.Queries & (1 << d)) * (vars + o.LogRate - min(d, o.Strata))
 			}
-			for _, n := range words {
+			for _, n := range exts {
 				if p.Opening.Wide {
 					want.WideHashes += o.Queries * ((n + 3) / 4)
 				}
@@ -61,8 +61,8 @@ func TestNoKeyLeavesAWireFree(t *testing.T) {
 				t.Errorf("%v %d has %+v and %+v; want %+v", c.Tree[node].Kind, node, r.Faults, r.Counts, c.calledFor(node))
 			}
 			for _, child := range c.Tree[node].Children {
-				for _, word := range hash.Words(hash.Reduce(c.Keys[child].Root)) {
-					if !r.Constants[word] {
+				for _, ext := range hash.Exts(hash.Reduce(c.Keys[child].Root)) {
+					if !r.Constants[ext] {
 						t.Errorf("node %d lacks the key of node %d", node, child)
 					}
 				}
@@ -87,7 +87,7 @@ func TestTheAuditNoticesAMissingAssertion(t *testing.T) {
 	c := must(published().manifest.class(testRows, 3))
 	node := len(c.Slices) + 1
 	for _, reason := range []error{whir.ErrPath, whir.ErrCap, machine.ErrBits, machine.ErrBit, machine.ErrDivision, transcript.ErrWork} {
-		weak := circuit.Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+		weak := circuit.Shape{}.Record(func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
 			m.Backend = forgetful{m.Backend, reason}
 			return c.verifyChildren(m, node)
 		})

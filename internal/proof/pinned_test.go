@@ -107,7 +107,7 @@ func TestTrap2WhatEntersFiatShamir(t *testing.T) {
 	for node, n := range f.Tree[len(f.Slices)-1:] {
 		b := zktest.Bind(f.verifier(len(f.Slices) - 1 + node))
 		if b.Loose > 0 {
-			t.Errorf("%d words of the %v's proof are neither absorbed nor under a root", b.Loose, n.Kind)
+			t.Errorf("%d elements of the %v's proof are neither absorbed nor under a root", b.Loose, n.Kind)
 		}
 		if n.Kind != Join { // which is the root's verifier with other counts
 			fmt.Fprintf(&list, "# %v: %s\n", n.Kind, strings.ReplaceAll(b.String(), "proof.verify > ", ""))

@@ -37,13 +37,13 @@ func Seal(ctx context.Context, card *receipt.Card, b *receipt.Batch, batchRoot r
 	if err != nil {
 		return nil, err
 	}
-	words, err := hash.Decode(rootProof)
+	exts, err := hash.Decode(rootProof)
 	if err == nil {
-		input := hash.Words(hash.Reduce(class.RootKey), hash.Reduce(card.Commitment()), hash.Reduce(batchRoot))
-		words, err = sealCircuit().ProveHidden(ctx, receipt.SealKey().Shape, append(input, words...), b.Seed)
+		input := hash.Exts(hash.Reduce(class.RootKey), hash.Reduce(card.Commitment()), hash.Reduce(batchRoot))
+		exts, err = sealCircuit().ProveHidden(ctx, receipt.SealKey().Shape, append(input, exts...), b.Seed)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("sealing the root proof: %w", err)
 	}
-	return hash.Encode(nil, words...), nil
+	return hash.Encode(nil, exts...), nil
 }

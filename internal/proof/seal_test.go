@@ -68,7 +68,7 @@ func TestTheSealAndTheRootReachTheTarget(t *testing.T) {
 	hiding.Oracles[0].FoldGrind = 30 // so that the queries are the weakest round
 	plain := hiding
 	plain.Hiding = false
-	if hiding.Bits(seal.Words) >= plain.Bits(seal.Words) {
+	if hiding.Bits(seal.Exts) >= plain.Bits(seal.Exts) {
 		t.Error("the top coefficients are not charged")
 	}
 }
@@ -84,7 +84,7 @@ func TestASealDependsOnTheSeedAndIsRepeatable(t *testing.T) {
 	if err := f.card.VerifySeal(f.Rows, other.Slices, root, second); err != nil {
 		t.Error(err)
 	}
-	if !bytes.Equal(first, seal(*f.batch)) || bytes.Equal(first[:hash.WordSize], second[:hash.WordSize]) {
+	if !bytes.Equal(first, seal(*f.batch)) || bytes.Equal(first[:hash.ExtSize], second[:hash.ExtSize]) {
 		t.Error("one seed gives two seals, or two seeds one commitment")
 	}
 
@@ -94,7 +94,7 @@ func TestASealDependsOnTheSeedAndIsRepeatable(t *testing.T) {
 		receipt.SealKey().Verify(m, m.ConstDigest(hash.Digest{1}))
 	})
 	if b.Loose > 0 {
-		t.Errorf("%d words of a seal are neither absorbed nor under a root", b.Loose)
+		t.Errorf("%d elements of a seal are neither absorbed nor under a root", b.Loose)
 	}
 	list := strings.ReplaceAll(b.String(), "circuit.Verify > circuit.VerifyWiring > circuit.verifyHidden > ", "")
 	zktest.Golden(t, "testdata/fiat-shamir-seal.txt", []byte(list))

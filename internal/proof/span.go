@@ -33,7 +33,7 @@ func readSpan(m *machine.Machine, links []model.TensorID) span {
 
 // input is what readSpan reads.
 func (s spanValues) input(links []model.TensorID) []field.Ext {
-	return hash.Words(append([]hash.Digest{s.model, s.batch}, pick(s.links, links)...)...)
+	return hash.Exts(append([]hash.Digest{s.model, s.batch}, pick(s.links, links)...)...)
 }
 
 // pick lists the values of some tensors.
@@ -51,8 +51,8 @@ func (s span) statement(m *machine.Machine, n Node, rows int) machine.Digest {
 		return receipt.RootStatement(m, s.model, s.batch)
 	}
 	place := m.Const(field.Ext{field.New(uint32(n.First)), field.New(uint32(n.End)), field.New(uint32(rows))})
-	words := append(machine.Words(append([]machine.Digest{s.model, s.batch}, pick(s.links, n.Links)...)...), place)
-	return m.Sum(hash.IV(hash.Span, len(words)), words...)
+	exts := append(machine.Exts(append([]machine.Digest{s.model, s.batch}, pick(s.links, n.Links)...)...), place)
+	return m.Sum(hash.IV(hash.Span, len(exts)), exts...)
 }
 
 func (s spanValues) statement(n Node, rows int) hash.Digest {

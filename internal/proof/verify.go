@@ -40,30 +40,30 @@ func (m *Manifest) start(t Task, kinds ...Kind) (class, spanValues, error) {
 	return c, spanValues{hash.Reduce(m.card.Commitment()), hash.Reduce(t.BatchRoot), map[model.TensorID]hash.Digest{}}, err
 }
 
-// encode writes a node's proof: the commitments to its links, and then its words.
-func (s spanValues) encode(n Node, words []field.Ext) []byte {
-	b := make([]byte, 0, (2*len(n.Links)+len(words))*hash.WordSize)
-	return hash.Encode(hash.Encode(b, hash.Words(pick(s.links, n.Links)...)...), words...)
+// encode writes a node's proof: the commitments to its links, and then its extension elements.
+func (s spanValues) encode(n Node, exts []field.Ext) []byte {
+	b := make([]byte, 0, (2*len(n.Links)+len(exts))*hash.ExtSize)
+	return hash.Encode(hash.Encode(b, hash.Exts(pick(s.links, n.Links)...)...), exts...)
 }
 
 // decode inverts encode, and adds the proof's links to s. A link that s has already
 // stays as it is, and meets says whether all of those were the proof's too.
-func (s spanValues) decode(n Node, proof []byte) (words []field.Ext, meets bool, err error) {
-	if words, err = hash.Decode(proof); err != nil {
+func (s spanValues) decode(n Node, proof []byte) (exts []field.Ext, meets bool, err error) {
+	if exts, err = hash.Decode(proof); err != nil {
 		return nil, false, err
 	}
-	if len(words) < 2*len(n.Links) {
+	if len(exts) < 2*len(n.Links) {
 		return nil, false, machine.ErrLength
 	}
 	meets = true
 	for _, t := range n.Links {
-		link := hash.FromWords(words[0], words[1])
+		link := hash.FromExts(exts[0], exts[1])
 		if _, ok := s.links[t]; !ok {
 			s.links[t] = link
 		}
-		meets, words = meets && s.links[t] == link, words[2:]
+		meets, exts = meets && s.links[t] == link, exts[2:]
 	}
-	return words, meets, nil
+	return exts, meets, nil
 }
 
 // Verify checks the proof of any node by itself, with the verifier that its parent's circuit is a
@@ -74,9 +74,9 @@ func (m *Manifest) Verify(t Task, proof []byte) (Links, error) {
 		return nil, err
 	}
 	n := c.Tree[t.Node]
-	words, _, err := s.decode(n, proof)
+	exts, _, err := s.decode(n, proof)
 	if err == nil {
-		err = machine.Check(append(s.input(n.Links), words...), func(m *machine.Machine) {
+		err = machine.Check(append(s.input(n.Links), exts...), func(m *machine.Machine) {
 			c.verify(m, t.Node, readSpan(m, n.Links))
 		})
 	}
@@ -91,7 +91,7 @@ func (m *Manifest) ReadLinks(t Task, proof []byte) (Links, error) {
 	c, s, err := m.start(t)
 	if err == nil {
 		n := c.Tree[t.Node]
-		_, _, err = s.decode(n, proof[:min(len(proof), 2*len(n.Links)*hash.WordSize)])
+		_, _, err = s.decode(n, proof[:min(len(proof), 2*len(n.Links)*hash.ExtSize)])
 	}
 	if err != nil {
 		return nil, err

@@ -8,7 +8,7 @@ const Outside = -1
 // A Grid says which element of a tensor a view reads, for each combination of some
 // variables (a column) and each combination of some others (a row). Both are counted in row-major order.
 type Grid struct {
-	// byColumn and byRow are the shares of the indices that depend on only one of the two.
+	// byColumn and byRow add up the offsets of the indices that depend only on the column, or only on the row.
 	byColumn, byRow []int32
 	windows         []window
 }
@@ -64,7 +64,7 @@ func spread(steps []Step, offset int, dims, vars []int) []int32 {
 	return values
 }
 
-// place adds one index to some sources.
+// place adds (index + shift)·stride to each source, or marks it Outside if index + shift is not below length.
 func place(sources, index []int32, shift, length, stride int32) {
 	for i, x := range index[:len(sources)] {
 		if x += shift; uint32(x) >= uint32(length) || sources[i] == Outside {

@@ -49,7 +49,7 @@ func newProduct(acc *Array, t Term, array func(ID) *Array) *product {
 	}
 	l, r := t.Factors[0], t.Factors[1]
 	dims, rank := t.Dims(acc.Shape), len(acc.Shape)
-	// On the left goes the constant. With one request, that is the factor that is shorts already.
+	// The constant goes on the left. With one request both have one row, so prefer the one stored as int16.
 	if a, b := array(l.Tensor), array(r.Tensor); b.Rows < a.Rows || b.Rows == a.Rows && a.Shorts == nil {
 		l, r = r, l
 	}
@@ -104,7 +104,7 @@ func (p *product) packLeft(request int) []int16 {
 
 // run adds the product to acc, or if fresh writes it there.
 func (p *product) run(fresh bool) {
-	// A band is whole elements' rows, or some of one element's.
+	// A band's columns are all the requests of several elements, or some requests of one element.
 	rows := min(p.rowsEach, taskColumns)
 	elements := min(p.n, taskColumns/rows)
 	rowBands, bands := (p.rowsEach+rows-1)/rows, (p.n+elements-1)/elements
@@ -214,7 +214,7 @@ func (b *band) byTiles() {
 		if 2*k+1 < b.k {
 			b.readRight(odd, 2*k+1)
 		} else {
-			clear(odd) // so that any value may meet it
+			clear(odd) // zeros cancel whatever follows the end of the left line
 		}
 		for t := range tiles {
 			kernel.pack(&b.pairs[t*depth+k], even[t*tileColumns:], odd[t*tileColumns:])
@@ -225,7 +225,7 @@ func (b *band) byTiles() {
 		count, lines := min(blockLines, b.hi-m), b.lines[m*b.k:]
 		if size := (count+tileLines-1)/tileLines*tileLines*b.k + b.k%2; len(lines) < size {
 			b.shorts = slices.Grow(b.shorts[:0], size)[:size]
-			copy(b.shorts, lines) // what follows them reaches no result
+			copy(b.shorts, lines) // the kernel reads past the last line, but those values reach no result
 			lines = b.shorts
 		}
 		clear(b.sums[:count])

@@ -101,15 +101,15 @@ func TestChangedReceipts(t *testing.T) {
 		trials["a card with "+name+", and its commitment"] = trial{receipt: change(file), model: sha256.Sum256(change(card))}
 	}
 
-	// The seal's last words come after every query and proof of work, so only the last check can catch those.
-	words := len(seal) / 16
-	for word := range words {
-		if word < 4 || word%47 == 0 || word >= words-20 {
-			add(flipped(file, sealAt+16*word+word%15), "word ", word)
+	// The seal's last elements come after every query and proof of work, so only the last check can catch those.
+	exts := len(seal) / 16
+	for ext := range exts {
+		if ext < 4 || ext%47 == 0 || ext >= exts-20 {
+			add(flipped(file, sealAt+16*ext+ext%15), "element ", ext)
 		}
 	}
 	const p = 1<<31 - 1<<24 + 1
-	for _, at := range []int{sealAt - 4, sealAt, sealAt + 16*(words/2), len(file) - 4} {
+	for _, at := range []int{sealAt - 4, sealAt, sealAt + 16*(exts/2), len(file) - 4} {
 		changed := bytes.Clone(file)
 		binary.LittleEndian.PutUint32(changed[at:], binary.LittleEndian.Uint32(file[at:])+p)
 		add(changed, "p added at ", at)
@@ -122,7 +122,7 @@ func TestChangedReceipts(t *testing.T) {
 	}
 	agreeOnAll(t, trials, "no receipt of format 1", "another model", "another tenant", "format is unknown", "no such class",
 		"outside the batch", "do not fit the outputs", "ID is malformed", "tenant is malformed", "not below p", "ends too soon",
-		"proof of work", "a cap does not hash", "not in its tree", "constraints do not hold", "words left over")
+		"proof of work", "a cap does not hash", "not in its tree", "constraints do not hold", "elements left over")
 }
 
 func TestChangedRequests(t *testing.T) {

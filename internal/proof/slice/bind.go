@@ -79,7 +79,7 @@ func (p *prover) bind(c claim, bindings []binding) []field.Ext {
 	if p.rowsOf(c.view.Tensor) == 1 {
 		return bindColumn(p.column(c.view.Tensor), bindings)
 	}
-	return bindWords(p.atRow(c.view.Tensor, c.row), bindings)
+	return bindExts(p.atRow(c.view.Tensor, c.row), bindings)
 }
 
 // valueOf is a claim's true value.

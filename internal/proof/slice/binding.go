@@ -73,26 +73,26 @@ func bindColumn(column logup.Column, bindings []binding) []field.Ext {
 	if i < 0 {
 		return bindBlocks(column, inner, binding{length: 1, size: 1, identity: true}, 1)
 	}
-	var words []field.Ext
+	var exts []field.Ext
 	switch b := bindings[i]; {
 	case inner >= field.Lanes:
-		words = bindLines(column, outer, b, inner)
+		exts = bindLines(column, outer, b, inner)
 	case inner == 1 && b.size == 1 && b.length >= field.Lanes:
-		words = bindDots(column, outer, b)
+		exts = bindDots(column, outer, b)
 	case inner == 1 && b.size == 1:
-		words = bindShort(column, outer, b)
+		exts = bindShort(column, outer, b)
 	default:
-		words = bindBlocks(column, outer, b, inner)
+		exts = bindBlocks(column, outer, b, inner)
 	}
 	bindings = slices.Clone(bindings)
 	bindings[i] = keep(bindings[i].size)
-	return bindWords(words, bindings)
+	return bindExts(exts, bindings)
 }
 
 // bindLines is for an axis that has long lines within it, and adds them up.
 func bindLines(column logup.Column, outer int, b binding, inner int) []field.Ext {
 	const width, group = 256, 16
-	words, parts := make([]field.Ext, outer*b.size*inner), (inner+width-1)/width
+	exts, parts := make([]field.Ext, outer*b.size*inner), (inner+width-1)/width
 	parallel.Ranges(outer*parts, max(1, valuesPerTask/(width*len(b.entries)+1)), func(lo, hi int) {
 		lines, coefs := slices.Collect(slices.Chunk(make([]field.Elem, group*width), width)), make([]field.Ext, group)
 		sum, unpacked := make(field.Vec, width/field.Lanes), make([]field.Ext, width)
@@ -112,17 +112,17 @@ func bindLines(column logup.Column, outer int, b binding, inner int) []field.Ext
 					entries = entries[k:]
 				}
 				field.Unpack(unpacked, sum)
-				copy(words[(o*b.size+to)*inner+first:], unpacked[:n])
+				copy(exts[(o*b.size+to)*inner+first:], unpacked[:n])
 			}
 		}
 	})
-	return words
+	return exts
 }
 
 // bindDots is for the innermost axis, and takes an inner product for each line.
 func bindDots(column logup.Column, outer int, b binding) []field.Ext {
 	padded := field.Packs(b.length) * field.Lanes
-	weights, words := make(field.Vec, field.Packs(b.length)), make([]field.Ext, outer)
+	weights, exts := make(field.Vec, field.Packs(b.length)), make([]field.Ext, outer)
 	field.Repack(weights, append(b.row(), make([]field.Ext, padded-b.length)...))
 	parallel.Ranges(outer, max(1, valuesPerTask/b.length), func(lo, hi int) {
 		each := max(1, 1<<10/b.length)
@@ -131,18 +131,18 @@ func bindDots(column logup.Column, outer int, b binding) []field.Ext {
 			n := min(each, hi-lo)
 			column(values[:n*b.length], lo*b.length)
 			for i := range n {
-				words[lo+i] = field.DotBase(weights, values[i*b.length:][:padded])
+				exts[lo+i] = field.DotBase(weights, values[i*b.length:][:padded])
 			}
 		}
 	})
-	return words
+	return exts
 }
 
 // bindShort is for an innermost axis that is shorter than a vector, as a small batch's rows are. It turns that axis
 // into lines, and adds them up.
 func bindShort(column logup.Column, outer int, b binding) []field.Ext {
 	const width = 256
-	weights, words := b.row(), make([]field.Ext, outer)
+	weights, exts := b.row(), make([]field.Ext, outer)
 	parallel.Ranges(outer, valuesPerTask/b.length, func(lo, hi int) {
 		values, lines := make([]field.Elem, b.length*width), slices.Collect(slices.Chunk(make([]field.Elem, b.length*width), width))
 		sum, unpacked := make(field.Vec, width/field.Lanes), make([]field.Ext, width)
@@ -157,89 +157,89 @@ func bindShort(column logup.Column, outer int, b binding) []field.Ext {
 			clear(sum)
 			field.Combine(sum[:field.Packs(n)], lines, 0, weights)
 			field.Unpack(unpacked, sum)
-			copy(words[lo:], unpacked[:n])
+			copy(exts[lo:], unpacked[:n])
 		}
 	})
-	return words
+	return exts
 }
 
 // bindBlocks is for any axis, and takes a value at a time.
 func bindBlocks(column logup.Column, outer int, b binding, inner int) []field.Ext {
-	words, block := make([]field.Ext, outer*b.size*inner), b.length*inner
+	exts, block := make([]field.Ext, outer*b.size*inner), b.length*inner
 	parallel.Ranges(outer, max(1, valuesPerTask/4/block), func(lo, hi int) {
 		values := make([]field.Elem, (hi-lo)*block)
 		column(values, lo*block)
 		if b.identity {
 			for i, v := range values {
-				words[lo*block+i][0] = v
+				exts[lo*block+i][0] = v
 			}
 			return
 		}
 		for o := lo; o < hi; o++ {
 			for _, e := range b.entries {
-				dst := words[(o*b.size+e.to)*inner:][:inner]
+				dst := exts[(o*b.size+e.to)*inner:][:inner]
 				for i, v := range values[(o-lo)*block+e.from*inner:][:inner] {
 					dst[i] = dst[i].Add(e.weight.Scale(v))
 				}
 			}
 		}
 	})
-	return words
+	return exts
 }
 
-// bindWords applies a binding to each axis of an array of words, which it leaves as it is.
-func bindWords(words []field.Ext, bindings []binding) []field.Ext {
+// bindExts applies a binding to each axis of an array of extension elements, which it leaves as it is.
+func bindExts(exts []field.Ext, bindings []binding) []field.Ext {
 	bindings = slices.Clone(bindings)
 	for {
 		i, outer, inner := next(bindings)
 		if i < 0 {
-			return words
+			return exts
 		}
 		switch b := bindings[i]; {
 		case inner >= field.Lanes && len(b.entries) >= 4*b.size:
-			words = bindWordLines(words, outer, b, inner)
+			exts = bindExtLines(exts, outer, b, inner)
 		case inner == 1 && b.size == 1 && b.length >= field.Lanes:
-			words = bindWordDots(words, outer, b)
+			exts = bindExtDots(exts, outer, b)
 		default:
-			words = bindEachWord(words, outer, b, inner)
+			exts = bindEachExt(exts, outer, b, inner)
 		}
 		bindings[i] = keep(bindings[i].size)
 	}
 }
 
-// bindWordLines is bindLines on the words' limbs, which it then puts together again.
-func bindWordLines(from []field.Ext, outer int, b binding, inner int) []field.Ext {
+// bindExtLines is bindLines on the elements' limbs, which it then puts together again.
+func bindExtLines(from []field.Ext, outer int, b binding, inner int) []field.Ext {
 	limbs := bindLines(logup.Elems(field.Limbs(from)), outer, b, 4*inner)
-	words := make([]field.Ext, len(limbs)/4)
-	for i := range words {
-		words[i] = poly.Horner(limbs[4*i:][:4], poly.Basis(1))
+	exts := make([]field.Ext, len(limbs)/4)
+	for i := range exts {
+		exts[i] = poly.Horner(limbs[4*i:][:4], poly.Basis(1))
 	}
-	return words
+	return exts
 }
 
-// bindWordDots is bindDots for words.
-func bindWordDots(from []field.Ext, outer int, b binding) []field.Ext {
-	weights, words := poly.Vec(b.row(), poly.Vars(b.length))[:field.Packs(b.length)], make([]field.Ext, outer)
+// bindExtDots is bindDots for extension elements.
+func bindExtDots(from []field.Ext, outer int, b binding) []field.Ext {
+	weights, exts := poly.Vec(b.row(), poly.Vars(b.length))[:field.Packs(b.length)], make([]field.Ext, outer)
 	parallel.Ranges(outer, max(1, valuesPerTask/b.length), func(lo, hi int) {
 		line, packed := make([]field.Ext, len(weights)*field.Lanes), make(field.Vec, len(weights))
 		for o := lo; o < hi; o++ {
 			copy(line, from[o*b.length:][:b.length])
 			field.Repack(packed, line)
-			words[o] = field.Dot(weights, packed)
+			exts[o] = field.Dot(weights, packed)
 		}
 	})
-	return words
+	return exts
 }
 
-// bindEachWord is for any axis, and takes a word at a time.
-func bindEachWord(from []field.Ext, outer int, b binding, inner int) []field.Ext {
-	words := make([]field.Ext, outer*b.size*inner)
+// bindEachExt is for any axis, and takes an extension element at a time.
+func bindEachExt(from []field.Ext, outer int, b binding, inner int) []field.Ext {
+	exts := make([]field.Ext, outer*b.size*inner)
 	parallel.Ranges(outer*inner, max(1, valuesPerTask/8/(len(b.entries)+1)), func(lo, hi int) {
 		for lo < hi {
 			o, first := lo/inner, lo%inner
 			n := min(hi-lo, inner-first)
 			for _, e := range b.entries {
-				dst := words[(o*b.size+e.to)*inner+first:][:n]
+				dst := exts[(o*b.size+e.to)*inner+first:][:n]
 				for k, x := range from[(o*b.length+e.from)*inner+first:][:n] {
 					dst[k] = dst[k].Add(e.weight.Mul(x))
 				}
@@ -247,5 +247,5 @@ func bindEachWord(from []field.Ext, outer int, b binding, inner int) []field.Ext
 			lo += n
 		}
 	})
-	return words
+	return exts
 }

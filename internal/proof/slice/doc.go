@@ -7,7 +7,7 @@
 // Package lower makes those statements of a model's ops.
 //
 // The protocol is written once, as its verifier. The prover runs that verifier too, and each
-// call of session.prove writes the words that the verifier reads next. When verifying, those
+// call of session.prove writes the messages that the verifier reads next. When verifying, those
 // calls do nothing, so an auditor can skip them, and every method of prover.
 //
 // The package imports tensor and zk.

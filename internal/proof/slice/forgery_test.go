@@ -379,16 +379,16 @@ func TestTrap2TheStatementAndTheKeyAreBound(t *testing.T) {
 	}
 }
 
-func TestEveryWordMatters(t *testing.T) {
+func TestEveryElementMatters(t *testing.T) {
 	member, _, _, _ := newMember(t)
 	for _, a := range []*attempt{member, newLookup(t, 6).attempt, newLookup(t, maxClear+1).attempt, randomSums(t, 1)} {
 		proof, verify, _ := a.prove(t.Context())
 		if b := zktest.Bind(proof, verify); b.Loose > 0 {
-			t.Errorf("%d words are neither absorbed nor under a root", b.Loose)
+			t.Errorf("%d elements are neither absorbed nor under a root", b.Loose)
 		}
 		for i := 0; i < len(proof); i += zktest.Stride(1 + len(proof)/200) {
 			if machine.Check(zktest.Bump(proof, i), verify) == nil {
-				t.Errorf("word %d of %d can be changed", i, len(proof))
+				t.Errorf("element %d of %d can be changed", i, len(proof))
 			}
 		}
 	}

@@ -100,7 +100,7 @@ func blockDims(t *Tensor, rows int) []int {
 	return dims
 }
 
-// Layouts is the matrices that a proof would open, were they of the given height.
+// Layouts returns the layouts of the matrices that a proof opens, for matrices of 2^logRows rows.
 func (s *Statements) Layouts(rows, logRows int) []whir.Layout {
 	return s.layout(rows, logRows).matrices
 }

@@ -184,13 +184,13 @@ func (p *prover) push(r *reading) field.Vec {
 		defer memory.Release()
 		own := &histogram{bins: arena.Zeros[field.Ext](&memory, len(h)*field.Lanes)}
 		scaled := arena.Make[field.Pack](&memory, max(len(h), tensor.LineLen/field.Lanes+1))
-		words := arena.Make[field.Ext](&memory, tensor.LineLen+field.Lanes)
+		exts := arena.Make[field.Ext](&memory, tensor.LineLen+field.Lanes)
 		tensor.EachLine(len(within), lo, hi, func(l tensor.Line) {
 			first := l.Offset % len(within)
 			from := packed[first/field.Lanes : field.Packs(first+l.Len)]
 			field.Scale(scaled[:len(from)], from, across[l.Channel])
-			field.Unpack(words[:len(from)*field.Lanes], scaled[:len(from)])
-			own.add(index, l.Offset, words[first%field.Lanes:][:l.Len])
+			field.Unpack(exts[:len(from)*field.Lanes], scaled[:len(from)])
+			own.add(index, l.Offset, exts[first%field.Lanes:][:l.Len])
 		})
 		field.Repack(scaled[:len(h)], own.bins)
 		mu.Lock()

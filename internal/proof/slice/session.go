@@ -87,7 +87,7 @@ func (s *session) each(which func(ID) bool) (groups [][]ID) {
 	return groups
 }
 
-// prove lets the prover, if there is one, write the words that the verifier is about to read.
+// prove lets the prover, if there is one, write what the verifier is about to read.
 func (s *session) prove(write func(p *prover)) {
 	if p := s.prover; p != nil {
 		p.step(write)

@@ -121,7 +121,7 @@ func TestAViewsWeightsAreThoseOfItsDefinition(t *testing.T) {
 	for seed := range 2000 {
 		shape, dims := tensortest.Shape(random, 11), tensortest.Shape(random, 9)
 		view := tensortest.View(random, 0, shape, dims)
-		at, from := zktest.Words(seed, vars(shape)), split(dims, zktest.Words(-seed-1, vars(dims)))
+		at, from := zktest.Exts(seed, vars(shape)), split(dims, zktest.Exts(-seed-1, vars(dims)))
 		summed := random.IntN(8)
 
 		var want field.Ext

@@ -26,11 +26,11 @@ func newRun(rows int) *run {
 	t := NewTable(4)
 	t.AssertEqual(t.Product(2), t.Product(0, 1))
 	t.AssertEqual(t.Product(3), t.Product(0, 0, 0).Add(t.Product(0, 1, 1)))
-	r := &run{table: t, z: zktest.Words(1, max(1, poly.Vars(rows))), linear: Linear[field.Ext]{[]int{0, 1}, zktest.Words(2, 2)}}
+	r := &run{table: t, z: zktest.Exts(1, max(1, poly.Vars(rows))), linear: Linear[field.Ext]{[]int{0, 1}, zktest.Exts(2, 2)}}
 	for range 4 {
 		r.columns = append(r.columns, make([]field.Elem, (rows+BlockRows-1)/BlockRows*BlockRows))
 	}
-	for i, w := range zktest.Words(3, rows) {
+	for i, w := range zktest.Exts(3, rows) {
 		a, b := w[0], w[1]
 		r.columns[0][i], r.columns[1][i], r.columns[2][i], r.columns[3][i] = a, b, a.Mul(b), a.Mul(a.Square().Add(b.Square()))
 	}

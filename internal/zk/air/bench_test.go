@@ -19,7 +19,7 @@ func BenchmarkCubes(b *testing.B) {
 		columns = append(columns, zktest.Elems(c, rows))
 	}
 	for b.Loop() {
-		table.Prove(transcript.NewProver(), zktest.Words(0, vars), columns, nil)
+		table.Prove(transcript.NewProver(), zktest.Exts(0, vars), columns, nil)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*width*rows), "ns/cell")
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// leastSpan is how much an arena takes from the pool at a time, at least.
 	leastSpan = 4 * pageSize
-	// skew parts neighbouring buffers by an odd number of cache lines, so that
+	// skew separates neighbouring buffers by an odd number of cache lines, so that
 	// columns whose lengths are powers of two don't compete for one cache set.
 	skew = 5 * 64
 )

@@ -47,8 +47,8 @@ type pagePool struct {
 
 var pool pagePool
 
-// Trim gives the system back idle pages, until the pool holds at most keep bytes or none
-// is idle. It returns the bytes that arenas have, and those that the pool holds in all.
+// Trim returns idle pages to the system, until the pool holds at most keep bytes or no page
+// is idle. It reports the bytes that arenas have, and those that the pool holds in all.
 func Trim(keep int64) (inUse, resident int64) { return pool.trim(keep) }
 
 // BeforeGrowth has f, which may be nil, called whenever the pool comes to hold more. Trim

@@ -47,7 +47,7 @@ type (
 
 // A Circuit is a recorded program.
 type Circuit struct {
-	// Memo, if set, is that of the wiring in the one shape that the circuit is proved in.
+	// Memo, if set, caches the commitment to the wiring. The circuit must then always be proved in one shape.
 	Memo *whir.Memo
 
 	ops        []opcode
@@ -68,13 +68,11 @@ type Circuit struct {
 // publicWires counts the machine's constants and the public digest.
 const publicWires = len(machine.Constants) + 2
 
-// A Program gets the words of its feeds, by feed and row, and returns the public digest.
+// A Program gets the extension elements of its feeds, by feed and row, and returns the public digest.
 type Program = func(m *machine.Machine, fed [][][]machine.Wire) machine.Digest
 
-// Record runs a program and keeps what it did.
-func Record(feeds []Feed, program Program) *Circuit { return Shape{Feeds: feeds}.Record(program) }
-
-// Record is Record for a circuit whose size is known already, which saves growing it.
+// Record runs a program on the shape's feeds, and keeps what it did. The shape's numbers of rows only
+// reserve memory, so they may be zero while the circuit's size is unknown.
 func (s Shape) Record(program Program) *Circuit {
 	feeds := s.Feeds
 	c := &Circuit{
@@ -86,15 +84,15 @@ func (s Shape) Record(program Program) *Circuit {
 	}
 	c.exposed = []machine.Wire{machine.Zero, machine.One, machine.Ones, 0, 0}
 	m := machine.New(recorder{c})
-	m.MulAdd(machine.Ones, machine.One, machine.Zero) // so that each has a cell
+	m.MulAdd(machine.Ones, machine.One, machine.Zero) // gives each constant wire a cell, as every exposed wire needs
 
 	fed := make([][][]machine.Wire, len(feeds))
 	for i, f := range feeds {
 		fed[i] = make([][]machine.Wire, f.Rows)
 		for k := range fed[i] {
-			fed[i][k] = make([]machine.Wire, f.words())
+			fed[i][k] = make([]machine.Wire, f.exts())
 		}
-		for j := range f.words() {
+		for j := range f.exts() {
 			for k := range f.Rows {
 				fed[i][k][j] = m.Input()
 				c.exposed = append(c.exposed, fed[i][k][j])

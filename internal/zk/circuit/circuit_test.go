@@ -36,15 +36,15 @@ func fit(c *Circuit) Shape {
 	return s
 }
 
-func randomWords(n int) []field.Ext {
+func randomExts(n int) []field.Ext {
 	r := rand.New(rand.NewPCG(1, uint64(n)))
-	words := make([]field.Ext, n)
-	for i := range words {
+	exts := make([]field.Ext, n)
+	for i := range exts {
 		for limb := range 4 {
-			words[i][limb] = field.New(r.Uint32())
+			exts[i][limb] = field.New(r.Uint32())
 		}
 	}
-	return words
+	return exts
 }
 
 func (c *Circuit) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds []Fed, witness trace, public hash.Digest) ([]field.Ext, error) {
@@ -82,7 +82,7 @@ func sample(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
 }
 
 func sampleInput() []field.Ext {
-	in := randomWords(2)
+	in := randomExts(2)
 	return append(in, in[0].Mul(in[1]))
 }
 
@@ -96,7 +96,7 @@ func mustProve(t testing.TB, c *Circuit, s Shape, feeds []Fed, values []field.Ex
 }
 
 func TestRecursion(t *testing.T) {
-	c, input := Record(nil, sample), sampleInput()
+	c, input := Shape{}.Record(sample), sampleInput()
 	for level := range 3 {
 		values, err := c.Run(nil, input)
 		if err != nil {
@@ -110,10 +110,10 @@ func TestRecursion(t *testing.T) {
 		if p, err := key.Profile(); err != nil || p.Bits() < soundness.Target {
 			t.Fatal(level, p.Bits(), err)
 		}
-		t.Logf("level %d: %+v, %d words", level, key.Shape, len(proof))
+		t.Logf("level %d: %+v, %d elements", level, key.Shape, len(proof))
 
-		input = append(hash.Words(public), proof...)
-		c = Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+		input = append(hash.Exts(public), proof...)
+		c = Shape{}.Record(func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
 			public := m.InputDigest()
 			key.Verify(m, public)
 			return public
@@ -123,11 +123,11 @@ func TestRecursion(t *testing.T) {
 
 // The stages must give what the program gives in its own order, and fail when it does.
 func TestStagesChangeNothing(t *testing.T) {
-	inner := Record(nil, sample)
+	inner := Shape{}.Record(sample)
 	values, _ := inner.Run(nil, sampleInput())
 	key := inner.Key(fit(inner))
-	proof := append(hash.Words(inner.public(values)), mustProve(t, inner, key.Shape, nil, values)...)
-	verifier := Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+	proof := append(hash.Exts(inner.public(values)), mustProve(t, inner, key.Shape, nil, values)...)
+	verifier := Shape{}.Record(func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
 		public := m.InputDigest()
 		key.Verify(m, public)
 		return public
@@ -148,8 +148,8 @@ func TestStagesChangeNothing(t *testing.T) {
 }
 
 func TestFailedAssertion(t *testing.T) {
-	c := Record(nil, sample)
-	values, err := c.Run(nil, randomWords(3))
+	c := Shape{}.Record(sample)
+	values, err := c.Run(nil, randomExts(3))
 	if err != errSample {
 		t.Fatal(err)
 	}
@@ -160,7 +160,7 @@ func TestFailedAssertion(t *testing.T) {
 }
 
 func TestAnotherPublicInput(t *testing.T) {
-	c := Record(nil, sample)
+	c := Shape{}.Record(sample)
 	values, _ := c.Run(nil, sampleInput())
 	key := c.Key(fit(c))
 	for limb := range 8 {
@@ -178,7 +178,7 @@ func TestAnotherPublicInput(t *testing.T) {
 // Every column of the witness, in a row that swaps and in one that doesn't, is
 // changed by one, and the prover then does its best.
 func TestNoCellIsUnconstrained(t *testing.T) {
-	c := Record(nil, sample)
+	c := Shape{}.Record(sample)
 	values, _ := c.Run(nil, sampleInput())
 	key, public := c.Key(fit(c)), c.public(values)
 	rows := [len(tables)]map[field.Ext]int{hashes: {}, gates: {}, wides: {{}: 1}}

@@ -19,11 +19,12 @@ var sealShape = Shape{Hashes: 4864, Gates: 24 << 10, Opening: whir.Params{LogRow
 	{Code: whir.Code{LogRate: 7, Johnson: 3}, Fold: 5, Queries: 25, Strata: 4},
 }}}
 
-// A rank test of a whole seal would be too large. This one fixes the challenges, takes a proof of one witness,
-// and finds masks with which another gives the same words, but for the nodes of its own Merkle tree. Each step
-// only shifts some masks by what the earlier ones determine, so the two witnesses' proofs have one distribution.
+// A rank test of a whole seal would be too large. This one fixes the challenges, takes a proof of one
+// witness, and finds masks with which another gives the same extension elements, but for the nodes of
+// its own Merkle tree. Each step only shifts some masks by what the earlier ones determine, so the two
+// witnesses' proofs have one distribution.
 func TestAnotherWitnessExplainsAProofOfTheSealsSize(t *testing.T) {
-	c := Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+	c := Shape{}.Record(func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
 		d := m.InputDigest()
 		for range sealShape.Hashes - 16 {
 			square := m.MulAdd(d[0], d[0], d[1])
@@ -38,7 +39,7 @@ func TestAnotherWitnessExplainsAProofOfTheSealsSize(t *testing.T) {
 		}
 		return newAttempt(t, c, sealShape, values)
 	}
-	first, second := witness(randomWords(3)[:2]), witness(randomWords(2))
+	first, second := witness(randomExts(3)[:2]), witness(randomExts(2))
 	newTranscript = transcript.Oracle(zktest.Programmed).NewProver
 	defer func() { newTranscript = transcript.NewProver }()
 	key := c.commitWiring(first.memory, sealShape)
@@ -88,7 +89,7 @@ func TestAnotherWitnessExplainsAProofOfTheSealsSize(t *testing.T) {
 		m.dummies[i] = m.dummies[i].Add(want[at].Sub(after).Mul(after.Sub(before).Inv()))
 	}
 
-	// The pads take up the secrets' changes, and the last four words of P keep its values at z.
+	// The pads take up the secrets' changes, and the last four extension elements of P keep its values at z.
 	got := prove(second, m)
 	for i, at := range s.padded {
 		for limb, e := range want[at].Sub(got[at]) {
@@ -126,13 +127,13 @@ func TestAnotherWitnessExplainsAProofOfTheSealsSize(t *testing.T) {
 	}
 
 	differ := 0
-	for i, word := range prove(second, m) {
-		if word != want[i] {
+	for i, ext := range prove(second, m) {
+		if ext != want[i] {
 			differ++
 		}
 	}
 	if differ != 2*s.nodes {
-		t.Errorf("%d of %d words differ, and the tree's nodes are %d of them", differ, len(want), 2*s.nodes)
+		t.Errorf("%d of %d elements differ, and the tree's nodes are %d of them", differ, len(want), 2*s.nodes)
 	}
 }
 
@@ -182,9 +183,9 @@ func (a *attempt) columns(m masks) (columns [][]field.Elem) {
 // A schedule is what the programmed hash makes the same in every proof.
 type schedule struct {
 	z       []field.Ext
-	fold    []field.Ext  // of each word of the witness matrix, with ε for P
+	fold    []field.Ext  // of each extension element of the witness matrix, with ε for P
 	queries []field.Elem // the points of the first oracle's
-	padded  []int        // the place in a proof of each padded word
+	padded  []int        // the place in a proof of each padded extension element
 	ends    int          // and of A, which B follows
 	nodes   int          // of the witness's tree, that a proof has
 }
@@ -204,13 +205,13 @@ func (a *attempt) schedule(t *testing.T, key provingKey, m masks) (s schedule) {
 		s.z = append(s.z, ahead.Challenge())
 	}
 	layouts := shape.Layouts(h)
-	words := layouts[keyMatrix].Words() + layouts[witnessMatrix].Words() + 1
-	send(4 * words)
-	s.fold = poly.Eq(ahead.Challenges(poly.Vars(words)))[layouts[keyMatrix].Words():words]
+	exts := layouts[keyMatrix].Exts() + layouts[witnessMatrix].Exts() + 1
+	send(4 * exts)
+	s.fold = poly.Eq(ahead.Challenges(poly.Vars(exts)))[layouts[keyMatrix].Exts():exts]
 
 	opening.Fold(shape.Opening)
 	conjugates := len(tr.Proof) - 4
-	p := veil.Prover{Transcript: tr, Follower: tr.Follow(), Pads: m.PadWords(), Dummies: m.dummies}
+	p := veil.Prover{Transcript: tr, Follower: tr.Follow(), Pads: m.PadExts(), Dummies: m.dummies}
 	public := machine.New(p.Follower)
 	v := shape.reduceHidden(public, public.ConstDigest(key.Root()), public.ConstDigest(a.public))
 	p.Verifier, p.Tape = v.t, v.tape

@@ -15,16 +15,16 @@ import (
 
 // A Feed hands a circuit bytes that are committed outside it, at no cost in gates.
 //
-// It is an array with a line for each of Width channels, and an element in each line for each of Rows rows.
-// A row's bytes arrive packed into words. The words go straight on the bus, and since packing is
-// linear, a sum-check ties them to the array. A lookup holds each element to a
-// byte, so that no other elements give the same words.
+// It is an array with a line for each of Width channels, and an entry in each line for each of Rows
+// rows. A row's bytes arrive packed into extension elements, which go straight on the bus. Packing is
+// linear, so a sum-check ties them to the array. A lookup shows that each entry is a byte, so that no
+// other array packs to the same elements.
 type Feed struct {
 	Rows  int `json:"rows"` // a power of two
 	Width int `json:"width"`
 }
 
-// A Fed is the prover's side of a feed, with its whir.CommitAlone.
+// A Fed is the prover's side of a feed: its array, and the commitment that whir.CommitAlone made to it.
 type Fed struct {
 	poly.Array
 	Matrix *whir.Matrix
@@ -33,41 +33,41 @@ type Fed struct {
 var (
 	// ErrByte rejects a fed element that is not a byte.
 	ErrByte = errors.New("a committed value is not a byte")
-	// ErrFeed rejects words or bytes other than the committed ones.
+	// ErrFeed rejects extension elements or bytes other than the committed ones.
 	ErrFeed = errors.New("the circuit was fed other bytes than were committed")
 )
 
 const (
 	byteValues   = 256
 	bytesPerLimb = 3
-	bytesPerWord = 4 * bytesPerLimb
+	bytesPerExt  = 4 * bytesPerLimb
 )
 
 // place is where a row's i-th byte goes.
-func place(i int) (word, limb int, factor field.Elem) {
-	return i / bytesPerWord, i % bytesPerWord / bytesPerLimb, field.New(1 << (8 * (i % bytesPerLimb)))
+func place(i int) (ext, limb int, factor field.Elem) {
+	return i / bytesPerExt, i % bytesPerExt / bytesPerLimb, field.New(1 << (8 * (i % bytesPerLimb)))
 }
 
-// Pack is the words that a feed makes of one row.
+// Pack is the extension elements that a feed makes of one row.
 func Pack(row []byte) []field.Ext {
-	words := make([]field.Ext, (len(row)+bytesPerWord-1)/bytesPerWord)
+	exts := make([]field.Ext, (len(row)+bytesPerExt-1)/bytesPerExt)
 	for i := 0; i < len(row); i += bytesPerLimb {
 		var b [bytesPerLimb]byte
 		copy(b[:], row[i:])
-		word, limb, _ := place(i)
-		words[word][limb] = field.New(uint32(b[0]) | uint32(b[1])<<8 | uint32(b[2])<<16)
+		ext, limb, _ := place(i)
+		exts[ext][limb] = field.New(uint32(b[0]) | uint32(b[1])<<8 | uint32(b[2])<<16)
 	}
-	return words
+	return exts
 }
 
-func (f Feed) words() int { return (f.Width + bytesPerWord - 1) / bytesPerWord }
+func (f Feed) exts() int { return (f.Width + bytesPerExt - 1) / bytesPerExt }
 
-// limbs packs all rows. Row k's j-th word is at j·Rows + k.
+// limbs packs all rows. Row k's j-th extension element is at j·Rows + k.
 func (f Feed) limbs(fed Fed) (limbs [4][]field.Elem) {
 	for i := range limbs {
-		limbs[i] = make([]field.Elem, f.words()*f.Rows)
+		limbs[i] = make([]field.Elem, f.exts()*f.Rows)
 	}
-	parallel.Ranges(f.Width, bytesPerWord*max(1, 1<<10/f.Rows), func(lo, hi int) {
+	parallel.Ranges(f.Width, bytesPerExt*max(1, 1<<10/f.Rows), func(lo, hi int) {
 		line, factors := make([]field.Elem, f.Rows), make([]field.Elem, f.Rows)
 		for i := lo; i < hi; i++ {
 			j, limb, factor := place(i)
@@ -85,11 +85,11 @@ func (f Feed) limbs(fed Fed) (limbs [4][]field.Elem) {
 
 func (f Feed) pack(fed Fed) []field.Ext {
 	limbs := f.limbs(fed)
-	words := make([]field.Ext, len(limbs[0]))
-	for i := range words {
-		words[i] = field.Ext{limbs[0][i], limbs[1][i], limbs[2][i], limbs[3][i]}
+	exts := make([]field.Ext, len(limbs[0]))
+	for i := range exts {
+		exts[i] = field.Ext{limbs[0][i], limbs[1][i], limbs[2][i], limbs[3][i]}
 	}
-	return words
+	return exts
 }
 
 // countBytes is how often each byte is fed.
@@ -109,19 +109,19 @@ func countBytes(feeds []Fed) []field.Elem {
 	return elems
 }
 
-// feedLists is the feeds' share of Shape.lists. coefs is the bus's.
+// feedLists returns the feeds' lists, in the order of Shape.lists. coefs is β, 1, X, X², X³.
 func feedLists(shapes []Feed, feeds []Fed, coefs []field.Ext, counts logup.Column) (lists []logup.List) {
 	if len(feeds) == 0 {
 		return nil
 	}
 	address := publicWires
 	for i, f := range shapes {
-		words := logup.List{Len: f.words() * f.Rows, Columns: []logup.Column{logup.Counting(address)}, Coefs: coefs}
+		exts := logup.List{Len: f.exts() * f.Rows, Columns: []logup.Column{logup.Counting(address)}, Coefs: coefs}
 		for _, limb := range f.limbs(feeds[i]) {
-			words.Columns = append(words.Columns, logup.Elems(limb))
+			exts.Columns = append(exts.Columns, logup.Elems(limb))
 		}
 		bytes := logup.List{Len: f.Width * f.Rows, Columns: []logup.Column{feeds[i].Read}, Coefs: coefs[1:2]}
-		lists, address = append(lists, words, bytes), address+words.Len
+		lists, address = append(lists, exts, bytes), address+exts.Len
 	}
 	bytes, weights := []logup.Column{logup.Counting(0)}, []logup.Column{counts}
 	return append(lists, logup.List{Len: byteValues, Columns: bytes, Coefs: coefs[1:2], Weights: weights})
@@ -134,8 +134,8 @@ func proveFeeds(t *transcript.Prover, opening *whir.Prover, shapes []Feed, l lay
 		row, eq := points[0][:rowVars], poly.Eq(points[0][rowVars:])
 		coefs := make([]field.Ext, f.Width)
 		for c := range coefs {
-			word, limb, factor := place(c)
-			coefs[c] = eq[word].Mul(poly.Basis(limb)).Scale(factor)
+			ext, limb, factor := place(c)
+			coefs[c] = eq[ext].Mul(poly.Basis(limb)).Scale(factor)
 		}
 		packed := sumcheck.Product{A: feeds[i].FixInner(row), B: poly.Vec(coefs, poly.Vars(f.Width))}
 		t.Send(field.Dot(packed.A, packed.B))
@@ -150,10 +150,10 @@ func proveFeeds(t *transcript.Prover, opening *whir.Prover, shapes []Feed, l lay
 	}
 }
 
-// packing is the extension of the matrix that packs a row's bytes into words: byte 12·word + 3·limb +
-// k counts X^limb·256^k times (protocol.md, section 7.1, "Feeds"). That factor is a product over the
-// bits of limb and of k, and so a multiple of an eq.
-func (f Feed) packing(m *machine.Machine, word, channel []machine.Wire) machine.Wire {
+// packing is the extension of the matrix that packs a row's bytes into extension elements: byte
+// 12·ext + 3·limb + k counts X^limb·256^k times (protocol.md, section 7.1, "Feeds"). That factor is
+// a product over the bits of limb and of k, and so a multiple of an eq.
+func (f Feed) packing(m *machine.Machine, ext, channel []machine.Wire) machine.Wire {
 	scale := field.ExtOne
 	powers := func(x field.Ext) (at []machine.Wire) {
 		for range 2 {
@@ -162,10 +162,10 @@ func (f Feed) packing(m *machine.Machine, word, channel []machine.Wire) machine.
 		}
 		return at
 	}
-	limb, k, wordVars := powers(poly.Basis(1)), powers(field.Lift(field.New(byteValues))), poly.Vars(f.words())
-	return m.Mul(m.Mul(m.Const(scale), m.AllZero(word[wordVars:])), m.Solutions(0,
-		machine.Unknown{Length: f.words(), Stride: bytesPerWord, At: word},
-		machine.Unknown{Length: bytesPerWord / bytesPerLimb, Stride: bytesPerLimb, At: limb},
+	limb, k, extVars := powers(poly.Basis(1)), powers(field.Lift(field.New(byteValues))), poly.Vars(f.exts())
+	return m.Mul(m.Mul(m.Const(scale), m.AllZero(ext[extVars:])), m.Solutions(0,
+		machine.Unknown{Length: f.exts(), Stride: bytesPerExt, At: ext},
+		machine.Unknown{Length: bytesPerExt / bytesPerLimb, Stride: bytesPerLimb, At: limb},
 		machine.Unknown{Length: bytesPerLimb, Stride: 1, At: k},
 		machine.Unknown{Length: f.Width, Stride: -1, At: channel}))
 }
@@ -176,17 +176,17 @@ func verifyFeeds(t *transcript.Verifier, opening *whir.Verifier, feeds []Feed, l
 	bus, bytes := machine.Zero, machine.Zero
 	address := publicWires
 	for i, f := range feeds {
-		words, looked, rowVars := results[0], results[1], poly.Vars(f.Rows)
-		row, packed := words.Point[:rowVars], t.Read(1)[0]
+		exts, looked, rowVars := results[0], results[1], poly.Vars(f.Rows)
+		row, packed := exts.Point[:rowVars], t.Read(1)[0]
 		channel, product := sumcheck.VerifyProducts(t, packed, poly.Vars(f.Width), 0)
-		t.AssertEqual(t.Mul(opening.Evaluate(l.fed[i], row, channel), f.packing(t.Machine, words.Point[rowVars:], channel)), product, ErrFeed)
+		t.AssertEqual(t.Mul(opening.Evaluate(l.fed[i], row, channel), f.packing(t.Machine, exts.Point[rowVars:], channel)), product, ErrFeed)
 		t.AssertEqual(opening.Evaluate(l.fed[i], looked.Point[:rowVars], looked.Point[rowVars:]), looked.Fingerprint, ErrFeed)
 		bytes = t.Add(bytes, looked.Sum)
 
-		n := f.words() * f.Rows
-		addresses := t.MulAdd(t.Int(address), t.Below(n, words.Point), t.IndexBelow(n, words.Point))
-		t.AssertEqual(t.MulAdd(beta, addresses, packed), words.Fingerprint, ErrFeed)
-		bus, address, results = t.Add(bus, words.Sum), address+n, results[2:]
+		n := f.exts() * f.Rows
+		addresses := t.MulAdd(t.Int(address), t.Below(n, exts.Point), t.IndexBelow(n, exts.Point))
+		t.AssertEqual(t.MulAdd(beta, addresses, packed), exts.Fingerprint, ErrFeed)
+		bus, address, results = t.Add(bus, exts.Sum), address+n, results[2:]
 	}
 	if len(feeds) > 0 {
 		table := results[0]

@@ -14,7 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 )
 
-// digestFeeds hashes every word that it is fed, row by row.
+// digestFeeds hashes every extension element that it is fed, row by row.
 func digestFeeds(m *machine.Machine, fed [][][]machine.Wire) machine.Digest {
 	return m.Sum(hash.Digest{}, slices.Concat(slices.Concat(fed...)...)...)
 }
@@ -37,7 +37,7 @@ func (l lines) fed(f Feed) Fed {
 
 // feedAttempt runs digestFeeds on some lines, and commits to others.
 func feedAttempt(t *testing.T, shapes []Feed, fed, committed []lines) *attempt {
-	c := Record(shapes, digestFeeds)
+	c := Shape{Feeds: shapes}.Record(digestFeeds)
 	var feeds []Fed
 	for i, f := range shapes {
 		feeds = append(feeds, fed[i].fed(f))
@@ -60,7 +60,7 @@ func TestFeedsOfAnyWidth(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(shapes), func(t *testing.T) {
 			var data []lines
-			var words []field.Ext
+			var exts []field.Ext
 			for i, f := range shapes {
 				data = append(data, someBytes(f))
 				data[i][0], data[i][1] = 0, field.New(255)
@@ -69,11 +69,11 @@ func TestFeedsOfAnyWidth(t *testing.T) {
 					for c := range row {
 						row[c] = byte(data[i][c*f.Rows+k].Uint32())
 					}
-					words = append(words, Pack(row)...)
+					exts = append(exts, Pack(row)...)
 				}
 			}
 			a := feedAttempt(t, shapes, data, data)
-			if a.public != hash.Sum(hash.Digest{}, words...) {
+			if a.public != hash.Sum(hash.Digest{}, exts...) {
 				t.Error("the circuit was not fed the packed rows")
 			}
 			a.expect(t, nil)
@@ -87,7 +87,7 @@ func TestFeedsOfAnyWidth(t *testing.T) {
 
 // The last lists of a circuit with one feed.
 const (
-	wordList = iota - 3
+	extList = iota - 3
 	byteList
 	tableList
 )
@@ -98,14 +98,14 @@ func TestForgedFeeds(t *testing.T) {
 	// swapped has the same bytes, so the same counts, in other words.
 	swapped := slices.Clone(honest)
 	swapped[0], swapped[1] = honest[1], honest[0]
-	// carried has the same words, from a 255 + 256 that the next channel pays for.
+	// carried has the same extension elements, from a 255 + 256 that the next channel pays for.
 	honest[2], honest[f.Rows+2], swapped[2], swapped[f.Rows+2] = field.New(255), field.New(8), field.New(255), field.New(8)
 	carried := slices.Clone(honest)
 	carried[2], carried[f.Rows+2] = field.New(255+256), field.New(7)
 
 	// use makes one of the lists from other lines.
 	use := func(lists []logup.List, list int, l lines) {
-		other := feedLists([]Feed{f}, []Fed{l.fed(f)}, lists[len(lists)+wordList].Coefs, nil)
+		other := feedLists([]Feed{f}, []Fed{l.fed(f)}, lists[len(lists)+extList].Coefs, nil)
 		lists[len(lists)+list] = other[len(other)+list]
 	}
 	for name, c := range map[string]struct {
@@ -113,10 +113,10 @@ func TestForgedFeeds(t *testing.T) {
 		meddle         func(a *attempt, lists []logup.List)
 		want           error
 	}{
-		"words of other bytes, with their shares": {swapped, honest, func(_ *attempt, lists []logup.List) {
+		"elements of other bytes, with their shares": {swapped, honest, func(_ *attempt, lists []logup.List) {
 			use(lists, byteList, honest)
 		}, ErrFeed},
-		"words of other bytes, with true shares": {swapped, honest, func(a *attempt, lists []logup.List) {
+		"elements of other bytes, with true shares": {swapped, honest, func(a *attempt, lists []logup.List) {
 			use(lists, byteList, honest)
 			a.feeds[0].Array = honest.fed(f).Array
 		}, ErrFeed},

@@ -127,7 +127,7 @@ func refuseBothWays(t *testing.T, c *Circuit, values []field.Ext) {
 
 func TestTrap7DishonestHints(t *testing.T) {
 	var bits, quotient machine.Wire // the first bit, and what follows the inverse
-	c := Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+	c := Shape{}.Record(func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
 		a, b := m.Input(), m.Input()
 		bits, quotient = m.LowBits(a, 0)[0], m.Div(a, b)
 		return m.Compress(machine.Digest{a, b}, machine.Digest{quotient, quotient}, bits)
@@ -166,15 +166,15 @@ func TestTrap7DishonestHints(t *testing.T) {
 
 // A bad proof can't be laundered by verifying it in a circuit.
 func TestARecursiveVerifierRefuses(t *testing.T) {
-	inner := Record(nil, sample)
-	values, _ := inner.Run(nil, zktest.Words(1, 3))
+	inner := Shape{}.Record(sample)
+	values, _ := inner.Run(nil, zktest.Exts(1, 3))
 	forged := newAttempt(t, inner, fit(inner), values)
-	outer := Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+	outer := Shape{}.Record(func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
 		public := m.InputDigest()
 		forged.key.Verify(m, public)
 		return public
 	})
-	values, err := outer.Run(nil, append(hash.Words(forged.public), forged.proof(t)...))
+	values, err := outer.Run(nil, append(hash.Exts(forged.public), forged.proof(t)...))
 	if err != ErrBus {
 		t.Fatal(err)
 	}
@@ -184,10 +184,10 @@ func TestARecursiveVerifierRefuses(t *testing.T) {
 // oneOfEach has one gate and one hash of each width, and asserts nothing. Its input is two
 // digests, a block and the swap. It returns their results too, by table.
 func oneOfEach() (c *Circuit, results [len(tables)][]machine.Wire) {
-	c = Record(nil, func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
+	c = Shape{}.Record(func(m *machine.Machine, _ [][][]machine.Wire) machine.Digest {
 		left, right := m.InputDigest(), m.InputDigest()
 		block, swap := machine.Block{m.Input(), m.Input(), m.Input(), m.Input()}, m.Input()
-		gate := m.Gate(zktest.Words(9, 1)[0], left[0], left[1], swap)
+		gate := m.Gate(zktest.Exts(9, 1)[0], left[0], left[1], swap)
 		digest := m.Compress(machine.Digest{gate, left[1]}, right, swap)
 		wide := m.Absorb(digest, block)
 		results[gates], results[hashes], results[wides] = []machine.Wire{gate}, digest[:], wide[:]
@@ -196,7 +196,7 @@ func oneOfEach() (c *Circuit, results [len(tables)][]machine.Wire) {
 	return c, results
 }
 
-func withSwap(swap field.Ext) []field.Ext { return append(zktest.Words(1, 8), swap) }
+func withSwap(swap field.Ext) []field.Ext { return append(zktest.Exts(1, 8), swap) }
 
 func TestEveryLimbOfAResultIsConstrained(t *testing.T) {
 	c, results := oneOfEach()
@@ -313,7 +313,7 @@ func TestTrap7ASwapIsABit(t *testing.T) {
 // The forger proves a true statement, and then solves for a false one that adds the
 // same fractions to the bus.
 func TestTrap2ThePublicInputPrecedesTheChallenges(t *testing.T) {
-	c := Record(nil, sample)
+	c := Shape{}.Record(sample)
 	values, _ := c.Run(nil, sampleInput())
 	a := newAttempt(t, c, fit(c), values)
 	var poles [2]field.Ext // α - β·address
@@ -322,10 +322,10 @@ func TestTrap2ThePublicInputPrecedesTheChallenges(t *testing.T) {
 			poles[i] = alpha.Sub(lists[0].Coefs[0].Mul(zktest.Int(len(machine.Constants) + i)))
 		}
 	}
-	proof, words := a.proof(t), hash.Words(a.public)
+	proof, exts := a.proof(t), hash.Exts(a.public)
 	chosen := zktest.Int(42)
-	rest := poles[0].Sub(words[0]).Inv().Add(poles[1].Sub(words[1]).Inv()).Sub(poles[0].Sub(chosen).Inv())
-	a.public = hash.FromWords(chosen, poles[1].Sub(rest.Inv()))
+	rest := poles[0].Sub(exts[0]).Inv().Add(poles[1].Sub(exts[1]).Inv()).Sub(poles[0].Sub(chosen).Inv())
+	a.public = hash.FromExts(chosen, poles[1].Sub(rest.Inv()))
 	if machine.Check(proof, a.verify) == nil {
 		t.Error("accepted")
 	}
@@ -366,7 +366,7 @@ func TestTrap10TheKeyAndTheTracePrecedeTheChallenges(t *testing.T) {
 	t.Run("order", func(t *testing.T) {
 		a := forgeHash(t, field.ExtOne, noSBox)
 		b := zktest.Bind(a.proof(t), a.verify)
-		const known = 6 // the words of the shape's digest, the wiring and the statement
+		const known = 6 // the extension elements of the shape's digest, the wiring and the statement
 		if b.Known != known || b.Loose > 0 || !strings.HasSuffix(b.Order[0], "the key and the statement") || !strings.HasPrefix(b.Order[1], "absorb") {
 			t.Error(b)
 		}
@@ -375,10 +375,10 @@ func TestTrap10TheKeyAndTheTracePrecedeTheChallenges(t *testing.T) {
 
 // A row of padding may hold any valid gate, and still says nothing on the bus.
 func TestTrap6PaddingRowsSendNothing(t *testing.T) {
-	c := Record(nil, sample)
+	c := Shape{}.Record(sample)
 	s := fit(c)
 	s.Gates, s.Wides = s.Gates+3, s.Wides+1
-	for want, input := range map[error][]field.Ext{nil: sampleInput(), ErrBus: zktest.Words(1, 3)} {
+	for want, input := range map[error][]field.Ext{nil: sampleInput(), ErrBus: zktest.Exts(1, 3)} {
 		values, _ := c.Run(nil, input)
 		a := newAttempt(t, c, s, values)
 		for i, w := range input {
@@ -392,9 +392,9 @@ func TestTrap6PaddingRowsSendNothing(t *testing.T) {
 
 // Every row is right and the bus balances, but it is not these rows that are on it.
 func TestTheBusCarriesTheTablesCells(t *testing.T) {
-	c := Record(nil, sample)
+	c := Shape{}.Record(sample)
 	honest, _ := c.Run(nil, sampleInput())
-	wrong, _ := c.Run(nil, zktest.Words(1, 3))
+	wrong, _ := c.Run(nil, zktest.Exts(1, 3))
 	a, other := newAttempt(t, c, fit(c), wrong), newAttempt(t, c, fit(c), honest)
 	a.public = other.public
 	a.meddle = func(_ field.Ext, lists []logup.List) {
@@ -411,22 +411,22 @@ func TestTheBusCarriesTheTablesCells(t *testing.T) {
 }
 
 func TestTrap6TheBusCannotWrap(t *testing.T) {
-	s := fit(Record(nil, sample))
+	s := fit(Shape{}.Record(sample))
 	s.Gates = 1 << 29
 	if _, err := s.Profile(); err != logup.ErrTooMany {
 		t.Error(err)
 	}
 }
 
-// The S-boxes and the result are those of a true hash, but of other words than the bus has.
-func TestAHashIsOfTheWordsOnTheBus(t *testing.T) {
+// The S-boxes and the result are those of a true hash, but of other extension elements than the bus has.
+func TestAHashIsOfTheElementsOnTheBus(t *testing.T) {
 	c, _ := oneOfEach()
 	for swap := range 2 {
 		values, _ := c.Run(nil, withSwap(zktest.Int(swap)))
 		for table, p := range permutations {
 			for limb := range p.Rate() {
 				a := newAttempt(t, c, fit(c), values)
-				cell := &a.witness[table][8+limb][0] // of a word that nothing else reads
+				cell := &a.witness[table][8+limb][0] // of an extension element that nothing else reads
 				*cell = cell.Add(field.One)
 				a.expect(t, air.ErrConstraint)
 			}

@@ -41,7 +41,7 @@ func (c *Circuit) ProveHidden(ctx context.Context, s Shape, input []field.Ext, s
 func deriveMasks(k Key, input []field.Ext, secret [32]byte) masks {
 	stream := sha3.NewCSHAKE256(nil, []byte("sliceproof masks"))
 	stream.Write(secret[:])
-	stream.Write(hash.Encode(hash.Encode(nil, hash.Words(k.digest(), k.Wiring)...), input...))
+	stream.Write(hash.Encode(hash.Encode(nil, hash.Exts(k.digest(), k.Wiring)...), input...))
 	random := func(n int) []field.Elem {
 		// By rejection, since reducing modulo P would favour some elements.
 		elems := make([]field.Elem, 0, n)
@@ -69,7 +69,7 @@ func (key provingKey) proveHidden(ctx context.Context, memory *arena.Arena, s Sh
 	}
 	fold := opening.Fold(s.Opening)
 
-	p := veil.Prover{Transcript: t, Follower: t.Follow(), Pads: masks.PadWords(), Dummies: masks.dummies}
+	p := veil.Prover{Transcript: t, Follower: t.Follow(), Pads: masks.PadExts(), Dummies: masks.dummies}
 	m := machine.New(p.Follower)
 	v := s.reduceHidden(m, m.ConstDigest(key.Root()), m.ConstDigest(public))
 	p.Verifier, p.Tape = v.t, v.tape
@@ -86,7 +86,7 @@ type hiddenVerifier struct {
 	fold    whir.VerifierFold
 }
 
-// reduceHidden runs the usual verifier on padded words, and records its assertions on a tape
+// reduceHidden runs the usual verifier on a padded proof, and records its assertions on a tape
 // (protocol.md, section 7.2).
 func (s Shape) reduceHidden(m *machine.Machine, wiring, public machine.Digest) hiddenVerifier {
 	t, opening := s.start(m, wiring, public)

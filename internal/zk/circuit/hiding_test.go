@@ -37,13 +37,13 @@ func TestHidingKeepsEveryAssertion(t *testing.T) {
 
 func hiddenSample(t *testing.T) (*attempt, masks) {
 	hide(t)
-	c := Record(nil, sample)
+	c := Shape{}.Record(sample)
 	values, _ := c.Run(nil, sampleInput())
 	a := newAttempt(t, c, fit(c), values)
 	return a, deriveMasks(a.key, nil, [32]byte{1})
 }
 
-// padding proves with the masks' commitment, but adds these pads to the words that it sends.
+// padding proves with the masks' commitment, but adds these pads to the extension elements that it sends.
 func (a *attempt) padding(t *testing.T, m masks, pads []field.Ext) []field.Ext {
 	defer func() { proveSums = logup.Prove }()
 	proveSums = func(t *transcript.Prover, alpha field.Ext, lists []logup.List) [][]field.Ext {
@@ -68,13 +68,14 @@ func (a *attempt) padClaim(b *zktest.ProgrammedBackend) (weights []field.Ext, su
 	return weights, b.Values[claim.Value]
 }
 
-// To add another pad than the committed one is to lie about that word, and settle as if it were true.
-func TestHidingChecksEveryPaddedWord(t *testing.T) {
+// To add another pad than the committed one is to lie about that extension element, and settle as if it
+// were true.
+func TestHidingChecksEveryPaddedElement(t *testing.T) {
 	a, m := hiddenSample(t)
-	zktest.Verdict(t, nil, a.padding(t, m, m.PadWords()), a.verify)
+	zktest.Verdict(t, nil, a.padding(t, m, m.PadExts()), a.verify)
 	weights, _ := a.padClaim(zktest.NewProgrammedBackend(nil))
 	for i := len(weights) - 1; i >= 0; i -= zktest.Stride(47) {
-		if machine.Check(a.padding(t, m, zktest.Bump(m.PadWords(), i)), a.verify) == nil {
+		if machine.Check(a.padding(t, m, zktest.Bump(m.PadExts(), i)), a.verify) == nil {
 			t.Errorf("a lie about secret %d of %d was accepted", i, len(weights))
 		}
 	}
@@ -90,7 +91,7 @@ func TestASimulatorNeedsNoWitness(t *testing.T) {
 	newTranscript = transcript.Oracle(zktest.Programmed).NewProver
 	defer func() { newTranscript = transcript.NewProver }()
 
-	pads := m.PadWords()
+	pads := m.PadExts()
 	first := a.padding(t, m, pads)
 	if zktest.CheckProgrammed(first, a.verify) == nil {
 		t.Fatal("the programmed verifier accepts anything")
@@ -129,7 +130,7 @@ func TestMasksDependOnAllThatAProofDoes(t *testing.T) {
 		"input":  deriveMasks(a.key, zktest.Bump(input, 2), secret),
 		"secret": deriveMasks(a.key, input, [32]byte{2}),
 	} {
-		if other.PadWords()[0] == m.PadWords()[0] {
+		if other.PadExts()[0] == m.PadExts()[0] {
 			t.Error("the masks don't depend on the", name)
 		}
 	}

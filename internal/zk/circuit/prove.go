@@ -23,7 +23,7 @@ var (
 )
 
 // Prove proves that the wires' values, from Run, satisfy the circuit. It checks
-// nothing, and fails only if ctx ends, so it is what tests forge with.
+// nothing, and fails only if ctx ends, so tests use it to make false proofs.
 func (c *Circuit) Prove(ctx context.Context, s Shape, feeds []Fed, values []field.Ext) ([]field.Ext, error) {
 	var memory arena.Arena
 	defer memory.Release()
@@ -41,7 +41,7 @@ func (c *Circuit) RunAndProve(ctx context.Context, s Shape, feeds []Fed, input [
 	return key.prove(ctx, &memory, s, feeds, c.witness(&memory, s, values), c.public(values))
 }
 
-// commitAndRun commits to the key on the other cores, since much of running is serial.
+// commitAndRun runs the program, which is mostly serial work, while the other cores commit to the key.
 func (c *Circuit) commitAndRun(memory *arena.Arena, s Shape, feeds []Fed, input []field.Ext) (key provingKey, values []field.Ext, err error) {
 	var committing sync.WaitGroup
 	committing.Go(func() { key = c.commitWiring(memory, s) })
@@ -54,7 +54,7 @@ func (c *Circuit) commitAndRun(memory *arena.Arena, s Shape, feeds []Fed, input 
 // public is the digest that a run ended in.
 func (c *Circuit) public(values []field.Ext) hash.Digest {
 	wires := c.exposed[len(machine.Constants):]
-	return hash.FromWords(values[wires[0]], values[wires[1]])
+	return hash.FromExts(values[wires[0]], values[wires[1]])
 }
 
 func (key provingKey) prove(ctx context.Context, memory *arena.Arena, s Shape, feeds []Fed, witness trace, public hash.Digest) ([]field.Ext, error) {
@@ -93,14 +93,14 @@ func (key provingKey) reduce(
 	}
 	t.SendDigest(matrices[witnessMatrix].Commit(s.Opening, nil))
 	if masks != nil {
-		t.Pad(masks.PadWords())
+		t.Pad(masks.PadExts())
 	}
 	opening := whir.NewProver(t, memory, matrices...)
 	if err := ctx.Err(); err != nil {
 		return nil, nil, err
 	}
 
-	// The bus. A cell's fingerprint is β·address + word.
+	// The bus. A cell's fingerprint is β·address + its value.
 	t.Grind(s.busGrind())
 	alpha, beta := t.Challenge(), t.Challenge()
 	coefs := []field.Ext{beta}

@@ -14,24 +14,24 @@ import (
 // Run computes every wire from the feeds and the program's input. If the program
 // fails, it returns the reason, and the wires too: no proof of them will verify.
 func (c *Circuit) Run(feeds []Fed, input []field.Ext) ([]field.Ext, error) {
-	var words [][]field.Ext
+	var exts [][]field.Ext
 	for i, f := range c.feeds {
-		words = append(words, f.pack(feeds[i]))
+		exts = append(exts, f.pack(feeds[i]))
 	}
-	if words != nil {
-		input = slices.Concat(append(words, input)...)
+	if exts != nil {
+		input = slices.Concat(append(exts, input)...)
 	}
 	if values, ok := c.runStages(input); ok {
 		return values, nil
 	}
 	n := machine.NewNative(input, c.wires)
-	c.replay(n) // in the program's order, which decides the reason
+	c.replay(n) // run it again in the program's order, to find the first failure
 	return n.Values, n.Err()
 }
 
-// A stage is the hints and gates that wait for so many hashes in a row, and then the
-// hashes that do. Those don't depend on each other, so they can share a vector, which is
-// five times as fast as hashing one by one.
+// A wire's depth is the longest chain of hashes that leads to it. Stage d is the hints and gates of
+// depth d, and then the hashes whose inputs have that depth. Those hashes don't depend on each other,
+// so they can share a vector, which is five times as fast as hashing one by one.
 type stage struct {
 	arithmetic    []int32 // gates' numbers, and the complements of hints'
 	hashes, wides []int32
@@ -118,7 +118,7 @@ func (c *Circuit) compress(values []field.Ext, rows []int32) bool {
 		} else if !values[h[6]].IsZero() {
 			return false
 		}
-		digests[2*j+swap], digests[2*j+1-swap] = hash.FromWords(values[h[0]], values[h[1]]), hash.FromWords(values[h[2]], values[h[3]])
+		digests[2*j+swap], digests[2*j+1-swap] = hash.FromExts(values[h[0]], values[h[1]]), hash.FromExts(values[h[2]], values[h[3]])
 	}
 	poseidon2.CompressPairs(digests[:len(rows)], digests[:2*len(rows)])
 	for j, i := range rows {
@@ -132,7 +132,7 @@ func (c *Circuit) absorb(values []field.Ext, rows []int32) {
 	var digests [3 * hashesPerTask]hash.Digest
 	for j, i := range rows {
 		for k := range 3 {
-			digests[3*j+k] = hash.FromWords(values[c.wides[i][2*k]], values[c.wides[i][2*k+1]])
+			digests[3*j+k] = hash.FromExts(values[c.wides[i][2*k]], values[c.wides[i][2*k+1]])
 		}
 	}
 	poseidon2.Wide.CompressEach(digests[:len(rows)], digests[:3*len(rows)])

@@ -52,7 +52,7 @@ type layout struct {
 	fed          []whir.Ref // by feed
 }
 
-// tables is those that the shape has.
+// tables returns the tables that the shape has.
 func (s Shape) tables() []table {
 	if s.Wides == 0 {
 		return tables[:wides]
@@ -84,11 +84,11 @@ func (s Shape) layout(logRows int) layout {
 	return l
 }
 
-// Layouts is the matrices that a proof would open, were they of the given height.
+// Layouts returns the layouts of the matrices that a proof opens, for matrices of 2^logRows rows.
 func (s Shape) Layouts(logRows int) []whir.Layout { return s.layout(logRows).matrices }
 
 // lists is the sums of fractions: one for each cell of each table, for each feed
-// one of its words and one of its bytes, and last the table of bytes.
+// one of its extension elements and one of its bytes, and last the table of bytes.
 func (s Shape) lists() (lists []logup.Shape) {
 	for i, rows := range s.rows() {
 		for range tables[i].cells {
@@ -96,7 +96,7 @@ func (s Shape) lists() (lists []logup.Shape) {
 		}
 	}
 	for _, f := range s.Feeds {
-		lists = append(lists, logup.Shape{Len: f.words() * f.Rows}, logup.Shape{Len: f.Width * f.Rows})
+		lists = append(lists, logup.Shape{Len: f.exts() * f.Rows}, logup.Shape{Len: f.Width * f.Rows})
 	}
 	if len(s.Feeds) > 0 {
 		lists = append(lists, logup.Shape{Len: byteValues, Weighted: true})

@@ -66,27 +66,27 @@ var tables = [...]table{
 	hashes: {
 		witness: hashWitness, key: hashLive + 1 - hashWitness,
 		cells: [][]int{
-			word(hashIn), word(hashIn + 4), word(hashIn + 8), word(hashIn + 12), word(hashOut), word(hashOut + 4),
+			ext(hashIn), ext(hashIn + 4), ext(hashIn + 8), ext(hashIn + 12), ext(hashOut), ext(hashOut + 4),
 			{hashSwap}, // the bus sees zero in its other limbs
 		},
 		air: sync.OnceValue(hashConstraints),
 	},
 	gates: {
 		witness: gateWitness, key: gateK + 4 - gateWitness,
-		cells: [][]int{word(gateA), word(gateB), word(gateC), word(gateOut)},
+		cells: [][]int{ext(gateA), ext(gateB), ext(gateC), ext(gateOut)},
 		air:   sync.OnceValue(gateConstraints),
 	},
 	wides: {
 		witness: wideWitness, key: wideLive + 1 - wideWitness,
 		cells: [][]int{
-			word(wideIn), word(wideIn + 4), word(wideIn + 8), word(wideIn + 12), word(wideIn + 16), word(wideIn + 20),
-			word(wideOut), word(wideOut + 4),
+			ext(wideIn), ext(wideIn + 4), ext(wideIn + 8), ext(wideIn + 12), ext(wideIn + 16), ext(wideIn + 20),
+			ext(wideOut), ext(wideOut + 4),
 		},
 		air: sync.OnceValue(wideConstraints),
 	},
 }
 
-func word(first int) []int { return []int{first, first + 1, first + 2, first + 3} }
+func ext(first int) []int { return []int{first, first + 1, first + 2, first + 3} }
 
 // gateConstraints says that out = (k ⊙ a)·b + c, limb by limb, with X^4 = 3.
 func gateConstraints() *air.Table {

@@ -51,7 +51,7 @@ func (c *Circuit) witness(memory *arena.Arena, s Shape, values []field.Ext) (tr 
 				for limb := range limbs {
 					limbs[limb] = tr[t][columns[limb%len(columns)]][lo:hi]
 				}
-				for i := range limbs[0] { // the first limb last, for a cell that has no others
+				for i := range limbs[0] { // a cell with one column gets all four writes, so limb 0 goes last
 					v := &values[c.row(t, lo+i)[cell]]
 					limbs[3][i], limbs[2][i], limbs[1][i], limbs[0][i] = v[3], v[2], v[1], v[0]
 				}
@@ -137,7 +137,7 @@ func (c *Circuit) addresses() []int32 {
 
 // wiring is the key's columns. On the bus, the first cell with an address weighs
 // minus the number of its other uses, and they weigh one each. So the fractions
-// cancel if all hold the same word, and otherwise can't.
+// cancel if all hold the same value, and otherwise can't.
 func (c *Circuit) wiring(memory *arena.Arena, s Shape) (tr trace) {
 	address := c.addresses()
 	type class struct{ uses, first int32 } // cells are numbered row by row, table after table

@@ -7,7 +7,8 @@ import (
 	"unsafe"
 )
 
-// These do the whole vectors, or groups of four, and return how many elements that was.
+// Each kernel handles as many whole vectors, or groups of four, as it can. It returns the number of
+// elements done, and the plain loop does the rest.
 
 type group8 = [4]u32x8
 
@@ -40,7 +41,7 @@ func (avx2) subBase(dst, a, b []Elem) int {
 	return len(dst) &^ (groupLen - 1)
 }
 
-// products8 returns those of the even lanes and of the odd.
+// products8 returns the products of the even lanes, and those of the odd lanes.
 func products8(x, y u32x8, odds archsimd.Int8x32) (even, odd u32x8) {
 	return x.MulEvenWiden(y).AsUint32x8(), odd8(x, odds).MulEvenWiden(odd8(y, odds)).AsUint32x8()
 }

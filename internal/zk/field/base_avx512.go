@@ -4,7 +4,8 @@ package field
 
 import "simd/archsimd"
 
-// These do the whole vectors, and return how many elements that was.
+// Each kernel handles as many whole vectors as it can. It returns the number of elements done, and
+// the plain loop does the rest.
 
 func (avx512) addBase(dst, a, b []Elem) int {
 	p, d := k16.p, view[u32x16](dst)

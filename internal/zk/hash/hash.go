@@ -1,6 +1,5 @@
-// Package hash is the seam between the protocols and the permutation: digests,
-// domains, and the hash of a list of words. A word is one element of the
-// extension field, and a digest is two words.
+// Package hash is all that the protocols use of the permutation: digests, domains, and the hash of a
+// list of extension elements. A digest is eight base elements, which make two extension elements.
 //
 // It promises that lists in different domains, or of different lengths, start from different states.
 // It imports only field and poseidon2.
@@ -16,7 +15,7 @@ import (
 )
 
 // Name identifies the two permutations that a receipt rests on, each by its width and its numbers
-// of full and partial rounds. Checking one takes only the first.
+// of full and partial rounds. Verifying a receipt runs only the first.
 const Name = "poseidon2-koalabear-w16-f8-p20+w24-f8-p23"
 
 // CollisionBits is half the size of a digest.
@@ -39,67 +38,67 @@ const (
 	Seal
 )
 
-// IV is where the hash of length units starts. Because it fixes the length, no
-// message is a prefix of another, and zero padding is unambiguous.
+// IV is the initial state for hashing a message of the given length. Because it fixes the length,
+// no message is a prefix of another, and zero padding is unambiguous.
 func IV(domain Domain, length int) Digest {
 	return Digest{field.New(uint32(domain)), field.New(uint32(length))}
 }
 
-// Sum hashes words, two at a time, from iv. A last odd word is paired with zero.
-func Sum(iv Digest, words ...field.Ext) Digest {
-	for i := 0; i < len(words); i += 2 {
+// Sum hashes extension elements, two at a time, from iv. A last odd element is paired with zero.
+func Sum(iv Digest, exts ...field.Ext) Digest {
+	for i := 0; i < len(exts); i += 2 {
 		var block [2]field.Ext
-		copy(block[:], words[i:])
-		iv = poseidon2.Compress(iv, FromWords(block[0], block[1]))
+		copy(block[:], exts[i:])
+		iv = poseidon2.Compress(iv, FromExts(block[0], block[1]))
 	}
 	return iv
 }
 
-// SumEach sets each sums[i] to Sum(iv, words(i)...), side by side. All must have as many words.
-func SumEach(sums []Digest, iv Digest, words func(i int) []field.Ext) {
+// SumEach sets each sums[i] to Sum(iv, exts(i)...), many at a time. The lists must be equally long.
+func SumEach(sums []Digest, iv Digest, exts func(i int) []field.Ext) {
 	const abreast = 64
 	var rows [abreast][]field.Ext
 	var pairs [2 * abreast]Digest
 	for first := 0; first < len(sums); first += abreast {
 		states := sums[first:min(first+abreast, len(sums))]
 		for i := range states {
-			states[i], rows[i] = iv, words(first+i)
+			states[i], rows[i] = iv, exts(first+i)
 		}
 		for at := 0; at < len(rows[0]); at += 2 {
 			for i, state := range states {
 				var block [2]field.Ext
 				copy(block[:], rows[i][at:])
-				pairs[2*i], pairs[2*i+1] = state, FromWords(block[0], block[1])
+				pairs[2*i], pairs[2*i+1] = state, FromExts(block[0], block[1])
 			}
 			poseidon2.CompressPairs(states, pairs[:2*len(states)])
 		}
 	}
 }
 
-// BlockWords is how many words the wide compression takes besides its state.
-const BlockWords = 4
+// BlockExts is how many extension elements the wide compression takes besides its state.
+const BlockExts = 4
 
 // Absorb is the wide compression, of which the hashes of long rows are chains.
-func Absorb(state Digest, block [BlockWords]field.Ext) Digest {
-	var elems [4 * BlockWords]field.Elem
+func Absorb(state Digest, block [BlockExts]field.Ext) Digest {
+	var elems [4 * BlockExts]field.Elem
 	for i, w := range block {
 		*(*field.Ext)(elems[4*i:]) = w
 	}
 	return poseidon2.Wide.Compress(state, elems[:])
 }
 
-// FromWords is the digest made of two words.
-func FromWords(a, b field.Ext) Digest {
+// FromExts is the digest made of two extension elements.
+func FromExts(a, b field.Ext) Digest {
 	return Digest{a[0], a[1], a[2], a[3], b[0], b[1], b[2], b[3]}
 }
 
-// Words lists the words of each digest in turn.
-func Words(digests ...Digest) []field.Ext {
-	words := make([]field.Ext, 0, 2*len(digests))
+// Exts lists the extension elements of each digest in turn.
+func Exts(digests ...Digest) []field.Ext {
+	exts := make([]field.Ext, 0, 2*len(digests))
 	for _, d := range digests {
-		words = append(words, field.Ext(d[:4]), field.Ext(d[4:]))
+		exts = append(exts, field.Ext(d[:4]), field.Ext(d[4:]))
 	}
-	return words
+	return exts
 }
 
 // Reduce maps a SHA-256 value to a digest, each four bytes modulo P.
@@ -120,16 +119,16 @@ func Text(purpose string, parts ...[]byte) Digest {
 	return Reduce(sha256.Sum256(b))
 }
 
-// WordSize is the length of an encoded word.
-const WordSize = 16
+// ExtSize is the length of an encoded extension element.
+const ExtSize = 16
 
-// ErrEncoding rejects a second spelling of a word: were elements read modulo P,
-// one proof would have many encodings.
+// ErrEncoding rejects a limb that is not below P. If limbs were read modulo P, one proof would have
+// many encodings.
 var ErrEncoding = errors.New("not a canonical encoding of field elements")
 
-// Encode appends words to b, each element as four little-endian bytes.
-func Encode(b []byte, words ...field.Ext) []byte {
-	for _, w := range words {
+// Encode appends extension elements to b, each limb as four little-endian bytes.
+func Encode(b []byte, exts ...field.Ext) []byte {
+	for _, w := range exts {
 		for _, e := range w {
 			b = binary.LittleEndian.AppendUint32(b, e.Uint32())
 		}
@@ -139,28 +138,28 @@ func Encode(b []byte, words ...field.Ext) []byte {
 
 // Decode inverts Encode.
 func Decode(b []byte) ([]field.Ext, error) {
-	if len(b)%WordSize != 0 {
+	if len(b)%ExtSize != 0 {
 		return nil, ErrEncoding
 	}
-	words := make([]field.Ext, len(b)/WordSize)
+	exts := make([]field.Ext, len(b)/ExtSize)
 	for i := range len(b) / 4 {
 		v := binary.LittleEndian.Uint32(b[4*i:])
 		if v >= field.P {
 			return nil, ErrEncoding
 		}
-		words[i/4][i%4] = field.New(v)
+		exts[i/4][i%4] = field.New(v)
 	}
-	return words, nil
+	return exts, nil
 }
 
 // Bytes encodes a digest.
-func Bytes(d Digest) [32]byte { return [32]byte(Encode(nil, Words(d)...)) }
+func Bytes(d Digest) [32]byte { return [32]byte(Encode(nil, Exts(d)...)) }
 
 // FromBytes inverts Bytes.
 func FromBytes(b [32]byte) (Digest, error) {
-	words, err := Decode(b[:])
+	exts, err := Decode(b[:])
 	if err != nil {
 		return Digest{}, err
 	}
-	return FromWords(words[0], words[1]), nil
+	return FromExts(exts[0], exts[1]), nil
 }

@@ -41,28 +41,28 @@ func TestTrap3TextsAreFramed(t *testing.T) {
 	}
 }
 
-func TestSumDependsOnEveryWord(t *testing.T) {
+func TestSumDependsOnEveryElement(t *testing.T) {
 	iv := hash.IV(hash.Span, 7)
-	words := zktest.Words(1, 7)
-	for i := range words {
-		if hash.Sum(iv, zktest.Bump(words, i)...) == hash.Sum(iv, words...) {
-			t.Errorf("word %d is not hashed", i)
+	exts := zktest.Exts(1, 7)
+	for i := range exts {
+		if hash.Sum(iv, zktest.Bump(exts, i)...) == hash.Sum(iv, exts...) {
+			t.Errorf("element %d is not hashed", i)
 		}
 	}
 }
 
 func TestEncodingRoundTrips(t *testing.T) {
-	words := append(zktest.Words(1, 3), zktest.Int(0), zktest.Int(-1))
-	if got, err := hash.Decode(hash.Encode(nil, words...)); err != nil || !slices.Equal(got, words) {
+	exts := append(zktest.Exts(1, 3), zktest.Int(0), zktest.Int(-1))
+	if got, err := hash.Decode(hash.Encode(nil, exts...)); err != nil || !slices.Equal(got, exts) {
 		t.Error(got, err)
 	}
-	d := hash.FromWords(words[0], words[4])
+	d := hash.FromExts(exts[0], exts[4])
 	if got, err := hash.FromBytes(hash.Bytes(d)); err != nil || got != d || hash.Reduce(hash.Bytes(d)) != d {
 		t.Error(got, err)
 	}
 }
 
-func TestTrap8AWordHasOneEncoding(t *testing.T) {
+func TestTrap8AnElementHasOneEncoding(t *testing.T) {
 	for element := range 8 {
 		for _, alias := range []uint32{field.P, field.P + 1, 2 * field.P, 1<<32 - 1} {
 			var b [32]byte
@@ -72,9 +72,9 @@ func TestTrap8AWordHasOneEncoding(t *testing.T) {
 			}
 		}
 	}
-	for extra := 1; extra < hash.WordSize; extra++ {
-		if _, err := hash.Decode(make([]byte, hash.WordSize+extra)); err != hash.ErrEncoding {
-			t.Errorf("a word and %d bytes: %v", extra, err)
+	for extra := 1; extra < hash.ExtSize; extra++ {
+		if _, err := hash.Decode(make([]byte, hash.ExtSize+extra)); err != hash.ErrEncoding {
+			t.Errorf("an element and %d bytes: %v", extra, err)
 		}
 	}
 }

@@ -6,8 +6,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 
-// baseGates is the gates of four of a list whose fingerprints are in the base field. It does the
-// three passes over them that come before their tables are folded, and changes nothing in a proof.
+// baseGates is a faster way to work on the gates that add four leaves, for a list whose fingerprints
+// are in the base field. It does the three passes that come before their tables are folded: adding
+// them up, the first round, and the first fold. The proof is the same as without it.
 //
 // Two leaves with the fingerprints a and b add up to a fraction whose numerator and denominator are
 // linear in the features 1, a, a + b and a·b. So those of a gate are linear in the products of a

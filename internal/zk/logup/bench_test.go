@@ -25,7 +25,7 @@ func BenchmarkLookups(b *testing.B) {
 			for i, e := range zktest.Elems(seed, n) {
 				values[i] = int32(e % 1024)
 			}
-			columns = append(columns, Ints(values))
+			columns = append(columns, func(dst []field.Elem, offset int) { field.FromInt32s(dst, values[offset:][:len(dst)]) })
 		}
 		return columns
 	}
@@ -35,7 +35,7 @@ func BenchmarkLookups(b *testing.B) {
 		list List
 	}{
 		{"values", List{Columns: columns(1), Coefs: limbs[:1]}},
-		{"indices", List{Columns: columns(1), Coefs: limbs[:1], At: zktest.Words(1, poly.Vars(n))}},
+		{"indices", List{Columns: columns(1), Coefs: limbs[:1], At: zktest.Exts(1, poly.Vars(n))}},
 		{"triples", List{Columns: columns(3), Coefs: limbs}},
 		{"table", List{Columns: columns(1), Coefs: limbs[:1], Weights: columns(1)}},
 	} {

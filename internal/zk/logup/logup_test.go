@@ -14,7 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/zktest"
 )
 
-var alpha, coefs = zktest.Words(1, 1)[0], zktest.Words(2, 2)
+var alpha, coefs = zktest.Exts(1, 1)[0], zktest.Exts(2, 2)
 
 // A sample is a random list of pairs, beside what it should come to.
 type sample struct {
@@ -61,7 +61,7 @@ func TestListsWithAPoint(t *testing.T) {
 	for _, n := range []int{1, 2, 3, 33, 1024, 2048, 2049, 9000} {
 		for _, vars := range []int{0, 15} {
 			for _, x := range []sample{newSample(Shape{Len: n}), baseSample(n)} {
-				at := zktest.Words(n, poly.Vars(n))
+				at := zktest.Exts(n, poly.Vars(n))
 				var sum field.Ext
 				for i, e := range poly.Eq(at)[:n] {
 					sum = sum.Add(e.Mul(alpha.Sub(x.fingerprints[i]).Inv()))
@@ -92,7 +92,7 @@ func TestListsWithAPoint(t *testing.T) {
 // their own coordinates, and a lie about the first two shows in the fingerprints.
 func TestWeightsOfAnotherPoint(t *testing.T) {
 	const n = 100
-	x, at := baseSample(n), zktest.Words(n, poly.Vars(n))
+	x, at := baseSample(n), zktest.Exts(n, poly.Vars(n))
 	x.fingerprints = append(x.fingerprints, make([]field.Ext, 1<<len(at)-n)...)
 	verify := func(m *machine.Machine) []machine.Wire {
 		shape := Shape{Len: n, At: zktest.Consts(m, at...)}
@@ -115,7 +115,7 @@ func TestWeightsOfAnotherPoint(t *testing.T) {
 func TestAPointWithACoordinateOfOne(t *testing.T) {
 	const n = 16
 	l := baseSample(n).list
-	l.At = append(zktest.Words(1, 3), field.ExtOne)
+	l.At = append(zktest.Exts(1, 3), field.ExtOne)
 	p := transcript.NewProver()
 	Prove(p, alpha, []List{l})
 	native := machine.NewNative(p.Proof, 0)
@@ -141,7 +141,7 @@ func TestTheBaseFieldChangesNoProof(t *testing.T) {
 	kerneltest.EachCPU(t, func(t *testing.T) {
 		for seed := range uint64(kerneltest.Styles) {
 			const n = 3*blockLeaves + 5
-			for _, at := range [][]field.Ext{nil, zktest.Words(3, poly.Vars(n))} {
+			for _, at := range [][]field.Ext{nil, zktest.Exts(3, poly.Vars(n))} {
 				columns := []Column{Elems(kerneltest.NewSource(seed).Elems(n)), Bytes(make([]byte, n))}
 				var proofs [2][]field.Ext
 				for i := range proofs {
@@ -192,7 +192,7 @@ func checkResults(t *testing.T, shapes []Shape) {
 	}
 }
 
-func TestNoWordCanBeChanged(t *testing.T) {
+func TestNoElementCanBeChanged(t *testing.T) {
 	shapes := []Shape{{Len: 5}, {Len: 40, Weighted: true}, {Len: 1, Weighted: true}, {Len: 64}}
 	proof, _ := prove(alpha, shapes...)
 	for i := range proof {

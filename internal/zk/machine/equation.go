@@ -10,7 +10,7 @@ type Unknown struct {
 }
 
 // Solutions is the total weight of the solutions of offset + Σ stride·unknown = 0, where a solution
-// weighs the product of its unknowns' weights. There may be 64 unknowns that are longer than one.
+// weighs the product of its unknowns' weights. At most 64 unknowns may have a Length above one.
 func (m *Machine) Solutions(offset int, unknowns ...Unknown) Wire {
 	e := equation{Machine: m, known: map[state]Wire{}}
 	for _, u := range unknowns {
@@ -102,7 +102,7 @@ func (e *equation) from(s state) Wire {
 	return w
 }
 
-// after is from, once a digit has been read as the given bit.
+// after is the total weight of the ways to finish, if the digit d is read as the given bit.
 func (e *equation) after(s state, d digit, bit int) Wire {
 	u, flag := e.unknowns[d.unknown], uint64(1)<<d.unknown
 	next := state{s.digit + 1, s.total + bit*u.odd<<d.place, s.less}

@@ -2,7 +2,7 @@
 //
 // It promises that a verifier never sees a value, only wires, so it can't branch on a proof or take a
 // length from one. Run on the Native backend it checks a proof; run on a circuit's recorder it becomes
-// the circuit that checks one. There is no second copy of it to drift.
+// the circuit that checks one. So the two can't disagree.
 //
 // It imports only field, poseidon2 and hash.
 package machine
@@ -14,7 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/hash"
 )
 
-// A Wire stands for one word.
+// A Wire stands for one extension element.
 type Wire int32
 
 // The wires that every machine starts with.
@@ -27,11 +27,11 @@ const (
 // Constants are the values of Zero, One and Ones.
 var Constants = [...]field.Ext{Zero: {}, One: {field.One}, Ones: uniform(field.One)}
 
-// A Digest is the two words of a hash.
+// A Digest is the two extension elements of a hash.
 type Digest [2]Wire
 
 // A Block is what one step of a wide hash takes in.
-type Block [hash.BlockWords]Wire
+type Block [hash.BlockExts]Wire
 
 // A Hint is advice that the prover computes from a wire. Nothing holds it to
 // its value but the assertions that follow.
@@ -50,7 +50,7 @@ func (h Hint) Of(a field.Ext) field.Ext {
 
 // A Backend carries out, or records, the six things that a verifier can do.
 type Backend interface {
-	// Input is the prover's next word.
+	// Input is the prover's next extension element.
 	Input() Wire
 	// Hint is the prover's claim for h.Of(a).
 	Hint(h Hint, a Wire) Wire
@@ -59,7 +59,7 @@ type Backend interface {
 	// Compress hashes (left, right) if swap is zero and (right, left) if it is
 	// one. Any other swap is a failure.
 	Compress(left, right Digest, swap Wire) Digest
-	// Absorb is hash.Absorb. The root's circuit has no table for it.
+	// Absorb computes hash.Absorb. The circuits of the root and the seal have no table for it.
 	Absorb(state Digest, block Block) Digest
 	// AssertEqual makes the machine fail, for the given reason, unless a = b.
 	AssertEqual(a, b Wire, reason error)
@@ -166,9 +166,8 @@ func (m *Machine) Powers(x Wire, n int) []Wire {
 
 // LowBits returns the low 24 bits of one limb of a, least first.
 //
-// All 31 bits are taken apart. They could spell the limb plus P as well, unless
-// held below P = 1111111 0…01 in binary: when the top seven bits are set, the
-// low 24 must be clear.
+// The prover gives all 31 bits. Those could also spell the limb plus P, so they are held below
+// P = 1111111 0…01 in binary: when the top seven bits are set, the low 24 must be clear.
 func (m *Machine) LowBits(a Wire, limb int) []Wire {
 	var mask field.Ext
 	mask[limb] = field.One
@@ -193,11 +192,11 @@ func (m *Machine) LowBits(a Wire, limb int) []Wire {
 
 // ConstDigest is a digest fixed by the verifier.
 func (m *Machine) ConstDigest(d hash.Digest) Digest {
-	words := hash.Words(d)
-	return Digest{m.Const(words[0]), m.Const(words[1])}
+	exts := hash.Exts(d)
+	return Digest{m.Const(exts[0]), m.Const(exts[1])}
 }
 
-// InputDigest is the prover's next two words.
+// InputDigest is the prover's next two extension elements.
 func (m *Machine) InputDigest() Digest { return Digest{m.Input(), m.Input()} }
 
 // AssertDigests fails unless a = b.
@@ -206,33 +205,33 @@ func (m *Machine) AssertDigests(a, b Digest, reason error) {
 	m.AssertEqual(a[1], b[1], reason)
 }
 
-// Sum is hash.Sum.
-func (m *Machine) Sum(iv hash.Digest, words ...Wire) Digest {
+// Sum computes hash.Sum on wires.
+func (m *Machine) Sum(iv hash.Digest, exts ...Wire) Digest {
 	state := m.ConstDigest(iv)
-	for i := 0; i < len(words); i += 2 {
+	for i := 0; i < len(exts); i += 2 {
 		block := Digest{Zero, Zero}
-		copy(block[:], words[i:])
+		copy(block[:], exts[i:])
 		state = m.Compress(state, block, Zero)
 	}
 	return state
 }
 
-// WideSum is Sum with Absorb in the place of Compress, and so four words at a time.
-func (m *Machine) WideSum(iv hash.Digest, words ...Wire) Digest {
+// WideSum is Sum with Absorb in the place of Compress, and so four extension elements at a time.
+func (m *Machine) WideSum(iv hash.Digest, exts ...Wire) Digest {
 	state := m.ConstDigest(iv)
-	for i := 0; i < len(words); i += hash.BlockWords {
+	for i := 0; i < len(exts); i += hash.BlockExts {
 		block := Block{Zero, Zero, Zero, Zero}
-		copy(block[:], words[i:])
+		copy(block[:], exts[i:])
 		state = m.Absorb(state, block)
 	}
 	return state
 }
 
-// Words is hash.Words.
-func Words(digests ...Digest) []Wire {
-	words := make([]Wire, 0, 2*len(digests))
+// Exts lists the two wires of each digest in turn.
+func Exts(digests ...Digest) []Wire {
+	exts := make([]Wire, 0, 2*len(digests))
 	for _, d := range digests {
-		words = append(words, d[:]...)
+		exts = append(exts, d[:]...)
 	}
-	return words
+	return exts
 }

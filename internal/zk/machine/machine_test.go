@@ -14,7 +14,7 @@ import (
 type wires = []machine.Wire
 
 func TestArithmetic(t *testing.T) {
-	in := zktest.Words(1, 3)
+	in := zktest.Exts(1, 3)
 	a, b, c := in[0], in[1], in[2]
 	got := zktest.Values(t, nil, func(m *machine.Machine) wires {
 		w := zktest.Consts(m, in...)
@@ -37,19 +37,19 @@ func TestArithmetic(t *testing.T) {
 
 func TestSumIsTheHash(t *testing.T) {
 	for n := range 6 {
-		iv, words := hash.IV(hash.Span, n), zktest.Words(n, n)
-		got := zktest.Values(t, nil, func(m *machine.Machine) wires { return machine.Words(m.Sum(iv, zktest.Consts(m, words...)...)) })
-		if !slices.Equal(got, hash.Words(hash.Sum(iv, words...))) {
-			t.Errorf("%d words hash differently on a machine", n)
+		iv, exts := hash.IV(hash.Span, n), zktest.Exts(n, n)
+		got := zktest.Values(t, nil, func(m *machine.Machine) wires { return machine.Exts(m.Sum(iv, zktest.Consts(m, exts...)...)) })
+		if !slices.Equal(got, hash.Exts(hash.Sum(iv, exts...))) {
+			t.Errorf("%d elements hash differently on a machine", n)
 		}
 	}
 }
 
 func TestMultilinearExtensions(t *testing.T) {
 	for vars := range 6 {
-		point, other := zktest.Words(1, vars), zktest.Words(2, vars)
+		point, other := zktest.Exts(1, vars), zktest.Exts(2, vars)
 		for n := 1; n <= 1<<vars; n++ {
-			values := zktest.Words(n, n)
+			values := zktest.Exts(n, n)
 			below := func(f func(int) field.Ext) field.Ext {
 				return zktest.Extension(point, func(i int) field.Ext {
 					if i >= n {
@@ -77,9 +77,9 @@ func TestMultilinearExtensions(t *testing.T) {
 func TestLowBits(t *testing.T) {
 	for _, n := range []uint32{0, 1, 0xabcdef, 1<<24 - 1, 1 << 24, 126<<24 | 0xffffff, field.P - 1} {
 		for limb := range 4 {
-			word := zktest.Words(1, 1)[0]
-			word[limb] = field.New(n)
-			for i, bit := range zktest.Values(t, nil, func(m *machine.Machine) wires { return m.LowBits(m.Const(word), limb) }) {
+			ext := zktest.Exts(1, 1)[0]
+			ext[limb] = field.New(n)
+			for i, bit := range zktest.Values(t, nil, func(m *machine.Machine) wires { return m.LowBits(m.Const(ext), limb) }) {
 				if bit != zktest.Int(int(n>>i&1)) {
 					t.Errorf("bit %d of %#x in limb %d is %v", i, n, limb, bit)
 				}
@@ -136,13 +136,13 @@ func TestTrap7ASwapIsABit(t *testing.T) {
 	for swap, want := range map[field.Ext]error{
 		zktest.Int(0): nil, zktest.Int(1): nil, zktest.Int(2): machine.ErrBit, {field.One, 0, 0, field.One}: machine.ErrBit,
 	} {
-		zktest.Verdict(t, want, zktest.Words(1, 4), func(m *machine.Machine) { m.Compress(m.InputDigest(), m.InputDigest(), m.Const(swap)) })
+		zktest.Verdict(t, want, zktest.Exts(1, 4), func(m *machine.Machine) { m.Compress(m.InputDigest(), m.InputDigest(), m.Const(swap)) })
 	}
 }
 
 func TestDigestsAreComparedWhole(t *testing.T) {
 	errDiffer := errors.New("the digests differ")
-	d := zktest.Words(1, 2)
+	d := zktest.Exts(1, 2)
 	for element := range 8 {
 		other := slices.Clone(d)
 		other[element/4][element%4] = 0
@@ -156,7 +156,7 @@ func TestDigestsAreComparedWhole(t *testing.T) {
 func TestAProofHasOneLength(t *testing.T) {
 	for n, want := range []error{machine.ErrLength, machine.ErrLength, nil, machine.ErrLength} {
 		if err := machine.Check(make([]field.Ext, n), func(m *machine.Machine) { m.InputDigest() }); err != want {
-			t.Errorf("%d words for 2: %v", n, err)
+			t.Errorf("%d elements for 2: %v", n, err)
 		}
 	}
 }

@@ -8,13 +8,13 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/poseidon2"
 )
 
-// ErrLength rejects a proof with words missing or to spare.
+// ErrLength rejects a proof with extension elements missing or to spare.
 var ErrLength = errors.New("the proof has the wrong length")
 
 // Native is the Backend that computes. After a failure it carries on, so the
 // work done depends on the verifier alone.
 type Native struct {
-	// Values holds each wire's word.
+	// Values holds each wire's extension element.
 	Values []field.Ext
 
 	input   []field.Ext
@@ -105,11 +105,11 @@ func (n *Native) Compress(left, right Digest, swap Wire) Digest {
 
 // Absorb implements Backend.
 func (n *Native) Absorb(state Digest, block Block) Digest {
-	var words [hash.BlockWords]field.Ext
+	var exts [hash.BlockExts]field.Ext
 	for i, w := range block {
-		words[i] = n.Values[w]
+		exts[i] = n.Values[w]
 	}
-	return n.wires(hash.Absorb(n.Digest(state), words))
+	return n.wires(hash.Absorb(n.Digest(state), exts))
 }
 
 // AssertEqual implements Backend.
@@ -121,5 +121,5 @@ func (n *Native) AssertEqual(a, b Wire, reason error) {
 
 // Digest is the value of d.
 func (n *Native) Digest(d Digest) hash.Digest {
-	return hash.FromWords(n.Values[d[0]], n.Values[d[1]])
+	return hash.FromExts(n.Values[d[0]], n.Values[d[1]])
 }

@@ -11,7 +11,7 @@ import (
 
 func build(height int) Tree {
 	tree := make(Tree, 2<<height)
-	for i, w := range zktest.Words(height, 1<<height) {
+	for i, w := range zktest.Exts(height, 1<<height) {
 		tree.Leaves()[i] = hash.Sum(hash.IV(hash.MatrixRow, 1), w)
 	}
 	tree.Build()
@@ -43,9 +43,9 @@ func TestEveryLevelHasTheRoot(t *testing.T) {
 			for _, node := range tree.Level(depth) {
 				level = append(level, m.ConstDigest(node))
 			}
-			return machine.Words(Root(m, level))
+			return machine.Exts(Root(m, level))
 		})
-		if !slices.Equal(got, hash.Words(tree.Root())) {
+		if !slices.Equal(got, hash.Exts(tree.Root())) {
 			t.Errorf("depth %d gives another root", depth)
 		}
 	}
@@ -53,10 +53,10 @@ func TestEveryLevelHasTheRoot(t *testing.T) {
 
 func TestTrap3AnInnerNodeIsNoLeaf(t *testing.T) {
 	tree := build(1)
-	children := hash.Words(tree.Leaves()...)
+	children := hash.Exts(tree.Leaves()...)
 	for _, row := range [][]hash.Digest{tree.Leaves(), tree.Leaves()[1:]} {
-		if words := hash.Words(row...); hash.Sum(hash.IV(hash.MatrixRow, len(words)), words...) == tree.Root() {
-			t.Errorf("%d of its children's %d words hash to their parent", len(words), len(children))
+		if exts := hash.Exts(row...); hash.Sum(hash.IV(hash.MatrixRow, len(exts)), exts...) == tree.Root() {
+			t.Errorf("%d of its children's %d elements hash to their parent", len(exts), len(children))
 		}
 	}
 }

@@ -28,24 +28,3 @@ func (a Array) FixInner(point []field.Ext) field.Vec {
 	})
 	return Vec(values, Vars(a.Outer))
 }
-
-// FixOuter is the array's extension with the number of the line fixed to point.
-func (a Array) FixOuter(point []field.Ext) field.Vec {
-	eq := Eq(point)
-	sum := make(field.Vec, Packs(Vars(a.Inner)))
-	const width, group = 256, 16
-	parallel.Ranges(a.Inner, width, func(lo, hi int) {
-		lines := make([][]field.Elem, group)
-		for i := range lines {
-			lines[i] = make([]field.Elem, width)
-		}
-		for first := 0; first < a.Outer; first += group {
-			n := min(group, a.Outer-first)
-			for i := range n {
-				a.Read(lines[i][:hi-lo], (first+i)*a.Inner+lo)
-			}
-			field.Combine(sum[lo/field.Lanes:field.Packs(hi)], lines[:n], 0, eq[first:first+n])
-		}
-	})
-	return sum
-}

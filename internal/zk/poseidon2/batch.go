@@ -10,8 +10,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 
-// A batch runs many permutations side by side, one to a lane. It is floats or words,
-// whichever the processor is faster with, and the former are the larger.
+// A batch runs many permutations side by side, one to a lane. It holds floats with AVX-512 and
+// Montgomery words with AVX2. The floats take more memory, so they give it its size.
 type batch floats
 
 const batchRows = 32

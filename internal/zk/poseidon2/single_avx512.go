@@ -14,7 +14,7 @@ import (
 // It takes as long as its longest chain of dependent instructions, so the narrow
 // one loses little by carrying a third vector of zeros.
 
-// A lone holds an instance's constants, each in its element's lane.
+// A lone holds an instance's constants for permuting one state, each in its element's lane.
 type lone struct {
 	full [FullRounds][WideWidth]float64
 	// Element 0 is kept apart in the partial rounds, so its entry is zero.

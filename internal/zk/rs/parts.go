@@ -7,7 +7,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/field"
 )
 
-// A block with a part in every so many symbols is cheaper to evaluate whole.
+// A block is cheaper to evaluate whole if it has more than one wanted part for every dense symbols.
 const dense = 128
 
 // EncodeParts is Encode for a few parts of a codeword: part p is its symbols from
@@ -55,7 +55,7 @@ func (e *pruner) evaluate(values, f []field.Elem, block int) {
 		}
 		return
 	}
-	// Two layers at once are faster, unless half of the second would be for nothing.
+	// Two layers at once are faster, unless half of the second would be wasted.
 	ways := 2
 	if n >= 4*e.size && e.wants(1, (block+1)*n) {
 		ways = 4

@@ -20,8 +20,8 @@ const Target = 100
 // A Profile is everything that one proof's soundness depends on.
 type Profile struct {
 	Opening whir.Params `json:"opening"`
-	// Words is the length of a row of all the opened matrices together.
-	Words int `json:"words"`
+	// Exts is the length of a row of all the opened matrices together.
+	Exts int `json:"words"`
 	// Fractions counts the terms of the lookups, which bounds the degree of
 	// their identity in its challenges. LookupGrind is the work before those.
 	Fractions   int64 `json:"fractions"`
@@ -34,7 +34,7 @@ type Profile struct {
 func New(opening whir.Params, matrices []whir.Layout, fractions int64, degree int) Profile {
 	p := Profile{Opening: opening, Fractions: fractions, Degree: degree}
 	for _, l := range matrices {
-		p.Words += l.Words()
+		p.Exts += l.Exts()
 	}
 	p.LookupGrind = max(0, int(math.Ceil(Target-p.identityBits(float64(fractions)))))
 	return p
@@ -49,7 +49,7 @@ func (p Profile) identityBits(degree float64) float64 {
 // Bits is the level of the weakest round.
 func (p Profile) Bits() float64 {
 	return min(
-		p.Opening.Bits(p.Words),
+		p.Opening.Bits(p.Exts),
 		p.identityBits(float64(p.Fractions))+float64(p.LookupGrind),
 		p.identityBits(float64(p.Degree)),
 		hash.CollisionBits)

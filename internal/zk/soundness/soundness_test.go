@@ -13,10 +13,10 @@ func TestEachRoundCanBeTheWeakest(t *testing.T) {
 	unique, johnson := whir.Code{LogRate: 1}, whir.Code{LogRate: 3, Johnson: 6}
 	strong := func(c whir.Code) whir.Oracle { return whir.Oracle{Code: c, Fold: 4, FoldGrind: 40, Queries: 1000} }
 	opening := func(logRows int, oracles ...whir.Oracle) Profile {
-		return Profile{Opening: whir.Params{LogRows: logRows, Oracles: oracles}, Words: 2, Fractions: 2, Degree: 2}
+		return Profile{Opening: whir.Params{LogRows: logRows, Oracles: oracles}, Exts: 2, Fractions: 2, Degree: 2}
 	}
-	with := func(p Profile, words int, fractions int64, grind, degree int) Profile {
-		p.Words, p.Fractions, p.LookupGrind, p.Degree = words, fractions, grind, degree
+	with := func(p Profile, exts int, fractions int64, grind, degree int) Profile {
+		p.Exts, p.Fractions, p.LookupGrind, p.Degree = exts, fractions, grind, degree
 		return p
 	}
 	later := whir.Code{LogRate: 5, Johnson: 6}

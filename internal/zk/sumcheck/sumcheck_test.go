@@ -15,7 +15,7 @@ import (
 // errLeft is the check that a sum-check leaves to its caller.
 var errLeft = errors.New("the last claim is false")
 
-// tryLies runs a verifier on a true claim, on a false one, and on each changed word.
+// tryLies runs a verifier on a true claim, on a false one, and on each changed extension element.
 func tryLies(t *testing.T, claim field.Ext, proof []field.Ext, verify func(v *transcript.Verifier, claim machine.Wire)) {
 	t.Helper()
 	on := func(claim field.Ext) func(*machine.Machine) {
@@ -25,7 +25,7 @@ func tryLies(t *testing.T, claim field.Ext, proof []field.Ext, verify func(v *tr
 	zktest.Verdict(t, errLeft, proof, on(claim.Add(field.ExtOne)))
 	for i := range proof {
 		if machine.Check(zktest.Bump(proof, i), on(claim)) == nil {
-			t.Errorf("word %d of %d can be changed", i, len(proof))
+			t.Errorf("element %d of %d can be changed", i, len(proof))
 		}
 	}
 }
@@ -36,7 +36,7 @@ func TestProducts(t *testing.T) {
 		var products []Product
 		var sum field.Ext
 		for j := range 1 + vars%3 {
-			a, b := zktest.Words(2*j, 1<<vars), zktest.Words(2*j+1, 1<<vars)
+			a, b := zktest.Exts(2*j, 1<<vars), zktest.Exts(2*j+1, 1<<vars)
 			factors, products = append(factors, a, b), append(products, Product{poly.Vec(a, vars), poly.Vec(b, vars)})
 			for i := range a {
 				sum = sum.Add(a[i].Mul(b[i]))
@@ -59,7 +59,7 @@ func TestProducts(t *testing.T) {
 // The summand is the square of a multilinear polynomial.
 func TestWeighted(t *testing.T) {
 	for vars := range 7 {
-		z, values := zktest.Words(1, vars), zktest.Words(2, 1<<vars)
+		z, values := zktest.Exts(1, vars), zktest.Exts(2, 1<<vars)
 		sum := zktest.Extension(z, func(i int) field.Ext { return values[i].Square() })
 		p, f := transcript.NewProver(), poly.Vec(values, vars)
 		ProveWeighted(p, z, sum, func(i int, previous field.Ext, atOne func(field.Ext) field.Ext) []field.Ext {

@@ -7,7 +7,7 @@ import (
 )
 
 // A Follower is the backend on which a prover runs the verifier over its own proof, while
-// it is still writing that. If the prover gives up, the verifier reads zeros.
+// it is still writing that proof. If the prover gives up, the verifier reads zeros.
 type Follower struct {
 	*machine.Native
 	prover *Prover
@@ -19,11 +19,11 @@ func (t *Prover) Follow() *Follower { return &Follower{Native: machine.NewNative
 
 // Input implements machine.Backend.
 func (f *Follower) Input() machine.Wire {
-	var word field.Ext
+	var ext field.Ext
 	if f.read < len(f.prover.Proof) {
-		word = f.prover.Proof[f.read]
+		ext = f.prover.Proof[f.read]
 	}
-	f.Values = append(f.Values, word)
+	f.Values = append(f.Values, ext)
 	f.read++
 	return machine.Wire(len(f.Values) - 1)
 }
@@ -31,6 +31,6 @@ func (f *Follower) Input() machine.Wire {
 // Compress implements machine.Backend, for the transcript's steps alone.
 func (f *Follower) Compress(state, block machine.Digest, _ machine.Wire) machine.Digest {
 	next := machine.Wire(len(f.Values))
-	f.Values = append(f.Values, hash.Words(f.prover.oracle(f.Digest(state), f.Digest(block)))...)
+	f.Values = append(f.Values, hash.Exts(f.prover.oracle(f.Digest(state), f.Digest(block)))...)
 	return machine.Digest{next, next + 1}
 }

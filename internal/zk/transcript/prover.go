@@ -1,11 +1,11 @@
 // Package transcript makes the protocols non-interactive, by Fiat-Shamir.
 //
-// The state is a digest. Words are absorbed by compressing them into it, two at
-// a time, and each new state's two words may serve as challenges. It starts from
-// the key and the statement. The key fixes how many words come when, so the
+// The state is a digest. Extension elements are absorbed by compressing them into it, two at
+// a time, and each new state's two elements may serve as challenges. It starts from
+// the key and the statement. The key fixes how many elements come when, so the
 // sequence needs no framing.
 //
-// It promises that a Verifier's Read is the only way to a proof's words, except for Merkle openings,
+// It promises that a Verifier's Read is the only way to a proof's elements, except for Merkle openings,
 // which an absorbed root already binds. It imports the packages of zk up to machine.
 package transcript
 
@@ -20,34 +20,34 @@ import (
 
 // A Prover writes a proof.
 type Prover struct {
-	// Proof is every word sent so far.
+	// Proof is every extension element sent so far.
 	Proof []field.Ext
 
 	oracle  Oracle
-	pads    []field.Ext // unused so far, or nil if words are sent in the clear
+	pads    []field.Ext // unused so far, or nil if extension elements are sent in the clear
 	state   hash.Digest
 	pending []field.Ext // absorbed, and not yet compressed
-	unused  []field.Ext // of the state's words, as challenges
+	unused  []field.Ext // of the state's extension elements, as challenges
 }
 
 // NewProver starts a transcript that is bound to the given digests.
 func NewProver(bound ...hash.Digest) *Prover { return Oracle(poseidon2.Compress).NewProver(bound...) }
 
-// An Oracle takes a transcript from one state to the next. Only the simulator of a
-// zero-knowledge proof, which may program the hash, has a use for another than Compress.
+// An Oracle takes a transcript from one state to the next. It is always Compress, except in the
+// simulator of a zero-knowledge proof, which may program the hash.
 type Oracle func(state, block hash.Digest) hash.Digest
 
 // NewProver starts a transcript with this oracle.
 func (o Oracle) NewProver(bound ...hash.Digest) *Prover {
 	t := &Prover{oracle: o, state: hash.IV(hash.Transcript, len(bound))}
-	t.absorb(hash.Words(bound...))
+	t.absorb(hash.Exts(bound...))
 	return t
 }
 
 // CatchUp puts t in the state of a verifier that has read the whole proof so far, and whose
 // wires have the given values. So a prover that runs its own verifier need write only its messages.
 func (t *Prover) CatchUp(v *Verifier, values []field.Ext) {
-	t.state = hash.FromWords(values[v.state[0]], values[v.state[1]])
+	t.state = hash.FromExts(values[v.state[0]], values[v.state[1]])
 	t.pending, t.unused = nil, nil
 	for _, w := range v.pending {
 		t.pending = append(t.pending, values[w])
@@ -57,8 +57,8 @@ func (t *Prover) CatchUp(v *Verifier, values []field.Ext) {
 	}
 }
 
-func (t *Prover) absorb(words []field.Ext) {
-	for _, w := range words {
+func (t *Prover) absorb(exts []field.Ext) {
+	for _, w := range exts {
 		if t.pending = append(t.pending, w); len(t.pending) == 2 {
 			t.step()
 		}
@@ -68,38 +68,38 @@ func (t *Prover) absorb(words []field.Ext) {
 func (t *Prover) step() {
 	var block [2]field.Ext
 	copy(block[:], t.pending)
-	t.state = t.oracle(t.state, hash.FromWords(block[0], block[1]))
-	t.pending, t.unused = t.pending[:0], hash.Words(t.state)
+	t.state = t.oracle(t.state, hash.FromExts(block[0], block[1]))
+	t.pending, t.unused = t.pending[:0], hash.Exts(t.state)
 }
 
-// Pad makes Send add the next of these pads to each word, until it is called with nil.
+// Pad makes Send add the next of these pads to each extension element, until it is called with nil.
 func (t *Prover) Pad(pads []field.Ext) { t.pads = pads }
 
-// Send adds words to the proof, and makes every later challenge depend on them.
-func (t *Prover) Send(words ...field.Ext) {
+// Send adds extension elements to the proof, and makes every later challenge depend on them.
+func (t *Prover) Send(exts ...field.Ext) {
 	if t.pads == nil {
-		t.SendClear(words...)
+		t.SendClear(exts...)
 		return
 	}
-	for i, w := range words {
+	for i, w := range exts {
 		t.SendClear(w.Add(t.pads[i]))
 	}
-	t.pads = t.pads[len(words):]
+	t.pads = t.pads[len(exts):]
 }
 
-// SendClear is Send for words that are never padded.
-func (t *Prover) SendClear(words ...field.Ext) {
-	t.Proof = append(t.Proof, words...)
-	t.absorb(words)
+// SendClear is Send for extension elements that are never padded.
+func (t *Prover) SendClear(exts ...field.Ext) {
+	t.Proof = append(t.Proof, exts...)
+	t.absorb(exts)
 }
 
-// SendDigest sends a digest's words.
-func (t *Prover) SendDigest(d hash.Digest) { t.Send(hash.Words(d)...) }
+// SendDigest sends a digest's extension elements.
+func (t *Prover) SendDigest(d hash.Digest) { t.Send(hash.Exts(d)...) }
 
-// Open adds words to the proof that a commitment already sent binds.
-func (t *Prover) Open(words ...field.Ext) { t.Proof = append(t.Proof, words...) }
+// Open adds extension elements to the proof that a commitment already sent binds.
+func (t *Prover) Open(exts ...field.Ext) { t.Proof = append(t.Proof, exts...) }
 
-// Challenge draws a word.
+// Challenge draws an extension element.
 func (t *Prover) Challenge() field.Ext {
 	if len(t.pending) > 0 || len(t.unused) == 0 {
 		t.step()
@@ -109,7 +109,7 @@ func (t *Prover) Challenge() field.Ext {
 	return c
 }
 
-// Challenges draws n words.
+// Challenges draws n extension elements.
 func (t *Prover) Challenges(n int) []field.Ext {
 	c := make([]field.Ext, n)
 	for i := range c {

@@ -22,13 +22,13 @@ func TestBothSidesDrawTheSameChallenges(t *testing.T) {
 	for i := range 400 {
 		n, bits := r.IntN(6), r.IntN(25)
 		var step func(*Verifier) []machine.Wire
-		switch words := zktest.Words(i, n); r.IntN(5) {
+		switch exts := zktest.Exts(i, n); r.IntN(5) {
 		case 0:
-			p.Send(words...)
-			want, step = append(want, words...), func(v *Verifier) []machine.Wire { return v.Read(n) }
+			p.Send(exts...)
+			want, step = append(want, exts...), func(v *Verifier) []machine.Wire { return v.Read(n) }
 		case 1:
-			p.Open(words...)
-			want, step = append(want, words...), func(v *Verifier) []machine.Wire { return v.Opened(n) }
+			p.Open(exts...)
+			want, step = append(want, exts...), func(v *Verifier) []machine.Wire { return v.Opened(n) }
 		case 2:
 			want, step = append(want, p.Challenges(n)...), func(v *Verifier) []machine.Wire { return v.Challenges(n) }
 		case 3:
@@ -60,22 +60,22 @@ func TestBothSidesDrawTheSameChallenges(t *testing.T) {
 func TestTrap2ChallengesDependOnAllBeforeThem(t *testing.T) {
 	for n := range 6 {
 		// A challenge is left over from the first draw, and must not outlive a Read.
-		draw := func(words []field.Ext) []field.Ext {
-			return zktest.Values(t, words, func(m *machine.Machine) []machine.Wire {
+		draw := func(exts []field.Ext) []field.Ext {
+			return zktest.Values(t, exts, func(m *machine.Machine) []machine.Wire {
 				v := NewVerifier(m, m.InputDigest(), m.InputDigest())
 				v.Challenge()
 				v.Read(n)
 				return v.Challenges(5)
 			})
 		}
-		words := zktest.Words(n, 4+n)
-		seen := draw(words)
-		for i := range words {
-			seen = append(seen, draw(zktest.Bump(words, i))...)
+		exts := zktest.Exts(n, 4+n)
+		seen := draw(exts)
+		for i := range exts {
+			seen = append(seen, draw(zktest.Bump(exts, i))...)
 		}
 		for i, c := range seen {
 			if slices.Contains(seen[:i], c) {
-				t.Fatalf("after %d words, challenge %d of run %d was drawn before", n, i%5, i/5)
+				t.Fatalf("after %d elements, challenge %d of run %d was drawn before", n, i%5, i/5)
 			}
 		}
 	}

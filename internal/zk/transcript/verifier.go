@@ -7,8 +7,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 )
 
-// ErrWork rejects a nonce that did not cost its price. The security level
-// counts on that price.
+// ErrWork rejects a nonce that fails its proof of work. The security level counts the bits of
+// that work.
 var ErrWork = errors.New("a proof of work is missing")
 
 // A Verifier reads a proof, step for step as a Prover wrote it.
@@ -24,63 +24,63 @@ type Verifier struct {
 // NewVerifier starts a transcript that is bound to the given digests (protocol.md, section 4).
 func NewVerifier(m *machine.Machine, bound ...machine.Digest) *Verifier {
 	t := &Verifier{Machine: m, state: m.ConstDigest(hash.IV(hash.Transcript, len(bound)))}
-	t.absorb(machine.Words(bound...))
+	t.absorb(machine.Exts(bound...))
 	return t
 }
 
-// absorb adds words to the pending ones, and steps at every second word (protocol.md, section 4).
-func (t *Verifier) absorb(words []machine.Wire) {
-	for _, w := range words {
+// absorb adds elements to the pending ones, and steps at every second one (protocol.md, section 4).
+func (t *Verifier) absorb(exts []machine.Wire) {
+	for _, w := range exts {
 		if t.pending = append(t.pending, w); len(t.pending) == 2 {
 			t.step()
 		}
 	}
 }
 
-// step compresses the pending words into the state (protocol.md, section 4).
+// step compresses the pending extension elements into the state (protocol.md, section 4).
 func (t *Verifier) step() {
 	block := machine.Digest{machine.Zero, machine.Zero}
 	copy(block[:], t.pending)
 	t.state = t.Compress(t.state, block, machine.Zero)
-	t.pending, t.unused = t.pending[:0], machine.Words(t.state)
+	t.pending, t.unused = t.pending[:0], machine.Exts(t.state)
 }
 
-// Unpad makes Read return what f makes of each word, until it is called with nil
+// Unpad makes Read return what f makes of each extension element, until it is called with nil
 // (protocol.md, section 7.2).
 func (t *Verifier) Unpad(f func(padded machine.Wire) machine.Wire) { t.unpad = f }
 
-// Read takes n words that the prover sent (protocol.md, section 4).
+// Read takes n extension elements that the prover sent (protocol.md, section 4).
 func (t *Verifier) Read(n int) []machine.Wire {
-	words := t.ReadClear(n)
+	exts := t.ReadClear(n)
 	if t.unpad != nil {
-		for i, w := range words {
-			words[i] = t.unpad(w)
+		for i, w := range exts {
+			exts[i] = t.unpad(w)
 		}
 	}
-	return words
+	return exts
 }
 
-// ReadClear is Read, but returns the words as they are in the proof (protocol.md, section 7.2).
+// ReadClear is Read, but returns the elements as they are in the proof (protocol.md, section 7.2).
 func (t *Verifier) ReadClear(n int) []machine.Wire {
-	words := t.Opened(n)
-	t.absorb(words)
-	return words
+	exts := t.Opened(n)
+	t.absorb(exts)
+	return exts
 }
 
 // ReadDigest takes a digest that the prover sent (protocol.md, section 4).
 func (t *Verifier) ReadDigest() machine.Digest { return machine.Digest(t.Read(2)) }
 
-// Opened takes n words without absorbing them (protocol.md, section 4). The caller must check them
-// against a commitment.
+// Opened takes n extension elements without absorbing them (protocol.md, section 4). The caller must
+// check them against a commitment.
 func (t *Verifier) Opened(n int) []machine.Wire {
-	words := make([]machine.Wire, n)
-	for i := range words {
-		words[i] = t.Input()
+	exts := make([]machine.Wire, n)
+	for i := range exts {
+		exts[i] = t.Input()
 	}
-	return words
+	return exts
 }
 
-// Challenge draws a word (protocol.md, section 4).
+// Challenge draws an extension element (protocol.md, section 4).
 func (t *Verifier) Challenge() machine.Wire {
 	if len(t.pending) > 0 || len(t.unused) == 0 {
 		t.step()
@@ -90,7 +90,7 @@ func (t *Verifier) Challenge() machine.Wire {
 	return c
 }
 
-// Challenges draws n words (protocol.md, section 4).
+// Challenges draws n extension elements (protocol.md, section 4).
 func (t *Verifier) Challenges(n int) []machine.Wire {
 	c := make([]machine.Wire, n)
 	for i := range c {

@@ -14,7 +14,7 @@ import (
 type hull struct {
 	origin []field.Ext
 	basis  []field.Vec // in echelon form, and 1 at their pivots
-	pivots [][2]int    // a word, and a limb of it
+	pivots [][2]int    // an extension element, and a limb of it
 }
 
 // add says whether the proof lay outside the hull, which it then widens.
@@ -24,16 +24,16 @@ func (h *hull) add(proof []field.Ext) bool {
 		return true
 	}
 	v := make(field.Vec, field.Packs(len(proof)))
-	for i, word := range proof {
-		v.Set(i, word.Sub(h.origin[i]))
+	for i, ext := range proof {
+		v.Set(i, ext.Sub(h.origin[i]))
 	}
 	for i, at := range h.pivots {
 		field.AddScaled(v, v, h.basis[i], field.Lift(v.At(at[0])[at[1]].Neg()))
 	}
 	for i := range proof {
-		word := v.At(i)
-		if limb := slices.IndexFunc(word[:], func(e field.Elem) bool { return e != 0 }); limb >= 0 {
-			field.Scale(v, v, field.Lift(word[limb].Inv()))
+		ext := v.At(i)
+		if limb := slices.IndexFunc(ext[:], func(e field.Elem) bool { return e != 0 }); limb >= 0 {
+			field.Scale(v, v, field.Lift(ext[limb].Inv()))
 			h.basis, h.pivots = append(h.basis, v), append(h.pivots, [2]int{i, limb})
 			return true
 		}
@@ -53,7 +53,7 @@ func dummyFor(w witness, want field.Ext) field.Ext {
 	}
 	r := someRandomness()
 	for _, r.dummies[0] = range []field.Ext{{}, field.ExtOne} {
-		prove(zktest.Programmed, w, r, r.PadWords())
+		prove(zktest.Programmed, w, r, r.PadExts())
 	}
 	return want.Sub(ys[0]).Mul(ys[1].Sub(ys[0]).Inv())
 }
@@ -64,7 +64,7 @@ func dummyFor(w witness, want field.Ext) field.Ext {
 func TestNoLinearEquationTellsTwoWitnessesApart(t *testing.T) {
 	witnesses, r := [2]witness{newWitness(1), newWitness(2)}, someRandomness()
 	dummies := [2]field.Ext{dummyFor(witnesses[0], zktest.Int(7)), dummyFor(witnesses[1], zktest.Int(7))}
-	secrets := countSecrets(prove(zktest.Programmed, witnesses[0], r, r.PadWords()))
+	secrets := countSecrets(prove(zktest.Programmed, witnesses[0], r, r.PadExts()))
 	each := func(columns [][]field.Elem, change func(column []field.Elem)) {
 		for _, column := range columns {
 			change(column)
@@ -92,7 +92,7 @@ func TestNoLinearEquationTellsTwoWitnessesApart(t *testing.T) {
 				if leak != nil {
 					leak(&r)
 				}
-				return prove(zktest.Programmed, witnesses[i], r, r.PadWords())
+				return prove(zktest.Programmed, witnesses[i], r, r.PadExts())
 			}
 			if err := zktest.CheckProgrammed(sample(1), verify); err != nil {
 				t.Fatal(err)

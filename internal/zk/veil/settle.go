@@ -19,7 +19,7 @@ import (
 //  2. A challenge combines the assertions into one quadratic polynomial of the secrets s. It is
 //     c + Σ s[i]·y[i], where y[i] is the coefficient of s[i], plus those of each s[i]·s[j] with
 //     j ≤ i, times s[j].
-//  3. A sum-check, whose own words are padded, reduces that sum to the extensions of s and y at
+//  3. A sum-check, whose own messages are padded, reduces that sum to the extensions of s and y at
 //     a point. Those are sent in the clear, and the random secrets make them uniform. What is
 //     left to check is linear in the secrets, and so in the pads.
 //
@@ -33,13 +33,13 @@ type Claim struct {
 }
 
 // Settle returns a claim that implies every assertion about secrets (protocol.md, section 7.2). From
-// then on, t reads words in the clear.
+// then on, t reads extension elements in the clear.
 func (tape *Tape) Settle(t *transcript.Verifier) Claim {
 	return tape.reduce(t, tape.combine(t))
 }
 
-// A Prover is the prover's side of a tape. It runs the verifier over its own words, to learn
-// what is asserted of them.
+// A Prover is the prover's side of a tape. It runs the verifier over its own proof, to learn
+// what is asserted of the secrets.
 type Prover struct {
 	Transcript *transcript.Prover
 	// Verifier runs on Follower. It has read all that Transcript has sent, with Tape.
@@ -95,11 +95,11 @@ func (p Prover) Settle() []field.Ext {
 	return weights
 }
 
-// secrets takes the pads off the words that the verifier has read so far.
+// secrets takes the pads off the extension elements that the verifier has read so far.
 func (p Prover) secrets() []field.Ext {
 	secrets := make([]field.Ext, len(p.Tape.padded))
-	for i, word := range p.Tape.padded {
-		secrets[i] = p.Follower.Values[word].Sub(p.Pads[i])
+	for i, ext := range p.Tape.padded {
+		secrets[i] = p.Follower.Values[ext].Sub(p.Pads[i])
 	}
 	return secrets
 }
@@ -142,8 +142,8 @@ func (t term) split() (i int, others []int) {
 // (protocol.md, section 7.2, settling steps 1 to 3).
 func (tape *Tape) combine(t *transcript.Verifier) form {
 	pairs := tape.pairs()
-	for _, word := range t.ReadClear(len(tape.inverses) + 2) {
-		tape.number(word)
+	for _, ext := range t.ReadClear(len(tape.inverses) + 2) {
+		tape.number(ext)
 	}
 	products := map[pair]int{}
 	for _, p := range pairs {
@@ -195,6 +195,6 @@ func (tape *Tape) reduce(t *transcript.Verifier, f form) Claim {
 	tape.settled = true
 	t.Machine = m
 	t.Unpad(nil)
-	// Each secret is its padded word less its pad.
+	// Each secret is its padded element less its pad.
 	return Claim{weights, m.Add(constant, m.Dot(weights, tape.padded))}
 }

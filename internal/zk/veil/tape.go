@@ -1,13 +1,13 @@
-// Package veil hides the words of a proof from its verifier. It is a variant of VEIL
+// Package veil hides the extension elements of a proof from its verifier. It is a variant of VEIL
 // (ePrint 2026/683), specified in docs/reference/protocol.md, section 7.2.
 //
-// The prover commits to random pads, and adds the next one to each word that it sends.
-// The word under a pad is a secret. The unchanged verifier runs on a Tape, which can't
+// The prover commits to random pads, and adds the next one to each element that it sends.
+// The element under a pad is a secret. The unchanged verifier runs on a Tape, which can't
 // check an assertion about secrets and so records it, as a polynomial that must be zero.
 // Settling then reduces all of those to one linear claim about the pads, which the caller
 // must check against their commitment.
 //
-// The package promises that this claim implies every assertion, and that no word which it sends
+// The package promises that this claim implies every assertion, and that no element which it sends
 // reveals a secret. It imports those of zk up to sumcheck.
 package veil
 
@@ -32,7 +32,7 @@ type Tape struct {
 	public *machine.Machine
 
 	nodes      []node
-	padded     []machine.Wire // the word that was sent for each secret, by its number
+	padded     []machine.Wire // the extension element that was sent for each secret, by its number
 	inverses   []machine.Wire // secrets that the prover has yet to send
 	assertions []machine.Wire // each must be zero
 	settled    bool
@@ -41,7 +41,7 @@ type Tape struct {
 type kind uint8
 
 const (
-	secret  kind = iota // the secret with that number. If it is an inverse, then of a
+	secret  kind = iota // the secret with that number; an inverse has the wire that it inverts in a
 	product             // a·b, where each is a secret or a product
 	affine              // k·a·b + c, where b is public
 )
@@ -53,7 +53,7 @@ type node struct {
 	a, b, c machine.Wire
 }
 
-// Start makes every word that t reads from now on a secret (protocol.md, section 7.2).
+// Start makes every extension element that t reads from now on a secret (protocol.md, section 7.2).
 func Start(t *transcript.Verifier) *Tape {
 	tape := &Tape{Backend: t.Backend, public: t.Machine}
 	t.Machine = machine.New(tape)
@@ -71,14 +71,14 @@ func (tape *Tape) add(n node) machine.Wire {
 	return ^machine.Wire(len(tape.nodes) - 1)
 }
 
-// unpad returns the secret under a padded word.
-func (tape *Tape) unpad(word machine.Wire) machine.Wire {
-	return tape.add(node{kind: secret, number: tape.number(word)})
+// unpad returns the secret under a padded extension element.
+func (tape *Tape) unpad(ext machine.Wire) machine.Wire {
+	return tape.add(node{kind: secret, number: tape.number(ext)})
 }
 
-// number counts a padded word as the next secret's.
-func (tape *Tape) number(word machine.Wire) int {
-	tape.padded = append(tape.padded, word)
+// number counts a padded extension element as the next secret's.
+func (tape *Tape) number(ext machine.Wire) int {
+	tape.padded = append(tape.padded, ext)
 	return len(tape.padded) - 1
 }
 
@@ -92,7 +92,7 @@ func (tape *Tape) Gate(k field.Ext, a, b, c machine.Wire) machine.Wire {
 		return tape.add(node{kind: affine, k: field.One, a: c, b: machine.One, c: term})
 	}
 	if k != (field.Ext{k[0], k[0], k[0], k[0]}) {
-		panic("veil: a gate on a secret must treat its limbs alike, to be linear over the words")
+		panic("veil: a gate on a secret must treat its limbs alike, to be linear over the extension field")
 	}
 	if !hidden(a) {
 		a, b = b, a

@@ -50,7 +50,8 @@ func draw(r *rand.Rand) randomness {
 	return randomness{whir.NewMasks(layout, params, random), [2]field.Ext{field.Ext(random(4)), field.Ext(random(4))}}
 }
 
-// prove returns a proof. The prover adds pads to its words, and settles with those that it committed to.
+// prove returns a proof. The prover adds pads to its extension elements, and settles with those that it
+// committed to.
 func prove(oracle transcript.Oracle, w witness, r randomness, pads []field.Ext) []field.Ext {
 	var memory arena.Arena
 	defer memory.Release()
@@ -69,7 +70,7 @@ func prove(oracle transcript.Oracle, w witness, r randomness, pads []field.Ext) 
 	t.Send(x.Mul(x).Mul(y), x.Mul(y.Inv()))
 	fold := opening.Fold(params)
 
-	p := Prover{Transcript: t, Follower: t.Follow(), Pads: r.PadWords(), Dummies: r.dummies}
+	p := Prover{Transcript: t, Follower: t.Follow(), Pads: r.PadExts(), Dummies: r.dummies}
 	p.Verifier, p.Tape, _, _ = record(machine.New(p.Follower))
 	opening.OpenHidden(params, fold, p.Settle())
 	return t.Proof
@@ -101,23 +102,23 @@ func someRandomness() randomness { return draw(rand.New(rand.NewPCG(1, 2))) }
 
 func TestATrueStatementIsAcceptedAndAFalseOneRefused(t *testing.T) {
 	w, r := newWitness(1), someRandomness()
-	zktest.Verdict(t, nil, prove(poseidon2.Compress, w, r, r.PadWords()), verify)
+	zktest.Verdict(t, nil, prove(poseidon2.Compress, w, r, r.PadExts()), verify)
 	w[2][5] = w[2][5].Add(field.One)
-	zktest.Verdict(t, whir.ErrFinal, prove(poseidon2.Compress, w, r, r.PadWords()), verify)
+	zktest.Verdict(t, whir.ErrFinal, prove(poseidon2.Compress, w, r, r.PadExts()), verify)
 }
 
-// countSecrets counts the words that are padded.
+// countSecrets counts the extension elements that are padded.
 func countSecrets(proof []field.Ext) int {
 	t, tape, _, _ := record(machine.New(machine.NewNative(proof, 0)))
 	return len(tape.Settle(t).Weights)
 }
 
-// To add another pad than the committed one is to lie about that word's secret.
-func TestEveryPaddedWordIsChecked(t *testing.T) {
+// To add another pad than the committed one is to lie about that extension element's secret.
+func TestEveryPaddedElementIsChecked(t *testing.T) {
 	w, r := newWitness(1), someRandomness()
-	secrets := countSecrets(prove(poseidon2.Compress, w, r, r.PadWords()))
+	secrets := countSecrets(prove(poseidon2.Compress, w, r, r.PadExts()))
 	for i := range secrets {
-		if machine.Check(prove(poseidon2.Compress, w, r, zktest.Bump(r.PadWords(), i)), verify) == nil {
+		if machine.Check(prove(poseidon2.Compress, w, r, zktest.Bump(r.PadExts(), i)), verify) == nil {
 			t.Errorf("a lie about secret %d of %d was accepted", i, secrets)
 		}
 	}
@@ -135,10 +136,10 @@ func TestEachOfTheLastEquationsIsChecked(t *testing.T) {
 		"y": func(s, _, claim field.Ext) (_, _ field.Ext) { return s, claim.Mul(s.Inv()) },
 	} {
 		sendEnds = func(t *transcript.Prover, s, y field.Ext) {
-			t.SendClear(cheat(s, y, lastClaim(t, r.PadWords())))
+			t.SendClear(cheat(s, y, lastClaim(t, r.PadExts())))
 		}
 		t.Run(name, func(t *testing.T) {
-			zktest.Verdict(t, whir.ErrFinal, prove(poseidon2.Compress, w, r, r.PadWords()), verify)
+			zktest.Verdict(t, whir.ErrFinal, prove(poseidon2.Compress, w, r, r.PadExts()), verify)
 		})
 	}
 }

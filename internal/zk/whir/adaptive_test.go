@@ -21,7 +21,7 @@ func conjugate(a field.Ext, i int) field.Ext {
 
 // overstate opens a matrix of four columns to an evaluation that is too great by
 // excess. It carries the error through the sum-check, and then spreads it over the
-// columns' values so that, of their word's conjugates, only the witness-th is wrong.
+// columns' values so that, of the four conjugates of their combination, only the witness-th is wrong.
 func overstate(o *opening, excess field.Ext, witness int) []field.Ext {
 	t := transcript.NewProver(o.roots...)
 	p, columns := NewProver(t, o.memory, o.matrices...), o.matrices[0].columns

@@ -80,7 +80,8 @@ func (l *Layout) Reserve() {
 	l.Columns++
 }
 
-// chooseTile shares at most so many bits among the axes.
+// chooseTile returns the logarithm of each side of the tile that covers the block in the fewest tiles.
+// They add up to at most logRows.
 func chooseTile(dims []int, logRows int) []int {
 	type choice struct {
 		tiles int

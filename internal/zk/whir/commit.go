@@ -14,9 +14,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/rs"
 )
 
-// A Memo remembers the top of one matrix's Merkle tree. With it the same matrix is
-// committed again for nothing, and opened for the price of the subtrees that are
-// queried. The zero value is ready, and safe for concurrent use.
+// A Memo remembers the top of one matrix's Merkle tree. Committing to the same matrix again then
+// takes no work, and opening it recomputes only the subtrees that are queried. The zero value is
+// ready, and safe for concurrent use.
 type Memo struct {
 	once sync.Once
 	top  merkle.Tree
@@ -74,7 +74,7 @@ func (m *Matrix) encode(size int, code func(codewords, columns [][]field.Elem, f
 	})
 
 	m.tree = arena.Make[hash.Digest](m.memory, 2<<poly.Vars(size))
-	iv, leaves := hash.IV(hash.MatrixRow, m.words()), m.tree.Leaves()
+	iv, leaves := hash.IV(hash.MatrixRow, m.exts()), m.tree.Leaves()
 	parallel.Ranges(size, 1<<10, func(lo, hi int) { m.rowHash.HashRows(leaves[lo:hi], iv, m.codewords, lo) })
 	clear(leaves[size:])
 	m.tree.Build()
@@ -83,15 +83,15 @@ func (m *Matrix) encode(size int, code func(codewords, columns [][]field.Elem, f
 // Root is the commitment.
 func (m *Matrix) Root() hash.Digest { return m.tree.Root() }
 
-func (m *Matrix) words() int { return Layout{Columns: len(m.columns)}.Words() }
+func (m *Matrix) exts() int { return Layout{Columns: len(m.columns)}.Exts() }
 
 // row is one leaf of the tree.
 func (m *Matrix) row(i int) []field.Ext {
-	words := make([]field.Ext, m.words())
+	exts := make([]field.Ext, m.exts())
 	for j, codeword := range m.codewords {
-		words[j/4][j%4] = codeword[i]
+		exts[j/4][j%4] = codeword[i]
 	}
-	return words
+	return exts
 }
 
 // An opener returns a row, and then its siblings up to the given depth.
@@ -100,7 +100,7 @@ type opener func(row, depth int) []field.Ext
 // opener gets ready to open some rows.
 func (m *Matrix) opener(rows []int) opener {
 	if m.codewords != nil {
-		return func(row, depth int) []field.Ext { return append(m.row(row), hash.Words(m.tree.Path(row, depth)...)...) }
+		return func(row, depth int) []field.Ext { return append(m.row(row), hash.Exts(m.tree.Path(row, depth)...)...) }
 	}
 
 	// The subtrees that are queried are made again, side by side in a tree of their own.
@@ -124,6 +124,6 @@ func (m *Matrix) opener(rows []int) opener {
 		i, _ := slices.BinarySearch(subtrees, row/n)
 		i = i*n + row%n
 		path := append(part.tree.Path(i, poly.Vars(len(subtrees))), m.tree.Path(row/n, depth)...)
-		return append(part.row(i), hash.Words(path...)...)
+		return append(part.row(i), hash.Exts(path...)...)
 	}
 }

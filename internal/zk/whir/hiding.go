@@ -9,10 +9,10 @@ import (
 )
 
 // A hiding opening shows nothing of its last matrix (docs/reference/protocol.md, section 7.3). That
-// matrix gains two random columns of words, the mask G and the pads P, and each of its
+// matrix gains two random columns of extension elements, the mask G and the pads P, and each of its
 // columns gains as many random coefficients above its own as the first oracle has queries.
 //
-//  1. While every word that is sent has a pad added, the claims are reduced as in Open to h,
+//  1. While every element that is sent has a pad added, the claims are reduced as in Open to h,
 //     the fold of all columns but P. G makes h uniform, so its four conjugate values are sent
 //     in the clear. That is Fold.
 //  2. The caller reduces all that the pads hid to one claim, Σ w[i]·P[i] = v.
@@ -22,7 +22,7 @@ import (
 
 // Masks are the randomness of a hiding commitment. They must be uniform, secret and used once.
 type Masks struct {
-	// Mask is the columns that fill the matrix's last word, and then the four of G.
+	// Mask is the columns that fill the matrix's last extension element, and then the four of G.
 	Mask [][]field.Elem
 	// Pads is the four columns of P.
 	Pads [][]field.Elem
@@ -35,7 +35,7 @@ func NewMasks(l Layout, p Params, random func(n int) []field.Elem) Masks {
 	draw := func(columns, length int) [][]field.Elem {
 		return slices.Collect(slices.Chunk(random(columns*length), length))
 	}
-	columns := 4 * (l.Words() + 1)
+	columns := 4 * (l.Exts() + 1)
 	return Masks{
 		Mask: draw(columns-l.Columns, 1<<l.LogRows),
 		Pads: draw(4, 1<<l.LogRows),
@@ -43,16 +43,16 @@ func NewMasks(l Layout, p Params, random func(n int) []field.Elem) Masks {
 	}
 }
 
-// PadWords returns the words of P that may serve as pads. That is the first half, since the
+// PadExts returns the extension elements of P that may serve as pads. That is the first half, since the
 // rest is what hides P's conjugate values.
-func (m Masks) PadWords() []field.Ext {
-	words := make([]field.Ext, len(m.Pads[0])/2)
-	for i := range words {
+func (m Masks) PadExts() []field.Ext {
+	exts := make([]field.Ext, len(m.Pads[0])/2)
+	for i := range exts {
 		for limb, column := range m.Pads {
-			words[i][limb] = column[i]
+			exts[i][limb] = column[i]
 		}
 	}
-	return words
+	return exts
 }
 
 // Hide adds masks to a matrix that is filled, and not yet committed.
@@ -111,16 +111,16 @@ func (p *Prover) OpenHidden(params Params, f ProverFold, padWeights []field.Ext)
 
 // A VerifierFold is what the verifier has between Fold and OpenHidden.
 type VerifierFold struct {
-	weights    []machine.Wire // of each column of words in h
+	weights    []machine.Wire // of each column of extension elements in h
 	conjugates []constraint   // on h
 }
 
-// Fold reduces the claims to the fold of the columns, which is step 1 above
-// (protocol.md, section 7.2). The columns' values are secrets, to which σ can't be applied since it is
-// not linear over the words. So each conjugate's equation is checked with σ^-i applied to both sides.
+// Fold reduces the claims to the fold of the columns, which is step 1 above (protocol.md, section 7.2).
+// The columns' values are secrets, to which σ can't be applied since it is not linear over the
+// extension field. So each conjugate's equation is checked with σ^-i applied to both sides.
 func (v *Verifier) Fold(params Params) VerifierFold {
 	t := v.t
-	v.commitments[len(v.commitments)-1].Words++ // G
+	v.commitments[len(v.commitments)-1].Exts++ // G
 	z, values, fold := v.foldColumns(params)
 
 	sigmas := [4]field.Ext{machine.Constants[machine.Ones]} // σ^i multiplies each limb by a constant
@@ -148,10 +148,10 @@ func (v *Verifier) Fold(params Params) VerifierFold {
 // (protocol.md, section 7.3). It is step 3 above.
 func (v *Verifier) OpenHidden(params Params, f VerifierFold, padWeights []machine.Wire, padSum machine.Wire) {
 	if len(padWeights) > 1<<params.LogRows/2 {
-		panic("whir: too few words of P are left to hide its values")
+		panic("whir: too few elements of P are left to hide its values")
 	}
 	t := v.t
-	v.commitments[len(v.commitments)-1].Words++ // P
+	v.commitments[len(v.commitments)-1].Exts++ // P
 	pads, sum := t.Read(4), t.Read(1)[0]
 	t.Grind(params.PadGrind)
 	epsilon := t.Challenge()
@@ -160,7 +160,8 @@ func (v *Verifier) OpenHidden(params Params, f VerifierFold, padWeights []machin
 		c.value = t.MulAdd(epsilon, pads[i], c.value)
 		constraints = append(constraints, c)
 	}
-	// There are as many of these as queries, so if they came after those they could answer them all.
+	// The top coefficients must be read before the queries are drawn. There is one for each query, so a
+	// cheat who chose them later could pass every query.
 	top := t.Read(params.Oracles[0].Queries)
 	v.verify(params, append(f.weights, epsilon), constraints, top)
 }

@@ -31,8 +31,8 @@ type Layout struct {
 	holes [field.TwoAdicity]int
 }
 
-// Words is the length of a row, whose columns are packed four to a word.
-func (l Layout) Words() int { return (l.Columns + 3) / 4 }
+// Exts is the length of a row, whose columns are packed four to an extension element.
+func (l Layout) Exts() int { return (l.Columns + 3) / 4 }
 
 // A Matrix is the prover's side of a commitment.
 type Matrix struct {
@@ -61,14 +61,14 @@ func NewMatrix(memory *arena.Arena, l Layout) *Matrix {
 	return m
 }
 
-// interleave lays f out as a matrix with a word for each value of its first
+// interleave lays f out as a matrix with an extension element for each value of its first
 // `fold` variables.
 func interleave(memory *arena.Arena, f field.Vec, vars, fold int) *Matrix {
 	m := NewMatrix(memory, Layout{LogRows: vars - fold, Columns: 4 << fold})
 	for i := range 1 << vars {
-		word := m.columns[4*(i&(1<<fold-1)):]
+		ext := m.columns[4*(i&(1<<fold-1)):]
 		for limb := range 4 {
-			word[limb][i>>fold] = f[i/field.Lanes][limb][i%field.Lanes]
+			ext[limb][i>>fold] = f[i/field.Lanes][limb][i%field.Lanes]
 		}
 	}
 	return m

@@ -30,7 +30,7 @@ type Code struct {
 	// m in the radius 1 - √ρ·(1 + 1/2m), which lies within the Johnson bound.
 	Johnson int `json:"johnson"`
 
-	// excess is the share by which a hiding commitment's top coefficients raise the rate.
+	// excess is the fraction by which a hiding commitment's top coefficients raise the rate.
 	excess float64
 }
 
@@ -148,16 +148,16 @@ func (c Code) outsideBits(vars int) float64 {
 }
 
 // Bits is the round-by-round soundness of an opening of matrices with so many
-// words to a row in all: that of its weakest round (Theorem 5.2 of WHIR).
+// extension elements to a row in all: that of its weakest round (Theorem 5.2 of WHIR).
 // It is zero if a tree or its strata could not exist.
-func (p Params) Bits(words int) float64 {
+func (p Params) Bits(exts int) float64 {
 	bits, vars, constraints := math.Inf(1), p.LogRows, 5
 	if p.Hiding {
-		// The mask is one more word of the first fold. The pads take a fold of their own, and a constraint.
-		bits, words, constraints = p.First().foldBits(vars, 1)+float64(p.PadGrind), words+1, 6
+		// The mask is one more column of the first fold. The pads take a fold of their own, and a constraint.
+		bits, exts, constraints = p.First().foldBits(vars, 1)+float64(p.PadGrind), exts+1, 6
 	}
 	for i, o := range p.Oracles {
-		folds := poly.Vars(words)
+		folds := poly.Vars(exts)
 		if i == 0 {
 			o = p.First()
 		} else {

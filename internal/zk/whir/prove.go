@@ -11,9 +11,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/sumcheck"
 )
 
-// prove is WHIR's main loop (Construction 5.1). On entering round i, f is the
-// fold of oracle i, and the verifier holds the sum of f·weights its inner product with
-// each of vectors, and its values at points.
+// prove is WHIR's main loop (Construction 5.1). On entering round i, f is the fold of oracle i. The
+// verifier then has claims for three things: the sum of f·weights, f's inner product with each of
+// vectors, and f's value at each of points.
 func (p *Prover) prove(params Params, f field.Vec, vectors []field.Vec, points [][]field.Ext) {
 	t, vars := p.t, params.LogRows
 	weights := field.Vec(arena.Zeros[field.Pack](p.memory, len(f)))
@@ -69,7 +69,7 @@ func (p *Prover) query(o Oracle, matrices []*Matrix, height int) []field.Elem {
 	}
 	openers := make([]opener, len(matrices))
 	for i, m := range matrices {
-		t.Open(hash.Words(m.tree.Level(o.Strata)...)...)
+		t.Open(hash.Exts(m.tree.Level(o.Strata)...)...)
 		openers[i] = m.opener(rows)
 	}
 	openings := make([][]field.Ext, len(rows))

@@ -15,7 +15,7 @@ const (
 	costCompress = 80
 	costEncode   = 1   // an element of a codeword
 	costRow      = 100 // the claims' sum-check, and the first round's
-	// A key is hashed again only by a prover that has not met it lately.
+	// A key's hashing costs this many times less, since a prover keeps the keys that it has used lately.
 	keyReuse = 4
 )
 
@@ -26,17 +26,17 @@ type Goal struct {
 	First Code
 	// Hash is what each hash made by the verifier costs. A gate costs a sixth.
 	Hash int64
-	// Wide is that of the parameters.
+	// Wide becomes Params.Wide.
 	Wide bool
 }
 
 // rowHashes is what hashing a row costs, to prover and verifier alike, in narrow hashes.
 // A wide one is worth one and a half.
-func (g Goal) rowHashes(words int) int {
+func (g Goal) rowHashes(exts int) int {
 	if g.Wide {
-		return ((words+3)/4*3 + 1) / 2
+		return ((exts+3)/4*3 + 1) / 2
 	}
-	return (words + 1) / 2
+	return (exts + 1) / 2
 }
 
 // Limits of the search.
@@ -58,19 +58,19 @@ var impossible = schedule{cost: math.MaxInt64 / 4}
 
 // Tune returns the cheapest parameters that meet the goal for matrices of the
 // given layouts, and their cost to prover and verifier, commitments included.
-// For a goal and a height from Choose, there are some.
+// If none meet it, the cost is huge. That never happens for a goal and a height from Choose.
 func (g Goal) Tune(layouts ...Layout) (Params, int64) {
 	logRows := layouts[0].LogRows
-	var columns, words, rowHashes, hashing int
+	var columns, exts, rowHashes, hashing int
 	for _, l := range layouts {
-		columns, words, rowHashes = columns+l.Columns, words+l.Words(), rowHashes+g.rowHashes(l.Words())
-		if each := costCompress * (g.rowHashes(l.Words()) + 1); l.Key {
+		columns, exts, rowHashes = columns+l.Columns, exts+l.Exts(), rowHashes+g.rowHashes(l.Exts())
+		if each := costCompress * (g.rowHashes(l.Exts()) + 1); l.Key {
 			hashing += each / keyReuse
 		} else {
 			hashing += each
 		}
 	}
-	first := g.test(Oracle{Code: g.First}, logRows, poly.Vars(words), len(layouts), words, rowHashes)
+	first := g.test(Oracle{Code: g.First}, logRows, poly.Vars(exts), len(layouts), exts, rowHashes)
 	if first.oracles == nil {
 		return Params{}, impossible.cost
 	}
@@ -84,7 +84,7 @@ func (g Goal) Tune(layouts ...Layout) (Params, int64) {
 
 // test chooses the queries and the grinding for an oracle of so many trees, whose
 // columns have 2^logRows coefficients.
-func (g Goal) test(o Oracle, logRows, folds, trees, words, rowHashes int) schedule {
+func (g Goal) test(o Oracle, logRows, folds, trees, exts, rowHashes int) schedule {
 	o.FoldGrind = max(0, int(math.Ceil(float64(g.Bits)-o.foldBits(logRows, folds))))
 	if o.FoldGrind > maxGrind {
 		return impossible
@@ -100,7 +100,7 @@ func (g Goal) test(o Oracle, logRows, folds, trees, words, rowHashes int) schedu
 				continue
 			}
 			hashes := o.Queries*rowHashes + trees*(o.indexBits(height)+1<<o.Strata)
-			gates := o.Queries*words + 7*o.indexBits(height)
+			gates := o.Queries*exts + 7*o.indexBits(height)
 			cost := g.Hash*int64(6*hashes+gates)/6 + int64(o.Queries)<<logRows/3 +
 				costCompress*(1<<o.QueryGrind+int64(max(1, o.Fold))<<o.FoldGrind)
 			if cost < best.cost {
@@ -113,7 +113,7 @@ func (g Goal) test(o Oracle, logRows, folds, trees, words, rowHashes int) schedu
 
 var schedules sync.Map // by goal and number of variables
 
-// schedule is the cheapest way to deal with a polynomial in so many variables.
+// schedule returns the cheapest oracles that fold a polynomial in so many variables until it can be sent.
 func (g Goal) schedule(vars int) schedule {
 	type key struct {
 		goal Goal

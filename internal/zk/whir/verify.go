@@ -41,8 +41,8 @@ type group struct {
 	bound       int
 }
 
-// verify is the WHIR verifier (protocol.md, section 6). Each round reads the next commitment,
-// queries the current one, and runs a sum-check. fold is the weight of each word of a row of the
+// verify is the WHIR verifier (protocol.md, section 6). Each round reads the next commitment, queries
+// the current one, and runs a sum-check. fold is the weight of each extension element of a row of the
 // current oracle, and top is the fold of the first one's top coefficients, if it is hiding.
 func (v *Verifier) verify(params Params, fold []machine.Wire, constraints []constraint, top []machine.Wire) {
 	t := v.t
@@ -62,7 +62,7 @@ func (v *Verifier) verify(params Params, fold []machine.Wire, constraints []cons
 			outside := t.Challenges(vars)
 			constraints = append(constraints, constraint{point: outside, value: t.Read(1)[0]})
 		} else {
-			final = t.Read(1 << vars) // which is all the degree that it can have
+			final = t.Read(1 << vars) // sending so few coefficients bounds f's degree
 		}
 
 		for _, c := range v.query(o, oracle, vars+o.LogRate, fold, hashRow) {
@@ -136,7 +136,7 @@ func (v *Verifier) weigh(g group, sum machine.Wire, term func(constraint) machin
 	return v.t.Horner(terms, g.batch)
 }
 
-type rowHash = func(iv hash.Digest, words ...machine.Wire) machine.Digest
+type rowHash = func(iv hash.Digest, exts ...machine.Wire) machine.Digest
 
 // query reads rows of an oracle, and returns what they say of its fold
 // (protocol.md, section 6, step 5).
@@ -165,17 +165,17 @@ func (v *Verifier) query(o Oracle, commitments []commitment, height int, fold []
 		for j, bit := range bits {
 			x = t.Gate(steps[j], bit, x, x)
 		}
-		var words []machine.Wire
+		var exts []machine.Wire
 		for i, c := range commitments {
-			row := t.Opened(c.Words)
-			node := hashRow(hash.IV(hash.MatrixRow, c.Words), row...)
+			row := t.Opened(c.Exts)
+			node := hashRow(hash.IV(hash.MatrixRow, c.Exts), row...)
 			for _, bit := range bits {
 				node = t.Compress(node, machine.Digest(t.Opened(2)), bit)
 			}
 			t.AssertDigests(node, caps[i][1<<depth+place], ErrPath)
-			words = append(words, row...)
+			exts = append(exts, row...)
 		}
-		constraints[q] = constraint{x: x, stratum: stratum{len(bits), place}, value: t.Dot(words, fold)}
+		constraints[q] = constraint{x: x, stratum: stratum{len(bits), place}, value: t.Dot(exts, fold)}
 	}
 	return constraints
 }

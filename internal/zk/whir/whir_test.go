@@ -50,7 +50,7 @@ func newOpening(t *testing.T, params Params, seed int, matrices ...[]size) *open
 		for j, s := range sizes {
 			data := zktest.Elems(seed+first+j, s.inner*s.outer)
 			m.FillFlat(o.refs[first+j].Block, func(dst []field.Elem, offset int) { copy(dst, data[offset:]) })
-			x, y := zktest.Words(100+j, poly.Vars(s.inner)), zktest.Words(200+j, poly.Vars(s.outer))
+			x, y := zktest.Exts(100+j, poly.Vars(s.inner)), zktest.Exts(200+j, poly.Vars(s.outer))
 			o.points = append(o.points, [2][]field.Ext{x, y})
 			o.values = append(o.values, zktest.Extension(slices.Concat(x, y), func(i int) field.Ext {
 				if place, line := i%(1<<len(x)), i>>len(x); place < s.inner && line < s.outer {
@@ -160,7 +160,7 @@ func TestStrataAreSampledEqually(t *testing.T) {
 	}
 }
 
-func TestEveryWordIsBound(t *testing.T) {
+func TestEveryElementIsBound(t *testing.T) {
 	params := threeRounds()
 	for _, params.Wide = range []bool{false, true} {
 		// The first matrix's rows end in the middle of a block, at either width.
@@ -172,7 +172,7 @@ func TestEveryWordIsBound(t *testing.T) {
 		}
 		for i := 0; i < len(proof); i += zktest.Stride(7) {
 			if machine.Check(zktest.Bump(proof, i), o.verify) == nil {
-				t.Errorf("word %d of %d can be changed", i, len(proof))
+				t.Errorf("element %d of %d can be changed", i, len(proof))
 			}
 		}
 	}

@@ -12,15 +12,15 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/machine"
 )
 
-// A Binding is what holds a prover to each word of a proof. It is found by watching
+// A Binding is what holds a prover to each extension element of a proof. It is found by watching
 // a verifier's wires, and takes nothing on trust from package transcript.
 type Binding struct {
-	// Absorbed words entered Fiat-Shamir. Opened ones are hashed into a digest that
+	// Absorbed extension elements entered Fiat-Shamir. Opened ones are hashed into a digest that
 	// is asserted equal to an absorbed or constant one. Loose ones are neither.
 	Absorbed, Opened, Loose int
-	// Known counts the verifier's own words that entered Fiat-Shamir.
+	// Known counts the verifier's own extension elements that entered Fiat-Shamir.
 	Known int
-	// Order lists, as the transcript has them, the functions that absorb words and
+	// Order lists, as the transcript has them, the functions that absorb extension elements and
 	// those that first use its challenges. What repeats at once is listed once.
 	Order []string
 }
@@ -59,8 +59,8 @@ type watcher struct {
 	*machine.Native
 	bound  map[machine.Wire]bool   // constant, or absorbed
 	reader map[machine.Wire]string // of each input
-	step   map[machine.Wire]int    // of the transcript, for each word of its states
-	used   map[machine.Wire]bool   // of those words, as challenges
+	step   map[machine.Wire]int    // of the transcript, for each extension element of its states
+	used   map[machine.Wire]bool   // of those extension elements, as challenges
 	events [][]string              // by step
 	known  int
 
@@ -89,17 +89,17 @@ func (w *watcher) Compress(left, right machine.Digest, swap machine.Wire) machin
 	out := w.Native.Compress(left, right, swap)
 	iv := w.Digest(left)
 	if _, continues := w.step[left[0]]; !continues && iv != hash.IV(hash.Transcript, int(iv[1].Uint32())) {
-		w.hashes = append(w.hashes, machine.Words(out, left, right))
+		w.hashes = append(w.hashes, machine.Exts(out, left, right))
 		return out
 	}
 	var events []string
-	for _, word := range right {
-		if reader, ok := w.reader[word]; ok {
+	for _, ext := range right {
+		if reader, ok := w.reader[ext]; ok {
 			events = append(events, "absorb     "+reader)
-		} else if word != machine.Zero {
+		} else if ext != machine.Zero {
 			events, w.known = append(events, "absorb     the key and the statement"), w.known+1
 		}
-		w.bound[word] = true
+		w.bound[ext] = true
 	}
 	w.step[out[0]], w.step[out[1]] = len(w.events), len(w.events)
 	w.events = append(w.events, events)
@@ -108,7 +108,7 @@ func (w *watcher) Compress(left, right machine.Digest, swap machine.Wire) machin
 
 func (w *watcher) Absorb(state machine.Digest, block machine.Block) machine.Digest {
 	out := w.Native.Absorb(state, block)
-	w.hashes = append(w.hashes, append(machine.Words(out, state), block[:]...))
+	w.hashes = append(w.hashes, append(machine.Exts(out, state), block[:]...))
 	return out
 }
 

@@ -10,9 +10,9 @@ import (
 )
 
 // Bind must itself catch the bugs that it is there for.
-func TestBindFindsLooseWords(t *testing.T) {
+func TestBindFindsLooseElements(t *testing.T) {
 	errRoot := errors.New("root")
-	b := Bind(Words(1, 9), func(m *machine.Machine) {
+	b := Bind(Exts(1, 9), func(m *machine.Machine) {
 		v := transcript.NewVerifier(m)
 		root := v.ReadDigest()
 		row := func() machine.Digest { return v.Sum(hash.IV(hash.MatrixRow, 2), v.Opened(2)...) }

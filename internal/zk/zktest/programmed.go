@@ -30,7 +30,7 @@ func NewProgrammedBackend(proof []field.Ext) *ProgrammedBackend {
 func (b *ProgrammedBackend) Compress(left, right machine.Digest, swap machine.Wire) machine.Digest {
 	out, iv := b.Native.Compress(left, right, swap), b.Digest(left)
 	if left[0] == b.state || iv == hash.IV(hash.Transcript, int(iv[1].Uint32())) {
-		copy(b.Values[out[0]:], hash.Words(Programmed(iv, b.Digest(right))))
+		copy(b.Values[out[0]:], hash.Exts(Programmed(iv, b.Digest(right))))
 		b.state = out[0]
 	}
 	return out

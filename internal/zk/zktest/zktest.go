@@ -56,23 +56,23 @@ func Elems(seed, n int) []field.Elem {
 	return elems
 }
 
-// Words returns n random words, the same for each seed.
-func Words(seed, n int) []field.Ext {
-	words := make([]field.Ext, 0, n)
+// Exts returns n random extension elements, the same for each seed.
+func Exts(seed, n int) []field.Ext {
+	exts := make([]field.Ext, 0, n)
 	for limbs := range slices.Chunk(Elems(seed, 4*n), 4) {
-		words = append(words, field.Ext(limbs))
+		exts = append(exts, field.Ext(limbs))
 	}
-	return words
+	return exts
 }
 
-// Int is n as a word.
+// Int is n as an extension element.
 func Int(n int) field.Ext { return field.Lift(field.FromInt(int64(n))) }
 
-// Bump returns a copy of words in which the i-th is greater by one in some limb.
-func Bump(words []field.Ext, i int) []field.Ext {
-	words = slices.Clone(words)
-	words[i][i%4] = words[i][i%4].Add(field.One)
-	return words
+// Bump returns a copy of exts in which the i-th is greater by one in some limb.
+func Bump(exts []field.Ext, i int) []field.Ext {
+	exts = slices.Clone(exts)
+	exts[i][i%4] = exts[i][i%4].Add(field.One)
+	return exts
 }
 
 // Extension is the multilinear extension of f at point, from its definition.
@@ -86,27 +86,27 @@ func Extension(point []field.Ext, f func(i int) field.Ext) field.Ext {
 	return low.Add(point[last].Mul(high.Sub(low)))
 }
 
-// Consts puts words on a machine.
-func Consts(m *machine.Machine, words ...field.Ext) []machine.Wire {
-	wires := make([]machine.Wire, len(words))
-	for i, w := range words {
+// Consts puts extension elements on a machine.
+func Consts(m *machine.Machine, exts ...field.Ext) []machine.Wire {
+	wires := make([]machine.Wire, len(exts))
+	for i, w := range exts {
 		wires[i] = m.Const(w)
 	}
 	return wires
 }
 
-// Values runs a program that must not fail, and returns the words on its wires.
+// Values runs a program that must not fail, and returns the extension elements on its wires.
 func Values(t testing.TB, proof []field.Ext, program func(*machine.Machine) []machine.Wire) []field.Ext {
 	t.Helper()
 	n := machine.NewNative(proof, 0)
-	var words []field.Ext
+	var exts []field.Ext
 	for _, w := range program(machine.New(n)) {
-		words = append(words, n.Values[w])
+		exts = append(exts, n.Values[w])
 	}
 	if err := n.Err(); err != nil {
 		t.Fatal(err)
 	}
-	return words
+	return exts
 }
 
 // auditor is a Native that keeps every reason to reject, and not just the first.

@@ -54,17 +54,17 @@ type moment struct{ transcript, step int }
 
 type audit struct {
 	Report
-	hashes, wides []row // of a hash: four words in, two out, and the swap. Of a wide one: six in, and two out
+	hashes, wides []row // of a hash: four extension elements in, two out, and the swap. Of a wide one: six in, and two out
 	gates         []gate
 	addresses     map[int]bool
 
 	constants map[int]field.Ext
 	bound     map[int]bool
 	isStep    []bool         // by hash
-	states    map[int]moment // the words of the transcripts' states
+	states    map[int]moment // the extension elements of the transcripts' states
 	absorbed  map[[2]int]int // by transcript and address: the first step that absorbs it
 	bits      map[int]moment // the bits of challenges
-	roots     map[int]int    // the bound word that an opened one hangs from
+	roots     map[int]int    // the bound extension element that an opened one hangs from
 }
 
 // Audit reads the key that a circuit has in a shape.
@@ -217,7 +217,8 @@ func (a *audit) findBits(gates []gate) {
 	}
 }
 
-// spread binds what is hashed into bound words or computed from them, and reports whether that was anything new.
+// spread binds what is hashed into bound extension elements or computed from them, and reports whether
+// that was anything new.
 func (a *audit) spread() bool {
 	before := len(a.bound)
 	all := func(addresses ...int) bool {

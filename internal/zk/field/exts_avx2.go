@@ -15,9 +15,9 @@ func transpose(a, b, c, d archsimd.Uint32x8) (_, _, _, _ archsimd.Uint32x8) {
 		q.InterleaveLoGrouped(s).AsUint32x8(), q.InterleaveHiGrouped(s).AsUint32x8()
 }
 
-func (avx2) unpack(words []Ext, v Vec) {
+func (avx2) unpack(exts []Ext, v Vec) {
 	for i := range v {
-		limbs, out := (*[4][2]archsimd.Uint32x8)(unsafe.Pointer(&v[i])), (*[2][4]archsimd.Uint32x8)(unsafe.Pointer(&words[i*Lanes]))
+		limbs, out := (*[4][2]archsimd.Uint32x8)(unsafe.Pointer(&v[i])), (*[2][4]archsimd.Uint32x8)(unsafe.Pointer(&exts[i*Lanes]))
 		for half := range out {
 			a, b, c, d := transpose(limbs[0][half], limbs[1][half], limbs[2][half], limbs[3][half])
 			out[half][0], out[half][1] = a.Select128FromPair(0, 2, b), c.Select128FromPair(0, 2, d)
@@ -27,9 +27,9 @@ func (avx2) unpack(words []Ext, v Vec) {
 	archsimd.ClearAVXUpperBits()
 }
 
-func (avx2) repack(v Vec, words []Ext) {
+func (avx2) repack(v Vec, exts []Ext) {
 	for i := range v {
-		limbs, in := (*[4][2]archsimd.Uint32x8)(unsafe.Pointer(&v[i])), (*[2][4]archsimd.Uint32x8)(unsafe.Pointer(&words[i*Lanes]))
+		limbs, in := (*[4][2]archsimd.Uint32x8)(unsafe.Pointer(&v[i])), (*[2][4]archsimd.Uint32x8)(unsafe.Pointer(&exts[i*Lanes]))
 		for half := range in {
 			w := &in[half]
 			limbs[0][half], limbs[1][half], limbs[2][half], limbs[3][half] = transpose(

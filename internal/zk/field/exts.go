@@ -6,23 +6,23 @@ import (
 	"github.com/sliceproof/sliceproof/internal/zk/cpu"
 )
 
-// Unpack sets words[i] to element i of v, for all of v's.
-func Unpack(words []Ext, v Vec) {
-	mustFit(len(words) == len(v)*Lanes)
+// Unpack sets exts[i] to element i of v, for all of v's.
+func Unpack(exts []Ext, v Vec) {
+	mustFit(len(exts) == len(v)*Lanes)
 	if cpu.AVX2 {
-		avx2{}.unpack(words, v)
+		avx2{}.unpack(exts, v)
 	} else {
-		plain{}.unpack(words, v)
+		plain{}.unpack(exts, v)
 	}
 }
 
 // Repack inverts Unpack.
-func Repack(v Vec, words []Ext) {
-	mustFit(len(words) == len(v)*Lanes)
+func Repack(v Vec, exts []Ext) {
+	mustFit(len(exts) == len(v)*Lanes)
 	if cpu.AVX2 {
-		avx2{}.repack(v, words)
+		avx2{}.repack(v, exts)
 	} else {
-		plain{}.repack(v, words)
+		plain{}.repack(v, exts)
 	}
 }
 
@@ -36,14 +36,14 @@ func Scatter(bins []Ext, indices []int32, weights []Ext) {
 	}
 }
 
-func (plain) unpack(words []Ext, v Vec) {
-	for i := range words {
-		words[i] = v.At(i)
+func (plain) unpack(exts []Ext, v Vec) {
+	for i := range exts {
+		exts[i] = v.At(i)
 	}
 }
 
-func (plain) repack(v Vec, words []Ext) {
-	for i, w := range words {
+func (plain) repack(v Vec, exts []Ext) {
+	for i, w := range exts {
 		v.Set(i, w)
 	}
 }
@@ -61,7 +61,7 @@ func AsInt32s(elems []Elem) []int32 {
 	return unsafe.Slice((*int32)(unsafe.Pointer(unsafe.SliceData(elems))), len(elems))
 }
 
-// Limbs is the memory of some words, as four elements for each.
-func Limbs(words []Ext) []Elem {
-	return unsafe.Slice((*Elem)(unsafe.Pointer(unsafe.SliceData(words))), len(words)*len(Ext{}))
+// Limbs is the memory of some extension elements, as four base elements for each.
+func Limbs(exts []Ext) []Elem {
+	return unsafe.Slice((*Elem)(unsafe.Pointer(unsafe.SliceData(exts))), len(exts)*len(Ext{}))
 }
