@@ -41,7 +41,10 @@ These choices were made by reading, and none was measured.
 | Atomic files | `renameio` | Not adopted. We would still need our own syncs of folders, and a creation that refuses to replace |
 | The cache | `otter` | Not adopted. Ours bounds its loads in progress and says which keys are being loaded, and the tenants' turns rest on both |
 | Strict JSON | `encoding/json/v2` | Not adopted. It needs a second experiment, which everyone who imports `receipt` would have to turn on |
-| The progress bar, control groups, reading metrics | `progressbar`, `automemlimit`, `expfmt` | Not adopted. Each would replace under 70 lines |
+| A prover's memory limit | `automemlimit` | Adopted. It finds the control group's mount where we had assumed the usual place, and it knows the memory of a Mac, where we had assumed 16 GiB |
+| A process's peak memory and CPU affinity | `procfs` | Adopted. The boot ID and the range of outgoing ports are still read directly, since each is a file of one line |
+| Reading a node's metrics | `expfmt` | Adopted, though it is two lines longer. Our parser dropped any series with a space in a label |
+| The progress bar | `progressbar` | Not adopted. It would replace only the three lines that draw the bar, with more lines of options. It draws at once and has no form for a log, so our delay, our log lines and our test for a terminal would all stay. Its `Set` also reads and adds under separate locks, and we call it from many goroutines |
 
 ## The race detector
 

@@ -3,14 +3,21 @@ package load
 import (
 	"errors"
 	"math"
+	"net/http/httptest"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/telemetry"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -95,5 +102,23 @@ func TestTheMeterFollowsANodeThroughARestart(t *testing.T) {
 	}
 	if want := (usage{cpu: 11, sent: 35, peak: 9}); n.spent != want {
 		t.Errorf("got %+v, want %+v", n.spent, want)
+	}
+}
+
+func TestTheMeterReadsANodesMetrics(t *testing.T) {
+	registry := telemetry.NewRegistry()
+	state := prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: "state"}, []string{"of"})
+	state.WithLabelValues("open requests").Set(7)
+	registry.MustRegister(state)
+	server := httptest.NewServer(promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	defer server.Close()
+
+	m, node := &Meter{http: server.Client()}, deploy.Node{Metrics: server.URL}
+	if values, err := m.scrape(t.Context(), node); err != nil || values[`state{of="open requests"}`] != 7 {
+		t.Errorf("got %v, %v", values, err)
+	}
+	// No Go program runs in under a megabyte, and this test is far from a terabyte.
+	if u, ok := m.read(t.Context(), node); runtime.GOOS == "linux" && (!ok || u.peak < 1<<20 || u.peak > 1<<40) {
+		t.Errorf("got %+v, %v", u, ok)
 	}
 }

@@ -1,15 +1,17 @@
 package load
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"maps"
 	"net/http"
-	"strconv"
-	"strings"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/prometheus/common/expfmt"
+	metrics "github.com/prometheus/common/model"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
@@ -126,15 +128,17 @@ func (m *Meter) scrape(ctx context.Context, node deploy.Node) (map[string]float6
 		return nil, err
 	}
 	defer response.Body.Close()
-	values := map[string]float64{}
-	lines := bufio.NewScanner(response.Body)
-	for lines.Scan() {
-		name, text, _ := strings.Cut(lines.Text(), " ")
-		if value, err := strconv.ParseFloat(text, 64); err == nil {
-			values[name] = value
-		}
+	parser := expfmt.NewTextParser(metrics.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	if err != nil {
+		return nil, err
 	}
-	return values, lines.Err()
+	samples, err := expfmt.ExtractSamples(&expfmt.DecodeOptions{}, slices.Collect(maps.Values(families))...)
+	values := map[string]float64{}
+	for _, s := range samples {
+		values[s.Metric.String()] = float64(s.Value)
+	}
+	return values, err
 }
 
 // Costs samples once more, and divides what has been spent among the results.

@@ -1,20 +1,22 @@
 package prover
 
 import (
+	"bytes"
+	"fmt"
+	"hash/crc32"
 	"os"
-	"path"
 	"runtime"
-	"strconv"
-	"strings"
+	"slices"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/procfs"
 
 	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 )
 
-// describeMachine returns the prover's offer of slots and memory. It tells hosts apart by Linux's boot ID and CPU
-// affinity, and elsewhere by the host's name alone.
+// describeMachine returns the prover's offer of slots and memory.
 func describeMachine(b budget) duty.Offer {
 	cores := runtime.GOMAXPROCS(0)
-	host, _ := os.Hostname()
 	return duty.Offer{
 		// A task uses every core, but not all of the time: it also waits for its input,
 		// and has parts that only a few cores can share. On one core a second task
@@ -23,41 +25,33 @@ func describeMachine(b budget) duty.Offer {
 		Memory:        b.tasks,
 		VersionMemory: b.versions,
 		HostMemory:    b.hostTasks,
-		// Provers that are pinned to different cores share nothing that matters.
-		Host:  host + " " + wordAfter("/proc/sys/kernel/random/boot_id", "") + " " + wordAfter("/proc/self/status", "Cpus_allowed_list:"),
-		Share: min(1, float64(cores)/float64(runtime.NumCPU())),
+		Host:          hostID(),
+		Share:         min(1, float64(cores)/float64(runtime.NumCPU())),
 	}
 }
 
-// machineMemory is the least of the machine's memory and the limits of the process's
-// control group and of those above it. root is "/" but in tests. Off Linux it supposes 16 GiB.
-func machineMemory(root string) int64 {
-	memory := int64(16 << 30)
-	if kib, err := strconv.ParseInt(wordAfter(path.Join(root, "proc/meminfo"), "MemTotal:"), 10, 64); err == nil {
-		memory = kib << 10
+// hostID tells hosts apart by their name and, on Linux, by their boot ID and CPU affinity: provers that are pinned to
+// different cores share nothing that matters. The list of cores is hashed, since the scheduler cuts long names short.
+func hostID() string {
+	name, _ := os.Hostname()
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	var status procfs.ProcStatus
+	if self, err := procfs.Self(); err == nil {
+		status, _ = self.NewStatus()
 	}
-	for _, version := range []struct{ label, mount, file string }{
-		{"0::", "sys/fs/cgroup", "memory.max"},
-		{":memory:", "sys/fs/cgroup/memory", "memory.limit_in_bytes"},
-	} {
-		for group := path.Clean("/" + wordAfter(path.Join(root, "proc/self/cgroup"), version.label)); ; group = path.Dir(group) {
-			if limit, err := strconv.ParseInt(wordAfter(path.Join(root, version.mount, group, version.file), ""), 10, 64); err == nil {
-				memory = min(memory, limit)
-			}
-			if group == "/" {
-				break
-			}
+	return fmt.Sprintf("%s %s %x", name, bytes.TrimSpace(boot), crc32.ChecksumIEEE(fmt.Append(nil, status.CpusAllowedList)))
+}
+
+// leastMemory returns the least of the limits that can be read, or 16 GiB if none can.
+func leastMemory(limits ...memlimit.Provider) int64 {
+	var known []uint64
+	for _, limit := range limits {
+		if size, err := limit(); err == nil {
+			known = append(known, size)
 		}
 	}
-	return memory
-}
-
-// wordAfter returns the word after a label in a file, or "".
-func wordAfter(file, label string) string {
-	text, _ := os.ReadFile(file)
-	_, rest, _ := strings.Cut(string(text), label)
-	for word := range strings.FieldsSeq(rest) {
-		return word
+	if len(known) == 0 {
+		return 16 << 30
 	}
-	return ""
+	return int64(slices.Min(known))
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
@@ -26,7 +28,7 @@ type budget struct {
 }
 
 func budgetOf(config *cluster.Config) budget {
-	return newBudget(machineMemory("/"), int64(config.MemoryMiB)<<20, runtime.GOMAXPROCS(0))
+	return newBudget(leastMemory(memlimit.FromSystem, memlimit.FromCgroup), int64(config.MemoryMiB)<<20, runtime.GOMAXPROCS(0))
 }
 
 // newBudget gives a prover 2 GiB for each core and at least 8, unless it is configured.

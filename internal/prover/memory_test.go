@@ -3,12 +3,12 @@ package prover
 import (
 	"context"
 	"math"
-	"os"
 	"runtime"
 	"runtime/debug"
 	"testing"
-	"testing/fstest"
 	"testing/synctest"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/zk/arena"
@@ -38,24 +38,18 @@ func TestBudget(t *testing.T) {
 	}
 }
 
-func TestMachineMemory(t *testing.T) {
-	for name, files := range map[string]map[string]string{
-		"a machine":   {"proc/meminfo": "MemTotal: 1024 kB", "sys/fs/cgroup/memory.max": "max"},
-		"a container": {"proc/self/cgroup": "0::/\n", "sys/fs/cgroup/memory.max": "1048576\n"},
-		"a service": {
-			"proc/self/cgroup": "0::/a.slice/b.service\n", "sys/fs/cgroup/a.slice/memory.max": "1048576\n",
-			"sys/fs/cgroup/a.slice/b.service/memory.max": "2097152\n", "sys/fs/cgroup/other.slice/memory.max": "1\n",
-		},
-		"version 1": {"proc/self/cgroup": "5:cpu:/b\n4:memory:/a\n0::/\n", "sys/fs/cgroup/memory/a/memory.limit_in_bytes": "1048576\n"},
+func TestLeastMemory(t *testing.T) {
+	unknown := func() (uint64, error) { return 0, memlimit.ErrNoLimit }
+	for name, c := range map[string]struct {
+		machine, group memlimit.Provider
+		want           int64
+	}{
+		"a machine":                      {memlimit.Limit(64 * gib), unknown, 64 * gib},
+		"a container":                    {memlimit.Limit(64 * gib), memlimit.Limit(gib), gib},
+		"a limit above the machine's":    {memlimit.Limit(gib), memlimit.Limit(64 * gib), gib},
+		"a system that tells of no size": {unknown, unknown, 16 * gib},
 	} {
-		root, tree := t.TempDir(), fstest.MapFS{}
-		for path, text := range files {
-			tree[path] = &fstest.MapFile{Data: []byte(text)}
-		}
-		if err := os.CopyFS(root, tree); err != nil {
-			t.Fatal(err)
-		}
-		if got := machineMemory(root); got != mib {
+		if got := leastMemory(c.machine, c.group); got != c.want {
 			t.Errorf("%s: %d bytes", name, got)
 		}
 	}

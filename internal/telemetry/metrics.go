@@ -1,12 +1,9 @@
 package telemetry
 
 import (
-	"fmt"
-	"os"
-	"strings"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/procfs"
 
 	"github.com/sliceproof/sliceproof/internal/rpc"
 )
@@ -31,9 +28,10 @@ func NewRegistry() *prometheus.Registry {
 }
 
 func peakResident() float64 {
-	status, _ := os.ReadFile("/proc/self/status")
-	_, line, _ := strings.Cut(string(status), "VmHWM:")
-	var kib float64
-	fmt.Sscan(line, &kib)
-	return kib * 1024
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	status, _ := self.NewStatus()
+	return float64(status.VmHWM)
 }
