@@ -10,7 +10,7 @@ import (
 
 const module = "github.com/sliceproof/sliceproof/"
 
-const gateway, builtin = "internal/gateway", "internal/store/builtin"
+const gateway, builtin, planner = "internal/gateway", "internal/store/builtin", "internal/scheduler/plan"
 
 // layers lists the packages from the top down. A package may import those of its
 // own entry, which covers the folders below it, and those of the later entries.
@@ -123,13 +123,33 @@ func TestTheVerifierBuildsForWebAssembly(t *testing.T) {
 	}
 }
 
-// The planner's parts each own their state, so none may know of another. They share only plain data.
-func TestThePlannersPartsStandAlone(t *testing.T) {
-	packages := list(t, "Imports")
-	for pkg, imports := range packages {
+// plannerLayers lists the planner's packages from the top down. Each may import only those of the later rows.
+var plannerLayers = [][]string{
+	{"report"}, {"headroom"}, {"batcher"}, {"dispatch"}, {"judge"}, {"trial"}, {"workload"}, {"catalog"}, {"command"},
+	{"queue", "fleet", "capacity", "dispute", "clock"},
+	{"shape"},
+}
+
+// plannerLayer returns a package's row in plannerLayers, or -1.
+func plannerLayer(pkg string) int {
+	return slices.IndexFunc(plannerLayers, func(row []string) bool { return slices.Contains(row, strings.TrimPrefix(pkg, planner+"/")) })
+}
+
+// None of the planner's packages knows of the Planner, or of anything that could do I/O.
+func TestThePlannersImportsPointDown(t *testing.T) {
+	harmless := []string{
+		"internal/proverapi/duty", "internal/scheduler/admission",
+		"bytes", "cmp", "encoding/hex", "fmt", "iter", "maps", "math", "slices", "sort", "strconv", "strings", "time",
+	}
+	for pkg, imports := range list(t, "Imports") {
+		if under(pkg, planner) < 0 {
+			continue
+		}
+		if pkg != planner && plannerLayer(pkg) < 0 {
+			t.Errorf("%s is not among the planner's layers", pkg)
+		}
 		for _, imported := range imports {
-			_, ours := packages[imported]
-			if ours && strings.HasPrefix(pkg, "internal/scheduler/plan/") && imported != "internal/scheduler/plan/shape" && imported != "internal/proverapi/duty" {
+			if plannerLayer(imported) <= plannerLayer(pkg) && !slices.Contains(harmless, imported) {
 				t.Errorf("%s imports %s", pkg, imported)
 			}
 		}

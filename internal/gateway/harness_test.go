@@ -25,7 +25,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/internal/wallclock"
@@ -74,11 +74,11 @@ func (n *fakeNetwork) Admit(context.Context, string, store.Digest) (intake.Permi
 }
 
 func (*fakeNetwork) Trial(context.Context, store.Digest) error { return scheduler.ErrTrial }
-func (*fakeNetwork) Snapshot(context.Context) (*plan.Snapshot, error) {
+func (*fakeNetwork) Snapshot(context.Context) (*report.Snapshot, error) {
 	return nil, context.DeadlineExceeded
 }
 func (*fakeNetwork) Status() scheduler.Status {
-	return scheduler.Status{Scheduler: "gateway-1", Provers: 1}
+	return scheduler.Status{Scheduler: "gateway-1", Summary: report.Summary{Provers: 1}}
 }
 
 func newHarness(t *testing.T) *harness {

@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
 )
 
 const (
@@ -44,14 +45,7 @@ var grantCall = rpc.Method[grantRequest, grantReply]{
 type Status struct {
 	// Scheduler is a gateway's name, or empty if none has been heard from lately.
 	Scheduler string
-	// Provers counts the live provers.
-	Provers int
-	// BytesPerDay is how much each store's archive would grow in a day of the recent traffic.
-	BytesPerDay int64
-	// Waiting says what the open requests are waiting for.
-	Waiting []plan.Wait
-	// Refusals are the versions that clients ask for and no prover can take.
-	Refusals []plan.Refusal
+	report.Summary
 }
 
 // Status does no I/O.
@@ -174,7 +168,7 @@ func (t *term) grant(_ context.Context, from pki.Identity, request *grantRequest
 			t.soughtElsewhere = now
 		}
 		maps.DeleteFunc(t.gateways, func(_ string, heard time.Time) bool { return now.Sub(heard) > 2*time.Second })
-		reply.Status = Status{t.Node.Name, p.Provers(), p.BytesPerDay(), p.Waiting(), p.Refusals()}
+		reply.Status = Status{t.Node.Name, p.Summary()}
 		if p.Warm() {
 			reply.Grant = new(p.Grant(len(t.gateways)))
 		}

@@ -13,6 +13,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
 )
 
 // ErrTrial means that the provers could not prove a version.
@@ -22,7 +24,7 @@ var (
 	trialCall = rpc.Method[[32]byte, proverapi.None]{
 		Path: "/scheduler/trial", Callers: []cluster.Role{cluster.Gateway},
 	}
-	snapshotCall = rpc.Method[proverapi.None, plan.Snapshot]{
+	snapshotCall = rpc.Method[proverapi.None, report.Snapshot]{
 		Path: "/scheduler/snapshot", Callers: []cluster.Role{cluster.Gateway}, MaxReply: 16 << 20,
 	}
 )
@@ -37,7 +39,7 @@ func (c *Candidate) Trial(ctx context.Context, model [32]byte) error {
 }
 
 // Snapshot asks the scheduler what it is doing.
-func (c *Candidate) Snapshot(ctx context.Context) (*plan.Snapshot, error) {
+func (c *Candidate) Snapshot(ctx context.Context) (*report.Snapshot, error) {
 	return ask(ctx, c, snapshotCall, &proverapi.None{})
 }
 
@@ -65,7 +67,7 @@ func (t *term) trial(ctx context.Context, _ pki.Identity, model *[32]byte) (*pro
 	} else if err != nil {
 		return nil, err
 	}
-	tried := make(chan plan.Tried, 1)
+	tried := make(chan command.Tried, 1)
 	t.step(func(p *plan.Planner, now time.Time) {
 		v.trials = append(v.trials, tried)
 		p.Try(now, *model)
@@ -78,7 +80,7 @@ func (t *term) trial(ctx context.Context, _ pki.Identity, model *[32]byte) (*pro
 		return &proverapi.None{}, t.saveTrial(ctx, end)
 	case <-ctx.Done():
 		t.step(func(p *plan.Planner, now time.Time) {
-			v.trials = slices.DeleteFunc(v.trials, func(waiter chan<- plan.Tried) bool { return waiter == tried })
+			v.trials = slices.DeleteFunc(v.trials, func(waiter chan<- command.Tried) bool { return waiter == tried })
 			if len(v.trials) == 0 {
 				p.CancelTrial(now, *model)
 			}
@@ -88,7 +90,7 @@ func (t *term) trial(ctx context.Context, _ pki.Identity, model *[32]byte) (*pro
 }
 
 // snapshot is the scheduler's end of snapshotCall.
-func (t *term) snapshot(context.Context, pki.Identity, *proverapi.None) (s *plan.Snapshot, _ error) {
+func (t *term) snapshot(context.Context, pki.Identity, *proverapi.None) (s *report.Snapshot, _ error) {
 	t.step(func(p *plan.Planner, _ time.Time) { s = new(p.Snapshot()) })
 	return s, nil
 }

@@ -7,15 +7,15 @@ import (
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/model"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// A batch is the contents of a plan.Batch.
+// A batch is the contents of a command.Batch.
 type batch struct {
-	*plan.Batch
+	*command.Batch
 	version *version
 	seed    [32]byte
 	// boundaries are the tensors that a run must keep.
@@ -35,7 +35,7 @@ type rooted struct {
 }
 
 // newBatch needs the term's lock.
-func (t *term) newBatch(of *plan.Batch, seed [32]byte) *batch {
+func (t *term) newBatch(of *command.Batch, seed [32]byte) *batch {
 	b := &batch{Batch: of, version: t.versions[of.Model], seed: seed}
 	b.boundaries = b.version.manifest.Boundaries(of.Slices)
 	members := make([]*store.Request, len(of.Members))
@@ -51,7 +51,7 @@ func (t *term) newBatch(of *plan.Batch, seed [32]byte) *batch {
 
 // open records a new batch. Its proving doesn't wait: the record only saves work
 // for the next scheduler.
-func (t *term) open(of *plan.Batch) {
+func (t *term) open(of *command.Batch) {
 	var seed [32]byte
 	rand.Read(seed[:])
 	b := t.newBatch(of, seed)

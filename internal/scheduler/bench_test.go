@@ -25,8 +25,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	processes "github.com/sliceproof/sliceproof/internal/rig"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
@@ -74,7 +74,7 @@ func BenchmarkThousand(b *testing.B) {
 		name := fmt.Sprint("prover-", i+1)
 		s := standIn{shop, c.Credentials(name), c.Config("gateway-1").Self()}
 		background.Go(func() {
-			s.follow(ctx, fleet.Offer{Host: name, Memory: 5 << 30, VersionMemory: 2 << 30, HostMemory: 5 << 30, Loaded: []plan.Digest{commitment}})
+			s.follow(ctx, fleet.Offer{Host: name, Memory: 5 << 30, VersionMemory: 2 << 30, HostMemory: 5 << 30, Loaded: []shape.Digest{commitment}})
 		})
 	}
 	measure := func(unit string, warmup, d time.Duration) {

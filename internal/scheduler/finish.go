@@ -11,6 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -20,7 +21,7 @@ import (
 const maxSeals = 1
 
 // finish seals and stores a batch's results. It is the only way that a result is released.
-func (t *term) finish(b *batch, c plan.Finish) {
+func (t *term) finish(b *batch, c command.Finish) {
 	stored := 0
 	defer t.step(func(p *plan.Planner, now time.Time) { p.Stored(now, c.Batch, stored) })
 	payload, err := t.seal(b, c)
@@ -47,7 +48,7 @@ func (t *term) finish(b *batch, c plan.Finish) {
 }
 
 // seal returns the batch as it is to be stored. The root proof goes no further: only its seal does.
-func (t *term) seal(b *batch, c plan.Finish) ([]byte, error) {
+func (t *term) seal(b *batch, c command.Finish) ([]byte, error) {
 	t.sealing <- struct{}{}
 	defer func() { <-t.sealing }()
 	// A successor may seal no faster, and would begin again. So a long deadline allows a slow seal.

@@ -13,8 +13,9 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
 // impersonate runs a prover whose every answer comes from a function. It serves
@@ -23,8 +24,8 @@ func (r *rig) impersonate(name string, answer func(proverapi.Order, *proverapi.I
 	credentials, to := r.Credentials(name), r.Config("gateway-1").Self()
 	poll := proverapi.Poll{Offer: fleet.Offer{
 		Addr: "127.0.0.1:1", Slots: math.MaxInt, Memory: math.MaxInt64, HostMemory: math.MaxInt64, Share: math.Inf(-1),
-		Host: strings.Repeat("x", 10_000), Loaded: []plan.Digest{r.commitment},
-	}, Kept: []plan.Part{{Index: -1}}}
+		Host: strings.Repeat("x", 10_000), Loaded: []shape.Digest{r.commitment},
+	}, Kept: []duty.Part{{Index: -1}}}
 	r.start(name, func(ctx context.Context, _ *slog.Logger) error {
 		for ctx.Err() == nil {
 			orders, err := proverapi.PollCall.Call(ctx, credentials, to, &poll)
@@ -149,7 +150,7 @@ func TestAProverPaysForTheSizeOfItsPolls(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
 	credentials, to := r.Credentials("prover-1"), r.Config("gateway-1").Self()
-	// Each byte is decoded into a plan.Part. A slow machine can only help this test pass.
+	// Each byte is decoded into a duty.Part. A slow machine can only help this test pass.
 	bloated := codec.Marshal(map[string]any{"Kept": make([]struct{}, 130_000)})
 	start := time.Now()
 	for range 16 {

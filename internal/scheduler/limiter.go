@@ -14,7 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 )
 
 // A proverLimiter bounds what one prover can cost the
@@ -147,7 +147,7 @@ func (t *term) enter(name, path string, ref proverapi.Ref) (p *proverLimiter, l 
 }
 
 // attempt needs the term's lock.
-func (t *term) attempt(name string, ref proverapi.Ref) *plan.Attempt {
+func (t *term) attempt(name string, ref proverapi.Ref) *command.Attempt {
 	if ref.Term != t.number {
 		return nil
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
 // What the planner has measured is kept in the stores' cached values, as JSON, so that the next scheduler
@@ -18,16 +20,16 @@ const (
 )
 
 // fleetKey stands in for a model commitment in the key of the provers' speeds.
-var fleetKey plan.Digest
+var fleetKey shape.Digest
 
 // loadMeasured leaves value as it is if it can't be read, since it can be measured again.
-func (t *term) loadMeasured(model plan.Digest, name string, value any) {
+func (t *term) loadMeasured(model shape.Digest, name string, value any) {
 	if data, err := t.Store.Cached(t.ctx, model, name); err == nil && json.Unmarshal(data, value) != nil {
 		t.Log.Warn("saved measurements are unreadable", "name", name)
 	}
 }
 
-func (t *term) saveMeasured(ctx context.Context, model plan.Digest, name string, value any) error {
+func (t *term) saveMeasured(ctx context.Context, model shape.Digest, name string, value any) error {
 	data, err := json.Marshal(value)
 	if err != nil {
 		return err
@@ -36,7 +38,7 @@ func (t *term) saveMeasured(ctx context.Context, model plan.Digest, name string,
 }
 
 // measured saves a version's costs and the provers' speeds now and then. It needs the term's lock.
-func (t *term) measured(c plan.Measured) {
+func (t *term) measured(c command.Measured) {
 	if v := t.versions[c.Model]; time.Since(v.saved) > saveEvery {
 		v.saved = time.Now()
 		go t.saveMeasured(t.ctx, c.Model, costsName, c.Costs)
@@ -48,7 +50,7 @@ func (t *term) measured(c plan.Measured) {
 }
 
 // saveTrial saves all that a trial has measured.
-func (t *term) saveTrial(ctx context.Context, end plan.Tried) error {
+func (t *term) saveTrial(ctx context.Context, end command.Tried) error {
 	var record capacity.Record
 	t.step(func(p *plan.Planner, _ time.Time) { record = p.Record() })
 	if err := t.saveMeasured(ctx, fleetKey, speedsName, record); err != nil {

@@ -6,7 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
 )
 
 // metrics name no tenant, since tenants can read them.
@@ -55,11 +56,11 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	}
 	// Prometheus sees no increase in a series that first appears as 1, so those that alerts watch start at 0.
 	m.outcomes.WithLabelValues("failed")
-	m.incidents.WithLabelValues(string(plan.Cheated))
+	m.incidents.WithLabelValues(string(command.Cheated))
 	return m
 }
 
-func (m *metrics) observe(s plan.Snapshot, open int, deadline time.Duration) {
+func (m *metrics) observe(s report.Snapshot, open int, deadline time.Duration) {
 	suspended := 0
 	for _, p := range s.Provers {
 		if p.Banned+p.Resting > 0 {
@@ -85,12 +86,12 @@ func (m *metrics) standDown() {
 	m.capacity.Reset()
 }
 
-func (m *metrics) checked(a *plan.Attempt, took time.Duration) {
+func (m *metrics) checked(a *command.Attempt, took time.Duration) {
 	m.tasks.WithLabelValues(a.Kind.String()).Inc()
 	m.verifying.WithLabelValues(a.Kind.String()).Add(took.Seconds())
 }
 
-func (m *metrics) finished(b *plan.Batch, took time.Duration) {
+func (m *metrics) finished(b *command.Batch, took time.Duration) {
 	m.outcomes.WithLabelValues("done").Add(float64(b.Requests))
 	m.rows.WithLabelValues("request").Add(float64(b.Requests))
 	m.rows.WithLabelValues("padding").Add(float64(b.Rows - b.Requests))

@@ -10,7 +10,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
@@ -20,7 +22,7 @@ var errNotWanted = errors.New("that attempt is not wanted")
 // poll takes a heartbeat, and answers with the prover's orders when they change.
 func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll) (*proverapi.Orders, error) {
 	offer := tidy(poll.Offer, visitOf(ctx).ip)
-	var orders plan.Orders
+	var orders command.Orders
 	var news <-chan struct{}
 	heard := true
 	t.step(func(p *plan.Planner, now time.Time) {
@@ -49,7 +51,7 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 	for _, a := range orders.Attempts {
 		reply.Tasks = append(reply.Tasks, proverapi.Order{
 			Attempt: a.ID, Model: a.Batch.Model, Memory: a.Memory, Resume: a.Resume,
-			Part: plan.Part{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index},
+			Part: duty.Part{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index},
 		})
 	}
 	return reply, nil
@@ -59,12 +61,12 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 // that it calls from, so that a prover can't pass for another host's and crowd it.
 func tidy(o fleet.Offer, ip string) fleet.Offer {
 	o.Addr, o.Host = clip(o.Addr), ip+" "+clip(o.Host)
-	o.Loaded = slices.Clone(o.Loaded[:min(len(o.Loaded), 2*plan.MaxLoads)])
+	o.Loaded = slices.Clone(o.Loaded[:min(len(o.Loaded), 2*duty.MaxLoads)])
 	broken := o.Broken
 	o.Broken = nil
 	for model, why := range broken {
 		if o.Broken == nil {
-			o.Broken = map[plan.Digest]string{}
+			o.Broken = map[shape.Digest]string{}
 		}
 		if len(o.Broken) < proverapi.MaxBroken {
 			o.Broken[model] = clip(why)
@@ -74,7 +76,7 @@ func tidy(o fleet.Offer, ip string) fleet.Offer {
 }
 
 // wanted returns one of a prover's attempts, and its batch.
-func (t *term) wanted(name string, ref proverapi.Ref) (*plan.Attempt, *batch, error) {
+func (t *term) wanted(name string, ref proverapi.Ref) (*command.Attempt, *batch, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	a := t.attempt(name, ref)
@@ -105,7 +107,7 @@ func (t *term) input(_ context.Context, from pki.Identity, ref *proverapi.Ref) (
 			in.Order = append(in.Order, min(slot, b.Requests))
 		}
 		for i, chunk := range b.Chunks {
-			source := proverapi.Source{Rows: chunk.Hi - chunk.Lo, Holders: a.Holders[i], Hashes: map[model.TensorID]plan.Digest{}}
+			source := proverapi.Source{Rows: chunk.Hi - chunk.Lo, Holders: a.Holders[i], Hashes: map[model.TensorID]shape.Digest{}}
 			for _, id := range b.version.manifest.Tree(b.Slices)[a.Index].Reads {
 				source.Hashes[id] = a.Pass.Chunks[i].Links[int(id)]
 			}

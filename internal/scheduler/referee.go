@@ -8,12 +8,13 @@ import (
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
 // referee runs a chunk on which provers disagree.
-func (t *term) referee(b *batch, c plan.Referee) {
+func (t *term) referee(b *batch, c command.Referee) {
 	t.refereeing <- struct{}{}
 	defer func() { <-t.refereeing }()
 	v := b.version

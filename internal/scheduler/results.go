@@ -11,6 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -18,13 +19,13 @@ import (
 
 // result takes an attempt's one answer.
 func (t *term) result(ctx context.Context, from pki.Identity, result *proverapi.Result) (*proverapi.None, error) {
-	var a *plan.Attempt
+	var a *command.Attempt
 	var b *batch
 	var trusted bool
 	t.step(func(p *plan.Planner, now time.Time) {
-		a = p.Deliver(now, from.Name, visitOf(ctx).ref.Attempt)
+		a, trusted = p.Deliver(now, from.Name, visitOf(ctx).ref.Attempt)
 		if a != nil {
-			b, trusted = t.batches[a.Batch], p.Trusts(a)
+			b = t.batches[a.Batch]
 			// An unchecked answer is kept in memory, so it must be no longer than a real proof.
 			trusted = trusted && len(result.Data) <= b.version.longest
 		}
@@ -37,35 +38,36 @@ func (t *term) result(ctx context.Context, from pki.Identity, result *proverapi.
 	return &proverapi.None{}, nil
 }
 
-func (t *term) judge(a *plan.Attempt, b *batch, result *proverapi.Result, trusted bool) {
-	var answer *dispute.Answer
-	var err error
-	if result.Error == "" && result.Dispute == nil {
+func (t *term) judge(a *command.Attempt, b *batch, result *proverapi.Result, trusted bool) {
+	checked := command.Result{Failure: clip(result.Error)}
+	switch {
+	case result.Error != "":
+	case result.Dispute != nil:
+		checked.Disputed = result.Dispute
+	default:
 		t.verifying <- struct{}{}
 		start := time.Now()
-		answer, err = b.check(a, result, trusted)
+		answer, err := b.check(a, result, trusted)
 		t.metrics.checked(a, time.Since(start))
 		<-t.verifying
+		if err != nil {
+			checked.Invalid = clip(err.Error())
+		} else {
+			checked.Answer = answer
+		}
 	}
 	t.step(func(p *plan.Planner, now time.Time) {
-		switch {
-		case result.Error != "":
-			p.Failed(now, a, clip(result.Error))
-		case result.Dispute != nil:
-			p.Disputed(now, a, *result.Dispute)
-		case err != nil:
-			p.Rejected(now, a, clip(err.Error()))
-		default:
-			b.version.longest = max(b.version.longest, len(answer.Data))
-			p.Answered(now, a, answer)
+		if checked.Answer != nil {
+			b.version.longest = max(b.version.longest, len(checked.Answer.Data))
 		}
+		p.Conclude(now, a, checked)
 	})
 }
 
 // recheck verifies a slice's proof that was passed on unchecked.
-func (t *term) recheck(b *batch, c plan.Check, data []byte) {
+func (t *term) recheck(b *batch, c command.Check, data []byte) {
 	t.verifying <- struct{}{}
-	_, err := b.check(&plan.Attempt{Task: shape.Task{Kind: shape.Slice, Index: c.Node}, Pass: c.Pass}, &proverapi.Result{Data: data}, false)
+	_, err := b.check(&command.Attempt{Task: shape.Task{Kind: shape.Slice, Index: c.Node}, Pass: c.Pass}, &proverapi.Result{Data: data}, false)
 	<-t.verifying
 	t.metrics.rechecked.Inc()
 	why := ""
@@ -77,7 +79,7 @@ func (t *term) recheck(b *batch, c plan.Check, data []byte) {
 
 // check verifies a proof for the statement that the scheduler ordered, or if it is
 // trusted only reads it. Nothing that the prover says has any part in choosing the statement.
-func (b *batch) check(a *plan.Attempt, result *proverapi.Result, trusted bool) (answer *dispute.Answer, err error) {
+func (b *batch) check(a *command.Attempt, result *proverapi.Result, trusted bool) (answer *dispute.Answer, err error) {
 	if a.Kind == shape.Run {
 		return b.runAnswer(a.Index, result)
 	}
@@ -95,7 +97,7 @@ func (b *batch) check(a *plan.Attempt, result *proverapi.Result, trusted bool) (
 	if err != nil {
 		return nil, err
 	}
-	answer = &dispute.Answer{Data: result.Data, Links: map[int]plan.Digest{}, Unchecked: trusted}
+	answer = &dispute.Answer{Data: result.Data, Links: map[int]shape.Digest{}, Unchecked: trusted}
 	for id, commitment := range links {
 		answer.Links[int(id)] = commitment
 	}
@@ -111,9 +113,9 @@ func (b *batch) runAnswer(chunk int, result *proverapi.Result) (*dispute.Answer,
 	if len(result.Data) != rows*receipt.Width(v.manifest.Card().Outputs) || len(result.Hashes) != len(b.boundaries)*sha256.Size {
 		return nil, errors.New("its outputs or hashes are of the wrong length")
 	}
-	answer := &dispute.Answer{Data: result.Data, Links: map[int]plan.Digest{}}
+	answer := &dispute.Answer{Data: result.Data, Links: map[int]shape.Digest{}}
 	for i, id := range b.boundaries {
-		answer.Links[int(id)] = plan.Digest(result.Hashes[i*sha256.Size:])
+		answer.Links[int(id)] = shape.Digest(result.Hashes[i*sha256.Size:])
 	}
 	return answer, nil
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
@@ -103,9 +103,9 @@ func TestEachFaultIsSurvivedAndPinnedOnItsProver(t *testing.T) {
 }
 
 // task returns the state of the first task of a kind in the first real batch.
-func (r *rig) task(kind string) (view plan.TaskView) {
+func (r *rig) task(kind string) (view report.TaskView) {
 	for _, b := range must(r.candidates["gateway-2"].Snapshot(r.Context())).Batches {
-		if i := slices.IndexFunc(b.Tasks, func(t plan.TaskView) bool { return t.Kind == kind }); !b.Trial {
+		if i := slices.IndexFunc(b.Tasks, func(t report.TaskView) bool { return t.Kind == kind }); !b.Trial {
 			return b.Tasks[i]
 		}
 	}
@@ -137,7 +137,7 @@ func TestATrialEndsWithItsCaller(t *testing.T) {
 	r.startProver("prover-1", "stall=1,hold=1h")
 	ctx, cancel := context.WithCancel(t.Context())
 	go c.Trial(ctx, r.commitment)
-	batches := func() []plan.BatchView { return must(c.Snapshot(t.Context())).Batches }
+	batches := func() []report.BatchView { return must(c.Snapshot(t.Context())).Batches }
 	r.eventually("the trial has begun", func() bool { return len(batches()) > 0 })
 	cancel()
 	r.eventually("the trial has ended", func() bool { return len(batches()) == 0 })

@@ -17,9 +17,12 @@ import (
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -46,8 +49,8 @@ type term struct {
 	planner  *plan.Planner
 	requests map[queue.Key]*store.Request
 	names    names
-	versions map[plan.Digest]*version
-	batches  map[*plan.Batch]*batch
+	versions map[shape.Digest]*version
+	batches  map[*command.Batch]*batch
 	limiters map[string]*proverLimiter // by prover
 	gateways map[string]time.Time      // when each last asked for grants
 	// soughtElsewhere is when another gateway last said that provers were calling it.
@@ -64,7 +67,7 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 		refereeing:  make(chan struct{}, 1),
 		sealing:     make(chan struct{}, maxSeals),
 		downloading: make(chan struct{}, maxDownloads), chatter: rate.NewLimiter(20, 500),
-		requests: map[queue.Key]*store.Request{}, versions: map[plan.Digest]*version{}, batches: map[*plan.Batch]*batch{},
+		requests: map[queue.Key]*store.Request{}, versions: map[shape.Digest]*version{}, batches: map[*command.Batch]*batch{},
 		names: names{}, limiters: map[string]*proverLimiter{}, gateways: map[string]time.Time{},
 	}
 	proverapi.TermCall.Handle(t.mux, func(context.Context, pki.Identity, *proverapi.None) (*int64, error) { return &number, nil })
@@ -141,7 +144,7 @@ func (t *term) run() error {
 func (t *term) takeOver(change store.Change) bool {
 	// The recorded batches' versions are needed at once. The planner starts only
 	// then, since it counts the provers' time to find it from its start.
-	known := map[plan.Digest]*version{}
+	known := map[shape.Digest]*version{}
 	for _, record := range change.Batches {
 		if known[record.Model] == nil {
 			known[record.Model] = newVersion(record.Model)
@@ -166,7 +169,7 @@ func (t *term) takeOver(change store.Change) bool {
 			for i, key := range record.Members {
 				keys[i] = planKey(key)
 			}
-			recorded := plan.Batch{ID: record.ID, Model: record.Model, Rows: record.Rows, Slices: record.Slices, Members: keys}
+			recorded := command.Batch{ID: record.ID, Model: record.Model, Rows: record.Rows, Slices: record.Slices, Members: keys}
 			if b := p.Recover(now, recorded); b != nil {
 				t.batches[b] = t.newBatch(b, record.Seed)
 			} else {
@@ -184,7 +187,7 @@ func (t *term) preload() {
 	if catalog, err := t.Store.Catalog(t.ctx); err == nil {
 		t.step(func(*plan.Planner, time.Time) {
 			active := slices.SortedFunc(maps.Values(catalog.Active), func(a, b store.Version) int { return int(b.Since - a.Since) })
-			for _, v := range active[:min(len(active), plan.MaxLoads)] {
+			for _, v := range active[:min(len(active), duty.MaxLoads)] {
 				t.version(v.Model)
 			}
 		})
@@ -245,11 +248,12 @@ func (t *term) tick() {
 		t.step(func(p *plan.Planner, now time.Time) {
 			p.Tick(now)
 			if n%int(time.Second/plan.TickEvery) == 0 {
-				t.metrics.observe(p.Snapshot(), len(t.requests), t.Node.Deadline.Duration)
+				snapshot := p.Snapshot()
+				t.metrics.observe(snapshot, len(t.requests), t.Node.Deadline.Duration)
 				for _, v := range t.versions {
 					v.shed(now)
 				}
-				if p.Provers() > 0 {
+				if len(snapshot.Provers) > 0 {
 					t.yielded.Store(false)
 				} else if p.Deserted() && t.rivalMayDoBetter(now) {
 					t.yielded.Store(true)
@@ -266,45 +270,45 @@ func (t *term) step(f func(p *plan.Planner, now time.Time)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f(t.planner, time.Now())
-	for _, command := range t.planner.Commands() {
-		t.execute(command)
+	for _, c := range t.planner.Commands() {
+		t.execute(c)
 	}
 }
 
-func (t *term) execute(command plan.Command) {
-	switch c := command.(type) {
-	case plan.Wake:
+func (t *term) execute(c command.Command) {
+	switch c := c.(type) {
+	case command.Wake:
 		t.limiter(c.Prover).wake()
-	case plan.Open:
+	case command.Open:
 		t.open(c.Batch)
-	case plan.Referee:
+	case command.Referee:
 		go t.referee(t.batches[c.Batch], c)
-	case plan.Check:
+	case command.Check:
 		go t.recheck(t.batches[c.Batch], c, c.Answer.Data)
-	case plan.Finish:
+	case command.Finish:
 		go t.finish(t.batches[c.Batch], c)
 		delete(t.batches, c.Batch)
-	case plan.Drop:
+	case command.Drop:
 		// The stores drop its record by themselves, since no member is open.
 		delete(t.batches, c.Batch)
-	case plan.Expire:
+	case command.Expire:
 		t.expire(c.Keys)
-	case plan.Measured:
+	case command.Measured:
 		t.measured(c)
-	case plan.Tried:
+	case command.Tried:
 		v := t.versions[c.Model]
 		for _, waiter := range v.trials {
 			waiter <- c
 		}
 		v.trials = nil
-	case plan.Forget:
+	case command.Forget:
 		delete(t.versions, c.Model)
-	case plan.Refusal:
+	case command.Refusal:
 		t.Log.Warn("requests for a version are refused", "model", receipt.Digest(c.Model), "why", c.Why)
-	case plan.Incident:
+	case command.Incident:
 		t.metrics.incidents.WithLabelValues(string(c.What)).Inc()
 		level := slog.LevelWarn
-		if c.What == plan.Joined || c.What == plan.Left || c.What == plan.Straggled {
+		if c.What == command.Joined || c.What == command.Left || c.What == command.Straggled {
 			level = slog.LevelInfo
 		}
 		if t.chatter.Allow() {

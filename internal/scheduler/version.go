@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
@@ -26,7 +27,7 @@ var errUnreadable = errors.New("the version's manifest is missing or wrong")
 
 // A version is what the scheduler needs of one model commitment.
 type version struct {
-	commitment plan.Digest
+	commitment shape.Digest
 	// The next fields are fixed once described is closed.
 	described chan struct{}
 	err       error
@@ -35,7 +36,7 @@ type version struct {
 	costs     capacity.Costs
 
 	// These belong to the term's lock.
-	trials  []chan<- plan.Tried
+	trials  []chan<- command.Tried
 	longest int // of the answers that have passed their checks
 	saved   time.Time
 
@@ -46,13 +47,13 @@ type version struct {
 	used    time.Time
 }
 
-func newVersion(commitment plan.Digest) *version {
+func newVersion(commitment shape.Digest) *version {
 	return &version{commitment: commitment, described: make(chan struct{})}
 }
 
 // version returns what is known of a commitment, and starts to find out if that
 // is nothing. The caller holds the term's lock.
-func (t *term) version(commitment plan.Digest) *version {
+func (t *term) version(commitment shape.Digest) *version {
 	if v := t.versions[commitment]; v != nil {
 		return v
 	}

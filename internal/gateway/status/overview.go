@@ -12,7 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/metrics"
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
 )
 
 // An overview is the whole cluster, as far as it answers.
@@ -21,7 +21,7 @@ type overview struct {
 	Deadline float64       `json:"deadline_seconds"`
 	Gateways []gatewayView `json:"gateways"`
 	*metrics.Activity
-	Scheduler *plan.Snapshot `json:"scheduler,omitempty"`
+	Scheduler *report.Snapshot `json:"scheduler,omitempty"`
 }
 
 type gatewayView struct {

@@ -17,7 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/metrics"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/wallclock"
 )
@@ -25,7 +25,7 @@ import (
 // A Scheduler tells of the provers and their work, wherever it runs.
 type Scheduler interface {
 	Status() scheduler.Status
-	Snapshot(ctx context.Context) (*plan.Snapshot, error)
+	Snapshot(ctx context.Context) (*report.Snapshot, error)
 }
 
 // Config is what a Handler needs.

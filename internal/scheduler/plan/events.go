@@ -3,86 +3,86 @@ package plan
 import (
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
-// These are the events that bring an answer. The judge takes it, and then the dispatcher starts what it has made possible.
-
-// Deliver says that an attempt's answer has come. Unless it returns nil, which it
-// does for all but an attempt's first answer, the driver must check the answer and
-// call one of Answered, Rejected, Failed and Disputed.
-func (p *Planner) Deliver(now time.Time, name string, id uint64) *Attempt {
-	p.now = now
-	a := p.Attempt(name, id)
-	if a != nil {
-		p.work.release(a)
-		a.delivered = now
-		p.dispatcher.dispatch()
+// Tick lets time pass.
+func (p *Planner) Tick(now time.Time) {
+	p.clock.Advance(now)
+	if keys := p.requests.Expire(now.Add(-clock.FailMark * p.clock.Deadline)); len(keys) > 0 {
+		p.out.Emit(command.Expire{Keys: keys})
+		p.work.DropUnneeded()
 	}
-	return a
-}
-
-// Trusts reports whether the driver may give an attempt's answer as Unchecked.
-func (p *Planner) Trusts(a *Attempt) bool {
-	return p.judge.trusts(a)
-}
-
-// Answered takes an answer that has passed its checks. The first wins.
-func (p *Planner) Answered(now time.Time, a *Attempt, answer *dispute.Answer) {
-	if p.conclude(now, a) {
-		p.judge.answered(a, answer)
-		p.dispatcher.dispatch()
+	for _, prover := range p.fleet.Silent(now) {
+		p.lose(prover, "it fell silent")
 	}
+	if p.catalog.Stale() {
+		p.work.Refresh()
+	}
+	p.dispatcher.FindStragglers()
+	p.trials.Tick()
+	p.judge.ReferUncheckable()
+	p.dispatcher.Dispatch()
+	p.batcher.CloseBatches()
 }
 
-// Rejected says that an answer was malformed, or its proof did not verify for the attempt's statement.
-func (p *Planner) Rejected(now time.Time, a *Attempt, why string) {
-	p.judge.rejected(a, why, p.conclude(now, a))
-	p.dispatcher.dispatch()
-}
-
-// Failed says that the prover gave up.
-func (p *Planner) Failed(now time.Time, a *Attempt, why string) {
-	if p.conclude(now, a) {
-		p.judge.failed(a, why)
-		p.dispatcher.dispatch()
+// Accept queues requests. Those that are open already are ignored.
+func (p *Planner) Accept(now time.Time, requests ...queue.Request) {
+	p.clock.Advance(now)
+	for _, r := range requests {
+		p.catalog.Version(r.Model)
+		p.requests.Add(now, r)
 	}
 }
 
-// Disputed says that a slice's prover ran a chunk itself, having failed to fetch
-// its boundaries, and got others than the pass names.
-func (p *Planner) Disputed(now time.Time, a *Attempt, chunk int) {
-	if a.Kind != shape.Slice || chunk < 0 || chunk >= len(a.Batch.Chunks) {
-		p.Rejected(now, a, "it disputes a chunk that it does not read")
-	} else if p.conclude(now, a) {
-		p.judge.disputed(a, chunk)
-		p.dispatcher.dispatch()
-	}
+// Decide says that requests have their outcomes, by this scheduler's doing or another's.
+func (p *Planner) Decide(now time.Time, keys ...queue.Key) {
+	p.clock.Advance(now)
+	p.reporter.Decided(p.requests.Decide(keys))
+	p.work.DropUnneeded()
 }
 
-// Refereed answers the command Referee with the chunk's true answer.
-func (p *Planner) Refereed(now time.Time, c Referee, truth *dispute.Answer) {
-	p.now = now
-	if b := p.work.inFlight(c.Batch); b != nil {
-		p.judge.refereed(b, c.Chunk, truth)
-		p.dispatcher.dispatch()
-	}
+// Recover goes on with a batch that an earlier scheduler recorded, so that the proofs made for it
+// are not wasted. It needs the record's ID, model, class and members. It returns nil, and leaves
+// the members to new batches, unless all of them are still queued.
+func (p *Planner) Recover(now time.Time, record command.Batch) *command.Batch {
+	p.clock.Advance(now)
+	return p.work.Recover(record, p.requests)
 }
 
-// Checked answers the command Check. The proof has verified if why is empty.
-func (p *Planner) Checked(now time.Time, c Check, why string) {
-	p.now = now
-	if b := p.work.inFlight(c.Batch); b != nil {
-		p.judge.checked(b, c, why)
-		p.dispatcher.dispatch()
-	}
+// Stored answers the command Finish: the batch is in the stores, where it takes so many bytes,
+// or else it has been given up or is a trial.
+func (p *Planner) Stored(now time.Time, b *command.Batch, bytes int) {
+	p.clock.Advance(now)
+	p.work.Stored(b)
+	p.reporter.Stored(bytes)
 }
 
-// conclude ends a delivered attempt, and reports whether it was still wanted.
-func (p *Planner) conclude(now time.Time, a *Attempt) bool {
-	p.now = now
-	wanted := p.work.attempts[a.ID] == a
-	p.work.cancel(a)
-	return wanted
+// Describe makes a version known, with its costs if they are on record.
+func (p *Planner) Describe(now time.Time, model shape.Digest, shape *shape.Model, costs capacity.Costs) {
+	p.clock.Advance(now)
+	p.catalog.Describe(model, shape, costs)
+}
+
+// Want says that a client has asked for a version, whether or not it got in.
+func (p *Planner) Want(now time.Time, model shape.Digest) {
+	p.clock.Advance(now)
+	p.catalog.Want(model)
+}
+
+// Try starts a trial of a version that has been described, unless one is under
+// way. It ends with the command Tried.
+func (p *Planner) Try(now time.Time, model shape.Digest) {
+	p.clock.Advance(now)
+	p.trials.Start(p.catalog.Version(model))
+}
+
+// CancelTrial ends a version's trial, if it has one.
+func (p *Planner) CancelTrial(now time.Time, model shape.Digest) {
+	p.clock.Advance(now)
+	p.trials.Cancel(p.catalog.Version(model))
 }

@@ -7,11 +7,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/catalog"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
 
 // In each of these, one prover of eight has a valid certificate and the worst of
@@ -27,17 +32,17 @@ func withHostile(t *testing.T) (s *sim, hostile *simProver, rate float64) {
 
 func boast(o *fleet.Offer) { o.Slots, o.Memory, o.HostMemory = math.MaxInt, 1<<50, 1<<50 }
 
-func never(a *Attempt) time.Time { return a.started.Add(time.Hour) }
+func never(a *workload.Attempt) time.Time { return a.Started.Add(time.Hour) }
 
 func TestProverThatSaysItKeptEverything(t *testing.T) {
 	s, hostile, rate := withHostile(t)
-	for len(s.planner.work.batches) == 0 {
+	for len(s.planner.work.Batches) == 0 {
 		s.run(rate, time.Second)
 	}
 	hostile.delay = never
 	for id, b := range s.recorded {
 		for i := range s.models[0].class(b).Nodes {
-			hostile.boasted = append(hostile.boasted, Part{Batch: id, Run: false, Index: i}, Part{Batch: id, Run: true, Index: i % len(b.Chunks)})
+			hostile.boasted = append(hostile.boasted, duty.Part{Batch: id, Run: false, Index: i}, duty.Part{Batch: id, Run: true, Index: i % len(b.Chunks)})
 		}
 	}
 	s.failOver(rate)
@@ -48,8 +53,8 @@ func TestProverThatSaysItKeptEverything(t *testing.T) {
 func TestProverThatHoardsTasks(t *testing.T) {
 	s, hostile, rate := withHostile(t)
 	// It answers just enough to seem alive.
-	hostile.forge, hostile.delay = boast, func(a *Attempt) time.Time {
-		if a.ID%4 == 0 {
+	hostile.forge, hostile.delay = boast, func(a *workload.Attempt) time.Time {
+		if a.Order.ID%4 == 0 {
 			return s.now.Add(time.Duration(s.rand.IntN(20)) * time.Second)
 		}
 		return never(a)
@@ -62,15 +67,15 @@ func TestProverThatIsAlwaysNearlyLate(t *testing.T) {
 	for _, kind := range []shape.Kind{shape.Ends, shape.Root} {
 		t.Run(kind.String(), func(t *testing.T) {
 			s, hostile, rate := withHostile(t)
-			hostile.delay = func(a *Attempt) time.Time {
-				if a.Kind != kind {
+			hostile.delay = func(a *workload.Attempt) time.Time {
+				if a.Order.Kind != kind {
 					return s.now
 				}
-				return a.started.Add(duration(0.95 * s.planner.dispatcher.patience(a)))
+				return a.Started.Add(clock.Duration(0.95 * s.planner.work.LateAfter(a)))
 			}
 			// expected is the seconds for one predicted core-second on an honest prover.
 			expected := func() float64 {
-				return s.planner.catalog.versions[0].rates[kind].Fixed / s.planner.meter.Speed(s.provers[1].name)
+				return s.planner.catalog.Versions[0].Rates[kind].Fixed / s.planner.meter.Speed(s.provers[1].name)
 			}
 			usual := expected()
 			for range 20 {
@@ -99,39 +104,39 @@ func TestProverThatIsForEverLoadingIsNoCapacity(t *testing.T) {
 func TestProverCannotCheckItsOwnForwardPass(t *testing.T) {
 	s := newStory(t, "a", "b", "c")
 	s.accept(1)
-	b := commands[Open](s)[0].Batch
+	b := commands[command.Open](s)[0].Batch
 	s.elect()
 	s.planner.Accept(s.now, queue.Request{Key: b.Members[0], Model: theModel, Accepted: s.now})
 	s.planner.Recover(s.now, *b)
-	s.hear("c", Part{Batch: b.ID, Run: true, Index: 0})
-	s.wait(Warmup)
-	s.hear("c", Part{Batch: b.ID, Run: true, Index: 0})
+	s.hear("c", duty.Part{Batch: b.ID, Run: true, Index: 0})
+	s.wait(clock.Warmup)
+	s.hear("c", duty.Part{Batch: b.ID, Run: true, Index: 0})
 	s.expect(s.lie("run 0", 6) == "c", "the run should go back to its prover")
 	s.expect(s.do("run 0") != "c", "another should check it")
 }
 
 // askew answers a leaf with a valid proof of the true activations, but commits to
 // those that it writes with a codeword that is wrong in a place that no query hits.
-func askew(m *simModel, a *Attempt) *dispute.Answer {
-	answer := m.pretend(a, 0)
-	if a.Kind == shape.Slice || a.Kind == shape.Ends {
-		written := map[shape.Kind]int{shape.Ends: 0, shape.Slice: 1}[a.Kind]
-		answer.Links[m.class(a.Batch).Cut.Nodes[a.Index].Links[written]], answer.Data[5*written+1] = taint(1), 1
+func askew(m *simModel, a *workload.Attempt) *dispute.Answer {
+	answer := m.pretend(a.Order, 0)
+	if a.Order.Kind == shape.Slice || a.Order.Kind == shape.Ends {
+		written := map[shape.Kind]int{shape.Ends: 0, shape.Slice: 1}[a.Order.Kind]
+		answer.Links[m.class(a.Order.Batch).Cut.Nodes[a.Order.Index].Links[written]], answer.Data[5*written+1] = taint(1), 1
 	}
 	// It can meet its own, of course.
-	if a.Kind != shape.Slice {
+	if a.Order.Kind != shape.Slice {
 		return answer
 	}
-	b := a.task.batch
-	if before, author := b.ledger.Answer(b.nodes[a.Index-1].Task); author == a.prover.Name {
-		read := before.Links[a.Index-1]
-		answer.Links[a.Index-1], answer.Data[1] = read, read[0]
+	b := a.Task.Batch
+	if before, author := b.Ledger.Answer(b.Nodes[a.Order.Index-1].Task); author == a.Prover.Name {
+		read := before.Links[a.Order.Index-1]
+		answer.Links[a.Order.Index-1], answer.Data[1] = read, read[0]
 	}
 	return answer
 }
 
-func (s *sim) spoiler(chance float64) func(*Attempt) *dispute.Answer {
-	return func(a *Attempt) *dispute.Answer {
+func (s *sim) spoiler(chance float64) func(*workload.Attempt) *dispute.Answer {
+	return func(a *workload.Attempt) *dispute.Answer {
 		if s.rand.Float64() >= chance {
 			return nil
 		}
@@ -146,7 +151,7 @@ func TestProverWhoseCommitmentsNobodyCanMeet(t *testing.T) {
 			hostile.spoil = s.spoiler(chance)
 			s.run(rate, 5*time.Minute)
 			s.keptPromises()
-			if blamed := s.incidents[Cheated]; len(blamed) != 1 || blamed[hostile.name] == 0 {
+			if blamed := s.incidents[command.Cheated]; len(blamed) != 1 || blamed[hostile.name] == 0 {
 				t.Error("blamed:", blamed)
 			}
 		})
@@ -159,7 +164,7 @@ func TestOneHonestProverOfTwoIsEnough(t *testing.T) {
 	s.provers[0].spoil = s.spoiler(1)
 	s.run(100, 5*time.Minute)
 	s.keptPromises()
-	if s.incidents[Cheated][s.provers[1].name] > 0 {
+	if s.incidents[command.Cheated][s.provers[1].name] > 0 {
 		t.Error("the honest one was blamed")
 	}
 }
@@ -170,30 +175,30 @@ func TestProverCannotFrameItsNeighbour(t *testing.T) {
 	s.do("run 0", "ends 0", "slice 1")
 	writing := s.deliver(s.latest("slice 2"))
 	spoilt := askew(s.model, writing)
-	s.planner.Answered(s.now, writing, spoilt)
+	s.planner.Conclude(s.now, writing.Order, command.Result{Answer: spoilt})
 	s.do("slice 3", "run 0")
 
 	// The honest slice 3 has been thrown away, and its redoing falls to the same hand.
-	s.planner.work.cancel(s.latest("slice 3"))
-	s.planner.work.assign(s.planner.work.batches[0].nodes[3], writing.prover)
+	s.planner.work.Cancel(s.latest("slice 3"))
+	s.planner.work.Assign(s.planner.work.Batches[0].Nodes[3], writing.Prover)
 	reading := s.deliver(s.latest("slice 3"))
-	meeting := s.model.pretend(reading, 0)
+	meeting := s.model.pretend(reading.Order, 0)
 	meeting.Links[2], meeting.Data[1] = spoilt.Links[2], 1
-	s.planner.Answered(s.now, reading, meeting)
+	s.planner.Conclude(s.now, reading.Order, command.Result{Answer: meeting})
 	s.finish()
-	s.only(Cheated)
+	s.only(command.Cheated)
 }
 
 // It would then serve every boundary of the batch, as slowly as it may.
 func TestProverCannotMakeItselfTheFirstHolder(t *testing.T) {
 	s := newStory(t, "a", "b", "c", "d")
 	s.accept(1)
-	author, b := s.do("run 0"), s.planner.work.batches[0]
-	for i, a := range slices.DeleteFunc(s.attempts("slice"), func(a *Attempt) bool { return a.prover.Name == author })[:2] {
-		answer := s.model.pretend(a, 0)
+	author, b := s.do("run 0"), s.planner.work.Batches[0]
+	for i, a := range slices.DeleteFunc(s.attempts("slice"), func(a *workload.Attempt) bool { return a.Prover.Name == author })[:2] {
+		answer := s.model.pretend(a.Order, 0)
 		answer.Recomputed = []int{0}
-		s.planner.Answered(s.now, s.deliver(a), answer)
-		first := s.planner.work.holders(b.ledger.Holders(0))[0].Name
+		s.planner.Conclude(s.now, s.deliver(a).Order, command.Result{Answer: answer})
+		first := s.planner.work.Holders(b, 0)[0].Name
 		s.expect((first == author) == (i == 0), "the author should come first until two have complained")
 	}
 }
@@ -206,7 +211,7 @@ func TestOneHonestProverOfThreeGetsItsTurn(t *testing.T) {
 		s := newCluster(t, seed, thrifty, separate(3, 2))
 		s.mustPublish(newSimModel(1, chain(3, 9, large, 16, 128, 512)))
 		s.elect()
-		s.run(0, 2*Warmup)
+		s.run(0, 2*clock.Warmup)
 		s.provers[0].faults, s.provers[1].faults = faults{lie: 1}, faults{corrupt: 0.75, stall: 0.2}
 		s.run(10, 6*time.Second)
 		s.drain()
@@ -223,11 +228,11 @@ func TestACopyDoesNotGoToANewcomer(t *testing.T) {
 	s.beating = []string{"a", "b", "c", "d"}
 	s.wait(time.Second)
 	s.accept(1)
-	s.expect(s.latest("run 0").prover.Name != "d", "the first attempt should go to a newcomer")
+	s.expect(s.latest("run 0").Prover.Name != "d", "the first attempt should go to a newcomer")
 	for len(s.attempts("run 0")) < 2 {
 		s.wait(TickEvery)
 	}
-	s.expect(s.latest("run 0").prover.Name == "d", "the copy should go to the prover that is known")
+	s.expect(s.latest("run 0").Prover.Name == "d", "the copy should go to the prover that is known")
 }
 
 func TestNoBatchDependsOnOneProversMemory(t *testing.T) {
@@ -240,9 +245,9 @@ func TestNoBatchDependsOnOneProversMemory(t *testing.T) {
 			boast(&offer)
 			s.planner.Hear(s.now, name, offer)
 		}
-		s.now = s.now.Add(refreshEvery)
+		s.now = s.now.Add(catalog.RefreshEvery)
 		s.planner.Tick(s.now)
-		return slices.ContainsFunc(s.planner.catalog.versions[0].forecasts, func(f capacity.Forecast) bool { return f.Class == large })
+		return slices.ContainsFunc(s.planner.catalog.Versions[0].Forecasts, func(f capacity.Forecast) bool { return f.Class == large })
 	}
 	s.expect(!offered("c"), "if that prover died or stalled, nobody could finish such a batch")
 	s.wait(2 * fleet.Silence)
@@ -255,7 +260,7 @@ func TestNoBatchDependsOnOneProversMemory(t *testing.T) {
 func TestLittleIsKeptOfANameThatHasLeft(t *testing.T) {
 	s := newStory(t, "a")
 	offer := s.offer("b", 1)
-	offer.Loaded, offer.Broken = make([]Digest, 2*MaxLoads), map[Digest]string{theModel: "broken"}
+	offer.Loaded, offer.Broken = make([]shape.Digest, 2*duty.MaxLoads), map[shape.Digest]string{theModel: "broken"}
 	s.planner.Hear(s.now, "b", offer)
 	s.wait(fleet.Silence + time.Second)
 	s.expect(s.prover("b").Loaded == nil && s.prover("b").Broken == nil, "its lists of versions should be dropped")

@@ -6,14 +6,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/report"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
 // describe makes more versions known, like the story's own.
-func (s *story) describe(n int) (models []Digest) {
+func (s *story) describe(n int) (models []shape.Digest) {
 	for i := range n {
-		models = append(models, Digest{2, byte(i)})
+		models = append(models, shape.Digest{2, byte(i)})
 		s.planner.Describe(s.now, models[i], s.model.Model, s.model.costs)
 	}
 	return models
@@ -29,25 +31,25 @@ func TestProversHoldFortySmallVersions(t *testing.T) {
 func TestAVersionBeyondWhatFitsIsBusy(t *testing.T) {
 	s := newStory(t, "a")
 	s.model.Resident = storyMemory / 4
-	models := append([]Digest{theModel}, s.describe(5)...)
-	ask := func(models []Digest, d time.Duration) (admitted []Digest) {
+	models := append([]shape.Digest{theModel}, s.describe(5)...)
+	ask := func(models []shape.Digest, d time.Duration) (admitted []shape.Digest) {
 		for range d / time.Second {
 			for _, model := range models {
 				s.planner.Want(s.now, model)
 			}
 			s.wait(time.Second)
 		}
-		return slices.DeleteFunc(slices.Clone(models), func(model Digest) bool { return s.roomFor(model) == 0 })
+		return slices.DeleteFunc(slices.Clone(models), func(model shape.Digest) bool { return s.roomFor(model) == 0 })
 	}
 	s.expect(slices.Equal(ask(models, 30*time.Second), models[:4]), "just the four that fit should be admitted")
-	refusals := s.planner.Refusals()
-	s.expect(len(refusals) == 2 && len(commands[Refusal](s)) == 2, "each of the others should be reported, once")
+	refusals := s.planner.Summary().Refusals
+	s.expect(len(refusals) == 2 && len(commands[command.Refusal](s)) == 2, "each of the others should be reported, once")
 	for _, r := range refusals {
-		shown := slices.ContainsFunc(s.planner.Snapshot().Models, func(m ModelView) bool { return m.Refused == r.Why })
+		shown := slices.ContainsFunc(s.planner.Snapshot().Models, func(m report.ModelView) bool { return m.Refused == r.Why })
 		s.expect(slices.Contains(models[4:], r.Model) && strings.Contains(r.Why, "memory") && shown, "the operator should be told why")
 	}
 	s.expect(slices.Equal(ask(models[2:], 30*time.Second), models[2:]), "versions that nobody asks for should make way")
-	s.expect(len(s.planner.Refusals()) == 0, "nothing is refused any more")
+	s.expect(len(s.planner.Summary().Refusals) == 0, "nothing is refused any more")
 }
 
 func TestAVersionThatFitsNoProverIsRefusedUntried(t *testing.T) {
@@ -57,8 +59,8 @@ func TestAVersionThatFitsNoProverIsRefusedUntried(t *testing.T) {
 	}
 	s.planner.Try(s.now, theModel)
 	s.wait(time.Second)
-	tried := commands[Tried](s)
-	s.expect(len(commands[Open](s)) == 0, "no prover should be given a task that would kill it")
+	tried := commands[command.Tried](s)
+	s.expect(len(commands[command.Open](s)) == 0, "no prover should be given a task that would kill it")
 	s.expect(len(tried) == 1 && strings.Contains(tried[0].Failure, "memory"), "the trial should fail, and say why")
 }
 
@@ -68,10 +70,10 @@ func TestATrialThatKillsItsProversEnds(t *testing.T) {
 	for range 10 {
 		s.wait(time.Second)
 		for _, a := range s.attempts("") {
-			s.planner.Leave(s.now, a.prover.Name, 0)
+			s.planner.Leave(s.now, a.Prover.Name, 0)
 		}
 	}
-	s.expect(len(commands[Tried](s)) == 1 && commands[Tried](s)[0].Failure != "", "the trial should have failed")
+	s.expect(len(commands[command.Tried](s)) == 1 && commands[command.Tried](s)[0].Failure != "", "the trial should have failed")
 }
 
 func TestASecondProverWithTheSameNameIsRefused(t *testing.T) {
@@ -83,7 +85,7 @@ func TestASecondProverWithTheSameNameIsRefused(t *testing.T) {
 		s.wait(TickEvery)
 	}
 	s.planner.Leave(s.now, "a", 2)
-	s.only(Left)
+	s.only(command.Left)
 	for range fleet.Silence / TickEvery / 2 {
 		s.planner.Hear(s.now, "a", s.offer("a", 3))
 		s.wait(TickEvery)

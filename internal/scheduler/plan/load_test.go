@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
@@ -208,8 +209,8 @@ func TestCheatsAreBannedAndNobodyElseIsBlamed(t *testing.T) {
 	s.run(400, 10*time.Minute)
 	s.keptPromises()
 	for i, p := range provers {
-		if cheats := i == 0 || i == 5 || i == 6; cheats != (s.incidents[Cheated][p.name] > 0) || cheats != (s.incidents[Banned][p.name] > 0) {
-			t.Errorf("%s was blamed %d times and banned %d", p.name, s.incidents[Cheated][p.name], s.incidents[Banned][p.name])
+		if cheats := i == 0 || i == 5 || i == 6; cheats != (s.incidents[command.Cheated][p.name] > 0) || cheats != (s.incidents[command.Banned][p.name] > 0) {
+			t.Errorf("%s was blamed %d times and banned %d", p.name, s.incidents[command.Cheated][p.name], s.incidents[command.Banned][p.name])
 		}
 	}
 }

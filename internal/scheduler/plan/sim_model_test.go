@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
@@ -20,7 +21,7 @@ var large = costs{slice: 0.15, sliceRow: 0.0002, endsRow: 0.001, join: 1, runRow
 var allSizes = []int{1, 4, 16, 64, 256, 512, 1024, 2048, 4096, 8192, 16384}
 
 type simModel struct {
-	digest Digest
+	digest shape.Digest
 	*shape.Model
 	// bias is its true cost over its predicted one, and surcharge how many times more its fixed costs are.
 	bias, surcharge float64
@@ -34,7 +35,7 @@ type simModel struct {
 }
 
 func newSimModel(id byte, classes ...[]*shape.Class) *simModel {
-	return &simModel{digest: Digest{id}, Model: shape.NewModel(slices.Concat(classes...), 1000, 100<<20), bias: 1}
+	return &simModel{digest: shape.Digest{id}, Model: shape.NewModel(slices.Concat(classes...), 1000, 100<<20), bias: 1}
 }
 
 // chain is a cut in which slice i reads tensor i and writes i+1.
@@ -84,13 +85,13 @@ func inCuts(id byte, fixed, row float64, cuts ...int) *simModel {
 	return newSimModel(id, classes...)
 }
 
-func (m *simModel) class(b *Batch) *shape.Class { return m.Class(b.Rows, b.Slices) }
+func (m *simModel) class(b *command.Batch) *shape.Class { return m.Class(b.Rows, b.Slices) }
 
 func (m *simModel) trueCost(load shape.Load) float64 {
 	return m.bias * ((1+m.surcharge)*load.Fixed + load.Rows)
 }
 
-func (m *simModel) load(a *Attempt) (load shape.Load) {
+func (m *simModel) load(a *command.Attempt) (load shape.Load) {
 	if a.Kind == shape.Run {
 		load, _ = m.class(a.Batch).Chunk(a.Batch.Chunks[a.Index])
 	} else {
@@ -101,13 +102,13 @@ func (m *simModel) load(a *Attempt) (load shape.Load) {
 
 // A simKey names a slice's key.
 type simKey struct {
-	model        Digest
+	model        shape.Digest
 	slices, node int
 	large        bool
 }
 
 // hashKey returns what an attempt takes beyond its load, because its prover has not used its key before.
-func (m *simModel) hashKey(p *simProver, a *Attempt) float64 {
+func (m *simModel) hashKey(p *simProver, a *command.Attempt) float64 {
 	key := simKey{m.digest, a.Batch.Slices, a.Index, a.Batch.Rows > 512}
 	if a.Kind != shape.Slice || p.hashed[key] {
 		return 0
@@ -116,11 +117,13 @@ func (m *simModel) hashKey(p *simProver, a *Attempt) float64 {
 	return m.keys / float64(a.Batch.Slices)
 }
 
-func taint(x uint64) Digest { return Digest{byte(x), byte(x >> 8), byte(x >> 16), byte(x >> 24)} }
+func taint(x uint64) shape.Digest {
+	return shape.Digest{byte(x), byte(x >> 8), byte(x >> 16), byte(x >> 24)}
+}
 
 // pretendRun answers a run. A lie other than 0 taints the activations from some tensor on.
-func pretendRun(b *Batch, lie uint64) *dispute.Answer {
-	answer := &dispute.Answer{Links: map[int]Digest{}}
+func pretendRun(b *command.Batch, lie uint64) *dispute.Answer {
+	answer := &dispute.Answer{Links: map[int]shape.Digest{}}
 	for tensor := int(lie % uint64(b.Slices+1)); lie != 0 && tensor <= b.Slices; tensor++ {
 		answer.Links[tensor] = taint(lie)
 	}
@@ -128,19 +131,19 @@ func pretendRun(b *Batch, lie uint64) *dispute.Answer {
 }
 
 // pretend answers an attempt. A lie other than 0 taints all of a slice's activations.
-func (m *simModel) pretend(a *Attempt, lie uint64) *dispute.Answer {
+func (m *simModel) pretend(a *command.Attempt, lie uint64) *dispute.Answer {
 	if a.Kind == shape.Run {
 		return pretendRun(a.Batch, lie)
 	}
-	given := func(tensor int) (d Digest) {
+	given := func(tensor int) (d shape.Digest) {
 		for _, chunk := range a.Pass.Chunks {
-			if x := chunk.Links[tensor]; x != (Digest{}) {
+			if x := chunk.Links[tensor]; x != (shape.Digest{}) {
 				d = x
 			}
 		}
 		return d
 	}
-	answer, node := &dispute.Answer{Links: map[int]Digest{}}, m.class(a.Batch).Cut.Nodes[a.Index]
+	answer, node := &dispute.Answer{Links: map[int]shape.Digest{}}, m.class(a.Batch).Cut.Nodes[a.Index]
 	for _, tensor := range node.Links {
 		switch {
 		case a.Kind == shape.Slice && lie != 0:
@@ -148,7 +151,7 @@ func (m *simModel) pretend(a *Attempt, lie uint64) *dispute.Answer {
 		case a.Kind == shape.Slice:
 			answer.Links[tensor] = given(node.Reads[0])
 		case a.Kind == shape.Ends && tensor == 0:
-			answer.Links[tensor] = Digest{}
+			answer.Links[tensor] = shape.Digest{}
 		case a.Kind == shape.Ends:
 			answer.Links[tensor] = given(a.Batch.Slices)
 		}
@@ -157,7 +160,7 @@ func (m *simModel) pretend(a *Attempt, lie uint64) *dispute.Answer {
 	for _, child := range a.Children {
 		for entry := range slices.Chunk(child, 5) {
 			if slices.Contains(node.Links, int(entry[0])) {
-				answer.Links[int(entry[0])] = Digest{entry[1], entry[2], entry[3], entry[4]}
+				answer.Links[int(entry[0])] = shape.Digest{entry[1], entry[2], entry[3], entry[4]}
 			}
 		}
 	}

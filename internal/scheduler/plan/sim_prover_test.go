@@ -5,9 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
 
 // This file simulates provers.
@@ -32,17 +35,17 @@ type simProver struct {
 
 	dead    bool
 	session uint64
-	loaded  []Digest
+	loaded  []shape.Digest
 	jobs    []*job // the attempts that it was last ordered, and any orphans
-	kept    map[Part]bool
+	kept    map[duty.Part]bool
 	hashed  map[simKey]bool
 	worked  time.Time // when it last had a job
 
 	// A hostile prover may forge its offers and answers, and choose when each answer is due.
 	forge   func(*fleet.Offer)
-	boasted []Part
-	delay   func(*Attempt) time.Time
-	spoil   func(*Attempt) *dispute.Answer
+	boasted []duty.Part
+	delay   func(*workload.Attempt) time.Time
+	spoil   func(*workload.Attempt) *dispute.Answer
 }
 
 type simHost struct {
@@ -55,15 +58,17 @@ type simHost struct {
 }
 
 type job struct {
-	*Attempt
+	*command.Attempt
+	// state is what the planner knows of the attempt, which a hostile prover may use against it.
+	state   *workload.Attempt
 	planner *Planner // that ordered it
 	left    float64  // core-seconds
 	due     time.Time
 	sent    bool
 }
 
-func partOf(a *Attempt) Part {
-	return Part{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index}
+func partOf(a *command.Attempt) duty.Part {
+	return duty.Part{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index}
 }
 
 func (p *simProver) offer() fleet.Offer {
@@ -108,7 +113,7 @@ func with(f faults, provers []*simProver) []*simProver {
 }
 
 // heartbeat loads what the prover has been told to since its last, and then polls.
-func (s *sim) heartbeat(p *simProver, kept ...Part) {
+func (s *sim) heartbeat(p *simProver, kept ...duty.Part) {
 	if len(kept) == 0 && s.planner.Warm() {
 		load := s.planner.Orders(p.name).Load
 		if len(p.loaded) == 0 {
@@ -128,7 +133,10 @@ func (s *sim) obey(p *simProver) {
 			continue
 		}
 		m := s.model(a.Batch.Model)
-		j := &job{Attempt: a, planner: s.planner, left: s.bias * (m.trueCost(m.load(a)) + m.hashKey(p, a)) * (0.85 + 0.3*s.rand.Float64())}
+		j := &job{
+			Attempt: a, state: s.planner.work.Attempts[a.ID], planner: s.planner,
+			left: s.bias * (m.trueCost(m.load(a)) + m.hashKey(p, a)) * (0.85 + 0.3*s.rand.Float64()),
+		}
 		orphan := slices.IndexFunc(p.jobs, func(j *job) bool { return j.planner != s.planner && partOf(j.Attempt) == partOf(a) })
 		if a.Resume && orphan >= 0 {
 			j.left = max(p.jobs[orphan].left, 1e-9)
@@ -175,7 +183,7 @@ func (s *sim) compute() {
 				p.jobs = slices.DeleteFunc(p.jobs, func(other *job) bool { return other == j })
 			case !j.sent && !s.now.Before(j.due):
 				j.sent = true
-				s.deliver(p, j.Attempt)
+				s.deliver(p, j)
 			}
 		}
 	}
@@ -189,42 +197,44 @@ func (s *sim) computed(p *simProver, j *job) {
 	case stalls:
 		j.due = s.now.Add(2 * time.Minute)
 	case p.delay != nil:
-		j.due = p.delay(j.Attempt)
+		j.due = p.delay(j.state)
 	}
 }
 
-func (s *sim) deliver(p *simProver, a *Attempt) {
+func (s *sim) deliver(p *simProver, j *job) {
 	defer s.timed(time.Now())
+	a := j.Attempt
 	m := s.model(a.Batch.Model)
 	for i, child := range a.Children {
 		if nodes := m.class(a.Batch).Cut.Nodes; len(child) == 0 && len(nodes[nodes[a.Index].Children[i]].Links) > 0 {
 			s.Fatal("a join was given a proof that had been dropped")
 		}
 	}
-	if s.planner.Deliver(s.now, p.name, a.ID) == nil {
+	delivered, trusted := s.planner.Deliver(s.now, p.name, a.ID)
+	if delivered == nil {
 		return
 	}
 	var answer *dispute.Answer
 	if p.spoil != nil {
-		answer = p.spoil(a)
+		answer = p.spoil(j.state)
 	}
 	switch {
 	case answer != nil:
 	case s.rand.Float64() < p.faults.corrupt:
-		if !s.planner.Trusts(a) {
-			s.planner.Rejected(s.now, a, "corrupt")
+		if !trusted {
+			s.planner.Conclude(s.now, a, command.Result{Invalid: "corrupt"})
 			return
 		}
 		answer = m.pretend(a, 0)
 		s.forged[&answer.Data[0]] = true
 	case slices.ContainsFunc(a.Children, func(child []byte) bool { return len(child) > 0 && s.forged[&child[0]] }):
-		s.planner.Failed(s.now, a, "a child does not verify")
+		s.planner.Conclude(s.now, a, command.Result{Failure: "a child does not verify"})
 		return
 	case s.rand.Float64() < p.faults.lie:
 		answer = m.pretend(a, 1+s.rand.Uint64N(1<<31))
 	default:
 		answer = m.pretend(a, 0)
 	}
-	answer.Unchecked = s.planner.Trusts(a)
-	s.planner.Answered(s.now, a, answer)
+	answer.Unchecked = trusted
+	s.planner.Conclude(s.now, a, command.Result{Answer: answer})
 }

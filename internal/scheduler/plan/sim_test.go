@@ -12,9 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
 // This file simulates the rest of a cluster around a Planner: clients, two gateways with their
@@ -45,7 +48,7 @@ type sim struct {
 	byName  map[string]*simProver
 	planner *Planner // nil during an election
 	wallets [2]admission.Wallet
-	wanted  map[Digest]bool
+	wanted  map[shape.Digest]bool
 	forged  map[*byte]bool // the proofs that would not verify
 
 	// Batches are sealed and committed one at a time. Each takes commitTime, and more for its rows.
@@ -54,7 +57,7 @@ type sim struct {
 
 	// What the stores hold.
 	open     map[queue.Key]*simRequest
-	recorded map[string]*Batch
+	recorded map[string]*command.Batch
 	record   capacity.Record
 
 	tally
@@ -66,7 +69,7 @@ type simRequest struct {
 }
 
 type commit struct {
-	Finish
+	command.Finish
 	done time.Time
 }
 
@@ -78,12 +81,12 @@ type tally struct {
 	failed, padding  int
 	coreSeconds      float64
 	classes, cuts    map[int]int
-	incidents        map[Event]map[string]int
+	incidents        map[command.Event]map[string]int
 	thinking         time.Duration // real time spent in the planner
 }
 
 func (s *sim) reset() {
-	s.tally = tally{since: s.now, classes: map[int]int{}, cuts: map[int]int{}, incidents: map[Event]map[string]int{}}
+	s.tally = tally{since: s.now, classes: map[int]int{}, cuts: map[int]int{}, incidents: map[command.Event]map[string]int{}}
 }
 
 func (s *sim) timed(start time.Time) { s.thinking += time.Since(start) }
@@ -92,8 +95,8 @@ func (s *sim) timed(start time.Time) { s.thinking += time.Since(start) }
 func newCluster(tb testing.TB, seed uint64, config Config, provers []*simProver) *sim {
 	s := &sim{
 		TB: tb, rand: rand.New(rand.NewPCG(seed, 2)), now: epoch, config: config, bias: 1, commitTime: 100 * time.Millisecond,
-		byName: map[string]*simProver{}, wanted: map[Digest]bool{}, forged: map[*byte]bool{},
-		open: map[queue.Key]*simRequest{}, recorded: map[string]*Batch{},
+		byName: map[string]*simProver{}, wanted: map[shape.Digest]bool{}, forged: map[*byte]bool{},
+		open: map[queue.Key]*simRequest{}, recorded: map[string]*command.Batch{},
 	}
 	s.join(provers...)
 	s.reset()
@@ -114,7 +117,7 @@ func (s *sim) join(provers ...*simProver) {
 		if s.byName[p.name] == nil {
 			s.provers, s.byName[p.name] = append(s.provers, p), p
 		}
-		p.dead, p.session, p.loaded, p.kept, p.worked = false, p.session+1, nil, map[Part]bool{}, s.now
+		p.dead, p.session, p.loaded, p.kept, p.worked = false, p.session+1, nil, map[duty.Part]bool{}, s.now
 		p.hashed = map[simKey]bool{}
 	}
 }
@@ -125,7 +128,7 @@ func (s *sim) kill(provers ...*simProver) {
 	}
 }
 
-func (s *sim) model(digest Digest) *simModel {
+func (s *sim) model(digest shape.Digest) *simModel {
 	return s.models[slices.IndexFunc(s.models, func(m *simModel) bool { return m.digest == digest })]
 }
 
@@ -260,43 +263,43 @@ func (s *sim) advance() {
 		s.commit(s.committing[0].Finish)
 		s.committing = s.committing[1:]
 	}
-	for _, command := range s.planner.Commands() {
-		s.execute(command)
+	for _, c := range s.planner.Commands() {
+		s.execute(c)
 	}
 }
 
-func (s *sim) execute(command Command) {
-	switch c := command.(type) {
-	case Wake:
+func (s *sim) execute(c command.Command) {
+	switch c := c.(type) {
+	case command.Wake:
 		if p := s.byName[c.Prover]; !p.dead {
 			s.obey(p)
 		}
-	case Open:
+	case command.Open:
 		for _, key := range c.Batch.Members {
 			s.open[key].batched, s.recorded[c.Batch.ID] = true, c.Batch
 		}
-	case Drop:
+	case command.Drop:
 		delete(s.recorded, c.Batch.ID)
-	case Referee:
+	case command.Referee:
 		s.planner.Refereed(s.now, c, pretendRun(c.Batch, 0))
-	case Check:
+	case command.Check:
 		s.planner.Checked(s.now, c, map[bool]string{true: "corrupt"}[s.forged[&c.Answer.Data[0]]])
-	case Finish:
+	case command.Finish:
 		begin := s.now
 		if n := len(s.committing); n > 0 {
 			begin = s.committing[n-1].done
 		}
 		s.committing = append(s.committing, commit{c, begin.Add(s.commitTime + time.Duration(c.Batch.Rows)*20*time.Microsecond)})
-	case Expire:
+	case command.Expire:
 		s.failed += len(c.Keys)
 		s.decide(c.Keys)
-	case Measured:
+	case command.Measured:
 		s.model(c.Model).costs, s.record = c.Costs, s.planner.Record()
-	case Tried:
+	case command.Tried:
 		if m := s.model(c.Model); c.Failure == "" {
 			m.costs, m.published, s.record = c.Costs, true, s.planner.Record()
 		}
-	case Incident:
+	case command.Incident:
 		if s.incidents[c.What] == nil {
 			s.incidents[c.What] = map[string]int{}
 		}
@@ -304,10 +307,10 @@ func (s *sim) execute(command Command) {
 	}
 }
 
-func (s *sim) commit(c Finish) {
+func (s *sim) commit(c command.Finish) {
 	b := c.Batch
 	for _, chunk := range c.Pass.Chunks {
-		if chunk.Links[b.Slices] != (Digest{}) {
+		if chunk.Links[b.Slices] != (shape.Digest{}) {
 			s.Fatal("a batch with false outputs reached its root")
 		}
 	}
@@ -364,7 +367,7 @@ func (t *tally) quantile(q float64) float64 {
 func (t *tally) cost() float64 { return t.coreSeconds / float64(len(t.latencies)) }
 
 func (s *sim) String() string {
-	counts := map[Event]int{}
+	counts := map[command.Event]int{}
 	for what, who := range s.incidents {
 		for _, n := range who {
 			counts[what] += n

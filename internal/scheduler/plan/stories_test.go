@@ -7,9 +7,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/catalog"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/trial"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
 
 func TestOneBatch(t *testing.T) {
@@ -23,8 +30,8 @@ func TestOneBatch(t *testing.T) {
 	slices.Sort(provers)
 	s.expect(len(slices.Compact(provers)) == 4, "the leaves should be spread over the idle provers")
 	s.do("join 4", "join 5", "join 6", "root 7")
-	s.expect(len(commands[Finish](s)) == 1 && len(s.planner.work.attempts) == 0, "the batch should be finished")
-	s.only(Cheated)
+	s.expect(len(commands[command.Finish](s)) == 1 && len(s.planner.work.Attempts) == 0, "the batch should be finished")
+	s.only(command.Cheated)
 }
 
 func TestStragglerLosesToItsCopy(t *testing.T) {
@@ -35,11 +42,11 @@ func TestStragglerLosesToItsCopy(t *testing.T) {
 	s.wait(1500 * time.Millisecond)
 	s.expect(len(s.attempts("slice 2")) == 1, "it is not late yet")
 	s.wait(time.Second)
-	s.expect(s.do("slice 2") != slow.prover.Name, "the copy should go to another prover")
+	s.expect(s.do("slice 2") != slow.Prover.Name, "the copy should go to another prover")
 	s.expect(len(s.attempts("slice 2")) == 0, "the loser should be cancelled")
-	s.expect(s.planner.Deliver(s.now, slow.prover.Name, slow.ID) == nil, "its answer should be dropped")
+	s.expect(!s.wanted(slow.Prover.Name, slow), "its answer should be dropped")
 	s.finish()
-	s.only(Cheated)
+	s.only(command.Cheated)
 }
 
 func TestOnlyProverGetsTheCopyItself(t *testing.T) {
@@ -56,11 +63,11 @@ func TestZombieMayStillWin(t *testing.T) {
 	zombie := s.latest("run 0")
 	s.beating = nil
 	s.wait(fleet.Silence + time.Second)
-	s.only(Left, "a")
+	s.only(command.Left, "a")
 	s.beating = []string{"b"}
 	s.wait(TickEvery)
-	s.expect(s.latest("run 0").prover.Name == "b", "its task should go to another")
-	s.planner.Answered(s.now, s.deliver(zombie), s.model.pretend(zombie, 0))
+	s.expect(s.latest("run 0").Prover.Name == "b", "its task should go to another")
+	s.planner.Conclude(s.now, s.deliver(zombie).Order, command.Result{Answer: s.model.pretend(zombie.Order, 0)})
 	s.expect(len(s.attempts("run 0")) == 0 && len(s.attempts("ends 0")) == 1, "the first answer should win")
 }
 
@@ -68,9 +75,9 @@ func TestAnAttemptHasOneAnswerAndOneOwner(t *testing.T) {
 	s := newStory(t, "a", "b")
 	s.accept(1)
 	a := s.latest("run 0")
-	s.expect(s.planner.Deliver(s.now, "b", a.ID) == nil, "another's answer should be dropped")
+	s.expect(!s.wanted("b", a), "another's answer should be dropped")
 	s.deliver(a)
-	s.expect(s.planner.Deliver(s.now, "a", a.ID) == nil, "a second answer should be dropped")
+	s.expect(!s.wanted("a", a), "a second answer should be dropped")
 }
 
 func TestLyingSliceCostsOneRetry(t *testing.T) {
@@ -81,9 +88,9 @@ func TestLyingSliceCostsOneRetry(t *testing.T) {
 	s.do("ends 0", "slice 1")
 	s.expect(len(s.attempts("slice")) == 1 && len(s.attempts("join 4")) == 0, "only the liar's slice should be redone")
 	s.expect(s.do("slice 2") != liar, "and by another")
-	s.only(Cheated) // the forward pass might be to blame
+	s.only(command.Cheated) // the forward pass might be to blame
 	s.do("run 0")
-	s.only(Cheated, liar)
+	s.only(command.Cheated, liar)
 	s.finish()
 }
 
@@ -97,7 +104,7 @@ func TestLyingForwardPassGetsNoSliceBlamed(t *testing.T) {
 	s.referee()
 	s.expect(len(s.attempts("slice")) == 3, "every proof should be made afresh")
 	s.finish()
-	s.only(Cheated, liar)
+	s.only(command.Cheated, liar)
 
 	s.accept(2)
 	s.do("run 0")
@@ -113,7 +120,7 @@ func TestTwoLiarsInLeagueAreFoundOut(t *testing.T) {
 	s.do("slice 3", "slice 2", "slice 3") // slice 2 is corroborated, so it is redone only once
 	s.referee()
 	s.finish()
-	s.only(Cheated, first)
+	s.only(command.Cheated, first)
 }
 
 func TestFalseWitnessIsBlamed(t *testing.T) {
@@ -126,7 +133,7 @@ func TestFalseWitnessIsBlamed(t *testing.T) {
 	s.referee()
 	s.expect(s.latest("slice 1") == proving, "the slices should go on")
 	s.finish()
-	s.only(Cheated, witness)
+	s.only(command.Cheated, witness)
 }
 
 func TestOnlyProverIsRefereed(t *testing.T) {
@@ -137,7 +144,7 @@ func TestOnlyProverIsRefereed(t *testing.T) {
 	s.wait(TickEvery)
 	s.referee()
 	s.finish()
-	s.only(Cheated, "a")
+	s.only(command.Cheated, "a")
 }
 
 func TestDisputedBoundaries(t *testing.T) {
@@ -146,14 +153,14 @@ func TestDisputedBoundaries(t *testing.T) {
 		s.accept(1)
 		blamed := s.lie("run 0", lie)
 		a := s.deliver(s.latest("slice 3"))
-		s.planner.Disputed(s.now, a, 0)
+		s.planner.Conclude(s.now, a.Order, command.Result{Disputed: new(0)})
 		s.referee()
 		if lie == 0 {
-			blamed = a.prover.Name
+			blamed = a.Prover.Name
 		}
 		s.wait(time.Second)
 		s.finish()
-		s.only(Cheated, blamed)
+		s.only(command.Cheated, blamed)
 	}
 }
 
@@ -162,27 +169,27 @@ func TestJoinOfOtherProofsIsRejected(t *testing.T) {
 	s.accept(1)
 	s.do("run 0", "slice 3")
 	a := s.deliver(s.latest("join 5"))
-	s.planner.Answered(s.now, a, &dispute.Answer{Links: map[int]Digest{2: taint(9), 3: taint(9)}})
-	s.expect(s.latest("join 5").prover != a.prover, "another should do it")
+	s.planner.Conclude(s.now, a.Order, command.Result{Answer: &dispute.Answer{Links: map[int]shape.Digest{2: taint(9), 3: taint(9)}}})
+	s.expect(s.latest("join 5").Prover != a.Prover, "another should do it")
 	s.finish()
-	s.only(Cheated, a.prover.Name)
+	s.only(command.Cheated, a.Prover.Name)
 }
 
 func TestBansExpireAndDouble(t *testing.T) {
 	s := newStory(t, "a", "b")
 	whole := s.room()
 	cheat := func() {
-		s.planner.judge.blame(s.prover("a"), fleet.BadProof, &task{batch: &batch{Batch: &Batch{}}}, "")
+		s.catch(s.prover("a"))
 	}
 	cheat()
 	cheat()
-	s.only(Banned)
+	s.only(command.Banned)
 	cheat()
-	s.only(Banned, "a")
+	s.only(command.Banned, "a")
 	s.planner.Leave(s.now, "a", 0) // restarting doesn't help
 	s.accept(1)
 	s.expect(s.room() < whole*2/3, "a banned prover is not capacity")
-	for len(s.planner.work.batches) > 0 {
+	for len(s.planner.work.Batches) > 0 {
 		s.expect(s.do("") == "b", "a banned prover gets no work")
 	}
 	s.wait(fleet.FirstBan)
@@ -195,15 +202,15 @@ func TestBansExpireAndDouble(t *testing.T) {
 func TestProversCannotFailARequest(t *testing.T) {
 	s := newStory(t, "a", "b")
 	s.accept(1)
-	for s.now.Sub(epoch) < failMark*deadline {
+	for s.now.Sub(epoch) < clock.FailMark*deadline {
 		for _, a := range s.attempts("") {
-			s.planner.Failed(s.now, s.deliver(a), "no")
+			s.planner.Conclude(s.now, s.deliver(a).Order, command.Result{Failure: "no"})
 		}
 		s.wait(TickEvery)
 	}
-	s.expect(len(commands[Expire](s)) == 0, "only the clock fails a request")
+	s.expect(len(commands[command.Expire](s)) == 0, "only the clock fails a request")
 	s.wait(2 * time.Second)
-	s.expect(len(commands[Expire](s)) == 1 && len(commands[Drop](s)) == 1 && len(s.planner.work.attempts) == 0, "at twice the deadline it fails, once")
+	s.expect(len(commands[command.Expire](s)) == 1 && len(commands[command.Drop](s)) == 1 && len(s.planner.work.Attempts) == 0, "at twice the deadline it fails, once")
 }
 
 func TestBatchGoesOnWhileAnyMemberNeedsIt(t *testing.T) {
@@ -214,7 +221,7 @@ func TestBatchGoesOnWhileAnyMemberNeedsIt(t *testing.T) {
 	s.wait(deadline - time.Second)
 	s.beating = []string{"a"}
 	s.wait(2 * time.Second)
-	s.expect(slices.Equal(commands[Expire](s)[0].Keys, []queue.Key{{Tenant: "insurer", ID: "1"}}), "the older should fail")
+	s.expect(slices.Equal(commands[command.Expire](s)[0].Keys, []queue.Key{{Tenant: "insurer", ID: "1"}}), "the older should fail")
 	s.finish()
 }
 
@@ -232,11 +239,11 @@ func TestALateHeartbeatBringsNoProverBack(t *testing.T) {
 	s.planner.Hear(s.now, "a", fleet.Offer{Session: 1})
 	s.planner.Leave(s.now, "a", 1)
 	s.planner.Hear(s.now, "a", fleet.Offer{Session: 1})
-	s.expect(s.planner.Provers() == 0, "it has left")
+	s.expect(s.planner.Summary().Provers == 0, "it has left")
 	s.planner.Hear(s.now, "a", fleet.Offer{Session: 2})
 	s.planner.Leave(s.now, "a", 1)
 	s.planner.Hear(s.now, "a", fleet.Offer{Session: 2})
-	s.expect(s.planner.Provers() == 1, "nor does a late farewell keep its next session out")
+	s.expect(s.planner.Summary().Provers == 1, "nor does a late farewell keep its next session out")
 }
 
 func TestBoastsAddNoCapacity(t *testing.T) {
@@ -245,49 +252,49 @@ func TestBoastsAddNoCapacity(t *testing.T) {
 	boastful := s.offer("a", 0)
 	boastful.Slots, boastful.Memory, boastful.Share = math.MaxInt, math.MaxInt64, math.NaN()
 	s.planner.Hear(s.now, "a", boastful)
-	s.planner.Tick(s.now.Add(refreshEvery))
+	s.planner.Tick(s.now.Add(catalog.RefreshEvery))
 	s.expect(s.room() == modest, "capacity is measured")
 }
 
 func TestSuccessorTakesOverKeptWork(t *testing.T) {
 	s := newStory(t, "a", "b", "c")
 	s.accept(1)
-	b := commands[Open](s)[0].Batch
+	b := commands[command.Open](s)[0].Batch
 	s.elect()
 	s.planner.Accept(s.now, queue.Request{Key: b.Members[0], Model: theModel, Accepted: s.now})
 	other := *b
 	other.Members = []queue.Key{b.Members[0], {Tenant: "insurer", ID: "decided"}}
 	s.expect(s.planner.Recover(s.now, other) == nil, "a batch needs all its members")
 	s.expect(s.planner.Recover(s.now, *b) != nil, "the batch should be recovered")
-	s.wait(Warmup / 2)
-	s.hear("c", Part{Batch: b.ID, Run: true, Index: 0}, Part{Batch: b.ID, Run: false, Index: 1}, Part{Batch: b.ID, Run: false, Index: 99}, Part{Batch: b.ID, Run: true, Index: -1})
-	s.wait(Warmup / 2)
-	s.expect(s.latest("run 0").Resume && s.do("run 0") == "c", "the run should go back to its prover")
-	s.expect(s.latest("slice 1").Resume && s.do("slice 1") == "c" && !s.latest("slice 2").Resume, "and so should its slice")
+	s.wait(clock.Warmup / 2)
+	s.hear("c", duty.Part{Batch: b.ID, Run: true, Index: 0}, duty.Part{Batch: b.ID, Run: false, Index: 1}, duty.Part{Batch: b.ID, Run: false, Index: 99}, duty.Part{Batch: b.ID, Run: true, Index: -1})
+	s.wait(clock.Warmup / 2)
+	s.expect(s.latest("run 0").Order.Resume && s.do("run 0") == "c", "the run should go back to its prover")
+	s.expect(s.latest("slice 1").Order.Resume && s.do("slice 1") == "c" && !s.latest("slice 2").Order.Resume, "and so should its slice")
 	s.finish()
 }
 
 func TestTrials(t *testing.T) {
 	failure := func(s *story) string {
 		s.Helper()
-		s.expect(len(commands[Tried](s)) == 1, "the trial should be over")
-		return commands[Tried](s)[0].Failure
+		s.expect(len(commands[command.Tried](s)) == 1, "the trial should be over")
+		return commands[command.Tried](s)[0].Failure
 	}
 	s := newStory(t)
 	s.planner.Try(s.now, theModel)
-	s.wait(trialPatience)
+	s.wait(trial.ProverTimeout)
 	s.expect(failure(s) == "there are no provers", failure(s))
 
 	for _, saboteurs := range []string{"abc", "abcd"} {
 		s = newStory(t, "a", "b", "c", "d")
 		s.planner.Try(s.now, theModel)
-		for len(commands[Tried](s)) == 0 {
+		for len(commands[command.Tried](s)) == 0 {
 			s.wait(TickEvery)
 			for _, a := range s.attempts("") {
-				if strings.Contains(saboteurs, a.prover.Name) {
-					s.planner.Failed(s.now, s.deliver(a), "out of memory")
-				} else if s.planner.Deliver(s.now, "d", a.ID) != nil {
-					s.planner.Answered(s.now, a, s.model.pretend(a, 0))
+				if strings.Contains(saboteurs, a.Prover.Name) {
+					s.planner.Conclude(s.now, s.deliver(a).Order, command.Result{Failure: "out of memory"})
+				} else if s.wanted("d", a) {
+					s.planner.Conclude(s.now, a.Order, command.Result{Answer: s.model.pretend(a.Order, 0)})
 				}
 			}
 		}
@@ -297,8 +304,8 @@ func TestTrials(t *testing.T) {
 
 func TestIdleClusterThatSeemsTooSlowIsMeasuredAgain(t *testing.T) {
 	s := newStory(t, "a")
-	s.planner.catalog.versions[0].costs.Version.Log = math.Log(100)
-	s.wait(refreshEvery)
+	s.planner.catalog.Versions[0].Costs.Version.Log = math.Log(100)
+	s.wait(catalog.RefreshEvery)
 	s.expect(s.room() == 0, "it should seem too slow")
 	for s.wait(TickEvery); s.room() <= 0; s.wait(time.Second) {
 		s.expect(s.now.Sub(epoch) < time.Minute, "it should recover")
@@ -308,14 +315,14 @@ func TestIdleClusterThatSeemsTooSlowIsMeasuredAgain(t *testing.T) {
 			s.do("")
 		}
 	}
-	s.expect(len(commands[Finish](s)) > 0, "by a trial")
+	s.expect(len(commands[command.Finish](s)) > 0, "by a trial")
 }
 
 func TestCopiesNeverStarveASlowTask(t *testing.T) {
 	s := newStory(t, "a")
-	s.planner.catalog.versions[0].costs.Version.Log = math.Log(0.001) // a millisecond's work, behind a slow network
+	s.planner.catalog.Versions[0].Costs.Version.Log = math.Log(0.001) // a millisecond's work, behind a slow network
 	s.accept(1)
-	for !slices.ContainsFunc(s.attempts("run"), func(a *Attempt) bool { return s.now.Sub(a.started) > 3*time.Second }) {
+	for !slices.ContainsFunc(s.attempts("run"), func(a *workload.Attempt) bool { return s.now.Sub(a.Started) > 3*time.Second }) {
 		s.expect(s.now.Sub(epoch) < 10*time.Second, "every attempt was cancelled before it could finish")
 		s.wait(TickEvery)
 	}
@@ -335,20 +342,20 @@ func TestSchedulerThatNoProverReachesMakesWay(t *testing.T) {
 func TestKeptWorkIsNoBacklog(t *testing.T) {
 	s := newStory(t, "a")
 	s.accept(1)
-	b := commands[Open](s)[0].Batch
+	b := commands[command.Open](s)[0].Batch
 	s.elect()
 	s.planner.Accept(s.now, queue.Request{Key: b.Members[0], Model: theModel, Accepted: s.now})
 	s.planner.Recover(s.now, *b)
 	s.hear("a")
-	s.wait(Warmup / 2)
+	s.wait(clock.Warmup / 2)
 	whole := s.planner.Snapshot().Backlog
-	s.hear("a", Part{Batch: b.ID, Run: true, Index: 0}, Part{Batch: b.ID, Run: false, Index: 0}, Part{Batch: b.ID, Run: false, Index: 1}, Part{Batch: b.ID, Run: false, Index: 2}, Part{Batch: b.ID, Run: false, Index: 3})
-	s.wait(Warmup / 2)
+	s.hear("a", duty.Part{Batch: b.ID, Run: true, Index: 0}, duty.Part{Batch: b.ID, Run: false, Index: 0}, duty.Part{Batch: b.ID, Run: false, Index: 1}, duty.Part{Batch: b.ID, Run: false, Index: 2}, duty.Part{Batch: b.ID, Run: false, Index: 3})
+	s.wait(clock.Warmup / 2)
 	s.expect(s.planner.Snapshot().Backlog < whole/2, "a successor should not refuse requests for work that is done")
 	a := s.deliver(s.latest("run 0"))
-	s.planner.Answered(s.now, a, s.model.pretend(a, 0))
+	s.planner.Conclude(s.now, a.Order, command.Result{Answer: s.model.pretend(a.Order, 0)})
 	a = s.deliver(s.latest("slice 1"))
 	s.wait(time.Second)
-	s.planner.Answered(s.now, a, s.model.pretend(a, 0))
+	s.planner.Conclude(s.now, a.Order, command.Result{Answer: s.model.pretend(a.Order, 0)})
 	s.expect(s.planner.Record().Relay == 0, "nor take the rush of kept proofs for the usual wait to be verified")
 }

@@ -8,9 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
 
 // A story drives a Planner by hand. Its model has three slices, and every task
@@ -26,12 +31,12 @@ type story struct {
 	record  capacity.Record
 	// beating are the provers that send heartbeats.
 	beating []string
-	told    []Command
+	told    []command.Command
 	// Unless storesStall, a proved batch is stored by the next tick.
 	storesStall bool
 }
 
-var theModel = Digest{1}
+var theModel = shape.Digest{1}
 
 func newStory(t *testing.T, provers ...string) *story {
 	s := &story{T: t, now: epoch, beating: provers}
@@ -39,7 +44,7 @@ func newStory(t *testing.T, provers ...string) *story {
 	s.model.costs.Proved = true
 	s.record.Provers = map[string]capacity.Speed{"a": {Shown: 1}, "b": {Shown: 1}, "c": {Shown: 1}, "d": {Shown: 1}}
 	s.elect()
-	s.wait(Warmup)
+	s.wait(clock.Warmup)
 	for _, p := range s.planner.fleet.Live() {
 		p.Proven = true
 	}
@@ -59,11 +64,11 @@ const storyMemory = 1 << 40
 func (s *story) offer(name string, session uint64) fleet.Offer {
 	return fleet.Offer{
 		Session: session, Slots: 2, Memory: storyMemory, VersionMemory: storyMemory, HostMemory: 4 * storyMemory, Host: name,
-		Loaded: append([]Digest{theModel}, s.planner.Orders(name).Load...),
+		Loaded: append([]shape.Digest{theModel}, s.planner.Orders(name).Load...),
 	}
 }
 
-func (s *story) hear(name string, kept ...Part) {
+func (s *story) hear(name string, kept ...duty.Part) {
 	s.planner.Hear(s.now, name, s.offer(name, 0), kept...)
 }
 
@@ -86,20 +91,20 @@ func (s *story) accept(id int) {
 }
 
 // attempts are those on order for a task, such as "slice 2".
-func (s *story) attempts(task string) (all []*Attempt) {
+func (s *story) attempts(task string) (all []*workload.Attempt) {
 	for _, p := range s.planner.fleet.Live() {
-		for _, a := range s.planner.work.ordered(p) {
-			if strings.HasPrefix(a.Task.String(), task) {
+		for _, a := range s.planner.work.Ordered(p) {
+			if strings.HasPrefix(a.Task.Task.String(), task) {
 				all = append(all, a)
 			}
 		}
 	}
-	slices.SortFunc(all, func(a, b *Attempt) int { return int(a.ID) - int(b.ID) })
+	slices.SortFunc(all, func(a, b *workload.Attempt) int { return int(a.Order.ID) - int(b.Order.ID) })
 	return all
 }
 
 // latest is the last attempt on order for a task.
-func (s *story) latest(task string) *Attempt {
+func (s *story) latest(task string) *workload.Attempt {
 	s.Helper()
 	all := s.attempts(task)
 	if len(all) == 0 {
@@ -108,9 +113,20 @@ func (s *story) latest(task string) *Attempt {
 	return all[len(all)-1]
 }
 
-func (s *story) deliver(a *Attempt) *Attempt {
+// wanted delivers an attempt's answer in a prover's name, and reports whether the planner will look at it.
+func (s *story) wanted(prover string, a *workload.Attempt) bool {
+	delivered, _ := s.planner.Deliver(s.now, prover, a.Order.ID)
+	return delivered != nil
+}
+
+// catch has a prover's proof for another batch turn out to be invalid.
+func (s *story) catch(prover *fleet.Prover) {
+	s.planner.judge.Conclude(&command.Attempt{Prover: prover.Name, Batch: &command.Batch{}}, command.Result{Invalid: "in another batch"})
+}
+
+func (s *story) deliver(a *workload.Attempt) *workload.Attempt {
 	s.Helper()
-	s.expect(s.planner.Deliver(s.now, a.prover.Name, a.ID) != nil, "the answer should be wanted")
+	s.expect(s.wanted(a.Prover.Name, a), "the answer should be wanted")
 	return a
 }
 
@@ -127,30 +143,30 @@ func (s *story) do(tasks ...string) (who string) {
 func (s *story) lie(task string, lie uint64) string {
 	s.Helper()
 	a := s.deliver(s.latest(task))
-	s.planner.Answered(s.now, a, s.model.pretend(a, lie))
-	return a.prover.Name
+	s.planner.Conclude(s.now, a.Order, command.Result{Answer: s.model.pretend(a.Order, lie)})
+	return a.Prover.Name
 }
 
 // finish lets everyone be honest until the batch is proved.
 func (s *story) finish() {
 	s.Helper()
-	for len(s.planner.work.batches) > 0 {
+	for len(s.planner.work.Batches) > 0 {
 		s.do("")
 	}
-	s.expect(len(commands[Finish](s)) > 0, "the batch should be finished")
+	s.expect(len(commands[command.Finish](s)) > 0, "the batch should be finished")
 }
 
 func (s *story) referee() {
 	s.Helper()
-	calls := commands[Referee](s)
+	calls := commands[command.Referee](s)
 	s.expect(len(calls) == 1, "the referee should have been called once")
 	s.planner.Refereed(s.now, calls[0], pretendRun(calls[0].Batch, 0))
 }
 
-func commands[C Command](s *story) (all []C) {
+func commands[C command.Command](s *story) (all []C) {
 	s.told = append(s.told, s.planner.Commands()...)
-	for _, command := range s.told {
-		if c, ok := command.(C); ok {
+	for _, told := range s.told {
+		if c, ok := told.(C); ok {
 			all = append(all, c)
 		}
 	}
@@ -158,10 +174,10 @@ func commands[C Command](s *story) (all []C) {
 }
 
 // only checks that something has happened to just these provers, in this order.
-func (s *story) only(what Event, provers ...string) {
+func (s *story) only(what command.Event, provers ...string) {
 	s.Helper()
 	var got []string
-	for _, i := range commands[Incident](s) {
+	for _, i := range commands[command.Incident](s) {
 		if i.What == what {
 			got = append(got, i.Prover)
 		}
@@ -178,13 +194,13 @@ func (s *story) expect(ok bool, what string) {
 
 // store stores the first batch that waits for it, if any does.
 func (s *story) store() {
-	if waiting := s.planner.storing.waiting; len(waiting) > 0 {
+	if waiting := s.planner.work.Storing; len(waiting) > 0 {
 		s.planner.Stored(s.now, waiting[0], 1000)
 	}
 }
 
 // roomFor is how many more requests for a version a light tenant could have admitted.
-func (s *story) roomFor(model Digest) int {
+func (s *story) roomFor(model shape.Digest) int {
 	terms := s.planner.Grant(1).Terms[model]
 	if terms.Price == 0 || terms.Headroom < 0 {
 		return 0

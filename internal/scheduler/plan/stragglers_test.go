@@ -3,6 +3,8 @@ package plan
 import (
 	"testing"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
 
 // For a spell every task is held up, until the provers have all the late attempts that they may.
@@ -26,10 +28,10 @@ func TestProversThatAreFullOfStalledTasksGetNewOnes(t *testing.T) {
 func TestStalledChecksGiveUpTheirSlots(t *testing.T) {
 	provers := separate(2, 8)
 	s := newSim(t, large, 1, provers)
-	s.planner.judge.waryUntil = s.now.Add(wariness)
+	s.planner.fleet.RecordLie(s.now)
 	for _, p := range provers {
-		p.delay = func(a *Attempt) time.Time {
-			if a.task.answer() != nil {
+		p.delay = func(a *workload.Attempt) time.Time {
+			if a.Task.Answer() != nil {
 				return s.now.Add(2 * time.Minute)
 			}
 			return s.now

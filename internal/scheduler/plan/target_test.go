@@ -90,7 +90,7 @@ func TestTheArchivesGrowthIsProjected(t *testing.T) {
 	for _, n := range s.classes {
 		bytes += 160_000 * n
 	}
-	if ratio := float64(s.planner.BytesPerDay()) / float64(bytes*24*12); ratio < 0.9 || ratio > 1.1 {
+	if ratio := float64(s.planner.Summary().BytesPerDay) / float64(bytes*24*12); ratio < 0.9 || ratio > 1.1 {
 		t.Errorf("the projection is %.2f times the growth so far", ratio)
 	}
 }

@@ -241,7 +241,7 @@ func (m *Meter) Finished(costs *Costs, t Timing) {
 // Overtaken learns from an attempt that lost to its copy. Its prover is at least as slow as that shows,
 // and one that always lost would otherwise never be timed. But a single stall says nothing of a prover
 // whose speed is known.
-func (m *Meter) Overtaken(costs *Costs, t Timing) {
+func (m *Meter) Overtaken(costs Costs, t Timing) {
 	rates := costs.Rates()
 	s := m.age(t)
 	expected := rates.Work(t.Kind, t.Load) / m.speed(s)

@@ -55,6 +55,7 @@ type Fleet struct {
 	live    []*Prover
 	hosts   map[string]*host
 	heard   time.Time
+	lied    time.Time
 }
 
 // Prover returns nil if the name has never been heard.

@@ -38,6 +38,9 @@ func (j *Job) Stop(now time.Time) bool {
 	return p != nil
 }
 
+// SetLate says that a job has taken too long.
+func (j *Job) SetLate() { j.Late = true }
+
 // Jobs lists a prover's jobs, oldest first. The caller must not change or keep the list.
 func (p *Prover) Jobs() []*Job { return p.jobs }
 

@@ -72,6 +72,12 @@ func (s *Standing) Suspended(now time.Time) bool {
 	return now.Before(s.ban.until) || now.Before(s.rest.until)
 }
 
+// SetKnown says that the prover is no newcomer.
+func (s *Standing) SetKnown() { s.Known = true }
+
+// SetProven says whether the prover's forward passes have been shown to be right.
+func (s *Standing) SetProven(proven bool) { s.Proven = proven }
+
 // Commend notes a task that was delivered and seems right.
 func (s *Standing) Commend() {
 	s.penalty, s.misses, s.rest = max(0, s.penalty-goodTask), 0, suspension{}
@@ -125,3 +131,12 @@ func (s *Standing) Complain(now time.Time, from string) {
 
 // Withholds reports whether two provers have lately failed to fetch boundaries from this one.
 func (s *Standing) Withholds(now time.Time) bool { return now.Before(s.withholdsUntil) }
+
+// lieMemory is how long a prover's lie puts all the others' forward passes in doubt.
+const lieMemory = 10 * time.Minute
+
+// RecordLie says that a prover has been caught at a false forward pass, or at proving other activations than it was given.
+func (f *Fleet) RecordLie(now time.Time) { f.lied = now }
+
+// LiedLately reports whether any prover has been caught so within lieMemory.
+func (f *Fleet) LiedLately(now time.Time) bool { return now.Sub(f.lied) < lieMemory }

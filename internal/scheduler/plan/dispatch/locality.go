@@ -1,66 +1,67 @@
-package plan
+package dispatch
 
 import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
 
 // Where a node is proved matters a little. A prover remembers the commitments of
 // the keys that it has used, and neighbouring slices on one prover fetch and
 // commit to their common tensors once. But no prover waits idle for that.
 
-// homes returns the provers that would do a task most cheaply: the one that it is
+// preferred returns the provers that would do a task most cheaply: the one that it is
 // dealt to, in the same runs in every batch, and those of a slice's neighbours.
-func (r *round) homes(t *task) []*fleet.Prover {
+func (r *round) preferred(t *workload.Task) []*fleet.Prover {
 	if t.Kind == shape.Run {
 		return nil
 	}
-	b := t.batch
-	dealt := int(b.class.Cut.Position[t.Index] * float64(len(r.eligible)))
+	b := t.Batch
+	dealt := int(b.Class.Cut.Position[t.Index] * float64(len(r.eligible)))
 	// Roots and ends are dealt to the provers in turn. A prover that did all of them could make their expected
 	// time grow without end, by always answering just before it is late.
 	if t.Kind == shape.Ends || t.Kind == shape.Root {
-		dealt = b.version.closed % len(r.eligible)
+		dealt = b.Version.Batches % len(r.eligible)
 	}
-	homes := []*fleet.Prover{r.eligible[dealt].Prover}
+	preferred := []*fleet.Prover{r.eligible[dealt].Prover}
 	for _, i := range []int{t.Index - 1, t.Index + 1} {
-		if t.Kind != shape.Slice || i < 0 || b.nodes[i].Kind != shape.Slice {
+		if t.Kind != shape.Slice || i < 0 || b.Nodes[i].Kind != shape.Slice {
 			continue
 		}
-		neighbour := b.nodes[i]
-		if answer, author := b.ledger.Answer(neighbour.Task); answer != nil {
-			homes = append(homes, r.fleet.Prover(author))
-		} else if len(neighbour.attempts) > 0 {
-			homes = append(homes, neighbour.attempts[0].prover)
+		neighbour := b.Nodes[i]
+		if answer, author := b.Ledger.Answer(neighbour.Task); answer != nil {
+			preferred = append(preferred, r.fleet.Prover(author))
+		} else if len(neighbour.Attempts) > 0 {
+			preferred = append(preferred, neighbour.Attempts[0].Prover)
 		}
 	}
-	return homes
+	return preferred
 }
 
-// placeSlices starts slices, given in order, which are all equally urgent. A prover that has finished the slices
+// startSlices starts slices, given in order, which are all equally urgent. A prover that has finished the slices
 // dealt to it starts in the middle of the longest run of slices that is left, where it can do most neighbours in a
 // row.
-func (r *round) placeSlices(waiting []*task) {
+func (r *round) startSlices(waiting []*workload.Task) {
 	for len(waiting) > 0 && !r.full {
 		before := len(waiting)
-		waiting = slices.DeleteFunc(waiting, func(t *task) bool { return r.place(t, true) })
+		waiting = slices.DeleteFunc(waiting, func(t *workload.Task) bool { return r.start(t, true) })
 		if len(waiting) < before {
 			continue
 		}
 		middle := middleOfLongestRun(waiting)
-		if len(r.eligible) > len(waiting[0].batch.nodes) || !r.place(waiting[middle], false) {
+		if len(r.eligible) > len(waiting[0].Batch.Nodes) || !r.start(waiting[middle], false) {
 			break
 		}
 		waiting = slices.Delete(waiting, middle, middle+1)
 	}
 	for _, t := range waiting {
-		r.place(t, false)
+		r.start(t, false)
 	}
 }
 
-func middleOfLongestRun(tasks []*task) (middle int) {
+func middleOfLongestRun(tasks []*workload.Task) (middle int) {
 	first, longest := 0, 0
 	for i, t := range tasks {
 		if i > 0 && t.Index != tasks[i-1].Index+1 {

@@ -1,9 +1,10 @@
-package plan
+package report
 
 import (
 	"encoding/hex"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
 
 // A Snapshot shows an operator what the scheduler is doing. Its times are in
@@ -72,49 +73,48 @@ type TaskView struct {
 }
 
 // Snapshot describes the planner as of its last event.
-func (p *Planner) Snapshot() Snapshot {
-	s := Snapshot{Backlog: p.batcher.outstanding, Models: []ModelView{}, Provers: []ProverView{}, Batches: []BatchView{}}
-	s.Open, s.Oldest, s.Latencies = p.requests.Len(), p.requests.Oldest(p.now).Seconds(), p.history.recent(p.now)
-	s.ProversWanted = p.catalog.proversWanted()
-	headroom := p.headroom()
-	bytes := headroom.openBytes()
-	for _, v := range p.catalog.versions {
-		view := ModelView{Commitment: hex.EncodeToString(v.model[:]), Queued: v.queue.Len(), Refused: v.refusal}
-		if terms := headroom.terms(v, bytes); terms.Price > 0 {
+func (r *Reporter) Snapshot() Snapshot {
+	s := Snapshot{Backlog: r.batcher.Outstanding, Models: []ModelView{}, Provers: []ProverView{}, Batches: []BatchView{}}
+	s.Open, s.Oldest, s.Latencies = r.requests.Len(), r.requests.Oldest(r.clock.Now).Seconds(), r.history.recent(r.clock.Now)
+	s.ProversWanted = r.proversWanted()
+	grant := r.headroom.Grant(1)
+	for _, v := range r.catalog.Versions {
+		view := ModelView{Commitment: hex.EncodeToString(v.Model[:]), Queued: v.Queue.Len(), Refused: v.Refusal}
+		if terms := grant.Terms[v.Model]; terms.Price > 0 {
 			view.Room = int(max(0, terms.Headroom/terms.Price+1))
-			view.Capacity = float64(v.menu.Steady.Rows) / v.menu.Steady.Busy
+			view.Capacity = float64(v.Menu.Steady.Rows) / v.Menu.Steady.Busy
 		}
 		s.Models = append(s.Models, view)
 	}
-	for _, prover := range p.fleet.Live() {
-		ban, rest := prover.Suspension(p.now)
+	for _, prover := range r.fleet.Live() {
+		ban, rest := prover.Suspension(r.clock.Now)
 		s.Provers = append(s.Provers, ProverView{
-			prover.Name, len(prover.Jobs()), prover.AllottedSlots(), p.meter.Speed(prover.Name), ban.Seconds(), rest.Seconds(),
+			prover.Name, len(prover.Jobs()), prover.AllottedSlots(), r.meter.Speed(prover.Name), ban.Seconds(), rest.Seconds(),
 		})
 	}
-	for _, b := range p.work.underWay() {
-		view := BatchView{b.ID, hex.EncodeToString(b.Model[:]), b.Rows, b.Slices, b.Requests, b.Trial(), p.age(b.oldest), nil}
-		for _, t := range b.tasks {
-			view.Tasks = append(view.Tasks, t.view())
+	for _, b := range r.work.UnderWay() {
+		view := BatchView{b.ID, hex.EncodeToString(b.Model[:]), b.Rows, b.Slices, b.Requests, b.Trial(), r.clock.Since(b.Oldest).Seconds(), nil}
+		for _, t := range b.Tasks {
+			view.Tasks = append(view.Tasks, taskView(t))
 		}
 		s.Batches = append(s.Batches, view)
 	}
 	return s
 }
 
-func (t *task) view() TaskView {
+func taskView(t *workload.Task) TaskView {
 	view := TaskView{Kind: t.Kind.String(), Index: t.Index, State: "waiting"}
 	if t.Kind != shape.Run {
-		view.Children = t.batch.class.Cut.Nodes[t.Index].Children
+		view.Children = t.Batch.Class.Cut.Nodes[t.Index].Children
 	}
-	if answer, author := t.batch.ledger.Answer(t.Task); answer != nil {
+	if answer, author := t.Batch.Ledger.Answer(t.Task); answer != nil {
 		view.State, view.Provers = "done", []string{author}
 		return view
 	}
-	for _, a := range t.attempts {
-		view.State, view.Provers = "running", append(view.Provers, a.prover.Name)
+	for _, a := range t.Attempts {
+		view.State, view.Provers = "running", append(view.Provers, a.Prover.Name)
 	}
-	if len(t.attempts) > 0 && t.attempts[0].job.Late {
+	if len(t.Attempts) > 0 && t.Attempts[0].Job.Late {
 		view.State = "late"
 	}
 	return view

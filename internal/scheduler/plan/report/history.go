@@ -1,4 +1,4 @@
-package plan
+package report
 
 import "time"
 
@@ -24,7 +24,7 @@ type period struct {
 	began time.Time
 }
 
-func (h *history) note(now time.Time, took, deadline time.Duration) {
+func (h *history) add(now time.Time, took, deadline time.Duration) {
 	if n := len(*h); n == 0 || now.Sub((*h)[n-1].began) >= historyStep {
 		*h = append((*h)[max(0, n-int(historyLength/historyStep)):], period{began: now})
 	}

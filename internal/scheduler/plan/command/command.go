@@ -1,4 +1,9 @@
-package plan
+// Package command is the plain data that passes between the planner and its driver: the commands, the batches and
+// attempts that they name, and the outbox in which they wait.
+//
+// It promises that a batch or an attempt never changes, so the driver may read one without the planner's lock.
+// It may import shape, queue, capacity, dispute and duty.
+package command
 
 import (
 	"time"
@@ -6,6 +11,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
 // A Command is something for the driver to do, or to report. None needs to be
@@ -52,19 +58,26 @@ type Expire struct{ Keys []queue.Key }
 
 // Measured says to save a version's costs for the next scheduler.
 type Measured struct {
-	Model Digest
+	Model shape.Digest
 	Costs capacity.Costs
 }
 
 // Tried ends a version's trial. Failure is empty if the version can be proved.
 type Tried struct {
-	Model   Digest
+	Model   shape.Digest
 	Costs   capacity.Costs
 	Failure string
 }
 
 // Forget says that the planner no longer knows a version.
-type Forget struct{ Model Digest }
+type Forget struct{ Model shape.Digest }
+
+// A Refusal says why every request for a version is answered busy, however idle the provers are.
+// As a command it reports that this has begun. No decision depends on it.
+type Refusal struct {
+	Model shape.Digest
+	Why   string
+}
 
 // Incident reports something that a prover did or suffered.
 type Incident struct {

@@ -1,0 +1,139 @@
+// Package catalog holds the versions that are known: which of them the provers keep loaded, who may prove each,
+// what each costs, and what its batches would take. It knows nothing of batches or tasks.
+//
+// It promises that a version is not forgotten while it has open requests or is pinned, and that a version's menu
+// has only classes for which some eligible prover had the memory at the last refresh. It may import clock, command,
+// queue, fleet, capacity, shape, admission and duty.
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+)
+
+// A Version is one model commitment's queue, and what is known of its cost.
+type Version struct {
+	Model shape.Digest
+	Shape *shape.Model // nil until Describe
+	Costs capacity.Costs
+	Queue *queue.Queue
+	// Wanted is when a client last asked for it, and Batches how many it has had.
+	Wanted  time.Time
+	Batches int
+	// Forgotten says that it has left the catalog for good. If its model comes back, that is a new Version.
+	Forgotten bool
+
+	// The rest of the exported fields are as of the last refresh.
+
+	// Eligible are the provers that may be given its tasks. If all that have it loaded are Suspended, those are
+	// still used for the requests already accepted, since nobody else could do the work.
+	Eligible  []*fleet.Prover
+	Suspended bool
+	// Fastest is the highest of their speeds, and Fast the sum of those that are not much lower.
+	Fastest, Fast float64
+	Rates         capacity.Rates
+	Forecasts     []capacity.Forecast // of each class that they have the memory for
+	Menu          *capacity.Menu      // nil if there is none
+	Refusal       string              // why no prover can take it, if clients ask for it and none can
+
+	pinned bool
+	listed time.Time // when the provers were told to load it; zero if they aren't
+	inUse  time.Time // since when it has had a claim on their memory; zero if it has none
+	// needs is the memory of this version and of those listed before it.
+	needs int64
+}
+
+// A Catalog is one term's versions.
+type Catalog struct {
+	Versions []*Version
+	// Allowance is how much longer than the backlog a request may take, for its batch's tail and for open batches to grow.
+	Allowance float64
+
+	clock    *clock.Clock
+	out      *command.Outbox
+	requests *queue.Table
+	fleet    *fleet.Fleet
+	meter    *capacity.Meter
+
+	loads []*Version // those that provers should keep loaded, the longest in use first
+	// refreshed is when the forecasts were made, or zero if they are out of date.
+	refreshed time.Time
+}
+
+// New returns a catalog with no versions.
+func New(clock *clock.Clock, out *command.Outbox, requests *queue.Table, fleet *fleet.Fleet, meter *capacity.Meter) *Catalog {
+	return &Catalog{clock: clock, out: out, requests: requests, fleet: fleet, meter: meter}
+}
+
+// Invalidate has the forecasts made again at the next tick.
+func (c *Catalog) Invalidate() { c.refreshed = time.Time{} }
+
+// Stale reports whether it is time to call Refresh.
+func (c *Catalog) Stale() bool { return c.clock.Since(c.refreshed) >= RefreshEvery }
+
+// ForgetProver takes a prover that has gone out of the forecasts.
+func (c *Catalog) ForgetProver(prover *fleet.Prover) {
+	for _, v := range c.Versions {
+		v.Eligible = slices.DeleteFunc(v.Eligible, func(p *fleet.Prover) bool { return p == prover })
+	}
+	c.Invalidate()
+}
+
+// Version returns a model commitment's version, and adds it if it is new.
+func (c *Catalog) Version(model shape.Digest) *Version {
+	for _, v := range c.Versions {
+		if v.Model == model {
+			return v
+		}
+	}
+	v := &Version{Model: model, Queue: c.requests.Queue(model)}
+	c.Versions = append(c.Versions, v)
+	return v
+}
+
+// Describe gives a version its shape and its recorded costs, unless it has them already.
+func (c *Catalog) Describe(model shape.Digest, shape *shape.Model, costs capacity.Costs) {
+	if !costs.Proved {
+		costs.Doubt()
+	}
+	if v := c.Version(model); v.Shape == nil {
+		v.Shape, v.Costs, v.Rates, v.Wanted = shape, costs, costs.Rates(), c.clock.Now
+		c.Invalidate()
+	}
+}
+
+// Want says that a client has asked for a version.
+func (c *Catalog) Want(model shape.Digest) { c.Version(model).Wanted = c.clock.Now }
+
+// DoubtCosts makes a version's next tasks count for more than all before them.
+func (c *Catalog) DoubtCosts(v *Version) {
+	v.Costs.Doubt()
+	c.Invalidate()
+}
+
+// Measure corrects the version's costs, and the meter's speeds, by an attempt that was answered.
+func (v *Version) Measure(meter *capacity.Meter, t capacity.Timing) {
+	meter.Finished(&v.Costs, t)
+	v.Rates = v.Costs.Rates()
+}
+
+// SetProved says that a whole batch of the version has been timed.
+func (v *Version) SetProved() { v.Costs.Proved = true }
+
+// Measured reports whether there are provers for the version, and it is known what they can deliver.
+func (v *Version) Measured() bool {
+	return v.Menu != nil && v.Menu.Steady.Pool.Measured && v.Costs.Proved && !v.Suspended
+}
+
+// CountBatch adds one to Batches.
+func (v *Version) CountBatch() { v.Batches++ }
+
+// Pin says whether the version has work to do even without requests, as during a trial.
+func (v *Version) Pin(pinned bool) { v.pinned = pinned }

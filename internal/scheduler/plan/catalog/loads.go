@@ -1,0 +1,124 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
+	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+)
+
+const (
+	// minLoads fit in any prover, or a large model could never be replaced by its next version.
+	minLoads = 2
+	// forgetAfter is how long a version that is not loaded is remembered with no work to do.
+	forgetAfter = time.Minute
+)
+
+// Loads lists the versions that a prover should keep loaded.
+func (c *Catalog) Loads(prover *fleet.Prover) (models []shape.Digest) {
+	for _, v := range c.loads {
+		if v.heldBy(prover) {
+			models = append(models, v.Model)
+		}
+	}
+	return models
+}
+
+// heldBy reports whether a prover has the memory to keep the version loaded.
+func (v *Version) heldBy(prover *fleet.Prover) bool {
+	return !v.listed.IsZero() && prover.Alive() && v.needs <= prover.RoomForVersions()
+}
+
+// LoadableBy reports whether a prover has the version loaded, or may yet.
+func (v *Version) LoadableBy(prover *fleet.Prover) bool {
+	_, broken := prover.Broken[v.Model]
+	return !broken && v.heldBy(prover)
+}
+
+// The reasons for which a version may claim the provers' memory, the strongest first.
+const (
+	workingInMemory = iota
+	working
+	admitting // gateways may still be spending a grant for it
+	unused
+)
+
+func (v *Version) claim(now time.Time) int {
+	switch listed, busy := !v.listed.IsZero(), v.Queue.Open() > 0 || v.pinned; {
+	case busy && listed:
+		return workingInMemory
+	case busy:
+		return working
+	case listed && now.Sub(v.Wanted) < admission.Lifetime:
+		return admitting
+	}
+	return unused
+}
+
+// chooseLoads lists the versions that fit in so much memory, by their claims and then by when they
+// were last asked for. It reorders versions.
+func chooseLoads(now time.Time, versions []*Version, room int64) (loads []*Version) {
+	slices.SortStableFunc(versions, func(a, b *Version) int { return cmp.Or(a.claim(now)-b.claim(now), b.Wanted.Compare(a.Wanted)) })
+	for _, v := range versions {
+		if v.Shape == nil || len(loads) == duty.MaxLoads || len(loads) >= minLoads && v.Shape.Resident > room {
+			v.listed, v.inUse = time.Time{}, time.Time{}
+			continue
+		}
+		room, loads = room-v.Shape.Resident, append(loads, v)
+		if v.listed.IsZero() {
+			v.listed = now
+		}
+		if v.claim(now) == unused {
+			v.inUse = time.Time{}
+		} else if v.inUse.IsZero() {
+			v.inUse = now
+		}
+	}
+	// A prover with less memory holds a prefix of the list, so a version in use must keep its index.
+	never := now.Add(time.Hour)
+	slices.SortFunc(loads, func(a, b *Version) int {
+		return cmp.Or(cmp.Or(a.inUse, never).Compare(cmp.Or(b.inUse, never)), a.listed.Compare(b.listed), bytes.Compare(a.Model[:], b.Model[:]))
+	})
+	var total int64
+	for i, v := range loads {
+		total += v.Shape.Resident
+		v.needs = 0
+		if i >= minLoads {
+			v.needs = total
+		}
+	}
+	return loads
+}
+
+// room is the most memory that any prover has for versions.
+func (c *Catalog) room() (most int64) {
+	for _, prover := range c.fleet.Live() {
+		most = max(most, prover.RoomForVersions())
+	}
+	return most
+}
+
+// reviseLoads tells the provers if they should load other versions, and forgets those that are long unused.
+func (c *Catalog) reviseLoads() {
+	if loads := chooseLoads(c.clock.Now, c.Versions, c.room()); !slices.Equal(loads, c.loads) {
+		c.loads = loads
+		for _, prover := range c.fleet.Live() {
+			c.out.Wake(prover.Name)
+		}
+	}
+	c.Versions = slices.DeleteFunc(c.Versions, func(v *Version) bool {
+		if v.claim(c.clock.Now) != unused || !v.listed.IsZero() || c.clock.Since(v.Wanted) <= forgetAfter {
+			return false
+		}
+		c.requests.Forget(v.Model)
+		c.out.Emit(command.Forget{Model: v.Model})
+		v.Forgotten = true
+		return true
+	})
+}

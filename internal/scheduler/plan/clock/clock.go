@@ -1,0 +1,59 @@
+// Package clock is time as the planner's packages see it: the time of the event in hand, the deadline, the target
+// latency, and the marks that divide the deadline.
+//
+// It promises that time moves only when the planner calls Advance, so that all packages see one time during an
+// event. It reads no real clock, and imports nothing of the project.
+package clock
+
+import "time"
+
+// A mark is a fraction of the deadline. What lies beyond these is slack for wrong forecasts, lost provers and an election.
+const (
+	// Any tenant's request is admitted if it should be done by AdmitMark even after the batches that
+	// are still open have grown, by GrowthMark or by a whole batch. A light tenant's is admitted if it
+	// would be done by DueMark were they all to close now.
+	AdmitMark  = 0.66
+	GrowthMark = 0.2
+	DueMark    = 0.76
+	// Open batches close once they have grown by MinGrowthMark, if they would delay a request past CloseMark.
+	CloseMark     = 0.8
+	MinGrowthMark = 0.15
+	// A class is used if a request could wait for one of its batches and be done in the next by SteadyMark.
+	// If none can, slack gives way up to LateMark.
+	SteadyMark = 0.7
+	LateMark   = 0.86
+	// At FailMark a request fails explicitly.
+	FailMark = 2
+)
+
+// Warmup is how long a new scheduler waits for the provers to find it, before it
+// judges the cluster's capacity or redoes work that they may have kept.
+const Warmup = time.Second
+
+// A Clock is one term's time.
+type Clock struct {
+	Deadline, Target time.Duration
+	Started, Now     time.Time
+}
+
+// New starts a term. A target that admission could not keep is lowered to DueMark.
+func New(now time.Time, deadline, target time.Duration) *Clock {
+	return &Clock{deadline, min(target, Duration(DueMark*deadline.Seconds())), now, now}
+}
+
+// Advance sets the time of the next event.
+func (c *Clock) Advance(now time.Time) { c.Now = now }
+
+// Warm reports whether the provers have had time to find this scheduler.
+func (c *Clock) Warm() bool { return c.Since(c.Started) >= Warmup }
+
+// Mark converts a fraction of the deadline to seconds.
+func (c *Clock) Mark(fraction float64) float64 { return fraction * c.Deadline.Seconds() }
+
+// Since is the time that has passed since t.
+func (c *Clock) Since(t time.Time) time.Duration { return c.Now.Sub(t) }
+
+// Duration converts a forecast in seconds, which may be too long for a time.Duration.
+func Duration(seconds float64) time.Duration {
+	return time.Duration(min(seconds, 1e9) * float64(time.Second))
+}

@@ -1,0 +1,229 @@
+// Package dispatch decides which prover does which task, and when a late task gets a copy.
+//
+// It promises that batches get provers in the order of their oldest requests, and that no prover is given a new task
+// for which it lacks a slot or the memory. It may import judge, workload and the packages below those.
+package dispatch
+
+import (
+	"math"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/catalog"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/judge"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
+)
+
+const (
+	// localityBias is how much worse than the best a task's preferred prover may look and still get it.
+	localityBias = 1.5
+	// backoffBits is the power of two by which each earlier attempt at a task sets a prover back.
+	backoffBits = 4
+	// A task is long if it should take longMark of the deadline.
+	longMark = 0.04
+)
+
+// A Dispatcher starts a workload's tasks.
+type Dispatcher struct {
+	// BackedUp says that a task is waiting for a prover.
+	BackedUp bool
+
+	clock *clock.Clock
+	out   *command.Outbox
+	fleet *fleet.Fleet
+	meter *capacity.Meter
+	work  *workload.Workload
+	judge *judge.Judge
+
+	// congested says that the backlog is more than comes and goes.
+	congested bool
+}
+
+// New returns the dispatcher of a workload.
+func New(clock *clock.Clock, out *command.Outbox, fleet *fleet.Fleet, meter *capacity.Meter, work *workload.Workload, judge *judge.Judge) *Dispatcher {
+	return &Dispatcher{clock: clock, out: out, fleet: fleet, meter: meter, work: work, judge: judge}
+}
+
+// SetBacklog takes the seconds that the open requests' work would take.
+func (d *Dispatcher) SetBacklog(seconds float64) {
+	d.congested = seconds > min(d.clock.Target.Seconds(), d.clock.Mark(clock.GrowthMark))/2
+}
+
+// A round is one pass over the tasks that could start, the most urgent first.
+type round struct {
+	*Dispatcher
+	// eligible are the responsive provers of the batch in hand, and free those of them that had a slot
+	// when last looked at. full says that none has one, but for the tasks that get an extra slot.
+	eligible []candidate
+	free     []candidate
+	full     bool
+	copies   int // how many more may start
+	// draining are the hosts that are being left to make room for a large task,
+	// which smaller ones would otherwise overtake for ever.
+	draining map[string]bool
+}
+
+type candidate struct {
+	*fleet.Prover
+	speed float64
+}
+
+// Dispatch starts every task that is ready and has somewhere to run.
+func (d *Dispatcher) Dispatch() {
+	r := round{Dispatcher: d, copies: d.spareCopies(), draining: map[string]bool{}}
+	d.BackedUp = false
+	var last *catalog.Version
+	for _, b := range d.work.UnderWay() {
+		ready := d.ready(b)
+		if len(ready) == 0 || b.Recovered && !d.clock.Warm() {
+			continue
+		}
+		if b.Version != last {
+			last = b.Version
+			r.listCandidates(b.Version)
+		}
+		var fresh []*workload.Task
+		for _, t := range ready {
+			switch i := slices.IndexFunc(t.ResumeOn, r.isEligible); {
+			case i >= 0:
+				d.work.Assign(t, t.ResumeOn[i])
+			case t.Kind == shape.Slice && len(t.Attempts) == 0:
+				fresh = append(fresh, t)
+			default:
+				r.start(t, false)
+			}
+		}
+		r.startSlices(fresh)
+		for _, t := range ready {
+			d.BackedUp = d.BackedUp || len(t.Attempts) == 0 && t.Answer() == nil && len(r.eligible) > 0
+		}
+	}
+}
+
+// ready lists a batch's tasks that want another attempt.
+func (d *Dispatcher) ready(b *workload.Batch) (tasks []*workload.Task) {
+	for _, t := range b.Runs {
+		if (t.Answer() == nil || d.judge.WantsCheck(t)) && t.Due(d.clock.Now) {
+			tasks = append(tasks, t)
+		}
+	}
+	for _, i := range b.Class.Cut.Order {
+		if t := b.Nodes[i]; b.Ledger.Provable(i) && t.Due(d.clock.Now) {
+			tasks = append(tasks, t)
+		}
+	}
+	return tasks
+}
+
+func (r *round) listCandidates(v *catalog.Version) {
+	r.eligible, r.free = r.eligible[:0], r.free[:0]
+	for _, prover := range v.Eligible {
+		if !prover.Responsive(r.clock.Now) {
+			continue
+		}
+		c := candidate{prover, r.meter.Speed(prover.Name)}
+		r.eligible = append(r.eligible, c)
+		if prover.HasSlot(1) {
+			r.free = append(r.free, c)
+		}
+	}
+	r.updateFull()
+}
+
+func (r *round) isEligible(prover *fleet.Prover) bool {
+	return slices.ContainsFunc(r.eligible, func(c candidate) bool { return c.Prover == prover })
+}
+
+func (r *round) updateFull() {
+	r.full = !slices.ContainsFunc(r.free, func(c candidate) bool { return c.HasSlot(0) })
+}
+
+// start assigns a task to the prover that should finish it first, or to a preferred one
+// if that is nearly as good, and reports whether it did.
+func (r *round) start(t *workload.Task, onlyPreferred bool) bool {
+	isCopy := len(t.Attempts) > 0
+	// A copy, or the end of a batch, must not wait for the slices of the next to make way. But a stream of them
+	// must not keep an older batch's tasks from ever finding a slot.
+	extra := 0
+	if !r.BackedUp && (isCopy || t.Kind == shape.Join || t.Kind == shape.Root) {
+		extra = 1
+	}
+	if len(r.free) == 0 || isCopy && r.copies <= 0 || extra == 0 && r.full {
+		return false
+	}
+	preferred := r.preferred(t)
+	if onlyPreferred && !slices.ContainsFunc(preferred, func(p *fleet.Prover) bool { return p.Alive() && p.HasSlot(extra) }) {
+		return false
+	}
+	best, shortOfMemory := r.choose(t, extra, preferred)
+	if best == nil && shortOfMemory != nil && !onlyPreferred {
+		r.draining[shortOfMemory.Host] = true
+	}
+	if best == nil || onlyPreferred && !slices.Contains(preferred, best) {
+		return false
+	}
+	if isCopy {
+		r.copies--
+		r.makeWayForCopy(t)
+	}
+	r.work.Assign(t, best)
+	r.updateFull()
+	return true
+}
+
+// choose returns the best prover for a task, if any may take it now, and one that could but for its other tasks' memory.
+func (r *round) choose(t *workload.Task, extra int, preferred []*fleet.Prover) (best, shortOfMemory *fleet.Prover) {
+	// One process can take any number of names, and sit on a task under each. So only a task's first attempt is
+	// risked on a newcomer, unless no other prover suits.
+	onlyKnown := t.Assigned() && slices.ContainsFunc(r.eligible, func(c candidate) bool { return c.Known && t.Suits(r.clock.Now, c.Prover) })
+	suits := func(c candidate) bool { return (!onlyKnown || c.Known) && t.Suits(r.clock.Now, c.Prover) }
+	fastest := 0.0
+	for _, c := range r.eligible {
+		if c.speed > fastest && suits(c) {
+			fastest = c.speed
+		}
+	}
+	// If nobody suits, all take turns. Otherwise the same liar could always look best.
+	anySuits, work := fastest > 0, t.Work()
+	var bestWait float64
+	for _, c := range r.free {
+		wait := float64(len(c.Jobs())+1) / c.speed
+		if !anySuits {
+			wait = math.Ldexp(wait, backoffBits*t.Assignments[c.Prover])
+		}
+		if slices.Contains(preferred, c.Prover) {
+			wait /= localityBias
+		}
+		switch {
+		case best != nil && wait >= bestWait:
+		case t.Memory > c.Memory || !c.HasSlot(extra) || r.draining[c.Host]:
+		case !suits(c) && (anySuits || t.Answer() != nil):
+		case extra == 0 && r.wouldDelayOthers(t, c.Prover):
+		case wouldDelayBatch(t, c.speed, fastest, float64(len(c.Jobs())+1)*capacity.LateFactor*work/c.speed):
+		case !c.HasMemory(t.Memory):
+			if shortOfMemory == nil {
+				shortOfMemory = c.Prover
+			}
+		default:
+			best, bestWait = c.Prover, wait
+		}
+	}
+	return best, shortOfMemory
+}
+
+// wouldDelayOthers reports whether a task should wait, rather than share a prover that is already working. A
+// second task uses the cores that the first leaves idle, but that gain matters only once work is congested up. A long
+// task leaves few cores idle, and slowing it would also delay noticing a stall.
+func (r *round) wouldDelayOthers(t *workload.Task, prover *fleet.Prover) bool {
+	others := 0
+	for _, job := range prover.Jobs() {
+		if a := r.work.Attempts[job.ID]; !job.Late && (!r.congested && t.Kind != shape.Run && a.Task.Batch != t.Batch || r.work.Expected(a) > r.clock.Mark(longMark)) {
+			others++
+		}
+	}
+	return others > 0 && 2*others >= prover.AllottedSlots()
+}

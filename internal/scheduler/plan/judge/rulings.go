@@ -1,0 +1,104 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
+)
+
+// enforce carries out the rulings of a batch's ledger.
+func (j *Judge) enforce(b *workload.Batch) {
+	for _, r := range b.Ledger.Rulings() {
+		t, prover := b.Task(r.Task), j.fleet.Prover(r.Prover)
+		switch r.Action {
+		case dispute.Cancel:
+			j.work.CancelAll(t)
+		case dispute.Referee:
+			j.out.Emit(command.Referee{Batch: b.Batch, Chunk: t.Index})
+		case dispute.Verify:
+			j.out.Emit(command.Check{Batch: b.Batch, Pass: b.Ledger.Pass(), Node: t.Index, Answer: t.Answer()})
+		case dispute.BlameProof:
+			j.blame(prover, fleet.BadProof, t.String(), r.Why)
+		case dispute.BlameSlice:
+			j.fleet.RecordLie(j.clock.Now)
+			j.blame(prover, fleet.BadSlice, t.String(), r.Why)
+		case dispute.BlameRun:
+			prover.SetProven(false)
+			j.fleet.RecordLie(j.clock.Now)
+			j.blame(prover, fleet.BadRun, t.String(), r.Why)
+		}
+	}
+}
+
+// blame is for what a prover has certainly done wrong.
+func (j *Judge) blame(prover *fleet.Prover, penalty fleet.Penalty, task, why string) {
+	j.out.Emit(command.Incident{Prover: prover.Name, What: command.Cheated, Detail: task + ": " + why})
+	for _, b := range j.work.Batches {
+		b.Ledger.Distrust(prover.Name)
+		j.enforce(b)
+	}
+	if ban := prover.Penalize(j.clock.Now, penalty); ban > 0 {
+		for _, a := range j.work.Ordered(prover) {
+			j.work.Abandon(a)
+		}
+		j.out.Emit(command.Incident{Prover: prover.Name, What: command.Banned, Detail: fmt.Sprint("for ", ban)})
+		j.work.Refresh()
+	}
+}
+
+// miss is for a task that a prover did not deliver, which may be no fault of its own.
+func (j *Judge) miss(prover *fleet.Prover) {
+	if rest := prover.Miss(j.clock.Now); rest > 0 {
+		j.out.Emit(command.Incident{Prover: prover.Name, What: command.Rested, Detail: fmt.Sprint("for ", rest)})
+		j.work.Refresh()
+		for _, a := range j.work.Ordered(prover) {
+			if v := a.Task.Batch.Version; !v.Suspended {
+				j.work.Abandon(a)
+			}
+		}
+	}
+}
+
+// WantsCheck reports whether a second prover should run a chunk. The slices don't wait for it. A false pass that
+// is found only by its slices costs the whole batch, and a check costs a few percent. So a chunk is checked
+// whenever there is any reason to suspect it.
+func (j *Judge) WantsCheck(run *workload.Task) bool {
+	l := run.Batch.Ledger
+	_, author := l.Answer(run.Task)
+	return l.Unconfirmed(run.Index) && (l.Disputed() || j.fleet.LiedLately(j.clock.Now) || !j.fleet.Prover(author).Proven)
+}
+
+// ReferUncheckable sends the referee each disputed chunk that no prover can check.
+func (j *Judge) ReferUncheckable() {
+	for _, b := range j.work.Batches {
+		if !b.Ledger.Disputed() {
+			continue
+		}
+		for _, t := range b.Runs {
+			suits := func(prover *fleet.Prover) bool { return t.Suits(j.clock.Now, prover) }
+			if j.WantsCheck(t) && len(t.Attempts) == 0 && !slices.ContainsFunc(b.Version.Eligible, suits) {
+				b.Ledger.Refer(t.Index)
+			}
+		}
+		j.enforce(b)
+	}
+}
+
+// Refereed takes the true answer for one of a batch's chunks.
+func (j *Judge) Refereed(b *workload.Batch, chunk int, truth *dispute.Answer) {
+	restarted := b.Ledger.Refereed(chunk, truth)
+	j.enforce(b)
+	if restarted {
+		b.Restart()
+	}
+}
+
+// Checked takes the verdict on an answer that had been passed on unchecked. It has verified if why is empty.
+func (j *Judge) Checked(b *workload.Batch, c command.Check, why string) {
+	b.Ledger.Verified(c.Node, c.Answer, why)
+	j.enforce(b)
+}

@@ -1,0 +1,165 @@
+package workload
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+)
+
+// An Attempt is one task as assigned to one prover, and how it is getting on.
+type Attempt struct {
+	// Order is what the driver is told of it.
+	Order  *command.Attempt
+	Task   *Task
+	Prover *fleet.Prover
+	Job    *fleet.Job
+	// Delivered is when its answer came, or zero.
+	Started, Delivered time.Time
+	// Atypical says that its duration must not be used as a measurement.
+	Atypical bool
+}
+
+// maxHolders bounds the provers that a slice is told to try for each chunk.
+const maxHolders = 3
+
+// Assign starts an attempt.
+func (w *Workload) Assign(t *Task, prover *fleet.Prover) {
+	w.serial++
+	b, kept := t.Batch, slices.Contains(t.ResumeOn, prover)
+	order := command.Attempt{ID: w.serial, Prover: prover.Name, Batch: b.Batch, Task: t.Task, Memory: t.Memory, Resume: kept}
+	if t.Kind != shape.Run {
+		order.Pass = b.Ledger.Pass()
+		for _, child := range b.Class.Cut.Nodes[t.Index].Children {
+			order.Children = append(order.Children, b.Nodes[child].Answer().Data)
+		}
+	}
+	if t.Kind == shape.Slice {
+		for chunk := range b.Runs {
+			order.Holders = append(order.Holders, w.Holders(b, chunk))
+		}
+	}
+	a := &Attempt{
+		Order: &order, Task: t, Prover: prover, Job: &fleet.Job{ID: order.ID, Memory: t.Memory},
+		Started: w.clock.Now, Atypical: kept,
+	}
+	if t.Assignments == nil {
+		t.Assignments = map[*fleet.Prover]int{}
+	}
+	t.Assignments[prover]++
+	t.Attempts, w.Attempts[order.ID], t.ResumeOn = append(t.Attempts, a), a, remove(t.ResumeOn, prover)
+	if !kept {
+		t.ResumeOn = nil
+	}
+	prover.Start(w.clock.Now, a.Job)
+	w.out.Wake(prover.Name)
+}
+
+// Holders picks the live provers that last had a chunk's boundaries, and the first that did. The first is listed
+// first, unless others have failed to fetch from it. Otherwise any prover could claim to have recomputed every
+// chunk, and then serve them all slowly.
+func (w *Workload) Holders(b *Batch, chunk int) (picked []duty.Holder) {
+	for i, name := range slices.Backward(b.Ledger.Holders(chunk)) {
+		switch prover := w.fleet.Prover(name); {
+		case !prover.Alive():
+		case i == 0 && !prover.Withholds(w.clock.Now):
+			picked = slices.Insert(picked, 0, duty.Holder{Name: name, Addr: prover.Addr})
+		case i == 0 || len(picked) < maxHolders-1:
+			picked = append(picked, duty.Holder{Name: name, Addr: prover.Addr})
+		}
+	}
+	return picked
+}
+
+// Awaited returns one of a prover's attempts, or nil if its answer has come or is not wanted.
+func (w *Workload) Awaited(prover string, id uint64) *Attempt {
+	if a := w.Attempts[id]; a != nil && a.Prover.Name == prover && a.Delivered.IsZero() {
+		return a
+	}
+	return nil
+}
+
+// Deliver says that an attempt's answer has come, and is being checked.
+func (w *Workload) Deliver(a *Attempt) {
+	w.release(a)
+	a.Delivered = w.clock.Now
+}
+
+// release takes an attempt off its prover's orders.
+func (w *Workload) release(a *Attempt) {
+	if a.Job.Stop(w.clock.Now) {
+		w.out.Wake(a.Prover.Name)
+	}
+}
+
+// Cancel forgets an attempt. Its answer will be dropped unread.
+func (w *Workload) Cancel(a *Attempt) {
+	w.release(a)
+	delete(w.Attempts, a.Order.ID)
+	t := a.Task
+	t.Attempts = remove(t.Attempts, a)
+	if t.abandoned == a {
+		t.abandoned = nil
+	}
+}
+
+// CancelAll forgets every attempt at a task.
+func (w *Workload) CancelAll(t *Task) {
+	for len(t.Attempts) > 0 {
+		w.Cancel(t.Attempts[0])
+	}
+	if t.abandoned != nil {
+		w.Cancel(t.abandoned)
+	}
+}
+
+// Complete says that a task has a good answer, so that no prover is asked for another.
+func (w *Workload) Complete(t *Task) {
+	w.CancelAll(t)
+	t.ResumeOn = nil
+}
+
+// Ordered lists the attempts that a prover has been given and has not answered, oldest first.
+func (w *Workload) Ordered(prover *fleet.Prover) (attempts []*Attempt) {
+	for _, job := range prover.Jobs() {
+		attempts = append(attempts, w.Attempts[job.ID])
+	}
+	return attempts
+}
+
+// Abandon gives an attempt's task to others, but will still take its answer if that comes first.
+// No lease is needed: any proof that verifies will do.
+func (w *Workload) Abandon(a *Attempt) {
+	t := a.Task
+	if t.abandoned != nil {
+		w.Cancel(t.abandoned)
+	}
+	w.release(a)
+	t.Attempts, t.abandoned, a.Atypical = remove(t.Attempts, a), a, true
+}
+
+// Expected is the seconds that an attempt should take with its prover to itself.
+func (w *Workload) Expected(a *Attempt) float64 {
+	return a.Task.Work() / w.meter.Speed(a.Prover.Name)
+}
+
+// LateAfter is the service after which an attempt is late. It doubles with each copy after the
+// first, in case it is the expectation that is at fault.
+func (w *Workload) LateAfter(a *Attempt) float64 {
+	t := a.Task
+	expected := w.Expected(a) * t.Batch.Version.Costs.Uncertainty(t.Kind)
+	return math.Ldexp(capacity.LateFactor*expected+capacity.LateSlack, max(0, t.Copies-1))
+}
+
+// Timing describes an attempt to the meter.
+func (a *Attempt) Timing(ended time.Time) capacity.Timing {
+	return capacity.Timing{
+		Prover: a.Prover.Name, Kind: a.Task.Kind, Load: a.Task.load,
+		Started: a.Started, Ended: ended, Service: a.Job.Service(ended), Trial: a.Task.Batch.ofCosts,
+	}
+}

@@ -1,0 +1,197 @@
+package workload
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/catalog"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+)
+
+// A Batch is one that has closed, and how far its proving has got.
+type Batch struct {
+	*command.Batch
+	Version *catalog.Version
+	Class   *shape.Class
+	Ledger  *dispute.Ledger
+
+	Tasks       []*Task // the runs and then the nodes
+	Runs, Nodes []*Task
+
+	// Oldest is when its first request was accepted.
+	Oldest time.Time
+	// Recovered says that an earlier scheduler closed it, and Ended that it has been proved or given up.
+	Recovered, Ended bool
+	// As of the last tick, Work remained of it, and the provers needed Before seconds for the more urgent batches.
+	Work, Before float64
+
+	members *queue.Group // nil for a trial
+	// ofCosts says that it is a trial which measures its version, and not only new provers.
+	ofCosts  bool
+	closed   time.Time
+	forecast time.Duration
+	// capacity is that of the provers that have the memory for the batch. They need left seconds for Work,
+	// which is this fraction of the batch's total.
+	capacity, left, fraction float64
+}
+
+// Task returns one of the batch's tasks.
+func (b *Batch) Task(t shape.Task) *Task {
+	if t.Kind == shape.Run {
+		return b.Runs[t.Index]
+	}
+	return b.Nodes[t.Index]
+}
+
+// Open starts on a version's oldest queued requests, as many as fit in the forecast's class.
+func (w *Workload) Open(v *catalog.Version, f *capacity.Forecast) {
+	b := w.add(v, f.Class, v.Queue.Take(min(v.Queue.Len(), f.Rows)))
+	b.Before = w.BacklogBefore(b.Oldest)
+	b.left, b.forecast = f.Work/f.Pool.Capacity, clock.Duration(b.Before+f.Makespan)
+	w.out.Emit(command.Open{Batch: b.Batch})
+}
+
+// OpenTrial starts on a batch of made-up claims. Its timings measure the version if ofCosts is set, and otherwise the provers.
+func (w *Workload) OpenTrial(v *catalog.Version, c *shape.Class, ofCosts bool) *Batch {
+	b := w.add(v, c, nil)
+	b.ofCosts = ofCosts
+	w.out.Emit(command.Open{Batch: b.Batch})
+	return b
+}
+
+// Recover goes on with a batch that an earlier scheduler recorded. It returns nil, and leaves the members
+// to new batches, unless the version has the record's class and all the members are still queued.
+func (w *Workload) Recover(record command.Batch, requests *queue.Table) *command.Batch {
+	v := w.catalog.Version(record.Model)
+	if v.Shape == nil || len(record.Members) > record.Rows {
+		return nil
+	}
+	class := v.Shape.Class(record.Rows, record.Slices)
+	if class == nil {
+		return nil
+	}
+	members := requests.Regroup(v.Model, record.Members)
+	if members == nil {
+		return nil
+	}
+	b := w.add(v, class, members)
+	recovered := *b.Batch
+	recovered.ID = record.ID
+	b.Batch, b.Recovered = &recovered, true
+	return b.Batch
+}
+
+// add makes a batch of a group of requests, or a trial if that is nil.
+func (w *Workload) add(v *catalog.Version, c *shape.Class, members *queue.Group) *Batch {
+	w.serial++
+	v.CountBatch()
+	// No two schedulers start in the same nanosecond.
+	id := strconv.FormatInt(w.clock.Started.UnixNano(), 36) + "-" + strconv.FormatUint(w.serial, 10)
+	// A trial leaves a row free, so that padding is tried too.
+	keys, requests, oldest := []queue.Key(nil), max(1, c.Rows-1), w.clock.Now
+	if members != nil {
+		keys, requests, oldest = members.Keys, len(members.Keys), members.Oldest
+	}
+	b := &Batch{
+		Batch: &command.Batch{
+			ID: id, Model: v.Model, Rows: c.Rows, Slices: c.Cut.Slices,
+			Members: keys, Requests: requests, Chunks: v.Shape.Chunks(requests, c.Rows),
+		},
+		Version: v, Class: c, Oldest: oldest, members: members, closed: w.clock.Now, fraction: 1,
+	}
+	b.Ledger = dispute.NewLedger(c.Cut, len(b.Chunks))
+	for i, chunk := range b.Chunks {
+		load, memory := c.Chunk(chunk)
+		b.Tasks = append(b.Tasks, &Task{Task: shape.Task{Kind: shape.Run, Index: i}, Batch: b, Memory: memory, load: load})
+	}
+	for i := range c.Cut.Nodes {
+		load, memory := c.Node(i)
+		b.Tasks = append(b.Tasks, &Task{Task: c.Cut.Task(i), Batch: b, Memory: memory, load: load})
+	}
+	b.Runs, b.Nodes = b.Tasks[:len(b.Chunks)], b.Tasks[len(b.Chunks):]
+	b.revise()
+	b.Work, _ = w.workLeft(b)
+	w.Batches = append(w.Batches, b)
+	slices.SortStableFunc(w.Batches, func(a, b *Batch) int { return a.Oldest.Compare(b.Oldest) })
+	return b
+}
+
+// Restart forgets all earlier attempts at the batch's nodes, once its forward pass has been replaced.
+// None may be under way.
+func (b *Batch) Restart() {
+	for _, t := range b.Nodes {
+		t.progress = progress{}
+	}
+}
+
+// AddKept takes the tasks that a prover says it has done, or is doing, for an earlier scheduler. Each is sent back to
+// that prover. Its answer is then checked like any other, so taking over needs no trust and no path of its own.
+func (w *Workload) AddKept(prover *fleet.Prover, kept []duty.Part) {
+	for _, b := range w.Batches {
+		for _, id := range kept {
+			tasks := b.Nodes
+			if id.Run {
+				tasks = b.Runs
+			}
+			if !b.Recovered || id.Batch != b.ID || id.Index < 0 || id.Index >= len(tasks) {
+				continue
+			}
+			if t := tasks[id.Index]; !t.Assigned() && !slices.Contains(t.ResumeOn, prover) {
+				t.ResumeOn = append(t.ResumeOn, prover)
+			}
+		}
+	}
+}
+
+// ForgetKept stops believing a prover that has failed to deliver what it said it had kept.
+func (w *Workload) ForgetKept(prover *fleet.Prover) {
+	for _, b := range w.Batches {
+		for _, t := range b.Tasks {
+			t.ResumeOn = remove(t.ResumeOn, prover)
+		}
+	}
+}
+
+// DropUnneeded gives up the batches none of whose members is still being worked for.
+func (w *Workload) DropUnneeded() {
+	for _, b := range slices.Clone(w.Batches) {
+		if b.members != nil && !b.members.Needed() {
+			w.Drop(b)
+		}
+	}
+}
+
+// Drop gives up a batch.
+func (w *Workload) Drop(b *Batch) {
+	w.end(b)
+	w.out.Emit(command.Drop{Batch: b.Batch})
+}
+
+// end stops all work on a batch.
+func (w *Workload) end(b *Batch) {
+	for _, t := range b.Tasks {
+		w.CancelAll(t)
+	}
+	if b.members != nil {
+		b.members.End()
+	}
+	w.Batches, b.Ended = remove(w.Batches, b), true
+}
+
+// InFlight returns nil if the batch has ended.
+func (w *Workload) InFlight(of *command.Batch) *Batch {
+	for _, b := range w.Batches {
+		if b.Batch == of {
+			return b
+		}
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package workload
+
+import (
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+)
+
+// A Task is a chunk of a batch's forward pass, or a node of its tree.
+type Task struct {
+	shape.Task
+	Batch  *Batch
+	Memory int64
+	load   shape.Load
+	progress
+}
+
+// progress is the attempts at a task under the current forward pass.
+type progress struct {
+	// Attempts are those under way, oldest first, and Copies counts all that were started because others were late.
+	Attempts []*Attempt
+	Copies   int
+	// ResumeOn are the provers that report a result from the previous term, and have yet to be asked for it.
+	// Such reports are ignored once the task has been assigned, or a prover could get to check its own work.
+	ResumeOn []*fleet.Prover
+	// Assignments counts how often each prover has been given the task.
+	Assignments map[*fleet.Prover]int
+	Failures    int
+
+	// abandoned is the last attempt whose prover vanished. It may yet answer.
+	abandoned *Attempt
+	// No attempt starts before retry.
+	retry time.Time
+}
+
+func (t *Task) String() string { return t.Batch.TaskName(t.Task) }
+
+// Answer returns the answer that is in use, or nil.
+func (t *Task) Answer() *dispute.Answer {
+	answer, _ := t.Batch.Ledger.Answer(t.Task)
+	return answer
+}
+
+// Work is what the task should take a prover of unit speed, in seconds.
+func (t *Task) Work() float64 { return t.Batch.Version.Rates.Work(t.Kind, t.load) }
+
+// Assigned reports whether any prover has been given the task.
+func (t *Task) Assigned() bool { return t.Assignments != nil }
+
+// Stalled reports whether every attempt at the task is late.
+func (t *Task) Stalled() bool {
+	return !slices.ContainsFunc(t.Attempts, func(a *Attempt) bool { return !a.Job.Late || !a.Delivered.IsZero() })
+}
+
+// Due reports whether another attempt may start.
+func (t *Task) Due(now time.Time) bool { return t.Stalled() && !now.Before(t.retry) }
+
+// Postpone lets no attempt start before the given time.
+func (t *Task) Postpone(until time.Time) { t.retry = until }
+
+// Fail counts a prover's failure at the task, so that another is preferred for it.
+func (t *Task) Fail(prover *fleet.Prover) {
+	t.Batch.Ledger.Exclude(t.Task, prover.Name)
+	t.Failures++
+}
+
+// CountCopy says that the next attempt starts because the others are late.
+func (t *Task) CountCopy() { t.Copies++ }
+
+// Suits reports whether there is no reason to prefer that another prover do the task.
+func (t *Task) Suits(now time.Time, prover *fleet.Prover) bool {
+	// Joins and retries are on the batch's critical path. Only the first attempts at its leaves run side by side.
+	critical := !t.Kind.IsLeaf() || t.Assigned()
+	return t.Memory <= prover.Memory && t.Batch.Ledger.Suits(t.Task, prover.Name) &&
+		!(t.Kind == shape.Run && prover.Withholds(now)) && !(critical && prover.Doubtful()) &&
+		!slices.ContainsFunc(t.Attempts, func(a *Attempt) bool { return a.Prover == prover })
+}
