@@ -34,6 +34,10 @@ func (s *story) limits(t *testing.T) {
 	}
 
 	set("--models pricing,fraud", `"rate":3,"models":["pricing","fraud"]`)
+	said := string(must(s.command(t.Context(), "tenant add limited --dir cluster --models fruad,fraud").CombinedOutput()))
+	if strings.Count(said, "warning:") != 1 || !strings.Contains(said, `no model named "fruad"`) {
+		t.Errorf("a misspelt model's name got %s", said)
+	}
 	if tenant.Token != token {
 		t.Fatal("its token changed with its limits")
 	}

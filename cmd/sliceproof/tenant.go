@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"time"
 
+	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/access"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -47,7 +50,33 @@ func (c *addTenantCmd) Run(ctx context.Context, con *console) error {
 	}
 	untold := access.Await(ctx, o.Gateways, o.roots, token, http.StatusOK, serial)
 	noteUntold(con, untold)
+	if change.Models != nil && len(*change.Models) > 0 {
+		if err := noteUnpublished(ctx, con, o, *change.Models); err != nil {
+			con.note("warning: the names in --models could not be checked: %v", err)
+		}
+	}
 	con.result(map[string]any{"tenant": c.Name, "token": token, "untold": untold}, "%s", token)
+	return nil
+}
+
+// noteUnpublished warns of names that may be misspelt. They are not refused, since a tenant may be added before its model.
+func noteUnpublished(ctx context.Context, con *console, o *operator, names []string) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	admin, err := o.connect()
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	models, err := admin.Models(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(models, func(m client.Model) bool { return m.Name == name }) {
+			con.note("warning: no model named %q has been published; the tenant can use it once one has", name)
+		}
+	}
 	return nil
 }
 
