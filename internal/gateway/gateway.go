@@ -16,6 +16,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -106,6 +107,7 @@ func newGateway(
 		log: &transparency.Handler{Log: signed, Results: g.results, Head: stores.Head},
 		models: models.New(models.Config{
 			Stores: stores, Catalog: versions, Provers: network, Limits: g.tokens.Limits, Log: log, Stopping: g.stopping,
+			HeapBytes: debug.SetMemoryLimit(-1), // which only reads it
 		}),
 		status:  state,
 		metrics: counts,

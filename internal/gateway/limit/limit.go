@@ -11,6 +11,7 @@ import "time"
 // time, so HeapBytes leaves 448 MiB for those. The rest are parts of the heap. With the log's 32 MiB and
 // the 64 of model files on their way to provers they come to 992, and the scheduler's open requests take at
 // most about 600 more. A model that is being imported, to be published or to referee, is outside the sum.
+// So one that would not fit in the heap alone is refused, and a large one needs a gateway that is not overloaded.
 const (
 	HeapBytes = 1600 << 20
 
@@ -27,6 +28,8 @@ const (
 const (
 	// ParsedPerByte allows for copies of a body, and for a value in every two bytes while the list of them grows.
 	ParsedPerByte = 16
+	// ImportedPerByte is the heap that a model takes while it is imported, for each byte of its file.
+	ImportedPerByte = 4
 
 	CallBytes = 20 << 10 // a goroutine's stack, a request and its answer's buffer
 	ConnBytes = 64 << 10 // two goroutines, the buffers of TLS and HTTP, and a head that is being read

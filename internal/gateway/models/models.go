@@ -38,6 +38,8 @@ type Config struct {
 	Provers Provers
 	Limits  func(tenant string) store.Limits
 	Log     *slog.Logger
+	// HeapBytes is the limit of the gateway's heap, which a model must fit in to be imported.
+	HeapBytes int64
 	// Stopping is closed to end every trial.
 	Stopping <-chan struct{}
 }

@@ -27,6 +27,9 @@ func (h *Handler) Publish(c *call.Call) error {
 	if err != nil {
 		return err
 	}
+	if err := h.checkLength(c.R.ContentLength); err != nil {
+		return err
+	}
 	http.NewResponseController(c.W).SetReadDeadline(time.Now().Add(limit.UploadTime))
 	commitment, provable, err := h.storeVersion(c)
 	if err != nil {
@@ -46,6 +49,21 @@ func (h *Handler) Publish(c *call.Call) error {
 	return c.SendJSON(http.StatusOK, api.Version{Name: name, Commitment: commitment})
 }
 
+// checkLength refuses, before it is read, an upload whose import would overflow the heap even of an idle gateway.
+// One of unknown length is refused when too much of it has been read.
+func (h *Handler) checkLength(upload int64) error {
+	if upload > limit.MaxModel+limit.MaxManifest {
+		return problem.New(http.StatusRequestEntityTooLarge, "body: a model's file may have at most %d bytes", limit.MaxModel)
+	}
+	need := upload * limit.ImportedPerByte
+	if need <= h.HeapBytes {
+		return nil
+	}
+	return problem.New(http.StatusRequestEntityTooLarge,
+		"body: that model can't be imported in this gateway's heap of %d MiB; give the gateways a GOMEMLIMIT of at least %dMiB",
+		h.HeapBytes>>20, need>>20+1)
+}
+
 // storeVersion makes an upload durable. It leaves alone the files of a version
 // that has been published before, and reports that it is known to be provable.
 func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provable bool, err error) {
@@ -55,7 +73,7 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 	case <-c.R.Context().Done():
 		return commitment, false, c.R.Context().Err()
 	}
-	manifest, onnx, err := readUpload(c.R)
+	manifest, onnx, err := readUpload(c.R, min(limit.MaxModel, h.HeapBytes/limit.ImportedPerByte))
 	if err != nil {
 		return commitment, false, err
 	}
@@ -80,7 +98,7 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 }
 
 // readUpload returns a manifest and the ONNX file of the model that it is for.
-func readUpload(r *http.Request) (*proof.Manifest, []byte, error) {
+func readUpload(r *http.Request, maxModel int64) (*proof.Manifest, []byte, error) {
 	form, err := r.MultipartReader()
 	if err != nil {
 		return nil, nil, call.Unreadable(err)
@@ -93,7 +111,7 @@ func readUpload(r *http.Request) (*proof.Manifest, []byte, error) {
 	if err != nil {
 		return nil, nil, problem.New(http.StatusBadRequest, "manifest: %v", err)
 	}
-	onnx, err := readPart(form, store.ONNXFile, limit.MaxModel)
+	onnx, err := readPart(form, store.ONNXFile, maxModel)
 	if err != nil {
 		return nil, nil, err
 	}
