@@ -103,4 +103,13 @@ The scheduler held the whole file of each version that a prover was loading. Pro
 forward pass. With the collector run eagerly, GPT-2's import peaks at 1,148 MiB and BERT's at 774, or 3.7 times the file. An import can't be streamed. We could
 leave the check to the trial, but a prover that already holds the version doesn't read the file again, so a wrong file could be published for good. The manifest
 can't name the file's hash either, since the commitment covers the manifest and must not depend on how the model is spelled. So the check stays. By that
-ratio a file of over about 450 MB takes even an idle gateway past its heap's limit, though the API takes 1 GiB.
+ratio a file of over about 450 MB takes even an idle gateway past its heap's limit, though the API took 1 GiB.
+
+So a gateway now refuses an upload of over a quarter of its heap's limit, before reading it, and names the `GOMEMLIMIT` that would do. That is 400 MiB by default.
+
+| Option | Why not |
+|---|---|
+| Charge the import to the tenants' budget | The admin could have at most about 256 MiB of it, which is a file of 70 MB. GPT-2 and BERT could not be published |
+| Compare it with the heap that is free at the moment | The answer would depend on when the collector last ran, and load may rise during the import |
+| Import in a child process | It would count against the same container's memory |
+| **A fixed fraction of the heap's limit** | Built. The same file always gets the same answer. A large import beside a full load can still pass 2 GiB |

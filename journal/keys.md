@@ -40,6 +40,17 @@ Provers used to be revoked by the hash of their certificate. Once certificates a
 Name constraints bind a certificate's server names and not its subject, from which a node reads a caller's role. So `IdentityOf` checks that too. With
 the check taken out, the test has a gateway's issuer certify an operator.
 
+One token gives any number of names, and [200 of them had 43% of requests refused](reviews.md#a-hostile-prover-and-a-client-that-keeps-its-checkpoint). We looked for a cause to remove, by reasoning alone,
+and found only the purpose of the token: a gateway can't tell 200 names of a thief from 200 new pods.
+
+| Option | Why not |
+|---|---|
+| A cap on the number of replicas | The thief fills it, and then no honest replica can join. That is worse than now |
+| A limit on the rate of enrolment | Names last, so it only delays the attack. The thief also uses up the rate, which honest replicas need for their renewals |
+| One name for each address | Pods behind one NAT, and several provers of one machine, share an address. A thief in a cloud has many |
+| A token for each replica | That exists already, as a prover's folder |
+| **Say so in SECURITY.md, and test the remedy** | Chosen. A new token and then a new authority end all the names, without a list of them |
+
 Our first loop enrolled again only when a replica lost the scheduler. One that was already searching when its authority was retired would have searched for an hour.
 A search now ends after 10 s, and the replica enrols again.
 

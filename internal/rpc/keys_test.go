@@ -210,3 +210,51 @@ func TestAnOldCopyOfTheFolderBringsNoRetiredKeyBack(t *testing.T) {
 		}
 	}
 }
+
+// Nothing bounds the names that one token gives, so SECURITY.md's remedy must end them all without knowing any.
+func TestANewTokenAndANewAuthorityEndAllOfAThiefsNames(t *testing.T) {
+	dir, stolen := layOut(t), t.TempDir()
+	if err := os.CopyFS(stolen, os.DirFS(dir)); err != nil {
+		t.Fatal(err)
+	}
+	gateway := load(dir, "gateway-1")
+	serve(t, gateway)
+	enrol := func(from string) (*rpc.Credentials, error) {
+		replica := must(rpc.LoadCredentials(load(from, cluster.Replica)))
+		t.Cleanup(replica.Close)
+		_, err := replica.Enrol(t.Context(), pki.NewKey())
+		return replica, err
+	}
+	admitted := func(replicas ...*rpc.Credentials) (n int) {
+		for _, replica := range replicas {
+			// post trusts any server, as a thief would.
+			if post(gateway, []tls.Certificate{replica.Keys().Node.Certificate}, "h2", "/other") {
+				n++
+			}
+		}
+		return n
+	}
+	replace := func(kind deploy.KeyKind) {
+		must(deploy.ReplaceKey(t.Context(), dir, kind, nil))
+		must(deploy.RetireKey(t.Context(), dir, kind, true))
+	}
+
+	var names []*rpc.Credentials
+	for range 20 {
+		names = append(names, must(enrol(stolen)))
+	}
+	replace(deploy.EnrolmentToken)
+	if _, err := enrol(stolen); !errors.Is(err, rpc.ErrEnrolmentToken) {
+		t.Errorf("the old token got %v", err)
+	}
+	if n := admitted(names...); n != len(names) {
+		t.Errorf("a new token alone left %d of the names", n)
+	}
+	replace(deploy.Authority)
+	if n := admitted(names...); n > 0 {
+		t.Errorf("%d names outlasted their authority", n)
+	}
+	if admitted(must(enrol(dir))) != 1 {
+		t.Error("a replica with the new folder was refused")
+	}
+}
