@@ -16,7 +16,7 @@ backups, incarnations, a transparency log, external storage, key rotation, enrol
 | Methods of one struct | 23ac7a9 | After the split |
 |---|---|---|
 | The store's `node`, now `server` | 55 | 29 |
-| `gateway` | 59 | 52. Most are handlers; the tokens, the catalog, the connections and the log's reader have packages of their own |
+| `gateway` | 59 | 52, most of them handlers. Now 8: [see below](#the-gateways-handlers) |
 | `plan.Machine`, now `Planner` | 95 | 33, of which 30 are the driver's events and questions. The largest of its parts are `workload` with 18 and `judge` with 17 |
 
 The planner still had 96 methods after the queues, the fleet, the measurements and the disputes had moved out. The rest became
@@ -30,21 +30,80 @@ existed. Provers no longer import the planner: the three records that they share
 
 At first a gateway kept two ways to wait and four caches. They were [merged later](one-wait-one-cache.md).
 
+## The gateway's handlers
+
+The first split took out the state, and left every handler a method of `gateway`. So any handler could still reach anything.
+
+| Without tests | Before | After |
+|---|---|---|
+| Methods of `gateway` | 53 | 8 |
+| Lines of the root package | 2,445 | 503 |
+| Most methods of one group of handlers | 53 | 12 |
+| Lines of the gateway in all | 4,488 | about 4,780 |
+| The gateway's files in which an accepted `PUT` runs a statement | 21 | 24 |
+
+The groups are `requests`, `inference`, `transparency`, `models`, `status`, `metrics` and `pages`. Each is a package with a struct of what it uses, and `call` is the exchange
+that all are handed. Only the root imports a group, except that `status` reads the recent activity of `metrics`. What two groups had shared moved down:
+an outcome's description to `results`, the count of submissions to `intake`, and the list of models to `catalog`. The one call that needs two groups, a request's
+inclusion proof, is composed in the table of routes.
+
+**A `PUT` visits more files than before, not fewer.** We counted by coverage, as the files with a statement that ran 300 times more in a run with 300 more requests.
+That is stricter than the review's 16, which it got by reading. Two of the three new files come of cutting `call.go` into the call, its body and its answer, and the third is `results/outcome.go`.
+Merging files would lower the count and help no reader. The way that a reader follows is `routes.go`, `requests/put.go` and `intake/intake.go`. It has one callback, which parses the body
+while the tenant's lock is held. The other files are the connection, the token, the budget, the caches and the counters.
+
+We considered keeping the groups as types of one package, which needs no exported names and about 290 fewer lines. But then no test of imports could keep them apart.
+
 ## The review's libraries
 
-These choices were made by reading, and none was measured.
+These choices were made by reading, except that those for the cache and for JSON were built and measured.
 
 | For | Library | |
 |---|---|---|
 | ONNX | generated protobuf types | Adopted |
 | Locks | `gofrs/flock` | Adopted |
 | Atomic files | `renameio` | Not adopted. We would still need our own syncs of folders, and a creation that refuses to replace |
-| The cache | `otter` | Not adopted. Ours bounds its loads in progress and says which keys are being loaded, and the tenants' turns rest on both |
-| Strict JSON | `encoding/json/v2` | Not adopted. It needs a second experiment, which everyone who imports `receipt` would have to turn on |
+| The cache | `otter` | Not adopted. It saves 39 lines, and loads large segments again that ours keeps |
+| Strict JSON | `go-json-experiment/json` | Not adopted. It makes the browser's verifier a quarter larger, and either parses more slowly or saves only 42 lines |
 | A prover's memory limit | `automemlimit` | Adopted. It finds the control group's mount where we had assumed the usual place, and it knows the memory of a Mac, where we had assumed 16 GiB |
 | A process's peak memory and CPU affinity | `procfs` | Adopted. The boot ID and the range of outgoing ports are still read directly, since each is a file of one line |
 | Reading a node's metrics | `expfmt` | Adopted, though it is two lines longer. Our parser dropped any series with a space in a label |
 | The progress bar | `progressbar` | Not adopted. It would replace only the three lines that draw the bar, with more lines of options. It draws at once and has no form for a log, so our delay, our log lines and our test for a terminal would all stay. Its `Set` also reads and adds under separate locks, and we call it from many goroutines |
+
+### The cache on otter
+
+With otter 2.4.0 the cache has 91 lines in place of 130. The bound on loads, the load that outlives its first caller, and `Has` for a key that is being loaded all remain ours.
+It keeps the bound on bytes, if it is made to evict at once and not in the background. We played both caches a log of 1,000 segments, with 80 MiB of room and 200 reads of the last four after each new one.
+
+| Loads of each new segment | Ours | otter |
+|---|---|---|
+| Segments of 300 KiB or 1 MiB | 1 | 1 |
+| Of 7 or 14 MiB, which is about 8,192 or 16,384 rows | 1 | 1.09 to 1.14 |
+| Of 1 MiB, while a tenant reads 20 old segments for each new one | 1 | 1.00 |
+| Of 7 MiB, with that tenant | 1 | 1.9 |
+| Larger than the cache, with reads of the last one only | 1 | 200, or 6 if its weight is capped at the cache's size |
+
+otter admits by frequency, and the newest segment, which every wait wants, has none yet. Each further load is a read from the stores and a seal to verify, and
+segments are large just when the cluster is busiest. We had expected otter to do better beside the tenant that reads old segments, and it did worse. A hit takes it 17 ns against our 81, which no call can feel.
+
+### Requests on JSON v2
+
+`encoding/json/v2` is an experiment until Go 1.27, so we tried its mirror, `go-json-experiment/json` 1.27.2, which needs no flag. It refuses invalid Unicode by itself. But it has no option to
+refuse a known field in another case while it ignores unknown ones, so a walk over the tokens remains. We built it twice: in place of all of `strictjson`, and beside `Lift`.
+The times are of `BenchmarkParseRequest`, as medians of seven alternating runs on one core of a busy machine.
+
+| | Ours | v2 alone | v2 with `Lift` |
+|---|---|---|---|
+| 30 values | 16 µs | 13 | 11 |
+| 1,024 values | 142 µs | 225 | 135 |
+| An image of 150,528 values | 21 ms | 34 | 21 |
+| Allocated for the image | 1.2 MB | 7.1 | 1.2 |
+| Lines of `strictjson` | 261 | 99 | 219 |
+| The browser's verifier, gzipped | 1.46 MB | 1.81 | not measured; it links the same packages |
+
+v2 alone refused every bad request of `receipt/request_test.go`, three of them in other words. The verifier grows because it needs both packages: a card's canonical form, and so its commitment, is what
+`encoding/json` writes. The card's scanner was not rewritten, since it would bring the same growth, and the protocol defines its limits as counts of commas.
+The question is worth asking again with Go 1.27, where v2 is in the standard library.
 
 ## The race detector
 

@@ -1,0 +1,27 @@
+package receipt
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+// BenchmarkParseRequest parses the body of a PUT: a row of a table, a wide row, and an image.
+func BenchmarkParseRequest(b *testing.B) {
+	for _, width := range []int{30, 1024, 3 * 224 * 224} {
+		random := rand.New(rand.NewPCG(1, 2))
+		x := Tensor{Name: "x", Datatype: "FP32", Shape: []int{1, width}}
+		for range width {
+			x.Data = append(x.Data, float64(float32(random.NormFloat64())))
+		}
+		body := must(json.Marshal(&Request{Model: "fraud", Salt: make([]byte, 16), Inputs: []Tensor{x}}))
+		b.Run(fmt.Sprint("values=", width), func(b *testing.B) {
+			b.SetBytes(int64(len(body)))
+			b.ReportAllocs()
+			for b.Loop() {
+				must(ParseRequest(body))
+			}
+		})
+	}
+}
