@@ -41,6 +41,9 @@ spec:
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            {{- with .Values.gateway.heapLimit }}
+            - {name: GOMEMLIMIT, value: {{ quote . }}}
+            {{- end }}
           envFrom:
             - secretRef: {name: {{ .Values.gateway.storageSecret }}}
           # A Service goes on sending connections to a deleted pod for a moment, so keep listening.
