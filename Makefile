@@ -158,7 +158,7 @@ check-kubernetes: image servers prometheus .cache/kubernetes/installed
 	touch $@
 
 check-bugs: servers
-	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go run ./test/checker plant --dir "$$(mktemp -d)"
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go run ./test/checker plant --control --dir "$$(mktemp -d)"
 
 # Tests compare the model's arithmetic with ONNX Runtime itself, and call a gateway
 # with an unmodified tritonclient.

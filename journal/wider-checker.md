@@ -177,3 +177,19 @@ ahead only up to 1,024 rows. We did not separate those causes. The machine that 
 The first guess was that the rows' cost had never been measured, since the failing run's trial had no second batch. That gap is real in simulation: with rows that cost eight times the prediction, p99 was 24.6 s,
 and 13.4 s with the longer trial. But it was not the cause here. Warming the provers for the steady class has not been tried.
 The two attempts are 37bc5e3 and 33b6608, merged without their changes.
+
+## What had still not been tried
+
+A second independent review compared the guides with the checker before the last long check, and closed these gaps. Each new check was seen to catch a planted bug.
+
+| Gap | Now | Planted |
+|---|---|---|
+| A gateway that ignored its file of tokens answered 503, which the judge takes for "unknown" | `restart-gateways-in-outage` keeps the stores away until each gateway has taken a new token and refused a revoked one | `tokens-forgotten`, in its original form. The grosser form stays as `tokens-turned-away` |
+| Once every 401 broke promise 8, any stray 401 would have counted as catching `never-revoked` and `token-not-saved` | A planted bug may name the words of its violation. A 401 breaks promise 7 again too, and no longer hides a request's other flaws | |
+| No node was sent SIGTERM | `stop-stores`, `stop-workers` and `stop-all`, also while a store catches up, a log is stalled or the node is cut off | `stop-hangs` |
+| No tenant had limits | One tenant asks for a forbidden model throughout every run. `limit-tenant` offers ten times a rate | `models-forgotten`, `rate-per-gateway` |
+| No retired key was presented, and the admin's token was never replaced | `replace-keys` presents the old certificate, on old connections too, and both old tokens | `retired-connection-kept`, `admin-token-kept`, `enrolment-token-kept` |
+| `make check-bugs` made no controls, and a control that ended early with no violation counted as passed | It makes them, and such a control fails | |
+
+We could have taught the judge when a 503 is rightful. That depends on whether a gateway's disk had room, which a history of answers doesn't show, so a fault that knows makes the demand.
+The rate's bound allows each gateway its share beside the scheduler's count, since a call between them may time out on a busy machine. With two gateways it therefore misses an excess of under a half.

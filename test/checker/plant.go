@@ -63,7 +63,7 @@ func (c *plantCmd) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// catch returns the violations of the very promise that the bug breaks.
+// catch returns the violations that the bug was planted to cause.
 func (c *plantCmd) catch(ctx context.Context, bug planted.Bug) ([]judge.Violation, error) {
 	if c.Control {
 		violations, err := c.try(ctx, planted.Bug{Name: bug.Name + "-control", Run: bug.Run})
@@ -72,9 +72,11 @@ func (c *plantCmd) catch(ctx context.Context, bug planted.Bug) ([]judge.Violatio
 		}
 	}
 	violations, err := c.try(ctx, bug)
-	caught := slices.DeleteFunc(violations, func(v judge.Violation) bool { return v.Promise != bug.Breaks })
+	caught := slices.DeleteFunc(violations, func(v judge.Violation) bool {
+		return v.Promise != bug.Breaks || !strings.Contains(v.What, bug.Shows)
+	})
 	if err == nil && len(caught) == 0 {
-		err = fmt.Errorf("promise %s seemed to hold: see %s", bug.Breaks, filepath.Join(c.Dir, bug.Name))
+		err = fmt.Errorf("no violation of promise %s says %q: see %s", bug.Breaks, bug.Shows, filepath.Join(c.Dir, bug.Name))
 	}
 	return caught, err
 }
@@ -97,12 +99,15 @@ func (c *plantCmd) try(ctx context.Context, bug planted.Bug) ([]judge.Violation,
 	args := []string{"run", "--binary", binary, "--dir", filepath.Join(dir, "run"), "--deadline=40s", "--wave=4s", "--patience=60s"}
 	run := exec.CommandContext(ctx, "/proc/self/exe", append(args, strings.Fields(bug.Run)...)...)
 	run.Stdout, run.Stderr = output, output
-	run.Run() // the verdict says whether it failed, and how
+	failure := run.Run()
 
 	var verdict judge.Verdict
 	text, err := os.ReadFile(filepath.Join(dir, "run", verdictFile))
 	if err == nil {
 		err = json.Unmarshal(text, &verdict)
+	}
+	if err == nil && failure != nil && len(verdict.Violations) == 0 { // a control that ends early has not passed
+		err = fmt.Errorf("the run failed with no violation: see %s", output.Name())
 	}
 	return verdict.Violations, err
 }

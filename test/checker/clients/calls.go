@@ -34,21 +34,22 @@ const (
 // Clients is the tenants and the operator of one cluster.
 type Clients struct {
 	*Operator
-	model      Model
-	layout     Layout
-	tenants    []string
-	setup      history.Setup // not changed after Prepare
-	http       *http.Client
-	verifier   receipt.Verifier
-	proofs     sync.Map      // of *sharedProof, by name
-	likely     atomic.Int64  // the version of the last receipt
-	verifying  chan struct{} // bounds the cores that verify, so that answers are timed when they come
-	changing   sync.RWMutex  // is shared by the operator's changes
-	submitting sync.RWMutex  // is shared by the calls that may record a request
-	witness    witness
-	ledger     ledger
-	stories    sync.WaitGroup
-	life       context.Context // of the stories
+	model             Model
+	layout            Layout
+	tenants           []string      // that make the load
+	confined, limited string        // the tenants of limits.go
+	setup             history.Setup // not changed after Prepare
+	http              *http.Client
+	verifier          receipt.Verifier
+	proofs            sync.Map      // of *sharedProof, by name
+	likely            atomic.Int64  // the version of the last receipt
+	verifying         chan struct{} // bounds the cores that verify, so that answers are timed when they come
+	changing          sync.RWMutex  // is shared by the operator's changes
+	submitting        sync.RWMutex  // is shared by the calls that may record a request
+	witness           witness
+	ledger            ledger
+	stories           sync.WaitGroup
+	life              context.Context // of the stories
 }
 
 // New returns the clients of the cluster that o operates. They follow their requests

@@ -8,15 +8,12 @@ import (
 
 // ReplaceKey runs the command once. Exit 3 means that some node could not be told, which RetireKey makes up for.
 func (o *Operator) ReplaceKey(ctx context.Context, kind string) error {
-	d := history.Demand{Span: history.Span{From: o.Now()}, Promise: history.Recovery, What: "keys replace " + kind + " works"}
-	err := o.Run(ctx, nil, "keys", "replace", kind, "--dir", o.Dir)
-	if d.To = o.Now(); exitCode(err) == 0 || exitCode(err) == 3 {
-		o.record(d)
-		return ctx.Err()
-	}
-	d.Unmet = err.Error()
-	o.record(d)
-	return ErrUnmet
+	return o.DemandOnce(ctx, history.Recovery, "keys replace "+kind+" works", func(patient context.Context) error {
+		if err := o.Run(patient, nil, "keys", "replace", kind, "--dir", o.Dir); exitCode(err) != 3 {
+			return err
+		}
+		return patient.Err()
+	})
 }
 
 // RetireKey demands that no old key of that kind is left.

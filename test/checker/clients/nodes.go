@@ -22,7 +22,7 @@ func (c *Clients) watchNodes(ctx context.Context) {
 		for _, node := range c.layout.Nodes {
 			nodes.Go(func() {
 				var page bytes.Buffer
-				c.send(ctx, callTime, http.MethodGet, node.Metrics, c.layout.AdminToken, nil, &page)
+				c.send(ctx, callTime, http.MethodGet, node.Metrics, c.adminToken(), nil, &page)
 				if size := sample(page.String(), "process_resident_memory_bytes"); size > 0 {
 					c.Edit(func(h *history.History) {
 						h.Memory = append(h.Memory, history.Memory{At: c.Now(), Node: node.Name, Bytes: size})

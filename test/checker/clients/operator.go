@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"time"
@@ -32,8 +31,8 @@ type Layout struct {
 
 // A Node is one process of a cluster.
 type Node struct {
-	Name, Role, Host, Data, Metrics string
-	Argv                            []string
+	Name, Role, Host, Config, Data, Metrics string
+	Argv                                    []string
 }
 
 // An Operator runs the sliceproof command.
@@ -47,10 +46,7 @@ type Operator struct {
 
 // Layout reads cluster.json.
 func (o *Operator) Layout() (l Layout, err error) {
-	data, err := os.ReadFile(filepath.Join(o.Dir, "cluster.json"))
-	if err == nil {
-		err = json.Unmarshal(data, &l)
-	}
+	err = readJSON(filepath.Join(o.Dir, "cluster.json"), &l)
 	return l, err
 }
 
@@ -126,6 +122,22 @@ func (o *Operator) Demand(ctx context.Context, p history.Promise, what string, t
 		return fmt.Errorf("%w: %s", ErrUnmet, what)
 	}
 	return nil
+}
+
+// DemandOnce is Demand for what can't be tried again.
+func (o *Operator) DemandOnce(ctx context.Context, p history.Promise, what string, try func(context.Context) error) error {
+	d := history.Demand{Span: history.Span{From: o.Now()}, Promise: p, What: what}
+	patient, cancel := context.WithTimeout(ctx, o.Patience)
+	defer cancel()
+	err := try(patient)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if d.To = o.Now(); err != nil {
+		d.Unmet, err = err.Error(), fmt.Errorf("%w: %s", ErrUnmet, what)
+	}
+	o.record(d)
+	return err
 }
 
 func (o *Operator) record(d history.Demand) {

@@ -42,15 +42,17 @@ func (c *Clients) keepRevoking(load context.Context, every time.Duration, rng *r
 }
 
 // addTenants makes the two busiest tenants ones whose tokens the stores keep, and whose names differ in one bit.
+// It also adds the two that have limits.
 func (c *Clients) addTenants(ctx context.Context) error {
 	base := fmt.Sprint("added-", time.Now().Unix(), "-")
-	for i := range 2 {
-		name := fmt.Sprint(base, i)
-		token, untold, err := c.changeTenant(ctx, "add", name)
+	c.confined, c.limited = base+"confined", base+"limited"
+	c.tenants = slices.Insert(c.tenants, 0, base+"0", base+"1")
+	for name, limits := range map[string][]string{base + "0": nil, base + "1": nil, c.limited: nil, c.confined: {"--models=" + history.Unpublished}} {
+		token, untold, err := c.changeTenant(ctx, "add", name, limits...)
 		if err != nil || len(untold) > 0 {
 			return errors.Join(err, fmt.Errorf("not every gateway knows %s", name))
 		}
-		c.layout.Tenants[name], c.tenants = token, slices.Insert(c.tenants, i, name)
+		c.layout.Tenants[name] = token
 	}
 	return nil
 }
@@ -70,6 +72,14 @@ func (c *Clients) Expel(ctx context.Context, g Guest) error {
 		return err
 	}
 	return c.demandAtAll(g, "every gateway refuses a revoked token", history.Stranger)
+}
+
+// DemandRemembered waits until every gateway, which has restarted, takes one token and refuses the other.
+func (c *Clients) DemandRemembered(kept, expelled Guest) error {
+	if err := c.demandAtAll(kept, "a restarted gateway remembers a new token", history.Known); err != nil {
+		return err
+	}
+	return c.demandAtAll(expelled, "a restarted gateway remembers a revocation", history.Stranger)
 }
 
 // KnockFor tries a token at every gateway for a while.
@@ -112,12 +122,12 @@ func (c *Clients) revoke(ctx context.Context, g Guest) error {
 	})
 }
 
-func (c *Clients) changeTenant(ctx context.Context, verb, name string) (token string, untold []int, err error) {
+func (c *Clients) changeTenant(ctx context.Context, verb, name string, flags ...string) (token string, untold []int, err error) {
 	var result struct {
 		Token  string
 		Untold []string
 	}
-	err = c.Run(ctx, &result, "tenant", verb, name, "--dir", c.Dir)
+	err = c.Run(ctx, &result, append([]string{"tenant", verb, name, "--dir", c.Dir}, flags...)...)
 	for _, url := range result.Untold {
 		untold = append(untold, slices.Index(c.layout.Gateways, url))
 	}

@@ -44,6 +44,7 @@ func (c *Clients) Offer(load context.Context, t Traffic) {
 	defer background.Wait()
 	background.Go(func() { c.keepSwitching(load, t.SwitchEvery, rand.New(rand.NewPCG(t.Seed, 1))) })
 	background.Go(func() { c.keepRevoking(load, t.RevokeEvery, rand.New(rand.NewPCG(t.Seed, 5))) })
+	background.Go(func() { c.keepTryingForbiddenModel(load, rand.New(rand.NewPCG(t.Seed, 7))) })
 	go c.watchNodes(c.life)
 	go c.watchSelf(c.life)
 	go c.watchLog(c.life)

@@ -176,7 +176,7 @@ func (c *Clients) publish(ctx context.Context, v int) error {
 		}
 		url := fmt.Sprintf("%s/v1/models/%v/card", c.layout.Gateways[rand.IntN(len(c.layout.Gateways))], want)
 		var card bytes.Buffer
-		if status, _ := c.send(ctx, callTime, http.MethodGet, url, c.layout.AdminToken, nil, &card); status != http.StatusOK {
+		if status, _ := c.send(ctx, callTime, http.MethodGet, url, c.adminToken(), nil, &card); status != http.StatusOK {
 			return fmt.Errorf("its card answered %d", status)
 		}
 		c.Edit(func(h *history.History) { h.Versions[v].Card = card.Bytes() })

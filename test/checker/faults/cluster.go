@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -60,6 +61,7 @@ type Cluster struct {
 type node struct {
 	lab.Process
 	data  string
+	port  string // the address of its metrics
 	dials lab.Dials
 	// A store or a gateway has a disk. A store has copies of its data, from the oldest to the newest.
 	disk    *lab.Disk
@@ -122,6 +124,11 @@ func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster
 	for _, listed := range layout.Nodes {
 		n := c.nodes[listed.Name]
 		n.Host, n.Argv, n.data, n.Log = listed.Name, listed.Argv, listed.Data, filepath.Join(o.Dir, listed.Name+".log")
+		metrics, err := url.Parse(listed.Metrics)
+		if err != nil {
+			return nil, err
+		}
+		n.port = metrics.Host
 		n.Crashed = func(err error) { c.crashed(n, err) }
 		if n.dials, err = lab.NewDials(filepath.Join(o.Dir, listed.Name+".dials")); err != nil {
 			return nil, err

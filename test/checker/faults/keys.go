@@ -17,8 +17,10 @@ import (
 const authoritiesOutlasted = 3
 
 // replaceKeys does so under load, at times while a node is down or all provers are replicas. Then the
-// power may fail, since a node must have its keys on disk before it confirms them.
+// power may fail, since a node must have its keys on disk before it confirms them. A thief presents the retired keys before that, and after.
 func replaceKeys(s *scene) {
+	var stolen clients.StolenKeys
+	s.do("steal the keys", func() (err error) { stolen, err = s.clients.StealKeys(s.ctx); return err })
 	restore := func() {}
 	if s.rng.IntN(2) == 0 {
 		restore = s.swapInReplicas(s.provers)
@@ -28,12 +30,14 @@ func replaceKeys(s *scene) {
 		down = s.shuffled(without(s.ownNodes(), s.provers...))[:1]
 	}
 	s.kill(down...)
-	kinds := s.shuffled([]string{"certificates", "enrolment-token", "log-key", "authority"})
+	kinds := s.shuffled([]string{"certificates", "enrolment-token", "admin-token", "log-key", "authority"})
+	var replaced []string
 	for _, kind := range kinds {
 		if kind == "authority" && s.replaced[kind] == authoritiesOutlasted || kind == "log-key" && s.replaced[kind] == 1 {
 			continue
 		}
 		s.replaced[kind]++
+		replaced = append(replaced, kind)
 		s.do("replace the "+kind, func() error { return s.clients.ReplaceKey(s.ctx, kind) })
 		s.letWorkHappen()
 	}
@@ -45,12 +49,21 @@ func replaceKeys(s *scene) {
 	for _, kind := range without(kinds, "certificates", "log-key") {
 		s.do("retire the old "+kind, func() error { return s.clients.RetireKey(s.ctx, kind) })
 	}
+	s.present(stolen, replaced)
 	if s.rng.IntN(2) == 0 && !s.external() {
 		s.cutAllPower()
 	} else { // or the tenants would keep their connections, and never see a new certificate
 		s.do("restart the gateways", s.restartGateways)
 	}
 	s.demandResult("with the old keys retired")
+	s.present(stolen, replaced)
+}
+
+// present leaves out the kinds whose old keys still work, as documented.
+func (s *scene) present(stolen clients.StolenKeys, replaced []string) {
+	for _, kind := range without(replaced, "certificates", "log-key") {
+		s.do("present the retired "+kind, func() error { return s.clients.ExpectRefusal(s.ctx, stolen, kind) })
+	}
 }
 
 // ownNodes leaves out the database's servers.

@@ -66,6 +66,8 @@ var catalog = []fault{
 	{"slow-all-disks", storeLane, true, slowAllDisks},
 	{"slow-some-disks", storeLane, false, slowSomeDisks},
 	{"stall-logs", storeLane, true, stallLogs},
+	{"stop-stores", storeLane, false, stopStores},
+	{"stop-all", storeLane, true, stopAll},
 
 	{"kill-gateways", workerLane, false, killGateways},
 	{"kill-scheduler", workerLane, false, killScheduler},
@@ -86,6 +88,9 @@ var catalog = []fault{
 	{"fill-gateway-disks", workerLane, true, fillGatewayDisks},
 	{"replace-keys", workerLane, true, replaceKeys},
 	{"churn-replicas", workerLane, false, churnReplicas},
+	{"stop-workers", workerLane, false, stopWorkers},
+	{"restart-gateways-in-outage", workerLane, true, restartGatewaysInOutage},
+	{"limit-tenant", workerLane, true, limitTenant},
 }
 
 func catalogFor(external bool) []fault {

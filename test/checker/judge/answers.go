@@ -23,7 +23,6 @@ func (t *trial) checkAnswers(r *request) {
 		// Every gateway had taken these tenants' tokens before the load began, and none is ever revoked.
 		if c.Status == http.StatusUnauthorized {
 			t.broke(history.Revocation, r, "gateway-%d turned a valid token away", c.Gateway+1)
-			return
 		}
 		if flaw := flawIn(c); flaw != "" {
 			t.broke(history.Contract, r, "%s answered %d %s", c.Kind, c.Status, flaw)

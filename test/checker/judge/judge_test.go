@@ -127,6 +127,7 @@ func TestVerdicts(t *testing.T) {
 
 		{"a tenant's token is forgotten", "1 2 put a 401", history.Revocation},
 
+		{"a valid token is answered 401", "1 2 put a 401", history.Contract},
 		{"an undocumented status", "1 2 put a 500", history.Contract},
 		{"busy, and no time to come back", "1 2 put a 429 retry", history.Contract},
 		{"unknown, and no time to come back", "1 2 put a 503 retry", history.Contract},

@@ -4,6 +4,7 @@ package lab
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -25,7 +26,7 @@ type Process struct {
 	Log  string
 	// WholeHost says that it starts other processes, which Pause and Resume then reach too.
 	WholeHost bool
-	// Crashed is told of every end that Kill did not cause, as an *Exit, and of every failed restart.
+	// Crashed is told of every end that Kill or Terminate did not cause, as an *Exit, and of every failed restart.
 	Crashed func(error)
 
 	mu      sync.Mutex
@@ -35,6 +36,7 @@ type Process struct {
 type life struct {
 	process   *os.Process
 	ended     chan struct{}
+	status    error // once it has ended
 	log       *logPipe
 	resumeLog atomic.Pointer[func()]
 }
@@ -78,6 +80,7 @@ func (p *Process) start(more []string) error {
 		at := time.Now()
 		l.readLog()
 		pipe.close()
+		l.status = err
 		close(l.ended)
 		exit := &Exit{Host: p.Host, Log: p.Log, At: at, Status: err, Cause: cause(cmd.ProcessState, p.Log, logged)}
 		if !p.whileCurrent(l, func() { p.Crashed(exit) }) {
@@ -112,6 +115,23 @@ func (p *Process) Kill() {
 		l.process.Kill() // it may have ended already
 		<-l.ended
 	}
+}
+
+// Terminate sends SIGTERM, and returns an error unless the process exits with the status 0. It is killed if ctx ends first.
+func (p *Process) Terminate(ctx context.Context) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.current
+	if l == nil {
+		return fmt.Errorf("%s is not running", p.Host)
+	}
+	p.current = nil
+	l.process.Signal(syscall.SIGTERM) // if it has ended already, its status says how
+	defer context.AfterFunc(ctx, func() { l.process.Kill() })()
+	if <-l.ended; l.status != nil {
+		return fmt.Errorf("after SIGTERM, %s ended with %w: see %s", p.Host, l.status, p.Log)
+	}
+	return nil
 }
 
 // Pause freezes the process until Resume. It runs none of its own code once Pause has

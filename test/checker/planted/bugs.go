@@ -159,20 +159,52 @@ var Bugs = []Bug{{
 	Edits: []Edit{{builtin + "diskspace/diskspace.go", "\t\tos.Remove(path)\n",
 		"if os.Remove(path) == nil { println(`{\"level\":\"WARN\",\"error\":\"no space left on device\"}`); os.Exit(1) }\n"}},
 }, {
-	Name: "never-revoked", Breaks: history.Revocation, Run: "--faults=none --revoke-every=2s",
+	Name: "never-revoked", Breaks: history.Revocation, Shows: "refuses a revoked token", Run: "--faults=none --revoke-every=2s",
 	Story: "A gateway learns of a revocation, and goes on taking the token.",
 	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "\t\tswitch {\n", "\t\tswitch {\ncase true:\nv.holders[hash], tenants[tenant] = tenant, true\n"}},
 }, {
-	Name: "tokens-forgotten", Breaks: history.Revocation, Run: "--faults=blackout --rounds=4 --revoke-every=4s",
+	Name: "tokens-forgotten", Breaks: history.Revocation, Shows: "remembers a new token", Run: "--faults=restart-gateways-in-outage",
 	Story: "A gateway that restarts before the stores knows only the tokens that it began with.",
+	Edits: []Edit{{"internal/gateway/tokens/tokens.go", "\t\tt.changes.Merge(saved)\n", ""}},
+}, {
+	Name: "tokens-turned-away", Breaks: history.Revocation, Shows: "turned a valid token away", Run: "--faults=blackout --rounds=4 --revoke-every=4s",
+	Story: "A gateway that restarts before the stores answers 401 to the tokens that were added since it began.",
 	Edits: []Edit{
 		{"internal/gateway/tokens/tokens.go", "\t\tt.changes.Merge(saved)\n", ""},
-		// Or it answers the others with 503, which is no false answer.
 		{"internal/gateway/tokens/tokens.go", "\t\tv.other = Unsure\n", ""},
 	},
 }, {
+	Name: "models-forgotten", Breaks: history.Contract, Shows: "only its own models", Run: "--faults=kill-gateways --rounds=2",
+	Story: "A gateway that restarts puts no limits into force until one of them changes.",
+	Edits: []Edit{
+		{"internal/gateway/tokens/tokens.go", "limits: maps.Clone(t.changes.Limits)}\n", "limits: maps.Clone(t.changes.Limits)}\nif t.loaded { v.limits = nil }\n"},
+	},
+}, {
+	Name: "rate-per-gateway", Breaks: history.Contract, Shows: "held to its rate", Run: "--faults=limit-tenant",
+	Story: "Each gateway allows a tenant its whole rate.",
+	Edits: []Edit{{"internal/gateway/rates/rates.go", "if scheduler == l.self {", "if true {"}},
+}, {
+	Name: "retired-connection-kept", Breaks: history.Revocation, Shows: "a retired authority", Run: "--faults=replace-keys --rounds=2 --stores=3",
+	Story: "A node keeps the open connections of callers whose authority has been retired.",
+	Edits: []Edit{
+		{"internal/rpc/listener.go", "if !roots.Anchor(chains) {", "if !roots.Anchor(chains) && false {"},
+		{"internal/rpc/listener.go", "!c.Keys().Trusted.Anchor(handshake.VerifiedChains)", "false"},
+	},
+}, {
+	Name: "admin-token-kept", Breaks: history.Revocation, Shows: "a retired admin-token", Run: "--faults=replace-keys --stores=3",
+	Story: "Retiring the admin's token leaves it in the gateways' keys.",
+	Edits: []Edit{{"internal/deploy/rotate.go", "s.AdminTokens = []string{cluster.HashToken(k.layout.AdminToken)}", ""}},
+}, {
+	Name: "enrolment-token-kept", Breaks: history.Revocation, Shows: "a retired enrolment-token", Run: "--faults=replace-keys --stores=3",
+	Story: "Retiring the enrolment token leaves it in the gateways' keys.",
+	Edits: []Edit{{"internal/deploy/rotate.go", "s.EnrolmentTokens = []string{cluster.HashToken(k.layout.EnrolmentToken)}", ""}},
+}, {
+	Name: "stop-hangs", Breaks: history.Recovery, Shows: "stops cleanly", Run: "--faults=stop-workers",
+	Story: "A gateway that is told to stop waits for a loop that never ends.",
+	Edits: []Edit{{"internal/gateway/serve.go", "g.followTokens(ctx)", "g.followTokens(context.Background())"}},
+}, {
 	// This one and all that follow were real.
-	Name: "token-not-saved", Breaks: history.Revocation, Run: "--faults=fill-gateway-disks",
+	Name: "token-not-saved", Breaks: history.Revocation, Shows: "had known as revoked", Run: "--faults=fill-gateway-disks",
 	Story: "A gateway that can't save a revocation never tries again, and keeps its old file.",
 	Edits: []Edit{
 		{"internal/gateway/tokens/tokens.go", "t.unsaved = err != nil", "t.unsaved = false"},

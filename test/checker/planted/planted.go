@@ -20,6 +20,7 @@ import (
 type Bug struct {
 	Name, Story string
 	Breaks      history.Promise
+	Shows       string // words of the violation, where another bug could break the same promise
 	Run         string // the flags of the run that should catch it
 	Edits       []Edit
 }

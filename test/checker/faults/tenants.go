@@ -1,0 +1,35 @@
+//go:build linux
+
+package faults
+
+import (
+	"time"
+
+	"github.com/sliceproof/sliceproof/test/checker/clients"
+)
+
+// restartGatewaysInOutage takes the gateways' power just after they have confirmed two changes. They start while no store
+// answers, and must take the new token and refuse the revoked one by their own files. A 503 is not enough.
+func restartGatewaysInOutage(s *scene) {
+	var kept, expelled clients.Guest
+	s.do("add a tenant", func() (err error) { expelled, err = s.clients.Invite(s.ctx); return err })
+	s.do("revoke its token", func() error { return s.clients.Expel(s.ctx, expelled) })
+	s.do("add another", func() (err error) { kept, err = s.clients.Invite(s.ctx); return err })
+	heal := s.isolate(s.stores...)
+	s.powerOff(s.gateways...)
+	s.start(s.gateways...)
+	s.do("try both tokens", func() error { return s.clients.DemandRemembered(kept, expelled) })
+	heal()
+}
+
+// limitTenant gives a tenant a rate, which it then exceeds. The gateways may lose their power in between.
+func limitTenant(s *scene) {
+	rate := 4 + 2*s.rng.IntN(3)
+	s.do("set a tenant's rate", func() error { return s.clients.SetRate(s.ctx, rate) })
+	if s.rng.IntN(2) == 0 {
+		s.powerOff(s.gateways...)
+		s.start(s.gateways...)
+	}
+	s.demandResult("before a tenant exceeds its rate")
+	s.do("exceed the rate", func() error { return s.clients.ExpectRate(s.ctx, rate, 14500*time.Millisecond) })
+}
