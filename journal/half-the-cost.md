@@ -50,3 +50,17 @@ million such elements in one request. But a claim's weights are a product over i
 (`slice/elements.go`). No word of a proof changes. One request of BERT-base went from 25.6 core-seconds to 20.6, on a busy Xeon.
 
 A step function that is given by a list searched it once for each value, and each load waited for the last. That was 6% of a batch of the FT-Transformer. It now takes one step of every search in a line at a time.
+
+## Small batches: a channel's steps are read in order
+
+At the default target a batch has 256 or 512 rows. Hashing is then over a quarter of its time, and one item in the profile was out of place: finding each activation's step took 6.5%.
+A prover remembers the step of each value that it has seen in a channel, but with 256 inputs for 256 steps it seldom sees a value twice, and each search waits for memory eight times.
+
+| Change | Its share of a batch of 256 in 4 slices |
+|---|---|
+| None | 6.5 to 6.9% |
+| Touching a channel's steps before the searches | 5.5% |
+| **Remembering all of a channel's steps at once, unless its inputs are few. Kept** | 2.6% |
+
+No byte of a proof changes. In three alternating runs on a busy Zen 5, a batch of 256 went from 8.0, 8.1 and 8.8 core-seconds to 8.0, 8.1 and 8.2, and one of 512 from 11.1, 10.8 and 11.6 to 9.7, 10.4 and 10.9.
+Run at the same moment, both were 6% cheaper. The profile's 4% is the figure to trust.

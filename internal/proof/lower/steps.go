@@ -1,8 +1,6 @@
 package lower
 
 import (
-	"slices"
-
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/tensor"
 )
@@ -65,8 +63,10 @@ func (b *builder) inRun(op *model.Op, r *runs, index ID, bits int, low func(w *w
 type placer struct {
 	*runs
 	counts []int32
-	// guesses has, by a value's low bits, the step of this channel in which it was last seen. A monotone
-	// function has one step for each value, and so needs one search for each.
+	// marks and firstRows have, by the logarithm of a length, its mark and the table's row of its remainder 0.
+	marks, firstRows [1 << logBits]int32
+	// guesses has, by a value's low bits, a step of this channel that has such a value. A monotone
+	// function has one step for each value, so it seldom needs a search.
 	channel int
 	guesses []guess
 	rows    [tensor.LineLen]int32 // of the table, for the line at hand
@@ -82,32 +82,51 @@ type guess struct {
 }
 
 func (r *runs) newPlacer(counts []int32) *placer {
-	return &placer{runs: r, counts: counts, guesses: make([]guess, r.guesses)}
+	p := &placer{runs: r, counts: counts, channel: -1, guesses: make([]guess, r.guesses)}
+	for i, log := range r.lengths.logs {
+		p.marks[log], p.firstRows[log] = int32(r.lengths.mark(i)), int32(r.lengths.rows(i))
+	}
+	return p
 }
 
-func (p *placer) search(x int32) guess {
-	steps, least := p.steps[p.channel], p.least[p.channel]
-	at := model.FindStep(steps[:len(steps)-1], x-least)
-	width, log := uint32(steps[at+1].From-steps[at].From), int(steps[at].Value&(1<<logBits-1))
-	length := slices.Index(p.lengths.logs, log)
-	return guess{
-		from: steps[at].From + least, width: width, last: width - 1<<log, log: uint32(log), first: steps[at].Value >> logBits,
-		mark: int32(p.lengths.mark(length)), row: int32(p.lengths.rows(length)),
+// remember makes a step of the present channel the guess for a value.
+func (p *placer) remember(value int32, at int) {
+	step, end := p.steps[p.channel][at], p.steps[p.channel][at+1].From
+	width, log := uint32(end-step.From), step.Value&(1<<logBits-1)
+	g := &p.guesses[int(value)&(len(p.guesses)-1)]
+	g.from, g.width, g.last, g.log = step.From+p.least[p.channel], width, width-1<<log, uint32(log)
+	g.first, g.mark, g.row = step.Value>>logBits, p.marks[log], p.firstRows[log]
+}
+
+// enter starts on a channel that has at least so many inputs. A search waits for memory at each of its loads,
+// and costs as much as reading eight steps in order. So unless the inputs are few, it remembers every step at once.
+func (p *placer) enter(channel, inputs int) {
+	p.channel = channel
+	clear(p.guesses)
+	steps, line := p.steps[channel], 0
+	if 8*inputs < len(steps) {
+		return
+	}
+	if len(p.values.Shape) > 1 {
+		line = channel * p.count
+	}
+	for at, step := range steps[:len(steps)-1] {
+		p.remember(p.values.At(line+int(step.Value>>logBits)), at)
 	}
 }
 
 // place takes some inputs of one channel, and the function's values. remainders may be the inputs' own memory.
 func (p *placer) place(channel int, inputs, values, indices, remainders []int32) {
 	if channel != p.channel {
-		p.channel = channel
-		clear(p.guesses)
+		p.enter(channel, len(inputs))
 	}
 	guesses, rows := p.guesses, p.rows[:len(inputs)]
 	values, indices, remainders = values[:len(inputs)], indices[:len(inputs)], remainders[:len(inputs)]
 	for i, x := range inputs {
 		g := &guesses[int(values[i])&(len(guesses)-1)]
 		if uint32(x-g.from) >= g.width {
-			*g = p.search(x)
+			steps := p.steps[channel]
+			p.remember(values[i], model.FindStep(steps[:len(steps)-1], x-p.least[channel]))
 		}
 		offset, log := uint32(x-g.from), g.log&31
 		d := int32(offset - min(offset>>log<<log, g.last))
