@@ -144,7 +144,7 @@ forest, logistic regression and perceptron on the claims data. The demo, the tre
 | A claim that was submitted in a CSV file could not be tied to its receipt, since `salt` and `verify` read only JSON | `salt --receipt` finds the claim in whatever was submitted |
 | A second `prove` into one folder replaced the first's receipts, and said nothing | It warns. Refusing would stop a notebook's cell from running twice |
 | `prepare` took a NaN that the model does not impute, could measure no error, and so doubled the weights | It names the row and the column |
-| A data frame was refused if it had spare columns, or if the model had one input for all | It still is, since Python does not know the model's inputs. The error says what to write |
+| A data frame was refused if it had spare columns, or if the model had one input for all | At first only the error changed, since Python did not know the model's inputs. It now reads them from the file, the receipt or the cluster (`model inputs`), and follows the rule for CSV files |
 | `fsck` called a backup a running store. An unknown tenant was a `KeyError`. A model that a tenant may not use was "not published" | Each says what is so |
 | The insurer's guide showed no request, and did not say what to ask the operator for. The README led to no guide to Kubernetes or keys | They do |
 

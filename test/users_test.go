@@ -152,6 +152,12 @@ func (u *users) verifierPage(t *testing.T) {
 
 func (u *users) submitTable(t *testing.T) {
 	const values = 43
+	var card struct{ Inputs []receipt.Port }
+	u.run(t, 0, &card, "model inputs --dir cluster --tenant insurer-02", u.v2)
+	if len(card.Inputs) != 1 || card.Inputs[0].Width() != values {
+		t.Errorf("the model's inputs are %+v", card.Inputs)
+	}
+	u.run(t, 1, nil, "model inputs --dir cluster --tenant insurer-02", receipt.Digest{1})
 	u.write(t, "claims.csv", []byte("id"+strings.Repeat(",x", values)+"\nfrom-a-table"+strings.Repeat(",0.25", values)+"\n"))
 	u.run(t, 0, nil, "submit claims.csv --name fraud --dir cluster --tenant insurer-02 --out table --model", u.v2)
 	u.run(t, 0, nil, "extract table from-a-table --out table.receipt")

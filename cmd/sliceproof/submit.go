@@ -41,6 +41,11 @@ type submitCmd struct {
 	LogKey       string `env:"SLICEPROOF_LOG_KEY" placeholder:"KEY" help:"The cluster's log_key, and after commas any retired ones. With it, each result must be in the log."`
 	AcceptNewLog bool   `help:"Continue after a restore or an alarm, though the log is inconsistent with the folder's checkpoint."`
 
+	tenantFlags
+}
+
+// tenantFlags say who calls a cluster, and how to reach it.
+type tenantFlags struct {
 	Tenant  string   `required:"" help:"Your name, which every receipt must carry."`
 	Gateway []string `env:"SLICEPROOF_GATEWAYS" placeholder:"URL" help:"The gateways."`
 	Token   string   `env:"SLICEPROOF_TOKEN" help:"Your token. Prefer the variable: others can see a command line."`
@@ -75,7 +80,10 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 	}
 	var requests io.Reader = input
 	if csvinput.Named(c.File) {
-		inputs, err := c.modelInputs(ctx, config)
+		if len(config.Pinned[c.Name]) == 0 {
+			return usageError(errors.New("a CSV file needs --name, and a commitment for that name"))
+		}
+		inputs, err := fetchInputs(ctx, config, config.Pinned[c.Name][0])
 		if err != nil {
 			return err
 		}
@@ -103,23 +111,6 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 		con.note("note: without --log-key, the results were not checked against the network's log")
 	}
 	return reportSubmission(con, summary)
-}
-
-// modelInputs fetches the inputs of the first version that is pinned for --name.
-func (c *submitCmd) modelInputs(ctx context.Context, config client.Config) ([]receipt.Port, error) {
-	if len(config.Pinned[c.Name]) == 0 {
-		return nil, usageError(errors.New("a CSV file needs --name, and a commitment for that name"))
-	}
-	network, err := client.New(config)
-	if err != nil {
-		return nil, err
-	}
-	defer network.Close()
-	card, err := network.Card(ctx, config.Pinned[c.Name][0])
-	if err != nil {
-		return nil, clientError(err)
-	}
-	return card.Inputs, nil
 }
 
 func reportSubmission(con *console, s submit.Summary) error {
@@ -151,31 +142,39 @@ func reportSubmission(con *console, s submit.Summary) error {
 }
 
 func (c *submitCmd) config() (client.Config, error) {
-	config := client.Config{Gateways: c.Gateway, Token: c.Token, Tenant: c.Tenant, Unsalted: c.NoSalt, LogKey: c.LogKey}
-	if err := receipt.CheckTenant(c.Tenant); err != nil {
-		return config, err
-	}
 	if c.Out == "" {
-		return config, errors.New("--out can't be empty")
+		return client.Config{}, errors.New("--out can't be empty")
 	}
 	if filepath.Base(c.Results) == receiptdir.ListFile {
-		return config, fmt.Errorf("--results: the name %s is for receipts", receiptdir.ListFile)
+		return client.Config{}, fmt.Errorf("--results: the name %s is for receipts", receiptdir.ListFile)
 	}
-	var err error
-	if config.Pinned, err = parsePins(c.Model, c.Name); err != nil {
-		return config, fmt.Errorf("--model: %w", err)
+	pins, err := parsePins(c.Model, c.Name)
+	if err != nil {
+		return client.Config{}, fmt.Errorf("--model: %w", err)
 	}
-	if c.Dir != "" {
-		o, err := clusterDir{c.Dir}.operator()
+	config, err := c.clientConfig(c.LogKey)
+	config.Pinned, config.Unsalted = pins, c.NoSalt
+	return config, err
+}
+
+// clientConfig takes the log's key from the cluster's folder, unless one is given.
+func (f tenantFlags) clientConfig(logKey string) (client.Config, error) {
+	config := client.Config{Gateways: f.Gateway, Token: f.Token, Tenant: f.Tenant, LogKey: logKey}
+	err := receipt.CheckTenant(f.Tenant)
+	if err != nil {
+		return config, err
+	}
+	if f.Dir != "" {
+		o, err := clusterDir{f.Dir}.operator()
 		if err != nil {
 			return config, err
 		}
-		config.Gateways, config.Token, config.RootCAs = o.Gateways, o.Tenants[c.Tenant], o.roots
+		config.Gateways, config.Token, config.RootCAs = o.Gateways, o.Tenants[f.Tenant], o.roots
 		if config.Token == "" {
-			return config, fmt.Errorf("the cluster in %s has no tenant %q: sliceproof tenant add makes one", c.Dir, c.Tenant)
+			return config, fmt.Errorf("the cluster in %s has no tenant %q: sliceproof tenant add makes one", f.Dir, f.Tenant)
 		}
 		config.LogKey = cmp.Or(config.LogKey, o.LogKeys())
-	} else if config.RootCAs, err = loadRoots(c.CA); err != nil {
+	} else if config.RootCAs, err = loadRoots(f.CA); err != nil {
 		return config, err
 	}
 	if len(config.Gateways) == 0 || config.Token == "" {

@@ -48,11 +48,39 @@ class TestModels(unittest.TestCase):
         with self.assertRaisesRegex(sliceproof.Refused, r"^row 3: .*claim.*\[7\]"):
             sliceproof.prove(onnx, {"claim": bad}, self.folder)
 
-    def test_a_data_frame_that_does_not_fit_is_explained(self):
-        frame = pandas.DataFrame(x)
-        with self.assertRaisesRegex(sliceproof.Refused, r"no input .*frame\[columns\]"):
-            sliceproof.run(onnx, frame)
-        np.testing.assert_array_equal(sliceproof.run(onnx, {"claim": frame.astype("float32")})["score"], expected)
+    def test_a_data_frame_is_the_values_of_the_only_input(self):
+        frame = pandas.DataFrame(x.astype(np.float64), index=[9, 7, 5, 3, 1]).add_prefix("column ")
+        np.testing.assert_array_equal(sliceproof.run(onnx, frame)["score"], expected, strict=True)
+        client = sliceproof.Client.from_cluster(cluster, tenant="insurer-02", model="fraud", commitments=[commitment])
+        np.testing.assert_array_equal(client.score(frame)["score"], expected, strict=True)
+        proofs = sliceproof.prove(onnx, frame, self.folder, slices=3)
+        for inputs in frame.iloc[[2]], {"claim": x[2:3]}:
+            sliceproof.verify(proofs.receipts[2], commitment, inputs=inputs, salt=proofs.salts[2])
+        for receipt in proofs.receipts[2], b"no receipt":
+            with self.assertRaises(sliceproof.Refused):
+                sliceproof.verify(receipt, commitment, inputs=frame.iloc[[3]], salt=proofs.salts[2])
+        with self.assertRaisesRegex(ValueError, "takes 43 values, and the data frame has 44 columns"):
+            sliceproof.run(onnx, frame.assign(label=1))
+        with self.assertRaisesRegex(TypeError, "'column 3' .* takes numbers"):
+            sliceproof.run(onnx, frame.astype({"column 3": str}))
+
+    def test_the_columns_of_a_pipeline_go_by_name_and_keep_their_values(self):
+        ports = [{"name": name, "datatype": kind, "shape": [1, 1]} for name, kind in (("age", "INT64"), ("sum", "FP64"))]
+        frame = pandas.DataFrame({"spare": ["x"], "sum": [0.1], "age": [30.0]})
+
+        def read(frame):
+            return sliceproof._tensors.check_inputs(frame, False, lambda: ports)[0]
+
+        np.testing.assert_array_equal(read(frame)["age"], np.array([[30]]), strict=True)
+        np.testing.assert_array_equal(read(frame)["sum"], np.array([[0.1]]), strict=True)
+        for wrong, reason in (
+            (frame[["spare", "age"]], "no column for the input 'sum'"),
+            (frame[["sum", "age", "age"]], "same name"),
+            (frame.assign(age=30.5), "30.5, which is not a value of type INT64"),
+            (frame.assign(age=np.nan), "nan, which is not"),
+        ):
+            with self.subTest(reason), self.assertRaisesRegex(ValueError, reason):
+                read(wrong)
 
     def test_replacing_receipts_gives_a_warning(self):
         (self.folder / "0.receipt").touch()

@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 import onnx
 import onnxruntime
+import pandas
 from onnx import parser
 from onnxruntime.quantization import CalibrationDataReader, QuantFormat, quantize_dynamic, quantize_static
 
@@ -34,6 +35,7 @@ class Samples(CalibrationDataReader):
 
 class PrepareTest(unittest.TestCase):
     def setUp(self):
+        random.bit_generator.state = np.random.default_rng(0).bit_generator.state  # no test depends on those before it
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.out = self.folder / "prepared.onnx"
 
@@ -51,6 +53,10 @@ class PrepareTest(unittest.TestCase):
         for accuracy in report.outputs.values():
             self.assertLess(accuracy.error_over_spread or 0, limit, model)
         return report
+
+    def test_a_data_frame_is_the_samples_of_the_only_input(self):
+        model = self.model("(float[N, 4] x) => (float[N, 2] y) { y = MatMul(x, w) }", w=normal(4, 2))
+        self.accurate(model, pandas.DataFrame(normal(400, 4), columns=list("abcd")))
 
     def test_exported_models_are_accurate(self):
         def check(path):

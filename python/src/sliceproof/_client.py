@@ -12,7 +12,7 @@ from typing import Any
 from numpy.typing import NDArray
 
 from ._program import Error, Refused, run
-from ._tensors import Arrays, Inputs, check_id, explaining_frames, stack, write_requests
+from ._tensors import Arrays, Inputs, Ports, check_id, check_inputs, stack, write_requests
 
 
 @dataclass(frozen=True)
@@ -45,7 +45,7 @@ class Incomplete(Refused):
 
 @dataclass(frozen=True, kw_only=True)
 class Client:
-    """One tenant's way to one model. It holds no connection, and threads may share it."""
+    """Scores one tenant's claims with one model. It holds no connection, and threads may share it."""
 
     gateways: Sequence[str]
     tenant: str
@@ -99,9 +99,10 @@ class Client:
         ``salts`` those are derived from the salt key. ``receipts`` is a folder in which
         to keep the receipts, and calls that share one take turns.
         """
+        arrays, count = check_inputs(inputs, self.doubles, self._ports)
         # The requests' file has no name, so not even a kill leaves claims on the disk.
         with tempfile.TemporaryFile("w+") as requests, tempfile.TemporaryDirectory(prefix="sliceproof-") as scratch:
-            count = write_requests(requests, inputs, self.doubles, ids, salts)
+            write_requests(requests, arrays, count, ids, salts)
             requests.seek(0)
             results = Path(scratch, "results.jsonl")
             args = ["submit", "-", f"--results={results}", *self._flags()]
@@ -128,8 +129,7 @@ class Client:
             message = f"{len(scores.saturated)} of {count} claims have values outside the model's range: see Scores.saturated"
             warnings.warn(message, stacklevel=2)
         if len(verified) < count:
-            with explaining_frames(inputs):
-                raise Incomplete({line["index"]: line["error"] for line in answer["refusals"]}, scores)
+            raise Incomplete({line["index"]: line["error"] for line in answer["refusals"]}, scores)
         return scores
 
     def salt(self, id: str | int) -> bytes:
@@ -139,11 +139,21 @@ class Client:
             raise Error(answer["error"])
         return bytes.fromhex(answer["salt"])
 
+    def _ports(self) -> Ports:
+        """Asks the network for the inputs of the first pinned version."""
+        args = ["model", "inputs", *self._tenant_flags(), *_several(self.commitments)[:1]]
+        answer = run(args, {"SLICEPROOF_TOKEN": self.token})
+        if "error" in answer:
+            raise Refused(answer["error"])
+        return list(answer["inputs"])
+
     def _flags(self) -> list[str]:
-        flags = [f"--name={self.model}", f"--tenant={self.tenant}", *self._key_flags()]
+        flags = [f"--name={self.model}", *self._tenant_flags(), *self._key_flags()]
         flags += [f"--log-key={self.log_key}"] if self.log_key else []
-        flags += [f"--gateway={gateway}" for gateway in _several(self.gateways)]
-        flags += [f"--model={commitment}" for commitment in _several(self.commitments)]
+        return flags + [f"--model={commitment}" for commitment in _several(self.commitments)]
+
+    def _tenant_flags(self) -> list[str]:
+        flags = [f"--tenant={self.tenant}", *(f"--gateway={gateway}" for gateway in _several(self.gateways))]
         if self.ca is not None:
             flags.append(f"--ca={os.fspath(self.ca)}")
         return flags

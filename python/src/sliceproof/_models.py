@@ -12,7 +12,7 @@ from typing import Any
 
 from . import _program
 from ._program import Refused
-from ._tensors import Arrays, Inputs, check_inputs, explaining_frames, stack, write_requests
+from ._tensors import Arrays, Inputs, check_inputs, stack, write_requests
 
 File = str | os.PathLike[str]
 
@@ -66,8 +66,9 @@ def publish(
 
 def run(model: File, inputs: Inputs, *, doubles: bool = False) -> Arrays:
     """Returns the outputs that would be proved, a row for each row of the inputs, without proving them."""
-    with tempfile.NamedTemporaryFile("w") as requests, explaining_frames(inputs):
-        write_requests(requests, inputs, doubles, None, None)
+    arrays, count = check_inputs(inputs, doubles, lambda: inspect(model)["inputs"])
+    with tempfile.NamedTemporaryFile("w") as requests:
+        write_requests(requests, arrays, count, None, None)
         requests.flush()
         results = _answer_for_rows(["model", "run"], model, requests.name)["results"]
     _warn_if_saturated(sum("saturated" in result for result in results), len(results))
@@ -90,9 +91,10 @@ def prove(
     Give it all the rows at once: they share one proof, so a thousand cost little more than one.
     Without ``ids``, a row's ID is its number. ``doubles`` is as for a Client.
     """
-    salts = [secrets.token_bytes(16) for _ in range(check_inputs(inputs, doubles)[1])]
-    with tempfile.NamedTemporaryFile("w") as requests, explaining_frames(inputs):
-        write_requests(requests, inputs, doubles, ids, salts)
+    arrays, count = check_inputs(inputs, doubles, lambda: inspect(model, slices=slices)["inputs"])
+    salts = [secrets.token_bytes(16) for _ in range(count)]
+    with tempfile.NamedTemporaryFile("w") as requests:
+        write_requests(requests, arrays, count, ids, salts)
         requests.flush()
         args = ["prove", f"--out={os.fspath(out)}", f"--tenant={tenant}", f"--slices={slices}"]
         answer = _answer_for_rows(args, model, requests.name, progress)

@@ -1,4 +1,4 @@
-"""The way in to package _prepare, which needs ONNX Runtime and so is imported only when it is used."""
+"""The function prepare. Its work is in package _prepare, which needs ONNX Runtime and so is imported only when used."""
 
 import os
 import sys
@@ -26,10 +26,10 @@ def prepare(
 ) -> "Report":
     """Writes a quantized copy of a float ONNX model that sliceproof can prove, and reports what accuracy it lost.
 
-    samples maps each input's name to an array with a row for each request. They should be like real requests, and
-    there should be some hundreds. A quarter are held out, and the report is of the proved outputs for those. With a
-    label for each sample, it has the AUC too. It is printed to standard error unless quiet, and if the model is not
-    accurate there is a warning.
+    samples maps each input's name to an array with a row for each request, or is a data frame. They should be like
+    real requests, and there should be some hundreds. A quarter are held out, and the report is of the proved outputs
+    for those. With a label for each sample, it has the AUC too. It is printed to standard error unless quiet, and if
+    the model is not accurate there is a warning.
 
     Activations get the fewest of 8, 12 and 16 bits that are accurate, and if none is, each product is split in two.
     With bits, from 8 to 16, they get at most so many, and nothing is split.

@@ -2,14 +2,11 @@
 
 import json
 import math
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping, Sequence
 from typing import IO, Any, Protocol
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
-
-from ._program import Refused
 
 Arrays = dict[str, NDArray[Any]]
 
@@ -37,10 +34,8 @@ class Frame(Protocol):
 
 Inputs = Mapping[str, ArrayLike] | Frame
 
-FRAME_ADVICE = (
-    "Each column of a data frame is taken for one input, so give only the model's columns. "
-    'If one input holds them all, give {"its name": frame[columns].astype("float32")}'
-)
+#: A model's inputs as its card lists them, each with a "name", a "datatype" and a "shape".
+Ports = Sequence[Mapping[str, Any]]
 
 
 def _typed(name: str, values: ArrayLike, doubles: bool) -> NDArray[Any]:
@@ -62,10 +57,49 @@ def _typed(name: str, values: ArrayLike, doubles: bool) -> NDArray[Any]:
     return array
 
 
-def check_inputs(inputs: Inputs, doubles: bool) -> tuple[Arrays, int]:
-    """Returns the inputs in the protocol's types, and the number of claims in them."""
-    if hasattr(inputs, "columns"):  # skl2onnx makes an input of each column
-        inputs = {str(name): np.asarray(inputs[name]).reshape(-1, 1) for name in inputs.columns}
+def _from_frame(frame: Any, ports: Ports) -> Arrays:
+    """Shares a data frame's columns among a model's inputs, by the rule for CSV files in docs/guides/clients.md."""
+    labels = list(frame.columns)
+    if len(set(labels)) < len(labels):
+        raise ValueError("two columns of the data frame have the same name")
+    widths = [math.prod(port["shape"]) for port in ports]
+    missing = [port["name"] for port in ports if port["name"] not in labels]
+    # A frame that names some inputs is meant to name all. Taking its columns in order could score the wrong values.
+    if max(widths) == 1 and len(missing) < len(ports):
+        if missing:
+            raise ValueError(f"the data frame has no column for the input {missing[0]!r}")
+        labels = [port["name"] for port in ports]
+    if len(labels) != sum(widths):
+        raise ValueError(
+            f"the model takes {sum(widths)} values, and the data frame has {len(labels)} columns: "
+            "give only the model's columns, in the order in which it was trained on them"
+        )
+    arrays = {}
+    for port, width in zip(ports, widths):
+        columns = [_column(label, frame[label], port["datatype"]) for label in labels[:width]]
+        arrays[port["name"]] = np.stack(columns, axis=1).reshape(len(columns[0]), *port["shape"][1:])
+        labels = labels[width:]
+    return arrays
+
+
+def _column(label: Any, values: ArrayLike, datatype: str) -> NDArray[Any]:
+    """Converts a column to an input's type. Only a float may be rounded."""
+    given = np.asarray(values)
+    if datatype == "BYTES":
+        return given.astype(object)
+    if given.dtype.kind not in "fiub":
+        raise TypeError(f"the column {label!r} is {given.dtype}, and the model takes numbers there")
+    with np.errstate(over="ignore", invalid="ignore"):
+        converted = given.astype(_DTYPES[datatype])
+    if converted.dtype.kind != "f" and (converted != given).any():
+        raise ValueError(f"the column {label!r} has {given[converted != given][0]}, which is not a value of type {datatype}")
+    return converted
+
+
+def check_inputs(inputs: Inputs, doubles: bool, ports: Callable[[], Ports]) -> tuple[Arrays, int]:
+    """Returns the inputs in the protocol's types, and the number of claims in them. Only a data frame calls ports."""
+    if hasattr(inputs, "columns"):
+        inputs, doubles = _from_frame(inputs, ports()), True  # the model's own types need no rounding
     if not isinstance(inputs, Mapping) or not inputs:
         raise TypeError('inputs must map each of the model\'s inputs to an array, as in {"claim": x}, or be a data frame')
     arrays: Arrays = {}
@@ -78,17 +112,6 @@ def check_inputs(inputs: Inputs, doubles: bool) -> tuple[Arrays, int]:
     if len(counts) > 1:
         raise ValueError("the inputs have different numbers of rows")
     return arrays, counts.pop()
-
-
-@contextmanager
-def explaining_frames(inputs: Inputs | None) -> Iterator[None]:
-    """Adds advice to the refusal of a data frame whose columns are not the model's inputs."""
-    try:
-        yield
-    except Refused as error:
-        if hasattr(inputs, "columns") and "the model has no input" in str(error):
-            error.args = (f"{error}. {FRAME_ADVICE}",)
-        raise
 
 
 def _data(array: NDArray[Any]) -> list[Any]:
@@ -136,9 +159,9 @@ def check_id(given: str | int) -> str:
 
 
 def write_requests(
-    file: IO[str], inputs: Inputs, doubles: bool, ids: Sequence[str | int] | None, salts: Sequence[bytes] | None
-) -> int:
-    arrays, count = check_inputs(inputs, doubles)
+    file: IO[str], arrays: Arrays, count: int, ids: Sequence[str | int] | None, salts: Sequence[bytes] | None
+) -> None:
+    """Writes a line for each row of what check_inputs returned."""
     for name, given in {"ids": ids, "salts": salts}.items():
         if given is not None and (isinstance(given, (str, bytes)) or len(given) != count):
             raise ValueError(f"{name} must be a list with one for each of the {count} rows")
@@ -147,4 +170,3 @@ def write_requests(
     salt_list = [b""] * count if salts is None else list(salts)
     for row in range(count):
         print(json.dumps(names[row] | request(arrays, row, salt_list[row])), file=file)
-    return count

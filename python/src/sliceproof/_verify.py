@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from ._program import Refused, run
-from ._tensors import Arrays, Inputs, check_inputs, from_tensors, request
+from ._tensors import Arrays, Inputs, Ports, check_inputs, from_tensors, request
 
 
 @dataclass(frozen=True)
@@ -53,17 +53,25 @@ def verify(
     args += [f"--{flag}={value}" for flag, value in {"tenant": tenant, "id": id}.items() if value is not None]
     with tempfile.TemporaryDirectory() as folder:
         if inputs is not None:
-            arrays, count = check_inputs(inputs, doubles)
+            arrays, count = check_inputs(inputs, doubles, lambda: _ports(receipt, commitment))
             if count != 1:
                 raise ValueError(f"a receipt is for one claim, and the inputs have {count} rows")
             Path(folder, "request.json").write_text(json.dumps(request(arrays, 0, salt)))
             args.append(f"--request={folder}/request.json")
         elif salt:
             raise ValueError("a salt can only be checked together with the inputs")
+        path = Path(folder, "receipt") if isinstance(receipt, bytes) else Path(receipt)
         if isinstance(receipt, bytes):
-            Path(folder, "receipt").write_bytes(receipt)
-            receipt = Path(folder, "receipt")
-        a = run([*args, os.path.abspath(receipt)], {})
+            path.write_bytes(receipt)
+        a = run([*args, os.path.abspath(path)], {})
     if "error" in a:
         raise Refused(a["error"])
     return Proved(a["tenant"], a["id"], a["input_commitment"], from_tensors(a["outputs"]), a["security_bits"])
+
+
+def _ports(receipt: bytes | str | os.PathLike[str], commitment: str) -> Ports:
+    """Returns the inputs on a receipt's card (docs/reference/protocol.md, section 3), once the receipt has verified."""
+    verify(receipt, commitment)
+    data = receipt if isinstance(receipt, bytes) else Path(receipt).read_bytes()
+    start = len(b"sliceproof receipt\n") + 8  # the format and the card's length follow the first line
+    return list(json.loads(data[start : start + int.from_bytes(data[start - 4 : start], "little")])["inputs"])

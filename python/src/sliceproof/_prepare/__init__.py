@@ -41,7 +41,10 @@ class Preparation:
     def __init__(self, model: onnx.ModelProto, samples: Mapping[str, ArrayLike]) -> None:
         model = inliner.inline_local_functions(model) if model.functions else model
         constants = {t.name for t in model.graph.initializer}
-        self.inputs = [ports.read_input(value, samples) for value in model.graph.input if value.name not in constants]
+        values = [value for value in model.graph.input if value.name not in constants]
+        if len(values) == 1 and hasattr(samples, "columns") and values[0].name not in samples.columns:
+            samples = {values[0].name: np.asarray(samples)}  # a data frame whose columns make up the only input
+        self.inputs = [ports.read_input(value, samples) for value in values]
         if not self.inputs:
             raise Unsupported("it has no input")
         self.outputs, self.rows = list(model.graph.output), len(self.inputs[0].samples)
@@ -147,7 +150,7 @@ def _loaded(model: onnx.ModelProto) -> Any:
 
 @contextmanager
 def _deep_recursion(tensors: int) -> Iterator[None]:
-    """The quantizer recurs from the outputs back to the inputs."""
+    """Raises Python's limit on recursion, since the quantizer recurses from the outputs back to the inputs."""
     limit = sys.getrecursionlimit()
     sys.setrecursionlimit(limit + 10 * tensors)
     try:
