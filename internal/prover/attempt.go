@@ -26,13 +26,13 @@ type attempt struct {
 	version *version // nil if it isn't loaded
 }
 
-// A work is the computation that an attempt starts. It outlives the attempt if the scheduler is replaced, and its
+// A computation is what an attempt starts. It outlives the attempt if the scheduler is replaced, and its
 // result is kept until its batch ends.
-type work struct {
+type computation struct {
 	input  [32]byte // a digest of all that decides the result
 	cancel context.CancelFunc
 	done   chan struct{}
-	// These belong to the node's lock. An orphaned work has no attempt waiting for it.
+	// These belong to the node's lock. An orphaned one has no attempt waiting for it.
 	result   *proverapi.Result
 	orphaned bool
 }
@@ -70,11 +70,11 @@ func (a *attempt) run(ctx context.Context) {
 }
 
 // start returns the work for an input, which is new unless there is some to resume.
-func (a *attempt) start(ctx context.Context, in *proverapi.Input, resume bool) *work {
+func (a *attempt) start(ctx context.Context, in *proverapi.Input, resume bool) *computation {
 	digest := inputDigest(in)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	old := a.works[a.Part]
+	old := a.computations[a.Task]
 	if old != nil && resume && old.input == digest {
 		a.metrics.resumed.Inc()
 		old.orphaned = false
@@ -85,16 +85,16 @@ func (a *attempt) start(ctx context.Context, in *proverapi.Input, resume bool) *
 	}
 	// Proving continues until the work is cancelled. Steps that need the scheduler also stop when the attempt is.
 	proving, cancel := context.WithCancel(a.ctx)
-	w := &work{input: digest, cancel: cancel, done: make(chan struct{}), orphaned: a.ref.Term != a.term}
-	a.works[a.Part] = w
+	w := &computation{input: digest, cancel: cancel, done: make(chan struct{}), orphaned: a.ref.Term != a.term}
+	a.computations[a.Task] = w
 	a.running.Go(func() {
 		defer cancel()
 		result := a.compute(proving, ctx, in)
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		w.result = result
-		if a.works[a.Part] == w && (result.Data == nil || a.keptBytes() > maxKeptBytes) {
-			delete(a.works, a.Part)
+		if a.computations[a.Task] == w && (result.Data == nil || a.keptBytes() > maxKeptBytes) {
+			delete(a.computations, a.Task)
 		}
 		close(w.done)
 	})
@@ -104,15 +104,15 @@ func (a *attempt) start(ctx context.Context, in *proverapi.Input, resume bool) *
 // inputDigest leaves out who holds the boundaries, and the rows, which the batch
 // root binds.
 func inputDigest(in *proverapi.Input) [32]byte {
-	essence := proverapi.Input{Claims: in.Claims, Task: in.Task, Sources: slices.Clone(in.Sources), Children: in.Children}
-	for i := range essence.Sources {
-		essence.Sources[i].Holders = nil
+	canonical := proverapi.Input{Claims: in.Claims, Task: in.Task, Sources: slices.Clone(in.Sources), Children: in.Children}
+	for i := range canonical.Sources {
+		canonical.Sources[i].Holders = nil
 	}
-	return sha256.Sum256(codec.Marshal(essence))
+	return sha256.Sum256(codec.Marshal(canonical))
 }
 
 // await returns nil if the attempt is cancelled first.
-func (a *attempt) await(ctx context.Context, w *work) *proverapi.Result {
+func (a *attempt) await(ctx context.Context, w *computation) *proverapi.Result {
 	select {
 	case <-w.done:
 	case <-ctx.Done():
@@ -145,10 +145,10 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 		if err != nil && (ctx.Err() != nil || ordered.Err() != nil) {
 			outcome = "cancelled"
 		} else if err != nil {
-			a.log.Warn("a task failed", "batch", a.Part.Batch, "kind", kind, "index", a.Part.Index, "error", err)
+			a.log.Warn("a task failed", "batch", a.Task.Batch, "kind", kind, "index", a.Task.Index, "error", err)
 		}
 		a.metrics.computed(kind, outcome, time.Since(start))
-		a.log.Debug("task", "batch", a.Part.Batch, "kind", kind, "index", a.Part.Index, "outcome", outcome, "took", time.Since(start))
+		a.log.Debug("task", "batch", a.Task.Batch, "kind", kind, "index", a.Task.Index, "outcome", outcome, "took", time.Since(start))
 	}()
 
 	need := min(max(a.Memory, 0), a.machine.Memory)
@@ -157,9 +157,9 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 	}
 	defer a.memory.leave(need)
 	lie := a.faults.happens(a.faults.Lie)
-	if a.Part.Run {
+	if a.Task.Run {
 		if lie {
-			nudge(in.Claims[0])
+			corruptOne(in.Claims[0])
 		}
 		result, _ = a.forward(in.Task.Slices, in.Claims)
 		return result
@@ -173,12 +173,12 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 			return nil
 		}
 		if result.Recomputed = recomputed; lie {
-			nudge(tensors[node.Reads[0]].Codes)
+			corruptOne(tensors[node.Reads[0]].Codes)
 		}
 		result.Data, err = a.version.prover.ProveSlice(ctx, in.Task, tensors)
 	case proof.Ends:
 		if lie {
-			nudge(in.Rows[0].Claim.Codes)
+			corruptOne(in.Rows[0].Claim.Codes)
 		}
 		result.Data, err = a.version.prover.ProveEnds(ctx, in.Task, in.Rows)
 	default:
@@ -189,17 +189,17 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 
 // kept lists the tasks that are done or being done. It needs the node's lock, as
 // do keptBytes and forgetAllBut.
-func (n *node) kept() (parts []duty.Part) {
-	for part := range n.works {
-		if len(parts) < proverapi.MaxKept {
-			parts = append(parts, part)
+func (n *node) kept() (ids []duty.TaskID) {
+	for id := range n.computations {
+		if len(ids) < proverapi.MaxKept {
+			ids = append(ids, id)
 		}
 	}
-	return parts
+	return ids
 }
 
 func (n *node) keptBytes() (total int) {
-	for _, w := range n.works {
+	for _, w := range n.computations {
 		if w.result != nil {
 			total += len(w.result.Data)
 		}
@@ -208,10 +208,10 @@ func (n *node) keptBytes() (total int) {
 }
 
 func (n *node) forgetAllBut(batches []string) {
-	for part, w := range n.works {
-		if !slices.Contains(batches, part.Batch) {
+	for id, w := range n.computations {
+		if !slices.Contains(batches, id.Batch) {
 			w.cancel()
-			delete(n.works, part)
+			delete(n.computations, id)
 		}
 	}
 	n.boundaries.forgetAllBut(batches)

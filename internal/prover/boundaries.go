@@ -54,7 +54,7 @@ func (b *boundaries) serve(_ context.Context, _ pki.Identity, ref *proverapi.Bou
 	return nil, errors.New("no such boundary here")
 }
 
-func (b *boundaries) noteSilent(holder string) { b.timedOut.Store(holder, time.Now()) }
+func (b *boundaries) recordSilent(holder string) { b.timedOut.Store(holder, time.Now()) }
 
 func (b *boundaries) silent(holder string) bool {
 	when, ok := b.timedOut.Load(holder)

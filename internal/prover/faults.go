@@ -52,8 +52,8 @@ func ParseFaults(list string) (Faults, error) {
 
 func (Faults) happens(chance float64) bool { return rand.Float64() < chance }
 
-// nudge makes one code wrong by one.
-func nudge(codes []byte) { codes[rand.IntN(len(codes))] ^= 1 }
+// corruptOne makes one code wrong by one.
+func corruptOne(codes []byte) { codes[rand.IntN(len(codes))] ^= 1 }
 
 // tamper returns the result, or a copy that is replayed or corrupt.
 func (a *attempt) tamper(honest *proverapi.Result) *proverapi.Result {
@@ -66,7 +66,7 @@ func (a *attempt) tamper(honest *proverapi.Result) *proverapi.Result {
 		if a.lastProof != nil && a.faults.happens(a.faults.Replay) {
 			result = proverapi.Result{Data: a.lastProof}
 		}
-		if !a.Part.Run {
+		if !a.Task.Run {
 			a.lastProof = honest.Data
 		}
 		a.mu.Unlock()

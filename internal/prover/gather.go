@@ -35,7 +35,7 @@ func (a *attempt) forward(cut int, claims [][]byte) (*proverapi.Result, map[duty
 	byHash := map[duty.Digest][]byte{}
 	for id, hash := range hashes {
 		byHash[hash] = tensors[id].Codes
-		a.boundaries.held.put(proverapi.BoundaryRef{Batch: a.Part.Batch, Hash: hash}, tensors[id].Codes)
+		a.boundaries.held.put(proverapi.BoundaryRef{Batch: a.Task.Batch, Hash: hash}, tensors[id].Codes)
 	}
 	return result, byHash
 }
@@ -57,7 +57,7 @@ func (a *attempt) gather(ctx context.Context, in *proverapi.Input) (_ map[model.
 		group.Go(func() error {
 			var own map[duty.Digest][]byte
 			for id, whole := range tensors {
-				ref := proverapi.BoundaryRef{Batch: a.Part.Batch, Hash: source.Hashes[id]}
+				ref := proverapi.BoundaryRef{Batch: a.Task.Batch, Hash: source.Hashes[id]}
 				size := whole.Width * source.Rows
 				codes := own[ref.Hash]
 				if own == nil {
@@ -112,7 +112,7 @@ func (a *attempt) fetch(ctx context.Context, ref proverapi.BoundaryRef, size int
 		limited, cancel := context.WithTimeout(ctx, fetchTime+time.Duration(size)*time.Second/fetchRate)
 		codes, err := get.Call(limited, a.credentials, cluster.Peer{Name: h.Name, Addr: h.Addr}, &ref)
 		if limited.Err() != nil && ctx.Err() == nil {
-			a.boundaries.noteSilent(h.Name)
+			a.boundaries.recordSilent(h.Name)
 		}
 		cancel()
 		if err == nil && sha256.Sum256(*codes) == ref.Hash {

@@ -52,7 +52,7 @@ func (n *node) follow(scheduler cluster.Peer) {
 		default:
 			last = orders
 			n.heard.Store(true)
-			n.obey(orders)
+			n.applyOrders(orders)
 		}
 	}
 }
@@ -71,15 +71,15 @@ func (n *node) offer() duty.Offer {
 	return offer
 }
 
-// obey starts what is newly ordered, and stops what no longer is.
-func (n *node) obey(orders *proverapi.Orders) {
+// applyOrders starts what is newly ordered, and stops what no longer is.
+func (n *node) applyOrders(orders *proverapi.Orders) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if orders.Term != n.term {
 		n.log.Info("following a scheduler", "scheduler", n.scheduler.Name, "term", orders.Term)
 		// The attempts end with their term, but the work goes on, for the new
 		// scheduler will probably ask for it.
-		for _, w := range n.works {
+		for _, w := range n.computations {
 			w.orphaned = true
 		}
 	}

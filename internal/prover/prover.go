@@ -36,7 +36,7 @@ type node struct {
 	ctx         context.Context
 	credentials *rpc.Credentials
 	metrics     *metrics
-	machine     duty.Offer // the part that never changes
+	machine     duty.Offer // the fields that never change
 	memory      *gate
 	// calls holds a token for each bulky call to the scheduler.
 	calls chan struct{}
@@ -47,12 +47,12 @@ type node struct {
 	// heard says that a scheduler answered the last poll, which makes the prover ready.
 	heard atomic.Bool
 
-	mu        sync.Mutex
-	scheduler cluster.Peer
-	term      int64
-	attempts  map[uint64]context.CancelFunc
-	works     map[duty.Part]*work
-	versions  []*version // the most recently wanted first
+	mu           sync.Mutex
+	scheduler    cluster.Peer
+	term         int64
+	attempts     map[uint64]context.CancelFunc
+	computations map[duty.TaskID]*computation
+	versions     []*version // the most recently wanted first
 	// repoll cuts the current poll short, so that the next can bring the scheduler news.
 	repoll    context.CancelFunc
 	lastProof []byte // for Faults.Replay
@@ -77,7 +77,7 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 	registry, budget := telemetry.NewRegistry(), budgetOf(config)
 	n := &node{
 		config: config, faults: faults, log: log, ctx: ctx, credentials: credentials, metrics: newMetrics(registry), machine: describeMachine(budget),
-		calls: make(chan struct{}, proverapi.MaxBulkCalls), attempts: map[uint64]context.CancelFunc{}, works: map[duty.Part]*work{},
+		calls: make(chan struct{}, proverapi.MaxBulkCalls), attempts: map[uint64]context.CancelFunc{}, computations: map[duty.TaskID]*computation{},
 	}
 	n.machine.Session, n.machine.Addr = rand.Uint64(), config.Addr
 	n.memory, n.loading = newGate(budget), make(chan struct{}, 2)

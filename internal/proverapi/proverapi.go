@@ -53,13 +53,13 @@ var ErrNameTaken = &rpc.Error{Code: "name-taken", Message: "another prover with 
 type Poll struct {
 	Offer duty.Offer
 	// Kept are the tasks that the prover has done, or is doing, for an earlier scheduler.
-	Kept     []duty.Part
+	Kept     []duty.TaskID
 	Term     int64
 	Revision uint64
 	Leaving  bool
 }
 
-// Orders are all that a prover should be doing: see plan.Orders.
+// Orders are all that a prover should be doing: see command.Orders.
 type Orders struct {
 	Term     int64
 	Revision uint64
@@ -72,7 +72,7 @@ type Orders struct {
 type Order struct {
 	Attempt uint64
 	Model   duty.Digest
-	Part    duty.Part
+	Task    duty.TaskID
 	Memory  int64
 	// Resume says to answer with what was kept from an earlier term, if it fits.
 	Resume bool
@@ -106,9 +106,9 @@ func (in *Input) Detach() (any, [][]byte) {
 	return rest, in.Children
 }
 
-func (in *Input) Attach(parts [][]byte) { in.Children = parts }
+func (in *Input) Attach(blobs [][]byte) { in.Children = blobs }
 
-// A Source says where a slice finds one chunk's part of the tensors that it reads.
+// A Source says where a slice finds one chunk's rows of the tensors that it reads.
 type Source struct {
 	Rows    int
 	Hashes  map[model.TensorID]duty.Digest
@@ -135,9 +135,9 @@ func (r *Result) Detach() (any, [][]byte) {
 	return rest, [][]byte{r.Data}
 }
 
-func (r *Result) Attach(parts [][]byte) {
-	if len(parts) == 1 {
-		r.Data = parts[0]
+func (r *Result) Attach(blobs [][]byte) {
+	if len(blobs) == 1 {
+		r.Data = blobs[0]
 	}
 }
 

@@ -77,7 +77,7 @@ func (c *Candidate) Admit(ctx context.Context, tenant string, model [32]byte) (*
 		c.wanted[model] = true
 		renewed := c.renewed
 		c.mu.Unlock()
-		if c.wallet.Covers(start, model) || ctx.Err() != nil || time.Since(start) >= firstGrant {
+		if c.admission.Covers(start, model) || ctx.Err() != nil || time.Since(start) >= firstGrant {
 			break
 		}
 		c.renewSoon()
@@ -87,7 +87,7 @@ func (c *Candidate) Admit(ctx context.Context, tenant string, model [32]byte) (*
 		case <-time.After(firstGrant - time.Since(start)):
 		}
 	}
-	permit, wait := c.wallet.Admit(time.Now(), tenant, model)
+	permit, wait := c.admission.Admit(time.Now(), tenant, model)
 	if permit == nil {
 		// Another gateway's share may be going unspent.
 		c.renewSoon()
@@ -98,7 +98,7 @@ func (c *Candidate) Admit(ctx context.Context, tenant string, model [32]byte) (*
 
 func (c *Candidate) renewSoon() {
 	select {
-	case c.hurry <- struct{}{}:
+	case c.renewNow <- struct{}{}:
 	default:
 	}
 }
@@ -113,7 +113,7 @@ func (c *Candidate) renewGrants(ctx context.Context) {
 			ok = c.renew(ctx, scheduler) == nil
 			soonest := time.Now().Add(renewEvery / 4)
 			select {
-			case <-c.hurry:
+			case <-c.renewNow:
 				process.Sleep(ctx, time.Until(soonest))
 			case <-time.After(renewEvery):
 			case <-ctx.Done():
@@ -139,7 +139,7 @@ func (c *Candidate) renew(ctx context.Context, scheduler cluster.Peer) error {
 		return err
 	}
 	if reply.Grant != nil {
-		c.wallet.Renew(asked, *reply.Grant)
+		c.admission.Renew(asked, *reply.Grant)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -30,7 +30,7 @@ var (
 )
 
 // Trial has the provers prove a batch of made-up claims against a version whose
-// parts are in the stores. It returns nil once the root proof has verified and
+// files are in the stores. It returns nil once the root proof has verified and
 // the version's costs are on record, and ErrTrial if the version can't be proved.
 // Any other error means that no scheduler answered before ctx ended.
 func (c *Candidate) Trial(ctx context.Context, model [32]byte) error {

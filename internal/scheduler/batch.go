@@ -23,11 +23,11 @@ type batch struct {
 	members    func() []*store.Request
 
 	mu     sync.Mutex
-	rooted *rooted
+	filled *filledBatch
 }
 
-// rooted is a batch with the outputs of one forward pass, and so with its root.
-type rooted struct {
+// A filledBatch is a batch with the outputs of one forward pass, and so with its root.
+type filledBatch struct {
 	pass *dispute.Pass
 	receipt.Batch
 	root  receipt.Digest
@@ -102,15 +102,15 @@ func (b *batch) codes(chunk int) (codes [][]byte) {
 }
 
 // withOutputs fills in a forward pass's outputs and computes the batch root, once.
-func (b *batch) withOutputs(pass *dispute.Pass) *rooted {
+func (b *batch) withOutputs(pass *dispute.Pass) *filledBatch {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.rooted != nil && b.rooted.pass == pass {
-		return b.rooted
+	if b.filled != nil && b.filled.pass == pass {
+		return b.filled
 	}
 	card, members := b.version.manifest.Card(), b.members()
 	width := receipt.Width(card.Outputs)
-	s := &rooted{pass: pass, Batch: receipt.Batch{Rows: b.Rows, Slices: b.Slices, Seed: b.seed, PaddingOutput: make([]byte, width)}}
+	s := &filledBatch{pass: pass, Batch: receipt.Batch{Rows: b.Rows, Slices: b.Slices, Seed: b.seed, PaddingOutput: make([]byte, width)}}
 	for i, chunk := range b.Chunks {
 		for row := chunk.Lo; row < chunk.Hi; row++ {
 			output := pass.Chunks[i].Data[(row-chunk.Lo)*width:][:width:width]
@@ -123,6 +123,6 @@ func (b *batch) withOutputs(pass *dispute.Pass) *rooted {
 		}
 	}
 	s.root, s.order = s.Tree(card).Root(), s.Order()
-	b.rooted = s
+	b.filled = s
 	return s
 }

@@ -38,7 +38,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// A Candidate is one gateway's part in scheduling. It is safe for concurrent use.
+// A Candidate is one gateway's role in scheduling. It is safe for concurrent use.
 type Candidate struct {
 	Config
 	metrics *metrics
@@ -50,9 +50,9 @@ type Candidate struct {
 	// yielded says that it has resigned for want of provers, and has had none since.
 	yielded atomic.Bool
 
-	wallet admission.Wallet
-	// hurry asks for a grant ahead of time.
-	hurry chan struct{}
+	admission admission.Controller
+	// renewNow asks for a grant ahead of time.
+	renewNow chan struct{}
 
 	mu      sync.Mutex
 	status  Status
@@ -64,7 +64,7 @@ type Candidate struct {
 // NewCandidate returns a candidate that does nothing until it is Run.
 func NewCandidate(config Config) *Candidate {
 	c := &Candidate{
-		Config: config, hurry: make(chan struct{}, 1),
+		Config: config, renewNow: make(chan struct{}, 1),
 		wanted: map[[32]byte]bool{}, renewed: make(chan struct{}),
 	}
 	c.metrics = newMetrics(config.Metrics)
@@ -82,7 +82,7 @@ func (c *Candidate) Run(ctx context.Context) {
 			continue
 		}
 		why := c.stand(ctx)
-		if errors.Is(why, errDeserted) || errors.Is(why, errStuck) {
+		if errors.Is(why, errIsolated) || errors.Is(why, errStuck) {
 			process.Sleep(ctx, 4*time.Second) // for another gateway to be elected
 		}
 	}

@@ -84,10 +84,10 @@ func (t *term) expire(keys []queue.Key) {
 	}
 	go func() {
 		defer t.watch("storing failures", storeLimit)()
-		for part := range slices.Chunk(outcomes, 8192) {
-			if t.decide(store.Finish{Outcomes: part}) {
-				t.Log.Warn("requests failed", "requests", len(part), "why", why)
-				t.metrics.outcomes.WithLabelValues("failed").Add(float64(len(part)))
+		for group := range slices.Chunk(outcomes, 8192) {
+			if t.decide(store.Finish{Outcomes: group}) {
+				t.Log.Warn("requests failed", "requests", len(group), "why", why)
+				t.metrics.outcomes.WithLabelValues("failed").Add(float64(len(group)))
 			}
 		}
 	}()
@@ -111,7 +111,7 @@ func (t *term) decide(f store.Finish) bool {
 		if err == nil || t.ctx.Err() != nil {
 			return err == nil
 		}
-		if t.chatter.Allow() {
+		if t.logLimiter.Allow() {
 			t.Log.Error("can't store outcomes", "batch", f.Batch, "error", err)
 		}
 		if errors.Is(err, store.ErrInvalid) || !process.Sleep(t.ctx, time.Second) {

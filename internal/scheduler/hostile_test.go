@@ -25,7 +25,7 @@ func (r *rig) impersonate(name string, answer func(proverapi.Order, *proverapi.I
 	poll := proverapi.Poll{Offer: fleet.Offer{
 		Addr: "127.0.0.1:1", Slots: math.MaxInt, Memory: math.MaxInt64, HostMemory: math.MaxInt64, Share: math.Inf(-1),
 		Host: strings.Repeat("x", 10_000), Loaded: []shape.Digest{r.commitment},
-	}, Kept: []duty.Part{{Index: -1}}}
+	}, Kept: []duty.TaskID{{Index: -1}}}
 	r.start(name, func(ctx context.Context, _ *slog.Logger) error {
 		for ctx.Err() == nil {
 			orders, err := proverapi.PollCall.Call(ctx, credentials, to, &poll)
@@ -55,7 +55,7 @@ func TestLostBoundariesAreRecomputed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
 	r.impersonate("prover-1", func(order proverapi.Order, in *proverapi.Input) *proverapi.Result {
-		if !order.Part.Run {
+		if !order.Task.Run {
 			return &proverapi.Result{Error: "only runs"}
 		}
 		result, _ := proverapi.RunResult(demo().model.Forward(in.Claims, demo().manifest.Boundaries(in.Task.Slices)))
@@ -85,7 +85,7 @@ func TestJunkCostsOnlyTime(t *testing.T) {
 	}
 	sent := 0
 	r.impersonate("prover-1", func(order proverapi.Order, in *proverapi.Input) *proverapi.Result {
-		if order.Part.Run && sent > 0 {
+		if order.Task.Run && sent > 0 {
 			// A well-formed invention, whose boundaries nobody has.
 			return &proverapi.Result{Data: make([]byte, len(in.Claims)), Hashes: make([]byte, 32*len(demo().manifest.Boundaries(in.Task.Slices)))}
 		}
@@ -150,7 +150,7 @@ func TestAProverPaysForTheSizeOfItsPolls(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, roomy)
 	credentials, to := r.Credentials("prover-1"), r.Config("gateway-1").Self()
-	// Each byte is decoded into a duty.Part. A slow machine can only help this test pass.
+	// Each byte is decoded into a duty.TaskID. A slow machine can only help this test pass.
 	bloated := codec.Marshal(map[string]any{"Kept": make([]struct{}, 130_000)})
 	start := time.Now()
 	for range 16 {

@@ -63,16 +63,16 @@ func (p *proverLimiter) wake() {
 	p.news = make(chan struct{})
 }
 
-// A visit is what handlers learn of a prover's call besides its message.
-type visit struct {
+// A callInfo is what handlers learn of a prover's call besides its message.
+type callInfo struct {
 	ip string
 	// ref is the attempt whose result it brings.
 	ref proverapi.Ref
 }
 
-type visitKey struct{}
+type callInfoKey struct{}
 
-func visitOf(ctx context.Context) visit { return ctx.Value(visitKey{}).(visit) }
+func callInfoOf(ctx context.Context) callInfo { return ctx.Value(callInfoKey{}).(callInfo) }
 
 func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
@@ -84,7 +84,7 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 
-	var v visit
+	var v callInfo
 	v.ip, _, _ = net.SplitHostPort(r.RemoteAddr)
 	fmt.Sscanf(r.URL.RawQuery, proverapi.RefFormat, &v.ref.Term, &v.ref.Attempt) // if it fails, there is no such attempt
 	p, l, leave, refusal := t.enter(from.Name, r.URL.Path, v.ref)
@@ -111,7 +111,7 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control, limit := http.NewResponseController(w), time.Now().Add(callLimit)
 	control.SetReadDeadline(limit)
 	control.SetWriteDeadline(limit)
-	t.mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, visitKey{}, v)))
+	t.mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callInfoKey{}, v)))
 	sent, _ := strconv.Atoi(w.Header().Get("Content-Length"))
 	l.limiter.ReserveN(time.Now(), min(sent/bytesPerToken, tokenBurst))
 }

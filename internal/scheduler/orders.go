@@ -21,7 +21,7 @@ var errNotWanted = errors.New("that attempt is not wanted")
 
 // poll takes a heartbeat, and answers with the prover's orders when they change.
 func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll) (*proverapi.Orders, error) {
-	offer := tidy(poll.Offer, visitOf(ctx).ip)
+	offer := sanitize(poll.Offer, callInfoOf(ctx).ip)
 	var orders command.Orders
 	var news <-chan struct{}
 	heard := true
@@ -51,15 +51,15 @@ func (t *term) poll(ctx context.Context, from pki.Identity, poll *proverapi.Poll
 	for _, a := range orders.Attempts {
 		reply.Tasks = append(reply.Tasks, proverapi.Order{
 			Attempt: a.ID, Model: a.Batch.Model, Memory: a.Memory, Resume: a.Resume,
-			Part: duty.Part{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index},
+			Task: duty.TaskID{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index},
 		})
 	}
 	return reply, nil
 }
 
-// tidy bounds what is kept of an offer. A host's name is qualified by the address
+// sanitize bounds what is kept of an offer. A host's name is qualified by the address
 // that it calls from, so that a prover can't pass for another host's and crowd it.
-func tidy(o fleet.Offer, ip string) fleet.Offer {
+func sanitize(o fleet.Offer, ip string) fleet.Offer {
 	o.Addr, o.Host = clip(o.Addr), ip+" "+clip(o.Host)
 	o.Loaded = slices.Clone(o.Loaded[:min(len(o.Loaded), 2*duty.MaxLoads)])
 	broken := o.Broken

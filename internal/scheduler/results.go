@@ -23,7 +23,7 @@ func (t *term) result(ctx context.Context, from pki.Identity, result *proverapi.
 	var b *batch
 	var trusted bool
 	t.step(func(p *plan.Planner, now time.Time) {
-		a, trusted = p.Deliver(now, from.Name, visitOf(ctx).ref.Attempt)
+		a, trusted = p.Deliver(now, from.Name, callInfoOf(ctx).ref.Attempt)
 		if a != nil {
 			b = t.batches[a.Batch]
 			// An unchecked answer is kept in memory, so it must be no longer than a real proof.
@@ -34,11 +34,12 @@ func (t *term) result(ctx context.Context, from pki.Identity, result *proverapi.
 		t.metrics.dropped.Inc()
 		return nil, errNotWanted
 	}
-	go t.judge(a, b, result, trusted)
+	go t.conclude(a, b, result, trusted)
 	return &proverapi.None{}, nil
 }
 
-func (t *term) judge(a *command.Attempt, b *batch, result *proverapi.Result, trusted bool) {
+// conclude checks a result, outside the lock, and tells the planner what came of it.
+func (t *term) conclude(a *command.Attempt, b *batch, result *proverapi.Result, trusted bool) {
 	checked := command.Result{Failure: clip(result.Error)}
 	switch {
 	case result.Error != "":

@@ -12,8 +12,8 @@ type tally struct {
 	since    time.Time // from when every count has differed
 }
 
-// astray reports whether the requests should be listed again. stored is a store.Change's Open.
-func (t *tally) astray(now time.Time, known, stored int) bool {
+// diverged reports whether the requests should be listed again. stored is a store.Change's Open.
+func (t *tally) diverged(now time.Time, known, stored int) bool {
 	switch {
 	case stored == known:
 		t.since = time.Time{}

@@ -16,7 +16,7 @@ func TestOnlyALastingDifferenceCallsForAListing(t *testing.T) {
 		} else if second%7 == 3 {
 			stored = 0 // not counted
 		}
-		if tally.astray(time.Unix(int64(second), 0), 10, stored) {
+		if tally.diverged(time.Unix(int64(second), 0), 10, stored) {
 			listed = append(listed, second)
 		}
 	}
@@ -28,7 +28,7 @@ func TestOnlyALastingDifferenceCallsForAListing(t *testing.T) {
 func TestMomentsOfDifferenceDoNotAddUpAcrossAnIdleSpell(t *testing.T) {
 	tally := tally{patience: tallyPatience}
 	for hour := range int64(3) {
-		if now := time.Unix(3600*hour, 0); tally.astray(now, 0, 1) || tally.astray(now, 0, 0) {
+		if now := time.Unix(3600*hour, 0); tally.diverged(now, 0, 1) || tally.diverged(now, 0, 0) {
 			t.Fatal("it listed again")
 		}
 	}

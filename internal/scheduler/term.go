@@ -42,8 +42,8 @@ type term struct {
 	files  *modelfile.Reader
 	// Each holds a token for every one in progress.
 	verifying, refereeing, downloading, sealing chan struct{}
-	// chatter keeps provers from filling the log.
-	chatter *rate.Limiter
+	// logLimiter keeps provers from filling the log.
+	logLimiter *rate.Limiter
 
 	mu       sync.Mutex
 	planner  *plan.Planner
@@ -66,7 +66,7 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 		verifying:   make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)),
 		refereeing:  make(chan struct{}, 1),
 		sealing:     make(chan struct{}, maxSeals),
-		downloading: make(chan struct{}, maxDownloads), chatter: rate.NewLimiter(20, 500),
+		downloading: make(chan struct{}, maxDownloads), logLimiter: rate.NewLimiter(20, 500),
 		requests: map[queue.Key]*store.Request{}, versions: map[shape.Digest]*version{}, batches: map[*command.Batch]*batch{},
 		names: names{}, limiters: map[string]*proverLimiter{}, gateways: map[string]time.Time{},
 	}
@@ -82,8 +82,8 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 	return t
 }
 
-// errDeserted ends the term of a scheduler that the stores can hear and no prover can.
-var errDeserted = errors.New("no prover has been heard from, and another gateway may do better")
+// errIsolated ends the term of a scheduler that the stores can hear and no prover can.
+var errIsolated = errors.New("no prover has been heard from, and another gateway may do better")
 
 // rivalMayDoBetter reports whether another gateway may hear provers that this one can't. A cluster
 // that simply has none holds no elections. A gateway that is silent may be cut off from this one,
@@ -125,7 +125,7 @@ func (t *term) run() error {
 			}
 			t.step(func(p *plan.Planner, now time.Time) {
 				t.apply(p, now, change)
-				if tally.astray(now, len(t.requests), change.Open) {
+				if tally.diverged(now, len(t.requests), change.Open) {
 					t.Log.Error("lost count of the open requests, and will list them again", "known", len(t.requests), "stored", change.Open)
 					t.metrics.relistings.Inc()
 					listAgain()
@@ -251,13 +251,13 @@ func (t *term) tick() {
 				snapshot := p.Snapshot()
 				t.metrics.observe(snapshot, len(t.requests), t.Node.Deadline.Duration)
 				for _, v := range t.versions {
-					v.shed(now)
+					v.dropIdleWeights(now)
 				}
 				if len(snapshot.Provers) > 0 {
 					t.yielded.Store(false)
-				} else if p.Deserted() && t.rivalMayDoBetter(now) {
+				} else if p.Isolated() && t.rivalMayDoBetter(now) {
 					t.yielded.Store(true)
-					t.resign(errDeserted)
+					t.resign(errIsolated)
 				}
 			}
 		})
@@ -311,7 +311,7 @@ func (t *term) execute(c command.Command) {
 		if c.What == command.Joined || c.What == command.Left || c.What == command.Straggled {
 			level = slog.LevelInfo
 		}
-		if t.chatter.Allow() {
+		if t.logLimiter.Allow() {
 			t.Log.Log(t.ctx, level, "prover "+string(c.What), "prover", c.Prover, "detail", c.Detail)
 		}
 	}

@@ -20,8 +20,8 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// shedAfter is how long a version's weights stay in memory after their last use.
-const shedAfter = 10 * time.Second
+// weightsIdleAfter is how long a version's weights stay in memory after their last use.
+const weightsIdleAfter = 10 * time.Second
 
 var errUnreadable = errors.New("the version's manifest is missing or wrong")
 
@@ -84,7 +84,7 @@ func (v *version) read(t *term) {
 func (t *term) describe(p *plan.Planner, now time.Time, v *version) {
 	defer close(v.described)
 	if v.err != nil {
-		if t.ctx.Err() == nil && t.chatter.Allow() {
+		if t.ctx.Err() == nil && t.logLimiter.Allow() {
 			t.Log.Error("can't read a version", "model", receipt.Digest(v.commitment), "error", v.err)
 		}
 		delete(t.versions, v.commitment)
@@ -142,10 +142,10 @@ func (t *term) withWeights(v *version, f func() error) (err error) {
 	return f()
 }
 
-func (v *version) shed(now time.Time) {
+func (v *version) dropIdleWeights(now time.Time) {
 	if v.weights.TryLock() {
 		defer v.weights.Unlock()
-		if now.Sub(v.used) > shedAfter {
+		if now.Sub(v.used) > weightsIdleAfter {
 			v.onnx, v.model = nil, nil
 		}
 	}

@@ -21,7 +21,7 @@ type Offer struct {
 	// VersionMemory bounds the versions that it keeps loaded.
 	VersionMemory int64
 	// Provers with the same Host share its cores and its HostMemory. Share is the
-	// part of those cores that this one uses when it is busy.
+	// fraction of those cores that this one uses when it is busy.
 	Host       string
 	HostMemory int64
 	Share      float64
@@ -30,9 +30,9 @@ type Offer struct {
 	Broken map[[32]byte]string
 }
 
-// A Part names a task in a way that outlasts a scheduler's term: a chunk of a batch's forward pass if Run is set,
+// A TaskID names a task in a way that outlasts a scheduler's term: a chunk of a batch's forward pass if Run is set,
 // and otherwise a node of its tree.
-type Part struct {
+type TaskID struct {
 	Batch string
 	Run   bool
 	Index int

@@ -46,9 +46,9 @@ type Terms struct {
 	Reserve float64
 }
 
-// A Wallet holds a gateway's share of the latest grant. Its zero value is empty,
+// A Controller holds a gateway's share of the latest grant. Its zero value is empty,
 // and it is safe for concurrent use.
-type Wallet struct {
+type Controller struct {
 	mu    sync.Mutex
 	grant Grant
 	asked time.Time
@@ -65,9 +65,9 @@ type Wallet struct {
 // A Permit allows one request to be accepted. Call Spend or Refund once it is known what became of the request.
 // Only the first call counts.
 type Permit struct {
-	wallet *Wallet
-	tenant string
-	model  [32]byte
+	controller *Controller
+	tenant     string
+	model      [32]byte
 	// work is the request's, as if every gateway had admitted one like it.
 	work    float64
 	settled time.Time
@@ -75,36 +75,36 @@ type Permit struct {
 }
 
 // Renew replaces the grant with one that was asked for at the given time.
-func (w *Wallet) Renew(asked time.Time, g Grant) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.grant, w.asked = g, asked
-	w.grant.Gateways = max(1, g.Gateways)
-	w.permits = slices.DeleteFunc(w.permits, func(p *Permit) bool {
+func (c *Controller) Renew(asked time.Time, g Grant) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.grant, c.asked = g, asked
+	c.grant.Gateways = max(1, g.Gateways)
+	c.permits = slices.DeleteFunc(c.permits, func(p *Permit) bool {
 		return p.void || !p.settled.IsZero() && p.settled.Before(asked.Add(-lag))
 	})
-	w.heaviest, w.mean = 0, 0
+	c.heaviest, c.mean = 0, 0
 	for _, work := range g.Held {
-		w.heaviest, w.mean = max(w.heaviest, work), w.mean+work/float64(len(g.Held))
+		c.heaviest, c.mean = max(c.heaviest, work), c.mean+work/float64(len(g.Held))
 	}
-	w.spent, w.spentBy, w.opened = 0, map[string]float64{}, map[[32]byte]bool{}
-	for _, p := range w.permits {
-		w.count(p)
+	c.spent, c.spentBy, c.opened = 0, map[string]float64{}, map[[32]byte]bool{}
+	for _, p := range c.permits {
+		c.count(p)
 	}
 }
 
-func (w *Wallet) count(p *Permit) {
+func (c *Controller) count(p *Permit) {
 	// The other gateways' first requests for the version would share the same batch.
-	if !w.opened[p.model] {
-		w.opened[p.model] = true
-		w.spent += w.grant.Terms[p.model].Opening
+	if !c.opened[p.model] {
+		c.opened[p.model] = true
+		c.spent += c.grant.Terms[p.model].Opening
 	}
-	w.spent += p.work
-	w.spentBy[p.tenant] += p.work
-	w.heaviest = max(w.heaviest, w.held(p.tenant))
+	c.spent += p.work
+	c.spentBy[p.tenant] += p.work
+	c.heaviest = max(c.heaviest, c.held(p.tenant))
 }
 
-func (w *Wallet) held(tenant string) float64 { return w.grant.Held[tenant] + w.spentBy[tenant] }
+func (c *Controller) held(tenant string) float64 { return c.grant.Held[tenant] + c.spentBy[tenant] }
 
 // weight rises from 0 for a tenant that holds nothing to 1 for the heaviest. One half is proportional to what the
 // tenant holds, which evens out the heavy tenants. The other half is a smooth step: without it, one
@@ -114,56 +114,56 @@ func (w *Wallet) held(tenant string) float64 { return w.grant.Held[tenant] + w.s
 // half of that may come near the mean when its requests bunch up, so beside a giant, which holds over ten times the
 // mean, the step moves up to twice the mean. It can't always be there: many heavy tenants would then fill the reserve,
 // which is also slack for the deadline.
-func (w *Wallet) weight(held float64) float64 {
+func (c *Controller) weight(held float64) float64 {
 	if held <= 0 {
 		return 0
 	}
-	middle := max(min(2*w.mean, w.heaviest/10), w.mean, 1e-9)
+	middle := max(min(2*c.mean, c.heaviest/10), c.mean, 1e-9)
 	step := func(held float64) float64 { return 1 - 1/(1+math.Pow(held/middle, 4)) }
-	return (held/w.heaviest + step(held)/max(step(w.heaviest), 1e-9)) / 2
+	return (held/c.heaviest + step(held)/max(step(c.heaviest), 1e-9)) / 2
 }
 
-// Covers reports whether the wallet knows enough to answer a request for the model that arrived at the given time.
+// Covers reports whether the controller knows enough to answer a request for the model that arrived at the given time.
 // A grant that shows no capacity at all counts only if it is newer than the request.
-func (w *Wallet) Covers(arrived time.Time, model [32]byte) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	terms, ok := w.grant.Terms[model]
-	return ok && (w.asked.After(arrived) || terms.Price > 0 && arrived.Sub(w.asked) < Lifetime)
+func (c *Controller) Covers(arrived time.Time, model [32]byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	terms, ok := c.grant.Terms[model]
+	return ok && (c.asked.After(arrived) || terms.Price > 0 && arrived.Sub(c.asked) < Lifetime)
 }
 
 // Admit returns a permit, or else nil and how long the tenant should wait.
 //
-// A tenant must leave a part of the reserve untouched, according to what it
+// A tenant must leave a fraction of the reserve untouched, according to what it
 // holds: all of it if it is the heaviest, none if it holds nothing. So a lone
 // tenant may fill the cluster, those who ask for too much level out, and the rest
 // are not refused. This is the dynamic threshold of Choudhury and Hahne's
 // shared-memory switches (1998).
-func (w *Wallet) Admit(now time.Time, tenant string, model [32]byte) (*Permit, time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	terms, age := w.grant.Terms[model], now.Sub(w.asked)
+func (c *Controller) Admit(now time.Time, tenant string, model [32]byte) (*Permit, time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	terms, age := c.grant.Terms[model], now.Sub(c.asked)
 	if terms.Price <= 0 || age >= Lifetime {
 		return nil, 5 * time.Second
 	}
-	free := terms.Headroom - w.spent
+	free := terms.Headroom - c.spent
 	// During an election the reserve is all the headroom that is to come.
 	if age < overdue {
-		free -= terms.Reserve * w.weight(w.held(tenant))
+		free -= terms.Reserve * c.weight(c.held(tenant))
 	}
 	if free < 0 {
 		return nil, max(time.Duration(min(-free, 30)*float64(time.Second)), time.Second)
 	}
-	p := &Permit{wallet: w, tenant: tenant, model: model, work: terms.Price * float64(w.grant.Gateways)}
-	w.permits = append(w.permits, p)
-	w.count(p)
+	p := &Permit{controller: c, tenant: tenant, model: model, work: terms.Price * float64(c.grant.Gateways)}
+	c.permits = append(c.permits, p)
+	c.count(p)
 	return p, 0
 }
 
 // Spend says that the request was recorded by the given time, or may have been.
 func (p *Permit) Spend(now time.Time) {
-	p.wallet.mu.Lock()
-	defer p.wallet.mu.Unlock()
+	p.controller.mu.Lock()
+	defer p.controller.mu.Unlock()
 	if p.settled.IsZero() && !p.void {
 		p.settled = now
 	}
@@ -171,12 +171,12 @@ func (p *Permit) Spend(now time.Time) {
 
 // Refund says that the request was certainly not recorded.
 func (p *Permit) Refund() {
-	w := p.wallet
-	w.mu.Lock()
-	defer w.mu.Unlock()
+	c := p.controller
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if p.settled.IsZero() && !p.void {
 		p.void = true
-		w.spent -= p.work
-		w.spentBy[p.tenant] -= p.work
+		c.spent -= p.work
+		c.spentBy[p.tenant] -= p.work
 	}
 }

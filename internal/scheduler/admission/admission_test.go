@@ -20,7 +20,7 @@ func grant(gateways int, free, reserve float64, held map[string]float64) Grant {
 }
 
 // drain takes permits until it is refused.
-func drain(w *Wallet, now time.Time, tenant string, model [32]byte) (permits []*Permit) {
+func drain(w *Controller, now time.Time, tenant string, model [32]byte) (permits []*Permit) {
 	for {
 		t, _ := w.Admit(now, tenant, model)
 		if t == nil {
@@ -37,21 +37,21 @@ func want(t *testing.T, what string, permits []*Permit, n int) {
 	}
 }
 
-func TestEmptyWalletIsBusy(t *testing.T) {
-	var w Wallet
+func TestAControllerWithNoGrantIsBusy(t *testing.T) {
+	var w Controller
 	if permit, wait := w.Admit(start, "a", dear); permit != nil || wait < time.Second || w.Covers(start, dear) {
 		t.Error(permit, wait)
 	}
 }
 
 func TestGatewaysSplitTheHeadroom(t *testing.T) {
-	var w Wallet
+	var w Controller
 	w.Renew(start, grant(4, 100, 0, nil))
 	want(t, "a quarter", drain(&w, start, "a", dear), 25)
 }
 
 func TestABurstThatTheSchedulerHasNotYetSeenIsNotRefused(t *testing.T) {
-	var w Wallet
+	var w Controller
 	w.Renew(start, grant(1, 1000, 300, nil))
 	for range 50 {
 		w.Admit(start, "a", dear)
@@ -61,7 +61,7 @@ func TestABurstThatTheSchedulerHasNotYetSeenIsNotRefused(t *testing.T) {
 }
 
 func TestModelsDrawOnTheSameHeadroom(t *testing.T) {
-	var w Wallet
+	var w Controller
 	w.Renew(start, grant(1, 100, 0, nil))
 	for range 75 {
 		w.Admit(start, "a", dear)
@@ -70,7 +70,7 @@ func TestModelsDrawOnTheSameHeadroom(t *testing.T) {
 }
 
 func TestReserveGoesToThoseWhoHoldLeast(t *testing.T) {
-	var w Wallet
+	var w Controller
 	w.Renew(start, grant(1, 150, 100, map[string]float64{"bulk": 950, "middling": 450}))
 	want(t, "the heaviest", drain(&w, start, "bulk", dear), 50)
 	want(t, "one with half as much", drain(&w, start, "middling", dear), 60)
@@ -83,7 +83,7 @@ func TestATenantUnderAnEqualShareMayUseNearlyAllTheReserve(t *testing.T) {
 	for i := range 35 {
 		held[strconv.Itoa(i)] = 30
 	}
-	var w Wallet
+	var w Controller
 	w.Renew(start, grant(1, 100, 1700, held))
 	if permit, _ := w.Admit(start, "light", dear); permit == nil {
 		t.Error("a tenant that holds less than the mean was refused")
@@ -92,7 +92,7 @@ func TestATenantUnderAnEqualShareMayUseNearlyAllTheReserve(t *testing.T) {
 }
 
 func TestGrantsOutlastAnElectionAndNoLonger(t *testing.T) {
-	var w Wallet
+	var w Controller
 	w.Renew(start, grant(1, 150, 100, nil))
 	want(t, "while it is renewed", drain(&w, start, "a", dear), 50)
 	want(t, "during an election", drain(&w, start.Add(3*time.Second), "a", dear), 100)
@@ -101,7 +101,7 @@ func TestGrantsOutlastAnElectionAndNoLonger(t *testing.T) {
 }
 
 func TestPermitsCountUntilTheSchedulerHasSeenThem(t *testing.T) {
-	var w Wallet
+	var w Controller
 	w.Renew(start, grant(1, 10, 0, nil))
 	permits := drain(&w, start, "a", dear)
 	later := start.Add(5 * time.Second)
@@ -115,7 +115,7 @@ func TestPermitsCountUntilTheSchedulerHasSeenThem(t *testing.T) {
 }
 
 func TestNoCapacityIsBelievedOnlyWhenItIsNews(t *testing.T) {
-	var w Wallet
+	var w Controller
 	w.Renew(start, Grant{Terms: map[[32]byte]Terms{dear: {}}})
 	if w.Covers(start.Add(time.Millisecond), dear) || !w.Covers(start.Add(-time.Millisecond), dear) {
 		t.Fail()
@@ -123,7 +123,7 @@ func TestNoCapacityIsBelievedOnlyWhenItIsNews(t *testing.T) {
 }
 
 func TestATenantIsWeighedByItsWorkAndNotByItsRequests(t *testing.T) {
-	var w Wallet
+	var w Controller
 	w.Renew(start, grant(1, 150, 100, map[string]float64{"dear": 100, "cheap": 0}))
 	drain(&w, start, "dear", dear)
 	if n := len(drain(&w, start, "cheap", cheap)); n < 150 {
@@ -132,7 +132,7 @@ func TestATenantIsWeighedByItsWorkAndNotByItsRequests(t *testing.T) {
 }
 
 func TestTheFirstRequestForAVersionPaysForItsBatch(t *testing.T) {
-	var w Wallet
+	var w Controller
 	g := Grant{Gateways: 1, Terms: map[[32]byte]Terms{}}
 	for model := range byte(40) {
 		g.Terms[[32]byte{model}] = Terms{Price: 0.001, Opening: 10, Headroom: 35}

@@ -42,7 +42,7 @@ func TestProverThatSaysItKeptEverything(t *testing.T) {
 	hostile.delay = never
 	for id, b := range s.recorded {
 		for i := range s.models[0].class(b).Nodes {
-			hostile.boasted = append(hostile.boasted, duty.Part{Batch: id, Run: false, Index: i}, duty.Part{Batch: id, Run: true, Index: i % len(b.Chunks)})
+			hostile.boasted = append(hostile.boasted, duty.TaskID{Batch: id, Run: false, Index: i}, duty.TaskID{Batch: id, Run: true, Index: i % len(b.Chunks)})
 		}
 	}
 	s.failOver(rate)
@@ -108,15 +108,15 @@ func TestProverCannotCheckItsOwnForwardPass(t *testing.T) {
 	s.elect()
 	s.planner.Accept(s.now, queue.Request{Key: b.Members[0], Model: theModel, Accepted: s.now})
 	s.planner.Recover(s.now, *b)
-	s.hear("c", duty.Part{Batch: b.ID, Run: true, Index: 0})
+	s.hear("c", duty.TaskID{Batch: b.ID, Run: true, Index: 0})
 	s.wait(clock.Warmup)
-	s.hear("c", duty.Part{Batch: b.ID, Run: true, Index: 0})
+	s.hear("c", duty.TaskID{Batch: b.ID, Run: true, Index: 0})
 	s.expect(s.lie("run 0", 6) == "c", "the run should go back to its prover")
 	s.expect(s.do("run 0") != "c", "another should check it")
 }
 
 // askew answers a leaf with a valid proof of the true activations, but commits to
-// those that it writes with a codeword that is wrong in a place that no query hits.
+// those that it writes with a codeword that is wrong at an index that no query hits.
 func askew(m *simModel, a *workload.Attempt) *dispute.Answer {
 	answer := m.pretend(a.Order, 0)
 	if a.Order.Kind == shape.Slice || a.Order.Kind == shape.Ends {
@@ -252,8 +252,8 @@ func TestNoBatchDependsOnOneProversMemory(t *testing.T) {
 	s.expect(!offered("c"), "if that prover died or stalled, nobody could finish such a batch")
 	s.wait(2 * fleet.Silence)
 	s.expect(!offered("d", "e"), "two newcomers may be one replica")
-	s.prover("d").NoteVerified()
-	s.prover("e").NoteVerified()
+	s.prover("d").RecordVerified()
+	s.prover("e").RecordVerified()
 	s.expect(offered("d", "e"), "two provers that have done work should be enough")
 }
 

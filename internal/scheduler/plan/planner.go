@@ -119,10 +119,10 @@ func (p *Planner) Summary() report.Summary { return p.reporter.Summary() }
 // Snapshot describes the planner in full, as of its last event.
 func (p *Planner) Snapshot() report.Snapshot { return p.reporter.Snapshot() }
 
-// Deserted reports whether clients are waiting and no prover has called for so long
+// Isolated reports whether clients are waiting and no prover has called for so long
 // that the fault may be this scheduler's. One that has never had a prover waits
 // longer, or a cluster without any would do nothing but hold elections.
-func (p *Planner) Deserted() bool {
+func (p *Planner) Isolated() bool {
 	since, limit := p.fleet.LastHeard(), 2*fleet.Silence
 	if since.IsZero() {
 		since, limit = p.clock.Started, trial.ProverTimeout+2*fleet.Silence

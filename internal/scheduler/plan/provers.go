@@ -12,7 +12,7 @@ import (
 // Hear is a prover's heartbeat, and its first is how it joins. kept are the tasks that it has done, or is
 // doing, for an earlier scheduler. Hear reports false, and ignores the offer, while another process is
 // sending heartbeats under the same name.
-func (p *Planner) Hear(now time.Time, name string, offer fleet.Offer, kept ...duty.Part) bool {
+func (p *Planner) Hear(now time.Time, name string, offer fleet.Offer, kept ...duty.TaskID) bool {
 	p.clock.Advance(now)
 	switch p.fleet.Identify(now, name, offer) {
 	case fleet.Departed:
@@ -42,7 +42,7 @@ func (p *Planner) Hear(now time.Time, name string, offer fleet.Offer, kept ...du
 // Leave says that a prover is stopping, and which session that ends, unless it is 0.
 func (p *Planner) Leave(now time.Time, name string, session uint64) {
 	p.clock.Advance(now)
-	if prover := p.fleet.Farewell(name, session); prover != nil {
+	if prover := p.fleet.EndSession(name, session); prover != nil {
 		p.lose(prover, "it stopped")
 		p.dispatcher.Dispatch()
 	}

@@ -37,13 +37,13 @@ type simProver struct {
 	session uint64
 	loaded  []shape.Digest
 	jobs    []*job // the attempts that it was last ordered, and any orphans
-	kept    map[duty.Part]bool
+	kept    map[duty.TaskID]bool
 	hashed  map[simKey]bool
 	worked  time.Time // when it last had a job
 
 	// A hostile prover may forge its offers and answers, and choose when each answer is due.
 	forge   func(*fleet.Offer)
-	boasted []duty.Part
+	boasted []duty.TaskID
 	delay   func(*workload.Attempt) time.Time
 	spoil   func(*workload.Attempt) *dispute.Answer
 }
@@ -67,8 +67,8 @@ type job struct {
 	sent    bool
 }
 
-func partOf(a *command.Attempt) duty.Part {
-	return duty.Part{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index}
+func idOf(a *command.Attempt) duty.TaskID {
+	return duty.TaskID{Batch: a.Batch.ID, Run: a.Kind == shape.Run, Index: a.Index}
 }
 
 func (p *simProver) offer() fleet.Offer {
@@ -113,7 +113,7 @@ func with(f faults, provers []*simProver) []*simProver {
 }
 
 // heartbeat loads what the prover has been told to since its last, and then polls.
-func (s *sim) heartbeat(p *simProver, kept ...duty.Part) {
+func (s *sim) heartbeat(p *simProver, kept ...duty.TaskID) {
 	if len(kept) == 0 && s.planner.Warm() {
 		load := s.planner.Orders(p.name).Load
 		if len(p.loaded) == 0 {
@@ -137,11 +137,11 @@ func (s *sim) obey(p *simProver) {
 			Attempt: a, state: s.planner.work.Attempts[a.ID], planner: s.planner,
 			left: s.bias * (m.trueCost(m.load(a)) + m.hashKey(p, a)) * (0.85 + 0.3*s.rand.Float64()),
 		}
-		orphan := slices.IndexFunc(p.jobs, func(j *job) bool { return j.planner != s.planner && partOf(j.Attempt) == partOf(a) })
+		orphan := slices.IndexFunc(p.jobs, func(j *job) bool { return j.planner != s.planner && idOf(j.Attempt) == idOf(a) })
 		if a.Resume && orphan >= 0 {
 			j.left = max(p.jobs[orphan].left, 1e-9)
 			p.jobs = slices.Delete(p.jobs, orphan, orphan+1)
-		} else if a.Resume && p.kept[partOf(a)] {
+		} else if a.Resume && p.kept[idOf(a)] {
 			j.left = 1e-9
 		}
 		p.jobs = append(p.jobs, j)
@@ -190,7 +190,7 @@ func (s *sim) compute() {
 }
 
 func (s *sim) computed(p *simProver, j *job) {
-	p.kept[partOf(j.Attempt)], j.due = true, s.now.Add(sendTime)
+	p.kept[idOf(j.Attempt)], j.due = true, s.now.Add(sendTime)
 	switch stalls := s.rand.Float64() < p.faults.stall; {
 	case stalls && p.faults.hold > 0:
 		j.due = s.now.Add(p.faults.hold)

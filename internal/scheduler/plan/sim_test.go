@@ -21,7 +21,7 @@ import (
 )
 
 // This file simulates the rest of a cluster around a Planner: clients, two gateways with their
-// wallets, the stores, and elections. It uses only what the driver may. Time is simulated, so
+// controllers, the stores, and elections. It uses only what the driver may. Time is simulated, so
 // a run takes a second or so and always comes out the same.
 
 const (
@@ -39,17 +39,17 @@ var (
 
 type sim struct {
 	testing.TB
-	rand    *rand.Rand
-	now     time.Time
-	config  Config
-	models  []*simModel
-	bias    float64 // how many times slower than usual everything is
-	provers []*simProver
-	byName  map[string]*simProver
-	planner *Planner // nil during an election
-	wallets [2]admission.Wallet
-	wanted  map[shape.Digest]bool
-	forged  map[*byte]bool // the proofs that would not verify
+	rand        *rand.Rand
+	now         time.Time
+	config      Config
+	models      []*simModel
+	bias        float64 // how many times slower than usual everything is
+	provers     []*simProver
+	byName      map[string]*simProver
+	planner     *Planner // nil during an election
+	controllers [2]admission.Controller
+	wanted      map[shape.Digest]bool
+	forged      map[*byte]bool // the proofs that would not verify
 
 	// Batches are sealed and committed one at a time. Each takes commitTime, and more for its rows.
 	commitTime time.Duration
@@ -117,7 +117,7 @@ func (s *sim) join(provers ...*simProver) {
 		if s.byName[p.name] == nil {
 			s.provers, s.byName[p.name] = append(s.provers, p), p
 		}
-		p.dead, p.session, p.loaded, p.kept, p.worked = false, p.session+1, nil, map[duty.Part]bool{}, s.now
+		p.dead, p.session, p.loaded, p.kept, p.worked = false, p.session+1, nil, map[duty.TaskID]bool{}, s.now
 		p.hashed = map[simKey]bool{}
 	}
 }
@@ -170,7 +170,7 @@ func (s *sim) elect() {
 	for _, p := range s.provers {
 		kept := slices.Collect(maps.Keys(p.kept))
 		for _, j := range p.jobs {
-			kept = append(kept, partOf(j.Attempt))
+			kept = append(kept, idOf(j.Attempt))
 		}
 		if !p.dead {
 			s.heartbeat(p, kept...)
@@ -218,7 +218,7 @@ func (s *sim) arrivals(rate float64) (n int) {
 func (s *sim) submit(tenant int, m *simModel) *simRequest {
 	s.offered[tenant]++
 	s.wanted[m.digest] = true
-	permit, _ := s.wallets[s.rand.IntN(2)].Admit(s.now, strconv.Itoa(tenant), m.digest)
+	permit, _ := s.controllers[s.rand.IntN(2)].Admit(s.now, strconv.Itoa(tenant), m.digest)
 	if permit == nil {
 		s.refused[tenant]++
 		return nil
@@ -256,7 +256,7 @@ func (s *sim) advance() {
 			}
 		}
 		clear(s.wanted)
-		s.wallets[steps/4%2].Renew(s.now, s.planner.Grant(2))
+		s.controllers[steps/4%2].Renew(s.now, s.planner.Grant(2))
 	}
 	s.timed(start)
 	for len(s.committing) > 0 && !s.now.Before(s.committing[0].done) {

@@ -267,7 +267,7 @@ func TestSuccessorTakesOverKeptWork(t *testing.T) {
 	s.expect(s.planner.Recover(s.now, other) == nil, "a batch needs all its members")
 	s.expect(s.planner.Recover(s.now, *b) != nil, "the batch should be recovered")
 	s.wait(clock.Warmup / 2)
-	s.hear("c", duty.Part{Batch: b.ID, Run: true, Index: 0}, duty.Part{Batch: b.ID, Run: false, Index: 1}, duty.Part{Batch: b.ID, Run: false, Index: 99}, duty.Part{Batch: b.ID, Run: true, Index: -1})
+	s.hear("c", duty.TaskID{Batch: b.ID, Run: true, Index: 0}, duty.TaskID{Batch: b.ID, Run: false, Index: 1}, duty.TaskID{Batch: b.ID, Run: false, Index: 99}, duty.TaskID{Batch: b.ID, Run: true, Index: -1})
 	s.wait(clock.Warmup / 2)
 	s.expect(s.latest("run 0").Order.Resume && s.do("run 0") == "c", "the run should go back to its prover")
 	s.expect(s.latest("slice 1").Order.Resume && s.do("slice 1") == "c" && !s.latest("slice 2").Order.Resume, "and so should its slice")
@@ -332,11 +332,11 @@ func TestSchedulerThatNoProverReachesMakesWay(t *testing.T) {
 	s := newStory(t, "a")
 	s.beating = nil
 	s.wait(time.Minute)
-	s.expect(!s.planner.Deserted(), "with nothing to do it may as well stay")
+	s.expect(!s.planner.Isolated(), "with nothing to do it may as well stay")
 	s.accept(1)
-	s.expect(s.planner.Deserted(), "but not with a request waiting")
+	s.expect(s.planner.Isolated(), "but not with a request waiting")
 	s.hear("a")
-	s.expect(!s.planner.Deserted(), "one prover is enough")
+	s.expect(!s.planner.Isolated(), "one prover is enough")
 }
 
 func TestKeptWorkIsNoBacklog(t *testing.T) {
@@ -349,7 +349,7 @@ func TestKeptWorkIsNoBacklog(t *testing.T) {
 	s.hear("a")
 	s.wait(clock.Warmup / 2)
 	whole := s.planner.Snapshot().Backlog
-	s.hear("a", duty.Part{Batch: b.ID, Run: true, Index: 0}, duty.Part{Batch: b.ID, Run: false, Index: 0}, duty.Part{Batch: b.ID, Run: false, Index: 1}, duty.Part{Batch: b.ID, Run: false, Index: 2}, duty.Part{Batch: b.ID, Run: false, Index: 3})
+	s.hear("a", duty.TaskID{Batch: b.ID, Run: true, Index: 0}, duty.TaskID{Batch: b.ID, Run: false, Index: 0}, duty.TaskID{Batch: b.ID, Run: false, Index: 1}, duty.TaskID{Batch: b.ID, Run: false, Index: 2}, duty.TaskID{Batch: b.ID, Run: false, Index: 3})
 	s.wait(clock.Warmup / 2)
 	s.expect(s.planner.Snapshot().Backlog < whole/2, "a successor should not refuse requests for work that is done")
 	a := s.deliver(s.latest("run 0"))

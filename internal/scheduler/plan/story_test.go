@@ -68,7 +68,7 @@ func (s *story) offer(name string, session uint64) fleet.Offer {
 	}
 }
 
-func (s *story) hear(name string, kept ...duty.Part) {
+func (s *story) hear(name string, kept ...duty.TaskID) {
 	s.planner.Hear(s.now, name, s.offer(name, 0), kept...)
 }
 

@@ -14,7 +14,7 @@ func trustedStory(t *testing.T) *story {
 	s := newStory(t, "a", "b", "c")
 	for _, p := range s.planner.fleet.Live() {
 		for range fleet.TrustAt {
-			p.NoteVerified()
+			p.RecordVerified()
 		}
 	}
 	s.accept(1)
@@ -65,9 +65,9 @@ func TestAFailedJoinHasItsSlicesVerified(t *testing.T) {
 	s.pass("slice 3", 0)
 	s.do("join 5")
 	join := s.deliver(s.latest("join 4"))
-	before := join.Prover.Standing
+	before := join.Prover.Reputation
 	s.planner.Conclude(s.now, join.Order, command.Result{Failure: "a child does not verify"})
-	s.expect(len(s.attempts("join 4")) == 0 && join.Prover.Standing == before, "the join should wait, and its prover is not at fault")
+	s.expect(len(s.attempts("join 4")) == 0 && join.Prover.Reputation == before, "the join should wait, and its prover is not at fault")
 	s.expect(slices.Equal(s.verify(2), []int{1, 2}), "the join's own slices should be verified")
 	s.only(command.Cheated, forger)
 	s.expect(s.latest("slice 2").Prover.Name != forger && !s.prover(forger).Trusted(), "the forger should be passed over, and not trusted")

@@ -137,7 +137,7 @@ func (c *Batcher) describeQueue(v *catalog.Version) capacity.Queue {
 	oldest := v.Queue.Accepted(0)
 	spent := c.clock.Since(oldest).Seconds() + c.work.BacklogBefore(oldest)
 	return capacity.Queue{
-		Length: v.Queue.Len(), Flow: v.Queue.Flow(c.clock.Now), Haste: max(0, 1-c.Outstanding/c.clock.Mark(clock.GrowthMark)),
+		Length: v.Queue.Len(), Flow: v.Queue.Flow(c.clock.Now), LatencyWeight: max(0, 1-c.Outstanding/c.clock.Mark(clock.GrowthMark)),
 		Remaining: c.clock.Target.Seconds() - spent, Due: c.clock.Mark(clock.DueMark) - spent,
 	}
 }
@@ -172,7 +172,7 @@ func (c *Batcher) closeForTarget(list []pending, overdue int) {
 		}
 		alone := q.Flow == 0 && len(c.work.Batches) == 0 && len(c.work.Storing) == 0
 		needed := provers && !holding && backlog <= f.Drain
-		if !alone && !(stores && (needed || waited >= c.clock.Target && c.starving(v, f, provers || c.pacer.nearlyAllows(c.clock.Now, c.clock.Target)))) {
+		if !alone && !(stores && (needed || waited >= c.clock.Target && c.hasIdleProver(v, f, provers || c.pacer.nearlyAllows(c.clock.Now, c.clock.Target)))) {
 			holding, c.awaited = true, c.awaited || backlog > f.Drain
 			switch {
 			case backlog > f.Drain:
@@ -207,9 +207,9 @@ func (c *Batcher) giveNotice(v *catalog.Version) bool {
 // Closing reports whether the gateways should be told that a version's open batch is about to close.
 func (c *Batcher) Closing(v *catalog.Version) bool { return c.clock.Since(c.notice[v]) < 2*busyGather }
 
-// starving reports whether a prover has nothing to do, and would start on a new batch. If tasks are waiting
+// hasIdleProver reports whether a prover has nothing to do, and would start on a new batch. If tasks are waiting
 // that it can't take, the batch's fixed cost falls on the others too, and so must be affordable.
-func (c *Batcher) starving(v *catalog.Version, f *capacity.Forecast, affordable bool) bool {
+func (c *Batcher) hasIdleProver(v *catalog.Version, f *capacity.Forecast, affordable bool) bool {
 	idle := func(prover *fleet.Prover) bool {
 		useful := !c.dispatcher.BackedUp || affordable && c.meter.Speed(prover.Name)*verySlow >= v.Fastest
 		return useful && prover.Idle() && prover.Responsive(c.clock.Now) && prover.HasMemory(f.Memory)

@@ -6,10 +6,10 @@ const (
 	outsideTime = 0.3
 	// makespanMargin allows for tasks' times varying, and for their sharing provers with other batches.
 	makespanMargin = 1.3
-	// MaxFixedShare is the part of the provers' time that batches' fixed costs may take for the sake of the target
+	// MaxFixedShare is the fraction of the provers' time that batches' fixed costs may take for the sake of the target
 	// latency. Sealing and storing may take MaxStoringShare of the time, since they crowd out no other work.
 	MaxFixedShare, MaxStoringShare = 0.5, 0.7
-	// maxUtilization is the part of the cluster's time that a class must keep up within.
+	// maxUtilization is the fraction of the cluster's time that a class must keep up within.
 	maxUtilization = 0.85
 	// overshoot is how many seconds past its time to close a class is still chosen.
 	overshoot = 0.25
@@ -27,9 +27,9 @@ type Queue struct {
 	Remaining float64
 	// Due is the same for the time by which admission counted on its being done.
 	Due float64
-	// Haste is how much a second of this batch's own latency counts beside a second of the
+	// LatencyWeight is how much a second of this batch's own latency counts beside a second of the
 	// cluster's time: from 1 on an idle cluster to 0 on a crowded one.
-	Haste float64
+	LatencyWeight float64
 }
 
 // Choose returns the class of a queue's next batch, and whether it should wait for more requests.
@@ -80,7 +80,7 @@ func (m *Menu) Now(q Queue) *Forecast {
 		best = least(m.sizes, func(f *Forecast) float64 { return f.cost() / float64(min(f.Rows, q.Length)) })
 	}
 	// Of the cuts of that size, a coarse one is cheaper but has a longer tail, which the deadline may not allow.
-	score := func(f *Forecast) float64 { return f.cost() + q.Haste*f.Drain + max(0, f.Latency()-q.Due) }
+	score := func(f *Forecast) float64 { return f.cost() + q.LatencyWeight*f.Drain + max(0, f.Latency()-q.Due) }
 	for _, f := range m.all {
 		if f.Rows == best.Rows && score(f) < score(best) {
 			best = f

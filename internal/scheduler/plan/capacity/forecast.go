@@ -29,10 +29,10 @@ type Forecast struct {
 	Tail float64
 	// Stall is what one stalled task and its copy would add.
 	Stall float64
-	// Fixed is the part of the provers' time that a batch of any size would take, and Storing
+	// Fixed is the fraction of the provers' time that a batch of any size would take, and Storing
 	// is the scheduler's and the stores' time.
 	Fixed, Storing float64
-	// rowShare is the part of the work that is for the rows.
+	// rowShare is the fraction of the work that is for the rows.
 	rowShare float64
 }
 
@@ -76,7 +76,7 @@ func (m *Meter) Forecast(c *shape.Class, rates *Rates, pool *Pool, inFlight int)
 	f.Makespan = computing + outside
 	f.Drain = f.Makespan - f.Work/pool.total + sharing
 	// A batch's last slice may find a prover only as the last of the work before it does. That gives Graham's
-	// bound for list scheduling (1966): the path, less its part of the work.
+	// bound for list scheduling (1966): the path, less its share of the work.
 	f.Tail = max(f.Drain, path*(pool.slowdown-pool.speeds[0]/pool.total)+sharing+outside)
 	f.Fixed, f.rowShare = fixed/pool.Capacity, 1-fixed/f.Work
 	f.Busy = max(f.Work/pool.Capacity, f.Storing, f.Makespan/float64(inFlight))

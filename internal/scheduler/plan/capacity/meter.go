@@ -53,8 +53,8 @@ type Costs struct {
 	Proved bool `json:"proved"`
 }
 
-// Doubt makes the next tasks count for more than all before them. New Costs must start with it.
-func (c *Costs) Doubt() {
+// ResetVariance makes the next tasks count for more than all before them. New Costs must start with it.
+func (c *Costs) ResetVariance() {
 	c.Version.Variance = unknownVersion
 	for kind := range shape.Kinds {
 		c.Fixed[kind].Variance, c.Rows[kind].Variance = unknownKind, unknownKind
@@ -67,7 +67,7 @@ func (c *Costs) Uncertainty(kind shape.Kind) float64 {
 	return 1 + c.Version.Variance + max(c.Fixed[kind].Variance, c.Rows[kind].Variance)
 }
 
-// Rates returns the work of one predicted core-second of each kind and part.
+// Rates returns the work of one predicted core-second of each kind, fixed and for rows.
 func (c *Costs) Rates() (r Rates) {
 	for kind := range shape.Kinds {
 		r[kind] = shape.Load{Fixed: math.Exp(c.Version.Log + c.Fixed[kind].Log), Rows: math.Exp(c.Version.Log + c.Rows[kind].Log)}
@@ -98,7 +98,7 @@ type Record struct {
 // A Speed is what is known of one prover.
 type Speed struct {
 	Factor
-	// Shown is its part of the highest throughput that the fleet has been seen to deliver.
+	// Shown is its share of the highest throughput that the fleet has been seen to deliver.
 	Shown float64 `json:"shown"`
 
 	timed time.Time
@@ -200,8 +200,8 @@ type Timing struct {
 	Trial bool
 }
 
-// A term is a factor's part in one task's time.
-type term struct {
+// A power is a factor, raised to its exponent in one task's time.
+type power struct {
 	*Factor
 	exponent, drift float64
 }
@@ -216,26 +216,26 @@ func (m *Meter) Finished(costs *Costs, t Timing) {
 	s := m.age(t)
 	s.overtaken = false
 	fixed := rates[t.Kind].Fixed * t.Load.Fixed / work
-	terms := []term{
+	powers := []power{
 		{&costs.Version, 1, versionDrift},
 		{&costs.Fixed[t.Kind], fixed, kindDrift},
 		{&costs.Rows[t.Kind], 1 - fixed, kindDrift},
 	}
 	if t.Kind == shape.Run {
-		terms[0].exponent = 1 - fixed
+		powers[0].exponent = 1 - fixed
 	}
 	// A trial can't tell a change in the provers from an error in the prediction. If it moved their
 	// factors, that would change the forecast of every other version.
 	if !t.Trial || s.Variance > taskNoise {
-		terms = append(terms, term{&s.Factor, -1, proverDrift})
+		powers = append(powers, power{&s.Factor, -1, proverDrift})
 	}
 	if !t.Trial {
-		terms = append(terms, term{&m.record.Fleet, -1, fleetDrift})
+		powers = append(powers, power{&m.record.Fleet, -1, fleetDrift})
 	}
-	correct(t.Service, work/m.speed(s), terms...)
+	correct(t.Service, work/m.speed(s), powers...)
 	m.record.Provers[t.Prover] = s
 	rates = costs.Rates()
-	m.noteDone(t.Started, t.Ended, rates.Work(t.Kind, t.Load))
+	m.recordDone(t.Started, t.Ended, rates.Work(t.Kind, t.Load))
 }
 
 // Overtaken learns from an attempt that lost to its copy. Its prover is at least as slow as that shows,
@@ -246,7 +246,7 @@ func (m *Meter) Overtaken(costs Costs, t Timing) {
 	s := m.age(t)
 	expected := rates.Work(t.Kind, t.Load) / m.speed(s)
 	if t.Service > expected && (s.overtaken || s.Variance > taskNoise) {
-		correct(t.Service, expected, term{&s.Factor, -1, proverDrift})
+		correct(t.Service, expected, power{&s.Factor, -1, proverDrift})
 	}
 	s.overtaken = true
 	m.record.Provers[t.Prover] = s
@@ -268,10 +268,10 @@ func (m *Meter) age(t Timing) Speed {
 }
 
 // correct is the filter's update.
-func correct(seconds, expected float64, terms ...term) {
+func correct(seconds, expected float64, powers ...power) {
 	// The time of a very short task is mostly that of its messages.
 	noise, variance := taskNoise*(1+0.2/max(seconds, expected)), 0.0
-	for _, t := range terms {
+	for _, t := range powers {
 		t.Variance += t.drift * t.exponent * t.exponent
 		variance += t.Variance * t.exponent * t.exponent
 	}
@@ -280,7 +280,7 @@ func correct(seconds, expected float64, terms ...term) {
 	outlier := 4 * (1 + 10*variance)
 	ratio := min(max(seconds/expected, 1/outlier), outlier)
 	step := math.Log1p((ratio - 1) * variance / (variance + noise))
-	for _, t := range terms {
+	for _, t := range powers {
 		t.Log += step * t.Variance * t.exponent / variance
 		t.Variance *= 1 - t.Variance*t.exponent*t.exponent/(variance+noise)
 	}

@@ -7,7 +7,7 @@ import (
 
 // The provers' speeds add up to more than the fleet can deliver if they share cores without saying
 // so, and that would not show until all were busy, by when too much would have been admitted. So a
-// prover counts for no more than its part of a throughput that the fleet has been seen to deliver.
+// prover counts for no more than its share of a throughput that the fleet has been seen to deliver.
 //
 // Even that is too much if provers idle for want of memory, or work is done twice. So while work is
 // backed up, the forecast is also scaled down to the rate at which the work really gets done.
@@ -24,22 +24,22 @@ const (
 
 type throughput struct {
 	// done are the latest tasks to finish, in the order in which they started.
-	done []mark
-	// shortfall is the part of the forecast throughput that is not delivered, as of ticked.
+	done []doneTask
+	// shortfall is the fraction of the forecast throughput that is not delivered, as of ticked.
 	shortfall float64
 	ticked    time.Time
 }
 
-type mark struct {
+type doneTask struct {
 	at   time.Time
 	work float64
 }
 
-// noteDone looks for a throughput above the fleet's capacity. The tasks that both started and
+// recordDone looks for a throughput above the fleet's capacity. The tasks that both started and
 // finished within any period show that the fleet can do at least their work in that time.
-func (m *Meter) noteDone(started, ended time.Time, work float64) {
-	i, _ := slices.BinarySearchFunc(m.done, started, func(d mark, t time.Time) int { return d.at.Compare(t) })
-	m.done = slices.Insert(m.done, i, mark{started, work})
+func (m *Meter) recordDone(started, ended time.Time, work float64) {
+	i, _ := slices.BinarySearchFunc(m.done, started, func(d doneTask, t time.Time) int { return d.at.Compare(t) })
+	m.done = slices.Insert(m.done, i, doneTask{started, work})
 	m.done = m.done[max(0, len(m.done)-max(128, 4*len(m.live))):]
 	var sum, shown float64
 	for i, d := range slices.Backward(m.done) {

@@ -101,7 +101,7 @@ func (c *Catalog) Version(model shape.Digest) *Version {
 // Describe gives a version its shape and its recorded costs, unless it has them already.
 func (c *Catalog) Describe(model shape.Digest, shape *shape.Model, costs capacity.Costs) {
 	if !costs.Proved {
-		costs.Doubt()
+		costs.ResetVariance()
 	}
 	if v := c.Version(model); v.Shape == nil {
 		v.Shape, v.Costs, v.Rates, v.Wanted = shape, costs, costs.Rates(), c.clock.Now
@@ -112,9 +112,9 @@ func (c *Catalog) Describe(model shape.Digest, shape *shape.Model, costs capacit
 // Want says that a client has asked for a version.
 func (c *Catalog) Want(model shape.Digest) { c.Version(model).Wanted = c.clock.Now }
 
-// DoubtCosts makes a version's next tasks count for more than all before them.
-func (c *Catalog) DoubtCosts(v *Version) {
-	v.Costs.Doubt()
+// Remeasure makes a version's next tasks count for more than all before them.
+func (c *Catalog) Remeasure(v *Version) {
+	v.Costs.ResetVariance()
 	c.Invalidate()
 }
 

@@ -44,7 +44,7 @@ func (c *Catalog) Refresh() {
 				known = append(known, limits[i])
 			}
 		}
-		// Two newcomers may be one process under two names, so they can't raise what the known provers allow.
+		// Two newcomers may be one replica, so they can't raise what the known provers allow.
 		most := min(spareMemory(limits, v.Shape.LeastMemory()), spareMemory(known, v.Shape.LeastMemory()))
 		var able []*fleet.Prover
 		for _, class := range v.Shape.Classes {

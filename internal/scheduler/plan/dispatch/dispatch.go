@@ -177,7 +177,7 @@ func (r *round) start(t *workload.Task, onlyPreferred bool) bool {
 
 // choose returns the best prover for a task, if any may take it now, and one that could but for its other tasks' memory.
 func (r *round) choose(t *workload.Task, extra int, preferred []*fleet.Prover) (best, shortOfMemory *fleet.Prover) {
-	// One process can take any number of names, and sit on a task under each. So only a task's first attempt is
+	// A replica can take any number of names, and sit on a task under each. So only a task's first attempt is
 	// risked on a newcomer, unless no other prover suits.
 	onlyKnown := t.Assigned() && slices.ContainsFunc(r.eligible, func(c candidate) bool { return c.Known && t.Suits(r.clock.Now, c.Prover) })
 	suits := func(c candidate) bool { return (!onlyKnown || c.Known) && t.Suits(r.clock.Now, c.Prover) }

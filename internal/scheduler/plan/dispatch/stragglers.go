@@ -58,7 +58,7 @@ func wouldDelayBatch(t *workload.Task, speed, fastest, seconds float64) bool {
 // prover may be able to take its copy.
 func (d *Dispatcher) freeSlots() {
 	for _, prover := range d.fleet.Live() {
-		if !prover.Clogged() {
+		if !prover.FullOfLateJobs() {
 			continue
 		}
 		attempts := d.work.Ordered(prover)

@@ -120,7 +120,7 @@ func (l *Ledger) Answer(t shape.Task) (_ *Answer, author string) {
 // Disputed reports whether any two of the batch's proofs have failed to match.
 func (l *Ledger) Disputed() bool { return l.disputed }
 
-// Exclude notes that a prover has failed at a task.
+// Exclude records that a prover has failed at a task.
 func (l *Ledger) Exclude(t shape.Task, prover string) {
 	if e := l.entry(t); !slices.Contains(e.excluded, prover) {
 		e.excluded = append(e.excluded, prover)

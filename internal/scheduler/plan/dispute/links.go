@@ -16,8 +16,8 @@ import (
 
 type node struct {
 	entry
-	// doubts are the leaf's proofs that were thrown away, whose provers have not been blamed.
-	doubts []witness
+	// discarded are the leaf's proofs that were thrown away, whose provers have not been blamed.
+	discarded []witness
 	// It has been thrown away so often for what it read, and for what it wrote.
 	asReader, asWriter int
 	// verifying is the last unchecked answer that the scheduler was told to verify.
@@ -64,7 +64,7 @@ func (l *Ledger) FitsChildren(i int, answer *Answer) bool {
 func (l *Ledger) Proved(i int, prover string, answer *Answer, trusted bool) {
 	l.nodes[i].answer, l.nodes[i].author = answer, prover
 	if i == len(l.nodes)-1 {
-		l.judgeDoubts(true)
+		l.blameForDiscarded(true)
 		return
 	}
 	if l.cut.Nodes[i].Kind.IsLeaf() {
@@ -73,7 +73,7 @@ func (l *Ledger) Proved(i int, prover string, answer *Answer, trusted bool) {
 		}
 		l.reviewOnceVerified()
 	}
-	l.shed()
+	l.dropJoined()
 }
 
 // leaves lists the slices and the ends.

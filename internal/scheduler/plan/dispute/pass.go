@@ -34,7 +34,7 @@ func (l *Ledger) Unconfirmed(chunk int) bool {
 // Holders lists the provers that have had a chunk's boundaries, the earliest first.
 func (l *Ledger) Holders(chunk int) []string { return l.chunks[chunk].holders }
 
-// AddHolder notes that a prover says it has run a chunk again, and reports whether that is news.
+// AddHolder records that a prover says it has run a chunk again, and reports whether that is news.
 func (l *Ledger) AddHolder(chunk int, prover string) bool {
 	c := &l.chunks[chunk]
 	if slices.Contains(c.holders, prover) {
@@ -52,7 +52,7 @@ func (l *Ledger) Ran(chunk int, prover string, answer *Answer) {
 		l.renewPass()
 	case answer.equal(c.answer):
 		c.holders, c.confirmed = append(c.holders, prover), true
-		l.judgeDoubts(false)
+		l.blameForDiscarded(false)
 	default:
 		c.rivals = append(c.rivals, witness{prover, answer})
 		l.Refer(chunk)
@@ -113,7 +113,7 @@ func (l *Ledger) Refereed(chunk int, truth *Answer) (restarted bool) {
 	}
 	c.rivals, c.refereeing, c.refereed, c.confirmed = nil, false, true, true
 	if wasTrue {
-		l.judgeDoubts(false)
+		l.blameForDiscarded(false)
 		return false
 	}
 	c.answer = truth

@@ -34,7 +34,7 @@ func (l *Ledger) corroborated(leaf, tensor int) bool {
 		return linked && commitment == own.answer.Links[tensor]
 	}
 	for _, n := range l.leaves() {
-		if agrees(witness{n.author, n.answer}) || slices.ContainsFunc(n.doubts, agrees) {
+		if agrees(witness{n.author, n.answer}) || slices.ContainsFunc(n.discarded, agrees) {
 			return true
 		}
 	}
@@ -85,7 +85,7 @@ func (l *Ledger) review() {
 			n.asWriter++
 		}
 	}
-	l.judgeDoubts(false)
+	l.blameForDiscarded(false)
 }
 
 // discard throws away a leaf's proof. The fault is its prover's, its neighbour's, or that of
@@ -94,7 +94,7 @@ func (l *Ledger) discard(leaf int) {
 	n := &l.nodes[leaf]
 	l.disputed = true
 	l.discarded[n.author]++
-	n.doubts = append(n.doubts, witness{n.author, &Answer{Links: n.answer.Links}})
+	n.discarded = append(n.discarded, witness{n.author, &Answer{Links: n.answer.Links}})
 	l.unprove(leaf)
 }
 
@@ -107,23 +107,23 @@ func (l *Ledger) unprove(leaf int) {
 	}
 }
 
-// judgeDoubts blames a prover for a proof that was thrown away only when it is clear that it was
+// blameForDiscarded blames a prover for a proof that was thrown away only when it is clear that it was
 // given the true activations: the forward pass has been confirmed, or has ended in a root proof,
 // and the same task has been settled with another commitment, which is corroborated.
-func (l *Ledger) judgeDoubts(rootProved bool) {
+func (l *Ledger) blameForDiscarded(rootProved bool) {
 	if !l.disputed || !rootProved && slices.ContainsFunc(l.chunks, func(c chunk) bool { return !c.confirmed }) {
 		return
 	}
 	settled := l.settled()
 	for i, n := range l.leaves() {
-		for j := len(n.doubts) - 1; j >= 0 && settled[i]; j-- {
-			doubt := n.doubts[j]
+		for j := len(n.discarded) - 1; j >= 0 && settled[i]; j-- {
+			old := n.discarded[j]
 			refuted := func(tensor int) bool {
-				return doubt.answer.Links[tensor] != n.answer.Links[tensor] && l.corroborated(i, tensor)
+				return old.answer.Links[tensor] != n.answer.Links[tensor] && l.corroborated(i, tensor)
 			}
 			if slices.ContainsFunc(l.cut.Nodes[i].Links, refuted) {
-				n.doubts = slices.Delete(n.doubts, j, j+1)
-				l.blame(BlameSlice, l.cut.Task(i), doubt.prover, "it proved other activations than it was given")
+				n.discarded = slices.Delete(n.discarded, j, j+1)
+				l.blame(BlameSlice, l.cut.Task(i), old.prover, "it proved other activations than it was given")
 			}
 		}
 	}

@@ -69,9 +69,9 @@ func (l *Ledger) reviewOnceVerified() {
 	}
 }
 
-// shed drops the proofs that have been joined, once no leaf can be thrown away any more: all
+// dropJoined drops the proofs that have been joined, once no leaf can be thrown away any more: all
 // match, and each has been verified by the scheduler or by its join.
-func (l *Ledger) shed() {
+func (l *Ledger) dropJoined() {
 	for i, n := range l.leaves() {
 		if n.answer == nil || n.beingVerified() || n.unchecked() && !l.joined(i) {
 			return

@@ -31,7 +31,7 @@ type Offer = duty.Offer
 type Prover struct {
 	Offer
 	Name string
-	Standing
+	Reputation
 
 	host  *host // nil if it is dead
 	heard time.Time
@@ -119,9 +119,9 @@ func (f *Fleet) Hear(now time.Time, name string, offer Offer) (p *Prover, joined
 	return p, true
 }
 
-// Farewell notes that a session has ended, and returns its prover if that must now be removed.
+// EndSession records that a session has ended, and returns its prover if that must now be removed.
 // Session 0 stands for whichever is current.
-func (f *Fleet) Farewell(name string, session uint64) *Prover {
+func (f *Fleet) EndSession(name string, session uint64) *Prover {
 	p := f.provers[name]
 	if p == nil {
 		return nil

@@ -45,7 +45,7 @@ func (j *Job) SetLate() { j.Late = true }
 func (p *Prover) Jobs() []*Job { return p.jobs }
 
 // Service is the seconds for which a job has had its prover, as if alone on it and on its host.
-// All the jobs that share either are taken to get equal parts.
+// All the jobs that share either are taken to get equal shares.
 func (j *Job) Service(now time.Time) float64 {
 	if j.prover != nil {
 		j.prover.host.serve(now)
@@ -116,8 +116,8 @@ func (p *Prover) Idle() bool {
 	return own == 0 && p.HasSlot(0)
 }
 
-// Clogged reports whether all of a prover's jobs are late, and so many that it has no slot left.
-func (p *Prover) Clogged() bool {
+// FullOfLateJobs reports whether all of a prover's jobs are late, and so many that it has no slot left.
+func (p *Prover) FullOfLateJobs() bool {
 	return len(p.jobs) >= 2*p.slots && !slices.ContainsFunc(p.jobs, func(j *Job) bool { return !j.Late })
 }
 

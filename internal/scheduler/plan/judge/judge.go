@@ -83,12 +83,12 @@ func (j *Judge) answered(a *workload.Attempt, answer *dispute.Answer) {
 		return
 	}
 	j.measure(a)
-	a.Prover.Commend()
+	a.Prover.RecordSuccess()
 	j.work.Complete(t)
 	if t.Kind == shape.Slice {
 		j.addHolders(a, answer.Recomputed)
 		if !answer.Unchecked {
-			a.Prover.NoteVerified()
+			a.Prover.RecordVerified()
 		}
 	}
 	if t.Kind == shape.Run {
@@ -124,7 +124,7 @@ func (j *Judge) addHolders(a *workload.Attempt, chunks []int) {
 	for chunk, holders := range a.Order.Holders {
 		if slices.Contains(chunks, chunk) && a.Task.Batch.Ledger.AddHolder(chunk, a.Prover.Name) {
 			for _, h := range holders {
-				j.fleet.Prover(h.Name).Complain(j.clock.Now, a.Prover.Name)
+				j.fleet.Prover(h.Name).RecordFetchFailure(j.clock.Now, a.Prover.Name)
 			}
 		}
 	}

@@ -163,8 +163,8 @@ func (m *Model) Chunks(requests, rows int) []Chunk {
 // over sooner than its messages are, so they count too.
 func (c *Class) Chunk(chunk Chunk) (Load, int64) {
 	const messages = 0.02
-	part := float64(chunk.Hi-chunk.Lo) / float64(c.Rows)
-	return Load{messages, c.Run.CoreSeconds * part}, int64(float64(c.Run.Memory) * part)
+	fraction := float64(chunk.Hi-chunk.Lo) / float64(c.Rows)
+	return Load{messages, c.Run.CoreSeconds * fraction}, int64(float64(c.Run.Memory) * fraction)
 }
 
 // Node predicts the load and the memory of one proof.

@@ -60,7 +60,7 @@ func New(clock *clock.Clock, out *command.Outbox, fleet *fleet.Fleet, versions *
 // Start begins a trial that measures a version afresh, unless one is under way.
 func (r *Runner) Start(v *catalog.Version) {
 	if r.trials[v] == nil {
-		r.catalog.DoubtCosts(v)
+		r.catalog.Remeasure(v)
 		r.begin(v, true)
 	}
 }

@@ -134,7 +134,7 @@ func (b *Batch) Restart() {
 
 // AddKept takes the tasks that a prover says it has done, or is doing, for an earlier scheduler. Each is sent back to
 // that prover. Its answer is then checked like any other, so taking over needs no trust and no path of its own.
-func (w *Workload) AddKept(prover *fleet.Prover, kept []duty.Part) {
+func (w *Workload) AddKept(prover *fleet.Prover, kept []duty.TaskID) {
 	for _, b := range w.Batches {
 		for _, id := range kept {
 			tasks := b.Nodes

@@ -30,8 +30,8 @@ const (
 	caughtSlices = 1000
 )
 
-// A Standing is how a prover has behaved under this scheduler.
-type Standing struct {
+// A Reputation is how a prover has behaved under this scheduler.
+type Reputation struct {
 	// Proven says that a forward pass of its own has ended in a root proof.
 	Proven bool
 	// Known says that it is no newcomer: it was there when the term began, or a slice of its own has verified.
@@ -42,9 +42,9 @@ type Standing struct {
 	verified  int // slices
 	ban, rest suspension
 	// Until withholdsUntil it is the last choice to hold boundaries, because two provers could
-	// not fetch them from it. The first of the two is complainer.
+	// not fetch them from it. The first of the two is firstToFail.
 	withholdsUntil time.Time
-	complainer     string
+	firstToFail    string
 }
 
 // A suspension is a time without work, which doubles each time.
@@ -63,74 +63,74 @@ func (s *suspension) start(now time.Time, first time.Duration) time.Duration {
 }
 
 // Suspension returns how much longer the prover gets no work: for cheating, and for not delivering.
-func (s *Standing) Suspension(now time.Time) (ban, rest time.Duration) {
-	return max(0, s.ban.until.Sub(now)), max(0, s.rest.until.Sub(now))
+func (r *Reputation) Suspension(now time.Time) (ban, rest time.Duration) {
+	return max(0, r.ban.until.Sub(now)), max(0, r.rest.until.Sub(now))
 }
 
 // Suspended reports whether the prover is banned or resting.
-func (s *Standing) Suspended(now time.Time) bool {
-	return now.Before(s.ban.until) || now.Before(s.rest.until)
+func (r *Reputation) Suspended(now time.Time) bool {
+	return now.Before(r.ban.until) || now.Before(r.rest.until)
 }
 
 // SetKnown says that the prover is no newcomer.
-func (s *Standing) SetKnown() { s.Known = true }
+func (r *Reputation) SetKnown() { r.Known = true }
 
 // SetProven says whether the prover's forward passes have been shown to be right.
-func (s *Standing) SetProven(proven bool) { s.Proven = proven }
+func (r *Reputation) SetProven(proven bool) { r.Proven = proven }
 
-// Commend notes a task that was delivered and seems right.
-func (s *Standing) Commend() {
-	s.penalty, s.misses, s.rest = max(0, s.penalty-goodTask), 0, suspension{}
+// RecordSuccess records a task that was delivered and seems right.
+func (r *Reputation) RecordSuccess() {
+	r.penalty, r.misses, r.rest = max(0, r.penalty-goodTask), 0, suspension{}
 }
 
 // Penalize returns the length of the ban that the penalty begins, or 0.
-func (s *Standing) Penalize(now time.Time, penalty Penalty) time.Duration {
-	s.verified = TrustAt - caughtSlices
-	if now.Before(s.ban.until) {
+func (r *Reputation) Penalize(now time.Time, penalty Penalty) time.Duration {
+	r.verified = TrustAt - caughtSlices
+	if now.Before(r.ban.until) {
 		return 0
 	}
-	s.penalty += penalty
-	if s.penalty < banAt {
+	r.penalty += penalty
+	if r.penalty < banAt {
 		return 0
 	}
-	s.penalty = banAt - BadProof // it comes back on probation
-	return s.ban.start(now, FirstBan)
+	r.penalty = banAt - BadProof // it comes back on probation
+	return r.ban.start(now, FirstBan)
 }
 
-// Miss notes a task that was not delivered, which may be no fault of the prover's.
+// Miss records a task that was not delivered, which may be no fault of the prover's.
 // It returns the length of the rest that this begins, or 0.
-func (s *Standing) Miss(now time.Time) time.Duration {
-	if s.Suspended(now) {
+func (r *Reputation) Miss(now time.Time) time.Duration {
+	if r.Suspended(now) {
 		return 0
 	}
-	s.misses++
-	if s.misses < restAt {
+	r.misses++
+	if r.misses < restAt {
 		return 0
 	}
-	s.misses = restAt - 1
-	return s.rest.start(now, firstRest)
+	r.misses = restAt - 1
+	return r.rest.start(now, firstRest)
 }
 
 // Doubtful reports whether the prover has been rested, and has delivered nothing since.
-func (s *Standing) Doubtful() bool { return s.rest.length > 0 }
+func (r *Reputation) Doubtful() bool { return r.rest.length > 0 }
 
-// NoteVerified notes that the scheduler has verified one of the prover's slices.
-func (s *Standing) NoteVerified() { s.verified, s.Known = s.verified+1, true }
+// RecordVerified records that the scheduler has verified one of the prover's slices.
+func (r *Reputation) RecordVerified() { r.verified, r.Known = r.verified+1, true }
 
 // Trusted reports whether the prover's slices may be left for their joins to verify.
-func (s *Standing) Trusted() bool { return s.verified >= TrustAt }
+func (r *Reputation) Trusted() bool { return r.verified >= TrustAt }
 
-// Complain notes that another prover could not fetch boundaries from this one. Either may be
+// RecordFetchFailure records that another prover could not fetch boundaries from this one. Either may be
 // at fault, so there is no penalty.
-func (s *Standing) Complain(now time.Time, from string) {
-	if s.complainer != "" && s.complainer != from {
-		s.withholdsUntil, from = now.Add(time.Minute), ""
+func (r *Reputation) RecordFetchFailure(now time.Time, from string) {
+	if r.firstToFail != "" && r.firstToFail != from {
+		r.withholdsUntil, from = now.Add(time.Minute), ""
 	}
-	s.complainer = from
+	r.firstToFail = from
 }
 
 // Withholds reports whether two provers have lately failed to fetch boundaries from this one.
-func (s *Standing) Withholds(now time.Time) bool { return now.Before(s.withholdsUntil) }
+func (r *Reputation) Withholds(now time.Time) bool { return now.Before(r.withholdsUntil) }
 
 // lieMemory is how long a prover's lie puts all the others' forward passes in doubt.
 const lieMemory = 10 * time.Minute
