@@ -17,11 +17,11 @@ backups, incarnations, a transparency log, external storage, key rotation, enrol
 |---|---|---|
 | The store's `node`, now `server` | 55 | 29 |
 | `gateway` | 59 | 52, most of them handlers. Now 8: [see below](#the-gateways-handlers) |
-| `plan.Machine`, now `Planner` | 95 | 33, of which 30 are the driver's events and questions. The largest of its parts are `workload` with 18 and `judge` with 17 |
+| `plan.Machine`, now `Planner` | 95 | 33, of which 30 are the driver's events and questions. Now 25: [see below](#the-planners-packages) |
 
 The planner still had 96 methods after the queues, the fleet, the measurements and the disputes had moved out. The rest became
-[eight parts](../docs/design/scheduling.md), none of which holds the planner or calls back into a later part. They are types of one package, because they
-all read the same records of versions, batches and tasks, and some write to those too. So the compiler does not guard those records' fields, as it does the packages'.
+eight types, none of which held the planner. At first they stayed in one package, because they
+all read the same records of versions, batches and tasks, and some wrote to those too.
 Each of the 1,000 simulated worlds ended with the same tally before and after that change.
 
 **What went.** From the store: the embedded etcd server, bundles, views, thinning, stretches, shortcuts and the watch. From the gateway:
@@ -117,3 +117,37 @@ took over a minute, so the scheduler resigned as stuck, was elected again, and b
 deadline if that is longer, which changes nothing at 90 s, and `make check-race` uses the plain kernels. That test then passed alone in 90 s, with its model compiled
 beforehand and a seal of about 40 s. With four cases at once the seals took about two minutes, and every one was finished.
 A gateway that can't seal within the limit still finishes nothing. The whole target has yet to be run to its end.
+
+## The planner's packages
+
+While the planner's eight types shared a package, any of them could write any field of a version, a batch or a task, and several did write
+fields that were not theirs. A version held the trial runner's state and the batcher's, the batcher filled in a batch's forecast, and the judge and the
+dispatcher each changed a task's counters. The driver was handed the planner's own mutable record of an attempt.
+
+They are now [ten packages](../docs/design/scheduling.md), in 88450c3.
+
+| Without tests | Before | After |
+|---|---|---|
+| Lines of package `plan` | 2,842 | 315 |
+| Lines of `plan` and all below it | 5,160 | 5,586 |
+| Methods of `Planner` | 33 | 25: 15 events, 9 questions and one helper |
+
+The growth is package comments, imports and constructors. What went:
+
+- `storing` was the last stage of a batch, and is now in `workload`. Its measure of the archive's growth, on which no decision rests, went to `report` with the other statistics.
+- The judge's only state, the time of the last lie, is a fact about the fleet and moved there.
+- The `frame` that every type embedded was two things, a clock and an outbox. The batcher, the headroom and the reports are not given the outbox.
+- `Answered`, `Rejected`, `Failed` and `Disputed` were one event, and are `Conclude`. `Trusts` is a result of `Deliver`, and four questions for the status are `Summary`.
+- The driver gets an attempt that never changes, and nothing that leads back to the planner's state.
+
+| For the records that several packages read | Verdict |
+|---|---|
+| Private fields, and a getter for each | The compiler would guard them, at the cost of about 45 methods that do nothing |
+| One package of shared records | It would be the old package under a new name |
+| **Exported fields that only their own package writes** | Chosen. A test checks every assignment, with the types. It does not see a write through a copied slice or map |
+
+`workload` has the widest surface, since batches, tasks and attempts point to each other and can't be parted. We looked for mechanisms that only make up
+for others, and removed none that affects a decision, since this change was to alter no behaviour. The best candidate is the batcher's notice, which makes up for grants that leave out an open batch's fixed cost.
+
+To show that nothing changed, we hashed every command with its time, every prover's orders, every grant, and a snapshot every ten seconds. All 316 simulations of the package's
+tests gave the same digests before and after: 3.0 million commands, 2.5 million of them in the first 100 worlds. The hashing is not kept, since any change of behaviour changes it.
