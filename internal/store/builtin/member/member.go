@@ -20,7 +20,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/rpc"
@@ -62,14 +61,13 @@ type Member struct {
 	// running is nil while the voter is off. It becomes settled once it may answer calls.
 	running, settled atomic.Pointer[voter.Voter]
 	hasLog, copying  atomic.Bool
-	frozenAt         atomic.Pointer[time.Time]
+	convening        atomic.Bool
 	detail           atomic.Value // a string: why the store is not answering
 }
 
 // New reads the disk, and returns a member whose voter is off.
 func New(c Config) (*Member, error) {
 	m := &Member{Config: c, fatal: make(chan error, 1)}
-	m.frozenAt.Store(new(time.Time))
 	_, _, err := m.readLog()
 	return m, err
 }
@@ -179,6 +177,7 @@ func (m *Member) report() recovery.Report {
 	return recovery.Report{
 		Incarnation: m.Peers.Incarnation().Incarnation,
 		Voting:      m.running.Load() != nil, Led: m.settled.Load().Status().Led, HasLog: m.hasLog.Load(), Full: m.Full(),
+		Convening: m.convening.Load(),
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/rpc"
@@ -75,7 +74,6 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 	}
 	m.lifecycle.Lock()
 	defer m.lifecycle.Unlock()
-	defer func() { m.frozenAt.Store(new(time.Now())) }()
 	switch call := r.Call; {
 	case ctx.Err() != nil:
 		return none, ctx.Err() // the convener has given up, or this store is stopping

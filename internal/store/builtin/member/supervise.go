@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +15,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 )
+
+// convenerStagger is how much longer each store waits than the one before it, before it convenes a round.
+const convenerStagger = 3 * time.Second
 
 // Run does what package recovery advises, until ctx ends or the store must stop. It then hands over the
 // lead, which needs the store's port, and turns the voter off for good.
@@ -47,7 +51,7 @@ func (m *Member) Run(ctx context.Context) error {
 			pause = time.Second
 		}
 		action, donors := recovery.Next(m.Peers.Self, reports)
-		if action != recovery.Convene {
+		if action != recovery.Convene || slices.ContainsFunc(reports, convening) {
 			lastFine = time.Now()
 		}
 		switch status := m.running.Load().Status(); {
@@ -55,13 +59,14 @@ func (m *Member) Run(ctx context.Context) error {
 		case action == recovery.Join:
 			startCopy("joining", m.join, donors[rand.IntN(len(donors))])
 		case action == recovery.Convene:
-			// The first store convenes. The others would spoil its rounds, so they
-			// step in only after a quiet spell, in case it can't reach everyone.
-			quiet := min(time.Since(lastFine), time.Since(*m.frozenAt.Load()))
-			if quiet >= pause+time.Duration(m.Peers.Self)*3*time.Second {
+			// The first store convenes. The others step in later, in case it can't reach everyone. Rounds spoil
+			// each other, so none begins while another store reports one, however long that takes.
+			if time.Since(lastFine) >= pause+time.Duration(m.Peers.Self)*convenerStagger {
 				m.Log.Info("no quorum: convening all stores")
 				round := recovery.NewRound(m.Peers.Count, incarnationValue())
+				m.convening.Store(true)
 				m.explain(ctx, "convening", convene(ctx, m.Peers, m.Peers.Stores(), round, nil))
+				m.convening.Store(false)
 				lastFine = time.Now()
 			}
 		case status.Led && status.Behind:
@@ -72,6 +77,8 @@ func (m *Member) Run(ctx context.Context) error {
 	}
 	return nil
 }
+
+func convening(r *recovery.Report) bool { return r != nil && r.Convening }
 
 func (m *Member) turnOffIfUnfit() {
 	unfit := func() error {

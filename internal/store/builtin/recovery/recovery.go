@@ -60,10 +60,11 @@ func (g *Gate) Open(nonce Nonce) bool {
 type Report struct {
 	Incarnation Incarnation
 
-	Voting bool // its voter is on
-	Led    bool // and knows of a leader
-	HasLog bool
-	Full   bool
+	Voting    bool // its voter is on
+	Led       bool // and knows of a leader
+	HasLog    bool
+	Full      bool
+	Convening bool // it is making a round's calls
 }
 
 // An Action is what a store should try next.

@@ -1,0 +1,92 @@
+package member
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
+)
+
+// serveRounds returns a member that answers surveys and rounds, and calls beforeFreeze before each Freeze.
+// The caller may run it.
+func serveRounds(t *testing.T, dir, name string, beforeFreeze func()) *Member {
+	config := must(cluster.LoadConfig(filepath.Join(dir, name, "node.json")))
+	credentials, log := must(rpc.LoadCredentials(config)), slog.New(slog.DiscardHandler)
+	others := must(peers.Open(config, credentials))
+	a := must(archive.Open(filepath.Join(config.Data, archive.Folder), log))
+	m := must(New(Config{
+		Disk:   must(voter.OpenDisk(config, others.Incarnation().ID(), 0, log)),
+		Syncer: copies.New(t.Context(), a, others, log), Peers: others, Log: log,
+		Full: func() bool { return false }, Started: func(string) {},
+	}))
+	mux := http.NewServeMux()
+	peers.ReportCall.Handle(mux, func(context.Context, pki.Identity, *builtin.None) (*recovery.Report, error) {
+		return new(m.report()), nil
+	})
+	RoundCall.Handle(mux, func(ctx context.Context, _ pki.Identity, r *RoundRequest) (*RoundReply, error) {
+		if r.Call.Verb == recovery.Freeze {
+			beforeFreeze()
+		}
+		reply, err := m.TakePart(ctx, *r)
+		return &reply, err
+	})
+	listener := must(net.Listen("tcp", config.Listen))
+	var wg sync.WaitGroup
+	wg.Go(m.Syncer.Run)
+	wg.Go(func() { credentials.Serve(t.Context(), listener, mux) })
+	t.Cleanup(func() {
+		wg.Wait()
+		a.Close()
+		credentials.Close()
+	})
+	return m
+}
+
+// A store reads all of its state to answer Freeze, which may take any time. If the others then lost
+// patience and convened too, their rounds would spoil each other for ever.
+func TestNobodySpoilsASlowRound(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(deploy.Init(dir, deploy.Plan{Stores: 3, Gateways: 1, Deadline: time.Minute}))
+	var freezes atomic.Int32
+	convened := make(chan struct{})
+	slowAtFirst := func() {
+		if freezes.Add(1) == 1 {
+			close(convened)
+			process.Sleep(t.Context(), 2*convenerStagger)
+		}
+	}
+	var members []*Member
+	for _, name := range []string{"store-1", "store-2", "store-3"} {
+		members = append(members, serveRounds(t, dir, name, slowAtFirst))
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, m := range members {
+		running.Go(func() { m.Run(t.Context()) })
+		<-convened
+	}
+	for members[0].Voter() == nil && freezes.Load() <= 3 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if n := freezes.Load(); n != 3 {
+		t.Errorf("three stores were frozen %d times", n)
+	}
+}
