@@ -9,7 +9,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/process"
-	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
@@ -56,7 +55,7 @@ func (t *term) seal(b *batch, c command.Finish) ([]byte, error) {
 	card, r := b.version.manifest.Card(), b.withOutputs(c.Pass)
 	results := r.Batch
 	var err error
-	results.Proof, err = proof.Seal(t.ctx, card, &results, r.root, c.Proof)
+	results.Proof, err = t.makeSeal(t.ctx, card, &results, r.root, c.Proof)
 	if err != nil {
 		return nil, err
 	}

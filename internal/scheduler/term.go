@@ -16,6 +16,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
@@ -44,6 +45,8 @@ type term struct {
 	verifying, refereeing, downloading, sealing chan struct{}
 	// logLimiter keeps provers from filling the log.
 	logLimiter *rate.Limiter
+	// makeSeal is proof.Seal, except in a test of its time limit.
+	makeSeal func(context.Context, *receipt.Card, *receipt.Batch, receipt.Digest, []byte) ([]byte, error)
 
 	mu       sync.Mutex
 	planner  *plan.Planner
@@ -63,6 +66,7 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 	t := &term{
 		Candidate: c, ctx: ctx, resign: resign, number: number, mux: http.NewServeMux(),
 		files:       modelfile.NewReader(c.Store),
+		makeSeal:    proof.Seal,
 		verifying:   make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)),
 		refereeing:  make(chan struct{}, 1),
 		sealing:     make(chan struct{}, maxSeals),
