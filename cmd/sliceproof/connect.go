@@ -27,9 +27,9 @@ type operator struct {
 }
 
 func (d clusterDir) operator() (*operator, error) {
-	layout, err := deploy.Load(d.Dir)
+	layout, err := loadLayout(d.Dir)
 	if err != nil {
-		return nil, usageError(fmt.Errorf("--dir: %w", err))
+		return nil, err
 	}
 	roots, err := loadRoots(layout.CA)
 	return &operator{layout, roots}, err
@@ -46,6 +46,15 @@ func (d clusterDir) admin() (*client.Client, error) {
 		return nil, err
 	}
 	return o.connect()
+}
+
+// loadLayout reads the list of a cluster's nodes. dir is the value of --dir.
+func loadLayout(dir string) (*deploy.Layout, error) {
+	layout, err := deploy.Load(dir)
+	if err != nil {
+		return nil, usageError(fmt.Errorf("--dir: %w", err))
+	}
+	return layout, nil
 }
 
 // loadAdmin reads the configuration with which the operator calls nodes. dir is the value of --dir.

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
@@ -28,7 +27,7 @@ type fsckCmd struct {
 func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 	var want archive.Inventory
 	if c.Dir != "" {
-		layout, err := deploy.Load(c.Dir)
+		layout, err := loadLayout(c.Dir)
 		if err != nil {
 			return err
 		}
@@ -37,7 +36,7 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 				c.Data = append(c.Data, n.Data)
 			}
 		}
-		operator, err := deploy.LoadAdmin(c.Dir)
+		operator, err := loadAdmin(c.Dir)
 		if err != nil {
 			return err
 		}

@@ -32,6 +32,9 @@ func (c *replaceKeyCmd) Run(ctx context.Context, con *console) error {
 	if len(c.Nodes) > 0 && c.Kind != deploy.Certificates {
 		return usageError(errors.New("only certificates are replaced node by node"))
 	}
+	if _, err := loadLayout(c.Dir); err != nil {
+		return err
+	}
 	untold, err := deploy.ReplaceKey(ctx, c.Dir, c.Kind, c.Nodes)
 	if err != nil {
 		return err
@@ -53,6 +56,9 @@ type retireKeyCmd struct {
 }
 
 func (c *retireKeyCmd) Run(ctx context.Context, con *console) error {
+	if _, err := loadLayout(c.Dir); err != nil {
+		return err
+	}
 	untold, err := deploy.RetireKey(ctx, c.Dir, c.Kind, c.Force)
 	if _, ok := errors.AsType[deploy.Untold](err); ok {
 		return unreachableError(fmt.Errorf("%w\nNothing was retired. %s Then run 'keys retire %s', or give that --force", err, copyKeys, c.Kind))
@@ -96,6 +102,9 @@ func reportKey(con *console, dir string, kind deploy.KeyKind, untold deploy.Unto
 type keysStatusCmd struct{ clusterDir }
 
 func (c *keysStatusCmd) Run(ctx context.Context, con *console) error {
+	if _, err := loadLayout(c.Dir); err != nil {
+		return err
+	}
 	status, err := deploy.KeysOf(ctx, c.Dir)
 	if err != nil {
 		return err

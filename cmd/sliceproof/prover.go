@@ -29,6 +29,9 @@ func (c *addProverCmd) Run(_ context.Context, con *console) error {
 	if c.Port < 0 || c.Port >= 65535 {
 		return usageError(errors.New("--port is out of range"))
 	}
+	if _, err := loadLayout(c.Dir); err != nil {
+		return err
+	}
 	n, err := deploy.AddProver(c.Dir, c.Host, c.Port)
 	if err != nil {
 		return err

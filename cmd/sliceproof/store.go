@@ -33,6 +33,9 @@ func (c *replaceCmd) Run(ctx context.Context, con *console) error {
 	if c.Port < 0 || c.Port >= 65535 {
 		return usageError(errors.New("--port is out of range"))
 	}
+	if _, err := loadLayout(c.Dir); err != nil {
+		return err
+	}
 	n, untold, err := deploy.Replace(ctx, c.Dir, c.Name, c.Host, c.Port)
 	if err != nil {
 		return err
@@ -57,7 +60,7 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) error {
 	if !c.AcceptLoss {
 		return usageError(errors.New("this can lose accepted requests and results: read docs/guides/operations.md, and add --accept-loss"))
 	}
-	operator, err := deploy.LoadAdmin(c.Dir)
+	operator, err := loadAdmin(c.Dir)
 	if err != nil {
 		return err
 	}
