@@ -47,6 +47,11 @@ func Open(dir string, options *pebble.Options, log *slog.Logger, damaged func(er
 	return &DB{db, dir, options}, nil
 }
 
+// InMemory returns an empty database that uses no disk and logs nothing.
+func InMemory() (*pebble.DB, error) {
+	return pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: logger{log: slog.New(slog.DiscardHandler)}})
+}
+
 // unlocked leaves out Pebble's lock file. The store's data folder has a lock of its own.
 type unlocked struct{ vfs.FS }
 

@@ -9,11 +9,11 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 )
 
 // A snapshot is a whole state as a stream, for a store that joins or for a backup. It is the state's keys
@@ -147,7 +147,7 @@ func InspectSnapshot(r io.Reader) (_ Meta, files []builtin.FileBlobs, _ error) {
 
 // SnapshotContents returns what a snapshot holds, but for the files and the segments.
 func SnapshotContents(r io.Reader) (*store.Contents, error) {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	db, err := kv.InMemory()
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@
 //  3. Meta.Sum is the sum of the hashes of all other keys and values. So a copy of the state can be checked
 //     by itself, and two stores can compare their states by comparing their Metas.
 //
-// It imports packages store, builtin and recovery.
+// It imports packages store, builtin, kv and recovery.
 package state
 
 import (

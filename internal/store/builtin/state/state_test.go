@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -222,6 +223,18 @@ func TestADamagedSnapshotIsRefused(t *testing.T) {
 		if got, _, err := InspectSnapshot(bytes.NewReader(flipped)); err == nil && got.digest() != meta.digest() {
 			t.Fatalf("it passes with byte %d flipped", i)
 		}
+	}
+}
+
+// Pebble's default logger writes to standard error, where an operator who restores a backup would see it.
+func TestReadingASnapshotLogsNothing(t *testing.T) {
+	sound := snapshot(everyKind(t, 1, 11).Machine)
+	var logged bytes.Buffer
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(&logged)
+	must(SnapshotContents(bytes.NewReader(sound)))
+	if logged.Len() > 0 {
+		t.Errorf("it logged %q", &logged)
 	}
 }
 
