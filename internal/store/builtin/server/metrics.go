@@ -7,8 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/sliceproof/sliceproof/internal/codec"
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 	"github.com/sliceproof/sliceproof/internal/telemetry"
@@ -57,7 +55,7 @@ func newMetrics(s *server) *metrics {
 	gauge("open_bytes", "The size of those requests.", func() float64 { return float64(s.meta().OpenBytes) })
 	// The scheduler has this figure too, but only of the requests that it has heard of.
 	gauge("oldest_open_seconds", "Age of the first request that has no outcome.", s.measure(oldestOpen))
-	gauge("batch_records", "Batches that are recorded.", s.measure(func(view *state.View) (float64, error) {
+	gauge("batch_records", "Batches that are recorded.", s.measure(func(_ *state.Machine, view *state.View) (float64, error) {
 		batches, err := view.Batches()
 		return float64(len(batches)), err
 	}))
@@ -77,22 +75,21 @@ func newMetrics(s *server) *metrics {
 }
 
 // measure returns a gauge of this store's own state, which is 0 while the store is not voting.
-func (s *server) measure(f func(*state.View) (float64, error)) func() float64 {
+func (s *server) measure(f func(*state.Machine, *state.View) (float64, error)) func() float64 {
 	return func() (value float64) {
 		v := s.member.Voter()
 		v.Use(context.Background(), func(context.Context) (err error) {
-			value, err = voter.Read(v, f)
+			value, err = voter.Read(v, func(view *state.View) (float64, error) { return f(v.Machine(), view) })
 			return err
 		})
 		return value
 	}
 }
 
-func oldestOpen(view *state.View) (float64, error) {
-	records, _, err := view.Records(0, 1)
-	var first store.Request
-	if len(records) == 0 || codec.Unmarshal(records[0], &first) != nil {
+func oldestOpen(m *state.Machine, view *state.View) (float64, error) {
+	accepted, err := m.OldestOpen(view)
+	if accepted.IsZero() {
 		return 0, err
 	}
-	return time.Since(first.Accepted).Seconds(), nil
+	return time.Since(accepted).Seconds(), nil
 }

@@ -1,10 +1,14 @@
 package state
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,6 +25,8 @@ func Found(db *pebble.DB) error {
 // A Machine applies commands to the state in a database. One goroutine may call Apply, and any the rest.
 type Machine struct {
 	db *pebble.DB
+	// firstOpen is a sequence number before which no request is open.
+	firstOpen atomic.Uint64
 
 	mu      sync.Mutex
 	meta    Meta
@@ -92,6 +98,22 @@ func (m *Machine) Meta() Meta {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.meta
+}
+
+// OldestOpen returns when the first open request in a view of this machine was accepted, or the zero time.
+// It goes on from where the last call stopped, so that it passes each decided request's tombstone only once.
+func (m *Machine) OldestOpen(v *View) (time.Time, error) {
+	var first summary
+	sequence := v.Meta.Sequence + 1
+	err := v.scan(summaryTable.numbered(m.firstOpen.Load()), (summaryTable + 1).key(""), func(key, value []byte) error {
+		sequence = binary.BigEndian.Uint64(key[1:])
+		return cmp.Or(codec.Unmarshal(value, &first), errEnough)
+	})
+	if err != nil && !errors.Is(err, errEnough) {
+		return time.Time{}, err
+	}
+	m.firstOpen.Store(sequence)
+	return first.Accepted, nil
 }
 
 // Await returns the first Meta, from the latest on, of which a condition holds.

@@ -226,6 +226,37 @@ func TestADamagedSnapshotIsRefused(t *testing.T) {
 	}
 }
 
+// Pebble keeps a tombstone for each deleted key until a compaction, and under load there are millions.
+func TestFrequentReadsDoNotWalkOverDecidedRequests(t *testing.T) {
+	s, ids := begin(t), rand.Perm(1000)
+	s.accept(0, ids...)
+	s.accept(0, 1000)
+	s.do(commit(s.Meta(), ids...))
+	steps := func(f func(*View)) int {
+		return read(s.Machine, func(v *View) (int, error) {
+			f(v)
+			return v.it.Stats().ForwardStepCount[pebble.InternalIterCall], nil
+		})
+	}
+	if n := steps(func(v *View) { must(v.Files()) }); n > 10 {
+		t.Errorf("listing no files took %d steps", n)
+	}
+	var oldest time.Time
+	findOldest := func(v *View) { oldest = must(s.OldestOpen(v)) }
+	steps(findOldest)
+	if n := steps(findOldest); n > 10 || oldest.Unix() != 1e9 {
+		t.Errorf("finding the oldest request again took %d steps, and gave %v", n, oldest)
+	}
+	s.do(commit(s.Meta(), 1000))
+	if steps(findOldest); !oldest.IsZero() {
+		t.Errorf("with none open, the oldest is of %v", oldest)
+	}
+	s.accept(2, 1001)
+	if steps(findOldest); oldest.IsZero() {
+		t.Error("a later request is not found")
+	}
+}
+
 // Pebble's default logger writes to standard error, where an operator who restores a backup would see it.
 func TestReadingASnapshotLogsNothing(t *testing.T) {
 	sound := snapshot(everyKind(t, 1, 11).Machine)

@@ -69,7 +69,10 @@ var errEnough = errors.New("the scan has had enough")
 
 // scan calls f with each key and value from one key up to another, until f returns an error.
 func (v *View) scan(from, before []byte, f func(key, value []byte) error) error {
-	for ok := v.it.SeekGE(from); ok && bytes.Compare(v.it.Key(), before) < 0; ok = v.it.Next() {
+	// Without the bound, the last step would pass over all the tombstones that follow, as of decided requests.
+	v.it.SetBounds(from, before)
+	defer v.it.SetBounds(firstKey, afterLastKey)
+	for ok := v.it.First(); ok; ok = v.it.Next() {
 		value, err := v.it.ValueAndErr()
 		if err == nil {
 			err = f(v.it.Key(), value)
