@@ -113,15 +113,25 @@ func (m Method[Request, Reply]) Call(ctx context.Context, c Dialer, to cluster.P
 
 // Prepare encodes a request, which it never reads again, for any number of calls.
 func (m Method[Request, Reply]) Prepare(request *Request) func(context.Context, Dialer, cluster.Peer) (*Reply, error) {
+	body := Encode(request)
+	return func(ctx context.Context, c Dialer, to cluster.Peer) (*Reply, error) { return m.Send(ctx, c, to, body) }
+}
+
+// Encoded is a request as it is sent.
+type Encoded[Request any] []byte
+
+// Encode never reads the request again.
+func Encode[Request any](request *Request) Encoded[Request] {
 	pieces, _ := encodeMessage(request)
 	body := pieces[0]
 	for _, piece := range pieces[1:] {
 		body = append(body, piece...)
 	}
-	return func(ctx context.Context, c Dialer, to cluster.Peer) (*Reply, error) { return m.send(ctx, c, to, body) }
+	return body
 }
 
-func (m Method[Request, Reply]) send(ctx context.Context, c Dialer, to cluster.Peer, body []byte) (*Reply, error) {
+// Send is Call for a request that has been encoded.
+func (m Method[Request, Reply]) Send(ctx context.Context, c Dialer, to cluster.Peer, body Encoded[Request]) (*Reply, error) {
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.Addr+m.Path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -3,6 +3,8 @@ package builtin
 import (
 	"context"
 	"errors"
+	"net"
+	"net/http"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -20,8 +22,34 @@ type readings struct{ atomic.Int32 }
 
 func (r *readings) MarshalCBOR() ([]byte, error) { return codec.Marshal(r.Add(1)), nil }
 
-// An attempt can outlive ask, whose caller is by then free to change the request.
-func TestNoAttemptReadsTheRequest(t *testing.T) {
+func TestOnlyTheFirstStoreIsToldThatAGroupIsNew(t *testing.T) {
+	config, credentials := layOut(t)
+	var asNew, asAgain atomic.Int32
+	for _, peer := range config.Stores {
+		own, err := cluster.LoadConfig(filepath.Join(filepath.Dir(config.Keys), "..", peer.Name, "node.json"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		mux := http.NewServeMux()
+		mux.HandleFunc(AcceptCall.Path, func(w http.ResponseWriter, _ *http.Request) { asNew.Add(1); rpc.Refuse(w, store.ErrBusy) })
+		mux.HandleFunc(AcceptAgainCall.Path, func(w http.ResponseWriter, _ *http.Request) { asAgain.Add(1); rpc.Refuse(w, store.ErrInvalid) })
+		server, loadErr := rpc.LoadCredentials(own)
+		listener, err := net.Listen("tcp", own.Listen)
+		if err := errors.Join(loadErr, err); err != nil {
+			t.Fatal(err)
+		}
+		go server.Serve(t.Context(), listener, mux)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := NewClient(config, credentials).Accept(ctx, store.Request{}, store.Version{})
+	if asNew.Load() > 1 || asAgain.Load() == 0 {
+		t.Errorf("it was sent as new %d times and again %d times, and the error is %v", asNew.Load(), asAgain.Load(), err)
+	}
+}
+
+// layOut returns the gateway of a cluster of three stores, of which nothing is running.
+func layOut(t *testing.T) (*cluster.Config, *rpc.Credentials) {
 	dir := t.TempDir()
 	_, laidOut := deploy.Init(dir, deploy.Plan{Stores: 3, Gateways: 1, Deadline: time.Minute})
 	config, err := cluster.LoadConfig(filepath.Join(dir, "gateway-1", "node.json"))
@@ -32,10 +60,16 @@ func TestNoAttemptReadsTheRequest(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return config, credentials
+}
+
+// An attempt can outlive ask, whose caller is by then free to change the request.
+func TestNoAttemptReadsTheRequest(t *testing.T) {
+	config, credentials := layOut(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
 	var request readings
-	_, err = ask(ctx, NewClient(config, credentials), rpc.Method[readings, None]{Path: "/"}, &request, quick)
+	_, err := ask(ctx, NewClient(config, credentials), rpc.Method[readings, None]{Path: "/"}, &request, quick)
 	if !errors.Is(err, store.ErrUnavailable) || request.Load() != 1 {
 		t.Errorf("with no store running it was read %d times, and the error is %v", request.Load(), err)
 	}

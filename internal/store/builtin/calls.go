@@ -10,7 +10,10 @@ import (
 // The calls that a store answers. Each may be repeated, or sent to several
 // stores at once, without changing its effect. No prover may make any.
 var (
-	AcceptCall   = call[[]Submission, []Answer]("accept", 16<<20, 0)
+	AcceptCall = call[[]Submission, []Answer]("accept", 16<<20, 0)
+	// AcceptAgainCall is AcceptCall for a group that some store may already have proposed.
+	AcceptAgainCall = call[[]Submission, []Answer]("accept-again", 16<<20, 0)
+
 	ReadCall     = call[[]store.Key, []store.Status]("read", 0, 4<<20)
 	ArchivedCall = call[[]store.Key, []store.Status]("archived", 0, 4<<20)
 	FollowCall   = call[Cursor, Page]("follow", 0, store.MaxSegment)

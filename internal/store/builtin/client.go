@@ -41,7 +41,7 @@ func NewClient(config *cluster.Config, credentials *rpc.Credentials) *Client {
 		Size:     func(s Submission) int { return len(s.Request.Codes) },
 		Patience: acceptPatience,
 		Send: func(ctx context.Context, group []Submission) (*[]Answer, error) {
-			return ask(ctx, c, AcceptCall, &group, quick)
+			return hedge(ctx, c, AcceptCall, AcceptAgainCall, &group, quick)
 		},
 	}
 	c.reads = &coalesce.Coalescer[store.Key, store.Status]{
@@ -66,13 +66,19 @@ const acceptPatience = 3 * time.Second
 // PollTime is the longest that a store holds a call while it has no news.
 const PollTime = time.Second
 
-// ask returns the first answer from any store. A store that is paused or cut off never answers, so whenever
-// patience runs out, ask tries one more store. It leaves the earlier calls open, since those stores may only be
-// slow.
+// ask returns the first answer from any store.
 func ask[Request, Reply any](ctx context.Context, c *Client, m rpc.Method[Request, Reply], request *Request, patience time.Duration) (*Reply, error) {
+	return hedge(ctx, c, m, m, request, patience)
+}
+
+// hedge makes the call first on one store. A store that is paused or cut off never answers, so whenever patience
+// runs out, hedge makes the call again on one more. It leaves the earlier calls open, since those stores may only be slow.
+func hedge[Request, Reply any](
+	ctx context.Context, c *Client, first, again rpc.Method[Request, Reply], request *Request, patience time.Duration,
+) (*Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	call := m.Prepare(request) // now, since an attempt may outlive this function
+	m, body := first, rpc.Encode(request) // now, since an attempt may outlive this function
 	type attempt struct {
 		store int
 		reply *Reply
@@ -91,10 +97,11 @@ func ask[Request, Reply any](ctx context.Context, c *Client, m rpc.Method[Reques
 				next = (next + 1) % n
 				if !asking[i] {
 					asking[i] = true
-					go func() {
-						reply, err := call(ctx, c.fence, c.credentials.Stores()[i])
+					go func(m rpc.Method[Request, Reply]) {
+						reply, err := m.Send(ctx, c.fence, c.credentials.Stores()[i], body)
 						done <- attempt{i, reply, err}
-					}()
+					}(m)
+					m = again
 					break
 				}
 			}

@@ -93,7 +93,7 @@ func (l *Log) Last() recovery.Position {
 // After returns the commands of the entries after one, committed or not.
 func (l *Log) After(index uint64) (commands [][]byte) {
 	for _, e := range l.entries {
-		if _, command := splitEntry(e.GetData()); command != nil && e.GetIndex() > index {
+		if _, command := splitEntry(e.GetData()); len(command) > 0 && e.GetIndex() > index {
 			commands = append(commands, command)
 		}
 	}

@@ -15,6 +15,19 @@ import (
 // recorded rather than proposing them again.
 const acceptingBytes, smallestGroup = 16 << 20, 2 << 20
 
+// acceptAgain first waits for all that is on its way through the log, which may include the group. Otherwise every
+// store that a client asked would propose it, and stores that had fallen behind would get several times the work.
+func (s *server) acceptAgain(ctx context.Context, group []builtin.Submission) ([]builtin.Answer, error) {
+	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) ([]builtin.Answer, error) {
+		if s.roomForWork() {
+			if err := v.Drain(ctx); err != nil {
+				return nil, err
+			}
+		}
+		return s.accept(ctx, group)
+	})
+}
+
 // accept records each request whose key is new and whose version is active.
 func (s *server) accept(ctx context.Context, group []builtin.Submission) ([]builtin.Answer, error) {
 	if len(group) > builtin.MaxGroup {

@@ -1,8 +1,13 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
+	"os"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,6 +99,46 @@ func TestOnlyTheFirstCandidateIsRecorded(t *testing.T) {
 		}
 		d.kill(d.all()...)
 		d.start(d.all()...)
+	}
+}
+
+// A client sends a slow group again. If each copy were proposed, slow stores would only get slower.
+func TestAGroupThatIsSentAgainEntersTheLogOnce(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	leader := d.leader()
+	followers := []int{(leader + 1) % 3, (leader + 2) % 3}
+	group := []builtin.Submission{{Request: request(0, d.version), Since: d.version.Since}}
+	group[0].Request.Codes = []byte(rand.Text())
+	copiesAt := func(i int) (n int) {
+		for _, path := range must(filepath.Glob(filepath.Join(d.nodes[i].Data, "state", "*.log"))) {
+			data, _ := os.ReadFile(path)
+			n += bytes.Count(data, group[0].Request.Codes)
+		}
+		return n
+	}
+	credentials := must(rpc.LoadCredentials(d.config("gateway-1")))
+	defer credentials.Close()
+	var first, again sync.WaitGroup
+	var refused atomic.Bool // as it is if the leader has noticed the pause already
+	d.pause(followers...)
+	first.Go(func() {
+		builtin.AcceptCall.Call(d.ctx, credentials, credentials.Stores()[leader], &group)
+		refused.Store(true)
+	})
+	eventually(t, "the first copy is in the log", func() bool { return copiesAt(leader) > 0 || refused.Load() })
+	again.Go(func() {
+		if s := callAt(d, leader, builtin.AcceptAgainCall, group)[0].Status; s.State != store.Open || !s.Fresh {
+			t.Errorf("the second call gives %+v", s)
+		}
+	})
+	time.Sleep(100 * time.Millisecond) // for the second call to arrive while the first waits
+	d.resume(followers...)
+	first.Wait()
+	again.Wait()
+	d.stop(d.all()...)
+	if n := max(copiesAt(followers[0]), copiesAt(followers[1])); n > 2 {
+		t.Errorf("the input was written %d times, and not just in one command and one record", n)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 func (s *server) routes() http.Handler {
 	guarded := http.NewServeMux()
 	route(guarded, s, builtin.AcceptCall, s.accept)
+	route(guarded, s, builtin.AcceptAgainCall, s.acceptAgain)
 	route(guarded, s, builtin.ReadCall, s.read)
 	route(guarded, s, builtin.ArchivedCall, s.archived)
 	route(guarded, s, builtin.FollowCall, s.follow)

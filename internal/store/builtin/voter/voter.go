@@ -132,6 +132,12 @@ func (v *Voter) Propose(ctx context.Context, c state.Command) (state.Result, err
 // Sync returns once this voter has applied all that was committed before the call.
 func (v *Voter) Sync(ctx context.Context) error { return v.node.Sync(ctx) }
 
+// Drain returns once this voter has applied all that the leader had been sent before the call, committed or not.
+func (v *Voter) Drain(ctx context.Context) error {
+	_, err := v.node.Propose(ctx, nil)
+	return err
+}
+
 // Read calls f with the state as this voter has it: committed, but perhaps behind.
 func Read[T any](v *Voter, f func(*state.View) (T, error)) (none T, _ error) {
 	view, err := state.NewView(v.db.DB)
