@@ -5,6 +5,7 @@ package storetest
 import (
 	"context"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -44,12 +45,21 @@ func Start(t testing.TB, plan deploy.Plan) *Cluster {
 	}
 	for _, n := range c.Nodes {
 		if n.Role == cluster.Store {
+			SpareBallast(t, n.Data)
 			c.StartStore(n.Name)
 			t.Cleanup(func() { c.StopStore(n.Name) })
 		}
 	}
 	c.WaitRedundant()
 	return c
+}
+
+// SpareBallast saves a test 64 MiB of disk. A store does without its ballast if a folder is in the way.
+func SpareBallast(t testing.TB, data string) {
+	t.Helper()
+	if err := os.MkdirAll(filepath.Join(data, "ballast", "none"), 0o700); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // Config returns the configuration of a node, such as "gateway-1", or of "admin".

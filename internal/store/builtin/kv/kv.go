@@ -31,7 +31,7 @@ type DB struct {
 // calls damaged, from any goroutine, when Pebble meets a bad checksum.
 func Open(dir string, options *pebble.Options, log *slog.Logger, damaged func(error)) (*DB, error) {
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
-	options.FS = unlocked{vfs.Default}
+	options.FS = fileSystem{vfs.Default}
 	options.Logger = logger{log.With("database", filepath.Base(dir)), options.ReadOnly}
 	options.DisableTableStats = options.ReadOnly
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
@@ -52,10 +52,25 @@ func InMemory() (*pebble.DB, error) {
 	return pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: logger{log: slog.New(slog.DiscardHandler)}})
 }
 
-// unlocked leaves out Pebble's lock file. The store's data folder has a lock of its own.
-type unlocked struct{ vfs.FS }
+type fileSystem struct{ vfs.FS }
 
-func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+// Lock leaves out Pebble's lock file. The store's data folder has a lock of its own.
+func (fileSystem) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// Create limits what a file reserves. Pebble would reserve 70 MB for a write-ahead log as soon as it has one entry.
+func (fs fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return cappedFile{f}, nil
+}
+
+type cappedFile struct{ vfs.File }
+
+func (f cappedFile) Preallocate(offset, length int64) error {
+	return f.File.Preallocate(offset, min(length, 8<<20))
+}
 
 // Tables lists the files that hold the database's entries.
 func (db *DB) Tables() (paths []string, _ error) {

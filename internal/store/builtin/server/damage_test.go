@@ -169,6 +169,7 @@ func TestABallastThatTakesNoRoomIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 1)
 	path := filepath.Join(d.nodes[0].Data, "ballast")
+	check(os.RemoveAll(path))
 	check(os.WriteFile(path, nil, 0o600))
 	check(os.Truncate(path, 64<<20)) // one hole, as a backup restores it
 	d.begin()

@@ -72,12 +72,19 @@ func layOut(t testing.TB, stores int) *drill {
 	defer storetest.NoForks()()
 	d := &drill{t: t, ctx: testContext(t), dir: t.TempDir(), running: make([]*exec.Cmd, stores)}
 	d.nodes = must(deploy.Init(d.dir, deploy.Plan{Stores: stores, Gateways: 1, Deadline: time.Minute})).Nodes[1:]
+	for _, n := range d.nodes {
+		storetest.SpareBallast(t, n.Data)
+	}
 	gateway := d.config("gateway-1")
 	d.client = builtin.NewClient(gateway, must(rpc.LoadCredentials(gateway)))
 	t.Cleanup(func() {
 		d.kill(d.all()...)
 		for _, n := range d.nodes {
-			if output, _ := os.ReadFile(n.LogPath()); t.Failed() {
+			output, _ := os.ReadFile(n.LogPath())
+			if _, race, found := strings.Cut(string(output), "WARNING: DATA RACE"); found { // a killed process has no exit code to say so
+				t.Errorf("%s has a data race:%.8000s", n.Name, race)
+			}
+			if t.Failed() {
 				t.Logf("%s:\n%s", n.Name, output[max(0, len(output)-8<<10):])
 			}
 		}
