@@ -39,6 +39,7 @@ type simProver struct {
 	jobs    []*job // the attempts that it was last ordered, and any orphans
 	kept    map[duty.TaskID]bool
 	hashed  map[simKey]bool
+	touched int64     // the most memory that any of its tasks has used
 	worked  time.Time // when it last had a job
 
 	// A hostile prover may forge its offers and answers, and choose when each answer is due.
@@ -55,6 +56,15 @@ type simHost struct {
 	speed  float64
 	hidden bool
 	asked  float64
+	// paging is the core-seconds that it takes to touch a GiB for the first time.
+	paging float64
+}
+
+// touch returns what an attempt takes beyond its load, because its prover has not used so much memory before.
+func (p *simProver) touch(a *command.Attempt) float64 {
+	fresh := max(0, a.Memory-p.touched)
+	p.touched += fresh
+	return p.host.paging * float64(fresh) / (1 << 30)
 }
 
 type job struct {
@@ -135,7 +145,7 @@ func (s *sim) obey(p *simProver) {
 		m := s.model(a.Batch.Model)
 		j := &job{
 			Attempt: a, state: s.planner.work.Attempts[a.ID], planner: s.planner,
-			left: s.bias * (m.trueCost(m.load(a)) + m.hashKey(p, a)) * (0.85 + 0.3*s.rand.Float64()),
+			left: s.bias * (m.trueCost(m.load(a)) + m.hashKey(p, a) + p.touch(a)) * (0.85 + 0.3*s.rand.Float64()),
 		}
 		orphan := slices.IndexFunc(p.jobs, func(j *job) bool { return j.planner != s.planner && idOf(j.Attempt) == idOf(a) })
 		if a.Resume && orphan >= 0 {

@@ -3,6 +3,8 @@ package plan
 import (
 	"testing"
 	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 )
 
 // These are the cases in which counting provers and requests, and not work, went wrong on real clusters.
@@ -111,6 +113,37 @@ func TestAFloodOnThreeProversOfOneCoreUnderAShortDeadline(t *testing.T) {
 			s.expectSlack()
 		}
 	}
+}
+
+// A prover's first slice in a large class hashes a key and touches new memory, which can take as long as the proof.
+// The costs are those measured for 16 layers of 2,048 on a new virtual machine, and the speeds those of others.
+func TestAFloodFromColdOnNewMachines(t *testing.T) {
+	t.Parallel()
+	for _, deadline := range []time.Duration{20 * time.Second, 30 * time.Second} {
+		for _, speed := range []float64{0.8, 1, 1.25, 1.6, 2} {
+			for seed := range uint64(12) {
+				provers := separate(3, 1)
+				for _, p := range provers {
+					p.host.speed, p.host.paging = speed, 2.5*speed
+				}
+				s := newCluster(t, seed, Config{Deadline: deadline, Target: 5 * time.Second}, provers)
+				s.mustPublish(sixteenLayers())
+				s.run(1500, 50*time.Second)
+				s.expectOnTime()
+			}
+		}
+	}
+}
+
+func sixteenLayers() *simModel {
+	var classes [][]*shape.Class
+	for _, n := range []float64{2, 4, 8, 16} {
+		c := costs{slice: 0.1 + 1.2/n, sliceRow: 0.004 / n, endsRow: 0.0001, join: 0.45 + 0.15*min(n, 8), runRow: 0.0004}
+		classes = append(classes, chain(int(n), 9, c, allSizes...))
+	}
+	m := newSimModel(1, classes...)
+	m.keys = 2.2
+	return m
 }
 
 func TestAFullClusterMayLoseAFifthOfItsProvers(t *testing.T) {

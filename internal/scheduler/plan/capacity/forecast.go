@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"math"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
@@ -99,8 +100,8 @@ type Menu struct {
 // NewMenu keeps the classes that take at most limit seconds. The steady one is chosen among those whose
 // batches can follow one another within aim seconds: a request may wait for one batch while its own fills,
 // and then for its own. Both bounds give way for classes that take little longer than the quickest.
-// NewMenu returns nil if there are no forecasts.
-func NewMenu(forecasts []Forecast, aim, limit float64) *Menu {
+// The slack is the seconds from the limit to the deadline. NewMenu returns nil if there are no forecasts.
+func NewMenu(forecasts []Forecast, aim, limit, slack float64) *Menu {
 	if len(forecasts) == 0 {
 		return nil
 	}
@@ -116,6 +117,7 @@ func NewMenu(forecasts []Forecast, aim, limit float64) *Menu {
 	aim = max(aim, 1.25*(m.Quickest.Busy+m.Quickest.Latency()))
 	limit = max(limit, 1.15*m.Quickest.Latency())
 	m.all = slices.DeleteFunc(m.all, func(f *Forecast) bool { return f.Latency() > limit })
+	m.dropLongTasks(slack)
 	for _, f := range m.all {
 		i, found := slices.BinarySearchFunc(m.sizes, f.Rows, func(f *Forecast, rows int) int { return f.Rows - rows })
 		if !found {
@@ -130,7 +132,6 @@ func NewMenu(forecasts []Forecast, aim, limit float64) *Menu {
 			m.sizes = slices.Delete(m.sizes, i, i+1)
 		}
 	}
-	perRow := func(f *Forecast) float64 { return f.cost() / float64(f.Rows) }
 	m.Bulk = least(m.sizes, perRow)
 	safe := func(f *Forecast) float64 { return late - (f.Busy - m.Share(1)) - 2*f.Tail }
 	// A class that is not safe at its full depth leaves the provers idle for a part of the time.
@@ -138,6 +139,17 @@ func NewMenu(forecasts []Forecast, aim, limit float64) *Menu {
 	m.Steady = least(slices.DeleteFunc(slices.Clone(m.all), func(f *Forecast) bool { return f.Busy+f.Latency() > aim }), sustained)
 	m.Depth = min(m.Steady.Latency(), safe(m.Steady))
 	return m
+}
+
+func perRow(f *Forecast) float64 { return f.cost() / float64(f.Rows) }
+
+// dropLongTasks leaves out the classes in which one stalled task would take more than the slack. A prover's first
+// task in a class can cost as much as a stall, since it hashes a key and touches new memory. The slack gives way
+// for a class that is much cheaper: one whose tasks are four times too long must have twice the throughput.
+func (m *Menu) dropLongTasks(slack float64) {
+	best := least(m.all, func(f *Forecast) float64 { return perRow(f) * math.Sqrt(max(1, f.Stall/slack)) })
+	longest := max(slack, m.Quickest.Stall, best.Stall)
+	m.all = slices.DeleteFunc(m.all, func(f *Forecast) bool { return f.Stall > longest })
 }
 
 // least returns the first of the forecasts with the lowest score.

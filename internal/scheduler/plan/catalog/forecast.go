@@ -58,7 +58,7 @@ func (c *Catalog) Refresh() {
 				v.Forecasts = append(v.Forecasts, c.meter.Forecast(class, &v.Rates, pools.of(able), 1+c.MaxProofs()/len(class.Nodes)))
 			}
 		}
-		v.Menu = capacity.NewMenu(v.Forecasts, c.clock.Mark(clock.SteadyMark), c.clock.Mark(clock.LateMark))
+		v.Menu = capacity.NewMenu(v.Forecasts, c.clock.Mark(clock.SteadyMark), c.clock.Mark(clock.LateMark), c.clock.Mark(1-clock.LateMark))
 		if v.Menu != nil && c.clock.Since(v.Wanted) < admission.Lifetime {
 			// An open batch's fixed cost is in the backlog already, so only its rows are yet to come.
 			tail, growth = max(tail, v.Menu.Steady.Tail), max(growth, v.Menu.Steady.Busy-v.Menu.Share(1))

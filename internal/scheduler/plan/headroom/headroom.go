@@ -93,6 +93,8 @@ func (h *Headroom) terms(v *catalog.Version, bytes float64) admission.Terms {
 	heavy := h.clock.Mark(clock.AdmitMark) - h.catalog.Allowance
 	// A batch is not opened unless there is time for its rows to be worth its fixed cost.
 	light := h.clock.Mark(clock.DueMark) - max(min(2*t.Opening, steady.Busy), t.Price) - steady.Tail
+	// The tail is the least certain part of a forecast. So a backlog deeper than the provers need must leave time for two.
+	light = min(light, max(light+h.clock.Mark(clock.CloseMark-clock.DueMark)-steady.Tail, steady.Latency()))
 	// Slack gives way if it would leave no time to fill one batch during the tail of the last.
 	if steady.Latency() <= h.clock.Mark(clock.LateMark) {
 		least := v.Menu.Depth - t.Price
