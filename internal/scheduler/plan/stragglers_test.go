@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
 
@@ -39,4 +40,28 @@ func TestStalledChecksGiveUpTheirSlots(t *testing.T) {
 	}
 	s.run(5000, time.Second)
 	s.keptPromises()
+}
+
+// A copy on a prover that is thirty times slower would be waited for thirty times as long.
+func TestAStalledTaskReturnsToTheOnlyFastProver(t *testing.T) {
+	provers := append(separate(1, 8), separate(2, 1)...)
+	provers[1].host.speed, provers[2].host.speed = 0.25, 0.25
+	s := newCluster(t, 1, Config{Deadline: 20 * time.Second, Target: 10 * time.Second}, provers)
+	s.mustPublish(inCuts(1, 2, 0.01, 2))
+	s.run(200, time.Minute)
+	s.drain()
+	stalled := false
+	provers[0].delay = func(a *workload.Attempt) time.Time {
+		if stalled || a.Task.Kind != shape.Slice || a.Task.Batch.Rows < 1024 {
+			return s.now
+		}
+		stalled = true
+		return s.now.Add(2 * time.Minute)
+	}
+	s.reset()
+	s.run(300, time.Minute)
+	s.expectOnTime()
+	if !stalled {
+		t.Error("no long task stalled")
+	}
 }

@@ -30,8 +30,6 @@ const (
 	// gather is how long a first request waits to see whether it is alone. While the provers have other
 	// work it waits up to busyGather, by when the gateways have heard that its batch has room.
 	gather, busyGather = 20 * time.Millisecond, 500 * time.Millisecond
-	// No batch is closed for the sake of a prover that is verySlow times slower than the fastest.
-	verySlow = 8
 	// A fixed cost of under noticeMark of the deadline is too small to warn the gateways of (see giveNotice).
 	noticeMark = 0.04
 )
@@ -211,7 +209,7 @@ func (c *Batcher) Closing(v *catalog.Version) bool { return c.clock.Since(c.noti
 // that it can't take, the batch's fixed cost falls on the others too, and so must be affordable.
 func (c *Batcher) hasIdleProver(v *catalog.Version, f *capacity.Forecast, affordable bool) bool {
 	idle := func(prover *fleet.Prover) bool {
-		useful := !c.dispatcher.BackedUp || affordable && c.meter.Speed(prover.Name)*verySlow >= v.Fastest
+		useful := !c.dispatcher.BackedUp || affordable && c.meter.Speed(prover.Name)*capacity.VerySlow >= v.Fastest
 		return useful && prover.Idle() && prover.Responsive(c.clock.Now) && prover.HasMemory(f.Memory)
 	}
 	return len(c.work.UnderWay()) == len(c.work.Batches) && slices.ContainsFunc(v.Eligible, idle)

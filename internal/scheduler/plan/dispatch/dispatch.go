@@ -187,6 +187,13 @@ func (r *round) choose(t *workload.Task, extra int, preferred []*fleet.Prover) (
 			fastest = c.speed
 		}
 	}
+	// A stalled task's first copy stays with its prover if all that suit are far slower.
+	if len(t.Attempts) == 1 && t.Copies == 0 && fastest > 0 {
+		own := t.Attempts[0].Prover
+		if speed := r.meter.Speed(own.Name); speed > capacity.VerySlow*fastest && r.isEligible(own) {
+			fastest, suits = speed, func(c candidate) bool { return c.Prover == own }
+		}
+	}
 	// If nobody suits, all take turns. Otherwise the same liar could always look best.
 	anySuits, work := fastest > 0, t.Work()
 	var bestWait float64
