@@ -162,7 +162,7 @@ The review also checked the earlier changes to these tests.
 
 ### A flood from cold under a short deadline
 
-**This bug is open.** The control of `never-busy` offers 1,500 requests a second, from cold, to three provers of one core that deliver a few hundred. The deadline is 20 s, and a batch of 2,048 rows takes about half of that.
+The control of `never-busy` offers 1,500 requests a second, from cold, to three provers of one core that deliver a few hundred. The deadline is 20 s, and a batch of 2,048 rows takes about half of that.
 In it 394 of 16,812 results were late, 272 provably, and the worst took 21.2 s. All had been sent 5 to 6 s into the flood.
 
 The first batch of 2,048 rows took 1.1 to 1.8 times its forecast in the runs below, while the first of 1,024 mostly kept to theirs. The provers then touch new memory, and they hash keys
@@ -175,8 +175,37 @@ ahead only up to 1,024 rows. We did not separate those causes. The machine that 
 | The same, and half a steady batch less is admitted until one of that size has been timed | 15.4 and 13.0 s | 11.6 to 18.9 s, in 7 runs | It mostly puts the first large batch off. With this rule alone at least 3 worlds failed, and one simulated flood went from 18.4 to 29.8 s |
 
 The first guess was that the rows' cost had never been measured, since the failing run's trial had no second batch. That gap is real in simulation: with rows that cost eight times the prediction, p99 was 24.6 s,
-and 13.4 s with the longer trial. But it was not the cause here. Warming the provers for the steady class has not been tried.
+and 13.4 s with the longer trial. But it was not the cause here.
 The two attempts are 37bc5e3 and 33b6608, merged without their changes.
+
+**The causes, separated.** One process proved each class of that model twice, on a new virtual machine. These are the core-seconds of the first of its two slices:
+
+| Rows | First proof: user, system | Second proof | Predicted |
+|---|---|---|---|
+| 1,024 | 4.5, 2.4 | 3.4 | 2.9 |
+| 2,048 | 6.4, 2.8 | 5.2 | 5.4 |
+
+So the prediction was right. The key costs about 1.2 s, and the host about 2.5 s for each GiB that is touched for the first time. Together they make the factor of 1.8.
+The simulated provers had no cost for new memory. With it the simulation showed the bug at once, so the options were compared there, on 180 floods: 5 speeds, 12 seeds, and deadlines of 15, 20 and 30 s.
+
+| Option | Floods with over 1% late, at 15, 20 and 30 s | Outcome |
+|---|---|---|
+| As before | 8, 5, 0 | |
+| Admit less: leave time for two tails | 8, 3, 0 | Not the cause: at a short deadline the backlog is near its floor already |
+| The same, and more patience before copying a task that needs new memory | 4, 1, 0 | A new concept, which added little to the next options |
+| Leave out classes whose latency is long, or whose tail is | 5 to 7 and 1, or 4 to 10 and 2 to 8 | Neither measures the task that is slow |
+| Leave out classes whose stall is over 0.16 of the deadline | 0, 0, 0 | It leaves only tiny batches where every task is long |
+| The same at 0.14, unless that loses over a third of the throughput | 0, 0, 0 | It paid that third at 90 s too, for a task just over the bound |
+| The same at 0.14, with a penalty that grows as the square root of the excess | 0, 0, 0 | Provers that share cores in secret got deeper trees: their mean p99 rose from 34.5 to 37.4 s of 40 |
+| **That, and two tails for a backlog deeper than the provers need** | **2, 0, 0** | Chosen. Those provers are back at 34.9 s. Without the floor on the backlog, two tests refused nearly everything |
+
+It costs 3%, 0.6% and 1.3% of the results at the three deadlines. The two floods that are still late have a deadline of 15 s, on provers that need 3 s for a lone request, and their p99 is 15.2 s.
+That is a documented limit. `TestAFloodFromColdOnNewMachines` has the other 120.
+
+Warming the provers was rejected without being built. Hashing every key would take each prover an estimated 44 core-seconds for each version, and touching the memory ahead would make an idle prover hold 5 GiB.
+
+The change moved two of the 1,000 worlds into failure, and one showed an older bug. A task stalled on the only fast prover, its copy went to one 28 times slower, and the batch waited 19 s for that.
+Such a copy now stays with the fast prover.
 
 ## What had still not been tried
 
