@@ -17,6 +17,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/sliceproof/sliceproof/internal/cache"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -82,6 +84,7 @@ type shared struct {
 	gateways    *gateways
 	pinned      Pins
 	onBusy      func(*Error) error
+	uploading   *semaphore.Weighted // counts the attempts of Submit
 	saltKey     func() (*SaltKey, error)
 	sharedPolls sharedPolls
 	log         *logView // nil without a key
@@ -115,6 +118,7 @@ func New(config Config) (*Client, error) {
 		sharedPolls: sharedPolls{filling: map[string]*sharedPoll{}},
 		pinned:      pinned,
 		onBusy:      config.OnBusy,
+		uploading:   semaphore.NewWeighted(maxSubmitting),
 		log:         log,
 		saltKey:     sync.OnceValues(func() (*SaltKey, error) { return saltKey(config) }),
 		cards:       cache.New[receipt.Digest, *receipt.Card](16<<20, gateways.patience+answerTime),

@@ -31,7 +31,20 @@ const (
 	// excludeTime is how long a gateway that failed, or asked for it, is tried only after the others.
 	excludeTime = 3 * time.Second
 	maxAnswer   = 16 << 20
+
+	// maxSubmitting bounds the submissions that one gateway has been sent and has not answered. More would
+	// only queue there until they timed out, and be sent again. The next waits for queueTime, and is then busy.
+	maxSubmitting = 256
+	queueTime     = time.Second
+	// maxDials bounds the connections that are opened for submissions at once. Without it net/http
+	// dials for each call that finds none, and a TLS handshake costs a gateway more than a request does.
+	maxDials = 16
 )
+
+var errBacklog = &Error{
+	Status: ErrBusy.Status, RetryAfter: time.Second,
+	Detail: "busy: the gateway has yet to answer this client's earlier submissions, so this one was not sent",
+}
 
 // gateways sends each call to whichever gateway answers it.
 type gateways struct {
@@ -43,10 +56,13 @@ type gateways struct {
 }
 
 type gateway struct {
-	url        string
-	http       *http.Client
+	url string
+	// Submissions have a connection of their own, so that no call for a result queues behind their bodies.
+	submissions, others *http.Client
+	submitting          chan struct{} // holds a token for each submission in progress
+
 	excludedAt atomic.Int64 // Unix nanoseconds
-	hintedAt   atomic.Int64 // when it last asked callers to go elsewhere
+	busyAt     atomic.Int64 // when it was last busy, or asked callers to go elsewhere
 }
 
 func newGateways(config Config) (*gateways, error) {
@@ -81,14 +97,22 @@ func newGateways(config Config) (*gateways, error) {
 		default:
 			return nil, fmt.Errorf("gateway %q: must be an https URL, or http on loopback", address)
 		}
-		gs.all = append(gs.all, &gateway{url: strings.TrimSuffix(address, "/"), http: &http.Client{Transport: transport}})
+		submissions := transport.Clone()
+		submissions.MaxConnsPerHost = maxDials
+		gs.all = append(gs.all, &gateway{
+			url:         strings.TrimSuffix(address, "/"),
+			submissions: &http.Client{Transport: submissions},
+			others:      &http.Client{Transport: transport},
+			submitting:  make(chan struct{}, maxSubmitting),
+		})
 	}
 	return gs, nil
 }
 
 func (gs *gateways) close() {
 	for _, g := range gs.all {
-		g.http.CloseIdleConnections()
+		g.submissions.CloseIdleConnections()
+		g.others.CloseIdleConnections()
 	}
 }
 
@@ -100,6 +124,8 @@ type call struct {
 	about string
 	// extraTime is how much longer than usual a healthy gateway may take.
 	extraTime time.Duration
+	// submission says that the call brings new work, which a gateway may be too busy for.
+	submission bool
 }
 
 type answer struct {
@@ -109,14 +135,15 @@ type answer struct {
 }
 
 // do tries the gateways in turn until one gives a final answer. Each gateway admits its own share of the network's
-// capacity, so do returns ErrBusy only once it has asked them all. The exception is the scheduler's, which an overload's
-// refused requests would starve. do gives up when all have been failing for the client's patience.
+// capacity, so what one refuses is passed to the others. It is not passed to any that has itself been busy lately, or
+// an overload would be multiplied by their number, nor to the scheduler's, which it would starve.
+// do gives up when all have been failing for the client's patience.
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	var giveUp time.Time
 	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
 		var last, busy error
 		for _, g := range gs.order(c.path + c.about) {
-			if busy != nil && time.Since(time.Unix(0, g.hintedAt.Load())) < excludeTime {
+			if busy != nil && time.Since(time.Unix(0, g.busyAt.Load())) < excludeTime {
 				continue
 			}
 			a, err := gs.try(ctx, g, c)
@@ -127,6 +154,7 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 				return nil, fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
 			}
 			if errors.Is(err, ErrBusy) {
+				g.busyAt.Store(time.Now().UnixNano())
 				busy = err
 				continue
 			}
@@ -207,6 +235,18 @@ func (gs *gateways) order(path string) []*gateway {
 }
 
 func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error) {
+	via := g.others
+	if c.submission {
+		select {
+		case g.submitting <- struct{}{}:
+			defer func() { <-g.submitting }()
+		case <-time.After(queueTime):
+			return nil, errBacklog
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		via = g.submissions
+	}
 	ctx, cancel := context.WithTimeout(ctx, answerTime+c.extraTime)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, c.method, g.url+c.path, bytes.NewReader(c.body))
@@ -217,7 +257,7 @@ func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error
 	if c.body != nil {
 		request.Header.Set("Content-Type", cmp.Or(c.contentType, "application/json"))
 	}
-	response, err := g.http.Do(request)
+	response, err := via.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -230,7 +270,7 @@ func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error
 	}
 	if response.Header.Get(api.HeaderElsewhere) != "" {
 		g.excludedAt.Store(time.Now().UnixNano())
-		g.hintedAt.Store(time.Now().UnixNano())
+		g.busyAt.Store(time.Now().UnixNano())
 	}
 	if response.StatusCode < 300 {
 		return &answer{response.StatusCode, response.Header, body}, nil

@@ -51,7 +51,12 @@ func (c *Client) Score(ctx context.Context, r *receipt.Request) (*Result, error)
 // network is busy it backs off and tries again, until ctx ends or Config.OnBusy says to stop.
 func (c *Client) Submit(ctx context.Context, r *receipt.Request) (Submission, error) {
 	for delay := time.Second; ; delay = min(2*delay, 16*time.Second) {
+		// Callers queue here, so that a bulk upload is not made busy by its own submissions.
+		if err := c.uploading.Acquire(ctx, 1); err != nil {
+			return Submission{}, fmt.Errorf("%w: %w", ErrUnreachable, err)
+		}
 		submission, err := c.TrySubmit(ctx, r)
+		c.uploading.Release(1)
 		refusal, ok := errors.AsType[*Error](err)
 		if !ok || !refusal.Is(ErrBusy) {
 			return submission, err
@@ -67,7 +72,8 @@ func (c *Client) Submit(ctx context.Context, r *receipt.Request) (Submission, er
 	}
 }
 
-// TrySubmit is Submit, but returns ErrBusy rather than wait for room.
+// TrySubmit is Submit, but returns ErrBusy rather than wait for room. It also does so, without sending r,
+// if the gateways are a second behind with this client's earlier submissions.
 func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Submission, error) {
 	r, err := c.complete(r)
 	if err != nil {
@@ -77,7 +83,7 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Submission,
 	if err != nil {
 		return Submission{}, err
 	}
-	a, err := c.call(ctx, call{method: http.MethodPut, path: "/v1/requests/" + r.ID, body: body})
+	a, err := c.call(ctx, call{method: http.MethodPut, path: "/v1/requests/" + r.ID, body: body, submission: true})
 	if errors.Is(err, &Error{Status: http.StatusPreconditionFailed}) {
 		return Submission{}, fmt.Errorf("%w: %w", ErrOtherVersion, err)
 	}
