@@ -76,7 +76,7 @@ func (g *gateway) readTokens(ctx context.Context) {
 }
 
 // divideBudget gives a reserve to each tenant, and one to the admin.
-func (g *gateway) divideBudget() { g.resources.Budget.Divide(g.tokens.Tenants() + 1) }
+func (g *gateway) divideBudget() { g.resources.Divide(g.tokens.Tenants() + 1) }
 
 func (g *gateway) followTokens(ctx context.Context) {
 	for process.Sleep(ctx, 300*time.Millisecond) {

@@ -38,9 +38,7 @@ func (c *Call) ReadBody(p quota.Priority) ([]byte, error) {
 		size, overhead = limit.MaxBody, limit.MaxBody+inflaterBytes // since it is gathered in pieces, and then copied
 	}
 	if !c.BodyCharge.Resize(size+overhead, p) {
-		// A client that is still sending might otherwise see a broken pipe in place of the answer.
-		io.CopyN(io.Discard, c.R.Body, most)
-		return nil, ErrCrowded
+		return nil, c.discardBody()
 	}
 	if known {
 		body := make([]byte, size)
@@ -62,6 +60,13 @@ func (c *Call) ReadBody(p quota.Priority) ([]byte, error) {
 	}
 	c.BodyCharge.Resize(cap(body), p)
 	return body, nil
+}
+
+// discardBody returns ErrCrowded once the body has been sent. A client that is still sending might
+// otherwise see a broken pipe in place of the answer.
+func (c *Call) discardBody() error {
+	io.CopyN(io.Discard, c.R.Body, limit.MaxSubmission)
+	return ErrCrowded
 }
 
 func decompress(r *http.Request) (source io.Reader, err error) {
@@ -89,20 +94,21 @@ func Unreadable(err error) *problem.Problem {
 	return problem.New(http.StatusBadRequest, "body: %v", err)
 }
 
-// Parse calls parse once the tenant has no other body being parsed. A kilobyte of gzip can take a core a
-// quarter of a second, and become megabytes of values.
-func (c *Call) Parse(parse func() error) error {
-	return c.resources.parsing.Do(c.R.Context(), c.Tenant, parse)
+// ParseList calls parse once the tenant has no other list of IDs being parsed. It does not queue
+// behind the tenant's submissions, or their overload would hold up the results of those that were accepted.
+func (c *Call) ParseList(parse func() error) error {
+	return c.resources.lists.Do(c.R.Context(), c.Tenant, parse)
 }
 
-// ParseSubmission reads the body and parses it. Meanwhile the tenant is charged for the most that it could become,
-// and parse should resize BodyCharge to what it did become.
+// ParseSubmission reads the body, and parses it once the tenant has no other being parsed. A kilobyte of gzip can take
+// a core a quarter of a second, and become megabytes of values. Meanwhile the tenant is charged for the most that
+// it could become, and parse should resize BodyCharge to what it did become.
 func (c *Call) ParseSubmission(parse func(body []byte) error) error {
 	body, err := c.ReadBody(quota.Submission)
 	if err != nil {
 		return err
 	}
-	return c.Parse(func() error {
+	return c.resources.submissions.Do(c.R.Context(), c.Tenant, func() error {
 		size := len(body) * limit.ParsedPerByte
 		if !c.BodyCharge.Resize(size, quota.Submission) {
 			if err := c.resources.ParseBytes.Acquire(c.R.Context(), int64(size)); err != nil {

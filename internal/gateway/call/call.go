@@ -1,12 +1,13 @@
 // Package call is one HTTP exchange as a gateway's handlers see it: who made it, its body, and its answer.
 //
-// It promises that a body is charged to its tenant before it is read, that a tenant has one body parsed at a
+// It promises that a body is charged to its tenant before it is read, that a tenant has one submission parsed at a
 // time, and that a call stays charged until its answer has been written. It may import tokens, problem, quota and limit.
 package call
 
 import (
 	"context"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -28,18 +29,29 @@ var (
 
 // Resources are what all of a gateway's calls draw on.
 type Resources struct {
-	Budget *quota.Budget
+	// Budget is in bytes. Puts counts the PUTs that have yet to be recorded or refused.
+	Budget, Puts *quota.Budget
 	// ParseBytes is for the bodies whose tenants can't be charged for parsing them. They queue for it, one for each tenant.
 	ParseBytes *semaphore.Weighted
 	// The calls in progress are counted only for the metrics.
 	Calls, Waits atomic.Int64
 
-	parsing quota.TenantLock
+	submissions, lists quota.TenantLock // held while one is parsed
 }
 
 // NewResources returns a gateway's resources, all free.
 func NewResources() *Resources {
-	return &Resources{Budget: quota.NewBudget(limit.TenantBytes, 1), ParseBytes: semaphore.NewWeighted(limit.ParseBytes)}
+	return &Resources{
+		Budget:     quota.NewBudget(limit.TenantBytes, 1),
+		Puts:       quota.NewBudget(limit.PutsPerCore*runtime.GOMAXPROCS(0), 1),
+		ParseBytes: semaphore.NewWeighted(limit.ParseBytes),
+	}
+}
+
+// Divide gives each of so many callers a reserve.
+func (r *Resources) Divide(callers int) {
+	r.Budget.Divide(callers)
+	r.Puts.Divide(callers)
 }
 
 // A Call is one HTTP exchange.
@@ -81,6 +93,16 @@ func (c *Call) Admit(wait time.Duration) error {
 	}
 	c.counted.Add(1)
 	return nil
+}
+
+// CountPut counts the call among the PUTs that the gateway is working on, until done is called. If the tenant has too
+// many, the body is thrown away and the error is ErrCrowded.
+func (c *Call) CountPut() (done func(), _ error) {
+	charge := c.resources.Puts.Charge(c.Tenant)
+	if !charge.Grow(1, quota.Brief) {
+		return nil, c.discardBody()
+	}
+	return charge.Release, nil
 }
 
 // Release gives back all that the call was charged.

@@ -65,5 +65,9 @@ const (
 	MaxWait    = 10 * time.Minute
 )
 
+// PutsPerCore bounds the PUTs that a gateway is working on, to about a second of work. Memory alone would allow
+// a queue that outlasts StoreTime, and all the work that went into a call that times out is lost.
+const PutsPerCore = 1024
+
 // StoreTime is how long a caller is kept waiting for the stores before a 503. It outlasts an election among them.
 const StoreTime = 8 * time.Second

@@ -27,14 +27,10 @@ func (h *Handler) Put(c *call.Call) error {
 	after, known := h.Results.Cursor()
 	until := time.Now().Add(c.Wait)
 
-	s, err := readSubmission(c, key.ID)
+	status, saturated, err := h.submit(c, key.ID)
 	if errors.Is(err, call.ErrCrowded) {
 		return h.Intake.RefuseUnread(c.R.Context(), key, err)
 	}
-	if err != nil {
-		return err
-	}
-	status, saturated, err := h.Intake.Submit(c.R.Context(), s)
 	if err != nil {
 		return err
 	}
@@ -57,7 +53,14 @@ func (h *Handler) Put(c *call.Call) error {
 	return h.sendAccepted(c, status, saturated)
 }
 
-func readSubmission(c *call.Call, id string) (s *intake.Submission, err error) {
+// submit returns ErrCrowded if the gateway has no room to read the body, or no time.
+func (h *Handler) submit(c *call.Call, id string) (store.Status, receipt.Saturations, error) {
+	done, err := c.CountPut()
+	if err != nil {
+		return store.Status{}, nil, err
+	}
+	defer done()
+	var s *intake.Submission
 	err = c.ParseSubmission(func(body []byte) error {
 		request, err := parseRequest(body, id)
 		if err == nil {
@@ -65,7 +68,10 @@ func readSubmission(c *call.Call, id string) (s *intake.Submission, err error) {
 		}
 		return err
 	})
-	return s, err
+	if err != nil {
+		return store.Status{}, nil, err
+	}
+	return h.Intake.Submit(c.R.Context(), s)
 }
 
 func parseRequest(body []byte, id string) (*receipt.Request, error) {

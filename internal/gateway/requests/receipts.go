@@ -52,7 +52,7 @@ func readWanted(c *call.Call) (ids []string, after uint64, err error) {
 		return nil, 0, errTooManyIDs
 	}
 	var wanted api.Wanted
-	err = c.Parse(func() error { return json.Unmarshal(body, &wanted) })
+	err = c.ParseList(func() error { return json.Unmarshal(body, &wanted) })
 	if err != nil {
 		return nil, 0, problem.Malformed(fmt.Errorf("body: %w", err))
 	}
