@@ -7,3 +7,5 @@ func StillNew(t Submission) Submission {
 	t.said = t.said.Add(time.Hour)
 	return t
 }
+
+const MaxSubmitting, QueueTime = maxSubmitting, queueTime

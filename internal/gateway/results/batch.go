@@ -48,18 +48,11 @@ func (r *Reader) Batch(ctx context.Context, status store.Status) (*Batch, error)
 	if err != nil {
 		return nil, err
 	}
-	s, err := r.segment(ctx, h.Key.Tenant, status.Segment)
+	s, err := r.segment(ctx, h.Key.Tenant, status.Segment, card)
 	if err != nil {
 		return nil, err
 	}
-	var b *Batch
-	err = r.loading.Load(ctx, h.Key.Tenant, s.batch.Load() != nil, func(context.Context) (err error) {
-		b, err = r.verify(s, card)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
+	b := s.batch.Load()
 	if status.Row >= 0 && status.Row < len(b.Entries) && b.Card.Commitment() == h.Model {
 		if e := b.Entries[status.Row]; e.Tenant == h.Key.Tenant && e.ID == h.Key.ID && e.InputCommitment == h.InputCommitment {
 			r.released.note(status)
@@ -70,12 +63,12 @@ func (r *Reader) Batch(ctx context.Context, status store.Status) (*Batch, error)
 	return nil, fmt.Errorf("row %d of segment %d %w", status.Row, status.Segment, ErrMisplaced)
 }
 
-// verify returns a segment's batch, and checks its seal unless that has been done.
-func (r *Reader) verify(s *segment, card *receipt.Card) (*Batch, error) {
+// verify checks a segment's seal and sets its batch, unless that has been done.
+func (r *Reader) verify(s *segment, card *receipt.Card) error {
 	s.verifying.Lock()
 	defer s.verifying.Unlock()
-	if b := s.batch.Load(); b != nil {
-		return b, nil
+	if s.batch.Load() != nil {
+		return nil
 	}
 	r.verifiers <- struct{}{}
 	defer func() { <-r.verifiers }()
@@ -88,10 +81,10 @@ func (r *Reader) verify(s *segment, card *receipt.Card) (*Batch, error) {
 	if err != nil {
 		r.withheld.Add(1)
 		r.segments.Remove(s.Number) // another store may have a sound copy
-		return nil, fmt.Errorf("segment %d %w: %w", s.Number, ErrUnsound, err)
+		return fmt.Errorf("segment %d %w: %w", s.Number, ErrUnsound, err)
 	}
 	// A copy, so that one who reads the proof slowly doesn't hold the whole payload.
 	b.Proof, b.ProofHash = bytes.Clone(b.Proof), sha256.Sum256(b.Proof)
 	s.batch.Store(b)
-	return b, nil
+	return nil
 }

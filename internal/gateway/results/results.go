@@ -48,8 +48,8 @@ type Reader struct {
 	next   atomic.Pointer[change]
 	waits  atomic.Int64
 
-	// A tenant holds these locks to load what is not cached, and to search the log.
-	loading, searching quota.TenantLock
+	loading   quota.Loads[load, *segment] // for what is not cached
+	searching quota.TenantLock            // held while one segment is searched
 }
 
 // NewReader returns a Reader that knows nothing of the log yet.

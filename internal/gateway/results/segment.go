@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // A segment is all that a gateway keeps of one entry of the log.
@@ -18,14 +19,32 @@ type segment struct {
 	batch     atomic.Pointer[Batch]
 }
 
-// segment returns a segment of the log, which is read once for all that need it.
-func (r *Reader) segment(ctx context.Context, tenant string, number uint64) (s *segment, err error) {
-	load := func(ctx context.Context) (*segment, int, error) { return r.loadSegment(ctx, number) }
-	err = r.loading.Load(ctx, tenant, r.segments.Has(number), func(ctx context.Context) (err error) {
-		s, err = r.segments.Get(ctx, number, load)
-		return err
+// A load is a reading of a segment and, unless model is zero, its verification by that version's card.
+type load struct {
+	number uint64
+	model  store.Digest
+}
+
+// segment returns a segment of the log, which is read once for all that need it. Given a card, it also verifies it.
+func (r *Reader) segment(ctx context.Context, tenant string, number uint64, card *receipt.Card) (*segment, error) {
+	get := func(ctx context.Context) (*segment, error) {
+		return r.segments.Get(ctx, number, func(ctx context.Context) (*segment, int, error) { return r.loadSegment(ctx, number) })
+	}
+	if r.segments.Has(number) {
+		if s, err := get(ctx); err != nil || card == nil || s.batch.Load() != nil {
+			return s, err
+		}
+	}
+	if card == nil {
+		return r.loading.Do(ctx, tenant, load{number: number}, get)
+	}
+	return r.loading.Do(ctx, tenant, load{number, card.Commitment()}, func(ctx context.Context) (*segment, error) {
+		s, err := get(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return s, r.verify(s, card)
 	})
-	return s, err
 }
 
 // loadSegment also returns the size that the segment will have once it is verified.

@@ -9,7 +9,7 @@ import (
 )
 
 // WaitAny waits for a segment later than after that decides any of a tenant's IDs. It returns how far it
-// searched, and what that segment decides. It ends early if it is over MaxSearch behind, or the log goes back.
+// searched, and what that segment decides. It ends early if it is too far behind to catch up, or the log goes back.
 //
 // Every wait is one of these. Each new segment wakes them all, and they share one reading of it,
 // so a wait costs the stores nothing, however long it lasts.
@@ -23,8 +23,12 @@ func (r *Reader) WaitAny(
 		next := r.next.Load()
 		head := r.head.Load() // a segment that comes later will end next
 		searching, cancel := context.WithTimeout(ctx, limit.StoreTime)
-		after, statuses, err = r.Search(searching, tenant, ids, after, after+MaxSearch)
+		from := after
+		after, statuses, err = r.Search(searching, tenant, ids, from, from+MaxSearch)
 		cancel()
+		if err != nil && after > from {
+			return after, nil, nil // an error would have the caller search the same segments again
+		}
 		if err != nil || len(statuses) > 0 || after < head {
 			return after, statuses, err
 		}

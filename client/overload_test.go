@@ -1,0 +1,102 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/client"
+)
+
+// stuck returns a gateway that answers no submission until release is called.
+func stuck(t *testing.T) (url string, release func()) {
+	var held atomic.Int32
+	released := make(chan struct{})
+	release = sync.OnceFunc(func() { close(released) })
+	return (&gateway{before: func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPut {
+			return false
+		}
+		defer held.Add(-1)
+		if held.Add(1) == client.MaxSubmitting+1 {
+			t.Error("it has too many submissions at once")
+			release()
+		}
+		<-released
+		return false
+	}}).start(t), release
+}
+
+func TestAGatewayThatIsBehindIsSentNoMore(t *testing.T) {
+	url, release := stuck(t)
+	defer release()
+	const extra = 10
+	c, errs := connect(url), make(chan error, client.MaxSubmitting+extra)
+	for range cap(errs) {
+		go func() { _, err := c.TrySubmit(t.Context(), proved().requests[0]); errs <- err }()
+	}
+	for range extra {
+		if err := <-errs; !errors.Is(err, client.ErrBusy) {
+			t.Fatalf("one too many got %v", err)
+		}
+	}
+	release()
+	for range client.MaxSubmitting {
+		if err := <-errs; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestABulkUploadIsNotMadeBusyByItself(t *testing.T) {
+	url, release := stuck(t)
+	c := must(client.New(client.Config{
+		Gateways: []string{url}, Pinned: pins(), Unsalted: true, OnBusy: func(refusal *client.Error) error { return refusal },
+	}))
+	var uploads sync.WaitGroup
+	for range client.MaxSubmitting + 1 {
+		uploads.Go(func() {
+			if _, err := c.Submit(t.Context(), proved().requests[0]); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	time.Sleep(2 * client.QueueTime)
+	release()
+	uploads.Wait()
+}
+
+func TestResultsDoNotShareAConnectionWithSubmissions(t *testing.T) {
+	var methods sync.Map
+	c := connect((&gateway{before: func(_ http.ResponseWriter, r *http.Request) bool {
+		if first, _ := methods.LoadOrStore(r.RemoteAddr, r.Method); first != r.Method {
+			t.Errorf("%s and %s came on one connection", first, r.Method)
+		}
+		return false
+	}}).start(t))
+	must(c.Score(t.Context(), proved().requests[0]))
+}
+
+func TestAnOverloadIsNotMultipliedByTheGateways(t *testing.T) {
+	var calls atomic.Int32
+	var urls []string
+	for range 6 {
+		urls = append(urls, (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+			calls.Add(1)
+			return answering(429)(w, r)
+		}}).start(t))
+	}
+	const tries = 20
+	c := connect(urls...)
+	for range tries {
+		if _, err := c.TrySubmit(t.Context(), proved().requests[0]); !errors.Is(err, client.ErrBusy) {
+			t.Fatal(err)
+		}
+	}
+	if n := calls.Load(); n > 2*tries {
+		t.Errorf("%d refused requests took %d calls", tries, n)
+	}
+}

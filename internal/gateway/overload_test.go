@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// stalledStores accept none of Alice's first few requests until resume is closed.
+type stalledStores struct {
+	store.Store
+	left   atomic.Int32
+	resume chan struct{}
+}
+
+func (s *stalledStores) Accept(ctx context.Context, r store.Request, v store.Version) (store.Status, error) {
+	if r.Header.Key.Tenant == alice && s.left.Add(-1) >= 0 {
+		<-s.resume
+	}
+	return s.Store.Accept(ctx, r, v)
+}
+
+func TestAGatewayThatIsBehindIsBusyLongBeforeItsMemoryIsFull(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(1)
+	const hers = 4 // the common half, and her reserve
+	g.resources.Puts = quota.NewBudget(6, 3)
+	// A PUT that only waits for its outcome takes none of them.
+	waiting := g.begin("PUT /v1/requests/known?wait=600", claim("1"))
+
+	stores := &stalledStores{Store: h.stores, resume: make(chan struct{})}
+	stores.left.Store(hers)
+	g.handlers.requests.Intake.Stores = stores
+	resume := sync.OnceFunc(func() { close(stores.resume) })
+	defer resume()
+	replies := make(chan reply, hers)
+	for i := range hers {
+		go func() { replies <- g.call(alice, fmt.Sprint("PUT /v1/requests/", i), claim("1")) }()
+	}
+	until(func() bool { return stores.left.Load() == 0 || len(replies) > 0 })
+
+	g.call(alice, "PUT /v1/requests/new", "not even parsed").is(429)
+	g.call(alice, "PUT /v1/requests/known", claim("1")).is(503) // a known ID is never busy
+	g.call(bob, "PUT /v1/requests/new", claim("1")).is(202)
+	h.fail("known")
+	(<-waiting).is(200)
+	resume()
+	for range hers {
+		(<-replies).is(202)
+	}
+	g.call(alice, "PUT /v1/requests/new", claim("1")).is(202)
+}
+
+func TestCollectingResultsDoesNotQueueBehindSubmissions(t *testing.T) {
+	h := newHarness(t)
+	g := h.start()
+	r := httptest.NewRequest("PUT", "/", strings.NewReader("slow to parse"))
+	r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
+	c := call.New(nil, r, g.resources, g.tokens.Caller)
+	defer c.Release()
+	h.must(c.ParseSubmission(func([]byte) error {
+		g.call(alice, "POST /v1/receipts", `{"ids": ["a"]}`).is(200)
+		return nil
+	}))
+}
