@@ -31,9 +31,13 @@ func (s *stalledStores) Accept(ctx context.Context, r store.Request, v store.Ver
 func TestAGatewayThatIsBehindIsBusyLongBeforeItsMemoryIsFull(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(1)
-	const hers = 4 // the common half, and her reserve
-	g.resources.Puts = quota.NewBudget(6, 3)
-	// A PUT that only waits for its outcome takes none of them.
+	g.call(bob, "PUT /v1/requests/first", claim("1")).is(202)
+	// She is left room for four. A PUT that only waits for its outcome takes none of it.
+	const hers = 4
+	taken := g.resources.Puts.Charge(alice)
+	for taken.Grow(1, quota.Brief) {
+	}
+	taken.Grow(-hers, quota.Brief)
 	waiting := g.begin("PUT /v1/requests/known?wait=600", claim("1"))
 
 	stores := &stalledStores{Store: h.stores, resume: make(chan struct{})}

@@ -18,7 +18,7 @@ const (
 	Brief      Priority = 8 // a call, or an answer with many receipts
 )
 
-// A Budget divides bytes among tenants. Half is reserved for them in equal parts, and
+// A Budget divides bytes, or some other unit, among tenants. Half is reserved for them in equal parts, and
 // the other half is common. So one tenant can use much of an idle gateway, and
 // can't shut out another.
 type Budget struct {
@@ -42,7 +42,7 @@ func NewBudget(bytes, tenants int) *Budget {
 func (b *Budget) Divide(tenants int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.reserve, b.borrowed = b.common/tenants, 0
+	b.reserve, b.borrowed = max(b.common/tenants, 1), 0
 	for _, held := range b.held {
 		b.borrowed += max(held-b.reserve, 0)
 	}
@@ -83,8 +83,8 @@ func (c *Charge) Grow(n int, p Priority) bool {
 	b := c.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	inReserve := b.held[c.tenant]+n <= b.reserve/8*int(p)
-	if n > 0 && !inReserve && b.borrowedAfter(c.tenant, n) > b.common/8*int(p) {
+	inReserve := b.held[c.tenant]+n <= b.reserve*int(p)/8
+	if n > 0 && !inReserve && b.borrowedAfter(c.tenant, n) > b.common*int(p)/8 {
 		return false
 	}
 	b.add(c.tenant, n)

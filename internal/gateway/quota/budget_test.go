@@ -69,3 +69,13 @@ func TestTheChargesNeverExceedTheBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestATenantHasAReserveHoweverSmallTheBudget(t *testing.T) {
+	b := NewBudget(100, 1000)
+	hers, his := b.Charge("alice"), b.Charge("bob")
+	for hers.Grow(1, Brief) {
+	}
+	if !his.Grow(1, Brief) {
+		t.Error("she has shut him out")
+	}
+}
