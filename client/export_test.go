@@ -8,4 +8,4 @@ func StillNew(t Submission) Submission {
 	return t
 }
 
-const MaxSubmitting, QueueTime = maxSubmitting, queueTime
+const MaxSubmitting, QueueTime, ExcludeTime = maxSubmitting, queueTime, excludeTime

@@ -61,9 +61,11 @@ type gateway struct {
 	submissions, others *http.Client
 	submitting          chan struct{} // holds a token for each submission in progress
 
-	excludedAt atomic.Int64 // Unix nanoseconds
-	busyAt     atomic.Int64 // when it was last busy, or asked callers to go elsewhere
+	// These are Unix nanoseconds. excludedAt is zero once a probe has been answered with no hint to go elsewhere.
+	excludedAt, busyAt atomic.Int64
 }
+
+func recent(at int64) bool { return time.Since(time.Unix(0, at)) < excludeTime }
 
 func newGateways(config Config) (*gateways, error) {
 	if len(config.Gateways) == 0 {
@@ -136,17 +138,21 @@ type answer struct {
 
 // do tries the gateways in turn until one gives a final answer. Each gateway admits its own share of the network's
 // capacity, so what one refuses is passed to the others. It is not passed to any that has itself been busy lately, or
-// an overload would be multiplied by their number, nor to the scheduler's, which it would starve.
+// an overload would be multiplied by their number, nor to one that is excluded, as the scheduler's is.
 // do gives up when all have been failing for the client's patience.
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	var giveUp time.Time
 	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
 		var last, busy error
-		for _, g := range gs.order(c.path + c.about) {
-			if busy != nil && time.Since(time.Unix(0, g.busyAt.Load())) < excludeTime {
+		probed, probedAt := gs.probe(c)
+		for _, g := range gs.order(c.path+c.about, probed) {
+			if busy != nil && (recent(g.busyAt.Load()) || recent(g.excludedAt.Load())) {
 				continue
 			}
 			a, err := gs.try(ctx, g, c)
+			if g == probed && (final(err) || errors.Is(err, ErrBusy)) {
+				g.excludedAt.CompareAndSwap(probedAt, 0) // unless it has been excluded again
+			}
 			if final(err) {
 				return a, err
 			}
@@ -216,22 +222,37 @@ func final(err error) bool {
 	return err == nil || ok && refusal.Status < 500 && !refusal.Is(ErrBusy)
 }
 
-// order spreads paths over the gateways, and puts last those that are excluded.
-func (gs *gateways) order(path string) []*gateway {
-	var healthy, excluded []*gateway
+// probe picks a gateway whose exclusion has run out, if c is a submission, and renews that for all other calls.
+// So one submission finds out whether the gateway is still down, or still the scheduler's, and not a full share of them.
+func (gs *gateways) probe(c call) (_ *gateway, at int64) {
+	now := time.Now().UnixNano()
 	for _, g := range gs.all {
-		if time.Since(time.Unix(0, g.excludedAt.Load())) < excludeTime {
+		if at := g.excludedAt.Load(); c.submission && at != 0 && !recent(at) && g.excludedAt.CompareAndSwap(at, now) {
+			return g, now
+		}
+	}
+	return nil, 0
+}
+
+// order spreads paths over the gateways. It puts first the one that is probed, if any, and last those that are excluded.
+func (gs *gateways) order(path string, probed *gateway) []*gateway {
+	var first, healthy, excluded []*gateway
+	for _, g := range gs.all {
+		switch {
+		case g == probed:
+			first = append(first, g)
+		case recent(g.excludedAt.Load()):
 			excluded = append(excluded, g)
-		} else {
+		default:
 			healthy = append(healthy, g)
 		}
 	}
 	hash := maphash.String(gs.seed, path)
 	rotate := func(s []*gateway) []*gateway {
-		first := hash % uint64(max(len(s), 1))
-		return slices.Concat(s[first:], s[:first])
+		start := hash % uint64(max(len(s), 1))
+		return slices.Concat(s[start:], s[:start])
 	}
-	return append(rotate(healthy), rotate(excluded)...)
+	return slices.Concat(first, rotate(healthy), rotate(excluded))
 }
 
 func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error) {
@@ -270,7 +291,6 @@ func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error
 	}
 	if response.Header.Get(api.HeaderElsewhere) != "" {
 		g.excludedAt.Store(time.Now().UnixNano())
-		g.busyAt.Store(time.Now().UnixNano())
 	}
 	if response.StatusCode < 300 {
 		return &answer{response.StatusCode, response.Header, body}, nil

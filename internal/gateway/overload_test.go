@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
@@ -67,8 +68,7 @@ func TestCollectingResultsDoesNotQueueBehindSubmissions(t *testing.T) {
 	h := newHarness(t)
 	g := h.start()
 	r := httptest.NewRequest("PUT", "/", strings.NewReader("slow to parse"))
-	r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
-	c := call.New(nil, r, g.resources, g.tokens.Caller)
+	c := call.New(nil, r, g.resources, func(*http.Request) string { return alice })
 	defer c.Release()
 	h.must(c.ParseSubmission(func([]byte) error {
 		g.call(alice, "POST /v1/receipts", `{"ids": ["a"]}`).is(200)
