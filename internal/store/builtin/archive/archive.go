@@ -33,10 +33,10 @@ type Archive struct {
 	dir folder
 	log *slog.Logger
 
-	mu    sync.RWMutex // held for writing only to change the fields below
-	index *index       // nil if it could not be made anew
-	mark  mark
-	grown chan struct{} // closed when the head moves
+	mu       sync.RWMutex // held for writing only to change the fields below
+	index    *index       // nil if it could not be made anew
+	progress progress
+	grown    chan struct{} // closed when the head moves
 
 	damageMu sync.Mutex
 	damage   map[Item]bool
@@ -61,7 +61,7 @@ func Open(dir string, log *slog.Logger) (*Archive, error) {
 		}
 	}
 	var err error
-	a.index, a.mark, err = openIndex(a.dir.join("index"), false, log)
+	a.index, a.progress, err = openIndex(a.dir.join("index"), false, log)
 	if err != nil {
 		log.Warn("the archive's index can't be opened", "error", err)
 		return a, a.Mend()
@@ -95,14 +95,14 @@ func (a *Archive) Close() error {
 func (a *Archive) Head() (store.Head, <-chan struct{}) {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	return a.mark.Head, a.grown
+	return a.progress.Head, a.grown
 }
 
 // Outcomes returns how many requests the archive has decided.
 func (a *Archive) Outcomes() uint64 {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	return a.mark.Outcomes
+	return a.progress.Outcomes
 }
 
 // Lookup returns each key's outcome. The keys that are Absent had none when the
@@ -126,9 +126,9 @@ func (a *Archive) Lookup(keys []store.Key) ([]store.Status, store.Head, error) {
 		errs[lo/grain] = a.index.outcomes(keys, wanted[lo:hi], statuses)
 	})
 	if err := cmp.Or(errs...); err != nil {
-		return nil, a.mark.Head, err
+		return nil, a.progress.Head, err
 	}
-	return statuses, a.mark.Head, nil
+	return statuses, a.progress.Head, nil
 }
 
 // Find returns the head that the log had when it was number segments long.
@@ -243,19 +243,19 @@ func (a *Archive) Advance() (bool, error) {
 	}
 	// Lookups go on meanwhile. They may find more than the head that they name,
 	// which is harmless: it is committed.
-	m := mark{head, a.mark.Outcomes + uint64(len(s.Outcomes))}
+	m := progress{head, a.progress.Outcomes + uint64(len(s.Outcomes))}
 	if err := a.index.add(s, m); err != nil {
 		return false, err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.setMark(m)
+	a.setProgress(m)
 	return true, nil
 }
 
-func (a *Archive) setMark(m mark) {
+func (a *Archive) setProgress(m progress) {
 	close(a.grown)
-	a.mark, a.grown = m, make(chan struct{})
+	a.progress, a.grown = m, make(chan struct{})
 }
 
 // DropStaged deletes the staged segments that the log has passed.

@@ -44,7 +44,7 @@ func Check(ctx context.Context, dir string, want Inventory, withIndex bool) (*Fi
 	c.Problems = []string{}
 	if withIndex {
 		var err error
-		if c.index, c.mark, err = openIndex(c.dir.join("index"), true, slog.New(slog.DiscardHandler)); err != nil {
+		if c.index, c.progress, err = openIndex(c.dir.join("index"), true, slog.New(slog.DiscardHandler)); err != nil {
 			c.problem("the index can't be opened: %v", err)
 		} else {
 			defer c.index.db.Close()
@@ -52,7 +52,7 @@ func Check(ctx context.Context, dir string, want Inventory, withIndex bool) (*Fi
 		}
 	}
 
-	c.Segments = max(want.Head.Number, c.mark.Head.Number, c.dir.lastSegment())
+	c.Segments = max(want.Head.Number, c.progress.Head.Number, c.dir.lastSegment())
 	return c.run(ctx, want)
 }
 
@@ -97,10 +97,10 @@ func (c *checker) run(ctx context.Context, want Inventory) (*Findings, error) {
 		if err := c.index.db.CheckTables(); err != nil {
 			c.problem("the index is damaged: %v", err)
 		}
-		if count, _, err := c.index.scan([]byte("r"), int(c.mark.Outcomes)+1); err != nil {
+		if count, _, err := c.index.scan([]byte("r"), int(c.progress.Outcomes)+1); err != nil {
 			c.problem("the index is damaged: %v", err)
-		} else if uint64(count) != c.mark.Outcomes {
-			c.problem("the index does not hold the %d outcomes that it should", c.mark.Outcomes)
+		} else if uint64(count) != c.progress.Outcomes {
+			c.problem("the index does not hold the %d outcomes that it should", c.progress.Outcomes)
 		}
 	}
 
@@ -121,15 +121,15 @@ func (c *checker) run(ctx context.Context, want Inventory) (*Findings, error) {
 
 type checker struct {
 	Findings
-	dir     folder
-	index   *index
-	mark    mark
-	decided map[[16]byte]struct{} // hashed, to keep it to some tens of bytes a request
+	dir      folder
+	index    *index
+	progress progress
+	decided  map[[16]byte]struct{} // hashed, to keep it to some tens of bytes a request
 }
 
 func (c *checker) segment(s *store.Segment, head store.Head) {
 	// After a crash the index may be behind the segments, which is no damage.
-	indexed := c.index != nil && s.Number <= c.mark.Head.Number
+	indexed := c.index != nil && s.Number <= c.progress.Head.Number
 	if indexed {
 		var hash store.Digest
 		c.index.get(hashKey(s.Number), &hash)

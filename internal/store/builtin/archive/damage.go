@@ -53,7 +53,7 @@ func (a *Archive) emptyIndex(aside string) error {
 		a.index.db.Close()
 		a.index = nil
 	}
-	a.setMark(mark{})
+	a.setProgress(progress{})
 	// Renamed, so that a crash can't leave part of an index to be opened. The latest is kept.
 	dir, old := a.dir.join("index"), a.dir.join(aside)
 	os.RemoveAll(old)

@@ -24,8 +24,8 @@ type index struct {
 	broken atomic.Bool // Pebble met a bad checksum, or failed a read
 }
 
-// A mark says how much of the log an index holds.
-type mark struct {
+// progress says how much of the log an index holds.
+type progress struct {
 	Head     store.Head
 	Outcomes uint64
 }
@@ -39,7 +39,7 @@ type entry struct {
 // flushEvery bounds the segments to be read again after a crash.
 const flushEvery = 256
 
-var markKey = []byte("m")
+var progressKey = []byte("m")
 
 func hashKey(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte("s"), number) }
 
@@ -48,23 +48,23 @@ func entryKey(k store.Key) []byte {
 	return append(append(key, k.Tenant...), k.ID...)
 }
 
-func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, mark, error) {
+func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, progress, error) {
 	x := &index{filter: &filter{seed: maphash.MakeSeed()}}
 	options := &pebble.Options{DisableWAL: true, ReadOnly: readOnly, CacheSize: 96 << 20, MemTableSize: 32 << 20}
 	var err error
 	if x.db, err = kv.Open(dir, options, log, func(error) { x.broken.Store(true) }); err != nil {
-		return nil, mark{}, err
+		return nil, progress{}, err
 	}
-	var m mark
-	marked, err := x.get(markKey, &m)
+	var m progress
+	found, err := x.get(progressKey, &m)
 	// If its manifest is cut short, Pebble may keep its tables and forget their sequence numbers. Their
 	// entries are then hidden, and writing more would make a compaction panic.
-	if tables, _ := x.db.Tables(); err == nil && !marked && len(tables) > 0 {
-		err = errors.New("it has tables, and no mark")
+	if tables, _ := x.db.Tables(); err == nil && !found && len(tables) > 0 {
+		err = errors.New("it has tables, and no record of its progress")
 	}
 	if err != nil {
 		x.db.Close()
-		return nil, mark{}, err
+		return nil, progress{}, err
 	}
 	x.filter.complete.Store(m.Outcomes == 0) // or else the first scrub fills it
 	return x, m, nil
@@ -115,8 +115,8 @@ func (x *index) outcomes(keys []store.Key, wanted []int, statuses []store.Status
 	return nil
 }
 
-// add enters a segment, after which the index's mark is m.
-func (x *index) add(s *store.Segment, m mark) error {
+// add enters a segment, after which the index's progress is m.
+func (x *index) add(s *store.Segment, m progress) error {
 	batch := x.db.NewBatch()
 	defer batch.Close()
 	// Setting a key in a batch that has no index of its own can't fail.
@@ -126,7 +126,7 @@ func (x *index) add(s *store.Segment, m mark) error {
 		batch.Set(key, codec.Marshal(entry{Segment: s.Number, Outcome: o}), nil)
 	}
 	batch.Set(hashKey(s.Number), codec.Marshal(m.Head.Hash), nil)
-	batch.Set(markKey, codec.Marshal(m), nil)
+	batch.Set(progressKey, codec.Marshal(m), nil)
 	err := batch.Commit(pebble.NoSync)
 	if err == nil && s.Number%flushEvery == 0 {
 		_, err = x.db.AsyncFlush()

@@ -27,8 +27,8 @@ func NewReader(dir string) (*Reader, error) {
 			return nil, err
 		}
 	}
-	if index, mark, err := openIndex(r.dir.join("index"), true, slog.New(slog.DiscardHandler)); err == nil {
-		r.Indexed = mark.Head
+	if index, progress, err := openIndex(r.dir.join("index"), true, slog.New(slog.DiscardHandler)); err == nil {
+		r.Indexed = progress.Head
 		index.db.Close()
 	}
 	r.Last = r.dir.lastSegment()
