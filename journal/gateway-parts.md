@@ -62,7 +62,7 @@ These choices were made by reading, except that those for the cache and for JSON
 |---|---|---|
 | ONNX | generated protobuf types | Adopted |
 | Locks | `gofrs/flock` | Adopted |
-| Atomic files | `renameio` | Not adopted. We would still need our own syncs of folders, and a creation that refuses to replace |
+| Atomic files | `renameio` | Not adopted. It would replace 12 of the 76 lines of `durable.go` with about 8. We would still need our own syncs of folders, a creation that refuses to replace, and a known name for unfinished files |
 | The cache | `otter` | Not adopted. It saves 39 lines, and loads large segments again that ours keeps |
 | Strict JSON | `go-json-experiment/json` | Not adopted. It makes the browser's verifier a quarter larger, and either parses more slowly or saves only 42 lines |
 | A prover's memory limit | `automemlimit` | Adopted. It finds the control group's mount where we had assumed the usual place, and it knows the memory of a Mac, where we had assumed 16 GiB |

@@ -56,3 +56,49 @@ the loop, the log and the transport.
 Three planted bugs could not be planted as they were. The race with etcd's watch has no counterpart, and gave way to a command that ignores the horizon. Pebble's checksums
 can't be switched off, so unread checksums are now planted in the archive. The checker finds both of those by `fsck`. Groups that never grow no longer break a promise, since
 the surplus is answered busy, so reads that wait for disks took their place. All 17 of the store's bugs were then caught.
+
+## What the race detector's slowness showed
+
+The detector found no race in the stores. But it makes a large allocation very slow, and so stood in for a slow machine. That showed two bugs.
+
+**Rounds spoiled each other.** Five stores could convene for ever. The second store waited 3 s after it was last called before it convened a round of its own, and a
+store reads its whole state to answer Freeze. So once the later stores took 3 s together, the second always stepped in, and voided the first one's nonces. A large
+state or slow disks could do the same in production. A longer wait would only move the limit. Now a store reports that it is convening, and nobody begins a round while another does.
+
+**Retries fed on themselves, again.** A client asks one more store every 0.5 s, and each proposed the same group, since none had yet applied the first copy.
+The design on etcd [had met this too](recovery.md), and the rewrite lost part of its cure. Five stores under the detector were sent 600 requests of 150 KiB:
+
+| | Proposals for each group | Recorded |
+|---|---|---|
+| Before | 8 or more | 190 in 100 s |
+| A store that is asked again first commits an empty entry (chosen) | 2.4 | all 600 in 90 s |
+
+Copies remain when the empty entry overtakes a first copy that is still on its way to the leader. We also tried waiting twice the last call's time, up to 2 s, before asking a second store.
+In an overload without the detector that sent 10% fewer bytes and accepted 3% more, which did not pay for a slower failover. The leader could drop copies by their hash, but two
+stores' commands for one group differ in how far they have looked, so that needs a second identity for a command. It was not built.
+
+## Where a store's time goes
+
+These are single runs of `BenchmarkLoad` on a machine that others kept busy, so they show proportions and no tails.
+
+| Share of the five stores' processor time | 400 a second, open for 3 s | 15,000 a second, open for 15 s |
+|---|---|---|
+| Looking keys up in Pebble, mostly cache misses in its memtables | 17% | 19% |
+| Writing to the memtable | 6% | 7% |
+| Flushes and compactions | 2% | 17% |
+| The scrubs | 10% | 4% |
+| The metric of the oldest open request | | 5% |
+
+The last row was a bug. A decided request leaves tombstones, and the metric walked over all of them at each scrape, which took about 0.4 s. So did the listing of model files in each
+health check, because its iterator had no upper bound. Both are fixed. The rest is the price of the design: every store looks every request up twice, where etcd stored a group as one value.
+
+Memtables of 16 MiB in place of 64 saved 8% at 400 a second, and cost a fifth more at 15,000. Larger blocks and tables changed nothing. We kept the settings.
+A Commit could carry what its proposer has read, and so save every store half of its lookups. That is under a tenth of a store's time, and would let one store's damage spread.
+
+The p99 of 1.3 s was never a like-for-like figure: etcd ran on a file system in memory. With requests open for 15 s, the same code gave 108 ms at 15,000 a second in one run, and
+seconds in another when the machine's load was 117. Past 0.5 s the retries above add to any stall.
+
+## The tests' disk
+
+An idle store took 137 MB: its ballast, and the 70 MB that Pebble reserves for a write-ahead log. A log now reserves 8 MB. Until Pebble has filled and reused its first few logs, a store is therefore
+more likely to exit if another program takes the disk's last byte. Tests that are not about the ballast put a folder in its way. Their stores take 9 MB, and the package `server` peaks at 1.5 GB with 12 tests at once.
