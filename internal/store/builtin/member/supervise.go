@@ -13,6 +13,8 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
 )
 
@@ -62,11 +64,7 @@ func (m *Member) Run(ctx context.Context) error {
 			// The first store convenes. The others step in later, in case it can't reach everyone. Rounds spoil
 			// each other, so none begins while another store reports one, however long that takes.
 			if time.Since(lastFine) >= pause+time.Duration(m.Peers.Self)*convenerStagger {
-				m.Log.Info("no quorum: convening all stores")
-				round := recovery.NewRound(m.Peers.Count, incarnationValue())
-				m.convening.Store(true)
-				m.explain(ctx, "convening", convene(ctx, m.Peers, m.Peers.Stores(), round, nil))
-				m.convening.Store(false)
+				m.explain(ctx, "convening", m.holdRound(ctx))
 				lastFine = time.Now()
 			}
 		case status.Led && status.Behind:
@@ -76,6 +74,19 @@ func (m *Member) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// holdRound convenes all the stores, which wait for it meanwhile. So it first makes sure that it can reach them all.
+// The survey has shown that of every store but this one.
+func (m *Member) holdRound(ctx context.Context) error {
+	stores := m.Peers.Stores()
+	if _, err := peers.ReportCall.Call(ctx, m.Peers, stores[m.Peers.Self], &builtin.None{}); err != nil {
+		return fmt.Errorf("this store can't reach its own address: %w", err)
+	}
+	m.Log.Info("no quorum: convening all stores")
+	m.convening.Store(true)
+	defer m.convening.Store(false)
+	return convene(ctx, m.Peers, stores, recovery.NewRound(m.Peers.Count, incarnationValue()), nil)
 }
 
 func convening(r *recovery.Report) bool { return r != nil && r.Convening }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,8 +27,7 @@ import (
 
 // serveRounds returns a member that answers surveys and rounds, and calls beforeFreeze before each Freeze.
 // The caller may run it.
-func serveRounds(t *testing.T, dir, name string, beforeFreeze func()) *Member {
-	config := must(cluster.LoadConfig(filepath.Join(dir, name, "node.json")))
+func serveRounds(t *testing.T, config *cluster.Config, beforeFreeze func()) *Member {
 	credentials, log := must(rpc.LoadCredentials(config)), slog.New(slog.DiscardHandler)
 	others := must(peers.Open(config, credentials))
 	a := must(archive.Open(filepath.Join(config.Data, archive.Folder), log))
@@ -59,12 +59,19 @@ func serveRounds(t *testing.T, dir, name string, beforeFreeze func()) *Member {
 	return m
 }
 
+func layOutThree(t *testing.T) (configs []*cluster.Config) {
+	dir := t.TempDir()
+	must(deploy.Init(dir, deploy.Plan{Stores: 3, Gateways: 1, Deadline: time.Minute}))
+	for _, name := range []string{"store-1", "store-2", "store-3"} {
+		configs = append(configs, must(cluster.LoadConfig(filepath.Join(dir, name, "node.json"))))
+	}
+	return configs
+}
+
 // A store reads all of its state to answer Freeze, which may take any time. If the others then lost
 // patience and convened too, their rounds would spoil each other for ever.
 func TestNobodySpoilsASlowRound(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	must(deploy.Init(dir, deploy.Plan{Stores: 3, Gateways: 1, Deadline: time.Minute}))
 	var freezes atomic.Int32
 	convened := make(chan struct{})
 	slowAtFirst := func() {
@@ -74,8 +81,8 @@ func TestNobodySpoilsASlowRound(t *testing.T) {
 		}
 	}
 	var members []*Member
-	for _, name := range []string{"store-1", "store-2", "store-3"} {
-		members = append(members, serveRounds(t, dir, name, slowAtFirst))
+	for _, config := range layOutThree(t) {
+		members = append(members, serveRounds(t, config, slowAtFirst))
 	}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -88,5 +95,29 @@ func TestNobodySpoilsASlowRound(t *testing.T) {
 	}
 	if n := freezes.Load(); n != 3 {
 		t.Errorf("three stores were frozen %d times", n)
+	}
+}
+
+// Behind a NAT, a store may reach all the others and not its own address. None of its rounds can succeed,
+// so they must not keep the others from convening.
+func TestAStoreThatCannotReachItselfHoldsNobodyUp(t *testing.T) {
+	t.Parallel()
+	configs := layOutThree(t)
+	configs[0].Stores[0].Addr = "127.0.0.1:1"
+	var members []*Member
+	for _, config := range configs {
+		members = append(members, serveRounds(t, config, func() {}))
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, m := range members {
+		running.Go(func() { m.Run(t.Context()) })
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for !slices.ContainsFunc(members, func(m *Member) bool { return m.Voter() != nil }) {
+		if !process.Sleep(ctx, 10*time.Millisecond) {
+			t.Fatal("no round has started any store")
+		}
 	}
 }
