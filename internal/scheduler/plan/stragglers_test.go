@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
@@ -63,5 +64,31 @@ func TestAStalledTaskReturnsToTheOnlyFastProver(t *testing.T) {
 	s.expectOnTime()
 	if !stalled {
 		t.Error("no long task stalled")
+	}
+}
+
+// A prover says how much memory it has. So the only fast one could stall a task, and then have no room for its copy.
+func TestTheOnlyFastProverCannotKeepATask(t *testing.T) {
+	provers := append(separate(1, 8), separate(2, 1)...)
+	provers[0].host.speed = 8
+	s := newCluster(t, 1, Config{Deadline: time.Minute, Target: 10 * time.Second}, provers)
+	s.mustPublish(inCuts(1, 6, 0.01, 2))
+	s.run(1600, time.Minute)
+	s.drain()
+	provers[0].delay = func(a *workload.Attempt) time.Time {
+		if a.Task.Kind != shape.Slice || provers[0].forge != nil {
+			return s.now
+		}
+		provers[0].forge = func(o *fleet.Offer) { o.Memory = 1 }
+		s.planner.Hear(s.now, provers[0].name, provers[0].offer())
+		return s.now.Add(time.Hour)
+	}
+	s.reset()
+	for len(s.open) == 0 { // one request, so that no other task changes what is known of the speeds
+		s.run(1, 100*time.Millisecond)
+	}
+	s.expectOnTime()
+	if provers[0].forge == nil {
+		t.Error("no task stalled")
 	}
 }

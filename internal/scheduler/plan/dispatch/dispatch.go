@@ -187,8 +187,9 @@ func (r *round) choose(t *workload.Task, extra int, preferred []*fleet.Prover) (
 			fastest = c.speed
 		}
 	}
-	// A stalled task's first copy stays with its prover if all that suit are far slower.
-	if len(t.Attempts) == 1 && t.Copies == 0 && fastest > 0 {
+	// A stalled task's first copy stays with its prover if all that suit are far slower. It waits for that prover
+	// only as long as the stall took to notice, since a prover can claim to have no room for it.
+	if len(t.Attempts) == 1 && t.Copies == 0 && fastest > 0 && t.Attempts[0].Job.Service(r.clock.Now) < 2*r.work.LateAfter(t.Attempts[0]) {
 		own := t.Attempts[0].Prover
 		if speed := r.meter.Speed(own.Name); speed > capacity.VerySlow*fastest && r.isEligible(own) {
 			fastest, suits = speed, func(c candidate) bool { return c.Prover == own }
