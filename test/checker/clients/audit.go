@@ -112,7 +112,7 @@ func (c *Clients) ExpectAnswers(ctx context.Context, when string, d time.Duratio
 			}
 		}
 	})
-	if 20*unsure > all {
+	if 20*unsure > all || all == 0 {
 		demand.Unmet = fmt.Sprintf("%d of %d got 503 or nothing", unsure, all)
 	}
 	c.record(demand)

@@ -134,6 +134,11 @@ func NewSchedule(names, except []string, rounds int, seed uint64, external bool)
 			return nil, fmt.Errorf("no fault is named %q: there are all, none and %v", name, Names(external))
 		}
 	}
+	for _, name := range except {
+		if !slices.Contains(Names(external), name) {
+			return nil, fmt.Errorf("no fault is named %q: there are %v", name, Names(external))
+		}
+	}
 	deck = slices.DeleteFunc(deck, func(f fault) bool { return slices.Contains(except, f.name) })
 	s, rng := &Schedule{seed: seed}, rand.New(rand.NewPCG(seed, 4))
 	for range rounds {
@@ -141,7 +146,7 @@ func NewSchedule(names, except []string, rounds int, seed uint64, external bool)
 			s.lanes[deck[i].lane] = append(s.lanes[deck[i].lane], deck[i])
 		}
 	}
-	if slices.Contains(names, "all") {
+	if slices.Contains(names, "all") && !slices.Contains(except, openDrill.name) {
 		s.lanes[storeLane] = append(s.lanes[storeLane], openDrill)
 	}
 	return s, nil

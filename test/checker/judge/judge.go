@@ -45,7 +45,7 @@ type trial struct {
 
 // Judge checks every promise.
 func Judge(h *history.History) Verdict {
-	t := &trial{History: era(h, len(h.Losses)), cards: map[receipt.Digest]*receipt.Card{}}
+	t := &trial{History: incarnation(h, len(h.Losses)), cards: map[receipt.Digest]*receipt.Card{}}
 	for _, v := range h.Versions {
 		if card, err := receipt.ParseCard(v.Card); err == nil && card.Commitment() == v.Commitment {
 			t.cards[v.Commitment] = card
@@ -56,7 +56,7 @@ func Judge(h *history.History) Verdict {
 	requests := t.requests()
 	t.checkEach(requests)
 	t.checkVersions(requests)
-	t.checkEras(h)
+	t.checkIncarnations(h)
 	t.checkLog()
 	figures := t.figures(requests)
 	t.checkDeadline(figures)

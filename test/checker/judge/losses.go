@@ -7,11 +7,11 @@ import (
 )
 
 // A restore or a go-on gives up a stretch of history, which the operator knows. Nothing is excused for it
-// but this: each era between two losses is judged as a history of its own, in which the answers from
+// but this: each incarnation between two losses is judged as a history of its own, in which the answers from
 // the stretches given up before it were never heard. Their submissions may or may not have been kept.
 
-// era is the history as it was just before loss number n, or at the end if there is no such loss.
-func era(h *history.History, n int) *history.History {
+// incarnation is the history as it was just before loss number n, or at the end if there is no such loss.
+func incarnation(h *history.History, n int) *history.History {
 	e := *h
 	for _, loss := range h.Losses[:n] {
 		e.Calls = unheard(e.Calls, loss)
@@ -53,14 +53,14 @@ func unanswered(c history.Call) history.Call {
 	return history.Call{Kind: c.Kind, Key: c.Key, Span: c.Span, Gateway: c.Gateway, Sent: c.Sent, Status: history.NoAnswer}
 }
 
-// checkEras judges the eras before the last, and adds what no later one has shown.
-func (t *trial) checkEras(h *history.History) {
+// checkIncarnations judges the incarnations before the last, and adds what no later one has shown.
+func (t *trial) checkIncarnations(h *history.History) {
 	known := map[string]bool{}
 	for _, v := range t.violations {
 		known[v.What] = true
 	}
 	for n := range h.Losses {
-		earlier := &trial{History: era(h, n), cards: t.cards}
+		earlier := &trial{History: incarnation(h, n), cards: t.cards}
 		requests := earlier.requests()
 		earlier.checkEach(requests)
 		earlier.checkVersions(requests)

@@ -2,7 +2,6 @@ package judge
 
 import (
 	"net/http"
-	"reflect"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/receipt"
@@ -79,7 +78,7 @@ func (t *trial) nameOf(version receipt.Digest) string {
 // in use, however JSON spelled it.
 func sameScores(a, b []receipt.Tensor) bool {
 	return slices.EqualFunc(a, b, func(a, b receipt.Tensor) bool {
-		return a.Name == b.Name && a.Datatype == b.Datatype && reflect.DeepEqual(a.Shape, b.Shape) &&
+		return a.Name == b.Name && a.Datatype == b.Datatype && slices.Equal(a.Shape, b.Shape) && slices.Equal(a.Text, b.Text) &&
 			slices.EqualFunc(a.Data, b.Data, func(x, y float64) bool { return float32(x) == float32(y) })
 	})
 }
