@@ -56,7 +56,7 @@ func (c *plantCmd) Run(ctx context.Context) error {
 				fmt.Printf("MISSED %s: %v\n", bug.Name, err)
 				return errors.New("a planted bug was not caught")
 			}
-			fmt.Printf("caught %s: %s\n    promise %s, %d times, as in %s\n", bug.Name, bug.Story, bug.Breaks, len(caught), caught[0].What)
+			fmt.Printf("caught %s: %s\n    promise %s, %d times, as in %.300q\n", bug.Name, bug.Story, bug.Breaks, len(caught), caught[0].What)
 			return nil
 		})
 	}

@@ -85,7 +85,7 @@ var Bugs = []Bug{{
 	},
 }, {
 	// Both outcomes have the same bytes, so it is fsck that finds the second.
-	Name: "horizon-ignored", Breaks: history.Recovery, Run: "--faults=none --duration=45s --switch-every=0",
+	Name: "horizon-ignored", Breaks: history.Recovery, Shows: "a second time", Run: "--faults=none --duration=45s --switch-every=0",
 	Story: "A command that was held up until the horizon had passed its requests is applied, and accepts them again.",
 	Edits: []Edit{
 		{builtin + "state/commands.go", "const window = 32", "const window = 0"},
@@ -234,7 +234,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "four-versions", Breaks: history.Busy, Run: "--faults=none --on-time --light --models=40 --layers=2 --width=16 --rate=35 --duration=100s --wave=0 --deadline=90s",
 	Story: "Provers hold four versions, however small they are.",
-	Edits: []Edit{{"internal/scheduler/plan/catalog/loads.go", "len(loads) == duty.MaxLoads", "len(loads) == 4"}},
+	Edits: []Edit{{"internal/scheduler/plan/catalog/loads.go", "len(loads) == duty.MaxLoads", "len(loads) == min(4, duty.MaxLoads)"}},
 }, {
 	Name: "checksums-unread", Breaks: history.Recovery, Run: "--faults=aim-running --rounds=20 --stores=3",
 	Story: "A store believes whatever its archive's files say.",
