@@ -53,7 +53,7 @@ test: lint test-race wasm .venv/installed chromium servers prometheus
 SLOW := cmd/sliceproof|test|test/.*|importer|importer/trees|proof|proof/lower|circuit|whir|scheduler|plan|recovery|server|external
 test-short:
 	go test -short $$(go list ./... | grep -Ev '/($(SLOW))$$')
-	go test ./test -run 'Imports|Depend|StandAlone|TestEach|Links'
+	go test ./test -run 'Imports|Depend|OwnFields|TestEach|Links'
 
 # The service under the race detector, which needs cgo. Proving is many times slower there, so the packages
 # whose tests prove, or run drills, are left to make check. The planner and the rule for recovery start no goroutines.
