@@ -1,7 +1,7 @@
 // Package batcher decides when each version's queue becomes a batch, and in which class.
 //
-// It promises that a batch does not grow once that would make it, or a batch behind it, overdue. It also keeps the
-// backlog, which admission goes by. It may import dispatch, workload and the packages below those.
+// It promises to close an open batch that is worth its fixed cost, once that batch or one behind it would otherwise be
+// overdue. It also keeps the backlog, which admission goes by. It may import dispatch, workload and the packages below those.
 package batcher
 
 import (

@@ -1,7 +1,7 @@
 // Package dispatch decides which prover does which task, and when a late task gets a copy.
 //
 // It promises that batches get provers in the order of their oldest requests, and that no prover is given a new task
-// for which it lacks a slot or the memory. It may import judge, workload and the packages below those.
+// for which it lacks the memory. It may import judge, workload and the packages below those.
 package dispatch
 
 import (
