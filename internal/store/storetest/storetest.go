@@ -115,6 +115,14 @@ func (c *Cluster) StopStore(name string) {
 	}
 }
 
+// AllRunning reports whether no store is stopped.
+func (c *Cluster) AllRunning() bool {
+	stores := len(c.Config("gateway-1").Stores)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.running) == stores
+}
+
 // WaitRedundant waits until every store votes and holds the whole archive.
 func (c *Cluster) WaitRedundant() {
 	c.t.Helper()
