@@ -5,23 +5,44 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
 
-// The README's shell blocks run as one script, which stops at the first failure.
+// runScript runs a script until its first failure, and returns its trace. However the shell ends, it stops its jobs.
+// The trace goes to a file, so that if the tests are killed, no broken pipe kills the shell before it has done that.
+func runScript(t *testing.T, script string) (trace string, err error) {
+	file := must(os.Create(filepath.Join(t.TempDir(), "trace")))
+	defer file.Close()
+	shell := exec.Command("bash", "-euxo", "pipefail", "-c", `trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT`+"\n"+script)
+	shell.Dir, shell.Stdout, shell.Stderr = t.TempDir(), file, file
+	shell.Env = append(os.Environ(), "PATH="+filepath.Dir(binary())+string(os.PathListSeparator)+os.Getenv("PATH"))
+	err = shell.Run()
+	return string(must(os.ReadFile(file.Name()))), err
+}
+
+// The README's shell blocks run as one script.
 func TestReadmeCommands(t *testing.T) {
 	t.Parallel()
-	script := `trap 'kill $(jobs -p) 2>/dev/null; wait' ERR` + "\n"
-	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(must(os.ReadFile("../README.md"))), -1)
-	for _, block := range blocks {
+	var script string
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(must(os.ReadFile("../README.md"))), -1) {
 		script += block[1]
 	}
-	shell := exec.CommandContext(t.Context(), "bash", "-euxo", "pipefail", "-c", script)
-	shell.Dir = t.TempDir()
-	shell.Env = append(os.Environ(), "PATH="+filepath.Dir(binary())+string(os.PathListSeparator)+os.Getenv("PATH"))
-	if out, err := shell.CombinedOutput(); err != nil || len(blocks) == 0 {
-		t.Fatalf("%d blocks: %v\n%s", len(blocks), err, out)
+	if trace, err := runScript(t, script); err != nil || script == "" {
+		t.Fatalf("%v\n%s", err, trace)
+	}
+}
+
+func TestAScriptThatFailsLeavesNoJob(t *testing.T) {
+	t.Parallel()
+	for _, failure := range []string{"false", "echo $unset", "exit 1", "kill $$", "kill -PIPE $$"} {
+		// The script fails only once its job is running.
+		trace, err := runScript(t, "mkfifo ready; sh -c 'echo $$ >ready; exec sleep 600' & job=$(<ready)\n"+failure)
+		pid := must(strconv.Atoi(regexp.MustCompile(`job=(\d+)`).FindStringSubmatch(trace)[1]))
+		if left := must(os.FindProcess(pid)).Kill() == nil; left || err == nil {
+			t.Errorf("after %q, the job is left: %v, and the error is %v", failure, left, err)
+		}
 	}
 }
 
