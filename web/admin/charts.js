@@ -42,7 +42,7 @@ function latencyChart(latencies, target, deadline) {
   const most = 3 * slowest < deadline ? 1.5 * slowest : Math.max(deadline, slowest);
   const limit = (x, y, name, state, at) => [
     svg("line", { class: `${state} limit`, x1: x(span), x2: x(0), y1: y(at), y2: y(at) }),
-    svg("text", { x: x(span) + 4, y: y(at) + (at < most / 4 ? -4 : 13) }, `${name}, ${at} s`),
+    svg("text", { x: x(span) + 4, y: y(at) + (at < 0.9 * most ? -4 : 13) }, `${name}, ${at} s`), // above the latencies, if it fits
   ];
   return chart(most, (x, y) => [
     limit(x, y, "target", "warn", target),
