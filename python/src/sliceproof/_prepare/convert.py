@@ -29,7 +29,7 @@ _BOOLEAN = {"Equal", "Less", "Greater", "LessOrEqual", "GreaterOrEqual", "IsNaN"
 _FLOAT = (
     set(ml.OPERATORS) - {"ArrayFeatureExtractor"} | set(quantized.OPERATORS) | {"EmbedLayerNormalization", "QAttention"}
 )
-_FOLLOWED = {"If", "Loop", "Scan", "Shape", "Size", "ConstantOfShape", "Range"}  # which leave no node behind
+_FOLLOWED = {"If", "Loop", "Scan", "Shape", "Size", "ConstantOfShape", "Range"}  # evaluated while converting, so they leave no node
 _UNKNOWN = "prepare doesn't know this operator"
 _OMITTED = None, np.dtype(bool)
 
@@ -77,7 +77,7 @@ class Converter:
                 given = {name for name, (value, _) in zip(proto.output, results) if value is not None}
                 if needed.intersection(proto.output) - given:
                     raise Unsupported("the graph uses an optional output of it")
-            except (Unsupported, ValueError) as reason:  # the latter is NumPy's, for a layout that is not handled
+            except (Unsupported, ValueError) as reason:  # NumPy raises ValueError for a layout that is not handled
                 self._refuse(proto, str(reason))
                 results = self._stand_ins(node)
             except Stopped:

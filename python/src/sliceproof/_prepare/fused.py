@@ -56,7 +56,7 @@ def _quantized_attention(n: Node) -> Value:
 
 
 def _projected(n: Node, qkv: Value, mask: Value | None, bias: Any, inputs: int) -> Value:
-    """Is ONNX Runtime's Attention, from its first product on."""
+    """Builds ONNX Runtime's Attention, from its first product on."""
     _refuse(n, inputs, "do_rotary", "qkv_hidden_sizes")
     if n.op == "Attention" and n.input(4) is not None:
         _refuse(n, 4)

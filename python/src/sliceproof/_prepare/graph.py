@@ -48,7 +48,7 @@ class Tensor:
         self.op, self.args, self.attributes = op, list(args), attributes
         self.shape: Shape = tuple(int(d) for d in shape)
         self.size, self.ndim = math.prod(self.shape), len(self.shape)
-        self.number = next(self._count)  # greater than its arguments'
+        self.number = next(self._count)  # greater than the numbers of its arguments
         self.base = self  # the earliest tensor of which this one is an elementwise function
         self.raw = False  # whether a model card can compute it from the request
         self.integer = self.strings = False
@@ -124,7 +124,7 @@ def _moved(op: str, x: Tensor, result: Iterable[int], **attributes: Any) -> Valu
 
 
 def redo(move: Tensor, x: Value) -> Value:
-    """Does to x what a node of MOVES did to its own argument."""
+    """Applies to x the rearrangement that a node of MOVES applies to its own argument."""
     match move.op:
         case "Reshape":
             return reshape(x, move.shape)
@@ -353,7 +353,7 @@ def matmul(a: Value, b: Value) -> Value:
 
 
 def reduce(op: str, x: Value, axes: Iterable[int]) -> Value:
-    """Is ReduceSum or ReduceMax, and keeps the axes."""
+    """Builds a ReduceSum or a ReduceMax that keeps the axes."""
     axes = tuple(sorted(axis % x.ndim for axis in axes if x.shape[axis] > 1))
     if not isinstance(x, Tensor):
         return np.asarray((np.sum if op == "ReduceSum" else np.max)(x, axes, keepdims=True))
@@ -377,7 +377,7 @@ def argmax(x: Value, axis: int) -> Value:
 
 
 def normalize(x: Value, axes: Sequence[int], epsilon: float, centered: bool) -> Value:
-    """Is layer normalization, or RMS normalization if not centered, with no gain or bias."""
+    """Builds a layer normalization, or an RMS normalization if not centered, with no gain or bias."""
     axes = sorted(axis % x.ndim for axis in axes)
     perm = [axis for axis in range(x.ndim) if axis not in axes] + axes
     moved = transpose(x, perm)

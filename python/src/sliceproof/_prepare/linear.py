@@ -56,7 +56,7 @@ def is_linear(t: Tensor) -> bool:
 
 
 def collect(t: Tensor, readers: Mapping[Tensor, int]) -> Linear:
-    """Takes in all that only t reads, so that no weights are used twice."""
+    """Collects the nodes that only t reads. Shared ones are left out, so that no weights are used twice."""
 
     def operand(x: Tensor) -> Linear:
         if x.op in ("Reshape", "Transpose") and readers[x] == 1:

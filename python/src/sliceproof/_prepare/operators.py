@@ -96,7 +96,7 @@ def _gather(n: Node) -> Value:
 
 
 def _gather_by(x: Value, indices: Sequence[Value]) -> Value:
-    """Is NumPy's x[tuple(indices)]."""
+    """Computes NumPy's x[tuple(indices)]."""
     row: Value = np.zeros(())
     for length, index in zip(x.shape, indices):
         row = g.add(g.mul(row, length), index if isinstance(index, Tensor) else index % length)
@@ -279,7 +279,7 @@ def _cumulative_sum(n: Node) -> Value:
 
 
 def reduction(kind: str, x: Value, axes: Sequence[int]) -> Value:
-    """Is the operator whose name is Reduce and then kind, and keeps the axes."""
+    """Builds the operator "Reduce" + kind, and keeps the axes."""
     match kind:
         case "Sum" | "Max":
             return g.reduce("Reduce" + kind, x, axes)
@@ -326,7 +326,7 @@ def _argmax(n: Node) -> Value:
 
 
 def _top_k(n: Node) -> tuple[Value, Value]:
-    """Takes the greatest value again and again, and each time puts it below the least."""
+    """Finds the greatest value k times, and each time replaces it with one that is below all others."""
     axis, sign, k = n.get("axis", -1), 1 if n.get("largest", 1) else -1, int(np.ravel(n.setting("k", 1))[0])
     x = g.mul(g.move_axis(n.x, axis, -1), sign)
     least, greatest = reduction("Min", x, [-1]), reduction("Max", x, [-1])

@@ -26,7 +26,9 @@ def softmax(x: Value, axis: int) -> Value:
 
 
 def _hides(c: Array) -> Array:
-    """Says which constants are a mask's. A bias can be as low, but is then no round number, nor float16's least."""
+    """Says which constants belong to an attention mask: huge negative ones, low multiples of 1,000, and float16's least.
+
+    A learned bias can be as low as a mask, but it won't be one of those values."""
     with np.errstate(invalid="ignore"):
         return np.asarray((c <= -1e8) | (c <= HIDDEN) & (c % 1000 == 0) | (c == -65504))
 

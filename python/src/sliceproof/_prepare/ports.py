@@ -36,7 +36,7 @@ class Input:
 
     @property
     def declared(self) -> onnx.ValueInfoProto:
-        """Has every dimension fixed but the batch."""
+        """The input's declaration, with every dimension fixed but the batch."""
         return _value_info(self.value, self.tensor.shape, self.batch_axis)
 
 
@@ -152,7 +152,7 @@ def _ends_in_card(t: Tensor) -> bool:
 
 
 def as_array(output: Any) -> Array:
-    """Takes an output of ONNX Runtime. A ZipMap's is its values."""
+    """Converts an output of ONNX Runtime to an array. A ZipMap gives its values."""
     return (
         np.array([list(row.values()) for row in output], np.float32) if isinstance(output, list) else np.asarray(output)
     )
@@ -167,7 +167,7 @@ def batch_axes(session: Any, inputs: Sequence[Input], results: Sequence[Tensor])
                 None, {x.value.name: np.concatenate([x.samples[0]] * 2, x.batch_axis) for x in inputs}
             )
             axes = [_doubled(as_array(y).shape, t.shape) for y, t in zip(outputs, results)]
-        except Exception:  # the batch is open only in name
+        except Exception:  # the batch dimension is declared open, but the model can't take another size
             axes = [None]
     if None in axes or any(x.batch_axis is None for x in inputs):
         for x in inputs:

@@ -32,7 +32,7 @@ REMAINDER = 64  # the second part of a split product has room for so many times 
 
 @dataclass(frozen=True)
 class Precision:
-    bits: int  # the most that an activation has
+    bits: int  # the most bits that an activation has
     split: bool = False  # whether each product with weights is split in two
 
 
@@ -113,7 +113,7 @@ class Quantizer:
         return min(levels, self.most)
 
     def _fine(self, t: Tensor, levels: float = FINE) -> Codes:
-        """Returns codes of any width that is accurate, and all of an integer's."""
+        """Returns codes that are fine enough to be accurate. An integer keeps all its values."""
         known = max(self._codes.get(t, []), key=lambda c: c.levels, default=None)
         if t.integer:
             return self.codes(t, 1 << 16)
@@ -300,7 +300,7 @@ class Quantizer:
         return math.ceil(min(2 * REMAINDER * size, BUDGET / 8 / count) / FINE) or 1
 
     def _remainder(self, term: Term, codes: Codes, unit: float, step: int) -> list[str]:
-        """Writes the second part of a split product, as a term of the given unit, unless rounding took nothing."""
+        """Writes the second part of a split product, as a term of the given unit, unless rounding lost nothing."""
         rest = replace(term, weights=term.weights - np.rint(term.weights / unit) * unit)
         if np.abs(rest.weights).max() < unit / 1000:
             return []
@@ -309,7 +309,7 @@ class Quantizer:
         return [self._times(rounded, np.array(step), unit)]
 
     def _share(self, term: Term, budget: float) -> float:
-        """Says how many levels a product's operand gets. Its rounding and the weights' then do equal harm."""
+        """Says how many levels a product's operand gets. Rounding it and rounding the weights then do equal harm."""
         columns, (lo, hi) = term.by_channel(term.weights), self.range(term.operand, 1 << 12)
         longest, size = np.abs(columns).sum(0).max(), math.sqrt(np.mean(columns**2))
         rms = max(self.statistics[term.operand].rms, (hi - lo) / 1000)

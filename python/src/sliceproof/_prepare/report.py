@@ -53,7 +53,7 @@ class Report:
 
     outputs: Mapping[str, Accuracy]
     bits: int
-    """The most that an activation has, but for the last ones."""
+    """The most bits that an activation has, apart from the last activations."""
     calibrated: int
     held_out: int
     """The samples that the figures are of. None of them was calibrated on."""
@@ -85,7 +85,7 @@ def compare(expected: Array, proved: Array, labels: Array | None = None) -> Accu
 
 
 def _auc(scores: Array, labels: Array) -> float | None:
-    """Is the area under the ROC curve. With a column for each class, it is the mean of each class's against the rest."""
+    """Returns the area under the ROC curve. With a column for each class, it is the mean of each class's against the rest."""
     classes, labels = np.unique(labels, return_inverse=True)
     if len(classes) < 2 or scores.shape[1] not in (len(classes), 1 if len(classes) == 2 else 0):
         return None
