@@ -1,5 +1,5 @@
-// Command mutate disables each check of the verifiers in turn, and lists the first test
-// that then fails. It exits 1 if no test misses some check. Run it from the top of the
+// Command mutate disables each check of the Go and Python verifiers in turn, and lists the first test
+// that then fails. It exits 1 if some check can go without any test failing. Run it from the top of the
 // tree, which it leaves as it is:
 //
 //	go run ./test/mutate [regexp of the files to take]
@@ -40,13 +40,13 @@ var sources = []struct {
 	{"receipt/verify.go", true},
 }
 
-// witnesses is the packages whose tests are asked if a check's own are all content.
+// witnesses is the packages whose tests are run next, if those of a check's own package all pass.
 var witnesses = []string{"./internal/zk/circuit", "./internal/proof/slice", "./receipt", "./internal/proof"}
 
 // logWitnesses takes their place for the checks of the log, which no proof depends on.
 var logWitnesses = []string{"./internal/translog", "./internal/audit"}
 
-// redundant is the checks that no test can miss, by their functions. These parsers end by encoding what they have
+// redundant is the checks whose loss no test can notice, by their functions. These parsers end by encoding what they have
 // read and comparing it with their input, which refuses all that their earlier checks do.
 var redundant = map[string][]string{
 	"parseIndex":     {"err != nil"},
@@ -63,6 +63,11 @@ func main() {
 			if !strings.HasSuffix(file, "_test.go") && filter.MatchString(file) {
 				mutants = append(mutants, must(mutate(file, s.refusals))...)
 			}
+		}
+	}
+	for _, file := range must(filepath.Glob("reference/*.py")) {
+		if filter.MatchString(file) {
+			mutants = append(mutants, mutatePython(file)...)
 		}
 	}
 	mutants = slices.DeleteFunc(mutants, func(m mutant) bool { return slices.Contains(redundant[m.function], m.check) })
@@ -84,16 +89,27 @@ func main() {
 		fmt.Printf("| %s:%d | `%s` | %s |\n", m.file, m.line, strings.ReplaceAll(m.check, "|", `\|`), test)
 	}
 	if missed > 0 {
-		log.Fatalf("no test misses %d of %d checks", missed, len(mutants))
+		log.Fatalf("%d of %d checks can go without any test failing", missed, len(mutants))
 	}
 }
 
-func (m mutant) pkg() string { return "./" + filepath.Dir(m.file) }
+func (m mutant) python() bool { return filepath.Ext(m.file) == ".py" }
+
+// pkg is the package that has the check's own tests.
+func (m mutant) pkg() string {
+	if m.python() {
+		return "./test/reference"
+	}
+	return "./" + filepath.Dir(m.file)
+}
 
 // try is firstFailure with the mutant in place.
 func (m mutant) try() string {
 	dir := must(os.MkdirTemp("", "mutate"))
 	defer os.RemoveAll(dir)
+	if m.python() {
+		return m.tryPython(dir)
+	}
 	source, overlay := filepath.Join(dir, "mutant.go"), filepath.Join(dir, "overlay.json")
 	write(source, m.source)
 	write(overlay, must(json.Marshal(map[string]any{"Replace": map[string]string{m.file: source}})))
@@ -104,22 +120,32 @@ var failure = regexp.MustCompile(`--- FAIL: (\S+)`)
 
 // firstFailure names the first test to fail, of some packages and then the witnesses.
 func firstFailure(packages []string, flags ...string) string {
-	args := append([]string{"test", "-failfast", "-vet=off"}, flags...)
-	if slices.Equal(packages, []string{"./receipt/logproof"}) {
+	switch {
+	case slices.Equal(packages, []string{"./test/reference"}):
+	case slices.Equal(packages, []string{"./receipt/logproof"}):
 		packages = append(packages, logWitnesses...)
-	} else {
+	default:
 		packages = append(packages, witnesses...)
 	}
 	for i, pkg := range packages {
 		if slices.Contains(packages[:i], pkg) {
 			continue
 		}
-		out, err := exec.Command("go", append(args, pkg)...).CombinedOutput()
-		if test := failure.FindSubmatch(out); test != nil {
-			return filepath.Base(pkg) + "." + string(test[1])
-		} else if err != nil {
-			log.Fatalf("%s: %v\n%s", pkg, err, out)
+		if test := runTests(pkg, flags...); test != "" {
+			return test
 		}
+	}
+	return ""
+}
+
+// runTests names the first of a package's tests to fail, if any does.
+func runTests(pkg string, flags ...string) string {
+	out, err := exec.Command("go", append([]string{"test", "-failfast", "-vet=off", pkg}, flags...)...).CombinedOutput()
+	if test := failure.FindSubmatch(out); test != nil {
+		return filepath.Base(pkg) + "." + string(test[1])
+	}
+	if err != nil {
+		log.Fatalf("%s: %v\n%s", pkg, err, out)
 	}
 	return ""
 }

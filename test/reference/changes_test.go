@@ -3,6 +3,7 @@ package reference
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -93,13 +94,9 @@ func TestChangedReceipts(t *testing.T) {
 	}
 	add(bytes.Replace(file, []byte(tenant), []byte("insurer-0\n"), 1), "a tenant with a control character")
 	add(bytes.Replace(file, []byte("claim-2"), []byte("-laim-2"), 1), "an ID that begins with a hyphen")
-	for name, change := range map[string]func([]byte) []byte{
-		"another format": func(b []byte) []byte { return bytes.Replace(b, []byte(`"format":1`), []byte(`"format":2`), 1) },
-		"another scale":  func(b []byte) []byte { return bytes.Replace(b, []byte(`"scale":0.5`), []byte(`"scale":0.7`), 1) },
-		"another shape":  func(b []byte) []byte { return bytes.Replace(b, []byte(`[1,3]`), []byte(`[1,4]`), 1) },
-	} {
-		trials["a card with "+name+", and its commitment"] = trial{receipt: change(file), model: sha256.Sum256(change(card))}
-	}
+	trials["a card with another format, and its commitment"] = withCard(`"format":1`, `"format":2`)
+	trials["a card with another scale, and its commitment"] = withCard(`"scale":0.5`, `"scale":0.7`)
+	trials["a card with another shape, and its commitment"] = withCard(`[1,3]`, `[1,4]`)
 
 	// The seal's last elements come after every query and proof of work, so only the last check can catch those.
 	exts := len(seal) / 16
@@ -208,13 +205,20 @@ func (l logged) inclusion() []byte {
 	return in.Bytes()
 }
 
+// loggedExample is what an honest operator signs of the example.
+func loggedExample() logged {
+	c := example()
+	_, own, seal := split(c.receipt)
+	leaf := logproof.ResultRecord(logproof.Nonce{}, must(receipt.ParseRequest(exampleRequest())).Fingerprint(), c.model, own)
+	return logged{leaf, sha256.Sum256(seal), "sliceproof/test/1-0123456789abcdef", 6, 7}
+}
+
 func TestChangedInclusionFiles(t *testing.T) {
 	t.Parallel()
 	good := example()
 	good.request = exampleRequest()
-	_, own, seal := split(good.receipt)
-	leaf := logproof.ResultRecord(logproof.Nonce{}, must(receipt.ParseRequest(good.request)).Fingerprint(), good.model, own)
-	truth := logged{leaf, sha256.Sum256(seal), "sliceproof/test/1-0123456789abcdef", 6, 7}
+	truth := loggedExample()
+	leaf := truth.leaf
 
 	trials := map[string]trial{}
 	add := func(name string, inclusion []byte) {
@@ -266,12 +270,23 @@ func TestChangedInclusionFiles(t *testing.T) {
 func TestRefusalsOfPythonAlone(t *testing.T) {
 	t.Parallel()
 	file := "v.read_file('../../receipt/testdata/example.receipt')"
+	// withKey checks an empty file under the log's key of the given bytes, which has the right ID.
+	withKey := func(key ...byte) string {
+		id := sha256.Sum256(append([]byte("log\n"), key...))
+		return fmt.Sprintf(`c.verify_inclusion(b"", "log+%x+%s", b"", b"", None)`, id[:4], base64.StdEncoding.EncodeToString(key))
+	}
 	for call, reason := range map[string]string{
+		`c.input_value("UINT8", -1)`:                                                  "does not fit UINT8",
+		`c.ed_decode((c.ED_P + 1).to_bytes(32, "little"))`:                            "not on the curve",
+		`c.ed_decode((2**255 + 1).to_bytes(32, "little"))`:                            "not on the curve",
+		withKey(bytes.Repeat([]byte{1}, 33)...):                                       "inclusion file is malformed",
+		withKey(bytes.Repeat([]byte{1}, 34)...):                                       "key is malformed",
+		withKey(bytes.Repeat([]byte{2}, 33)...):                                       "key is malformed",
 		`v.ZERO.inverse()`:                                                            "a denominator is zero",
 		`v.decode_digest(bytes(48))`:                                                  "not 32 bytes",
 		`v.run_stages([{"op": "Sine"}], [1.0])`:                                       "unknown stage",
 		`c.ed_decode(bytes([2]) + bytes(31))`:                                         "not on the curve",
-		`c.verify_inclusion(b"", "log+00000000+" + "A" * 44, b"", b"", None)`:         "key is malformed",
+		`c.verify_inclusion(b"", "log+00000000+" + "AQEB" * 11, b"", b"", None)`:      "key is malformed",
 		fmt.Sprintf(`c.verify_claim(%s, "%v", log_key="key")`, file, example().model): "go together",
 	} {
 		out, _ := python(t, "-c", "import verify as v, verify_claim as c; "+call).CombinedOutput()

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -23,10 +24,11 @@ import (
 )
 
 const (
-	folder = "../../reference"
 	trees  = "../../internal/importer/trees/testdata/"
 	tenant = "insurer-01"
 )
+
+var folder = flag.String("reference", "../../reference", "the folder of the Python verifier, which test/mutate replaces")
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -38,13 +40,13 @@ func must[T any](v T, err error) T {
 // python runs a script with the standard library alone.
 func python(t *testing.T, args ...string) *exec.Cmd {
 	// go test runs a test again only if something that it looked at has changed.
-	for _, source := range []string{folder + "/verify.py", folder + "/verify_claim.py", args[0]} {
+	for _, source := range []string{*folder + "/verify.py", *folder + "/verify_claim.py", args[0]} {
 		if source != "-c" {
 			must(os.Stat(source))
 		}
 	}
 	cmd := exec.CommandContext(t.Context(), "python3", append([]string{"-B", "-S"}, args...)...)
-	cmd.Env = append(os.Environ(), "PYTHONPATH="+folder)
+	cmd.Env = append(os.Environ(), "PYTHONPATH="+*folder)
 	return cmd
 }
 
@@ -84,9 +86,9 @@ func (c trial) inPython(t *testing.T) (result []byte, reason string) {
 		return filepath.Join(dir, name)
 	}
 	// In a folder of its own, verify.py shows that it needs no other file.
-	script := write("verify.py", must(os.ReadFile(folder+"/verify.py")))
+	script := write("verify.py", must(os.ReadFile(*folder+"/verify.py")))
 	if c.request != nil || c.inclusion != nil {
-		script = folder + "/verify_claim.py"
+		script = *folder + "/verify_claim.py"
 	}
 	args := []string{script, write("receipt", c.receipt), "--model", c.model.String()}
 	if c.tenant != "" {
@@ -166,7 +168,7 @@ func checkClass(t *testing.T, p *proof.Prover, card *receipt.Card, class receipt
 }
 
 func TestAnExpertCanReadItInAnAfternoon(t *testing.T) {
-	if lines := bytes.Count(must(os.ReadFile(folder+"/verify.py")), []byte("\n")); lines > 1000 {
+	if lines := bytes.Count(must(os.ReadFile(*folder+"/verify.py")), []byte("\n")); lines > 1000 {
 		t.Errorf("verify.py has %d lines", lines)
 	}
 }
