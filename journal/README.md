@@ -58,6 +58,7 @@ A page tells of the code as it was then. [docs/](../docs) has the code as it is.
 - [Tests that fail by chance](chance-failures.md)
 - [Measuring: `load` and `bench`](load.md)
 - [Measuring the present design, and what broke on 200 provers](measurements.md)
+- [When the gateways are the bottleneck](overloaded-gateways.md)
 
 ## Earlier designs
 

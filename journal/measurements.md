@@ -69,10 +69,10 @@ Our first guess was the heap alone, and we made each open request count for 2 Ki
 The scheduler's gateway now sends its hint with every answer to a submission, and a client that has been refused elsewhere leaves it alone. In the third run it had 48,000 submissions.
 The runs differ in load and in their start, so **they don't show that 18,000 a second would now be survived**.
 
-**Late results, not fixed.** In the third run the scheduler never held a request for over 24 s, yet 124,155 results reached their clients after the deadline, most after 110 to 128 s.
+**Late results.** In the third run the scheduler never held a request for over 24 s, yet 124,155 results reached their clients after the deadline, most after 110 to 128 s.
 At 120 s a client gives up a shared wait and asks for each result alone. The gateways had been answering those waits with 503, for running out of time.
 The likely cause is [the cache of segments](one-wait-one-cache.md), which holds about 8 s of the log at this rate. A wait that falls further behind must read each segment from the stores again, which pushes out those that the others need.
-The cache was full, and the stores were too busy to serve their metrics. We did not confirm it by changing the cache. We also restarted the gateways for the next run, about 25 s after the load had ended. Results were already overdue by then, but it may have added to their number.
+The cache was full, and the stores were too busy to serve their metrics. [A smaller cluster later confirmed it](overloaded-gateways.md), and that page has the fixes for both failures. We also restarted the gateways for the next run, about 25 s after the load had ended. Results were already overdue by then, but it may have added to their number.
 
 **What saturates otherwise** is the provers. Under the higher load they used 130 to 186 of their 200 cores, while the gateways used under 30 of 48 and the stores under 9 of 20. Most batches had 4,096 rows in 17 slices, at 12.9 core-ms a result,
 against 9 for 8,192 in 8 slices on provers of 4 cores and 8 GiB. 15,000 a second would need 97% of the cores at that cost. In bursts it was the bound on open requests that refused.
@@ -82,7 +82,7 @@ against 9 for 8,192 in 8 slices on provers of 4 cores and 8 GiB. 15,000 a second
 ## One client process has limits too
 
 Rehearsals with a thin model of 1,000 inputs and four gateways fell behind and did not recover, with three generators at 6,000 or 3,000 a second each, and with 24 at 500 on the same three machines.
-The generators' cores were full, so these runs prove little. They showed three things that we left:
+The generators' cores were full, so these runs prove little. They showed three things, of which the first two have [since been dealt with](overloaded-gateways.md#intake-collapsed):
 
 - A submission took 2.6 s on average at the gateway. We suspect the HTTP/2 window: it is 256 KiB for a connection, or about a dozen bodies.
 - A client that falls behind opens thousands of connections, which the gateways then close as strangers'.
