@@ -101,7 +101,7 @@ The ten was chosen and not derived, and the dips remain. The change alters the c
 The other two failed before it too:
 
 - World 1953 refuses 4 of 1,496 requests in the calm, within a tenth of a second and with 3.7 s of headroom beyond the reserve. We suspect that a new batch's fixed cost
-  is counted twice for that moment, by the grant and by the wallet, but did not confirm it.
+  is counted twice for that moment, by the grant and by the gateway. That is confirmed below.
 - In world 1955 a request waits 21.45 s, with a target of 20, beside an idle prover. No batch is being proved, but the pacer still holds a debt of 5.3 s for sealing and storing.
 
 Those figures are of 78b5e7c. The rules of 9342212, on newcomers and on memory, then altered the course of half of the worlds. World 1955's wait grew to 40 s, and two more fail:
@@ -113,6 +113,20 @@ no older batch is waiting. That world's p99 fell from 40.9 s to 16.7, and the 1,
 
 We also traced two of the other four, and left them. In world 1494 a slice and then its copy both stall, in a batch that had closed late. In world 1955 one version's full batches, which the pacer lets
 through, run up its debt, and another version's partial batch waits for that to be paid.
+
+At c35a1ab seeds 0 to 999 pass, and of the next 1,000 the same three fail. We traced them, and kept none of the rules that we tried.
+
+- In worlds 1018 and 1955 a full batch, which the pacer never holds, adds to the debt that holds another version's partial batch: the provers' debt in the first, and the stores' in
+  the second. The request waits 7.4 s with a target of 5, and 49 s with a target of 20. Both are well within their deadlines.
+- In world 1953 a lone request's batch closes within 25 ms. The next grant has its 3.3 s in the backlog, and the gateway, which can't know that the scheduler has
+  seen the request, counts the same fixed cost again. That errs towards busy.
+
+| Tried | Result |
+|---|---|
+| Full batches are not charged to the pacer | 1955 passes, and 1018 does not |
+| A debt that is over its limit does not grow | The same |
+| Both | Both pass, and so do seeds 0 to 999. But 1563 and 1772 then finish requests late, 8.8% of them in 1772, and 1859 refuses one. We did not trace those. A missed target is better than a missed deadline |
+| Both, and a gateway counts no fixed cost for a request that was recorded before the grant | 1953 refuses 33 requests. It has little headroom to spare in any case |
 
 To see what the worlds can find, we ran the first 100 on the planner of 23ac7a9, through an adapter that is not kept. That planner has no target latency, so the third property is left out here.
 
