@@ -8,7 +8,7 @@ We reproduced the first two on 42 cores, and found their causes. Both are fixed 
 
 Six virtual machines held three gateways, three stores, two provers of three cores, and the generators. The models had two layers of width 16, so the provers were never full.
 The *thin* one has 1,000 inputs, as the 60M model does, and the *tiny* one has 32. Gateways and stores were held to their cores by `taskset` or `GOMAXPROCS`. Clients spare the scheduler's gateway, so two did the serving.
-On one core each, those two take about 3,000 requests a second of the thin model. The load was open loop, from 40 uneven tenants, with no bursts and `--no-inclusion`. The deadline was 90 s. There was one run of each row.
+On one core each, those two take 3,000 to 3,900 requests a second of the thin model. The load was open loop, from 40 uneven tenants, with no bursts and `--no-inclusion`. The deadline was 90 s. There was one run of each row.
 
 A *slow* build stood in for the 200 provers' batches. It allows no batch over 4,096 rows, and holds each request for 12 s before the planner sees it. That patch is not in the history.
 
@@ -29,7 +29,7 @@ A *slow* build stood in for the 200 provers' batches. It allows no batch over 4,
 
 The runs that collapsed were stopped 60 or 90 s after the load, and their unanswered requests include those that were never accepted. p99 is that of the worst client process, and "busy" includes what the client did not send.
 
-At 1.4 times their capacity the gateways stopped answering within 30 s, and they had not recovered a minute after the load. Four things fed each other.
+At 4,200 a second the gateways stopped answering within 30 s, and they had not recovered a minute after the load. Four things fed each other.
 
 1. **Only memory bounded the queue.** The budget has room for over 20,000 calls, which is about 15 s of one core's work. Calls timed out after 8 s, when the work was already done, and clients sent them again.
 2. **Clients opened connections without limit.** net/http dials for every call that finds the connections full, and a late ping closes one with all its waits. A gateway had 1,700 open.
@@ -45,13 +45,13 @@ Each fix is a bound, or takes away a shared queue.
 - When a gateway's exclusion runs out, one submission probes it. Before, each client gave the scheduler a full share every 3 s, until the first hint came back. At 15,000 a second that filled its core. It now uses under a third.
 - A list of IDs is parsed under another lock than a submission.
 
-We did not build a controller on the queueing delay, or an adaptive window in the client. Either would waste less: at five times the capacity, refusals take so much that results fall from about 3,400 a second to 1,900.
+We did not build a controller on the queueing delay, or an adaptive window in the client. Either would waste less: at 15,000 a second, refusals take so much that results fall from about 3,400 a second to 1,900.
 With the scheduler's gateway serving as well, on one core, they fell to about 1,000, and the oldest open request reached 45 s. So three gateways are much better than two.
 
 ### What is not fixed
 
-A gateway must read a call and look up its ID before it can say busy. Our old client stands for any that keeps sending and dialling however long the answers take. The new gateway survived it at twice the capacity,
-though with many 503s and few results. **At five times it collapsed as before**, and the scheduler resigned. With the scheduler's gateway serving as well, a flood of about two and a half times left almost nothing accepted.
+A gateway must read a call and look up its ID before it can say busy. Our old client stands for any that keeps sending and dialling however long the answers take. The new gateway survived it at 6,000 a second,
+though with many 503s and few results. **At 15,000 it collapsed as before**, and the scheduler resigned. With the scheduler's gateway serving as well, 16,500 a second on two gateways of three cores left almost nothing accepted.
 The remedy would be to read less from a tenant that is over its share, and to bound the handshakes. We did not build it: a connection's tenant is unknown until after the handshake, and a stream that is held back stalls the others on its connection.
 
 With the stores as the bottleneck, results fell from 10,000 a second to 3,300 over three minutes, and the oldest open request rose from 4 to 34 s. That run does not show where the rise ends.
