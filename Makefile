@@ -60,9 +60,11 @@ test-short:
 SERVICE := $(addprefix ./internal/,$(addsuffix /...,cache deploy gateway prover rpc store telemetry translog wallclock))
 test-race: cc
 	CGO_ENABLED=1 go test -race $$(go list $(SERVICE) | grep -Ev '/(recovery|server|external)$$')
-# The vector kernels are slower than the plain ones under the detector, and too many tests at once run out of patience.
+# The detector makes the field's and the hash's kernels up to 250 times slower, so it leaves them out. It must see every package
+# that has a lock or a goroutine, or it reports races that are none. Too many tests at once run out of patience.
+UNWATCHED := $(foreach p,field poseidon2,-gcflags=./internal/zk/$(p)='-race=false -d=checkptr=0')
 check-race: cc .venv/installed servers
-	GOEXPERIMENT= CGO_ENABLED=1 SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -race -timeout 2h -p 1 -parallel 4 \
+	CGO_ENABLED=1 SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -race $(UNWATCHED) -timeout 2h -p 1 -parallel 4 \
 		./client ./internal/scheduler ./internal/store/builtin/server ./internal/store/external
 
 # The proof system's tests with every case, where make test takes a sample.
