@@ -114,9 +114,14 @@ machine, so those that prove are in `make check`.
 One of them, with a prover that corrupts its proofs, waited ten minutes for an outcome and failed. We took that for slowness, and it was slowness that the scheduler
 turned into a loop. The detector slows the vector kernel that hashes rows of width 24 from 0.26 µs a permutation to 64, and the plain one from 1.4 to 51. The seal then
 took over a minute, so the scheduler resigned as stuck, was elected again, and began the batch again. We saw that with both kernels. The limit is now half the
-deadline if that is longer, which changes nothing at 90 s, and `make check-race` uses the plain kernels. That test then passed alone in 90 s, with its model compiled
+deadline if that is longer, which changes nothing at 90 s, and `make check-race` went over to the plain kernels. That test then passed alone in 90 s, with its model compiled
 beforehand and a seal of about 40 s. With four cases at once the seals took about two minutes, and every one was finished.
-A gateway that can't seal within the limit still finishes nothing. The whole target has yet to be run to its end.
+A gateway that can't seal within the limit still finishes nothing.
+
+Running the whole target then showed [two bugs of slow stores](state-machine.md#what-the-race-detectors-slowness-showed). After those were fixed, one test still ran out of its ten minutes. It proves
+batches until a forgery happens to come from a trusted prover, and a batch took about four minutes. So we went back to the first idea, but only for `field` and `poseidon2`, which have no
+lock and start no goroutine. That gave no false report. It took the four faulty provers' cases from about 500 s to 49, with the vector kernels, and no test changed. The detector no longer sees what those two
+packages read and write. `make check-race` passed in 9.5 minutes with `GOMAXPROCS=8` on a busy machine, with no race, and took at most 7.3 GiB of memory and 1.7 GB of disk.
 
 ## The planner's packages
 

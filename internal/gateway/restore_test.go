@@ -19,7 +19,6 @@ import (
 // copyFolder copies the store's data to a backup, or back, while the store is stopped.
 func (h *harness) copyFolder(to, from string) {
 	h.StopStore("store-1")
-	os.Remove(filepath.Join(from, "ballast")) // only to spare the test's disk
 	h.must(os.RemoveAll(to))
 	h.must(os.CopyFS(to, os.DirFS(from)))
 	h.StartStore("store-1")
