@@ -43,3 +43,12 @@ Delays mislead in two ways. They add up in a long loop, and they hang a `synctes
 A test that makes one call fails if the machine stalls for longer than the system allows that call: 1.5 s for a store's health, 8 s at a gateway.
 One call between nodes lost its connection under the race detector, with 32 tests at once on 8 busy cores; we did not find why.
 The drills need several GB of disk at once: three runs of them together filled 21 GB.
+
+## Before version 0.1.0
+
+Two more showed while the machine had five times as many runnable threads as cores.
+
+| Test | Cause | Now |
+|---|---|---|
+| Two of `internal/gateway` | A store took over 2 s to answer a new gateway, which rightly answered 503 until it had heard of the tokens | The harness waits for that, if the gateway has no file of tokens |
+| `TestShortRunOnExternalStorage` hung | After a power loss the checker mounted a disk while its stopped file system was still in use, probably by a dying process. The kernel gave back the stopped one | The checker waits until the loop device is free |

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -71,7 +72,19 @@ func (d *Disk) RestorePower() error {
 	if err != nil {
 		return fmt.Errorf("unmounting %s: %w", d.folder, err)
 	}
+	// The stopped file system lives until its last file is closed, and mounting its device would only bring it back.
+	for start := time.Now(); d.hasDevice(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			return fmt.Errorf("%s is still in use", d.image)
+		}
+	}
 	return d.mount()
+}
+
+// hasDevice reports whether the image is attached to a loop device.
+func (d *Disk) hasDevice() bool {
+	out, _ := exec.Command("losetup", "--associated", d.image).Output()
+	return len(out) > 0
 }
 
 // Sync writes out what the checker itself has done to the disk.
