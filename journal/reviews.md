@@ -2,6 +2,40 @@
 
 The latest review comes first. The others were of earlier designs, so some of the mechanisms and tests that they name are gone.
 
+## The last changes before 0.1.0
+
+An independent review read the changes to the system from 623a9d9 to 1ee043d. It ran few tests, and no cluster. It found two faults, both in fixes made during that time. Each now has a test that failed before.
+
+| Who | Could | Now | Test, under `internal/` |
+|---|---|---|---|
+| The first store, if it reaches the others but not its own address | Keep the cluster from starting for ever. Each of its rounds failed at the first call, and the others waited because it reported one | A store calls itself before it reports a round | `store/builtin/member/supervise_test.go` |
+| A prover that is eight times faster than all the others | Stall a task and then offer no memory. Only it might have the copy, so a lone request failed | The copy waits for that prover only as long as the stall took to notice | `scheduler/plan/stragglers_test.go` |
+
+These showed nothing:
+
+- **The stores.** A convener that is dead or paused gives no report, and no round can begin without it anyway. The model's rules did not change, since the new wait only delays a round. The
+  model leaves that wait out, so only the two tests in `supervise_test.go` cover it. Empty entries change nothing but the applied position, and a restore does not count them as newer. No old name of a file or column is left.
+- **The gateway.** Its code was compared line by line before and after the split. Every route has the same access, charges and errors. A load that tenants share is keyed by the segment and the version, and each caller's row is still checked.
+- **The proof system.** Compared token by token, the renaming changed only names, two panics' texts and three unused functions, and no new name captures an old one. A guessed step is used only if it holds the input.
+- **The planner.** A copy that stays with its prover goes to one that already has that task, so no prover gets to check its own work.
+
+Three small things were left. A panic in `quota.Loads.Do` would keep its tenant's lock. A client's probe that is never sent, for its own backlog, ends a gateway's exclusion. And
+that backlog can make `TrySubmit` say busy of an ID that was accepted before, though a retry is safe.
+
+The review also asked whether each fault test that had changed is as strict as before.
+
+| Change | Verdict |
+|---|---|
+| Planted bugs follow their code (87ecf82, 88450c3, 365beb8) | The same edits. `four-versions` did not compile for a while, since `TestPlantedBugsStillApply` only matches text. At 1ee043d the edited packages of all 43 compile |
+| New faults and planted bugs (36bdfd8) | Stricter. No fault or check was removed. A seed deals another order than before |
+| The checker's audit (542da76) | Stricter, except that a missing shape now equals an empty one, and that `--except` can now leave out the last drill. Nothing in the project passes that flag |
+| The planner's simulations (88450c3, 57cfd50) | The same limits, seeds and loads. The new cost of memory is zero in all the old ones |
+| No ballast in tests' stores (14a3cae) | As strict. Both tests of the ballast still have a real one. A race in a drill now fails it |
+| The follower's case sends 45 KiB, not 150 (14a3cae) | The same assertions over three pages, but **a lighter load**: 26 MiB, not 88. The heavier one had exposed the stores' collapse. A direct test now covers that, and failed three times of three with the fix removed |
+| A test's gateway waits for its tokens (1333af7) | As strict. It does not wait if a store is stopped |
+| `make check-race` leaves out `field` and `poseidon2` (d2ac41a) | No test changed, but **the detector sees less**: it misses a race on a buffer if one side is in those kernels |
+| Power returns to a disk only once its loop device is free (1ee043d) | As strict. The same writes are lost, and a device that stays in use fails the run |
+
 ## A hostile prover, and a client that keeps its checkpoint
 
 An independent review wrote a prover of its own, which is not kept, and ran it beside two honest ones, with a prover's certificate or with only the enrolment token.
