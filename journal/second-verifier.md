@@ -19,3 +19,10 @@ still had to read both. Now `verify.py` stands alone, in 935 lines, and has all 
 
 **Why the test counts reasons.** Nearly any change to a seal fails the next proof of work, so a verifier without WHIR's last check would still reject almost every changed receipt.
 The test therefore changes each of the seal's last elements too, and fails unless each of the seal's checks is the one that rejects some receipt.
+
+**Disabling each of its checks.** Counting reasons was not enough. `make mutate` now disables each condition of each `require` in the two files, and each bound of a chained comparison: 76 checks.
+On its first run 17 could go without any test failing. Four were in `verify.py`: three rules for a tenant's name, and the name of the card's hash. The rest were limits of a request file,
+second spellings of a signature or of a curve point, the form of the log's key and of an inclusion file, and an index past the end of the log. Each of those checks was right, and only its test was missing.
+Mostly another check gave the same reason for some other trial. Each now has a trial that breaks it alone, and in the second run every one of the 76 made a test fail.
+
+The seal's assertions are not among them, since the prover's messages depend on each. We replaced each of their seven groups with zeros by hand, and the verifier then rejected the true example receipt.
