@@ -4,14 +4,14 @@ A review of 23ac7a9 found three structs that every file could touch, and mechani
 expected a rebuild to remove about 2,100 lines. The concepts went, but the service grew, since the same release added
 backups, incarnations, a transparency log, external storage, key rotation, enrolment and tenants' limits. We did not count the rebuild apart from those.
 
-| Lines without tests | 23ac7a9 | After the split |
-|---|---|---|
-| The gateway | 3,142 | 4,551 |
-| The scheduler, and the provers' messages | 4,937 | 7,149 |
-| The stores | 6,331 | 11,278, of which 1,916 are for PostgreSQL and S3 |
-| `cluster`, and the packages that came of it | 1,775 | 3,367 |
-| The prover | 1,129 | 1,286 |
-| All | 17,314 | 27,631 |
+| Lines without tests | 23ac7a9 | After the first split | Version 0.1.0 |
+|---|---|---|---|
+| The gateway | 3,142 | 4,551 | 4,895 |
+| The scheduler, and the provers' messages | 4,937 | 7,149 | 7,907 |
+| The stores | 6,331 | 11,278 | 11,540, of which 1,977 are for PostgreSQL and S3 |
+| `cluster`, and the packages that came of it | 1,775 | 3,367 | 3,334 |
+| The prover | 1,129 | 1,286 | 1,285 |
+| All | 17,314 | 27,631 | 28,961 |
 
 | Methods of one struct | 23ac7a9 | After the split |
 |---|---|---|

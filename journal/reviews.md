@@ -31,7 +31,7 @@ The review also asked whether each fault test that had changed is as strict as b
 | The checker's audit (542da76) | Stricter, except that a missing shape now equals an empty one, and that `--except` can now leave out the last drill. Nothing in the project passes that flag |
 | The planner's simulations (88450c3, 57cfd50) | The same limits, seeds and loads. The new cost of memory is zero in all the old ones |
 | No ballast in tests' stores (14a3cae) | As strict. Both tests of the ballast still have a real one. A race in a drill now fails it |
-| The follower's case sends 45 KiB, not 150 (14a3cae) | The same assertions over three pages, but **a lighter load**: 26 MiB, not 88. The heavier one had exposed the stores' collapse. A direct test now covers that, and failed three times of three with the fix removed |
+| The follower's case sends 45 KiB, not 150 (14a3cae) | The same assertions over three pages, but **a lighter load**: 26 MiB, not 88. The heavier one had exposed the stores' collapse. A direct test now covers that, and failed three times of three with the fix removed. The 150 KiB were then restored |
 | A test's gateway waits for its tokens (1333af7) | As strict. It does not wait if a store is stopped |
 | `make check-race` leaves out `field` and `poseidon2` (d2ac41a) | No test changed, but **the detector sees less**: it misses a race on a buffer if one side is in those kernels |
 | Power returns to a disk only once its loop device is free (1ee043d) | As strict. The same writes are lost, and a device that stays in use fails the run |

@@ -134,7 +134,7 @@ func aFollowerHearsOfEveryChange(ctx context.Context, t *testing.T, connect Conn
 		var wg sync.WaitGroup
 		for i := from; i < to; i++ {
 			requests[i] = Request(i, v)
-			requests[i].Codes = make([]byte, 45<<10) // so that the listing fills three pages of 8 MiB, and the rest two
+			requests[i].Codes = make([]byte, 150<<10) // so that there are several pages
 			wg.Go(func() { AcceptPatiently(ctx, c, requests[i], v) })
 		}
 		wg.Wait()
