@@ -105,7 +105,7 @@ longest gap in acceptance was 20 s. The script of the faults failed to start one
 **A test that undid its own damage.** `TestAFlippedFactIsNeverAnAnswer` once failed because `fsck` found nothing. A store that is killed during a scrub leaves hard links to its
 tables, so the test had flipped each bit twice. With those links made on purpose it failed in 9 cases of 10. It now makes them every time, and both it and the checker damage each file under one name.
 
-## The long check
+## The first long check
 
 An independent review, which had written none of the code, ran a07d464 once on 16 virtual machines (AMD EPYC, AVX-512). There were five stores of 2 cores, two gateways of 4, four provers and four
 replicas of 4, and the checker on 8. The 60M model had three versions, one in exactly 64 slices and one rolled out among the faults.
@@ -222,3 +222,91 @@ A second independent review compared the guides with the checker before the last
 
 We could have taught the judge when a 503 is rightful. That depends on whether a gateway's disk had room, which a history of answers doesn't show, so a fault that knows makes the demand.
 The rate's bound allows each gateway its share beside the scheduler's count, since a call between them may time out on a busy machine. With two gateways it therefore misses an excess of under a half.
+
+## The last long check
+
+The same review then ran 1ee043d, after which the system's code did not change. It used 30 virtual machines (AMD EPYC, AVX-512) and about 75 core-hours. No run was repeated.
+
+### On 16 machines
+
+To repeat it, take five machines of 2 cores for the stores, two of 4 for the gateways, four of 4 for provers, four of 4 for replicas, and one of 8 with 32 GiB for the checker. You need a way to
+drop packets between them, and to cut a machine's power so that it loses its unsynced writes.
+
+1. Lay the cluster out on the checker's machine, as [on many hosts](../docs/guides/operations.md#on-many-hosts), and copy each folder to its machine. Run each node under a supervisor that records its exits.
+2. Start the checker. It proves and publishes for two minutes, and then offers the load.
+
+       checker watch --binary sliceproof --dir cluster --out long --seed 41 --large --models 4 --rate 400 \
+         --then 420s=2500,480s=400,1110s=2500,1230s=400 --switch-every 40s --revoke-every 20s \
+         --duration 1080s --calm 200s --roll-out 200s --strip --patience 10m
+
+3. Run `keys replace certificates` every 65 s. Meanwhile play three lanes of faults side by side: one on the network, one on the stores, and one on the gateways and provers.
+   In each lane a fault lasts 4 to 25 s, and the next follows within 11 s. Wipe and damage only the same two stores, so that a majority is never impaired. Start every node that you stop.
+   We played three rounds of 270 s, and ended with a power loss of all 15 nodes.
+4. Before the calm begins, stop the replicas and two provers, so that the second surge is a flood. Cause no fault after that.
+5. When the checker asks, restart the gateways, and stop two of the three stores that were never damaged. Run `fsck` on each store's data, and read the supervisors' records.
+
+| Faults | |
+|---|---|
+| 42 partitions, 13 of them one-way | Among the stores, also into three sides; a split brain; provers from the rest; a gateway from the stores, or from the other gateway |
+| 43 power losses | A store, a gateway, a prover or all the replicas; all the stores 6 times; every node once |
+| 9 pauses, 9 stops by SIGTERM | Of every role |
+| 12 of flipped bits, 6 wiped stores | One bit in each of three kinds of file: state, index, segments and blobs. Three of the 12 were in a running store |
+| 6 wrong clocks | One store's or gateway's, 400 s ahead |
+| 3 lying provers, 3 slow disks, 3 lossy links | 30 operations a second; 10% of the packets lost, and the rest 50 ms late |
+
+All but two of the 136 overlapped another. Six of the 15 replacements of the certificates could not tell every node.
+
+| Promise | What the 7,210,729 calls showed |
+|---|---|
+| 1 | 1,450,378 receipts verified, and `audit` verified the archive. Only the lying machine was accused of cheating |
+| 2 | 681,119 accepted, and as many results; none failed, and nothing was listed again. 216,926 duplicates and 157,398 conflicts were answered rightly |
+| 3 | All were read again, through restarted gateways, from three stores of which two had been wiped |
+| 4 | 36 switches, none with an unknown effect |
+| 5 | 236,302 were refused. None was provably late, but 10,223 were seen late: p50 15.5 s, p99 95.5 s, worst 169 s. In the calm, with its flood, all 187,740 were on time, and the worst took 83.8 s |
+| 6 | No node exited by itself, and each exited with 0 on SIGTERM. `fsck` found no damage. The longest gap in acceptance was 25.7 s, during a partition of 25 s that left no quorum |
+| 7 | Every answer was one that is documented, and the forbidden model was never served. 1,612,538 calls got 503 or nothing |
+| 8 | 50 tokens were revoked, six while a gateway could not be told. None of 37,641 answers went back on a change |
+| 9 | The archive held all that was signed for |
+
+At their peaks a prover held 7,608 MiB, a gateway 1,937 and a store 1,453.
+
+**The late requests** were all first sent within 67 s. Two stores were cut off while a third lost its power, and a restarted store counts only once a majority has vouched for it, so there was no quorum for 26 s.
+The surge to 2,500 a second began 6 s into that. For the next 100 s one gateway or the other was mostly stopped, cut off or on a wrong clock, and the scheduler was elected four times.
+The checker's clients send again after 6 s, and bound nothing. They reached 14,000 submissions of 6.5 kB a second, and most of those got no answer. The storm ended when both gateways were back.
+
+| Of the 10,223 | |
+|---|---|
+| 9,021 | Had their result within 90 s of first being told that they were accepted. The time went into submitting, though an unanswered submission may have been recorded |
+| 1,142 | Did not, but another client had a result of the same batch within 59 s of that |
+| 60 | Can't be placed, since their batch is unknown. The worst three were still sending a duplicate or a rival, and had not asked for the result |
+
+Two documented limits of promise 5 cover this: no quorum, and callers with no bound. We did not separate the gateways' queues from the checker's own, though the checker was held up for only 6 s of those 120.
+We did not try the same faults with the project's clients, which do have a bound.
+
+Full disks, restores and external storage have still not been tried on separate machines.
+
+### On single machines
+
+Eight machines of 8 cores each ran this, with the seeds 316 to 323. Odd seeds had five stores and even ones three. Seeds 317, 318 and 321 had 200 requests a second.
+
+    F=flip-stopped,flip-running,aim-stopped,aim-running
+    checker run --dir run --seed 316 --stores 3 --rate 20 --faults all,$F,$F,$F --rounds 2 --deadline 40s --wave 8s --revoke-every 20s --calm 60s
+
+That made 1,096 faults of 57 kinds, of which 256 flipped bits. No promise was broken. All 634,821 accepted requests had a result, none was provably late, and the 32,152 of the calms were on time.
+One store exited, with no byte left, which is allowed. Leaving out those that were open during a restore, 491 were seen late:
+
+| Seen late | The worst | What the worst of each stretch met |
+|---|---|---|
+| 441 | 95 s | A gateway's clock was a year off for 73 s, and the client drew that gateway ten times running |
+| 6 | 48 s | The client waited at a gateway whose clock was wrong |
+| 5 | 41 s | The client waited at a gateway that was cut off from the stores |
+| 39 | 52 s | The stores had no quorum twice, for 30 s in all, and the provers were throttled. These results were late themselves |
+
+Only promise 6 had told of the first three rows, and only of the clock. Promise 5 now lists them among its limits.
+
+### The planted bugs, again
+
+All 43 were caught at the first attempt, each after a control that passed. The three on external storage ran on a shared machine of 32 cores, and the rest on six machines of 8.
+A rehearsal had found that `four-versions` no longer compiled after the planner was split. `make test` checks only that a planted bug's text still applies, so that can happen again.
+
+The control of `never-busy` passed 15 times of 15, on 14 machines. Its p99 was 13.5 to 16.4 s against the deadline of 20 s, the worst result took 17.0 s, and none was provably late.
