@@ -300,7 +300,7 @@ One store exited, with no byte left, which is allowed. Leaving out those that we
 | 441 | 95 s | A gateway's clock was a year off for 73 s, and the client drew that gateway ten times running |
 | 6 | 48 s | The client waited at a gateway whose clock was wrong |
 | 5 | 41 s | The client waited at a gateway that was cut off from the stores |
-| 39 | 52 s | The stores had no quorum twice, for 30 s in all, and the provers were throttled. These results were late themselves |
+| 39 | 52 s | The stores had no quorum twice, and the provers were throttled. These results were late themselves |
 
 Only promise 6 had told of the first three rows, and only of the clock. Promise 5 now lists them among its limits.
 
