@@ -87,3 +87,36 @@ The generators' cores were full, so these runs prove little. They showed three t
 - A submission took 2.6 s on average at the gateway. We suspect the HTTP/2 window: it is 256 KiB for a connection, or about a dozen bodies.
 - A client that falls behind opens thousands of connections, which the gateways then close as strangers'.
 - A client fetches at most 64 inclusion files at a time. They took 60 ms each, which allows about 1,000 results a second.
+
+## Version 0.1.0
+
+The runs above are from before the planner and the gateway were split, and before the last fixes. These are of 1ee043d, after which the system's code did not change.
+
+**We first thought that it had become slower.** On four machines of 8 cores, 400 a second had p99s of 5.1 and 6.9 s at 0.047 and 0.038 core-seconds, where 88f0d28 had had 3.7 and 4.5 s at 0.030 and 0.026.
+With the kill p99 was 10.2 s. Six cores refused 12%, in a run that wrongly shared them with the generator, and 8 with AVX2 refused 18%. Only these figures were kept, so those runs are not in `runs.csv`.
+Admission had just been changed, which made it the suspect. But proving alone was also 1.3 to 1.8 times slower there, so we ran the two commits alternately, with seeds 1 to 3.
+
+| At 400 a second, with the default target | | 88f0d28 | 1ee043d |
+|---|---|---|---|
+| 32 cores, for 2 minutes | Core-ms a result | 34.2, 33.3, 34.5 | 32.8, 30.3, 34.1 |
+| | p99, in seconds | 5.0, 3.9, 3.8 | 3.5, 4.2, 4.1 |
+| 6 cores, for 5 minutes | Core-ms a result | 15.9, 16.3, 14.5 | 16.8, 15.0, 14.5 |
+| | Refused | 1.5%, 9.5%, none | 5.6%, 1.3%, none |
+| 8 cores with AVX2, for 5 minutes | Core-ms a result | 19.7, 22.9, 23.7 | 19.2, 22.3, 23.3 |
+| | Refused | 11%, 27%, 29% | 7%, 25%, 26% |
+
+The commits don't differ by more than the runs do, so the cause is the machines. We take it to be other work on their hosts, which we can't see: the generator's own cost rose with the provers', from 2.8 core-ms to as much as 5.
+The wrong conclusion was the earlier one, that 6 cores, or 8 with AVX2, are enough for 400 a second. That rested on one run each, with almost no core to spare.
+In these twelve runs on full clusters no accepted request was late, and the worst took 86 s.
+
+**Against 23ac7a9** the ratios held: 0.71 on 32 cores of Zen 3, and 0.73 on 8 of Zen 5. The latter flatters us a little, since 23ac7a9 was overloaded in two of its runs, and refusals count in the cost.
+The runs on Zen 3 all had seed 1, and refused nothing:
+
+| | Core-ms a result | Of which gateways and stores | p99, in seconds | Provers' peak, in GiB | Publishing, in seconds |
+|---|---|---|---|---|---|
+| 23ac7a9 | 31.9, 30.7, 32.5 | 1.7 to 1.8 | 61, 61, 61 | 9.0 to 9.4 | 16 to 20 |
+| 1ee043d, with a target of 60 s | 21.8, 22.8, 23.0 | 2.4 to 2.6 | 45, 42, 44 | 13.4 to 13.7 | 26 to 29 |
+
+**Against the baseline** the ratio is 0.47, on 32 cores of Zen 5. At the default target a result costs about what it did in the baseline, but comes in 4 s and not 60.
+
+**A trickle is slower than a lone request.** At 0.3 requests a second, at random times, the median was 1.1 s and the worst of 17 took 3.6 s, which is within the target.

@@ -39,7 +39,7 @@ def save(axes, name, legend):
 def cost():
     axes = chart("400 requests a second on 32 cores. Each run is labelled with its target.", "p99, in seconds", "Core-seconds a result")
     for provers, label, marker, side in ("4x8", "4 provers of 8 cores", "o", 1), ("8x4", "8 provers of 4 cores", "s", -1):
-        runs = table("runs.csv", run="latency", rate="400", provers=provers)
+        runs = table("runs.csv", run="latency", commit="1ee043d", rate="400", provers=provers)
         p99, costs = column(runs, "p99_s"), column(runs, "core_ms", 1e-3)
         axes.plot(p99, costs, marker, label=label)
         for run, x, y in zip(runs, p99, costs):
