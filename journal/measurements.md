@@ -120,3 +120,9 @@ The runs on Zen 3 all had seed 1, and refused nothing:
 **Against the baseline** the ratio is 0.47, on 32 cores of Zen 5. At the default target a result costs about what it did in the baseline, but comes in 4 s and not 60.
 
 **A trickle is slower than a lone request.** At 0.3 requests a second, at random times, the median was 1.1 s and the worst of 17 took 3.6 s, which is within the target.
+The 14 lone requests came 2 s apart on provers of 8 cores, and took 1.01 to 1.25 s.
+
+**The parts.** One row in 2 slices cost 3.3 core-seconds without the seal in one benchmark, and about 3.8 in another. The root took 0.45 to 0.56, and the seal 0.63 to 0.84. Three provers of 4 cores ran at once.
+In those conditions the other models cost up to 27% more than they had on an idle machine. We did not run their earlier commit beside them.
+
+`verify` had a median of 31 ms in 63 runs, each started through `taskset`, which misses its target. Started directly and alternately, 88f0d28 took 28.8 ms and 1ee043d 27.8, from 22 to 40. Printing the help takes 17 of those.
