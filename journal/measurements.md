@@ -100,14 +100,16 @@ Admission had just been changed, which made it the suspect. But proving alone wa
 |---|---|---|---|
 | 32 cores, for 2 minutes | Core-ms a result | 34.2, 33.3, 34.5 | 32.8, 30.3, 34.1 |
 | | p99, in seconds | 5.0, 3.9, 3.8 | 3.5, 4.2, 4.1 |
+| 32 cores of Zen 3, for 90 s, with seed 1 | Core-ms a result | 60.4, 58.7, 61.6 | 60.1, 61.7, 58.2 |
+| | p99, in seconds | 12.8, 9.6, 11.5 | 9.4, 9.4, 8.5 |
 | 6 cores, for 5 minutes | Core-ms a result | 15.9, 16.3, 14.5 | 16.8, 15.0, 14.5 |
 | | Refused | 1.5%, 9.5%, none | 5.6%, 1.3%, none |
 | 8 cores with AVX2, for 5 minutes | Core-ms a result | 19.7, 22.9, 23.7 | 19.2, 22.3, 23.3 |
 | | Refused | 11%, 27%, 29% | 7%, 25%, 26% |
 
-The commits don't differ by more than the runs do, so the cause is the machines. We take it to be other work on their hosts, which we can't see: the generator's own cost rose with the provers', from 2.8 core-ms to as much as 5.
+The later commit is no worse than the earlier, within what the runs vary, so the cause is the machines. We take it to be other work on their hosts, which we can't see: the generator's own cost rose with the provers', from 2.8 core-ms to as much as 5.
 The wrong conclusion was the earlier one, that 6 cores, or 8 with AVX2, are enough for 400 a second. That rested on one run each, with almost no core to spare.
-In these twelve runs on full clusters no accepted request was late, and the worst took 86 s.
+In the twelve runs on 6 and 8 cores no accepted request was late, and the worst took 86 s.
 
 **Against 23ac7a9** the ratios held: 0.71 on 32 cores of Zen 3, and 0.73 on 8 of Zen 5. The latter flatters us a little, since 23ac7a9 was overloaded in two of its runs, and refusals count in the cost.
 The runs on Zen 3 all had seed 1, and refused nothing:

@@ -98,6 +98,22 @@ A Commit could carry what its proposer has read, and so save every store half of
 The p99 of 1.3 s was never a like-for-like figure: etcd ran on a file system in memory. With requests open for 15 s, the same code gave 108 ms at 15,000 a second in one run, and
 seconds in another when the machine's load was 117. Past 0.5 s the retries above add to any stall.
 
+## Side by side on an idle machine
+
+These are of 1ee043d and 23ac7a9, with five stores on one disk and 32 cores. Each load was measured for a minute. At 35 and 400 a second the two designs ran at the same moment.
+At 15,000 etcd ran between two runs of the new design, with requests open for 50 s. Nothing was refused.
+
+| Core-ms a result, all five; accept p99; peak memory of a store | etcd | Now |
+|---|---|---|
+| 35 a second | 6.9; 207 ms; 206 MiB | 6.8; 207 ms; 115 MiB |
+| 400 a second | 0.73; 207 ms; 338 MiB | 0.92; 208 ms; 439 MiB |
+| 15,000 a second | 0.20; 111 ms; 1,828 MiB | 0.46 and 0.48; 121 and 129 ms; 1,548 MiB |
+
+So the long tail is gone, and the extra processor time is real: a quarter more at 400 a second, and 2.4 times as much at 15,000.
+
+The longest gap in acceptance was 1.7 s in ten kills of the leader, 1.3 s in ten pauses and 0.16 s in ten clean stops. With ten million results on disk, a restarted store answered after 2.0 s and was
+redundant after 12 s, and a wiped one took 48 s for both. Reading 256 old results took 9 ms, with a p99 of 15.
+
 ## The tests' disk
 
 An idle store took 137 MB: its ballast, and the 70 MB that Pebble reserves for a write-ahead log. A log now reserves 8 MB. Until Pebble has filled and reused its first few logs, a store is therefore
