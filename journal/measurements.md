@@ -128,3 +128,8 @@ The 14 lone requests came 2 s apart on provers of 8 cores, and took 1.01 to 1.25
 In those conditions the other models cost up to 27% more than they had on an idle machine. We did not run their earlier commit beside them.
 
 `verify` had a median of 31 ms in 63 runs, each started through `taskset`, which misses its target. Started directly and alternately, 88f0d28 took 28.8 ms and 1ee043d 27.8, from 22 to 40. Printing the help takes 17 of those.
+
+**Three last runs shared the 32 cores**, each pinned to 8. In the same cut of 64 slices, 23ac7a9 cost 15.2 and 14.8 core-ms, and 1ee043d 14.9 and 15.1. With AVX2 at 200 a second, they cost 27.4 and 24.8 against 15.8 and 16.4.
+The checker offered 40 small models 35 requests a second for 5 minutes. All 11,554 were accepted and on time, with a p99 of 14.9 s.
+
+**Not measured again:** the 200 provers, the several models on one cluster, and external storage.

@@ -36,6 +36,9 @@ The review also asked whether each fault test that had changed is as strict as b
 | `make check-race` leaves out `field` and `poseidon2` (d2ac41a) | No test changed, but **the detector sees less**: it misses a race on a buffer if one side is in those kernels |
 | Power returns to a disk only once its loop device is free (1ee043d) | As strict. The same writes are lost, and a device that stays in use fails the run |
 
+After these changes `make test` ran twenty times with no cached results, two at a time on 32 cores, and passed every time. A run took 204 to 450 s, and the longest included setting up a fresh clone.
+Alone, `make test-short` took 22 s.
+
 ## A hostile prover, and a client that keeps its checkpoint
 
 An independent review wrote a prover of its own, which is not kept, and ran it beside two honest ones, with a prover's certificate or with only the enrolment token.
