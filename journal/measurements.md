@@ -132,4 +132,4 @@ In those conditions the other models cost up to 27% more than they had on an idl
 **Three last runs shared the 32 cores**, each pinned to 8. In the same cut of 64 slices, 23ac7a9 cost 15.2 and 14.8 core-ms, and 1ee043d 14.9 and 15.1. With AVX2 at 200 a second, they cost 27.4 and 24.8 against 15.8 and 16.4.
 The checker offered 40 small models 35 requests a second for 5 minutes. All 11,554 were accepted and on time, with a p99 of 14.9 s.
 
-**Not measured again:** the 200 provers, the several models on one cluster, and external storage.
+**Not measured again:** the 200 provers, the overloaded gateways, the several models on one cluster, the 40 small models' bytes a day, and external storage.
