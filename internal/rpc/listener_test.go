@@ -16,6 +16,7 @@ import (
 	xhttp2 "golang.org/x/net/http2"
 
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 )
 
@@ -127,4 +128,47 @@ func TestProversAreCountedThoughNoCallReachesAHandler(t *testing.T) {
 			t.Errorf("provers hold %d connections to %s", n, name)
 		}
 	}
+}
+
+// TLS would hold half a megabyte for each stranger that sends most of a long certificate, and then waits.
+func TestANodeReadsLittleFromAStranger(t *testing.T) {
+	server := load(layOut(t), "store-1")
+	l := &meter{Listener: must(net.Listen("tcp", server.Listen)), closed: make(chan int, 1)}
+	go must(rpc.LoadCredentials(server)).Serve(t.Context(), l, http.NotFoundHandler())
+	long := &tls.Certificate{Certificate: [][]byte{make([]byte, 255<<10)}, PrivateKey: pki.NewKey()}
+	stranger := tls.Client(must(net.Dial("tcp", server.Addr)), &tls.Config{
+		InsecureSkipVerify:   true,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return long, nil },
+	})
+	defer stranger.Close()
+	stranger.Handshake()
+	if read := <-l.closed; read > 16<<10 {
+		t.Errorf("the node read %d bytes from a caller that it did not know", read)
+	}
+}
+
+// A meter reports how many bytes the server had read from a connection when it closed that.
+type meter struct {
+	net.Listener
+	closed chan int
+}
+
+type metered struct {
+	counted
+	read *atomic.Int64
+}
+
+func (l *meter) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	read := new(atomic.Int64)
+	return metered{counted{c, sync.OnceFunc(func() { l.closed <- int(read.Load()) })}, read}, nil
+}
+
+func (c metered) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.read.Add(int64(n))
+	return n, err
 }

@@ -102,6 +102,7 @@ func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler)
 		go c.followKeys(ctx)
 	}
 	limited := limitStrangers(l, strangerLimit())
+	limited.secure = true
 	c.mu.Lock()
 	c.listeners = append(c.listeners, limited)
 	c.mu.Unlock()
