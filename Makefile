@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm wheel release image demo test test-short test-race check models bench-models check-importer check-large check-prepare check-damage check-worlds check-external check-kubernetes check-floods check-race check-bugs thorough fuzz mutate chromium cc servers prometheus podman lint clean
+.PHONY: build wasm wheel release image demo test test-short test-race check models bench-models check-importer check-large check-prepare check-damage check-worlds check-external check-kubernetes check-floods check-race check-bugs check-promises thorough fuzz mutate chromium cc iproute2 servers prometheus podman lint clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -46,7 +46,7 @@ image: build podman
 demo: build
 	@examples/demo.sh
 
-test: lint test-race wasm .venv/installed chromium servers prometheus
+test: lint test-race wasm .venv/installed chromium iproute2 servers prometheus
 	SLICEPROOF_CHROMIUM=chromium SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 80m ./...
 
 # Every package but those whose tests prove, import or simulate at length, or start servers or the built binary.
@@ -89,6 +89,15 @@ check: check-race check-floods check-importer check-large check-prepare check-da
 	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s --revoke-every 20s --calm 5m
 	go run ./test/checker run --dir "$$(mktemp -d)/run" --faults none --on-time --light --models 40 --layers 2 --width 16 --rate 35 --duration 100s --wave 0
 	go run ./test/checker run --dir "$$(mktemp -d)/run" --faults add-spare-provers --on-time --provers 5 --spares 4 --prover-cores 4,1 --deadline 40s --rate 600 --duration 100s --wave 0
+	$(MAKE) check-promises
+
+# The second checker: see test/promises/README.md. Every run is made, even if one before it breaks a promise.
+SCENES ?= cold rollout surge cut clock revoked rows strangers replace lost-store outage
+check-promises: build .venv/installed iproute2
+	go run ./test/checker build
+	@for run in 'recorder.py --seed $(SEED)' 'recorder.py --seed $(SEED)5 --stores 5 --clocks bin/checked/sliceproof' $(SCENES:%='scenes.py %') lost-provers.py; do \
+		echo "test/promises/$$run"; test/promises/$$run || failed="$$failed $$run;"; done; \
+		test -z "$$failed" || { echo "these runs failed:$$failed"; exit 1; }
 
 # The checker on three PostgreSQL servers under Patroni, and SeaweedFS. A round has nine faults of theirs.
 check-external: servers
@@ -178,6 +187,10 @@ chromium:
 
 cc:
 	@command -v gcc >/dev/null || { $(call install,gcc libc6-dev); }
+
+# The checkers give each node a network of its own.
+iproute2:
+	@PATH="$$PATH:/usr/sbin:/sbin" command -v ip >/dev/null || { $(call install,iproute2); }
 
 # External storage is tested on Debian's PostgreSQL. SeaweedFS, Patroni and its etcd come from PyPI.
 servers: .venv/installed
