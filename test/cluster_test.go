@@ -75,7 +75,7 @@ func startNetwork(t *testing.T) *network { return startNetworkOn(t, "--stores 3"
 // startNetworkOn takes the flags of init that choose the storage.
 func startNetworkOn(t *testing.T, storage ...string) *network {
 	n := &network{dir: t.TempDir()}
-	n.run(t, 0, nil, "init --dir cluster --gateways 2 --provers 3 --tenants 4 --base-port 0 --deadline", patience, strings.Join(storage, " "))
+	n.run(t, 0, nil, "init --dir cluster --gateways 2 --provers 3 --tenants 4 --base-port", must(deploy.FreeBlock()), "--deadline", patience, strings.Join(storage, " "))
 	plain := must(deploy.Load(n.path("cluster"))).Gateways[1]
 	for _, file := range []string{"cluster/cluster.json", "cluster/gateway-2/node.json"} {
 		secure := bytes.ReplaceAll(n.read(file), []byte(plain), []byte(strings.Replace(plain, "http", "https", 1)))

@@ -51,7 +51,7 @@ func startFlood(t *testing.T, deadline time.Duration) *flood {
 		t.Skip("needs -flood; see make check-floods")
 	}
 	n := &network{dir: t.TempDir(), http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}}
-	n.run(t, 0, nil, "init --dir cluster --stores 1 --gateways 1 --provers 3 --tenants 40 --base-port 0 --deadline", deadline)
+	n.run(t, 0, nil, "init --dir cluster --stores 1 --gateways 1 --provers 3 --tenants 40 --base-port", must(deploy.FreeBlock()), "--deadline", deadline)
 	n.Rig = &rig.Rig{Layout: must(deploy.Load(n.path("cluster"))), ProverCores: 2}
 	t.Cleanup(func() { n.Close() })
 	n.startAll(t)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"time"
 )
 
 // A portDealer hands out each host's ports: upward from base, or if that is
@@ -53,33 +54,67 @@ var blocks = sync.OnceValue(func() []int {
 	return quietBlocks(string(outgoing))
 })
 
-var freePorts struct {
-	sync.Mutex
-	next   int
-	claims []net.Listener
+// claims has a listener on the first port of each block that this process has claimed.
+var claims sync.Map
+
+// claimBlock claims one of the given blocks for as long as this process lives, and returns its first port.
+func claimBlock(blocks []int) (int, error) {
+	for _, i := range rand.Perm(len(blocks)) {
+		first := blocks[i]
+		claim, err := net.Listen("tcp", ":"+strconv.Itoa(first))
+		if err != nil {
+			continue
+		}
+		if inUse(first) {
+			claim.Close()
+			continue
+		}
+		claims.Store(first, claim)
+		return first, nil
+	}
+	return 0, errors.New("found no free port")
 }
 
-// FreePort returns a port that is free, and that FreePort won't give again in any
-// process while this one lives. A process claims a block of ports by listening on its first.
+// inUse reports whether anything listens in a block, as a cluster does after the process that laid it out has ended.
+// It calls each port, since listening on one could keep a node from starting.
+func inUse(first int) bool {
+	for port := first + 1; port < first+blockSize; port++ {
+		if c, err := net.DialTimeout("tcp", "127.0.0.1:"+strconv.Itoa(port), time.Second); err == nil {
+			c.Close()
+			return true
+		}
+	}
+	return false
+}
+
+// FreeBlock returns the first of 31 ports in a row that are free, and that neither it nor FreePort will give again in
+// any process while this one lives.
+func FreeBlock() (int, error) {
+	first, err := claimBlock(blocks())
+	return first + 1, err
+}
+
+var freePorts struct {
+	sync.Mutex
+	next, end int
+}
+
+// FreePort is FreeBlock for one port.
 func FreePort() (int, error) {
 	p := &freePorts
 	p.Lock()
 	defer p.Unlock()
-	for range 10000 {
-		claiming := (p.next-lowestPort)%blockSize == 0 || len(p.claims) == 0
-		if claiming {
-			p.next = blocks()[rand.IntN(len(blocks()))]
+	for {
+		if p.next == p.end {
+			base, err := FreeBlock()
+			if err != nil {
+				return 0, err
+			}
+			p.next, p.end = base, base+blockSize-1
 		}
-		l, err := net.Listen("tcp", ":"+strconv.Itoa(p.next))
-		if err != nil && claiming {
-			continue
-		}
-		switch p.next++; {
-		case claiming:
-			p.claims = append(p.claims, l)
-		case err == nil:
+		p.next++
+		if l, err := net.Listen("tcp", ":"+strconv.Itoa(p.next-1)); err == nil {
 			return p.next - 1, l.Close()
 		}
 	}
-	return 0, errors.New("found no free port")
 }
