@@ -1,7 +1,12 @@
 package gateway
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"testing"
 	"time"
@@ -147,4 +152,26 @@ func TestTheStoresCannotIssueAnAdminsToken(t *testing.T) {
 	g := h.start()
 	until(g.tokens.Heard)
 	g.call("thief", "GET /v1/admin/status", "").is(401)
+}
+
+// With no file of tokens, or an old one, a gateway can't tell a revoked prover from another.
+func TestNoProverIsAdmittedUntilTheStoresHaveAnswered(t *testing.T) {
+	h := newHarness(t)
+	_, err := h.stores.Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{store.RevokedProver("revoked"): true}})
+	h.must(err)
+	g := h.newGateway()
+	expect := func(name string, want int) {
+		t.Helper()
+		leaf := &x509.Certificate{Subject: pkix.Name{CommonName: name, OrganizationalUnit: []string{string(cluster.Prover)}}}
+		w, r := httptest.NewRecorder(), httptest.NewRequest("POST", "/scheduler/poll", nil)
+		r.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{leaf, {}}}}
+		g.peerHandler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(w, r)
+		if w.Code != want {
+			t.Errorf("the %s prover got %d, want %d", name, w.Code, want)
+		}
+	}
+	expect("revoked", 503)
+	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() })
+	expect("revoked", 403)
+	expect("honest", 200)
 }

@@ -155,11 +155,15 @@ func (t *Table) Caller(r *http.Request) string {
 // stores refuse every prover, and a boundary is served only to one that knows its hash.
 func (t *Table) UnlessRevoked(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if from := rpc.Caller(r); from.Role == cluster.Prover && t.inForce.Load().revoked[store.RevokedProver(from.Name)] {
+		switch from, v := rpc.Caller(r), t.inForce.Load(); {
+		case from.Role == cluster.Prover && v.revoked[store.RevokedProver(from.Name)]:
 			w.WriteHeader(http.StatusForbidden)
-			return
+		case from.Role == cluster.Prover && v.other == Unsure:
+			// The file may be missing or old. No time is lost, since a scheduler needs the stores too.
+			w.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			h.ServeHTTP(w, r)
 		}
-		h.ServeHTTP(w, r)
 	})
 }
 
