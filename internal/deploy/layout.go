@@ -60,6 +60,10 @@ type Layout struct {
 	RetiredLogKeys []string `json:"retired_log_keys,omitempty"`
 	// EnrolmentToken is also in the replicas' folder.
 	EnrolmentToken string `json:"enrolment_token"`
+
+	// Dir is the folder into which the paths lead. CopyOf lists those that it was moved or copied from, until Adopt.
+	Dir    string   `json:"dir"`
+	CopyOf []string `json:"copy_of,omitempty"`
 }
 
 // LogKeys is LogKey and the retired keys, as logproof.ParseKey takes them.
@@ -82,12 +86,17 @@ type Node struct {
 // LayoutFile is the name of the Layout in a cluster's folder.
 const LayoutFile = "cluster.json"
 
-// Load reads the layout of the cluster in dir.
+// Load reads the layout of the cluster in dir. Its paths lead into dir, wherever the cluster was laid out.
 func Load(dir string) (*Layout, error) {
 	var l Layout
 	if err := cluster.ReadJSON(filepath.Join(dir, LayoutFile), &l); err != nil {
 		return nil, err
 	}
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	l.moveTo(dir)
 	return &l, nil
 }
 
@@ -126,7 +135,7 @@ func (p Plan) Check() error {
 	return nil
 }
 
-// Init writes a new cluster's keys, tokens and configurations to dir.
+// Init writes a new cluster's keys, tokens and configurations to dir. If it is interrupted, it may be run again.
 func Init(dir string, p Plan) (*Layout, error) {
 	if err := p.Check(); err != nil {
 		return nil, err
@@ -135,17 +144,23 @@ func Init(dir string, p Plan) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(filepath.Join(dir, LayoutFile)); err == nil {
-		return nil, fmt.Errorf("%s already holds a cluster", dir)
+	if err := durable.MakeDir(dir); err != nil {
+		return nil, err
 	}
-	if logs, _ := filepath.Glob(filepath.Join(dir, "store-*", "data", "archive")); len(logs) > 0 {
-		return nil, fmt.Errorf("%s holds another cluster's archive", logs[0])
+	unlock, err := durable.LockDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	begun, err := begin(dir)
+	if err != nil {
+		return nil, err
 	}
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	configs, err := p.place()
+	configs, err := p.place(begun.Cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -154,8 +169,12 @@ func Init(dir string, p Plan) (*Layout, error) {
 			return nil, err
 		}
 	}
+	begun.Writing = true
+	if err := begun.save(dir); err != nil {
+		return nil, err
+	}
 
-	l := &Layout{Tenants: map[string]string{}, CA: filepath.Join(dir, "ca.pem"), Deadline: cluster.Duration{Duration: p.Deadline}}
+	l := &Layout{Dir: dir, Tenants: map[string]string{}, CA: filepath.Join(dir, "ca.pem"), Deadline: cluster.Duration{Duration: p.Deadline}}
 	if p.PublicCert != "" || p.PublicURL != "" {
 		l.CA = p.PublicCA
 	}
@@ -190,12 +209,11 @@ func Init(dir string, p Plan) (*Layout, error) {
 	if p.PublicURL != "" {
 		l.Gateways = []string{strings.TrimSuffix(p.PublicURL, "/")}
 	}
-	// Last, since its presence says that the rest is there.
-	return l, l.save(dir)
+	return l, begun.finish(dir, l)
 }
 
 // place gives every node its name and addresses, and tells it of its peers.
-func (p Plan) place() ([]*cluster.Config, error) {
+func (p Plan) place(identity string) ([]*cluster.Config, error) {
 	ports := portDealer{base: p.BasePort, used: map[string]int{}}
 	var configs []*cluster.Config
 	add := func(role cluster.Role, count int, hosts []string) (peers []cluster.Peer) {
@@ -226,7 +244,6 @@ func (p Plan) place() ([]*cluster.Config, error) {
 	stores := add(cluster.Store, p.Stores, p.StoreHosts)
 	add(cluster.Prover, p.Provers, p.ProverHosts)
 	configs = append(configs, &cluster.Config{Name: string(cluster.Admin), Role: cluster.Admin}, &cluster.Config{Name: cluster.Replica, Role: cluster.Prover})
-	identity := rand.Text()
 	for _, c := range configs {
 		c.Gateways, c.Deadline = gateways, cluster.Duration{Duration: p.Deadline}
 		if c.Role != cluster.Prover {

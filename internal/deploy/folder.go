@@ -1,0 +1,159 @@
+package deploy
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+)
+
+// An unfinished cluster is one that Init has begun. The file that says so becomes cluster.json at the end, in one
+// step, so a finished cluster never has it.
+type unfinished struct {
+	// Cluster is its identity, which a database may have recorded already.
+	Cluster string `json:"cluster"`
+	// Writing says that the keys in the folder are its own, and may be overwritten.
+	Writing bool `json:"writing"`
+}
+
+const unfinishedFile = LayoutFile + ".unfinished"
+
+var nodeFolder = regexp.MustCompile(`^((store|gateway|prover)-\d+|admin|replica)$`)
+
+// begin refuses a folder that holds any part of another cluster.
+func begin(dir string) (u unfinished, _ error) {
+	if err := cluster.ReadJSON(filepath.Join(dir, unfinishedFile), &u); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return u, err
+	}
+	if u.Cluster == "" {
+		u.Cluster = rand.Text()
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return u, err
+	}
+	archives, keys := []string{LayoutFile}, []string{"ca.key", "ca.pem", secretsFile}
+	for _, entry := range entries {
+		if name := entry.Name(); nodeFolder.MatchString(name) {
+			archives = append(archives, filepath.Join(name, "data", "archive"))
+			keys = append(keys, filepath.Join(name, cluster.KeysFile), filepath.Join(name, cluster.ConfigFile))
+		}
+	}
+	if u.Writing {
+		keys = nil
+	}
+	for _, name := range slices.Concat(archives, keys) {
+		switch found, err := exists(filepath.Join(dir, name)); {
+		case err != nil:
+			return u, err
+		case found && name == LayoutFile:
+			return u, fmt.Errorf("%s already holds a cluster", dir)
+		case found:
+			return u, fmt.Errorf("%s has no %s, but holds another cluster's %s. To run one node of that cluster, use: sliceproof node --config FOLDER/%s",
+				dir, LayoutFile, name, cluster.ConfigFile)
+		}
+	}
+	return u, u.save(dir)
+}
+
+func (u unfinished) save(dir string) error {
+	return cluster.WriteJSON(filepath.Join(dir, unfinishedFile), u)
+}
+
+// finish writes cluster.json, whose presence says that the rest is there.
+func (u unfinished) finish(dir string, l *Layout) error {
+	path := filepath.Join(dir, unfinishedFile)
+	if err := cluster.WriteJSON(path, struct {
+		unfinished
+		*Layout
+	}{u, l}); err != nil {
+		return err
+	}
+	if err := os.Rename(path, filepath.Join(dir, LayoutFile)); err != nil {
+		return err
+	}
+	return errors.Join(durable.SyncDir(dir), l.save(dir))
+}
+
+// exists returns an error unless the answer is definite.
+func exists(path string) (bool, error) {
+	_, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func sameFolder(a, b string) bool {
+	first, badFirst := os.Stat(a)
+	second, badSecond := os.Stat(b)
+	return badFirst == nil && badSecond == nil && os.SameFile(first, second)
+}
+
+// moveTo makes the paths lead into dir, if the folder has been moved or copied there.
+func (l *Layout) moveTo(dir string) {
+	if l.Dir == "" || sameFolder(l.Dir, dir) {
+		return
+	}
+	move := func(path *string) {
+		if rest, ok := strings.CutPrefix(*path, l.Dir+string(filepath.Separator)); ok {
+			*path = filepath.Join(dir, rest)
+		}
+	}
+	move(&l.CA)
+	for i := range l.Nodes {
+		n := &l.Nodes[i]
+		move(&n.Config)
+		move(&n.Data)
+		for j := 1; j < len(n.Argv); j++ { // a copy need not have the program
+			move(&n.Argv[j])
+		}
+	}
+	l.CopyOf, l.Dir = append(l.CopyOf, l.Dir), dir
+}
+
+// Adopt prepares a folder that was moved or copied for running the given nodes. It refuses while the original still
+// holds the data of one of their stores. That may be newer than the copy, and whichever of the two ran second would
+// lack the other's results, with no store left to notice.
+func Adopt(dir string, nodes []Node) error {
+	return Edit(dir, func(l *Layout) error {
+		for _, original := range l.CopyOf {
+			for _, n := range nodes {
+				if n.Role != cluster.Store || sameFolder(filepath.Join(original, n.Name), filepath.Dir(n.Config)) {
+					continue
+				}
+				held, err := holdsStore(filepath.Join(original, n.Name), n)
+				if err != nil {
+					return err
+				}
+				if held {
+					return fmt.Errorf("%s is a copy of %s, where %s still has its data. If the copy was made after that cluster "+
+						"last stopped, rename or delete %[2]s, and never run it again. Otherwise the copy lacks results", dir, original, n.Name)
+				}
+			}
+		}
+		l.CopyOf = nil
+		return nil
+	})
+}
+
+// holdsStore reports whether the store n, and not another cluster's of that name, has run in folder.
+func holdsStore(folder string, n Node) (bool, error) {
+	if found, err := exists(filepath.Join(folder, "data", "archive")); !found {
+		return false, err
+	}
+	there, badThere := cluster.LoadConfig(filepath.Join(folder, cluster.ConfigFile))
+	here, badHere := cluster.LoadConfig(n.Config)
+	if err := errors.Join(badThere, badHere); err != nil {
+		return false, err
+	}
+	return there.Cluster == here.Cluster, nil
+}

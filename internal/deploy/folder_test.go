@@ -1,0 +1,86 @@
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+)
+
+var smallPlan = Plan{Stores: 1, Gateways: 1, Provers: 1, Deadline: time.Minute, BasePort: 8440}
+
+func copyOf(t *testing.T, dir string) string {
+	copied := t.TempDir()
+	must(0, os.CopyFS(copied, os.DirFS(dir)))
+	return copied
+}
+
+func contents(dir string) map[string]string {
+	files := map[string]string{}
+	must(0, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files[path] = string(must(os.ReadFile(path)))
+		}
+		return err
+	}))
+	return files
+}
+
+func TestACopyOfTheFolderNamesItsOwnFiles(t *testing.T) {
+	dir := t.TempDir()
+	must(Init(dir, smallPlan))
+	copied := copyOf(t, dir)
+	l := must(Load(copied))
+	if paths := fmt.Sprint(l.CA, l.Nodes); strings.Contains(paths, dir) || l.Nodes[0].Argv[3] != filepath.Join(copied, "gateway-1", "node.json") {
+		t.Errorf("the copy names %s", paths)
+	}
+}
+
+func TestInitOverwritesNothingOfAnotherCluster(t *testing.T) {
+	dir := t.TempDir()
+	must(Init(dir, smallPlan))
+	for path, text := range contents(dir) {
+		if filepath.Base(path) == cluster.FoundingMarker {
+			continue
+		}
+		host := filepath.Join(t.TempDir(), "a [host]")
+		kept := strings.Replace(path, dir, host, 1)
+		must(0, errors.Join(os.MkdirAll(filepath.Dir(kept), 0o700), os.WriteFile(kept, []byte(text), 0o600)))
+		if _, err := Init(host, smallPlan); err == nil || !maps.Equal(contents(host), map[string]string{kept: text}) {
+			t.Errorf("a cluster was laid over %s: %v", strings.TrimPrefix(path, dir), err)
+		}
+	}
+}
+
+// The database may have recorded the cluster's identity, and would then refuse any other.
+func TestAnInterruptedInitCanBeRunAgain(t *testing.T) {
+	dir, plan, identities := t.TempDir(), smallPlan, map[string]bool{}
+	plan.Stores, plan.External = 0, &cluster.External{}
+	obstacle := filepath.Join(dir, "prover-1")
+	for _, fault := range []func() error{
+		func() error { return errors.New("the commit got no answer") },
+		func() error { return os.WriteFile(obstacle, nil, 0o600) }, // so that only some folders are written
+	} {
+		plan.Found = func(c *cluster.Config) error { identities[c.Cluster] = true; return fault() }
+		if _, err := Init(dir, plan); err == nil {
+			t.Fatal("the fault went unnoticed")
+		}
+	}
+	must(0, os.Remove(obstacle))
+	plan.Found = func(c *cluster.Config) error { identities[c.Cluster] = true; return nil }
+	must(Init(dir, plan))
+	if len(identities) != 1 {
+		t.Errorf("the database was founded for %v", identities)
+	}
+	must(0, os.Remove(filepath.Join(dir, LayoutFile)))
+	if _, err := Init(dir, plan); err == nil {
+		t.Error("a finished cluster was taken for an unfinished one")
+	}
+}
