@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/model"
@@ -100,54 +101,132 @@ const (
 	maxSum = 1<<28 - 1
 	// Sums share the largest one's unit unless it is more than so many times their own. Classes that tie then still tie.
 	maxCoarser = 4
+	// tolerance bounds a sum's error, as a share of the magnitudes of its constant and of the leaves that the request
+	// reaches. It is what rounding each of them to float32 could cost.
+	tolerance = 0x1p-24
+	// maxParts is enough for the whole range of float32, in a forest of a thousand trees.
+	maxParts = 16
 )
 
-// fixedSums are the proved sums in fixed point.
+// An addend is a sum's constant, or one tree's share of it.
+type addend struct {
+	tree   *tree     // nil for the constant
+	values []float64 // one for each leaf
+	rest   []float64 // what the parts so far have left of them
+}
+
+func (p *sums) addends(sum *scalar) []addend {
+	constant, leaves := p.expand(sum)
+	list := []addend{{nil, []float64{constant}, []float64{constant}}}
+	for _, leaf := range slices.SortedFunc(maps.Keys(leaves), func(a, b *scalar) int { return a.id - b.id }) {
+		list = append(list, addend{leaf.tree, leaves[leaf], slices.Clone(leaves[leaf])})
+	}
+	return list
+}
+
+// take rounds the rest to whole units, and keeps what that leaves, which is exact.
+func (a addend) take(unit float64) []int32 {
+	taken := make([]int32, len(a.rest))
+	for i, v := range a.rest {
+		whole := math.RoundToEven(v / unit)
+		taken[i], a.rest[i] = int32(whole), v-float64(whole*unit)
+	}
+	return taken
+}
+
+// isCoarse reports whether the rest of a sum passes the tolerance for some choice of a leaf in each tree.
+func isCoarse(sum []addend) bool {
+	excess := 0.0
+	for _, a := range sum {
+		worst := math.Inf(-1)
+		for i, v := range a.values {
+			worst = max(worst, math.Abs(a.rest[i])-float64(tolerance*math.Abs(v)))
+		}
+		excess += worst
+	}
+	return excess > 0
+}
+
+// firstUnits returns the finest units in which the sums can't pass maxSum.
+func firstUnits(all [][]addend) (units []float64, err error) {
+	for _, sum := range all {
+		largest := 0.0
+		for _, a := range sum {
+			largest += max(-slices.Min(a.values), slices.Max(a.values))
+		}
+		if !(largest <= math.MaxFloat64/2) {
+			return nil, errors.New("some leaf of a tree leads to an infinity or to NaN")
+		}
+		// The margin is for the addends' roundings, each of half a unit.
+		_, exponent := math.Frexp(max(largest, 0x1p-100) / float64(maxSum-len(sum)))
+		units = append(units, math.Ldexp(1, exponent))
+	}
+	coarsest := slices.Max(units)
+	for i, unit := range units {
+		if unit*maxCoarser >= coarsest {
+			units[i] = coarsest
+		}
+	}
+	return units, nil
+}
+
+// fixedSums are the proved sums in fixed point. The largest leaves set a sum's unit, and may dwarf the others. So each sum
+// is proved in parts, which the card adds up: every part after the first is what rounding took from the one before it.
 type fixedSums struct {
-	units     []float64
+	parts     int       // of each sum. All have as many, so that classes which tie still tie
+	units     []float64 // of each part of the first sum, then of the second, and so on
 	constants []int32
 	trees     []*tree
 	leaves    map[*tree]*model.Tree // without their splits
 }
 
 func (p *sums) inFixedPoint() (*fixedSums, error) {
-	f := &fixedSums{leaves: map[*tree]*model.Tree{}}
-	constants, leaves := make([]float64, len(p.list)), make([]map[*scalar][]float64, len(p.list))
-	inOrder := func(leaves map[*scalar][]float64) []*scalar {
-		return slices.SortedFunc(maps.Keys(leaves), func(a, b *scalar) int { return a.id - b.id })
-	}
-	for i, sum := range p.list {
-		constants[i], leaves[i] = p.expand(sum)
-		largest := math.Abs(constants[i])
-		for _, leaf := range inOrder(leaves[i]) {
-			largest += max(-slices.Min(leaves[i][leaf]), slices.Max(leaves[i][leaf]))
-		}
-		if !(largest <= math.MaxFloat64/2) {
-			return nil, errors.New("some leaf of a tree leads to an infinity or to NaN")
-		}
-		// The margin is for the trees' roundings, each of half a unit.
-		_, exponent := math.Frexp(max(largest, 0x1p-100) / float64(maxSum-len(leaves[i])-1))
-		f.units = append(f.units, math.Ldexp(1, exponent))
-	}
 	if len(p.list) == 0 {
 		return nil, errors.New("no output depends on the trees")
 	}
-	coarsest := slices.Max(f.units)
-	for i := range p.list {
-		if f.units[i]*maxCoarser >= coarsest {
-			f.units[i] = coarsest
+	all := each(p.list, p.addends)
+	units, err := firstUnits(all)
+	if err != nil {
+		return nil, err
+	}
+	// A part leaves at most half a unit of each addend, and there are under 2^k of them. So the next fits in units of 2^(k-29).
+	finer := math.Ldexp(1, bits.Len(uint(slices.Max(each(all, func(sum []addend) int { return len(sum) }))))-29)
+	type part struct {
+		unit  float64
+		taken [][]int32 // from each addend
+	}
+	f, parts := &fixedSums{leaves: map[*tree]*model.Tree{}}, make([][]part, len(all))
+	for ; f.parts == 0 || slices.ContainsFunc(all, isCoarse); f.parts++ {
+		if f.parts == maxParts {
+			return nil, errors.New("the values of its leaves span too many powers of ten to be added accurately")
 		}
-		round := func(v float64) int32 { return int32(math.RoundToEven(v / f.units[i])) }
-		f.constants = append(f.constants, round(constants[i]))
-		for _, leaf := range inOrder(leaves[i]) {
-			if f.leaves[leaf.tree] == nil {
-				f.trees, f.leaves[leaf.tree] = append(f.trees, leaf.tree), &model.Tree{}
-			}
-			t := f.leaves[leaf.tree]
-			t.Targets, t.Values = append(t.Targets, i), append(t.Values, each(leaves[i][leaf], round))
+		for i, sum := range all {
+			parts[i] = append(parts[i], part{units[i], each(sum, func(a addend) []int32 { return a.take(units[i]) })})
+			units[i] *= finer
+		}
+	}
+	for i, sum := range all {
+		for _, part := range parts[i] {
+			f.add(sum, part.unit, part.taken)
 		}
 	}
 	return f, nil
+}
+
+// add makes one part of a sum the forest's next target.
+func (f *fixedSums) add(sum []addend, unit float64, taken [][]int32) {
+	for i, a := range sum {
+		if a.tree == nil {
+			f.constants = append(f.constants, taken[i][0])
+			continue
+		}
+		if f.leaves[a.tree] == nil {
+			f.trees, f.leaves[a.tree] = append(f.trees, a.tree), &model.Tree{}
+		}
+		t := f.leaves[a.tree]
+		t.Targets, t.Values = append(t.Targets, len(f.units)), append(t.Values, taken[i])
+	}
+	f.units = append(f.units, unit)
 }
 
 // emit adds the forest. It returns the codes of its sums, and the stages that turn them into floats.
@@ -165,5 +244,9 @@ func (f *fixedSums) emit(b *model.Builder, x *features) (model.TensorID, []recei
 	total := b.BoundedSum(bound, shape, tensor.Times(1, b.Whole(forest)), tensor.Times(1, b.Whole(constants)))
 	b.Name = "sums"
 	codes, stages := b.Write(total)
-	return codes, append(stages, receipt.Stage{Op: "Mul", Values: f.units, Double: true})
+	stages = append(stages, receipt.Stage{Op: "Mul", Values: f.units, Double: true})
+	if f.parts > 1 {
+		stages = append(stages, receipt.Stage{Op: "Sum", Group: f.parts, Double: true})
+	}
+	return codes, stages
 }

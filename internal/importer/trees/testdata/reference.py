@@ -1,4 +1,4 @@
-"""The sum of a forest's leaves in fixed point, as docs/reference/models.md defines it."""
+"""The sum of a forest's leaves in fixed point, as docs/reference/trees.md defines it."""
 
 import math
 import operator
@@ -32,22 +32,41 @@ def reference_of(graph):
     def children(i):
         return [places[a["nodes_treeids"][i], a[side][i]] for side in ("nodes_falsenodeids", "nodes_truenodeids")]
 
-    def largest(i):
-        return abs(weights[i]) if a["nodes_modes"][i] == b"LEAF" else max(map(largest, children(i)))
+    def leaves(i):
+        return [weights[i]] if a["nodes_modes"][i] == b"LEAF" else [v for child in children(i) for v in leaves(child)]
+
+    (base,) = a.get("base_values") or [0]
+    units = units_of([[base], *map(leaves, roots.values())])
 
     def reference(inputs):
         (x,) = inputs.values()
         with np.errstate(over="ignore"):
             x = x.ravel().astype(np.float64 if x.dtype == np.float64 else np.float32).tolist()
-        (base,) = a.get("base_values") or [0]
-        bound = max(abs(base) + sum(map(largest, roots.values())), 2.0**-100)
-        unit = 2.0 ** math.frexp(bound / (2**28 - 2 - len(roots)))[1]
-        total = round(base / unit)
+        reached = [base]
         for i in roots.values():
             while a["nodes_modes"][i] != b"LEAF":
                 v = x[a["nodes_featureids"][i]]
                 i = children(i)[TESTS[a["nodes_modes"][i]](v, a["nodes_values"][i]) or math.isnan(v) and missing[i] == 1]
-            total += round(weights[i] / unit)
-        return [float(np.float32(total * unit))]
+            reached.append(weights[i])
+        total = 0.0
+        for unit in units:
+            total += sum(round(v / unit) for v in reached) * unit
+            reached = [rest(v, [unit]) for v in reached]
+        return [float(np.float32(total))]
 
     return reference
+
+
+def rest(v, units):
+    for unit in units:
+        v -= round(v / unit) * unit
+    return v
+
+
+def units_of(addends):
+    """Returns the unit of each part of a sum, given its constant and the values of each tree's leaves."""
+    bound = max(sum(max(map(abs, values)) for values in addends), 2.0**-100)
+    units = [2.0 ** math.frexp(bound / (2**28 - 1 - len(addends)))[1]]
+    while sum(max(abs(rest(v, units)) - abs(v) / 2**24 for v in values) for values in addends) > 0:
+        units.append(units[-1] * 2.0 ** (len(addends).bit_length() - 29))
+    return units
