@@ -54,6 +54,12 @@ class PrepareTest(unittest.TestCase):
             self.assertLess(accuracy.error_over_spread or 0, limit, model)
         return report
 
+    def agrees(self, model, inputs, **tolerance):
+        """Holds the proved outputs to the float model's. A warning that a value saturated fails too."""
+        with warnings.catch_warnings(action="error"):
+            (proved,) = sliceproof.run(self.out, inputs).values()
+        np.testing.assert_allclose(proved.ravel(), self.run_all(model, inputs).ravel(), **tolerance)
+
     def test_a_data_frame_is_the_samples_of_the_only_input(self):
         model = self.model("(float[N, 4] x) => (float[N, 2] y) { y = MatMul(x, w) }", w=normal(4, 2))
         self.accurate(model, pandas.DataFrame(normal(400, 4), columns=list("abcd")))
@@ -268,6 +274,55 @@ class PrepareTest(unittest.TestCase):
     def test_a_stack_of_weights_and_the_best_few(self):
         text = "(float[N, 3, 1, 4] x) => (float[N, 3, 1, 2] y, int64[N, 3, 1, 2] places) { z = MatMul(x, w) y, places = TopK(z, k) }"
         self.accurate(self.model(text, w=normal(3, 4, 9), k=[2]), {"x": normal(200, 3, 1, 4)})
+
+    def test_a_missing_value_passes_no_comparison(self):
+        text = "(float[N, 2] x) => (float[N, 1] y) { b = %s f = Cast<to = 1>(b) y = MatMul(f, w) }"
+        for comparison in ("GreaterOrEqual(x, t)", "LessOrEqual(x, t)", "LessOrEqual(t, x)", "Greater(x, t)"):
+            for samples in (normal(200, 2), random.integers(0, 2, (200, 2))):
+                model = self.model(text % comparison, t=np.float32([1, 0]), w=np.float32([[5], [1]]))
+                self.accurate(model, {"x": samples})
+                self.agrees(model, {"x": np.float32([[np.nan, 1], [1, np.nan], [1, 0], [0, 1]])}, atol=0.01)
+
+    def test_a_quotient_falls_into_the_same_bin(self):
+        # In float32, 41 times the reciprocal of 41 is less than 1.
+        text = "(float[N, 1] x) => (float[N, 1] y) { q = Div(x, k) r = Reshape(q, shape) y = Floor(r) }"
+        model = self.model(text, k=np.float32(41), shape=[-1, 1])
+        self.accurate(model, {"x": random.uniform(0, 1000, (200, 1))})
+        self.agrees(model, {"x": np.arange(0, 1000, 41, np.float32)[:, None]}, atol=0.01)
+
+    def test_integers_are_divided_exactly(self):
+        near = np.arange(-1001, 1002)
+        x = np.concatenate([near, near + 16_000_000, near - 16_000_000, near + 9_000_000])[:, None]
+        for k in (1000, 41, -7):
+            for nodes in ("r = Mod(x, k)", "r = Mod<fmod = 1>(x, k)", "q = Div(x, k) r = Mod(q, k)"):
+                model = self.model("(int64[N, 1] x) => (float[N, 1] y) { %s y = Cast<to = 1>(r) }" % nodes, k=k)
+                self.accurate(model, {"x": random.integers(-16_000_000, 16_000_000, (200, 1))}, bits=16)
+                self.agrees(model, {"x": x}, atol=0.01)
+
+    def test_codes_may_have_their_type_in_an_attribute(self):
+        text = """(float[N, 2] x) => (float[N, 1] y) {
+            h = Tanh(x) q = QuantizeLinear<output_dtype = 3>(h, s) d = DequantizeLinear(q, s) y = MatMul(d, w) }"""
+        model = self.model(text, s=np.float32(0.008), w=np.float32([[1.5], [0.7]]))
+        self.accurate(model, {"x": normal(200, 2)})
+        self.agrees(model, {"x": normal(20, 2) / 2}, atol=0.03)
+
+    def test_a_quantized_file_is_held_against_its_own_outputs(self):
+        # This one rounds on purpose, and prepare takes its activations for floats.
+        text = "(float[N, 2] x) => (float[N, 2] y) { h = Tanh(x) q = QuantizeLinear(h, s, z) y = DequantizeLinear(q, s, z) }"
+        model = self.model(text, s=np.float32(1), z=np.int8(0))
+        with self.assertWarnsRegex(UserWarning, "y, against the original file: its error"):
+            report = sliceproof.prepare(model, {"x": normal(200, 2)}, self.out, quiet=True)
+        self.assertGreater(report.original["y"].error, 0.2)
+
+    def test_a_sequence_is_refused_where_a_tensor_is_needed(self):
+        for node in (
+            "s = SequenceMap<body = each (float[N, 4] a) => (float[N, 4] b) { b = Relu(a) }>(both)",
+            "s = SequenceErase(both)",
+            "o = Optional(both) s = OptionalGetElement(o)",
+        ):
+            text = "(float[N, 4] x) => (float[N, 4] y) { both = SequenceConstruct(x, x) %s y = SequenceAt(s, first) }"
+            with self.assertRaisesRegex(sliceproof.Refused, r"node '[so]' \(\w+\): prepare doesn't know"):
+                sliceproof.prepare(self.model(text % node, first=0), {"x": normal(8, 4)}, self.out)
 
     def test_wrong_samples(self):
         model = self.model("(float[N, 5] x) => (float[N, 5] y) { y = Neg(x) }")

@@ -198,6 +198,12 @@ def prepare(
     if saturated:
         notes.append(f"In {saturated} of those an input was beyond its calibrated range, and saturated.")
     if p.was_quantized:
-        notes.append("The model was quantized already. The figures compare with its weights, and float activations.")
+        notes.append("The model was quantized already. The first figures compare with its weights, and float activations.")
+    # The plain graph is prepare's own reading of the file, so only the file itself can show a fault in that.
+    original = {}
+    if not p.original:
+        notes.append("ONNX Runtime can't load the original, so the figures compare only with prepare's reading of it.")
+    elif p.was_quantized:
+        original = accuracies(p.run(p.original, held_out, p.inputs[0].fixed_batch), proved, held_out)
     measured = accuracies(p.expected(held_out), proved, held_out)
-    return Report(measured, precision.bits, len(calibration), len(held_out), notes)
+    return Report(measured, precision.bits, len(calibration), len(held_out), notes, original)

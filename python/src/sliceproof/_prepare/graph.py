@@ -52,6 +52,7 @@ class Tensor:
         self.base = self  # the earliest tensor of which this one is an elementwise function
         self.raw = False  # whether a model card can compute it from the request
         self.integer = self.strings = False
+        self.divides = False  # whether it is a Mul by a reciprocal, which stands for a Div
         self.choice: tuple[Value, Value, Value] | None = None  # the Where that it stands for
 
     @property
@@ -117,7 +118,8 @@ def _moved(op: str, x: Tensor, result: Iterable[int], **attributes: Any) -> Valu
         # Constants move along, so that a later product can take them into its weights.
         node = Tensor(op, [x], result, **attributes)
         c = np.asarray(x.args[1])
-        return elementwise(x.op, redo(node, x.source), redo(node, np.broadcast_to(c, x.shape)) if c.ndim else c)
+        c = np.asarray(redo(node, np.broadcast_to(c, x.shape))) if c.ndim else c
+        return elementwise(x.op, redo(node, x.source), c, divides=x.divides)
     t = Tensor(op, [x], result, **attributes)
     t.raw, t.integer, t.strings = x.raw and op != "Pad", x.integer, x.strings
     return t
@@ -236,7 +238,7 @@ _FOLDS: dict[str, Any] = {
 }  # fmt: skip
 
 
-def elementwise(op: str, *operands: Value | float, **attributes: Any) -> Value:
+def elementwise(op: str, *operands: Value | float, divides: bool = False, **attributes: Any) -> Value:
     """Applies an elementwise operator of ONNX. The result is a sum, a product, or a function of one tensor."""
     args = [x if isinstance(x, Tensor) else np.asarray(x, np.float64) for x in operands]
     shape = np.broadcast_shapes(*(x.shape for x in args))
@@ -251,7 +253,7 @@ def elementwise(op: str, *operands: Value | float, **attributes: Any) -> Value:
         return elementwise("Pow", args[0], 2)
     if op in ("Add", "Mul", "Div") and not isinstance(args[1], Tensor):
         if op == "Div":
-            return expand(mul(args[0], 1 / args[1]), shape)
+            return expand(elementwise("Mul", args[0], 1 / args[1], divides=True), shape)
         if (args[1] == (op == "Mul")).all():
             return expand(args[0], shape)
         if op == "Mul" and not args[1].any():
@@ -259,7 +261,7 @@ def elementwise(op: str, *operands: Value | float, **attributes: Any) -> Value:
     # Broadcasting comes last, since it multiplies the work.
     args = [_unexpanded(x) for x in args]
     t = Tensor(op, args, np.broadcast_shapes(*(x.shape for x in args)), **attributes)
-    base = t.source.base
+    base, t.divides = t.source.base, divides
     same_base = all(x.base is base for x in t.tensors) and t.shape == base.shape
     in_card = op in CARD_FUNCTIONS and (op != "Pow" or not isinstance(args[1], Tensor) and args[1].ndim == 0)
     t.raw = same_base and in_card and all(x.raw for x in t.tensors)

@@ -87,6 +87,8 @@ class Node:
         """Returns the operator as a function of simpler ones, with this node's attributes, if ONNX defines it so."""
         if self.proto.domain not in ("", "ai.onnx") or not onnx.defs.has(self.op):
             return None
+        if any(isinstance(x, list) for x in self.inputs):  # a sequence, which only a few operators of prepare's take
+            return None
         schema: Any = onnx.defs.get_schema(self.op, self.opset)
         function = onnx.FunctionProto()
         if schema.has_context_dependent_function:

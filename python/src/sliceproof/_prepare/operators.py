@@ -176,7 +176,16 @@ def _concat_from_sequence(n: Node) -> Value:
 
 
 def _truncate(x: Value) -> Value:
-    return x if g.is_integer(x) else g.mul(apply("Floor", apply("Abs", x)), g.sub(1, g.mul(apply("Less", x, 0), 2)))
+    return x if g.is_integer(x) else g.mul(apply("Floor", apply("Abs", x)), _sign(x))
+
+
+def _sign(x: Value) -> Value:
+    """Is -1 or 1, even for 0."""
+    return g.sub(1, g.mul(apply("Less", x, 0), 2))
+
+
+def _magnitude(x: Value) -> Value:
+    return apply("Abs", x) if isinstance(x, Tensor) else np.abs(x)
 
 
 def _cast(n: Node) -> Value:
@@ -190,16 +199,29 @@ def _cast(n: Node) -> Value:
 
 def _divide(n: Node) -> Value:
     a, b = n.inputs
-    if n.types[0].kind == "f":
-        return apply("Div", a, b)
-    # Half a unit keeps a whole quotient from being rounded to just under itself.
-    return g.mul(apply("Floor", apply("Div", g.add(apply("Abs", a), 0.5), b)), g.sub(1, g.mul(apply("Less", a, 0), 2)))
+    return apply("Div", a, b) if n.types[0].kind == "f" else g.mul(g.mul(_whole_times(a, b), _sign(a)), _sign(b))
+
+
+def _whole_times(a: Value, b: Value) -> Value:
+    """Says how often one integer's magnitude goes into another's."""
+    # The card's division is exact below 2^24. Elsewhere, half a unit keeps a whole quotient from falling just short.
+    in_card = isinstance(a, Tensor) and a.raw and not isinstance(b, Tensor)
+    return apply("Floor", apply("Div", g.add(_magnitude(a), 0 if in_card else 0.5), _magnitude(b)))
 
 
 def _modulo(n: Node) -> Value:
     a, b = n.inputs
-    quotient = apply("Div", g.add(a, 0.5 * (n.types[0].kind != "f")), b)
-    return g.sub(a, g.mul(_truncate(quotient) if n.get("fmod") else apply("Floor", quotient), b))
+    if n.types[0].kind == "f":
+        return g.sub(a, g.mul(_truncate(apply("Div", a, b)), b))
+    rest = g.sub(a, g.mul(g.mul(_whole_times(a, b), _sign(a)), _magnitude(b)))
+    return rest if n.get("fmod") else g.add(rest, g.mul(apply("Less", g.mul(rest, _sign(b)), 0), b))
+
+
+def _at_most(a: Value, b: Value, dtype: np.dtype[Any]) -> Value:
+    """Is 0 if either is NaN, which only a float that the card computes can be."""
+    if dtype.kind == "f" and any(isinstance(x, Tensor) and x.raw for x in (a, b)):
+        return g.add(apply("Less", a, b), apply("Equal", a, b))
+    return g.sub(1, apply("Less", b, a))
 
 
 def _equal(n: Node) -> Value:
@@ -470,8 +492,8 @@ OPERATORS: dict[str, Operator] = {
     "Reciprocal": lambda n: apply("Div", 1, n.x),
     "Equal": _equal,
     "Greater": lambda n: apply("Less", n.inputs[1], n.x),
-    "LessOrEqual": lambda n: g.sub(1, apply("Less", n.inputs[1], n.x)),
-    "GreaterOrEqual": lambda n: g.sub(1, apply("Less", *n.inputs)),
+    "LessOrEqual": lambda n: _at_most(n.x, n.inputs[1], n.types[0]),
+    "GreaterOrEqual": lambda n: _at_most(n.inputs[1], n.x, n.types[0]),
     "Not": lambda n: g.sub(1, n.x),
     "Or": lambda n: apply("Less", 0, g.add(*n.inputs)),
     "Xor": lambda n: apply("Abs", g.sub(*n.inputs)),

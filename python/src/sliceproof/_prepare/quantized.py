@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
-from onnx import helper
+from onnx import TensorProto, helper
 
 from . import graph as g
 from . import operators
@@ -24,7 +24,14 @@ def _along(c: Any, x: Value, axis: int) -> Array:
 
 
 def _quantize(n: Node) -> Value:
-    return _codes(n.x, n.constant(1), n.constant(2, np.zeros((), np.uint8)), n.get("axis", 1))
+    zero = np.zeros((), helper.tensor_dtype_to_np_dtype(n.get("output_dtype") or TensorProto.UINT8))
+    return _codes(n.x, n.constant(1), n.constant(2, zero), _axis(n))
+
+
+def _axis(n: Node) -> int:
+    if n.get("block_size"):
+        raise Unsupported("it has a scale for each block of an activation")
+    return int(n.get("axis", 1))
 
 
 def _codes(x: Value, scale: Array, zero: Array, axis: int = 1) -> Value:
@@ -38,7 +45,7 @@ def _codes(x: Value, scale: Array, zero: Array, axis: int = 1) -> Value:
 
 
 def _dequantize(n: Node) -> Value:
-    return _values(n, 0, n.get("axis", 1))
+    return _values(n, 0, _axis(n))
 
 
 def _values(n: Node, i: int, axis: int = 1) -> Value:

@@ -10,6 +10,8 @@ from .graph import Array
 MAX_ERROR = 0.05
 MAX_AUC_LOSS = 0.002
 MIN_AGREEMENT = 0.95
+# A file that was quantized already rounds its activations, and prepare leaves that out. It can be a sixth of the spread.
+MAX_OF_ORIGINAL_SPREAD = 0.25
 
 
 @dataclass(frozen=True)
@@ -25,11 +27,11 @@ class Accuracy:
     float_auc: float | None = None
     auc: float | None = None
 
-    def misses(self, strictness: float = 1) -> list[str]:
+    def misses(self, strictness: float = 1, of_spread: float = MAX_ERROR) -> list[str]:
         misses = []
-        for error, what in ((self.error, "size"), (self.error_over_spread, "spread")):
-            if error is not None and not error <= MAX_ERROR / strictness:
-                misses.append(f"its error is {error:.1%} of its {what}, which is over {MAX_ERROR:.0%}")
+        for error, what, most in ((self.error, "size", MAX_ERROR), (self.error_over_spread, "spread", of_spread)):
+            if error is not None and not error <= most / strictness:
+                misses.append(f"its error is {error:.1%} of its {what}, which is over {most:.0%}")
         if self.agreement is not None and 1 - self.agreement > (1 - MIN_AGREEMENT) / strictness:
             misses.append(f"only {self.agreement:.1%} of its values are the float model's")
         if (
@@ -58,17 +60,24 @@ class Report:
     held_out: int
     """The samples that the figures are of. None of them was calibrated on."""
     notes: list[str] = field(default_factory=list)
+    original: Mapping[str, Accuracy] = field(default_factory=dict)
+    """For a file that was quantized already, the accuracy against that file's own outputs in ONNX Runtime."""
 
     @property
     def misses(self) -> list[str]:
         """The ways in which the model is less accurate than a prepared model should be."""
-        return [f"{name}: {miss}" for name, accuracy in self.outputs.items() for miss in accuracy.misses()]
+        return [f"{name}: {miss}" for name, accuracy in self.outputs.items() for miss in accuracy.misses()] + [
+            f"{name}, against the original file: {miss}"
+            for name, accuracy in self.original.items()
+            for miss in accuracy.misses(of_spread=MAX_OF_ORIGINAL_SPREAD)
+        ]
 
     def __str__(self) -> str:
         lines = [
             f"Activations have up to {self.bits} bits, calibrated on {self.calibrated} samples. On {self.held_out} others:"
         ]
         lines += [f"  {name}: {accuracy}" for name, accuracy in self.outputs.items()]
+        lines += [f"  {name}, against the original file: {accuracy}" for name, accuracy in self.original.items()]
         return "\n".join(lines + self.notes + [f"NOT ACCURATE: {miss}" for miss in self.misses])
 
 

@@ -111,6 +111,8 @@ class Writer:
                     default_float=float(a["default"]),
                     **keys,
                 )
+            case "Mul" if t.divides:  # The product may be a bit off the quotient, which Floor or Less would show.
+                return self.node("Div", x, _floats(1 / np.asarray(t.args[1])))
             case "Where":
                 return self.node("Where", self.node("Cast", args[0], to=TensorProto.BOOL), *args[1:])
         y = self.node(t.op, *args, **a)
