@@ -43,6 +43,19 @@ func deafRequests(streams int, path string, fields ...hpack.HeaderField) []byte 
 	return out.Bytes()
 }
 
+// afterAMalformedHead puts one before the requests, on the last possible stream. net/http resets
+// that stream and forgets its number, so it still serves the lower ones.
+func afterAMalformedHead(requests []byte) []byte {
+	start := len(deafRequests(0, ""))
+	out := bytes.NewBuffer(bytes.Clone(requests[:start]))
+	var block bytes.Buffer
+	hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: "Upper-Case", Sensitive: true})
+	http2.NewFramer(out, nil).WriteHeaders(http2.HeadersFrameParam{
+		StreamID: 1<<31 - 1, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true,
+	})
+	return append(out.Bytes(), requests[start:]...)
+}
+
 func TestAStrangerCanHoldOnlyAFewStreams(t *testing.T) {
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(1)
@@ -54,6 +67,7 @@ func TestAStrangerCanHoldOnlyAFewStreams(t *testing.T) {
 		"redirects":         deafRequests(200, "//x"),
 		"forbidden headers": deafRequests(200, "/v2", hpack.HeaderField{Name: "te", Value: "x"}),
 		"long headers":      deafRequests(200, "/v2", long, long, long, long, long),
+		"a malformed head":  afterAMalformedHead(deafRequests(200, "/v2")),
 	} {
 		c, err := net.Dial("tcp", g.addr)
 		h.must(err)

@@ -2,9 +2,12 @@ package edge
 
 import (
 	"bytes"
+	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/iotest"
 
@@ -87,3 +90,41 @@ func FuzzTheGateChangesNoByte(f *testing.F) {
 		}
 	})
 }
+
+// Go's TLS holds up to 256 KiB of a certificate before it sees that it had asked for none.
+func TestAStrangerCannotMakeTLSHoldALongMessage(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := NewListener(inner, certified.TLS, quota.NewBudget(limit.TenantBytes, 1), 256)
+	defer l.Close()
+	far, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		defer far.Close()
+		tls.Client(helloOnly{far}, &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12}).Handshake()
+		const handshake, certificate = 22, 11
+		record := append([]byte{handshake, 3, 3, 0x40, 0, certificate, 3, 0xff, 0xff}, make([]byte, 1<<14-4)...)
+		far.Write(bytes.Repeat(record, 4))
+		far.(*net.TCPConn).CloseWrite()
+		io.Copy(io.Discard, far)
+	}()
+	near, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer near.Close()
+	if _, err := near.Read(make([]byte, 1)); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || err == nil {
+		t.Errorf("it read all of 64 KiB, and waited for more: %v", err)
+	}
+}
+
+// helloOnly ends a client's handshake after its first message.
+type helloOnly struct{ net.Conn }
+
+func (helloOnly) Read([]byte) (int, error) { return 0, io.EOF }

@@ -1,0 +1,42 @@
+package edge
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+)
+
+var errLongMessage = errors.New("too much of TLS's own messages")
+
+// A secureConn is TLS that reads at most limit.MaxTLSRead bytes before it yields some text. By itself, TLS would gather
+// a certificate of 256 KiB, in the handshake or after it, and only then see that it had asked for none.
+type secureConn struct {
+	*tls.Conn
+	below *boundedConn
+}
+
+func newSecureConn(socket net.Conn, config *tls.Config) secureConn {
+	below := &boundedConn{Conn: socket}
+	return secureConn{tls.Server(below, config), below}
+}
+
+func (c secureConn) Read(p []byte) (int, error) {
+	c.below.left = limit.MaxTLSRead
+	return c.Conn.Read(p)
+}
+
+type boundedConn struct {
+	net.Conn
+	left int
+}
+
+func (c *boundedConn) Read(p []byte) (int, error) {
+	if c.left == 0 {
+		return 0, errLongMessage
+	}
+	n, err := c.Conn.Read(p[:min(len(p), c.left)])
+	c.left -= n
+	return n, err
+}
