@@ -23,6 +23,7 @@ const (
 // can't shut out another.
 type Budget struct {
 	common int
+	spare  bool // whether one tenant must leave some of the common half to the others
 
 	mu       sync.Mutex
 	reserve  int
@@ -35,6 +36,14 @@ type Budget struct {
 func NewBudget(bytes, tenants int) *Budget {
 	b := &Budget{common: bytes / 2, held: map[string]int{}}
 	b.Divide(tenants)
+	return b
+}
+
+// NewSparingBudget returns a budget in which one tenant may borrow only 17/32 to 20/32 of the common half, by priority.
+// Whatever it holds, an eighth of that half is then left for another's submission that is too large for a reserve.
+func NewSparingBudget(bytes, tenants int) *Budget {
+	b := NewBudget(bytes, tenants)
+	b.spare = true
 	return b
 }
 
@@ -61,6 +70,18 @@ func (b *Budget) borrowedAfter(tenant string, n int) int {
 	return b.borrowed - max(held-b.reserve, 0) + max(held+n-b.reserve, 0)
 }
 
+// hasRoom needs the lock.
+func (b *Budget) hasRoom(tenant string, n int, p Priority) bool {
+	held := b.held[tenant] + n
+	switch {
+	case held <= b.reserve*int(p)/8:
+		return true
+	case b.spare && held-b.reserve > b.common/32*(12+int(p)):
+		return false
+	}
+	return b.borrowedAfter(tenant, n) <= b.common*int(p)/8
+}
+
 // add needs the lock.
 func (b *Budget) add(tenant string, n int) {
 	b.borrowed = b.borrowedAfter(tenant, n)
@@ -83,8 +104,7 @@ func (c *Charge) Grow(n int, p Priority) bool {
 	b := c.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	inReserve := b.held[c.tenant]+n <= b.reserve*int(p)/8
-	if n > 0 && !inReserve && b.borrowedAfter(c.tenant, n) > b.common*int(p)/8 {
+	if n > 0 && !b.hasRoom(c.tenant, n, p) {
 		return false
 	}
 	b.add(c.tenant, n)

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 )
@@ -32,17 +33,25 @@ func (l *Loads[K, V]) Do(ctx context.Context, tenant string, key K, load func(co
 	lock := l.lock.of(tenant)
 	select {
 	case lock <- struct{}{}:
-		if p.begun.CompareAndSwap(false, true) {
-			p.value, p.err = load(context.WithoutCancel(ctx))
-			close(p.done)
-		}
-		<-lock
+		p.run(context.WithoutCancel(ctx), lock, load)
 	case <-p.done:
 	case <-ctx.Done():
 		return value, ctx.Err()
 	}
 	<-p.done
 	return p.value, p.err
+}
+
+var errPanicked = errors.New("the load that this call shared has panicked")
+
+// run makes the load, unless another caller has begun to. It gives up the lock, and ends the others' waits, even in a panic.
+func (p *pendingLoad[V]) run(ctx context.Context, lock chan struct{}, load func(context.Context) (V, error)) {
+	defer func() { <-lock }()
+	if p.begun.CompareAndSwap(false, true) {
+		defer close(p.done)
+		p.err = errPanicked // unless load returns
+		p.value, p.err = load(ctx)
+	}
 }
 
 func (l *Loads[K, V]) join(key K) *pendingLoad[V] {

@@ -28,3 +28,27 @@ func TestLoadsRememberNothing(t *testing.T) {
 		}
 	})
 }
+
+// net/http recovers from a handler's panic, so the gateway lives on after one.
+func TestAPanicInALoadEndsOnlyThatLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l Loads[int, int]
+		fail, shared := make(chan struct{}), make(chan error, 1)
+		fine := func(context.Context) (int, error) { return 7, nil }
+		go func() {
+			defer func() { recover() }()
+			l.Do(t.Context(), "alice", 1, func(context.Context) (int, error) { <-fail; panic("a bug in a verifier") })
+		}()
+		synctest.Wait()
+		go func() { _, err := l.Do(t.Context(), "bob", 1, fine); shared <- err }()
+		synctest.Wait()
+		close(fail)
+
+		if err := <-shared; err == nil {
+			t.Error("he was given the value of a load that panicked")
+		}
+		if v, err := l.Do(t.Context(), "alice", 1, fine); v != 7 {
+			t.Errorf("her next load gave %d, %v", v, err)
+		}
+	})
+}
