@@ -121,16 +121,31 @@ func parseValue(datatype, text string) (float64, error) {
 	return v, nil
 }
 
+// parseText counts the strings first, since a list that grows takes many times its size.
 func (t *Tensor) parseText(raw []byte) error {
-	var items []*string
-	if err := json.Unmarshal(raw, &items); err != nil {
-		return errors.New("the data of a BYTES tensor must be a flat array of strings")
-	}
-	for i, item := range items {
-		if item == nil {
-			return fmt.Errorf("data[%d]: only a float can be null", i)
+	errNotText := errors.New("the data of a BYTES tensor must be a flat array of strings")
+	count, quoted := 0, false
+	for i := 1; i < len(raw)-1; i++ {
+		switch c := raw[i]; {
+		case c == '"':
+			if quoted = !quoted; quoted {
+				count++
+			}
+		case c == '\\':
+			i++
+		case quoted, c == ',', c <= ' ':
+		case c == 'n':
+			return fmt.Errorf("data[%d]: only a float can be null", count)
+		default:
+			return errNotText
 		}
-		t.Text = append(t.Text, *item)
+	}
+	if count == 0 {
+		return nil
+	}
+	t.Text = make([]string, 0, count)
+	if json.Unmarshal(raw, &t.Text) != nil {
+		return errNotText
 	}
 	return nil
 }
