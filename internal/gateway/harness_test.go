@@ -98,9 +98,18 @@ func (h *harness) must(err error) {
 // activate publishes and activates a version of "fraud" that takes width values.
 func (h *harness) activate(width int) *receipt.Card {
 	h.t.Helper()
+	return h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{1, width}, Scale: 0.5, Zero: 128}, nil)
+}
+
+// activatePorts does so for a version with the given input. Nil stands for the outputs that finish gives.
+func (h *harness) activatePorts(input receipt.Port, outputs []receipt.Port) *receipt.Card {
+	h.t.Helper()
+	if outputs == nil {
+		outputs = []receipt.Port{{Name: "y", Datatype: "FP32", Shape: []int{1, 1}, Scale: 0.25}, {Name: "z", Datatype: "INT8", Shape: []int{1, 1}}}
+	}
 	card, err := receipt.NewCard(receipt.Card{
-		Inputs:  []receipt.Port{{Name: "x", Datatype: "FP32", Shape: []int{1, width}, Scale: 0.5, Zero: 128}},
-		Outputs: []receipt.Port{{Name: "y", Datatype: "FP32", Shape: []int{1, 1}, Scale: 0.25}, {Name: "z", Datatype: "INT8", Shape: []int{1, 1}}},
+		Inputs:  []receipt.Port{input},
+		Outputs: outputs,
 		Classes: []receipt.Class{{Rows: 16}},
 		Levels:  []receipt.Level{receipt.RootLevel()},
 	})

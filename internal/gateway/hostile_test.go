@@ -201,3 +201,47 @@ func TestATenantWhoseShareIsShortGetsItsReceiptsInParts(t *testing.T) {
 		t.Errorf("%d outcomes, after %d", len(d.Outcomes), d.After)
 	}
 }
+
+func TestAnAnswerIsChargedUntilItHasBeenRead(t *testing.T) {
+	const outputs = 100_000
+	h := newHarness(t)
+	g := h.start()
+	card := h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{1, 1}, Scale: 1},
+		[]receipt.Port{{Name: strings.Repeat("y", 100), Datatype: "FP32", Shape: []int{1, outputs}, Scale: 0.25}})
+	body := `{"id": "a", ` + claim("1")[1:]
+	g.call(alice, "PUT /v1/requests/a", body).is(202)
+	h.finish(card, func(b *receipt.Batch, _ []store.Outcome) {
+		b.PaddingOutput, b.Entries[0].Output = make([]byte, outputs), make([]byte, outputs)
+		b.Proof = make([]byte, outputs)
+	}, "a")
+	g.results.VerifySeal = func(*receipt.Card, int, int, receipt.Digest, []byte) error { return nil }
+
+	for _, line := range []string{"GET /v1/requests/a", "PUT /v1/requests/a", "GET /v1/requests/a/receipt", "GET /v1/requests/a/proof", inferFraud} {
+		until(func() bool { return g.resources.Calls.Load()+g.resources.Waits.Load() == 0 })
+		method, path, _ := strings.Cut(line, " ")
+		r := httptest.NewRequest(method, path, strings.NewReader(body))
+		r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
+		idle, held := g.resources.Budget.Used(), 0
+		w := stalledWriter{httptest.NewRecorder(), func() { held = g.resources.Budget.Used() - idle }}
+		if g.handler().ServeHTTP(w, r); w.Code != 200 || held < w.Body.Len() {
+			t.Errorf("%s: %d, and %d bytes are charged as %d", line, w.Code, w.Body.Len(), held)
+		}
+	}
+
+	// An answer takes more while it is made than once it is, and thousands may be in the making at once.
+	g.exhaust(alice, quota.Brief).Grow(-8*outputs, quota.Brief)
+	g.call(alice, "GET /v1/requests/a", "").is(503)
+	g.call(alice, "GET /v1/requests/a/receipt", "").is(200)
+}
+
+func TestOneTenantCannotKeepAnothersLargeClaimsOut(t *testing.T) {
+	const width = 3 * 512 * 512
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(width)
+	g.resources.Divide(41) // forty tenants and the admin, so that a reserve is too small for it
+	// Heads whose bodies never come are one way to hold so much.
+	for _, p := range []quota.Priority{quota.Lasting, quota.Submission, quota.Brief} {
+		g.exhaust(alice, p)
+		g.call(bob, fmt.Sprint("PUT /v1/requests/", p), claim(strings.Repeat("1,", width-1)+"1")).is(202)
+	}
+}

@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/inference"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -179,4 +181,40 @@ func TestTheHomePageLeadsOn(t *testing.T) {
 	g := newHarness(t).start()
 	g.call("", "GET /", "").is(200, `href="/verify"`, `href="/admin"`)
 	g.call("", "GET /nothing", "").is(404)
+}
+
+func TestABusyGatewayStillNamesTheValuesThatWereClamped(t *testing.T) {
+	for name, width := range map[string]int{"a small claim": 2, "a large one": 100_000} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			g, card := h.start(), h.activate(width)
+			body := `{"id": "a", ` + claim(strings.Repeat("1,", width-1) + "1000")[1:]
+			waiting := g.begin(inferFraud, body)
+			h.finish(card, nil, "a")
+			first := (<-waiting).is(200, `"saturated"`)
+			g.stop()
+			h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{1, width}, Scale: 100}, nil) // which clamps nothing
+
+			for _, line := range []string{inferFraud, "PUT /v1/requests/a"} {
+				for why, crowd := range map[string]func(*front){
+					"with no room for a wait": func(g *front) { g.exhaust(alice, quota.Lasting) },
+					"with busy provers":       func(*front) { h.network.busy.Store(true) },
+				} {
+					g := h.start()
+					g.call(alice, "GET /v1/models", "").is(200) // so that it knows of the switch
+					crowd(g)
+					again := g.call(alice, line, body)
+					if again.code == 503 && width > 2 { // since its values were let go before its ID was read
+						again = g.call(alice, line, body)
+					}
+					again.is(200)
+					if header := again.header.Get(api.HeaderSaturated); header != first.header.Get(api.HeaderSaturated) ||
+						line == inferFraud && again.body != first.body {
+						t.Errorf("%s %s: the header is %q, and the body %s", line, why, header, again.body)
+					}
+					g.stop()
+				}
+			}
+		})
+	}
 }

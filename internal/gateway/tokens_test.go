@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/metrics"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -174,4 +176,55 @@ func TestNoProverIsAdmittedUntilTheStoresHaveAnswered(t *testing.T) {
 	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() })
 	expect("revoked", 403)
 	expect("honest", 200)
+}
+
+func (f *front) revokeAlice() {
+	_, err := f.h.stores.Tokens(f.h.t.Context(), store.Tokens{Revoked: map[string]bool{cluster.HashToken(f.h.Tenants[alice]): true}})
+	f.h.must(err)
+	until(func() bool { return f.call(alice, "GET /v1/models", "").code == 401 })
+}
+
+func TestARevokedTokenGetsNothingFromASubmissionThatWaits(t *testing.T) {
+	for _, line := range []string{"PUT /v1/requests/a?wait=600", "POST /v2/models/fraud/infer"} {
+		t.Run(line[:3], func(t *testing.T) {
+			h := newHarness(t)
+			g, card := h.start(), h.activate(1)
+			waiting := g.begin(line, `{"id": "a", `+claim("1")[1:])
+			g.revokeAlice()
+			h.finish(card, nil, "a")
+			(<-waiting).is(401)
+		})
+	}
+}
+
+// A body may take 20 s to arrive, and a model's half an hour.
+func TestATokenThatIsRevokedDuringItsBodyChangesNothing(t *testing.T) {
+	h := newHarness(t)
+	g, first := h.start(), h.activate(2)
+	second := h.activate(1)
+	for _, c := range []struct {
+		who, method, body string
+		handle            func(*call.Call) error
+	}{
+		{alice, "PUT", claim("1"), g.handlers.requests.Put},
+		{alice, "POST", `{"id": "a", ` + claim("1")[1:], g.handlers.inference.Infer},
+		{tokens.Admin, "PUT", `{"commitment": "` + first.Commitment().String() + `"}`, g.handlers.models.Activate},
+	} {
+		body := strings.NewReader(c.body)
+		r := httptest.NewRequest(c.method, "/", body)
+		r.SetPathValue("id", "a")
+		r.SetPathValue("name", "fraud")
+		begun := call.New(httptest.NewRecorder(), r, g.resources, func(*http.Request) string {
+			if body.Len() == 0 {
+				return ""
+			}
+			return c.who
+		})
+		if err := c.handle(begun); err != call.ErrNoToken {
+			t.Errorf("%s of %s: %v", c.method, c.who, err)
+		}
+		begun.Release()
+	}
+	g.call(alice, "GET /v1/requests/a", "").is(404)
+	g.call(alice, "GET /v1/models", "").is(200, `"active":"`+second.Commitment().String())
 }

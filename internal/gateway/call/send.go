@@ -10,11 +10,35 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// Send answers with the concatenation of parts, which it doesn't copy.
-func (c *Call) Send(status int, contentType string, parts ...[]byte) {
+// Hold charges the call for an answer of so many bytes, in place of all else that it has been charged since it was
+// admitted. A handler calls it before it makes a long answer, since thousands may be in the making at once.
+func (c *Call) Hold(bytes int) error {
+	const paid = limit.CallBytes / 4 // by every call
+	if c.admitted > 0 && !c.Charge.Resize(c.admitted+max(bytes-paid, 0), quota.Brief) {
+		return ErrCrowded
+	}
+	return nil
+}
+
+// Send answers with the concatenation of parts, which it doesn't copy, unless the tenant has no room for them.
+// Even a part that calls share is charged, since a slow reader keeps it after the cache has let it go.
+func (c *Call) Send(status int, contentType string, parts ...[]byte) error {
+	size := 0
+	for _, part := range parts {
+		size += cap(part)
+	}
+	err := c.Hold(size)
+	if err == nil {
+		c.write(status, contentType, parts...)
+	}
+	return err
+}
+
+func (c *Call) write(status int, contentType string, parts ...[]byte) {
 	length := 0
 	for _, part := range parts {
 		length += len(part)
@@ -32,10 +56,9 @@ func (c *Call) Send(status int, contentType string, parts ...[]byte) {
 	http.NewResponseController(c.W).Flush()
 }
 
-// SendJSON answers with v. It returns nil, so that a handler can end with it.
+// SendJSON answers with v, as Send does.
 func (c *Call) SendJSON(status int, v any) error {
-	c.Send(status, "application/json", Encode(v))
-	return nil
+	return c.Send(status, "application/json", Encode(v))
 }
 
 // Encode is for the gateway's own types, all of whose numbers are finite.
@@ -63,7 +86,7 @@ func (c *Call) SendProblem(p *problem.Problem) {
 		http.NewResponseController(c.W).EnableFullDuplex()
 		defer io.CopyN(io.Discard, c.R.Body, limit.MaxModel)
 	}
-	c.Send(p.Status, "application/problem+json", Encode(api.Problem{
+	c.write(p.Status, "application/problem+json", Encode(api.Problem{
 		Type: "about:blank", Title: http.StatusText(p.Status), Status: p.Status, Detail: p.Detail, Error: p.Detail,
 	}))
 }

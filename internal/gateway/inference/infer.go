@@ -4,16 +4,12 @@ package inference
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
@@ -25,40 +21,36 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-const (
-	// rowsAtOnce is how many of one call's rows go to the stores together.
-	rowsAtOnce = 32
-	// outputBytes is what one value of an answer takes as a number, in a list of all the rows', and as text.
-	outputBytes = 64
-)
-
 // A row is one request of an infer call.
 type row struct {
-	submission *intake.Submission
-	status     store.Status
-	saturated  receipt.Saturations
-	outcome    api.Outcome
+	status    store.Status
+	saturated receipt.Saturations
+	outcome   api.Outcome
 }
 
 // Infer submits the call's rows and waits for their verified results.
 func (h *Handler) Infer(c *call.Call) error {
-	in, rows, err := h.readRows(c)
+	in, submissions, err := h.readRows(c)
 	if err != nil {
 		return err
 	}
 	until := time.Now().Add(c.Wait)
-	if err := h.submitRows(c, in, rows); err != nil {
+	rows, err := h.submitRows(c, in, submissions)
+	if err != nil {
 		return err
 	}
-	err = eachRow(rows, 0, func(r *row) error { return h.awaitRow(c, in, r, until) })
-	if err != nil {
+	err = intake.EachRow(len(rows), func(i int) error { return h.awaitRow(c, in, &rows[i], until) })
+	if err := cmp.Or(c.CheckToken(), err); err != nil {
+		return err
+	}
+	if err := h.readOutcomes(c, rows); err != nil {
 		return err
 	}
 	return in.answer(c, rows)
 }
 
 // readRows charges the call for its rows and for their results.
-func (h *Handler) readRows(c *call.Call) (in *inference, rows []row, _ error) {
+func (h *Handler) readRows(c *call.Call) (in *inference, _ []*intake.Submission, _ error) {
 	var s *intake.Submission
 	err := c.ParseSubmission(func(body []byte) (err error) {
 		var request *receipt.Request
@@ -82,57 +74,31 @@ func (h *Handler) readRows(c *call.Call) (in *inference, rows []row, _ error) {
 		return nil, nil, err
 	}
 	n := len(submissions)
-	if !c.Charge.Grow(in.size()+(min(n, rowsAtOnce)-1)*limit.CallBytes+n*(1024+outputs*outputBytes), quota.Submission) {
-		return nil, nil, call.ErrCrowded
+	if !c.Charge.Grow(in.size()+(min(n, intake.RowsAtOnce)-1)*limit.CallBytes+n*(1024+outputs*limit.OutputBytes), quota.Submission) {
+		return nil, nil, h.Intake.RefuseCall(ctx, s)
 	}
 	for _, s := range submissions {
 		s.Crowded = s.Crowded || c.Wait == 0 // there is no room to wait for its result
-		rows = append(rows, row{submission: s})
 	}
-	return in, rows, nil
+	return in, submissions, nil
 }
 
-// submitRows sends the first row alone, so that a refusal of the whole call records nothing.
-// The call then holds nothing of its body.
-func (h *Handler) submitRows(c *call.Call, in *inference, rows []row) error {
+// submitRows leaves the call holding nothing of its body.
+func (h *Handler) submitRows(c *call.Call, in *inference, submissions []*intake.Submission) ([]row, error) {
 	defer c.BodyCharge.Release()
-	submit := func(r *row) (err error) {
-		r.status, r.saturated, err = h.Intake.Submit(c.R.Context(), r.submission)
-		return err
+	if len(submissions) == 1 {
+		status, saturated, err := h.Intake.Submit(c.R.Context(), submissions[0])
+		c.NoteSaturated(saturated)
+		return []row{{status: status, saturated: saturated}}, err
 	}
-	err := submit(&rows[0])
-	if len(rows) == 1 {
-		c.NoteSaturated(rows[0].saturated)
+	accepted, err := h.Intake.SubmitRows(c.R.Context(), in.ID, submissions, func(known store.Header) error {
+		return h.checkAccepted(c, in, known)
+	})
+	var rows []row
+	for _, a := range accepted {
+		rows = append(rows, row{status: a.Status, saturated: a.Saturated})
 	}
-	if err != nil {
-		return err
-	}
-	err = eachRow(rows, 1, submit)
-	if err != nil && problem.Explain(err).Status != http.StatusConflict {
-		// Any other status would say that nothing was recorded.
-		return problem.New(http.StatusServiceUnavailable,
-			"only some rows were accepted; send the call again with the id %s (%v)", in.ID, problem.Explain(err))
-	}
-	return err
-}
-
-// eachRow calls f for the rows from first on, several at once, and starts no more after an error.
-func eachRow(rows []row, first int, f func(*row) error) error {
-	if len(rows) == 1 && first == 0 {
-		return f(&rows[0])
-	}
-	group, failed := errgroup.WithContext(context.Background())
-	group.SetLimit(rowsAtOnce)
-	for i := first; i < len(rows) && failed.Err() == nil; i++ {
-		group.Go(func() error {
-			err := f(&rows[i])
-			if p, ok := errors.AsType[*problem.Problem](err); ok {
-				return problem.New(p.Status, "row %d: %v", i, p)
-			}
-			return err
-		})
-	}
-	return group.Wait()
+	return rows, err
 }
 
 func (h *Handler) awaitRow(c *call.Call, in *inference, r *row, until time.Time) (err error) {
@@ -150,8 +116,26 @@ func (h *Handler) awaitRow(c *call.Call, in *inference, r *row, until time.Time)
 	if r.status.Failure != "" {
 		return problem.Failed(r.status)
 	}
-	r.outcome, err = h.Results.Outcome(c.R.Context(), r.status)
-	return err
+	return nil
+}
+
+// readOutcomes first charges the call for them, by the versions that its rows were given in the end.
+func (h *Handler) readOutcomes(c *call.Call, rows []row) error {
+	total := 0
+	for _, r := range rows {
+		size, err := h.Results.OutcomeBytes(c.R.Context(), r.status)
+		if err != nil {
+			return err
+		}
+		total += 1024 + size
+	}
+	if err := c.Hold(total); err != nil {
+		return err
+	}
+	return intake.EachRow(len(rows), func(i int) (err error) {
+		rows[i].outcome, err = h.Results.Outcome(c.R.Context(), rows[i].status)
+		return err
+	})
 }
 
 // joinOutputs concatenates the rows' outputs along their first dimension.

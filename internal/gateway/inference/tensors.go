@@ -174,6 +174,8 @@ func (in *inference) answer(c *call.Call, rows []row) error {
 		contentType = "application/octet-stream"
 		c.W.Header().Set(HeaderLength, strconv.Itoa(len(parts[0])))
 	}
-	c.Send(http.StatusOK, contentType, parts...)
-	return nil
+	if err = c.Send(http.StatusOK, contentType, parts...); err != nil {
+		c.W.Header().Del(HeaderLength)
+	}
+	return err
 }

@@ -3,10 +3,13 @@ package inference
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -60,5 +63,32 @@ func TestAWaitHoldsNothingThatItsAnswerDoesNotNeed(t *testing.T) {
 		"parameters": {"salt": "00"}, `+inputs(`"data": [1, 1]`)+`}`), "")
 	if got := call.Encode(in); err != nil || bytes.ContainsAny(got, "01F") {
 		t.Errorf("it holds %s, %v", got, err)
+	}
+}
+
+func TestParsingTakesNoMoreThanItIsCharged(t *testing.T) {
+	list := func(item string) string {
+		return "[" + strings.Repeat(item+",", limit.MaxBody/(len(item)+1)) + item + "]"
+	}
+	tensor := func(datatype, shape, data string) string {
+		return fmt.Sprintf(`{"inputs":[{"name":"x","datatype":%q,"shape":%s,"data":%s}]}`, datatype, shape, data)
+	}
+	for name, body := range map[string]string{
+		"zeros as values":  tensor("FP32", "[1]", list("0")),
+		"zeros as inputs":  `{"inputs":` + list("0") + `}`,
+		"nulls as outputs": `{"outputs":` + list("null") + `}`,
+		"lists as inputs":  `{"data":"\"[","INPUTS":` + list("[]") + `}`,
+		"zeros as a shape": tensor("FP32", list("0"), "[0]"),
+		"empty strings":    tensor("BYTES", "[1]", list(`""`)),
+		"zeros as strings": tensor("BYTES", "[1]", list("0")),
+	} {
+		var before, after runtime.MemStats
+		data := []byte(body)
+		runtime.ReadMemStats(&before)
+		parseInference(data, "")
+		runtime.ReadMemStats(&after)
+		if times := int(after.TotalAlloc-before.TotalAlloc) / len(body); times >= limit.ParsedPerByte {
+			t.Errorf("%s: it took %d times its size", name, times)
+		}
 	}
 }

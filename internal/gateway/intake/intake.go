@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -25,7 +24,9 @@ import (
 )
 
 var (
-	errNoRoom   = problem.Busy("you have too much in progress at this gateway", 0)
+	errNoRoom = problem.Busy("you have too much in progress at this gateway", 0)
+	errKnown  = problem.New(http.StatusServiceUnavailable,
+		"that ID was accepted, but this gateway had no room to answer; send it again")
 	errConflict = problem.New(http.StatusConflict,
 		"that ID was accepted with other values, another salt or another model name; the first request stands")
 )
@@ -36,7 +37,7 @@ type Permit interface {
 	Refund()
 }
 
-// An Intake accepts requests. It keeps no state of its own between them.
+// An Intake accepts requests. It keeps nothing but hints between them.
 type Intake struct {
 	Stores  store.Store
 	Catalog *catalog.Catalog
@@ -50,6 +51,8 @@ type Intake struct {
 	Released func(store.Key) (store.Status, bool)
 	// Observe is told what became of each submission.
 	Observe func(ctx context.Context, tenant string, status store.Status, err error)
+
+	resent resent
 }
 
 // A Submission is a request that has been parsed, but not yet checked against any version's card.
@@ -60,8 +63,14 @@ type Submission struct {
 	Crowded bool
 
 	header  store.Header     // without the version and the input commitment
-	request *receipt.Request // nil once it has been found busy
+	request *receipt.Request // nil once its values have been let go
 	charge  *quota.Charge    // for request
+	unpaid  bool             // whether the charge had no room to grow to that
+
+	// A row of several is looked up, and given its room, before any of them is recorded.
+	known     store.Status
+	permit    Permit
+	permitFor store.Digest
 
 	// saturated is what the version quantizedBy clamps.
 	quantizedBy store.Digest
@@ -70,12 +79,8 @@ type Submission struct {
 
 // NewSubmission resizes charge to what r's values take. Submit releases it.
 func NewSubmission(tenant string, r *receipt.Request, charge *quota.Charge) *Submission {
-	return &Submission{
-		Crowded: !charge.Resize(parsedSize(r), quota.Submission),
-		header:  newHeader(tenant, r),
-		request: r,
-		charge:  charge,
-	}
+	unpaid := !charge.Resize(parsedSize(r), quota.Submission)
+	return &Submission{Crowded: unpaid, header: newHeader(tenant, r), request: r, charge: charge, unpaid: unpaid}
 }
 
 func newHeader(tenant string, r *receipt.Request) store.Header {
@@ -101,14 +106,20 @@ func (in *Intake) Submit(ctx context.Context, s *Submission) (store.Status, rece
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
 	status, err := in.accept(ctx, s)
-	if err == nil && (status.Header.Fingerprint != s.header.Fingerprint || status.Header.ModelName != s.header.ModelName) {
+	if err == nil && !s.matches(status) {
 		err = errConflict
 	}
 	in.Observe(ctx, s.header.Key.Tenant, status, err)
 	if err != nil {
 		return store.Status{}, nil, err
 	}
-	return status, in.saturated(ctx, s, status.Header.Model), nil
+	saturated, err := in.saturated(ctx, s, status.Header.Model)
+	return status, saturated, err
+}
+
+// matches reports whether s is the request that was accepted under its ID.
+func (s *Submission) matches(status store.Status) bool {
+	return status.Header.Fingerprint == s.header.Fingerprint && status.Header.ModelName == s.header.ModelName
 }
 
 func (s *Submission) dropValues() {
@@ -134,6 +145,9 @@ func (in *Intake) RefuseUnread(ctx context.Context, key store.Key, ifKnown error
 // cached version being active, or on the ID being new.
 func (in *Intake) accept(ctx context.Context, s *Submission) (store.Status, error) {
 	key := s.header.Key
+	if s.known.State != store.Absent {
+		return s.known, nil
+	}
 	if status, ok := in.Released(key); ok {
 		return status, nil
 	}
@@ -144,9 +158,11 @@ func (in *Intake) accept(ctx context.Context, s *Submission) (store.Status, erro
 		refusal, refused := errors.AsType[*problem.Problem](err)
 		switch {
 		case refused && refusal.Status == http.StatusTooManyRequests:
-			// Under overload most calls come this way, so they hold no values and wait for one read at
+			// Under overload most calls come this way, so they hold little and wait for one read at
 			// most. Another version may have room, but that is for the next attempt to find.
-			s.dropValues()
+			if s.unpaid || parsedSize(s.request) > keptBytes && !in.resent.has(key) {
+				s.dropValues()
+			}
 			if isNew {
 				return store.Status{}, refusal
 			}
@@ -189,78 +205,62 @@ func (in *Intake) refuseIfNew(ctx context.Context, key store.Key, refusal *probl
 // record tries to record s against version. A problem means that it would be
 // refused, if it is new and that version is active.
 func (in *Intake) record(ctx context.Context, s *Submission, version store.Version) (store.Status, error) {
-	if s.Crowded {
-		return store.Status{}, errNoRoom
-	}
-	header := s.header
-	if version == (store.Version{}) || !in.Limits(header.Key.Tenant).Allow(header.ModelName) {
-		return store.Status{}, NoModel(header.ModelName)
-	}
-	if listed := s.request.Commitments; len(listed) > 0 && !slices.Contains(listed, version.Model) {
-		return store.Status{}, problem.New(http.StatusPreconditionFailed,
-			"commitments: the active version is %v, which is not listed; nothing was recorded", receipt.Digest(version.Model))
-	}
-	card, err := in.Catalog.Card(ctx, version.Model)
+	r, err := in.quantize(ctx, s, version)
 	if err != nil {
 		return store.Status{}, err
 	}
-	if s.Check != nil {
-		if p := s.Check(card); p != nil {
-			return store.Status{}, p
-		}
-	}
-	claim, err := card.Quantize(s.request)
-	if err != nil {
-		return store.Status{}, problem.Malformed(err)
-	}
-	s.quantizedBy, s.saturated = version.Model, claim.Saturated
-	now, err := in.Clock.Now(ctx)
-	if err != nil {
+	if r.Accepted, err = in.Clock.Now(ctx); err != nil {
 		return store.Status{}, problem.New(http.StatusServiceUnavailable, "%v; send it to another gateway", err)
 	}
-	header.Model, header.InputCommitment = version.Model, claim.Commitment()
-	return in.admit(ctx, store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw, Accepted: now}, version)
-}
-
-// admit has the stores record r, if the cluster has room and the tenant's rate allows it.
-func (in *Intake) admit(ctx context.Context, r store.Request, version store.Version) (store.Status, error) {
-	tenant := r.Header.Key.Tenant
-	permit, retryAfter := in.Admit(ctx, tenant, version.Model)
-	if permit == nil {
-		why := fmt.Sprintf("it could not be proved within the deadline of %v", in.Deadline)
-		return store.Status{}, problem.Busy(why, retryAfter)
+	if s.permit == nil || s.permitFor != version.Model {
+		in.giveBack(ctx, s)
+		if err := in.reserve(ctx, version.Model, s); err != nil {
+			return store.Status{}, err
+		}
 	}
-	defer permit.Spend()
-	rate := in.Limits(tenant).Rate
-	if !in.Rates.Take(ctx, tenant, rate) {
-		permit.Refund()
-		return store.Status{}, problem.Busy(fmt.Sprintf("your limit is %d new requests a second", rate), time.Second)
-	}
+	defer s.permit.Spend()
 
 	status, err := in.Stores.Accept(ctx, r, version)
 	// When the stores are silent the request may yet be recorded, and need its room.
 	if !status.Fresh && !errors.Is(err, store.ErrUnavailable) {
-		permit.Refund()
-		in.Rates.Refund(ctx, tenant, rate)
+		in.giveBack(ctx, s)
 	}
+	s.permit = nil
 	if errors.Is(err, store.ErrBusy) {
 		return status, problem.Busy(err.Error(), 5*time.Second)
 	}
 	return status, err
 }
 
-// saturated lists the values of an accepted request that its version clamps. That is
-// only advice, so the answer does without it if there is no card, or the values have been let go.
-func (in *Intake) saturated(ctx context.Context, s *Submission, model store.Digest) receipt.Saturations {
-	if s.quantizedBy == model {
-		return s.saturated
+// quantize returns what would be recorded of s against version, or why that would be refused.
+func (in *Intake) quantize(ctx context.Context, s *Submission, version store.Version) (store.Request, error) {
+	if s.Crowded {
+		return store.Request{}, errNoRoom
 	}
-	card, err := in.Catalog.Card(ctx, model)
-	if err != nil || s.request == nil {
-		return nil
+	header := s.header
+	if version == (store.Version{}) || !in.Limits(header.Key.Tenant).Allow(header.ModelName) {
+		return store.Request{}, NoModel(header.ModelName)
 	}
-	claim, _ := card.Quantize(s.request)
-	return claim.Saturated
+	if listed := s.request.Commitments; len(listed) > 0 && !slices.Contains(listed, version.Model) {
+		return store.Request{}, problem.New(http.StatusPreconditionFailed,
+			"commitments: the active version is %v, which is not listed; nothing was recorded", receipt.Digest(version.Model))
+	}
+	card, err := in.Catalog.Card(ctx, version.Model)
+	if err != nil {
+		return store.Request{}, err
+	}
+	if s.Check != nil {
+		if p := s.Check(card); p != nil {
+			return store.Request{}, p
+		}
+	}
+	claim, err := card.Quantize(s.request)
+	if err != nil {
+		return store.Request{}, problem.Malformed(err)
+	}
+	s.quantizedBy, s.saturated = version.Model, claim.Saturated
+	header.Model, header.InputCommitment = version.Model, claim.Commitment()
+	return store.Request{Header: header, Codes: claim.Codes, Raw: claim.Raw}, nil
 }
 
 // NoModel refuses a name that has no active version.

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -15,11 +16,14 @@ import (
 
 // Rows returns a submission for each row of s, with the IDs "ID.0", "ID.1" and so on, once all are
 // known to be well formed. They are paid for by s's charge, which the caller must release. If s is one
-// request, or is to be refused for want of room, Rows returns just s. outputs is how many values each row's result will have.
+// request, Rows returns just s. outputs is how many values each row's result will have.
 func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, outputs int, _ error) {
 	n := leadingDimension(s.request)
-	if n < 2 || s.Crowded {
+	if n < 2 {
 		return []*Submission{s}, 0, nil
+	}
+	if s.Crowded {
+		return nil, 0, in.RefuseCall(ctx, s)
 	}
 	card, err := in.cardOfRows(ctx, s)
 	if err != nil {
@@ -38,7 +42,7 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 	}
 	const perRow, perTensor = 1024, 128
 	if !s.charge.Grow(n*(perRow+perTensor*len(s.request.Inputs)), quota.Submission) {
-		return nil, 0, problem.New(http.StatusServiceUnavailable, "you have too much in progress at this gateway; send it again")
+		return nil, 0, in.RefuseCall(ctx, s)
 	}
 	for i := range n {
 		r := row(s.request, i, n)
@@ -55,10 +59,24 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 	return rows, outputs, nil
 }
 
+// RefuseCall is for an infer call that there is no room for, and that may be one request or several. It returns busy only
+// if it is new either way. The first row speaks for all, since no call records another before it.
+func (in *Intake) RefuseCall(ctx context.Context, s *Submission) error {
+	s.dropValues()
+	status, err := in.Stores.Read(ctx, rowKey(s.header.Key, 0))
+	if err == nil && status.State == store.Absent {
+		return in.RefuseUnread(ctx, s.header.Key, errKnown)
+	}
+	err = cmp.Or(err, error(errKnown))
+	in.Observe(ctx, s.header.Key.Tenant, store.Status{}, err)
+	return err
+}
+
 // cardOfRows returns the card of the first row's version if the call is being sent again, and otherwise the active
-// one, or nil if the tenant has no such model. It asks the stores, since a refusal must not rest on a version that is gone.
+// one. It returns nil if the tenant has no such model, or if the call was accepted as one request, by a version with no
+// batch dimension. It asks the stores, since a refusal must not rest on a version that is gone.
 func (in *Intake) cardOfRows(ctx context.Context, s *Submission) (*receipt.Card, error) {
-	first, err := in.Stores.Read(ctx, store.Key{Tenant: s.header.Key.Tenant, ID: rowID(s.request, 0)})
+	first, err := in.Stores.Read(ctx, rowKey(s.header.Key, 0))
 	switch {
 	case err != nil:
 		return nil, err
@@ -66,6 +84,9 @@ func (in *Intake) cardOfRows(ctx context.Context, s *Submission) (*receipt.Card,
 		return nil, errConflict
 	case first.State != store.Absent:
 		return in.Catalog.Card(ctx, first.Header.Model)
+	}
+	if whole, err := in.Stores.Read(ctx, s.header.Key); err != nil || whole.State != store.Absent && s.matches(whole) {
+		return nil, err
 	}
 	catalog, err := in.Catalog.Fresh(ctx)
 	if err != nil {
@@ -89,11 +110,15 @@ func leadingDimension(r *receipt.Request) (n int) {
 	return n
 }
 
-func rowID(r *receipt.Request, i int) string { return fmt.Sprintf("%s.%d", r.ID, i) }
+func rowID(id string, i int) string { return fmt.Sprintf("%s.%d", id, i) }
+
+func rowKey(call store.Key, i int) store.Key {
+	return store.Key{Tenant: call.Tenant, ID: rowID(call.ID, i)}
+}
 
 // row returns the ith of r's n rows, which shares its values.
 func row(r *receipt.Request, i, n int) *receipt.Request {
-	one := &receipt.Request{ID: rowID(r, i), Model: r.Model, Salt: r.Salt}
+	one := &receipt.Request{ID: rowID(r.ID, i), Model: r.Model, Salt: r.Salt}
 	for _, t := range r.Inputs {
 		t.Shape = append([]int{1}, t.Shape[1:]...)
 		t.Data, t.Text = part(t.Data, i, n), part(t.Text, i, n)

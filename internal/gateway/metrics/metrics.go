@@ -134,6 +134,5 @@ func (m *Metrics) Serve(c *call.Call) error {
 	for _, family := range families {
 		expfmt.MetricFamilyToText(&text, family)
 	}
-	c.Send(http.StatusOK, string(expfmt.NewFormat(expfmt.TypeTextPlain)), text.Bytes())
-	return nil
+	return c.Send(http.StatusOK, string(expfmt.NewFormat(expfmt.TypeTextPlain)), text.Bytes())
 }

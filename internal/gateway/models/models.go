@@ -88,8 +88,7 @@ func (h *Handler) Card(c *call.Call) error {
 	if err != nil {
 		return err
 	}
-	c.Send(http.StatusOK, "application/json", card.Bytes())
-	return nil
+	return c.Send(http.StatusOK, "application/json", card.Bytes())
 }
 
 // modelName is the name in the path. Names follow the rule for IDs.
@@ -114,6 +113,9 @@ func (h *Handler) Activate(c *call.Call) error {
 	var v api.Version
 	if err := json.Unmarshal(body, &v); err != nil {
 		return problem.New(http.StatusBadRequest, "body: %v", err)
+	}
+	if err := c.CheckToken(); err != nil {
+		return err
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()

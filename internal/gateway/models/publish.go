@@ -1,6 +1,7 @@
 package models
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -40,6 +41,9 @@ func (h *Handler) Publish(c *call.Call) error {
 			return err
 		}
 	}
+	if err := c.CheckToken(); err != nil {
+		return err
+	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
 	if err := h.Stores.Publish(ctx, name, commitment); err != nil {
@@ -74,7 +78,7 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 		return commitment, false, c.R.Context().Err()
 	}
 	manifest, onnx, err := readUpload(c.R, min(limit.MaxModel, h.HeapBytes/limit.ImportedPerByte))
-	if err != nil {
+	if err := cmp.Or(err, c.CheckToken()); err != nil {
 		return commitment, false, err
 	}
 	card := manifest.Card()

@@ -27,6 +27,5 @@ func Verify(c *call.Call) error {
 func send(c *call.Call, page []byte) error {
 	// A page carries the rest of its policy itself, but this part must be a header.
 	c.W.Header().Set("Content-Security-Policy", "frame-ancestors 'none'")
-	c.Send(http.StatusOK, "text/html; charset=utf-8", page)
-	return nil
+	return c.Send(http.StatusOK, "text/html; charset=utf-8", page)
 }

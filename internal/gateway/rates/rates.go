@@ -20,14 +20,15 @@ import (
 // askTime is how long a request waits for the gateway that counts.
 const askTime = 500 * time.Millisecond
 
-// A request takes one of a tenant's Rate slots for a second or, with Refund, gives one back.
+// A request takes Count of a tenant's Rate slots for a second or, with Refund, gives them back.
 type request struct {
 	Tenant string
 	Rate   int
+	Count  int
 	Refund bool
 }
 
-// countCall returns zero, or else how long it will be until a slot is free.
+// countCall returns zero, or else how long it will be until the slots are free.
 var countCall = rpc.Method[request, time.Duration]{Path: "/gateway/rate", Callers: []cluster.Role{cluster.Gateway}}
 
 // A Limiter is one gateway's part. It is safe for concurrent use.
@@ -58,21 +59,21 @@ func (l *Limiter) Handle(mux *http.ServeMux) {
 	})
 }
 
-// Take counts one request, if the tenant's rate allows it. Zero is no limit.
-func (l *Limiter) Take(ctx context.Context, tenant string, rate int) bool {
+// Take counts n requests, if the tenant's rate allows them all. Zero is no limit.
+func (l *Limiter) Take(ctx context.Context, tenant string, rate, n int) bool {
 	if rate == 0 {
 		return true
 	}
 	l.mu.Lock()
 	full := time.Now().Before(l.full[tenant])
 	l.mu.Unlock()
-	return !full && l.ask(ctx, request{Tenant: tenant, Rate: rate})
+	return !full && l.ask(ctx, request{Tenant: tenant, Rate: rate, Count: n})
 }
 
-// Refund undoes a Take whose request was not recorded, or was not new.
-func (l *Limiter) Refund(ctx context.Context, tenant string, rate int) {
-	if rate > 0 {
-		l.ask(ctx, request{Tenant: tenant, Rate: rate, Refund: true})
+// Refund undoes the counting of n requests that were not recorded, or were not new.
+func (l *Limiter) Refund(ctx context.Context, tenant string, rate, n int) {
+	if rate > 0 && n > 0 {
+		l.ask(ctx, request{Tenant: tenant, Rate: rate, Count: n, Refund: true})
 	}
 }
 
@@ -82,7 +83,9 @@ func (l *Limiter) ask(ctx context.Context, r request) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// A slot may be refunded through another gateway, so a refusal is believed only briefly.
-	l.full[r.Tenant] = asked.Add(min(wait, 50*time.Millisecond))
+	if r.Count == 1 || r.Refund {
+		l.full[r.Tenant] = asked.Add(min(wait, 50*time.Millisecond))
+	}
 	return wait == 0
 }
 
@@ -113,11 +116,13 @@ func (l *Limiter) count(r request) (wait time.Duration) {
 	}
 	switch {
 	case r.Refund:
-		taken = taken[:max(len(taken)-1, 0)]
-	case len(taken) < r.Rate:
-		taken = append(taken, now)
+		taken = taken[:max(len(taken)-r.Count, 0)]
+	case len(taken)+r.Count <= r.Rate:
+		taken = append(taken, slices.Repeat([]time.Time{now}, r.Count)...)
+	case r.Count > r.Rate:
+		wait = time.Second
 	default:
-		wait = time.Second - now.Sub(taken[len(taken)-r.Rate])
+		wait = time.Second - now.Sub(taken[len(taken)+r.Count-1-r.Rate])
 	}
 	l.taken[r.Tenant] = taken
 	return wait

@@ -14,7 +14,7 @@ func TestNoSecondHasMoreThanTheRate(t *testing.T) {
 			l := New("a", []cluster.Peer{{Name: "a"}, {Name: "b"}}, nil, func() string { return scheduler })
 			var taken []time.Time
 			for range 5000 {
-				if l.Take(t.Context(), "acme", 10) {
+				if l.Take(t.Context(), "acme", 10, 1) {
 					taken = append(taken, time.Now())
 				}
 				time.Sleep(time.Millisecond)
@@ -34,11 +34,11 @@ func TestNoSecondHasMoreThanTheRate(t *testing.T) {
 func TestARefundFreesItsSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := New("a", []cluster.Peer{{Name: "a"}}, nil, func() string { return "a" })
-		take := func(tenant string) bool { return l.Take(t.Context(), tenant, 1) }
+		take := func(tenant string) bool { return l.Take(t.Context(), tenant, 1, 1) }
 		if !take("acme") || take("acme") || !take("other") {
 			t.Fatal("each tenant should have had one")
 		}
-		l.Refund(t.Context(), "acme", 1)
+		l.Refund(t.Context(), "acme", 1, 1)
 		if !take("acme") {
 			t.Error("the slot is still taken")
 		}

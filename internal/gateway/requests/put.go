@@ -43,6 +43,9 @@ func (h *Handler) Put(c *call.Call) error {
 	if err == nil {
 		status, err = h.Results.Await(c.R.Context(), status, after, until)
 	}
+	if err == nil && c.Wait > 0 {
+		err = c.CheckToken()
+	}
 	if err != nil {
 		return err
 	}

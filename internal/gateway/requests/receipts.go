@@ -48,7 +48,8 @@ func readWanted(c *call.Call) (ids []string, after uint64, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	if len(body) > maxWantedBytes {
+	// An ID has no comma, and a list of empty strings would take many times its size to parse.
+	if len(body) > maxWantedBytes || bytes.Count(body, []byte(",")) > 2*api.MaxWanted {
 		return nil, 0, errTooManyIDs
 	}
 	var wanted api.Wanted
@@ -102,8 +103,7 @@ func (h *Handler) sendReceipts(c *call.Call, ids []string, segment uint64, statu
 		h.Warn("results are withheld", "error", a.why)
 		end = fmt.Appendf(nil, `],"withheld":%s}`+"\n", bytes.TrimSpace(call.Encode(a.withheld)))
 	}
-	c.Send(http.StatusOK, "application/json", start, bytes.Join(a.outcomes, []byte(",")), end)
-	return nil
+	return c.Send(http.StatusOK, "application/json", start, bytes.Join(a.outcomes, []byte(",")), end)
 }
 
 // An answer is encoded as it is gathered, so that a slow reader holds no batch.
@@ -120,6 +120,7 @@ func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses 
 	var err error
 	for _, status := range statuses {
 		d := api.Decision{ID: status.Header.Key.ID, Error: status.Failure}
+		paid := 0 // before it is made
 		if status.Failure == "" {
 			if !errors.Is(err, results.ErrUnsound) { // which no cache remembers
 				b, err = h.Results.Batch(ctx, status)
@@ -130,10 +131,13 @@ func (h *Handler) gather(ctx context.Context, c *call.Call, a *answer, statuses 
 			} else if err != nil {
 				return err
 			}
+			if paid = 2 * b.HeadBytes(); !c.Charge.Grow(paid, quota.Brief) {
+				return call.ErrCrowded
+			}
 			d.Receipt, d.Proof = b.Head(status.Row), new(b.ProofHash)
 		}
 		outcome := call.Encode(d)
-		if a.size >= maxReceiptBytes || !c.Charge.Grow(2*len(outcome), quota.Brief) {
+		if a.size >= maxReceiptBytes || !c.Charge.Grow(2*len(outcome)-paid, quota.Brief) {
 			return call.ErrCrowded
 		}
 		a.outcomes, a.size = append(a.outcomes, outcome), a.size+len(outcome)

@@ -83,6 +83,10 @@ func (h *Handler) OnceDecided(answer func(*call.Call, store.Status) error) func(
 }
 
 func (h *Handler) sendOutcome(c *call.Call, status store.Status) error {
+	size, err := h.Results.OutcomeBytes(c.R.Context(), status)
+	if err := cmp.Or(err, c.Hold(size)); err != nil {
+		return err
+	}
 	outcome, err := h.Results.Outcome(c.R.Context(), status)
 	if err != nil {
 		return err
@@ -132,7 +136,9 @@ func (h *Handler) sendResult(c *call.Call, parts func(b *results.Batch, row int)
 	if err != nil {
 		return err
 	}
+	if err := c.Hold(2 * b.HeadBytes()); err != nil {
+		return err
+	}
 	c.W.Header().Set(api.HeaderProof, b.ProofHash.String())
-	c.Send(http.StatusOK, "application/octet-stream", parts(b, status.Row)...)
-	return nil
+	return c.Send(http.StatusOK, "application/octet-stream", parts(b, status.Row)...)
 }

@@ -34,6 +34,9 @@ func (b *Batch) Head(row int) []byte {
 	return r.Bytes()
 }
 
+// HeadBytes is about the length of a Head.
+func (b *Batch) HeadBytes() int { return len(b.Card.Bytes()) + len(b.PaddingOutput) }
+
 // Batch returns the batch that holds a request's result at status.Row.
 //
 // The scheduler verified the proof before it stored it. Verifying it again costs

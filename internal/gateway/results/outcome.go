@@ -8,6 +8,23 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
+// OutcomeBytes estimates the memory that it takes to make and encode a request's Outcome, beyond what any call has.
+func (r *Reader) OutcomeBytes(ctx context.Context, status store.Status) (bytes int, _ error) {
+	if status.State == store.Open || status.Failure != "" {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	card, err := r.Catalog.Card(ctx, status.Header.Model)
+	if err != nil {
+		return 0, err
+	}
+	for _, p := range card.Outputs {
+		bytes += len(p.Name) + p.Width()*limit.OutputBytes
+	}
+	return bytes, nil
+}
+
 // Outcome describes an accepted request. For a decided one it depends on nothing
 // but the committed log, so every gateway gives the same bytes for good.
 func (r *Reader) Outcome(ctx context.Context, status store.Status) (api.Outcome, error) {

@@ -82,10 +82,10 @@ func (h *Handler) sendFromLog(c *call.Call, quick bool, answer func(context.Cont
 	} else {
 		err = h.hashing.Do(ctx, c.Tenant, compute)
 	}
-	if err == nil {
-		c.Send(http.StatusOK, plainText, body)
+	if err != nil {
+		return err
 	}
-	return err
+	return c.Send(http.StatusOK, plainText, body)
 }
 
 // Follow keeps the log's hashes up to date until ctx ends. Otherwise the first caller in a

@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/intake"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+const inferFraud = "POST /v2/models/fraud/infer"
+
+func (h *harness) noneRecorded(ids ...string) {
+	h.t.Helper()
+	for _, id := range ids {
+		if h.status(id).State != store.Absent {
+			h.t.Errorf("%s was recorded", id)
+		}
+	}
+}
+
+// However little room its tenant has, a call is busy if it is new, and never if it is not.
+func TestRowsAreBusyOnlyIfTheyAreNew(t *testing.T) {
+	const width = 20000
+	h := newHarness(t)
+	g, card := h.start(), h.activate(width)
+	body := func(id string) string {
+		return fmt.Sprintf(`{"id":%q,"inputs":[{"name":"x","shape":[2,%d],"datatype":"FP32","data":[%s1]}]}`, id, width, strings.Repeat("1,", 2*width-1))
+	}
+	waiting := g.begin(inferFraud, body("a"))
+	h.finish(card, nil, "a.0", "a.1")
+	(<-waiting).is(200)
+
+	// The body takes 80 KB and its values 480. The call itself, its rows and their results take 45 more.
+	for _, room := range []int{300_000, 502_000, 515_000} {
+		others := g.exhaust(alice, quota.Submission)
+		others.Grow(-room, quota.Submission)
+		g.call(alice, inferFraud, body("a")).is(503)
+		until(func() bool { return g.resources.Calls.Load()+g.resources.Waits.Load() == 0 })
+		g.call(alice, inferFraud, body("new")).is(429)
+		others.Release()
+	}
+}
+
+func TestACallThatWasOneRequestIsNotSplitWhenItIsSentAgain(t *testing.T) {
+	h := newHarness(t)
+	g, whole := h.start(), h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{2, 2}, Scale: 0.5}, nil)
+	body := rowsCall("a", 2, "[1, 2, 3, 4]")
+	waiting := g.begin(inferFraud, body)
+	h.finish(whole, nil, "a")
+	first := (<-waiting).is(200)
+	h.activate(2)
+	h.network.busy.Store(true)
+	g.call(alice, inferFraud, body).is(200, first.body)
+}
+
+func TestRowsAreAcceptedAllOrNone(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	body := rowsCall("a", 3, "[1, 2, 3, 4, 5, 6]")
+	in, room := g.handlers.inference.Intake, make(chan struct{}, 3)
+	in.Admit = func(ctx context.Context, tenant string, model store.Digest) (intake.Permit, time.Duration) {
+		select {
+		case <-room:
+			return h.network.Admit(ctx, tenant, model)
+		default:
+			return nil, time.Second
+		}
+	}
+	grant := func(n int) {
+		for range n {
+			room <- struct{}{}
+		}
+	}
+	grant(2)
+	g.call(alice, inferFraud, body).is(429, "2 of its 3 rows")
+	h.noneRecorded("a.0", "a.1", "a.2")
+	if h.network.refunded.Load() != 2 {
+		t.Error("its permits were not given back")
+	}
+
+	// A row that is known needs no permit.
+	grant(3)
+	g.call(alice, "PUT /v1/requests/a.1", claim("3, 4")).is(202)
+	waiting := g.begin(inferFraud, body)
+	h.finish(card, nil, "a.0", "a.1", "a.2")
+	(<-waiting).is(200)
+	if spent := h.network.spent.Load(); spent != 3 {
+		t.Errorf("%d permits were spent", spent)
+	}
+}
+
+func TestMoreRowsThanATenantsRateAreRefusedForGood(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	_, err := h.stores.Tokens(t.Context(), store.Tokens{Limits: map[string]store.Limits{alice: {Serial: 1, Rate: 2}}})
+	h.must(err)
+	until(func() bool { return g.tokens.Limits(alice).Serial == 1 })
+	g.call(alice, inferFraud, rowsCall("a", 3, "[1, 2, 3, 4, 5, 6]")).is(413, "2 new requests a second")
+	h.noneRecorded("a.0", "a.1", "a.2")
+	waiting := g.begin(inferFraud, rowsCall("a", 2, "[1, 2, 3, 4]"))
+	h.finish(card, nil, "a.0", "a.1")
+	(<-waiting).is(200)
+}
+
+func TestRowsThatCanNeverBeAddedAreNotAskedForAgain(t *testing.T) {
+	h := newHarness(t)
+	g, first := h.start(), h.activate(2)
+	body := rowsCall("a", 2, "[1, 2, 3, 4]")
+	g.call(alice, "PUT /v1/requests/a.0", claim("1, 2")).is(202) // as a call leaves it whose gateway died
+	h.finish(first, nil, "a.0")
+	h.activate(3)
+	g.call(alice, inferFraud, body).is(409, "a.0")
+	g.call(alice, "POST /v2/models/fraud/versions/"+first.Commitment().String()+"/infer", body).is(409, "a.0")
+}
+
+func TestARowThatConflictsKeepsTheOthersFromBeingRecorded(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(2)
+	g.call(alice, "PUT /v1/requests/a.1", claim("9, 9")).is(202)
+	g.call(alice, inferFraud, rowsCall("a", 3, "[1, 2, 3, 4, 5, 6]")).is(409, "row 1")
+	h.noneRecorded("a.0", "a.2")
+}
+
+func TestAPanicInOneRowEndsOnlyItsCall(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(2)
+	g.handlers.inference.Intake.Stores = panickingStores{h.stores}
+	g.call(alice, inferFraud, rowsCall("a", 2, "[1, 2, 3, 4]")).is(503)
+	g.call(alice, "PUT /v1/requests/b", claim("1, 2")).is(202)
+}
+
+type panickingStores struct{ store.Store }
+
+func (s panickingStores) Accept(ctx context.Context, r store.Request, v store.Version) (store.Status, error) {
+	if r.Header.Key.ID == "a.1" {
+		panic("a bug")
+	}
+	return s.Store.Accept(ctx, r, v)
+}

@@ -1,0 +1,12 @@
+# P7. Overloaded, an `infer` of several rows got 503 and was recorded in part
+
+**How it showed.** A call of 1,000 rows of a dear model went to an idle cluster. It was answered 503, and 63 rows were recorded.
+
+**Cause.** The rows were admitted one by one.
+
+**Fix.** The permits and the tenant's rate are taken for all the new rows before any is recorded. If there is not room for all, none is recorded, and the 429 says how many would have fitted. More rows than the tenant's rate are a 413, since they could never fit.
+The stores record one request at a time, so a fault, a switch or stores that turn busy in the middle of a call can still leave it partly recorded. That is a 503, as before.
+
+**Test.** `TestRowsAreAcceptedAllOrNone` and `TestMoreRowsThanATenantsRateAreRefusedForGood`.
+
+**Cost.** A call with more rows than the provers can do within the deadline is busy every time, and must be divided. Sending it again used to add some more each time. The call by which gateways count a tenant's rate has a new field, `Count`.
