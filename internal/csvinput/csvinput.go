@@ -1,22 +1,20 @@
 // Package csvinput turns a CSV file into requests for a model.
 //
-// The first line names the columns. If each of the model's inputs is one value and has a column
-// of its name, the other columns are ignored. Otherwise the columns are the values of all the
-// inputs, in order. In both cases a column named "id" gives the requests' IDs, unless an input has that name.
+// The first line names the columns. An input of one value takes the column of its name, which may be missing
+// only if the model has no other input. The other inputs take the other columns, in order, and if there are no
+// such inputs those columns are ignored. A column named "id" gives the requests' IDs, unless an input has that name.
 //
-// It promises that a value which can't be read is reported with its line and its column. It may import
-// receipt.
+// It promises that no row is skipped, that no column is taken against its name, and that a value which can't be
+// read is reported with its line and its column. It may import receipt.
 package csvinput
 
 import (
 	"encoding/csv"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"math"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -47,8 +45,8 @@ func convert(w io.Writer, table *csv.Reader, inputs []receipt.Port) error {
 	if err != nil {
 		return err
 	}
-	for {
-		cells, err := table.Read()
+	for cells := header; ; {
+		cells, err = nextRow(table, cells)
 		if err == io.EOF {
 			return nil
 		}
@@ -85,45 +83,25 @@ func convert(w io.Writer, table *csv.Reader, inputs []receipt.Port) error {
 	}
 }
 
-// match finds the column of the IDs, which is -1 if there is none, and the column of each of the inputs' values.
-func match(header []string, inputs []receipt.Port) (id int, columns []int, _ error) {
-	id = slices.Index(header, "id")
-	values, missing := 0, ""
-	for _, p := range inputs {
-		column := slices.Index(header, p.Name)
-		switch {
-		case column < 0 || p.Width() > 1:
-			missing = p.Name
-		case slices.Contains(header[column+1:], p.Name):
-			return 0, nil, fmt.Errorf("two columns are named %q", p.Name)
-		default:
-			columns = append(columns, column)
-		}
-		if p.Name == "id" {
-			id = -1
-		}
-		values += p.Width()
+// nextRow reads the row after the given one. The reader skips blank lines, but in a table of one column
+// such a line may be a claim whose value is missing.
+func nextRow(table *csv.Reader, previous []string) ([]string, error) {
+	if len(previous) > 1 {
+		return table.Read()
 	}
-	if missing == "" {
-		return id, columns, nil
+	line, _ := table.FieldPos(0)
+	line += strings.Count(previous[0], "\n") + 1
+	offset := table.InputOffset()
+	cells, err := table.Read()
+	skipped := err == io.EOF && table.InputOffset() > offset
+	if err == nil {
+		found, _ := table.FieldPos(0)
+		skipped = found > line
 	}
-	// A file that names some inputs is meant to name all. Taking its columns in order could score the wrong values.
-	if columns != nil && values == len(inputs) {
-		return 0, nil, fmt.Errorf("no column is named for the input %q", missing)
+	if skipped {
+		return nil, fmt.Errorf(`line %d is blank: remove it, or write "" there if it is a claim whose value is missing`, line)
 	}
-	columns = nil
-	for column := range header {
-		if column != id {
-			columns = append(columns, column)
-		}
-	}
-	if len(columns) != values {
-		return 0, nil, fmt.Errorf("the model takes %d values, and the file has %d columns of them", values, len(columns))
-	}
-	if !slices.ContainsFunc(header, func(name string) bool { _, err := strconv.ParseFloat(name, 64); return err != nil }) {
-		return 0, nil, errors.New("the first line must name the columns, and it holds only numbers")
-	}
-	return id, columns, nil
+	return cells, err
 }
 
 // appendValue adds a cell to a tensor. An empty cell is a missing float.

@@ -14,6 +14,12 @@ func TestRequests(t *testing.T) {
 	}
 	vector := []receipt.Port{{Name: "x", Datatype: "FP32", Shape: []int{1, 2}}}
 	named := []receipt.Port{one("make", "BYTES"), one("age", "INT64"), one("urban", "BOOL")}
+	wide := func(name, datatype string) receipt.Port {
+		return receipt.Port{Name: name, Datatype: datatype, Shape: []int{1, 2}}
+	}
+	single, pair := []receipt.Port{one("x", "FP32")}, []receipt.Port{one("amount", "FP32"), one("age", "FP32")}
+	mixed := []receipt.Port{one("amount", "FP32"), one("age", "FP32"), wide("past", "FP32")}
+	vectors, words := []receipt.Port{wide("paid", "FP32"), wide("owed", "FP32")}, []receipt.Port{wide("word", "BYTES")}
 	for name, c := range map[string]struct {
 		inputs []receipt.Port
 		file   string
@@ -32,6 +38,26 @@ func TestRequests(t *testing.T) {
 		"no header":       {vector, "1,2\n3,4\n", []string{"must name the columns"}},
 		"a misspelt name": {named, "age,Urban,make\n7,1,VW\n", []string{`no column is named for the input "urban"`}},
 		"a name twice":    {named, "age,urban,make,age\n7,1,VW,8\n", []string{`two columns are named "age"`}},
+
+		"names in capitals":       {pair, "AGE,AMOUNT\n1,5\n", []string{`no column is named for the input "amount"`}},
+		"no input's name":         {pair, "claim_number,Amount\n1,5\n", []string{`no column is named for the input "amount"`}},
+		"names beside a vector":   {mixed, "p,age,amount,q\n7,1,5,8\n", []string{`[5]`, `[1]`, `[7,8]`}},
+		"capitals beside it":      {mixed, "AGE,AMOUNT,p,q\n1,5,7,8\n", []string{`no column is named for the input "amount"`}},
+		"vectors in order":        {vectors, "paid_1,paid_2,owed_1,owed_2\n1,2,3,4\n", []string{`[1,2]`, `[3,4]`}},
+		"vectors out of order":    {vectors, "Owed_1,Owed_2,paid_1,paid_2\n3,4,1,2\n", []string{`"Owed_1" is where the model takes "paid"`}},
+		"the only value":          {single, "amount\n5\n", []string{`[5]`}},
+		"a claim with a gap":      {vector, "1,\n3,4\n", []string{"must name the columns"}},
+		"a claim with a space":    {vector, "1, 2\n3, 4\n", []string{"must name the columns"}},
+		"a claim with a bad cell": {vector, "NA,2\n3,4\n", []string{"must name the columns"}},
+		"a claim of strings":      {words, "red,car\nblue,van\n", []string{"must name the columns"}},
+		"named strings":           {words, "word 1,word 2\nblue,van\n", []string{`["blue","van"]`}},
+		"numbers beside an ID":    {vector, "id,0,1\nc-1,3,4\n", []string{`[3,4]`}},
+		"a blank row":             {single, "x\n1\n\n5\n", []string{"line 3 is blank"}},
+		"a blank first row":       {single, "x\r\n\r\n5\r\n", []string{"line 2 is blank"}},
+		"a blank last row":        {single, "x\n1\n\n", []string{"line 3 is blank"}},
+		"a quoted gap":            {single, "x\n1\n\"\"\n5", []string{`[1]`, `[null]`, `[5]`}},
+		"a cell of three lines":   {[]receipt.Port{one("x", "BYTES")}, "x\n\"a\n\nb\"\nc\n", []string{`["a\n\nb"]`, `["c"]`}},
+		"a blank line among rows": {vector, "a,b\n1,2\n\n3,4\n\n", []string{`[1,2]`, `[3,4]`}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			requests := Requests(strings.NewReader(c.file), c.inputs)

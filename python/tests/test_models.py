@@ -82,6 +82,32 @@ class TestModels(unittest.TestCase):
             with self.subTest(reason), self.assertRaisesRegex(ValueError, reason):
                 read(wrong)
 
+    def test_no_column_is_taken_against_its_name(self):
+        def read(widths, **columns):
+            ports = [{"name": name, "datatype": "FP32", "shape": [1, width]} for name, width in widths.items()]
+            arrays = sliceproof._tensors.check_inputs(pandas.DataFrame([columns]), False, lambda: ports)[0]
+            return {name: array.ravel().tolist() for name, array in arrays.items()}
+
+        pair, vectors = {"amount": 1, "age": 1}, {"paid": 2, "owed": 2}
+        self.assertEqual(read(pair | {"past": 2}, p=7, age=1, amount=5, q=8), {"amount": [5], "age": [1], "past": [7, 8]})
+        self.assertEqual(read(vectors, paid_1=1, paid_2=2, owed_1=3, owed_2=4), {"paid": [1, 2], "owed": [3, 4]})
+        self.assertEqual(read({"x": 1}, amount=5), {"x": [5]})
+        for widths, columns, reason in (
+            (pair, dict(AGE=1, AMOUNT=5), "no column for the input 'amount'"),
+            (pair, dict(claim_number=1, Amount=5), "no column for the input 'amount'"),
+            (pair | {"past": 2}, dict(AGE=1, AMOUNT=5, p=7, q=8), "no column for the input 'amount'"),
+            (vectors, dict(Owed_1=3, Owed_2=4, paid_1=1, paid_2=2), "'Owed_1' is where the model takes 'paid'"),
+        ):
+            with self.subTest(columns), self.assertRaisesRegex(ValueError, reason):
+                read(widths, **columns)
+
+    def test_each_claim_has_a_row_whatever_the_shape_of_its_output(self):
+        for shape, want in ([1, 2], (3, 2)), ([2], (3, 2)), ([2, 1], (3, 2, 1)):
+            results = [[{"name": "y", "datatype": "FP32", "shape": shape, "data": [n, -n]}] for n in range(3)]
+            with self.subTest(shape):
+                y = sliceproof._tensors.stack(results)["y"]
+                self.assertEqual((y.shape, y[1].ravel().tolist()), (want, [1, -1]))
+
     def test_replacing_receipts_gives_a_warning(self):
         (self.folder / "0.receipt").touch()
         with self.assertWarnsRegex(UserWarning, "already had receipts"):

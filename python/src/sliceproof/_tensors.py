@@ -63,23 +63,33 @@ def _from_frame(frame: Any, ports: Ports) -> Arrays:
     if len(set(labels)) < len(labels):
         raise ValueError("two columns of the data frame have the same name")
     widths = [math.prod(port["shape"]) for port in ports]
-    missing = [port["name"] for port in ports if port["name"] not in labels]
-    # A frame that names some inputs is meant to name all. Taking its columns in order could score the wrong values.
-    if max(widths) == 1 and len(missing) < len(ports):
-        if missing:
-            raise ValueError(f"the data frame has no column for the input {missing[0]!r}")
-        labels = [port["name"] for port in ports]
-    if len(labels) != sum(widths):
+    named = [port["name"] for port, width in zip(ports, widths) if width == 1 and (len(ports) > 1 or port["name"] in labels)]
+    for name in named:
+        if name not in labels:
+            raise ValueError(f"the data frame has no column for the input {name!r}")
+    if len(named) < len(ports) and len(labels) != sum(widths):
         raise ValueError(
             f"the model takes {sum(widths)} values, and the data frame has {len(labels)} columns: "
             "give only the model's columns, in the order in which it was trained on them"
         )
+    rest = [label for label in labels if label not in named]
+    vectors = [port["name"] for port, width in zip(ports, widths) if width > 1]
     arrays = {}
     for port, width in zip(ports, widths):
-        columns = [_column(label, frame[label], port["datatype"]) for label in labels[:width]]
-        arrays[port["name"]] = np.stack(columns, axis=1).reshape(len(columns[0]), *port["shape"][1:])
-        labels = labels[width:]
+        name = port["name"]
+        taken, rest = ([name], rest) if name in named else (rest[:width], rest[width:])
+        for label in taken:
+            if not _named_for(label, name) and any(_named_for(label, other) for other in vectors):
+                raise ValueError(f"the column {label!r} is where the model takes {name!r}")
+        columns = [_column(label, frame[label], port["datatype"]) for label in taken]
+        arrays[name] = np.stack(columns, axis=1).reshape(len(columns[0]), *port["shape"][1:])
     return arrays
+
+
+def _named_for(label: Any, name: str) -> bool:
+    """Reports whether a column's label is an input's name in any case, alone or with a suffix such as "_1"."""
+    label, name = str(label).lower(), name.lower()
+    return label.startswith(name) and not label[len(name) : len(name) + 1].isalpha()
 
 
 def _column(label: Any, values: ArrayLike, datatype: str) -> NDArray[Any]:
@@ -136,8 +146,8 @@ def from_tensors(tensors: Sequence[Mapping[str, Any]]) -> Arrays:
 
 
 def stack(results: Sequence[Sequence[Mapping[str, Any]]]) -> Arrays:
-    """Returns the outputs of several requests, with a row for each."""
-    rows = [from_tensors(tensors) for tensors in results]
+    """Returns the outputs of several requests, with a row for each. A first dimension of 1 becomes that of the rows."""
+    rows = [{name: a if a.shape[:1] == (1,) else a[None] for name, a in from_tensors(tensors).items()} for tensors in results]
     return {name: np.concatenate([row[name] for row in rows]) for name in (rows[0] if rows else ())}
 
 

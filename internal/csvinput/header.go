@@ -1,0 +1,86 @@
+package csvinput
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// match finds the column of the IDs, which is -1 if there is none, and the column of each of the inputs' values.
+// The Python package has the same rule for data frames.
+func match(header []string, inputs []receipt.Port) (id int, columns []int, _ error) {
+	id = slices.Index(header, "id")
+	named, values := map[string]int{}, 0
+	for _, p := range inputs {
+		column := slices.Index(header, p.Name)
+		switch {
+		case p.Width() > 1:
+		case column >= 0 && slices.Contains(header[column+1:], p.Name):
+			return 0, nil, fmt.Errorf("two columns are named %q", p.Name)
+		case column >= 0:
+			named[p.Name] = column
+		case len(inputs) > 1:
+			return 0, nil, fmt.Errorf("no column is named for the input %q", p.Name)
+		}
+		if p.Name == "id" {
+			id = -1
+		}
+		values += p.Width()
+	}
+	var rest []int
+	for column, name := range header {
+		if _, taken := named[name]; !taken && column != id {
+			rest = append(rest, column)
+		}
+	}
+	if have := len(named) + len(rest); len(named) < len(inputs) && have != values {
+		return 0, nil, fmt.Errorf("the model takes %d values, and the file has %d columns of them", values, have)
+	}
+	for _, p := range inputs {
+		if column, ok := named[p.Name]; ok {
+			columns = append(columns, column)
+			continue
+		}
+		for _, column := range rest[:p.Width()] {
+			ofAnother := slices.ContainsFunc(inputs, func(other receipt.Port) bool { return other.Width() > 1 && namedFor(header[column], other) })
+			if ofAnother && !namedFor(header[column], p) {
+				return 0, nil, fmt.Errorf("the column %q is where the model takes %q", header[column], p.Name)
+			}
+		}
+		columns, rest = append(columns, rest[:p.Width()]...), rest[p.Width():]
+	}
+	if id < 0 && len(named) == 0 && mayBeAClaim(header, inputs) {
+		return 0, nil, errors.New(`the first line must name the columns, and it may be a claim: name them for the inputs, or add a column "id"`)
+	}
+	return id, columns, nil
+}
+
+// namedFor reports whether a column's name is an input's in any case, alone or with a suffix such as "_1".
+func namedFor(column string, p receipt.Port) bool {
+	suffix, ok := strings.CutPrefix(strings.ToLower(column), strings.ToLower(p.Name))
+	return ok && strings.IndexFunc(suffix, unicode.IsLetter) != 0
+}
+
+// mayBeAClaim reports whether a line of the inputs' values, in order, could be a claim in a file with no header.
+// One cell that reads as a number is enough, since the others may be mistakes. Any cell reads as a string.
+func mayBeAClaim(cells []string, inputs []receipt.Port) bool {
+	onlyStrings := true
+	for _, p := range inputs {
+		for _, cell := range cells[:p.Width()] {
+			if p.Datatype == "BYTES" {
+				onlyStrings = onlyStrings && !namedFor(cell, p)
+				continue
+			}
+			if _, err := parseNumber("FP64", strings.TrimSpace(cell)); err == nil || appendValue(&receipt.Tensor{Datatype: p.Datatype}, cell) == nil {
+				return true
+			}
+			onlyStrings = false
+		}
+		cells = cells[p.Width():]
+	}
+	return onlyStrings
+}

@@ -1,0 +1,11 @@
+# A14. A CSV file lost a claim, with exit 0
+
+**How it showed.** A file with no header gave two results for three claims, if its first claim had an empty cell or a space after a comma. In a file of one column a missing value was skipped, so later results belonged to other rows.
+
+**Cause.** The header was tested otherwise than a cell is read, and `encoding/csv` skips blank lines.
+
+**Fix.** A first line is refused if it could be a claim: it names no input and no `id`, and one of its cells reads as a number, or the model takes only strings. One cell is enough, because a first claim such as `NA,2` was lost too. In a table of one column a blank line is refused, the last one included.
+
+**Test.** `TestRequests` in `internal/csvinput`.
+
+**Cost.** A header such as `a,2019` now needs an `id` column or other names. A table of one column can't end with a blank line.
