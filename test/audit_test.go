@@ -52,6 +52,9 @@ func (u *users) auditFolder(t *testing.T) {
 		t.Errorf("the report is %+v", r)
 	}
 	u.run(t, 2, nil, u.audit("receipts --from 2020-01-01")...)
+	// A key that would check nothing is refused.
+	u.run(t, 2, nil, u.audit("receipts --log-key", u.Layout.LogKey)...)
+	u.run(t, 2, nil, u.audit("--dir cluster --log-key", u.Layout.LogKey)...)
 	u.run(t, 2, nil, u.audit()...)
 	u.run(t, 1, nil, u.audit("cluster/admin")...)
 
@@ -126,7 +129,8 @@ func (u *users) auditArchive(t *testing.T) {
 	}
 	switched := v2.First.Format(time.RFC3339Nano)
 	u.passes(t, 20, 0, "--dir cluster --to", switched)
-	u.passes(t, 0, 20, "--dir cluster --from", switched, "--to", v2.Last.Format(time.DateOnly), "--model", u.v2)
+	u.passes(t, 0, 20, "--dir cluster --from", switched, "--to", v2.Last.Format(time.DateOnly), "--model", u.v2, "--head", head)
+	u.finds(t, "not among those given", "--dir cluster --from", switched, "--model", u.v2) // a first audit verifies the whole log
 	u.passes(t, 20, 20, "cluster/store-2/data --dir cluster --head", head)
 	u.finds(t, "not among those given", "--dir cluster --model", u.v2)
 	fresh := func() *copied { return u.copyArchive(t, head.Number) }

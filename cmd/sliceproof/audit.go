@@ -36,7 +36,7 @@ type auditCmd struct {
 
 	From moment       `group:"Archives" placeholder:"WHEN" help:"The period's start: a day in UTC, such as 2027-01-31, or a time as in RFC 3339."`
 	To   moment       `group:"Archives" placeholder:"WHEN" help:"Its end. A day is included."`
-	Head []audit.Head `group:"Archives" placeholder:"NUMBER:HASH" help:"The head that an earlier audit printed. Shows any change to the log up to there, and has all that follows verified."`
+	Head []audit.Head `group:"Archives" placeholder:"NUMBER:HASH" help:"The head that an earlier audit printed. Shows any change to the log up to there. All that follows is verified, and with no head the whole log is."`
 
 	Checkpoint  []string `group:"Archives" sep:"none" placeholder:"FILE" help:"A checkpoint or inclusion file that the archive must extend."`
 	Acceptances []string `group:"Archives" sep:"none" placeholder:"FILE" help:"The body of a 202 on each line. Each must have its outcome."`
@@ -63,6 +63,8 @@ func (c *auditCmd) Run(ctx context.Context, con *console) error {
 		return usageError(errors.New("name a folder of receipts or a store's data folder, or with --dir a running cluster"))
 	case !c.To.end.IsZero() && !c.From.start.Before(c.To.end):
 		return usageError(errors.New("--from must come before --to"))
+	case c.LogKey != "" && len(c.Checkpoint)+len(c.Acceptances) == 0:
+		return usageError(errors.New("--log-key would check nothing: it is for --checkpoint and --acceptances, and verify checks an inclusion file"))
 	}
 	bar := con.bar("audited")
 	report, err := c.audit(ctx, audit.Options{Models: c.Model, Progress: bar.Set})
@@ -78,7 +80,7 @@ func (c *auditCmd) Run(ctx context.Context, con *console) error {
 }
 
 func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Report, error) {
-	log := audit.Log{Heads: c.Head, From: c.From.start, Until: c.To.end}
+	log := audit.Log{Heads: c.Head, From: c.From.start, Until: c.To.end, Now: time.Now()}
 	if err := c.readEvidence(&log); err != nil {
 		return nil, err
 	}
@@ -207,7 +209,10 @@ func (c *auditCmd) describe(r *audit.Report) string {
 		fmt.Fprintf(&text, "\nAcceptances that have their outcome: %d.", r.Acceptances)
 	}
 	if r.Earlier > 0 {
-		fmt.Fprintf(&text, "\nOutcomes that follow your head or checkpoint, and are dated before the period: %d.", r.Earlier)
+		fmt.Fprintf(&text, "\nOutcomes that no earlier audit saw, and that are dated before the period: %d.", r.Earlier)
+	}
+	if r.Misdated > 0 {
+		fmt.Fprintf(&text, "\nOutcomes whose dates are in doubt, because the clocks went back, and that another period may count too: %d.", r.Misdated)
 	}
 	for _, number := range r.Restores {
 		fmt.Fprintf(&text, "\nThe cluster was restored before segment %d, and may have lost outcomes then.", number)

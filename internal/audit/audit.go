@@ -35,10 +35,11 @@ type Report struct {
 	Repeats int `json:"repeats,omitempty"`
 	// Acceptances counts those given that have their outcome.
 	Acceptances int `json:"acceptances,omitempty"`
-	// Earlier counts the outcomes that were logged after a kept head or checkpoint, but are dated before the
-	// period. The earlier audit could not see them and this one's period excludes them, so no other count has
-	// them.
+	// Earlier counts the outcomes that no earlier audit could see, but that are dated before the period. This
+	// one's period excludes them, so no other count has them.
 	Earlier int `json:"earlier,omitempty"`
+	// Misdated counts the outcomes of the period that another period may count too, because the clocks went back.
+	Misdated int `json:"misdated,omitempty"`
 	// Restores are the segments with which the cluster went on after a restore from a backup.
 	Restores []uint64 `json:"restores,omitempty"`
 	// Head is where the log ended. A later audit can check that the log still extends it.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,15 +54,17 @@ type Log struct {
 	// Heads and Checkpoints were saved by earlier audits or by tenants, and the log must extend them. Nothing else
 	// can expose a log that was truncated, or rewritten from some point on, since such a log is consistent in
 	// itself. Every segment after the earliest of them is verified, whatever its date, because the earlier audit
-	// could not have seen it.
+	// could not have seen it. With no head every segment is, because the next audit will rely on this one's head.
 	Heads       []Head
 	Checkpoints []logproof.Checkpoint
 	// Acceptances must each have an outcome, for their model and input commitment. If that
 	// is a result it is verified, whatever its time.
 	Acceptances []logproof.Acceptance
 	// From and Until, unless zero, bound the times of the segments whose results are
-	// verified. Until is outside the period.
+	// counted. Until is outside the period.
 	From, Until time.Time
+	// Now, unless zero, is the time by the auditor's own clock.
+	Now time.Time
 }
 
 // readTime is how long a cluster has to supply one segment or card.
@@ -78,7 +81,7 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 	for _, a := range l.Acceptances {
 		r.accepted[keyOf(a)] = true
 	}
-	report, c := newReport(), newChain(l)
+	report, c, dates := newReport(), newChain(l), dates{Log: l}
 	for first := uint64(1); first <= l.Last; first += window {
 		if report.ProblemCount >= maxProblems {
 			report.problem("stopped at segment %d of %d", first, l.Last)
@@ -87,7 +90,7 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 		found := make([]findings, min(window, l.Last-first+1))
 		parallel.For(len(found), func(i int) {
 			if ctx.Err() == nil {
-				found[i] = r.read(ctx, first+uint64(i))
+				found[i] = r.read(ctx, first+uint64(i), false)
 			}
 		})
 		if err := ctx.Err(); err != nil {
@@ -96,10 +99,19 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 		for i, f := range found {
 			c.extend(report, first+uint64(i), f)
 			report.count(f)
+			dates.extend(first+uint64(i), f)
 		}
 		o.progress(int(first)+len(found)-1, int(l.Last))
 	}
 	c.finish(report)
+	dates.finish(report)
+	for _, number := range dates.ahead {
+		f := r.read(ctx, number, true)
+		if f.err != nil {
+			report.problem("segment %d: %v", number, f.err)
+		}
+		report.count(f)
+	}
 	if report.ProblemCount == 0 {
 		report.Head = c.parent
 	}
@@ -111,6 +123,7 @@ type findings struct {
 	head        *Head // nil if it could not be read
 	parent      store.Digest
 	time        time.Time
+	clock       *time.Time // if the time was raised
 	incarnation uint64
 	entry       *tlog.Hash     // if a checkpoint covers it
 	headers     []store.Header // of its outcomes
@@ -118,12 +131,14 @@ type findings struct {
 	verified    map[string]int // by tenant
 	failed      map[receipt.Digest]int
 	earlier     int
+	misdated    int
 	err         error
 }
 
 // count adds a segment's outcomes to the report.
 func (r *Report) count(f findings) {
 	r.Earlier += f.earlier
+	r.Misdated += f.misdated
 	for tenant, n := range f.verified {
 		r.verified(f.model, tenant, n)
 		r.version(f.model).decidedAt(f.time)
@@ -142,7 +157,8 @@ type reader struct {
 	accepted map[store.Key]bool
 }
 
-func (r reader) read(ctx context.Context, number uint64) findings {
+// read checks one segment. If its clock is known to have been ahead, it counts towards the period whatever its time.
+func (r reader) read(ctx context.Context, number uint64, ahead bool) findings {
 	ctx, cancel := context.WithTimeout(ctx, readTime)
 	defer cancel()
 	s, err := r.Source.Segment(ctx, number)
@@ -153,7 +169,7 @@ func (r reader) read(ctx context.Context, number uint64) findings {
 		return findings{err: fmt.Errorf("missing or damaged: %w", err)}
 	}
 	_, head := s.Encode()
-	f := findings{head: new(Head(head)), parent: s.Parent, time: s.Time, incarnation: s.Incarnation.Counter}
+	f := findings{head: new(Head(head)), parent: s.Parent, time: s.Time, clock: s.Clock, incarnation: s.Incarnation.Counter}
 	for _, o := range s.Outcomes {
 		f.headers = append(f.headers, o.Header)
 	}
@@ -170,7 +186,11 @@ func (r reader) read(ctx context.Context, number uint64) findings {
 		return f
 	}
 	results := slices.DeleteFunc(slices.Clone(s.Outcomes), func(o store.Outcome) bool { return o.Failure != "" })
-	inPeriod := !s.Time.Before(r.From) && (r.Until.IsZero() || s.Time.Before(r.Until))
+	byTime, byClock := r.within(s.Time), r.within(*cmp.Or(s.Clock, &s.Time))
+	inPeriod := byTime || byClock || ahead
+	if byTime != byClock || ahead {
+		f.misdated = len(s.Outcomes)
+	}
 	if len(results) > 0 {
 		f.model = results[0].Header.Model
 		var b *receipt.Batch
@@ -179,7 +199,7 @@ func (r reader) read(ctx context.Context, number uint64) findings {
 			f.err = r.verify(ctx, f.model, b)
 		}
 	}
-	if s.Time.Before(r.From) && r.unseen(number) {
+	if !inPeriod && s.Time.Before(r.From) && r.unseen(number) {
 		f.earlier = len(s.Outcomes)
 	}
 	if !inPeriod {
@@ -196,9 +216,9 @@ func (r reader) read(ctx context.Context, number uint64) findings {
 	return f
 }
 
-// unseen reports whether a segment came after some head or checkpoint that was kept.
+// unseen reports whether a segment may be new to the auditor: no head was kept, or it came after some head or checkpoint.
 func (l Log) unseen(number uint64) bool {
-	return slices.ContainsFunc(l.Heads, func(h Head) bool { return number > h.Number }) ||
+	return len(l.Heads) == 0 || slices.ContainsFunc(l.Heads, func(h Head) bool { return number > h.Number }) ||
 		slices.ContainsFunc(l.Checkpoints, func(c logproof.Checkpoint) bool { return number > uint64(c.Size) })
 }
 

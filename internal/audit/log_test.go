@@ -3,6 +3,7 @@ package audit
 import (
 	"encoding/json"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -136,8 +137,9 @@ func TestADroppedRequestCannotBeExcusedInAnEarlierPeriod(t *testing.T) {
 
 	dropped.Header.InputCommitment[0]--
 	h = logtest.New().Add(march, payload, dropped)
-	expect(t, "", h, Log{From: april})
-	expect(t, "segment 1: the card", h, Log{From: april, Acceptances: accepted})
+	_, head := h.Segments[0].Encode()
+	expect(t, "", h, Log{From: april, Heads: []Head{Head(head)}})
+	expect(t, "segment 1: the card", h, Log{From: april, Heads: []Head{Head(head)}, Acceptances: accepted})
 }
 
 // An entry has its time modulo 2^64 nanoseconds, which is 584 years.
@@ -173,5 +175,64 @@ func TestAResultMustBeOneWhoseReceiptCanVerify(t *testing.T) {
 		b := receipt.Batch{Rows: 1, Entries: []receipt.Entry{e}}
 		h := store.Header{Key: store.Key{Tenant: e.Tenant, ID: e.ID}, InputCommitment: e.InputCommitment}
 		expect(t, want, logtest.New().Add(march, b.Bytes(), store.Outcome{Header: h}), Log{From: april})
+	}
+}
+
+// A later audit takes whatever a head covers as verified.
+func TestAFirstAuditVerifiesAllThatItsHeadCovers(t *testing.T) {
+	unapproved, payload := result("b")
+	unapproved.Header.Model[0]++
+	h := logtest.New().Add(march, payload, unapproved)
+	for _, log := range []Log{{From: april}, {Until: march}} {
+		expect(t, "not among those given", h, log)
+	}
+	if r := expect(t, "", logtest.New().Fail(march, "acme", "a"), Log{From: april}); r.Earlier != 1 {
+		t.Errorf("%d outcomes are said to be dated before the period", r.Earlier)
+	}
+}
+
+// byClocks returns the history that stores make of one failure at each reading of the schedulers' clocks.
+func byClocks(readings ...time.Time) *logtest.History {
+	h := logtest.New()
+	var head store.Head
+	var latest time.Time
+	for i, now := range readings {
+		header := store.Header{Key: store.Key{Tenant: "acme", ID: strconv.Itoa(i)}}
+		f := store.Finish{Time: now, Incarnation: h.Current, Outcomes: []store.Outcome{{Header: header, Failure: "too late"}}}
+		s := must(f.Segment(head, latest, []store.Status{{State: store.Open, Header: header}}))
+		_, head = s.Encode()
+		h.Segments, latest = append(h.Segments, s), s.Time
+	}
+	return h
+}
+
+func TestClocksThatWereAheadHideNoOutcomeFromItsPeriod(t *testing.T) {
+	ahead, may := april.AddDate(0, 0, 100), day("2027-05-02")
+	for name, c := range map[string]struct {
+		h    *logtest.History
+		want int
+	}{
+		"right clocks":            {byClocks(march, april, april, may), 2},
+		"ahead for one batch":     {byClocks(march, april, ahead, april, april, may), 4},
+		"ahead for three batches": {byClocks(march, ahead, ahead.Add(1), ahead.Add(2), april, may), 4},
+		"ahead before the period": {byClocks(ahead, march, april, may), 1},
+		"ahead after the period":  {byClocks(april, ahead, may), 1},
+		"behind in the period":    {byClocks(april, march, april), 3},
+	} {
+		got := 0
+		for _, v := range expect(t, "", c.h, Log{From: day("2027-04-01"), Until: day("2027-05-01")}).Versions {
+			got += v.Failed
+		}
+		if got != c.want {
+			t.Errorf("%s: the audit of April counts %d outcomes, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestASegmentThatIsDatedInTheFutureIsAProblemUntilTheClocksAreMended(t *testing.T) {
+	ahead, log := april.AddDate(0, 0, 100), Log{From: april, Until: april.AddDate(0, 0, 1), Now: april.AddDate(0, 0, 2)}
+	expect(t, "segment 2 is dated in the future", byClocks(april, ahead, ahead.Add(2), ahead.Add(1)), log)
+	if r := expect(t, "", byClocks(april, ahead, ahead.Add(2), ahead.Add(1), april), log); r.Misdated < 3 {
+		t.Errorf("%d outcomes are said to be misdated", r.Misdated)
 	}
 }

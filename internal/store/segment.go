@@ -14,6 +14,8 @@ type Segment struct {
 	Number uint64
 	Parent Digest
 	Time   time.Time
+	// Clock is what the scheduler's clock said, if that was before the parent's time. Otherwise it is nil.
+	Clock *time.Time `cbor:",omitempty"`
 	// Incarnation is the incarnation in which the segment was made.
 	Incarnation Incarnation
 	// Seed is secret, and blinds the segment's leaves in the transparency log.
@@ -81,7 +83,8 @@ type Finish struct {
 // has the time notBefore, and statuses are those of f's outcomes' requests at that point.
 //
 // The segment has the outcomes of the open requests, each once. An audit refuses a time that goes
-// back, since that could hide a result in a period that was already audited.
+// back, since that could hide a result in a period that was already audited. So such a time is raised, and
+// the segment keeps the clock's own, by which an audit finds what was made after clocks that had been ahead.
 func (f *Finish) Segment(parent Head, notBefore time.Time, statuses []Status) (*Segment, error) {
 	kept, seen := make([]Outcome, 0, len(f.Outcomes)), make(map[Key]bool, len(f.Outcomes))
 	for i, o := range f.Outcomes {
@@ -102,7 +105,7 @@ func (f *Finish) Segment(parent Head, notBefore time.Time, statuses []Status) (*
 		Outcomes: kept, Payload: f.Payload,
 	}
 	if s.Time.Before(notBefore) {
-		s.Time = notBefore.UTC()
+		s.Time, s.Clock = notBefore.UTC(), new(s.Time)
 	}
 	return s, nil
 }
