@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
@@ -94,7 +94,7 @@ func (c *commitCmd) Run(ctx context.Context, con *console) error {
 		return err
 	}
 	if c.Card != "" {
-		if err := os.WriteFile(c.Card, manifest.Card().Bytes(), 0o666); err != nil {
+		if err := durable.Overwrite(c.Card, manifest.Card().Bytes(), 0o666); err != nil {
 			return err
 		}
 	}

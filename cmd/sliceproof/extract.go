@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/receiptdir"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -60,11 +60,11 @@ func (c *extractCmd) Run(ctx context.Context, con *console) error {
 		if err != nil {
 			return fmt.Errorf("the inclusion file for %s: %w", c.ID, err)
 		}
-		if err := os.WriteFile(c.Inclusion, inclusion, 0o600); err != nil {
+		if err := durable.Overwrite(c.Inclusion, inclusion, 0o600); err != nil {
 			return err
 		}
 	}
-	if err := os.WriteFile(c.Out, file, 0o600); err != nil {
+	if err := durable.Overwrite(c.Out, file, 0o600); err != nil {
 		return err
 	}
 	con.result(map[string]string{"file": c.Out}, "wrote %s", c.Out)

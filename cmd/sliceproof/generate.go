@@ -7,9 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
-	"os"
 
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -40,11 +41,11 @@ func (c *generateCmd) Run(_ context.Context, con *console) error {
 	if err != nil {
 		return usageError(err)
 	}
-	if err := os.WriteFile(c.File, synth.Generate(spec), 0o666); err != nil {
+	if err := durable.Overwrite(c.File, synth.Generate(spec), 0o666); err != nil {
 		return err
 	}
 	if c.Requests != "" {
-		if err := c.writeRequests(spec); err != nil {
+		if err := durable.Stream(c.Requests, 0o666, func(w io.Writer) error { return c.writeRequests(w, spec) }); err != nil {
 			return err
 		}
 	}
@@ -72,11 +73,7 @@ func (c *generateCmd) spec() (synth.Spec, error) {
 	return s, s.Check()
 }
 
-func (c *generateCmd) writeRequests(spec synth.Spec) error {
-	file, err := os.Create(c.Requests)
-	if err != nil {
-		return err
-	}
+func (c *generateCmd) writeRequests(file io.Writer, spec synth.Spec) (err error) {
 	w := bufio.NewWriter(file)
 	for k := uint(0); k < c.Count && err == nil; k++ {
 		t := receipt.Tensor{Name: synth.InputName, Shape: []int{1, spec.Inputs}, Datatype: "FP32"}
@@ -85,5 +82,5 @@ func (c *generateCmd) writeRequests(spec synth.Spec) error {
 		}
 		err = json.NewEncoder(w).Encode(&receipt.Request{ID: fmt.Sprint("claim-", k), Inputs: []receipt.Tensor{t}})
 	}
-	return cmp.Or(err, w.Flush(), file.Close())
+	return cmp.Or(err, w.Flush())
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"os"
 
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/web"
 )
 
@@ -24,7 +24,7 @@ func (c *pageCmd) Run(_ context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(c.Out, page, 0o644); err != nil {
+	if err := durable.Overwrite(c.Out, page, 0o644); err != nil {
 		return err
 	}
 	sum := fmt.Sprintf("%x", sha256.Sum256(page))

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/csvinput"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/parallel"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -59,8 +60,11 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
+	if id, found := repeatedID(lines); found {
+		return fmt.Errorf("%s: two requests have the ID %q", c.Requests, id)
+	}
 	saturated := noteSaturatedLines(con, lines)
-	if err := os.MkdirAll(c.Out, 0o777); err != nil {
+	if err := durable.MakeDir(c.Out); err != nil {
 		return err
 	}
 	_, err = os.Stat(c.receiptFile(lines[0]))
@@ -104,6 +108,17 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	}
 	con.result(result, "%v", result.Commitment)
 	return nil
+}
+
+func repeatedID(lines []requestLine) (id string, found bool) {
+	seen := map[string]bool{}
+	for _, line := range lines {
+		if seen[line.id] {
+			return line.id, true
+		}
+		seen[line.id] = true
+	}
+	return "", false
 }
 
 // noteSaturatedLines warns of the first request that saturates, and counts them all.
@@ -187,7 +202,7 @@ func (c *proveCmd) prove(ctx context.Context, manifest *proof.Manifest, prover *
 	}
 	tree, errs := batch.Tree(manifest.Card()), make([]error, len(lines))
 	parallel.For(len(lines), func(row int) {
-		errs[row] = os.WriteFile(c.receiptFile(lines[row]), tree.Receipt(row).Bytes(), 0o666)
+		errs[row] = durable.Overwrite(c.receiptFile(lines[row]), tree.Receipt(row).Bytes(), 0o666)
 	})
 	return cmp.Or(errs...)
 }

@@ -1,11 +1,12 @@
 // Package durable writes files so that they outlast a power cut.
 //
-// It promises that after a power cut a file is whole, either old or new, and new if the write had
-// returned. It imports nothing of the project.
+// It promises that after a power cut a file is whole and new if the write had returned, and that one that
+// WriteFile was replacing is whole, either old or new. It imports nothing of the project.
 package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -49,6 +50,34 @@ func write(path string, parts [][]byte, install func(temp, path string) error) e
 		return err
 	}
 	return SyncDir(dir)
+}
+
+// Overwrite is os.WriteFile, and then a sync. It is for a command's output, which the user may have pointed at a
+// link, a pipe or a device. A power cut before it returns can leave a part of the file.
+func Overwrite(path string, data []byte, perm fs.FileMode) error {
+	return Stream(path, perm, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
+// Stream is Overwrite for data that is made piece by piece.
+func Stream(path string, perm fs.FileMode, write func(io.Writer) error) (err error) {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, perm)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	if err := write(f); err != nil {
+		return err
+	}
+	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	if path, err = filepath.EvalSymlinks(path); err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), SyncDir(filepath.Dir(path)))
 }
 
 // MakeDir makes a folder and its parents so that they outlast a power cut.
