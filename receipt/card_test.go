@@ -158,3 +158,16 @@ func FuzzParseCard(f *testing.F) {
 		}
 	})
 }
+
+func TestTheStringsOfAllOutputsTogetherAreBounded(t *testing.T) {
+	const width = 1024
+	inputs := []Port{{Name: "x", Datatype: "UINT8", Shape: []int{1}}}
+	outputs := []Port{{Name: "a", Datatype: "BYTES", Shape: []int{width}, Codes: width, Vocabulary: []string{"", strings.Repeat("a", MaxCardSize/width)}}}
+	if err := CheckPorts(inputs, outputs); err != nil {
+		t.Error("strings that just fit:", err)
+	}
+	outputs = append(outputs, Port{Name: "b", Datatype: "BYTES", Shape: []int{width}, Joined: true, Vocabulary: []string{"b"}})
+	if err := CheckPorts(inputs, outputs); err == nil || !strings.Contains(err.Error(), "strings could come to more") {
+		t.Error("strings that fit only one output at a time:", err)
+	}
+}

@@ -100,6 +100,7 @@ func checkPorts(ports []Port, outputs bool) error {
 // A portSum adds up some ports, and holds them to the format's limits.
 type portSum struct {
 	values, codes, work int
+	text                int // the most bytes that the outputs' strings could come to
 	shared              int // the values of the joined inputs just before, or the codes of the output before
 }
 
@@ -133,6 +134,14 @@ func (s *portSum) addInput(p Port) error {
 }
 
 func (s *portSum) addOutput(p Port) error {
+	longest := 0
+	for _, text := range p.Vocabulary {
+		longest = max(longest, len(text))
+	}
+	if longest > (MaxCardSize-s.text)/p.Width() {
+		return fmt.Errorf("the outputs' strings could come to more than %d bytes", MaxCardSize)
+	}
+	s.text += longest * p.Width()
 	if p.Codes == 0 && len(p.Stages) == 0 && !p.Joined {
 		s.shared = p.Width()
 		return s.add(p.Width(), 0)
@@ -161,8 +170,6 @@ func (p Port) check(output bool) error {
 		return errors.New("only a BYTES port has a vocabulary, and an input's must ascend")
 	case slices.ContainsFunc(p.Vocabulary, func(s string) bool { return !utf8.ValidString(s) }):
 		return errors.New("its vocabulary is not UTF-8")
-	case output && slices.ContainsFunc(p.Vocabulary, func(s string) bool { return len(s) > MaxCardSize/p.Width() }):
-		return fmt.Errorf("its strings could come to more than %d bytes", MaxCardSize)
 	case read || staged || p.Joined:
 	case slices.Contains([]string{"INT64", "INT32", "FP64", "BYTES"}, p.Datatype):
 		return fmt.Errorf("a port of %s needs readings or stages", p.Datatype)
