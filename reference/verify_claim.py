@@ -230,12 +230,21 @@ def tree_root(leaf, index, size, path):
     return sha256(b"\1", path[-1], tree_root(leaf, index - left, size - left, path[:-1]))
 
 
-def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
-    """Returns the checkpoint under which the log holds the receipt. The fingerprint may be None."""
-    name, key_id, key = log_key.strip().split("+", 2)
+def parse_key(text):
+    name, key_id, key = text.strip().split("+", 2)
     key_id, key = bytes.fromhex(key_id), unbase64(key)
     require(len(key) == 33 and key[0] == 1 and key_id == sha256(name.encode(), b"\n", key)[:4],
             "log.md", "the key is malformed")
+    return name, key_id, key[1:]
+
+
+def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
+    """Returns the checkpoint under which the log holds the receipt. The fingerprint may be None.
+    Retired keys may follow the log's key, each after a comma."""
+    names, key_ids, keys = zip(*map(parse_key, log_key.split(",")))
+    name = names[0]
+    require(set(names) == {name} and len(set(key_ids)) == len(keys),
+            "log.md", "the keys must be different keys of one log")
     parts = re.fullmatch(r"c2sp\.org/tlog-proof@v1\nextra (\S+)\nindex (0|[1-9][0-9]*)\n((?:\S{44}\n)*)\n"
                          r"((\S+)\n([1-9][0-9]*)\n(\S{44})\n)\n((?:— \S+ \S+\n)+)", file.decode())
     require(parts, "log.md", "the inclusion file is malformed")
@@ -243,8 +252,9 @@ def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
     require(all(base64.b64encode(unbase64(each)).decode() == each for each in [extra] + path.split()),
             "log.md", "the inclusion file's base64 is not canonical")
     signatures = [unbase64(signature) for _, signer, signature in chunks(signature_lines.split(), 3) if signer == name]
-    require(any(each[:4] == key_id and ed_verify(key[1:], checkpoint.encode(), each[4:]) for each in signatures),
-            "log.md", "the log's key has not signed the checkpoint")
+    signed = [any(each[:4] == key_id and ed_verify(key, checkpoint.encode(), each[4:]) for each in signatures)
+              for key_id, key in zip(key_ids, keys)]
+    require(any(signed), "log.md", "the log's key has not signed the checkpoint")
     require(origin.startswith(name + "/"), "log.md", "the checkpoint is of another log")
 
     extra = Reader(unbase64(extra), "log.md")
@@ -259,7 +269,7 @@ def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
             "log.md", "the leaf is not this receipt's")
     require(seal_hash == sha256(seal), "log.md", "the entry has another seal")
     require(fingerprint in (None, leaf[-64:-32]), "log.md", "the leaf is for another request")
-    return {"origin": origin, "size": int(size)}
+    return {"origin": origin, "size": int(size), "retired_key": not signed[0]}
 
 
 # ---- The whole check ----
@@ -281,5 +291,5 @@ if __name__ == "__main__":
     parser = verify.argument_parser()
     parser.add_argument("--request", type=verify.read_file, help="the request that it must be for")
     parser.add_argument("--inclusion", type=verify.read_file, help="the proof that the network's log holds it")
-    parser.add_argument("--log-key", help="the log's key, from your own records")
+    parser.add_argument("--log-key", help="the log's key, from your own records, and after commas any retired ones")
     verify.run(parser, verify_claim)

@@ -262,7 +262,23 @@ func TestChangedInclusionFiles(t *testing.T) {
 	add("another kind of entry", bytes.Replace(file, []byte("extra c2"), []byte("extra d2"), 1))
 	add("cut short", file[:len(file)-1])
 	add("extended", append(bytes.Clone(file), '\n'))
-	agreeOnAll(t, trials, "is malformed", "has not signed", "of another log", "does not fit its tree", "not under the checkpoint",
+	newKey := func(name string) string {
+		_, public, _ := note.GenerateKey(nil, name)
+		return public
+	}
+	signer := logtest.PublicKey
+	for name, keys := range map[string]string{
+		"fine: signed by the present key": signer + ", " + newKey("sliceproof/test"),
+		"fine: signed by a retired key":   newKey("sliceproof/test") + "," + signer,
+		"signed by neither key":           newKey("sliceproof/test") + "," + newKey("sliceproof/test"),
+		"the keys of two logs":            signer + "," + newKey("sliceproof/other"),
+		"one key twice":                   signer + "," + signer,
+	} {
+		c := good
+		c.inclusion, c.logKeys = file, keys
+		trials[name] = c
+	}
+	agreeOnAll(t, trials, "different keys of one log", "is malformed", "has not signed", "of another log", "does not fit its tree", "not under the checkpoint",
 		"not under the entry", "not this receipt's", "another seal", "another request", "not begin with an entry")
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/translog/logtest"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
 const (
@@ -55,6 +56,7 @@ type trial struct {
 	receipt, request, inclusion []byte
 	model                       receipt.Digest
 	tenant                      string
+	logKeys                     string // by default, the key of logtest
 }
 
 // inGo does what the verify command does.
@@ -69,7 +71,11 @@ func (c trial) inGo() (*receipt.Result, error) {
 		expect.Request, fingerprint = request, new(request.Fingerprint())
 	}
 	if c.inclusion != nil {
-		if _, err := logtest.Key.VerifyReceipt(c.inclusion, c.receipt, fingerprint); err != nil {
+		key, err := logproof.ParseKey(cmp.Or(c.logKeys, logtest.PublicKey))
+		if err != nil {
+			return nil, err
+		}
+		if _, err := key.VerifyReceipt(c.inclusion, c.receipt, fingerprint); err != nil {
 			return nil, err
 		}
 	}
@@ -98,7 +104,7 @@ func (c trial) inPython(t *testing.T) (result []byte, reason string) {
 		args = append(args, "--request", write("request", c.request))
 	}
 	if c.inclusion != nil {
-		args = append(args, "--inclusion", write("inclusion", c.inclusion), "--log-key", logtest.PublicKey)
+		args = append(args, "--inclusion", write("inclusion", c.inclusion), "--log-key", cmp.Or(c.logKeys, logtest.PublicKey))
 	}
 	var stderr bytes.Buffer
 	cmd := python(t, args...)
@@ -124,12 +130,18 @@ func (c trial) agree(t *testing.T) (reason string) {
 	var got struct {
 		receipt.Result
 		SaturatedInputs []string `json:"saturated_inputs"`
+		Checkpoint      struct {
+			RetiredKey bool `json:"retired_key"`
+		}
 	}
 	if err := json.Unmarshal(printed, &got); err != nil {
 		t.Fatal(err)
 	}
 	if (len(got.SaturatedInputs) > 0) != (len(want.Saturated) > 0) {
 		t.Errorf("in Go %v saturates, and in Python %v", want.Saturated, got.SaturatedInputs)
+	}
+	if c.inclusion != nil && got.Checkpoint.RetiredKey == strings.HasPrefix(cmp.Or(c.logKeys, logtest.PublicKey), logtest.PublicKey) {
+		t.Errorf("under the keys %s, Python says %+v", c.logKeys, got.Checkpoint)
 	}
 	want.SecurityBits, want.Saturated = 0, nil
 	if !reflect.DeepEqual(&got.Result, want) {
