@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"golang.org/x/mod/sumdb/note"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
@@ -116,6 +117,14 @@ func (u *users) verifierPage(t *testing.T) {
 	page.drop(u.write(t, "third.receipt", u.read(third)))
 	page.await("#chosen", "third.receipt and other.json")
 	page.await("#verdict", "Rejected: it is for another claim")
+	// Nor does dropping too many files make the page forget the request.
+	page.drop(u.path(path), u.path("third.receipt"))
+	page.await("#verdict", "One receipt at a time")
+	page.drop(u.path("third.receipt"))
+	if chosen := page.await("#chosen", "third.receipt"); !strings.Contains(chosen, "other.json") {
+		t.Fatalf("the page checks %q", chosen)
+	}
+	page.await("#verdict", "Rejected: it is for another claim")
 	page.do(chromedp.Click("#remove"))
 	page.await("#verdict", "Verified", "Add the request file")
 
@@ -125,6 +134,14 @@ func (u *users) verifierPage(t *testing.T) {
 	page.enter("#log-key", u.Layout.LogKey)
 	page.await("#verdict", "Verified", "The operator has signed")
 	page.screenshot("logged")
+	_, newKey, err := note.GenerateKey(nil, strings.Split(u.Layout.LogKey, "+")[0])
+	check(t, err)
+	page.enter("#log-key", newKey+","+u.Layout.LogKey)
+	page.await("#verdict", "The operator has signed")
+	if !strings.Contains(page.text("#verdict.warn"), "retired key") {
+		t.Errorf("of a file that only a retired key signed, the page says %q", page.text("#verdict"))
+	}
+	page.enter("#log-key", u.Layout.LogKey)
 	page.drop(u.path(path))
 	page.await("#verdict", "Rejected: the log is not shown to hold it")
 	page.do(chromedp.Click("#remove-inclusion"))

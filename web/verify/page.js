@@ -41,15 +41,15 @@ function choose(files) {
   const isInclusion = (file) => /\.(tlog-proof|inclusion)$/i.test(file.name);
   const requests = files.filter(isRequest), inclusions = files.filter(isInclusion);
   const receipts = files.filter((file) => !isRequest(file) && !isInclusion(file));
-  if (receipts.length > 1 || requests.length > 1 || inclusions.length > 1) {
-    receipt = request = inclusion = null;
-    return check().then(() => show({ kind: "too-many" }));
-  }
   // A request or inclusion file stays until it is removed or replaced. If a new receipt made the page
   // forget it, the verdict could be green for a claim that was never checked.
-  receipt = receipts[0] ?? receipt;
   request = requests[0] ?? request;
   inclusion = inclusions[0] ?? inclusion;
+  if (receipts.length > 1 || requests.length > 1 || inclusions.length > 1) {
+    receipt = null;
+    return check().then(() => show({ kind: "too-many" }));
+  }
+  receipt = receipts[0] ?? receipt;
   return check();
 }
 
@@ -89,6 +89,11 @@ function show({ kind, detail, result, logged }, milliseconds) {
       const values = result.saturated.map((s) => `${ascii(s.input)}[${s.index}]`).join(", ");
       $("verdict").append(html("p", {},
         `The claim is outside the model's range at ${values}. The model saw the nearest value inside it.`));
+    }
+    if (logged?.retired_key) {
+      $("verdict").className = "card warn";
+      $("verdict").append(html("p", {},
+        "Only a retired key signed the inclusion file. If that key may have been stolen, ask for the file again."));
     }
     $("verdict").append(facts(result, logged), html("p", { class: "quiet small" },
       `Checked in ${Math.round(milliseconds)} ms. The proof has ${result.security_bits} bits of soundness: that is for its weakest round, grinding included, if the hash is ideal.`));
