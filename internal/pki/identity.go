@@ -6,7 +6,11 @@ package pki
 
 import (
 	"crypto/tls"
+	"crypto/x509"
+	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 )
@@ -43,4 +47,21 @@ func IdentityOf(state *tls.ConnectionState) Identity {
 		return Identity{}
 	}
 	return id
+}
+
+// Generation counts the times that a certificate's holder had been replaced when it was issued.
+func Generation(leaf *x509.Certificate) int {
+	generation, _ := strconv.Atoi(leaf.Subject.SerialNumber)
+	return generation
+}
+
+// Expiry returns the time until which at least one of a peer's verified chains is good.
+func Expiry(chains [][]*x509.Certificate) (last time.Time) {
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(last) {
+			last = first.NotAfter
+		}
+	}
+	return last
 }

@@ -2,9 +2,9 @@ package rpc
 
 import (
 	"context"
+	"crypto/x509"
 	"net/http"
 	"slices"
-	"strconv"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
@@ -27,6 +27,7 @@ func (c *Credentials) Stores() []cluster.Peer {
 func (c *Credentials) replaced(_ context.Context, _ pki.Identity, p *cluster.Peer) (*struct{}, error) {
 	err := c.learn(*p)
 	// Raft's streams never end by themselves, so the replaced store's open connections must be closed.
+	c.hangUp()
 	for r := range c.callers.Range {
 		if r := r.(*http.Request); c.fromReplaced(r) {
 			connOf(r).Close()
@@ -36,9 +37,13 @@ func (c *Credentials) replaced(_ context.Context, _ pki.Identity, p *cluster.Pee
 }
 
 func (c *Credentials) fromReplaced(r *http.Request) bool {
-	subject := r.TLS.VerifiedChains[0][0].Subject
-	generation, _ := strconv.Atoi(subject.SerialNumber)
-	return slices.ContainsFunc(c.Stores(), func(p cluster.Peer) bool { return p.Name == subject.CommonName && p.Generation > generation })
+	return c.isReplaced(r.TLS.VerifiedChains[0][0])
+}
+
+func (c *Credentials) isReplaced(leaf *x509.Certificate) bool {
+	return slices.ContainsFunc(c.Stores(), func(p cluster.Peer) bool {
+		return p.Name == leaf.Subject.CommonName && p.Generation > pki.Generation(leaf)
+	})
 }
 
 // learn notes a store's replacement, in the node's configuration file as well.

@@ -124,9 +124,10 @@ func (c *Credentials) checkOwn(keys *pki.Keys) error {
 	return nil
 }
 
-// use makes new calls with the given keys. Calls in progress continue, unless the caller's authority is no longer
+// use makes new calls with the given keys. Calls in progress continue, unless the other end's authority is no longer
 // trusted.
 func (c *Credentials) use(keys *pki.Keys) {
+	defer c.hangUp()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.keys.Store(keys)

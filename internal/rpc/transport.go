@@ -35,6 +35,7 @@ type Credentials struct {
 	mu         sync.Mutex
 	stores     []cluster.Peer             // replaced, never changed in place
 	callers    sync.Map                   // of the *http.Request that stores are making
+	dialed     sync.Map                   // of *dialed
 	transports map[string]*http.Transport // by the peer's name
 	listeners  []*listener
 }
@@ -147,13 +148,11 @@ func (c *Credentials) Client(to cluster.Peer) *http.Client {
 	t := c.transports[to.Name]
 	if t == nil {
 		t = &http.Transport{
-			TLSClientConfig:     clientTLS(c.Keys(), to),
-			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-			TLSHandshakeTimeout: 10 * time.Second,
-			IdleConnTimeout:     100 * time.Second,
-			ForceAttemptHTTP2:   true,
-			DisableCompression:  true,
-			HTTP2:               http2(c.config.Role == cluster.Prover && !slices.ContainsFunc(c.config.Gateways, func(g cluster.Peer) bool { return g.Name == to.Name })),
+			DialTLSContext:     func(ctx context.Context, _, addr string) (net.Conn, error) { return c.dial(ctx, to, addr) },
+			IdleConnTimeout:    100 * time.Second,
+			ForceAttemptHTTP2:  true,
+			DisableCompression: true,
+			HTTP2:              http2(c.config.Role == cluster.Prover && !slices.ContainsFunc(c.config.Gateways, func(g cluster.Peer) bool { return g.Name == to.Name })),
 		}
 		c.transports[to.Name] = t
 	}
