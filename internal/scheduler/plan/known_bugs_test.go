@@ -1,0 +1,192 @@
+package plan
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
+	"github.com/sliceproof/sliceproof/test/knownbug"
+)
+
+// Each test in this file shows a bug that is still open. When one is fixed, its test moves to its subject's file.
+
+// One tenant sends 100 requests a second for a large model, which is a small part of what the provers can do.
+// Each of the others asks for a small model of its own once in five seconds. One batch for each of the forty
+// versions takes 48 s to seal, so all of it can be done within the deadline.
+func TestSlowSealsOfManyVersionsShutNoLightTenantOut(t *testing.T) {
+	knownbug.Expect(t, "W1")
+	for _, c := range []struct {
+		name string
+		seal time.Duration
+	}{{"control, a seal of 0.6 s", 600 * time.Millisecond}, {"a seal of 1.2 s", 1200 * time.Millisecond}} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newCluster(t, 1, prompt, separate(4, 4))
+			s.commitTime = c.seal
+			s.mustPublish(inCuts(1, 5, 0.015, 2, 8))
+			for i := range tenants - 1 {
+				m := inCuts(byte(i+2), 0.5, 0.0002, 2)
+				m.Resident = 1 << 20
+				s.mustPublish(m)
+			}
+			for tick := range 7 * 60 * 10 {
+				if tick == 2*60*10 {
+					s.reset()
+				}
+				for range 10 {
+					s.submit(0, s.models[0])
+				}
+				for i, m := range s.models[1:] {
+					if (tick+7*i)%50 == 0 {
+						s.submit(1+i, m)
+					}
+				}
+				s.steadily(100 * time.Millisecond)
+			}
+			busy := 100 * s.coreSeconds / 16 / 300
+			s.expectOnTime()
+			offered, refused := sum(s.offered)-float64(s.offered[0]), sum(s.refused)-float64(s.refused[0])
+			t.Logf("provers %.0f%% busy; refused: %d of the heavy tenant's %d, and %.0f of the light tenants' %.0f",
+				busy, s.refused[0], s.offered[0], refused, offered)
+			if refused > 0.1*offered {
+				t.Error("light tenants are shut out of a cluster whose provers are idle")
+			}
+		})
+	}
+}
+
+// A pause may cost time, but never an answer. These requests can be proved in a few seconds once the provers are back.
+func TestAnOutageOfTheProversFailsNoRequest(t *testing.T) {
+	knownbug.Expect(t, "P3")
+	s := newCluster(t, 1, prompt, separate(4, 4))
+	s.mustPublish(inCuts(1, 3.3, 0.008, 2, 8, 32))
+	for range 20 {
+		s.submit(0, s.models[0])
+	}
+	s.kill(s.provers...)
+	s.run(0, 2*deadline+2*time.Second)
+	s.join(s.provers...)
+	s.drain()
+	if s.failed > 0 || len(s.latencies) != 20 {
+		t.Errorf("of 20 requests, %d failed and %d have a result", s.failed, len(s.latencies))
+	}
+}
+
+// Two provers of five are in league. Both make the same commitment, which verifies and is not the honest one, to every
+// tensor that they write, and each meets the other's. Nobody may blame the three honest provers.
+func TestTwoProversCannotGetAnHonestOneBanned(t *testing.T) {
+	knownbug.Expect(t, "C8")
+	s := newCluster(t, 1, prompt, separate(5, 4))
+	s.mustPublish(inCuts(1, 3.3, 0.008, 2, 8, 32))
+	s.run(400, time.Minute)
+	s.reset()
+	league := map[string]bool{s.provers[1].name: true, s.provers[3].name: true}
+	for name := range league {
+		s.byName[name].spoil = func(a *workload.Attempt) *dispute.Answer {
+			answer, b := askew(s.models[0], a), a.Task.Batch
+			if a.Order.Kind == shape.Slice {
+				if before, _ := b.Ledger.Answer(b.Nodes[a.Order.Index-1].Task); before != nil {
+					read := before.Links[a.Order.Index-1]
+					answer.Links[a.Order.Index-1], answer.Data[1] = read, read[0]
+				}
+			}
+			return answer
+		}
+	}
+	s.run(400, 10*time.Minute)
+	s.drain()
+	if s.failed > 0 {
+		t.Error(s.failed, "accepted requests failed")
+	}
+	t.Log("blamed:", s.incidents[command.Cheated], "banned:", s.incidents[command.Banned])
+	for name := range s.incidents[command.Cheated] {
+		if !league[name] {
+			t.Error("an honest prover was blamed:", name)
+		}
+	}
+}
+
+// The provers have the memory for three of four versions. One tenant asks for those three once in five seconds.
+// Another, who needs the fourth, must not be shut out for good from a cluster that is nearly idle.
+func TestATrickleForSomeVersionsShutsNoOtherOut(t *testing.T) {
+	knownbug.Expect(t, "K8")
+	for _, c := range []struct {
+		name string
+		held int
+	}{{"control, two versions held", 2}, {"three versions held", 3}} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newCluster(t, 1, prompt, separate(4, 4))
+			for i := range 4 {
+				m := inCuts(byte(i+1), 2, 0.001, 2)
+				m.Resident = 600 << 20
+				s.mustPublish(m)
+			}
+			s.steadily(time.Minute)
+			for second := range 21 * 60 {
+				if second%5 == 0 {
+					for _, m := range s.models[:c.held] {
+						s.submit(0, m)
+					}
+				}
+				if second == 60 {
+					s.reset()
+				}
+				if second >= 60 {
+					s.submit(1, s.models[3])
+				}
+				s.steadily(time.Second)
+			}
+			s.expectOnTime()
+			t.Logf("the provers were %.0f%% busy", 100*s.coreSeconds/16/(20*60))
+			if 10*s.refused[1] > 9*s.offered[1] {
+				t.Errorf("in 20 minutes the second tenant had %d of %d requests refused, and the first %d of %d", s.refused[1], s.offered[1], s.refused[0], s.offered[0])
+			}
+		})
+	}
+}
+
+// In this world no prover is lost, slowed or stalled, and yet 4% of the accepted requests are late.
+func TestAWorldWithNoFaultIsOnTime(t *testing.T) {
+	knownbug.Expect(t, "K9")
+	playWorld(t, 2998)
+}
+
+// In these a light tenant is refused beside a flood, or a light load in the calm.
+func TestWorldsAcceptALightLoad(t *testing.T) {
+	knownbug.Expect(t, "K9")
+	for _, seed := range []uint64{1953, 2220, 2522, 2697, 3227, 3499} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWorld(t, seed) })
+	}
+}
+
+// In these a request waits past the target beside an idle prover. That breaks no promise but the planner's own.
+func TestWorldsMeetTheTargetBesideAnIdleProver(t *testing.T) {
+	knownbug.Expect(t, "K9")
+	for _, seed := range []uint64{1018, 1955, 2165} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWorld(t, seed) })
+	}
+}
+
+// This is TestAFloodFromColdOnNewMachines at the deadline that it leaves out. init accepts that deadline, so
+// what can't be done in time must be answered busy.
+func TestAFloodFromColdUnderAShortDeadline(t *testing.T) {
+	knownbug.Expect(t, "K10")
+	for _, speed := range []float64{0.8, 1, 1.25, 1.6, 2} {
+		for seed := range uint64(12) {
+			t.Run(fmt.Sprint(speed, ",", seed), func(t *testing.T) {
+				t.Parallel()
+				provers := separate(3, 1)
+				for _, p := range provers {
+					p.host.speed, p.host.paging = speed, 2.5*speed
+				}
+				s := newCluster(t, seed, Config{Deadline: 15 * time.Second, Target: 5 * time.Second}, provers)
+				s.mustPublish(sixteenLayers())
+				s.run(1500, 50*time.Second)
+				s.expectOnTime()
+			})
+		}
+	}
+}

@@ -1,0 +1,19 @@
+package test
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/test/knownbug"
+)
+
+// Two versions of the large model are loaded in any rollout.
+func TestAFloodOfTwoVersionsKeepsAProverWithinItsLimit(t *testing.T) {
+	if *floodTime == 0 {
+		t.Skip("needs -flood; see make check-floods")
+	}
+	knownbug.Expect(t, "K17")
+	if out, err := exec.Command("bash", "testdata/prover-limit.sh", binary()).CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
+	}
+}
