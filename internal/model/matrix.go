@@ -92,9 +92,9 @@ func (m *Model) Pack(id TensorID, a *tensor.Array) *Matrix {
 	return x
 }
 
-// Unpack inverts Pack. The matrix may come from a dishonest prover, so Unpack clamps each value to its range. The
-// ops that read it then can't fail, and a false tensor is caught later, when its commitment differs from the true
-// one.
+// Unpack inverts Pack. The matrix may come from a dishonest prover, so Unpack clamps each value to its range. That
+// does not make the ops which read it safe: a BoundedSum's range rests on how several tensors relate, and false ones
+// can break it. Whoever runs ops on another's tensors must expect a panic, or values that have no proof.
 func (m *Model) Unpack(alloc tensor.Allocator, id TensorID, x *Matrix) *tensor.Array {
 	t := &m.Tensors[id]
 	r, n := t.Range(), t.Shape.Len()*x.Rows

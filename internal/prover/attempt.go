@@ -1,6 +1,7 @@
 package prover
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -175,14 +176,17 @@ func (a *attempt) compute(ctx, ordered context.Context, in *proverapi.Input) (re
 		if result.Recomputed = recomputed; lie {
 			corruptOne(tensors[node.Reads[0]].Codes)
 		}
-		result.Data, err = a.version.prover.ProveSlice(ctx, in.Task, tensors)
+		result.Data, err = a.prove(in.Task, func() ([]byte, error) { return a.version.prover.ProveSlice(ctx, in.Task, tensors) })
+		if err != nil && ctx.Err() == nil {
+			err = cmp.Or(a.audit(ordered, in), err)
+		}
 	case proof.Ends:
 		if lie {
 			corruptOne(in.Rows[0].Claim.Codes)
 		}
-		result.Data, err = a.version.prover.ProveEnds(ctx, in.Task, in.Rows)
+		result.Data, err = a.prove(in.Task, func() ([]byte, error) { return a.version.prover.ProveEnds(ctx, in.Task, in.Rows) })
 	default:
-		result.Data, err = a.version.prover.ProveJoin(ctx, in.Task, in.Children)
+		result.Data, err = a.prove(in.Task, func() ([]byte, error) { return a.version.prover.ProveJoin(ctx, in.Task, in.Children) })
 	}
 	return result
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -61,14 +62,29 @@ func (b *boundaries) silent(holder string) bool {
 	return ok && time.Since(when.(time.Time)) < silentFor
 }
 
-// limitCallers bounds the replies that any one peer can make this prover hold.
+// fetchLimit is how long a holder has to send so many bytes.
+func fetchLimit(size int) time.Duration { return fetchTime + time.Duration(size)*time.Second/fetchRate }
+
+// A timedReply is given up when an honest caller would have stopped waiting for it.
+type timedReply struct{ http.ResponseWriter }
+
+func (w timedReply) WriteHeader(status int) {
+	size, _ := strconv.Atoi(w.Header().Get("Content-Length"))
+	http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(fetchLimit(size)))
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// limitCallers bounds the calls that any one peer can keep open, and for how long. Their replies are sent from
+// the caches, and are not copied.
 func limitCallers(h http.Handler) http.Handler {
 	var mu sync.Mutex
 	open := map[string]int{}
 	add := func(name string, n int) int {
 		mu.Lock()
 		defer mu.Unlock()
-		open[name] += n
+		if open[name] += n; open[name] == 0 {
+			delete(open, name)
+		}
 		return open[name]
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -78,7 +94,8 @@ func limitCallers(h http.Handler) http.Handler {
 			w.WriteHeader(http.StatusTooManyRequests)
 			return
 		}
-		h.ServeHTTP(w, r)
+		http.NewResponseController(w).SetReadDeadline(time.Now().Add(fetchTime))
+		h.ServeHTTP(timedReply{w}, r)
 	})
 }
 

@@ -54,7 +54,8 @@ func (a *attempt) gather(ctx context.Context, in *proverapi.Input) (_ map[model.
 	for chunk, source := range in.Sources {
 		first := rows
 		rows += source.Rows
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer failOnPanic(&err)
 			var own map[duty.Digest][]byte
 			for id, whole := range tensors {
 				ref := proverapi.BoundaryRef{Batch: a.Task.Batch, Hash: source.Hashes[id]}
@@ -64,7 +65,6 @@ func (a *attempt) gather(ctx context.Context, in *proverapi.Input) (_ map[model.
 					codes = a.fetch(ctx, ref, size, source.Holders)
 				}
 				if own == nil && codes == nil {
-					var err error
 					if codes, own, err = a.recompute(ctx, in.Task.Slices, chunk, ref); err != nil {
 						return err
 					}
@@ -109,7 +109,7 @@ func (a *attempt) fetch(ctx context.Context, ref proverapi.BoundaryRef, size int
 		if h.Name == a.config.Name || a.boundaries.silent(h.Name) {
 			continue
 		}
-		limited, cancel := context.WithTimeout(ctx, fetchTime+time.Duration(size)*time.Second/fetchRate)
+		limited, cancel := context.WithTimeout(ctx, fetchLimit(size))
 		codes, err := get.Call(limited, a.credentials, cluster.Peer{Name: h.Name, Addr: h.Addr}, &ref)
 		if limited.Err() != nil && ctx.Err() == nil {
 			a.boundaries.recordSilent(h.Name)

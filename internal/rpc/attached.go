@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 )
@@ -20,6 +22,11 @@ const maxAttached = 1024
 
 // encodeMessage returns the pieces of a message, to be sent one after another.
 func encodeMessage(message any) (pieces [][]byte, size int) {
+	// A message that is one long byte string is not copied either. In CBOR this is its head, and then itself.
+	if b, ok := message.(*[]byte); ok && b != nil && len(*b) > math.MaxUint16 && uint64(len(*b)) <= math.MaxUint32 {
+		head := binary.BigEndian.AppendUint32([]byte{0x5a}, uint32(len(*b)))
+		return [][]byte{head, *b}, len(head) + len(*b)
+	}
 	pieces = [][]byte{nil}
 	var lengths []int
 	if a, ok := message.(attached); ok {

@@ -32,7 +32,7 @@ var Bugs = []Bug{{
 	Story: "Nobody verifies the root proof, and the provers spoil every one.",
 	Edits: []Edit{
 		// A prover that cheats at random is mostly banned before it is given a root.
-		{"internal/prover/attempt.go", "ProveJoin(ctx, in.Task, in.Children)\n", "ProveJoin(ctx, in.Task, in.Children)\n" +
+		{"internal/prover/attempt.go", "ProveJoin(ctx, in.Task, in.Children) })\n", "ProveJoin(ctx, in.Task, in.Children) })\n" +
 			"if err == nil && in.Task.Node == len(a.version.manifest.Tree(in.Task.Slices))-1 { result.Data[len(result.Data)/2] ^= 1 }\n"},
 		{"internal/scheduler/results.go", "Node: a.Index}, result.Data)", "Node: a.Index}, result.Data)\n" +
 			"if a.Index == len(b.version.manifest.Tree(b.Slices))-1 { err = nil }"},
