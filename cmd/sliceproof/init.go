@@ -21,6 +21,7 @@ type initCmd struct {
 	Stores        *int          `placeholder:"3" help:"Number of stores: 3 or 5, or 1 for a trial with no redundancy."`
 	Gateways      int           `default:"2" help:"Number of gateways."`
 	Provers       int           `default:"8" help:"Number of provers."`
+	MaxReplicas   int           `default:"128" help:"How many provers that enrol with the token may be connected at once."`
 	Tenants       int           `default:"40" help:"Number of tenants, named insurer-01 and so on."`
 	BasePort      int           `default:"8440" help:"Ports run upward from here on each host. 0 takes free ports of this machine."`
 	Deadline      time.Duration `default:"90s" help:"The time in which an accepted request should have its result."`
@@ -52,7 +53,7 @@ func (c *initCmd) Run(ctx context.Context, con *console) error {
 
 func (c *initCmd) layOut(ctx context.Context) (*deploy.Layout, error) {
 	plan := deploy.Plan{
-		Stores: 3, Gateways: c.Gateways, Provers: c.Provers, Tenants: c.Tenants,
+		Stores: 3, Gateways: c.Gateways, Provers: c.Provers, MaxReplicas: c.MaxReplicas, Tenants: c.Tenants,
 		Deadline: c.Deadline, TargetLatency: c.TargetLatency, BasePort: c.BasePort, Binary: c.Binary,
 		StoreHosts: c.StoreHosts, GatewayHosts: c.GatewayHosts, ProverHosts: c.ProverHosts,
 		PublicCert: c.PublicCert, PublicKey: c.PublicKey, PublicCA: c.PublicCA, PublicURL: c.PublicURL,

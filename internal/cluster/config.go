@@ -88,6 +88,9 @@ type Config struct {
 	// MemoryMiB is what a prover's process is to stay within. Zero leaves it to the prover.
 	MemoryMiB uint32 `json:"memory_mib,omitempty"`
 
+	// MaxReplicas is how many replicas the node lets connect at once. Zero means DefaultMaxReplicas.
+	MaxReplicas int `json:"max_replicas,omitempty"`
+
 	// Deadline is the time in which an accepted request should have its result.
 	Deadline Duration `json:"deadline,omitzero"`
 	// TargetLatency is the p99, from arrival to receipt, that batching aims for.
@@ -122,6 +125,17 @@ func LoadConfig(path string) (*Config, error) {
 		}
 	}
 	return &c, nil
+}
+
+// DefaultMaxReplicas is well above what the chart scales to, and few enough for a gateway's memory.
+const DefaultMaxReplicas = 128
+
+// ReplicaLimit is MaxReplicas, or its default.
+func (c *Config) ReplicaLimit() int {
+	if c.MaxReplicas <= 0 {
+		return DefaultMaxReplicas
+	}
+	return c.MaxReplicas
 }
 
 // Self is this node as the others know it.

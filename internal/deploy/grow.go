@@ -57,7 +57,7 @@ func AddProver(dir, host string, port int) (n Node, _ error) {
 		if err != nil {
 			return err
 		}
-		c := &cluster.Config{Name: l.nextProver(dir), Role: cluster.Prover, Data: "data", Gateways: admin.Gateways, Deadline: admin.Deadline}
+		c := &cluster.Config{Name: l.nextProver(dir), Role: cluster.Prover, Data: "data", Gateways: admin.Gateways, Deadline: admin.Deadline, MaxReplicas: admin.MaxReplicas}
 		port = cmp.Or(port, l.nextPort(admin, host))
 		c.Addr = net.JoinHostPort(host, strconv.Itoa(port))
 		c.Listen, c.MetricsListen = BindAddr(c.Addr), BindAddr(moveAddr(c.Addr, "", port+1))

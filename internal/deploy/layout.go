@@ -28,6 +28,8 @@ type Plan struct {
 	Deadline                           time.Duration
 	// TargetLatency is DefaultTargetLatency if it is zero.
 	TargetLatency time.Duration
+	// MaxReplicas is as in cluster.Config.
+	MaxReplicas int
 	// BasePort is the first port used on each host. Zero takes free ports of this
 	// machine instead.
 	BasePort int
@@ -118,8 +120,8 @@ func (p Plan) Check() error {
 		return errors.New("the public URL must begin with https://")
 	case p.Gateways < 1:
 		return errors.New("a cluster needs a gateway")
-	case p.Provers < 0 || p.Tenants < 0:
-		return errors.New("the numbers of provers and tenants can't be negative")
+	case p.Provers < 0 || p.Tenants < 0 || p.MaxReplicas < 0:
+		return errors.New("the numbers of provers, replicas and tenants can't be negative")
 	case p.Deadline <= 0:
 		return errors.New("the deadline must be positive")
 	case p.TargetLatency < 0:
@@ -245,7 +247,7 @@ func (p Plan) place(identity string) ([]*cluster.Config, error) {
 	add(cluster.Prover, p.Provers, p.ProverHosts)
 	configs = append(configs, &cluster.Config{Name: string(cluster.Admin), Role: cluster.Admin}, &cluster.Config{Name: cluster.Replica, Role: cluster.Prover})
 	for _, c := range configs {
-		c.Gateways, c.Deadline = gateways, cluster.Duration{Duration: p.Deadline}
+		c.Gateways, c.Deadline, c.MaxReplicas = gateways, cluster.Duration{Duration: p.Deadline}, p.MaxReplicas
 		if c.Role != cluster.Prover {
 			c.Cluster, c.Stores, c.External = identity, stores, p.External
 		}

@@ -172,3 +172,30 @@ func (c metered) Read(p []byte) (int, error) {
 	c.read.Add(int64(n))
 	return n, err
 }
+
+func TestReplicasBeyondTheLimitAreRefusedAndOtherProversAreNot(t *testing.T) {
+	dir := t.TempDir()
+	must(deploy.Init(dir, deploy.Plan{Stores: 1, Gateways: 1, Provers: 1, MaxReplicas: 3, Deadline: time.Minute}))
+	gateway := load(dir, "gateway-1")
+	serve(t, gateway)
+	answered := func(c *rpc.Credentials) bool {
+		_, err := whoCall.Call(t.Context(), c, gateway.Self(), &struct{}{})
+		return err == nil
+	}
+	var replicas []*rpc.Credentials
+	for i := range 5 {
+		replica := must(rpc.LoadCredentials(load(dir, "replica")))
+		must(replica.Enrol(t.Context(), pki.NewKey()))
+		if replicas = append(replicas, replica); answered(replica) != (i < 3) {
+			t.Errorf("replica %d of at most 3 was answered: %v", i+1, i >= 3)
+		}
+	}
+	if !answered(must(rpc.LoadCredentials(load(dir, "prover-1")))) || !answered(replicas[0]) {
+		t.Error("a prover with its own certificate, or a replica that was there first, was refused")
+	}
+	for start := time.Now(); !answered(replicas[4]); time.Sleep(10 * time.Millisecond) {
+		if replicas[0].Close(); time.Since(start) > time.Minute {
+			t.Fatal("a replica that has left keeps its place")
+		}
+	}
+}

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
 )
@@ -26,6 +28,8 @@ func Caller(r *http.Request) pki.Identity { return pki.IdentityOf(r.TLS) }
 type Credentials struct {
 	config cluster.Config
 	log    *slog.Logger
+	// crowded paces the warning that a replica was refused.
+	crowded rate.Sometimes
 
 	keys          atomic.Pointer[pki.Keys]
 	foreignPublic atomic.Pointer[tls.Certificate]
@@ -43,6 +47,7 @@ type Credentials struct {
 // LoadCredentials loads a node's keys. A replica must then Enrol.
 func LoadCredentials(config *cluster.Config) (*Credentials, error) {
 	c := &Credentials{config: *config, log: slog.New(slog.DiscardHandler), stores: config.Stores, transports: map[string]*http.Transport{}}
+	c.crowded.Interval = time.Minute
 	if c.config.WallClock == nil {
 		c.config.WallClock = time.Now
 	}
@@ -103,6 +108,7 @@ func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler)
 		go c.followKeys(ctx)
 	}
 	limited := limitStrangers(l, strangerLimit())
+	limited.replicaLimit = c.config.ReplicaLimit()
 	limited.secure = true
 	c.mu.Lock()
 	c.listeners = append(c.listeners, limited)
