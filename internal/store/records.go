@@ -120,6 +120,9 @@ type Change struct {
 	// Open is how many undecided requests the store had at that moment, or 0 if it didn't count them. The changes
 	// may briefly add up to fewer, since they omit requests that were being decided just then.
 	Open int
+	// AsOf is a time, by the follower's clock, before which every request that was accepted has now been told of.
+	// It is zero if more are known to follow.
+	AsOf time.Time
 }
 
 // A Version is a name's active model.

@@ -56,7 +56,7 @@ type Requests interface {
 	// Read returns a request's status.
 	Read(ctx context.Context, key Key) (Status, error)
 	// Follow calls f with every change to the set of open requests, in order, until ctx ends. The
-	// first change is a Reset, and so may later ones be.
+	// first change is a Reset, and so may later ones be. While nothing changes, f is still called every second or two.
 	Follow(ctx context.Context, f func(Change)) error
 	// Finish appends the segment that Finish.Segment makes, drops the batch that f names, and forgets the
 	// decided requests' inputs, all in one step. It returns the segment's number, or 0 if every request had an

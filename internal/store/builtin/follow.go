@@ -20,6 +20,7 @@ func (c *Client) Follow(ctx context.Context, f func(store.Change)) error {
 	var change store.Change
 	var pages [][]store.Request // a Reset is passed on only when it is whole
 	for {
+		asked := time.Now()
 		page, err := ask(ctx, c, FollowCall, &at, PollTime+quick)
 		if err != nil {
 			return err
@@ -39,9 +40,10 @@ func (c *Client) Follow(ctx context.Context, f func(store.Change)) error {
 			continue
 		}
 		change.Accepted, change.Decided, change.Open = slices.Concat(pages...), page.Decided, page.Open
-		if change.Reset || len(change.Accepted)+len(change.Decided)+change.Open > 0 {
-			f(change)
+		if !page.More {
+			change.AsOf = asked
 		}
+		f(change)
 		change, pages = store.Change{}, nil
 		if !page.More {
 			process.Sleep(ctx, followPause)

@@ -40,6 +40,7 @@ func (s *Store) Follow(ctx context.Context, f func(store.Change)) error {
 	var at cursor
 	var change store.Change
 	for {
+		asked := time.Now()
 		p, err := s.page(ctx, at)
 		if err != nil {
 			return err
@@ -50,7 +51,10 @@ func (s *Store) Follow(ctx context.Context, f func(store.Change)) error {
 			change = p.Change
 		}
 		at = p.next
-		if !at.listing && (change.Reset || len(change.Accepted)+len(change.Decided)+change.Open > 0) {
+		if !p.more {
+			change.AsOf = asked
+		}
+		if !at.listing {
 			f(change)
 		}
 		if !p.more {

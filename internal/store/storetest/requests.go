@@ -180,6 +180,15 @@ func aFollowerHearsOfEveryChange(ctx context.Context, t *testing.T, connect Conn
 			t.Fatalf("%d requests are still open", len(open))
 		}
 	}
+	must(c.Finish(ctx, Results("proof", requests[599])))
+	for idle, asOf := time.Now().Add(time.Second), first.AsOf; asOf.Before(idle); {
+		select {
+		case change := <-changes:
+			asOf = change.AsOf
+		case <-ctx.Done():
+			t.Fatal("a follower can't tell an idle store from one that it does not hear")
+		}
+	}
 }
 
 func segmentsFormAChain(ctx context.Context, t *testing.T, connect Connect) {
