@@ -28,6 +28,8 @@ type Offer struct {
 	// Loaded are the versions that it is ready to prove. Broken says why it can't load others.
 	Loaded [][32]byte
 	Broken map[[32]byte]string
+	// Replica says that it has enrolled with the token. It is not sent: the scheduler goes by the certificate.
+	Replica bool `cbor:"-"`
 }
 
 // A TaskID names a task in a way that outlasts a scheduler's term: a chunk of a batch's forward pass if Run is set,

@@ -20,7 +20,7 @@ const (
 	Lifetime = 15 * time.Second
 	// overdue is the age at which a grant should have been renewed.
 	overdue = time.Second
-	// lag is how long the stores may take to tell the scheduler of a request.
+	// lag is how far the store that tells the scheduler of requests may be behind the others.
 	lag = 250 * time.Millisecond
 )
 
@@ -33,6 +33,8 @@ type Grant struct {
 	Terms map[[32]byte]Terms
 	// Held is the work of each tenant's open requests.
 	Held map[string]float64
+	// Behind is the age of what the scheduler has heard from the stores. It may know of no request that is younger.
+	Behind time.Duration
 }
 
 // Terms are those on which requests for one version are admitted. The zero value admits none.
@@ -81,7 +83,7 @@ func (c *Controller) Renew(asked time.Time, g Grant) {
 	c.grant, c.asked = g, asked
 	c.grant.Gateways = max(1, g.Gateways)
 	c.permits = slices.DeleteFunc(c.permits, func(p *Permit) bool {
-		return p.void || !p.settled.IsZero() && p.settled.Before(asked.Add(-lag))
+		return p.void || !p.settled.IsZero() && p.settled.Before(asked.Add(-g.Behind-lag))
 	})
 	c.heaviest, c.mean = 0, 0
 	for _, work := range g.Held {

@@ -22,6 +22,8 @@ func (p *Planner) Tick(now time.Time) {
 	}
 	if p.catalog.Stale() {
 		p.work.Refresh()
+		p.batcher.RescueStranded()
+		p.forgetReplicas()
 	}
 	p.dispatcher.FindStragglers()
 	p.trials.Tick()

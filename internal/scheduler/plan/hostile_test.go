@@ -265,3 +265,24 @@ func TestLittleIsKeptOfANameThatHasLeft(t *testing.T) {
 	s.wait(fleet.Silence + time.Second)
 	s.expect(s.prover("b").Loaded == nil && s.prover("b").Broken == nil, "its lists of versions should be dropped")
 }
+
+// The liar names true outputs and one false boundary, and then proves the slice that reads it from the true one.
+// So the batch is proved, but that does not show that the first reader was given the truth.
+func TestARootProofDoesNotVouchForTheBoundaries(t *testing.T) {
+	s := newStory(t, "a", "b", "c", "d")
+	s.accept(1)
+	run := s.deliver(s.latest("run 0"))
+	s.planner.Conclude(s.now, run.Order, command.Result{Answer: &dispute.Answer{Links: map[int]shape.Digest{2: taint(7)}}})
+	s.do("ends 0", "slice 1", "slice 2")
+	reader := s.do("slice 3")
+	s.expect(reader != run.Prover.Name, "another prover should have read the false boundary")
+
+	s.planner.work.Cancel(s.latest("slice 3"))
+	s.planner.work.Assign(s.planner.work.Batches[0].Nodes[3], run.Prover)
+	again := s.deliver(s.latest("slice 3"))
+	truly := *again.Order
+	truly.Pass = &dispute.Pass{}
+	s.planner.Conclude(s.now, again.Order, command.Result{Answer: s.model.pretend(&truly, 0)})
+	s.do("join 4", "join 5", "join 6", "root 7") // sooner than the check of the forward pass
+	s.only(command.Cheated)
+}

@@ -58,6 +58,9 @@ type Planner struct {
 	batcher    *batcher.Batcher
 	headroom   *headroom.Headroom
 	reporter   *report.Reporter
+
+	// known are the provers that were no newcomers to the last scheduler.
+	known []string
 }
 
 // New returns a planner with no requests, no provers and no knowledge of models. It starts from
@@ -65,7 +68,7 @@ type Planner struct {
 func New(now time.Time, config Config, record capacity.Record) *Planner {
 	p := &Planner{
 		clock: clock.New(now, config.Deadline, config.Target), out: &command.Outbox{},
-		requests: &queue.Table{}, fleet: &fleet.Fleet{}, meter: capacity.NewMeter(now, record),
+		requests: &queue.Table{}, fleet: &fleet.Fleet{}, meter: capacity.NewMeter(now, record), known: record.Known,
 	}
 	p.catalog = catalog.New(p.clock, p.out, p.requests, p.fleet, p.meter)
 	p.work = workload.New(p.clock, p.out, p.fleet, p.meter, p.catalog)
@@ -111,7 +114,16 @@ func (p *Planner) Warm() bool { return p.clock.Warm() }
 func (p *Planner) Grant(gateways int) admission.Grant { return p.headroom.Grant(gateways) }
 
 // Record is what has been measured of the provers, for the next scheduler.
-func (p *Planner) Record() capacity.Record { return p.meter.Record() }
+func (p *Planner) Record() capacity.Record {
+	record := p.meter.Record()
+	record.Known = nil
+	for _, prover := range p.fleet.Live() {
+		if prover.Known {
+			record.Known = append(record.Known, prover.Name)
+		}
+	}
+	return record
+}
 
 // Summary is what every gateway is told of the scheduler, as of its last event.
 func (p *Planner) Summary() report.Summary { return p.reporter.Summary() }

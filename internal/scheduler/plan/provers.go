@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
@@ -28,9 +29,13 @@ func (p *Planner) Hear(now time.Time, name string, offer fleet.Offer, kept ...du
 	prover, joined := p.fleet.Hear(now, name, offer)
 	// A prover finds a new scheduler soon, or counts as dead. So a later report of kept tasks is ignored: it could
 	// only serve to hold them up.
-	if p.clock.Since(p.clock.Started) < fleet.Silence {
-		prover.SetKnown()
+	early := p.clock.Since(p.clock.Started) < fleet.Silence
+	if early {
 		p.work.AddKept(prover, kept)
+	}
+	// Any number of one replica's names can be there early. So that counts only if no scheduler has said whom it knew.
+	if joined && (slices.Contains(p.known, name) || early && len(p.known) == 0) {
+		prover.SetKnown()
 	}
 	if joined {
 		p.out.Wake(name)
@@ -53,6 +58,19 @@ func (p *Planner) lose(prover *fleet.Prover, why string) {
 	p.fleet.Remove(prover)
 	p.catalog.ForgetProver(prover)
 	p.out.Emit(command.Incident{Prover: prover.Name, What: command.Left, Detail: why})
+}
+
+// forgetReplicas drops all that is kept of the replicas that are long gone, since their names have no bound. It
+// spares any that a batch's ledger may name.
+func (p *Planner) forgetReplicas() {
+	before := p.clock.Now.Add(-fleet.ForgetAfter)
+	if len(p.work.Batches) > 0 && p.work.Batches[0].Oldest.Before(before) {
+		before = p.work.Batches[0].Oldest
+	}
+	for _, name := range p.fleet.ForgetReplicas(before.Add(-fleet.Silence)) {
+		p.meter.Forget(name)
+		p.out.Forget(name)
+	}
 }
 
 // Deliver says that an attempt's answer has come. It returns nil for all but the attempt's first answer. Otherwise

@@ -89,6 +89,8 @@ func (r *Rates) Work(kind shape.Kind, load shape.Load) float64 {
 type Record struct {
 	Fleet   Factor           `json:"fleet"`
 	Provers map[string]Speed `json:"provers"`
+	// Known lists the live provers that are no newcomers. The planner fills it in.
+	Known []string `json:"known,omitempty"`
 	// Relay is the usual seconds from a proof's arrival to its being verified.
 	Relay float64 `json:"relay"`
 	// Storing is the usual seconds for which a batch with no rows holds up the next after its root is proved.
@@ -100,6 +102,8 @@ type Speed struct {
 	Factor
 	// Shown is its share of the highest throughput that the fleet has been seen to deliver.
 	Shown float64 `json:"shown"`
+	// Session is the process that was measured. The next may have other cores, and is measured afresh.
+	Session uint64 `json:"session,omitempty"`
 
 	timed time.Time
 	// sustained is the speed averaged over the last seconds, or 0 if there is no average yet.
@@ -121,7 +125,8 @@ type Meter struct {
 
 // A Prover is a live one.
 type Prover struct {
-	Name string
+	Name    string
+	Session uint64
 	// Crowding is how many times over its cores are asked for when all provers are busy.
 	Crowding float64
 }
@@ -149,6 +154,9 @@ func (m *Meter) Record() Record {
 	return r
 }
 
+// Forget drops what is known of a prover.
+func (m *Meter) Forget(name string) { delete(m.record.Provers, name) }
+
 // sustainedOver is the time over which speeds are averaged for capacity. A task's time should follow
 // every change at once. But an error in capacity is multiplied by all the work that has been admitted.
 const sustainedOver = 8 * time.Second
@@ -159,6 +167,9 @@ func (m *Meter) Refresh(now time.Time, live []Prover) {
 	m.live, m.refreshed = live, now
 	var logs []float64
 	for _, p := range live {
+		if s := m.record.Provers[p.Name]; s.Session != 0 && s.Session != p.Session {
+			m.Forget(p.Name)
+		}
 		if s, ok := m.record.Provers[p.Name]; ok {
 			logs = append(logs, s.Log)
 			// Until a prover is well known, its latest speed is the best that there is.
@@ -189,9 +200,10 @@ func (m *Meter) speed(s Speed) float64 { return math.Exp(s.Log + m.record.Fleet.
 
 // A Timing is one attempt at a task.
 type Timing struct {
-	Prover string
-	Kind   shape.Kind
-	Load   shape.Load
+	Prover  string
+	Session uint64
+	Kind    shape.Kind
+	Load    shape.Load
 	// Started is when it was ordered, and Ended when its answer came or it was given up.
 	Started, Ended time.Time
 	// Service is the seconds for which it had its prover to itself.
@@ -262,6 +274,7 @@ func (m *Meter) age(t Timing) Speed {
 	if !ok {
 		s.Factor = Factor{m.best, unknownProver}
 	}
+	s.Session = t.Session
 	grow(&s.Factor, &s.timed)
 	grow(&m.record.Fleet, &m.timed)
 	return s

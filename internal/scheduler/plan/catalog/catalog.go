@@ -48,6 +48,9 @@ type Version struct {
 	inUse  time.Time // since when it has had a claim on their memory; zero if it has none
 	// needs is the memory of this version and of those listed before it.
 	needs int64
+	// classes bounds the memory of its classes, and unserved is since when its requests have had no prover.
+	classes  ceiling
+	unserved time.Time
 }
 
 // A Catalog is one term's versions.
@@ -55,6 +58,8 @@ type Catalog struct {
 	Versions []*Version
 	// Allowance is how much longer than the backlog a request may take, for its batch's tail and for open batches to grow.
 	Allowance float64
+	// Crowded says that accepted requests wait for a version which there is no room to load.
+	Crowded bool
 
 	clock    *clock.Clock
 	out      *command.Outbox
@@ -63,6 +68,8 @@ type Catalog struct {
 	meter    *capacity.Meter
 
 	loads []*Version // those that provers should keep loaded, the longest in use first
+	// versions bounds the memory that those may take together.
+	versions ceiling
 	// refreshed is when the forecasts were made, or zero if they are out of date.
 	refreshed time.Time
 }

@@ -45,7 +45,7 @@ func (c *Catalog) Refresh() {
 			}
 		}
 		// Two newcomers may be one replica, so they can't raise what the known provers allow.
-		most := min(spareMemory(limits, v.Shape.LeastMemory()), spareMemory(known, v.Shape.LeastMemory()))
+		most := min(spareMemory(limits, v.Shape.LeastMemory()), spareMemory(known, v.Shape.LeastMemory()), v.classes.at(c.clock.Now))
 		var able []*fleet.Prover
 		for _, class := range v.Shape.Classes {
 			able = able[:0]
@@ -59,6 +59,7 @@ func (c *Catalog) Refresh() {
 			}
 		}
 		v.Menu = capacity.NewMenu(v.Forecasts, c.clock.Mark(clock.SteadyMark), c.clock.Mark(clock.LateMark), c.clock.Mark(1-clock.LateMark))
+		c.spreadIfUnserved(v)
 		if v.Menu != nil && c.clock.Since(v.Wanted) < admission.Lifetime {
 			// An open batch's fixed cost is in the backlog already, so only its rows are yet to come.
 			tail, growth = max(tail, v.Menu.Steady.Tail), max(growth, v.Menu.Steady.Busy-v.Menu.Share(1))
@@ -69,7 +70,7 @@ func (c *Catalog) Refresh() {
 }
 
 // spareMemory returns the most that a class may need, which is the second highest of the provers' limits. A batch
-// keeps its class, so its requests would fail if the only prover with the memory for it died, or had lied. If no
+// would have to be given up if the only prover with the memory for it died, or had lied. If no
 // second prover has the least that the version needs, there is no choice but to depend on one.
 func spareMemory(limits []int64, least int64) int64 {
 	sorted := slices.Sorted(slices.Values(limits))
@@ -103,7 +104,7 @@ func (c *Catalog) rankSpeeds(v *Version) {
 func metered(provers []*fleet.Prover) []capacity.Prover {
 	list := make([]capacity.Prover, len(provers))
 	for i, p := range provers {
-		list[i] = capacity.Prover{Name: p.Name, Crowding: p.Crowding()}
+		list[i] = capacity.Prover{Name: p.Name, Session: p.Session, Crowding: p.Crowding()}
 	}
 	return list
 }

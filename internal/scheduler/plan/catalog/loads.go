@@ -96,12 +96,12 @@ func chooseLoads(now time.Time, versions []*Version, room int64) (loads []*Versi
 	return loads
 }
 
-// room is the most memory that any prover has for versions.
+// room is the most memory that any prover is counted on to have for versions.
 func (c *Catalog) room() (most int64) {
 	for _, prover := range c.fleet.Live() {
 		most = max(most, prover.RoomForVersions())
 	}
-	return most
+	return min(most, c.versions.at(c.clock.Now))
 }
 
 // reviseLoads tells the provers if they should load other versions, and forgets those that are long unused.
@@ -112,6 +112,7 @@ func (c *Catalog) reviseLoads() {
 			c.out.Wake(prover.Name)
 		}
 	}
+	c.Crowded = slices.ContainsFunc(c.Versions, func(v *Version) bool { return v.Shape != nil && v.Queue.Open() > 0 && v.listed.IsZero() })
 	c.Versions = slices.DeleteFunc(c.Versions, func(v *Version) bool {
 		if v.claim(c.clock.Now) != unused || !v.listed.IsZero() || c.clock.Since(v.Wanted) <= forgetAfter {
 			return false

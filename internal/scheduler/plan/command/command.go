@@ -51,7 +51,11 @@ type Finish struct {
 }
 
 // Drop says that a batch has been given up.
-type Drop struct{ Batch *Batch }
+type Drop struct {
+	Batch *Batch
+	// Requeued says that its requests are still open, and will be in other batches.
+	Requeued bool
+}
 
 // Expire says to fail requests that have been open for twice the deadline.
 type Expire struct{ Keys []queue.Key }

@@ -21,6 +21,9 @@ func (o *Outbox) Wake(prover string) {
 // Revision counts the changes to a prover's orders.
 func (o *Outbox) Revision(prover string) uint64 { return o.revisions[prover] }
 
+// Forget drops a prover's revision.
+func (o *Outbox) Forget(prover string) { delete(o.revisions, prover) }
+
 // Take returns the commands in the order in which they were emitted, and forgets them.
 func (o *Outbox) Take() []Command {
 	commands := o.commands

@@ -175,12 +175,31 @@ func (r *round) start(t *workload.Task, onlyPreferred bool) bool {
 	return true
 }
 
+// suitable returns the test of who should do a task. One replica can take many names, and sit on the task under
+// each. So only its first attempt is risked on a newcomer, and only two on replicas, unless no other prover suits.
+func (r *round) suitable(t *workload.Task) func(candidate) bool {
+	suits := func(c candidate) bool { return t.Suits(r.clock.Now, c.Prover) }
+	if !t.Assigned() {
+		return suits
+	}
+	byReplicas := 0
+	for prover, n := range t.Assignments {
+		if prover.Replica {
+			byReplicas += n
+		}
+	}
+	if certified := func(c candidate) bool { return !c.Replica && suits(c) }; byReplicas >= 2 && slices.ContainsFunc(r.eligible, certified) {
+		return certified
+	}
+	if known := func(c candidate) bool { return c.Known && suits(c) }; slices.ContainsFunc(r.eligible, known) {
+		return known
+	}
+	return suits
+}
+
 // choose returns the best prover for a task, if any may take it now, and one that could but for its other tasks' memory.
 func (r *round) choose(t *workload.Task, extra int, preferred []*fleet.Prover) (best, shortOfMemory *fleet.Prover) {
-	// A replica can take any number of names, and sit on a task under each. So only a task's first attempt is
-	// risked on a newcomer, unless no other prover suits.
-	onlyKnown := t.Assigned() && slices.ContainsFunc(r.eligible, func(c candidate) bool { return c.Known && t.Suits(r.clock.Now, c.Prover) })
-	suits := func(c candidate) bool { return (!onlyKnown || c.Known) && t.Suits(r.clock.Now, c.Prover) }
+	suits := r.suitable(t)
 	fastest := 0.0
 	for _, c := range r.eligible {
 		if c.speed > fastest && suits(c) {

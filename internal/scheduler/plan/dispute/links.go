@@ -64,7 +64,7 @@ func (l *Ledger) FitsChildren(i int, answer *Answer) bool {
 func (l *Ledger) Proved(i int, prover string, answer *Answer, trusted bool) {
 	l.nodes[i].answer, l.nodes[i].author = answer, prover
 	if i == len(l.nodes)-1 {
-		l.blameForDiscarded(true)
+		l.blameForDiscarded()
 		return
 	}
 	if l.cut.Nodes[i].Kind.IsLeaf() {

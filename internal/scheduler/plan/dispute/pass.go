@@ -52,7 +52,7 @@ func (l *Ledger) Ran(chunk int, prover string, answer *Answer) {
 		l.renewPass()
 	case answer.equal(c.answer):
 		c.holders, c.confirmed = append(c.holders, prover), true
-		l.blameForDiscarded(false)
+		l.blameForDiscarded()
 	default:
 		c.rivals = append(c.rivals, witness{prover, answer})
 		l.Refer(chunk)
@@ -113,7 +113,7 @@ func (l *Ledger) Refereed(chunk int, truth *Answer) (restarted bool) {
 	}
 	c.rivals, c.refereeing, c.refereed, c.confirmed = nil, false, true, true
 	if wasTrue {
-		l.blameForDiscarded(false)
+		l.blameForDiscarded()
 		return false
 	}
 	c.answer = truth

@@ -85,7 +85,7 @@ func (l *Ledger) review() {
 			n.asWriter++
 		}
 	}
-	l.blameForDiscarded(false)
+	l.blameForDiscarded()
 }
 
 // discard throws away a leaf's proof. The fault is its prover's, its neighbour's, or that of
@@ -108,10 +108,11 @@ func (l *Ledger) unprove(leaf int) {
 }
 
 // blameForDiscarded blames a prover for a proof that was thrown away only when it is clear that it was
-// given the true activations: the forward pass has been confirmed, or has ended in a root proof,
-// and the same task has been settled with another commitment, which is corroborated.
-func (l *Ledger) blameForDiscarded(rootProved bool) {
-	if !l.disputed || !rootProved && slices.ContainsFunc(l.chunks, func(c chunk) bool { return !c.confirmed }) {
+// given the true activations: the forward pass has been confirmed, and the same task has been settled with another
+// commitment, which is corroborated. A root proof confirms only the pass's outputs: its author may have named a
+// false boundary, and then proved the slice from the true one.
+func (l *Ledger) blameForDiscarded() {
+	if !l.disputed || slices.ContainsFunc(l.chunks, func(c chunk) bool { return !c.confirmed }) {
 		return
 	}
 	settled := l.settled()

@@ -149,8 +149,22 @@ func (f *Fleet) Remove(p *Prover) {
 	if len(p.host.provers) == 0 {
 		delete(f.hosts, p.Host)
 	}
-	// The record is kept for good, and a replica can take any number of names, so it must be small.
+	// The record is kept for long, and a replica can take many names, so it must be small.
 	p.host, p.Loaded, p.Broken = nil, nil, nil
+}
+
+// ForgetAfter is how long a dead replica's record is kept, which is until any ban has ended.
+const ForgetAfter = maxSuspension
+
+// ForgetReplicas drops the records of the dead replicas that were last heard before a time, and returns their names.
+func (f *Fleet) ForgetReplicas(before time.Time) (names []string) {
+	for name, p := range f.provers {
+		if p.Replica && !p.Alive() && p.heard.Before(before) {
+			names = append(names, name)
+			delete(f.provers, name)
+		}
+	}
+	return names
 }
 
 // AllotSlots gives no prover more slots than the median asks for. Tasks that share a prover are allowed longer, so

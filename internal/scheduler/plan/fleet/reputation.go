@@ -34,7 +34,8 @@ const (
 type Reputation struct {
 	// Proven says that a forward pass of its own has ended in a root proof.
 	Proven bool
-	// Known says that it is no newcomer: it was there when the term began, or a slice of its own has verified.
+	// Known says that it is no newcomer: a slice of its own has verified, or the last scheduler knew it, or it was
+	// there when the first began.
 	Known bool
 
 	penalty   Penalty

@@ -90,8 +90,9 @@ type Group struct {
 	Keys   []Key
 	Oldest time.Time
 
-	queue  *Queue
-	needed int
+	queue   *Queue
+	members []*request
+	needed  int
 }
 
 // Take groups the first n waiting requests.
@@ -102,7 +103,7 @@ func (q *Queue) Take(n int) *Group {
 }
 
 func (q *Queue) group(members []*request) *Group {
-	g := &Group{Keys: make([]Key, len(members)), Oldest: members[0].Accepted, queue: q, needed: len(members)}
+	g := &Group{Keys: make([]Key, len(members)), Oldest: members[0].Accepted, queue: q, members: slices.Clone(members), needed: len(members)}
 	for i, r := range members {
 		r.group, g.Keys[i] = g, r.Key
 		if r.Accepted.Before(g.Oldest) {
@@ -118,6 +119,18 @@ func (q *Queue) group(members []*request) *Group {
 
 // Needed reports whether any member is still being worked for.
 func (g *Group) Needed() bool { return g.needed > 0 }
+
+// Disband puts the members that are still being worked for back in the queue.
+func (g *Group) Disband() {
+	q := g.queue
+	for _, r := range g.members {
+		if r.group == g {
+			r.group, q.waiting = nil, append(q.waiting, r)
+		}
+	}
+	slices.SortStableFunc(q.waiting, func(a, b *request) int { return a.Accepted.Compare(b.Accepted) })
+	g.needed = 0
+}
 
 // End says that the group has been proved or given up.
 func (g *Group) End() { g.queue.groups-- }

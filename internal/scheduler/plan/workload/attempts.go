@@ -51,6 +51,9 @@ func (w *Workload) Assign(t *Task, prover *fleet.Prover) {
 	if t.Assignments == nil {
 		t.Assignments = map[*fleet.Prover]int{}
 	}
+	if t.Begun.IsZero() {
+		t.Begun = w.clock.Now
+	}
 	t.Assignments[prover]++
 	t.Attempts, w.Attempts[order.ID], t.ResumeOn = append(t.Attempts, a), a, remove(t.ResumeOn, prover)
 	if !kept {
@@ -121,7 +124,7 @@ func (w *Workload) CancelAll(t *Task) {
 // Complete says that a task has a good answer, so that no prover is asked for another.
 func (w *Workload) Complete(t *Task) {
 	w.CancelAll(t)
-	t.ResumeOn = nil
+	t.ResumeOn, t.Begun = nil, time.Time{}
 }
 
 // Ordered lists the attempts that a prover has been given and has not answered, oldest first.
@@ -159,7 +162,7 @@ func (w *Workload) LateAfter(a *Attempt) float64 {
 // Timing describes an attempt to the meter.
 func (a *Attempt) Timing(ended time.Time) capacity.Timing {
 	return capacity.Timing{
-		Prover: a.Prover.Name, Kind: a.Task.Kind, Load: a.Task.load,
+		Prover: a.Prover.Name, Session: a.Prover.Session, Kind: a.Task.Kind, Load: a.Task.load,
 		Started: a.Started, Ended: ended, Service: a.Job.Service(ended), Trial: a.Task.Batch.ofCosts,
 	}
 }

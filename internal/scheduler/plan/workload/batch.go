@@ -175,6 +175,13 @@ func (w *Workload) Drop(b *Batch) {
 	w.out.Emit(command.Drop{Batch: b.Batch})
 }
 
+// Requeue gives up a batch, and leaves its requests to new ones.
+func (w *Workload) Requeue(b *Batch) {
+	b.members.Disband()
+	w.end(b)
+	w.out.Emit(command.Drop{Batch: b.Batch, Requeued: true})
+}
+
 // end stops all work on a batch.
 func (w *Workload) end(b *Batch) {
 	for _, t := range b.Tasks {

@@ -29,6 +29,8 @@ type progress struct {
 	// Assignments counts how often each prover has been given the task.
 	Assignments map[*fleet.Prover]int
 	Failures    int
+	// Begun is when the first attempt since its last good answer started, or zero.
+	Begun time.Time
 
 	// abandoned is the last attempt whose prover vanished. It may yet answer.
 	abandoned *Attempt

@@ -1,0 +1,138 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
+	"github.com/sliceproof/sliceproof/test/knownbug"
+)
+
+// In these, accepted requests depend on the provers with the most memory, which then go or don't deliver.
+// The others have the time for them.
+
+// scorer costs about what the 60M model does: 3.3 core-seconds a batch and 0.008 a row, in three cuts.
+func scorer(id byte) *simModel { return inCuts(id, 3.3, 0.008, 2, 8, 32) }
+
+// expectNoneFailed waits for every outcome.
+func (s *sim) expectNoneFailed() {
+	s.Helper()
+	s.drain()
+	if s.Log(s); s.failed > 0 {
+		s.Error("accepted requests failed, though honest provers had the time for them")
+	}
+}
+
+func TestABatchIsCutAgainForTheProversThatAreLeft(t *testing.T) {
+	const little = 170 << 20
+	for name, harm := range map[string]func(s *sim, large []*simProver){
+		"the large are lost": func(s *sim, large []*simProver) {
+			s.run(250, 2*time.Minute)
+			s.kill(large...)
+		},
+		"the large boast, and sit on what only they fit": func(s *sim, large []*simProver) {
+			for _, p := range large {
+				p.forge = func(o *fleet.Offer) { o.Memory, o.HostMemory = 1<<50, 1<<50 }
+				p.delay = func(a *workload.Attempt) time.Time {
+					if a.Order.Memory > little {
+						return never(a)
+					}
+					return s.now
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, m := newCluster(t, 1, prompt, separate(5, 2)), scorer(1)
+			for _, p := range s.provers[2:] {
+				p.memory = little
+			}
+			m.Resident = 1 << 20
+			s.mustPublish(m)
+			harm(s, s.provers[:2])
+			s.run(250, 10*time.Minute)
+			s.expectNoneFailed()
+		})
+	}
+}
+
+func TestABatchOutlivesAnUpgradeToLessMemory(t *testing.T) {
+	t.Parallel()
+	all := separate(4, 16)
+	old, successors := all[:2], all[2:]
+	for _, p := range successors {
+		p.memory = 5 << 29
+	}
+	s := newCluster(t, 1, thrifty, old)
+	s.mustPublish(inCuts(1, 6, 0.01, 2, 8))
+	s.run(400, 100*time.Second)
+	for len(s.recorded) == 0 {
+		s.run(400, step)
+	}
+	s.join(successors...)
+	s.kill(old...)
+	s.run(400, 200*time.Second)
+	s.expectNoneFailed()
+}
+
+// Three versions are in use, at a tenth of the capacity. Three provers can keep any two loaded, and the rest all three.
+func TestAcceptedRequestsGetTheirVersionLoaded(t *testing.T) {
+	lost := func(s *sim, roomy []*simProver) { s.kill(roomy...) }
+	sit := func(s *sim, roomy []*simProver) {
+		for _, p := range roomy {
+			p.delay = func(a *workload.Attempt) time.Time {
+				if len(a.Task.Batch.Version.Eligible) <= len(roomy) {
+					return never(a)
+				}
+				return s.now
+			}
+		}
+	}
+	unload := func(_ *sim, roomy []*simProver) {
+		roomy[0].forge = func(o *fleet.Offer) { o.VersionMemory, o.Loaded = 2*o.VersionMemory, nil }
+	}
+	for name, c := range map[string]struct {
+		roomy int
+		harm  func(*sim, []*simProver)
+	}{
+		"one is lost": {1, lost}, "two are lost": {2, lost},
+		"one sits on what only it holds": {1, sit}, "two sit on what only they hold": {2, sit},
+		"one says that it is loading": {1, unload},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newCluster(t, 1, prompt, separate(3+c.roomy, 4))
+			for _, p := range s.provers[:c.roomy] {
+				p.forge = func(o *fleet.Offer) { o.VersionMemory *= 2 }
+			}
+			for id := range byte(3) {
+				m := scorer(id)
+				m.Resident = 900 << 20
+				s.mustPublish(m)
+			}
+			s.steadily(time.Minute, 50, 50, 50)
+			if sum(s.refused) > 0 {
+				t.Error("a light load was refused while all was well:", s)
+			}
+			c.harm(s, s.provers[:c.roomy])
+			s.steadily(10*time.Minute, 50, 50, 50)
+			s.expectNoneFailed()
+		})
+	}
+}
+
+// A cluster is offered three times its capacity, and loses its fastest prover for good.
+func TestTheLossOfAnyOneProverMakesNothingLate(t *testing.T) {
+	knownbug.Expect(t, "C10")
+	for _, cores := range [][]float64{{2, 2}, {8, 2}} {
+		provers := []*simProver{separate(1, cores[0])[0], separate(2, cores[1])[1]}
+		s := newCluster(t, 1, prompt, provers)
+		s.mustPublish(scorer(1))
+		s.run(3*(cores[0]+cores[1])/0.0085, 114*time.Second)
+		s.reset()
+		s.kill(provers[0])
+		s.expectOnTime()
+	}
+}
