@@ -32,7 +32,7 @@ type grantRequest struct {
 }
 
 type grantReply struct {
-	// Grant is nil while a new scheduler is still learning what there is to do.
+	// Grant is nil while a new scheduler is still learning what there is to do, or if it has long not heard the stores.
 	Grant  *admission.Grant
 	Status Status
 }
@@ -169,8 +169,10 @@ func (t *term) grant(_ context.Context, from pki.Identity, request *grantRequest
 		}
 		maps.DeleteFunc(t.gateways, func(_ string, heard time.Time) bool { return now.Sub(heard) > 2*time.Second })
 		reply.Status = Status{t.Node.Name, p.Summary()}
-		if p.Warm() {
+		// A gateway goes on counting the requests of which the scheduler can't have heard, but not across its own restart.
+		if behind := now.Sub(t.followed); p.Warm() && behind < admission.Lifetime {
 			reply.Grant = new(p.Grant(len(t.gateways)))
+			reply.Grant.Behind = behind
 		}
 	})
 	return &reply, nil

@@ -71,6 +71,20 @@ type rig struct {
 	relistings float64 // that the test has given cause for
 
 	clockOffsets map[string]*atomic.Int64 // of each candidate's wall clock, in nanoseconds
+	following    sync.RWMutex             // while it is locked, no scheduler hears of a change
+}
+
+type stallable struct {
+	store.Store
+	following *sync.RWMutex
+}
+
+func (s stallable) Follow(ctx context.Context, f func(store.Change)) error {
+	return s.Store.Follow(ctx, func(change store.Change) {
+		s.following.RLock()
+		defer s.following.RUnlock()
+		f(change)
+	})
 }
 
 // A transcript is all that the nodes have logged.
@@ -172,7 +186,7 @@ func (r *rig) startCandidate(name string) {
 	credentials, log := must(rpc.LoadCredentials(config)), slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name)
 	r.Cleanup(credentials.Close)
 	c := scheduler.NewCandidate(scheduler.Config{
-		Node: config, Credentials: credentials, Store: builtin.NewClient(config, credentials), Metrics: registry,
+		Node: config, Credentials: credentials, Store: stallable{builtin.NewClient(config, credentials), &r.following}, Metrics: registry,
 		Clock: wallclock.New(config, credentials, log), Log: log,
 	})
 	r.candidates[name], r.registries = c, append(r.registries, registry)

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"context"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
@@ -25,4 +26,26 @@ func (c *Candidate) Freeze() (thaw func()) {
 	t := c.serving.Load()
 	t.mu.Lock()
 	return t.mu.Unlock
+}
+
+// OpenCalls counts the provers' calls besides polls.
+func (c *Candidate) OpenCalls() (n int) {
+	t := c.serving.Load()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range t.limiters {
+		n += p.bulk.open
+	}
+	return n
+}
+
+// FillReplicasBudgets leaves the scheduler as if replicas' calls held all the bytes that they may.
+func (c *Candidate) FillReplicasBudgets() (release func()) {
+	r := c.serving.Load().replicas
+	r.polls.held.Acquire(context.Background(), r.polls.size)
+	r.bulk.held.Acquire(context.Background(), r.bulk.size)
+	return func() {
+		r.polls.held.Release(r.polls.size)
+		r.bulk.held.Release(r.bulk.size)
+	}
 }

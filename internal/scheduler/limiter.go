@@ -1,8 +1,11 @@
 package scheduler
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -12,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
@@ -25,6 +29,7 @@ type proverLimiter struct {
 	uploading   map[uint64]bool // by attempt
 	downloading chan struct{}   // holds a token while it is being sent a piece of a file
 	news        chan struct{}   // closed when its orders change
+	used        time.Time       // when it last began a call
 }
 
 type callLimiter struct {
@@ -44,7 +49,11 @@ const (
 	// maxDownloads bounds the pieces in memory when a thousand provers load a version.
 	maxDownloads = 128
 	callLimit    = 2 * time.Minute
+	// maxShortBody bounds the requests of all calls but those in longBodies.
+	maxShortBody = 256
 )
+
+var longBodies = map[string]int64{proverapi.PollCall.Path: proverapi.PollCall.MaxRequest, proverapi.ResultCall.Path: proverapi.ResultCall.MaxRequest}
 
 // limiter needs the term's lock.
 func (t *term) limiter(name string) *proverLimiter {
@@ -84,6 +93,11 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 
+	// A body that waits unread is held in memory, so one that is too long must not wait.
+	if r.ContentLength < 0 || r.ContentLength > cmp.Or(longBodies[r.URL.Path], maxShortBody) {
+		w.WriteHeader(http.StatusRequestEntityTooLarge)
+		return
+	}
 	var v callInfo
 	v.ip, _, _ = net.SplitHostPort(r.RemoteAddr)
 	fmt.Sscanf(r.URL.RawQuery, proverapi.RefFormat, &v.ref.Term, &v.ref.Attempt) // if it fails, there is no such attempt
@@ -93,27 +107,71 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer leave()
+	control, downloading := http.NewResponseController(w), t.downloading
+	control.SetReadDeadline(time.Now().Add(callLimit))
+	var budgeted *budgetedCall
+	if pki.IsReplica(from.Name) {
+		size := r.ContentLength
+		budgeted = &budgetedCall{ResponseWriter: w, budget: t.replicas.bulk}
+		if l == &p.polls {
+			budgeted.budget, size = t.replicas.polls, pollSwell*size
+		}
+		if !budgeted.take(size) {
+			w.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		defer budgeted.release()
+		w, downloading = budgeted, t.replicas.downloading
+	}
+	var turns []chan struct{}
+	switch path := r.URL.Path; {
+	case path == proverapi.FileCall.Path:
+		turns = []chan struct{}{p.downloading, downloading}
+	case budgeted != nil && (path == proverapi.InputCall.Path || path == proverapi.ClaimsCall.Path):
+		turns = []chan struct{}{t.replicas.building}
+	}
 	if l.limiter.WaitN(ctx, 1+int(min(r.ContentLength/l.requestBytes, tokenBurst/2))) != nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
-	if r.URL.Path == proverapi.FileCall.Path {
-		for _, tokens := range []chan struct{}{p.downloading, t.downloading} {
-			select {
-			case tokens <- struct{}{}:
-				defer func() { <-tokens }()
-			case <-ctx.Done():
-				w.WriteHeader(http.StatusServiceUnavailable)
-				return
-			}
-		}
+	endTurns, ok := awaitTurns(ctx, r, turns)
+	defer endTurns()
+	if !ok {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
 	}
-	control, limit := http.NewResponseController(w), time.Now().Add(callLimit)
-	control.SetReadDeadline(limit)
-	control.SetWriteDeadline(limit)
+	if budgeted != nil {
+		budgeted.built = endTurns // from then on the budget bounds the reply
+	}
+	control.SetWriteDeadline(time.Now().Add(callLimit))
 	t.mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callInfoKey{}, v)))
 	sent, _ := strconv.Atoi(w.Header().Get("Content-Length"))
 	l.limiter.ReserveN(time.Now(), min(sent/bytesPerToken, tokenBurst))
+}
+
+// awaitTurns takes a token of each kind. It first reads the call's body, or a prover could keep a turn by sending none.
+func awaitTurns(ctx context.Context, r *http.Request, turns []chan struct{}) (end func(), ok bool) {
+	taken := 0
+	end = func() {
+		for ; taken > 0; taken-- {
+			<-turns[taken-1]
+		}
+	}
+	if len(turns) > 0 {
+		body, err := io.ReadAll(r.Body)
+		if err != nil {
+			return end, false
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+	}
+	for ; taken < len(turns); taken++ {
+		select {
+		case turns[taken] <- struct{}{}:
+		case <-ctx.Done():
+			return end, false
+		}
+	}
+	return end, true
 }
 
 // enter counts a call in, or returns the status with which to refuse it. A result
@@ -122,7 +180,11 @@ func (t *term) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (t *term) enter(name, path string, ref proverapi.Ref) (p *proverLimiter, l *callLimiter, leave func(), refusal int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.limiters[name] == nil && pki.IsReplica(name) && !t.replicas.names.Allow() {
+		return nil, nil, nil, http.StatusTooManyRequests
+	}
 	p = t.limiter(name)
+	p.used = time.Now()
 	if l = &p.bulk; path == proverapi.PollCall.Path || path == proverapi.TermCall.Path {
 		l = &p.polls
 	}

@@ -142,3 +142,32 @@ func TestATrialEndsWithItsCaller(t *testing.T) {
 	cancel()
 	r.eventually("the trial has ended", func() bool { return len(batches()) == 0 })
 }
+
+func TestASchedulerThatCannotHearTheStoresGrantsItsHeadroomOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	c := r.candidates["gateway-1"]
+	r.startProver("prover-1", "")
+	r.check(c.Trial(t.Context(), r.commitment))
+	// spend acts as if every request that is admitted may have been recorded.
+	spend := func(most int) (n int) {
+		for ; n < most; n++ {
+			permit, _ := c.Admit(t.Context(), "insurer-1", r.commitment)
+			if permit == nil {
+				break
+			}
+			permit.Spend()
+		}
+		return n
+	}
+	r.eventually("a request is admitted", func() bool { return spend(1) > 0 })
+
+	r.following.Lock()
+	first := spend(300_000) // more than there is memory for
+	time.Sleep(2 * time.Second)
+	if again := spend(300_000); again > first/2 {
+		t.Errorf("it admitted %d, and then %d more", first, again)
+	}
+	r.following.Unlock()
+	r.eventually("it learns that none was recorded, and admits more", func() bool { return spend(100) == 100 })
+}

@@ -43,6 +43,7 @@ type term struct {
 	files  *modelfile.Reader
 	// Each holds a token for every one in progress.
 	verifying, refereeing, downloading, sealing chan struct{}
+	replicas                                    replicaLimits
 	// logLimiter keeps provers from filling the log.
 	logLimiter *rate.Limiter
 	// makeSeal is proof.Seal, except in a test of its time limit.
@@ -59,6 +60,8 @@ type term struct {
 	// soughtElsewhere is when another gateway last said that provers were calling it.
 	soughtElsewhere time.Time
 	speedsSaved     time.Time
+	// The planner knows of every request that was accepted before followed.
+	followed time.Time
 }
 
 func newTerm(ctx context.Context, c *Candidate, number int64) *term {
@@ -67,6 +70,7 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 		Candidate: c, ctx: ctx, resign: resign, number: number, mux: http.NewServeMux(),
 		files:       modelfile.NewReader(c.Store),
 		makeSeal:    proof.Seal,
+		replicas:    newReplicaLimits(c.Node.ReplicaLimit()),
 		verifying:   make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)),
 		refereeing:  make(chan struct{}, 1),
 		sealing:     make(chan struct{}, maxSeals),
@@ -215,6 +219,9 @@ func (t *term) apply(p *plan.Planner, now time.Time, change store.Change) {
 	if !ok {
 		return
 	}
+	if !change.AsOf.IsZero() {
+		t.followed = change.AsOf
+	}
 	var unlisted map[queue.Key]*store.Request
 	if change.Reset {
 		unlisted = maps.Clone(t.requests)
@@ -254,6 +261,7 @@ func (t *term) tick() {
 			if n%int(time.Second/plan.TickEvery) == 0 {
 				snapshot := p.Snapshot()
 				t.metrics.observe(snapshot, len(t.requests), t.Node.Deadline.Duration)
+				t.forgetLimiters(now)
 				for _, v := range t.versions {
 					v.dropIdleWeights(now)
 				}
@@ -293,8 +301,12 @@ func (t *term) execute(c command.Command) {
 		go t.finish(t.batches[c.Batch], c)
 		delete(t.batches, c.Batch)
 	case command.Drop:
-		// The stores drop its record by themselves, since no member is open.
 		delete(t.batches, c.Batch)
+		// Otherwise no member is open, and the stores drop its record by themselves.
+		if c.Requeued {
+			t.Log.Warn("a batch is given up for smaller ones, since no prover that delivers has the memory for it", "batch", c.Batch.ID, "rows", c.Batch.Rows)
+			go t.Store.DropBatch(t.ctx, c.Batch.ID)
+		}
 	case command.Expire:
 		t.expire(c.Keys)
 	case command.Measured:
