@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -59,6 +60,10 @@ func (c *retireKeyCmd) Run(ctx context.Context, con *console) error {
 	if _, err := loadLayout(c.Dir); err != nil {
 		return err
 	}
+	unretired, err := deploy.Unretired(c.Dir)
+	if err != nil {
+		return err
+	}
 	untold, err := deploy.RetireKey(ctx, c.Dir, c.Kind, c.Force)
 	if _, ok := errors.AsType[deploy.Untold](err); ok {
 		return unreachableError(fmt.Errorf("%w\nNothing was retired. %s Then run 'keys retire %s', or give that --force", err, copyKeys, c.Kind))
@@ -68,6 +73,10 @@ func (c *retireKeyCmd) Run(ctx context.Context, con *console) error {
 	}
 	if len(untold) > 0 {
 		return reportKey(con, c.Dir, c.Kind, untold, "The old one is retired at the nodes that answered.")
+	}
+	if !slices.Contains(unretired, c.Kind) {
+		con.result(map[string]any{"kind": c.Kind}, "No earlier %s was left to retire. The nodes have only the present one.", c.Kind)
+		return nil
 	}
 	return reportKey(con, c.Dir, c.Kind, nil, "The old one is retired.")
 }
@@ -128,6 +137,12 @@ func (c *keysStatusCmd) Run(ctx context.Context, con *console) error {
 	table.Flush()
 	for _, kind := range status.Unretired {
 		fmt.Fprintf(&text, "An earlier %s has not been retired.\n", kind)
+	}
+	for _, kind := range status.Interrupted {
+		fmt.Fprintf(&text, "A replacement was interrupted. Run it again: sliceproof keys replace %s --dir %s\n", kind, c.Dir)
+	}
+	for _, kind := range status.Lost {
+		fmt.Fprintf(&text, "This folder's %s has been retired, and no node uses it. Run: sliceproof keys replace %[1]s --dir %s\n", kind, c.Dir)
 	}
 	con.result(status, "%s", strings.TrimSpace(text.String()))
 	return nil

@@ -207,3 +207,11 @@ func SaveStore(path string, p Peer) error {
 	c.Stores = WithStore(c.Stores, p)
 	return WriteJSON(path, &c)
 }
+
+// Replacements counts the times that any of the stores has been replaced.
+func Replacements(stores []Peer) (n int) {
+	for _, p := range stores {
+		n += p.Generation
+	}
+	return n
+}

@@ -17,9 +17,17 @@ import (
 type keyring struct {
 	dir       string
 	authority *pki.Authority
-	secrets   pki.Secrets
+	secrets   secrets
 	// layout has the tokens themselves, and the log's public keys.
 	layout *Layout
+}
+
+// secrets are the file secretsFile.
+type secrets struct {
+	pki.Secrets
+	pki.History
+	// Replacing lists the kinds whose replacement has begun, and whose new key is not yet in all of the operator's files.
+	Replacing []KeyKind `json:"replacing,omitempty"`
 }
 
 const secretsFile = "gateway-secrets.json"
@@ -50,6 +58,11 @@ func loadKeyring(dir string, l *Layout) (*keyring, error) {
 
 func (k *keyring) saveSecrets() error {
 	return cluster.WriteJSON(filepath.Join(k.dir, secretsFile), k.secrets)
+}
+
+// keys are those of the keyring that a gateway would hold.
+func (k *keyring) keys() *pki.Keys {
+	return &pki.Keys{Trusted: k.authority.Trusted, Secrets: k.secrets.Secrets}
 }
 
 // addToken makes a token, and adds its hash to a list.
@@ -85,9 +98,9 @@ func (k *keyring) writeKeys(c *cluster.Config, path string, renew bool) error {
 			return err
 		}
 	}
-	keys.Trusted = k.authority.Trusted
+	keys.Trusted, keys.History = k.authority.Trusted, k.secrets.History
 	if c.Role == cluster.Gateway {
-		keys.Secrets = k.secrets
+		keys.Secrets = k.secrets.Secrets
 	}
 	if c.Name == cluster.Replica {
 		keys.EnrolmentToken = k.layout.EnrolmentToken

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 )
 
@@ -19,18 +20,22 @@ type KeysStatus struct {
 	Nodes []NodeKeys `json:"nodes"`
 	// Unretired lists the kinds of which an earlier key still works.
 	Unretired []KeyKind `json:"unretired"`
+	// Interrupted lists the kinds whose replacement must be run again.
+	Interrupted []KeyKind `json:"interrupted,omitempty"`
+	// Lost lists the kinds of which the folder has only retired keys, as when it has been put back from a backup.
+	Lost []string `json:"lost,omitempty"`
 }
 
 // NodeKeys are one node's.
 type NodeKeys struct {
 	Name string `json:"name"`
-	// Current says that the node uses the keys.json that the operator's folder has for it.
+	// Current says that the node uses the keys.json that the operator's folder has for it, and that this has the newest keys.
 	Current bool                 `json:"current"`
 	Expires map[string]time.Time `json:"expires,omitempty"`
 	Error   string               `json:"error,omitempty"`
 }
 
-// KeysOf asks every node about its keys.
+// KeysOf asks every node about its keys. It returns ErrOldCopy if the folder is one.
 func KeysOf(ctx context.Context, dir string) (*KeysStatus, error) {
 	l, err := Load(dir)
 	if err != nil {
@@ -44,7 +49,11 @@ func KeysOf(ctx context.Context, dir string) (*KeysStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	status := &KeysStatus{Unretired: k.unretired()}
+	retired, err := k.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status := &KeysStatus{Unretired: k.unretired(), Interrupted: k.secrets.Replacing, Lost: k.keys().Without(retired).Lost}
 	var mu sync.Mutex
 	failed, err := callNodes(ctx, dir, holders, func(ctx context.Context, admin *rpc.Credentials, c *cluster.Config) error {
 		report, err := rpc.KeysCall.Call(ctx, admin, c.Self(), &struct{}{})
@@ -54,7 +63,7 @@ func KeysOf(ctx context.Context, dir string) (*KeysStatus, error) {
 		file, _ := os.ReadFile(c.Keys) // a node is not current with a file that is missing
 		mu.Lock()
 		defer mu.Unlock()
-		status.Nodes = append(status.Nodes, NodeKeys{Name: c.Name, Current: report.File == sha256.Sum256(file), Expires: report.Expires})
+		status.Nodes = append(status.Nodes, NodeKeys{Name: c.Name, Current: report.File == sha256.Sum256(file) && k.isNewest(c, file), Expires: report.Expires})
 		return nil
 	})
 	for name, err := range failed {
@@ -62,6 +71,25 @@ func KeysOf(ctx context.Context, dir string) (*KeysStatus, error) {
 	}
 	slices.SortFunc(status.Nodes, func(a, b NodeKeys) int { return strings.Compare(a.Name, b.Name) })
 	return status, err
+}
+
+// isNewest is false of a node's file if a command was interrupted before it wrote that.
+func (k *keyring) isNewest(c *cluster.Config, file []byte) bool {
+	want := k.keys()
+	if c.Role != cluster.Gateway {
+		want.Secrets = pki.Secrets{}
+	}
+	keys, err := pki.ParseKeys(file)
+	return err == nil && slices.Equal(keys.Fingerprints(), want.Fingerprints())
+}
+
+// Unretired lists the kinds of which the operator's folder has an earlier key.
+func Unretired(dir string) ([]KeyKind, error) {
+	k, err := loadKeyring(dir, nil)
+	if err != nil {
+		return nil, err
+	}
+	return k.unretired(), nil
 }
 
 func (k *keyring) unretired() []KeyKind {

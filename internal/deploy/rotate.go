@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -48,7 +49,7 @@ func (u Untold) Error() string {
 // for the named nodes, or with no names for all and for the operator.
 func ReplaceKey(ctx context.Context, dir string, kind KeyKind, names []string) (untold Untold, err error) {
 	err = editKeys(dir, kind, names, func(k *keyring, holders []*cluster.Config) error {
-		if err := k.replace(kind); err != nil {
+		if err := k.replace(ctx, kind); err != nil {
 			return err
 		}
 		var err error
@@ -62,6 +63,12 @@ func ReplaceKey(ctx context.Context, dir string, kind KeyKind, names []string) (
 // error and retires nothing while a node lacks the new key, since that node would be shut out.
 func RetireKey(ctx context.Context, dir string, kind KeyKind, force bool) (untold Untold, err error) {
 	err = editKeys(dir, kind, nil, func(k *keyring, holders []*cluster.Config) error {
+		if err := k.checkNewest(kind); err != nil {
+			return err
+		}
+		if _, err := k.survey(ctx); err != nil {
+			return err
+		}
 		behind, err := k.distribute(ctx, holders, false)
 		if err != nil {
 			return err
@@ -118,7 +125,33 @@ func (k *keyring) holders(kind KeyKind, names []string) (holders []*cluster.Conf
 	return holders, nil
 }
 
-func (k *keyring) replace(kind KeyKind) (err error) {
+// replace has the new key in all of the operator's files before any node is given it. Until then Replacing keeps
+// RetireKey from taking the old key for the new.
+func (k *keyring) replace(ctx context.Context, kind KeyKind) error {
+	if kind == Certificates {
+		_, err := k.survey(ctx)
+		return err
+	}
+	others := slices.DeleteFunc(slices.Clone(k.secrets.Replacing), func(other KeyKind) bool { return other == kind })
+	k.secrets.Replacing = append(others, kind)
+	if err := k.saveSecrets(); err != nil {
+		return err
+	}
+	if _, err := k.survey(ctx); err != nil {
+		return err
+	}
+	k.secrets.Step()
+	if err := k.add(kind); err != nil {
+		return err
+	}
+	if err := k.layout.save(k.dir); err != nil {
+		return err
+	}
+	k.secrets.Replacing = others
+	return k.saveSecrets()
+}
+
+func (k *keyring) add(kind KeyKind) (err error) {
 	switch l := k.layout; kind {
 	case Authority:
 		k.authority, err = pki.NewAuthority(k.dir, k.authority)
@@ -138,24 +171,79 @@ func (k *keyring) replace(kind KeyKind) (err error) {
 	return k.saveSecrets()
 }
 
-// retire drops every key of a kind but the one that cluster.json names. That is not always the newest, since a
-// replacement may have been interrupted before it saved cluster.json.
+// retire drops every key of a kind but the newest. Call checkNewest first.
 func (k *keyring) retire(kind KeyKind) error {
+	before := k.keys().Fingerprints()
 	switch s := &k.secrets; kind {
 	case Authority:
-		return k.authority.Retire(k.dir)
+		k.authority.Trusted = k.authority.Trusted[:1]
 	case AdminToken:
 		s.AdminTokens = []string{cluster.HashToken(k.layout.AdminToken)}
 	case EnrolmentToken:
 		s.EnrolmentTokens = []string{cluster.HashToken(k.layout.EnrolmentToken)}
 	case LogKey:
-		i := slices.IndexFunc(s.LogKeys, func(key pki.LogKey) bool { return key.Matches(k.layout.LogKey) })
-		if i < 0 {
-			return fmt.Errorf("%s lacks the log key that cluster.json names", secretsFile)
-		}
-		s.LogKeys = s.LogKeys[i : i+1]
+		s.LogKeys = s.LogKeys[len(s.LogKeys)-1:]
 	}
-	return k.saveSecrets()
+	kept := k.keys().Fingerprints()
+	dropped := slices.DeleteFunc(before, func(key string) bool { return slices.Contains(kept, key) })
+	if len(dropped) == 0 {
+		return nil
+	}
+	k.secrets.Step(dropped...)
+	if err := k.saveSecrets(); err != nil || kind != Authority {
+		return err
+	}
+	return k.authority.Retire(k.dir)
+}
+
+// checkNewest refuses a folder in which one file has been put back from an earlier time, since retire would then keep
+// the old key and drop the new.
+func (k *keyring) checkNewest(kind KeyKind) error {
+	s, l := k.secrets, k.layout
+	last := func(hashes []string, token string) bool {
+		return len(hashes) > 0 && hashes[len(hashes)-1] == cluster.HashToken(token)
+	}
+	switch {
+	case slices.Contains(s.Replacing, kind):
+		return fmt.Errorf("the last replacement was interrupted, so nothing was retired: run 'keys replace %s' again", kind)
+	case kind == Authority && !k.authority.IsNewest(),
+		kind == AdminToken && !last(s.AdminTokens, l.AdminToken),
+		kind == EnrolmentToken && !last(s.EnrolmentTokens, l.EnrolmentToken),
+		kind == LogKey && (len(s.LogKeys) == 0 || !s.LogKeys[len(s.LogKeys)-1].Matches(l.LogKey)):
+		return fmt.Errorf("the files in %s disagree on the newest %s, so nothing was retired: run 'keys replace %[2]s' again", k.dir, kind)
+	}
+	return nil
+}
+
+// ErrOldCopy means that the cluster's keys have been changed from another copy of the operator's folder.
+var ErrOldCopy = errors.New("this folder is an old copy: use the one from which the keys were last changed, and give no node this one's files")
+
+// survey asks the gateways whether the folder is an old copy, and returns which of its keys they know to be retired. One
+// that does not answer is passed over, since a node refuses an old copy's keys by itself.
+func (k *keyring) survey(ctx context.Context) (retired map[string]bool, _ error) {
+	admin, err := LoadAdmin(k.dir)
+	if err != nil {
+		return nil, err
+	}
+	answers := make([]*rpc.KeysHistory, len(admin.Gateways))
+	var calls sync.WaitGroup
+	for i, gateway := range admin.Gateways {
+		calls.Go(func() { answers[i], _ = rpc.AskHistory(ctx, k.keys(), gateway) })
+	}
+	calls.Wait()
+	retired = map[string]bool{}
+	for i, h := range answers {
+		if h == nil {
+			continue
+		}
+		if !k.secrets.Has(h.LastStep) || admin.External == nil && h.Replacements > cluster.Replacements(admin.Stores) {
+			return nil, fmt.Errorf("%s has seen a change that %s lacks, so %w", admin.Gateways[i].Name, k.dir, ErrOldCopy)
+		}
+		for _, key := range h.Retired {
+			retired[key] = true
+		}
+	}
+	return retired, ctx.Err()
 }
 
 // distribute writes each holder's keys.json, and sends it to the running node.
@@ -165,13 +253,19 @@ func (k *keyring) distribute(ctx context.Context, holders []*cluster.Config, ren
 			return nil, err
 		}
 	}
-	return callNodes(ctx, k.dir, holders, func(ctx context.Context, admin *rpc.Credentials, c *cluster.Config) error {
+	untold, err := callNodes(ctx, k.dir, holders, func(ctx context.Context, admin *rpc.Credentials, c *cluster.Config) error {
 		file, err := os.ReadFile(c.Keys)
 		if err == nil {
 			_, err = rpc.SetKeysCall.Call(ctx, admin, c.Self(), &file)
 		}
 		return err
 	})
+	for _, c := range holders {
+		if c.Role != cluster.Prover && errors.Is(untold[c.Name], rpc.ErrOldCopy) { // a prover could say that to obstruct
+			return nil, fmt.Errorf("%s has seen a change that %s lacks, so %w", c.Name, k.dir, ErrOldCopy)
+		}
+	}
+	return untold, err
 }
 
 // callNodes makes a call as the operator to each holder that has an address, and returns those for which it failed.

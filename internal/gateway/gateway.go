@@ -56,11 +56,12 @@ type gateway struct {
 	log      *logger
 	stores   store.Store
 
-	tokens    *tokens.Table
-	rates     *rates.Limiter
-	resources *call.Resources
-	results   *results.Reader
-	handlers  handlers
+	credentials *rpc.Credentials
+	tokens      *tokens.Table
+	rates       *rates.Limiter
+	resources   *call.Resources
+	results     *results.Reader
+	handlers    handlers
 
 	stopping chan struct{} // closed to end every wait
 }
@@ -71,14 +72,16 @@ func newGateway(
 ) *gateway {
 	leader := func() string { return network.Status().Scheduler }
 	g := &gateway{
-		deadline:  config.Deadline.Duration,
-		log:       &logger{Logger: log, sometimes: rate.Sometimes{Interval: time.Second}},
-		stores:    stores,
-		tokens:    tokens.Load(config, credentials.Keys),
-		rates:     rates.New(config.Name, config.Gateways, credentials, leader),
-		resources: call.NewResources(),
-		stopping:  make(chan struct{}),
+		deadline:    config.Deadline.Duration,
+		log:         &logger{Logger: log, sometimes: rate.Sometimes{Interval: time.Second}},
+		stores:      stores,
+		credentials: credentials,
+		tokens:      tokens.Load(config, credentials.Keys),
+		rates:       rates.New(config.Name, config.Gateways, credentials, leader),
+		resources:   call.NewResources(),
+		stopping:    make(chan struct{}),
 	}
+	credentials.HearOfRetired(g.tokens.RetiredKeys(), false)
 	g.divideBudget()
 
 	versions := catalog.New(stores)
@@ -93,7 +96,7 @@ func newGateway(
 	}
 	state := status.New(status.Config{
 		Node: config, Dialer: credentials, Health: stores.Health, Scheduler: network, Catalog: versions, Clock: clock,
-		TokensHeard: g.tokens.Heard, Activity: counts.Activity,
+		TokensHeard: func() bool { return g.tokens.Heard() && credentials.Keys().CanSign() }, Activity: counts.Activity,
 	})
 	g.handlers = handlers{
 		requests: &requests.Handler{

@@ -151,6 +151,8 @@ func (g *gateway) enter(c *call.Call, rt route) error {
 		return call.ErrUnsure
 	case rt.access == admin && c.Tenant != tokens.Admin:
 		return problem.New(http.StatusForbidden, "this call takes the admin's token")
+	case rt.access == admin && rt.method != http.MethodGet && !g.tokens.Heard():
+		return call.ErrUnsure // the stores may know that the token has been retired
 	case rt.access == tenants && c.Tenant == tokens.Admin:
 		return problem.New(http.StatusForbidden, "this call takes a tenant's token")
 	}

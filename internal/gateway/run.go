@@ -89,6 +89,7 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 		return rpc.ServeMetrics(life, config.MetricsListen, registry, func() bool { return ctx.Err() == nil })
 	})
 	group.Go(func() error { g.handlers.log.Follow(ctx); return nil })
+	group.Go(func() error { credentials.FollowRetirements(ctx); return nil })
 	group.Go(func() error { clock.Run(ctx); return nil })
 	group.Go(func() error { candidate.Run(ctx); return nil })
 	err = group.Wait()

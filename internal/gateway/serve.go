@@ -60,6 +60,10 @@ func (g *gateway) readTokens(ctx context.Context) {
 	defer cancel()
 	changes, err := g.stores.Tokens(ctx, store.Tokens{})
 	changed := err == nil && g.tokens.Merge(*changes)
+	g.tokens.NoteRetired()
+	if changed {
+		g.credentials.HearOfRetired(g.tokens.RetiredKeys(), true) // before Save lets the admin in
+	}
 	if err := g.tokens.Save(); err != nil {
 		g.log.warnSometimes("the changes to the tokens could not be saved", "error", err)
 	}
@@ -67,10 +71,11 @@ func (g *gateway) readTokens(ctx context.Context) {
 		g.divideBudget()
 		g.log.Info("read the tokens", "tenants", g.tokens.Tenants())
 	}
-	// Only a restore takes changes from the stores. They are put back, so that all gateways agree again.
+	// The stores learn of retired keys in this way. What a restore has taken from them is put back too, so that all
+	// gateways agree again.
 	if err == nil && g.tokens.AddTo(changes) {
 		if _, err := g.stores.Tokens(ctx, *changes); err == nil {
-			g.log.Warn("gave the stores the changes to the tokens that they had lost")
+			g.log.Info("gave the stores the changes to the tokens and keys that they lacked")
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/json"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -13,9 +14,12 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/metrics"
 	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -227,4 +231,51 @@ func TestATokenThatIsRevokedDuringItsBodyChangesNothing(t *testing.T) {
 	}
 	g.call(alice, "GET /v1/requests/a", "").is(404)
 	g.call(alice, "GET /v1/models", "").is(200, `"active":"`+second.Commitment().String())
+}
+
+func TestAGatewayThatStartsFromAnOldFolderUsesNoRetiredKey(t *testing.T) {
+	h := newHarness(t)
+	config, replica := h.Config("gateway-1"), h.Config(cluster.Replica)
+	old, err := os.ReadFile(config.Keys)
+	h.must(err)
+	for _, kind := range []deploy.KeyKind{deploy.AdminToken, deploy.EnrolmentToken, deploy.LogKey} {
+		_, err := deploy.ReplaceKey(t.Context(), h.Dir, kind, nil)
+		h.must(err)
+		_, err = deploy.RetireKey(t.Context(), h.Dir, kind, true)
+		h.must(err)
+	}
+	g := h.newGateway()
+	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() })
+	until(func() bool {
+		g.readTokens(t.Context())
+		known, err := h.stores.Tokens(t.Context(), store.Tokens{})
+		return err == nil && !g.tokens.AddTo(known)
+	})
+	h.must(os.RemoveAll(config.Data))
+	h.must(os.WriteFile(config.Keys, old, 0o600))
+	var stolen pki.Keys
+	h.must(cluster.ReadJSON(replica.Keys, &stolen))
+	stolen.EnrolmentToken = h.EnrolmentToken
+	h.must(cluster.WriteJSON(replica.Keys, &stolen))
+
+	// Until the stores have answered, it can't know.
+	g = h.newGateway()
+	private, err := net.Listen("tcp", config.Listen)
+	h.must(err)
+	go g.credentials.Serve(t.Context(), private, nil)
+	thief, err := rpc.LoadCredentials(replica)
+	h.must(err)
+	if _, err := thief.Enrol(t.Context(), pki.NewKey()); err == nil {
+		t.Error("the retired enrolment token got a certificate")
+	}
+	w, r := httptest.NewRecorder(), httptest.NewRequest("PUT", "/v1/admin/models/fraud/active", nil)
+	r.Header.Set("Authorization", "Bearer "+h.AdminToken)
+	g.serveRoute(route{method: "PUT", access: admin, handle: func(*call.Call) error { return nil }})(w, r)
+	if w.Code != 503 {
+		t.Errorf("a change with the retired admin's token got %d", w.Code)
+	}
+
+	f := h.start()
+	f.call(tokens.Admin, "GET /v1/admin/status", "").is(401)
+	f.call(alice, "GET /v1/checkpoint", "").is(503)
 }

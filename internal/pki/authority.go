@@ -99,6 +99,9 @@ func (a *Authority) Retire(dir string) error {
 	return a.save(dir)
 }
 
+// IsNewest is false if ca.pem lists a later authority than that of ca.key.
+func (a *Authority) IsNewest() bool { return len(a.Trusted) > 0 && a.Trusted[0].Equal(a.pair.Leaf) }
+
 // Signed says whether a certificate is of this authority, and not of an earlier one.
 func (a *Authority) Signed(p *Pair) bool {
 	return p != nil && p.Leaf.CheckSignatureFrom(a.pair.Leaf) == nil

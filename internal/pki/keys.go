@@ -22,6 +22,9 @@ import (
 // Being one file, they change in one step. Once they are in use they are only read.
 type Keys struct {
 	Trusted Roots `json:"trusted"`
+	History
+	// Lost is set by Without.
+	Lost []string `json:"-"`
 	// Node is how other nodes know this one. The replicas' folder has the EnrolmentToken instead.
 	Node           *Pair  `json:"node,omitempty"`
 	EnrolmentToken string `json:"enrolment_token,omitempty"`
@@ -40,23 +43,6 @@ type Secrets struct {
 	EnrolmentTokens []string `json:"enrolment_tokens,omitempty"`
 	// LogKeys all sign each of the transparency log's notes.
 	LogKeys []LogKey `json:"log_keys,omitempty"`
-}
-
-// Follow reports whether s can be one step of a replacement away from earlier. No step changes all the entries of a list.
-func (s Secrets) Follow(earlier Secrets) bool {
-	return overlap(s.AdminTokens, earlier.AdminTokens) && overlap(s.EnrolmentTokens, earlier.EnrolmentTokens) &&
-		overlap(s.logKeyTexts(), earlier.logKeyTexts())
-}
-
-func overlap(now, earlier []string) bool {
-	return len(earlier) == 0 || slices.ContainsFunc(now, func(entry string) bool { return slices.Contains(earlier, entry) })
-}
-
-func (s Secrets) logKeyTexts() (texts []string) {
-	for _, key := range s.LogKeys {
-		texts = append(texts, key.text)
-	}
-	return texts
 }
 
 // ParseKeys reads a keys.json.

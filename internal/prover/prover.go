@@ -98,6 +98,7 @@ func Run(ctx context.Context, config *cluster.Config, faults Faults, log *slog.L
 		log.Info("enrolled", "name", config.Name)
 		go enrolment.renew(ctx)
 	}
+	go credentials.FollowRetirements(ctx)
 	mux := http.NewServeMux()
 	proverapi.BoundaryCall.Handle(mux, n.boundaries.serve)
 	servers.Go(func() error { return credentials.Serve(ctx, listener, limitCallers(mux)) })

@@ -17,7 +17,7 @@ import (
 // A replica is a prover whose folder holds a token in place of a certificate, so that any number can
 // start from one folder. It makes a key that never leaves its memory, and a gateway certifies that.
 
-// enrolCall is the only call that needs no certificate.
+// enrolCall needs no certificate.
 var enrolCall = Method[enrolment, enrolled]{Path: "/cluster/enrol", Callers: []cluster.Role{""}, MaxRequest: 1 << 10}
 
 type enrolment struct {
@@ -39,17 +39,20 @@ const enrolTime = 3 * time.Second
 // Enrol gets a replica a certificate for key from whichever gateway first gives one, and returns its name.
 // The replica then trusts the authorities that the gateway does. It may enrol again at any time.
 func (c *Credentials) Enrol(ctx context.Context, key crypto.Signer) (name string, _ error) {
-	// The token is read afresh, since it may have been replaced.
-	var folder pki.Keys
-	if err := cluster.ReadJSON(c.config.Keys, &folder); err != nil {
-		return "", err
+	// The token and the authorities may have been replaced. If the file can't be read, the last good one serves.
+	c.readKeys(nil)
+	c.reading.Lock()
+	keys := c.Keys()
+	if len(keys.Trusted) == 0 {
+		keys = c.held // a retired authority still vouches for the next
 	}
+	c.reading.Unlock()
 	public, err := x509.MarshalPKIXPublicKey(key.Public())
 	if err != nil {
 		return "", err
 	}
 	host, _ := os.Hostname()
-	call := enrolCall.Prepare(&enrolment{folder.EnrolmentToken, host, public})
+	call := enrolCall.Prepare(&enrolment{keys.EnrolmentToken, host, public})
 
 	ctx, cancel := context.WithTimeout(ctx, enrolTime)
 	defer cancel()
@@ -60,7 +63,7 @@ func (c *Credentials) Enrol(ctx context.Context, key crypto.Signer) (name string
 	answers := make(chan answer, len(c.config.Gateways))
 	for _, gateway := range c.config.Gateways {
 		go func() {
-			reply, err := call(ctx, anonymous{c.Keys().Trusted}, gateway)
+			reply, err := call(ctx, anonymous{keys.Trusted}, gateway)
 			answers <- answer{reply, err}
 		}()
 	}
@@ -77,11 +80,15 @@ func (c *Credentials) Enrol(ctx context.Context, key crypto.Signer) (name string
 
 func (c *Credentials) useEnrolled(key crypto.Signer, reply *enrolled) (name string, _ error) {
 	pair, err := pki.NewPair(key, reply.Chain)
-	keys := &pki.Keys{Node: pair}
-	if err := errors.Join(err, keys.Trusted.UnmarshalText(reply.Trusted)); err != nil {
+	var trusted pki.Roots
+	if err := errors.Join(err, trusted.UnmarshalText(reply.Trusted)); err != nil {
 		return "", err
 	}
-	c.use(keys)
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	c.held = new(*c.held)
+	c.held.Node, c.held.Trusted = pair, trusted
+	c.use(c.held.Without(*c.retired.Load()))
 	return pair.Leaf.Subject.CommonName, nil
 }
 
@@ -99,7 +106,11 @@ const enrolProtocol = "http/1.1"
 // strangersHandler answers those who have shown a gateway no certificate.
 func (c *Credentials) strangersHandler() http.Handler {
 	mux := http.NewServeMux()
+	historyCall.Handle(mux, c.tellHistory)
 	enrolCall.Handle(mux, func(_ context.Context, _ pki.Identity, e *enrolment) (*enrolled, error) {
+		if c.unsure.Load() {
+			return nil, errors.New("this gateway has yet to hear from the stores, and can't check the token")
+		}
 		keys := c.Keys()
 		if !slices.Contains(keys.EnrolmentTokens, cluster.HashToken(e.Token)) {
 			return nil, ErrEnrolmentToken

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,7 +56,10 @@ func (c *Credentials) Report(log *slog.Logger, metrics prometheus.Registerer) {
 
 func (c *Credentials) expiries() map[string]time.Time {
 	keys := c.Keys()
-	expires := map[string]time.Time{"authority": keys.Trusted[0].NotAfter}
+	expires := map[string]time.Time{}
+	if len(keys.Trusted) > 0 {
+		expires["authority"] = keys.Trusted[0].NotAfter
+	}
 	if keys.Node != nil {
 		expires["node"] = keys.Node.Leaf.NotAfter
 	}
@@ -77,9 +82,8 @@ func (c *Credentials) followKeys(ctx context.Context) {
 	}
 }
 
-// errOutOfStep keeps an old copy of the operator's folder from bringing retired secrets back.
-var errOutOfStep = errors.New("the gateway has other tokens or another log key than the operator's folder: " +
-	"either it missed a replacement, or that folder is an old copy and must not be used")
+// ErrOldCopy refuses keys from a folder that lacks a change which the node has seen.
+var ErrOldCopy = &Error{"old-copy", "the node has seen a change of keys that the operator's folder lacks"}
 
 // readKeys starts using keys.json if it has changed. It first replaces the file with wanted, unless that is nil.
 func (c *Credentials) readKeys(wanted []byte) error {
@@ -96,18 +100,36 @@ func (c *Credentials) readKeys(wanted []byte) error {
 	if err == nil {
 		err = c.checkOwn(keys)
 	}
-	if err == nil && write && !keys.Follow(c.Keys().Secrets) {
-		err = errOutOfStep
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.config.Keys, err)
 	}
-	if err == nil && write {
+	if c.held != nil && c.config.Name == cluster.Replica {
+		// A replica keeps what it was given when it enrolled, which may be newer than its file.
+		keys.Node = c.held.Node
+		for _, root := range c.held.Trusted {
+			if !slices.ContainsFunc(keys.Trusted, root.Equal) {
+				keys.Trusted = append(keys.Trusted, root)
+			}
+		}
+	}
+	retired := c.retiredWith(keys.Retired)
+	usable := keys.Without(retired)
+	switch now := c.Keys(); {
+	case now == nil:
+	case write && !keys.Has(now.Last()), write && keys.Node != nil && now.Node != nil && pki.Generation(keys.Node.Leaf) < pki.Generation(now.Node.Leaf):
+		err = ErrOldCopy
+	case len(usable.Lost) > len(now.Lost):
+		err = fmt.Errorf("it is an old copy, in which every %s has been retired", strings.Join(usable.Lost, " and "))
+	case write:
 		err = durable.WriteFile(c.config.Keys, file)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.config.Keys, err)
 	}
-	c.keysFile = file
-	c.use(keys)
-	c.log.Info("the keys have changed", "authorities", len(keys.Trusted), "expires", c.expiries())
+	c.keysFile, c.held = file, keys
+	c.retired.Store(&retired)
+	c.use(usable)
+	c.log.Info("the keys have changed", "authorities", len(usable.Trusted), "expires", c.expiries())
 	return nil
 }
 

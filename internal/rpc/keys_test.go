@@ -204,8 +204,8 @@ func TestAnOldCopyOfTheFolderBringsNoRetiredKeyBack(t *testing.T) {
 		must(deploy.ReplaceKey(t.Context(), dir, kind, nil))
 		must(deploy.RetireKey(t.Context(), dir, kind, false))
 		newest := gateway.Keys()
-		untold := must(deploy.ReplaceKey(t.Context(), old, deploy.Certificates, []string{"gateway-1"}))
-		if untold["gateway-1"] == nil || gateway.Keys() != newest {
+		_, err := deploy.ReplaceKey(t.Context(), old, deploy.Certificates, []string{"gateway-1"})
+		if !errors.Is(err, deploy.ErrOldCopy) || gateway.Keys() != newest {
 			t.Errorf("the gateway took the retired %s", kind)
 		}
 	}

@@ -33,8 +33,11 @@ type Credentials struct {
 
 	keys          atomic.Pointer[pki.Keys]
 	foreignPublic atomic.Pointer[tls.Certificate]
-	reading       sync.Mutex // held while keys.json is read or written
-	keysFile      []byte     // from which keys came
+	reading       sync.Mutex                      // held while keys.json is read or written
+	keysFile      []byte                          // from which held came
+	held          *pki.Keys                       // keys, with the retired ones still among them
+	retired       atomic.Pointer[map[string]bool] // replaced while reading is held, and never changed in place
+	unsure        atomic.Bool                     // whether a gateway has yet to hear what the stores know to be retired
 
 	mu         sync.Mutex
 	stores     []cluster.Peer             // replaced, never changed in place
@@ -51,6 +54,7 @@ func LoadCredentials(config *cluster.Config) (*Credentials, error) {
 	if c.config.WallClock == nil {
 		c.config.WallClock = time.Now
 	}
+	c.retired.Store(&map[string]bool{})
 	if err := errors.Join(c.readKeys(nil), c.readPublic()); err != nil {
 		return nil, err
 	}
@@ -104,9 +108,7 @@ func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler)
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if c.config.Name != cluster.Replica {
-		go c.followKeys(ctx)
-	}
+	go c.followKeys(ctx)
 	limited := limitStrangers(l, strangerLimit())
 	limited.replicaLimit = c.config.ReplicaLimit()
 	limited.secure = true

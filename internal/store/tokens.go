@@ -3,11 +3,12 @@ package store
 import (
 	"maps"
 	"slices"
+	"strings"
 )
 
 // Tokens are the changes to the tenants' tokens since the cluster was laid out. A
 // token is known by its cluster.HashToken. Revoked also has the RevokedProver
-// of each revoked prover.
+// of each revoked prover, and the RetiredKey of each retired key.
 //
 // Both sets only grow, and revoking wins. So changes can be merged in any order,
 // and a call that arrives late can't bring a revoked token back.
@@ -34,6 +35,19 @@ func (l Limits) Allow(model string) bool {
 
 // RevokedProver stands for a prover in Tokens.Revoked. It goes by the name, which outlasts any one certificate.
 func RevokedProver(name string) string { return "prover " + name }
+
+// RetiredKey stands for a key in Tokens.Revoked, given its fingerprint.
+func RetiredKey(fingerprint string) string { return "key " + fingerprint }
+
+// RetiredKeys returns the fingerprints that are in t.Revoked.
+func (t *Tokens) RetiredKeys() (fingerprints []string) {
+	for entry := range t.Revoked {
+		if fingerprint, ok := strings.CutPrefix(entry, RetiredKey("")); ok {
+			fingerprints = append(fingerprints, fingerprint)
+		}
+	}
+	return fingerprints
+}
 
 // Merge adds other's changes to t, and reports whether any was new.
 func (t *Tokens) Merge(other Tokens) bool {

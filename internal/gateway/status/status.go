@@ -36,7 +36,7 @@ type Config struct {
 	Scheduler Scheduler
 	Catalog   *catalog.Catalog
 	Clock     *wallclock.Clock
-	// TokensHeard reports whether the gateway has read the tokens from the stores.
+	// TokensHeard reports whether the gateway has read the tokens from the stores, and has a key for the log.
 	TokensHeard func() bool
 	// Activity returns this gateway's recent submissions, in steps counted back from now.
 	Activity func(now time.Time) *metrics.Activity

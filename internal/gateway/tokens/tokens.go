@@ -41,7 +41,7 @@ const (
 //  2. Without the file, every tenant's token is Unsure until the stores have answered.
 //  3. Until then, so is any token that the file doesn't have.
 //
-// Merge, AddTo, Save and Tenants are for one goroutine. The other methods are safe for concurrent use.
+// Merge, NoteRetired, RetiredKeys, AddTo, Save and Tenants are for one goroutine. The other methods are safe for concurrent use.
 type Table struct {
 	config  *cluster.Config
 	keys    func() *pki.Keys // which name the admin's tokens
@@ -132,6 +132,21 @@ func (t *Table) Merge(changes store.Tokens) bool {
 	return true
 }
 
+// NoteRetired adds the keys that the gateway's keys.json lists as retired, for Save and AddTo.
+func (t *Table) NoteRetired() {
+	retired := store.Tokens{Revoked: map[string]bool{}}
+	for _, fingerprint := range t.keys().Retired {
+		retired.Revoked[store.RetiredKey(fingerprint)] = true
+	}
+	// A file that held only these would be taken for all that the stores know.
+	if t.changes.Merge(retired) && (t.loaded || t.heard) {
+		t.unsaved = true
+	}
+}
+
+// RetiredKeys returns the fingerprints of those that the table knows of.
+func (t *Table) RetiredKeys() []string { return t.changes.RetiredKeys() }
+
 // AddTo adds the changes that the table knows of to the stores' answer, and reports whether that lacked any.
 func (t *Table) AddTo(answer *store.Tokens) bool { return answer.Merge(t.changes) }
 
@@ -146,6 +161,9 @@ func (t *Table) Caller(r *http.Request) string {
 		return Admin
 	}
 	if holder, ok := v.holders[hash]; ok {
+		if holder != "" && !t.keys().CanSign() {
+			return Unsure
+		}
 		return holder
 	}
 	return v.other

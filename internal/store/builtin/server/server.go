@@ -94,6 +94,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		}
 	})
 	wg.Go(func() { wallclock.New(config, credentials, log).Run(life) }) // only to report a wrong one
+	wg.Go(func() { credentials.FollowRetirements(life) })
 	wg.Go(s.syncer.Run)
 	wg.Go(func() { s.dropDeadBatches(ctx) })
 	wg.Go(func() { fail(s.watchFolder(ctx, lock)) })

@@ -1,0 +1,92 @@
+package rpc
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/process"
+)
+
+// A node may have missed a retirement, or have started from an old folder. So it does not take its keys.json alone for
+// the truth: it never uses a key that it has heard to be retired. Gateways hear that from the stores, and every node from
+// the gateways (docs/design/keys.md).
+
+// historyCall needs no certificate, since the caller's may be of a retired authority. It takes fingerprints.
+var historyCall = Method[[]string, KeysHistory]{Path: "/cluster/keys-history", Callers: []cluster.Role{""}, MaxRequest: 8 << 10}
+
+// A KeysHistory is what a gateway knows of the cluster's keys.
+type KeysHistory struct {
+	// Retired are those of the caller's keys that have been. Unless Sure, the stores may know of more.
+	Retired []string
+	Sure    bool
+	// LastStep is that of the gateway's keys.json, and Replacements the sum of the stores' generations.
+	LastStep     string
+	Replacements int
+}
+
+// AskHistory asks a gateway about some keys, whose authorities must vouch for it.
+func AskHistory(ctx context.Context, keys *pki.Keys, gateway cluster.Peer) (*KeysHistory, error) {
+	ctx, cancel := context.WithTimeout(ctx, enrolTime)
+	defer cancel()
+	return historyCall.Call(ctx, anonymous{keys.Trusted}, gateway, new(keys.Fingerprints()))
+}
+
+func (c *Credentials) tellHistory(_ context.Context, _ pki.Identity, held *[]string) (*KeysHistory, error) {
+	h := &KeysHistory{Sure: !c.unsure.Load(), LastStep: c.Keys().Last(), Replacements: cluster.Replacements(c.Stores())}
+	retired := *c.retired.Load()
+	h.Retired = slices.DeleteFunc(*held, func(key string) bool { return !retired[key] })
+	return h, nil
+}
+
+// FollowRetirements asks the other gateways in turn until one is sure, and again whenever the node trusts two
+// authorities. It returns when ctx ends.
+func (c *Credentials) FollowRetirements(ctx context.Context) {
+	others := slices.DeleteFunc(slices.Clone(c.config.Gateways), func(g cluster.Peer) bool { return g.Name == c.config.Name })
+	var settled *pki.Keys // of which a gateway was sure
+	for i := 0; len(others) > 0; i++ {
+		if keys := c.Keys(); keys != settled && len(keys.Trusted) > 0 {
+			if h, err := AskHistory(ctx, keys, others[i%len(others)]); err == nil {
+				c.retire(h.Retired)
+				if h.Sure && len(keys.Trusted) == 1 {
+					settled = keys
+				}
+			} else if i+1 < len(others) && ctx.Err() == nil {
+				continue // until the first answer, a thief may be let in
+			}
+		}
+		if !process.Sleep(ctx, 2*time.Second) {
+			return
+		}
+	}
+}
+
+// HearOfRetired gives a gateway's credentials the fingerprints that it has saved, or that the stores have. Until it is
+// sure, which takes the stores' answer, it certifies no replica.
+func (c *Credentials) HearOfRetired(keys []string, sure bool) {
+	c.retire(keys)
+	c.unsure.Store(!sure)
+}
+
+func (c *Credentials) retire(keys []string) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	retired := c.retiredWith(keys)
+	c.retired.Store(&retired)
+	if next, now := c.held.Without(retired), c.Keys(); !slices.Equal(next.Fingerprints(), now.Fingerprints()) || next.CanSign() != now.CanSign() {
+		c.log.Warn("keys.json holds keys that have been retired, which the node no longer uses", "none_left_of", next.Lost)
+		c.use(next)
+	}
+}
+
+// retiredWith returns a new set of the keys that are known to be retired, and some more.
+func (c *Credentials) retiredWith(more []string) map[string]bool {
+	retired := maps.Clone(*c.retired.Load())
+	for _, key := range more {
+		retired[key] = true
+	}
+	return retired
+}
