@@ -92,7 +92,7 @@ check: check-race check-floods check-importer check-large check-prepare check-da
 	$(MAKE) check-promises
 
 # The second checker: see test/promises/README.md. Every run is made, even if one before it breaks a promise.
-SCENES ?= cold rollout surge cut clock revoked rows strangers replace lost-store outage
+SCENES ?= cold rollout surge cut clock revoked rows strangers streams replace lost-store outage
 check-promises: build .venv/installed iproute2
 	go run ./test/checker build
 	@for run in 'recorder.py --seed $(SEED)' 'recorder.py --seed $(SEED)5 --stores 5 --clocks bin/checked/sliceproof' $(SCENES:%='scenes.py %') lost-provers.py; do \
