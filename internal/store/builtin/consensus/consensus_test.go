@@ -35,6 +35,7 @@ type testMember struct {
 	node          atomic.Pointer[Node[int]]
 	db            *pebble.DB
 	stalled, deaf atomic.Bool
+	slow          atomic.Bool // each fsync outlasts the longest first election
 
 	mu       sync.Mutex
 	applied  recovery.Position
@@ -74,6 +75,9 @@ func startThree(t *testing.T) []*testMember {
 			for m.stalled.Load() && op.Kind == errorfs.OpFileWrite {
 				time.Sleep(time.Millisecond)
 			}
+			if m.slow.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+				time.Sleep(2*electionTicks*tick + 5*tick)
+			}
 			return nil
 		})
 		m.db = must(pebble.Open("", &pebble.Options{FS: errorfs.Wrap(vfs.NewMem(), stall)}))
@@ -94,6 +98,7 @@ func startThree(t *testing.T) []*testMember {
 		})))
 		t.Cleanup(func() {
 			m.stalled.Store(false)
+			m.slow.Store(false)
 			m.node.Load().Stop()
 			check(m.db.Close())
 		})
@@ -144,6 +149,15 @@ func TestALeaderWhoseDiskHasStalledHandsOver(t *testing.T) {
 	stalled := members[0].commit(t, "first")
 	members[stalled].stalled.Store(true)
 	eventually(t, "another leads", func() bool { return members[(stalled+1)%3].commit(t, "more") != stalled })
+}
+
+func TestAnElectionWaitsForASlowDisksVote(t *testing.T) {
+	t.Parallel()
+	members := startThree(t)
+	leader := members[0].commit(t, "first")
+	members[(leader+1)%3].slow.Store(true)
+	members[leader].node.Load().Stop()
+	members[(leader+2)%3].commit(t, "second")
 }
 
 func TestADeposedLeadersEntriesLeaveItsDisk(t *testing.T) {

@@ -43,6 +43,8 @@ var (
 const (
 	// A dead leader is replaced in one to two seconds.
 	tick, electionTicks = 100 * time.Millisecond, 10
+	// maxSlowing bounds how often the time of an election is doubled.
+	maxSlowing = 5
 	// proposalTime is how long a proposal is waited for. Raft may drop one silently.
 	proposalTime = 7 * time.Second
 	// stallTime is how long a leader's disk may take over one write before another member is asked to lead.
@@ -90,6 +92,8 @@ type Node[R any] struct {
 	leader    uint64
 	newLeader chan struct{} // closed when leader changes
 	behind    bool
+	ticks     uint64
+	ledTerm   uint64 // the last term in which it knew of a leader, or the one that it started in
 	applied   uint64
 	progress  chan struct{} // closed when applied grows
 	proposals map[uint64]chan R
@@ -115,7 +119,7 @@ func Start[R any](c Config[R]) (*Node[R], error) {
 	n := &Node[R]{
 		config: c, storage: storage, appends: newQueue(), applies: newQueue(), senders: map[uint64]*sender{},
 		raw: raw, newLeader: make(chan struct{}), applied: c.Log.applied.Index, progress: make(chan struct{}),
-		proposals: map[uint64]chan R{}, reads: map[uint64]chan uint64{},
+		proposals: map[uint64]chan R{}, reads: map[uint64]chan uint64{}, ledTerm: c.Log.Vote.Term,
 	}
 	n.life, n.end = context.WithCancelCause(context.Background())
 	for member := range c.Count {
@@ -142,10 +146,26 @@ func Start[R any](c Config[R]) (*Node[R], error) {
 // tick needs n.mu. A leader whose disk has stalled hands over the lead. It could still commit on its followers'
 // disks, but it could apply nothing, and would soon refuse all proposals.
 func (n *Node[R]) tick() {
-	n.raw.Tick()
+	if n.mayTick() {
+		n.raw.Tick()
+	}
 	if since := n.writingSince.Load(); since != nil && time.Since(*since) > stallTime {
 		n.transferLead()
 	}
+}
+
+// mayTick slows Raft's clock while there is no leader. A vote takes an fsync, which may outlast an election. So each
+// election that came to nothing doubles the time of the next, and a member does not stand while its own vote is being
+// written. It needs n.mu.
+func (n *Node[R]) mayTick() bool {
+	status := n.raw.BasicStatus()
+	if n.leader != raft.None {
+		n.ledTerm = status.GetTerm()
+		return true
+	}
+	failed := max(status.GetTerm()-n.ledTerm, 1) - 1
+	n.ticks++
+	return n.writingSince.Load() == nil && n.ticks%(1<<min(failed, maxSlowing)) == 0
 }
 
 // drive calls f, which may use n.raw, and then does what Raft asks for. It does nothing once the node has stopped.
