@@ -1,11 +1,21 @@
 package gateway
 
 import (
+	"context"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/importer/synth"
+	"github.com/sliceproof/sliceproof/internal/proof"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 func TestAModelThatCouldNotBeImportedInTheHeapIsRefused(t *testing.T) {
@@ -22,4 +32,78 @@ func TestAModelThatCouldNotBeImportedInTheHeapIsRefused(t *testing.T) {
 			t.Errorf("a file of %d bytes got %v, want %q", size, err, want)
 		}
 	}
+}
+
+// compiled returns the file and the manifest of a tiny model. It takes some seconds.
+var compiled = sync.OnceValues(func() ([]byte, *proof.Manifest) {
+	spec := synth.Demo
+	spec.Layers, spec.Width, spec.Inputs = 1, 4, 4
+	onnx := synth.Generate(spec)
+	m, err := importer.Import(onnx)
+	if err != nil {
+		panic(err)
+	}
+	manifest, err := proof.Compile(context.Background(), m, proof.Cuts(1), func(int, int) {})
+	if err != nil {
+		panic(err)
+	}
+	return onnx, manifest
+})
+
+// publishAgain publishes a version that is listed, and whose files but for the manifest are lost, as after a go-on.
+func (g *front) publishAgain() receipt.Digest {
+	h, ctx := g.h, g.h.t.Context()
+	onnx, manifest := compiled()
+	commitment := manifest.Card().Commitment()
+	h.must(h.stores.PutFile(ctx, commitment, store.ManifestFile, manifest.Bytes()))
+	h.must(h.stores.Publish(ctx, "fraud", commitment))
+	admin, err := client.New(client.Config{Gateways: []string{"http://" + g.addr}, Token: h.AdminToken})
+	h.must(err)
+	defer admin.Close()
+	_, err = admin.Publish(ctx, "fraud", manifest.Bytes(), onnx)
+	h.must(err)
+	return commitment
+}
+
+func TestPublishingAgainStoresTheFilesThatWereLost(t *testing.T) {
+	h := newHarness(t)
+	commitment := h.start().publishAgain()
+	_, err := h.stores.File(t.Context(), commitment, store.CardFile)
+	h.must(err)
+	_, err = modelfile.NewReader(h.stores).Open(t.Context(), commitment)
+	h.must(err)
+}
+
+// Our clients verify a result only with its card.
+func TestACardIsServedWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := storetest.Start(t, deploy.Plan{Stores: 3, Tenants: 3})
+	h := &harness{Cluster: c, t: t, stores: c.Client()}
+	const carol = "insurer-03"
+	_, err := h.stores.Tokens(t.Context(), store.Tokens{Limits: map[string]store.Limits{
+		bob: {Serial: 1, Models: []string{"other", "fraud"}}, carol: {Serial: 1, Models: []string{"other"}},
+	}})
+	h.must(err)
+	g := h.start()
+	commitment := g.publishAgain()
+	h.WaitRedundant()
+	g.stop()
+	h.StopStore("store-2")
+	h.StopStore("store-3")
+	h.StartStore("store-2")
+
+	g = h.start()
+	var calls sync.WaitGroup
+	for who, want := range map[string]int{alice: 200, bob: 200, carol: 503} {
+		calls.Go(func() {
+			r := g.call(who, "GET /v1/models/"+commitment.String()+"/card", "")
+			for tries := 0; r.code != want && r.code == 503 && tries < 3; tries++ { // the machine may be crowded
+				r = g.call(who, "GET /v1/models/"+commitment.String()+"/card", "")
+			}
+			if r.code != want {
+				t.Errorf("%s gets %d %.100s, want %d", who, r.code, r.body, want)
+			}
+		})
+	}
+	calls.Wait()
 }

@@ -13,10 +13,12 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/problem"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
@@ -79,7 +81,7 @@ func (h *Handler) Card(c *call.Call) error {
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
-	if published, err := h.Catalog.Published(ctx, commitment, h.Limits(c.Tenant).Allow); err != nil {
+	if published, err := h.mayRead(ctx, commitment, h.Limits(c.Tenant)); err != nil {
 		return err
 	} else if !published {
 		return errNoVersion
@@ -89,6 +91,37 @@ func (h *Handler) Card(c *call.Call) error {
 		return err
 	}
 	return c.Send(http.StatusOK, "application/json", card.Bytes())
+}
+
+// nameFile is stored beside a version's other files when it is published under a name. Unlike the catalog, it can be
+// read with no quorum.
+func nameFile(name string) string { return "name-" + name }
+
+// mayRead reports whether a version is published under a name that a tenant may use. With no quorum there is no
+// catalog, and clients still need the cards of finished results. A tenant that may use any model is then given any card.
+func (h *Handler) mayRead(ctx context.Context, commitment receipt.Digest, limits store.Limits) (bool, error) {
+	asking, cancel := context.WithTimeout(ctx, limit.StoreTime/4)
+	defer cancel()
+	published, err := h.Catalog.Published(asking, commitment, limits.Allow)
+	if err == nil || len(limits.Models) == 0 {
+		return published || err != nil, nil
+	}
+	// The catalog may only be slow, so it is asked again beside the files. Only it can say no.
+	ctx, cancel = context.WithCancel(ctx)
+	defer cancel()
+	var named atomic.Bool
+	for _, name := range limits.Models {
+		go func() {
+			if _, err := h.Stores.File(ctx, commitment, nameFile(name)); err == nil {
+				named.Store(true)
+				cancel()
+			}
+		}()
+	}
+	if published, err = h.Catalog.Published(ctx, commitment, limits.Allow); err != nil && named.Load() {
+		return true, nil
+	}
+	return published, err
 }
 
 // modelName is the name in the path. Names follow the rule for IDs.

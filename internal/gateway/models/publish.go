@@ -46,6 +46,9 @@ func (h *Handler) Publish(c *call.Call) error {
 	}
 	ctx, cancel := c.StoreContext()
 	defer cancel()
+	if err := h.Stores.PutFile(ctx, commitment, nameFile(name), []byte(name)); err != nil {
+		return err
+	}
 	if err := h.Stores.Publish(ctx, name, commitment); err != nil {
 		return err
 	}
@@ -68,8 +71,8 @@ func (h *Handler) checkLength(upload int64) error {
 		h.HeapBytes>>20, need>>20+1)
 }
 
-// storeVersion makes an upload durable. It leaves alone the files of a version
-// that has been published before, and reports that it is known to be provable.
+// storeVersion makes an upload durable. Of a version that has been published before it stores only the files that
+// can't be read, as after a go-on that lost some. It reports whether the stored manifest is known to be provable.
 func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provable bool, err error) {
 	select {
 	case h.publishing <- struct{}{}:
@@ -84,21 +87,42 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 	card := manifest.Card()
 	commitment = card.Commitment()
 
-	ctx, cancel := context.WithTimeout(c.R.Context(), limit.StoreTime+time.Duration(len(onnx)>>20)*time.Second)
+	patience := limit.StoreTime + time.Duration(len(onnx)>>20)*time.Second
+	ctx, cancel := context.WithTimeout(c.R.Context(), patience)
 	defer cancel()
-	if provable, err = h.Catalog.Published(ctx, commitment, store.Limits{}.Allow); provable || err != nil {
-		return commitment, provable, err
-	}
-	if err := modelfile.Put(ctx, h.Stores, commitment, onnx); err != nil {
+	published, err := h.Catalog.Published(ctx, commitment, store.Limits{}.Allow)
+	if err != nil {
 		return commitment, false, err
+	}
+	has := map[string]bool{}
+	if published {
+		has = h.readableFiles(ctx, commitment)
+	}
+	ctx, cancel = context.WithTimeout(c.R.Context(), patience) // since a file that is lost may have used up the time
+	defer cancel()
+	if !has[store.ONNXFile] {
+		if err := modelfile.Put(ctx, h.Stores, commitment, onnx); err != nil {
+			return commitment, false, err
+		}
 	}
 	files := map[string][]byte{store.ManifestFile: manifest.Bytes(), store.CardFile: card.Bytes()}
 	for name, data := range files {
+		if has[name] {
+			continue
+		}
 		if err := h.Stores.PutFile(ctx, commitment, name, data); err != nil {
 			return commitment, false, err
 		}
 	}
-	return commitment, false, nil
+	return commitment, has[store.ManifestFile], nil
+}
+
+// readableFiles reports which of a version's files the stores can give whole.
+func (h *Handler) readableFiles(ctx context.Context, commitment receipt.Digest) map[string]bool {
+	_, noManifest := h.Stores.File(ctx, commitment, store.ManifestFile)
+	_, noCard := h.Stores.File(ctx, commitment, store.CardFile)
+	noONNX := modelfile.Check(ctx, h.Stores, commitment)
+	return map[string]bool{store.ManifestFile: noManifest == nil, store.CardFile: noCard == nil, store.ONNXFile: noONNX == nil}
 }
 
 // readUpload returns a manifest and the ONNX file of the model that it is for.

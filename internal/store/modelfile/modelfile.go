@@ -47,6 +47,15 @@ func Put(ctx context.Context, stores store.Models, model store.Digest, data []by
 	return stores.PutFile(ctx, model, store.ONNXFile, codec.Marshal(f))
 }
 
+// Check reads a version's file, a piece at a time, and returns the first error.
+func Check(ctx context.Context, stores store.Models, model store.Digest) error {
+	f, err := NewReader(stores).Open(ctx, model)
+	for i := 0; err == nil && i < len(f.Pieces); i++ {
+		_, err = stores.File(ctx, model, pieceName(f.Pieces[i]))
+	}
+	return err
+}
+
 // A Reader reads files through one cache of pieces. It is safe for concurrent use.
 type Reader struct {
 	stores store.Models
