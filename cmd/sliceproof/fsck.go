@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"slices"
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
@@ -32,8 +33,10 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 			return err
 		}
 		for _, n := range layout.Nodes {
-			if _, err := os.Stat(n.Data + "/archive"); err == nil && n.Role == cluster.Store {
+			if n.Role == cluster.Store && deploy.HasRunHere(n) {
 				c.Data = append(c.Data, n.Data)
+			} else if n.Role == cluster.Store {
+				con.note("%s has not run on this machine, so it is not checked.", n.Name)
 			}
 		}
 		operator, err := loadAdmin(c.Dir)
@@ -59,11 +62,11 @@ func (c *fsckCmd) Run(ctx context.Context, con *console) error {
 			return err
 		}
 		line := fmt.Sprintf("%s: %d segments, %d results, %d failures, %d model blobs", data, f.Segments, f.Results, f.Failures, f.Blobs)
-		if !f.IndexChecked && !backup.Is(data) {
+		if !f.IndexChecked && len(f.Problems) == 0 && !backup.Is(data) {
 			line += "; running, so it checks its own index and state"
 		}
 		archives[data], lines = f, append(lines, line)
-		for _, p := range f.Problems {
+		for _, p := range slices.Concat(f.Problems, f.Lacks) {
 			problems = append(problems, data+": "+p)
 		}
 	}

@@ -40,13 +40,15 @@ func (c *replaceCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
+	state := "is shut out"
 	if len(untold) > 0 {
-		con.note("No answer from %s. Copy node.json from their folders in %s to their hosts, and restart them if they are running.",
+		state = "is shut out by the nodes that answered"
+		con.note("No answer from %s. A store hears of it from the other stores. For a gateway, copy node.json from its folder in %s to its host, and restart it if it is running.",
 			strings.Join(untold, ", "), c.Dir)
 	}
 	con.result(map[string]any{"node": n, "untold": untold},
-		"The old %s is shut out. With the folder %s on %s, run:\n  %s\nIt copies everything from the other stores, and then votes.",
-		n.Name, filepath.Dir(n.Config), n.Host, strings.Join(n.Argv, " "))
+		"The old %s %s. With the folder %s on %s, run:\n  %s\nIt copies everything from the other stores, and then votes.",
+		n.Name, state, filepath.Dir(n.Config), n.Host, strings.Join(n.Argv, " "))
 	return nil
 }
 
@@ -70,8 +72,11 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) error {
 	if err := admin.GoOn(ctx, operator, c.Without); errors.Is(err, store.ErrUnavailable) {
 		return unreachableError(err)
 	} else if err != nil {
-		return fmt.Errorf("not going on: %w", err)
+		return fmt.Errorf("the stores have not gone on: %w", err)
 	}
-	con.result(map[string]any{"without": c.Without}, "A majority of the stores have started from the best log among them.")
+	if len(c.Without) > 0 {
+		con.note("If a store that was left out is still running, stop or restart it: until it hears from the others, it serves what was undone to a gateway that has not heard either.")
+	}
+	con.result(map[string]any{"without": c.Without}, "A majority of the stores have started from the best log among them, and have a quorum.")
 	return nil
 }

@@ -39,7 +39,7 @@ const KeysFile = "keys.json"
 type Peer struct {
 	Name string `json:"name"`
 	Addr string `json:"addr"`
-	// Generation counts the times that a store has been replaced.
+	// Generation grows each time that a store is replaced.
 	Generation int `json:"generation,omitempty"`
 }
 

@@ -1,7 +1,9 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -42,4 +44,17 @@ func isHere(c *cluster.Config) bool {
 		l.Close()
 	}
 	return err == nil
+}
+
+// HasRunHere reports whether a store's data should be on this machine. The operator's folder keeps a founding marker,
+// or nothing, for a store that runs elsewhere.
+func HasRunHere(n Node) bool {
+	entries, err := os.ReadDir(n.Data)
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return true
+	case len(entries) == 0:
+		return n.Host == "localhost" || net.ParseIP(n.Host).IsLoopback()
+	}
+	return !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == cluster.FoundingMarker })
 }

@@ -18,8 +18,8 @@ import (
 
 // Replace gives a store that is gone for good a new certificate and, unless host is
 // empty, a new address, and tells the other stores and the gateways. It returns the
-// node to start, and the names of the nodes that could not be told: their folders in
-// dir must be copied to their hosts before they next start.
+// node to start, and the names of the nodes that could not be told: a store hears from
+// the others, but a gateway's folder in dir must be copied to its host.
 func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, untold []string, _ error) {
 	unlock, err := durable.LockDir(dir) // as Edit does, which would save cluster.json only once every node is told
 	if err != nil {
@@ -63,7 +63,8 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 	if cluster.ReadJSON(filepath.Join(folder, cluster.ConfigFile), &old) == nil && old.Addr == c.Addr {
 		c.Listen, c.MetricsListen = old.Listen, old.MetricsListen
 	}
-	peer.Addr, peer.Generation = c.Addr, peer.Generation+1
+	// The generation follows the clock, so that an old copy of dir can't give two machines the same.
+	peer.Addr, peer.Generation = c.Addr, max(peer.Generation+1, int(time.Now().UnixMilli()))
 	c.Stores = cluster.WithStore(admin.Stores, peer)
 	keys, err := loadKeyring(dir, l)
 	if err != nil {
@@ -88,7 +89,9 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 		if err := cluster.SaveStore(filepath.Join(dir, other.Name, cluster.ConfigFile), peer); err != nil {
 			return nil, nil, err
 		}
-		if callWithin(ctx, 10*time.Second, rpc.ReplacedCall, credentials, other, peer) != nil {
+		if err := callWithin(ctx, 10*time.Second, rpc.ReplacedCall, credentials, other, peer); errors.Is(err, rpc.ErrSuperseded) {
+			return nil, nil, fmt.Errorf("%s: %w, so use the newest copy of %s, and check this machine's clock", other.Name, err, dir)
+		} else if err != nil {
 			untold = append(untold, other.Name)
 		}
 	}

@@ -175,7 +175,9 @@ func (h *harness) newGateway() *gateway {
 	var running sync.WaitGroup
 	running.Go(func() { clock.Run(h.t.Context()) })
 	h.t.Cleanup(running.Wait)
-	g := newGateway(config, credentials, h.Client(), clock, &h.network, prometheus.NewRegistry(), log)
+	stores := h.Client()
+	stores.UntilNewIncarnation(h.t.Context()) // as Run does, so that a restarted gateway knows which it last met
+	g := newGateway(config, credentials, stores, clock, &h.network, prometheus.NewRegistry(), log)
 	g.results.VerifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, proof []byte) error {
 		if !bytes.Equal(root[:], proof) {
 			return receipt.ErrProof

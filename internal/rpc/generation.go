@@ -14,8 +14,11 @@ import (
 // The new one has the next generation, and nodes that know of it refuse the old
 // one's certificate: two machines must never vote as one store.
 
-// ReplacedCall tells any node of a store's next generation.
-var ReplacedCall = Method[cluster.Peer, struct{}]{Path: "/cluster/replaced", Callers: []cluster.Role{cluster.Admin}}
+// ReplacedCall tells any node of a store's next generation. A store passes the news on to those that missed it.
+var ReplacedCall = Method[cluster.Peer, struct{}]{Path: "/cluster/replaced", Callers: []cluster.Role{cluster.Admin, cluster.Store}}
+
+// ErrSuperseded answers a ReplacedCall that is out of date.
+var ErrSuperseded error = &Error{Code: "superseded", Message: "a later replacement of that store is known"}
 
 // Stores returns the stores as this node now knows them, in their fixed order.
 func (c *Credentials) Stores() []cluster.Peer {
@@ -25,6 +28,9 @@ func (c *Credentials) Stores() []cluster.Peer {
 }
 
 func (c *Credentials) replaced(_ context.Context, _ pki.Identity, p *cluster.Peer) (*struct{}, error) {
+	if slices.ContainsFunc(c.Stores(), func(q cluster.Peer) bool { return q.Name == p.Name && q.Generation > p.Generation }) {
+		return nil, ErrSuperseded
+	}
 	err := c.learn(*p)
 	// Raft's streams never end by themselves, so the replaced store's open connections must be closed.
 	c.hangUp()

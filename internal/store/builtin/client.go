@@ -22,6 +22,7 @@ import (
 // A Client is a store.Store. Each of its calls keeps trying, on whichever store answers, until its context ends.
 type Client struct {
 	credentials *rpc.Credentials
+	data        string // the node's data folder
 	fence       *fence
 	preferred   atomic.Int32 // the store that answered last
 
@@ -34,7 +35,7 @@ var _ store.Store = (*Client)(nil)
 
 // NewClient returns a client of the stores in config. It needs no closing.
 func NewClient(config *cluster.Config, credentials *rpc.Credentials) *Client {
-	c := &Client{credentials: credentials, fence: &fence{dialer: credentials}}
+	c := &Client{credentials: credentials, data: config.Data, fence: &fence{dialer: credentials}}
 	// Gateways begin with different stores, to spread the load.
 	c.preferred.Store(int32(int(config.Name[len(config.Name)-1]) % len(config.Stores)))
 	c.accepts = &coalesce.Coalescer[Submission, Answer]{

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -15,13 +18,34 @@ import (
 // is the incarnation's counter, and its ID in hex.
 const IncarnationHeader = "Sliceproof-Incarnation"
 
+// UnsureHeader is sent by a client that has had no answer yet. Its value is the incarnation that the node last met
+// before it started, which may be the zero one.
+const UnsureHeader = "Sliceproof-Last-Met"
+
+// Stamp is an incarnation as the value of a header.
+func Stamp(i store.Incarnation) string { return fmt.Sprintf("%d %016x", i.Counter, i.ID) }
+
+func parseStamp(stamp string) (i store.Incarnation, err error) {
+	_, err = fmt.Sscanf(stamp, "%d %x", &i.Counter, &i.ID)
+	return i, err
+}
+
+// lastMetFile is in a gateway's data folder.
+const lastMetFile = "last-incarnation"
+
 // UntilNewIncarnation binds the client to the first incarnation that it meets. When it meets a later
 // one, the returned context ends with ErrNewIncarnation, and the client takes no answer from that one.
-// It is for a caller that caches what it reads.
+// It is for a caller that caches what it reads. The incarnation is kept in the node's data folder, so that after a
+// restart a lone store that is still in it is believed.
 func (c *Client) UntilNewIncarnation(ctx context.Context) context.Context {
 	c.fence.mu.Lock()
 	defer c.fence.mu.Unlock()
 	ctx, c.fence.end = context.WithCancelCause(ctx)
+	if c.data != "" {
+		c.fence.path = filepath.Join(c.data, lastMetFile)
+		stamp, _ := os.ReadFile(c.fence.path) // if it is lost or damaged, a majority must confirm the incarnation
+		c.fence.saved, _ = parseStamp(string(stamp))
+	}
 	return ctx
 }
 
@@ -35,13 +59,16 @@ func (c *Client) Incarnation(ctx context.Context) (store.Incarnation, error) {
 }
 
 // A fence drops answers from an earlier incarnation. A store that was left out of a restore or a go-on may not
-// know that yet, and would answer from the abandoned history.
+// know that yet, and would answer from the abandoned history. So the first answer must be from the incarnation that
+// was saved, or from one that a majority confirm at the time.
 type fence struct {
 	dialer rpc.Dialer
 
 	mu     sync.Mutex
 	newest store.Incarnation // of those that have answered
 	end    context.CancelCauseFunc
+	path   string // where the last incarnation that was met is saved, if anywhere
+	saved  store.Incarnation
 }
 
 func (f *fence) Client(to cluster.Peer) *http.Client {
@@ -56,13 +83,41 @@ func (f *fence) current() store.Incarnation {
 	return f.newest
 }
 
+// unsure returns the value of UnsureHeader, if that is needed.
+func (f *fence) unsure() (lastMet string, _ bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.newest.Counter > 0 {
+		return "", false
+	}
+	return Stamp(f.saved), true
+}
+
+// save needs f.mu. On a full disk it is enough that no earlier incarnation is left there.
+func (f *fence) save(met store.Incarnation) error {
+	if f.path == "" || met == f.saved || met == f.newest { // a later one may have been saved, and have ended the client
+		return nil
+	}
+	if err := durable.WriteFile(f.path, []byte(Stamp(met))); err != nil && f.saved.Counter > 0 {
+		if removing := os.Remove(f.path); removing != nil && !os.IsNotExist(removing) {
+			return fmt.Errorf("the stores' new incarnation can't be saved: %w", err)
+		}
+		durable.SyncDir(filepath.Dir(f.path))
+	}
+	f.saved = met
+	return nil
+}
+
 func (f *fence) admit(from store.Incarnation) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	switch {
-	case from.Counter < f.newest.Counter:
+	if from.Counter < f.newest.Counter {
 		return fmt.Errorf("the answer is from incarnation %d, and the cluster is in %d", from.Counter, f.newest.Counter)
-	case from != f.newest && f.newest.Counter > 0 && f.end != nil:
+	}
+	if err := f.save(from); err != nil {
+		return err
+	}
+	if from != f.newest && f.newest.Counter > 0 && f.end != nil {
 		f.end(store.ErrNewIncarnation)
 		return store.ErrNewIncarnation
 	}
@@ -76,12 +131,16 @@ type fenced struct {
 }
 
 func (f fenced) RoundTrip(r *http.Request) (*http.Response, error) {
+	if lastMet, unsure := f.fence.unsure(); unsure {
+		r = r.Clone(r.Context())
+		r.Header.Set(UnsureHeader, lastMet)
+	}
 	response, err := f.next.RoundTrip(r)
 	if err != nil {
 		return nil, err
 	}
-	var from store.Incarnation
-	if _, err := fmt.Sscanf(response.Header.Get(IncarnationHeader), "%d %x", &from.Counter, &from.ID); err != nil {
+	from, err := parseStamp(response.Header.Get(IncarnationHeader))
+	if err != nil {
 		return response, nil // a refusal, or a report of health
 	}
 	if err := f.fence.admit(from); err != nil {

@@ -245,7 +245,11 @@ var Bugs = []Bug{{
 }, {
 	Name: "survivor-answers", Breaks: history.OneOutcome, Run: "--faults=go-on-and-return --rounds=2 --stores=3",
 	Story: "A store that was left out of a go-on serves its archive before it has met the others.",
-	Edits: []Edit{{builtin + "peers/peers.go", "case !s.confirmed:", "case false:"}},
+	Edits: []Edit{
+		{builtin + "peers/peers.go", "case !s.confirmed:", "case false:"},
+		// Or a gateway that has met the new incarnation would not believe it.
+		{builtin + "incarnation/incarnation.go", "err = confirm(r.Context(), record.Incarnation)", ""},
+	},
 }, {
 	Name: "backup-behind-state", Breaks: history.Retrievable, Run: "--faults=restore-last-backup --stores=3",
 	Story: "A backup lacks segments that its state names, and passes fsck.",

@@ -33,9 +33,11 @@ func Backup(ctx context.Context, admin *cluster.Config, dir string) (*backup.Man
 // Restore puts the backup in dir in place of some stopped stores' data. admin is nil on a
 // host that does not have the operator's folder.
 func Restore(ctx context.Context, admin *cluster.Config, dir string, stores []*cluster.Config, acceptLoss bool) (*backup.Restored, error) {
-	restore := backup.Restore{Backup: dir, Stores: stores, AcceptLoss: acceptLoss}
-	restore.Counter = lastCounter(admin)
-	done, err := restore.Run(ctx)
+	last, err := lastCounter(admin)
+	if err != nil {
+		return nil, err
+	}
+	done, err := backup.Restore{Backup: dir, Stores: stores, Counter: last, AcceptLoss: acceptLoss}.Run(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -16,19 +16,23 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // Fsck checks a store's data folder, and that its archive holds all of want. A running store
 // checks its own index and replicated state.
 func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Findings, error) {
+	dir := filepath.Join(data, archive.Folder)
 	if backup.Is(data) {
 		_, findings, err := backup.Check(ctx, data)
-		return findings, err
+		if err != nil {
+			return nil, err
+		}
+		return findings, findings.FindSecondOutcomes(ctx, dir)
 	}
-	dir := filepath.Join(data, archive.Folder)
 	if _, err := os.Stat(dir); err != nil {
-		return nil, err
+		return &archive.Findings{Problems: []string{"there is no archive: " + err.Error()}}, nil
 	}
 	lock, err := durable.LockFolder(data)
 	if err == nil {
@@ -45,7 +49,12 @@ func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Fi
 	if !stopped {
 		return findings, nil
 	}
-	if err := voter.Check(data); err != nil {
+	err = voter.Check(data, func(view *state.View) error {
+		files, err := view.Files()
+		findings.FindLacking(dir, archive.Inventory{Head: view.Meta.Head, Files: files})
+		return err
+	})
+	if err != nil {
 		findings.Problems = append(findings.Problems, err.Error())
 	}
 	return findings, nil

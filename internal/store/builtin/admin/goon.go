@@ -6,11 +6,15 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
@@ -21,6 +25,7 @@ import (
 // GoOn restarts a cluster that is waiting, from the best log among the stores other
 // than those named. Whatever only they knew is lost, so nothing but an operator's
 // command calls it. It refuses if the cluster has a quorum, or a named store answers.
+// It succeeds only once the cluster answers again.
 func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 	credentials, err := rpc.LoadCredentials(admin)
 	if err != nil {
@@ -35,7 +40,12 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 		}
 		left = append(left, i)
 	}
-	for i, s := range builtin.NewClient(admin, credentials).Health(ctx).Stores {
+	last, err := lastCounter(admin)
+	if err != nil {
+		return err
+	}
+	client := builtin.NewClient(admin, credentials)
+	for i, s := range client.Health(ctx).Stores {
 		switch named := slices.Contains(left, i); {
 		case s.Quorum:
 			return fmt.Errorf("%s has a quorum: the cluster is not waiting for anyone", s.Name)
@@ -45,8 +55,21 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 			return fmt.Errorf("%w: %s does not answer: start it, or name it too", store.ErrUnavailable, s.Name)
 		}
 	}
-	return member.GoOn(ctx, credentials, left, lastCounter(admin), func(counter uint64) error { return saveCounter(admin, counter) })
+	if err := member.GoOn(ctx, credentials, left, last, func(counter uint64) error { return saveCounter(admin, counter) }); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, settlingPatience)
+	defer cancel()
+	for !slices.ContainsFunc(client.Health(ctx).Stores, func(s store.StoreHealth) bool { return s.Quorum && s.CaughtUp }) {
+		if !process.Sleep(ctx, 100*time.Millisecond) {
+			return fmt.Errorf("%w: the stores have started, and have no quorum yet: see `sliceproof status`", store.ErrUnavailable)
+		}
+	}
+	return nil
 }
+
+// settlingPatience is how long GoOn waits for the stores that it has started to answer.
+const settlingPatience = 5 * time.Minute
 
 // The operator's folder records the highest incarnation counter that has been used, since the stores in a go-on or
 // a restore may all have forgotten it. The new counter must exceed it, so that a store that was left out can see
@@ -56,16 +79,20 @@ func counterPath(admin *cluster.Config) string {
 	return filepath.Join(filepath.Dir(admin.Keys), "incarnations")
 }
 
-func lastCounter(admin *cluster.Config) (counter uint64) {
-	if admin != nil {
-		checksummed.Load(counterPath(admin), &counter) // without it, the stores' own counters must do
+func lastCounter(admin *cluster.Config) (counter uint64, _ error) {
+	if admin == nil {
+		return 0, nil
 	}
-	return counter
+	// Without the file, the stores' own counters must do.
+	if err := checksummed.Load(counterPath(admin), &counter); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("%w: put back a sound copy, or delete it to rely on the stores' own counters", err)
+	}
+	return counter, nil
 }
 
 func saveCounter(admin *cluster.Config, counter uint64) error {
-	if admin == nil || counter <= lastCounter(admin) {
-		return nil
+	if last, err := lastCounter(admin); err != nil || admin == nil || counter <= last {
+		return err
 	}
 	return checksummed.Save(counterPath(admin), counter)
 }

@@ -162,6 +162,7 @@ func (a *Archive) Segment(number uint64) ([]byte, error) {
 		}
 		return nil, ErrMissing
 	}
+	a.forgetDamage(h)
 	return data, nil
 }
 
@@ -170,6 +171,7 @@ func (a *Archive) Get(item Item) ([]byte, error) {
 	if item.Number == 0 {
 		data, err := readExactly(a.dir.blob(item.Hash), item.Hash)
 		if err == nil {
+			a.forgetDamage(item)
 			return data, nil
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
@@ -213,9 +215,7 @@ func (a *Archive) Put(number uint64, data []byte) error {
 	if err := checksummed.Write(path, data, item.Hash); err != nil {
 		return err
 	}
-	a.damageMu.Lock()
-	defer a.damageMu.Unlock()
-	delete(a.damage, item)
+	a.forgetDamage(item)
 	return nil
 }
 
@@ -244,13 +244,26 @@ func (a *Archive) Advance() (bool, error) {
 	// Lookups go on meanwhile. They may find more than the head that they name,
 	// which is harmless: it is committed.
 	m := progress{head, a.progress.Outcomes + uint64(len(s.Outcomes))}
-	if err := a.index.add(s, m); err != nil {
+	if err := a.index.add(s, head.Hash, m); err != nil {
 		return false, err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.setProgress(m)
 	return true, nil
+}
+
+// IndexBeyond lets a committed segment be found though an earlier one is damaged, if it is in its place. The head stays
+// before the gap, so nothing is said to be absent beyond it. It belongs to the goroutine that calls Advance.
+func (a *Archive) IndexBeyond(committed store.Head) error {
+	if indexed, _ := a.Find(committed.Number); indexed == committed || a.index == nil {
+		return nil
+	}
+	s, head, err := a.dir.readSegment(committed.Number)
+	if err != nil || head != committed {
+		return nil
+	}
+	return a.index.add(s, head.Hash, a.progress)
 }
 
 func (a *Archive) setProgress(m progress) {

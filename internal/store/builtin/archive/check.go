@@ -2,11 +2,9 @@ package archive
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -22,6 +20,9 @@ type Findings struct {
 	// IndexChecked is false if the store is running, since it holds the index's lock.
 	IndexChecked bool     `json:"index_checked"`
 	Problems     []string `json:"problems"`
+	// Lacks lists what a stopped store's own state names and its archive does not have. That has been lost, unless the
+	// store has peers, and was stopped before it had copied it.
+	Lacks []string `json:"lacks,omitempty"`
 }
 
 const maxProblems = 100
@@ -40,7 +41,7 @@ func Check(ctx context.Context, dir string, want Inventory, withIndex bool) (*Fi
 	if _, err := os.Stat(dir); err != nil {
 		return nil, err
 	}
-	c := checker{dir: folder(dir), decided: map[[16]byte]struct{}{}}
+	c := checker{dir: folder(dir)}
 	c.Problems = []string{}
 	if withIndex {
 		var err error
@@ -52,18 +53,49 @@ func Check(ctx context.Context, dir string, want Inventory, withIndex bool) (*Fi
 		}
 	}
 
-	c.Segments = max(want.Head.Number, c.progress.Head.Number, c.dir.lastSegment())
-	return c.run(ctx, want)
+	last, err := c.dir.lastSegment()
+	if err != nil {
+		c.problem("the segments can't be listed: %v", err)
+	}
+	c.Segments = max(want.Head.Number, c.progress.Head.Number, last)
+	findings, err := c.run(ctx, want)
+	if err != nil {
+		return nil, err
+	}
+	return findings, findings.FindSecondOutcomes(ctx, dir)
 }
 
 // CheckCopy is Check for a folder that Copy wrote. It passes over what an interrupted Copy left beyond want.
+// The chain shows that the segments are those that were committed, so it leaves out FindSecondOutcomes.
 func CheckCopy(ctx context.Context, dir string, want Inventory) (*Findings, error) {
-	c := checker{dir: folder(dir), decided: map[[16]byte]struct{}{}}
+	c := checker{dir: folder(dir)}
 	c.Problems, c.Segments = []string{}, want.Head.Number
 	if _, err := os.Stat(c.dir.join("model-files")); err != nil {
 		c.problem("the list of the models' files: %v", err)
 	}
 	return c.run(ctx, want)
+}
+
+// FindLacking fills in Lacks. A segment counts whether it is in its place or still staged.
+func (f *Findings) FindLacking(dir string, named Inventory) {
+	for head := named.Head; head.Number > 0; head.Number-- {
+		if _, err := readExactly(folder(dir).segment(head.Number), head.Hash); err == nil {
+			break // and Check has followed the chain from there
+		}
+		data, err := readExactly(folder(dir).staged(head), head.Hash)
+		if err == nil {
+			head.Hash, err = store.ParseParent(data)
+		}
+		if err != nil {
+			f.Lacks = append(f.Lacks, fmt.Sprintf("segment %d, which its state names, is not in its archive", head.Number))
+			break
+		}
+	}
+	for _, hash := range named.Blobs() {
+		if _, err := os.Stat(folder(dir).blob(hash)); err != nil && len(f.Lacks) < maxProblems {
+			f.Lacks = append(f.Lacks, fmt.Sprintf("model blob %x, which its state names, is not in its archive", hash))
+		}
+	}
 }
 
 func (c *checker) run(ctx context.Context, want Inventory) (*Findings, error) {
@@ -124,7 +156,6 @@ type checker struct {
 	dir      folder
 	index    *index
 	progress progress
-	decided  map[[16]byte]struct{} // hashed, to keep it to some tens of bytes a request
 }
 
 func (c *checker) segment(s *store.Segment, head store.Head) {
@@ -143,29 +174,12 @@ func (c *checker) segment(s *store.Segment, head store.Head) {
 		} else {
 			c.Failures++
 		}
-		key := entryKey(o.Header.Key)
-		sum := sha256.Sum256(key)
-		if _, twice := c.decided[[16]byte(sum[:])]; twice {
-			c.problem("segment %d decides %s of %s a second time", s.Number, o.Header.Key.ID, o.Header.Key.Tenant)
-		}
-		c.decided[[16]byte(sum[:])] = struct{}{}
 		if indexed {
 			var e entry
-			c.index.get(key, &e)
+			c.index.get(entryKey(o.Header.Key), &e)
 			if indexed = e == (entry{Segment: s.Number, Outcome: o}); !indexed {
 				c.problem("the index disagrees with segment %d", s.Number)
 			}
 		}
 	}
-}
-
-// lastSegment returns the highest number that has a file.
-func (f folder) lastSegment() (last uint64) {
-	paths, _ := filepath.Glob(f.join("segments", "*", "*.seg"))
-	for _, path := range paths {
-		var number uint64
-		fmt.Sscanf(filepath.Base(path), "%d.seg", &number)
-		last = max(last, number)
-	}
-	return last
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -122,5 +123,58 @@ func TestADamagedIndexNeverSaysAbsent(t *testing.T) {
 			t.Errorf("with byte %d flipped, after mending: %v, %v", offset, got, err)
 		}
 		a.Close()
+	}
+}
+
+func TestASecondOutcomeIsFoundInAnyShareOfTheHashes(t *testing.T) {
+	a, heads := filled(t)
+	head := heads[3]
+	for i := range 3 {
+		var data []byte
+		data, head = segment(head, fmt.Sprint(i))
+		a.Put(head.Number, data)
+	}
+	f := Findings{Segments: 6, Results: 6}
+	if err := f.findSecondOutcomes(t.Context(), a.dir, 1); err != nil || len(f.Problems) != 3 {
+		t.Errorf("found %q: %v", f.Problems, err)
+	}
+}
+
+func TestAReadErrorLeavesNoMark(t *testing.T) {
+	a, heads := filled(t)
+	data, staged := segment(heads[3], "staged")
+	a.Stage(4, data)
+	a.Put(0, data)
+	paths := []string{a.dir.segment(2), a.dir.staged(staged), a.dir.blob(staged.Hash)}
+	for _, path := range paths {
+		os.Rename(path, path+".kept")
+		os.Mkdir(path, 0o700)
+	}
+	if a.Scrub(t.Context()); a.Sound() {
+		t.Error("an archive that can't be read is sound")
+	}
+	for _, path := range paths {
+		if err := errors.Join(os.Remove(path), os.Rename(path+".kept", path)); err != nil {
+			t.Errorf("a file was set aside: %v", err)
+		}
+	}
+	if a.Scrub(t.Context()); !a.Sound() {
+		t.Errorf("it is still taken for damaged: %v", a.Damage())
+	}
+}
+
+func TestWhatWasIndexedBeyondAGapIsUndoneByARewind(t *testing.T) {
+	a, heads := filled(t)
+	_, missing := segment(heads[3], "missing")
+	data, beyond := segment(missing, "beyond")
+	a.Put(beyond.Number, data)
+	keys := []store.Key{{Tenant: "insurer-01", ID: "beyond"}}
+	a.IndexBeyond(beyond)
+	if got, head, err := a.Lookup(keys); err != nil || head != heads[3] || got[0].State != store.Decided {
+		t.Fatalf("found %v up to %v: %v", got, head, err)
+	}
+	a.Rewind(3, t.TempDir())
+	if got, _, err := a.Lookup(keys); err != nil || got[0].State != store.Absent {
+		t.Errorf("after a rewind, found %v: %v", got, err)
 	}
 }

@@ -64,7 +64,11 @@ func Copy(ctx context.Context, dir string, had store.Head, want Inventory, from 
 	if head != want.Head {
 		return fmt.Errorf("segment %d is not the one that was committed", head.Number)
 	}
-	for number := f.lastSegment(); number > head.Number; number-- { // left by a copy that was interrupted
+	last, err := f.lastSegment()
+	if err != nil {
+		return err
+	}
+	for number := last; number > head.Number; number-- { // left by a copy that was interrupted
 		if err := os.Remove(f.segment(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

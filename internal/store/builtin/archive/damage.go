@@ -19,7 +19,30 @@ func (a *Archive) recordDamage(item Item, err error) {
 	}
 }
 
-// Damage lists the items that were found damaged, and have not been Put since.
+func (a *Archive) forgetDamage(item Item) {
+	a.damageMu.Lock()
+	defer a.damageMu.Unlock()
+	delete(a.damage, item)
+}
+
+// SetAside gives up a blob that nothing names, if it is gone or its contents are wrong. One that merely can't be read
+// is kept.
+func (a *Archive) SetAside(blob Item) error {
+	path := a.dir.blob(blob.Hash)
+	switch _, err := readExactly(path, blob.Hash); {
+	case unreadable(err):
+		return err
+	case err != nil:
+		a.log.Warn("setting aside a damaged blob that no file names", "file", path)
+		if err := os.Rename(path, path+damagedSuffix); err != nil && !os.IsNotExist(err) {
+			return err
+		}
+	}
+	a.forgetDamage(blob)
+	return nil
+}
+
+// Damage lists the items that were found damaged, and have not been Put or read whole since.
 func (a *Archive) Damage() []Item {
 	a.damageMu.Lock()
 	defer a.damageMu.Unlock()

@@ -3,9 +3,12 @@ package archive
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
@@ -51,7 +54,7 @@ func (f folder) blobs() (hashes []store.Digest) {
 func (f folder) damagedStaged() (damaged []string) {
 	paths, _ := filepath.Glob(f.join("staged", "[0-9]*.seg"))
 	for _, path := range paths {
-		if _, _, err := checksummed.Read(path); err != nil && !os.IsNotExist(err) {
+		if _, _, err := checksummed.Read(path); errors.Is(err, checksummed.ErrDamaged) {
 			damaged = append(damaged, path)
 		}
 	}
@@ -67,6 +70,12 @@ func readExactly(path string, want store.Digest) ([]byte, error) {
 	return data, err
 }
 
+// unreadable reports whether a read failed in a way that says nothing of the file, and may pass.
+func unreadable(err error) bool {
+	_, fromDisk := errors.AsType[*fs.PathError](err)
+	return fromDisk && !errors.Is(err, fs.ErrNotExist)
+}
+
 // readSegment returns the committed segment of that number.
 func (f folder) readSegment(number uint64) (*store.Segment, store.Head, error) {
 	data, hash, err := checksummed.Read(f.segment(number))
@@ -78,4 +87,28 @@ func (f folder) readSegment(number uint64) (*store.Segment, store.Head, error) {
 		return nil, store.Head{}, fmt.Errorf("%s is not segment %d", f.segment(number), number)
 	}
 	return s, store.Head{Number: number, Hash: hash}, nil
+}
+
+// lastSegment returns the highest number that has a file.
+func (f folder) lastSegment() (last uint64, _ error) {
+	thousands, err := os.ReadDir(f.join("segments"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	for _, thousand := range slices.Backward(thousands) {
+		if !thousand.IsDir() {
+			continue
+		}
+		files, err := os.ReadDir(f.join("segments", thousand.Name()))
+		for _, file := range files {
+			var number uint64
+			if _, err := fmt.Sscanf(file.Name(), "%d.seg", &number); err == nil && filepath.Ext(file.Name()) == ".seg" {
+				last = max(last, number)
+			}
+		}
+		if err != nil || last > 0 {
+			return last, err
+		}
+	}
+	return 0, nil
 }

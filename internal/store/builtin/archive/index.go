@@ -17,7 +17,7 @@ import (
 
 // An index finds the outcome of a request, and the hash of a segment. A segment
 // enters it in one atomic batch, so after any crash it is exactly the index of
-// some prefix of the log. It therefore needs no write-ahead log of its own.
+// some prefix of the log, and of whatever IndexBeyond has added. It therefore needs no write-ahead log of its own.
 type index struct {
 	db     *kv.DB
 	filter *filter
@@ -66,7 +66,7 @@ func openIndex(dir string, readOnly bool, log *slog.Logger) (*index, progress, e
 		x.db.Close()
 		return nil, progress{}, err
 	}
-	x.filter.complete.Store(m.Outcomes == 0) // or else the first scrub fills it
+	x.filter.complete.Store(!found) // or else the first scrub fills it
 	return x, m, nil
 }
 
@@ -116,7 +116,7 @@ func (x *index) outcomes(keys []store.Key, wanted []int, statuses []store.Status
 }
 
 // add enters a segment, after which the index's progress is m.
-func (x *index) add(s *store.Segment, m progress) error {
+func (x *index) add(s *store.Segment, hash store.Digest, m progress) error {
 	batch := x.db.NewBatch()
 	defer batch.Close()
 	// Setting a key in a batch that has no index of its own can't fail.
@@ -125,13 +125,23 @@ func (x *index) add(s *store.Segment, m progress) error {
 		x.filter.enter(key)
 		batch.Set(key, codec.Marshal(entry{Segment: s.Number, Outcome: o}), nil)
 	}
-	batch.Set(hashKey(s.Number), codec.Marshal(m.Head.Hash), nil)
+	batch.Set(hashKey(s.Number), codec.Marshal(hash), nil)
 	batch.Set(progressKey, codec.Marshal(m), nil)
 	err := batch.Commit(pebble.NoSync)
 	if err == nil && s.Number%flushEvery == 0 {
 		_, err = x.db.AsyncFlush()
 	}
 	return err
+}
+
+// hasAfter reports whether any later segment has been entered, or may have been.
+func (x *index) hasAfter(number uint64) bool {
+	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: hashKey(number + 1), UpperBound: []byte("t")})
+	if err != nil {
+		return true
+	}
+	found := it.First()
+	return it.Close() != nil || found
 }
 
 // scan reads up to limit entries from a key on, which checks their blocks'

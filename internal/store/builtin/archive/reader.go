@@ -31,8 +31,27 @@ func NewReader(dir string) (*Reader, error) {
 		r.Indexed = progress.Head
 		index.db.Close()
 	}
-	r.Last = r.dir.lastSegment()
-	return r, nil
+	var err error
+	r.Last, err = r.dir.lastSegment()
+	return r, err
+}
+
+// LastSound returns the last segment in dir that is neither missing nor damaged, or the zero Head.
+func LastSound(dir string) (store.Head, error) {
+	number, err := folder(dir).lastSegment()
+	for ; number > 0 && err == nil; number-- {
+		_, head, reading := folder(dir).readSegment(number)
+		if reading == nil || unreadable(reading) {
+			return head, reading
+		}
+	}
+	return store.Head{}, err
+}
+
+// Holds reports whether the log in dir has had a head.
+func Holds(dir string, head store.Head) bool {
+	_, err := readExactly(folder(dir).segment(head.Number), head.Hash)
+	return head.Number == 0 || err == nil
 }
 
 // Segment returns a segment whose file matches its own hash.

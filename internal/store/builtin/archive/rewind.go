@@ -14,13 +14,17 @@ import (
 // Advance to fill again. Like Advance, it belongs to one goroutine at a time.
 func (a *Archive) Rewind(keep uint64, aside string) (moved int, _ error) {
 	// The index goes first. After a crash it must not lead to segments that have been moved.
-	if head, _ := a.Head(); head.Number > keep {
+	if head, _ := a.Head(); head.Number > keep || a.index != nil && a.index.hasAfter(keep) {
 		if err := a.emptyIndex("index.old"); err != nil {
 			return 0, err
 		}
 		os.RemoveAll(a.dir.join("index.old"))
 	}
-	for number := a.dir.lastSegment(); number > keep; number-- {
+	last, err := a.dir.lastSegment()
+	if err != nil {
+		return 0, err
+	}
+	for number := last; number > keep; number-- {
 		path := a.dir.segment(number)
 		if err := durable.MakeDir(aside); err != nil {
 			return moved, err

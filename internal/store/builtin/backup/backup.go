@@ -8,7 +8,7 @@
 //
 // It promises that an interrupted backup leaves the previous one whole, that a backup which
 // Check passes can be restored, and that a restore deletes nothing.
-// It imports packages store, archive, state, voter, incarnation, checksummed and cluster.
+// It imports packages store, builtin, archive, state, voter, incarnation, checksummed and cluster.
 package backup
 
 import (
@@ -20,10 +20,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
@@ -38,6 +40,8 @@ type Manifest struct {
 	State       store.Digest // the hash of the snapshot
 	Meta        state.Meta
 	Inventory   archive.Inventory
+
+	dir string // the folder that it was read from
 }
 
 const (
@@ -57,7 +61,7 @@ func Is(dir string) bool {
 }
 
 func readManifest(dir string) (*Manifest, error) {
-	var m Manifest
+	m := Manifest{dir: dir}
 	if err := checksummed.Load(filepath.Join(dir, manifestName), &m); err != nil {
 		return nil, err
 	}
@@ -88,8 +92,11 @@ func Take(ctx context.Context, dir string, from Cluster) (*Manifest, error) {
 	defer lock.Close()
 	previous, err := readManifest(dir)
 	if errors.Is(err, fs.ErrNotExist) {
+		// Whatever segments are there may be the last copies, so they too must be of the cluster's history.
 		previous = &Manifest{}
-	} else if err != nil {
+		previous.Inventory.Head, err = archive.LastSound(filepath.Join(dir, archive.Folder))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w: write the backup to a new folder", err)
 	}
 	m, err := takeState(ctx, dir, previous, from)
@@ -133,10 +140,23 @@ func takeState(ctx context.Context, dir string, previous *Manifest, from Cluster
 	if err := m.describe(f.Name()); err != nil {
 		return nil, err
 	}
+	if m.lacks(previous) {
+		return nil, fmt.Errorf("%s holds something that the cluster has since gone on without: keep it, and use a new folder", dir)
+	}
 	if m.State, err = hashFile(f.Name()); err != nil {
 		return nil, err
 	}
 	return m, errors.Join(os.Rename(f.Name(), m.statePath(dir)), durable.SyncDir(dir))
+}
+
+// lacks reports whether an earlier backup is seen to have a model's file, or some other change, that this one has not.
+func (m *Manifest) lacks(previous *Manifest) bool {
+	files := map[store.ModelKey]bool{}
+	for _, list := range m.Inventory.Files {
+		files[list.File] = true
+	}
+	return m.Meta.Promises < previous.Meta.Promises ||
+		slices.ContainsFunc(previous.Inventory.Files, func(list builtin.FileBlobs) bool { return !files[list.File] })
 }
 
 // describe checks a snapshot, and records what it holds.

@@ -24,7 +24,8 @@ var ErrNewer = errors.New("holds something newer than the backup")
 // A Restore puts a backup in place of some stopped stores' data.
 //
 // It begins no incarnation itself, since it runs on each host separately. It marks the stores as
-// restored, and their first round gives them all one new incarnation.
+// restored, and their first round gives them all one new incarnation. Without AcceptLoss the mark never outvotes
+// a store that was not restored, since that store's host may have refused.
 type Restore struct {
 	Backup string
 	Stores []*cluster.Config
@@ -50,7 +51,7 @@ func (r Restore) Run(ctx context.Context) (*Restored, error) {
 		return nil, err
 	}
 	record := incarnation.Record{Cluster: m.Incarnation.Cluster, Start: m.Inventory.Head}
-	record.Counter = max(r.Counter, m.Incarnation.Counter)
+	record.Counter, record.MayUndo = max(r.Counter, m.Incarnation.Counter), r.AcceptLoss
 	for _, config := range r.Stores {
 		if config.Cluster != record.Cluster {
 			return nil, fmt.Errorf("%s is a backup of another cluster than that of %s", r.Backup, config.Name)
@@ -96,9 +97,12 @@ func newer(data string, old incarnation.Record, m *Manifest) bool {
 	if old.Begun() && old.Incarnation != m.Incarnation.Incarnation {
 		return old.Counter >= m.Incarnation.Counter
 	}
-	reader, err := archive.NewReader(filepath.Join(data, archive.Folder))
-	if err == nil && reader.Last > m.Inventory.Head.Number {
+	last, err := archive.LastSound(filepath.Join(data, archive.Folder))
+	if err != nil || last.Number > m.Inventory.Head.Number || !archive.Holds(filepath.Join(m.dir, archive.Folder), last) {
 		return true
+	}
+	if reader, err := archive.NewReader(filepath.Join(data, archive.Folder)); err == nil && reader.Last > m.Inventory.Head.Number {
+		return true // though it is damaged
 	}
 	later, err := voter.Newer(data, m.Meta)
 	return later || err != nil

@@ -17,7 +17,7 @@ import (
 )
 
 // The calls by which stores copy segments and blobs to each other. Each is answered by the method
-// whose name it has. FindCall needs no common incarnation, since a head stands for its whole chain.
+// whose name it has. FetchCall and FindCall need no common incarnation, since they ask by hash.
 var (
 	StageCall = rpc.Method[Staging, builtin.None]{Path: "/peer/stage", Callers: peers.StoresOnly, MaxRequest: maxItem}
 	HoldCall  = rpc.Method[[]store.Digest, builtin.None]{Path: "/peer/hold", Callers: peers.StoresOnly}

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -34,7 +35,8 @@ func (s *Syncer) Run() {
 		if s.filesSuspect.Swap(false) {
 			saved = s.archive.Files()
 		}
-		if !reflect.DeepEqual(saved, target.Files) && s.archive.SaveFiles(target.Files) == nil {
+		// With no revision the list is only what could be read at the start, and an empty one is no news.
+		if known := target.Revision > 0 || target.Files != nil; known && !reflect.DeepEqual(saved, target.Files) && s.archive.SaveFiles(target.Files) == nil {
 			saved = target.Files
 		}
 		if err != nil {
@@ -120,13 +122,17 @@ func (s *Syncer) fetchAfter(ctx context.Context, head uint64) {
 }
 
 // walkBack gets the segments after head by following parent hashes back from target. Asking by hash also finds a
-// segment that is only staged, which the newest may be on every store.
+// segment that is only staged, which the newest may be on every store. If one is not to be had, those after it are
+// served all the same.
 func (s *Syncer) walkBack(ctx context.Context, target, head store.Head) error {
 	var chain []store.Head
 	for target.Number > head.Number {
 		data, err := s.archive.Get(target)
 		if err != nil {
 			if data, err = s.fromPeers(ctx, target); err != nil {
+				for _, later := range chain {
+					err = cmp.Or(s.archive.IndexBeyond(later), err)
+				}
 				return err
 			}
 			if err := s.archive.Stage(target.Number, data); err != nil {
@@ -160,7 +166,11 @@ func (s *Syncer) repair(ctx context.Context, target archive.Inventory) (failure 
 		}
 	}
 	for _, item := range items {
-		if err := s.restore(ctx, item); err != nil {
+		err := s.restore(ctx, item)
+		if err != nil && item.Number == 0 && target.Revision > 0 && !slices.Contains(target.Blobs(), item.Hash) {
+			err = s.archive.SetAside(item) // nothing names it, so no other store need have it
+		}
+		if err != nil {
 			failure = err
 		}
 		if s.Wanted().Head != target.Head {

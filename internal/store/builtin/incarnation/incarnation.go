@@ -6,6 +6,7 @@
 package incarnation
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -55,7 +56,9 @@ func Load(dir string) (Record, error) {
 func (r Record) Save(dir string) error { return checksummed.Save(filepath.Join(dir, FileName), r) }
 
 // Stamp is the value of builtin.IncarnationHeader.
-func (r Record) Stamp() string { return fmt.Sprintf("%d %016x", r.Counter, r.ID()) }
+func (r Record) Stamp() string {
+	return builtin.Stamp(store.Incarnation{Counter: r.Counter, ID: r.ID()})
+}
 
 // A Dialer stamps each call with the caller's incarnation.
 type Dialer struct {
@@ -81,13 +84,17 @@ func (s stamper) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // Guard lets h answer only while current returns no error, and a store only if its call has the same
-// stamp. The answer is stamped too, so that a gateway can tell which history it is from.
-func Guard(h http.Handler, current func() (Record, error)) http.Handler {
+// stamp. The answer is stamped too, so that a gateway can tell which history it is from. A caller that is unsure of
+// the incarnation, and did not last meet this one, is answered only if confirm succeeds.
+func Guard(h http.Handler, current func() (Record, error), confirm func(context.Context, recovery.Incarnation) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		record, err := current()
 		theirs := r.Header.Get(builtin.IncarnationHeader)
 		if err == nil && rpc.Caller(r).Role == cluster.Store && theirs != record.Stamp() {
 			err = fmt.Errorf("the call is from incarnation %s, and this store is in %s", theirs, record.Stamp())
+		}
+		if lastMet := r.Header.Get(builtin.UnsureHeader); err == nil && lastMet != "" && lastMet != record.Stamp() {
+			err = confirm(r.Context(), record.Incarnation)
 		}
 		if err != nil {
 			rpc.Refuse(w, err)

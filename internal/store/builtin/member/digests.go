@@ -61,7 +61,7 @@ func (m *Member) CompareDigests(ctx context.Context, v *voter.Voter) error {
 			continue
 		}
 		if *digest != own {
-			v.MarkDamaged(fmt.Errorf("at entry %d this store's state is not the majority's", index))
+			v.Condemn(fmt.Errorf("at entry %d this store's state is not the majority's", index))
 		}
 		return v.Damage()
 	}

@@ -41,7 +41,7 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 	nonce := m.claim()
 	m.lifecycle.Unlock()
 
-	seed, err := m.download(ctx, donor, SnapshotRequest{Barrier: true})
+	seed, err := m.download(ctx, donor, SnapshotRequest{Barrier: true, Generations: m.Peers.Generations()})
 	if err != nil {
 		return err
 	}
@@ -108,10 +108,15 @@ func (m *Member) copyArchive(ctx context.Context, donor cluster.Peer) error {
 	// The syncer continues after this timeout. The error only shows the operator how far the copy has got.
 	waiting, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	err = m.Syncer.AwaitAll(waiting, committed.Incarnation, committed.Inventory)
+	return m.awaitArchive(waiting, committed.Incarnation, committed.Inventory)
+}
+
+// awaitArchive returns once the archive holds an inventory, or says how far it has got when ctx ends.
+func (m *Member) awaitArchive(ctx context.Context, in incarnation.Record, want archive.Inventory) error {
+	err := m.Syncer.AwaitAll(ctx, in, want)
 	if errors.Is(err, context.DeadlineExceeded) {
-		has, _ := m.Syncer.Head(ctx)
-		return fmt.Errorf("copying the archive: %d of %d segments", has.Number, committed.Head.Number)
+		has, _ := m.Syncer.Head(context.WithoutCancel(ctx))
+		return fmt.Errorf("copying the archive: %d of %d segments", has.Number, want.Head.Number)
 	}
 	return err
 }

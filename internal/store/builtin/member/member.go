@@ -63,6 +63,7 @@ type Member struct {
 	hasLog, copying  atomic.Bool
 	convening        atomic.Bool
 	detail           atomic.Value // a string: why the store is not answering
+	noLog            atomic.Value // a string: why readLog last found no log
 }
 
 // New reads the disk, and returns a member whose voter is off.
@@ -87,6 +88,7 @@ func (m *Member) readLog() (recovery.Position, uint64, error) {
 		return last, term, nil
 	}
 	m.hasLog.Store(true)
+	m.noLog.Store("")
 	return last, term, err
 }
 
@@ -94,8 +96,10 @@ func (m *Member) readLog() (recovery.Position, uint64, error) {
 // copy, so if its log is damaged it stops, and leaves its files as they are.
 func (m *Member) lose(reason error) {
 	m.hasLog.Store(false)
-	if m.Peers.Count > 1 || !m.Disk.Exists() {
-		m.Log.Warn("this store can vote only after copying another", "reason", reason)
+	if m.Peers.Count > 1 || !m.Disk.Exists() || voter.MayPass(reason) {
+		if text := reason.Error(); m.noLog.Swap(text) != text {
+			m.Log.Warn("this store has no log that it can use", "reason", reason)
+		}
 		return
 	}
 	select {
@@ -119,6 +123,7 @@ func (m *Member) turnOn(how string, term uint64, floor store.Head) error {
 	m.hasLog.Store(true)
 	m.running.Store(v)
 	m.detail.Store("")
+	m.noLog.Store("")
 	m.Started(how)
 	m.duties.Go(func() {
 		v.Use(context.Background(), func(ctx context.Context) error { return m.attend(ctx, v, floor) })
@@ -135,7 +140,7 @@ func (m *Member) turnOff() {
 	m.duties.Wait()
 	m.settled.Store(nil)
 	if v.Damage() != nil {
-		m.lose(v.Damage())
+		m.readLog() // which meets the damage again, unless that was an error that has passed
 	}
 }
 
@@ -159,8 +164,10 @@ func (m *Member) Voter() *voter.Voter { return m.running.Load() }
 // Phase returns one of the phases of store.StoreHealth, and the latest reason why the store is not answering.
 func (m *Member) Phase() (phase, detail string) {
 	detail, _ = m.detail.Load().(string)
-	switch {
-	case m.running.Load() != nil:
+	switch v := m.running.Load(); {
+	case v != nil && !v.Status().Led:
+		return store.Voting, cmp.Or(detail, consensus.ErrNoLeader.Error())
+	case v != nil:
 		return store.Voting, detail
 	case m.copying.Load():
 		return store.Joining, detail
@@ -175,9 +182,9 @@ func (m *Member) Report(context.Context, builtin.None) (recovery.Report, error) 
 
 func (m *Member) report() recovery.Report {
 	return recovery.Report{
-		Incarnation: m.Peers.Incarnation().Incarnation,
-		Voting:      m.running.Load() != nil, Led: m.settled.Load().Status().Led, HasLog: m.hasLog.Load(), Full: m.Full(),
-		Convening: m.convening.Load(),
+		Incarnation: m.Peers.Incarnation().Incarnation, Generations: m.Peers.Generations(),
+		Voting: m.running.Load() != nil, Led: m.settled.Load().Status().Led, HasLog: m.hasLog.Load(), Full: m.Full(),
+		Convening: m.convening.Load(), Beginning: m.Disk.Carried(),
 	}
 }
 
@@ -194,7 +201,7 @@ func (m *Member) ServeRaft(w http.ResponseWriter, r *http.Request) {
 		// The incarnation is read after the voter, since it changes only while that is off.
 		rpc.Refuse(w, voter.ErrOff)
 	default:
-		if conn, err := rpc.AcceptStream(w); err == nil {
+		if conn, err := m.Peers.AcceptStream(w, r); err == nil {
 			m.Log.Debug("a stream of Raft's has ended", "from", caller.Name, "reason", running.Receive(conn, from))
 		}
 	}

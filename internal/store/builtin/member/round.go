@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -82,7 +84,7 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 	case call.Verb == recovery.Confirm && m.gate.Holds(call.Nonce):
 		return none, nil
 	case call.Verb == recovery.Begin && m.gate.Holds(call.Nonce):
-		return none, m.begin(r)
+		return none, m.begin(ctx, r)
 	case call.Verb == recovery.Start && m.gate.Open(call.Nonce):
 		return none, m.startChosen(ctx, r)
 	}
@@ -98,6 +100,7 @@ func (m *Member) freeze(ctx context.Context) (reply RoundReply, err error) {
 		Nonce: m.claim(), Incarnation: m.Peers.Incarnation().Incarnation, Segments: reply.Archive.Number, Full: m.Full(),
 	}
 	reply.Pledge.Log, reply.Pledge.Term, err = m.readLog()
+	reply.Pledge.Generations, reply.Pledge.Beginning = m.Peers.Generations(), m.Disk.Carried()
 	return reply, err
 }
 
@@ -106,16 +109,22 @@ func (m *Member) next(r RoundRequest) incarnation.Record {
 	return incarnation.Record{Cluster: m.Peers.Incarnation().Cluster, Incarnation: r.Call.Incarnation, Start: r.Floor}
 }
 
-// begin takes this store's log, which is the best, into a new incarnation.
-func (m *Member) begin(r RoundRequest) error {
+// begin takes this store's log, which is the best, into a new incarnation, together with the longest archive.
+func (m *Member) begin(ctx context.Context, r RoundRequest) error {
+	// The syncer continues after this timeout, so a later round finds less to copy.
+	ctx, cancel := context.WithTimeout(ctx, 45*time.Second)
+	defer cancel()
+	if err := m.awaitArchive(ctx, m.Peers.Incarnation(), archive.Inventory{Head: r.Floor}); err != nil {
+		return err
+	}
 	if err := m.Disk.Carry(m.next(r).ID()); err != nil {
 		return err
 	}
 	if err := m.enter(m.next(r), r.Floor.Number); err != nil {
 		return err
 	}
-	m.hasLog.Store(true)
-	return nil
+	_, _, err := m.readLog()
+	return err
 }
 
 func (m *Member) startChosen(ctx context.Context, r RoundRequest) error {

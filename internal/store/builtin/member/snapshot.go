@@ -27,6 +27,9 @@ const SnapshotPath = "/peer/snapshot"
 type SnapshotRequest struct {
 	// Barrier asks a store with a quorum to commit a new entry first. That is for a join, or a backup.
 	Barrier bool
+	// Generations are those of a store that joins. The majority that commits the entry must have the same, or they
+	// may yet count the joiner's old machine.
+	Generations recovery.Generations
 	// Nonce asks a store that is frozen under it, in a round that begins an incarnation.
 	Nonce recovery.Nonce
 }
@@ -77,6 +80,8 @@ func (m *Member) ServeSnapshot(w http.ResponseWriter, r *http.Request) {
 	case err != nil:
 	case request.Nonce != 0:
 		err = m.writeFrozen(out, request.Nonce)
+	case request.Barrier && rpc.Caller(r).Role == cluster.Store && request.Generations != m.Peers.Generations():
+		err = recovery.ErrUntold
 	case request.Barrier:
 		err = m.writeAfterBarrier(r.Context(), out)
 	default:
@@ -100,7 +105,9 @@ func (m *Member) writeAfterBarrier(ctx context.Context, out *snapshotWriter) err
 	_, err := WithQuorum(ctx, m, func(ctx context.Context, v *voter.Voter) (none builtin.None, _ error) {
 		// The joiner's voter is off, so this entry is committed by a majority
 		// without it, and comes after every entry that it ever acknowledged.
-		if _, err := v.Propose(ctx, state.Command{Barrier: &state.Barrier{}}); err != nil {
+		// It leaves the epoch alone, or a store that kept failing to join would have every
+		// Commit refused. The joiner changes the epoch when it settles.
+		if err := v.Drain(ctx); err != nil {
 			return none, err
 		}
 		if err := m.CompareDigests(ctx, v); err != nil {

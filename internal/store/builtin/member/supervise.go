@@ -32,14 +32,23 @@ func (m *Member) Run(ctx context.Context) error {
 		m.shutDown()
 	}()
 	// A copy is made beside this loop, since it may take long, and surveys must go on.
+	failures := 0 // in a row
 	startCopy := func(doing string, copy func(context.Context, cluster.Peer) error, donor int) {
 		if m.copying.CompareAndSwap(false, true) {
 			copier.Go(func() {
 				defer m.copying.Store(false)
-				m.explain(ctx, doing, copy(ctx, m.Peers.Stores()[donor]))
+				err := copy(ctx, m.Peers.Stores()[donor])
+				m.explain(ctx, doing, err)
+				if err == nil {
+					failures = 0
+					return
+				}
+				process.Sleep(ctx, time.Duration(min(failures, 10))*200*time.Millisecond) // each attempt costs the donor a copy
+				failures++
 			})
 		}
 	}
+	var readAgainAt time.Time
 	lastFine := time.Now()
 	for pause := time.Duration(0); process.Sleep(ctx, pause); {
 		m.turnOffIfUnfit()
@@ -70,6 +79,10 @@ func (m *Member) Run(ctx context.Context) error {
 		case status.Led && status.Behind:
 			startCopy("catching up", m.catchUp, status.Leader)
 		case !own.Voting && !m.copying.Load():
+			if !own.HasLog && time.Now().After(readAgainAt) {
+				took := process.Time(m.readLogAgain)
+				readAgainAt = time.Now().Add(max(2*time.Second, 20*took))
+			}
 			m.explain(ctx, "waiting", m.whyWait(reports))
 		}
 	}
@@ -113,6 +126,15 @@ func (m *Member) turnOffIfUnfit() {
 	}
 }
 
+// readLogAgain finds a log that only seemed to be lost, as while the disk gave errors.
+func (m *Member) readLogAgain() {
+	m.lifecycle.Lock()
+	defer m.lifecycle.Unlock()
+	if m.running.Load() == nil {
+		m.readLog()
+	}
+}
+
 func (m *Member) shutDown() {
 	if v := m.running.Load(); v != nil {
 		v.HandOver()
@@ -137,12 +159,14 @@ func (m *Member) explain(ctx context.Context, doing string, err error) {
 
 func (m *Member) whyWait(reports []*recovery.Report) error {
 	var silent []string
-	voting, census := 0, recovery.CensusOf(reports)
+	voting, restored, census := 0, false, recovery.CensusOf(reports)
 	for i, r := range reports {
 		if r == nil {
 			silent = append(silent, m.Peers.Stores()[i].Name)
 		} else if r.Voting && census.Counts(r.Incarnation) {
 			voting++
+		} else if r.Incarnation.Restored() {
+			restored = true
 		}
 	}
 	switch {
@@ -151,7 +175,14 @@ func (m *Member) whyWait(reports []*recovery.Report) error {
 	case voting >= m.Peers.Majority():
 		return nil // they are electing a leader
 	case len(silent) > 0:
-		return fmt.Errorf("there is no quorum, and no answer from %s, which may hold the newest log", strings.Join(silent, ", "))
+		return fmt.Errorf("there is no quorum, and no answer from %s, which may hold the newest log: start every store, "+
+			"with an empty disk if its own is lost, or see `sliceproof store go-on --without %s`",
+			strings.Join(silent, ", "), strings.Join(silent, ","))
+	case restored && !census.Restoring:
+		return fmt.Errorf("%w; to keep what they hold instead, see `sliceproof store go-on`", recovery.ErrPartlyRestored)
+	}
+	if own, _ := m.noLog.Load().(string); own != "" {
+		return fmt.Errorf("%w: unless their disks can be mended, see `sliceproof store go-on`; this store has %s", recovery.ErrTooFewLogs, own)
 	}
 	return fmt.Errorf("%w: see `sliceproof store go-on`", recovery.ErrTooFewLogs)
 }

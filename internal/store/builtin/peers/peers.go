@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -38,6 +37,7 @@ var (
 	errNoIncarnation = errors.New("this store is empty or has been restored, and is not yet in an incarnation")
 	errUnconfirmed   = errors.New("since it started, this store has not heard that a majority are in its incarnation")
 	errLeftOut       = errors.New("the cluster has gone on without this store")
+	errAlone         = errors.New("the caller has not met this store's incarnation before, and no majority confirms it")
 )
 
 // A Set is safe for concurrent use. It is a rpc.Dialer.
@@ -87,28 +87,6 @@ func (s *Set) Majority() int { return recovery.Majority(s.Count) }
 
 func (s *Set) Client(to cluster.Peer) *http.Client {
 	return incarnation.Dialer{Dialer: s.credentials, Current: s.Incarnation}.Client(to)
-}
-
-// OpenStream returns a stream to store number i. It fails once that store has been replaced.
-func (s *Set) OpenStream(ctx context.Context, i int, path string) (net.Conn, error) {
-	to := s.Stores()[i]
-	conn, err := s.credentials.OpenStream(ctx, to, path, http.Header{builtin.IncarnationHeader: {s.Incarnation().Stamp()}})
-	if err != nil {
-		return nil, err
-	}
-	return untilReplaced{conn, func() bool { return s.Stores()[i] != to }}, nil
-}
-
-type untilReplaced struct {
-	net.Conn
-	replaced func() bool
-}
-
-func (c untilReplaced) Write(p []byte) (int, error) {
-	if c.replaced() {
-		return 0, errors.New("the store has been replaced")
-	}
-	return c.Conn.Write(p)
 }
 
 // Incarnation returns the store's own.
@@ -168,15 +146,50 @@ func (s *Set) Standing() (incarnation.Record, error) {
 	return s.record, nil
 }
 
+// Confirm returns nil once a majority, asked now, say that they are in an incarnation. The last survey won't do, since
+// it may be from before a pause.
+func (s *Set) Confirm(ctx context.Context, in recovery.Incarnation) error {
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	agrees := make(chan bool, s.Count)
+	for i, peer := range s.Stores() {
+		go func() {
+			if i == s.Self {
+				agrees <- true
+				return
+			}
+			report, err := ReportCall.Call(ctx, s, peer, &builtin.None{})
+			agrees <- err == nil && report.Incarnation == in
+		}()
+	}
+	agreed := 0
+	for range s.Count {
+		if <-agrees {
+			agreed++
+		}
+		if agreed == s.Majority() {
+			return nil
+		}
+	}
+	return errAlone
+}
+
+// surveyTime is how long another store's report is waited for.
+const surveyTime = 2 * time.Second
+
 // Survey collects every store's report, nil for those that don't answer. own is asked last.
 func (s *Set) Survey(ctx context.Context, own func() recovery.Report) []*recovery.Report {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
 	reports := make([]*recovery.Report, s.Count)
 	var wg sync.WaitGroup
 	for i, peer := range s.Stores() {
 		if i != s.Self {
-			wg.Go(func() { reports[i], _ = ReportCall.Call(ctx, s, peer, &builtin.None{}) })
+			wg.Go(func() {
+				if reports[i], _ = ReportCall.Call(ctx, s, peer, &builtin.None{}); reports[i] != nil {
+					s.tellOfReplacements(ctx, peer, reports[i].Generations)
+				}
+			})
 		}
 	}
 	wg.Wait()

@@ -1,5 +1,7 @@
 package recovery
 
+import "slices"
+
 // An Incarnation is one unbroken history of a cluster. The first begins when the cluster is
 // founded, and another with each restore or go-on, since those may undo what was committed.
 // Logs and archives can be compared only within one incarnation.
@@ -9,6 +11,8 @@ package recovery
 type Incarnation struct {
 	Counter uint64 // grows from one incarnation to the next
 	Value   uint64 // random, to tell apart two that were begun without knowledge of each other
+	// MayUndo says of a restored store that the operator has accepted the loss of all that came after the backup.
+	MayUndo bool `cbor:",omitempty"`
 }
 
 // Begun reports whether this is an incarnation in which stores may vote.
@@ -24,8 +28,11 @@ type Census struct {
 	Newest Incarnation
 	Split  bool
 	// Restoring says that the cluster is to start from a backup: a majority of its stores have
-	// been restored, or some have and the others have nothing.
+	// been restored and MayUndo holds, or some have been restored and no other is in an incarnation.
 	Restoring bool
+	// MayUndo says that a restore has leave to undo the newest incarnation. Leave that was given before that
+	// incarnation began does not count.
+	MayUndo bool
 	// Highest is the highest counter of all.
 	Highest uint64
 }
@@ -44,7 +51,8 @@ func TakeCensus(stores []Incarnation) (c Census) {
 			c.Split = true
 		}
 	}
-	c.Restoring = restored >= Majority(len(stores)) || restored > 0 && !c.Newest.Begun()
+	c.MayUndo = slices.ContainsFunc(stores, func(i Incarnation) bool { return i.MayUndo && i.Counter >= c.Newest.Counter })
+	c.Restoring = restored >= Majority(len(stores)) && c.MayUndo || restored > 0 && !c.Newest.Begun()
 	c.Split = c.Split && !c.Restoring
 	return c
 }

@@ -155,7 +155,7 @@ func (w *world) heal() bool {
 		i := attempt % w.n
 		reports := make([]*Report, w.n)
 		for k, m := range w.stores[:w.n] {
-			reports[k] = &Report{Incarnation: m.in.incarnation(), Voting: m.voting, Led: m.leads, HasLog: m.log.length > 0}
+			reports[k] = &Report{Incarnation: m.in.incarnation(), Voting: m.voting, Led: m.leads, HasLog: m.log.length > 0, Beginning: m.carried}
 		}
 		if w.count(func(k int) bool { return reports[k].Voting }) == w.n {
 			return true

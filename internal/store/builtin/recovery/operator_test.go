@@ -8,19 +8,25 @@ import (
 // This file adds to the model the archives, and the two ways in which an operator may undo what was
 // committed: going on without some stores, and restoring a backup. What must then hold is that
 //
-//  1. the new incarnation keeps every segment in the archives from which it began,
-//  2. nothing that it commits is lost, whatever a store of an older one does, and
-//  3. no store that votes in it has a segment that is off its chain.
+//  1. the new incarnation keeps every segment in the archives from which it began, even if its round is cut short,
+//  2. nothing that it commits is lost, whatever a store of an older one does,
+//  3. no store that votes in it has a segment that is off its chain, and
+//  4. nothing is undone by a restore that accepted no loss.
 
 // A label is an Incarnation in less room.
-type label struct{ counter, value int8 }
+type label struct {
+	counter, value int8
+	mayUndo        bool
+}
 
 // Round r gives an incarnation the value firstValue + r.
 const firstValue = 2
 
-func (l label) incarnation() Incarnation { return Incarnation{uint64(l.counter), uint64(l.value)} }
+func (l label) incarnation() Incarnation {
+	return Incarnation{uint64(l.counter), uint64(l.value), l.mayUndo}
+}
 
-func labelOf(i Incarnation) label { return label{int8(i.Counter), int8(i.Value)} }
+func labelOf(i Incarnation) label { return label{int8(i.Counter), int8(i.Value), i.MayUndo} }
 
 func (w *world) hears(a, b *member) bool { return a.in == b.in || w.flaw == noFence }
 
@@ -53,7 +59,7 @@ func (w *world) goOn(r int) bool {
 		}
 	}
 	// The operator's folder remembers the last counter.
-	next := Incarnation{uint64(w.live.counter + 1), uint64(firstValue + r)}
+	next := Incarnation{Counter: uint64(w.live.counter + 1), Value: uint64(firstValue + r)}
 	w.rounds[r], _ = ForcedRound(w.n, without, next)
 	w.active[r] = true
 	return true
@@ -66,7 +72,10 @@ func (w *world) restoreBackup(i int) bool {
 	if m.in.incarnation().Restored() || w.live.counter > 1 || !spend(&w.left.restores) {
 		return false
 	}
-	m.disk = disk{log: backup, term: 1, in: label{counter: w.live.counter}, archive: backup}
+	if w.lossRefused && m.archive.length > backup.length {
+		return false
+	}
+	m.disk = disk{log: backup, term: 1, in: label{counter: w.live.counter, mayUndo: !w.lossRefused || w.flaw == anyMark}, archive: backup}
 	m.memory, m.amnesiac = memory{}, true
 	return w.count(func(k int) bool { return w.stores[k].memory != memory{} }) == 0
 }
@@ -87,7 +96,12 @@ func (w *world) begin(m *member, c Call, floor log) {
 	if w.flaw != sameIncarnation {
 		m.in = labelOf(c.Incarnation)
 	}
-	w.live, w.begunAt, w.commitTerm = m.in, w.lastID, 0
+	if m.carried = true; w.flaw != floorLeftBehind {
+		m.archive = floor
+	}
+	// No disk is lost in these worlds once an operator has acted, so only the first act may give anything up.
+	w.broken = !floor.extends(w.kept) || w.lossRefused && !floor.extends(w.committed)
+	w.live, w.begunAt, w.commitTerm, w.kept = m.in, w.lastID, 0, floor
 	w.committed = floor
 	for k := range w.n {
 		w.stores[k].amnesiac = true
@@ -96,7 +110,7 @@ func (w *world) begin(m *member, c Call, floor log) {
 
 // enter moves a store into an incarnation, in which it has no log.
 func (w *world) enter(m *member, in label, chain log) {
-	m.in, m.log = in, log{}
+	m.in, m.log, m.carried = in, log{}, false
 	for w.flaw != keepSegments && !chain.extends(m.archive) {
 		m.archive = m.archive.prefix(m.archive.length - 1)
 	}
@@ -141,6 +155,20 @@ func stopped(left budget, f flaw) world {
 	return w
 }
 
+// archiveApart is a disaster whose second store has lost only its log, and has the longest archive that takes part.
+func archiveApart(left budget, f flaw) world {
+	w := disaster(left, f)
+	w.stores[1].in, w.stores[1].archive = w.live, w.committed.prefix(3)
+	return w
+}
+
+// twoDisksLost is a stopped cluster whose operator restores without accepting any loss, which the third store refuses.
+func twoDisksLost(left budget, f flaw) world {
+	w := stopped(left, f)
+	w.stores[0], w.stores[1], w.lossRefused = member{amnesiac: true}, member{amnesiac: true}, true
+	return w
+}
+
 func TestEveryScheduleAfterAnOperatorsAct(t *testing.T) {
 	for _, c := range []struct {
 		name   string
@@ -154,6 +182,8 @@ func TestEveryScheduleAfterAnOperatorsAct(t *testing.T) {
 		{"a survivor's messages are refused", survivorLeads, noFence, budget{elections: 3, writes: 2, crashes: 1, joins: 1, goOns: 1}},
 		{"a go-on is cut short and repeated", disaster, keepSegments, budget{elections: 1, writes: 2, crashes: 2, joins: 1, goOns: 2}},
 		{"a restore begins an incarnation", stopped, keepSegments, budget{elections: 2, writes: 2, crashes: 1, joins: 1, rounds: 2, restores: 3}},
+		{"the longest archive goes with the best log", archiveApart, floorLeftBehind, budget{elections: 1, writes: 1, crashes: 2, rounds: 1, goOns: 2}},
+		{"a restore that was refused undoes nothing", twoDisksLost, anyMark, budget{elections: 1, writes: 1, crashes: 1, joins: 1, rounds: 2, restores: 3}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -172,7 +202,7 @@ func TestEveryScheduleAfterAnOperatorsAct(t *testing.T) {
 }
 
 func TestTwoIncarnationsWithOneCounterWaitForTheOperator(t *testing.T) {
-	pledges := []Incarnation{{2, 7}, {2, 7}, {2, 9}}
+	pledges := []Incarnation{{Counter: 2, Value: 7}, {Counter: 2, Value: 7}, {Counter: 2, Value: 9}}
 	reports, round := make([]*Report, 3), NewRound(3, 1)
 	for i, in := range pledges {
 		reports[i] = &Report{Incarnation: in, HasLog: true}
@@ -189,5 +219,54 @@ func TestTwoIncarnationsWithOneCounterWaitForTheOperator(t *testing.T) {
 	}
 	if err != ErrSplit {
 		t.Errorf("a round ends with %v", err)
+	}
+}
+
+func TestARestoreIsCompletedWhereverItsRoundIsCutShort(t *testing.T) {
+	for calls := range 10 {
+		w := stopped(budget{restores: 2, rounds: 1}, sound)
+		w.restoreBackup(0)
+		w.restoreBackup(1)
+		for range calls {
+			w.call(0)
+		}
+		for i := range w.n {
+			w.stores[i].memory = memory{}
+		}
+		if !w.heal() {
+			t.Errorf("no recovery from a power cut after %d calls", calls)
+		}
+	}
+}
+
+// outcomeOf makes a round's calls, and returns how it ends.
+func outcomeOf(round Round, pledges ...Pledge) (err error) {
+	for err == nil && round.Call().Verb != Done {
+		err = round.Succeeded(pledges[round.Call().Store])
+	}
+	return err
+}
+
+func TestRoundsThatMustNotStart(t *testing.T) {
+	in := func(i Incarnation, segments uint64) Pledge {
+		return Pledge{Incarnation: i, Log: Position{1, 1}, Segments: segments}
+	}
+	live, mark, accepted := Incarnation{Counter: 2, Value: 7}, Incarnation{Counter: 2}, Incarnation{Counter: 1, MayUndo: true}
+	told := in(live, 1)
+	told.Generations[1] = 1
+	goOn, _ := ForcedRound(3, nil, Incarnation{Counter: 3, Value: 9})
+	for name, c := range map[string]struct {
+		round   Round
+		pledges []Pledge
+		want    error
+	}{
+		"one store has missed a replacement":       {NewRound(3, 9), []Pledge{told, told, in(live, 1)}, ErrUntold},
+		"loss was accepted before the incarnation": {NewRound(3, 9), []Pledge{in(accepted, 1), in(accepted, 1), in(live, 2)}, ErrTooFewLogs},
+		"a longer archive has lost its record":     {NewRound(3, 9), []Pledge{in(mark, 1), in(mark, 1), {Segments: 2}}, ErrPartlyRestored},
+		"a go-on would pass over a newer backup":   {goOn, []Pledge{in(mark, 2), {}, in(live, 1)}, ErrPartlyRestored},
+	} {
+		if err := outcomeOf(c.round, c.pledges...); err != c.want {
+			t.Errorf("when %s, the round ends with %v", name, err)
+		}
 	}
 }

@@ -55,16 +55,23 @@ func (g *Gate) Open(nonce Nonce) bool {
 	return true
 }
 
+// Generations say which machine is each store, as far as one store has been told. A replaced store's old machine may
+// still be running, so stores work together only while their Generations are equal. If they did not, a leader that had
+// missed a replacement could count the old machine in one majority, while its successor counted in another.
+type Generations [MaxStores]int
+
 // A Report is what a store tells whoever asks. It may be stale by the time that
 // it is read, so it guides what is tried and safety never rests on it.
 type Report struct {
 	Incarnation Incarnation
+	Generations Generations
 
 	Voting    bool // its voter is on
 	Led       bool // and knows of a leader
 	HasLog    bool
 	Full      bool
 	Convening bool // it is making a round's calls
+	Beginning bool // as in a Pledge
 }
 
 // An Action is what a store should try next.
@@ -81,6 +88,7 @@ const (
 func Next(self int, reports []*Report) (Action, []int) {
 	var answered, voting, logs int
 	var donors []int
+	beginning := false
 	census := CensusOf(reports)
 	for i, r := range reports {
 		if r == nil {
@@ -91,7 +99,7 @@ func Next(self int, reports []*Report) (Action, []int) {
 			continue
 		}
 		if r.HasLog {
-			logs++
+			logs, beginning = logs+1, beginning || r.Beginning
 		}
 		if r.Voting {
 			voting++
@@ -101,7 +109,7 @@ func Next(self int, reports []*Report) (Action, []int) {
 		}
 	}
 	switch n := len(reports); {
-	case answered == n && voting < Majority(n) && (logs >= Majority(n) || census.Restoring && logs > 0):
+	case answered == n && voting < Majority(n) && (logs >= Majority(n) || census.Restoring && logs > 0 || beginning):
 		return Convene, nil
 	case !reports[self].Voting && len(donors) > 0:
 		return Join, donors

@@ -11,10 +11,14 @@ import (
 type Pledge struct {
 	Nonce       Nonce
 	Incarnation Incarnation
+	Generations Generations
 	Log         Position
 	Term        uint64 // the highest that it has seen
 	Segments    uint64 // the length of its archive
 	Full        bool
+	// Beginning says that a round has moved this log into its incarnation, and has not started it. That store is
+	// started last, so the incarnation has committed nothing, and the operator's act has yet to be completed.
+	Beginning bool
 }
 
 // A Verb is a kind of call in a round.
@@ -28,6 +32,7 @@ const (
 	Confirm
 	// Begin moves the best log into a new incarnation, if the round may undo what was committed.
 	// The best log goes first, so that a round that is cut short leaves no worse log ahead of it.
+	// For the same reason its store first copies the longest archive, which no longer counts afterwards.
 	Begin
 	// Start opens the gate, raises the store's term, and starts its voter.
 	Start
@@ -60,6 +65,9 @@ var (
 	ErrNoLog        = errors.New("no store has a log")
 	ErrSplit        = errors.New("the stores hold two histories that were begun apart: stop those that hold the wrong one, " +
 		"and move their data aside")
+	ErrUntold         = errors.New("some stores have yet to hear that one has been replaced")
+	ErrPartlyRestored = errors.New("a backup has been restored on some stores only: restore it on the others too, " +
+		"which refuses if they hold anything newer")
 )
 
 // A Round restarts a cluster that has no quorum. Its convener makes each Call in
@@ -81,7 +89,8 @@ type Round struct {
 
 // NewRound returns a round that needs every store, and logs on a majority. Then
 // the best log holds all that was committed, unless a majority lost their disks.
-// If the stores have been restored, it begins an incarnation with the given random value.
+// If the stores have been restored, or a round that began an incarnation was cut short, it begins one with the given
+// random value.
 func NewRound(stores int, value uint64) Round {
 	r, _ := ForcedRound(stores, nil, Incarnation{Value: value})
 	r.forced = false
@@ -139,16 +148,47 @@ func (r *Round) Succeeded(p Pledge) error {
 	if r.verb != Begin {
 		return nil
 	}
+	pledged := r.pledges
 	census := r.discount()
 	switch {
+	case r.some(func(i int) bool { return pledged[i].Generations != pledged[r.order[0]].Generations }):
+		return ErrUntold
 	case census.Split:
 		return ErrSplit
-	case r.forced || census.Restoring:
+	case r.some(func(i int) bool { return r.passesOver(pledged[i], census) }):
+		return ErrPartlyRestored
+	case r.forced || census.Restoring || r.wasCutShort():
 		r.forced, r.next.Counter = true, max(r.next.Counter, census.Highest+1)
 	default:
 		r.verb, r.next = Start, census.Newest
 	}
 	return r.choose()
+}
+
+// some reports whether f holds of any store that takes part.
+func (r *Round) some(f func(store int) bool) bool { return slices.ContainsFunc(r.order[:r.count], f) }
+
+// passesOver reports whether the round would give up a longer archive than its own that it has no leave to give up.
+// A restore that accepted no loss may give up none, and a go-on none that was restored in the present incarnation.
+func (r *Round) passesOver(p Pledge, census Census) bool {
+	switch {
+	case p.Segments <= r.pledges[r.longest].Segments:
+		return false
+	case r.forced:
+		return p.Incarnation.Restored() && p.Incarnation.Counter >= census.Newest.Counter
+	}
+	return census.Restoring && !census.MayUndo
+}
+
+// wasCutShort reports whether an earlier round began an incarnation, and left too few logs in it for an ordinary round.
+func (r *Round) wasCutShort() bool {
+	logs, beginning := 0, false
+	for _, p := range r.pledges {
+		if p.Log != (Position{}) {
+			logs, beginning = logs+1, beginning || p.Beginning
+		}
+	}
+	return beginning && logs < Majority(r.stores)
 }
 
 // discount empties the pledges of the stores that belong to another history, and finds

@@ -21,11 +21,13 @@ type world struct {
 	broken     bool // a committed entry was lost, or an undone one came back
 
 	// These are for the operator's acts, in operator_test.go.
-	archives bool                      // whether stores archive what they know to be committed
-	live     label                     // the last incarnation to begin, to which committed belongs
-	begunAt  int8                      // the last entry that was made before then
-	without  int8                      // the stores that a go-on leaves out, as a set
-	floors   [maxRounds][MaxStores]log // each store's archive, as it told each round
+	archives    bool                      // whether stores archive what they know to be committed
+	live        label                     // the last incarnation to begin, to which committed belongs
+	begunAt     int8                      // the last entry that was made before then
+	without     int8                      // the stores that a go-on leaves out, as a set
+	floors      [maxRounds][MaxStores]log // each store's archive, as it told each round
+	kept        log                       // the archive from which the live incarnation went on
+	lossRefused bool                      // the operator restores without accepting any loss
 }
 
 const maxRounds, maxLog = 3, 8
@@ -50,6 +52,8 @@ const (
 	anyArchive      // go on from the longest archive, whatever its incarnation
 	keepSegments    // enter an incarnation without setting aside the segments that are off its chain
 	noFence         // let Raft's messages pass between incarnations
+	floorLeftBehind // begin an incarnation before the best log's store has the longest archive
+	anyMark         // let restored stores outvote the others, though no loss was accepted
 )
 
 type entry struct{ term, id int8 }
@@ -78,7 +82,8 @@ type disk struct {
 	log        log
 	term, vote int8 // vote is a store's number plus one
 	in         label
-	archive    log // the entries whose segments it has
+	archive    log  // the entries whose segments it has
+	carried    bool // its log has begun an incarnation, and has not been started since
 }
 
 type member struct {
@@ -108,7 +113,7 @@ const joinNonce = 100
 // newWorld returns a healthy cluster, led by store 0.
 func newWorld(n int, left budget, f flaw) world {
 	first := log{1, [maxLog]entry{{1, 0}}}
-	w := world{n: n, left: left, flaw: f, committed: first, commitTerm: 1, backupOf: -1, live: label{1, 1}}
+	w := world{n: n, left: left, flaw: f, committed: first, commitTerm: 1, backupOf: -1, live: label{counter: 1, value: 1}}
 	for i := range n {
 		w.stores[i] = member{disk: disk{log: first, term: 1, vote: 1, in: w.live}, memory: memory{voting: true}}
 	}
@@ -307,7 +312,7 @@ func (w *world) endJoin(i int) bool {
 	// It stays amnesiac until it has the newest entries, as Health would have it.
 	m.amnesiac = m.amnesiac && !m.seed.extends(w.committed)
 	m.log, m.term, m.vote, m.memory = m.seed, int8(m.seed.position().Term), int8(i+1), memory{voting: true}
-	w.broken = w.servesUndone(m)
+	m.carried, w.broken = false, w.servesUndone(m)
 	return true
 }
 
@@ -338,7 +343,7 @@ func (w *world) call(r int) bool {
 		w.floors[r][c.Store] = m.archive
 		pledge = Pledge{
 			Nonce: Nonce(r + 1), Incarnation: m.in.incarnation(),
-			Log: m.log.position(), Term: uint64(m.term), Segments: uint64(m.archive.length),
+			Log: m.log.position(), Term: uint64(m.term), Segments: uint64(m.archive.length), Beginning: m.carried,
 		}
 	case Confirm:
 		ok = m.gate.Holds(c.Nonce) || w.flaw == noConfirm
@@ -364,7 +369,7 @@ func (w *world) call(r int) bool {
 }
 
 func (w *world) start(m *member, c Call) {
-	m.memory = memory{voting: true}
+	m.memory, m.carried = memory{voting: true}, false
 	if w.flaw != keepTerm {
 		m.hear(int8(c.Term))
 	}

@@ -1,11 +1,14 @@
 package server_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func (d *drill) files(i int, pattern string) []string {
@@ -102,6 +106,85 @@ func TestRunningStoresMendEachOther(t *testing.T) {
 		})
 	})
 	l.settle()
+}
+
+// A folder in a file's place stands for a disk that gives errors, and has lost nothing.
+func TestStoresComeBackOnceTheirFilesCanBeReadAgain(t *testing.T) {
+	for _, stores := range []int{1, 3} {
+		t.Run(fmt.Sprint(stores), func(t *testing.T) {
+			t.Parallel()
+			d := layOut(t, stores).begin()
+			d.decide("kept", "kept")
+			for i := range stores {
+				path := d.files(i, "state/watermark")[0]
+				check(errors.Join(os.Rename(path, path+".kept"), os.Mkdir(path, 0o700)))
+			}
+			d.await("none votes", func(h store.Health) bool {
+				return !slices.ContainsFunc(h.Stores, func(s store.StoreHealth) bool { return s.Phase == store.Voting })
+			})
+			for i := range stores {
+				path := d.files(i, "state/watermark")[0]
+				check(errors.Join(os.Remove(path), os.Rename(path+".kept", path)))
+			}
+			d.awaitRedundant()
+			d.expect("kept", "kept")
+		})
+	}
+}
+
+// rebuildBeside returns an only store of six results, which must rebuild its index beside some damaged segments.
+func rebuildBeside(t *testing.T, damaged ...int) *drill {
+	d := layOut(t, 1).begin()
+	for i := 1; i <= 6; i++ {
+		d.decide(fmt.Sprint(i), "proof")
+	}
+	d.awaitRedundant()
+	d.stop(0)
+	for _, number := range damaged {
+		flip(d.files(0, segmentFiles)[number-1], 100)
+	}
+	check(os.RemoveAll(d.files(0, "archive/index")[0]))
+	d.start(0)
+	d.await("it has a quorum", func(h store.Health) bool { return h.Stores[0].Quorum })
+	return d
+}
+
+func TestADamagedSegmentHidesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	d := rebuildBeside(t, 1)
+	for range 2 {
+		d.expect("2", "proof")
+		d.expect("6", "proof")
+		ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+		if status, err := d.client.Read(ctx, request("1", d.version).Header.Key); err == nil {
+			t.Errorf("the request in the damaged segment is given as %+v", status)
+		}
+		cancel()
+		d.stop(0)
+		d.start(0)
+	}
+}
+
+func TestTwoDamagedSegmentsHideNoneBetweenThem(t *testing.T) {
+	knownbug.Expect(t, "S10")
+	d := rebuildBeside(t, 2, 5)
+	ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
+	defer cancel()
+	if _, err := d.client.Read(ctx, request("3", d.version).Header.Key); err != nil {
+		t.Error(err)
+	}
+}
+
+// A publication that failed may leave a blob on one store only.
+func TestADamagedBlobThatNothingNamesIsSetAside(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.awaitRedundant()
+	d.stop(0)
+	check(os.WriteFile(filepath.Join(d.nodes[0].Data, "archive", "blobs", strings.Repeat("ab", 32)), []byte("damaged"), 0o600))
+	d.start(0)
+	d.awaitRedundant()
+	d.files(0, "archive/blobs/*.damaged")
 }
 
 func TestFullDisksRefuseNewWorkAndLoseNothing(t *testing.T) {

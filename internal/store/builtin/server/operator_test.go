@@ -2,11 +2,15 @@ package server_test
 
 import (
 	"errors"
+	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
@@ -15,6 +19,13 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 func TestReplacingAStore(t *testing.T) {
@@ -115,4 +126,191 @@ func TestAStoreThatStartsDuringAnFsckWaitsForIt(t *testing.T) {
 	})
 	check(lock.Close())
 	d.awaitRedundant()
+}
+
+// unreachable gives a node's configuration a dead address for a store.
+func (d *drill) unreachable(from string, i int) {
+	path := filepath.Join(d.dir, from, cluster.ConfigFile)
+	var c cluster.Config
+	check(cluster.ReadJSON(path, &c))
+	c.Stores[i].Addr = "127.0.0.1:1"
+	check(cluster.WriteJSON(path, &c))
+}
+
+// The old machine is still running, and the leader does not hear of the replacement. If it went on counting the
+// old machine's acknowledgements, an entry could be committed that most of the present stores lack.
+func TestAStoreThatMissedAReplacementLearnsOfIt(t *testing.T) {
+	for _, stores := range []int{3, 5} {
+		t.Run(fmt.Sprint(stores), func(t *testing.T) {
+			t.Parallel()
+			d := layOut(t, stores)
+			for i, n := range d.nodes { // each machine has its own copy of its folder
+				machine := filepath.Join(t.TempDir(), "machine")
+				check(os.CopyFS(machine, os.DirFS(filepath.Dir(n.Config))))
+				d.nodes[i].Config = filepath.Join(machine, cluster.ConfigFile)
+			}
+			untold := d.begin().leader()
+			gone := (untold + 1) % stores
+			old, oldClient, untoldConfig := d.running[gone], d.client, d.nodes[untold].Config
+			t.Cleanup(func() { old.Process.Kill(); old.Wait() })
+
+			addr := d.config("admin").Stores[untold].Addr
+			d.unreachable("admin", untold)
+			d.unreachable("admin", gone)
+			successor, _, err := deploy.Replace(d.ctx, d.dir, d.nodes[gone].Name, "localhost", must(deploy.FreePort()))
+			check(err)
+			d.nodes[gone] = *successor
+			d.edit(gone, func(c *cluster.Config) { c.MetricsListen, c.Stores[untold].Addr = "", addr })
+			d.start(gone)
+			gateway := d.config("gateway-1")
+			d.client = builtin.NewClient(gateway, must(rpc.LoadCredentials(gateway)))
+			d.await("the successor votes", func(h store.Health) bool { return h.Stores[gone].Phase == store.Voting })
+
+			for range 20 {
+				if oldClient.Health(d.ctx).Stores[gone].Quorum {
+					t.Fatal("the old machine is part of a quorum while its successor votes")
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			d.awaitRedundant()
+			if must(cluster.LoadConfig(untoldConfig)).Stores[gone] != gateway.Stores[gone] {
+				t.Error("the store that was not told has not saved the replacement")
+			}
+		})
+	}
+}
+
+// Stores soon tell each other, but safety does not rest on that.
+func TestRaftsStreamsNeedTheSameGenerations(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.stop(0)
+	open := func(generation int) error {
+		config := d.config("store-1")
+		config.Stores[2].Generation = generation
+		conn, err := must(peers.Open(config, must(rpc.LoadCredentials(config)))).OpenStream(d.ctx, 1, member.RaftPath)
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	}
+	eventually(t, "a stream opens", func() bool { return open(0) == nil })
+	if open(1) == nil {
+		t.Error("a store that has not heard of a replacement takes a stream from one that has")
+	}
+}
+
+func TestTwoCopiesOfTheOperatorsFolderMakeDifferentSuccessors(t *testing.T) {
+	t.Parallel()
+	d, copied := layOut(t, 3), filepath.Join(t.TempDir(), "copy")
+	check(os.CopyFS(copied, os.DirFS(d.dir)))
+	generation := func(dir string) int {
+		_, _, err := deploy.Replace(d.ctx, dir, "store-2", "localhost", must(deploy.FreePort()))
+		check(err)
+		return must(deploy.LoadAdmin(dir)).Stores[1].Generation
+	}
+	if first, second := generation(d.dir), generation(copied); second <= first {
+		t.Errorf("generation %d does not shut out generation %d", second, first)
+	}
+}
+
+// The best log is on a store that was down for a while. Another store has every segment and a model's file, and no log.
+func TestGoingOnKeepsTheLongestArchiveWhereverItIs(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	check(d.client.PutFile(d.ctx, d.version.Model, "kept", []byte("a file")))
+	d.decide("early", "early")
+	d.awaitRedundant()
+	d.stop(0)
+	d.decide("late", "late")
+	d.await("the third has it", func(h store.Health) bool { return h.Stores[2].Segments == 2 })
+	d.kill(d.all()...)
+	d.wipe(1)
+	check(os.RemoveAll(filepath.Join(d.nodes[0].Data, "archive", "blobs")))
+	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "state")))
+	d.start(d.all()...)
+	d.goOn()
+	if !slices.ContainsFunc(d.client.Health(d.ctx).Stores, func(s store.StoreHealth) bool { return s.Phase == store.Voting && s.Segments == 2 }) {
+		t.Fatal("the command has succeeded, and no store that votes has the last result")
+	}
+	d.expect("late", "late")
+	must(d.client.File(d.ctx, d.version.Model, "kept"))
+	d.awaitRedundant()
+}
+
+// The round is cut short when one store has begun the incarnation, and another has entered it with no log yet.
+func TestARoundThatBeginsAnIncarnationIsTakenUpAgain(t *testing.T) {
+	t.Parallel()
+	d, dir := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "backup")
+	d.decide("kept", "kept")
+	check(d.takeBackup(dir))
+	d.stop(d.all()...)
+	check(d.restore(dir, false, d.all()...))
+
+	// These are the disks that a kill leaves at that point.
+	mark := must(incarnation.Load(d.nodes[0].Data))
+	begun := mark
+	begun.Incarnation = recovery.Incarnation{Counter: mark.Counter + 1, Value: 1}
+	check(must(voter.OpenDisk(d.config("store-1"), mark.ID(), 0, slog.New(slog.DiscardHandler))).Carry(begun.ID()))
+	check(errors.Join(begun.Save(d.nodes[0].Data), begun.Save(d.nodes[1].Data)))
+	d.start(d.all()...)
+	d.await("they have recovered, or given up", func(h store.Health) bool { return h.Sound || waitForGoOn(h) })
+	if h := d.client.Health(d.ctx); waitForGoOn(h) {
+		t.Fatalf("they wait for an operator: %+v", h.Stores)
+	}
+	d.expect("kept", "kept")
+}
+
+func waitForGoOn(h store.Health) bool {
+	return !slices.ContainsFunc(h.Stores, func(s store.StoreHealth) bool {
+		return !strings.Contains(s.Detail, recovery.ErrTooFewLogs.Error())
+	})
+}
+
+func TestFsckFindsThatAStoreHasLostItsResults(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	d.decide("a", "proof")
+	d.decide("b", "proof")
+	d.awaitRedundant()
+	d.kill(0)
+	if f := d.fsck(0, archive.Inventory{}); len(f.Problems)+len(f.Lacks) > 0 {
+		t.Fatalf("a kill is taken for damage: %+v", f)
+	}
+	dir := filepath.Join(d.nodes[0].Data, "archive")
+	for _, lost := range [][]string{{"segments", "staged", "index"}, {"blobs", "model-files"}, {"."}} {
+		image := filepath.Join(t.TempDir(), "image")
+		check(os.CopyFS(image, os.DirFS(dir)))
+		for _, name := range lost {
+			check(os.RemoveAll(filepath.Join(dir, name)))
+		}
+		if slices.Contains(lost, "index") { // an empty one, as after a kill
+			check(must(archive.Open(dir, slog.New(slog.DiscardHandler))).Close())
+		}
+		if f := d.fsck(0, archive.Inventory{}); len(f.Problems)+len(f.Lacks) == 0 {
+			t.Errorf("no damage is found without %v", lost)
+		}
+		check(errors.Join(os.RemoveAll(dir), os.Rename(image, dir)))
+	}
+}
+
+func TestACopyOfTheStateRefusesNoCommit(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	operator := must(rpc.LoadCredentials(d.config("admin")))
+	copyState := func() state.Meta {
+		body, _, err := member.RequestSnapshot(d.ctx, operator, operator.Stores()[0], member.SnapshotRequest{Barrier: true})
+		check(err)
+		defer body.Close()
+		meta, _, err := state.InspectSnapshot(body)
+		check(err)
+		return meta
+	}
+	first, second := copyState(), copyState()
+	if second.Applied.Index <= first.Applied.Index {
+		t.Error("the copy does not come after a new entry")
+	}
+	if second.Epoch != first.Epoch {
+		t.Error("the copy changes the epoch, so a store that keeps failing to join would have every Commit refused")
+	}
 }

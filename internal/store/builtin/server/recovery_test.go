@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // Plain Raft loses acknowledged writes here: store 1, having forgotten them, elects
@@ -307,5 +308,34 @@ func TestRandomFaults(t *testing.T) {
 			l.settle()
 			t.Logf("%d faults, %d requests", *faults, l.count())
 		})
+	}
+}
+
+// One store is lost for good, and another restarts. That one can't tell its crash from an old disk.
+func TestAnAcceptedRequestEndsThoughOneStoreIsLostAndAnotherRestarts(t *testing.T) {
+	knownbug.Expect(t, "S4")
+	d := layOut(t, 3).begin()
+	r := request(1, d.version)
+	must(d.client.Accept(d.ctx, r, d.version))
+	d.kill(1, 2)
+	d.start(1)
+	ctx, cancel := context.WithTimeout(d.ctx, 10*time.Second)
+	defer cancel()
+	if _, err := d.client.Finish(ctx, results("proof", r)); err != nil {
+		t.Errorf("the request gets no outcome: %+v", d.client.Health(d.ctx).Stores)
+	}
+}
+
+func TestWaitingStoresNameTheWayOut(t *testing.T) {
+	t.Parallel()
+	d, _ := killedWithAnOutcome(t)
+	d.start(0, 1)
+	var detail string
+	d.await("they wait", func(h store.Health) bool {
+		detail = h.Stores[0].Detail
+		return strings.Contains(detail, "no answer from store-3,")
+	})
+	if !strings.Contains(detail, "an empty disk") || !strings.Contains(detail, "store go-on --without store-3") {
+		t.Errorf("they say %q", detail)
 	}
 }

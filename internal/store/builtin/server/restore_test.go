@@ -23,6 +23,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // decide accepts and finishes a request in a segment of its own.
@@ -251,6 +252,152 @@ func TestARestoreRefusesToUndoAnythingUnasked(t *testing.T) {
 	if len(d.files(0, "before-restore-*/archive/segments/*/000000001.seg")) != 5 {
 		t.Error("the old data was not kept")
 	}
+}
+
+// The command passes on the hosts whose disks are lost, and refuses on the third, which the operator then leaves alone.
+func TestARestoreThatOneHostRefusedUndoesNothing(t *testing.T) {
+	t.Parallel()
+	d, dir := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "backup")
+	check(d.takeBackup(dir))
+	d.decide("late", "late")
+	d.awaitRedundant()
+	d.stop(d.all()...)
+	d.wipe(0, 1)
+	check(d.restore(dir, false, 0, 1))
+	if err := d.restore(dir, false, 2); !errors.Is(err, backup.ErrNewer) {
+		t.Fatalf("restoring the store that has the later result: %v", err)
+	}
+	d.start(d.all()...)
+	d.expectWaiting()
+	d.await("they say what to do", func(h store.Health) bool { return strings.Contains(h.Stores[2].Detail, "restore it on the others") })
+	d.goOn()
+	d.expect("late", "late")
+}
+
+func TestGoingOnDoesNotPassOverANewerBackup(t *testing.T) {
+	t.Parallel()
+	d, dir := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "backup")
+	d.stop(2)
+	d.decide("late", "late")
+	check(d.takeBackup(dir))
+	d.wipe(0, 1)
+	check(d.restore(dir, false, 0))
+	d.start(d.all()...)
+	var err error
+	eventually(t, "all answer", func() bool {
+		err = admin.GoOn(d.ctx, d.config("admin"), nil)
+		return !errors.Is(err, store.ErrUnavailable)
+	})
+	if err == nil {
+		t.Fatal("they went on from an archive that is shorter than the restored one")
+	}
+	d.stop(2)
+	check(d.restore(dir, false, 2))
+	d.start(2)
+	d.expect("late", "late")
+}
+
+// Without its record, only the hashes show that the store's history is not the backup's.
+func TestARestoreRefusesToReplaceAnotherHistoryOfTheSameLength(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	old, dir := filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "backup")
+	check(d.takeBackup(old))
+	d.decide("x", "before")
+	check(d.takeBackup(dir))
+	d.stop(0)
+	check(d.restore(old, true, 0))
+	d.start(0)
+	d.decide("y", "after")
+	d.awaitRedundant()
+	d.stop(0)
+	check(errors.Join(os.Remove(d.files(0, "incarnation")[0]), os.RemoveAll(d.files(0, "state")[0])))
+	if err := d.restore(dir, false, 0); !errors.Is(err, backup.ErrNewer) {
+		t.Errorf("restoring over an outcome that the backup lacks: %v", err)
+	}
+}
+
+func TestABackupIsNotReplacedByOneThatHoldsLess(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	old, withFile, withOutcome := filepath.Join(t.TempDir(), "old"), filepath.Join(t.TempDir(), "file"), filepath.Join(t.TempDir(), "outcome")
+	check(d.takeBackup(old))
+	check(d.client.PutFile(d.ctx, d.version.Model, "more", []byte("more")))
+	check(d.takeBackup(withFile))
+	d.decide("x", "before")
+	check(d.takeBackup(withOutcome))
+	check(os.Remove(filepath.Join(withOutcome, "manifest")))
+	d.wipe(0)
+	check(d.restore(old, false, 0))
+	d.start(0)
+	d.awaitRedundant()
+	if d.takeBackup(withFile) == nil {
+		t.Error("the only copy of a model's file was given up")
+	}
+	if d.takeBackup(withOutcome) == nil {
+		t.Error("the only copy of an outcome was deleted, for want of a manifest")
+	}
+}
+
+// leaveOutRunning returns a cluster that went on without its third store, which is paused and has an outcome for x.
+func leaveOutRunning(t *testing.T) *drill {
+	d := layOut(t, 3).begin()
+	d.stop(0)
+	d.decide("x", "before")
+	d.await("the third has it", func(h store.Health) bool { return h.Stores[2].Segments == 1 })
+	must(d.startGateway().Head(d.ctx))
+	d.pause(2)
+	d.wipe(1)
+	d.start(0, 1)
+	d.goOn("store-3")
+	return d
+}
+
+// startGateway returns a client that knows only what the gateway has on its disk.
+func (d *drill) startGateway() *builtin.Client {
+	gateway := d.config("gateway-1")
+	client := builtin.NewClient(gateway, must(rpc.LoadCredentials(gateway)))
+	client.UntilNewIncarnation(d.ctx)
+	return client
+}
+
+func (d *drill) expectNoAnswer(gateway *builtin.Client, id string) {
+	d.t.Helper()
+	ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
+	defer cancel()
+	if status, err := gateway.Read(ctx, request(id, d.version).Header.Key); err == nil {
+		d.t.Errorf("an outcome that was undone is given as %+v", status)
+	}
+}
+
+func TestARestartedGatewayDoesNotBelieveAStoreThatWasLeftOutRunning(t *testing.T) {
+	t.Parallel()
+	d := leaveOutRunning(t)
+	must(d.startGateway().Head(d.ctx))
+	d.kill(0, 1)
+	d.resume(2)
+	d.expectNoAnswer(d.startGateway(), "x")
+	check(os.RemoveAll(d.config("gateway-1").Data))
+	d.expectNoAnswer(d.startGateway(), "x")
+}
+
+func TestAGatewayThatMissedAGoOnDoesNotBelieveAStoreThatWasLeftOutRunning(t *testing.T) {
+	knownbug.Expect(t, "K4")
+	d := leaveOutRunning(t)
+	d.kill(0, 1)
+	d.resume(2)
+	d.expectNoAnswer(d.startGateway(), "x")
+}
+
+func TestARestartedGatewayReadsFromALoneStore(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.decide("x", "proof")
+	d.awaitRedundant()
+	must(d.startGateway().Head(d.ctx))
+	d.kill(0, 1)
+	d.client = d.startGateway()
+	d.expect("x", "proof")
 }
 
 func TestAnotherClustersBackupAndDiskAreRefused(t *testing.T) {

@@ -38,19 +38,19 @@ func (s *server) routes() http.Handler {
 
 	route(guarded, s, copies.StageCall, s.syncer.Stage)
 	route(guarded, s, copies.HoldCall, s.syncer.Hold)
-	route(guarded, s, copies.FetchCall, s.syncer.Fetch)
 	route(guarded, s, member.DigestCall, s.member.Digest)
 	guarded.HandleFunc("POST "+member.SnapshotPath, s.member.ServeSnapshot)
 
-	// These are how a store finds out its incarnation, so they are answered in any.
+	// These are how a store finds out its incarnation and enters it, so they are answered in any.
 	mux := http.NewServeMux()
 	route(mux, s, builtin.HealthCall, s.health)
 	route(mux, s, peers.ReportCall, s.member.Report)
 	route(mux, s, member.RoundCall, s.member.TakePart)
 	route(mux, s, member.InventoryCall, s.member.Inventory)
+	route(mux, s, copies.FetchCall, s.syncer.Fetch)
 	route(mux, s, copies.FindCall, s.syncer.Find)
 	mux.HandleFunc("POST "+member.RaftPath, s.member.ServeRaft) // which compares incarnations by itself
-	mux.Handle("/", incarnation.Guard(guarded, s.peers.Standing))
+	mux.Handle("/", incarnation.Guard(guarded, s.peers.Standing, s.peers.Confirm))
 	return mux
 }
 

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -33,13 +34,14 @@ const (
 )
 
 // A Disk is a voter's files. Its methods may be called only while the voter is off, and one
-// at a time, except for Download.
+// at a time, except for Download and Carried.
 type Disk struct {
 	dir         string
 	self, count int
 	name        string
 	incarnation uint64 // the current one's ID; a log of any other counts as empty
 	unusable    bool   // Position found the log damaged, or the log belongs to an older incarnation
+	carried     atomic.Bool
 	memTable    uint64
 	log         *slog.Logger
 }
@@ -89,13 +91,20 @@ func (d *Disk) Exists() bool { return exists(d.dir) }
 // Position verifies all of the files, and returns the end of the log and the highest term seen. An error other
 // than ErrNoLog is transient, and is no reason to count the log as lost.
 func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
+	carried := false
 	err := d.inspect(func(c *contents) error {
 		last, term = c.log.Last(), c.log.Vote.Term
+		carried = c.owner.Incarnations[0] != d.incarnation
 		return nil
 	})
+	d.carried.Store(carried)
 	d.unusable = errors.Is(err, ErrNoLog)
 	return last, term, err
 }
+
+// Carried reports whether Position found a log that Carry brought into this incarnation, and that has not been started
+// or replaced since.
+func (d *Disk) Carried() bool { return d.carried.Load() }
 
 // WriteSnapshot verifies the files, and writes the state.
 func (d *Disk) WriteSnapshot(w io.Writer) error {
@@ -126,7 +135,12 @@ func (d *Disk) Carry(incarnation uint64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(owner{d.name, []uint64{d.incarnation, incarnation}}.save(db.DB, pebble.Sync), db.Close())
+	o, err := readOwner(db.DB)
+	if err == nil {
+		o.Incarnations = append(o.Incarnations, incarnation)
+		err = o.save(db.DB, pebble.Sync)
+	}
+	return errors.Join(err, db.Close())
 }
 
 func (d *Disk) open(dir string, seed bool, damaged func(error)) (*kv.DB, error) {
@@ -143,7 +157,7 @@ func (d *Disk) open(dir string, seed bool, damaged func(error)) (*kv.DB, error) 
 // An owner says whose log a database holds.
 type owner struct {
 	Store        string
-	Incarnations []uint64
+	Incarnations []uint64 // the one in which it was last started or installed, and those that it was carried into
 }
 
 var ownerKey = []byte("O")
@@ -167,6 +181,7 @@ func readOwner(db *pebble.DB) (o owner, _ error) {
 
 // claim writes the owner and the vote of a database that is about to be used.
 func (d *Disk) claim(db *pebble.DB, vote consensus.Vote, sync *pebble.WriteOptions) error {
+	d.carried.Store(false)
 	return errors.Join(vote.Save(db), owner{d.name, []uint64{d.incarnation}}.save(db, sync))
 }
 

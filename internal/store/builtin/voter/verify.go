@@ -72,7 +72,9 @@ func inspectStopped(dir string, f func(*contents) error) error {
 func inspect(dir string, watermark uint64, f func(*contents) error) (err error) {
 	defer func() {
 		if r := recover(); r != nil { // how Pebble reports some damage
-			err = fmt.Errorf("%v", r)
+			if err, _ = r.(error); err == nil {
+				err = fmt.Errorf("%v", r)
+			}
 		}
 		err = classify(err)
 	}()
@@ -111,7 +113,13 @@ func classify(err error) error {
 	if err == nil || slices.ContainsFunc(passing, func(e error) bool { return errors.Is(err, e) }) {
 		return err
 	}
-	return fmt.Errorf("%w: %v", ErrNoLog, err)
+	return fmt.Errorf("%w: %w", ErrNoLog, err)
+}
+
+// MayPass reports whether an ErrNoLog is for a file that could not be read, and not for one that is missing or wrong.
+func MayPass(err error) bool {
+	_, fromDisk := errors.AsType[syscall.Errno](err)
+	return fromDisk && !errors.Is(err, fs.ErrNotExist)
 }
 
 func stoppedFolder(data string) string {
@@ -122,9 +130,10 @@ func stoppedFolder(data string) string {
 	return dir
 }
 
-// Check reads the replicated state in a stopped store's data folder, and returns what is wrong with it.
-func Check(data string) error {
-	return inspectStopped(stoppedFolder(data), func(*contents) error { return nil })
+// Check reads the replicated state in a stopped store's data folder, and returns what is wrong with it. If nothing is,
+// it calls f with that state.
+func Check(data string, f func(*state.View) error) error {
+	return inspectStopped(stoppedFolder(data), func(c *contents) error { return f(c.view) })
 }
 
 // Newer reports whether a stopped store may have acknowledged a change that the state than lacks. It looks in the

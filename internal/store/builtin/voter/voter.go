@@ -185,12 +185,20 @@ func (v *Voter) HaltFor(s *Seed) bool {
 	return halted
 }
 
-// MarkDamaged ends all use of the voter, and makes its files count as no log. The owner must still Stop it.
+// MarkDamaged ends all use of the voter. The owner must still Stop it. It leaves no mark on the disk, since the
+// reason may be an error that passes, and Position meets any real damage again.
 func (v *Voter) MarkDamaged(reason error) {
 	if v.damage.CompareAndSwap(nil, &reason) {
 		v.end(reason)
-		err := durable.WriteFile(filepath.Join(v.disk.dir, damageFile), []byte(reason.Error()))
-		v.disk.log.Error("the replicated state is damaged, so this store stops voting", "reason", reason, "error", err)
+		v.disk.log.Error("the replicated state is damaged, so this store stops voting", "reason", reason)
+	}
+}
+
+// Condemn is MarkDamaged for a state that is wrong though its checksums hold. Its files count as no log for good.
+func (v *Voter) Condemn(reason error) {
+	v.MarkDamaged(reason)
+	if err := durable.WriteFile(filepath.Join(v.disk.dir, damageFile), []byte(reason.Error())); err != nil {
+		v.disk.log.Error("the state can't be marked as damaged", "error", err)
 	}
 }
 

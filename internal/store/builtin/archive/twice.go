@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"context"
+	"hash/maphash"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// hashesAtOnce bounds the memory of FindSecondOutcomes, at about 300 MiB.
+const hashesAtOnce = 32 << 20
+
+// FindSecondOutcomes adds a problem for each request that has two outcomes among the segments that were checked.
+func (f *Findings) FindSecondOutcomes(ctx context.Context, dir string) error {
+	return f.findSecondOutcomes(ctx, folder(dir), hashesAtOnce)
+}
+
+// findSecondOutcomes reads the segments once for each share of the requests' hashes. If some hashes occur twice, it
+// reads them once more, to compare the requests themselves.
+func (f *Findings) findSecondOutcomes(ctx context.Context, dir folder, atOnce uint64) error {
+	seed := maphash.MakeSeed()
+	each := func(visit func(segment uint64, key store.Key, hash uint64)) {
+		for number := uint64(1); number <= f.Segments && ctx.Err() == nil; number++ {
+			s, _, err := dir.readSegment(number)
+			if err != nil {
+				if len(f.Problems) == 0 { // or else it has most likely been reported
+					f.problem("segment %d: %v", number, err)
+				}
+				continue
+			}
+			for _, o := range s.Outcomes {
+				visit(number, o.Header.Key, maphash.Comparable(seed, o.Header.Key))
+			}
+		}
+	}
+	outcomes := f.Results + f.Failures
+	shares, suspects := outcomes/atOnce+1, map[uint64]bool{}
+	hashes := make([]uint64, 0, outcomes/shares*9/8)
+	for share := range shares {
+		hashes = hashes[:0]
+		each(func(_ uint64, _ store.Key, hash uint64) {
+			if hash%shares == share {
+				hashes = append(hashes, hash)
+			}
+		})
+		slices.Sort(hashes)
+		for i := 1; i < len(hashes) && len(suspects) < maxProblems; i++ {
+			if hashes[i] == hashes[i-1] {
+				suspects[hashes[i]] = true
+			}
+		}
+	}
+	if len(suspects) > 0 {
+		decided := map[store.Key]bool{}
+		each(func(segment uint64, key store.Key, hash uint64) {
+			if decided[key] {
+				f.problem("segment %d decides %s of %s a second time", segment, key.ID, key.Tenant)
+			} else if suspects[hash] {
+				decided[key] = true
+			}
+		})
+	}
+	return ctx.Err()
+}
