@@ -1,6 +1,6 @@
 // Package bucket keeps objects under one prefix of an S3 bucket. Each ends with its SHA-256, so the
-// package promises that Get returns the bytes that were put, or an error. A call makes one attempt. It
-// imports only package store.
+// package promises that Get returns the bytes that were put, or an error, and that only the bucket's own answer
+// means that an object is missing. A call makes one attempt, which ends if it stalls. It imports only package store.
 package bucket
 
 import (
@@ -11,12 +11,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"net/url"
 	"os"
 	"path"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -26,9 +26,6 @@ import (
 
 // ErrExists means that Create found an object of that name.
 var ErrExists = errors.New("the object exists")
-
-// silence is how long the server may take to begin its answer.
-const silence = 10 * time.Second
 
 // A Bucket is safe for concurrent use.
 type Bucket struct {
@@ -61,10 +58,9 @@ func Open(rawURL, folder string) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.ResponseHeaderTimeout = silence
 	keys := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewChainCredentials(keys), Secure: endpoint.Scheme == "https", Transport: transport,
+		Creds: credentials.NewChainCredentials(keys), Secure: endpoint.Scheme == "https", Transport: watchedTransport{transport},
 		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: 1,
 	})
 	if err != nil {
@@ -98,6 +94,36 @@ func (b *Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 		return nil, b.explain(fmt.Errorf("%s is damaged", b.key(name)))
 	}
 	return data, b.explain(nil)
+}
+
+// List yields, in order, the names that begin with a prefix and sort after a given name. An error is the last that it yields.
+func (b *Bucket) List(ctx context.Context, prefix, after string) iter.Seq2[string, error] {
+	options := minio.ListObjectsOptions{Prefix: b.key(prefix), Recursive: true}
+	if after != "" {
+		options.StartAfter = b.key(after)
+	}
+	return func(yield func(string, error) bool) {
+		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+			if object.Err != nil {
+				yield("", b.explain(object.Err))
+				return
+			}
+			if name := strings.TrimPrefix(object.Key, b.key("")); name > after && !yield(name, nil) {
+				return
+			}
+		}
+		if ctx.Err() != nil { // at which the client ends its listing in silence
+			yield("", b.explain(ctx.Err()))
+		}
+	}
+}
+
+// Next returns the first name that List would yield, or "" if there is none.
+func (b *Bucket) Next(ctx context.Context, prefix, after string) (string, error) {
+	for name, err := range b.List(ctx, prefix, after) {
+		return name, err
+	}
+	return "", nil
 }
 
 // Put writes an object, and replaces any of that name.

@@ -1,0 +1,104 @@
+//go:build linux
+
+package external_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
+)
+
+// hang is a limit that only ends a test which would otherwise wait for good.
+const hang = 2 * time.Minute
+
+// proxied returns a configuration whose bucket is behind a proxy. That passes on each call that answer leaves alone.
+func proxied(t *testing.T, config *cluster.Config, answer func(http.ResponseWriter, *http.Request) bool) *cluster.Config {
+	_, endpoint, _ := strings.Cut(config.External.Blobs, "endpoint=")
+	onward := httputil.NewSingleHostReverseProxy(must(url.Parse(endpoint)))
+	onward.ErrorLog = log.New(io.Discard, "", 0)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !answer(w, r) {
+			onward.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	behind := *config
+	behind.External = new(*config.External)
+	behind.External.Blobs = strings.Replace(config.External.Blobs, endpoint, proxy.URL, 1) + "&region=us-east-1"
+	return &behind
+}
+
+func bucketOf(config *cluster.Config) *bucket.Bucket {
+	return must(bucket.Open(config.External.Blobs, config.Cluster))
+}
+
+func TestAProxysPageIsNotTheBucketsAnswer(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t, shared.Primary)
+	for _, status := range []int{http.StatusOK, http.StatusNotFound, http.StatusPreconditionFailed} {
+		for _, page := range []string{"", "404 page not found", "<html><body>Welcome</body></html>"} {
+			b := bucketOf(proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+				w.Header().Set("Content-Type", "application/xml")
+				w.WriteHeader(status)
+				io.WriteString(w, page)
+				return true
+			}))
+			_, got := b.Get(t.Context(), "name")
+			_, listed := b.Next(t.Context(), "heads/", "")
+			for call, err := range map[string]error{"Get": got, "Next": listed, "Create": b.Create(t.Context(), "name", nil)} {
+				if err == nil || errors.Is(err, store.ErrNotFound) || errors.Is(err, bucket.ErrExists) {
+					t.Errorf("%s took %d and %q for %v", call, status, page, err)
+				}
+			}
+		}
+	}
+}
+
+func TestATransferThatStallsIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	data := make([]byte, 32<<20) // more than the sockets hold
+	check(open(t, config).PutFile(t.Context(), store.Digest{}, "read", []byte("whole")))
+	for method, call := range map[string]func(context.Context, store.Store) error{
+		"GET": func(ctx context.Context, s store.Store) error {
+			_, err := s.File(ctx, store.Digest{}, "read")
+			return err
+		},
+		"PUT": func(ctx context.Context, s store.Store) error { return s.PutFile(ctx, store.Digest{}, "written", data) },
+	} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			var stalled atomic.Bool
+			s := open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+				if stalled.Swap(true) {
+					return false
+				}
+				if method == "GET" {
+					w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+					io.WriteString(w, "half")
+					http.NewResponseController(w).Flush()
+				}
+				<-t.Context().Done()
+				return true
+			}))
+			ctx, cancel := context.WithTimeout(t.Context(), hang)
+			defer cancel()
+			if err := call(ctx, s); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
