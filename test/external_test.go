@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -44,6 +45,7 @@ func TestExternalStorage(t *testing.T) {
 	s.Pair = must(servers.StartPair(t.Context(), dir, "127.0.0.1", [2]int{port(), port()}))
 	t.Cleanup(s.Stop)
 	t.Run("a cluster outgrows its stores", s.outgrow)
+	t.Run("the stores run from another folder", s.moveFromAfar)
 	t.Run("each mistake gets one line", s.mistakes) // last, since it changes the database's settings
 }
 
@@ -132,6 +134,27 @@ func (s storage) outgrow(t *testing.T) {
 		return len(status.Stores) > 0 && strings.Contains(status.Stores[0].Detail, cause) && !status.Ready &&
 			bytes.Contains(must(os.ReadFile(gateway.LogPath())), []byte(cause))
 	})
+}
+
+// The operator's folder is on the store's host, but the store runs from a copy, as under systemd.
+func (s storage) moveFromAfar(t *testing.T) {
+	n := &network{dir: t.TempDir()}
+	n.run(t, 0, nil, "init --dir cluster --stores 1 --gateways 1 --provers 0 --base-port", must(deploy.FreeBlock()))
+	check(t, exec.Command("cp", "-a", n.path("cluster/store-1"), n.path("copy")).Run())
+	running := n.command(t.Context(), "node --config copy/node.json")
+	check(t, running.Start())
+	stop := func() { running.Process.Kill(); running.Wait() }
+	defer stop()
+	for _, command := range []string{"backup --out early", "tenant add guest", "backup --out last"} {
+		eventually(t, func() bool { return n.command(t.Context(), command, "--dir cluster").Run() == nil })
+	}
+
+	flags := s.flags(t, "afar")
+	n.run(t, 1, nil, "restore last --dir cluster --accept-loss", flags) // the store answers
+	stop()
+	n.run(t, 1, nil, "restore early --dir cluster", flags) // it can't be inspected
+	n.run(t, 0, nil, "restore last --dir cluster --accept-loss", flags)
+	n.run(t, 1, nil, "restore early --dir cluster", flags) // the database has the later backup
 }
 
 func (s storage) mistakes(t *testing.T) {

@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 )
@@ -66,12 +68,20 @@ func (c *migrateCmd) Run(ctx context.Context, con *console) error {
 
 func goOnExternal(ctx context.Context, con *console, operator *cluster.Config) error {
 	return withExternal(operator, func(s *external.Store) error {
-		head, err := s.GoOn(ctx)
+		done, err := s.GoOn(ctx)
 		if err != nil {
 			return fmt.Errorf("not going on: %w", err)
 		}
 		con.note("warning: open requests, switches and changes to tokens that the database lost stay lost. Check the active versions, and revoke again.")
-		con.result(map[string]any{"segments": head.Number}, "The database has all %d segments of the bucket, and has begun a new incarnation.", head.Number)
+		if done.GivenUp > 0 {
+			con.note("warning: the bucket lacked the database's last %d segments. Their results are lost, and their IDs are free again.", done.GivenUp)
+		}
+		if done.Rivals > 0 {
+			con.note("warning: %d unmarked segments have the number %d, and none was taken. If the bucket has lost that marker, its results are lost.",
+				done.Rivals, done.Number+1)
+		}
+		con.result(map[string]any{"segments": done.Number, "given_up": done.GivenUp},
+			"The database has the bucket's log of %d segments, and has begun a new incarnation.", done.Number)
 		return nil
 	})
 }
@@ -109,7 +119,7 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 	}
 	moving := operator.External == nil
 	if moving {
-		if err := c.checkMove(operator, m); err != nil {
+		if err := c.checkMove(ctx, operator, m); err != nil {
 			return err
 		}
 		operator.External = named
@@ -140,14 +150,18 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 }
 
 // checkMove refuses a move that could lose something, unless the operator accepts that. It can inspect only the
-// stores on this host.
-func (c *restoreCmd) checkMove(operator *cluster.Config, m *backup.Manifest) error {
+// stores that have run from the cluster's folder.
+func (c *restoreCmd) checkMove(ctx context.Context, operator *cluster.Config, m *backup.Manifest) error {
 	if m.Incarnation.Cluster != operator.Cluster {
 		return fmt.Errorf("%s is a backup of another cluster", c.Backup)
 	}
+	if err := admin.CheckStopped(ctx, operator); err != nil {
+		return err
+	}
 	stores, _ := deploy.StoresHere(c.Dir, c.Stores)
+	stores = slices.DeleteFunc(stores, func(config *cluster.Config) bool { return !backup.HasRun(config) })
 	if len(stores) < len(operator.Stores) && !c.AcceptLoss {
-		return errors.New("some stores are on other hosts, and may be running or newer than the backup: stop them, and add --accept-loss")
+		return errors.New("some stores are on other hosts or in other folders, and may be running or newer than the backup: stop them, and add --accept-loss")
 	}
 	for _, config := range stores {
 		switch err := m.Replaces(config); {

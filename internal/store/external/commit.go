@@ -141,7 +141,7 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error, reads ...read) e
 		rollBack(ctx, conn)
 		conn.Exec(ctx, evictIdle)
 		return errBlocked
-	case refusal != nil && refusal.Code == undefinedTable, errors.Is(err, pgx.ErrNoRows):
+	case isEmpty(err):
 		return fmt.Errorf("%w: %s", errOld, emptied)
 	case err != nil:
 		return err

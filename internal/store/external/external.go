@@ -130,11 +130,13 @@ func (s *Store) Health(ctx context.Context) store.Health {
 	}
 }
 
+var errForeignBucket = errors.New("the bucket does not hold this cluster's objects")
+
 // checkBucket reads the object that Found wrote.
 func (s *Store) checkBucket(ctx context.Context) error {
 	_, err := s.bucket.Get(ctx, incarnationName(1))
 	if errors.Is(err, store.ErrNotFound) {
-		return errors.New("the bucket does not hold this cluster's objects")
+		return errForeignBucket
 	}
 	return err
 }

@@ -1,23 +1,35 @@
 package external
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
+// A Resumption says where GoOn has left the log.
+type Resumption struct {
+	store.Head
+	// GivenUp counts the segments that the database had and the bucket lacks. Their results are lost.
+	GivenUp uint64
+	// Rivals counts the unmarked segments that follow the head, if there are several. Nothing says whether one was committed.
+	Rivals int
+}
+
 // GoOn begins a new incarnation on a database that was restored, or is empty. It indexes the segments that
-// the bucket has and the database lacks, so no outcome that was shown is lost. All else that the database
-// lost stays lost: open requests, switches and changes to tokens. It returns the head.
-func (s *Store) GoOn(ctx context.Context) (store.Head, error) {
+// the bucket has and the database lacks, so no outcome that was shown is lost while the bucket has it. All else
+// that the database lost stays lost: open requests, switches and changes to tokens.
+func (s *Store) GoOn(ctx context.Context) (done Resumption, _ error) {
 	// In a wrong or emptied bucket the log would seem to end where the database says.
 	if err := s.checkBucket(ctx); err != nil {
-		return store.Head{}, err
+		return done, err
 	}
 	if _, err := s.Migrate(ctx); err != nil {
-		return store.Head{}, err
+		return done, err
 	}
 	r := &repair{Store: s, unfinished: "a go-on has not finished"}
 	err := r.step(ctx, func(t *txn) error {
@@ -27,15 +39,69 @@ func (s *Store) GoOn(ctx context.Context) (store.Head, error) {
 		return nil
 	})
 	if err != nil {
-		return store.Head{}, err
+		return done, err
 	}
-	if err := r.markOrRewind(ctx); err != nil {
-		return store.Head{}, err
+	had := r.now.Head.Number
+	if err = r.checkSegment(ctx, r.now.Head); errors.Is(err, errBehind) {
+		err = r.backToLastMarker(ctx)
+	} else if err == nil {
+		err = r.markOrRewind(ctx)
 	}
-	if err := r.catchUp(ctx); err != nil {
-		return store.Head{}, err
+	if err != nil {
+		return done, err
 	}
-	return r.now.Head, r.finish(ctx, 0)
+	if done.Rivals, err = r.catchUp(ctx); err != nil {
+		return done, err
+	}
+	done.Head, done.GivenUp = r.now.Head, had-min(had, r.now.Head.Number)
+	return done, r.finish(ctx, 0)
+}
+
+// errGap tells of a segment that is missing before the log's end. To go on would give up the later ones too.
+func errGap(number uint64, later string) error {
+	return fmt.Errorf("the bucket has %s, but lacks segment %d: put that back, or give up the results from there on by moving "+
+		"every object of that number or a higher one out of %s and %s", later, number, markerFolder, segmentFolder)
+}
+
+// checkEnd is for a number whose segment is missing. It returns nil if the bucket has no marker for it, and nothing later.
+func (r *repair) checkEnd(ctx context.Context, number uint64) error {
+	later, err := r.bucket.Next(ctx, markerFolder, markerName(number-1))
+	if err == nil && later == "" {
+		later, err = r.bucket.Next(ctx, segmentFolder, segmentPrefix(number+1))
+	}
+	if err == nil && later != "" {
+		err = errGap(number, later)
+	}
+	return err
+}
+
+// scanTime bounds a step that reads every outcome.
+const scanTime = 6 * time.Hour
+
+// backToLastMarker is for a bucket that is behind the database, as its replica may be. No later root of the log could be
+// computed without the missing segments, so the database forgets their requests.
+func (r *repair) backToLastMarker(ctx context.Context) error {
+	if err := r.checkEnd(ctx, r.now.Head.Number); err != nil {
+		return err
+	}
+	var last store.Head
+	for number := r.now.Head.Number - 1; number > 0 && last.Number == 0; number-- {
+		var err error
+		if last, err = r.readMarker(ctx, number); err != nil && !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+	}
+	if err := r.checkSegment(ctx, last); errors.Is(err, errBehind) {
+		return errGap(last.Number, markerName(last.Number))
+	} else if err != nil {
+		return err
+	}
+	return r.stepWithin(ctx, scanTime, func(t *txn) error {
+		t.queue(`DELETE FROM outcomes WHERE segment > $1`, last.Number)
+		t.queue(`DELETE FROM recent_segments WHERE segment > $1`, last.Number)
+		t.Head = last
+		return nil
+	})
 }
 
 // markOrRewind undoes the last segment if another has its marker. Such a segment was never shown. Its
@@ -59,22 +125,67 @@ func (r *repair) markOrRewind(ctx context.Context) error {
 	})
 }
 
-// catchUp indexes the marked segments after the database's head.
-func (r *repair) catchUp(ctx context.Context) error {
+// catchUp indexes the segments after the database's head. It returns how many rivals it stopped at, if any.
+func (r *repair) catchUp(ctx context.Context) (rivals int, _ error) {
 	for {
-		head, err := r.readMarker(ctx, r.now.Head.Number+1)
+		heads, err := r.successors(ctx)
+		if err != nil || len(heads) != 1 {
+			return len(heads), err
+		}
+		segment, err := r.readSegment(ctx, heads[0])
 		if errors.Is(err, store.ErrNotFound) {
-			return nil
+			return 0, cmp.Or(r.checkEnd(ctx, heads[0].Number), err)
 		}
 		if err != nil {
-			return err
+			return 0, fmt.Errorf("segment %d: %w", heads[0].Number, err)
 		}
-		segment, err := r.readSegment(ctx, head)
-		if err != nil {
-			return fmt.Errorf("segment %d: %w", head.Number, err)
-		}
-		if err := r.extend(ctx, segment, head); err != nil {
-			return err
+		if err := r.extend(ctx, segment, heads[0]); err != nil {
+			return 0, err
 		}
 	}
+}
+
+// successors returns the heads that may come after the database's. The marker decides, or else a later segment, since
+// only a marked head is given a child. With neither, a segment may have been shown and have lost its marker. To take
+// one that was never committed does no harm, since the scheduler verified it, and its requests were open at this head.
+func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
+	number := r.now.Head.Number + 1
+	if marked, err := r.readMarker(ctx, number); !errors.Is(err, store.ErrNotFound) {
+		return []store.Head{marked}, err
+	}
+	children, err := r.parents(ctx, number+1)
+	if err != nil {
+		return nil, err
+	}
+	for _, parent := range children {
+		return []store.Head{{Number: number, Hash: parent}}, nil
+	}
+	if err := r.checkEnd(ctx, number); err != nil {
+		return nil, err
+	}
+	candidates, err := r.parents(ctx, number)
+	for head, parent := range candidates {
+		if parent == r.now.Head.Hash {
+			heads = append(heads, head)
+		}
+	}
+	return heads, err
+}
+
+// parents reads all the segments that have a number, and returns the hash of each one's parent.
+func (r *repair) parents(ctx context.Context, number uint64) (map[store.Head]store.Digest, error) {
+	parents := map[store.Head]store.Digest{}
+	for name, err := range r.bucket.List(ctx, segmentPrefix(number), "") {
+		if err != nil {
+			return nil, err
+		}
+		data, err := r.bucket.Get(ctx, name)
+		if err == nil {
+			parents[store.Head{Number: number, Hash: sha256.Sum256(data)}], err = store.ParseParent(data)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return parents, nil
 }

@@ -1,8 +1,8 @@
 package external
 
 // This file notices a database that has lost commits, as after a restore. There are two witnesses. Each
-// process remembers the last commit that it saw. The bucket has a marker for each head and each incarnation,
-// and a process looks there whenever it meets a server that has started since it last looked.
+// process remembers the last commit that it saw. The bucket has a marker for each head, change and incarnation,
+// and a process looks there whenever it meets a new incarnation, or a server that has started since it last looked.
 //
 // Whoever notices records that in the database, which then serves nobody until an operator runs GoOn.
 
@@ -11,6 +11,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,8 +33,19 @@ type knowledge struct {
 
 	// These are from the bucket.
 	head   store.Head
-	begun  uint64    // the counter of an incarnation
-	vetted time.Time // the start of the server for which they were read
+	change string            // the name of a change's marker
+	begun  uint64            // the counter of an incarnation
+	vetted time.Time         // the start of the server for which they were read
+	during store.Incarnation // in which they were read
+}
+
+// about returns what k says of an incarnation. An operator who began a new one has accepted its losses, which may be
+// the bucket's too. So what was read there earlier no longer counts, and must be read again.
+func (k knowledge) about(i store.Incarnation) knowledge {
+	if i == k.during || i.Counter < k.during.Counter {
+		return k
+	}
+	return knowledge{incarnation: k.incarnation, counter: k.counter, during: i}
 }
 
 // contradiction says how a transaction's state falls short of k, if it does. k must be from before the
@@ -46,6 +59,8 @@ func (k knowledge) contradiction(t *txn) string {
 		return fmt.Sprintf("it had %d commits, and a gateway had seen %d"+advice, t.counter-1, k.counter)
 	case t.Head.Number <= k.head.Number && t.Head != k.head:
 		return fmt.Sprintf("it lacks segment %d, which the bucket has"+advice, k.head.Number)
+	case t.changeName() < k.change:
+		return "it lacks an acceptance, a switch or a change of tokens that the bucket has marked" + advice
 	}
 	return ""
 }
@@ -100,6 +115,7 @@ func (s *Store) attempt(ctx context.Context, f func(*txn) error, reads ...read) 
 	var last *txn
 	err := s.commit(ctx, func(t *txn) error {
 		last = t
+		known := known.about(t.Incarnation)
 		// A deposed primary looks old too, but what is recorded there is never replicated.
 		t.Old = cmp.Or(t.Old, known.contradiction(t))
 		switch {
@@ -126,25 +142,52 @@ func (s *Store) attempt(ctx context.Context, f func(*txn) error, reads ...read) 
 
 // vet looks in the bucket for what would come after a transaction's state. The next transaction must have it.
 func (s *Store) vet(ctx context.Context, t *txn) error {
-	_, err := s.readMarker(ctx, t.Head.Number+1)
-	if err != nil && !errors.Is(err, store.ErrNotFound) {
+	s.seen.learn(func(k *knowledge) { *k = k.about(t.Incarnation) })
+	begun, err := s.lastIncarnation(ctx)
+	if err != nil {
 		return err
 	}
-	next := t.Incarnation.Counter + 1
-	_, err = s.bucket.Get(ctx, incarnationName(next))
-	if err != nil && !errors.Is(err, store.ErrNotFound) {
+	marker, err := s.bucket.Next(ctx, markerFolder, markerName(t.Head.Number))
+	if err == nil && marker != "" {
+		_, err = s.readListedMarker(ctx, marker)
+	}
+	if err != nil {
+		return err
+	}
+	change, err := s.bucket.Next(ctx, changeFolder, t.changeName())
+	if err != nil {
+		return err
+	}
+	// A bucket that is behind may yet catch up, so that is not recorded in the database.
+	if err := s.checkSegment(ctx, t.Head); err != nil {
 		return err
 	}
 	s.seen.learn(func(k *knowledge) {
-		k.vetted = t.started
-		if err == nil {
-			k.begun = max(k.begun, next)
+		if k.during == t.Incarnation {
+			k.vetted, k.begun, k.change = t.started, max(k.begun, begun), max(k.change, change)
 		}
 	})
 	return nil
 }
 
-func incarnationName(counter uint64) string { return fmt.Sprint("incarnations/", counter) }
+const incarnationFolder = "incarnations/"
+
+func incarnationName(counter uint64) string { return fmt.Sprint(incarnationFolder, counter) }
+
+// lastIncarnation returns the highest counter that the bucket has.
+func (s *Store) lastIncarnation(ctx context.Context) (last uint64, _ error) {
+	for name, err := range s.bucket.List(ctx, incarnationFolder, "") {
+		if err != nil {
+			return 0, err
+		}
+		counter, _ := strconv.ParseUint(strings.TrimPrefix(name, incarnationFolder), 10, 64)
+		last = max(last, counter)
+	}
+	if last == 0 {
+		return 0, errForeignBucket
+	}
+	return last, nil
+}
 
 func (s *Store) UntilNewIncarnation(ctx context.Context) context.Context {
 	s.seen.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -62,6 +63,69 @@ func TestAGatewayNoticesLostCommitsAndTellsTheOthers(t *testing.T) {
 	restore()
 	refuses(t, s, "a gateway had seen")
 	refuses(t, open(t, config), "a gateway had seen")
+}
+
+// No outcome is among the lost commits, and no gateway has kept running.
+func TestANewGatewayNoticesAnyLostChange(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(context.Context, store.Store, store.Version){
+		"an acceptance": func(ctx context.Context, s store.Store, v store.Version) {
+			must(s.Accept(ctx, storetest.Request(1, v), v))
+		},
+		"a publication": func(ctx context.Context, s store.Store, v store.Version) { check(s.Publish(ctx, "other", v.Model)) },
+		"a switch": func(ctx context.Context, s store.Store, v store.Version) {
+			check(s.Activate(ctx, storetest.Request(1, v).Header.ModelName, v.Model, "again"))
+		},
+		"a revocation": func(ctx context.Context, s store.Store, _ store.Version) {
+			must(s.Tokens(ctx, store.Tokens{Revoked: map[string]bool{"token": true}}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := found(t, shared.Primary)
+			s := open(t, config)
+			v := storetest.Activate(t.Context(), s, "v1")
+			restore := snapshot(t, config)
+			change(t.Context(), s, v)
+			restore()
+			refuses(t, open(t, config), "that the bucket has marked")
+			check(goOn(t, config))
+			decide(t, open(t, config), v, 2)
+		})
+	}
+}
+
+// The request is committed, but only the database knows of it. A read must not confirm it either.
+func TestARequestIsNotConfirmedBeforeItsMarker(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	v := storetest.Activate(t.Context(), open(t, config), "v1")
+	refused := make(chan struct{})
+	s := open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPut {
+			return false
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		select {
+		case refused <- struct{}{}:
+		default:
+		}
+		return true
+	}))
+	r := storetest.Request(1, v)
+	for _, call := range []func(context.Context) error{
+		func(ctx context.Context) error { _, err := s.Accept(ctx, r, v); return err },
+		func(ctx context.Context) error { _, err := s.Read(ctx, r.Header.Key); return err },
+	} {
+		unanswered(t, call, func(ctx context.Context) {
+			for range 3 {
+				select {
+				case <-refused:
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
 }
 
 func TestGoOnKeepsEveryOutcome(t *testing.T) {

@@ -14,33 +14,44 @@ import (
 
 const loading = "a restore has not finished: run it again"
 
-var errUsed = errors.New("the database has requests, outcomes or switches that the backup lacks: restore into an empty one")
+var (
+	errUsed = errors.New("the database has requests, outcomes or switches that the backup lacks: restore into an empty one")
+	errLost = errors.New("the bucket shows results, requests or switches that neither the database nor the backup has: " +
+		"bring the database back, or run sliceproof store go-on")
+)
 
-// Load copies another store's contents in, and begins a new incarnation. It gives up nothing, so it refuses
-// a database that has accepted a request or a switch, or whose log is not a beginning of the other's. A second Load
-// copies only the segments that the first did not.
+// Load copies another store's contents in, and begins a new incarnation. It gives up nothing, so it refuses a
+// database that has accepted a request or a switch, or was loaded from contents that these don't include, or whose log is
+// not a beginning of the other's. A second Load copies only the segments that the first did not.
 func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done, total int)) error {
-	r := &repair{Store: s, unfinished: loading}
-	err := r.step(ctx, func(t *txn) error {
-		if t.Sequence != t.Loaded || t.Switched || t.Head.Number > c.Head.Number {
-			return errUsed
-		}
-		if t.Head.Number == 0 {
-			return nil
-		}
-		data, err := c.Segment(ctx, t.Head.Number)
-		if err == nil && sha256.Sum256(data) != t.Head.Hash {
-			return errUsed
-		}
+	lastMarked, unknownChange, err := s.survey(ctx)
+	if err != nil {
 		return err
+	}
+	markersFit, err := includes(ctx, c, lastMarked)
+	if err != nil {
+		return err
+	}
+	r := &repair{Store: s, unfinished: loading}
+	err = r.step(ctx, func(t *txn) error {
+		switch logFits, err := includes(ctx, c, t.Head); {
+		case err != nil:
+			return err
+		case !logFits || t.Sequence != t.Loaded || t.Switched || !c.Point.Includes(t.Backup):
+			return errUsed
+		case !markersFit || t.changeName() < unknownChange:
+			return errLost // which the new incarnation would hide
+		}
+		t.Backup = c.Point
+		return nil
 	})
 	if err != nil {
 		return err
 	}
+	if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
+		return err
+	}
 	for {
-		if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
-			return err
-		}
 		progress(int(r.now.Head.Number), int(c.Head.Number))
 		if r.now.Head.Number == c.Head.Number {
 			break
@@ -55,6 +66,36 @@ func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done,
 		}
 	}
 	return r.finish(ctx, c.Incarnation)
+}
+
+// survey returns the bucket's last marked head and the marker of a change, if they are beyond the database's.
+func (s *Store) survey(ctx context.Context) (last store.Head, change string, _ error) {
+	var now state
+	err := patiently(ctx, func(ctx context.Context) error {
+		return explain(s.commit(ctx, func(t *txn) error { now = t.state; return nil }))
+	})
+	if err != nil {
+		return last, "", err
+	}
+	var marker string
+	for marker, err = range s.bucket.List(ctx, markerFolder, markerName(now.Head.Number)) {
+	}
+	if err == nil && marker != "" {
+		last, err = s.readListedMarker(ctx, marker)
+	}
+	if err == nil {
+		change, err = s.bucket.Next(ctx, changeFolder, now.changeName())
+	}
+	return last, change, err
+}
+
+// includes reports whether the log that ends in a head is a beginning of the contents' log.
+func includes(ctx context.Context, c *store.Contents, head store.Head) (bool, error) {
+	if head.Number == 0 || head.Number > c.Head.Number {
+		return head.Number == 0, nil
+	}
+	data, err := c.Segment(ctx, head.Number)
+	return sha256.Sum256(data) == head.Hash, err
 }
 
 func (r *repair) loadSegment(ctx context.Context, c *store.Contents, number uint64) error {

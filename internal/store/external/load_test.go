@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
 // An operator may run a restore again after it has succeeded, while the gateways are running.
@@ -24,4 +25,25 @@ func TestASecondRestoreUndoesNoSwitch(t *testing.T) {
 	if err := restore(); err == nil || must(s.Catalog(ctx)).Active["fraud"].Model != later {
 		t.Errorf("the restore brought the old version back: %v", err)
 	}
+}
+
+// The cluster has served since the move, and its database has then been lost. The bucket still shows that.
+func TestARestoreHidesNoLossOfTheDatabases(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	restore := func() error {
+		s := open(t, config)
+		check(s.Found(ctx))
+		return s.Load(ctx, &store.Contents{}, func(int, int) {})
+	}
+	check(restore())
+	s := open(t, config)
+	v := storetest.Activate(ctx, s, "v1")
+	must(s.Accept(ctx, storetest.Request(1, v), v))
+	execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
+	if err := restore(); err == nil {
+		t.Fatal("the restore gave up an accepted request")
+	}
+	check(goOn(t, config))
+	check(restore())
 }

@@ -51,7 +51,7 @@ func (s *Store) Finish(ctx context.Context, f store.Finish) (uint64, error) {
 			return 0, err
 		}
 		if won {
-			return head.Number, s.ensureMarker(ctx, head)
+			return head.Number, s.mark(ctx, head, justWritten)
 		}
 	}
 }

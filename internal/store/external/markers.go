@@ -6,6 +6,8 @@ package external
 //  1. A marker is written only for a head whose commit is durable, and is never replaced.
 //  2. A head is marked before any answer shows it, or an outcome in it.
 //  3. A head is marked before its child is committed. So the markers have no gap, and only the last head may lack one.
+//
+// A bucket's replica may still have gaps, since it need not get the objects in order. So only a listing shows where the log ends.
 
 import (
 	"context"
@@ -15,11 +17,44 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-var errForked = errors.New("the bucket has marked another segment with that number")
+var (
+	errForked = errors.New("the bucket has marked another segment with that number")
+	errBehind = errors.New("the bucket lacks segment")
+)
 
-func markerName(number uint64) string { return fmt.Sprintf("heads/%012d", number) }
+const markerFolder, segmentFolder = "heads/", "segments/"
 
-func segmentName(h store.Head) string { return fmt.Sprintf("segments/%012d-%x", h.Number, h.Hash) }
+func markerName(number uint64) string { return fmt.Sprintf("%s%012d", markerFolder, number) }
+
+// segmentPrefix begins the names of all the segments with a number, of which the log has one at most.
+func segmentPrefix(number uint64) string { return fmt.Sprintf("%s%012d", segmentFolder, number) }
+
+func segmentName(h store.Head) string { return fmt.Sprintf("%s-%x", segmentPrefix(h.Number), h.Hash) }
+
+// readListedMarker reads a marker that a listing has named.
+func (s *Store) readListedMarker(ctx context.Context, name string) (store.Head, error) {
+	var number uint64
+	if _, err := fmt.Sscanf(name, markerFolder+"%d", &number); err != nil {
+		return store.Head{}, fmt.Errorf("the object %s is no marker", name)
+	}
+	head, err := s.readMarker(ctx, number)
+	if errors.Is(err, store.ErrNotFound) {
+		err = fmt.Errorf("the bucket lists %s, and does not have it", name)
+	}
+	return head, err
+}
+
+// checkSegment returns errBehind if the bucket lacks a head's segment.
+func (s *Store) checkSegment(ctx context.Context, head store.Head) error {
+	if head.Number == 0 {
+		return nil
+	}
+	name, err := s.bucket.Next(ctx, segmentName(head), "")
+	if err == nil && name == "" {
+		err = fmt.Errorf("%w %d, which the database has; if it won't come back, run sliceproof store go-on", errBehind, head.Number)
+	}
+	return err
+}
 
 // readMarker returns the marked head that has a number, or store.ErrNotFound.
 func (s *Store) readMarker(ctx context.Context, number uint64) (store.Head, error) {
@@ -45,6 +80,14 @@ func (s *Store) rememberHead(head store.Head) {
 
 // ensureMarker makes sure that a head which a durable transaction saw is marked.
 func (s *Store) ensureMarker(ctx context.Context, head store.Head) error {
+	return s.mark(ctx, head, s.checkSegment)
+}
+
+// justWritten is the check for a segment that the caller has put in the bucket.
+func justWritten(context.Context, store.Head) error { return nil }
+
+// mark writes a head's marker if that is missing, and if its segment passes a check.
+func (s *Store) mark(ctx context.Context, head store.Head, check func(context.Context, store.Head) error) error {
 	if head.Number == 0 || head == s.seen.knowledge().head {
 		return nil
 	}
@@ -52,6 +95,9 @@ func (s *Store) ensureMarker(ctx context.Context, head store.Head) error {
 	err := retry(ctx, func() (err error) {
 		marked, err = s.readMarker(ctx, head.Number)
 		if !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+		if err := check(ctx, head); err != nil {
 			return err
 		}
 		marked = head

@@ -52,7 +52,7 @@ func (s *Store) Cached(ctx context.Context, model store.Digest, name string) (da
 }
 
 func (s *Store) Publish(ctx context.Context, name string, model store.Digest) error {
-	return s.transact(ctx, func(t *txn) error { t.publish(name, model); return nil })
+	return s.change(ctx, func(t *txn) error { t.publish(name, model); t.Changes++; return nil })
 }
 
 func (t *txn) publish(name string, model store.Digest) {
@@ -61,10 +61,11 @@ func (t *txn) publish(name string, model store.Digest) {
 
 func (s *Store) Activate(ctx context.Context, name string, model store.Digest, nonce string) error {
 	var published bool
-	err := s.transact(ctx, func(t *txn) error {
+	err := s.change(ctx, func(t *txn) error {
 		if published {
 			t.activate(name, model, nonce)
 			t.Switched = true
+			t.Changes++
 		}
 		return nil
 	}, readValue(&published, `SELECT EXISTS (SELECT FROM published WHERE name = $1 AND model = $2)`, []byte(name), model[:]))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
@@ -19,7 +20,11 @@ type repair struct {
 }
 
 func (r *repair) step(ctx context.Context, f func(*txn) error, reads ...read) error {
-	ctx, cancel := context.WithTimeout(ctx, stepTime)
+	return r.stepWithin(ctx, stepTime, f, reads...)
+}
+
+func (r *repair) stepWithin(ctx context.Context, limit time.Duration, f func(*txn) error, reads ...read) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	return explain(r.commit(ctx, func(t *txn) error {
 		if r.now.Cluster != "" && (t.Head != r.now.Head || t.Old != r.unfinished) {
@@ -41,19 +46,25 @@ func patiently(ctx context.Context, call func(context.Context) error) error {
 	return call(ctx)
 }
 
-// extend indexes a segment that is in the bucket, and must follow the head.
+// extend indexes and marks a segment that is in the bucket, and must follow the head.
 func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.Head) error {
 	if segment.Parent != r.now.Head.Hash {
 		return fmt.Errorf("segment %d does not follow the database's head", head.Number)
 	}
-	return r.step(ctx, func(t *txn) error { t.append(segment, head); return nil })
+	if err := r.step(ctx, func(t *txn) error { t.append(segment, head); return nil }); err != nil {
+		return err
+	}
+	return patiently(ctx, func(ctx context.Context) error { return r.mark(ctx, head, justWritten) })
 }
 
-// finish begins an incarnation whose counter exceeds the given one, and all that the bucket knows of. It
-// leaves no gap among them, so that a database of any older one finds its successor there.
+// finish begins an incarnation whose counter exceeds the given one, and all that the bucket knows of.
 func (r *repair) finish(ctx context.Context, above uint64) error {
-	counter := r.now.Incarnation.Counter
-	for claimed := false; !claimed || counter <= above; {
+	counter, err := r.lastIncarnation(ctx)
+	if err != nil {
+		return err
+	}
+	counter = max(counter, above, r.now.Incarnation.Counter)
+	for claimed := false; !claimed; {
 		counter++
 		err := r.bucket.Create(ctx, incarnationName(counter), nil)
 		if claimed = err == nil; !claimed && !errors.Is(err, bucket.ErrExists) {

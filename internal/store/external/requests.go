@@ -66,18 +66,21 @@ func (s *Store) prefetch(ctx context.Context, keys []store.Key) {
 	fetching.Wait()
 }
 
-// answer reads the keys' statuses in a transaction, and lets f change them. It returns them once the outcomes among them are marked.
+// answer reads the keys' statuses in a transaction, and lets f change them. It returns them once the bucket has marked all that they show.
 func (s *Store) answer(ctx context.Context, keys []store.Key, f func(*txn, []store.Status), reads ...read) (*[]store.Status, error) {
 	s.prefetch(ctx, keys)
 	var statuses []store.Status
-	var head store.Head
+	var seen state
 	err := s.transact(ctx, func(t *txn) error {
-		head = t.Head
 		f(t, statuses)
+		seen = t.state
 		return nil
 	}, append(reads, readStatuses(&statuses, keys))...)
-	if err == nil && slices.ContainsFunc(statuses, func(s store.Status) bool { return s.Segment == head.Number }) {
-		err = s.ensureMarker(ctx, head)
+	if err == nil && slices.ContainsFunc(statuses, func(s store.Status) bool { return s.Segment == seen.Head.Number }) {
+		err = s.ensureMarker(ctx, seen.Head)
+	}
+	if err == nil && slices.ContainsFunc(statuses, func(s store.Status) bool { return s.State == store.Open }) {
+		err = s.markChanges(ctx, seen)
 	}
 	return &statuses, err
 }
@@ -102,14 +105,14 @@ func (t *txn) accept(group []submission, statuses []store.Status, active map[str
 			fresh = append(fresh, in)
 		}
 	}
-	t.open(fresh)
+	if len(fresh) > 0 {
+		t.open(fresh)
+		t.Changes++
+	}
 }
 
 // open records requests whose keys are known to be new.
 func (t *txn) open(fresh []submission) {
-	if len(fresh) == 0 {
-		return
-	}
 	var sequences, times []int64
 	var keys []store.Key
 	var headers, records [][]byte

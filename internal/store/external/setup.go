@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 	"github.com/pressly/goose/v3"
 
@@ -86,15 +87,34 @@ func (s *Store) connectForSetup(ctx context.Context) (*pgx.Conn, error) {
 	if err == nil && !s.trial && now.check() != nil {
 		err = fmt.Errorf("%w; for a trial, add --trial", now.check())
 	}
-	var found state
-	if err == nil && conn.QueryRow(ctx, `SELECT record FROM sliceproof.state`).Scan(&found) == nil && found.Cluster != s.cluster {
-		err = errTaken
+	if err == nil {
+		err = s.checkOwner(ctx, conn)
 	}
 	if err != nil {
 		conn.Close(ctx)
 		return nil, err
 	}
 	return conn, nil
+}
+
+// checkOwner returns nil if the database is this cluster's, or nobody's.
+func (s *Store) checkOwner(ctx context.Context, conn *pgx.Conn) error {
+	var found state
+	switch err := conn.QueryRow(ctx, `SELECT record FROM sliceproof.state`).Scan(&found); {
+	case isEmpty(err):
+		return nil
+	case err != nil:
+		return fmt.Errorf("the database: %w", err)
+	case found.Cluster != s.cluster:
+		return errTaken
+	}
+	return nil
+}
+
+// isEmpty reports whether a query for the state failed because there is none.
+func isEmpty(err error) bool {
+	refusal, _ := errors.AsType[*pgconn.PgError](err)
+	return refusal != nil && refusal.Code == undefinedTable || errors.Is(err, pgx.ErrNoRows)
 }
 
 // migrate also gives the database a first state, if it has none.

@@ -7,9 +7,20 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-func (s *Store) Tokens(ctx context.Context, changes store.Tokens) (all *store.Tokens, _ error) {
+func (s *Store) Tokens(ctx context.Context, changes store.Tokens) (*store.Tokens, error) {
+	run := s.change
+	if len(changes.Issued)+len(changes.Revoked)+len(changes.Limits) == 0 {
+		run = s.transact // so a gateway that can't reach the bucket still learns of a revocation
+	}
 	var saved []store.Tokens
-	err := s.transact(ctx, func(t *txn) error { all = t.mergeTokens(saved, changes); return nil }, readTokens(&saved))
+	var all *store.Tokens
+	err := run(ctx, func(t *txn) error {
+		var changed bool
+		if all, changed = t.mergeTokens(saved, changes); changed {
+			t.Changes++
+		}
+		return nil
+	}, readTokens(&saved))
 	if err != nil {
 		return nil, err
 	}
@@ -19,15 +30,15 @@ func (s *Store) Tokens(ctx context.Context, changes store.Tokens) (all *store.To
 // readTokens gives one record, or none before the first change.
 func readTokens(into *[]store.Tokens) read { return readRecords(into, `SELECT record FROM tokens`) }
 
-func (t *txn) mergeTokens(saved []store.Tokens, changes store.Tokens) *store.Tokens {
+func (t *txn) mergeTokens(saved []store.Tokens, changes store.Tokens) (_ *store.Tokens, changed bool) {
 	var all store.Tokens
 	for _, record := range saved {
 		all.Merge(record)
 	}
-	if all.Merge(changes) {
+	if changed = all.Merge(changes); changed {
 		t.queue(`INSERT INTO tokens (record) VALUES ($1) ON CONFLICT (one) DO UPDATE SET record = $1`, codec.Marshal(all))
 	}
-	return &all
+	return &all, changed
 }
 
 func (s *Store) Elect(ctx context.Context, request store.ElectRequest) (leader store.LeaderRecord, _ error) {

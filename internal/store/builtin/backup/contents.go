@@ -29,7 +29,7 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	c.Incarnation = m.Incarnation.Counter
+	c.Point, c.Incarnation = store.Point{History: m.Incarnation.ID(), Promises: m.Meta.Promises}, m.Incarnation.Counter
 	blobs := map[store.ModelKey][]store.Digest{}
 	for _, list := range m.Inventory.Files {
 		c.Files, blobs[list.File] = append(c.Files, list.File), list.Blobs
@@ -49,6 +49,13 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 		return data, nil
 	}
 	return m, c, nil
+}
+
+// HasRun reports whether a store has run from its data folder. If not, it runs from a copy or on another host, and the
+// folder says nothing of what it holds.
+func HasRun(config *cluster.Config) bool {
+	record, err := incarnation.Load(config.Data)
+	return err == nil && record.Begun()
 }
 
 // Replaces returns nil if the backup can replace a store without loss. It returns ErrNewer if the store holds

@@ -1,0 +1,39 @@
+package external
+
+// A change is what a caller is promised, other than an outcome: an acceptance, a publication, a switch or a change of
+// tokens. The state counts them, and the bucket has an empty object named for the count before any is confirmed. So a
+// database that has lost one is noticed, even if no process that saw it is left.
+
+import (
+	"context"
+	"fmt"
+)
+
+const changeFolder = "changes/"
+
+// changeName names the marker of a state's changes. Later states have names that sort later.
+func (s state) changeName() string {
+	return fmt.Sprintf("%s%012d-%015d", changeFolder, s.Incarnation.Counter, s.Changes)
+}
+
+// markChanges makes sure that the changes which a durable transaction saw are marked.
+func (s *Store) markChanges(ctx context.Context, seen state) error {
+	name := seen.changeName()
+	if seen.Changes == 0 || name <= s.seen.knowledge().change {
+		return nil
+	}
+	if err := retry(ctx, func() error { return s.bucket.Put(ctx, name, nil) }); err != nil {
+		return err
+	}
+	s.seen.learn(func(k *knowledge) { k.change = max(k.change, name) })
+	return nil
+}
+
+// change is transact for a call that may make a change, which f must count.
+func (s *Store) change(ctx context.Context, f func(*txn) error, reads ...read) error {
+	var after state
+	if err := s.transact(ctx, func(t *txn) error { defer func() { after = t.state }(); return f(t) }, reads...); err != nil {
+		return err
+	}
+	return s.markChanges(ctx, after)
+}

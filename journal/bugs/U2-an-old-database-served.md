@@ -1,0 +1,11 @@
+# A database that had gone back served as if nothing were lost (also K11)
+
+**How it showed.** A model was rolled back, a tenant was revoked and a claim was accepted. Everything lost power, and the primary returned with an older disk. The cluster said ready. The claim was a 404, the token worked, and new claims were scored by the version that had been rolled back.
+
+**Cause.** A gateway that had just started knew only the bucket's markers, which recorded outcomes and incarnations.
+
+**Fix.** The state counts acceptances, publications, switches and changes of tokens. Before one is confirmed, even by a read, an object named for the count is written under `changes/`. A database that is behind the last such object waits for `go-on`. Writing the count only every few seconds would have been cheaper, but would have left those seconds' acceptances to be lost in silence. What the database lost is still lost, but never unnoticed. The design page gives the exact limits.
+
+**Test.** `TestANewGatewayNoticesAnyLostChange` and `TestARequestIsNotConfirmedBeforeItsMarker`, in `internal/store/external`.
+
+**Cost.** Each group of acceptances waits for one write to the bucket, and leaves an object of 32 bytes there. So does a read of a pending request, if another gateway has accepted since. While the bucket can't be reached, nothing is accepted, switched or revoked with a definite answer, and a pending request is 503 as a rule. Before, acceptance went on until the backlog made it busy.

@@ -1,0 +1,11 @@
+# `go-on` took one missing marker for the end of the log
+
+**How it showed.** The database was lost, and the bucket had four segments but lacked the second's marker. `go-on` succeeded with one segment. Three results became 404, and one ID got a second outcome.
+
+**Cause.** `go-on` read markers one by one, and stopped at the first that was missing. A gateway's comparison of the database with the bucket looked only at the next marker and the next incarnation, so a gap hid a loss from it too.
+
+**Fix.** Both list the bucket. A missing marker is made again from a later segment, which names its parent. If the last marker is missing, the one segment that follows the head is taken. A missing segment with anything after it is refused. A listing of the markers alone was not enough, since the last marker may be the one that is lost. If several unmarked segments follow the head and none has a child, nothing says which was committed, so `go-on` takes none and warns.
+
+**Test.** `TestGoOnFindsTheSegmentsWhoseMarkersAreLost`, `TestGoOnRefusesAGapInTheSegments`, `TestAMissingMarkerHidesNoLoss` and `TestAMissingIncarnationHidesNoLaterOne`, in `internal/store/external`.
+
+**Cost.** The bucket's keys must allow listing. A gateway makes four listings, in place of two reads, when it starts and after a failover.
