@@ -1,6 +1,6 @@
 package external
 
-// This file says when a commit is durable. PostgreSQL has four ways to suggest that it is when it isn't:
+// This file says when a commit is durable. PostgreSQL has five ways to suggest that it is when it isn't:
 //
 //  1. A deposed primary still answers reads, and a transaction that writes nothing waits for no standby. So
 //     every transaction, even one that only reads, first increments the counter in the state's row. Once that
@@ -9,6 +9,8 @@ package external
 //  3. With no synchronous standby named, a commit waits for nobody. So each transaction reads the settings.
 //  4. Naming none releases the commits that are waiting, with no warning. So the settings are read again
 //     afterwards, and must not have been reloaded meanwhile.
+//  5. Commits begin to wait for a newly named standby only once the checkpointer has read the setting, which a
+//     checkpoint can put off. So after each commit a standby must be seen to have it.
 
 import (
 	"context"
@@ -22,25 +24,31 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/sliceproof/sliceproof/internal/process"
 )
 
 var (
 	errUnsafe  = errors.New("the database could lose a commit")
 	errLate    = errors.New("the database did not commit in time, as when its primary or its standbys don't answer")
+	errAlone   = errors.New("no standby is connected to the database")
 	errBlocked = errors.New("an earlier transaction has not committed, as when no standby answers")
 )
 
 // begin overrides the settings that a role or a URL could have changed to the same ill effect. It also
 // forbids plans that read a whole table, which the planner would choose while it is small, and then keep.
+// A statement's timeout would come before the lock's, and so nobody would be evicted.
 const begin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = on;
 	SET LOCAL client_min_messages = warning; SET LOCAL lock_timeout = '2s'; SET LOCAL search_path = sliceproof;
+	SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = '5s';
 	SET LOCAL enable_seqscan = off; SET LOCAL jit = off`
 
 // evictIdle ends the sessions of gateways that were paused or cut off in the midst of a transaction, and so
-// hold the state's row. PostgreSQL's own timeouts miss one that stopped halfway through a message.
-const evictIdle = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-	WHERE datname = current_database() AND usename = current_user AND application_name = 'sliceproof'
-	AND backend_xid IS NOT NULL AND wait_event_type = 'Client' AND query_start < clock_timestamp() - interval '1.5s'`
+// hold the state's row. PostgreSQL's own timeouts miss one that stopped halfway through a message. Only the login's
+// own role may see and end its sessions. With track_activities off no query has a start, but the caller has waited long.
+const evictIdle = `SET LOCAL ROLE NONE; SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+	WHERE datname = current_database() AND usename = session_user AND application_name = 'sliceproof'
+	AND backend_xid IS NOT NULL AND wait_event_type = 'Client' AND coalesce(query_start < clock_timestamp() - interval '1.5s', true)`
 
 const lockNotAvailable = "55P03"
 
@@ -91,12 +99,14 @@ func rotateHosts(c *pgconn.Config, turn uint32) {
 type settings struct {
 	fsync    bool
 	standbys string
+	senders  int
 	loaded   time.Time
 }
 
-const settingsColumns = `current_setting('fsync')::boolean, current_setting('synchronous_standby_names'), pg_conf_load_time()`
+const settingsColumns = `current_setting('fsync')::boolean, current_setting('synchronous_standby_names'),
+	current_setting('max_wal_senders')::integer, pg_conf_load_time()`
 
-func (s *settings) fields() []any { return []any{&s.fsync, &s.standbys, &s.loaded} }
+func (s *settings) fields() []any { return []any{&s.fsync, &s.standbys, &s.senders, &s.loaded} }
 
 func (s settings) check() error {
 	switch {
@@ -104,6 +114,8 @@ func (s settings) check() error {
 		return fmt.Errorf("%w, since fsync is off", errUnsafe)
 	case strings.TrimSpace(s.standbys) == "":
 		return fmt.Errorf("%w, since synchronous_standby_names is empty", errUnsafe)
+	case s.senders == 0:
+		return fmt.Errorf("%w, since max_wal_senders is 0", errUnsafe)
 	}
 	return nil
 }
@@ -170,14 +182,36 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error, reads ...read) e
 	if s.trial {
 		return nil
 	}
-	var after settings
-	if err := conn.QueryRow(ctx, `SELECT `+settingsColumns).Scan(after.fields()...); err != nil {
-		return err
+	return awaitStandby(ctx, conn, t.settings)
+}
+
+// replication gives a position in the write-ahead log, by default the present one, and whether a synchronous standby has
+// all before it. That is NULL if no standby is connected. A role without pg_read_all_stats sees only whether one is.
+const replication = `SELECT lsn::text, (
+		SELECT bool_or(state IS NULL OR (sync_state IN ('sync', 'quorum') AND flush_lsn >= lsn) IS TRUE) FROM pg_stat_get_wal_senders()
+	), ` + settingsColumns + ` FROM coalesce($1::text::pg_lsn, pg_current_wal_flush_lsn()) AS lsn`
+
+// awaitStandby follows a commit that began under the given settings. It waits only if the commit did not, or if
+// another has been made since.
+func awaitStandby(ctx context.Context, conn *pgxpool.Conn, before settings) error {
+	var position *string
+	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
+		var replicated *bool
+		var after settings
+		err := conn.QueryRow(ctx, replication, position).Scan(append([]any{&position, &replicated}, after.fields()...)...)
+		switch {
+		case err != nil:
+			return err
+		case !after.loaded.Equal(before.loaded):
+			return errors.New("a commit may not have been replicated: the settings were reloaded meanwhile")
+		case replicated == nil:
+			return errAlone
+		case *replicated:
+			return nil
+		case !process.Sleep(ctx, pause):
+			return ctx.Err()
+		}
 	}
-	if !after.loaded.Equal(t.settings.loaded) {
-		return errors.New("a commit may not have been replicated: the settings were reloaded meanwhile")
-	}
-	return nil
 }
 
 // rollBack ends a transaction that has not committed. If it can't, the pool closes the connection.

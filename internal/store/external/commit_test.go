@@ -171,6 +171,37 @@ func TestAPausedGatewayHoldsNobodyUpForLong(t *testing.T) {
 	}
 }
 
+// No timeout of the server's is running for the paused session, as when it has stopped halfway through a batch.
+func TestAPausedGatewayIsEvictedUnderAnySettings(t *testing.T) {
+	t.Parallel()
+	for name, setting := range map[string]string{
+		"statement_timeout": `ALTER DATABASE NAME SET statement_timeout = '1900ms'`,
+		"track_activities":  `ALTER DATABASE NAME SET track_activities = off`,
+		"a login that takes the owner's role": `CREATE ROLE owner_NAME; GRANT owner_NAME TO sliceproof;
+			GRANT ALL ON DATABASE NAME TO owner_NAME; ALTER ROLE sliceproof IN DATABASE NAME SET role = owner_NAME`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := newConfig(t, shared.Primary)
+			set := func() { check(shared.Primary.Query(t.Context(), strings.ReplaceAll(setting, "NAME", config.Cluster))) }
+			if name != "statement_timeout" { // which a migration could exceed on a busy machine
+				set()
+				set = func() {}
+			}
+			check(open(t, config).Found(t.Context()))
+			paused := must(pgx.Connect(t.Context(), config.External.Database+"&application_name=sliceproof"))
+			defer paused.Close(t.Context())
+			must(paused.Exec(t.Context(), `BEGIN; UPDATE sliceproof.state SET counter = counter + 1`))
+			set()
+			ctx, cancel := context.WithTimeout(t.Context(), hang)
+			defer cancel()
+			if _, err := open(t, config).Catalog(ctx); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 // The URL names the deposed primary first. It takes connections, and never commits.
 func TestTheNewPrimaryIsFoundBesideTheOld(t *testing.T) {
 	pair := ownPair(t)

@@ -83,9 +83,14 @@ func (s *Store) connectForSetup(ctx context.Context) (*pgx.Conn, error) {
 		return nil, explain(err)
 	}
 	var now settings
-	err = conn.QueryRow(ctx, `SELECT `+settingsColumns).Scan(now.fields()...)
-	if err == nil && !s.trial && now.check() != nil {
+	var replicated *bool
+	err = conn.QueryRow(ctx, replication, nil).Scan(append([]any{nil, &replicated}, now.fields()...)...)
+	switch {
+	case err != nil || s.trial:
+	case now.check() != nil:
 		err = fmt.Errorf("%w; for a trial, add --trial", now.check())
+	case replicated == nil:
+		err = errAlone
 	}
 	if err == nil {
 		err = s.checkOwner(ctx, conn)

@@ -1,0 +1,79 @@
+//go:build linux
+
+package external_test
+
+import (
+	"context"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/test/checker/servers"
+	"github.com/sliceproof/sliceproof/test/knownbug"
+)
+
+func TestAServerThatCanHaveNoStandbyIsRefused(t *testing.T) {
+	t.Parallel()
+	lone := servers.Database{Dir: filepath.Join(t.TempDir(), "lone"), Host: "127.0.0.1", Port: must(deploy.FreePort())}
+	check(lone.Init())
+	defer must(servers.Start(lone.Argv("max_wal_senders=0", "synchronous_standby_names=*"), lone.Dir+".log"))()
+	check(lone.AddRole(t.Context()))
+	config := newConfig(t, lone)
+	if err := open(t, config).Found(t.Context()); err == nil {
+		t.Error("it passed as replicated")
+	}
+	config.External.Trial = true
+	trial := open(t, config)
+	check(trial.Found(t.Context()))
+	ctx, cancel := context.WithTimeout(t.Context(), hang)
+	defer cancel()
+	if awaitDetail(ctx, trial, "a trial").Redundant {
+		t.Error("it is redundant")
+	}
+}
+
+// freeze stops a server's process of some kind until the test ends.
+func freeze(t *testing.T, server servers.Database, kind string) {
+	var pid int
+	check(server.Query(t.Context(), `SELECT pid FROM pg_stat_activity WHERE backend_type = '`+kind+`'`, &pid))
+	check(syscall.Kill(pid, syscall.SIGSTOP))
+	t.Cleanup(func() { syscall.Kill(pid, syscall.SIGCONT) })
+}
+
+// confirmsNothing names a synchronous standby while the checkpointer is held up. Commits wait only once that process has
+// read the setting. Then cut keeps them from the standby.
+func confirmsNothing(t *testing.T, pair *servers.Pair, cut func()) {
+	config := found(t, pair.Primary)
+	s := open(t, config)
+	must(s.Head(t.Context()))
+	check(pair.Primary.Set(t.Context(), "synchronous_standby_names", ""))
+	check(pair.Primary.Query(t.Context(), `CHECKPOINT`)) // so the checkpointer has read that
+	freeze(t, pair.Primary, "checkpointer")
+	check(pair.Primary.Set(t.Context(), "synchronous_standby_names", "*"))
+	cut()
+	unanswered(t, func(ctx context.Context) error { return s.PutCached(ctx, store.Digest{}, "name", nil) },
+		func(context.Context) { time.Sleep(3 * time.Second) })
+}
+
+func TestACommitThatDidNotWaitIsRefusedIfNoStandbyIsThere(t *testing.T) {
+	pair := ownPair(t)
+	confirmsNothing(t, pair, func() {
+		pair.StopStandby()
+		check(pair.Primary.Await(t.Context(), `SELECT count(*) = 0 FROM pg_stat_replication`))
+	})
+}
+
+func TestACommitThatDidNotWaitIsRefusedIfTheStandbyLacksIt(t *testing.T) {
+	pair := ownPair(t)
+	check(pair.Primary.Query(t.Context(), `GRANT pg_read_all_stats TO sliceproof`))
+	confirmsNothing(t, pair, func() { freeze(t, pair.Standby, "walreceiver") })
+}
+
+func TestACommitThatDidNotWaitIsRefusedWithNoSightOfTheStandby(t *testing.T) {
+	knownbug.Expect(t, "X10")
+	pair := ownPair(t)
+	confirmsNothing(t, pair, func() { freeze(t, pair.Standby, "walreceiver") })
+}
