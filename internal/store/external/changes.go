@@ -30,9 +30,9 @@ func (s *Store) markChanges(ctx context.Context, seen state) error {
 }
 
 // change is transact for a call that may make a change, which f must count.
-func (s *Store) change(ctx context.Context, f func(*txn) error, reads ...read) error {
+func (s *Store) change(ctx context.Context, f func(*txn), reads ...read) error {
 	var after state
-	if err := s.transact(ctx, func(t *txn) error { defer func() { after = t.state }(); return f(t) }, reads...); err != nil {
+	if err := s.transact(ctx, func(t *txn) { f(t); after = t.state }, reads...); err != nil {
 		return err
 	}
 	return s.markChanges(ctx, after)

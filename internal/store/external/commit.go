@@ -143,8 +143,8 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error, reads ...read) e
 		QueryRow(func(row pgx.Row) error {
 			return row.Scan(append([]any{&t.counter, &t.state, &t.started}, t.settings.fields()...)...)
 		})
-	for _, queue := range reads {
-		queue(&first)
+	for _, add := range reads {
+		add(batch{&first, func(set func()) { set() }})
 	}
 	err = conn.SendBatch(ctx, &first).Close()
 	refusal, _ := errors.AsType[*pgconn.PgError](err)

@@ -30,6 +30,7 @@ type Store struct {
 	turn    *atomic.Uint32 // of the URL's hosts, the one to try first
 	bucket  *bucket.Bucket
 	seen    witness
+	queue   queue
 
 	accepts *coalesce.Coalescer[submission, store.Status]
 	reads   *coalesce.Coalescer[store.Key, store.Status]
@@ -105,8 +106,9 @@ func (s *Store) Health(ctx context.Context) store.Health {
 	go func() { read <- s.checkBucket(ctx) }()
 	var last txn
 	var failure error
+	j := newJob(ctx, func(t *txn) { last = *t }, nil, false)
 	retry(ctx, func() error {
-		err := s.attempt(ctx, func(t *txn) error { last = *t; return nil })
+		err := s.try(j)
 		if err == nil || failure == nil || ctx.Err() == nil { // the last attempt may only have run out of time
 			failure = err
 		}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -75,7 +73,7 @@ func (s *Store) page(ctx context.Context, at cursor) (*page, error) {
 		reads = append(reads, readRecords(&decided, `SELECT keys FROM recent_segments WHERE segment > $1 ORDER BY segment`, at.segment))
 	}
 	var now state
-	if err := s.transact(ctx, func(t *txn) error { now = t.state; return nil }, reads...); err != nil {
+	if err := s.look(ctx, func(t *txn) { now = t.state }, reads...); err != nil {
 		return nil, err
 	}
 	switch {
@@ -99,7 +97,7 @@ func (s *Store) page(ctx context.Context, at cursor) (*page, error) {
 
 // readAccepted fills the page with the open requests after a sequence number, and moves its cursor past them.
 func (p *page) readAccepted(after int64) read {
-	return func(b *pgx.Batch) {
+	return func(b batch) {
 		p.Accepted = nil
 		var record []byte
 		each(b, `SELECT sequence, record FROM (

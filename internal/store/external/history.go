@@ -200,6 +200,6 @@ func (s *Store) Incarnation(ctx context.Context) (store.Incarnation, error) {
 	if known := s.seen.knowledge().incarnation; known.Counter > 0 {
 		return known, nil
 	}
-	err := s.transact(ctx, onlyRead)
+	err := s.look(ctx, onlyRead)
 	return s.seen.knowledge().incarnation, err
 }

@@ -39,13 +39,12 @@ func (s *Store) Finish(ctx context.Context, f store.Finish) (uint64, error) {
 			return 0, err
 		}
 		var won bool
-		err = s.transact(ctx, func(t *txn) error {
+		err = s.transact(ctx, func(t *txn) {
 			if t.Head == parent {
 				t.append(segment, head)
 				t.queue(dropBatch, []byte(f.Batch))
 			}
 			won = t.Head == head
-			return nil
 		})
 		if err != nil {
 			return 0, err
@@ -61,7 +60,7 @@ func (s *Store) Finish(ctx context.Context, f store.Finish) (uint64, error) {
 func (s *Store) draft(ctx context.Context, f store.Finish) (*store.Segment, store.Head, error) {
 	var parent state
 	var statuses []store.Status
-	err := s.transact(ctx, func(t *txn) error { parent = t.state; return nil }, readStatuses(&statuses, store.Keys(f.Outcomes)))
+	err := s.look(ctx, func(t *txn) { parent = t.state }, readStatuses(&statuses, store.Keys(f.Outcomes)))
 	if err == nil {
 		err = s.ensureMarker(ctx, parent.Head)
 	}
@@ -95,7 +94,7 @@ func (t *txn) append(segment *store.Segment, head store.Head) {
 
 // Committed returns the head of the log.
 func (s *Store) Committed(ctx context.Context) (head store.Head, _ error) {
-	if err := s.transact(ctx, func(t *txn) error { head = t.Head; return nil }); err != nil {
+	if err := s.look(ctx, func(t *txn) { head = t.Head }); err != nil {
 		return store.Head{}, err
 	}
 	if err := s.ensureMarker(ctx, head); err != nil {

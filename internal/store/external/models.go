@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"net/url"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -30,7 +28,7 @@ func (s *Store) PutCached(ctx context.Context, model store.Digest, name string, 
 	if len(data) > store.MaxCached {
 		return fmt.Errorf("%w: the value is too large", store.ErrInvalid)
 	}
-	return s.transact(ctx, func(t *txn) error { t.putCached(store.ModelKey{Model: model, Name: name}, data); return nil })
+	return s.transact(ctx, func(t *txn) { t.putCached(store.ModelKey{Model: model, Name: name}, data) })
 }
 
 func (t *txn) putCached(name store.ModelKey, data []byte) {
@@ -40,7 +38,7 @@ func (t *txn) putCached(name store.ModelKey, data []byte) {
 
 func (s *Store) Cached(ctx context.Context, model store.Digest, name string) (data []byte, _ error) {
 	var found bool
-	err := s.transact(ctx, onlyRead, func(b *pgx.Batch) {
+	err := s.look(ctx, onlyRead, func(b batch) {
 		found = false
 		each(b, `SELECT data FROM cached_values WHERE model = $1 AND name = $2`,
 			[]any{model[:], []byte(name)}, []any{&data}, func() error { found = true; return nil })
@@ -52,7 +50,7 @@ func (s *Store) Cached(ctx context.Context, model store.Digest, name string) (da
 }
 
 func (s *Store) Publish(ctx context.Context, name string, model store.Digest) error {
-	return s.change(ctx, func(t *txn) error { t.publish(name, model); t.Changes++; return nil })
+	return s.change(ctx, func(t *txn) { t.publish(name, model); t.Changes++ })
 }
 
 func (t *txn) publish(name string, model store.Digest) {
@@ -61,13 +59,12 @@ func (t *txn) publish(name string, model store.Digest) {
 
 func (s *Store) Activate(ctx context.Context, name string, model store.Digest, nonce string) error {
 	var published bool
-	err := s.change(ctx, func(t *txn) error {
+	err := s.change(ctx, func(t *txn) {
 		if published {
 			t.activate(name, model, nonce)
 			t.Switched = true
 			t.Changes++
 		}
-		return nil
 	}, readValue(&published, `SELECT EXISTS (SELECT FROM published WHERE name = $1 AND model = $2)`, []byte(name), model[:]))
 	if err == nil && !published {
 		err = store.ErrNotFound
@@ -85,14 +82,14 @@ func (t *txn) activate(name string, model store.Digest, nonce string) {
 
 func (s *Store) Catalog(ctx context.Context) (*store.Catalog, error) {
 	var c store.Catalog
-	if err := s.transact(ctx, onlyRead, readActive(&c.Active), readPublished(&c.Published)); err != nil {
+	if err := s.look(ctx, onlyRead, readActive(&c.Active), readPublished(&c.Published)); err != nil {
 		return nil, err
 	}
 	return &c, nil
 }
 
 func readActive(into *map[string]store.Version) read {
-	return func(b *pgx.Batch) {
+	return func(b batch) {
 		active := map[string]store.Version{}
 		*into = active
 		var name, model []byte
@@ -105,11 +102,11 @@ func readActive(into *map[string]store.Version) read {
 }
 
 func readPublished(into *map[string][]store.Digest) read {
-	return func(b *pgx.Batch) {
+	return func(b batch) {
 		published := map[string][]store.Digest{}
 		*into = published
 		var name, model []byte
-		each(b, `SELECT name, model FROM published ORDER BY since`, nil, []any{&name, &model}, func() error {
+		each(b, `SELECT name, model FROM published ORDER BY since, model`, nil, []any{&name, &model}, func() error {
 			published[string(name)] = append(published[string(name)], store.Digest(model))
 			return nil
 		})

@@ -63,7 +63,7 @@ func (s *Store) makeMonitors() {
 	s.objects = newMonitor("bucket", "sliceproof_bucket_calls_total", "Attempts to read or write an object.")
 	s.bucket.Observe = s.objects.observe
 	s.commitTime = prometheus.NewHistogram(prometheus.HistogramOpts{
-		Name: "sliceproof_database_commit_seconds", Help: "How long a transaction took, with the wait for its turn.",
+		Name: "sliceproof_database_commit_seconds", Help: "How long a transaction took, with the wait for other gateways'.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 	})
 }

@@ -41,11 +41,11 @@ func (s *Store) acceptAll(ctx context.Context, group []submission) (*[]store.Sta
 		keys[i] = in.request.Header.Key
 	}
 	var active map[string]store.Version
-	return s.answer(ctx, keys, func(t *txn, statuses []store.Status) { t.accept(group, statuses, active, tried) }, readActive(&active))
+	return s.answer(ctx, keys, s.transact, func(t *txn, statuses []store.Status) { t.accept(group, statuses, active, tried) }, readActive(&active))
 }
 
 func (s *Store) readAll(ctx context.Context, keys []store.Key) (*[]store.Status, error) {
-	return s.answer(ctx, keys, func(*txn, []store.Status) {})
+	return s.answer(ctx, keys, s.look, func(*txn, []store.Status) {})
 }
 
 // prefetch brings the keys' pages into the database's memory, on several connections and with no lock.
@@ -66,15 +66,17 @@ func (s *Store) prefetch(ctx context.Context, keys []store.Key) {
 	fetching.Wait()
 }
 
+// A runner is Store.transact or Store.look.
+type runner func(context.Context, func(*txn), ...read) error
+
 // answer reads the keys' statuses in a transaction, and lets f change them. It returns them once the bucket has marked all that they show.
-func (s *Store) answer(ctx context.Context, keys []store.Key, f func(*txn, []store.Status), reads ...read) (*[]store.Status, error) {
+func (s *Store) answer(ctx context.Context, keys []store.Key, run runner, f func(*txn, []store.Status), reads ...read) (*[]store.Status, error) {
 	s.prefetch(ctx, keys)
 	var statuses []store.Status
 	var seen state
-	err := s.transact(ctx, func(t *txn) error {
+	err := run(ctx, func(t *txn) {
 		f(t, statuses)
 		seen = t.state
-		return nil
 	}, append(reads, readStatuses(&statuses, keys))...)
 	if err == nil && slices.ContainsFunc(statuses, func(s store.Status) bool { return s.Segment == seen.Head.Number }) {
 		err = s.ensureMarker(ctx, seen.Head)
@@ -137,7 +139,7 @@ func withoutKey(h store.Header) []byte {
 
 func readStatuses(into *[]store.Status, keys []store.Key) read {
 	tenants, ids := columns(keys)
-	return func(b *pgx.Batch) {
+	return func(b batch) {
 		statuses := make([]store.Status, len(keys))
 		*into = statuses
 		var i, row int
@@ -170,9 +172,9 @@ func columns(keys []store.Key) (tenants, ids [][]byte) {
 	return tenants, ids
 }
 
-// write runs one statement in a transaction of its own.
+// write runs one statement.
 func (s *Store) write(ctx context.Context, sql string, args ...any) error {
-	return s.transact(ctx, func(t *txn) error { t.queue(sql, args...); return nil })
+	return s.transact(ctx, func(t *txn) { t.queue(sql, args...) })
 }
 
 func (s *Store) RecordBatch(ctx context.Context, b store.Batch) error {

@@ -45,7 +45,7 @@ func (s *Store) Found(ctx context.Context) error {
 	if _, err := s.migrate(ctx, conn, state{Incarnation: store.Incarnation{Counter: 1, ID: rand.Uint64()}}); err != nil {
 		return err
 	}
-	return s.commit(ctx, onlyRead)
+	return s.commit(ctx, func(*txn) error { return nil })
 }
 
 // foundBucket writes the cluster's first object twice, to see that the second write is refused.

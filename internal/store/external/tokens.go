@@ -10,16 +10,15 @@ import (
 func (s *Store) Tokens(ctx context.Context, changes store.Tokens) (*store.Tokens, error) {
 	run := s.change
 	if len(changes.Issued)+len(changes.Revoked)+len(changes.Limits) == 0 {
-		run = s.transact // so a gateway that can't reach the bucket still learns of a revocation
+		run = s.look // so a gateway that can't reach the bucket still learns of a revocation
 	}
 	var saved []store.Tokens
 	var all *store.Tokens
-	err := run(ctx, func(t *txn) error {
+	err := run(ctx, func(t *txn) {
 		var changed bool
 		if all, changed = t.mergeTokens(saved, changes); changed {
 			t.Changes++
 		}
-		return nil
 	}, readTokens(&saved))
 	if err != nil {
 		return nil, err
@@ -42,10 +41,9 @@ func (t *txn) mergeTokens(saved []store.Tokens, changes store.Tokens) (_ *store.
 }
 
 func (s *Store) Elect(ctx context.Context, request store.ElectRequest) (leader store.LeaderRecord, _ error) {
-	err := s.transact(ctx, func(t *txn) error {
+	err := s.transact(ctx, func(t *txn) {
 		t.Leader, _ = request.Wins(t.Leader)
 		leader = t.Leader
-		return nil
 	})
 	return leader, err
 }

@@ -1,8 +1,7 @@
 package external
 
 import (
-	"context"
-	"errors"
+	"cmp"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -43,24 +42,36 @@ func (t *txn) queue(sql string, args ...any) { t.writes.Queue(sql, args...) }
 
 // A read adds a query to the batch that begins a transaction. Its variables are set before the transaction's
 // function runs. It is called again for each attempt, and must then forget what an earlier one found.
-type read func(*pgx.Batch)
+type read func(batch)
+
+// A batch is the queries that begin a transaction. Whatever sets a read's variables runs in its guard.
+type batch struct {
+	*pgx.Batch
+	guard func(func())
+}
 
 // each adds a query whose rows are scanned, one by one, into the given variables. It calls f after each.
-func each(b *pgx.Batch, sql string, args, into []any, f func() error) {
-	b.Queue(sql, args...).Query(func(rows pgx.Rows) error {
-		_, err := pgx.ForEachRow(rows, into, f)
-		return err
+func each(b batch, sql string, args, into []any, f func() error) {
+	b.Queue(sql, args...).Query(func(rows pgx.Rows) (err error) {
+		for err == nil && rows.Next() {
+			b.guard(func() {
+				if err = rows.Scan(into...); err == nil {
+					err = f()
+				}
+			})
+		}
+		return cmp.Or(err, rows.Err())
 	})
 }
 
 // readValue reads the result of a query that gives one row of one column.
 func readValue(into any, sql string, args ...any) read {
-	return func(b *pgx.Batch) { each(b, sql, args, []any{into}, func() error { return nil }) }
+	return func(b batch) { each(b, sql, args, []any{into}, func() error { return nil }) }
 }
 
 // readRecords decodes each value of a query's one column.
 func readRecords[T any](into *[]T, sql string, args ...any) read {
-	return func(b *pgx.Batch) {
+	return func(b batch) {
 		*into = nil
 		var data []byte
 		each(b, sql, args, []any{&data}, func() error {
@@ -72,35 +83,5 @@ func readRecords[T any](into *[]T, sql string, args ...any) read {
 	}
 }
 
-// onlyRead is the function of a transaction that changes nothing.
-func onlyRead(*txn) error { return nil }
-
-// The first attempt at a transaction is given up soon, since the primary may have been replaced. Later
-// ones have longer, since it may only be slow.
-const firstPatience, lastPatience = 3 * time.Second, 30 * time.Second
-
-// transact makes the reads and runs f in a transaction, and again until one is durable. An earlier run may have taken effect.
-func (s *Store) transact(ctx context.Context, f func(*txn) error, reads ...read) error {
-	patience := firstPatience
-	return retry(ctx, func() error {
-		attempt, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		began, turn := time.Now(), s.turn.Load()
-		err := explain(s.attempt(attempt, f, reads...))
-		if err != nil && ctx.Err() != nil {
-			return err // the caller has left, which says nothing of the database
-		}
-		if s.commits.observe(err); err == nil {
-			s.commitTime.Observe(time.Since(began).Seconds())
-		}
-		late := err != nil && attempt.Err() != nil
-		if late {
-			patience = min(2*patience, lastPatience)
-		}
-		// The server may be a deposed primary, which still takes connections and never commits.
-		if (late || errors.Is(err, errBlocked)) && s.turn.CompareAndSwap(turn, turn+1) {
-			s.pool.Reset()
-		}
-		return err
-	})
-}
+// onlyRead is the function of a call that needs nothing but its reads.
+func onlyRead(*txn) {}

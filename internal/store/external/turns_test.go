@@ -1,0 +1,81 @@
+//go:build linux
+
+package external_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// Each commit takes 300 ms, so with a transaction for each call these would take half a minute, and most would time out.
+func TestCallsThatWaitShareASlowCommit(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	s := open(t, config)
+	must(s.Head(t.Context()))
+	execute(t, config, `CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.3); RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER slow AFTER UPDATE OF counter ON sliceproof.state INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slow()`)
+	conn := must(pgx.Connect(t.Context(), config.External.Database))
+	defer conn.Close(t.Context())
+	commits := func() (n int) {
+		check(conn.QueryRow(t.Context(), `SELECT counter FROM sliceproof.state`).Scan(&n))
+		return n
+	}
+	const each = 25
+	before := commits()
+	var calls sync.WaitGroup
+	for i := range each {
+		calls.Go(func() { must(s.Catalog(t.Context())) })
+		calls.Go(func() { must(s.Tokens(t.Context(), store.Tokens{})) })
+		calls.Go(func() { must(s.Elect(t.Context(), store.ElectRequest{Holder: "gateway", Token: "token"})) })
+		calls.Go(func() { check(s.PutCached(t.Context(), store.Digest{}, fmt.Sprint(i), []byte{byte(i)})) })
+	}
+	calls.Wait()
+	if n := commits() - before; n > each {
+		t.Errorf("%d calls took %d commits", 4*each, n)
+	}
+	if leader := must(s.Elect(t.Context(), store.ElectRequest{})); leader.Heartbeat < each {
+		t.Errorf("%d of %d renewals took effect", leader.Heartbeat, each)
+	}
+}
+
+// Each of these reads the tokens and writes them back, so two in one transaction would lose a change.
+func TestChangesMadeAtOnceAreAllKept(t *testing.T) {
+	t.Parallel()
+	s := open(t, found(t, shared.Primary))
+	var calls sync.WaitGroup
+	for i := range 20 {
+		calls.Go(func() { must(s.Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{fmt.Sprint(i): true}})) })
+	}
+	calls.Wait()
+	if revoked := must(s.Tokens(t.Context(), store.Tokens{})).Revoked; len(revoked) != 20 {
+		t.Errorf("only %v are revoked", revoked)
+	}
+}
+
+// Callers leave at every stage of a transaction that they share. The race detector sees if it then writes to their variables.
+func TestACallerWhoLeavesDisturbsNoOther(t *testing.T) {
+	t.Parallel()
+	s := open(t, found(t, shared.Primary))
+	check(s.PutCached(t.Context(), store.Digest{}, "name", []byte("value")))
+	var calls sync.WaitGroup
+	for i := range 8 {
+		calls.Go(func() {
+			for j := range 30 {
+				ctx, cancel := context.WithTimeout(t.Context(), []time.Duration{hang, time.Duration(j) * 200 * time.Microsecond}[i%2])
+				value, err := s.Cached(ctx, store.Digest{}, "name")
+				if cancel(); string(value) != "value" && (err == nil || i%2 == 0) {
+					t.Errorf("the read gave %q and %v", value, err)
+				}
+			}
+		})
+	}
+	calls.Wait()
+}
