@@ -4,28 +4,26 @@ package external_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/mod/sumdb/note"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
-	"github.com/sliceproof/sliceproof/test/checker/servers"
+	"github.com/sliceproof/sliceproof/internal/translog"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // lose deletes the objects whose names begin with one of the prefixes.
 func lose(t *testing.T, config *cluster.Config, prefixes ...string) {
-	keys := credentials.NewStaticV4(servers.AccessKey, servers.Password, "")
-	client := must(minio.New(fmt.Sprint(objects.Host, ":", objects.Ports[0]), &minio.Options{Creds: keys}))
 	for _, prefix := range prefixes {
-		for object := range client.ListObjectsIter(t.Context(), "claims", minio.ListObjectsOptions{Prefix: config.Cluster + "/" + prefix}) {
-			check(errors.Join(object.Err, client.RemoveObject(t.Context(), "claims", object.Key, minio.RemoveObjectOptions{})))
-		}
+		check(objects.Delete(t.Context(), config.Cluster+"/", func(name string) bool { return strings.HasPrefix(name, prefix) }))
 	}
 }
 
@@ -142,5 +140,26 @@ func TestGoOnRefusesAMarkedHeadWithNoSegment(t *testing.T) {
 	lose(t, config, segment(4))
 	if err := goOn(t, config); err == nil || !strings.Contains(err.Error(), "segment 4") {
 		t.Errorf("go-on returned %v", err)
+	}
+}
+
+// The results in that segment are gone, but later ones should still get their checkpoints.
+func TestTheLogGoesOnPastALostSegment(t *testing.T) {
+	knownbug.Expect(t, "X1")
+	config, v := withLog(t)
+	key, _, err := note.GenerateKey(rand.Reader, "log")
+	check(err)
+	checkpoint := func(size uint64, limit time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		defer cancel()
+		signers := func() []note.Signer { return []note.Signer{must(note.NewSigner(key))} }
+		_, err := translog.New(open(t, config), nil, signers).Checkpoint(ctx, size)
+		return err
+	}
+	check(checkpoint(4, hang))
+	lose(t, config, segment(2))
+	decide(t, open(t, config), v, 5)
+	if err := checkpoint(5, 3*time.Second); err != nil {
+		t.Error(err)
 	}
 }

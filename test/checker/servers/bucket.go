@@ -52,9 +52,30 @@ func (b Bucket) URL() string {
 	return fmt.Sprintf("s3://%s?endpoint=http://%s", bucketName, b.address())
 }
 
+func (b Bucket) client() (*minio.Client, error) {
+	return minio.New(b.address(), &minio.Options{Creds: credentials.NewStaticV4(AccessKey, Password, ""), MaxRetries: 1})
+}
+
+// Delete deletes the objects whose names a function picks.
+func (b Bucket) Delete(ctx context.Context, folder string, pick func(name string) bool) error {
+	client, err := b.client()
+	if err != nil {
+		return err
+	}
+	for object := range client.ListObjectsIter(ctx, bucketName, minio.ListObjectsOptions{Prefix: folder, Recursive: true}) {
+		if err = object.Err; err == nil && pick(strings.TrimPrefix(object.Key, folder)) {
+			err = client.RemoveObject(ctx, bucketName, object.Key, minio.RemoveObjectOptions{})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Create waits for the server, makes the bucket, and waits until that takes an object.
 func (b Bucket) Create(ctx context.Context) error {
-	client, err := minio.New(b.address(), &minio.Options{Creds: credentials.NewStaticV4(AccessKey, Password, ""), MaxRetries: 1})
+	client, err := b.client()
 	if err != nil {
 		return err
 	}
