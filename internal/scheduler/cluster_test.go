@@ -70,6 +70,9 @@ type rig struct {
 	log        transcript
 	relistings float64 // that the test has given cause for
 
+	// wrap, if it is set, stands between the store and each candidate that starts.
+	wrap func(store.Store) store.Store
+
 	clockOffsets map[string]*atomic.Int64 // of each candidate's wall clock, in nanoseconds
 	following    sync.RWMutex             // while it is locked, no scheduler hears of a change
 }
@@ -185,8 +188,12 @@ func (r *rig) startCandidate(name string) {
 	config.WallClock = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
 	credentials, log := must(rpc.LoadCredentials(config)), slog.New(slog.NewTextHandler(&r.log, nil)).With("node", name)
 	r.Cleanup(credentials.Close)
+	var stores store.Store = builtin.NewClient(config, credentials)
+	if r.wrap != nil {
+		stores = r.wrap(stores)
+	}
 	c := scheduler.NewCandidate(scheduler.Config{
-		Node: config, Credentials: credentials, Store: stallable{builtin.NewClient(config, credentials), &r.following}, Metrics: registry,
+		Node: config, Credentials: credentials, Store: stallable{stores, &r.following}, Metrics: registry,
 		Clock: wallclock.New(config, credentials, log), Log: log,
 	})
 	r.candidates[name], r.registries = c, append(r.registries, registry)

@@ -148,17 +148,26 @@ func (t *term) run() error {
 	return context.Cause(t.ctx)
 }
 
+// recoveryTime is how long a new term waits for the recorded batches' manifests. A batch whose manifest has not come by
+// then is dropped, and its requests wait for a new one, so one version's trouble stops no other.
+const recoveryTime = 10 * time.Second
+
 // takeOver rebuilds the planner from the first listing of what is open.
 func (t *term) takeOver(change store.Change) bool {
 	// The recorded batches' versions are needed at once. The planner starts only
 	// then, since it counts the provers' time to find it from its start.
 	known := map[shape.Digest]*version{}
+	ctx, cancel := context.WithTimeout(t.ctx, recoveryTime)
+	defer cancel()
+	var reading sync.WaitGroup
 	for _, record := range change.Batches {
 		if known[record.Model] == nil {
-			known[record.Model] = newVersion(record.Model)
-			known[record.Model].read(t)
+			v := newVersion(record.Model)
+			known[record.Model] = v
+			reading.Go(func() { v.read(ctx, t) })
 		}
 	}
+	reading.Wait()
 	if t.ctx.Err() != nil {
 		return false
 	}
@@ -302,10 +311,9 @@ func (t *term) execute(c command.Command) {
 		delete(t.batches, c.Batch)
 	case command.Drop:
 		delete(t.batches, c.Batch)
-		// Otherwise no member is open, and the stores drop its record by themselves.
+		go t.Store.DropBatch(t.ctx, c.Batch.ID)
 		if c.Requeued {
 			t.Log.Warn("a batch is given up for smaller ones, since no prover that delivers has the memory for it", "batch", c.Batch.ID, "rows", c.Batch.Rows)
-			go t.Store.DropBatch(t.ctx, c.Batch.ID)
 		}
 	case command.Expire:
 		t.expire(c.Keys)

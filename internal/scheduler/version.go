@@ -60,14 +60,14 @@ func (t *term) version(commitment shape.Digest) *version {
 	v := newVersion(commitment)
 	t.versions[commitment] = v
 	go func() {
-		v.read(t)
+		v.read(t.ctx, t)
 		t.step(func(p *plan.Planner, now time.Time) { t.describe(p, now, v) })
 	}()
 	return v
 }
 
-func (v *version) read(t *term) {
-	v.file, v.err = t.Store.File(t.ctx, v.commitment, store.ManifestFile)
+func (v *version) read(ctx context.Context, t *term) {
+	v.file, v.err = t.Store.File(ctx, v.commitment, store.ManifestFile)
 	if v.err == nil {
 		v.manifest, v.err = proof.ParseManifest(v.file)
 	}

@@ -1,0 +1,75 @@
+package scheduler_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// A damagedStore can't read one version's files, and keeps trying, as a bucket's client does.
+type damagedStore struct {
+	store.Store
+	model store.Digest
+}
+
+func (s damagedStore) File(ctx context.Context, model store.Digest, name string) ([]byte, error) {
+	if model == s.model {
+		<-ctx.Done()
+		return nil, store.Unavailable(ctx.Err())
+	}
+	return s.Store.File(ctx, model, name)
+}
+
+func TestAManifestThatCannotBeReadStopsNoOtherVersion(t *testing.T) {
+	t.Parallel()
+	r, damaged := newRig(t, roomy), store.Digest{1}
+	r.stop("gateway-1")
+	r.check(r.store.RecordBatch(t.Context(), store.Batch{ID: "batch", Model: damaged, Members: store.Keys(failures(r.accept(1)))}))
+	r.wrap = func(s store.Store) store.Store { return damagedStore{s, damaged} }
+	r.startCandidate("gateway-2")
+	r.eventually("the term has begun, or has ended", func() bool { return r.log.count("took over", "node=gateway-2") > 0 })
+	if r.log.count("no longer the scheduler", "node=gateway-2") > 0 {
+		t.Fatal("the scheduler was stuck")
+	}
+	r.startProver("prover-1", "")
+	r.results(r.accept(1))
+}
+
+func failures(requests []store.Request) (outcomes []store.Outcome) {
+	for _, q := range requests {
+		outcomes = append(outcomes, store.Outcome{Header: q.Header, Failure: "another scheduler gave it up"})
+	}
+	return outcomes
+}
+
+// A countingStore counts the records of batches that were made and dropped. External storage drops none unasked.
+type countingStore struct {
+	store.Store
+	recorded, dropped *atomic.Int64
+}
+
+func (s countingStore) RecordBatch(ctx context.Context, b store.Batch) error {
+	defer s.recorded.Add(1)
+	return s.Store.RecordBatch(ctx, b)
+}
+
+func (s countingStore) DropBatch(ctx context.Context, id string) error {
+	defer s.dropped.Add(1)
+	return s.Store.DropBatch(ctx, id)
+}
+
+func TestABatchThatIsGivenUpLeavesNoRecord(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.stop("gateway-1")
+	var recorded, dropped atomic.Int64
+	r.wrap = func(s store.Store) store.Store { return countingStore{s, &recorded, &dropped} }
+	r.startCandidate("gateway-2")
+	r.startProver("prover-1", "stall=1,hold=1h")
+	requests := r.accept(1)
+	r.eventually("the batch is recorded", func() bool { return recorded.Load() > 0 })
+	must(r.store.Finish(t.Context(), store.Finish{Outcomes: failures(requests)}))
+	r.eventually("its record is dropped", func() bool { return dropped.Load() > 0 })
+}
