@@ -115,6 +115,10 @@ func (s storage) outgrow(t *testing.T) {
 		t.Errorf("the audit says %+v", report)
 	}
 	n.run(t, 0, nil, "fsck --dir cluster")
+	check(t, s.bucket.Delete(t.Context(), "", func(name string) bool { return strings.Contains(name, "/models/"+model.Commitment) }))
+	n.run(t, 1, nil, "fsck --dir cluster") // the bucket has lost the model's files
+	n.run(t, 0, nil, "model publish m.onnx --name fraud --dir cluster")
+	n.run(t, 0, nil, "fsck --dir cluster")
 	n.run(t, 0, nil, "store migrate --dir cluster")
 	n.run(t, 1, nil, "backup --dir cluster --out other")
 	n.run(t, 1, nil, "restore last --dir cluster --accept-loss") // it would undo claim-2

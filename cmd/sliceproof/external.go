@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/external"
+	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 )
 
 type externalFlags struct {
@@ -94,12 +95,36 @@ func fsckExternal(ctx context.Context, con *console, operator *cluster.Config) e
 		if err != nil {
 			return err
 		}
-		if len(f.Problems) > 0 {
+		lost, err := lostModelFiles(ctx, s)
+		if err != nil {
+			return err
+		}
+		if f.Problems = append(f.Problems, lost...); len(f.Problems) > 0 {
 			return fmt.Errorf("found damage:\n%s", strings.Join(f.Problems, "\n"))
 		}
 		con.result(f, "The bucket has %d segments, and the database their %d outcomes.\nNo damage.", f.Segments, f.Outcomes)
 		return nil
 	})
+}
+
+// lostModelFiles reads the files of every published version, and returns a line for each that can't be read.
+func lostModelFiles(ctx context.Context, s store.Store) (problems []string, _ error) {
+	const patience = 30 * time.Second
+	listing, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	catalog, err := s.Catalog(listing)
+	if err != nil {
+		return nil, err
+	}
+	for name, versions := range catalog.Published {
+		for _, model := range versions {
+			for file, err := range modelfile.Unreadable(ctx, s, model, patience) {
+				problems = append(problems, fmt.Sprintf("the %s of %s, version %x: %v; publish the same file again to mend it", file, name, model[:], err))
+			}
+		}
+	}
+	slices.Sort(problems)
+	return problems, ctx.Err()
 }
 
 // toExternal loads a backup into external storage. If the cluster has built-in stores, the flags name the external

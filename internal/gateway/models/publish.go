@@ -94,35 +94,28 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 	if err != nil {
 		return commitment, false, err
 	}
-	has := map[string]bool{}
+	var lost map[string]error
 	if published {
-		has = h.readableFiles(ctx, commitment)
+		lost = modelfile.Unreadable(c.R.Context(), h.Stores, commitment, limit.StoreTime)
 	}
+	has := func(name string) bool { return published && lost[name] == nil }
 	ctx, cancel = context.WithTimeout(c.R.Context(), patience) // since a file that is lost may have used up the time
 	defer cancel()
-	if !has[store.ONNXFile] {
+	if !has(store.ONNXFile) {
 		if err := modelfile.Put(ctx, h.Stores, commitment, onnx); err != nil {
 			return commitment, false, err
 		}
 	}
 	files := map[string][]byte{store.ManifestFile: manifest.Bytes(), store.CardFile: card.Bytes()}
 	for name, data := range files {
-		if has[name] {
+		if has(name) {
 			continue
 		}
 		if err := h.Stores.PutFile(ctx, commitment, name, data); err != nil {
 			return commitment, false, err
 		}
 	}
-	return commitment, has[store.ManifestFile], nil
-}
-
-// readableFiles reports which of a version's files the stores can give whole.
-func (h *Handler) readableFiles(ctx context.Context, commitment receipt.Digest) map[string]bool {
-	_, noManifest := h.Stores.File(ctx, commitment, store.ManifestFile)
-	_, noCard := h.Stores.File(ctx, commitment, store.CardFile)
-	noONNX := modelfile.Check(ctx, h.Stores, commitment)
-	return map[string]bool{store.ManifestFile: noManifest == nil, store.CardFile: noCard == nil, store.ONNXFile: noONNX == nil}
+	return commitment, has(store.ManifestFile), nil
 }
 
 // readUpload returns a manifest and the ONNX file of the model that it is for.

@@ -47,13 +47,35 @@ func Put(ctx context.Context, stores store.Models, model store.Digest, data []by
 	return stores.PutFile(ctx, model, store.ONNXFile, codec.Marshal(f))
 }
 
-// Check reads a version's file, a piece at a time, and returns the first error.
-func Check(ctx context.Context, stores store.Models, model store.Digest) error {
+// Unreadable reads all of a version's files, and returns the error of each that it can't, by its name. No read has longer than patience.
+func Unreadable(ctx context.Context, stores store.Models, model store.Digest, patience time.Duration) map[string]error {
+	stores = impatient{stores, patience}
+	failures := map[string]error{}
+	for _, name := range []string{store.CardFile, store.ManifestFile} {
+		if _, err := stores.File(ctx, model, name); err != nil {
+			failures[name] = err
+		}
+	}
 	f, err := NewReader(stores).Open(ctx, model)
 	for i := 0; err == nil && i < len(f.Pieces); i++ {
 		_, err = stores.File(ctx, model, pieceName(f.Pieces[i]))
 	}
-	return err
+	if err != nil {
+		failures[store.ONNXFile] = err
+	}
+	return failures
+}
+
+// impatient bounds each read of a file, since a store keeps trying one that is damaged.
+type impatient struct {
+	store.Models
+	patience time.Duration
+}
+
+func (s impatient) File(ctx context.Context, model store.Digest, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
+	defer cancel()
+	return s.Models.File(ctx, model, name)
 }
 
 // A Reader reads files through one cache of pieces. It is safe for concurrent use.
