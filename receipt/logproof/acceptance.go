@@ -14,6 +14,9 @@ import (
 // can't pass for a checkpoint.
 const acceptanceHeader = "sliceproof acceptance v1"
 
+// maxAcceptanceSize leaves room for dozens of signatures. A client holds one acceptance for each open request.
+const maxAcceptanceSize = 8 << 10
+
 // An Acceptance is the operator's signed statement that a request was recorded. If the log never gives the request
 // an outcome, the acceptance is the tenant's evidence of that.
 type Acceptance struct {
@@ -35,6 +38,9 @@ func (a Acceptance) Sign(signers ...note.Signer) ([]byte, error) {
 
 // OpenAcceptance inverts Sign.
 func (k *Key) OpenAcceptance(signed []byte) (Acceptance, error) {
+	if len(signed) > maxAcceptanceSize {
+		return Acceptance{}, fmt.Errorf("the acceptance: %w: it is longer than %d bytes", ErrMalformed, maxAcceptanceSize)
+	}
 	lines, err := k.open(signed, 1)
 	if err != nil {
 		return Acceptance{}, fmt.Errorf("the acceptance: %w", err)

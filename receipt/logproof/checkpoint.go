@@ -10,6 +10,7 @@
 package logproof
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,7 +26,7 @@ var (
 	ErrMalformed = errors.New("not well formed")
 	// ErrSignature rejects a note that the log's key did not sign.
 	ErrSignature = errors.New("not signed by the log's key")
-	// ErrOtherKey comes with ErrSignature if the note claims to be signed by another key of the same log.
+	// ErrOtherKey comes with ErrSignature if the note claims to be signed by another key of the log that it names.
 	ErrOtherKey = errors.New("it names another key of this log; if the key has been replaced, get the new one from the operator, and give the old one after it and a comma")
 	// ErrFork says that two signed checkpoints can't be of one history. Together they are
 	// evidence against the operator, so keep both.
@@ -62,19 +63,41 @@ func (k *Key) Present() *Key { return &Key{k.verifiers[:1]} }
 // open returns the lines of a note that k signed. The line numbered origin must name an
 // incarnation of k's log, which is the key's name, a slash and more.
 func (k *Key) open(signed []byte, origin int) ([]string, error) {
-	name := k.verifiers[0].Name()
-	n, err := note.Open(signed, note.VerifierList(k.verifiers...))
-	if unknown, ok := errors.AsType[*note.UnverifiedNoteError](err); ok && unknown.Note.UnverifiedSigs[0].Name == name {
-		err = ErrOtherKey
+	// Each key is tried alone. Otherwise a false line for one would void another's true signature, and
+	// a note that a client has accepted could not be opened once the key had been replaced.
+	var refusal error
+	for _, v := range k.verifiers {
+		n, err := note.Open(signed, note.VerifierList(v))
+		if err != nil {
+			refusal = cmp.Or(refusal, err)
+			continue
+		}
+		if !isOfLog(n, origin, v.Name()) {
+			return nil, fmt.Errorf("%w: it does not name the log as its origin", ErrMalformed)
+		}
+		return linesOf(n), nil
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrSignature, err)
+	if k.namesOtherKey(signed, origin) {
+		refusal = ErrOtherKey
 	}
-	lines := strings.Split(strings.TrimSuffix(n.Text, "\n"), "\n")
-	if len(lines) <= origin || !strings.HasPrefix(lines[origin], name+"/") {
-		return nil, fmt.Errorf("%w: it does not name the log as its origin", ErrMalformed)
-	}
-	return lines, nil
+	return nil, fmt.Errorf("%w: %w", ErrSignature, refusal)
+}
+
+func linesOf(n *note.Note) []string { return strings.Split(strings.TrimSuffix(n.Text, "\n"), "\n") }
+
+func isOfLog(n *note.Note, origin int, name string) bool {
+	lines := linesOf(n)
+	return len(lines) > origin && strings.HasPrefix(lines[origin], name+"/")
+}
+
+// namesOtherKey reports whether a note has a line of a key that is not among k's, and that could open it.
+func (k *Key) namesOtherKey(signed []byte, origin int) bool {
+	_, err := note.Open(signed, note.VerifierList())
+	unknown, ok := errors.AsType[*note.UnverifiedNoteError](err)
+	return ok && slices.ContainsFunc(unknown.Note.UnverifiedSigs, func(s note.Signature) bool {
+		given := slices.ContainsFunc(k.verifiers, func(v note.Verifier) bool { return v.Name() == s.Name && v.KeyHash() == s.Hash })
+		return !given && isOfLog(unknown.Note, origin, s.Name)
+	})
 }
 
 // A Checkpoint fixes the log up to some size (c2sp.org/tlog-checkpoint).

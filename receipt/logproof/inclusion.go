@@ -83,6 +83,9 @@ func IsInclusion(file []byte) bool { return bytes.HasPrefix(file, []byte(inclusi
 
 // ParseInclusion inverts Bytes, accepts no other spelling, and verifies nothing.
 func ParseInclusion(file []byte) (*Inclusion, error) {
+	if len(file) > MaxInclusionSize {
+		return nil, fmt.Errorf("the inclusion file is %w: it is longer than %d bytes", ErrMalformed, MaxInclusionSize)
+	}
 	proof, checkpoint, _ := strings.Cut(strings.TrimPrefix(string(file), inclusionHeader+"extra "), "\n\n")
 	extra, proof, _ := strings.Cut(proof+"\n", "\nindex ")
 	index, proof, _ := strings.Cut(proof, "\n")

@@ -159,3 +159,32 @@ func TestOnlyAFailureIsAFailure(t *testing.T) {
 		expect(t, string(other), err, ErrNotIncluded)
 	}
 }
+
+// A falseSigner adds a line of some length, under a key's name and hash, that is no signature.
+type falseSigner struct {
+	note.Signer
+	length int
+}
+
+func (f falseSigner) Sign([]byte) ([]byte, error) { return make([]byte, f.length), nil }
+
+func TestAFalseLineVoidsNoSignature(t *testing.T) {
+	next, nextPublic := newKey("log")
+	both, c := must(ParseKey(nextPublic+","+public)), Checkpoint{Origin: "log/1"}
+	_, err := both.OpenCheckpoint(must(c.Sign(falseSigner{next, 64}, signer)))
+	expect(t, "a false line for the present key", err, nil)
+	_, err = both.OpenCheckpoint(must(c.Sign(next, falseSigner{signer, 64})))
+	expect(t, "a false line for the retired key", err, nil)
+	_, err = both.OpenCheckpoint(must(c.Sign(falseSigner{next, 64}, falseSigner{signer, 64})))
+	expect(t, "false lines alone", err, ErrSignature)
+}
+
+// Otherwise a client would keep evidence that an audit refuses to read.
+func TestPaddedFilesAreRefused(t *testing.T) {
+	in := include([]byte("record"), receipt.Digest{}, signer)
+	in.Checkpoint = must(must(key.OpenCheckpoint(in.Checkpoint)).Sign(signer, falseSigner{stranger, MaxInclusionSize}))
+	_, err := ParseInclusion(in.Bytes())
+	expect(t, "an inclusion file", err, ErrMalformed)
+	_, err = key.OpenAcceptance(must(Acceptance{Origin: "log/1", Tenant: "acme", ID: "1"}.Sign(signer, falseSigner{stranger, MaxInclusionSize})))
+	expect(t, "an acceptance", err, ErrMalformed)
+}
