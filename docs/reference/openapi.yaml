@@ -43,6 +43,7 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "412": {$ref: "#/components/responses/OtherVersion"}
+        "408": {$ref: "#/components/responses/TooSlow"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/Busy"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -188,6 +189,7 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/WrongToken"}
+        "408": {$ref: "#/components/responses/TooSlow"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
@@ -304,6 +306,7 @@ paths:
         "400": {$ref: "#/components/responses/Malformed"}
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/WrongToken"}
+        "408": {$ref: "#/components/responses/TooSlow"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422":
           description: The version could not be proved, and was not published.
@@ -331,6 +334,7 @@ paths:
         "401": {$ref: "#/components/responses/NoToken"}
         "403": {$ref: "#/components/responses/WrongToken"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "408": {$ref: "#/components/responses/TooSlow"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
@@ -444,6 +448,7 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "410": {$ref: "#/components/responses/Failed"}
+        "408": {$ref: "#/components/responses/TooSlow"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/Busy"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -566,6 +571,7 @@ components:
     Conflict: {description: "That ID was accepted with other values, salt or model name. The first stands.", content: *problem}
     OtherVersion: {description: "The ID is new, and the active version is not among `commitments`. Not recorded.", content: *problem}
     Failed: {description: "The request was accepted, and failed.", content: *problem}
+    TooSlow: {description: The body did not arrive in time. Not recorded., content: *problem}
     TooLarge: {description: Too large. Not recorded., content: *problem}
     Busy:
       description: It could not be done within the deadline. Not recorded.
