@@ -8,9 +8,11 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
+	"unicode"
 
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/progress"
@@ -56,9 +58,14 @@ func (c *console) result(object any, format string, args ...any) {
 	fmt.Fprintf(c.stdout, format+"\n", args...)
 }
 
-// note writes a line to standard error.
+// note writes a line to standard error. It may quote others' words, whose escape codes could rewrite the terminal.
 func (c *console) note(format string, args ...any) {
-	fmt.Fprintf(c.stderr, format+"\n", args...)
+	fmt.Fprintln(c.stderr, strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) && r != '\n' && r != '\t' {
+			return '?'
+		}
+		return r
+	}, fmt.Sprintf(format, args...)))
 }
 
 // noteSaturated warns of a request's values that the model clamps, if it has any.
