@@ -44,13 +44,16 @@ type Config struct {
 	// Unsalted sends such requests as they are.
 	Unsalted bool
 
-	// LogKey is the cluster's log_key. With it, the client checks each acceptance's signature, and returns a
-	// result only once it is shown to be in the transparency log. That takes a call for each. Retired keys may
+	// LogKey is the cluster's log_key. With it, the client checks each acceptance's signature, and believes a
+	// result or a failure only once it is shown to be in the transparency log. That takes a call for each. Retired keys may
 	// follow, each after a comma. They are used only to verify Checkpoint.
 	LogKey string
 	// Checkpoint, if not nil, is what an earlier client's Checkpoint returned. Every checkpoint that the network
 	// sends must be consistent with it.
 	Checkpoint []byte
+	// OnAccepted, if not nil, is given each submission as soon as its signed acceptance has been checked, so that
+	// Accepted can be saved whatever happens next. It may be called from several goroutines.
+	OnAccepted func(Submission)
 
 	// Patience is how long a call goes on while no gateway can answer it. Zero
 	// means a minute.
@@ -84,12 +87,13 @@ type shared struct {
 	gateways    *gateways
 	pinned      Pins
 	onBusy      func(*Error) error
-	uploading   *semaphore.Weighted // counts the attempts of Submit
+	onAccepted  func(Submission)
+	uploading   *semaphore.Weighted // counts the bytes that Submit is sending
 	saltKey     func() (*SaltKey, error)
 	sharedPolls sharedPolls
 	log         *logView // nil without a key
 
-	cards    *cache.Cache[receipt.Digest, *receipt.Card]
+	cards    *cache.Cache[receipt.Digest, *version]
 	proofs   *cache.Cache[receipt.Digest, []byte]
 	verifier receipt.Verifier
 	buffers  chan []byte // for whole receipts, of which a batch brings thousands at once
@@ -118,10 +122,11 @@ func New(config Config) (*Client, error) {
 		sharedPolls: sharedPolls{filling: map[string]*sharedPoll{}},
 		pinned:      pinned,
 		onBusy:      config.OnBusy,
-		uploading:   semaphore.NewWeighted(maxSubmitting),
+		onAccepted:  config.OnAccepted,
+		uploading:   semaphore.NewWeighted(maxUploading),
 		log:         log,
 		saltKey:     sync.OnceValues(func() (*SaltKey, error) { return saltKey(config) }),
-		cards:       cache.New[receipt.Digest, *receipt.Card](16<<20, gateways.patience+answerTime),
+		cards:       cache.New[receipt.Digest, *version](16<<20, gateways.patience+answerTime),
 		proofs:      cache.New[receipt.Digest, []byte](32<<20, gateways.patience+answerTime),
 		buffers:     buffers,
 	}}, nil
@@ -146,7 +151,7 @@ var (
 	// happened, or may yet: ask again.
 	ErrUnreachable = errors.New("the cluster could not be reached")
 	// ErrUnverified means that a gateway's answer was not proved, or was not about
-	// this request and a pinned model.
+	// this request and a pinned model. So is any refusal of a request that was accepted, but for a bad token.
 	ErrUnverified = errors.New("not verified")
 	// ErrOtherVersion means that a version that is not pinned is active, or has already
 	// accepted the request. In the first case nothing was recorded, and the ID is still
@@ -158,16 +163,26 @@ var (
 	ErrConflict = &Error{Status: 409, Detail: "the ID was accepted for another request"}
 	ErrFailed   = &Error{Status: 410, Detail: "the request was accepted, and failed"}
 	ErrBusy     = &Error{Status: 429, Detail: "busy"}
+	// ErrTryLater means that no gateway had room for a submission. Unlike ErrBusy it does not show that the ID
+	// is free, because no gateway was asked, or one that was has not answered. Send it again under the same ID.
+	ErrTryLater = &Error{Detail: "no gateway had room"}
 )
 
 // An Error is a gateway's refusal.
 type Error struct {
-	Status     int // of HTTP
-	Detail     string
+	Status int // of HTTP, and zero in ErrTryLater
+	// Detail is one line with no control characters, so it is safe to print.
+	Detail string
+	// RetryAfter is at most 16 seconds, whatever the gateway asked for.
 	RetryAfter time.Duration
 }
 
-func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Detail, e.Status) }
+func (e *Error) Error() string {
+	if e.Status == 0 {
+		return e.Detail
+	}
+	return fmt.Sprintf("%s (HTTP %d)", e.Detail, e.Status)
+}
 
 // Is reports whether target is an *Error with the same status.
 func (e *Error) Is(target error) bool {

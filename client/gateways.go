@@ -1,39 +1,33 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/api"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/sliceproof/sliceproof/internal/process"
 )
 
 const (
-	// answerTime is a little more than a gateway waits for the stores.
-	answerTime = 15 * time.Second
-	// excludeTime is how long a gateway that failed, or asked for it, is tried only after the others.
+	// excludeTime is how long a gateway that failed, or asked to be spared, gets no submission before one probes it.
 	excludeTime = 3 * time.Second
-	maxAnswer   = 16 << 20
 
 	// maxSubmitting bounds the submissions that one gateway has been sent and has not answered. More would
-	// only queue there until they timed out, and be sent again. The next waits for queueTime, and is then busy.
+	// only queue there until they timed out, and be sent again. The next waits for queueTime, and is then not sent.
 	maxSubmitting = 256
 	queueTime     = time.Second
 	// maxDials bounds the connections that are opened for submissions at once. Without it net/http
@@ -41,10 +35,12 @@ const (
 	maxDials = 16
 )
 
-var errBacklog = &Error{
-	Status: ErrBusy.Status, RetryAfter: time.Second,
-	Detail: "busy: the gateway has yet to answer this client's earlier submissions, so this one was not sent",
-}
+var (
+	errBacklog = &Error{
+		RetryAfter: time.Second, Detail: "the gateway has yet to answer this client's earlier submissions, so this one was not sent",
+	}
+	errPending = &Error{Status: http.StatusAccepted, Detail: "it is pending, though it was said to have its outcome"}
+)
 
 // gateways sends each call to whichever gateway answers it.
 type gateways struct {
@@ -59,10 +55,12 @@ type gateway struct {
 	url string
 	// Submissions have a connection of their own, so that no call for a result queues behind their bodies.
 	submissions, others *http.Client
-	submitting          chan struct{} // holds a token for each submission in progress
+	submitting          chan struct{}       // holds a token for each submission in progress
+	reading             *semaphore.Weighted // counts the bytes of its long answers
 
-	// These are Unix nanoseconds. excludedAt is zero once a probe has been answered with no hint to go elsewhere.
-	excludedAt, busyAt atomic.Int64
+	// These are Unix nanoseconds. excludedAt is zero once a probe has been answered with no hint to go elsewhere,
+	// and failedAt once a later call has succeeded.
+	excludedAt, failedAt, busyAt atomic.Int64
 }
 
 func recent(at int64) bool { return time.Since(time.Unix(0, at)) < excludeTime }
@@ -78,16 +76,20 @@ func newGateways(config Config) (*gateways, error) {
 			return nil, err
 		}
 		transport := &http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
-			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-			TLSClientConfig:     &tls.Config{RootCAs: config.RootCAs},
-			TLSHandshakeTimeout: 5 * time.Second,
-			IdleConnTimeout:     time.Minute,
-			MaxIdleConnsPerHost: 256,
-			DisableCompression:  true,
-			Protocols:           new(http.Protocols),
-			// Pings tell a gateway that has frozen from one that has nothing to say yet.
-			HTTP2: &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second},
+			Proxy:                  http.ProxyFromEnvironment,
+			DialContext:            (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+			TLSClientConfig:        &tls.Config{RootCAs: config.RootCAs},
+			TLSHandshakeTimeout:    5 * time.Second,
+			IdleConnTimeout:        time.Minute,
+			MaxIdleConnsPerHost:    256,
+			DisableCompression:     true,
+			Protocols:              new(http.Protocols),
+			MaxResponseHeaderBytes: shortAnswer,
+			HTTP2: &http.HTTP2Config{
+				// Pings tell a gateway that has frozen from one that has nothing to say yet.
+				SendPingTimeout: 2 * time.Second, PingTimeout: 4 * time.Second,
+				MaxReceiveBufferPerConnection: 2 << 20, // and not a gigabyte
+			},
 		}
 		ip, _ := netip.ParseAddr(u.Hostname())
 		switch {
@@ -103,13 +105,17 @@ func newGateways(config Config) (*gateways, error) {
 		submissions.MaxConnsPerHost = maxDials
 		gs.all = append(gs.all, &gateway{
 			url:         strings.TrimSuffix(address, "/"),
-			submissions: &http.Client{Transport: submissions},
-			others:      &http.Client{Transport: transport},
+			submissions: &http.Client{Transport: submissions, CheckRedirect: stay},
+			others:      &http.Client{Transport: transport, CheckRedirect: stay},
+			reading:     semaphore.NewWeighted(maxReading),
 			submitting:  make(chan struct{}, maxSubmitting),
 		})
 	}
 	return gs, nil
 }
+
+// stay follows no redirect. No gateway sends one, and it could take the token and a claim out of TLS, or to any host.
+func stay(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
 func (gs *gateways) close() {
 	for _, g := range gs.all {
@@ -128,62 +134,124 @@ type call struct {
 	extraTime time.Duration
 	// submission says that the call brings new work, which a gateway may be too busy for.
 	submission bool
+	// turn counts the times that the same call has been answered with no news. Each turn begins at the next
+	// gateway, so that none can hold an outcome back.
+	turn int
+	// owed says that the call asks for something that the network owes. No refusal is final then, unless it is expected.
+	owed     bool
+	expected *Error
+	// decided says that the request is known to have its outcome, so that "pending" is a refusal too.
+	decided bool
+	// few says that only a few such calls are ever in progress, so their answers need no budget.
+	few bool
 }
 
-type answer struct {
-	status int
-	header http.Header
-	body   []byte
+// A verdict is what one attempt at a call shows.
+type verdict int
+
+const (
+	final   verdict = iota // it succeeded, or was refused as any gateway would refuse it
+	doubted                // it was refused, but this gateway may be cut off or lying, or a proxy may have answered
+	busy                   // there was no room for a submission
+	failed
+)
+
+func (c call) judge(err error) verdict {
+	refusal, ok := errors.AsType[*Error](err)
+	switch {
+	case err == nil || ok && c.expected != nil && refusal.Is(c.expected):
+		return final
+	case !ok || refusal.Status >= 500 || refusal.Status == http.StatusRequestTimeout || refusal.Is(ErrBusy) && c.owed:
+		return failed
+	case refusal.Is(ErrBusy) || refusal.Is(ErrTryLater):
+		return busy
+	case c.owed || refusal.Status < 400 || refusal.Status == http.StatusUnauthorized || refusal.Is(ErrFailed):
+		return doubted
+	}
+	return final
 }
 
 // do tries the gateways in turn until one gives a final answer. Each gateway admits its own share of the network's
 // capacity, so what one refuses is passed to the others. It is not passed to any that has itself been busy lately, or
 // an overload would be multiplied by their number, nor to one that is excluded, as the scheduler's is.
-// do gives up when all have been failing for the client's patience.
+//
+// A refusal that is doubted is returned once every gateway has given one. do gives up when the
+// others have been failing for the client's patience.
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	var giveUp time.Time
+	mayBeRecorded := false
 	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
-		var last, busy error
+		var last [failed + 1]error // by verdict
 		probed, probedAt := gs.probe(c)
-		for _, g := range gs.order(c.path+c.about, probed) {
-			if busy != nil && (recent(g.busyAt.Load()) || recent(g.excludedAt.Load())) {
+		for _, g := range gs.order(c, probed) {
+			if last[busy] != nil && (recent(g.busyAt.Load()) || recent(g.excludedAt.Load())) {
 				continue
 			}
+			failedAt := g.failedAt.Load()
 			a, err := gs.try(ctx, g, c)
-			if g == probed && (final(err) || errors.Is(err, ErrBusy)) {
-				g.excludedAt.CompareAndSwap(probedAt, 0) // unless it has been excluded again
-			}
-			if final(err) {
-				return a, err
-			}
-			if ctx.Err() != nil {
+			// The attempt's error may be the context's cause, and that another request's refusal.
+			if err != nil && ctx.Err() != nil {
 				return nil, fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
 			}
-			if errors.Is(err, ErrBusy) {
-				g.busyAt.Store(time.Now().UnixNano())
-				busy = err
-				continue
+			// A gateway says busy only once the stores have told it that the ID is new.
+			if err == nil || c.submission && errors.Is(err, ErrBusy) {
+				g.failedAt.CompareAndSwap(failedAt, 0) // unless it has failed again
 			}
-			g.excludedAt.Store(time.Now().UnixNano())
-			last = err
+			v := c.judge(err)
+			if g == probed && v != failed && err != errBacklog && g.failedAt.Load() == 0 {
+				g.excludedAt.CompareAndSwap(probedAt, 0) // unless it has been excluded again
+			}
+			if v == final {
+				return a, err
+			}
+			now := time.Now().UnixNano()
+			switch last[v] = err; v {
+			case busy:
+				g.busyAt.Store(now)
+			case failed:
+				g.excludedAt.Store(now)
+				g.failedAt.Store(now)
+				mayBeRecorded = mayBeRecorded || c.submission && !neverSent(err)
+			}
 		}
-		if busy != nil {
-			return nil, busy
-		}
-		if giveUp.IsZero() {
+		switch {
+		case last[busy] != nil && mayBeRecorded:
+			return nil, tryLater(last[busy])
+		case last[busy] != nil:
+			return nil, last[busy]
+		case last[failed] == nil:
+			return nil, last[doubted]
+		case giveUp.IsZero():
 			giveUp = time.Now().Add(gs.patience)
 		}
-		if time.Until(giveUp) < delay || !process.Sleep(ctx, jitter(delay)) {
-			return nil, fmt.Errorf("%w: %v", ErrUnreachable, last)
+		if time.Until(giveUp) >= delay && process.Sleep(ctx, jitter(delay)) {
+			continue
 		}
+		if errors.Is(last[doubted], errToken) && ctx.Err() == nil {
+			return nil, last[doubted]
+		}
+		return nil, fmt.Errorf("%w: %v", ErrUnreachable, errors.Join(last[failed], last[doubted]))
 	}
+}
+
+var errToken = &Error{Status: http.StatusUnauthorized}
+
+func neverSent(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "dial"
+}
+
+// tryLater turns a busy answer into one that does not say that the ID is free.
+func tryLater(busy error) error {
+	refusal, _ := errors.AsType[*Error](busy)
+	return &Error{Detail: refusal.Detail, RetryAfter: refusal.RetryAfter}
 }
 
 // betterTime is how long race waits for a good answer once it has a poor one.
 const betterTime = 2 * time.Second
 
 // race makes the call once at every gateway, and returns the first good answer or final refusal.
-// Failing that, it returns the first answer.
+// Failing that, it returns the first answer, or else a refusal.
 func (gs *gateways) race(ctx context.Context, c call, good func(*answer) bool) (*answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -200,26 +268,25 @@ func (gs *gateways) race(ctx context.Context, c call, good func(*answer) bool) (
 	}
 	var last attempt
 	var poor *answer
+	var refusal error
 	for range gs.all {
-		switch last = <-attempts; {
-		case !final(last.err):
+		last = <-attempts
+		switch v := c.judge(last.err); {
+		case v == doubted:
+			refusal = last.err
+		case v != final:
+			continue
 		case last.err != nil || good(last.answer):
 			return last.answer, last.err
 		case poor == nil:
 			poor = last.answer
-			defer time.AfterFunc(betterTime, cancel).Stop()
 		}
+		defer time.AfterFunc(betterTime, cancel).Stop()
 	}
 	if poor != nil {
 		return poor, nil
 	}
-	return nil, fmt.Errorf("%w: %v", ErrUnreachable, last.err)
-}
-
-// final reports whether a call succeeded, or was refused as any gateway would.
-func final(err error) bool {
-	refusal, ok := errors.AsType[*Error](err)
-	return err == nil || ok && refusal.Status < 500 && !refusal.Is(ErrBusy)
+	return nil, cmp.Or(refusal, fmt.Errorf("%w: %v", ErrUnreachable, last.err))
 }
 
 // probe picks a gateway whose exclusion has run out, if c is a submission, and renews that for all other calls.
@@ -234,75 +301,29 @@ func (gs *gateways) probe(c call) (_ *gateway, at int64) {
 	return nil, 0
 }
 
-// order spreads paths over the gateways. It puts first the one that is probed, if any, and last those that are excluded.
-func (gs *gateways) order(path string, probed *gateway) []*gateway {
-	var first, healthy, excluded []*gateway
+// order spreads calls over the gateways. It puts first the one that is probed, if any. After the healthy ones come those
+// that have asked to be spared. Those that have failed come last, however long ago that was, since each call at a gateway
+// that is cut off may take seconds. A probe brings them back, or a call that the others did not answer.
+func (gs *gateways) order(c call, probed *gateway) []*gateway {
+	var first, healthy, spared, down []*gateway
 	for _, g := range gs.all {
 		switch {
 		case g == probed:
 			first = append(first, g)
+		case g.failedAt.Load() != 0:
+			down = append(down, g)
 		case recent(g.excludedAt.Load()):
-			excluded = append(excluded, g)
+			spared = append(spared, g)
 		default:
 			healthy = append(healthy, g)
 		}
 	}
-	hash := maphash.String(gs.seed, path)
-	rotate := func(s []*gateway) []*gateway {
-		start := hash % uint64(max(len(s), 1))
+	rotate := func(s []*gateway, by uint64) []*gateway {
+		start := by % uint64(max(len(s), 1))
 		return slices.Concat(s[start:], s[:start])
 	}
-	return slices.Concat(first, rotate(healthy), rotate(excluded))
-}
-
-func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error) {
-	via := g.others
-	if c.submission {
-		select {
-		case g.submitting <- struct{}{}:
-			defer func() { <-g.submitting }()
-		case <-time.After(queueTime):
-			return nil, errBacklog
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		via = g.submissions
-	}
-	ctx, cancel := context.WithTimeout(ctx, answerTime+c.extraTime)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, c.method, g.url+c.path, bytes.NewReader(c.body))
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Authorization", "Bearer "+c.token)
-	if c.body != nil {
-		request.Header.Set("Content-Type", cmp.Or(c.contentType, "application/json"))
-	}
-	response, err := via.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
-	gs.sent.Add(int64(len(c.body)))
-	gs.received.Add(int64(len(body)))
-	if err != nil {
-		return nil, err
-	}
-	if response.Header.Get(api.HeaderElsewhere) != "" {
-		g.excludedAt.Store(time.Now().UnixNano())
-	}
-	if response.StatusCode < 300 {
-		return &answer{response.StatusCode, response.Header, body}, nil
-	}
-	var problem api.Problem
-	json.Unmarshal(body, &problem) // a proxy's page has no detail
-	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
-	return nil, &Error{
-		Status:     response.StatusCode,
-		Detail:     cmp.Or(problem.Detail, http.StatusText(response.StatusCode)),
-		RetryAfter: time.Duration(seconds) * time.Second,
-	}
+	hash := maphash.String(gs.seed, c.path+c.about)
+	return rotate(slices.Concat(first, rotate(healthy, hash), rotate(spared, hash), rotate(down, hash)), uint64(c.turn))
 }
 
 // jitter keeps callers that failed together from coming back together.

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -61,24 +62,36 @@ func (c *Client) Checkpoint() []byte {
 	return bytes.Clone(c.log.signed)
 }
 
-// checkAcceptance checks that a 202 carries a signed acceptance of this request.
-func (c *Client) checkAcceptance(s Submission, signed string) error {
+// An Accepted is what a Submission keeps of a 202. The rest of that is not signed, and may say which of the claim's values
+// were out of range.
+type Accepted struct {
+	// These say which request was sent, as the client knows it.
+	Tenant      string         `json:"tenant"`
+	ID          string         `json:"id"`
+	ModelName   string         `json:"model"`
+	Fingerprint receipt.Digest `json:"fingerprint"`
+	// Acceptance is the signed note.
+	Acceptance string `json:"acceptance"`
+}
+
+// checkAcceptance checks that a 202 carries a signed acceptance of this request, and returns it as an Accepted in JSON.
+func (c *Client) checkAcceptance(s Submission, signed string) ([]byte, error) {
 	a, err := c.log.key.OpenAcceptance([]byte(signed))
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnverified, err)
+		return nil, fmt.Errorf("%w: %w", ErrUnverified, err)
 	}
 	if !c.isFor(s, a.Tenant, a.ID, a.Model, a.InputCommitment) {
-		return fmt.Errorf("%w: the acceptance is for another request", ErrUnverified)
+		return nil, fmt.Errorf("%w: the acceptance is for another request", ErrUnverified)
 	}
-	return nil
+	return json.Marshal(Accepted{a.Tenant, s.ID, s.ModelName, s.Fingerprint, signed})
 }
 
 // include fetches a request's inclusion file. It returns the file if verify accepts it and its checkpoint is
 // consistent with those that the client has seen.
 func (c *Client) include(ctx context.Context, id string, verify func(inclusion []byte) (*logproof.Logged, error)) ([]byte, *logproof.Logged, error) {
 	c.log.fetching <- struct{}{} // no need to watch ctx: the calls that hold the slots all time out
-	a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id + "/inclusion"})
-	<-c.log.fetching
+	defer func() { <-c.log.fetching }()
+	a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id + "/inclusion", owed: true, decided: true})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -109,9 +122,6 @@ func (c *Client) includeFailure(ctx context.Context, s Submission) error {
 		}
 		return logged, err
 	})
-	if errors.Is(err, ErrFailed) {
-		return fmt.Errorf("%w: the gateway has no inclusion file for a failure", ErrUnverified)
-	}
 	return err
 }
 
@@ -156,8 +166,9 @@ func (c *Client) checkConsistent(ctx context.Context, older, newer logproof.Chec
 		return newer.Extends(older, nil)
 	}
 	path := fmt.Sprintf("/v1/consistency?from=%d&to=%d", older.Size, newer.Size)
-	a, err := c.call(ctx, call{method: http.MethodGet, path: path})
-	if errors.Is(err, &Error{Status: http.StatusBadRequest}) {
+	tooLarge := &Error{Status: http.StatusBadRequest}
+	a, err := c.call(ctx, call{method: http.MethodGet, path: path, owed: true, expected: tooLarge, few: true})
+	if errors.Is(err, tooLarge) {
 		return fmt.Errorf("%w: it denies a size that it has signed: %v", ErrFork, err)
 	}
 	if err != nil {

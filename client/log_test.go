@@ -168,3 +168,70 @@ func TestARetiredKeyIsGoodOnlyForTheKeptCheckpoint(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestASubmissionSucceedsOnlyIfTheOperatorHasSignedForIt(t *testing.T) {
+	failed := decide(logtest.New(), 0).Add(time.Now(), nil, store.Outcome{Header: header(1), Failure: "too late"})
+	pending := func(w http.ResponseWriter, r *http.Request) bool { return answering(http.StatusAccepted)(w, r) }
+	for name, c := range map[string]struct {
+		*logtest.History
+		code    int
+		receipt func(http.ResponseWriter, *http.Request) bool
+		want    error
+	}{
+		"a result":            {decide(logtest.New(), 0, 1), 200, nil, nil},
+		"a failure":           {failed, 200, answering(410), nil},
+		"an unlogged result":  {decide(logtest.New(), 0), 200, nil, client.ErrUnverified},
+		"an unlogged failure": {decide(logtest.New(), 0), 200, answering(410), client.ErrUnverified},
+		"no request":          {decide(logtest.New(), 0), 201, answering(404), client.ErrUnverified},
+		"no outcome":          {decide(logtest.New(), 0), 200, pending, client.ErrUnverified},
+		"a bare 410":          {decide(logtest.New(), 0, 1), 410, nil, client.ErrUnverified},
+	} {
+		watcher := watching(logging(t, c.History, func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Method != http.MethodPut {
+				return c.receipt != nil && strings.HasSuffix(r.URL.Path, "/receipt") && c.receipt(w, r)
+			}
+			w.WriteHeader(c.code)
+			json.NewEncoder(w).Encode(api.Outcome{ID: "1", Status: api.Done, ModelCommitment: header(1).Model, InputCommitment: header(1).InputCommitment})
+			return true
+		}), nil)
+		s, err := watcher.Submit(t.Context(), proved().requests[1])
+		if !errors.Is(err, c.want) || errors.Is(err, client.ErrFailed) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+		if err == nil && c.want == nil {
+			if _, err := watcher.Wait(t.Context(), s); (err != nil) != (c.History == failed) || err != nil && !errors.Is(err, client.ErrFailed) {
+				t.Errorf("%s: the wait gives %v", name, err)
+			}
+		}
+	}
+}
+
+// ErrOtherVersion ends a request too, so it needs a signature.
+func TestAnIDIsSpentOnAnotherVersionOnlyIfThatIsSigned(t *testing.T) {
+	for _, code := range []int{0, 200, 202} {
+		url := logging(t, decide(logtest.New(), 0), func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Method != http.MethodPut || code == 0 {
+				return false
+			}
+			w.WriteHeader(code)
+			json.NewEncoder(w).Encode(api.Outcome{ID: "1", ModelCommitment: header(1).Model, InputCommitment: header(1).InputCommitment})
+			return true
+		})
+		c := must(client.New(client.Config{Gateways: []string{url}, Pinned: client.Pins{"fraud": {{1}}}, Unsalted: true, LogKey: logtest.PublicKey}))
+		_, err := c.Submit(t.Context(), proved().requests[1])
+		if !errors.Is(err, client.ErrUnverified) || errors.Is(err, client.ErrOtherVersion) != (code == 0) {
+			t.Errorf("%d: %v", code, err)
+		}
+	}
+}
+
+func TestARefusedProofOfConsistencyEndsNoRequest(t *testing.T) {
+	h := decide(logtest.New(), 0, 1)
+	url := logging(t, h, func(w http.ResponseWriter, r *http.Request) bool {
+		return r.URL.Path == "/v1/consistency" && answering(http.StatusConflict)(w, r)
+	})
+	_, err := watching(url, must(h.Log().Checkpoint(t.Context(), 1))).Score(t.Context(), proved().requests[1])
+	if !errors.Is(err, client.ErrUnverified) || errors.Is(err, client.ErrConflict) {
+		t.Error(err)
+	}
+}

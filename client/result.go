@@ -27,11 +27,12 @@ type Result struct {
 	Inclusion []byte
 	Logged    *logproof.Logged
 
-	head, proof []byte // the proof is shared with the rest of the batch
+	// The start is shared with the version's other results, and the proof with the rest of the batch.
+	start, own, proof []byte
 }
 
 // Receipt returns the receipt's bytes, which anyone can verify offline.
-func (r *Result) Receipt() []byte { return slices.Concat(r.head, r.proof) }
+func (r *Result) Receipt() []byte { return slices.Concat(r.start, r.own, r.proof) }
 
 // Wait returns an accepted request's verified result, or ErrFailed if the network
 // has given it up for good. With a LogKey, either is shown to be in the log.
@@ -42,56 +43,81 @@ func (c *Client) Wait(ctx context.Context, s Submission) (*Result, error) {
 	if err := receipt.CheckID(s.ID); err != nil {
 		return nil, err
 	}
-	r, err := c.wait(ctx, s)
-	if c.log != nil && errors.Is(err, ErrFailed) {
-		return nil, cmp.Or(c.includeFailure(ctx, s), err)
+	if s.outcome != nil {
+		return s.outcome()
 	}
-	return r, err
+	return c.outcome(ctx, s)
 }
 
-func (c *Client) wait(ctx context.Context, s Submission) (*Result, error) {
+// outcome returns ErrFailed only if that was the answer to a wait, and no other refusal at all.
+func (c *Client) outcome(ctx context.Context, s Submission) (_ *Result, err error) {
+	if s.version == nil {
+		if s.version, err = c.version(ctx, s.Model); err != nil {
+			return nil, denied(err)
+		}
+	}
+	own, proof, err := c.wait(ctx, s)
+	switch {
+	case errors.Is(err, ErrFailed) && c.log != nil:
+		return nil, cmp.Or(denied(c.includeFailure(ctx, s)), err)
+	case errors.Is(err, ErrFailed):
+		return nil, err
+	case err != nil:
+		return nil, denied(err)
+	}
+	r, err := c.verify(ctx, s, own, proof)
+	return r, denied(err)
+}
+
+// wait returns the request's own part of its receipt, and the hash of the proof. It has verified neither.
+func (c *Client) wait(ctx context.Context, s Submission) (own []byte, proof receipt.Digest, err error) {
 	defer c.sharedPolls.count(-1)
 	// Only a recent submission joins a shared poll. An older one's outcome may lie far back in the log, and the
 	// gateway would have to search from there for the whole poll.
 	if c.sharedPolls.count(1) > fewWaits && time.Since(s.said) < gatherTime {
 		switch n := c.waitTogether(ctx, s); {
 		case n.err != nil:
-			return nil, n.err
+			return nil, proof, n.err
 		case n.decision != nil && n.decision.Proof != nil:
-			return c.verify(ctx, s, n.decision.Receipt, *n.decision.Proof)
+			own, err = s.version.own(n.decision.Receipt)
+			return own, *n.decision.Proof, err
 		case n.decision != nil && n.decision.Error != "":
-			return nil, &Error{Status: ErrFailed.Status, Detail: fmt.Sprintf("request %s failed: %s", s.ID, n.decision.Error)}
+			return nil, proof, &Error{Status: ErrFailed.Status, Detail: fmt.Sprintf("request %s failed: %s", s.ID, printable(n.decision.Error))}
 		}
 	}
 	return c.waitAlone(ctx, s)
 }
 
-func (c *Client) waitAlone(ctx context.Context, s Submission) (*Result, error) {
-	path := fmt.Sprintf("/v1/requests/%s/receipt?proof=omit&wait=%.0f", s.ID, pollTime.Seconds())
-	for {
+func (c *Client) waitAlone(ctx context.Context, s Submission) (own []byte, proof receipt.Digest, _ error) {
+	poll := call{method: http.MethodGet, owed: true, expected: ErrFailed, decided: s.Decided}
+	if !s.Decided {
+		poll.extraTime = pollTime
+	}
+	poll.path = fmt.Sprintf("/v1/requests/%s/receipt?proof=omit&wait=%.0f", s.ID, poll.extraTime.Seconds())
+	for ; ; poll.turn++ {
 		asked := time.Now()
-		a, err := c.call(ctx, call{method: http.MethodGet, path: path, extraTime: pollTime})
+		a, err := c.call(ctx, poll)
 		if err != nil {
-			return nil, err
+			return nil, proof, err
 		}
 		if a.status == http.StatusOK {
-			hash, err := receipt.ParseDigest(a.header.Get(api.HeaderProof))
-			if err != nil {
-				return nil, fmt.Errorf("%w: the gateway names no proof", ErrUnverified)
+			if proof, err = receipt.ParseDigest(a.header.Get(api.HeaderProof)); err != nil {
+				return nil, proof, fmt.Errorf("%w: the gateway names no proof", ErrUnverified)
 			}
-			return c.verify(ctx, s, a.body, hash)
+			own, err = s.version.own(a.body)
+			return own, proof, err
 		}
 		// A gateway that is stopping or crowded doesn't wait, and must not be hammered.
 		if !process.Sleep(ctx, jitter(time.Second)-time.Since(asked)) {
-			return nil, ctx.Err()
+			return nil, proof, ctx.Err()
 		}
 	}
 }
 
-// verify completes a receipt that came without its seal, and checks it.
-func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash receipt.Digest) (*Result, error) {
+// verify completes a receipt with its version's start and its seal, and checks it.
+func (c *Client) verify(ctx context.Context, s Submission, own []byte, hash receipt.Digest) (*Result, error) {
 	proof, err := c.proofs.Get(ctx, hash, func(ctx context.Context) ([]byte, int, error) {
-		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + s.ID + "/proof"})
+		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + s.ID + "/proof", owed: true, decided: true, few: true})
 		if err != nil {
 			return nil, 0, err
 		}
@@ -104,7 +130,7 @@ func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash rec
 		return nil, err
 	}
 
-	r := &Result{head: head, proof: proof}
+	r := &Result{start: s.version.start, own: own, proof: proof}
 	var proved *receipt.Result
 	c.withReceipt(r, func(file []byte) {
 		proved, err = c.verifier.Verify(file, receipt.Expect{Model: s.Model, Tenant: c.tenant, ID: s.ID, InputCommitment: &s.InputCommitment})
@@ -126,6 +152,6 @@ func (c *Client) verify(ctx context.Context, s Submission, head []byte, hash rec
 func (c *Client) withReceipt(r *Result, use func(file []byte)) {
 	whole := <-c.buffers
 	defer func() { c.buffers <- whole }()
-	whole = append(append(whole[:0], r.head...), r.proof...)
+	whole = append(append(append(whole[:0], r.start...), r.own...), r.proof...)
 	use(whole)
 }

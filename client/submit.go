@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,10 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
+// maxUploading bounds the bytes of the bodies that Submit sends at once, unless there is only one. They share the
+// uplink, and a gateway waits 20 seconds for each, so a megabit a second is enough.
+const maxUploading = 2 << 20
+
 // A Submission says what an accepted request's receipt must prove. It can be kept in
 // place of the request, and outlives the Client.
 type Submission struct {
@@ -25,9 +30,11 @@ type Submission struct {
 	InputCommitment receipt.Digest
 	// Fingerprint is the request's, which the log must have with its result.
 	Fingerprint receipt.Digest
-	// Accepted is the body of the 202, with its signed acceptance, for an audit's --acceptances. It is nil
-	// if the request had an outcome already, or the client has no LogKey.
+	// Accepted has the signed acceptance, as a line for an audit's --acceptances. It is nil if the client
+	// has no LogKey, or if the request had an outcome already, which was then shown to be in the log.
 	Accepted []byte
+	// Decided says that the request had an outcome already.
+	Decided bool
 	// Saturated lists the values that the model clamps. The result repeats it.
 	Saturated receipt.Saturations
 	// Salt is the one that was sent. Whoever is to tie the receipt to the claim needs it.
@@ -36,6 +43,10 @@ type Submission struct {
 	// The outcome comes later than the position after in the log of outcomes. A gateway said so at the time said.
 	after uint64
 	said  time.Time
+
+	version *version
+	// outcome is what Wait returns, if the submission itself has had to verify that.
+	outcome func() (*Result, error)
 }
 
 // Score submits a request and waits for its verified result.
@@ -47,79 +58,149 @@ func (c *Client) Score(ctx context.Context, r *receipt.Request) (*Result, error)
 	return c.Wait(ctx, submission)
 }
 
-// Submit returns once r is durably accepted, now or by an earlier call. While the
-// network is busy it backs off and tries again, until ctx ends or Config.OnBusy says to stop.
+// Submit returns once r is durably accepted, now or by an earlier call. With a LogKey, the operator has then signed
+// an acceptance, or the log is shown to hold r's outcome. While the network is busy it backs off and tries again,
+// until ctx ends or Config.OnBusy says to stop.
 func (c *Client) Submit(ctx context.Context, r *receipt.Request) (Submission, error) {
-	for delay := time.Second; ; delay = min(2*delay, 16*time.Second) {
+	r, body, err := c.encode(r)
+	if err != nil {
+		return Submission{}, err
+	}
+	weight := int64(min(max(len(body), maxUploading/maxSubmitting), maxUploading))
+	inDoubt := false
+	for delay := time.Second; ; delay = min(2*delay, maxPause) {
 		// Callers queue here, so that a bulk upload is not made busy by its own submissions.
-		if err := c.uploading.Acquire(ctx, 1); err != nil {
+		if err := c.uploading.Acquire(ctx, weight); err != nil {
 			return Submission{}, fmt.Errorf("%w: %w", ErrUnreachable, err)
 		}
-		submission, err := c.TrySubmit(ctx, r)
-		c.uploading.Release(1)
-		refusal, ok := errors.AsType[*Error](err)
-		if !ok || !refusal.Is(ErrBusy) {
-			return submission, err
+		a, err := c.put(ctx, r.ID, body)
+		c.uploading.Release(weight)
+		if err == nil {
+			return c.confirm(ctx, r, a)
 		}
+		if !errors.Is(err, ErrBusy) && !errors.Is(err, ErrTryLater) {
+			return Submission{}, err
+		}
+		if inDoubt = inDoubt || errors.Is(err, ErrTryLater); inDoubt {
+			err = tryLater(err)
+		}
+		refusal, _ := errors.AsType[*Error](err)
 		if c.onBusy != nil {
 			if err := c.onBusy(refusal); err != nil {
 				return Submission{}, err
 			}
 		}
 		if !process.Sleep(ctx, jitter(max(delay, refusal.RetryAfter))) {
-			return submission, err
+			return Submission{}, err
 		}
 	}
 }
 
-// TrySubmit is Submit, but returns ErrBusy rather than wait for room. It also does so, without sending r,
-// if the gateways are a second behind with this client's earlier submissions.
+// TrySubmit is Submit, but returns ErrBusy or ErrTryLater rather than wait for room. It returns the
+// second, without sending r, if the gateways are a second behind with this client's earlier submissions.
 func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Submission, error) {
-	r, err := c.complete(r)
+	r, body, err := c.encode(r)
 	if err != nil {
 		return Submission{}, err
 	}
-	body, err := r.MarshalJSON()
+	a, err := c.put(ctx, r.ID, body)
 	if err != nil {
 		return Submission{}, err
 	}
-	a, err := c.call(ctx, call{method: http.MethodPut, path: "/v1/requests/" + r.ID, body: body, submission: true})
-	if errors.Is(err, &Error{Status: http.StatusPreconditionFailed}) {
-		return Submission{}, fmt.Errorf("%w: %w", ErrOtherVersion, err)
+	return c.confirm(ctx, r, a)
+}
+
+// put sends a request. It is the only call whose refusals can be the request's own ending.
+func (c *Client) put(ctx context.Context, id string, body []byte) (*answer, error) {
+	a, err := c.call(ctx, call{method: http.MethodPut, path: "/v1/requests/" + id, body: body, submission: true})
+	switch {
+	case errors.Is(err, &Error{Status: http.StatusPreconditionFailed}):
+		return nil, fmt.Errorf("%w: %w", ErrOtherVersion, err)
+	case errors.Is(err, ErrFailed): // which only Wait may return, since only it asks the log
+		return nil, fmt.Errorf("%w: no gateway answers a submission with %v", ErrUnverified, err)
 	}
+	return a, err
+}
+
+// confirm checks a gateway's word that it has accepted r.
+func (c *Client) confirm(ctx context.Context, r *receipt.Request, a *answer) (Submission, error) {
+	var accepted struct { // the part of an api.Outcome that can be checked
+		Model           receipt.Digest `json:"model_commitment"`
+		InputCommitment receipt.Digest `json:"input_commitment"`
+		Acceptance      string         `json:"acceptance"`
+	}
+	err := a.decode(&accepted)
 	if err != nil {
-		return Submission{}, err
-	}
-	var accepted api.Outcome
-	if err := a.decode(&accepted); err != nil {
 		return Submission{}, err
 	}
 	s := Submission{
-		ID: r.ID, ModelName: r.Model, Salt: r.Salt,
-		Model: accepted.ModelCommitment, InputCommitment: accepted.InputCommitment,
+		ID: r.ID, ModelName: r.Model, Salt: r.Salt, Fingerprint: r.Fingerprint(),
+		Model: accepted.Model, InputCommitment: accepted.InputCommitment, Decided: a.status != http.StatusAccepted,
 	}
-	if err := c.checkPinned(s); err != nil {
-		return Submission{}, err
-	}
-	card, err := c.Card(ctx, accepted.ModelCommitment)
-	if err != nil {
-		return Submission{}, err
-	}
-	claim, err := card.Quantize(r)
-	if err != nil || claim.Commitment() != accepted.InputCommitment {
-		return Submission{}, fmt.Errorf("%w: the gateway recorded another input than was sent", ErrUnverified)
-	}
-	s.Saturated, s.Fingerprint = claim.Saturated, r.Fingerprint()
-	if c.log != nil && a.status == http.StatusAccepted {
-		if err := c.checkAcceptance(s, accepted.Acceptance); err != nil {
+	after, noAfter := strconv.ParseUint(a.header.Get(api.HeaderAfter), 10, 64)
+	if c.log != nil && !s.Decided {
+		if s.Accepted, err = c.checkAcceptance(s, accepted.Acceptance); err != nil {
 			return Submission{}, err
 		}
-		s.Accepted = a.body
+		if c.onAccepted != nil {
+			c.onAccepted(s)
+		}
 	}
-	if s.after, err = strconv.ParseUint(a.header.Get(api.HeaderAfter), 10, 64); err == nil {
-		s.said = time.Now()
+	// With a key, an answer that has no acceptance is believed only once the log is shown to hold the
+	// outcome. That goes for the version that it names, too.
+	unsigned := c.log != nil && s.Decided
+	if err := c.checkPinned(s); err != nil && !unsigned {
+		return Submission{}, err
+	}
+	if s.version, err = c.version(ctx, s.Model); err != nil {
+		return Submission{}, denied(err)
+	}
+	claim, err := s.version.card.Quantize(r)
+	if err != nil || claim.Commitment() != s.InputCommitment {
+		return Submission{}, fmt.Errorf("%w: the gateway recorded another input than was sent", ErrUnverified)
+	}
+	s.Saturated = claim.Saturated
+	if noAfter == nil && !s.Decided {
+		s.after, s.said = after, time.Now()
+	}
+	if unsigned {
+		result, err := c.outcome(ctx, s)
+		if err != nil && !errors.Is(err, ErrFailed) {
+			return Submission{}, err
+		}
+		if err := c.checkPinned(s); err != nil {
+			return Submission{}, err
+		}
+		s.outcome = func() (*Result, error) { return result, err }
 	}
 	return s, nil
+}
+
+// denied keeps a refusal of what the network owes an accepted request from passing for that request's ending.
+func denied(err error) error {
+	if _, refused := errors.AsType[*Error](err); refused && !errors.Is(err, errToken) {
+		return fmt.Errorf("%w: the request was accepted, and the network now says: %v", ErrUnverified, err)
+	}
+	return err
+}
+
+// Known reports whether the network says that it has accepted a request with this ID. Nothing proves the answer.
+func (c *Client) Known(ctx context.Context, id string) (bool, error) {
+	if err := receipt.CheckID(id); err != nil {
+		return false, err
+	}
+	_, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id})
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (c *Client) encode(r *receipt.Request) (sent *receipt.Request, body []byte, err error) {
+	if sent, err = c.complete(r); err == nil {
+		body, err = sent.MarshalJSON()
+	}
+	return sent, body, err
 }
 
 // complete returns the request as it is sent. It has a salt, and lists the pinned
@@ -155,10 +236,34 @@ func (c *Client) checkPinned(s Submission) error {
 	return nil
 }
 
+// A version is a card, and the bytes with which all of its receipts start. Those hold the card again.
+type version struct {
+	card  *receipt.Card
+	start []byte
+}
+
+// own returns a copy of what follows the start in a receipt without its seal.
+func (v *version) own(head []byte) ([]byte, error) {
+	const others = 4 << 10 // is room for the tenant, the ID and the path
+	own, ok := bytes.CutPrefix(head, v.start)
+	if !ok || len(own) > receipt.Width(v.card.Outputs)+others {
+		return nil, fmt.Errorf("%w: the gateway sent no receipt of the version %v", ErrUnverified, v.card.Commitment())
+	}
+	return bytes.Clone(own), nil
+}
+
 // Card returns the card whose hash is commitment.
 func (c *Client) Card(ctx context.Context, commitment receipt.Digest) (*receipt.Card, error) {
-	return c.cards.Get(ctx, commitment, func(ctx context.Context) (*receipt.Card, int, error) {
-		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/models/" + commitment.String() + "/card"})
+	v, err := c.version(ctx, commitment)
+	if err != nil {
+		return nil, err
+	}
+	return v.card, nil
+}
+
+func (c *Client) version(ctx context.Context, commitment receipt.Digest) (*version, error) {
+	return c.cards.Get(ctx, commitment, func(ctx context.Context) (*version, int, error) {
+		a, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/models/" + commitment.String() + "/card", owed: true, few: true})
 		if err != nil {
 			return nil, 0, err
 		}
@@ -166,7 +271,8 @@ func (c *Client) Card(ctx context.Context, commitment receipt.Digest) (*receipt.
 		if err != nil || card.Commitment() != commitment {
 			return nil, 0, fmt.Errorf("%w: the gateway sent another card than %v", ErrUnverified, commitment)
 		}
-		return card, len(a.body), nil
+		empty := receipt.Receipt{Card: card}
+		return &version{card, bytes.TrimSuffix(empty.Bytes(), empty.Own())}, len(a.body), nil
 	})
 }
 

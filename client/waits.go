@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -94,14 +95,15 @@ func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 	}
 	ps := &c.sharedPolls
 	var reply api.Decisions
-	for {
+	for turn := -1; ; {
 		ps.mu.Lock()
+		before := len(p.members)
 		if ps.filling[c.token] == p {
 			delete(ps.filling, c.token)
 		}
-		for i, d := range reply.Outcomes {
+		for _, d := range reply.Outcomes {
 			if told := p.members[d.ID]; told != nil {
-				told <- news{decision: &reply.Outcomes[i]}
+				told <- news{decision: &d}
 				delete(p.members, d.ID)
 			}
 		}
@@ -116,8 +118,11 @@ func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 		if len(wanted.IDs) == 0 {
 			return
 		}
+		if turn++; len(wanted.IDs) < before {
+			turn = 0
+		}
 		var err error
-		if reply, err = c.askTogether(ctx, wanted); err != nil {
+		if reply, err = c.askTogether(ctx, wanted, turn); err != nil {
 			// The members now ask alone, unless no gateway could be reached. In that case they get the error,
 			// since asking alone would only make each of them time out again.
 			if !errors.Is(err, ErrUnreachable) || ctx.Err() != nil {
@@ -133,13 +138,21 @@ func (c *Client) lead(ctx context.Context, p *sharedPoll) {
 	}
 }
 
-func (c *Client) askTogether(ctx context.Context, wanted api.Wanted) (reply api.Decisions, _ error) {
+func (c *Client) askTogether(ctx context.Context, wanted api.Wanted, turn int) (reply api.Decisions, _ error) {
 	body, err := json.Marshal(wanted)
 	if err != nil {
 		return reply, err
 	}
 	asked, path := time.Now(), fmt.Sprintf("/v1/receipts?wait=%.0f", pollTime.Seconds())
-	if err := c.callJSON(ctx, call{method: http.MethodPost, path: path, about: wanted.IDs[0], body: body, extraTime: pollTime}, &reply); err != nil {
+	a, err := c.call(ctx, call{method: http.MethodPost, path: path, about: wanted.IDs[0], body: body, extraTime: pollTime, turn: turn})
+	if err != nil {
+		return reply, err
+	}
+	// A list of empty outcomes would take twenty times its size to decode.
+	if bytes.Count(a.body, []byte(",")) > 16*len(wanted.IDs) {
+		return reply, errors.New("the gateway's answer has more outcomes than were wanted")
+	}
+	if err := a.decode(&reply); err != nil {
 		return reply, err
 	}
 	if !slices.ContainsFunc(reply.Outcomes, func(d api.Decision) bool { return slices.Contains(wanted.IDs, d.ID) }) {

@@ -125,7 +125,7 @@ func (r *run) request(ctx context.Context, id string, rec *record, stage *atomic
 		rec.version, s.record = s.result.Model, rec
 		stage.Store(answered)
 		r.scores <- s
-	case errors.Is(err, client.ErrBusy):
+	case errors.Is(err, client.ErrBusy) || errors.Is(err, client.ErrTryLater):
 		rec.fate = refused
 	case errors.Is(err, client.ErrFailed):
 		rec.fate = failed

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/sliceproof/sliceproof/internal/api"
+)
+
+const (
+	// answerTime is a little more than a gateway waits for the stores. It starts again whenever another
+	// progressBytes have been sent or received, so that a slow link makes a call slow, and not impossible.
+	answerTime    = 15 * time.Second
+	progressBytes = 64 << 10
+
+	// Thousands of calls may be answered at once. So one gateway's answers that are longer than shortAnswer share
+	// maxReading bytes while they are read.
+	shortAnswer = 16 << 10
+	maxAnswer   = 16 << 20
+	maxReading  = 4 * maxAnswer
+
+	maxDetail = 1000 // characters
+	maxPause  = 16 * time.Second
+)
+
+var errStalled = errors.New("the gateway did not answer in time")
+
+type answer struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+// noRoom is the size of an answer that was dropped, because the gateway's other answers had taken the budget.
+type noRoom int64
+
+func (n noRoom) Error() string { return fmt.Sprintf("no room for an answer of %d bytes", int64(n)) }
+
+// try makes a call at one gateway. If there is no room for the answer, it waits for room and asks again. It can't
+// leave the answer unread meanwhile, since the connection would hold that in its place.
+func (gs *gateways) try(ctx context.Context, g *gateway, c call) (*answer, error) {
+	if c.submission {
+		select {
+		case g.submitting <- struct{}{}:
+			defer func() { <-g.submitting }()
+		case <-time.After(queueTime):
+			return nil, errBacklog
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	a, err := gs.exchange(ctx, g, c, 0)
+	size, dropped := errors.AsType[noRoom](err)
+	if !dropped {
+		return a, err
+	}
+	queued, cancel := context.WithTimeoutCause(ctx, answerTime+c.extraTime, errStalled)
+	defer cancel()
+	if g.reading.Acquire(queued, int64(size)) != nil {
+		return nil, context.Cause(queued)
+	}
+	defer g.reading.Release(int64(size))
+	return gs.exchange(ctx, g, c, int64(size))
+}
+
+// exchange sends a call once. The caller has reserved some of the gateway's budget for the answer.
+func (gs *gateways) exchange(ctx context.Context, g *gateway, c call, reserved int64) (*answer, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(answerTime+c.extraTime, func() { cancel(errStalled) })
+	defer timer.Stop()
+	watch := func(r io.Reader) io.Reader {
+		return &progress{Reader: r, made: func() { timer.Reset(answerTime + c.extraTime) }}
+	}
+
+	request, err := http.NewRequestWithContext(ctx, c.method, g.url+c.path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	if c.body != nil {
+		request.Header.Set("Content-Type", cmp.Or(c.contentType, "application/json"))
+		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(watch(bytes.NewReader(c.body))), nil }
+		request.Body, _ = request.GetBody()
+		request.ContentLength = int64(len(c.body))
+	}
+	via := g.others
+	if c.submission {
+		via = g.submissions
+	}
+	response, err := via.Do(request)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	defer response.Body.Close()
+	gs.sent.Add(int64(len(c.body)))
+	if response.Header.Get(api.HeaderElsewhere) != "" {
+		g.excludedAt.Store(time.Now().UnixNano())
+	}
+
+	source := watch(response.Body)
+	body, err := io.ReadAll(io.LimitReader(source, shortAnswer+1))
+	if err == nil && len(body) > shortAnswer && response.StatusCode < 300 {
+		size := int64(maxAnswer)
+		if response.ContentLength > shortAnswer {
+			size = min(size, response.ContentLength)
+		}
+		if more := size - reserved; more > 0 && !c.few {
+			if !g.reading.TryAcquire(more) {
+				return nil, noRoom(size)
+			}
+			defer g.reading.Release(more)
+		}
+		body, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(body), source), size))
+	}
+	gs.received.Add(int64(len(body)))
+	switch {
+	case err != nil:
+		return nil, cmp.Or(context.Cause(ctx), err)
+	case response.StatusCode == http.StatusAccepted && c.decided:
+		return nil, errPending
+	case response.StatusCode < 300:
+		return &answer{response.StatusCode, response.Header, body}, nil
+	}
+	var problem api.Problem
+	json.Unmarshal(body, &problem) // a proxy's page has no detail
+	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
+	return nil, &Error{
+		Status:     response.StatusCode,
+		Detail:     printable(cmp.Or(problem.Detail, http.StatusText(response.StatusCode))),
+		RetryAfter: time.Duration(max(0, min(seconds, int(maxPause/time.Second)))) * time.Second,
+	}
+}
+
+// progress calls made each time that another progressBytes have been read.
+type progress struct {
+	io.Reader
+	made  func()
+	bytes int
+}
+
+func (p *progress) Read(b []byte) (int, error) {
+	n, err := p.Reader.Read(b)
+	if p.bytes += n; p.bytes >= progressBytes {
+		p.bytes = 0
+		p.made()
+	}
+	return n, err
+}
+
+// printable makes one short line of a gateway's words. With escape codes it could write anything on a terminal.
+func printable(words string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return '?'
+	}, fmt.Sprintf("%.*s", maxDetail, words))
+}

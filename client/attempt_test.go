@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A link carries a call's body, and then an answer of some size. It pauses before each 64 KiB.
+type link struct {
+	pause  time.Duration
+	answer int64
+}
+
+func (l link) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Body != nil {
+		if _, err := io.Copy(io.Discard, &paced{r.Context(), r.Body, l.pause, 0}); err != nil {
+			return nil, err
+		}
+	}
+	body := &paced{r.Context(), io.LimitReader(blank{}, l.answer), l.pause, 0}
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: -1, Body: io.NopCloser(body)}, nil
+}
+
+type blank struct{}
+
+func (blank) Read(b []byte) (int, error) { return len(b), nil }
+
+type paced struct {
+	ctx    context.Context
+	source io.Reader
+	pause  time.Duration
+	left   int
+}
+
+func (p *paced) Read(b []byte) (int, error) {
+	if p.left == 0 {
+		select {
+		case <-time.After(p.pause):
+			p.left = 64 << 10
+		case <-p.ctx.Done():
+			return 0, p.ctx.Err()
+		}
+	}
+	n, err := p.source.Read(b[:min(len(b), p.left)])
+	p.left -= n
+	return n, err
+}
+
+func (l link) gateways(t *testing.T) *gateways {
+	gs, err := newGateways(Config{Gateways: []string{"https://gateway.example"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	gs.all[0].others.Transport = l
+	return gs
+}
+
+func TestACallTimesOutOnlyIfItMakesNoProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for pause, succeeds := range map[time.Duration]bool{5 * time.Second: true, time.Minute: false} {
+			gs := link{pause, 1 << 20}.gateways(t)
+			if _, err := gs.do(t.Context(), call{method: http.MethodPost, body: make([]byte, 1<<20)}); (err == nil) != succeeds {
+				t.Errorf("with pauses of %v: %v", pause, err)
+			}
+		}
+	})
+}
+
+func TestAnAnswerThatFindsNoRoomIsAskedForAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 100 << 10
+		gs := link{time.Millisecond, size}.gateways(t)
+		var calls sync.WaitGroup
+		for range 100 {
+			calls.Go(func() {
+				if a, err := gs.try(t.Context(), gs.all[0], call{method: http.MethodGet}); err != nil || len(a.body) != size {
+					t.Errorf("the answer is cut short, or %v", err)
+				}
+			})
+		}
+		calls.Wait()
+	})
+}
