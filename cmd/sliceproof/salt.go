@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 
 	"github.com/sliceproof/sliceproof/client"
@@ -136,16 +135,4 @@ func (f saltKeyFlag) saltKeyFile() (string, error) {
 		return f.SaltKey, nil
 	}
 	return client.DefaultSaltKeyFile()
-}
-
-// openSaltKey tells the user when it has made a key.
-func openSaltKey(con *console, path string) (*client.SaltKey, error) {
-	key, err := client.ReadSaltKey(path)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return key, err
-	}
-	if key, err = client.OpenSaltKey(path); err == nil {
-		con.note("made the salt key %s\nBack it up: without it, claims can't be sent again or tied to their receipts.", path)
-	}
-	return key, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -37,9 +38,10 @@ type submitCmd struct {
 	NoSalt     bool   `help:"Add no salt to the requests that have none. A receipt then confirms a guess of its claim."`
 	saltKeyFlag
 	BusyLimit time.Duration `default:"10m" help:"Give up once every gateway has been busy for this long. 0 waits for ever."`
+	WaitLimit time.Duration `default:"2h" help:"Give up once an accepted request has had no outcome for this long. 0 waits for ever."`
 
 	LogKey       string `env:"SLICEPROOF_LOG_KEY" placeholder:"KEY" help:"The cluster's log_key, and after commas any retired ones. With it, each result must be in the log."`
-	AcceptNewLog bool   `help:"Continue after a restore or an alarm, though the log is inconsistent with the folder's checkpoint."`
+	AcceptNewLog bool   `help:"Continue after a restore or an alarm, though the log is inconsistent with the folder's checkpoint or acceptances."`
 
 	tenantFlags
 }
@@ -75,8 +77,20 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 			return usageError(fmt.Errorf("%s is inside --out, which is for others to read: use another folder", path))
 		}
 	}
-	if config.SaltKey, err = openSaltKey(con, keyFile); err != nil {
+	if config.SaltKey, err = client.ReadSaltKey(keyFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	var report submitReport
+	newSaltKey := func() (*client.SaltKey, error) {
+		key, err := client.OpenSaltKey(keyFile)
+		if err == nil {
+			con.note("made the salt key %s\nBack it up: without it, claims can't be sent again or tied to their receipts.", keyFile)
+			report.NewSaltKey = keyFile
+			if con.json { // even if the run stops early
+				con.result(map[string]string{"new_salt_key": keyFile}, "")
+			}
+		}
+		return key, err
 	}
 	var requests io.Reader = input
 	if csvinput.Named(c.File) {
@@ -93,8 +107,9 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 	}
 
 	bar := con.bar("verified")
-	summary, err := submit.Job{
+	report.Summary, err = submit.Job{
 		Config: config, Input: requests, Model: c.Name, Out: c.Out, Results: c.Results, NoReceipts: c.NoReceipts,
+		NewSaltKey: newSaltKey, WaitLimit: c.WaitLimit,
 		AcceptNewLog: c.AcceptNewLog, BusyLimit: c.BusyLimit, Busy: func(note string) { bar.Close(); con.note("%s", note) },
 		Progress: bar.Set, Waiting: func() { con.note("waiting for another run to finish with %s", c.Out) },
 	}.Run(ctx)
@@ -104,16 +119,24 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 		return unreachableError(errors.New("interrupted; run it again to resume"))
 	case errors.Is(err, client.ErrFork) || errors.Is(err, client.ErrNewIncarnation):
 		return fmt.Errorf("%w\nKeep both checkpoints, and ask the operator. To go on all the same, add --accept-new-log", err)
+	case errors.Is(err, submit.ErrEvidence):
+		return fmt.Errorf("%w\nKeep the folder, and ask the operator. To go on all the same, add --accept-new-log", err)
 	case err != nil:
 		return clientError(err)
 	}
 	if config.LogKey == "" {
 		con.note("note: without --log-key, the results were not checked against the network's log")
 	}
-	return reportSubmission(con, summary)
+	return reportSubmission(con, report)
 }
 
-func reportSubmission(con *console, s submit.Summary) error {
+type submitReport struct {
+	submit.Summary
+	// NewSaltKey is the key's file, if this run made it.
+	NewSaltKey string `json:"new_salt_key,omitempty"`
+}
+
+func reportSubmission(con *console, s submitReport) error {
 	var outputs strings.Builder
 	if s.Requests == 1 {
 		for _, t := range s.First.Outputs {

@@ -11,17 +11,27 @@ import (
 	"os"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // input is a private copy of a job's requests, all of which are known to be well formed.
 // The job reads them twice, which a pipe would not allow, nor a file that is being changed.
 type input struct {
-	job  Job
-	copy *os.File
+	job     Job
+	copy    *os.File
+	hash    []byte
+	count   int
+	ids     map[string]bool // those that are derived are added by useKey
+	unnamed []int           // the requests that have no ID
+	// needsKey says that some request gets its ID or its salt from the salt key. firstSalted are
+	// the first few of the input's own IDs whose salts come from it.
+	needsKey    bool
+	firstSalted []string
+
+	key *client.SaltKey // nil until useKey
 	// series begins the IDs of the requests that have none.
 	series string
-	ids    map[string]bool
 }
 
 // readInput checks every request, so that a bad one is found before any is sent.
@@ -40,7 +50,7 @@ func readInput(job Job) (_ *input, err error) {
 	if _, err := io.Copy(io.MultiWriter(in.copy, hash), job.Input); err != nil {
 		return nil, err
 	}
-	in.series = series(job, hash.Sum(nil))
+	in.hash = hash.Sum(nil)
 	err = in.each(func(index int, request *receipt.Request) error {
 		switch {
 		case in.ids[request.ID]:
@@ -52,19 +62,38 @@ func readInput(job Job) (_ *input, err error) {
 		case len(request.Commitments) > 0:
 			return fmt.Errorf("request %d lists commitments: pin them for the whole job instead", index)
 		}
-		in.ids[request.ID] = true
+		if in.count++; request.ID == "" {
+			in.unnamed = append(in.unnamed, index)
+		} else {
+			in.ids[request.ID] = true
+		}
+		saltless := len(request.Salt) == 0 && !job.Config.Unsalted
+		in.needsKey = in.needsKey || saltless || request.ID == ""
+		if saltless && request.ID != "" && len(in.firstSalted) < submitters {
+			in.firstSalted = append(in.firstSalted, request.ID)
+		}
 		return nil
 	})
-	if err == nil && len(in.ids) == 0 {
+	if err == nil && in.count == 0 {
 		err = errors.New("the input holds no request")
 	}
 	return in, err
 }
 
+// useKey gives the requests the IDs and salts that they lack.
+func (in *input) useKey(key *client.SaltKey) {
+	in.key, in.series = key, series(in.job, key, in.hash)
+	for _, index := range in.unnamed {
+		in.ids[in.derivedID(index)] = true
+	}
+}
+
+func (in *input) derivedID(index int) string { return fmt.Sprintf("%s-%d", in.series, index) }
+
 // series derives a name from all that decides a job's results. The same job then resumes,
 // and a job for another model or version is scored anew. The name is keyed, because it is
 // in every receipt, and a plain hash would confirm a guess of the input.
-func series(job Job, inputHash []byte) string {
+func series(job Job, key *client.SaltKey, inputHash []byte) string {
 	texts := []string{job.Config.Tenant, string(inputHash), job.Model, fmt.Sprint(job.Config.Unsalted)}
 	var pins []string
 	for name, versions := range job.Config.Pinned {
@@ -73,10 +102,10 @@ func series(job Job, inputHash []byte) string {
 		}
 	}
 	slices.Sort(pins)
-	return job.Config.SaltKey.ID(append(texts, slices.Compact(pins)...)...)
+	return key.ID(append(texts, slices.Compact(pins)...)...)
 }
 
-// each yields the requests as they are sent, with their IDs, models and salts.
+// each yields the requests as they are sent, with their models and, after useKey, their IDs and salts.
 func (in *input) each(yield func(index int, request *receipt.Request) error) error {
 	if _, err := in.copy.Seek(0, io.SeekStart); err != nil {
 		return err
@@ -95,10 +124,12 @@ func (in *input) each(yield func(index int, request *receipt.Request) error) err
 		if err != nil {
 			return fmt.Errorf("request %d: %w", index, err)
 		}
-		request.ID = cmp.Or(request.ID, fmt.Sprintf("%s-%d", in.series, index))
 		request.Model = cmp.Or(request.Model, in.job.Model)
-		if len(request.Salt) == 0 && !config.Unsalted {
-			request.Salt = config.SaltKey.Salt(config.Tenant, request.ID)
+		if in.key != nil && request.ID == "" {
+			request.ID = in.derivedID(index)
+		}
+		if in.key != nil && len(request.Salt) == 0 && !config.Unsalted {
+			request.Salt = in.key.Salt(config.Tenant, request.ID)
 		}
 		if err := yield(index, request); err != nil {
 			return err

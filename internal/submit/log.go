@@ -7,27 +7,19 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/receipt/logproof"
 )
 
-// The files that a folder has for the sake of the transparency log.
-const (
-	// CheckpointFile is the latest checkpoint that a run has accepted. The next run goes on from it.
-	CheckpointFile = "checkpoint"
-	// AcceptancesFile has the 202 of each request that was accepted, and that a run ended without
-	// a result for. An audit can hold the operator to them.
-	AcceptancesFile = "acceptances.jsonl"
-)
+// CheckpointFile is the latest checkpoint that a run has accepted. The next run goes on from it.
+const CheckpointFile = "checkpoint"
 
-// readCheckpoint gives the client the folder's checkpoint. With AcceptNewLog it renames the file instead, since
-// that may be evidence. If the file is missing or damaged, it uses the largest checkpoint among the folder's
-// inclusion files.
+// readCheckpoint gives the client the folder's checkpoint. If the file is missing or damaged, it uses the largest
+// checkpoint among the folder's inclusion files. Only with AcceptNewLog does a folder that had a checkpoint go
+// on without one, and the file is then kept under another name, since it may be evidence.
 func (r *run) readCheckpoint(ctx context.Context) (err error) {
 	if r.Config.LogKey == "" {
 		return nil
@@ -38,41 +30,62 @@ func (r *run) readCheckpoint(ctx context.Context) (err error) {
 	}
 	path := filepath.Join(r.Out, CheckpointFile)
 	signed, err := os.ReadFile(path)
-	switch {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
+	exists := err == nil
+	if !exists && !errors.Is(err, fs.ErrNotExist) {
 		return err
-	case r.AcceptNewLog && signed == nil:
-		return nil
-	case r.AcceptNewLog:
-		sum := sha256.Sum256(signed)
-		return os.Rename(path, fmt.Sprintf("%s-before-%x", path, sum[:4]))
 	}
-	_, err = r.logKey.OpenCheckpoint(signed)
-	if err == nil {
+	setAside := func() error {
+		if !exists {
+			return nil
+		}
+		sum := sha256.Sum256(signed)
+		return durable.WriteFile(fmt.Sprintf("%s-before-%x", path, sum[:4]), signed)
+	}
+	if r.AcceptNewLog {
+		if err := setAside(); err != nil || !exists {
+			return err
+		}
+		return os.Remove(path)
+	}
+	_, damage := r.logKey.OpenCheckpoint(signed)
+	if damage == nil {
 		r.Config.Checkpoint = signed
 		return nil
 	}
-	// A checkpoint that is signed by an unknown key is an error. If it were ignored, an operator could hide a fork
-	// by replacing the log's key.
-	otherKey := errors.Is(err, logproof.ErrOtherKey)
+	// If a checkpoint of another key were ignored, an operator could hide a fork by replacing the log's key.
+	if errors.Is(damage, logproof.ErrOtherKey) {
+		return r.unchecked(damage)
+	}
 	var largest int64
-	for _, signed := range r.folder.Checkpoints(ctx) {
+	for _, signed := range r.folder.Checkpoints(ctx) { // whose hashes show that they are whole
 		c, err := r.logKey.OpenCheckpoint(signed)
-		if err == nil && c.Size > largest {
+		if err != nil {
+			return r.unchecked(err)
+		}
+		if c.Size > largest {
 			largest, r.Config.Checkpoint = c.Size, signed
 		}
-		otherKey = otherKey || errors.Is(err, logproof.ErrOtherKey)
 	}
-	if otherKey {
-		return fmt.Errorf("a checkpoint in %s can't be checked: %w", r.Out, logproof.ErrOtherKey)
+	switch {
+	case largest > 0:
+		if err := setAside(); err != nil {
+			return err
+		}
+		return durable.WriteFile(path, r.Config.Checkpoint)
+	case exists:
+		return r.unchecked(damage)
 	}
-	if largest == 0 {
-		return nil
-	}
-	return durable.WriteFile(path, r.Config.Checkpoint)
+	return nil
 }
 
-// saveCheckpoint must come before any result under a new checkpoint is kept. It needs r.mu.
+// ErrEvidence means that the network contradicts what the folder has kept, or that that can't be checked.
+var ErrEvidence = errors.New("the folder's evidence is in doubt")
+
+func (r *run) unchecked(err error) error {
+	return fmt.Errorf("%w: a checkpoint in %s can't be checked: %w", ErrEvidence, r.Out, err)
+}
+
+// saveCheckpoint must come before any result under a new checkpoint is kept. It needs r.mu while requests are in progress.
 func (r *run) saveCheckpoint() error {
 	signed := r.client.Checkpoint()
 	if bytes.Equal(signed, r.Config.Checkpoint) {
@@ -83,19 +96,4 @@ func (r *run) saveCheckpoint() error {
 	}
 	r.Config.Checkpoint = signed
 	return nil
-}
-
-// saveAcceptances adds those that still have no result to the folder's.
-func (r *run) saveAcceptances() error {
-	if len(r.acceptances) == 0 {
-		return nil
-	}
-	path := filepath.Join(r.Out, AcceptancesFile)
-	old, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	lines := slices.AppendSeq(slices.Collect(bytes.Lines(old)), maps.Values(r.acceptances))
-	slices.SortFunc(lines, bytes.Compare)
-	return durable.WriteFile(path, slices.CompactFunc(lines, bytes.Equal)...)
 }

@@ -43,13 +43,19 @@ var refusals = []struct {
 	{errOtherReceipt, errOtherReceipt.Error()},
 }
 
-// record notes how a request ended, unless err is one that stops the job.
-func (r *run) record(line Line, result *receipt.Result, resumed bool, err error) error {
+// ending returns the words for an error that concerns one request alone, and otherwise none.
+func ending(err error) (words string) {
 	for _, refusal := range refusals {
 		if errors.Is(err, refusal.err) {
-			line.Error = refusal.words
+			words = refusal.words
 		}
 	}
+	return words
+}
+
+// record notes how a request ended, unless err is one that stops the job.
+func (r *run) record(line Line, result *receipt.Result, resumed bool, err error) error {
+	line.Error = ending(err)
 	if err != nil && line.Error == "" {
 		return fmt.Errorf("request %s: %w", line.ID, err)
 	}

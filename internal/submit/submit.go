@@ -10,9 +10,9 @@
 package submit
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -37,8 +37,11 @@ const (
 
 // A Job is some requests, and where their results go.
 type Job struct {
-	// Config's Tenant and SaltKey are required.
+	// Config's Tenant is required.
 	Config client.Config
+	// NewSaltKey is required if Config has no SaltKey. It is called if the input needs a key, and
+	// nothing shows that an earlier run had one.
+	NewSaltKey func() (*client.SaltKey, error)
 	// Input holds request files one after another, such as one a line.
 	Input io.Reader
 	// Model names the model of the requests that don't.
@@ -49,10 +52,12 @@ type Job struct {
 	Results string
 	// NoReceipts drops each receipt once it has been verified.
 	NoReceipts bool
-	// AcceptNewLog continues even if the log is inconsistent with the folder's checkpoint.
+	// AcceptNewLog continues even if the log is inconsistent with the folder's checkpoint or acceptances.
 	AcceptNewLog bool
 	// BusyLimit is how long the job goes on while every gateway is busy. Zero means for ever.
 	BusyLimit time.Duration
+	// WaitLimit is how long it waits for one accepted request's outcome. Zero means for ever.
+	WaitLimit time.Duration
 
 	// Progress may be nil. So may Waiting, which is called if another job is using Out.
 	Progress func(done, total int)
@@ -81,23 +86,23 @@ type Summary struct {
 
 type run struct {
 	Job
-	client   *client.Client
-	folder   *receiptdir.Writer
-	verifier receipt.Verifier
-	busy     busyWatch
-	logKey   *logproof.Key // nil if the log is not checked
+	client      *client.Client
+	folder      *receiptdir.Writer
+	verifier    receipt.Verifier
+	busy        busyWatch
+	logKey      *logproof.Key // nil if the log is not checked
+	acceptances *acceptances
 
-	mu          sync.Mutex
-	lines       []Line
-	summary     Summary
-	acceptances map[string][]byte // by ID, of the requests that ended with no result
+	mu      sync.Mutex
+	lines   []Line
+	summary Summary
 }
 
 // Run returns an error if it had to stop early, and then leaves the file of results as
 // it was. The errors of single requests are the summary's refusals instead.
 func (j Job) Run(ctx context.Context) (Summary, error) {
 	j.Results = cmp.Or(j.Results, filepath.Join(j.Out, ResultsFile))
-	r := &run{Job: j, acceptances: map[string][]byte{}}
+	r := &run{Job: j}
 	r.summary.Saturated = map[string]receipt.Saturations{}
 	err := r.run(ctx)
 	slices.SortFunc(r.summary.Refusals, func(a, b Line) int { return a.Index - b.Index })
@@ -110,7 +115,7 @@ func (r *run) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer input.close()
-	r.summary.Requests, r.lines = len(input.ids), make([]Line, len(input.ids))
+	r.summary.Requests, r.lines = input.count, make([]Line, input.count)
 
 	r.folder, err = receiptdir.Open(ctx, r.Out, func() {
 		if r.Waiting != nil {
@@ -121,9 +126,16 @@ func (r *run) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.folder.Close()
+	if err := r.chooseSaltKey(ctx, input); err != nil {
+		return err
+	}
 	if err := r.checkOldResults(input.ids); err != nil {
 		return err
 	}
+	if r.acceptances, err = readAcceptances(r.Out); err != nil {
+		return err
+	}
+	r.Config.OnAccepted = r.acceptances.add
 	if err := r.readCheckpoint(ctx); err != nil {
 		return err
 	}
@@ -133,8 +145,12 @@ func (r *run) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.client.Close()
-	// The receipts are synced even after an error, so that the next run finds them.
-	if err := cmp.Or(r.scoreAll(ctx, input), r.folder.Sync(), r.saveAcceptances()); err != nil {
+	group, scoring := errgroup.WithContext(ctx)
+	saving, stopSaving := context.WithCancel(scoring)
+	group.Go(func() error { return r.acceptances.keepSaving(saving) })
+	group.Go(func() error { defer stopSaving(); return r.scoreAll(scoring, input) })
+	// All of this is saved even after an error, so that the next run finds it.
+	if err := cmp.Or(group.Wait(), r.folder.Sync(), r.acceptances.save(), r.saveCheckpoint()); err != nil {
 		return err
 	}
 	return r.writeResults()
@@ -151,22 +167,24 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 			return ctx.Err()
 		}
 		group.Go(func() error {
+			leave := sync.OnceFunc(func() { <-submitting })
+			defer leave()
 			line := Line{Index: index, ID: request.ID}
-			var submission client.Submission
-			kept, err := r.kept(ctx, request)
-			if kept == nil && err == nil {
-				submission, err = r.client.Submit(ctx, request)
-				if err == nil {
-					r.busy.accepted()
-				}
+			if kept, err := r.kept(ctx, request); kept != nil || err != nil {
+				return r.record(line, kept, kept != nil, err)
 			}
+			submission, err := r.client.Submit(ctx, request)
+			if err != nil {
+				return r.record(line, nil, false, r.disbelieve(request, err))
+			}
+			r.busy.accepted()
 			request = nil // it is not held through the wait
-			<-submitting
-			result := kept
-			if kept == nil && err == nil {
-				result, err = r.fetch(ctx, submission)
+			// An outcome that exists fills no batch. If thousands were fetched at once, each would bring the card.
+			if !submission.Decided {
+				leave()
 			}
-			return r.record(line, result, kept != nil, err)
+			result, err := r.fetch(ctx, submission)
+			return r.record(line, result, false, err)
 		})
 		return nil
 	})
@@ -204,18 +222,23 @@ func (r *run) kept(ctx context.Context, request *receipt.Request) (*receipt.Resu
 
 // fetch waits for a request's verified result, and keeps its receipt.
 func (r *run) fetch(ctx context.Context, submission client.Submission) (*receipt.Result, error) {
-	result, err := r.client.Wait(ctx, submission)
+	waiting, cancel := ctx, func() {}
+	if r.WaitLimit > 0 {
+		waiting, cancel = context.WithTimeout(ctx, r.WaitLimit)
+	}
+	defer cancel()
+	result, err := r.client.Wait(waiting, submission)
+	if errors.Is(err, context.DeadlineExceeded) && waiting.Err() != nil {
+		err = fmt.Errorf("%w: no outcome has come for %v; run it again to resume", client.ErrUnreachable, r.WaitLimit)
+	}
 	// The lock also keeps a whole batch's receipts from being in memory at once.
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err != nil {
-		if submission.Accepted != nil {
-			r.acceptances[submission.ID] = append(bytes.TrimSpace(submission.Accepted), '\n')
-		}
-		return nil, cmp.Or(r.saveCheckpoint(), err) // a failure is under a checkpoint too
+	if err := cmp.Or(r.saveCheckpoint(), err); err != nil { // a failure is under a checkpoint too
+		return nil, err
 	}
-	err = r.saveCheckpoint()
-	if err == nil && !r.NoReceipts {
+	r.acceptances.met(submission.ID)
+	if !r.NoReceipts {
 		err = r.folder.Add(ctx, receiptdir.Key{Tenant: result.Tenant, ID: result.ID}, result.Receipt(), result.Inclusion)
 	}
 	return &result.Result, err

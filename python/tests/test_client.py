@@ -59,6 +59,17 @@ class TestClient(unittest.TestCase):
         with self.assertRaises(sliceproof.Refused):
             sliceproof.verify(receipt, commitment, inputs={"claim": x[4:5]})
 
+    def test_a_call_that_has_lost_its_salt_key_spends_no_id(self):
+        ids = [f"keyed-{row}" for row in range(4)]
+        with tempfile.TemporaryDirectory() as folder:
+            first, second = (dataclasses.replace(client, salt_key=Path(folder, name)) for name in ("first", "second"))
+            with self.assertWarnsRegex(UserWarning, "made the salt key"):
+                first.score({"claim": x[:2]}, ids=ids[:2])
+            with self.assertRaisesRegex(sliceproof.Refused, "nothing was sent"):
+                second.score({"claim": x[:4]}, ids=ids)
+            self.assertFalse(second.salt_key.exists())
+            self.assertEqual(first.score({"claim": x[:4]}, ids=ids).ids, ids)
+
     def test_a_killed_call_leaves_no_claim_or_salt_behind(self):
         salts, ids = [b"a secret salt"] * len(x), [f"killed-{row}" for row in range(len(x))]
         with tempfile.TemporaryDirectory() as folder:

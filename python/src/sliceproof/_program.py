@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sysconfig
+import warnings
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import IO, Any
@@ -56,6 +57,9 @@ def run(
         answer = {}
     if not answer or (done.returncode == 0) == ("error" in answer):
         raise Error(f"sliceproof ended with status {done.returncode} and no answer")
+    if "new_salt_key" in answer:
+        advice = "Back it up: without it, claims can't be sent again or tied to their receipts"
+        warnings.warn(f"made the salt key {answer['new_salt_key']}. {advice}", stacklevel=3)
     if done.returncode == 2:
         raise ValueError(answer["error"])
     if done.returncode == 3:

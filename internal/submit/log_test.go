@@ -1,0 +1,197 @@
+package submit_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/api"
+	"github.com/sliceproof/sliceproof/internal/submit"
+	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/receipt/logproof"
+)
+
+var (
+	signer, key = newKey("sliceproof/test")
+	signers     = []note.Signer{signer}
+)
+
+// A falseSigner adds a line under a key's name and hash that is no signature.
+type falseSigner struct{ note.Signer }
+
+func (falseSigner) Sign([]byte) ([]byte, error) { return make([]byte, 64), nil }
+
+// The operator gives the results of the requests 0 and 1, and then rewrites the log without request 0.
+func TestNoChangeOfKeysHidesAFork(t *testing.T) {
+	next, nextKey := newKey("sliceproof/test")
+	renamed, renamedKey := newKey("sliceproof/test2")
+	both := nextKey + "," + key
+	for name, c := range map[string]struct {
+		before, after         []note.Signer
+		keysBefore, keysAfter string
+		want                  error
+	}{
+		"both keys are given":              {signers, []note.Signer{next}, key, both, client.ErrFork},
+		"the old key is left out":          {signers, []note.Signer{next}, key, nextKey, logproof.ErrOtherKey},
+		"a false line for the next key":    {[]note.Signer{signer, falseSigner{next}}, []note.Signer{next}, key, both, client.ErrFork},
+		"that, and the old key left out":   {[]note.Signer{falseSigner{next}, signer}, []note.Signer{next}, key, nextKey, logproof.ErrOtherKey},
+		"a false line for the retired key": {[]note.Signer{next, falseSigner{signer}}, []note.Signer{next}, both, both, client.ErrFork},
+		"the new key has another name":     {signers, []note.Signer{renamed}, key, renamedKey, logproof.ErrOtherKey},
+	} {
+		for _, noReceipts := range []bool{false, true} {
+			out := t.TempDir()
+			first := job(t, operator(t, history(0, 1), c.before, nil), c.keysBefore, out, 0, 1)
+			first.NoReceipts = noReceipts
+			must(first.Run(t.Context()))
+			kept := must(os.ReadFile(filepath.Join(out, submit.CheckpointFile)))
+			if _, err := run(t, operator(t, history(1, 2, 3), c.after, nil), c.keysAfter, out, 3); !errors.Is(err, c.want) {
+				t.Errorf("%s: got %v, want %v", name, err, c.want)
+			}
+			if !bytes.Equal(kept, must(os.ReadFile(filepath.Join(out, submit.CheckpointFile)))) {
+				t.Errorf("%s: the checkpoint was replaced", name)
+			}
+		}
+	}
+}
+
+func TestADamagedCheckpointIsNeverThrownAway(t *testing.T) {
+	url := operator(t, history(0, 1), signers, nil)
+	for _, noReceipts := range []bool{false, true} {
+		out := t.TempDir()
+		first := job(t, url, key, out, 0)
+		first.NoReceipts = noReceipts
+		must(first.Run(t.Context()))
+		path := filepath.Join(out, submit.CheckpointFile)
+		damaged := must(os.ReadFile(path))[:40]
+		must(0, os.WriteFile(path, damaged, 0o600))
+		if _, err := run(t, url, key, out, 1); (err != nil) != noReceipts {
+			t.Errorf("with inclusion files %v: %v", !noReceipts, err)
+		}
+		again := job(t, url, key, out, 1)
+		again.AcceptNewLog = noReceipts
+		must(again.Run(t.Context()))
+		if !slices.ContainsFunc(must(filepath.Glob(path+"-*")), func(aside string) bool { return bytes.Equal(must(os.ReadFile(aside)), damaged) }) {
+			t.Errorf("with inclusion files %v: the damaged file is gone", !noReceipts)
+		}
+	}
+}
+
+// dropped checks that an audit with the folder's evidence names a request that the log leaves out.
+func dropped(t *testing.T, folder string) bool {
+	t.Helper()
+	report, err := auditWith(t, history(0), key, folder)
+	if err != nil {
+		t.Fatalf("the audit stops: %v", err)
+	}
+	return strings.Contains(strings.Join(report.Problems, "\n"), "has no outcome")
+}
+
+func TestNoRefusalEndsARequestThatWasSignedFor(t *testing.T) {
+	for _, status := range []int{400, 404, 409, 410, 412, 413} {
+		for _, call := range []string{"/card", "/receipt", "/proof", "/inclusion"} {
+			out := t.TempDir()
+			summary, err := run(t, operator(t, history(0, 1), signers, answering(http.MethodGet, call, status)), key, out, 1)
+			if !errors.Is(err, client.ErrUnverified) || len(summary.Refusals) > 0 {
+				t.Errorf("%d for %s: %v, and the refusals %v", status, call, err, summary.Refusals)
+			}
+			if !dropped(t, out) {
+				t.Errorf("%d for %s: the acceptance was not kept", status, call)
+			}
+		}
+	}
+}
+
+func TestALaterRunBelievesNoRefusalOfWhatWasSignedFor(t *testing.T) {
+	out := t.TempDir()
+	if _, err := run(t, operator(t, history(0), signers, nil), key, out, 1); err == nil {
+		t.Fatal("there is no result")
+	}
+	for _, status := range []int{400, 409, 412, 413} {
+		url := operator(t, history(0), signers, answering(http.MethodPut, "/1", status))
+		if summary, err := run(t, url, key, out, 1); !errors.Is(err, client.ErrUnverified) || len(summary.Refusals) > 0 {
+			t.Errorf("%d: %v, and the refusals %v", status, err, summary.Refusals)
+		}
+		// Nothing was signed for other values under that ID.
+		other, edited := job(t, url, key, out), *proved().requests[2]
+		edited.ID = "1"
+		other.Input = bytes.NewReader(must(edited.MarshalJSON()))
+		if summary, err := other.Run(t.Context()); err != nil || len(summary.Refusals) != 1 {
+			t.Errorf("%d for other values: %v, and the refusals %v", status, err, summary.Refusals)
+		}
+	}
+	if !dropped(t, out) {
+		t.Error("the acceptance was not kept")
+	}
+}
+
+func TestOnlyTheSignedPartOfAnAcceptanceIsKept(t *testing.T) {
+	h, out := headerOf(1), t.TempDir()
+	signed := must(logproof.Acceptance{
+		Origin: "sliceproof/test/1", Time: time.Now(), Tenant: "alice", ID: "1", Model: h.Model, InputCommitment: h.InputCommitment,
+	}.Sign(signer))
+	url := operator(t, history(0), signers, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			w.WriteHeader(http.StatusAccepted)
+			w.Write(must(json.MarshalIndent(api.Outcome{
+				ID: "1", Status: api.Pending, ModelCommitment: h.Model, InputCommitment: h.InputCommitment,
+				Acceptance: string(signed), Saturated: receipt.Saturations{{Input: "diagnosis", Index: 3}},
+			}, "", " ")))
+		}
+		return r.Method == http.MethodPut
+	})
+	if _, err := run(t, url, key, out, 1); err == nil {
+		t.Fatal("there is no result")
+	}
+	if kept := must(os.ReadFile(filepath.Join(out, submit.AcceptancesFile))); bytes.Contains(kept, []byte("diagnosis")) {
+		t.Errorf("the folder shows what was out of range: %s", kept)
+	}
+	if !dropped(t, out) {
+		t.Error("the acceptance was not kept")
+	}
+}
+
+// The folder, while the run waits, is what a kill would leave.
+func TestAnAcceptanceIsSavedWhileItsRequestIsPending(t *testing.T) {
+	for _, held := range []string{"/card", "/receipt"} {
+		out := t.TempDir()
+		url := operator(t, history(0), signers, func(_ http.ResponseWriter, r *http.Request) bool {
+			if strings.HasSuffix(r.URL.Path, held) {
+				select {
+				case <-r.Context().Done():
+				case <-t.Context().Done():
+				}
+			}
+			return false
+		})
+		ctx, stop := context.WithTimeout(t.Context(), 14*time.Second)
+		ended := make(chan struct{})
+		go func() { defer close(ended); job(t, url, key, out, 1).Run(ctx) }()
+		for !dropped(t, out) && ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if ctx.Err() != nil {
+			t.Errorf("it is not saved while the call for %s is held", held)
+		}
+		stop()
+		<-ended
+	}
+}
+
+func TestAResultLeavesNoAcceptance(t *testing.T) {
+	out := t.TempDir()
+	must(run(t, operator(t, history(0, 1), signers, nil), key, out, 0, 1))
+	if kept, err := os.ReadFile(filepath.Join(out, submit.AcceptancesFile)); err == nil {
+		t.Errorf("the folder has %q", kept)
+	}
+}
