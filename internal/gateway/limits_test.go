@@ -132,7 +132,7 @@ func TestABodyThatNeverArrivesRecordsNothing(t *testing.T) {
 	// A wait, though, must outlast the time allowed for a body.
 	waiting := g.begin("GET /v1/requests/a?wait=600", "")
 	for _, c := range slow {
-		if response, err := http.ReadResponse(bufio.NewReader(c), nil); err != nil || response.StatusCode != 400 {
+		if response, err := http.ReadResponse(bufio.NewReader(c), nil); err != nil || response.StatusCode != http.StatusRequestTimeout {
 			t.Fatalf("a slow body got %v, %v", response, err)
 		}
 	}

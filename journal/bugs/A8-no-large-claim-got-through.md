@@ -6,6 +6,6 @@
 
 **Fix.** `Submit` has at most 2 MiB on its way, or one larger body. A call's time starts again with each 64 KiB that is sent or received. A gateway has its own limit for a body, and answered 400 when that ran out, which `submit` would have written down as "does not fit the model". It now answers 408, and the client tries again. An uplink below about a megabit a second can still be too slow for that limit.
 
-**Test.** `TestLargeRequestsAreSentAFewAtATime` and `TestACallTimesOutOnlyIfItMakesNoProgress` in `client`, and `TestASlowBodyIsNotCalledMalformed` in `internal/gateway/call`.
+**Test.** `TestLargeRequestsAreSentAFewAtATime` and `TestACallTimesOutOnlyIfItMakesNoProgress` in `client`, and `TestABodyThatNeverArrivesRecordsNothing` in `internal/gateway`, which used to expect the 400.
 
 **Cost.** Claims of over a megabyte are sent one at a time, even on a fast link. A body that is too slow gets 408, and not 400.
