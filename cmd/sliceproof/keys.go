@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/access"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 )
 
@@ -17,7 +18,7 @@ func init() {
 		Keys struct {
 			Replace replaceKeyCmd `cmd:"" logged:"" help:"Replace a key while the cluster runs."`
 			Retire  retireKeyCmd  `cmd:"" logged:"" help:"Stop a replaced key from working, once every node has the new one."`
-			Status  keysStatusCmd `cmd:"" help:"Show which nodes have their newest keys, and when their certificates expire."`
+			Status  keysStatusCmd `cmd:"" help:"Show which nodes have their newest keys, when their certificates expire, and any token that cluster.json lacks."`
 		} `cmd:"" group:"operators" help:"Replace the authority, certificates, tokens and the log's key."`
 	}{})
 }
@@ -144,6 +145,16 @@ func (c *keysStatusCmd) Run(ctx context.Context, con *console) error {
 	for _, kind := range status.Lost {
 		fmt.Fprintf(&text, "This folder's %s has been retired, and no node uses it. Run: sliceproof keys replace %[1]s --dir %s\n", kind, c.Dir)
 	}
-	con.result(status, "%s", strings.TrimSpace(text.String()))
+	strays, err := access.Strays(ctx, c.Dir)
+	if err != nil {
+		fmt.Fprintf(&text, "The tenants' tokens could not be checked: %v\n", err)
+	}
+	for _, tenant := range strays {
+		fmt.Fprintf(&text, "%s has a token that cluster.json lacks. Unless you know who has it, run: sliceproof tenant revoke %[1]s --dir %s\n", tenant, c.Dir)
+	}
+	con.result(struct {
+		*deploy.KeysStatus
+		Strays []string `json:"stray_tenants"` // null if they could not be checked
+	}{status, strays}, "%s", strings.TrimSpace(text.String()))
 	return nil
 }

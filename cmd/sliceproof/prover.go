@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/sliceproof/sliceproof/internal/access"
-	"github.com/sliceproof/sliceproof/internal/deploy"
 )
 
 func init() {
@@ -25,16 +24,19 @@ type addProverCmd struct {
 	Port int    `help:"Its port; the next is for metrics. Default: the next on that host."`
 }
 
-func (c *addProverCmd) Run(_ context.Context, con *console) error {
+func (c *addProverCmd) Run(ctx context.Context, con *console) error {
 	if c.Port < 0 || c.Port >= 65535 {
 		return usageError(errors.New("--port is out of range"))
 	}
 	if _, err := loadLayout(c.Dir); err != nil {
 		return err
 	}
-	n, err := deploy.AddProver(c.Dir, c.Host, c.Port)
+	n, unchecked, err := access.AddProver(ctx, c.Dir, c.Host, c.Port)
 	if err != nil {
 		return err
+	}
+	if unchecked != nil {
+		con.note("warning: the stores did not answer, so if this folder is an old copy, the name %s may be in use or revoked: %v", n.Name, unchecked)
 	}
 	con.result(map[string]any{"node": n}, "Added %s. With the folder %s on %s, run:\n  %s\nIt takes work as soon as it is up.",
 		n.Name, filepath.Dir(n.Config), n.Host, strings.Join(n.Argv, " "))

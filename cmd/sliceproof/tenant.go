@@ -118,7 +118,11 @@ func (c *revokeTenantCmd) Run(ctx context.Context, con *console) error {
 		untold = access.Await(ctx, o.Gateways, o.roots, token, http.StatusUnauthorized, 0)
 	}
 	noteUntold(con, untold)
-	con.result(map[string]any{"tenant": c.Name, "untold": untold}, "Revoked the token of %s.", c.Name)
+	text := fmt.Sprintf("Revoked the token of %s.", c.Name)
+	if len(untold) > 0 {
+		text = fmt.Sprintf("The stores have revoked the token of %s. The gateways named above may take it until they hear of that.", c.Name)
+	}
+	con.result(map[string]any{"tenant": c.Name, "untold": untold}, "%s", text)
 	return nil
 }
 

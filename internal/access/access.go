@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -17,10 +18,14 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/connect"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // patience outlasts an election.
 const patience = 15 * time.Second
+
+// briefPatience is for the commands that can do without the stores.
+const briefPatience = 4 * time.Second
 
 // A Change to a tenant's limits keeps whichever is nil.
 type Change struct {
@@ -29,37 +34,68 @@ type Change struct {
 }
 
 // AddTenant gives a tenant a token and limits, in the cluster whose folder is dir. A tenant that has a token
-// already keeps it. serial is the serial number of the new limits, or zero if there are none. A failure halfway
-// leaves the stores with a token that nobody has, which is harmless.
+// already keeps it. serial is the serial number of the new limits, or zero if there are none. If it fails halfway,
+// it may be run again.
 func AddTenant(ctx context.Context, dir, tenant string, change Change) (token string, serial uint64, err error) {
-	err = deploy.Edit(dir, func(l *deploy.Layout) error {
-		var changes store.Tokens
+	return addTenant(ctx, dir, tenant, change, tellStores)
+}
+
+func addTenant(
+	ctx context.Context, dir, tenant string, change Change, tell func(context.Context, string, store.Tokens) (*store.Tokens, error),
+) (token string, serial uint64, err error) {
+	err = deploy.EditInSteps(dir, func(l *deploy.Layout, save func() error) error {
+		known, err := knownTokens(ctx, dir)
+		if err != nil {
+			return err
+		}
+		changes, live := store.Tokens{}, liveTokens(known, tenant)
 		if change != (Change{}) {
-			limits, err := change.apply(ctx, dir, tenant)
-			if err != nil {
-				return err
-			}
+			limits := change.apply(known.Limits[tenant])
 			changes.Limits, serial = map[string]store.Limits{tenant: limits}, limits.Serial
 		}
 		token = l.Tenants[tenant]
-		if token == "" {
-			token = rand.Text()
-			l.Tenants[tenant], changes.Issued = token, map[string]string{cluster.HashToken(token): tenant}
-		} else if serial == 0 {
-			return fmt.Errorf("%s has a token, in cluster.json; to replace it, revoke it first", tenant)
+		has := live[cluster.HashToken(token)]
+		if !has {
+			if token != "" && !known.Revoked[cluster.HashToken(token)] {
+				return fmt.Errorf("the stores lack the token that cluster.json has for %s, as after a restore. "+
+					"A gateway that remembers it gives it back; otherwise revoke the tenant first", tenant)
+			}
+			if token = l.Unconfirmed[tenant]; token == "" || known.Revoked[cluster.HashToken(token)] {
+				token = rand.Text()
+			}
+			changes.Issued = map[string]string{cluster.HashToken(token): tenant}
 		}
-		_, err := tellStores(ctx, dir, changes)
-		return err
+		delete(live, cluster.HashToken(token))
+		switch {
+		case len(live) > 0:
+			return fmt.Errorf("%s has a token that cluster.json lacks. Either this folder is an old copy, or someone else issued it: "+
+				"to end it, revoke the tenant first", tenant)
+		case has && serial == 0:
+			return fmt.Errorf("%s has a token, in cluster.json; to replace it, revoke it first", tenant)
+		case !has:
+			// The token is saved before the stores can have it, or a second run would take it for someone else's.
+			if l.Unconfirmed == nil {
+				l.Unconfirmed = map[string]string{}
+			}
+			l.Unconfirmed[tenant] = token
+			if err := save(); err != nil {
+				return err
+			}
+		}
+		if known, err = tell(ctx, dir, changes); err != nil {
+			return err
+		}
+		if serial != 0 && known.Limits[tenant].Serial != serial {
+			return fmt.Errorf("the stores have kept other limits for %s, which were set from elsewhere", tenant)
+		}
+		l.Tenants[tenant] = token
+		delete(l.Unconfirmed, tenant)
+		return nil
 	})
 	return token, serial, err
 }
 
-func (c Change) apply(ctx context.Context, dir, tenant string) (store.Limits, error) {
-	known, err := tellStores(ctx, dir, store.Tokens{})
-	if err != nil {
-		return store.Limits{}, err
-	}
-	limits := known.Limits[tenant]
+func (c Change) apply(limits store.Limits) store.Limits {
 	// After a restore the gateways may remember a higher serial number than the stores do. Using the time keeps
 	// the new one above it.
 	limits.Serial = max(limits.Serial+1, uint64(time.Now().UnixMicro()))
@@ -69,27 +105,75 @@ func (c Change) apply(ctx context.Context, dir, tenant string) (store.Limits, er
 	if c.Models != nil {
 		limits.Models = *c.Models
 	}
-	return limits, nil
+	return limits
 }
 
-// RevokeTenant revokes every token of a tenant. It returns the one that was in cluster.json, if any.
-func RevokeTenant(ctx context.Context, dir, tenant string) (token string, err error) {
+// RevokeTenant revokes every token of a tenant. It returns one whose refusal shows that a gateway has heard of that, if
+// cluster.json had one.
+func RevokeTenant(ctx context.Context, dir, tenant string) (witness string, err error) {
 	err = deploy.Edit(dir, func(l *deploy.Layout) error {
-		hashes, err := live(ctx, dir, tenant)
+		known, err := knownTokens(ctx, dir)
 		if err != nil {
 			return err
 		}
-		if token = l.Tenants[tenant]; token != "" {
-			hashes[cluster.HashToken(token)] = true
+		hashes := liveTokens(known, tenant)
+		if token := l.Tenants[tenant]; len(hashes) == 0 || hashes[cluster.HashToken(token)] {
+			witness = token
+		}
+		for _, token := range []string{l.Tenants[tenant], l.Unconfirmed[tenant]} {
+			if token != "" {
+				hashes[cluster.HashToken(token)] = true
+			}
 		}
 		if len(hashes) == 0 {
 			return fmt.Errorf("%s has no token", tenant)
 		}
 		delete(l.Tenants, tenant)
+		delete(l.Unconfirmed, tenant)
 		_, err = tellStores(ctx, dir, store.Tokens{Revoked: hashes})
 		return err
 	})
-	return token, err
+	return witness, err
+}
+
+// Strays returns the tenants that have a token which works, and which cluster.json does not list as theirs.
+func Strays(ctx context.Context, dir string) ([]string, error) {
+	l, err := deploy.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, briefPatience)
+	defer cancel()
+	known, err := knownTokens(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	strays := []string{}
+	for hash, tenant := range known.Issued {
+		if !known.Revoked[hash] && receipt.CheckID(tenant) == nil && hash != cluster.HashToken(l.Tenants[tenant]) {
+			strays = append(strays, tenant)
+		}
+	}
+	slices.Sort(strays)
+	return slices.Compact(strays), nil
+}
+
+// AddProver is deploy.AddProver, under a name that no copy of the folder has given out or revoked. It needs no running
+// cluster: if the stores don't answer, unchecked says why, and the name is new only to this folder.
+func AddProver(ctx context.Context, dir, host string, port int) (n deploy.Node, unchecked, err error) {
+	tell := func(changes store.Tokens) (*store.Tokens, error) {
+		ctx, cancel := context.WithTimeout(ctx, briefPatience)
+		defer cancel()
+		return tellStores(ctx, dir, changes)
+	}
+	known, unchecked := tell(store.Tokens{})
+	n, err = deploy.AddProver(ctx, dir, host, port, func(name string) bool {
+		return unchecked == nil && (known.Issued[store.RevokedProver(name)] != "" || known.Revoked[store.RevokedProver(name)])
+	})
+	if err == nil && unchecked == nil {
+		_, unchecked = tell(store.Tokens{Issued: map[string]string{store.RevokedProver(n.Name): store.NoTenant}})
+	}
+	return n, unchecked, err
 }
 
 // RevokeProver revokes every certificate that a prover has had, and takes it out of the layout.
@@ -100,9 +184,9 @@ func RevokeProver(ctx context.Context, dir, name string) error {
 	})
 }
 
-// live returns the hashes of the tenant's tokens that the gateways accept. cluster.json is not enough, since a
-// token may have been deleted from it, or issued from another copy of the folder.
-func live(ctx context.Context, dir, tenant string) (map[string]bool, error) {
+// knownTokens returns what the stores know, with the tokens that the cluster was laid out with. cluster.json is not
+// enough, since a token may have been deleted from it, or issued from another copy of the folder.
+func knownTokens(ctx context.Context, dir string) (*store.Tokens, error) {
 	known, err := tellStores(ctx, dir, store.Tokens{})
 	if err != nil {
 		return nil, err
@@ -111,16 +195,23 @@ func live(ctx context.Context, dir, tenant string) (map[string]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	if hash, ok := gateway.Tenants[tenant]; ok {
-		known.Merge(store.Tokens{Issued: map[string]string{hash: tenant}})
+	all := &store.Tokens{Issued: map[string]string{}, Revoked: map[string]bool{}}
+	for tenant, hash := range gateway.Tenants {
+		all.Issued[hash] = tenant
 	}
+	all.Merge(*known)
+	return all, nil
+}
+
+// liveTokens returns the hashes of the tenant's tokens that the gateways accept.
+func liveTokens(known *store.Tokens, tenant string) map[string]bool {
 	hashes := map[string]bool{}
 	for hash, owner := range known.Issued {
 		if owner == tenant && !known.Revoked[hash] {
 			hashes[hash] = true
 		}
 	}
-	return hashes, nil
+	return hashes
 }
 
 // tellStores is store.Store.Tokens, with the operator's certificate.

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -19,6 +20,11 @@ import (
 // Edit changes dir/cluster.json, unless change fails. Edits take turns, so that
 // none is lost.
 func Edit(dir string, change func(*Layout) error) error {
+	return EditInSteps(dir, func(l *Layout, _ func() error) error { return change(l) })
+}
+
+// EditInSteps is Edit for a change that must save a part before it goes on.
+func EditInSteps(dir string, change func(l *Layout, save func() error) error) error {
 	unlock, err := durable.LockDir(dir)
 	if err != nil {
 		return err
@@ -28,7 +34,7 @@ func Edit(dir string, change func(*Layout) error) error {
 	if err != nil {
 		return err
 	}
-	if err := change(l); err != nil {
+	if err := change(l, func() error { return l.save(dir) }); err != nil {
 		return err
 	}
 	return l.save(dir)
@@ -36,8 +42,9 @@ func Edit(dir string, change func(*Layout) error) error {
 
 // AddProver lays out one more prover, on loopback if host is empty. A port of zero
 // is the next one on that host. No other node needs to be told: a prover calls the
-// gateways, and its certificate is all that they ask for.
-func AddProver(dir, host string, port int) (n Node, _ error) {
+// gateways, and its certificate is all that they ask for. Its name is one that the folder has not used,
+// and that is not taken.
+func AddProver(ctx context.Context, dir, host string, port int, taken func(name string) bool) (n Node, _ error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return n, err
@@ -57,7 +64,10 @@ func AddProver(dir, host string, port int) (n Node, _ error) {
 		if err != nil {
 			return err
 		}
-		c := &cluster.Config{Name: l.nextProver(dir), Role: cluster.Prover, Data: "data", Gateways: admin.Gateways, Deadline: admin.Deadline, MaxReplicas: admin.MaxReplicas}
+		if _, err := keys.survey(ctx); err != nil {
+			return err
+		}
+		c := &cluster.Config{Name: l.nextProver(dir, taken), Role: cluster.Prover, Data: "data", Gateways: admin.Gateways, Deadline: admin.Deadline, MaxReplicas: admin.MaxReplicas}
 		port = cmp.Or(port, l.nextPort(admin, host))
 		c.Addr = net.JoinHostPort(host, strconv.Itoa(port))
 		c.Listen, c.MetricsListen = BindAddr(c.Addr), BindAddr(moveAddr(c.Addr, "", port+1))
@@ -69,11 +79,11 @@ func AddProver(dir, host string, port int) (n Node, _ error) {
 	return n, err
 }
 
-func (l *Layout) nextProver(dir string) string {
+func (l *Layout) nextProver(dir string, taken func(string) bool) string {
 	for i := 1; ; i++ {
 		name := fmt.Sprintf("%s-%d", cluster.Prover, i)
 		_, err := os.Stat(filepath.Join(dir, name))
-		if err != nil && !slices.ContainsFunc(l.Nodes, func(n Node) bool { return n.Name == name }) {
+		if err != nil && !taken(name) && !slices.ContainsFunc(l.Nodes, func(n Node) bool { return n.Name == name }) {
 			return name
 		}
 	}

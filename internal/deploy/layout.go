@@ -63,6 +63,9 @@ type Layout struct {
 	// EnrolmentToken is also in the replicas' folder.
 	EnrolmentToken string `json:"enrolment_token"`
 
+	// Unconfirmed has, by tenant, each new token that the stores may or may not have recorded.
+	Unconfirmed map[string]string `json:"unconfirmed_tenants,omitempty"`
+
 	// Dir is the folder into which the paths lead. CopyOf lists those that it was moved or copied from, until Adopt.
 	Dir    string   `json:"dir"`
 	CopyOf []string `json:"copy_of,omitempty"`

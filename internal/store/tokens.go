@@ -36,6 +36,10 @@ func (l Limits) Allow(model string) bool {
 // RevokedProver stands for a prover in Tokens.Revoked. It goes by the name, which outlasts any one certificate.
 func RevokedProver(name string) string { return "prover " + name }
 
+// NoTenant holds, in Tokens.Issued, the RevokedProver of each prover that has been added. That keeps its name from
+// being given out twice.
+const NoTenant = "no tenant"
+
 // RetiredKey stands for a key in Tokens.Revoked, given its fingerprint.
 func RetiredKey(fingerprint string) string { return "key " + fingerprint }
 

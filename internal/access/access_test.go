@@ -1,0 +1,127 @@
+package access
+
+import (
+	"context"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func start(t *testing.T) *storetest.Cluster {
+	t.Parallel()
+	return storetest.Start(t, deploy.Plan{Tenants: 1, Provers: 1})
+}
+
+// copyOf leaves out the nodes' data.
+func copyOf(t *testing.T, dir string) string {
+	copied := t.TempDir()
+	for _, pattern := range []string{"*.*", "*/*.json"} {
+		for _, name := range must(fs.Glob(os.DirFS(dir), pattern)) {
+			must(0, os.MkdirAll(filepath.Dir(filepath.Join(copied, name)), 0o700))
+			must(0, os.WriteFile(filepath.Join(copied, name), must(os.ReadFile(filepath.Join(dir, name))), 0o600))
+		}
+	}
+	return copied
+}
+
+func add(t *testing.T, dir, tenant string, change Change) (string, error) {
+	token, _, err := AddTenant(t.Context(), dir, tenant, change)
+	return token, err
+}
+
+// tokensOf returns the hashes of the tokens that the stores have issued to a tenant, and not revoked.
+func tokensOf(t *testing.T, dir, tenant string) (hashes []string) {
+	known := must(tellStores(t.Context(), dir, store.Tokens{}))
+	for hash, owner := range known.Issued {
+		if owner == tenant && !known.Revoked[hash] {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
+}
+
+// The other token may be a thief's, which would read the newcomer's results. Or this folder is an old copy, and the
+// other token is the tenant's own, which must not be revoked unasked.
+func TestANameWithAnUnknownTokenGetsNoOther(t *testing.T) {
+	c := start(t)
+	stolen := must(add(t, copyOf(t, c.Dir), "next", Change{}))
+	if _, err := add(t, c.Dir, "next", Change{Rate: new(5)}); err == nil {
+		t.Error("a second token was issued")
+	}
+	if live := tokensOf(t, c.Dir, "next"); len(live) != 1 || live[0] != cluster.HashToken(stolen) {
+		t.Errorf("its tokens are %v", live)
+	}
+	must(add(t, c.Dir, "known", Change{}))
+	if strays := must(Strays(t.Context(), c.Dir)); len(strays) != 1 || strays[0] != "next" {
+		t.Errorf("the tenants with unknown tokens are %v", strays)
+	}
+	must(RevokeTenant(t.Context(), c.Dir, "next"))
+	must(add(t, c.Dir, "next", Change{}))
+	if strays := must(Strays(t.Context(), c.Dir)); len(strays) > 0 {
+		t.Errorf("after the revocation they are %v", strays)
+	}
+}
+
+func TestAnInterruptedAdditionCanBeRunAgain(t *testing.T) {
+	c := start(t)
+	// The stores record the token, and the command is killed before it hears of that.
+	var killed string
+	_, _, err := addTenant(t.Context(), c.Dir, "acme", Change{}, func(ctx context.Context, dir string, changes store.Tokens) (*store.Tokens, error) {
+		defer func() { killed = copyOf(t, dir) }()
+		return tellStores(ctx, dir, changes)
+	})
+	must(0, err)
+	token := must(add(t, killed, "acme", Change{}))
+	if live := tokensOf(t, killed, "acme"); len(live) != 1 || live[0] != cluster.HashToken(token) {
+		t.Errorf("its tokens are %v", live)
+	}
+}
+
+func TestAnOldCopyHandsOutNoRevokedToken(t *testing.T) {
+	c := start(t)
+	old, older := copyOf(t, c.Dir), copyOf(t, c.Dir)
+	revoked := must(RevokeTenant(t.Context(), c.Dir, "insurer-01"))
+	if must(add(t, old, "insurer-01", Change{Rate: new(5)})) == revoked {
+		t.Error("the revoked token was given as the tenant's")
+	}
+	// That the gateways refuse the revoked token would not show that they have heard of this revocation.
+	if must(RevokeTenant(t.Context(), older, "insurer-01")) == revoked || len(tokensOf(t, c.Dir, "insurer-01")) > 0 {
+		t.Error("the revocation is to be confirmed with a token that was revoked before, or has left one")
+	}
+}
+
+func TestLimitsThatDidNotTakeAreNotConfirmed(t *testing.T) {
+	c := start(t)
+	must(tellStores(t.Context(), c.Dir, store.Tokens{Limits: map[string]store.Limits{"insurer-01": {Serial: math.MaxUint64}}}))
+	if _, err := add(t, c.Dir, "insurer-01", Change{Rate: new(5)}); err == nil {
+		t.Error("the limit was confirmed, and the stores have kept another")
+	}
+}
+
+func TestAnOldCopyGivesNoProverAnothersName(t *testing.T) {
+	c := start(t)
+	old, names := copyOf(t, c.Dir), map[string]bool{}
+	for i, dir := range []string{c.Dir, c.Dir, old} {
+		n, unchecked, err := AddProver(t.Context(), dir, "", 0)
+		if err != nil || unchecked != nil || names[n.Name] {
+			t.Fatalf("added %s after %v: %v, %v", n.Name, names, err, unchecked)
+		}
+		if names[n.Name] = true; i == 0 {
+			must(0, RevokeProver(t.Context(), dir, n.Name))
+		}
+	}
+}
