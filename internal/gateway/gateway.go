@@ -17,6 +17,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,6 +56,7 @@ type gateway struct {
 	deadline time.Duration
 	log      *logger
 	stores   store.Store
+	others   []cluster.Peer // the other gateways
 
 	credentials *rpc.Credentials
 	tokens      *tokens.Table
@@ -75,6 +77,7 @@ func newGateway(
 		deadline:    config.Deadline.Duration,
 		log:         &logger{Logger: log, sometimes: rate.Sometimes{Interval: time.Second}},
 		stores:      stores,
+		others:      slices.DeleteFunc(slices.Clone(config.Gateways), func(p cluster.Peer) bool { return p.Name == config.Name }),
 		credentials: credentials,
 		tokens:      tokens.Load(config, credentials.Keys),
 		rates:       rates.New(config.Name, config.Gateways, credentials, leader),

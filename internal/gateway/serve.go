@@ -49,6 +49,7 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 func (g *gateway) peerHandler(scheduler http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", g.tokens.UnlessRevoked(scheduler))
+	g.tokens.Handle(mux)
 	g.rates.Handle(mux)
 	g.handlers.status.Handle(mux)
 	return mux
@@ -56,10 +57,13 @@ func (g *gateway) peerHandler(scheduler http.Handler) http.Handler {
 
 // readTokens learns of new changes, if the stores answer soon, and saves what has yet to be saved.
 func (g *gateway) readTokens(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	soon, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	changes, err := g.stores.Tokens(ctx, store.Tokens{})
+	changes, err := g.stores.Tokens(soon, store.Tokens{})
 	changed := err == nil && g.tokens.Merge(*changes)
+	if err != nil {
+		g.tokens.AskOthers(ctx, g.credentials, g.others)
+	}
 	g.tokens.NoteRetired()
 	if changed {
 		g.credentials.HearOfRetired(g.tokens.RetiredKeys(), true) // before Save lets the admin in
@@ -74,7 +78,7 @@ func (g *gateway) readTokens(ctx context.Context) {
 	// The stores learn of retired keys in this way. What a restore has taken from them is put back too, so that all
 	// gateways agree again.
 	if err == nil && g.tokens.AddTo(changes) {
-		if _, err := g.stores.Tokens(ctx, *changes); err == nil {
+		if _, err := g.stores.Tokens(soon, *changes); err == nil {
 			g.log.Info("gave the stores the changes to the tokens and keys that they lacked")
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestARevokedTokenStaysRevoked(t *testing.T) {
@@ -278,4 +279,47 @@ func TestAGatewayThatStartsFromAnOldFolderUsesNoRetiredKey(t *testing.T) {
 	f := h.start()
 	f.call(tokens.Admin, "GET /v1/admin/status", "").is(401)
 	f.call(alice, "GET /v1/checkpoint", "").is(503)
+}
+
+// rollBackTokens has a tenant's token revoked, and then gives gateway-1 the file of tokens that it had before.
+// It returns with the store stopped, and with that gateway's predecessor, which knew of the revocation.
+func rollBackTokens(h *harness) *gateway {
+	g := h.newGateway()
+	until(func() bool { g.readTokens(h.t.Context()); return g.tokens.Heard() })
+	old, err := os.ReadFile(g.tokens.Path())
+	h.must(err)
+	_, err = h.stores.Tokens(h.t.Context(), store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[alice]): true}})
+	h.must(err)
+	until(func() bool { g.readTokens(h.t.Context()); return g.tokens.Tenants() < len(h.Tenants) })
+	h.StopStore("store-1")
+	h.must(os.WriteFile(g.tokens.Path(), old, 0o600))
+	return g
+}
+
+func TestAGatewayWithAnOldDiskLearnsOfRevocationsFromAnother(t *testing.T) {
+	h := newHarness(t)
+	// The predecessor stands in for another gateway, under the one name that the cluster has.
+	other, config := rollBackTokens(h), h.Config("gateway-1")
+	private, err := net.Listen("tcp", config.Listen)
+	h.must(err)
+	go other.credentials.Serve(t.Context(), private, other.peerHandler(http.NotFoundHandler()))
+	g := h.newGateway()
+	g.others = config.Gateways
+	r := httptest.NewRequest("GET", "/", nil)
+	r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
+	for try := 0; g.tokens.Caller(r) != ""; try++ {
+		if try == 10 {
+			t.Fatal("the revoked token works")
+		}
+		g.readTokens(t.Context())
+	}
+}
+
+func TestAGatewayWithAnOldDiskAndNobodyToAskRefusesARevokedToken(t *testing.T) {
+	knownbug.Expect(t, "U14")
+	h := newHarness(t)
+	rollBackTokens(h)
+	if code := h.start().call(alice, "GET /v1/admin/status", "").code; code != 401 && code != 503 {
+		t.Errorf("the revoked token is taken for a tenant's: %d", code)
+	}
 }

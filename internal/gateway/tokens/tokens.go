@@ -41,7 +41,7 @@ const (
 //  2. Without the file, every tenant's token is Unsure until the stores have answered.
 //  3. Until then, so is any token that the file doesn't have.
 //
-// Merge, NoteRetired, RetiredKeys, AddTo, Save and Tenants are for one goroutine. The other methods are safe for concurrent use.
+// Merge, AskOthers, NoteRetired, RetiredKeys, AddTo, Save and Tenants are for one goroutine. The other methods are safe for concurrent use.
 type Table struct {
 	config  *cluster.Config
 	keys    func() *pki.Keys // which name the admin's tokens
@@ -134,12 +134,16 @@ func (t *Table) Merge(changes store.Tokens) bool {
 
 // NoteRetired adds the keys that the gateway's keys.json lists as retired, for Save and AddTo.
 func (t *Table) NoteRetired() {
-	retired := store.Tokens{Revoked: map[string]bool{}}
+	retired := map[string]bool{}
 	for _, fingerprint := range t.keys().Retired {
-		retired.Revoked[store.RetiredKey(fingerprint)] = true
+		retired[store.RetiredKey(fingerprint)] = true
 	}
+	t.revoke(retired)
+}
+
+func (t *Table) revoke(revoked map[string]bool) {
 	// A file that held only these would be taken for all that the stores know.
-	if t.changes.Merge(retired) && (t.loaded || t.heard) {
+	if t.changes.Merge(store.Tokens{Revoked: revoked}) && (t.loaded || t.heard) {
 		t.unsaved = true
 	}
 }
