@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,11 +63,11 @@ func (g *gateway) readTokens(ctx context.Context) {
 	changes, err := g.stores.Tokens(soon, store.Tokens{})
 	changed := err == nil && g.tokens.Merge(*changes)
 	if err != nil {
-		g.tokens.AskOthers(ctx, g.credentials, g.others)
+		g.tokens.AskOthers(ctx, g.credentials, slices.Concat(g.others, g.credentials.Stores()))
 	}
 	g.tokens.NoteRetired()
-	if changed {
-		g.credentials.HearOfRetired(g.tokens.RetiredKeys(), true) // before Save lets the admin in
+	if changed || err != nil {
+		g.credentials.HearOfRetired(g.tokens.RetiredKeys(), changed || g.tokens.Heard()) // before Save lets the admin in
 	}
 	if err := g.tokens.Save(); err != nil {
 		g.log.warnSometimes("the changes to the tokens could not be saved", "error", err)

@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
@@ -282,7 +283,7 @@ func TestAGatewayThatStartsFromAnOldFolderUsesNoRetiredKey(t *testing.T) {
 }
 
 // rollBackTokens has a tenant's token revoked, and then gives gateway-1 the file of tokens that it had before.
-// It returns with the store stopped, and with that gateway's predecessor, which knew of the revocation.
+// It returns that gateway's predecessor, which knew of the revocation.
 func rollBackTokens(h *harness) *gateway {
 	g := h.newGateway()
 	until(func() bool { g.readTokens(h.t.Context()); return g.tokens.Heard() })
@@ -291,7 +292,6 @@ func rollBackTokens(h *harness) *gateway {
 	_, err = h.stores.Tokens(h.t.Context(), store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[alice]): true}})
 	h.must(err)
 	until(func() bool { g.readTokens(h.t.Context()); return g.tokens.Tenants() < len(h.Tenants) })
-	h.StopStore("store-1")
 	h.must(os.WriteFile(g.tokens.Path(), old, 0o600))
 	return g
 }
@@ -300,11 +300,33 @@ func TestAGatewayWithAnOldDiskLearnsOfRevocationsFromAnother(t *testing.T) {
 	h := newHarness(t)
 	// The predecessor stands in for another gateway, under the one name that the cluster has.
 	other, config := rollBackTokens(h), h.Config("gateway-1")
+	h.StopStore("store-1")
 	private, err := net.Listen("tcp", config.Listen)
 	h.must(err)
 	go other.credentials.Serve(t.Context(), private, other.peerHandler(http.NotFoundHandler()))
 	g := h.newGateway()
 	g.others = config.Gateways
+	expectToLearnOfRevocation(h, g)
+}
+
+// A store that has lost its quorum still serves outcomes, which the revoked token could read.
+func TestAGatewayWithAnOldDiskLearnsOfRevocationsFromALoneStore(t *testing.T) {
+	t.Parallel()
+	c := storetest.Start(t, deploy.Plan{Stores: 3, Tenants: 2})
+	h := &harness{Cluster: c, t: t, stores: c.Client()}
+	rollBackTokens(h)
+	lone, gateway := h.Config("store-3").Self(), h.newGateway().credentials
+	until(func() bool {
+		known, err := rpc.RevokedCall.Call(t.Context(), gateway, lone, &struct{}{})
+		return err == nil && len(*known) > 0
+	})
+	h.StopStore("store-1")
+	h.StopStore("store-2")
+	expectToLearnOfRevocation(h, h.newGateway())
+}
+
+func expectToLearnOfRevocation(h *harness, g *gateway) {
+	t := h.t
 	r := httptest.NewRequest("GET", "/", nil)
 	r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
 	for try := 0; g.tokens.Caller(r) != ""; try++ {
@@ -319,6 +341,7 @@ func TestAGatewayWithAnOldDiskAndNobodyToAskRefusesARevokedToken(t *testing.T) {
 	knownbug.Expect(t, "U14")
 	h := newHarness(t)
 	rollBackTokens(h)
+	h.StopStore("store-1")
 	if code := h.start().call(alice, "GET /v1/admin/status", "").code; code != 401 && code != 503 {
 		t.Errorf("the revoked token is taken for a tenant's: %d", code)
 	}

@@ -11,24 +11,22 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 )
 
-var revokedCall = rpc.Method[struct{}, map[string]bool]{Path: "/gateway/revoked", Callers: []cluster.Role{cluster.Gateway}, MaxReply: 16 << 20}
-
 // Handle answers the other gateways.
 func (t *Table) Handle(mux *http.ServeMux) {
-	revokedCall.Handle(mux, func(context.Context, pki.Identity, *struct{}) (*map[string]bool, error) {
+	rpc.RevokedCall.Handle(mux, func(context.Context, pki.Identity, *struct{}) (*map[string]bool, error) {
 		return &t.inForce.Load().revoked, nil
 	})
 }
 
-// AskOthers takes in the revocations that other gateways know of, for Save to put into force. It is for when the stores
-// don't answer: this gateway may be cut off from them, or may have started from an old disk.
+// AskOthers takes in the revocations that other gateways and single stores know of, for Save to put into force. It is for
+// when no quorum answers: this gateway may be cut off from it, or may have started from an old disk.
 func (t *Table) AskOthers(ctx context.Context, dialer rpc.Dialer, others []cluster.Peer) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	answers := make([]*map[string]bool, len(others))
 	var calls sync.WaitGroup
 	for i, other := range others {
-		calls.Go(func() { answers[i], _ = revokedCall.Call(ctx, dialer, other, &struct{}{}) })
+		calls.Go(func() { answers[i], _ = rpc.RevokedCall.Call(ctx, dialer, other, &struct{}{}) })
 	}
 	calls.Wait()
 	for _, revoked := range answers {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,6 +85,17 @@ func (s *server) tokens(ctx context.Context, changes store.Tokens) (store.Tokens
 		}
 	}
 	return query(ctx, s, (*state.View).Tokens)
+}
+
+// revoked reads this store's own state, which may be behind.
+func (s *server) revoked(ctx context.Context, _ struct{}) (map[string]bool, error) {
+	var tokens store.Tokens
+	v := s.member.Voter()
+	err := v.Use(ctx, func(context.Context) (err error) {
+		tokens, err = voter.Read(v, (*state.View).Tokens)
+		return cmp.Or(v.Damage(), err)
+	})
+	return tokens.Revoked, err
 }
 
 // elect writes only for a request that may win. Every gateway that is not the scheduler asks all the time.

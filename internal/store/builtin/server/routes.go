@@ -44,6 +44,7 @@ func (s *server) routes() http.Handler {
 	// These are how a store finds out its incarnation and enters it, so they are answered in any.
 	mux := http.NewServeMux()
 	route(mux, s, builtin.HealthCall, s.health)
+	route(mux, s, rpc.RevokedCall, s.revoked) // no new incarnation undoes a revocation
 	route(mux, s, peers.ReportCall, s.member.Report)
 	route(mux, s, member.RoundCall, s.member.TakePart)
 	route(mux, s, member.InventoryCall, s.member.Inventory)
