@@ -8,4 +8,4 @@
 
 **Test.** `TestANewGatewayNoticesAnyLostChange` and `TestARequestIsNotConfirmedBeforeItsMarker`, in `internal/store/external`.
 
-**Cost.** Each group of acceptances waits for one write to the bucket, and leaves an object of 32 bytes there. So does a read of a pending request, if another gateway has accepted since. While the bucket can't be reached, nothing is accepted, switched or revoked with a definite answer, and a pending request is 503 as a rule. Before, acceptance went on until the backlog made it busy.
+**Cost.** Each group of acceptances waits for one write to the bucket, and leaves an object of 32 bytes there. With X4's fix too, at 5,000 accepts a second on one busy machine with a local bucket, the median went from 78 and 82 ms to 86 and 94 ms, and the p99 from 220 and 194 ms to 246 and 247 ms, in two runs of 15 s each. A read of a pending request waits for such a write too, if another gateway has accepted since. While the bucket can't be reached, nothing is accepted, switched or revoked with a definite answer, and a pending request is 503 as a rule. Before, acceptance went on until the backlog made it busy.

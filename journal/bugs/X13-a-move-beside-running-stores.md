@@ -8,4 +8,4 @@
 
 **Test.** `TestExternalStorage/the_stores_run_from_another_folder`, in `test`.
 
-**Cost.** The move waits up to 2 s for the stores' silence.
+**Cost.** The move waits up to 20 s for a store whose host is silent.

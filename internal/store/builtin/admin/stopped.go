@@ -1,14 +1,19 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
+
+// stoppedAfter is how long a store that neither answers nor refuses the connection is waited for. It may only be slow.
+const stoppedAfter = 20 * time.Second
 
 // CheckStopped returns an error if any of the cluster's stores answers, wherever it runs.
 func CheckStopped(ctx context.Context, admin *cluster.Config) error {
@@ -17,10 +22,18 @@ func CheckStopped(ctx context.Context, admin *cluster.Config) error {
 		return err
 	}
 	defer credentials.Close()
-	for _, s := range builtin.NewClient(admin, credentials).Health(ctx).Stores {
-		if s.Phase != store.Unreachable {
-			return fmt.Errorf("%s is running: stop every store first", s.Name)
-		}
+	calls, cancel := context.WithTimeout(ctx, stoppedAfter)
+	defer cancel()
+	stores := credentials.Stores()
+	running := make([]error, len(stores))
+	var asking sync.WaitGroup
+	for i, peer := range stores {
+		asking.Go(func() {
+			if _, err := builtin.HealthCall.Call(calls, credentials, peer, &builtin.None{}); err == nil {
+				running[i] = fmt.Errorf("%s is running: stop every store first", peer.Name)
+			}
+		})
 	}
-	return ctx.Err()
+	asking.Wait()
+	return cmp.Or(append(running, ctx.Err())...)
 }
