@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -39,7 +41,11 @@ type fixture struct {
 }
 
 var proved = sync.OnceValue(func() *fixture {
-	m := must(importer.Import(synth.Generate(synth.Spec{Inputs: 4, Width: 8, Layers: 2, Outputs: 1})))
+	g := must(onnx.Read(synth.Generate(synth.Spec{Inputs: 4, Width: 8, Layers: 2, Outputs: 1})))
+	// The last request alone has a value with this code, so its result has the flag of saturation.
+	input := must(importer.Import(g.Encode())).Inputs[0]
+	g.Watched = map[string][]int32{g.Nodes[0].Out[0]: {int32(math.Round(1.75/float64(input.Scale))) + int32(input.Zero)}}
+	m := must(importer.Import(g.Encode()))
 	manifest := must(proof.Compile(context.Background(), m, []int{1}, nil))
 	f := &fixture{card: manifest.Card(), batch: &receipt.Batch{Rows: 16, Slices: manifest.Card().Slices}}
 	var claims []receipt.Claim
@@ -124,6 +130,15 @@ func TestFailsOverAndDownloadsASharedProofOnce(t *testing.T) {
 	}
 	if wg.Wait(); honest.proofs.Load() != 1 {
 		t.Errorf("the proof was downloaded %d times", honest.proofs.Load())
+	}
+}
+
+func TestAResultSaysThatAnActivationSaturated(t *testing.T) {
+	c := connect(new(gateway).start(t))
+	for row, want := range map[int]receipt.Saturations{6: nil, 7: {receipt.Activation}} {
+		if got := must(c.Score(t.Context(), proved().requests[row])).Saturated; !slices.Equal(got, want) {
+			t.Errorf("row %d saturates at: %v", row, got)
+		}
 	}
 }
 

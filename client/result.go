@@ -139,7 +139,7 @@ func (c *Client) verify(ctx context.Context, s Submission, own []byte, hash rece
 		return nil, fmt.Errorf("%w: %w", ErrUnverified, err)
 	}
 	r.Result = *proved
-	r.Saturated = s.Saturated
+	r.Saturated = slices.Concat(s.Saturated, proved.Saturated)
 	if c.log != nil {
 		if err := c.includeResult(ctx, s, r); err != nil {
 			return nil, err

@@ -35,7 +35,7 @@ type Submission struct {
 	Accepted []byte
 	// Decided says that the request had an outcome already.
 	Decided bool
-	// Saturated lists the values that the model clamps. The result repeats it.
+	// Saturated lists the values that the model clamps. The result repeats it, and may add receipt.Activation.
 	Saturated receipt.Saturations
 	// Salt is the one that was sent. Whoever is to tie the receipt to the claim needs it.
 	Salt []byte

@@ -33,6 +33,8 @@ type Port struct {
 	// Joined output has none of its own, and takes those of the output before it.
 	Codes  int     `json:"codes,omitempty"`
 	Stages []Stage `json:"stages,omitempty"`
+	// With a Flag, one more code follows the last output's. Unless it is 0, an activation has saturated.
+	Flag bool `json:"flag,omitempty"`
 }
 
 // Width counts the port's values.
@@ -49,6 +51,9 @@ func Width(ports []Port) (n int) {
 	values := 0
 	for _, p := range ports {
 		values += p.Width()
+		if p.Flag {
+			n++
+		}
 		if p.Joined {
 			continue
 		}
@@ -74,7 +79,13 @@ func checkPorts(ports []Port, outputs bool) error {
 		return errors.New("a model needs an input and an output")
 	}
 	var sum portSum
-	for _, p := range ports {
+	for i, p := range ports {
+		if p.Flag {
+			if !outputs || i < len(ports)-1 {
+				return fmt.Errorf("%.80q: only the last output has a flag", p.Name)
+			}
+			sum.codes++
+		}
 		width := 1
 		for _, d := range p.Shape {
 			if d < 1 || d > (MaxWidth-sum.values)/width {

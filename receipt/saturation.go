@@ -14,7 +14,18 @@ type Saturation struct {
 	Index int    `json:"index"` // in the input's flat data
 }
 
-// Saturations lists a request's first MaxSaturations saturated values.
+// Activation stands for any value inside the model. Only a result can say that one has saturated.
+var Activation = Saturation{Index: -1}
+
+// Saturated returns what the output codes of a result add to its request's list: Activation, or nothing.
+func (c *Card) Saturated(codes []byte) Saturations {
+	if len(c.Outputs) > 0 && c.Outputs[len(c.Outputs)-1].Flag && codes[len(codes)-1] != 0 {
+		return Saturations{Activation}
+	}
+	return nil
+}
+
+// Saturations lists a request's first MaxSaturations saturated values, and then perhaps Activation.
 type Saturations []Saturation
 
 // MaxSaturations keeps the list short enough for a header or a warning.
@@ -25,6 +36,9 @@ func (list Saturations) String() string {
 	names := make([]string, len(list))
 	for i, s := range list {
 		names[i] = fmt.Sprintf("%+.40q[%d]", s.Input, s.Index)
+		if s == Activation {
+			names[i] = "an activation"
+		}
 	}
 	return strings.Join(names, ", ")
 }

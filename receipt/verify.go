@@ -27,7 +27,7 @@ type Result struct {
 	// Rows is the batch's size class, and Row the request's place in it, which is random.
 	Row  int `json:"row"`
 	Rows int `json:"rows"`
-	// Saturated is known only to a caller who has the request.
+	// Saturated names values of the input only to a caller who has the request.
 	Saturated Saturations `json:"saturated,omitempty"`
 }
 
@@ -94,6 +94,7 @@ func (v *Verifier) Verify(file []byte, e Expect) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMismatch, err)
 	}
+	result.Saturated = append(result.Saturated, r.Card.Saturated(r.Entry.Output)...)
 	return result, nil
 }
 

@@ -817,6 +817,15 @@ def code_count(port):
     return 0 if port.get("joined") else port.get("codes") or math.prod(port["shape"])
 
 
+def has_flag(ports):
+    return ports[-1].get("flag", False)
+
+
+def saturation(ports, codes):
+    """What a result says of its flag, which is the last code."""
+    return {"saturated": [{"input": "", "index": -1}]} if has_flag(ports) and codes[-1] else {}
+
+
 def output_values(port, codes):
     datatype, tables = port["datatype"], port.get("tables")
     if port.get("codes") or port.get("joined"):
@@ -886,7 +895,8 @@ def verify_receipt(receipt, model):
                  for each in card["classes"]}
     require((receipt.slices, receipt.rows) in root_keys, step, "the card has no such class")
     require(receipt.row < receipt.rows, step, "the row is outside the batch")
-    require(len(receipt.codes) == sum(map(code_count, card["outputs"])), step, "the codes do not fit the outputs")
+    require(len(receipt.codes) == sum(map(code_count, card["outputs"])) + has_flag(card["outputs"]),
+            step, "the codes do not fit the outputs")
     require(re.fullmatch(rb"[A-Za-z0-9][A-Za-z0-9._:-]{0,127}", receipt.id), step, "the ID is malformed")
     require(is_tenant(receipt.tenant), step, "the tenant is malformed")
 
@@ -908,7 +918,7 @@ def verify(data, model, tenant=None):
     require(tenant in (None, receipt.tenant.decode()), "section 3, step 4", "the receipt is for another tenant")
     return {"model_commitment": model.hex(), "tenant": receipt.tenant.decode(), "id": receipt.id.decode(),
             "input_commitment": receipt.input_commitment.hex(), "row": receipt.row, "rows": receipt.rows,
-            "outputs": outputs(card["outputs"], receipt.codes)}
+            "outputs": outputs(card["outputs"], receipt.codes)} | saturation(card["outputs"], receipt.codes)
 
 
 def read_file(path):

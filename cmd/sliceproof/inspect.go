@@ -101,6 +101,9 @@ func (r inspection) text() string {
 			fmt.Fprintf(w, "public\t%q\t%s\n", p.Name, line)
 		}
 	}
+	if r.Outputs[len(r.Outputs)-1].Flag {
+		fmt.Fprintf(w, "Each receipt also shows whether a value that the file lists under %q has saturated.\n", onnx.WatchKey)
+	}
 	if r.Salted {
 		fmt.Fprintln(w, "The file has a salt, so the card's digests can't confirm a guess at the model. Its constants still can, if the guess is of the whole file.")
 	} else {

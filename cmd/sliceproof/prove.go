@@ -63,7 +63,6 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 	if id, found := repeatedID(lines); found {
 		return fmt.Errorf("%s: two requests have the ID %q", c.Requests, id)
 	}
-	saturated := noteSaturatedLines(con, lines)
 	if err := durable.MakeDir(c.Out); err != nil {
 		return err
 	}
@@ -94,6 +93,7 @@ func (c *proveCmd) Run(ctx context.Context, con *console) error {
 		}
 	}
 
+	saturated := noteSaturatedLines(con, lines)
 	result := struct {
 		cardSummary
 		Requests       int     `json:"requests"`
@@ -187,7 +187,8 @@ func readRequests(path string, card *receipt.Card) ([]requestLine, error) {
 	return lines, nil
 }
 
-// prove proves one batch, in the smallest class that holds it, and writes its receipts.
+// prove proves one batch, in the smallest class that holds it, and writes its receipts. It notes in
+// the lines what their results say of saturation.
 func (c *proveCmd) prove(ctx context.Context, manifest *proof.Manifest, prover *proof.Prover, lines []requestLine, progress func(done, total int)) error {
 	class := manifest.Cheapest(len(lines))
 	batch := &receipt.Batch{Rows: class.Rows, Slices: class.Slices}
@@ -199,6 +200,9 @@ func (c *proveCmd) prove(ctx context.Context, manifest *proof.Manifest, prover *
 	}
 	if err := prover.ProveBatch(ctx, batch, claims, progress); err != nil {
 		return err
+	}
+	for i, entry := range batch.Entries {
+		lines[i].claim.Saturated = append(lines[i].claim.Saturated, manifest.Card().Saturated(entry.Output)...)
 	}
 	tree, errs := batch.Tree(manifest.Card()), make([]error, len(lines))
 	parallel.For(len(lines), func(row int) {

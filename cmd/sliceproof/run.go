@@ -37,7 +37,6 @@ func (c *runCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
-	noteSaturatedLines(con, lines)
 	const rows = 4096 // bounds the memory of a wide model's activations
 	var results []unprovedResult
 	for batch := range slices.Chunk(lines, rows) {
@@ -49,6 +48,7 @@ func (c *runCmd) Run(ctx context.Context, con *console) error {
 			inputs[k] = line.claim.Codes
 		}
 		for k, codes := range m.Run(inputs) {
+			batch[k].claim.Saturated = append(batch[k].claim.Saturated, card.Saturated(codes)...)
 			result := unprovedResult{batch[k].id, batch[k].claim.Commitment(), card.Dequantize(codes), batch[k].claim.Saturated}
 			if con.json {
 				results = append(results, result)
@@ -57,6 +57,7 @@ func (c *runCmd) Run(ctx context.Context, con *console) error {
 			}
 		}
 	}
+	noteSaturatedLines(con, lines)
 	if con.json {
 		con.result(map[string]any{"results": results}, "")
 	}

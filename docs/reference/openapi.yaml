@@ -637,7 +637,7 @@ components:
         error: {type: string, description: If it failed.}
         acceptance: {type: string, description: "Only in the 202 of a PUT: a note, signed by the log's key, that the request was recorded."}
         saturated:
-          description: "Only in the 202 of a PUT: the first 16 values that lie outside the model's range."
+          description: "In the 202 of a PUT, the first 16 values that lie outside the model's range. If it is done, the index -1 of no input says that an activation saturated."
           type: array
           items: {type: object, required: [input, index], properties: {input: {type: string}, index: {type: integer}}}
       additionalProperties: false
@@ -677,7 +677,7 @@ components:
             receipt: {type: string, description: Its path.}
             ids: {type: string, description: "With several rows, their IDs."}
             saturated_rows: {type: string, description: "With several rows, those that have a value outside the model's range."}
-            saturated: {type: string, description: "The first 16 values that lie outside the model's range, if any do."}
+            saturated: {type: string, description: "The first 16 values that lie outside the model's range, if any do, and whether an activation saturated."}
       additionalProperties: false
     Model:
       type: object

@@ -62,9 +62,10 @@ type Outcome struct {
 	InputCommitment receipt.Digest   `json:"input_commitment"`
 	Outputs         []receipt.Tensor `json:"outputs,omitempty"`
 	Error           string           `json:"error,omitempty"`
-	// Saturated is only in the 202 of a submission, since no gateway keeps the values.
+	// Saturated names inputs only in the 202 of a submission, since no gateway keeps the values. Once the
+	// request is done, it has receipt.Activation if the result says so.
 	Saturated receipt.Saturations `json:"saturated,omitempty"`
-	// Acceptance is only there too. It is a note that the log's key has signed.
+	// Acceptance is only in that 202. It is a note that the log's key has signed.
 	Acceptance string `json:"acceptance,omitempty"`
 }
 

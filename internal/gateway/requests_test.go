@@ -298,6 +298,18 @@ func TestASaturatedValueIsNamedToItsSender(t *testing.T) {
 	g.call(alice, "POST /v2/models/fraud/infer", infer).is(200, `"saturated":"\"x\"[1]"`)
 }
 
+func TestASaturatedActivationIsNamedInTheResult(t *testing.T) {
+	h := newHarness(t)
+	// The second code that finish gives is then the flag.
+	g, card := h.start(), h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{1, 2}, Scale: 0.5, Zero: 128},
+		[]receipt.Port{{Name: "y", Datatype: "FP32", Shape: []int{1, 1}, Scale: 0.25, Flag: true}})
+	g.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	h.finish(card, nil, "a")
+	g.call(alice, "GET /v1/requests/a", "").is(200, `"saturated":[{"input":"","index":-1}]`)
+	infer := strings.Replace(claim("1, 2"), "{", `{"id": "a", `, 1)
+	g.call(alice, "POST /v2/models/fraud/infer", infer).is(200, `"saturated":"an activation"`)
+}
+
 func TestAReleasedResultIsFoundWithoutTheStores(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(2)

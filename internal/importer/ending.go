@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -23,12 +24,12 @@ func (im *importer) then(x *activation, dims []int, typ onnx.Type, more ...recei
 		}
 		e.tensor, e.stages, e.labels = source.tensor, stages, source.labels
 	} else {
-		c, err := im.codes(x)
+		t, scale, err := im.lastIntegers(x)
 		if err != nil {
 			return nil, err
 		}
-		e.tensor, e.stages = im.b.Write(c.plus(0))
-		e.stages = append(e.stages, stage("Mul", c.scale))
+		e.tensor, e.stages = im.b.Write(t)
+		e.stages = append(e.stages, stage("Mul", scale))
 	}
 	e.stages = append(e.stages, more...)
 	if len(e.stages) >= maxTerms {
@@ -37,12 +38,31 @@ func (im *importer) then(x *activation, dims []int, typ onnx.Type, more ...recei
 	return &activation{dims, typ, e}, nil
 }
 
+// lastIntegers returns the integers that stages take for x, along one axis, and their scale.
+func (im *importer) lastIntegers(x *activation) (t model.TensorID, scale float32, err error) {
+	take := im.codes
+	if x.isWideSum() {
+		take = func(value) (*codes, error) { return im.integers(x) }
+	}
+	c, err := take(x)
+	if err != nil {
+		return 0, 0, err
+	}
+	t = c.plus(0)
+	// The card shows a range's least value, and that of a sum would tell of the weights. This range holds the true one.
+	round := tensor.Range{Lo: 1 - model.MaxSpread, Hi: model.MaxSpread - 1}
+	if x.isWideSum() && im.b.Range(t).Within(round) {
+		t = im.b.BoundedSum(round, im.b.Shape(t), tensor.Times(1, im.b.Whole(t)))
+	}
+	return t, c.scale, nil
+}
+
 // wideTail leaves a function of one wide tensor to the verifier, since its table would be too long for a card. It returns
 // any other activation as it is.
 func (im *importer) wideTail(x *activation) *activation {
 	p := compile(x.expr)
 	leaves := slices.DeleteFunc(slices.Clone(p.terms), func(t term) bool { return t.kind == call || t.kind == literal })
-	if len(leaves) != 1 || leaves[0].kind != held && leaves[0].kind != joined {
+	if len(leaves) != 1 || leaves[0].kind != held && leaves[0].kind != joined && !leaves[0].isWideSum() {
 		return x
 	}
 	last, err := im.then(&activation{x.dims, onnx.Float, leaves[0].expr}, x.dims, onnx.Float)

@@ -75,6 +75,9 @@ type importer struct {
 	distributions map[model.TensorID]distribution // the codes of softmaxes
 	counted       map[*onnx.Tensor]bool           // among the parameters
 	parameters    int
+
+	watched int             // how many of the graph's watched values have been computed
+	flag    *model.TensorID // 1 if any of those has saturated; nil if none can
 }
 
 func newImporter(g *onnx.Graph, batch int) *importer {
@@ -160,8 +163,9 @@ func (im *importer) apply(n *onnx.Node) error {
 	if err != nil {
 		// If the node would do on quantized inputs, its outputs' shapes are known, and the nodes after it can be checked.
 		_ = im.compute(n, op, mapped(in, im.standIn))
+		return err
 	}
-	return err
+	return im.watch(n)
 }
 
 // standIn returns a quantized value of the same shape as one of floats.
@@ -191,6 +195,9 @@ func (im *importer) compute(n *onnx.Node, op operator, in []value) error {
 	outs, several := out.([]value)
 	if !several {
 		outs = []value{out}
+	}
+	if y, ok := out.(*activation); ok && y.kind == accumulated && slices.ContainsFunc(in, isWide) {
+		y.product.wide = true
 	}
 	return im.define(n, outs[:min(len(outs), len(n.Out))])
 }

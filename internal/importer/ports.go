@@ -105,6 +105,12 @@ func (im *importer) finish() (*model.Model, error) {
 		}
 		ports[1], tensors[1] = append(ports[1], port), append(tensors[1], t)
 	}
+	if im.watched < len(im.graph.Watched) {
+		return nil, errWatched
+	}
+	if im.flag != nil && ports[1] != nil {
+		ports[1][len(ports[1])-1].Flag, tensors[1] = true, append(tensors[1], *im.flag)
+	}
 	for _, in := range im.inputs {
 		if in.tensors == nil {
 			// No output depends on it. A port must have a code, so it gets one that is always 0.
@@ -142,7 +148,7 @@ func (im *importer) declareOutput(name string) (port receipt.Port, t model.Tenso
 		x = &activation{x.dims, x.typ, im.integersOf(x.expr)} // quantize_static leaves a last ReduceSum in floats
 	}
 	c, err := im.codes(x)
-	if err != nil && x.contains(func(e *expr) bool { return e.kind == held && im.span(e).Len() > tensor.Byte.Len() }) {
+	if err != nil && x.contains(func(e *expr) bool { return e.kind == held && im.span(e).Len() > tensor.Byte.Len() || e.isWideSum() }) {
 		x = im.wideTail(x)
 	}
 	switch {

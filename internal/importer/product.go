@@ -17,6 +17,7 @@ type product struct {
 	bias   []int64 // nil, or one for each channel
 	biased bool    // whether the graph has added one
 	pooled bool    // whether it has no weights
+	wide   bool    // whether it is of 16-bit codes
 
 	// multiplier, if set, replaces the usual fl(scale / y) for an output scale y.
 	multiplier func(y float32) float32

@@ -28,6 +28,15 @@ func (im *importer) integers(x *activation) (*codes, error) {
 	return &codes{im, x.dims, scale, im.integersOf(x.expr)}, nil
 }
 
+// isWide reports whether a value is 16-bit codes, or a product of them.
+func isWide(v value) bool {
+	x, ok := v.(*activation)
+	return ok && x.contains(func(e *expr) bool { return e.wide || e.isWideSum() })
+}
+
+// isWideSum reports whether e is a product that an output may hold as it is, with nothing rounded or clamped.
+func (e *expr) isWideSum() bool { return e.kind == accumulated && e.product.wide && len(e.scales) == 1 }
+
 // int32Constant returns a value if it is dequantized from int32, with one scale.
 func int32Constant(v value) (*constant, bool) {
 	c, ok := v.(*constant)

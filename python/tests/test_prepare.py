@@ -1,7 +1,11 @@
 """Tests of sliceproof.prepare. They need the program sliceproof, on the PATH or in SLICEPROOF_BIN."""
 
+import json
 import logging
+import math
 import os
+import subprocess
+import sys
 import tempfile
 import unittest
 import warnings
@@ -19,6 +23,9 @@ import sliceproof
 
 ZOO = Path(os.environ.get("FLOAT_MODELS", Path(__file__).parent / "zoo"))
 random = np.random.default_rng(0)
+onnxruntime.set_default_logger_severity(3)  # it would warn of every constant that a model doesn't use
+
+known_bug = (lambda test: test) if os.environ.get("SLICEPROOF_KNOWN_BUGS_FAIL") == "1" else unittest.expectedFailure
 
 
 def normal(*shape):
@@ -132,7 +139,9 @@ class PrepareTest(unittest.TestCase):
     def test_an_output_that_says_nothing_is_reported(self):
         # Its error is tiny beside its size, and all of its spread.
         model = self.model(
-            "(float[N, 5] x) => (float[N, 1] y) { z = MatMul(x, w) y = Add(z, b) }", w=normal(5, 1), b=np.float32(1e5)
+            "(float[N, 5] x) => (float[N, 1] y) { z = MatMul(x, w) a = Add(z, b) y = Abs(a) }",
+            w=normal(5, 1),
+            b=np.float32(1e5),
         )
         with self.assertWarnsRegex(UserWarning, "of its spread"):
             report = sliceproof.prepare(model, {"x": normal(200, 5)}, self.out, quiet=True)
@@ -298,6 +307,117 @@ class PrepareTest(unittest.TestCase):
                 model = self.model("(int64[N, 1] x) => (float[N, 1] y) { %s y = Cast<to = 1>(r) }" % nodes, k=k)
                 self.accurate(model, {"x": random.integers(-16_000_000, 16_000_000, (200, 1))}, bits=16)
                 self.agrees(model, {"x": x}, atol=0.01)
+
+    def costs(self, rest, **constants):
+        """A model of two kinds of claim and an age. The last of each kind is dear, and is in no sample."""
+        text = """(int64[N, 2] kinds, float[N, 1] age) => (float[N, 1] y) {
+            e = Gather(one_hot, kinds) f = Flatten(e) x = Concat<axis = 1>(f, age) %s }"""
+        samples = {"kinds": random.integers(0, 3, (400, 2)), "age": normal(400, 1)}
+        rare = {"kinds": np.array([[3, 0], [1, 3], [3, 3]]), "age": normal(3, 1)}
+        return self.model(text % rest, one_hot=np.eye(4, dtype=np.float32), **constants), samples, rare
+
+    def test_a_category_that_no_sample_has_is_scored(self):
+        w = np.float32([300, 1500, 2500, 90000, 0, 100, 700, 40000, 90])[:, None]
+        hidden = {"v": w * np.abs(normal(1, 6)) + 50 * normal(9, 6), "u": np.abs(normal(6, 6)), "w": np.abs(normal(6, 1))}
+        # The limits are about what the ordinary rows get if no room is left for the dear ones.
+        for rest, constants, limit in [
+            ("y = MatMul(x, w)", {"w": w}, 0.0015),
+            ("z = MatMul(x, w) y = Exp(z)", {"w": w / 15000}, 0.0018),
+            ("a = MatMul(x, v) b = Relu(a) c = MatMul(b, u) d = Relu(c) y = MatMul(d, w)", hidden, 0.005),
+        ]:
+            with self.subTest(rest):
+                model, samples, rare = self.costs(rest, **constants)
+                self.accurate(model, samples, limit)
+                self.agrees(model, rare, rtol=0.002)
+
+    def scores_any_byte(self, dtype, nodes, most):
+        text = "(%s[N, 6] x) => (float[N, 1] y) { f = Cast<to = 1>(x) %s }" % (dtype.__name__, nodes)
+        model = self.model(text, v=normal(6, 6), w=np.abs(normal(6, 1)))
+        self.accurate(model, {"x": random.integers(0, most + 1, (400, 6))}, 0.006)
+        corners = random.choice([np.iinfo(dtype).min, np.iinfo(dtype).max], (300, 6))
+        self.agrees(model, {"x": corners.astype(dtype)}, rtol=0.003, atol=1)
+
+    def test_any_byte_is_scored(self):
+        hidden = "a = MatMul(f, v) b = Relu(a) y = MatMul(b, w)"
+        for dtype in (np.uint8, np.int8):
+            for nodes, most in (("y = MatMul(f, w)", 1), ("y = MatMul(f, w)", 4), (hidden, 4)):
+                with self.subTest(dtype=dtype, nodes=nodes, most=most):
+                    self.scores_any_byte(dtype, nodes, most)
+
+    @known_bug  # known bug A2: 16 bits can't hold both, so the large ones are clamped, and reported as saturated
+    def test_a_hidden_layer_scores_bytes_that_are_hundreds_of_times_the_samples(self):
+        self.scores_any_byte(np.uint8, "a = MatMul(f, v) b = Abs(a) y = MatMul(b, w)", 1)
+
+    def test_a_poisson_model_scores_all_inputs_that_are_in_range(self):
+        model, samples = ZOO / "poisson-sklearn.onnx", np.load(ZOO / "poisson-sklearn.npz")
+        self.accurate(model, samples, 0.005)
+        corners = random.choice([-1, 1], (300, 6)) * 1.2 * np.minimum(samples["X"].max(0), -samples["X"].min(0))
+        self.agrees(model, {"X": corners.astype(np.float32)}, rtol=0.02)
+
+    def test_an_activation_that_saturates_is_reported(self):
+        # Each input is in range, but no sample has them all on one side.
+        text = "(float[N, 100] x) => (float[N, 1] y) { a = MatMul(x, v) b = Relu(a) y = MatMul(b, w) }"
+        model = self.model(text, v=np.ones((100, 2), np.float32), w=np.ones((2, 1), np.float32))
+        self.accurate(model, {"x": normal(400, 100)})
+        x = np.float32([[0.1] * 100, [-3] * 100, [3] * 100])
+        self.agrees(model, {"x": x[:2]}, atol=0.5)
+        with self.assertWarnsRegex(UserWarning, "1 of 3 rows have values outside"):
+            sliceproof.run(self.out, {"x": x})
+        with self.assertWarnsRegex(UserWarning, "1 of 3 rows have values outside"):
+            proofs = sliceproof.prove(self.out, {"x": x}, self.folder / "receipts", slices=1)
+        verifier = [sys.executable, "-B", Path(__file__).parents[2] / "reference/verify.py", "--model", proofs.commitment]
+        result = json.loads(subprocess.check_output([*verifier, proofs.receipts[2]]))
+        self.assertEqual(result["saturated"], [{"input": "", "index": -1}])
+
+    def test_a_category_that_there_is_no_room_for_is_reported(self):
+        v = np.float32([1, 2, 3, 4, 0, 1, 2, 3, 1])[:, None] * np.abs(normal(1, 6))
+        rest = "a = MatMul(x, v) b = Exp(a) y = MatMul(b, w)"
+        model, samples, rare = self.costs(rest, v=v * np.float32([[0.1], [0.1], [0.1], [3]] * 2 + [[0.1]]), w=np.abs(normal(6, 1)))
+        self.assertIn("rare ones may saturate", str(self.accurate(model, samples)))
+        with self.assertWarnsRegex(UserWarning, "3 of 3 rows have values outside"):
+            sliceproof.run(self.out, rare)
+
+    def test_an_integer_that_float32_lacks_is_refused(self):
+        text = "(int64[N, 1] x) => (float[N, 1, 1] y) { %s e = Gather(table, i) y = MatMul(e, w) }"
+        constants = {"table": normal(1000, 4), "w": normal(4, 1), "k": 1000, "prime": 31, "day": 16_777_217}
+        for nodes, most, beyond in [
+            ("i = Mod(x, k)", 16_000_000, 20_000_001),
+            ("h = Mul(x, prime) i = Mod(h, k)", 500_000, 600_001),
+            ("b = Less(x, day) i = Cast<to = 7>(b)", 16_000_000, 16_777_216),
+        ]:
+            with self.subTest(nodes):
+                model = self.model(text % nodes, **constants)
+                self.accurate(model, {"x": random.integers(0, most, (400, 1))}, math.inf)
+                self.agrees(model, {"x": random.integers(0, most, (50, 1))}, atol=0.05)
+                with self.assertRaisesRegex(sliceproof.Refused, r'input "x": data\[0\]'):
+                    sliceproof.run(self.out, {"x": np.array([[beyond]])})
+                with self.assertRaisesRegex(sliceproof.Refused, "beyond 2\\^24"):
+                    sliceproof.prepare(model, {"x": np.full((8, 1), beyond)}, self.out)
+
+    def test_a_computed_index_counts_from_the_end_or_is_reported(self):
+        text = """(int64[N, 1] a, int64[N, 1] b) => (float[N, 1, 1] y) {
+            m = Mul(a, k) i = Add(m, b) e = Gather(table, i) y = MatMul(e, w) }"""
+        model = self.model(text, k=100, table=normal(1000, 4), w=normal(4, 1))
+        self.accurate(model, {"a": random.integers(0, 10, (400, 1)), "b": random.integers(0, 100, (400, 1))})
+        self.agrees(model, {"a": np.array([[-1], [0], [0], [9]]), "b": np.array([[4], [-1], [0], [99]])}, atol=0.05)
+        with self.assertWarnsRegex(UserWarning, "outside the model's range"):
+            sliceproof.run(self.out, {"a": np.array([[10]]), "b": np.array([[0]])})
+
+    def test_a_negative_index_into_an_activation_counts_from_the_end(self):
+        text = "(float[N, 2, 3] x, int64[N, 2, 1] i) => (float[N, 2, K] y) { h = Tanh(x) %s }"
+        for node in ("y = GatherElements<axis = 2>(h, i)", "u = ReduceMax(h, last) y = ScatterElements<axis = 2>(h, i, u)"):
+            with self.subTest(node):
+                model = self.model(text % node, last=[2])
+                self.accurate(model, {"x": normal(200, 2, 3), "i": random.integers(0, 3, (200, 2, 1))})
+                self.agrees(model, {"x": normal(50, 2, 3), "i": random.integers(-3, 3, (50, 2, 1))}, atol=0.05)
+                with self.assertRaisesRegex(sliceproof.Refused, "out of range"):
+                    sliceproof.run(self.out, {"x": normal(1, 2, 3), "i": np.array([[[3], [0]]])})
+
+    def test_a_fraction_is_refused_where_every_sample_is_0_or_1(self):
+        model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.float32([[100], [7]]))
+        self.accurate(model, {"x": random.integers(0, 2, (200, 2))})
+        with self.assertRaisesRegex(sliceproof.Refused, r"data\[1\].* 0.4"):
+            sliceproof.run(self.out, {"x": np.float32([[1, 0.4]])})
 
     def test_codes_may_have_their_type_in_an_attribute(self):
         text = """(float[N, 2] x) => (float[N, 1] y) {

@@ -95,7 +95,7 @@ func randomCard(r *rand.Rand) *receipt.Card {
 		Outputs: []receipt.Port{
 			{Name: "w", Datatype: small(), Shape: shape, Scale: 0.3, Zero: 9, Values: tables},
 			{Name: "x", Datatype: wide(), Shape: shape, Codes: 4, Stages: randomStages(r)},
-			{Name: "y", Datatype: "BYTES", Shape: shape, Joined: true, Stages: randomStages(r), Vocabulary: []string{"pay", "é"}},
+			{Name: "y", Datatype: "BYTES", Shape: shape, Joined: true, Stages: randomStages(r), Vocabulary: []string{"pay", "é"}, Flag: len(tables) > 0},
 		},
 	}
 }
@@ -174,6 +174,7 @@ func agreeOnPorts(t *testing.T, r *rand.Rand, cards []*receipt.Card, requests []
 		Codes, Raw string // empty if the request is refused
 		Saturated  bool
 		Outputs    []receipt.Tensor
+		Flag       receipt.Saturations
 	}
 	var questions []question
 	var want, got []answer
@@ -185,7 +186,7 @@ func agreeOnPorts(t *testing.T, r *rand.Rand, cards []*receipt.Card, requests []
 		for i := range output {
 			output[i] = byte(r.IntN(oneOf(r, 3, 256)))
 		}
-		a := answer{Outputs: card.Dequantize(output)}
+		a := answer{Outputs: card.Dequantize(output), Flag: card.Saturated(output)}
 		if request, err := receipt.ParseRequest(requests[n]); err == nil && cmp.Or(request.ID, "claim") == "claim" {
 			if claim, err := card.Quantize(request); err == nil {
 				a.Codes, a.Raw, a.Saturated = hex.EncodeToString(claim.Codes), claim.Raw.String(), len(claim.Saturated) > 0

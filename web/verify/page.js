@@ -86,7 +86,7 @@ function show({ kind, detail, result, logged }, milliseconds) {
   }
   if (kind === "verified") {
     if (result.saturated) {
-      const values = result.saturated.map((s) => `${ascii(s.input)}[${s.index}]`).join(", ");
+      const values = result.saturated.map((s) => s.index < 0 ? "an activation" : `${ascii(s.input)}[${s.index}]`).join(", ");
       $("verdict").append(html("p", {},
         `The claim is outside the model's range at ${values}. The model saw the nearest value inside it.`));
     }

@@ -174,7 +174,7 @@ func describeRows(rows []row) map[string]string {
 		o := r.outcome
 		ids, receipts = append(ids, o.ID), append(receipts, "/v1/requests/"+o.ID+"/receipt")
 		models, inputs = append(models, o.ModelCommitment.String()), append(inputs, o.InputCommitment.String())
-		if len(r.saturated) > 0 {
+		if len(r.saturated)+len(o.Saturated) > 0 {
 			saturated = append(saturated, fmt.Sprint(i))
 		}
 	}
@@ -182,7 +182,7 @@ func describeRows(rows []row) map[string]string {
 	if len(rows) > 1 {
 		parameters["ids"], parameters["saturated_rows"] = join(ids), join(saturated)
 	} else if len(saturated) > 0 {
-		parameters["saturated"] = rows[0].saturated.String()
+		parameters["saturated"] = slices.Concat(rows[0].saturated, rows[0].outcome.Saturated).String()
 	}
 	return parameters
 }

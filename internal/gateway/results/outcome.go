@@ -42,7 +42,8 @@ func (r *Reader) Outcome(ctx context.Context, status store.Status) (api.Outcome,
 		if err != nil {
 			return api.Outcome{}, err
 		}
-		o.Status, o.Outputs = api.Done, b.Card.Dequantize(b.Entries[status.Row].Output)
+		codes := b.Entries[status.Row].Output
+		o.Status, o.Outputs, o.Saturated = api.Done, b.Card.Dequantize(codes), b.Card.Saturated(codes)
 	}
 	return o, nil
 }

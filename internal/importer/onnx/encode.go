@@ -1,6 +1,7 @@
 package onnx
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,6 +35,10 @@ func (g *Graph) Encode() []byte {
 	}
 	if g.Salt != "" {
 		m.MetadataProps = []*pb.StringStringEntryProto{{Key: new(SaltKey), Value: &g.Salt}}
+	}
+	if g.Watched != nil {
+		text, _ := json.Marshal(g.Watched)
+		m.MetadataProps = append(m.MetadataProps, &pb.StringStringEntryProto{Key: new(WatchKey), Value: new(string(text))})
 	}
 	file, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
 	if err != nil {

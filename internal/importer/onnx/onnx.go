@@ -23,8 +23,11 @@ const (
 	ML        = "ai.onnx.ml"    // trees, linear models and preprocessing
 )
 
-// SaltKey is the key in a model's metadata whose value is Graph.Salt. All other metadata is ignored.
-const SaltKey = "sliceproof.salt"
+// These keys in a model's metadata give Graph.Salt, and Graph.Watched as JSON. All other metadata is ignored.
+const (
+	SaltKey  = "sliceproof.salt"
+	WatchKey = "sliceproof.watch"
+)
 
 // A Graph is a model file's main graph. One from Read holds only the constants and nodes that an output depends on.
 type Graph struct {
@@ -34,6 +37,9 @@ type Graph struct {
 	Nodes           []*Node   // each comes after those that it reads
 	Declared        []Value   // what else the file says of values' types and shapes
 	Salt            string
+	// Watched maps some quantized values to the integers at which they have saturated. They count as outputs do for
+	// which nodes the graph holds.
+	Watched map[string][]int32
 }
 
 // A Value is a name with a type and a shape.

@@ -1,8 +1,10 @@
 package onnx
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"unicode/utf8"
 
@@ -68,13 +70,20 @@ func (r *reader) readHeader(m *pb.ModelProto) error {
 		r.functions[op] = true
 	}
 	for _, entry := range m.MetadataProps {
-		if entry.GetKey() != SaltKey {
-			continue
+		switch entry.GetKey() {
+		case SaltKey:
+			if r.graph.Salt != "" || entry.GetValue() == "" {
+				return invalid("its salt is empty, or given twice")
+			}
+			r.graph.Salt = entry.GetValue()
+		case WatchKey:
+			if r.graph.Watched != nil || json.Unmarshal([]byte(entry.GetValue()), &r.graph.Watched) != nil || r.graph.Watched == nil {
+				return invalid("its %s is given twice, or doesn't map names to lists of integers", WatchKey)
+			}
+			if slices.ContainsFunc(slices.Collect(maps.Values(r.graph.Watched)), func(ends []int32) bool { return len(ends) > 2 }) {
+				return invalid("its %s gives a value more than two ends", WatchKey)
+			}
 		}
-		if r.graph.Salt != "" || entry.GetValue() == "" {
-			return invalid("its salt is empty, or given twice")
-		}
-		r.graph.Salt = entry.GetValue()
 	}
 	return nil
 }
@@ -184,8 +193,9 @@ func readValue(p *pb.ValueInfoProto) Value {
 }
 
 func (r *reader) visitOutputs(*pb.ModelProto) error {
-	for _, v := range r.graph.Outputs {
-		err := r.visit(v.Name)
+	names := mapped(r.graph.Outputs, func(v Value) string { return v.Name })
+	for _, name := range append(names, slices.Sorted(maps.Keys(r.graph.Watched))...) {
+		err := r.visit(name)
 		if err != nil {
 			return err
 		}

@@ -76,7 +76,9 @@ def quantize(source):
     preparation = Preparation(onnx.load(source), np.load(source.with_suffix(".npz")))
     requests, calibration = np.split(np.arange(preparation.rows), [REQUESTS])
     other = [Precision(8), Precision(12), Precision(16, split=True)][zlib.crc32(source.name.encode()) % 3]
-    for precision, model in preparation.candidates(calibration, [Precision(16), other]):
+    statistics = preparation.statistics(calibration)
+    for precision in (Precision(16), other):
+        model = preparation.quantize(statistics, precision)
         write(out / f"{source.stem}.{'split' if precision.split else precision.bits}.onnx", model, preparation, requests)
     for form in (QuantFormat.QDQ, QuantFormat.QOperator) if source.stem in STATIC else ():
         path = out / f"{source.stem}.{form.name}.onnx"

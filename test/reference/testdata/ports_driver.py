@@ -10,7 +10,8 @@ import verify_claim
 
 def answer(case):
     card = verify.parse_card(case["Card"])
-    result = {"Outputs": verify.outputs(card["outputs"], base64.b64decode(case["Output"]))}
+    output = base64.b64decode(case["Output"])
+    result = {"Outputs": verify.outputs(card["outputs"], output), "Flag": verify.saturation(card["outputs"], output).get("saturated")}
     try:
         with verify.rejecting_malformed():
             request_id, salt, tensors = verify_claim.parse_request(base64.b64decode(case["Request"]))

@@ -1,17 +1,19 @@
 """From a float model to a file that sliceproof can prove (docs/guides/prepare.md).
 
-convert.py reduces the model to a plain graph, calibrate.py finds that graph's ranges, and quantize.py writes it out.
+convert.py reduces the model to a plain graph, calibrate.py and extremes.py find its ranges, and quantize.py writes it out.
 Nothing here is trusted: the result is an ordinary ONNX file, and that file is what is approved and committed to.
 """
 
 import copy
 import json
+import math
 import os
 import secrets
 import sys
 import tempfile
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -21,18 +23,22 @@ from numpy.typing import ArrayLike
 from onnx import helper, inliner
 
 from .. import _program, _tensors
-from . import batch, ports, quantized
-from .calibrate import calibrate
-from .convert import convert
+from . import batch, guards, ports, quantized
+from .calibrate import Statistics, calibrate
+from .convert import Scope, convert
+from .extremes import find_extremes
 from .graph import Array, Tensor, Unsupported, ancestors
 from .quantize import Precision, Quantizer
 from .report import Accuracy, Report, compare
-from .writer import Program, session
+from .writer import WATCH, Program, session
 
 # A precision is taken if it beats the targets by this factor. The first margins are wide, since the samples are few and
 # more bits cost little. The last are narrow, since split products double the weights that a batch pays for.
 _MARGINS = {Precision(8): 10, Precision(12): 10, Precision(16): 1.25, Precision(16, split=True): 1}
 _MAX_HELD_OUT = 20_000
+_FEW_WEIGHTS = 1 << 20  # so many cost a batch little, even if they are doubled
+_SOME_REACH = 16
+_INEXACT = "it hashes, compares or looks up integers beyond 2^24: do that before sending the request"
 
 
 class Preparation:
@@ -55,26 +61,33 @@ class Preparation:
         )
         self.original = _loaded(model)
         if any(x.fixed_batch > 1 for x in self.inputs):
-            self.results, self.batch_axes = self._convert_batch(model)
+            self.results, self.guards, self.batch_axes = self._convert_batch(model)
         else:
-            self.results = _checked(convert(model, {x.value.name: (x.tensor, x.samples.dtype) for x in self.inputs}))
+            self.results, self.guards = _converted(model, {x.value.name: (x.tensor, x.samples.dtype) for x in self.inputs})
             self.batch_axes = ports.batch_axes(self.original, self.inputs, self.results)
         self.numeric = [ports.numeric(result) for result in self.results]
         if any(x.tensor.integer and np.abs(x.samples.astype(np.float64)).max() > 1 << 24 for x in self.inputs):
             if any(t.raw and t.op in ("Floor", "Lookup", "Equal") for t in ancestors(self.numeric)):
-                raise Unsupported("it hashes or looks up integers beyond 2^24: do that before sending the request")
+                raise Unsupported(_INEXACT)
+        if self.guards:
+            checks = Program(self.guards, [x.tensor for x in self.inputs]).run({x.tensor: x.samples for x in self.inputs})
+            if any(np.isnan(check).any() for check in checks):
+                raise Unsupported(_INEXACT)
+        used = ancestors(self.numeric)
+        floats = [x.tensor for x in self.inputs if x.samples.dtype.kind == "f"]
+        self.guards += [guards.whole(t) for t in floats if t.integer and t in used]
 
-    def _convert_batch(self, model: onnx.ModelProto) -> tuple[list[Tensor], list[int | None]]:
+    def _convert_batch(self, model: onnx.ModelProto) -> tuple[list[Tensor], list[Tensor], list[int | None]]:
         wholes = [copy.copy(x.tensor) for x in self.inputs]
         for x, whole in zip(self.inputs, wholes):
             if x.fixed_batch != self.inputs[0].fixed_batch:
                 raise ValueError("the model's inputs don't agree on the size of a batch")
             whole.shape, whole.size, whole.base = (x.fixed_batch, *whole.shape[1:]), whole.size * x.fixed_batch, whole
-        results = _checked(convert(model, {x.value.name: (t, x.samples.dtype) for x, t in zip(self.inputs, wholes)}))
-        parts = batch.first_request(wholes, results)
+        results, checks = _converted(model, {x.value.name: (t, x.samples.dtype) for x, t in zip(self.inputs, wholes)})
+        parts = batch.first_request(wholes, results + checks)
         for x, whole in zip(self.inputs, wholes):
             x.tensor = parts[whole]
-        return [parts[t] for t in results], [batch.batch_axis(t, parts[t]) for t in results]
+        return [parts[t] for t in results], [parts[t] for t in checks], [batch.batch_axis(t, parts[t]) for t in results]
 
     def feeds(self, row: int) -> dict[str, Array]:
         return {x.value.name: x.samples[row : row + 1].reshape(x.tensor.shape) for x in self.inputs}
@@ -108,18 +121,22 @@ class Preparation:
                         place = f"{x.value.name}[{row}, {np.isnan(x.samples[row]).argmax()}]"
                         raise ValueError(f"the sample {place} is NaN, and the model does not impute it")
 
-    def candidates(self, rows: Array, precisions: Iterable[Precision]) -> Iterator[tuple[Precision, onnx.ModelProto]]:
-        statistics = calibrate(self.numeric, {x.tensor: x.samples[rows] for x in self.inputs})
-        for precision in precisions:
-            q = Quantizer(self.numeric, statistics, precision)
-            with _deep_recursion(len(statistics)):
-                outputs = [
-                    ports.write_output(q, *output) for output in zip(self.outputs, self.results, self.batch_axes)
-                ]
-            yield precision, q.writer.model([x.declared for x in self.inputs], outputs)
+    def statistics(self, rows: Array) -> dict[Tensor, Statistics]:
+        samples = {x.tensor: x.samples[rows] for x in self.inputs}
+        statistics = calibrate(self.numeric, samples)
+        find_extremes(self.numeric, samples, statistics)
+        return statistics
+
+    def quantize(self, statistics: dict[Tensor, Statistics], precision: Precision) -> onnx.ModelProto:
+        q = Quantizer(self.numeric, statistics, precision)
+        with _deep_recursion(len(statistics)):
+            outputs = [ports.write_output(q, *output) for output in zip(self.outputs, self.results, self.batch_axes)]
+        for guard in self.guards:
+            q.guard(guard)
+        return q.writer.model([x.declared for x in self.inputs], outputs)
 
     def proved(self, path: Path, rows: Array) -> tuple[list[Array], int]:
-        """Returns the outputs that sliceproof would prove, and the number of requests in which an input saturates."""
+        """Returns the outputs that sliceproof would prove, and the number of requests in which a value saturates."""
         with tempfile.TemporaryDirectory() as folder:
             requests = Path(folder, "requests.jsonl")
             with requests.open("w") as file:
@@ -135,10 +152,11 @@ class Preparation:
         return [np.stack([output[value.name] for output in outputs]) for value in self.outputs], saturated
 
 
-def _checked(results: list[Any]) -> list[Tensor]:
+def _converted(model: onnx.ModelProto, inputs: Scope) -> tuple[list[Tensor], list[Tensor]]:
+    results, checks = convert(model, inputs)
     if not all(isinstance(y, Tensor) for y in results):
         raise Unsupported("an output is a sequence, or doesn't depend on the inputs: remove it from the graph")
-    return results
+    return results, checks
 
 
 def _loaded(model: onnx.ModelProto) -> Any:
@@ -157,6 +175,37 @@ def _deep_recursion(tensors: int) -> Iterator[None]:
         yield
     finally:
         sys.setrecursionlimit(limit)
+
+
+def _choose(
+    precisions: list[Precision],
+    attempt: Callable[[Precision], list[Accuracy]],
+    statistics: Mapping[Tensor, Statistics],
+    may_split: bool,
+) -> Precision:
+    """Finds the least precision that is accurate on the samples' ranges, and then room for the extremes that costs them nothing."""
+
+    def differ(reach: float, other: float) -> bool:
+        return any(s.widened(reach).range(k) != s.widened(other).range(k) for s in statistics.values() for k in (0.25, 2))
+
+    def is_accurate(tried: list[Accuracy], margin: float) -> bool:
+        return not any(accuracy.misses(margin) for accuracy in tried)
+
+    for least in precisions:
+        ordinary = attempt(replace(least, reach=1))
+        if least == precisions[-1] or is_accurate(ordinary, _MARGINS[least]):
+            break
+    finer = [each for each in precisions[precisions.index(least) :] if may_split or each.split == least.split]
+    for reach in [math.inf] + [_SOME_REACH] * differ(_SOME_REACH, math.inf):
+        fair = None  # the least precision that is worse, but still as good as any model is asked to be
+        for precision in (replace(each, reach=reach) for each in finer):
+            tried = attempt(precision)
+            if all(a.is_as_good_as(b) for a, b in zip(tried, ordinary)):
+                return precision
+            fair = fair or (precision if is_accurate(tried, max(_MARGINS.values())) else None)
+        if fair:
+            return fair
+    return replace(least, reach=1)
 
 
 def prepare(
@@ -178,14 +227,16 @@ def prepare(
     trial = calibration[: max(8, min(2000, 2**28 // values))]
     expected = p.expected(trial)
     p.refuse_missing(trial, expected)
-    precisions = [Precision(bits)] if bits else list(_MARGINS)
-    for precision, prepared in p.candidates(calibration, precisions):
-        if precision == precisions[-1]:
-            break
-        tried = accuracies(expected, p.run(session(prepared), trial), trial)
-        if not any(accuracy.misses(_MARGINS[precision]) for accuracy in tried.values()):
-            break
-    metadata = {entry.key: entry.value for entry in model.metadata_props}
+    statistics = p.statistics(calibration)
+
+    def attempt(precision: Precision) -> list[Accuracy]:
+        return list(accuracies(expected, p.run(session(p.quantize(statistics, precision)), trial), trial).values())
+
+    weights = sum(x.size for t in ancestors(p.numeric) if t.op != "Embed" for x in t.args if not isinstance(x, Tensor))
+    precision = _choose([Precision(bits)] if bits else list(_MARGINS), attempt, statistics, weights <= _FEW_WEIGHTS)
+    prepared = p.quantize(statistics, precision)
+    metadata = {entry.key: entry.value for entry in model.metadata_props if entry.key != WATCH}
+    metadata |= {entry.key: entry.value for entry in prepared.metadata_props}
     helper.set_model_props(prepared, metadata | {"sliceproof.salt": secrets.token_hex(32)})
     with tempfile.TemporaryDirectory(dir=out.parent) as folder:
         draft = Path(folder, "prepared.onnx")
@@ -195,8 +246,10 @@ def prepare(
     notes = []
     if precision.split:
         notes.append("Each product is split in two for accuracy, which doubles the weights. bits=16 prevents that.")
+    if precision.reach < math.inf:
+        notes.append("Room for every category and byte would cost accuracy, so rare ones may saturate. Their results say so.")
     if saturated:
-        notes.append(f"In {saturated} of those an input was beyond its calibrated range, and saturated.")
+        notes.append(f"In {saturated} of those a value was beyond its calibrated range, and saturated.")
     if p.was_quantized:
         notes.append("The model was quantized already. The first figures compare with its weights, and float activations.")
     # The plain graph is prepare's own reading of the file, so only the file itself can show a fault in that.

@@ -2,9 +2,10 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
+from onnx import TensorProto
 
 from .graph import COMPARISONS, MOVES, Array, Tensor, Value, ancestors
 from .writer import Program
@@ -12,6 +13,7 @@ from .writer import Program
 _VALUES_AT_ONCE = 1 << 25
 _VALUES_IN_ALL = 1 << 34
 
+_BYTES = {TensorProto.UINT8: (0, 255), TensorProto.INT8: (-128, 127), TensorProto.BOOL: (0, 1)}
 _BOUNDS = {
     **dict.fromkeys([*COMPARISONS, "Sigmoid", "HardSigmoid", "Softmax"], (0, 1)),
     **dict.fromkeys(["Tanh", "Erf", "Sin", "Cos", "Sign", "Softsign"], (-1, 1)),
@@ -27,6 +29,21 @@ class Statistics:
     rms: float
     count: int  # of the values seen
     bounds: tuple[float, float] = (-math.inf, math.inf)
+    extremes: tuple[Array, Array] | None = None  # as least and greatest, on the rows of extremes.py
+
+    def reach(self, least: Array, greatest: Array) -> None:
+        before = self.extremes or (self.least, self.greatest)
+        self.extremes = np.fmin(before[0], least), np.fmax(before[1], greatest)
+
+    def widened(self, most: float) -> "Statistics":
+        """Returns the statistics with as much of the extremes as makes the range at most so many times larger."""
+        plain = replace(self, extremes=None)
+        if self.extremes is None or most == 1:
+            return plain
+        limit = most * (max(map(abs, plain.range(1))) or 1)
+        least, greatest = (np.clip(x, -limit, limit) for x in self.extremes)
+        # The columns of an input are brought to one size, so there each one's extremes count as samples do.
+        return replace(plain, least=least, greatest=greatest) if least.ndim else replace(plain, extremes=(least, greatest))
 
     def range(self, caution: float) -> tuple[float, float]:
         """Returns a range that holds zero, and the samples with room to spare.
@@ -36,6 +53,10 @@ class Statistics:
         lo, hi = float(self.least.min()), float(self.greatest.max())
         room, floor = caution * 2 * (8 / math.log2(max(self.count, 256))) ** 1.4, (hi - lo) / 4 or max(hi, -lo) or 1
         lo, hi = lo - room * max(abs(lo), floor), hi + room * max(abs(hi), floor)
+        if self.extremes:
+            least, greatest = (1.2 * float(x) for x in self.extremes)
+            spare = (greatest - least) / 64  # so that no ordinary value has the code at an end
+            lo, hi = min(lo, least - spare), max(hi, greatest + spare)
         return min(max(lo, self.bounds[0]), 0), max(min(hi, self.bounds[1]), 0)
 
 
@@ -65,7 +86,8 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
         s = found.get(t) or found[t.source]
         never = s.least > s.greatest
         s = found[t] = Statistics(np.where(never, 0, s.least), np.where(never, 0, s.greatest), s.rms, s.count)
-        is_mask = t.op == "Input" and t.integer and s.least.min() >= 0 and s.greatest.max() <= 1
+        # A reading reports a value that is beyond this guess. Bytes have no reading.
+        is_mask = t.op == "Input" and t.raw and t.integer and s.least.min() >= 0 and s.greatest.max() <= 1
         s.bounds = (0, 1) if is_mask else _bounds(t, found)
     return found
 
@@ -82,6 +104,8 @@ def _bounds(t: Tensor, found: Mapping[Tensor, Statistics]) -> tuple[float, float
         return min(corners), max(corners)
 
     match t.op:
+        case "Input" if not t.raw:
+            return _BYTES[t.attributes["type"]]
         case "Add" | "Max" | "Min":
             combine = {"Add": sum, "Max": max, "Min": min}[t.op]
             lows, highs = zip(*map(of, t.args))

@@ -13,7 +13,7 @@ import onnx
 from onnx import helper, numpy_helper
 
 from . import graph as g
-from . import fused, ml, operators, patterns, quantized, recurrent
+from . import fused, guards, ml, operators, patterns, quantized, recurrent
 from .graph import Tensor, Unsupported
 from .node import Node, Runtime
 
@@ -40,8 +40,8 @@ class Stopped(Exception):
     """A graph's outputs depend on a refused node whose results have no known shape."""
 
 
-def convert(model: onnx.ModelProto, inputs: Scope) -> list[Any]:
-    """Returns the values of a model's outputs. Its error names every node that is in the way."""
+def convert(model: onnx.ModelProto, inputs: Scope) -> tuple[list[Any], list[Tensor]]:
+    """Returns the values of a model's outputs, and their guards. Its error names every node that is in the way."""
     converter = Converter(model)
     try:
         results = converter.graph(model.graph, inputs)
@@ -49,13 +49,14 @@ def convert(model: onnx.ModelProto, inputs: Scope) -> list[Any]:
         converter.refusals = converter.refusals or ["some node reads a value that nothing writes"]
     if converter.refusals:
         raise Unsupported("; ".join(dict.fromkeys(converter.refusals)) + ". " + _ADVICE)
-    return [value for value, _ in results]
+    return [value for value, _ in results], converter.guards
 
 
 class Converter:
     def __init__(self, model: onnx.ModelProto) -> None:
         self.runtime = Runtime(model)
         self.refusals: list[str] = []
+        self.guards: list[Tensor] = []
 
     def graph(self, graph: onnx.GraphProto, scope: Scope) -> list[tuple[Any, np.dtype[Any]]]:
         for constant in graph.initializer:
@@ -119,6 +120,7 @@ class Converter:
         if node.op not in OPERATORS:
             return self._function(node)
         results = OPERATORS[node.op](node)
+        self.guards += guards.exact(node)
         if isinstance(results, Tensor) and node.op in ("Add", "Sub", "Mul", "Div"):
             results = patterns.as_normalization(results)
         typed = []

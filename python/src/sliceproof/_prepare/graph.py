@@ -398,11 +398,16 @@ def gather(data: Value, index: Value) -> Value:
         return take(data, index, 0)
     shape = index.shape + data.shape[1:]
     if isinstance(data, Tensor):
-        one_hot = elementwise("Equal", reshape(index, (-1, 1)), np.arange(data.shape[0]))
+        one_hot = elementwise("Equal", reshape(place(index, data.shape[0]), (-1, 1)), np.arange(data.shape[0]))
         return reshape(matmul(one_hot, reshape(data, (data.shape[0], -1))), shape)
     t = Tensor("Embed", [index, data], shape)
     t.integer, t.strings = is_integer(data), data.dtype == object
     return t
+
+
+def place(index: Value, length: int) -> Value:
+    """Counts a negative index from the end. One that is out of range fares as it would in any table."""
+    return gather(np.arange(length), index)
 
 
 def lookup(x: Value, keys: Array, values: Array, default: float) -> Value:

@@ -98,8 +98,9 @@ def _gather(n: Node) -> Value:
 def _gather_by(x: Value, indices: Sequence[Value]) -> Value:
     """Computes NumPy's x[tuple(indices)]."""
     row: Value = np.zeros(())
-    for length, index in zip(x.shape, indices):
-        row = g.add(g.mul(row, length), index if isinstance(index, Tensor) else index % length)
+    for axis, (length, index) in enumerate(zip(x.shape, indices)):
+        # A negative first index makes the row negative, which counts from the end too.
+        row = g.add(g.mul(row, length), g.place(index, length) if axis else index)
     return g.gather(g.reshape(x, (-1, *x.shape[len(indices) :])), row)
 
 
@@ -138,7 +139,7 @@ def _scatter_in_turn(n: Node) -> Value:
     x, indices, updates = (g.move_axis(value, n.get("axis", 0), -1) for value in n.inputs)
     if indices.shape[:-1] != x.shape[:-1]:
         raise Unsupported("its indices leave out some rows")
-    combine = n.get("reduction", "none").capitalize()
+    combine, indices = n.get("reduction", "none").capitalize(), g.place(indices, x.shape[-1])
     for k in range(indices.shape[-1]):
         update, places = g.take(updates, [k], -1), np.arange(x.shape[-1])
         chosen = apply("Equal", g.take(indices, [k], -1), places)

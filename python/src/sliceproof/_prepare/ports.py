@@ -139,7 +139,9 @@ def write_output(
 
 
 def _ending(q: Quantizer, t: Tensor) -> str:
-    """Leaves a last Softmax or Sigmoid unrounded, for the verifier to compute. Small probabilities then stay apart."""
+    """Leaves a last sum, Softmax or Sigmoid unrounded, for the verifier. Small values then stay apart."""
+    if name := q.unrounded(t):
+        return name
     if t.op in ("Reshape", "Transpose", "Take") and _ends_in_card(t):
         return q.writer.write(t, _ending(q, t.source))
     return q.writer.write(t, q.values(q.output(t.source))) if _ends_in_card(t) else q.values(q.output(t))

@@ -27,6 +27,7 @@ BUDGET = 0.99 * 2**28
 INT16 = 2**15 - 1
 FINE = 1 << 14  # levels for a value that no product limits
 HIDING = 20  # a masked score is this far below every other, which leaves it under 2^-28 of the probability
+UNROUNDED = 1 << 10  # the most values of an output that get four codes each
 REMAINDER = 64  # the second part of a split product has room for so many times its expected size
 
 
@@ -34,6 +35,7 @@ REMAINDER = 64  # the second part of a split product has room for so many times 
 class Precision:
     bits: int  # the most bits that an activation has
     split: bool = False  # whether each product with weights is split in two
+    reach: float = math.inf  # how many times larger the extremes may make a range
 
 
 @dataclass(frozen=True)
@@ -62,7 +64,7 @@ class Quantizer:
     """Writes each tensor when it is first asked for, since only its reader knows how many levels it may have."""
 
     def __init__(self, results: Sequence[Tensor], statistics: dict[Tensor, Statistics], precision: Precision) -> None:
-        self.writer, self.statistics = Writer(), dict(statistics)
+        self.writer, self.statistics = Writer(), {t: s.widened(precision.reach) for t, s in statistics.items()}
         self.most, self.split = 1 << precision.bits, precision.split
         self.readers = Counter([*results, *(x for t in g.ancestors(results) for x in t.tensors)])
         self._floats: dict[Tensor, str] = {}
@@ -73,7 +75,8 @@ class Quantizer:
     # Codes.
 
     def range(self, t: Tensor, levels: float) -> tuple[float, float]:
-        lo, hi = self.statistics[t].range(0.25 if levels <= 256 else 1 if levels < FINE else 2)
+        # An embedding's range is its whole table's.
+        lo, hi = self.statistics[t].range(1e9 if t.op == "Embed" else 0.25 if levels <= 256 else 1 if levels < FINE else 2)
         return (lo, hi) if lo < hi else (0, 1)
 
     def codes(self, t: Tensor, levels: float, exact: bool = True) -> Codes:
@@ -97,8 +100,6 @@ class Quantizer:
         else:
             if t.op == "Softmax":
                 lo, hi = 0, 1
-            elif t.op == "Embed":
-                lo, hi = self.statistics[t].range(1e9)
             steps = max(1, levels - 1 - (lo < 0))
             scale = 1.0 if exact else _single(max((hi - lo) / steps, max(hi, -lo) / INT16, 1e-30))
             outward = 0.49 * exact
@@ -112,18 +113,38 @@ class Quantizer:
     def _most(self, levels: float) -> float:
         return min(levels, self.most)
 
+    def _is_stretched(self, t: Tensor) -> bool:
+        """Whether the extremes have widened t's range, so that the samples use only a part of its codes."""
+        s = self.statistics[t]
+        return s.range(1) != s.widened(1).range(1)
+
+    def _enough(self, t: Tensor, levels: float) -> float:
+        return self._most(4 * levels if self._is_stretched(t) else levels)
+
     def _fine(self, t: Tensor, levels: float = FINE) -> Codes:
         """Returns codes that are fine enough to be accurate. An integer keeps all its values."""
         known = max(self._codes.get(t, []), key=lambda c: c.levels, default=None)
         if t.integer:
             return self.codes(t, 1 << 16)
-        return known if known and known.levels >= self._most(1 << 11) else self.codes(t, self._most(levels))
+        return known if known and known.levels >= self._enough(t, 1 << 11) else self.codes(t, self._enough(t, levels))
 
     def _quantize(self, t: Tensor, like: Codes) -> Codes:
         if t.op == "Embed":
-            table = np.rint(np.asarray(t.args[1], np.float64) / like.scale).astype(np.int16)
-            return replace(like, name=self.writer.node("Gather", table, self._index(t.source, len(table))))
-        return self._clipped(self.floats(t), like)
+            table = np.rint(np.asarray(t.args[1], np.float64) / like.scale).clip(like.lo, like.hi).astype(np.int16)
+            codes = replace(like, name=self.writer.node("Gather", table, self._index(t.source, len(table))))
+        else:
+            codes = self._clipped(self.floats(t), like)
+        # An end is watched unless no value lies beyond it, or the card computes the value and reports that itself.
+        lo, hi = (bound / like.scale for bound in self.statistics[t].bounds)
+        ends = [end for end, beyond in ((like.lo, lo < like.lo - 0.51), (like.hi, hi > like.hi + 0.51)) if beyond]
+        if ends and t.op == "Embed":
+            codes = self._clipped(self.values(codes), like)
+        if ends and not (t.raw and self._raw.get(t, "") == self._floats.get(t)):
+            self.writer.ends[codes.name] = ends
+        return codes
+
+    def guard(self, t: Tensor) -> None:
+        self.writer.guards.append(self._clipped(self.raw(t), Codes("", 1, 0, 1)).name)
 
     def _clipped(self, name: str, like: Codes) -> Codes:
         limits = (np.array(code * like.scale, np.float32) for code in (like.lo, like.hi))
@@ -142,11 +163,19 @@ class Quantizer:
     def _index(self, t: Tensor, rows: int) -> str:
         if t.raw:
             return self.writer.node("Cast", self.raw(t), to=TensorProto.INT64)
-        if rows > INT16 + 1:
+        if rows > INT16:
             raise g.Unsupported(
-                f"the model computes the indices of a table of {rows} rows, and the limit for that is {INT16 + 1}"
+                f"the model computes the indices of a table of {rows} rows, and the limit for that is {INT16}"
             )
-        return self.writer.node("Cast", self._quantize(t, Codes("", 1, 0, rows - 1)).name, to=TensorProto.INT64)
+        lo, hi = self.statistics[t].bounds
+        within = Codes("", 1, 0, rows - 1)
+        if lo >= 0 and hi < rows:
+            return self.writer.node("Cast", self._quantize(t, within).name, to=TensorProto.INT64)
+        # A negative index counts from the end. One that is outside the table has a code at an end, and so is reported.
+        index = self.values(self._quantize(t, Codes("", 1, -rows - 1, rows)))
+        negative = self.writer.node("Less", index, np.zeros((), np.float32))
+        row = self.writer.node("Where", negative, self.writer.node("Add", index, np.array(rows, np.float32)), index)
+        return self.writer.node("Cast", self._clipped(row, within).name, to=TensorProto.INT64)
 
     # Floats, in the forms that sliceproof can quantize.
 
@@ -207,6 +236,19 @@ class Quantizer:
         whole = is_linear(x) and not x.raw and not collect(x, self.readers).as_multiple() and self.readers[x] == 1
         return self.writer.node("ArgMax", self.floats(x) if whole else self.values(self.output(x)), axis=-1, keepdims=0)
 
+    def unrounded(self, t: Tensor) -> str | None:
+        """Writes a short output as a sum that is neither rounded nor clamped, and what the card makes of it, if it is one."""
+        if t.raw or t.size > UNROUNDED:
+            return None
+        if is_linear(t) and is_linear(g.affine(t)[0]):
+            linear = collect(t, self.readers)
+            return None if linear.as_multiple() else self.sum(linear, t.integer, public=True)
+        by_scalar = t.op in ("Add", "Mul", "Max", "Min") and len(t.tensors) == 1 and t.args[1].ndim == 0
+        if by_scalar or t.op in ("Exp", "Sigmoid", "Reshape", "Transpose", "Take"):
+            inner = self.unrounded(t.source)
+            return inner and self.writer.write(t, inner)
+        return None
+
     def output(self, t: Tensor) -> Codes:
         return self.codes(t, max(FINE, self.most))
 
@@ -258,8 +300,10 @@ class Quantizer:
     def _times(self, codes: Codes, integers: Array, unit: float) -> str:
         return self.writer.node("Mul", self.values(codes), self._constant(integers, unit / codes.scale, np.int32))
 
-    def sum(self, linear: Linear, integer: bool) -> str:
-        """Writes products that all have one unit, which is the finest that the budget allows, and adds them up."""
+    def sum(self, linear: Linear, integer: bool, public: bool = False) -> str:
+        """Writes products that all have one unit, which is the finest that the budget allows, and adds them up.
+
+        A public unit goes into the card, so it is a round number that says little about the weights."""
         terms, bias = [], linear.bias
         # The latest operand goes first, so that a layer quantizes its input before the connection that skips it does.
         for term in sorted(linear.terms, key=lambda term: (term.product is None, -term.operand.number)):
@@ -267,14 +311,16 @@ class Quantizer:
                 term, shift = self._standardize(term)
                 bias = bias + shift
             if term.product and not integer:
-                codes = self.codes(term.operand, self._share(term, BUDGET / len(linear.terms)), exact=False)
+                # Bytes stay as they are, unless the weights of other terms need the finer unit of finer codes.
+                exact = len(linear.terms) == 1 and not term.operand.raw and self._is_stretched(term.operand)
+                codes = self.codes(term.operand, self._share(term, BUDGET / len(linear.terms)), exact)
             else:
                 codes = self._fine(term.operand, FINE / 2 if term.weights.ndim else FINE)
             terms.append((replace(term, weights=term.weights * codes.scale), codes))
 
         split = [(term, codes) for term, codes in terms if self.split and term.product and not integer]
         steps = [self._remainder_step(term, codes, len(split)) for term, codes in split]
-        unit = _unit(terms, bias, integer, BUDGET - FINE * sum(steps))
+        unit = _unit(terms, bias, integer, BUDGET - FINE * sum(steps), public)
         names = [self._term(term, codes, unit) for term, codes in terms]
         for (term, codes), step in zip(split, steps):
             names += self._remainder(term, codes, unit, step)
@@ -297,6 +343,8 @@ class Quantizer:
         """Returns the scale of a split product's second part, in the first part's units. Its sum has count such products."""
         # Each weight's rounding error is uniform within half a unit, and independent of the others.
         size = math.sqrt(len(term.by_channel(term.weights)) / 12) * self.statistics[term.operand].rms / codes.scale
+        if self._is_stretched(term.operand):  # an operand that is all at its extreme gets room for eight deviations
+            size = max(size, math.sqrt(len(term.by_channel(term.weights)) / 12) * codes.magnitude * 8 / REMAINDER)
         return math.ceil(min(2 * REMAINDER * size, BUDGET / 8 / count) / FINE) or 1
 
     def _remainder(self, term: Term, codes: Codes, unit: float, step: int) -> list[str]:
@@ -306,6 +354,7 @@ class Quantizer:
             return []
         product = self._term(rest, codes, _unit([(rest, codes)], np.zeros(()), False, BUDGET))
         rounded = self._clipped(product, Codes("", _single(step * unit), -FINE // 2, FINE // 2))
+        self.writer.ends[rounded.name] = [rounded.lo, rounded.hi]
         return [self._times(rounded, np.array(step), unit)]
 
     def _share(self, term: Term, budget: float) -> float:
@@ -319,7 +368,7 @@ class Quantizer:
         if self.split:
             # The second part refines the weights by the ratio of the first part's mean weight to its mean rounding error.
             levels = (levels**2 * 4 * budget / len(columns)) ** (1 / 3)
-        return self._most(min(FINE, levels))
+        return min(self._enough(term.operand, FINE), levels)
 
     def _standardize(self, term: Term) -> tuple[Term, Array]:
         """Brings an input's columns to one size, since they will share a scale. Also returns the bias that this takes."""
@@ -351,7 +400,7 @@ class Quantizer:
         return standard, gain, center
 
 
-def _unit(terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool, budget: float) -> float:
+def _unit(terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool, budget: float, public: bool = False) -> float:
     """Returns the finest unit in which a sum keeps within the budget, and its products' weights within int16."""
 
     def spread(weights: Sequence[Array], unit: float) -> float:
@@ -367,7 +416,11 @@ def _unit(terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool, budge
     # A whole multiple of the unit carries a residual connection along with no error.
     plain = next((abs(float(term.weights)) for term, _ in terms if term.weights.ndim == 0), 0)
     while True:
-        unit = plain / math.floor(plain / unit) if plain > 8 * unit else unit
+        if public:
+            fraction, exponent = math.frexp(unit)
+            unit = math.ldexp(math.ceil(32 * fraction) / 32, exponent)
+        elif plain > 8 * unit:
+            unit = plain / math.floor(plain / unit)
         if spread([np.rint(term.weights / unit) for term, _ in terms], unit) + 2 <= budget:
             return unit
         unit *= 1.01

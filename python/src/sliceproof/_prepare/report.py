@@ -42,6 +42,12 @@ class Accuracy:
             misses.append(f"its AUC moved by {self.auc - self.float_auc:+.4f}, which is over {MAX_AUC_LOSS}")
         return misses
 
+    def is_as_good_as(self, other: "Accuracy") -> bool:
+        """Allows for chance, and for errors that are too small to matter."""
+        if self.error_over_spread is None or other.error_over_spread is None:
+            return (self.agreement or 0) >= (other.agreement or 0) - 0.002
+        return self.error_over_spread <= max(1.25 * other.error_over_spread, 1e-4) and not self.misses()[len(other.misses()) :]
+
     def __str__(self) -> str:
         if self.error is None:
             return f"{self.agreement:.2%} of its values are the float model's"

@@ -1,6 +1,7 @@
 """Writing nodes of the plain graph as ONNX, and running them. Every tensor gains a first axis for the requests."""
 
 import hashlib
+import json
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -12,6 +13,7 @@ from onnx import TensorProto, helper, numpy_helper
 from .graph import COMPARISONS, Array, Tensor, Value, ancestors
 
 ML = "ai.onnx.ml"
+WATCH = "sliceproof.watch"
 
 
 def session(model: onnx.ModelProto, threads: int = 0) -> Any:
@@ -34,6 +36,8 @@ class Writer:
         self.nodes: list[onnx.NodeProto] = []
         self.constants: dict[str, TensorProto] = {}
         self.opset = 21  # the first with 16-bit quantization
+        self.ends: dict[str, list[int]] = {}  # the codes at which some quantized values have saturated
+        self.guards: list[str] = []  # values that no output reads, and that the card is to compute all the same
 
     def constant(self, value: Array) -> str:
         content = repr(value.tolist()).encode() if value.dtype == object else value.tobytes()
@@ -144,7 +148,7 @@ class Writer:
         return [names[t] for t in results]
 
     def model(self, inputs: Sequence[onnx.ValueInfoProto], outputs: Sequence[onnx.ValueInfoProto]) -> onnx.ModelProto:
-        needed, nodes = {value.name for value in outputs}, []
+        needed, nodes = {*(value.name for value in outputs), *self.guards}, []
         for node in reversed(self.nodes):
             if node.output[0] in needed:
                 needed.update(node.input)
@@ -152,7 +156,10 @@ class Writer:
         constants = [value for name, value in self.constants.items() if name in needed]
         graph = helper.make_graph(nodes[::-1], "prepared", inputs, outputs, constants)
         opsets = [helper.make_opsetid("", self.opset), helper.make_opsetid(ML, 2)]
-        return helper.make_model(graph, opset_imports=opsets, ir_version=10, producer_name="sliceproof.prepare")
+        model = helper.make_model(graph, opset_imports=opsets, ir_version=10, producer_name="sliceproof.prepare")
+        watched = {name: self.ends.get(name, []) for name in (*self.guards, *self.ends) if name in needed}
+        helper.set_model_props(model, {WATCH: json.dumps(watched)} if watched else {})
+        return model
 
 
 def _floats(x: Value) -> Array:

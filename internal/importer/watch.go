@@ -1,0 +1,56 @@
+package importer
+
+// This file proves one more code of a result, which says whether an activation has saturated (models.md, "Saturation").
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+)
+
+// watch adds a node's result to those that set the flag, if the file asks for that. It does so as soon as the node is
+// computed, so that only the flag lives on and crosses the cuts.
+func (im *importer) watch(n *onnx.Node) error {
+	ends, watched := im.graph.Watched[n.Out[0]]
+	if !watched {
+		return nil
+	}
+	x, ok := im.values[n.Out[0]].(*activation)
+	if !ok || n.Op != "QuantizeLinear" || x.has(ending) {
+		return fmt.Errorf("%s lists it, and it doesn't quantize an activation that is proved", onnx.WatchKey)
+	}
+	im.watched++
+	_, err := x.byParts(func(part *expr) (*expr, error) {
+		if part.kind == held {
+			im.watchCodes(part, ends)
+		}
+		return part, nil
+	})
+	return cmp.Or(im.b.Err(), err)
+}
+
+func (im *importer) watchCodes(e *expr, ends []int32) {
+	// An end that no request can reach costs nothing.
+	reached := im.span(e)
+	if !slices.ContainsFunc(ends, func(end int32) bool { return reached.Lo <= int64(end) && int64(end) <= reached.Hi }) {
+		return
+	}
+	t, offset := e.tensor, e.offset
+	if e.from != nil && e.from.inverse(e.shape.Len()) == nil {
+		t, offset = im.arrange(e, tensor.Shape{e.size}), 0
+	}
+	atEnd := im.b.Table(t, func(code int32) int32 { return int32(truth(slices.Contains(ends, code+offset))) })
+	shape := im.b.Shape(t)
+	terms := []tensor.Term{{Coef: 1, Summed: shape, Factors: []tensor.View{tensor.At(atEnd, tensor.Count(1, 1+len(shape))...)}}}
+	if im.flag != nil {
+		terms = append(terms, tensor.Times(1, im.b.Whole(*im.flag)))
+	}
+	im.flag = new(im.b.Steps(im.b.Sum(tensor.Shape{1}, terms...), []model.Step{{Value: 0}, {From: 1, Value: 1}}))
+}
+
+var errWatched = errors.New(onnx.WatchKey + " lists a value that no QuantizeLinear of an activation gives")

@@ -1,0 +1,62 @@
+"""What the plain graph takes for granted of a request. The card refuses a request of which it isn't true.
+
+A guard is a tensor that the card computes. It is 1 where all is well, and otherwise NaN, which no reading takes.
+"""
+
+import numpy as np
+
+from . import graph as g
+from .graph import Tensor
+from .graph import elementwise as apply
+from .node import Node
+
+_EXACT = 1 << 24  # float32 has every integer below this
+
+# These operators tell an integer from its neighbour.
+_DIVISIONS = {"Div", "Mod"}
+_COMPARISONS = {"Equal", "Less", "Greater", "LessOrEqual", "GreaterOrEqual"}
+_LOOKUPS = {"Gather", "GatherND", "GatherElements", "OneHot", "OneHotEncoder", "LabelEncoder", "CategoryMapper"}
+
+
+def _unless_zero(ok: g.Value) -> Tensor:
+    guard = apply("Div", ok, ok)
+    assert isinstance(guard, Tensor) and guard.raw
+    return guard
+
+
+def whole(x: Tensor) -> Tensor:
+    """Guards an input of floats that is taken for integers. It may still be missing."""
+    fraction = g.sub(x, apply("Floor", x))
+    return _unless_zero(g.sub(1, apply("Less", g.mul(fraction, -1), 0)))
+
+
+def exact(n: Node) -> list[Tensor]:
+    """Guards the integers that a node needs exactly, and those that they are computed from."""
+    varying = {x for x in n.inputs if isinstance(x, Tensor)}
+    if n.op not in _DIVISIONS | _COMPARISONS | _LOOKUPS or n.op not in _LOOKUPS and len({x.base for x in varying}) > 1:
+        return []
+    indices = n.inputs[1:] if n.op.startswith("Gather") else n.inputs
+    operands = [x for x, dtype in zip(n.inputs, n.types) if x is not None and dtype.kind in "iu"]
+    pending = [x for x in operands if isinstance(x, Tensor) and x.raw and any(x is index for index in indices)]
+    constants = [x for x in operands if not isinstance(x, Tensor) and n.op in _COMPARISONS]
+    constants += [np.array(n.get(name, 0)) for name in ("keys_int64s", "cats_int64s", "keys_tensor")]
+    needed: dict[Tensor, None] = dict.fromkeys(pending)
+    plain = n.op not in _DIVISIONS
+    while pending:
+        t = pending.pop()
+        if t.op in g.COMPARISONS or t.op == "Lookup":
+            continue
+        plain = plain and (t.op in g.MOVES | {"Input", "Concat"} or t.op in ("Add", "Max", "Min") and len(t.tensors) == 1)
+        constants += [x for x in t.args if not isinstance(x, Tensor)]
+        earlier = [x for x in t.tensors if x.integer and x not in needed and t.op != "Floor"]
+        # A move's operand may have other columns, which nobody needs exactly.
+        needed |= dict.fromkeys(earlier if t.base is not t else [])
+        pending += earlier
+    # An integer that is only shifted, clipped and compared with small ones stays on its side of them, however it rounds.
+    if plain and all(np.abs(c).max() <= _EXACT / 8 for c in constants if c.size and c.dtype != object):
+        return []
+    largest: dict[Tensor, g.Value] = {}
+    for t in needed:
+        size = apply("Abs", t)
+        largest[t.base] = apply("Max", largest[t.base], size) if t.base in largest else size
+    return [_unless_zero(apply("Less", size, _EXACT)) for size in largest.values()]
