@@ -2,12 +2,17 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A link carries a call's body, and then an answer of some size. It pauses before each 64 KiB.
@@ -85,4 +90,56 @@ func TestAnAnswerThatFindsNoRoomIsAskedForAgain(t *testing.T) {
 		}
 		calls.Wait()
 	})
+}
+
+// An uplink is shared by all bodies, a kilobyte at a time. Its gateway waits 20 s for each, and answers 409 to one that arrives.
+type uplink struct {
+	bitsPerSecond int
+	inUse         chan struct{}
+}
+
+func (u uplink) RoundTrip(r *http.Request) (*http.Response, error) {
+	for start := time.Now(); time.Since(start) < 20*time.Second; {
+		u.inUse <- struct{}{}
+		n, err := io.CopyN(io.Discard, r.Body, 1<<10)
+		time.Sleep(time.Duration(8*n) * time.Second / time.Duration(u.bitsPerSecond))
+		<-u.inUse
+		if r.Context().Err() != nil {
+			return nil, r.Context().Err()
+		}
+		if err != nil {
+			return &http.Response{StatusCode: http.StatusConflict, Body: http.NoBody}, nil
+		}
+	}
+	return &http.Response{StatusCode: http.StatusRequestTimeout, Body: http.NoBody}, nil
+}
+
+// upload submits 64 claims of 400 kB. Each alone would arrive in time.
+func (u uplink) upload(t *testing.T) {
+	u.inUse = make(chan struct{}, 1)
+	c, err := New(Config{Gateways: []string{"https://gateway.example"}, Pinned: Pins{"fraud": {{1}}}, Unsalted: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.gateways.all[0].submissions.Transport = u
+	inputs := []receipt.Tensor{{Name: "x", Shape: []int{1, 200_000}, Datatype: "FP32", Data: make([]float64, 200_000)}}
+	var all sync.WaitGroup
+	var first sync.Once
+	for i := range 64 {
+		all.Go(func() {
+			if _, err := c.Submit(t.Context(), &receipt.Request{ID: fmt.Sprint(i), Model: "fraud", Inputs: inputs}); !errors.Is(err, ErrConflict) {
+				first.Do(func() { t.Errorf("claim %d did not arrive: %v", i, err) })
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestClaimsGetThroughAnUplinkOfAMegabit(t *testing.T) {
+	synctest.Test(t, uplink{bitsPerSecond: 1_000_000}.upload)
+}
+
+func TestClaimsGetThroughASlowerUplink(t *testing.T) {
+	knownbug.Expect(t, "A8")
+	synctest.Test(t, uplink{bitsPerSecond: 400_000}.upload)
 }
