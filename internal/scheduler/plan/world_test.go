@@ -28,6 +28,9 @@ func TestWorlds(t *testing.T) {
 // In this world the oldest batches' slices wait for the one fast host, while slow provers' tasks keep needing copies there.
 func TestCopiesDoNotStarveAnOlderBatch(t *testing.T) { playWorld(t, 854) }
 
+// In this world one prover was slowed for a while, after which twenty versions seem too slow to accept.
+func TestTrialsOfManyVersionsDoNotFillTheCluster(t *testing.T) { playWorld(t, 11980) }
+
 func playWorld(t *testing.T, seed uint64) {
 	t.Parallel()
 	w := drawWorld(t, seed)

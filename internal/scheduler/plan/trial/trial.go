@@ -37,6 +37,7 @@ type trial struct {
 	second   bool
 	// ofCosts says that it is the version that is being measured, and not only new provers.
 	ofCosts bool
+	unasked bool
 }
 
 // A Runner starts, advances and ends the versions' trials.
@@ -48,7 +49,7 @@ type Runner struct {
 	work    *workload.Workload
 
 	trials map[*catalog.Version]*trial
-	// next has the times, all in the future, before which no trial starts unasked.
+	// next has the times before which no trial starts unasked.
 	next map[*catalog.Version]time.Time
 }
 
@@ -79,11 +80,9 @@ func (r *Runner) Cancel(v *catalog.Version) {
 
 // Tick starts the trials that are needed, opens their batches, and ends those that can't succeed.
 func (r *Runner) Tick() {
-	maps.DeleteFunc(r.next, func(_ *catalog.Version, next time.Time) bool { return !r.clock.Now.Before(next) })
+	maps.DeleteFunc(r.next, func(v *catalog.Version, _ time.Time) bool { return v.Forgotten })
+	r.retry()
 	for _, v := range r.catalog.Versions {
-		if r.trials[v] == nil {
-			r.retry(v)
-		}
 		if t := r.trials[v]; t != nil && v.Shape != nil {
 			r.advance(v, t)
 		}
@@ -92,17 +91,38 @@ func (r *Runner) Tick() {
 
 // retry starts a trial of a version whose requests are refused because of its measured costs. Refused requests
 // bring no new measurements, so one slow period could otherwise leave the version busy for good.
-func (r *Runner) retry(v *catalog.Version) {
-	if v.Menu == nil || v.Suspended || v.Queue.Open() > 0 || !r.clock.Warm() || r.clock.Now.Before(r.next[v]) {
+//
+// Admission has made no room for these trials, so the versions take turns, one for each prover at a time. A trial
+// that has outlasted the deadline may be stuck, and does not hold up the others.
+func (r *Runner) retry() {
+	var chosen *catalog.Version
+	turns := len(r.fleet.Live())
+	for _, v := range r.catalog.Versions {
+		if t := r.trials[v]; t != nil && t.unasked && r.clock.Since(t.started) < r.clock.Deadline {
+			turns--
+		}
+		if needed, _ := r.needsTrial(v); needed && (chosen == nil || r.next[v].Before(r.next[chosen])) {
+			chosen = v
+		}
+	}
+	if chosen == nil || turns <= 0 {
 		return
 	}
-	wanted, quickest := r.clock.Since(v.Wanted) < retrialEvery, v.Menu.Quickest
-	switch {
-	case wanted && (!v.Costs.Proved || quickest.Latency() > r.clock.Mark(clock.AdmitMark-clock.GrowthMark)):
-		r.Start(v)
-	case v.Costs.Proved && !quickest.Pool.Measured && len(r.work.Batches) == 0:
-		r.begin(v, false)
+	if _, ofCosts := r.needsTrial(chosen); ofCosts {
+		r.Start(chosen)
+	} else {
+		r.begin(chosen, false)
 	}
+	r.trials[chosen].unasked = true
+}
+
+func (r *Runner) needsTrial(v *catalog.Version) (needed, ofCosts bool) {
+	if r.trials[v] != nil || v.Menu == nil || v.Suspended || v.Queue.Open() > 0 || !r.clock.Warm() || r.clock.Now.Before(r.next[v]) {
+		return false, false
+	}
+	wanted, quickest := r.clock.Since(v.Wanted) < retrialEvery, v.Menu.Quickest
+	ofCosts = wanted && (!v.Costs.Proved || quickest.Latency() > r.clock.Mark(clock.AdmitMark-clock.GrowthMark))
+	return ofCosts || v.Costs.Proved && !quickest.Pool.Measured && len(r.work.Batches) == 0, ofCosts
 }
 
 func (r *Runner) advance(v *catalog.Version, t *trial) {
