@@ -9,19 +9,20 @@ gave 9.2 for 300.7, and a Poisson model gave 42 for 122 on inputs that were all 
 
 1. A last sum is no longer quantized. The receipt holds it whole, and the card computes any `Exp` or `Sigmoid` after it. So a linear model has no clamp but its inputs'.
 2. `extremes.py` tries every category and each byte's limits, and the ranges are widened to hold what they lead to. `prepare` raises the precision until the samples are as accurate as before, or at least within 0.5%.
+   With bytes of 0 and 1 as samples, room for 255 took their error from 0.2% to over 2%, even at 16 bits. So as a last step an activation spills: what exceeds the samples' range gets codes and a product of its own.
    If none will do, it tries ranges of at most 16 times the samples', and then the samples' own, and its report says so.
 3. The file lists every activation that can be clamped, and the importer proves one more code, which says whether any was. Verifiers, gateways and clients report it as saturation.
 
 The first version of the third part skipped any tensor that the card computes, and took bytes for such. The test of bytes caught that.
 
-**What is left.** A hidden layer has 16 bits. A category or a byte that takes it beyond some fifty times the samples' values is still clamped, though it is reported. With bytes of 0 and 1 as samples, room for 255 took the
-samples' error from 0.2% to 2.6%. Two sets of codes for one activation were considered and not built: the next sum must hold both within 28 bits, so a layer of 64 would gain little.
+**What is left.** Only sums, `Relu` and `Clip` can spill, and only in a model of up to 2^20 weights. Any other function is a table of 16 bits, so a category or a byte that takes its operand beyond some tens of times
+the samples' values is still clamped, though it is reported. With spilling that limit is some hundreds, since a sum has 28 bits. The report measures only the samples: with room for 255 times their values, requests of about ten times them were off by up to 5% of their scores' RMS.
 The search is exact for sums. Behind other functions, and in models too large to try each value in each place, it is an estimate, and what it misses is reported.
 A file from `quantize_static` is not watched, and saturates as it does in ONNX Runtime.
 
 **Test.** `test_a_category_that_no_sample_has_is_scored`, `test_any_byte_is_scored` and `test_a_poisson_model_scores_all_inputs_that_are_in_range` demand the right score and no warning.
 `test_an_activation_that_saturates_is_reported`, `test_a_category_that_there_is_no_room_for_is_reported` and `TestAWatchedActivationSetsTheFlagAtItsEnds` check the flag, and `TestAForgedFlag` attacks it.
-`test_a_hidden_layer_scores_bytes_that_are_hundreds_of_times_the_samples` is expected to fail.
+`test_any_function_scores_bytes_that_are_hundreds_of_times_the_samples` is expected to fail.
 
 **Cost.** The card has a new field, `flag`, which only such models have, and a done outcome may have `saturated`. By `model inspect`, a batch of 1,024 of the tests' models costs up to 10% more for linear models and perceptrons,
-10 to 25% for transformers, and 25 to 55% for recurrent networks. `prepare` takes up to four times as long. A last sum takes four bytes a value in a receipt, where it took one or two. Files must be prepared again to gain any of this.
+10 to 25% for transformers, and 25 to 55% for recurrent networks. A model that must split or spill has two or three times the weights. `prepare` takes up to ten times as long. A last sum takes four bytes a value in a receipt, where it took one or two. Files must be prepared again to gain any of this.

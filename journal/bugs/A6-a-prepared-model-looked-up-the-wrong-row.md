@@ -7,8 +7,9 @@
 **Fix.** The file now has guards (`guards.py`), with which the card refuses a request if an integer that must be exact reaches 2^24. They cover what is computed from an input, as in `31·x % 1000`, and comparisons with large constants.
 A computed index counts from the end if it is negative, and so does one into an activation or of a scatter, which had the same fault.
 
-A computed index that is outside its table is reported as saturated, where ONNX Runtime refuses the request. Only the card can refuse, and such an index is not known until the model runs. Refusing the model instead would refuse every crossing of two integers.
+**What is left.** A computed index that is outside its table is reported as saturated, where ONNX Runtime refuses the request. Only the card can refuse, and such an index is not known until the model runs. Refusing the model instead would refuse every crossing of two integers.
 
 **Test.** `test_an_integer_that_float32_lacks_is_refused`, `test_a_computed_index_counts_from_the_end_or_is_reported` and `test_a_negative_index_into_an_activation_counts_from_the_end`.
+`test_a_computed_index_that_is_outside_its_table_is_refused` is expected to fail.
 
 **Cost.** A guard takes one more code for each value. A model that compares integers beyond 2^24 in its samples, such as dates, is now refused. A table with computed indices may have 32,767 rows, which is one fewer.

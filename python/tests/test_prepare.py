@@ -339,13 +339,14 @@ class PrepareTest(unittest.TestCase):
 
     def test_any_byte_is_scored(self):
         hidden = "a = MatMul(f, v) b = Relu(a) y = MatMul(b, w)"
+        deep = "a = MatMul(f, v) b = Relu(a) c = MatMul(b, v) d = Relu(c) y = MatMul(d, w)"
         for dtype in (np.uint8, np.int8):
-            for nodes, most in (("y = MatMul(f, w)", 1), ("y = MatMul(f, w)", 4), (hidden, 4)):
+            for nodes, most in (("y = MatMul(f, w)", 1), ("y = MatMul(f, w)", 4), (hidden, 4), (hidden, 1), (deep, 1)):
                 with self.subTest(dtype=dtype, nodes=nodes, most=most):
                     self.scores_any_byte(dtype, nodes, most)
 
-    @known_bug  # known bug A2: 16 bits can't hold both, so the large ones are clamped, and reported as saturated
-    def test_a_hidden_layer_scores_bytes_that_are_hundreds_of_times_the_samples(self):
+    @known_bug  # known bug A2: a function's table takes 16 bits, so the large ones are clamped, and reported as saturated
+    def test_any_function_scores_bytes_that_are_hundreds_of_times_the_samples(self):
         self.scores_any_byte(np.uint8, "a = MatMul(f, v) b = Abs(a) y = MatMul(b, w)", 1)
 
     def test_a_poisson_model_scores_all_inputs_that_are_in_range(self):
@@ -402,6 +403,20 @@ class PrepareTest(unittest.TestCase):
         self.agrees(model, {"a": np.array([[-1], [0], [0], [9]]), "b": np.array([[4], [-1], [0], [99]])}, atol=0.05)
         with self.assertWarnsRegex(UserWarning, "outside the model's range"):
             sliceproof.run(self.out, {"a": np.array([[10]]), "b": np.array([[0]])})
+
+    @known_bug  # known bug A6: only the card can refuse a request, and it doesn't know such an index
+    def test_a_computed_index_that_is_outside_its_table_is_refused(self):
+        text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { i = Add(a, b) y = Gather(table, i) }"
+        self.accurate(self.model(text, table=normal(10)), {name: random.integers(0, 5, (200, 1)) for name in "ab"})
+        with self.assertRaises(sliceproof.Refused), warnings.catch_warnings(action="ignore"):
+            sliceproof.run(self.out, {"a": np.array([[5]]), "b": np.array([[5]])})
+
+    @known_bug  # known bug A25: the function gives the least value that the samples led to
+    def test_an_activation_outside_the_domain_of_a_function_is_reported(self):
+        text = "(float[N, 2] x) => (float[N, 1] y) { a = MatMul(x, w) y = Sqrt(a) }"
+        self.accurate(self.model(text, w=np.ones((2, 1), np.float32)), {"x": np.abs(normal(200, 2))})
+        with self.assertWarnsRegex(UserWarning, "outside the model's range"):
+            sliceproof.run(self.out, {"x": np.float32([[-0.5, -0.5]])})
 
     def test_a_negative_index_into_an_activation_counts_from_the_end(self):
         text = "(float[N, 2, 3] x, int64[N, 2, 1] i) => (float[N, 2, K] y) { h = Tanh(x) %s }"

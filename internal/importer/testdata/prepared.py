@@ -75,7 +75,7 @@ def quantize(source):
     out = Path(sys.argv[1])
     preparation = Preparation(onnx.load(source), np.load(source.with_suffix(".npz")))
     requests, calibration = np.split(np.arange(preparation.rows), [REQUESTS])
-    other = [Precision(8), Precision(12), Precision(16, split=True)][zlib.crc32(source.name.encode()) % 3]
+    other = [Precision(8), Precision(12), Precision(16, split=True, spill=True)][zlib.crc32(source.name.encode()) % 3]
     statistics = preparation.statistics(calibration)
     for precision in (Precision(16), other):
         model = preparation.quantize(statistics, precision)

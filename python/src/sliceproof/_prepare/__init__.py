@@ -196,6 +196,7 @@ def _choose(
         if least == precisions[-1] or is_accurate(ordinary, _MARGINS[least]):
             break
     finer = [each for each in precisions[precisions.index(least) :] if may_split or each.split == least.split]
+    finer += [replace(each, spill=True) for each in finer if may_split and each.split]
     for reach in [math.inf] + [_SOME_REACH] * differ(_SOME_REACH, math.inf):
         fair = None  # the least precision that is worse, but still as good as any model is asked to be
         for precision in (replace(each, reach=reach) for each in finer):
@@ -246,6 +247,8 @@ def prepare(
     notes = []
     if precision.split:
         notes.append("Each product is split in two for accuracy, which doubles the weights. bits=16 prevents that.")
+    if precision.spill:
+        notes.append("Rare categories or bytes have products of their own, which adds half as many again.")
     if precision.reach < math.inf:
         notes.append("Room for every category and byte would cost accuracy, so rare ones may saturate. Their results say so.")
     if saturated:

@@ -16,8 +16,9 @@ from .graph import MOVES, Array, Tensor, ancestors, is_scaling
 from .writer import Program
 
 _VALUES_AT_ONCE = 1 << 23
-_VALUES_IN_ALL = 1 << 29  # for each of the two searches
+_VALUES_IN_ALL = 1 << 29  # for each of the three searches
 _MAX_ROWS = 1 << 17
+_RANDOM_ROWS = 1 << 11
 
 
 @dataclass(frozen=True)
@@ -83,7 +84,7 @@ def find_extremes(
     # A large model has no memory to spare for trying choices together.
     targets = [t for t in measured if not t.raw and not is_scaling(t) and size <= _VALUES_AT_ONCE]
     # Some samples are the background of each trial. The first of them is that of the trials of one choice.
-    count = min(step, max(1, rows // max(1, 2 * len(targets))))
+    count = min(step, len(next(iter(samples.values()))), max(1, rows // max(1, 2 * len(targets))))
     background = {t: x[:count] for t, x in samples.items()}
     background |= dict(zip(known, Program(list(known), list(samples)).run(background)))
     program = Program(measured, list(background))
@@ -123,6 +124,14 @@ def find_extremes(
         feeds = {t: x.copy() for t, x in background.items()}
         for choice, value in zip(choices, aim):
             feeds[choice.tensor].reshape(len(feeds[choice.tensor]), -1)[:, choice.elements] = value
+        run(feeds)
+    # Behind a function, what goes furthest alone need not go furthest together. So some trials are left to chance.
+    random = np.random.default_rng(0)
+    for _ in range(min(rows, _RANDOM_ROWS) // count):
+        feeds = {t: x.copy() for t, x in background.items()}
+        for choice in choices:
+            x = feeds[choice.tensor].reshape(len(feeds[choice.tensor]), -1)[:, choice.elements]
+            x[:] = random.choice(choice.values, x.shape)
         run(feeds)
     for t in tensors:
         statistics[t].extremes = statistics[t].extremes or (statistics[t.source].extremes if t not in measured else None)

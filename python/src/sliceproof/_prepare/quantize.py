@@ -7,6 +7,9 @@ more, and all channels then share one table in the proof.
 
 Where that is not accurate enough, each product is split in two. The first has fine activations and coarse weights. The
 second has what rounding took from those weights, and a budget of its own. Its result is small, and is added to the first.
+
+Where one set of codes can't hold both the samples and the extremes, an operand spills. One set has the samples' range,
+and another has the excess, which is 0 for ordinary requests. The excess has a product of its own too.
 """
 
 import math
@@ -36,6 +39,7 @@ class Precision:
     bits: int  # the most bits that an activation has
     split: bool = False  # whether each product with weights is split in two
     reach: float = math.inf  # how many times larger the extremes may make a range
+    spill: bool = False  # whether what they add to an operand has codes of its own
 
 
 @dataclass(frozen=True)
@@ -66,10 +70,12 @@ class Quantizer:
     def __init__(self, results: Sequence[Tensor], statistics: dict[Tensor, Statistics], precision: Precision) -> None:
         self.writer, self.statistics = Writer(), {t: s.widened(precision.reach) for t, s in statistics.items()}
         self.most, self.split = 1 << precision.bits, precision.split
+        self.spill = precision.spill
         self.readers = Counter([*results, *(x for t in g.ancestors(results) for x in t.tensors)])
         self._floats: dict[Tensor, str] = {}
         self._raw: dict[Tensor, str] = {}
         self._codes: dict[Tensor, list[Codes]] = {}
+        self._parts: dict[Tensor, tuple[Tensor, Tensor]] = {}
         self._standardized: dict[tuple[Tensor, bool], tuple[Tensor, Array, Array]] = {}
 
     # Codes.
@@ -198,7 +204,7 @@ class Quantizer:
             if multiple:
                 inner = self._fine(multiple[0])
                 return self.values(replace(inner, scale=inner.scale * multiple[1]))
-            return self.sum(linear, t.integer)
+            return self.sum(t, linear)
         match t.op:
             case "Reshape" | "Transpose" | "Take" | "Expand" | "Concat":
                 return self.writer.write(t, *map(self.floats, t.tensors))
@@ -242,7 +248,7 @@ class Quantizer:
             return None
         if is_linear(t) and is_linear(g.affine(t)[0]):
             linear = collect(t, self.readers)
-            return None if linear.as_multiple() else self.sum(linear, t.integer, public=True)
+            return None if linear.as_multiple() else self.sum(t, linear, public=True)
         by_scalar = t.op in ("Add", "Mul", "Max", "Min") and len(t.tensors) == 1 and t.args[1].ndim == 0
         if by_scalar or t.op in ("Exp", "Sigmoid", "Reshape", "Transpose", "Take"):
             inner = self.unrounded(t.source)
@@ -300,30 +306,38 @@ class Quantizer:
     def _times(self, codes: Codes, integers: Array, unit: float) -> str:
         return self.writer.node("Mul", self.values(codes), self._constant(integers, unit / codes.scale, np.int32))
 
-    def sum(self, linear: Linear, integer: bool, public: bool = False) -> str:
+    def sum(self, t: Tensor, linear: Linear, public: bool = False) -> str:
         """Writes products that all have one unit, which is the finest that the budget allows, and adds them up.
 
         A public unit goes into the card, so it is a round number that says little about the weights."""
-        terms, bias = [], linear.bias
+        terms, excesses, bias, integer = [], [], linear.bias, t.integer
         # The latest operand goes first, so that a layer quantizes its input before the connection that skips it does.
         for term in sorted(linear.terms, key=lambda term: (term.product is None, -term.operand.number)):
             if term.operand.raw and term.operand.op != "Expand" and not integer:
                 term, shift = self._standardize(term)
                 bias = bias + shift
+            if term.product and not integer and self._spills(term.operand):
+                ordinary, excess = self._parts.get(term.operand) or self._spilled(term.operand)
+                term = replace(term, operand=ordinary)
+                excesses.append(replace(term, operand=excess))
             if term.product and not integer:
                 # Bytes stay as they are, unless the weights of other terms need the finer unit of finer codes.
                 exact = len(linear.terms) == 1 and not term.operand.raw and self._is_stretched(term.operand)
-                codes = self.codes(term.operand, self._share(term, BUDGET / len(linear.terms)), exact)
+                codes = self.codes(term.operand, self._share(term, BUDGET / len(linear.terms), self.split), exact)
             else:
                 codes = self._fine(term.operand, FINE / 2 if term.weights.ndim else FINE)
             terms.append((replace(term, weights=term.weights * codes.scale), codes))
 
         split = [(term, codes) for term, codes in terms if self.split and term.product and not integer]
         steps = [self._remainder_step(term, codes, len(split)) for term, codes in split]
-        unit = _unit(terms, bias, integer, BUDGET - FINE * sum(steps), public)
+        # The excesses' products share a quarter of the budget.
+        share, limit = BUDGET / 4 * bool(excesses), self._largest(t) if excesses else 0
+        least = 2.01 * limit * len(excesses) / (share or 1)
+        unit = _unit(terms, bias, integer, BUDGET - FINE * sum(steps) - share, public, least)
         names = [self._term(term, codes, unit) for term, codes in terms]
         for (term, codes), step in zip(split, steps):
             names += self._remainder(term, codes, unit, step)
+        names += [self._excess(term, unit, limit) for term in excesses]
         total = names[0]
         for name in names[1:] + [self._constant(np.rint(bias / unit), unit, np.int32)] * bool(bias.any() or bias.ndim):
             total = self.writer.node("Add", total, name)
@@ -353,11 +367,48 @@ class Quantizer:
         if np.abs(rest.weights).max() < unit / 1000:
             return []
         product = self._term(rest, codes, _unit([(rest, codes)], np.zeros(()), False, BUDGET))
-        rounded = self._clipped(product, Codes("", _single(step * unit), -FINE // 2, FINE // 2))
-        self.writer.ends[rounded.name] = [rounded.lo, rounded.hi]
-        return [self._times(rounded, np.array(step), unit)]
+        return [self._in_steps(product, unit, step, FINE // 2)]
 
-    def _share(self, term: Term, budget: float) -> float:
+    def _in_steps(self, product: str, unit: float, step: int, most: int) -> str:
+        """Rounds a product that has a unit of its own to at most so many steps, and writes it as a term of the given unit."""
+        rounded = self._clipped(product, Codes("", _single(step * unit), -most, most))
+        self.writer.ends[rounded.name] = [rounded.lo, rounded.hi]
+        return self._times(rounded, np.array(step), unit)
+
+    def _spills(self, t: Tensor) -> bool:
+        """Only a sum can, with any Relu or Clip after it. Any other function has rounded its operand already."""
+        inner = t
+        while inner.op in ("Reshape", "Transpose") or inner.op in ("Max", "Min") and len(inner.tensors) == 1:
+            inner = inner.source
+        return self.spill and is_linear(inner) and not t.raw and not t.integer and self._is_stretched(t)
+
+    def _spilled(self, t: Tensor) -> tuple[Tensor, Tensor]:
+        """Returns t clipped to the samples' range, and the rest of it."""
+        s, node = self.statistics[t], self.writer.node
+        (lo, hi), (least, greatest) = s.widened(1).range(0.25), (1.5 * end for end in s.range(0.25))
+        ordinary, excess = self._parts[t] = Tensor("Ordinary", [t], t.shape), Tensor("Excess", [t], t.shape)
+        self.statistics[ordinary] = Statistics(np.array(lo), np.array(hi), s.rms, s.count, (lo, hi))
+        bounds = s.bounds[0] - lo, s.bounds[1] - hi
+        self.statistics[excess] = Statistics(np.array(least - lo), np.array(greatest - hi), (greatest - least) / 64, 2**64, bounds)
+        self._floats[ordinary] = self.floats(t)
+        above, below = (
+            node(clamp, node("Sub", self.floats(t), np.array(end, np.float32)), np.zeros((), np.float32))
+            for clamp, end in (("Max", hi), ("Min", lo))
+        )
+        self._floats[excess] = node("Add", above, below) if bounds[0] else above
+        return ordinary, excess
+
+    def _largest(self, t: Tensor) -> float:
+        """Bounds the part of a sum that an excess gives, which is the whole sum less its ordinary part."""
+        return 1.5 * sum(max(map(abs, s.range(2))) for s in (self.statistics[t], self.statistics[t].widened(1)))
+
+    def _excess(self, term: Term, unit: float, limit: float) -> str:
+        codes = self.codes(term.operand, self._share(term, BUDGET, False), exact=False)
+        term, step = replace(term, weights=term.weights * codes.scale), math.ceil(limit / unit / INT16)
+        product = self._term(term, codes, _unit([(term, codes)], np.zeros(()), False, BUDGET))
+        return self._in_steps(product, unit, step, math.ceil(limit / unit / step))
+
+    def _share(self, term: Term, budget: float, split: bool) -> float:
         """Says how many levels a product's operand gets. Rounding it and rounding the weights then do equal harm."""
         columns, (lo, hi) = term.by_channel(term.weights), self.range(term.operand, 1 << 12)
         longest, size = np.abs(columns).sum(0).max(), math.sqrt(np.mean(columns**2))
@@ -365,7 +416,7 @@ class Quantizer:
         if not size:
             return 2
         levels = math.sqrt(budget * (hi - lo) * size / (longest * rms))
-        if self.split:
+        if split:
             # The second part refines the weights by the ratio of the first part's mean weight to its mean rounding error.
             levels = (levels**2 * 4 * budget / len(columns)) ** (1 / 3)
         return min(self._enough(term.operand, FINE), levels)
@@ -400,7 +451,9 @@ class Quantizer:
         return standard, gain, center
 
 
-def _unit(terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool, budget: float, public: bool = False) -> float:
+def _unit(
+    terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool, budget: float, public: bool = False, least: float = 0
+) -> float:
     """Returns the finest unit in which a sum keeps within the budget, and its products' weights within int16."""
 
     def spread(weights: Sequence[Array], unit: float) -> float:
@@ -408,7 +461,7 @@ def _unit(terms: Sequence[tuple[Term, Codes]], bias: Array, integer: bool, budge
         return total + float(max(bias.max(), 0) - min(bias.min(), 0)) / unit
 
     largest = max([np.abs(term.weights).max() for term, _ in terms if term.product], default=0)
-    unit = max(spread([term.weights for term, _ in terms], 1) / budget, float(largest) / (INT16 - 1), 1e-36)
+    unit = max(spread([term.weights for term, _ in terms], 1) / budget, float(largest) / (INT16 - 1), 1e-36, least)
     if not math.isfinite(unit):
         raise g.Unsupported("a weight, or a value that the samples lead to, is infinite or NaN")
     if integer and unit <= 1 and all(codes.scale == 1 for _, codes in terms):
