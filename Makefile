@@ -108,8 +108,10 @@ check-external: servers
 EXTERNAL_ROUNDS ?= 12
 
 # One tenant's floods against another's requests, and every flood at once against a gateway's 2 GiB.
+# Then floods of many kinds against a gateway of one core, which need five idle processors.
 check-floods:
 	GOMAXPROCS=4 go test -timeout 1h ./test -run Flood -flood 1m -v
+	go test -timeout 1h ./test/floods -flood 45s -v
 
 # The planner in simulated clusters, of which make test takes the first 32.
 check-worlds:

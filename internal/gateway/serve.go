@@ -20,7 +20,7 @@ const drainTime = 5 * time.Second
 // serve answers the public on l until ctx ends, with TLS unless that is nil. It
 // then ends every wait, and lets the calls in progress finish.
 func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config) error {
-	server := edge.NewServer(g.handler(), g.log.Logger)
+	server := edge.NewServer(g.handler(), g.tokens.Caller, g.log.Logger)
 	l = edge.NewListener(l, secure, g.resources.Budget, process.MaxFiles())
 
 	ctx, cancel := context.WithCancel(ctx)

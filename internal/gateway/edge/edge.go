@@ -1,5 +1,6 @@
 // Package edge is a gateway's public port. It promises that every connection and every HTTP/2 stream
-// is charged to a tenant or to the strangers, whose share is bounded, before any handler runs.
+// is charged to a tenant or to the strangers, whose share is bounded, before any handler runs. It also has
+// its callers take turns, so that none can keep the cores from the others or from the gateway's own work.
 package edge
 
 import (
@@ -10,13 +11,14 @@ import (
 )
 
 // NewServer returns a server for h, which can serve only a listener of this package.
-func NewServer(h http.Handler, log *slog.Logger) *http.Server {
+// holder returns the holder of a request's token, or "".
+func NewServer(h http.Handler, holder func(*http.Request) string, log *slog.Logger) *http.Server {
 	// HTTP/2, with or without TLS, lets thousands of waits share a connection.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true) // TLS is the listener's business
 	return &http.Server{
-		Handler:           settling(h),
+		Handler:           settling(inTurn(h, holder)),
 		Protocols:         &protocols,
 		ConnContext:       withConn,
 		MaxHeaderBytes:    limit.MaxHeaders,

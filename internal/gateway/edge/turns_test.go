@@ -1,0 +1,162 @@
+package edge
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"golang.org/x/net/http2"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/turns"
+)
+
+// A port is a server on pipes. It has one core, which is so busy that no round ends until the test does.
+// A call's path is the name of its tenant.
+type port struct {
+	net.Listener
+	arrivals chan net.Conn
+
+	mu    sync.Mutex
+	calls map[string]int
+	conns []net.Conn
+}
+
+func (p *port) Accept() (net.Conn, error) {
+	if c, ok := <-p.arrivals; ok {
+		return c, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p *port) Close() error { close(p.arrivals); return nil }
+
+func withPort(t *testing.T, files int, test func(*port)) {
+	synctest.Test(t, func(t *testing.T) {
+		p, over := &port{arrivals: make(chan net.Conn), calls: map[string]int{}}, make(chan struct{})
+		l := NewListener(p, nil, quota.NewBudget(limit.TenantBytes, 3), files).(*listener)
+		l.turns.Cores, l.turns.Yield = 1, func() { <-over }
+		holder := func(r *http.Request) string { return r.URL.Path[1:] }
+		server := NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.calls[holder(r)]++
+		}), holder, slog.New(slog.DiscardHandler))
+		go server.Serve(l)
+		test(p)
+		for _, c := range p.conns {
+			c.Close()
+		}
+		server.Close()
+		close(over)
+	})
+}
+
+type from struct {
+	net.Conn
+	addr net.Addr
+}
+
+func (c from) RemoteAddr() net.Addr { return c.addr }
+
+// dial connects from an address of the given share of the strangers, and reads all that comes.
+func (p *port) dial(share uint8) net.Conn {
+	addr := &net.TCPAddr{IP: net.IPv4(10, 0, 0, 0)}
+	for i := 0; turns.StrangerAt(addr) != share; i++ {
+		addr.IP = net.IPv4(10, 0, byte(i>>8), byte(i))
+	}
+	near, far := net.Pipe()
+	p.arrivals <- from{near, addr}
+	p.conns = append(p.conns, far)
+	go io.Copy(io.Discard, far)
+	return far
+}
+
+// call sends n calls, one after another, and returns how many of the tenant's have ever reached the handler.
+func (p *port) call(c net.Conn, tenant string, n int) int {
+	go func() {
+		for range n {
+			fmt.Fprintf(c, "GET /%s HTTP/1.1\r\nHost: x\r\n\r\n", tenant)
+		}
+	}()
+	synctest.Wait()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.calls[tenant]
+}
+
+const callsInARound = int(turns.RoundWork/limit.CallWork) + 1
+
+func TestAFloodOfCallsWaitsItsTurnAndOthersDoNot(t *testing.T) {
+	for name, flooder := range map[string]string{"a stranger": "", "a tenant": "alice"} {
+		t.Run(name, func(t *testing.T) {
+			withPort(t, 20000, func(p *port) {
+				served := 0
+				for range 100 {
+					served = p.call(p.dial(1), flooder, 10)
+				}
+				if served == 0 || served > callsInARound {
+					t.Errorf("%d of its 1,000 calls began in one round", served)
+				}
+				if p.call(p.dial(2), "bob", 3) != 3 {
+					t.Error("another tenant had to wait")
+				}
+			})
+		})
+	}
+}
+
+func TestATenantOnAFloodersConnectionIsNotChargedForItsCalls(t *testing.T) {
+	withPort(t, 20000, func(p *port) {
+		proxy := p.dial(1)
+		p.call(proxy, "bob", 1)
+		p.call(proxy, "", 1000)
+		if p.call(p.dial(2), "bob", 3) != 4 {
+			t.Error("he had to wait")
+		}
+	})
+}
+
+func TestAFloodOfFramesIsLeftUnread(t *testing.T) {
+	withPort(t, 20000, func(p *port) {
+		c := p.dial(1)
+		var pings bytes.Buffer
+		for framer := http2.NewFramer(&pings, nil); pings.Len() < 1000; {
+			framer.WritePing(true, [8]byte{})
+		}
+		var read atomic.Int64
+		go func() {
+			io.WriteString(c, http2.ClientPreface)
+			http2.NewFramer(c, nil).WriteSettings()
+			for range 1000 {
+				n, _ := c.Write(pings.Bytes())
+				read.Add(int64(n / 17))
+			}
+		}()
+		synctest.Wait()
+		if n := read.Load(); n == 0 || n > int64(turns.RoundWork/limit.FrameWork) {
+			t.Errorf("%d were read in one round", n)
+		}
+	})
+}
+
+func TestAFloodOfConnectionsClosesOnlyItsOwn(t *testing.T) {
+	const files = 256
+	withPort(t, files, func(p *port) {
+		slow := p.dial(2)
+		for range files {
+			p.dial(1)
+		}
+		if p.call(slow, "bob", 1) != 1 {
+			t.Error("a newcomer at another address was closed")
+		}
+	})
+}
