@@ -27,6 +27,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
 	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/gateway/contact"
 	"github.com/sliceproof/sliceproof/internal/gateway/inference"
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
 	"github.com/sliceproof/sliceproof/internal/gateway/metrics"
@@ -55,8 +56,8 @@ type provingNetwork interface {
 type gateway struct {
 	deadline time.Duration
 	log      *logger
-	stores   store.Store
 	others   []cluster.Peer // the other gateways
+	stores   *contact.Stores
 
 	credentials *rpc.Credentials
 	tokens      *tokens.Table
@@ -69,9 +70,10 @@ type gateway struct {
 }
 
 func newGateway(
-	config *cluster.Config, credentials *rpc.Credentials, stores store.Store, clock *wallclock.Clock, network provingNetwork,
+	config *cluster.Config, credentials *rpc.Credentials, direct store.Store, clock *wallclock.Clock, network provingNetwork,
 	registry *prometheus.Registry, log *slog.Logger,
 ) *gateway {
+	stores := contact.New(direct)
 	leader := func() string { return network.Status().Scheduler }
 	g := &gateway{
 		deadline:    config.Deadline.Duration,

@@ -48,7 +48,8 @@ type harness struct {
 	stores  store.Store
 	network fakeNetwork
 
-	clockOffset atomic.Int64 // of the gateways' wall clocks, in nanoseconds
+	wrapStores  func(store.Store) store.Store // if not nil, it stands between each new gateway and the stores
+	clockOffset atomic.Int64                  // of the gateways' wall clocks, in nanoseconds
 }
 
 type fakeNetwork struct {
@@ -175,8 +176,11 @@ func (h *harness) newGateway() *gateway {
 	var running sync.WaitGroup
 	running.Go(func() { clock.Run(h.t.Context()) })
 	h.t.Cleanup(running.Wait)
-	stores := h.Client()
+	var stores store.Store = h.Client()
 	stores.UntilNewIncarnation(h.t.Context()) // as Run does, so that a restarted gateway knows which it last met
+	if h.wrapStores != nil {
+		stores = h.wrapStores(stores)
+	}
 	g := newGateway(config, credentials, stores, clock, &h.network, prometheus.NewRegistry(), log)
 	g.results.VerifySeal = func(_ *receipt.Card, _, _ int, root receipt.Digest, proof []byte) error {
 		if !bytes.Equal(root[:], proof) {

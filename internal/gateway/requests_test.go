@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -349,4 +350,32 @@ func TestAGatewayWithAWrongClockSaysSoAndTakesNoNewWork(t *testing.T) {
 	}
 	h.clockOffset.Store(0)
 	g.call(alice, "PUT /v1/requests/b", claim("1")).is(202)
+}
+
+// hopelessStores note how a read that found no store was ended.
+type hopelessStores struct {
+	store.Store
+	ended chan error
+}
+
+func (s hopelessStores) Read(ctx context.Context, key store.Key) (store.Status, error) {
+	status, err := s.Store.Read(ctx, key)
+	s.ended <- ctx.Err()
+	return status, err
+}
+
+func TestAGatewayThatIsCutOffDoesNotKeepItsCallersWaiting(t *testing.T) {
+	h := newHarness(t)
+	ended := make(chan error, 1)
+	h.wrapStores = func(s store.Store) store.Store { return hopelessStores{s, ended} }
+	g := h.start()
+	h.StopStore("store-1")
+	// The first calls may begin before the gateway knows.
+	for range 4 {
+		g.call(alice, "GET /v1/requests/a", "").is(503)
+		if <-ended == context.Canceled {
+			return
+		}
+	}
+	t.Error("every call waited for as long as any may")
 }

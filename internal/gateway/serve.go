@@ -29,6 +29,7 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 	defer cancel()
 	g.readTokens(ctx) // before the first call, which may bring one that was revoked
 	background.Go(func() { g.followTokens(ctx) })
+	background.Go(func() { g.stores.Watch(ctx) })
 	background.Go(func() { g.results.Follow(ctx) })
 	background.Go(func() {
 		<-ctx.Done()
@@ -61,6 +62,9 @@ func (g *gateway) readTokens(ctx context.Context) {
 	soon, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	changes, err := g.stores.Tokens(soon, store.Tokens{})
+	if err == nil {
+		g.stores.Heard()
+	}
 	changed := err == nil && g.tokens.Merge(*changes)
 	if err != nil {
 		g.tokens.AskOthers(ctx, g.credentials, slices.Concat(g.others, g.credentials.Stores()))

@@ -1,0 +1,149 @@
+// Package contact is the stores as a gateway's callers meet them.
+//
+// It promises that once the gateway knows that it is cut off, no call waits long for what it can't get, so that
+// the caller can ask another gateway. It refuses nothing by itself: a call that the stores answer soon still succeeds.
+package contact
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+const (
+	// silence is how long the stores may go unheard before they are asked how they are, which can take 2 s more.
+	silence = 2 * time.Second
+	// grace is how long a call waits once they are known to be lost.
+	grace = 500 * time.Millisecond
+)
+
+// Stores is a store.Store whose calls end early while Watch finds that they are hopeless.
+type Stores struct {
+	store.Store
+	heard atomic.Pointer[time.Time]
+	// Outcomes and models can be read from a single store, which may take several attempts to find.
+	majority, all loss
+}
+
+// New returns stores that have just been heard from.
+func New(stores store.Store) *Stores {
+	s := &Stores{Store: stores}
+	s.Heard()
+	return s
+}
+
+// Heard says that a majority has answered. The gateway must ask them something several times a second.
+func (s *Stores) Heard() {
+	s.heard.Store(new(time.Now()))
+	s.majority.set(false)
+	s.all.set(false)
+}
+
+// Watch notices the loss of the stores, until ctx ends.
+func (s *Stores) Watch(ctx context.Context) {
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	probing.Go(func() { s.whileSilent(ctx, s.probe) })
+	s.whileSilent(ctx, s.askHealth)
+}
+
+func (s *Stores) whileSilent(ctx context.Context, do func(context.Context)) {
+	for process.Sleep(ctx, 200*time.Millisecond) {
+		if time.Since(*s.heard.Load()) >= silence {
+			do(ctx)
+		}
+	}
+}
+
+// probe is as patient as any call, so that stores which are only slow are not given up for good.
+func (s *Stores) probe(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	if _, err := s.Store.Head(ctx); err == nil {
+		s.Heard()
+	}
+}
+
+func (s *Stores) askHealth(ctx context.Context) {
+	heard := s.heard.Load()
+	health := s.Store.Health(ctx).Stores
+	if s.heard.Load() == heard && time.Since(*heard) >= silence+time.Second { // which outlasts most elections
+		s.majority.set(!slices.ContainsFunc(health, func(h store.StoreHealth) bool { return h.Quorum }))
+		s.all.set(!slices.ContainsFunc(health, func(h store.StoreHealth) bool { return h.Phase != store.Unreachable }))
+	}
+}
+
+// A loss is a state that comes and goes. It must be set before it is used.
+type loss struct {
+	mu    sync.Mutex
+	lost  context.Context // ends when the loss begins, and is replaced when that is over
+	begin context.CancelFunc
+}
+
+func (l *loss) set(lost bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if lost {
+		l.begin()
+	} else if l.lost == nil || l.lost.Err() != nil {
+		l.lost, l.begin = context.WithCancel(context.Background())
+	}
+}
+
+func (l *loss) current() context.Context {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lost
+}
+
+// unless makes a call, and ends it once it has spent the grace within one loss.
+func unless[V any](ctx context.Context, l *loss, call func(context.Context) (V, error)) (V, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	lost := l.current()
+	defer context.AfterFunc(lost, func() {
+		if process.Sleep(ctx, grace) && l.current() == lost {
+			cancel()
+		}
+	})()
+	return call(ctx)
+}
+
+func (s *Stores) Accept(ctx context.Context, r store.Request, v store.Version) (store.Status, error) {
+	// With no quorum it may still find that the request has an outcome.
+	return unless(ctx, &s.all, func(ctx context.Context) (store.Status, error) { return s.Store.Accept(ctx, r, v) })
+}
+
+func (s *Stores) Read(ctx context.Context, key store.Key) (store.Status, error) {
+	return unless(ctx, &s.all, func(ctx context.Context) (store.Status, error) { return s.Store.Read(ctx, key) })
+}
+
+func (s *Stores) Head(ctx context.Context) (uint64, error) {
+	return unless(ctx, &s.majority, s.Store.Head)
+}
+
+func (s *Stores) WaitHead(ctx context.Context, after uint64) (uint64, error) {
+	return unless(ctx, &s.majority, func(ctx context.Context) (uint64, error) { return s.Store.WaitHead(ctx, after) })
+}
+
+func (s *Stores) Segment(ctx context.Context, number uint64) (*store.Segment, error) {
+	return unless(ctx, &s.all, func(ctx context.Context) (*store.Segment, error) { return s.Store.Segment(ctx, number) })
+}
+
+func (s *Stores) Catalog(ctx context.Context) (*store.Catalog, error) {
+	return unless(ctx, &s.all, s.Store.Catalog)
+}
+
+func (s *Stores) File(ctx context.Context, model store.Digest, name string) ([]byte, error) {
+	return unless(ctx, &s.all, func(ctx context.Context) ([]byte, error) { return s.Store.File(ctx, model, name) })
+}
+
+func (s *Stores) Cached(ctx context.Context, model store.Digest, name string) ([]byte, error) {
+	return unless(ctx, &s.all, func(ctx context.Context) ([]byte, error) { return s.Store.Cached(ctx, model, name) })
+}

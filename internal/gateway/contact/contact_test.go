@@ -1,0 +1,84 @@
+package contact
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+const never = time.Hour
+
+// A state says how long the stores take over a call that needs a majority, and over one that needs a single store.
+type state struct{ majority, one time.Duration }
+
+type fakeStores struct {
+	store.Store
+	atomic.Pointer[state]
+}
+
+func answer(ctx context.Context, after time.Duration) error {
+	if !process.Sleep(ctx, after) {
+		return store.ErrUnavailable
+	}
+	return nil
+}
+
+func (f *fakeStores) Head(ctx context.Context) (uint64, error) {
+	return 0, answer(ctx, f.Load().majority)
+}
+
+func (f *fakeStores) Read(ctx context.Context, _ store.Key) (store.Status, error) {
+	return store.Status{}, answer(ctx, f.Load().one)
+}
+
+func (f *fakeStores) Health(ctx context.Context) store.Health {
+	s, h := f.Load(), store.StoreHealth{Phase: store.Unreachable}
+	process.Sleep(ctx, min(s.majority, 2*time.Second))
+	if s.one < never {
+		h = store.StoreHealth{Phase: store.Voting, Quorum: s.majority < 2*time.Second}
+	}
+	return store.Health{Stores: []store.StoreHealth{h}}
+}
+
+func TestCallsEndEarlyOnlyIfTheyAreHopeless(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fake := new(fakeStores)
+		fake.Pointer.Store(&state{never, never})
+		s := New(fake)
+		go s.Watch(t.Context())
+		head := func(ctx context.Context) error { _, err := s.Head(ctx); return err }
+		read := func(ctx context.Context) error { _, err := s.Read(ctx, store.Key{}); return err }
+		expect := func(what string, call func(context.Context) error, succeeds bool, within time.Duration) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), limit.StoreTime)
+			defer cancel()
+			start := time.Now()
+			if err := call(ctx); (err == nil) != succeeds || time.Since(start) > within {
+				t.Errorf("%s: %v after %v", what, err, time.Since(start))
+			}
+		}
+		expect("a call that began as the stores were lost", read, false, 5*time.Second)
+		expect("a later read", read, false, grace)
+		expect("a later call of a majority", head, false, grace)
+
+		fake.Pointer.Store(&state{never, 3 * time.Second})
+		time.Sleep(5 * time.Second)
+		expect("a slow read with no quorum", read, true, 3*time.Second)
+		expect("a call of a majority, with none", head, false, grace)
+
+		fake.Pointer.Store(&state{})
+		expect("a call just as they return", head, true, 0)
+
+		fake.Pointer.Store(&state{time.Second, time.Second})
+		time.Sleep(limit.StoreTime + 2*time.Second)
+		for range 10 {
+			expect("a call of stores that are slow", head, true, time.Second)
+		}
+	})
+}
