@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -16,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestAModelThatCouldNotBeImportedInTheHeapIsRefused(t *testing.T) {
@@ -106,4 +109,24 @@ func TestACardIsServedWithoutAQuorum(t *testing.T) {
 		})
 	}
 	calls.Wait()
+}
+
+// An upload of nearly a quarter of the heap takes nearly all of it to import. Either it must wait, or the tenants must.
+func TestAModelIsNotImportedInMemoryThatTheTenantsHold(t *testing.T) {
+	knownbug.Expect(t, "K5")
+	h := newHarness(t)
+	g := h.start()
+	g.handlers.models.HeapBytes = limit.HeapBytes
+	g.exhaust(alice, quota.Brief)
+	g.exhaust(bob, quota.Brief)
+	const form = "--b\r\nContent-Disposition: form-data; name=\"manifest\"\r\n\r\n"
+	upload := strings.NewReader(form)
+	r, w := httptest.NewRequest("POST", "/v1/admin/models/fraud/versions", upload), httptest.NewRecorder()
+	r.ContentLength = limit.HeapBytes/limit.ImportedPerByte - 1<<20
+	r.Header.Set("Authorization", "Bearer "+h.AdminToken)
+	r.Header.Set("Content-Type", "multipart/form-data; boundary=b")
+	if g.handler().ServeHTTP(w, r); w.Code != 503 {
+		t.Errorf("with %d MiB of %d in use, it began to read a model that takes %d to import: %d %s",
+			g.resources.Budget.Used()>>20, limit.HeapBytes>>20, r.ContentLength*limit.ImportedPerByte>>20, w.Code, w.Body)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/edge"
+	"github.com/sliceproof/sliceproof/internal/gateway/tokens"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -20,7 +21,7 @@ const drainTime = 5 * time.Second
 // serve answers the public on l until ctx ends, with TLS unless that is nil. It
 // then ends every wait, and lets the calls in progress finish.
 func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config) error {
-	server := edge.NewServer(g.handler(), g.tokens.Caller, g.log.Logger)
+	server := edge.NewServer(g.handler(), g.holder, g.log.Logger)
 	l = edge.NewListener(l, secure, g.resources.Budget, process.MaxFiles())
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -45,6 +46,14 @@ func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config)
 		return nil
 	}
 	return err
+}
+
+// holder returns the holder of r's token, or "" unless that is known to be valid.
+func (g *gateway) holder(r *http.Request) string {
+	if holder := g.tokens.Caller(r); holder != tokens.Unsure {
+		return holder
+	}
+	return ""
 }
 
 // peerHandler answers the node's own port: the other gateways' calls, and the scheduler's.

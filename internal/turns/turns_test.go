@@ -98,9 +98,10 @@ func TestCostlyWorkIsOwedToLaterRounds(t *testing.T) {
 	})
 }
 
-func TestTheNewestHandshakeGoesFirstAndOneThatLeftCostsNothing(t *testing.T) {
+func TestTheNewestCanGoFirstAndOneThatLeftCostsNothing(t *testing.T) {
 	withRig(t, func(r *rig) {
-		who, left := Caller{Newcomer: true}, make(chan struct{})
+		r.NewestFirst = true
+		who, left := Caller{}, make(chan struct{})
 		older := r.ask(who, 300)
 		newest := r.ask(who, 1)
 		go func() {

@@ -73,8 +73,12 @@ func (p *port) dial(share uint8) net.Conn {
 	for i := 0; turns.StrangerAt(addr) != share; i++ {
 		addr.IP = net.IPv4(10, 0, byte(i>>8), byte(i))
 	}
+	return p.dialFrom(addr.IP)
+}
+
+func (p *port) dialFrom(ip net.IP) net.Conn {
 	near, far := net.Pipe()
-	p.arrivals <- from{near, addr}
+	p.arrivals <- from{near, &net.TCPAddr{IP: ip}}
 	p.conns = append(p.conns, far)
 	go io.Copy(io.Discard, far)
 	return far
@@ -157,6 +161,37 @@ func TestAFloodOfConnectionsClosesOnlyItsOwn(t *testing.T) {
 		}
 		if p.call(slow, "bob", 1) != 1 {
 			t.Error("a newcomer at another address was closed")
+		}
+	})
+}
+
+func TestAConnectionThatHasHadItsFirstTurnIsNotTheNextToBeClosed(t *testing.T) {
+	const files = 256
+	withPort(t, files, func(p *port) {
+		oldest := p.dial(1)
+		for range files / 8 {
+			p.dial(1)
+		}
+		p.call(oldest, "", 1)
+		for range files / 8 {
+			p.dial(1)
+		}
+		if p.call(oldest, "bob", 1) != 1 {
+			t.Error("it was closed")
+		}
+	})
+}
+
+func TestAFloodFromEverywhereSparesTheAddressesThatTenantsCallFrom(t *testing.T) {
+	const files = 1024 // so that the strangers may have several connections in each share
+	withPort(t, files, func(p *port) {
+		p.call(p.dial(2), "bob", 1)
+		slow := p.dial(2)
+		for i := range 4 * files {
+			p.dialFrom(net.IPv4(11, 0, byte(i>>8), byte(i)))
+		}
+		if p.call(slow, "bob", 1) != 2 {
+			t.Error("his new connection was closed")
 		}
 	})
 }
