@@ -1,0 +1,43 @@
+package call
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+)
+
+// A slowLink is a connection that brings so many bytes a second, until its deadline.
+type slowLink struct {
+	http.ResponseWriter
+	rate     int
+	deadline time.Time
+}
+
+func (l *slowLink) SetReadDeadline(t time.Time) error { l.deadline = t; return nil }
+
+func (l *slowLink) Read(p []byte) (int, error) {
+	if time.Sleep(time.Second); time.Now().After(l.deadline) {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return min(len(p), l.rate), nil
+}
+
+func TestABodyMayBeSlowButMustKeepComing(t *testing.T) {
+	for rate, arrives := range map[int]bool{8 << 10: true, 1 << 10: false} {
+		synctest.Test(t, func(t *testing.T) {
+			link := &slowLink{rate: rate, deadline: time.Now().Add(limit.BodyTime)}
+			r := httptest.NewRequest("PUT", "/", link)
+			r.ContentLength = limit.MaxSubmission
+			c := New(link, r, NewResources(), func(*http.Request) string { return "alice" })
+			if _, err := c.ReadBody(quota.Submission); (err == nil) != arrives {
+				t.Errorf("at %d bytes a second: %v", rate, err)
+			}
+		})
+	}
+}
