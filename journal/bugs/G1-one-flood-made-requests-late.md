@@ -1,0 +1,22 @@
+# G1. One flood, with no token, made accepted requests late
+
+**How it showed.** An independent review flooded a gateway of one core in thirteen ways: with handshakes, with calls that had no token, with reads and with submissions. Most made a third or more of two light tenants' accepted requests late,
+and one cost the scheduler its term. K1 and P2 are the same bug, by way of one tenant's refused requests.
+
+**Cause.** Go shares the cores equally among runnable goroutines, and nothing bounded how many of those the public could wake. The seal, each heartbeat and each step of an honest call waited behind thousands.
+So no bound inside a handler could cure it. Nor did a process of its own for the scheduler, which the review imitated.
+
+**Fix.** Package `turns` lets work begin in rounds, with a share for each caller. Every read from a public socket and every call waits for its turn, and so does every handshake at the nodes' own ports.
+When strangers hold too much, the oldest of the largest share is closed. A tenant has one body decompressed at a time.
+
+The review's prototype was changed in five ways. A call takes the turn of its own token, and not of its connection. Strangers together have at most half of a round. Short frames are charged one by one.
+Handshakes at the public port go in order: with the newest first, a flood from many addresses left 55 of a newcomer's 184 requests unanswered. That alone did not help, since the flood then piled up in the newcomer's share.
+So the addresses that tenants have called from have shares of their own, and all 184 were then accepted.
+
+What is left is G13. An honest newcomer at the flood's own address can't be told from it. It was served beside 1,500 handshakes at once, and beside 300 connections of calls with no token. But beside 3,000 new connections,
+which is more than a gateway holds, 118 of its 184 were closed. The same goes for a tenant's very first call during such a flood from many addresses.
+Gateways of more than one core, and the 60M model, were not tried with this code.
+
+**Test.** `internal/turns`, and the files `turns_test.go` of `edge` and `rpc`, end the rounds by hand. `make check-floods` runs the floods of `test/floods` against real processes.
+
+**Cost.** What a flood sends beyond its share is left unread, so it may time out or be reset in place of being told busy. Each read, write and call takes one more lock.
