@@ -25,6 +25,9 @@ func (im *importer) argMax(n *onnx.Node, in []value) (value, error) {
 	if onnx.Attribute(n, "select_last_index", 0) != 0 {
 		return nil, errors.New("select_last_index is not supported: take the first of equal values")
 	}
+	if x.hasLargeLabels() {
+		return nil, errLargeLabels
+	}
 	kept := reducedDims(x.dims, []int{axis})
 	dims := slices.Clone(kept)
 	if onnx.Attribute(n, "keepdims", 1) == 0 {

@@ -131,6 +131,8 @@ func (im *importer) call(name string, n *onnx.Node, in ...value) (value, error) 
 		return nil, errors.New("it would widen its first input")
 	case !slices.ContainsFunc(in, isActivation):
 		return fold(&f, typ, in)
+	case slices.ContainsFunc(in, func(v value) bool { return isActivation(v) && v.(*activation).hasLargeLabels() }):
+		return nil, errLargeLabels
 	}
 	f.integer = isIndex(typ)
 	y, err := im.callOn(&f, dims, typ, in)
@@ -147,6 +149,9 @@ func (im *importer) call(name string, n *onnx.Node, in ...value) (value, error) 
 	case name == "Add":
 		first := slices.IndexFunc(in, isActivation)
 		x, bias := in[first].(*activation), in[1-first]
+		if slices.Equal(x.dims, dims) && onnx.Attribute(n, "alpha", float32(1)) == 1 && x.biasIsInDoubt(bias) {
+			return nil, errBiasInDoubt
+		}
 		im.countBias(x, bias)
 		if slices.Equal(x.dims, dims) {
 			y.expr = cmp.Or(x.plusIntegers(bias), y.expr)

@@ -18,43 +18,54 @@ var errAfterEnding = errors.New("only arithmetic with constants can follow a Sof
 func (im *importer) then(x *activation, dims []int, typ onnx.Type, more ...receipt.Stage) (*activation, error) {
 	e := &expr{kind: ending, size: onnx.Count(dims), shape: tensor.Shape{onnx.Count(dims)}}
 	if x.has(ending) {
-		source, stages, err := chain(x.expr)
+		source, stages, err := chain(x.expr, false)
 		if err != nil || source.kind != ending || source.size > source.shape.Len() {
 			return nil, errAfterEnding
 		}
 		e.tensor, e.stages, e.labels = source.tensor, stages, source.labels
+		e.bounds, err = endingBounds(x.expr)
+		if err != nil {
+			return nil, err
+		}
 	} else {
-		t, scale, err := im.lastIntegers(x)
+		t, scale, bounds, err := im.lastIntegers(x)
 		if err != nil {
 			return nil, err
 		}
 		e.tensor, e.stages = im.b.Write(t)
 		e.stages = append(e.stages, stage("Mul", scale))
+		e.bounds = bounds
 	}
-	e.stages = append(e.stages, more...)
+	for _, s := range more {
+		e.stages, e.bounds = append(e.stages, s), e.bounds.after(s)
+	}
+	if e.bounds.mayBeNaN() {
+		return nil, errMayBeNaN
+	}
 	if len(e.stages) >= maxTerms {
 		return nil, errAfterEnding
 	}
 	return &activation{dims, typ, e}, nil
 }
 
-// lastIntegers returns the integers that stages take for x, along one axis, and their scale.
-func (im *importer) lastIntegers(x *activation) (t model.TensorID, scale float32, err error) {
+// lastIntegers returns the integers that stages take for x, along one axis, their scale, and an interval that holds x.
+func (im *importer) lastIntegers(x *activation) (t model.TensorID, scale float32, bounds interval, err error) {
 	take := im.codes
 	if x.isWideSum() {
 		take = func(value) (*codes, error) { return im.integers(x) }
 	}
 	c, err := take(x)
 	if err != nil {
-		return 0, 0, err
+		return 0, 0, bounds, err
 	}
 	t = c.plus(0)
+	bounds = interval{float32(im.b.Range(t).Lo) * c.scale, float32(im.b.Range(t).Hi) * c.scale}
 	// The card shows a range's least value, and that of a sum would tell of the weights. This range holds the true one.
 	round := tensor.Range{Lo: 1 - model.MaxSpread, Hi: model.MaxSpread - 1}
 	if x.isWideSum() && im.b.Range(t).Within(round) {
 		t = im.b.BoundedSum(round, im.b.Shape(t), tensor.Times(1, im.b.Whole(t)))
 	}
-	return t, c.scale, nil
+	return t, c.scale, bounds, nil
 }
 
 // wideTail leaves a function of one wide tensor to the verifier, since its table would be too long for a card. It returns
@@ -77,7 +88,7 @@ func (im *importer) wideTail(x *activation) *activation {
 			exprs[i] = last.expr
 		}
 	}
-	_, _, err = chain(exprs[len(exprs)-1])
+	_, _, err = chain(exprs[len(exprs)-1], false)
 	if err != nil {
 		return x
 	}
@@ -87,10 +98,22 @@ func (im *importer) wideTail(x *activation) *activation {
 // ownStages returns the stages that give a leaf's elements.
 func (e *expr) ownStages() []receipt.Stage {
 	if e.kind == ending && e.from != nil {
-		return append(slices.Clone(e.stages), stage("Pick", mapped(e.from, func(i int32) float32 { return float32(i) })...))
+		pick := stage("Pick", mapped(e.from, func(i int32) float32 { return float32(i) })...)
+		pick.Double = slices.ContainsFunc(e.stages, func(s receipt.Stage) bool { return s.Op == "Label" })
+		return append(slices.Clone(e.stages), pick)
 	}
 	return slices.Clone(e.stages)
 }
+
+// hasLargeLabels reports whether x holds class labels that are not floats, and that float32 may round, at once or after a few sums.
+func (x *activation) hasLargeLabels() bool {
+	return x.typ != onnx.Float && x.contains(func(e *expr) bool {
+		last := len(e.stages) - 1
+		return e.kind == ending && e.stages[last].Double && max(-e.bounds.lo, e.bounds.hi) > 1<<23
+	})
+}
+
+var errLargeLabels = errors.New("it computes with class labels beyond 2^23: end the model at the labels, and do the rest on the verified output")
 
 // quantizing is QuantizeLinear as stages.
 func (q quantization) quantizing() []receipt.Stage {

@@ -27,6 +27,7 @@ type expr struct {
 	input    *input          // rawInput
 	stages   []receipt.Stage // ending
 	labels   []string        // ending: what its numbers stand for, if it is of strings
+	bounds   interval        // ending: holds its numbers, once they are rounded to float32
 	values   []float32       // literal: one for all, or the shape's
 	onGrid   bool            // literal: whether the graph holds it as integers
 	function *function       // call

@@ -26,15 +26,32 @@ func (im *importer) scaler(n *onnx.Node, in []value) (value, error) {
 	if len(dims) != 1 && len(dims) != 2 || len(offset) != len(scale) || len(scale) != 1 && len(scale) != dims[len(dims)-1] {
 		return nil, errors.New("it must have a batch of vectors, and an offset and a scale for all columns or for each")
 	}
+	offsets, scales := constantOf(onnx.Float, []int{len(offset)}, offset...), constantOf(onnx.Float, []int{len(scale)}, scale...)
+	if typeOf(in[0]) == onnx.Double {
+		return im.scaleDoubles(in[0], offsets, scales)
+	}
 	y, err := im.castTo(in[0], onnx.Float)
 	if err != nil {
 		return nil, err
 	}
-	y, err = im.call("Sub", n, y, constantOf(onnx.Float, []int{len(offset)}, offset...))
+	y, err = im.call("Sub", n, y, offsets)
 	if err != nil {
 		return nil, err
 	}
-	return im.call("Mul", n, y, constantOf(onnx.Float, []int{len(scale)}, scale...))
+	return im.call("Mul", n, y, scales)
+}
+
+// scaleDoubles rounds only its result to float32, as ONNX Runtime does.
+func (im *importer) scaleDoubles(v value, offsets, scales *constant) (value, error) {
+	f := &function{name: "Scaler", apply: func(x arguments) float64 { return (x[0] - x[1]) * x[2] }}
+	x, ok := v.(*activation)
+	switch {
+	case !ok:
+		return fold(f, onnx.Float, []value{v, offsets, scales})
+	case x.kind != call && x.has(literal):
+		return nil, errors.New("it scales doubles that are constants together with others: scale those by themselves")
+	}
+	return im.callOn(f, x.dims, onnx.Float, []value{x, offsets, scales})
 }
 
 // extractFeatures both picks columns, and names the class that an ArgMax chose.

@@ -43,6 +43,9 @@ func (im *importer) normalize(n *onnx.Node, in []value) (value, error) {
 	if !r.squaresFit(float64(c.scale), epsilon) {
 		return nil, fmt.Errorf("its input has the scale %v, at which ONNX Runtime's squares would leave float32", c.scale)
 	}
+	if epsilon == 0 {
+		return nil, errors.New("its epsilon is 0, so a row with no deviation would give NaN: make it positive")
+	}
 	t, unit := r.standardize(n.Op == "LayerNormalization", epsilon/(float64(c.scale)*float64(c.scale)))
 	var y value = &activation{dims, onnx.Float, im.hold(t, c.dims, r.axes, unit).expr}
 	for i, name := range []string{"Mul", "Add"}[:len(in)-1] {

@@ -131,6 +131,8 @@ func (im *importer) finish() (*model.Model, error) {
 	return m, nil
 }
 
+var errConstantOutput = errors.New("it is not computed from the inputs: remove it from the graph's outputs")
+
 // declareOutput returns an output's port, and the bytes that are proved of it.
 func (im *importer) declareOutput(name string) (port receipt.Port, t model.TensorID, err error) {
 	x, ok := im.values[name].(*activation)
@@ -139,7 +141,7 @@ func (im *importer) declareOutput(name string) (port receipt.Port, t model.Tenso
 	}
 	switch {
 	case !ok:
-		return port, 0, errors.New("it is not computed from the inputs: remove it from the graph's outputs")
+		return port, 0, errConstantOutput
 	case datatypes[x.typ] == "" || x.size > receipt.MaxWidth:
 		return port, 0, fmt.Errorf("it is %v, which is not supported, or has more than %d values", x.typ, receipt.MaxWidth)
 	}
@@ -168,6 +170,9 @@ func (im *importer) declareOutput(name string) (port receipt.Port, t model.Tenso
 		}
 	}
 	c, err = im.codes(x)
+	if err != nil && x.typ != onnx.Float { // only a float is read through tables
+		return port, 0, errConstantOutput
+	}
 	if err != nil {
 		port.Values, t, err = im.floatTail(x.expr)
 		return port, t, err

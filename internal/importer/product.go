@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -96,6 +97,28 @@ func (x *activation) plusIntegers(v value) *expr {
 		return nil
 	}
 	return sum
+}
+
+var errBiasInDoubt = errors.New("its int32 bias has a zero point, or a scale that is not its input's times its weights', and ONNX Runtime " +
+	"heeds those only if it doesn't fuse the node. quantize_static writes that for a Gemm whose beta is not 1: " +
+	"multiply beta into the bias first, or " + prepareAdvice)
+
+// biasIsInDoubt reports whether x is a product, and v an int32 bias whose integers would mean something else in the
+// accumulators' units. That is how ONNX Runtime's fused kernels take them, unless a Gemm has an alpha.
+func (x *activation) biasIsInDoubt(v value) bool {
+	bias, ok := v.(*constant)
+	if x.kind != accumulated || x.product.biased || !ok || bias.grid == nil || bias.Type != onnx.Int32 {
+		return false
+	}
+	scale := bias.grid.index(bias.Dims)
+	for i, element := range broadcast(bias.Dims, x.dims) {
+		j, fused := scale(int(element)), float64(bias.Int(int(element)))
+		unfused := (fused - float64(bias.grid.zeros[j])) * float64(bias.grid.scales[j]) / float64(x.parameter(i))
+		if math.Abs(fused-unfused) > max(0.5, 0x1p-20*math.Abs(fused)) {
+			return true
+		}
+	}
+	return false
 }
 
 // withFloatBias returns the product that e is, once a float bias is rounded to its accumulators' units as ONNX Runtime

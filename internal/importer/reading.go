@@ -21,7 +21,7 @@ func (im *importer) read(e *expr, r receipt.Reading) (t model.TensorID, from ord
 	if inverse != nil {
 		e, from = e.pick(inverse), source.from
 	}
-	source, r.Stages, err = chain(e)
+	source, r.Stages, err = chain(e, r.Rows > 0)
 	if err != nil {
 		return 0, nil, fmt.Errorf("the graph computes on an input before it quantizes it, with %w, which a model card can't do: %s", err, prepareAdvice)
 	}

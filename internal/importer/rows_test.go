@@ -93,7 +93,7 @@ func TestNormalizationKeepsItsBoundAndItsAccuracy(t *testing.T) {
 				t.Run(fmt.Sprint(op, n, "x", limit), func(t *testing.T) {
 					t.Parallel()
 					const unit = 1.0 / 512
-					random, epsilon := rand.New(rand.NewPCG(uint64(n), 1)), float32(n%2)*3
+					random, epsilon := rand.New(rand.NewPCG(uint64(n), 1)), max(float32(n%2)*3, 1e-30)
 					requests := make([][][]float64, 400)
 					for k := range requests {
 						requests[k] = [][]float64{hostileRow(random, n, limit)}
@@ -103,7 +103,7 @@ func TestNormalizationKeepsItsBoundAndItsAccuracy(t *testing.T) {
 					y := g.with(op, map[string]any{"epsilon": epsilon}, x, g.tensor(onnx.Float, []int{n}, 1))
 					outputs, reached := attack(t, g.file(g.wide(y, unit, -32767, 32767)), op, requests)
 					least := 0.95
-					if epsilon > 0 && limit == 127 { // which keeps a row of small values from the bound
+					if epsilon > 1 && limit == 127 { // which keeps a row of small values from the bound
 						least = 0.9
 					}
 					if n >= 64 && reached < least {

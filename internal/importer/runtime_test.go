@@ -74,6 +74,12 @@ func TestAgainstONNXRuntime(t *testing.T) {
 				}
 				return
 			}
+			if strings.HasPrefix(name, "QDQ.gemm_beta.") { // whose outputs depend on what ONNX Runtime fuses, by a tenth
+				if err == nil || !strings.Contains(err.Error(), "whose beta is not 1") {
+					t.Errorf("got %v", err)
+				}
+				return
+			}
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -101,7 +101,17 @@ func (im *importer) qLinearSoftmax(n *onnx.Node, in []value) (value, error) {
 	if err != nil {
 		return nil, err
 	}
-	return im.quantizeTo(y, in[3], in[4], typeOf(in[0]), 0)
+	q, err := perTensor(in[3], in[4], typeOf(in[0]))
+	if err != nil {
+		return nil, err
+	}
+	// ONNX Runtime's kernel multiplies each probability by the whole part of the scale's reciprocal.
+	codes := float32(math.Floor(float64(1 / q.scale)))
+	if codes < 1 || codes > 1<<16 {
+		return nil, fmt.Errorf("its output has the scale %v, which doesn't suit a probability", q.scale)
+	}
+	q.scale = 1 / codes
+	return im.quantize(y.(*activation), q)
 }
 
 const (

@@ -120,6 +120,11 @@ func numeric(f function) operator {
 		switch n.Op {
 		case "Div":
 			y.at = each(y.at, func(v *scalar) *scalar { return c.do("Trunc", v) })
+			fallthrough
+		case "Add", "Sub", "Abs", "Neg": // A cast can give -2^63, which has no opposite.
+			if typ == onnx.Int64 {
+				err = im.requireBelow(exactIntegers, y)
+			}
 		case "Pow":
 			if slices.ContainsFunc(in[1].at, func(s *scalar) bool { return !isSmallPower(s) }) {
 				return nil, errors.New("an integer's exponent must be 0, 1, 2 or 3: cast it to a float first")
@@ -127,10 +132,6 @@ func numeric(f function) operator {
 			err = im.requireBelow(beyond(typ), y)
 		case "Mul":
 			err = im.requireBelow(exactIntegers, y)
-		case "Add", "Sub":
-			if typ == onnx.Int64 {
-				err = im.requireBelow(exactIntegers, y)
-			}
 		}
 		y.at = each(y.at, func(v *scalar) *scalar { return im.wrap(v, typ) })
 		return y, err

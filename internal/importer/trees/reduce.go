@@ -110,7 +110,7 @@ func (im *importer) argMax(n *onnx.Node, in []*value) (*value, error) {
 			line = each(line, c.negate)
 		}
 		for i, v := range line {
-			if in[0].typ.IsFloat() && !v.linear { // ONNX Runtime passes over a NaN, unless it comes first
+			if in[0].typ.IsFloat() && (!v.linear || v.choice != nil) { // ONNX Runtime passes over a NaN, unless it comes first
 				line[i] = c.do("Where", c.do("Equal", v, v), v, c.constant(math.Inf(-i)))
 			}
 		}

@@ -91,7 +91,7 @@ class Writer:
             case "Normalize":
                 self.opset = max(self.opset, 21 if a["centered"] else 23)
                 op = "LayerNormalization" if a["centered"] else "RMSNormalization"
-                return self.node(op, x, np.ones(t.shape[-1], np.float32), epsilon=a["epsilon"])
+                return self.node(op, x, np.ones(t.shape[-1], np.float32), epsilon=max(a["epsilon"], 1e-30))  # the importer refuses 0
             case "Softmax":
                 if len(args) > 1 and len(names) == len(t.tensors):  # the second is 1 where the first counts
                     kept = self.node("Cast", args[1], to=TensorProto.BOOL)

@@ -1,0 +1,222 @@
+package importer
+
+// Each of these files must give what ONNX Runtime gives, unless the file or the request is refused.
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// outcome returns the first output for one request, or says what was refused and why.
+func outcome(file []byte, inputs ...[]float64) string {
+	m, err := Import(file)
+	if err != nil {
+		return "the file is refused: " + err.Error()
+	}
+	card, request := &receipt.Card{Inputs: m.Inputs, Outputs: m.Outputs}, new(receipt.Request)
+	for i, p := range m.Inputs {
+		request.Inputs = append(request.Inputs, receipt.Tensor{Name: p.Name, Shape: p.Shape, Datatype: p.Datatype, Data: inputs[i]})
+	}
+	claim, err := card.Quantize(request)
+	if err != nil {
+		return "the request is refused: " + err.Error()
+	}
+	return fmt.Sprintf("%.2f", card.Dequantize(m.Run([][]byte{claim.Codes})[0])[0].Data)
+}
+
+// A meaning is a graph of one input, a request, and some words of its outcome.
+type meaning struct {
+	build func(g *testGraph) string
+	x     []float64
+	want  string
+}
+
+func checkMeanings(t *testing.T, cases map[string]meaning) {
+	t.Helper()
+	for name, c := range cases {
+		var g testGraph
+		if got := outcome(g.file(c.build(&g)), c.x); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func (g *testGraph) columns(x string, from, to float64) string {
+	return g.node("Slice", x, g.ints(from), g.ints(to), g.ints(1))
+}
+
+func TestAFunctionOfPaddingKeepsItsStages(t *testing.T) {
+	var g testGraph
+	a := g.node("Pad", g.input(onnx.Float, 1, 2), g.ints(0, 0, 0, 2))
+	b := g.node("Pad", g.input(onnx.Float, 1, 2), g.ints(0, 2, 0, 0))
+	b = g.node("Div", g.node("Sub", b, g.tensor(onnx.Float, []int{4}, 0, 0, 1, 2)), g.tensor(onnx.Float, []int{4}, 1, 1, 2, 4))
+	y := g.fake(g.node("Add", g.node("Mul", a, g.float(0.5)), b), 0.05)
+	if got := outcome(g.file(y), []float64{3, -1}, []float64{5, 8}); got != "[1.50 -0.50 2.00 1.50]" {
+		t.Error(got)
+	}
+}
+
+func TestAScalerKeepsADoublesPrecision(t *testing.T) {
+	scaled := func(g *testGraph, x string) string {
+		return g.fake(g.with("Scaler", map[string]any{"offset": []float32{1.7e9}, "scale": []float32{0.01}}, x), 0.05)
+	}
+	time := []float64{1.7e9 + 60}
+	checkMeanings(t, map[string]meaning{
+		"a time": {func(g *testGraph) string { return scaled(g, g.input(onnx.Double, 1, 1)) }, time, "[0.60]"},
+		"one that the graph rounds": {func(g *testGraph) string {
+			return scaled(g, g.cast(g.input(onnx.Double, 1, 1), onnx.Float))
+		}, time, "[0.00]"},
+		"one beside a constant": {func(g *testGraph) string {
+			return scaled(g, g.with("Concat", map[string]any{"axis": 1}, g.input(onnx.Double, 1, 1), g.tensor(onnx.Double, []int{1, 1}, time...)))
+		}, time, "doubles that are constants"},
+	})
+}
+
+func TestLargeClassLabelsAreNotRounded(t *testing.T) {
+	with := func(label float64, then func(g *testGraph, labels string) string, want string) meaning {
+		return meaning{func(g *testGraph) string {
+			class := g.with("ArgMax", map[string]any{"axis": 2, "keepdims": 0}, g.fake(g.input(onnx.Float, 1, 2, 2), 0.05))
+			return then(g, g.node("ArrayFeatureExtractor", g.ints(label-1, label), class))
+		}, []float64{2, 1, 1, 2}, want}
+	}
+	plusTwo := func(g *testGraph, x string) string { return g.node("Add", x, g.ints(2)) }
+	narrowed := func(g *testGraph, x string) string { return g.cast(x, onnx.Int32) }
+	checkMeanings(t, map[string]meaning{
+		"picked":      with(20240103, func(g *testGraph, x string) string { return g.columns(x, 1, 2) }, "[20240103.00]"),
+		"added to":    with(20240103, plusTwo, "labels beyond 2^23"),
+		"a small one": with(103, plusTwo, "[104.00 105.00]"),
+		"compared": with(20240101, func(g *testGraph, x string) string {
+			return g.with("ArgMax", map[string]any{"axis": 1}, x)
+		}, "labels beyond 2^23"),
+		"cast to int32":   with(20240103, narrowed, "[20240102.00 20240103.00]"),
+		"beyond an int32": with(1<<32+5, narrowed, "may overflow"),
+		"rounded by a cast": with(20240103, func(g *testGraph, x string) string {
+			return g.cast(g.cast(x, onnx.Float), onnx.Double)
+		}, "[20240102.00 20240104.00]"),
+	})
+}
+
+func TestAnIntegerOutputOfConstantsIsRefused(t *testing.T) {
+	checkMeanings(t, map[string]meaning{"padding": {func(g *testGraph) string {
+		q := g.node("QuantizeLinear", g.input(onnx.Float, 1, 1), g.float(0.05), g.tensor(onnx.Int8, nil, 0))
+		return g.columns(g.node("Pad", q, g.ints(0, 0, 0, 1), g.tensor(onnx.Int8, nil, 20)), 1, 2)
+	}, []float64{1}, "not computed from the inputs"}})
+}
+
+// ONNX Runtime's result depends on the processor.
+func TestARequestThatNoInt64HoldsIsRefused(t *testing.T) {
+	integer := func(g *testGraph) string { return g.cast(g.input(onnx.Float, 1, 1), onnx.Int64) }
+	negative := func(g *testGraph) string {
+		return g.fake(g.cast(g.node("Less", integer(g), g.ints(0)), onnx.Float), 0.05)
+	}
+	clipped := func(g *testGraph) string {
+		return g.node("Gather", g.weights(3, 1), g.node("Max", g.node("Min", integer(g), g.ints(2)), g.ints(0)))
+	}
+	before := func(op string, operands ...float64) func(g *testGraph) string {
+		return func(g *testGraph) string {
+			in := []string{integer(g)}
+			for _, v := range operands {
+				in = append(in, g.ints(v))
+			}
+			return g.isPositive(g.node(op, in...))
+		}
+	}
+	const refused = "the request is refused"
+	checkMeanings(t, map[string]meaning{
+		"a number, compared":        {negative, []float64{-3}, "[1.00]"},
+		"a missing one, compared":   {negative, []float64{nan}, "it is missing"},
+		"the greatest, clipped":     {clipped, []float64{0x1.fffffep62}, "[1.27]"},
+		"2^63, clipped":             {clipped, []float64{0x1p63}, refused},
+		"2^63, as a float again":    {func(g *testGraph) string { return g.fake(g.cast(integer(g), onnx.Float), 1) }, []float64{0x1p63}, refused},
+		"a number's size, to trees": {before("Abs"), []float64{-3}, "[1.00]"},
+		"a missing one's size":      {before("Abs"), []float64{nan}, refused},
+		"a missing one, negated":    {before("Neg"), []float64{nan}, refused},
+		"a missing one, over -1":    {before("Div", -1), []float64{nan}, refused},
+	})
+}
+
+func TestArgMaxOfOneTreesResultsPassesOverNaN(t *testing.T) {
+	roots := func(g *testGraph) string {
+		y := g.node("Mul", g.isPositive(g.input(onnx.Float, 1, 1)), g.tensor(onnx.Double, []int{2}, 4, -1))
+		return g.with("ArgMax", map[string]any{"axis": 1}, g.node("Sqrt", y))
+	}
+	checkMeanings(t, map[string]meaning{"2 and NaN": {roots, []float64{1}, "[0.00]"}})
+}
+
+func TestAnOutputThatCanBeNaNIsRefused(t *testing.T) {
+	wide := func(g *testGraph) string {
+		s, z := g.float(0.01), g.tensor(onnx.Int16, nil, 0)
+		return g.node("DequantizeLinear", g.node("QuantizeLinear", g.input(onnx.Float, 1, 1), s, z), s, z)
+	}
+	ofWide := func(f func(g *testGraph, x string) string, want string) meaning {
+		return meaning{func(g *testGraph) string { return f(g, wide(g)) }, []float64{-3}, want}
+	}
+	ofSoftmax := func(f func(g *testGraph, p string) string, want string) meaning {
+		return meaning{func(g *testGraph) string { return f(g, g.node("Softmax", g.x())) }, []float64{0, 0, 0}, want}
+	}
+	root := func(g *testGraph, p string) string { return g.node("Sqrt", g.node("Sub", p, g.float(0.5))) }
+	const refused = "can be NaN"
+	checkMeanings(t, map[string]meaning{
+		"a logarithm":        ofWide(func(g *testGraph, x string) string { return g.node("Log", x) }, refused),
+		"zero over zero":     ofWide(func(g *testGraph, x string) string { return g.node("Div", x, x) }, refused),
+		"a size's root":      ofWide(func(g *testGraph, x string) string { return g.node("Sqrt", g.node("Abs", x)) }, "[1.73]"),
+		"a softmax's root":   ofSoftmax(root, refused),
+		"the same, in bytes": ofSoftmax(func(g *testGraph, p string) string { return g.fake(root(g, p), 0.1) }, refused),
+		"the greatest of it": ofSoftmax(func(g *testGraph, p string) string {
+			return g.with("ArgMax", map[string]any{"axis": 1}, root(g, p))
+		}, refused),
+		"a softmax's logarithm": ofSoftmax(func(g *testGraph, p string) string { return g.node("Log", p) }, "[-1.10 -1.10 -1.10]"),
+		"a guarded logarithm": ofWide(func(g *testGraph, x string) string {
+			return g.node("Where", g.node("Greater", x, g.float(0)), g.node("Log", x), x)
+		}, "[-3.00]"),
+		"percentages": ofSoftmax(func(g *testGraph, p string) string { return g.cast(g.node("Mul", p, g.float(100)), onnx.Int32) }, "[33.00 33.00 33.00]"),
+		"more than an int32 holds": ofSoftmax(func(g *testGraph, p string) string {
+			return g.cast(g.node("Mul", p, g.float(1e10)), onnx.Int32)
+		}, "may overflow"),
+	})
+}
+
+// ONNX Runtime gives 3 for each of these if it fuses the product, and otherwise what the scale and the zero point say.
+func TestAnIntegerBiasMustBeInItsProductsUnits(t *testing.T) {
+	with := func(op string, scale, zero float64, want string) meaning {
+		return meaning{func(g *testGraph) string {
+			x := g.fake(g.input(onnx.Float, 1, 1), 0.1)
+			w := g.node("DequantizeLinear", g.tensor(onnx.Int8, []int{1, 1}, 10), g.float(0.1))
+			bias := g.node("DequantizeLinear", g.tensor(onnx.Int32, []int{1}, 200), g.float(scale), g.tensor(onnx.Int32, nil, zero))
+			if op == "Gemm" {
+				return g.fake(g.node(op, x, w, bias), 0.1)
+			}
+			return g.fake(g.node(op, g.node("MatMul", x, w), bias), 0.1)
+		}, []float64{1}, want}
+	}
+	const refused = "its int32 bias"
+	checkMeanings(t, map[string]meaning{
+		"in its units":         with("Gemm", 0.01, 0, "[3.00]"),
+		"another scale":        with("Gemm", 0.05, 0, refused),
+		"a zero point":         with("Gemm", 0.01, 50, refused),
+		"in a node of its own": with("Add", 0.05, 0, refused),
+	})
+}
+
+func TestANormalizationThatCanDivideByZeroIsRefused(t *testing.T) {
+	with := func(epsilon float32, want string) meaning {
+		return meaning{func(g *testGraph) string {
+			return g.fake(g.with("LayerNormalization", map[string]any{"epsilon": epsilon}, g.x(), g.tensor(onnx.Float, []int{3}, 1)), 0.1)
+		}, []float64{1, 1, 1}, want}
+	}
+	checkMeanings(t, map[string]meaning{"no epsilon": with(0, "epsilon"), "a small one": with(1e-12, "[0.00 0.00 0.00]")})
+}
+
+// ONNX Runtime's kernel multiplies by the whole part of the output scale's reciprocal, which is 254 here.
+func TestQLinearSoftmaxRoundsItsScaleAsONNXRuntimeDoes(t *testing.T) {
+	certain := func(g *testGraph) string {
+		s, z := g.float(0.1), g.tensor(onnx.Uint8, nil, 0)
+		x := g.node("QuantizeLinear", g.input(onnx.Float, 1, 2), s, z)
+		return g.with("QLinearSoftmax", map[string]any{"opset": 13}, x, s, z, g.float(1.0/255), z)
+	}
+	checkMeanings(t, map[string]meaning{"1/255": {certain, []float64{0, 12}, "[0.00 254.00]"}})
+}
