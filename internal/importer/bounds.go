@@ -4,10 +4,12 @@ package importer
 // integer, so a file is refused unless those bounds rule both out.
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
@@ -43,6 +45,16 @@ func endingBounds(e *expr) (interval, error) {
 	return all, nil
 }
 
+// endingWithin reports whether a range holds every value of a function of an ending.
+func (e *expr) endingWithin(r tensor.Range) bool {
+	_, _, err := chain(e, false)
+	if err != nil {
+		return true // it is refused where it is used, and for a better reason
+	}
+	bounds, err := endingBounds(e)
+	return err == nil && float64(r.Lo) <= float64(bounds.lo) && float64(bounds.hi) <= float64(r.Hi)
+}
+
 // middle returns a number below x.hi that has about as many of the interval's floats on either side.
 func middle(x interval) float32 {
 	key := uint32((receipt.OrderKey(float64(x.lo), 4) + receipt.OrderKey(float64(x.hi), 4)) / 2)
@@ -74,12 +86,12 @@ func (p *program) over(element int, source interval) interval {
 	return results[len(results)-1]
 }
 
-// after returns an interval that holds the results of a stage, given one for its operand.
-func (v interval) after(s receipt.Stage) interval {
-	const longestRow = receipt.MaxWidth
+// after returns an interval that holds the results of a stage, given one for its n operands.
+func (v interval) after(s receipt.Stage, n int) interval {
+	row := float64(cmp.Or(s.Group, n))
 	switch s.Op {
 	case "ArgMax":
-		return interval{0, longestRow}
+		return interval{0, float32(row - 1)}
 	case "Label":
 		return interval{float32(slices.Min(s.Values)), float32(slices.Max(s.Values))}
 	case "Softmax", "LogSoftmax":
@@ -87,9 +99,9 @@ func (v interval) after(s receipt.Stage) interval {
 		case !isFinite(v.lo) || !isFinite(v.hi):
 			return v.hull(float32(math.NaN()))
 		case s.Op == "Softmax":
-			return interval{float32(exp(float64(v.lo)-float64(v.hi)) / longestRow), 1}
+			return interval{float32(exp(float64(v.lo)-float64(v.hi)) / (2 * row)), 1}
 		}
-		return interval{float32(float64(v.lo) - float64(v.hi) - log(longestRow)), 0}
+		return interval{float32(float64(v.lo) - float64(v.hi) - log(2*row)), 0}
 	}
 	ends := s.Apply([]float64{float64(v.lo), float64(v.hi)}) // the rest are monotone, and have at most one value
 	return interval{float32(slices.Min(ends)), float32(slices.Max(ends))}

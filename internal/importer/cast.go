@@ -24,7 +24,7 @@ func (im *importer) castTo(v value, to onnx.Type) (value, error) {
 	case !ok:
 		return castConstant(v.(*constant).plain(), to)
 	case from == onnx.String:
-	case isIndex(to) && x.has(ending) && !x.endingFits(to):
+	case isIndex(to) && x.has(ending) && !x.endingWithin(limits[to]):
 		return nil, errCastOverflows
 	case to == onnx.Float && x.hasLargeLabels():
 		return im.then(x, x.dims, to, stage("Copy"))
@@ -53,16 +53,6 @@ func (im *importer) castTo(v value, to onnx.Type) (value, error) {
 		return &activation{x.dims, to, x.expr}, nil
 	}
 	return nil, castError(typeOf(v), to)
-}
-
-// endingFits reports whether an integer type holds every value of a function of an ending.
-func (e *expr) endingFits(typ onnx.Type) bool {
-	_, _, err := chain(e, false)
-	if err != nil {
-		return true // which is refused where it is used, and for a better reason
-	}
-	r, err := endingBounds(e)
-	return err == nil && float64(limits[typ].Lo) <= float64(r.lo) && float64(r.hi) <= float64(limits[typ].Hi)
 }
 
 func castConstant(t *onnx.Tensor, to onnx.Type) (value, error) {

@@ -217,7 +217,13 @@ func (e *expr) terms() (n int) {
 
 // isUnbounded reports whether e can be as large as a request makes it.
 func (e *expr) isUnbounded() bool {
-	return e.kind == rawInput || !(e.kind == call && isTest(e.function.name)) && slices.ContainsFunc(e.args, (*expr).isUnbounded)
+	p := compile(e)
+	unbounded := make([]bool, len(p.terms))
+	for i, t := range p.terms {
+		unbounded[i] = t.kind == rawInput || t.kind == joined && slices.ContainsFunc(t.args, (*expr).isUnbounded) ||
+			t.kind == call && !isTest(t.function.name) && slices.Contains(picked(unbounded, t.operands), true)
+	}
+	return unbounded[len(p.terms)-1]
 }
 
 // checkIndexArithmetic allows what float32 computes exactly wherever the result can be a row: a few clamps, and sums

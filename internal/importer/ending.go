@@ -37,7 +37,7 @@ func (im *importer) then(x *activation, dims []int, typ onnx.Type, more ...recei
 		e.bounds = bounds
 	}
 	for _, s := range more {
-		e.stages, e.bounds = append(e.stages, s), e.bounds.after(s)
+		e.stages, e.bounds = append(e.stages, s), e.bounds.after(s, x.size)
 	}
 	if e.bounds.mayBeNaN() {
 		return nil, errMayBeNaN

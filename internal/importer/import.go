@@ -10,6 +10,7 @@ package importer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -20,9 +21,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/tensor"
 )
-
-// maxElements bounds each tensor that the file doesn't itself hold, so that a small file can't ask for all memory.
-const maxElements = 1 << 26
 
 var errTooLarge = fmt.Errorf("its output is empty, or has more than %d dimensions or %d elements", tensor.MaxRank, maxElements)
 
@@ -39,10 +37,10 @@ func Import(file []byte) (*model.Model, error) {
 		return nil, ErrFloatModel
 	}
 	batch := fixedBatch(g.Inputs)
-	m, err := newImporter(g, batch).run()
+	m, err := newImporter(g, batch, len(file)).run()
 	if err != nil && batch > 1 {
 		// Some node may mix the rows. Then they are no batch after all, and a request is the whole tensors.
-		return newImporter(g, 1).run()
+		return newImporter(g, 1, len(file)).run()
 	}
 	return m, err
 }
@@ -63,6 +61,7 @@ type importer struct {
 	inference *onnx.Inference
 	values    map[string]value // by name; none for what follows a refused node
 	b         model.Builder
+	budget    *budget
 
 	// An activation's shape is that of one request. If batch is more than 1, the graph fixes its first dimension at that
 	// many requests, and every activation has a 1 there instead.
@@ -80,9 +79,9 @@ type importer struct {
 	flag    *model.TensorID // 1 if any of those has saturated; nil if none can
 }
 
-func newImporter(g *onnx.Graph, batch int) *importer {
+func newImporter(g *onnx.Graph, batch, fileBytes int) *importer {
 	return &importer{
-		graph: g, batch: batch, values: map[string]value{}, quantized: map[quantizedExpr]*expr{},
+		graph: g, batch: batch, budget: newBudget(g, fileBytes), values: map[string]value{}, quantized: map[quantizedExpr]*expr{},
 		derived: map[model.TensorID]derivation{}, unbiased: map[model.TensorID]bool{}, counted: map[*onnx.Tensor]bool{},
 		distributions: map[model.TensorID]distribution{},
 	}
@@ -106,6 +105,9 @@ func (im *importer) run() (_ *model.Model, err error) {
 		err := im.apply(n)
 		if err != nil {
 			unsupported = append(unsupported, UnsupportedNode{nameOf(n), n.Op, err.Error()})
+		}
+		if errors.Is(err, errOverBudget) || err != nil && im.afford(0) != nil {
+			break
 		}
 	}
 	// An odd input often comes with the odd operator that reads it, which is the more useful of the two to hear about.
@@ -160,7 +162,7 @@ func (im *importer) apply(n *onnx.Node) error {
 		}
 	}
 	err := im.compute(n, op, slices.Clone(in))
-	if err != nil {
+	if err != nil && !errors.Is(err, errOverBudget) {
 		// If the node would do on quantized inputs, its outputs' shapes are known, and the nodes after it can be checked.
 		_ = im.compute(n, op, mapped(in, im.standIn))
 		return err
@@ -211,10 +213,13 @@ func (im *importer) define(n *onnx.Node, outs []value) error {
 			return errTooLarge
 		case isActivation && im.batch > 1 && (len(x.dims) == 0 || x.dims[0] != 1):
 			return errMixesRequests
+		case isActivation && x.unfolded(map[*expr]int{}) > maxUnfolded:
+			return errTangled
 		}
+		im.budget.keep(out)
 		inferred[i] = onnx.Value{Type: typeOf(out), Dims: im.graphDims(out)}
 	}
-	err := im.inference.Node(n, inferred...)
+	err := cmp.Or(im.afford(0), im.inference.Node(n, inferred...))
 	if err != nil {
 		return err
 	}

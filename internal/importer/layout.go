@@ -131,7 +131,7 @@ func (im *importer) arrangeIrregular(e *expr, shape tensor.Shape) model.TensorID
 	}
 	n := e.shape.Len()
 	matrix := &tensor.Array{Shape: tensor.Shape{e.size, n}, Rows: 1}
-	if e.size*n <= maxElements { // or else the builder refuses it
+	if e.size*n <= 1<<26 && im.afford(0) == nil { // or else the builder refuses it
 		matrix.Shorts = make([]int16, e.size*n)
 		for i, source := range from {
 			matrix.Shorts[i*n+int(source)] = 1

@@ -36,6 +36,9 @@ func (im *importer) quantize(x *activation, q quantization) (*activation, error)
 	key := quantizedExpr{x.expr, q}
 	if im.quantized[key] == nil {
 		y, err := x.byParts(func(part *expr) (*expr, error) {
+			if err := im.afford(0); err != nil {
+				return nil, err
+			}
 			if part.size < x.size {
 				return im.lower(part, []int{part.size}, q)
 			}

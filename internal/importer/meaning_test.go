@@ -92,6 +92,9 @@ func TestLargeClassLabelsAreNotRounded(t *testing.T) {
 		"compared": with(20240101, func(g *testGraph, x string) string {
 			return g.with("ArgMax", map[string]any{"axis": 1}, x)
 		}, "labels beyond 2^23"),
+		"too few of them": {func(g *testGraph) string {
+			return g.node("ArrayFeatureExtractor", g.ints(7, 8), g.with("ArgMax", map[string]any{"axis": 1}, g.x()))
+		}, []float64{0, 0, 1}, "no label for some classes"},
 		"cast to int32":   with(20240103, narrowed, "[20240102.00 20240103.00]"),
 		"beyond an int32": with(1<<32+5, narrowed, "may overflow"),
 		"rounded by a cast": with(20240103, func(g *testGraph, x string) string {

@@ -72,6 +72,9 @@ func (im *importer) extractFeatures(n *onnx.Node, in []value) (value, error) {
 	if !ok || len(labels.Dims) != 1 || !class.has(ending) && !proved || !isIndex(class.typ) || labels.Len() == 0 {
 		return nil, errors.New("with indices that depend on the request, it is supported only for naming the class that an ArgMax chose")
 	}
+	if !proved && !class.endingWithin(tensor.Range{Hi: int64(labels.Len()) - 1}) {
+		return nil, errors.New("it has no label for some classes")
+	}
 	// Its result is one row however many requests there are, so with a fixed batch that row must be flattened at
 	// once.
 	dims := []int{1, class.size}

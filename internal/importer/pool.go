@@ -90,12 +90,18 @@ func (im *importer) maxPool(n *onnx.Node, in []value) (value, error) {
 // value's rank among those of its channel, which is exact.
 func (im *importer) maxPoolOfFunction(n *onnx.Node, x *activation) (value, error) {
 	p, channels, inner := compile(x.expr), x.dims[1], onnx.Count(x.dims[2:])
+	if len(p.sources) != 1 {
+		return nil, errNotQuantized
+	}
 	source := p.sources[0]
-	if len(p.sources) > 1 || source.kind != held || im.b.Range(source.tensor).Len() > tensor.Byte.Len() ||
+	if source.kind != held || im.b.Range(source.tensor).Len() > tensor.Byte.Len() ||
 		!p.alike(func(i int) int { return i / inner % channels * inner }) {
 		return nil, errNotQuantized
 	}
 	r, axes := im.b.Range(source.tensor), imageAxes(x.dims)
+	if err := im.afford(channels * 256 * 4 * 2); err != nil {
+		return nil, err
+	}
 	sorted := make([][]float32, channels)
 	for c := range sorted {
 		sorted[c] = mapped(tensor.Count(int(r.Lo), int(r.Hi)+1), func(v int) float32 { return p.run(c*inner, [2]int32{int32(v)}) })

@@ -99,7 +99,7 @@ func (im *importer) finish() (*model.Model, error) {
 	for _, v := range im.graph.Outputs {
 		im.b.Name = v.Name
 		port, t, err := im.declareOutput(v.Name)
-		err = cmp.Or(im.b.Err(), err)
+		err = cmp.Or(im.b.Err(), err, im.afford(0))
 		if err != nil {
 			return nil, fmt.Errorf("output %.80q: %w", v.Name, err)
 		}

@@ -35,6 +35,8 @@ func (im *importer) rearrange(v value, dims []int, o func() order) (value, error
 	switch {
 	case ok && !fits(dims) || onnx.Count(dims) > max(maxElements, onnx.Count(dimsOf(v))):
 		return nil, errTooLarge
+	case im.afford(pickBytes(v, onnx.Count(dims))) != nil:
+		return nil, errOverBudget
 	case ok:
 		return &activation{dims, x.typ, x.pick(o())}, nil
 	}
@@ -146,12 +148,15 @@ func (im *importer) split(n *onnx.Node, in []value) (value, error) {
 	pieces := make([]value, len(runs))
 	for i := 0; i < len(runs) && err == nil; i++ {
 		pieces[i], err = im.takeRun(in[0], runs[i])
+		if err == nil {
+			im.budget.keep(pieces[i])
+		}
 	}
 	return pieces, err
 }
 
 func (im *importer) takeRun(v value, r onnx.Run) (value, error) {
-	if r.Len > maxElements {
+	if r.Len > max(maxElements, onnx.Count(dimsOf(v))) {
 		return nil, errTooLarge
 	}
 	return im.take(v, r.Axis, r.Indices(), r.Len)
@@ -228,8 +233,11 @@ func (im *importer) join(axis int, in ...value) (value, error) {
 	if err != nil {
 		return nil, err
 	}
-	if onnx.Count(dims) > maxElements {
+	if isActivation(first) && onnx.Count(dims) > maxElements || onnx.Count(dims) == math.MaxInt32 {
 		return nil, errTooLarge
+	}
+	if !isActivation(first) && im.afford(2*pickBytes(first, onnx.Count(dims))) != nil {
+		return nil, errOverBudget
 	}
 	in = slices.DeleteFunc(slices.Clone(in), func(v value) bool { return onnx.Count(dimsOf(v)) == 0 })
 

@@ -94,7 +94,7 @@ func (im *importer) axis(v value, axis int) (int, error) {
 // broadcastDims returns the shape that some shapes take together.
 func broadcastDims(shapes ...[]int) ([]int, error) {
 	dims, err := onnx.Broadcast(shapes...)
-	if onnx.Count(dims) > maxElements {
+	if onnx.Count(dims) > max(maxElements, slices.Max(mapped(shapes, onnx.Count))) {
 		return nil, errTooLarge
 	}
 	return dims, err

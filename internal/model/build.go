@@ -21,7 +21,11 @@ type Builder struct {
 	inputs []TensorID
 	err    error
 	failed bool
+	bytes  int
 }
+
+// Bytes is about how much memory the constants, tables, steps and ranges have taken so far.
+func (b *Builder) Bytes() int { return b.bytes }
 
 // Err returns the first failure since it was last called.
 func (b *Builder) Err() error {
@@ -42,6 +46,10 @@ func (b *Builder) fail(shape tensor.Shape, format string, args ...any) TensorID 
 }
 
 func (b *Builder) add(t Tensor) TensorID {
+	b.bytes += 256 + 16*len(t.Ranges)
+	if t.Constant != nil {
+		b.bytes += 2*len(t.Constant.Shorts) + 4*len(t.Constant.Ints)
+	}
 	b.model.Tensors = append(b.model.Tensors, t)
 	return TensorID(len(b.model.Tensors) - 1)
 }

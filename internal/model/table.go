@@ -60,6 +60,7 @@ func (b *Builder) table(channels int, f func(channel int, x, y int32) int32, in 
 	if t.isIdentity() {
 		return t.In[0]
 	}
+	b.bytes += 4 * len(t.Values) * int(rows)
 	return b.emit(t, shape, tensor.RangeOf(all))
 }
 

@@ -1,0 +1,135 @@
+package importer
+
+// This file bounds the memory and the time that a file can ask for, beyond what its own length explains.
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+)
+
+const (
+	// maxElements bounds each tensor that the file doesn't itself hold.
+	maxElements = 1 << 24
+	// An import may keep baseBudget bytes, and budgetPerByte for each byte of its file.
+	baseBudget, budgetPerByte = 512 << 20, 4
+	// maxUnfolded bounds the bytes of an expression once nothing in it is shared.
+	maxUnfolded = 256 << 20
+	// exprBytes is about what an expression takes, without its lists.
+	exprBytes = 512
+)
+
+var (
+	errOverBudget = fmt.Errorf("the model would take too much memory to import: its rearrangements, tables and computed constants may have %d MiB, "+
+		"and %d bytes for each of the file's", baseBudget>>20, budgetPerByte)
+	errTangled = errors.New("it joins the same values too many times over: put a product between the nodes that join them")
+)
+
+// A budget counts the bytes that an import keeps, each once.
+type budget struct {
+	left    int
+	counted map[any]bool // expressions, and the first elements of lists
+}
+
+func newBudget(g *onnx.Graph, fileBytes int) *budget {
+	b := &budget{counted: map[any]bool{}}
+	for _, t := range g.Initializers {
+		b.keep(&constant{Tensor: t})
+	}
+	b.left = baseBudget + budgetPerByte*fileBytes
+	return b
+}
+
+func (b *budget) isNew(key any) bool {
+	counted := b.counted[key]
+	b.counted[key] = true
+	return !counted
+}
+
+func keepList[T any](b *budget, list []T) {
+	if len(list) > 0 && b.isNew(&list[0]) {
+		b.left -= len(list) * int(reflect.TypeFor[T]().Size())
+	}
+}
+
+func (b *budget) keep(v value) {
+	x, ok := v.(*activation)
+	if ok {
+		b.keepExpr(x.expr)
+		return
+	}
+	c := v.(*constant)
+	keepList(b, c.Data)
+	keepList(b, c.Strings)
+	if c.grid != nil {
+		keepList(b, c.grid.scales)
+		keepList(b, c.grid.zeros)
+	}
+}
+
+func (b *budget) keepExpr(e *expr) {
+	if !b.isNew(e) {
+		return
+	}
+	b.left -= exprBytes
+	keepList(b, e.from)
+	keepList(b, e.values)
+	keepList(b, e.stages)
+	for _, s := range e.stages {
+		keepList(b, s.Values)
+	}
+	if e.lookup != nil {
+		keepList(b, e.lookup.table.Data)
+	}
+	if e.product != nil {
+		keepList(b, e.product.bias)
+	}
+	for _, arg := range e.args {
+		b.keepExpr(arg)
+	}
+}
+
+// afford returns an error unless the import may keep so many more bytes.
+func (im *importer) afford(bytes int) error {
+	if im.b.Bytes()+bytes > im.budget.left {
+		return errOverBudget
+	}
+	return nil
+}
+
+// pickBytes bounds what picking so many elements of a value adds: an order for each leaf of its program, or a constant's data.
+func pickBytes(v value, elements int) int {
+	x, ok := v.(*activation)
+	if !ok {
+		return elements * (4 + v.(*constant).Type.Size())
+	}
+	orders := 1
+	x.contains(func(e *expr) bool {
+		if e.from != nil && e.size == x.size {
+			orders++
+		}
+		return false
+	})
+	return elements * 4 * orders
+}
+
+// unfolded returns the bytes that e would take if the parts that it joins shared nothing, or more than maxUnfolded. Most
+// functions of an expression visit or copy a part once for each way to it.
+func (e *expr) unfolded(known map[*expr]int) int {
+	bytes, ok := known[e]
+	if ok {
+		return bytes
+	}
+	for _, t := range compile(e).terms {
+		bytes += exprBytes + 4*len(t.values)
+		if t.kind == joined {
+			for _, part := range t.args {
+				bytes += part.unfolded(known)
+			}
+		}
+	}
+	known[e] = min(bytes, maxUnfolded+1)
+	return known[e]
+}

@@ -1,0 +1,105 @@
+package importer
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+)
+
+func TestMaxPoolOfAFunctionOfPaddingIsRefused(t *testing.T) {
+	var g testGraph
+	padded := g.node("Pad", g.fake(g.input(onnx.Float, 1, 1, 2), 0.05), g.ints(0, 0, 0, 0, 0, 2))
+	padding := g.node("Slice", padded, g.ints(2), g.ints(4), g.ints(2))
+	_, err := Import(g.file(g.fake(g.with("MaxPool", map[string]any{"kernel_shape": []int{2}}, g.node("Tanh", padding)), 0.05)))
+	if err == nil || !strings.Contains(err.Error(), "not quantized") {
+		t.Error(err)
+	}
+}
+
+// turned moves each value of a row of four by one place, so many times. Each turn reads the last one twice.
+func (g *testGraph) turned(x string, turns int) string {
+	for range turns {
+		x = g.columns(g.with("Concat", map[string]any{"axis": 1}, x, x), 1, 5)
+	}
+	return x
+}
+
+func TestWhatIsSharedIsNotWalkedForEver(t *testing.T) {
+	turns := func(n int) func(g *testGraph) string {
+		return func(g *testGraph) string {
+			return g.fake(g.node("Relu", g.turned(g.fake(g.input(onnx.Float, 1, 4), 0.05), n)), 0.05)
+		}
+	}
+	doubled := func(g *testGraph) string {
+		x := g.cast(g.node("Less", g.input(onnx.Float, 1, 4), g.float(2)), onnx.Float)
+		for range 60 {
+			x = g.node("Max", x, x)
+		}
+		index := g.node("Add", g.cast(x, onnx.Int64), g.ints(1))
+		return g.node("Gather", g.weights(3, 1), index)
+	}
+	x := []float64{1, 2, 3, 4}
+	checkMeanings(t, map[string]meaning{
+		"a few turns":     {turns(9), x, "[2.00 3.00 4.00 1.00]"},
+		"sixty turns":     {turns(60), x, "joins the same values"},
+		"sixty doublings": {doubled, x, "[1.27 -0.70 -0.70 -0.70]"},
+	})
+}
+
+// Without a bound, each of these files of a few kilobytes would take over 2 GiB.
+func TestASmallFileCannotAskForMuchMemory(t *testing.T) {
+	const side = 4096
+	square := func(g *testGraph) string {
+		return g.node("Expand", g.fake(g.input(onnx.Float, 1, 1, 1), 0.05), g.ints(1, side, side))
+	}
+	transposed := func(g *testGraph, x string) string {
+		return g.with("Transpose", map[string]any{"perm": []int{0, 2, 1}}, x)
+	}
+	corner := func(g *testGraph, x string) string {
+		return g.node("Slice", x, g.ints(0, 0), g.ints(1, 1), g.ints(1, 2))
+	}
+	for name, build := range map[string]func(g *testGraph) string{
+		"many orders": func(g *testGraph) string {
+			x := square(g)
+			for range 40 {
+				x = transposed(g, x)
+			}
+			return corner(g, x)
+		},
+		"many orders in one node": func(g *testGraph) string {
+			x := g.input(onnx.Float, 1, 1, 2)
+			for i := range 40 {
+				x = g.node("Add", x, g.tensor(onnx.Float, []int{2}, 0, float64(i+1)))
+			}
+			return g.fake(corner(g, transposed(g, g.node("Expand", x, g.ints(1, side*side/2, 2)))), 1)
+		},
+		"many constants": func(g *testGraph) string {
+			x := g.fake(g.input(onnx.Float, 1, 1, 1), 0.05)
+			for range 40 {
+				x = g.fake(g.node("Add", x, corner(g, g.node("ConstantOfShape", g.ints(1, side, side)))), 0.05)
+			}
+			return x
+		},
+		"many matrices": func(g *testGraph) string {
+			w := g.node("DequantizeLinear", g.node("Expand", g.tensor(onnx.Int8, nil, 1), g.ints(side, side)), g.float(0.01))
+			x := g.fake(g.input(onnx.Float, 1, side), 0.05)
+			for range 80 {
+				x = g.fake(g.node("MatMul", x, w), 0.05)
+			}
+			return x
+		},
+	} {
+		var g testGraph
+		var before, after runtime.MemStats
+		file := g.file(build(&g))
+		runtime.ReadMemStats(&before)
+		_, err := Import(file)
+		runtime.ReadMemStats(&after)
+		// This counts garbage too.
+		if allocated := (after.TotalAlloc - before.TotalAlloc) >> 20; err == nil || !strings.Contains(err.Error(), "memory") || allocated > 2<<10 {
+			t.Errorf("%s: %d bytes took %d MiB, and gave %v", name, len(file), allocated, err)
+		}
+	}
+}
