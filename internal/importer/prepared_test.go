@@ -21,7 +21,7 @@ var (
 	floatModels = flag.String("float", "../../python/tests/zoo", "the folder of float models and samples for TestPreparedModels")
 
 	// provedPrepared names the models that go on to a receipt: between them, every op that prepare leads to.
-	provedPrepared = regexp.MustCompile(`^(gpt2-dynamo|roberta-script14|columns-sklearn)\.16$`)
+	provedPrepared = regexp.MustCompile(`^(gpt2-dynamo|roberta-script14|columns-sklearn)\.16$|^ft_transformer-dynamo\.QOperator$`)
 )
 
 // TestPreparedModels runs what sliceproof.prepare makes of the exporters' files, and what quantize_static makes of some

@@ -60,7 +60,12 @@ func (im *importer) inCard(n *onnx.Node, op string, x *activation, axis int) (_ 
 }
 
 func (im *importer) softmax(n *onnx.Node, in []value) (value, error) {
-	given, ok := in[0].(*activation)
+	return im.softmaxBy(n, in[0], im.provedSoftmax)
+}
+
+// softmaxBy takes the function that proves a softmax which is not last.
+func (im *importer) softmaxBy(n *onnx.Node, v value, prove func(c *codes, axis int) (*expr, error)) (*activation, error) {
+	given, ok := v.(*activation)
 	if !ok {
 		return nil, errConstant
 	}
@@ -88,30 +93,11 @@ func (im *importer) softmax(n *onnx.Node, in []value) (value, error) {
 	if err != nil {
 		return nil, err
 	}
-	y, err := im.provedSoftmax(c, axis)
+	if c.scale > maxScoreScale {
+		return nil, ruinedByMask(c.scale)
+	}
+	y, err := prove(c, axis)
 	return &activation{given.dims, onnx.Float, y}, err
-}
-
-func (im *importer) qLinearSoftmax(n *onnx.Node, in []value) (value, error) {
-	x, err := im.dequantizeEach(in[:3])
-	if err != nil {
-		return nil, err
-	}
-	y, err := im.softmax(n, x)
-	if err != nil {
-		return nil, err
-	}
-	q, err := perTensor(in[3], in[4], typeOf(in[0]))
-	if err != nil {
-		return nil, err
-	}
-	// ONNX Runtime's kernel multiplies each probability by the whole part of the scale's reciprocal.
-	codes := float32(math.Floor(float64(1 / q.scale)))
-	if codes < 1 || codes > 1<<16 {
-		return nil, fmt.Errorf("its output has the scale %v, which doesn't suit a probability", q.scale)
-	}
-	q.scale = 1 / codes
-	return im.quantize(y.(*activation), q)
 }
 
 const (
@@ -130,9 +116,6 @@ const (
 //
 // It returns the last line as an expression, which becomes a step function where the graph quantizes it.
 func (im *importer) provedSoftmax(c *codes, axis int) (*expr, error) {
-	if c.scale > maxScoreScale {
-		return nil, ruinedByMask(c.scale)
-	}
 	b, r := &im.b, c.rows(axis)
 	a := math.Ceil(stepsPerNat * float64(c.scale))
 	u := c.scale / float32(a)

@@ -254,6 +254,22 @@ def proved_softmax(x, axis=-1, opset=None):
     return np.exp(-((a * d + log).astype(f32) * u).astype(f64)).astype(f32)
 
 
+def fine_softmax(x, k, axis=-1, opset=None):
+    """Returns k times a softmax, before it is rounded."""
+    s, one, steps = x.scale.item(), 2 ** (28 - (x.integers.shape[axis] - 1).bit_length()), 2**23
+    d = x.integers.max(axis, keepdims=True) - x.integers
+    sums = ((4096 * one * np.exp(-s * d)).astype(np.int64).sum(axis, keepdims=True) + 2048) // 4096
+    gap = 2 ** (np.frexp(sums)[1].astype(np.int64) - 12)
+    first = sums - sums % gap
+    log = np.rint(steps * np.log(first / one)) + (((sums - first) * ((steps << 16) // (first + gap // 2)) + 2**15) >> 16)
+    return k * np.exp(-(np.rint(steps * np.minimum(s * d, 13)) + log) / steps)
+
+
+def qlinear_softmax(x, sx, zx, sy, zy, inner=False, **attributes):
+    x, k = dequantize(x, sx, zx), np.floor(1 / sy)
+    return saturate(fine_softmax(x, k.item(), **attributes), zy) if inner else quantize(once(softmax)(x, **attributes), 1 / k, zy)
+
+
 def normalization(centered):
     def run(x, gain, bias=None, axis=-1, epsilon=float(f32(1e-5)), stash_type=1):
         rows = x.integers.reshape(*x.integers.shape[:axis], -1)
@@ -335,7 +351,7 @@ OPERATORS = {
     "Gelu": once(gelu),
     "Erf": once(erf),
     "Softmax": once(softmax),
-    "QLinearSoftmax": qlinear(once(softmax)),
+    "QLinearSoftmax": qlinear_softmax,
     "LayerNormalization": normalization(centered=True),
     "RMSNormalization": normalization(centered=False),
     "ArgMax": argmax,
@@ -403,7 +419,7 @@ def apply(graph, node, inputs):
     if op in ("Softmax", "QLinearSoftmax"):
         later_axes = floats(inputs[0]).shape[attributes.get("axis", -1) :][1:]
         if math.prod(later_axes) > 1 or is_sum(inputs[0]) or not ends_model(graph, node):
-            return [(proved_softmax if op == "Softmax" else qlinear(proved_softmax))(*inputs, **attributes)]
+            return [proved_softmax(*inputs, **attributes) if op == "Softmax" else qlinear_softmax(*inputs, inner=True, **attributes)]
     return [OPERATORS[op](*inputs, **attributes)] if op in OPERATORS else standard(node, inputs)
 
 

@@ -1,0 +1,106 @@
+package importer
+
+import (
+	"bytes"
+	"encoding/json"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/test/knownbug"
+)
+
+// softmaxesThatDiffer gives rows of n random bytes to a QLinearSoftmax that is not last, and counts the values that are
+// not ONNX Runtime's.
+func softmaxesThatDiffer(t *testing.T, n, values int, scale float64) (count int) {
+	t.Helper()
+	python := os.Getenv("SLICEPROOF_PYTHON")
+	if python == "" {
+		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
+	}
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	var g testGraph
+	const rows = 64
+	s, z, one, unit := g.float(scale), g.tensor(onnx.Uint8, nil, 0), g.float(1), g.float(1.0/256)
+	p := g.with("QLinearSoftmax", map[string]any{"opset": 13}, g.input(onnx.Uint8, 1, rows, n), s, z, unit, z)
+	y := g.node("QuantizeLinear", g.node("Abs", g.node("DequantizeLinear", p, one, z)), one, z) // the verifier is not left an Abs
+	file, path := g.file(y), filepath.Join(t.TempDir(), "softmax.onnx")
+	check(os.WriteFile(path, file, 0o600))
+
+	random, requests := rand.New(rand.NewPCG(uint64(n), 1)), make([][]byte, values/rows/n)
+	inputs := make([][]int, len(requests))
+	for k := range requests {
+		for range rows * n {
+			v := random.IntN(256)
+			requests[k], inputs[k] = append(requests[k], byte(v)), append(inputs[k], v)
+		}
+	}
+	question, err := json.Marshal([]any{map[string]any{"Path": path, "Inputs": map[string]any{"x0": inputs}}})
+	check(err)
+	oracle := exec.CommandContext(t.Context(), python, "-B", "testdata/oracle.py")
+	oracle.Stdin = bytes.NewReader(question)
+	answer, err := oracle.Output()
+	check(err)
+	var theirs struct{ Outputs map[string][][]int }
+	check(json.Unmarshal(answer, &theirs))
+	if len(theirs.Outputs[y]) != len(requests) {
+		t.Fatalf("ONNX Runtime said %.400s", answer)
+	}
+	for k, ours := range mustImport(t, file).Run(requests) {
+		for i, v := range ours {
+			step := int(v) - theirs.Outputs[y][k][i]
+			if step < -1 || step > 1 {
+				t.Fatalf("a value is %d steps off", step)
+			}
+			count += step * step
+		}
+	}
+	return count
+}
+
+// What is left comes of float32's rounding, where a value is all but a tie.
+func TestAnInnerQLinearSoftmaxIsAsExactAsFloat32(t *testing.T) {
+	const values = 1 << 18
+	for n, scale := range map[int]float64{1: 0.1, 2: 0.017, 8: 0.03, 33: 0.004, 128: 0.11, 1000: 1.5} {
+		count := softmaxesThatDiffer(t, n, values, scale)
+		t.Logf("in rows of %d, %d of %d values differ", n, count, values)
+		if count > values/20_000 {
+			t.Fail()
+		}
+	}
+}
+
+// Soundness rests on the bounds that fineSoftmax states, so they are tried on the rows that come nearest to them.
+func TestAnInnerQLinearSoftmaxKeepsItsBounds(t *testing.T) {
+	for _, n := range []int{1, 2, 3, 64, 1000, longestFineRow} {
+		for _, scale := range []float64{1e-7, 0.003, 0.1, 2} {
+			var g testGraph
+			s, z, unit := g.float(scale), g.tensor(onnx.Uint8, nil, 0), g.float(1.0/256)
+			p := g.with("QLinearSoftmax", map[string]any{"opset": 13}, g.input(onnx.Uint8, 1, n), s, z, unit, z)
+			mean := g.node("QLinearMatMul", p, unit, z, g.input(onnx.Uint8, n, 1), s, z, s, z)
+			random, requests := rand.New(rand.NewPCG(uint64(n), 2)), make([][]byte, 100)
+			for k := range requests {
+				scores := mapped(hostileRow(random, n, 127), func(v float64) byte { return byte(v + 128) })
+				requests[k] = append(scores, bytes.Repeat([]byte{255}, n)...)
+			}
+			if err := mustImport(t, g.file(mean)).CheckRanges(requests); err != nil {
+				t.Errorf("in rows of %d at the scale %v: %v", n, scale, err)
+			}
+		}
+	}
+}
+
+func TestAnInnerQLinearSoftmaxIsONNXRuntimesInEveryBit(t *testing.T) {
+	knownbug.Expect(t, "A21")
+	if count := softmaxesThatDiffer(t, 8, 1<<21, 0.03); count > 0 {
+		t.Errorf("%d values differ", count)
+	}
+}
