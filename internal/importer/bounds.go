@@ -74,8 +74,10 @@ func (p *program) over(element int, source interval) interval {
 			results[i] = interval{t.parameter(element), t.parameter(element)}
 		case t.kind != call:
 			results[i] = source
-		case t.function.name == "Where" && box[0].lo == box[0].hi:
-			results[i] = box[2-int(box[0].lo)]
+		case t.function.name == "Where" && box[0].lo > 0:
+			results[i] = box[1]
+		case t.function.name == "Where" && box[0].hi == 0:
+			results[i] = box[2]
 		default:
 			results[i] = t.function.bound(box, arguments{}, 0)
 			if results[i].mayBeNaN() && isTest(t.function.name) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // outcome returns the first output for one request, or says what was refused and why.
@@ -222,4 +223,43 @@ func TestQLinearSoftmaxRoundsItsScaleAsONNXRuntimeDoes(t *testing.T) {
 		return g.with("QLinearSoftmax", map[string]any{"opset": 13}, x, s, z, g.float(1.0/255), z)
 	}
 	checkMeanings(t, map[string]meaning{"1/255": {certain, []float64{0, 12}, "[0.00 254.00]"}})
+}
+
+// twoTrees gives -1, 0 or 1, as the sum of two trees.
+func (g *testGraph) twoTrees() string {
+	x := g.input(onnx.Float, 1, 2)
+	return g.node("Sub", g.isPositive(g.columns(x, 0, 1)), g.isPositive(g.columns(x, 1, 2)))
+}
+
+func TestWhatFollowsTreesMustStayANumber(t *testing.T) {
+	with := func(f func(g *testGraph, sum string) string, want string) meaning {
+		return meaning{func(g *testGraph) string { return f(g, g.twoTrees()) }, []float64{0, 1}, want}
+	}
+	double := func(g *testGraph, v float64) string { return g.tensor(onnx.Double, nil, v) }
+	squared := func(factor float64) func(g *testGraph, sum string) string {
+		return func(g *testGraph, sum string) string {
+			x := g.cast(g.node("Mul", sum, double(g, factor)), onnx.Int64)
+			return g.node("Mul", x, x)
+		}
+	}
+	checkMeanings(t, map[string]meaning{
+		"a root":      with(func(g *testGraph, x string) string { return g.node("Sqrt", x) }, "can be NaN"),
+		"a logarithm": with(func(g *testGraph, x string) string { return g.node("Log", x) }, "can be NaN"),
+		"a power":     with(func(g *testGraph, x string) string { return g.node("Pow", x, double(g, 1.5)) }, "can be NaN"),
+		"a power of what is positive": with(func(g *testGraph, x string) string {
+			return g.node("Pow", g.node("Add", x, double(g, 5)), double(g, 1.5))
+		}, "[8.00]"),
+		"a square's root":       with(func(g *testGraph, x string) string { return g.node("Sqrt", g.node("Mul", x, x)) }, "[1.00]"),
+		"a sigmoid's logarithm": with(func(g *testGraph, x string) string { return g.node("Log", g.node("Sigmoid", x)) }, "[-1.31]"),
+		"an int64":              with(squared(3), "[9.00]"),
+		"an int64 that wraps":   with(squared(3<<30), "beyond its type"),
+	})
+}
+
+func TestZeroOverZeroAfterTreesIsNotANumber(t *testing.T) {
+	knownbug.Expect(t, "A33")
+	checkMeanings(t, map[string]meaning{"a sum over itself": {func(g *testGraph) string {
+		sum := g.twoTrees()
+		return g.node("Div", sum, sum)
+	}, []float64{0, 0}, "is refused"}})
 }

@@ -89,12 +89,12 @@ var errHugeInteger = errors.New("it has or computes an integer that is beyond it
 func isHuge(v float64) bool { return math.Abs(v) >= exactIntegers }
 
 // requireBelow refuses an integer result that reaches a magnitude at which ONNX Runtime's would be another. If the result
-// is a constant it refuses the file, and otherwise the card refuses the request.
+// is a constant or follows the trees it refuses the file, and otherwise the card refuses the request.
 func (im *importer) requireBelow(limit float64, y *value) error {
 	c := im.in(onnx.Double)
 	for _, v := range y.at {
 		reaches := c.not(c.with("Less", c.do("Abs", v), min(limit, exactIntegers)))
-		if reaches.isConstant() && reaches.values[0] != 0 {
+		if reaches.reads&fromInputs == 0 && im.bound(reaches).hi != 0 {
 			return errHugeInteger
 		}
 		im.refuseIf(reaches)

@@ -56,6 +56,7 @@ type importer struct {
 	numbers   map[string]float64 // of the texts
 	// unknown lists scalars that are 1 for a request that ONNX Runtime would refuse, or that we could not follow it on, and otherwise 0.
 	unknown    []*scalar
+	bounds     map[*scalar]*interval // of those after the trees, as far as they were needed
 	parameters int
 	work       int
 }
@@ -90,7 +91,7 @@ func Import(g *onnx.Graph, refuse func(*onnx.Node, error)) (m *model.Model, err 
 			panic(r)
 		}
 	}()
-	im := &importer{values: map[string]*value{}, numbers: map[string]float64{}}
+	im := &importer{values: map[string]*value{}, numbers: map[string]float64{}, bounds: map[*scalar]*interval{}}
 	im.made = map[[32]byte]*scalar{}
 	im.inference, err = onnx.NewInference(withoutFinalShapes(g))
 	if err != nil {

@@ -1,0 +1,104 @@
+package trees
+
+// This file bounds what follows the trees. No request can be refused there, and a result has no NaN, so a file is refused
+// if the bounds allow a root or a logarithm of a negative number, or an integer that overflows.
+
+import (
+	"errors"
+	"math"
+	"slices"
+)
+
+// An interval holds every number that a scalar can be.
+type interval struct {
+	lo, hi float64
+	nan    bool // whether a root, a logarithm or a power may have made it NaN
+}
+
+// hull returns the least interval that holds some numbers, or that of all numbers if one is NaN.
+func hull(values ...float64) interval {
+	if slices.ContainsFunc(values, math.IsNaN) {
+		return interval{lo: math.Inf(-1), hi: math.Inf(1)}
+	}
+	return interval{lo: slices.Min(values), hi: slices.Max(values)}
+}
+
+// bound returns an interval for a scalar that depends on no input.
+func (im *importer) bound(root *scalar) interval {
+	for _, s := range below([]*scalar{root}, func(s *scalar) bool { return s.choice != nil || im.bounds[s] != nil }) {
+		switch {
+		case im.bounds[s] != nil:
+		case s.isConstant():
+			im.bounds[s] = new(hull(s.values...))
+			im.bounds[s].nan = math.IsNaN(s.values[0])
+		case s.choice != nil:
+			im.bounds[s] = new(hull(im.tabulate(s)...))
+		default:
+			im.spend(16 * len(s.args))
+			im.bounds[s] = new(s.bound(each(s.args, func(arg *scalar) interval { return *im.bounds[arg] })))
+		}
+	}
+	return *im.bounds[root]
+}
+
+// bound returns an interval for a stage, given one for each argument.
+func (s *scalar) bound(in []interval) (y interval) {
+	x, last := in[0], in[len(in)-1]
+	// at runs the stage on some cases. values has the cases of each argument.
+	at := func(values ...[]float64) interval {
+		next := -1
+		return hull(s.run(func(*scalar) []float64 { next++; return values[next] })...)
+	}
+	corners := func() interval {
+		return at([]float64{x.lo, x.lo, x.hi, x.hi}, []float64{last.lo, last.hi, last.lo, last.hi})
+	}
+	nearestZero := min(max(0, x.lo), x.hi)
+	switch s.op {
+	case "Where":
+		switch {
+		case x.nan:
+		case x.lo > 0:
+			return in[1]
+		case x.lo == 0 && x.hi == 0:
+			return last
+		}
+		y = hull(in[1].lo, in[1].hi, last.lo, last.hi)
+	case "Label":
+		y = hull(append([]float64{0}, s.values...)...)
+	case "Find", "ArgMax":
+		y = hull(0, float64(max(len(s.values), len(in)-1)))
+	case "Equal":
+		y = hull(0, 1)
+		if x.lo == x.hi && last.lo == last.hi {
+			y = corners()
+		}
+	case "Sum":
+		y = at(each(in, func(v interval) []float64 { return []float64{v.lo, v.hi} })...)
+	case "Add", "Sub", "Mul", "Div", "Max", "Min", "Less":
+		y = corners()
+		switch {
+		case s.op == "Mul" && s.args[0] == s.args[1]:
+			y = at([]float64{x.lo, x.hi, nearestZero}, []float64{x.lo, x.hi, nearestZero})
+		case s.op == "Div" && x.lo >= 0 && last.lo >= 0 && (last.lo == 0 || y.lo < 0):
+			y = hull(0, math.Inf(1))
+		case s.op == "Div" && last.lo <= 0 && 0 <= last.hi:
+			y = hull(math.NaN())
+		}
+	default: // a stage of one operand, which is monotone on each side of zero
+		y = at([]float64{x.lo, x.hi, nearestZero})
+		y.nan = (s.op == "Sqrt" || s.op == "Log") && x.lo < 0
+	}
+	y.nan = y.nan || slices.ContainsFunc(in, func(v interval) bool { return v.nan })
+	return y
+}
+
+// checkNumbers returns an error if some results of the trees may be NaN for one of the reasons that an interval notes.
+func (im *importer) checkNumbers(results []*scalar) error {
+	suspect := slices.ContainsFunc(below(results, func(s *scalar) bool { return s.choice != nil }), func(s *scalar) bool {
+		return s.choice == nil && (s.op == "Sqrt" || s.op == "Log" || s.isConstant() && math.IsNaN(s.values[0]))
+	})
+	if suspect && slices.ContainsFunc(results, func(s *scalar) bool { return im.bound(s).nan }) {
+		return errors.New("it can be NaN: after the trees, clip what goes into Log, Sqrt and Pow")
+	}
+	return nil
+}
