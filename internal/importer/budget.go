@@ -8,6 +8,7 @@ import (
 	"reflect"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	baseBudget, budgetPerByte = 512 << 20, 4
 	// maxUnfolded bounds the bytes of an expression once nothing in it is shared.
 	maxUnfolded = 256 << 20
+	// maxStageTerms bounds the elements of all the terms that become one list of stages. A card could not take so many.
+	maxStageTerms = 1 << 25
 	// exprBytes is about what an expression takes, without its lists.
 	exprBytes = 512
 )
@@ -69,6 +72,13 @@ func (b *budget) keep(v value) {
 	}
 }
 
+func (b *budget) keepStages(stages []receipt.Stage) {
+	keepList(b, stages)
+	for _, s := range stages {
+		keepList(b, s.Values)
+	}
+}
+
 func (b *budget) keepExpr(e *expr) {
 	if !b.isNew(e) {
 		return
@@ -76,10 +86,7 @@ func (b *budget) keepExpr(e *expr) {
 	b.left -= exprBytes
 	keepList(b, e.from)
 	keepList(b, e.values)
-	keepList(b, e.stages)
-	for _, s := range e.stages {
-		keepList(b, s.Values)
-	}
+	b.keepStages(e.stages)
 	if e.lookup != nil {
 		keepList(b, e.lookup.table.Data)
 	}

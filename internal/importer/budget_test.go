@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"strings"
 	"testing"
@@ -48,6 +49,22 @@ func TestWhatIsSharedIsNotWalkedForEver(t *testing.T) {
 	})
 }
 
+func TestAWindowsTapsAreCountedWithoutVisitingThem(t *testing.T) {
+	for seed := range uint64(5000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		w := window{kernel: 1 + r.IntN(6), stride: 1 + r.IntN(3), dilation: 1 + r.IntN(4), before: r.IntN(8)}
+		output, lo, hi, want := r.IntN(8), r.IntN(12)-6, r.IntN(20), 0
+		for k := range w.kernel {
+			if place := output*w.stride + k*w.dilation - w.before; lo <= place && place < hi {
+				want++
+			}
+		}
+		if got := w.taps(output, lo, hi); got != want {
+			t.Fatalf("%+v has %d taps of output %d from %d to %d, and not %d", w, want, output, lo, hi, got)
+		}
+	}
+}
+
 // Without a bound, each of these files of a few kilobytes would take over 2 GiB.
 func TestASmallFileCannotAskForMuchMemory(t *testing.T) {
 	const side = 4096
@@ -81,6 +98,17 @@ func TestASmallFileCannotAskForMuchMemory(t *testing.T) {
 				x = g.fake(g.node("Add", x, corner(g, g.node("ConstantOfShape", g.ints(1, side, side)))), 0.05)
 			}
 			return x
+		},
+		"a wide window": func(g *testGraph) string {
+			x := g.node("Expand", g.fake(g.input(onnx.Float, 1, 1, 1), 0.05), g.ints(1, 1, 1<<14))
+			return g.with("MaxPool", map[string]any{"kernel_shape": []int{1 << 14}}, x)
+		},
+		"long stages": func(g *testGraph) string {
+			x, counts := g.input(onnx.Float, 1, 1, 1), g.node("Range", g.float(0), g.float(1<<23), g.float(1))
+			for range 7 {
+				x = g.node("Add", x, counts)
+			}
+			return g.fake(x, 0.05)
 		},
 		"many matrices": func(g *testGraph) string {
 			w := g.node("DequantizeLinear", g.node("Expand", g.tensor(onnx.Int8, nil, 1), g.ints(side, side)), g.float(0.01))

@@ -144,7 +144,7 @@ func (im *importer) maxAlong(x model.TensorID, axis int, w window) model.TensorI
 		return im.b.Sum(shape, tensor.Times(1, view))
 	}
 	y := tap(0)
-	for k := 1; k < w.kernel-1; k++ {
+	for k := 1; k < w.kernel-1 && im.afford(0) == nil; k++ { // or else define refuses the node
 		y = im.greater(y, tap(k), 0)
 	}
 	if w.kernel == 1 {

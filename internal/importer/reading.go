@@ -31,6 +31,8 @@ func (im *importer) read(e *expr, r receipt.Reading) (t model.TensorID, from ord
 	in := source.input
 	known := slices.IndexFunc(in.Readings, func(other receipt.Reading) bool { return reflect.DeepEqual(other, r) })
 	if known < 0 {
+		keepList(im.budget, r.Columns)
+		im.budget.keepStages(r.Stages)
 		codes, numbers := im.b.Read(r, e.size)
 		known, in.Readings = len(in.Readings), append(in.Readings, r)
 		in.tensors, in.numbers = append(in.tensors, codes), append(in.numbers, numbers)

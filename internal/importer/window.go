@@ -74,14 +74,11 @@ func (w window) index(output, tap int) tensor.Index {
 }
 
 // taps counts those of an output that lie from lo up to, but not including, hi.
-func (w window) taps(output, lo, hi int) (n int) {
-	for k := range w.kernel {
-		place := output*w.stride + k*w.dilation - w.before
-		if lo <= place && place < hi {
-			n++
-		}
+func (w window) taps(output, lo, hi int) int {
+	before := func(place int) int {
+		return min((max(place-output*w.stride+w.before, 0)+w.dilation-1)/w.dilation, w.kernel)
 	}
-	return n
+	return max(before(hi)-before(lo), 0)
 }
 
 // imageAxes lists the axes of a batch of images as their tensors have them: the channels, the images if a request has
