@@ -69,7 +69,7 @@ func (im *importer) fineSoftmax(c *codes, axis int, k float64, q quantization) (
 	})
 	// S is at most 1/2 + n/4096 under E·Σexp(−s·d), which is less than 2^-11 of it, and the logarithms are off by less than
 	// 2^-20. So the codes add up to at most 1.001·k before they are rounded, leaving out those that are 0 for being farthest.
-	im.distributions[y] = distribution{r.axis, 1.01*k + float64((r.n+1)/2)}
+	im.distributions[y] = distribution{r.axis, float64(1.01*k) + float64((r.n+1)/2)}
 	return im.hold(y, c.dims, r.axes, q.scale).expr, nil
 }
 

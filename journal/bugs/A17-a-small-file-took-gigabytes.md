@@ -1,0 +1,14 @@
+# A17: a small file took gigabytes to import
+
+**How it showed.** Publishing a file of 603 bytes took a gateway to 2,596 MiB, and each further `Transpose` added 256.
+
+**Cause.** Each tensor was bounded, and their sum was not.
+
+**Fix.** `budget.go` counts the orders, constants, stages, tables and weights that an import keeps, against 512 MiB and four times the file's length. A rearrangement is checked before it is made, and so is each
+step of the nodes that loop. A tensor that the file doesn't hold may have 2^24 values, where it had 2^26, which bounds what one node takes for a moment. The first version counted only between nodes: one `MaxPool`
+with a wide window still allocated 8 GiB, and one list of stages 4 GiB.
+
+**Test.** `TestASmallFileCannotAskForMuchMemory` has six such files.
+
+**Cost.** Models beyond those bounds are refused. GPT-2 uses 387 of its 1,751 MiB, BERT-base BERTUSE and ResNet-50 54 of 610. An unrolled recurrent network counts its weights once for each step, so a small file can have
+about 250 million of those. The budget is on top of what a busy gateway holds, and a file that is padded gets a larger one, so the limit in SECURITY.md stays.

@@ -1,0 +1,17 @@
+# A21: an inner QLinearSoftmax was often a step off
+
+This bug is partly fixed.
+
+**How it showed.** Of an inner `QLinearSoftmax`'s values, 0.27% were one step from ONNX Runtime's in rows of 8, and 1.6% in rows of 2. A QOperator file is meant to be exact.
+
+**Cause.** It was proved as any softmax is, with logarithms in steps of 2^-12.
+
+**Fix.** It has an arithmetic of its own, in `qlinearsoftmax.go`. The row's sum keeps twelve more bits of each power, and its logarithm is interpolated to about 2^-23. That needs no division for each value.
+
+What is left is 5 values in 2,097,152 in rows of 8, each by one step. ONNX Runtime rounds to float32 after each addition, in the row's order, and those roundings decide a value that is all but a tie. To follow it we would
+have to prove a float addition for each value, one after another, and we did not build that. A last softmax is computed in float64, so it can differ in the same way.
+
+**Test.** `TestAnInnerQLinearSoftmaxIsAsExactAsFloat32` compares with ONNX Runtime, and `TestAnInnerQLinearSoftmaxKeepsItsBounds` attacks the bounds that soundness rests on. `TestPreparedModels` now proves such a
+transformer. `TestAnInnerQLinearSoftmaxIsONNXRuntimesInEveryBit` is expected to fail.
+
+**Cost.** Each value pays for two more table lookups, and each row for two more step functions and two divisions. We did not time that. Such models get other commitments, and a row of more than 2^14 values is refused.

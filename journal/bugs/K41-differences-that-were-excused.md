@@ -1,0 +1,16 @@
+# K41: differences from ONNX Runtime that the documents excused
+
+**How it showed.** The documents listed cases in which results differ from ONNX Runtime's. The first was worse than they said: a `Gemm`, or a `MatMul` and an `Add`, with an int32 bias of another scale gave 11 where
+ONNX Runtime gives 3 by default. So an author could have had one function approved and another proved.
+
+**Cause.** ONNX Runtime's fused kernel ignores such a bias's scale and zero point, and its plain ones don't. A cast of a float of 2^63 depends on the processor. An int64 after trees didn't wrap. A normalization with an
+epsilon of 0 gave 0 for NaN.
+
+**Fix.** A file is refused if its bias has those two meanings, if an integer after its trees could overflow, or if its epsilon is 0. A request with such a float is refused by a network. `prepare` writes an epsilon of 10^-30, because a norm that is spelled out
+with a lower limit looks to it like one of 0. So a prepared model still gives 0 where its original gave NaN, which is listed under A33.
+
+Ties stay as they are. ONNX Runtime breaks them by the order of its float32 sums, which depends on its threads and on what it fuses, so it has no one answer to follow. A request's −0 is still 0.
+
+**Test.** `TestAnIntegerBiasMustBeInItsProductsUnits`, `TestARequestThatNoInt64HoldsIsRefused`, `TestWhatFollowsTreesMustStayANumber` and `TestANormalizationThatCanDivideByZeroIsRefused`.
+
+**Cost.** The QDQ file that `quantize_static` writes for a `Gemm` with a `beta` is refused. Its QOperator file is still taken.
