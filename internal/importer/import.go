@@ -162,7 +162,10 @@ func (im *importer) apply(n *onnx.Node) error {
 		}
 	}
 	err := im.compute(n, op, slices.Clone(in))
-	if err != nil && !errors.Is(err, errOverBudget) {
+	if errors.Is(err, errOverBudget) {
+		return err
+	}
+	if err != nil {
 		// If the node would do on quantized inputs, its outputs' shapes are known, and the nodes after it can be checked.
 		_ = im.compute(n, op, mapped(in, im.standIn))
 		return err

@@ -10,5 +10,5 @@ with a wide window still allocated 8 GiB, and one list of stages 4 GiB.
 
 **Test.** `TestASmallFileCannotAskForMuchMemory` has six such files.
 
-**Cost.** Models beyond those bounds are refused. GPT-2 uses 387 of its 1,751 MiB, BERT-base BERTUSE and ResNet-50 54 of 610. An unrolled recurrent network counts its weights once for each step, so a small file can have
+**Cost.** Models beyond those bounds are refused. GPT-2 uses 387 of its 1,751 MiB, BERT-base 304 of 1,345 and ResNet-50 54 of 610. An unrolled recurrent network counts its weights once for each step, so a small file can have
 about 250 million of those. The budget is on top of what a busy gateway holds, and a file that is padded gets a larger one, so the limit in SECURITY.md stays.
