@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/rig"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
@@ -280,5 +283,59 @@ func (r *rotation) actionsAreLogged(t *testing.T) {
 	}
 	if strings.Contains(gateways+commands, r.Layout.AdminToken) {
 		t.Error("the admin's token was logged")
+	}
+}
+
+// No store has a quorum here, so each node can learn of the retirement only by asking gateway-1.
+func TestEachRoleAsksWhetherItsAuthorityIsRetired(t *testing.T) {
+	t.Parallel()
+	n := &network{dir: t.TempDir()}
+	n.run(t, 0, nil, "init --dir cluster --stores 3 --gateways 2 --provers 1 --base-port", must(deploy.FreeBlock()))
+	config := func(folder, name string) *cluster.Config {
+		return must(cluster.LoadConfig(n.path(folder + "/" + name + "/node.json")))
+	}
+	thief := must(rpc.LoadCredentials(config("cluster", "admin")))
+	defer thief.Close()
+	n.run(t, 3, nil, "keys replace authority --dir cluster")
+	check(t, os.CopyFS(n.path("old"), os.DirFS(n.path("cluster"))))
+	n.run(t, 3, nil, "keys retire authority --force --dir cluster")
+	// gateway-1 is only its credentials, which answer no call about revocations.
+	gateway := config("cluster", "gateway-1")
+	listener := must(net.Listen("tcp", gateway.Listen))
+	defer listener.Close()
+
+	names, old := []string{"gateway-2", "store-1", "prover-1"}, &rig.Rig{Layout: must(deploy.Load(n.path("old"))), ProverCores: 1}
+	defer old.Close()
+	answers := func(caller *rpc.Credentials, name string) bool {
+		_, err := rpc.PingCall.Call(t.Context(), caller, config("old", name).Self(), &struct{}{})
+		return err == nil
+	}
+	for _, name := range names {
+		check(t, old.Start(name))
+		eventually(t, func() bool { return answers(thief, name) })
+	}
+	go must(rpc.LoadCredentials(gateway)).Serve(t.Context(), listener, http.NotFoundHandler())
+	operator := must(rpc.LoadCredentials(config("cluster", "admin")))
+	defer operator.Close()
+	for _, name := range names {
+		t.Log("waiting for", name, "to refuse the retired authority")
+		eventually(t, func() bool { return !answers(thief, name) && answers(operator, name) })
+	}
+}
+
+// Behind a load balancer the command sees one gateway's answer. Here the other has not even started.
+func TestARevocationIsNotConfirmedForTheGatewaysBehindABalancer(t *testing.T) {
+	t.Parallel()
+	n := &network{dir: t.TempDir(), http: &http.Client{}}
+	n.run(t, 0, nil, "init --dir cluster --stores 1 --gateways 2 --provers 0 --tenants 1 --base-port", must(deploy.FreeBlock()))
+	check(t, deploy.Edit(n.path("cluster"), func(l *deploy.Layout) error { l.Gateways = l.Gateways[:1]; return nil }))
+	n.Rig = &rig.Rig{Layout: must(deploy.Load(n.path("cluster")))}
+	defer n.Close()
+	check(t, n.Start("store-1"))
+	check(t, n.Start("gateway-1"))
+	n.awaitProvers(t, 0)
+	var answer struct{ Untold []string }
+	if n.run(t, 0, &answer, "tenant revoke insurer-01 --dir cluster"); len(answer.Untold) == 0 {
+		t.Error("every gateway was said to have confirmed the revocation")
 	}
 }

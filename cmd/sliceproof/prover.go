@@ -35,11 +35,13 @@ func (c *addProverCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
+	outlook := "It takes work as soon as it is up."
 	if unchecked != nil {
+		outlook = "Unless this folder is an old copy, it takes work as soon as it is up."
 		con.note("warning: the stores did not answer, so if this folder is an old copy, the name %s may be in use or revoked: %v", n.Name, unchecked)
 	}
-	con.result(map[string]any{"node": n}, "Added %s. With the folder %s on %s, run:\n  %s\nIt takes work as soon as it is up.",
-		n.Name, filepath.Dir(n.Config), n.Host, strings.Join(n.Argv, " "))
+	con.result(map[string]any{"node": n}, "Added %s. With the folder %s on %s, run:\n  %s\n%s",
+		n.Name, filepath.Dir(n.Config), n.Host, strings.Join(n.Argv, " "), outlook)
 	return nil
 }
 

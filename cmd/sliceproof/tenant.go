@@ -48,8 +48,7 @@ func (c *addTenantCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return accessError(err)
 	}
-	untold := access.Await(ctx, o.Gateways, o.roots, token, http.StatusOK, serial)
-	noteUntold(con, untold)
+	untold := c.noteUntold(con, o, access.Await(ctx, o.Gateways, o.roots, token, http.StatusOK, serial))
 	if change.Models != nil && len(*change.Models) > 0 {
 		if err := noteUnpublished(ctx, con, o, *change.Models); err != nil {
 			con.note("warning: the names in --models could not be checked: %v", err)
@@ -117,19 +116,27 @@ func (c *revokeTenantCmd) Run(ctx context.Context, con *console) error {
 	if token != "" {
 		untold = access.Await(ctx, o.Gateways, o.roots, token, http.StatusUnauthorized, 0)
 	}
-	noteUntold(con, untold)
+	untold = c.noteUntold(con, o, untold)
 	text := fmt.Sprintf("Revoked the token of %s.", c.Name)
 	if len(untold) > 0 {
-		text = fmt.Sprintf("The stores have revoked the token of %s. The gateways named above may take it until they hear of that.", c.Name)
+		text = fmt.Sprintf("The stores have revoked the token of %s. A gateway that has not confirmed that may take it until it hears.", c.Name)
 	}
 	con.result(map[string]any{"tenant": c.Name, "untold": untold}, "%s", text)
 	return nil
 }
 
-func noteUntold(con *console, gateways []string) {
-	for _, gateway := range gateways {
+// noteUntold names the gateways that have not confirmed a change, and returns them. A load balancer is always among
+// those, since its answer is that of only one gateway.
+func (c *tenantArgs) noteUntold(con *console, o *operator, untold []string) []string {
+	for _, gateway := range untold {
 		con.note("%s has not confirmed the change. It will learn of it when it next reaches the stores.", gateway)
 	}
+	if admin, err := loadAdmin(c.Dir); err == nil && len(untold) == 0 && len(admin.Gateways) > len(o.Gateways) {
+		con.note("One gateway behind %s has confirmed the change. The others learn of it within a second, or when they next reach the stores.",
+			strings.Join(o.Gateways, " "))
+		return o.Gateways
+	}
+	return untold
 }
 
 // accessError gives an error of package access its exit code.

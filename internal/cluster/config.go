@@ -41,6 +41,8 @@ type Peer struct {
 	Addr string `json:"addr"`
 	// Generation grows each time that a store is replaced.
 	Generation int `json:"generation,omitempty"`
+	// Signature is the operator's, of a replacement, so that a store can pass that on.
+	Signature string `json:"signature,omitempty"`
 }
 
 // External is the storage of a cluster that has no store nodes.

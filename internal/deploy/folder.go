@@ -122,17 +122,27 @@ func (l *Layout) moveTo(dir string) {
 
 // Adopt prepares a folder that was moved or copied for running the given nodes. It refuses while the original still
 // holds the data of one of their stores. That may be newer than the copy, and whichever of the two ran second would
-// lack the other's results, with no store left to notice.
+// lack the other's results, with no store left to notice. For the same reason, an original that has never run loses
+// those stores' founding markers.
 func Adopt(dir string, nodes []Node) error {
-	return Edit(dir, func(l *Layout) error {
+	return EditInSteps(dir, func(l *Layout, save func() error) error {
+		if err := save(); err != nil { // so that cluster.json has copy_of
+			return err
+		}
+		var markers []string
 		for _, original := range l.CopyOf {
 			for _, n := range nodes {
-				if n.Role != cluster.Store || sameFolder(filepath.Join(original, n.Name), filepath.Dir(n.Config)) {
+				folder := filepath.Join(original, n.Name)
+				if n.Role != cluster.Store || sameFolder(folder, filepath.Dir(n.Config)) {
 					continue
 				}
-				held, err := holdsStore(filepath.Join(original, n.Name), n)
+				held, err := holds(folder, "archive", n)
 				if err != nil {
-					return err
+					return fmt.Errorf("%s is a copy of %s, which may still hold the data of %s: %w. If you are sure that it "+
+						`does not, or will never run again, remove "copy_of" from %s`, dir, original, n.Name, err, LayoutFile)
+				}
+				if unused, _ := holds(folder, cluster.FoundingMarker, n); unused && !sameFolder(filepath.Join(folder, "data"), n.Data) {
+					markers = append(markers, filepath.Join(folder, "data", cluster.FoundingMarker))
 				}
 				if held {
 					return fmt.Errorf("%s is a copy of %s, where %s still has its data. If the copy was made after that cluster "+
@@ -140,14 +150,19 @@ func Adopt(dir string, nodes []Node) error {
 				}
 			}
 		}
+		for _, marker := range markers {
+			if os.Remove(marker) == nil { // an original that can't be written can't be run either
+				durable.SyncDir(filepath.Dir(marker))
+			}
+		}
 		l.CopyOf = nil
 		return nil
 	})
 }
 
-// holdsStore reports whether the store n, and not another cluster's of that name, has run in folder.
-func holdsStore(folder string, n Node) (bool, error) {
-	if found, err := exists(filepath.Join(folder, "data", "archive")); !found {
+// holds reports whether folder is that of the store n, and not another cluster's of that name, and has a file in its data.
+func holds(folder, file string, n Node) (bool, error) {
+	if found, err := exists(filepath.Join(folder, "data", file)); !found {
 		return false, err
 	}
 	there, badThere := cluster.LoadConfig(filepath.Join(folder, cluster.ConfigFile))

@@ -84,3 +84,20 @@ func TestAnInterruptedInitCanBeRunAgain(t *testing.T) {
 		t.Error("a finished cluster was taken for an unfinished one")
 	}
 }
+
+// The original would have founded the same cluster again, and answered 404 for all that the copy had accepted.
+func TestAnOriginalThatNeverRanFoundsNoClusterAfterItsCopy(t *testing.T) {
+	dir, plan := t.TempDir(), smallPlan
+	plan.Stores = 3
+	original := must(Init(dir, plan))
+	copied := copyOf(t, dir)
+	must(0, Adopt(copied, must(Load(copied)).Nodes[:3])) // the third store is for another host
+	for i, want := range []bool{false, false, true} {
+		if has := must(exists(filepath.Join(original.Nodes[1+i].Data, cluster.FoundingMarker))); has != want {
+			t.Errorf("whether store-%d can found a cluster in the original is %v", i+1, has)
+		}
+		if !must(exists(filepath.Join(must(Load(copied)).Nodes[1+i].Data, cluster.FoundingMarker))) {
+			t.Errorf("store-%d can found none in the copy", i+1)
+		}
+	}
+}

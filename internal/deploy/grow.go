@@ -64,7 +64,8 @@ func AddProver(ctx context.Context, dir, host string, port int, taken func(name 
 		if err != nil {
 			return err
 		}
-		if _, err := keys.survey(ctx); err != nil {
+		survey := keys.survey(ctx)
+		if err := cmp.Or(survey.forKeys(), survey.forNode()); err != nil {
 			return err
 		}
 		c := &cluster.Config{Name: l.nextProver(dir, taken), Role: cluster.Prover, Data: "data", Gateways: admin.Gateways, Deadline: admin.Deadline, MaxReplicas: admin.MaxReplicas}

@@ -26,6 +26,8 @@ type keyring struct {
 type secrets struct {
 	pki.Secrets
 	pki.History
+	// NoticeSecret goes to no node.
+	NoticeSecret pki.NoticeSecret `json:"notice_secret"`
 	// Replacing lists the kinds whose replacement has begun, and whose new key is not yet in all of the operator's files.
 	Replacing []KeyKind `json:"replacing,omitempty"`
 }
@@ -40,6 +42,7 @@ func newKeyring(dir, clusterID string, l *Layout) (*keyring, error) {
 		return nil, err
 	}
 	k := &keyring{dir: dir, authority: authority, layout: l}
+	k.secrets.NoticeSecret = pki.NoticeSecret(rand.Text())
 	l.AdminToken, l.EnrolmentToken = addToken(&k.secrets.AdminTokens), addToken(&k.secrets.EnrolmentTokens)
 	if l.LogKey, err = k.addLogKey("sliceproof/" + strings.ToLower(clusterID)); err != nil {
 		return nil, err
@@ -98,7 +101,7 @@ func (k *keyring) writeKeys(c *cluster.Config, path string, renew bool) error {
 			return err
 		}
 	}
-	keys.Trusted, keys.History = k.authority.Trusted, k.secrets.History
+	keys.Trusted, keys.History, keys.NoticeKey = k.authority.Trusted, k.secrets.History, k.secrets.NoticeSecret.Key()
 	if c.Role == cluster.Gateway {
 		keys.Secrets = k.secrets.Secrets
 	}

@@ -49,11 +49,11 @@ func KeysOf(ctx context.Context, dir string) (*KeysStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	retired, err := k.survey(ctx)
-	if err != nil {
+	survey := k.survey(ctx)
+	if err := survey.forKeys(); err != nil {
 		return nil, err
 	}
-	status := &KeysStatus{Unretired: k.unretired(), Interrupted: k.secrets.Replacing, Lost: k.keys().Without(retired).Lost}
+	status := &KeysStatus{Unretired: k.unretired(), Interrupted: k.secrets.Replacing, Lost: k.keys().Without(survey.retired).Lost}
 	var mu sync.Mutex
 	failed, err := callNodes(ctx, dir, holders, func(ctx context.Context, admin *rpc.Credentials, c *cluster.Config) error {
 		report, err := rpc.KeysCall.Call(ctx, admin, c.Self(), &struct{}{})

@@ -48,6 +48,14 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 		return nil, nil, fmt.Errorf("%s is running: stop it first", name)
 	}
 
+	keys, err := loadKeyring(dir, l)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := keys.survey(ctx).forNode(); err != nil {
+		return nil, nil, err
+	}
+
 	folder, err := filepath.Abs(filepath.Join(dir, name))
 	if err != nil {
 		return nil, nil, err
@@ -65,11 +73,8 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 	}
 	// The generation follows the clock, so that an old copy of dir can't give two machines the same.
 	peer.Addr, peer.Generation = c.Addr, max(peer.Generation+1, int(time.Now().UnixMilli()))
+	peer.Signature = keys.secrets.NoticeSecret.SignSuccessor(peer)
 	c.Stores = cluster.WithStore(admin.Stores, peer)
-	keys, err := loadKeyring(dir, l)
-	if err != nil {
-		return nil, nil, err
-	}
 	// The operator's copy of the folder still has the marker that Init left there.
 	if err := os.Remove(filepath.Join(folder, c.Data, cluster.FoundingMarker)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, nil, err

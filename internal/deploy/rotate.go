@@ -66,7 +66,7 @@ func RetireKey(ctx context.Context, dir string, kind KeyKind, force bool) (untol
 		if err := k.checkNewest(kind); err != nil {
 			return err
 		}
-		if _, err := k.survey(ctx); err != nil {
+		if err := k.survey(ctx).forKeys(); err != nil {
 			return err
 		}
 		behind, err := k.distribute(ctx, holders, false)
@@ -129,15 +129,14 @@ func (k *keyring) holders(kind KeyKind, names []string) (holders []*cluster.Conf
 // RetireKey from taking the old key for the new.
 func (k *keyring) replace(ctx context.Context, kind KeyKind) error {
 	if kind == Certificates {
-		_, err := k.survey(ctx)
-		return err
+		return k.survey(ctx).forKeys()
 	}
 	others := slices.DeleteFunc(slices.Clone(k.secrets.Replacing), func(other KeyKind) bool { return other == kind })
 	k.secrets.Replacing = append(others, kind)
 	if err := k.saveSecrets(); err != nil {
 		return err
 	}
-	if _, err := k.survey(ctx); err != nil {
+	if err := k.survey(ctx).forKeys(); err != nil {
 		return err
 	}
 	k.secrets.Step()
@@ -185,11 +184,16 @@ func (k *keyring) retire(kind KeyKind) error {
 		s.LogKeys = s.LogKeys[len(s.LogKeys)-1:]
 	}
 	kept := k.keys().Fingerprints()
-	dropped := slices.DeleteFunc(before, func(key string) bool { return slices.Contains(kept, key) })
-	if len(dropped) == 0 {
+	var notices []string
+	for _, key := range before {
+		if !slices.Contains(kept, key) {
+			notices = append(notices, k.secrets.NoticeSecret.Retire(key))
+		}
+	}
+	if len(notices) == 0 {
 		return nil
 	}
-	k.secrets.Step(dropped...)
+	k.secrets.Step(notices...)
 	if err := k.saveSecrets(); err != nil || kind != Authority {
 		return err
 	}
@@ -213,37 +217,6 @@ func (k *keyring) checkNewest(kind KeyKind) error {
 		return fmt.Errorf("the files in %s disagree on the newest %s, so nothing was retired: run 'keys replace %[2]s' again", k.dir, kind)
 	}
 	return nil
-}
-
-// ErrOldCopy means that the cluster's keys have been changed from another copy of the operator's folder.
-var ErrOldCopy = errors.New("this folder is an old copy: use the one from which the keys were last changed, and give no node this one's files")
-
-// survey asks the gateways whether the folder is an old copy, and returns which of its keys they know to be retired. One
-// that does not answer is passed over, since a node refuses an old copy's keys by itself.
-func (k *keyring) survey(ctx context.Context) (retired map[string]bool, _ error) {
-	admin, err := LoadAdmin(k.dir)
-	if err != nil {
-		return nil, err
-	}
-	answers := make([]*rpc.KeysHistory, len(admin.Gateways))
-	var calls sync.WaitGroup
-	for i, gateway := range admin.Gateways {
-		calls.Go(func() { answers[i], _ = rpc.AskHistory(ctx, k.keys(), gateway) })
-	}
-	calls.Wait()
-	retired = map[string]bool{}
-	for i, h := range answers {
-		if h == nil {
-			continue
-		}
-		if !k.secrets.Has(h.LastStep) || admin.External == nil && h.Replacements > cluster.Replacements(admin.Stores) {
-			return nil, fmt.Errorf("%s has seen a change that %s lacks, so %w", admin.Gateways[i].Name, k.dir, ErrOldCopy)
-		}
-		for _, key := range h.Retired {
-			retired[key] = true
-		}
-	}
-	return retired, ctx.Err()
 }
 
 // distribute writes each holder's keys.json, and sends it to the running node.

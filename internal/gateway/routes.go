@@ -155,6 +155,8 @@ func (g *gateway) enter(c *call.Call, rt route) error {
 		return call.ErrUnsure // the stores may know that the token has been retired
 	case rt.access == tenants && c.Tenant == tokens.Admin:
 		return problem.New(http.StatusForbidden, "this call takes a tenant's token")
+	case rt.access == tenants && !g.tokens.MayRead():
+		return call.ErrUnsure
 	}
 	edge.Adopt(c.R, c.Tenant)
 	wait, err := parseWait(c.R)

@@ -346,3 +346,62 @@ func TestAGatewayWithAnOldDiskAndNobodyToAskRefusesARevokedToken(t *testing.T) {
 		t.Errorf("the revoked token is taken for a tenant's: %d", code)
 	}
 }
+
+// A thief with a store's or a gateway's folder can write to the stores. Had that retired a key, the gateways would have
+// trusted nobody, the operator included. Between the two steps it would have left them the thief's authority alone.
+func TestOnlyTheOperatorCanRetireAKey(t *testing.T) {
+	h := newHarness(t)
+	g, forged := h.newGateway(), map[string]bool{}
+	held := g.credentials.Keys().Fingerprints()
+	for _, fingerprint := range held {
+		forged[store.RetiredKey(fingerprint)] = true
+		forged[store.RetiredKey(fingerprint+" "+strings.Repeat("A", 86))] = true
+	}
+	_, err := h.stores.Tokens(t.Context(), store.Tokens{Revoked: forged})
+	h.must(err)
+	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() })
+	if keys := g.credentials.Keys(); len(keys.Fingerprints()) < len(held) || !keys.CanSign() {
+		t.Errorf("the gateway has no %v", keys.Lost)
+	}
+}
+
+func TestNoAnswerUndoesARevocation(t *testing.T) {
+	var known store.Tokens
+	known.Merge(store.Tokens{Revoked: map[string]bool{"hash": true}})
+	if known.Merge(store.Tokens{Revoked: map[string]bool{"hash": false}}); !known.Revoked["hash"] {
+		t.Error("the token is no longer revoked")
+	}
+}
+
+// A store that has restarted without its peers does not vote, and still serves outcomes.
+func TestAGatewayWithAnOldDiskLearnsOfRevocationsFromAStoreThatWaits(t *testing.T) {
+	t.Parallel()
+	c := storetest.Start(t, deploy.Plan{Stores: 3, Tenants: 2})
+	h := &harness{Cluster: c, t: t, stores: c.Client()}
+	rollBackTokens(h)
+	lone, gateway := h.Config("store-3").Self(), h.newGateway().credentials
+	knows := func() bool {
+		known, err := rpc.RevokedCall.Call(t.Context(), gateway, lone, &struct{}{})
+		return err == nil && len(*known) > 0
+	}
+	until(knows)
+	for _, name := range []string{"store-1", "store-2", "store-3"} {
+		h.StopStore(name)
+	}
+	g := h.newGateway()
+	g.readTokens(t.Context())
+	h.StartStore("store-3")
+	until(func() bool {
+		_, err := rpc.ClockCall.Call(t.Context(), gateway, lone, &struct{}{})
+		return err == nil
+	})
+
+	// The store is back, and the gateway has yet to ask it.
+	w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/v1/requests/a", nil)
+	r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
+	g.serveRoute(route{method: "GET", access: tenants, handle: func(*call.Call) error { return nil }})(w, r)
+	if w.Code != 503 {
+		t.Errorf("before any store was asked, the revoked token got %d", w.Code)
+	}
+	expectToLearnOfRevocation(h, g)
+}

@@ -13,11 +13,11 @@ type History struct {
 	// Steps has a random name for each replacement and retirement, oldest first. A copy of the operator's folder lacks
 	// the later ones, however many steps of its own it takes.
 	Steps []string `json:"steps,omitempty"`
-	// Retired has the fingerprint of each key that has been retired.
+	// Retired has the notice of each key that has been retired.
 	Retired []string `json:"retired,omitempty"`
 }
 
-// Step records one more, and the keys that it retires.
+// Step records one more, and the notices of the keys that it retires.
 func (h *History) Step(retired ...string) {
 	h.Steps, h.Retired = append(h.Steps, rand.Text()[:13]), append(h.Retired, retired...)
 }
@@ -57,7 +57,7 @@ func (k *Keys) Fingerprints() (all []string) {
 }
 
 // Without returns k less the retired keys. If that leaves no key of some kind, Lost names the kind.
-func (k Keys) Without(retired map[string]bool) *Keys {
+func (k Keys) Without(retired Retirements) *Keys {
 	drop := func(kind string, had, has int) {
 		if had > 0 && has == 0 {
 			k.Lost = append(k.Lost, kind)
@@ -83,6 +83,6 @@ const lostLogKey = "log-key"
 // CanSign is false if all of the log's keys have been retired. A gateway must then begin no call of a tenant's.
 func (k *Keys) CanSign() bool { return !slices.Contains(k.Lost, lostLogKey) }
 
-func without[Key any](keys []Key, fingerprint func(Key) string, retired map[string]bool) []Key {
-	return slices.DeleteFunc(slices.Clone(keys), func(key Key) bool { return retired[fingerprint(key)] })
+func without[Key any](keys []Key, fingerprint func(Key) string, retired Retirements) []Key {
+	return slices.DeleteFunc(slices.Clone(keys), func(key Key) bool { return retired[fingerprint(key)] != "" })
 }

@@ -112,6 +112,9 @@ func (c *Credentials) strangersHandler() http.Handler {
 			return nil, errors.New("this gateway has yet to hear from the stores, and can't check the token")
 		}
 		keys := c.Keys()
+		if len(keys.Trusted) == 0 || len(keys.EnrolmentTokens) == 0 {
+			return nil, errors.New("this gateway has only keys that have been retired")
+		}
 		if !slices.Contains(keys.EnrolmentTokens, cluster.HashToken(e.Token)) {
 			return nil, ErrEnrolmentToken
 		}

@@ -1,5 +1,7 @@
 package rpc
 
+import "time"
+
 // The tests that lay out a cluster are in another package, since deploy imports this one.
 
 const MaxProverConns, MaxMetricsConns = maxProverConns, maxMetricsConns
@@ -9,3 +11,5 @@ var (
 	ServeMetricsOn = serveMetrics
 	ClientTLS      = clientTLS
 )
+
+func (c *Credentials) AskAboutKeysEvery(pause time.Duration) { c.settledPause = pause }

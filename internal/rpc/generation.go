@@ -14,7 +14,8 @@ import (
 // The new one has the next generation, and nodes that know of it refuse the old
 // one's certificate: two machines must never vote as one store.
 
-// ReplacedCall tells any node of a store's next generation. A store passes the news on to those that missed it.
+// ReplacedCall tells any node of a store's next generation. A store passes the news on to those that missed it,
+// with the operator's signature.
 var ReplacedCall = Method[cluster.Peer, struct{}]{Path: "/cluster/replaced", Callers: []cluster.Role{cluster.Admin, cluster.Store}}
 
 // ErrSuperseded answers a ReplacedCall that is out of date.
@@ -27,7 +28,10 @@ func (c *Credentials) Stores() []cluster.Peer {
 	return c.stores
 }
 
-func (c *Credentials) replaced(_ context.Context, _ pki.Identity, p *cluster.Peer) (*struct{}, error) {
+func (c *Credentials) replaced(_ context.Context, from pki.Identity, p *cluster.Peer) (*struct{}, error) {
+	if from.Role != cluster.Admin && !c.Keys().NoticeKey.SignedSuccessor(*p) {
+		return nil, ErrForbidden
+	}
 	if slices.ContainsFunc(c.Stores(), func(q cluster.Peer) bool { return q.Name == p.Name && q.Generation > p.Generation }) {
 		return nil, ErrSuperseded
 	}

@@ -112,7 +112,7 @@ func (c *Credentials) readKeys(wanted []byte) error {
 			}
 		}
 	}
-	retired := c.retiredWith(keys.Retired)
+	retired := c.retired.Load().With(keys.NoticeKey, keys.Retired)
 	usable := keys.Without(retired)
 	switch now := c.Keys(); {
 	case now == nil:

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -24,7 +23,7 @@ var RevokedCall = Method[struct{}, map[string]bool]{Path: "/revoked", Callers: [
 
 // A KeysHistory is what a gateway knows of the cluster's keys.
 type KeysHistory struct {
-	// Retired are those of the caller's keys that have been. Unless Sure, the stores may know of more.
+	// Retired has the notices of those of the caller's keys that have been. Unless Sure, the stores may know of more.
 	Retired []string
 	Sure    bool
 	// LastStep is that of the gateway's keys.json, and Replacements the sum of the stores' generations.
@@ -42,21 +41,26 @@ func AskHistory(ctx context.Context, keys *pki.Keys, gateway cluster.Peer) (*Key
 func (c *Credentials) tellHistory(_ context.Context, _ pki.Identity, held *[]string) (*KeysHistory, error) {
 	h := &KeysHistory{Sure: !c.unsure.Load(), LastStep: c.Keys().Last(), Replacements: cluster.Replacements(c.Stores())}
 	retired := *c.retired.Load()
-	h.Retired = slices.DeleteFunc(*held, func(key string) bool { return !retired[key] })
+	for _, key := range *held {
+		if notice := retired[key]; notice != "" {
+			h.Retired = append(h.Retired, notice)
+		}
+	}
 	return h, nil
 }
 
-// FollowRetirements asks the other gateways in turn until one is sure, and again whenever the node trusts two
-// authorities. It returns when ctx ends.
+// FollowRetirements asks the other gateways in turn, until ctx ends. It asks seldom once one is sure and the node trusts
+// only one authority. It never stops, since a node that is cut off can miss both steps of a replacement.
 func (c *Credentials) FollowRetirements(ctx context.Context) {
 	others := slices.DeleteFunc(slices.Clone(c.config.Gateways), func(g cluster.Peer) bool { return g.Name == c.config.Name })
 	var settled *pki.Keys // of which a gateway was sure
+	var until time.Time
 	for i := 0; len(others) > 0; i++ {
-		if keys := c.Keys(); keys != settled && len(keys.Trusted) > 0 {
+		if keys := c.Keys(); (keys != settled || time.Now().After(until)) && len(keys.Trusted) > 0 {
 			if h, err := AskHistory(ctx, keys, others[i%len(others)]); err == nil {
 				c.retire(h.Retired)
 				if h.Sure && len(keys.Trusted) == 1 {
-					settled = keys
+					settled, until = keys, time.Now().Add(c.settledPause)
 				}
 			} else if i+1 < len(others) && ctx.Err() == nil {
 				continue // until the first answer, a thief may be let in
@@ -68,29 +72,20 @@ func (c *Credentials) FollowRetirements(ctx context.Context) {
 	}
 }
 
-// HearOfRetired gives a gateway's credentials the fingerprints that it has saved, or that the stores have. Until it is
+// HearOfRetired gives a gateway's credentials the notices that it has saved, or that the stores have. Until it is
 // sure, which takes the stores' answer, it certifies no replica.
-func (c *Credentials) HearOfRetired(keys []string, sure bool) {
-	c.retire(keys)
+func (c *Credentials) HearOfRetired(notices []string, sure bool) {
+	c.retire(notices)
 	c.unsure.Store(!sure)
 }
 
-func (c *Credentials) retire(keys []string) {
+func (c *Credentials) retire(notices []string) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
-	retired := c.retiredWith(keys)
+	retired := c.retired.Load().With(c.held.NoticeKey, notices)
 	c.retired.Store(&retired)
 	if next, now := c.held.Without(retired), c.Keys(); !slices.Equal(next.Fingerprints(), now.Fingerprints()) || next.CanSign() != now.CanSign() {
 		c.log.Warn("keys.json holds keys that have been retired, which the node no longer uses", "none_left_of", next.Lost)
 		c.use(next)
 	}
-}
-
-// retiredWith returns a new set of the keys that are known to be retired, and some more.
-func (c *Credentials) retiredWith(more []string) map[string]bool {
-	retired := maps.Clone(*c.retired.Load())
-	for _, key := range more {
-		retired[key] = true
-	}
-	return retired
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -181,5 +183,102 @@ func TestACopyMadeBeforeAStoreWasReplacedChangesNoKeys(t *testing.T) {
 	must(rpc.ReplacedCall.Call(t.Context(), must(rpc.LoadCredentials(load(dir, "admin"))), config.Self(), &successor.Stores[0]))
 	if _, err := deploy.ReplaceKey(t.Context(), old, deploy.AdminToken, nil); err == nil {
 		t.Error("the copy replaced the admin's token")
+	}
+}
+
+// The node was cut off while the authority was replaced and retired with --force, so it never trusted two.
+func TestARunningNodeThatMissedBothStepsLearnsOfARetiredAuthority(t *testing.T) {
+	t.Parallel()
+	dir := layOut(t)
+	stolen := []tls.Certificate{must(rpc.LoadCredentials(load(dir, "admin"))).Keys().Node.Certificate}
+	store, gateway := load(copyOf(t, dir), "store-1"), load(dir, "gateway-1")
+	store.Addr = (&net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: must(deploy.FreePort())}).String()
+	calls := &countedListener{Listener: must(net.Listen("tcp", gateway.Listen))}
+	go must(rpc.LoadCredentials(gateway)).Serve(t.Context(), calls, nil)
+	credentials := must(rpc.LoadCredentials(store))
+	credentials.AskAboutKeysEvery(50 * time.Millisecond)
+	runNode(t, credentials, store.Addr)
+	eventually(t, "the store asked about its keys", func() bool { return calls.accepted.Load() > 0 })
+	if !post(store, stolen, "h2", "/other") {
+		t.Fatal("the authority was refused before its retirement")
+	}
+	must(deploy.ReplaceKey(t.Context(), dir, deploy.Authority, nil))
+	must(deploy.RetireKey(t.Context(), dir, deploy.Authority, true))
+	eventually(t, "the store refused the retired authority", func() bool { return !post(store, stolen, "h2", "/other") })
+}
+
+type countedListener struct {
+	net.Listener
+	accepted atomic.Int32
+}
+
+func (l *countedListener) Accept() (net.Conn, error) {
+	defer l.accepted.Add(1)
+	return l.Listener.Accept()
+}
+
+// On a database, a gateway that missed a replacement still hears of the retirement. The replica would have been given
+// a useless certificate, and no authority with which to enrol again.
+func TestAGatewayWhoseAuthorityIsRetiredCertifiesNoReplica(t *testing.T) {
+	t.Parallel()
+	dir := layOut(t)
+	old := copyOf(t, dir)
+	must(deploy.ReplaceKey(t.Context(), dir, deploy.Authority, nil))
+	must(deploy.RetireKey(t.Context(), dir, deploy.Authority, true))
+	serve(t, load(old, "gateway-1")).HearOfRetired(must(rpc.LoadCredentials(load(dir, "admin"))).Keys().Retired, true)
+	replica := must(rpc.LoadCredentials(load(old, cluster.Replica)))
+	if _, err := replica.Enrol(t.Context(), pki.NewKey()); err == nil || errors.Is(err, rpc.ErrEnrolmentToken) {
+		t.Errorf("the replica trusts %d authorities after enrolling: %v", len(replica.Keys().Trusted), err)
+	}
+}
+
+// Otherwise a thief with a store's folder could shut every store out for good, and have the operator's folder taken for
+// an old copy, in which no key can be replaced.
+func TestAStoreCanPassOnOnlyTheOperatorsReplacements(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(deploy.Init(dir, deploy.Plan{Stores: 3, Gateways: 1, Deadline: time.Minute}))
+	config, thief := load(copyOf(t, dir), "gateway-1"), must(rpc.LoadCredentials(load(dir, "store-1")))
+	if _, _, err := deploy.Replace(t.Context(), dir, "store-2", "", 0); err != nil {
+		t.Fatal(err)
+	}
+	gateway, successor := serve(t, config), load(dir, "admin").Stores[1]
+	later, elsewhere, other := successor, successor, successor
+	later.Generation, elsewhere.Addr, other.Name = 2*successor.Generation, "127.0.0.2:1", "store-3"
+	for _, forged := range []cluster.Peer{later, elsewhere, other, {Name: "store-3", Generation: 1}} {
+		if _, err := rpc.ReplacedCall.Call(t.Context(), thief, config.Self(), &forged); err == nil {
+			t.Errorf("the gateway took a store's word for %v", forged)
+		}
+	}
+	if _, err := rpc.ReplacedCall.Call(t.Context(), thief, config.Self(), &successor); err != nil || gateway.Stores()[1] != successor {
+		t.Errorf("the gateway did not take the true replacement: %v", err)
+	}
+	if _, err := deploy.ReplaceKey(t.Context(), dir, deploy.Authority, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+// A store or a prover with the old folder's keys would be shut out. And if the nodes had taken the old folder's store,
+// the newest folder would have counted as an old copy too.
+func TestAnOldCopyLaysOutNoStoreOrProver(t *testing.T) {
+	t.Parallel()
+	dir := layOut(t)
+	gateway, copies := serve(t, load(dir, "gateway-1")), map[string]string{}
+	for i := range 4 { // one more than the cross-certificates reach
+		copies[fmt.Sprint("before replacement ", i+1)] = copyOf(t, dir)
+		must(deploy.ReplaceKey(t.Context(), dir, deploy.Authority, nil))
+		copies[fmt.Sprint("before retirement ", i+1)] = copyOf(t, dir)
+		must(deploy.RetireKey(t.Context(), dir, deploy.Authority, true))
+	}
+	for when, old := range copies {
+		if _, _, err := deploy.Replace(t.Context(), old, "store-1", "", 0); err == nil || gateway.Stores()[0].Generation > 0 {
+			t.Errorf("a copy from %s replaced a store: %v", when, err)
+		}
+		if _, err := deploy.AddProver(t.Context(), old, "", 0, func(string) bool { return false }); err == nil {
+			t.Errorf("a copy from %s added a prover", when)
+		}
+	}
+	if _, err := deploy.ReplaceKey(t.Context(), dir, deploy.AdminToken, nil); err != nil {
+		t.Error(err)
 	}
 }

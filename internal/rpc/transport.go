@@ -36,8 +36,9 @@ type Credentials struct {
 	reading       sync.Mutex                      // held while keys.json is read or written
 	keysFile      []byte                          // from which held came
 	held          *pki.Keys                       // keys, with the retired ones still among them
-	retired       atomic.Pointer[map[string]bool] // replaced while reading is held, and never changed in place
+	retired       atomic.Pointer[pki.Retirements] // replaced while reading is held, and never changed in place
 	unsure        atomic.Bool                     // whether a gateway has yet to hear what the stores know to be retired
+	settledPause  time.Duration                   // between calls about keys that a gateway was sure of
 
 	mu         sync.Mutex
 	stores     []cluster.Peer             // replaced, never changed in place
@@ -50,11 +51,11 @@ type Credentials struct {
 // LoadCredentials loads a node's keys. A replica must then Enrol.
 func LoadCredentials(config *cluster.Config) (*Credentials, error) {
 	c := &Credentials{config: *config, log: slog.New(slog.DiscardHandler), stores: config.Stores, transports: map[string]*http.Transport{}}
-	c.crowded.Interval = time.Minute
+	c.crowded.Interval, c.settledPause = time.Minute, 30*time.Second
 	if c.config.WallClock == nil {
 		c.config.WallClock = time.Now
 	}
-	c.retired.Store(&map[string]bool{})
+	c.retired.Store(&pki.Retirements{})
 	if err := errors.Join(c.readKeys(nil), c.readPublic()); err != nil {
 		return nil, err
 	}

@@ -40,17 +40,17 @@ func RevokedProver(name string) string { return "prover " + name }
 // being given out twice.
 const NoTenant = "no tenant"
 
-// RetiredKey stands for a key in Tokens.Revoked, given its fingerprint.
-func RetiredKey(fingerprint string) string { return "key " + fingerprint }
+// RetiredKey stands for a key in Tokens.Revoked, given the operator's notice of its retirement.
+func RetiredKey(notice string) string { return "key " + notice }
 
-// RetiredKeys returns the fingerprints that are in t.Revoked.
-func (t *Tokens) RetiredKeys() (fingerprints []string) {
+// RetiredKeys returns the notices that are in t.Revoked.
+func (t *Tokens) RetiredKeys() (notices []string) {
 	for entry := range t.Revoked {
-		if fingerprint, ok := strings.CutPrefix(entry, RetiredKey("")); ok {
-			fingerprints = append(fingerprints, fingerprint)
+		if notice, ok := strings.CutPrefix(entry, RetiredKey("")); ok {
+			notices = append(notices, notice)
 		}
 	}
-	return fingerprints
+	return notices
 }
 
 // Merge adds other's changes to t, and reports whether any was new.
@@ -60,7 +60,9 @@ func (t *Tokens) Merge(other Tokens) bool {
 	}
 	before := len(t.Issued) + len(t.Revoked)
 	maps.Copy(t.Issued, other.Issued)
-	maps.Copy(t.Revoked, other.Revoked)
+	for entry := range other.Revoked {
+		t.Revoked[entry] = true
+	}
 	changed := len(t.Issued)+len(t.Revoked) > before
 	for tenant, limits := range other.Limits {
 		if limits.Serial > t.Limits[tenant].Serial {

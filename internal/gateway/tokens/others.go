@@ -29,9 +29,11 @@ func (t *Table) AskOthers(ctx context.Context, dialer rpc.Dialer, others []clust
 		calls.Go(func() { answers[i], _ = rpc.RevokedCall.Call(ctx, dialer, other, &struct{}{}) })
 	}
 	calls.Wait()
-	for _, revoked := range answers {
+	t.asked = true
+	for i, revoked := range answers {
 		if revoked != nil {
 			t.revoke(*revoked)
+			t.answered = t.answered || t.config.StoreIndex(others[i].Name) >= 0
 		}
 	}
 }

@@ -53,6 +53,9 @@ type Table struct {
 	unsaved bool // whether changes has more than the file
 	tenants int
 	inForce atomic.Pointer[view]
+	// asked says that AskOthers has run, and answered that a store was among those who answered it.
+	asked, answered bool
+	blind           atomic.Bool // whether asked and not answered, as of the last Save
 }
 
 // A view never changes.
@@ -120,6 +123,10 @@ func (t *Table) Tenants() int { return t.tenants }
 // Heard reports whether the stores have answered since the gateway started.
 func (t *Table) Heard() bool { return t.inForce.Load().other != Unsure }
 
+// MayRead reports whether the gateway may call the stores for a tenant. Its file may be an old one, so it first waits for
+// the database, or any one store, to tell of its revocations. Until one answers, there is nothing to read anyway.
+func (t *Table) MayRead() bool { return t.Heard() || !t.blind.Load() }
+
 // Limits returns a tenant's limits.
 func (t *Table) Limits(tenant string) store.Limits { return t.inForce.Load().limits[tenant] }
 
@@ -135,8 +142,8 @@ func (t *Table) Merge(changes store.Tokens) bool {
 // NoteRetired adds the keys that the gateway's keys.json lists as retired, for Save and AddTo.
 func (t *Table) NoteRetired() {
 	retired := map[string]bool{}
-	for _, fingerprint := range t.keys().Retired {
-		retired[store.RetiredKey(fingerprint)] = true
+	for _, notice := range t.keys().Retired {
+		retired[store.RetiredKey(notice)] = true
 	}
 	t.revoke(retired)
 }
@@ -148,7 +155,7 @@ func (t *Table) revoke(revoked map[string]bool) {
 	}
 }
 
-// RetiredKeys returns the fingerprints of those that the table knows of.
+// RetiredKeys returns the notices of those that the table knows of.
 func (t *Table) RetiredKeys() []string { return t.changes.RetiredKeys() }
 
 // AddTo adds the changes that the table knows of to the stores' answer, and reports whether that lacked any.
@@ -191,6 +198,7 @@ func (t *Table) UnlessRevoked(h http.Handler) http.Handler {
 
 // Save writes the changes to disk, unless they are there already. They are then in force, even if that failed.
 func (t *Table) Save() error {
+	defer t.blind.Store(t.asked && !t.answered)
 	if !t.unsaved {
 		return nil
 	}

@@ -87,15 +87,19 @@ func (s *server) tokens(ctx context.Context, changes store.Tokens) (store.Tokens
 	return query(ctx, s, (*state.View).Tokens)
 }
 
-// revoked reads this store's own state, which may be behind.
+// revoked reads this store's own state, which may be behind. A store that is not voting serves outcomes too, so it tells
+// what was on its disk, and never fails.
 func (s *server) revoked(ctx context.Context, _ struct{}) (map[string]bool, error) {
-	var tokens store.Tokens
+	var known store.Tokens
 	v := s.member.Voter()
-	err := v.Use(ctx, func(context.Context) (err error) {
-		tokens, err = voter.Read(v, (*state.View).Tokens)
-		return cmp.Or(v.Damage(), err)
+	v.Use(ctx, func(context.Context) error {
+		if tokens, err := voter.Read(v, (*state.View).Tokens); cmp.Or(v.Damage(), err) == nil {
+			known = tokens
+		}
+		return nil
 	})
-	return tokens.Revoked, err
+	known.Merge(store.Tokens{Revoked: s.member.Disk.Revoked()})
+	return known.Revoked, nil
 }
 
 // elect writes only for a request that may win. Every gateway that is not the scheduler asks all the time.

@@ -3,7 +3,7 @@
 //
 // It promises that Install replaces a disk's contents in one step, whenever the power fails, and that
 // nothing is started from damaged files or answered from them. It leaves the decision to start to
-// package recovery. It imports packages state, consensus, kv, recovery and cluster.
+// package recovery. It imports packages state, consensus, kv, recovery, store and cluster.
 package voter
 
 import (
@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -34,7 +35,7 @@ const (
 )
 
 // A Disk is a voter's files. Its methods may be called only while the voter is off, and one
-// at a time, except for Download and Carried.
+// at a time, except for Download, Carried and Revoked.
 type Disk struct {
 	dir         string
 	self, count int
@@ -42,6 +43,7 @@ type Disk struct {
 	incarnation uint64 // the current one's ID; a log of any other counts as empty
 	unusable    bool   // Position found the log damaged, or the log belongs to an older incarnation
 	carried     atomic.Bool
+	revoked     atomic.Pointer[map[string]bool]
 	memTable    uint64
 	log         *slog.Logger
 }
@@ -95,11 +97,35 @@ func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
 	err := d.inspect(func(c *contents) error {
 		last, term = c.log.Last(), c.log.Vote.Term
 		carried = c.owner.Incarnations[0] != d.incarnation
-		return nil
+		return d.noteRevoked(c)
 	})
 	d.carried.Store(carried)
 	d.unusable = errors.Is(err, ErrNoLog)
 	return last, term, err
+}
+
+// noteRevoked reads the entries that have yet to be applied too, since one of them may have been acknowledged.
+func (d *Disk) noteRevoked(c *contents) error {
+	tokens, err := c.view.Tokens()
+	if err != nil {
+		return err
+	}
+	tokens.Merge(store.Tokens{Revoked: d.Revoked()})
+	for _, data := range c.log.After(c.view.Meta.Applied.Index) {
+		if command, err := state.ParseCommand(data); err == nil && command.Tokens != nil {
+			tokens.Merge(*command.Tokens)
+		}
+	}
+	d.revoked.Store(&tokens.Revoked)
+	return nil
+}
+
+// Revoked returns the revocations that Position has ever found, which the caller must not change.
+func (d *Disk) Revoked() map[string]bool {
+	if revoked := d.revoked.Load(); revoked != nil {
+		return *revoked
+	}
+	return nil
 }
 
 // Carried reports whether Position found a log that Carry brought into this incarnation, and that has not been started
