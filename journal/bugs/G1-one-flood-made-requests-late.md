@@ -9,9 +9,13 @@ So no bound inside a handler could cure it. Nor did a process of its own for the
 **Fix.** Package `turns` lets work begin in rounds, with a share for each caller. Every read from a public socket and every call waits for its turn, and so does every handshake at the nodes' own ports.
 When strangers hold too much, the oldest of the largest share is closed. A tenant has one body decompressed at a time.
 
-The review's prototype was changed in five ways. A call takes the turn of its own token, and not of its connection. Strangers together have at most half of a round. Short frames are charged one by one.
+The review's prototype was changed in six ways. A call takes the turn of its own token, and not of its connection. Strangers together have at most half of a round. Short frames are charged one by one.
 Handshakes at the public port go in order: with the newest first, a flood from many addresses left 55 of a newcomer's 184 requests unanswered. That alone did not help, since the flood then piled up in the newcomer's share.
 So the addresses that tenants have called from have shares of their own, and all 184 were then accepted.
+
+The sixth was for P2, whose flood has 9,000 connections at each gateway and opens another for each that is closed. Nothing was late, but 260 of a light tenant's 368 requests were still busy: accepting connections and closing older ones
+waits for no turn, so it slowed the seal, and the forecast left no room. Now a new connection is closed at once if it could only displace one of its own share that is waiting for its turn.
+In a smaller copy of that run, with only the scheduler's gateway flooded, the refusals went from 99 of 183 to none of 191. Having the accepts take turns as well did no better, and would delay every address.
 
 What is left is G13. An honest newcomer at the flood's own address can't be told from it. It was served beside 1,500 handshakes at once, and beside 300 connections of calls with no token. But beside 3,000 new connections,
 which is more than a gateway holds, 118 of its 184 were closed. The same goes for a tenant's very first call during such a flood from many addresses.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -192,6 +193,24 @@ func TestAFloodFromEverywhereSparesTheAddressesThatTenantsCallFrom(t *testing.T)
 		}
 		if p.call(slow, "bob", 1) != 2 {
 			t.Error("his new connection was closed")
+		}
+	})
+}
+
+func TestConnectionsThatWaitTheirTurnAreNotExchangedForNewerOnes(t *testing.T) {
+	const files = 256
+	withPort(t, files, func(p *port) {
+		p.call(p.dial(1), "", 1000) // which uses up the round
+		var newest net.Conn
+		for range files {
+			newest = p.dial(1)
+			p.call(newest, "", 1)
+		}
+		if newest.SetDeadline(time.Time{}) == nil { // which fails once either end is closed
+			t.Error("the newest was let in")
+		}
+		if p.call(p.dial(2), "bob", 1) != 1 {
+			t.Error("a newcomer at another address was not")
 		}
 	})
 }
