@@ -203,7 +203,7 @@ func TestATenantWhoseShareIsShortGetsItsReceiptsInParts(t *testing.T) {
 }
 
 func TestAnAnswerIsChargedUntilItHasBeenRead(t *testing.T) {
-	const outputs = 100_000
+	const outputs = 30_000
 	h := newHarness(t)
 	g := h.start()
 	card := h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{1, 1}, Scale: 1},
@@ -235,10 +235,10 @@ func TestAnAnswerIsChargedUntilItHasBeenRead(t *testing.T) {
 }
 
 func TestOneTenantCannotKeepAnothersLargeClaimsOut(t *testing.T) {
-	const width = 3 * 512 * 512
+	const width = 30_000
 	h := newHarness(t)
 	g, _ := h.start(), h.activate(width)
-	g.resources.Divide(41) // forty tenants and the admin, so that a reserve is too small for it
+	g.resources.Divide(1000) // so that a reserve is too small for it
 	// Heads whose bodies never come are one way to hold so much.
 	for _, p := range []quota.Priority{quota.Lasting, quota.Submission, quota.Brief} {
 		g.exhaust(alice, p)

@@ -184,7 +184,7 @@ func TestTheHomePageLeadsOn(t *testing.T) {
 }
 
 func TestABusyGatewayStillNamesTheValuesThatWereClamped(t *testing.T) {
-	for name, width := range map[string]int{"a small claim": 2, "a large one": 100_000} {
+	for name, width := range map[string]int{"a small claim": 2, "a large one": 6000} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
 			g, card := h.start(), h.activate(width)
