@@ -4,8 +4,8 @@
 
 **Cause.** A gateway trusted the setting. PostgreSQL skips the wait if it can have no senders, and until the checkpointer has read the setting.
 
-**Fix.** The first is refused. After each commit, a gateway waits until a synchronous standby's position has passed it. **What is left:** PostgreSQL shows that position only to a role with `pg_read_all_stats`. Without it, a gateway can require only that some standby is connected. We found no other sign of the checkpointer's state that such a role may read. To require the grant would close this, and refuse every database that lacks it.
+**Fix.** The first is refused. For the second, the first fix waited after each commit until a synchronous standby's position had passed it. An independent review broke that twice. PostgreSQL shows the position only to a role with `pg_read_all_stats`, so for any other a connected standby was enough. And one standby passed where the setting asked for two. Now the standbys are counted. A role without the grant can still see what its own sessions wait for. So after each reload of the settings a gateway makes empty commits on one connection and watches from another, and serves only once it has seen one wait for a standby. If it sees none, it refuses, and names the grant.
 
-**Test.** `standby_test.go` in `internal/store/external`. Its last test shows what is left, and is expected to fail.
+**Test.** `standby_test.go` in `internal/store/external`.
 
-**Cost.** With the grant, an answer may also wait for the standby to confirm another gateway's next commit.
+**Cost.** With the grant, an answer may also wait for the standby to confirm another gateway's next commit. Without it, a process makes a few empty commits when it starts and after a failover, and on each connection after a reload. It serves nobody from when a standby is first named until the checkpoint in progress ends.

@@ -10,7 +10,7 @@ package external
 //  4. Naming none releases the commits that are waiting, with no warning. So the settings are read again
 //     afterwards, and must not have been reloaded meanwhile.
 //  5. Commits begin to wait for a newly named standby only once the checkpointer has read the setting, which a
-//     checkpoint can put off. So after each commit a standby must be seen to have it.
+//     checkpoint can put off. So a standby must be seen to have the commit, or commits to wait: see standby.go.
 
 import (
 	"context"
@@ -24,14 +24,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
-
-	"github.com/sliceproof/sliceproof/internal/process"
 )
 
 var (
 	errUnsafe  = errors.New("the database could lose a commit")
 	errLate    = errors.New("the database did not commit in time, as when its primary or its standbys don't answer")
-	errAlone   = errors.New("no standby is connected to the database")
 	errBlocked = errors.New("an earlier transaction has not committed, as when no standby answers")
 )
 
@@ -97,16 +94,19 @@ func rotateHosts(c *pgconn.Config, turn uint32) {
 
 // settings are those of the server on which durability depends.
 type settings struct {
-	fsync    bool
-	standbys string
-	senders  int
-	loaded   time.Time
+	fsync        bool
+	standbys     string
+	senders      int
+	loaded       time.Time
+	seesStandbys bool // whether the role may see their positions
 }
 
 const settingsColumns = `current_setting('fsync')::boolean, current_setting('synchronous_standby_names'),
-	current_setting('max_wal_senders')::integer, pg_conf_load_time()`
+	current_setting('max_wal_senders')::integer, pg_conf_load_time(), pg_has_role('pg_read_all_stats', 'USAGE')`
 
-func (s *settings) fields() []any { return []any{&s.fsync, &s.standbys, &s.senders, &s.loaded} }
+func (s *settings) fields() []any {
+	return []any{&s.fsync, &s.standbys, &s.senders, &s.loaded, &s.seesStandbys}
+}
 
 func (s settings) check() error {
 	switch {
@@ -132,6 +132,10 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error, reads ...read) e
 		return err
 	}
 	defer conn.Release()
+	return s.commitOn(ctx, conn, f, reads)
+}
+
+func (s *Store) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*txn) error, reads []read) error {
 	if _, err := conn.Exec(ctx, begin); err != nil {
 		return err
 	}
@@ -146,7 +150,7 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error, reads ...read) e
 	for _, add := range reads {
 		add(batch{&first, func(set func()) { set() }})
 	}
-	err = conn.SendBatch(ctx, &first).Close()
+	err := conn.SendBatch(ctx, &first).Close()
 	refusal, _ := errors.AsType[*pgconn.PgError](err)
 	switch {
 	case refusal != nil && refusal.Code == lockNotAvailable:
@@ -161,6 +165,12 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error, reads ...read) e
 		return errTaken
 	case !s.trial && t.settings.check() != nil:
 		return t.settings.check()
+	case s.mustSeeWait(t.settings):
+		rollBack(ctx, conn)
+		if err := s.seeWait(ctx, conn, t.settings); err != nil {
+			return err
+		}
+		return s.commitOn(ctx, conn, f, reads)
 	}
 
 	before := t.state
@@ -183,35 +193,6 @@ func (s *Store) commit(ctx context.Context, f func(*txn) error, reads ...read) e
 		return nil
 	}
 	return awaitStandby(ctx, conn, t.settings)
-}
-
-// replication gives a position in the write-ahead log, by default the present one, and whether a synchronous standby has
-// all before it. That is NULL if no standby is connected. A role without pg_read_all_stats sees only whether one is.
-const replication = `SELECT lsn::text, (
-		SELECT bool_or(state IS NULL OR (sync_state IN ('sync', 'quorum') AND flush_lsn >= lsn) IS TRUE) FROM pg_stat_get_wal_senders()
-	), ` + settingsColumns + ` FROM coalesce($1::text::pg_lsn, pg_current_wal_flush_lsn()) AS lsn`
-
-// awaitStandby follows a commit that began under the given settings. It waits only if the commit did not, or if
-// another has been made since.
-func awaitStandby(ctx context.Context, conn *pgxpool.Conn, before settings) error {
-	var position *string
-	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
-		var replicated *bool
-		var after settings
-		err := conn.QueryRow(ctx, replication, position).Scan(append([]any{&position, &replicated}, after.fields()...)...)
-		switch {
-		case err != nil:
-			return err
-		case !after.loaded.Equal(before.loaded):
-			return errors.New("a commit may not have been replicated: the settings were reloaded meanwhile")
-		case replicated == nil:
-			return errAlone
-		case *replicated:
-			return nil
-		case !process.Sleep(ctx, pause):
-			return ctx.Err()
-		}
-	}
 }
 
 // rollBack ends a transaction that has not committed. If it can't, the pool closes the connection.

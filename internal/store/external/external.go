@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -31,6 +32,7 @@ type Store struct {
 	bucket  *bucket.Bucket
 	seen    witness
 	queue   queue
+	waited  *lru.Cache[int64, struct{}] // the times of loading of the settings under which a commit was seen to wait
 
 	accepts *coalesce.Coalescer[submission, store.Status]
 	reads   *coalesce.Coalescer[store.Key, store.Status]
@@ -61,6 +63,7 @@ func Open(config *cluster.Config) (*Store, error) {
 		cluster: config.Cluster, trial: config.External.Trial, pool: pool, turn: turn, bucket: objects,
 		finishing: make(chan struct{}, 1),
 	}
+	s.waited, _ = lru.New[int64, struct{}](keptLoads) // fails only for a size below one
 	s.makeMonitors()
 	s.accepts = &coalesce.Coalescer[submission, store.Status]{
 		Size: func(in submission) int { return len(in.request.Codes) }, Send: s.acceptAll, Patience: acceptPatience,

@@ -83,13 +83,13 @@ func (s *Store) connectForSetup(ctx context.Context) (*pgx.Conn, error) {
 		return nil, explain(err)
 	}
 	var now settings
-	var replicated *bool
-	err = conn.QueryRow(ctx, replication, nil).Scan(append([]any{nil, &replicated}, now.fields()...)...)
+	var connected int
+	err = conn.QueryRow(ctx, replication, nil).Scan(append([]any{nil, &connected, nil}, now.fields()...)...)
 	switch {
 	case err != nil || s.trial:
 	case now.check() != nil:
 		err = fmt.Errorf("%w; for a trial, add --trial", now.check())
-	case replicated == nil:
+	case connected == 0:
 		err = errAlone
 	}
 	if err == nil {

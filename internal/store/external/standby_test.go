@@ -12,7 +12,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestAServerThatCanHaveNoStandbyIsRefused(t *testing.T) {
@@ -45,22 +44,23 @@ func freeze(t *testing.T, server servers.Database, kind string) {
 
 // confirmsNothing names a synchronous standby while the checkpointer is held up. Commits wait only once that process has
 // read the setting. Then cut keeps them from the standby.
-func confirmsNothing(t *testing.T, pair *servers.Pair, cut func()) {
+func confirmsNothing(t *testing.T, pair *servers.Pair, standbys string, cut func()) store.Store {
 	config := found(t, pair.Primary)
 	s := open(t, config)
 	must(s.Head(t.Context()))
 	check(pair.Primary.Set(t.Context(), "synchronous_standby_names", ""))
 	check(pair.Primary.Query(t.Context(), `CHECKPOINT`)) // so the checkpointer has read that
 	freeze(t, pair.Primary, "checkpointer")
-	check(pair.Primary.Set(t.Context(), "synchronous_standby_names", "*"))
+	check(pair.Primary.Set(t.Context(), "synchronous_standby_names", standbys))
 	cut()
 	unanswered(t, func(ctx context.Context) error { return s.PutCached(ctx, store.Digest{}, "name", nil) },
 		func(context.Context) { time.Sleep(3 * time.Second) })
+	return s
 }
 
 func TestACommitThatDidNotWaitIsRefusedIfNoStandbyIsThere(t *testing.T) {
 	pair := ownPair(t)
-	confirmsNothing(t, pair, func() {
+	confirmsNothing(t, pair, "*", func() {
 		pair.StopStandby()
 		check(pair.Primary.Await(t.Context(), `SELECT count(*) = 0 FROM pg_stat_replication`))
 	})
@@ -69,11 +69,31 @@ func TestACommitThatDidNotWaitIsRefusedIfNoStandbyIsThere(t *testing.T) {
 func TestACommitThatDidNotWaitIsRefusedIfTheStandbyLacksIt(t *testing.T) {
 	pair := ownPair(t)
 	check(pair.Primary.Query(t.Context(), `GRANT pg_read_all_stats TO sliceproof`))
-	confirmsNothing(t, pair, func() { freeze(t, pair.Standby, "walreceiver") })
+	confirmsNothing(t, pair, "*", func() { freeze(t, pair.Standby, "walreceiver") })
 }
 
 func TestACommitThatDidNotWaitIsRefusedWithNoSightOfTheStandby(t *testing.T) {
-	knownbug.Expect(t, "X10")
 	pair := ownPair(t)
-	confirmsNothing(t, pair, func() { freeze(t, pair.Standby, "walreceiver") })
+	s := confirmsNothing(t, pair, "*", func() { freeze(t, pair.Standby, "walreceiver") })
+	ctx, cancel := context.WithTimeout(t.Context(), hang)
+	defer cancel()
+	if health := awaitDetail(ctx, s, "pg_read_all_stats"); ctx.Err() != nil || health.Ready {
+		t.Errorf("the health is %+v", health)
+	}
+}
+
+func TestACommitThatDidNotWaitIsRefusedIfTooFewStandbysHaveIt(t *testing.T) {
+	pair := ownPair(t)
+	check(pair.Primary.Query(t.Context(), `GRANT pg_read_all_stats TO sliceproof`))
+	confirmsNothing(t, pair, "ANY 2 (*)", func() {})
+}
+
+// The role has no grant, and the standby is sound.
+func TestServiceResumesOnceCommitsWait(t *testing.T) {
+	pair := ownPair(t)
+	s := open(t, found(t, pair.Primary))
+	t.Run("while the checkpointer is held up", func(t *testing.T) { confirmsNothing(t, pair, "*", func() {}) })
+	ctx, cancel := context.WithTimeout(t.Context(), hang)
+	defer cancel()
+	must(s.Head(ctx))
 }
