@@ -17,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // storage is a running database and bucket.
@@ -46,6 +47,7 @@ func TestExternalStorage(t *testing.T) {
 	t.Cleanup(s.Stop)
 	t.Run("a cluster outgrows its stores", s.outgrow)
 	t.Run("the stores run from another folder", s.moveFromAfar)
+	t.Run("the stores have left their first folder", s.moveFromAStaleFolder)
 	t.Run("each mistake gets one line", s.mistakes) // last, since it changes the database's settings
 }
 
@@ -159,6 +161,40 @@ func (s storage) moveFromAfar(t *testing.T) {
 	n.run(t, 1, nil, "restore early --dir cluster", flags) // it can't be inspected
 	n.run(t, 0, nil, "restore last --dir cluster --accept-loss", flags)
 	n.run(t, 1, nil, "restore early --dir cluster", flags) // the database has the later backup
+}
+
+// leaveFolder runs a store from the operator's folder, and then from a copy. The first backup is of the one, and the second of
+// the other, which then adds a tenant.
+func leaveFolder(t *testing.T) *network {
+	n := &network{dir: t.TempDir()}
+	n.run(t, 0, nil, "init --dir cluster --stores 1 --gateways 1 --provers 0 --base-port", must(deploy.FreeBlock()))
+	runFrom := func(folder string, commands ...string) {
+		running := n.command(t.Context(), "node --config", folder+"/node.json")
+		check(t, running.Start())
+		defer func() { running.Process.Kill(); running.Wait() }()
+		for _, command := range commands {
+			eventually(t, func() bool { return n.command(t.Context(), command, "--dir cluster").Run() == nil })
+		}
+	}
+	runFrom("cluster/store-1", "backup --out first")
+	check(t, exec.Command("cp", "-a", n.path("cluster/store-1"), n.path("copy")).Run())
+	runFrom("copy", "backup --out second", "tenant add guest")
+	return n
+}
+
+func (s storage) moveFromAStaleFolder(t *testing.T) {
+	n, flags := leaveFolder(t), s.flags(t, "stale")
+	n.run(t, 1, nil, "restore second --dir cluster", flags)
+	n.run(t, 0, nil, "restore second --dir cluster --accept-loss", flags)
+}
+
+// The backup and the folder are equally old, and the real store is stopped. The move should refuse before it calls the database.
+func TestTheMoveNoticesAStaleFolderBesideAStaleBackup(t *testing.T) {
+	knownbug.Expect(t, "X13")
+	out, _ := leaveFolder(t).command(t.Context(), "restore first --dir cluster --database postgres://127.0.0.1:1/none --blobs s3://none").CombinedOutput()
+	if !bytes.Contains(out, []byte("--accept-loss")) {
+		t.Errorf("the move went on: %s", out)
+	}
 }
 
 func (s storage) mistakes(t *testing.T) {

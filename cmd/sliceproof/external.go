@@ -12,11 +12,14 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
+	"github.com/sliceproof/sliceproof/internal/translog"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 type externalFlags struct {
@@ -42,10 +45,22 @@ func withExternal(config *cluster.Config, use func(*external.Store) error) error
 		return usageError(err)
 	}
 	defer s.Close()
+	s.KeepLeaves(translog.Leaves(cardsOf(s)))
 	if err = use(s); errors.Is(err, store.ErrUnavailable) {
 		return unreachableError(err)
 	}
 	return err
+}
+
+// cardsOf asks only once for a card that can't be read, since a million segments may need it.
+func cardsOf(s store.Store) translog.Cards {
+	versions, failures := catalog.New(s), map[receipt.Digest]error{}
+	return func(ctx context.Context, model receipt.Digest) (card *receipt.Card, _ error) {
+		if failures[model] == nil {
+			card, failures[model] = versions.Card(ctx, model)
+		}
+		return card, failures[model]
+	}
 }
 
 type migrateCmd struct{ clusterDir }
@@ -196,6 +211,10 @@ func (c *restoreCmd) checkMove(ctx context.Context, operator *cluster.Config, m 
 		case err != nil:
 			return err
 		}
+	}
+	if !c.AcceptLoss && !slices.ContainsFunc(stores, m.MayComeFrom) {
+		return fmt.Errorf("the stores in %s are older than the backup, so they have run elsewhere since, and may be newer there: "+
+			"make sure that the backup is their last, and add --accept-loss", c.Dir)
 	}
 	return nil
 }

@@ -66,7 +66,8 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 	registry := telemetry.NewRegistry()
 	credentials.Report(log, registry)
 	clock := wallclock.New(config, credentials, log)
-	if database, ok := stores.(*external.Store); ok {
+	database, isExternal := stores.(*external.Store)
+	if isExternal {
 		database.Observe(log, registry)
 		clock.Consult(database)
 	}
@@ -75,6 +76,10 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 		Node: config, Credentials: credentials, Store: stores, Clock: clock, Log: log, Metrics: registry,
 	})
 	g := newGateway(config, credentials, stores, clock, embedded{candidate}, registry, log)
+	if signed := g.handlers.log.Log; isExternal {
+		database.KeepLeaves(signed.Leaf)
+		signed.Consult(database)
+	}
 
 	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
 	group, ctx := errgroup.WithContext(bound)

@@ -34,6 +34,9 @@ type Head struct {
 	Hash   Digest
 }
 
+// A Summary is what the transparency log needs of a segment. Leaf is the hash of its entry there, or zero if that is not known.
+type Summary struct{ Hash, Leaf Digest }
+
 // segmentVersion covers a segment's fields and the encoding of its payload.
 const segmentVersion = 1
 

@@ -124,6 +124,17 @@ func (b *Block) Leaf(key store.Key) (logproof.Leaf, bool) {
 // Hash is that of the block's entry, as a leaf of the log.
 func (b *Block) Hash() tlog.Hash { return tlog.RecordHash(b.Entry.Record()) }
 
+// Leaves returns a function that gives a segment's leaf, for its store.Summary.
+func Leaves(cards Cards) func(context.Context, *store.Segment) (store.Digest, error) {
+	return func(ctx context.Context, s *store.Segment) (store.Digest, error) {
+		b, err := NewBlock(ctx, s, cards)
+		if err != nil {
+			return store.Digest{}, err
+		}
+		return store.Digest(b.Hash()), nil
+	}
+}
+
 // size estimates the block's bytes.
 func (b *Block) size() int {
 	const perLeaf = 320 // a record, two hashes and a key

@@ -55,11 +55,41 @@ func (l *Log) hash(ctx context.Context, s subtree) (h tlog.Hash, err error) {
 }
 
 func (l *Log) entryHash(ctx context.Context, segment uint64) (tlog.Hash, error) {
+	if kept, err := l.summary(ctx, segment); err != nil || kept.Leaf != (store.Digest{}) {
+		return tlog.Hash(kept.Leaf), err
+	}
 	b, err := l.block(ctx, segment)
 	if err != nil {
 		return tlog.Hash{}, err
 	}
 	return b.Hash(), nil
+}
+
+// summary returns the zero Summary if none was kept. It also learns the leaves around that segment's, which are wanted next.
+func (l *Log) summary(ctx context.Context, segment uint64) (store.Summary, error) {
+	if l.kept == nil {
+		return store.Summary{}, nil
+	}
+	before := (segment - 1) >> cachedLevel << cachedLevel
+	found, err := l.kept.Summaries(ctx, before+1, before+1<<cachedLevel)
+	for number, kept := range found {
+		if kept.Leaf != (store.Digest{}) {
+			l.hashes.Add(subtree{0, int64(number - 1)}, tlog.Hash(kept.Leaf))
+		}
+	}
+	return found[segment], err
+}
+
+func (l *Log) segmentHash(ctx context.Context, segment uint64) (store.Digest, error) {
+	if kept, err := l.summary(ctx, segment); err != nil || kept.Hash != (store.Digest{}) {
+		return kept.Hash, err
+	}
+	s, err := l.stores.Segment(ctx, segment)
+	if err != nil {
+		return store.Digest{}, err
+	}
+	_, head := s.Encode()
+	return head.Hash, nil
 }
 
 func (l *Log) hashHalves(ctx context.Context, s subtree) (tlog.Hash, error) {
@@ -74,12 +104,11 @@ func (l *Log) hashHalves(ctx context.Context, s subtree) (tlog.Hash, error) {
 // cachedHash names its value by the hash of the subtree's last segment, which fixes all those before
 // it. So a value from a history that was abandoned in a restore is never read.
 func (l *Log) cachedHash(ctx context.Context, s subtree) (tlog.Hash, error) {
-	last, err := l.stores.Segment(ctx, uint64(s.index+1)<<s.level)
+	last, err := l.segmentHash(ctx, uint64(s.index+1)<<s.level)
 	if err != nil {
 		return tlog.Hash{}, err
 	}
-	_, head := last.Encode()
-	name := fmt.Sprintf("log-%d-%x", s.level, head.Hash)
+	name := fmt.Sprintf("log-%d-%x", s.level, last)
 	cached, err := l.stores.Cached(ctx, store.Digest{}, name)
 	if err == nil && len(cached) == tlog.HashSize {
 		return tlog.Hash(cached), nil

@@ -23,6 +23,11 @@ type Stores interface {
 	PutCached(ctx context.Context, model store.Digest, name string, data []byte) error
 }
 
+// Summaries is a store that keeps a summary of each segment apart from it, and so can lose one without the other.
+type Summaries interface {
+	Summaries(ctx context.Context, first, last uint64) (map[uint64]store.Summary, error)
+}
+
 // A Log holds at most 32 MiB.
 const (
 	blockCacheBytes = 28 << 20
@@ -39,6 +44,7 @@ type Log struct {
 	stores  Stores
 	cards   Cards
 	signers func() []note.Signer
+	kept    Summaries // or nil
 
 	blocks *cache.Cache[uint64, *Block]
 	hashes *lru.Cache[subtree, tlog.Hash]
@@ -47,7 +53,15 @@ type Log struct {
 // New returns a log that signs each note with all of the keys that signers then returns. They have one name.
 func New(stores Stores, cards Cards, signers func() []note.Signer) *Log {
 	hashes, _ := lru.New[subtree, tlog.Hash](keptHashes) // fails only for a size below one
-	return &Log{stores, cards, signers, cache.New[uint64, *Block](blockCacheBytes, blockTime), hashes}
+	return &Log{stores, cards, signers, nil, cache.New[uint64, *Block](blockCacheBytes, blockTime), hashes}
+}
+
+// Consult has the log compute its hashes from summaries, where there are any. Call it before any other method.
+func (l *Log) Consult(kept Summaries) { l.kept = kept }
+
+// Leaf is Leaves, with the log's cards.
+func (l *Log) Leaf(ctx context.Context, s *store.Segment) (store.Digest, error) {
+	return Leaves(l.cards)(ctx, s)
 }
 
 func (l *Log) origin(ctx context.Context) (string, error) {

@@ -6,6 +6,8 @@
 
 **Fix.** Both list the bucket. A missing marker is made again from a later segment, which names its parent. If the last marker is missing, the one segment that follows the head is taken. A missing segment with anything after it is refused. A listing of the markers alone was not enough, since the last marker may be the one that is lost. If several unmarked segments follow the head and none has a child, nothing says which was committed, so `go-on` takes none and warns.
 
-**Test.** `TestGoOnFindsTheSegmentsWhoseMarkersAreLost`, `TestGoOnRefusesAGapInTheSegments`, `TestAMissingMarkerHidesNoLoss` and `TestAMissingIncarnationHidesNoLaterOne`, in `internal/store/external`.
+An independent review found that a marker was made again only beyond the database's head. One that was lost before it left that segment's results at 503 for good, and no command mended it. A gateway that misses a marker now makes it from the database's hash, and so does `fsck`. And `go-on` no longer takes an unmarked segment of an earlier incarnation, whose IDs may have been used again.
+
+**Test.** `TestGoOnFindsTheSegmentsWhoseMarkersAreLost`, `TestGoOnRefusesAGapInTheSegments`, `TestGoOnTakesNoneOfSeveralRivals`, `TestAMissingMarkerHidesNoResult`, `TestAMissingMarkerHidesNoLoss` and `TestAMissingIncarnationHidesNoLaterOne`, in `internal/store/external`.
 
 **Cost.** The bucket's keys must allow listing. A gateway makes four listings, in place of two reads, when it starts and after a failover.

@@ -174,6 +174,9 @@ func (s *Store) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*txn) e
 	}
 
 	before := t.state
+	if server := t.started.UnixMicro(); t.Server != server {
+		t.Server, t.Since = server, t.counter
+	}
 	if err := f(t); err != nil {
 		return err
 	}

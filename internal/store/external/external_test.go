@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/internal/translog"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 )
 
@@ -68,6 +69,7 @@ func newConfig(t testing.TB, server servers.Database) *cluster.Config {
 func open(t testing.TB, config *cluster.Config) *external.Store {
 	s := must(external.Open(config))
 	t.Cleanup(s.Close)
+	s.KeepLeaves(translog.Leaves(nil)) // the tests' payloads are no batches, and need no card
 	return s
 }
 

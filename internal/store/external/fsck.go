@@ -19,7 +19,7 @@ type Findings struct {
 const maxProblems = 20
 
 // Fsck reads every segment up to the head. It checks that they form a chain, and that the database sends each
-// of their requests to its outcome. The cluster may be running.
+// of their requests to its outcome. It makes lost markers again. The cluster may be running.
 func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Findings, error) {
 	var head store.Head
 	err := patiently(ctx, func(ctx context.Context) (err error) { head, err = s.Committed(ctx); return err })
@@ -31,6 +31,9 @@ func (s *Store) Fsck(ctx context.Context, progress func(done, total int)) (*Find
 	for want := head; want.Number > 0 && len(f.Problems) < maxProblems; {
 		progress(int(head.Number-want.Number), int(head.Number))
 		marked, markerErr := s.readMarker(ctx, want.Number)
+		if errors.Is(markerErr, store.ErrNotFound) && s.checkSegment(ctx, want) == nil {
+			marked, markerErr = want, s.bucket.Create(ctx, markerName(want.Number), want.Hash[:])
+		}
 		if markerErr != nil || marked != want {
 			f.Problems = append(f.Problems, fmt.Sprintf("the marker of segment %d is missing, unreadable or wrong", want.Number))
 		}

@@ -36,15 +36,16 @@ func (s *Store) GoOn(ctx context.Context) (done Resumption, _ error) {
 		if t.Old == loading {
 			return errors.New(loading)
 		}
+		t.Had = max(t.Had, t.Head.Number)
 		return nil
 	})
 	if err != nil {
 		return done, err
 	}
-	had := r.now.Head.Number
 	if err = r.checkSegment(ctx, r.now.Head); errors.Is(err, errBehind) {
-		err = r.backToLastMarker(ctx)
-	} else if err == nil {
+		err = r.backToLastSegment(ctx)
+	}
+	if err == nil {
 		err = r.markOrRewind(ctx)
 	}
 	if err != nil {
@@ -53,7 +54,7 @@ func (s *Store) GoOn(ctx context.Context) (done Resumption, _ error) {
 	if done.Rivals, err = r.catchUp(ctx); err != nil {
 		return done, err
 	}
-	done.Head, done.GivenUp = r.now.Head, had-min(had, r.now.Head.Number)
+	done.Head, done.GivenUp = r.now.Head, r.now.Had-min(r.now.Had, r.now.Head.Number)
 	return done, r.finish(ctx, 0)
 }
 
@@ -78,30 +79,47 @@ func (r *repair) checkEnd(ctx context.Context, number uint64) error {
 // scanTime bounds a step that reads every outcome.
 const scanTime = 6 * time.Hour
 
-// backToLastMarker is for a bucket that is behind the database, as its replica may be. No later root of the log could be
-// computed without the missing segments, so the database forgets their requests.
-func (r *repair) backToLastMarker(ctx context.Context) error {
-	if err := r.checkEnd(ctx, r.now.Head.Number); err != nil {
-		return err
-	}
-	var last store.Head
-	for number := r.now.Head.Number - 1; number > 0 && last.Number == 0; number-- {
-		var err error
-		if last, err = r.readMarker(ctx, number); err != nil && !errors.Is(err, store.ErrNotFound) {
-			return err
+// backToLastSegment is for a bucket that is behind the database, as its replica may be. The database forgets the
+// requests of the segments that the bucket lacks, so that the bucket is again a whole copy of the log.
+func (r *repair) backToLastSegment(ctx context.Context) error {
+	last, err := r.now.Head, errBehind
+	for errors.Is(err, errBehind) {
+		if last, err = r.committed(ctx, last.Number-1); err == nil {
+			err = r.checkSegment(ctx, last)
 		}
 	}
-	if err := r.checkSegment(ctx, last); errors.Is(err, errBehind) {
-		return errGap(last.Number, markerName(last.Number))
-	} else if err != nil {
+	if err != nil {
+		return err
+	}
+	if err := r.checkEnd(ctx, last.Number+1); err != nil {
 		return err
 	}
 	return r.stepWithin(ctx, scanTime, func(t *txn) error {
 		t.queue(`DELETE FROM outcomes WHERE segment > $1`, last.Number)
-		t.queue(`DELETE FROM recent_segments WHERE segment > $1`, last.Number)
-		t.Head = last
+		t.backTo(last)
 		return nil
 	})
+}
+
+// committed returns the database's head of some number. The bucket may have a rival of it, and no marker.
+func (r *repair) committed(ctx context.Context, number uint64) (store.Head, error) {
+	var summaries map[uint64]store.Summary
+	err := r.step(ctx, func(*txn) error { return nil }, readSummaries(&summaries, number, number))
+	if summary, ok := summaries[number]; ok || number == 0 || err != nil {
+		return store.Head{Number: number, Hash: summary.Hash}, err
+	}
+	head, err := r.readMarker(ctx, number) // the segment is older than the table
+	if err != nil {
+		return head, fmt.Errorf("the marker of segment %d: %w", number, err)
+	}
+	return head, nil
+}
+
+// backTo makes an earlier segment the head. The caller deletes the later ones' outcomes.
+func (t *txn) backTo(head store.Head) {
+	t.queue(`DELETE FROM segments WHERE number > $1`, head.Number)
+	t.queue(`DELETE FROM recent_segments WHERE segment > $1`, head.Number)
+	t.Head = head
 }
 
 // markOrRewind undoes the last segment if another has its marker. Such a segment was never shown. Its
@@ -119,8 +137,7 @@ func (r *repair) markOrRewind(ctx context.Context) error {
 	tenants, ids := columns(store.Keys(segment.Outcomes))
 	return r.step(ctx, func(t *txn) error {
 		t.queue(`DELETE FROM outcomes WHERE (tenant, id) IN (SELECT * FROM unnest($1::bytea[], $2::bytea[]))`, tenants, ids)
-		t.queue(`DELETE FROM recent_segments WHERE segment = $1`, segment.Number)
-		t.Head = store.Head{Number: segment.Number - 1, Hash: segment.Parent}
+		t.backTo(store.Head{Number: segment.Number - 1, Hash: segment.Parent})
 		return nil
 	})
 }
@@ -148,44 +165,45 @@ func (r *repair) catchUp(ctx context.Context) (rivals int, _ error) {
 // successors returns the heads that may come after the database's. The marker decides, or else a later segment, since
 // only a marked head is given a child. With neither, a segment may have been shown and have lost its marker. To take
 // one that was never committed does no harm, since the scheduler verified it, and its requests were open at this head.
+// That is not so if the database had another of that number, or has begun an incarnation since it was made.
 func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
 	number := r.now.Head.Number + 1
 	if marked, err := r.readMarker(ctx, number); !errors.Is(err, store.ErrNotFound) {
 		return []store.Head{marked}, err
 	}
-	children, err := r.parents(ctx, number+1)
+	children, err := r.numbered(ctx, number+1)
 	if err != nil {
 		return nil, err
 	}
-	for _, parent := range children {
-		return []store.Head{{Number: number, Hash: parent}}, nil
+	for _, child := range children {
+		return []store.Head{{Number: number, Hash: child.Parent}}, nil
 	}
-	if err := r.checkEnd(ctx, number); err != nil {
+	if err := r.checkEnd(ctx, number); err != nil || number <= r.now.Had {
 		return nil, err
 	}
-	candidates, err := r.parents(ctx, number)
-	for head, parent := range candidates {
-		if parent == r.now.Head.Hash {
+	candidates, err := r.numbered(ctx, number)
+	for head, segment := range candidates {
+		if segment.Parent == r.now.Head.Hash && segment.Incarnation.Counter >= r.now.Incarnation.Counter {
 			heads = append(heads, head)
 		}
 	}
 	return heads, err
 }
 
-// parents reads all the segments that have a number, and returns the hash of each one's parent.
-func (r *repair) parents(ctx context.Context, number uint64) (map[store.Head]store.Digest, error) {
-	parents := map[store.Head]store.Digest{}
+// numbered reads all the segments that have a number.
+func (r *repair) numbered(ctx context.Context, number uint64) (map[store.Head]*store.Segment, error) {
+	segments := map[store.Head]*store.Segment{}
 	for name, err := range r.bucket.List(ctx, segmentPrefix(number), "") {
 		if err != nil {
 			return nil, err
 		}
 		data, err := r.bucket.Get(ctx, name)
 		if err == nil {
-			parents[store.Head{Number: number, Hash: sha256.Sum256(data)}], err = store.ParseParent(data)
+			segments[store.Head{Number: number, Hash: sha256.Sum256(data)}], err = store.ParseSegment(data)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	return parents, nil
+	return segments, nil
 }

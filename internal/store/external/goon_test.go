@@ -3,13 +3,14 @@
 package external_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/mod/sumdb/note"
 
@@ -17,7 +18,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/internal/translog"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // lose deletes the objects whose names begin with one of the prefixes.
@@ -143,23 +143,127 @@ func TestGoOnRefusesAMarkedHeadWithNoSegment(t *testing.T) {
 	}
 }
 
-// The results in that segment are gone, but later ones should still get their checkpoints.
+// The results in a lost segment are gone, but later ones still get their checkpoints. The 32nd names a cached subtree.
 func TestTheLogGoesOnPastALostSegment(t *testing.T) {
-	knownbug.Expect(t, "X1")
-	config, v := withLog(t)
+	t.Parallel()
 	key, _, err := note.GenerateKey(rand.Reader, "log")
 	check(err)
-	checkpoint := func(size uint64, limit time.Duration) error {
-		ctx, cancel := context.WithTimeout(t.Context(), limit)
+	signers := func() []note.Signer { return []note.Signer{must(note.NewSigner(key))} }
+	for _, rebuilt := range []bool{false, true} {
+		config, v := withLog(t)
+		s := open(t, config)
+		for id := 5; id <= 34; id++ {
+			decide(t, s, v, id)
+		}
+		if rebuilt {
+			execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
+			check(goOn(t, config))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), hang)
 		defer cancel()
-		signers := func() []note.Signer { return []note.Signer{must(note.NewSigner(key))} }
-		_, err := translog.New(open(t, config), nil, signers).Checkpoint(ctx, size)
-		return err
+		want := must(translog.New(open(t, config), nil, signers).Checkpoint(ctx, 34))
+		execute(t, config, `DELETE FROM sliceproof.cached_values`)
+		lose(t, config, segment(2), segment(32), marker(32), segment(33))
+
+		for range 2 { // the second finds the cached subtree
+			s = open(t, config)
+			log := translog.New(s, nil, signers)
+			log.Consult(s)
+			if got, err := log.Checkpoint(ctx, 34); !bytes.Equal(got, want) {
+				t.Fatalf("the checkpoint is missing or has changed: %v", err)
+			}
+		}
 	}
-	check(checkpoint(4, hang))
-	lose(t, config, segment(2))
-	decide(t, open(t, config), v, 5)
-	if err := checkpoint(5, 3*time.Second); err != nil {
+}
+
+// The database is whole, and the bucket's replica lacks a marker in the midst of the log.
+func TestAMissingMarkerHidesNoResult(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	lose(t, config, marker(2), marker(3))
+	ctx, cancel := context.WithTimeout(t.Context(), hang)
+	defer cancel()
+	if _, err := open(t, config).Segment(ctx, 2); err != nil {
 		t.Error(err)
+	}
+	if f := must(open(t, config).Fsck(t.Context(), func(int, int) {})); len(f.Problems) > 0 {
+		t.Errorf("fsck found %q", f.Problems)
+	}
+}
+
+// addRival puts a segment in the bucket that lost its race, and would have failed the same requests.
+func addRival(t *testing.T, config *cluster.Config, number int) {
+	rival := must(open(t, config).Segment(t.Context(), uint64(number)))
+	rival.Payload, rival.Outcomes[0].Failure, rival.Incarnation.Counter = nil, "too late", 1
+	data, head := rival.Encode()
+	check(bucketOf(config).Put(t.Context(), fmt.Sprintf("%s-%x", segment(number), head.Hash), data))
+}
+
+// Only the database knows which of the two third segments was shown.
+func TestGoOnGoesBackNoFurtherThanItMust(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	addRival(t, config, 3)
+	lose(t, config, marker(3), marker(4), segment(4))
+	if done := must(open(t, config).GoOn(t.Context())); done.Number != 3 || done.GivenUp != 1 {
+		t.Fatalf("go-on says %+v", done)
+	}
+	if third := must(open(t, config).Segment(t.Context(), 3)); third.Payload == nil {
+		t.Error("it took the rival")
+	}
+}
+
+func TestGoOnTakesNoRivalOfASegmentThatWasShown(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	shown := fmt.Sprintf("%s-%x", segment(4), must(bucketOf(config).Get(t.Context(), marker(4))))
+	addRival(t, config, 4)
+	lose(t, config, marker(4), shown)
+	for _, givenUp := range []uint64{1, 0} {
+		done := must(open(t, config).GoOn(t.Context()))
+		if done.GivenUp != givenUp || stateOf(t, open(t, config), 4) != store.Absent {
+			t.Errorf("go-on says %+v, and should have given up %d and left no other outcome", done, givenUp)
+		}
+	}
+}
+
+func TestGoOnTakesNoneOfSeveralRivals(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	addRival(t, config, 4)
+	lose(t, config, marker(4))
+	execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
+	if done := must(open(t, config).GoOn(t.Context())); done.Number != 3 || done.Rivals != 2 {
+		t.Errorf("go-on says %+v", done)
+	}
+}
+
+// An earlier segment is missing too, which is no reason to forget more.
+func TestGoOnKeepsTheOutcomesBeforeTheBucketsLastSegment(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	lose(t, config, marker(2), marker(3), marker(4), segment(2), segment(4))
+	check(goOn(t, config))
+	if s := open(t, config); stateOf(t, s, 2) != store.Decided || stateOf(t, s, 3) != store.Decided {
+		t.Error("an ID is free again")
+	}
+}
+
+func TestASecondGoOnSaysWhatTheFirstGaveUp(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	lose(t, config, marker(4), segment(4))
+	cutShort := proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+		last := r.Method == http.MethodPut && strings.Contains(r.URL.Path, "incarnations/")
+		if last {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return last
+	})
+	if err := goOn(t, cutShort); err == nil {
+		t.Fatal("the first was not cut short")
+	}
+	if done := must(open(t, config).GoOn(t.Context())); done.GivenUp != 1 {
+		t.Errorf("go-on says %+v", done)
 	}
 }

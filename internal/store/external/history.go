@@ -30,6 +30,7 @@ const emptied = "it is empty; if that is meant, run sliceproof store go-on"
 type knowledge struct {
 	incarnation store.Incarnation // of the last commit that this process saw
 	counter     int64             // of that commit
+	server      int64             // that made it
 
 	// These are from the bucket.
 	head   store.Head
@@ -45,7 +46,7 @@ func (k knowledge) about(i store.Incarnation) knowledge {
 	if i == k.during || i.Counter < k.during.Counter {
 		return k
 	}
-	return knowledge{incarnation: k.incarnation, counter: k.counter, during: i}
+	return knowledge{incarnation: k.incarnation, counter: k.counter, server: k.server, during: i}
 }
 
 // contradiction says how a transaction's state falls short of k, if it does. k must be from before the
@@ -57,6 +58,8 @@ func (k knowledge) contradiction(t *txn) string {
 		return fmt.Sprintf("it is in incarnation %d, and %d has begun"+advice, t.Incarnation.Counter, newest)
 	case t.Incarnation == k.incarnation && t.counter <= k.counter:
 		return fmt.Sprintf("it had %d commits, and a gateway had seen %d"+advice, t.counter-1, k.counter)
+	case t.Incarnation == k.incarnation && t.Server != k.server && t.Since <= k.counter: // whatever others have committed since
+		return fmt.Sprintf("it had %d commits when its server took over, and a gateway had seen %d"+advice, t.Since-1, k.counter)
 	case t.Head.Number <= k.head.Number && t.Head != k.head:
 		return fmt.Sprintf("it lacks segment %d, which the bucket has"+advice, k.head.Number)
 	case t.changeName() < k.change:
@@ -97,14 +100,16 @@ func (w *witness) committed(t *txn) error {
 	defer w.mu.Unlock()
 	switch known := w.k.incarnation; {
 	case t.Incarnation == known:
-		w.k.counter = max(w.k.counter, t.counter)
+		if t.counter > w.k.counter {
+			w.k.counter, w.k.server = t.counter, t.Server
+		}
 	case t.Incarnation.Counter < known.Counter:
 		return errors.New("a later incarnation has answered meanwhile")
 	case w.end != nil && known.Counter > 0:
 		w.end(store.ErrNewIncarnation)
 		return store.ErrNewIncarnation
 	default:
-		w.k.incarnation, w.k.counter = t.Incarnation, t.counter
+		w.k.incarnation, w.k.counter, w.k.server = t.Incarnation, t.counter, t.Server
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -16,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
+	"github.com/sliceproof/sliceproof/test/checker/servers"
 )
 
 func execute(t *testing.T, config *cluster.Config, sql string) {
@@ -240,4 +242,37 @@ func TestFsckFindsDamage(t *testing.T) {
 	if f := must(s.Fsck(t.Context(), func(int, int) {})); len(f.Problems) != 3 {
 		t.Errorf("fsck found %q", f.Problems)
 	}
+}
+
+// The database goes back while an acceptance's marker is on its way, so the first gateway to compare finds nothing
+// amiss. That one then makes more commits than were lost, and a marker of the same name.
+func TestALossIsNoticedThoughOthersHaveCommittedSince(t *testing.T) {
+	pair := ownPair(t)
+	config := found(t, pair.Primary)
+	v := storetest.Activate(t.Context(), open(t, config), "v1")
+	restore := snapshot(t, config)
+	sent, arrive := make(chan struct{}), make(chan struct{})
+	noteSent := sync.OnceFunc(func() { close(sent) })
+	slow := open(t, proxied(t, config, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			noteSent()
+			<-arrive
+		}
+		return false
+	}))
+	var accepting sync.WaitGroup
+	accepting.Go(func() { must(slow.Accept(t.Context(), storetest.Request(1, v), v)) })
+	<-sent
+
+	restore()
+	pair.StopPrimary()
+	pair.StopPrimary = must(servers.Start(pair.Primary.Argv(), pair.Primary.Dir+".log"))
+	other := open(t, config)
+	must(other.Accept(t.Context(), storetest.Request(2, v), v))
+	for range 10 {
+		must(other.Head(t.Context()))
+	}
+	close(arrive)
+	accepting.Wait()
+	refuses(t, slow, "a gateway had seen")
 }

@@ -51,6 +51,9 @@ func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done,
 	if err := patiently(ctx, func(ctx context.Context) error { return r.ensureMarker(ctx, r.now.Head) }); err != nil {
 		return err
 	}
+	if err := r.loadFiles(ctx, c); err != nil { // first, since a segment's leaf needs its model's card
+		return err
+	}
 	for {
 		progress(int(r.now.Head.Number), int(c.Head.Number))
 		if r.now.Head.Number == c.Head.Number {
@@ -60,7 +63,7 @@ func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done,
 			return err
 		}
 	}
-	for _, load := range []func(context.Context, *store.Contents) error{r.loadFiles, r.loadCatalog, r.loadOpen} {
+	for _, load := range []func(context.Context, *store.Contents) error{r.loadCatalog, r.loadOpen} {
 		if err := load(ctx, c); err != nil {
 			return err
 		}

@@ -38,10 +38,11 @@ func (s *Store) Finish(ctx context.Context, f store.Finish) (uint64, error) {
 		if err := retry(ctx, func() error { return s.bucket.Put(ctx, segmentName(head), data) }); err != nil {
 			return 0, err
 		}
+		leaf := s.leafOf(ctx, segment)
 		var won bool
 		err = s.transact(ctx, func(t *txn) {
 			if t.Head == parent {
-				t.append(segment, head)
+				t.append(segment, head, leaf)
 				t.queue(dropBatch, []byte(f.Batch))
 			}
 			won = t.Head == head
@@ -72,7 +73,7 @@ func (s *Store) draft(ctx context.Context, f store.Finish) (*store.Segment, stor
 }
 
 // append makes a segment the head, and records its outcomes. After a restore, the database may not know their keys.
-func (t *txn) append(segment *store.Segment, head store.Head) {
+func (t *txn) append(segment *store.Segment, head store.Head, leaf []byte) {
 	var headers, failures [][]byte
 	var rows []int
 	for _, o := range segment.Outcomes {
@@ -87,6 +88,7 @@ func (t *txn) append(segment *store.Segment, head store.Head) {
 	t.queue(`DELETE FROM open_requests WHERE sequence = ANY (ARRAY(
 		SELECT (SELECT sequence FROM open_requests WHERE tenant = k.tenant AND id = k.id)
 		FROM unnest($1::bytea[], $2::bytea[]) AS k(tenant, id)))`, tenants, ids)
+	t.queue(`INSERT INTO segments VALUES ($1, $2, $3)`, head.Number, head.Hash[:], leaf)
 	t.queue(`INSERT INTO recent_segments VALUES ($1, $2)`, head.Number, codec.Marshal(keys))
 	t.queue(`DELETE FROM recent_segments WHERE segment <= $1`, int64(head.Number)-recentSegments)
 	t.Head, t.Time, t.Open = head, segment.Time, t.Open-len(keys)
@@ -131,10 +133,13 @@ func (s *Store) seemsAt(ctx context.Context, number uint64) bool {
 	return err == nil && now.Head.Number == number
 }
 
-// Segment needs only the bucket.
+// Segment needs only the bucket, unless that has lost the marker.
 func (s *Store) Segment(ctx context.Context, number uint64) (segment *store.Segment, _ error) {
 	err := retry(ctx, func() error {
 		head, err := s.readMarker(ctx, number)
+		if errors.Is(err, store.ErrNotFound) {
+			head, err = s.markAgain(ctx, number)
+		}
 		if err == nil {
 			segment, err = s.readSegment(ctx, head)
 		}

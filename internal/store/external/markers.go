@@ -10,6 +10,7 @@ package external
 // A bucket's replica may still have gaps, since it need not get the objects in order. So only a listing shows where the log ends.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,4 +112,15 @@ func (s *Store) mark(ctx context.Context, head store.Head, check func(context.Co
 	}
 	s.rememberHead(head)
 	return nil
+}
+
+// markAgain makes a lost marker from the database's summary. It returns store.ErrNotFound if there is none.
+func (s *Store) markAgain(ctx context.Context, number uint64) (store.Head, error) {
+	summaries, err := s.Summaries(ctx, number, number)
+	summary, ok := summaries[number]
+	if !ok {
+		return store.Head{}, cmp.Or(err, error(store.ErrNotFound))
+	}
+	head := store.Head{Number: number, Hash: summary.Hash}
+	return head, s.ensureMarker(ctx, head)
 }

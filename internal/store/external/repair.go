@@ -51,7 +51,8 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 	if segment.Parent != r.now.Head.Hash {
 		return fmt.Errorf("segment %d does not follow the database's head", head.Number)
 	}
-	if err := r.step(ctx, func(t *txn) error { t.append(segment, head); return nil }); err != nil {
+	leaf := r.leafOf(ctx, segment)
+	if err := r.step(ctx, func(t *txn) error { t.append(segment, head, leaf); return nil }); err != nil {
 		return err
 	}
 	return patiently(ctx, func(ctx context.Context) error { return r.mark(ctx, head, justWritten) })
@@ -74,6 +75,7 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 	var open int
 	return r.step(ctx, func(t *txn) error {
 		t.Old, t.Incarnation, t.Open = "", store.Incarnation{Counter: counter, ID: rand.Uint64()}, open
+		t.Had = 0
 		return nil
 	}, readValue(&open, `SELECT count(*) FROM open_requests`))
 }

@@ -16,6 +16,10 @@ type state struct {
 	Incarnation store.Incarnation
 	// Old, unless it is empty, says how the database was found to have lost commits. Only a repair clears it.
 	Old string
+	// Had is the highest head that a go-on has found here, until one has finished.
+	Had uint64
+	// Server is the start of the server that made the last commit, in microseconds. Since is the counter of its first.
+	Server, Since int64
 
 	Head     store.Head
 	Time     time.Time   // of the head's segment

@@ -12,6 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // Open checks a backup, and returns its contents for another kind of store.
@@ -56,6 +57,13 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 func HasRun(config *cluster.Config) bool {
 	record, err := incarnation.Load(config.Data)
 	return err == nil && record.Begun()
+}
+
+// MayComeFrom reports whether a stopped store has all that the backup has. If none of a cluster's does, their folders
+// are old copies, which say nothing of what the stores hold.
+func (m *Manifest) MayComeFrom(config *cluster.Config) bool {
+	record, err := incarnation.Load(config.Data)
+	return err == nil && record.Incarnation == m.Incarnation.Incarnation && voter.Reached(config.Data, m.Meta)
 }
 
 // Replaces returns nil if the backup can replace a store without loss. It returns ErrNewer if the store holds

@@ -152,3 +152,12 @@ func Newer(data string, than state.Meta) (newer bool, _ error) {
 	})
 	return newer, err
 }
+
+// Reached reports whether a stopped store's log is as long as the one that gave a state.
+func Reached(data string, meta state.Meta) (reached bool) {
+	inspectStopped(stoppedFolder(data), func(c *contents) error {
+		reached = c.log.Last().Index >= meta.Applied.Index
+		return nil
+	})
+	return reached
+}
