@@ -8,4 +8,4 @@
 
 **Test.** `standby_test.go` in `internal/store/external`.
 
-**Cost.** With the grant, an answer may also wait for the standby to confirm another gateway's next commit. Without it, a process makes a few empty commits when it starts and after a failover, and on each connection after a reload. It serves nobody from when a standby is first named until the checkpoint in progress ends.
+**Cost.** Without the grant, a process makes a few empty commits when it starts and after a failover, and on each connection after a reload. It serves nobody from when a standby is first named until the checkpoint in progress ends.

@@ -11,6 +11,10 @@ package external
 //     afterwards, and must not have been reloaded meanwhile.
 //  5. Commits begin to wait for a newly named standby only once the checkpointer has read the setting, which a
 //     checkpoint can put off. So a standby must be seen to have the commit, or commits to wait: see standby.go.
+//
+// A commit holds its locks until the standbys have answered. So the transaction that has the row commits without
+// waiting, and a second one, with no lock, follows it on the same connection. The write-ahead log is flushed and replicated
+// in order, so the first is durable once the second is. Others may read its writes before then, and wait in the same way.
 
 import (
 	"context"
@@ -32,11 +36,15 @@ var (
 	errBlocked = errors.New("an earlier transaction has not committed, as when no standby answers")
 )
 
-// begin overrides the settings that a role or a URL could have changed to the same ill effect. It also
-// forbids plans that read a whole table, which the planner would choose while it is small, and then keep.
+// flush is the second transaction's statement. It overrides the settings that a role or a URL could have changed to the
+// same ill effect, and gives a position in the write-ahead log that is past the first transaction.
+const flush = `SELECT set_config('synchronous_commit', 'on', true), set_config('client_min_messages', 'warning', true),
+	set_config('statement_timeout', '0', true), setval('sliceproof.flushes', 1), pg_current_wal_insert_lsn()::text`
+
+// begin forbids plans that read a whole table, which the planner would choose while it is small, and then keep.
 // A statement's timeout would come before the lock's, and so nobody would be evicted.
-const begin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = on;
-	SET LOCAL client_min_messages = warning; SET LOCAL lock_timeout = '2s'; SET LOCAL search_path = sliceproof;
+const begin = `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = off;
+	SET LOCAL lock_timeout = '2s'; SET LOCAL search_path = sliceproof;
 	SET LOCAL statement_timeout = 0; SET LOCAL idle_in_transaction_session_timeout = '5s';
 	SET LOCAL enable_seqscan = off; SET LOCAL jit = off`
 
@@ -185,7 +193,11 @@ func (s *Store) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*txn) e
 	}
 	notices := conn.Conn().PgConn().CustomData()
 	delete(notices, warningKey)
-	t.queue(`COMMIT`) // which is skipped if a statement before it fails
+	t.queue(`COMMIT`) // which is skipped if a statement before it fails, as is all that follows
+	var position string
+	t.queue(`BEGIN ISOLATION LEVEL READ COMMITTED`)
+	t.writes.Queue(flush).QueryRow(func(row pgx.Row) error { return row.Scan(nil, nil, nil, nil, &position) })
+	t.queue(`COMMIT`)
 	if err := conn.SendBatch(ctx, &t.writes).Close(); err != nil {
 		return fmt.Errorf("a commit was not confirmed: %w", err)
 	}
@@ -195,7 +207,7 @@ func (s *Store) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*txn) e
 	if s.trial {
 		return nil
 	}
-	return awaitStandby(ctx, conn, t.settings)
+	return awaitStandby(ctx, conn, t.settings, position)
 }
 
 // rollBack ends a transaction that has not committed. If it can't, the pool closes the connection.

@@ -84,7 +84,7 @@ func (s *Store) connectForSetup(ctx context.Context) (*pgx.Conn, error) {
 	}
 	var now settings
 	var connected int
-	err = conn.QueryRow(ctx, replication, nil).Scan(append([]any{nil, &connected, nil}, now.fields()...)...)
+	err = conn.QueryRow(ctx, replication, nil).Scan(append([]any{&connected, nil}, now.fields()...)...)
 	switch {
 	case err != nil || s.trial:
 	case now.check() != nil:

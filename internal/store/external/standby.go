@@ -26,8 +26,6 @@ var (
 )
 
 const (
-	// emptyCommit writes to the write-ahead log, and holds up no transaction.
-	emptyCommit = begin + `; SELECT FROM state FOR KEY SHARE; COMMIT`
 	// waitsForStandby gives a row if a session does. Only the login's own role may see that.
 	waitsForStandby = `SET LOCAL ROLE NONE; SELECT FROM pg_stat_activity WHERE pid = %d AND wait_event_type = 'IPC' AND wait_event = 'SyncRep'`
 
@@ -56,7 +54,7 @@ func (s *Store) seeWait(ctx context.Context, conn *pgxpool.Conn, now settings) e
 		defer stop()
 		var err error
 		for err == nil && watching.Err() == nil {
-			_, err = other.Exec(ctx, emptyCommit)
+			_, err = other.Exec(ctx, `BEGIN; `+flush+`; COMMIT`)
 		}
 		committed <- err
 	}()
@@ -88,21 +86,16 @@ func (s settings) needed() int {
 	return count
 }
 
-// replication gives a position in the write-ahead log, by default the present one, how many standbys are
-// connected, and how many synchronous ones are seen to have all before it.
-const replication = `SELECT lsn::text, senders.*, ` + settingsColumns + `
-	FROM coalesce($1::text::pg_lsn, pg_current_wal_flush_lsn()) AS lsn, LATERAL (
-		SELECT count(*), count(*) FILTER (WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= lsn) FROM pg_stat_get_wal_senders()
-	) AS senders`
+// replication gives how many standbys are connected, and how many synchronous ones are seen to have reached a position.
+const replication = `SELECT count(*), count(*) FILTER (WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= $1::text::pg_lsn), ` +
+	settingsColumns + ` FROM pg_stat_get_wal_senders()`
 
-// awaitStandby follows a commit that began under the given settings. It waits only if the commit did not, or if
-// another has been made since.
-func awaitStandby(ctx context.Context, conn *pgxpool.Conn, before settings) error {
-	var position *string
+// awaitStandby follows a commit that began under the given settings, and ended by a position. It waits only if the commit did not.
+func awaitStandby(ctx context.Context, conn *pgxpool.Conn, before settings, position string) error {
 	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
 		var connected, replicated int
 		var after settings
-		err := conn.QueryRow(ctx, replication, position).Scan(append([]any{&position, &connected, &replicated}, after.fields()...)...)
+		err := conn.QueryRow(ctx, replication, position).Scan(append([]any{&connected, &replicated}, after.fields()...)...)
 		switch {
 		case err != nil:
 			return err

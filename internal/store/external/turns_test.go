@@ -79,3 +79,29 @@ func TestACallerWhoLeavesDisturbsNoOther(t *testing.T) {
 	}
 	calls.Wait()
 }
+
+// If a transaction held the row until the standby answered, a slow standby's delay would add up over the gateways.
+func TestGatewaysWaitForTheStandbySideBySide(t *testing.T) {
+	pair := ownPair(t)
+	config := found(t, pair.Primary)
+	var gateways []store.Store
+	for i := range 6 {
+		gateways = append(gateways, open(t, config))
+		must(gateways[i].Head(t.Context()))
+	}
+	pair.StopStandby()
+	ctx, cancel := context.WithTimeout(t.Context(), hang)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	for _, s := range gateways {
+		calls.Go(func() {
+			if _, err := s.Head(ctx); err == nil {
+				t.Error("a read was answered with no standby")
+			}
+		})
+	}
+	if err := pair.Primary.Await(ctx, `SELECT count(*) >= 6 FROM pg_stat_activity WHERE wait_event = 'SyncRep'`); err != nil {
+		t.Error(err)
+	}
+}
