@@ -125,6 +125,18 @@ func (s storage) outgrow(t *testing.T) {
 	n.run(t, 1, nil, "backup --dir cluster --out other")
 	n.run(t, 1, nil, "restore last --dir cluster --accept-loss") // it would undo claim-2
 
+	// The bucket loses a segment that the move brought, and a later result keeps its place in the log.
+	inclusion := n.request(t, 0, 200, "GET", "claim-2/inclusion", "")
+	check(t, s.bucket.Delete(t.Context(), "", func(name string) bool { return strings.Contains(name, "/segments/000000000001-") }))
+	stop(cluster.Gateway)
+	for _, gateway := range n.Nodes(cluster.Gateway) {
+		check(t, n.Start(gateway.Name))
+	}
+	eventually(t, func() bool {
+		_, body := n.call(n.Layout.Tenants["insurer-01"], "GET", n.Layout.Gateways[0]+"/v1/requests/claim-2/inclusion", "")
+		return bytes.Equal(body, inclusion)
+	})
+
 	// A gateway whose password is no longer right says so once, in its log and in the status.
 	check(t, s.Primary.Query(t.Context(), "ALTER ROLE sliceproof PASSWORD 'changed'"))
 	defer s.Primary.Query(t.Context(), fmt.Sprintf("ALTER ROLE sliceproof PASSWORD '%s'", servers.Password))

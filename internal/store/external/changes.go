@@ -25,6 +25,10 @@ func (s *Store) markChanges(ctx context.Context, seen state) error {
 	if err := retry(ctx, func() error { return s.bucket.Put(ctx, name, nil) }); err != nil {
 		return err
 	}
+	// If the database went back while the marker was on its way, another gateway may have compared the two too early.
+	if err := s.look(ctx, onlyRead); err != nil {
+		return err
+	}
 	s.seen.learn(func(k *knowledge) { k.change = max(k.change, name) })
 	return nil
 }

@@ -260,8 +260,10 @@ func TestALossIsNoticedThoughOthersHaveCommittedSince(t *testing.T) {
 		}
 		return false
 	}))
-	var accepting sync.WaitGroup
-	accepting.Go(func() { must(slow.Accept(t.Context(), storetest.Request(1, v), v)) })
+	ctx, giveUp := context.WithTimeout(t.Context(), hang)
+	defer giveUp()
+	accepted := make(chan error, 1)
+	go func() { _, err := slow.Accept(ctx, storetest.Request(1, v), v); accepted <- err; giveUp() }()
 	<-sent
 
 	restore()
@@ -273,6 +275,10 @@ func TestALossIsNoticedThoughOthersHaveCommittedSince(t *testing.T) {
 		must(other.Head(t.Context()))
 	}
 	close(arrive)
-	accepting.Wait()
-	refuses(t, slow, "a gateway had seen")
+	awaitDetail(ctx, other, "a gateway had seen")
+	giveUp()
+	if err := <-accepted; err == nil {
+		t.Error("a request that was lost has been confirmed")
+	}
+	refuses(t, other, "a gateway had seen")
 }
