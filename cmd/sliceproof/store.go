@@ -54,7 +54,7 @@ func (c *replaceCmd) Run(ctx context.Context, con *console) error {
 
 type goOnCmd struct {
 	Dir        string   `required:"" type:"path" help:"The cluster's folder."`
-	Without    []string `placeholder:"STORE" help:"The stores that don't answer. Make sure that they are switched off."`
+	Without    []string `placeholder:"NODE" help:"The stores that don't answer, and any gateway that the command asks you to name. Make sure that they are switched off."`
 	AcceptLoss bool     `help:"Confirm that whatever only the missing or emptied stores knew may be lost."`
 }
 
@@ -75,7 +75,7 @@ func (c *goOnCmd) Run(ctx context.Context, con *console) error {
 		return fmt.Errorf("the stores have not gone on: %w", err)
 	}
 	if len(c.Without) > 0 {
-		con.note("If a store that was left out is still running, stop or restart it: until it hears from the others, it serves what was undone to a gateway that has not heard either.")
+		con.note("If a store that was left out is still running, stop or restart it: until it hears from the others, it serves what was undone to any gateway that you named, or that starts from an old disk.")
 	}
 	con.result(map[string]any{"without": c.Without}, "A majority of the stores have started from the best log among them, and have a quorum.")
 	return nil

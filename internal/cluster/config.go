@@ -210,7 +210,7 @@ func SaveStore(path string, p Peer) error {
 	return WriteJSON(path, &c)
 }
 
-// Replacements counts the times that any of the stores has been replaced.
+// Replacements grows each time that any of the stores is replaced.
 func Replacements(stores []Peer) (n int) {
 	for _, p := range stores {
 		n += p.Generation

@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	stores "github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 )
 
@@ -106,4 +107,27 @@ func TestAGatewayThatStartsAfreshRemembersAReplacedStore(t *testing.T) {
 	h.must(err)
 	h.StartStore("store-1")
 	awaitOrigin("/2-")
+}
+
+func TestAGatewayHearsOfAGoOn(t *testing.T) {
+	h := newHarness(t)
+	config := h.Config("gateway-1")
+	h.StopStore("store-1")
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- Run(ctx, config, slog.New(slog.NewTextHandler(t.Output(), nil))) }()
+	defer func() { stop(); h.must(<-done) }()
+	operator := h.Credentials("admin")
+	for _, begun := range []store.Incarnation{{Counter: 2, ID: 7}, {Counter: 3, ID: 9}} { // the second makes it start afresh
+		for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+			if _, err := builtin.BegunCall.Call(ctx, operator, config.Gateways[0], &begun); err == nil {
+				break
+			} else if time.Since(start) > time.Minute {
+				t.Fatal(err)
+			}
+		}
+		if saved, err := os.ReadFile(filepath.Join(config.Data, "last-incarnation")); string(saved) != builtin.Stamp(begun) {
+			t.Errorf("it has saved %q (%v)", saved, err)
+		}
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/scheduler"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/connect"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/telemetry"
@@ -83,9 +84,11 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 
 	log.Info("serving", "url", config.URL, "tenants", len(config.Tenants), "deadline", g.deadline.String())
 	group, ctx := errgroup.WithContext(bound)
-	group.Go(func() error {
-		return credentials.Serve(ctx, private, g.peerHandler(candidate.Handler()))
-	})
+	peerHandler := g.peerHandler(candidate.Handler())
+	if client, ok := stores.(*builtin.Client); ok {
+		peerHandler = client.Handler(peerHandler)
+	}
+	group.Go(func() error { return credentials.Serve(ctx, private, peerHandler) })
 	// The probes outlast ctx, so that a gateway that is draining is alive and not ready.
 	// Readiness asks nothing of the stores: in their outage a gateway still has answers to give.
 	life, end := context.WithCancel(context.WithoutCancel(ctx))

@@ -49,7 +49,7 @@ func IdentityOf(state *tls.ConnectionState) Identity {
 	return id
 }
 
-// Generation counts the times that a certificate's holder had been replaced when it was issued.
+// Generation is that of the store to which a certificate was issued. It grows with each replacement.
 func Generation(leaf *x509.Certificate) int {
 	generation, _ := strconv.Atoi(leaf.Subject.SerialNumber)
 	return generation

@@ -6,8 +6,10 @@
 
 **Fix.** The store follows the chain back from its state's head, and indexes all that it passes before it meets the gap. The archive's head stays before the gap, so no ID is said to be absent.
 
-Two things are left. Segments between two damaged ones are not served, because no chain of hashes leads to them. And nothing new is accepted until the file is put back, because any ID might be in it.
+That first fix left out the segments between two damaged ones, to which no chain of hashes leads. They are now indexed because they are in their places, where only a committed segment is put, unless a later one contradicts them.
 
-**Test.** `TestADamagedSegmentHidesNoLaterOne` in `internal/store/builtin/server`, and `TestWhatWasIndexedBeyondAGapIsUndoneByARewind` in `archive`. `TestTwoDamagedSegmentsHideNoneBetweenThem` is expected to fail.
+One thing is left, and has no safe fix. Nothing new is accepted until the file is put back, because any ID might be in it, and would then get a second outcome.
+
+**Test.** `TestADamagedSegmentHidesNoLaterOne` and `TestTwoDamagedSegmentsHideNoneBetweenThem` in `internal/store/builtin/server`; `TestWhatWasIndexedBeyondAGapIsUndoneByARewind` and `TestBetweenGapsNothingIsIndexedThatALaterSegmentContradicts` in `archive`. `TestAnOnlyStoreAcceptsBesideADamagedSegment` is expected to fail.
 
 **Cost.** None.

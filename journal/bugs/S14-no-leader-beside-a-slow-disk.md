@@ -8,4 +8,6 @@
 
 **Test.** `TestAnElectionWaitsForASlowDisksVote` in `internal/store/builtin/consensus`.
 
+An independent review crashed or restarted stores of three beside fsyncs of 3, 4.5 and 6 s, on a crowded machine. Work went on in all nine runs, after at most 58, 95 and 163 s.
+
 **Cost.** After two split votes in a row, the next election comes later.

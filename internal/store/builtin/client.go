@@ -3,7 +3,7 @@
 //
 // It promises that its Client, a store.Store, survives the loss of any minority of the stores. Outcomes, segments
 // and models can be read from it with no quorum too. docs/design/storage.md gives the argument. It imports
-// packages store, coalesce, rpc and cluster, and no database.
+// packages store, coalesce, rpc, pki and cluster, and no database.
 package builtin
 
 import (

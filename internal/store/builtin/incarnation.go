@@ -10,6 +10,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
@@ -25,7 +26,8 @@ const UnsureHeader = "Sliceproof-Last-Met"
 // Stamp is an incarnation as the value of a header.
 func Stamp(i store.Incarnation) string { return fmt.Sprintf("%d %016x", i.Counter, i.ID) }
 
-func parseStamp(stamp string) (i store.Incarnation, err error) {
+// ParseStamp is the inverse of Stamp.
+func ParseStamp(stamp string) (i store.Incarnation, err error) {
 	_, err = fmt.Sscanf(stamp, "%d %x", &i.Counter, &i.ID)
 	return i, err
 }
@@ -44,9 +46,24 @@ func (c *Client) UntilNewIncarnation(ctx context.Context) context.Context {
 	if c.data != "" {
 		c.fence.path = filepath.Join(c.data, lastMetFile)
 		stamp, _ := os.ReadFile(c.fence.path) // if it is lost or damaged, a majority must confirm the incarnation
-		c.fence.saved, _ = parseStamp(string(stamp))
+		c.fence.saved, _ = ParseStamp(string(stamp))
 	}
 	return ctx
+}
+
+// BegunCall tells a gateway of the incarnation that a go-on has begun, in case it reaches only a store that was left
+// out. It succeeds only if the gateway has saved that, and holds nothing from an earlier one. A gateway that has to
+// start afresh first must be called again.
+var BegunCall = rpc.Method[store.Incarnation, None]{Path: "/gateway/begun", Callers: []cluster.Role{cluster.Admin}}
+
+// Handler answers BegunCall, and passes other calls to next. Call UntilNewIncarnation first.
+func (c *Client) Handler(next http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", next)
+	BegunCall.Handle(mux, func(_ context.Context, _ pki.Identity, begun *store.Incarnation) (*None, error) {
+		return &None{}, c.fence.admit(*begun)
+	})
+	return mux
 }
 
 // Incarnation implements store.Store.
@@ -60,7 +77,7 @@ func (c *Client) Incarnation(ctx context.Context) (store.Incarnation, error) {
 
 // A fence drops answers from an earlier incarnation. A store that was left out of a restore or a go-on may not
 // know that yet, and would answer from the abandoned history. So the first answer must be from the incarnation that
-// was saved, or from one that a majority confirm at the time.
+// was saved, or from one that the stores confirm at the time.
 type fence struct {
 	dialer rpc.Dialer
 
@@ -139,7 +156,7 @@ func (f fenced) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	from, err := parseStamp(response.Header.Get(IncarnationHeader))
+	from, err := ParseStamp(response.Header.Get(IncarnationHeader))
 	if err != nil {
 		return response, nil // a refusal, or a report of health
 	}

@@ -248,7 +248,7 @@ var Bugs = []Bug{{
 	Edits: []Edit{
 		{builtin + "peers/peers.go", "case !s.confirmed:", "case false:"},
 		// Or a gateway that has met the new incarnation would not believe it.
-		{builtin + "incarnation/incarnation.go", "err = confirm(r.Context(), record.Incarnation)", ""},
+		{builtin + "incarnation/incarnation.go", "err = confirm(r.Context(), record.Incarnation, lastMet.Counter)", ""},
 	},
 }, {
 	Name: "backup-behind-state", Breaks: history.Retrievable, Run: "--faults=restore-last-backup --stores=3",

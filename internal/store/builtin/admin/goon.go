@@ -25,7 +25,8 @@ import (
 // GoOn restarts a cluster that is waiting, from the best log among the stores other
 // than those named. Whatever only they knew is lost, so nothing but an operator's
 // command calls it. It refuses if the cluster has a quorum, or a named store answers.
-// It succeeds only once the cluster answers again.
+// It succeeds only once the cluster answers again, and the gateways serve nothing that was undone. without may also
+// name gateways, which the operator knows to be switched off.
 func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 	credentials, err := rpc.LoadCredentials(admin)
 	if err != nil {
@@ -34,11 +35,11 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 	defer credentials.Close()
 	var left []int
 	for _, name := range without {
-		i := admin.StoreIndex(name)
-		if i < 0 {
-			return fmt.Errorf("there is no store named %s", name)
+		if i := admin.StoreIndex(name); i >= 0 {
+			left = append(left, i)
+		} else if !slices.ContainsFunc(admin.Gateways, func(p cluster.Peer) bool { return p.Name == name }) {
+			return fmt.Errorf("there is no store or gateway named %s", name)
 		}
-		left = append(left, i)
 	}
 	last, err := lastCounter(admin)
 	if err != nil {
@@ -55,18 +56,39 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 			return fmt.Errorf("%w: %s does not answer: start it, or name it too", store.ErrUnavailable, s.Name)
 		}
 	}
-	if err := member.GoOn(ctx, credentials, left, last, func(counter uint64) error { return saveCounter(admin, counter) }); err != nil {
+	o := &operator{admin: admin, credentials: credentials, without: without, storesOff: true}
+	for _, i := range left {
+		o.storesOff = o.storesOff && isOff(o.ping(ctx, admin.Stores[i]))
+	}
+	if err := o.callGateways(ctx, 0, o.ping); err != nil {
 		return err
 	}
+	failure := member.GoOn(ctx, credentials, left, last, o)
+	switch {
+	case failure != nil && !o.beginning:
+		return failure
+	case failure != nil && (!o.told || len(left) > 0):
+		return unfinished{fmt.Errorf("the go-on is not complete, so run it again unless the stores have a quorum: %w", failure)}
+	}
+	// Stores that all answer complete the round by themselves, and may well have overtaken this one.
 	ctx, cancel := context.WithTimeout(ctx, settlingPatience)
 	defer cancel()
-	for !slices.ContainsFunc(client.Health(ctx).Stores, func(s store.StoreHealth) bool { return s.Quorum && s.CaughtUp }) {
+	for {
+		for _, s := range client.Health(ctx).Stores {
+			if s.Quorum && s.CaughtUp {
+				return saveCounter(admin, s.Incarnation)
+			}
+		}
 		if !process.Sleep(ctx, 100*time.Millisecond) {
-			return fmt.Errorf("%w: the stores have started, and have no quorum yet: see `sliceproof status`", store.ErrUnavailable)
+			return unfinished{errors.Join(errors.New("the stores have begun to go on, and have no quorum yet: see `sliceproof status`"), failure)}
 		}
 	}
-	return nil
 }
+
+// unfinished is the error of a go-on that may yet take effect.
+type unfinished struct{ error }
+
+func (unfinished) Is(target error) bool { return target == store.ErrUnavailable }
 
 // settlingPatience is how long GoOn waits for the stores that it has started to answer.
 const settlingPatience = 5 * time.Minute

@@ -98,6 +98,17 @@ func (a *Archive) Head() (store.Head, <-chan struct{}) {
 	return a.progress.Head, a.grown
 }
 
+// Last is Head, or the last sound segment if that lies beyond a gap. If a file that can't be read may be a later one,
+// it returns Head and an error.
+func (a *Archive) Last() (store.Head, error) {
+	head, _ := a.Head()
+	last, err := a.dir.lastSound(head.Number)
+	if last.Number == 0 {
+		return head, err
+	}
+	return last, nil
+}
+
 // Outcomes returns how many requests the archive has decided.
 func (a *Archive) Outcomes() uint64 {
 	a.mu.RLock()
@@ -264,6 +275,34 @@ func (a *Archive) IndexBeyond(committed store.Head) error {
 		return nil
 	}
 	return a.index.add(s, head.Hash, a.progress)
+}
+
+// IndexBefore is IndexBeyond for the segments between the head and a committed one that is not to be had. No chain of
+// hashes leads to them, so they are trusted as Advance trusts a segment: only a committed one is put in its place. It
+// stops at one that its child contradicts.
+func (a *Archive) IndexBefore(gap uint64) error {
+	last, err := a.dir.lastSegment()
+	if err != nil || a.index == nil {
+		return err
+	}
+	for number := min(gap-1, last); number > a.progress.Head.Number; number-- {
+		if _, err := a.Find(number); err == nil {
+			continue
+		}
+		s, head, err := a.dir.readSegment(number)
+		if err != nil {
+			continue
+		}
+		if child, childHead, err := a.dir.readSegment(number + 1); err == nil {
+			if indexed, _ := a.Find(number + 1); indexed != childHead || child.Parent != head.Hash {
+				return nil
+			}
+		}
+		if err := a.index.add(s, head.Hash, a.progress); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *Archive) setProgress(m progress) {

@@ -163,6 +163,28 @@ func TestAReadErrorLeavesNoMark(t *testing.T) {
 	}
 }
 
+// Segments 4 and 8 are missing. Segment 6 is of another history, as if it had been put back from the wrong backup.
+func TestBetweenGapsNothingIsIndexedThatALaterSegmentContradicts(t *testing.T) {
+	a, heads := filled(t)
+	_, head := segment(heads[3], "4")
+	for _, id := range []string{"5", "6", "7"} {
+		data, next := segment(head, id)
+		if id == "6" {
+			data, _ = segment(head, "undone")
+		}
+		a.Put(next.Number, data)
+		head = next
+	}
+	for range 2 {
+		a.IndexBefore(8)
+		for id, want := range map[string]store.State{"5": store.Absent, "undone": store.Absent, "7": store.Decided} {
+			if got, head, err := a.Lookup([]store.Key{{Tenant: "insurer-01", ID: id}}); err != nil || head != heads[3] || got[0].State != want {
+				t.Errorf("for %s, found %v up to %v: %v", id, got, head, err)
+			}
+		}
+	}
+}
+
 func TestWhatWasIndexedBeyondAGapIsUndoneByARewind(t *testing.T) {
 	a, heads := filled(t)
 	_, missing := segment(heads[3], "missing")

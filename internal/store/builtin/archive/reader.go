@@ -37,10 +37,12 @@ func NewReader(dir string) (*Reader, error) {
 }
 
 // LastSound returns the last segment in dir that is neither missing nor damaged, or the zero Head.
-func LastSound(dir string) (store.Head, error) {
-	number, err := folder(dir).lastSegment()
-	for ; number > 0 && err == nil; number-- {
-		_, head, reading := folder(dir).readSegment(number)
+func LastSound(dir string) (store.Head, error) { return folder(dir).lastSound(0) }
+
+func (f folder) lastSound(after uint64) (store.Head, error) {
+	number, err := f.lastSegment()
+	for ; number > after && err == nil; number-- {
+		_, head, reading := f.readSegment(number)
 		if reading == nil || unreadable(reading) {
 			return head, reading
 		}

@@ -29,7 +29,6 @@ func (s *Syncer) Run() {
 	scrubbing.Go(func() { s.scrub(ctx) })
 
 	var saved []builtin.FileBlobs
-	var complaint string
 	for ctx.Err() == nil {
 		target, err := s.work(ctx)
 		if s.filesSuspect.Swap(false) {
@@ -40,14 +39,13 @@ func (s *Syncer) Run() {
 			saved = target.Files
 		}
 		if err != nil {
-			if err.Error() != complaint && ctx.Err() == nil {
-				complaint = err.Error()
+			if s.obstacle.Swap(err.Error()) != err.Error() && ctx.Err() == nil {
 				s.log.Warn("the archive is incomplete", "error", err)
 			}
 			process.Sleep(ctx, 100*time.Millisecond)
 			continue
 		}
-		complaint = ""
+		s.obstacle.Store("")
 		select {
 		case <-s.wake:
 		case <-time.After(time.Second):
@@ -122,7 +120,7 @@ func (s *Syncer) fetchAfter(ctx context.Context, head uint64) {
 }
 
 // walkBack gets the segments after head by following parent hashes back from target. Asking by hash also finds a
-// segment that is only staged, which the newest may be on every store. If one is not to be had, those after it are
+// segment that is only staged, which the newest may be on every store. If one is not to be had, the others are
 // served all the same.
 func (s *Syncer) walkBack(ctx context.Context, target, head store.Head) error {
 	var chain []store.Head
@@ -133,7 +131,7 @@ func (s *Syncer) walkBack(ctx context.Context, target, head store.Head) error {
 				for _, later := range chain {
 					err = cmp.Or(s.archive.IndexBeyond(later), err)
 				}
-				return err
+				return cmp.Or(s.archive.IndexBefore(target.Number), err)
 			}
 			if err := s.archive.Stage(target.Number, data); err != nil {
 				return err

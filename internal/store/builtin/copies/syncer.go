@@ -41,6 +41,7 @@ type Syncer struct {
 	scrubbed, diverged atomic.Bool
 	filesSuspect       atomic.Bool // asks for the saved list of model files to be read again
 	fetched            atomic.Int64
+	obstacle           atomic.Value // a string
 
 	mu     sync.Mutex
 	target archive.Inventory
@@ -93,6 +94,15 @@ func (s *Syncer) Head(ctx context.Context) (store.Head, error) {
 	case <-ctx.Done():
 		return store.Head{}, ctx.Err()
 	}
+}
+
+// Last is Head, or the last sound segment if that lies beyond a gap. Call Head first.
+func (s *Syncer) Last() (store.Head, error) { return s.archive.Last() }
+
+// Obstacle says why the last attempt to complete the archive failed, if it did.
+func (s *Syncer) Obstacle() string {
+	obstacle, _ := s.obstacle.Load().(string)
+	return obstacle
 }
 
 // Reach returns the end of the archive, once it has a segment that is wanted.

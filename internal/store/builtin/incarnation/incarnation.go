@@ -55,10 +55,11 @@ func Load(dir string) (Record, error) {
 // Save replaces the record in a folder.
 func (r Record) Save(dir string) error { return checksummed.Save(filepath.Join(dir, FileName), r) }
 
+// Public is the incarnation as the stores' clients know it.
+func (r Record) Public() store.Incarnation { return store.Incarnation{Counter: r.Counter, ID: r.ID()} }
+
 // Stamp is the value of builtin.IncarnationHeader.
-func (r Record) Stamp() string {
-	return builtin.Stamp(store.Incarnation{Counter: r.Counter, ID: r.ID()})
-}
+func (r Record) Stamp() string { return builtin.Stamp(r.Public()) }
 
 // A Dialer stamps each call with the caller's incarnation.
 type Dialer struct {
@@ -86,15 +87,17 @@ func (s stamper) RoundTrip(r *http.Request) (*http.Response, error) {
 // Guard lets h answer only while current returns no error, and a store only if its call has the same
 // stamp. The answer is stamped too, so that a gateway can tell which history it is from. A caller that is unsure of
 // the incarnation, and did not last meet this one, is answered only if confirm succeeds.
-func Guard(h http.Handler, current func() (Record, error), confirm func(context.Context, recovery.Incarnation) error) http.Handler {
+func Guard(
+	h http.Handler, current func() (Record, error), confirm func(_ context.Context, in recovery.Incarnation, lastMet uint64) error,
+) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		record, err := current()
 		theirs := r.Header.Get(builtin.IncarnationHeader)
 		if err == nil && rpc.Caller(r).Role == cluster.Store && theirs != record.Stamp() {
 			err = fmt.Errorf("the call is from incarnation %s, and this store is in %s", theirs, record.Stamp())
 		}
-		if lastMet := r.Header.Get(builtin.UnsureHeader); err == nil && lastMet != "" && lastMet != record.Stamp() {
-			err = confirm(r.Context(), record.Incarnation)
+		if lastMet, absent := builtin.ParseStamp(r.Header.Get(builtin.UnsureHeader)); err == nil && absent == nil && lastMet != record.Public() {
+			err = confirm(r.Context(), record.Incarnation, lastMet.Counter)
 		}
 		if err != nil {
 			rpc.Refuse(w, err)

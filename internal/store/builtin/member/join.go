@@ -116,7 +116,10 @@ func (m *Member) awaitArchive(ctx context.Context, in incarnation.Record, want a
 	err := m.Syncer.AwaitAll(ctx, in, want)
 	if errors.Is(err, context.DeadlineExceeded) {
 		has, _ := m.Syncer.Head(context.WithoutCancel(ctx))
-		return fmt.Errorf("copying the archive: %d of %d segments", has.Number, want.Head.Number)
+		err = fmt.Errorf("copying the archive: %d of %d segments", has.Number, want.Head.Number)
+		if obstacle := m.Syncer.Obstacle(); obstacle != "" {
+			err = fmt.Errorf("%w, and %s", err, obstacle)
+		}
 	}
 	return err
 }

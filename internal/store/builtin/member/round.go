@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -28,29 +29,42 @@ type RoundRequest struct {
 
 // A RoundReply is empty, except for Freeze.
 type RoundReply struct {
-	Pledge  recovery.Pledge
+	Pledge recovery.Pledge
+	// Archive is the last sound segment, even if it lies beyond a damaged one, which another store may have.
 	Archive store.Head
+	// Unread is the error of a file that may be a later segment. No incarnation begins then, since that would give it up.
+	Unread string
 }
 
 func incarnationValue() uint64 { return rand.Uint64() | 1 }
 
-// GoOn holds an operator's round, without some stores. It begins an incarnation whose counter is greater than
-// after, and calls beginning with that counter first.
-func GoOn(ctx context.Context, credentials *rpc.Credentials, without []int, after uint64, beginning func(uint64) error) error {
+// An Operator is told of the incarnation that a round begins. An error ends the round.
+type Operator interface {
+	// Beginning comes before any store has entered it.
+	Beginning(recovery.Incarnation) error
+	// Begun comes when one store has entered it, and none has started.
+	Begun(context.Context, recovery.Incarnation) error
+}
+
+// GoOn holds an operator's round, without some stores. It begins an incarnation whose counter is greater than after.
+func GoOn(ctx context.Context, credentials *rpc.Credentials, without []int, after uint64, operator Operator) error {
 	stores := credentials.Stores()
 	round, err := recovery.ForcedRound(len(stores), without, recovery.Incarnation{Counter: after + 1, Value: incarnationValue()})
 	if err != nil {
 		return err
 	}
-	return convene(ctx, credentials, stores, round, beginning)
+	return convene(ctx, credentials, stores, round, operator)
 }
 
-// convene makes a round's calls, to the convener's own store as to any other.
-func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, round recovery.Round, beginning func(uint64) error) error {
+// convene makes a round's calls, to the convener's own store as to any other. A store's round has no operator.
+func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, round recovery.Round, operator Operator) error {
 	frozen := make([]RoundReply, len(stores))
 	for call := round.Call(); call.Verb != recovery.Done; call = round.Call() {
-		if call.Verb == recovery.Begin && beginning != nil {
-			if err := beginning(call.Incarnation.Counter); err != nil {
+		if i := slices.IndexFunc(frozen, func(r RoundReply) bool { return r.Unread != "" }); call.Verb == recovery.Begin && i >= 0 {
+			return fmt.Errorf("%s may have later results, which it can't read: %s", stores[i].Name, frozen[i].Unread)
+		}
+		if call.Verb == recovery.Begin && operator != nil {
+			if err := operator.Beginning(call.Incarnation); err != nil {
 				return err
 			}
 		}
@@ -61,6 +75,11 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 		}
 		if call.Verb == recovery.Freeze {
 			frozen[call.Store] = *reply
+		}
+		if call.Verb == recovery.Begin && operator != nil {
+			if err := operator.Begun(ctx, call.Incarnation); err != nil {
+				return err
+			}
 		}
 		if err := round.Succeeded(reply.Pledge); err != nil {
 			return err
@@ -80,7 +99,7 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 	case ctx.Err() != nil:
 		return none, ctx.Err() // the convener has given up, or this store is stopping
 	case call.Verb == recovery.Freeze:
-		return m.freeze(ctx)
+		return m.freeze()
 	case call.Verb == recovery.Confirm && m.gate.Holds(call.Nonce):
 		return none, nil
 	case call.Verb == recovery.Begin && m.gate.Holds(call.Nonce):
@@ -91,10 +110,10 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 	return none, errOvertaken
 }
 
-func (m *Member) freeze(ctx context.Context) (reply RoundReply, err error) {
+func (m *Member) freeze() (reply RoundReply, err error) {
 	m.turnOff()
-	if reply.Archive, err = m.Syncer.Head(ctx); err != nil {
-		return reply, err
+	if reply.Archive, err = m.Syncer.Last(); err != nil {
+		reply.Unread = err.Error()
 	}
 	reply.Pledge = recovery.Pledge{
 		Nonce: m.claim(), Incarnation: m.Peers.Incarnation().Incarnation, Segments: reply.Archive.Number, Full: m.Full(),
@@ -146,7 +165,7 @@ func (m *Member) startChosen(ctx context.Context, r RoundRequest) error {
 // copyBest follows the store with the best log into a new incarnation.
 func (m *Member) copyBest(ctx context.Context, r RoundRequest) error {
 	stores := m.Peers.Stores()
-	keep, err := m.Syncer.OnChain(ctx, stores[r.Call.Longest], r.Floor)
+	keep, err := m.Syncer.OnChain(ctx, stores[r.Call.Best], r.Floor) // which has copied the longest archive, with no gap
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,8 @@ var (
 	errUnconfirmed   = errors.New("since it started, this store has not heard that a majority are in its incarnation")
 	errLeftOut       = errors.New("the cluster has gone on without this store")
 	errAlone         = errors.New("the caller has not met this store's incarnation before, and no majority confirms it")
+	errGoneBack      = errors.New("the caller has met a later incarnation, and not every store confirms this one: " +
+		"start them all, or if this history is the one to keep, delete the gateway's data/last-incarnation and restart it")
 )
 
 // A Set is safe for concurrent use. It is a rpc.Dialer.
@@ -148,7 +150,14 @@ func (s *Set) Standing() (incarnation.Record, error) {
 
 // Confirm returns nil once a majority, asked now, say that they are in an incarnation. The last survey won't do, since
 // it may be from before a pause.
-func (s *Set) Confirm(ctx context.Context, in recovery.Incarnation) error {
+//
+// All must say so if the caller has met another whose counter, lastMet, is no lower. A restore onto empty hosts can
+// lower the counter, but a store that was left out and one that has been rolled back are a majority too.
+func (s *Set) Confirm(ctx context.Context, in recovery.Incarnation, lastMet uint64) error {
+	needed, refusal := s.Majority(), errAlone
+	if lastMet >= in.Counter {
+		needed, refusal = s.Count, errGoneBack
+	}
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
 	agrees := make(chan bool, s.Count)
@@ -167,11 +176,11 @@ func (s *Set) Confirm(ctx context.Context, in recovery.Incarnation) error {
 		if <-agrees {
 			agreed++
 		}
-		if agreed == s.Majority() {
+		if agreed == needed {
 			return nil
 		}
 	}
-	return errAlone
+	return refusal
 }
 
 // surveyTime is how long another store's report is waited for.

@@ -132,10 +132,10 @@ func TestStoresComeBackOnceTheirFilesCanBeReadAgain(t *testing.T) {
 	}
 }
 
-// rebuildBeside returns an only store of six results, which must rebuild its index beside some damaged segments.
-func rebuildBeside(t *testing.T, damaged ...int) *drill {
+// rebuildBeside returns an only store of some segments, which must rebuild its index beside some damaged segments.
+func rebuildBeside(t *testing.T, segments int, damaged ...int) *drill {
 	d := layOut(t, 1).begin()
-	for i := 1; i <= 6; i++ {
+	for i := 1; i <= segments; i++ {
 		d.decide(fmt.Sprint(i), "proof")
 	}
 	d.awaitRedundant()
@@ -151,7 +151,7 @@ func rebuildBeside(t *testing.T, damaged ...int) *drill {
 
 func TestADamagedSegmentHidesNoLaterOne(t *testing.T) {
 	t.Parallel()
-	d := rebuildBeside(t, 1)
+	d := rebuildBeside(t, 6, 1)
 	for range 2 {
 		d.expect("2", "proof")
 		d.expect("6", "proof")
@@ -166,11 +166,20 @@ func TestADamagedSegmentHidesNoLaterOne(t *testing.T) {
 }
 
 func TestTwoDamagedSegmentsHideNoneBetweenThem(t *testing.T) {
+	t.Parallel()
+	d := rebuildBeside(t, 6, 2, 5)
+	for _, id := range []string{"1", "3", "4", "6"} {
+		d.expect(id, "proof")
+	}
+}
+
+// The state has only the latest segments' IDs, so any other might be in the one that is damaged.
+func TestAnOnlyStoreAcceptsBesideADamagedSegment(t *testing.T) {
 	knownbug.Expect(t, "S10")
-	d := rebuildBeside(t, 2, 5)
+	d := rebuildBeside(t, 50, 2)
 	ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
 	defer cancel()
-	if _, err := d.client.Read(ctx, request("3", d.version).Header.Key); err != nil {
+	if _, err := d.client.Accept(ctx, request("new", d.version), d.version); err != nil {
 		t.Error(err)
 	}
 }

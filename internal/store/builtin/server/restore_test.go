@@ -339,8 +339,8 @@ func TestABackupIsNotReplacedByOneThatHoldsLess(t *testing.T) {
 	}
 }
 
-// leaveOutRunning returns a cluster that went on without its third store, which is paused and has an outcome for x.
-func leaveOutRunning(t *testing.T) *drill {
+// silenceThird returns a cluster that waits for its third store, which is paused and alone has an outcome for x.
+func silenceThird(t *testing.T) *drill {
 	d := layOut(t, 3).begin()
 	d.stop(0)
 	d.decide("x", "before")
@@ -349,7 +349,13 @@ func leaveOutRunning(t *testing.T) *drill {
 	d.pause(2)
 	d.wipe(1)
 	d.start(0, 1)
-	d.goOn("store-3")
+	return d
+}
+
+// leaveOutRunning returns a cluster that went on without that store, and without its gateway, which is off.
+func leaveOutRunning(t *testing.T) *drill {
+	d := silenceThird(t)
+	d.goOn("store-3", "gateway-1")
 	return d
 }
 

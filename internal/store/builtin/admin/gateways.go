@@ -1,0 +1,89 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+)
+
+// An operator is the command's part in a go-on's round.
+//
+// A gateway that reaches no majority serves results from its memory, and from any store that has kept running. It can't
+// tell a go-on from the loss of the other stores. So it is the go-on that waits until it has told every gateway.
+type operator struct {
+	admin       *cluster.Config
+	credentials *rpc.Credentials
+	without     []string
+	// storesOff says that no store that is left out is running. When one starts, it needs a majority before it answers.
+	storesOff bool
+
+	beginning, told bool // how far the round has got
+}
+
+const (
+	// answerPatience is how long a node may take to answer one call.
+	answerPatience = 5 * time.Second
+	// restartPatience is how long a gateway may take to start afresh.
+	restartPatience = time.Minute
+)
+
+func (o *operator) Beginning(in recovery.Incarnation) error {
+	o.beginning = true
+	return saveCounter(o.admin, in.Counter)
+}
+
+func (o *operator) Begun(ctx context.Context, in recovery.Incarnation) error {
+	begun := incarnation.Record{Cluster: o.admin.Cluster, Incarnation: in}.Public()
+	err := o.callGateways(ctx, restartPatience, func(ctx context.Context, gateway cluster.Peer) error {
+		ctx, cancel := context.WithTimeout(ctx, answerPatience)
+		defer cancel()
+		_, err := builtin.BegunCall.Call(ctx, o.credentials, gateway, &begun)
+		return err
+	})
+	o.told = err == nil
+	return err
+}
+
+func (o *operator) ping(ctx context.Context, node cluster.Peer) error {
+	ctx, cancel := context.WithTimeout(ctx, answerPatience)
+	defer cancel()
+	_, err := rpc.PingCall.Call(ctx, o.credentials, node, &struct{}{})
+	return err
+}
+
+// isOff reports whether a call failed because the node is not running. Its host says so, whereas silence may be a partition.
+func isOff(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
+
+// callGateways repeats a call until it succeeds at each gateway that could serve what is undone, or patience ends.
+func (o *operator) callGateways(ctx context.Context, patience time.Duration, call func(context.Context, cluster.Peer) error) error {
+	failures, start := make([]error, len(o.admin.Gateways)), time.Now()
+	var wg sync.WaitGroup
+	for i, gateway := range o.admin.Gateways {
+		wg.Go(func() {
+			for {
+				err := call(ctx, gateway)
+				if err == nil || o.storesOff && isOff(err) || slices.Contains(o.without, gateway.Name) {
+					return
+				}
+				if time.Since(start) >= patience || !process.Sleep(ctx, 100*time.Millisecond) {
+					failures[i] = fmt.Errorf("%s can't be told, and might serve what is undone: start it, "+
+						"or switch off both it and the stores that are left out, and name it too: %w", gateway.Name, err)
+					return
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return errors.Join(failures...)
+}

@@ -1,0 +1,180 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+)
+
+// tryGoOn returns how the first go-on ends that finds the stores answering.
+func (d *drill) tryGoOn(limit time.Duration, without ...string) (err error) {
+	d.t.Helper()
+	eventually(d.t, "the stores answer", func() bool {
+		ctx, cancel := context.WithTimeout(d.ctx, limit)
+		defer cancel()
+		err = admin.GoOn(ctx, d.config("admin"), without)
+		return err == nil || !strings.Contains(err.Error(), "does not answer")
+	})
+	return err
+}
+
+// gapInTheLongestArchive returns a cluster whose first store has three segments, whose second is gone, and whose
+// third is stopped. That has five, of which one is damaged, and must rebuild its index. mend undoes the damage.
+func gapInTheLongestArchive(t *testing.T, damaged int) (_ *drill, mend func()) {
+	d := layOut(t, 3).begin()
+	for i := 1; i <= 5; i++ {
+		if i == 4 {
+			d.awaitRedundant()
+			d.stop(0)
+		}
+		d.decide(fmt.Sprint(i), "proof")
+	}
+	d.await("the third has them", func(h store.Health) bool { return h.Stores[2].Segments == 5 })
+	d.kill(d.all()...)
+	path := d.files(2, segmentFiles)[damaged-1]
+	flip(path, 100)
+	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "archive", "index")))
+	d.start(0)
+	return d, func() { flip(path, 100) }
+}
+
+func TestGoingOnKeepsWhatLiesBeyondADamagedSegment(t *testing.T) {
+	for _, name := range []string{"with the best log", "with no log"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d, _ := gapInTheLongestArchive(t, 2)
+			if name == "with no log" {
+				check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "state")))
+			}
+			d.start(2)
+			d.goOn("store-2")
+			d.expect("2", "proof")
+			d.expect("5", "proof")
+		})
+	}
+}
+
+func TestGoingOnWaitsForADamagedSegmentThatNobodyElseHas(t *testing.T) {
+	t.Parallel()
+	d, mend := gapInTheLongestArchive(t, 4)
+	d.start(2)
+	if d.tryGoOn(5*time.Second, "store-2") == nil {
+		t.Fatal("they went on without a result that one of them has")
+	}
+	mend()
+	d.goOn("store-2")
+	d.expect("5", "proof")
+}
+
+// The store that was left out and one that has been rolled back are a majority, and agree on the old incarnation.
+func TestARestartedGatewayDoesNotFollowAMajorityBackToAnOlderIncarnation(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	rollBack := d.backUp(0)
+	d.stop(0)
+	d.decide("x", "before")
+	d.await("the third has it", func(h store.Health) bool { return h.Stores[2].Segments == 1 })
+	d.kill(2)
+	d.wipe(1)
+	d.start(0, 1)
+	d.goOn("store-3")
+	must(d.startGateway().Head(d.ctx))
+	d.kill(1)
+	rollBack()
+	d.start(0, 2)
+	d.await("they have met", func(h store.Health) bool {
+		return h.Stores[0].Phase == store.Waiting && h.Stores[2].Phase == store.Waiting
+	})
+	d.expectNoAnswer(d.startGateway(), "x")
+}
+
+// Hosts that have lost everything can't know how far the counter had got.
+func TestAGatewayFollowsARestoreThatLowersTheCounter(t *testing.T) {
+	t.Parallel()
+	d, dir := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "backup")
+	d.decide("kept", "kept")
+	check(d.takeBackup(dir))
+	for _, wipe := range []bool{false, false, true} {
+		if d.kill(d.all()...); wipe {
+			d.wipe(d.all()...)
+		}
+		check(d.restore(dir, true, d.all()...))
+		d.start(d.all()...)
+		d.client = d.startGateway()
+		d.expect("kept", "kept")
+		d.awaitRedundant()
+	}
+}
+
+// The state takes a while to copy, and all the stores answer, so they complete the round before the command can.
+func TestAGoOnThatTheStoresCompleteSucceeds(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	for i := range 40 {
+		r := request(i, d.version)
+		r.Codes = make([]byte, store.MaxCodes)
+		must(d.client.Accept(d.ctx, r, d.version))
+	}
+	d.awaitRedundant()
+	d.wipe(1, 2)
+	d.kill(0)
+	d.start(d.all()...)
+	if err := d.tryGoOn(patience); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestGoingOnRefusesWhileAGatewayCouldMissIt(t *testing.T) {
+	t.Parallel()
+	d := silenceThird(t)
+	if err := d.tryGoOn(patience, "store-3"); err == nil || !strings.Contains(err.Error(), "gateway-1") {
+		t.Fatalf("a gateway that is off may start beside the silent store, and the command says: %v", err)
+	}
+	d.kill(2)
+	silent := must(net.Listen("tcp", d.config("gateway-1").Listen))
+	if err := d.tryGoOn(patience, "store-3"); err == nil || !strings.Contains(err.Error(), "gateway-1") {
+		t.Fatalf("a silent gateway may have results in its memory, and the command says: %v", err)
+	}
+	check(silent.Close())
+	d.goOn("store-3")
+}
+
+func TestGoingOnTellsAGatewayThatReachesOnlyTheStoreThatIsLeftOut(t *testing.T) {
+	t.Parallel()
+	d := silenceThird(t)
+	d.unreachable("gateway-1", 0)
+	d.unreachable("gateway-1", 1)
+	config, gateway := d.config("gateway-1"), d.startGateway()
+	go must(rpc.LoadCredentials(config)).Serve(d.ctx, must(net.Listen("tcp", config.Listen)), gateway.Handler(http.NotFoundHandler()))
+	d.goOn("store-3")
+	d.kill(0, 1)
+	d.resume(2)
+	d.expectNoAnswer(gateway, "x")
+	d.expectNoAnswer(d.startGateway(), "x")
+}
+
+func TestGoingOnDoesNotGiveUpSegmentsThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	d, mend := gapInTheLongestArchive(t, 5)
+	mend()
+	path := d.files(2, segmentFiles)[4]
+	check(errors.Join(os.Rename(path, path+".kept"), os.Mkdir(path, 0o700))) // which opens, and fails every read
+	d.start(2)
+	if err := d.tryGoOn(patience, "store-2"); err == nil {
+		t.Fatal("they went on without a result that may only be unreadable for now")
+	}
+	check(errors.Join(os.Remove(path), os.Rename(path+".kept", path)))
+	d.goOn("store-2")
+	d.expect("5", "proof")
+}
