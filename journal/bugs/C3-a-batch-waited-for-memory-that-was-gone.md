@@ -8,4 +8,4 @@
 
 **Test.** `TestABatchIsCutAgainForTheProversThatAreLeft` and `TestABatchOutlivesAnUpgradeToLessMemory`, in `internal/scheduler/plan`.
 
-**Cost.** The work that was done on such a batch is lost, and capacity is lower while the classes are smaller. Provers that boast can still hold a batch up for that long, once for each size of memory that they claim.
+**Cost.** The work that was done on such a batch is lost, and capacity is lower while the classes are smaller. Provers that boast can still hold a batch up for that long, once for each size of memory that they claim. The rule can also fire on a healthy cluster, which is C14 and still open: world 10616 was on time before, and now has 2,932 of 44,519 requests late. Of the fresh worlds 10,000 to 11,999, four failed before the fixes C2 to C13, one of them by lateness. Six fail after them, two by lateness.

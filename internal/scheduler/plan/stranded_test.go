@@ -136,3 +136,9 @@ func TestTheLossOfAnyOneProverMakesNothingLate(t *testing.T) {
 		s.expectOnTime()
 	}
 }
+
+// In this world the provers are healthy, and unequal in speed and memory. A flood makes one task seem stuck.
+func TestASlowTaskIsNotTakenForAStrandedOne(t *testing.T) {
+	knownbug.Expect(t, "C14")
+	playWorld(t, 10616)
+}
