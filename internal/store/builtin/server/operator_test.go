@@ -200,6 +200,27 @@ func TestRaftsStreamsNeedTheSameGenerations(t *testing.T) {
 	}
 }
 
+// The donor's majority may still count the joiner's old machine.
+func TestADonorThatMissedAReplacementGivesTheSuccessorNoCopy(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.stop(0)
+	config := d.config("store-1")
+	joiner := must(peers.Open(config, must(rpc.LoadCredentials(config))))
+	ask := func(generation int) error {
+		request := member.SnapshotRequest{Barrier: true, Generations: recovery.Generations{generation}}
+		body, _, err := member.RequestSnapshot(d.ctx, joiner, config.Stores[1], request)
+		if err == nil {
+			body.Close()
+		}
+		return err
+	}
+	eventually(t, "a copy is given", func() bool { return ask(0) == nil })
+	if ask(1) == nil {
+		t.Error("a store that has not heard of a replacement gives the successor a copy")
+	}
+}
+
 func TestTwoCopiesOfTheOperatorsFolderMakeDifferentSuccessors(t *testing.T) {
 	t.Parallel()
 	d, copied := layOut(t, 3), filepath.Join(t.TempDir(), "copy")
