@@ -5,12 +5,14 @@ package external_test
 import (
 	"context"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 )
 
@@ -44,7 +46,7 @@ func freeze(t *testing.T, server servers.Database, kind string) {
 
 // confirmsNothing names a synchronous standby while the checkpointer is held up. Commits wait only once that process has
 // read the setting. Then cut keeps them from the standby.
-func confirmsNothing(t *testing.T, pair *servers.Pair, standbys string, cut func()) store.Store {
+func confirmsNothing(t *testing.T, pair *servers.Pair, standbys string, cut func()) *external.Store {
 	config := found(t, pair.Primary)
 	s := open(t, config)
 	must(s.Head(t.Context()))
@@ -75,10 +77,8 @@ func TestACommitThatDidNotWaitIsRefusedIfTheStandbyLacksIt(t *testing.T) {
 func TestACommitThatDidNotWaitIsRefusedWithNoSightOfTheStandby(t *testing.T) {
 	pair := ownPair(t)
 	s := confirmsNothing(t, pair, "*", func() { freeze(t, pair.Standby, "walreceiver") })
-	ctx, cancel := context.WithTimeout(t.Context(), hang)
-	defer cancel()
-	if health := awaitDetail(ctx, s, "pg_read_all_stats"); ctx.Err() != nil || health.Ready {
-		t.Errorf("the health is %+v", health)
+	if err := s.Found(t.Context()); err == nil || !strings.Contains(err.Error(), "pg_read_all_stats") {
+		t.Errorf("the refusal is %v", err)
 	}
 }
 
