@@ -373,7 +373,7 @@ func TestNoAnswerUndoesARevocation(t *testing.T) {
 	}
 }
 
-// A store that has restarted without its peers does not vote, and still serves outcomes.
+// Stores that have restarted while another is gone do not vote, and still serve outcomes.
 func TestAGatewayWithAnOldDiskLearnsOfRevocationsFromAStoreThatWaits(t *testing.T) {
 	t.Parallel()
 	c := storetest.Start(t, deploy.Plan{Stores: 3, Tenants: 2})
