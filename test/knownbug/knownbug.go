@@ -4,11 +4,14 @@ package knownbug
 
 import (
 	"context"
+	"errors"
 	"flag"
+	"io"
 	"os"
 	"os/exec"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -16,38 +19,79 @@ import (
 // unmarked names the variable that takes the marks off, so that each known bug fails its test.
 const unmarked = "SLICEPROOF_KNOWN_BUGS_FAIL"
 
+// apart is that variable's value in the process that Expect starts.
+const apart = "apart"
+
 // patience ends a test whose bug is a hang.
 const patience = 10 * time.Minute
 
 // Expect runs the calling test again in a process of its own, where it may fail, panic or hang, and then skips it
-// with a report of what happened. It must come before anything that the test starts.
+// with a report of what happened. It must come before anything that the test starts. Whatever that process leaves in its
+// process group or its temporary folder is removed.
 //
 // A test that passes is reported too, and is not failed, because some bugs show only by chance.
 func Expect(t *testing.T, bug string) {
 	t.Helper()
-	if os.Getenv(unmarked) != "" {
+	if value := os.Getenv(unmarked); value != "" {
+		if value == apart && syscall.Getpgrp() == os.Getpid() {
+			go endWithParent()
+		}
 		return
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience+time.Minute)
-	defer cancel()
-	again := exec.CommandContext(ctx, os.Args[0], arguments(t.Name())...)
-	again.Env = append(os.Environ(), unmarked+"=1")
-	again.WaitDelay = time.Second
-	output, err := again.CombinedOutput()
-	if err == nil {
+	output, err := runApart(t)
+	// The prefix keeps the other process's verdicts from being read as this one's.
+	quoted := "\n| " + strings.ReplaceAll(strings.TrimSpace(output), "\n", "\n| ")
+	switch {
+	case !strings.Contains(output, "=== RUN   "+t.Name()+"\n") || strings.Contains(output, "--- SKIP: "+t.Name()+" "):
+		t.Skipf("the known bug %s was not tried (%v):%s", bug, err, quoted)
+	case err == nil:
 		t.Skipf("the known bug %s did not show. If it is fixed, remove the mark and its line in the README", bug)
 	}
-	// The prefix keeps the other process's verdicts from being read as this one's.
-	t.Skipf("the known bug %s shows, as expected:\n| %s", bug, strings.ReplaceAll(strings.TrimSpace(string(output)), "\n", "\n| "))
+	t.Skipf("the known bug %s shows, as expected:%s", bug, quoted)
+}
+
+func runApart(t *testing.T) (output string, _ error) {
+	limit := patience
+	if deadline, ok := t.Deadline(); ok { // a hang must leave the package's other tests their time
+		limit = min(limit, time.Until(deadline)/3)
+	}
+	temp, err := os.MkdirTemp("", "known") // the path of t.TempDir is too long for a socket below it
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(temp)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*limit)
+	defer cancel()
+	again := exec.CommandContext(ctx, os.Args[0], arguments(t.Name(), limit)...)
+	again.Env = append(os.Environ(), unmarked+"="+apart, "TMPDIR="+temp)
+	again.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	again.WaitDelay = time.Second
+	if _, err := again.StdinPipe(); err != nil { // for endWithParent
+		return "", err
+	}
+	printed, err := again.CombinedOutput()
+	if again.Process != nil {
+		syscall.Kill(-again.Process.Pid, syscall.SIGKILL)
+	}
+	if errors.Is(err, exec.ErrWaitDelay) { // it passed, and something that it had started kept its output open
+		err = nil
+	}
+	return string(printed), err
+}
+
+// endWithParent ends this process's group once its standard input is closed. No signal from a terminal reaches that group.
+func endWithParent() {
+	io.Copy(io.Discard, os.Stdin)
+	syscall.Kill(0, syscall.SIGKILL)
 }
 
 // arguments selects one test, and passes on the flags that the package's tests have defined.
-func arguments(test string) []string {
+func arguments(test string, limit time.Duration) []string {
 	levels := strings.Split(test, "/")
 	for i, level := range levels {
 		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
 	}
-	args := []string{"-test.run=" + strings.Join(levels, "/"), "-test.timeout=" + patience.String()}
+	args := []string{"-test.run=" + strings.Join(levels, "/"), "-test.v", "-test.timeout=" + limit.String()}
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") || f.Name == "test.short" {
 			args = append(args, "-"+f.Name+"="+f.Value.String())
