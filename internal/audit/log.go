@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,7 +98,7 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 		for i, f := range found {
 			c.extend(report, first+uint64(i), f)
 			report.count(f)
-			dates.extend(first+uint64(i), f)
+			dates.extend(report, first+uint64(i), f)
 		}
 		o.progress(int(first)+len(found)-1, int(l.Last))
 	}
@@ -123,21 +122,21 @@ type findings struct {
 	head        *Head // nil if it could not be read
 	parent      store.Digest
 	time        time.Time
-	clock       *time.Time // if the time was raised
+	clock       time.Time // what the clock said, which is never after time
 	incarnation uint64
 	entry       *tlog.Hash     // if a checkpoint covers it
 	headers     []store.Header // of its outcomes
 	model       receipt.Digest
 	verified    map[string]int // by tenant
 	failed      map[receipt.Digest]int
-	earlier     int
+	inPeriod    bool
+	unseen      int // its outcomes, if they are new to the auditor
 	misdated    int
 	err         error
 }
 
 // count adds a segment's outcomes to the report.
 func (r *Report) count(f findings) {
-	r.Earlier += f.earlier
 	r.Misdated += f.misdated
 	for tenant, n := range f.verified {
 		r.verified(f.model, tenant, n)
@@ -169,7 +168,10 @@ func (r reader) read(ctx context.Context, number uint64, ahead bool) findings {
 		return findings{err: fmt.Errorf("missing or damaged: %w", err)}
 	}
 	_, head := s.Encode()
-	f := findings{head: new(Head(head)), parent: s.Parent, time: s.Time, clock: s.Clock, incarnation: s.Incarnation.Counter}
+	f := findings{head: new(Head(head)), parent: s.Parent, time: s.Time, clock: s.Time, incarnation: s.Incarnation.Counter}
+	if s.Clock != nil && s.Clock.Before(s.Time) {
+		f.clock = *s.Clock
+	}
 	for _, o := range s.Outcomes {
 		f.headers = append(f.headers, o.Header)
 	}
@@ -186,8 +188,8 @@ func (r reader) read(ctx context.Context, number uint64, ahead bool) findings {
 		return f
 	}
 	results := slices.DeleteFunc(slices.Clone(s.Outcomes), func(o store.Outcome) bool { return o.Failure != "" })
-	byTime, byClock := r.within(s.Time), r.within(*cmp.Or(s.Clock, &s.Time))
-	inPeriod := byTime || byClock || ahead
+	byTime, byClock := r.within(s.Time), r.within(f.clock)
+	f.inPeriod = byTime || byClock || ahead
 	if byTime != byClock || ahead {
 		f.misdated = len(s.Outcomes)
 	}
@@ -195,14 +197,14 @@ func (r reader) read(ctx context.Context, number uint64, ahead bool) findings {
 		f.model = results[0].Header.Model
 		var b *receipt.Batch
 		b, f.err = batchOf(results, s.Payload)
-		if f.err == nil && (inPeriod || r.unseen(number) || slices.ContainsFunc(results, r.wasAccepted)) {
+		if f.err == nil && (f.inPeriod || r.unseen(number) || slices.ContainsFunc(results, r.wasAccepted)) {
 			f.err = r.verify(ctx, f.model, b)
 		}
 	}
-	if !inPeriod && s.Time.Before(r.From) && r.unseen(number) {
-		f.earlier = len(s.Outcomes)
+	if r.unseen(number) {
+		f.unseen = len(s.Outcomes)
 	}
-	if !inPeriod {
+	if !f.inPeriod {
 		return f
 	}
 	f.verified, f.failed = map[string]int{}, map[receipt.Digest]int{}

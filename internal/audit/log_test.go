@@ -236,3 +236,30 @@ func TestASegmentThatIsDatedInTheFutureIsAProblemUntilTheClocksAreMended(t *test
 		t.Errorf("%d outcomes are said to be misdated", r.Misdated)
 	}
 }
+
+// No checkpoint covers a segment's Clock, so an operator may write anything there, at any time.
+func TestNoReadingOfAClockHidesAnOutcomeInSilence(t *testing.T) {
+	ahead, further := april.AddDate(0, 0, 100), april.AddDate(0, 0, 200)
+	log := Log{From: day("2027-04-01"), Until: day("2027-05-01"), Now: day("2027-05-02")}
+
+	forged := byClocks(april, ahead)
+	forged.Segments[1].Clock = new(ahead.Add(-1))
+	expect(t, "segment 2 is dated in the future", forged, log)
+	expect(t, "segment 3 is dated in the future", byClocks(further, april, ahead), log)
+
+	for name, c := range map[string]struct {
+		h                *logtest.History
+		counted, earlier int
+	}{
+		"ahead twice":                      {byClocks(further, april, ahead, april), 4, 0},
+		"ahead, and then before the start": {byClocks(ahead, march, march), 0, 3},
+	} {
+		r, counted := expect(t, "", c.h, log), 0
+		for _, v := range r.Versions {
+			counted += v.Failed
+		}
+		if counted != c.counted || r.Earlier != c.earlier {
+			t.Errorf("%s: %d outcomes are counted and %d are said to be earlier, want %d and %d", name, counted, r.Earlier, c.counted, c.earlier)
+		}
+	}
+}

@@ -207,6 +207,9 @@ func segmentsFormAChain(ctx context.Context, t *testing.T, connect Connect) {
 		if got := segment.Time.Sub(now); got != step.want {
 			t.Errorf("with the clock at %v, the segment is at %v", step.clock, got)
 		}
+		if raised := step.clock != step.want; raised != (segment.Clock != nil) || raised && !segment.Clock.Equal(f.Time) {
+			t.Errorf("with the clock at %v, the segment keeps the reading %v", f.Time, segment.Clock)
+		}
 		if segment.Number != uint64(i+1) || segment.Parent != parent {
 			t.Errorf("segment %d does not follow the one before", i+1)
 		}
