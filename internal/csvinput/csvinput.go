@@ -1,8 +1,8 @@
 // Package csvinput turns a CSV file into requests for a model.
 //
-// The first line names the columns. An input of one value takes the column of its name, which may be missing
-// only if the model has no other input. The other inputs take the other columns, in order, and if there are no
-// such inputs those columns are ignored. A column named "id" gives the requests' IDs, unless an input has that name.
+// The first line names the columns. An input of one value takes the column of its name.
+// The other inputs take the other columns, in order, and if there are no such inputs those columns are ignored.
+// A column named "id" gives the requests' IDs, unless an input has that name.
 //
 // It promises that no row is skipped, that no column is taken against its name, and that a value which can't be
 // read is reported with its line and its column. It may import receipt.

@@ -3,6 +3,7 @@ package csvinput
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -19,11 +20,9 @@ func match(header []string, inputs []receipt.Port) (id int, columns []int, _ err
 		column := slices.Index(header, p.Name)
 		switch {
 		case p.Width() > 1:
-		case column >= 0 && slices.Contains(header[column+1:], p.Name):
-			return 0, nil, fmt.Errorf("two columns are named %q", p.Name)
 		case column >= 0:
 			named[p.Name] = column
-		case len(inputs) > 1:
+		default:
 			return 0, nil, fmt.Errorf("no column is named for the input %q", p.Name)
 		}
 		if p.Name == "id" {
@@ -40,6 +39,12 @@ func match(header []string, inputs []receipt.Port) (id int, columns []int, _ err
 	if have := len(named) + len(rest); len(named) < len(inputs) && have != values {
 		return 0, nil, fmt.Errorf("the model takes %d values, and the file has %d columns of them", values, have)
 	}
+	if err := checkDistinct(header, func(name string) bool {
+		_, taken := named[name]
+		return taken || name == "id" || len(named) < len(inputs)
+	}); err != nil {
+		return 0, nil, err
+	}
 	for _, p := range inputs {
 		if column, ok := named[p.Name]; ok {
 			columns = append(columns, column)
@@ -54,9 +59,21 @@ func match(header []string, inputs []receipt.Port) (id int, columns []int, _ err
 		columns, rest = append(columns, rest[:p.Width()]...), rest[p.Width():]
 	}
 	if id < 0 && len(named) == 0 && mayBeAClaim(header, inputs) {
-		return 0, nil, errors.New(`the first line must name the columns, and it may be a claim: name them for the inputs, or add a column "id"`)
+		return 0, nil, errors.New(`the first line must name the columns, and it may be a claim: name them for the inputs, as in x_1, or add a column "id"`)
 	}
 	return id, columns, nil
+}
+
+// checkDistinct refuses two columns of one name, unless they are not used. The line may be a claim such as NA,NA.
+func checkDistinct(header []string, used func(name string) bool) error {
+	seen := map[string]bool{}
+	for _, name := range header {
+		if seen[name] && used(name) {
+			return fmt.Errorf("two columns are named %q", name)
+		}
+		seen[name] = true
+	}
+	return nil
 }
 
 // namedFor reports whether a column's name is an input's in any case, alone or with a suffix such as "_1".
@@ -66,13 +83,14 @@ func namedFor(column string, p receipt.Port) bool {
 }
 
 // mayBeAClaim reports whether a line of the inputs' values, in order, could be a claim in a file with no header.
-// One cell that reads as a number is enough, since the others may be mistakes. Any cell reads as a string.
+// One cell that reads as a number is enough, since the others may be mistakes. Any cell reads as a string, so
+// a line of strings passes only if each is its input's name and a number.
 func mayBeAClaim(cells []string, inputs []receipt.Port) bool {
-	onlyStrings := true
+	onlyStrings, numbered := true, true
 	for _, p := range inputs {
 		for _, cell := range cells[:p.Width()] {
 			if p.Datatype == "BYTES" {
-				onlyStrings = onlyStrings && !namedFor(cell, p)
+				numbered = numbered && namedFor(cell, p) && numberedAs.MatchString(strings.TrimPrefix(strings.ToLower(cell), strings.ToLower(p.Name)))
 				continue
 			}
 			if _, err := parseNumber("FP64", strings.TrimSpace(cell)); err == nil || appendValue(&receipt.Tensor{Datatype: p.Datatype}, cell) == nil {
@@ -82,5 +100,7 @@ func mayBeAClaim(cells []string, inputs []receipt.Port) bool {
 		}
 		cells = cells[p.Width():]
 	}
-	return onlyStrings
+	return onlyStrings && !numbered
 }
+
+var numberedAs = regexp.MustCompile(`^[ ._]?[0-9]+$`)

@@ -91,8 +91,9 @@ class TestModels(unittest.TestCase):
         pair, vectors = {"amount": 1, "age": 1}, {"paid": 2, "owed": 2}
         self.assertEqual(read(pair | {"past": 2}, p=7, age=1, amount=5, q=8), {"amount": [5], "age": [1], "past": [7, 8]})
         self.assertEqual(read(vectors, paid_1=1, paid_2=2, owed_1=3, owed_2=4), {"paid": [1, 2], "owed": [3, 4]})
-        self.assertEqual(read({"x": 1}, amount=5), {"x": [5]})
         for widths, columns, reason in (
+            ({"amount": 1}, dict(age=5), "no column for the input 'amount'"),
+            ({"x": 2}, dict(id=17, a=5), "'id' is where the model takes 'x'"),
             (pair, dict(AGE=1, AMOUNT=5), "no column for the input 'amount'"),
             (pair, dict(claim_number=1, Amount=5), "no column for the input 'amount'"),
             (pair | {"past": 2}, dict(AGE=1, AMOUNT=5, p=7, q=8), "no column for the input 'amount'"),

@@ -63,7 +63,7 @@ def _from_frame(frame: Any, ports: Ports) -> Arrays:
     if len(set(labels)) < len(labels):
         raise ValueError("two columns of the data frame have the same name")
     widths = [math.prod(port["shape"]) for port in ports]
-    named = [port["name"] for port, width in zip(ports, widths) if width == 1 and (len(ports) > 1 or port["name"] in labels)]
+    named = [port["name"] for port, width in zip(ports, widths) if width == 1]
     for name in named:
         if name not in labels:
             raise ValueError(f"the data frame has no column for the input {name!r}")
@@ -79,7 +79,7 @@ def _from_frame(frame: Any, ports: Ports) -> Arrays:
         name = port["name"]
         taken, rest = ([name], rest) if name in named else (rest[:width], rest[width:])
         for label in taken:
-            if not _named_for(label, name) and any(_named_for(label, other) for other in vectors):
+            if not _named_for(label, name) and (label == "id" or any(_named_for(label, other) for other in vectors)):
                 raise ValueError(f"the column {label!r} is where the model takes {name!r}")
         columns = [_column(label, frame[label], port["datatype"]) for label in taken]
         arrays[name] = np.stack(columns, axis=1).reshape(len(columns[0]), *port["shape"][1:])
