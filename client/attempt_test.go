@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/receipt"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A link carries a call's body, and then an answer of some size. It pauses before each 64 KiB.
@@ -140,6 +140,52 @@ func TestClaimsGetThroughAnUplinkOfAMegabit(t *testing.T) {
 }
 
 func TestClaimsGetThroughASlowerUplink(t *testing.T) {
-	knownbug.Expect(t, "A8")
 	synctest.Test(t, uplink{bitsPerSecond: 400_000}.upload)
+}
+
+// A buffer takes a body at once, as a connection does with the last part of one, and is answered when that has drained.
+type buffer struct{ drainTime time.Duration }
+
+func (b buffer) RoundTrip(r *http.Request) (*http.Response, error) {
+	io.Copy(io.Discard, r.Body)
+	if !process.Sleep(r.Context(), b.drainTime) {
+		return nil, r.Context().Err()
+	}
+	return &http.Response{StatusCode: http.StatusConflict, Body: http.NoBody}, nil
+}
+
+func TestAClaimHasTimeToLeaveTheBuffersButNotForEver(t *testing.T) {
+	for drainTime, want := range map[time.Duration]error{40 * time.Second: ErrConflict, time.Hour: ErrUnreachable} {
+		synctest.Test(t, func(t *testing.T) {
+			c, err := New(Config{Gateways: []string{"https://gateway.example"}, Pinned: Pins{"fraud": {{1}}}, Unsalted: true})
+			if err != nil {
+				t.Fatal(err)
+			}
+			c.gateways.all[0].submissions.Transport = buffer{drainTime}
+			inputs := []receipt.Tensor{{Name: "x", Shape: []int{1, 200_000}, Datatype: "FP32", Data: make([]float64, 200_000)}}
+			start := time.Now()
+			if _, err := c.Submit(t.Context(), &receipt.Request{ID: "a", Model: "fraud", Inputs: inputs}); !errors.Is(err, want) || time.Since(start) > 5*time.Minute {
+				t.Errorf("with %v to drain, after %v: %v", drainTime, time.Since(start), err)
+			}
+		})
+	}
+}
+
+func TestOneGatewayThatHangsDoesNotPassForASlowUplink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := New(Config{Gateways: []string{"https://a.example", "https://b.example"}, Pinned: Pins{"fraud": {{1}}}, Unsalted: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.gateways.all[0].submissions.Transport, c.gateways.all[1].submissions.Transport = buffer{time.Hour}, buffer{time.Second}
+		start := time.Now()
+		var all sync.WaitGroup
+		for i := range 64 {
+			all.Go(func() { c.Submit(t.Context(), &receipt.Request{ID: fmt.Sprint(i), Model: "fraud"}) })
+		}
+		all.Wait()
+		if took := time.Since(start); took > answerTime+time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
 }

@@ -39,6 +39,7 @@ var (
 	errBacklog = &Error{
 		RetryAfter: time.Second, Detail: "the gateway has yet to answer this client's earlier submissions, so this one was not sent",
 	}
+	errSlow    = errors.New("the call timed out, perhaps because others shared the uplink")
 	errPending = &Error{Status: http.StatusAccepted, Detail: "it is pending, though it was said to have its outcome"}
 )
 
@@ -134,6 +135,8 @@ type call struct {
 	extraTime time.Duration
 	// submission says that the call brings new work, which a gateway may be too busy for.
 	submission bool
+	// sharing says that other bodies may be on the uplink. If no gateway answers and one has timed out, the call ends with errSlow.
+	sharing bool
 	// turn counts the times that the same call has been answered with no news. Each turn begins at the next
 	// gateway, so that none can hold an outcome back.
 	turn int
@@ -179,7 +182,7 @@ func (c call) judge(err error) verdict {
 // others have been failing for the client's patience.
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	var giveUp time.Time
-	mayBeRecorded := false
+	mayBeRecorded, timedOut := false, false
 	for delay := 100 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
 		var last [failed + 1]error // by verdict
 		probed, probedAt := gs.probe(c)
@@ -212,6 +215,7 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 				g.excludedAt.Store(now)
 				g.failedAt.Store(now)
 				mayBeRecorded = mayBeRecorded || c.submission && !neverSent(err)
+				timedOut = timedOut || err == errStalled || errors.Is(err, &Error{Status: http.StatusRequestTimeout})
 			}
 		}
 		switch {
@@ -221,6 +225,8 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 			return nil, last[busy]
 		case last[failed] == nil:
 			return nil, last[doubted]
+		case c.sharing && timedOut:
+			return nil, errSlow
 		case giveUp.IsZero():
 			giveUp = time.Now().Add(gs.patience)
 		}

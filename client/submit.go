@@ -16,8 +16,11 @@ import (
 )
 
 // maxUploading bounds the bytes of the bodies that Submit sends at once, unless there is only one. They share the
-// uplink, and a gateway waits 20 seconds for each, so a megabit a second is enough.
+// uplink, so below about a megabit a second they can all time out together. Each is then sent again alone.
 const maxUploading = 2 << 20
+
+// unseenBytes is how much of a body may be on its way when the client has no more to send: a gateway's window.
+const unseenBytes = 256 << 10
 
 // A Submission says what an accepted request's receipt must prove. It can be kept in
 // place of the request, and outlives the Client.
@@ -67,16 +70,21 @@ func (c *Client) Submit(ctx context.Context, r *receipt.Request) (Submission, er
 		return Submission{}, err
 	}
 	weight := int64(min(max(len(body), maxUploading/maxSubmitting), maxUploading))
-	inDoubt := false
+	inDoubt, sending := false, call{body: body, sharing: true}
 	for delay := time.Second; ; delay = min(2*delay, maxPause) {
 		// Callers queue here, so that a bulk upload is not made busy by its own submissions.
 		if err := c.uploading.Acquire(ctx, weight); err != nil {
 			return Submission{}, fmt.Errorf("%w: %w", ErrUnreachable, err)
 		}
-		a, err := c.put(ctx, r.ID, body)
+		a, err := c.put(ctx, r.ID, sending)
 		c.uploading.Release(weight)
 		if err == nil {
 			return c.confirm(ctx, r, a)
+		}
+		if err == errSlow {
+			weight, inDoubt = maxUploading, true
+			sending = call{body: body, extraTime: answerTime * time.Duration(min(len(body), unseenBytes)/progressBytes)}
+			continue
 		}
 		if !errors.Is(err, ErrBusy) && !errors.Is(err, ErrTryLater) {
 			return Submission{}, err
@@ -103,7 +111,7 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Submission,
 	if err != nil {
 		return Submission{}, err
 	}
-	a, err := c.put(ctx, r.ID, body)
+	a, err := c.put(ctx, r.ID, call{body: body})
 	if err != nil {
 		return Submission{}, err
 	}
@@ -111,8 +119,9 @@ func (c *Client) TrySubmit(ctx context.Context, r *receipt.Request) (Submission,
 }
 
 // put sends a request. It is the only call whose refusals can be the request's own ending.
-func (c *Client) put(ctx context.Context, id string, body []byte) (*answer, error) {
-	a, err := c.call(ctx, call{method: http.MethodPut, path: "/v1/requests/" + id, body: body, submission: true})
+func (c *Client) put(ctx context.Context, id string, sending call) (*answer, error) {
+	sending.method, sending.path, sending.submission = http.MethodPut, "/v1/requests/"+id, true
+	a, err := c.call(ctx, sending)
 	switch {
 	case errors.Is(err, &Error{Status: http.StatusPreconditionFailed}):
 		return nil, fmt.Errorf("%w: %w", ErrOtherVersion, err)
@@ -189,7 +198,7 @@ func (c *Client) Known(ctx context.Context, id string) (bool, error) {
 	if err := receipt.CheckID(id); err != nil {
 		return false, err
 	}
-	_, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id})
+	_, err := c.call(ctx, call{method: http.MethodGet, path: "/v1/requests/" + id, owed: true, expected: ErrNotFound})
 	if errors.Is(err, ErrNotFound) {
 		return false, nil
 	}
