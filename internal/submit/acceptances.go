@@ -111,11 +111,15 @@ func (a *acceptances) save() error {
 	return nil
 }
 
-// disbelieve keeps a gateway's refusal, which is not signed, from ending a request that the operator has signed for.
+// disbelieve keeps a gateway's refusal, which is not signed, from ending a request that the operator has signed for,
+// or from taking the place of a result.
 func (r *run) disbelieve(request *receipt.Request, err error) error {
 	_, refused := errors.AsType[*client.Error](err)
 	if !refused || ending(err) == "" || r.logKey == nil || r.AcceptNewLog {
 		return err
+	}
+	if where, ok := r.scored.Load(request.ID); ok {
+		return fmt.Errorf("%w: %w: %s has a result for that ID, and the network now says: %v", client.ErrUnverified, ErrEvidence, where, err)
 	}
 	if !r.acceptances.signed[client.Accepted{Tenant: r.Config.Tenant, ID: request.ID, ModelName: request.Model, Fingerprint: request.Fingerprint()}] {
 		return err

@@ -24,10 +24,10 @@ type input struct {
 	count   int
 	ids     map[string]bool // those that are derived are added by useKey
 	unnamed []int           // the requests that have no ID
-	// needsKey says that some request gets its ID or its salt from the salt key. firstSalted are
-	// the first few of the input's own IDs whose salts come from it.
-	needsKey    bool
-	firstSalted []string
+	// needsKey says that some request gets its ID or its salt from the salt key. salted are
+	// the input's own IDs whose salts come from it, in order.
+	needsKey bool
+	salted   []string
 
 	key *client.SaltKey // nil until useKey
 	// series begins the IDs of the requests that have none.
@@ -69,8 +69,8 @@ func readInput(job Job) (_ *input, err error) {
 		}
 		saltless := len(request.Salt) == 0 && !job.Config.Unsalted
 		in.needsKey = in.needsKey || saltless || request.ID == ""
-		if saltless && request.ID != "" && len(in.firstSalted) < submitters {
-			in.firstSalted = append(in.firstSalted, request.ID)
+		if saltless && request.ID != "" {
+			in.salted = append(in.salted, request.ID)
 		}
 		return nil
 	})

@@ -195,3 +195,27 @@ func TestAResultLeavesNoAcceptance(t *testing.T) {
 		t.Errorf("the folder has %q", kept)
 	}
 }
+
+// The acceptance is dropped once the result has come. With no receipts, the file of results is that result's only copy.
+func TestNoRefusalTakesBackAResult(t *testing.T) {
+	honest := operator(t, history(0), signers, nil)
+	for _, status := range []int{400, 409, 412, 413} {
+		lying := operator(t, history(0), signers, answering(http.MethodPut, "/0", status))
+
+		first := job(t, honest, key, t.TempDir(), 0)
+		again := job(t, lying, key, first.Out, 0)
+		first.NoReceipts, again.NoReceipts, again.Results = true, true, first.Results
+		must(first.Run(t.Context()))
+		results := must(os.ReadFile(first.Results))
+		if _, err := again.Run(t.Context()); !errors.Is(err, submit.ErrEvidence) || !bytes.Equal(results, must(os.ReadFile(first.Results))) {
+			t.Errorf("%d: %v, and the results are %s", status, err, must(os.ReadFile(first.Results)))
+		}
+
+		// A run with no key keeps a receipt with no inclusion file, so the next run sends its request again.
+		out := t.TempDir()
+		must(run(t, honest, "", out, 0))
+		if summary, err := run(t, lying, key, out, 0); !errors.Is(err, submit.ErrEvidence) {
+			t.Errorf("%d beside the receipt: %v, and the refusals %v", status, err, summary.Refusals)
+		}
+	}
+}

@@ -105,9 +105,13 @@ func (r *run) checkOldResults(ids map[string]bool) error {
 	}
 	for text := range bytes.Lines(old) {
 		var line Line
-		if json.Unmarshal(text, &line) == nil && line.Error == "" && (line.Tenant != r.Config.Tenant || !ids[line.ID]) {
+		if json.Unmarshal(text, &line) != nil || line.Error != "" {
+			continue
+		}
+		if line.Tenant != r.Config.Tenant || !ids[line.ID] {
 			return fmt.Errorf("%s holds the results of another input: remove it, or name another file for these", r.Results)
 		}
+		r.scored.Store(line.ID, r.Results)
 	}
 	return nil
 }

@@ -1,17 +1,21 @@
 package submit
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sliceproof/sliceproof/client"
 	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // chooseSaltKey ties the folder to one salt key for each tenant, before anything is sent. An ID that is spent under a
@@ -29,36 +33,53 @@ func (r *run) chooseSaltKey(ctx context.Context, in *input) (err error) {
 	if err != nil {
 		return err
 	}
+	trusted := false
 	for _, file := range files {
-		if strings.HasPrefix(file.Name(), prefix) && (r.Config.SaltKey == nil || file.Name() != mark()) {
+		if !strings.HasPrefix(file.Name(), prefix) {
+			continue
+		}
+		if r.Config.SaltKey == nil || file.Name() != mark() {
 			return fmt.Errorf("%s was begun with a salt key that this run does not have, so nothing was sent: "+
 				"give that key, or use another folder for other claims", r.Out)
 		}
+		trusted = true
 	}
+	// The folder may have been lost, or never kept, so the network is asked too. It can't prove its answers.
+	unproved := r.Config
+	unproved.LogKey, unproved.Unsalted = "", true
+	c, err := client.New(unproved)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
 	if r.Config.SaltKey == nil {
-		if err := r.checkUnsent(ctx, in.firstSalted); err != nil {
+		if err := checkUnsent(ctx, c, in.salted); err != nil {
 			return err
 		}
 		if r.Config.SaltKey, err = r.NewSaltKey(); err != nil {
 			return err
 		}
+		trusted = true
 	}
 	in.useKey(r.Config.SaltKey)
+	if !trusted && in.count > 1 { // a conflict of the only request leaves no other ID to spend
+		if err := checkKey(ctx, c, in); err != nil {
+			return err
+		}
+	}
 	return durable.WriteFile(filepath.Join(r.Out, mark()))
 }
 
-// checkUnsent is for a job that is about to make a key. The folder may have been lost with the first key, or never kept.
-// If an earlier run has sent any of the input, it began with these IDs.
-func (r *run) checkUnsent(ctx context.Context, ids []string) error {
-	c, err := client.New(r.Config)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	group, ctx := errgroup.WithContext(ctx)
+// checkUnsent is for a job that is about to make a key, which may not outlive the run.
+func checkUnsent(ctx context.Context, c *client.Client, ids []string) error {
+	group, asking := errgroup.WithContext(ctx)
+	group.SetLimit(submitters)
 	for _, id := range ids {
+		if asking.Err() != nil {
+			break
+		}
 		group.Go(func() error {
-			known, err := c.Known(ctx, id)
+			known, err := c.Known(asking, id)
 			if known {
 				return fmt.Errorf("there is no salt key, and the request %s has been sent before, so nothing was sent: "+
 					"give the key that it was sent with, or leave out the claims that have been sent", id)
@@ -66,5 +87,50 @@ func (r *run) checkUnsent(ctx context.Context, ids []string) error {
 			return err
 		})
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// checkKey is for a job that has a key. If an earlier run has sent any of this input, it began with the first few requests.
+// Those that the network knows are sent again, which spends nothing. Unless one is the same as before, the key is in doubt.
+func checkKey(ctx context.Context, c *client.Client, in *input) error {
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	var group errgroup.Group
+	var same atomic.Bool
+	first := in.salted[:min(len(in.salted), submitters)]
+	enough := errors.New("the first few have been read")
+	err := in.each(func(_ int, request *receipt.Request) error {
+		if len(first) == 0 {
+			return enough
+		}
+		if request.ID != first[0] {
+			return nil
+		}
+		first = first[1:]
+		group.Go(func() error {
+			if known, err := c.Known(asking, request.ID); !known {
+				return err
+			}
+			switch _, err := c.Submit(asking, request); {
+			case err == nil || errors.Is(err, client.ErrOtherVersion) && errors.Is(err, client.ErrUnverified): // it is recorded
+				same.Store(true)
+				stop()
+			case errors.Is(err, client.ErrConflict):
+				return fmt.Errorf("the request %s has been sent before with another salt key or other values, so nothing was sent: "+
+					"give the key that it was sent with, or leave out the claims that have been sent", request.ID)
+			case ending(err) == "":
+				return err
+			}
+			return nil
+		})
+		return nil
+	})
+	doubt := group.Wait()
+	if err != nil && err != enough {
+		return err
+	}
+	if same.Load() {
+		return nil
+	}
+	return doubt
 }

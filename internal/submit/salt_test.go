@@ -2,12 +2,20 @@ package submit_test
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
 	"net/http"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/client"
+	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/submit"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
 // saltless is a job whose request gets its salt from the job's key.
@@ -62,5 +70,84 @@ func TestNoKeyIsMadeForAJobThatWasBegun(t *testing.T) {
 		if begun := c.marked || c.sent; begun != (err != nil) || begun == made || begun == (sent.Load() > 0) {
 			t.Errorf("%s: %v; it made a key: %v; it sent %d", name, err, made, sent.Load())
 		}
+	}
+}
+
+// remembering is a gateway that has accepted some requests, and scores none. It counts the new IDs that it is sent.
+func remembering(accepted map[string]*receipt.Request, spent *atomic.Int32) func(http.ResponseWriter, *http.Request) bool {
+	return func(w http.ResponseWriter, r *http.Request) bool {
+		id, ok := strings.CutPrefix(r.URL.Path, "/v1/requests/")
+		first := accepted[id]
+		switch {
+		case !ok:
+			return false
+		case strings.HasSuffix(id, "/receipt"):
+			w.WriteHeader(http.StatusGone)
+		case first == nil && r.Method == http.MethodGet:
+			w.WriteHeader(http.StatusNotFound)
+		case first == nil:
+			spent.Add(1)
+			w.WriteHeader(http.StatusBadRequest)
+		case r.Method == http.MethodPut:
+			body, _ := io.ReadAll(r.Body)
+			if sent, err := receipt.ParseRequest(body); err != nil || sent.Fingerprint() != first.Fingerprint() {
+				w.WriteHeader(http.StatusConflict)
+				break
+			}
+			card := proved().card
+			json.NewEncoder(w).Encode(api.Outcome{ModelCommitment: card.Commitment(), InputCommitment: must(card.Quantize(first)).Commitment()})
+		}
+		return true
+	}
+}
+
+// The folder is new each time, as it is in Python.
+func TestAJobThatWasBegunGoesOnOnlyUnderItsKey(t *testing.T) {
+	const count = 200
+	first, second := &client.SaltKey{1}, &client.SaltKey{2}
+	for name, c := range map[string]struct {
+		sent    map[int]*client.SaltKey
+		key     *client.SaltKey
+		goingOn bool
+	}{
+		"a new job":                    {nil, second, true},
+		"its own key":                  {map[int]*client.SaltKey{0: first, 1: first}, first, true},
+		"its own key, and a conflict":  {map[int]*client.SaltKey{0: second, 1: first}, first, true},
+		"another key":                  {map[int]*client.SaltKey{0: first, 1: first}, second, false},
+		"no key, and new claims first": {map[int]*client.SaltKey{count - 1: first}, nil, false},
+	} {
+		var input bytes.Buffer
+		accepted := map[string]*receipt.Request{}
+		for i := range count {
+			r := *proved().requests[0]
+			r.ID, r.Salt = fmt.Sprint("claim-", i), nil
+			input.Write(must(r.MarshalJSON()))
+			if key := c.sent[i]; key != nil {
+				r.Salt, accepted[r.ID] = key.Salt("alice", r.ID), &r
+			}
+		}
+		var spent atomic.Int32
+		out := t.TempDir()
+		j := job(t, operator(t, history(), signers, remembering(accepted, &spent)), "", out)
+		j.Input, j.Config.SaltKey = &input, c.key
+		j.NewSaltKey = func() (*client.SaltKey, error) { return second, nil }
+		_, err := j.Run(t.Context())
+		marks := must(filepath.Glob(filepath.Join(out, "salted-*")))
+		if c.goingOn != (err == nil) || c.goingOn != (spent.Load() > 0) || c.goingOn != (len(marks) > 0) {
+			t.Errorf("%s: %v; it spent %d IDs, and left the marks %v", name, err, spent.Load(), marks)
+		}
+	}
+}
+
+func TestARateLimitDoesNotStopTheFirstRun(t *testing.T) {
+	var asked, sent atomic.Int32
+	url := operator(t, history(1), signers, func(w http.ResponseWriter, r *http.Request) bool {
+		return asked.Add(1) == 1 && answering(http.MethodGet, "/0", http.StatusTooManyRequests)(w, r) || counting(&sent)(w, r)
+	})
+	j := saltless(t, url, t.TempDir(), nil)
+	j.Config.Patience = time.Minute
+	j.NewSaltKey = func() (*client.SaltKey, error) { return &client.SaltKey{2}, nil }
+	if _, err := j.Run(t.Context()); err != nil || sent.Load() != 1 {
+		t.Errorf("it sent %d: %v", sent.Load(), err)
 	}
 }

@@ -92,6 +92,7 @@ type run struct {
 	busy        busyWatch
 	logKey      *logproof.Key // nil if the log is not checked
 	acceptances *acceptances
+	scored      sync.Map // by ID, the file or folder that has a result which is about to be asked for again
 
 	mu      sync.Mutex
 	lines   []Line
@@ -126,6 +127,7 @@ func (r *run) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.folder.Close()
+	r.busy.limit, r.busy.note, r.Config.OnBusy = r.BusyLimit, r.Busy, r.busy.refused
 	if err := r.chooseSaltKey(ctx, input); err != nil {
 		return err
 	}
@@ -139,7 +141,6 @@ func (r *run) run(ctx context.Context) (err error) {
 	if err := r.readCheckpoint(ctx); err != nil {
 		return err
 	}
-	r.busy.limit, r.busy.note, r.Config.OnBusy = r.BusyLimit, r.Busy, r.busy.refused
 	r.client, err = client.New(r.Config)
 	if err != nil {
 		return err
@@ -214,6 +215,7 @@ func (r *run) kept(ctx context.Context, request *receipt.Request) (*receipt.Resu
 	}
 	if r.logKey != nil {
 		if _, err := r.logKey.VerifyReceipt(inclusion, file, new(request.Fingerprint())); err != nil {
+			r.scored.Store(request.ID, r.Out)
 			return nil, nil
 		}
 	}

@@ -4,8 +4,10 @@
 
 **Cause.** The file was written only when a run ended, from the bodies as they came. The client did not bound what `audit` bounds.
 
-**Fix.** The client passes each acceptance to `Config.OnAccepted` as soon as it has checked it, before it even asks for the card, as one line that it has encoded itself. `submit` replaces the file at once, and then at most twice a second. It drops a line only once the result is under the saved checkpoint, and never one of an earlier run. `logproof` refuses an inclusion file over 64 KiB, and an acceptance over 8 KiB. A kill can still lose the acceptances of about the last half second, of which the user had not been told. The next run asks for them again.
+**Fix.** The client passes each acceptance to `Config.OnAccepted` as soon as it has checked it, before it even asks for the card, as one line that it has encoded itself. `submit` replaces the file at once, and then at most twice a second. It drops a line only once the result is under the saved checkpoint, and never one of an earlier run. `logproof` refuses an inclusion file over 64 KiB, and an acceptance over 8 KiB. A kill can still lose the acceptances of about the last half second, of which the user had not been told. The next run asks for them again. No client can close that gap, since an answer can always be on its way when the kill comes.
 
-**Test.** `TestAnAcceptanceIsSavedWhileItsRequestIsPending` and `TestOnlyTheSignedPartOfAnAcceptanceIsKept` in `internal/submit`, and `TestPaddedFilesAreRefused` in `receipt/logproof`.
+An independent review found that Python, with no folder of `receipts`, deleted the acceptances just when a run had stopped for want of an outcome. The error now carries them.
+
+**Test.** `TestAnAcceptanceIsSavedWhileItsRequestIsPending` and `TestOnlyTheSignedPartOfAnAcceptanceIsKept` in `internal/submit`, and `TestPaddedFilesAreRefused` in `receipt/logproof`. In Python, `test_a_call_with_no_folder_hands_over_the_acceptances_that_were_not_met`.
 
 **Cost.** A run writes up to 10 MB twice a second while 16,384 requests are open. A line now has `tenant`, `id`, `model`, `fingerprint` and `acceptance`. `audit` still takes the body of a 202.

@@ -10,6 +10,7 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import onnxruntime
@@ -68,7 +69,20 @@ class TestClient(unittest.TestCase):
             with self.assertRaisesRegex(sliceproof.Refused, "nothing was sent"):
                 second.score({"claim": x[:4]}, ids=ids)
             self.assertFalse(second.salt_key.exists())
+            second.salt_key.write_text("ab" * 32)
+            with self.assertRaisesRegex(sliceproof.Refused, "another salt key.*nothing was sent"):
+                second.score({"claim": x[:4]}, ids=ids)
             self.assertEqual(first.score({"claim": x[:4]}, ids=ids).ids, ids)
+
+    def test_a_call_with_no_folder_hands_over_the_acceptances_that_were_not_met(self):
+        def dropping(args, *_, **__):
+            out = next(arg for arg in args if arg.startswith("--out="))
+            Path(out.removeprefix("--out="), "acceptances.jsonl").write_text("signed\n")
+            return {"error": "the request was accepted, and the network now says: not found"}
+
+        with mock.patch("sliceproof._client.run", dropping), self.assertRaises(sliceproof.Refused) as caught:
+            client.score({"claim": x[:1]})
+        self.assertEqual(caught.exception.acceptances, "signed\n")
 
     def test_a_killed_call_leaves_no_claim_or_salt_behind(self):
         salts, ids = [b"a secret salt"] * len(x), [f"killed-{row}" for row in range(len(x))]

@@ -108,9 +108,14 @@ class Client:
             args = ["submit", "-", f"--results={results}", *self._flags()]
             args += [f"--out={scratch}", "--no-receipts"] if receipts is None else [f"--out={os.fspath(receipts)}"]
             # The token is not among the arguments, which other users of the machine can read.
-            answer = run(args, {"SLICEPROOF_TOKEN": self.token}, progress, stdin=requests)
-            if "results" not in answer:
-                raise Refused(answer["error"])
+            try:
+                answer = run(args, {"SLICEPROOF_TOKEN": self.token}, progress, stdin=requests)
+                if "results" not in answer:
+                    raise Refused(answer["error"])
+            except Error as error:
+                if (unmet := Path(scratch, "acceptances.jsonl")).exists():
+                    error.acceptances = unmet.read_text(encoding="utf-8")
+                raise
             lines = [json.loads(line) for line in results.read_text().splitlines()]
         if [line["index"] for line in lines] != list(range(count)):
             raise Error(f"sliceproof gave {len(lines)} results for {count} rows")

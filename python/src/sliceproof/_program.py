@@ -14,6 +14,9 @@ from typing import IO, Any
 class Error(Exception):
     """Any error of this package."""
 
+    #: If ``score`` had no folder of ``receipts``, the signed acceptances of the claims that got no result, as ``audit`` reads them.
+    acceptances: str = ""
+
 
 class Refused(Error):
     """The network said no, a model can't be proved, or a receipt did not verify."""
