@@ -238,6 +238,10 @@ def parse_key(text):
     return name, key_id, key[1:]
 
 
+def has_signed(key_id, key, text, signatures):
+    return any(each[:4] == key_id and ed_verify(key, text.encode(), each[4:]) for each in signatures)
+
+
 def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
     """Returns the checkpoint under which the log holds the receipt. The fingerprint may be None.
     Retired keys may follow the log's key, each after a comma."""
@@ -252,9 +256,8 @@ def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
     require(all(base64.b64encode(unbase64(each)).decode() == each for each in [extra] + path.split()),
             "log.md", "the inclusion file's base64 is not canonical")
     signatures = [unbase64(signature) for _, signer, signature in chunks(signature_lines.split(), 3) if signer == name]
-    signed = [any(each[:4] == key_id and ed_verify(key, checkpoint.encode(), each[4:]) for each in signatures)
-              for key_id, key in zip(key_ids, keys)]
-    require(any(signed), "log.md", "the log's key has not signed the checkpoint")
+    require(any(has_signed(key_id, key, checkpoint, signatures) for key_id, key in zip(key_ids, keys)),
+            "log.md", "the log's key has not signed the checkpoint")
     require(origin.startswith(name + "/"), "log.md", "the checkpoint is of another log")
 
     extra = Reader(unbase64(extra), "log.md")
@@ -269,7 +272,7 @@ def verify_inclusion(file, log_key, receipt_hash, seal, fingerprint):
             "log.md", "the leaf is not this receipt's")
     require(seal_hash == sha256(seal), "log.md", "the entry has another seal")
     require(fingerprint in (None, leaf[-64:-32]), "log.md", "the leaf is for another request")
-    return {"origin": origin, "size": int(size), "retired_key": not signed[0]}
+    return {"origin": origin, "size": int(size), "retired_key": not has_signed(key_ids[0], keys[0], checkpoint, signatures)}
 
 
 # ---- The whole check ----
