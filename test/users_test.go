@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -285,9 +287,25 @@ func (u *users) operatorPage(t *testing.T) {
 	oneInvalid := regexp.MustCompile(`insurer-04\t–\t–\t\S+\t1\t–`)
 	eventually(t, func() bool { return oneInvalid.MatchString(page.text("#tenants")) })
 
-	// With provers that sit on every task, a batch stays on the page until a new one joins.
+	// With provers that sit on every task, a batch stays on the page until a new one joins. Such provers are never timed,
+	// so they bring no room for a request. One is therefore accepted before they come, while the others are paused.
+	signal := func(s syscall.Signal) {
+		for _, prover := range u.Nodes(cluster.Prover) {
+			check(t, syscall.Kill(u.PID(prover.Name), s))
+		}
+	}
+	held := must(receipt.ParseRequest(request))
+	held.ID, held.Model = "", "fraud"
+	eventually(t, func() bool {
+		signal(syscall.SIGSTOP)
+		code, _ := u.call(u.Layout.Tenants["insurer-04"], "PUT", gateway+"/v1/requests/held-"+rand.Text(), string(must(held.MarshalJSON())))
+		if code != 202 {
+			signal(syscall.SIGCONT)
+		}
+		return code == 202
+	})
 	for _, prover := range u.Nodes(cluster.Prover) {
-		check(t, u.Stop(prover.Name))
+		check(t, u.Kill(prover.Name))
 		check(t, u.Start(prover.Name, "--faults", "stall=1,hold=1h"))
 	}
 	submit := u.command(t.Context(), "submit claims.jsonl --name fraud --dir cluster --tenant insurer-04 --out stalled --model", u.v2)
