@@ -41,7 +41,7 @@ func match(header []string, inputs []receipt.Port) (id int, columns []int, _ err
 	}
 	if err := checkDistinct(header, func(name string) bool {
 		_, taken := named[name]
-		return taken || name == "id" || len(named) < len(inputs)
+		return taken || name == "id" || id < 0 && len(named) == 0
 	}); err != nil {
 		return 0, nil, err
 	}
@@ -64,11 +64,11 @@ func match(header []string, inputs []receipt.Port) (id int, columns []int, _ err
 	return id, columns, nil
 }
 
-// checkDistinct refuses two columns of one name, unless they are not used. The line may be a claim such as NA,NA.
-func checkDistinct(header []string, used func(name string) bool) error {
+// checkDistinct refuses two columns of one name, if that name matters. Every name does in a line that may be a claim, such as NA,NA.
+func checkDistinct(header []string, matters func(name string) bool) error {
 	seen := map[string]bool{}
 	for _, name := range header {
-		if seen[name] && used(name) {
+		if seen[name] && matters(name) {
 			return fmt.Errorf("two columns are named %q", name)
 		}
 		seen[name] = true
