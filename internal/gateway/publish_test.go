@@ -1,8 +1,10 @@
 package gateway
 
 import (
-	"context"
+	"bytes"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -37,26 +39,38 @@ func TestAModelThatCouldNotBeImportedInTheHeapIsRefused(t *testing.T) {
 	}
 }
 
-// compiled returns the file and the manifest of a tiny model. It takes some seconds.
-var compiled = sync.OnceValues(func() ([]byte, *proof.Manifest) {
+// tinyVersion returns a model's file, and a manifest that names its graph. The keys are another model's, since compiling
+// takes minutes under the race detector. Only a trial batch would show that, and these gateways have no provers.
+func (h *harness) tinyVersion() ([]byte, *proof.Manifest) {
 	spec := synth.Demo
 	spec.Layers, spec.Width, spec.Inputs = 1, 4, 4
 	onnx := synth.Generate(spec)
 	m, err := importer.Import(onnx)
-	if err != nil {
-		panic(err)
+	h.must(err)
+	paths, _ := filepath.Glob("../proof/testdata/protocol-*.manifest")
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		h.must(err)
+		other, err := proof.ParseManifest(data)
+		if err != nil {
+			continue // it is of an earlier protocol
+		}
+		fields := *other.Card()
+		fields.Graph = m.Digest()
+		card, err := receipt.NewCard(fields)
+		h.must(err)
+		manifest, err := proof.ParseManifest(bytes.Replace(data, other.Card().Bytes(), card.Bytes(), 1))
+		h.must(err)
+		return onnx, manifest
 	}
-	manifest, err := proof.Compile(context.Background(), m, proof.Cuts(1), func(int, int) {})
-	if err != nil {
-		panic(err)
-	}
-	return onnx, manifest
-})
+	h.t.Fatal("package proof has no manifest of its protocol")
+	return nil, nil
+}
 
 // publishAgain publishes a version that is listed, and whose files but for the manifest are lost, as after a go-on.
 func (g *front) publishAgain() receipt.Digest {
 	h, ctx := g.h, g.h.t.Context()
-	onnx, manifest := compiled()
+	onnx, manifest := h.tinyVersion()
 	commitment := manifest.Card().Commitment()
 	h.must(h.stores.PutFile(ctx, commitment, store.ManifestFile, manifest.Bytes()))
 	h.must(h.stores.Publish(ctx, "fraud", commitment))
