@@ -65,7 +65,7 @@ func (p Port) readings() []Reading {
 	return []Reading{{Zero: int(p.offset())}}
 }
 
-// tensor returns what an output's codes stand for. Its numbers are always finite, and never -0.
+// tensor returns what an output's codes stand for. Its numbers are never infinite or -0, and only a float can be NaN.
 func (p Port) tensor(codes []byte) Tensor {
 	t := Tensor{Name: p.Name, Shape: slices.Clone(p.Shape), Datatype: p.Datatype, Data: make([]float64, len(codes))}
 	if p.Codes == 0 && !p.Joined {
@@ -89,7 +89,10 @@ func (p Port) tensor(codes []byte) Tensor {
 		if p.Datatype == "FP32" {
 			v = float64(float32(v))
 		}
-		t.Data[i] = choose(v == 0 || math.IsNaN(v), 0, v)
+		if math.IsNaN(v) {
+			v = choose(isFloat(p.Datatype), math.NaN(), 0) // the same bits on every processor
+		}
+		t.Data[i] = choose(v == 0, 0, v)
 	}
 	if p.Datatype == "BYTES" {
 		t.Data = nil

@@ -95,9 +95,10 @@ func TestAnyStagesThatPassAreSafe(t *testing.T) {
 		}
 		passed++
 		if output {
-			data := (&Card{Outputs: ports}).Dequantize([]byte{0, 200, 2})[0].Data
-			if len(data) != p.Width() || slices.ContainsFunc(data, func(v float64) bool { return !(math.Abs(v) <= math.MaxFloat32) }) {
-				t.Fatalf("%+v gave %v", p, data)
+			y := (&Card{Outputs: ports}).Dequantize([]byte{0, 200, 2})[0]
+			_, err := y.MarshalJSON()
+			if err != nil || len(y.Data) != p.Width() || slices.ContainsFunc(y.Data, func(v float64) bool { return math.Abs(v) > math.MaxFloat32 }) {
+				t.Fatalf("%+v gave %v", p, y.Data)
 			}
 			continue
 		}
@@ -176,5 +177,15 @@ func TestOutputsShareWideCodes(t *testing.T) {
 	got := card.Dequantize([]byte{255, 1, 0, 2})
 	if !slices.Equal(got[0].Data, []float64{511, 512}) || !slices.Equal(got[1].Text, []string{"check"}) {
 		t.Error(got)
+	}
+}
+
+func TestAFloatResultThatIsNotANumberIsNull(t *testing.T) {
+	for datatype, want := range map[string]string{"FP32": "[null,1]", "FP64": "[null,1]", "INT64": "[0,1]"} {
+		card := &Card{Outputs: []Port{{Datatype: datatype, Shape: []int{2}, Codes: 2, Stages: []Stage{{Op: "Div", In: []int{0, 0}}}}}}
+		got, err := card.Dequantize([]byte{0, 7})[0].MarshalJSON()
+		if err != nil || !strings.Contains(string(got), want) {
+			t.Errorf("got %s (%v), want %s", got, err, want)
+		}
 	}
 }

@@ -16,8 +16,8 @@ type Tensor struct {
 	Name     string
 	Shape    []int
 	Datatype string
-	// Data holds the values of every type but BYTES. A BOOL is 0 or 1, and a missing
-	// float, which is null in JSON, is NaN.
+	// Data holds the values of every type but BYTES. A BOOL is 0 or 1. A float that is missing, or a
+	// result that is not a number, is NaN, which is null in JSON.
 	Data []float64
 	// Text holds the values of a BYTES tensor, which must be UTF-8.
 	Text []string

@@ -839,7 +839,8 @@ def output_values(port, codes):
     values = [clamp(float(value), -FLOAT32_MAX, FLOAT32_MAX) for value in values]
     if datatype == "BYTES":
         return [entry(port.get("vocabulary", []), value, "") for value in values]
-    values = [0.0 if math.isnan(value) else (fl(value) if datatype == "FP32" else value) + 0.0 for value in values]
+    nan = None if datatype in ("FP32", "FP64") else 0.0
+    values = [nan if math.isnan(value) else (fl(value) if datatype == "FP32" else value) + 0.0 for value in values]
     if datatype == "BOOL":
         return [bool(value) if value in (0, 1) else value for value in values]
     return [int(value) if datatype not in ("FP32", "FP64") and value.is_integer() else value for value in values]

@@ -606,7 +606,7 @@ components:
         - type: object
           required: [data]
           properties:
-            data: {type: array, items: {nullable: true}, description: "Flat: numbers, booleans or strings. A missing float is null."}
+            data: {type: array, items: {nullable: true}, description: "Flat: numbers, booleans or strings. A missing float is null, and so is a result that is not a number."}
     Request:
       type: object
       required: [model, inputs]

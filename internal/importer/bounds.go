@@ -1,7 +1,7 @@
 package importer
 
-// This file bounds what the verifier computes after a model's last codes. A result has no NaN and a stage doesn't wrap an
-// integer, so a file is refused unless those bounds rule both out.
+// This file bounds what the verifier computes after a model's last codes. The stages that quantize or pick a class don't
+// treat NaN as ONNX Runtime does, and none wraps an integer, so a file is refused unless those bounds rule both out.
 
 import (
 	"cmp"

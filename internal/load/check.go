@@ -41,9 +41,14 @@ func (r *run) check(version receipt.Digest, scores []score) {
 	}
 	for i, codes := range r.Versions[version].Run(inputs) {
 		s := scores[i]
-		if want := s.card.Dequantize(codes); !reflect.DeepEqual(s.result.Outputs, want) {
+		if want := s.card.Dequantize(codes); !sameOutputs(s.result.Outputs, want) {
 			s.record.fate = wrong
 			s.record.err = fmt.Errorf("request %s was proved to give %v, and the model gives %v", s.result.ID, s.result.Outputs, want)
 		}
 	}
+}
+
+// sameOutputs compares the spellings too, since a NaN is not equal to itself.
+func sameOutputs(a, b []receipt.Tensor) bool {
+	return reflect.DeepEqual(a, b) || fmt.Sprintf("%#v", a) == fmt.Sprintf("%#v", b)
 }

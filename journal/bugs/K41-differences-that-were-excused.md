@@ -7,10 +7,10 @@ ONNX Runtime gives 3 by default. So an author could have had one function approv
 epsilon of 0 gave 0 for NaN.
 
 **Fix.** A file is refused if its bias has those two meanings, if an integer after its trees could overflow, or if its epsilon is 0. A request with such a float is refused by a network. `prepare` writes an epsilon of 10^-30, because a norm that is spelled out
-with a lower limit looks to it like one of 0. So a prepared model still gives 0 where its original gave NaN, which is listed under A33.
+with a lower limit looks to it like one of 0. So a prepared model still gives 0 where its original gave NaN, which is listed as A34.
 
 Ties stay as they are. ONNX Runtime breaks them by the order of its float32 sums, which depends on its threads and on what it fuses, so it has no one answer to follow. A request's −0 is still 0.
 
-**Test.** `TestAnIntegerBiasMustBeInItsProductsUnits`, `TestARequestThatNoInt64HoldsIsRefused`, `TestWhatFollowsTreesMustStayANumber` and `TestANormalizationThatCanDivideByZeroIsRefused`.
+**Test.** `TestAnIntegerBiasMustBeInItsProductsUnits`, `TestARequestThatNoInt64HoldsIsRefused`, `TestWhatFollowsTreesIsComputedOrRefused` and `TestANormalizationThatCanDivideByZeroIsRefused`.
 
 **Cost.** The QDQ file that `quantize_static` writes for a `Gemm` with a `beta` is refused. Its QOperator file is still taken.

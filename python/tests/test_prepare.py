@@ -418,6 +418,13 @@ class PrepareTest(unittest.TestCase):
         with self.assertWarnsRegex(UserWarning, "outside the model's range"):
             sliceproof.run(self.out, {"x": np.float32([[-0.5, -0.5]])})
 
+    @known_bug  # known bug A34: prepare writes an epsilon of 1e-30, so such a row gives 0
+    def test_a_row_that_a_normalization_divides_by_zero_is_reported(self):
+        text = "(float[N, 4] x) => (float[N, 4] y) { y = LayerNormalization<epsilon = 0.0>(x, gain) }"
+        self.accurate(self.model(text, gain=np.ones(4, np.float32)), {"x": normal(200, 4)})
+        with self.assertWarnsRegex(UserWarning, "outside the model's range"):
+            sliceproof.run(self.out, {"x": np.zeros((1, 4), np.float32)})
+
     def test_a_negative_index_into_an_activation_counts_from_the_end(self):
         text = "(float[N, 2, 3] x, int64[N, 2, 1] i) => (float[N, 2, K] y) { h = Tanh(x) %s }"
         for node in ("y = GatherElements<axis = 2>(h, i)", "u = ReduceMax(h, last) y = ScatterElements<axis = 2>(h, i, u)"):

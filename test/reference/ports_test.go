@@ -6,11 +6,11 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"reflect"
 	"regexp"
 	"strings"
 	"testing"
@@ -204,7 +204,7 @@ func agreeOnPorts(t *testing.T, r *rand.Rand, cards []*receipt.Card, requests []
 		t.Fatalf("%d answers to %d questions: %v", len(got), len(want), err)
 	}
 	for i, q := range questions {
-		if !reflect.DeepEqual(got[i], want[i]) {
+		if fmt.Sprintf("%#v", got[i]) != fmt.Sprintf("%#v", want[i]) { // so that a NaN equals itself
 			t.Fatalf("for %s\nGo gives     %+v\nPython gives %+v", q, want[i], got[i])
 		}
 	}

@@ -103,7 +103,7 @@ function show({ kind, detail, result, logged }, milliseconds) {
 function facts(result, logged) {
   const row = (name, ...value) => [html("dt", {}, name), html("dd", {}, value)];
   return html("dl", {},
-    result.outputs.map((t) => row(t.name, html("strong", { class: "score" }, t.data.map(t.datatype === "FP32" ? shortest : (v) => ascii(String(v))).join(", ")))),
+    result.outputs.map((t) => row(t.name, html("strong", { class: "score" }, t.data.map(t.datatype === "FP32" ? shortest : (v) => ascii(String(v ?? NaN))).join(", ")))),
     row("Insurer", ascii(result.tenant)),
     row("Request", result.id),
     row("Input", html("code", {}, result.input_commitment), html("div", { class: "quiet small" },
@@ -121,6 +121,7 @@ const ascii = (text) => text.replace(/[^ -~]/g, (c) => `\\u${c.charCodeAt(0).toS
 
 // shortest spells a float32 as the command line does: in the fewest digits that name it.
 function shortest(value) {
+  if (value === null) return NaN;
   for (let digits = 1; digits < 10; digits++) {
     const rounded = Number(value.toPrecision(digits));
     if (Math.fround(rounded) === value) return rounded;

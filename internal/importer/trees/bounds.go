@@ -1,10 +1,9 @@
 package trees
 
-// This file bounds what follows the trees. No request can be refused there, and a result has no NaN, so a file is refused
-// if the bounds allow a root or a logarithm of a negative number, or an integer that overflows.
+// This file bounds what follows the trees. No request can be refused there, so a file is refused if the bounds allow an
+// integer that overflows.
 
 import (
-	"errors"
 	"math"
 	"slices"
 )
@@ -90,15 +89,4 @@ func (s *scalar) bound(in []interval) (y interval) {
 	}
 	y.nan = y.nan || slices.ContainsFunc(in, func(v interval) bool { return v.nan })
 	return y
-}
-
-// checkNumbers returns an error if some results of the trees may be NaN for one of the reasons that an interval notes.
-func (im *importer) checkNumbers(results []*scalar) error {
-	suspect := slices.ContainsFunc(below(results, func(s *scalar) bool { return s.choice != nil }), func(s *scalar) bool {
-		return s.choice == nil && (s.op == "Sqrt" || s.op == "Log" || s.isConstant() && math.IsNaN(s.values[0]))
-	})
-	if suspect && slices.ContainsFunc(results, func(s *scalar) bool { return im.bound(s).nan }) {
-		return errors.New("it can be NaN: after the trees, clip what goes into Log, Sqrt and Pow")
-	}
-	return nil
 }

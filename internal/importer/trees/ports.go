@@ -160,9 +160,6 @@ func (im *importer) finish(outputs []onnx.Value) (*model.Model, error) {
 	for i, v := range outputs {
 		var err error
 		ports[i], results[i], err = im.outputPort(v.Name, sums)
-		if err == nil {
-			err = im.checkNumbers(im.values[v.Name].at)
-		}
 		if err != nil {
 			return nil, fmt.Errorf("output %.80q: %w", v.Name, err)
 		}

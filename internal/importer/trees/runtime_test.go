@@ -104,6 +104,9 @@ func load(t testing.TB, file []byte) (*model.Model, *receipt.Card, error) {
 	return m, card, nil
 }
 
+// infinite stands for an infinity in ONNX Runtime's answers.
+const infinite = math.MaxFloat64
+
 // compare returns how many requests' outputs are not ONNX Runtime's, and says how the first differs. Floats may
 // be 0.00002 apart, times the largest of that output if that is over 1. Any other value must be equal.
 func compare(t *testing.T, m *model.Model, card *receipt.Card, answers []answer) (wrong int, first string) {
@@ -111,7 +114,7 @@ func compare(t *testing.T, m *model.Model, card *receipt.Card, answers []answer)
 	for _, a := range answers {
 		for _, y := range a.Outputs {
 			for _, v := range y.Data {
-				if math.Abs(v) > largest[y.Name] {
+				if math.Abs(v) > largest[y.Name] && math.Abs(v) != infinite {
 					largest[y.Name] = math.Abs(v)
 				}
 			}
@@ -123,8 +126,9 @@ func compare(t *testing.T, m *model.Model, card *receipt.Card, answers []answer)
 			if distance < 2e-5 {
 				worst = max(worst, distance)
 			}
-			// A card gives a finite number for NaN and for an infinity.
-			return a == b || math.IsNaN(b) || distance < 2e-5 && strings.HasPrefix(got.Datatype, "FP")
+			// A card gives the greatest float32 for an infinity.
+			return a == b || math.IsNaN(a) && math.IsNaN(b) || math.Abs(b) == infinite && a == math.Copysign(math.MaxFloat32, b) ||
+				distance < 2e-5 && strings.HasPrefix(got.Datatype, "FP")
 		}
 		return got.Name == want.Name && got.Datatype == want.Datatype && slices.Equal(got.Shape, want.Shape) &&
 			slices.Equal(got.Text, want.Text) && slices.EqualFunc(got.Data, want.Data, near)

@@ -52,10 +52,17 @@ def draw(random, dtype, column, numbers, strings, thresholds, hard):
     return random.choice([v, v, np.nextafter(v, largest), np.nextafter(v, -largest)])
 
 
+def in_json(v):
+    """JSON has null for NaN, and the greatest double stands for an infinity."""
+    if not isinstance(v, float):
+        return v
+    return None if np.isnan(v) else float(np.nan_to_num(v))
+
+
 def tensor(name, array):
     if isinstance(array, list):  # a ZipMap's, whose keys ONNX Runtime sorts
         return {"name": name, "shape": [len(array), len(array[0])], "datatype": "MAPS", "data": [[str(k), v] for m in array for k, v in m.items()]}
-    data = [None if isinstance(v, float) and not np.isfinite(v) else v for v in array.ravel().tolist()]
+    data = [in_json(v) for v in array.ravel().tolist()]
     return {"name": name, "shape": array.shape, "datatype": DATATYPES.get(array.dtype.str[1:], "BYTES"), "data": data}
 
 
@@ -64,7 +71,7 @@ def in_order_of_labels(graph, t):
         node = next(n for n in graph.node if n.op_type == "ZipMap" and t["name"] in n.output)
         labels = [v.decode() if isinstance(v, bytes) else str(v) for v in helper.get_attribute_value(node.attribute[0])]
         values = dict(t["data"])
-        t.update(datatype="FP32", data=[values[label] if np.isfinite(values[label]) else None for label in labels])
+        t.update(datatype="FP32", data=[in_json(values[label]) for label in labels])
     return t
 
 
