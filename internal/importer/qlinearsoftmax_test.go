@@ -2,7 +2,10 @@ package importer
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
+	"math"
+	"math/bits"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -10,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/tensor"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
@@ -80,7 +85,7 @@ func TestAnInnerQLinearSoftmaxIsAsExactAsFloat32(t *testing.T) {
 
 // Soundness rests on the bounds that fineSoftmax states, so they are tried on the rows that come nearest to them.
 func TestAnInnerQLinearSoftmaxKeepsItsBounds(t *testing.T) {
-	for _, n := range []int{1, 2, 3, 64, 1000, longestFineRow} {
+	for _, n := range []int{1, 2, 3, 64, 511, 1000, longestFineRow} { // 511 equal scores are each rounded from 0.501 to 1
 		for _, scale := range []float64{1e-7, 0.003, 0.1, 2} {
 			var g testGraph
 			s, z, unit := g.float(scale), g.tensor(onnx.Uint8, nil, 0), g.float(1.0/256)
@@ -94,6 +99,44 @@ func TestAnInnerQLinearSoftmaxKeepsItsBounds(t *testing.T) {
 			if err := mustImport(t, g.file(mean)).CheckRanges(requests); err != nil {
 				t.Errorf("in rows of %d at the scale %v: %v", n, scale, err)
 			}
+		}
+	}
+}
+
+// fineLog rises along each of its lines, so the lines' ends come nearest to its bounds. This tries them all, and the middles,
+// where a line is furthest from the curve. The bound on a row's total needs the result to be within 2^-20 of the logarithm.
+func TestAFineLogarithmKeepsItsBoundsOnEveryLine(t *testing.T) {
+	const one = model.MaxSpread / longestFineRow
+	var b model.Builder
+	var in []model.TensorID
+	var terms []tensor.Term
+	for i := range 4 {
+		in = append(in, b.Input(1))
+		terms = append(terms, tensor.Times(1<<(8*i), b.Whole(in[i])))
+	}
+	y := fineLog(&b, b.BoundedSum(tensor.Range{Lo: one, Hi: model.MaxSpread}, tensor.Shape{1}, terms...), one)
+	digits := make([]model.TensorID, 4)
+	for i := range digits {
+		y, digits[i] = b.DivMod(y, 256)
+	}
+	m, err := b.Finish(in, digits)
+	if err != nil {
+		t.Fatal(err)
+	}
+	requests := [][]byte{binary.LittleEndian.AppendUint32(nil, model.MaxSpread)}
+	for first, gap := uint32(one), uint32(0); first < model.MaxSpread; first += gap {
+		gap = 1 << (bits.Len32(first) - 12)
+		for _, x := range []uint32{first, first + gap/2, first + gap - 1} {
+			requests = append(requests, binary.LittleEndian.AppendUint32(nil, x))
+		}
+	}
+	if err := m.CheckRanges(requests); err != nil {
+		t.Fatal(err)
+	}
+	for k, codes := range m.Run(requests) {
+		x, got := binary.LittleEndian.Uint32(requests[k]), binary.LittleEndian.Uint32(codes)
+		if want := math.Log(float64(x) / one); math.Abs(float64(got)/fineStepsPerNat-want) >= 0x1p-20 {
+			t.Fatalf("%d gives %d, and not %.1f", x, got, want*fineStepsPerNat)
 		}
 	}
 }
