@@ -106,6 +106,9 @@ func (im *importer) afford(bytes int) error {
 	return nil
 }
 
+// tableBytes is about what a table for each of some channels takes, with the function that remembers it.
+func tableBytes(channels int, rows int64) int { return channels * (160 + 4*int(rows)) }
+
 // pickBytes bounds what picking so many elements of a value adds: an order for each leaf of its program, or a constant's data.
 func pickBytes(v value, elements int) int {
 	x, ok := v.(*activation)

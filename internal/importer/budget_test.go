@@ -92,6 +92,19 @@ func TestASmallFileCannotAskForMuchMemory(t *testing.T) {
 			}
 			return g.fake(corner(g, transposed(g, g.node("Expand", x, g.ints(1, side*side/2, 2)))), 1)
 		},
+		"many operands of one node": func(g *testGraph) string {
+			row := g.node("Range", g.float(0), g.float(side), g.float(1))
+			operands := []string{g.fake(g.input(onnx.Float, 1, 1, 1), 0.05), g.node("Reshape", row, g.ints(1, side, 1))}
+			for range 60 {
+				operands = append(operands, row)
+			}
+			return g.fake(corner(g, g.node("Max", operands...)), 0.05)
+		},
+		"a table for each of many channels": func(g *testGraph) string {
+			x := g.node("Expand", g.fake(g.input(onnx.Float, 1, 1), 0.05), g.ints(1, 1<<23))
+			x = g.node("Add", x, g.node("Range", g.float(0), g.float(1<<23), g.float(1)))
+			return g.with("Concat", map[string]any{"axis": 1}, g.columns(g.fake(x, 0.1), 0, 1), g.columns(g.fake(x, 0.2), 0, 1))
+		},
 		"many constants": func(g *testGraph) string {
 			x := g.fake(g.input(onnx.Float, 1, 1, 1), 0.05)
 			for range 40 {

@@ -79,6 +79,10 @@ func variadic(name string) func(*importer, *onnx.Node, []value) (value, error) {
 			if v != nil && err == nil {
 				y, err = im.call(name, n, y, v)
 			}
+			if x, ok := y.(*activation); ok && err == nil { // which keeps each operand so far, at the result's size
+				im.budget.keep(x)
+				err = im.afford(0)
+			}
 		}
 		return y, err
 	}

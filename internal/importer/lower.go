@@ -191,6 +191,9 @@ func (im *importer) emitTable(d derivation) model.TensorID {
 	}
 	if y != d.of {
 		im.derived[y] = d.remembered(im.b.Range(d.of))
+		if d.channels > 1 { // The builder may have merged the channels' tables, and those that are remembered stay apart.
+			im.budget.left -= tableBytes(d.channels, im.b.Range(d.of).Len())
+		}
 	}
 	return y
 }
@@ -199,6 +202,9 @@ func (im *importer) emitTable(d derivation) model.TensorID {
 func (im *importer) emitFunction(p *program, x model.TensorID, examples []int, q quantization) (model.TensorID, error) {
 	rows := im.b.Range(x).Len()
 	if rows <= 1<<9 || p.sources[0].kind == held && rows <= 1<<17 && rows*int64(len(examples)) <= maxTableCells {
+		if err := im.afford(2 * tableBytes(len(examples), rows)); err != nil {
+			return x, err
+		}
 		return im.emitTable(derivation{x, len(examples), func(c int, v int32) int32 {
 			return q.quantize(p.run(at(examples, c), [2]int32{v}))
 		}}), nil
