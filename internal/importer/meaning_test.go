@@ -264,3 +264,37 @@ func TestZeroOverZeroAfterTreesIsNotANumber(t *testing.T) {
 		return g.node("Div", sum, sum)
 	}, []float64{0, 0}, "[NaN]"}})
 }
+
+// No request can be refused after the trees, so the file is, if ONNX Runtime could refuse one there or has no one answer.
+func TestWhatWouldRefuseARequestAfterTreesRefusesTheFile(t *testing.T) {
+	with := func(f func(g *testGraph, sum string) string, want string) meaning {
+		return meaning{func(g *testGraph) string { return f(g, g.twoTrees()) }, []float64{0, 1}, want}
+	}
+	greatest := func(f func(g *testGraph, x string) string, want string) meaning {
+		return with(func(g *testGraph, x string) string {
+			return g.node("ReduceMax", g.with("Concat", map[string]any{"axis": 1}, x, f(g, x)))
+		}, want)
+	}
+	picked := func(table ...float64) func(g *testGraph, x string) string {
+		return func(g *testGraph, x string) string {
+			return g.node("Gather", g.tensor(onnx.Float, []int{len(table)}, table...), g.cast(x, onnx.Int64))
+		}
+	}
+	const refused = "after the trees"
+	checkMeanings(t, map[string]meaning{
+		"the greatest of numbers":    greatest(func(g *testGraph, x string) string { return g.node("Neg", x) }, "[1.00]"),
+		"of a root":                  greatest(func(g *testGraph, x string) string { return g.node("Sqrt", x) }, refused),
+		"of zero over zero":          greatest(func(g *testGraph, x string) string { return g.node("Div", x, x) }, refused),
+		"an index in its table":      with(picked(5, 6), "[6.00]"),
+		"an index that can leave it": with(picked(5), refused),
+		"an int32 over zero": with(func(g *testGraph, x string) string {
+			return g.node("Div", g.tensor(onnx.Int32, nil, 6), g.cast(x, onnx.Int32))
+		}, "the file is refused"),
+	})
+}
+
+func TestAnyPowerOfOneIsOne(t *testing.T) {
+	checkMeanings(t, map[string]meaning{"a missing one": {func(g *testGraph) string {
+		return g.isPositive(g.node("Pow", g.float(1), g.input(onnx.Float, 1, 1)))
+	}, []float64{nan}, "[1.00]"}})
+}

@@ -100,8 +100,8 @@ func (x *activation) plusIntegers(v value) *expr {
 }
 
 var errBiasInDoubt = errors.New("its int32 bias has a zero point, or a scale that is not its input's times its weights', and ONNX Runtime " +
-	"heeds those only if it doesn't fuse the node. quantize_static writes that for a Gemm whose beta is not 1: " +
-	"multiply beta into the bias first, or " + prepareAdvice)
+	"heeds those only if it doesn't fuse the node. quantize_static writes that for a Gemm whose beta is not 1, and for a bias that two layers share: " +
+	"multiply beta into the bias first, give each layer its own, or " + prepareAdvice)
 
 // biasIsInDoubt reports whether x is a product, and v an int32 bias whose integers would mean something else in the
 // accumulators' units. That is how ONNX Runtime's fused kernels take them, unless a Gemm has an alpha.

@@ -11,7 +11,12 @@ This bug is partly fixed.
 What is left is 5 values in 2,097,152 in rows of 8, each by one step. ONNX Runtime rounds to float32 after each addition, in the row's order, and those roundings decide a value that is all but a tie. To follow it we would
 have to prove a float addition for each value, one after another, and we did not build that. A last softmax is computed in float64, so it can differ in the same way.
 
-**Test.** `TestAnInnerQLinearSoftmaxIsAsExactAsFloat32` compares with ONNX Runtime, and `TestAnInnerQLinearSoftmaxKeepsItsBounds` attacks the bounds that soundness rests on. `TestPreparedModels` now proves such a
+An independent review found that exact ties are not so rare with another scale than `quantize_static`'s. With 1/255, each of four equal scores is 63.5 steps, and every such row gives 63 where ONNX Runtime gives 64.
+
+That review also checked the four bounds, and they hold for every input. The powers add up to between 4096·E and 4096·n·E, since the greatest score's is exactly 4096·E. `first` and `slope` are monotone integer functions, so their steps are exact,
+and the bounds on `rest` and `rise` follow. The row's total follows from the logarithm's error, which a test now measures on each of its lines. Two of the bounds could be tightened without any test failing, and now can't.
+
+**Test.** `TestAnInnerQLinearSoftmaxIsAsExactAsFloat32` compares with ONNX Runtime, and `TestAnInnerQLinearSoftmaxKeepsItsBounds` and `TestAFineLogarithmKeepsItsBoundsOnEveryLine` attack the bounds that soundness rests on. `TestPreparedModels` now proves such a
 transformer. `TestAnInnerQLinearSoftmaxIsONNXRuntimesInEveryBit` is expected to fail.
 
 **Cost.** Each value pays for two more table lookups, and each row for two more step functions and two divisions. We did not time that. Such models get other commitments, and a row of more than 2^14 values is refused.

@@ -122,7 +122,7 @@ func numeric(f function) operator {
 			y.at = each(y.at, func(v *scalar) *scalar { return c.do("Trunc", v) })
 			fallthrough
 		case "Add", "Sub", "Abs", "Neg": // A cast can give -2^63, which has no opposite.
-			if typ == onnx.Int64 {
+			if typ == onnx.Int64 || n.Op == "Div" && !allConstant(in[1].at) { // a divisor can be 0
 				err = im.requireBelow(exactIntegers, y)
 			}
 		case "Pow":

@@ -1,7 +1,7 @@
 package trees
 
-// This file bounds what follows the trees. No request can be refused there, so a file is refused if the bounds allow an
-// integer that overflows.
+// This file bounds what follows the trees. No request can be refused there, so a file is refused if the bounds allow one
+// that the card would have refused before the trees, such as one for which an integer overflows.
 
 import (
 	"math"
@@ -11,13 +11,17 @@ import (
 // An interval holds every number that a scalar can be.
 type interval struct {
 	lo, hi float64
-	nan    bool // whether a root, a logarithm or a power may have made it NaN
+	nan    bool // whether it may be NaN too
 }
 
-// hull returns the least interval that holds some numbers, or that of all numbers if one is NaN.
+func (v interval) hasZero() bool { return v.lo <= 0 && 0 <= v.hi }
+
+func (v interval) hasInfinity() bool { return math.IsInf(v.lo, 0) || math.IsInf(v.hi, 0) }
+
+// hull returns the least interval that holds some numbers, or that of all numbers and NaN if one is NaN.
 func hull(values ...float64) interval {
 	if slices.ContainsFunc(values, math.IsNaN) {
-		return interval{lo: math.Inf(-1), hi: math.Inf(1)}
+		return interval{lo: math.Inf(-1), hi: math.Inf(1), nan: true}
 	}
 	return interval{lo: slices.Min(values), hi: slices.Max(values)}
 }
@@ -29,7 +33,6 @@ func (im *importer) bound(root *scalar) interval {
 		case im.bounds[s] != nil:
 		case s.isConstant():
 			im.bounds[s] = new(hull(s.values...))
-			im.bounds[s].nan = math.IsNaN(s.values[0])
 		case s.choice != nil:
 			im.bounds[s] = new(hull(im.tabulate(s)...))
 		default:
@@ -52,6 +55,7 @@ func (s *scalar) bound(in []interval) (y interval) {
 		return at([]float64{x.lo, x.lo, x.hi, x.hi}, []float64{last.lo, last.hi, last.lo, last.hi})
 	}
 	nearestZero := min(max(0, x.lo), x.hi)
+	nan := slices.ContainsFunc(in, func(v interval) bool { return v.nan })
 	switch s.op {
 	case "Where":
 		switch {
@@ -63,30 +67,36 @@ func (s *scalar) bound(in []interval) (y interval) {
 		}
 		y = hull(in[1].lo, in[1].hi, last.lo, last.hi)
 	case "Label":
-		y = hull(append([]float64{0}, s.values...)...)
+		return hull(append([]float64{0}, s.values...)...)
 	case "Find", "ArgMax":
-		y = hull(0, float64(max(len(s.values), len(in)-1)))
-	case "Equal":
-		y = hull(0, 1)
-		if x.lo == x.hi && last.lo == last.hi {
-			y = corners()
+		return hull(0, float64(max(len(s.values), len(in)-1)))
+	case "Equal", "Less":
+		switch {
+		case nan:
+		case s.op == "Less" || x.lo == x.hi && last.lo == last.hi:
+			return corners()
+		case s.args[0] == s.args[1]:
+			return hull(1)
 		}
+		return hull(0, 1)
 	case "Sum":
 		y = at(each(in, func(v interval) []float64 { return []float64{v.lo, v.hi} })...)
-	case "Add", "Sub", "Mul", "Div", "Max", "Min", "Less":
+		y.nan = y.nan || math.IsInf(y.lo, -1) && math.IsInf(y.hi, 1)
+	case "Add", "Sub", "Mul", "Div", "Max", "Min":
 		y = corners()
 		switch {
 		case s.op == "Mul" && s.args[0] == s.args[1]:
 			y = at([]float64{x.lo, x.hi, nearestZero}, []float64{x.lo, x.hi, nearestZero})
+		case s.op == "Mul" && (x.hasZero() && last.hasInfinity() || last.hasZero() && x.hasInfinity()):
+			y = hull(math.NaN())
 		case s.op == "Div" && x.lo >= 0 && last.lo >= 0 && (last.lo == 0 || y.lo < 0):
-			y = hull(0, math.Inf(1))
-		case s.op == "Div" && last.lo <= 0 && 0 <= last.hi:
+			y = interval{0, math.Inf(1), y.nan}
+		case s.op == "Div" && last.hasZero():
 			y = hull(math.NaN())
 		}
 	default: // a stage of one operand, which is monotone on each side of zero
 		y = at([]float64{x.lo, x.hi, nearestZero})
-		y.nan = (s.op == "Sqrt" || s.op == "Log") && x.lo < 0
 	}
-	y.nan = y.nan || slices.ContainsFunc(in, func(v interval) bool { return v.nan })
+	y.nan = y.nan || nan
 	return y
 }

@@ -80,10 +80,14 @@ func (im *importer) binarizer(n *onnx.Node, in []*value) (*value, error) {
 	}), nil
 }
 
-// refuseIf makes the card refuse the requests for which a condition is 1.
+// refuseIf makes the card refuse the requests for which a condition is 1. After the trees it can't, so there the node
+// is refused unless bounds show that the condition is always 0.
 func (im *importer) refuseIf(condition *scalar) {
-	if condition.reads == fromInputs {
+	switch {
+	case condition.reads == fromInputs:
 		im.unknown = append(im.unknown, condition)
+	case condition.reads&fromInputs == 0 && im.bound(condition).hi != 0:
+		im.inDoubt = true
 	}
 }
 

@@ -271,7 +271,12 @@ func (c calculator) pow(x, y *scalar) *scalar {
 	sign := wide.do("Where", wide.do("Equal", half, wide.do("Floor", half)), c.constant(1), c.constant(-1))
 	sign = wide.do("Where", wide.do("Equal", y, wide.do("Floor", y)), sign, c.constant(math.NaN()))
 	sign = wide.do("Where", wide.with("Less", x, 0), sign, c.constant(1))
-	power := wide.do("Mul", wide.exp(wide.do("Mul", y, wide.do("Log", wide.do("Abs", x)))), sign)
+	log := wide.do("Log", wide.do("Abs", x))
+	exponent := wide.do("Mul", y, log)
+	if !y.isConstant() || math.IsNaN(y.values[0]) || math.IsInf(y.values[0], 0) { // 1 to the power of NaN or an infinity is 1
+		exponent = wide.do("Where", wide.not(log), c.constant(0), exponent)
+	}
+	power := wide.do("Mul", wide.exp(exponent), sign)
 	return c.do("Where", wide.not(y), c.constant(1), c.do("Copy", power))
 }
 

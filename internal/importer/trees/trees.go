@@ -57,6 +57,7 @@ type importer struct {
 	// unknown lists scalars that are 1 for a request that ONNX Runtime would refuse, or that we could not follow it on, and otherwise 0.
 	unknown    []*scalar
 	bounds     map[*scalar]*interval // of those after the trees, as far as they were needed
+	inDoubt    bool                  // whether the node at hand could meet such a request after the trees
 	parameters int
 	work       int
 }
@@ -78,6 +79,9 @@ func (im *importer) spend(work int) {
 		panic(errTooLarge)
 	}
 }
+
+var errInDoubt = errors.New("after the trees it could be given NaN, or an index or a category that it doesn't have: " +
+	"clip that index, or what goes into Log, Sqrt, Pow and Div")
 
 // ErrRefused is Import's error after it has refused some nodes.
 var ErrRefused = errors.New("some nodes are not supported")
@@ -106,7 +110,12 @@ func Import(g *onnx.Graph, refuse func(*onnx.Node, error)) (m *model.Model, err 
 		im.values[t.Name] = im.constantOf(t)
 	}
 	for _, n := range g.Nodes {
-		if reason := im.evaluate(n); reason != nil {
+		im.inDoubt = false
+		reason := im.evaluate(n)
+		if reason == nil && im.inDoubt {
+			reason = errInDoubt
+		}
+		if reason != nil {
 			refuse(n, reason)
 			err = ErrRefused
 		}
