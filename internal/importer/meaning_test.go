@@ -287,6 +287,10 @@ func TestWhatWouldRefuseARequestAfterTreesRefusesTheFile(t *testing.T) {
 		"of zero over zero":          greatest(func(g *testGraph, x string) string { return g.node("Div", x, x) }, refused),
 		"an index in its table":      with(picked(5, 6), "[6.00]"),
 		"an index that can leave it": with(picked(5), refused),
+		"a class that has no label": with(func(g *testGraph, x string) string {
+			class := g.with("ArgMax", map[string]any{"axis": 1}, g.with("Concat", map[string]any{"axis": 1}, x, g.node("Neg", x)))
+			return g.node("Gather", g.ints(7), class)
+		}, refused),
 		"an int32 over zero": with(func(g *testGraph, x string) string {
 			return g.node("Div", g.tensor(onnx.Int32, nil, 6), g.cast(x, onnx.Int32))
 		}, "the file is refused"),

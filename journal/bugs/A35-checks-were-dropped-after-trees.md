@@ -1,6 +1,6 @@
 # A35: a check that refuses a request was dropped after the trees
 
-**How it showed.** An independent review picked from a table by a sum of trees. An index outside the table gave one of its rows, where ONNX Runtime refuses the request. `ReduceMax` of a NaN after the trees was not always ONNX Runtime's,
+**How it showed.** An independent review picked from a table by a sum of trees. An index outside the table gave one of its rows, where ONNX Runtime refuses the request, and a class of an `ArgMax` that had no label gave 0. `ReduceMax` of a NaN after the trees was not always ONNX Runtime's,
 and an int32 could be divided by 0.
 
 **Cause.** Before the trees, the card refuses such requests. After them it can't, and `refuseIf` then did nothing. The fix of K41 had mended that for overflows alone. An int32's divisor had no check on either side.

@@ -203,7 +203,7 @@ func (im *importer) gather(x, indices *value, axis int) (*value, error) {
 	dims := slices.Concat(x.dims[:axis], indices.dims, x.dims[axis+1:])
 	return im.build(x.typ, dims, func(i int) *scalar {
 		index, line := indices.at[i/inner%len(indices.at)], x.at[i/inner/len(indices.at)*rows*inner+i%inner:]
-		if index.op != "ArgMax" { // which is always in range
+		if index.op != "ArgMax" || len(index.args) > rows { // or else it is always in range
 			im.refuseIf(c.not(c.do("Min", c.do("Less", c.constant(float64(-rows-1)), index), c.with("Less", index, float64(rows)))))
 			index = c.do("Where", c.with("Less", index, 0), c.with("Add", index, float64(rows)), index)
 		}
