@@ -144,3 +144,15 @@ func TestASmallFileCannotAskForMuchMemory(t *testing.T) {
 		}
 	}
 }
+
+// Each value that a file with trees computes takes some hundreds of bytes, and three million would take about a gigabyte.
+func TestASmallFileWithTreesCannotComputeMillionsOfValues(t *testing.T) {
+	var g testGraph
+	x := g.input(onnx.Float, 1, 1<<19)
+	for range 5 {
+		x = g.node("Exp", x)
+	}
+	if _, err := Import(g.file(g.isPositive(g.columns(x, 0, 1)))); err == nil || !strings.Contains(err.Error(), "too large") {
+		t.Error(err)
+	}
+}

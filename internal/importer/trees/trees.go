@@ -65,7 +65,7 @@ type importer struct {
 // These bound the memory and the time that a file can take.
 const (
 	maxElements = 1 << 20 // of one value
-	maxScalars  = 1 << 22
+	maxScalars  = 1 << 21
 	maxWork     = 1 << 29
 )
 
