@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -201,7 +200,6 @@ func (h *harness) start() *front {
 func (h *harness) startOn(l net.Listener) *front {
 	g := h.newGateway()
 	ctx, cancel := context.WithCancel(context.Background())
-	_, noFile := os.Stat(g.tokens.Path())
 	done := make(chan error)
 	go func() { done <- g.serve(ctx, l, nil) }()
 	f := &front{gateway: g, h: h, addr: l.Addr().String(), stop: sync.OnceFunc(func() {
@@ -211,8 +209,8 @@ func (h *harness) startOn(l net.Listener) *front {
 		}
 	})}
 	h.t.Cleanup(f.stop)
-	// With no file of tokens it rightly answers 503 until the stores have answered, which on a busy disk takes seconds.
-	if noFile != nil && h.AllRunning() {
+	// It rightly answers tenants with 503 until a store has answered, which on a busy disk takes seconds.
+	if h.AllRunning() {
 		until(g.tokens.Heard)
 	}
 	return f
