@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/intake"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
@@ -57,6 +59,101 @@ func TestACallThatWasOneRequestIsNotSplitWhenItIsSentAgain(t *testing.T) {
 	h.activate(2)
 	h.network.busy.Store(true)
 	g.call(alice, inferFraud, body).is(200, first.body)
+}
+
+// overtakenStores let something happen just after the first read of one ID.
+type overtakenStores struct {
+	store.Store
+	id   string
+	then func()
+}
+
+func overtaken(stores store.Store, id string, then func()) store.Store {
+	return overtakenStores{stores, id, sync.OnceFunc(then)}
+}
+
+func (s overtakenStores) Read(ctx context.Context, key store.Key) (store.Status, error) {
+	status, err := s.Store.Read(ctx, key)
+	if key.ID == s.id {
+		s.then()
+	}
+	return status, err
+}
+
+// The first attempt may still be on its way to the stores, through another gateway, when the second looks for it.
+func TestACallThatIsOvertakenByItselfAndASwitchIsNotScoredTwice(t *testing.T) {
+	h := newHarness(t)
+	g, other := h.start(), h.start()
+	whole := h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{2, 2}, Scale: 0.5}, nil)
+	body := rowsCall("a", 2, "[1, 2, 3, 4]")
+	var first reply
+	g.handlers.inference.Intake.Stores = overtaken(h.stores, "a", func() {
+		waiting := other.begin(inferFraud, body)
+		h.finish(whole, nil, "a")
+		first = <-waiting
+		h.activate(2)
+		h.network.busy.Store(true)
+	})
+	again := g.call(alice, inferFraud, body)
+	again.is(200, first.is(200).body)
+}
+
+func TestACallThatWasOneRequestIsNotMistakenForALaterRow(t *testing.T) {
+	h := newHarness(t)
+	g, whole := h.start(), h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{2, 2}, Scale: 0.5}, nil)
+	body := rowsCall("a", 2, "[1, 2, 3, 4]")
+	waiting := g.begin(inferFraud, body)
+	h.finish(whole, nil, "a")
+	first := (<-waiting).is(200)
+	h.activate(2)
+	g.call(alice, "PUT /v1/requests/a.0", claim("9, 9")).is(202)
+	g.call(alice, inferFraud, body).is(200, first.body)
+}
+
+func TestACallWithNoRoomIsNotBusyIfAnyOfItsRowsIsKnown(t *testing.T) {
+	const width = 20000
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(width)
+	values := strings.Repeat("1,", width-1) + "1"
+	g.call(alice, "PUT /v1/requests/a.1", claim(values)).is(202)
+	g.exhaust(alice, quota.Submission).Grow(-300_000, quota.Submission) // for the body, and not for its values
+	g.call(alice, inferFraud, fmt.Sprintf(`{"id":"a","inputs":[{"name":"x","shape":[2,%d],"datatype":"FP32","data":[%s,%[2]s]}]}`, width, values)).is(503)
+}
+
+// integers has the shape of activate(2), and refuses a fraction.
+var integers = receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{1, 2}, Readings: []receipt.Reading{{}}}
+
+func TestRowsThatStandAreNotCalledMalformed(t *testing.T) {
+	h := newHarness(t)
+	g, strict := h.start(), h.activatePorts(integers, nil)
+	body := rowsCall("a", 2, "[1, 2, 3, 4.5]")
+	g.call(alice, "PUT /v1/requests/a.0", claim("1, 2")).is(202) // as a call leaves it that a switch overtook
+	h.finish(strict, nil, "a.0")
+	g.call(alice, inferFraud, body).is(409, "a.0", "row 1")
+
+	lenient := h.activate(2)
+	waiting := g.begin(inferFraud, body)
+	h.finish(lenient, nil, "a.1")
+	first := (<-waiting).is(200)
+	h.activatePorts(integers, nil)
+	g.call(alice, inferFraud, body).is(200, first.body)
+}
+
+func TestRowsThatStandAreNotCalledTooMany(t *testing.T) {
+	h := newHarness(t)
+	g := h.start()
+	h.activatePorts(integers, []receipt.Port{{Name: "y", Datatype: "UINT8", Shape: []int{1, limit.MaxOutputs}}})
+	g.call(alice, inferFraud, rowsCall("a", 2, "[1, 2, 3, 4]")).is(413)
+	g.call(alice, "PUT /v1/requests/a.0", claim("1, 2")).is(202) // as a call leaves it that a switch overtook
+	g.call(alice, inferFraud, rowsCall("a", 2, "[1, 2, 3, 4]")).is(409, "a.0")
+}
+
+func TestEveryRowIsCheckedByTheVersionThatIsGivenRoom(t *testing.T) {
+	h := newHarness(t)
+	g, _ := h.start(), h.activate(2)
+	g.handlers.inference.Intake.Stores = overtaken(h.stores, "a.1", func() { h.activatePorts(integers, nil) })
+	g.call(alice, inferFraud, rowsCall("a", 2, "[1, 2, 3, 4.5]")).is(400, "row 1")
+	h.noneRecorded("a.0", "a.1")
 }
 
 func TestRowsAreAcceptedAllOrNone(t *testing.T) {

@@ -6,6 +6,9 @@
 
 **Fix.** It also looks up the call's own ID. If that was accepted with the same values, the call is that request.
 
-**Test.** `TestACallThatWasOneRequestIsNotSplitWhenItIsSentAgain`.
+An independent review broke that fix in two ways. The IDs were read before the catalog, so a first attempt and a switch could both fall between the two, and the call was again split or told busy. Now the IDs are read again unless the version has been active since before they were read.
+And a later, unrelated request `a.0` made the call a 409. Now the first row counts before the call's own ID only if it has the call's values.
 
-**Cost.** One more read of the stores for a new call of several rows.
+**Test.** `TestACallThatWasOneRequestIsNotSplitWhenItIsSentAgain`, `TestACallThatIsOvertakenByItselfAndASwitchIsNotScoredTwice` and `TestACallThatWasOneRequestIsNotMistakenForALaterRow`.
+
+**Cost.** One more read of the stores for a new call of several rows, and three more just after a start or a switch.

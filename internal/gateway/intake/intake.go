@@ -66,6 +66,7 @@ type Submission struct {
 	request *receipt.Request // nil once its values have been let go
 	charge  *quota.Charge    // for request
 	unpaid  bool             // whether the charge had no room to grow to that
+	rows    int              // that an infer call may be divided into, or 0
 
 	// A row of several is looked up, and given its room, before any of them is recorded.
 	known     store.Status

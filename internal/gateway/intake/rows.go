@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -14,18 +13,19 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// Rows returns a submission for each row of s, with the IDs "ID.0", "ID.1" and so on, once all are
-// known to be well formed. They are paid for by s's charge, which the caller must release. If s is one
+// Rows returns a submission for each row of s, with the IDs "ID.0", "ID.1" and so on.
+// They are paid for by s's charge, which the caller must release. If s is one
 // request, Rows returns just s. outputs is how many values each row's result will have.
 func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, outputs int, _ error) {
 	n := leadingDimension(s.request)
 	if n < 2 {
 		return []*Submission{s}, 0, nil
 	}
+	s.rows = n
 	if s.Crowded {
 		return nil, 0, in.RefuseCall(ctx, s)
 	}
-	card, err := in.cardOfRows(ctx, s)
+	card, resent, err := in.cardOfRows(ctx, s)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -38,7 +38,11 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 		outputs += p.Width()
 	}
 	if most := min(limit.MaxRows, max(1, limit.MaxOutputs/max(outputs, 1))); n > most {
-		return nil, 0, problem.New(http.StatusRequestEntityTooLarge, "inputs: %d rows, and one call takes at most %d", n, most)
+		refusal := problem.New(http.StatusRequestEntityTooLarge, "inputs: %d rows, and one call takes at most %d", n, most)
+		if resent {
+			refusal = partly(s.header.Key.ID, 0, refusal)
+		}
+		return nil, 0, refusal
 	}
 	const perRow, perTensor = 1024, 128
 	if !s.charge.Grow(n*(perRow+perTensor*len(s.request.Inputs)), quota.Submission) {
@@ -46,11 +50,7 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 	}
 	for i := range n {
 		r := row(s.request, i, n)
-		err := receipt.CheckID(r.ID)
-		if err == nil {
-			_, err = card.Quantize(r)
-		}
-		if err != nil {
+		if err := receipt.CheckID(r.ID); err != nil {
 			return nil, 0, problem.Malformed(fmt.Errorf("row %d: %w", i, err))
 		}
 		rows = append(rows, &Submission{Check: s.Check, header: newHeader(s.header.Key.Tenant, r), request: r, charge: new(quota.Charge)})
@@ -60,14 +60,28 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 }
 
 // RefuseCall is for an infer call that there is no room for, and that may be one request or several. It returns busy only
-// if it is new either way. The first row speaks for all, since no call records another before it.
+// if it is new either way. Any of its rows may be known without the others, since a PUT can name it.
 func (in *Intake) RefuseCall(ctx context.Context, s *Submission) error {
 	s.dropValues()
-	status, err := in.Stores.Read(ctx, rowKey(s.header.Key, 0))
-	if err == nil && status.State == store.Absent {
+	defer s.charge.Release()
+	check := func(i int) error {
+		status, err := in.Stores.Read(ctx, rowKey(s.header.Key, i))
+		if err == nil && status.State != store.Absent {
+			return errKnown
+		}
+		return err
+	}
+	var err error
+	if n := min(s.rows, limit.MaxRows); s.charge.Grow(min(n, RowsAtOnce)*limit.CallBytes, quota.Submission) {
+		err = EachRow(n, check)
+	} else { // there is no room for more goroutines
+		for i := 0; i < n && err == nil; i++ {
+			err = check(i)
+		}
+	}
+	if err == nil {
 		return in.RefuseUnread(ctx, s.header.Key, errKnown)
 	}
-	err = cmp.Or(err, error(errKnown))
 	in.Observe(ctx, s.header.Key.Tenant, store.Status{}, err)
 	return err
 }
@@ -75,28 +89,43 @@ func (in *Intake) RefuseCall(ctx context.Context, s *Submission) error {
 // cardOfRows returns the card of the first row's version if the call is being sent again, and otherwise the active
 // one. It returns nil if the tenant has no such model, or if the call was accepted as one request, by a version with no
 // batch dimension. It asks the stores, since a refusal must not rest on a version that is gone.
-func (in *Intake) cardOfRows(ctx context.Context, s *Submission) (*receipt.Card, error) {
-	first, err := in.Stores.Read(ctx, rowKey(s.header.Key, 0))
-	switch {
-	case err != nil:
-		return nil, err
-	case first.State != store.Absent && first.Header.ModelName != s.header.ModelName:
-		return nil, errConflict
-	case first.State != store.Absent:
-		return in.Catalog.Card(ctx, first.Header.Model)
+func (in *Intake) cardOfRows(ctx context.Context, s *Submission) (_ *receipt.Card, resent bool, _ error) {
+	name := s.header.ModelName
+	firstRow := Submission{header: newHeader(s.header.Key.Tenant, row(s.request, 0, s.rows))}
+	version := in.Catalog.Guess(name)
+	for {
+		first, err := in.Stores.Read(ctx, firstRow.header.Key)
+		if err != nil {
+			return nil, false, err
+		}
+		known := first.State != store.Absent
+		if resent = known && firstRow.matches(first); !resent {
+			if whole, err := in.Stores.Read(ctx, s.header.Key); err != nil || whole.State != store.Absent && s.matches(whole) {
+				return nil, false, err
+			}
+		}
+		if known && first.Header.ModelName != name {
+			return nil, false, errConflict
+		} else if known {
+			card, err := in.Catalog.Card(ctx, first.Header.Model)
+			return card, resent, err
+		}
+		catalog, err := in.Catalog.Fresh(ctx)
+		if err != nil {
+			return nil, false, err
+		}
+		// The version must have been active since before those reads. The one before it might have taken
+		// another attempt at this call after them, and divided it otherwise.
+		if catalog.Active[name] == version {
+			break
+		}
+		version = catalog.Active[name]
 	}
-	if whole, err := in.Stores.Read(ctx, s.header.Key); err != nil || whole.State != store.Absent && s.matches(whole) {
-		return nil, err
+	if version == (store.Version{}) || !in.Limits(s.header.Key.Tenant).Allow(name) {
+		return nil, false, nil
 	}
-	catalog, err := in.Catalog.Fresh(ctx)
-	if err != nil {
-		return nil, err
-	}
-	version := catalog.Active[s.header.ModelName]
-	if version == (store.Version{}) || !in.Limits(s.header.Key.Tenant).Allow(s.header.ModelName) {
-		return nil, nil
-	}
-	return in.Catalog.Card(ctx, version.Model)
+	card, err := in.Catalog.Card(ctx, version.Model)
+	return card, false, err
 }
 
 // leadingDimension returns the one that all of r's tensors have, and into which their values divide, or else 0.

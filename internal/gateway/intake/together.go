@@ -26,7 +26,7 @@ type Accepted struct {
 }
 
 // SubmitRows submits the rows of the call with the given ID. It records none until it has found that no known row
-// conflicts or is refused by checkKnown, and that there is room for all the new ones. So only a fault, a switch
+// conflicts or is refused by checkKnown, and that the new ones are all well formed and have room. So only a fault, a switch
 // or another call can then leave some unrecorded.
 func (in *Intake) SubmitRows(ctx context.Context, id string, rows []*Submission, checkKnown func(store.Header) error) ([]Accepted, error) {
 	tenant, accepted := rows[0].header.Key.Tenant, make([]Accepted, len(rows))
@@ -45,7 +45,7 @@ func (in *Intake) SubmitRows(ctx context.Context, id string, rows []*Submission,
 	}
 
 	defer in.giveBack(ctx, fresh...)
-	err := in.reserveRows(ctx, fresh)
+	err := in.reserveRows(ctx, rows, fresh)
 	if err != nil {
 		in.Observe(ctx, tenant, store.Status{}, err)
 	} else {
@@ -96,8 +96,8 @@ func (in *Intake) lookUp(ctx context.Context, s *Submission, checkKnown func(sto
 	return checkKnown(s.known.Header)
 }
 
-// reserveRows finds room for new rows in the active version. They all have one shape, so the first shows whether it would take them.
-func (in *Intake) reserveRows(ctx context.Context, fresh []*Submission) error {
+// reserveRows finds room for the fresh ones of the rows, if the active version takes them all. The known ones are not checked against it.
+func (in *Intake) reserveRows(ctx context.Context, rows, fresh []*Submission) error {
 	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
 	defer cancel()
 	catalog, err := in.Catalog.Fresh(ctx)
@@ -105,8 +105,13 @@ func (in *Intake) reserveRows(ctx context.Context, fresh []*Submission) error {
 		return err
 	}
 	version := catalog.Active[fresh[0].header.ModelName]
-	if _, err := in.quantize(ctx, fresh[0], version); err != nil {
-		return err
+	for _, s := range fresh {
+		_, err := in.quantize(ctx, s, version)
+		if p, ok := errors.AsType[*problem.Problem](err); ok && p.Status == http.StatusBadRequest {
+			return problem.Malformed(fmt.Errorf("row %d: %w", slices.Index(rows, s), p))
+		} else if err != nil {
+			return err
+		}
 	}
 	return in.reserve(ctx, version.Model, fresh...)
 }
