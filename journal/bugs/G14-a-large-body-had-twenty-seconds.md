@@ -8,4 +8,4 @@
 
 **Test.** `TestABodyMayBeSlowButMustKeepComing`.
 
-**Cost.** A tenant can hold its own share of the memory for longer with one call.
+**Cost.** A tenant can hold its own share of the memory for longer with one call: 43 minutes for a body of 8 MiB.

@@ -92,11 +92,13 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 	if len(tail) > 0 {
 		return nil, nil, fmt.Errorf("body: %d bytes follow the last binary tensor", len(tail))
 	}
-	flat, err := json.Marshal(file)
-	if err != nil {
+	var flat bytes.Buffer
+	encoder := json.NewEncoder(&flat)
+	encoder.SetEscapeHTML(false) // or each "<" would become six bytes, in every copy
+	if err := encoder.Encode(file); err != nil {
 		return nil, nil, fmt.Errorf("inputs: data must be flat or nested evenly")
 	}
-	request, err := receipt.ParseRequest(flat)
+	request, err := receipt.ParseRequest(flat.Bytes())
 	if err != nil {
 		return nil, nil, err
 	}

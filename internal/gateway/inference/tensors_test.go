@@ -73,14 +73,18 @@ func TestParsingTakesNoMoreThanItIsCharged(t *testing.T) {
 	tensor := func(datatype, shape, data string) string {
 		return fmt.Sprintf(`{"inputs":[{"name":"x","datatype":%q,"shape":%s,"data":%s}]}`, datatype, shape, data)
 	}
+	markup := strings.Repeat("<", limit.MaxBody) // which package json writes as six bytes each, unless it is told not to
 	for name, body := range map[string]string{
-		"zeros as values":  tensor("FP32", "[1]", list("0")),
-		"zeros as inputs":  `{"inputs":` + list("0") + `}`,
-		"nulls as outputs": `{"outputs":` + list("null") + `}`,
-		"lists as inputs":  `{"data":"\"[","INPUTS":` + list("[]") + `}`,
-		"zeros as a shape": tensor("FP32", list("0"), "[0]"),
-		"empty strings":    tensor("BYTES", "[1]", list(`""`)),
-		"zeros as strings": tensor("BYTES", "[1]", list("0")),
+		"zeros as values":    tensor("FP32", "[1]", list("0")),
+		"zeros as inputs":    `{"inputs":` + list("0") + `}`,
+		"nulls as outputs":   `{"outputs":` + list("null") + `}`,
+		"lists as inputs":    `{"data":"\"[","INPUTS":` + list("[]") + `}`,
+		"zeros as a shape":   tensor("FP32", list("0"), "[0]"),
+		"empty strings":      tensor("BYTES", "[1]", list(`""`)),
+		"zeros as strings":   tensor("BYTES", "[1]", list("0")),
+		"markup as a string": tensor("BYTES", "[1]", `["`+markup+`"]`),
+		"markup as a name":   `{"inputs":[{"name":"` + markup + `"}]}`,
+		"keys within data":   tensor("FP32", "[1]", `[{`+strings.Repeat(`"data":[0],`, limit.MaxBody/11)+`"":0}]`),
 	} {
 		var before, after runtime.MemStats
 		data := []byte(body)
