@@ -197,6 +197,23 @@ func TestAFloodFromEverywhereSparesTheAddressesThatTenantsCallFrom(t *testing.T)
 	})
 }
 
+func TestIdleStrangersDoNotMakeATenantsNewConnectionsCloseEachOther(t *testing.T) {
+	const files = 1024
+	withPort(t, files, func(p *port) {
+		p.call(p.dial(2), "bob", 1)
+		for i := range files {
+			p.dialFrom(net.IPv4(11, 0, byte(i>>8), byte(i)))
+		}
+		first := p.dial(2)
+		for range files / 16 { // a quarter of all that the strangers may have
+			p.dial(2)
+		}
+		if p.call(first, "bob", 1) != 2 {
+			t.Error("the first of them was closed")
+		}
+	})
+}
+
 func TestConnectionsThatWaitTheirTurnAreNotExchangedForNewerOnes(t *testing.T) {
 	const files = 256
 	withPort(t, files, func(p *port) {
