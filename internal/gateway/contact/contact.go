@@ -74,8 +74,10 @@ func (s *Stores) askHealth(ctx context.Context) {
 	heard := s.heard.Load()
 	health := s.Store.Health(ctx).Stores
 	if s.heard.Load() == heard && time.Since(*heard) >= silence+time.Second { // which outlasts most elections
-		s.majority.set(!slices.ContainsFunc(health, func(h store.StoreHealth) bool { return h.Quorum }))
-		s.all.set(!slices.ContainsFunc(health, func(h store.StoreHealth) bool { return h.Phase != store.Unreachable }))
+		reached := slices.DeleteFunc(slices.Clone(health), func(h store.StoreHealth) bool { return h.Phase == store.Unreachable })
+		// A bucket says that it has a quorum whenever it answers, so the database must be reached too.
+		s.majority.set(2*len(reached) <= len(health) || !slices.ContainsFunc(reached, func(h store.StoreHealth) bool { return h.Quorum }))
+		s.all.set(len(reached) == 0)
 	}
 }
 

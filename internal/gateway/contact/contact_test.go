@@ -10,6 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 const never = time.Hour
@@ -81,4 +82,45 @@ func TestCallsEndEarlyOnlyIfTheyAreHopeless(t *testing.T) {
 			expect("a call of stores that are slow", head, true, time.Second)
 		}
 	})
+}
+
+// cutOff can reach only what its health says.
+type cutOff struct {
+	fakeStores
+	health []store.StoreHealth
+}
+
+func (c *cutOff) Health(context.Context) store.Health { return store.Health{Stores: c.health} }
+
+func (c *cutOff) Accept(ctx context.Context, _ store.Request, _ store.Version) (store.Status, error) {
+	return store.Status{}, answer(ctx, never)
+}
+
+// expectAnEarlyEnd makes a call once the stores have been in that health for a while.
+func expectAnEarlyEnd(t *testing.T, health []store.StoreHealth, call func(context.Context, *Stores)) {
+	synctest.Test(t, func(t *testing.T) {
+		fake := &cutOff{health: health}
+		fake.Pointer.Store(&state{never, never})
+		s := New(fake)
+		go s.Watch(t.Context())
+		time.Sleep(5 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), limit.StoreTime)
+		defer cancel()
+		if call(ctx, s); ctx.Err() != nil {
+			t.Error("it waited for as long as any call may")
+		}
+	})
+}
+
+// The bucket is said to have a quorum whenever it answers.
+var bucketAlone = []store.StoreHealth{{Name: "database", Phase: store.Unreachable}, {Name: "bucket", Phase: store.Serving, Quorum: true}}
+
+func TestTheBucketAloneIsNoMajority(t *testing.T) {
+	expectAnEarlyEnd(t, bucketAlone, func(ctx context.Context, s *Stores) { s.Head(ctx) })
+}
+
+func TestASubmissionThatReachesOnlyAMinorityEndsEarly(t *testing.T) {
+	knownbug.Expect(t, "G18")
+	minority := []store.StoreHealth{{Phase: store.Voting}, {Phase: store.Unreachable}, {Phase: store.Unreachable}}
+	expectAnEarlyEnd(t, minority, func(ctx context.Context, s *Stores) { s.Accept(ctx, store.Request{}, store.Version{}) })
 }
