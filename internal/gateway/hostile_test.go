@@ -243,5 +243,11 @@ func TestOneTenantCannotKeepAnothersLargeClaimsOut(t *testing.T) {
 	for _, p := range []quota.Priority{quota.Lasting, quota.Submission, quota.Brief} {
 		g.exhaust(alice, p)
 		g.call(bob, fmt.Sprint("PUT /v1/requests/", p), claim(strings.Repeat("1,", width-1)+"1")).is(202)
+		// The longest body, and the most values that a model takes, are too slow to send under the race detector.
+		largest := g.resources.Budget.Charge(bob)
+		if !largest.Grow(limit.MaxSubmission+12*receipt.MaxWidth, quota.Submission) {
+			t.Errorf("at priority %d she leaves no room for the largest claim", p)
+		}
+		largest.Release()
 	}
 }

@@ -6,6 +6,6 @@
 
 **Fix.** One tenant may borrow at most 136, 144 or 160 MiB of the 256, by the kind of charge. That leaves at least 32 MiB for another's submission. Two tenants together can still take it all.
 
-**Test.** `TestOneTenantCannotKeepAnothersLargeClaimsOut`.
+**Test.** `TestOneTenantCannotKeepAnothersLargeClaimsOut`. It sends a claim that is just too large for a reserve, and asks the budget itself for the room of the largest.
 
 **Cost.** A lone tenant has 15% to 37% less of the common half than it had.
