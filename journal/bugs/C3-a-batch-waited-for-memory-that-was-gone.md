@@ -4,8 +4,8 @@
 
 **Cause.** A batch kept its class until its requests expired.
 
-**Fix.** The batch is given up and its requests are queued again, if no prover fits one of its tasks, or if a task that some provers lack the memory for has been retried for a quarter of the deadline or held for half. The version then keeps to smaller classes for two deadlines, and for longer if it happens again. That also holds when the memory is simply gone, or provers could offer it whenever a batch closed and then take it back.
+**Fix.** The batch is given up and its requests are queued again, if no prover fits one of its tasks, or if a task that some provers lack the memory for has had a quarter of the deadline and been retried twice, or has had half. The version then keeps to smaller classes for two deadlines, and for longer if it happens again. That also holds when the memory is simply gone, or provers could offer it whenever a batch closed and then take it back.
 
 **Test.** `TestABatchIsCutAgainForTheProversThatAreLeft` and `TestABatchOutlivesAnUpgradeToLessMemory`, in `internal/scheduler/plan`.
 
-**Cost.** The work that was done on such a batch is lost, and capacity is lower while the classes are smaller. Provers that boast can still hold a batch up for that long, once for each size of memory that they claim. The rule can also fire on a healthy cluster, which is C14 and still open: world 10616 was on time before, and now has 2,932 of 44,519 requests late. Of the fresh worlds 10,000 to 11,999, four failed before the fixes C2 to C13, one of them by lateness. Six fail after them, two by lateness.
+**Cost.** The work that was done on such a batch is lost, and capacity is lower while the classes are smaller. Provers that boast can still hold a batch up for that long, once for each size of memory that they claim. The first form of the rule fired on a healthy cluster, which is [C14](C14-one-stall-was-taken-for-missing-memory.md).

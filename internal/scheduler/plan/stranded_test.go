@@ -137,8 +137,6 @@ func TestTheLossOfAnyOneProverMakesNothingLate(t *testing.T) {
 	}
 }
 
-// In this world the provers are healthy, and unequal in speed and memory. A flood makes one task seem stuck.
-func TestASlowTaskIsNotTakenForAStrandedOne(t *testing.T) {
-	knownbug.Expect(t, "C14")
-	playWorld(t, 10616)
-}
+// In this world the provers are healthy, and unequal in speed and memory. In a flood one task stalls, and its copy
+// is on time on a slow prover.
+func TestASlowTaskIsNotTakenForAStrandedOne(t *testing.T) { playWorld(t, 10616) }

@@ -52,11 +52,11 @@ func (c *Batcher) stranded(b *workload.Batch) bool {
 	return false
 }
 
-// stuck reports whether provers have had a task for too long. One that has not been retried gets twice the time,
-// since it may just be long.
+// stuck reports whether provers have had a task for too long. One that has been retried at most once gets twice the
+// time: it may just be long, and one stall or one lost prover says nothing of the others that have the memory.
 func (c *Batcher) stuck(t *workload.Task) bool {
 	patience := c.clock.Mark(catalog.StuckMark)
-	if t.Copies == 0 && len(t.Batch.Ledger.Excluded(t.Task)) == 0 {
+	if t.Copies+len(t.Batch.Ledger.Excluded(t.Task)) <= 1 {
 		patience *= 2
 	}
 	return !t.Begun.IsZero() && c.clock.Since(t.Begun).Seconds() > patience
