@@ -20,7 +20,7 @@ const (
 	Lifetime = 15 * time.Second
 	// overdue is the age at which a grant should have been renewed.
 	overdue = time.Second
-	// lag is how far the store that tells the scheduler of requests may be behind the others.
+	// lag is slack on the time by which a grant says that the scheduler has heard of a request.
 	lag = 250 * time.Millisecond
 )
 

@@ -197,3 +197,25 @@ func TestAStoreThatLagsNeverSaysAbsent(t *testing.T) {
 		t.Errorf("with no quorum it answers %+v", *statuses)
 	}
 }
+
+// Admission takes a page that has no more to come for all that was accepted before the call. A store that lags
+// nearly always has some news, though not the latest.
+func TestAStoreThatLagsNeverTellsAFollowerThatItHasHeardAll(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).wire().begin()
+	d.awaitRedundant()
+	leader := d.leader()
+	lagging := (leader + 1) % 3
+	at := callAt(d, lagging, builtin.FollowCall, builtin.Cursor{}).Next
+	d.acceptAt(lagging, builtin.Submission{Request: request(0, d.version), Since: d.version.Since})
+	d.part(leader, lagging)
+	d.acceptAt(leader, builtin.Submission{Request: request(1, d.version), Since: d.version.Since})
+
+	credentials := must(rpc.LoadCredentials(d.config("gateway-1")))
+	defer credentials.Close()
+	ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
+	defer cancel()
+	if page, err := builtin.FollowCall.Call(ctx, credentials, credentials.Stores()[lagging], &at); err == nil && !page.More && len(page.Accepted) != 2 {
+		t.Errorf("it tells of %d of 2 requests, and says that there are no more", len(page.Accepted))
+	}
+}

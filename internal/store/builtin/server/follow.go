@@ -21,11 +21,12 @@ const (
 // decided after the cursor's segment. A cursor means the same on every store.
 func (s *server) follow(ctx context.Context, at builtin.Cursor) (builtin.Page, error) {
 	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (none builtin.Page, _ error) {
-		if !at.Begun || !awaitNews(ctx, v, at) {
-			// Before answering "no news", make sure that this store is up to date.
-			if err := v.Sync(ctx); err != nil {
-				return none, err
-			}
+		if at.Begun {
+			awaitNews(ctx, v, at)
+		}
+		// Admission counts on having been told of all that was accepted before the call. A store that lags has news too.
+		if err := v.Sync(ctx); err != nil {
+			return none, err
 		}
 		var meta state.Meta
 		page, err := voter.Read(v, func(view *state.View) (builtin.Page, error) {
@@ -71,11 +72,10 @@ func openPage(view *state.View, at builtin.Cursor) (page builtin.Page, err error
 }
 
 // awaitNews waits a while for the state to have all that a follower has, and more.
-func awaitNews(ctx context.Context, v *voter.Voter, at builtin.Cursor) bool {
+func awaitNews(ctx context.Context, v *voter.Voter, at builtin.Cursor) {
 	ctx, cancel := context.WithTimeout(ctx, builtin.PollTime)
 	defer cancel()
-	_, err := v.Machine().Await(ctx, func(m state.Meta) bool {
+	v.Machine().Await(ctx, func(m state.Meta) bool {
 		return m.Sequence >= at.Sequence && m.Head.Number >= at.Segment && m.Sequence+m.Head.Number > at.Sequence+at.Segment
 	})
-	return err == nil
 }

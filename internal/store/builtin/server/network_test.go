@@ -22,6 +22,8 @@ type network struct {
 	// held has the pairs of names between which the stores' own calls are held back, one
 	// way, while Raft goes on.
 	held sync.Map
+	// parted has the pairs of names between which Raft is held back too.
+	parted sync.Map
 }
 
 // wire puts the stores, which must not have started, behind a network.
@@ -57,6 +59,11 @@ func (d *drill) hold(from int, to ...int) {
 	}
 }
 
+func (d *drill) part(i, j int) {
+	d.network.parted.Store([2]string{d.nodes[i].Name, d.nodes[j].Name}, true)
+	d.network.parted.Store([2]string{d.nodes[j].Name, d.nodes[i].Name}, true)
+}
+
 func (d *drill) release(from, to int) {
 	d.network.held.Delete([2]string{d.nodes[from].Name, d.nodes[to].Name})
 }
@@ -82,11 +89,12 @@ func (n *network) relay(front *tls.Conn, to, addr string) {
 	if err != nil {
 		return
 	}
+	pair := [2]string{from, to}
 	pump := func(dst, src net.Conn) {
 		defer dst.Close()
 		for buffer := make([]byte, 32<<10); ; {
 			size, err := src.Read(buffer)
-			for n.has(&n.cut, from) || n.has(&n.cut, to) || state.NegotiatedProtocol == "h2" && n.has(&n.held, [2]string{from, to}) {
+			for n.has(&n.cut, from) || n.has(&n.cut, to) || n.has(&n.parted, pair) || state.NegotiatedProtocol == "h2" && n.has(&n.held, pair) {
 				time.Sleep(20 * time.Millisecond)
 			}
 			if _, werr := dst.Write(buffer[:size]); err != nil || werr != nil {
