@@ -18,6 +18,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A census counts the connections that a server has accepted and not closed.
@@ -197,5 +198,26 @@ func TestReplicasBeyondTheLimitAreRefusedAndOtherProversAreNot(t *testing.T) {
 		if replicas[0].Close(); time.Since(start) > time.Minute {
 			t.Fatal("a replica that has left keeps its place")
 		}
+	}
+}
+
+// One holder of the token takes every place, and does nothing with it.
+func TestIdleNamesKeepOutNoHonestReplica(t *testing.T) {
+	knownbug.Expect(t, "K2")
+	dir := t.TempDir()
+	must(deploy.Init(dir, deploy.Plan{Stores: 1, Gateways: 1, MaxReplicas: 3, Deadline: time.Minute}))
+	gateway := load(dir, "gateway-1")
+	serve(t, gateway)
+	enrol := func() *rpc.Credentials {
+		replica := must(rpc.LoadCredentials(load(dir, "replica")))
+		t.Cleanup(replica.Close)
+		must(replica.Enrol(t.Context(), pki.NewKey()))
+		return replica
+	}
+	for range 3 {
+		must(whoCall.Call(t.Context(), enrol(), gateway.Self(), &struct{}{}))
+	}
+	if _, err := whoCall.Call(t.Context(), enrol(), gateway.Self(), &struct{}{}); err != nil {
+		t.Error("an honest replica is kept out:", err)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -78,5 +80,44 @@ func TestReplicasThatHoldAllTheirBytesKeepOutNoOtherProver(t *testing.T) {
 	release()
 	if _, err := proverapi.PollCall.Call(t.Context(), replica, to, &proverapi.Poll{}); err != nil {
 		t.Error("once there is room:", err)
+	}
+}
+
+// All the replicas that are allowed arrive at once, and fetch a version. Then all are replaced, as in an upgrade. A few
+// more may then have to wait for their turns.
+func TestAsManyHonestReplicasAsAreAllowedAreServed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	to := r.Config("gateway-1").Self()
+	r.accept(1) // so that the version is in use
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	for generation, count := range []int{cluster.DefaultMaxReplicas, cluster.DefaultMaxReplicas, 4} {
+		var replicas []*rpc.Credentials
+		for range count {
+			replicas = append(replicas, r.enrol())
+		}
+		var wg sync.WaitGroup
+		for _, replica := range replicas {
+			wg.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+					_, err := proverapi.PollCall.Call(ctx, replica, to, &proverapi.Poll{})
+					if err == nil {
+						_, err = proverapi.FileCall.Call(ctx, replica, to, &proverapi.FileRef{Model: r.commitment, ONNX: true})
+					}
+					if err == nil {
+						return
+					}
+					if generation < 2 && strings.Contains(err.Error(), http.StatusText(http.StatusTooManyRequests)) {
+						t.Error(err)
+					}
+				}
+				t.Error("a replica was never served")
+			})
+		}
+		wg.Wait()
+		for _, replica := range replicas {
+			replica.Close()
+		}
 	}
 }

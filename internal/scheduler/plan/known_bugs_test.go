@@ -109,6 +109,29 @@ func TestTwoProversCannotGetAnHonestOneBanned(t *testing.T) {
 	}
 }
 
+// Twelve provers with good records are in league, and sit on one slice, which goes from each to the next. The wait
+// doubles each time. An honest prover, a little slower than they, is idle all the while.
+func TestProversInLeagueCannotKeepATaskFromAnHonestOne(t *testing.T) {
+	knownbug.Expect(t, "K2")
+	provers := separate(13, 4)
+	provers[12].host.speed = 0.7
+	s := newCluster(t, 1, prompt, provers)
+	s.mustPublish(scorer(1))
+	s.run(400, time.Minute)
+	s.drain()
+	s.reset()
+	for _, p := range provers[:12] {
+		p.delay = func(a *workload.Attempt) time.Time {
+			if a.Order.Kind == shape.Slice && a.Order.Index == 1 {
+				return never(a)
+			}
+			return s.now
+		}
+	}
+	s.submit(0, s.models[0])
+	s.expectOnTime()
+}
+
 // The provers have the memory for three of four versions. One tenant asks for those three once in five seconds.
 // Another, who needs the fourth, must not be shut out for good from a cluster that is nearly idle.
 func TestATrickleForSomeVersionsShutsNoOtherOut(t *testing.T) {
@@ -157,7 +180,7 @@ func TestAWorldWithNoFaultIsOnTime(t *testing.T) {
 // In these a light tenant is refused beside a flood, or a light load in the calm.
 func TestWorldsAcceptALightLoad(t *testing.T) {
 	knownbug.Expect(t, "K9")
-	for _, seed := range []uint64{1953, 2220, 2522, 2697, 3227, 3499} {
+	for _, seed := range []uint64{1953, 2220, 2522, 2697, 3227, 3499, 10230, 10545, 11243} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWorld(t, seed) })
 	}
 }
