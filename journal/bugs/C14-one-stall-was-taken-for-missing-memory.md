@@ -12,5 +12,5 @@
 
 **Other worlds.** Worlds 10230 and 10545 began to refuse a light load at the same time, but not because of those fixes. A world draws its events and its provers' noise from one generator, so any change to the planner gives a seed other events. We replayed the new events on the planner from before the fixes and on the one after, with eight other noises each. World 10230 failed eight times on both, and 10545 five times before and four times after. They belong to K9, as does 11243, and are in its test:
 
-- In 10230 only the four slowest provers have room for the light tenant's version, so its requests are priced by their speed.
+- In 10230 only the four slowest provers hold the light tenant's version, so its requests are priced by their speed.
 - In 10545 and 11243 the versions' batches are forecast at two to four times their true cost, minutes after a slow spell, and a dozen or two of open batches then fill the headroom.
