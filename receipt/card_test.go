@@ -27,6 +27,8 @@ func TestBadCards(t *testing.T) {
 		"no scale":              {func(c *Card) { c.Inputs[0].Scale = 0 }, "bad scale"},
 		"an overflowing scale":  {func(c *Card) { c.Outputs[0].Scale = 1e38 }, "bad scale"},
 		"tables missing":        {func(c *Card) { c.Outputs[0].Values = make([][256]float32, 2) }, "2 tables for 3 values"},
+		"a flag on an input":    {func(c *Card) { c.Inputs[len(c.Inputs)-1].Flag = true }, "only the last output"},
+		"an early flag":         {func(c *Card) { c.Outputs = append(c.Outputs, c.Outputs[0]); c.Outputs[0].Flag = true }, "only the last output"},
 		"no classes":            {func(c *Card) { c.Classes = nil }, "no size classes"},
 		"a small class":         {func(c *Card) { c.Classes[0].Rows = MinRows / 2 }, "bad size class"},
 		"a huge class":          {func(c *Card) { c.Classes[0].Rows = 2 * MaxRows }, "bad size class"},

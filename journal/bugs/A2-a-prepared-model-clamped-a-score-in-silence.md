@@ -20,6 +20,8 @@ the samples' values is still clamped, though it is reported. With spilling that 
 The search is exact for sums. Behind other functions, and in models too large to try each value in each place, it is an estimate, and what it misses is reported.
 A file from `quantize_static` is not watched, and saturates as it does in ONNX Runtime.
 
+An independent review broke this fix in two ways: the Python package's `verify` dropped the flag (A45), and the wider ranges made `prepare` refuse some models that it had taken (A43).
+
 **Test.** `test_a_category_that_no_sample_has_is_scored`, `test_any_byte_is_scored` and `test_a_poisson_model_scores_all_inputs_that_are_in_range` demand the right score and no warning.
 `test_an_activation_that_saturates_is_reported`, `test_a_category_that_there_is_no_room_for_is_reported` and `TestAWatchedActivationSetsTheFlagAtItsEnds` check the flag, and `TestAForgedFlag` attacks it.
 `test_any_function_scores_bytes_that_are_hundreds_of_times_the_samples` is expected to fail.

@@ -9,6 +9,8 @@ A computed index counts from the end if it is negative, and so does one into an 
 
 **What is left.** A computed index that is outside its table is reported as saturated, where ONNX Runtime refuses the request. Only the card can refuse, and such an index is not known until the model runs. Refusing the model instead would refuse every crossing of two integers.
 
+An independent review broke the first fix: integers of several inputs were still rounded (A40), and one that was cast to a double before a comparison had no guard. It now has one (`test_an_integer_that_is_compared_as_a_double_is_exact_or_refused`).
+
 **Test.** `test_an_integer_that_float32_lacks_is_refused`, `test_a_computed_index_counts_from_the_end_or_is_reported` and `test_a_negative_index_into_an_activation_counts_from_the_end`.
 `test_a_computed_index_that_is_outside_its_table_is_refused` is expected to fail.
 

@@ -1,5 +1,6 @@
 """Tests of sliceproof.prepare. They need the program sliceproof, on the PATH or in SLICEPROOF_BIN."""
 
+import contextlib
 import json
 import logging
 import math
@@ -11,6 +12,7 @@ import unittest
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import onnx
@@ -66,6 +68,10 @@ class PrepareTest(unittest.TestCase):
         with warnings.catch_warnings(action="error"):
             (proved,) = sliceproof.run(self.out, inputs).values()
         np.testing.assert_allclose(proved.ravel(), self.run_all(model, inputs).ravel(), **tolerance)
+
+    def agrees_or_warns(self, model, inputs, **tolerance):
+        with contextlib.suppress(UserWarning):
+            self.agrees(model, inputs, **tolerance)
 
     def test_a_data_frame_is_the_samples_of_the_only_input(self):
         model = self.model("(float[N, 4] x) => (float[N, 2] y) { y = MatMul(x, w) }", w=normal(4, 2))
@@ -369,6 +375,10 @@ class PrepareTest(unittest.TestCase):
         verifier = [sys.executable, "-B", Path(__file__).parents[2] / "reference/verify.py", "--model", proofs.commitment]
         result = json.loads(subprocess.check_output([*verifier, proofs.receipts[2]]))
         self.assertEqual(result["saturated"], [{"input": "", "index": -1}])
+        with self.assertWarnsRegex(UserWarning, "outside the model's range"):
+            self.assertEqual(sliceproof.verify(proofs.receipts[2], proofs.commitment).saturated, [("", -1)])
+        with warnings.catch_warnings(action="error"):
+            self.assertEqual(sliceproof.verify(proofs.receipts[0], proofs.commitment).saturated, [])
 
     def test_a_category_that_there_is_no_room_for_is_reported(self):
         v = np.float32([1, 2, 3, 4, 0, 1, 2, 3, 1])[:, None] * np.abs(normal(1, 6))
@@ -411,12 +421,103 @@ class PrepareTest(unittest.TestCase):
         with self.assertRaises(sliceproof.Refused), warnings.catch_warnings(action="ignore"):
             sliceproof.run(self.out, {"a": np.array([[5]]), "b": np.array([[5]])})
 
-    @known_bug  # known bug A25: the function gives the least value that the samples led to
     def test_an_activation_outside_the_domain_of_a_function_is_reported(self):
-        text = "(float[N, 2] x) => (float[N, 1] y) { a = MatMul(x, w) y = Sqrt(a) }"
-        self.accurate(self.model(text, w=np.ones((2, 1), np.float32)), {"x": np.abs(normal(200, 2))})
+        text = "(float[N, 2] x) => (float[N, 1] y) { a = MatMul(x, w) %s }"
+        for nodes in (
+            "y = Sqrt(a)",
+            "y = Log(a)",
+            "y = Pow(a, k)",
+            "b = Log(a) y = Sigmoid(b)",
+            "b = Sqrt(a) y = MatMul(b, one)",
+        ):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, w=np.ones((2, 1), np.float32), k=np.float32(0.7), one=np.float32([[1]]))
+                self.accurate(model, {"x": np.abs(normal(200, 2))})
+                self.agrees(model, {"x": np.float32([[0.5, 0.5], [2, -0.1]])}, atol=0.02)
+                with self.assertWarnsRegex(UserWarning, "outside the model's range"):
+                    sliceproof.run(self.out, {"x": np.float32([[-0.1, -0.1]])})
+
+    def test_a_nan_that_the_model_deals_with_is_dealt_with_alike(self):
+        text = "(float[N, 2] x) => (float[N, 1] y) { a = MatMul(x, w) b = Sqrt(a) %s }"
+        for nodes in (
+            "c = Greater(a, zero) y = Where(c, b, zero)",
+            "c = IsNaN(b) y = Where(c, k, b)",
+            "c = LessOrEqual(b, k) y = Cast<to = 1>(c)",
+        ):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, w=np.ones((2, 1), np.float32), zero=np.float32(0), k=np.float32(0.7))
+                self.accurate(model, {"x": np.abs(normal(200, 2))})
+                self.agrees(model, {"x": np.float32([[0.5, 0.5], [0.1, 0.1], [-0.1, -0.1]])}, atol=0.02)
+
+    def test_integers_of_several_inputs_are_compared_exactly(self):
+        text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { %s y = Cast<to = 1>(c) }"
+        for nodes, gap in [
+            ("c = Equal(a, b)", 0),
+            ("c = GreaterOrEqual(a, b)", 0),
+            ("d = Sub(a, b) c = Sign(d)", 0),
+            ("d = Sub(a, b) c = Less(d, gap)", 30),
+            ("d = Sub(a, b) r = Reshape(d, shape) c = Greater(r, gap)", 70_000),
+            ("d = Sub(a, b) e = Abs(d) c = LessOrEqual(e, gap)", 30),
+        ]:
+            for least, most in ((18_000, 20_000), (-99_999, 99_999), (0, 16_000_000)):
+                with self.subTest(nodes=nodes, most=most):
+                    model = self.model(text % nodes, gap=gap, shape=[-1, 1])
+                    a, b, near = random.integers(least, most, (3, 400, 1))
+                    self.accurate(model, {"a": a + gap, "b": b})
+                    self.agrees(model, {"a": near + gap + random.integers(-2, 3, (400, 1)), "b": near}, atol=0.01)
         with self.assertWarnsRegex(UserWarning, "outside the model's range"):
-            sliceproof.run(self.out, {"x": np.float32([[-0.5, -0.5]])})
+            sliceproof.run(self.out, {"a": np.array([[2**24 + 1]]), "b": np.array([[2**24 - 30]])})
+        with self.assertRaisesRegex(sliceproof.Refused, "beyond 2\\^24"):
+            sliceproof.prepare(model, {"a": a + 20_000_000, "b": b + 20_000_000}, self.out)
+
+    def test_an_integer_that_is_compared_as_a_double_is_exact_or_refused(self):
+        text = "(int64[N, 1] x) => (float[N, 1] y) { d = Cast<to = 11>(x) c = Less(d, day) y = Cast<to = 1>(c) }"
+        with self.assertRaisesRegex(sliceproof.Refused, "beyond 2\\^24"):
+            sliceproof.prepare(self.model(text, day=20240101.0), {"x": random.integers(20230101, 20250101, (200, 1))}, self.out)
+
+    def test_an_integer_that_its_type_cannot_hold_is_refused(self):
+        model = self.model("(int64[N, 1] x) => (float[N, 1] y) { c = Cast<to = 2>(x) y = Cast<to = 1>(c) }")
+        self.accurate(model, {"x": random.integers(0, 250, (200, 1))})
+        self.agrees(model, {"x": np.array([[0], [255]])}, atol=0.01)
+        for x in (-1, 256):
+            with self.assertRaisesRegex(sliceproof.Refused, r'input "x": data\[0\]'):
+                sliceproof.run(self.out, {"x": np.array([[x]])})
+
+    @known_bug  # known bug A42: the card can't guard what the proof computes
+    def test_bytes_that_overflow_wrap_around_or_are_reported(self):
+        model = self.model("(uint8[N, 1] x) => (float[N, 1] y) { c = Sub(x, k) y = Cast<to = 1>(c) }", k=np.uint8(3))
+        self.accurate(model, {"x": random.integers(3, 250, (200, 1))})
+        self.agrees_or_warns(model, {"x": np.uint8([[0]])}, atol=0.5)
+
+    @known_bug  # known bug A41: both floats are rounded to 16 bits first, each with a scale of its own
+    def test_floats_that_nearly_tie_are_compared_rightly_or_reported(self):
+        model = self.model("(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { c = Greater(a, b) y = Cast<to = 1>(c) }")
+        self.accurate(model, {name: random.uniform(0, 10_000, (200, 1)) for name in "ab"})
+        self.agrees_or_warns(model, {"a": np.float32([[5000.01]]), "b": np.float32([[5000]])}, atol=0.01)
+
+    @known_bug  # known bug A44: only prepare lists the activations that are to be watched
+    def test_an_activation_of_a_file_from_quantize_static_that_saturates_is_reported(self):
+        logging.disable(logging.WARNING)
+        text = "(float[N, 100] x) => (float[N, 1] y) { a = MatMul(x, v) b = Relu(a) y = MatMul(b, w) }"
+        model = self.model(text, v=np.ones((100, 2), np.float32), w=np.ones((2, 1), np.float32))
+        quantize_static(model, self.out, Samples({"x": normal(400, 100)}))
+        self.agrees_or_warns(model, {"x": np.ones((1, 100), np.float32)}, rtol=0.05)
+
+    def test_a_model_is_taken_though_its_rare_categories_cannot_be_quantized(self):
+        text = """(float[N, 3] x, int64[N] kind) => (float[N, 3] y) {
+            e = Gather(table, kind) s = Add(e, x) q = Mul(s, s) p = Softmax(q) y = MatMul(p, w) }"""
+        model = self.model(text, table=np.float32([[1, 0, 0], [0, 1, 0], [0, 0, 1], [400, 0, 0]]), w=normal(3, 3))
+        self.assertIn("rare ones may saturate", str(self.accurate(model, {"x": normal(400, 3), "kind": random.integers(0, 3, 400)}, 0.02)))
+
+    def test_a_file_with_less_room_is_tried_if_sliceproof_refuses_one(self):
+        model, samples, _ = self.costs("y = MatMul(x, w)", w=normal(9, 1))
+        answers = [{"error": "could overflow"}]
+
+        def run(*args, real=sliceproof._program.run):
+            return answers.pop() if answers else real(*args)
+
+        with mock.patch("sliceproof._program.run", run):
+            self.assertIn("rare ones may saturate", str(self.accurate(model, samples)))
 
     @known_bug  # known bug A34: prepare writes an epsilon of 1e-30, so such a row gives 0
     def test_a_row_that_a_normalization_divides_by_zero_is_reported(self):

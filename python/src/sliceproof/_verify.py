@@ -3,8 +3,10 @@
 import json
 import os
 import tempfile
+import warnings
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from ._program import Refused, run
 from ._tensors import Arrays, Inputs, Ports, check_inputs, from_tensors, request
@@ -19,6 +21,8 @@ class Proved:
     input_commitment: str
     outputs: Arrays
     security_bits: int
+    #: As one claim's in ``Scores.saturated``. It names values of the inputs only if those were given.
+    saturated: list[tuple[str, int]]
 
 
 def extract(folder: str | os.PathLike[str], id: str | int, *, tenant: str | None = None) -> bytes:
@@ -49,8 +53,7 @@ def verify(
     Raises Refused if it fails, or differs from anything given. The inputs are one
     claim's, with a first dimension of 1. ``doubles`` is as for a Client.
     """
-    args = ["verify", f"--model={commitment}"]
-    args += [f"--{flag}={value}" for flag, value in {"tenant": tenant, "id": id}.items() if value is not None]
+    args = [f"--{flag}={value}" for flag, value in {"tenant": tenant, "id": id}.items() if value is not None]
     with tempfile.TemporaryDirectory() as folder:
         if inputs is not None:
             arrays, count = check_inputs(inputs, doubles, lambda: _ports(receipt, commitment))
@@ -60,18 +63,27 @@ def verify(
             args.append(f"--request={folder}/request.json")
         elif salt:
             raise ValueError("a salt can only be checked together with the inputs")
+        a = _verify(receipt, commitment, args)
+    saturated = [(value["input"], value["index"]) for value in a.get("saturated", [])]
+    if saturated:
+        warnings.warn("the claim has values outside the model's range, which were clamped: see Proved.saturated", stacklevel=2)
+    return Proved(a["tenant"], a["id"], a["input_commitment"], from_tensors(a["outputs"]), a["security_bits"], saturated)
+
+
+def _verify(receipt: bytes | str | os.PathLike[str], commitment: str, flags: list[str]) -> dict[str, Any]:
+    with tempfile.TemporaryDirectory() as folder:
         path = Path(folder, "receipt") if isinstance(receipt, bytes) else Path(receipt)
         if isinstance(receipt, bytes):
             path.write_bytes(receipt)
-        a = run([*args, os.path.abspath(path)], {})
-    if "error" in a:
-        raise Refused(a["error"])
-    return Proved(a["tenant"], a["id"], a["input_commitment"], from_tensors(a["outputs"]), a["security_bits"])
+        answer = run(["verify", f"--model={commitment}", *flags, os.path.abspath(path)], {})
+    if "error" in answer:
+        raise Refused(answer["error"])
+    return answer
 
 
 def _ports(receipt: bytes | str | os.PathLike[str], commitment: str) -> Ports:
     """Returns the inputs on a receipt's card (docs/reference/protocol.md, section 3), once the receipt has verified."""
-    verify(receipt, commitment)
+    _verify(receipt, commitment, [])
     data = receipt if isinstance(receipt, bytes) else Path(receipt).read_bytes()
     start = len(b"sliceproof receipt\n") + 8  # the format and the card's length follow the first line
     return list(json.loads(data[start : start + int.from_bytes(data[start - 4 : start], "little")])["inputs"])

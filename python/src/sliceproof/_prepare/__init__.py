@@ -38,7 +38,6 @@ _MARGINS = {Precision(8): 10, Precision(12): 10, Precision(16): 1.25, Precision(
 _MAX_HELD_OUT = 20_000
 _FEW_WEIGHTS = 1 << 20  # so many cost a batch little, even if they are doubled
 _SOME_REACH = 16
-_INEXACT = "it hashes, compares or looks up integers beyond 2^24: do that before sending the request"
 
 
 class Preparation:
@@ -68,11 +67,11 @@ class Preparation:
         self.numeric = [ports.numeric(result) for result in self.results]
         if any(x.tensor.integer and np.abs(x.samples.astype(np.float64)).max() > 1 << 24 for x in self.inputs):
             if any(t.raw and t.op in ("Floor", "Lookup", "Equal") for t in ancestors(self.numeric)):
-                raise Unsupported(_INEXACT)
+                raise Unsupported(guards.INEXACT)
         if self.guards:
             checks = Program(self.guards, [x.tensor for x in self.inputs]).run({x.tensor: x.samples for x in self.inputs})
             if any(np.isnan(check).any() for check in checks):
-                raise Unsupported(_INEXACT)
+                raise Unsupported(f"{guards.INEXACT}. Or a sample overflows an integer of 8 or 16 bits")
         used = ancestors(self.numeric)
         floats = [x.tensor for x in self.inputs if x.samples.dtype.kind == "f"]
         self.guards += [guards.whole(t) for t in floats if t.integer and t in used]
@@ -182,8 +181,10 @@ def _choose(
     attempt: Callable[[Precision], list[Accuracy]],
     statistics: Mapping[Tensor, Statistics],
     may_split: bool,
-) -> Precision:
-    """Finds the least precision that is accurate on the samples' ranges, and then room for the extremes that costs them nothing."""
+) -> tuple[Precision, Precision]:
+    """Finds the least precision that is accurate on the samples' ranges, and then room for the extremes that costs them nothing.
+
+    It returns the one with room, and the one without."""
 
     def differ(reach: float, other: float) -> bool:
         return any(s.widened(reach).range(k) != s.widened(other).range(k) for s in statistics.values() for k in (0.25, 2))
@@ -192,7 +193,8 @@ def _choose(
         return not any(accuracy.misses(margin) for accuracy in tried)
 
     for least in precisions:
-        ordinary = attempt(replace(least, reach=1))
+        plain = replace(least, reach=1)
+        ordinary = attempt(plain)
         if least == precisions[-1] or is_accurate(ordinary, _MARGINS[least]):
             break
     finer = [each for each in precisions[precisions.index(least) :] if may_split or each.split == least.split]
@@ -200,13 +202,16 @@ def _choose(
     for reach in [math.inf] + [_SOME_REACH] * differ(_SOME_REACH, math.inf):
         fair = None  # the least precision that is worse, but still as good as any model is asked to be
         for precision in (replace(each, reach=reach) for each in finer):
-            tried = attempt(precision)
+            try:
+                tried = attempt(precision)
+            except Unsupported:  # the extremes are too far apart, as they can be for a softmax
+                continue
             if all(a.is_as_good_as(b) for a, b in zip(tried, ordinary)):
-                return precision
+                return precision, plain
             fair = fair or (precision if is_accurate(tried, max(_MARGINS.values())) else None)
         if fair:
-            return fair
-    return replace(least, reach=1)
+            return fair, plain
+    return plain, plain
 
 
 def prepare(
@@ -234,16 +239,27 @@ def prepare(
         return list(accuracies(expected, p.run(session(p.quantize(statistics, precision)), trial), trial).values())
 
     weights = sum(x.size for t in ancestors(p.numeric) if t.op != "Embed" for x in t.args if not isinstance(x, Tensor))
-    precision = _choose([Precision(bits)] if bits else list(_MARGINS), attempt, statistics, weights <= _FEW_WEIGHTS)
-    prepared = p.quantize(statistics, precision)
-    metadata = {entry.key: entry.value for entry in model.metadata_props if entry.key != WATCH}
-    metadata |= {entry.key: entry.value for entry in prepared.metadata_props}
-    helper.set_model_props(prepared, metadata | {"sliceproof.salt": secrets.token_hex(32)})
-    with tempfile.TemporaryDirectory(dir=out.parent) as folder:
-        draft = Path(folder, "prepared.onnx")
-        onnx.save(prepared, draft)
-        proved, saturated = p.proved(draft, held_out)
-        os.replace(draft, out)
+    precision, plain = _choose([Precision(bits)] if bits else list(_MARGINS), attempt, statistics, weights <= _FEW_WEIGHTS)
+
+    def save(precision: Precision) -> tuple[list[Array], int]:
+        prepared = p.quantize(statistics, precision)
+        metadata = {entry.key: entry.value for entry in model.metadata_props if entry.key != WATCH}
+        metadata |= {entry.key: entry.value for entry in prepared.metadata_props}
+        helper.set_model_props(prepared, metadata | {"sliceproof.salt": secrets.token_hex(32)})
+        with tempfile.TemporaryDirectory(dir=out.parent) as folder:
+            draft = Path(folder, "prepared.onnx")
+            onnx.save(prepared, draft)
+            answer = p.proved(draft, held_out)
+            os.replace(draft, out)
+        return answer
+
+    try:
+        proved, saturated = save(precision)
+    except _program.Refused:  # the room for the extremes may pass a limit that only the importer knows
+        if precision == plain:
+            raise
+        precision = plain
+        proved, saturated = save(precision)
     notes = []
     if precision.split:
         notes.append("Each product is split in two for accuracy, which doubles the weights. bits=16 prevents that.")

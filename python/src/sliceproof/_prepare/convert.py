@@ -126,6 +126,7 @@ class Converter:
         typed = []
         for i, y in enumerate(results if isinstance(results, tuple) else [results]):
             dtype = _result_type(node, i)
+            self.guards += guards.fits(node, y, dtype)
             typed.append((y.astype(dtype) if isinstance(y, np.ndarray) and dtype != object else y, dtype))
         return typed
 

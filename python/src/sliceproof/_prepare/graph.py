@@ -79,6 +79,11 @@ def ancestors(results: Iterable[Tensor], known: Iterable[Tensor] = ()) -> list[T
     return sorted(found, key=lambda t: t.number)
 
 
+def may_be_nan(t: Tensor) -> bool:
+    """Whether the card computes t, or it is a function that is not defined everywhere. Once quantized, nothing is NaN."""
+    return t.raw or any(x.op in ("Sqrt", "Log", "Pow", "Div", "Exp") for x in ancestors([t], [t.base]))
+
+
 def compact(c: Array) -> Array:
     """Gives length one to every axis along which a constant doesn't change."""
     for axis in range(c.ndim):

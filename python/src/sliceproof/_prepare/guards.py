@@ -3,6 +3,8 @@
 A guard is a tensor that the card computes. It is 1 where all is well, and otherwise NaN, which no reading takes.
 """
 
+from typing import Any
+
 import numpy as np
 
 from . import graph as g
@@ -10,12 +12,14 @@ from .graph import Tensor
 from .graph import elementwise as apply
 from .node import Node
 
-_EXACT = 1 << 24  # float32 has every integer below this
+EXACT = 1 << 24  # float32 has every integer below this
+INEXACT = "it hashes, compares or looks up integers beyond 2^24: do that before sending the request"
 
 # These operators tell an integer from its neighbour.
 _DIVISIONS = {"Div", "Mod"}
 _COMPARISONS = {"Equal", "Less", "Greater", "LessOrEqual", "GreaterOrEqual"}
 _LOOKUPS = {"Gather", "GatherND", "GatherElements", "OneHot", "OneHotEncoder", "LabelEncoder", "CategoryMapper"}
+_OVERFLOWS = {"Cast", "CastLike", "Add", "Sub", "Mul"}
 
 
 def _unless_zero(ok: g.Value) -> Tensor:
@@ -30,13 +34,23 @@ def whole(x: Tensor) -> Tensor:
     return _unless_zero(g.sub(1, apply("Less", g.mul(fraction, -1), 0)))
 
 
+def fits(n: Node, x: g.Value, dtype: np.dtype[Any]) -> list[Tensor]:
+    """Guards a node's result against the limits of a short integer. There ONNX wraps around, and the plain graph doesn't."""
+    if not isinstance(x, Tensor) or not x.raw or dtype.kind not in "iu" or dtype.itemsize > 2 or n.op not in _OVERFLOWS:
+        return []
+    if n.op.startswith("Cast") and np.can_cast(n.types[0], dtype):
+        return []
+    return [_unless_zero(g.mul(apply("Less", np.iinfo(dtype).min - 1, x), apply("Less", x, np.iinfo(dtype).max + 1)))]
+
+
 def exact(n: Node) -> list[Tensor]:
     """Guards the integers that a node needs exactly, and those that they are computed from."""
     varying = {x for x in n.inputs if isinstance(x, Tensor)}
     if n.op not in _DIVISIONS | _COMPARISONS | _LOOKUPS or n.op not in _LOOKUPS and len({x.base for x in varying}) > 1:
         return []
     indices = n.inputs[1:] if n.op.startswith("Gather") else n.inputs
-    operands = [x for x, dtype in zip(n.inputs, n.types) if x is not None and dtype.kind in "iu"]
+    as_doubles = n.op in _COMPARISONS and n.types[0] == np.float64 and all(x.integer for x in varying)
+    operands = [x for x, dtype in zip(n.inputs, n.types) if x is not None and (dtype.kind in "iu" or as_doubles)]
     pending = [x for x in operands if isinstance(x, Tensor) and x.raw and any(x is index for index in indices)]
     constants = [x for x in operands if not isinstance(x, Tensor) and n.op in _COMPARISONS]
     constants += [np.array(n.get(name, 0)) for name in ("keys_int64s", "cats_int64s", "keys_tensor")]
@@ -53,10 +67,10 @@ def exact(n: Node) -> list[Tensor]:
         needed |= dict.fromkeys(earlier if t.base is not t else [])
         pending += earlier
     # An integer that is only shifted, clipped and compared with small ones stays on its side of them, however it rounds.
-    if plain and all(np.abs(c).max() <= _EXACT / 8 for c in constants if c.size and c.dtype != object):
+    if plain and all(np.abs(c).max() <= EXACT / 8 for c in constants if c.size and c.dtype != object):
         return []
     largest: dict[Tensor, g.Value] = {}
     for t in needed:
         size = apply("Abs", t)
         largest[t.base] = apply("Max", largest[t.base], size) if t.base in largest else size
-    return [_unless_zero(apply("Less", size, _EXACT)) for size in largest.values()]
+    return [_unless_zero(apply("Less", size, EXACT)) for size in largest.values()]

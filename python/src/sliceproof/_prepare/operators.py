@@ -219,8 +219,8 @@ def _modulo(n: Node) -> Value:
 
 
 def _at_most(a: Value, b: Value, dtype: np.dtype[Any]) -> Value:
-    """Is 0 if either is NaN, which only a float that the card computes can be."""
-    if dtype.kind == "f" and any(isinstance(x, Tensor) and x.raw for x in (a, b)):
+    """Is 0 if either is NaN."""
+    if dtype.kind == "f" and any(isinstance(x, Tensor) and g.may_be_nan(x) for x in (a, b)):
         return g.add(apply("Less", a, b), apply("Equal", a, b))
     return g.sub(1, apply("Less", b, a))
 
@@ -234,8 +234,7 @@ def _equal(n: Node) -> Value:
 
 
 def is_nan(x: Value) -> Value:
-    # Once quantized, nothing is NaN.
-    return g.sub(1, apply("Equal", x, x)) if isinstance(x, Tensor) and x.raw else np.zeros(x.shape)
+    return g.sub(1, apply("Equal", x, x)) if isinstance(x, Tensor) and g.may_be_nan(x) else np.zeros(x.shape)
 
 
 def _is_inf(n: Node) -> Value:

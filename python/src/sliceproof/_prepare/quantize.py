@@ -21,6 +21,7 @@ import numpy as np
 from onnx import TensorProto
 
 from . import graph as g
+from . import guards
 from .calibrate import Statistics
 from .graph import Array, Tensor
 from .linear import Linear, Term, collect, is_linear
@@ -31,6 +32,7 @@ INT16 = 2**15 - 1
 FINE = 1 << 14  # levels for a value that no product limits
 HIDING = 20  # a masked score is this far below every other, which leaves it under 2^-28 of the probability
 UNROUNDED = 1 << 10  # the most values of an output that get four codes each
+DIGIT = 1 << 12  # the base in which a wide integer is read
 REMAINDER = 64  # the second part of a split product has room for so many times its expected size
 
 
@@ -226,15 +228,59 @@ class Quantizer:
                 return self.writer.node("Softmax", self._scores(t))
             case "ArgMax":
                 return self.writer.node("Cast", self.argmax(t), to=TensorProto.FLOAT)
-        return self._product(t) if t.base is t else self.function(t, self._fine(t.base))
+        return self._product(t) if t.base is t else self.function(t, self._compared(t) or self.values(self._fine(t.base)))
 
-    def function(self, t: Tensor, base: Codes) -> str:
-        (y,) = self.writer.write_all([t], {t.base: self.values(base)})
-        if not any(x.op in ("Sqrt", "Log", "Pow", "Div", "Exp") for x in g.ancestors([t], [t.base])):
+    def function(self, t: Tensor, base: str) -> str:
+        (y,) = self.writer.write_all([t], {t.base: base})
+        if not g.may_be_nan(t):
             return y
-        # The spare codes may lie outside the function's domain, and a NaN would pass through any Clip.
-        least = np.array(self.statistics[t].least.min(), np.float32)
-        return self.writer.node("Where", self.writer.node("IsNaN", y), least, y)
+        # Some codes may lie outside the function's domain, and a NaN would pass through any Clip. It counts as saturated.
+        missing = self.writer.node("IsNaN", y)
+        flag = self._rounded(self.writer.node("Where", missing, np.ones((), np.float32), np.zeros((), np.float32)), 1)
+        self.writer.ends[flag] = [1]
+        self.writer.guards.append(flag)
+        return self.writer.node("Where", missing, np.array(self.statistics[t].least.min(), np.float32), y)
+
+    def _compared(self, t: Tensor) -> str | None:
+        """Writes t's base, if that is a sum of integers too wide for exact codes, and t only compares it with constants.
+
+        The codes then hold the integers near those constants. Beyond them t doesn't change, so nothing saturates."""
+        total = t.base
+        while total.op in g.MOVES - {"Pad"}:
+            total = total.source
+        if not total.integer or total.raw or not is_linear(total) or not (edges := _edges(t)):
+            return None
+        if any(term.operand.raw and self._is_inexact(term.operand) for term in collect(total, self.readers).terms):
+            raise g.Unsupported(guards.INEXACT)
+        first, last = math.floor(min(edges)) - 1, math.ceil(max(edges)) + 1
+        if self._fits(t.base) or last - first > INT16 or max(last, -first) >= guards.EXACT:
+            return None
+        shift = np.array(first, np.float32)
+        near = self._clipped(self.writer.node("Sub", self.floats(t.base), shift), Codes("", 1, 0, last - first))
+        return self.writer.node("Add", self.values(near), shift)
+
+    def _fits(self, t: Tensor) -> bool:
+        """Whether each of an integer's values can have a code."""
+        return max(map(abs, self.range(t, 1 << 16))) <= INT16
+
+    def _is_inexact(self, t: Tensor) -> bool:
+        return bool(max(self.statistics[t].greatest.max(), -self.statistics[t].least.min()) >= guards.EXACT)
+
+    def _in_digits(self, term: Term) -> list[Term]:
+        """Has the card read a wide integer as two digits, so that a sum of integers stays exact."""
+        x = term.operand
+        if term.product or not x.raw or x.op == "Expand" or self._fits(x) or self._is_inexact(x):
+            return [term]
+        if x not in self._parts:
+            high = g.elementwise("Floor", g.mul(x, 1 / DIGIT))
+            low = g.sub(x, g.mul(high, DIGIT))
+            assert isinstance(high, Tensor) and isinstance(low, Tensor)
+            # Where float32 could round the integer, the reading of its high digit saturates.
+            lo, hi = np.clip(self.range(x, 1 << 16), DIGIT - guards.EXACT, guards.EXACT - 1) // DIGIT
+            self.statistics[high] = Statistics(np.array(lo), np.array(hi), max(hi, -lo) / 2, 2**64, (lo, hi))
+            self.statistics[low] = Statistics(np.array(0), np.array(DIGIT - 1), DIGIT / 2, 2**64, (0, DIGIT - 1))
+            self._parts[x] = high, low
+        return [Term(digit, term.weights * worth) for digit, worth in zip(self._parts[x], (DIGIT, 1))]
 
     def argmax(self, t: Tensor) -> str:
         """Compares a layer's sums as they are, since rounding them would make ties."""
@@ -312,7 +358,8 @@ class Quantizer:
         A public unit goes into the card, so it is a round number that says little about the weights."""
         terms, excesses, bias, integer = [], [], linear.bias, t.integer
         # The latest operand goes first, so that a layer quantizes its input before the connection that skips it does.
-        for term in sorted(linear.terms, key=lambda term: (term.product is None, -term.operand.number)):
+        ordered = sorted(linear.terms, key=lambda term: (term.product is None, -term.operand.number))
+        for term in [digit for term in ordered for digit in self._in_digits(term)] if integer else ordered:
             if term.operand.raw and term.operand.op != "Expand" and not integer:
                 term, shift = self._standardize(term)
                 bias = bias + shift
@@ -484,6 +531,34 @@ def _spread(term: Term, weights: Array, codes: Codes) -> float:
     columns = term.by_channel(weights) if term.product else weights.reshape(1, -1)
     up, down = np.maximum(columns, 0).sum(0), np.minimum(columns, 0).sum(0)
     return float((up * codes.hi + down * codes.lo).max() - (up * codes.lo + down * codes.hi).min())
+
+
+def _edges(t: Tensor) -> list[float] | None:
+    """Lists the values of t's base at which t may change, if t only compares it with constants."""
+    found: dict[Tensor, list[float] | None] = {t.base: None}
+    for x in g.ancestors([t], [t.base]):
+        parts = [found[operand] for operand in x.tensors]
+        if None not in parts:
+            found[x] = list({edge for part in parts for edge in part or []})
+        elif x.op in g.COMPARISONS | {"Sign"} and len(parts) == 1:
+            found[x] = _solutions(x.source, [float(c) for c in x.args if not isinstance(c, Tensor)] or [0])
+        else:
+            found[x] = None
+    return found[t]
+
+
+def _solutions(t: Tensor, values: list[float]) -> list[float] | None:
+    """Lists the values of t's base at which t may pass one of some values."""
+    while t is not t.base:
+        if g.is_scaling(t):
+            c = float(np.asarray(t.args[1]))
+            values = [value / c if t.op == "Mul" else value - c for value in values]
+        elif t.op == "Abs":
+            values = list({*values, *(-value for value in values)})
+        else:
+            return None
+        t = t.source
+    return values if all(map(math.isfinite, values)) else None
 
 
 def _sums_to_one(t: Tensor, axis: int) -> bool:

@@ -1,0 +1,13 @@
+# A42: in a prepared model, a short integer did not wrap around
+
+**How it showed.** An independent review prepared a model that casts its input to uint8. For 266 it computed on 266, and ONNX Runtime on 10.
+
+**Cause.** `prepare` computes all integers in float32, whatever their types.
+
+**Fix.** Where the card computes an integer of 8 or 16 bits, by a cast, a sum or a product, it refuses a request for which that doesn't fit.
+
+**What is left.** The card can't guard an input of bytes, which it takes as codes, or a value that the proof computes. So 0 − 3 in uint8 is −3, and not 253.
+
+**Test.** `test_an_integer_that_its_type_cannot_hold_is_refused`. `test_bytes_that_overflow_wrap_around_or_are_reported` is expected to fail.
+
+**Cost.** One more code for each such value. A model whose samples overflow there is refused.
