@@ -109,7 +109,7 @@ EXTERNAL_ROUNDS ?= 12
 
 # One tenant's floods against another's requests, and every flood at once against a gateway's 2 GiB.
 # Then floods of many kinds against a gateway of one core, which need five idle processors.
-check-floods:
+check-floods: build .venv/installed iproute2
 	GOMAXPROCS=4 go test -timeout 1h ./test -run Flood -flood 1m -v
 	go test -timeout 1h ./test/floods -flood 45s -v
 

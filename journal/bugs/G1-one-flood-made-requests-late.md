@@ -15,9 +15,9 @@ So the addresses that tenants have called from have shares of their own, and all
 
 The sixth was for P2, whose flood has 9,000 connections at each gateway and opens another for each that is closed. Nothing was late, but 260 of a light tenant's 368 requests were still busy: accepting connections and closing older ones
 waits for no turn, so it slowed the seal, and the forecast left no room. Now a new connection is closed at once if it could only displace one of its own share that is waiting for its turn.
-In a smaller copy of that run, with only the scheduler's gateway flooded, the refusals went from 99 of 183 to none of 191. The run at its full size has not been repeated since. Having the accepts take turns as well did no better, and would delay every address.
+In a smaller copy of that run, with only the scheduler's gateway flooded, the refusals went from 99 of 183 to none of 191. **At its full size P2 is still open**: an independent check found nothing late, but 192 of the light tenant's 318 requests were refused. It also found P10, in which a flood of new connections at both ports made 3 of 17 accepted requests late. Having the accepts take turns as well did no better, and would delay every address.
 
-What is left is G13. An honest newcomer at the flood's own address can't be told from it. It was served beside 1,500 handshakes at once, and beside 300 connections of calls with no token. But beside 3,000 new connections,
+G13 is left too. An honest newcomer at the flood's own address can't be told from it. It was served beside 1,500 handshakes at once, and beside 300 connections of calls with no token. But beside 3,000 new connections,
 which is more than a gateway holds, 149 of its 184 were closed, and one that was accepted was seen late. The same goes for a tenant's very first call during such a flood from many addresses.
 Gateways of more than one core, and the 60M model, were not tried with this code.
 
