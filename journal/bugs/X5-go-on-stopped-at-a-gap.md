@@ -8,6 +8,8 @@
 
 An independent review found that a marker was made again only beyond the database's head. One that was lost before it left that segment's results at 503 for good, and no command mended it. A gateway that misses a marker now makes it from the database's hash, and so does `fsck`. And `go-on` no longer takes an unmarked segment of an earlier incarnation, whose IDs may have been used again.
 
-**Test.** `TestGoOnFindsTheSegmentsWhoseMarkersAreLost`, `TestGoOnRefusesAGapInTheSegments`, `TestGoOnTakesNoneOfSeveralRivals`, `TestAMissingMarkerHidesNoResult`, `TestAMissingMarkerHidesNoLoss` and `TestAMissingIncarnationHidesNoLaterOne`, in `internal/store/external`.
+A second review broke that last rule, since it asked the database for the incarnation. Once that was lost too, `go-on` took a segment that an earlier `go-on` had passed over, and so failed a request whose result had been shown. It also gave up a segment that an earlier one had kept, if that had a rival and no marker. An incarnation's object in the bucket now holds the head at which it began, and `go-on` reads the last.
 
-**Cost.** The bucket's keys must allow listing. A gateway makes four listings, in place of two reads, when it starts and after a failover.
+**Test.** `TestGoOnFindsTheSegmentsWhoseMarkersAreLost`, `TestGoOnRefusesAGapInTheSegments`, `TestGoOnTakesNoneOfSeveralRivals`, `TestGoOnTakesNoRivalThatAnEarlierOnePassedOver`, `TestGoOnKeepsTheSegmentThatTheLastIncarnationBeganAt`, `TestAMissingMarkerHidesNoResult`, `TestAMissingMarkerHidesNoLoss` and `TestAMissingIncarnationHidesNoLaterOne`, in `internal/store/external`.
+
+**Cost.** The bucket's keys must allow listing. A gateway makes four listings, in place of two reads, when it starts and after a failover. An incarnation's object is no longer empty, but for the first.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -165,7 +166,7 @@ func (r *repair) catchUp(ctx context.Context) (rivals int, _ error) {
 // successors returns the heads that may come after the database's. The marker decides, or else a later segment, since
 // only a marked head is given a child. With neither, a segment may have been shown and have lost its marker. To take
 // one that was never committed does no harm, since the scheduler verified it, and its requests were open at this head.
-// That is not so if the database had another of that number, or has begun an incarnation since it was made.
+// That is not so if the database had another of that number, or an incarnation has begun without it since it was made.
 func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
 	number := r.now.Head.Number + 1
 	if marked, err := r.readMarker(ctx, number); !errors.Is(err, store.ErrNotFound) {
@@ -181,13 +182,35 @@ func (r *repair) successors(ctx context.Context) (heads []store.Head, _ error) {
 	if err := r.checkEnd(ctx, number); err != nil || number <= r.now.Had {
 		return nil, err
 	}
+	counter, start, err := r.lastBeginning(ctx)
+	if err != nil {
+		return nil, err
+	}
+	least := r.now.Incarnation.Counter
+	if start.Number < number { // the database may be too old to know of that incarnation
+		least = max(least, counter)
+	}
 	candidates, err := r.numbered(ctx, number)
 	for head, segment := range candidates {
-		if segment.Parent == r.now.Head.Hash && segment.Incarnation.Counter >= r.now.Incarnation.Counter {
+		if segment.Parent == r.now.Head.Hash && segment.Incarnation.Counter >= least && (start.Number != number || head == start) {
 			heads = append(heads, head)
 		}
 	}
 	return heads, err
+}
+
+// lastBeginning returns the bucket's last incarnation, and the head at which it began. Both are zero for the first.
+func (r *repair) lastBeginning(ctx context.Context) (counter uint64, start store.Head, _ error) {
+	counter, err := r.lastIncarnation(ctx)
+	if err != nil {
+		return 0, start, err
+	}
+	data, err := r.bucket.Get(ctx, incarnationName(counter))
+	if err != nil || len(data) == 0 {
+		return 0, start, err
+	}
+	err = codec.Unmarshal(data, &start)
+	return counter, start, err
 }
 
 // numbered reads all the segments that have a number.

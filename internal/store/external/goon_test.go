@@ -267,3 +267,32 @@ func TestASecondGoOnSaysWhatTheFirstGaveUp(t *testing.T) {
 		t.Errorf("go-on says %+v", done)
 	}
 }
+
+// The first go-on frees the fourth ID. The database that knew so is then lost too.
+func TestGoOnTakesNoRivalThatAnEarlierOnePassedOver(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	shown := fmt.Sprintf("%s-%x", segment(4), must(bucketOf(config).Get(t.Context(), marker(4))))
+	addRival(t, config, 4)
+	lose(t, config, marker(4), shown)
+	check(goOn(t, config))
+	execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
+	if done := must(open(t, config).GoOn(t.Context())); done.Number != 3 || stateOf(t, open(t, config), 4) != store.Absent {
+		t.Errorf("go-on took the rival, and says %+v", done)
+	}
+}
+
+func TestGoOnKeepsTheSegmentThatTheLastIncarnationBeganAt(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	addRival(t, config, 4)
+	check(goOn(t, config))
+	lose(t, config, marker(4))
+	execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
+	if done := must(open(t, config).GoOn(t.Context())); done.Number != 4 {
+		t.Fatalf("go-on says %+v", done)
+	}
+	if fourth := must(open(t, config).Segment(t.Context(), 4)); fourth.Payload == nil {
+		t.Error("it took the rival")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external/bucket"
 )
@@ -59,6 +60,7 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 }
 
 // finish begins an incarnation whose counter exceeds the given one, and all that the bucket knows of.
+// The incarnation's object holds the head at which it began.
 func (r *repair) finish(ctx context.Context, above uint64) error {
 	counter, err := r.lastIncarnation(ctx)
 	if err != nil {
@@ -67,7 +69,7 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 	counter = max(counter, above, r.now.Incarnation.Counter)
 	for claimed := false; !claimed; {
 		counter++
-		err := r.bucket.Create(ctx, incarnationName(counter), nil)
+		err := r.bucket.Create(ctx, incarnationName(counter), codec.Marshal(r.now.Head))
 		if claimed = err == nil; !claimed && !errors.Is(err, bucket.ErrExists) {
 			return err
 		}

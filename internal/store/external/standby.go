@@ -3,7 +3,8 @@ package external
 // Commits begin to wait for a newly named standby only once the checkpointer has read the setting, and PostgreSQL does
 // not say whether it has. A role with pg_read_all_stats can see how far each standby is, so it looks after each commit.
 // Any other role can see what its own sessions wait for. So after each reload of the settings it makes commits that change
-// nothing, until it has seen one wait for a standby. From then until the next reload, all commits do.
+// nothing, until it has seen one wait for a standby. From then until the next reload, all commits do, unless
+// the checkpointer is late with that reload and finds that the file names no standby by then (X10 in the README).
 
 import (
 	"cmp"

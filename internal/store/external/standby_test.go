@@ -14,6 +14,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestAServerThatCanHaveNoStandbyIsRefused(t *testing.T) {
@@ -96,4 +97,33 @@ func TestServiceResumesOnceCommitsWait(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), hang)
 	defer cancel()
 	must(s.Head(ctx))
+}
+
+// The checkpointer is late with a reload. When it reads the file, that names no standby, and no session has been told so.
+func onlyTheCheckpointerReloads(t *testing.T, pair *servers.Pair) {
+	s := open(t, found(t, pair.Primary))
+	var checkpointer int
+	check(pair.Primary.Query(t.Context(), `SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'`, &checkpointer))
+	freeze(t, pair.Primary, "checkpointer")
+	check(pair.Primary.Set(t.Context(), "log_checkpoints", "off"))
+	for range 20 { // so that each connection in use has seen a commit wait since the reload
+		must(s.Head(t.Context()))
+	}
+	check(pair.Primary.Query(t.Context(), `ALTER SYSTEM SET synchronous_standby_names = ''`))
+	check(syscall.Kill(checkpointer, syscall.SIGCONT))
+	check(pair.Primary.Query(t.Context(), `CHECKPOINT`))
+	freeze(t, pair.Standby, "walreceiver")
+	unanswered(t, func(ctx context.Context) error { return s.PutCached(ctx, store.Digest{}, "name", nil) },
+		func(context.Context) { time.Sleep(3 * time.Second) })
+}
+
+func TestACommitThatDidNotWaitIsRefusedAfterALateReload(t *testing.T) {
+	pair := ownPair(t)
+	check(pair.Primary.Query(t.Context(), `GRANT pg_read_all_stats TO sliceproof`))
+	onlyTheCheckpointerReloads(t, pair)
+}
+
+func TestACommitThatDidNotWaitIsRefusedAfterALateReloadWithNoSightOfTheStandby(t *testing.T) {
+	knownbug.Expect(t, "X10")
+	onlyTheCheckpointerReloads(t, ownPair(t))
 }
