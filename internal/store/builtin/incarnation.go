@@ -56,12 +56,20 @@ func (c *Client) UntilNewIncarnation(ctx context.Context) context.Context {
 // start afresh first must be called again.
 var BegunCall = rpc.Method[store.Incarnation, None]{Path: "/gateway/begun", Callers: []cluster.Role{cluster.Admin}}
 
-// Handler answers BegunCall, and passes other calls to next. Call UntilNewIncarnation first.
+// MetCall returns the highest counter that a gateway has met, which a go-on's must exceed.
+var MetCall = rpc.Method[None, uint64]{Path: "/gateway/met", Callers: []cluster.Role{cluster.Admin}}
+
+// Handler answers BegunCall and MetCall, and passes other calls to next. Call UntilNewIncarnation first.
 func (c *Client) Handler(next http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
 	BegunCall.Handle(mux, func(_ context.Context, _ pki.Identity, begun *store.Incarnation) (*None, error) {
 		return &None{}, c.fence.admit(*begun)
+	})
+	MetCall.Handle(mux, func(context.Context, pki.Identity, *None) (*uint64, error) {
+		c.fence.mu.Lock()
+		defer c.fence.mu.Unlock()
+		return new(max(c.fence.newest.Counter, c.fence.saved.Counter)), nil
 	})
 	return mux
 }

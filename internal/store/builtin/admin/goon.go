@@ -60,10 +60,11 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 	for _, i := range left {
 		o.storesOff = o.storesOff && isOff(o.ping(ctx, admin.Stores[i]))
 	}
-	if err := o.callGateways(ctx, 0, o.ping); err != nil {
+	met, err := o.lastMet(ctx)
+	if err != nil {
 		return err
 	}
-	failure := member.GoOn(ctx, credentials, left, last, o)
+	failure := member.GoOn(ctx, credentials, left, max(last, met), o)
 	switch {
 	case failure != nil && !o.beginning:
 		return failure

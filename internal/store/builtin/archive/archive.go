@@ -99,14 +99,21 @@ func (a *Archive) Head() (store.Head, <-chan struct{}) {
 }
 
 // Last is Head, or the last sound segment if that lies beyond a gap. If a file that can't be read may be a later one,
-// it returns Head and an error.
+// or the next one is of another history than the head, it returns Head and an error.
 func (a *Archive) Last() (store.Head, error) {
 	head, _ := a.Head()
+	if next, _, err := a.dir.readSegment(head.Number + 1); err == nil && next.Parent != head.Hash {
+		return head, errTwoHistories(next.Number)
+	}
 	last, err := a.dir.lastSound(head.Number)
 	if last.Number == 0 {
 		return head, err
 	}
 	return last, nil
+}
+
+func errTwoHistories(number uint64) error {
+	return fmt.Errorf("segment %d does not follow segment %d: move aside the files that are of another history", number, number-1)
 }
 
 // Outcomes returns how many requests the archive has decided.
@@ -278,13 +285,14 @@ func (a *Archive) IndexBeyond(committed store.Head) error {
 }
 
 // IndexBefore is IndexBeyond for the segments between the head and a committed one that is not to be had. No chain of
-// hashes leads to them, so they are trusted as Advance trusts a segment: only a committed one is put in its place. It
-// stops at one that its child contradicts.
+// hashes leads to them, so they are trusted as Advance trusts a segment: only a committed one is put in its place. If
+// two neighbours contradict each other, that is not so, and nothing says which is right. Then it indexes none.
 func (a *Archive) IndexBefore(gap uint64) error {
 	last, err := a.dir.lastSegment()
 	if err != nil || a.index == nil {
 		return err
 	}
+	var found []store.Head
 	for number := min(gap-1, last); number > a.progress.Head.Number; number-- {
 		if _, err := a.Find(number); err == nil {
 			continue
@@ -293,12 +301,18 @@ func (a *Archive) IndexBefore(gap uint64) error {
 		if err != nil {
 			continue
 		}
-		if child, childHead, err := a.dir.readSegment(number + 1); err == nil {
-			if indexed, _ := a.Find(number + 1); indexed != childHead || child.Parent != head.Hash {
-				return nil
-			}
+		if parent, err := a.Find(number - 1); err == nil && s.Parent != parent.Hash {
+			return errTwoHistories(number)
 		}
-		if err := a.index.add(s, head.Hash, a.progress); err != nil {
+		if child, _, err := a.dir.readSegment(number + 1); err == nil && child.Parent != head.Hash {
+			return errTwoHistories(number + 1)
+		} else if err == nil && child.Number == gap {
+			return fmt.Errorf("the file of segment %d is not the one that was committed", gap)
+		}
+		found = append(found, head)
+	}
+	for _, head := range found {
+		if err := a.IndexBeyond(head); err != nil {
 			return err
 		}
 	}

@@ -177,7 +177,7 @@ func TestBetweenGapsNothingIsIndexedThatALaterSegmentContradicts(t *testing.T) {
 	}
 	for range 2 {
 		a.IndexBefore(8)
-		for id, want := range map[string]store.State{"5": store.Absent, "undone": store.Absent, "7": store.Decided} {
+		for id, want := range map[string]store.State{"5": store.Absent, "undone": store.Absent, "7": store.Absent} {
 			if got, head, err := a.Lookup([]store.Key{{Tenant: "insurer-01", ID: id}}); err != nil || head != heads[3] || got[0].State != want {
 				t.Errorf("for %s, found %v up to %v: %v", id, got, head, err)
 			}
@@ -198,5 +198,36 @@ func TestWhatWasIndexedBeyondAGapIsUndoneByARewind(t *testing.T) {
 	a.Rewind(3, t.TempDir())
 	if got, _, err := a.Lookup(keys); err != nil || got[0].State != store.Absent {
 		t.Errorf("after a rewind, found %v: %v", got, err)
+	}
+}
+
+// putBack puts segments with these IDs in their places, as if from a backup, each the child of the one before.
+func putBack(a *Archive, parent store.Head, ids ...string) store.Head {
+	for _, id := range ids {
+		var data []byte
+		data, parent = segment(parent, id)
+		a.Put(parent.Number, data)
+	}
+	return parent
+}
+
+func TestASegmentThatItsParentContradictsIsNotIndexed(t *testing.T) {
+	for name, put := range map[string]func(*Archive, []store.Head) store.Head{
+		"after the head": func(a *Archive, heads []store.Head) store.Head {
+			_, other := segment(heads[2], "other")
+			return putBack(a, other, "first", "undone")
+		},
+		"between gaps": func(a *Archive, heads []store.Head) store.Head {
+			_, missing := segment(heads[3], "missing")
+			_, other := segment(missing, "other")
+			putBack(a, missing, "5")
+			return putBack(a, other, "undone")
+		},
+	} {
+		a, heads := filled(t)
+		a.IndexBefore(put(a, heads).Number + 1)
+		if got, _, err := a.Lookup([]store.Key{{Tenant: "insurer-01", ID: "undone"}}); err != nil || got[0].State != store.Absent {
+			t.Errorf("%s, found %v: %v", name, got, err)
+		}
 	}
 }

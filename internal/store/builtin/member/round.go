@@ -32,7 +32,7 @@ type RoundReply struct {
 	Pledge recovery.Pledge
 	// Archive is the last sound segment, even if it lies beyond a damaged one, which another store may have.
 	Archive store.Head
-	// Unread is the error of a file that may be a later segment. No incarnation begins then, since that would give it up.
+	// Unread is the error of a file that may be, or may hide, a later segment. No incarnation begins then, since that would give it up.
 	Unread string
 }
 

@@ -178,3 +178,53 @@ func TestGoingOnDoesNotGiveUpSegmentsThatCannotBeRead(t *testing.T) {
 	d.goOn("store-2")
 	d.expect("5", "proof")
 }
+
+// Files are copied in from a backup of a longer history, which was abandoned. They don't follow the stores' own.
+func TestSegmentsOfAnotherHistoryDoNotStopARestart(t *testing.T) {
+	t.Parallel()
+	other := layOut(t, 1).begin()
+	for _, id := range []string{"a", "b", "undone"} {
+		other.decide(id, "before")
+	}
+	other.awaitRedundant()
+	other.kill(0)
+	d := layOut(t, 3).begin()
+	d.decide("x", "proof")
+	d.awaitRedundant()
+	d.kill(d.all()...)
+	for _, path := range other.files(0, segmentFiles)[1:] {
+		check(os.WriteFile(filepath.Join(filepath.Dir(d.files(0, segmentFiles)[0]), filepath.Base(path)), must(os.ReadFile(path)), 0o600))
+	}
+	d.start(d.all()...)
+	d.expect("undone", "")
+	d.decide("y", "proof")
+}
+
+// The stores that take part are from before the last go-on, and so is the operator's folder. Only the gateway knows better.
+func TestGoingOnUsesNoCounterThatAGatewayHasMet(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.awaitRedundant()
+	rollBack := d.backUp(0)
+	d.kill(d.all()...)
+	d.wipe(1, 2)
+	d.start(d.all()...)
+	d.goOn()
+	d.decide("x", "before")
+	d.awaitRedundant()
+	must(d.startGateway().Head(d.ctx))
+	d.kill(0, 1)
+	d.pause(2)
+	d.wipe(1)
+	rollBack()
+	check(os.Remove(filepath.Join(filepath.Dir(d.config("admin").Keys), "incarnations")))
+	d.start(0, 1)
+
+	config, gateway := d.config("gateway-1"), d.startGateway()
+	go must(rpc.LoadCredentials(config)).Serve(d.ctx, must(net.Listen("tcp", config.Listen)), gateway.Handler(http.NotFoundHandler()))
+	d.goOn("store-3")
+	d.kill(0, 1)
+	d.resume(2)
+	d.expectNoAnswer(gateway, "x")
+	d.expectNoAnswer(d.startGateway(), "x")
+}
