@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 )
@@ -81,6 +83,57 @@ func TestACancelledCommitIsNotAcknowledged(t *testing.T) {
 	pair.StopStandby = must(servers.Start(pair.Standby.Argv(), pair.Standby.Dir+".log"))
 	if status := must(s.Read(t.Context(), r.Header.Key)); status.State != store.Open {
 		t.Errorf("the test shows nothing, since the cancelled commit left %+v", status)
+	}
+}
+
+// The standby goes between a segment's upload and its commit, which the primary then shows to every session.
+func TestNoGatewayShowsAnOutcomeThatNoStandbyHas(t *testing.T) {
+	pair := ownPair(t)
+	config := found(t, pair.Primary)
+	other := open(t, config)
+	v := storetest.Activate(t.Context(), other, "v1")
+	r := storetest.Request(1, v)
+	must(other.Accept(t.Context(), r, v))
+	stopStandby := sync.OnceFunc(pair.StopStandby)
+	writer := open(t, proxied(t, config, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "segments/") {
+			stopStandby()
+		}
+		return false
+	}))
+	conn := must(pgx.Connect(t.Context(), config.External.Database))
+	defer conn.Close(t.Context())
+	finish := storetest.Results("proof", r)
+	unanswered(t, func(ctx context.Context) error { _, err := writer.Finish(ctx, finish); return err },
+		func(ctx context.Context) {
+			for visible := false; !visible && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM sliceproof.outcomes)`).Scan(&visible)
+			}
+		})
+
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, s := range []*external.Store{writer, other, open(t, config)} {
+		for name, call := range map[string]func() error{
+			"Read":      func() error { _, err := s.Read(ctx, r.Header.Key); return err },
+			"Accept":    func() error { _, err := s.Accept(ctx, r, v); return err },
+			"Finish":    func() error { _, err := s.Finish(ctx, finish); return err },
+			"WaitHead":  func() error { _, err := s.WaitHead(ctx, 0); return err },
+			"Segment":   func() error { _, err := s.Segment(ctx, 1); return err },
+			"Summaries": func() error { _, err := s.Summaries(ctx, 1, 1); return err },
+			"Follow":    func() error { return s.Follow(ctx, func(store.Change) { t.Error("Follow was answered") }) },
+		} {
+			calls.Go(func() {
+				if call() == nil {
+					t.Errorf("%s was answered", name)
+				}
+			})
+		}
+	}
+	calls.Wait()
+	if _, err := bucketOf(config).Get(t.Context(), marker(1)); err == nil {
+		t.Error("the segment was marked")
 	}
 }
 
