@@ -116,6 +116,7 @@ func (g *gateway) serveRoute(rt route) http.HandlerFunc {
 		start := time.Now()
 		c := call.New(w, r, g.resources, g.tokens.Caller)
 		defer c.Release()
+		c.TakeTurn = func(cost time.Duration) { edge.TakeTurn(r, c.Tenant, cost) }
 		err := g.enter(c, rt)
 		if r.ProtoMajor == 2 && (err != nil || rt.access == anyone || r.Method == http.MethodGet) {
 			r.Body.Close() // or a body that nobody will read would fill the connection's window

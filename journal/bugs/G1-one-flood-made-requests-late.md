@@ -17,11 +17,14 @@ The sixth was for P2, whose flood has 9,000 connections at each gateway and open
 waits for no turn, so it slowed the seal, and the forecast left no room. Now a new connection is closed at once if it could only displace one of its own share that is waiting for its turn.
 In a smaller copy of that run, with only the scheduler's gateway flooded, the refusals went from 99 of 183 to none of 191. **At its full size P2 is still open**: an independent check found nothing late, but 192 of the light tenant's 318 requests were refused. It also found P10, in which a flood of new connections at both ports made 3 of 17 accepted requests late. Having the accepts take turns as well did no better, and would delay every address.
 
+An independent review broke the fix with the flood of gzip bodies, each a kilobyte that inflates to a megabyte. Only the kilobyte took turns, so the seal slowed, and 35 of a light tenant's 184 requests were busy, though none was late.
+The inflated bytes now take turns too, and none was refused. The same review found G17.
+
 G13 is left too. An honest newcomer at the flood's own address can't be told from it. It was served beside 1,500 handshakes at once, and beside 300 connections of calls with no token. But beside 3,000 new connections,
 which is more than a gateway holds, 149 of its 184 were closed, and one that was accepted was seen late. The same goes for a tenant's very first call during such a flood from many addresses.
 Gateways of more than one core, and the 60M model, were not tried with this code.
 
-**Test.** `internal/turns`, and the files `turns_test.go` of `edge` and `rpc`, end the rounds by hand. `make check-floods` runs the floods of `test/floods` against real processes.
+**Test.** `internal/turns`, and the files `turns_test.go` of `edge` and `rpc`, end the rounds by hand. `TestAnInflatedBodyTakesTurnsForAllItsBytes` is for gzip. `make check-floods` runs the floods of `test/floods` against real processes.
 
 **Cost.** What a flood sends beyond its share is left unread, so it may time out or be reset in place of being told busy. A tenant whose calls have filled its whole share of the memory gets 503 for the next, unread.
 So a client that sent 10,000 a second with no bound had only 359 accepted in 45 s, while the light tenants had all of theirs. Each read, write and call takes one more lock.

@@ -1,6 +1,8 @@
 package call
 
 import (
+	"bytes"
+	"compress/gzip"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -39,5 +41,20 @@ func TestABodyMayBeSlowButMustKeepComing(t *testing.T) {
 				t.Errorf("at %d bytes a second: %v", rate, err)
 			}
 		})
+	}
+}
+
+func TestAnInflatedBodyTakesTurnsForAllItsBytes(t *testing.T) {
+	var zipped bytes.Buffer
+	w := gzip.NewWriter(&zipped)
+	w.Write(make([]byte, limit.MaxBody))
+	w.Close()
+	r := httptest.NewRequest("PUT", "/", &zipped)
+	r.Header.Set("Content-Encoding", "gzip")
+	c := New(httptest.NewRecorder(), r, NewResources(), func(*http.Request) string { return "alice" })
+	var work time.Duration
+	c.TakeTurn = func(cost time.Duration) { work += cost }
+	if _, err := c.ReadBody(quota.Submission); err != nil || work < limit.MaxBody*limit.ByteWork {
+		t.Errorf("it took turns for %v: %v", work, err)
 	}
 }
