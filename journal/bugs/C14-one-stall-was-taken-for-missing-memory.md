@@ -14,3 +14,5 @@
 
 - In 10230 only the four slowest provers hold the light tenant's version, so its requests are priced by their speed.
 - In 10545 and 11243 the versions' batches are forecast at two to four times their true cost, minutes after a slow spell, and a dozen or two of open batches then fill the headroom.
+
+**All the worlds.** With this fix, none of the fresh worlds 20,000 to 20,499 fails, and two did before the fixes C2 to C13. That is too few to tell the two apart. `make check-worlds` fails: of its worlds 0 to 999, none is late, but 370 and 497 refuse a light load. Both passed with their old events, and both are K9 too. Given their new events and six other noises each, 370 failed five times before the fixes and six times after, and 497 four times and three.

@@ -180,7 +180,7 @@ func TestAWorldWithNoFaultIsOnTime(t *testing.T) {
 // In these a light tenant is refused beside a flood, or a light load in the calm.
 func TestWorldsAcceptALightLoad(t *testing.T) {
 	knownbug.Expect(t, "K9")
-	for _, seed := range []uint64{1953, 2220, 2522, 2697, 3227, 3499, 10230, 10545, 11243} {
+	for _, seed := range []uint64{370, 497, 1953, 2220, 2522, 2697, 3227, 3499, 10230, 10545, 11243} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWorld(t, seed) })
 	}
 }
