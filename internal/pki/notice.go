@@ -34,7 +34,9 @@ func (s NoticeSecret) sign(text string) string {
 
 func (k NoticeKey) signed(text, signature string) bool {
 	raw, err := base64.RawURLEncoding.DecodeString(signature)
-	return err == nil && len(k) == ed25519.PublicKeySize && ed25519.Verify(ed25519.PublicKey(k), []byte(text), raw)
+	// The decoder skips line ends, with which a thief could make a true notice too long to be passed on.
+	exact := err == nil && base64.RawURLEncoding.EncodeToString(raw) == signature
+	return exact && len(k) == ed25519.PublicKeySize && ed25519.Verify(ed25519.PublicKey(k), []byte(text), raw)
 }
 
 // Retire returns the notice that retires a key: its fingerprint, a space and a signature.
