@@ -49,6 +49,8 @@ func TestRequests(t *testing.T) {
 		"a lone bad cell":         {single, "NA\n5\n", []string{`no column is named for the input "x"`}},
 		"a lone string":           {[]receipt.Port{one("x", "BYTES")}, "x-ray\nscan\n", []string{`no column is named for the input "x"`}},
 		"a claim of bad cells":    {vector, "NA,NA\n3,4\n", []string{`two columns are named "NA"`}},
+		"a claim of gaps":         {vector, "NA,null\n3,4\n", []string{"must name the columns"}},
+		"a claim of sums":         {vector, "$5,\"1,200\"\n3,4\n", []string{"must name the columns"}},
 		"a string like a name":    {words, "word of mouth,car\nblue,van\n", []string{"must name the columns"}},
 		"two IDs":                 {vector, "id,a,id\n1,2,3\n", []string{`two columns are named "id"`}},
 		"a claim with a gap":      {vector, "1,\n3,4\n", []string{"must name the columns"}},

@@ -83,8 +83,8 @@ func namedFor(column string, p receipt.Port) bool {
 }
 
 // mayBeAClaim reports whether a line of the inputs' values, in order, could be a claim in a file with no header.
-// One cell that reads as a number is enough, since the others may be mistakes. Any cell reads as a string, so
-// a line of strings passes only if each is its input's name and a number.
+// One cell that reads as a number, has no letter or stands for a missing value is enough, since the others may be mistakes.
+// Any cell reads as a string, so a line of strings passes only if each is its input's name and a number.
 func mayBeAClaim(cells []string, inputs []receipt.Port) bool {
 	onlyStrings, numbered := true, true
 	for _, p := range inputs {
@@ -96,6 +96,9 @@ func mayBeAClaim(cells []string, inputs []receipt.Port) bool {
 			if _, err := parseNumber("FP64", strings.TrimSpace(cell)); err == nil || appendValue(&receipt.Tensor{Datatype: p.Datatype}, cell) == nil {
 				return true
 			}
+			if !strings.ContainsFunc(cell, unicode.IsLetter) || missingValue.MatchString(cell) {
+				return true
+			}
 			onlyStrings = false
 		}
 		cells = cells[p.Width():]
@@ -103,4 +106,8 @@ func mayBeAClaim(cells []string, inputs []receipt.Port) bool {
 	return onlyStrings && !numbered
 }
 
-var numberedAs = regexp.MustCompile(`^[ ._]?[0-9]+$`)
+var (
+	numberedAs = regexp.MustCompile(`^[ ._]?[0-9]+$`)
+	// missingValue has the spellings of R, pandas, spreadsheets and databases.
+	missingValue = regexp.MustCompile(`^\s*(#?N/?A|n/a|<NA>|\\N|(?i:null|none|nil))\s*$`)
+)
