@@ -100,6 +100,10 @@ func TestAnyStagesThatPassAreSafe(t *testing.T) {
 			if err != nil || len(y.Data) != p.Width() || slices.ContainsFunc(y.Data, func(v float64) bool { return math.Abs(v) > math.MaxFloat32 }) {
 				t.Fatalf("%+v gave %v", p, y.Data)
 			}
+			ports[0].Datatype = "INT64" // only a float may be NaN
+			if y := (&Card{Outputs: ports}).Dequantize([]byte{0, 200, 2})[0]; slices.ContainsFunc(y.Data, func(v float64) bool { return !(math.Abs(v) <= math.MaxFloat32) }) {
+				t.Fatalf("%+v gave %v", ports[0], y.Data)
+			}
 			continue
 		}
 		x := Tensor{Shape: p.Shape, Datatype: "FP32", Data: []float64{-3, math.NaN(), 3e38}[:p.Width()]}

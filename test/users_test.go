@@ -100,12 +100,14 @@ func (u *users) verifierPage(t *testing.T) {
 	// Only a float32 may be shortened. These outputs, put in the verifier's mouth, were once shown as other numbers.
 	_, err := chromedp.Run(page.ctx, chromedp.Evaluate[bool](`const parse = JSON.parse;
 		JSON.parse = (text) => (JSON.parse = parse)(text, (key, value) => key !== "outputs" ? value :
-			[{name: "a", datatype: "INT64", data: [1073741824]}, {name: "b", datatype: "FP64", data: [0.10000000149011612]}]); true`))
+			[{name: "a", datatype: "INT64", data: [1073741824]}, {name: "b", datatype: "FP64", data: [0.10000000149011612]},
+			{name: "c", datatype: "FP32", data: [null, 2]}, {name: "d", datatype: "FP64", data: [null, 3]}]); true`))
 	check(t, err)
 	page.drop(u.path(path))
 	if shown := page.await("#verdict", "10737418"); !strings.Contains(shown, "1073741824") || !strings.Contains(shown, "0.10000000149011612") {
 		t.Errorf("the page shows %q", shown)
 	}
+	page.await("#verdict", "NaN, 2", "NaN, 3")
 
 	page.drop(u.write(t, "other.json", other))
 	page.await("#verdict", "Rejected: it is for another claim")
@@ -295,10 +297,11 @@ func (u *users) operatorPage(t *testing.T) {
 		}
 	}
 	held := must(receipt.ParseRequest(request))
-	held.ID, held.Model = "", "fraud"
+	held.Model = "fraud"
 	eventually(t, func() bool {
 		signal(syscall.SIGSTOP)
-		code, _ := u.call(u.Layout.Tenants["insurer-04"], "PUT", gateway+"/v1/requests/held-"+rand.Text(), string(must(held.MarshalJSON())))
+		held.ID = "held-" + rand.Text()
+		code, _ := u.call(u.Layout.Tenants["insurer-04"], "PUT", gateway+"/v1/requests/"+held.ID, string(must(held.MarshalJSON())))
 		if code != 202 {
 			signal(syscall.SIGCONT)
 		}
@@ -325,6 +328,9 @@ func (u *users) operatorPage(t *testing.T) {
 		check(t, u.Kill(prover.Name))
 	}
 	check(t, submit.Wait())
+	// The batch that stalled is the held request's, so that one needs its verified result too.
+	u.write(t, "held.jsonl", must(held.MarshalJSON()))
+	u.run(t, 0, nil, "submit held.jsonl --name fraud --dir cluster --tenant insurer-04 --out held --model", u.v2)
 	page.await("#nodes", "prover-1\tnot heard from")
 	page.await("#latency g", "requests: mean")
 
