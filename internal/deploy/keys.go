@@ -3,6 +3,7 @@ package deploy
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/url"
 	"path/filepath"
 	"strings"
@@ -56,7 +57,15 @@ func loadKeyring(dir string, l *Layout) (*keyring, error) {
 		return nil, err
 	}
 	k := &keyring{dir: dir, authority: authority, layout: l}
-	return k, cluster.ReadJSON(filepath.Join(dir, secretsFile), &k.secrets)
+	path := filepath.Join(dir, secretsFile)
+	if err := cluster.ReadJSON(path, &k.secrets); err != nil {
+		return nil, err
+	}
+	if k.secrets.NoticeSecret == "" { // from which anyone could derive the key
+		return nil, fmt.Errorf("%s has no notice_secret: take it from a backup, or if it never had one, add a long random text "+
+			"under that name and run 'keys replace certificates'", path)
+	}
+	return k, nil
 }
 
 func (k *keyring) saveSecrets() error {

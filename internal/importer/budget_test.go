@@ -5,8 +5,10 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestMaxPoolOfAFunctionOfPaddingIsRefused(t *testing.T) {
@@ -154,5 +156,25 @@ func TestASmallFileWithTreesCannotComputeMillionsOfValues(t *testing.T) {
 	}
 	if _, err := Import(g.file(g.isPositive(g.columns(x, 0, 1)))); err == nil || !strings.Contains(err.Error(), "too large") {
 		t.Error(err)
+	}
+}
+
+func TestASmallFileCannotAskForMuchTime(t *testing.T) {
+	knownbug.Expect(t, "A37")
+	var g testGraph
+	x, counts := g.fake(g.input(onnx.Float, 1, 1), 0.05), g.node("Range", g.float(0), g.float(1<<22), g.float(1))
+	for range 2000 { // each costs time for the whole constant, and keeps nothing
+		x = g.fake(g.node("Min", x, g.node("ReduceMax", counts)), 0.05)
+	}
+	file, done := g.file(x), make(chan error, 1)
+	go func() {
+		_, err := Import(file)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		t.Log(err)
+	case <-time.After(5 * time.Second):
+		t.Errorf("a file of %d bytes is neither imported nor refused in 5 s", len(file))
 	}
 }

@@ -4,11 +4,13 @@ package importer
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // outcome returns the first output for one request, or says what was refused and why.
@@ -301,4 +303,22 @@ func TestAnyPowerOfOneIsOne(t *testing.T) {
 	checkMeanings(t, map[string]meaning{"a missing one": {func(g *testGraph) string {
 		return g.isPositive(g.node("Pow", g.float(1), g.input(onnx.Float, 1, 1)))
 	}, []float64{nan}, "[1.00]"}})
+}
+
+func TestAnInfinityIsNotGivenAsANumberInSilence(t *testing.T) {
+	knownbug.Expect(t, "A38")
+	var g testGraph
+	m, err := Import(g.file(g.node("Log", g.twoTrees())))
+	if err != nil {
+		return
+	}
+	card := &receipt.Card{Inputs: m.Inputs, Outputs: m.Outputs}
+	claim, err := card.Quantize(&receipt.Request{Inputs: []receipt.Tensor{{Name: m.Inputs[0].Name, Shape: []int{1, 2}, Datatype: "FP32", Data: []float64{0, 0}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	codes := m.Run([][]byte{claim.Codes})[0]
+	if y := card.Dequantize(codes)[0].Data[0]; math.Abs(y) <= math.MaxFloat32 && len(card.Saturated(codes)) == 0 {
+		t.Errorf("the logarithm of 0 is %v, and is not marked as saturated", y)
+	}
 }

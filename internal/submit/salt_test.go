@@ -16,6 +16,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // saltless is a job whose request gets its salt from the job's key.
@@ -136,6 +137,24 @@ func TestAJobThatWasBegunGoesOnOnlyUnderItsKey(t *testing.T) {
 		if c.goingOn != (err == nil) || c.goingOn != (spent.Load() > 0) || c.goingOn != (len(marks) > 0) {
 			t.Errorf("%s: %v; it spent %d IDs, and left the marks %v", name, err, spent.Load(), marks)
 		}
+	}
+}
+
+func TestNewClaimsDoNotHideThatAJobWasBegunUnderAnotherKey(t *testing.T) {
+	knownbug.Expect(t, "A3")
+	const count = 200
+	var input bytes.Buffer
+	r := *proved().requests[0]
+	for i := range count {
+		r.ID, r.Salt = fmt.Sprint("claim-", i), nil
+		input.Write(must(r.MarshalJSON()))
+	}
+	r.Salt = (&client.SaltKey{1}).Salt("alice", r.ID)
+	var spent atomic.Int32
+	j := job(t, operator(t, history(), signers, remembering(map[string]*receipt.Request{r.ID: &r}, &spent)), "", t.TempDir())
+	j.Input, j.Config.SaltKey = &input, &client.SaltKey{2}
+	if _, err := j.Run(t.Context()); err == nil || spent.Load() > 0 {
+		t.Errorf("it spent %d IDs under a second key: %v", spent.Load(), err)
 	}
 }
 

@@ -19,4 +19,4 @@ every value after the last codes by intervals, which it halves where they are lo
 **Test.** `meaning_test.go` has a test for each, with its relatives and with files that must still be taken.
 
 **Cost.** Those refusals. A request with a missing value is refused even if a `Where` would have dropped its cast, and a file even if `IsNaN` would have replaced its NaN. A model gets another
-commitment if it does more with such a cast than index a table, picks among labels, or has `Abs`, `Neg` or `Div` of an int64 or `ArgMax` of one tree. An infinity is still given as the greatest float32.
+commitment if it does more with such a cast than index a table, picks among labels, or has `Abs`, `Neg` or `Div` of an int64 or `ArgMax` of one tree. An infinity is still given as the greatest float32, which is the known issue A38.

@@ -6,7 +6,9 @@
 
 **Fix.** The folder has an empty file for each tenant, whose name is derived from the key. With another key, or none, a run that needs one sends nothing and makes no key. Python keeps no folder by default, and a folder may be lost together with its key, so before `submit` makes a key it also asks the network for the input's IDs, and stops if any is known. Python warns when a key is made.
 
-An independent review broke the first fix in two ways. It asked for only 64 IDs, so new claims at the start of the input hid the others. And another key that existed already spent the remaining IDs, if the folder was new, as it is in each call from Python. Now every ID is asked for before a key is made. With a key and a new folder, those of the first 64 requests that the network knows are sent again, which spends nothing, and the run stops if they are conflicts and none is the same as before. An input that begins with 64 new claims is not a resumed one, and is sent under the key that it was given. A 429 for one of these calls no longer stops the run.
+An independent review broke the first fix in two ways. It asked for only 64 IDs, so new claims at the start of the input hid the others. And another key that existed already spent the remaining IDs, if the folder was new, as it is in each call from Python. Now every ID is asked for before a key is made. With a key and a new folder, those of the first 64 requests that the network knows are sent again, which spends nothing, and the run stops if they are conflicts and none is the same as before. A 429 for one of these calls no longer stops the run.
+
+One case is left, as a known issue. With another key that exists and a new folder, an input that begins with 64 new claims is sent under that key, even if later ones were sent under the first. Asking for every ID would close it, at the price of a call for each claim in each call from Python. `TestNewClaimsDoNotHideThatAJobWasBegunUnderAnotherKey` shows it.
 
 **Test.** `TestAFolderKeepsToItsSaltKey`, `TestNoKeyIsMadeForAJobThatWasBegun`, `TestAJobThatWasBegunGoesOnOnlyUnderItsKey` and `TestARateLimitDoesNotStopTheFirstRun` in `internal/submit`, and `test_a_call_that_has_lost_its_salt_key_spends_no_id` in Python.
 
