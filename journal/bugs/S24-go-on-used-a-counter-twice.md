@@ -4,8 +4,8 @@
 
 **Cause.** The new counter exceeded only those of the operator's folder and of the stores that took part.
 
-**Fix.** The command asks each gateway for the highest counter that it has met, and exceeds that too. If no gateway that answers has met it either, nothing that the command can reach knows of that incarnation, so switch off the stores that you name.
+**Fix.** The command asks each gateway for the highest counter that it has met, and exceeds that too. If no gateway that answers has met it either, nothing that the command can reach knows of that incarnation, so switch off the stores that you name. That part is still open: a gateway serves the undone outcome if such a store keeps running.
 
-**Test.** `TestGoingOnUsesNoCounterThatAGatewayHasMet` in `internal/store/builtin/server`.
+**Test.** `TestGoingOnUsesNoCounterThatAGatewayHasMet` in `internal/store/builtin/server`. `TestGoingOnUsesNoCounterThatOnlyAStoreThatIsLeftOutHasMet` is expected to fail.
 
 **Cost.** Gateways answer a new call, which takes the place of the command's ping.

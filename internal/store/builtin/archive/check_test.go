@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func segment(parent store.Head, id string) ([]byte, store.Head) {
@@ -183,6 +184,18 @@ func TestBetweenGapsNothingIsIndexedThatALaterSegmentContradicts(t *testing.T) {
 			}
 		}
 	}
+
+	// Once the right file is back, none is left out.
+	_, head = segment(heads[3], "4")
+	putBack(a, head, "5", "6")
+	if err := a.IndexBefore(8); err != nil {
+		t.Error(err)
+	}
+	for id, want := range map[string]store.State{"5": store.Decided, "6": store.Decided, "7": store.Decided, "undone": store.Absent} {
+		if got, _, err := a.Lookup([]store.Key{{Tenant: "insurer-01", ID: id}}); err != nil || got[0].State != want {
+			t.Errorf("afterwards, for %s, found %v: %v", id, got, err)
+		}
+	}
 }
 
 func TestWhatWasIndexedBeyondAGapIsUndoneByARewind(t *testing.T) {
@@ -229,5 +242,16 @@ func TestASegmentThatItsParentContradictsIsNotIndexed(t *testing.T) {
 		if got, _, err := a.Lookup([]store.Key{{Tenant: "insurer-01", ID: "undone"}}); err != nil || got[0].State != store.Absent {
 			t.Errorf("%s, found %v: %v", name, got, err)
 		}
+	}
+}
+
+// Segments 4 and 6 are missing, so nothing contradicts segment 5, which is of another history.
+func TestASegmentOfAnotherHistoryBetweenTwoGapsIsNotIndexed(t *testing.T) {
+	knownbug.Expect(t, "S26")
+	a, heads := filled(t)
+	_, other := segment(heads[3], "other")
+	a.IndexBefore(putBack(a, other, "undone").Number + 1)
+	if got, _, err := a.Lookup([]store.Key{{Tenant: "insurer-01", ID: "undone"}}); err != nil || got[0].State != store.Absent {
+		t.Errorf("found %v: %v", got, err)
 	}
 }

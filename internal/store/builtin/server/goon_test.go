@@ -15,6 +15,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // tryGoOn returns how the first go-on ends that finds the stores answering.
@@ -200,6 +201,30 @@ func TestSegmentsOfAnotherHistoryDoNotStopARestart(t *testing.T) {
 	d.decide("y", "proof")
 }
 
+// Only the last file of that history is copied in, so there is no neighbour to contradict it.
+func TestASegmentOfAnotherHistoryBeyondAGapDoesNotStopARestart(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "S26")
+	other := layOut(t, 1).begin()
+	for _, id := range []string{"a", "b", "undone"} {
+		other.decide(id, "before")
+	}
+	other.awaitRedundant()
+	other.kill(0)
+	d := layOut(t, 3).begin()
+	d.decide("x", "proof")
+	d.awaitRedundant()
+	d.kill(d.all()...)
+	path := other.files(0, segmentFiles)[2]
+	check(os.WriteFile(filepath.Join(filepath.Dir(d.files(0, segmentFiles)[0]), filepath.Base(path)), must(os.ReadFile(path)), 0o600))
+	d.start(d.all()...)
+	ctx, cancel := context.WithTimeout(d.ctx, 10*time.Second)
+	defer cancel()
+	if _, err := d.client.Accept(ctx, request("y", d.version), d.version); err != nil {
+		t.Errorf("%v: %+v", err, d.client.Health(d.ctx).Stores)
+	}
+}
+
 // The stores that take part are from before the last go-on, and so is the operator's folder. Only the gateway knows better.
 func TestGoingOnUsesNoCounterThatAGatewayHasMet(t *testing.T) {
 	t.Parallel()
@@ -213,6 +238,35 @@ func TestGoingOnUsesNoCounterThatAGatewayHasMet(t *testing.T) {
 	d.decide("x", "before")
 	d.awaitRedundant()
 	must(d.startGateway().Head(d.ctx))
+	d.kill(0, 1)
+	d.pause(2)
+	d.wipe(1)
+	rollBack()
+	check(os.Remove(filepath.Join(filepath.Dir(d.config("admin").Keys), "incarnations")))
+	d.start(0, 1)
+
+	config, gateway := d.config("gateway-1"), d.startGateway()
+	go must(rpc.LoadCredentials(config)).Serve(d.ctx, must(net.Listen("tcp", config.Listen)), gateway.Handler(http.NotFoundHandler()))
+	d.goOn("store-3")
+	d.kill(0, 1)
+	d.resume(2)
+	d.expectNoAnswer(gateway, "x")
+	d.expectNoAnswer(d.startGateway(), "x")
+}
+
+// As above, but the gateway has not met the last incarnation either. Only the store that is left out knows of it.
+func TestGoingOnUsesNoCounterThatOnlyAStoreThatIsLeftOutHasMet(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "S24")
+	d := layOut(t, 3).begin()
+	d.awaitRedundant()
+	rollBack := d.backUp(0)
+	d.kill(d.all()...)
+	d.wipe(1, 2)
+	d.start(d.all()...)
+	d.goOn()
+	d.decide("x", "before")
+	d.awaitRedundant()
 	d.kill(0, 1)
 	d.pause(2)
 	d.wipe(1)
