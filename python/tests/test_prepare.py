@@ -489,6 +489,35 @@ class PrepareTest(unittest.TestCase):
         self.accurate(model, {"x": random.integers(3, 250, (200, 1))})
         self.agrees_or_warns(model, {"x": np.uint8([[0]])}, atol=0.5)
 
+    @known_bug  # known bug A42: the card guards only integers of 8 and 16 bits
+    def test_an_input_that_overflows_int32_wraps_around_or_is_reported(self):
+        text = "(int64[N, 1] x) => (float[N, 1] y) { i = Cast<to = 6>(x) c = Greater(i, k) y = Cast<to = 1>(c) }"
+        model = self.model(text, k=np.int32(0))
+        self.accurate(model, {"x": random.integers(-100, 100, (200, 1))})
+        with contextlib.suppress(sliceproof.Refused):
+            self.agrees_or_warns(model, {"x": np.array([[2**31 + 5]])}, atol=0.01)
+
+    @known_bug  # known bug A48: a sum that passes its budget of 2^28 gets a coarser unit than 1
+    def test_large_multiples_of_integers_are_compared_rightly_or_reported(self):
+        text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { e = Mul(a, k) f = Mul(b, l) c = Greater(e, f) y = Cast<to = 1>(c) }"
+        model = self.model(text, k=100, l=43)
+        self.accurate(model, {name: random.integers(0, 1_000_000, (200, 1)) for name in "ab"})
+        times = random.integers(0, 10_000, (200, 1))
+        self.agrees_or_warns(model, {"a": 43 * times + random.integers(0, 2, (200, 1)), "b": 100 * times}, atol=0.01)
+
+    @known_bug  # known bug A47: the row is rounded to the samples' scale, and the normalization magnifies that error
+    def test_a_row_of_nearly_equal_values_is_normalized_rightly_or_reported(self):
+        model = self.model("(float[N, 4] x) => (float[N, 4] y) { y = LayerNormalization(x, gain) }", gain=np.ones(4, np.float32))
+        self.accurate(model, {"x": normal(400, 4)})
+        self.agrees_or_warns(model, {"x": 1 + normal(100, 4) / 100}, atol=0.15)
+
+    @known_bug  # known bug A46: the card reads the input in the Relu's range, and takes what the Relu cuts off for clamped
+    def test_a_relu_of_an_input_beside_an_activation_does_not_saturate(self):
+        text = "(float[N, 4] x) => (float[N, 1] y) { h = MatMul(x, v) c = Concat<axis = 1>(h, x) a = Relu(c) y = MatMul(a, w) }"
+        model, samples = self.model(text, v=normal(4, 4), w=normal(8, 1)), {"x": normal(400, 4)}
+        self.accurate(model, samples)
+        self.agrees(model, samples, atol=0.05)
+
     @known_bug  # known bug A41: both floats are rounded to 16 bits first, each with a scale of its own
     def test_floats_that_nearly_tie_are_compared_rightly_or_reported(self):
         model = self.model("(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { c = Greater(a, b) y = Cast<to = 1>(c) }")
