@@ -293,6 +293,10 @@ func TestWhatWouldRefuseARequestAfterTreesRefusesTheFile(t *testing.T) {
 			class := g.with("ArgMax", map[string]any{"axis": 1}, g.with("Concat", map[string]any{"axis": 1}, x, g.node("Neg", x)))
 			return g.node("Gather", g.ints(7), class)
 		}, refused),
+		"an index from a quotient by minus zero": with(func(g *testGraph, x string) string {
+			divisor := g.node("Neg", g.node("Min", g.cast(x, onnx.Float), g.float(0)))
+			return picked(5, 6)(g, g.node("Min", g.node("Div", g.float(1), divisor), g.float(1)))
+		}, refused),
 		"an int32 over zero": with(func(g *testGraph, x string) string {
 			return g.node("Div", g.tensor(onnx.Int32, nil, 6), g.cast(x, onnx.Int32))
 		}, "the file is refused"),

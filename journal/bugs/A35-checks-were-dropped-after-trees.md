@@ -5,7 +5,7 @@ and an int32 could be divided by 0.
 
 **Cause.** Before the trees, the card refuses such requests. After them it can't, and `refuseIf` then did nothing. The fix of K41 had mended that for overflows alone. An int32's divisor had no check on either side.
 
-**Fix.** After the trees, `refuseIf` refuses the node unless intervals show that its condition never holds. They now note every way to a NaN, and an int32 quotient is checked as an int64 one is.
+**Fix.** After the trees, `refuseIf` refuses the node unless intervals show that its condition never holds. They now note every way to a NaN, and an int32 quotient is checked as an int64 one is. An independent review broke that with a quotient by −0, which was taken for positive. It now may have either sign.
 
 **Test.** `TestWhatWouldRefuseARequestAfterTreesRefusesTheFile`.
 

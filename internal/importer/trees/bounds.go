@@ -89,7 +89,7 @@ func (s *scalar) bound(in []interval) (y interval) {
 			y = at([]float64{x.lo, x.hi, nearestZero}, []float64{x.lo, x.hi, nearestZero})
 		case s.op == "Mul" && (x.hasZero() && last.hasInfinity() || last.hasZero() && x.hasInfinity()):
 			y = hull(math.NaN())
-		case s.op == "Div" && x.lo >= 0 && last.lo >= 0 && (last.lo == 0 || y.lo < 0):
+		case s.op == "Div" && x.lo >= 0 && !math.Signbit(last.lo) && (last.lo == 0 || y.lo < 0):
 			y = interval{0, math.Inf(1), y.nan}
 		case s.op == "Div" && last.hasZero():
 			y = hull(math.NaN())
