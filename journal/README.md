@@ -52,6 +52,7 @@ A page tells of the code as it was then. [docs/](../docs) has the code as it is.
 ## Checking and measuring
 
 - [What the reviews tried, and found](reviews.md)
+- [The bugs of version 0.1.0](bugs/README.md), and [the promises before and after their fixes](promises-checked.md)
 - [Attacks on the service](attacks-on-the-service.md)
 - [The checker, and the figures under faults](checker.md)
 - [Widening the checker](wider-checker.md)
