@@ -170,27 +170,7 @@ func TestAGatewayThatStartsWithoutAQuorumAnswersAResubmission(t *testing.T) {
 	h.WaitRedundant()
 	h.StopStore("store-1")
 	h.StopStore("store-2")
-	// If the last store stalls for seconds, the gateway rightly takes it for lost, or waits to hear of its revocations.
-	h.wrapStores = func(s store.Store) store.Store { return patientHealth{s} }
-	g = h.start()
-	r := g.call(alice, "PUT /v1/requests/a", claim("1, 2"))
-	for end := time.Now().Add(time.Minute); r.code == 503 && strings.Contains(r.body, "can't check that token") && time.Now().Before(end); {
-		time.Sleep(100 * time.Millisecond)
-		r = g.call(alice, "PUT /v1/requests/a", claim("1, 2"))
-	}
-	r.is(200, outcome)
-}
-
-// patientHealth asks until some store answers.
-type patientHealth struct{ store.Store }
-
-func (s patientHealth) Health(ctx context.Context) store.Health {
-	for {
-		health := s.Store.Health(ctx)
-		if ctx.Err() != nil || slices.ContainsFunc(health.Stores, func(h store.StoreHealth) bool { return h.Phase != store.Unreachable }) {
-			return health
-		}
-	}
+	h.start().call(alice, "PUT /v1/requests/a", claim("1, 2")).is(200, outcome)
 }
 
 // An errandContext calls ended whenever a context that was derived from it is cancelled.
