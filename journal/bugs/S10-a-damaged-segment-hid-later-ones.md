@@ -6,10 +6,10 @@
 
 **Fix.** The store follows the chain back from its state's head, and indexes all that it passes before it meets the gap. The archive's head stays before the gap, so no ID is said to be absent.
 
-That first fix left out the segments between two damaged ones, to which no chain of hashes leads. They are now indexed because they are in their places, where only a committed segment is put, unless two neighbours contradict each other. An independent review broke the first form of that rule, which compared a segment only with the next one: a file that was put back from a backup of another history was served, though it did not follow the one before it. Such a file with a gap on both sides is still taken for a right one, which is the known issue S26.
+That leaves out the segments between two damaged ones, to which no chain of hashes leads. A second fix indexed them because they were in their places, at first unless the next one contradicted them, and then unless either neighbour did. Independent reviews broke both forms: a file from a backup of another history was served ([S26](S26-a-file-of-another-history-was-trusted.md)). A wrong answer is worse than none, so that fix was undone, and those results are unavailable until the later damaged file is put back.
 
 One more thing is left, and has no safe fix. Nothing new is accepted until the file is put back, because any ID might be in it, and would then get a second outcome.
 
-**Test.** `TestADamagedSegmentHidesNoLaterOne` and `TestTwoDamagedSegmentsHideNoneBetweenThem` in `internal/store/builtin/server`; `TestWhatWasIndexedBeyondAGapIsUndoneByARewind`, `TestASegmentThatItsParentContradictsIsNotIndexed` and `TestBetweenGapsNothingIsIndexedThatALaterSegmentContradicts` in `archive`. `TestAnOnlyStoreAcceptsBesideADamagedSegment` and `TestASegmentOfAnotherHistoryBetweenTwoGapsIsNotIndexed` are expected to fail.
+**Test.** `TestADamagedSegmentHidesNoLaterOne` in `internal/store/builtin/server`, and `TestWhatWasIndexedBeyondAGapIsUndoneByARewind` in `archive`. `TestAnOnlyStoreAcceptsBesideADamagedSegment` and `TestTwoDamagedSegmentsHideNoneBetweenThem` are expected to fail.
 
-**Cost.** While two neighbours contradict each other, the sound segments between the gaps are not indexed either.
+**Cost.** None.

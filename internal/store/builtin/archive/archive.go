@@ -98,8 +98,9 @@ func (a *Archive) Head() (store.Head, <-chan struct{}) {
 	return a.progress.Head, a.grown
 }
 
-// Last is Head, or the last sound segment if that lies beyond a gap. If a file that can't be read may be a later one,
-// or the next one is of another history than the head, it returns Head and an error.
+// Last is Head, or the last sound segment if that lies beyond a gap. Nothing vouches for such a file, which may be of
+// another history. If a file that can't be read may be a later one, or the next one is of another history than the
+// head, it returns Head and an error.
 func (a *Archive) Last() (store.Head, error) {
 	head, _ := a.Head()
 	if next, _, err := a.dir.readSegment(head.Number + 1); err == nil && next.Parent != head.Hash {
@@ -282,41 +283,6 @@ func (a *Archive) IndexBeyond(committed store.Head) error {
 		return nil
 	}
 	return a.index.add(s, head.Hash, a.progress)
-}
-
-// IndexBefore is IndexBeyond for the segments between the head and a committed one that is not to be had. No chain of
-// hashes leads to them, so they are trusted as Advance trusts a segment: only a committed one is put in its place. If
-// two neighbours contradict each other, that is not so, and nothing says which is right. Then it indexes none.
-func (a *Archive) IndexBefore(gap uint64) error {
-	last, err := a.dir.lastSegment()
-	if err != nil || a.index == nil {
-		return err
-	}
-	var found []store.Head
-	for number := min(gap-1, last); number > a.progress.Head.Number; number-- {
-		if _, err := a.Find(number); err == nil {
-			continue
-		}
-		s, head, err := a.dir.readSegment(number)
-		if err != nil {
-			continue
-		}
-		if parent, err := a.Find(number - 1); err == nil && s.Parent != parent.Hash {
-			return errTwoHistories(number)
-		}
-		if child, _, err := a.dir.readSegment(number + 1); err == nil && child.Parent != head.Hash {
-			return errTwoHistories(number + 1)
-		} else if err == nil && child.Number == gap {
-			return fmt.Errorf("the file of segment %d is not the one that was committed", gap)
-		}
-		found = append(found, head)
-	}
-	for _, head := range found {
-		if err := a.IndexBeyond(head); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (a *Archive) setProgress(m progress) {

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func segment(parent store.Head, id string) ([]byte, store.Head) {
@@ -164,40 +163,6 @@ func TestAReadErrorLeavesNoMark(t *testing.T) {
 	}
 }
 
-// Segments 4 and 8 are missing. Segment 6 is of another history, as if it had been put back from the wrong backup.
-func TestBetweenGapsNothingIsIndexedThatALaterSegmentContradicts(t *testing.T) {
-	a, heads := filled(t)
-	_, head := segment(heads[3], "4")
-	for _, id := range []string{"5", "6", "7"} {
-		data, next := segment(head, id)
-		if id == "6" {
-			data, _ = segment(head, "undone")
-		}
-		a.Put(next.Number, data)
-		head = next
-	}
-	for range 2 {
-		a.IndexBefore(8)
-		for id, want := range map[string]store.State{"5": store.Absent, "undone": store.Absent, "7": store.Absent} {
-			if got, head, err := a.Lookup([]store.Key{{Tenant: "insurer-01", ID: id}}); err != nil || head != heads[3] || got[0].State != want {
-				t.Errorf("for %s, found %v up to %v: %v", id, got, head, err)
-			}
-		}
-	}
-
-	// Once the right file is back, none is left out.
-	_, head = segment(heads[3], "4")
-	putBack(a, head, "5", "6")
-	if err := a.IndexBefore(8); err != nil {
-		t.Error(err)
-	}
-	for id, want := range map[string]store.State{"5": store.Decided, "6": store.Decided, "7": store.Decided, "undone": store.Absent} {
-		if got, _, err := a.Lookup([]store.Key{{Tenant: "insurer-01", ID: id}}); err != nil || got[0].State != want {
-			t.Errorf("afterwards, for %s, found %v: %v", id, got, err)
-		}
-	}
-}
-
 func TestWhatWasIndexedBeyondAGapIsUndoneByARewind(t *testing.T) {
 	a, heads := filled(t)
 	_, missing := segment(heads[3], "missing")
@@ -211,47 +176,5 @@ func TestWhatWasIndexedBeyondAGapIsUndoneByARewind(t *testing.T) {
 	a.Rewind(3, t.TempDir())
 	if got, _, err := a.Lookup(keys); err != nil || got[0].State != store.Absent {
 		t.Errorf("after a rewind, found %v: %v", got, err)
-	}
-}
-
-// putBack puts segments with these IDs in their places, as if from a backup, each the child of the one before.
-func putBack(a *Archive, parent store.Head, ids ...string) store.Head {
-	for _, id := range ids {
-		var data []byte
-		data, parent = segment(parent, id)
-		a.Put(parent.Number, data)
-	}
-	return parent
-}
-
-func TestASegmentThatItsParentContradictsIsNotIndexed(t *testing.T) {
-	for name, put := range map[string]func(*Archive, []store.Head) store.Head{
-		"after the head": func(a *Archive, heads []store.Head) store.Head {
-			_, other := segment(heads[2], "other")
-			return putBack(a, other, "first", "undone")
-		},
-		"between gaps": func(a *Archive, heads []store.Head) store.Head {
-			_, missing := segment(heads[3], "missing")
-			_, other := segment(missing, "other")
-			putBack(a, missing, "5")
-			return putBack(a, other, "undone")
-		},
-	} {
-		a, heads := filled(t)
-		a.IndexBefore(put(a, heads).Number + 1)
-		if got, _, err := a.Lookup([]store.Key{{Tenant: "insurer-01", ID: "undone"}}); err != nil || got[0].State != store.Absent {
-			t.Errorf("%s, found %v: %v", name, got, err)
-		}
-	}
-}
-
-// Segments 4 and 6 are missing, so nothing contradicts segment 5, which is of another history.
-func TestASegmentOfAnotherHistoryBetweenTwoGapsIsNotIndexed(t *testing.T) {
-	knownbug.Expect(t, "S26")
-	a, heads := filled(t)
-	_, other := segment(heads[3], "other")
-	a.IndexBefore(putBack(a, other, "undone").Number + 1)
-	if got, _, err := a.Lookup([]store.Key{{Tenant: "insurer-01", ID: "undone"}}); err != nil || got[0].State != store.Absent {
-		t.Errorf("found %v: %v", got, err)
 	}
 }

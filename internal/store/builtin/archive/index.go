@@ -17,7 +17,7 @@ import (
 
 // An index finds the outcome of a request, and the hash of a segment. A segment
 // enters it in one atomic batch, so after any crash it is exactly the index of
-// some prefix of the log, and of whatever IndexBeyond and IndexBefore have added. It therefore needs no write-ahead log of its own.
+// some prefix of the log, and of whatever IndexBeyond has added. It therefore needs no write-ahead log of its own.
 type index struct {
 	db     *kv.DB
 	filter *filter

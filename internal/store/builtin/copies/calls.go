@@ -172,16 +172,36 @@ var ErrLost = errors.New("a majority of the stores lack it")
 
 // SecureChain keeps copies of the segments after start, up to head, or returns ErrLost.
 func (s *Syncer) SecureChain(ctx context.Context, head, start store.Head) error {
-	for head.Number > start.Number {
+	_, err := s.secureBack(ctx, head, start.Number)
+	return err
+}
+
+// ErrUnlinked means that no chain of hashes leads from a segment back to the ones that are known to be committed.
+var ErrUnlinked = errors.New("put back what is missing, or move aside the files that are of another history")
+
+// Link is SecureChain for a head that nothing vouches for, which must not be wanted until this has succeeded.
+// It returns ErrUnlinked if a segment of the chain is lost, or the chain does not lead to start.
+func (s *Syncer) Link(ctx context.Context, head, start store.Head) error {
+	switch reached, err := s.secureBack(ctx, head, start.Number); {
+	case errors.Is(err, ErrLost), err == nil && reached != start:
+		return fmt.Errorf("the file of segment %d follows a segment %d that no store gives: %w", reached.Number+1, reached.Number, ErrUnlinked)
+	default:
+		return err
+	}
+}
+
+// secureBack follows a chain back to a number, and returns how far it got.
+func (s *Syncer) secureBack(ctx context.Context, head store.Head, number uint64) (store.Head, error) {
+	for head.Number > number {
 		data, err := s.secure(ctx, head)
 		if err != nil {
-			return err
+			return head, err
 		}
 		if head, err = parentOf(head, data); err != nil {
-			return err
+			return head, err
 		}
 	}
-	return nil
+	return head, nil
 }
 
 // SecureBlobs keeps copies of some blobs, or returns ErrLost.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/rpc"
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
@@ -59,7 +58,7 @@ func (m *Member) join(ctx context.Context, donor cluster.Peer) error {
 		return err
 	}
 	m.Log.Info("joined", "from", donor.Name, "seconds", time.Since(start).Seconds())
-	return m.turnOn("joined", 0, store.Head{})
+	return m.turnOn("joined", 0, floor{})
 }
 
 // catchUp replaces the state of a voter that is running, and lacks entries that the leader has dropped.

@@ -55,7 +55,7 @@ type Member struct {
 	lifecycle sync.Mutex
 	gate      recovery.Gate
 	stopped   bool
-	floor     store.Head     // as given to the last turnOn
+	floor     floor          // as given to the last turnOn
 	duties    sync.WaitGroup // the goroutine that runs attend
 
 	// running is nil while the voter is off. It becomes settled once it may answer calls.
@@ -108,8 +108,8 @@ func (m *Member) lose(reason error) {
 	}
 }
 
-// turnOn starts the voter, in that term or a later one. floor is a head that is known to have been committed.
-func (m *Member) turnOn(how string, term uint64, floor store.Head) error {
+// turnOn starts the voter, in that term or a later one.
+func (m *Member) turnOn(how string, term uint64, floor floor) error {
 	if m.stopped {
 		return voter.ErrOff
 	}

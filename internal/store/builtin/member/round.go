@@ -25,6 +25,8 @@ type RoundRequest struct {
 	// For Begin and Start: the longest archive that counts, and the nonce of the best log.
 	Floor     store.Head
 	BestNonce recovery.Nonce
+	// Whole is as far as an archive that counts has no gap. What lies between that and Floor may be of another history.
+	Whole store.Head
 }
 
 // A RoundReply is empty, except for Freeze.
@@ -32,6 +34,8 @@ type RoundReply struct {
 	Pledge recovery.Pledge
 	// Archive is the last sound segment, even if it lies beyond a damaged one, which another store may have.
 	Archive store.Head
+	// Whole is the last segment before any gap.
+	Whole store.Head
 	// Unread is the error of a file that may be, or may hide, a later segment. No incarnation begins then, since that would give it up.
 	Unread string
 }
@@ -68,7 +72,13 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 				return err
 			}
 		}
-		request := &RoundRequest{call, frozen[call.Longest].Archive, frozen[call.Best].Pledge.Nonce}
+		longest := frozen[call.Longest]
+		request := &RoundRequest{Call: call, Floor: longest.Archive, BestNonce: frozen[call.Best].Pledge.Nonce}
+		for _, r := range frozen {
+			if r.Pledge.Incarnation == longest.Pledge.Incarnation && r.Whole.Number > request.Whole.Number {
+				request.Whole = r.Whole
+			}
+		}
 		reply, err := RoundCall.Call(ctx, dialer, stores[call.Store], request)
 		if err != nil {
 			return fmt.Errorf("%s: %w", stores[call.Store].Name, err)
@@ -99,7 +109,7 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 	case ctx.Err() != nil:
 		return none, ctx.Err() // the convener has given up, or this store is stopping
 	case call.Verb == recovery.Freeze:
-		return m.freeze()
+		return m.freeze(ctx)
 	case call.Verb == recovery.Confirm && m.gate.Holds(call.Nonce):
 		return none, nil
 	case call.Verb == recovery.Begin && m.gate.Holds(call.Nonce):
@@ -110,8 +120,11 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 	return none, errOvertaken
 }
 
-func (m *Member) freeze() (reply RoundReply, err error) {
+func (m *Member) freeze(ctx context.Context) (reply RoundReply, err error) {
 	m.turnOff()
+	if reply.Whole, err = m.Syncer.Head(ctx); err != nil {
+		return reply, err
+	}
 	if reply.Archive, err = m.Syncer.Last(); err != nil {
 		reply.Unread = err.Error()
 	}
@@ -133,6 +146,11 @@ func (m *Member) begin(ctx context.Context, r RoundRequest) error {
 	// The syncer continues after this timeout, so a later round finds less to copy.
 	ctx, cancel := context.WithTimeout(ctx, 45*time.Second)
 	defer cancel()
+	if r.Floor.Number > r.Whole.Number {
+		if err := m.Syncer.Link(ctx, r.Floor, r.Whole); err != nil {
+			return err
+		}
+	}
 	if err := m.awaitArchive(ctx, m.Peers.Incarnation(), archive.Inventory{Head: r.Floor}); err != nil {
 		return err
 	}
@@ -153,7 +171,7 @@ func (m *Member) startChosen(ctx context.Context, r RoundRequest) error {
 		}
 	}
 	m.Log.Info("chosen to restart the cluster", "best_log", m.Peers.Stores()[r.Call.Best].Name, "term", r.Call.Term)
-	if err := m.turnOn("chosen", r.Call.Term, r.Floor); err != nil {
+	if err := m.turnOn("chosen", r.Call.Term, floor{r.Whole, r.Floor}); err != nil {
 		return err
 	}
 	if r.Call.Best == m.Peers.Self { // which is started last, and can win

@@ -17,8 +17,15 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
+// A floor is how far the archives reached when a round chose this store.
+type floor struct {
+	committed store.Head
+	// last may lie beyond a gap. It counts only if its chain leads back to the log's head.
+	last store.Head
+}
+
 // attend settles a voter that has just started, and then looks after it until it stops.
-func (m *Member) attend(ctx context.Context, v *voter.Voter, floor store.Head) error {
+func (m *Member) attend(ctx context.Context, v *voter.Voter, floor floor) error {
 	for {
 		err := m.settle(ctx, v, floor)
 		if err == nil {
@@ -41,7 +48,7 @@ func (m *Member) attend(ctx context.Context, v *voter.Voter, floor store.Head) e
 }
 
 // settle does what must come before a voter's first answer. It may be called again after a failure.
-func (m *Member) settle(ctx context.Context, v *voter.Voter, floor store.Head) error {
+func (m *Member) settle(ctx context.Context, v *voter.Voter, floor floor) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	if err := v.Sync(ctx); err != nil {
@@ -53,10 +60,13 @@ func (m *Member) settle(ctx context.Context, v *voter.Voter, floor store.Head) e
 	if err := m.beginIncarnation(ctx, v); err != nil {
 		return err
 	}
-	if start := m.Peers.Incarnation().Start; start.Number > floor.Number {
-		floor = start
+	if start := m.Peers.Incarnation().Start; start.Number > floor.committed.Number {
+		floor.committed = start
 	}
-	if err := m.raiseHead(ctx, v, floor); err != nil {
+	if err := m.raiseHead(ctx, v, floor.committed); err != nil {
+		return err
+	}
+	if err := m.raiseHeadBeyondGap(ctx, v, floor.last); err != nil {
 		return err
 	}
 	_, err := v.Propose(ctx, state.Command{Barrier: &state.Barrier{}})
@@ -110,6 +120,23 @@ func (m *Member) raiseHead(ctx context.Context, v *voter.Voter, floor store.Head
 		}
 	}
 	return nil
+}
+
+// raiseHeadBeyondGap is raiseHead for a segment that nothing vouches for. The log names all that was committed unless
+// a majority of the disks are lost or old, so a file that can't be linked to it is passed over, and left where it is.
+func (m *Member) raiseHeadBeyondGap(ctx context.Context, v *voter.Voter, last store.Head) error {
+	head := v.Machine().Meta().Head
+	if last.Number <= head.Number {
+		return nil
+	}
+	switch err := m.Syncer.Link(ctx, last, head); {
+	case errors.Is(err, copies.ErrUnlinked):
+		m.Log.Warn("passing over a segment's file beyond the log's end", "head", head.Number, "file", last.Number, "reason", err)
+		return nil
+	case err != nil:
+		return err
+	}
+	return m.raiseHead(ctx, v, last)
 }
 
 // feedSyncer tells the syncer of every new segment and file.

@@ -165,11 +165,37 @@ func TestADamagedSegmentHidesNoLaterOne(t *testing.T) {
 	}
 }
 
+// No committed hash leads to them, so they can't be told from files of another history.
 func TestTwoDamagedSegmentsHideNoneBetweenThem(t *testing.T) {
 	t.Parallel()
+	knownbug.Expect(t, "S10")
 	d := rebuildBeside(t, 6, 2, 5)
 	for _, id := range []string{"1", "3", "4", "6"} {
+		ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
+		defer cancel()
+		if _, err := d.client.Read(ctx, request(id, d.version).Header.Key); err != nil {
+			t.Fatalf("%s: %v", id, err)
+		}
 		d.expect(id, "proof")
+	}
+}
+
+// Segments 2 and 4 are damaged, so nothing contradicts segment 3, which is of another history.
+func TestASegmentOfAnotherHistoryBetweenTwoGapsIsNotServed(t *testing.T) {
+	t.Parallel()
+	path := lastOfAnotherHistory(t)
+	d := rebuildBeside(t, 6, 2, 4)
+	d.stop(0)
+	d.copyIn(0, path)
+	check(os.RemoveAll(d.files(0, "archive/index")[0]))
+	d.start(0)
+	for _, id := range []string{"1", "5", "6"} {
+		d.expect(id, "proof")
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
+	defer cancel()
+	if status, err := d.client.Read(ctx, request("undone", d.version).Header.Key); err == nil && status.State != store.Absent {
+		t.Errorf("an outcome that was undone is in state %d", status.State)
 	}
 }
 

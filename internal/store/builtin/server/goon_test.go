@@ -201,28 +201,85 @@ func TestSegmentsOfAnotherHistoryDoNotStopARestart(t *testing.T) {
 	d.decide("y", "proof")
 }
 
-// Only the last file of that history is copied in, so there is no neighbour to contradict it.
-func TestASegmentOfAnotherHistoryBeyondAGapDoesNotStopARestart(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "S26")
+// lastOfAnotherHistory returns the file of a third segment, which decides the request "undone".
+func lastOfAnotherHistory(t *testing.T) string {
 	other := layOut(t, 1).begin()
 	for _, id := range []string{"a", "b", "undone"} {
 		other.decide(id, "before")
 	}
 	other.awaitRedundant()
 	other.kill(0)
+	return other.files(0, segmentFiles)[2]
+}
+
+func (d *drill) copyIn(i int, path string) {
+	check(os.WriteFile(filepath.Join(filepath.Dir(d.files(i, segmentFiles)[0]), filepath.Base(path)), must(os.ReadFile(path)), 0o600))
+}
+
+// Only the last file of that history is copied in, so there is no neighbour to contradict it.
+func TestASegmentOfAnotherHistoryBeyondAGapDoesNotStopARestart(t *testing.T) {
+	t.Parallel()
+	path := lastOfAnotherHistory(t)
 	d := layOut(t, 3).begin()
 	d.decide("x", "proof")
 	d.awaitRedundant()
 	d.kill(d.all()...)
-	path := other.files(0, segmentFiles)[2]
-	check(os.WriteFile(filepath.Join(filepath.Dir(d.files(0, segmentFiles)[0]), filepath.Base(path)), must(os.ReadFile(path)), 0o600))
+	d.copyIn(0, path)
 	d.start(d.all()...)
 	ctx, cancel := context.WithTimeout(d.ctx, 10*time.Second)
 	defer cancel()
 	if _, err := d.client.Accept(ctx, request("y", d.version), d.version); err != nil {
-		t.Errorf("%v: %+v", err, d.client.Health(d.ctx).Stores)
+		t.Fatalf("%v: %+v", err, d.client.Health(d.ctx).Stores)
 	}
+	for _, id := range []string{"2", "3", "4"} { // the log passes the file's number
+		d.expect("undone", "")
+		d.decide(id, "proof")
+	}
+	d.awaitRedundant()
+	d.kill(1, 2)
+	d.expect("3", "proof")
+}
+
+func TestAGoOnThatASegmentOfAnotherHistoryStopsLeavesNoTraceOfIt(t *testing.T) {
+	t.Parallel()
+	path := lastOfAnotherHistory(t)
+	d := layOut(t, 3).begin()
+	d.decide("x", "proof")
+	d.awaitRedundant()
+	d.kill(d.all()...)
+	d.copyIn(0, path)
+	d.copyIn(1, path)
+	d.start(0, 1)
+	if err := d.tryGoOn(5*time.Second, "store-3"); err == nil || !strings.Contains(err.Error(), "segment 2") {
+		t.Errorf("it should refuse and name the segment that is missing, and says: %v", err)
+	}
+	d.start(2)
+	d.expect("undone", "")
+	d.decide("y", "proof")
+	d.awaitRedundant()
+}
+
+// Two disks are rolled back, and the third has lost its log. Only what lies beyond its gap shows what was committed.
+func TestARestartKeepsWhatLiesBeyondADamagedSegment(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.decide("1", "proof")
+	d.decide("2", "proof")
+	d.awaitRedundant()
+	first, second := d.backUp(0), d.backUp(1)
+	d.decide("3", "proof")
+	d.decide("4", "proof")
+	d.awaitRedundant()
+	d.kill(d.all()...)
+	first()
+	second()
+	flip(d.files(2, segmentFiles)[1], 100)
+	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "archive", "index")))
+	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "state")))
+	d.start(d.all()...)
+	d.decide("5", "proof")
+	d.expect("3", "proof")
+	d.expect("4", "proof")
 }
 
 // The stores that take part are from before the last go-on, and so is the operator's folder. Only the gateway knows better.
