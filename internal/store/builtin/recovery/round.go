@@ -205,7 +205,9 @@ func (r *Round) discount() Census {
 		}
 	}
 	r.longest = slices.MaxFunc(r.order[:r.count], func(i, j int) int {
-		return cmp.Compare(r.pledges[i].Segments, r.pledges[j].Segments)
+		p, q := r.pledges[i], r.pledges[j]
+		// An archive that is empty comes before one that is only counted so, since the round goes on from its real head.
+		return cmp.Or(cmp.Compare(p.Segments, q.Segments), rank(census.Counts(p.Incarnation))-rank(census.Counts(q.Incarnation)))
 	})
 	return census
 }
@@ -213,12 +215,6 @@ func (r *Round) discount() Census {
 // choose narrows the order to a bare majority, with the best log last, so that it
 // is still frozen while others copy it. With one store more, the best log could be outvoted.
 func (r *Round) choose() error {
-	rank := func(b bool) int {
-		if b {
-			return 1
-		}
-		return 0
-	}
 	byLog := func(i, j int) int {
 		p, q := r.pledges[i].Log, r.pledges[j].Log
 		return rank(p.Before(q)) - rank(q.Before(p))
@@ -238,4 +234,11 @@ func (r *Round) choose() error {
 	}
 	slices.Reverse(stores[:r.count])
 	return nil
+}
+
+func rank(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
 }

@@ -339,3 +339,27 @@ func TestGoingOnUsesNoCounterThatOnlyAStoreThatIsLeftOutHasMet(t *testing.T) {
 	d.expectNoAnswer(gateway, "x")
 	d.expectNoAnswer(d.startGateway(), "x")
 }
+
+// The new history has no segment yet, so no archive that counts is longer than the one that is counted as empty.
+func TestARestartTakesNothingFromAStoreThatWasLeftOutOfAnEmptyHistory(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.awaitRedundant()
+	rollBack := d.backUp(1)
+	d.decide("undone", "before")
+	d.awaitRedundant()
+	d.kill(d.all()...)
+	rollBack()
+	d.wipe(2)
+	d.start(1, 2)
+	d.goOn("store-1")
+	d.expect("undone", "")
+	d.kill(1, 2)
+	d.start(d.all()...)
+	ctx, cancel := context.WithTimeout(d.ctx, 20*time.Second)
+	defer cancel()
+	if _, err := d.client.Accept(ctx, request("y", d.version), d.version); err != nil {
+		t.Fatalf("%v: %+v", err, d.client.Health(d.ctx).Stores)
+	}
+	d.expect("undone", "")
+}
