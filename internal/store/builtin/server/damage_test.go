@@ -117,14 +117,18 @@ func TestStoresComeBackOnceTheirFilesCanBeReadAgain(t *testing.T) {
 			d.decide("kept", "kept")
 			for i := range stores {
 				path := d.files(i, "state/watermark")[0]
+				d.pause(i) // or it might find no file at all, for which an only store rightly stops
 				check(errors.Join(os.Rename(path, path+".kept"), os.Mkdir(path, 0o700)))
+				d.resume(i)
 			}
 			d.await("none votes", func(h store.Health) bool {
 				return !slices.ContainsFunc(h.Stores, func(s store.StoreHealth) bool { return s.Phase == store.Voting })
 			})
 			for i := range stores {
 				path := d.files(i, "state/watermark")[0]
+				d.pause(i)
 				check(errors.Join(os.Remove(path), os.Rename(path+".kept", path)))
+				d.resume(i)
 			}
 			d.awaitRedundant()
 			d.expect("kept", "kept")
