@@ -363,3 +363,46 @@ func TestARestartTakesNothingFromAStoreThatWasLeftOutOfAnEmptyHistory(t *testing
 	}
 	d.expect("undone", "")
 }
+
+// The first store lacks segment 2, and its third file is of another history. The second store has all three.
+func TestGoingOnPrefersAWholeArchiveToAFileOfTheSameNumberBeyondAGap(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "S28")
+	for _, name := range []string{"behind", "with the best log"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			path := lastOfAnotherHistory(t)
+			d := layOut(t, 3).begin()
+			d.decide("1", "proof")
+			d.awaitRedundant()
+			if name == "behind" {
+				d.stop(0)
+			}
+			d.decide("2", "proof")
+			d.decide("3", "proof")
+			d.await("they have them", func(h store.Health) bool {
+				return h.Stores[1].Segments == 3 && (name == "behind" || h.Stores[0].Segments == 3)
+			})
+			d.kill(d.all()...)
+			if name != "behind" {
+				check(os.Remove(d.files(0, segmentFiles)[1]))
+				check(os.RemoveAll(filepath.Join(d.nodes[0].Data, "archive", "index")))
+				check(os.RemoveAll(filepath.Join(d.nodes[1].Data, "state")))
+			}
+			d.copyIn(0, path)
+			d.start(0, 1)
+			if err := d.tryGoOn(10*time.Second, "store-3"); err != nil {
+				t.Errorf("%v: %+v", err, d.client.Health(d.ctx).Stores)
+			}
+			d.start(2)
+			ctx, cancel := context.WithTimeout(d.ctx, 5*time.Second)
+			defer cancel()
+			if status, err := d.client.Read(ctx, request("undone", d.version).Header.Key); err == nil && status.State != store.Absent {
+				t.Errorf("an outcome that was undone is in state %d", status.State)
+			}
+			if !t.Failed() {
+				d.expect("3", "proof")
+			}
+		})
+	}
+}
