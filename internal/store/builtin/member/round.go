@@ -79,6 +79,9 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 				request.Whole = r.Whole
 			}
 		}
+		if request.Floor.Number == request.Whole.Number { // a file beyond a gap yields to an archive with none
+			request.Floor = request.Whole
+		}
 		reply, err := RoundCall.Call(ctx, dialer, stores[call.Store], request)
 		if err != nil {
 			return fmt.Errorf("%s: %w", stores[call.Store].Name, err)

@@ -367,7 +367,6 @@ func TestARestartTakesNothingFromAStoreThatWasLeftOutOfAnEmptyHistory(t *testing
 // The first store lacks segment 2, and its third file is of another history. The second store has all three.
 func TestGoingOnPrefersAWholeArchiveToAFileOfTheSameNumberBeyondAGap(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "S28")
 	for _, name := range []string{"behind", "with the best log"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
