@@ -11,6 +11,7 @@ An independent review ran [the second checker](../test/promises) against [its fr
 | Their bugs | S1, S4, G1, G8, P3, P5, P6, P7, and P8, which was new | P2, P3, P8, G13, and P9 and P10, which were new |
 
 The second check ran at 3f52138, ecdfc33 and f9cd871, and its random runs only at the first two. In one of them 60 requests took up to 68 s under a deadline of 60, amid faults.
+Two more random runs, at 2538404 and at 44b0cb9 with five stores, played 93 faults over 25,434 accepted requests. Each broke only promise 18, and the case that each printed was P9.
 Neither check covered promises 13, 25, 37, 38, 42, 44 to 50, 53, 63, 65 or 67 to 79. That leaves out PostgreSQL and S3, losses of power, damaged disks, restores and the importer. The first did not cover 36 either.
 
 ## What the fixes cost at the peak

@@ -405,3 +405,32 @@ func TestGoingOnPrefersAWholeArchiveToAFileOfTheSameNumberBeyondAGap(t *testing.
 		})
 	}
 }
+
+// Two disks are rolled back, and the third has lost its log and segment 3. Its segment 4 is sound, so the stores may
+// wait for an operator, but must not go on as if that had never been decided.
+func TestARestartDoesNotForgetASoundSegmentBeyondALostOne(t *testing.T) {
+	knownbug.Expect(t, "S29")
+	d := layOut(t, 3).begin()
+	d.decide("1", "proof")
+	d.decide("2", "proof")
+	d.awaitRedundant()
+	first, second := d.backUp(0), d.backUp(1)
+	d.decide("3", "proof")
+	d.decide("4", "proof")
+	d.awaitRedundant()
+	d.kill(d.all()...)
+	first()
+	second()
+	flip(d.files(2, segmentFiles)[2], 100)
+	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "archive", "index")))
+	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "state")))
+	d.start(d.all()...)
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(d.ctx, 2*time.Second)
+		status, err := d.client.Read(ctx, request("4", d.version).Header.Key)
+		cancel()
+		if err == nil && status.State == store.Absent {
+			t.Fatal("a confirmed result is said to be absent")
+		}
+	}
+}
