@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -216,12 +217,32 @@ func (s *Syncer) SecureBlobs(ctx context.Context, blobs []store.Digest) error {
 	return nil
 }
 
+// silentTime is how long secure waits for a store that did not answer the last survey.
+const silentTime = 3 * time.Second
+
 func (s *Syncer) secure(ctx context.Context, item archive.Item) ([]byte, error) {
 	if data, err := s.archive.Get(item); err == nil {
 		return data, nil
 	}
+	// The last survey may be from before a store started. So if those that answered it leave a doubt, the rest are asked too.
+	asking := s.peers.Answering(0)
+	answered := len(asking)
+	for i, peer := range s.peers.Stores() {
+		if i != s.peers.Self && !slices.ContainsFunc(asking, func(p cluster.Peer) bool { return p.Name == peer.Name }) {
+			asking = append(asking, peer)
+		}
+	}
 	lacking := 1
-	for _, peer := range s.peers.Answering(0) {
+	for i, peer := range asking {
+		ctx := ctx
+		if i >= answered {
+			if lacking >= s.peers.Majority() {
+				break
+			}
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, silentTime)
+			defer cancel()
+		}
 		data, err := FetchCall.Call(ctx, s.peers, peer, &item)
 		if err == nil {
 			return *data, s.archive.Stage(item.Number, *data)

@@ -434,3 +434,22 @@ func TestARestartDoesNotForgetASoundSegmentBeyondALostOne(t *testing.T) {
 		}
 	}
 }
+
+// The first store has found the second silent, and the go-on comes before it has looked again.
+func TestGoingOnAsksAStoreThatHasJustStartedForASegment(t *testing.T) {
+	t.Parallel()
+	path := lastOfAnotherHistory(t)
+	d := layOut(t, 3).begin()
+	d.decide("x", "proof")
+	d.awaitRedundant()
+	d.kill(d.all()...)
+	d.copyIn(0, path)
+	d.start(0)
+	d.await("it waits for the others", func(h store.Health) bool {
+		return strings.Contains(fmt.Sprintf("%+v", h.Stores[0]), "store-2, store-3")
+	})
+	d.start(1)
+	if err := d.tryGoOn(20*time.Second, "store-3"); err == nil || !strings.Contains(err.Error(), "segment 2") {
+		t.Errorf("it should refuse and name the segment that is missing, and says: %v", err)
+	}
+}
