@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -26,6 +27,17 @@ func (h *harness) noneRecorded(ids ...string) {
 	}
 }
 
+// wholeTensor takes as one request what activate(2) takes as two rows.
+var wholeTensor = receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{2, 2}, Scale: 0.5}
+
+// infer makes a call, gives its requests their results, and returns the answer, which must be a 200.
+func (h *harness) infer(g *front, card *receipt.Card, body string, ids ...string) reply {
+	h.t.Helper()
+	waiting := g.begin(inferFraud, body)
+	h.finish(card, nil, ids...)
+	return (<-waiting).is(200)
+}
+
 // However little room its tenant has, a call is busy if it is new, and never if it is not.
 func TestRowsAreBusyOnlyIfTheyAreNew(t *testing.T) {
 	const width = 20000
@@ -34,9 +46,7 @@ func TestRowsAreBusyOnlyIfTheyAreNew(t *testing.T) {
 	body := func(id string) string {
 		return fmt.Sprintf(`{"id":%q,"inputs":[{"name":"x","shape":[2,%d],"datatype":"FP32","data":[%s1]}]}`, id, width, strings.Repeat("1,", 2*width-1))
 	}
-	waiting := g.begin(inferFraud, body("a"))
-	h.finish(card, nil, "a.0", "a.1")
-	(<-waiting).is(200)
+	h.infer(g, card, body("a"), "a.0", "a.1")
 
 	// The body takes 80 KB and its values 480. The call itself, its rows and their results take 45 more.
 	for _, room := range []int{300_000, 502_000, 515_000} {
@@ -51,11 +61,9 @@ func TestRowsAreBusyOnlyIfTheyAreNew(t *testing.T) {
 
 func TestACallThatWasOneRequestIsNotSplitWhenItIsSentAgain(t *testing.T) {
 	h := newHarness(t)
-	g, whole := h.start(), h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{2, 2}, Scale: 0.5}, nil)
+	g, whole := h.start(), h.activatePorts(wholeTensor, nil)
 	body := rowsCall("a", 2, "[1, 2, 3, 4]")
-	waiting := g.begin(inferFraud, body)
-	h.finish(whole, nil, "a")
-	first := (<-waiting).is(200)
+	first := h.infer(g, whole, body, "a")
 	h.activate(2)
 	h.network.busy.Store(true)
 	g.call(alice, inferFraud, body).is(200, first.body)
@@ -84,27 +92,23 @@ func (s overtakenStores) Read(ctx context.Context, key store.Key) (store.Status,
 func TestACallThatIsOvertakenByItselfAndASwitchIsNotScoredTwice(t *testing.T) {
 	h := newHarness(t)
 	g, other := h.start(), h.start()
-	whole := h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{2, 2}, Scale: 0.5}, nil)
+	whole := h.activatePorts(wholeTensor, nil)
 	body := rowsCall("a", 2, "[1, 2, 3, 4]")
 	var first reply
 	g.handlers.inference.Intake.Stores = overtaken(h.stores, "a", func() {
-		waiting := other.begin(inferFraud, body)
-		h.finish(whole, nil, "a")
-		first = <-waiting
+		first = h.infer(other, whole, body, "a")
 		h.activate(2)
 		h.network.busy.Store(true)
 	})
 	again := g.call(alice, inferFraud, body)
-	again.is(200, first.is(200).body)
+	again.is(200, first.body)
 }
 
 func TestACallThatWasOneRequestIsNotMistakenForALaterRow(t *testing.T) {
 	h := newHarness(t)
-	g, whole := h.start(), h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{2, 2}, Scale: 0.5}, nil)
+	g, whole := h.start(), h.activatePorts(wholeTensor, nil)
 	body := rowsCall("a", 2, "[1, 2, 3, 4]")
-	waiting := g.begin(inferFraud, body)
-	h.finish(whole, nil, "a")
-	first := (<-waiting).is(200)
+	first := h.infer(g, whole, body, "a")
 	h.activate(2)
 	g.call(alice, "PUT /v1/requests/a.0", claim("9, 9")).is(202)
 	g.call(alice, inferFraud, body).is(200, first.body)
@@ -127,14 +131,12 @@ func TestRowsThatStandAreNotCalledMalformed(t *testing.T) {
 	h := newHarness(t)
 	g, strict := h.start(), h.activatePorts(integers, nil)
 	body := rowsCall("a", 2, "[1, 2, 3, 4.5]")
-	g.call(alice, "PUT /v1/requests/a.0", claim("1, 2")).is(202) // as a call leaves it that a switch overtook
+	g.call(alice, "PUT /v1/requests/a.0", claim("1, 2")).is(202)
 	h.finish(strict, nil, "a.0")
 	g.call(alice, inferFraud, body).is(409, "a.0", "row 1")
 
 	lenient := h.activate(2)
-	waiting := g.begin(inferFraud, body)
-	h.finish(lenient, nil, "a.1")
-	first := (<-waiting).is(200)
+	first := h.infer(g, lenient, body, "a.1")
 	h.activatePorts(integers, nil)
 	g.call(alice, inferFraud, body).is(200, first.body)
 }
@@ -144,7 +146,7 @@ func TestRowsThatStandAreNotCalledTooMany(t *testing.T) {
 	g := h.start()
 	h.activatePorts(integers, []receipt.Port{{Name: "y", Datatype: "UINT8", Shape: []int{1, limit.MaxOutputs}}})
 	g.call(alice, inferFraud, rowsCall("a", 2, "[1, 2, 3, 4]")).is(413)
-	g.call(alice, "PUT /v1/requests/a.0", claim("1, 2")).is(202) // as a call leaves it that a switch overtook
+	g.call(alice, "PUT /v1/requests/a.0", claim("1, 2")).is(202)
 	g.call(alice, inferFraud, rowsCall("a", 2, "[1, 2, 3, 4]")).is(409, "a.0")
 }
 
@@ -184,9 +186,7 @@ func TestRowsAreAcceptedAllOrNone(t *testing.T) {
 	// A row that is known needs no permit.
 	grant(3)
 	g.call(alice, "PUT /v1/requests/a.1", claim("3, 4")).is(202)
-	waiting := g.begin(inferFraud, body)
-	h.finish(card, nil, "a.0", "a.1", "a.2")
-	(<-waiting).is(200)
+	h.infer(g, card, body, "a.0", "a.1", "a.2")
 	if spent := h.network.spent.Load(); spent != 3 {
 		t.Errorf("%d permits were spent", spent)
 	}
@@ -200,20 +200,18 @@ func TestMoreRowsThanATenantsRateAreRefusedForGood(t *testing.T) {
 	until(func() bool { return g.tokens.Limits(alice).Serial == 1 })
 	g.call(alice, inferFraud, rowsCall("a", 3, "[1, 2, 3, 4, 5, 6]")).is(413, "2 new requests a second")
 	h.noneRecorded("a.0", "a.1", "a.2")
-	waiting := g.begin(inferFraud, rowsCall("a", 2, "[1, 2, 3, 4]"))
-	h.finish(card, nil, "a.0", "a.1")
-	(<-waiting).is(200)
+	h.infer(g, card, rowsCall("a", 2, "[1, 2, 3, 4]"), "a.0", "a.1")
 }
 
 func TestRowsThatCanNeverBeAddedAreNotAskedForAgain(t *testing.T) {
 	h := newHarness(t)
 	g, first := h.start(), h.activate(2)
 	body := rowsCall("a", 2, "[1, 2, 3, 4]")
-	g.call(alice, "PUT /v1/requests/a.0", claim("1, 2")).is(202) // as a call leaves it whose gateway died
+	g.call(alice, "PUT /v1/requests/a.0", claim("1, 2")).is(202)
 	h.finish(first, nil, "a.0")
 	h.activate(3)
 	g.call(alice, inferFraud, body).is(409, "a.0")
-	g.call(alice, "POST /v2/models/fraud/versions/"+first.Commitment().String()+"/infer", body).is(409, "a.0")
+	g.call(alice, inferVersion(first), body).is(409, "a.0")
 }
 
 func TestARowThatConflictsKeepsTheOthersFromBeingRecorded(t *testing.T) {
@@ -234,9 +232,94 @@ func TestAPanicInOneRowEndsOnlyItsCall(t *testing.T) {
 
 type panickingStores struct{ store.Store }
 
-func (s panickingStores) Accept(ctx context.Context, r store.Request, v store.Version) (store.Status, error) {
-	if r.Header.Key.ID == "a.1" {
+func (s panickingStores) Read(ctx context.Context, key store.Key) (store.Status, error) {
+	if key.ID == "a.1" {
 		panic("a bug")
 	}
-	return s.Store.Accept(ctx, r, v)
+	return s.Store.Read(ctx, key)
+}
+
+// afterAccepting lets something happen once one ID has been accepted, and answers with its error.
+type afterAccepting struct {
+	store.Store
+	id   string
+	then func() error
+}
+
+func (s afterAccepting) Accept(ctx context.Context, r store.Request, version store.Version) (store.Status, error) {
+	status, err := s.Store.Accept(ctx, r, version)
+	return status, s.after(err, status)
+}
+
+func (s afterAccepting) AcceptAll(ctx context.Context, rs []store.Request, version store.Version) ([]store.Status, error) {
+	statuses, err := s.Store.AcceptAll(ctx, rs, version)
+	return statuses, s.after(err, statuses...)
+}
+
+func (s afterAccepting) after(err error, statuses ...store.Status) error {
+	if slices.ContainsFunc(statuses, func(status store.Status) bool { return status.Fresh && status.Header.Key.ID == s.id }) {
+		return s.then()
+	}
+	return err
+}
+
+func inferVersion(card *receipt.Card) string {
+	return fmt.Sprintf("POST /v2/models/fraud/versions/%v/infer", card.Commitment())
+}
+
+func TestASwitchBetweenTwoRowsLeavesAllOrNoneRecorded(t *testing.T) {
+	for name, fault := range map[string]error{"answered": nil, "with the answer lost": store.ErrUnavailable} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			g, named := h.start(), h.activate(2)
+			g.handlers.inference.Intake.Stores = afterAccepting{h.stores, "a.0", func() error {
+				h.activatePorts(integers, nil)
+				for _, id := range []string{"a.0", "a.1"} {
+					if h.status(id).Known() {
+						h.finish(named, nil, id)
+					}
+				}
+				return fault
+			}}
+			body := rowsCall("a", 2, "[1, 2, 3, 4]")
+			if fault != nil {
+				g.call(alice, inferVersion(named), body).is(503)
+			}
+			g.call(alice, inferVersion(named), body).is(200, `"ids":"a.0,a.1"`)
+		})
+	}
+}
+
+func TestASwitchJustBeforeTheRowsAreRecordedRefusesThemAll(t *testing.T) {
+	h := newHarness(t)
+	g, named := h.start(), h.activate(2)
+	g.handlers.inference.Intake.Stores = overtaken(h.stores, "a.1", func() { h.activatePorts(integers, nil) })
+	g.call(alice, inferVersion(named), rowsCall("a", 2, "[1, 2, 3, 4]")).is(404)
+	h.noneRecorded("a.0", "a.1")
+	if spent := h.network.spent.Load(); spent != 0 {
+		t.Errorf("%d permits were spent", spent)
+	}
+}
+
+func TestARowThatIsTakenAfterItWasLookedUp(t *testing.T) {
+	h := newHarness(t)
+	g, other, card := h.start(), h.start(), h.activate(2)
+	g.handlers.inference.Intake.Stores = overtaken(h.stores, "a.1", func() { other.call(alice, "PUT /v1/requests/a.1", claim("9, 9")).is(202) })
+	g.call(alice, inferFraud, rowsCall("a", 3, "[1, 2, 3, 4, 5, 6]")).is(409, "row 1")
+	h.noneRecorded("a.0", "a.2")
+
+	g = h.start()
+	twin := overtaken(h.stores, "b.1", func() { other.call(alice, "PUT /v1/requests/b.1", claim("3, 4")).is(202) })
+	g.handlers.inference.Intake.Stores = afterAccepting{twin, "b.0", func() error { h.finish(card, nil, "b.0", "b.1", "b.2"); return nil }}
+	g.call(alice, inferFraud, rowsCall("b", 3, "[1, 2, 3, 4, 5, 6]")).is(200)
+}
+
+func TestRowsWhoseCodesDoNotFitInOneCommitAreRefusedForGood(t *testing.T) {
+	const width, rows = 100, 900
+	h := newHarness(t)
+	g := h.start()
+	h.activatePorts(receipt.Port{Name: "x", Datatype: "FP32", Shape: []int{1, width}, Readings: make([]receipt.Reading, 100)}, nil)
+	body := fmt.Sprintf(`{"id":"a","inputs":[{"name":"x","shape":[%d,%d],"datatype":"FP32","data":[%s1]}]}`, rows, width, strings.Repeat("1,", rows*width-1))
+	g.call(alice, inferFraud, body).is(413, "900 new rows", "at most")
+	h.noneRecorded("a.0")
 }

@@ -59,6 +59,21 @@ type Request struct {
 	Accepted time.Time // by the accepting gateway's wallclock.Clock
 }
 
+// CheckAccept returns ErrInvalid unless the requests are all for v, have different keys, and fit in one commit.
+func CheckAccept(rs []Request, v Version) error {
+	keys, size := make(map[Key]bool, len(rs)), 0
+	for _, r := range rs {
+		if r.Header.Model != v.Model || len(r.Codes) > MaxCodes || keys[r.Header.Key] {
+			return fmt.Errorf("%w: a request is too large, for another version, or given twice", ErrInvalid)
+		}
+		keys[r.Header.Key], size = true, size+len(r.Codes)
+	}
+	if len(rs) == 0 || len(rs) > MaxTogether || size > MaxCodesTogether {
+		return fmt.Errorf("%w: one commit can't take %d requests of %d bytes", ErrInvalid, len(rs), size)
+	}
+	return nil
+}
+
 // An Outcome decides one request.
 type Outcome struct {
 	_      struct{} `cbor:",toarray"`
@@ -96,6 +111,9 @@ type Status struct {
 	Row     int
 	Failure string
 }
+
+// Known reports whether the request has been accepted.
+func (s Status) Known() bool { return s.State != Absent }
 
 // A Batch records which requests are being proved together, so that the next
 // scheduler can go on with the same statements.

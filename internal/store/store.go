@@ -53,6 +53,9 @@ type Requests interface {
 	// status. Otherwise it may record nothing and return ErrSwitched or ErrFull. With ErrBusy it has
 	// recorded nothing either, but the key may be known.
 	Accept(ctx context.Context, r Request, v Version) (Status, error)
+	// AcceptAll is Accept for several requests, and records all of them in one step, or none. If any key is known it
+	// records none, and the others' statuses are Absent. It returns ErrInvalid for what CheckAccept refuses.
+	AcceptAll(ctx context.Context, rs []Request, v Version) ([]Status, error)
 	// Read returns a request's status.
 	Read(ctx context.Context, key Key) (Status, error)
 	// Follow calls f with every change to the set of open requests, in order, until ctx ends. The
@@ -119,6 +122,8 @@ type Models interface {
 const (
 	// MaxCodes bounds a request's quantized input.
 	MaxCodes = 1 << 20
+	// MaxTogether bounds the requests of one AcceptAll, and MaxCodesTogether the sum of their quantized inputs.
+	MaxTogether, MaxCodesTogether = 1024, 8 << 20
 	// MaxSegment bounds an encoded segment.
 	MaxSegment = 256 << 20
 	// MaxCached bounds a cached value.

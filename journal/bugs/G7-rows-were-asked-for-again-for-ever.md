@@ -7,7 +7,7 @@
 **Fix.** All the rows are looked up before any is recorded. If one stands and the rest are refused, the answer is 503 only for a refusal that may pass. Otherwise it is 409, and names a row that can be fetched.
 The review's script for P5 got its partial call from the tenant's rate, which P7's fix no longer allows. A copy of it that first sends the leading rows with `PUT` was used in its place.
 
-That 409 has no rival, so an independent check counted it as a broken promise, P9, which is open. It was kept because the old answer never ended. Closing it needs the stores to accept a call's rows in one commit.
+That 409 has no rival, so an independent check counted it as a broken promise, [P9](P9-a-switch-divided-a-calls-rows.md). The stores now accept a call's rows in one commit.
 
 **Test.** `TestRowsThatCanNeverBeAddedAreNotAskedForAgain` and `TestARowThatConflictsKeepsTheOthersFromBeingRecorded`.
 

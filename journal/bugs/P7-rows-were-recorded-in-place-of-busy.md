@@ -5,7 +5,7 @@
 **Cause.** The rows were admitted one by one.
 
 **Fix.** The permits and the tenant's rate are taken for all the new rows before any is recorded. If there is not room for all, none is recorded, and the 429 says how many would have fitted. More rows than the tenant's rate are a 413, since they could never fit.
-The stores record one request at a time, so a fault, a switch or stores that turn busy in the middle of a call can still leave it partly recorded. That is a 503, as before.
+A fault or a switch in the middle of a call could still leave it partly recorded, which was [P9](P9-a-switch-divided-a-calls-rows.md).
 
 **Test.** `TestRowsAreAcceptedAllOrNone` and `TestMoreRowsThanATenantsRateAreRefusedForGood`.
 

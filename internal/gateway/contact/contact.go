@@ -122,6 +122,10 @@ func (s *Stores) Accept(ctx context.Context, r store.Request, v store.Version) (
 	return unless(ctx, &s.all, func(ctx context.Context) (store.Status, error) { return s.Store.Accept(ctx, r, v) })
 }
 
+func (s *Stores) AcceptAll(ctx context.Context, rs []store.Request, v store.Version) ([]store.Status, error) {
+	return unless(ctx, &s.majority, func(ctx context.Context) ([]store.Status, error) { return s.Store.AcceptAll(ctx, rs, v) })
+}
+
 func (s *Stores) Read(ctx context.Context, key store.Key) (store.Status, error) {
 	return unless(ctx, &s.all, func(ctx context.Context) (store.Status, error) { return s.Store.Read(ctx, key) })
 }

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -68,10 +69,9 @@ type Submission struct {
 	unpaid  bool             // whether the charge had no room to grow to that
 	rows    int              // that an infer call may be divided into, or 0
 
-	// A row of several is looked up, and given its room, before any of them is recorded.
-	known     store.Status
-	permit    Permit
-	permitFor store.Digest
+	// A row of several is looked up before any of them is recorded.
+	known store.Status
+	label string // such as "row 1"
 
 	// saturated is what the version quantizedBy clamps.
 	quantizedBy store.Digest
@@ -146,7 +146,7 @@ func (in *Intake) RefuseUnread(ctx context.Context, key store.Key, ifKnown error
 // cached version being active, or on the ID being new.
 func (in *Intake) accept(ctx context.Context, s *Submission) (store.Status, error) {
 	key := s.header.Key
-	if s.known.State != store.Absent {
+	if s.known.Known() {
 		return s.known, nil
 	}
 	if status, ok := in.Released(key); ok {
@@ -155,7 +155,8 @@ func (in *Intake) accept(ctx context.Context, s *Submission) (store.Status, erro
 	version := in.Catalog.Guess(s.header.ModelName)
 	start := time.Now()
 	for isNew := false; ; isNew = true {
-		status, err := in.record(ctx, s, version)
+		err := in.record(ctx, version, s)
+		status := s.known
 		refusal, refused := errors.AsType[*problem.Problem](err)
 		switch {
 		case refused && refusal.Status == http.StatusTooManyRequests:
@@ -203,34 +204,75 @@ func (in *Intake) refuseIfNew(ctx context.Context, key store.Key, refusal *probl
 	return status, err
 }
 
-// record tries to record s against version. A problem means that it would be
-// refused, if it is new and that version is active.
-func (in *Intake) record(ctx context.Context, s *Submission, version store.Version) (store.Status, error) {
-	r, err := in.quantize(ctx, s, version)
+// record tries to record one tenant's submissions against version, all or none, and sets their statuses. A problem
+// means that they would be refused, if they are new and that version is active.
+func (in *Intake) record(ctx context.Context, version store.Version, all ...*Submission) error {
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	requests, err := in.quantizeAll(ctx, all, version)
 	if err != nil {
-		return store.Status{}, err
+		return err
 	}
-	if r.Accepted, err = in.Clock.Now(ctx); err != nil {
-		return store.Status{}, problem.New(http.StatusServiceUnavailable, "%v; send it to another gateway", err)
+	now, err := in.Clock.Now(ctx)
+	if err != nil {
+		return problem.New(http.StatusServiceUnavailable, "%v; send it to another gateway", err)
 	}
-	if s.permit == nil || s.permitFor != version.Model {
-		in.giveBack(ctx, s)
-		if err := in.reserve(ctx, version.Model, s); err != nil {
-			return store.Status{}, err
+	for i := range requests {
+		requests[i].Accepted = now
+	}
+	tenant := all[0].header.Key.Tenant
+	permits, err := in.reserve(ctx, tenant, version.Model, len(all))
+	if err != nil {
+		return err
+	}
+	defer func() {
+		for _, permit := range permits {
+			permit.Spend()
+		}
+	}()
+
+	statuses := make([]store.Status, 1)
+	if len(all) == 1 {
+		statuses[0], err = in.Stores.Accept(ctx, requests[0], version)
+	} else {
+		statuses, err = in.Stores.AcceptAll(ctx, requests, version)
+	}
+	if errors.Is(err, store.ErrUnavailable) {
+		return err // they may yet be recorded, and need their room
+	}
+	var unused []Permit
+	for i, s := range all {
+		if err == nil {
+			s.known = statuses[i]
+		}
+		if !s.known.Fresh {
+			unused = append(unused, permits[i])
 		}
 	}
-	defer s.permit.Spend()
-
-	status, err := in.Stores.Accept(ctx, r, version)
-	// When the stores are silent the request may yet be recorded, and need its room.
-	if !status.Fresh && !errors.Is(err, store.ErrUnavailable) {
-		in.giveBack(ctx, s)
-	}
-	s.permit = nil
+	in.giveBack(ctx, tenant, unused)
 	if errors.Is(err, store.ErrBusy) {
-		return status, problem.Busy(err.Error(), 5*time.Second)
+		return problem.Busy(err.Error(), 5*time.Second)
 	}
-	return status, err
+	return err
+}
+
+// quantizeAll stops as soon as the codes are too many for one commit, since a version may make many of one value.
+func (in *Intake) quantizeAll(ctx context.Context, all []*Submission, version store.Version) (requests []store.Request, _ error) {
+	size := 0
+	for _, s := range all {
+		r, err := in.quantize(ctx, s, version)
+		if p, ok := errors.AsType[*problem.Problem](err); ok && p.Status == http.StatusBadRequest && s.label != "" {
+			return nil, problem.Malformed(fmt.Errorf("%s: %w", s.label, p))
+		} else if err != nil {
+			return nil, err
+		}
+		if size += len(r.Codes); size > store.MaxCodesTogether {
+			return nil, problem.New(http.StatusRequestEntityTooLarge,
+				"inputs: %d new rows, and one call takes at most %d of this version's", len(all), len(requests))
+		}
+		requests = append(requests, r)
+	}
+	return requests, nil
 }
 
 // quantize returns what would be recorded of s against version, or why that would be refused.

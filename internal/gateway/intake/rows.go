@@ -37,7 +37,7 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 	for _, p := range card.Outputs {
 		outputs += p.Width()
 	}
-	if most := min(limit.MaxRows, max(1, limit.MaxOutputs/max(outputs, 1))); n > most {
+	if most := min(limit.MaxRows, store.MaxTogether, max(1, limit.MaxOutputs/max(outputs, 1))); n > most {
 		refusal := problem.New(http.StatusRequestEntityTooLarge, "inputs: %d rows, and one call takes at most %d", n, most)
 		if resent {
 			refusal = partly(s.header.Key.ID, 0, refusal)
@@ -45,7 +45,8 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 		return nil, 0, refusal
 	}
 	const perRow, perTensor = 1024, 128
-	if !s.charge.Grow(n*(perRow+perTensor*len(s.request.Inputs)), quota.Submission) {
+	codes := min(n*receipt.Width(card.Inputs), store.MaxCodesTogether) // which are all held at once
+	if !s.charge.Grow(codes+n*(perRow+perTensor*len(s.request.Inputs)), quota.Submission) {
 		return nil, 0, in.RefuseCall(ctx, s)
 	}
 	for i := range n {
@@ -53,7 +54,9 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 		if err := receipt.CheckID(r.ID); err != nil {
 			return nil, 0, problem.Malformed(fmt.Errorf("row %d: %w", i, err))
 		}
-		rows = append(rows, &Submission{Check: s.Check, header: newHeader(s.header.Key.Tenant, r), request: r, charge: new(quota.Charge)})
+		rows = append(rows, &Submission{
+			Check: s.Check, header: newHeader(s.header.Key.Tenant, r), request: r, charge: new(quota.Charge), label: fmt.Sprint("row ", i),
+		})
 	}
 	s.request = nil
 	return rows, outputs, nil

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// RowsAtOnce is how many of one call's rows go to the stores together.
+// RowsAtOnce is how many of one call's rows are looked up, or waited for, at once.
 const RowsAtOnce = 32
 
 // Accepted is what Submit returns of one row.
@@ -25,95 +26,93 @@ type Accepted struct {
 	Saturated receipt.Saturations
 }
 
-// SubmitRows submits the rows of the call with the given ID. It records none until it has found that no known row
-// conflicts or is refused by checkKnown, and that the new ones are all well formed and have room. So only a fault, a switch
-// or another call can then leave some unrecorded.
+// SubmitRows submits the rows of the call with the given ID. The new ones are recorded in one commit, or none is.
+// None is if a known row conflicts or is refused by checkKnown.
 func (in *Intake) SubmitRows(ctx context.Context, id string, rows []*Submission, checkKnown func(store.Header) error) ([]Accepted, error) {
-	tenant, accepted := rows[0].header.Key.Tenant, make([]Accepted, len(rows))
-	if err := EachRow(len(rows), func(i int) error { return in.lookUp(ctx, rows[i], checkKnown) }); err != nil {
-		in.Observe(ctx, tenant, store.Status{}, err)
+	if err := in.acceptRows(ctx, id, rows, checkKnown); err != nil {
+		in.Observe(ctx, rows[0].header.Key.Tenant, store.Status{}, err)
 		return nil, err
 	}
-	submit := func(i int) (err error) {
+	accepted := make([]Accepted, len(rows))
+	return accepted, EachRow(len(rows), func(i int) (err error) {
 		accepted[i].Status, accepted[i].Saturated, err = in.Submit(ctx, rows[i])
 		return err
-	}
-	isKnown := func(s *Submission) bool { return s.known.State != store.Absent }
-	fresh := slices.DeleteFunc(slices.Clone(rows), isKnown)
-	if len(fresh) == 0 {
-		return accepted, EachRow(len(rows), submit)
-	}
-
-	defer in.giveBack(ctx, fresh...)
-	err := in.reserveRows(ctx, rows, fresh)
-	if err != nil {
-		in.Observe(ctx, tenant, store.Status{}, err)
-	} else {
-		err = submit(0) // alone, so that its ID tells whether the call was ever taken
-	}
-	stands := 0
-	if err == nil {
-		err = EachRow(len(rows), func(i int) error {
-			if i == 0 {
-				return nil
-			}
-			return submit(i)
-		})
-	} else if stands = slices.IndexFunc(rows, isKnown); stands < 0 {
-		return nil, err
-	}
-	if err != nil {
-		return nil, partly(id, stands, problem.Explain(err))
-	}
-	return accepted, nil
+	})
 }
 
-// partly answers a call of which one row stands, and another was refused. The refusal's own status would say that nothing was recorded.
+// acceptRows leaves every row known, or fails. A refusal rests on a version that was active from before the rows were
+// looked up, so no other attempt at this call can have been accepted meanwhile by the version before it.
+func (in *Intake) acceptRows(ctx context.Context, id string, rows []*Submission, checkKnown func(store.Header) error) error {
+	name, isKnown := rows[0].header.ModelName, func(s *Submission) bool { return s.known.Known() }
+	version, start := in.Catalog.Guess(name), time.Now()
+	for {
+		if err := EachRow(len(rows), func(i int) error { return in.lookUp(ctx, rows[i], checkKnown) }); err != nil {
+			return err
+		}
+		fresh := slices.DeleteFunc(slices.Clone(rows), isKnown)
+		if len(fresh) == 0 {
+			return nil
+		}
+		err := in.record(ctx, version, fresh...)
+		if err == nil {
+			continue // they are all known now, or another call has just taken some
+		}
+		refusal, refused := errors.AsType[*problem.Problem](err)
+		if refused && refusal.Status != http.StatusTooManyRequests || errors.Is(err, store.ErrSwitched) {
+			tried := version
+			if version, err = in.nextVersion(ctx, name, tried); err == nil {
+				switch {
+				case refused && version == tried:
+					err = refusal
+				case time.Since(start) > limit.StoreTime:
+					err = problem.Busy(store.ErrBusy.Error(), 0)
+				default:
+					continue
+				}
+			}
+		}
+		if stands := slices.IndexFunc(rows, isKnown); stands >= 0 {
+			return partly(id, stands, problem.Explain(err))
+		}
+		return err
+	}
+}
+
+func (in *Intake) nextVersion(ctx context.Context, name string, tried store.Version) (store.Version, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
+	return in.Catalog.Next(ctx, name, tried)
+}
+
+// partly answers a call whose new rows were refused, and one of whose IDs another call has used, as a PUT or a shorter
+// infer can. The refusal's own status would say that none of its rows is recorded.
 func partly(id string, stands int, refusal *problem.Problem) *problem.Problem {
 	if refusal.Status == http.StatusTooManyRequests || refusal.Status == http.StatusServiceUnavailable {
-		p := problem.New(http.StatusServiceUnavailable, "only some rows were accepted; send the call again with the id %s (%v)", id, refusal)
+		p := problem.New(http.StatusServiceUnavailable, "only some rows were accepted, by another call; send the call again with the id %s (%v)", id, refusal)
 		p.RetryAfter = refusal.RetryAfter
 		return p
 	}
 	return problem.New(http.StatusConflict,
-		"only some rows were accepted, and the rest can't be; fetch each by its ID, such as %s (%v)", rowID(id, stands), refusal)
+		"another call has used some of these rows' IDs, and the rest can't be added; fetch each by its ID, such as %s (%v)", rowID(id, stands), refusal)
 }
 
-// lookUp sets s.known.
+// lookUp sets s.known, unless it is set, and checks it.
 func (in *Intake) lookUp(ctx context.Context, s *Submission, checkKnown func(store.Header) error) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
-	defer cancel()
-	var released bool
-	if s.known, released = in.Released(s.header.Key); !released {
-		s.known, err = in.Stores.Read(ctx, s.header.Key)
+	if !s.known.Known() {
+		ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+		defer cancel()
+		var released bool
+		if s.known, released = in.Released(s.header.Key); !released {
+			s.known, err = in.Stores.Read(ctx, s.header.Key)
+		}
 	}
 	switch {
-	case err != nil || s.known.State == store.Absent:
+	case err != nil || !s.known.Known():
 		return err
 	case !s.matches(s.known):
 		return errConflict
 	}
 	return checkKnown(s.known.Header)
-}
-
-// reserveRows finds room for the fresh ones of the rows, if the active version takes them all. The known ones are not checked against it.
-func (in *Intake) reserveRows(ctx context.Context, rows, fresh []*Submission) error {
-	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
-	defer cancel()
-	catalog, err := in.Catalog.Fresh(ctx)
-	if err != nil {
-		return err
-	}
-	version := catalog.Active[fresh[0].header.ModelName]
-	for _, s := range fresh {
-		_, err := in.quantize(ctx, s, version)
-		if p, ok := errors.AsType[*problem.Problem](err); ok && p.Status == http.StatusBadRequest {
-			return problem.Malformed(fmt.Errorf("row %d: %w", slices.Index(rows, s), p))
-		} else if err != nil {
-			return err
-		}
-	}
-	return in.reserve(ctx, version.Model, fresh...)
 }
 
 // EachRow calls f for each of n rows, several at once, and starts no more after an error.

@@ -10,9 +10,9 @@ import (
 // The calls that a store answers. Each may be repeated, or sent to several
 // stores at once, without changing its effect. No prover may make any.
 var (
-	AcceptCall = call[[]Submission, []Answer]("accept", 16<<20, 0)
+	AcceptCall = call[[]Submission, []Answer]("accept", 16<<20, 20<<20)
 	// AcceptAgainCall is AcceptCall for a group that some store may already have proposed.
-	AcceptAgainCall = call[[]Submission, []Answer]("accept-again", 16<<20, 0)
+	AcceptAgainCall = call[[]Submission, []Answer]("accept-again", 16<<20, 20<<20)
 
 	ReadCall     = call[[]store.Key, []store.Status]("read", 0, 4<<20)
 	ArchivedCall = call[[]store.Key, []store.Status]("archived", 0, 4<<20)
@@ -42,8 +42,9 @@ func call[Request, Reply any](name string, maxRequest, maxReply int64) rpc.Metho
 const (
 	// MaxBlob is the size of the pieces in which a model is stored and sent.
 	MaxBlob = 8 << 20
-	// MaxGroup bounds the requests in one AcceptCall or ReadCall.
-	MaxGroup = coalesce.MaxGroup
+	// MaxGroup bounds the requests in one ReadCall, and MaxAccepts those in one AcceptCall.
+	MaxGroup   = coalesce.MaxGroup
+	MaxAccepts = MaxGroup + store.MaxTogether
 
 	maxBatch = 8 << 20
 )
@@ -55,10 +56,12 @@ type None struct{}
 type Submission struct {
 	Request store.Request
 	Since   int64
+	// With is how many of the submissions after it are to be recorded together with it, or else none of them.
+	With int `cbor:",omitempty"`
 }
 
 // An Answer is the fate of a Submission. If it is Absent, the version had
-// changed or the stores are Full.
+// changed, the stores are Full, or one that was to be recorded with it is known.
 type Answer struct {
 	Status store.Status
 	Full   bool

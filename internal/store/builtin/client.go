@@ -26,7 +26,7 @@ type Client struct {
 	fence       *fence
 	preferred   atomic.Int32 // the store that answered last
 
-	accepts  *coalesce.Coalescer[Submission, Answer]
+	accepts  *coalesce.Coalescer[[]Submission, []Answer]
 	reads    *coalesce.Coalescer[store.Key, store.Status]
 	archived *coalesce.Coalescer[store.Key, store.Status]
 }
@@ -38,12 +38,8 @@ func NewClient(config *cluster.Config, credentials *rpc.Credentials) *Client {
 	c := &Client{credentials: credentials, data: config.Data, fence: &fence{dialer: credentials}}
 	// Gateways begin with different stores, to spread the load.
 	c.preferred.Store(int32(int(config.Name[len(config.Name)-1]) % len(config.Stores)))
-	c.accepts = &coalesce.Coalescer[Submission, Answer]{
-		Size:     func(s Submission) int { return len(s.Request.Codes) },
-		Patience: acceptPatience,
-		Send: func(ctx context.Context, group []Submission) (*[]Answer, error) {
-			return hedge(ctx, c, AcceptCall, AcceptAgainCall, &group, quick)
-		},
+	c.accepts = &coalesce.Coalescer[[]Submission, []Answer]{
+		Size: codesIn, Count: func(set []Submission) int { return len(set) }, Patience: acceptPatience, Send: c.sendAccepts,
 	}
 	c.reads = &coalesce.Coalescer[store.Key, store.Status]{
 		Size: func(store.Key) int { return 0 },

@@ -2,7 +2,8 @@ package builtin
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/process"
@@ -10,21 +11,63 @@ import (
 )
 
 func (c *Client) Accept(ctx context.Context, r store.Request, v store.Version) (store.Status, error) {
-	if r.Header.Model != v.Model || len(r.Codes) > store.MaxCodes {
-		return store.Status{}, fmt.Errorf("%w: the request is too large, or for another version", store.ErrInvalid)
-	}
 	return c.orArchived(ctx, r.Header.Key, func(ctx context.Context) (store.Status, error) {
-		answer, err := c.accepts.Do(ctx, Submission{r, v.Since})
-		switch {
-		case err != nil:
+		statuses, err := c.AcceptAll(ctx, []store.Request{r}, v)
+		if err != nil {
 			return store.Status{}, err
-		case answer.Full:
-			return store.Status{}, store.ErrFull
-		case answer.Status.State == store.Absent:
-			return store.Status{}, store.ErrSwitched
 		}
-		return answer.Status, nil
+		return statuses[0], nil
 	})
+}
+
+func (c *Client) AcceptAll(ctx context.Context, rs []store.Request, v store.Version) ([]store.Status, error) {
+	if err := store.CheckAccept(rs, v); err != nil {
+		return nil, err
+	}
+	set := make([]Submission, len(rs))
+	for i, r := range rs {
+		set[i] = Submission{Request: r, Since: v.Since}
+	}
+	set[0].With = len(set) - 1
+	answers, err := c.accepts.Do(ctx, set)
+	if err != nil {
+		return nil, err
+	}
+	statuses := make([]store.Status, len(rs))
+	for i, a := range answers {
+		statuses[i] = a.Status
+	}
+	switch {
+	case slices.ContainsFunc(statuses, store.Status.Known):
+		return statuses, nil
+	case answers[0].Full:
+		return nil, store.ErrFull
+	}
+	return nil, store.ErrSwitched
+}
+
+func codesIn(set []Submission) (size int) {
+	for i := range set {
+		size += len(set[i].Request.Codes)
+	}
+	return size
+}
+
+// sendAccepts makes one call of several sets, each of which is recorded whole or not at all.
+func (c *Client) sendAccepts(ctx context.Context, sets [][]Submission) (*[][]Answer, error) {
+	group := slices.Concat(sets...)
+	reply, err := hedge(ctx, c, AcceptCall, AcceptAgainCall, &group, quick)
+	if err != nil {
+		return nil, err
+	}
+	if len(*reply) != len(group) {
+		return nil, store.Unavailable(errors.New("a store gave the wrong number of answers"))
+	}
+	answers, rest := make([][]Answer, len(sets)), *reply
+	for i, set := range sets {
+		answers[i], rest = rest[:len(set)], rest[len(set):]
+	}
+	return &answers, nil
 }
 
 func (c *Client) Read(ctx context.Context, key store.Key) (store.Status, error) {

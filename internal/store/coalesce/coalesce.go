@@ -13,7 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
-// MaxGroup bounds the calls in a group.
+// MaxGroup is how many requests make a group full. Its last call may be of several, and take it past that.
 const MaxGroup = 256
 
 // A group stays open while calls keep arriving, and is sent at the first of these limits.
@@ -33,7 +33,9 @@ const (
 // A Coalescer gathers calls of one kind. A call that finds it idle goes at once.
 type Coalescer[In, Out any] struct {
 	Size func(In) int
-	Send func(context.Context, []In) (*[]Out, error)
+	// Count, unless it is nil, says how many requests a call is of.
+	Count func(In) int
+	Send  func(context.Context, []In) (*[]Out, error)
 	// Patience, unless it is zero, is how long a group may wait to be sent before it fails with store.ErrBusy.
 	Patience time.Duration
 
@@ -50,6 +52,7 @@ type Coalescer[In, Out any] struct {
 
 type group[In, Out any] struct {
 	in      []In
+	count   int
 	bytes   int
 	opened  time.Time
 	due     time.Time   // when it may go, if it is not full
@@ -83,7 +86,7 @@ func (c *Coalescer[In, Out]) Do(ctx context.Context, in In) (out Out, err error)
 	}
 }
 
-func (g *group[In, Out]) full() bool { return len(g.in) == MaxGroup || g.bytes >= groupBytes }
+func (g *group[In, Out]) full() bool { return g.count >= MaxGroup || g.bytes >= groupBytes }
 
 func (c *Coalescer[In, Out]) add(in In) (_ *group[In, Out], index int) {
 	c.mu.Lock()
@@ -99,6 +102,11 @@ func (c *Coalescer[In, Out]) add(in In) (_ *group[In, Out], index int) {
 	}
 	g := c.unsent[len(c.unsent)-1]
 	g.in, g.bytes, g.waiting = append(g.in, in), g.bytes+c.Size(in), g.waiting+1
+	if c.Count == nil {
+		g.count++
+	} else {
+		g.count += c.Count(in)
+	}
 	wait := min(groupLull+2*c.gap, groupAge-now.Sub(g.opened))
 	if len(g.in) == 1 && now.Sub(c.lastSent) > groupAge {
 		wait = 0

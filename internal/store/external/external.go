@@ -35,7 +35,7 @@ type Store struct {
 	leaf    func(context.Context, *store.Segment) (store.Digest, error)
 	waited  *lru.Cache[int64, struct{}] // the times of loading of the settings under which a commit was seen to wait
 
-	accepts *coalesce.Coalescer[submission, store.Status]
+	accepts *coalesce.Coalescer[[]submission, []store.Status]
 	reads   *coalesce.Coalescer[store.Key, store.Status]
 	// finishing admits one Finish at a time. Of two that began at one head, one would write its segment in vain.
 	finishing chan struct{}
@@ -66,8 +66,8 @@ func Open(config *cluster.Config) (*Store, error) {
 	}
 	s.waited, _ = lru.New[int64, struct{}](keptLoads) // fails only for a size below one
 	s.makeMonitors()
-	s.accepts = &coalesce.Coalescer[submission, store.Status]{
-		Size: func(in submission) int { return len(in.request.Codes) }, Send: s.acceptAll, Patience: acceptPatience,
+	s.accepts = &coalesce.Coalescer[[]submission, []store.Status]{
+		Size: codesIn, Count: func(set []submission) int { return len(set) }, Send: s.acceptSets, Patience: acceptPatience,
 	}
 	s.reads = &coalesce.Coalescer[store.Key, store.Status]{Size: func(store.Key) int { return 0 }, Send: s.readAll}
 	return s, nil

@@ -2,7 +2,6 @@ package external
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -20,28 +19,55 @@ type submission struct {
 }
 
 func (s *Store) Accept(ctx context.Context, r store.Request, v store.Version) (store.Status, error) {
-	if r.Header.Model != v.Model || len(r.Codes) > store.MaxCodes {
-		return store.Status{}, fmt.Errorf("%w: the request is too large, or for another version", store.ErrInvalid)
+	statuses, err := s.AcceptAll(ctx, []store.Request{r}, v)
+	if err != nil {
+		return store.Status{}, err
 	}
-	status, err := s.accepts.Do(ctx, submission{r, v, codec.Marshal(r)})
-	if err == nil && status.State == store.Absent {
-		err = store.ErrSwitched
+	return statuses[0], nil
+}
+
+func (s *Store) AcceptAll(ctx context.Context, rs []store.Request, v store.Version) ([]store.Status, error) {
+	if err := store.CheckAccept(rs, v); err != nil {
+		return nil, err
 	}
-	return status, err
+	set := make([]submission, len(rs))
+	for i, r := range rs {
+		set[i] = submission{r, v, codec.Marshal(r)}
+	}
+	statuses, err := s.accepts.Do(ctx, set)
+	if err == nil && !slices.ContainsFunc(statuses, store.Status.Known) {
+		return nil, store.ErrSwitched
+	}
+	return statuses, err
+}
+
+func codesIn(set []submission) (size int) {
+	for i := range set {
+		size += len(set[i].request.Codes)
+	}
+	return size
 }
 
 func (s *Store) Read(ctx context.Context, key store.Key) (store.Status, error) {
 	return s.reads.Do(ctx, key)
 }
 
-func (s *Store) acceptAll(ctx context.Context, group []submission) (*[]store.Status, error) {
-	tried := make([]bool, len(group)) // whether an attempt that seemed to fail may have recorded it
-	keys := make([]store.Key, len(group))
-	for i, in := range group {
-		keys[i] = in.request.Header.Key
+// acceptSets makes one transaction for several sets, each of which is recorded whole or not at all.
+func (s *Store) acceptSets(ctx context.Context, sets [][]submission) (*[][]store.Status, error) {
+	var keys []store.Key
+	for _, in := range slices.Concat(sets...) {
+		keys = append(keys, in.request.Header.Key)
 	}
+	tried := make([]bool, len(sets)) // whether an attempt that seemed to fail may have recorded it
+	answers := make([][]store.Status, len(sets))
 	var active map[string]store.Version
-	return s.answer(ctx, keys, s.transact, func(t *txn, statuses []store.Status) { t.accept(group, statuses, active, tried) }, readActive(&active))
+	_, err := s.answer(ctx, keys, s.transact, func(t *txn, statuses []store.Status) {
+		for i, set := range sets {
+			answers[i], statuses = statuses[:len(set)], statuses[len(set):]
+		}
+		t.accept(sets, answers, active, tried)
+	}, readActive(&active))
+	return &answers, err
 }
 
 func (s *Store) readAll(ctx context.Context, keys []store.Key) (*[]store.Status, error) {
@@ -87,25 +113,31 @@ func (s *Store) answer(ctx context.Context, keys []store.Key, run runner, f func
 	return &statuses, err
 }
 
-// accept records the requests whose keys are new and whose versions are active, and updates their statuses. The others stay Absent.
-func (t *txn) accept(group []submission, statuses []store.Status, active map[string]store.Version, tried []bool) {
+// accept records the sets whose keys are all new and whose versions are active, and updates their statuses. The other new keys stay Absent.
+func (t *txn) accept(sets [][]submission, answers [][]store.Status, active map[string]store.Version, tried []bool) {
 	var fresh []submission
 	added := map[store.Key]store.Status{}
-	for i, in := range group {
-		r, known := in.request, statuses[i]
-		first, twice := added[r.Header.Key]
-		switch {
-		case known.State != store.Absent:
-			ours := known.State == store.Decided || known.Accepted.Equal(r.Accepted)
-			statuses[i].Fresh = tried[i] && known.Header == r.Header && ours
-		case twice:
-			statuses[i] = first
-		case in.version.Since != 0 && active[r.Header.ModelName] == in.version:
-			statuses[i] = store.Status{State: store.Open, Header: r.Header, Accepted: r.Accepted}
-			added[r.Header.Key] = statuses[i]
-			statuses[i].Fresh, tried[i] = true, true
-			fresh = append(fresh, in)
+	for n, set := range sets {
+		statuses, wanted := answers[n], true
+		for i, in := range set {
+			r, known := in.request, statuses[i]
+			if known.Known() {
+				ours := known.State == store.Decided || known.Accepted.Equal(r.Accepted)
+				statuses[i].Fresh = tried[n] && known.Header == r.Header && ours
+			} else {
+				statuses[i] = added[r.Header.Key]
+			}
+			wanted = wanted && !statuses[i].Known() && in.version.Since != 0 && active[r.Header.ModelName] == in.version
 		}
+		if !wanted {
+			continue
+		}
+		for i, in := range set {
+			statuses[i] = store.Status{State: store.Open, Header: in.request.Header, Accepted: in.request.Accepted}
+			added[in.request.Header.Key] = statuses[i]
+			statuses[i].Fresh = true
+		}
+		fresh, tried[n] = append(fresh, set...), true
 	}
 	if len(fresh) > 0 {
 		t.open(fresh)

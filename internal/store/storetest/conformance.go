@@ -20,6 +20,9 @@ func Conformance(t *testing.T, start func(*testing.T) Connect) {
 	for name, test := range map[string]func(context.Context, *testing.T, Connect){
 		"the life of a request":                 lifeOfARequest,
 		"races have one winner":                 racesHaveOneWinner,
+		"several are accepted all or none":      severalAreAcceptedAllOrNone,
+		"no race divides a set":                 noRaceDividesASet,
+		"the largest sets fit in a commit":      theLargestSetsFit,
 		"an old ID stays decided":               anOldIDStaysDecided,
 		"a follower hears of every change":      aFollowerHearsOfEveryChange,
 		"segments form a chain in time's order": segmentsFormAChain,

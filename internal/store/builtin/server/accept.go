@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
@@ -28,13 +29,16 @@ func (s *server) acceptAgain(ctx context.Context, group []builtin.Submission) ([
 	})
 }
 
-// accept records each request whose key is new and whose version is active.
+// accept records each request whose key is new and whose version is active, provided that the same holds of all in its set.
 func (s *server) accept(ctx context.Context, group []builtin.Submission) ([]builtin.Answer, error) {
-	if len(group) > builtin.MaxGroup {
+	if len(group) > builtin.MaxAccepts {
 		return nil, errTooMany
 	}
 	keys, size := make([]store.Key, len(group)), 0
 	for i := range group {
+		if with := group[i].With; with < 0 || with >= len(group)-i {
+			return nil, store.ErrInvalid
+		}
 		keys[i], size = group[i].Request.Header.Key, size+len(group[i].Request.Codes)
 	}
 	room := s.roomForWork()
@@ -120,11 +124,12 @@ func (s *server) record(ctx context.Context, v *voter.Voter, keys []store.Key, g
 	return statuses, nil
 }
 
-// newAccept returns the command for a group, and its candidates' indexes in the group. It leaves out the requests
-// that are known, and those whose versions have been replaced, so that neither costs a write.
+// newAccept returns the command for a group, and its candidates' indexes in the group. It leaves out the sets with
+// a request that is known, or whose version has been replaced, so that neither costs a write.
 func newAccept(v *voter.Voter, known lookup, group []builtin.Submission) (_ *state.Accept, indexes []int, _ error) {
 	command, err := voter.Read(v, func(view *state.View) (*state.Accept, error) {
-		command, active := &state.Accept{Checked: known.checked}, map[string]store.Version{}
+		command, active := &state.Accept{Checked: known.checked, With: map[int]int{}}, map[string]store.Version{}
+		wanted := make([]bool, len(group))
 		for i := range group {
 			name := group[i].Request.Header.ModelName
 			if _, looked := active[name]; !looked {
@@ -134,7 +139,16 @@ func newAccept(v *voter.Voter, known lookup, group []builtin.Submission) (_ *sta
 				}
 				active[name] = version
 			}
-			if known.statuses[i].State == store.Absent && group[i].Since >= active[name].Since {
+			wanted[i] = known.statuses[i].State == store.Absent && group[i].Since >= active[name].Since
+		}
+		for first, end := 0, 0; first < len(group); first = end {
+			if end = first + 1 + group[first].With; slices.Contains(wanted[first:end], false) {
+				continue
+			}
+			if with := group[first].With; with > 0 {
+				command.With[len(indexes)] = with
+			}
+			for i := first; i < end; i++ {
 				command.Candidates, indexes = append(command.Candidates, state.NewCandidate(&group[i])), append(indexes, i)
 			}
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
-var errTooMany = fmt.Errorf("%w: more than %d requests", store.ErrInvalid, builtin.MaxGroup)
+var errTooMany = fmt.Errorf("%w: too many requests for one call", store.ErrInvalid)
 
 // A lookup is what this store knows of some requests.
 type lookup struct {

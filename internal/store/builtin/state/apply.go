@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/store"
@@ -49,17 +50,25 @@ func (t *txn) accept(a *Accept) Result {
 		return refused
 	}
 	recorded, active := make([]bool, len(a.Candidates)), map[string]store.Version{}
-	for i, c := range a.Candidates {
+	barred := func(c Candidate) bool {
 		version, looked := active[c.ModelName]
 		if !looked {
 			t.decode(activeTable.key(c.ModelName), &version)
 			active[c.ModelName] = version
 		}
 		if version.Since == 0 || version != (store.Version{Model: c.Model, Since: c.Since}) {
-			continue
+			return true
 		}
 		key := entryKey(c.Key)
 		if _, known := t.get(key); known {
+			return true
+		}
+		return false
+	}
+	for i := 0; i < len(a.Candidates); i++ {
+		c, with := a.Candidates[i], min(max(a.With[i], 0), len(a.Candidates)-i-1)
+		if slices.ContainsFunc(a.Candidates[i:i+1+with], barred) {
+			i += with
 			continue
 		}
 		t.meta.Sequence++
@@ -68,7 +77,7 @@ func (t *txn) accept(a *Accept) Result {
 		t.meta.OpenBytes += int64(len(c.Record))
 		e := entry{Sequence: t.meta.Sequence, Size: len(c.Record)}
 		e.Sum = t.insert(summaryTable.numbered(e.Sequence), c.Summary) + t.insert(recordTable.numbered(e.Sequence), c.Record)
-		t.insert(key, codec.Marshal(e))
+		t.insert(entryKey(c.Key), codec.Marshal(e))
 		recorded[i] = true
 	}
 	return Result{Recorded: recorded}

@@ -40,6 +40,8 @@ type Result struct {
 type Accept struct {
 	Checked    uint64
 	Candidates []Candidate
+	// With says, by a candidate's index, how many after it are recorded together with it, or else none of them.
+	With map[int]int `cbor:",omitempty"`
 }
 
 // A Candidate is a request that may be recorded.

@@ -84,13 +84,17 @@ func (s *story) activate(model byte) {
 func key(id int) store.Key { return store.Key{Tenant: "acme", ID: fmt.Sprint(id)} }
 
 func (s *story) accept(checked uint64, ids ...int) Result {
+	return s.do(Command{Accept: s.newAccept(checked, ids...)})
+}
+
+func (s *story) newAccept(checked uint64, ids ...int) *Accept {
 	a := &Accept{Checked: checked}
 	for _, id := range ids {
 		header := store.Header{Key: key(id), ModelName: "fraud", Model: s.version.Model}
 		request := store.Request{Header: header, Codes: []byte{byte(id)}, Accepted: time.Unix(1e9, 0).UTC()}
 		a.Candidates = append(a.Candidates, NewCandidate(&builtin.Submission{Request: request, Since: s.version.Since}))
 	}
-	return s.do(Command{Accept: a})
+	return a
 }
 
 func commit(at Meta, ids ...int) Command {
@@ -123,6 +127,15 @@ func TestAProposerThatIsBehindIsCaughtByTheWindowOrRefused(t *testing.T) {
 	}
 	if !s.accept(0, 0).Refused || s.accept(1, 100).Refused {
 		t.Error("the horizon does not decide who is refused")
+	}
+}
+
+func TestOneKnownKeyKeepsItsWholeSetOut(t *testing.T) {
+	s := begin(t)
+	command := s.newAccept(0, 1, 2, 1, 3, 4, 5, 6)
+	command.With = map[int]int{1: 2, 4: 1}
+	if got := s.do(Command{Accept: command}).Recorded; !reflect.DeepEqual(got, []bool{true, false, false, false, true, true, true}) {
+		t.Errorf("it recorded %v", got)
 	}
 }
 
