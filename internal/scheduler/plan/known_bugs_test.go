@@ -132,45 +132,6 @@ func TestProversInLeagueCannotKeepATaskFromAnHonestOne(t *testing.T) {
 	s.expectOnTime()
 }
 
-// The provers have the memory for three of four versions. One tenant asks for those three once in five seconds.
-// Another, who needs the fourth, must not be shut out for good from a cluster that is nearly idle.
-func TestATrickleForSomeVersionsShutsNoOtherOut(t *testing.T) {
-	knownbug.Expect(t, "K8")
-	for _, c := range []struct {
-		name string
-		held int
-	}{{"control, two versions held", 2}, {"three versions held", 3}} {
-		t.Run(c.name, func(t *testing.T) {
-			s := newCluster(t, 1, prompt, separate(4, 4))
-			for i := range 4 {
-				m := inCuts(byte(i+1), 2, 0.001, 2)
-				m.Resident = 600 << 20
-				s.mustPublish(m)
-			}
-			s.steadily(time.Minute)
-			for second := range 21 * 60 {
-				if second%5 == 0 {
-					for _, m := range s.models[:c.held] {
-						s.submit(0, m)
-					}
-				}
-				if second == 60 {
-					s.reset()
-				}
-				if second >= 60 {
-					s.submit(1, s.models[3])
-				}
-				s.steadily(time.Second)
-			}
-			s.expectOnTime()
-			t.Logf("the provers were %.0f%% busy", 100*s.coreSeconds/16/(20*60))
-			if 10*s.refused[1] > 9*s.offered[1] {
-				t.Errorf("in 20 minutes the second tenant had %d of %d requests refused, and the first %d of %d", s.refused[1], s.offered[1], s.refused[0], s.offered[0])
-			}
-		})
-	}
-}
-
 // In this world no prover is lost, slowed or stalled, and yet 4% of the accepted requests are late.
 func TestAWorldWithNoFaultIsOnTime(t *testing.T) {
 	knownbug.Expect(t, "K9")

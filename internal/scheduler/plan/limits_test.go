@@ -117,3 +117,70 @@ func TestStoresThatFallBehindMeanBusy(t *testing.T) {
 	s.wait(TickEvery)
 	s.expect(s.room() > 0 && s.planner.Record().Storing < 1, "one outage should not be taken for their speed")
 }
+
+// The provers have the memory for three of four versions. One tenant asks for those three once in five seconds.
+// Another, who needs the fourth, must not be shut out for good from a cluster that is nearly idle.
+// If the four take turns, each is refused a little over a quarter of the time.
+func TestATrickleForSomeVersionsShutsNoOtherOut(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		held int
+	}{{"control, two versions held", 2}, {"three versions held", 3}} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newCluster(t, 1, prompt, separate(4, 4))
+			for i := range 4 {
+				m := inCuts(byte(i+1), 2, 0.001, 2)
+				m.Resident = 600 << 20
+				s.mustPublish(m)
+			}
+			s.steadily(time.Minute)
+			for second := range 21 * 60 {
+				if second%5 == 0 {
+					for _, m := range s.models[:c.held] {
+						s.submit(0, m)
+					}
+				}
+				if second == 60 {
+					s.reset()
+				}
+				if second >= 60 {
+					s.submit(1, s.models[3])
+				}
+				s.steadily(time.Second)
+			}
+			s.expectOnTime()
+			t.Logf("the provers were %.0f%% busy", 100*s.coreSeconds/16/(20*60))
+			if 3*s.refused[1] > s.offered[1] || 3*s.refused[0] > s.offered[0] {
+				t.Errorf("in 20 minutes the second tenant had %d of %d requests refused, and the first %d of %d", s.refused[1], s.offered[1], s.refused[0], s.offered[0])
+			}
+		})
+	}
+}
+
+// One tenant keeps the provers' memory full of small versions. The other's needs the room of three of them, and is
+// asked for only once in 40 s.
+func TestSeveralVersionsMakeWayForALargeOneThatIsSeldomAskedFor(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, prompt, separate(4, 4))
+	for i, resident := range []int64{1200, 400, 400, 400, 400, 400} {
+		m := inCuts(byte(i+1), 2, 0.001, 2)
+		m.Resident = resident << 20
+		s.mustPublish(m)
+	}
+	s.steadily(time.Minute)
+	for second := range 15 * 60 {
+		if second%5 == 0 {
+			for _, m := range s.models[1:] {
+				s.submit(0, m)
+			}
+		}
+		if second >= 60 && second%40 == 0 {
+			s.submit(1, s.models[0])
+		}
+		s.steadily(time.Second)
+	}
+	s.expectOnTime()
+	if 3*s.refused[1] > 2*s.offered[1] || 2*s.refused[0] > s.offered[0] {
+		t.Errorf("the tenants had %d of %d and %d of %d requests refused", s.refused[0], s.offered[0], s.refused[1], s.offered[1])
+	}
+}

@@ -234,7 +234,7 @@ var Bugs = []Bug{{
 }, {
 	Name: "four-versions", Breaks: history.Busy, Run: "--faults=none --on-time --light --models=40 --layers=2 --width=16 --rate=35 --duration=100s --wave=0 --deadline=90s",
 	Story: "Provers hold four versions, however small they are.",
-	Edits: []Edit{{"internal/scheduler/plan/catalog/loads.go", "len(loads) == duty.MaxLoads", "len(loads) == min(4, duty.MaxLoads)"}},
+	Edits: []Edit{{"internal/scheduler/plan/catalog/loads.go", "len(loads) < duty.MaxLoads", "len(loads) < min(4, duty.MaxLoads)"}},
 }, {
 	Name: "checksums-unread", Breaks: history.Recovery, Run: "--faults=aim-running --rounds=20 --stores=3",
 	Story: "A store believes whatever its archive's files say.",

@@ -46,6 +46,10 @@ type Version struct {
 	pinned bool
 	listed time.Time // when the provers were told to load it; zero if they aren't
 	inUse  time.Time // since when it has had a claim on their memory; zero if it has none
+	// shutOut is since when it has not been listed, and isNext says that others make way for it. Its turn then lasts
+	// until turnEnds, asked for or not. yielded is since when it has been making way itself, or zero.
+	shutOut, turnEnds, yielded time.Time
+	isNext                     bool
 	// needs is the memory of this version and of those listed before it.
 	needs int64
 	// classes bounds the memory of its classes, and unserved is since when its requests have had no prover.

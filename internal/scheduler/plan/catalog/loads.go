@@ -45,7 +45,8 @@ func (v *Version) LoadableBy(prover *fleet.Prover) bool {
 const (
 	workingInMemory = iota
 	working
-	admitting // gateways may still be spending a grant for it
+	admitting // gateways may still be spending a grant for it, or its turn has just begun
+	upNext    // it is the one that others make way for
 	unused
 )
 
@@ -55,22 +56,38 @@ func (v *Version) claim(now time.Time) int {
 		return workingInMemory
 	case busy:
 		return working
-	case listed && now.Sub(v.Wanted) < admission.Lifetime:
+	case listed && v.Yields():
+		if now.Sub(v.yielded) < admission.Lifetime {
+			return admitting
+		}
+	case listed && (now.Sub(v.Wanted) < admission.Lifetime || now.Before(v.turnEnds)):
 		return admitting
+	case v.isNext:
+		return upNext
 	}
 	return unused
+}
+
+// fit returns those of the versions that fit in so much memory, if they are loaded in that order.
+func fit(versions []*Version, room int64) (loads []*Version) {
+	for _, v := range versions {
+		if v.Shape != nil && len(loads) < duty.MaxLoads && (len(loads) < minLoads || v.Shape.Resident <= room) {
+			room, loads = room-v.Shape.Resident, append(loads, v)
+		}
+	}
+	return loads
 }
 
 // chooseLoads lists the versions that fit in so much memory, by their claims and then by when they
 // were last asked for. It reorders versions.
 func chooseLoads(now time.Time, versions []*Version, room int64) (loads []*Version) {
 	slices.SortStableFunc(versions, func(a, b *Version) int { return cmp.Or(a.claim(now)-b.claim(now), b.Wanted.Compare(a.Wanted)) })
+	loads = fit(versions, room)
 	for _, v := range versions {
-		if v.Shape == nil || len(loads) == duty.MaxLoads || len(loads) >= minLoads && v.Shape.Resident > room {
+		if !slices.Contains(loads, v) {
 			v.listed, v.inUse = time.Time{}, time.Time{}
 			continue
 		}
-		room, loads = room-v.Shape.Resident, append(loads, v)
 		if v.listed.IsZero() {
 			v.listed = now
 		}
@@ -106,6 +123,7 @@ func (c *Catalog) room() (most int64) {
 
 // reviseLoads tells the provers if they should load other versions, and forgets those that are long unused.
 func (c *Catalog) reviseLoads() {
+	c.takeTurns()
 	if loads := chooseLoads(c.clock.Now, c.Versions, c.room()); !slices.Equal(loads, c.loads) {
 		c.loads = loads
 		for _, prover := range c.fleet.Live() {
@@ -114,7 +132,7 @@ func (c *Catalog) reviseLoads() {
 	}
 	c.Crowded = slices.ContainsFunc(c.Versions, func(v *Version) bool { return v.Shape != nil && v.Queue.Open() > 0 && v.listed.IsZero() })
 	c.Versions = slices.DeleteFunc(c.Versions, func(v *Version) bool {
-		if v.claim(c.clock.Now) != unused || !v.listed.IsZero() || c.clock.Since(v.Wanted) <= forgetAfter {
+		if v.claim(c.clock.Now) < upNext || !v.listed.IsZero() || c.clock.Since(v.Wanted) <= forgetAfter {
 			return false
 		}
 		c.requests.Forget(v.Model)
