@@ -10,7 +10,7 @@ package external
 //  4. Naming none releases the commits that are waiting, with no warning. So the settings are read again
 //     afterwards, and must not have been reloaded meanwhile.
 //  5. Commits begin to wait for a newly named standby only once the checkpointer has read the setting, which a
-//     checkpoint can put off. So a standby must be seen to have the commit, or commits to wait: see standby.go.
+//     checkpoint can put off. So a standby must be seen to have the commit, or a later one to wait: see standby.go.
 //
 // A commit holds its locks until the standbys have answered. So the transaction that has the row commits without
 // waiting, and a second one, with no lock, follows it on the same connection. The write-ahead log is flushed and replicated
@@ -175,9 +175,10 @@ func (s *Store) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*txn) e
 		return t.settings.check()
 	case s.mustSeeWait(t.settings):
 		rollBack(ctx, conn)
-		if err := s.seeWait(ctx, conn, t.settings); err != nil {
+		if err := s.seeWait(ctx, conn); err != nil {
 			return err
 		}
+		s.waited.Add(t.settings.loaded.UnixMicro(), struct{}{})
 		return s.commitOn(ctx, conn, f, reads)
 	}
 
@@ -207,7 +208,7 @@ func (s *Store) commitOn(ctx context.Context, conn *pgxpool.Conn, f func(*txn) e
 	if s.trial {
 		return nil
 	}
-	return awaitStandby(ctx, conn, t.settings, position)
+	return s.awaitStandby(ctx, conn, t.settings, position)
 }
 
 // rollBack ends a transaction that has not committed. If it can't, the pool closes the connection.

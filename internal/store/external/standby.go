@@ -1,10 +1,13 @@
 package external
 
-// Commits begin to wait for a newly named standby only once the checkpointer has read the setting, and PostgreSQL does
-// not say whether it has. A role with pg_read_all_stats can see how far each standby is, so it looks after each commit.
-// Any other role can see what its own sessions wait for. So after each reload of the settings it makes commits that change
-// nothing, until it has seen one wait for a standby. From then until the next reload, all commits do, unless
-// the checkpointer is late with that reload and finds that the file names no standby by then (X10 in the README).
+// Whether commits wait for a standby is a switch that the checkpointer sets, when it gets round to a reload, from what
+// the server's files say by then. PostgreSQL does not show that switch, and turning it off releases the waiting commits.
+//
+// A role with pg_read_all_stats can see how far each standby is, so it looks after each commit. Any other role can see
+// only what its own sessions wait for. So it sees an empty commit wait once after each reload of the settings, and
+// another after each transaction. The transaction could then be unreplicated only if the switch went off before it
+// ended, came on for the empty commit, and went off again. With no further reload the checkpointer changes it twice at
+// most: for the reload that it is in the midst of, and for one that is pending.
 
 import (
 	"cmp"
@@ -15,6 +18,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/sliceproof/sliceproof/internal/process"
@@ -23,56 +27,54 @@ import (
 var (
 	errAlone  = errors.New("no standby is connected to the database")
 	errNoWait = fmt.Errorf("%w, since none was seen to wait for a standby: let the checkpoint in progress end, "+
-		"or grant pg_read_all_stats to the role", errUnsafe)
+		"reload the settings, or grant pg_read_all_stats to the role", errUnsafe)
 )
 
 const (
-	// waitsForStandby gives a row if a session does. Only the login's own role may see that.
-	waitsForStandby = `SET LOCAL ROLE NONE; SELECT FROM pg_stat_activity WHERE pid = %d AND wait_event_type = 'IPC' AND wait_event = 'SyncRep'`
+	// waitsForStandby looks at a session so many times, and gives a row as soon as it waits. The server does the
+	// repeating, since a wait may be far shorter than a round trip. Only the login's own role may see it.
+	waitsForStandby = `SET LOCAL ROLE NONE; SELECT FROM generate_series(1, %d) AS look, pg_stat_get_activity(%d + 0 * look)
+		WHERE wait_event_type = 'IPC' AND wait_event = 'SyncRep' LIMIT 1`
 
-	// A commit that waits does so for a good part of its time, so a few looks are enough as a rule.
-	leastLooks, leastWatch = 200, time.Second
+	// As a rule the first commit is seen. Each further one is watched for longer, in case the two calls arrive apart.
+	looksPerCommit, leastCommits, leastWatch = 100, 30, time.Second
 	// keptLoads is more than the connections, each of which may have its own time of loading.
 	keptLoads = 64
 )
 
-// mustSeeWait reports whether nothing would show that a commit under these settings was replicated.
+// mustSeeWait reports whether a commit has yet to be seen to wait since these settings were loaded.
 func (s *Store) mustSeeWait(now settings) bool {
 	return !s.trial && !now.seesStandbys && !s.waited.Contains(now.loaded.UnixMicro())
 }
 
-// seeWait watches another connection's commits from one that has the given settings.
-func (s *Store) seeWait(ctx context.Context, conn *pgxpool.Conn, now settings) error {
+// seeWait returns nil once conn has seen a new commit of another connection wait for a standby, and that has ended.
+func (s *Store) seeWait(ctx context.Context, conn *pgxpool.Conn) error {
 	other, err := s.pool.Acquire(ctx)
 	if err != nil {
 		return err
 	}
 	defer other.Release()
-	query := fmt.Sprintf(waitsForStandby, other.Conn().PgConn().PID())
-	watching, stop := context.WithCancel(ctx)
-	committed := make(chan error, 1)
-	go func() {
-		defer stop()
-		var err error
-		for err == nil && watching.Err() == nil {
-			_, err = other.Exec(ctx, `BEGIN; `+flush+`; COMMIT`)
-		}
-		committed <- err
-	}()
-
-	failure := errNoWait
-	for looks, began := 0, time.Now(); watching.Err() == nil && (looks < leastLooks || time.Since(began) < leastWatch); looks++ {
-		rows, err := conn.Exec(ctx, query)
-		if err == nil && rows.RowsAffected() > 0 {
-			s.waited.Add(now.loaded.UnixMicro(), struct{}{})
-		}
-		if err != nil || rows.RowsAffected() > 0 {
-			failure = err
-			break
+	for n, began := 1, time.Now(); n <= leastCommits || time.Since(began) < leastWatch; n++ {
+		if waited, err := watchCommit(ctx, conn, other, n*looksPerCommit); waited || err != nil {
+			return err
 		}
 	}
-	stop()
-	return cmp.Or(<-committed, ctx.Err(), failure)
+	return errNoWait
+}
+
+func watchCommit(ctx context.Context, watcher, committer *pgxpool.Conn, looks int) (waited bool, err error) {
+	query := fmt.Sprintf(waitsForStandby, looks, committer.Conn().PgConn().PID())
+	committed := make(chan error, 1)
+	go func() {
+		_, err := committer.Exec(ctx, `BEGIN; `+flush+`; COMMIT`)
+		committed <- err
+	}()
+	for !waited && err == nil && len(committed) == 0 {
+		var rows pgconn.CommandTag
+		rows, err = watcher.Exec(ctx, query)
+		waited = rows.RowsAffected() > 0
+	}
+	return waited, cmp.Or(<-committed, err)
 }
 
 var standbyCount = regexp.MustCompile(`(?i)^\s*(?:any|first)?\s*(\d+)\s*\(`)
@@ -91,8 +93,13 @@ func (s settings) needed() int {
 const replication = `SELECT count(*), count(*) FILTER (WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= $1::text::pg_lsn), ` +
 	settingsColumns + ` FROM pg_stat_get_wal_senders()`
 
-// awaitStandby follows a commit that began under the given settings, and ended by a position. It waits only if the commit did not.
-func awaitStandby(ctx context.Context, conn *pgxpool.Conn, before settings, position string) error {
+// awaitStandby follows a commit that began under the given settings, and ended by a position.
+func (s *Store) awaitStandby(ctx context.Context, conn *pgxpool.Conn, before settings, position string) error {
+	if !before.seesStandbys {
+		if err := s.seeWait(ctx, conn); err != nil {
+			return err
+		}
+	}
 	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
 		var connected, replicated int
 		var after settings

@@ -14,7 +14,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestAServerThatCanHaveNoStandbyIsRefused(t *testing.T) {
@@ -124,6 +123,5 @@ func TestACommitThatDidNotWaitIsRefusedAfterALateReload(t *testing.T) {
 }
 
 func TestACommitThatDidNotWaitIsRefusedAfterALateReloadWithNoSightOfTheStandby(t *testing.T) {
-	knownbug.Expect(t, "X10")
 	onlyTheCheckpointerReloads(t, ownPair(t))
 }
