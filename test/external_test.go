@@ -17,7 +17,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // storage is a running database and bucket.
@@ -202,7 +201,6 @@ func (s storage) moveFromAStaleFolder(t *testing.T) {
 
 // The backup and the folder are equally old, and the real store is stopped. The move should refuse before it calls the database.
 func TestTheMoveNoticesAStaleFolderBesideAStaleBackup(t *testing.T) {
-	knownbug.Expect(t, "X13")
 	out, _ := leaveFolder(t).command(t.Context(), "restore first --dir cluster --database postgres://127.0.0.1:1/none --blobs s3://none").CombinedOutput()
 	if !bytes.Contains(out, []byte("--accept-loss")) {
 		t.Errorf("the move went on: %s", out)

@@ -190,7 +190,7 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 }
 
 // checkMove refuses a move that could lose something, unless the operator accepts that. It can inspect only the
-// stores that have run from the cluster's folder.
+// stores that last ran from the cluster's folder.
 func (c *restoreCmd) checkMove(ctx context.Context, operator *cluster.Config, m *backup.Manifest) error {
 	if m.Incarnation.Cluster != operator.Cluster {
 		return fmt.Errorf("%s is a backup of another cluster", c.Backup)
@@ -199,7 +199,7 @@ func (c *restoreCmd) checkMove(ctx context.Context, operator *cluster.Config, m 
 		return err
 	}
 	stores, _ := deploy.StoresHere(c.Dir, c.Stores)
-	stores = slices.DeleteFunc(stores, func(config *cluster.Config) bool { return !backup.HasRun(config) })
+	stores = slices.DeleteFunc(stores, func(config *cluster.Config) bool { return !backup.LastRanHere(config) })
 	if len(stores) < len(operator.Stores) && !c.AcceptLoss {
 		return errors.New("some stores are on other hosts or in other folders, and may be running or newer than the backup: stop them, and add --accept-loss")
 	}

@@ -52,11 +52,10 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 	return m, c, nil
 }
 
-// HasRun reports whether a store has run from its data folder. If not, it runs from a copy or on another host, and the
-// folder says nothing of what it holds.
-func HasRun(config *cluster.Config) bool {
+// LastRanHere reports whether a store has run from this folder, and from no copy of it since.
+func LastRanHere(config *cluster.Config) bool {
 	record, err := incarnation.Load(config.Data)
-	return err == nil && record.Begun()
+	return err == nil && record.Begun() && incarnation.AtHome(config.Data)
 }
 
 // MayComeFrom reports whether a stopped store has all that the backup has. If none of a cluster's does, their folders

@@ -2,7 +2,7 @@
 // stores of different histories from working together.
 //
 // It promises that a call between stores is answered only within one incarnation. Package recovery decides which
-// incarnation counts. It imports packages store, builtin, recovery, checksummed, rpc and cluster.
+// incarnation counts. It imports packages store, builtin, recovery, checksummed, durable, rpc and cluster.
 package incarnation
 
 import (

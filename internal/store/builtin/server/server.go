@@ -26,6 +26,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/copies"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/diskspace"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/peers"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
@@ -73,6 +74,9 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		return err
 	}
 	defer lock.Close()
+	if err := incarnation.MoveIn(config); err != nil {
+		return err
+	}
 
 	// The port outlives ctx, since handing over the lead needs it.
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
