@@ -27,8 +27,8 @@ type keyring struct {
 type secrets struct {
 	pki.Secrets
 	pki.History
-	// NoticeSecret goes to no node.
-	NoticeSecret pki.NoticeSecret `json:"notice_secret"`
+	// NoticeSecrets go to no node.
+	pki.NoticeSecrets
 	// Replacing lists the kinds whose replacement has begun, and whose new key is not yet in all of the operator's files.
 	Replacing []KeyKind `json:"replacing,omitempty"`
 }
@@ -74,7 +74,7 @@ func (k *keyring) saveSecrets() error {
 
 // keys are those of the keyring that a gateway would hold.
 func (k *keyring) keys() *pki.Keys {
-	return &pki.Keys{Trusted: k.authority.Trusted, Secrets: k.secrets.Secrets}
+	return &pki.Keys{Trusted: k.authority.Trusted, History: k.secrets.History, Secrets: k.secrets.Secrets}
 }
 
 // addToken makes a token, and adds its hash to a list.
@@ -110,7 +110,7 @@ func (k *keyring) writeKeys(c *cluster.Config, path string, renew bool) error {
 			return err
 		}
 	}
-	keys.Trusted, keys.History, keys.NoticeKey = k.authority.Trusted, k.secrets.History, k.secrets.NoticeSecret.Key()
+	keys.Trusted, keys.History, keys.NoticeKeys = k.authority.Trusted, k.secrets.History, k.secrets.Keys(c.Stores)
 	if c.Role == cluster.Gateway {
 		keys.Secrets = k.secrets.Secrets
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // stoppedCluster lays out a cluster on ports at which nothing answers.
@@ -41,7 +40,6 @@ func TestAMissingNoticeSecretGivesNodesNoKeyThatAnyoneHas(t *testing.T) {
 }
 
 func TestAStolenNoticeSecretCanBeReplaced(t *testing.T) {
-	knownbug.Expect(t, "U25")
 	dir, stolen := stoppedCluster(t)
 	for _, kind := range []KeyKind{Authority, AdminToken, EnrolmentToken, LogKey} {
 		must(ReplaceKey(t.Context(), dir, kind, nil))

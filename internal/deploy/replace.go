@@ -73,7 +73,7 @@ func Replace(ctx context.Context, dir, name, host string, port int) (_ *Node, un
 	}
 	// The generation follows the clock, so that an old copy of dir can't give two machines the same.
 	peer.Addr, peer.Generation = c.Addr, max(peer.Generation+1, int(time.Now().UnixMilli()))
-	peer.Signature = keys.secrets.NoticeSecret.SignSuccessor(peer)
+	peer.Signature = keys.secrets.SignSuccessor(keys.authority.Trusted, peer)
 	c.Stores = cluster.WithStore(admin.Stores, peer)
 	// The operator's copy of the folder still has the marker that Init left there.
 	if err := os.Remove(filepath.Join(folder, c.Data, cluster.FoundingMarker)); err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -140,6 +140,7 @@ func (k *keyring) replace(ctx context.Context, kind KeyKind) error {
 		return err
 	}
 	k.secrets.Step()
+	k.secrets.Renew(k.keys())
 	if err := k.add(kind); err != nil {
 		return err
 	}
@@ -187,7 +188,7 @@ func (k *keyring) retire(kind KeyKind) error {
 	var notices []string
 	for _, key := range before {
 		if !slices.Contains(kept, key) {
-			notices = append(notices, k.secrets.NoticeSecret.Retire(key))
+			notices = append(notices, k.secrets.Of(key).Retire(key))
 		}
 	}
 	if len(notices) == 0 {

@@ -55,7 +55,7 @@ func (k *keyring) survey(ctx context.Context) (s survey) {
 			s.stores = fmt.Errorf("%s has seen a store's replacement that %s lacks, so %w. If that folder is lost, or is old too, "+
 				"stop that store and replace it again from this one", name, k.dir, ErrOldCopy)
 		}
-		s.retired = s.retired.With(k.secrets.NoticeSecret.Key(), h.Retired)
+		s.retired = s.retired.With(k.secrets.Keys(nil), h.Retired)
 	}
 	_, foreign := errors.AsType[x509.UnknownAuthorityError](errors.Join(failures...))
 	switch {

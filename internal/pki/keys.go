@@ -23,7 +23,7 @@ import (
 type Keys struct {
 	Trusted Roots `json:"trusted"`
 	History
-	NoticeKey NoticeKey `json:"notice_key"`
+	NoticeKeys
 	// Lost is set by Without.
 	Lost []string `json:"-"`
 	// Node is how other nodes know this one. The replicas' folder has the EnrolmentToken instead.

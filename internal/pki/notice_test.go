@@ -10,9 +10,10 @@ import (
 func TestANoticeCountsOnlyAsItWasSigned(t *testing.T) {
 	const ours, theirs = NoticeSecret("ours"), NoticeSecret("theirs")
 	store := cluster.Peer{Name: "store-1", Addr: "host:1", Generation: 7}
-	store.Signature = ours.SignSuccessor(store)
+	node := &Keys{Trusted: Roots{{}}, NoticeKeys: NoticeKeys{NoticeKey: ours.Key()}}
+	store.Signature = NoticeSecrets{NoticeSecret: ours}.SignSuccessor(node.Trusted, store)
 	retirement := ours.Retire("abc")
-	if len(Retirements{}.With(ours.Key(), []string{retirement})) != 1 || !ours.Key().SignedSuccessor(store) {
+	if len(Retirements{}.With(node.NoticeKeys, []string{retirement})) != 1 || !node.SignedSuccessor(store) {
 		t.Fatal("an honest notice is refused")
 	}
 	padding := strings.Repeat("\n", 1<<20) // which base64 skips
@@ -22,19 +23,21 @@ func TestANoticeCountsOnlyAsItWasSigned(t *testing.T) {
 		"a replacement's":   "abc " + store.Signature,
 		"a padded":          retirement + padding,
 	} {
-		if len(Retirements{}.With(ours.Key(), []string{notice})) > 0 {
+		if len(Retirements{}.With(node.NoticeKeys, []string{notice})) > 0 {
 			t.Errorf("%s signature retires a key", name)
 		}
 	}
 	for name, change := range map[string]func(*cluster.Peer){
-		"another cluster's signature": func(p *cluster.Peer) { p.Signature = theirs.SignSuccessor(*p) },
-		"another name":                func(p *cluster.Peer) { p.Name = "store-2" },
-		"another address":             func(p *cluster.Peer) { p.Addr = "thief:1" },
-		"a later generation":          func(p *cluster.Peer) { p.Generation++ },
-		"padding":                     func(p *cluster.Peer) { p.Signature += padding },
+		"another cluster's signature": func(p *cluster.Peer) {
+			p.Signature = NoticeSecrets{NoticeSecret: theirs}.SignSuccessor(node.Trusted, *p)
+		},
+		"another name":       func(p *cluster.Peer) { p.Name = "store-2" },
+		"another address":    func(p *cluster.Peer) { p.Addr = "thief:1" },
+		"a later generation": func(p *cluster.Peer) { p.Generation++ },
+		"padding":            func(p *cluster.Peer) { p.Signature += padding },
 	} {
 		forged := store
-		if change(&forged); ours.Key().SignedSuccessor(forged) {
+		if change(&forged); node.SignedSuccessor(forged) {
 			t.Errorf("a replacement with %s is taken", name)
 		}
 	}

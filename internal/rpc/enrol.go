@@ -28,6 +28,7 @@ type enrolment struct {
 type enrolled struct {
 	Chain   [][]byte
 	Trusted []byte
+	Notices pki.NoticeKeys
 }
 
 // ErrEnrolmentToken refuses a replica whose token is wrong or has been retired.
@@ -87,7 +88,7 @@ func (c *Credentials) useEnrolled(key crypto.Signer, reply *enrolled) (name stri
 	c.reading.Lock()
 	defer c.reading.Unlock()
 	c.held = new(*c.held)
-	c.held.Node, c.held.Trusted = pair, trusted
+	c.held.Node, c.held.Trusted, c.held.NoticeKeys = pair, trusted, reply.Notices
 	c.use(c.held.Without(*c.retired.Load()))
 	return pair.Leaf.Subject.CommonName, nil
 }
@@ -124,7 +125,7 @@ func (c *Credentials) strangersHandler() http.Handler {
 		}
 		c.log.Info("certified a replica", "prover", name)
 		trusted, err := keys.Trusted.MarshalText()
-		return &enrolled{chain, trusted}, err
+		return &enrolled{chain, trusted, keys.NoticeKeys}, err
 	})
 	return mux
 }

@@ -29,7 +29,7 @@ func (c *Credentials) Stores() []cluster.Peer {
 }
 
 func (c *Credentials) replaced(_ context.Context, from pki.Identity, p *cluster.Peer) (*struct{}, error) {
-	if from.Role != cluster.Admin && !c.Keys().NoticeKey.SignedSuccessor(*p) {
+	if from.Role != cluster.Admin && !c.Keys().SignedSuccessor(*p) {
 		return nil, ErrForbidden
 	}
 	if slices.ContainsFunc(c.Stores(), func(q cluster.Peer) bool { return q.Name == p.Name && q.Generation > p.Generation }) {

@@ -103,6 +103,7 @@ func (c *Credentials) readKeys(wanted []byte) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.config.Keys, err)
 	}
+	retired := c.retired.Load().Under(keys).With(keys.NoticeKeys, slices.Concat(keys.Retired, c.heard))
 	if c.held != nil && c.config.Name == cluster.Replica {
 		// A replica keeps what it was given when it enrolled, which may be newer than its file.
 		keys.Node = c.held.Node
@@ -112,7 +113,6 @@ func (c *Credentials) readKeys(wanted []byte) error {
 			}
 		}
 	}
-	retired := c.retired.Load().With(keys.NoticeKey, keys.Retired)
 	usable := keys.Without(retired)
 	switch now := c.Keys(); {
 	case now == nil:

@@ -75,6 +75,9 @@ func (c *Credentials) FollowRetirements(ctx context.Context) {
 // HearOfRetired gives a gateway's credentials the notices that it has saved, or that the stores have. Until it is
 // sure, which takes the stores' answer, it certifies no replica.
 func (c *Credentials) HearOfRetired(notices []string, sure bool) {
+	c.reading.Lock()
+	c.heard = notices
+	c.reading.Unlock()
 	c.retire(notices)
 	c.unsure.Store(!sure)
 }
@@ -82,7 +85,7 @@ func (c *Credentials) HearOfRetired(notices []string, sure bool) {
 func (c *Credentials) retire(notices []string) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
-	retired := c.retired.Load().With(c.held.NoticeKey, notices)
+	retired := c.retired.Load().With(c.held.NoticeKeys, notices)
 	c.retired.Store(&retired)
 	if next, now := c.held.Without(retired), c.Keys(); !slices.Equal(next.Fingerprints(), now.Fingerprints()) || next.CanSign() != now.CanSign() {
 		c.log.Warn("keys.json holds keys that have been retired, which the node no longer uses", "none_left_of", next.Lost)

@@ -36,6 +36,7 @@ type Credentials struct {
 	reading       sync.Mutex                      // held while keys.json is read or written
 	keysFile      []byte                          // from which held came
 	held          *pki.Keys                       // keys, with the retired ones still among them
+	heard         []string                        // the stores' notices, of which a later keys.json may verify more
 	retired       atomic.Pointer[pki.Retirements] // replaced while reading is held, and never changed in place
 	unsure        atomic.Bool                     // whether a gateway has yet to hear what the stores know to be retired
 	settledPause  time.Duration                   // between calls about keys that a gateway was sure of

@@ -8,4 +8,4 @@
 
 **Test.** `TestOnlyTheOperatorCanRetireAKey` and `TestNoAnswerUndoesARevocation` in `internal/gateway`.
 
-**Cost.** `gateway-secrets.json` gains `notice_secret`, `keys.json` gains `notice_key`, and each entry of `retired` has a signature. That key can't be replaced, which is the known issue U25. It is of use only together with a good certificate of a store, a gateway or the operator, or with the right to write to the database.
+**Cost.** `gateway-secrets.json` gains `notice_secret`, `keys.json` gains `notice_key`, and each entry of `retired` has a signature. That key could not be replaced at first, which was [U25](U25-a-stolen-notice-secret-was-good-for-ever.md). It is of use only together with a good certificate of a store, a gateway or the operator, or with the right to write to the database.
