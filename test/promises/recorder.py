@@ -3,42 +3,64 @@
 
 Usage, in the checkout's root after `make build`, on 8 idle cores:
 
-    recorder.py [--seed 1] [--seconds 150] [--stores 3] [--gateways 3] [--deadline 60] [--clocks bin/checked/sliceproof]
+    recorder.py [--seed 1] [--seconds 150] [--stores 3] [--gateways 3] [--deadline 60] [--clocks bin/checked/sliceproof] [--external] [--power] [--keys]
 
 It exits 1 if a promise of truth was broken, and lists how often each was tried. Lateness is printed, and left to scenes.py to judge.
---clocks takes the binary of `go run ./test/checker build`, and adds wrong clocks. RIG_KEEP=DIR keeps the nodes' logs and record.jsonl.
+--clocks takes the binary of `go run ./test/checker build`, and adds wrong clocks. --external runs on PostgreSQL and S3, with their faults.
+--power gives the stores and gateways disks that lose their power, fill up, hang, fail and are damaged. --keys replaces keys throughout. RIG_KEEP=DIR keeps the nodes' logs and record.jsonl.
 """
-import argparse, threading
+import argparse, contextlib, threading
 from rig import *
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 for flag, default in dict(seed=1, seconds=150, stores=3, gateways=3, deadline=60, rate=25).items():
     parser.add_argument("--" + flag, type=int, default=default)
 parser.add_argument("--clocks")
+for flag in "--external", "--power", "--keys":
+    parser.add_argument(flag, action="store_true")
 args = parser.parse_args()
 scratch = enter()
-cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[2, 3]], "prover": [[4], [5]], "clients": [6, 7]}, args.stores, args.gateways, provers=4, tenants=9, deadline=args.deadline,
-                  net=True, lies={"prover-4": "stall=0.05,hold=10s,corrupt=0.05,replay=0.05,lie=0.05"}, binary=os.path.abspath(args.clocks or BINARY))
+cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[2, 3]], "prover": [[4], [5]], "clients": [6, 7]}, 0 if args.external else args.stores, args.gateways, provers=4, tenants=9, deadline=args.deadline,
+                  net=True, disks=args.power, lies={"prover-4": "stall=0.05,hold=10s,corrupt=0.05,replay=0.05,lie=0.05"}, binary=os.path.abspath(args.clocks or BINARY))
 versions = [cluster.publish(seed) for seed in (1, 2, 3)]
 cluster.activate(versions[0])
 stores, gateways, provers = (cluster.named(role) for role in ("store", "gateway", "prover"))
+storage = Storage.NAMES if args.external else stores
 clients, over, revoked = Clients(cluster, args.seed), threading.Event(), []
 rng, check, limited = clients.rng, clients.check, clients.tenants.pop()
 cli("tenant", "add", limited, "--rate", 12, "--dir", cluster.dir)
 strangers = Strangers(cluster, cluster.ports(*cluster.nodes), 40, args.seconds, [[7]], streams=0.3, seed=args.seed)
 say("offering the load")
+KINDS = ["kill", "stop", "pause", "cut", "wipe", "roll back"] + ["clock"] * bool(args.clocks)
+DISK_KINDS = ["power", "power", "damage", "damage in use", "damage in use", "fill", "freeze", "break the disk of"]
 
 
 def disturb(rng, names, others, copies):
     """Plays one fault on some nodes, and ends it."""
-    kind, seconds = rng.choice(["kill", "pause", "cut", "wipe", "roll back"] + ["clock"] * bool(args.clocks)), rng.choice([0.2, 2, 5, 9, 14])
+    kind, seconds = rng.choice(KINDS + DISK_KINDS * (names[0] in cluster.disks)), rng.choice([0.2, 2, 5, 9, 14])
     names = names[:1] if kind == "clock" else names
     cluster.note(kind, *names, f"for {seconds} s")
+    if kind == "freeze":
+        with contextlib.ExitStack() as stack:
+            [stack.enter_context(cluster.disks[name].frozen()) for name in names]
+            return time.sleep(seconds)
     if kind == "cut":
         heal = cluster.cut(names, [n for n in others if n not in names])
     for name in names:
         data = cluster.nodes[name]["data"]
-        if kind == "clock":
+        if kind == "power":
+            cluster.lose_power(name)
+        elif kind == "stop":
+            check(41, (status := cluster.stop(name)) == 0, name, "ends on SIGTERM with", status)
+        elif kind == "break the disk of":  # every call to it fails, and the node runs on
+            cluster.disks[name].cut_power()
+        elif kind == "damage in use":
+            cluster.note("damaged", name, [damage(rng, data) for _ in range(rng.randint(1, 3))])
+        elif kind == "fill":
+            cluster.disks[name].fill(rng.choice([0, 1 << 20, 100 << 20]))
+        elif kind == "damage":
+            cluster.kill(name), cluster.note("damaged", name, damage(rng, data))
+        elif kind == "clock":
             cluster.set_clock(name, rng.choice([-400, 400, 4e7, -4e7]).__int__())
         elif kind == "pause":
             cluster.pause(name)
@@ -56,15 +78,31 @@ def disturb(rng, names, others, copies):
     if kind == "cut":
         return heal()
     for name in names:
+        if kind in ("damage in use", "break the disk of"):  # a store that is damaged while it runs may exit
+            if name in stores and cluster.processes[name].poll() is not None:
+                cluster.note(name, "has exited"), cluster.processes.pop(name)
+            else:  # the restart finds the damage now, so that no more than a minority is ever impaired
+                cluster.kill(name)
+            if kind != "damage in use":
+                cluster.disks[name].restore_power()
+            cluster.start(name)
+            continue
+        if kind == "fill":  # a store with no byte left may exit
+            cluster.disks[name].free(), time.sleep(0.5)
+            if cluster.processes[name].poll() is not None and name in stores:
+                cluster.start(name)
+            continue
         cluster.set_clock(name, 0) if kind == "clock" else cluster.resume(name) if kind == "pause" else cluster.start(name)
 
 
 def store_faults(rng):
     copies = {}
     while not over.wait(rng.uniform(1, 4)):
-        if rng.random() < 0.2:
-            cluster.note("kill every store")
-            [cluster.kill(name) for name in stores], [cluster.start(name) for name in stores]
+        if args.external:
+            cluster.storage.disturb(rng)
+        elif rng.random() < 0.2 + 0.2 * args.power:
+            cluster.note("every store loses its power" if args.power else "kill every store")
+            cluster.lose_power(*stores), [cluster.start(name) for name in stores]
         else:
             disturb(rng, rng.sample(stores, rng.randint(1, len(stores) // 2)), rng.choice([stores, gateways, stores + gateways]), copies)
         check(40, cluster.until(lambda s: s["redundant"], 180), "no redundancy 3 minutes after", cluster.faults[-3:])
@@ -73,7 +111,7 @@ def store_faults(rng):
 def gateway_faults(rng):
     copies = {}
     while not over.wait(rng.uniform(1, 6)):
-        disturb(rng, [cluster.scheduler() if rng.random() < 0.6 else rng.choice(gateways)], rng.choice([stores, provers, gateways, stores + provers + gateways]), copies)
+        disturb(rng, [cluster.scheduler() if rng.random() < 0.6 else rng.choice(gateways)], rng.choice([storage, provers, gateways, storage + provers + gateways]), copies)
 
 
 def prover_faults(rng):
@@ -90,6 +128,63 @@ def prover_faults(rng):
 def switches(rng):
     while not over.wait(rng.expovariate(1 / 2)):
         cluster.activate(rng.choice(versions))
+
+
+def backups(rng):
+    """One folder is brought up to date again and again, and half of those runs are killed."""
+    folder, whole = scratch / "memory/backup", False
+    while not over.wait(rng.uniform(2, 8)):
+        limit = rng.choice([rng.uniform(0.02, 0.4), 300])
+        done = subprocess.run(["timeout", "-s", "KILL", f"{limit:.3f}", BINARY, "backup", "--dir", cluster.dir, "--out", folder], capture_output=True, text=True)
+        check(47, "lost" not in done.stderr, "a backup says that something was lost:", done.stderr)
+        if whole := whole or not done.returncode:
+            checked = cli("fsck", folder, check=False)
+            check(67, not checked.returncode, "after a backup that ended with", done.returncode, done.stderr, checked.stdout[-400:], checked.stderr[-400:])
+
+
+def keys(rng):
+    while not over.wait(rng.uniform(5, 15)):
+        cluster.note("replace", kind := rng.choice(["certificates", "admin-token", "enrolment-token"] + ["authority"] * (sum("authority" in f for _, f in cluster.faults) < 3)))
+        end = now() + 180
+        while (done := cli("keys", "replace", kind, "--dir", cluster.dir, check=False)).returncode and now() < end:
+            if done.returncode == 3 and not cli("keys", "retire", kind, "--dir", cluster.dir, check=False).returncode or kind == "certificates":
+                break
+            if kind == "authority":  # a fourth would outlast the tenants' ca.pem
+                while cli("keys", "retire", kind, "--dir", cluster.dir, check=False).returncode and now() < end:
+                    time.sleep(1)
+                break
+        check(53, now() < end, "a key can't be replaced:", done.stderr)
+
+
+async def tokens():
+    """A tenant is given a token and loses it, again and again. No gateway may go back on what it was seen to do, though one with an old or empty disk may say 503."""
+    refused = []
+
+    async def ask(token, gateway):
+        return (await clients.call("GET", "/v1/models", "turning", gateway=gateway, token=token, seconds=3))[0]
+
+    async def command(verb):
+        while (done := await asyncio.to_thread(cli, "tenant", verb, "turning", "--dir", cluster.dir, check=False)).returncode and not over.is_set():
+            await asyncio.sleep(0.5)
+        return done
+
+    async def watch():
+        while not over.is_set():
+            await asyncio.sleep(0.1)
+            if refused:
+                token, gateway, since = rng.choice(refused[-6:])
+                c = await ask(token, gateway)
+                old_disk = any(at > since - 20 and what.split()[0] in ("wipe", "roll", "damage") and gateway in what for at, what in cluster.faults)
+                check(15 if old_disk else 49, c["status"] != 200, "a revoked token works again", c)
+    watcher = asyncio.ensure_future(watch())
+    while not over.is_set() and not (added := await command("add")).returncode:
+        await asyncio.sleep(1)
+        await command("revoke")
+        for gateway in gateways:
+            if (await ask(token := added.stdout.split()[0], gateway))["status"] == 401:
+                refused.append((token, gateway, now()))
+        await asyncio.sleep(2)
+    await watcher
 
 
 def shipped(rng, python):
@@ -223,9 +318,10 @@ async def checkpoint():
 async def main():
     asyncio.ensure_future(clients.watch_stalls())
     lanes = [store_faults, gateway_faults, prover_faults, switches, lambda rng: shipped(rng, 0)] + [lambda rng: shipped(rng, 1)] * os.path.exists(PYTHON)
+    lanes += [backups] * bool(stores) + [keys] * args.keys
     lanes = [asyncio.to_thread(lane, random.Random(f"{args.seed} {i}")) for i, lane in enumerate(lanes)]
     asyncio.get_running_loop().set_default_executor(__import__("concurrent.futures").futures.ThreadPoolExecutor(16))
-    lanes = asyncio.gather(*lanes)
+    lanes = asyncio.gather(*lanes, tokens())
     shares = {plain: 1, race: 0.3, rows: 0.06, many: 0.04, checkpoint: 0.2, busy_rows: 0.08, lambda: clients.malformed(rng.choice(clients.tenants)): 0.02}
     await asyncio.gather(*(clients.offer(args.rate * share, args.seconds, work) for work, share in shares.items()))
     over.set()
@@ -237,6 +333,12 @@ async def main():
     check(51, status, "the count of provers is not that of the unrevoked ones:", (cluster.status() or {}).get("provers"))
     for name in gateways:
         check(39, (peak := cluster.peak_mib(name)) <= 2048, name, "had", peak, "MiB")
+    for name in stores:
+        check(78, (peak := cluster.peak_mib(name)) <= 2048, name, "had", peak, "MiB")
+    end = now() + 120
+    while (checked := cli("fsck", "--dir", cluster.dir, check=False)).returncode and now() < end:
+        await asyncio.sleep(3)
+    check(46, not checked.returncode, "fsck goes on finding damage:", checked.stdout[-600:], checked.stderr[-300:])
     while cli("tenant", "add", limited, "--rate", 0, "--dir", cluster.dir, check=False).returncode == 3:
         pass
     await clients.each(unfinished, send_again, at_once=128)
@@ -259,6 +361,11 @@ async def main():
     for key, all in clients.said.items():
         if "version" in all[-1]:
             check(24, all[-1]["state"] != "failed", key, "failed")
+    for log in [*scratch.glob("*.log"), cluster.dir / "admin.log"]:
+        text = log.read_text(errors="replace")
+        check(79, not any(token in text for token in [*cluster.tokens.values(), cluster.described["admin_token"]]), log.name, "has a token")
+    if args.external:
+        check(48, not clients.broken, "see the others")
     held = clients.verdict()
     say("plain requests:", timeliness)
     print(f"{len(cluster.faults)} faults, {len(cluster.switches)} switches, {sum('version' in all[-1] for all in clients.said.values())} accepted, "
