@@ -22,7 +22,7 @@ const drainTime = 5 * time.Second
 // then ends every wait, and lets the calls in progress finish.
 func (g *gateway) serve(ctx context.Context, l net.Listener, secure *tls.Config) error {
 	server := edge.NewServer(g.handler(), g.holder, g.log.Logger)
-	l = edge.NewListener(l, secure, g.resources.Budget, process.MaxFiles())
+	l = edge.NewListener(l, secure, g.resources.Budget, &g.credentials.Turns, process.MaxFiles())
 
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup

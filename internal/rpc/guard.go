@@ -31,6 +31,9 @@ func (c *Credentials) guard(h http.Handler) http.Handler {
 	SetKeysCall.Handle(common, c.setKeys)
 	KeysCall.Handle(common, c.reportKeys)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.TLS != nil {
+			r.TLS = connOf(r).withChains(*r.TLS)
+		}
 		switch Caller(r).Role {
 		case "":
 			w.Header().Set("Connection", "close")

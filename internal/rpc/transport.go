@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"log"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
+	"github.com/sliceproof/sliceproof/internal/turns"
 )
 
 // Caller says who sent a request that came through Credentials.Serve.
@@ -26,6 +28,9 @@ func Caller(r *http.Request) pki.Identity { return pki.IdentityOf(r.TLS) }
 // Credentials let a node call its peers and be called by them. They keep one
 // HTTP/2 connection to each peer, and are safe for concurrent use.
 type Credentials struct {
+	// Turns shares the node's cores among the strangers at its own port, and the callers at any other that it has.
+	Turns turns.Queue
+
 	config cluster.Config
 	log    *slog.Logger
 	// crowded paces the warning that a replica was refused.
@@ -113,7 +118,7 @@ func (c *Credentials) Serve(ctx context.Context, l net.Listener, h http.Handler)
 	go c.followKeys(ctx)
 	limited := limitStrangers(l, strangerLimit())
 	limited.replicaLimit = c.config.ReplicaLimit()
-	limited.secure = true
+	limited.secure, limited.handshakes = true, &c.Turns
 	c.mu.Lock()
 	c.listeners = append(c.listeners, limited)
 	c.mu.Unlock()
@@ -128,16 +133,20 @@ func (c *Credentials) serverTLS(hello *tls.ClientHelloInfo) (*tls.Config, error)
 	config := &tls.Config{
 		Certificates: []tls.Certificate{keys.Node.Certificate},
 		ClientCAs:    keys.Trusted.Pool(),
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		NextProtos:   []string{"h2", "http/1.1"},
-		MinVersion:   tls.VersionTLS13,
+		ClientAuth:   tls.RequireAnyClientCert,
+		VerifyPeerCertificate: func(chain [][]byte, _ [][]*x509.Certificate) error {
+			return hello.Conn.(*conn).verify(chain, keys.Trusted)
+		},
+		CurvePreferences: turns.Curves,
+		NextProtos:       []string{"h2", "http/1.1"},
+		MinVersion:       tls.VersionTLS13,
 		// A resumed session would outlast its authority.
 		SessionTicketsDisabled: true,
 	}
 	// Enrolment needs no certificate. It is allowed only over HTTP/1.1, which has one call at a time on a
 	// connection, so that an unauthenticated caller can tie up little of a gateway's memory.
 	if keys.Issuer != nil && slices.Equal(hello.SupportedProtos, []string{enrolProtocol}) {
-		config.ClientAuth = tls.NoClientCert
+		config.ClientAuth, config.VerifyPeerCertificate = tls.NoClientCert, nil
 	}
 	return config, nil
 }

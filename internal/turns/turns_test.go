@@ -100,8 +100,7 @@ func TestCostlyWorkIsOwedToLaterRounds(t *testing.T) {
 
 func TestTheNewestCanGoFirstAndOneThatLeftCostsNothing(t *testing.T) {
 	withRig(t, func(r *rig) {
-		r.NewestFirst = true
-		who, left := Caller{}, make(chan struct{})
+		who, left := Caller{NewestFirst: true}, make(chan struct{})
 		older := r.ask(who, 300)
 		newest := r.ask(who, 1)
 		go func() {

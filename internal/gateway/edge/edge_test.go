@@ -15,6 +15,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
+	"github.com/sliceproof/sliceproof/internal/turns"
 )
 
 func TestOneTenantsIdleConnectionsShutOutNobody(t *testing.T) {
@@ -24,7 +25,7 @@ func TestOneTenantsIdleConnectionsShutOutNobody(t *testing.T) {
 		t.Fatal(err)
 	}
 	budget := quota.NewBudget(limit.TenantBytes, 3)
-	l := NewListener(inner, nil, budget, files).(*listener)
+	l := NewListener(inner, nil, budget, new(turns.Queue), files).(*listener)
 	defer l.Close()
 	var all []*conn
 	connect := func() *conn {
@@ -99,7 +100,7 @@ func TestAStrangerCannotMakeTLSHoldALongMessage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := NewListener(inner, certified.TLS, quota.NewBudget(limit.TenantBytes, 1), 256)
+	l := NewListener(inner, certified.TLS, quota.NewBudget(limit.TenantBytes, 1), new(turns.Queue), 256)
 	defer l.Close()
 	far, err := net.Dial("tcp", l.Addr().String())
 	if err != nil {

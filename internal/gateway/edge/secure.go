@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/turns"
 )
 
 var errLongMessage = errors.New("too much of TLS's own messages")
@@ -14,16 +15,23 @@ var errLongMessage = errors.New("too much of TLS's own messages")
 // a certificate of 256 KiB, in the handshake or after it, and only then see that it had asked for none.
 type secureConn struct {
 	*tls.Conn
-	below *boundedConn
+	below  *boundedConn
+	socket *pacedSocket
 }
 
-func newSecureConn(socket net.Conn, config *tls.Config) secureConn {
+func newSecureConn(socket *pacedSocket, config *tls.Config) secureConn {
+	socket.handshake.Store(&turns.Handshake{Queue: socket.c.l.turns, Who: *socket.c.caller.Load()})
 	below := &boundedConn{Conn: socket}
-	return secureConn{tls.Server(below, config), below}
+	return secureConn{tls.Server(below, config), below, socket}
 }
 
 func (c secureConn) Read(p []byte) (int, error) {
 	c.below.left = limit.MaxTLSRead
+	if h := c.socket.handshake.Load(); h != nil {
+		c.Handshake() // whose error Read returns too
+		c.socket.handshake.Store(nil)
+		h.End()
+	}
 	return c.Conn.Read(p)
 }
 

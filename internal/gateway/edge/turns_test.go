@@ -43,7 +43,7 @@ func (p *port) Close() error { close(p.arrivals); return nil }
 func withPort(t *testing.T, files int, test func(*port)) {
 	synctest.Test(t, func(t *testing.T) {
 		p, over := &port{arrivals: make(chan net.Conn), calls: map[string]int{}}, make(chan struct{})
-		l := NewListener(p, nil, quota.NewBudget(limit.TenantBytes, 3), files).(*listener)
+		l := NewListener(p, nil, quota.NewBudget(limit.TenantBytes, 3), new(turns.Queue), files).(*listener)
 		l.turns.Cores, l.turns.Yield = 1, func() { <-over }
 		holder := func(r *http.Request) string { return r.URL.Path[1:] }
 		server := NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
