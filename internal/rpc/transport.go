@@ -134,8 +134,9 @@ func (c *Credentials) serverTLS(hello *tls.ClientHelloInfo) (*tls.Config, error)
 		Certificates: []tls.Certificate{keys.Node.Certificate},
 		ClientCAs:    keys.Trusted.Pool(),
 		ClientAuth:   tls.RequireAnyClientCert,
-		VerifyPeerCertificate: func(chain [][]byte, _ [][]*x509.Certificate) error {
-			return hello.Conn.(*conn).verify(chain, keys.Trusted)
+		VerifyPeerCertificate: func(chain [][]byte, _ [][]*x509.Certificate) (err error) {
+			hello.Conn.(*conn).chains, err = keys.Trusted.VerifyCaller(chain)
+			return err
 		},
 		CurvePreferences: turns.Curves,
 		NextProtos:       []string{"h2", "http/1.1"},

@@ -37,8 +37,8 @@ func NewServer(h http.Handler, holder func(*http.Request) string, log *slog.Logg
 }
 
 // Adopt has a tenant pay for r's connection until it closes, if that is still a stranger's and the tenant has room.
-func Adopt(r *http.Request, tenant string) {
+func Adopt(w http.ResponseWriter, r *http.Request, tenant string) {
 	if c := connOf(r); c != nil {
-		c.adopt(tenant, r)
+		c.adopt(tenant, w, r)
 	}
 }

@@ -47,14 +47,14 @@ func TestOneTenantsIdleConnectionsShutOutNobody(t *testing.T) {
 	}
 	flood := func(n int) {
 		for range n {
-			connect().adopt("alice", new(http.Request))
+			connect().adopt("alice", httptest.NewRecorder(), new(http.Request))
 		}
 	}
 
 	flood(files)
 	bobs := connect()
 	flood(files / 8) // before his first call arrives
-	bobs.adopt("bob", new(http.Request))
+	bobs.adopt("bob", httptest.NewRecorder(), new(http.Request))
 	flood(files)
 	if !open(bobs) || !open(all[0]) {
 		t.Error("a connection that a tenant had room for was closed")

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -25,6 +26,8 @@ import (
 type port struct {
 	net.Listener
 	arrivals chan net.Conn
+	l        *listener
+	over     chan struct{} // ends a round with each value, and all of them once it is closed
 
 	mu    sync.Mutex
 	calls map[string]int
@@ -40,13 +43,22 @@ func (p *port) Accept() (net.Conn, error) {
 
 func (p *port) Close() error { close(p.arrivals); return nil }
 
-func withPort(t *testing.T, files int, test func(*port)) {
+func withPort(t *testing.T, files int, test func(*port)) { withSecurePort(t, nil, files, test) }
+
+// Opening a connection is free at a port, unless the test says otherwise, so that a whole flood gets in within one round.
+func withSecurePort(t *testing.T, secure *tls.Config, files int, test func(*port)) {
 	synctest.Test(t, func(t *testing.T) {
-		p, over := &port{arrivals: make(chan net.Conn), calls: map[string]int{}}, make(chan struct{})
-		l := NewListener(p, nil, quota.NewBudget(limit.TenantBytes, 3), new(turns.Queue), files).(*listener)
+		over := make(chan struct{})
+		p := &port{arrivals: make(chan net.Conn), over: over, calls: map[string]int{}}
+		l := NewListener(p, secure, quota.NewBudget(limit.TenantBytes, 3), new(turns.Queue), files).(*listener)
+		p.l, l.openWork = l, 0
 		l.turns.Cores, l.turns.Yield = 1, func() { <-over }
 		holder := func(r *http.Request) string { return r.URL.Path[1:] }
-		server := NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		server := NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				Adopt(w, r, holder(r))
+				io.Copy(io.Discard, r.Body)
+			}
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			p.calls[holder(r)]++
@@ -58,6 +70,7 @@ func withPort(t *testing.T, files int, test func(*port)) {
 		}
 		server.Close()
 		close(over)
+		time.Sleep(time.Second) // for what is asleep to end
 	})
 }
 
@@ -78,11 +91,29 @@ func (p *port) dial(share uint8) net.Conn {
 }
 
 func (p *port) dialFrom(ip net.IP) net.Conn {
+	far := p.connect(ip)
+	go io.Copy(io.Discard, far)
+	return far
+}
+
+func (p *port) connect(ip net.IP) net.Conn {
 	near, far := net.Pipe()
 	p.arrivals <- from{near, &net.TCPAddr{IP: ip}}
 	p.conns = append(p.conns, far)
-	go io.Copy(io.Discard, far)
+	synctest.Wait()
 	return far
+}
+
+// pass lets so many rounds go by.
+func (p *port) pass(rounds int) {
+	for range rounds {
+		select {
+		case p.over <- struct{}{}:
+		default:
+		}
+		time.Sleep(turns.RoundWork)
+		synctest.Wait()
+	}
 }
 
 // call sends n calls, one after another, and returns how many of the tenant's have ever reached the handler.
