@@ -164,6 +164,9 @@ type Health struct {
 	Stores                  []StoreHealth
 }
 
+// BucketName is the name of the external store's bucket, among Health.Stores.
+const BucketName = "bucket"
+
 // The phases of a store.
 const (
 	Unreachable = "unreachable"

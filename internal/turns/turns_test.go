@@ -116,3 +116,18 @@ func TestTheNewestCanGoFirstAndOneThatLeftCostsNothing(t *testing.T) {
 		r.expect("the older ones", older, 199)
 	})
 }
+
+func TestHandshakesGetWhatOthersLeaveWithinTheStrangersHalf(t *testing.T) {
+	withRig(t, func(r *rig) {
+		flood := r.ask(Caller{Handshake: true}, 5000)
+		for round := range 6 {
+			flood.Store(0)
+			for _, light := range []Caller{{Tenant: "alice"}, {Tenant: "bob"}, {Tenant: "carol"}, {}} {
+				r.ask(light, 1)
+			}
+			if r.endRounds(1); round == 5 {
+				r.expect("beside four that take one turn each", flood, 49)
+			}
+		}
+	})
+}

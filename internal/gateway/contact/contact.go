@@ -29,6 +29,8 @@ type Stores struct {
 	heard atomic.Pointer[time.Time]
 	// Outcomes and models can be read from a single store, which may take several attempts to find.
 	majority, all loss
+	// records is lost with all, and also when only the bucket is left, which knows of no request and no active version.
+	records loss
 }
 
 // New returns stores that have just been heard from.
@@ -43,6 +45,7 @@ func (s *Stores) Heard() {
 	s.heard.Store(new(time.Now()))
 	s.majority.set(false)
 	s.all.set(false)
+	s.records.set(false)
 }
 
 // Watch notices the loss of the stores, until ctx ends.
@@ -78,6 +81,7 @@ func (s *Stores) askHealth(ctx context.Context) {
 		// A bucket says that it has a quorum whenever it answers, so the database must be reached too.
 		s.majority.set(2*len(reached) <= len(health) || !slices.ContainsFunc(reached, func(h store.StoreHealth) bool { return h.Quorum }))
 		s.all.set(len(reached) == 0)
+		s.records.set(!slices.ContainsFunc(reached, func(h store.StoreHealth) bool { return h.Name != store.BucketName }))
 	}
 }
 
@@ -117,9 +121,40 @@ func unless[V any](ctx context.Context, l *loss, call func(context.Context) (V, 
 	return call(ctx)
 }
 
+// Archives are stores that can tell of an outcome with no quorum.
+type Archives interface {
+	// Archived returns the status Absent if some answer, and none of them has an outcome. It fails if none answers.
+	Archived(context.Context, store.Key) (store.Status, error)
+}
+
+// about makes a call about one request. With no quorum that can only find an outcome, so it ends once the stores that answer have none.
+func (s *Stores) about(ctx context.Context, key store.Key, call func(context.Context) (store.Status, error)) (store.Status, error) {
+	archives, ok := s.Store.(Archives)
+	if !ok {
+		return unless(ctx, &s.records, call)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	lost, outcome := s.majority.current(), make(chan store.Status, 1)
+	defer context.AfterFunc(lost, func() {
+		for began := time.Now(); s.majority.current() == lost && ctx.Err() == nil; process.Sleep(ctx, grace/2) {
+			if status, err := archives.Archived(ctx, key); err == nil && status.State == store.Decided {
+				outcome <- status
+				cancel()
+			} else if err == nil && time.Since(began) >= grace && s.majority.current() == lost {
+				cancel()
+			}
+		}
+	})()
+	status, err := unless(ctx, &s.records, call)
+	if err != nil && len(outcome) > 0 {
+		return <-outcome, nil
+	}
+	return status, err
+}
+
 func (s *Stores) Accept(ctx context.Context, r store.Request, v store.Version) (store.Status, error) {
-	// With no quorum it may still find that the request has an outcome.
-	return unless(ctx, &s.all, func(ctx context.Context) (store.Status, error) { return s.Store.Accept(ctx, r, v) })
+	return s.about(ctx, r.Header.Key, func(ctx context.Context) (store.Status, error) { return s.Store.Accept(ctx, r, v) })
 }
 
 func (s *Stores) AcceptAll(ctx context.Context, rs []store.Request, v store.Version) ([]store.Status, error) {
@@ -127,7 +162,7 @@ func (s *Stores) AcceptAll(ctx context.Context, rs []store.Request, v store.Vers
 }
 
 func (s *Stores) Read(ctx context.Context, key store.Key) (store.Status, error) {
-	return unless(ctx, &s.all, func(ctx context.Context) (store.Status, error) { return s.Store.Read(ctx, key) })
+	return s.about(ctx, key, func(ctx context.Context) (store.Status, error) { return s.Store.Read(ctx, key) })
 }
 
 func (s *Stores) Head(ctx context.Context) (uint64, error) {
@@ -143,7 +178,7 @@ func (s *Stores) Segment(ctx context.Context, number uint64) (*store.Segment, er
 }
 
 func (s *Stores) Catalog(ctx context.Context) (*store.Catalog, error) {
-	return unless(ctx, &s.all, s.Store.Catalog)
+	return unless(ctx, &s.records, s.Store.Catalog)
 }
 
 func (s *Stores) File(ctx context.Context, model store.Digest, name string) ([]byte, error) {

@@ -10,7 +10,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/store"
-	"github.com/sliceproof/sliceproof/test/knownbug"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 )
 
 const never = time.Hour
@@ -88,6 +88,7 @@ func TestCallsEndEarlyOnlyIfTheyAreHopeless(t *testing.T) {
 type cutOff struct {
 	fakeStores
 	health []store.StoreHealth
+	asked  int // of the archives
 }
 
 func (c *cutOff) Health(context.Context) store.Health { return store.Health{Stores: c.health} }
@@ -119,8 +120,52 @@ func TestTheBucketAloneIsNoMajority(t *testing.T) {
 	expectAnEarlyEnd(t, bucketAlone, func(ctx context.Context, s *Stores) { s.Head(ctx) })
 }
 
+var minority = []store.StoreHealth{{Phase: store.Voting}, {Phase: store.Unreachable}, {Phase: store.Unreachable}}
+
 func TestASubmissionThatReachesOnlyAMinorityEndsEarly(t *testing.T) {
-	knownbug.Expect(t, "G18")
-	minority := []store.StoreHealth{{Phase: store.Voting}, {Phase: store.Unreachable}, {Phase: store.Unreachable}}
 	expectAnEarlyEnd(t, minority, func(ctx context.Context, s *Stores) { s.Accept(ctx, store.Request{}, store.Version{}) })
+}
+
+var _ Archives = (*builtin.Client)(nil)
+
+// Archived takes a second, as it does beside a store that is silent. The ID says what it finds.
+func (c *cutOff) Archived(ctx context.Context, key store.Key) (store.Status, error) {
+	c.asked++
+	switch err := answer(ctx, time.Second); {
+	case err != nil || c.health[0].Phase == store.Unreachable || key.ID == "starting" && c.asked < 4:
+		return store.Status{}, store.ErrUnavailable
+	case key.ID == "open" || key.ID == "":
+		return store.Status{}, nil
+	}
+	return store.Status{State: store.Decided}, nil
+}
+
+func TestWithNoQuorumACallAboutARequestFindsItsOutcomeOrFailsSoon(t *testing.T) {
+	for _, c := range []struct {
+		health []store.StoreHealth
+		id     string
+		found  bool
+		within time.Duration
+	}{
+		{minority, "open", false, time.Second},
+		{minority, "decided", true, time.Second},
+		{minority, "starting", true, 5 * time.Second},
+		{bucketAlone, "decided", false, grace},
+	} {
+		key := store.Key{ID: c.id}
+		for name, call := range map[string]func(context.Context, *Stores) (store.Status, error){
+			"a read": func(ctx context.Context, s *Stores) (store.Status, error) { return s.Read(ctx, key) },
+			"a submission": func(ctx context.Context, s *Stores) (store.Status, error) {
+				return s.Accept(ctx, store.Request{Header: store.Header{Key: key}}, store.Version{})
+			},
+		} {
+			expectAnEarlyEnd(t, c.health, func(ctx context.Context, s *Stores) {
+				start := time.Now()
+				status, err := call(ctx, s)
+				if (err == nil) != c.found || (status.State == store.Decided) != c.found || time.Since(start) > c.within {
+					t.Errorf("%s of %q: %v and %v after %v", name, c.id, status.State, err, time.Since(start))
+				}
+			})
+		}
+	}
 }

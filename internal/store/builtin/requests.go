@@ -83,7 +83,7 @@ func (c *Client) orArchived(ctx context.Context, key store.Key, call func(contex
 	defer time.AfterFunc(quick, func() {
 		// The one store that has it may be slow, or just starting.
 		for pause := 2 * quick; ctx.Err() == nil; pause = min(2*pause, 8*quick) {
-			if status, err := c.archived.Do(ctx, key); err == nil && status.State == store.Decided {
+			if status, err := c.Archived(ctx, key); err == nil && status.State == store.Decided {
 				outcome <- status
 				cancel()
 			}
@@ -95,6 +95,11 @@ func (c *Client) orArchived(ctx context.Context, key store.Key, call func(contex
 		return <-outcome, nil
 	}
 	return status, err
+}
+
+// Archived needs no quorum. It returns the status Absent unless a store that answers soon has an outcome, and fails if none answers.
+func (c *Client) Archived(ctx context.Context, key store.Key) (store.Status, error) {
+	return c.archived.Do(ctx, key)
 }
 
 // askArchives returns the outcomes known to any store that answers soon.
@@ -110,8 +115,10 @@ func (c *Client) askArchives(ctx context.Context, keys []store.Key) (*[]store.St
 		}()
 	}
 	statuses, missing := make([]store.Status, len(keys)), len(keys)
+	err := store.Unavailable(errors.New("no store answers"))
 	for asked := 0; asked < len(stores) && missing > 0; asked++ {
 		if reply := <-replies; reply != nil && len(*reply) == len(keys) {
+			err = nil
 			for i, status := range *reply {
 				if status.State == store.Decided && statuses[i].State != store.Decided {
 					statuses[i] = status
@@ -120,7 +127,7 @@ func (c *Client) askArchives(ctx context.Context, keys []store.Key) (*[]store.St
 			}
 		}
 	}
-	return &statuses, nil
+	return &statuses, err
 }
 
 func (c *Client) RecordBatch(ctx context.Context, b store.Batch) error {

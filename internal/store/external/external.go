@@ -122,7 +122,7 @@ func (s *Store) Health(ctx context.Context) store.Health {
 		return err
 	})
 
-	database, objects := describe("database", failure), describe("bucket", <-read)
+	database, objects := describe("database", failure), describe(store.BucketName, <-read)
 	for _, h := range []*store.StoreHealth{&database, &objects} {
 		h.Incarnation, h.Segments = last.Incarnation.Counter, last.Head.Number
 	}
