@@ -221,7 +221,7 @@ func (in *Intake) record(ctx context.Context, version store.Version, all ...*Sub
 		requests[i].Accepted = now
 	}
 	tenant := all[0].header.Key.Tenant
-	permits, err := in.reserve(ctx, tenant, version.Model, len(all))
+	permits, ticket, err := in.reserve(ctx, tenant, version.Model, len(all))
 	if err != nil {
 		return err
 	}
@@ -249,7 +249,7 @@ func (in *Intake) record(ctx context.Context, version store.Version, all ...*Sub
 			unused = append(unused, permits[i])
 		}
 	}
-	in.giveBack(ctx, tenant, unused)
+	in.giveBack(ctx, tenant, ticket, unused)
 	if errors.Is(err, store.ErrBusy) {
 		return problem.Busy(err.Error(), 5*time.Second)
 	}

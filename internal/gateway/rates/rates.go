@@ -7,6 +7,7 @@ package rates
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -20,12 +21,21 @@ import (
 // askTime is how long a request waits for the gateway that counts.
 const askTime = 500 * time.Millisecond
 
-// A request takes Count of a tenant's Rate slots for a second or, with Refund, gives them back.
+// A request takes Count of a tenant's Rate slots for a second or, with Refund, gives back those of them that it still holds.
 type request struct {
+	Ticket Ticket
 	Tenant string
 	Rate   int
 	Count  int
 	Refund bool
+}
+
+// A Ticket names the slots that one call of Take took.
+type Ticket uint64
+
+type slot struct {
+	since  time.Time
+	ticket Ticket
 }
 
 // countCall returns zero, or else how long it will be until the slots are free.
@@ -39,7 +49,7 @@ type Limiter struct {
 	scheduler func() string
 
 	mu    sync.Mutex
-	taken map[string][]time.Time // by tenant, oldest first
+	taken map[string][]slot // by tenant, oldest first
 	// full is until when a tenant is known to have no slot, so that a flood is not passed on.
 	full map[string]time.Time
 }
@@ -48,7 +58,7 @@ type Limiter struct {
 func New(self string, gateways []cluster.Peer, dialer rpc.Dialer, scheduler func() string) *Limiter {
 	return &Limiter{
 		self: self, gateways: gateways, dialer: dialer, scheduler: scheduler,
-		taken: map[string][]time.Time{}, full: map[string]time.Time{},
+		taken: map[string][]slot{}, full: map[string]time.Time{},
 	}
 }
 
@@ -60,20 +70,21 @@ func (l *Limiter) Handle(mux *http.ServeMux) {
 }
 
 // Take counts n requests, if the tenant's rate allows them all. Zero is no limit.
-func (l *Limiter) Take(ctx context.Context, tenant string, rate, n int) bool {
+func (l *Limiter) Take(ctx context.Context, tenant string, rate, n int) (Ticket, bool) {
 	if rate == 0 {
-		return true
+		return 0, true
 	}
 	l.mu.Lock()
 	full := time.Now().Before(l.full[tenant])
 	l.mu.Unlock()
-	return !full && l.ask(ctx, request{Tenant: tenant, Rate: rate, Count: n})
+	ticket := Ticket(rand.Uint64())
+	return ticket, !full && l.ask(ctx, request{Ticket: ticket, Tenant: tenant, Rate: rate, Count: n})
 }
 
-// Refund undoes the counting of n requests that were not recorded, or were not new.
-func (l *Limiter) Refund(ctx context.Context, tenant string, rate, n int) {
+// Refund undoes the counting of n of a ticket's requests, which were not recorded or were not new.
+func (l *Limiter) Refund(ctx context.Context, tenant string, ticket Ticket, rate, n int) {
 	if rate > 0 && n > 0 {
-		l.ask(ctx, request{Tenant: tenant, Rate: rate, Count: n, Refund: true})
+		l.ask(ctx, request{Ticket: ticket, Tenant: tenant, Rate: rate, Count: n, Refund: true})
 	}
 }
 
@@ -111,18 +122,28 @@ func (l *Limiter) count(r request) (wait time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now, taken := time.Now(), l.taken[r.Tenant]
-	for len(taken) > 0 && now.Sub(taken[0]) >= time.Second {
+	for len(taken) > 0 && now.Sub(taken[0].since) >= time.Second {
 		taken = taken[1:]
 	}
 	switch {
 	case r.Refund:
-		taken = taken[:max(len(taken)-r.Count, 0)]
+		// A ticket's slots lie together, and most often near the end.
+		for end := len(taken); end > 0; end-- {
+			if taken[end-1].ticket == r.Ticket {
+				start := max(end-r.Count, 0)
+				for taken[start].ticket != r.Ticket {
+					start++
+				}
+				taken = slices.Delete(taken, start, end)
+				break
+			}
+		}
 	case len(taken)+r.Count <= r.Rate:
-		taken = append(taken, slices.Repeat([]time.Time{now}, r.Count)...)
+		taken = append(taken, slices.Repeat([]slot{{now, r.Ticket}}, r.Count)...)
 	case r.Count > r.Rate:
 		wait = time.Second
 	default:
-		wait = time.Second - now.Sub(taken[len(taken)+r.Count-1-r.Rate])
+		wait = time.Second - now.Sub(taken[len(taken)+r.Count-1-r.Rate].since)
 	}
 	l.taken[r.Tenant] = taken
 	return wait

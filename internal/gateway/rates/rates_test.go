@@ -14,7 +14,7 @@ func TestNoSecondHasMoreThanTheRate(t *testing.T) {
 			l := New("a", []cluster.Peer{{Name: "a"}, {Name: "b"}}, nil, func() string { return scheduler })
 			var taken []time.Time
 			for range 5000 {
-				if l.Take(t.Context(), "acme", 10, 1) {
+				if _, ok := l.Take(t.Context(), "acme", 10, 1); ok {
 					taken = append(taken, time.Now())
 				}
 				time.Sleep(time.Millisecond)
@@ -34,13 +34,38 @@ func TestNoSecondHasMoreThanTheRate(t *testing.T) {
 func TestARefundFreesItsSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := New("a", []cluster.Peer{{Name: "a"}}, nil, func() string { return "a" })
-		take := func(tenant string) bool { return l.Take(t.Context(), tenant, 1, 1) }
-		if !take("acme") || take("acme") || !take("other") {
+		take := func(tenant string) bool { _, ok := l.Take(t.Context(), tenant, 1, 1); return ok }
+		ticket, ok := l.Take(t.Context(), "acme", 1, 1)
+		if !ok || take("acme") || !take("other") {
 			t.Fatal("each tenant should have had one")
 		}
-		l.Refund(t.Context(), "acme", 1, 1)
+		l.Refund(t.Context(), "acme", ticket, 1, 1)
 		if !take("acme") {
 			t.Error("the slot is still taken")
 		}
 	})
+}
+
+func TestARefundFreesNoSlotOfAnotherRequest(t *testing.T) {
+	// The second call's slots are taken so long after the first's, and the first's are refunded so long after that.
+	for _, c := range []struct{ second, refund, next time.Duration }{
+		{1100 * time.Millisecond, 0, 0},
+		{600 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := New("a", []cluster.Peer{{Name: "a"}}, nil, func() string { return "a" })
+			first, _ := l.Take(t.Context(), "acme", 4, 2)
+			time.Sleep(c.second)
+			l.Take(t.Context(), "acme", 4, 2)
+			time.Sleep(c.refund)
+			l.Refund(t.Context(), "acme", first, 4, 2)
+			time.Sleep(c.next)
+			if _, ok := l.Take(t.Context(), "acme", 4, 3); ok {
+				t.Errorf("%v: five were taken within a second", c)
+			}
+			if _, ok := l.Take(t.Context(), "acme", 4, 2); !ok {
+				t.Errorf("%v: four were not", c)
+			}
+		})
+	}
 }
