@@ -159,7 +159,6 @@ func (g *gateway) enter(c *call.Call, rt route) error {
 	case rt.access == tenants && !g.tokens.MayRead():
 		return call.ErrUnsure
 	}
-	edge.Adopt(c.W, c.R, c.Tenant)
 	wait, err := parseWait(c.R)
 	if err != nil {
 		return err

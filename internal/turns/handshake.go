@@ -28,7 +28,8 @@ type Handshake struct {
 	mu          sync.Mutex
 	begun, over bool
 	paid        time.Duration // in turns, and not yet used
-	since       time.Time     // zero while TLS is not computing
+	took        time.Duration
+	since       time.Time // zero while TLS is not computing
 }
 
 // NextTurn returns the turn that bytes which have just been read must wait for.
@@ -60,7 +61,8 @@ func (h *Handshake) Pause() {
 	if h.since.IsZero() {
 		return
 	}
-	h.paid -= min(time.Since(h.since), dearestStep)
+	step := min(time.Since(h.since), dearestStep)
+	h.paid, h.took = h.paid-step, h.took+step
 	h.since = time.Time{}
 	if h.paid < 0 {
 		first := h.Who
@@ -71,10 +73,11 @@ func (h *Handshake) Pause() {
 	}
 }
 
-// End is for when the handshake is over, whether or not it has succeeded.
-func (h *Handshake) End() {
+// End is for when the handshake is over, whether or not it has succeeded. It returns what that took.
+func (h *Handshake) End() time.Duration {
 	h.mu.Lock()
 	h.over = true
 	h.mu.Unlock()
 	h.Pause()
+	return h.took // which no longer changes
 }

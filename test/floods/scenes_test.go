@@ -5,27 +5,24 @@ package floods
 import (
 	"os/exec"
 	"testing"
-
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestATenantsFloodOfBothGatewaysRefusesNoLightTenant(t *testing.T) {
-	playKnownBug(t, "P2", "test/promises/refusals.py")
+	play(t, "test/promises/refusals.py")
 }
 
 func TestAFloodOfConnectionsAtBothPortsMakesNothingLate(t *testing.T) {
-	playKnownBug(t, "P10", "test/promises/scenes.py", "strangers")
+	play(t, "test/promises/scenes.py", "strangers")
 }
 
-// playKnownBug runs a script of the second checker, which needs eight idle cores and the built program.
-func playKnownBug(t *testing.T, bug, script string, args ...string) {
+// play runs a script of the second checker, which needs eight idle cores and the built program.
+func play(t *testing.T, script string, args ...string) {
 	if *floodTime == 0 {
 		t.Skip("needs -flood; see make check-floods")
 	}
-	knownbug.Expect(t, bug)
-	play := exec.Command(script, args...)
-	play.Dir = "../.."
-	if out, err := play.CombinedOutput(); err != nil {
+	cmd := exec.Command(script, args...)
+	cmd.Dir = "../.."
+	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, out)
 	}
 }

@@ -35,10 +35,3 @@ func NewServer(h http.Handler, holder func(*http.Request) string, log *slog.Logg
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 }
-
-// Adopt has a tenant pay for r's connection until it closes, if that is still a stranger's and the tenant has room.
-func Adopt(w http.ResponseWriter, r *http.Request, tenant string) {
-	if c := connOf(r); c != nil {
-		c.adopt(tenant, w, r)
-	}
-}

@@ -13,6 +13,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/turns"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func isOpen(c net.Conn) bool { return c.SetDeadline(time.Time{}) == nil }
@@ -148,4 +149,33 @@ func TestAConnectionThatWasGivenUpInTheLobbyIsNotServed(t *testing.T) {
 	if io.ReadFull(near, first); string(first) != "here" {
 		t.Errorf("the first that was let in says %q", first)
 	}
+}
+
+func TestATenantPaysForOpeningItsConnections(t *testing.T) {
+	withPort(t, 20000, func(p *port) {
+		p.l.openWork = turns.RoundWork / 4
+		served := 0
+		for share := range uint8(20) { // each address has a turn of its own
+			served = p.call(p.dial(share), "alice", 1)
+		}
+		if served > 4 {
+			t.Errorf("%d of her connections were served in one round", served)
+		}
+	})
+}
+
+// The lobby is full of a flood that has as many connections as it likes, and never goes away.
+func TestANewcomerBehindMoreThanTheLobbyHoldsIsServed(t *testing.T) {
+	knownbug.Expect(t, "G13")
+	const files = 256
+	withPort(t, files, func(p *port) {
+		p.call(p.dial(1), "", 100) // which uses up the round
+		for range files {
+			p.call(p.dial(1), "", 1)
+		}
+		p.call(p.dial(1), "bob", 1)
+		if p.pass(100); p.call(nil, "bob", 0) != 1 {
+			t.Error("he was turned away")
+		}
+	})
 }

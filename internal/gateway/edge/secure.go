@@ -30,7 +30,7 @@ func (c secureConn) Read(p []byte) (int, error) {
 	if h := c.socket.handshake.Load(); h != nil {
 		c.Handshake() // whose error Read returns too
 		c.socket.handshake.Store(nil)
-		h.End()
+		c.socket.c.opening.Add(int64(h.End()))
 	}
 	return c.Conn.Read(p)
 }

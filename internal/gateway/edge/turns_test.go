@@ -54,11 +54,8 @@ func withSecurePort(t *testing.T, secure *tls.Config, files int, test func(*port
 		p.l, l.openWork = l, 0
 		l.turns.Cores, l.turns.Yield = 1, func() { <-over }
 		holder := func(r *http.Request) string { return r.URL.Path[1:] }
-		server := NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Method == http.MethodPut {
-				Adopt(w, r, holder(r))
-				io.Copy(io.Discard, r.Body)
-			}
+		server := NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			io.Copy(io.Discard, r.Body)
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			p.calls[holder(r)]++
