@@ -1,0 +1,16 @@
+# P2. One tenant's flood had a light tenant refused
+
+**Who found it.** An independent review of version 0.1.0, and again an independent check of the fix for [G1](G1-one-flood-made-requests-late.md).
+
+**How it showed.** One tenant sent 12,000 requests a second, on up to 18,000 connections, to two gateways of one core. A light tenant had 116 of 378 requests refused by both. The flood had 1,360,000 calls reset, and 390,000 answered.
+
+**Cause.** A gateway closed at once each connection that it had no room for, and the flood at once made another. That took a quarter of the core, outside the turns. The seal slowed, and the forecast left no room.
+
+**Fix.** New connections wait in [G13's lobby](G13-newcomers-at-a-floods-address.md), and are opened in turns. One that has shown a token but that its tenant has no room for is answered, and then closed if others wait.
+In the same scene the light tenant had none of 354 refused, and the flood had 580,000 calls answered and 310,000 not.
+
+**Fixes that failed.** See G1's page.
+
+**Test.** `TestATenantsSurplusConnectionsAreAnsweredAndThenMakeWay` and `TestAFloodOfSilentConnectionsWaitsItsTurn`. `make check-floods` plays the scene.
+
+**Cost.** See G13's page. A flood with more connections than a gateway has files, or more calls than its share of the cores can refuse, still loses some of its own calls unanswered.
