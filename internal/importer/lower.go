@@ -267,23 +267,29 @@ func (im *importer) ancestors(t model.TensorID) []derivation {
 // splitClamps separates an expression from the Relu and Clip that end it. Quantizing is monotone, so those only narrow
 // the range of the codes.
 func splitClamps(e *expr, q quantization) (inner *expr, codes tensor.Range) {
-	if e.kind != call || !isClamp(e.function.name) {
+	x, limit, ok := e.clamped()
+	if !ok {
 		return e, q.codes()
 	}
-	x, limit := e.args[0], e.args[len(e.args)-1]
-	if x.kind == literal {
-		x, limit = limit, x
-	}
-	var code int64
-	if len(e.args) == 2 {
-		if len(limit.values) != 1 {
-			return e, q.codes()
-		}
-		code = int64(q.quantize(limit.values[0]))
-	}
+	code := int64(q.quantize(limit))
 	inner, r := splitClamps(x, q)
 	if e.function.name == "Min" {
 		return inner, tensor.Range{Lo: min(r.Lo, code), Hi: min(r.Hi, code)}
 	}
 	return inner, tensor.Range{Lo: max(r.Lo, code), Hi: max(r.Hi, code)}
+}
+
+// clamped returns the operand and the limit of a Relu, or of a Max or Min with one constant.
+func (e *expr) clamped() (x *expr, limit float32, ok bool) {
+	if e.kind != call || !isClamp(e.function.name) {
+		return nil, 0, false
+	}
+	x, other := e.args[0], e.args[len(e.args)-1]
+	if x.kind == literal {
+		x, other = other, x
+	}
+	if len(e.args) == 2 && len(other.values) == 1 {
+		return x, other.values[0], true
+	}
+	return x, 0, len(e.args) == 1
 }

@@ -54,7 +54,8 @@ func (in *input) simplified() receipt.Port {
 
 // lowerInput gives an input a quantization, which the client applies.
 func (im *importer) lowerInput(e *expr, q quantization) (*expr, error) {
-	e, clamps := splitClamps(e, q)
+	_, clamps := splitClamps(e, q)
+	e = withoutLastClip(e)
 	codes, r := q.codes(), receipt.Reading{Scale: q.scale}
 	if !isByte(q.typ) {
 		codes = tensor.Range{Lo: clamps.Lo, Hi: max(clamps.Hi, clamps.Lo+1)} // the clamps say how wide it really is
@@ -73,6 +74,19 @@ func (im *importer) lowerInput(e *expr, q quantization) (*expr, error) {
 	y := im.result(t, from, q)
 	y.offset += least
 	return y, nil
+}
+
+// withoutLastClip removes the last limit on each side, beyond which a reading saturates. An earlier one is the model's own,
+// such as a Relu, and stays as a stage: what it cuts off has not saturated.
+func withoutLastClip(e *expr) *expr {
+	removed := map[bool]bool{}
+	for {
+		x, _, ok := e.clamped()
+		if !ok || removed[e.function.name == "Min"] {
+			return e
+		}
+		removed[e.function.name == "Min"], e = true, x
+	}
 }
 
 // readRows returns the rows of a table that a function of an input names.

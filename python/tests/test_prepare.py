@@ -483,19 +483,37 @@ class PrepareTest(unittest.TestCase):
             with self.assertRaisesRegex(sliceproof.Refused, r'input "x": data\[0\]'):
                 sliceproof.run(self.out, {"x": np.array([[x]])})
 
-    @known_bug  # known bug A42: the card can't guard what the proof computes
     def test_bytes_that_overflow_wrap_around_or_are_reported(self):
         model = self.model("(uint8[N, 1] x) => (float[N, 1] y) { c = Sub(x, k) y = Cast<to = 1>(c) }", k=np.uint8(3))
         self.accurate(model, {"x": random.integers(3, 250, (200, 1))})
         self.agrees_or_warns(model, {"x": np.uint8([[0]])}, atol=0.5)
 
-    @known_bug  # known bug A42: the card guards only integers of 8 and 16 bits
     def test_an_input_that_overflows_int32_wraps_around_or_is_reported(self):
         text = "(int64[N, 1] x) => (float[N, 1] y) { i = Cast<to = 6>(x) c = Greater(i, k) y = Cast<to = 1>(c) }"
         model = self.model(text, k=np.int32(0))
         self.accurate(model, {"x": random.integers(-100, 100, (200, 1))})
         with contextlib.suppress(sliceproof.Refused):
             self.agrees_or_warns(model, {"x": np.array([[2**31 + 5]])}, atol=0.01)
+
+    def test_a_computed_integer_is_reported_just_if_it_overflows(self):
+        text = "(%s[N, 1] a, %s[N, 1] b) => (float[N, 1] y) { %s y = Cast<to = 1>(c) }"
+        for dtype, nodes, most, fits, overflows in [
+            (np.uint8, "c = Add(a, b)", 100, (200, 55), (200, 56)),
+            (np.uint8, "c = Mul(a, b)", 15, (15, 17), (16, 16)),
+            (np.int8, "s = Abs(a) c = Max(s, b)", 100, (-127, 0), (-128, 0)),
+            (np.int8, "s = Min(a, b) c = Cast<to = 2>(s)", 100, (0, 5), (-1, 5)),
+            (np.int64, "s = Add(a, b) c = Cast<to = 5>(s)", 16_000, (16_384, 16_383), (16_384, 16_384)),
+            (np.int64, "s = Add(a, b) c = Cast<to = 12>(s)", 100, (5, -5), (5, -6)),
+            (np.int32, "c = Mul(a, b)", 40_000, (46_000, 46_000), (47_000, 47_000)),
+        ]:
+            with self.subTest(nodes, dtype=dtype):
+                model = self.model(text % (dtype.__name__, dtype.__name__, nodes))
+                self.accurate(model, {name: random.integers(0, most, (400, 1)) for name in "ab"})
+                self.agrees(model, {name: dtype([[x]]) for name, x in zip("ab", fits)}, rtol=0.01, atol=0.5)
+                with self.assertWarnsRegex(UserWarning, "outside the model's range"):
+                    sliceproof.run(self.out, {name: dtype([[x]]) for name, x in zip("ab", overflows)})
+                with self.assertRaisesRegex(sliceproof.Refused, "a sample overflows"):
+                    sliceproof.prepare(model, {name: np.full((8, 1), x) for name, x in zip("ab", overflows)}, self.out)
 
     @known_bug  # known bug A48: a sum that passes its budget of 2^28 gets a coarser unit than 1
     def test_large_multiples_of_integers_are_compared_rightly_or_reported(self):
@@ -511,12 +529,22 @@ class PrepareTest(unittest.TestCase):
         self.accurate(model, {"x": normal(400, 4)})
         self.agrees_or_warns(model, {"x": 1 + normal(100, 4) / 100}, atol=0.15)
 
-    @known_bug  # known bug A46: the card reads the input in the Relu's range, and takes what the Relu cuts off for clamped
     def test_a_relu_of_an_input_beside_an_activation_does_not_saturate(self):
         text = "(float[N, 4] x) => (float[N, 1] y) { h = MatMul(x, v) c = Concat<axis = 1>(h, x) a = Relu(c) y = MatMul(a, w) }"
         model, samples = self.model(text, v=normal(4, 4), w=normal(8, 1)), {"x": normal(400, 4)}
         self.accurate(model, samples)
         self.agrees(model, samples, atol=0.05)
+
+    def test_an_input_that_the_model_clamps_does_not_saturate(self):
+        text = "(float[N, 4] x) => (float[N, 1] y) { %s y = MatMul(a, w) }"
+        for node in ("a = Relu(x)", "a = Clip(x, lo, hi)", "a = Min(x, hi)"):
+            with self.subTest(node):
+                model, samples = self.model(text % node, w=normal(4, 1), lo=np.float32(-1), hi=np.float32(1)), {"x": normal(400, 4)}
+                self.accurate(model, samples)
+                self.agrees(model, samples, atol=0.05)
+                if node != "a = Clip(x, lo, hi)":
+                    with self.assertWarnsRegex(UserWarning, "outside the model's range"):
+                        sliceproof.run(self.out, {"x": np.float32([[100, -100, 0, 0]])})
 
     @known_bug  # known bug A41: both floats are rounded to 16 bits first, each with a scale of its own
     def test_floats_that_nearly_tie_are_compared_rightly_or_reported(self):

@@ -70,8 +70,8 @@ class Preparation:
                 raise Unsupported(guards.INEXACT)
         if self.guards:
             checks = Program(self.guards, [x.tensor for x in self.inputs]).run({x.tensor: x.samples for x in self.inputs})
-            if any(np.isnan(check).any() for check in checks):
-                raise Unsupported(f"{guards.INEXACT}. Or a sample overflows an integer of 8 or 16 bits")
+            if any((check != 1).any() for check in checks):
+                raise Unsupported(f"{guards.INEXACT}. Or a sample overflows an integer's type, which prepare doesn't wrap around")
         used = ancestors(self.numeric)
         floats = [x.tensor for x in self.inputs if x.samples.dtype.kind == "f"]
         self.guards += [guards.whole(t) for t in floats if t.integer and t in used]
@@ -122,16 +122,17 @@ class Preparation:
 
     def statistics(self, rows: Array) -> dict[Tensor, Statistics]:
         samples = {x.tensor: x.samples[rows] for x in self.inputs}
-        statistics = calibrate(self.numeric, samples)
-        find_extremes(self.numeric, samples, statistics)
+        proved = self.numeric + [guard for guard in self.guards if not guard.raw]
+        statistics = calibrate(proved, samples)
+        find_extremes(proved, samples, statistics)
         return statistics
 
     def quantize(self, statistics: dict[Tensor, Statistics], precision: Precision) -> onnx.ModelProto:
         q = Quantizer(self.numeric, statistics, precision)
         with _deep_recursion(len(statistics)):
             outputs = [ports.write_output(q, *output) for output in zip(self.outputs, self.results, self.batch_axes)]
-        for guard in self.guards:
-            q.guard(guard)
+            for guard in self.guards:
+                q.guard(guard)
         return q.writer.model([x.declared for x in self.inputs], outputs)
 
     def proved(self, path: Path, rows: Array) -> tuple[list[Array], int]:

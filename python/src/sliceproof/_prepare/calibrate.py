@@ -122,6 +122,8 @@ def _bounds(t: Tensor, found: Mapping[Tensor, Statistics]) -> tuple[float, float
             return 0, of(t.args[0])[1] / of(t.args[1])[0] if of(t.args[1])[0] else math.inf
         case "Exp" if of(t.source)[1] < 80:
             return 0, math.exp(of(t.source)[1])
+        case "Less" if of(t.args[0])[1] < of(t.args[1])[0]:
+            return 1, 1
         case "Normalize":
             return -math.sqrt(t.shape[-1]), math.sqrt(t.shape[-1])
         case "ArgMax":

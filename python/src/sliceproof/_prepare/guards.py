@@ -1,6 +1,7 @@
-"""What the plain graph takes for granted of a request. The card refuses a request of which it isn't true.
+"""What the plain graph takes for granted of a request. A request of which it isn't true is refused, or reported.
 
-A guard is a tensor that the card computes. It is 1 where all is well, and otherwise NaN, which no reading takes.
+A guard is a tensor that is 1 where all is well. If the card computes it, it is otherwise NaN, which no reading takes. If
+the proof computes it, it is otherwise 0, and the result is then marked as saturated.
 """
 
 from typing import Any
@@ -19,7 +20,11 @@ INEXACT = "it hashes, compares or looks up integers beyond 2^24: do that before 
 _DIVISIONS = {"Div", "Mod"}
 _COMPARISONS = {"Equal", "Less", "Greater", "LessOrEqual", "GreaterOrEqual"}
 _LOOKUPS = {"Gather", "GatherND", "GatherElements", "OneHot", "OneHotEncoder", "LabelEncoder", "CategoryMapper"}
-_OVERFLOWS = {"Cast", "CastLike", "Add", "Sub", "Mul"}
+# These can give an integer that its type doesn't hold.
+_OVERFLOWS = {
+    *"Cast CastLike Add Sum Sub Mul Div Pow Neg Abs PRelu MatMul Gemm Einsum CumSum ScatterElements".split(),
+    *("Reduce" + kind for kind in ("Sum", "Prod", "L1", "L2", "SumSquare")),
+}
 
 
 def _unless_zero(ok: g.Value) -> Tensor:
@@ -35,12 +40,14 @@ def whole(x: Tensor) -> Tensor:
 
 
 def fits(n: Node, x: g.Value, dtype: np.dtype[Any]) -> list[Tensor]:
-    """Guards a node's result against the limits of a short integer. There ONNX wraps around, and the plain graph doesn't."""
-    if not isinstance(x, Tensor) or not x.raw or dtype.kind not in "iu" or dtype.itemsize > 2 or n.op not in _OVERFLOWS:
+    """Guards a node's result against the limits of its integer type. There ONNX wraps around, and the plain graph doesn't."""
+    if not isinstance(x, Tensor) or dtype.kind not in "iu" or dtype == np.int64 or n.op not in _OVERFLOWS:
         return []
     if n.op.startswith("Cast") and np.can_cast(n.types[0], dtype):
         return []
-    return [_unless_zero(g.mul(apply("Less", np.iinfo(dtype).min - 1, x), apply("Less", x, np.iinfo(dtype).max + 1)))]
+    sides = apply("Less", np.iinfo(dtype).min - 0.5, x), apply("Less", x, np.iinfo(dtype).max + 0.5)
+    # The proof compares a wide integer exactly only with constants that are near each other, so each side is a guard.
+    return [_unless_zero(g.mul(*sides))] if x.raw else [side for side in sides if isinstance(side, Tensor)]
 
 
 def exact(n: Node) -> list[Tensor]:

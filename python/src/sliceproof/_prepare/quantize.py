@@ -152,7 +152,16 @@ class Quantizer:
         return codes
 
     def guard(self, t: Tensor) -> None:
-        self.writer.guards.append(self._clipped(self.raw(t), Codes("", 1, 0, 1)).name)
+        if t.raw:
+            self.writer.guards.append(self._clipped(self.raw(t), Codes("", 1, 0, 1)).name)
+        elif self.statistics[t].bounds[0] < 1:
+            self.mark(self.floats(t), 0)
+
+    def mark(self, name: str, where: int = 1) -> None:
+        """Marks a result as saturated if some value of 0 or 1 is the given one."""
+        flag = self._clipped(name, Codes("", 1, 0, 1)).name
+        self.writer.ends[flag] = [where]
+        self.writer.guards.append(flag)
 
     def _clipped(self, name: str, like: Codes) -> Codes:
         limits = (np.array(code * like.scale, np.float32) for code in (like.lo, like.hi))
@@ -236,9 +245,7 @@ class Quantizer:
             return y
         # Some codes may lie outside the function's domain, and a NaN would pass through any Clip. It counts as saturated.
         missing = self.writer.node("IsNaN", y)
-        flag = self._rounded(self.writer.node("Where", missing, np.ones((), np.float32), np.zeros((), np.float32)), 1)
-        self.writer.ends[flag] = [1]
-        self.writer.guards.append(flag)
+        self.mark(self.writer.node("Where", missing, np.ones((), np.float32), np.zeros((), np.float32)))
         return self.writer.node("Where", missing, np.array(self.statistics[t].least.min(), np.float32), y)
 
     def _compared(self, t: Tensor) -> str | None:
