@@ -46,7 +46,8 @@ func (im *importer) normalize(n *onnx.Node, in []value) (value, error) {
 	if epsilon == 0 {
 		return nil, errors.New("its epsilon is 0, so a row with no deviation would give NaN: make it positive")
 	}
-	t, unit := r.standardize(n.Op == "LayerNormalization", epsilon/(float64(c.scale)*float64(c.scale)))
+	t, factor, unit := r.standardize(n.Op == "LayerNormalization", epsilon/(float64(c.scale)*float64(c.scale)))
+	err = im.watchDeviation(n, factor, unit)
 	var y value = &activation{dims, onnx.Float, im.hold(t, c.dims, r.axes, unit).expr}
 	for i, name := range []string{"Mul", "Add"}[:len(in)-1] {
 		if in[1+i] != nil && err == nil {
@@ -66,7 +67,7 @@ func (r rows) squaresFit(scale, epsilon float64) bool {
 }
 
 // standardize returns each row less its mean, if centered, and over its deviation, in the unit 2^-K. epsilon is in
-// squared codes.
+// squared codes. The factor is each row's R.
 //
 //	μ = round(Σx / n)      ρ = Σx − n·μ      d = x − μ
 //	W = Σd² − ρ²/n, to 12 bits or more
@@ -74,7 +75,7 @@ func (r rows) squaresFit(scale, epsilon float64) bool {
 //	t = d·R − ρ·⌊R/n⌋
 //
 // W is 0 or at least 1/2, and if it is 0 then so is t.
-func (r rows) standardize(centered bool, epsilon float64) (t model.TensorID, unit float32) {
+func (r rows) standardize(centered bool, epsilon float64) (t, factor model.TensorID, unit float32) {
 	b, n, d := r.b, r.n, r.x
 	// K is as large as leaves t in a step function's range.
 	one := float64(1 << 22)
@@ -87,11 +88,11 @@ func (r rows) standardize(centered bool, epsilon float64) (t model.TensorID, uni
 		mean, remainder := b.DivMod(b.Sum(r.shape(), r.total(1, r.x), tensor.Times(n/2)), n)
 		d = b.Sum(b.Shape(r.x), tensor.Times(1, b.Whole(r.x)), tensor.Times(-1, r.across(mean)))
 		rho := b.Linear(remainder, 1, -(n / 2))
-		factor := r.ofDeviations(d, rho, reciprocal)
+		factor = r.ofDeviations(d, rho, reciprocal)
 		shift := b.Sum(r.shape(), tensor.Times(1, b.Whole(rho), b.Whole(b.Divide(factor, n))))
 		terms = []tensor.Term{tensor.Times(1, b.Whole(d), r.across(factor)), tensor.Times(-1, r.across(shift))}
 	} else {
-		_, factor := r.ofSquares(d, nil, 0, reciprocal)
+		_, factor = r.ofSquares(d, nil, 0, reciprocal)
 		terms = []tensor.Term{tensor.Times(1, b.Whole(d), r.across(factor))}
 	}
 
@@ -102,7 +103,7 @@ func (r rows) standardize(centered bool, epsilon float64) (t model.TensorID, uni
 	// x − m = d − ρ/n, so t is (x − m)·R plus ρ times the fraction that the floor drops, and |ρ| ≤ n/2.
 	s := b.Range(r.x).Hull(tensor.Range{}).Len()
 	bound := int64(1.001*one*math.Sqrt(float64(n))) + s/2 + n/2 + 3
-	return b.BoundedSum(tensor.Range{Lo: -bound, Hi: bound}, b.Shape(r.x), terms...), float32(1 / one)
+	return b.BoundedSum(tensor.Range{Lo: -bound, Hi: bound}, b.Shape(r.x), terms...), factor, float32(1 / one)
 }
 
 // A sum of squares spans more octaves than one step function can tell apart, so it has three. Each gives 0 where

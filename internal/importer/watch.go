@@ -17,7 +17,7 @@ import (
 // computed, so that only the flag lives on and crosses the cuts.
 func (im *importer) watch(n *onnx.Node) error {
 	ends, watched := im.graph.Watched[n.Out[0]]
-	if !watched {
+	if _, normalizes := normalizingOperators[n.Op]; !watched || normalizes {
 		return nil
 	}
 	x, ok := im.values[n.Out[0]].(*activation)
@@ -44,13 +44,35 @@ func (im *importer) watchCodes(e *expr, ends []int32) {
 	if e.from != nil && e.from.inverse(e.shape.Len()) == nil {
 		t, offset = im.arrange(e, tensor.Shape{e.size}), 0
 	}
-	atEnd := im.b.Table(t, func(code int32) int32 { return int32(truth(slices.Contains(ends, code+offset))) })
-	shape := im.b.Shape(t)
-	terms := []tensor.Term{{Coef: 1, Summed: shape, Factors: []tensor.View{tensor.At(atEnd, tensor.Count(1, 1+len(shape))...)}}}
+	im.raiseFlag(im.b.Table(t, func(code int32) int32 { return int32(truth(slices.Contains(ends, code+offset))) }))
+}
+
+// watchDeviation sets the flag if a watched normalization divides a row by fewer codes than the file allows, since that
+// magnifies their rounding. factor is the reciprocal of each row's divisor, in the given unit.
+func (im *importer) watchDeviation(n *onnx.Node, factor model.TensorID, unit float32) error {
+	least, watched := im.graph.Watched[n.Out[0]]
+	if !watched {
+		return nil
+	}
+	if len(least) != 1 || least[0] < 1 {
+		return fmt.Errorf("%s must give it one positive integer, which is the least deviation of a row", onnx.WatchKey)
+	}
+	im.watched++
+	most := round12(1 / float64(unit) / float64(least[0]))
+	if im.b.Range(factor).Hi > most {
+		im.raiseFlag(monotone(&im.b, factor, func(r int64) int64 { return int64(truth(r > most)) }))
+	}
+	return nil
+}
+
+// raiseFlag sets the flag if a tensor of zeros and ones has a one.
+func (im *importer) raiseFlag(ones model.TensorID) {
+	shape := im.b.Shape(ones)
+	terms := []tensor.Term{{Coef: 1, Summed: shape, Factors: []tensor.View{tensor.At(ones, tensor.Count(1, 1+len(shape))...)}}}
 	if im.flag != nil {
 		terms = append(terms, tensor.Times(1, im.b.Whole(*im.flag)))
 	}
 	im.flag = new(im.b.Steps(im.b.Sum(tensor.Shape{1}, terms...), []model.Step{{Value: 0}, {From: 1, Value: 1}}))
 }
 
-var errWatched = errors.New(onnx.WatchKey + " lists a value that no QuantizeLinear of an activation gives")
+var errWatched = errors.New(onnx.WatchKey + " lists a value that no QuantizeLinear or normalization of an activation gives")

@@ -22,6 +22,7 @@ from onnx import parser
 from onnxruntime.quantization import CalibrationDataReader, QuantFormat, quantize_dynamic, quantize_static
 
 import sliceproof
+from sliceproof._tensors import from_tensors, to_tensors
 
 ZOO = Path(os.environ.get("FLOAT_MODELS", Path(__file__).parent / "zoo"))
 random = np.random.default_rng(0)
@@ -72,6 +73,17 @@ class PrepareTest(unittest.TestCase):
     def agrees_or_warns(self, model, inputs, **tolerance):
         with contextlib.suppress(UserWarning):
             self.agrees(model, inputs, **tolerance)
+
+    def marked_unless_right(self, model, inputs, **tolerance):
+        """Holds each row that is not marked as saturated to the float model's. Returns the share of those that are."""
+        rows = range(len(next(iter(inputs.values()))))
+        requests = [{"id": f"row-{i}", "inputs": to_tensors({name: x[i : i + 1] for name, x in inputs.items()})} for i in rows]
+        (self.folder / "rows.jsonl").write_text("".join(json.dumps(request) + "\n" for request in requests))
+        results = sliceproof._program.run(["model", "run", str(self.out), "--requests", str(self.folder / "rows.jsonl")], {})["results"]
+        proved = np.concatenate([y for result in results for y in from_tensors(result["outputs"]).values()])
+        marked = np.array(["saturated" in result for result in results])
+        np.testing.assert_allclose(proved[~marked], self.run_all(model, inputs)[~marked], **tolerance)
+        return marked.mean()
 
     def test_a_data_frame_is_the_samples_of_the_only_input(self):
         model = self.model("(float[N, 4] x) => (float[N, 2] y) { y = MatMul(x, w) }", w=normal(4, 2))
@@ -515,7 +527,6 @@ class PrepareTest(unittest.TestCase):
                 with self.assertRaisesRegex(sliceproof.Refused, "a sample overflows"):
                     sliceproof.prepare(model, {name: np.full((8, 1), x) for name, x in zip("ab", overflows)}, self.out)
 
-    @known_bug  # known bug A48: a sum that passes its budget of 2^28 gets a coarser unit than 1
     def test_large_multiples_of_integers_are_compared_rightly_or_reported(self):
         text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { e = Mul(a, k) f = Mul(b, l) c = Greater(e, f) y = Cast<to = 1>(c) }"
         model = self.model(text, k=100, l=43)
@@ -523,7 +534,90 @@ class PrepareTest(unittest.TestCase):
         times = random.integers(0, 10_000, (200, 1))
         self.agrees_or_warns(model, {"a": 43 * times + random.integers(0, 2, (200, 1)), "b": 100 * times}, atol=0.01)
 
-    @known_bug  # known bug A47: the row is rounded to the samples' scale, and the normalization magnifies that error
+    def test_large_multiples_of_integers_are_compared_exactly(self):
+        text = "(int64[N, 2] a, int64[N, 1] b) => (float[N, 2] y) { e = Mul(a, k) f = Mul(b, l) d = Sub(e, f) %s y = Cast<to = 1>(c) }"
+        for nodes, k, l, gap in [
+            ("c = Greater(e, f)", 100, 43, 0),
+            ("c = Equal(e, f)", 4001, 3999, 0),
+            ("c = Less(d, gap)", 100, 43, 100_000),
+            ("s = Abs(d) c = LessOrEqual(s, gap)", -365, 12, 377),
+        ]:
+            with self.subTest(nodes):
+                model = self.model(text % nodes, k=k, l=l, gap=gap)
+                self.accurate(model, {"a": random.integers(-9_000_000, 9_000_000, (200, 2)), "b": random.integers(-9_000_000, 9_000_000, (200, 1))})
+                times = random.integers(-2000, 2000, (400, 1))
+                a, b = l * times + gap // k + random.integers(-1, 2, (400, 2)), k * times + random.integers(-1, 2, (400, 1))
+                self.agrees(model, {"a": a, "b": b}, atol=0.01)
+
+    def test_integers_that_must_be_rounded_are_reported_near_a_tie(self):
+        text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { %s y = Cast<to = 1>(c) }"
+        b = random.integers(1, 50_000, (1000, 1))
+        for nodes, a in [
+            ("p = Mul(a, b) c = Less(p, large)", 5 * 10**8 // (b + 10_000)),
+            ("s = Add(a, b) c = Div(s, k)", 80_000 - b - 10_000),
+            ("d = Sub(a, b) s = Abs(d) c = Less(s, k)", b + 10_000 - 40_000),
+        ]:
+            with self.subTest(nodes):
+                model = self.model(text % nodes, large=5 * 10**8, k=40_000)
+                self.accurate(model, {name: random.integers(0, 60_000, (400, 1)) for name in "ab"})
+                self.marked_unless_right(model, {"a": a + random.integers(-20, 21, a.shape), "b": b + 10_000}, atol=0.01)
+                self.assertLess(self.marked_unless_right(model, {name: random.integers(0, 60_000, (1000, 1)) for name in "ab"}, atol=0.01), 0.02)
+
+    def test_floats_of_several_inputs_are_compared_exactly(self):
+        text = "(float[N, 2] a, float[N, 1] b) => (float[N, 2] y) { %s y = Cast<to = 1>(c) }"
+        b = np.concatenate([np.float32([[0], [1], [-4096]]), normal(300, 1) * np.float32(10) ** random.integers(-3, 4, (300, 1))]).astype(np.float32)
+        for nodes, k in [("c = Greater(a, b)", 1), ("c = Equal(a, b)", 1), ("m = Mul(b, k) c = LessOrEqual(a, m)", 0.43), ("d = Sub(a, b) c = Sign(d)", 1)]:
+            with self.subTest(nodes):
+                model, tie = self.model(text % nodes, k=np.float32(k)), np.repeat(b * np.float32(k), 2, 1)
+                self.accurate(model, {"a": 5000 * normal(200, 2), "b": 5000 * normal(200, 1)})
+                self.agrees(model, {"a": np.nextafter(tie, tie * random.integers(0, 3, tie.shape).astype(np.float32)), "b": b}, atol=0.01)
+                self.marked_unless_right(model, {"a": np.float32([[2e-30, 1], [2e9, 1]]), "b": np.float32([[1e-30], [1e9]])}, atol=0.01)
+
+    def test_a_computed_float_is_reported_near_a_jump(self):
+        text = "(float[N, 8] x) => (float[N, 1] y) { h = Tanh(x) s = MatMul(h, w) %s y = Cast<to = 1>(c) }"
+        for nodes, tie in [
+            ("c = Greater(s, k)", 0.7),
+            ("c = Floor(s)", 1),
+            ("c = Ceil(s)", -1),
+            ("c = Round(s)", 0.5),
+            ("c = Sign(s)", 0),
+            ("c = Cast<to = 7>(s)", -1),
+            ("c = ThresholdedRelu(s)", 1),
+            ("d = Sub(s, k) e = Abs(d) c = Less(e, tiny)", 0.7),
+            ("p = Sigmoid(s) c = GreaterOrEqual(p, k)", math.log(0.7 / 0.3)),
+        ]:
+            with self.subTest(nodes):
+                w = np.float32([3, 0.5, -0.3, 0.2, 0.1, -0.2, 0.3, 0.4])[:, None]
+                model, x = self.model(text % nodes, w=w, k=np.float32(0.7), tiny=np.float32(1e-5)), normal(1000, 8) / 4
+                with warnings.catch_warnings(action="ignore"):  # a sample that nearly ties counts against the accuracy
+                    sliceproof.prepare(model, {"x": normal(400, 8)}, self.out, quiet=True)
+                near = tie + normal(1000, 1) * 10.0 ** random.integers(-6, -1, (1000, 1))
+                x[:, :1] = np.arctanh((near - np.tanh(x[:, 1:]) @ w[1:]) / 3)
+                self.marked_unless_right(model, {"x": x}, atol=0.01)
+                self.assertLess(self.marked_unless_right(model, {"x": normal(1000, 8)}, atol=0.01), 0.03)
+
+    def test_a_comparison_that_makes_no_jump_is_not_reported(self):
+        text = "(float[N, 8] x) => (float[N, 200] y) { s = MatMul(x, w) c = Greater(s, zero) m = Mul(s, k) y = Where(c, s, m) }"
+        model = self.model(text, w=normal(8, 200), zero=np.float32(0), k=np.float32(0.1))
+        self.accurate(model, {"x": normal(400, 8)})
+        self.agrees(model, {"x": np.concatenate([normal(200, 8), np.zeros((1, 8), np.float32)])}, atol=0.1)
+
+    def test_a_normalization_reports_just_the_rows_that_it_would_get_wrong(self):
+        text = "(float[N, 16] x) => (float[N, 16] y) { %s }"
+        for nodes, level in [
+            ("y = LayerNormalization(x, gain)", 1),
+            ("y = RMSNormalization<epsilon = 1e-12>(x, gain)", 0),
+            ("h = MatMul(x, w) y = LayerNormalization<epsilon = 1e-12>(h, gain)", 0),
+            ("h = Tanh(x) s = Add(h, x) y = LayerNormalization<epsilon = 0.0>(s, gain)", 1),
+            ("h = LpNormalization(x) y = Mul(h, four)", 0),
+        ]:
+            with self.subTest(nodes):
+                model = self.model(text % nodes, 23, gain=np.ones(16, np.float32), w=normal(16, 16), four=np.float32(4))
+                self.accurate(model, {"x": normal(400, 16)})
+                flat = level + normal(1000, 16) * 10 ** random.uniform(-4, 0, (1000, 1))
+                self.marked_unless_right(model, {"x": flat.astype(np.float32)}, atol=0.25)
+                self.agrees(model, {"x": normal(400, 16) / 2}, atol=0.1)
+
     def test_a_row_of_nearly_equal_values_is_normalized_rightly_or_reported(self):
         model = self.model("(float[N, 4] x) => (float[N, 4] y) { y = LayerNormalization(x, gain) }", gain=np.ones(4, np.float32))
         self.accurate(model, {"x": normal(400, 4)})
@@ -546,7 +640,6 @@ class PrepareTest(unittest.TestCase):
                     with self.assertWarnsRegex(UserWarning, "outside the model's range"):
                         sliceproof.run(self.out, {"x": np.float32([[100, -100, 0, 0]])})
 
-    @known_bug  # known bug A41: both floats are rounded to 16 bits first, each with a scale of its own
     def test_floats_that_nearly_tie_are_compared_rightly_or_reported(self):
         model = self.model("(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { c = Greater(a, b) y = Cast<to = 1>(c) }")
         self.accurate(model, {name: random.uniform(0, 10_000, (200, 1)) for name in "ab"})
@@ -576,7 +669,6 @@ class PrepareTest(unittest.TestCase):
         with mock.patch("sliceproof._program.run", run):
             self.assertIn("rare ones may saturate", str(self.accurate(model, samples)))
 
-    @known_bug  # known bug A34: prepare writes an epsilon of 1e-30, so such a row gives 0
     def test_a_row_that_a_normalization_divides_by_zero_is_reported(self):
         text = "(float[N, 4] x) => (float[N, 4] y) { y = LayerNormalization<epsilon = 0.0>(x, gain) }"
         self.accurate(self.model(text, gain=np.ones(4, np.float32)), {"x": normal(200, 4)})

@@ -37,8 +37,8 @@ type Graph struct {
 	Nodes           []*Node   // each comes after those that it reads
 	Declared        []Value   // what else the file says of values' types and shapes
 	Salt            string
-	// Watched maps some quantized values to the integers at which they have saturated. They count as outputs do for
-	// which nodes the graph holds.
+	// Watched maps some quantized values to the integers at which they have saturated, and some normalized values to the
+	// least deviation of a row, in codes. They count as outputs do for which nodes the graph holds.
 	Watched map[string][]int32
 }
 

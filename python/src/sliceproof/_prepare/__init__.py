@@ -14,6 +14,7 @@ import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -23,7 +24,7 @@ from numpy.typing import ArrayLike
 from onnx import helper, inliner
 
 from .. import _program, _tensors
-from . import batch, guards, ports, quantized
+from . import batch, doubts, guards, ports, quantized
 from .calibrate import Statistics, calibrate
 from .convert import Scope, convert
 from .extremes import find_extremes
@@ -38,6 +39,7 @@ _MARGINS = {Precision(8): 10, Precision(12): 10, Precision(16): 1.25, Precision(
 _MAX_HELD_OUT = 20_000
 _FEW_WEIGHTS = 1 << 20  # so many cost a batch little, even if they are doubled
 _SOME_REACH = 16
+_MAX_MEASURED = 256  # samples on which the errors of doubts.py are measured
 
 
 class Preparation:
@@ -127,13 +129,35 @@ class Preparation:
         find_extremes(proved, samples, statistics)
         return statistics
 
-    def quantize(self, statistics: dict[Tensor, Statistics], precision: Precision) -> onnx.ModelProto:
+    def quantize(self, statistics: dict[Tensor, Statistics], precision: Precision, rows: Array | None = None) -> onnx.ModelProto:
+        """Writes the file. Without rows to measure errors on it has the same outputs, but is only for trying a precision."""
+        q, outputs = self._written(statistics, precision)
+        if rows is not None:
+            self._mark_doubts(q, rows)
+        return q.writer.model([x.declared for x in self.inputs], outputs)
+
+    def is_doubtful(self, statistics: dict[Tensor, Statistics], precision: Precision, rows: Array) -> bool:
+        """Says whether a precision would have ordinary requests marked as saturated."""
+        return self._mark_doubts(self._written(statistics, precision)[0], rows)
+
+    def _mark_doubts(self, q: Quantizer, rows: Array) -> bool:
+        if not q.doubts:
+            return False
+        rows, names = rows[:_MAX_MEASURED], [q.values(codes) for codes in q.doubts.values()]
+        runner = session(q.writer.model([x.declared for x in self.inputs], [onnx.ValueInfoProto(name=name) for name in names]))
+        program = Program([t.source if t.op == "Normalize" else t.base for t in q.doubts], [x.tensor for x in self.inputs])
+        rounded = zip(*(runner.run(None, self.feeds(row)) for row in rows))
+        true = zip(*(program.run({x.tensor: x.samples[row : row + 1] for x in self.inputs}) for row in rows))
+        marked = [doubts.mark(q, t, np.concatenate(a), np.concatenate(b)) for t, a, b in zip(q.doubts, rounded, true)]
+        return any(marked)
+
+    def _written(self, statistics: dict[Tensor, Statistics], precision: Precision) -> tuple[Quantizer, list[onnx.ValueInfoProto]]:
         q = Quantizer(self.numeric, statistics, precision)
         with _deep_recursion(len(statistics)):
             outputs = [ports.write_output(q, *output) for output in zip(self.outputs, self.results, self.batch_axes)]
             for guard in self.guards:
                 q.guard(guard)
-        return q.writer.model([x.declared for x in self.inputs], outputs)
+        return q, outputs
 
     def proved(self, path: Path, rows: Array) -> tuple[list[Array], int]:
         """Returns the outputs that sliceproof would prove, and the number of requests in which a value saturates."""
@@ -180,6 +204,7 @@ def _deep_recursion(tensors: int) -> Iterator[None]:
 def _choose(
     precisions: list[Precision],
     attempt: Callable[[Precision], list[Accuracy]],
+    is_doubtful: Callable[[Precision], bool],
     statistics: Mapping[Tensor, Statistics],
     may_split: bool,
 ) -> tuple[Precision, Precision]:
@@ -196,7 +221,7 @@ def _choose(
     for least in precisions:
         plain = replace(least, reach=1)
         ordinary = attempt(plain)
-        if least == precisions[-1] or is_accurate(ordinary, _MARGINS[least]):
+        if least == precisions[-1] or is_accurate(ordinary, _MARGINS[least]) and (least.bits == 16 or not is_doubtful(plain)):
             break
     finer = [each for each in precisions[precisions.index(least) :] if may_split or each.split == least.split]
     finer += [replace(each, spill=True) for each in finer if may_split and each.split]
@@ -240,10 +265,11 @@ def prepare(
         return list(accuracies(expected, p.run(session(p.quantize(statistics, precision)), trial), trial).values())
 
     weights = sum(x.size for t in ancestors(p.numeric) if t.op != "Embed" for x in t.args if not isinstance(x, Tensor))
-    precision, plain = _choose([Precision(bits)] if bits else list(_MARGINS), attempt, statistics, weights <= _FEW_WEIGHTS)
+    precisions, is_doubtful = [Precision(bits)] if bits else list(_MARGINS), partial(p.is_doubtful, statistics, rows=trial)
+    precision, plain = _choose(precisions, attempt, is_doubtful, statistics, weights <= _FEW_WEIGHTS)
 
     def save(precision: Precision) -> tuple[list[Array], int]:
-        prepared = p.quantize(statistics, precision)
+        prepared = p.quantize(statistics, precision, trial)
         metadata = {entry.key: entry.value for entry in model.metadata_props if entry.key != WATCH}
         metadata |= {entry.key: entry.value for entry in prepared.metadata_props}
         helper.set_model_props(prepared, metadata | {"sliceproof.salt": secrets.token_hex(32)})
@@ -269,7 +295,7 @@ def prepare(
     if precision.reach < math.inf:
         notes.append("Room for every category and byte would cost accuracy, so rare ones may saturate. Their results say so.")
     if saturated:
-        notes.append(f"In {saturated} of those a value was beyond its calibrated range, and saturated.")
+        notes.append(f"In {saturated} of those a value was beyond its calibrated range, or too near a tie, and so saturated.")
     if p.was_quantized:
         notes.append("The model was quantized already. The first figures compare with its weights, and float activations.")
     # The plain graph is prepare's own reading of the file, so only the file itself can show a fault in that.

@@ -17,6 +17,7 @@ Shape: TypeAlias = tuple[int, ...]
 
 MOVES = {"Reshape", "Transpose", "Take", "Expand", "Pad"}
 COMPARISONS = {"Less", "Equal"}
+JUMPS = COMPARISONS | {"Floor", "Ceil", "Round", "Sign", "ThresholdedRelu"}
 # A model card can do these to an input, so they are computed before anything is rounded.
 CARD_FUNCTIONS = COMPARISONS | {
     "Add",
@@ -82,6 +83,11 @@ def ancestors(results: Iterable[Tensor], known: Iterable[Tensor] = ()) -> list[T
 def may_be_nan(t: Tensor) -> bool:
     """Whether the card computes t, or it is a function that is not defined everywhere. Once quantized, nothing is NaN."""
     return t.raw or any(x.op in ("Sqrt", "Log", "Pow", "Div", "Exp") for x in ancestors([t], [t.base]))
+
+
+def jumps(t: Tensor) -> list[Tensor]:
+    """Lists the nodes between t and its base that are not continuous."""
+    return [x for x in ancestors([t], [t.base]) if x.op in JUMPS]
 
 
 def compact(c: Array) -> Array:

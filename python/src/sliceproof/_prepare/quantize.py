@@ -33,6 +33,7 @@ FINE = 1 << 14  # levels for a value that no product limits
 HIDING = 20  # a masked score is this far below every other, which leaves it under 2^-28 of the probability
 UNROUNDED = 1 << 10  # the most values of an output that get four codes each
 DIGIT = 1 << 12  # the base in which a wide integer is read
+FLOAT_DIGITS = 5  # of a float that is compared with another
 REMAINDER = 64  # the second part of a split product has room for so many times its expected size
 
 
@@ -74,6 +75,7 @@ class Quantizer:
         self.most, self.split = 1 << precision.bits, precision.split
         self.spill = precision.spill
         self.readers = Counter([*results, *(x for t in g.ancestors(results) for x in t.tensors)])
+        self.doubts: dict[Tensor, Codes] = {}  # the functions that can magnify an error, and their operands: see doubts.py
         self._floats: dict[Tensor, str] = {}
         self._raw: dict[Tensor, str] = {}
         self._codes: dict[Tensor, list[Codes]] = {}
@@ -141,29 +143,31 @@ class Quantizer:
             table = np.rint(np.asarray(t.args[1], np.float64) / like.scale).clip(like.lo, like.hi).astype(np.int16)
             codes = replace(like, name=self.writer.node("Gather", table, self._index(t.source, len(table))))
         else:
-            codes = self._clipped(self.floats(t), like)
+            codes = self.clipped(self.floats(t), like)
+        if t.integer and like.scale != 1:
+            self.writer.inexact.add(codes.name)
         # An end is watched unless no value lies beyond it, or the card computes the value and reports that itself.
         lo, hi = (bound / like.scale for bound in self.statistics[t].bounds)
         ends = [end for end, beyond in ((like.lo, lo < like.lo - 0.51), (like.hi, hi > like.hi + 0.51)) if beyond]
         if ends and t.op == "Embed":
-            codes = self._clipped(self.values(codes), like)
+            codes = self.clipped(self.values(codes), like)
         if ends and not (t.raw and self._raw.get(t, "") == self._floats.get(t)):
             self.writer.ends[codes.name] = ends
         return codes
 
     def guard(self, t: Tensor) -> None:
         if t.raw:
-            self.writer.guards.append(self._clipped(self.raw(t), Codes("", 1, 0, 1)).name)
+            self.writer.guards.append(self.clipped(self.raw(t), Codes("", 1, 0, 1)).name)
         elif self.statistics[t].bounds[0] < 1:
             self.mark(self.floats(t), 0)
 
     def mark(self, name: str, where: int = 1) -> None:
         """Marks a result as saturated if some value of 0 or 1 is the given one."""
-        flag = self._clipped(name, Codes("", 1, 0, 1)).name
+        flag = self.clipped(name, Codes("", 1, 0, 1)).name
         self.writer.ends[flag] = [where]
         self.writer.guards.append(flag)
 
-    def _clipped(self, name: str, like: Codes) -> Codes:
+    def clipped(self, name: str, like: Codes) -> Codes:
         limits = (np.array(code * like.scale, np.float32) for code in (like.lo, like.hi))
         return replace(like, name=self._rounded(self.writer.node("Clip", name, *limits), like.scale))
 
@@ -192,7 +196,7 @@ class Quantizer:
         index = self.values(self._quantize(t, Codes("", 1, -rows - 1, rows)))
         negative = self.writer.node("Less", index, np.zeros((), np.float32))
         row = self.writer.node("Where", negative, self.writer.node("Add", index, np.array(rows, np.float32)), index)
-        return self.writer.node("Cast", self._clipped(row, within).name, to=TensorProto.INT64)
+        return self.writer.node("Cast", self.clipped(row, within).name, to=TensorProto.INT64)
 
     # Floats, in the forms that sliceproof can quantize.
 
@@ -204,10 +208,13 @@ class Quantizer:
             self._floats[t] = self._write(t)
         return self._floats[t]
 
-    def _write(self, t: Tensor) -> str:
+    def _is_public(self, t: Tensor) -> bool:
+        """Whether the card is to compute t. A gain for each column may be weights, which must not go into it."""
         _, gain, bias = g.affine(t)
-        # A gain for each column may be weights, which must not go into the card.
-        if t.op == "Input" or t.raw and (gain.ndim == bias.ndim == 0 or t in self._raw):
+        return t.raw and (gain.ndim == bias.ndim == 0 or t in self._raw)
+
+    def _write(self, t: Tensor) -> str:
+        if t.op == "Input" or self._is_public(t):
             return self.raw(t)
         if is_linear(t):
             linear = collect(t, self.readers)
@@ -231,13 +238,19 @@ class Quantizer:
                 outliers = hi - lo > 40 * self.statistics[t.source].rms
                 room = BUDGET / t.shape[-1]  # for the sum of a row, and for that of its high bytes' squares
                 levels = min(1 << 16 if outliers else FINE, room, 250 * math.sqrt(room))
-                codes = self.codes(t.source, self._most(levels), exact=False)
+                codes = self.doubts[t] = self.codes(t.source, self._most(levels), exact=False)
                 return self.writer.write(t, self.values(codes))
             case "Softmax":
                 return self.writer.node("Softmax", self._scores(t))
             case "ArgMax":
                 return self.writer.node("Cast", self.argmax(t), to=TensorProto.FLOAT)
-        return self._product(t) if t.base is t else self.function(t, self._compared(t) or self.values(self._fine(t.base)))
+        return self._product(t) if t.base is t else self.function(t, self._compared(t) or self._operand(t))
+
+    def _operand(self, t: Tensor) -> str:
+        codes = self._fine(t.base)
+        if g.jumps(t) and (not t.base.integer or codes.name in self.writer.inexact):
+            self.doubts[t] = codes
+        return self.values(codes)
 
     def function(self, t: Tensor, base: str) -> str:
         (y,) = self.writer.write_all([t], {t.base: base})
@@ -249,22 +262,79 @@ class Quantizer:
         return self.writer.node("Where", missing, np.array(self.statistics[t].least.min(), np.float32), y)
 
     def _compared(self, t: Tensor) -> str | None:
-        """Writes t's base, if that is a sum of integers too wide for exact codes, and t only compares it with constants.
+        """Writes t's base, if that is a sum too wide for exact codes, t only compares it with constants, and it can be exact.
 
         The codes then hold the integers near those constants. Beyond them t doesn't change, so nothing saturates."""
         total = t.base
         while total.op in g.MOVES - {"Pad"}:
             total = total.source
-        if not total.integer or total.raw or not is_linear(total) or not (edges := _edges(t)):
+        if total.raw or not is_linear(total) or not (edges := _edges(t)):
             return None
-        if any(term.operand.raw and self._is_inexact(term.operand) for term in collect(total, self.readers).terms):
-            raise g.Unsupported(guards.INEXACT)
         first, last = math.floor(min(edges)) - 1, math.ceil(max(edges)) + 1
-        if self._fits(t.base) or last - first > INT16 or max(last, -first) >= guards.EXACT:
+        if not total.integer:
+            name = None if any(edges) else self._sign_of_floats(total)
+        elif any(term.operand.raw and self._is_inexact(term.operand) for term in collect(total, self.readers).terms):
+            raise g.Unsupported(guards.INEXACT)
+        elif last - first > INT16 or max(last, -first) >= guards.EXACT:
             return None
-        shift = np.array(first, np.float32)
-        near = self._clipped(self.writer.node("Sub", self.floats(t.base), shift), Codes("", 1, 0, last - first))
+        elif self.floats(total) in self.writer.inexact:
+            name = self._near_integers(total, first, last)
+        else:
+            name = None if self._fits(t.base) else self.floats(total)
+        if name is None or name in self.writer.inexact:
+            return None
+        (name,), shift = self.writer.write_all([t.base], {total: name}), np.array(first, np.float32)
+        near = self.clipped(self.writer.node("Sub", name, shift), Codes("", 1, 0, last - first))
         return self.writer.node("Add", self.values(near), shift)
+
+    def _near_integers(self, total: Tensor, first: int, last: int) -> str | None:
+        """Writes a sum of integers that passes the budget. It is exact from first to last, and on the right side beyond."""
+        linear, high, low = collect(total, self.readers), [], []
+        for term in linear.terms:
+            *upper, lower = self._in_digits(term)
+            high += [replace(digit, weights=term.weights) for digit in upper]
+            low.append(lower)
+        rest = sum(_spread(term, term.weights, self._fine(term.operand)) for term in low)
+        limit = math.ceil((rest + last - first) / DIGIT) + 1
+        carried, left = np.divmod(linear.bias - first, DIGIT)
+        if not high or limit > INT16:
+            return None
+        return self._by_places(total, [Linear(high, np.asarray(carried)), Linear(low, np.asarray(left + first))], limit)
+
+    def _sign_of_floats(self, total: Tensor) -> str | None:
+        """Writes an integer that has the sign of a sum of two floats, if the card can read both of them in digits."""
+        if total.op != "Add" or len(total.tensors) != 2 or not all(map(self._is_public, total.tensors)):
+            return None
+        exponent = math.frexp(max(abs(end) for x in total.tensors for end in self.range(x, FINE)))[1]
+        if abs(exponent) > 60 or any(x.attributes.get("type") == TensorProto.DOUBLE for x in g.ancestors([total])):
+            return None
+        places = [Linear([], np.zeros(())) for _ in range(FLOAT_DIGITS)]
+        for x in total.tensors:
+            above = None
+            for k, place in enumerate(places, 1):
+                scaled = g.mul(x, DIGIT**k * 2.0**-exponent)
+                whole = g.elementwise("Floor", scaled)
+                digit = self._integer(whole, -INT16, INT16) if above is None else self._integer(g.sub(whole, above), 0, DIGIT - 1)
+                place.terms.append(Term(digit, np.ones(())))
+                above = g.mul(whole, DIGIT)
+            # A value that is some 10^11 times smaller than the samples' can have bits beyond the last digit.
+            self.mark(self.raw(self._integer(g.elementwise("Less", whole, scaled), 0, 1)))
+        return self._by_places(total, places, 3)
+
+    def _by_places(self, total: Tensor, places: Sequence[Linear], limit: int) -> str:
+        """Adds up sums of digits by Horner's rule. A carry is clipped at a limit that no lower places can outweigh."""
+        carry: list[Term] = []
+        for place in places:
+            partial = self._integer(Tensor("Carry", [total], total.shape), -limit, limit)
+            name = self._floats[partial] = self.sum(partial, Linear(carry + place.terms, place.bias))
+            carry = [Term(partial, np.array(float(DIGIT)))]
+        return name
+
+    def _integer(self, t: g.Value, lo: float, hi: float) -> Tensor:
+        """Gives a code for each integer from lo to hi to a tensor that the plain graph lacks."""
+        assert isinstance(t, Tensor)
+        t.integer, self.statistics[t] = True, Statistics(np.array(lo), np.array(hi), max(hi, -lo) / 2, 2**64, (lo, hi))
+        return t
 
     def _fits(self, t: Tensor) -> bool:
         """Whether each of an integer's values can have a code."""
@@ -280,13 +350,9 @@ class Quantizer:
             return [term]
         if x not in self._parts:
             high = g.elementwise("Floor", g.mul(x, 1 / DIGIT))
-            low = g.sub(x, g.mul(high, DIGIT))
-            assert isinstance(high, Tensor) and isinstance(low, Tensor)
             # Where float32 could round the integer, the reading of its high digit saturates.
             lo, hi = np.clip(self.range(x, 1 << 16), DIGIT - guards.EXACT, guards.EXACT - 1) // DIGIT
-            self.statistics[high] = Statistics(np.array(lo), np.array(hi), max(hi, -lo) / 2, 2**64, (lo, hi))
-            self.statistics[low] = Statistics(np.array(0), np.array(DIGIT - 1), DIGIT / 2, 2**64, (0, DIGIT - 1))
-            self._parts[x] = high, low
+            self._parts[x] = self._integer(high, lo, hi), self._integer(g.sub(x, g.mul(high, DIGIT)), 0, DIGIT - 1)
         return [Term(digit, term.weights * worth) for digit, worth in zip(self._parts[x], (DIGIT, 1))]
 
     def argmax(self, t: Tensor) -> str:
@@ -395,6 +461,8 @@ class Quantizer:
         total = names[0]
         for name in names[1:] + [self._constant(np.rint(bias / unit), unit, np.int32)] * bool(bias.any() or bias.ndim):
             total = self.writer.node("Add", total, name)
+        if integer and unit != 1:
+            self.writer.inexact.add(total)
         return total
 
     def _term(self, term: Term, codes: Codes, unit: float) -> str:
@@ -425,7 +493,7 @@ class Quantizer:
 
     def _in_steps(self, product: str, unit: float, step: int, most: int) -> str:
         """Rounds a product that has a unit of its own to at most so many steps, and writes it as a term of the given unit."""
-        rounded = self._clipped(product, Codes("", _single(step * unit), -most, most))
+        rounded = self.clipped(product, Codes("", _single(step * unit), -most, most))
         self.writer.ends[rounded.name] = [rounded.lo, rounded.hi]
         return self._times(rounded, np.array(step), unit)
 

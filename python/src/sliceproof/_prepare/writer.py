@@ -38,6 +38,7 @@ class Writer:
         self.opset = 21  # the first with 16-bit quantization
         self.ends: dict[str, list[int]] = {}  # the codes at which some quantized values have saturated
         self.guards: list[str] = []  # values that no output reads, and that the card is to compute all the same
+        self.inexact: set[str] = set()  # integers that were rounded, and all that is computed from them
 
     def constant(self, value: Array) -> str:
         content = repr(value.tolist()).encode() if value.dtype == object else value.tobytes()
@@ -50,6 +51,8 @@ class Writer:
         names = [x if isinstance(x, str) else self.constant(x) for x in inputs]
         name = f"prepared/{op}_{len(self.nodes)}"
         self.nodes.append(helper.make_node(op, names, [name], name, domain=domain, **attributes))
+        if not self.inexact.isdisjoint(names):
+            self.inexact.add(name)
         return name
 
     def reshape(self, x: str, shape: Sequence[int]) -> str:

@@ -1,0 +1,100 @@
+"""Marking a result as saturated where rounding may have decided it.
+
+Most functions turn a small error into a small error. Two kinds don't: those that jump, such as a comparison or a Floor,
+and a normalization of a row whose values are nearly equal. The error of their operand is measured on the samples, and a
+request that comes too close for that error is marked.
+"""
+
+import math
+
+import numpy as np
+from onnx import TensorProto
+
+from . import graph as g
+from .graph import Array, Tensor
+from .quantize import INT16, Codes, Quantizer
+from .report import MAX_ERROR
+from .writer import Program
+
+_MARGIN = 3  # times the error that 95% of the samples keep within
+_ROUNDING = math.sqrt(1 / 12)  # the RMS error of rounding, in codes
+_ORDINARY = 8  # a row is not blamed for the errors before it until it deviates so many times less than most do
+_SLIGHT = 16  # a jump by fewer of the operand's steps than this, in proportion, is no worse than any other rounding
+
+
+def mark(q: Quantizer, t: Tensor, rounded: Array, true: Array) -> bool:
+    """Watches one of q.doubts, given its operand's values for some samples. Says whether ordinary requests may be marked."""
+    codes = q.doubts[t]
+    rounded, true = rounded.astype(np.float64) / codes.scale, true.astype(np.float64) / codes.scale
+    errors = np.where(np.isfinite(true), rounded - true, 0)
+    return _mark_flat_rows(q, t, codes, rounded, errors) if t.op == "Normalize" else _mark_near_jumps(q, t, codes, errors)
+
+
+def _mark_flat_rows(q: Quantizer, t: Tensor, codes: Codes, rows: Array, errors: Array) -> bool:
+    """A normalization's error is its operand's, over the row's deviation."""
+
+    def deviations(x: Array) -> Array:
+        return np.asarray(x.std(-1) if t.attributes["centered"] else np.sqrt((x**2).mean(-1)))
+
+    before = min(np.median(deviations(errors)) / MAX_ERROR, np.median(deviations(rows)) / _ORDINARY)
+    least, epsilon = math.ceil(max(_ROUNDING / MAX_ERROR, before)), t.attributes["epsilon"] / codes.scale**2
+    if epsilon < least**2:
+        q.writer.ends[q.floats(t)] = [least]
+    return bool((deviations(rows) ** 2 + epsilon < least**2).any())
+
+
+def _mark_near_jumps(q: Quantizer, t: Tensor, codes: Codes, errors: Array) -> bool:
+    margin = _MARGIN * float(np.quantile(np.abs(errors), 0.95, axis=0).max())
+    if t.base.integer and codes.scale == 1 and not margin:
+        return False
+    near = _near_jumps(q, t, codes)
+    if not near.any():
+        return False
+    # A table says which codes are too near. It has a row for every few of them, if there are more than an index can tell.
+    step = math.ceil(codes.levels / INT16)
+    reach, places = math.ceil(max(margin, 1)) + step // 2, np.arange(0, codes.levels + step - 1, step)
+    below = np.concatenate([[0], np.cumsum(near)])
+    table = below[np.minimum(places + reach + 1, codes.levels)] > below[np.maximum(places - reach, 0)]
+    shifted = q.writer.node("Sub", q.values(codes), np.array(codes.lo * codes.scale, np.float32))
+    row = q.clipped(shifted, Codes("", step * codes.scale, 0, len(table) - 1)).name
+    flags = q.writer.node("Gather", table.astype(np.int16), q.writer.node("Cast", row, to=TensorProto.INT64))
+    q.mark(q.values(Codes(flags, 1, 0, 1)))
+    return True
+
+
+def _near_jumps(q: Quantizer, t: Tensor, codes: Codes) -> Array:
+    """Says of each code of t's base whether t may jump between it and its neighbours."""
+    grid, s = np.arange(codes.lo, codes.hi + 1) * codes.scale, q.statistics[t]
+    slight = 0 if t.integer else _SLIGHT * float(s.greatest.max() - s.least.min()) / codes.levels
+    near = np.zeros(codes.levels, bool)
+    for jump in g.jumps(t):
+        results, *tensors = Program([jump, *jump.tensors], [t.base], threads=1).run({t.base: grid})
+        args = [(tensors.pop(0) if isinstance(x, Tensor) else x).astype(np.float64) for x in jump.args]
+        with np.errstate(invalid="ignore"):
+            x = args[0] - args[1] if len(args) > 1 else args[0]
+            edge, outcomes = _nearest_edge(jump, x)
+            moves = np.abs(np.diff(x, prepend=x[0], append=x[-1]))
+            close = np.abs(x - edge) < np.fmax(moves[:-1], moves[1:])
+            # The jump may not show in t, as in Where(x > 0, x, 0). So t is computed with each of its outcomes.
+            if jump.op not in g.COMPARISONS:
+                outcomes = [np.clip(y, np.fmin.reduce(results), np.fmax.reduce(results)) for y in outcomes]
+            given = Program([t], [t.base, jump], threads=1)
+            ys = [given.run({t.base: grid, jump: np.broadcast_to(y, grid.shape)})[0] for y in outcomes]
+            near |= close & (np.fmax.reduce(ys) - np.fmin.reduce(ys) > slight)
+    return near
+
+
+def _nearest_edge(jump: Tensor, x: Array) -> tuple[Array | float, list[Array | float]]:
+    """Returns the place nearest to x at which a node jumps, and what it gives around there."""
+    match jump.op:
+        case "Floor":
+            return np.rint(x), [np.rint(x) - 1, np.rint(x)]
+        case "Ceil":
+            return np.rint(x), [np.rint(x), np.rint(x) + 1]
+        case "Round":
+            return np.floor(x) + 0.5, [np.floor(x), np.floor(x) + 1]
+        case "Sign":
+            return 0, [-1, 0, 1]
+        case "ThresholdedRelu":
+            return jump.attributes.get("alpha", 1), [0, x]
+    return 0, [0, 1]
