@@ -145,7 +145,7 @@ class Preparation:
             return False
         rows, names = rows[:_MAX_MEASURED], [q.values(codes) for codes in q.doubts.values()]
         runner = session(q.writer.model([x.declared for x in self.inputs], [onnx.ValueInfoProto(name=name) for name in names]))
-        program = Program([t.source if t.op == "Normalize" else t.base for t in q.doubts], [x.tensor for x in self.inputs])
+        program = Program([doubts.operand(t) for t in q.doubts], [x.tensor for x in self.inputs])
         rounded = zip(*(runner.run(None, self.feeds(row)) for row in rows))
         true = zip(*(program.run({x.tensor: x.samples[row : row + 1] for x in self.inputs}) for row in rows))
         marked = [doubts.mark(q, t, np.concatenate(a), np.concatenate(b)) for t, a, b in zip(q.doubts, rounded, true)]

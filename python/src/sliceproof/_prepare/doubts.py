@@ -1,11 +1,12 @@
 """Marking a result as saturated where rounding may have decided it.
 
-Most functions turn a small error into a small error. Two kinds don't: those that jump, such as a comparison or a Floor,
-and a normalization of a row whose values are nearly equal. The error of their operand is measured on the samples, and a
+Most functions turn a small error into a small error. Two kinds don't: those that jump, such as a comparison, a Floor or an
+ArgMax, and a normalization of a row whose values are nearly equal. The error of their operand is measured on the samples, and a
 request that comes too close for that error is marked.
 """
 
 import math
+from dataclasses import replace
 
 import numpy as np
 from onnx import TensorProto
@@ -14,7 +15,7 @@ from . import graph as g
 from .graph import Array, Tensor
 from .quantize import INT16, Codes, Quantizer
 from .report import MAX_ERROR
-from .writer import Program
+from .writer import Program, integers
 
 _MARGIN = 3  # times the error that 95% of the samples keep within
 _ROUNDING = math.sqrt(1 / 12)  # the RMS error of rounding, in codes
@@ -27,7 +28,16 @@ def mark(q: Quantizer, t: Tensor, rounded: Array, true: Array) -> bool:
     codes = q.doubts[t]
     rounded, true = rounded.astype(np.float64) / codes.scale, true.astype(np.float64) / codes.scale
     errors = np.where(np.isfinite(true), rounded - true, 0)
-    return _mark_flat_rows(q, t, codes, rounded, errors) if t.op == "Normalize" else _mark_near_jumps(q, t, codes, errors)
+    if t.op == "Normalize":
+        return _mark_flat_rows(q, t, codes, rounded, errors)
+    margin = _MARGIN * float(np.quantile(np.abs(errors), 0.95, axis=0).max())
+    if operand(t).integer and codes.scale == 1 and not margin:
+        return False
+    return (_mark_near_ties if t.op == "ArgMax" else _mark_near_jumps)(q, t, codes, max(margin, 1))
+
+
+def operand(t: Tensor) -> Tensor:
+    return t.source if t.op in ("Normalize", "ArgMax") else t.base
 
 
 def _mark_flat_rows(q: Quantizer, t: Tensor, codes: Codes, rows: Array, errors: Array) -> bool:
@@ -43,16 +53,23 @@ def _mark_flat_rows(q: Quantizer, t: Tensor, codes: Codes, rows: Array, errors: 
     return bool((deviations(rows) ** 2 + epsilon < least**2).any())
 
 
-def _mark_near_jumps(q: Quantizer, t: Tensor, codes: Codes, errors: Array) -> bool:
-    margin = _MARGIN * float(np.quantile(np.abs(errors), 0.95, axis=0).max())
-    if t.base.integer and codes.scale == 1 and not margin:
-        return False
+def _mark_near_ties(q: Quantizer, t: Tensor, codes: Codes, margin: float) -> bool:
+    """Counts the values of each row that are near its greatest."""
+    node, last, units = q.writer.node, integers(-1), replace(codes, scale=1)
+    top = q.clipped(node("ReduceMax", q.values(units), last), units)
+    below = node("Add", q.times(units, np.array(1), 1), q.times(top, np.array(-1), 1))
+    near = q.clipped(node("Add", below, np.array(math.ceil(math.sqrt(2) * margin) + 1, np.float32)), Codes("", 1, 0, 1))
+    q.mark(node("Sub", node("ReduceSum", q.values(near), last), np.ones((), np.float32)))
+    return True
+
+
+def _mark_near_jumps(q: Quantizer, t: Tensor, codes: Codes, margin: float) -> bool:
     near = _near_jumps(q, t, codes)
     if not near.any():
         return False
     # A table says which codes are too near. It has a row for every few of them, if there are more than an index can tell.
     step = math.ceil(codes.levels / INT16)
-    reach, places = math.ceil(max(margin, 1)) + step // 2, np.arange(0, codes.levels + step - 1, step)
+    reach, places = math.ceil(margin) + step // 2, np.arange(0, codes.levels + step - 1, step)
     below = np.concatenate([[0], np.cumsum(near)])
     table = below[np.minimum(places + reach + 1, codes.levels)] > below[np.maximum(places - reach, 0)]
     shifted = q.writer.node("Sub", q.values(codes), np.array(codes.lo * codes.scale, np.float32))

@@ -358,6 +358,8 @@ class Quantizer:
     def argmax(self, t: Tensor) -> str:
         """Compares a layer's sums as they are, since rounding them would make ties."""
         x = t.source
+        if x.shape[-1] > 1 and (not x.integer or self.output(x).name in self.writer.inexact):
+            self.doubts[t] = self.output(x)
         whole = is_linear(x) and not x.raw and not collect(x, self.readers).as_multiple() and self.readers[x] == 1
         return self.writer.node("ArgMax", self.floats(x) if whole else self.values(self.output(x)), axis=-1, keepdims=0)
 
@@ -410,19 +412,19 @@ class Quantizer:
             return self.values(codes)
         penalty, kept = codes.levels + min(math.ceil(HIDING / codes.scale), 1 << 25), t.args[1]
         if not isinstance(kept, Tensor):
-            total = self._times(codes, np.ones(()), codes.scale)
+            total = self.times(codes, np.ones(()), codes.scale)
             return self.writer.node("Add", total, self._constant((kept - 1) * penalty, codes.scale, np.int32))
         # A hidden score becomes 0, and every other gains the penalty. A row that is all hidden is then uniform, as in floats.
         bits = self.codes(kept, 2)
         total = self.writer.node("Mul", self.values(codes), self.values(bits))
-        return self.writer.node("Add", total, self._times(bits, np.array(penalty), codes.scale))
+        return self.writer.node("Add", total, self.times(bits, np.array(penalty), codes.scale))
 
     # Sums with weights.
 
     def _constant(self, integers: Array, scale: float, dtype: type) -> str:
         return self.writer.node("DequantizeLinear", np.asarray(integers, dtype), np.array(scale, np.float32))
 
-    def _times(self, codes: Codes, integers: Array, unit: float) -> str:
+    def times(self, codes: Codes, integers: Array, unit: float) -> str:
         return self.writer.node("Mul", self.values(codes), self._constant(integers, unit / codes.scale, np.int32))
 
     def sum(self, t: Tensor, linear: Linear, public: bool = False) -> str:
@@ -468,7 +470,7 @@ class Quantizer:
     def _term(self, term: Term, codes: Codes, unit: float) -> str:
         integers = np.rint(term.weights / unit)
         if term.product is None:
-            return self._times(codes, integers, unit)
+            return self.times(codes, integers, unit)
         weights = self._constant(integers, unit / codes.scale, np.int16)
         name = self.writer.write(term.product, self.values(codes), weights)
         for move in term.moves:
@@ -495,7 +497,7 @@ class Quantizer:
         """Rounds a product that has a unit of its own to at most so many steps, and writes it as a term of the given unit."""
         rounded = self.clipped(product, Codes("", _single(step * unit), -most, most))
         self.writer.ends[rounded.name] = [rounded.lo, rounded.hi]
-        return self._times(rounded, np.array(step), unit)
+        return self.times(rounded, np.array(step), unit)
 
     def _spills(self, t: Tensor) -> bool:
         """Only a sum can, with any Relu or Clip after it. Any other function has rounded its operand already."""
