@@ -15,7 +15,8 @@ gave 9.2 for 300.7, and a Poisson model gave 42 for 122 on inputs that were all 
 
 The first version of the third part skipped any tensor that the card computes, and took bytes for such. The test of bytes caught that.
 
-**What is left.** Only sums, `Relu` and `Clip` can spill, and only in a model of up to 2^20 weights. Any other function is a table of 16 bits, so a category or a byte that takes its operand beyond some tens of times
+**What is left.** At first only sums, `Relu` and `Clip` could spill, since any other function was a table of 16 bits. In a model that spills, a smooth function now takes its sum unrounded, and spills too.
+A model of over 2^20 weights can't, nor can a product of two activations, a normalization, a softmax, or a function that jumps or isn't defined everywhere. There a category or a byte that takes its operand beyond some tens of times
 the samples' values is still clamped, though it is reported. With spilling that limit is some hundreds, since a sum has 28 bits. The report measures only the samples: with room for 255 times their values, requests of about ten times them were off by up to 5% of their scores' RMS.
 The search is exact for sums. Behind other functions, and in models too large to try each value in each place, it is an estimate, and what it misses is reported.
 A file from `quantize_static` is not watched, and saturates as it does in ONNX Runtime.
@@ -24,7 +25,7 @@ An independent review broke this fix in two ways: the Python package's `verify` 
 
 **Test.** `test_a_category_that_no_sample_has_is_scored`, `test_any_byte_is_scored` and `test_a_poisson_model_scores_all_inputs_that_are_in_range` demand the right score and no warning.
 `test_an_activation_that_saturates_is_reported`, `test_a_category_that_there_is_no_room_for_is_reported` and `TestAWatchedActivationSetsTheFlagAtItsEnds` check the flag, and `TestAForgedFlag` attacks it.
-`test_any_function_scores_bytes_that_are_hundreds_of_times_the_samples` is expected to fail.
+`test_any_function_scores_bytes_that_are_hundreds_of_times_the_samples` tries seven functions. `test_a_product_of_activations_scores_bytes_that_are_hundreds_of_times_the_samples` is expected to fail.
 
 **Cost.** The card has a new field, `flag`, which only such models have, and a done outcome may have `saturated`. By `model inspect`, a batch of 1,024 of the tests' models costs up to 10% more for linear models and perceptrons,
 10 to 25% for transformers, and 25 to 55% for recurrent networks. A model that must split or spill has two or three times the weights. `prepare` takes up to ten times as long. A last sum takes four bytes a value in a receipt, where it took one or two. Files must be prepared again to gain any of this.

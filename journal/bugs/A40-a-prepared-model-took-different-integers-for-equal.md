@@ -8,9 +8,8 @@ Few samples lie so close, so both reports gave an error of 0, and nothing was ma
 **Fix.** In a sum of integers, the card reads a wide one as two digits, so the sum is exact. If a wide sum is only compared with constants, its codes hold just the integers near those.
 An operand of 2^24 or more is reported as saturated, and a model whose samples have one in such a comparison is refused.
 
-**What is left.** Floats that nearly tie, and wide integers that a model also uses otherwise in the same function, or compares with constants over 32,767 apart, are still rounded first. That is A41, in the README. An independent review found that large multiples of integers are rounded too, which is A48.
-Codes have 16 bits, so no rounding can keep every two floats apart.
+**What was left.** Floats that nearly tie were still rounded first, which is A41. An independent review found that large multiples of integers were rounded too, which is A48.
 
-**Test.** `test_integers_of_several_inputs_are_compared_exactly`. `test_floats_that_nearly_tie_are_compared_rightly_or_reported` is expected to fail.
+**Test.** `test_integers_of_several_inputs_are_compared_exactly`.
 
 **Cost.** A wide integer in such a sum takes two readings. A model that compares two inputs beyond 2^24, such as times in seconds, is now refused.

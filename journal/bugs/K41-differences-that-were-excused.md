@@ -7,7 +7,7 @@ ONNX Runtime gives 3 by default. So an author could have had one function approv
 epsilon of 0 gave 0 for NaN.
 
 **Fix.** A file is refused if its bias has those two meanings, if an integer after its trees could overflow, or if its epsilon is 0. A request with such a float is refused by a network. `prepare` writes an epsilon of 10^-30, because a norm that is spelled out
-with a lower limit looks to it like one of 0. So a prepared model still gives 0 where its original gave NaN, which is listed as A34.
+with a lower limit looks to it like one of 0. So a prepared model gives 0 where its original gave NaN. That result is now marked as saturated (A34).
 
 An independent review added one more: in a model with trees, `Pow` of 1 and NaN is now 1, so a model whose exponent is not a constant gets another commitment. It also found that the check of an int64 had relatives, which are A35.
 

@@ -166,6 +166,38 @@ class PrepareTest(unittest.TestCase):
         self.assertLess(report.outputs["y"].error, 0.001)
         self.assertIn("NOT ACCURATE", str(report))
 
+    def test_a_small_column_beside_a_large_one_is_accurate(self):
+        text = "(float[N, 4] x) => (float[N, 2] y) { %s }"
+        w, b = np.float32([[5000, 0], [2000, 0], [0, 0.1], [0, 0.05]]), np.float32([20_000, 0.5])
+        constants = {"w": w, "b": b, "u": w[:, :1], "v": w[:, 1:], "ub": b[:1], "vb": b[1:], "sizes": b, "m": normal(4, 2)}
+        for nodes in (
+            "y = Gemm(x, w, b)",
+            "h = Tanh(x) s = Gemm(h, w, b) y = Relu(s)",
+            "cost = Gemm(x, u, ub) risk = Gemm(x, v, vb) y = Concat<axis = 1>(cost, risk)",
+            "cost = Gemm(x, u, ub) s = Gemm(x, v, vb) risk = Sigmoid(s) y = Concat<axis = 1>(cost, risk)",
+            "s = MatMul(x, m) h = Tanh(s) y = Mul(h, sizes)",
+        ):
+            with self.subTest(nodes):
+                model, x = self.model(text % nodes, **constants), {"x": normal(200, 4)}
+                self.accurate(model, {"x": normal(400, 4)})
+                expected = self.run_all(model, x)
+                np.testing.assert_array_less((sliceproof.run(self.out, x)["y"] - expected).std(0), 0.02 * expected.std(0))
+        model = self.model(text % "s = Gemm(x, w, b) y = Abs(s)", **constants)
+        with self.assertWarnsRegex(UserWarning, "in some column"):
+            sliceproof.prepare(model, {"x": normal(400, 4)}, self.out, quiet=True)
+
+    def test_a_few_large_samples_leave_ordinary_scores_accurate(self):
+        text, w = "(float[N, 2] x) => (float[N, 1] y) { %s }", np.float32([[0.8], [2]])
+        x = np.float32([random.lognormal(7, 0.7, 2000), random.integers(18, 90, 2000)]).T
+        x[::100, 0] = random.uniform(5e6, 1e7, 20)
+        model = self.model(text % "y = MatMul(x, w)", w=w)
+        self.accurate(model, {"x": x[:1500]})
+        self.agrees(model, {"x": x[1500:]}, rtol=0.005, atol=5)
+        self.agrees(model, {"x": np.float32([[amount, 40] for amount in np.geomspace(100, 1e7, 200)])}, rtol=0.005, atol=5)
+        # Here a hidden layer has to hold both in one set of codes.
+        with self.assertWarnsRegex(UserWarning, "in its typical rows"):
+            sliceproof.prepare(self.model(text % "s = MatMul(x, w) y = Abs(s)", w=w), {"x": x}, self.out, quiet=True)
+
     def test_the_report_is_of_samples_that_were_not_calibrated_on(self):
         model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.ones((2, 1), np.float32))
         saturated = 0
@@ -317,6 +349,16 @@ class PrepareTest(unittest.TestCase):
         self.accurate(model, {"x": random.uniform(0, 1000, (200, 1))})
         self.agrees(model, {"x": np.arange(0, 1000, 41, np.float32)[:, None]}, atol=0.01)
 
+    def test_a_remainder_of_floats_is_exact_or_refused(self):
+        times = np.concatenate([np.arange(-300, 300), random.integers(-1_000_000, 1_000_000, 600)])[:, None]
+        for k in np.float32([0.1, -2 * math.pi, 7, 365.25]):
+            with self.subTest(k=k):
+                model = self.model("(float[N, 1] x) => (float[N, 1] y) { y = Mod<fmod = 1>(x, k) }", k=k)
+                self.accurate(model, {"x": 100 * k * normal(200, 1)})
+                self.agrees(model, {"x": np.float32(times * np.float64(k))}, atol=abs(k) / 100)
+                with self.assertRaisesRegex(sliceproof.Refused, r'input "x": data\[0\]'):
+                    sliceproof.run(self.out, {"x": np.float32([[1e7 * k]])})
+
     def test_integers_are_divided_exactly(self):
         near = np.arange(-1001, 1002)
         x = np.concatenate([near, near + 16_000_000, near - 16_000_000, near + 9_000_000])[:, None]
@@ -363,9 +405,14 @@ class PrepareTest(unittest.TestCase):
                 with self.subTest(dtype=dtype, nodes=nodes, most=most):
                     self.scores_any_byte(dtype, nodes, most)
 
-    @known_bug  # known bug A2: a function's table takes 16 bits, so the large ones are clamped, and reported as saturated
     def test_any_function_scores_bytes_that_are_hundreds_of_times_the_samples(self):
-        self.scores_any_byte(np.uint8, "a = MatMul(f, v) b = Abs(a) y = MatMul(b, w)", 1)
+        for function in ("b = Abs(a)", "b = LeakyRelu(a)", "b = Gelu(a)", "b = Softplus(a)", "b = Elu(a)", "b = Tanh(a)", "s = Sigmoid(a) b = Mul(a, s)"):
+            with self.subTest(function):
+                self.scores_any_byte(np.uint8, "a = MatMul(f, v) %s y = MatMul(b, w)" % function, 1)
+
+    @known_bug  # known bug A2: a product's operands take 14 bits, so the large ones are clamped, and reported as saturated
+    def test_a_product_of_activations_scores_bytes_that_are_hundreds_of_times_the_samples(self):
+        self.scores_any_byte(np.uint8, "a = MatMul(f, v) c = Relu(a) d = MatMul(c, v) b = Mul(a, d) y = MatMul(b, w)", 1)
 
     def test_a_poisson_model_scores_all_inputs_that_are_in_range(self):
         model, samples = ZOO / "poisson-sklearn.onnx", np.load(ZOO / "poisson-sklearn.npz")
@@ -595,6 +642,27 @@ class PrepareTest(unittest.TestCase):
                 x[:, :1] = np.arctanh((near - np.tanh(x[:, 1:]) @ w[1:]) / 3)
                 self.marked_unless_right(model, {"x": x}, atol=0.01)
                 self.assertLess(self.marked_unless_right(model, {"x": normal(1000, 8)}, atol=0.01), 0.03)
+
+    def test_a_class_is_reported_if_it_nearly_ties(self):
+        text = "(float[N, 4] x) => (%s y) { h = Tanh(x) s = MatMul(h, w) %s }"
+        w = np.eye(4, 3, dtype=np.float32) + normal(4, 3) / 10
+        for output, nodes in [
+            ("int64[N]", "y = ArgMax<axis = 1, keepdims = 0>(s)"),
+            ("float[N, 1]", "i = ArgMin<axis = 1>(s) y = Gather(table, i)"),
+            ("int64[N, 2]", "best, y = TopK(s, k)"),
+        ]:
+            with self.subTest(nodes):
+                model = self.model(text % (output, nodes), w=w, table=normal(3), k=[2])
+                self.accurate(model, {"x": normal(400, 4)})
+                near = 0.3 + normal(1000, 3) * 10.0 ** random.integers(-6, -1, (1000, 1))
+                self.marked_unless_right(model, {"x": np.arctanh(near @ np.linalg.pinv(w)).astype(np.float32)}, atol=0.01)
+                self.assertLess(self.marked_unless_right(model, {"x": normal(1000, 4)}, atol=0.01), 0.02)
+
+    @known_bug  # known bug A49: the card rounds a double to float32 before it computes on it
+    def test_doubles_that_float32_cannot_tell_apart_are_compared_rightly_or_reported(self):
+        model = self.model("(double[N, 1] x) => (float[N, 1] y) { c = Greater(x, k) y = Cast<to = 1>(c) }", k=0.5)
+        self.accurate(model, {"x": random.uniform(0, 1, (200, 1))})
+        self.agrees_or_warns(model, {"x": np.array([[0.5 + 1e-12]])}, atol=0.01)
 
     def test_a_comparison_that_makes_no_jump_is_not_reported(self):
         text = "(float[N, 8] x) => (float[N, 200] y) { s = MatMul(x, w) c = Greater(s, zero) m = Mul(s, k) y = Where(c, s, m) }"

@@ -106,4 +106,4 @@ def prove(
 
 def _warn_if_saturated(saturated: int, rows: int) -> None:
     if saturated:
-        warnings.warn(f"{saturated} of {rows} rows have values outside the model's range, which were clamped", stacklevel=3)
+        warnings.warn(f"{saturated} of {rows} rows have values outside the model's range, which were clamped, or too near a tie", stacklevel=3)

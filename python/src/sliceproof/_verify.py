@@ -66,7 +66,7 @@ def verify(
         a = _verify(receipt, commitment, args)
     saturated = [(value["input"], value["index"]) for value in a.get("saturated", [])]
     if saturated:
-        warnings.warn("the claim has values outside the model's range, which were clamped: see Proved.saturated", stacklevel=2)
+        warnings.warn("the claim has values outside the model's range, which were clamped, or too near a tie: see Proved.saturated", stacklevel=2)
     return Proved(a["tenant"], a["id"], a["input_commitment"], from_tensors(a["outputs"]), a["security_bits"], saturated)
 
 

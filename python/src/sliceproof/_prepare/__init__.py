@@ -36,6 +36,7 @@ from .writer import WATCH, Program, session
 # A precision is taken if it beats the targets by this factor. The first margins are wide, since the samples are few and
 # more bits cost little. The last are narrow, since split products double the weights that a batch pays for.
 _MARGINS = {Precision(8): 10, Precision(12): 10, Precision(16): 1.25, Precision(16, split=True): 1}
+_WITH_TAILS = Precision(16, split=True, tails=True)  # the last resort, where a few samples are far larger than the others
 _MAX_HELD_OUT = 20_000
 _FEW_WEIGHTS = 1 << 20  # so many cost a batch little, even if they are doubled
 _SOME_REACH = 16
@@ -67,13 +68,18 @@ class Preparation:
             self.results, self.guards = _converted(model, {x.value.name: (x.tensor, x.samples.dtype) for x in self.inputs})
             self.batch_axes = ports.batch_axes(self.original, self.inputs, self.results)
         self.numeric = [ports.numeric(result) for result in self.results]
+        self.sizes: dict[int, Array] = {}  # of the columns of some outputs, by which their numeric tensors are divided
+        for i, (value, t) in enumerate(zip(self.outputs, self.results)):
+            shared = t in ancestors(self.numeric[:i] + self.numeric[i + 1 :])
+            if not shared and (sizes := ports.column_sizes(value, t, self.inputs)) is not None:
+                self.sizes[i], self.numeric[i] = sizes, ports.scaled(t, 1 / sizes)
         if any(x.tensor.integer and np.abs(x.samples.astype(np.float64)).max() > 1 << 24 for x in self.inputs):
             if any(t.raw and t.op in ("Floor", "Lookup", "Equal") for t in ancestors(self.numeric)):
                 raise Unsupported(guards.INEXACT)
         if self.guards:
             checks = Program(self.guards, [x.tensor for x in self.inputs]).run({x.tensor: x.samples for x in self.inputs})
             if any((check != 1).any() for check in checks):
-                raise Unsupported(f"{guards.INEXACT}. Or a sample overflows an integer's type, which prepare doesn't wrap around")
+                raise Unsupported(f"{guards.INEXACT}. Or a sample overflows an integer's type, or is over 2^20 times the divisor of a Mod")
         used = ancestors(self.numeric)
         floats = [x.tensor for x in self.inputs if x.samples.dtype.kind == "f"]
         self.guards += [guards.whole(t) for t in floats if t.integer and t in used]
@@ -154,7 +160,10 @@ class Preparation:
     def _written(self, statistics: dict[Tensor, Statistics], precision: Precision) -> tuple[Quantizer, list[onnx.ValueInfoProto]]:
         q = Quantizer(self.numeric, statistics, precision)
         with _deep_recursion(len(statistics)):
-            outputs = [ports.write_output(q, *output) for output in zip(self.outputs, self.results, self.batch_axes)]
+            outputs = [
+                ports.write_output(q, value, self.numeric[i] if i in self.sizes else self.results[i], axis, self.sizes.get(i))
+                for i, (value, axis) in enumerate(zip(self.outputs, self.batch_axes))
+            ]
             for guard in self.guards:
                 q.guard(guard)
         return q, outputs
@@ -265,7 +274,8 @@ def prepare(
         return list(accuracies(expected, p.run(session(p.quantize(statistics, precision)), trial), trial).values())
 
     weights = sum(x.size for t in ancestors(p.numeric) if t.op != "Embed" for x in t.args if not isinstance(x, Tensor))
-    precisions, is_doubtful = [Precision(bits)] if bits else list(_MARGINS), partial(p.is_doubtful, statistics, rows=trial)
+    precisions = [Precision(bits)] if bits else [*_MARGINS] + [_WITH_TAILS] * any(s.tails.any() for s in statistics.values())
+    is_doubtful = partial(p.is_doubtful, statistics, rows=trial)
     precision, plain = _choose(precisions, attempt, is_doubtful, statistics, weights <= _FEW_WEIGHTS)
 
     def save(precision: Precision) -> tuple[list[Array], int]:
@@ -290,6 +300,8 @@ def prepare(
     notes = []
     if precision.split:
         notes.append("Each product is split in two for accuracy, which doubles the weights. bits=16 prevents that.")
+    if precision.tails:
+        notes.append("A few samples are far larger than the others, so their input is read in parts, with weights for each part.")
     if precision.spill:
         notes.append("Rare categories or bytes have products of their own, which adds half as many again.")
     if precision.reach < math.inf:

@@ -10,6 +10,7 @@ from onnx import TensorProto
 from .graph import COMPARISONS, MOVES, Array, Tensor, Value, ancestors
 from .writer import Program
 
+MAX_STANDARDIZED = 1 << 11  # the most columns of an input that each get a size of their own
 _VALUES_AT_ONCE = 1 << 25
 _VALUES_IN_ALL = 1 << 34
 
@@ -30,6 +31,12 @@ class Statistics:
     count: int  # of the values seen
     bounds: tuple[float, float] = (-math.inf, math.inf)
     extremes: tuple[Array, Array] | None = None  # as least and greatest, on the rows of extremes.py
+    bulk: Array | None = None  # of each element of a raw tensor, a round size that ordinary values keep within
+
+    @property
+    def tails(self) -> Array:
+        """Says of each element whether some samples are far beyond the bulk."""
+        return np.asarray(self.bulk is not None and np.maximum(self.greatest, -self.least) > 4 * self.bulk)
 
     def reach(self, least: Array, greatest: Array) -> None:
         before = self.extremes or (self.least, self.greatest)
@@ -77,6 +84,8 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
             if not math.isfinite(squares):
                 values = np.where(np.isfinite(values), values, np.nan).astype(np.float64)
                 squares = float(np.nansum(values**2))
+            if t.raw and not first and t.size <= MAX_STANDARDIZED:
+                s.bulk = _bulk(values)
             s.least, s.greatest = (
                 np.fmin(s.least, np.fmin.reduce(values, axis)),
                 np.fmax(s.greatest, np.fmax.reduce(values, axis)),
@@ -85,11 +94,18 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
     for t in tensors:
         s = found.get(t) or found[t.source]
         never = s.least > s.greatest
-        s = found[t] = Statistics(np.where(never, 0, s.least), np.where(never, 0, s.greatest), s.rms, s.count)
+        s = found[t] = Statistics(np.where(never, 0, s.least), np.where(never, 0, s.greatest), s.rms, s.count, bulk=s.bulk)
         # A reading reports a value that is beyond this guess. Bytes have no reading.
         is_mask = t.op == "Input" and t.raw and t.integer and s.least.min() >= 0 and s.greatest.max() <= 1
         s.bounds = (0, 1) if is_mask else _bounds(t, found)
     return found
+
+
+def _bulk(values: Array) -> Array:
+    """Returns a power of two that is some times the median size of the values that are not 0 or missing."""
+    sizes = np.sort(np.where(np.abs(values) > 0, np.abs(values), np.inf).astype(np.float64), 0)
+    median = np.take_along_axis(sizes, np.isfinite(sizes).sum(0, keepdims=True) // 2, 0)[0]
+    return np.asarray(2 ** np.ceil(np.log2(16 * median)))
 
 
 def _bounds(t: Tensor, found: Mapping[Tensor, Statistics]) -> tuple[float, float]:

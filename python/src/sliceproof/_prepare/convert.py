@@ -120,7 +120,7 @@ class Converter:
         if node.op not in OPERATORS:
             return self._function(node)
         results = OPERATORS[node.op](node)
-        self.guards += guards.exact(node)
+        self.guards += guards.exact(node) + guards.quotient(node)
         if isinstance(results, Tensor) and node.op in ("Add", "Sub", "Mul", "Div"):
             results = patterns.as_normalization(results)
         typed = []

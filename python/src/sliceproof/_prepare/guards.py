@@ -14,6 +14,7 @@ from .graph import elementwise as apply
 from .node import Node
 
 EXACT = 1 << 24  # float32 has every integer below this
+QUOTIENT = 1 << 20  # the card finds a float's remainder exactly if the quotient is below this
 INEXACT = "it hashes, compares or looks up integers beyond 2^24: do that before sending the request"
 
 # These operators tell an integer from its neighbour.
@@ -48,6 +49,22 @@ def fits(n: Node, x: g.Value, dtype: np.dtype[Any]) -> list[Tensor]:
     sides = apply("Less", np.iinfo(dtype).min - 0.5, x), apply("Less", x, np.iinfo(dtype).max + 0.5)
     # The proof compares a wide integer exactly only with constants that are near each other, so each side is a guard.
     return [_unless_zero(g.mul(*sides))] if x.raw else [side for side in sides if isinstance(side, Tensor)]
+
+
+def is_exact_remainder(n: Node) -> bool:
+    """Whether a node is a Mod of floats that the card computes."""
+    if n.op != "Mod" or n.types[0] != np.float32 or not isinstance(n.x, Tensor) or isinstance(n.inputs[1], Tensor):
+        return False
+    return n.x.raw and bool(np.isfinite(n.inputs[1]).all() and n.inputs[1].all())
+
+
+def quotient(n: Node) -> list[Tensor]:
+    """Guards such a Mod, unless float32 has every multiple of its divisor that it needs: that of a power of two."""
+    if not is_exact_remainder(n) or (np.abs(np.frexp(n.inputs[1])[0]) == 0.5).all():
+        return []
+    divisor = np.abs(n.inputs[1]).astype(np.float64)
+    limit = np.where(divisor % 1 == 0, np.maximum(QUOTIENT * divisor, EXACT), QUOTIENT * divisor).clip(0, 3e38)
+    return [_unless_zero(g.sub(1, apply("Less", limit - divisor, apply("Abs", n.x))))]
 
 
 def exact(n: Node) -> list[Tensor]:

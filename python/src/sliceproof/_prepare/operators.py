@@ -9,7 +9,7 @@ import numpy as np
 from onnx import helper
 
 from . import graph as g
-from . import patterns
+from . import guards, patterns
 from .graph import Array, Shape, Tensor, Unsupported, Value
 from .graph import elementwise as apply
 from .node import Node, Operator
@@ -212,10 +212,24 @@ def _whole_times(a: Value, b: Value) -> Value:
 
 def _modulo(n: Node) -> Value:
     a, b = n.inputs
+    if guards.is_exact_remainder(n):
+        return _remainder(a, np.abs(b))
     if n.types[0].kind == "f":
         return g.sub(a, g.mul(_truncate(apply("Div", a, b)), b))
     rest = g.sub(a, g.mul(g.mul(_whole_times(a, b), _sign(a)), _magnitude(b)))
     return rest if n.get("fmod") else g.add(rest, g.mul(apply("Less", g.mul(rest, _sign(b)), 0), b))
+
+
+def _remainder(a: Value, b: Array) -> Value:
+    """Computes fmod exactly in float32, for quotients below guards.QUOTIENT.
+
+    The quotient times b would be rounded, so b is taken off four bits at a time. The quotient may be one too great."""
+    rest, left = _magnitude(a), b.astype(np.float64)
+    times, unit = apply("Floor", apply("Div", rest, b)), np.ldexp(1.0, np.frexp(left)[1])
+    while left.any():
+        unit = unit / 16
+        rest, left = g.sub(rest, g.mul(times, left - left % unit)), left % unit
+    return g.mul(g.add(rest, g.mul(apply("Less", rest, 0), b)), _sign(a))
 
 
 def _at_most(a: Value, b: Value, dtype: np.dtype[Any]) -> Value:

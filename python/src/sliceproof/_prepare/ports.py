@@ -11,8 +11,10 @@ from onnx import TensorProto, helper
 
 from . import graph as g
 from .graph import Array, Shape, Tensor
+from .linear import is_linear
 from .quantize import Quantizer
-from .writer import ML, integers
+from .report import MAX_COLUMNS
+from .writer import ML, Program, integers
 
 
 def _declared(value: onnx.ValueInfoProto) -> list[int | None] | None:
@@ -94,10 +96,47 @@ def _is_label(t: Tensor) -> bool:
     )
 
 
+def column_sizes(value: onnx.ValueInfoProto, t: Tensor, inputs: Sequence[Input]) -> Array | None:
+    """Returns a round size for each column of an output, if they differ too much to share a scale, and need not."""
+    if value.type.tensor_type.elem_type not in (TensorProto.FLOAT, TensorProto.DOUBLE) or t.size == 1 or not _is_scalable(t):
+        return None
+    rows = max(8, min(2000, 2**25 // sum(x.size for x in g.ancestors([t]))))
+    (y,) = Program([t], [x.tensor for x in inputs]).run({x.tensor: x.samples[:rows] for x in inputs})
+    largest = np.abs(np.where(np.isfinite(y), y, 0)).max(0).astype(np.float64)
+    if largest.max() <= 16 * largest[largest > 0].min(initial=np.inf):
+        return None
+    return np.asarray(2 ** np.ceil(np.log2(np.where(largest > 0, largest, largest.max()).clip(2.0**-60, 2.0**60))))
+
+
+def _is_scalable(t: Tensor) -> bool:
+    """Whether a gain for each column of t reaches some weights before t's columns have shared a scale."""
+    if t.size > MAX_COLUMNS or t.size not in t.shape:
+        return False
+    if t.op == "Reshape" or t.op == "Max" and len(t.tensors) == 1 and not np.asarray(t.args[1]).any():
+        return _is_scalable(t.source)
+    return not t.integer and (t.op == "Concat" or is_linear(t))
+
+
+def scaled(t: Tensor, gains: Array) -> Tensor:
+    """Multiplies t by positive gains of its own shape, as early as it can."""
+    if not _is_scalable(t) or is_linear(t):
+        y = g.mul(t, gains)
+    elif t.op == "Max":
+        y = g.elementwise("Max", scaled(t.source, gains), 0)
+    elif t.op == "Concat":
+        axis = t.attributes["axis"]
+        shares = np.split(gains, np.cumsum([part.shape[axis] for part in t.args]), axis)
+        y = g.concat([scaled(x, gain) if isinstance(x, Tensor) else x * gain for x, gain in zip(t.args, shares)], axis)
+    else:
+        y = g.reshape(scaled(t.source, gains.reshape(t.source.shape)), t.shape)
+    assert isinstance(y, Tensor)
+    return y
+
+
 def write_output(
-    q: Quantizer, value: onnx.ValueInfoProto, result: Tensor, batch_axis: int | None
+    q: Quantizer, value: onnx.ValueInfoProto, result: Tensor, batch_axis: int | None, sizes: Array | None
 ) -> onnx.ValueInfoProto:
-    """Writes the nodes of an output, and returns its declaration."""
+    """Writes the nodes of an output, and returns its declaration. The card multiplies the result by any sizes."""
     w, core, kind = q.writer, _unshaped(result), value.type.tensor_type.elem_type
     if core.op == "ZipMap":
         name = w.node(
@@ -124,6 +163,8 @@ def write_output(
             name = q.codes(result, 1 << 16).name if result.integer else _ending(q, result)
         else:
             name = _ending(q, result)
+        if sizes is not None:
+            name = w.node("Mul", name, sizes.astype(np.float32))
         if batch_axis:
             name = w.node(
                 "Transpose",

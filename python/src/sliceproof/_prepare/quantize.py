@@ -22,7 +22,7 @@ from onnx import TensorProto
 
 from . import graph as g
 from . import guards
-from .calibrate import Statistics
+from .calibrate import MAX_STANDARDIZED, Statistics
 from .graph import Array, Tensor
 from .linear import Linear, Term, collect, is_linear
 from .writer import Writer
@@ -33,6 +33,7 @@ FINE = 1 << 14  # levels for a value that no product limits
 HIDING = 20  # a masked score is this far below every other, which leaves it under 2^-28 of the probability
 UNROUNDED = 1 << 10  # the most values of an output that get four codes each
 DIGIT = 1 << 12  # the base in which a wide integer is read
+BAND = 32  # the ratio of the limits between which a part of an input's tail lies
 FLOAT_DIGITS = 5  # of a float that is compared with another
 REMAINDER = 64  # the second part of a split product has room for so many times its expected size
 
@@ -43,6 +44,7 @@ class Precision:
     split: bool = False  # whether each product with weights is split in two
     reach: float = math.inf  # how many times larger the extremes may make a range
     spill: bool = False  # whether what they add to an operand has codes of its own
+    tails: bool = False  # whether what a few large samples add to an input has
 
 
 @dataclass(frozen=True)
@@ -73,13 +75,14 @@ class Quantizer:
     def __init__(self, results: Sequence[Tensor], statistics: dict[Tensor, Statistics], precision: Precision) -> None:
         self.writer, self.statistics = Writer(), {t: s.widened(precision.reach) for t, s in statistics.items()}
         self.most, self.split = 1 << precision.bits, precision.split
-        self.spill = precision.spill
+        self.spill, self.tails = precision.spill, precision.tails
         self.readers = Counter([*results, *(x for t in g.ancestors(results) for x in t.tensors)])
         self.doubts: dict[Tensor, Codes] = {}  # the functions that can magnify an error, and their operands: see doubts.py
         self._floats: dict[Tensor, str] = {}
         self._raw: dict[Tensor, str] = {}
         self._codes: dict[Tensor, list[Codes]] = {}
         self._parts: dict[Tensor, tuple[Tensor, Tensor]] = {}
+        self._tails: dict[Tensor, list[Tensor]] = {}
         self._standardized: dict[tuple[Tensor, bool], tuple[Tensor, Array, Array]] = {}
 
     # Codes.
@@ -247,6 +250,8 @@ class Quantizer:
         return self._product(t) if t.base is t else self.function(t, self._compared(t) or self._operand(t))
 
     def _operand(self, t: Tensor) -> str:
+        if self._takes_whole_sum(t):
+            return self.floats(t.base)
         codes = self._fine(t.base)
         if g.jumps(t) and (not t.base.integer or codes.name in self.writer.inexact):
             self.doubts[t] = codes
@@ -434,7 +439,7 @@ class Quantizer:
         terms, excesses, bias, integer = [], [], linear.bias, t.integer
         # The latest operand goes first, so that a layer quantizes its input before the connection that skips it does.
         ordered = sorted(linear.terms, key=lambda term: (term.product is None, -term.operand.number))
-        for term in [digit for term in ordered for digit in self._in_digits(term)] if integer else ordered:
+        for term in [part for term in ordered for part in (self._in_digits if integer else self._with_tail)(term)]:
             if term.operand.raw and term.operand.op != "Expand" and not integer:
                 term, shift = self._standardize(term)
                 bias = bias + shift
@@ -499,12 +504,21 @@ class Quantizer:
         self.writer.ends[rounded.name] = [rounded.lo, rounded.hi]
         return self.times(rounded, np.array(step), unit)
 
+    def _takes_whole_sum(self, t: Tensor) -> bool:
+        """Whether a function is of a sum that is not rounded first, since one set of codes could not hold that.
+
+        The importer then lists the function by its steps, for which it must be defined everywhere and not swing."""
+        if not self.spill or t.base is t or t.base.raw or t.base.integer or not is_linear(t.base) or not self._is_stretched(t.base):
+            return False
+        return not g.may_be_nan(t) and not any(x.op in g.JUMPS | {"Sin", "Cos", "Tan"} for x in g.ancestors([t], [t.base]))
+
     def _spills(self, t: Tensor) -> bool:
-        """Only a sum can, with any Relu or Clip after it. Any other function has rounded its operand already."""
+        """Only a sum can, or a function of a whole sum. Any other function has rounded its operand already."""
         inner = t
         while inner.op in ("Reshape", "Transpose") or inner.op in ("Max", "Min") and len(inner.tensors) == 1:
             inner = inner.source
-        return self.spill and is_linear(inner) and not t.raw and not t.integer and self._is_stretched(t)
+        whole = is_linear(inner) or self._takes_whole_sum(inner)
+        return self.spill and whole and not t.raw and not t.integer and self._is_stretched(t)
 
     def _spilled(self, t: Tensor) -> tuple[Tensor, Tensor]:
         """Returns t clipped to the samples' range, and the rest of it."""
@@ -545,6 +559,25 @@ class Quantizer:
             levels = (levels**2 * 4 * budget / len(columns)) ** (1 / 3)
         return min(self._enough(term.operand, FINE), levels)
 
+    def _with_tail(self, term: Term) -> list[Term]:
+        """Has the card read an input's bulk and its tail apart, so that a few large values don't set the step of all."""
+        x, s = term.operand, self.statistics[term.operand]
+        if not self.tails or not s.tails.any():
+            return [term]
+        if x not in self._tails:
+            # Each part is what x gains between two limits. They are near enough for a step to be small beside the lower.
+            size, largest = np.maximum(s.greatest, -s.least), np.finfo(np.float32).max
+            limits = [np.where(size > 4 * limit, limit, largest) for limit in (np.asarray(s.bulk) * BAND**k for k in range(3))]
+            limits = [limit for limit in limits if (limit < largest).any()]
+            within = [g.elementwise("Min", g.elementwise("Max", x, -limit), limit) for limit in limits]
+            ends = [np.stack([s.least, s.greatest]).clip(-limit, limit) for limit in [*limits, largest]]
+            self._tails[x] = []
+            for part, (lo, hi) in zip([within[0], *map(g.sub, [*within[1:], x], within)], np.diff(ends, axis=0, prepend=0)):
+                assert isinstance(part, Tensor)
+                self.statistics[part] = Statistics(lo, hi, float(np.maximum(hi, -lo).max()) / 4, s.count)
+                self._tails[x].append(part)
+        return [replace(term, operand=part) for part in self._tails[x]]
+
     def _standardize(self, term: Term) -> tuple[Term, Array]:
         """Brings an input's columns to one size, since they will share a scale. Also returns the bias that this takes."""
         x, by_column = term.operand, term.product is not None
@@ -565,7 +598,7 @@ class Quantizer:
         # These go into the public card, so they are round numbers that say little about the samples.
         gain = 2 ** np.ceil(np.log2(np.where(lo < hi, hi - lo, np.maximum(np.abs(hi), 1)).astype(np.float64)))
         center = np.where((lo > 0) | (hi < 0), np.rint(2 * (lo + hi) / gain) * gain / 4, 0)
-        if lo.size > 2048 or gain.max() <= 2 * gain.min() and not center.any():
+        if lo.size > MAX_STANDARDIZED or gain.max() <= 2 * gain.min() and not center.any():
             return x, np.ones(()), np.zeros(())
         standard = g.mul(g.add(x, -center), 1 / gain)
         assert isinstance(standard, Tensor)

@@ -8,6 +8,8 @@ import numpy as np
 from .graph import Array
 
 MAX_ERROR = 0.05
+MAX_WORST_ERROR = 0.2
+MAX_COLUMNS = 1 << 10  # of an output whose columns are each measured alone
 MAX_AUC_LOSS = 0.002
 MIN_AGREEMENT = 0.95
 # A file that was quantized already rounds its activations, and prepare leaves that out. It can be a sixth of the spread.
@@ -26,12 +28,17 @@ class Accuracy:
     """The share of the classes or tokens that are the float model's."""
     float_auc: float | None = None
     auc: float | None = None
+    worst: float | None = None
+    """The error over the spread in the worst column, of all its rows or of a typical one. Large values can't hide in this
+    what happens to small ones."""
 
     def misses(self, strictness: float = 1, of_spread: float = MAX_ERROR) -> list[str]:
         misses = []
         for error, what, most in ((self.error, "size", MAX_ERROR), (self.error_over_spread, "spread", of_spread)):
             if error is not None and not error <= most / strictness:
                 misses.append(f"its error is {error:.1%} of its {what}, which is over {most:.0%}")
+        if self.worst is not None and not self.worst <= MAX_WORST_ERROR * of_spread / MAX_ERROR / strictness:
+            misses.append(f"in some column, or in its typical rows, the error is {self.worst:.1%} of the spread")
         if self.agreement is not None and 1 - self.agreement > (1 - MIN_AGREEMENT) / strictness:
             misses.append(f"only {self.agreement:.1%} of its values are the float model's")
         if (
@@ -46,6 +53,8 @@ class Accuracy:
         """Allows for chance, and for errors that are too small to matter."""
         if self.error_over_spread is None or other.error_over_spread is None:
             return (self.agreement or 0) >= (other.agreement or 0) - 0.002
+        if (self.worst or 0) > max(2 * (other.worst or 0), MAX_WORST_ERROR / 10):
+            return False
         return self.error_over_spread <= max(1.25 * other.error_over_spread, 1e-4) and not self.misses()[len(other.misses()) :]
 
     def __str__(self) -> str:
@@ -96,7 +105,19 @@ def compare(expected: Array, proved: Array, labels: Array | None = None) -> Accu
         float(np.sqrt(np.mean(x**2))) for x in (proved - expected, expected, expected - expected.mean(0))
     )
     aucs = [None, None] if labels is None else [_auc(scores, labels) for scores in (expected, proved)]
-    return Accuracy(error / (size or 1), error / (spread or size or 1), None, *aucs)
+    return Accuracy(error / (size or 1), error / (spread or size or 1), None, aucs[0], aucs[1], _worst(expected, proved))
+
+
+def _worst(expected: Array, proved: Array) -> float:
+    def ratio(errors: Array, spreads: Array, sizes: Array) -> float:
+        # What varies by no more than float32's noise is a constant, and is held to its size.
+        scales = np.where(spreads > 1e-6 * sizes, spreads, sizes)
+        return float((errors[scales > 0] / scales[scales > 0]).max(initial=0))
+
+    parts = [(proved - expected) ** 2, (expected - np.median(expected, 0)) ** 2, expected**2]
+    if expected.shape[1] > MAX_COLUMNS:
+        parts = [x.mean(1, keepdims=True) for x in parts]
+    return max(ratio(*(np.sqrt(average(x, 0)) for x in parts)) for average in (np.mean, np.median))
 
 
 def _auc(scores: Array, labels: Array) -> float | None:
