@@ -7,7 +7,7 @@
 **Fix.** The report has a new figure, `worst`, which holds each column to its own spread. It is a miss above 20%, and counts in the choice of bits.
 Where an output's columns differ over sixteenfold in size, each is divided by a power of two, which goes into the weights, and the card multiplies it back.
 
-**What is left.** That works for a sum, its `Relu`, and a `Concat`, of up to 1,024 values that no other output reads. For others the report gives a miss. An output of over 1,024 values is still measured as one column.
+**What is left.** That works for a sum, its `Relu`, and a `Concat`, of up to 256 values that no other output reads. For others the report gives a miss. An output of over 256 values is still measured as one column.
 
 **Test.** `test_a_small_column_beside_a_large_one_is_accurate`.
 

@@ -566,7 +566,7 @@ class Quantizer:
             return [term]
         if x not in self._tails:
             # Each part is what x gains between two limits. They are near enough for a step to be small beside the lower.
-            size, largest = np.maximum(s.greatest, -s.least), np.finfo(np.float32).max
+            size, largest = np.maximum(s.greatest, -s.least), np.array(np.finfo(np.float32).max, np.float64)
             limits = [np.where(size > 4 * limit, limit, largest) for limit in (np.asarray(s.bulk) * BAND**k for k in range(3))]
             limits = [limit for limit in limits if (limit < largest).any()]
             within = [g.elementwise("Min", g.elementwise("Max", x, -limit), limit) for limit in limits]

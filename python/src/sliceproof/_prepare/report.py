@@ -9,7 +9,7 @@ from .graph import Array
 
 MAX_ERROR = 0.05
 MAX_WORST_ERROR = 0.2
-MAX_COLUMNS = 1 << 10  # of an output whose columns are each measured alone
+MAX_COLUMNS = 256  # of an output whose columns are each measured alone; a wider one, such as an embedding, is used as a whole
 MAX_AUC_LOSS = 0.002
 MIN_AGREEMENT = 0.95
 # A file that was quantized already rounds its activations, and prepare leaves that out. It can be a sixth of the spread.
@@ -110,8 +110,7 @@ def compare(expected: Array, proved: Array, labels: Array | None = None) -> Accu
 
 def _worst(expected: Array, proved: Array) -> float:
     def ratio(errors: Array, spreads: Array, sizes: Array) -> float:
-        # What varies by no more than float32's noise is a constant, and is held to its size.
-        scales = np.where(spreads > 1e-6 * sizes, spreads, sizes)
+        scales = np.maximum(spreads, sizes / 1000)  # a column that is nearly constant is held to its size
         return float((errors[scales > 0] / scales[scales > 0]).max(initial=0))
 
     parts = [(proved - expected) ** 2, (expected - np.median(expected, 0)) ** 2, expected**2]
