@@ -32,6 +32,7 @@ type Store struct {
 	bucket  *bucket.Bucket
 	seen    witness
 	queue   queue
+	reach   reach
 	leaf    func(context.Context, *store.Segment) (store.Digest, error)
 	waited  *lru.Cache[int64, struct{}] // the times of loading of the settings under which a commit was seen to wait
 

@@ -39,11 +39,3 @@ func (t *txn) mergeTokens(saved []store.Tokens, changes store.Tokens) (_ *store.
 	}
 	return &all, changed
 }
-
-func (s *Store) Elect(ctx context.Context, request store.ElectRequest) (leader store.LeaderRecord, _ error) {
-	err := s.transact(ctx, func(t *txn) {
-		t.Leader, _ = request.Wins(t.Leader)
-		leader = t.Leader
-	})
-	return leader, err
-}

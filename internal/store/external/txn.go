@@ -29,7 +29,9 @@ type state struct {
 	Switched bool        // whether an admin has made a switch here
 	Changes  int64       // how many transactions have made one; see changes.go
 	Open     int
-	Leader   store.LeaderRecord
+
+	Leader       store.LeaderRecord
+	LeaderCutOff bool // whether it has said that it can't reach the bucket
 }
 
 // A txn is a transaction that holds the state's row, so no other is running.

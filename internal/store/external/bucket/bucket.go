@@ -17,6 +17,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -35,6 +36,8 @@ type Bucket struct {
 	Close func()
 	// Observe is told of each call. An object that is missing, or exists already, is no failure.
 	Observe func(failure error)
+
+	writeFailed atomic.Bool
 }
 
 // Open takes a URL such as s3://BUCKET/FOLDER?endpoint=https://HOST&region=REGION, of which only the
@@ -66,7 +69,9 @@ func Open(rawURL, folder string) (*Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the bucket's endpoint: %w", err)
 	}
-	return &Bucket{client, u.Host, path.Join(strings.Trim(u.Path, "/"), folder), transport.CloseIdleConnections, func(error) {}}, nil
+	return &Bucket{
+		client: client, name: u.Host, prefix: path.Join(strings.Trim(u.Path, "/"), folder), Close: transport.CloseIdleConnections, Observe: func(error) {},
+	}, nil
 }
 
 // Check returns an error unless the bucket exists, and the keys are good for it.
@@ -143,8 +148,13 @@ func (b *Bucket) put(ctx context.Context, name string, data []byte, options mini
 	sum := sha256.Sum256(data)
 	object := append(data[:len(data):len(data)], sum[:]...)
 	_, err := b.client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(object), int64(len(object)), options)
-	return b.explain(err)
+	err = b.explain(err)
+	b.writeFailed.Store(err != nil && !errors.Is(err, ErrExists))
+	return err
 }
+
+// LastWriteFailed reports whether the latest Put or Create to end did, or was given up.
+func (b *Bucket) LastWriteFailed() bool { return b.writeFailed.Load() }
 
 func (b *Bucket) key(name string) string { return b.prefix + "/" + name }
 

@@ -1,0 +1,81 @@
+//go:build linux
+
+package external_test
+
+import (
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external"
+)
+
+// A candidate is a gateway whose way to the bucket can be cut. It then has the calls of some method refused, or else lost.
+type candidate struct {
+	*external.Store
+	cut    atomic.Bool
+	failed atomic.Int32
+}
+
+func newCandidate(t *testing.T, config *cluster.Config, refused string) *candidate {
+	c := new(candidate)
+	c.Store = open(t, proxied(t, config, func(w http.ResponseWriter, r *http.Request) bool {
+		if !c.cut.Load() || refused != "" && r.Method != refused {
+			return false
+		}
+		c.failed.Add(1)
+		if io.Copy(io.Discard, r.Body); refused == "" {
+			<-r.Context().Done()
+		}
+		w.WriteHeader(http.StatusForbidden)
+		return true
+	}))
+	must(c.Head(t.Context()))
+	return c
+}
+
+// elect makes one call, with a heartbeat that was never the leader's, and returns who leads.
+func (c *candidate) elect(t *testing.T, name string) string {
+	return must(c.Elect(t.Context(), store.ElectRequest{Holder: name, Token: name})).Term.Holder
+}
+
+func TestARivalTakesOverFromASchedulerThatHasLostTheBucket(t *testing.T) {
+	t.Parallel()
+	for name, refused := range map[string]string{"its calls are lost": "", "it may not read": "GET", "it may not write": "PUT"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := found(t, shared.Primary)
+			first, rival := newCandidate(t, config, refused), newCandidate(t, config, "")
+			first.elect(t, "first")
+			first.cut.Store(true)
+			if refused == "PUT" {
+				go first.PutFile(t.Context(), store.Digest{}, "name", nil)
+			}
+			for began := time.Now(); rival.elect(t, "rival") != "rival"; time.Sleep(100 * time.Millisecond) {
+				if first.elect(t, "first"); time.Since(began) > hang {
+					t.Fatal("the scheduler has stayed")
+				}
+			}
+			if first.elect(t, "first") != "rival" {
+				t.Error("the first took the lead back")
+			}
+		})
+	}
+}
+
+func TestTheSchedulerStaysWhileNobodyHasTheBucket(t *testing.T) {
+	t.Parallel()
+	config := found(t, shared.Primary)
+	first, rival := newCandidate(t, config, "GET"), newCandidate(t, config, "GET")
+	first.cut.Store(true)
+	rival.cut.Store(true)
+	for began := time.Now(); min(first.failed.Load(), rival.failed.Load()) < 8; time.Sleep(100 * time.Millisecond) {
+		if first.elect(t, "first") != "first" || rival.elect(t, "rival") != "first" || time.Since(began) > hang {
+			t.Fatal("the scheduler has changed, or the bucket is not tried")
+		}
+	}
+}
