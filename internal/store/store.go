@@ -113,6 +113,7 @@ type Models interface {
 	Publish(ctx context.Context, name string, model Digest) error
 	// Activate makes a published model the name's active version, or returns ErrNotFound. Of all the calls
 	// with the same arguments only the first has an effect, so one that was held up can't undo a later switch.
+	// If the first was refused, so are all.
 	Activate(ctx context.Context, name string, model Digest, nonce string) error
 	// Catalog returns the published and the active models. A gateway may keep it for the requests that it
 	// accepts, since Accept checks the version, but should read it afresh before it refuses one.

@@ -58,15 +58,21 @@ func (t *txn) publish(name string, model store.Digest) {
 }
 
 func (s *Store) Activate(ctx context.Context, name string, model store.Digest, nonce string) error {
-	var published bool
+	// A refusal is kept among the switches too, since another attempt may come after the publication.
+	id := store.SwitchID(name, model, nonce)
+	refusal := append(id[:], "refused"...)
+	var allowed bool
 	err := s.change(ctx, func(t *txn) {
-		if published {
+		if allowed {
 			t.activate(name, model, nonce)
 			t.Switched = true
 			t.Changes++
+		} else {
+			t.queue(`INSERT INTO switches VALUES ($1) ON CONFLICT DO NOTHING`, refusal)
 		}
-	}, readValue(&published, `SELECT EXISTS (SELECT FROM published WHERE name = $1 AND model = $2)`, []byte(name), model[:]))
-	if err == nil && !published {
+	}, readValue(&allowed, `SELECT EXISTS (SELECT FROM published WHERE name = $1 AND model = $2)
+		AND NOT EXISTS (SELECT FROM switches WHERE id = $3)`, []byte(name), model[:], refusal))
+	if err == nil && !allowed {
 		err = store.ErrNotFound
 	}
 	return err

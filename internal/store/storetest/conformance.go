@@ -21,6 +21,7 @@ func Conformance(t *testing.T, start func(*testing.T) Connect) {
 		"the life of a request":                 lifeOfARequest,
 		"races have one winner":                 racesHaveOneWinner,
 		"several are accepted all or none":      severalAreAcceptedAllOrNone,
+		"a refused switch stays refused":        aRefusedSwitchStaysRefused,
 		"no race divides a set":                 noRaceDividesASet,
 		"the largest sets fit in a commit":      theLargestSetsFit,
 		"an old ID stays decided":               anOldIDStaysDecided,

@@ -48,6 +48,20 @@ func aLateSwitchUndoesNothing(ctx context.Context, t *testing.T, connect Connect
 	}
 }
 
+// An attempt may be held up until after another has been refused, and the version has been published.
+func aRefusedSwitchStaysRefused(ctx context.Context, t *testing.T, connect Connect) {
+	c, later := connect(), store.Digest{2}
+	if err := c.Activate(ctx, "fraud", later, "held up"); !errors.Is(err, store.ErrNotFound) {
+		t.Fatalf("activating what was not published: %v", err)
+	}
+	check(c.Publish(ctx, "fraud", later))
+	v1 := Activate(ctx, c, "v1")
+	if err := connect().Activate(ctx, "fraud", later, "held up"); !errors.Is(err, store.ErrNotFound) || must(c.Catalog(ctx)).Active["fraud"] != v1 {
+		t.Fatalf("the refused switch was made, or its answer has changed: %v", err)
+	}
+	check(c.Activate(ctx, "fraud", later, "another"))
+}
+
 func filesAndCachedValues(ctx context.Context, t *testing.T, connect Connect) {
 	c := connect()
 	for name, kind := range map[string]struct {

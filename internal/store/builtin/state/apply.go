@@ -153,8 +153,14 @@ func (t *txn) publish(u *builtin.CatalogUpdate) {
 }
 
 // activate is refused if the model has not been published under the name.
+const switchRefused = "refused"
+
 func (t *txn) activate(u *builtin.CatalogUpdate) Result {
+	if verdict, _ := t.get(switchTable.key(u.Switch)); string(verdict) == switchRefused {
+		return refused
+	}
 	if _, published := t.get(publishedTable.ofModel(u.Model, u.Name)); !published {
+		t.set(switchTable.key(u.Switch), []byte(switchRefused)) // another attempt may come after the publication
 		return refused
 	}
 	if t.promise(switchTable.key(u.Switch), nil) {

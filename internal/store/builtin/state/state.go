@@ -84,7 +84,7 @@ const (
 	recordTable    table = 'o' // by its sequence number, an open store.Request, encoded
 	publishedTable table = 'p' // by a model and a name, a publication
 	recentTable    table = 'r' // by the number of a segment after the horizon, the keys that it decides
-	switchTable    table = 's' // by the nonce of each switch that has been made, nothing
+	switchTable    table = 's' // by a switch's nonce, nothing if it was made, or else switchRefused
 	limitsTable    table = 't' // by a tenant and a serial number, its store.Limits
 	revokedTable   table = 'v' // by a token's hash, nothing
 )
