@@ -46,6 +46,7 @@ func withExternal(config *cluster.Config, use func(*external.Store) error) error
 	}
 	defer s.Close()
 	s.KeepLeaves(translog.Leaves(cardsOf(s)))
+	s.KeepSubtrees(translog.Subtrees)
 	if err = use(s); errors.Is(err, store.ErrUnavailable) {
 		return unreachableError(err)
 	}

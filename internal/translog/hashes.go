@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -108,7 +109,7 @@ func (l *Log) cachedHash(ctx context.Context, s subtree) (tlog.Hash, error) {
 	if err != nil {
 		return tlog.Hash{}, err
 	}
-	name := fmt.Sprintf("log-%d-%x", s.level, last)
+	name := cachedName(s.level, last)
 	cached, err := l.stores.Cached(ctx, store.Digest{}, name)
 	if err == nil && len(cached) == tlog.HashSize {
 		return tlog.Hash(cached), nil
@@ -121,4 +122,30 @@ func (l *Log) cachedHash(ctx context.Context, s subtree) (tlog.Hash, error) {
 		l.stores.PutCached(ctx, store.Digest{}, name, h[:]) // if that fails, the next gateway to need it tries again
 	}
 	return h, err
+}
+
+func cachedName(level int, last store.Digest) string { return fmt.Sprintf("log-%d-%x", level, last) }
+
+// Subtrees fills the cache of a store that is being rebuilt, so that its first checkpoint need not wait for the whole log to be
+// hashed. The function that it returns takes the segments of one history in order, and gives the values that each
+// completes, by name. It leaves out a subtree of which it was not given every leaf.
+func Subtrees() func(head store.Head, leaf store.Digest) map[string][]byte {
+	left := map[subtree]tlog.Hash{} // the halves that wait for their right ones
+	return func(head store.Head, leaf store.Digest) map[string][]byte {
+		values := map[string][]byte{}
+		s, h := subtree{0, int64(head.Number - 1)}, tlog.Hash(leaf)
+		for s.index%2 == 1 {
+			sibling := subtree{s.level, s.index - 1}
+			first, ok := left[sibling]
+			if !ok {
+				return values
+			}
+			delete(left, sibling)
+			if s, h = (subtree{s.level + 1, s.index / 2}), tlog.NodeHash(first, h); s.level >= cachedLevel {
+				values[cachedName(s.level, head.Hash)] = slices.Clone(h[:])
+			}
+		}
+		left[s] = h
+		return values
+	}
 }

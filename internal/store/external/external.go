@@ -25,16 +25,17 @@ import (
 
 // A Store is one process's client of the database and the bucket.
 type Store struct {
-	cluster string
-	trial   bool
-	pool    *pgxpool.Pool
-	turn    *atomic.Uint32 // of the URL's hosts, the one to try first
-	bucket  *bucket.Bucket
-	seen    witness
-	queue   queue
-	reach   reach
-	leaf    func(context.Context, *store.Segment) (store.Digest, error)
-	waited  *lru.Cache[int64, struct{}] // the times of loading of the settings under which a commit was seen to wait
+	cluster  string
+	trial    bool
+	pool     *pgxpool.Pool
+	turn     *atomic.Uint32 // of the URL's hosts, the one to try first
+	bucket   *bucket.Bucket
+	seen     witness
+	queue    queue
+	reach    reach
+	leaf     func(context.Context, *store.Segment) (store.Digest, error)
+	subtrees func() func(store.Head, store.Digest) map[string][]byte // may be nil
+	waited   *lru.Cache[int64, struct{}]                             // the times of loading of the settings under which a commit was seen to wait
 
 	accepts *coalesce.Coalescer[[]submission, []store.Status]
 	reads   *coalesce.Coalescer[store.Key, store.Status]

@@ -70,6 +70,7 @@ func open(t testing.TB, config *cluster.Config) *external.Store {
 	s := must(external.Open(config))
 	t.Cleanup(s.Close)
 	s.KeepLeaves(translog.Leaves(nil)) // the tests' payloads are no batches, and need no card
+	s.KeepSubtrees(translog.Subtrees)
 	return s
 }
 

@@ -32,7 +32,7 @@ func (s *Store) GoOn(ctx context.Context) (done Resumption, _ error) {
 	if _, err := s.Migrate(ctx); err != nil {
 		return done, err
 	}
-	r := &repair{Store: s, unfinished: "a go-on has not finished"}
+	r := s.newRepair("a go-on has not finished")
 	err := r.step(ctx, func(t *txn) error {
 		if t.Old == loading {
 			return errors.New(loading)

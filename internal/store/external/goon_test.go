@@ -176,6 +176,41 @@ func TestTheLogGoesOnPastALostSegment(t *testing.T) {
 	}
 }
 
+// fullCache is a store in whose cache nothing should be missing.
+type fullCache struct {
+	store.Store
+	t *testing.T
+}
+
+func (s fullCache) PutCached(_ context.Context, _ store.Digest, name string, _ []byte) error {
+	s.t.Errorf("the gateway had to compute %s", name)
+	return nil
+}
+
+func TestGoOnLeavesNoSubtreeForAGatewayToHash(t *testing.T) {
+	t.Parallel()
+	key, _, err := note.GenerateKey(rand.Reader, "log")
+	check(err)
+	signers := func() []note.Signer { return []note.Signer{must(note.NewSigner(key))} }
+	config, v := withLog(t)
+	s := open(t, config)
+	for id := 5; id <= 65; id++ {
+		decide(t, s, v, id)
+	}
+	execute(t, config, `DROP SCHEMA sliceproof CASCADE`)
+	check(goOn(t, config))
+	s = open(t, config)
+	hashes := func(stores translog.Stores) []byte {
+		log := translog.New(stores, nil, signers)
+		return append(must(log.Checkpoint(t.Context(), 65)), must(log.Consistency(t.Context(), 32, 65))...)
+	}
+	got := hashes(fullCache{s, t})
+	execute(t, config, `DELETE FROM sliceproof.cached_values`)
+	if !bytes.Equal(got, hashes(s)) {
+		t.Error("the hashes that go-on cached are not the log's")
+	}
+}
+
 // The database is whole, and the bucket's replica lacks a marker in the midst of the log.
 func TestAMissingMarkerHidesNoResult(t *testing.T) {
 	t.Parallel()

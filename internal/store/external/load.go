@@ -32,7 +32,7 @@ func (s *Store) Load(ctx context.Context, c *store.Contents, progress func(done,
 	if err != nil {
 		return err
 	}
-	r := &repair{Store: s, unfinished: loading}
+	r := s.newRepair(loading)
 	err = r.step(ctx, func(t *txn) error {
 		switch logFits, err := includes(ctx, c, t.Head); {
 		case err != nil:

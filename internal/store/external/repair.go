@@ -16,8 +16,17 @@ import (
 // serves nobody. Each step makes one attempt, and a repair that failed may be run again.
 type repair struct {
 	*Store
-	unfinished string // what the state says meanwhile
-	now        state  // after the last step
+	unfinished string                                                     // what the state says meanwhile
+	now        state                                                      // after the last step
+	completes  func(head store.Head, leaf store.Digest) map[string][]byte // may be nil
+}
+
+func (s *Store) newRepair(unfinished string) *repair {
+	r := &repair{Store: s, unfinished: unfinished}
+	if s.subtrees != nil {
+		r.completes = s.subtrees()
+	}
+	return r
 }
 
 func (r *repair) step(ctx context.Context, f func(*txn) error, reads ...read) error {
@@ -53,7 +62,18 @@ func (r *repair) extend(ctx context.Context, segment *store.Segment, head store.
 		return fmt.Errorf("segment %d does not follow the database's head", head.Number)
 	}
 	leaf := r.leafOf(ctx, segment)
-	if err := r.step(ctx, func(t *txn) error { t.append(segment, head, leaf); return nil }); err != nil {
+	var hashes map[string][]byte
+	if r.completes != nil && len(leaf) > 0 {
+		hashes = r.completes(head, store.Digest(leaf))
+	}
+	err := r.step(ctx, func(t *txn) error {
+		t.append(segment, head, leaf)
+		for name, hash := range hashes {
+			t.putCached(store.ModelKey{Name: name}, hash)
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	return patiently(ctx, func(ctx context.Context) error { return r.mark(ctx, head, justWritten) })

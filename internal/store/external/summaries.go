@@ -18,6 +18,11 @@ func (s *Store) KeepLeaves(leaf func(context.Context, *store.Segment) (store.Dig
 	s.leaf = leaf
 }
 
+// KeepSubtrees has GoOn and Load cache the log's hashes as they index its segments. Each calls begin once.
+func (s *Store) KeepSubtrees(begin func() func(store.Head, store.Digest) map[string][]byte) {
+	s.subtrees = begin
+}
+
 // leafOf returns no bytes if the leaf can't be had. The log will then compute it from the segment.
 func (s *Store) leafOf(ctx context.Context, segment *store.Segment) []byte {
 	ctx, cancel := context.WithTimeout(ctx, leafTime)
