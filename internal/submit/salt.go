@@ -90,25 +90,30 @@ func checkUnsent(ctx context.Context, c *client.Client, ids []string) error {
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-// checkKey is for a job that has a key. If an earlier run has sent any of this input, it began with the first few requests.
-// Those that the network knows are sent again, which spends nothing. Unless one is the same as before, the key is in doubt.
+// checkKey is for a job that has a key. The requests that the network knows are sent again, which spends nothing,
+// until one is the same as before. If some are known and none is the same, the key is in doubt.
 func checkKey(ctx context.Context, c *client.Client, in *input) error {
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	var group errgroup.Group
+	group.SetLimit(submitters)
 	var same atomic.Bool
-	first := in.salted[:min(len(in.salted), submitters)]
-	enough := errors.New("the first few have been read")
+	unasked := in.salted
+	enough := errors.New("no more need be read")
 	err := in.each(func(_ int, request *receipt.Request) error {
-		if len(first) == 0 {
+		if len(unasked) == 0 || asking.Err() != nil {
 			return enough
 		}
-		if request.ID != first[0] {
+		if request.ID != unasked[0] {
 			return nil
 		}
-		first = first[1:]
+		unasked = unasked[1:]
 		group.Go(func() error {
-			if known, err := c.Known(asking, request.ID); !known {
+			known, err := c.Known(asking, request.ID)
+			if err != nil {
+				stop() // or each further ID would wait as long for a network that is down
+			}
+			if !known {
 				return err
 			}
 			switch _, err := c.Submit(asking, request); {
@@ -119,6 +124,7 @@ func checkKey(ctx context.Context, c *client.Client, in *input) error {
 				return fmt.Errorf("the request %s has been sent before with another salt key or other values, so nothing was sent: "+
 					"give the key that it was sent with, or leave out the claims that have been sent", request.ID)
 			case ending(err) == "":
+				stop()
 				return err
 			}
 			return nil
@@ -132,5 +138,5 @@ func checkKey(ctx context.Context, c *client.Client, in *input) error {
 	if same.Load() {
 		return nil
 	}
-	return doubt
+	return cmp.Or(doubt, ctx.Err())
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/receipt"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // saltless is a job whose request gets its salt from the job's key.
@@ -141,7 +140,6 @@ func TestAJobThatWasBegunGoesOnOnlyUnderItsKey(t *testing.T) {
 }
 
 func TestNewClaimsDoNotHideThatAJobWasBegunUnderAnotherKey(t *testing.T) {
-	knownbug.Expect(t, "A3")
 	const count = 200
 	var input bytes.Buffer
 	r := *proved().requests[0]

@@ -8,8 +8,8 @@
 
 An independent review broke the first fix in two ways. It asked for only 64 IDs, so new claims at the start of the input hid the others. And another key that existed already spent the remaining IDs, if the folder was new, as it is in each call from Python. Now every ID is asked for before a key is made. With a key and a new folder, those of the first 64 requests that the network knows are sent again, which spends nothing, and the run stops if they are conflicts and none is the same as before. A 429 for one of these calls no longer stops the run.
 
-One case is left, as a known issue. With another key that exists and a new folder, an input that begins with 64 new claims is sent under that key, even if later ones were sent under the first. Asking for every ID would close it, at the price of a call for each claim in each call from Python. `TestNewClaimsDoNotHideThatAJobWasBegunUnderAnotherKey` shows it.
+That left one case: an input that began with 64 new claims was still sent under another key that existed. So that check now goes through all the IDs too, and ends early only once a claim has shown the key to be the right one.
 
-**Test.** `TestAFolderKeepsToItsSaltKey`, `TestNoKeyIsMadeForAJobThatWasBegun`, `TestAJobThatWasBegunGoesOnOnlyUnderItsKey` and `TestARateLimitDoesNotStopTheFirstRun` in `internal/submit`, and `test_a_call_that_has_lost_its_salt_key_spends_no_id` in Python.
+**Test.** `TestAFolderKeepsToItsSaltKey`, `TestNoKeyIsMadeForAJobThatWasBegun`, `TestAJobThatWasBegunGoesOnOnlyUnderItsKey`, `TestNewClaimsDoNotHideThatAJobWasBegunUnderAnotherKey` and `TestARateLimitDoesNotStopTheFirstRun` in `internal/submit`, and `test_a_call_that_has_lost_its_salt_key_spends_no_id` in Python.
 
-**Cost.** The run that makes a key first makes a call for each ID, and any other run into a new folder makes up to 64. A claim that was changed looks like one under another key. So if it is the only known one among the first 64, it stops the whole run, where it used to be refused alone. An input that has all its own IDs and salts no longer makes a key. `--json` has `new_salt_key`, and the Go client has `Known`.
+**Cost.** A run into a new folder first makes a call for each ID, and so does each call from Python. A claim that was changed looks like one under another key. So if it is the only known one, it stops the whole run, where it used to be refused alone. An input that has all its own IDs and salts no longer makes a key. `--json` has `new_salt_key`, and the Go client has `Known`.
