@@ -115,6 +115,7 @@ func newGateway(
 		log: &transparency.Handler{Log: signed, Results: g.results, Head: stores.Head},
 		models: models.New(models.Config{
 			Stores: stores, Catalog: versions, Provers: network, Limits: g.tokens.Limits, Log: log, Stopping: g.stopping,
+			Tenants:   g.resources.Budget,
 			HeapBytes: debug.SetMemoryLimit(-1), // which only reads it
 		}),
 		status:  state,

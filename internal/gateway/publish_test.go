@@ -127,7 +127,6 @@ func TestACardIsServedWithoutAQuorum(t *testing.T) {
 
 // An upload of nearly a quarter of the heap takes nearly all of it to import. Either it must wait, or the tenants must.
 func TestAModelIsNotImportedInMemoryThatTheTenantsHold(t *testing.T) {
-	knownbug.Expect(t, "K5")
 	h := newHarness(t)
 	g := h.start()
 	g.handlers.models.HeapBytes = limit.HeapBytes
@@ -142,5 +141,38 @@ func TestAModelIsNotImportedInMemoryThatTheTenantsHold(t *testing.T) {
 	if g.handler().ServeHTTP(w, r); w.Code != 503 {
 		t.Errorf("with %d MiB of %d in use, it began to read a model that takes %d to import: %d %s",
 			g.resources.Budget.Used()>>20, limit.HeapBytes>>20, r.ContentLength*limit.ImportedPerByte>>20, w.Code, w.Body)
+	}
+}
+
+func TestTheTenantsLendAnImportItsMemoryAndGetItBack(t *testing.T) {
+	const file = 64 << 20
+	g := newHarness(t).start()
+	for heap, lent := range map[int64]int{limit.HeapBytes: file * limit.ImportedPerByte, limit.HeapBytes + file*limit.ImportedPerByte: 0} {
+		g.handlers.models.HeapBytes = heap
+		room := func() int {
+			charge := g.exhaust(alice, quota.Brief)
+			defer charge.Release()
+			return g.resources.Budget.Used()
+		}
+		before := room()
+		release, made := g.handlers.models.MakeRoom(t.Context(), file)
+		during := room()
+		release()
+		if after := room(); !made || during > before/(limit.TenantBytes>>20)*((limit.TenantBytes-lent)>>20)+1<<20 || lent == 0 && during != before || after != before {
+			t.Errorf("with a heap of %d MiB a tenant could hold %d bytes, then %d, and then %d", heap>>20, before, during, after)
+		}
+	}
+}
+
+// The strangers, the caches and the open requests may fill all of the heap that is not the tenants'.
+func TestAVeryLargeModelIsNotImportedInMemoryThatOthersMayTake(t *testing.T) {
+	knownbug.Expect(t, "K5")
+	g := newHarness(t).start()
+	g.handlers.models.HeapBytes = limit.HeapBytes
+	const file = 300 << 20
+	release, made := g.handlers.models.MakeRoom(t.Context(), file)
+	defer release()
+	if made && file*limit.ImportedPerByte > limit.TenantBytes {
+		t.Errorf("an import of %d MiB begins with only the tenants' %d to borrow from", file*limit.ImportedPerByte>>20, limit.TenantBytes>>20)
 	}
 }

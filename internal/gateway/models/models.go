@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/sliceproof/sliceproof/internal/api"
@@ -42,6 +43,8 @@ type Config struct {
 	Log     *slog.Logger
 	// HeapBytes is the limit of the gateway's heap, which a model must fit in to be imported.
 	HeapBytes int64
+	// Tenants is the budget that lends an import its memory.
+	Tenants *quota.Budget
 	// Stopping is closed to end every trial.
 	Stopping <-chan struct{}
 }
@@ -50,6 +53,9 @@ type Config struct {
 type Handler struct {
 	Config
 	publishing chan struct{} // holds a token while a model is in memory
+
+	mu        sync.Mutex
+	importing int64 // bytes
 }
 
 // New returns a Handler that is publishing nothing.

@@ -80,7 +80,17 @@ func (h *Handler) storeVersion(c *call.Call) (commitment receipt.Digest, provabl
 	case <-c.R.Context().Done():
 		return commitment, false, c.R.Context().Err()
 	}
-	manifest, onnx, err := readUpload(c.R, min(limit.MaxModel, h.HeapBytes/limit.ImportedPerByte))
+	most := min(limit.MaxModel, h.HeapBytes/limit.ImportedPerByte)
+	if c.R.ContentLength >= 0 {
+		most = min(most, c.R.ContentLength)
+	}
+	release, made := h.MakeRoom(c.R.Context(), most)
+	defer release()
+	if !made {
+		return commitment, false, problem.New(http.StatusServiceUnavailable,
+			"this gateway's tenants hold the memory that the import needs; send it again, or to another gateway")
+	}
+	manifest, onnx, err := readUpload(c.R, most)
 	if err := cmp.Or(err, c.CheckToken()); err != nil {
 		return commitment, false, err
 	}

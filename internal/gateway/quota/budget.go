@@ -22,10 +22,12 @@ const (
 // the other half is common. So one tenant can use much of an idle gateway, and
 // can't shut out another.
 type Budget struct {
-	common int
-	spare  bool // whether one tenant must leave some of the common half to the others
+	bytes int
+	spare bool // whether one tenant must leave some of the common half to the others
 
 	mu       sync.Mutex
+	tenants  int
+	common   int
 	reserve  int
 	held     map[string]int
 	borrowed int // the sum of the holdings beyond the reserves
@@ -34,7 +36,7 @@ type Budget struct {
 
 // NewBudget returns a budget of so many bytes, for so many tenants.
 func NewBudget(bytes, tenants int) *Budget {
-	b := &Budget{common: bytes / 2, held: map[string]int{}}
+	b := &Budget{bytes: bytes, common: bytes / 2, held: map[string]int{}}
 	b.Divide(tenants)
 	return b
 }
@@ -51,7 +53,23 @@ func NewSparingBudget(bytes, tenants int) *Budget {
 func (b *Budget) Divide(tenants int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.reserve, b.borrowed = max(b.common/tenants, 1), 0
+	b.tenants = tenants
+	b.divide()
+}
+
+// Withhold makes the budget so many bytes less than it was made with, and reports whether the tenants are within it.
+// It takes nothing away, but those that hold too much get no more.
+func (b *Budget) Withhold(bytes int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.common = (b.bytes - bytes) / 2
+	b.divide()
+	return b.borrowed <= b.common
+}
+
+// divide needs the lock.
+func (b *Budget) divide() {
+	b.reserve, b.borrowed = max(b.common/b.tenants, 1), 0
 	for _, held := range b.held {
 		b.borrowed += max(held-b.reserve, 0)
 	}
