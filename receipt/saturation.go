@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 )
@@ -18,9 +19,18 @@ type Saturation struct {
 var Activation = Saturation{Index: -1}
 
 // Saturated returns what the output codes of a result add to its request's list: Activation, or nothing.
+// An output that stands for an infinity counts as one.
 func (c *Card) Saturated(codes []byte) Saturations {
 	if len(c.Outputs) > 0 && c.Outputs[len(c.Outputs)-1].Flag && codes[len(codes)-1] != 0 {
 		return Saturations{Activation}
+	}
+	if !slices.ContainsFunc(c.Outputs, func(p Port) bool { return len(p.Stages) > 0 }) {
+		return nil
+	}
+	for _, t := range c.Dequantize(codes) {
+		if slices.ContainsFunc(t.Data, func(v float64) bool { return math.Abs(v) == math.MaxFloat32 }) {
+			return Saturations{Activation}
+		}
 	}
 	return nil
 }

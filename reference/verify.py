@@ -822,8 +822,10 @@ def has_flag(ports):
 
 
 def saturation(ports, codes):
-    """What a result says of its flag, which is the last code."""
-    return {"saturated": [{"input": "", "index": -1}]} if has_flag(ports) and codes[-1] else {}
+    """What a result says of its flag, which is the last code, and of outputs at the end of float32's range."""
+    saturated = has_flag(ports) and codes[-1] or any(port.get("stages") for port in ports) and any(
+        value in (-FLOAT32_MAX, FLOAT32_MAX) for tensor in outputs(ports, codes) for value in tensor["data"])
+    return {"saturated": [{"input": "", "index": -1}]} if saturated else {}
 
 
 def output_values(port, codes):

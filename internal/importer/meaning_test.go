@@ -10,7 +10,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/receipt"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // outcome returns the first output for one request, or says what was refused and why.
@@ -310,7 +309,6 @@ func TestAnyPowerOfOneIsOne(t *testing.T) {
 }
 
 func TestAnInfinityIsNotGivenAsANumberInSilence(t *testing.T) {
-	knownbug.Expect(t, "A38")
 	var g testGraph
 	m, err := Import(g.file(g.node("Log", g.twoTrees())))
 	if err != nil {
