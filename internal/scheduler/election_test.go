@@ -50,7 +50,7 @@ func TestASchedulerYieldsOnlyToAGatewayThatHearsProvers(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 20*time.Second)
 	r.startCandidate("gateway-2")
-	r.outcome(r.accept(1)[0]) // a failure, after longer than the scheduler waits for provers
+	r.outcome(r.acceptAt(1, time.Now().Add(-38*20*time.Second))[0]) // a failure, after longer than the scheduler waits for provers
 	if r.log.count("no longer the scheduler", "no prover") > 0 {
 		t.Fatal("the scheduler resigned, though the cluster has no prover")
 	}
@@ -63,16 +63,25 @@ func TestASchedulerYieldsOnlyToAGatewayThatHearsProvers(t *testing.T) {
 	})
 }
 
-func TestANewSchedulerGrantsNoNewDeadline(t *testing.T) {
+// A new scheduler can't tell how much of a request's age was an outage.
+func TestANewSchedulerProvesARequestThatWaitedForIt(t *testing.T) {
 	t.Parallel()
-	const deadline = 8 * time.Second
-	r := newRig(t, deadline)
+	r := newRig(t, roomy)
+	r.stop("gateway-1")
+	requests := r.acceptAt(1, time.Now().Add(-100*roomy))
 	r.startCandidate("gateway-2")
 	r.startProver("prover-1", "")
-	standby := r.candidates["gateway-2"].Clock
-	r.eventually("the standby has watched the clocks for long enough", func() bool { return standby.Steady() > 2*deadline })
-	r.stop("gateway-1")
-	if status := r.outcome(r.acceptAt(1, time.Now().Add(-2*deadline))[0]); status.Failure == "" {
-		t.Error("a request was proved that should have failed when the scheduler took over")
-	}
+	r.results(requests)
+}
+
+func TestSchedulersWithShortTermsStillFailARequest(t *testing.T) {
+	t.Parallel()
+	const deadline = 4 * time.Second
+	r := newRig(t, deadline)
+	c, q := r.candidates["gateway-1"], r.acceptAt(1, time.Now().Add(-40*deadline))[0]
+	r.eventually("the request has failed", func() bool {
+		time.Sleep(deadline / 4)
+		c.Resign()
+		return must(r.store.Read(t.Context(), q.Header.Key)).Failure != ""
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -19,6 +20,21 @@ func (c *Candidate) Forget(key store.Key) (known bool) {
 		t.apply(p, now, store.Change{Decided: []store.Key{key}})
 	})
 	return known
+}
+
+// Had returns the time that the scheduler has counted for a request.
+func (c *Candidate) Had(key store.Key) (had queue.Time) {
+	if t := c.serving.Load(); t != nil {
+		t.step(func(p *plan.Planner, _ time.Time) { had = p.Times()[planKey(key)] })
+	}
+	return had
+}
+
+// Resign ends the term, if there is one.
+func (c *Candidate) Resign() {
+	if t := c.serving.Load(); t != nil {
+		t.resign(nil)
+	}
 }
 
 // Freeze stops the scheduler's every step until thaw is called.

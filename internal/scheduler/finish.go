@@ -10,8 +10,8 @@ import (
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/process"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -75,10 +75,13 @@ func verifyPayload(card *receipt.Card, payload []byte) error {
 }
 
 // expire fails requests explicitly. It needs the term's lock.
-func (t *term) expire(keys []queue.Key) {
-	why := fmt.Sprintf("no proof was made within %v, twice the deadline", 2*t.Node.Deadline.Duration)
-	outcomes := make([]store.Outcome, len(keys))
-	for i, key := range keys {
+func (t *term) expire(c command.Expire) {
+	why := fmt.Sprintf("no proof was made within %v, twice the deadline", clock.FailMark*t.Node.Deadline.Duration)
+	if c.Unserved {
+		why = fmt.Sprintf("no proof was made within %v, forty deadlines, for want of a prover or of the stores", clock.LastMark*t.Node.Deadline.Duration)
+	}
+	outcomes := make([]store.Outcome, len(c.Keys))
+	for i, key := range c.Keys {
 		outcomes[i] = store.Outcome{Header: t.requests[key].Header, Failure: why}
 	}
 	go func() {
@@ -96,6 +99,7 @@ func (t *term) expire(keys []queue.Key) {
 // still open, and so are the next scheduler's.
 func (t *term) decide(f store.Finish) bool {
 	rand.Read(f.Seed[:])
+	defer t.writes.begin()()
 	for {
 		agreed, ok := t.agreedTime()
 		if !ok {

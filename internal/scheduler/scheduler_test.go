@@ -65,9 +65,37 @@ func TestVersionThatCannotBeProvedFailsItsTrial(t *testing.T) {
 func TestRequestFailsExplicitlyAtTwiceTheDeadline(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, time.Second)
+	r.startProver("prover-1", "stall=1,hold=1h")
+	r.eventually("the prover is ready", func() bool { return r.log.count("loaded a version") > 0 })
 	q := r.accept(1)[0]
-	if status := r.outcome(q); status.Failure == "" || time.Since(q.Accepted) < 2*time.Second {
+	if status := r.outcome(q); !strings.Contains(status.Failure, "twice the deadline") || time.Since(q.Accepted) < 2*time.Second {
 		t.Errorf("%+v", status)
+	}
+}
+
+func TestWithNoProverARequestFailsExplicitlyAtFortyDeadlines(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, time.Second)
+	q := r.acceptAt(1, time.Now().Add(-35*time.Second))[0]
+	if status := r.outcome(q); !strings.Contains(status.Failure, "forty deadlines") || time.Since(q.Accepted) < 40*time.Second {
+		t.Errorf("%+v", status)
+	}
+}
+
+// The scheduler keeps its term, but for three deadlines the stores tell it nothing.
+func TestTimeWithoutTheStoresDoesNotCountTowardsFailure(t *testing.T) {
+	t.Parallel()
+	const deadline = 4 * time.Second
+	r := newRig(t, deadline)
+	r.startProver("prover-1", "stall=1,hold=1h")
+	r.eventually("the prover is ready", func() bool { return r.log.count("loaded a version") > 0 })
+	q := r.accept(1)[0]
+	r.eventually("the scheduler has heard of it", func() bool { return r.candidates["gateway-1"].Had(q.Header.Key).Quorum > 0 })
+	r.following.Lock()
+	time.Sleep(3 * deadline)
+	r.following.Unlock()
+	if status := r.outcome(q); status.Failure == "" || time.Since(q.Accepted) < 5*deadline-3*time.Second {
+		t.Errorf("after %v: %+v", time.Since(q.Accepted), status)
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/proverapi/duty"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
@@ -30,7 +31,7 @@ import (
 )
 
 // A term is the time from one gateway's election as scheduler until it stops being that. It starts from nothing
-// but the stores' records, and nothing of it outlasts its context.
+// but the stores' records, and nothing of it outlasts its context but the time that it counted for the open requests.
 //
 // Events reach the planner one at a time, through step. Whatever takes longer
 // than a map lookup, such as verifying or calling the stores, happens outside.
@@ -62,6 +63,9 @@ type term struct {
 	speedsSaved     time.Time
 	// The planner knows of every request that was accepted before followed.
 	followed time.Time
+	// answered is when the stores last said so.
+	answered time.Time
+	writes   writes
 }
 
 func newTerm(ctx context.Context, c *Candidate, number int64) *term {
@@ -117,6 +121,7 @@ func (t *term) run() error {
 	t.Log.Info("elected scheduler", "term", t.number)
 	defer t.metrics.standDown()
 	defer t.serving.Store(nil)
+	defer t.keepCounts()
 	var ticking sync.WaitGroup
 	defer ticking.Wait()
 	tally := tally{patience: tallyPatience}
@@ -181,6 +186,7 @@ func (t *term) takeOver(change store.Change) bool {
 			t.describe(p, now, v)
 		}
 		t.apply(p, now, change)
+		t.counted = nil
 		for _, record := range change.Batches {
 			keys := make([]queue.Key, len(record.Members))
 			for i, key := range record.Members {
@@ -229,7 +235,7 @@ func (t *term) apply(p *plan.Planner, now time.Time, change store.Change) {
 		return
 	}
 	if !change.AsOf.IsZero() {
-		t.followed = change.AsOf
+		t.followed, t.answered = change.AsOf, now
 	}
 	var unlisted map[queue.Key]*store.Request
 	if change.Reset {
@@ -243,10 +249,11 @@ func (t *term) apply(p *plan.Planner, now time.Time, change store.Change) {
 		if t.requests[key] == nil {
 			t.requests[key] = &r
 			t.version(r.Header.Model)
-			// From here on the request ages by the monotonic clock. An age of over one deadline counts
-			// only as far as this process has watched the wall clocks, or setting them could fail the request at once.
-			age := min(max(agreed.Sub(r.Accepted), 0), max(t.Node.Deadline.Duration, t.Clock.Steady()))
-			p.Accept(now, queue.Request{Key: key, Model: r.Header.Model, Accepted: now.Add(-age)})
+			// From here on the request ages by the monotonic clock. An age within two deadlines of the last mark counts
+			// only as far as this process has watched the wall clocks, or setting them could fail the request early.
+			believed := max((clock.LastMark-clock.FailMark)*t.Node.Deadline.Duration, t.Clock.Steady())
+			age := min(max(agreed.Sub(r.Accepted), 0), believed)
+			p.Accept(now, queue.Request{Key: key, Model: r.Header.Model, Accepted: now.Add(-age), Had: t.counted.of(&r)})
 		}
 	}
 	decided := slices.Collect(maps.Keys(unlisted))
@@ -266,6 +273,7 @@ func (t *term) tick() {
 		}
 		done := t.watch("a tick", tickLimit)
 		t.step(func(p *plan.Planner, now time.Time) {
+			p.SetQuorum(t.hasQuorum(now))
 			p.Tick(now)
 			if n%int(time.Second/plan.TickEvery) == 0 {
 				snapshot := p.Snapshot()
@@ -316,7 +324,7 @@ func (t *term) execute(c command.Command) {
 			t.Log.Warn("a batch is given up for smaller ones, since no prover that delivers has the memory for it", "batch", c.Batch.ID, "rows", c.Batch.Rows)
 		}
 	case command.Expire:
-		t.expire(c.Keys)
+		t.expire(c)
 	case command.Measured:
 		t.measured(c)
 	case command.Tried:

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/capacity"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/queue"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
@@ -13,14 +12,12 @@ import (
 // Tick lets time pass.
 func (p *Planner) Tick(now time.Time) {
 	p.clock.Advance(now)
-	if keys := p.requests.Expire(now.Add(-clock.FailMark * p.clock.Deadline)); len(keys) > 0 {
-		p.out.Emit(command.Expire{Keys: keys})
-		p.work.DropUnneeded()
-	}
+	p.countTime()
 	for _, prover := range p.fleet.Silent(now) {
 		p.lose(prover, "it fell silent")
 	}
 	if p.catalog.Stale() {
+		p.expire()
 		p.work.Refresh()
 		p.batcher.RescueStranded()
 		p.forgetReplicas()

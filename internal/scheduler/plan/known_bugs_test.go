@@ -58,23 +58,6 @@ func TestSlowSealsOfManyVersionsShutNoLightTenantOut(t *testing.T) {
 	}
 }
 
-// A pause may cost time, but never an answer. These requests can be proved in a few seconds once the provers are back.
-func TestAnOutageOfTheProversFailsNoRequest(t *testing.T) {
-	knownbug.Expect(t, "P3")
-	s := newCluster(t, 1, prompt, separate(4, 4))
-	s.mustPublish(inCuts(1, 3.3, 0.008, 2, 8, 32))
-	for range 20 {
-		s.submit(0, s.models[0])
-	}
-	s.kill(s.provers...)
-	s.run(0, 2*deadline+2*time.Second)
-	s.join(s.provers...)
-	s.drain()
-	if s.failed > 0 || len(s.latencies) != 20 {
-		t.Errorf("of 20 requests, %d failed and %d have a result", s.failed, len(s.latencies))
-	}
-}
-
 // Two provers of five are in league. Both make the same commitment, which verifies and is not the honest one, to every
 // tensor that they write, and each meets the other's. Nobody may blame the three honest provers.
 func TestTwoProversCannotGetAnHonestOneBanned(t *testing.T) {

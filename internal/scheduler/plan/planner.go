@@ -61,6 +61,9 @@ type Planner struct {
 
 	// known are the provers that were no newcomers to the last scheduler.
 	known []string
+	// counted is the time up to which the requests' times have been counted. None is while noQuorum.
+	counted  time.Time
+	noQuorum bool
 }
 
 // New returns a planner with no requests, no provers and no knowledge of models. It starts from
@@ -68,7 +71,7 @@ type Planner struct {
 func New(now time.Time, config Config, record capacity.Record) *Planner {
 	p := &Planner{
 		clock: clock.New(now, config.Deadline, config.Target), out: &command.Outbox{},
-		requests: &queue.Table{}, fleet: &fleet.Fleet{}, meter: capacity.NewMeter(now, record), known: record.Known,
+		requests: &queue.Table{}, fleet: &fleet.Fleet{}, meter: capacity.NewMeter(now, record), known: record.Known, counted: now,
 	}
 	p.catalog = catalog.New(p.clock, p.out, p.requests, p.fleet, p.meter)
 	p.work = workload.New(p.clock, p.out, p.fleet, p.meter, p.catalog)

@@ -218,7 +218,7 @@ func TestBatchGoesOnWhileAnyMemberNeedsIt(t *testing.T) {
 	s.accept(1)
 	s.wait(deadline)
 	s.accept(2)
-	s.wait(deadline - time.Second)
+	s.wait((clock.LastMark-1)*deadline - time.Second)
 	s.beating = []string{"a"}
 	s.wait(2 * time.Second)
 	s.expect(slices.Equal(commands[command.Expire](s)[0].Keys, []queue.Key{{Tenant: "insurer", ID: "1"}}), "the older should fail")

@@ -22,8 +22,10 @@ const (
 	// If none can, slack gives way up to LateMark.
 	SteadyMark = 0.7
 	LateMark   = 0.86
-	// At FailMark a request fails explicitly.
+	// A request fails explicitly once it has had FailMark with a quorum and a prover that could take it. So that
+	// every request ends, it also fails at the age of LastMark, once it has had one deadline with a quorum.
 	FailMark = 2
+	LastMark = 40
 )
 
 // Warmup is how long a new scheduler waits for the provers to find it, before it

@@ -57,8 +57,12 @@ type Drop struct {
 	Requeued bool
 }
 
-// Expire says to fail requests that have been open for twice the deadline.
-type Expire struct{ Keys []queue.Key }
+// Expire says to fail requests that have had their time.
+type Expire struct {
+	Keys []queue.Key
+	// Unserved says that they have reached clock.LastMark, and not clock.FailMark.
+	Unserved bool
+}
 
 // Measured says to save a version's costs for the next scheduler.
 type Measured struct {

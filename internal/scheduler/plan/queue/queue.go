@@ -12,7 +12,8 @@ type Queue struct {
 	waiting []*request
 	held    map[string]int // the version's open requests, by tenant
 	open    int
-	groups  int // that are being proved
+	groups  int  // that are being proved
+	time    Time // since the queue was made
 
 	heard time.Time // when a request last joined
 	rate  float64   // Rate at that time

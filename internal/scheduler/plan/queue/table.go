@@ -17,10 +17,14 @@ type Request struct {
 	Key      Key
 	Model    [32]byte
 	Accepted time.Time
+	// Had is the time that was counted for it before it was added.
+	Had Time
 }
 
 type request struct {
 	Request
+	queue *Queue
+	added Time   // the queue's time when it was added
 	group *Group // nil while it is queued
 	gone  bool   // decided, or on its way to failing
 }
@@ -55,7 +59,7 @@ func (t *Table) Add(now time.Time, accepted Request) {
 	if t.open[accepted.Key] != nil {
 		return
 	}
-	r := &request{Request: accepted}
+	r := &request{Request: accepted, queue: q, added: q.time}
 	if r.Accepted.After(now) {
 		r.Accepted = now
 	}
@@ -84,20 +88,6 @@ func (t *Table) Decide(keys []Key) (accepted []time.Time) {
 	}
 	t.withdraw(decided)
 	return accepted
-}
-
-// Expire stops working for the requests that were accepted by the given time, and returns them.
-// They stay open until they are decided.
-func (t *Table) Expire(by time.Time) (keys []Key) {
-	var expired []*request
-	for len(t.arrivals) > 0 && (t.arrivals[0].gone || !t.arrivals[0].Accepted.After(by)) {
-		if r := t.arrivals[0]; !r.gone {
-			expired, keys = append(expired, r), append(keys, r.Key)
-		}
-		t.arrivals[0], t.arrivals = nil, t.arrivals[1:]
-	}
-	t.withdraw(expired)
-	return keys
 }
 
 func (t *Table) withdraw(requests []*request) {
