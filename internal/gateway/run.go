@@ -77,6 +77,7 @@ func runIncarnation(ctx context.Context, config *cluster.Config, credentials *rp
 		Node: config, Credentials: credentials, Store: stores, Clock: clock, Log: log, Metrics: registry,
 	})
 	g := newGateway(config, credentials, stores, clock, embedded{candidate}, registry, log)
+	candidate.MakeRoom = g.handlers.models.MakeRoom
 	if signed := g.handlers.log.Log; isExternal {
 		database.KeepLeaves(signed.Leaf)
 		signed.Consult(database)

@@ -36,6 +36,8 @@ type Config struct {
 	Log         *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
+	// MakeRoom frees the gateway's memory for importing a file, until release is called. It may be nil.
+	MakeRoom func(ctx context.Context, fileBytes int64) (release func(), made bool)
 }
 
 // A Candidate is one gateway's role in scheduling. It is safe for concurrent use.

@@ -60,6 +60,8 @@ var demo = sync.OnceValue(func() (p published) {
 // A rig is a cluster with no gateways, only their candidates.
 type rig struct {
 	testing.TB
+	// The sizes of the files for whose import a referee has borrowed memory, and given it back.
+	borrowed, returned atomic.Int64
 	*storetest.Cluster
 	store      store.Store
 	commitment receipt.Digest
@@ -195,6 +197,10 @@ func (r *rig) startCandidate(name string) {
 	c := scheduler.NewCandidate(scheduler.Config{
 		Node: config, Credentials: credentials, Store: stallable{stores, &r.following}, Metrics: registry,
 		Clock: wallclock.New(config, credentials, log), Log: log,
+		MakeRoom: func(_ context.Context, fileBytes int64) (func(), bool) {
+			r.borrowed.Add(fileBytes)
+			return func() { r.returned.Add(fileBytes) }, true
+		},
 	})
 	r.candidates[name], r.registries = c, append(r.registries, registry)
 	listener := must(net.Listen("tcp", config.Listen))

@@ -160,3 +160,29 @@ func TestAProverPaysForTheSizeOfItsPolls(t *testing.T) {
 		t.Errorf("it had 2 MB decoded in %v", took)
 	}
 }
+
+// Only the scheduler's own commitment is ground for blaming a slice's prover. If that were wrong, it would blame the honest ones.
+func TestTheSchedulerConvictsTheProverOfAFalseSlice(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.startProver("prover-1", "lie=0.3")
+	r.startProver("prover-2", "")
+	r.startProver("prover-3", "")
+	r.eventually("it is convicted", func() bool {
+		r.results(r.accept(3))
+		return r.log.count("prover cheated", "other activations") > 0
+	})
+	if r.log.count("prover cheated") != r.log.count("prover cheated", "prover=prover-1") {
+		t.Error("an honest prover was blamed")
+	}
+}
+
+func TestTheRefereeGivesBackTheMemoryOfItsImport(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, roomy)
+	r.startProver("prover-1", "lie=1")
+	r.accept(1)
+	r.eventually("it has been refereed", func() bool { return r.metric("refereed_chunks_total") > 0 })
+	r.stop("prover-1")
+	r.eventually("the memory is back", func() bool { return r.borrowed.Load() > 0 && r.returned.Load() == r.borrowed.Load() })
+}

@@ -1,56 +1,199 @@
 package scheduler
 
 import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/proof"
 	"github.com/sliceproof/sliceproof/internal/proverapi"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
 	"github.com/sliceproof/sliceproof/internal/store/modelfile"
+	"github.com/sliceproof/sliceproof/receipt"
 )
 
-// referee runs a chunk on which provers disagree.
-func (t *term) referee(b *batch, c command.Referee) {
-	t.refereeing <- struct{}{}
-	defer func() { <-t.refereeing }()
-	v := b.version
-	for ok := t.ctx.Err() == nil; ok; ok = process.Sleep(t.ctx, time.Second) {
+// A class is sized for the provers' memory, and a gateway has less. Besides one model, the referee keeps at most
+// maxKept bytes of a chunk's boundaries, or one of them, and takes at most maxCommitted for a batch's commitments.
+const (
+	maxKept      = 64 << 20
+	maxCommitted = 256 << 20
+)
+
+// A referee computes for itself what provers disagree on. It does one thing at a time, and holds a model only while it has work.
+type referee struct {
+	// turn holds a token while the referee is at work, and guards the fields after waiting.
+	turn    chan struct{}
+	waiting atomic.Int32
+
+	version *version
+	model   *model.Model
+	release func()
+}
+
+func (r *referee) dropModel() {
+	if r.release != nil {
+		r.release()
+	}
+	r.version, r.model, r.release = nil, nil, nil
+}
+
+// refereeChunk runs a chunk on which provers disagree.
+func (t *term) refereeChunk(b *batch, c command.Referee) {
+	t.inTurn(b, false, func(m *model.Model) error {
+		truth := b.run(m, c.Chunk, nil)
+		t.metrics.refereed.Inc()
+		t.step(func(p *plan.Planner, now time.Time) { p.Refereed(now, c, truth) })
+		return nil
+	})
+}
+
+// arbitrate runs a batch whose leaves disagree, and commits to the tensors in dispute.
+func (t *term) arbitrate(b *batch, c command.Arbitrate) {
+	t.inTurn(b, true, func(m *model.Model) error {
+		v, err := b.verdict(m, c.Tensors)
+		if err == nil {
+			t.metrics.refereed.Add(float64(len(v.Chunks)))
+			t.step(func(p *plan.Planner, now time.Time) { p.Arbitrated(now, c, v) })
+		}
+		return err
+	})
+}
+
+// inTurn calls work with the batch's model until it succeeds or the batch has ended. Work that outlasts
+// its batch is tried once even then, unless other work is waiting.
+func (t *term) inTurn(b *batch, outlasts bool, work func(*model.Model) error) {
+	r := &t.referee
+	try := func() error {
+		r.waiting.Add(1)
+		r.turn <- struct{}{}
+		alone := r.waiting.Add(-1) == 0
+		defer func() {
+			if r.waiting.Load() == 0 {
+				r.dropModel()
+			}
+			<-r.turn
+		}()
 		t.mu.Lock()
 		wanted := t.batches[b.Batch] != nil
 		t.mu.Unlock()
-		if !wanted {
-			return
+		if t.ctx.Err() != nil || !wanted && !(outlasts && alone) {
+			return nil
 		}
-		var m *model.Model
-		err := t.withWeights(v, func() (err error) {
-			if v.model == nil {
-				v.model, err = t.importModel(v.onnx)
-			}
-			m = v.model
+		if err := t.importModel(b.version); err != nil {
 			return err
-		})
-		var truth *dispute.Answer
-		if err == nil {
-			result, _ := proverapi.RunResult(m.Forward(b.codes(c.Chunk), b.boundaries))
-			truth, err = b.runAnswer(c.Chunk, result)
 		}
-		if err == nil {
-			t.metrics.refereed.Inc()
-			t.step(func(p *plan.Planner, now time.Time) { p.Refereed(now, c, truth) })
-			return
-		}
-		t.Log.Error("can't referee a forward pass", "batch", b.ID, "error", err)
+		return work(r.model)
+	}
+	for err := try(); err != nil; err = try() {
+		t.Log.Error("can't referee a batch", "batch", b.ID, "error", err)
+		outlasts = false
+		process.Sleep(t.ctx, time.Second)
 	}
 }
 
-func (t *term) importModel(f *modelfile.File) (*model.Model, error) {
-	onnx, err := t.files.All(t.ctx, f)
+// importModel gives the referee a version's model. It goes on even if no room is made, since accepted requests may wait for it.
+func (t *term) importModel(v *version) error {
+	r := &t.referee
+	if r.version == v {
+		return nil
+	}
+	r.dropModel()
+	file, err := t.weights(v)
+	if err != nil {
+		return err
+	}
+	if t.MakeRoom != nil {
+		r.release, _ = t.MakeRoom(t.ctx, int64(file.Size))
+	}
+	if r.model, err = importFile(t.ctx, t.files, file); err == nil {
+		r.version = v
+	}
+	return err
+}
+
+func importFile(ctx context.Context, files *modelfile.Reader, f *modelfile.File) (*model.Model, error) {
+	onnx, err := files.All(ctx, f)
 	if err != nil {
 		return nil, err
 	}
 	return importer.Import(onnx)
+}
+
+// run returns a chunk's true answer, and copies its rows of some tensors into those of the whole batch, in the order of
+// the slots. It runs the chunk once for each group of tensors that fits in maxKept.
+func (b *batch) run(m *model.Model, chunk int, whole map[model.TensorID]*model.Matrix) *dispute.Answer {
+	codes, answer := b.codes(chunk), &dispute.Answer{Links: map[int]shape.Digest{}}
+	tensors := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(b.boundaries), maps.Keys(whole)))))
+	for _, group := range inGroups(tensors, func(id model.TensorID) int { return len(codes) * m.Width(id) }) {
+		kept, outputs := m.Forward(codes, group)
+		result, hashes := proverapi.RunResult(kept, outputs)
+		answer.Data = result.Data
+		for id, part := range kept {
+			if slices.Contains(b.boundaries, id) {
+				answer.Links[int(id)] = hashes[id]
+			}
+			for c := 0; whole[id] != nil && c < part.Width; c++ {
+				copy(whole[id].Channel(c)[b.Chunks[chunk].Lo:], part.Channel(c))
+			}
+		}
+	}
+	return answer
+}
+
+// inGroups divides tensors into groups that fit in maxKept, or have one member.
+func inGroups(tensors []model.TensorID, size func(model.TensorID) int) (groups [][]model.TensorID) {
+	room := 0
+	for _, id := range tensors {
+		if room -= size(id); room < 0 || groups == nil {
+			groups, room = append(groups, nil), maxKept-size(id)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], id)
+	}
+	return groups
+}
+
+// verdict runs the whole batch, and commits to as many of the tensors as fit in maxCommitted.
+func (b *batch) verdict(m *model.Model, tensors []int) (dispute.Verdict, error) {
+	v := dispute.Verdict{Links: map[int]shape.Digest{}}
+	prover, err := proof.NewProver(b.version.manifest, m)
+	if err != nil {
+		return v, err
+	}
+	whole := map[model.TensorID]*model.Matrix{}
+	var kept, largest int64
+	for _, tensor := range tensors {
+		id := model.TensorID(tensor)
+		memory, err := prover.LinkMemory(b.Rows, b.Slices, id)
+		if err != nil {
+			return v, err
+		}
+		if size := int64(b.Rows) * int64(m.Width(id)); kept+size+max(largest, memory) <= maxCommitted {
+			whole[id], kept, largest = model.NewMatrix(m.Width(id), b.Rows), kept+size, max(largest, memory)
+		}
+	}
+	for chunk := range b.Chunks {
+		v.Chunks = append(v.Chunks, b.run(m, chunk, whole))
+	}
+	order, slots := (&receipt.Batch{Rows: b.Rows, Seed: b.seed}).Order(), make([]byte, b.Rows)
+	for id, x := range whole {
+		for c := range x.Width {
+			channel := x.Channel(c)
+			copy(slots, channel)
+			for row, slot := range order {
+				channel[row] = slots[min(slot, b.Requests)] // all padding is alike
+			}
+		}
+		if v.Links[int(id)], err = prover.CommitLink(b.Slices, id, x); err != nil {
+			return v, err
+		}
+	}
+	return v, nil
 }

@@ -43,8 +43,9 @@ type term struct {
 	mux    *http.ServeMux
 	files  *modelfile.Reader
 	// Each holds a token for every one in progress.
-	verifying, refereeing, downloading, sealing chan struct{}
-	replicas                                    replicaLimits
+	verifying, downloading, sealing chan struct{}
+	referee                         referee
+	replicas                        replicaLimits
 	// logLimiter keeps provers from filling the log.
 	logLimiter *rate.Limiter
 	// makeSeal is proof.Seal, except in a test of its time limit.
@@ -76,7 +77,7 @@ func newTerm(ctx context.Context, c *Candidate, number int64) *term {
 		makeSeal:    proof.Seal,
 		replicas:    newReplicaLimits(c.Node.ReplicaLimit()),
 		verifying:   make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)),
-		refereeing:  make(chan struct{}, 1),
+		referee:     referee{turn: make(chan struct{}, 1)},
 		sealing:     make(chan struct{}, maxSeals),
 		downloading: make(chan struct{}, maxDownloads), logLimiter: rate.NewLimiter(20, 500),
 		requests: map[queue.Key]*store.Request{}, versions: map[shape.Digest]*version{}, batches: map[*command.Batch]*batch{},
@@ -311,7 +312,9 @@ func (t *term) execute(c command.Command) {
 	case command.Open:
 		t.open(c.Batch)
 	case command.Referee:
-		go t.referee(t.batches[c.Batch], c)
+		go t.refereeChunk(t.batches[c.Batch], c)
+	case command.Arbitrate:
+		go t.arbitrate(t.batches[c.Batch], c)
 	case command.Check:
 		go t.recheck(t.batches[c.Batch], c, c.Answer.Data)
 	case command.Finish:

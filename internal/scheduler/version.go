@@ -43,7 +43,6 @@ type version struct {
 	// The weights are needed only to pass to provers, and to referee.
 	weights sync.Mutex
 	onnx    *modelfile.File
-	model   *model.Model
 	used    time.Time
 }
 
@@ -129,24 +128,24 @@ func shapeOf(m *proof.Manifest) *shape.Model {
 	return shape.NewModel(classes, receipt.Width(m.Card().Inputs)+receipt.Width(m.Card().Outputs), m.Resident())
 }
 
-// withWeights calls f, alone, once v.onnx is there.
-func (t *term) withWeights(v *version, f func() error) (err error) {
+// weights opens the version's ONNX file, unless it is open.
+func (t *term) weights(v *version) (_ *modelfile.File, err error) {
 	v.weights.Lock()
 	defer v.weights.Unlock()
 	if v.onnx == nil {
 		if v.onnx, err = t.files.Open(t.ctx, v.commitment); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	v.used = time.Now()
-	return f()
+	return v.onnx, nil
 }
 
 func (v *version) dropIdleWeights(now time.Time) {
 	if v.weights.TryLock() {
 		defer v.weights.Unlock()
 		if now.Sub(v.used) > weightsIdleAfter {
-			v.onnx, v.model = nil, nil
+			v.onnx = nil
 		}
 	}
 }
@@ -167,9 +166,8 @@ func (t *term) file(ctx context.Context, from pki.Identity, ref *proverapi.FileR
 	if !ref.ONNX {
 		return pieceOf(v.file[min(max(ref.Offset, 0), len(v.file)):], len(v.file)), nil
 	}
-	var onnx *modelfile.File
 	var rest []byte
-	err := t.withWeights(v, func() error { onnx = v.onnx; return nil })
+	onnx, err := t.weights(v)
 	if err == nil {
 		rest, err = t.files.From(ctx, onnx, ref.Offset)
 	}

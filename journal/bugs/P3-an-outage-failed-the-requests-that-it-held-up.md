@@ -1,5 +1,7 @@
 # P3: an outage failed every request that it held up
 
+An independent check of the promises of 09d26a3 found this bug.
+
 **How it showed.** Twenty requests were accepted, and two stores of three, or all the provers, were paused for 42 s under a deadline of 20 s. All twenty were failed
 0.2 s after the nodes came back, though they could have been proved in 3 s. Their IDs were spent for good.
 

@@ -105,11 +105,16 @@ func (s *Statements) CommitConstants(memory *arena.Arena, opening whir.Params, c
 // CommitLink commits to a tensor that several proofs touch. memo may be nil.
 func CommitLink(memory *arena.Arena, opening whir.Params, a *tensor.Array, memo *whir.Memo) *whir.Matrix {
 	l := whir.Layout{LogRows: opening.LogRows}
-	block := l.Add(blockDims(&Tensor{Kind: Committed, Shape: a.Shape}, a.Rows)...)
+	block := l.Add(LinkDims(a.Shape, a.Rows)...)
 	m := whir.NewMatrix(memory, l)
 	m.FillFlat(block, Column(a))
 	m.Commit(opening, memo)
 	return m
+}
+
+// LinkDims is the dimensions of the one block in a link's matrix.
+func LinkDims(shape tensor.Shape, rows int) []int {
+	return blockDims(&Tensor{Kind: Committed, Shape: shape}, rows)
 }
 
 // zeros is a vector that lasts until the opening.

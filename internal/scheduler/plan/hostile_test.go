@@ -286,3 +286,62 @@ func TestARootProofDoesNotVouchForTheBoundaries(t *testing.T) {
 	s.do("join 4", "join 5", "join 6", "root 7") // sooner than the check of the forward pass
 	s.only(command.Cheated)
 }
+
+// Two provers of five are in league. Both make the same commitment, which verifies and is not the honest one, to every
+// tensor that they write, and each meets the other's. Nobody may blame the three honest provers.
+func TestTwoProversCannotGetAnHonestOneBanned(t *testing.T) {
+	t.Parallel()
+	playLeague(t, false)
+}
+
+func playLeague(t *testing.T, hugeLinks bool) {
+	s := newCluster(t, 1, prompt, separate(5, 4))
+	s.hugeLinks = hugeLinks
+	s.mustPublish(inCuts(1, 3.3, 0.008, 2, 8, 32))
+	s.run(400, time.Minute)
+	s.reset()
+	league := map[string]bool{s.provers[1].name: true, s.provers[3].name: true}
+	for name := range league {
+		s.byName[name].spoil = func(a *workload.Attempt) *dispute.Answer {
+			answer, b := askew(s.models[0], a), a.Task.Batch
+			if a.Order.Kind == shape.Slice {
+				if before, _ := b.Ledger.Answer(b.Nodes[a.Order.Index-1].Task); before != nil {
+					read := before.Links[a.Order.Index-1]
+					answer.Links[a.Order.Index-1], answer.Data[1] = read, read[0]
+				}
+			}
+			return answer
+		}
+	}
+	s.run(400, 10*time.Minute)
+	s.expectOnTime()
+	t.Log("blamed:", s.incidents[command.Cheated], "banned:", s.incidents[command.Banned])
+	for name := range s.incidents[command.Cheated] {
+		if !league[name] {
+			t.Error("an honest prover was blamed:", name)
+		}
+	}
+}
+
+// Twelve provers with good records are in league, and sit on one slice, which goes from each to the next. The wait
+// doubles each time. An honest prover, a little slower than they, is idle all the while.
+func TestProversInLeagueCannotKeepATaskFromAnHonestOne(t *testing.T) {
+	t.Parallel()
+	provers := separate(13, 4)
+	provers[12].host.speed = 0.7
+	s := newCluster(t, 1, prompt, provers)
+	s.mustPublish(scorer(1))
+	s.run(400, time.Minute)
+	s.drain()
+	s.reset()
+	for _, p := range provers[:12] {
+		p.delay = func(a *workload.Attempt) time.Time {
+			if a.Order.Kind == shape.Slice && a.Order.Index == 1 {
+				return never(a)
+			}
+			return s.now
+		}
+	}
+	s.submit(0, s.models[0])
+	s.expectOnTime()
+}

@@ -5,10 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/command"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/dispute"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/shape"
-	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
@@ -58,61 +54,10 @@ func TestSlowSealsOfManyVersionsShutNoLightTenantOut(t *testing.T) {
 	}
 }
 
-// Two provers of five are in league. Both make the same commitment, which verifies and is not the honest one, to every
-// tensor that they write, and each meets the other's. Nobody may blame the three honest provers.
-func TestTwoProversCannotGetAnHonestOneBanned(t *testing.T) {
+// Nobody can be blamed for a commitment that the scheduler has no memory to make, so the league is never banned.
+func TestALeagueMakesNothingLateWhenTheBoundariesAreHuge(t *testing.T) {
 	knownbug.Expect(t, "C8")
-	s := newCluster(t, 1, prompt, separate(5, 4))
-	s.mustPublish(inCuts(1, 3.3, 0.008, 2, 8, 32))
-	s.run(400, time.Minute)
-	s.reset()
-	league := map[string]bool{s.provers[1].name: true, s.provers[3].name: true}
-	for name := range league {
-		s.byName[name].spoil = func(a *workload.Attempt) *dispute.Answer {
-			answer, b := askew(s.models[0], a), a.Task.Batch
-			if a.Order.Kind == shape.Slice {
-				if before, _ := b.Ledger.Answer(b.Nodes[a.Order.Index-1].Task); before != nil {
-					read := before.Links[a.Order.Index-1]
-					answer.Links[a.Order.Index-1], answer.Data[1] = read, read[0]
-				}
-			}
-			return answer
-		}
-	}
-	s.run(400, 10*time.Minute)
-	s.drain()
-	if s.failed > 0 {
-		t.Error(s.failed, "accepted requests failed")
-	}
-	t.Log("blamed:", s.incidents[command.Cheated], "banned:", s.incidents[command.Banned])
-	for name := range s.incidents[command.Cheated] {
-		if !league[name] {
-			t.Error("an honest prover was blamed:", name)
-		}
-	}
-}
-
-// Twelve provers with good records are in league, and sit on one slice, which goes from each to the next. The wait
-// doubles each time. An honest prover, a little slower than they, is idle all the while.
-func TestProversInLeagueCannotKeepATaskFromAnHonestOne(t *testing.T) {
-	knownbug.Expect(t, "K2")
-	provers := separate(13, 4)
-	provers[12].host.speed = 0.7
-	s := newCluster(t, 1, prompt, provers)
-	s.mustPublish(scorer(1))
-	s.run(400, time.Minute)
-	s.drain()
-	s.reset()
-	for _, p := range provers[:12] {
-		p.delay = func(a *workload.Attempt) time.Time {
-			if a.Order.Kind == shape.Slice && a.Order.Index == 1 {
-				return never(a)
-			}
-			return s.now
-		}
-	}
-	s.submit(0, s.models[0])
-	s.expectOnTime()
+	playLeague(t, true)
 }
 
 // In this world no prover is lost, slowed or stalled, and yet 4% of the accepted requests are late.

@@ -103,6 +103,13 @@ func (p *Planner) Refereed(now time.Time, c command.Referee, truth *dispute.Answ
 	}
 }
 
+// Arbitrated answers the command Arbitrate.
+func (p *Planner) Arbitrated(now time.Time, c command.Arbitrate, v dispute.Verdict) {
+	p.clock.Advance(now)
+	p.judge.Arbitrated(c, v)
+	p.dispatcher.Dispatch()
+}
+
 // Checked answers the command Check. The proof has verified if why is empty.
 func (p *Planner) Checked(now time.Time, c command.Check, why string) {
 	p.clock.Advance(now)

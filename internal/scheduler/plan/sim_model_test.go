@@ -130,6 +130,18 @@ func pretendRun(b *command.Batch, lie uint64) *dispute.Answer {
 	return answer
 }
 
+// pretendVerdict is the truth, in which no commitment is tainted.
+func pretendVerdict(c command.Arbitrate) dispute.Verdict {
+	v := dispute.Verdict{Links: map[int]shape.Digest{}}
+	for range c.Batch.Chunks {
+		v.Chunks = append(v.Chunks, pretendRun(c.Batch, 0))
+	}
+	for _, tensor := range c.Tensors {
+		v.Links[tensor] = shape.Digest{}
+	}
+	return v
+}
+
 // pretend answers an attempt. A lie other than 0 taints all of a slice's activations.
 func (m *simModel) pretend(a *command.Attempt, lie uint64) *dispute.Answer {
 	if a.Kind == shape.Run {

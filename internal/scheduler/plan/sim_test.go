@@ -54,6 +54,11 @@ type sim struct {
 	// Batches are sealed and committed one at a time. Each takes commitTime, and more for its rows.
 	commitTime time.Duration
 	committing []commit
+	// The scheduler arbitrates one batch at a time too.
+	arbitrating []command.Arbitrate
+	verdictAt   time.Time
+	// hugeLinks says that every tensor is too large for a gateway to commit to.
+	hugeLinks bool
 
 	// What the stores hold.
 	open     map[queue.Key]*simRequest
@@ -153,7 +158,7 @@ func (s *sim) mustPublish(models ...*simModel) {
 }
 
 func (s *sim) elect() {
-	s.planner, s.committing = New(s.now, s.config, s.record), nil
+	s.planner, s.committing, s.arbitrating = New(s.now, s.config, s.record), nil, nil
 	for _, m := range s.models {
 		s.planner.Describe(s.now, m.digest, m.Model, m.costs)
 	}
@@ -263,8 +268,32 @@ func (s *sim) advance() {
 		s.commit(s.committing[0].Finish)
 		s.committing = s.committing[1:]
 	}
+	s.arbitrate()
 	for _, c := range s.planner.Commands() {
 		s.execute(c)
+	}
+}
+
+// arbitrationTime is about what the 60M model takes on one core, its import included.
+func arbitrationTime(c command.Arbitrate) time.Duration {
+	return 2*time.Second + time.Duration(c.Batch.Rows)*4*time.Millisecond + time.Duration(len(c.Tensors))*300*time.Millisecond
+}
+
+func (s *sim) arbitrate() {
+	if len(s.arbitrating) == 0 || s.now.Before(s.verdictAt) {
+		return
+	}
+	verdict := pretendVerdict(s.arbitrating[0])
+	if s.hugeLinks {
+		clear(verdict.Links)
+	}
+	s.planner.Arbitrated(s.now, s.arbitrating[0], verdict)
+	s.arbitrating = s.arbitrating[1:]
+	for len(s.arbitrating) > 1 && s.planner.work.InFlight(s.arbitrating[0].Batch) == nil {
+		s.arbitrating = s.arbitrating[1:]
+	}
+	if len(s.arbitrating) > 0 {
+		s.verdictAt = s.now.Add(arbitrationTime(s.arbitrating[0]))
 	}
 }
 
@@ -282,6 +311,10 @@ func (s *sim) execute(c command.Command) {
 		delete(s.recorded, c.Batch.ID)
 	case command.Referee:
 		s.planner.Refereed(s.now, c, pretendRun(c.Batch, 0))
+	case command.Arbitrate:
+		if s.arbitrating = append(s.arbitrating, c); len(s.arbitrating) == 1 {
+			s.verdictAt = s.now.Add(arbitrationTime(c))
+		}
 	case command.Check:
 		s.planner.Checked(s.now, c, map[bool]string{true: "corrupt"}[s.forged[&c.Answer.Data[0]]])
 	case command.Finish:

@@ -90,8 +90,10 @@ func TestLyingSliceCostsOneRetry(t *testing.T) {
 	s.expect(s.do("slice 2") != liar, "and by another")
 	s.only(command.Cheated) // the forward pass might be to blame
 	s.do("run 0")
-	s.only(command.Cheated, liar)
 	s.finish()
+	s.only(command.Cheated) // and the others might be in league
+	s.arbitrate()
+	s.only(command.Cheated, liar)
 }
 
 func TestLyingForwardPassGetsNoSliceBlamed(t *testing.T) {
@@ -118,7 +120,7 @@ func TestTwoLiarsInLeagueAreFoundOut(t *testing.T) {
 	s.do("ends 0", "slice 1", "slice 2", "slice 3")
 	s.lie("run 0", 6)
 	s.do("slice 3", "slice 2", "slice 3") // slice 2 is corroborated, so it is redone only once
-	s.referee()
+	s.arbitrate()
 	s.finish()
 	s.only(command.Cheated, first)
 }

@@ -163,6 +163,14 @@ func (s *story) referee() {
 	s.planner.Refereed(s.now, calls[0], pretendRun(calls[0].Batch, 0))
 }
 
+// arbitrate answers the last call for arbitration.
+func (s *story) arbitrate() {
+	s.Helper()
+	calls := commands[command.Arbitrate](s)
+	s.expect(len(calls) > 0, "the scheduler should have been told to arbitrate")
+	s.planner.Arbitrated(s.now, calls[len(calls)-1], pretendVerdict(calls[len(calls)-1]))
+}
+
 func commands[C command.Command](s *story) (all []C) {
 	s.told = append(s.told, s.planner.Commands()...)
 	for _, told := range s.told {

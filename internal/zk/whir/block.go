@@ -131,36 +131,44 @@ func (m *Matrix) tile(b Block, i int) []field.Elem {
 // FillFlat sets a block, and pads it with zeros. source writes the block's elements from offset
 // on into dst, counting them line after line.
 func (m *Matrix) FillFlat(b Block, source func(dst []field.Elem, offset int)) {
+	parallel.Ranges(b.Columns(), max(1, 1<<17>>b.logRows), func(lo, hi int) {
+		fill := b.filler(source)
+		for tile := lo; tile < hi; tile++ {
+			fill(m.tile(b, tile), tile)
+		}
+	})
+}
+
+// filler returns a function that writes one of the block's tiles. It is not safe for concurrent use.
+func (b Block) filler(source func(dst []field.Elem, offset int)) func(dst []field.Elem, tile int) {
 	// Inner axes that fill their side of the tile make one long run with the next.
 	joined, whole := 0, 1
 	for joined+1 < len(b.dims) && b.dims[joined] == 1<<b.bits[joined] {
 		joined, whole = joined+1, whole*b.dims[joined]
 	}
-	parallel.Ranges(b.Columns(), max(1, 1<<17>>b.logRows), func(lo, hi int) {
-		firsts, strides := make([]int, len(b.dims)), make([]int, len(b.dims))
-		var fill func(dst []field.Elem, axis, offset int)
-		fill = func(dst []field.Elem, axis, offset int) {
-			live, each := min(1<<b.bits[axis], b.dims[axis]-firsts[axis]), len(dst)>>b.bits[axis]
-			offset += firsts[axis] * strides[axis]
-			if axis == joined {
-				source(dst[:live*whole], offset)
-			} else {
-				for i := range live {
-					fill(dst[i*each:][:each], axis-1, offset+i*strides[axis])
-				}
+	firsts, strides := make([]int, len(b.dims)), make([]int, len(b.dims))
+	var fill func(dst []field.Elem, axis, offset int)
+	fill = func(dst []field.Elem, axis, offset int) {
+		live, each := min(1<<b.bits[axis], b.dims[axis]-firsts[axis]), len(dst)>>b.bits[axis]
+		offset += firsts[axis] * strides[axis]
+		if axis == joined {
+			source(dst[:live*whole], offset)
+		} else {
+			for i := range live {
+				fill(dst[i*each:][:each], axis-1, offset+i*strides[axis])
 			}
-			clear(dst[live*each:])
 		}
-		for tile := lo; tile < hi; tile++ {
-			size, rest, stride := 1, tile, 1
-			for axis, d := range b.dims {
-				firsts[axis], strides[axis] = rest%b.tiles(axis)<<b.bits[axis], stride
-				size, rest, stride = size<<b.bits[axis], rest/b.tiles(axis), stride*d
-			}
-			fill(m.tile(b, tile)[:size], len(b.dims)-1, 0)
-			clear(m.tile(b, tile)[size:])
+		clear(dst[live*each:])
+	}
+	return func(dst []field.Elem, tile int) {
+		size, rest, stride := 1, tile, 1
+		for axis, d := range b.dims {
+			firsts[axis], strides[axis] = rest%b.tiles(axis)<<b.bits[axis], stride
+			size, rest, stride = size<<b.bits[axis], rest/b.tiles(axis), stride*d
 		}
-	})
+		fill(dst[:size], len(b.dims)-1, 0)
+		clear(dst[size:])
+	}
 }
 
 // Fill is FillFlat from a source that writes a part of one line at a time.

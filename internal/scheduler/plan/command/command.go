@@ -31,6 +31,14 @@ type Referee struct {
 	Chunk int
 }
 
+// Arbitrate says to run a whole batch on the scheduler's own machine, to commit to some of its tensors,
+// and to call Arbitrated. If the batch has ended meanwhile, that only finds who cheated, and may be left out.
+type Arbitrate struct {
+	Batch   *Batch
+	Tensors []int
+	Ledger  *dispute.Ledger
+}
+
 // Check says to verify a slice's Unchecked answer after all, and to call Checked.
 type Check struct {
 	Batch  *Batch
@@ -107,15 +115,16 @@ const (
 	Rested    Event = "rested" // it gets no work for a while, having delivered none
 )
 
-func (Open) command()     {}
-func (Wake) command()     {}
-func (Check) command()    {}
-func (Referee) command()  {}
-func (Finish) command()   {}
-func (Drop) command()     {}
-func (Expire) command()   {}
-func (Measured) command() {}
-func (Tried) command()    {}
-func (Forget) command()   {}
-func (Refusal) command()  {}
-func (Incident) command() {}
+func (Open) command()      {}
+func (Wake) command()      {}
+func (Check) command()     {}
+func (Arbitrate) command() {}
+func (Referee) command()   {}
+func (Finish) command()    {}
+func (Drop) command()      {}
+func (Expire) command()    {}
+func (Measured) command()  {}
+func (Tried) command()     {}
+func (Forget) command()    {}
+func (Refusal) command()   {}
+func (Incident) command()  {}

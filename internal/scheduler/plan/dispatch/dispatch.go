@@ -78,6 +78,7 @@ func (d *Dispatcher) Dispatch() {
 	d.BackedUp = false
 	var last *catalog.Version
 	for _, b := range d.work.UnderWay() {
+		d.spread(b)
 		ready := d.ready(b)
 		if len(ready) == 0 || b.Recovered && !d.clock.Warm() {
 			continue

@@ -8,8 +8,13 @@ import (
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
 )
 
-// maxCopies bounds the attempts at one task that are under way at once.
-const maxCopies = 3
+const (
+	// maxCopies bounds the attempts at one task that are under way at once, unless it is spread.
+	maxCopies = 3
+	// A task is spread once it has had spreadAfter copies, and its batch's oldest request has had spreadMark of the deadline.
+	spreadAfter = 2
+	spreadMark  = 1.0 / 3
+)
 
 // FindStragglers finds the attempts that are late, and makes room for their copies. It goes by time alone, since a
 // stalled prover may go on sending heartbeats.
@@ -97,5 +102,24 @@ func (d *Dispatcher) makeWayForCopy(t *workload.Task) {
 		oldest := t.Attempts[0]
 		d.judge.Overtake(oldest)
 		d.work.Cancel(oldest)
+	}
+}
+
+// spread gives each task that holds an old batch up to every idle prover that has not had it. The wait for
+// a copy doubles each time, so provers in league could otherwise pass a task among themselves until it failed.
+func (d *Dispatcher) spread(b *workload.Batch) {
+	now := d.clock.Now
+	if b.Trial() || now.Sub(b.Oldest).Seconds() < d.clock.Mark(spreadMark) {
+		return
+	}
+	for _, t := range slices.Concat(b.Runs, b.Nodes) {
+		if t.Copies < spreadAfter || len(t.Attempts) == 0 || t.Answer() != nil {
+			continue
+		}
+		for _, prover := range b.Version.Eligible {
+			if len(prover.Jobs()) == 0 && t.Assignments[prover] == 0 && prover.Responsive(now) && prover.HasMemory(t.Memory) && t.Suits(now, prover) {
+				d.work.Assign(t, prover)
+			}
+		}
 	}
 }

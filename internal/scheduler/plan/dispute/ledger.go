@@ -2,8 +2,8 @@
 // blame when they contradict each other.
 //
 // It never looks inside a proof: the scheduler verifies each, and reports the commitments that it
-// links. It promises that a prover is blamed only for what the scheduler has seen to be false, or
-// what two other answers contradict. It knows nothing of time, and imports only package shape.
+// links. It promises that a prover is blamed only for what the scheduler has itself seen to be false, and
+// never by a vote. It knows nothing of time, and imports only package shape.
 package dispute
 
 import (
@@ -37,6 +37,8 @@ type Ruling struct {
 	Task   shape.Task
 	// These are set for the actions that blame.
 	Prover, Why string
+	// Tensors is set for Arbitrate.
+	Tensors []int
 }
 
 // An Action is a kind of Ruling.
@@ -47,6 +49,8 @@ const (
 	Cancel Action = iota
 	// Referee says to run a chunk on the scheduler, and to call Refereed.
 	Referee
+	// Arbitrate says to run the whole batch on the scheduler, commit to some of its tensors, and call Arbitrated.
+	Arbitrate
 	// Verify says to verify a slice's Unchecked answer after all, and to call Verified.
 	Verify
 	// These blame a prover: for a proof that doesn't verify or a false accusation, for a valid
@@ -81,7 +85,10 @@ type Ledger struct {
 	disputed bool
 	// discarded counts each prover's leaves that were thrown away under this pass.
 	discarded map[string]int
-	rulings   []Ruling
+	// caught are the provers that have been blamed, in any batch, since this one began.
+	caught []string
+	arbitration
+	rulings []Ruling
 }
 
 // NewLedger returns a ledger with no answers.
@@ -101,7 +108,7 @@ func (l *Ledger) rule(action Action, t shape.Task) {
 }
 
 func (l *Ledger) blame(action Action, t shape.Task, prover, why string) {
-	l.rulings = append(l.rulings, Ruling{action, t, prover, why})
+	l.rulings = append(l.rulings, Ruling{Action: action, Task: t, Prover: prover, Why: why})
 }
 
 func (l *Ledger) entry(t shape.Task) *entry {

@@ -12,7 +12,7 @@ import (
 //
 // But a true tensor has many commitments that verify: a codeword with a few wrong symbols passes for the right
 // one. Honest provers all make the same one, and can't match any other. So a settled proof may have to be redone
-// too, and one prover's answer is never enough to blame another.
+// too, and no number of provers' answers is enough to blame another.
 
 type node struct {
 	entry
@@ -25,7 +25,7 @@ type node struct {
 }
 
 // maxAsReader is how often a leaf may fail to match before the scheduler stops
-// believing two provers who agree on the forward pass.
+// believing two provers who agree on the commitment that it reads.
 const maxAsReader = 3
 
 // linksMatch reports whether two proofs agree on every tensor that both link.
@@ -64,7 +64,6 @@ func (l *Ledger) FitsChildren(i int, answer *Answer) bool {
 func (l *Ledger) Proved(i int, prover string, answer *Answer, trusted bool) {
 	l.nodes[i].answer, l.nodes[i].author = answer, prover
 	if i == len(l.nodes)-1 {
-		l.blameForDiscarded()
 		return
 	}
 	if l.cut.Nodes[i].Kind.IsLeaf() {

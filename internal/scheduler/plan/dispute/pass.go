@@ -52,7 +52,7 @@ func (l *Ledger) Ran(chunk int, prover string, answer *Answer) {
 		l.renewPass()
 	case answer.equal(c.answer):
 		c.holders, c.confirmed = append(c.holders, prover), true
-		l.blameForDiscarded()
+		l.callArbiter()
 	default:
 		c.rivals = append(c.rivals, witness{prover, answer})
 		l.Refer(chunk)
@@ -113,13 +113,14 @@ func (l *Ledger) Refereed(chunk int, truth *Answer) (restarted bool) {
 	}
 	c.rivals, c.refereeing, c.refereed, c.confirmed = nil, false, true, true
 	if wasTrue {
-		l.blameForDiscarded()
+		l.callArbiter()
 		return false
 	}
 	c.answer = truth
 	l.renewPass()
 	clear(l.discarded)
 	clear(l.nodes)
+	l.mismatched = nil
 	for i := range l.nodes {
 		l.rule(Cancel, l.cut.Task(i))
 	}

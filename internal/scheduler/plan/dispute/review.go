@@ -23,11 +23,18 @@ func (l *Ledger) settled() []bool {
 	return known
 }
 
-// corroborated reports whether a second prover has made the commitment that a leaf has to a tensor.
+// corroborated reports whether a second prover has made the commitment that a leaf has to a tensor, and neither has
+// been caught. That only decides which leaf is redone first, since the two may be in league.
 func (l *Ledger) corroborated(leaf, tensor int) bool {
 	own := &l.nodes[leaf]
+	if truth, known := l.truth[tensor]; known {
+		return own.answer.Links[tensor] == truth
+	}
+	if slices.Contains(l.caught, own.author) {
+		return false
+	}
 	agrees := func(w witness) bool {
-		if w.answer == nil || w.answer.Unchecked || w.prover == own.author {
+		if w.answer == nil || w.answer.Unchecked || w.prover == own.author || slices.Contains(l.caught, w.prover) {
 			return false
 		}
 		commitment, linked := w.answer.Links[tensor]
@@ -43,10 +50,11 @@ func (l *Ledger) corroborated(leaf, tensor int) bool {
 
 // review throws away each leaf that contradicts a settled one. To save time, it also throws away, once, a leaf
 // that contradicts one which is not settled yet but agrees with its own sources. If redoing the leaf that reads
-// the tensor doesn't help, the leaf that wrote it is redone, unless that is corroborated.
+// the tensor doesn't help, the leaf that wrote it is redone. If that is corroborated, the reader is tried more often first.
 func (l *Ledger) review() {
+	l.convict()
 	settled := l.settled()
-	var readers []int
+	var readers, writers []int
 	var suspects []string
 	for i, n := range l.leaves() {
 		if n.answer == nil {
@@ -57,11 +65,13 @@ func (l *Ledger) review() {
 				continue
 			}
 			w := &l.nodes[s.writer]
-			if settled[s.writer] && n.asReader > w.asWriter && !l.corroborated(s.writer, s.tensor) {
-				suspects = append(suspects, w.author)
+			if settled[s.writer] && n.asReader > w.asWriter && (n.asReader >= maxAsReader*(1+w.asWriter) || !l.corroborated(s.writer, s.tensor)) {
+				l.mismatch(s.tensor)
+				suspects, writers = append(suspects, w.author), append(writers, s.writer)
 				break
 			}
 			if settled[s.writer] || n.asReader == 0 && l.allSources(s.writer, func(s source) bool { return s.agrees }) {
+				l.mismatch(s.tensor)
 				l.Exclude(l.cut.Task(i), w.author) // who could match its own commitment, and spoil the next
 				readers = append(readers, i)
 				break
@@ -71,21 +81,16 @@ func (l *Ledger) review() {
 	for _, i := range readers {
 		l.discard(i)
 		l.nodes[i].asReader++
-		if l.nodes[i].asReader >= maxAsReader {
-			for chunk := range l.chunks {
-				l.Refer(chunk)
-			}
-		}
 	}
 	// All of a suspect's leaves go at once, or a run of them would unravel one at a time.
 	for i, n := range l.leaves() {
 		doubtful := func(tensor int) bool { return l.cut.Writer[tensor] == i && !l.corroborated(i, tensor) }
-		if slices.Contains(suspects, n.author) && slices.ContainsFunc(l.cut.Nodes[i].Links, doubtful) {
+		if n.answer != nil && (slices.Contains(writers, i) || slices.Contains(suspects, n.author) && slices.ContainsFunc(l.cut.Nodes[i].Links, doubtful)) {
 			l.discard(i)
 			n.asWriter++
 		}
 	}
-	l.blameForDiscarded()
+	l.callArbiter()
 }
 
 // discard throws away a leaf's proof. The fault is its prover's, its neighbour's, or that of
@@ -104,28 +109,5 @@ func (l *Ledger) unprove(leaf int) {
 	for i := leaf; i >= 0; i = l.cut.Parent[i] {
 		l.rule(Cancel, l.cut.Task(i))
 		l.nodes[i].answer, l.nodes[i].author = nil, ""
-	}
-}
-
-// blameForDiscarded blames a prover for a proof that was thrown away only when it is clear that it was
-// given the true activations: the forward pass has been confirmed, and the same task has been settled with another
-// commitment, which is corroborated. A root proof confirms only the pass's outputs: its author may have named a
-// false boundary, and then proved the slice from the true one.
-func (l *Ledger) blameForDiscarded() {
-	if !l.disputed || slices.ContainsFunc(l.chunks, func(c chunk) bool { return !c.confirmed }) {
-		return
-	}
-	settled := l.settled()
-	for i, n := range l.leaves() {
-		for j := len(n.discarded) - 1; j >= 0 && settled[i]; j-- {
-			old := n.discarded[j]
-			refuted := func(tensor int) bool {
-				return old.answer.Links[tensor] != n.answer.Links[tensor] && l.corroborated(i, tensor)
-			}
-			if slices.ContainsFunc(l.cut.Nodes[i].Links, refuted) {
-				n.discarded = slices.Delete(n.discarded, j, j+1)
-				l.blame(BlameSlice, l.cut.Task(i), old.prover, "it proved other activations than it was given")
-			}
-		}
 	}
 }

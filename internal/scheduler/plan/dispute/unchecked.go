@@ -1,5 +1,7 @@
 package dispute
 
+import "slices"
+
 // Verifying the slices' proofs would be half of all that the scheduler does, and their joins verify them again. So
 // a trusted prover's slice is passed on unchecked, and is verified only if its join fails, if the batch's leaves
 // don't all match, or if the prover is caught elsewhere. Until it is verified, it is never grounds for throwing
@@ -32,8 +34,11 @@ func (l *Ledger) VerifyChildren(i int) (pending bool) {
 	return pending
 }
 
-// Distrust has all of a prover's slices verified for which no join has vouched.
+// Distrust has all of a prover's slices verified for which no join has vouched, and stops taking its word for a commitment.
 func (l *Ledger) Distrust(prover string) {
+	if !slices.Contains(l.caught, prover) {
+		l.caught = append(l.caught, prover)
+	}
 	for i, n := range l.leaves() {
 		if n.author == prover && !l.joined(i) {
 			l.verify(i)

@@ -13,24 +13,37 @@ import (
 // enforce carries out the rulings of a batch's ledger.
 func (j *Judge) enforce(b *workload.Batch) {
 	for _, r := range b.Ledger.Rulings() {
-		t, prover := b.Task(r.Task), j.fleet.Prover(r.Prover)
-		switch r.Action {
+		switch t := b.Task(r.Task); r.Action {
 		case dispute.Cancel:
 			j.work.CancelAll(t)
 		case dispute.Referee:
 			j.out.Emit(command.Referee{Batch: b.Batch, Chunk: t.Index})
+		case dispute.Arbitrate:
+			j.out.Emit(command.Arbitrate{Batch: b.Batch, Tensors: r.Tensors, Ledger: b.Ledger})
 		case dispute.Verify:
 			j.out.Emit(command.Check{Batch: b.Batch, Pass: b.Ledger.Pass(), Node: t.Index, Answer: t.Answer()})
-		case dispute.BlameProof:
-			j.blame(prover, fleet.BadProof, t.String(), r.Why)
-		case dispute.BlameSlice:
-			j.fleet.RecordLie(j.clock.Now)
-			j.blame(prover, fleet.BadSlice, t.String(), r.Why)
-		case dispute.BlameRun:
-			prover.SetProven(false)
-			j.fleet.RecordLie(j.clock.Now)
-			j.blame(prover, fleet.BadRun, t.String(), r.Why)
+		default:
+			j.enforceBlame(b.Batch, r)
 		}
+	}
+}
+
+// enforceBlame carries out a ruling if it blames a prover, and that prover has not been forgotten.
+func (j *Judge) enforceBlame(b *command.Batch, r dispute.Ruling) {
+	prover, task := j.fleet.Prover(r.Prover), b.TaskName(r.Task)
+	if prover == nil {
+		return
+	}
+	switch r.Action {
+	case dispute.BlameProof:
+		j.blame(prover, fleet.BadProof, task, r.Why)
+	case dispute.BlameSlice:
+		j.fleet.RecordLie(j.clock.Now)
+		j.blame(prover, fleet.BadSlice, task, r.Why)
+	case dispute.BlameRun:
+		prover.SetProven(false)
+		j.fleet.RecordLie(j.clock.Now)
+		j.blame(prover, fleet.BadRun, task, r.Why)
 	}
 }
 
@@ -91,6 +104,22 @@ func (j *Judge) ReferUncheckable() {
 // Refereed takes the true answer for one of a batch's chunks.
 func (j *Judge) Refereed(b *workload.Batch, chunk int, truth *dispute.Answer) {
 	restarted := b.Ledger.Refereed(chunk, truth)
+	j.enforce(b)
+	if restarted {
+		b.Restart()
+	}
+}
+
+// Arbitrated takes what the scheduler has computed of a batch. If that has ended, only the blame is left to give.
+func (j *Judge) Arbitrated(c command.Arbitrate, v dispute.Verdict) {
+	restarted := c.Ledger.Arbitrated(v)
+	b := j.work.InFlight(c.Batch)
+	if b == nil {
+		for _, r := range c.Ledger.Rulings() {
+			j.enforceBlame(c.Batch, r)
+		}
+		return
+	}
 	j.enforce(b)
 	if restarted {
 		b.Restart()

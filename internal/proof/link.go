@@ -1,0 +1,50 @@
+package proof
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/sliceproof/sliceproof/internal/model"
+	"github.com/sliceproof/sliceproof/internal/proof/slice"
+	"github.com/sliceproof/sliceproof/internal/tensor"
+	"github.com/sliceproof/sliceproof/internal/zk/hash"
+	"github.com/sliceproof/sliceproof/internal/zk/whir"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// CommitLink returns the commitment that every honest prover makes to a link, given its values in all the rows of a batch.
+func (p *Prover) CommitLink(cut int, id model.TensorID, x *model.Matrix) (receipt.Digest, error) {
+	opening, err := p.manifest.linkOpening(x.Rows, cut, id)
+	if err != nil {
+		return receipt.Digest{}, err
+	}
+	a := p.model.Unpack(tensor.Heap, id, x)
+	return hash.Bytes(whir.RootAlone(opening, slice.LinkDims(a.Shape, a.Rows), slice.Column(a))), nil
+}
+
+// LinkMemory predicts the bytes that CommitLink takes, besides its argument.
+func (p *Prover) LinkMemory(rows, cut int, id model.TensorID) (int64, error) {
+	opening, err := p.manifest.linkOpening(rows, cut, id)
+	if err != nil {
+		return 0, err
+	}
+	t := &p.model.Tensors[id]
+	memory := whir.RootMemory(opening, slice.LinkDims(t.Shape, rows))
+	if t.Range().Len() != tensor.Byte.Len() || len(t.Ranges) > 1 { // it is unpacked into a copy
+		memory += 4 * int64(rows) * int64(t.Shape.Len())
+	}
+	return memory, nil
+}
+
+// linkOpening returns the parameters of a leaf that has the link. All such leaves commit alike.
+func (m *Manifest) linkOpening(rows, cut int, id model.TensorID) (whir.Params, error) {
+	c, err := m.class(rows, cut)
+	if err != nil {
+		return whir.Params{}, err
+	}
+	node := slices.IndexFunc(c.Tree, func(n Node) bool { return slices.Contains(n.Links, id) })
+	if node < 0 {
+		return whir.Params{}, fmt.Errorf("tensor %d is not a link", id)
+	}
+	return c.Keys[node].Opening, nil
+}

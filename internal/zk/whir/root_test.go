@@ -1,0 +1,33 @@
+package whir
+
+import (
+	"testing"
+
+	"github.com/sliceproof/sliceproof/internal/zk/arena"
+	"github.com/sliceproof/sliceproof/internal/zk/field"
+	"github.com/sliceproof/sliceproof/internal/zk/logup"
+)
+
+func TestRootAloneIsTheCommitment(t *testing.T) {
+	codes := make([]byte, 1<<17)
+	for i := range codes {
+		codes[i] = byte(i * i >> 5)
+	}
+	var source func(dst []field.Elem, offset int) = logup.Bytes(codes)
+	for _, dims := range [][]int{{1, 1}, {4, 3}, {256, 500}, {64, 7, 9, 30}, {1024, 128}} {
+		for _, logRows := range []int{6, 10, 13, 15} {
+			for rate := 1; rate <= 5; rate += 2 {
+				p := Params{LogRows: logRows, Wide: rate == 1, Oracles: []Oracle{{Code: Code{LogRate: rate}}}}
+				var memory arena.Arena
+				l := Layout{LogRows: logRows}
+				b := l.Add(dims...)
+				m := NewMatrix(&memory, l)
+				m.FillFlat(b, source)
+				if RootAlone(p, dims, source) != m.Commit(p, nil) {
+					t.Errorf("the roots of %v differ, with 2^%d rows at the rate 2^-%d", dims, logRows, rate)
+				}
+				memory.Release()
+			}
+		}
+	}
+}

@@ -1,0 +1,16 @@
+# K2: provers in league passed a task among themselves
+
+An independent review of 09d26a3 found this bug, by reading. It is partly fixed. The pages of C7 and C3 tell of the bounds on replicas' names, and of the boasts of memory.
+
+**How it showed.** In the simulator, twelve provers with good records sat on one slice in turn, and its request failed beside an honest prover that was idle.
+
+**Cause.** The wait for each further copy doubles, in case the expectation is at fault, and each copy went to the fastest prover.
+
+**Fix.** Once a task has had two copies and its batch a third of the deadline, every idle prover that has not had it gets a copy. We did not cap the doubling: a task that
+is truly slow would then be cancelled for ever, and a larger league would still outlast the deadline.
+
+What is left is that the holder of the enrolment token can take all the names that replicas are allowed. Honest replicas show the same token, so nothing tells them apart. Provers with their own certificates are not affected.
+
+**Test.** `TestProversInLeagueCannotKeepATaskFromAnHonestOne`, in which the request now takes 31 s.
+
+**Cost.** Idle provers may all work on one late task.
