@@ -175,14 +175,5 @@ func TestTheSchedulerConvictsTheProverOfAFalseSlice(t *testing.T) {
 	if r.log.count("prover cheated") != r.log.count("prover cheated", "prover=prover-1") {
 		t.Error("an honest prover was blamed")
 	}
-}
-
-func TestTheRefereeGivesBackTheMemoryOfItsImport(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, roomy)
-	r.startProver("prover-1", "lie=1")
-	r.accept(1)
-	r.eventually("it has been refereed", func() bool { return r.metric("refereed_chunks_total") > 0 })
-	r.stop("prover-1")
-	r.eventually("the memory is back", func() bool { return r.borrowed.Load() > 0 && r.returned.Load() == r.borrowed.Load() })
+	r.eventually("the referee has given back the memory for its imports", func() bool { return r.borrowed.Load() > 0 && r.returned.Load() == r.borrowed.Load() })
 }

@@ -9,6 +9,6 @@ that had had a dispute in the last 10 s, outside the gateway's budget.
 
 **Fix.** It keeps at most 64 MiB of a chunk's boundaries at a time, or one of them. It holds one model, only while it has work, and borrows the import's memory from the tenants as a publication does (K5).
 
-**Test.** `TestTheRefereeKeepsFewBoundariesAtATime` and `TestTheRefereeGivesBackTheMemoryOfItsImport`.
+**Test.** `TestTheRefereeKeepsFewBoundariesAtATime` and the end of `TestTheSchedulerConvictsTheProverOfAFalseSlice`.
 
 **Cost.** A chunk with more boundaries is run several times, and each dispute that finds the referee idle imports the model again.
