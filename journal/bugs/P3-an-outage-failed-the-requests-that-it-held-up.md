@@ -11,6 +11,9 @@ An independent check of the promises of 09d26a3 found this bug.
 quorum, since a bucket can be down while the database answers. A pause of the scheduler itself counts for one second. A request also fails at forty deadlines, once
 it has had one whole deadline with a quorum.
 
+Nor does a request fail at twice the deadline while tasks of late batches are still being done, since provers that are busy with older work can't take it. That is for C10, and
+`TestABacklogThatIsBeingWorkedOffFailsNoRequest` shows it.
+
 A new scheduler starts both counts from zero. That alone would let a request stay open for ever if each term were shorter than a deadline, as when a seal always takes too long.
 So a gateway keeps its counts from one of its terms to the next. They are not saved, so gateways that never live for a deadline never fail a request. That was so before.
 

@@ -38,7 +38,11 @@ func (p *Planner) countTime() {
 
 func (p *Planner) expire() {
 	now, deadline := p.clock.Now, p.clock.Deadline
-	served := p.requests.Expire(now.Add(-clock.FailMark*deadline), func(had queue.Time) bool { return had.Served >= clock.FailMark*deadline })
+	var served []queue.Key
+	// Provers that are working through late batches, as after the loss of a larger one, will come to these requests.
+	if now.Sub(p.work.LateProgress) > deadline {
+		served = p.requests.Expire(now.Add(-clock.FailMark*deadline), func(had queue.Time) bool { return had.Served >= clock.FailMark*deadline })
+	}
 	unserved := p.requests.Expire(now.Add(-clock.LastMark*deadline), func(had queue.Time) bool { return had.Quorum >= deadline })
 	for _, c := range []command.Expire{{Keys: served}, {Keys: unserved, Unserved: true}} {
 		if len(c.Keys) > 0 {

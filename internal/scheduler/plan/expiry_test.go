@@ -114,3 +114,17 @@ func TestAVersionWithNoProverDelaysNoOtherFailure(t *testing.T) {
 	s.expectFailureIn(2*deadline, false)
 	s.expect(slices.Equal(commands[command.Expire](s)[0].Keys, []queue.Key{{Tenant: "insurer", ID: "1"}}), "only the one that had a prover should fail")
 }
+
+// What is left of the fleet needs many deadlines for the work that was accepted.
+func TestABacklogThatIsBeingWorkedOffFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, prompt, separate(8, 2))
+	s.mustPublish(scorer(1))
+	s.run(6000, 2*time.Minute)
+	s.reset()
+	s.kill(s.provers[1:]...)
+	s.drain()
+	if s.failed > 0 || s.quantile(1) < 2*deadline.Seconds() {
+		t.Error("no request should fail, though some take over twice the deadline:", s)
+	}
+}

@@ -108,6 +108,7 @@ func TestAValidProofOfALieIsStillFoundOut(t *testing.T) {
 	s.expect(!s.planner.judge.Trusts(again), "nothing more of the batch should be trusted")
 	s.planner.Conclude(s.now, again.Order, command.Result{Answer: s.model.pretend(again.Order, 0)})
 	s.finish()
+	s.arbitrate()
 	s.only(command.Cheated, liar)
 }
 

@@ -125,6 +125,9 @@ func (w *Workload) CancelAll(t *Task) {
 func (w *Workload) Complete(t *Task) {
 	w.CancelAll(t)
 	t.ResumeOn, t.Begun = nil, time.Time{}
+	if w.clock.Since(t.Batch.Oldest) > w.clock.Deadline && !t.Batch.Trial() {
+		w.LateProgress = w.clock.Now
+	}
 }
 
 // Ordered lists the attempts that a prover has been given and has not answered, oldest first.

@@ -24,6 +24,8 @@ type Workload struct {
 	Storing []*command.Batch
 	// Attempts are those whose answers are wanted, by ID.
 	Attempts map[uint64]*Attempt
+	// LateProgress is when a task was last done for a batch that had missed its deadline.
+	LateProgress time.Time
 
 	clock   *clock.Clock
 	out     *command.Outbox
