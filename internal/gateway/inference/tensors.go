@@ -84,7 +84,10 @@ func parseInference(body []byte, jsonLength string) (*receipt.Request, *inferenc
 			}
 			t.Data, binary[i], tail = json.RawMessage("[]"), tail[:*size], tail[*size:]
 		} else if bytes.Count(t.Data, []byte("[")) > 1 {
-			t.Data = flatten(t.Data)
+			var even bool
+			if t.Data, even = flatten(t.Data, t.Shape); !even {
+				return nil, nil, fmt.Errorf("inputs[%d].data: must be flat, or nested as its shape is", i)
+			}
 		}
 		t.Parameters = wireParameters{}
 		file.Inputs = append(file.Inputs, t)
@@ -124,19 +127,37 @@ func (in *inference) size() int {
 	return size
 }
 
-// flatten drops the inner brackets of nested data, which the protocol allows.
-func flatten(data []byte) []byte {
+// flatten drops the inner brackets of nested data, which the protocol allows. It reports whether each inner list is
+// one whole block of the shape, such as a row. Otherwise a value could end up in another row than it was written in.
+func flatten(data []byte, shape []int) (_ []byte, even bool) {
+	blocks, size := map[int]bool{1: true}, 1
+	for _, n := range slices.Backward(shape) {
+		size *= n
+		blocks[size] = true
+	}
 	flat, quoted := append(make([]byte, 0, len(data)), '['), false
-	for i := 0; i < len(data); i++ {
+	var firsts []int // the index of the first value of each list that is open
+	for i, index := 0, 0; i < len(data); i++ {
 		switch c := data[i]; {
 		case c == '\\':
 			flat = append(flat, c, data[i+1])
 			i++
 		case quoted || c != '[' && c != ']':
+			if !quoted && c == ',' {
+				index++
+			}
 			flat, quoted = append(flat, c), quoted != (c == '"')
+		case c == '[':
+			firsts = append(firsts, index)
+		default:
+			first := firsts[len(firsts)-1]
+			firsts = firsts[:len(firsts)-1]
+			if n := index + 1 - first; len(firsts) > 0 && (!blocks[n] || first%n != 0) {
+				return nil, false
+			}
 		}
 	}
-	return append(flat, ']')
+	return append(flat, ']'), true
 }
 
 // answer sends the outputs that were asked for, or all if none were named.

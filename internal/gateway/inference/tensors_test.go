@@ -47,6 +47,18 @@ func TestEveryTypeMeansTheSameInBinaryAndNested(t *testing.T) {
 	}
 }
 
+func TestNestingThatIsNotTheShapesIsRefused(t *testing.T) {
+	for data, taken := range map[string]bool{
+		`[[1,2,3],[4,5,6]]`: true, `[[[1],[2],[3]],[[4],[5],[6]]]`: true, `[[1,2,3,4,5,6]]`: true,
+		`[[1,2],[4,5,6,7]]`: false, `[[1,4],[2,5],[3,6]]`: false, `[[1],[2,3,4],[5],[6]]`: false, `[[1,2,3],[],[4,5,6]]`: false,
+	} {
+		_, _, err := parseInference([]byte(`{"inputs":[{"name":"x","shape":[2,3],"datatype":"FP32","data":`+data+`}]}`), "")
+		if (err == nil) != taken {
+			t.Errorf("%s: %v", data, err)
+		}
+	}
+}
+
 func FuzzParseInference(f *testing.F) {
 	head := `{"id": "a", "parameters": {"binary_data_output": true}, ` + inputs(`"parameters": {"binary_data_size": 8}`) + `}`
 	f.Add(head+"\xcd\xcc\xcc\x3d\x00\x00\x00\x40", strconv.Itoa(len(head)))
