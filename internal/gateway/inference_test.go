@@ -127,6 +127,24 @@ func rowsCall(id string, rows int, data string) string {
 	return fmt.Sprintf(`{"id":%q,"inputs":[{"name":"x","shape":[%d,2],"datatype":"FP32","data":%s}]}`, id, rows, data)
 }
 
+func TestOneInferIDIsNotTakenByACallOfOneRowAndOneOfSeveral(t *testing.T) {
+	h := newHarness(t)
+	g, card := h.start(), h.activate(2)
+	const infer = "POST /v2/models/fraud/infer"
+	one, several := func(id string) string { return rowsCall(id, 1, "[1, 2]") }, func(id string) string { return rowsCall(id, 2, "[3, 4, 5, 6]") }
+	first, second := g.begin(infer, one("a")), g.begin(infer, several("b"))
+	until(func() bool {
+		return g.call(alice, "GET /v1/requests/a", "").code != 404 && g.call(alice, "GET /v1/requests/b.1", "").code != 404
+	})
+	g.call(alice, infer, several("a")).is(409)
+	g.call(alice, infer, one("b")).is(409)
+	g.call(alice, "GET /v1/requests/a.0", "").is(404)
+	g.call(alice, "GET /v1/requests/b", "").is(404)
+	h.finish(card, nil, "a", "b.0", "b.1")
+	(<-first).is(200)
+	(<-second).is(200)
+}
+
 func TestEachRowIsARequest(t *testing.T) {
 	h := newHarness(t)
 	g, card := h.start(), h.activate(2)

@@ -19,7 +19,7 @@ import (
 func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, outputs int, _ error) {
 	n := leadingDimension(s.request)
 	if n < 2 {
-		return []*Submission{s}, 0, nil
+		return []*Submission{s}, 0, in.refuseIfRows(ctx, s)
 	}
 	s.rows = n
 	if s.Crowded {
@@ -32,7 +32,7 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 	// A graph whose first dimension is not a batch takes its whole tensors as one request.
 	unbatched := func(p receipt.Port) bool { return len(p.Shape) == 0 || p.Shape[0] != 1 }
 	if card == nil || slices.ContainsFunc(card.Inputs, unbatched) {
-		return []*Submission{s}, 0, nil
+		return []*Submission{s}, 0, in.refuseIfRows(ctx, s)
 	}
 	for _, p := range card.Outputs {
 		outputs += p.Width()
@@ -60,6 +60,23 @@ func (in *Intake) Rows(ctx context.Context, s *Submission) (rows []*Submission, 
 	}
 	s.request = nil
 	return rows, outputs, nil
+}
+
+// refuseIfRows refuses a new call of one request if its ID was that of a call of several rows.
+func (in *Intake) refuseIfRows(ctx context.Context, s *Submission) error {
+	if _, released := in.Released(s.header.Key); released || s.Crowded {
+		return nil
+	}
+	whole, err := in.Stores.Read(ctx, s.header.Key)
+	if err != nil || whole.Known() {
+		return err
+	}
+	for i := range 2 {
+		if row, err := in.Stores.Read(ctx, rowKey(s.header.Key, i)); err != nil || !row.Known() {
+			return err
+		}
+	}
+	return errConflict
 }
 
 // RefuseCall is for an infer call that there is no room for, and that may be one request or several. It returns busy only
@@ -103,7 +120,11 @@ func (in *Intake) cardOfRows(ctx context.Context, s *Submission) (_ *receipt.Car
 		}
 		known := first.State != store.Absent
 		if resent = known && firstRow.matches(first); !resent {
-			if whole, err := in.Stores.Read(ctx, s.header.Key); err != nil || whole.State != store.Absent && s.matches(whole) {
+			whole, err := in.Stores.Read(ctx, s.header.Key)
+			if err == nil && whole.Known() && !s.matches(whole) {
+				err = errConflict
+			}
+			if err != nil || whole.Known() {
 				return nil, false, err
 			}
 		}
