@@ -133,6 +133,8 @@ type call struct {
 	about string
 	// extraTime is how much longer than usual a healthy gateway may take.
 	extraTime time.Duration
+	// poll says that the gateway is asked to hold the call for extraTime, until it has news.
+	poll bool
 	// submission says that the call brings new work, which a gateway may be too busy for.
 	submission bool
 	// sharing says that other bodies may be on the uplink. If no gateway answers and one has timed out, the call ends with errSlow.
@@ -191,7 +193,12 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 				continue
 			}
 			failedAt := g.failedAt.Load()
+			began := time.Now()
 			a, err := gs.try(ctx, g, c)
+			// A gateway that can't serve says so sooner, and one that has frozen misses a ping. So this one was waiting, as it was asked to.
+			if c.poll && time.Since(began) > answerTime && err != errStalled {
+				giveUp = time.Time{}
+			}
 			// The attempt's error may be the context's cause, and that another request's refusal.
 			if err != nil && ctx.Err() != nil {
 				return nil, fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())

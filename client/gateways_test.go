@@ -94,6 +94,29 @@ func TestATokenThatNoGatewayKnowsIsRefused(t *testing.T) {
 	}
 }
 
+// The gateway is restarted twice, and holds a poll for longer than the client's patience in between.
+func TestAPollThatWasHeldIsNotTimeWithoutAGateway(t *testing.T) {
+	t.Parallel()
+	var polls atomic.Int32
+	url := (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		if !r.URL.Query().Has("wait") {
+			return false
+		}
+		switch polls.Add(1) {
+		case 1:
+			panic(http.ErrAbortHandler)
+		case 2:
+			time.Sleep(16 * time.Second)
+			panic(http.ErrAbortHandler)
+		}
+		return false
+	}}).start(t)
+	c := must(client.New(client.Config{Gateways: []string{url}, Tenant: "alice", Pinned: pins(), Unsalted: true, Patience: 10 * time.Second}))
+	if _, err := c.Score(t.Context(), proved().requests[0]); err != nil || polls.Load() < 3 {
+		t.Errorf("after %d polls: %v", polls.Load(), err)
+	}
+}
+
 func TestNoGatewayCanAskForALongPause(t *testing.T) {
 	_, err := connect((&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
 		w.Header().Set("Retry-After", "86400")
