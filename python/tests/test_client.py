@@ -161,6 +161,14 @@ class TestClient(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "ids"):
             client.score({"claim": x}, ids=["one"])
 
+    def test_a_masked_value_is_missing(self):
+        masked = np.ma.masked_equal(x[:2], x[0, 0])
+        for claims in masked, list(masked):
+            with self.assertRaisesRegex(sliceproof.Refused, r"data\[0\]: it is missing"):
+                client.score({"claim": claims})
+        with self.assertRaisesRegex(TypeError, "masked"):
+            client.score({"age": np.ma.masked_equal([[30], [-1]], -1)})
+
     def test_verify(self):
         receipt = sliceproof.extract(self.folder, self.ids[3])
         path = Path(self.enterContext(tempfile.TemporaryDirectory()), "one.receipt")

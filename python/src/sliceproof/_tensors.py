@@ -38,8 +38,21 @@ Inputs = Mapping[str, ArrayLike] | Frame
 Ports = Sequence[Mapping[str, Any]]
 
 
+def _unmasked(name: str, values: ArrayLike) -> Any:
+    """Returns values with NaN for those that are masked. np.asarray would take whatever lies under the mask."""
+    if isinstance(values, (list, tuple)) and values and not isinstance(values[0], (str, int, float)):
+        return [_unmasked(name, part) for part in values]
+    if not np.ma.is_masked(values):
+        return values
+    masked = np.ma.asarray(values)
+    if masked.dtype.kind != "f":
+        raise TypeError(f"{name} is {masked.dtype}, and has a masked value: only a float can be missing")
+    return masked.filled(np.nan)
+
+
 def _typed(name: str, values: ArrayLike, doubles: bool) -> NDArray[Any]:
     """Returns values as an array of one of the protocol's types."""
+    values = _unmasked(name, values)
     array = np.asarray(values)
     # NumPy would make a string of a NaN that is in a list of strings.
     if array.dtype.kind in "UTO":
