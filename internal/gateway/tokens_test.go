@@ -96,6 +96,25 @@ func TestARevocationThatCouldNotBeSavedIsSavedLater(t *testing.T) {
 	h.start().call(alice, "GET /v1/requests/a", "").is(401)
 }
 
+func TestRevocationsComeIntoForceWhileTheDiskHangs(t *testing.T) {
+	h := newHarness(t)
+	g := h.newGateway()
+	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() && g.tokens.Save() == nil })
+	thaw, write := make(chan struct{}), g.tokens.WriteFile
+	g.tokens.WriteFile = func(path string, parts ...[]byte) error { <-thaw; return write(path, parts...) }
+	holder := func(tenant string) string {
+		g.readTokens(t.Context())
+		return g.tokens.Caller(&http.Request{Header: http.Header{"Authorization": {"Bearer " + h.Tenants[tenant]}}})
+	}
+	for _, tenant := range []string{alice, bob} {
+		_, err := h.stores.Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[tenant]): true}})
+		h.must(err)
+		until(func() bool { return holder(tenant) == tokens.Unsure })
+	}
+	close(thaw)
+	until(func() bool { return holder(alice) == "" && holder(bob) == "" })
+}
+
 func TestARevocationThatWasNeverSavedStands(t *testing.T) {
 	h := newHarness(t)
 	g := h.newGateway()

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/durable"
@@ -43,6 +44,9 @@ const (
 //
 // Merge, AskOthers, NoteRetired, RetiredKeys, AddTo, Save and Tenants are for one goroutine. The other methods are safe for concurrent use.
 type Table struct {
+	// WriteFile is durable.WriteFile, except in a test of a disk that hangs.
+	WriteFile func(path string, parts ...[]byte) error
+
 	config  *cluster.Config
 	keys    func() *pki.Keys // which name the admin's tokens
 	changes store.Tokens
@@ -50,7 +54,8 @@ type Table struct {
 	settled map[string]bool
 	loaded  bool // whether there was a file
 	heard   bool // whether the stores have answered
-	unsaved bool // whether changes has more than the file
+	unsaved bool // whether changes has more than the file, and than the write in progress
+	writing *write
 	tenants int
 	inForce atomic.Pointer[view]
 	// asked says that AskOthers has run, and answered that a store was among those who answered it.
@@ -70,7 +75,7 @@ type view struct {
 
 // Load reads the changes that were last saved, and puts them into force.
 func Load(config *cluster.Config, keys func() *pki.Keys) *Table {
-	t := &Table{config: config, keys: keys}
+	t := &Table{WriteFile: durable.WriteFile, config: config, keys: keys}
 	var saved store.Tokens
 	data, err := os.ReadFile(t.Path())
 	t.loaded = err == nil && json.Unmarshal(data, &saved) == nil
@@ -196,22 +201,59 @@ func (t *Table) UnlessRevoked(h http.Handler) http.Handler {
 	})
 }
 
-// Save writes the changes to disk, unless they are there already. They are then in force, even if that failed.
+// savePatience is how long Save waits for the disk.
+const savePatience = 3 * time.Second
+
+var errStillSaving = errors.New("the disk has yet to finish the write")
+
+// A write is an attempt to replace the file. Its results are set once done is closed.
+type write struct {
+	revoked map[string]bool
+	done    chan struct{}
+	err     error
+	removed bool
+}
+
+// Save puts the changes into force, and writes them to disk unless they are there already. If the disk hangs, Save
+// returns, and a later call takes the write's result. Later changes come into force meanwhile.
 func (t *Table) Save() error {
 	defer t.blind.Store(t.asked && !t.answered)
-	if !t.unsaved {
+	if t.unsaved {
+		t.apply()
+	}
+	patience := savePatience
+	if t.writing != nil {
+		patience = time.Millisecond
+	} else if t.unsaved {
+		t.writing, t.unsaved = t.startWrite(), false
+	} else {
 		return nil
 	}
+	w := t.writing
+	select {
+	case <-w.done:
+	case <-time.After(patience):
+		return errStillSaving
+	}
+	t.writing, t.unsaved = nil, t.unsaved || w.err != nil
+	if w.err == nil || w.removed {
+		t.settled = w.revoked
+		t.apply()
+	}
+	return w.err
+}
+
+func (t *Table) startWrite() *write {
+	w := &write{revoked: maps.Clone(t.changes.Revoked), done: make(chan struct{})}
 	data, err := json.Marshal(t.changes)
-	if err == nil {
-		err = durable.WriteFile(t.Path(), data)
-	}
-	t.unsaved = err != nil
-	if err == nil || t.remove() {
-		t.settled = maps.Clone(t.changes.Revoked)
-	}
-	t.apply()
-	return err
+	go func() {
+		defer close(w.done)
+		if w.err = err; err == nil {
+			w.err = t.WriteFile(t.Path(), data)
+		}
+		w.removed = w.err != nil && t.remove()
+	}()
+	return w
 }
 
 // remove reports whether the file is gone for good. A full disk still allows that.
