@@ -77,7 +77,14 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 			return usageError(fmt.Errorf("%s is inside --out, which is for others to read: use another folder", path))
 		}
 	}
-	if config.SaltKey, err = client.ReadSaltKey(keyFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	readSaltKey := func() (*client.SaltKey, error) {
+		key, err := client.ReadSaltKey(keyFile)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		}
+		return key, err
+	}
+	if config.SaltKey, err = readSaltKey(); err != nil {
 		return err
 	}
 	var report submitReport
@@ -109,7 +116,7 @@ func (c *submitCmd) Run(ctx context.Context, con *console) error {
 	bar := con.bar("verified")
 	report.Summary, err = submit.Job{
 		Config: config, Input: requests, Model: c.Name, Out: c.Out, Results: c.Results, NoReceipts: c.NoReceipts,
-		NewSaltKey: newSaltKey, WaitLimit: c.WaitLimit,
+		ReadSaltKey: readSaltKey, NewSaltKey: newSaltKey, WaitLimit: c.WaitLimit,
 		AcceptNewLog: c.AcceptNewLog, BusyLimit: c.BusyLimit, Busy: func(note string) { bar.Close(); con.note("%s", note) },
 		Progress: bar.Set, Waiting: func() { con.note("waiting for another run to finish with %s", c.Out) },
 	}.Run(ctx)

@@ -111,6 +111,12 @@ func (a *acceptances) save() error {
 	return nil
 }
 
+// scored says which file or folder has a result that is about to be asked for again, and of which request if that is known.
+type scored struct {
+	where       string
+	fingerprint *receipt.Digest
+}
+
 // disbelieve keeps a gateway's refusal, which is not signed, from ending a request that the operator has signed for,
 // or from taking the place of a result.
 func (r *run) disbelieve(request *receipt.Request, err error) error {
@@ -118,8 +124,9 @@ func (r *run) disbelieve(request *receipt.Request, err error) error {
 	if !refused || ending(err) == "" || r.logKey == nil || r.AcceptNewLog {
 		return err
 	}
-	if where, ok := r.scored.Load(request.ID); ok {
-		return fmt.Errorf("%w: %w: %s has a result for that ID, and the network now says: %v", client.ErrUnverified, ErrEvidence, where, err)
+	stored, _ := r.scored.Load(request.ID)
+	if s, ok := stored.(scored); ok && (s.fingerprint == nil || *s.fingerprint == request.Fingerprint()) {
+		return fmt.Errorf("%w: %w: %s has a result for that ID, and the network now says: %v", client.ErrUnverified, ErrEvidence, s.where, err)
 	}
 	if !r.acceptances.signed[client.Accepted{Tenant: r.Config.Tenant, ID: request.ID, ModelName: request.Model, Fingerprint: request.Fingerprint()}] {
 		return err

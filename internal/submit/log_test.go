@@ -219,3 +219,15 @@ func TestNoRefusalTakesBackAResult(t *testing.T) {
 		}
 	}
 }
+
+func TestACorrectedClaimIsOnlyAConflict(t *testing.T) {
+	first := job(t, operator(t, history(0), signers, nil), key, t.TempDir(), 0)
+	again := job(t, operator(t, history(0), signers, answering(http.MethodPut, "/0", http.StatusConflict)), key, first.Out)
+	corrected := *proved().requests[1]
+	corrected.ID = proved().requests[0].ID
+	first.NoReceipts, again.NoReceipts, again.Results, again.Input = true, true, first.Results, bytes.NewReader(must(corrected.MarshalJSON()))
+	must(first.Run(t.Context()))
+	if summary, err := again.Run(t.Context()); err != nil || len(summary.Refusals) != 1 {
+		t.Errorf("%v, and the refusals %v", err, summary.Refusals)
+	}
+}

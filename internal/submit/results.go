@@ -24,7 +24,9 @@ type Line struct {
 	Tenant  string           `json:"tenant,omitempty"`
 	Model   *receipt.Digest  `json:"model_commitment,omitempty"`
 	Outputs []receipt.Tensor `json:"outputs,omitempty"`
-	Error   string           `json:"error,omitempty"`
+	// Fingerprint is the request's. It is given only if no receipt is kept, so that a later run can tell whether a claim has been changed.
+	Fingerprint *receipt.Digest `json:"fingerprint,omitempty"`
+	Error       string          `json:"error,omitempty"`
 }
 
 var errOtherReceipt = errors.New("the folder holds a receipt for that ID with other values or another salt")
@@ -63,6 +65,7 @@ func (r *run) record(line Line, result *receipt.Result, resumed bool, err error)
 	defer r.mu.Unlock()
 	s := &r.summary
 	if err != nil {
+		line.Fingerprint = nil
 		s.Refusals = append(s.Refusals, Line{Index: line.Index, ID: line.ID, Error: err.Error()})
 	} else {
 		line.Tenant, line.Model, line.Outputs = result.Tenant, new(result.Model), result.Outputs
@@ -111,7 +114,7 @@ func (r *run) checkOldResults(ids map[string]bool) error {
 		if line.Tenant != r.Config.Tenant || !ids[line.ID] {
 			return fmt.Errorf("%s holds the results of another input: remove it, or name another file for these", r.Results)
 		}
-		r.scored.Store(line.ID, r.Results)
+		r.scored.Store(line.ID, scored{r.Results, line.Fingerprint})
 	}
 	return nil
 }

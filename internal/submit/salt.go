@@ -26,6 +26,11 @@ func (r *run) chooseSaltKey(ctx context.Context, in *input) (err error) {
 	if !in.needsKey {
 		return nil
 	}
+	if r.Config.SaltKey == nil && r.ReadSaltKey != nil {
+		if r.Config.SaltKey, err = r.ReadSaltKey(); err != nil {
+			return err
+		}
+	}
 	tenant := sha256.Sum256([]byte(r.Config.Tenant))
 	prefix := fmt.Sprintf("salted-%x-", tenant[:8])
 	mark := func() string { return prefix + r.Config.SaltKey.ID("the mark of a folder", r.Config.Tenant) }

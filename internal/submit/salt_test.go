@@ -53,6 +53,17 @@ func TestAFolderKeepsToItsSaltKey(t *testing.T) {
 	must(ownSalts.Run(t.Context()))
 }
 
+func TestARunFindsTheKeyThatWasMadeWhileItWaited(t *testing.T) {
+	var sent atomic.Int32
+	url, out, made := operator(t, history(1), signers, counting(&sent)), t.TempDir(), &client.SaltKey{1}
+	second := saltless(t, url, out, nil)
+	second.ReadSaltKey = func() (*client.SaltKey, error) { return made, nil }
+	must(saltless(t, url, out, made).Run(t.Context()))
+	if _, err := second.Run(t.Context()); err != nil || sent.Load() != 2 {
+		t.Errorf("%d were sent: %v", sent.Load(), err)
+	}
+}
+
 func TestNoKeyIsMadeForAJobThatWasBegun(t *testing.T) {
 	for name, c := range map[string]struct{ marked, sent bool }{"new": {}, "in its folder": {marked: true}, "elsewhere": {sent: true}} {
 		var sent atomic.Int32

@@ -39,6 +39,9 @@ const (
 type Job struct {
 	// Config's Tenant is required.
 	Config client.Config
+	// ReadSaltKey may be nil. It is called if Config has no SaltKey, once the folder is this run's: another may have
+	// made the key meanwhile. It returns nil if there is still none.
+	ReadSaltKey func() (*client.SaltKey, error)
 	// NewSaltKey is required if Config has no SaltKey. It is called if the input needs a key, and
 	// nothing shows that an earlier run had one.
 	NewSaltKey func() (*client.SaltKey, error)
@@ -92,7 +95,7 @@ type run struct {
 	busy        busyWatch
 	logKey      *logproof.Key // nil if the log is not checked
 	acceptances *acceptances
-	scored      sync.Map // by ID, the file or folder that has a result which is about to be asked for again
+	scored      sync.Map // of scored, by ID
 
 	mu      sync.Mutex
 	lines   []Line
@@ -171,6 +174,9 @@ func (r *run) scoreAll(ctx context.Context, input *input) error {
 			leave := sync.OnceFunc(func() { <-submitting })
 			defer leave()
 			line := Line{Index: index, ID: request.ID}
+			if r.NoReceipts && r.logKey != nil {
+				line.Fingerprint = new(request.Fingerprint())
+			}
 			if kept, err := r.kept(ctx, request); kept != nil || err != nil {
 				return r.record(line, kept, kept != nil, err)
 			}
@@ -215,7 +221,7 @@ func (r *run) kept(ctx context.Context, request *receipt.Request) (*receipt.Resu
 	}
 	if r.logKey != nil {
 		if _, err := r.logKey.VerifyReceipt(inclusion, file, new(request.Fingerprint())); err != nil {
-			r.scored.Store(request.ID, r.Out)
+			r.scored.Store(request.ID, scored{where: r.Out})
 			return nil, nil
 		}
 	}
