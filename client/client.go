@@ -42,6 +42,8 @@ type Config struct {
 	// it a request can be neither sent again nor tied to its receipt.
 	SaltKey *SaltKey
 	// Unsalted sends such requests as they are.
+	// There is then no key to back up; any gain in speed was not measured. It is off because a receipt then confirms a guess of its
+	// claim. Turn it on for claims that are public. See journal/clients.md, "Salts".
 	Unsalted bool
 
 	// LogKey is the cluster's log_key. With it, the client checks each acceptance's signature, and believes a

@@ -55,10 +55,13 @@ func describeBackup(m *backup.Manifest) map[string]any {
 }
 
 type restoreCmd struct {
-	Backup     string   `arg:"" type:"path" placeholder:"B" help:"The backup's folder."`
-	Dir        string   `required:"" type:"path" placeholder:"D" help:"The folder that holds the stores' own folders."`
-	Stores     []string `placeholder:"STORE" help:"The stores to restore. Default: those on this host."`
-	AcceptLoss bool     `help:"Confirm that whatever the stores did after the backup is to be undone."`
+	Backup string   `arg:"" type:"path" placeholder:"B" help:"The backup's folder."`
+	Dir    string   `required:"" type:"path" placeholder:"D" help:"The folder that holds the stores' own folders."`
+	Stores []string `placeholder:"STORE" help:"The stores to restore. Default: those on this host."`
+	// AcceptLoss lets a restore go over stores that hold more than the backup, which is a gain that has no figure. It is off because
+	// that undoes confirmed results. Turn it on when the stores' present state is worse than the backup. See journal/incarnations.md
+	// and journal/bugs/S2-a-refused-restore-undid-results.md.
+	AcceptLoss bool `help:"Confirm that whatever the stores did after the backup is to be undone."`
 
 	externalFlags
 }

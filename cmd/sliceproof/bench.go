@@ -34,7 +34,10 @@ func init() {
 type benchCmd struct {
 	Model  string `default:"demo" help:"\"demo\", \"large\" (60M parameters) or an ONNX file."`
 	Slices int    `default:"64" help:"How many slices its finest cut has, at most."`
-	Exact  bool   `help:"Only that cut, and no coarser ones."`
+	// Exact fixes the cut, so that runs can be compared and fewer keys are made. The time that this saves was not measured. It is off
+	// because coarser cuts are cheaper: a result of the 60M model took 11.2 core-ms with them, and 15.7 with 64 slices alone. Turn it
+	// on to measure one cut. See journal/measurements.md.
+	Exact bool `help:"Only that cut, and no coarser ones."`
 	trafficFlags
 
 	Stores        int           `default:"3" help:"Storage nodes."`
@@ -45,10 +48,14 @@ type benchCmd struct {
 	Deadline      time.Duration `default:"90s" help:"The cluster's deadline."`
 	TargetLatency time.Duration `default:"5s" help:"The cluster's target latency."`
 
-	Faults  string     `placeholder:"LIST" help:"Every prover's --faults, such as stall=0.005,hold=120s."`
-	Kill    []rig.Kill `placeholder:"WHO@WHEN[+DOWN]" help:"Kill a node, \"scheduler\" or a part of the provers during the load, as in scheduler@2m,10%@2m,store-1@1m+20s."`
-	Dir     string     `placeholder:"D" help:"Keep the cluster's files and logs in this new folder."`
-	Profile bool       `help:"Leave a CPU profile of each node in its folder under --dir."`
+	// Faults shows what the network does beside provers that stall or cheat, and gains nothing in service. It is off because such a
+	// prover wastes time, and is banned. Turn it on for drills and benchmarks. See journal/untrusted-provers.md.
+	Faults string     `placeholder:"LIST" help:"Every prover's --faults, such as stall=0.005,hold=120s."`
+	Kill   []rig.Kill `placeholder:"WHO@WHEN[+DOWN]" help:"Kill a node, \"scheduler\" or a part of the provers during the load, as in scheduler@2m,10%@2m,store-1@1m+20s."`
+	Dir    string     `placeholder:"D" help:"Keep the cluster's files and logs in this new folder."`
+	// Profile shows where the processor's time goes. It is off because it leaves files and takes some time itself, which was not
+	// measured. Turn it on to look for a cost, as journal/earlier-performance.md did.
+	Profile bool `help:"Leave a CPU profile of each node in its folder under --dir."`
 }
 
 const benchModel = "bench"

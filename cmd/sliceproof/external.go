@@ -25,7 +25,9 @@ import (
 type externalFlags struct {
 	Database string `group:"External storage" placeholder:"postgres://…" help:"An empty PostgreSQL database, in place of the stores. The password may come from PGPASSWORD."`
 	Blobs    string `group:"External storage" placeholder:"s3://BUCKET?endpoint=…" help:"A bucket to go with it. Its keys come from the AWS_… variables."`
-	Trial    bool   `group:"External storage" help:"Allow a database that could lose a commit."`
+	// Trial saves setting up a synchronous standby. Any gain in speed was not measured. It is off because a failover or a crash could
+	// then lose confirmed results. Turn it on only for a cluster whose data you can lose. See journal/external-storage.md.
+	Trial bool `group:"External storage" help:"Allow a database that could lose a commit."`
 }
 
 // external returns nil if none of the flags was given.

@@ -27,6 +27,8 @@ type replaceKeyCmd struct {
 	Kind  deploy.KeyKind `arg:"" enum:"authority,certificates,admin-token,enrolment-token,log-key" help:"One of ${enum}."`
 	Nodes []string       `arg:"" optional:"" help:"For certificates: whose. Default: every node's, and the operator's."`
 	clusterDir
+	// KeepOld gives the key's holders time to change over with no refusals. That gain was not measured. It is off because a key is
+	// often replaced for having been stolen. Turn it on for a planned change. See journal/keys.md.
 	KeepOld bool `help:"Leave the old key working until 'keys retire'. The log's key always is, since tenants have pinned it."`
 }
 
@@ -54,6 +56,9 @@ func (c *replaceKeyCmd) Run(ctx context.Context, con *console) error {
 type retireKeyCmd struct {
 	Kind deploy.KeyKind `arg:"" enum:"authority,admin-token,enrolment-token,log-key" help:"One of ${enum}."`
 	clusterDir
+	// Force retires a key while a node is down, which is a gain that has no figure. It is off because such a node is shut out until
+	// its keys are copied to it. Turn it on if the key was stolen, or the node is gone for good. See journal/keys.md and
+	// journal/bugs/U16-a-node-that-missed-both-steps.md.
 	Force bool `help:"Go on without the nodes that don't answer. Each needs its keys.json copied before it can rejoin."`
 }
 

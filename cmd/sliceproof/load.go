@@ -28,6 +28,8 @@ type trafficFlags struct {
 	Skew     float64       `default:"1" help:"The k-th tenant sends in proportion to k^-skew."`
 	Seed     uint64        `default:"1" help:"Of the arrivals. Inputs and IDs are always fresh."`
 
+	// NoInclusion saves a call for each result. That saving was not measured by itself. It is off so that a run checks all that a
+	// client would. Turn it on to measure an overload of the gateways, as journal/overloaded-gateways.md did.
 	NoInclusion bool `help:"Don't check that each result is in the log, which takes a call for each."`
 }
 

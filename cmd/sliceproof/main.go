@@ -53,6 +53,8 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) (code int
 	}()
 
 	var cli struct {
+		// JSON gives output that a program can read, which is a gain that has no figure. It is off because people read the commands first.
+		// Turn it on in scripts. It has no journal entry of its own; journal/clients.md tells of the Python package, which relies on it.
 		JSON bool `help:"Write one JSON object to standard output."`
 		kong.Plugins
 		Model struct{ kong.Plugins } `cmd:"" group:"models" help:"Commit to, publish and activate models."`

@@ -28,10 +28,14 @@ func init() {
 }
 
 type nodeCmd struct {
-	Config   string     `required:"" type:"path" help:"The node's node.json."`
+	Config string `required:"" type:"path" help:"The node's node.json."`
+	// Faults shows what the network does beside provers that stall or cheat, and gains nothing in service. It is off because such a
+	// prover wastes time, and is banned. Turn it on for drills and benchmarks. See journal/untrusted-provers.md.
 	Faults   string     `placeholder:"stall=0.005,hold=120s,corrupt=0.01,replay=0.01,lie=0.01" help:"For drills: a prover's chances of misbehaving."`
 	LogLevel slog.Level `default:"info" env:"SLICEPROOF_LOG_LEVEL" help:"debug, info, warn or error."`
-	Profile  string     `placeholder:"FILE" help:"Write a CPU profile of the whole run, at a clean stop."`
+	// Profile shows where the processor's time goes. It is off because it leaves files and takes some time itself, which was not
+	// measured. Turn it on to look for a cost, as journal/earlier-performance.md did.
+	Profile string `placeholder:"FILE" help:"Write a CPU profile of the whole run, at a clean stop."`
 
 	Addr          string `env:"SLICEPROOF_ADDR" placeholder:"HOST:PORT" help:"For a replica: where the other provers reach this one."`
 	MetricsListen string `env:"SLICEPROOF_METRICS_LISTEN" placeholder:"[HOST]:PORT" help:"Where to serve /metrics, /livez and /readyz, in plain HTTP."`

@@ -20,6 +20,8 @@ type publishCmd struct {
 	modelFile
 	Name string `required:"" help:"The name that requests will use."`
 	clusterDir
+	// Activate saves a second command, and nothing that was measured. It is off because tenants must pin a version's commitment before
+	// it is made active. Turn it on for a name's first version, or once they have. It has no journal entry.
 	Activate bool `help:"Also make it the active version."`
 }
 

@@ -53,9 +53,12 @@ func (c *replaceCmd) Run(ctx context.Context, con *console) error {
 }
 
 type goOnCmd struct {
-	Dir        string   `required:"" type:"path" help:"The cluster's folder."`
-	Without    []string `placeholder:"NODE" help:"The stores that don't answer, and any gateway that the command asks you to name. Make sure that they are switched off."`
-	AcceptLoss bool     `help:"Confirm that whatever only the missing or emptied stores knew may be lost."`
+	Dir     string   `required:"" type:"path" help:"The cluster's folder."`
+	Without []string `placeholder:"NODE" help:"The stores that don't answer, and any gateway that the command asks you to name. Make sure that they are switched off."`
+	// AcceptLoss brings back a cluster that can't regain its quorum, which is a gain that has no figure. It is off because what only
+	// the missing stores knew is lost. Turn it on once those stores are gone for good, and switched off. See journal/incarnations.md
+	// and journal/bugs/S3-go-on-left-the-longest-archive-out.md.
+	AcceptLoss bool `help:"Confirm that whatever only the missing or emptied stores knew may be lost."`
 }
 
 func (c *goOnCmd) Run(ctx context.Context, con *console) error {

@@ -32,16 +32,24 @@ type submitCmd struct {
 	Name  string   `help:"The model's name, for requests and commitments that give none."`
 	Model []string `required:"" placeholder:"[NAME=]COMMITMENT" help:"The versions whose results are acceptable."`
 
-	Out        string `required:"" placeholder:"DIR" help:"The folder of receipts. It never holds claims or salts."`
-	Results    string `placeholder:"FILE" help:"Where the results go, a line for each request. The default is DIR/results.jsonl."`
-	NoReceipts bool   `help:"Verify the receipts without keeping them."`
-	NoSalt     bool   `help:"Add no salt to the requests that have none. A receipt then confirms a guess of its claim."`
+	Out     string `required:"" placeholder:"DIR" help:"The folder of receipts. It never holds claims or salts."`
+	Results string `placeholder:"FILE" help:"Where the results go, a line for each request. The default is DIR/results.jsonl."`
+	// NoReceipts saves the folder's disk, about 1.6 KB a claim besides the seals (journal/log.md). It is off because nothing is then
+	// left to audit, and a second run fetches every result again. Turn it on if only the scores are wanted. See also
+	// journal/bugs/Y2-a-refusal-passed-for-a-failure.md.
+	NoReceipts bool `help:"Verify the receipts without keeping them."`
+	// NoSalt leaves no key to back up; any gain in speed was not measured. It is off because a receipt then confirms a guess of its
+	// claim. Turn it on for claims that are public. See journal/clients.md, "Salts".
+	NoSalt bool `help:"Add no salt to the requests that have none. A receipt then confirms a guess of its claim."`
 	saltKeyFlag
 	BusyLimit time.Duration `default:"10m" help:"Give up once every gateway has been busy for this long. 0 waits for ever."`
 	WaitLimit time.Duration `default:"2h" help:"Give up once an accepted request has had no outcome for this long. 0 waits for ever."`
 
-	LogKey       string `env:"SLICEPROOF_LOG_KEY" placeholder:"KEY" help:"The cluster's log_key, and after commas any retired ones. With it, each result must be in the log."`
-	AcceptNewLog bool   `help:"Continue after a restore or an alarm, though the log is inconsistent with the folder's checkpoint or acceptances."`
+	LogKey string `env:"SLICEPROOF_LOG_KEY" placeholder:"KEY" help:"The cluster's log_key, and after commas any retired ones. With it, each result must be in the log."`
+	// AcceptNewLog lets a folder be used again after the log has changed, which is a gain that has no figure. It is off because a
+	// rewritten log looks the same. Turn it on for one run, once the operator has explained a restore. See
+	// journal/bugs/Y1-a-false-signature-line-hid-a-fork.md.
+	AcceptNewLog bool `help:"Continue after a restore or an alarm, though the log is inconsistent with the folder's checkpoint or acceptances."`
 
 	tenantFlags
 }

@@ -39,6 +39,9 @@ prover:
   count: 2
   autoscaling:
     # This needs an adapter that serves sliceproof_scheduler_provers_wanted as an external metric.
+    # It lets the fleet follow the load: in one run it went from one prover to three at 1,000 requests a second, with none
+    # refused or late. It is off because few clusters have that adapter. Turn it on if yours has, and the load varies. See
+    # journal/kubernetes.md.
     enabled: false
     # With no prover nothing is accepted, so nothing would ever ask for one.
     min: 2
@@ -52,8 +55,12 @@ prover:
 
 monitoring:
   # A PodMonitor and a PrometheusRule, for the Prometheus Operator.
+  # They give the alerts with no further setup, which is a gain that has no figure. It is off because the chart can't be
+  # installed without the Operator's resource types. Turn it on if you run the Operator. See journal/kubernetes.md.
   operator: false
   # A ConfigMap with the dashboard, labelled for Grafana's sidecar.
+  # It saves importing the dashboard by hand, which is a gain that has no figure. It is off because nothing else reads it.
+  # Turn it on if your Grafana has the sidecar. It has no journal entry of its own; the chart's is journal/kubernetes.md.
   dashboard: false
   # Labels by which your Prometheus selects the first two.
   labels: {}

@@ -50,6 +50,8 @@ type External struct {
 	Database string `json:"database"` // a PostgreSQL URL
 	Blobs    string `json:"blobs"`    // an S3 URL
 	// Trial allows a database that could lose a commit.
+	// That saves setting up a standby; any gain in speed was not measured. It is off because confirmed results could be lost, so turn
+	// it on only for data that you can lose. See journal/external-storage.md.
 	Trial bool `json:"trial,omitempty"`
 }
 

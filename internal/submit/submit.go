@@ -54,8 +54,12 @@ type Job struct {
 	// Results is the file that gets a Line for each request. The default is ResultsFile in Out.
 	Results string
 	// NoReceipts drops each receipt once it has been verified.
+	// That saves about 1.6 KB a claim (journal/log.md). It is off because nothing is left to audit. Turn it on if only the scores are
+	// wanted.
 	NoReceipts bool
 	// AcceptNewLog continues even if the log is inconsistent with the folder's checkpoint or acceptances.
+	// That gain has no figure. It is off because a rewritten log looks like a restored one. Turn it on once the operator has explained
+	// a restore. See journal/bugs/Y1-a-false-signature-line-hid-a-fork.md.
 	AcceptNewLog bool
 	// BusyLimit is how long the job goes on while every gateway is busy. Zero means for ever.
 	BusyLimit time.Duration

@@ -17,6 +17,8 @@ import (
 )
 
 // unmarked names the variable that takes the marks off, so that each known bug fails its test.
+// Setting it shows each open bug as a failure, which is a gain that has no figure. It is off so that CI passes. Turn it on while
+// you fix one. See journal/bugs/README.md.
 const unmarked = "SLICEPROOF_KNOWN_BUGS_FAIL"
 
 // apart is that variable's value in the process that Expect starts.

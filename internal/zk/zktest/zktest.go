@@ -16,6 +16,8 @@ import (
 )
 
 // Thorough says whether tests should try every case, and not a sample.
+// It is off because that takes about 1,500 core-seconds in place of 100. Turn it on, with make thorough, after a change to the
+// proof system. See journal/forgeries.md.
 func Thorough() bool { return os.Getenv("SLICEPROOF_THOROUGH") != "" }
 
 // Stride is the step at which to sample cases: quick, unless Thorough.
@@ -26,6 +28,8 @@ func Stride(quick int) int {
 	return quick
 }
 
+// update saves writing those files by hand, which was not measured. It is off because it would hide a change of format. Turn it on
+// after a change that you meant. It has no journal entry.
 var update = flag.Bool("update", false, "rewrite the checked-in files that tests compare with")
 
 // Golden compares got with a checked-in file, or rewrites the file under -update.

@@ -61,8 +61,11 @@ class Client:
     #: The cluster's ``log_key``, and after commas any retired ones. With it, each result must be in the network's transparency log.
     log_key: str | None = None
     #: Whether float64 arrays are sent as they are, for a model that takes doubles. Otherwise all floats go as float32.
+    #: That keeps a double's precision, whose effect on scores was not measured. It is off because most models take float32,
+    #: and NumPy makes float64 unasked. Turn it on if the model's card has an FP64 input. See journal/trees.md.
     doubles: bool = False
 
+    # doubles is Client.doubles, which says why it is off and when to turn it on.
     @classmethod
     def from_cluster(
         cls, folder: str | os.PathLike[str], *, tenant: str, model: str, commitments: Sequence[str], doubles: bool = False
@@ -82,6 +85,8 @@ class Client:
             log_key=",".join([layout["log_key"], *layout.get("retired_log_keys", [])]),
         )
 
+    # progress draws a bar on standard error. It changes no result, and has no measured gain. It is off because a library
+    # should be silent. Turn it on for a long call that someone watches. It has no journal entry.
     def score(
         self,
         inputs: Inputs,

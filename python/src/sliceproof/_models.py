@@ -51,11 +51,16 @@ def inspect(model: File, *, slices: int = 64) -> dict[str, Any]:
     return _answer(["model", "inspect", f"--slices={slices}"], model)
 
 
+# progress draws a bar on standard error. It changes no result, and has no measured gain. It is off because a library
+# should be silent. Turn it on for a long call that someone watches. It has no journal entry.
 def commit(model: File, *, slices: int = 64, progress: bool = False) -> str:
     """Returns a model's commitment. It depends on ``slices``, the most slices that the model is cut into."""
     return str(_answer(["model", "commit", f"--slices={slices}"], model, progress)["commitment"])
 
 
+# activate saves a second step, and nothing that was measured. It is off because tenants must pin a version before it is
+# made active. Turn it on for a name's first version, or once they have. It has no journal entry. progress is as for
+# commit.
 def publish(
     model: File, name: str, cluster: File, *, slices: int = 64, activate: bool = False, progress: bool = False
 ) -> str:
@@ -64,6 +69,8 @@ def publish(
     return str(_answer([*args, "--activate"] if activate else args, model, progress)["commitment"])
 
 
+# doubles keeps a double's precision, whose effect on scores was not measured. It is off because most models take
+# float32. Turn it on if the model has an FP64 input. See journal/trees.md.
 def run(model: File, inputs: Inputs, *, doubles: bool = False) -> Arrays:
     """Returns the outputs that would be proved, a row for each row of the inputs, without proving them."""
     arrays, count = check_inputs(inputs, doubles, lambda: inspect(model)["inputs"])
@@ -83,6 +90,7 @@ def prove(
     ids: Sequence[str | int] | None = None,
     tenant: str = "local",
     slices: int = 64,
+    # doubles is as for run, and progress as for commit.
     doubles: bool = False,
     progress: bool = False,
 ) -> Proofs:

@@ -22,6 +22,8 @@ def prepare(
     labels: ArrayLike | None = None,
     *,
     bits: int | None = None,
+    # quiet keeps the report from being printed, and has no measured gain. It is off because the report warns of lost
+    # accuracy. Turn it on if your program reads the report that is returned. See journal/prepare.md.
     quiet: bool = False,
 ) -> "Report":
     """Writes a quantized copy of a float ONNX model that sliceproof can prove, and reports what accuracy it lost.

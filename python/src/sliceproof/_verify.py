@@ -46,6 +46,8 @@ def verify(
     id: str | None = None,
     inputs: Inputs | None = None,
     salt: bytes = b"",
+    # doubles keeps a double's precision, whose effect on scores was not measured. It is off because most models take
+    # float32. Turn it on if the model has an FP64 input. See journal/trees.md.
     doubles: bool = False,
 ) -> Proved:
     """Verifies a receipt, given as its bytes or its path, against a model commitment.

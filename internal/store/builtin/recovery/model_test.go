@@ -10,6 +10,8 @@ import (
 	"testing"
 )
 
+// deep takes the search up to 13,771,430 states in one budget, and 31 million in all. It is off because that takes minutes and
+// gigabytes. Turn it on after a change to the rules of recovery. See journal/recovery.md.
 var deep = flag.Bool("deep", false, "also explore the budgets that take minutes and gigabytes")
 
 func sortedSteps(n int) []step {

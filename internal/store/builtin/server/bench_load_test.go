@@ -21,7 +21,9 @@ var (
 	gateways = flag.Int("gateways", 2, "the clients that share them")
 	openFor  = flag.Duration("open", time.Minute, "how long after its first request a batch is finished")
 	loadTime = flag.Duration("for", time.Minute, "how long to measure, once batches are being finished")
-	restart  = flag.Bool("restart", false, "kill a store meanwhile, and time its return and a new scheduler's listing")
+	// restart measures a store's return: with ten million results it answered after 2.0 s. It is off because the kill disturbs the
+	// other figures. Turn it on after a change to how a store starts. See journal/state-machine.md.
+	restart = flag.Bool("restart", false, "kill a store meanwhile, and time its return and a new scheduler's listing")
 )
 
 // schedule does to the stores what a scheduler does, and counts the results.

@@ -282,6 +282,8 @@ func TestReadingASnapshotLogsNothing(t *testing.T) {
 	}
 }
 
+// update saves writing those files by hand, which was not measured. It is off because it would hide a change of format. Turn it on
+// after a change that you meant. It has no journal entry.
 var update = flag.Bool("update", false, "write the examples in testdata again")
 
 // Stores of two releases must apply a command alike, so these examples may never change their meaning.
