@@ -16,6 +16,11 @@ const (
 	maxElements = 1 << 24
 	// An import may keep baseBudget bytes, and budgetPerByte for each byte of its file.
 	baseBudget, budgetPerByte = 512 << 20, 4
+	// An import may do baseWork, and workPerByte for each byte of its file. A unit is about one float operation of a table's cell.
+	// Work is counted, and not timed, so that every machine takes the same files.
+	baseWork, workPerByte = 1 << 33, 256
+	// constantWork is for reading or writing one byte of a constant, and pieceWork for bounding one term over one piece of a range.
+	constantWork, pieceWork = 8, 32
 	// maxUnfolded bounds the bytes of an expression once nothing in it is shared.
 	maxUnfolded = 256 << 20
 	// maxStageTerms bounds the elements of all the terms that become one list of stages. A card could not take so many.
@@ -27,13 +32,15 @@ const (
 var (
 	errOverBudget = fmt.Errorf("the model would take too much memory to import: its rearrangements, tables and computed constants may have %d MiB, "+
 		"and %d bytes for each of the file's", baseBudget>>20, budgetPerByte)
-	errTangled = errors.New("it joins the same values too many times over: put a product between the nodes that join them")
+	errOverworked = errors.New("the model would take too long to import: compute its constants before exporting it, and give its functions fewer bits")
+	errTangled    = errors.New("it joins the same values too many times over: put a product between the nodes that join them")
 )
 
-// A budget counts the bytes that an import keeps, each once.
+// A budget counts the bytes that an import keeps, each once, and the work that it does.
 type budget struct {
-	left    int
-	counted map[any]bool // expressions, and the first elements of lists
+	left     int
+	workLeft int
+	counted  map[any]bool // expressions, and the first elements of lists
 }
 
 func newBudget(g *onnx.Graph, fileBytes int) *budget {
@@ -41,7 +48,7 @@ func newBudget(g *onnx.Graph, fileBytes int) *budget {
 	for _, t := range g.Initializers {
 		b.keep(&constant{Tensor: t})
 	}
-	b.left = baseBudget + budgetPerByte*fileBytes
+	b.left, b.workLeft = baseBudget+budgetPerByte*fileBytes, baseWork+workPerByte*fileBytes
 	return b
 }
 
@@ -98,8 +105,23 @@ func (b *budget) keepExpr(e *expr) {
 	}
 }
 
-// afford returns an error unless the import may keep so many more bytes.
+// handle counts the work of reading or writing values.
+func (b *budget) handle(values ...value) {
+	for _, v := range values {
+		switch v := v.(type) {
+		case *constant:
+			b.workLeft -= constantWork * (len(v.Data) + 16*len(v.Strings))
+		case *activation:
+			b.workLeft -= v.size * len(compile(v.expr).terms)
+		}
+	}
+}
+
+// afford returns an error unless the import may keep so many more bytes, and may go on working.
 func (im *importer) afford(bytes int) error {
+	if im.budget.workLeft < 0 {
+		return errOverworked
+	}
 	if im.b.Bytes()+bytes > im.budget.left {
 		return errOverBudget
 	}

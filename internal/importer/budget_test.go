@@ -1,14 +1,13 @@
 package importer
 
 import (
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestMaxPoolOfAFunctionOfPaddingIsRefused(t *testing.T) {
@@ -160,21 +159,15 @@ func TestASmallFileWithTreesCannotComputeMillionsOfValues(t *testing.T) {
 }
 
 func TestASmallFileCannotAskForMuchTime(t *testing.T) {
-	knownbug.Expect(t, "A37")
+	t.Parallel()
 	var g testGraph
 	x, counts := g.fake(g.input(onnx.Float, 1, 1), 0.05), g.node("Range", g.float(0), g.float(1<<22), g.float(1))
 	for range 2000 { // each costs time for the whole constant, and keeps nothing
 		x = g.fake(g.node("Min", x, g.node("ReduceMax", counts)), 0.05)
 	}
-	file, done := g.file(x), make(chan error, 1)
-	go func() {
-		_, err := Import(file)
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		t.Log(err)
-	case <-time.After(5 * time.Second):
-		t.Errorf("a file of %d bytes is neither imported nor refused in 5 s", len(file))
+	_, err := Import(g.file(x))
+	refusal, _ := errors.AsType[*UnsupportedError](err)
+	if refusal == nil || len(refusal.Nodes) > 100 || refusal.Nodes[len(refusal.Nodes)-1].Reason != errOverworked.Error() {
+		t.Error(err)
 	}
 }

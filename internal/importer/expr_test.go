@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
@@ -59,7 +60,7 @@ func TestListedStepsKeepALoneNaN(t *testing.T) {
 
 func checkListed(t *testing.T, text string, e *expr, q quantization, lo, hi int32) {
 	p := compile(e)
-	steps, err := p.steps(0, tensor.Range{Lo: int64(lo), Hi: int64(hi)}, q)
+	steps, err := p.steps(0, tensor.Range{Lo: int64(lo), Hi: int64(hi)}, q, new(atomic.Int64))
 	if err != nil {
 		t.Fatal(text, err)
 	}

@@ -147,6 +147,9 @@ func (im *importer) apply(n *onnx.Node) error {
 			continue
 		}
 		in[i] = im.values[name]
+		if im.budget.handle(in[i]); im.budget.workLeft < 0 {
+			return errOverworked
+		}
 		switch v := in[i].(type) {
 		case nil:
 			return nil
@@ -162,7 +165,7 @@ func (im *importer) apply(n *onnx.Node) error {
 		}
 	}
 	err := im.compute(n, op, slices.Clone(in))
-	if errors.Is(err, errOverBudget) {
+	if errors.Is(err, errOverBudget) || errors.Is(err, errOverworked) {
 		return err
 	}
 	if err != nil {
@@ -220,6 +223,7 @@ func (im *importer) define(n *onnx.Node, outs []value) error {
 			return errTangled
 		}
 		im.budget.keep(out)
+		im.budget.handle(out)
 		inferred[i] = onnx.Value{Type: typeOf(out), Dims: im.graphDims(out)}
 	}
 	err := cmp.Or(im.afford(0), im.inference.Node(n, inferred...))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/model"
@@ -202,6 +203,7 @@ func (im *importer) emitTable(d derivation) model.TensorID {
 func (im *importer) emitFunction(p *program, x model.TensorID, examples []int, q quantization) (model.TensorID, error) {
 	rows := im.b.Range(x).Len()
 	if rows <= 1<<9 || p.sources[0].kind == held && rows <= 1<<17 && rows*int64(len(examples)) <= maxTableCells {
+		im.budget.workLeft -= len(examples) * int(rows) * len(p.terms)
 		if err := im.afford(2 * tableBytes(len(examples), rows)); err != nil {
 			return x, err
 		}
@@ -213,9 +215,11 @@ func (im *importer) emitFunction(p *program, x model.TensorID, examples []int, q
 		return x, errTooManySteps
 	}
 	lists, errs := make([][]model.Step, len(examples)), make([]error, len(examples))
+	var pieces atomic.Int64
 	parallel.For(len(examples), func(c int) {
-		lists[c], errs[c] = p.steps(examples[c], im.b.Tensor(x).RangeOf(c, len(examples)), q)
+		lists[c], errs[c] = p.steps(examples[c], im.b.Tensor(x).RangeOf(c, len(examples)), q, &pieces)
 	})
+	im.budget.workLeft -= pieceWork * int(pieces.Load()) * len(p.terms)
 	err := cmp.Or(errs...)
 	if err != nil {
 		return x, err
@@ -234,6 +238,7 @@ func (im *importer) lowerPair(p *program, dims []int, q quantization) *expr {
 	}
 	x := im.arrange(im.integersOf(p.sources[0]).pick(o), shape)
 	y := im.arrange(im.integersOf(p.sources[1]).pick(o), shape)
+	im.budget.workLeft -= int(min(im.b.Range(x).Len()*im.b.Range(y).Len(), maxTableCells)) * len(p.terms)
 	f := func(x, y int32) int32 { return q.quantize(p.run(0, [2]int32{x, y})) }
 
 	// If both are tables of one tensor, as in x·sigmoid(x), then so is the result.

@@ -3,6 +3,7 @@ package importer
 import (
 	"errors"
 	"math"
+	"sync/atomic"
 
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/tensor"
@@ -65,11 +66,12 @@ func (f *function) bound(box []interval, x arguments, next int) interval {
 }
 
 // steps lists the codes that one element of a function of a wide value takes, by halving the value's range until a
-// piece provably has one code.
-func (p *program) steps(element int, inputs tensor.Range, q quantization) ([]model.Step, error) {
+// piece provably has one code. It counts the pieces that it tries.
+func (p *program) steps(element int, inputs tensor.Range, q quantization, tried *atomic.Int64) ([]model.Step, error) {
 	var steps []model.Step
 	maxSteps := 8 * int(q.codes().Len())
 	budget := 64 * maxSteps
+	defer func() { tried.Add(int64(64*maxSteps - budget)) }()
 	for pending := []tensor.Range{inputs}; len(pending) > 0; budget-- {
 		if budget == 0 || len(steps) > maxSteps {
 			return nil, errors.New("the float function between the product and this node is too irregular: quantize the product first")

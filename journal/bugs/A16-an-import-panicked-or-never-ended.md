@@ -9,4 +9,4 @@ all those functions. `isUnbounded` had the same fault on shared arithmetic, and 
 
 **Test.** `TestMaxPoolOfAFunctionOfPaddingIsRefused`, `TestWhatIsSharedIsNotWalkedForEver` and `TestAWindowsTapsAreCountedWithoutVisitingThem`.
 
-**Cost.** A file that doubles so about nineteen times is refused. Time has no budget of its own, so a hostile file can still make an import slow.
+**Cost.** A file that doubles so about nineteen times is refused. Time got a budget of its own later (A37).

@@ -6,6 +6,6 @@
 
 **Fix.** A result with an output at either end of that range is marked as saturated, by both verifiers and so by the gateways and the clients. The rule is in section 3 of the protocol. Nothing that is proved changes.
 
-**Test.** `TestAnInfinityIsNotGivenAsANumberInSilence`, and `TestThePythonVerifierMarksTheSameResultsAsSaturated`.
+**Test.** `TestAnInfinityIsNotGivenAsANumberInSilence`, and `TestPortsGiveTheSameCodesAndValues` holds the Python verifier to the same rule.
 
 **Cost.** An output that really is the greatest float32 is marked too. The outputs' stages are run twice for each result.
