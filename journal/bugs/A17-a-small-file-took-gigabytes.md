@@ -15,4 +15,4 @@ The budget also left out files with trees, and one of 486 bytes took 1,716 MiB. 
 **Test.** `TestASmallFileCannotAskForMuchMemory` has eight such files, and `TestASmallFileWithTreesCannotComputeMillionsOfValues` one with trees.
 
 **Cost.** Models beyond those bounds are refused. Before the remembered tables were counted, which can at most double these figures, GPT-2 used 387 of its 1,751 MiB, BERT-base 304 of 1,345 and ResNet-50 54 of 610. An unrolled recurrent network counts its weights once for each step, so a small file can have
-about 250 million of those. The budget is on top of what a busy gateway holds, and a file that is padded gets a larger one, so the limit in SECURITY.md stays. Time has no budget, which is the known issue A37.
+about 250 million of those. The budget is on top of what a busy gateway holds, and a file that is padded gets a larger one, so the limit in SECURITY.md stays. Time got a budget later (A37).

@@ -123,6 +123,7 @@ func TestABacklogThatIsBeingWorkedOffFailsNoRequest(t *testing.T) {
 	s.run(6000, 2*time.Minute)
 	s.reset()
 	s.kill(s.provers[1:]...)
+	s.run(0, 6*deadline)
 	s.drain()
 	if s.failed > 0 || s.quantile(1) < 2*deadline.Seconds() {
 		t.Error("no request should fail, though some take over twice the deadline:", s)
