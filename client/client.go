@@ -128,8 +128,8 @@ func New(config Config) (*Client, error) {
 		uploading:   semaphore.NewWeighted(maxUploading),
 		log:         log,
 		saltKey:     sync.OnceValues(func() (*SaltKey, error) { return saltKey(config) }),
-		cards:       cache.New[receipt.Digest, *version](16<<20, gateways.patience+answerTime),
-		proofs:      cache.New[receipt.Digest, []byte](32<<20, gateways.patience+answerTime),
+		cards:       cache.New[receipt.Digest, *version](16<<20, 0),
+		proofs:      cache.New[receipt.Digest, []byte](32<<20, 0),
 		buffers:     buffers,
 	}}, nil
 }

@@ -117,6 +117,26 @@ func TestAPollThatWasHeldIsNotTimeWithoutAGateway(t *testing.T) {
 	}
 }
 
+// The first call for the card stalls, as it seems to if the client itself is paused.
+func TestACardIsFetchedAgainAfterAStall(t *testing.T) {
+	t.Parallel()
+	var cards atomic.Int32
+	url := (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		if !strings.HasSuffix(r.URL.Path, "/card") {
+			return false
+		}
+		if cards.Add(1) == 1 {
+			<-r.Context().Done()
+		}
+		time.Sleep(time.Second)
+		return false
+	}}).start(t)
+	c := must(client.New(client.Config{Gateways: []string{url}, Tenant: "alice", Pinned: pins(), Unsalted: true, Patience: time.Second}))
+	if _, err := c.Score(t.Context(), proved().requests[0]); err != nil || cards.Load() != 2 {
+		t.Errorf("after %d calls for the card: %v", cards.Load(), err)
+	}
+}
+
 func TestNoGatewayCanAskForALongPause(t *testing.T) {
 	_, err := connect((&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
 		w.Header().Set("Retry-After", "86400")

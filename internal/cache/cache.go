@@ -37,7 +37,7 @@ type entry[K comparable, V any] struct {
 	element *list.Element
 }
 
-// New returns a cache that gives each load loadTime, its wait for the other loads included.
+// New returns a cache that gives each load loadTime, its wait for the other loads included. Zero is for loads that have a bound of their own.
 func New[K comparable, V any](capacity int, loadTime time.Duration) *Cache[K, V] {
 	return &Cache[K, V]{capacity: capacity, loadTime: loadTime, loads: make(chan struct{}, maxLoads), entries: map[K]*entry[K, V]{}}
 }
@@ -76,7 +76,10 @@ func (c *Cache[K, V]) Has(key K) bool {
 // fail the others.
 func (c *Cache[K, V]) fill(e *entry[K, V], load func(context.Context) (V, int, error)) {
 	defer close(e.loaded)
-	ctx, cancel := context.WithTimeout(context.Background(), c.loadTime)
+	ctx, cancel := context.Background(), func() {}
+	if c.loadTime > 0 {
+		ctx, cancel = context.WithTimeout(ctx, c.loadTime)
+	}
 	defer cancel()
 	select {
 	case c.loads <- struct{}{}:
