@@ -104,9 +104,17 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 			return nil, unreachableError(err)
 		}
 		log.Source, log.Ends = stores, append(log.Ends, audit.Head(head))
+		log.Reach = func(ctx context.Context) error {
+			_, err := committedHead(ctx, operator, stores)
+			return err
+		}
 	}
 	if c.Folder == "" {
-		return log.Audit(ctx, options)
+		report, err := log.Audit(ctx, options)
+		if errors.Is(err, audit.ErrUnreachable) {
+			err = unreachableError(err)
+		}
+		return report, err
 	}
 	receipts, err := audit.Receipts(c.Folder)
 	if err != nil {
@@ -122,6 +130,7 @@ func (c *auditCmd) audit(ctx context.Context, options audit.Options) (*audit.Rep
 		return nil, fmt.Errorf("%s holds both receipts and an archive: keep them apart", c.Folder)
 	case files != nil:
 		log.Source, log.Last, log.Ends = files, files.Last, append(log.Ends, audit.Head(files.Indexed))
+		log.Reach = nil
 		return log.Audit(ctx, options)
 	case len(receipts) == 0:
 		return nil, fmt.Errorf("%s holds no receipts, and is not a store's data; for a cluster, use --dir", c.Folder)

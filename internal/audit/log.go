@@ -46,6 +46,8 @@ func (h *Head) UnmarshalText(text []byte) error {
 // A Log is a log of outcomes, and what is known of it from elsewhere.
 type Log struct {
 	Source Source
+	// Reach, unless nil, returns an error if the source can't be reached just now. A segment that it then fails to supply is no finding.
+	Reach func(context.Context) error
 	// Last is the highest segment that the source says it has.
 	Last uint64
 	// Ends are the heads at which the source, or its cluster, says that the log now ends. They must be in the log.
@@ -69,7 +71,7 @@ type Log struct {
 // readTime is how long a cluster has to supply one segment or card.
 const readTime = 30 * time.Second
 
-// Audit verifies every result of the period. Whatever the period, it checks of the whole
+// Audit verifies every result of the period. It gives no verdict, but an ErrUnreachable, if the source goes away. Whatever the period, it checks of the whole
 // log that the chain of hashes holds, that no time goes back, that each result has its row, and that
 // no request has two outcomes. Otherwise a result could be hidden in a period that nobody audits again.
 func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
@@ -95,6 +97,9 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
+		if err := r.readAgain(ctx, first, found, false); err != nil {
+			return r.giveUp(report, err)
+		}
 		for i, f := range found {
 			c.extend(report, first+uint64(i), f)
 			report.count(f)
@@ -105,7 +110,11 @@ func (l Log) Audit(ctx context.Context, o Options) (*Report, error) {
 	c.finish(report)
 	dates.finish(report)
 	for _, number := range dates.ahead {
-		f := r.read(ctx, number, true)
+		found := []findings{r.read(ctx, number, true)}
+		if err := r.readAgain(ctx, number, found, true); err != nil {
+			return r.giveUp(report, err)
+		}
+		f := found[0]
 		if f.err != nil {
 			report.problem("segment %d: %v", number, f.err)
 		}

@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -261,5 +263,35 @@ func TestNoReadingOfAClockHidesAnOutcomeInSilence(t *testing.T) {
 		if counted != c.counted || r.Earlier != c.earlier {
 			t.Errorf("%s: %d outcomes are counted and %d are said to be earlier, want %d and %d", name, counted, r.Earlier, c.counted, c.earlier)
 		}
+	}
+}
+
+// flaky is a source that fails to supply its second segment so many times.
+type flaky struct {
+	*logtest.History
+	failures int
+}
+
+func (f *flaky) Segment(ctx context.Context, number uint64) (*store.Segment, error) {
+	if number == 2 && f.failures > 0 {
+		f.failures--
+		return nil, store.ErrUnavailable
+	}
+	return f.History.Segment(ctx, number)
+}
+
+func TestAnOutageIsNoFinding(t *testing.T) {
+	audit := func(failures int, reach error) (*Report, error) {
+		h := logtest.New().Fail(march, "acme", "a").Fail(march, "acme", "b")
+		return Log{Source: &flaky{h, failures}, Last: h.Size(), Reach: func(context.Context) error { return reach }}.Audit(t.Context(), Options{})
+	}
+	if report, err := audit(1, nil); err != nil || report.ProblemCount > 0 {
+		t.Error("after an outage that has passed:", report, err)
+	}
+	if report, err := audit(100, store.ErrUnavailable); !errors.Is(err, ErrUnreachable) {
+		t.Error("in one that lasts:", report, err)
+	}
+	if report, err := audit(100, nil); err != nil || report.ProblemCount == 0 {
+		t.Error("with a segment that is withheld:", report, err)
 	}
 }

@@ -1,0 +1,68 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/parallel"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/store"
+)
+
+// ErrUnreachable says that an audit has no verdict, because its source went away.
+var ErrUnreachable = errors.New("the audit could not be finished, and has found no problem so far")
+
+const (
+	// An audit asks for its source reachTries times, a second apart, and waits out at most maxOutages in one window.
+	reachTries = 6
+	maxOutages = 3
+)
+
+// readAgain repeats the reads that got no answer, of the segments from first on. One that gets none again, though the
+// source could be reached before and after, stays a finding: the source has lost that segment, or withholds it.
+func (r reader) readAgain(ctx context.Context, first uint64, found []findings, ahead bool) (err error) {
+	unanswered := func() (indices []int) {
+		for i, f := range found {
+			if errors.Is(f.err, store.ErrUnavailable) || errors.Is(f.err, context.DeadlineExceeded) {
+				indices = append(indices, i)
+			}
+		}
+		return indices
+	}
+	for range maxOutages {
+		again := unanswered()
+		if len(again) == 0 || r.Reach == nil {
+			return nil
+		}
+		if err = r.awaitSource(ctx); err != nil {
+			return err
+		}
+		parallel.For(len(again), func(i int) { found[again[i]] = r.read(ctx, first+uint64(again[i]), ahead) })
+		if len(unanswered()) == 0 {
+			return nil
+		}
+		if err = r.Reach(ctx); err == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+func (r reader) awaitSource(ctx context.Context) error {
+	err := r.Reach(ctx)
+	for try := 1; err != nil && try < reachTries && process.Sleep(ctx, time.Second); try++ {
+		err = r.Reach(ctx)
+	}
+	return err
+}
+
+// giveUp ends an audit whose source has gone. That must not hide the problems that have been found.
+func (reader) giveUp(report *Report, err error) (*Report, error) {
+	if report.ProblemCount == 0 {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	report.problem("stopped early, since the stores could not be reached: %v", err)
+	return report, nil
+}
