@@ -113,6 +113,23 @@ func (a *Archive) Last() (store.Head, error) {
 	return last, nil
 }
 
+// LastOf returns the last sound segment beyond the head and start that was made in an incarnation, or the zero Head. A segment
+// is put in its place only once it is committed, so that incarnation has committed it. If a later file can't be read,
+// LastOf returns that file's number with no hash.
+func (a *Archive) LastOf(in store.Incarnation, start uint64) store.Head {
+	head, _ := a.Head()
+	number, _ := a.dir.lastSegment() // a folder that can't be listed names no file to wait for
+	for ; number > max(head.Number, start); number-- {
+		switch s, last, err := a.dir.readSegment(number); {
+		case unreadable(err):
+			return store.Head{Number: number}
+		case err == nil && s.Incarnation == in:
+			return last
+		}
+	}
+	return store.Head{}
+}
+
 func errTwoHistories(number uint64) error {
 	return fmt.Errorf("segment %d does not follow segment %d: move aside the files that are of another history", number, number-1)
 }
@@ -230,6 +247,8 @@ func (a *Archive) Put(number uint64, data []byte) error {
 	path := a.dir.segment(number)
 	if number == 0 {
 		path = a.dir.blob(item.Hash)
+	} else if err := a.makeWayFor(item); err != nil {
+		return err
 	}
 	if err := checksummed.Write(path, data, item.Hash); err != nil {
 		return err
@@ -241,7 +260,10 @@ func (a *Archive) Put(number uint64, data []byte) error {
 // Promote is Put for a segment that is staged, at the cost of a rename.
 func (a *Archive) Promote(h store.Head) error {
 	path := a.dir.segment(h.Number)
-	if err := durable.MakeDir(filepath.Dir(path)); err != nil {
+	if _, err := os.Stat(a.dir.staged(h)); err != nil {
+		return err
+	}
+	if err := errors.Join(durable.MakeDir(filepath.Dir(path)), a.makeWayFor(h)); err != nil {
 		return err
 	}
 	if err := os.Rename(a.dir.staged(h), path); err != nil {

@@ -2,12 +2,38 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 )
+
+// AsideFolder is where a store keeps the segments that the cluster went on without. It is beside the archive.
+const AsideFolder = "set-aside"
+
+// makeWayFor sets aside the file in a segment's place, unless that is the same segment or is known to be damaged.
+// It may be the last copy of some outcomes.
+func (a *Archive) makeWayFor(h Item) error {
+	path := a.dir.segment(h.Number)
+	_, hash, err := checksummed.Read(path)
+	if err == nil && hash == h.Hash || err != nil && !unreadable(err) {
+		return nil
+	}
+	// A file that can't be read is named by the zero hash. Only the first is kept, or a failing disk would fill up.
+	aside := a.dir.join("..", AsideFolder, "replaced", fmt.Sprintf("%09d-%x.seg", h.Number, hash))
+	if _, err := os.Lstat(aside); err == nil && hash == (store.Digest{}) {
+		return nil
+	}
+	a.log.Warn("setting aside a file that is in a segment's place", "segment", h.Number, "file", aside)
+	if err := durable.MakeDir(filepath.Dir(aside)); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(path, aside), durable.SyncDir(filepath.Dir(aside)))
+}
 
 // Rewind moves the segments after number keep into the folder aside, and returns how many there were.
 // It is for segments that the cluster went on without. If the index held any, it is emptied, for

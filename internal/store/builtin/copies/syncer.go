@@ -99,6 +99,12 @@ func (s *Syncer) Head(ctx context.Context) (store.Head, error) {
 // Last is Head, or the last sound segment if that lies beyond a gap. Call Head first.
 func (s *Syncer) Last() (store.Head, error) { return s.archive.Last() }
 
+// LastCommitted returns the last segment beyond a gap that this incarnation has committed, as archive.LastOf does.
+func (s *Syncer) LastCommitted() store.Head {
+	in := s.peers.Incarnation()
+	return s.archive.LastOf(in.Public(), in.Start.Number)
+}
+
 // Obstacle says why the last attempt to complete the archive failed, if it did.
 func (s *Syncer) Obstacle() string {
 	obstacle, _ := s.obstacle.Load().(string)
@@ -208,7 +214,7 @@ func (s *Syncer) Enter(record incarnation.Record, keep uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.target = archive.Inventory{}
-	aside := filepath.Join(s.archive.Dir(), "..", "set-aside", time.Now().UTC().Format("20060102T150405.000Z"))
+	aside := filepath.Join(s.archive.Dir(), "..", archive.AsideFolder, time.Now().UTC().Format("20060102T150405.000Z"))
 	moved, err := s.archive.Rewind(keep, aside)
 	if moved > 0 {
 		s.log.Warn("set aside segments that the cluster went on without", "segments", moved, "folder", aside)

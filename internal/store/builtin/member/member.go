@@ -60,6 +60,7 @@ type Member struct {
 
 	// running is nil while the voter is off. It becomes settled once it may answer calls.
 	running, settled atomic.Pointer[voter.Voter]
+	needsRound       atomic.Pointer[voter.Voter] // one that can't settle on what its round has told it
 	hasLog, copying  atomic.Bool
 	convening        atomic.Bool
 	detail           atomic.Value // a string: why the store is not answering

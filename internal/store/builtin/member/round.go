@@ -27,6 +27,8 @@ type RoundRequest struct {
 	BestNonce recovery.Nonce
 	// Whole is as far as an archive that counts has no gap. What lies between that and Floor may be of another history.
 	Whole store.Head
+	// Beyond is the last of the replies' Beyond, among the stores that are in the round's incarnation already.
+	Beyond store.Head
 }
 
 // A RoundReply is empty, except for Freeze.
@@ -36,6 +38,8 @@ type RoundReply struct {
 	Archive store.Head
 	// Whole is the last segment before any gap.
 	Whole store.Head
+	// Beyond is the last segment beyond a gap that the store's incarnation has committed. It has no hash if it can't be read.
+	Beyond store.Head
 	// Unread is the error of a file that may be, or may hide, a later segment. No incarnation begins then, since that would give it up.
 	Unread string
 }
@@ -77,6 +81,9 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 		for _, r := range frozen {
 			if r.Pledge.Incarnation == longest.Pledge.Incarnation && r.Whole.Number > request.Whole.Number {
 				request.Whole = r.Whole
+			}
+			if r.Pledge.Incarnation == call.Incarnation && r.Beyond.Number > request.Beyond.Number {
+				request.Beyond = r.Beyond
 			}
 		}
 		if request.Floor.Number == request.Whole.Number { // a file beyond a gap yields to an archive with none
@@ -131,6 +138,7 @@ func (m *Member) freeze(ctx context.Context) (reply RoundReply, err error) {
 	if reply.Archive, err = m.Syncer.Last(); err != nil {
 		reply.Unread = err.Error()
 	}
+	reply.Beyond = m.Syncer.LastCommitted()
 	reply.Pledge = recovery.Pledge{
 		Nonce: m.claim(), Incarnation: m.Peers.Incarnation().Incarnation, Segments: reply.Archive.Number, Full: m.Full(),
 	}
@@ -174,7 +182,7 @@ func (m *Member) startChosen(ctx context.Context, r RoundRequest) error {
 		}
 	}
 	m.Log.Info("chosen to restart the cluster", "best_log", m.Peers.Stores()[r.Call.Best].Name, "term", r.Call.Term)
-	if err := m.turnOn("chosen", r.Call.Term, floor{r.Whole, r.Floor}); err != nil {
+	if err := m.turnOn("chosen", r.Call.Term, floor{r.Whole, r.Beyond}); err != nil {
 		return err
 	}
 	if r.Call.Best == m.Peers.Self { // which is started last, and can win

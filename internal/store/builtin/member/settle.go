@@ -20,8 +20,7 @@ import (
 // A floor is how far the archives reached when a round chose this store.
 type floor struct {
 	committed store.Head
-	// last may lie beyond a gap. It counts only if its chain leads back to the log's head.
-	last store.Head
+	beyond    store.Head // as in a RoundRequest
 }
 
 // attend settles a voter that has just started, and then looks after it until it stops.
@@ -66,7 +65,7 @@ func (m *Member) settle(ctx context.Context, v *voter.Voter, floor floor) error 
 	if err := m.raiseHead(ctx, v, floor.committed); err != nil {
 		return err
 	}
-	if err := m.raiseHeadBeyondGap(ctx, v, floor.last); err != nil {
+	if err := m.raiseHeadBeyondGap(ctx, v, floor.beyond); err != nil {
 		return err
 	}
 	_, err := v.Propose(ctx, state.Command{Barrier: &state.Barrier{}})
@@ -122,17 +121,22 @@ func (m *Member) raiseHead(ctx context.Context, v *voter.Voter, floor store.Head
 	return nil
 }
 
-// raiseHeadBeyondGap is raiseHead for a segment that nothing vouches for. The log names all that was committed unless
-// a majority of the disks are lost or old, so a file that can't be linked to it is passed over, and left where it is.
+// raiseHeadBeyondGap is raiseHead for a segment whose chain may be broken. If the log ends before it, a majority of the
+// disks are lost or old. The store then answers nothing until the chain is whole, or an operator has given it up.
 func (m *Member) raiseHeadBeyondGap(ctx context.Context, v *voter.Voter, last store.Head) error {
 	head := v.Machine().Meta().Head
 	if last.Number <= head.Number {
 		return nil
 	}
+	if last.Hash == (store.Digest{}) {
+		process.Sleep(ctx, 2*time.Second)
+		m.needsRound.Store(v) // in which the file is read again
+		return fmt.Errorf("the log ends at segment %d, and a store has a file of segment %d that it can't read", head.Number, last.Number)
+	}
 	switch err := m.Syncer.Link(ctx, last, head); {
 	case errors.Is(err, copies.ErrUnlinked):
-		m.Log.Warn("passing over a segment's file beyond the log's end", "head", head.Number, "file", last.Number, "reason", err)
-		return nil
+		return fmt.Errorf("the log ends at segment %d, but segment %d was committed, and %w; "+
+			"to give up the later files, move them aside and see `sliceproof store go-on`", head.Number, last.Number, err)
 	case err != nil:
 		return err
 	}

@@ -111,6 +111,8 @@ func (m *Member) turnOffIfUnfit() {
 			return nil
 		case m.Peers.LeftOut():
 			return errors.New("the cluster has begun a new incarnation")
+		case v == m.needsRound.Load():
+			return errors.New("a segment's file could not be read in the last round")
 		default:
 			return cmp.Or(v.Err(), m.Syncer.Diverged())
 		}

@@ -25,6 +25,8 @@ func (s *server) finish(ctx context.Context, f store.Finish) (uint64, error) {
 	}
 	defer s.finishing.Release(1)
 	return member.WithQuorum(ctx, s.member, func(ctx context.Context, v *voter.Voter) (uint64, error) {
+		// A restart goes by this, and the scheduler may not have heard of a new incarnation yet.
+		f.Incarnation = s.peers.Incarnation().Public()
 		for {
 			number, refused, err := s.tryFinish(ctx, v, &f)
 			if !refused {

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -238,6 +239,9 @@ func TestASegmentOfAnotherHistoryBeyondAGapDoesNotStopARestart(t *testing.T) {
 	d.awaitRedundant()
 	d.kill(1, 2)
 	d.expect("3", "proof")
+	if aside := d.files(0, "set-aside/replaced/*.seg")[0]; !bytes.Equal(must(os.ReadFile(aside)), must(os.ReadFile(path))) {
+		t.Error("the file was not kept")
+	}
 }
 
 func TestAGoOnThatASegmentOfAnotherHistoryStopsLeavesNoTraceOfIt(t *testing.T) {
@@ -406,10 +410,9 @@ func TestGoingOnPrefersAWholeArchiveToAFileOfTheSameNumberBeyondAGap(t *testing.
 	}
 }
 
-// Two disks are rolled back, and the third has lost its log and segment 3. Its segment 4 is sound, so the stores may
-// wait for an operator, but must not go on as if that had never been decided.
-func TestARestartDoesNotForgetASoundSegmentBeyondALostOne(t *testing.T) {
-	knownbug.Expect(t, "S29")
+// rollBackMost returns a stopped cluster of four segments, in which two disks have gone back to segment 2, and the third
+// has lost its log and its index.
+func rollBackMost(t *testing.T) *drill {
 	d := layOut(t, 3).begin()
 	d.decide("1", "proof")
 	d.decide("2", "proof")
@@ -421,18 +424,76 @@ func TestARestartDoesNotForgetASoundSegmentBeyondALostOne(t *testing.T) {
 	d.kill(d.all()...)
 	first()
 	second()
-	flip(d.files(2, segmentFiles)[2], 100)
 	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "archive", "index")))
 	check(os.RemoveAll(filepath.Join(d.nodes[2].Data, "state")))
-	d.start(d.all()...)
-	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		ctx, cancel := context.WithTimeout(d.ctx, 2*time.Second)
-		status, err := d.client.Read(ctx, request("4", d.version).Header.Key)
-		cancel()
-		if err == nil && status.State == store.Absent {
-			t.Fatal("a confirmed result is said to be absent")
+	return d
+}
+
+// awaitReason requires that no store gets a quorum, and that one comes to give a reason.
+func (d *drill) awaitReason(reason string) {
+	d.t.Helper()
+	d.await("they say why they wait", func(h store.Health) bool {
+		if h.Ready {
+			d.t.Fatal("they have gone on without a confirmed result")
 		}
+		return strings.Contains(fmt.Sprintf("%+v", h.Stores), reason)
+	})
+	d.expectWaiting()
+}
+
+// Segment 3 is damaged. Segment 4 is sound, so the stores must not go on as if that had never been decided.
+func TestARestartDoesNotForgetASoundSegmentBeyondALostOne(t *testing.T) {
+	t.Parallel()
+	for _, end := range []string{"it is put back", "the operator gives it up"} {
+		t.Run(end, func(t *testing.T) {
+			t.Parallel()
+			d := rollBackMost(t)
+			files := d.files(2, segmentFiles)
+			flip(files[2], 100)
+			d.start(d.all()...)
+			d.awaitReason("follows a segment 3 that no store gives")
+			d.expectNoAnswer(d.client, "3")
+			if end == "it is put back" {
+				flip(files[2], 100)
+				d.expect("3", "proof")
+				d.expect("4", "proof")
+			} else {
+				check(errors.Join(os.Remove(files[2]), os.Remove(files[3])))
+				d.goOn()
+				d.expect("4", "")
+			}
+			d.decide("5", "proof")
+			d.awaitRedundant()
+		})
 	}
+}
+
+func TestARestartDoesNotForgetASegmentThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	d := rollBackMost(t)
+	path := d.files(2, segmentFiles)[3]
+	check(errors.Join(os.Rename(path, path+".kept"), os.Mkdir(path, 0o700))) // which opens, and fails every read
+	d.start(d.all()...)
+	d.awaitReason("that it can't read")
+	d.pause(2)
+	check(errors.Join(os.Remove(path), os.Rename(path+".kept", path)))
+	d.resume(2)
+	d.expect("4", "proof")
+}
+
+func TestALaterFileOfAnotherHistoryHidesNoSegmentFromARestart(t *testing.T) {
+	t.Parallel()
+	other := layOut(t, 1).begin()
+	for i := range 6 {
+		other.decide(fmt.Sprint("undone-", i), "before")
+	}
+	other.awaitRedundant()
+	other.kill(0)
+	d := rollBackMost(t)
+	flip(d.files(2, segmentFiles)[1], 100) // the other stores have it
+	d.copyIn(2, other.files(0, segmentFiles)[5])
+	d.start(d.all()...)
+	d.expect("4", "proof")
 }
 
 // The first store has found the second silent, and the go-on comes before it has looked again.
