@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -19,9 +20,9 @@ import (
 // is the incarnation's counter, and its ID in hex.
 const IncarnationHeader = "Sliceproof-Incarnation"
 
-// UnsureHeader is sent by a client that has had no answer yet. Its value is the incarnation that the node last met
-// before it started, which may be the zero one.
-const UnsureHeader = "Sliceproof-Last-Met"
+// LastMetHeader is sent by a client. Its value is the incarnation that the node last met, which may be the zero one.
+// A store of any other answers only if the other stores confirm that its own is the cluster's.
+const LastMetHeader = "Sliceproof-Last-Met"
 
 // Stamp is an incarnation as the value of a header.
 func Stamp(i store.Incarnation) string { return fmt.Sprintf("%d %016x", i.Counter, i.ID) }
@@ -64,12 +65,14 @@ func (c *Client) Handler(next http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
 	BegunCall.Handle(mux, func(_ context.Context, _ pki.Identity, begun *store.Incarnation) (*None, error) {
-		return &None{}, c.fence.admit(*begun)
+		c.fence.mu.Lock()
+		defer c.fence.mu.Unlock()
+		return &None{}, c.fence.enter(*begun)
 	})
 	MetCall.Handle(mux, func(context.Context, pki.Identity, *None) (*uint64, error) {
 		c.fence.mu.Lock()
 		defer c.fence.mu.Unlock()
-		return new(max(c.fence.newest.Counter, c.fence.saved.Counter)), nil
+		return new(c.fence.saved.Counter), nil
 	})
 	return mux
 }
@@ -84,16 +87,17 @@ func (c *Client) Incarnation(ctx context.Context) (store.Incarnation, error) {
 }
 
 // A fence drops answers from an earlier incarnation. A store that was left out of a restore or a go-on may not
-// know that yet, and would answer from the abandoned history. So the first answer must be from the incarnation that
-// was saved, or from one that the stores confirm at the time.
+// know that yet, and would answer from the abandoned history. Its counter proves nothing, since whoever began the new
+// incarnation may not have known of it. So every answer must be from the incarnation that was last met, or from one
+// that the stores confirm at the time.
 type fence struct {
 	dialer rpc.Dialer
 
 	mu     sync.Mutex
 	newest store.Incarnation // of those that have answered
 	end    context.CancelCauseFunc
-	path   string // where the last incarnation that was met is saved, if anywhere
-	saved  store.Incarnation
+	path   string            // where the last incarnation that was met is saved, if anywhere
+	saved  store.Incarnation // the last that was met, by this client or before it started
 }
 
 func (f *fence) Client(to cluster.Peer) *http.Client {
@@ -108,19 +112,16 @@ func (f *fence) current() store.Incarnation {
 	return f.newest
 }
 
-// unsure returns the value of UnsureHeader, if that is needed.
-func (f *fence) unsure() (lastMet string, _ bool) {
+func (f *fence) lastMet() store.Incarnation {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.newest.Counter > 0 {
-		return "", false
-	}
-	return Stamp(f.saved), true
+	return f.saved
 }
 
 // save needs f.mu. On a full disk it is enough that no earlier incarnation is left there.
 func (f *fence) save(met store.Incarnation) error {
-	if f.path == "" || met == f.saved || met == f.newest { // a later one may have been saved, and have ended the client
+	if f.path == "" || met == f.saved {
+		f.saved = met
 		return nil
 	}
 	if err := durable.WriteFile(f.path, []byte(Stamp(met))); err != nil && f.saved.Counter > 0 {
@@ -133,9 +134,18 @@ func (f *fence) save(met store.Incarnation) error {
 	return nil
 }
 
-func (f *fence) admit(from store.Incarnation) error {
+// admit judges the answer to a call that was sent with lastMet.
+func (f *fence) admit(from, lastMet store.Incarnation) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if from != f.saved && lastMet != f.saved {
+		return errors.New("the answer is from an incarnation that the client has left since it called")
+	}
+	return f.enter(from)
+}
+
+// enter needs f.mu.
+func (f *fence) enter(from store.Incarnation) error {
 	if from.Counter < f.newest.Counter {
 		return fmt.Errorf("the answer is from incarnation %d, and the cluster is in %d", from.Counter, f.newest.Counter)
 	}
@@ -156,10 +166,9 @@ type fenced struct {
 }
 
 func (f fenced) RoundTrip(r *http.Request) (*http.Response, error) {
-	if lastMet, unsure := f.fence.unsure(); unsure {
-		r = r.Clone(r.Context())
-		r.Header.Set(UnsureHeader, lastMet)
-	}
+	lastMet := f.fence.lastMet()
+	r = r.Clone(r.Context())
+	r.Header.Set(LastMetHeader, Stamp(lastMet))
 	response, err := f.next.RoundTrip(r)
 	if err != nil {
 		return nil, err
@@ -168,7 +177,7 @@ func (f fenced) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return response, nil // a refusal, or a report of health
 	}
-	if err := f.fence.admit(from); err != nil {
+	if err := f.fence.admit(from, lastMet); err != nil {
 		response.Body.Close()
 		return nil, err
 	}

@@ -64,7 +64,12 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 	if err != nil {
 		return err
 	}
-	failure := member.GoOn(ctx, credentials, left, max(last, met), o)
+	after := max(last, met)
+	if len(left) > 0 {
+		// Those stores may be in an incarnation that nobody else remembers. But it was begun earlier.
+		after = max(after, uint64(max(0, time.Now().Unix())))
+	}
+	failure := member.GoOn(ctx, credentials, left, after, o)
 	switch {
 	case failure != nil && !o.beginning:
 		return failure

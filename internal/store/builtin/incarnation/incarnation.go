@@ -85,8 +85,8 @@ func (s stamper) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // Guard lets h answer only while current returns no error, and a store only if its call has the same
-// stamp. The answer is stamped too, so that a gateway can tell which history it is from. A caller that is unsure of
-// the incarnation, and did not last meet this one, is answered only if confirm succeeds.
+// stamp. The answer is stamped too, so that a gateway can tell which history it is from. A client that last met
+// another incarnation is answered only if confirm succeeds.
 func Guard(
 	h http.Handler, current func() (Record, error), confirm func(_ context.Context, in recovery.Incarnation, lastMet uint64) error,
 ) http.Handler {
@@ -96,7 +96,7 @@ func Guard(
 		if err == nil && rpc.Caller(r).Role == cluster.Store && theirs != record.Stamp() {
 			err = fmt.Errorf("the call is from incarnation %s, and this store is in %s", theirs, record.Stamp())
 		}
-		if lastMet, absent := builtin.ParseStamp(r.Header.Get(builtin.UnsureHeader)); err == nil && absent == nil && lastMet != record.Public() {
+		if lastMet, absent := builtin.ParseStamp(r.Header.Get(builtin.LastMetHeader)); err == nil && absent == nil && lastMet != record.Public() {
 			err = confirm(r.Context(), record.Incarnation, lastMet.Counter)
 		}
 		if err != nil {

@@ -15,8 +15,9 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
-	"github.com/sliceproof/sliceproof/test/knownbug"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
 )
 
 // tryGoOn returns how the first go-on ends that finds the stores answering.
@@ -315,17 +316,19 @@ func TestGoingOnUsesNoCounterThatAGatewayHasMet(t *testing.T) {
 	d.expectNoAnswer(d.startGateway(), "x")
 }
 
-// As above, but the gateway has not met the last incarnation either. Only the store that is left out knows of it.
-func TestGoingOnUsesNoCounterThatOnlyAStoreThatIsLeftOutHasMet(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "S24")
+// forgetGoOns returns a cluster whose third store is paused, and alone knows of some go-ons and of an outcome for x.
+// The others are running, and wait for it.
+func forgetGoOns(t *testing.T, count int) *drill {
 	d := layOut(t, 3).begin()
 	d.awaitRedundant()
 	rollBack := d.backUp(0)
-	d.kill(d.all()...)
-	d.wipe(1, 2)
-	d.start(d.all()...)
-	d.goOn()
+	for range count {
+		d.kill(d.all()...)
+		d.wipe(1, 2)
+		d.start(d.all()...)
+		d.goOn()
+		d.awaitRedundant()
+	}
 	d.decide("x", "before")
 	d.awaitRedundant()
 	d.kill(0, 1)
@@ -334,14 +337,55 @@ func TestGoingOnUsesNoCounterThatOnlyAStoreThatIsLeftOutHasMet(t *testing.T) {
 	rollBack()
 	check(os.Remove(filepath.Join(filepath.Dir(d.config("admin").Keys), "incarnations")))
 	d.start(0, 1)
+	return d
+}
 
+// serveGateway returns a gateway's client, which answers the operator's commands.
+func (d *drill) serveGateway() *builtin.Client {
 	config, gateway := d.config("gateway-1"), d.startGateway()
 	go must(rpc.LoadCredentials(config)).Serve(d.ctx, must(net.Listen("tcp", config.Listen)), gateway.Handler(http.NotFoundHandler()))
-	d.goOn("store-3")
-	d.kill(0, 1)
-	d.resume(2)
-	d.expectNoAnswer(gateway, "x")
-	d.expectNoAnswer(d.startGateway(), "x")
+	return gateway
+}
+
+// As above, but the gateway has not met the last incarnation either. Only the store that is left out knows of it.
+func TestGoingOnUsesNoCounterThatOnlyAStoreThatIsLeftOutHasMet(t *testing.T) {
+	t.Parallel()
+	for _, forgotten := range []int{1, 2} {
+		t.Run(fmt.Sprint(forgotten), func(t *testing.T) {
+			t.Parallel()
+			d := forgetGoOns(t, forgotten)
+			gateway := d.serveGateway()
+			d.goOn("store-3")
+			d.client = d.startGateway()
+			d.decide("x", "after")
+			d.kill(0, 1)
+			d.resume(2)
+			d.expectNoAnswer(gateway, "x")
+			d.expectNoAnswer(d.startGateway(), "x")
+			d.start(0, 1)
+			d.awaitRedundant()
+			d.expect("x", "after")
+		})
+	}
+}
+
+// The go-on is made by a clock that is far behind, so its counter is no higher than that of the store that is left out.
+func TestARunningGatewayLeavesItsIncarnationForNoLoneStore(t *testing.T) {
+	t.Parallel()
+	for _, forgotten := range []int{1, 2} {
+		t.Run(fmt.Sprint(forgotten), func(t *testing.T) {
+			t.Parallel()
+			d := forgetGoOns(t, forgotten)
+			credentials := must(rpc.LoadCredentials(d.config("admin")))
+			eventually(t, "they go on", func() bool { return member.GoOn(d.ctx, credentials, []int{2}, 0, nil) == nil })
+			gateway := d.startGateway()
+			must(gateway.Head(d.ctx))
+			d.kill(0, 1)
+			d.resume(2)
+			d.expectNoAnswer(gateway, "x")
+			d.expectNoAnswer(d.startGateway(), "x")
+		})
+	}
 }
 
 // The new history has no segment yet, so no archive that counts is longer than the one that is counted as empty.
