@@ -55,9 +55,10 @@ func describeBackup(m *backup.Manifest) map[string]any {
 }
 
 type restoreCmd struct {
-	Backup string   `arg:"" type:"path" placeholder:"B" help:"The backup's folder."`
-	Dir    string   `required:"" type:"path" placeholder:"D" help:"The folder that holds the stores' own folders."`
-	Stores []string `placeholder:"STORE" help:"The stores to restore. Default: those on this host."`
+	Backup  string   `arg:"" type:"path" placeholder:"B" help:"The backup's folder."`
+	Dir     string   `required:"" type:"path" placeholder:"D" help:"The folder that holds the stores' own folders."`
+	Stores  []string `placeholder:"STORE" help:"The stores to restore. Default: those on this host."`
+	Without []string `placeholder:"NODE" help:"The gateways and other stores that the command asks you to name. Make sure that they are switched off."`
 	// AcceptLoss lets a restore go over stores that hold more than the backup, which is a gain that has no figure. It is off because
 	// that undoes confirmed results. Turn it on when the stores' present state is worse than the backup. See journal/incarnations.md
 	// and journal/bugs/S2-a-refused-restore-undid-results.md.
@@ -75,7 +76,7 @@ func (c *restoreCmd) Run(ctx context.Context, con *console) error {
 	if err != nil {
 		return usageError(err)
 	}
-	done, err := admin.Restore(ctx, operator, c.Backup, stores, c.AcceptLoss)
+	done, err := admin.Restore(ctx, operator, c.Backup, stores, c.AcceptLoss, c.Without...)
 	if errors.Is(err, backup.ErrNewer) {
 		return fmt.Errorf("%w, or can't be read: add --accept-loss to undo that", err)
 	}

@@ -60,7 +60,12 @@ var BegunCall = rpc.Method[store.Incarnation, None]{Path: "/gateway/begun", Call
 // MetCall returns the highest counter that a gateway has met, which a go-on's must exceed.
 var MetCall = rpc.Method[None, uint64]{Path: "/gateway/met", Callers: []cluster.Role{cluster.Admin}}
 
-// Handler answers BegunCall and MetCall, and passes other calls to next. Call UntilNewIncarnation first.
+// RestoringCall is MetCall for a restore, whose incarnation has yet to begin, and which may have only a store's keys.
+// It succeeds only if the gateway holds nothing that it has read, and will believe no lone store, even after a
+// restart. A gateway that has to start afresh first must be called again.
+var RestoringCall = rpc.Method[None, uint64]{Path: "/gateway/restoring", Callers: []cluster.Role{cluster.Store}}
+
+// Handler answers BegunCall, MetCall and RestoringCall, and passes other calls to next. Call UntilNewIncarnation first.
 func (c *Client) Handler(next http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
@@ -73,6 +78,10 @@ func (c *Client) Handler(next http.Handler) http.Handler {
 		c.fence.mu.Lock()
 		defer c.fence.mu.Unlock()
 		return new(c.fence.saved.Counter), nil
+	})
+	RestoringCall.Handle(mux, func(context.Context, pki.Identity, *None) (*uint64, error) {
+		counter, err := c.fence.doubt()
+		return &counter, err
 	})
 	return mux
 }
@@ -158,6 +167,21 @@ func (f *fence) enter(from store.Incarnation) error {
 	}
 	f.newest = from
 	return nil
+}
+
+// doubt keeps only the counter of the incarnation that was last met, and returns it. No store is in an incarnation
+// with no ID, so the next answer must be confirmed.
+func (f *fence) doubt() (counter uint64, _ error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := f.save(store.Incarnation{Counter: f.saved.Counter}); err != nil {
+		return 0, err
+	}
+	if f.newest.Counter > 0 {
+		f.end(store.ErrNewIncarnation)
+		return 0, store.ErrNewIncarnation
+	}
+	return f.saved.Counter, nil
 }
 
 type fenced struct {

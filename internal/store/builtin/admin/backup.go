@@ -30,20 +30,6 @@ func Backup(ctx context.Context, admin *cluster.Config, dir string) (*backup.Man
 	return backup.Take(ctx, dir, running{credentials, builtin.NewClient(admin, credentials)})
 }
 
-// Restore puts the backup in dir in place of some stopped stores' data. admin is nil on a
-// host that does not have the operator's folder.
-func Restore(ctx context.Context, admin *cluster.Config, dir string, stores []*cluster.Config, acceptLoss bool) (*backup.Restored, error) {
-	last, err := lastCounter(admin)
-	if err != nil {
-		return nil, err
-	}
-	done, err := backup.Restore{Backup: dir, Stores: stores, Counter: last, AcceptLoss: acceptLoss}.Run(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return done, saveCounter(admin, done.Counter+1)
-}
-
 // running is a cluster as a backup sees it.
 type running struct {
 	credentials *rpc.Credentials

@@ -85,23 +85,17 @@ func isOff(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
 
 // callGateways repeats a call until it succeeds at each gateway that could serve what is undone, or patience ends.
 func (o *operator) callGateways(ctx context.Context, patience time.Duration, call func(context.Context, cluster.Peer) error) error {
-	failures, start := make([]error, len(o.admin.Gateways)), time.Now()
-	var wg sync.WaitGroup
-	for i, gateway := range o.admin.Gateways {
-		wg.Go(func() {
-			for {
-				err := call(ctx, gateway)
-				if err == nil || o.storesOff && isOff(err) || slices.Contains(o.without, gateway.Name) {
-					return
-				}
-				if time.Since(start) >= patience || !process.Sleep(ctx, 100*time.Millisecond) {
-					failures[i] = fmt.Errorf("%s can't be told, and might serve what is undone: start it, "+
-						"or switch off both it and the stores that are left out, and name it too: %w", gateway.Name, err)
-					return
-				}
+	start := time.Now()
+	return onEach(o.admin.Gateways, func(gateway cluster.Peer) error {
+		for {
+			err := call(ctx, gateway)
+			if err == nil || o.storesOff && isOff(err) || slices.Contains(o.without, gateway.Name) {
+				return nil
 			}
-		})
-	}
-	wg.Wait()
-	return errors.Join(failures...)
+			if time.Since(start) >= patience || !process.Sleep(ctx, 100*time.Millisecond) {
+				return fmt.Errorf("%s can't be told, and might serve what is undone: start it, "+
+					"or switch off both it and the stores that are left out, and name it too: %w", gateway.Name, err)
+			}
+		}
+	})
 }

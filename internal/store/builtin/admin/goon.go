@@ -33,12 +33,13 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 		return err
 	}
 	defer credentials.Close()
+	if err := checkNames(admin, without); err != nil {
+		return err
+	}
 	var left []int
 	for _, name := range without {
 		if i := admin.StoreIndex(name); i >= 0 {
 			left = append(left, i)
-		} else if !slices.ContainsFunc(admin.Gateways, func(p cluster.Peer) bool { return p.Name == name }) {
-			return fmt.Errorf("there is no store or gateway named %s", name)
 		}
 	}
 	last, err := lastCounter(admin)
@@ -64,12 +65,7 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 	if err != nil {
 		return err
 	}
-	after := max(last, met)
-	if len(left) > 0 {
-		// Those stores may be in an incarnation that nobody else remembers. But it was begun earlier.
-		after = max(after, uint64(max(0, time.Now().Unix())))
-	}
-	failure := member.GoOn(ctx, credentials, left, after, o)
+	failure := member.GoOn(ctx, credentials, left, max(last, met, counterByClock(admin, without)), o)
 	switch {
 	case failure != nil && !o.beginning:
 		return failure
@@ -91,6 +87,15 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 	}
 }
 
+func checkNames(config *cluster.Config, names []string) error {
+	for _, name := range names {
+		if !slices.ContainsFunc(slices.Concat(config.Stores, config.Gateways), func(p cluster.Peer) bool { return p.Name == name }) {
+			return fmt.Errorf("there is no store or gateway named %s", name)
+		}
+	}
+	return nil
+}
+
 // unfinished is the error of a go-on that may yet take effect.
 type unfinished struct{ error }
 
@@ -102,6 +107,15 @@ const settlingPatience = 5 * time.Minute
 // The operator's folder records the highest incarnation counter that has been used, since the stores in a go-on or
 // a restore may all have forgotten it. The new counter must exceed it, so that a store that was left out can see
 // that its own incarnation is older.
+
+// counterByClock returns the time in seconds if a store is left out. That store may be in an incarnation that nobody
+// else remembers, but which was begun earlier.
+func counterByClock(config *cluster.Config, without []string) uint64 {
+	if !slices.ContainsFunc(without, func(name string) bool { return config.StoreIndex(name) >= 0 }) {
+		return 0
+	}
+	return uint64(max(0, time.Now().Unix()))
+}
 
 func counterPath(admin *cluster.Config) string {
 	return filepath.Join(filepath.Dir(admin.Keys), "incarnations")

@@ -33,6 +33,9 @@ type Restore struct {
 	// exceed it.
 	Counter    uint64
 	AcceptLoss bool
+	// Announce, unless it is nil, is called once all is checked and before anything is changed. It returns another
+	// counter to exceed.
+	Announce func(context.Context) (uint64, error)
 }
 
 // Restored is the result of a Restore.
@@ -66,6 +69,13 @@ func (r Restore) Run(ctx context.Context) (*Restored, error) {
 		if !r.AcceptLoss && newer(config.Data, old, m) {
 			return nil, fmt.Errorf("%s %w", config.Name, ErrNewer)
 		}
+	}
+	if r.Announce != nil {
+		counter, err := r.Announce(ctx)
+		if err != nil {
+			return nil, err
+		}
+		record.Counter = max(record.Counter, counter)
 	}
 	done := &Restored{Manifest: m, Aside: map[string]string{}, Counter: record.Counter}
 	for _, config := range r.Stores {

@@ -7,6 +7,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -57,12 +59,16 @@ func (d *drill) takeBackup(dir string) error {
 }
 
 func (d *drill) restore(dir string, acceptLoss bool, stores ...int) error {
+	return d.restoreWithout(nil, dir, acceptLoss, stores...)
+}
+
+func (d *drill) restoreWithout(without []string, dir string, acceptLoss bool, stores ...int) error {
 	defer storetest.NoForks()()
 	var configs []*cluster.Config
 	for _, i := range stores {
 		configs = append(configs, d.config(d.nodes[i].Name))
 	}
-	_, err := admin.Restore(d.ctx, nil, dir, configs, acceptLoss)
+	_, err := admin.Restore(d.ctx, nil, dir, configs, acceptLoss, without...)
 	return err
 }
 
@@ -393,6 +399,62 @@ func TestAGatewayThatMissedAGoOnDoesNotBelieveAStoreThatWasLeftOutRunning(t *tes
 	d.kill(0, 1)
 	d.resume(2)
 	d.expectNoAnswer(d.startGateway(), "x")
+}
+
+func TestARestoreRefusesWhileANodeCouldMissIt(t *testing.T) {
+	t.Parallel()
+	d, dir := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "backup")
+	check(d.takeBackup(dir))
+	d.stop(0, 1)
+	refuses := func(node string, without ...string) {
+		t.Helper()
+		if err := d.restoreWithout(without, dir, true, 0, 1); err == nil || !strings.Contains(err.Error(), node) {
+			t.Fatalf("%s may be serving, and the command says: %v", node, err)
+		}
+	}
+	refuses("store-3")
+	d.pause(2)
+	refuses("store-3")
+	d.kill(2)
+	silent := must(net.Listen("tcp", d.config("gateway-1").Listen))
+	defer silent.Close()
+	refuses("gateway-1")
+	refuses("gateway-7", "gateway-7")
+	if aside := must(filepath.Glob(filepath.Join(d.nodes[0].Data, "before-restore-*"))); len(aside) > 0 {
+		t.Errorf("a restore that refused has made %v", aside)
+	}
+	check(d.restoreWithout([]string{"gateway-1"}, dir, true, 0, 1))
+}
+
+// The third store is said to be switched off, and is not.
+func TestARestoreTellsAGatewayThatIsLeftRunning(t *testing.T) {
+	t.Parallel()
+	d, dir := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "backup")
+	check(d.takeBackup(dir))
+	d.decide("x", "before")
+	d.awaitRedundant()
+	config := d.config("gateway-1")
+	credentials := must(rpc.LoadCredentials(config))
+	gateway := builtin.NewClient(config, credentials)
+	life := gateway.UntilNewIncarnation(d.ctx)
+	must(gateway.Head(d.ctx))
+	listener := must(net.Listen("tcp", config.Listen))
+	go func() {
+		credentials.Serve(life, listener, gateway.Handler(http.NotFoundHandler()))
+		d.serveGateway()
+	}()
+	d.kill(0, 1)
+	d.pause(2)
+	check(d.restoreWithout([]string{"store-3"}, dir, true, 0, 1))
+	if life.Err() == nil {
+		t.Fatal("the gateway still has in memory what was undone")
+	}
+	d.resume(2)
+	d.client = d.startGateway()
+	d.expectNoAnswer(d.client, "x")
+	d.start(0, 1)
+	d.awaitRedundant()
+	d.expect("x", "")
 }
 
 func TestARestartedGatewayReadsFromALoneStore(t *testing.T) {
