@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -60,6 +61,14 @@ func ParseParent(data []byte) (Digest, error) {
 	var s struct{ Parent Digest }
 	err := decodeSegment(data, &s)
 	return s.Parent, err
+}
+
+// SalvageParent is ParseParent for bytes that may be damaged. Its result means nothing until a segment is found to
+// have that hash.
+func SalvageParent(data []byte) (parent Digest, found bool) {
+	const within = 192 // the fields before it are short
+	_, rest, _ := bytes.Cut(data[:min(len(data), within)], append(codec.Marshal("Parent"), codec.Marshal(parent)[:2]...))
+	return parent, copy(parent[:], rest) == len(parent)
 }
 
 func decodeSegment(data []byte, into any) error {

@@ -307,6 +307,22 @@ func (a *Archive) IndexBeyond(committed store.Head) error {
 	return a.index.add(s, head.Hash, a.progress)
 }
 
+// IndexBefore is IndexBeyond for the segments before a committed one that is damaged. It follows their hashes back
+// for as long as the damage has spared them. Damage can't turn a hash into that of another segment.
+func (a *Archive) IndexBefore(committed store.Head) error {
+	for head, _ := a.Head(); committed.Number > head.Number+1; {
+		parent, found := store.SalvageParent(checksummed.Salvage(a.dir.segment(committed.Number), committed.Hash))
+		if !found {
+			break
+		}
+		committed = store.Head{Number: committed.Number - 1, Hash: parent}
+		if err := a.IndexBeyond(committed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (a *Archive) setProgress(m progress) {
 	close(a.grown)
 	a.progress, a.grown = m, make(chan struct{})

@@ -1,7 +1,7 @@
 // Package checksummed writes and reads files that end in the SHA-256 of their contents.
 //
-// It promises that a file is replaced in one step, and that the contents of a damaged one are never
-// returned. It imports only codec and durable.
+// It promises that a file is replaced in one step, and that only Salvage returns the contents of a
+// damaged one. It imports only codec and durable.
 package checksummed
 
 import (
@@ -33,6 +33,17 @@ func Read(path string) (data []byte, hash [sha256.Size]byte, _ error) {
 		return nil, hash, fmt.Errorf("%s %w", path, ErrDamaged)
 	}
 	return file[:end], [sha256.Size]byte(file[end:]), nil
+}
+
+// Salvage returns whatever is left of the contents that were written with a hash. It returns nil unless the contents,
+// or the hash at their end, still show that it is that file.
+func Salvage(path string, hash [sha256.Size]byte) []byte {
+	file, err := os.ReadFile(path)
+	end := len(file) - sha256.Size
+	if err != nil || end < 0 || [sha256.Size]byte(file[end:]) != hash && sha256.Sum256(file[:end]) != hash {
+		return nil
+	}
+	return file[:end]
 }
 
 // Save is Write for a value, which it encodes.

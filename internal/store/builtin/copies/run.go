@@ -121,7 +121,7 @@ func (s *Syncer) fetchAfter(ctx context.Context, head uint64) {
 
 // walkBack gets the segments after head by following parent hashes back from target. Asking by hash also finds a
 // segment that is only staged, which the newest may be on every store. If one is not to be had, the later ones are
-// served all the same. The earlier ones are not, since no committed hash vouches for their files.
+// served all the same. The earlier ones are served only if its damaged file still vouches for them.
 func (s *Syncer) walkBack(ctx context.Context, target, head store.Head) error {
 	var chain []store.Head
 	for target.Number > head.Number {
@@ -131,7 +131,7 @@ func (s *Syncer) walkBack(ctx context.Context, target, head store.Head) error {
 				for _, later := range chain {
 					err = cmp.Or(s.archive.IndexBeyond(later), err)
 				}
-				return err
+				return cmp.Or(s.archive.IndexBefore(target), err)
 			}
 			if err := s.archive.Stage(target.Number, data); err != nil {
 				return err

@@ -169,19 +169,57 @@ func TestADamagedSegmentHidesNoLaterOne(t *testing.T) {
 	}
 }
 
-// No committed hash leads to them, so they can't be told from files of another history.
 func TestTwoDamagedSegmentsHideNoneBetweenThem(t *testing.T) {
 	t.Parallel()
+	rebuildBeside(t, 6, 2, 5).expectSoon("1", "3", "4", "6")
+}
+
+// No committed hash leads to them, so they can't be told from files of another history.
+func TestTwoMissingSegmentsHideNoneBetweenThem(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "S10")
-	d := rebuildBeside(t, 6, 2, 5)
-	for _, id := range []string{"1", "3", "4", "6"} {
-		ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
+	d := rebuildBeside(t, 6)
+	d.stop(0)
+	files := d.files(0, segmentFiles)
+	check(errors.Join(os.Remove(files[1]), os.Remove(files[4]), os.RemoveAll(d.files(0, "archive/index")[0])))
+	d.start(0)
+	d.expect("6", "proof")
+	ctx, cancel := context.WithTimeout(d.ctx, 3*time.Second)
+	defer cancel()
+	if _, err := d.client.Read(ctx, request("4", d.version).Header.Key); err != nil {
+		t.Error(err)
+	}
+}
+
+func (d *drill) expectSoon(ids ...string) {
+	for _, id := range ids {
+		ctx, cancel := context.WithTimeout(d.ctx, time.Minute)
 		defer cancel()
 		if _, err := d.client.Read(ctx, request(id, d.version).Header.Key); err != nil {
-			t.Fatalf("%s: %v", id, err)
+			d.t.Fatalf("%s: %v", id, err)
 		}
 		d.expect(id, "proof")
 	}
+}
+
+// The file of segment 4 is of another history too, and damaged. It names segment 3 as its parent, but nothing names it.
+func TestADamagedSegmentOfAnotherHistoryVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	other := layOut(t, 1).begin()
+	for _, id := range []string{"a", "b", "undone", "c"} {
+		other.decide(id, "before")
+	}
+	other.awaitRedundant()
+	other.kill(0)
+	d := rebuildBeside(t, 6, 2)
+	d.stop(0)
+	d.copyIn(0, other.files(0, segmentFiles)[2])
+	d.copyIn(0, other.files(0, segmentFiles)[3])
+	flip(d.files(0, segmentFiles)[3], 200)
+	check(os.RemoveAll(d.files(0, "archive/index")[0]))
+	d.start(0)
+	d.expect("5", "proof")
+	d.expectNoAnswer(d.client, "undone")
 }
 
 // Segments 2 and 4 are damaged, so nothing contradicts segment 3, which is of another history.
