@@ -337,7 +337,7 @@ func TestAGatewayWithAnOldDiskLearnsOfRevocationsFromALoneStore(t *testing.T) {
 	lone, gateway := h.Config("store-3").Self(), h.newGateway().credentials
 	until(func() bool {
 		known, err := rpc.RevokedCall.Call(t.Context(), gateway, lone, &struct{}{})
-		return err == nil && len(*known) > 0
+		return err == nil && len(known.Revoked) > 0
 	})
 	h.StopStore("store-1")
 	h.StopStore("store-2")
@@ -401,7 +401,7 @@ func TestAGatewayWithAnOldDiskLearnsOfRevocationsFromAStoreThatWaits(t *testing.
 	lone, gateway := h.Config("store-3").Self(), h.newGateway().credentials
 	knows := func() bool {
 		known, err := rpc.RevokedCall.Call(t.Context(), gateway, lone, &struct{}{})
-		return err == nil && len(*known) > 0
+		return err == nil && len(known.Revoked) > 0
 	}
 	until(knows)
 	for _, name := range []string{"store-1", "store-2", "store-3"} {
@@ -423,4 +423,22 @@ func TestAGatewayWithAnOldDiskLearnsOfRevocationsFromAStoreThatWaits(t *testing.
 		t.Errorf("before any store was asked, the revoked token got %d", w.Code)
 	}
 	expectToLearnOfRevocation(h, g)
+}
+
+// Another store may return at any moment, with outcomes and with the revocation.
+func TestAGatewayWithAnOldDiskDoesNotGoByAnEmptyStore(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	rollBackTokens(h)
+	h.StopStore("store-1")
+	h.must(os.RemoveAll(h.Config("store-1").Data))
+	h.StartStore("store-1")
+	g := h.newGateway()
+	until(func() bool {
+		_, err := rpc.RevokedCall.Call(t.Context(), g.credentials, h.Config("store-1").Self(), &struct{}{})
+		return err == nil
+	})
+	if g.readTokens(t.Context()); g.tokens.MayRead() {
+		t.Error("it lets tenants read, though nobody has told it of any revocation")
+	}
 }

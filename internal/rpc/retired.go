@@ -19,7 +19,14 @@ var historyCall = Method[[]string, KeysHistory]{Path: "/cluster/keys-history", C
 
 // RevokedCall asks a gateway or a store for the revocations that it has, as in store.Tokens. It needs no quorum, so the
 // answer may lack some.
-var RevokedCall = Method[struct{}, map[string]bool]{Path: "/revoked", Callers: []cluster.Role{cluster.Gateway}, MaxReply: 16 << 20}
+var RevokedCall = Method[struct{}, Revocations]{Path: "/revoked", Callers: []cluster.Role{cluster.Gateway}, MaxReply: 16 << 20}
+
+// Revocations answer RevokedCall.
+type Revocations struct {
+	Revoked map[string]bool
+	// Serves says that the answer is from a store that serves outcomes, and has had a state to read the revocations from.
+	Serves bool
+}
 
 // A KeysHistory is what a gateway knows of the cluster's keys.
 type KeysHistory struct {

@@ -3,7 +3,6 @@ package tokens
 import (
 	"context"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -13,38 +12,63 @@ import (
 
 // Handle answers the other gateways.
 func (t *Table) Handle(mux *http.ServeMux) {
-	rpc.RevokedCall.Handle(mux, func(context.Context, pki.Identity, *struct{}) (*map[string]bool, error) {
-		return &t.inForce.Load().revoked, nil
+	rpc.RevokedCall.Handle(mux, func(context.Context, pki.Identity, *struct{}) (*rpc.Revocations, error) {
+		return &rpc.Revocations{Revoked: t.inForce.Load().revoked}, nil
 	})
 }
 
+const (
+	// patience is how long AskOthers waits. Tenants are refused until some store has answered, so the first time, which
+	// comes before any call is served, it waits for firstPatience unless one has.
+	patience, firstPatience = time.Second, 6 * time.Second
+	// answerTime is how long a call goes on. A store that is too slow for that is too slow to give an outcome.
+	answerTime = 10 * time.Second
+)
+
+// An answer has no Revocations if the call failed.
+type answer struct {
+	from string
+	*rpc.Revocations
+}
+
 // AskOthers takes in the revocations that other gateways and single stores know of, for Save to put into force. It is for
-// when no quorum answers: this gateway may be cut off from it, or may have started from an old disk.
+// when no quorum answers: this gateway may be cut off from it, or may have started from an old disk. A call that is
+// slow is left open, and a later AskOthers takes in its answer.
 func (t *Table) AskOthers(ctx context.Context, dialer rpc.Dialer, others []cluster.Peer) {
-	// Tenants are refused until some store has answered, so the first answer is worth a longer wait.
-	const patience, firstPatience = time.Second, 6 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, firstPatience)
-	defer cancel()
-	hurry := sync.OnceFunc(func() { time.AfterFunc(patience, cancel) })
-	if t.heard || t.answered {
-		hurry()
+	first := !t.asked && !t.heard
+	if !t.asked {
+		t.asked, t.asking, t.answers = true, map[string]bool{}, make(chan answer, len(others))
 	}
-	answers := make([]*map[string]bool, len(others))
-	var calls sync.WaitGroup
-	for i, other := range others {
-		calls.Go(func() {
-			answers[i], _ = rpc.RevokedCall.Call(ctx, dialer, other, &struct{}{})
-			if answers[i] != nil && t.config.StoreIndex(other.Name) >= 0 {
-				hurry()
+	for _, other := range others {
+		if !t.asking[other.Name] {
+			t.asking[other.Name] = true
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, answerTime)
+				defer cancel()
+				known, _ := rpc.RevokedCall.Call(ctx, dialer, other, &struct{}{})
+				t.answers <- answer{other.Name, known}
+			}()
+		}
+	}
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	if first {
+		timer.Reset(firstPatience)
+	}
+	for len(t.asking) > 0 {
+		select {
+		case <-timer.C:
+			return
+		case a := <-t.answers:
+			if delete(t.asking, a.from); a.Revocations == nil {
+				continue
 			}
-		})
-	}
-	calls.Wait()
-	t.asked = true
-	for i, revoked := range answers {
-		if revoked != nil {
-			t.revoke(*revoked)
-			t.answered = t.answered || t.config.StoreIndex(others[i].Name) >= 0
+			t.revoke(a.Revoked)
+			t.answered = t.answered || a.Serves
+			if first && t.answered {
+				first = false
+				timer.Reset(patience)
+			}
 		}
 	}
 }

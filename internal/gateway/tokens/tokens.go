@@ -58,9 +58,12 @@ type Table struct {
 	writing *write
 	tenants int
 	inForce atomic.Pointer[view]
-	// asked says that AskOthers has run, and answered that a store was among those who answered it.
+	// asked says that AskOthers has run, and answered that a store which serves outcomes was among those who answered it.
 	asked, answered bool
 	blind           atomic.Bool // whether asked and not answered, as of the last Save
+	// asking names those whom AskOthers has called, and whose answers it has yet to take.
+	asking  map[string]bool
+	answers chan answer
 }
 
 // A view never changes.
@@ -129,7 +132,7 @@ func (t *Table) Tenants() int { return t.tenants }
 func (t *Table) Heard() bool { return t.inForce.Load().other != Unsure }
 
 // MayRead reports whether the gateway may call the stores for a tenant. Its file may be an old one, so it first waits for
-// the database, or any one store, to tell of its revocations. Until one answers, there is nothing to read anyway.
+// the database, or any one store that serves outcomes, to tell of its revocations. Until one answers, there is nothing to read anyway.
 func (t *Table) MayRead() bool { return t.Heard() || !t.blind.Load() }
 
 // Limits returns a tenant's limits.

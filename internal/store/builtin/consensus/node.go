@@ -60,6 +60,8 @@ type Config[R any] struct {
 	Log         *Log // as read from DB
 	// Apply applies committed entries to DB, in one write, and returns a result for each.
 	Apply func([]Entry) ([]R, error)
+	// Appending, unless it is nil, is shown each command before it enters this member's log.
+	Appending func(command []byte)
 	// Dial opens a stream to another member, which passes its end to Receive.
 	Dial   func(ctx context.Context, member int) (net.Conn, error)
 	Logger *slog.Logger

@@ -58,6 +58,9 @@ func (n *Node[R]) append(messages []*pb.Message, saved Vote) (Vote, error) {
 			vote = Vote{m.GetTerm(), m.GetVote()}
 		}
 		for _, e := range m.Entries {
+			if _, command := splitEntry(e.GetData()); n.config.Appending != nil {
+				n.config.Appending(command)
+			}
 			data, marshalErr := proto.Marshal(e)
 			err = errors.Join(err, marshalErr, batch.Set(entryKey(e.GetIndex()), data, nil))
 		}

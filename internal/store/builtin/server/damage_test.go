@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
@@ -133,6 +134,22 @@ func TestStoresComeBackOnceTheirFilesCanBeReadAgain(t *testing.T) {
 			d.awaitRedundant()
 			d.expect("kept", "kept")
 		})
+	}
+}
+
+// The store goes on serving outcomes, so a gateway with an old disk must still hear of the revocation from it.
+func TestAStoreThatCannotReadItsStateStillTellsOfRevocations(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 1).begin()
+	must(d.client.Tokens(d.ctx, store.Tokens{Revoked: map[string]bool{"token": true}}))
+	path := d.files(0, "state/watermark")[0]
+	d.pause(0)
+	check(errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
+	d.resume(0)
+	d.await("it stops voting", func(h store.Health) bool { return h.Stores[0].Phase == store.Waiting })
+	gateway := d.config("gateway-1")
+	if known := must(rpc.RevokedCall.Call(d.ctx, must(rpc.LoadCredentials(gateway)), gateway.Stores[0], &struct{}{})); !known.Revoked["token"] {
+		t.Errorf("it tells of %v", known)
 	}
 }
 

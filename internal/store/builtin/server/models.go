@@ -1,11 +1,11 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
+	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
@@ -87,19 +87,11 @@ func (s *server) tokens(ctx context.Context, changes store.Tokens) (store.Tokens
 	return query(ctx, s, (*state.View).Tokens)
 }
 
-// revoked reads this store's own state, which may be behind. A store that is not voting serves outcomes too, so it tells
-// what was on its disk, and never fails.
-func (s *server) revoked(ctx context.Context, _ struct{}) (map[string]bool, error) {
-	var known store.Tokens
-	v := s.member.Voter()
-	v.Use(ctx, func(context.Context) error {
-		if tokens, err := voter.Read(v, (*state.View).Tokens); cmp.Or(v.Damage(), err) == nil {
-			known = tokens
-		}
-		return nil
-	})
-	known.Merge(store.Tokens{Revoked: s.member.Disk.Revoked()})
-	return known.Revoked, nil
+// revoked needs no voter, since a store that is not voting serves outcomes too.
+func (s *server) revoked(context.Context, struct{}) (rpc.Revocations, error) {
+	_, standing := s.peers.Standing()
+	revoked, known := s.member.Disk.Revoked()
+	return rpc.Revocations{Revoked: revoked, Serves: known && standing == nil}, nil
 }
 
 // elect writes only for a request that may win. Every gateway that is not the scheduler asks all the time.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -123,6 +124,19 @@ func ParseCommand(data []byte) (c Command, _ error) {
 		return c, fmt.Errorf("a command is not of version %d, so this store may need an upgrade", version)
 	}
 	return c, codec.Unmarshal(data[1:], &c)
+}
+
+// tokensPrefix begins every command that changes the tokens: the version, a map of one field, and that field's key.
+var tokensPrefix = Command{Tokens: &store.Tokens{}}.Encode()[:3]
+
+// ParseTokens returns a command's changes to the tokens, if it has any. It does not parse other commands, which may be large.
+func ParseTokens(data []byte) store.Tokens {
+	if bytes.HasPrefix(data, tokensPrefix) {
+		if c, err := ParseCommand(data); err == nil && c.Tokens != nil {
+			return *c.Tokens
+		}
+	}
+	return store.Tokens{}
 }
 
 // Promises reports whether a command may raise Meta.Promises.

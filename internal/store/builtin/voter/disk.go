@@ -21,7 +21,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/codec"
 	"github.com/sliceproof/sliceproof/internal/durable"
-	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/consensus"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
@@ -97,35 +96,11 @@ func (d *Disk) Position() (last recovery.Position, term uint64, _ error) {
 	err := d.inspect(func(c *contents) error {
 		last, term = c.log.Last(), c.log.Vote.Term
 		carried = c.owner.Incarnations[0] != d.incarnation
-		return d.noteRevoked(c)
+		return d.noteRevoked(c.view, c.log)
 	})
 	d.carried.Store(carried)
 	d.unusable = errors.Is(err, ErrNoLog)
 	return last, term, err
-}
-
-// noteRevoked reads the entries that have yet to be applied too, since one of them may have been acknowledged.
-func (d *Disk) noteRevoked(c *contents) error {
-	tokens, err := c.view.Tokens()
-	if err != nil {
-		return err
-	}
-	tokens.Merge(store.Tokens{Revoked: d.Revoked()})
-	for _, data := range c.log.After(c.view.Meta.Applied.Index) {
-		if command, err := state.ParseCommand(data); err == nil && command.Tokens != nil {
-			tokens.Merge(*command.Tokens)
-		}
-	}
-	d.revoked.Store(&tokens.Revoked)
-	return nil
-}
-
-// Revoked returns the revocations that Position has ever found, which the caller must not change.
-func (d *Disk) Revoked() map[string]bool {
-	if revoked := d.revoked.Load(); revoked != nil {
-		return *revoked
-	}
-	return nil
 }
 
 // Carried reports whether Position found a log that Carry brought into this incarnation, and that has not been started

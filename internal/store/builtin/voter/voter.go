@@ -67,6 +67,9 @@ func (v *Voter) startNode(term uint64, dial func(context.Context, int) (net.Conn
 	if err != nil {
 		return err
 	}
+	if _, err := Read(v, func(view *state.View) (struct{}, error) { return struct{}{}, v.disk.noteRevoked(view, log) }); err != nil {
+		return err
+	}
 	if log.Vote.Term < term {
 		log.Vote = consensus.Vote{Term: term}
 	}
@@ -75,6 +78,7 @@ func (v *Voter) startNode(term uint64, dial func(context.Context, int) (net.Conn
 	}
 	v.node, err = consensus.Start(consensus.Config[state.Result]{
 		Self: v.disk.self, Count: v.disk.count, DB: v.db.DB, Log: log, Apply: v.apply, Dial: dial, Logger: v.disk.log,
+		Appending: v.disk.noteCommand,
 	})
 	return err
 }
