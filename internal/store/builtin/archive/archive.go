@@ -202,26 +202,30 @@ func (a *Archive) Segment(number uint64) ([]byte, error) {
 	return data, nil
 }
 
-// Get returns a blob, or a segment whether it is committed or only staged.
+// Get returns a blob, or a segment whether it is committed or only staged. If a file that may be it can't be read,
+// the error is not ErrMissing.
 func (a *Archive) Get(item Item) ([]byte, error) {
+	// Try the staged path first. A concurrent Promote moves the file from there, so the other order could miss it.
+	paths := []string{a.dir.staged(item), a.dir.segment(item.Number)}
 	if item.Number == 0 {
-		data, err := readExactly(a.dir.blob(item.Hash), item.Hash)
-		if err == nil {
+		paths = []string{a.dir.blob(item.Hash)}
+	}
+	failure := ErrMissing
+	for _, path := range paths {
+		data, err := readExactly(path, item.Hash)
+		if item.Number == 0 && err == nil {
 			a.forgetDamage(item)
-			return data, nil
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
+		} else if item.Number == 0 && !errors.Is(err, fs.ErrNotExist) {
 			a.recordDamage(item, err)
 		}
-		return nil, ErrMissing
-	}
-	// Try the staged path first. A concurrent Promote moves the file from there, so the other order could miss it.
-	for _, path := range []string{a.dir.staged(item), a.dir.segment(item.Number)} {
-		if data, err := readExactly(path, item.Hash); err == nil {
+		if err == nil {
 			return data, nil
 		}
+		if unreadable(err) {
+			failure = fmt.Errorf("%v: mend it, or move it aside to give it up", err)
+		}
 	}
-	return nil, ErrMissing
+	return nil, failure
 }
 
 // HasBlob reports whether the blob's file is there, without reading it.

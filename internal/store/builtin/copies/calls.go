@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"sort"
 	"time"
 
@@ -165,96 +164,6 @@ func (s *Syncer) fromPeers(ctx context.Context, item archive.Item) ([]byte, erro
 
 func errNotAtHand(item archive.Item) error {
 	return fmt.Errorf("no store that answers has item %d %x", item.Number, item.Hash)
-}
-
-// ErrLost means that a majority of the stores say that they lack something, and no other gives it. For something
-// that was committed, this happens only if a majority of the disks have been lost.
-var ErrLost = errors.New("a majority of the stores lack it")
-
-// SecureChain keeps copies of the segments after start, up to head, or returns ErrLost.
-func (s *Syncer) SecureChain(ctx context.Context, head, start store.Head) error {
-	_, err := s.secureBack(ctx, head, start.Number)
-	return err
-}
-
-// ErrUnlinked means that no chain of hashes leads from a segment back to the ones that are known to be committed.
-var ErrUnlinked = errors.New("put back what is missing, or move aside the files that are of another history")
-
-// Link is SecureChain for a head that nothing vouches for, which must not be wanted until this has succeeded.
-// It returns ErrUnlinked if a segment of the chain is lost, or the chain does not lead to start.
-func (s *Syncer) Link(ctx context.Context, head, start store.Head) error {
-	switch reached, err := s.secureBack(ctx, head, start.Number); {
-	case errors.Is(err, ErrLost), err == nil && reached != start:
-		return fmt.Errorf("the file of segment %d follows a segment %d that no store gives: %w", reached.Number+1, reached.Number, ErrUnlinked)
-	default:
-		return err
-	}
-}
-
-// secureBack follows a chain back to a number, and returns how far it got.
-func (s *Syncer) secureBack(ctx context.Context, head store.Head, number uint64) (store.Head, error) {
-	for head.Number > number {
-		data, err := s.secure(ctx, head)
-		if err != nil {
-			return head, err
-		}
-		if head, err = parentOf(head, data); err != nil {
-			return head, err
-		}
-	}
-	return head, nil
-}
-
-// SecureBlobs keeps copies of some blobs, or returns ErrLost.
-func (s *Syncer) SecureBlobs(ctx context.Context, blobs []store.Digest) error {
-	for _, hash := range blobs {
-		if !s.archive.HasBlob(hash) {
-			if _, err := s.secure(ctx, archive.Item{Hash: hash}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// silentTime is how long secure waits for a store that did not answer the last survey.
-const silentTime = 3 * time.Second
-
-func (s *Syncer) secure(ctx context.Context, item archive.Item) ([]byte, error) {
-	if data, err := s.archive.Get(item); err == nil {
-		return data, nil
-	}
-	// The last survey may be from before a store started. So if those that answered it leave a doubt, the rest are asked too.
-	asking := s.peers.Answering(0)
-	answered := len(asking)
-	for i, peer := range s.peers.Stores() {
-		if i != s.peers.Self && !slices.ContainsFunc(asking, func(p cluster.Peer) bool { return p.Name == peer.Name }) {
-			asking = append(asking, peer)
-		}
-	}
-	lacking := 1
-	for i, peer := range asking {
-		ctx := ctx
-		if i >= answered {
-			if lacking >= s.peers.Majority() {
-				break
-			}
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, silentTime)
-			defer cancel()
-		}
-		data, err := FetchCall.Call(ctx, s.peers, peer, &item)
-		if err == nil {
-			return *data, s.archive.Stage(item.Number, *data)
-		}
-		if errors.Is(err, archive.ErrMissing) {
-			lacking++
-		}
-	}
-	if lacking < s.peers.Majority() {
-		return nil, errNotAtHand(item)
-	}
-	return nil, ErrLost
 }
 
 // OnChain returns how many of this store's segments are on the chain that leads to a peer's head.

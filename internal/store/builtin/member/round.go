@@ -158,7 +158,7 @@ func (m *Member) begin(ctx context.Context, r RoundRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, 45*time.Second)
 	defer cancel()
 	if r.Floor.Number > r.Whole.Number {
-		if err := m.Syncer.Link(ctx, r.Floor, r.Whole); err != nil {
+		if err := m.Syncer.NewSearch(ctx).Link(ctx, r.Floor, r.Whole); err != nil {
 			return err
 		}
 	}

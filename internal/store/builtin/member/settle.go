@@ -82,7 +82,8 @@ func (m *Member) beginIncarnation(ctx context.Context, v *voter.Voter) error {
 		return err
 	}
 	begin := &state.Begin{Incarnation: record.Incarnation, Head: inventory.Head}
-	switch err := m.Syncer.SecureChain(ctx, inventory.Head, record.Start); {
+	search := m.Syncer.NewSearch(ctx)
+	switch err := search.SecureChain(ctx, inventory.Head, record.Start); {
 	case errors.Is(err, copies.ErrLost):
 		m.Log.Warn("segments are lost", "head", inventory.Head.Number, "going_on_from", record.Start.Number)
 		begin.Head = record.Start
@@ -90,7 +91,7 @@ func (m *Member) beginIncarnation(ctx context.Context, v *voter.Voter) error {
 		return err
 	}
 	for _, file := range inventory.Files {
-		switch err := m.Syncer.SecureBlobs(ctx, file.Blobs); {
+		switch err := search.SecureBlobs(ctx, file.Blobs); {
 		case errors.Is(err, copies.ErrLost):
 			m.Log.Warn("a model's file is lost, and must be published again", "model", fmt.Sprintf("%x", file.File.Model))
 			begin.Lost = append(begin.Lost, file.File)
@@ -133,7 +134,7 @@ func (m *Member) raiseHeadBeyondGap(ctx context.Context, v *voter.Voter, last st
 		m.needsRound.Store(v) // in which the file is read again
 		return fmt.Errorf("the log ends at segment %d, and a store has a file of segment %d that it can't read", head.Number, last.Number)
 	}
-	switch err := m.Syncer.Link(ctx, last, head); {
+	switch err := m.Syncer.NewSearch(ctx).Link(ctx, last, head); {
 	case errors.Is(err, copies.ErrUnlinked):
 		return fmt.Errorf("the log ends at segment %d, but segment %d was committed, and %w; "+
 			"to give up the later files, move them aside and see `sliceproof store go-on`", head.Number, last.Number, err)

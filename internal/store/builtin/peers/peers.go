@@ -186,8 +186,8 @@ func (s *Set) Confirm(ctx context.Context, in recovery.Incarnation, lastMet uint
 // surveyTime is how long another store's report is waited for.
 const surveyTime = 2 * time.Second
 
-// Survey collects every store's report, nil for those that don't answer. own is asked last.
-func (s *Set) Survey(ctx context.Context, own func() recovery.Report) []*recovery.Report {
+// ask collects the other stores' reports, nil for those that don't answer.
+func (s *Set) ask(ctx context.Context) []*recovery.Report {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
 	reports := make([]*recovery.Report, s.Count)
@@ -202,6 +202,12 @@ func (s *Set) Survey(ctx context.Context, own func() recovery.Report) []*recover
 		}
 	}
 	wg.Wait()
+	return reports
+}
+
+// Survey collects every store's report, nil for those that don't answer. own is asked last.
+func (s *Set) Survey(ctx context.Context, own func() recovery.Report) []*recovery.Report {
+	reports := s.ask(ctx)
 	reports[s.Self] = new(own())
 
 	s.mu.Lock()
@@ -225,6 +231,16 @@ func (s *Set) Answering(turn int) (answering []cluster.Peer) {
 		i := (turn + step) % s.Count
 		if i != s.Self && (reports == nil || reports[i] != nil) {
 			answering = append(answering, stores[i])
+		}
+	}
+	return answering
+}
+
+// AnsweringNow is Answering by a survey of its own.
+func (s *Set) AnsweringNow(ctx context.Context) (answering []cluster.Peer) {
+	for i, report := range s.ask(ctx) {
+		if report != nil {
+			answering = append(answering, s.Stores()[i])
 		}
 	}
 	return answering

@@ -478,7 +478,7 @@ func (d *drill) awaitReason(reason string) {
 	d.t.Helper()
 	d.await("they say why they wait", func(h store.Health) bool {
 		if h.Ready {
-			d.t.Fatal("they have gone on without a confirmed result")
+			d.t.Fatal("they have gone on without what was confirmed")
 		}
 		return strings.Contains(fmt.Sprintf("%+v", h.Stores), reason)
 	})
@@ -557,4 +557,52 @@ func TestGoingOnAsksAStoreThatHasJustStartedForASegment(t *testing.T) {
 	if err := d.tryGoOn(20*time.Second, "store-3"); err == nil || !strings.Contains(err.Error(), "segment 2") {
 		t.Errorf("it should refuse and name the segment that is missing, and says: %v", err)
 	}
+}
+
+// Most of the stores lack the model, and the one that has it can't read it for now.
+func TestGoingOnDoesNotGiveUpAModelThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.awaitRedundant()
+	d.wipe(1)
+	d.kill(0, 2)
+	check(errors.Join(os.RemoveAll(d.files(0, "archive/blobs")[0]), os.RemoveAll(d.files(2, "state")[0])))
+	blobs := d.files(2, "archive/blobs/*")
+	for _, path := range blobs {
+		check(errors.Join(os.Rename(path, path+".kept"), os.Mkdir(path, 0o700))) // which opens, and fails every read
+	}
+	d.start(d.all()...)
+	done := make(chan struct{})
+	go func() { defer close(done); d.tryGoOn(patience) }()
+	d.awaitReason("may have the last copy")
+	d.pause(2)
+	for _, path := range blobs {
+		check(errors.Join(os.Remove(path), os.Rename(path+".kept", path)))
+	}
+	d.resume(2)
+	<-done
+	if card := must(d.client.File(d.ctx, d.version.Model, "card")); string(card) != "v1" {
+		t.Errorf("the card is now %q", card)
+	}
+}
+
+// The two stores that lack segment 2 are a majority, and have found the third silent.
+func TestGoingOnAsksAStoreThatHasJustStartedThoughMostLackASegment(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	for _, id := range []string{"1", "2", "3"} {
+		d.decide(id, "proof")
+	}
+	d.awaitRedundant()
+	d.kill(d.all()...)
+	d.wipe(1)
+	check(errors.Join(os.Remove(d.files(0, segmentFiles)[1]), os.RemoveAll(d.files(0, "archive/index")[0])))
+	check(errors.Join(os.Remove(d.files(2, segmentFiles)[2]), os.RemoveAll(d.files(2, "archive/index")[0]), os.RemoveAll(d.files(2, "state")[0])))
+	d.start(0, 1)
+	d.await("it waits for the third", func(h store.Health) bool { return strings.Contains(h.Stores[0].Detail, "from store-3,") })
+	d.start(2)
+	if err := d.tryGoOn(patience); err != nil {
+		t.Fatal(err)
+	}
+	d.expect("2", "proof")
 }
