@@ -218,11 +218,13 @@ func segmentsFormAChain(ctx context.Context, t *testing.T, connect Connect) {
 	}
 }
 
-// AcceptPatiently sends a request again while the store is busy, as any may be under a burst.
+// AcceptPatiently sends a request again while the store is busy, as any may be under a burst. Each such answer takes
+// 3 s. A store that has not worked off a test's burst after twenty of them has collapsed, and the test fails.
 func AcceptPatiently(ctx context.Context, s store.Store, r store.Request, v store.Version) store.Status {
-	for {
+	const tries = 20
+	for try := 1; ; try++ {
 		status, err := s.Accept(ctx, r, v)
-		if !errors.Is(err, store.ErrBusy) {
+		if !errors.Is(err, store.ErrBusy) || try == tries {
 			return must(status, err)
 		}
 	}

@@ -284,6 +284,7 @@ func TestADamagedBlobThatNothingNamesIsSetAside(t *testing.T) {
 func TestFullDisksRefuseNewWorkAndLoseNothing(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3)
+	d.smallDisks = true
 	const size, lazily = 320 << 20, 2 // MNT_DETACH
 	for _, n := range d.nodes {
 		mount := exec.Command("mount", "-t", "tmpfs", "-o", "size=320m", "tmpfs", n.Data)

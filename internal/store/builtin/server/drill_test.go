@@ -65,6 +65,8 @@ type drill struct {
 	client  *builtin.Client
 	version store.Version
 	network *network // nil unless the stores were wired through one
+	// smallDisks says that the drill may fill them.
+	smallDisks bool
 }
 
 // layOut starts nothing.

@@ -55,10 +55,11 @@ func (d *drill) load() *ledger {
 // submit accepts requests, and finishes four in five. The rest stay in the replicated state alone.
 func (l *ledger) submit(ctx context.Context, worker int) {
 	var batch []store.Request
+	var refusals refusals
 	for i := 0; ; i++ {
 		r := request(fmt.Sprint(worker, "-", i), l.d.version)
 		_, err := l.d.client.Accept(ctx, r, l.d.version)
-		if errors.Is(err, store.ErrFull) || errors.Is(err, store.ErrBusy) {
+		if refusals.excuse(ctx, l.d, err) {
 			time.Sleep(20 * time.Millisecond)
 			continue
 		}
@@ -86,6 +87,29 @@ func (l *ledger) submit(ctx context.Context, worker int) {
 			return
 		}
 	}
+}
+
+// refusals are those that one worker has had in a row.
+type refusals struct {
+	since      time.Time
+	whileSound int
+}
+
+// excuse reports whether err is a refusal that a fault explains. The load is light, so stores that are all sound may be
+// busy only for the moment in which they recover, and they are full only if the drill has filled them.
+func (r *refusals) excuse(ctx context.Context, d *drill, err error) bool {
+	busy := errors.Is(err, store.ErrBusy)
+	if !busy && !(errors.Is(err, store.ErrFull) && d.smallDisks) {
+		*r = refusals{}
+		return false
+	}
+	if r.since.IsZero() {
+		r.since = time.Now()
+	}
+	if busy && d.client.Health(ctx).Sound {
+		r.whileSound++
+	}
+	return r.whileSound < 3 && time.Since(r.since) < patience
 }
 
 // copy returns what has been acknowledged so far.
