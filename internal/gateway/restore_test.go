@@ -14,7 +14,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
+	storeadmin "github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	stores "github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
 // copyFolder copies the store's data to a backup, or back, while the store is stopped.
@@ -107,6 +109,33 @@ func TestAGatewayThatStartsAfreshRemembersAReplacedStore(t *testing.T) {
 	h.must(err)
 	h.StartStore("store-1")
 	awaitOrigin("/2-")
+}
+
+func TestAGatewayHearsOfARestore(t *testing.T) {
+	h := newHarness(t)
+	config, dir := h.Config("gateway-1"), filepath.Join(t.TempDir(), "backup")
+	_, err := storeadmin.Backup(t.Context(), h.Config("admin"), dir)
+	h.must(err)
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- Run(ctx, config, slog.New(slog.NewTextHandler(t.Output(), nil))) }()
+	defer func() { stop(); h.must(<-done) }()
+	saved := func() store.Incarnation {
+		stamp, _ := os.ReadFile(filepath.Join(config.Data, "last-incarnation"))
+		met, _ := builtin.ParseStamp(string(stamp))
+		return met
+	}
+	until(func() bool { return saved().Counter == 1 })
+	h.StopStore("store-1")
+	allowForks := storetest.NoForks()
+	_, err = storeadmin.Restore(ctx, nil, dir, []*cluster.Config{h.Config("store-1")}, true)
+	allowForks()
+	h.must(err)
+	if met := saved(); met != (store.Incarnation{Counter: 1}) {
+		t.Errorf("it would still believe a lone store of %v", met)
+	}
+	h.StartStore("store-1")
+	until(func() bool { return saved().Counter == 2 })
 }
 
 func TestAGatewayHearsOfAGoOn(t *testing.T) {

@@ -16,6 +16,6 @@ What is left needs a node that the operator has said is switched off and is not:
 - The second world never comes about: the go-on refuses while any gateway is silent, with no way to name it. A site that has burnt down would then stop the cluster for good, and an old disk would still bring the bug back.
 - The operator vouches for the nodes that are silent. This is what is done, and the command now makes that a separate act for each gateway.
 
-**Test.** `TestGoingOnRefusesWhileAGatewayCouldMissIt` and `TestGoingOnTellsAGatewayThatReachesOnlyTheStoreThatIsLeftOut` in `internal/store/builtin/server`, `TestARestoreRefusesWhileANodeCouldMissIt` and `TestARestoreTellsAGatewayThatIsLeftRunning` there too, and `TestAGatewayHearsOfAGoOn` in `internal/gateway`. `TestAGatewayThatMissedAGoOnDoesNotBelieveAStoreThatWasLeftOutRunning`, in which the gateway is named and the store is still running, is expected to fail.
+**Test.** `TestGoingOnRefusesWhileAGatewayCouldMissIt` and `TestGoingOnTellsAGatewayThatReachesOnlyTheStoreThatIsLeftOut` in `internal/store/builtin/server`, `TestARestoreRefusesWhileANodeCouldMissIt` and `TestARestoreTellsAGatewayThatIsLeftRunning` there too, and `TestAGatewayHearsOfARestore` and `TestAGatewayHearsOfAGoOn` in `internal/gateway`. `TestAGatewayThatMissedAGoOnDoesNotBelieveAStoreThatWasLeftOutRunning`, in which the gateway is named and the store is still running, is expected to fail.
 
 **Cost.** A go-on or a restore may need a node to be started, stopped or named, and waits while each gateway starts afresh. A restore needs the keys of the store that it restores. Gateways answer two new calls. A firewall that rejects connections, in place of dropping them, makes a running node look stopped.

@@ -236,7 +236,7 @@ func TestADamagedSegmentOfAnotherHistoryVouchesForNothing(t *testing.T) {
 	check(os.RemoveAll(d.files(0, "archive/index")[0]))
 	d.start(0)
 	d.expect("5", "proof")
-	d.expectNoAnswer(d.client, "undone")
+	d.expect("undone", "")
 }
 
 // Segments 2 and 4 are damaged, so nothing contradicts segment 3, which is of another history.
