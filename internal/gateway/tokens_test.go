@@ -427,7 +427,6 @@ func TestAGatewayWithAnOldDiskLearnsOfRevocationsFromAStoreThatWaits(t *testing.
 
 // Another store may return at any moment, with outcomes and with the revocation.
 func TestAGatewayWithAnOldDiskDoesNotGoByAnEmptyStore(t *testing.T) {
-	t.Parallel()
 	h := newHarness(t)
 	rollBackTokens(h)
 	h.StopStore("store-1")
