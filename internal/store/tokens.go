@@ -55,8 +55,11 @@ func (t *Tokens) RetiredKeys() (notices []string) {
 
 // Merge adds other's changes to t, and reports whether any was new.
 func (t *Tokens) Merge(other Tokens) bool {
-	if t.Issued == nil || t.Revoked == nil {
-		t.Issued, t.Revoked = map[string]string{}, map[string]bool{}
+	if t.Issued == nil {
+		t.Issued = map[string]string{}
+	}
+	if t.Revoked == nil {
+		t.Revoked = map[string]bool{}
 	}
 	before := len(t.Issued) + len(t.Revoked)
 	maps.Copy(t.Issued, other.Issued)

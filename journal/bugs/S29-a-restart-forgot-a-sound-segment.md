@@ -13,8 +13,10 @@
 
 The store now writes the incarnation into the segment. It had copied the scheduler's, which may be out of date for a moment after a go-on.
 
+A go-on that gives such files up begins by stopping stores that vote, and they could overtake it with a round of their own, which begins no incarnation. So they now convene none for 10 s after a go-on's call.
+
 **Fixes that failed.** The fix of S20 waited for every file beyond a gap, and one stray file could then stop a restart.
 
 **Test.** `TestARestartDoesNotForgetASoundSegmentBeyondALostOne`, `TestARestartDoesNotForgetASegmentThatCannotBeRead` and `TestALaterFileOfAnotherHistoryHidesNoSegmentFromARestart` in `internal/store/builtin/server`. `TestASegmentOfAnotherHistoryBeyondAGapDoesNotStopARestart` checks that the file is kept.
 
-**Cost.** Such a cluster waits for an operator, where it went on. A round's request and reply each have a new field.
+**Cost.** Such a cluster waits for an operator, where it went on. After a go-on that fails, a restart takes up to 10 s longer. A round's request and reply have new fields.

@@ -20,6 +20,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/rpc"
@@ -62,6 +63,7 @@ type Member struct {
 	running, settled atomic.Pointer[voter.Voter]
 	needsRound       atomic.Pointer[voter.Voter] // one that can't settle on what its round has told it
 	hasLog, copying  atomic.Bool
+	operatorCalled   atomic.Pointer[time.Time] // when a go-on last did
 	convening        atomic.Bool
 	detail           atomic.Value // a string: why the store is not answering
 	noLog            atomic.Value // a string: why readLog last found no log
@@ -121,6 +123,7 @@ func (m *Member) turnOn(how string, term uint64, floor floor) error {
 		return err
 	}
 	m.floor = floor
+	m.operatorCalled.Store(nil)
 	m.hasLog.Store(true)
 	m.running.Store(v)
 	m.detail.Store("")
@@ -185,7 +188,7 @@ func (m *Member) report() recovery.Report {
 	return recovery.Report{
 		Incarnation: m.Peers.Incarnation().Incarnation, Generations: m.Peers.Generations(),
 		Voting: m.running.Load() != nil, Led: m.settled.Load().Status().Led, HasLog: m.hasLog.Load(), Full: m.Full(),
-		Convening: m.convening.Load(), Beginning: m.Disk.Carried(),
+		Convening: m.convening.Load() || m.inOperatorsRound(), Beginning: m.Disk.Carried(),
 	}
 }
 

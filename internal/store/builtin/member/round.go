@@ -22,6 +22,8 @@ var RoundCall = rpc.Method[RoundRequest, RoundReply]{Path: "/peer/round", Caller
 // A RoundRequest is one call of a round.
 type RoundRequest struct {
 	Call recovery.Call
+	// ByOperator asks the store to convene no round of its own for a while, which would spoil this one.
+	ByOperator bool
 	// For Begin and Start: the longest archive that counts, and the nonce of the best log.
 	Floor     store.Head
 	BestNonce recovery.Nonce
@@ -77,7 +79,7 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 			}
 		}
 		longest := frozen[call.Longest]
-		request := &RoundRequest{Call: call, Floor: longest.Archive, BestNonce: frozen[call.Best].Pledge.Nonce}
+		request := &RoundRequest{Call: call, ByOperator: operator != nil, Floor: longest.Archive, BestNonce: frozen[call.Best].Pledge.Nonce}
 		for _, r := range frozen {
 			if r.Pledge.Incarnation == longest.Pledge.Incarnation && r.Whole.Number > request.Whole.Number {
 				request.Whole = r.Whole
@@ -115,6 +117,9 @@ func (m *Member) TakePart(ctx context.Context, r RoundRequest) (none RoundReply,
 	}
 	m.lifecycle.Lock()
 	defer m.lifecycle.Unlock()
+	if r.ByOperator {
+		m.operatorCalled.Store(new(time.Now()))
+	}
 	switch call := r.Call; {
 	case ctx.Err() != nil:
 		return none, ctx.Err() // the convener has given up, or this store is stopping

@@ -102,6 +102,13 @@ func (m *Member) holdRound(ctx context.Context) error {
 	return convene(ctx, m.Peers, stores, recovery.NewRound(m.Peers.Count, incarnationValue()), nil)
 }
 
+// inOperatorsRound reports whether a go-on may still be making its calls. The command can't say when it has been killed.
+func (m *Member) inOperatorsRound() bool {
+	const patience = 10 * time.Second
+	called := m.operatorCalled.Load()
+	return called != nil && time.Since(*called) < patience
+}
+
 func convening(r *recovery.Report) bool { return r != nil && r.Convening }
 
 func (m *Member) turnOffIfUnfit() {

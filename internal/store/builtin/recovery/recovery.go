@@ -70,7 +70,7 @@ type Report struct {
 	Led       bool // and knows of a leader
 	HasLog    bool
 	Full      bool
-	Convening bool // it is making a round's calls
+	Convening bool // it is making a round's calls, or is in an operator's round
 	Beginning bool // as in a Pledge
 }
 
