@@ -135,7 +135,7 @@ func TestAGatewayHearsOfARestore(t *testing.T) {
 		t.Errorf("it would still believe a lone store of %v", met)
 	}
 	h.StartStore("store-1")
-	until(func() bool { return saved().Counter == 2 })
+	until(func() bool { return saved().Counter > 1 })
 }
 
 func TestAGatewayHearsOfAGoOn(t *testing.T) {

@@ -65,7 +65,7 @@ func GoOn(ctx context.Context, admin *cluster.Config, without []string) error {
 	if err != nil {
 		return err
 	}
-	failure := member.GoOn(ctx, credentials, left, max(last, met, counterByClock(admin, without)), o)
+	failure := member.GoOn(ctx, credentials, left, max(last, met, counterByClock()), o)
 	switch {
 	case failure != nil && !o.beginning:
 		return failure
@@ -108,14 +108,9 @@ const settlingPatience = 5 * time.Minute
 // a restore may all have forgotten it. The new counter must exceed it, so that a store that was left out can see
 // that its own incarnation is older.
 
-// counterByClock returns the time in seconds if a store is left out. That store may be in an incarnation that nobody
-// else remembers, but which was begun earlier.
-func counterByClock(config *cluster.Config, without []string) uint64 {
-	if !slices.ContainsFunc(without, func(name string) bool { return config.StoreIndex(name) >= 0 }) {
-		return 0
-	}
-	return uint64(max(0, time.Now().Unix()))
-}
+// counterByClock returns the time in seconds. A store that is away, or an old disk, may be in an incarnation that
+// nobody else remembers, but which was begun earlier.
+func counterByClock() uint64 { return uint64(max(0, time.Now().Unix())) }
 
 func counterPath(admin *cluster.Config) string {
 	return filepath.Join(filepath.Dir(admin.Keys), "incarnations")

@@ -104,8 +104,9 @@ func checked(ctx context.Context, dir string) (*Manifest, error) {
 // newer reports whether a store's data folder holds something that the backup lacks. Data that can't be read
 // counts as newer.
 func newer(data string, old incarnation.Record, m *Manifest) bool {
-	if old.Begun() && old.Incarnation != m.Incarnation.Incarnation {
-		return old.Counter >= m.Incarnation.Counter
+	// A lower counter proves nothing, since whoever began that incarnation may not have known of the backup's.
+	if old.Begun() && old.Incarnation != m.Incarnation.Incarnation && old.Counter >= m.Incarnation.Counter {
+		return true
 	}
 	last, err := archive.LastSound(filepath.Join(data, archive.Folder))
 	if err != nil || last.Number > m.Inventory.Head.Number || !archive.Holds(filepath.Join(m.dir, archive.Folder), last) {

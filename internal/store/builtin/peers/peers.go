@@ -151,8 +151,8 @@ func (s *Set) Standing() (incarnation.Record, error) {
 // Confirm returns nil once a majority, asked now, say that they are in an incarnation. The last survey won't do, since
 // it may be from before a pause.
 //
-// All must say so if the caller has met another whose counter, lastMet, is no lower. A restore onto empty hosts can
-// lower the counter, but a store that was left out and one that has been rolled back are a majority too.
+// All must say so if the caller has met another whose counter, lastMet, is no lower. A restore onto empty hosts, by
+// a clock that is behind, can lower the counter, but a store that was left out and one that has been rolled back are a majority too.
 func (s *Set) Confirm(ctx context.Context, in recovery.Incarnation, lastMet uint64) error {
 	needed, refusal := s.Majority(), errAlone
 	if lastMet >= in.Counter {

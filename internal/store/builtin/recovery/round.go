@@ -153,7 +153,7 @@ func (r *Round) Succeeded(p Pledge) error {
 	switch {
 	case r.some(func(i int) bool { return pledged[i].Generations != pledged[r.order[0]].Generations }):
 		return ErrUntold
-	case census.Split:
+	case census.Split, r.forced && r.outranksMost(pledged, census):
 		return ErrSplit
 	case r.some(func(i int) bool { return r.passesOver(pledged[i], census) }):
 		return ErrPartlyRestored
@@ -178,6 +178,22 @@ func (r *Round) passesOver(p Pledge, census Census) bool {
 		return p.Incarnation.Restored() && p.Incarnation.Counter >= census.Newest.Counter
 	}
 	return census.Restoring && !census.MayUndo
+}
+
+// outranksMost reports whether the highest counter would have a go-on give up the outcomes of an incarnation that a
+// majority are in. They may have been rolled back, or theirs may be the later one, begun by a clock that was behind.
+// Only an operator can tell.
+func (r *Round) outranksMost(pledged [MaxStores]Pledge, census Census) bool {
+	if census.Restoring || r.some(func(i int) bool { return pledged[i].Beginning && census.Counts(pledged[i].Incarnation) }) {
+		return false // the operator has chosen already
+	}
+	return r.some(func(i int) bool {
+		in, holders := pledged[i].Incarnation, 0
+		for _, p := range pledged {
+			holders += rank(p.Incarnation == in)
+		}
+		return in.Begun() && !census.Counts(in) && pledged[i].Segments > 0 && holders >= Majority(r.stores)
+	})
 }
 
 // wasCutShort reports whether an earlier round began an incarnation, and left too few logs in it for an ordinary round.

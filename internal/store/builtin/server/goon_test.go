@@ -13,11 +13,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
 
 // tryGoOn returns how the first go-on ends that finds the stores answering.
@@ -102,6 +106,66 @@ func TestARestartedGatewayDoesNotFollowAMajorityBackToAnOlderIncarnation(t *test
 	d.expectNoAnswer(d.startGateway(), "x")
 }
 
+// restoreByAStoppedClock is a restore on hosts that can't know how far the counter had got.
+func (d *drill) restoreByAStoppedClock(dir string) {
+	defer storetest.NoForks()()
+	for _, n := range d.nodes {
+		must(backup.Restore{Backup: dir, Stores: []*cluster.Config{d.config(n.Name)}, AcceptLoss: true}.Run(d.ctx))
+	}
+}
+
+// loseAllDisks returns a cluster that has been through two restores, has lost every disk, and has been restored from its
+// first backup. It has since decided x anew. It also returns a backup and a disk from just before the loss.
+func loseAllDisks(t *testing.T, restore func(d *drill, dir string)) (_ *drill, lastBackup string, oldDisk func()) {
+	d, first := layOut(t, 3).begin(), filepath.Join(t.TempDir(), "first")
+	lastBackup = filepath.Join(t.TempDir(), "last")
+	check(d.takeBackup(first))
+	for range 2 {
+		d.kill(d.all()...)
+		d.restoreByAStoppedClock(first)
+		d.start(d.all()...)
+		d.awaitRedundant()
+	}
+	d.decide("x", "before")
+	d.awaitRedundant()
+	check(d.takeBackup(lastBackup))
+	oldDisk = d.backUp(2)
+	d.wipe(d.all()...)
+	restore(d, first)
+	d.start(d.all()...)
+	d.client = d.startGateway()
+	d.decide("x", "after")
+	d.awaitRedundant()
+	return d, lastBackup, oldDisk
+}
+
+func TestAnOldDiskDoesNotOutrankARestoreOntoEmptyOnes(t *testing.T) {
+	t.Parallel()
+	d, _, oldDisk := loseAllDisks(t, func(d *drill, dir string) { check(d.restore(dir, false, d.all()...)) })
+	oldDisk()
+	d.start(2)
+	d.awaitRedundant()
+	d.expect("x", "after")
+}
+
+func TestNoCommandGivesUpAHistoryForItsLowerCounter(t *testing.T) {
+	t.Parallel()
+	d, lastBackup, oldDisk := loseAllDisks(t, (*drill).restoreByAStoppedClock)
+	d.kill(d.all()...)
+	if err := d.restore(lastBackup, false, d.all()...); !errors.Is(err, backup.ErrNewer) {
+		t.Fatalf("restoring over an outcome that the backup lacks: %v", err)
+	}
+	oldDisk()
+	d.start(d.all()...)
+	if err := d.tryGoOn(patience); !errors.Is(err, recovery.ErrSplit) {
+		t.Fatalf("going on beside two histories: %v", err)
+	}
+	d.wipe(2)
+	d.kill(0, 1)
+	d.start(d.all()...)
+	d.expect("x", "after")
+}
+
 // Hosts that have lost everything can't know how far the counter had got.
 func TestAGatewayFollowsARestoreThatLowersTheCounter(t *testing.T) {
 	t.Parallel()
@@ -112,7 +176,7 @@ func TestAGatewayFollowsARestoreThatLowersTheCounter(t *testing.T) {
 		if d.kill(d.all()...); wipe {
 			d.wipe(d.all()...)
 		}
-		check(d.restore(dir, true, d.all()...))
+		d.restoreByAStoppedClock(dir)
 		d.start(d.all()...)
 		d.client = d.startGateway()
 		d.expect("kept", "kept")
