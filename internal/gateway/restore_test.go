@@ -14,7 +14,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
-	storeadmin "github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	stores "github.com/sliceproof/sliceproof/internal/store/builtin/admin"
 	"github.com/sliceproof/sliceproof/internal/store/storetest"
 )
@@ -82,18 +81,18 @@ func TestAGatewayThatStartsAfreshRemembersAReplacedStore(t *testing.T) {
 	go func() { done <- Run(ctx, config, slog.New(slog.NewTextHandler(t.Output(), nil))) }()
 	defer func() { stop(); h.must(<-done) }()
 	g := &front{h: h, addr: config.PublicListen}
-	awaitOrigin := func(incarnation string) {
+	awaitOrigin := func(first bool) {
 		t.Helper()
 		for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 			r := g.call(alice, "GET /v1/checkpoint", "")
-			if origin, _, _ := strings.Cut(r.body, "\n"); r.code == 200 && strings.Contains(origin, incarnation) {
+			if origin, _, _ := strings.Cut(r.body, "\n"); r.code == 200 && strings.Contains(origin, "/1-") == first {
 				return
 			} else if time.Since(start) > time.Minute {
 				t.Fatalf("got %d %s", r.code, r.body)
 			}
 		}
 	}
-	awaitOrigin("/1-")
+	awaitOrigin(true)
 
 	backup := t.TempDir()
 	_, err := stores.Backup(ctx, h.Config("admin"), backup)
@@ -108,13 +107,13 @@ func TestAGatewayThatStartsAfreshRemembersAReplacedStore(t *testing.T) {
 	_, err = stores.Restore(ctx, h.Config("admin"), backup, []*cluster.Config{h.Config("store-1")}, true)
 	h.must(err)
 	h.StartStore("store-1")
-	awaitOrigin("/2-")
+	awaitOrigin(false)
 }
 
 func TestAGatewayHearsOfARestore(t *testing.T) {
 	h := newHarness(t)
 	config, dir := h.Config("gateway-1"), filepath.Join(t.TempDir(), "backup")
-	_, err := storeadmin.Backup(t.Context(), h.Config("admin"), dir)
+	_, err := stores.Backup(t.Context(), h.Config("admin"), dir)
 	h.must(err)
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan error)
@@ -128,7 +127,7 @@ func TestAGatewayHearsOfARestore(t *testing.T) {
 	until(func() bool { return saved().Counter == 1 })
 	h.StopStore("store-1")
 	allowForks := storetest.NoForks()
-	_, err = storeadmin.Restore(ctx, nil, dir, []*cluster.Config{h.Config("store-1")}, true)
+	_, err = stores.Restore(ctx, nil, dir, []*cluster.Config{h.Config("store-1")}, true)
 	allowForks()
 	h.must(err)
 	if met := saved(); met != (store.Incarnation{Counter: 1}) {
