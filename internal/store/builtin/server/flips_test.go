@@ -103,8 +103,15 @@ func (w *witness) question() {
 	t.Helper()
 	// A new request makes every store act on the active version.
 	fresh := request(rand.Uint64(), w.d.version)
-	if _, err := w.d.client.Accept(w.d.ctx, fresh, w.d.version); err != nil {
-		t.Fatalf("a new request: %v", err)
+	var refusals refusals // it may wait behind the load while the stores restart
+	for {
+		_, err := w.d.client.Accept(w.d.ctx, fresh, w.d.version)
+		if err == nil {
+			break
+		}
+		if !refusals.excuse(w.d.ctx, w.d, err) {
+			t.Fatalf("a new request: %v", err)
+		}
 	}
 	keys := []store.Key{w.open.Header.Key, fresh.Header.Key, request("left-open-1", w.d.version).Header.Key}
 	for i, n := range w.d.nodes {
