@@ -10,6 +10,7 @@ Usage, in the checkout's root after `make build servers`, as root:   edges.py SC
   no-bucket    a light load at one gateway, on PostgreSQL and S3, while the other is the scheduler and can't reach the bucket
   hung-disk    a light load while the disk of each store and gateway hangs in turn
   hung-tokens  a tenant and every prover are revoked while the disk of the scheduler's gateway hangs
+  flipped-bit  one bit flips in a gateway's file of tokens, first in a tenant's name and then in a revoked prover's
   roles        a prover's certificate and each kind of token try the others' calls; the logs are searched
   evidence     receipts and folders are changed and searched, and `submit` meets an unpinned version, a busy network and a fork
 """
@@ -18,7 +19,8 @@ from rig import *
 
 SCENE, CONTROL, EXTERNAL = sys.argv[1], "--control" in sys.argv, "--external" in sys.argv or sys.argv[1] == "no-bucket"
 scratch = enter()
-cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[2, 3]], "prover": [[4], [5]], "clients": [6, 7]}, 0 if EXTERNAL else 3, deadline=60, net=True, disks=SCENE.startswith("hung"))
+cluster = Cluster(scratch, {"store": [[0, 1]], "gateway": [[2, 3]], "prover": [[4], [5]], "clients": [6, 7]}, 0 if EXTERNAL else 3, provers=3 if SCENE == "flipped-bit" else 2,
+                  deadline=60, net=True, disks=SCENE.startswith("hung"))
 versions = [cluster.publish(1), cluster.publish(2)]
 cluster.activate(versions[0])
 clients, thread = Clients(cluster), asyncio.to_thread
@@ -205,6 +207,28 @@ async def hung_tokens():
     cluster.tokens[tenant] = operate("tenant", "add", tenant).split()[0]
 
 
+async def flipped_bit():
+    name = gateways[0]
+
+    def flip(before):
+        """Restarts a gateway with the 1 that follows some words in its file of tokens turned into a 3."""
+        time.sleep(3), cluster.kill(name), cluster.note("one bit flips in the tokens of", name, "after", before.decode())
+        file = next(Path(cluster.nodes[name]["data"]).glob("tokens-*"))
+        data = bytearray(file.read_bytes())
+        data[data.index(before + b"1") + len(before)] ^= 0 if CONTROL else 2
+        file.write_bytes(data)
+        cluster.start(name), time.sleep(8)
+    for tenant in "team-1", "team-3":
+        cluster.tokens[tenant] = operate("tenant", "add", tenant).split()[0]
+    id = (await clients.score("team-3"))[1]
+    time.sleep(3), [cluster.pause(store) for store in stores[1:]], flip(b'"team-')
+    c, _, _ = await clients.insist(lambda: clients.call("GET", f"/v1/requests/{id}", "team-1", gateway=name), 5)
+    check(19, c["status"] != 200, "a tenant reads another's result", c)
+    [cluster.resume(store) for store in stores[1:]], recovers(), operate("prover", "revoke", provers[0]), flip(b'"prover prover-')
+    cluster.kill(name), shutil.rmtree(cluster.nodes[name]["data"]), cluster.start(name), time.sleep(15)
+    check(40, cluster.until(lambda s: s["provers"] == len(provers) - 1, 20), "a prover that was never revoked is shut out, though the damaged file is gone:", cluster.status()["provers"], "are left")
+
+
 async def roles():
     tenant, id, _ = await clients.score()
     admin, enrolment = cluster.described["admin_token"], cluster.described["enrolment_token"]
@@ -298,7 +322,7 @@ async def evidence():
 
 async def main():
     asyncio.ensure_future(clients.watch_stalls())
-    await {"limits": limits, "waits": waits, "takeover": takeover, "partitions": partitions, "no-bucket": no_bucket, "hung-disk": hung_disk, "hung-tokens": hung_tokens, "roles": roles, "evidence": evidence}[SCENE]()
+    await {"limits": limits, "waits": waits, "takeover": takeover, "partitions": partitions, "no-bucket": no_bucket, "hung-disk": hung_disk, "hung-tokens": hung_tokens, "flipped-bit": flipped_bit, "roles": roles, "evidence": evidence}[SCENE]()
     await clients.read_all()
     clients.judge(), clients.audit()
     held = clients.verdict()
