@@ -233,6 +233,21 @@ func TestRefusalsAreNotPassedToTheScheduler(t *testing.T) {
 	}
 }
 
+func TestTheSchedulersGatewayIsNotSparedIfNoOtherTakesAnything(t *testing.T) {
+	t.Parallel()
+	busy := func() string { return (&gateway{before: answering(429)}).start(t) }
+	c := connect(busy(), busy(), (&gateway{before: func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set(api.HeaderElsewhere, "scheduling")
+		return false
+	}}).start(t))
+	time.Sleep(client.ExcludeTime)
+	for i := range 20 {
+		if _, err := c.TrySubmit(t.Context(), proved().requests[0]); err != nil {
+			t.Fatal(i, err)
+		}
+	}
+}
+
 func TestAnotherPinnedModelCannotAnswer(t *testing.T) {
 	c := must(client.New(client.Config{
 		Gateways: []string{new(gateway).start(t)},

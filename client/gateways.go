@@ -50,6 +50,8 @@ type gateways struct {
 	patience time.Duration
 
 	sent, received atomic.Int64
+	// acceptedAt is when a gateway that had not asked to be spared last took a submission, or else when the client was made.
+	acceptedAt atomic.Int64
 }
 
 type gateway struct {
@@ -71,6 +73,7 @@ func newGateways(config Config) (*gateways, error) {
 		return nil, errors.New("no gateway is given")
 	}
 	gs := &gateways{seed: maphash.MakeSeed(), patience: cmp.Or(config.Patience, time.Minute)}
+	gs.acceptedAt.Store(time.Now().UnixNano())
 	for _, address := range config.Gateways {
 		u, err := url.Parse(address)
 		if err != nil {
@@ -178,7 +181,8 @@ func (c call) judge(err error) verdict {
 
 // do tries the gateways in turn until one gives a final answer. Each gateway admits its own share of the network's
 // capacity, so what one refuses is passed to the others. It is not passed to any that has itself been busy lately, or
-// an overload would be multiplied by their number, nor to one that is excluded, as the scheduler's is.
+// an overload would be multiplied by their number, nor to one that is excluded. The scheduler's is excluded only while
+// the others take some submissions, since they may be cut off from it.
 //
 // A refusal that is doubted is returned once every gateway has given one. do gives up when the
 // others have been failing for the client's patience.
@@ -189,7 +193,8 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 		var last [failed + 1]error // by verdict
 		probed, probedAt := gs.probe(c)
 		for _, g := range gs.order(c, probed) {
-			if last[busy] != nil && (recent(g.busyAt.Load()) || recent(g.excludedAt.Load())) {
+			excluded := recent(g.excludedAt.Load()) && (g.failedAt.Load() != 0 || recent(gs.acceptedAt.Load()))
+			if last[busy] != nil && (recent(g.busyAt.Load()) || excluded) {
 				continue
 			}
 			failedAt := g.failedAt.Load()
@@ -210,6 +215,9 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 			v := c.judge(err)
 			if g == probed && v != failed && err != errBacklog && g.failedAt.Load() == 0 {
 				g.excludedAt.CompareAndSwap(probedAt, 0) // unless it has been excluded again
+			}
+			if c.submission && err == nil && !recent(g.excludedAt.Load()) {
+				gs.acceptedAt.Store(time.Now().UnixNano())
 			}
 			if v == final {
 				return a, err
