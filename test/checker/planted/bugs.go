@@ -207,8 +207,8 @@ var Bugs = []Bug{{
 	Name: "token-not-saved", Breaks: history.Revocation, Shows: "had known as revoked", Run: "--faults=fill-gateway-disks",
 	Story: "A gateway that can't save a revocation never tries again, and keeps its old file.",
 	Edits: []Edit{
-		{"internal/gateway/tokens/tokens.go", "t.unsaved = err != nil", "t.unsaved = false"},
-		{"internal/gateway/tokens/tokens.go", "err == nil || t.remove()", "true"},
+		{"internal/gateway/tokens/tokens.go", "t.unsaved || w.err != nil", "t.unsaved"},
+		{"internal/gateway/tokens/tokens.go", "w.err != nil && t.remove()", "true"},
 	},
 }, {
 	Name: "log-blocks", Breaks: history.Recovery, Run: "--faults=stall-logs",
