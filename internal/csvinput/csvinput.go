@@ -9,6 +9,7 @@
 package csvinput
 
 import (
+	"bufio"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
@@ -28,7 +29,13 @@ func Named(path string) bool { return strings.EqualFold(filepath.Ext(path), ".cs
 // bad cell, with an error that names its line and column. The caller must close the result.
 func Requests(file io.Reader, inputs []receipt.Port) io.ReadCloser {
 	r, w := io.Pipe()
-	go func() { w.CloseWithError(convert(w, csv.NewReader(file), inputs)) }()
+	go func() {
+		text := bufio.NewReader(file)
+		if start, _ := text.Peek(3); string(start) == "\ufeff" { // spreadsheets write a byte order mark
+			text.Discard(len(start))
+		}
+		w.CloseWithError(convert(w, csv.NewReader(text), inputs))
+	}()
 	return r
 }
 
@@ -40,7 +47,6 @@ func convert(w io.Writer, table *csv.Reader, inputs []receipt.Port) error {
 	if err != nil {
 		return err
 	}
-	header[0] = strings.TrimPrefix(header[0], "\ufeff") // spreadsheets write a byte order mark
 	id, columns, err := match(header, inputs)
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -52,9 +53,12 @@ func match(header []string, inputs []receipt.Port) (id int, columns []int, _ err
 		}
 		for _, column := range rest[:p.Width()] {
 			ofAnother := slices.ContainsFunc(inputs, func(other receipt.Port) bool { return other.Width() > 1 && namedFor(header[column], other) })
-			if ofAnother && !namedFor(header[column], p) {
+			if (ofAnother || strings.EqualFold(header[column], "id")) && !namedFor(header[column], p) {
 				return 0, nil, fmt.Errorf("the column %q is where the model takes %q", header[column], p.Name)
 			}
+		}
+		if err := checkNumbering(header, rest[:p.Width()], p); err != nil {
+			return 0, nil, err
 		}
 		columns, rest = append(columns, rest[:p.Width()]...), rest[p.Width():]
 	}
@@ -62,6 +66,23 @@ func match(header []string, inputs []receipt.Port) (id int, columns []int, _ err
 		return 0, nil, errors.New(`the first line must name the columns, and it may be a claim: name them for the inputs, as in x_1, or add a column "id"`)
 	}
 	return id, columns, nil
+}
+
+// checkNumbering refuses columns that are numbered as an input's values, as x_0 and x_1 are, and stand in another order.
+func checkNumbering(header []string, columns []int, p receipt.Port) error {
+	last := -1
+	for _, column := range columns {
+		suffix, ok := strings.CutPrefix(strings.ToLower(header[column]), strings.ToLower(p.Name))
+		if !ok || !numberedAs.MatchString(suffix) {
+			continue
+		}
+		n, _ := strconv.Atoi(strings.TrimLeft(suffix, " ._"))
+		if n < last {
+			return fmt.Errorf("the column %q comes after a higher number: put the columns in the model's order, and number them so", header[column])
+		}
+		last = n
+	}
+	return nil
 }
 
 // checkDistinct refuses two columns of one name, if that name matters. Every name does in a line that may be a claim, such as NA,NA.

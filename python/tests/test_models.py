@@ -93,6 +93,8 @@ class TestModels(unittest.TestCase):
         self.assertEqual(read(vectors, paid_1=1, paid_2=2, owed_1=3, owed_2=4), {"paid": [1, 2], "owed": [3, 4]})
         for widths, columns, reason in (
             ({"amount": 1}, dict(age=5), "no column for the input 'amount'"),
+            ({"x": 2}, dict(X_1=1, X_0=2), "numbered out of order"),
+            ({"x": 2}, dict(ID=17, a=5), "'ID' is where the model takes 'x'"),
             ({"x": 2}, dict(id=17, a=5), "'id' is where the model takes 'x'"),
             (pair, dict(AGE=1, AMOUNT=5), "no column for the input 'amount'"),
             (pair, dict(claim_number=1, Amount=5), "no column for the input 'amount'"),

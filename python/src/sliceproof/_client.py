@@ -71,7 +71,7 @@ class Client:
         cls, folder: str | os.PathLike[str], *, tenant: str, model: str, commitments: Sequence[str], doubles: bool = False
     ) -> "Client":
         """Takes the gateways, the public keys and the tenant's token from a cluster's folder."""
-        layout = json.loads(Path(folder, "cluster.json").read_text())
+        layout = json.loads(Path(folder, "cluster.json").read_bytes())
         if tenant not in layout["tenants"]:
             raise ValueError(f"the cluster has no tenant {tenant!r}, but has {', '.join(layout['tenants'])}")
         return cls(
@@ -121,7 +121,7 @@ class Client:
                 if (unmet := Path(scratch, "acceptances.jsonl")).exists():
                     error.acceptances = unmet.read_text(encoding="utf-8")
                 raise
-            lines = [json.loads(line) for line in results.read_text().splitlines()]
+            lines = [json.loads(line) for line in results.read_bytes().splitlines()]
         if [line["index"] for line in lines] != list(range(count)):
             raise Error(f"sliceproof gave {len(lines)} results for {count} rows")
 

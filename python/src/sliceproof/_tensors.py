@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from collections.abc import Callable, Mapping, Sequence
 from typing import IO, Any, Protocol
 
@@ -92,8 +93,11 @@ def _from_frame(frame: Any, ports: Ports) -> Arrays:
         name = port["name"]
         taken, rest = ([name], rest) if name in named else (rest[:width], rest[width:])
         for label in taken:
-            if not _named_for(label, name) and (label == "id" or any(_named_for(label, other) for other in vectors)):
+            if not _named_for(label, name) and (str(label).lower() == "id" or any(_named_for(label, other) for other in vectors)):
                 raise ValueError(f"the column {label!r} is where the model takes {name!r}")
+        numbers = [int(m[1]) for label in taken if (m := re.fullmatch(re.escape(name) + "[ ._]?([0-9]+)", str(label), re.I))]
+        if numbers != sorted(numbers):
+            raise ValueError(f"the columns of {name!r} are numbered out of order: put them in the model's order, and number them so")
         columns = [_column(label, frame[label], port["datatype"]) for label in taken]
         arrays[name] = np.stack(columns, axis=1).reshape(len(columns[0]), *port["shape"][1:])
     return arrays
