@@ -2,7 +2,7 @@
 // work the cluster could finish in time, and each gateway spends its share of that headroom without
 // asking again. Work is counted in seconds of the whole cluster's time.
 //
-// It promises that the gateways together admit no more than the headroom, give or take one request
+// It promises that the gateways together admit no more than the headroom and its extra, give or take one request
 // each, and that as the headroom runs out it goes to the tenants who hold least work. It does no
 // I/O, reads no clock, and imports nothing of the project.
 package admission
@@ -22,6 +22,8 @@ const (
 	overdue = time.Second
 	// lag is slack on the time by which a grant says that the scheduler has heard of a request.
 	lag = 250 * time.Millisecond
+	// A tenant is a giant beside those that hold so many times less.
+	giant = 10
 )
 
 // A Grant is the scheduler's view of the headroom, as of one moment.
@@ -46,6 +48,8 @@ type Terms struct {
 	Headroom float64
 	// Reserve is the last part of Headroom, which is kept for the lighter tenants.
 	Reserve float64
+	// Extra is beyond Headroom, and only for a tenant that holds next to nothing beside a giant.
+	Extra float64
 }
 
 // A Controller holds a gateway's share of the latest grant. Its zero value is empty,
@@ -120,7 +124,7 @@ func (c *Controller) weight(held float64) float64 {
 	if held <= 0 {
 		return 0
 	}
-	middle := max(min(2*c.mean, c.heaviest/10), c.mean, 1e-9)
+	middle := max(min(2*c.mean, c.heaviest/giant), c.mean, 1e-9)
 	step := func(held float64) float64 { return 1 - 1/(1+math.Pow(held/middle, 4)) }
 	return (held/c.heaviest + step(held)/max(step(c.heaviest), 1e-9)) / 2
 }
@@ -152,6 +156,13 @@ func (c *Controller) Admit(now time.Time, tenant string, model [32]byte) (*Permi
 	// During an election the reserve is all the headroom that is to come.
 	if age < overdue {
 		free -= terms.Reserve * c.weight(c.held(tenant))
+	}
+	if giant*c.held(tenant) < c.heaviest {
+		free += terms.Extra
+	}
+	// A version's own headroom allows for its opening already. Counting that again would keep out the rest of its batch.
+	if c.opened[model] {
+		free += terms.Opening
 	}
 	if free < 0 {
 		return nil, max(time.Duration(min(-free, 30)*float64(time.Second)), time.Second)

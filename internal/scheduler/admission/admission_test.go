@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -145,4 +146,24 @@ func TestTheFirstRequestForAVersionPaysForItsBatch(t *testing.T) {
 		}
 	}
 	want(t, "batches", permits, 4)
+}
+
+func TestABatchsOpeningIsNotChargedTwiceToItsOwnRows(t *testing.T) {
+	var w Controller
+	w.Renew(start, Grant{Gateways: 1, Terms: map[[32]byte]Terms{dear: {Price: 1, Opening: 10, Headroom: 9}}})
+	want(t, "rows", drain(&w, start, "a", dear), 10)
+}
+
+func TestTheExtraIsOnlyForASmallTenantBesideAGiant(t *testing.T) {
+	for _, c := range []struct {
+		held    map[string]float64
+		permits int
+	}{
+		{map[string]float64{"giant": 100}, 4},
+		{map[string]float64{"giant": 100, "a": 20}, 0},
+	} {
+		var w Controller
+		w.Renew(start, Grant{Gateways: 1, Held: c.held, Terms: map[[32]byte]Terms{dear: {Price: 1, Headroom: -2, Extra: 5}}})
+		want(t, fmt.Sprint(c.held), drain(&w, start, "a", dear), c.permits)
+	}
 }

@@ -184,3 +184,77 @@ func TestSeveralVersionsMakeWayForALargeOneThatIsSeldomAskedFor(t *testing.T) {
 		t.Errorf("the tenants had %d of %d and %d of %d requests refused", s.refused[0], s.offered[0], s.refused[1], s.offered[1])
 	}
 }
+
+// One tenant sends 100 requests a second for a large model, which is a small part of what the provers can do.
+// Each of the others asks for a small model of its own once in five seconds. One batch for each of the forty
+// versions takes 48 s to seal, so all of it can be done within the deadline.
+func TestSlowSealsOfManyVersionsShutNoLightTenantOut(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name string
+		seal time.Duration
+	}{{"control, a seal of 0.6 s", 600 * time.Millisecond}, {"a seal of 1.2 s", 1200 * time.Millisecond}} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newCluster(t, 1, prompt, separate(4, 4))
+			s.commitTime = c.seal
+			s.mustPublish(inCuts(1, 5, 0.015, 2, 8))
+			for i := range tenants - 1 {
+				m := inCuts(byte(i+2), 0.5, 0.0002, 2)
+				m.Resident = 1 << 20
+				s.mustPublish(m)
+			}
+			for tick := range 7 * 60 * 10 {
+				if tick == 2*60*10 {
+					s.reset()
+				}
+				for range 10 {
+					s.submit(0, s.models[0])
+				}
+				for i, m := range s.models[1:] {
+					if (tick+7*i)%50 == 0 {
+						s.submit(1+i, m)
+					}
+				}
+				s.steadily(100 * time.Millisecond)
+			}
+			busy := 100 * s.coreSeconds / 16 / 300
+			s.expectOnTime()
+			offered, refused := sum(s.offered)-float64(s.offered[0]), sum(s.refused)-float64(s.refused[0])
+			t.Logf("provers %.0f%% busy; refused: %d of the heavy tenant's %d, and %.0f of the light tenants' %.0f",
+				busy, s.refused[0], s.offered[0], refused, offered)
+			if refused > 0.01*offered || 10*s.refused[0] > s.offered[0] {
+				t.Error("tenants are shut out of a cluster whose provers are idle")
+			}
+		})
+	}
+}
+
+// The flood's batches are all full, and keep the seals busy. The other version's batch never fills.
+func TestFullBatchesDoNotKeepAnOverdueOneFromItsSeal(t *testing.T) {
+	t.Parallel()
+	s, flooded := newCluster(t, 1, prompt, separate(8, 4)), inCuts(1, 0.5, 0.0002, 2)
+	flooded.Classes = slices.DeleteFunc(flooded.Classes, func(c *shape.Class) bool { return c.Rows > 64 })
+	s.commitTime = 250 * time.Millisecond
+	s.mustPublish(flooded, inCuts(2, 0.5, 0.0002, 2))
+	s.steadily(5*time.Minute, 1000, 20)
+	s.expectOnTime()
+}
+
+// The fast provers hold three versions of five, and the slow one all. The last to be published is asked for now and then.
+func TestSmallProversKeepTheVersionsThatWereLastAskedFor(t *testing.T) {
+	t.Parallel()
+	provers := slices.Concat(separate(2, 4), separate(1, 1))
+	provers[2].memory *= 2
+	s := newCluster(t, 1, prompt, provers)
+	for i := range byte(5) {
+		m := inCuts(i, 2, 0.001, 2)
+		m.Resident = 600 << 20
+		s.mustPublish(m)
+	}
+	s.steadily(time.Minute)
+	s.submit(0, s.models[4])
+	s.steadily(time.Minute)
+	if !slices.Contains(provers[0].loaded, s.models[4].digest) {
+		t.Error("its next request would be priced, and proved, by the slow prover alone")
+	}
+}

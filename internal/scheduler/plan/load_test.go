@@ -385,3 +385,23 @@ func TestOverloadOfALargeClusterFitsTheSchedulersMemory(t *testing.T) {
 		t.Errorf("only %d requests are open", len(s.open))
 	}
 }
+
+// The backlog must level off, and not creep up for as long as the overload lasts.
+func TestOverloadOfTwoHundredProversLevelsOff(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, prompt, with(faults{stall: 0.005}, separate(200, 1)))
+	s.bias, s.commitTime = 4, time.Second
+	s.mustPublish(newSimModel(1, chain(64, 5, large, allSizes[2:]...)))
+	var worst []float64
+	for range 3 {
+		s.reset()
+		s.run(10_000, 90*time.Second)
+		t.Log(s)
+		if worst = append(worst, s.quantile(1)); s.failed > 0 || s.quantile(0.99) >= deadline.Seconds() {
+			t.Error("accepted work was late")
+		}
+	}
+	if worst[2] > 1.1*worst[1] {
+		t.Error("the latency was still rising:", worst)
+	}
+}

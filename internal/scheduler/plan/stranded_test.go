@@ -1,12 +1,12 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/fleet"
 	"github.com/sliceproof/sliceproof/internal/scheduler/plan/workload"
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // In these, accepted requests depend on the provers with the most memory, which then go or don't deliver.
@@ -125,15 +125,32 @@ func TestAcceptedRequestsGetTheirVersionLoaded(t *testing.T) {
 
 // A cluster is offered three times its capacity, and loses its fastest prover for good.
 func TestTheLossOfAnyOneProverMakesNothingLate(t *testing.T) {
-	knownbug.Expect(t, "C10")
-	for _, cores := range [][]float64{{2, 2}, {8, 2}} {
-		provers := []*simProver{separate(1, cores[0])[0], separate(2, cores[1])[1]}
-		s := newCluster(t, 1, prompt, provers)
+	t.Parallel()
+	for _, cores := range [][]float64{{2, 2}, {4, 2}, {8, 2}} {
+		for _, after := range []time.Duration{20 * time.Second, 114 * time.Second} {
+			loseTheFastest(t, cores[0], cores[1], after).expectOnTime()
+		}
+	}
+}
+
+func loseTheFastest(t *testing.T, fast, slow float64, after time.Duration) *sim {
+	provers := []*simProver{separate(1, fast)[0], separate(2, slow)[1]}
+	s := newCluster(t, 1, prompt, provers)
+	s.mustPublish(scorer(1))
+	s.run(3*(fast+slow)/0.0085, after)
+	s.reset()
+	s.kill(provers[0])
+	return s
+}
+
+// The slack for that loss must not cost a healthy fleet its light load, however uneven it is.
+func TestAnUnevenFleetTakesALightLoad(t *testing.T) {
+	t.Parallel()
+	for _, config := range []Config{prompt, thrifty} {
+		s := newCluster(t, 1, config, slices.Concat(separate(1, 12), separate(1, 1)))
 		s.mustPublish(scorer(1))
-		s.run(3*(cores[0]+cores[1])/0.0085, 114*time.Second)
-		s.reset()
-		s.kill(provers[0])
-		s.expectOnTime()
+		s.run(400, 3*time.Minute)
+		s.keptPromises()
 	}
 }
 

@@ -119,7 +119,7 @@ func TestAFloodOnThreeProversOfOneCoreUnderAShortDeadline(t *testing.T) {
 // The costs are those measured for 16 layers of 2,048 on a new virtual machine, and the speeds those of others.
 func TestAFloodFromColdOnNewMachines(t *testing.T) {
 	t.Parallel()
-	for _, deadline := range []time.Duration{20 * time.Second, 30 * time.Second} {
+	for _, deadline := range []time.Duration{15 * time.Second, 20 * time.Second, 30 * time.Second} {
 		for _, speed := range []float64{0.8, 1, 1.25, 1.6, 2} {
 			for seed := range uint64(12) {
 				provers := separate(3, 1)
@@ -182,14 +182,36 @@ func TestAFloodOfADearModelLeavesRoomForACheapOne(t *testing.T) {
 	}
 }
 
+// A gateway of one core takes over a second for a seal.
 func TestFortyModelsAreServedOnTime(t *testing.T) {
 	t.Parallel()
-	s, rates := newCluster(t, 1, prompt, separate(2, 4)), make([]float64, 40)
-	for i := range rates {
-		m := inCuts(byte(i), 2, 0.0002, 2)
-		m.Resident, rates[i] = 1<<20, 35.0/40
-		s.mustPublish(m)
+	for _, seal := range []time.Duration{100 * time.Millisecond, 1200 * time.Millisecond} {
+		s, rates := newCluster(t, 1, prompt, separate(2, 4)), make([]float64, 40)
+		s.commitTime = seal
+		for i := range rates {
+			m := inCuts(byte(i), 2, 0.0002, 2)
+			m.Resident, rates[i] = 1<<20, 35.0/40
+			s.mustPublish(m)
+		}
+		s.steadily(5*time.Minute, rates...)
+		s.keptPromises()
 	}
-	s.steadily(5*time.Minute, rates...)
-	s.keptPromises()
+}
+
+// Admission makes no room for a trial. This one has a third of a deadline's work, in long tasks.
+func TestATrialDoesNotOvertakeAFullQueue(t *testing.T) {
+	t.Parallel()
+	s, rates := newCluster(t, 1, Config{Deadline: 40 * time.Second, Target: 5 * time.Second}, separate(1, 4)), make([]float64, 12)
+	for i := range rates {
+		rates[i] = 5
+		s.mustPublish(inCuts(byte(i), 8, 0.01, 8))
+	}
+	s.steadily(time.Minute, rates...)
+	s.reset()
+	s.startPublishing(inCuts(99, 60, 0.01, 8))
+	s.steadily(2*time.Minute, rates...)
+	s.expectOnTime()
+	if !s.models[len(rates)].published {
+		t.Error("the trial never had its turn")
+	}
 }

@@ -31,6 +31,9 @@ func TestCopiesDoNotStarveAnOlderBatch(t *testing.T) { playWorld(t, 854) }
 // In this world one prover was slowed for a while, after which twenty versions seem too slow to accept.
 func TestTrialsOfManyVersionsDoNotFillTheCluster(t *testing.T) { playWorld(t, 11980) }
 
+// In this world a dear version is tried again while the queue is full, on the only prover.
+func TestAWorldWithNoFaultIsOnTime(t *testing.T) { playWorld(t, 2998) }
+
 func playWorld(t *testing.T, seed uint64) {
 	t.Parallel()
 	w := drawWorld(t, seed)

@@ -141,7 +141,7 @@ func (c *Batcher) describeQueue(v *catalog.Version) capacity.Queue {
 }
 
 // closeForTarget closes at most one batch of each version, for the first two reasons. The batches in
-// list[:overdue] wait for nothing but the provers.
+// list[:overdue] wait for nothing but the provers and the seals.
 func (c *Batcher) closeForTarget(list []pending, overdue int) {
 	// No batch overtakes an older one that is being held back, except to feed an idle prover.
 	holding := false
@@ -160,6 +160,12 @@ func (c *Batcher) closeForTarget(list []pending, overdue int) {
 		f, wait := v.Menu.Choose(q)
 		provers, stores := c.pacer.allows(c.clock.Now, c.clock.Target)
 		if i < overdue {
+			// Closing a batch that would only wait for its seal adds the next one's seal to the backlog, for nothing.
+			// Not even a full batch may overtake it meanwhile.
+			if !stores && c.work.StoringBacklog() > backlog+f.Makespan+f.Storing {
+				c.waiting[v] = BusyStores
+				return
+			}
 			f, provers, stores = v.Menu.Now(q), true, true
 		} else if wait {
 			continue
@@ -222,4 +228,20 @@ func (c *Batcher) closeBatch(v *catalog.Version, f *capacity.Forecast) {
 	c.work.Open(v, f)
 	c.pacer.charge(c.clock.Now, c.clock.Target, f)
 	c.dispatcher.Dispatch()
+}
+
+// FirstUse is how much longer than the backlog the closed batches may take, because one is larger than any that its
+// version has had. A prover's first task in such a batch hashes a key and touches new memory, and can cost as much as a stall.
+func (c *Batcher) FirstUse() (seconds float64) {
+	for _, b := range c.work.Batches {
+		if b.Trial() || b.Rows <= b.Version.Costs.Largest {
+			continue
+		}
+		for _, f := range b.Version.Forecasts {
+			if f.Class == b.Class {
+				seconds = max(seconds, f.Stall)
+			}
+		}
+	}
+	return seconds
 }

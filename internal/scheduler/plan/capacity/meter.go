@@ -51,6 +51,8 @@ type Costs struct {
 	Rows    [shape.Kinds]Factor `json:"rows"`
 	// Proved says that a whole batch has been timed.
 	Proved bool `json:"proved"`
+	// Largest is the rows of the largest that has.
+	Largest int `json:"largest,omitempty"`
 }
 
 // ResetVariance makes the next tasks count for more than all before them. New Costs must start with it.

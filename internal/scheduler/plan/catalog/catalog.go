@@ -146,5 +146,8 @@ func (v *Version) Measured() bool {
 // CountBatch adds one to Batches.
 func (v *Version) CountBatch() { v.Batches++ }
 
+// CountProof says that a batch of so many rows has been proved.
+func (v *Version) CountProof(rows int) { v.Costs.Largest = max(v.Costs.Largest, rows) }
+
 // Pin says whether the version has work to do even without requests, as during a trial.
 func (v *Version) Pin(pinned bool) { v.pinned = pinned }

@@ -97,9 +97,13 @@ func chooseLoads(now time.Time, versions []*Version, room int64) (loads []*Versi
 			v.inUse = now
 		}
 	}
-	// A prover with less memory holds a prefix of the list, so a version in use must keep its index.
+	// A prover with less memory holds a prefix of the list, so a version in use must keep its index. Of the rest, that
+	// which was last asked for is the likeliest to be needed.
 	never := now.Add(time.Hour)
 	slices.SortFunc(loads, func(a, b *Version) int {
+		if a.inUse.IsZero() && b.inUse.IsZero() && !a.Wanted.Equal(b.Wanted) {
+			return b.Wanted.Compare(a.Wanted)
+		}
 		return cmp.Or(cmp.Or(a.inUse, never).Compare(cmp.Or(b.inUse, never)), a.listed.Compare(b.listed), bytes.Compare(a.Model[:], b.Model[:]))
 	})
 	var total int64

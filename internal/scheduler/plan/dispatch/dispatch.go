@@ -80,7 +80,7 @@ func (d *Dispatcher) Dispatch() {
 	for _, b := range d.work.UnderWay() {
 		d.spread(b)
 		ready := d.ready(b)
-		if len(ready) == 0 || b.Recovered && !d.clock.Warm() {
+		if len(ready) == 0 || b.Recovered && !d.clock.Warm() || d.work.Defers(b) {
 			continue
 		}
 		if b.Version != last {

@@ -16,6 +16,7 @@ func (w *Workload) Finish(b *Batch, root []byte) {
 		w.storingSince = w.clock.Now
 	}
 	w.Storing = append(w.Storing, b.Batch)
+	b.Version.CountProof(b.Rows)
 	w.end(b)
 }
 

@@ -64,6 +64,14 @@ func (w *Workload) UnderWay() []*Batch {
 	return w.Batches
 }
 
+// Defers reports whether a batch is a trial that must leave the provers to older requests, which are past the target
+// and in no batch yet. Admission made no room for it, and those are batched only as the provers come to need them.
+func (w *Workload) Defers(b *Batch) bool {
+	return b.Trial() && slices.ContainsFunc(w.catalog.Versions, func(v *catalog.Version) bool {
+		return v.Menu != nil && v.Queue.Len() > 0 && v.Queue.Accepted(0).Before(b.Oldest) && w.clock.Since(v.Queue.Accepted(0)) >= w.clock.Target
+	})
+}
+
 // revise takes the latest forecast of the batch's class. If no prover is left for it, the last one stands.
 func (b *Batch) revise() {
 	for _, f := range b.Version.Forecasts {

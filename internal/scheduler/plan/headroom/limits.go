@@ -1,0 +1,53 @@
+package headroom
+
+import (
+	"math"
+
+	"github.com/sliceproof/sliceproof/internal/scheduler/admission"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/catalog"
+	"github.com/sliceproof/sliceproof/internal/scheduler/plan/clock"
+)
+
+// limits are the deepest backlogs behind which a request is admitted: the heaviest tenant's, a light one's, and that
+// of one which holds next to nothing beside a giant.
+func (h *Headroom) limits(v *catalog.Version, t admission.Terms) (heavy, light, lightest float64) {
+	steady := v.Menu.Steady
+	// The heaviest tenant has the same limit on every version. If one with a short tail had a higher limit,
+	// a flood of it would keep the cluster too full for any other.
+	heavy = h.clock.Mark(clock.AdmitMark) - h.catalog.Allowance
+	// A batch is not opened unless there is time for its rows to be worth its fixed cost.
+	light = h.clock.Mark(clock.DueMark) - max(min(2*t.Opening, steady.Busy), t.Price) - steady.Tail
+	// The tail is the least certain part of a forecast. So a backlog deeper than the provers need must leave time for two.
+	light = min(light, max(light+h.clock.Mark(clock.CloseMark-clock.DueMark)-steady.Tail, steady.Latency()))
+	// Those two rules must not let a flood shut others out.
+	lightest = h.clock.Mark(clock.DueMark) - max(t.Opening, t.Price) - steady.Tail
+	// Slack gives way if it would leave no time to fill one batch during the tail of the last.
+	if steady.Latency() <= h.clock.Mark(clock.LateMark) {
+		if steady.Latency() > heavy {
+			lightest += h.clock.Mark(clock.LateMark - clock.DueMark)
+		}
+		least := v.Menu.Depth - t.Price
+		if t.Opening > 0 {
+			least -= steady.Busy - t.Price
+		}
+		heavy, light = max(heavy, least), max(light, least)
+	}
+	// A request may be the one that opens the next batch.
+	next := 0.0
+	if v.Queue.Len() > 0 && h.batcher.Closing(v) {
+		next = v.Menu.Share(1)
+	}
+	return heavy - next, light - next, lightest - next
+}
+
+// survivable is the backlog that the other provers could finish by a mark, if the fastest were lost. In an uneven fleet
+// that may be less than a light load needs, which is a batch of each version being proved while the next fills.
+// The bound then gives way, since the fleet is healthy now.
+func (h *Headroom) survivable(v *catalog.Version, mark float64, used usage) float64 {
+	steady := v.Menu.Steady
+	if steady.Pool.Spare == 1 {
+		return math.Inf(1)
+	}
+	needed := 2 * (max(h.clock.Target.Seconds(), 2*v.Menu.Quickest.Latency()) + used.overhead)
+	return max(steady.Pool.Spare*h.clock.Mark(mark)-steady.Tail, needed*mark/clock.AdmitMark)
+}

@@ -1,0 +1,25 @@
+# C10: admission left no slack for the loss of the fastest prover
+
+**Who found it.** An independent review of 09d26a3, in the simulator.
+
+**How it showed.** With a full queue, the loss of one of two equal provers made up to 12% of the open requests late. The loss of one of 8 cores, beside one of 2, made 55% late and failed 17%.
+
+**Cause.** The marks ignored how the capacity is spread.
+
+**Fix.** The backlog is bounded by what the other provers could finish (`survivable`, in `headroom/limits.go`). The bound gives way to what batching itself keeps waiting under a light load: twice the target latency, and the versions' fixed costs.
+
+| Cores of the two provers | p99 after the faster is lost, at worst of four moments |
+|---|---|
+| 2 and 2 | 68 s |
+| 4 and 2 | 76 s |
+| 8 and 2 | 83 s |
+| 8 and 1 | 96 s, which is late |
+| 12 and a half | 170 s, and many failed |
+
+**Tests.** `TestTheLossOfAnyOneProverMakesNothingLate` and `TestAnUnevenFleetTakesALightLoad`, in `internal/scheduler/plan`.
+
+**What is still open.** The last two rows. Admission could cure them only by refusing a light load. A light load keeps about a target latency of work waiting, and a twenty-fifth of the capacity needs too long for that. `TestTheLossOfNearlyAllTheCapacityMakesNothingLate` is marked as expected to fail.
+
+**Fixes that failed.** A bound with no floor refused light loads. One that gave way to any load under two thirds of the measured capacity let a burst through, and refused a light load in 3 of 200 worlds. One on the heaviest tenant alone let forty heavy tenants fill the reserve. One on every tenant left too little reserve beside a single flood, in world 20. So the reserve is bounded only while a second tenant holds over half as much as the heaviest.
+
+**Cost.** A fleet in which one prover has over a third or so of the capacity queues less, and so answers a burst with busy sooner. With 8 cores beside 2 it queues about 11 s of a heavy tenant's work, in place of 40.

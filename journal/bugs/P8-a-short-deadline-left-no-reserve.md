@@ -1,0 +1,17 @@
+# P8: under a short deadline, one tenant's flood had a light tenant refused
+
+**Who found it.** An independent check of the promises.
+
+**How it showed.** With a deadline of 15 s, one tenant sent 2,000 requests a second to a cluster that had just started, and another sent 5. A fifth of the second's were refused.
+
+**Causes.** Under a short deadline the slack gives way, both tenants' limits rise to the same depth, and no reserve is left. And a gateway charged a batch's fixed cost against a headroom that already allowed for it, so the first batch closed with three requests and the next had no room.
+
+**Fix.** Beside a single heavy tenant, one that holds under a tenth as much has an extra: it is admitted if its own batch is forecast to be done by 0.86 of the deadline. A version's opening is charged only to the other versions.
+
+**Tests.** `TestTheExtraIsOnlyForASmallTenantBesideAGiant` and `TestABatchsOpeningIsNotChargedTwiceToItsOwnRows`, in `internal/scheduler/admission`.
+
+**What is still open.** Over 30 seeds the light tenant now has 2.7% refused, in place of 19.7%. `TestAFloodUnderAShortDeadlineRefusesNoLightTenant` allows 1%, and is still marked as expected to fail. In its first ten seconds the cold provers seem three times as slow as they are, so the planner believes that it can finish 20 requests a second, and that the light tenant's next batch would be late.
+
+**Fixes that failed.** A second trial, a wider choice of steady classes, and keeping a batch open until the next had room, did not help. An extra up to the deadline itself, or for tenants with half as much as the heaviest, left about 1% refused and made some floods late.
+
+**Cost.** Such a tenant's requests have less slack than others.
