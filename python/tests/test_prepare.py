@@ -658,6 +658,23 @@ class PrepareTest(unittest.TestCase):
                 self.marked_unless_right(model, {"x": np.arctanh(near @ np.linalg.pinv(w)).astype(np.float32)}, atol=0.01)
                 self.assertLess(self.marked_unless_right(model, {"x": normal(1000, 4)}, atol=0.01), 0.02)
 
+    @known_bug  # known bug A50: the margin is measured on samples, in which the inputs' rounding errors mostly cancel
+    def test_a_request_whose_rounding_errors_add_up_is_reported_near_a_jump(self):
+        text = "(float[N, 400] x) => (float[N, 1] y) { s = MatMul(x, w) c = Greater(s, k) y = Cast<to = 1>(c) }"
+        model = self.model(text, w=np.ones((400, 1), np.float32), k=np.float32(5))
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, {"x": normal(400, 400)}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": np.linspace([0.011] * 400, 0.014, 60, dtype=np.float32)}, atol=0.01)
+
+    @known_bug  # known bug A51: neither the RMS nor the median shows what happens to a minority of small values
+    def test_a_minority_of_small_samples_is_scored_rightly_or_reported(self):
+        model = self.model("(float[N, 1] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.float32([[0.8]]))
+        x = np.float32(random.uniform(1e6, 1e7, (400, 1)))
+        x[::4] /= 10_000
+        with warnings.catch_warnings(action="ignore"):
+            if not sliceproof.prepare(model, {"x": x}, self.out, quiet=True).misses:
+                self.marked_unless_right(model, {"x": x}, rtol=0.2)
+
     @known_bug  # known bug A49: the card rounds a double to float32 before it computes on it
     def test_doubles_that_float32_cannot_tell_apart_are_compared_rightly_or_reported(self):
         model = self.model("(double[N, 1] x) => (float[N, 1] y) { c = Greater(x, k) y = Cast<to = 1>(c) }", k=0.5)

@@ -227,9 +227,14 @@ def _choose(
     def is_accurate(tried: list[Accuracy], margin: float) -> bool:
         return not any(accuracy.misses(margin) for accuracy in tried)
 
+    ordinary: list[Accuracy] = []
     for least in precisions:
-        plain = replace(least, reach=1)
-        ordinary = attempt(plain)
+        tried = attempt(replace(least, reach=1))
+        if least.tails and all(b.is_as_good_as(a) for a, b in zip(tried, ordinary)):  # the tails are not what is wrong
+            precisions = precisions[:-1]
+            least = precisions[-1]
+            break
+        plain, ordinary = replace(least, reach=1), tried
         if least == precisions[-1] or is_accurate(ordinary, _MARGINS[least]) and (least.bits == 16 or not is_doubtful(plain)):
             break
     finer = [each for each in precisions[precisions.index(least) :] if may_split or each.split == least.split]
