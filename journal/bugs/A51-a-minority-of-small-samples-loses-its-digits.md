@@ -1,6 +1,6 @@
 # A51: a minority of small samples can lose its digits, and the report doesn't show it
 
-**How it showed.** The author of the fix for A62 attacked it. Three quarters of the amounts are millions, and the rest are hundreds. The small ones score 0, and nothing is a miss.
+**How it showed.** The author of the fix for A62 attacked it. Three quarters of the amounts are millions, and the rest are hundreds. The small ones all score about 6,000, and nothing is a miss.
 
 **Cause.** An input has one step, and the report holds errors to the scores' spread. Both the RMS and the median are those of the large amounts.
 

@@ -679,7 +679,8 @@ class PrepareTest(unittest.TestCase):
     def test_doubles_that_float32_cannot_tell_apart_are_compared_rightly_or_reported(self):
         model = self.model("(double[N, 1] x) => (float[N, 1] y) { c = Greater(x, k) y = Cast<to = 1>(c) }", k=0.5)
         self.accurate(model, {"x": random.uniform(0, 1, (200, 1))})
-        self.agrees_or_warns(model, {"x": np.array([[0.5 + 1e-12]])}, atol=0.01)
+        with contextlib.suppress(UserWarning), warnings.catch_warnings(action="error"):
+            self.assertEqual(sliceproof.run(self.out, {"x": np.array([[0.5 + 1e-12]])}, doubles=True)["y"], 1)
 
     def test_a_comparison_that_makes_no_jump_is_not_reported(self):
         text = "(float[N, 8] x) => (float[N, 200] y) { s = MatMul(x, w) c = Greater(s, zero) m = Mul(s, k) y = Where(c, s, m) }"
