@@ -21,8 +21,8 @@ func withRig(t *testing.T, test func(*rig)) {
 		test(r)
 		close(r.ends)
 		synctest.Wait()
-		if len(r.accounts) > 0 || r.tenants != 0 || r.work != 0 {
-			t.Errorf("an idle queue has %d accounts, of which %d are tenants'", len(r.accounts), r.tenants)
+		if len(r.accounts) > 0 || r.known != 0 || r.work != 0 {
+			t.Errorf("an idle queue has %d accounts, of which %d are tenants'", len(r.accounts), r.known)
 		}
 	})
 }
@@ -129,5 +129,18 @@ func TestHandshakesGetWhatOthersLeaveWithinTheStrangersHalf(t *testing.T) {
 				r.expect("beside four that take one turn each", flood, 49)
 			}
 		}
+	})
+}
+
+func TestAFloodFromEverywhereDoesNotThinTheShareOfATenantsAddresses(t *testing.T) {
+	withRig(t, func(r *rig) {
+		for share := range uint8(Strangers) {
+			r.ask(Caller{Stranger: share}, 50)
+		}
+		known := r.ask(Caller{Stranger: Strangers}, 1000)
+		r.endRounds(2)
+		known.Store(0)
+		r.endRounds(2)
+		r.expect("in two rounds", known, 100)
 	})
 }

@@ -259,3 +259,30 @@ func TestConnectionsThatWaitTheirTurnAreNotExchangedForNewerOnes(t *testing.T) {
 		}
 	})
 }
+
+// Each ping is a few bytes, and its answer is a call of the kernel.
+func TestShortAnswersAreCharged(t *testing.T) {
+	withPort(t, 20000, func(p *port) {
+		c := p.connect(net.IPv4(10, 0, 0, 1))
+		var answered atomic.Int64
+		go func() {
+			io.WriteString(c, http2.ClientPreface)
+			framer := http2.NewFramer(c, c)
+			framer.WriteSettings()
+			for framer.WritePing(false, [8]byte{}) == nil {
+				for ping := false; !ping; {
+					frame, err := framer.ReadFrame()
+					if err != nil {
+						return
+					}
+					_, ping = frame.(*http2.PingFrame)
+				}
+				answered.Add(1)
+			}
+		}()
+		synctest.Wait()
+		if n := answered.Load(); n == 0 || n > int64(turns.RoundWork/limit.WriteWork) {
+			t.Errorf("%d were answered in one round", n)
+		}
+	})
+}
