@@ -88,11 +88,12 @@ func (r *rig) replaceIn(file, old, new string) {
 
 // startRig starts a cluster with 40 tenants and an active model "m", whose gateways speak TLS as they do off loopback.
 // gatewayPlaces has the places of each gateway among the five processors, as in "0", "0,1" or "0;1".
+// With eight processors it may also have the last three, as in "0,5,6,7".
 func startRig(t *testing.T, gatewayPlaces string) *rig {
 	r := &rig{t: t, dir: t.TempDir(), running: map[string]*exec.Cmd{}}
 	var allowed unix.CPUSet
 	r.must(unix.SchedGetaffinity(0, &allowed))
-	for cpu := 0; len(r.cpus) < min(5, allowed.Count()); cpu++ {
+	for cpu := 0; len(r.cpus) < min(8, allowed.Count()); cpu++ {
 		if allowed.IsSet(cpu) {
 			r.cpus = append(r.cpus, cpu)
 		}

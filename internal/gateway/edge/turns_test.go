@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/gateway/quota"
 	"github.com/sliceproof/sliceproof/internal/turns"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // A port is a server on pipes. It has one core, which is so busy that no round ends until the test does.
@@ -283,6 +285,26 @@ func TestShortAnswersAreCharged(t *testing.T) {
 		synctest.Wait()
 		if n := answered.Load(); n == 0 || n > int64(turns.RoundWork/limit.WriteWork) {
 			t.Errorf("%d were answered in one round", n)
+		}
+	})
+}
+
+func TestATenantIsNotHeldUpBehindAFloodOnOneConnectionOfHTTP2(t *testing.T) {
+	knownbug.Expect(t, "G19")
+	withPort(t, 20000, func(p *port) {
+		proxy := p.dial(1)
+		go func() {
+			io.WriteString(proxy, http2.ClientPreface)
+			framer := http2.NewFramer(proxy, nil)
+			framer.WriteSettings()
+			for i, tenant := range append(slices.Repeat([]string{"alice"}, 2*callsInARound), "bob") {
+				// In HPACK: GET, http, the path and the authority.
+				head := fmt.Appendf(nil, "\x82\x86\x04%c/%s\x01\x01x", len(tenant)+1, tenant)
+				framer.WriteHeaders(http2.HeadersFrameParam{StreamID: uint32(2*i + 1), BlockFragment: head, EndHeaders: true, EndStream: true})
+			}
+		}()
+		if p.call(nil, "bob", 0) != 1 {
+			t.Errorf("he waited for her turn, after %d of her calls", p.call(nil, "alice", 0))
 		}
 	})
 }

@@ -207,12 +207,13 @@ func (in *Intake) refuseIfNew(ctx context.Context, key store.Key, refusal *probl
 // record tries to record one tenant's submissions against version, all or none, and sets their statuses. A problem
 // means that they would be refused, if they are new and that version is active.
 func (in *Intake) record(ctx context.Context, version store.Version, all ...*Submission) error {
-	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
-	defer cancel()
 	requests, err := in.quantizeAll(ctx, all, version)
 	if err != nil {
 		return err
 	}
+	// The stores' time begins only now. A busy gateway may take longer than that to quantize many rows.
+	ctx, cancel := context.WithTimeout(ctx, limit.StoreTime)
+	defer cancel()
 	now, err := in.Clock.Now(ctx)
 	if err != nil {
 		return problem.New(http.StatusServiceUnavailable, "%v; send it to another gateway", err)

@@ -1,0 +1,55 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
+	"github.com/sliceproof/sliceproof/internal/gateway/problem"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/receipt"
+)
+
+// oneCard is stores that have only a card.
+type oneCard struct {
+	store.Store
+	card *receipt.Card
+}
+
+func (s oneCard) File(context.Context, store.Digest, string) ([]byte, error) {
+	return s.card.Bytes(), nil
+}
+
+// Otherwise a large call at a busy gateway would be told, at every attempt, that the stores can't be reached.
+func TestQuantizingRowsDoesNotUseUpTheStoresTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		port := []receipt.Port{{Name: "x", Datatype: "FP32", Shape: []int{1, 1}, Scale: 1}}
+		card, err := receipt.NewCard(receipt.Card{Inputs: port, Outputs: port, Classes: []receipt.Class{{Rows: 16}}, Levels: []receipt.Level{receipt.RootLevel()}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		in := &Intake{Catalog: catalog.New(oneCard{card: card}), Limits: func(string) store.Limits { return store.Limits{} }}
+		var rows []*Submission
+		for i := range 20 {
+			request, err := receipt.ParseRequest(fmt.Appendf(nil, `{"id":"a%d","model":"m","inputs":[{"name":"x","shape":[1,1],"datatype":"FP32","data":[1]}]}`, i))
+			if err != nil {
+				t.Fatal(err)
+			}
+			slow := func(*receipt.Card) *problem.Problem { time.Sleep(limit.StoreTime); return nil }
+			rows = append(rows, &Submission{Check: slow, header: newHeader("acme", request), request: request})
+		}
+		rows[len(rows)-1].Check = func(*receipt.Card) *problem.Problem {
+			return problem.New(http.StatusTeapot, "the last row was reached")
+		}
+		err = in.record(t.Context(), store.Version{Model: card.Commitment(), Since: 1}, rows...)
+		if p, ok := errors.AsType[*problem.Problem](err); !ok || p.Status != http.StatusTeapot {
+			t.Error(err)
+		}
+	})
+}
