@@ -283,7 +283,7 @@ func TestShortAnswersAreCharged(t *testing.T) {
 			}
 		}()
 		synctest.Wait()
-		if n := answered.Load(); n == 0 || n > int64(turns.RoundWork/limit.WriteWork) {
+		if n := answered.Load(); n == 0 || n > int64(turns.RoundWork/2/limit.WriteWork) { // its address has a share for handshakes too
 			t.Errorf("%d were answered in one round", n)
 		}
 	})
