@@ -6,6 +6,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +20,9 @@ import (
 	"github.com/sliceproof/sliceproof/internal/audit"
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/store"
+	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
 )
 
@@ -47,6 +54,8 @@ func TestExternalStorage(t *testing.T) {
 	t.Run("a cluster outgrows its stores", s.outgrow)
 	t.Run("the stores run from another folder", s.moveFromAfar)
 	t.Run("the stores have left their first folder", s.moveFromAStaleFolder)
+	t.Run("a store is started during the move", s.startDuringMove)
+	t.Run("another cluster's revocations shut out no prover", s.loadRevocations)
 	t.Run("each mistake gets one line", s.mistakes) // last, since it changes the database's settings
 }
 
@@ -197,6 +206,55 @@ func (s storage) moveFromAStaleFolder(t *testing.T) {
 	n, flags := leaveFolder(t), s.flags(t, "stale")
 	n.run(t, 1, nil, "restore second --dir cluster", flags)
 	n.run(t, 0, nil, "restore second --dir cluster --accept-loss", flags)
+}
+
+// backedUp lays out a cluster with one store, runs some commands, and stops it after a backup named "last".
+func backedUp(t *testing.T, commands ...string) *network {
+	n := &network{dir: t.TempDir()}
+	n.run(t, 0, nil, "init --dir cluster --stores 1 --gateways 1 --provers 1 --base-port", must(deploy.FreeBlock()))
+	for _, node := range []string{"store-1", "gateway-1"} {
+		running := n.command(t.Context(), "node --config", "cluster/"+node+"/node.json")
+		check(t, running.Start())
+		defer func() { running.Process.Kill(); running.Wait() }()
+	}
+	for _, command := range append(commands, "backup --out last") {
+		eventually(t, func() bool { return n.command(t.Context(), command, "--dir cluster").Run() == nil })
+	}
+	return n
+}
+
+func (s storage) startDuringMove(t *testing.T) {
+	n, flags := backedUp(t), s.flags(t, "during")
+	endpoint := fmt.Sprint("http://127.0.0.1:", s.bucket.Ports[0])
+	onward := httputil.NewSingleHostReverseProxy(must(url.Parse(endpoint)))
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if lock, err := durable.LockFolder(n.path("cluster/store-1/data")); err == nil {
+			lock.Close()
+			t.Error("the store could start during the move")
+		}
+		onward.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	if !strings.Contains(flags, endpoint) {
+		t.Fatal("the proxy would be passed by")
+	}
+	n.run(t, 0, nil, "restore last --dir cluster", strings.Replace(flags, endpoint, proxy.URL, 1))
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if out, _ := n.command(ctx, "node --config cluster/store-1/node.json").CombinedOutput(); !bytes.Contains(out, []byte("has moved")) {
+		t.Errorf("the store started after the move: %s", out)
+	}
+}
+
+func (s storage) loadRevocations(t *testing.T) {
+	n := backedUp(t, "prover revoke prover-1")
+	n.run(t, 0, nil, "init --dir new --gateways 1 --provers 1 --base-port", must(deploy.FreeBlock()), s.flags(t, "revocations"))
+	n.run(t, 0, nil, "restore last --dir new")
+	database := must(external.Open(must(deploy.LoadAdmin(n.path("new")))))
+	defer database.Close()
+	if must(database.Tokens(t.Context(), store.Tokens{})).Revoked[store.RevokedProver("prover-1")] {
+		t.Error("the new cluster's prover is revoked")
+	}
 }
 
 // The backup and the folder are equally old, and the real store is stopped. The move should refuse before it calls the database.

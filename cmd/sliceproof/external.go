@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
@@ -160,9 +162,23 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 	if err != nil {
 		return err
 	}
+	if m.Incarnation.Cluster != operator.Cluster {
+		// A prover is revoked by its name, which here is another's. The old one's certificate is of no use in this cluster.
+		maps.DeleteFunc(contents.Tokens.Revoked, func(entry string, _ bool) bool { return strings.HasPrefix(entry, store.RevokedProver("")) })
+	}
 	moving := operator.External == nil
+	var stores []*cluster.Config
 	if moving {
-		if err := c.checkMove(ctx, operator, m); err != nil {
+		// The stores that are here can't start while their folders are locked.
+		stores, _ = deploy.StoresHere(c.Dir, c.Stores)
+		for _, config := range stores {
+			lock, err := durable.LockFolder(config.Data)
+			if err != nil {
+				return fmt.Errorf("%w: stop every store first", err)
+			}
+			defer lock.Close()
+		}
+		if err := c.checkMove(ctx, operator, m, stores); err != nil {
 			return err
 		}
 		operator.External = named
@@ -178,7 +194,7 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 		return s.Load(ctx, contents, bar.Set)
 	})
 	if err == nil && moving {
-		err = deploy.MoveToExternal(c.Dir, named)
+		err = c.finishMove(ctx, operator, m, stores)
 	}
 	if err != nil {
 		return err
@@ -192,28 +208,36 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 	return nil
 }
 
+// finishMove checks again, since the copying may have taken hours, and a store may have been started elsewhere meanwhile.
+func (c *restoreCmd) finishMove(ctx context.Context, operator *cluster.Config, m *backup.Manifest, stores []*cluster.Config) error {
+	before := *operator
+	before.External = nil
+	if err := c.checkMove(ctx, &before, m, stores); err != nil {
+		return fmt.Errorf("the cluster has not been moved: %w", err)
+	}
+	for _, config := range stores {
+		if err := backup.Retire(config); err != nil {
+			return err
+		}
+	}
+	return deploy.MoveToExternal(c.Dir, operator.External)
+}
+
 // checkMove refuses a move that could lose something, unless the operator accepts that. It can inspect only the
 // stores that last ran from the cluster's folder.
-func (c *restoreCmd) checkMove(ctx context.Context, operator *cluster.Config, m *backup.Manifest) error {
+func (c *restoreCmd) checkMove(ctx context.Context, operator *cluster.Config, m *backup.Manifest, stores []*cluster.Config) error {
 	if m.Incarnation.Cluster != operator.Cluster {
 		return fmt.Errorf("%s is a backup of another cluster", c.Backup)
 	}
 	if err := admin.CheckStopped(ctx, operator); err != nil {
 		return err
 	}
-	stores, _ := deploy.StoresHere(c.Dir, c.Stores)
-	stores = slices.DeleteFunc(stores, func(config *cluster.Config) bool { return !backup.LastRanHere(config) })
+	stores = slices.DeleteFunc(slices.Clone(stores), func(config *cluster.Config) bool { return !backup.LastRanHere(config) })
 	if len(stores) < len(operator.Stores) && !c.AcceptLoss {
 		return errors.New("some stores are on other hosts or in other folders, and may be running or newer than the backup: stop them, and add --accept-loss")
 	}
-	for _, config := range stores {
-		switch err := m.Replaces(config); {
-		case errors.Is(err, backup.ErrNewer) && c.AcceptLoss:
-		case errors.Is(err, backup.ErrNewer):
-			return fmt.Errorf("%w, or can't be read: add --accept-loss to undo that", err)
-		case err != nil:
-			return err
-		}
+	if i := slices.IndexFunc(stores, m.Lacks); i >= 0 && !c.AcceptLoss {
+		return fmt.Errorf("%s %w, or can't be read: add --accept-loss to undo that", stores[i].Name, backup.ErrNewer)
 	}
 	if !c.AcceptLoss && !slices.ContainsFunc(stores, m.MayComeFrom) {
 		return fmt.Errorf("the stores in %s are older than the backup, so they have run elsewhere since, and may be newer there: "+

@@ -6,7 +6,7 @@
 
 **Fix.** It calls every store, and refuses if one answers. A folder from which no store has run counts as not inspected, so the move then needs `--accept-loss`. An independent review broke that with a folder from which the store had once run, while the real store was stopped. The move was then made to refuse if every folder is older than the backup, but the backup may be as old as the folder. Nothing in the folder showed that the store had run elsewhere.
 
-Now the store leaves that trace (`incarnation/home.go`). While it runs in the operator's folder, its data has a file `home` that names that place. A copy removes the original's file before it runs, and the move inspects only a folder whose file names the folder itself. A store that has left the operator's folder and can't reach the original, as on another host, refuses to start, and says which two files to remove.
+Now the store leaves that trace (`incarnation/home.go`). While it runs in the operator's folder, its data has a file `home` that names that place. A copy removes the original's file before it runs, and the move inspects only a folder whose file names the folder itself. A store that has left the operator's folder and can't reach the original, as on another host, refuses to start, and says which two files to remove ([P15](P15-a-moved-store-did-not-start.md)).
 
 Asking for `--accept-loss` on every move was rejected. Operators would always give it, and it also overrides the check for a store that is newer than the backup.
 

@@ -2,12 +2,10 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
-	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
@@ -65,16 +63,11 @@ func (m *Manifest) MayComeFrom(config *cluster.Config) bool {
 	return err == nil && record.Incarnation == m.Incarnation.Incarnation && voter.Reached(config.Data, m.Meta)
 }
 
-// Replaces returns nil if the backup can replace a store without loss. It returns ErrNewer if the store holds
-// something that the backup lacks, and another error if the store is running.
-func (m *Manifest) Replaces(config *cluster.Config) error {
-	lock, err := durable.LockFolder(config.Data)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if old, _ := incarnation.Load(config.Data); newer(config.Data, old, m) {
-		return fmt.Errorf("%s %w", config.Name, ErrNewer)
-	}
-	return nil
+// Lacks reports whether a store holds something that the backup lacks, or can't be read. The caller must hold its folder's lock.
+func (m *Manifest) Lacks(config *cluster.Config) bool {
+	old, _ := incarnation.Load(config.Data)
+	return newer(config.Data, old, m)
 }
+
+// Retire keeps a store whose data has moved to external storage from running again.
+func Retire(config *cluster.Config) error { return incarnation.End(config.Data) }

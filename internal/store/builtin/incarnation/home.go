@@ -28,8 +28,13 @@ func AtHome(data string) bool {
 	return badThere == nil && badHere == nil && os.SameFile(there, here)
 }
 
-// MoveIn must succeed before a store runs. It fails for a copy that has left the operator's folder, and can't tell the original so.
+// MoveIn must succeed before a store runs. It fails after End, and for a copy that has left the operator's folder and can't tell the original so.
 func MoveIn(config *cluster.Config) error {
+	ended := filepath.Join(config.Data, endedName)
+	if _, err := os.Stat(ended); err == nil {
+		return fmt.Errorf("the cluster has moved to external storage, so %s must not run: restart the gateways instead. "+
+			"To give that move up, remove %s", config.Name, ended)
+	}
 	if AtHome(config.Data) {
 		return nil
 	}
@@ -41,9 +46,8 @@ func MoveIn(config *cluster.Config) error {
 		err = nil
 	}
 	// If the file can't be written or removed here, the folder is only not at home.
-	_, outside := os.Stat(filepath.Join(filepath.Dir(config.Path), "..", string(cluster.Admin), cluster.ConfigFile))
 	switch {
-	case outside == nil: // the operator's whole folder may have moved, so the original need not exist
+	case isOperators(filepath.Join(filepath.Dir(config.Path), "..")): // the operator's whole folder may have moved, so the original need not exist
 		if data, err := filepath.Abs(config.Data); err == nil {
 			durable.WriteFile(path, []byte(data))
 		}
@@ -56,10 +60,24 @@ func MoveIn(config *cluster.Config) error {
 	return nil
 }
 
-// leave fails if the folder can't be found, since it may be on another host.
+func isOperators(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, string(cluster.Admin), cluster.ConfigFile))
+	return err == nil
+}
+
+// leave takes the original for gone only if the operator's folder can be seen without it. Otherwise it may be on another host.
 func leave(home string) error {
 	if err := os.Remove(filepath.Join(home, homeName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return durable.SyncDir(home)
+	err := durable.SyncDir(home)
+	if errors.Is(err, fs.ErrNotExist) && isOperators(filepath.Join(home, "..", "..")) {
+		return nil
+	}
+	return err
 }
+
+const endedName = "moved-to-external-storage"
+
+// End keeps a store from running again, since whatever it confirmed would be missing from the storage that has taken its place.
+func End(data string) error { return durable.WriteFile(filepath.Join(data, endedName)) }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func check(t *testing.T, err error) {
@@ -64,6 +65,21 @@ func TestACopyThatCanNotReachItsOriginalDoesNotRun(t *testing.T) {
 		t.Fatalf("the refusal is %v", err)
 	}
 	check(t, os.Remove(own))
+	check(t, MoveIn(copied))
+}
+
+func TestAStoreThatIsMovedOutOfTheOperatorsFolderRuns(t *testing.T) {
+	from, to := storeIn(ranAtHome(t)), storeIn(t.TempDir())
+	check(t, os.Rename(filepath.Dir(from.Path), filepath.Dir(to.Path)))
+	check(t, MoveIn(to))
+}
+
+// To let it run, the move to external storage would need some other sign that it has.
+func TestACopyOnAnotherHostNeedsNoOperator(t *testing.T) {
+	knownbug.Expect(t, "P15")
+	dir := ranAtHome(t)
+	copied := copyOfStore(t, dir)
+	check(t, os.Rename(dir, dir+"-on-another-host"))
 	check(t, MoveIn(copied))
 }
 
