@@ -82,8 +82,14 @@ func (*fakeNetwork) Status() scheduler.Status {
 	return scheduler.Status{Scheduler: "gateway-1", Summary: report.Summary{Provers: 1}}
 }
 
+// running bounds the clusters that run at once. Go would start one for each core, in each package that it is testing.
+// On a busy machine a call then waits for a core for longer than a gateway waits for its stores.
+var running = make(chan struct{}, 6)
+
 func newHarness(t *testing.T) *harness {
 	t.Parallel()
+	running <- struct{}{}
+	t.Cleanup(func() { <-running })
 	c := storetest.Start(t, deploy.Plan{Tenants: 2})
 	return &harness{Cluster: c, t: t, stores: c.Client()}
 }
@@ -172,9 +178,9 @@ func (h *harness) newGateway() *gateway {
 	h.must(err)
 	h.t.Cleanup(credentials.Close)
 	clock := wallclock.New(config, credentials, log)
-	var running sync.WaitGroup
-	running.Go(func() { clock.Run(h.t.Context()) })
-	h.t.Cleanup(running.Wait)
+	var ticking sync.WaitGroup
+	ticking.Go(func() { clock.Run(h.t.Context()) })
+	h.t.Cleanup(ticking.Wait)
 	var stores store.Store = h.Client()
 	stores.UntilNewIncarnation(h.t.Context()) // as Run does, so that a restarted gateway knows which it last met
 	if h.wrapStores != nil {
@@ -188,6 +194,15 @@ func (h *harness) newGateway() *gateway {
 		return nil
 	}
 	return g
+}
+
+// readTokensUntil also waits until all is saved. On a slow disk the write outlasts readTokens.
+func (h *harness) readTokensUntil(g *gateway, holds func() bool) {
+	// The first Save may only take the result of an earlier write.
+	until(func() bool {
+		g.readTokens(h.t.Context())
+		return holds() && g.tokens.Save() == nil && g.tokens.Save() == nil
+	})
 }
 
 // start starts a gateway that remembers nothing.

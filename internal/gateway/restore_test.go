@@ -61,14 +61,17 @@ func TestAGatewayGivesBackTheTokensThatARestoreUndid(t *testing.T) {
 	})
 	h.must(err)
 	g := h.newGateway()
-	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() })
+	h.readTokensUntil(g, g.tokens.Heard)
 
 	h.copyFolder(data, backup)
 	g = h.newGateway()
-	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() })
+	h.readTokensUntil(g, func() bool {
+		held, err := h.stores.Tokens(t.Context(), store.Tokens{})
+		return err == nil && len(held.Issued) > 0
+	})
 	h.must(os.Remove(g.tokens.Path()))
 	fresh := h.start()
-	until(fresh.tokens.Heard)
+	until(func() bool { return fresh.call(alice, "GET /v1/models", "").code != 503 })
 	fresh.call(alice, "GET /v1/models", "").is(401)
 	fresh.call("second", "GET /v1/models", "").is(200)
 }

@@ -50,6 +50,8 @@ func TestARevokedTokenStaysRevoked(t *testing.T) {
 	change(issue("second")) // a copy of the first call, arriving late
 	change(issue("third"))
 	await("third", 200)
+	// Until the revocations are saved, which may be later, the answer is 503.
+	until(func() bool { return g.call(alice, "GET /v1/requests/a", "").code != 503 })
 
 	refused := func() {
 		t.Helper()
@@ -92,7 +94,11 @@ func TestARevocationThatCouldNotBeSavedIsSavedLater(t *testing.T) {
 
 	h.StopStore("store-1")
 	h.must(os.RemoveAll(g.tokens.Path()))
-	g.readTokens(t.Context())
+	until(func() bool {
+		g.readTokens(t.Context())
+		_, err := os.Stat(g.tokens.Path())
+		return err == nil
+	})
 	h.start().call(alice, "GET /v1/requests/a", "").is(401)
 }
 
@@ -198,7 +204,7 @@ func TestNoProverIsAdmittedUntilTheStoresHaveAnswered(t *testing.T) {
 		}
 	}
 	expect("revoked", 503)
-	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() })
+	h.readTokensUntil(g, g.tokens.Heard)
 	expect("revoked", 403)
 	expect("honest", 200)
 }
@@ -266,7 +272,7 @@ func TestAGatewayThatStartsFromAnOldFolderUsesNoRetiredKey(t *testing.T) {
 		h.must(err)
 	}
 	g := h.newGateway()
-	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() })
+	h.readTokensUntil(g, g.tokens.Heard)
 	until(func() bool {
 		g.readTokens(t.Context())
 		known, err := h.stores.Tokens(t.Context(), store.Tokens{})
@@ -305,12 +311,12 @@ func TestAGatewayThatStartsFromAnOldFolderUsesNoRetiredKey(t *testing.T) {
 // It returns that gateway's predecessor, which knew of the revocation.
 func rollBackTokens(h *harness) *gateway {
 	g := h.newGateway()
-	until(func() bool { g.readTokens(h.t.Context()); return g.tokens.Heard() })
+	h.readTokensUntil(g, g.tokens.Heard)
 	old, err := os.ReadFile(g.tokens.Path())
 	h.must(err)
 	_, err = h.stores.Tokens(h.t.Context(), store.Tokens{Revoked: map[string]bool{cluster.HashToken(h.Tenants[alice]): true}})
 	h.must(err)
-	until(func() bool { g.readTokens(h.t.Context()); return g.tokens.Tenants() < len(h.Tenants) })
+	h.readTokensUntil(g, func() bool { return g.tokens.Tenants() < len(h.Tenants) })
 	h.must(os.WriteFile(g.tokens.Path(), old, 0o600))
 	return g
 }
@@ -378,7 +384,7 @@ func TestOnlyTheOperatorCanRetireAKey(t *testing.T) {
 	}
 	_, err := h.stores.Tokens(t.Context(), store.Tokens{Revoked: forged})
 	h.must(err)
-	until(func() bool { g.readTokens(t.Context()); return g.tokens.Heard() })
+	h.readTokensUntil(g, g.tokens.Heard)
 	if keys := g.credentials.Keys(); len(keys.Fingerprints()) < len(held) || !keys.CanSign() {
 		t.Errorf("the gateway has no %v", keys.Lost)
 	}
