@@ -52,3 +52,14 @@ Two more showed while the machine had five times as many runnable threads as cor
 |---|---|---|
 | Two of `internal/gateway` | A store took over 2 s to answer a new gateway, which rightly answered 503 until it had heard of the tokens | The harness waits for that, if the gateway has no file of tokens |
 | `TestShortRunOnExternalStorage` hung | After a power loss the checker mounted a disk while its stopped file system was still in use, probably by a dying process. The kernel gave back the stopped one | The checker waits until the loop device is free |
+
+## After version 0.1.0
+
+The gateway's tests ran under the race detector, up to seven processes at once on three cores, and with each write of the tokens' file delayed by up to 4 s.
+
+| Test | Cause | Now |
+|---|---|---|
+| An `infer` of 900 wide rows got 503 | [G21](bugs/G21-quantizing-used-up-the-stores-time.md) | fixed in the system |
+| A gateway that was restarted had no file of tokens | [G22](bugs/G22-a-write-of-the-tokens-outlasted-its-gateway.md) | fixed in the system |
+| Several of the tokens | They took a change that was in force for one that was saved, or given back to the stores | They wait for that too |
+| Any, with a 503 | Each process ran as many clusters as Go saw cores, and a call waited over 8 s for one | Six run at once |

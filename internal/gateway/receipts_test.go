@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/sliceproof/sliceproof/internal/api"
 	"github.com/sliceproof/sliceproof/internal/deploy"
 	"github.com/sliceproof/sliceproof/internal/gateway/call"
@@ -121,10 +123,9 @@ func TestAskingForAWithheldResultDoesNotFillTheLog(t *testing.T) {
 	h.finish(card, func(b *receipt.Batch, _ []store.Outcome) { b.Proof[0]++ }, "a")
 	var log strings.Builder
 	quiet := h.newGateway()
-	quiet.log.Logger, quiet.log.sometimes.Interval = slog.New(slog.NewTextHandler(&log, nil)), time.Hour
 	h.must(quiet.results.AskHead(t.Context()))
-	until(func() bool { quiet.readTokens(t.Context()); return quiet.tokens.Heard() })
-	log.Reset()
+	h.readTokensUntil(quiet, quiet.tokens.Heard) // which may warn of a slow disk
+	quiet.log.Logger, quiet.log.sometimes = slog.New(slog.NewTextHandler(&log, nil)), rate.Sometimes{Interval: time.Hour}
 	for range 3 {
 		r, w := httptest.NewRequest("POST", "/", strings.NewReader(`{"ids": ["a", "other"]}`)), httptest.NewRecorder()
 		r.Header.Set("Authorization", "Bearer "+h.Tenants[alice])
@@ -147,7 +148,9 @@ func TestAWaitForManyIsBounded(t *testing.T) {
 func TestAGatewayThatHasJustStartedKnowsTheLogsHead(t *testing.T) {
 	h := newHarness(t)
 	h.activate(2)
-	h.start().call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	first := h.start()
+	first.call(alice, "PUT /v1/requests/a", claim("1, 2")).is(202)
+	first.stop() // which leaves its file of tokens
 	h.fail("a")
 
 	// Its follower has yet to hear from a store.

@@ -105,4 +105,5 @@ func (g *gateway) followTokens(ctx context.Context) {
 	for process.Sleep(ctx, 300*time.Millisecond) {
 		g.readTokens(ctx)
 	}
+	g.tokens.Finish(drainTime)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -445,5 +446,28 @@ func TestAGatewayWithAnOldDiskDoesNotGoByAnEmptyStore(t *testing.T) {
 	})
 	if g.readTokens(t.Context()); g.tokens.MayRead() {
 		t.Error("it lets tenants read, though nobody has told it of any revocation")
+	}
+}
+
+// A write that outlasted its gateway could replace the newer file of the next, which a new incarnation starts in the same process.
+func TestAGatewayThatStopsWaitsForItsTokensToBeSaved(t *testing.T) {
+	h := newHarness(t)
+	g := h.newGateway()
+	begun, over := make(chan struct{}), make(chan struct{})
+	g.tokens.WriteFile = func(string, ...[]byte) error {
+		close(begun)
+		time.Sleep(4 * time.Second) // which is longer than readTokens waits
+		close(over)
+		return nil
+	}
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	h.must(err)
+	ctx, stop := context.WithCancel(t.Context())
+	go func() { <-begun; stop() }()
+	h.must(g.serve(ctx, l, nil))
+	select {
+	case <-over:
+	default:
+		t.Error("it stopped first")
 	}
 }

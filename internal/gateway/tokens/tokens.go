@@ -42,7 +42,7 @@ const (
 //  2. Without the file, every tenant's token is Unsure until the stores have answered.
 //  3. Until then, so is any token that the file doesn't have.
 //
-// Merge, AskOthers, NoteRetired, RetiredKeys, AddTo, Save and Tenants are for one goroutine. The other methods are safe for concurrent use.
+// Merge, AskOthers, NoteRetired, RetiredKeys, AddTo, Save, Finish and Tenants are for one goroutine. The other methods are safe for concurrent use.
 type Table struct {
 	// WriteFile is durable.WriteFile, except in a test of a disk that hangs.
 	WriteFile func(path string, parts ...[]byte) error
@@ -244,6 +244,16 @@ func (t *Table) Save() error {
 		t.apply()
 	}
 	return w.err
+}
+
+// Finish waits for a write that Save has left in progress, but not beyond the limit.
+func (t *Table) Finish(limit time.Duration) {
+	if t.writing != nil {
+		select {
+		case <-t.writing.done:
+		case <-time.After(limit):
+		}
+	}
 }
 
 func (t *Table) startWrite() *write {
