@@ -56,6 +56,18 @@ The remedy would be to read less from a tenant that is over its share, and to bo
 
 With the stores as the bottleneck, results fell from 10,000 a second to 3,300 over three minutes, and the oldest open request rose from 4 to 34 s. That run does not show where the rise ends.
 
+Later runs went on until the oldest open request stopped growing older. They had two cores in all, so the three stores were slowed instead: all were stopped together for most of every 100 ms.
+Each is one run of `sliceproof bench`, with two gateways, one prover, a model of 32 inputs and a deadline of 90 s.
+
+| The stores ran, of 100 ms | Offered a second | For | Results a second | p99, by fifths of the run | Late, failed or lost | A store's peak |
+|---|---|---|---|---|---|---|
+| 15 ms | 4,000 | 450 s | 767 | 16, 17, 21, 20, 23 s | none | 795 MiB |
+| 6 ms | 3,000 | 180 s | 280 | 16, 23, 21, 38, 24 s | none | 390 MiB |
+| 3 ms | 3,000 | 200 s | 119 | 50, 52, 49, 44, 44 s | none | 305 MiB |
+
+The rest were refused. In the last run the oldest request reached 45 s after 100 s, and then grew younger. In the first, p99 still rose a little. The scheduler lost its office once, at the end of the last run, which cost 7 s.
+These runs show that admission follows what slow stores finish. They don't repeat the earlier one: the archives stayed under 350,000 outcomes, and the stores spent much of their share waiting for each other.
+
 ## Waits that fell behind never caught up
 
 The guess about the cache was right, but the cache's size only set the trap. We ran the slow build with the tiny model at 8,400 a second for 100 s, and stopped a third of the client processes for 25 s. Those ran the new client.

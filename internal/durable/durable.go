@@ -103,3 +103,13 @@ func SyncDir(dir string) error {
 	}
 	return errors.Join(f.Sync(), f.Close())
 }
+
+// Glob returns the paths within dir that match a pattern, and none that can't be listed. Unlike filepath.Glob, it
+// takes dir's own name literally, so it never strays into another folder.
+func Glob(dir, pattern string) (paths []string) {
+	names, _ := fs.Glob(os.DirFS(dir), pattern)
+	for _, name := range names {
+		paths = append(paths, filepath.Join(dir, name))
+	}
+	return paths
+}

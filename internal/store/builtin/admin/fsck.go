@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -39,12 +40,16 @@ func Fsck(ctx context.Context, data string, want archive.Inventory) (*archive.Fi
 		defer lock.Close()
 	}
 	stopped := !errors.Is(err, durable.ErrLocked)
-	findings, err := archive.Check(ctx, dir, want, stopped)
+	record, unread := incarnation.Load(data)
+	_, err = os.Stat(filepath.Join(dir, "index"))
+	noIndexYet := record.Restored() && errors.Is(err, fs.ErrNotExist) // its first start builds one
+	findings, err := archive.Check(ctx, dir, want, stopped && !noIndexYet)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := incarnation.Load(data); err != nil {
-		findings.Problems = append(findings.Problems, "the record of the incarnation: "+err.Error())
+	findings.IndexChecked = findings.IndexChecked || stopped && noIndexYet
+	if unread != nil {
+		findings.Problems = append(findings.Problems, "the record of the incarnation: "+unread.Error())
 	}
 	if !stopped {
 		return findings, nil

@@ -55,8 +55,7 @@ func Open(dir string, log *slog.Logger) (*Archive, error) {
 		return nil, err
 	}
 	for _, pattern := range []string{"*", "segments/*"} {
-		partial, _ := filepath.Glob(a.dir.join(pattern, durable.TempPrefix+"*"))
-		for _, path := range partial {
+		for _, path := range durable.Glob(dir, pattern+"/"+durable.TempPrefix+"*") {
 			os.Remove(path)
 		}
 	}

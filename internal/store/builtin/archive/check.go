@@ -58,7 +58,7 @@ func Check(ctx context.Context, dir string, want Inventory, withIndex bool) (*Fi
 		c.problem("the segments can't be listed: %v", err)
 	}
 	c.Segments = max(want.Head.Number, c.progress.Head.Number, last)
-	findings, err := c.run(ctx, want)
+	findings, err := c.run(ctx, want, append(c.dir.blobs(), Inventory{Files: c.dir.modelFiles()}.Blobs()...))
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func CheckCopy(ctx context.Context, dir string, want Inventory) (*Findings, erro
 	if _, err := os.Stat(c.dir.join("model-files")); err != nil {
 		c.problem("the list of the models' files: %v", err)
 	}
-	return c.run(ctx, want)
+	return c.run(ctx, want, nil)
 }
 
 // FindLacking fills in Lacks. A segment counts whether it is in its place or still staged.
@@ -98,7 +98,8 @@ func (f *Findings) FindLacking(dir string, named Inventory) {
 	}
 }
 
-func (c *checker) run(ctx context.Context, want Inventory) (*Findings, error) {
+// run checks otherBlobs as well as those of want.
+func (c *checker) run(ctx context.Context, want Inventory, otherBlobs []store.Digest) (*Findings, error) {
 	parent, parentKnown := store.Head{}, true
 	for number := uint64(1); number <= c.Segments; number++ {
 		if err := ctx.Err(); err != nil {
@@ -136,8 +137,8 @@ func (c *checker) run(ctx context.Context, want Inventory) (*Findings, error) {
 		}
 	}
 
-	blobs := c.dir.blobs()
-	for _, hash := range append(want.Blobs(), Inventory{Files: c.dir.modelFiles()}.Blobs()...) {
+	var blobs []store.Digest
+	for _, hash := range append(want.Blobs(), otherBlobs...) {
 		if !slices.Contains(blobs, hash) {
 			blobs = append(blobs, hash)
 		}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/checksummed"
 )
@@ -52,8 +53,7 @@ func (f folder) blobs() (hashes []store.Digest) {
 
 // damagedStaged lists the files of staged segments that don't match their hashes.
 func (f folder) damagedStaged() (damaged []string) {
-	paths, _ := filepath.Glob(f.join("staged", "[0-9]*.seg"))
-	for _, path := range paths {
+	for _, path := range durable.Glob(f.join("staged"), "[0-9]*.seg") {
 		if _, _, err := checksummed.Read(path); errors.Is(err, checksummed.ErrDamaged) {
 			damaged = append(damaged, path)
 		}

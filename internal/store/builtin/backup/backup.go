@@ -21,6 +21,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/durable"
@@ -55,10 +56,12 @@ func (m *Manifest) statePath(dir string) string {
 
 // Is reports whether dir is a backup or the beginning of one, and not a store's data folder.
 func Is(dir string) bool {
-	states, _ := filepath.Glob(filepath.Join(dir, "state-*"))
 	_, err := os.Stat(filepath.Join(dir, manifestName))
-	return err == nil || len(states) > 0
+	return err == nil || len(durable.Glob(dir, "state-*")) > 0
 }
+
+// stateFiles matches the names that statePath gives, and nothing else that the folder may hold.
+var stateFiles = "state-" + strings.Repeat("[0-9a-f]", 2*sha256.Size)
 
 func readManifest(dir string) (*Manifest, error) {
 	m := Manifest{dir: dir}
@@ -113,8 +116,7 @@ func Take(ctx context.Context, dir string, from Cluster) (*Manifest, error) {
 	if err := checksummed.Save(filepath.Join(dir, manifestName), m); err != nil {
 		return nil, err
 	}
-	states, _ := filepath.Glob(filepath.Join(dir, "state-*"))
-	for _, path := range states {
+	for _, path := range durable.Glob(dir, stateFiles) {
 		if path != m.statePath(dir) {
 			os.Remove(path)
 		}

@@ -534,6 +534,46 @@ func TestABackupIsWholeOrRefused(t *testing.T) {
 	}
 }
 
+func TestABackupDeletesNothingButItsOwnOldState(t *testing.T) {
+	t.Parallel()
+	d, root := layOut(t, 1).begin(), t.TempDir()
+	other, dir := filepath.Join(root, "b1"), filepath.Join(root, "b[1]")
+	check(errors.Join(d.takeBackup(other), d.takeBackup(dir)))
+	paper := filepath.Join(other, "state-filings.pdf")
+	check(os.WriteFile(paper, nil, 0o600))
+	if !d.soundBackup(other) {
+		t.Error("the backup beside it was harmed")
+	}
+	check(d.takeBackup(other))
+	if _, err := os.Stat(paper); err != nil {
+		t.Error(err)
+	}
+}
+
+// An update that was interrupted may leave one, and no later update mends it.
+func TestADamagedBlobThatABackupDoesNotNeedStopsNoRestore(t *testing.T) {
+	t.Parallel()
+	d, dir := layOut(t, 1).begin(), filepath.Join(t.TempDir(), "backup")
+	check(d.takeBackup(dir))
+	check(os.WriteFile(filepath.Join(dir, "archive", "blobs", strings.Repeat("ab", 32)), []byte("damaged"), 0o600))
+	d.wipe(0)
+	if err := d.restore(dir, false, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFsckPassesAStoreThatHasJustBeenRestored(t *testing.T) {
+	t.Parallel()
+	d, dir := layOut(t, 1).begin(), filepath.Join(t.TempDir(), "backup")
+	d.decide("x", "proof")
+	check(d.takeBackup(dir))
+	d.wipe(0)
+	check(d.restore(dir, false, 0))
+	if f := d.fsck(0, archive.Inventory{}); len(f.Problems)+len(f.Lacks) > 0 {
+		t.Errorf("it finds %+v", f)
+	}
+}
+
 func TestAddingACertificateAuthority(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3).begin()

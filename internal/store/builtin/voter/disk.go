@@ -61,8 +61,7 @@ func OpenDisk(config *cluster.Config, incarnation uint64, diskSize int64, log *s
 			return nil, err
 		}
 	}
-	leftovers, _ := filepath.Glob(d.dir + ".*")
-	for _, path := range leftovers {
+	for _, path := range durable.Glob(config.Data, stateFolder+".*") {
 		os.RemoveAll(path)
 	}
 	marker := filepath.Join(config.Data, cluster.FoundingMarker)
