@@ -441,7 +441,9 @@ func TestARestoreTellsAGatewayThatIsLeftRunning(t *testing.T) {
 	listener := must(net.Listen("tcp", config.Listen))
 	go func() {
 		credentials.Serve(life, listener, gateway.Handler(http.NotFoundHandler()))
-		d.serveGateway()
+		if errors.Is(context.Cause(life), store.ErrNewIncarnation) {
+			d.serveGateway()
+		}
 	}()
 	d.kill(0, 1)
 	d.pause(2)
