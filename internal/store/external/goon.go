@@ -33,8 +33,13 @@ func (s *Store) GoOn(ctx context.Context) (done Resumption, _ error) {
 		return done, err
 	}
 	r := s.newRepair("a go-on has not finished")
-	err := r.step(ctx, func(t *txn) error {
-		if t.Old == loading {
+	begun, err := s.lastIncarnation(ctx)
+	if err != nil {
+		return done, err
+	}
+	err = r.step(ctx, func(t *txn) error {
+		// With a later incarnation in the bucket the restore did finish, and the database is a copy from before its end.
+		if t.Old == loading && begun <= t.Incarnation.Counter {
 			return errors.New(loading)
 		}
 		t.Had = max(t.Had, t.Head.Number)

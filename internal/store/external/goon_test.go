@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/mod/sumdb/note"
@@ -330,4 +331,23 @@ func TestGoOnKeepsTheSegmentThatTheLastIncarnationBeganAt(t *testing.T) {
 	if fourth := must(open(t, config).Segment(t.Context(), 4)); fourth.Payload == nil {
 		t.Error("it took the rival")
 	}
+}
+
+// The slower of two is held up at its last look at the bucket, while the other runs from start to end.
+func TestAGoOnThatIsOvertakenLeavesTheDatabaseServing(t *testing.T) {
+	t.Parallel()
+	config, _ := withLog(t)
+	var overtaken atomic.Bool
+	slow := proxied(t, config, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == "GET" && strings.HasSuffix(r.URL.Query().Get("prefix"), segment(5)) && !overtaken.Swap(true) {
+			check(goOn(t, config))
+		}
+		return false
+	})
+	if goOn(t, slow) == nil || !overtaken.Load() {
+		t.Fatal("the slower one was not overtaken")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), hang)
+	defer cancel()
+	must(open(t, config).Head(ctx))
 }

@@ -47,3 +47,24 @@ func TestARestoreHidesNoLossOfTheDatabases(t *testing.T) {
 	check(goOn(t, config))
 	check(restore())
 }
+
+// The database comes back as it was in the midst of the move, and the cluster has served since.
+func TestGoOnMendsADatabaseFromTheMidstOfARestore(t *testing.T) {
+	t.Parallel()
+	config, ctx := found(t, shared.Primary), t.Context()
+	var goBack func()
+	check(open(t, config).Load(ctx, &store.Contents{}, func(int, int) {
+		if goBack = snapshot(t, config); goOn(t, config) == nil {
+			t.Error("go-on cut the restore short")
+		}
+	}))
+	s := open(t, config)
+	decide(t, s, storetest.Activate(ctx, s, "v1"), 1)
+	goBack()
+	if err := goOn(t, config); err != nil {
+		t.Fatal(err)
+	}
+	if head := must(open(t, config).Head(ctx)); head != 1 {
+		t.Errorf("the log has %d segments", head)
+	}
+}

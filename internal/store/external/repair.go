@@ -37,7 +37,7 @@ func (r *repair) stepWithin(ctx context.Context, limit time.Duration, f func(*tx
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	return explain(r.commit(ctx, func(t *txn) error {
-		if r.now.Cluster != "" && (t.Head != r.now.Head || t.Old != r.unfinished) {
+		if r.now.Cluster != "" && (t.Head != r.now.Head || t.Old != r.unfinished || t.Claimed != r.now.Claimed) {
 			return errors.New("the database has changed meanwhile: is another go-on or restore running?")
 		}
 		err := f(t)
@@ -88,7 +88,11 @@ func (r *repair) finish(ctx context.Context, above uint64) error {
 	}
 	counter = max(counter, above, r.now.Incarnation.Counter)
 	for claimed := false; !claimed; {
-		counter++
+		// Of two repairs at once, only the one with the higher counter may end, or the database would seem to be behind the bucket.
+		if err := r.step(ctx, func(t *txn) error { t.Claimed = max(t.Claimed, counter) + 1; return nil }); err != nil {
+			return err
+		}
+		counter = r.now.Claimed
 		err := r.bucket.Create(ctx, incarnationName(counter), codec.Marshal(r.now.Head))
 		if claimed = err == nil; !claimed && !errors.Is(err, bucket.ErrExists) {
 			return err

@@ -18,6 +18,8 @@ type state struct {
 	Old string
 	// Had is the highest head that a go-on has found here, until one has finished.
 	Had uint64
+	// Claimed is the last counter that a repair has chosen for its incarnation.
+	Claimed uint64
 	// Server is the start of the server that made the last commit, in microseconds. Since is the counter of its first.
 	Server, Since int64
 
