@@ -19,7 +19,7 @@ const (
 	// An import may do baseWork, and workPerByte for each byte of its file. A unit is about one float operation of a table's cell.
 	// Work is counted, and not timed, so that every machine takes the same files.
 	baseWork, workPerByte = 1 << 33, 256
-	// constantWork is for reading or writing one byte of a constant, and pieceWork for bounding one term over one piece of a range.
+	// constantWork is for reading one byte of a constant, and pieceWork for bounding one term over one piece of a range.
 	constantWork, pieceWork = 8, 32
 	// maxUnfolded bounds the bytes of an expression once nothing in it is shared.
 	maxUnfolded = 256 << 20

@@ -223,7 +223,9 @@ func (im *importer) define(n *onnx.Node, outs []value) error {
 			return errTangled
 		}
 		im.budget.keep(out)
-		im.budget.handle(out)
+		if _, kept := out.(*constant); !kept { // the memory bounds those
+			im.budget.handle(out)
+		}
 		inferred[i] = onnx.Value{Type: typeOf(out), Dims: im.graphDims(out)}
 	}
 	err := cmp.Or(im.afford(0), im.inference.Node(n, inferred...))
