@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -101,6 +102,25 @@ func TestARevocationThatCouldNotBeSavedIsSavedLater(t *testing.T) {
 		return err == nil
 	})
 	h.start().call(alice, "GET /v1/requests/a", "").is(401)
+}
+
+func TestADamagedFileOfTokensIsNotBelieved(t *testing.T) {
+	h := newHarness(t)
+	g := h.newGateway()
+	_, err := h.stores.Tokens(t.Context(), store.Tokens{Revoked: map[string]bool{store.RevokedProver("prover-1"): true}})
+	h.must(err)
+	var saved []byte
+	until(func() bool {
+		g.readTokens(t.Context())
+		saved, _ = os.ReadFile(g.tokens.Path())
+		return bytes.Contains(saved, []byte("prover-1"))
+	})
+	for name, believed := range map[string]bool{"prover-1": true, "prover-3": false} {
+		h.must(os.WriteFile(g.tokens.Path(), bytes.Replace(saved, []byte("prover-1"), []byte(name), 1), 0o600))
+		if h.newGateway().tokens.AddTo(new(store.Tokens)) != believed {
+			t.Errorf("a file that revokes %s: believed is %v", name, !believed)
+		}
+	}
 }
 
 func TestRevocationsComeIntoForceWhileTheDiskHangs(t *testing.T) {

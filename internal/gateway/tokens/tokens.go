@@ -6,7 +6,6 @@
 package tokens
 
 import (
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
@@ -39,7 +38,7 @@ const (
 // Three rules keep a restart in such an outage from undoing any that a caller has seen:
 //
 //  1. A revoked token is Unsure until the file has been replaced, or else removed.
-//  2. Without the file, every tenant's token is Unsure until the stores have answered.
+//  2. Without a sound file, every tenant's token is Unsure until the stores have answered.
 //  3. Until then, so is any token that the file doesn't have.
 //
 // Merge, AskOthers, NoteRetired, RetiredKeys, AddTo, Save, Finish and Tenants are for one goroutine. The other methods are safe for concurrent use.
@@ -81,7 +80,7 @@ func Load(config *cluster.Config, keys func() *pki.Keys) *Table {
 	t := &Table{WriteFile: durable.WriteFile, config: config, keys: keys}
 	var saved store.Tokens
 	data, err := os.ReadFile(t.Path())
-	t.loaded = err == nil && json.Unmarshal(data, &saved) == nil
+	t.loaded = err == nil && decode(data, &saved)
 	if t.loaded {
 		t.changes.Merge(saved)
 	}
@@ -258,7 +257,7 @@ func (t *Table) Finish(limit time.Duration) {
 
 func (t *Table) startWrite() *write {
 	w := &write{revoked: maps.Clone(t.changes.Revoked), done: make(chan struct{})}
-	data, err := json.Marshal(t.changes)
+	data, err := encode(t.changes)
 	go func() {
 		defer close(w.done)
 		if w.err = err; err == nil {
