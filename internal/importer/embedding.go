@@ -46,7 +46,7 @@ func (im *importer) embed(v value, axis int, index *activation) (value, error) {
 	if err != nil || table.grid == nil {
 		return y, err
 	}
-	return &activation{y.dims, onnx.Float, y.dequantized(quantization{table.grid.scales[0], int32(table.grid.zeros[0]), table.Type})}, nil
+	return &activation{y.dims, onnx.Float, y.dequantized(quantization{scale: table.grid.scales[0], zero: int32(table.grid.zeros[0]), typ: table.Type})}, nil
 }
 
 func (im *importer) lookUp(table *onnx.Tensor, index *activation) (*activation, error) {

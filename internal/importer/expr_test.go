@@ -43,7 +43,7 @@ func FuzzListedSteps(f *testing.F) {
 			}
 			terms = append(terms, &expr{kind: call, function: &f, args: args})
 		}
-		checkListed(t, text, terms[len(terms)-1], quantization{pick[float32](r, 0.01, 0.3), 90, onnx.Uint8}, -r.Int32N(300), r.Int32N(300))
+		checkListed(t, text, terms[len(terms)-1], quantization{scale: pick[float32](r, 0.01, 0.3), zero: 90, typ: onnx.Uint8}, -r.Int32N(300), r.Int32N(300))
 	})
 }
 
@@ -55,7 +55,7 @@ func TestListedStepsKeepALoneNaN(t *testing.T) {
 	}
 	number := func(v float64) *expr { return &expr{kind: literal, values: []float32{float32(v)}} }
 	x := wide(1)
-	checkListed(t, "0·tanh(∞·acc)", apply("Mul", number(0), apply("Tanh", apply("Mul", number(infinity), x))), quantization{1, 90, onnx.Uint8}, -5, 5)
+	checkListed(t, "0·tanh(∞·acc)", apply("Mul", number(0), apply("Tanh", apply("Mul", number(infinity), x))), quantization{scale: 1, zero: 90, typ: onnx.Uint8}, -5, 5)
 }
 
 func checkListed(t *testing.T, text string, e *expr, q quantization, lo, hi int32) {

@@ -22,18 +22,23 @@ type quantization struct {
 	scale float32
 	zero  int32
 	typ   onnx.Type
+	spare int64 // how many codes it has beyond each end of its type, to tell that a value is clamped
 }
 
 // integerQuantization gives each integer of a type its own value.
-func integerQuantization(typ onnx.Type) quantization { return quantization{1, 0, typ} }
+func integerQuantization(typ onnx.Type) quantization { return quantization{scale: 1, typ: typ} }
 
 func (q quantization) codes() tensor.Range {
-	return tensor.Range{Lo: limits[q.typ].Lo - int64(q.zero), Hi: limits[q.typ].Hi - int64(q.zero)}
+	return tensor.Range{Lo: limits[q.typ].Lo - int64(q.zero) - q.spare, Hi: limits[q.typ].Hi - int64(q.zero) + q.spare}
 }
 
 // quantize returns the code of clamp(rne(fl(v / scale)) + zero). NaN gets the least.
 func (q quantization) quantize(v float32) int32 {
-	return int32(saturate(math.RoundToEven(float64(v/q.scale))+float64(q.zero), q.typ)) - q.zero
+	code, codes := math.RoundToEven(float64(v/q.scale)), q.codes()
+	if !(code > float64(codes.Lo)) {
+		return int32(codes.Lo)
+	}
+	return int32(min(code, float64(codes.Hi)))
 }
 
 // readGrid checks the scales and the optional zero points of a tensor of the
@@ -92,7 +97,7 @@ func perTensor(scale, zero value, typ onnx.Type) (quantization, error) {
 	if err != nil {
 		return quantization{}, err
 	}
-	return quantization{g.scales[0], int32(g.zeros[0]), typ}, nil
+	return quantization{scale: g.scales[0], zero: int32(g.zeros[0]), typ: typ}, nil
 }
 
 var errBlocks = errors.New("blocked quantization is not supported: quantize per tensor or per channel")
@@ -175,7 +180,7 @@ func (im *importer) quantizeTo(v, scale, zero value, typ onnx.Type, axis int) (v
 		if err != nil {
 			return nil, err
 		}
-		return im.quantize(x, q)
+		return im.quantizeWatched(x, q, q.scale)
 	}
 	if !onGrids(typ) || typeOf(v) != onnx.Float {
 		return nil, fmt.Errorf("it quantizes %v to %v: use float32, and int8 or uint8, or int32 for a bias", typeOf(v), typ)

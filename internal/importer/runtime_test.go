@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
+	"github.com/sliceproof/sliceproof/internal/importer/onnx"
 	"github.com/sliceproof/sliceproof/internal/importer/synth"
 	"github.com/sliceproof/sliceproof/internal/model"
 	"github.com/sliceproof/sliceproof/internal/proof"
@@ -84,8 +85,10 @@ func TestAgainstONNXRuntime(t *testing.T) {
 				t.Fatal(err)
 			}
 			importer.CheckPromises(t, m)
-			if fusible.MatchString(name) && importer.Committed(m) != 3 {
-				t.Errorf("three layers became %d ops that are not Sums", importer.Committed(m))
+			if fusible.MatchString(name) {
+				if n := importer.Committed(unwatched(t, path)); n != 3 {
+					t.Errorf("three layers became %d ops that are not Sums", n)
+				}
 			}
 			var answers struct{ Inputs, Runtime, Unfused, Reference [][][]float32 } // by port, request and channel
 			if err := json.Unmarshal(read(t, filepath.Join(dir, name+".json")), &answers); err != nil {
@@ -119,6 +122,21 @@ func read(t *testing.T, path string) []byte {
 		t.Fatal(err)
 	}
 	return b
+}
+
+// unwatched imports a file with an empty list of values to watch, so that it has no ops for the flag.
+func unwatched(t *testing.T, path string) *model.Model {
+	t.Helper()
+	g, err := onnx.Read(read(t, path))
+	if err != nil {
+		t.Fatal(err)
+	}
+	g.Watched = map[string][]int32{}
+	m, err := importer.Import(g.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
 }
 
 // run does what a client does around Model.Run.

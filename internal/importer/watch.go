@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/sliceproof/sliceproof/internal/importer/onnx"
@@ -45,6 +46,60 @@ func (im *importer) watchCodes(e *expr, ends []int32) {
 		t, offset = im.arrange(e, tensor.Shape{e.size}), 0
 	}
 	im.raiseFlag(im.b.Table(t, func(code int32) int32 { return int32(truth(slices.Contains(ends, code+offset))) }))
+}
+
+// quantizeWatched is quantize, and also sets the flag for a value that is well beyond the range which quantize_static
+// calibrated. The samples themselves reach that range's ends, so the value gets spare codes, and is clamped afterwards.
+// step is what one code stands for.
+func (im *importer) quantizeWatched(x *activation, q quantization, step float32) (*activation, error) {
+	codes, wide := q.codes(), q
+	wide.spare = codes.Len() / 32
+	// quantize_static folds a Relu or a Clip into the range, and what those cut off has not saturated. A Relu shows as an
+	// end at 0. A Clip shows as a width that is a round number, which samples hardly ever give.
+	quarters := float64(4 * float64(step) * float64(codes.Len()-1))
+	clipped := quarters < 1000 && math.Abs(quarters-math.Round(quarters)) < 0x1p-22*quarters
+	if !im.graph.Calibrated || im.graph.Watched != nil || !isByte(q.typ) || clipped || x.has(ending) {
+		return im.quantize(x, q)
+	}
+	var ends []int32
+	for _, side := range [][2]int64{{codes.Lo, wide.codes().Lo}, {codes.Hi, wide.codes().Hi}} {
+		if side[0] != 0 {
+			ends = append(ends, int32(side[1])+q.zero)
+		}
+	}
+	y, err := x.byParts(func(part *expr) (*expr, error) {
+		whole := &activation{x.dims, x.typ, part}
+		if part.size < x.size {
+			whole.dims = []int{part.size}
+		}
+		to := wide
+		if len(compile(part).sources) == 0 || part.has(rawInput) { // an input's reading reports a clamp itself
+			to = q
+		}
+		y, err := im.quantize(whole, to)
+		switch {
+		case err != nil:
+			return nil, err
+		case to == q:
+			return y.expr, nil
+		}
+		im.watchCodes(y.expr, ends)
+		return im.clamped(y.expr, codes), im.b.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &activation{x.dims, q.typ, y}, nil
+}
+
+// clamped returns a held leaf with its codes brought within a range.
+func (im *importer) clamped(e *expr, codes tensor.Range) *expr {
+	y := *e
+	if !im.b.Range(e.tensor).Within(codes) {
+		y.tensor = im.emitTable(derivation{e.tensor, 1, func(_ int, code int32) int32 { return min(max(code, int32(codes.Lo)), int32(codes.Hi)) }})
+		im.unbiased[y.tensor] = im.unbiased[e.tensor]
+	}
+	return &y
 }
 
 // watchDeviation sets the flag if a watched normalization divides a row by fewer codes than the file allows, since that

@@ -19,7 +19,7 @@ The first version of the third part skipped any tensor that the card computes, a
 A model of over 2^20 weights can't, nor can a product of two activations, a normalization, a softmax, or a function that jumps or isn't defined everywhere. There a category or a byte that takes its operand beyond some tens of times
 the samples' values is still clamped, though it is reported. With spilling that limit is some hundreds, since a sum has 28 bits. The report measures only the samples: with room for 255 times their values, requests of about ten times them were off by up to 5% of their scores' RMS.
 The search is exact for sums. Behind other functions, and in models too large to try each value in each place, it is an estimate, and what it misses is reported.
-A file from `quantize_static` is not watched, and saturates as it does in ONNX Runtime.
+A file from `quantize_static` was not watched, which is A44.
 
 An independent review broke this fix in two ways: the Python package's `verify` dropped the flag (A45), and the wider ranges made `prepare` refuse some models that it had taken (A43).
 

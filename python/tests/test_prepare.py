@@ -19,7 +19,7 @@ import onnx
 import onnxruntime
 import pandas
 from onnx import parser
-from onnxruntime.quantization import CalibrationDataReader, QuantFormat, quantize_dynamic, quantize_static
+from onnxruntime.quantization import CalibrationDataReader, QuantFormat, QuantType, quantize_dynamic, quantize_static
 
 import sliceproof
 from sliceproof._tensors import from_tensors, to_tensors
@@ -731,13 +731,34 @@ class PrepareTest(unittest.TestCase):
         self.accurate(model, {name: random.uniform(0, 10_000, (200, 1)) for name in "ab"})
         self.agrees_or_warns(model, {"a": np.float32([[5000.01]]), "b": np.float32([[5000]])}, atol=0.01)
 
-    @known_bug  # known bug A44: only prepare lists the activations that are to be watched
     def test_an_activation_of_a_file_from_quantize_static_that_saturates_is_reported(self):
         logging.disable(logging.WARNING)
         text = "(float[N, 100] x) => (float[N, 1] y) { a = MatMul(x, v) b = Relu(a) y = MatMul(b, w) }"
         model = self.model(text, v=np.ones((100, 2), np.float32), w=np.ones((2, 1), np.float32))
         quantize_static(model, self.out, Samples({"x": normal(400, 100)}))
         self.agrees_or_warns(model, {"x": np.ones((1, 100), np.float32)}, rtol=0.05)
+
+    def test_a_file_from_quantize_static_reports_a_clamp_but_not_a_folded_relu_or_clip(self):
+        logging.disable(logging.WARNING)
+        text = "(float[N, 100] x) => (float[N, 1] y) { a = MatMul(x, v) %s y = MatMul(b, w) }"
+        constants = {"v": np.ones((100, 2), np.float32), "w": np.ones((2, 1), np.float32), "zero": np.float32(0), "six": np.float32(6)}
+        constants["u"] = constants["v"] / 2
+        samples, far = {"x": normal(400, 100)}, {"x": np.float32([[-1] * 100, [1] * 100])}  # each input is in range
+        for nodes, marked in [("b = Identity(a)", 1), ("b = Relu(a)", 0.5), ("b = Clip(a, zero, six)", 0), ("c = MatMul(x, u) b = Add(a, c)", 1)]:
+            for form, kind in [(QuantFormat.QDQ, QuantType.QInt8), (QuantFormat.QOperator, QuantType.QUInt8)]:
+                with self.subTest(nodes, form=form):
+                    model = self.model(text % nodes, **constants)
+                    quantize_static(model, self.out, Samples(samples), form, activation_type=kind)
+                    self.assertEqual(self.marked_unless_right(model, samples, atol=2), 0)
+                    self.assertEqual(self.marked_unless_right(model, far, atol=2), marked)
+
+    @known_bug  # known bug A44: samples that are all positive give the same range as a folded Relu
+    def test_a_file_from_quantize_static_reports_a_clamp_at_zero(self):
+        logging.disable(logging.WARNING)
+        model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.float32([[1], [-1]]))
+        x = np.abs(normal(400, 2))
+        quantize_static(model, self.out, Samples({"x": np.stack([x.max(1), x.min(1)], 1)}))
+        self.agrees_or_warns(model, {"x": np.float32([[0, 1]])}, atol=0.1)
 
     def test_a_model_is_taken_though_its_rare_categories_cannot_be_quantized(self):
         text = """(float[N, 3] x, int64[N] kind) => (float[N, 3] y) {

@@ -36,6 +36,9 @@ func (g *Graph) Encode() []byte {
 	if g.Salt != "" {
 		m.MetadataProps = []*pb.StringStringEntryProto{{Key: new(SaltKey), Value: &g.Salt}}
 	}
+	if g.Calibrated {
+		m.ProducerName = new(calibrator)
+	}
 	if g.Watched != nil {
 		text, _ := json.Marshal(g.Watched)
 		m.MetadataProps = append(m.MetadataProps, &pb.StringStringEntryProto{Key: new(WatchKey), Value: new(string(text))})

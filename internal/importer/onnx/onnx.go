@@ -29,6 +29,9 @@ const (
 	WatchKey = "sliceproof.watch"
 )
 
+// calibrator is the producer that quantize_static names in its files.
+const calibrator = "onnx.quantize"
+
 // A Graph is a model file's main graph. One from Read holds only the constants and nodes that an output depends on.
 type Graph struct {
 	Opset           int       // of the default domain
@@ -37,6 +40,7 @@ type Graph struct {
 	Nodes           []*Node   // each comes after those that it reads
 	Declared        []Value   // what else the file says of values' types and shapes
 	Salt            string
+	Calibrated      bool // whether quantize_static wrote it, and so took its ranges from samples
 	// Watched maps some quantized values to the integers at which they have saturated, and some normalized values to the
 	// least deviation of a row, in codes. They count as outputs do for which nodes the graph holds.
 	Watched map[string][]int32

@@ -69,6 +69,7 @@ func (r *reader) readHeader(m *pb.ModelProto) error {
 		}
 		r.functions[op] = true
 	}
+	r.graph.Calibrated = m.GetProducerName() == calibrator
 	for _, entry := range m.MetadataProps {
 		switch entry.GetKey() {
 		case SaltKey:
