@@ -45,7 +45,7 @@ def _unmasked(name: str, values: ArrayLike) -> Any:
         return [_unmasked(name, part) for part in values]
     if not np.ma.is_masked(values):
         return values
-    masked = np.ma.asarray(values)
+    masked: np.ma.MaskedArray[Any, Any] = np.ma.asarray(values)
     if masked.dtype.kind != "f":
         raise TypeError(f"{name} is {masked.dtype}, and has a masked value: only a float can be missing")
     return masked.filled(np.nan)
