@@ -57,7 +57,8 @@ type Config struct {
 	// Accepted can be saved whatever happens next. It may be called from several goroutines.
 	OnAccepted func(Submission)
 
-	// Patience is how long a call goes on while no gateway can answer it. Zero
+	// Patience is how long a call goes on while no gateway answers it or any other, up to ten times as long in all.
+	// Zero
 	// means a minute.
 	Patience time.Duration
 	// OnBusy, if not nil, is called whenever Submit finds every gateway busy. If it returns an

@@ -33,6 +33,9 @@ const (
 	// maxDials bounds the connections that are opened for submissions at once. Without it net/http
 	// dials for each call that finds none, and a TLS handshake costs a gateway more than a request does.
 	maxDials = 16
+
+	// maxPatiences bounds a call that goes on failing while others succeed.
+	maxPatiences = 10
 )
 
 var (
@@ -52,6 +55,8 @@ type gateways struct {
 	sent, received atomic.Int64
 	// acceptedAt is when a gateway that had not asked to be spared last took a submission, or else when the client was made.
 	acceptedAt atomic.Int64
+	// servedAt is when any call last succeeded.
+	servedAt atomic.Int64
 }
 
 type gateway struct {
@@ -185,7 +190,7 @@ func (c call) judge(err error) verdict {
 // the others take some submissions, since they may be cut off from it.
 //
 // A refusal that is doubted is returned once every gateway has given one. do gives up when the
-// others have been failing for the client's patience.
+// others have been failing for the client's patience, and no other call has succeeded for as long.
 func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 	var giveUp time.Time
 	mayBeRecorded, timedOut := false, false
@@ -219,6 +224,9 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 			if c.submission && err == nil && !recent(g.excludedAt.Load()) {
 				gs.acceptedAt.Store(time.Now().UnixNano())
 			}
+			if err == nil {
+				gs.servedAt.Store(time.Now().UnixNano())
+			}
 			if v == final {
 				return a, err
 			}
@@ -245,7 +253,9 @@ func (gs *gateways) do(ctx context.Context, c call) (*answer, error) {
 		case giveUp.IsZero():
 			giveUp = time.Now().Add(gs.patience)
 		}
-		if time.Until(giveUp) >= delay && process.Sleep(ctx, jitter(delay)) {
+		// A cluster that comes and goes may serve other calls, and be away at each of this one's few attempts.
+		served := time.Since(time.Unix(0, gs.servedAt.Load())) < gs.patience && time.Since(giveUp) < (maxPatiences-1)*gs.patience
+		if (time.Until(giveUp) >= delay || served) && process.Sleep(ctx, jitter(delay)) {
 			continue
 		}
 		if errors.Is(last[doubted], errToken) && ctx.Err() == nil {

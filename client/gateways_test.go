@@ -137,6 +137,24 @@ func TestACardIsFetchedAgainAfterAStall(t *testing.T) {
 	}
 }
 
+func TestACallGoesOnWhileOthersSucceed(t *testing.T) {
+	t.Parallel()
+	const patience = 2 * time.Second
+	var c *client.Client
+	var attempts atomic.Int32
+	url := (&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPut || !strings.HasSuffix(r.URL.Path, "/0") || attempts.Add(1) > 5 {
+			return false
+		}
+		must(c.Submit(r.Context(), proved().requests[1]))
+		return answering(503)(w, r)
+	}}).start(t)
+	c = must(client.New(client.Config{Gateways: []string{url}, Tenant: "alice", Pinned: pins(), Unsalted: true, Patience: patience}))
+	if _, err := c.Submit(t.Context(), proved().requests[0]); err != nil {
+		t.Errorf("after %d attempts: %v", attempts.Load(), err)
+	}
+}
+
 func TestNoGatewayCanAskForALongPause(t *testing.T) {
 	_, err := connect((&gateway{before: func(w http.ResponseWriter, r *http.Request) bool {
 		w.Header().Set("Retry-After", "86400")
