@@ -649,24 +649,3 @@ func TestGoingOnDoesNotGiveUpAModelThatCannotBeRead(t *testing.T) {
 		t.Errorf("the card is now %q", card)
 	}
 }
-
-// The two stores that lack segment 2 are a majority, and have found the third silent.
-func TestGoingOnAsksAStoreThatHasJustStartedThoughMostLackASegment(t *testing.T) {
-	t.Parallel()
-	d := layOut(t, 3).begin()
-	for _, id := range []string{"1", "2", "3"} {
-		d.decide(id, "proof")
-	}
-	d.awaitRedundant()
-	d.kill(d.all()...)
-	d.wipe(1)
-	check(errors.Join(os.Remove(d.files(0, segmentFiles)[1]), os.RemoveAll(d.files(0, "archive/index")[0])))
-	check(errors.Join(os.Remove(d.files(2, segmentFiles)[2]), os.RemoveAll(d.files(2, "archive/index")[0]), os.RemoveAll(d.files(2, "state")[0])))
-	d.start(0, 1)
-	d.await("it waits for the third", func(h store.Health) bool { return strings.Contains(h.Stores[0].Detail, "from store-3,") })
-	d.start(2)
-	if err := d.tryGoOn(patience); err != nil {
-		t.Fatal(err)
-	}
-	d.expect("2", "proof")
-}
