@@ -3,8 +3,6 @@ package test
 import (
 	"os/exec"
 	"testing"
-
-	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // Two versions of the large model are loaded in any rollout.
@@ -12,7 +10,6 @@ func TestAFloodOfTwoVersionsKeepsAProverWithinItsLimit(t *testing.T) {
 	if *floodTime == 0 {
 		t.Skip("needs -flood; see make check-floods")
 	}
-	knownbug.Expect(t, "K17")
 	if out, err := exec.Command("bash", "testdata/prover-limit.sh", binary()).CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, out)
 	}

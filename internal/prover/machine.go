@@ -24,6 +24,7 @@ func describeMachine(b budget) duty.Offer {
 		Slots:         min(max(cores/4, 2), cores, 8),
 		Memory:        b.tasks,
 		VersionMemory: b.versions,
+		PairMemory:    b.pair,
 		HostMemory:    b.hostTasks,
 		Host:          hostID(),
 		Share:         min(1, float64(cores)/float64(runtime.NumCPU())),

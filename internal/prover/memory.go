@@ -25,6 +25,8 @@ type budget struct {
 	tasks, hostTasks int64
 	// versions is for the weights and keys of the versions that it keeps loaded.
 	versions int64
+	// pair is the most that two versions may take: all that the tasks leave of the limit at which it would be killed.
+	pair int64
 }
 
 func budgetOf(config *cluster.Config) budget {
@@ -37,10 +39,12 @@ func newBudget(machine, configured int64, cores int) budget {
 	// Tasks get half of the machine. On a small one that would rule out the larger batches, so there they get all
 	// but 1.5 GiB, up to 2.5 GiB.
 	hostTasks := max(machine/2, min(machine-3<<29, 5<<29))
-	return budget{
+	b := budget{
 		aim:   min(total-total/16, machine-max(machine/16, 5<<27)),
 		tasks: min(total/8*5, hostTasks), hostTasks: hostTasks, versions: min(total/4, machine/6),
 	}
+	b.pair = max(b.versions, min(machine, cmp.Or(configured, machine))-b.tasks-256<<20)
+	return b
 }
 
 // leastLimit is the lowest memory limit at which the collector would not thrash. The heap has few pointers, so

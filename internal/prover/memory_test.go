@@ -38,6 +38,13 @@ func TestBudget(t *testing.T) {
 	}
 }
 
+// A version of the 60M model takes about half a GiB.
+func TestOnlyAProverWithRoomOffersToHoldTwoLargeVersions(t *testing.T) {
+	if small, larger := newBudget(2*gib, 0, 2), newBudget(4*gib, 0, 2); small.pair > 800*mib || larger.pair < 1200*mib {
+		t.Errorf("%+v and %+v", small, larger)
+	}
+}
+
 func TestLeastMemory(t *testing.T) {
 	unknown := func() (uint64, error) { return 0, memlimit.ErrNoLimit }
 	for name, c := range map[string]struct {

@@ -18,8 +18,9 @@ type Offer struct {
 	// Slots and Memory bound the tasks that it runs side by side.
 	Slots  int
 	Memory int64
-	// VersionMemory bounds the versions that it keeps loaded.
-	VersionMemory int64
+	// VersionMemory bounds the versions that it keeps loaded. Any one version may pass that, and so may
+	// two that fit in PairMemory, or any two if that is zero.
+	VersionMemory, PairMemory int64
 	// Provers with the same Host share its cores and its HostMemory. Share is the
 	// fraction of those cores that this one uses when it is busy.
 	Host       string

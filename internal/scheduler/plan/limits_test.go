@@ -258,3 +258,26 @@ func TestSmallProversKeepTheVersionsThatWereLastAskedFor(t *testing.T) {
 		t.Error("its next request would be priced, and proved, by the slow prover alone")
 	}
 }
+
+func TestTwoVersionsThatAProverCannotHoldTakeTurns(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 1, prompt, separate(2, 4))
+	for _, p := range s.provers {
+		p.forge = func(o *fleet.Offer) { o.VersionMemory, o.PairMemory = 340<<20, 768<<20 }
+	}
+	for id := range byte(2) {
+		m := scorer(id)
+		m.Resident = 500 << 20
+		s.mustPublish(m)
+	}
+	for range 10 * 60 {
+		s.steadily(time.Second, 5, 5)
+		if loads := s.planner.Orders(s.provers[0].name).Load; len(loads) > 1 {
+			t.Fatal("it is told to load both")
+		}
+	}
+	s.expectOnTime()
+	if 4*s.refused[0] > 3*s.offered[0] || 4*s.refused[1] > 3*s.offered[1] {
+		t.Error("a version had too few turns:", s.refused[:2], s.offered[:2])
+	}
+}

@@ -52,6 +52,8 @@ type Version struct {
 	isNext                     bool
 	// needs is the memory of this version and of those listed before it.
 	needs int64
+	// pairNeeds takes the place of needs for the second version of the list.
+	pairNeeds int64
 	// classes bounds the memory of its classes, and unserved is since when its requests have had no prover.
 	classes  ceiling
 	unserved time.Time

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// minLoads fit in any prover, or a large model could never be replaced by its next version.
+	// minLoads may take more than a prover's usual room for versions, so that a large model can be replaced by its next version.
 	minLoads = 2
 	// forgetAfter is how long a version that is not loaded is remembered with no work to do.
 	forgetAfter = time.Minute
@@ -32,7 +33,7 @@ func (c *Catalog) Loads(prover *fleet.Prover) (models []shape.Digest) {
 
 // heldBy reports whether a prover has the memory to keep the version loaded.
 func (v *Version) heldBy(prover *fleet.Prover) bool {
-	return !v.listed.IsZero() && prover.Alive() && v.needs <= prover.RoomForVersions()
+	return !v.listed.IsZero() && prover.Alive() && v.needs <= prover.RoomForVersions() && v.pairNeeds <= prover.RoomForPair()
 }
 
 // LoadableBy reports whether a prover has the version loaded, or may yet.
@@ -69,10 +70,15 @@ func (v *Version) claim(now time.Time) int {
 }
 
 // fit returns those of the versions that fit in so much memory, if they are loaded in that order.
-func fit(versions []*Version, room int64) (loads []*Version) {
+func fit(versions []*Version, r room) (loads []*Version) {
+	var taken int64
 	for _, v := range versions {
-		if v.Shape != nil && len(loads) < duty.MaxLoads && (len(loads) < minLoads || v.Shape.Resident <= room) {
-			room, loads = room-v.Shape.Resident, append(loads, v)
+		most := r.usual
+		if len(loads) < minLoads {
+			most = r.pair
+		}
+		if v.Shape != nil && len(loads) < duty.MaxLoads && (len(loads) == 0 || taken+v.Shape.Resident <= most) {
+			taken, loads = taken+v.Shape.Resident, append(loads, v)
 		}
 	}
 	return loads
@@ -80,9 +86,9 @@ func fit(versions []*Version, room int64) (loads []*Version) {
 
 // chooseLoads lists the versions that fit in so much memory, by their claims and then by when they
 // were last asked for. It reorders versions.
-func chooseLoads(now time.Time, versions []*Version, room int64) (loads []*Version) {
+func chooseLoads(now time.Time, versions []*Version, r room) (loads []*Version) {
 	slices.SortStableFunc(versions, func(a, b *Version) int { return cmp.Or(a.claim(now)-b.claim(now), b.Wanted.Compare(a.Wanted)) })
-	loads = fit(versions, room)
+	loads = fit(versions, r)
 	for _, v := range versions {
 		if !slices.Contains(loads, v) {
 			v.listed, v.inUse = time.Time{}, time.Time{}
@@ -109,20 +115,27 @@ func chooseLoads(now time.Time, versions []*Version, room int64) (loads []*Versi
 	var total int64
 	for i, v := range loads {
 		total += v.Shape.Resident
-		v.needs = 0
+		v.needs, v.pairNeeds = 0, 0
 		if i >= minLoads {
 			v.needs = total
+		} else if i > 0 {
+			v.pairNeeds = total
 		}
 	}
 	return loads
 }
 
-// room is the most memory that any prover is counted on to have for versions.
-func (c *Catalog) room() (most int64) {
-	for _, prover := range c.fleet.Live() {
-		most = max(most, prover.RoomForVersions())
+// room is the most memory that any prover is counted on to have for versions, and for the first two.
+type room struct{ usual, pair int64 }
+
+func (c *Catalog) room() (most room) {
+	if len(c.fleet.Live()) == 0 {
+		return room{0, math.MaxInt64}
 	}
-	return min(most, c.versions.at(c.clock.Now))
+	for _, prover := range c.fleet.Live() {
+		most = room{max(most.usual, prover.RoomForVersions()), max(most.pair, prover.RoomForPair())}
+	}
+	return room{min(most.usual, c.versions.at(c.clock.Now)), most.pair}
 }
 
 // reviseLoads tells the provers if they should load other versions, and forgets those that are long unused.

@@ -50,5 +50,5 @@ func (c *Catalog) WhyUnloadable(v *Version) string {
 		return fmt.Sprintf("the provers keep at most %d versions loaded, and that many are in use", duty.MaxLoads)
 	}
 	return fmt.Sprintf("the provers' memory is full of versions that are in use: it needs %d MiB, and no prover has more than %d MiB for all its versions; "+
-		"give the provers more memory, or use fewer versions at once", v.Shape.Resident>>20, c.room()>>20)
+		"give the provers more memory, or use fewer versions at once", v.Shape.Resident>>20, c.room().usual>>20)
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -138,4 +139,12 @@ func (p *Prover) HasMemory(need int64) bool {
 // RoomForVersions is the memory in which a live prover can keep versions loaded.
 func (p *Prover) RoomForVersions() int64 {
 	return max(0, min(p.VersionMemory, p.HostMemory/int64(len(p.host.provers))))
+}
+
+// RoomForPair is the memory that its first two versions may take.
+func (p *Prover) RoomForPair() int64 {
+	if p.PairMemory <= 0 {
+		return math.MaxInt64
+	}
+	return max(p.PairMemory, p.RoomForVersions())
 }
