@@ -15,7 +15,7 @@ So the addresses that tenants have called from have shares of their own, and all
 
 The sixth was for P2, whose flood has 9,000 connections at each gateway and opens another for each that is closed. Nothing was late, but 260 of a light tenant's 368 requests were still busy: accepting connections and closing older ones
 waits for no turn, so it slowed the seal, and the forecast left no room. Now a new connection is closed at once if it could only displace one of its own share that is waiting for its turn.
-In a smaller copy of that run, with only the scheduler's gateway flooded, the refusals went from 99 of 183 to none of 191. **At its full size P2 was still open**: an independent check found nothing late, but 192 of the light tenant's 318 requests were refused. It also found P10, in which a flood of new connections at both ports made 3 of 17 accepted requests late. There the caller picks the curve of its handshake, but every handshake is charged the same, and those with P-384 took 56% of the core. [P2](P2-a-tenants-flood-had-another-refused.md) and [P10](P10-handshakes-at-both-ports.md) were fixed later. Having the accepts take turns as well did no better, and would delay every address.
+In a smaller copy of that run, with only the scheduler's gateway flooded, the refusals went from 99 of 183 to none of 191. **At its full size P2 was still open**: an independent check found nothing late, but 192 of the light tenant's 318 requests were refused. It also found P10, in which a flood of new connections at both ports made 3 of 17 accepted requests late. There the caller picks the curve of its handshake, but every handshake is charged the same, and those with P-384 took 56% of the core. [P2](P2-a-tenants-flood-had-another-refused.md) was fixed in part later, and [P10](P10-handshakes-at-both-ports.md) in full. Having the accepts take turns as well did no better, and would delay every address.
 
 An independent review broke the fix with the flood of gzip bodies, each a kilobyte that inflates to a megabyte. Only the kilobyte took turns, so the seal slowed, and 35 of a light tenant's 184 requests were busy, though none was late.
 The inflated bytes now take turns too, and none was refused. The same review found G17.

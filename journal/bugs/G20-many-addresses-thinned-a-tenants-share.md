@@ -12,6 +12,8 @@ A flood of HTTP/2 showed another gap. Each call has several short writes, which 
 
 **What remains by design.** Shares are equal. Thirty tenants that flooded one core together, measured before these fixes, left a tenant less than it needs for four new connections a second, or for four requests. The flood `puts-tenants` has eight.
 
+Three floods each were also run at gateways of two and of four cores. Nothing was late or refused, and the gateway's peak was 1,458 MiB. Eight cores and the 60M model were not tried.
+
 **Test.** `TestAFloodFromEverywhereDoesNotThinTheShareOfATenantsAddresses` and `TestShortAnswersAreCharged`. `make check-floods` has the floods `puts-everywhere` and `puts-tenants`.
 
 **Cost.** A flood at a tenant's address gets that larger share too. Beside a seal, a caller has somewhat fewer calls in each round.

@@ -14,6 +14,8 @@ So a node now refuses a chain that is longer than any node's, repeats a name or 
 
 With all that and G13's lobby, the same scene had all 185 of the tenant's requests accepted at their first call, and the slowest result took 8 s of its 30.
 
+The margin is thin on a crowded machine. The first run of `hellos-both`, beside other work and before G20's changes, had 20 of each light tenant's 184 requests busy, though none was late. Later runs had 2 of 124, and none of 184.
+
 **Fixes that failed.** Without the lobby nothing was late, but 67 of the tenant's 256 submissions got no answer. Allowing a chain only two certificates shut nodes out after a replacement of the authority, which adds up to three.
 
 **Test.** `TestAHandshakeIsChargedWhatItTakes`, `TestACallerCannotPickADearKeyExchange` and `TestACallerCannotMakeAHandshakeDear`. `make check-floods` plays the scene, and the flood `hellos-both`, whose hellos are of a curve that is allowed.

@@ -7,10 +7,14 @@
 **Cause.** A gateway closed at once each connection that it had no room for, and the flood at once made another. That took a quarter of the core, outside the turns. The seal slowed, and the forecast left no room.
 
 **Fix.** New connections wait in [G13's lobby](G13-newcomers-at-a-floods-address.md), and are opened in turns. One that has shown a token but that its tenant has no room for is answered, and then closed if others wait.
-In the same scene the light tenant had none of 354 refused, and the flood had 580,000 calls answered and 310,000 not.
+In the same scene the light tenant had none of 354 refused, and later none of 377.
+
+**What is left.** The flood's own calls are not all told busy, which promise 11 demands, as an independent check pointed out. In the last run 274,000 got 429, 354,000 got 503 and 369,000 got no answer.
+A 429 says that the ID is free, so it takes a read of the stores, and a tenant that has filled its memory gets 503 without one. The flood also has more connections than a gateway has files for.
+That is worse than with the lobby alone, when 445,000 got 429 and 131,000 got 503. A tenant's connections now become its own before they wait for its turn, and probably fill its memory sooner. No fix of this part has been tried.
 
 **Fixes that failed.** See G1's page.
 
-**Test.** `TestATenantsSurplusConnectionsAreAnsweredAndThenMakeWay` and `TestAFloodOfSilentConnectionsWaitsItsTurn`. `make check-floods` plays the scene.
+**Test.** `TestATenantsSurplusConnectionsAreAnsweredAndThenMakeWay` and `TestAFloodOfSilentConnectionsWaitsItsTurn`. `make check-floods` plays the scene. `TestAllOfATenantsFloodIsToldBusy` there is marked as expected to fail.
 
-**Cost.** See G13's page. A flood with more connections than a gateway has files, or more calls than its share of the cores can refuse, still loses some of its own calls unanswered.
+**Cost.** See G13's page.

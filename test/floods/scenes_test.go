@@ -5,10 +5,19 @@ package floods
 import (
 	"os/exec"
 	"testing"
+
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 func TestATenantsFloodOfBothGatewaysRefusesNoLightTenant(t *testing.T) {
 	play(t, "test/promises/refusals.py")
+}
+
+func TestAllOfATenantsFloodIsToldBusy(t *testing.T) {
+	if *floodTime > 0 {
+		knownbug.Expect(t, "P2")
+	}
+	play(t, "test/promises/refusals.py", "--answers")
 }
 
 func TestAFloodOfConnectionsAtBothPortsMakesNothingLate(t *testing.T) {

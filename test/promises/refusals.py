@@ -2,8 +2,9 @@
 """With no fault, one tenant's flood must neither shut a light tenant out, nor make accepted work late.
 
 Two gateways have a core each. One tenant sends 12,000 requests a second over HTTP/1.1, which the gateways have time to refuse. Another sends 5 a second.
-Usage: refusals.py [--control] [DEADLINE]
+Usage: refusals.py [--control] [--answers] [DEADLINE]
 --control gives the other gateway the same share of the flood, and the scheduler's none.
+--answers also demands promise 11: that none of the flood gets 503, or no answer, in place of busy.
 """
 from rig import *
 
@@ -29,7 +30,8 @@ async def main():
     await clients.offer(5, SECONDS, light)
     seconds, sample = await flood.join()
     await clients.settle()
-    say("the flood's answers:", dict(sum(seconds.values(), collections.Counter())))
+    answers = sum(seconds.values(), collections.Counter())
+    say("the flood's answers:", dict(answers))
     offered, accepted = len(clients.said), clients.timeliness()["accepted"]
     clients.acceptances.update({("insurer-01", id): body for id, body in sample})
     ages = []
@@ -41,7 +43,7 @@ async def main():
     say(clients.conditions())
     print(f"the light tenant had {offered - accepted} of {offered} refused by both gateways; of {len(ages)} accepted requests of both tenants, "
           f"{late} were decided after the deadline of {DEADLINE} s by the log's own times, the worst after {max(ages):.0f} s")
-    return not late and accepted >= 0.9 * offered
+    return not late and accepted >= 0.9 * offered and not ("--answers" in sys.argv and answers[0] + answers[503])
 
 
 sys.exit(not asyncio.run(main()))
