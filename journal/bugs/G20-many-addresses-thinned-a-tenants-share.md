@@ -10,7 +10,7 @@
 
 A flood of HTTP/2 showed another gap. Each call has several short writes, which took a fifth of the core and were charged only by the byte. The seal had 29% of the core. Each write is now charged too.
 
-**What remains by design.** Shares are equal. Thirty tenants that flooded one core together, measured before these fixes, left a tenant less than it needs for four new connections a second, or for four requests. The flood `puts-tenants` has eight.
+**What remains, as G23.** Shares are equal. Thirty tenants that flooded one core together, measured before these fixes, left a tenant less than it needs for four new connections a second, or for four requests. The flood `puts-tenants` was cut to eight after that failure. The flood of thirty has been put back as a test that is expected to fail.
 
 Three floods each were also run at gateways of two and of four cores. Nothing was late or refused, and the gateway's peak was 1,458 MiB. Eight cores and the 60M model were not tried.
 
