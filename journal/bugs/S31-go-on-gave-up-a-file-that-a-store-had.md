@@ -6,7 +6,7 @@
 
 **Cause.** A file counted as lost as soon as a majority lacked it, whatever the others said, and without asking those that had missed the last survey. A store that could not read a file also said that it lacked it.
 
-**Fix.** A file is lost only if every store that answers now says that it has no sound copy, and those are a majority. A read that fails is an error, which names the file, and the stores try again.
+**Fix.** A file is lost only if every store that answers now says that it has no sound copy, and those are a majority. A read that fails is an error, which names the file, and the stores try again. An independent review then found [S42](S42-go-on-dropped-a-silent-stores-model.md).
 
 **Test.** `TestGoingOnDoesNotGiveUpAModelThatCannotBeRead` in `internal/store/builtin/server`.
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
@@ -19,13 +20,15 @@ var ErrLost = errors.New("a majority of the stores lack it")
 // A Search looks for what a round may have to give up. It is for one attempt.
 type Search struct {
 	*Syncer
-	answering func() []cluster.Peer
+	// MustAnswer says, by their indexes, which stores must have answered before anything counts as lost.
+	MustAnswer []bool
+	answering  func() []cluster.Peer
 }
 
 // NewSearch returns a search that finds out for itself which stores answer, when it first needs them. The last survey
 // won't do, since it may be from before a store started.
 func (s *Syncer) NewSearch(ctx context.Context) Search {
-	return Search{s, sync.OnceValue(func() []cluster.Peer { return s.peers.AnsweringNow(ctx) })}
+	return Search{Syncer: s, answering: sync.OnceValue(func() []cluster.Peer { return s.peers.AnsweringNow(ctx) })}
 }
 
 // SecureChain keeps copies of the segments after start, up to head, or returns ErrLost.
@@ -90,6 +93,12 @@ func (s Search) secure(ctx context.Context, item archive.Item) ([]byte, error) {
 		}
 		if !errors.Is(err, archive.ErrMissing) {
 			doubt = fmt.Errorf("%s may have the last copy of a file: %w", peer.Name, err)
+		}
+	}
+	for i, peer := range s.peers.Stores() {
+		answers := i == s.peers.Self || slices.ContainsFunc(s.answering(), func(p cluster.Peer) bool { return p.Name == peer.Name })
+		if !answers && i < len(s.MustAnswer) && s.MustAnswer[i] {
+			doubt = fmt.Errorf("%s may have the last copy of a file, and does not answer: start it, or go on again without it", peer.Name)
 		}
 	}
 	if 1+len(s.answering()) < s.peers.Majority() {

@@ -27,6 +27,8 @@ type Record struct {
 	recovery.Incarnation
 	// Start is the head from which the incarnation went on. The log of outcomes never falls below it.
 	Start store.Head
+	// TookPart says which stores were in the round that began it. Nothing that one of them has may be given up.
+	TookPart [recovery.MaxStores]bool
 }
 
 // First returns the incarnation in which a cluster is founded.
@@ -97,6 +99,11 @@ func Guard(
 			err = fmt.Errorf("the call is from incarnation %s, and this store is in %s", theirs, record.Stamp())
 		}
 		if lastMet, absent := builtin.ParseStamp(r.Header.Get(builtin.LastMetHeader)); err == nil && absent == nil && lastMet != record.Public() {
+			// A client that was told of a restore has kept only the counter. That restore may have come to nothing, so the
+			// incarnation of that counter needs a majority, as a later one does, and not every store.
+			if lastMet.ID == 0 && lastMet.Counter > 0 {
+				lastMet.Counter--
+			}
 			err = confirm(r.Context(), record.Incarnation, lastMet.Counter)
 		}
 		if err != nil {

@@ -31,6 +31,8 @@ type RoundRequest struct {
 	Whole store.Head
 	// Beyond is the last of the replies' Beyond, among the stores that are in the round's incarnation already.
 	Beyond store.Head
+	// TookPart says which stores have pledged.
+	TookPart [recovery.MaxStores]bool
 }
 
 // A RoundReply is empty, except for Freeze.
@@ -80,7 +82,8 @@ func convene(ctx context.Context, dialer rpc.Dialer, stores []cluster.Peer, roun
 		}
 		longest := frozen[call.Longest]
 		request := &RoundRequest{Call: call, ByOperator: operator != nil, Floor: longest.Archive, BestNonce: frozen[call.Best].Pledge.Nonce}
-		for _, r := range frozen {
+		for i, r := range frozen {
+			request.TookPart[i] = r.Pledge.Nonce != 0
 			if r.Pledge.Incarnation == longest.Pledge.Incarnation && r.Whole.Number > request.Whole.Number {
 				request.Whole = r.Whole
 			}
@@ -154,7 +157,7 @@ func (m *Member) freeze(ctx context.Context) (reply RoundReply, err error) {
 
 // next is the incarnation that a round begins.
 func (m *Member) next(r RoundRequest) incarnation.Record {
-	return incarnation.Record{Cluster: m.Peers.Incarnation().Cluster, Incarnation: r.Call.Incarnation, Start: r.Floor}
+	return incarnation.Record{Cluster: m.Peers.Incarnation().Cluster, Incarnation: r.Call.Incarnation, Start: r.Floor, TookPart: r.TookPart}
 }
 
 // begin takes this store's log, which is the best, into a new incarnation, together with the longest archive.

@@ -83,6 +83,7 @@ func (m *Member) beginIncarnation(ctx context.Context, v *voter.Voter) error {
 	}
 	begin := &state.Begin{Incarnation: record.Incarnation, Head: inventory.Head}
 	search := m.Syncer.NewSearch(ctx)
+	search.MustAnswer = record.TookPart[:]
 	switch err := search.SecureChain(ctx, inventory.Head, record.Start); {
 	case errors.Is(err, copies.ErrLost):
 		m.Log.Warn("segments are lost", "head", inventory.Head.Number, "going_on_from", record.Start.Number)

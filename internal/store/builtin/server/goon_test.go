@@ -649,3 +649,32 @@ func TestGoingOnDoesNotGiveUpAModelThatCannotBeRead(t *testing.T) {
 		t.Errorf("the card is now %q", card)
 	}
 }
+
+// pausingOperator pauses a store once the round has no more calls for it.
+type pausingOperator struct{ pause func() }
+
+func (pausingOperator) Beginning(recovery.Incarnation) error { return nil }
+
+func (o pausingOperator) Begun(context.Context, recovery.Incarnation) error {
+	o.pause()
+	return nil
+}
+
+func TestGoingOnDoesNotGiveUpAModelOfAStoreThatFallsSilent(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.awaitRedundant()
+	d.wipe(1)
+	d.kill(0, 2)
+	check(errors.Join(os.RemoveAll(d.files(0, "archive/blobs")[0]), os.RemoveAll(d.files(2, "state")[0])))
+	check(os.Remove(d.files(0, "archive/model-files")[0])) // or it would fetch them before the round
+	d.start(d.all()...)
+	credentials, operator := must(rpc.LoadCredentials(d.config("admin"))), pausingOperator{func() { d.pause(2) }}
+	eventually(t, "they go on", func() bool { return member.GoOn(d.ctx, credentials, nil, 0, operator) == nil })
+	d.awaitReason("store-3 may have the last copy")
+	d.resume(2)
+	d.awaitRedundant()
+	if card := must(d.client.File(d.ctx, d.version.Model, "card")); string(card) != "v1" {
+		t.Errorf("the card is now %q", card)
+	}
+}

@@ -459,6 +459,20 @@ func TestARestoreTellsAGatewayThatIsLeftRunning(t *testing.T) {
 	d.expect("x", "")
 }
 
+// The restore has told the gateway, and has then refused for some other reason.
+func TestARestoreThatComesToNothingLeavesAGatewayAbleToRead(t *testing.T) {
+	t.Parallel()
+	d := layOut(t, 3).begin()
+	d.decide("x", "proof")
+	d.awaitRedundant()
+	must(d.startGateway().Head(d.ctx))
+	d.serveGateway()
+	must(builtin.RestoringCall.Call(d.ctx, must(rpc.LoadCredentials(d.config("store-1"))), d.config("gateway-1").Self(), &builtin.None{}))
+	d.kill(2)
+	d.client = d.startGateway()
+	d.expectSoon("x")
+}
+
 func TestARestartedGatewayReadsFromALoneStore(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3).begin()
