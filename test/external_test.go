@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -24,6 +25,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/external"
 	"github.com/sliceproof/sliceproof/test/checker/servers"
+	"github.com/sliceproof/sliceproof/test/knownbug"
 )
 
 // storage is a running database and bucket.
@@ -263,6 +265,46 @@ func TestTheMoveNoticesAStaleFolderBesideAStaleBackup(t *testing.T) {
 	if !bytes.Contains(out, []byte("--accept-loss")) {
 		t.Errorf("the move went on: %s", out)
 	}
+}
+
+// The store is given a new disk elsewhere, which holds nothing that could lead it to the operator's folder.
+func TestTheMoveNoticesAStoreThatWasStartedEmptyElsewhere(t *testing.T) {
+	knownbug.Expect(t, "X13")
+	n := backedUp(t)
+	check(t, exec.Command("cp", "-a", n.path("cluster/store-1"), n.path("copy")).Run())
+	check(t, os.RemoveAll(n.path("copy/data")))
+	running := n.command(t.Context(), "node --config copy/node.json")
+	check(t, running.Start())
+	eventually(t, func() bool { return n.command(t.Context(), "store go-on --accept-loss --dir cluster").Run() == nil })
+	running.Process.Kill()
+	running.Wait()
+	if out := n.tryMove(t); !bytes.Contains(out, []byte("--accept-loss")) {
+		t.Errorf("the move went on: %s", out)
+	}
+}
+
+func TestTheMoveRefusesBesideARunningGateway(t *testing.T) {
+	n := backedUp(t)
+	running := n.command(t.Context(), "node --config cluster/gateway-1/node.json")
+	check(t, running.Start())
+	defer func() { running.Process.Kill(); running.Wait() }()
+	eventually(t, func() bool { return bytes.Contains(n.tryMove(t), []byte("gateway-1 is running")) })
+}
+
+func TestTheMoveRefusesBesideASilentGateway(t *testing.T) {
+	knownbug.Expect(t, "S43")
+	n := backedUp(t)
+	silent := must(net.Listen("tcp", must(cluster.LoadConfig(n.path("cluster/gateway-1/node.json"))).Listen))
+	defer silent.Close()
+	if out := n.tryMove(t); !bytes.Contains(out, []byte("gateway-1")) {
+		t.Errorf("the move went on: %s", out)
+	}
+}
+
+// tryMove returns what a move says whose database does not exist.
+func (n *network) tryMove(t *testing.T) []byte {
+	out, _ := n.command(t.Context(), "restore last --dir cluster --database postgres://127.0.0.1:1/none --blobs s3://none").CombinedOutput()
+	return out
 }
 
 func (s storage) mistakes(t *testing.T) {

@@ -1,4 +1,4 @@
-# The move to external storage passed beside stores that were running and newer
+# The move to external storage passed beside stores that were running and newer (partly fixed)
 
 **How it showed.** An independent review ran the nodes on the operator's machine, from copies of their folders. `restore` of an old backup to PostgreSQL succeeded with no `--accept-loss`, and a result became a 404.
 
@@ -10,7 +10,9 @@ Now the store leaves that trace (`incarnation/home.go`). While it runs in the op
 
 Asking for `--accept-loss` on every move was rejected. Operators would always give it, and it also overrides the check for a store that is newer than the backup.
 
-Two things can't be told from a store that simply stopped: an old disk that is put back in the same place, and the operator's whole folder once it has been copied to another host and is used there. The second is the limit that [X2](X2-up-on-a-copy.md) has for `up`. A move in the folder that was left behind changes nothing in the one that is in use.
+**What is left.** A further review (S40) found three ways to run a store elsewhere that leave no such trace: from an empty disk, from a restored one, and from a copy at the same path on another host. In each the operator's folder is, byte for byte, that of a store which simply stopped, so no check of it can tell. Only asking for the operator's word on every move would close that. `TestTheMoveNoticesAStoreThatWasStartedEmptyElsewhere` is expected to fail.
+
+Two more things can't be told from a store that simply stopped: an old disk that is put back in the same place, and the operator's whole folder once it has been copied to another host and is used there. The second is the limit that [X2](X2-up-on-a-copy.md) has for `up`. A move in the folder that was left behind changes nothing in the one that is in use.
 
 **Test.** `TestTheMoveNoticesAStaleFolderBesideAStaleBackup`, `TestExternalStorage/the_stores_run_from_another_folder` and `…/the_stores_have_left_their_first_folder`, in `test`, and `home_test.go` in `internal/store/builtin/incarnation`.
 
