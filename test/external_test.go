@@ -267,15 +267,15 @@ func TestTheMoveNoticesAStaleFolderBesideAStaleBackup(t *testing.T) {
 	}
 }
 
-// The store is given a new disk elsewhere, which holds nothing that could lead it to the operator's folder.
-func TestTheMoveNoticesAStoreThatWasStartedEmptyElsewhere(t *testing.T) {
+// The store is restored on another host, so its data holds nothing that could lead it to the operator's folder.
+func TestTheMoveNoticesAStoreThatWasRestoredElsewhere(t *testing.T) {
 	knownbug.Expect(t, "X13")
 	n := backedUp(t)
-	check(t, exec.Command("cp", "-a", n.path("cluster/store-1"), n.path("copy")).Run())
-	check(t, os.RemoveAll(n.path("copy/data")))
-	running := n.command(t.Context(), "node --config copy/node.json")
+	check(t, os.CopyFS(n.path("host/store-1"), os.DirFS(n.path("cluster/store-1"))))
+	n.run(t, 0, nil, "restore last --dir host")
+	running := n.command(t.Context(), "node --config host/store-1/node.json")
 	check(t, running.Start())
-	eventually(t, func() bool { return n.command(t.Context(), "store go-on --accept-loss --dir cluster").Run() == nil })
+	eventually(t, func() bool { return n.command(t.Context(), "tenant add guest --dir cluster").Run() == nil })
 	running.Process.Kill()
 	running.Wait()
 	if out := n.tryMove(t); !bytes.Contains(out, []byte("--accept-loss")) {

@@ -10,7 +10,7 @@ Now the store leaves that trace (`incarnation/home.go`). While it runs in the op
 
 Asking for `--accept-loss` on every move was rejected. Operators would always give it, and it also overrides the check for a store that is newer than the backup.
 
-**What is left.** A further review (S40) found three ways to run a store elsewhere that leave no such trace: from an empty disk, from a restored one, and from a copy at the same path on another host. In each the operator's folder is, byte for byte, that of a store which simply stopped, so no check of it can tell. Only asking for the operator's word on every move would close that. `TestTheMoveNoticesAStoreThatWasStartedEmptyElsewhere` is expected to fail.
+**What is left.** A further review (S40) found three ways to run a store elsewhere that leave no such trace: from an empty disk, from a restored one, and from a copy at the same path on another host. In each the operator's folder is, byte for byte, that of a store which simply stopped, so no check of it can tell. Only asking for the operator's word on every move would close that. `TestTheMoveNoticesAStoreThatWasRestoredElsewhere` is expected to fail.
 
 Two more things can't be told from a store that simply stopped: an old disk that is put back in the same place, and the operator's whole folder once it has been copied to another host and is used there. The second is the limit that [X2](X2-up-on-a-copy.md) has for `up`. A move in the folder that was left behind changes nothing in the one that is in use.
 
