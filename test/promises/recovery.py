@@ -44,7 +44,8 @@ def command(*args, interrupted=0):
         subprocess.run(["timeout", "-s", "KILL", f"{rng.uniform(0.02, 0.3):.3f}", BINARY, *map(str, args), "--dir", cluster.dir], capture_output=True)
     done = cli(*args, "--dir", cluster.dir, check=False)
     cluster.note(*args[:2], "exits", done.returncode, (done.stdout + done.stderr).strip()[-300:].replace("\n", " "))
-    return done.returncode
+    # A go-on that was killed may have done its work first, and the next then refuses rightly.
+    return 0 if interrupted and "the cluster is not waiting for anyone" in done.stderr else done.returncode
 
 
 def recovers():
