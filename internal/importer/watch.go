@@ -55,9 +55,9 @@ func (im *importer) quantizeWatched(x *activation, q quantization, step float32)
 	codes, wide := q.codes(), q
 	wide.spare = codes.Len() / 32
 	// quantize_static folds a Relu or a Clip into the range, and what those cut off has not saturated. A Relu shows as an
-	// end at 0. A Clip shows as a width that is a round number, which samples hardly ever give.
-	quarters := float64(4 * float64(step) * float64(codes.Len()-1))
-	clipped := quarters < 1000 && math.Abs(quarters-math.Round(quarters)) < 0x1p-22*quarters
+	// end at 0. A Clip shows as a width that is a round number, which samples hardly ever give. A symmetric range leaves
+	// out the least code.
+	clipped := isRound(step, codes.Len()-1) || codes.Lo == -codes.Hi-1 && isRound(step, codes.Len()-2)
 	if !im.graph.Calibrated || im.graph.Watched != nil || !isByte(q.typ) || clipped || x.has(ending) {
 		return im.quantize(x, q)
 	}
@@ -90,6 +90,12 @@ func (im *importer) quantizeWatched(x *activation, q quantization, step float32)
 		return nil, err
 	}
 	return &activation{x.dims, q.typ, y}, nil
+}
+
+// isRound reports whether so many steps make a multiple of 1/4.
+func isRound(step float32, steps int64) bool {
+	quarters := float64(4 * float64(step) * float64(steps))
+	return quarters < 1000 && math.Abs(quarters-math.Round(quarters)) < 0x1p-22*quarters
 }
 
 // clamped returns a held leaf with its codes brought within a range.

@@ -198,6 +198,31 @@ class PrepareTest(unittest.TestCase):
         with self.assertWarnsRegex(UserWarning, "in its typical rows"):
             sliceproof.prepare(self.model(text % "s = MatMul(x, w) y = Abs(s)", w=w), {"x": x}, self.out, quiet=True)
 
+    def test_a_few_large_samples_leave_ordinary_scores_accurate_where_most_are_zero(self):
+        text, w = "(float[N, 2] x) => (float[N, 1] y) { %s }", np.float32([[0.8], [0]])
+        x = np.float32([random.lognormal(7, 0.7, 2000), random.integers(18, 90, 2000)]).T
+        sparse = x * (random.random((2000, 1)) < 0.4)
+        x[::100, 0] = sparse[::100, 0] = random.uniform(5e6, 1e7, 20)
+        for nodes, deductible, rows in [
+            ("s = Gemm(x, w, b) y = Relu(s)", 1200, x),
+            ("s = Gemm(x, w, b) y = Relu(s)", 5000, x),  # most of the payouts are then the large ones
+            ("s = Gemm(x, w, b) y = Max(s, b)", -1200, x - np.float32([1500, 0])),
+            ("y = MatMul(x, w)", 0, sparse),
+        ]:
+            with self.subTest(nodes, deductible=deductible):
+                model = self.model(text % nodes, w=w, b=np.float32([-deductible]))
+                self.accurate(model, {"x": rows})
+                self.agrees(model, {"x": rows}, rtol=0.005, atol=10)
+
+    def test_the_report_shows_what_happens_to_the_few_scores_that_are_not_zero(self):
+        # The inputs are ordinary. It is the Exp that makes a few scores far larger than the others.
+        text = "(float[N, 2] x) => (float[N, 1] y) { s = MatMul(x, w) e = Exp(s) d = Sub(e, k) r = Relu(d) y = Abs(r) }"
+        model, x = self.model(text, w=np.float32([[1], [16]]), k=np.float32(2)), normal(2000, 2)
+        x[:, 1] = np.where(random.random(2000) < 0.02, 1, random.uniform(0, 0.01, 2000))
+        x[:, 0] /= 2
+        with self.assertWarnsRegex(UserWarning, "in its typical rows"):
+            sliceproof.prepare(model, {"x": x}, self.out, quiet=True)
+
     def test_the_report_is_of_samples_that_were_not_calibrated_on(self):
         model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.ones((2, 1), np.float32))
         saturated = 0
@@ -574,6 +599,30 @@ class PrepareTest(unittest.TestCase):
                 with self.assertRaisesRegex(sliceproof.Refused, "a sample overflows"):
                     sliceproof.prepare(model, {name: np.full((8, 1), x) for name, x in zip("ab", overflows)}, self.out)
 
+    def test_int32_inputs_beyond_float32s_integers_are_added_and_subtracted(self):
+        text = "(int32[N, 1] a, int32[N, 1] b) => (float[N, 1] y) { s = %s(a, b) f = Cast<to = 1>(s) y = MatMul(f, w) }"
+        for op, a, b in [("Add", (0, 3e7), (0, 3e6)), ("Sub", (1.6e9, 1.7e9), (1.3e9, 1.6e9)), ("Add", (0, 1e9), (0, 1e9))]:
+            with self.subTest(op, a=a):
+                model = self.model(text % op, w=np.float32([[0.008]]))
+                samples = {name: random.integers(*limits, (400, 1)).astype(np.int32) for name, limits in (("a", a), ("b", b))}
+                self.accurate(model, samples)
+                self.agrees(model, samples, atol=0.008 * a[1] / 200)
+        with self.assertWarnsRegex(UserWarning, "outside the model's range"):
+            sliceproof.run(self.out, {"a": np.int32([[2**30]]), "b": np.int32([[2**30]])})
+
+    def test_an_overflow_in_a_branch_that_is_not_taken_does_no_harm(self):
+        text = "(uint8[N, 1] x) => (float[N, 1] y) { c = Greater(x, k) d = Sub(x, k) e = Mul(d, two) s = Where(c, e, zero) y = Cast<to = 1>(s) }"
+        model, x = self.model(text, k=np.uint8(18), two=np.uint8(2), zero=np.uint8(0)), np.arange(146, dtype=np.uint8)[:, None]
+        self.accurate(model, {"x": x})
+        self.agrees(model, {"x": x}, atol=0.01)
+        with self.assertWarnsRegex(UserWarning, "outside the model's range"):
+            sliceproof.run(self.out, {"x": np.uint8([[146]])})
+        text = "(float[N, 1] x) => (float[N, 1] y) { c = IsNaN(x) i = Cast<to = 6>(x) s = Where(c, none, i) y = Cast<to = 1>(s) }"
+        model, x = self.model(text, none=np.int32(-1)), np.float32(random.uniform(0, 100, (200, 1)))
+        x[::10] = np.nan
+        self.accurate(model, {"x": x})
+        self.agrees(model, {"x": x}, atol=0.01)
+
     def test_large_multiples_of_integers_are_compared_rightly_or_reported(self):
         text = "(int64[N, 1] a, int64[N, 1] b) => (float[N, 1] y) { e = Mul(a, k) f = Mul(b, l) c = Greater(e, f) y = Cast<to = 1>(c) }"
         model = self.model(text, k=100, l=43)
@@ -658,7 +707,48 @@ class PrepareTest(unittest.TestCase):
                 self.marked_unless_right(model, {"x": np.arctanh(near @ np.linalg.pinv(w)).astype(np.float32)}, atol=0.01)
                 self.assertLess(self.marked_unless_right(model, {"x": normal(1000, 4)}, atol=0.01), 0.02)
 
-    @known_bug  # known bug A50: the margin is measured on samples, in which the inputs' rounding errors mostly cancel
+    def test_a_jump_that_is_small_beside_the_samples_is_reported(self):
+        text = "(float[N, 3] x) => (float[N, 1] y) { s = ReduceSum(x, axis) c = Greater(s, k) y = Where(c, s, zero) }"
+        model = self.model(text, axis=[1], k=np.float32(500), zero=np.float32(0))
+        for most in (1e5, 1e7):
+            with self.subTest(most=most):
+                self.accurate(model, {"x": np.float32(random.uniform(0, most, (400, 3)))})
+                near = np.float32(random.dirichlet([3, 3, 3], 200) * random.uniform(450, 550, (200, 1)))
+                self.marked_unless_right(model, {"x": near}, rtol=0.5)
+                self.assertLess(self.marked_unless_right(model, {"x": np.float32(random.uniform(0, most, (400, 3)))}, atol=most / 100), 0.02)
+
+    def test_a_rounded_price_is_not_reported_but_a_rounded_index_is(self):
+        text = "(float[N, 8] x) => (float[N, 1] y) { s = Gemm(x, w, b) %s }"
+        constants = {"w": 300 * normal(8, 1), "b": np.float32([5000]), "h": np.float32(100), "table": normal(1000), "ten": np.float32(10)}
+        for nodes in ("c = Mul(s, h) r = Round(c) y = Div(r, h)", "y = Round(s)", "r = Ceil(s) y = Max(r, h)"):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, **constants)
+                self.accurate(model, {"x": normal(400, 8)})
+                self.agrees(model, {"x": normal(200, 8)}, rtol=0.005)
+        model = self.model(text % "d = Div(s, ten) i = Cast<to = 7>(d) y = Gather(table, i)", **constants)
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, {"x": normal(400, 8)}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": normal(1000, 8)}, atol=0.01)
+
+    def test_many_comparisons_get_the_precision_that_marks_few_results(self):
+        text = "(float[N, 32] x) => (float[N, 45] y) { s = MatMul(x, w) c = Greater(s, zero) y = Cast<to = 1>(c) }"
+        model = self.model(text, w=normal(32, 45), zero=np.float32(0))
+        self.accurate(model, {"x": normal(400, 32)}, 0.05)
+        self.assertLess(self.marked_unless_right(model, {"x": normal(1000, 32)}, atol=0.01), 0.12)
+
+    def test_there_is_a_warning_if_many_ordinary_results_are_marked(self):
+        with self.assertWarnsRegex(UserWarning, "ordinary results as saturated"):
+            sliceproof.prepare(ZOO / "gpt2-dynamo.onnx", np.load(ZOO / "gpt2-dynamo.npz"), self.out, quiet=True)
+
+    @known_bug  # known bug A52: the two greatest values are told apart in codes that have to hold the largest sample's
+    def test_a_classifier_with_a_few_large_samples_marks_few_results(self):
+        text = "(float[N, 2] x) => (int64[N] y) { s = Gemm(x, w, b) y = ArgMax<axis = 1, keepdims = 0>(s) }"
+        model = self.model(text, w=np.float32([[0.001, -0.001], [0.02, -0.02]]), b=np.float32([-2, 2]))
+        x = np.float32([random.lognormal(7, 0.7, 2000), random.integers(18, 90, 2000)]).T
+        x[::100, 0] = random.uniform(5e6, 1e7, 20)
+        with warnings.catch_warnings(action="ignore"):
+            self.assertFalse(sliceproof.prepare(model, {"x": x}, self.out, quiet=True).often_saturated)
+
     def test_a_request_whose_rounding_errors_add_up_is_reported_near_a_jump(self):
         text = "(float[N, 400] x) => (float[N, 1] y) { s = MatMul(x, w) c = Greater(s, k) y = Cast<to = 1>(c) }"
         model = self.model(text, w=np.ones((400, 1), np.float32), k=np.float32(5))
@@ -666,7 +756,29 @@ class PrepareTest(unittest.TestCase):
             sliceproof.prepare(model, {"x": normal(400, 400)}, self.out, quiet=True)
         self.marked_unless_right(model, {"x": np.linspace([0.011] * 400, 0.014, 60, dtype=np.float32)}, atol=0.01)
 
-    @known_bug  # known bug A51: neither the RMS nor the median shows what happens to a minority of small values
+    def test_inputs_whose_rounding_errors_add_up_are_reported_near_a_tie_of_classes(self):
+        text = "(float[N, 400] x) => (int64[N] y) { s = Gemm(x, w, b) y = ArgMax<axis = 1, keepdims = 0>(s) }"
+        model = self.model(text, w=np.float32([[1, -1]] * 400), b=np.float32([-5, 5]))
+        self.accurate(model, {"x": normal(400, 400)})
+        self.marked_unless_right(model, {"x": np.linspace([0.011] * 400, 0.014, 60, dtype=np.float32)})
+
+    @known_bug  # known bug A50: behind a hidden layer the margin is measured on samples, whose rounding errors mostly cancel
+    def test_hidden_values_whose_rounding_errors_add_up_are_reported_near_a_jump(self):
+        text = "(float[N, 400] x) => (float[N, 1] y) { h = MatMul(x, v) a = Tanh(h) s = MatMul(a, w) c = Greater(s, k) y = Cast<to = 1>(c) }"
+        model = self.model(text, v=np.eye(400, dtype=np.float32), w=np.ones((400, 1), np.float32), k=np.float32(5))
+        with warnings.catch_warnings(action="ignore"):
+            sliceproof.prepare(model, {"x": normal(400, 400)}, self.out, quiet=True)
+        self.marked_unless_right(model, {"x": np.linspace([0.011] * 400, 0.014, 60, dtype=np.float32)}, atol=0.01)
+
+    def test_a_minority_of_small_samples_keeps_its_digits(self):
+        model = self.model("(float[N, 2] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.float32([[0.8], [2]]))
+        for every, times in ((4, 10_000), (20, 10_000), (8, 1000), (4, 100_000)):
+            with self.subTest(every=every, times=times):
+                x = np.float32([random.uniform(100, 1000, 1000) * times, random.integers(18, 90, 1000)]).T
+                x[::every, 0] /= times
+                self.assertLess(self.accurate(model, {"x": x}).outputs["y"].small, 0.05)
+                self.agrees(model, {"x": x}, rtol=0.2)
+
     def test_a_minority_of_small_samples_is_scored_rightly_or_reported(self):
         model = self.model("(float[N, 1] x) => (float[N, 1] y) { y = MatMul(x, w) }", w=np.float32([[0.8]]))
         x = np.float32(random.uniform(1e6, 1e7, (400, 1)))
@@ -752,6 +864,15 @@ class PrepareTest(unittest.TestCase):
                     self.assertEqual(self.marked_unless_right(model, samples, atol=2), 0)
                     self.assertEqual(self.marked_unless_right(model, far, atol=2), marked)
 
+    def test_a_folded_clip_is_not_reported_if_the_range_is_symmetric(self):
+        logging.disable(logging.WARNING)
+        text = "(float[N, 16] x) => (float[N, 1] y) { a = MatMul(x, v) h = Clip(a, lo, hi) y = MatMul(h, w) }"
+        model, samples = self.model(text, v=normal(16, 32) / 4, w=normal(32, 1), lo=np.float32(-1), hi=np.float32(1)), {"x": normal(200, 16)}
+        for kind in (QuantType.QInt8, QuantType.QUInt8):
+            with self.subTest(kind):
+                quantize_static(model, self.out, Samples(samples), activation_type=kind, extra_options={"ActivationSymmetric": True})
+                self.agrees(model, samples, atol=0.5)
+
     @known_bug  # known bug A44: samples that are all positive give the same range as a folded Relu
     def test_a_file_from_quantize_static_reports_a_clamp_at_zero(self):
         logging.disable(logging.WARNING)
@@ -822,6 +943,11 @@ class PrepareTest(unittest.TestCase):
             text = "(float[N, 4] x) => (float[N, 4] y) { both = SequenceConstruct(x, x) %s y = SequenceAt(s, first) }"
             with self.assertRaisesRegex(sliceproof.Refused, r"node '[so]' \(\w+\): prepare doesn't know"):
                 sliceproof.prepare(self.model(text % node, first=0), {"x": normal(8, 4)}, self.out)
+
+    def test_an_input_of_a_type_that_no_request_can_hold_is_refused(self):
+        model = self.model("(uint32[N, 1] x) => (float[N, 1] y) { y = Cast<to = 1>(x) }")
+        with self.assertRaisesRegex(sliceproof.Refused, "has the type uint32, which no request can hold"):
+            sliceproof.prepare(model, {"x": random.integers(0, 100, (20, 1))}, self.out)
 
     def test_wrong_samples(self):
         model = self.model("(float[N, 5] x) => (float[N, 5] y) { y = Neg(x) }")

@@ -31,7 +31,7 @@ def prepare(
     samples maps each input's name to an array with a row for each request, or is a data frame. They should be like
     real requests, and there should be some hundreds. A quarter are held out, and the report is of the proved outputs
     for those. With a label for each sample, it has the AUC too. It is printed to standard error unless quiet, and if
-    the model is not accurate there is a warning.
+    the model is not accurate, or marks over a fifth of them as saturated, there is a warning.
 
     Activations get the fewest of 8, 12 and 16 bits that are accurate, and if none is, each product is split in two.
     With bits, from 8 to 16, they get at most so many, and nothing is split.
@@ -53,4 +53,6 @@ def prepare(
         print(report, file=sys.stderr)
     if report.misses:
         warnings.warn(f"{out} is not accurate: {'; '.join(report.misses)}", stacklevel=2)
+    elif report.often_saturated:
+        warnings.warn(f"{out} marks {report.saturated} of {report.held_out} ordinary results as saturated", stacklevel=2)
     return report

@@ -12,7 +12,7 @@ import secrets
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -30,13 +30,13 @@ from .convert import Scope, convert
 from .extremes import find_extremes
 from .graph import Array, Tensor, Unsupported, ancestors
 from .quantize import Precision, Quantizer
-from .report import Accuracy, Report, compare
+from .report import MAX_SATURATED, Accuracy, Report, compare
 from .writer import WATCH, Program, session
 
 # A precision is taken if it beats the targets by this factor. The first margins are wide, since the samples are few and
 # more bits cost little. The last are narrow, since split products double the weights that a batch pays for.
 _MARGINS = {Precision(8): 10, Precision(12): 10, Precision(16): 1.25, Precision(16, split=True): 1}
-_WITH_TAILS = Precision(16, split=True, tails=True)  # the last resort, where a few samples are far larger than the others
+_WITH_TAILS = Precision(16, split=True, tails=True)  # the last resort, where some samples are far larger than the others
 _MAX_HELD_OUT = 20_000
 _FEW_WEIGHTS = 1 << 20  # so many cost a batch little, even if they are doubled
 _SOME_REACH = 16
@@ -135,6 +135,19 @@ class Preparation:
         find_extremes(proved, samples, statistics)
         return statistics
 
+    def groups(self, statistics: dict[Tensor, Statistics], rows: Array) -> Array:
+        """Has a column for each value of an input that is far larger in some samples, with the rows in which it is small.
+
+        The last has the rows in which all of them are."""
+        wide, groups = [t for t, s in statistics.items() if s.limits], [np.zeros((len(rows), 0), bool)]
+        if not wide:
+            return groups[0]
+        values = Program(wide, [x.tensor for x in self.inputs]).run({x.tensor: x.samples[rows] for x in self.inputs})
+        for t, x in zip(wide, values):
+            groups += [~(np.abs(x) > limit)[:, np.isfinite(limit)] for limit in statistics[t].limits]
+        each = np.concatenate(groups, 1)
+        return np.column_stack([each, each.all(1)])
+
     def quantize(self, statistics: dict[Tensor, Statistics], precision: Precision, rows: Array | None = None) -> onnx.ModelProto:
         """Writes the file. Without rows to measure errors on it has the same outputs, but is only for trying a precision."""
         q, outputs = self._written(statistics, precision)
@@ -142,14 +155,28 @@ class Preparation:
             self._mark_doubts(q, rows)
         return q.writer.model([x.declared for x in self.inputs], outputs)
 
-    def is_doubtful(self, statistics: dict[Tensor, Statistics], precision: Precision, rows: Array) -> bool:
-        """Says whether a precision would have ordinary requests marked as saturated."""
-        return self._mark_doubts(self._written(statistics, precision)[0], rows)
+    def is_doubtful(self, statistics: dict[Tensor, Statistics], precision: Precision, rows: Array, may_split: bool) -> bool:
+        """Says whether a precision would have ordinary requests marked as saturated, and the next would mark fewer."""
+        marks = self._mark_doubts(self._written(statistics, precision)[0], rows)
+        if not marks or precision.bits < 16:
+            return marks
+        if not may_split or precision.tails or precision.split and not any(s.limits for s in statistics.values()):
+            return False
+        finer = replace(precision, split=True, tails=precision.split)
+        share = self._marked_share(statistics, precision, rows)
+        return share > MAX_SATURATED / 2 and self._marked_share(statistics, finer, rows) < 0.75 * share
+
+    def _marked_share(self, statistics: dict[Tensor, Statistics], precision: Precision, rows: Array) -> float:
+        rows = rows[:_MAX_MEASURED]
+        with tempfile.TemporaryDirectory() as folder, suppress(_program.Refused, Unsupported):
+            onnx.save(self.quantize(statistics, precision, rows), draft := Path(folder, "prepared.onnx"))
+            return self.proved(draft, rows)[1] / len(rows)
+        return 1
 
     def _mark_doubts(self, q: Quantizer, rows: Array) -> bool:
         if not q.doubts:
             return False
-        rows, names = rows[:_MAX_MEASURED], [q.values(codes) for codes in q.doubts.values()]
+        rows, names = rows[:_MAX_MEASURED], [doubts.measured(q, t) for t in q.doubts]
         runner = session(q.writer.model([x.declared for x in self.inputs], [onnx.ValueInfoProto(name=name) for name in names]))
         program = Program([doubts.operand(t) for t in q.doubts], [x.tensor for x in self.inputs])
         rounded = zip(*(runner.run(None, self.feeds(row)) for row in rows))
@@ -230,12 +257,13 @@ def _choose(
     ordinary: list[Accuracy] = []
     for least in precisions:
         tried = attempt(replace(least, reach=1))
-        if least.tails and all(b.is_as_good_as(a) for a, b in zip(tried, ordinary)):  # the tails are not what is wrong
+        # The tails may not be what is wrong.
+        if least.tails and all(b.is_as_good_as(a) for a, b in zip(tried, ordinary)) and not is_doubtful(replace(least, reach=1, tails=False)):
             precisions = precisions[:-1]
             least = precisions[-1]
             break
         plain, ordinary = replace(least, reach=1), tried
-        if least == precisions[-1] or is_accurate(ordinary, _MARGINS[least]) and (least.bits == 16 or not is_doubtful(plain)):
+        if least == precisions[-1] or is_accurate(ordinary, _MARGINS[least]) and not is_doubtful(plain):
             break
     finer = [each for each in precisions[precisions.index(least) :] if may_split or each.split == least.split]
     finer += [replace(each, spill=True) for each in finer if may_split and each.split]
@@ -266,8 +294,8 @@ def prepare(
     held_out, calibration = np.split(shuffled, [max(1, min(p.rows // 4, _MAX_HELD_OUT, max(16, 2**32 // values)))])
 
     def accuracies(expected: list[Array], outputs: list[Array], rows: Array) -> dict[str, Accuracy]:
-        known = None if truth is None else truth[rows]
-        return {value.name: compare(x, y.reshape(x.shape), known) for value, x, y in zip(p.outputs, expected, outputs)}
+        known, groups = None if truth is None else truth[rows], p.groups(statistics, rows)
+        return {value.name: compare(x, y.reshape(x.shape), known, groups) for value, x, y in zip(p.outputs, expected, outputs)}
 
     # The precision is chosen without the held-out samples, so that the report is no better than the truth.
     trial = calibration[: max(8, min(2000, 2**28 // values))]
@@ -279,9 +307,10 @@ def prepare(
         return list(accuracies(expected, p.run(session(p.quantize(statistics, precision)), trial), trial).values())
 
     weights = sum(x.size for t in ancestors(p.numeric) if t.op != "Embed" for x in t.args if not isinstance(x, Tensor))
-    precisions = [Precision(bits)] if bits else [*_MARGINS] + [_WITH_TAILS] * any(s.tails.any() for s in statistics.values())
-    is_doubtful = partial(p.is_doubtful, statistics, rows=trial)
-    precision, plain = _choose(precisions, attempt, is_doubtful, statistics, weights <= _FEW_WEIGHTS)
+    precisions = [Precision(bits)] if bits else [*_MARGINS] + [_WITH_TAILS] * any(s.limits for s in statistics.values())
+    may_split = weights <= _FEW_WEIGHTS
+    is_doubtful = partial(p.is_doubtful, statistics, rows=trial, may_split=may_split)
+    precision, plain = _choose(precisions, attempt, is_doubtful, statistics, may_split)
 
     def save(precision: Precision) -> tuple[list[Array], int]:
         prepared = p.quantize(statistics, precision, trial)
@@ -306,7 +335,7 @@ def prepare(
     if precision.split:
         notes.append("Each product is split in two for accuracy, which doubles the weights. bits=16 prevents that.")
     if precision.tails:
-        notes.append("A few samples are far larger than the others, so their input is read in parts, with weights for each part.")
+        notes.append("Some samples are far larger than the others, so their input is read in parts, with weights for each part.")
     if precision.spill:
         notes.append("Rare categories or bytes have products of their own, which adds half as many again.")
     if precision.reach < math.inf:
@@ -322,4 +351,4 @@ def prepare(
     elif p.was_quantized:
         original = accuracies(p.run(p.original, held_out, p.inputs[0].fixed_batch), proved, held_out)
     measured = accuracies(p.expected(held_out), proved, held_out)
-    return Report(measured, precision.bits, len(calibration), len(held_out), notes, original)
+    return Report(measured, precision.bits, len(calibration), len(held_out), notes, original, saturated)

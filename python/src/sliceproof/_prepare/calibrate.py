@@ -8,9 +8,11 @@ import numpy as np
 from onnx import TensorProto
 
 from .graph import COMPARISONS, MOVES, Array, Tensor, Value, ancestors
+from .report import MIN_GROUP
 from .writer import Program
 
 MAX_STANDARDIZED = 1 << 11  # the most columns of an input that each get a size of their own
+_BAND = 32  # the ratio of the limits between which a part of an input's tail lies
 _VALUES_AT_ONCE = 1 << 25
 _VALUES_IN_ALL = 1 << 34
 
@@ -31,12 +33,13 @@ class Statistics:
     count: int  # of the values seen
     bounds: tuple[float, float] = (-math.inf, math.inf)
     extremes: tuple[Array, Array] | None = None  # as least and greatest, on the rows of extremes.py
-    bulk: Array | None = None  # of each element of a raw tensor, a round size that ordinary values keep within
+    bands: Array | None = None  # of each element of a raw tensor, rising round sizes that part small values from large ones
 
     @property
-    def tails(self) -> Array:
-        """Says of each element whether some samples are far beyond the bulk."""
-        return np.asarray(self.bulk is not None and np.maximum(self.greatest, -self.least) > 4 * self.bulk)
+    def limits(self) -> list[Array]:
+        """Lists the bands that some samples are far beyond. An element that has no such samples has infinity in their place."""
+        size = np.maximum(self.greatest, -self.least)
+        return [np.where(size > 4 * band, band, np.inf) for band in ([] if self.bands is None else self.bands) if (size > 4 * band).any()]
 
     def reach(self, least: Array, greatest: Array) -> None:
         before = self.extremes or (self.least, self.greatest)
@@ -85,7 +88,7 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
                 values = np.where(np.isfinite(values), values, np.nan).astype(np.float64)
                 squares = float(np.nansum(values**2))
             if t.raw and not first and t.size <= MAX_STANDARDIZED:
-                s.bulk = _bulk(values)
+                s.bands = _bands(values)
             s.least, s.greatest = (
                 np.fmin(s.least, np.fmin.reduce(values, axis)),
                 np.fmax(s.greatest, np.fmax.reduce(values, axis)),
@@ -94,18 +97,28 @@ def calibrate(results: Sequence[Tensor], samples: Mapping[Tensor, Array]) -> dic
     for t in tensors:
         s = found.get(t) or found[t.source]
         never = s.least > s.greatest
-        s = found[t] = Statistics(np.where(never, 0, s.least), np.where(never, 0, s.greatest), s.rms, s.count, bulk=s.bulk)
+        s = found[t] = Statistics(np.where(never, 0, s.least), np.where(never, 0, s.greatest), s.rms, s.count, bands=s.bands)
         # A reading reports a value that is beyond this guess. Bytes have no reading.
         is_mask = t.op == "Input" and t.raw and t.integer and s.least.min() >= 0 and s.greatest.max() <= 1
         s.bounds = (0, 1) if is_mask else _bounds(t, found)
     return found
 
 
-def _bulk(values: Array) -> Array:
-    """Returns a power of two that is some times the median size of the values that are not 0 or missing."""
+def _bands(values: Array) -> Array:
+    """Returns powers of two from some times the median size on, and likewise for any minority that is far smaller.
+
+    Values that are 0 or missing don't count."""
     sizes = np.sort(np.where(np.abs(values) > 0, np.abs(values), np.inf).astype(np.float64), 0)
-    median = np.take_along_axis(sizes, np.isfinite(sizes).sum(0, keepdims=True) // 2, 0)[0]
-    return np.asarray(2 ** np.ceil(np.log2(16 * median)))
+    count = np.isfinite(sizes).sum(0, keepdims=True)
+    median = np.take_along_axis(sizes, count // 2, 0)[0]
+    minority = np.full(median.shape, np.inf)
+    for share in (4, 8, 16, 32, 64):
+        size = np.take_along_axis(sizes, count // share, 0)[0]
+        # Values that pass evenly through 0 would have this size at about 2 * median / share.
+        minority = np.where((count[0] // share >= MIN_GROUP) & (8 * share * size < median), size, minority)
+    bulk, small = (2 ** np.ceil(np.log2(16 * size)) for size in (median, minority))
+    below = [np.where(small * _BAND**k < bulk, small * _BAND**k, np.inf) for k in range(2)]
+    return np.sort([*below, *(bulk * _BAND**k for k in range(3))], 0)
 
 
 def _bounds(t: Tensor, found: Mapping[Tensor, Statistics]) -> tuple[float, float]:

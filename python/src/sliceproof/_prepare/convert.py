@@ -29,6 +29,7 @@ _BOOLEAN = {"Equal", "Less", "Greater", "LessOrEqual", "GreaterOrEqual", "IsNaN"
 _FLOAT = (
     set(ml.OPERATORS) - {"ArrayFeatureExtractor"} | set(quantized.OPERATORS) | {"EmbedLayerNormalization", "QAttention"}
 )
+_ARITHMETIC = {"Add", "Sub", "Mul", "Div", "Neg", "Abs", "Cast"}
 _FOLLOWED = {"If", "Loop", "Scan", "Shape", "Size", "ConstantOfShape", "Range"}  # evaluated while converting, so they leave no node
 _UNKNOWN = "prepare doesn't know this operator"
 _OMITTED = None, np.dtype(bool)
@@ -68,6 +69,7 @@ class Converter:
     def _nodes(self, nodes: Sequence[onnx.NodeProto], outputs: Sequence[str], scope: Scope) -> list[Any]:
         ordered = _in_order(nodes, outputs)
         needed = {*outputs, *(name for proto in ordered for name in _reads(proto))} - {""}
+        converted: list[Node] = []
         for proto in ordered:
             if any(name and name not in scope for name in proto.input):
                 self._check_operator(proto)
@@ -78,6 +80,7 @@ class Converter:
                 given = {name for name, (value, _) in zip(proto.output, results) if value is not None}
                 if needed.intersection(proto.output) - given:
                     raise Unsupported("the graph uses an optional output of it")
+                converted.append(node)
             except (Unsupported, ValueError) as reason:  # NumPy raises ValueError for a layout that is not handled
                 self._refuse(proto, str(reason))
                 results = self._stand_ins(node)
@@ -86,6 +89,15 @@ class Converter:
             scope.update(zip(proto.output, results))
         if any(name not in scope for name in outputs):
             raise Stopped
+        readers: dict[str, list[onnx.NodeProto]] = {}
+        for proto in ordered:
+            for name in _reads(proto):
+                readers.setdefault(name, []).append(proto)
+        only = {name: found[0] for name, found in readers.items() if len(found) == 1 and name not in outputs}
+        for node in converted:
+            name = node.proto.output[0]
+            if name in scope and guards.may_overflow(node, *scope[name]):
+                self.guards += guards.fits(_where_chosen(name, only, scope), scope[name][1])
         return [scope[name] for name in outputs]
 
     def _refuse(self, proto: onnx.NodeProto, reason: str) -> None:
@@ -126,7 +138,6 @@ class Converter:
         typed = []
         for i, y in enumerate(results if isinstance(results, tuple) else [results]):
             dtype = _result_type(node, i)
-            self.guards += guards.fits(node, y, dtype)
             typed.append((y.astype(dtype) if isinstance(y, np.ndarray) and dtype != object else y, dtype))
         return typed
 
@@ -174,6 +185,19 @@ class Converter:
         scope.update(zip(function.input, zip(node.inputs, node.types)))
         wanted = [inner for inner, outer in zip(function.output, node.proto.output) if outer]
         return self._nodes(function.node, wanted, scope)
+
+
+def _where_chosen(name: str, only_readers: Mapping[str, onnx.NodeProto], scope: Scope) -> g.Value:
+    """Returns a value, with 0 where a Where drops it by a test of the same operand, as in Where(a > 18, a - 18, 0)."""
+    x: Tensor = scope[name][0]
+    zero = np.zeros(())
+    while (reader := only_readers.get(name)) and reader.op_type in _ARITHMETIC:
+        name = reader.output[0]
+    if reader and reader.op_type == "Where" and reader.input[0] in scope:
+        condition = scope[reader.input[0]][0]
+        if isinstance(condition, Tensor) and condition.base is x.base and name != reader.input[0]:
+            return g.where(condition, *((x, zero) if name == reader.input[1] else (zero, x)))
+    return x
 
 
 def _is_function(schema: Any) -> bool:

@@ -13,6 +13,7 @@ from onnx import TensorProto
 
 from . import graph as g
 from .graph import Array, Tensor
+from .linear import is_linear
 from .quantize import INT16, Codes, Quantizer
 from .report import MAX_ERROR
 from .writer import Program, integers
@@ -20,7 +21,8 @@ from .writer import Program, integers
 _MARGIN = 3  # times the error that 95% of the samples keep within
 _ROUNDING = math.sqrt(1 / 12)  # the RMS error of rounding, in codes
 _ORDINARY = 8  # a row is not blamed for the errors before it until it deviates so many times less than most do
-_SLIGHT = 16  # a jump by fewer of the operand's steps than this, in proportion, is no worse than any other rounding
+_NOISE = 2.0**-20  # of a function's range: float32 can make a jump of this size where there is none
+_SLIGHT = 0.01  # of a rounded quantity, and of its range: one unit more or less is then no worse than any other error
 
 
 def mark(q: Quantizer, t: Tensor, rounded: Array, true: Array) -> bool:
@@ -30,7 +32,9 @@ def mark(q: Quantizer, t: Tensor, rounded: Array, true: Array) -> bool:
     errors = np.where(np.isfinite(true), rounded - true, 0)
     if t.op == "Normalize":
         return _mark_flat_rows(q, t, codes, rounded, errors)
-    margin = _MARGIN * float(np.quantile(np.abs(errors), 0.95, axis=0).max())
+    margin = _MARGIN * float(np.quantile(np.abs(errors), 0.95, axis=0).max()) + 0.5 * (t in q.narrowed)
+    # The samples' rounding errors mostly cancel. Those of a request's equal values add up, in both values of a tie.
+    margin = max(margin, q.rounding(operand(t), codes) * math.sqrt(2 if t.op == "ArgMax" else 1))
     if operand(t).integer and codes.scale == 1 and not margin:
         return False
     return (_mark_near_ties if t.op == "ArgMax" else _mark_near_jumps)(q, t, codes, max(margin, 1))
@@ -38,6 +42,11 @@ def mark(q: Quantizer, t: Tensor, rounded: Array, true: Array) -> bool:
 
 def operand(t: Tensor) -> Tensor:
     return t.source if t.op in ("Normalize", "ArgMax") else t.base
+
+
+def measured(q: Quantizer, t: Tensor) -> str:
+    """Names the value of the file that has the error of t's operand."""
+    return q.floats(t.base) if t in q.narrowed else q.values(q.doubts[t])
 
 
 def _mark_flat_rows(q: Quantizer, t: Tensor, codes: Codes, rows: Array, errors: Array) -> bool:
@@ -82,23 +91,38 @@ def _mark_near_jumps(q: Quantizer, t: Tensor, codes: Codes, margin: float) -> bo
 def _near_jumps(q: Quantizer, t: Tensor, codes: Codes) -> Array:
     """Says of each code of t's base whether t may jump between it and its neighbours."""
     grid, s = np.arange(codes.lo, codes.hi + 1) * codes.scale, q.statistics[t]
-    slight = 0 if t.integer else _SLIGHT * float(s.greatest.max() - s.least.min()) / codes.levels
-    near = np.zeros(codes.levels, bool)
+    extent, near = float(s.greatest.max() - s.least.min()), np.zeros(codes.levels, bool)
     for jump in g.jumps(t):
         results, *tensors = Program([jump, *jump.tensors], [t.base], threads=1).run({t.base: grid})
         args = [(tensors.pop(0) if isinstance(x, Tensor) else x).astype(np.float64) for x in jump.args]
-        with np.errstate(invalid="ignore"):
+        with np.errstate(invalid="ignore", divide="ignore"):
             x = args[0] - args[1] if len(args) > 1 else args[0]
             edge, outcomes = _nearest_edge(jump, x)
             moves = np.abs(np.diff(x, prepend=x[0], append=x[-1]))
             close = np.abs(x - edge) < np.fmax(moves[:-1], moves[1:])
-            # The jump may not show in t, as in Where(x > 0, x, 0). So t is computed with each of its outcomes.
+            # The jump may not show in t, as in Where(x > 0, x, 0). So t is computed at the edge, with each outcome.
+            at_edge = grid + codes.scale * np.nan_to_num((edge - x) / np.gradient(x)).clip(-1, 1)
             if jump.op not in g.COMPARISONS:
                 outcomes = [np.clip(y, np.fmin.reduce(results), np.fmax.reduce(results)) for y in outcomes]
             given = Program([t], [t.base, jump], threads=1)
-            ys = [given.run({t.base: grid, jump: np.broadcast_to(y, grid.shape)})[0] for y in outcomes]
+            ys = [given.run({t.base: at_edge, jump: np.broadcast_to(y, grid.shape)})[0] for y in outcomes]
+            slight = 0 if t.integer else _NOISE * extent
+            if jump.op in ("Floor", "Ceil", "Round") and _is_quantity(q, t):
+                slight = np.fmax(slight, _SLIGHT * np.fmin(np.fmin.reduce(np.abs(ys)), extent))
             near |= close & (np.fmax.reduce(ys) - np.fmin.reduce(ys) > slight)
     return near
+
+
+def _is_quantity(q: Quantizer, t: Tensor) -> bool:
+    """Whether t is only scaled, moved and added up for as long as it is an integer. Anything else may need it exactly."""
+    integers = {t} if t.integer else set()
+    for x in q.tensors:
+        if not integers.isdisjoint(x.tensors):
+            if not is_linear(x) and x.op not in g.MOVES | {"Concat", "ReduceSum", "Add", "Max", "Min"}:
+                return False
+            if x.integer:
+                integers.add(x)
+    return t in q.tensors  # and so is no guard
 
 
 def _nearest_edge(jump: Tensor, x: Array) -> tuple[Array | float, list[Array | float]]:

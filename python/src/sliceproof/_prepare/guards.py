@@ -40,15 +40,18 @@ def whole(x: Tensor) -> Tensor:
     return _unless_zero(g.sub(1, apply("Less", g.mul(fraction, -1), 0)))
 
 
-def fits(n: Node, x: g.Value, dtype: np.dtype[Any]) -> list[Tensor]:
-    """Guards a node's result against the limits of its integer type. There ONNX wraps around, and the plain graph doesn't."""
+def may_overflow(n: Node, x: Any, dtype: np.dtype[Any]) -> bool:
+    """Whether a node's result can pass the limits of its integer type. There ONNX wraps around, and the plain graph doesn't."""
     if not isinstance(x, Tensor) or dtype.kind not in "iu" or dtype == np.int64 or n.op not in _OVERFLOWS:
-        return []
-    if n.op.startswith("Cast") and np.can_cast(n.types[0], dtype):
-        return []
+        return False
+    return not (n.op.startswith("Cast") and np.can_cast(n.types[0], dtype))
+
+
+def fits(x: g.Value, dtype: np.dtype[Any]) -> list[Tensor]:
+    """Guards a value against the limits of its integer type."""
     sides = apply("Less", np.iinfo(dtype).min - 0.5, x), apply("Less", x, np.iinfo(dtype).max + 0.5)
     # The proof compares a wide integer exactly only with constants that are near each other, so each side is a guard.
-    return [_unless_zero(g.mul(*sides))] if x.raw else [side for side in sides if isinstance(side, Tensor)]
+    return [_unless_zero(g.mul(*sides))] if isinstance(x, Tensor) and x.raw else [side for side in sides if isinstance(side, Tensor)]
 
 
 def is_exact_remainder(n: Node) -> bool:

@@ -50,6 +50,9 @@ def read_input(value: onnx.ValueInfoProto, samples: Mapping[str, ArrayLike]) -> 
         raise g.Unsupported(
             f"its input {value.name!r} has floats of 16 bits, which no request can hold: export it in float32"
         )
+    if kind in (TensorProto.INT16, TensorProto.UINT16, TensorProto.UINT32, TensorProto.UINT64):
+        dtype = helper.tensor_dtype_to_np_dtype(kind)
+        raise g.Unsupported(f"its input {value.name!r} has the type {dtype}, which no request can hold: export it in int64")
     rows = (rows.astype(str) if kind == TensorProto.STRING else rows).astype(helper.tensor_dtype_to_np_dtype(kind))
     shape, axis, fixed_batch = _request_shape(value, rows.shape)
     t = Tensor("Input", [], shape, name=value.name, type=kind, batch_axis=axis)

@@ -33,8 +33,8 @@ FINE = 1 << 14  # levels for a value that no product limits
 HIDING = 20  # a masked score is this far below every other, which leaves it under 2^-28 of the probability
 UNROUNDED = 1 << 10  # the most values of an output that get four codes each
 DIGIT = 1 << 12  # the base in which a wide integer is read
-BAND = 32  # the ratio of the limits between which a part of an input's tail lies
 FLOAT_DIGITS = 5  # of a float that is compared with another
+WINDOW = 64  # a compared sum has codes for this part of its range on each side of the constants
 REMAINDER = 64  # the second part of a split product has room for so many times its expected size
 
 
@@ -76,8 +76,12 @@ class Quantizer:
         self.writer, self.statistics = Writer(), {t: s.widened(precision.reach) for t, s in statistics.items()}
         self.most, self.split = 1 << precision.bits, precision.split
         self.spill, self.tails = precision.spill, precision.tails
-        self.readers = Counter([*results, *(x for t in g.ancestors(results) for x in t.tensors)])
+        self.tensors = g.ancestors(results)
+        self.readers = Counter([*results, *(x for t in self.tensors for x in t.tensors)])
         self.doubts: dict[Tensor, Codes] = {}  # the functions that can magnify an error, and their operands: see doubts.py
+        self.narrowed: set[Tensor] = set()  # those of them whose operands have codes only near the jumps
+        self._moved: dict[Tensor, float] = {}  # the most by which the rounding of inputs can move a sum of them
+        self._guards: set[Tensor] = set()
         self._floats: dict[Tensor, str] = {}
         self._raw: dict[Tensor, str] = {}
         self._codes: dict[Tensor, list[Codes]] = {}
@@ -162,6 +166,7 @@ class Quantizer:
         if t.raw:
             self.writer.guards.append(self.clipped(self.raw(t), Codes("", 1, 0, 1)).name)
         elif self.statistics[t].bounds[0] < 1:
+            self._guards.add(t)
             self.mark(self.floats(t), 0)
 
     def mark(self, name: str, where: int = 1) -> None:
@@ -235,7 +240,9 @@ class Quantizer:
                 return self.values(self._fine(t))
             case "ReduceSum" | "AveragePool":
                 count = math.prod(t.attributes.get("kernel_shape", [t.source.size // t.size]))
-                return self.writer.write(t, self.values(self.codes(t.source, min(self._most(FINE), BUDGET / count))))
+                codes = self.codes(t.source, min(self._most(FINE), BUDGET / count))
+                self._moved[t] = self.rounding(t.source, codes) * codes.scale * (count if t.op == "ReduceSum" else 1)
+                return self.writer.write(t, self.values(codes))
             case "Normalize":
                 lo, hi = self.range(t.source, FINE)
                 outliers = hi - lo > 40 * self.statistics[t.source].rms
@@ -252,10 +259,25 @@ class Quantizer:
     def _operand(self, t: Tensor) -> str:
         if self._takes_whole_sum(t):
             return self.floats(t.base)
-        codes = self._fine(t.base)
+        codes = self._around_edges(t) or self._fine(t.base)
         if g.jumps(t) and (not t.base.integer or codes.name in self.writer.inexact):
             self.doubts[t] = codes
         return self.values(codes)
+
+    def _around_edges(self, t: Tensor) -> Codes | None:
+        """Spends all the codes of a sum near the constants with which t compares it, if products are split for accuracy.
+
+        Further from them t doesn't change, so nothing saturates."""
+        if not self.split or t.base.raw or t.base.integer or not is_linear(t.base) or not (edges := _edges(t)):
+            return None
+        lo, hi = self.range(t.base, FINE)
+        reach = (hi - lo) / WINDOW
+        lo, hi = min(min(edges) - reach, 0), max(max(edges) + reach, 0)
+        if hi - lo > WINDOW / 2 * reach:
+            return None
+        scale = _single((hi - lo) / FINE)
+        self.narrowed.add(t)
+        return self.clipped(self.floats(t.base), Codes("", scale, round(lo / scale), round(hi / scale)))
 
     def function(self, t: Tensor, base: str) -> str:
         (y,) = self.writer.write_all([t], {t.base: base})
@@ -279,6 +301,8 @@ class Quantizer:
         if not total.integer:
             name = None if any(edges) else self._sign_of_floats(total)
         elif any(term.operand.raw and self._is_inexact(term.operand) for term in collect(total, self.readers).terms):
+            if t in self._guards:  # The model makes no such comparison, so it is enough to mark a value near the limit.
+                return None
             raise g.Unsupported(guards.INEXACT)
         elif last - first > INT16 or max(last, -first) >= guards.EXACT:
             return None
@@ -455,6 +479,7 @@ class Quantizer:
                 codes = self._fine(term.operand, FINE / 2 if term.weights.ndim else FINE)
             terms.append((replace(term, weights=term.weights * codes.scale), codes))
 
+        self._moved[t] = sum(self.rounding(term.operand, codes) * _spread(term, term.weights, Codes("", 1, 0, 1)) for term, codes in terms)
         split = [(term, codes) for term, codes in terms if self.split and term.product and not integer]
         steps = [self._remainder_step(term, codes, len(split)) for term, codes in split]
         # The excesses' products share a quarter of the budget.
@@ -471,6 +496,14 @@ class Quantizer:
         if integer and unit != 1:
             self.writer.inexact.add(total)
         return total
+
+    def rounding(self, t: Tensor, codes: Codes) -> float:
+        """Says by how many codes the rounding of inputs can move t, if t is a function of one, or a sum of them."""
+        while t.op in g.MOVES and not t.raw:
+            t = t.source
+        if t.integer and codes.scale == 1:
+            return 0
+        return 0.5 + self._moved.get(t, 0) / codes.scale if t.base.raw or self._moved.get(t) else 0
 
     def _term(self, term: Term, codes: Codes, unit: float) -> str:
         integers = np.rint(term.weights / unit)
@@ -557,18 +590,17 @@ class Quantizer:
         if split:
             # The second part refines the weights by the ratio of the first part's mean weight to its mean rounding error.
             levels = (levels**2 * 4 * budget / len(columns)) ** (1 / 3)
-        return min(self._enough(term.operand, FINE), levels)
+        return min(self.most if split and term.operand.raw else self._enough(term.operand, FINE), levels)
 
     def _with_tail(self, term: Term) -> list[Term]:
         """Has the card read an input's bulk and its tail apart, so that a few large values don't set the step of all."""
         x, s = term.operand, self.statistics[term.operand]
-        if not self.tails or not s.tails.any():
+        if not self.tails or not s.limits:
             return [term]
         if x not in self._tails:
             # Each part is what x gains between two limits. They are near enough for a step to be small beside the lower.
-            size, largest = np.maximum(s.greatest, -s.least), np.array(np.finfo(np.float32).max, np.float64)
-            limits = [np.where(size > 4 * limit, limit, largest) for limit in (np.asarray(s.bulk) * BAND**k for k in range(3))]
-            limits = [limit for limit in limits if (limit < largest).any()]
+            largest = np.array(np.finfo(np.float32).max, np.float64)
+            limits = [np.minimum(limit, largest) for limit in s.limits]
             within = [g.elementwise("Min", g.elementwise("Max", x, -limit), limit) for limit in limits]
             ends = [np.stack([s.least, s.greatest]).clip(-limit, limit) for limit in [*limits, largest]]
             self._tails[x] = []

@@ -10,8 +10,10 @@ from .graph import Array
 MAX_ERROR = 0.05
 MAX_WORST_ERROR = 0.2
 MAX_COLUMNS = 256  # of an output whose columns are each measured alone; a wider one, such as an embedding, is used as a whole
+MIN_GROUP = 5  # the fewest rows that are measured apart from the others
 MAX_AUC_LOSS = 0.002
 MIN_AGREEMENT = 0.95
+MAX_SATURATED = 0.2  # the share of ordinary requests that may be marked, if the mark is still to tell anything
 # A file that was quantized already rounds its activations, and prepare leaves that out. It can be a sixth of the spread.
 MAX_OF_ORIGINAL_SPREAD = 0.25
 
@@ -31,6 +33,8 @@ class Accuracy:
     worst: float | None = None
     """The error over the spread in the worst column, of all its rows or of a typical one. Large values can't hide in this
     what happens to small ones."""
+    small: float | None = None
+    """The error over the size in the worst column, of the rows in which an input is far smaller than in others."""
 
     def misses(self, strictness: float = 1, of_spread: float = MAX_ERROR) -> list[str]:
         misses = []
@@ -39,6 +43,8 @@ class Accuracy:
                 misses.append(f"its error is {error:.1%} of its {what}, which is over {most:.0%}")
         if self.worst is not None and not self.worst <= MAX_WORST_ERROR * of_spread / MAX_ERROR / strictness:
             misses.append(f"in some column, or in its typical rows, the error is {self.worst:.1%} of the spread")
+        if self.small is not None and not self.small <= of_spread / strictness:
+            misses.append(f"where an input is small, the error is {self.small:.1%} of the size, which is over {of_spread:.0%}")
         if self.agreement is not None and 1 - self.agreement > (1 - MIN_AGREEMENT) / strictness:
             misses.append(f"only {self.agreement:.1%} of its values are the float model's")
         if (
@@ -54,6 +60,8 @@ class Accuracy:
         if self.error_over_spread is None or other.error_over_spread is None:
             return (self.agreement or 0) >= (other.agreement or 0) - 0.002
         if (self.worst or 0) > max(2 * (other.worst or 0), MAX_WORST_ERROR / 10):
+            return False
+        if (self.small or 0) > max(2 * (other.small or 0), MAX_ERROR / 10):
             return False
         return self.error_over_spread <= max(1.25 * other.error_over_spread, 1e-4) and not self.misses()[len(other.misses()) :]
 
@@ -77,6 +85,8 @@ class Report:
     notes: list[str] = field(default_factory=list)
     original: Mapping[str, Accuracy] = field(default_factory=dict)
     """For a file that was quantized already, the accuracy against that file's own outputs in ONNX Runtime."""
+    saturated: int = 0
+    """The held-out samples whose results are marked as saturated."""
 
     @property
     def misses(self) -> list[str]:
@@ -87,6 +97,11 @@ class Report:
             for miss in accuracy.misses(of_spread=MAX_OF_ORIGINAL_SPREAD)
         ]
 
+    @property
+    def often_saturated(self) -> bool:
+        """Whether so many ordinary results are marked that the mark tells little. They may be accurate all the same."""
+        return self.saturated > MAX_SATURATED * self.held_out
+
     def __str__(self) -> str:
         lines = [
             f"Activations have up to {self.bits} bits, calibrated on {self.calibrated} samples. On {self.held_out} others:"
@@ -96,8 +111,8 @@ class Report:
         return "\n".join(lines + self.notes + [f"NOT ACCURATE: {miss}" for miss in self.misses])
 
 
-def compare(expected: Array, proved: Array, labels: Array | None = None) -> Accuracy:
-    """Compares two arrays that have a row for each request."""
+def compare(expected: Array, proved: Array, labels: Array | None, groups: Array) -> Accuracy:
+    """Compares two arrays that have a row for each request. Each column of groups picks rows to be measured apart too."""
     if expected.dtype.kind != "f":
         return Accuracy(agreement=float(np.mean(expected.astype(str) == proved.astype(expected.dtype).astype(str))))
     expected, proved = (x.reshape(len(x), -1).astype(np.float64) for x in (expected, proved))
@@ -105,10 +120,12 @@ def compare(expected: Array, proved: Array, labels: Array | None = None) -> Accu
         float(np.sqrt(np.mean(x**2))) for x in (proved - expected, expected, expected - expected.mean(0))
     )
     aucs = [None, None] if labels is None else [_auc(scores, labels) for scores in (expected, proved)]
-    return Accuracy(error / (size or 1), error / (spread or size or 1), None, aucs[0], aucs[1], _worst(expected, proved))
+    return Accuracy(error / (size or 1), error / (spread or size or 1), None, aucs[0], aucs[1], *_worst(expected, proved, groups))
 
 
-def _worst(expected: Array, proved: Array) -> float:
+def _worst(expected: Array, proved: Array, groups: Array) -> tuple[float, float]:
+    """Returns an Accuracy's worst and small."""
+
     def ratio(errors: Array, spreads: Array, sizes: Array) -> float:
         scales = np.maximum(spreads, sizes / 1000)  # a column that is nearly constant is held to its size
         return float((errors[scales > 0] / scales[scales > 0]).max(initial=0))
@@ -116,7 +133,14 @@ def _worst(expected: Array, proved: Array) -> float:
     parts = [(proved - expected) ** 2, (expected - np.median(expected, 0)) ** 2, expected**2]
     if expected.shape[1] > MAX_COLUMNS:
         parts = [x.mean(1, keepdims=True) for x in parts]
-    return max(ratio(*(np.sqrt(average(x, 0)) for x in parts)) for average in (np.mean, np.median))
+    found = [ratio(*(np.sqrt(average(x, 0)) for x in parts)) for average in (np.mean, np.median)]
+    # Where most scores are the same, as behind a Relu, the median says nothing of the others.
+    others = parts[1] > 0
+    for column in np.flatnonzero((others.sum(0) >= MIN_GROUP) & (others.mean(0) <= 0.5)):
+        found.append(ratio(*(np.sqrt(np.median(x[others[:, column], column], keepdims=True)) for x in parts)))
+    # A group's scores may hardly differ, so they are held to their size.
+    errors, _, sizes = (np.sqrt(groups[:, groups.sum(0) >= MIN_GROUP].T @ x) for x in parts)
+    return max(found), ratio(errors, sizes, sizes)
 
 
 def _auc(scores: Array, labels: Array) -> float | None:
