@@ -6,7 +6,7 @@
 
 **Fix.** The report's `worst` (A61) also holds each column's median error to its median deviation. If 16 bits and split products still miss, an input with such a tail is read in parts: the bulk, and up to three bands beyond it, each with its own step and weights.
 
-**What is left.** A hidden layer has one step for ordinary and large requests alike. Where that is too coarse, the report gives a miss and `prepare` warns. The median speaks only for the greater half of the samples, which is A51.
+**What is left.** A hidden layer has one step for ordinary and large requests alike. Where that is too coarse, the report gives a miss and `prepare` warns. The median speaks only for the greater half of the samples, which was A51 and A70.
 
 **Test.** `test_a_few_large_samples_leave_ordinary_scores_accurate`.
 
