@@ -113,9 +113,9 @@ check-floods: build .venv/installed iproute2
 	GOMAXPROCS=4 go test -timeout 1h ./test -run Flood -flood 1m -v
 	go test -timeout 1h ./test/floods -flood 45s -v
 
-# The planner in simulated clusters, of which make test takes the first 32.
+# The planner in simulated clusters. No margin was tuned on these seeds, and none may be: see journal/bugs/K9-*.md.
 check-worlds:
-	go test -timeout 2h ./internal/scheduler/plan -run TestWorlds -worlds 1000
+	go test -timeout 2h ./internal/scheduler/plan -run 'TestWorlds$$' -first-world 31000 -worlds 1000
 
 # Flipped bits, and files cut or deleted, anywhere in a store's folder.
 check-damage:

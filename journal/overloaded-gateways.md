@@ -102,3 +102,14 @@ The profile is flat, and we found no simple saving. With the thin model a result
 With the tiny model, the parts that 23ac7a9 lacked show: 12% for signing the acceptance, and 4% for the transparency log's hashes. The scheduler's gateway also makes the seals. We did not profile 23ac7a9 beside it.
 
 The Go client writes an `FP32` value with up to 17 digits where 9 would do. Shortening them might save a gateway a tenth with the thin model, which is under 1% of a result of the 60M model. We left it.
+
+## The provers' overload, until it levelled off
+
+This is the provers' half of K6. Two hundred real provers have still not been run again.
+
+| | Offered | Results | Late or failed | p99, period by period |
+|---|---|---|---|---|
+| 200 simulated provers of one core, with stalls and a seal of 1 s (`TestOverloadOfTwoHundredProversLevelsOff`) | 10,000 a second for 270 s | about 1,000 a second | none | 48, 63 and 44 s |
+| 16 real provers that share four cores with all the other nodes, the demo model, with stalls, from cold | 1,500 a second for 200 s | 1,280 a second | none | 23, 17, 12, 12 and 9 s |
+
+The real cluster refused work only in its first 80 s, and then kept up. So it shows the start of an overload, and not a lasting one.

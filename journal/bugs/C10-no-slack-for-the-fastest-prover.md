@@ -14,11 +14,13 @@
 | 4 and 2 | 76 s |
 | 8 and 2 | 83 s |
 | 8 and 1 | 96 s, which is late |
-| 12 and a half | 170 s, and many failed |
+| 12 and a half | Over 180 s |
 
-**Tests.** `TestTheLossOfAnyOneProverMakesNothingLate` and `TestAnUnevenFleetTakesALightLoad`, in `internal/scheduler/plan`.
+No request fails even then, because none does while the provers are working through late batches (`expire`, in package `plan`).
 
-**What is still open.** The last two rows. Admission could cure them only by refusing a light load. A light load keeps about a target latency of work waiting, and a twenty-fifth of the capacity needs too long for that. `TestTheLossOfNearlyAllTheCapacityMakesNothingLate` is marked as expected to fail.
+**Tests.** `TestTheLossOfAnyOneProverMakesNothingLate`, `TestABacklogThatIsBeingWorkedOffFailsNoRequest` and `TestAnUnevenFleetTakesALightLoad`, in `internal/scheduler/plan`.
+
+**What is still open.** The last two rows are late. Admission could cure them only by refusing a light load. A light load keeps about a target latency of work waiting, and a twenty-fifth of the capacity needs too long for that. `TestTheLossOfNearlyAllTheCapacityMakesNothingLate` is marked as expected to fail. A longer target deepens the floor: in world 31240 with slow seals, whose target is 20 s, the loss of four fifths of the capacity left results 400 s old.
 
 **Fixes that failed.** A bound with no floor refused light loads. One that gave way to any load under two thirds of the measured capacity let a burst through, and refused a light load in 3 of 200 worlds. One on the heaviest tenant alone let forty heavy tenants fill the reserve. One on every tenant left too little reserve beside a single flood, in world 20. So the reserve is bounded only while a second tenant holds over half as much as the heaviest.
 

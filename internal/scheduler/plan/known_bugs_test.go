@@ -16,12 +16,14 @@ func TestALeagueMakesNothingLateWhenTheBoundariesAreHuge(t *testing.T) {
 	playLeague(t, true)
 }
 
-// In these a light tenant is refused beside a flood, or a light load in the calm.
+// In the last two a light tenant is refused beside a flood. In the others that happened, or a light load was refused in the
+// calm. They pass now, but any change to the planner gives a seed other events.
 func TestWorldsAcceptALightLoad(t *testing.T) {
 	knownbug.Expect(t, "K9")
-	for _, seed := range []uint64{370, 497, 1953, 2220, 2522, 2697, 3227, 3499, 10230, 10545, 11243} {
+	for _, seed := range []uint64{370, 497, 1953, 2220, 2522, 2697, 3227, 3499, 10230, 10545, 11243, 32341} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWorld(t, seed) })
 	}
+	t.Run("31218, with slow seals", func(t *testing.T) { playWithSlowSeals(t, 31218) })
 }
 
 // In these a request waits past the target beside an idle prover. That breaks no promise but the planner's own.

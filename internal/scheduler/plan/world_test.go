@@ -25,6 +25,13 @@ func TestWorlds(t *testing.T) {
 	}
 }
 
+// TestWorldsWithSlowSeals does the same in a quarter as many worlds, whose schedulers have one core.
+func TestWorldsWithSlowSeals(t *testing.T) {
+	for seed := *firstWorld; seed < *firstWorld+uint64(*worlds/4); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playWithSlowSeals(t, seed) })
+	}
+}
+
 // In this world the oldest batches' slices wait for the one fast host, while slow provers' tasks keep needing copies there.
 func TestCopiesDoNotStarveAnOlderBatch(t *testing.T) { playWorld(t, 854) }
 
@@ -36,12 +43,22 @@ func TestAWorldWithNoFaultIsOnTime(t *testing.T) { playWorld(t, 2998) }
 
 func playWorld(t *testing.T, seed uint64) {
 	t.Parallel()
+	drawWorld(t, seed).play()
+}
+
+func playWithSlowSeals(t *testing.T, seed uint64) {
+	t.Parallel()
 	w := drawWorld(t, seed)
+	w.commitTime += time.Second
+	w.play()
+}
+
+func (w *world) play() {
 	w.publish()
 	w.turmoil()
 	w.calm()
 	w.flood()
-	t.Log(w.describe(), w.sim)
+	w.Log(w.describe(), w.sim)
 }
 
 // publish publishes all but a few of the models, which turmoil may.

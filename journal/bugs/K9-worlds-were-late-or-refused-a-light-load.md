@@ -1,0 +1,33 @@
+# K9: some simulated worlds were late with no fault, or refused a light load
+
+**Who found it.** The project's own simulations, and an independent review of 09d26a3 that ran 2,000 more seeds.
+
+**How it showed.** World 2998 had 4% of its requests late, with nothing lost or slowed. Eleven others refused a light tenant, or a light load.
+
+| Worlds | Cause | Fix |
+|---|---|---|
+| 2998 | A trial of half a deadline's work began on a full cluster. Older requests are batched only as the provers come to need them, so its long tasks took the slots between their batches | A trial gets no task while an older request is past the target and in no batch |
+| 10545, 11243 | A dozen versions' fixed costs filled the heaviest tenant's limit | That of [W1](W1-many-versions-counted-as-a-flood.md) |
+| 3227, 10230 | The light tenant's version was idle for 15 s, and fell to the end of the list of loads. Only slow provers then held it, and its requests were priced by their speed | Idle versions are listed by when they were last asked for |
+| 2697 | The light tenant's version had a long tail, and twice that did not fit behind the flood | The extra of [P8](P8-a-short-deadline-left-no-reserve.md) |
+| 497 | One batch of one version was forecast at a third of the deadline, and a gateway counted its opening again just after it had closed. We did not find why the forecast was so high | None for the double count. The extra covers the tenants who were refused |
+| 370, 1953, 2522, 3499 | The provers deliver about half of what the world takes for their capacity, and the planner's forecast is right. Their tasks are hardly longer than their messages, and run one at a time. So the "light" load is nearly a full one | None. We left the test as strict as it was |
+
+All these seeds pass now. But any change to the planner gives a seed other events, so that shows little, and the last two rows pass by chance. World 2220 had stopped failing before we could trace it.
+
+**Tests.** `TestATrialDoesNotOvertakeAFullQueue`, `TestSmallProversKeepTheVersionsThatWereLastAskedFor` and `TestAWorldWithNoFaultIsOnTime`, in `internal/scheduler/plan`.
+
+**Seeds that had never been run.** Nothing was changed because of these runs.
+
+| Worlds 31,000 to 32,999 | Late with no fault | Refuse a light load or tenant |
+|---|---|---|
+| Before, at dfa11fa | 2: 32307 and 32732 | 1: 31409, with 28% refused in the calm |
+| With these fixes, and those of K8, W1, C10, K10 and P8 | none | 1: 32341, with 5 of a tenant's 666 refused in the flood |
+
+That is too few failures to tell the two apart. `make check-worlds` now runs 31,000 to 31,999. If a change makes one of them fail, look for the cause, and never tune a margin on it.
+
+Of the worlds 31,000 to 31,249 with a second added to each seal, two fail. World 31218 refuses 0.4% of a light tenant's requests in a very uneven fleet, and 31240 is late after the loss of four fifths of its capacity ([C10](C10-no-slack-for-the-fastest-prover.md)).
+
+**What is still open.** Those refusals, and worlds 1018, 1955 and 2165, in which a request waits past the target beside an idle prover. Their tests are marked as expected to fail.
+
+**Cost.** On a full cluster, a trial starts up to a deadline later, and so does the publishing that waits for it.
