@@ -787,7 +787,30 @@ class PrepareTest(unittest.TestCase):
             if not sliceproof.prepare(model, {"x": x}, self.out, quiet=True).misses:
                 self.marked_unless_right(model, {"x": x}, rtol=0.2)
 
+    def test_doubles_are_compared_with_constants_exactly(self):
+        text = "(double[N, 2] x) => (float[N, 2] y) { %s y = Cast<to = 1>(c) }"
+        for nodes, k in [
+            ("c = Greater(x, k)", 0.1),
+            ("c = LessOrEqual(k, x)", 1_700_000_001.5),
+            ("c = Equal(x, k)", [0.3, 20240101]),
+            ("t = Gather<axis = 1>(x, swap) c = GreaterOrEqual(t, k)", 1 / 3),
+            ("f = Cast<to = 1>(x) d = Cast<to = 11>(f) c = Greater(d, k)", 0.5),
+            ("l = Less(x, k) m = Neg(x) c = Where(l, m, x)", 0.7),
+        ]:
+            with self.subTest(nodes):
+                model = self.model(text % nodes, k=np.float64(k), swap=[1, 0])
+                self.accurate(model, {"x": k * random.uniform(0, 2, (200, 2))})
+                x = {"x": k * (1 + random.integers(-2, 3, (100, 2)) * 1e-12)}
+                with warnings.catch_warnings(action="error"):
+                    np.testing.assert_allclose(sliceproof.run(self.out, x, doubles=True)["y"], self.run_all(model, x), atol=0.02)
+
     @known_bug  # known bug A49: the card rounds a double to float32 before it computes on it
+    def test_a_double_just_below_a_whole_number_is_floored_rightly_or_reported(self):
+        model = self.model("(double[N, 1] x) => (float[N, 1] y) { c = Floor(x) y = Cast<to = 1>(c) }")
+        self.accurate(model, {"x": random.uniform(0, 10, (200, 1))})
+        with contextlib.suppress(UserWarning), warnings.catch_warnings(action="error"):
+            self.assertEqual(sliceproof.run(self.out, {"x": np.array([[3 - 1e-12]])}, doubles=True)["y"], 2)
+
     def test_doubles_that_float32_cannot_tell_apart_are_compared_rightly_or_reported(self):
         model = self.model("(double[N, 1] x) => (float[N, 1] y) { c = Greater(x, k) y = Cast<to = 1>(c) }", k=0.5)
         self.accurate(model, {"x": random.uniform(0, 1, (200, 1))})

@@ -33,6 +33,7 @@ CARD_FUNCTIONS = COMPARISONS | {
     "Exp",
     "Log",
     "Pow",
+    "Offset",  # a double of the request less a constant, and only then rounded to float32
 }
 
 

@@ -19,7 +19,7 @@ INEXACT = "it hashes, compares or looks up integers beyond 2^24: do that before 
 
 # These operators tell an integer from its neighbour.
 _DIVISIONS = {"Div", "Mod"}
-_COMPARISONS = {"Equal", "Less", "Greater", "LessOrEqual", "GreaterOrEqual"}
+COMPARISONS = {"Equal", "Less", "Greater", "LessOrEqual", "GreaterOrEqual"}
 _LOOKUPS = {"Gather", "GatherND", "GatherElements", "OneHot", "OneHotEncoder", "LabelEncoder", "CategoryMapper"}
 # These can give an integer that its type doesn't hold.
 _OVERFLOWS = {
@@ -73,13 +73,13 @@ def quotient(n: Node) -> list[Tensor]:
 def exact(n: Node) -> list[Tensor]:
     """Guards the integers that a node needs exactly, and those that they are computed from."""
     varying = {x for x in n.inputs if isinstance(x, Tensor)}
-    if n.op not in _DIVISIONS | _COMPARISONS | _LOOKUPS or n.op not in _LOOKUPS and len({x.base for x in varying}) > 1:
+    if n.op not in _DIVISIONS | COMPARISONS | _LOOKUPS or n.op not in _LOOKUPS and len({x.base for x in varying}) > 1:
         return []
     indices = n.inputs[1:] if n.op.startswith("Gather") else n.inputs
-    as_doubles = n.op in _COMPARISONS and n.types[0] == np.float64 and all(x.integer for x in varying)
+    as_doubles = n.op in COMPARISONS and n.types[0] == np.float64 and all(x.integer for x in varying)
     operands = [x for x, dtype in zip(n.inputs, n.types) if x is not None and (dtype.kind in "iu" or as_doubles)]
     pending = [x for x in operands if isinstance(x, Tensor) and x.raw and any(x is index for index in indices)]
-    constants = [x for x in operands if not isinstance(x, Tensor) and n.op in _COMPARISONS]
+    constants = [x for x in operands if not isinstance(x, Tensor) and n.op in COMPARISONS]
     constants += [np.array(n.get(name, 0)) for name in ("keys_int64s", "cats_int64s", "keys_tensor")]
     needed: dict[Tensor, None] = dict.fromkeys(pending)
     plain = n.op not in _DIVISIONS

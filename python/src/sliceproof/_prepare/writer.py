@@ -10,7 +10,7 @@ import onnx
 import onnxruntime  # type: ignore[import-untyped]
 from onnx import TensorProto, helper, numpy_helper
 
-from .graph import COMPARISONS, Array, Tensor, Value, ancestors
+from .graph import COMPARISONS, MOVES, Array, Tensor, Value, ancestors
 
 ML = "ai.onnx.ml"
 WATCH = "sliceproof.watch"
@@ -38,6 +38,7 @@ class Writer:
         self.opset = 21  # the first with 16-bit quantization
         self.ends: dict[str, list[int]] = {}  # the codes at which some quantized values have saturated
         self.guards: list[str] = []  # values that no output reads, and that the card is to compute all the same
+        self._doubles: dict[str, str] = {}  # for the values that are a request's doubles, the same before they were rounded
         self.inexact: set[str] = set()  # integers that were rounded, and all that is computed from them
 
     def constant(self, value: Array) -> str:
@@ -60,6 +61,20 @@ class Writer:
 
     def write(self, t: Tensor, *names: str) -> str:
         """Writes one node, given the names of its arguments that are tensors, or of all its arguments."""
+        y = self._write(t, *names)
+        if t.op == "Input" and t.attributes["type"] == TensorProto.DOUBLE:
+            self._doubles[y] = self._arranged(t, t.attributes["name"])
+        elif t.op in MOVES and t.raw and names[0] in self._doubles:
+            self._doubles[y] = self._write(t, self._doubles[names[0]])
+        return y
+
+    def _arranged(self, t: Tensor, x: str) -> str:
+        """Gives an input the shape of its tensor."""
+        if axis := t.attributes["batch_axis"]:
+            x = self.node("Transpose", x, perm=[axis, *(i for i in range(t.ndim) if i != axis)])
+        return self.reshape(x, t.shape)
+
+    def _write(self, t: Tensor, *names: str) -> str:
         given = iter(names)
         args = [next(given) if isinstance(x, Tensor) or len(names) == len(t.args) else _floats(x) for x in t.args]
         x, a = names[0] if names else "", t.attributes
@@ -70,11 +85,13 @@ class Writer:
                     if a["type"] in (TensorProto.STRING, TensorProto.FLOAT)
                     else self.node("Cast", a["name"], to=TensorProto.FLOAT)
                 )
-                if a["batch_axis"]:
-                    y = self.node(
-                        "Transpose", y, perm=[a["batch_axis"], *(i for i in range(t.ndim) if i != a["batch_axis"])]
-                    )
-                return self.reshape(y, t.shape)
+                return self._arranged(t, y)
+            case "Offset" if x in self._doubles:  # Scaler is the one operator on doubles that the importer takes.
+                offsets = np.broadcast_to(_floats(t.args[1]), t.shape).ravel().tolist()
+                rows = self.reshape(self._doubles[x], [t.size])
+                return self.reshape(self.node("Scaler", rows, domain=ML, offset=offsets, scale=[1.0] * t.size), t.shape)
+            case "Offset":
+                return self.node("Sub", *args)
             case "Reshape":
                 return self.reshape(x, t.shape)
             case "Transpose":
