@@ -72,6 +72,18 @@ func (c *Cache[K, V]) Has(key K) bool {
 	return c.entries[key] != nil
 }
 
+// Touch counts as a use of key's value, and returns its size. If the value is not held it returns zero.
+func (c *Cache[K, V]) Touch(key K) (size int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.entries[key]
+	if e == nil || e.element == nil {
+		return 0
+	}
+	c.order.MoveToFront(e.element)
+	return e.size
+}
+
 // fill has a context of its own, so that the first caller's hanging up doesn't
 // fail the others.
 func (c *Cache[K, V]) fill(e *entry[K, V], load func(context.Context) (V, int, error)) {

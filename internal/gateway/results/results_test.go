@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/store"
 )
 
@@ -22,6 +23,55 @@ func readerAt(head uint64) *Reader {
 	r := NewReader(Config{Stores: emptySegments{}})
 	r.noteHead(head)
 	return r
+}
+
+// largeSegments is a log whose segments each take twice their payload in the cache.
+type largeSegments struct {
+	store.Store
+	payload []byte
+	reads   int
+}
+
+func (s *largeSegments) Segment(_ context.Context, number uint64) (*store.Segment, error) {
+	s.reads++
+	return &store.Segment{Number: number, Payload: s.payload}, nil
+}
+
+const lastSegment = 1000
+
+// readerOfLargeSegments has read the newest segments, as the waits do. The function returned reads more for a tenant.
+func readerOfLargeSegments(t *testing.T, payload int) (*Reader, *largeSegments, func(after, until uint64)) {
+	stores := &largeSegments{payload: make([]byte, payload)}
+	r := NewReader(Config{Stores: stores})
+	r.noteHead(lastSegment)
+	search := func(after, until uint64) {
+		if _, _, err := r.Search(t.Context(), "alice", nil, after, until); err != nil {
+			t.Fatal(err)
+		}
+	}
+	search(lastSegment-newSegments, lastSegment)
+	return r, stores, search
+}
+
+func TestAnOldSegmentDoesNotTakeTheRoomOfTheNew(t *testing.T) {
+	r, stores, search := readerOfLargeSegments(t, limit.SegmentCacheBytes/newSegments/4-1024) // they fill half of the cache
+	search(0, lastSegment-newSegments)
+	stores.reads = 0
+	search(lastSegment-newSegments, lastSegment)
+	if stores.reads > 0 || r.CachedBytes() > limit.SegmentCacheBytes {
+		t.Errorf("%d of the newest %d segments were read again, and the cache holds %d bytes", stores.reads, newSegments, r.CachedBytes())
+	}
+}
+
+// The waits that have fallen behind must still share their readings.
+func TestTheNewSegmentsLeaveRoomForOldOnes(t *testing.T) {
+	_, stores, search := readerOfLargeSegments(t, limit.SegmentCacheBytes/newSegments)
+	search(0, 4)
+	stores.reads = 0
+	search(0, 4)
+	if stores.reads > 0 {
+		t.Errorf("%d of 4 old segments were read again", stores.reads)
+	}
 }
 
 // One small call can search 256 segments for 1,024 IDs each.

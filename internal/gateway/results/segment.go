@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/sliceproof/sliceproof/internal/gateway/limit"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/receipt"
 )
@@ -57,10 +58,23 @@ func (r *Reader) loadSegment(ctx context.Context, number uint64) (*segment, int,
 	for i, o := range s.Outcomes {
 		s.index[o.Header.Key] = i
 	}
+	r.keepNew()
 	// An outcome has its header, its key in the index, its entry in the batch, and the tree's digests
 	// for its row and for some rows of padding.
 	const perOutcome = 768
 	return s, 2*len(s.Payload) + perOutcome*(1+len(s.Outcomes)), nil
+}
+
+// newSegments is how many segments at the log's end are kept for the waits.
+const newSegments = 33
+
+// keepNew makes the newest segments the last to be evicted, or one tenant's reading of the old log would push
+// out what all the waits need. It favors no more than half of the cache, since waits that are behind share old segments.
+func (r *Reader) keepNew() {
+	head, room := r.head.Load(), limit.SegmentCacheBytes/2
+	for age := uint64(0); age < min(newSegments, head) && room > 0; age++ {
+		room -= r.segments.Touch(head - age)
+	}
 }
 
 // decisions returns the statuses that s gives to any of a tenant's IDs.
