@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +19,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/receiptdir"
 	"github.com/sliceproof/sliceproof/internal/submit"
 	"github.com/sliceproof/sliceproof/receipt"
+	"github.com/sliceproof/sliceproof/test/seeded"
 )
 
 // submitter is a cluster with two versions of "fraud", of which v1 is active.
@@ -144,7 +144,7 @@ func (s *submitter) killedAtRandom(t *testing.T) {
 
 	// The first kills fall among the submissions. The later ones are drawn from the time
 	// that it takes to fetch and write everything, and start from nothing every other time.
-	span, kills := 200*time.Millisecond, 0
+	span, kills, random := 200*time.Millisecond, 0, seeded.New(t, "times")
 	for round := range 60 {
 		if round == 10 {
 			s.run(t, 0, nil, args)
@@ -158,7 +158,7 @@ func (s *submitter) killedAtRandom(t *testing.T) {
 		}
 		cmd := s.command(t.Context(), args)
 		check(t, cmd.Start())
-		kill := time.AfterFunc(rand.N(span), func() { cmd.Process.Kill() })
+		kill := time.AfterFunc(time.Duration(random.Float64()*float64(span)), func() { cmd.Process.Kill() })
 		cmd.Wait()
 		kill.Stop()
 		switch cmd.ProcessState.ExitCode() {
@@ -220,9 +220,10 @@ func (s *submitter) fullDisk(t *testing.T) {
 	if list < input+2048 {
 		t.Fatalf("no limit admits the input, of %d bytes, and cuts the list, of %d", input, list)
 	}
+	random := seeded.New(t, "limits")
 	for range 4 {
 		check(t, os.Remove(s.path("full/"+receiptdir.ListFile)))
-		limit := input + 1024 + rand.N(list-input-2047)
+		limit := input + 1024 + random.IntN(list-input-2047)
 		if code := limited(limit); code != 1 {
 			t.Errorf("with room for %d bytes it exits %d", limit, code)
 		}

@@ -26,6 +26,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+	"github.com/sliceproof/sliceproof/test/seeded"
 )
 
 // These tests harm a store from outside, and judge it by its answers. Few know what its files are.
@@ -77,6 +78,7 @@ type witness struct {
 	open    store.Request
 	tokens  store.Tokens
 	catalog store.Catalog
+	asked   int
 }
 
 func (d *drill) witness() *witness {
@@ -102,7 +104,8 @@ func (w *witness) question() {
 	t := w.d.t
 	t.Helper()
 	// A new request makes every store act on the active version.
-	fresh := request(rand.Uint64(), w.d.version)
+	w.asked++
+	fresh := request(fmt.Sprint("question-", w.asked), w.d.version)
 	var refusals refusals // it may wait behind the load while the stores restart
 	for {
 		_, err := w.d.client.Accept(w.d.ctx, fresh, w.d.version)
@@ -272,21 +275,21 @@ func TestALoneStoreIsNotRedundantAndStopsOnDamage(t *testing.T) {
 }
 
 // harm flips bits in some of a store's files, or cuts one short, or deletes one, and says what it did.
-func (d *drill) harm(i int) (done []string) {
+func (d *drill) harm(i int, random *rand.Rand) (done []string) {
 	// Each folder is as likely as any other, or nearly all harm would go to the segments.
 	files, folders := d.contents(i), map[string][]string{}
-	for path := range files {
+	for _, path := range slices.Sorted(maps.Keys(files)) {
 		folders[filepath.Dir(path)] = append(folders[filepath.Dir(path)], path)
 	}
-	choices := slices.Collect(maps.Values(folders))
-	folder := choices[rand.IntN(len(choices))]
-	path := folder[rand.IntN(len(folder))]
+	choices := slices.Sorted(maps.Keys(folders))
+	folder := folders[choices[random.IntN(len(choices))]]
+	path := folder[random.IntN(len(folder))]
 	data := files[path]
-	switch rand.IntN(8) {
+	switch random.IntN(8) {
 	case 0:
 		return []string{fmt.Sprint("deleted ", path, ": ", os.Remove(path))}
 	case 1:
-		size := rand.Int64N(int64(len(data)))
+		size := random.Int64N(int64(len(data)))
 		return []string{fmt.Sprint("cut ", path, " to ", size, ": ", os.Truncate(path, size))}
 	}
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -294,8 +297,8 @@ func (d *drill) harm(i int) (done []string) {
 		return nil // a running store has deleted it
 	}
 	defer f.Close()
-	for range 1 << rand.IntN(6) {
-		offset, bit, b := rand.Int64N(int64(len(data))), rand.IntN(8), []byte{0}
+	for range 1 << random.IntN(6) {
+		offset, bit, b := random.Int64N(int64(len(data))), random.IntN(8), []byte{0}
 		f.ReadAt(b, offset)
 		b[0] ^= 1 << bit
 		f.WriteAt(b, offset)
@@ -308,12 +311,14 @@ func TestDamageAnywhere(t *testing.T) {
 	t.Parallel()
 	d := layOut(t, 3).begin()
 	w := d.witness()
-	l := d.load()
+	l, seeds := d.load(), seeded.New(t, "damage")
 	for turn := range *flips {
-		i := rand.IntN(3)
+		// The files differ from run to run, and with them how many numbers a turn draws.
+		random := rand.New(rand.NewPCG(seeds.Uint64(), 0))
+		i := random.IntN(3)
 		switch turn % 3 {
 		case 0:
-			t.Log("while running:", d.harm(i))
+			t.Log("while running:", d.harm(i, random))
 			for range 5 {
 				w.question()
 			}
@@ -323,11 +328,11 @@ func TestDamageAnywhere(t *testing.T) {
 			d.start(i)
 		case 1:
 			d.stop(i)
-			t.Log("while stopped:", d.harm(i))
+			t.Log("while stopped:", d.harm(i, random))
 			d.start(i)
 		case 2: // so that its own files are used, and not replaced by a copy
 			d.kill(d.all()...)
-			t.Log("while all were stopped:", d.harm(i))
+			t.Log("while all were stopped:", d.harm(i, random))
 			d.start(d.all()...)
 		}
 		w.question()

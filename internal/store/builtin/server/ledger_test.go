@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
+	"github.com/sliceproof/sliceproof/test/seeded"
 )
 
 // A ledger keeps a drill under load, records what the stores acknowledge, and all the
@@ -36,13 +36,14 @@ func (d *drill) load() *ledger {
 	for worker := range 4 {
 		wg.Go(func() { l.submit(ctx, worker) })
 	}
-	for range 2 {
+	for auditor := range 2 {
+		random := seeded.New(d.t, fmt.Sprint("requests for auditor ", auditor))
 		wg.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 				// The newest are the likeliest to be lost.
 				if count := l.count(); count > 0 {
 					ctx, cancel := context.WithTimeout(ctx, time.Second)
-					l.audit(ctx, max(0, count-1-int(10*rand.ExpFloat64())))
+					l.audit(ctx, max(0, count-1-int(10*random.ExpFloat64())))
 					cancel()
 				}
 			}

@@ -21,6 +21,7 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/kv"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/recovery"
+	"github.com/sliceproof/sliceproof/test/seeded"
 )
 
 func must[T any](v T, err error) T {
@@ -241,7 +242,7 @@ func TestADamagedSnapshotIsRefused(t *testing.T) {
 
 // Pebble keeps a tombstone for each deleted key until a compaction, and under load there are millions.
 func TestFrequentReadsDoNotWalkOverDecidedRequests(t *testing.T) {
-	s, ids := begin(t), rand.Perm(1000)
+	s, ids := begin(t), seeded.New(t, "order").Perm(1000)
 	s.accept(0, ids...)
 	s.accept(0, 1000)
 	s.do(commit(s.Meta(), ids...))
