@@ -59,8 +59,9 @@ test-short:
 # whose tests prove, or run drills, are left to make check. The planner and the rule for recovery start no goroutines.
 SERVICE := $(addprefix ./internal/,$(addsuffix /...,cache deploy gateway prover rpc store telemetry translog wallclock))
 test-race: cc
-	CGO_ENABLED=1 go test -race $$(go list $(SERVICE) | grep -Ev '/(recovery|server|external)$$')
-# The detector makes the field's and the hash's kernels up to 250 times slower, so it leaves them out. It must see every package
+	CGO_ENABLED=1 go test -race $$(go list $(SERVICE) | grep -Ev '/(recovery|server|external)$$') ./internal/zk/kerneltest
+# The detector makes the field's and the hash's kernels up to 250 times slower, so it leaves them out.
+# The tests in internal/zk/kerneltest show that they share no mutable state. It must see every package
 # that has a lock or a goroutine, or it reports races that are none. Too many tests at once run out of patience.
 UNWATCHED := $(foreach p,field poseidon2,-gcflags=./internal/zk/$(p)='-race=false -d=checkptr=0')
 check-race: cc .venv/installed servers
@@ -93,9 +94,12 @@ check: check-race check-floods check-importer check-large check-prepare check-da
 
 # The second checker: see test/promises/README.md. Every run is made, even if one before it breaks a promise.
 SCENES ?= cold rollout surge cut clock revoked rows strangers streams replace lost-store outage
-check-promises: build .venv/installed iproute2
+EDGES ?= limits waits takeover partitions no-bucket hung-disk hung-tokens flipped-bit roles evidence
+RECOVERIES ?= restore go-on old-database move full damage no-quorum
+check-promises: build .venv/installed iproute2 servers
 	go run ./test/checker build
-	@for run in 'recorder.py --seed $(SEED)' 'recorder.py --seed $(SEED)5 --stores 5 --clocks bin/checked/sliceproof' $(SCENES:%='scenes.py %') lost-provers.py; do \
+	@for run in 'recorder.py --seed $(SEED)' 'recorder.py --seed $(SEED)5 --stores 5 --clocks bin/checked/sliceproof' 'recorder.py --seed $(SEED) --external --power' \
+		$(SCENES:%='scenes.py %') $(EDGES:%='edges.py %') $(RECOVERIES:%='recovery.py % $(SEED)') lost-provers.py; do \
 		echo "test/promises/$$run"; test/promises/$$run || failed="$$failed $$run;"; done; \
 		test -z "$$failed" || { echo "these runs failed:$$failed"; exit 1; }
 
