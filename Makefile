@@ -127,7 +127,7 @@ check-damage:
 
 # Random and mutated model files against ONNX Runtime, of which make test takes the first 4,000.
 check-importer: .venv/installed
-	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/importer -run Hostile -hostile 200000
+	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/importer -run 'Hostile|Traced' -hostile 200000
 	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go test -timeout 2h ./internal/importer/trees -run Odd -odd 50000
 	go test ./internal/importer/onnx -run '^$$' -fuzz FuzzRead -fuzztime 1m
 

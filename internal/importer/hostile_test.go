@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/importer"
@@ -32,8 +31,6 @@ func TestHostileFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 		t.Skip("needs SLICEPROOF_PYTHON, a Python with requirements-test.txt, which make test provides")
 	}
 	const group = 1000
-	var all tally
-	t.Cleanup(func() { all.check(t) })
 	for first := 0; first < *hostileFiles; first += group {
 		t.Run(fmt.Sprint(first), func(t *testing.T) {
 			t.Parallel()
@@ -51,8 +48,30 @@ func TestHostileFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 			if len(trials) < group/8 {
 				t.Fatalf("only %d files were taken, which tests too little", len(trials))
 			}
-			judge(t, trials, &all)
+			judge(t, trials, first >= usualFiles)
 		})
+	}
+}
+
+// File 59707 is an outlier, because one result of its softmax is near a tie.
+func TestASecondMeaningIsNotTracedToTies(t *testing.T) {
+	if *hostileFiles <= usualFiles {
+		t.Skip("only make check-importer traces outliers")
+	}
+	path := filepath.Join(t.TempDir(), "59707.onnx")
+	python(t, nil, "testdata/hostile.py", filepath.Dir(path), "59707", "1")
+	m, err := importer.Import(read(t, path))
+	if err != nil {
+		t.Fatal(err)
+	}
+	ours, name := newTrial(t, path, m)[0], m.Outputs[0].Name
+	theirs := slices.Concat(askOracle(t, ours)[0].Outputs[name]...)
+	if !tracedToTies(t, ours, name, theirs, 2e-4) {
+		t.Fatal("the true outputs are not traced")
+	}
+	ours.outputs[name][0][0] += 0.03
+	if tracedToTies(t, ours, name, theirs, 2e-4) {
+		t.Error("a value that is off by one code was put down to ties")
 	}
 }
 
@@ -60,6 +79,7 @@ func TestHostileFilesMeanWhatTheyDoToONNXRuntime(t *testing.T) {
 type trial struct {
 	Path            string
 	Inputs, outputs map[string][][]float32
+	Nudge           float64 // is added to the results of softmaxes and normalizations, by ONNX Runtime alone
 }
 
 // newTrial returns none if the model refuses the requests, as it does an index that is outside its table.
@@ -86,7 +106,7 @@ func newTrial(t *testing.T, path string, m *model.Model) []trial {
 			return nil
 		}
 	}
-	return []trial{{path, byName(m.Inputs, inputs), byName(m.Outputs, run(t, m, inputs))}}
+	return []trial{{path, byName(m.Inputs, inputs), byName(m.Outputs, run(t, m, inputs)), 0}}
 }
 
 func byName(ports []receipt.Port, values [][][]float32) map[string][][]float32 {
@@ -97,38 +117,62 @@ func byName(ports []receipt.Port, values [][][]float32) map[string][][]float32 {
 	return named
 }
 
-// A tally counts outputs. A rounding can move many values of one output, but seldom does. A second
-// meaning may move no more, but does so in every file that has the operator. So only a count tells them apart.
-type tally struct{ compared, outliers atomic.Int64 }
-
 // outlierShare is the share of its values that must differ for an output to be an outlier.
 const outlierShare = 0.05
 
-// check allows no outlier among the files that make test takes.
-func (c *tally) check(t *testing.T) {
-	compared, outliers := c.compared.Load(), c.outliers.Load()
-	t.Logf("of %d outputs, %d are outliers", compared, outliers)
-	if outliers > compared/1000 || outliers > 0 && *hostileFiles <= usualFiles {
-		t.Error("that is more than rounding explains")
-	}
+// A verdict is ONNX Runtime's outputs for a trial, or why it has none.
+type verdict struct {
+	Outputs map[string][][]float32
+	Error   string
 }
 
-func judge(t *testing.T, trials []trial, all *tally) {
+func askOracle(t *testing.T, trials ...trial) []verdict {
 	question, err := json.Marshal(trials)
 	if err != nil {
 		t.Fatal(err)
 	}
-	answers := json.NewDecoder(bytes.NewReader(python(t, question, "testdata/oracle.py")))
-	refused := 0
-	for _, ours := range trials {
-		var theirs struct {
-			Outputs map[string][][]float32
-			Error   string
-		}
-		err := answers.Decode(&theirs)
-		if err != nil {
+	answers, verdicts := json.NewDecoder(bytes.NewReader(python(t, question, "testdata/oracle.py"))), make([]verdict, len(trials))
+	for i := range verdicts {
+		if err := answers.Decode(&verdicts[i]); err != nil {
 			t.Fatal(err)
 		}
+	}
+	return verdicts
+}
+
+// tracedToTies reports whether an output differs only where the result of a softmax or a normalization, which are proved in
+// fixed point, is within margin of a tie. ONNX Runtime shows where that is: its own values change there when those
+// results are nudged up or down. A second meaning would show in the other values too, of which there must be plenty.
+func tracedToTies(t *testing.T, ours trial, name string, theirs []float32, margin float64) bool {
+	mine := slices.Concat(ours.outputs[name]...)
+	for nudge := margin / 8; nudge <= margin; nudge *= 2 {
+		up, down := ours, ours
+		up.Nudge, down.Nudge = nudge, -nudge
+		nudged := askOracle(t, up, down)
+		above, below := slices.Concat(nudged[0].Outputs[name]...), slices.Concat(nudged[1].Outputs[name]...)
+		if len(mine) != len(theirs) || len(above) != len(theirs) || len(below) != len(theirs) {
+			return false
+		}
+		var steadyMine, steadyTheirs []float32
+		for i, v := range theirs {
+			if near(v, above[i], margin) && near(v, below[i], margin) {
+				steadyMine, steadyTheirs = append(steadyMine, mine[i]), append(steadyTheirs, v)
+			}
+		}
+		if len(steadyMine) >= len(mine)/4 && differing(steadyMine, steadyTheirs, margin) == 0 {
+			t.Logf("%s is traced to ties: %d of %d values are not within %g of one, and all of those agree", filepath.Base(ours.Path), len(steadyMine), len(mine), nudge)
+			return true
+		}
+	}
+	return false
+}
+
+// judge allows no outlier among the files that make test takes. Among the others, each must be traced to ties.
+func judge(t *testing.T, trials []trial, mayTrace bool) {
+	verdicts := askOracle(t, trials...)
+	refused := 0
+	for i, ours := range trials {
+		theirs := verdicts[i]
 		if theirs.Error != "" {
 			refused++
 			t.Logf("we take %s, and ONNX Runtime doesn't: %.400q", filepath.Base(ours.Path), theirs.Error)
@@ -144,10 +188,8 @@ func judge(t *testing.T, trials []trial, all *tally) {
 		for name, values := range ours.outputs {
 			mine, other := slices.Concat(values...), slices.Concat(theirs.Outputs[name]...)
 			share := differing(mine, other, margin)
-			all.compared.Add(1)
-			if share > outlierShare {
-				all.outliers.Add(1)
-				t.Logf("%s is an outlier: %.0f%% of output %s differ", filepath.Base(ours.Path), 100*share, name)
+			if share > outlierShare && !(mayTrace && tracedToTies(t, ours, name, other, margin)) {
+				t.Errorf("%s is an outlier: %.0f%% of output %s differ", filepath.Base(ours.Path), 100*share, name)
 			}
 			// Rounding moves some values by a code, which is at most 0.05 here, and later nodes make a few of those more.
 			if share > 0.4 || differing(mine, other, step) > 0.05 {
@@ -168,11 +210,15 @@ func differing(ours, theirs []float32, margin float64) float64 {
 	}
 	count := 0.0
 	for i, v := range ours {
-		if !(math.Abs(float64(v-theirs[i])) <= max(margin, 1e-5*math.Abs(float64(v)))) {
+		if !near(v, theirs[i], margin) {
 			count++
 		}
 	}
 	return count / float64(len(ours))
+}
+
+func near(a, b float32, margin float64) bool {
+	return math.Abs(float64(a-b)) <= max(margin, 1e-5*math.Abs(float64(a)))
 }
 
 func python(t *testing.T, input []byte, args ...string) []byte {

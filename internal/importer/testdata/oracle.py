@@ -1,5 +1,5 @@
 """Reads a JSON list of {Path, Inputs} from standard input, and writes a line for each with what ONNX Runtime makes of it:
-{Outputs} or {Error}. Inputs and outputs go by name, then by request, then by element."""
+{Outputs} or {Error}. Inputs and outputs go by name, then by request, then by element. A case may also have a Nudge."""
 
 import json
 import math
@@ -10,6 +10,21 @@ import numpy as np
 import onnxruntime as ort
 
 DTYPES = {"tensor(float)": np.float32, "tensor(int8)": np.int8, "tensor(uint8)": np.uint8, "tensor(int64)": np.int64}
+FIXED_POINT = {"Softmax", "LayerNormalization", "SimplifiedLayerNormalization", "RMSNormalization"}
+
+
+def nudged(path, nudge):
+    """Returns the file with a small number added to the result of each operator that is proved in fixed point."""
+    import onnx  # few cases need it, and it would slow every fork
+
+    model = onnx.load(path)
+    graph = model.graph
+    graph.node.append(onnx.helper.make_node("Constant", [], ["nudge"], value=onnx.numpy_helper.from_array(np.float32(nudge))))
+    for node in [n for n in graph.node if n.op_type in FIXED_POINT]:
+        result = node.output[0]
+        node.output[0] += " before the nudge"
+        graph.node.append(onnx.helper.make_node("Add", [node.output[0], "nudge"], [result]))
+    return model.SerializeToString()
 
 
 def run(case):
@@ -19,7 +34,8 @@ def run(case):
     options.add_session_config_entry("session.disable_quant_qdq", "1")
     # These two change a quantized graph's arithmetic, whatever that setting says.
     rounding = ["DoubleQDQPairsRemover", "WeightBiasQuantization"]
-    session = ort.InferenceSession(case["Path"], options, providers=["CPUExecutionProvider"], disabled_optimizers=rounding, enable_fallback=False)
+    file = nudged(case["Path"], case["Nudge"]) if case.get("Nudge") else case["Path"]
+    session = ort.InferenceSession(file, options, providers=["CPUExecutionProvider"], disabled_optimizers=rounding, enable_fallback=False)
     batches = {}
     for x in session.get_inputs():
         shape = [d if isinstance(d, int) else 1 for d in x.shape]
