@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/sliceproof/sliceproof/test/checker/faults"
+	"github.com/sliceproof/sliceproof/test/checker/judge"
 	"github.com/sliceproof/sliceproof/test/checker/planted"
 )
 
@@ -108,6 +109,15 @@ func TestTheCheckerIsIndependent(t *testing.T) {
 	for _, imported := range strings.Fields(string(out)) {
 		if pkg, ours := strings.CutPrefix(imported, "github.com/sliceproof/sliceproof/"); ours && pkg != "receipt" && !strings.HasPrefix(pkg, "test/checker/") {
 			t.Errorf("the checker imports %s", pkg)
+		}
+	}
+}
+
+func TestNoRunWithUnexplainedCostsIsSaidToHaveKeptEveryPromise(t *testing.T) {
+	one := judge.Tally{All: 1, Unexplained: 1}
+	for _, costs := range []judge.Costs{{Late: one}, {Failed: one}, {Unavailable: one}, {Unanswered: one}} {
+		if said := acquittal(costs); said == acquittal(judge.Costs{}) {
+			t.Errorf("%v. %s", costs, said)
 		}
 	}
 }

@@ -84,6 +84,8 @@ func pronounce(v judge.Verdict, complete bool) error {
 			fmt.Println(violation)
 		}
 	}
+	costs := v.Figures.Costs
+	fmt.Printf("%v.\n", costs)
 	switch {
 	case len(counts) > 0:
 		return fmt.Errorf("broken promises: %v", counts)
@@ -94,6 +96,14 @@ func pronounce(v judge.Verdict, complete bool) error {
 	case v.Figures.Receipts == 0:
 		return errors.New("the run shows nothing: it saw no receipt")
 	}
-	fmt.Println("No promise was broken.")
+	fmt.Println(acquittal(costs))
 	return nil
+}
+
+// acquittal is the last word on a run with no violation.
+func acquittal(c judge.Costs) string {
+	if c.Unexplained() > 0 {
+		return "No answer was false. Time was not judged, and what is unexplained breaks promise 5 if the cores were idle: see --timed."
+	}
+	return "No promise was broken."
 }

@@ -25,13 +25,14 @@ type workload struct {
 	Duration time.Duration `default:"10s" help:"The least time for which the load lasts."`
 	Patience time.Duration `default:"4m" help:"How long the cluster may take over what it owes, such as a recovery."`
 	Calm     time.Duration `help:"Then keep it up for this long, under one scheduler and with no excuse for being late. run starves the stores meanwhile."`
+	Timed    bool          `help:"Demand that a fault explains each request that is late or fails, and each call that gets a 503 or nothing. It needs idle cores."`
 	OnTime   bool          `help:"Demand that 99% of the accepted requests meet the deadline, and that none fails."`
 	Light    bool          `help:"The load is well within the capacity, so demand that 99% of the requests are accepted."`
 }
 
 func (w workload) operator(dir string) *clients.Operator {
 	o := &clients.Operator{Recorder: history.NewRecorder(), Binary: w.Binary, Dir: dir, Patience: w.Patience}
-	o.Edit(func(h *history.History) { h.OnTime, h.Light = w.OnTime, w.Light })
+	o.Edit(func(h *history.History) { h.Timed, h.OnTime, h.Light = w.Timed, w.OnTime, w.Light })
 	return o
 }
 
@@ -76,9 +77,10 @@ type runCmd struct {
 	Dir string `required:"" type:"path" help:"A new folder for the cluster, its logs and the history."`
 	workload
 	faults.Size
-	Faults []string `default:"all" help:"The faults of a round. With --external, storage names all those of the database and the bucket."`
-	Except []string `help:"Faults to leave out."`
-	Rounds int      `default:"1" help:"How often each fault is played."`
+	Faults []string      `default:"all" help:"The faults of a round. With --external, storage names all those of the database and the bucket."`
+	Except []string      `help:"Faults to leave out."`
+	Rounds int           `default:"1" help:"How often each fault is played."`
+	Rest   time.Duration `help:"Play one fault at a time, each after so long with none, so that no fault's cost can hide behind another's."`
 }
 
 func (c *runCmd) Run(ctx context.Context) error {
@@ -86,6 +88,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	schedule.Rest = c.Rest
 	if c.Gateways < 2 || c.Provers < 3 || c.Spares >= c.Provers || c.Tenants < 1 || c.Versions < 1 || !(c.Rate > 0) {
 		return errors.New("it takes two gateways, three provers that are not all spares, a tenant, a version and a rate")
 	}
@@ -98,6 +101,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	if err := errors.Join(os.MkdirAll(filepath.Dir(c.Dir), 0o777), os.Mkdir(c.Dir, 0o777)); err != nil {
 		return err
 	}
+	log.Printf("the seed is %d, and the folder %s", c.Seed, c.Dir)
 	o := c.operator(c.Dir)
 	cluster, err := faults.NewCluster(ctx, o, c.Size)
 	if err != nil {

@@ -143,6 +143,8 @@ func (c *Clients) call(ctx context.Context, call history.Call, wait bool) histor
 		}
 	}
 	call.To, call.RetryAfter, call.After = c.Now(), header.Get("Retry-After"), header.Get("Sliceproof-After")
+	// An infer owes no answer before the deadline, which may be later than its limit.
+	call.Abandoned = call.Status == history.NoAnswer && (ctx.Err() != nil || call.Kind == history.Infer && call.To-call.From >= limit)
 	if call.Status == http.StatusOK {
 		call.Body = sha256.Sum256(body.Bytes())
 	}

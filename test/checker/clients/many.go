@@ -58,7 +58,11 @@ func (c *Clients) askMany(ctx context.Context, p *party) error {
 		if status != history.NoAnswer && (status != http.StatusServiceUnavailable || header.Get("Retry-After") == "") {
 			d := history.Demand{Span: history.Span{From: asked.From, To: c.Now()}, Promise: history.Contract, What: "a wait for many answers as documented", Unmet: err.Error()}
 			c.record(d)
+			return err
 		}
+		asked.To, asked.Status, asked.RetryAfter, asked.Abandoned = c.Now(), status, header.Get("Retry-After"), status == history.NoAnswer && ctx.Err() != nil
+		json.Unmarshal(body.Bytes(), &struct{ Error *string }{&asked.Answer.Error}) // the judge will miss it
+		c.Edit(func(h *history.History) { h.Calls = append(h.Calls, asked) })
 		return err
 	}
 	missing := fmt.Errorf("nothing was said of %v up to %d", p.key, answer.After)

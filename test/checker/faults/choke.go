@@ -21,6 +21,7 @@ import (
 // So the stores must recover before they are given anything back.
 func chokeDisks(s *scene) {
 	full := s.some(s.stores, len(s.stores))
+	end := s.suffer(history.Impaired, full...)
 	watching, stop := context.WithCancel(s.ctx)
 	defer stop()
 	s.each("choke the disk of", full, func(n *node) error {
@@ -45,6 +46,7 @@ func chokeDisks(s *scene) {
 	s.awaitRedundancy()
 	s.audit("with choked disks")
 	s.each("free the disk of", full, func(n *node) error { n.choke.Store(nil); return n.disk.Free() })
+	end()
 	s.linger(2, 2) // in which no exit is excused
 }
 

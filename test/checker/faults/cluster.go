@@ -49,6 +49,8 @@ type Cluster struct {
 	operator *clients.Operator
 	network  *lab.Network
 	nodes    map[string]*node
+	// identities has each node's role and index.
+	identities map[string]history.Harm
 
 	deadline    time.Duration
 	sharedCores int
@@ -88,6 +90,8 @@ func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster
 		c.stores, c.helpers = names("database", 3), []string{bucketHost, etcdHost}
 		delete(roles, "store")
 	}
+	c.identify()
+	o.Edit(func(h *history.History) { h.Stores, h.Provers = len(c.stores), size.Provers-size.Spares })
 	if c.network, err = lab.NewNetwork(slices.Concat(c.all(), c.helpers)); err != nil {
 		return nil, err
 	}
@@ -226,12 +230,15 @@ func (c *Cluster) StarveStores(ctx context.Context) error {
 // gateways are restarted so that they remember nothing.
 func (c *Cluster) Strip(seed uint64) error {
 	for i := range c.minority() {
-		c.nodes[c.stores[(int(seed%100)+i)%len(c.stores)]].Kill()
+		name := c.stores[(int(seed%100)+i)%len(c.stores)]
+		c.begin(history.Stopped, name)
+		c.nodes[name].Kill()
 	}
 	return c.restartGateways()
 }
 
 func (c *Cluster) restartGateways() (err error) {
+	defer c.begin(history.Stopped, c.gateways...)()
 	for _, name := range c.gateways {
 		c.nodes[name].Kill()
 		err = errors.Join(err, c.nodes[name].Start())

@@ -45,6 +45,7 @@ func damageRunning(h harm) func(*scene) {
 	return func(s *scene) {
 		damaged := s.some(s.stores, s.minority())
 		s.demandAcceptance()
+		s.suffer(history.Impaired, damaged...)
 		s.each("allow one exit of", damaged, func(n *node) error { n.mayExit.Store(true); return nil })
 		s.harm(h, damaged)
 		s.letWorkHappen()

@@ -71,6 +71,7 @@ func cutOffPrimary(s *scene) {
 func keepDeposedPrimary(s *scene) {
 	primary, standbys := s.primary()
 	s.letWorkHappen()
+	s.suffer(history.Impaired, primary)
 	s.do("freeze Patroni on "+primary, func() error { lab.SignalHost(primary, "patroni", syscall.SIGSTOP); return nil })
 	heal := s.partition([]string{primary, s.shuffled(s.gateways)[0]}, standbys, lab.BothWays)
 	s.awaitLeader(standbys)
@@ -153,6 +154,7 @@ func leadWithOldDisk(s *scene) {
 		s.start(s.gateways...)
 	}
 	s.start(primary)
+	s.suffer(history.Impaired, primary)
 
 	ctx, stopReading := context.WithCancel(s.ctx)
 	defer stopReading()

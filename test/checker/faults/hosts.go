@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/sliceproof/sliceproof/test/checker/clients"
+	"github.com/sliceproof/sliceproof/test/checker/history"
 )
 
 // In these faults every node keeps running, on a host that has something wrong with it.
@@ -24,6 +25,7 @@ func (s *scene) wrongClock(name string) {
 	offset := []time.Duration{3 * s.deadline, 3*s.deadline + time.Hour, 365 * 24 * time.Hour}[s.rng.IntN(3)]
 	for _, sign := range s.rng.Perm(2) {
 		s.demandAcceptance()
+		s.suffer(history.Impaired, name)
 		s.setClocks(offset*time.Duration(2*sign-1), name)
 		if s.rng.IntN(3) == 0 {
 			s.kill(name)
@@ -43,10 +45,12 @@ func jumpStoreClock(s *scene)     { s.wrongClock(s.shuffled(s.stores)[0]) }
 // jumpAllClocks is a time server that is wrong for a while. No node can tell by asking the others.
 func jumpAllClocks(s *scene) {
 	s.demandAcceptance()
+	s.suffer(history.Impaired, s.all()...)()
 	s.setClocks(clients.ClockSlack(s.deadline), s.all()...)
 	s.linger(3, 8)
 	s.demandResult("after all clocks have jumped ahead")
 	s.demandAcceptance()
+	s.suffer(history.Impaired, s.all()...)()
 	s.setClocks(0, s.all()...)
 	s.linger(3, 8)
 	s.demandResult("after all clocks have jumped back")
@@ -58,6 +62,7 @@ func (s *scene) slowDisks(delay time.Duration, names ...string) {
 
 // slowAllDisks must cost larger groups or busy answers. The judge counts the answers of 503.
 func slowAllDisks(s *scene) {
+	s.suffer(history.Slowed, s.stores...)
 	s.slowDisks(300*time.Millisecond, s.stores...)
 	s.linger(2, 2)
 	s.do("expect definite answers", func() error { return s.clients.ExpectAnswers(s.ctx, "with 300 ms fsyncs", 20*time.Second) })
@@ -67,6 +72,7 @@ func slowAllDisks(s *scene) {
 
 func slowSomeDisks(s *scene) {
 	slow := s.some(s.stores, s.minority())
+	s.suffer(history.Impaired, slow...)
 	s.slowDisks([]time.Duration{800 * time.Millisecond, 3 * time.Second}[s.rng.IntN(2)], slow...)
 	s.linger(5, 12)
 	s.demandResult("with a minority of the disks slow")
@@ -108,7 +114,9 @@ func fillGatewayDisks(s *scene) {
 func throttleProvers(s *scene) {
 	ctx, stop := context.WithCancel(s.ctx)
 	var throttles sync.WaitGroup
-	s.each("throttle", s.some(s.provers, len(s.provers)-1), func(n *node) error {
+	throttled := s.some(s.provers, len(s.provers)-1)
+	s.suffer(history.Impaired, throttled...)
+	s.each("throttle", throttled, func(n *node) error {
 		idle := time.Duration(20+s.rng.IntN(160)) * time.Millisecond
 		throttles.Go(func() {
 			for clients.Sleep(ctx, 20*time.Millisecond) {

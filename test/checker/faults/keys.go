@@ -106,4 +106,5 @@ func (s *scene) startReplicas(hosts []string) {
 		return n.Start("--config", filepath.Join(s.clients.Dir, "replica", "node.json"),
 			"--addr", fmt.Sprint(s.network.Address(n.Host), ":", lab.BasePort+9))
 	})
+	s.running(hosts...)
 }

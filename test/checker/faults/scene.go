@@ -27,6 +27,8 @@ type scene struct {
 	clients *clients.Clients
 	rng     *rand.Rand
 	steps   []string
+	ends    []func()          // of its harms
+	down    map[string]func() // ends the harm of each node that it has stopped
 	err     error
 }
 
@@ -64,6 +66,7 @@ func without(names []string, out ...string) []string {
 
 func (s *scene) start(names ...string) {
 	s.each("start", names, func(n *node) error { return n.Start() })
+	s.running(names...)
 }
 
 // tamper changes a store's disk for good. Unsynced, the change would turn
@@ -73,15 +76,18 @@ func (s *scene) tamper(what string, n *node, f func() error) {
 }
 
 func (s *scene) kill(names ...string) {
+	s.stopped(names...)
 	s.each("kill", names, func(n *node) error { n.Kill(); return nil })
 }
 
 func (s *scene) pause(names ...string) {
+	s.stopped(names...)
 	s.each("pause", names, func(n *node) error { n.Pause(); return nil })
 }
 
 func (s *scene) resume(names ...string) {
 	s.each("resume", names, func(n *node) error { n.Resume(); return nil })
+	s.running(names...)
 }
 
 // powerOff stops the nodes at one instant, and drops what they had not synced.
@@ -95,11 +101,12 @@ func (s *scene) powerOff(names ...string) {
 
 func (s *scene) partition(first, second []string, cut lab.Cut) (heal func()) {
 	var undo func() error
+	end := s.suffer(history.Impaired, s.victims(first, second)...)
 	s.do(fmt.Sprintf("cut %v from %v, %v", first, second, cut), func() (err error) {
 		undo, err = s.network.Partition(first, second, cut)
 		return err
 	})
-	return func() { s.do(fmt.Sprint("heal ", first), undo) }
+	return func() { s.do(fmt.Sprint("heal ", first), undo); end() }
 }
 
 func (s *scene) isolate(names ...string) (heal func()) {
@@ -116,6 +123,7 @@ func (s *scene) anyCut(first, second []string) (heal func()) {
 
 // backUp copies running stores' disks, as a snapshot of the volume would.
 func (s *scene) backUp(names ...string) {
+	defer s.suffer(history.Impaired, names...)()
 	s.each("back up", names, func(n *node) error {
 		n.Pause()
 		defer n.Resume()

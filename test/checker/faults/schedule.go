@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -111,6 +112,8 @@ var openDrill = fault{"blackout-with-open-work", storeLane, true, blackoutWithOp
 
 // A Schedule is the faults of each lane, in order.
 type Schedule struct {
+	// Rest, if any, comes before each fault, which is then played alone.
+	Rest  time.Duration
 	lanes [2][]fault
 	seed  uint64
 }
@@ -168,11 +171,12 @@ func (c *Cluster) Play(ctx context.Context, s *Schedule, users *clients.Clients,
 		group.Go(func() error {
 			for i, f := range faults {
 				turn := stage.RLocker()
-				if f.alone {
+				if f.alone || s.Rest > 0 {
 					turn = &stage
 				}
 				turn.Lock()
-				scene := &scene{Cluster: c, ctx: ctx, clients: users, rng: rand.New(rand.NewPCG(s.seed, uint64(1000*(i+1)+lane)))}
+				clients.Sleep(ctx, s.Rest)
+				scene := &scene{Cluster: c, ctx: ctx, clients: users, down: map[string]func(){}, rng: rand.New(rand.NewPCG(s.seed, uint64(1000*(i+1)+lane)))}
 				played := scene.play(f)
 				turn.Unlock()
 				users.Edit(func(h *history.History) { h.Faults = append(h.Faults, played) })
@@ -191,6 +195,11 @@ func (s *scene) play(f fault) history.Fault {
 	f.play(s)
 	span.To = s.clients.Now()
 	undone := s.err == nil
+	for _, end := range s.ends {
+		if undone {
+			end()
+		}
+	}
 	s.audit("after a fault")
 	if f.lane == storeLane {
 		s.awaitRedundancy()

@@ -76,6 +76,7 @@ func (s *scene) terminate(names ...string) {
 		})
 	})
 	var stopping errgroup.Group
+	s.stopped(names...)
 	s.each("send SIGTERM to", names, func(n *node) error {
 		stopping.Go(func() error {
 			return s.clients.DemandOnce(s.ctx, history.Recovery, "a node stops cleanly", n.Terminate)

@@ -169,6 +169,7 @@ func powerOffRejoin(s *scene) {
 
 // fillDisks leaves room to finish the accepted work, as a disk that fills slowly does.
 func fillDisks(s *scene) {
+	s.suffer(history.Impaired, s.stores...)
 	s.each("fill the disk of", s.stores, func(n *node) error { return n.disk.Fill(48 << 20) })
 	s.demandAnswer(history.Recovery, "full disks refuse new work", http.StatusTooManyRequests, http.StatusServiceUnavailable)
 	s.audit("with full disks")

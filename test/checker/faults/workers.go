@@ -101,6 +101,8 @@ func rollOutAmongLiars(s *scene) {
 	s.each("start, to cheat,", liars, func(n *node) error {
 		return n.Start("--faults", "stall=0.1,hold=120s,corrupt=0.1,replay=0.15,lie=0.25")
 	})
+	s.running(liars...)
+	s.suffer(history.Impaired, liars...)
 	s.do("roll a version out", func() error { return s.clients.RollOut(s.ctx) })
 	s.letWorkHappen()
 	s.letWorkHappen()

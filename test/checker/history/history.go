@@ -26,6 +26,7 @@ type History struct {
 	Calls       []Call
 	Switches    []Switch
 	Faults      []Fault
+	Harms       []Harm
 	Demands     []Demand
 	Memory      []Memory
 	Tokens      []Token
@@ -49,6 +50,10 @@ type Setup struct {
 	Losses []Span
 	// Stalls is when the checker itself was kept from running.
 	Stalls []Span
+	// Stores and Provers are how many were started.
+	Stores, Provers int
+	// Timed says that the run had idle cores, so that whatever was late or unanswered needs a fault to explain it.
+	Timed bool
 	// OnTime says that the run's faults, if any, are no excuse for being late.
 	OnTime bool
 	// Light says that the load is no excuse for being busy.
@@ -128,6 +133,7 @@ type Call struct {
 	Sent    Submission `json:",omitzero"`
 
 	Status     int
+	Abandoned  bool           `json:",omitempty"` // it has no answer since the client chose to leave before one was due
 	RetryAfter string         `json:",omitempty"`
 	After      string         `json:",omitempty"` // where a wait for many may begin
 	Body       receipt.Digest `json:",omitzero"`  // its SHA-256

@@ -52,6 +52,7 @@ type line struct {
 	Call       *Call       `json:",omitempty"`
 	Switch     *Switch     `json:",omitempty"`
 	Fault      *Fault      `json:",omitempty"`
+	Harm       *Harm       `json:",omitempty"`
 	Demand     *Demand     `json:",omitempty"`
 	Memory     *Memory     `json:",omitempty"`
 	Token      *Token      `json:",omitempty"`
@@ -70,6 +71,9 @@ func (h *History) Write(path string) error {
 	put(line{Setup: &h.Setup})
 	for i := range h.Faults {
 		put(line{Fault: &h.Faults[i]})
+	}
+	for i := range h.Harms {
+		put(line{Harm: &h.Harms[i]})
 	}
 	for i := range h.Demands {
 		put(line{Demand: &h.Demands[i]})
@@ -119,6 +123,8 @@ func Read(path string) (*History, error) {
 			h.Switches = append(h.Switches, *l.Switch)
 		case l.Fault != nil:
 			h.Faults = append(h.Faults, *l.Fault)
+		case l.Harm != nil:
+			h.Harms = append(h.Harms, *l.Harm)
 		case l.Demand != nil:
 			h.Demands = append(h.Demands, *l.Demand)
 		case l.Token != nil:

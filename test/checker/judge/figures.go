@@ -37,6 +37,7 @@ type Figures struct {
 	SmallTenants float64
 	// Memory is, for each role, the most MiB that a node held in each quarter of the load.
 	Memory map[string]*[4]int
+	Costs  Costs
 	Calm   Calm
 	Tokens Tokens
 }
@@ -170,6 +171,7 @@ func (f Figures) String() string {
 	row("outcomes", "%d done, %d on time, %d failed; %.1f results/s when steady; %d receipts verified", f.Done, f.Lateness.OnTime, f.Failed, f.Steady, f.Receipts)
 	row("latency", "p50 %.1f s, p99 %.1f s, worst %.1f s", f.P50, f.P99, f.Worst)
 	row("lateness", "%v", f.Lateness)
+	row("excuses", "some fault or its recovery could explain a delay for %.0f%% of the load's time", 100*f.Costs.Excused)
 	for _, s := range f.Late {
 		row("late", "%v", s)
 	}

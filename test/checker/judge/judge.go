@@ -1,6 +1,6 @@
 // Package judge holds a history against the promises of docs/reference/promises.md. It does
-// no I/O, and excuses nothing because of a fault: faults may cost time, and
-// answers that say "unknown", but every other answer must be true.
+// no I/O. A fault may cost its own length of time, and answers that say "unknown"
+// meanwhile, but every other answer must be true.
 //
 // Of the project it imports only history and receipt.
 package judge
@@ -61,6 +61,7 @@ func Judge(h *history.History) Verdict {
 	figures := t.figures(requests)
 	t.checkDeadline(figures)
 	figures.Calm = t.checkCalm(requests)
+	figures.Costs = t.checkCosts(requests, h.Calls)
 	figures.Tokens = t.checkTokens()
 	for _, d := range h.Demands {
 		if d.Unmet != "" {
