@@ -33,6 +33,7 @@ var commands struct {
 
 	Storage    storageCmd    `cmd:"" help:"Run PostgreSQL with a synchronous standby, and an S3 server, until interrupted."`
 	Timekeeper timekeeperCmd `cmd:"" hidden:""`
+	Flood      clients.Flood `cmd:"" hidden:""`
 }
 
 type timekeeperCmd struct{}

@@ -26,10 +26,14 @@ type buildCmd struct {
 
 func (c *buildCmd) Run(ctx context.Context) error {
 	source, err := filepath.Abs(c.Source)
-	if err = errors.Join(err, os.MkdirAll(c.Out, 0o777)); err == nil {
-		_, err = planted.Bug{}.Build(ctx, source, c.Out)
+	if err = errors.Join(err, os.MkdirAll(c.Out, 0o777)); err != nil {
+		return err
 	}
-	return err
+	binary, err := planted.Bug{}.Build(ctx, source, c.Out)
+	if err != nil {
+		return err
+	}
+	return planted.BuildLiar(ctx, source, binary)
 }
 
 type plantCmd struct {
@@ -88,6 +92,9 @@ func (c *plantCmd) try(ctx context.Context, bug planted.Bug) ([]judge.Violation,
 		return nil, err
 	}
 	binary, err := bug.Build(ctx, c.Source, dir)
+	if err == nil && strings.Contains(bug.Run, "false-boundaries") {
+		err = planted.BuildLiar(ctx, c.Source, binary)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -110,6 +110,10 @@ func (c *Clients) send(ctx context.Context, limit time.Duration, method, url, to
 
 // call asks any gateway, and records the call. A get waits for the outcome if wait is set.
 func (c *Clients) call(ctx context.Context, call history.Call, wait bool) history.Call {
+	return c.callAt(ctx, rand.IntN(len(c.layout.Gateways)), call, wait)
+}
+
+func (c *Clients) callAt(ctx context.Context, gateway int, call history.Call, wait bool) history.Call {
 	method, path, limit := http.MethodGet, "/v1/requests/"+call.ID, callTime
 	var data []byte
 	switch call.Kind {
@@ -128,13 +132,16 @@ func (c *Clients) call(ctx context.Context, call history.Call, wait bool) histor
 		defer c.submitting.RUnlock()
 		data, _ = json.Marshal(c.setup.Request(call.ID, call.Sent)) // it was parsed from JSON
 	}
+	if call.Only != (receipt.Digest{}) {
+		data = fmt.Appendf(data[:len(data)-1], `,"commitments":["%v"]}`, call.Only)
+	}
 	if wait {
 		path, limit = fmt.Sprint(path, "?wait=", pollTime.Seconds()), limit+pollTime
 	}
 
 	var body bytes.Buffer
 	var header http.Header
-	call.Gateway, call.From = rand.IntN(len(c.layout.Gateways)), c.Now()
+	call.Gateway, call.From = gateway, c.Now()
 	call.Status, header = c.send(ctx, limit, method, c.layout.Gateways[call.Gateway]+path, c.layout.Tenants[call.Tenant], data, &body)
 	if call.Status == http.StatusOK && strings.HasSuffix(path, omitProof) {
 		call.Proof = header.Get("Sliceproof-Proof-Sha256")
@@ -161,9 +168,13 @@ func (c *Clients) call(ctx context.Context, call history.Call, wait bool) histor
 	if call.Kind == history.Put && call.Status == http.StatusAccepted {
 		c.keepAcceptance(call, body.Bytes())
 	}
+	c.keep(call)
+	return call
+}
+
+func (c *Clients) keep(call history.Call) {
 	c.ledger.note(&call)
 	c.Edit(func(h *history.History) { h.Calls = append(h.Calls, call) })
-	return call
 }
 
 func (c *Clients) put(ctx context.Context, key history.Key, sent history.Submission) history.Call {

@@ -44,7 +44,7 @@ func (l *ledger) note(call *history.Call) {
 		l.entries[call.Key] = e
 	}
 	e.sent = cmp.Or(e.sent, call.Sent)
-	refused := call.Status == http.StatusTooManyRequests || call.Status == http.StatusNotFound
+	refused := call.Status == http.StatusTooManyRequests || call.Status == http.StatusNotFound || call.Status == http.StatusPreconditionFailed
 	failedRead := unknown(*call) && call.Sent == history.Submission{}
 	e.maybe = e.maybe || !refused && !failedRead
 	if call.From <= l.loss.To && call.To >= l.loss.From { // the answer may no longer hold

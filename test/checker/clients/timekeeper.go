@@ -61,8 +61,7 @@ func (c *Clients) StartTimekeeper(t Traffic, load time.Duration) (end func() err
 		for _, call := range kept.Calls {
 			// The two processes' clocks were set by the wall clock, to well within this.
 			call.From, call.To, call.Sampled = call.From-time.Millisecond, call.To+time.Millisecond, true
-			c.ledger.note(&call)
-			c.Edit(func(h *history.History) { h.Calls = append(h.Calls, call) })
+			c.keep(call)
 		}
 		for _, d := range kept.Demands {
 			c.record(d)

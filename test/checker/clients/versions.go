@@ -22,12 +22,13 @@ const claims = 16
 
 // A Model is the shape that all versions of a run have.
 type Model struct {
-	Layers   int  `default:"4" help:"The model's layers, each of which is a slice."`
-	Width    int  `default:"48" help:"Of a layer."`
-	Large    bool `help:"Make the first model that of 60M parameters in 64 slices. Its second version has no coarser cut."`
-	Versions int  `default:"3" help:"Of the model. The first two are published at the start, and a rollout publishes another."`
-	Models   int  `default:"1" help:"With more than one, the tenants are dealt among them. The further ones have one version each, and from one to three times the width."`
-	Slices   int  `help:"Cut the model into exactly so many slices, and no coarser."`
+	Layers   int    `default:"4" help:"The model's layers, each of which is a slice."`
+	Width    int    `default:"48" help:"Of a layer."`
+	Large    bool   `help:"Make the first model that of 60M parameters in 64 slices. Its second version has no coarser cut."`
+	Versions int    `default:"3" help:"Of the model. The first two are published at the start, and a rollout publishes another."`
+	Models   int    `default:"1" help:"With more than one, the tenants are dealt among them. The further ones have one version each, and from one to three times the width."`
+	Slices   int    `help:"Cut the model into exactly so many slices, and no coarser."`
+	Prepared string `enum:",normalized,convolutional" default:"" help:"In place of a generated model, have sliceproof.prepare make one that is normalized or convolutional."`
 }
 
 // shape is the flags of `model generate`.
@@ -83,8 +84,7 @@ func (c *Clients) Prepare(ctx context.Context) error {
 	c.setup.Versions = make([]history.Version, c.model.Versions+c.model.Models-1)
 	for v := range c.setup.Versions {
 		c.setup.Versions[v].Name = modelName(max(0, v+1-c.model.Versions))
-		generate := []string{"model", "generate", c.onnx(v), fmt.Sprint("--seed=", v), "--requests", requests, fmt.Sprint("--count=", claims)}
-		if err := c.Run(ctx, nil, append(generate, c.model.shape(v)...)...); err != nil {
+		if err := c.generate(ctx, v, requests); err != nil {
 			return err
 		}
 	}
@@ -209,7 +209,15 @@ func (c *Clients) activate(ctx context.Context, v int) error {
 // keepSwitching activates the published versions in turn, until ctx ends.
 func (c *Clients) keepSwitching(ctx context.Context, every time.Duration, rng *rand.Rand) {
 	for turn := 1; every > 0 && Sleep(ctx, time.Duration((0.5+rng.Float64())*float64(every))); turn++ {
-		versions := c.published()
-		c.activate(context.WithoutCancel(ctx), versions[turn%len(versions)]) // the history has how it ended
+		c.Switch(context.WithoutCancel(ctx), turn)
 	}
 }
+
+// Switch activates one of the published versions. The history has how that ended.
+func (c *Clients) Switch(ctx context.Context, turn int) {
+	versions := c.published()
+	c.activate(ctx, versions[turn%len(versions)])
+}
+
+// Unpublished is how many versions are left to roll out.
+func (c *Clients) Unpublished() int { return c.model.Versions - len(c.published()) }

@@ -7,7 +7,7 @@
 // back: it undoes the harm, and demands that the rest happen by itself. Only the
 // faults of restore.go go further, and do what the operator's guide says.
 //
-// Of the project it imports only clients, history, lab and servers.
+// Of the project it imports only clients, history, lab, planted and servers.
 package faults
 
 import (
@@ -33,15 +33,16 @@ const Relisting = "lost count of the open requests"
 
 // Size is the cluster to lay out.
 type Size struct {
-	Stores      int           `default:"5" enum:"3,5" help:"Storage nodes."`
-	External    bool          `help:"In place of the stores, run PostgreSQL under Patroni, and an S3 server."`
-	Gateways    int           `default:"2" help:"Gateways."`
-	Provers     int           `default:"4" help:"Provers."`
-	ProverCores []int         `default:"2" help:"Each prover's cores, in turn. The last figure holds for the rest."`
-	ShareCores  int           `help:"Confine all the provers to so many cores, unknown to them, as containers on one host are."`
-	Spares      int           `help:"How many of the provers start only with the fault add-spare-provers."`
-	Tenants     int           `default:"40" help:"Tenants."`
-	Deadline    time.Duration `default:"90s" help:"The cluster's deadline."`
+	Stores       int           `default:"5" enum:"3,5" help:"Storage nodes."`
+	External     bool          `help:"In place of the stores, run PostgreSQL under Patroni, and an S3 server."`
+	Gateways     int           `default:"2" help:"Gateways."`
+	GatewayCores int           `help:"Each gateway's cores. By default, all."`
+	Provers      int           `default:"4" help:"Provers."`
+	ProverCores  []int         `default:"2" help:"Each prover's cores, in turn. The last figure holds for the rest."`
+	ShareCores   int           `help:"Confine all the provers to so many cores, unknown to them, as containers on one host are."`
+	Spares       int           `help:"How many of the provers start only with the fault add-spare-provers."`
+	Tenants      int           `default:"40" help:"Tenants."`
+	Deadline     time.Duration `default:"90s" help:"The cluster's deadline."`
 }
 
 // A Cluster is real nodes on the lab's hosts.
@@ -62,14 +63,16 @@ type Cluster struct {
 
 type node struct {
 	lab.Process
-	data  string
-	port  string // the address of its metrics
-	dials lab.Dials
+	config string
+	data   string
+	port   string // the address of its metrics
+	dials  lab.Dials
 	// A store or a gateway has a disk. A store has copies of its data, from the oldest to the newest.
 	disk    *lab.Disk
 	copies  []string
 	choke   atomic.Pointer[choke] // from when the last byte of its disk is taken
 	mayExit atomic.Bool           // once, since its files were damaged while it ran
+	failing atomic.Bool           // its disk returns errors, so it may exit any number of times
 }
 
 func names(role string, count int) (names []string) {
@@ -92,7 +95,7 @@ func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster
 	}
 	c.identify()
 	o.Edit(func(h *history.History) { h.Stores, h.Provers = len(c.stores), size.Provers-size.Spares })
-	if c.network, err = lab.NewNetwork(slices.Concat(c.all(), c.helpers)); err != nil {
+	if c.network, err = lab.NewNetwork(slices.Concat(c.all(), c.helpers, []string{floodHost})); err != nil {
 		return nil, err
 	}
 	for _, name := range c.all() {
@@ -132,7 +135,7 @@ func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster
 		if err != nil {
 			return nil, err
 		}
-		n.port = metrics.Host
+		n.port, n.config = metrics.Host, listed.Config
 		n.Crashed = func(err error) { c.crashed(n, err) }
 		if n.dials, err = lab.NewDials(filepath.Join(o.Dir, listed.Name+".dials")); err != nil {
 			return nil, err
@@ -143,6 +146,9 @@ func NewCluster(ctx context.Context, o *clients.Operator, size Size) (c *Cluster
 			cores := size.ProverCores[min(slices.Index(c.provers, listed.Name), len(size.ProverCores)-1)]
 			n.Env = append(n.Env, fmt.Sprint("GOMAXPROCS=", cores))
 		case "gateway":
+			if size.GatewayCores > 0 {
+				n.Env = append(n.Env, fmt.Sprint("GOMAXPROCS=", size.GatewayCores))
+			}
 			err = n.disk.Sync()
 		case "store":
 			// The first copy is of a disk that has never run, and may found a cluster.
@@ -165,8 +171,8 @@ func (c *Cluster) minority() int { return len(c.stores) / 2 }
 // RealPowerLoss reports whether a power loss drops what was not synced.
 func (c *Cluster) RealPowerLoss() bool { return c.nodes[c.stores[0]].disk.ForgetsUnsynced() }
 
-// crashed counts as a failure, although the supervisor makes up for it. The two
-// exceptions are in choke.go and damage.go.
+// crashed counts as a failure, although the supervisor makes up for it. The
+// exceptions are in choke.go, damage.go and failDisk.
 func (c *Cluster) crashed(n *node, err error) {
 	if n.choke.Load().excuses(err) {
 		log.Printf("with no byte left, %v", err)
@@ -174,6 +180,10 @@ func (c *Cluster) crashed(n *node, err error) {
 	}
 	if _, exited := errors.AsType[*lab.Exit](err); exited && n.mayExit.Swap(false) {
 		log.Printf("with its files damaged while it ran, %v", err)
+		return
+	}
+	if n.failing.Load() {
+		log.Printf("with a disk that fails, %v", err)
 		return
 	}
 	now := c.operator.Now()

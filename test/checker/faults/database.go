@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 	"github.com/sliceproof/sliceproof/test/checker/lab"
 )
 
-// databaseFaults take the place of the stores' faults on external storage. The judge excuses nothing for any of them.
+// databaseFaults take the place of the stores' faults on external storage. None of them excuses a false answer.
 var databaseFaults = []fault{
 	{"kill-primary", storeLane, false, killPrimary},
 	{"pause-primary", storeLane, false, pausePrimary},
@@ -198,4 +199,54 @@ func loseBucket(s *scene) {
 	}
 	s.linger(3, 20)
 	undo()
+}
+
+// stallBucket keeps the scheduler from the bucket, and then everybody, for longer than a deadline each.
+func stallBucket(s *scene) {
+	heal := s.partition([]string{s.scheduler()}, []string{bucketHost}, lab.BothWays)
+	s.linger(s.deadline.Seconds(), s.deadline.Seconds())
+	s.demandResult("with the scheduler cut off from the bucket")
+	heal()
+	s.demandAcceptance()
+	s.pause(bucketHost)
+	s.linger(2.5*s.deadline.Seconds(), 2.5*s.deadline.Seconds()) // past the time at which a request would fail
+	s.resume(bucketHost)
+}
+
+// slowDatabase makes each commit take about 300 ms. The dials can't reach PostgreSQL, so the primary's senders
+// and the standbys' receivers run in turn and never together, which allows one confirmation a cycle.
+func slowDatabase(s *scene) {
+	primary, standbys := s.primary()
+	s.letWorkHappen()
+	senders, receivers := lab.Find(primary, "walsender"), slices.Concat(lab.Find(standbys[0], "walreceiver"), lab.Find(standbys[1], "walreceiver"))
+	signal := func(pids []int, signal syscall.Signal) {
+		for _, pid := range pids {
+			syscall.Kill(pid, signal) // it may have ended already
+		}
+	}
+	s.suffer(history.Slowed, s.stores...)
+	ctx, stop := context.WithCancel(s.ctx)
+	var slowing sync.WaitGroup
+	s.do("slow the commits down", func() error {
+		if len(senders) != 2 || len(receivers) != 2 {
+			return errors.New("the processes that replicate were not found")
+		}
+		slowing.Go(func() {
+			for ctx.Err() == nil {
+				signal(receivers, syscall.SIGSTOP)
+				signal(senders, syscall.SIGCONT)
+				time.Sleep(260 * time.Millisecond)
+				signal(senders, syscall.SIGSTOP)
+				signal(receivers, syscall.SIGCONT)
+				time.Sleep(40 * time.Millisecond)
+			}
+			signal(senders, syscall.SIGCONT)
+		})
+		return nil
+	})
+	s.linger(2, 2)
+	s.do("expect definite answers", func() error { return s.clients.ExpectAnswers(s.ctx, "with commits of 300 ms", 2*s.deadline) })
+	s.demandResult("with slow commits")
+	stop()
+	slowing.Wait()
 }

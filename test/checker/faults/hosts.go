@@ -11,6 +11,7 @@ import (
 
 	"github.com/sliceproof/sliceproof/test/checker/clients"
 	"github.com/sliceproof/sliceproof/test/checker/history"
+	"github.com/sliceproof/sliceproof/test/checker/lab"
 )
 
 // In these faults every node keeps running, on a host that has something wrong with it.
@@ -79,6 +80,46 @@ func slowSomeDisks(s *scene) {
 	s.slowDisks(0, slow...)
 }
 
+// crashBesideSlowDisk restarts each of the other stores in turn, so that the slow one's vote is needed for some election.
+func crashBesideSlowDisk(s *scene) {
+	slow := s.shuffled(s.stores)[:1]
+	s.pause(slow...) // so that it does not lead
+	s.linger(4, 4)
+	s.resume(slow...)
+	s.awaitRedundancy()
+	s.suffer(history.Impaired, slow...)
+	s.slowDisks(2500*time.Millisecond, slow...)
+	for _, name := range s.shuffled(without(s.stores, slow...)) {
+		s.linger(3, 3)
+		s.kill(name)
+		s.start(name)
+		s.demandResult("after a crash beside a slow disk")
+		s.awaitRedundancy()
+	}
+	s.slowDisks(0, slow...)
+}
+
+// failReads lasts until the stores have looked at their files. It changes none, so all the stores may have it at once.
+func failReads(s *scene) { s.failDisk(lab.Reads, s.some(s.stores, len(s.stores))) }
+
+// failSyncs also loses what was not synced, as a kernel may after such an error.
+func failSyncs(s *scene) {
+	failing := s.some(s.stores, s.minority())
+	s.failDisk(lab.Syncs, failing)
+	s.powerOff(failing...)
+	s.start(failing...)
+}
+
+func (s *scene) failDisk(calls lab.Calls, names []string) {
+	s.letWorkHappen()
+	s.suffer(history.Impaired, names...)
+	s.each(fmt.Sprintf("fail the %v of", calls), names, func(n *node) error { n.failing.Store(true); return n.dials.SetFailing(calls) })
+	s.linger(15, 20)
+	s.each("mend the disk of", names, func(n *node) error { return n.dials.SetFailing(lab.NoCalls) })
+	s.awaitRedundancy()
+	s.each("allow no exit of", names, func(n *node) error { n.failing.Store(false); return nil })
+}
+
 // stallLogs hangs the reader of every node's log. A prover and a store restart, which gives the rest news to log.
 func stallLogs(s *scene) {
 	restarted := []string{s.shuffled(s.provers)[0], s.shuffled(s.stores)[0]}
@@ -138,4 +179,5 @@ func addSpareProvers(s *scene) {
 	s.linger(45, 45)
 	s.start(s.spares...)
 	s.provers, s.spares = slices.Concat(s.provers, s.spares), nil
+	s.clients.Edit(func(h *history.History) { h.Provers = len(s.provers) })
 }

@@ -101,10 +101,30 @@ func catalogFor(external bool) []fault {
 	return slices.Concat(databaseFaults, slices.DeleteFunc(slices.Clone(catalog), func(f fault) bool { return f.lane == storeLane }))
 }
 
-// drills are for measurements, and are played only by name.
-var drills = []fault{
-	{"kill-each-in-turn", storeLane, true, killEachInTurn},
-	{"add-spare-provers", workerLane, true, addSpareProvers},
+// drillsFor lists those that are played only by name. Most need a run of their own shape, which the Makefile has.
+func drillsFor(external bool) []fault {
+	drills := []fault{
+		{"kill-each-in-turn", storeLane, true, killEachInTurn},
+		{"add-spare-provers", workerLane, true, addSpareProvers},
+		{"flood-handshakes", workerLane, true, floodOfHandshakes},
+		{"flood-no-token", workerLane, true, floodWithNoToken},
+		{"flood-by-tenant", workerLane, true, floodByATenant},
+		{"burst-past-deaf-scheduler", workerLane, true, burstPastDeafScheduler},
+		{"submit-files", workerLane, true, submitFiles},
+		{"mix-calls", workerLane, true, mixCalls},
+		{"false-boundaries", workerLane, true, falseBoundaries},
+		{"lose-large-provers", workerLane, true, loseLargeProvers},
+		{"retire-versions", workerLane, true, retireVersions},
+	}
+	if external {
+		return append(drills, fault{"slow-database", storeLane, true, slowDatabase}, fault{"stall-bucket", storeLane, true, stallBucket})
+	}
+	return append(drills,
+		fault{"crash-beside-slow-disk", storeLane, true, crashBesideSlowDisk},
+		fault{"fail-reads", storeLane, false, failReads},
+		fault{"fail-syncs", storeLane, false, failSyncs},
+		fault{"kill-commands", storeLane, true, killCommands},
+		fault{"replace-unheard", storeLane, true, replaceUnheard})
 }
 
 // openDrill ends a schedule of all. It is not dealt with them, so that a seed keeps its order.
@@ -123,7 +143,7 @@ type Schedule struct {
 func NewSchedule(names, except []string, rounds int, seed uint64, external bool) (*Schedule, error) {
 	var deck []fault
 	catalog := catalogFor(external)
-	known := slices.Concat(catalog, drills, []fault{openDrill})
+	known := slices.Concat(catalog, drillsFor(external), []fault{openDrill})
 	for _, name := range names {
 		i := slices.IndexFunc(known, func(f fault) bool { return f.name == name })
 		switch {
@@ -157,7 +177,7 @@ func NewSchedule(names, except []string, rounds int, seed uint64, external bool)
 
 // Names lists the faults.
 func Names(external bool) (names []string) {
-	for _, f := range slices.Concat(catalogFor(external), drills) {
+	for _, f := range slices.Concat(catalogFor(external), drillsFor(external)) {
 		names = append(names, f.name)
 	}
 	return append(names, openDrill.name)

@@ -129,8 +129,9 @@ type Call struct {
 	Key
 	Span
 	Gateway int
-	Sampled bool       `json:",omitempty"` // by the timekeeper
-	Sent    Submission `json:",omitzero"`
+	Sampled bool           `json:",omitempty"` // by the timekeeper
+	Sent    Submission     `json:",omitzero"`
+	Only    receipt.Digest `json:",omitzero"` // the one version that a put will take, if it names any
 
 	Status     int
 	Abandoned  bool           `json:",omitempty"` // it has no answer since the client chose to leave before one was due
@@ -152,6 +153,15 @@ type Answer struct {
 	Input   receipt.Digest   `json:"input_commitment,omitzero"`
 	Outputs []receipt.Tensor `json:"outputs,omitempty"`
 	Error   string           `json:"error,omitempty"`
+}
+
+// SameScores compares values as float32, which holds every output of the models
+// in use, however JSON spelled it.
+func SameScores(a, b []receipt.Tensor) bool {
+	return slices.EqualFunc(a, b, func(a, b receipt.Tensor) bool {
+		return a.Name == b.Name && a.Datatype == b.Datatype && slices.Equal(a.Shape, b.Shape) && slices.Equal(a.Text, b.Text) &&
+			slices.EqualFunc(a.Data, b.Data, func(x, y float64) bool { return float32(x) == float32(y) })
+	})
 }
 
 // A Switch is one run of `sliceproof model activate`.

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/sliceproof/sliceproof/receipt"
 	"github.com/sliceproof/sliceproof/test/checker/history"
 )
 
 // statuses lists what each call may answer a well-formed request with a valid
 // token, apart from 503.
 var statuses = map[history.Kind][]int{
-	history.Put:     {200, 202, 404, 409, 429},
+	history.Put:     {200, 202, 404, 409, 412, 429},
 	history.Infer:   {200, 404, 409, 410, 429},
 	history.Get:     {200, 202, 404},
 	history.Receipt: {200, 202, 404, 410},
@@ -45,6 +46,8 @@ func flawIn(c *history.Call) string {
 		return "with no Retry-After"
 	case c.Status == http.StatusNotFound && submits(c) && c.Sent.Model != history.Unpublished:
 		return "for a model that is active"
+	case c.Status == http.StatusPreconditionFailed && c.Only == receipt.Digest{}:
+		return "though it named no version"
 	case pins(c) && a.ID != c.ID:
 		return "with another ID"
 	case c.Status == http.StatusAccepted && (a.Status != "pending" || a.Outputs != nil):

@@ -158,7 +158,7 @@ func meaningOf(c *history.Call) meaning {
 		return decided
 	case http.StatusConflict:
 		return conflict
-	case http.StatusNotFound, http.StatusTooManyRequests:
+	case http.StatusNotFound, http.StatusPreconditionFailed, http.StatusTooManyRequests:
 		// A duplicate is recognized before it is validated or found busy.
 		return absent
 	}

@@ -25,6 +25,8 @@ func (t *trial) checkResult(r *request) {
 	scores := t.Versions[version].Scores[sent.Claim]
 	for _, c := range r.calls {
 		switch p := c.Proved; {
+		case c.Only != receipt.Digest{} && c.Only != pin.Model: // all the submissions of such a request name the same
+			t.broke(history.Pinned, r, "it would take only %.6v, and was accepted for %.6v", c.Only, pin.Model)
 		case c.Rejected != "":
 			t.broke(history.Verified, r, "its receipt does not verify: %s", c.Rejected)
 		case p != nil && p.Model != pin.Model:
@@ -33,9 +35,9 @@ func (t *trial) checkResult(r *request) {
 			t.broke(history.Verified, r, "its receipt is for %s/%s with the input %.6v", p.Tenant, p.ID, p.InputCommitment)
 		case p != nil && p.SecurityBits < 100:
 			t.broke(history.Verified, r, "its receipt has %d bits of soundness", p.SecurityBits)
-		case p != nil && !sameScores(p.Outputs, scores):
+		case p != nil && !history.SameScores(p.Outputs, scores):
 			t.broke(history.Verified, r, "its receipt proves %v, and the model gives %v", p.Outputs, scores)
-		case released(c) && !sameScores(c.Answer.Outputs, scores):
+		case released(c) && !history.SameScores(c.Answer.Outputs, scores):
 			t.broke(history.Verified, r, "%v was released, and the model gives %v", c.Answer.Outputs, scores)
 		default:
 			continue
@@ -72,13 +74,4 @@ func (t *trial) nameOf(version receipt.Digest) string {
 		}
 	}
 	return ""
-}
-
-// sameScores compares values as float32, which holds every output of the models
-// in use, however JSON spelled it.
-func sameScores(a, b []receipt.Tensor) bool {
-	return slices.EqualFunc(a, b, func(a, b receipt.Tensor) bool {
-		return a.Name == b.Name && a.Datatype == b.Datatype && slices.Equal(a.Shape, b.Shape) && slices.Equal(a.Text, b.Text) &&
-			slices.EqualFunc(a.Data, b.Data, func(x, y float64) bool { return float32(x) == float32(y) })
-	})
 }

@@ -12,7 +12,7 @@ import (
 
 const dialsVariable = "SLICEPROOF_CHECKER_DIALS"
 
-// Dials set one host's wall clock and the speed of its disk, at once and across restarts.
+// Dials set one host's wall clock and the speed and health of its disk, at once and across restarts.
 // They are a file that a program from `checker build` maps: see planted/dials.go.
 type Dials struct{ path string }
 
@@ -24,7 +24,7 @@ func HasDials(program string) (bool, error) {
 
 // NewDials makes the file, with a true clock and no delay.
 func NewDials(path string) (Dials, error) {
-	return Dials{path}, os.WriteFile(path, make([]byte, 3*8), 0o666)
+	return Dials{path}, os.WriteFile(path, make([]byte, 4*8), 0o666)
 }
 
 // Env is the entry of a process's environment that names the dials.
@@ -37,6 +37,20 @@ func (d Dials) SetClock(offset time.Duration) error { return d.write(0, int64(of
 func (d Dials) SetSyncDelay(delay time.Duration) error {
 	return d.write(1, int64(delay/time.Second), int64(delay%time.Second))
 }
+
+// Calls is a kind of system call on files.
+type Calls int64
+
+const (
+	NoCalls Calls = iota
+	Reads
+	Syncs
+)
+
+func (c Calls) String() string { return [...]string{"no calls", "reads", "fsyncs"}[c] }
+
+// SetFailing makes every call of that kind fail with EIO.
+func (d Dials) SetFailing(calls Calls) error { return d.write(3, int64(calls)) }
 
 func (d Dials) write(word int64, values ...int64) error {
 	file, err := os.OpenFile(d.path, os.O_WRONLY, 0)

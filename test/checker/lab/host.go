@@ -32,3 +32,19 @@ func SignalHost(host, name string, signal syscall.Signal) {
 		}
 	}
 }
+
+// Find lists the processes on a host whose command lines have the given text.
+func Find(host, text string) (pids []int) {
+	network, err := os.Stat("/run/netns/" + host)
+	folders, _ := filepath.Glob("/proc/[0-9]*")
+	for _, folder := range folders {
+		its, gone := os.Stat(folder + "/ns/net")
+		command, _ := os.ReadFile(folder + "/cmdline")
+		if err == nil && gone == nil && os.SameFile(its, network) && strings.Contains(string(command), text) {
+			var pid int
+			fmt.Sscanf(folder, "/proc/%d", &pid)
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
