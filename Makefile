@@ -3,7 +3,7 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build wasm wheel release image demo test test-short test-race check models bench-models check-importer check-large check-prepare check-damage check-worlds check-external check-kubernetes check-floods check-race check-bugs check-promises thorough fuzz mutate chromium cc iproute2 servers prometheus podman lint clean
+.PHONY: build wasm wheel release image demo test test-short test-race check models bench-models check-importer check-large check-prepare check-damage check-worlds check-external check-kubernetes check-floods check-race check-bugs check-promises check-faults check-drills checked thorough fuzz mutate chromium cc iproute2 servers prometheus podman lint clean
 
 build: wasm
 	go build -trimpath -o bin/sliceproof ./cmd/sliceproof
@@ -85,30 +85,55 @@ mutate:
 # The long runs of the checker: see docs/reference/promises.md.
 SEED ?= 1
 ROUNDS ?= 7
-check: check-race check-floods check-importer check-large check-prepare check-damage check-worlds check-external check-kubernetes
+# The parts judge time, so they run one at a time. Each is made even if one before it has failed.
+check:
+	$(MAKE) -k -j1 check-race check-floods check-importer check-large check-prepare check-damage check-worlds check-external check-kubernetes \
+		check-faults check-drills check-promises
+
+# Runs a command of the checker in a new folder, which is kept only if it fails.
+checker = dir=$$(mktemp -d) && { SLICEPROOF_PYTHON=$${SLICEPROOF_PYTHON:-$(CURDIR)/.venv/bin/python} PYTHONPATH=$(CURDIR)/python/src \
+	go run ./test/checker $(1) --dir "$$dir/run" && rm -rf "$$dir" || { echo "$@ failed: see $$dir"; exit 1; }; }
+checked: iproute2
 	go run ./test/checker build
-	go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --rounds $(ROUNDS) --deadline 40s --wave 8s --revoke-every 20s --calm 5m
-	go run ./test/checker run --dir "$$(mktemp -d)/run" --faults none --on-time --light --models 40 --layers 2 --width 16 --rate 35 --duration 100s --wave 0
-	go run ./test/checker run --dir "$$(mktemp -d)/run" --faults add-spare-provers --on-time --provers 5 --spares 4 --prover-cores 4,1 --deadline 40s --rate 600 --duration 100s --wave 0
-	$(MAKE) check-promises
+
+# Faults that overlap leave little time with no excuse, so one more round has them one at a time.
+check-faults: run-faults run-faults-apart
+FAULTS = --seed $(SEED) --deadline 40s --wave 8s --revoke-every 20s
+RUN_faults = $(FAULTS) --rounds $(ROUNDS) --calm 5m
+RUN_faults-apart = $(FAULTS) --rest 45s
+
+# Loads and faults that need a run of their own shape: see journal/strict-checker.md.
+check-drills: $(addprefix run-,forty-models unequal-cores floods burst false-boundaries unequal-memory clients retired-versions stores)
+SMALL = --seed $(SEED) --stores 3 --provers 3 --prover-cores 1 --layers 2 --width 16 --rate 5 --deadline 40s
+ONE_VERSION = --versions 1 --switch-every 0
+RUN_forty-models = --faults none --on-time --light --models 40 --layers 2 --width 16 --rate 35 --duration 100s --wave 0
+RUN_unequal-cores = --faults add-spare-provers --on-time --provers 5 --spares 4 --prover-cores 4,1 --deadline 40s --rate 600 --duration 100s --wave 0
+RUN_floods = $(SMALL) $(ONE_VERSION) --faults flood-handshakes,flood-no-token,flood-by-tenant --gateway-cores 1 --deadline 30s
+RUN_burst = $(SMALL) $(ONE_VERSION) --faults burst-past-deaf-scheduler --prepared convolutional --rate 1
+RUN_false-boundaries = $(SMALL) $(ONE_VERSION) --faults false-boundaries --prepared normalized --prover-cores 4,1
+RUN_unequal-memory = $(SMALL) $(ONE_VERSION) --faults lose-large-provers --provers 4 --layers 4 --width 550 --deadline 30s
+RUN_clients = $(SMALL) --faults submit-files,mix-calls --rounds 2 --rest 30s
+RUN_retired-versions = $(SMALL) --faults retire-versions --versions 24 --switch-every 0
+RUN_stores = $(SMALL) --faults crash-beside-slow-disk,fail-reads,fail-syncs,kill-commands,replace-unheard --rest 30s
+
+run-%: checked .venv/installed
+	$(call checker,run --timed $(RUN_$*))
 
 # The second checker: see test/promises/README.md. Every run is made, even if one before it breaks a promise.
 SCENES ?= cold rollout surge cut clock revoked rows strangers streams replace lost-store outage
 EDGES ?= limits waits takeover partitions no-bucket hung-disk hung-tokens flipped-bit roles evidence
 RECOVERIES ?= restore go-on old-database move full damage no-quorum
-check-promises: build .venv/installed iproute2 servers
-	go run ./test/checker build
+check-promises: build .venv/installed checked servers
 	@for run in 'recorder.py --seed $(SEED)' 'recorder.py --seed $(SEED)5 --stores 5 --clocks bin/checked/sliceproof' 'recorder.py --seed $(SEED) --external --power' \
 		$(SCENES:%='scenes.py %') $(EDGES:%='edges.py %') $(RECOVERIES:%='recovery.py % $(SEED)') lost-provers.py; do \
 		echo "test/promises/$$run"; test/promises/$$run || failed="$$failed $$run;"; done; \
 		test -z "$$failed" || { echo "these runs failed:$$failed"; exit 1; }
 
 # The checker on three PostgreSQL servers under Patroni, and SeaweedFS. A round has nine faults of theirs.
-check-external: servers
-	go run ./test/checker build
-	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go run ./test/checker run --dir "$$(mktemp -d)/run" --seed $(SEED) --external \
-		--faults storage,kill-gateways,kill-scheduler,pause-gateway,wake-old-scheduler,cut-off-scheduler,strand-gateway,replace-keys,churn-replicas \
-		--rounds $(EXTERNAL_ROUNDS) --wave 8s --revoke-every 20s
+check-external: servers run-external run-slow-storage
+RUN_external = --seed $(SEED) --external --rounds $(EXTERNAL_ROUNDS) --wave 8s --revoke-every 20s \
+	--faults storage,kill-gateways,kill-scheduler,pause-gateway,wake-old-scheduler,cut-off-scheduler,strand-gateway,replace-keys,churn-replicas
+RUN_slow-storage = $(SMALL) $(ONE_VERSION) --external --faults slow-database,stall-bucket --rest 30s
 EXTERNAL_ROUNDS ?= 12
 
 # One tenant's floods against another's requests, and every flood at once against a gateway's 2 GiB.
@@ -175,7 +200,7 @@ check-kubernetes: image servers prometheus .cache/kubernetes/installed
 	touch $@
 
 check-bugs: servers
-	SLICEPROOF_PYTHON=$(CURDIR)/.venv/bin/python go run ./test/checker plant --control --dir "$$(mktemp -d)"
+	$(call checker,plant --control)
 
 # Tests compare the model's arithmetic with ONNX Runtime itself, and call a gateway
 # with an unmodified tritonclient.

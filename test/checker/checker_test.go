@@ -93,6 +93,18 @@ func TestPlantedBugsStillApply(t *testing.T) {
 	}
 }
 
+// A bug whose text still applies may no longer compile, and then checks nothing.
+func TestPlantedBugsAndTheLiarStillCompile(t *testing.T) {
+	t.Parallel()
+	dependOnSource()
+	source, _ := filepath.Abs(root)
+	for _, bug := range append([]planted.Bug{planted.Liar}, planted.Bugs...) {
+		if err := bug.Compile(t.Context(), source, t.TempDir()); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestRelistingsAreStillKnownByTheirNames(t *testing.T) {
 	for file, name := range map[string]string{"term.go": faults.Relisting, "metrics.go": `"relistings_total"`} {
 		if text, _ := os.ReadFile(filepath.Join(root, "internal/scheduler", file)); !strings.Contains(string(text), name) {

@@ -37,11 +37,14 @@ func (c *buildCmd) Run(ctx context.Context) error {
 }
 
 type plantCmd struct {
-	Bugs     []string `arg:"" optional:"" help:"Their names. By default, all."`
-	Dir      string   `required:"" type:"path" help:"A new folder for the builds and the runs."`
-	Source   string   `default:"." type:"existingdir" help:"The project's source tree."`
-	Control  bool     `help:"Make each bug's run without the bug too, and demand that it passes."`
-	Parallel int      `default:"1" help:"How many runs at a time. Each can use 8 cores."`
+	Bugs   []string `arg:"" optional:"" help:"Their names. By default, all."`
+	Dir    string   `required:"" type:"path" help:"A new folder for the builds and the runs. Only those of the bugs that were missed are kept."`
+	Source string   `default:"." type:"existingdir" help:"The project's source tree."`
+	// Control shows that it is the bug that fails a run: one bug was once "caught" by a run that failed without it too. It is off
+	// because it makes every run twice. Turn it on for a result that will be recorded, as make check-bugs does. See
+	// journal/wider-checker.md, "Decisions".
+	Control  bool `help:"Make each bug's run without the bug too, and demand that it passes."`
+	Parallel int  `default:"1" help:"How many runs at a time. Each can use 8 cores."`
 }
 
 func (c *plantCmd) Run(ctx context.Context) error {
@@ -61,7 +64,8 @@ func (c *plantCmd) Run(ctx context.Context) error {
 				return errors.New("a planted bug was not caught")
 			}
 			fmt.Printf("caught %s: %s\n    promise %s, %d times, as in %.300q\n", bug.Name, bug.Story, bug.Breaks, len(caught), caught[0].What)
-			return nil
+			dir := filepath.Join(c.Dir, bug.Name)
+			return errors.Join(os.RemoveAll(dir), os.RemoveAll(dir+"-control"))
 		})
 	}
 	return group.Wait()
@@ -92,9 +96,6 @@ func (c *plantCmd) try(ctx context.Context, bug planted.Bug) ([]judge.Violation,
 		return nil, err
 	}
 	binary, err := bug.Build(ctx, c.Source, dir)
-	if err == nil && strings.Contains(bug.Run, "false-boundaries") {
-		err = planted.BuildLiar(ctx, c.Source, binary)
-	}
 	if err != nil {
 		return nil, err
 	}

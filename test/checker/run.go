@@ -25,9 +25,18 @@ type workload struct {
 	Duration time.Duration `default:"10s" help:"The least time for which the load lasts."`
 	Patience time.Duration `default:"4m" help:"How long the cluster may take over what it owes, such as a recovery."`
 	Calm     time.Duration `help:"Then keep it up for this long, under one scheduler and with no excuse for being late. run starves the stores meanwhile."`
-	Timed    bool          `help:"Demand that a fault explains each request that is late or fails, and each call that gets a 503 or nothing. It needs idle cores."`
-	OnTime   bool          `help:"Demand that 99% of the accepted requests meet the deadline, and that none fails."`
-	Light    bool          `help:"The load is well within the capacity, so demand that 99% of the requests are accepted."`
+	// Timed fails a run for each late or failed request, 503 and unanswered call that no fault explains. Without it a run with 306
+	// provably late results passed. It is off because a busy machine or disk delays a sound cluster too, so make test only counts
+	// them. Turn it on for run on an idle machine, as make check does; watch knows of no fault. See journal/strict-checker.md.
+	Timed bool `help:"Demand that a fault explains each request that is late or fails, and each call that gets a 503 or nothing. It needs idle cores."`
+	// OnTime adds the timekeeper, and lets no fault excuse lateness. It found 6,778 of 29,787 results late when small provers joined
+	// a large one. It is off because most faults may rightly cost time. Turn it on for an overload, or a fault that should cost
+	// nothing, on idle cores. See journal/wider-checker.md, "The known bugs, in 23ac7a9".
+	OnTime bool `help:"Demand that 99% of the accepted requests meet the deadline, and that none fails."`
+	// Light catches a cluster that is never late because it refuses its work: one refused 92% of a light load, and passed without it.
+	// It is off because busy is the right answer to an overload and to many faults. Turn it on when the load is well within the
+	// capacity and there is no fault. See journal/wider-checker.md, "Decisions".
+	Light bool `help:"The load is well within the capacity, so demand that 99% of the requests are accepted."`
 }
 
 func (w workload) operator(dir string) *clients.Operator {
@@ -77,10 +86,13 @@ type runCmd struct {
 	Dir string `required:"" type:"path" help:"A new folder for the cluster, its logs and the history."`
 	workload
 	faults.Size
-	Faults []string      `default:"all" help:"The faults of a round. With --external, storage names all those of the database and the bucket."`
-	Except []string      `help:"Faults to leave out."`
-	Rounds int           `default:"1" help:"How often each fault is played."`
-	Rest   time.Duration `help:"Play one fault at a time, each after so long with none, so that no fault's cost can hide behind another's."`
+	Faults []string `default:"all" help:"The faults of a round. With --external, storage names all those of the database and the bucket."`
+	Except []string `help:"Faults to leave out."`
+	Rounds int      `default:"1" help:"How often each fault is played."`
+	// Rest leaves time in which no fault is an excuse, and each verdict says how much. Its gain in bugs found was not measured. It is
+	// off because faults that overlap find more false answers, and take less time. Turn it on with Timed, for longer than
+	// judge.Recovery. See journal/strict-checker.md.
+	Rest time.Duration `help:"Play one fault at a time, each after so long with none, so that no fault's cost can hide behind another's."`
 }
 
 func (c *runCmd) Run(ctx context.Context) error {

@@ -23,7 +23,10 @@ type watchCmd struct {
 	workload
 	Start   time.Time     `help:"When to begin the load, in RFC 3339, if whatever breaks the cluster needs to know."`
 	RollOut time.Duration `help:"Publish and activate another version this long into the load."`
-	Strip   bool          `help:"Before the last reading, wait for you to restart the gateways and then stop a minority of the stores."`
+	// Strip makes the last reading show durability, where a gateway's cache could otherwise hide a loss. That gain was not measured.
+	// It is off because the run then waits for a person. Turn it on when someone can stop nodes, as in any long check. See
+	// journal/checker.md, "The check before it".
+	Strip bool `help:"Before the last reading, wait for you to restart the gateways and then stop a minority of the stores."`
 }
 
 func (c *watchCmd) Run(ctx context.Context) error {

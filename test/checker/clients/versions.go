@@ -22,12 +22,18 @@ const claims = 16
 
 // A Model is the shape that all versions of a run have.
 type Model struct {
-	Layers   int    `default:"4" help:"The model's layers, each of which is a slice."`
-	Width    int    `default:"48" help:"Of a layer."`
-	Large    bool   `help:"Make the first model that of 60M parameters in 64 slices. Its second version has no coarser cut."`
-	Versions int    `default:"3" help:"Of the model. The first two are published at the start, and a rollout publishes another."`
-	Models   int    `default:"1" help:"With more than one, the tenants are dealt among them. The further ones have one version each, and from one to three times the width."`
-	Slices   int    `help:"Cut the model into exactly so many slices, and no coarser."`
+	Layers int `default:"4" help:"The model's layers, each of which is a slice."`
+	Width  int `default:"48" help:"Of a layer."`
+	// Large checks the promises at the size for which they were made. What it finds beyond the small models was not measured. It is
+	// off because of its cost: in the last long check a prover held up to 7,608 MiB. Turn it on for a long check, on machines with
+	// that memory. See journal/wider-checker.md, "The last long check".
+	Large    bool `help:"Make the first model that of 60M parameters in 64 slices. Its second version has no coarser cut."`
+	Versions int  `default:"3" help:"Of the model. The first two are published at the start, and a rollout publishes another."`
+	Models   int  `default:"1" help:"With more than one, the tenants are dealt among them. The further ones have one version each, and from one to three times the width."`
+	Slices   int  `help:"Cut the model into exactly so many slices, and no coarser."`
+	// Prepared gives models that a generated one can't stand for: no false boundary breaks a generated model's ranges, and its rows
+	// are too cheap for a burst to fill the queue. That gain has no figure. It is off because it needs Python with python/src on its
+	// path. Turn it on for false-boundaries and burst-past-deaf-scheduler. See journal/strict-checker.md.
 	Prepared string `enum:",normalized,convolutional" default:"" help:"In place of a generated model, have sliceproof.prepare make one that is normalized or convolutional."`
 }
 

@@ -33,9 +33,14 @@ const Relisting = "lost count of the open requests"
 
 // Size is the cluster to lay out.
 type Size struct {
-	Stores       int           `default:"5" enum:"3,5" help:"Storage nodes."`
-	External     bool          `help:"In place of the stores, run PostgreSQL under Patroni, and an S3 server."`
-	Gateways     int           `default:"2" help:"Gateways."`
+	Stores int `default:"5" enum:"3,5" help:"Storage nodes."`
+	// External checks the other kind of storage, with faults of its own. Three planted bugs can be caught only with it. It is off
+	// because it needs the servers of make servers, and leaves out the built-in stores' faults. Turn it on after a change to
+	// internal/store/external, as make check-external does. See journal/external-storage.md.
+	External bool `help:"In place of the stores, run PostgreSQL under Patroni, and an S3 server."`
+	Gateways int  `default:"2" help:"Gateways."`
+	// GatewayCores lets a flood from the same machine outrun a gateway. That gain was not measured. It is off because gateways use
+	// all their cores in service. Turn it on for the floods. See journal/strict-checker.md.
 	GatewayCores int           `help:"Each gateway's cores. By default, all."`
 	Provers      int           `default:"4" help:"Provers."`
 	ProverCores  []int         `default:"2" help:"Each prover's cores, in turn. The last figure holds for the rest."`

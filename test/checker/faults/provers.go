@@ -18,8 +18,8 @@ import (
 	"github.com/sliceproof/sliceproof/test/checker/planted"
 )
 
-// Blame is what a scheduler logs when it holds a prover to have cheated.
-const Blame = "prover cheated"
+// blame is what a scheduler logs when it holds a prover to have cheated.
+const blame = "prover cheated"
 
 // falseBoundaries lets the first prover earn a good record, and then serve boundaries of which no proof can be made.
 // The fastest prover gets the forward passes, so give that one the most cores. It takes a model that was prepared.
@@ -67,7 +67,7 @@ func (c *Cluster) countBlame(provers []string) (count int) {
 		text, _ := os.ReadFile(c.nodes[gateway].Log) // one that never started has none
 		for line := range bytes.Lines(text) {
 			var event struct{ Msg, Prover string }
-			if json.Unmarshal(line, &event) == nil && event.Msg == Blame && slices.Contains(provers, event.Prover) {
+			if json.Unmarshal(line, &event) == nil && event.Msg == blame && slices.Contains(provers, event.Prover) {
 				count++
 			}
 		}

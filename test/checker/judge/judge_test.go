@@ -19,7 +19,7 @@ func tensor(name string, value float64) []receipt.Tensor {
 // script builds a history from lines of the form
 //
 //	FROM TO activate VERSION EXIT
-//	FROM TO KIND ID STATUS [sent=CLAIM] [is=CLAIM] [v=VERSION] [failed] [score] [bytes] [tenant] [retry]
+//	FROM TO KIND ID STATUS [sent=CLAIM] [only=1] [is=CLAIM] [v=VERSION] [failed] [score] [bytes] [tenant] [retry]
 //
 // in seconds. Claims and versions are 0 or 1, and default to 0. The last four words
 // falsify that part of an answer. Version 0 is active at the start.
@@ -58,6 +58,9 @@ func script(t *testing.T, text string) *history.History {
 		if submits(&c) {
 			c.Sent = history.Submission{Model: history.ModelName, Claim: count(has("sent=1"))}
 		}
+		if has("only=1") {
+			c.Only = cards[1].Commitment()
+		}
 		claim, v := count(has("is=1")), count(has("v=1"))
 		quantized, _ := cards[v].Quantize(h.Request(c.ID, history.Submission{Claim: claim}))
 		a := history.Answer{ID: c.ID, Status: "done", Model: cards[v].Commitment(), Input: quantized.Commitment(), Outputs: h.Versions[v].Scores[claim^count(has("score"))]}
@@ -93,6 +96,7 @@ func TestVerdicts(t *testing.T) {
 		{"either version during a switch", "1 9 activate 1 0; 2 3 put a 202; 4 5 put b 202 v=1", kept},
 		{"a switch of unknown effect lands late", "1 2 activate 1 3; 3 4 put a 202; 5 6 put b 202 v=1", kept},
 		{"a lost submission keeps its version", "1 2 put a 0; 3 4 activate 1 0; 5 6 put a 202", kept},
+		{"refused until its version is active", "1 2 put a 412 only=1; 3 4 activate 1 0; 5 6 put a 202 only=1 v=1", kept},
 
 		{"a wrong score", "1 2 put a 202; 3 4 get a 200 score", history.Verified},
 		{"a wrong score, and a receipt for it", "1 2 put a 202; 3 4 receipt a 200 score", history.Verified},
@@ -102,6 +106,7 @@ func TestVerdicts(t *testing.T) {
 		{"accepted, then unknown", "1 2 put a 202; 3 4 get a 404", history.OneOutcome},
 		{"a duplicate is busy", "1 2 put a 202; 3 4 put a 429", history.OneOutcome},
 		{"busy, yet recorded", "1 2 put a 429; 3 4 get a 202", history.OneOutcome},
+		{"refused for its version, yet recorded", "1 2 put a 412 only=1; 3 4 activate 1 0; 5 6 get a 202 v=1", history.OneOutcome},
 		{"both rivals win", "1 3 put a 202; 2 4 put a 202 sent=1", history.OneOutcome},
 		{"both rivals are done", "1 3 put a 200; 2 4 put a 200 sent=1 is=1", history.OneOutcome},
 		{"pending before it was submitted", "1 2 get a 202; 3 9 put a 200", history.OneOutcome},
@@ -123,11 +128,13 @@ func TestVerdicts(t *testing.T) {
 		{"the new version before the switch", "1 2 put a 202 v=1; 3 4 activate 1 0", history.Pinned},
 		{"new, then old, during one switch", "1 9 activate 1 0; 2 3 put a 202 v=1; 4 5 put b 202", history.Pinned},
 		{"the same, in a crowd", "1 20 activate 1 0; 2 3 put a 202; 4 7 put b 202 v=1; 5 9 put c 202; 8 11 put d 202; 10 12 put e 202 v=1", history.Pinned},
+		{"a version that it would not take", "1 2 put a 202 only=1", history.Pinned},
 		{"proved against another version", "1 2 put a 202; 3 4 activate 1 0; 5 6 receipt a 200 v=1", history.Pinned},
 
 		{"a tenant's token is forgotten", "1 2 put a 401", history.Revocation},
 
 		{"a valid token is answered 401", "1 2 put a 401", history.Contract},
+		{"refused for a version, though it named none", "1 2 put a 412", history.Contract},
 		{"an undocumented status", "1 2 put a 500", history.Contract},
 		{"busy, and no time to come back", "1 2 put a 429 retry", history.Contract},
 		{"unknown, and no time to come back", "1 2 put a 503 retry", history.Contract},

@@ -64,22 +64,41 @@ func (b Bug) Build(ctx context.Context, root, dir string) (binary string, err er
 		return "", err
 	}
 	maps.Copy(files, library)
+	binary = filepath.Join(dir, "sliceproof")
+	return binary, b.compile(ctx, root, dir, files, "-trimpath", "-buildvcs=false", "-o", binary, "./cmd/sliceproof")
+}
+
+// Compile builds only the packages that the bug changes, which is enough to show that Build would succeed.
+func (b Bug) Compile(ctx context.Context, root, dir string) error {
+	files, err := b.Apply(root)
+	if err != nil {
+		return err
+	}
+	var packages []string
+	for path := range files {
+		packages = append(packages, filepath.Dir(path))
+	}
+	return b.compile(ctx, root, dir, files, packages...)
+}
+
+// compile runs go build with the given files in place of their originals, and keeps them in dir.
+func (b Bug) compile(ctx context.Context, root, dir string, files map[string]string, args ...string) error {
 	replace := map[string]string{}
 	for path, text := range files {
 		replace[path] = filepath.Join(dir, fmt.Sprintf("%d-%s.txt", len(replace), filepath.Base(path)))
 		if err := os.WriteFile(replace[path], []byte(text), 0o666); err != nil {
-			return "", err
+			return err
 		}
 	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": replace}) // it is plain data
-	overlayFile, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "sliceproof")
+	overlayFile := filepath.Join(dir, "overlay.json")
 	if err := os.WriteFile(overlayFile, overlay, 0o666); err != nil {
-		return "", err
+		return err
 	}
-	build := exec.CommandContext(ctx, "go", "build", "-trimpath", "-buildvcs=false", "-overlay", overlayFile, "-o", binary, "./cmd/sliceproof")
+	build := exec.CommandContext(ctx, "go", append([]string{"build", "-overlay", overlayFile}, args...)...)
 	build.Dir = root
 	if out, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building with the bug %s: %w\n%s", b.Name, err, out)
+		return fmt.Errorf("building with the bug %s: %w\n%s", b.Name, err, out)
 	}
-	return binary, nil
+	return nil
 }
