@@ -22,7 +22,7 @@ import (
 const blame = "prover cheated"
 
 // falseBoundaries lets the first prover earn a good record, and then serve boundaries of which no proof can be made.
-// The fastest prover gets the forward passes, so give that one the most cores. It takes a model that was prepared.
+// The others are paused until it has been given a forward pass. It takes a model that was prepared.
 func falseBoundaries(s *scene) {
 	name, cue := s.provers[0], filepath.Join(s.clients.Dir, fmt.Sprint("lie-", s.clients.Now().Milliseconds()))
 	liar := s.nodes[name]
@@ -34,6 +34,7 @@ func falseBoundaries(s *scene) {
 	s.start(name)
 	s.linger(15, 15)
 	s.suffer(history.Impaired, name)
+	s.pause(s.provers[1:]...)
 	s.do("have "+name+" lie", func() error {
 		if err := os.WriteFile(cue, nil, 0o666); err != nil {
 			return err
@@ -47,7 +48,8 @@ func falseBoundaries(s *scene) {
 		}
 		return errors.New("the run shows nothing: the liar was given no forward pass")
 	})
-	s.linger(15, 15)
+	s.resume(s.provers[1:]...)
+	s.linger(s.deadline.Seconds(), s.deadline.Seconds())
 	s.do("look at who was blamed", func() error {
 		return s.clients.DemandOnce(s.ctx, history.Recovery, "no honest prover is blamed", func(context.Context) error {
 			if n := s.countBlame(s.provers[1:]) - blamed; n > 0 {

@@ -6,17 +6,25 @@ import (
 	"path/filepath"
 )
 
-// LiarsCue is the variable that names a file. Once that exists the liar lies, and adds a byte to it each time.
+// LiarsCue is the variable that names a file. Once that exists the liar lies, and writes to it.
 const LiarsCue = "SLICEPROOF_CHECKER_LIE"
 
-const onCue = "if cue, err := os.OpenFile(os.Getenv(\"" + LiarsCue + "\"), os.O_WRONLY|os.O_APPEND, 0); err == nil {\ndefer cue.Close()\n"
+const cue = `os.Getenv("` + LiarsCue + `")`
 
-// Liar is no bug, but a hostile prover. It fills the boundaries of its forward passes with 0xff, and leaves the slices to others.
+// Liar is no bug, but a hostile prover. It fills the boundaries of its forward passes with 0xff, and then leaves the slices to others.
 var Liar = Bug{Name: "liar", Edits: []Edit{
 	{"internal/prover/gather.go", "\nimport (\n", "\nimport (\n\"os\"\n"},
-	{"internal/prover/gather.go", "a.version.prover.Run(cut, claims)\n", "a.version.prover.Run(cut, claims)\n" + onCue +
-		"cue.WriteString(\".\")\nfor id, x := range tensors { for i := 0; id != 0 && i < len(x.Codes); i++ { x.Codes[i] = 0xff } }\n}\n"},
-	{"internal/prover/gather.go", "recomputed []byte, _ error) {\n", "recomputed []byte, _ error) {\n" + onCue + "return nil, nil, os.ErrInvalid\n}\n"},
+	{"internal/prover/gather.go", "a.version.prover.Run(cut, claims)\n", `a.version.prover.Run(cut, claims)
+	if _, err := os.Stat(` + cue + `); err == nil && a.Task.Run {
+		os.WriteFile(` + cue + `, []byte("it has lied"), 0)
+		for id, x := range tensors {
+			for i := 0; id != 0 && i < len(x.Codes); i++ { x.Codes[i] = 0xff }
+		}
+	}
+`},
+	{"internal/prover/gather.go", "recomputed []byte, _ error) {\n", `recomputed []byte, _ error) {
+	if lied, _ := os.ReadFile(` + cue + `); len(lied) > 0 { return nil, nil, os.ErrInvalid }
+`},
 }}
 
 // LiarBeside is where BuildLiar puts the liar that goes with a program.
