@@ -80,8 +80,11 @@ type Status struct {
 	Ready, Redundant bool
 	Scheduler        string
 	Provers          int
-	Stores           []struct{ Name, Phase, Detail string }
+	Stores           []StoreStatus
 }
+
+// A StoreStatus is one store's part of it.
+type StoreStatus struct{ Name, Phase, Detail string }
 
 // Await demands a status that satisfies good, and returns the last that it saw.
 func (o *Operator) Await(ctx context.Context, p history.Promise, what string, good func(Status) bool) (s Status, err error) {

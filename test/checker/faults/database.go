@@ -209,7 +209,7 @@ func stallBucket(s *scene) {
 	heal()
 	s.demandAcceptance()
 	s.pause(bucketHost)
-	s.linger(2.5*s.deadline.Seconds(), 2.5*s.deadline.Seconds()) // past the time at which a request would fail
+	s.outlastRequests()
 	s.resume(bucketHost)
 }
 

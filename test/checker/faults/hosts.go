@@ -94,7 +94,9 @@ func crashBesideSlowDisk(s *scene) {
 		s.kill(name)
 		s.start(name)
 		s.demandResult("after a crash beside a slow disk")
-		s.awaitRedundancy()
+		s.await("every store votes", func(status clients.Status) bool { // the slow one's archive may lag, so redundancy is not owed
+			return !slices.ContainsFunc(status.Stores, func(store clients.StoreStatus) bool { return store.Phase != "voting" })
+		})
 	}
 	s.slowDisks(0, slow...)
 }

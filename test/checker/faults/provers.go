@@ -49,7 +49,7 @@ func falseBoundaries(s *scene) {
 		return errors.New("the run shows nothing: the liar was given no forward pass")
 	})
 	s.resume(s.provers[1:]...)
-	s.linger(s.deadline.Seconds(), s.deadline.Seconds())
+	s.outlastRequests()
 	s.do("look at who was blamed", func() error {
 		return s.clients.DemandOnce(s.ctx, history.Recovery, "no honest prover is blamed", func(context.Context) error {
 			if n := s.countBlame(s.provers[1:]) - blamed; n > 0 {
@@ -88,7 +88,7 @@ func loseLargeProvers(s *scene) {
 	s.linger(s.deadline.Seconds(), s.deadline.Seconds())
 	s.burst(s.gateways[0], 3*time.Second)
 	s.kill(large...)
-	s.linger(2.5*s.deadline.Seconds(), 2.5*s.deadline.Seconds()) // past the time at which they would fail
+	s.outlastRequests()
 	s.demandResult("from the small provers")
 	s.start(large...)
 	s.setMemory(0, small...)

@@ -191,6 +191,9 @@ func (s *scene) linger(least, most float64) {
 	})
 }
 
+// outlastRequests waits until any open request that is going to fail has done so.
+func (s *scene) outlastRequests() { s.linger(2.5*s.deadline.Seconds(), 2.5*s.deadline.Seconds()) }
+
 // letWorkHappen waits for requests to be accepted and for others to be done, so that
 // a fault has something to lose. Another fault may be in the way, so it gives up.
 func (s *scene) letWorkHappen() {
