@@ -56,6 +56,7 @@ A page tells of the code as it was then. [docs/](../docs) has the code as it is.
 - [Attacks on the service](attacks-on-the-service.md)
 - [The checker, and the figures under faults](checker.md)
 - [Widening the checker](wider-checker.md)
+- [A checker that judges time](strict-checker.md)
 - [Tests that fail by chance](chance-failures.md)
 - [Measuring: `load` and `bench`](load.md)
 - [Measuring the present design, and what broke on 200 provers](measurements.md)

@@ -1,6 +1,7 @@
 # The checker, and the figures under faults
 
 Most of the bugs and figures on this page are from the stores on etcd, which have since been [replaced](state-machine.md). [Widening the checker](wider-checker.md) has the later work.
+The checker did not yet [judge time under faults](strict-checker.md), so "no promise was broken" on this page says nothing of promise 5 outside a calm.
 
 The problem: every test of a package shares its author's idea of what can go wrong. So the promises were listed apart
 from the code ([docs/reference/promises.md](../docs/reference/promises.md)), and someone who had written none of the system wrote a checker

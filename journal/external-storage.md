@@ -122,6 +122,8 @@ and 96 others, and no promise was broken**. All 38,666 accepted requests got a v
 
 The whole target, with its 12 rounds and seed 1, took 54 minutes on that code. It played 180 faults and broke no promise. All 37,436 accepted requests got a verified result, and 14 were seen later than 90 s.
 
+The checker did not yet [judge time under faults](strict-checker.md), so none of these runs shows that promise 5 was kept.
+
 Earlier, four runs of `make check-external`'s faults, with the seeds 1 to 4 and three rounds each, lasted about 14 minutes side by side on one overloaded machine. They played 108 faults of the database and the bucket, and 72 of the gateways,
 and no promise was broken. All 39,115 accepted requests got a verified result, and 392 of them were seen later than 90 s. The longest time with no acceptance was 28.3 s. Those runs came before the pages were read first.
 Seven more runs, three before them and four after, were stopped early: for a fix, and for want of disk. They played 260 faults of both kinds, with no last reading, and their histories break no promise.

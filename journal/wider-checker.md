@@ -227,6 +227,9 @@ The rate's bound allows each gateway its share beside the scheduler's count, sin
 
 The same review then ran 1ee043d, after which the system's code did not change. It used 30 virtual machines (AMD EPYC, AVX-512) and about 75 core-hours. No run was repeated.
 
+**These runs broke promise 5.** We first reported that no promise was broken, and wrote each cause of lateness into the promise as a limit. The brief allows no such limit.
+[The checker is stricter now](strict-checker.md).
+
 ### On 16 machines
 
 To repeat it, take five machines of 2 cores for the stores, two of 4 for the gateways, four of 4 for provers, four of 4 for replicas, and one of 8 with 32 GiB for the checker. You need a way to
@@ -280,7 +283,7 @@ The checker's clients send again after 6 s, and bound nothing. They reached 14,0
 | 1,142 | Did not, but another client had a result of the same batch within 59 s of that |
 | 60 | Can't be placed, since their batch is unknown. The worst three were still sending a duplicate or a rival, and had not asked for the result |
 
-Two documented limits of promise 5 cover this: no quorum, and callers with no bound. We did not separate the gateways' queues from the checker's own, though the checker was held up for only 6 s of those 120.
+The 26 s with no quorum may cost time, but callers with no bound may not: they should have been told busy. So this broke promise 5. We did not separate the gateways' queues from the checker's own, though the checker was held up for only 6 s of those 120.
 We did not try the same faults with the project's clients, which do have a bound.
 
 Full disks, restores and external storage have still not been tried on separate machines.
@@ -292,7 +295,7 @@ Eight machines of 8 cores each ran this, with the seeds 316 to 323. Odd seeds ha
     F=flip-stopped,flip-running,aim-stopped,aim-running
     checker run --dir run --seed 316 --stores 3 --rate 20 --faults all,$F,$F,$F --rounds 2 --deadline 40s --wave 8s --revoke-every 20s --calm 60s
 
-That made 1,096 faults of 57 kinds, of which 256 flipped bits. No promise was broken. All 634,821 accepted requests had a result, none was provably late, and the 32,152 of the calms were on time.
+That made 1,096 faults of 57 kinds, of which 256 flipped bits. No answer was false. All 634,821 accepted requests had a result, none was provably late, and the 32,152 of the calms were on time.
 One store exited, with no byte left, which is allowed. Leaving out those that were open during a restore, 491 were seen late:
 
 | Seen late | The worst | What the worst of each stretch met |
@@ -302,11 +305,11 @@ One store exited, with no byte left, which is allowed. Leaving out those that we
 | 5 | 41 s | The client waited at a gateway that was cut off from the stores |
 | 39 | 52 s | The stores had no quorum twice, and the provers were throttled. These results were late themselves |
 
-Only promise 6 had told of the first three rows, and only of the clock. Promise 5 now lists them among its limits.
+Only promise 6 had told of the first three rows, and only of the clock. We then listed them among the limits of promise 5, but they broke it, since the other gateway could have answered in time.
 
 ### The planted bugs, again
 
 All 43 were caught at the first attempt, each after a control that passed. The three on external storage ran on a shared machine of 32 cores, and the rest on six machines of 8.
-A rehearsal had found that `four-versions` no longer compiled after the planner was split. `make test` checks only that a planted bug's text still applies, so that can happen again.
+A rehearsal had found that `four-versions` no longer compiled after the planner was split. `make test` then checked only that a planted bug's text still applied. It [now compiles each](bugs/K18-planted-bugs-were-not-compiled.md).
 
 The control of `never-busy` passed 15 times of 15, on 14 machines. Its p99 was 13.5 to 16.4 s against the deadline of 20 s, the worst result took 17.0 s, and none was provably late.
