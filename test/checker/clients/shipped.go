@@ -30,9 +30,9 @@ func (c *Clients) SubmitFile(ctx context.Context, count int) error {
 	if err := os.WriteFile(out+".jsonl", lines, 0o666); err != nil {
 		return err
 	}
-	args := []string{"submit", out + ".jsonl", "--out", out, "--dir", c.Dir, "--tenant", tenant, "--no-salt"} // they have salts
+	args := []string{"submit", out + ".jsonl", "--out", out, "--dir", c.Dir, "--tenant", tenant, "--token=" + c.layout.Tenants[tenant]}
 	for _, v := range c.setup.Versions[:c.model.Versions] {
-		args = append(args, "--model", v.Commitment.String())
+		args = append(args, "--model", v.Name+"="+v.Commitment.String())
 	}
 	return c.DemandOnce(ctx, history.Recovery, "submit gets every result", func(ctx context.Context) error {
 		if err := c.Run(ctx, nil, args...); err != nil {

@@ -77,7 +77,7 @@ func (c *Cluster) countBlame(provers []string) (count int) {
 	return count
 }
 
-// smallMemory is enough for small batches of a model with a million parameters, and not for large ones.
+// smallMemory is enough for small batches of a model with a few million parameters, and not for large ones.
 const smallMemory = 560
 
 // loseLargeProvers takes away, in a burst, the only provers that have the memory for its batches. The rest must finish them.
