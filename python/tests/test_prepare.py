@@ -717,6 +717,24 @@ class PrepareTest(unittest.TestCase):
                 self.marked_unless_right(model, {"x": near}, rtol=0.5)
                 self.assertLess(self.marked_unless_right(model, {"x": np.float32(random.uniform(0, most, (400, 3)))}, atol=most / 100), 0.02)
 
+    def test_a_function_that_is_as_steep_as_a_jump_is_reported_there(self):
+        text = "(float[N, 1] a, float[N, 1] b) => (float[N, 1] y) { d = Sub(a, b) %s }"
+        for nodes in ("y = Sigmoid(d)", "y = Tanh(d)", "y = Clip(d, zero, one)", "s = Sigmoid(d) y = Add(s, one)"):
+            with self.subTest(nodes):
+                model = self.model(text % nodes, zero=np.float32(0), one=np.float32(1))
+                samples = {name: np.float32(random.uniform(0, 100_000, (400, 1))) for name in "ab"}
+                with warnings.catch_warnings(action="ignore"):  # a sample that nearly ties counts against the accuracy
+                    sliceproof.prepare(model, samples, self.out, quiet=True)
+                self.marked_unless_right(model, {"a": samples["b"] + 10 * normal(400, 1), "b": samples["b"]}, atol=0.1)
+                self.assertLess(self.marked_unless_right(model, samples, atol=0.1), 0.02)
+
+    @known_bug  # known bug A53: only a function of one value is watched where it is steep
+    def test_a_softmax_that_is_as_steep_as_a_jump_is_reported_there(self):
+        model = self.model("(float[N, 2] x) => (float[N, 2] y) { s = MatMul(x, w) y = Softmax(s) }", w=np.float32([[1, -1], [-1, 1]]))
+        x = np.float32(random.uniform(0, 100_000, (400, 2)))
+        self.accurate(model, {"x": x})
+        self.marked_unless_right(model, {"x": x[:, :1] + 5 * normal(400, 2)}, atol=0.1)
+
     def test_a_rounded_price_is_not_reported_but_a_rounded_index_is(self):
         text = "(float[N, 8] x) => (float[N, 1] y) { s = Gemm(x, w, b) %s }"
         constants = {"w": 300 * normal(8, 1), "b": np.float32([5000]), "h": np.float32(100), "table": normal(1000), "ten": np.float32(10)}

@@ -92,6 +92,10 @@ def _near_jumps(q: Quantizer, t: Tensor, codes: Codes) -> Array:
     """Says of each code of t's base whether t may jump between it and its neighbours."""
     grid, s = np.arange(codes.lo, codes.hi + 1) * codes.scale, q.statistics[t]
     extent, near = float(s.greatest.max() - s.least.min()), np.zeros(codes.levels, bool)
+    if not g.jumps(t):  # It is only steep, and so is watched wherever a code more or less matters.
+        (y,) = Program([t], [t.base], threads=1).run({t.base: grid})
+        rises = np.abs(np.diff(y, prepend=y[0], append=y[-1])) > MAX_ERROR * (s.bounds[1] - s.bounds[0])
+        near = rises[:-1] | rises[1:]
     for jump in g.jumps(t):
         results, *tensors = Program([jump, *jump.tensors], [t.base], threads=1).run({t.base: grid})
         args = [(tensors.pop(0) if isinstance(x, Tensor) else x).astype(np.float64) for x in jump.args]

@@ -25,7 +25,7 @@ from . import guards
 from .calibrate import MAX_STANDARDIZED, Statistics
 from .graph import Array, Tensor
 from .linear import Linear, Term, collect, is_linear
-from .writer import Writer
+from .writer import Program, Writer
 
 BUDGET = 0.99 * 2**28
 INT16 = 2**15 - 1
@@ -35,6 +35,7 @@ UNROUNDED = 1 << 10  # the most values of an output that get four codes each
 DIGIT = 1 << 12  # the base in which a wide integer is read
 FLOAT_DIGITS = 5  # of a float that is compared with another
 WINDOW = 64  # a compared sum has codes for this part of its range on each side of the constants
+STEEP = 0.25  # of its range: a function that rises by more from one code to the next is watched like a jump
 REMAINDER = 64  # the second part of a split product has room for so many times its expected size
 
 
@@ -235,6 +236,7 @@ class Quantizer:
             case "Reshape" | "Transpose" | "Take" | "Expand" | "Concat":
                 return self.writer.write(t, *map(self.floats, t.tensors))
             case "Max" | "Min" if t.args[0] is t.source and not isinstance(t.args[1], Tensor):
+                self._doubt_if_steep(t)
                 return self.writer.write(t, self.floats(t.source))
             case "Embed" | "Pad" | "MaxPool" | "ReduceMax":
                 return self.values(self._fine(t))
@@ -260,9 +262,25 @@ class Quantizer:
         if self._takes_whole_sum(t):
             return self.floats(t.base)
         codes = self._around_edges(t) or self._fine(t.base)
-        if g.jumps(t) and (not t.base.integer or codes.name in self.writer.inexact):
+        if (g.jumps(t) or self._is_steep(t)) and (not t.base.integer or codes.name in self.writer.inexact):
             self.doubts[t] = codes
         return self.values(codes)
+
+    def _is_steep(self, t: Tensor) -> bool:
+        """Whether a bounded function, such as a Sigmoid, rises so much from one code to the next that it is like a jump."""
+        least, greatest = self.statistics[t].bounds
+        if t.base is t or t.raw or not math.isfinite(greatest - least):
+            return False
+        grid = np.linspace(*self.range(t.base, FINE), int(self._most(FINE)))
+        (y,) = Program([t], [t.base], threads=1).run({t.base: grid})
+        return bool((np.abs(np.diff(y)) > STEEP * (greatest - least)).any())
+
+    def _doubt_if_steep(self, t: Tensor) -> None:
+        """Watches a steep function of a sum that is not rounded, since that sum's inputs are.
+
+        If they are read in parts, ordinary rows are far finer than the sum's codes, which would have them all marked."""
+        if not self.tails and not t.base.integer and self._is_steep(t):
+            self.doubts[t] = self._fine(t.base)
 
     def _around_edges(self, t: Tensor) -> Codes | None:
         """Spends all the codes of a sum near the constants with which t compares it, if products are split for accuracy.
@@ -402,6 +420,8 @@ class Quantizer:
         by_scalar = t.op in ("Add", "Mul", "Max", "Min") and len(t.tensors) == 1 and t.args[1].ndim == 0
         if by_scalar or t.op in ("Exp", "Sigmoid", "Reshape", "Transpose", "Take"):
             inner = self.unrounded(t.source)
+            if inner and t.op in ("Sigmoid", "Max", "Min"):
+                self._doubt_if_steep(t)
             return inner and self.writer.write(t, inner)
         return None
 
