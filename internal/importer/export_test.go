@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/sliceproof/sliceproof/internal/model"
@@ -27,6 +28,16 @@ func Committed(m *model.Model) (n int) {
 	for _, op := range m.Ops {
 		_, free := op.Func.(*model.Sum)
 		if !free {
+			n++
+		}
+	}
+	return n
+}
+
+// Watches counts the values that can raise a model's flag.
+func Watches(m *model.Model) (n int) {
+	for _, op := range m.Ops {
+		if s, ok := op.Func.(*model.Steps); ok && reflect.DeepEqual(s.Lists, [][]model.Step{{{Value: 0}, {From: 1, Value: 1}}}) {
 			n++
 		}
 	}

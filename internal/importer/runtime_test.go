@@ -89,6 +89,11 @@ func TestAgainstONNXRuntime(t *testing.T) {
 				if n := importer.Committed(unwatched(t, path)); n != 3 {
 					t.Errorf("three layers became %d ops that are not Sums", n)
 				}
+				// A hidden layer has at most two values to watch, and the last has one.
+				// Each adds its spare codes, a table of their ends, and the flag.
+				if n, watches := importer.Committed(m), importer.Watches(m); n != 3+3*watches || watches > 5 {
+					t.Errorf("three layers with %d watched values became %d ops that are not Sums", watches, n)
+				}
 			}
 			var answers struct{ Inputs, Runtime, Unfused, Reference [][][]float32 } // by port, request and channel
 			if err := json.Unmarshal(read(t, filepath.Join(dir, name+".json")), &answers); err != nil {
