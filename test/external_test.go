@@ -95,11 +95,11 @@ func (s storage) outgrow(t *testing.T) {
 	n.run(t, 0, nil, "backup --dir cluster --out last")
 
 	flags := s.flags(t, "outgrown")
-	n.run(t, 1, nil, "restore last --dir cluster", flags) // the stores are running
-	stop(cluster.Store)
-	n.run(t, 1, nil, "restore early --dir cluster", flags) // they are newer
+	n.run(t, 1, nil, "restore last --dir cluster --accept-loss", flags) // the stores are running
+	n.run(t, 1, nil, "restore early --dir cluster", flags)              // they are newer
 	n.run(t, 0, nil, "restore last --dir cluster", flags)
 	n.run(t, 0, nil, "restore last --dir cluster", flags) // as after an interruption
+	stop(cluster.Store)
 	n.Layout = must(deploy.Load(n.path("cluster")))
 	if len(n.Nodes(cluster.Store)) > 0 {
 		t.Fatal("the cluster still lists its stores")
@@ -240,7 +240,7 @@ func (s storage) startDuringMove(t *testing.T) {
 	if !strings.Contains(flags, endpoint) {
 		t.Fatal("the proxy would be passed by")
 	}
-	n.run(t, 0, nil, "restore last --dir cluster", strings.Replace(flags, endpoint, proxy.URL, 1))
+	n.run(t, 0, nil, "restore last --dir cluster --accept-loss", strings.Replace(flags, endpoint, proxy.URL, 1))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	if out, _ := n.command(ctx, "node --config cluster/store-1/node.json").CombinedOutput(); !bytes.Contains(out, []byte("has moved")) {
@@ -269,7 +269,6 @@ func TestTheMoveNoticesAStaleFolderBesideAStaleBackup(t *testing.T) {
 
 // The store is restored on another host, so its data holds nothing that could lead it to the operator's folder.
 func TestTheMoveNoticesAStoreThatWasRestoredElsewhere(t *testing.T) {
-	knownbug.Expect(t, "X13")
 	n := backedUp(t)
 	check(t, os.CopyFS(n.path("host/store-1"), os.DirFS(n.path("cluster/store-1"))))
 	n.run(t, 0, nil, "restore last --dir host")
@@ -281,6 +280,17 @@ func TestTheMoveNoticesAStoreThatWasRestoredElsewhere(t *testing.T) {
 	if out := n.tryMove(t); !bytes.Contains(out, []byte("--accept-loss")) {
 		t.Errorf("the move went on: %s", out)
 	}
+}
+
+// The first folder is out of sight, as it is from another host.
+func TestAStoreRunsWhereverItsFolderIsTaken(t *testing.T) {
+	n := backedUp(t)
+	check(t, os.CopyFS(n.path("host/store-1"), os.DirFS(n.path("cluster/store-1"))))
+	check(t, os.Rename(n.path("cluster"), n.path("afar")))
+	running := n.command(t.Context(), "node --config host/store-1/node.json")
+	check(t, running.Start())
+	defer func() { running.Process.Kill(); running.Wait() }()
+	eventually(t, func() bool { return n.command(t.Context(), "tenant add guest --dir afar").Run() == nil })
 }
 
 func TestTheMoveRefusesBesideARunningGateway(t *testing.T) {

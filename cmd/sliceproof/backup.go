@@ -17,7 +17,7 @@ func init() {
 	commands = append(commands, &struct {
 		Backup backupCmd `cmd:"" logged:"" group:"operators" help:"Write or update a backup of the stores, while they run."`
 	}{}, &struct {
-		Restore restoreCmd `cmd:"" logged:"" group:"operators" help:"With the nodes stopped, restore a backup to the stores on this host, or to external storage."`
+		Restore restoreCmd `cmd:"" logged:"" group:"operators" help:"Restore a backup to the stopped stores on this host, or move to external storage."`
 	}{})
 }
 

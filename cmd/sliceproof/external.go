@@ -13,7 +13,6 @@ import (
 
 	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/deploy"
-	"github.com/sliceproof/sliceproof/internal/durable"
 	"github.com/sliceproof/sliceproof/internal/gateway/catalog"
 	"github.com/sliceproof/sliceproof/internal/store"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/admin"
@@ -166,35 +165,24 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 		// A prover is revoked by its name, which here is another's. The old one's certificate is of no use in this cluster.
 		maps.DeleteFunc(contents.Tokens.Revoked, func(entry string, _ bool) bool { return strings.HasPrefix(entry, store.RevokedProver("")) })
 	}
-	moving := operator.External == nil
-	var stores []*cluster.Config
-	if moving {
-		// The stores that are here can't start while their folders are locked.
-		stores, _ = deploy.StoresHere(c.Dir, c.Stores)
-		for _, config := range stores {
-			lock, err := durable.LockFolder(config.Data)
-			if err != nil {
-				return fmt.Errorf("%w: stop every store first", err)
+	load := func(to *cluster.Config) error {
+		return withExternal(to, func(s *external.Store) error {
+			if err := s.Found(ctx); err != nil {
+				return err
 			}
-			defer lock.Close()
-		}
-		if err := c.checkMove(ctx, operator, m, stores); err != nil {
-			return err
-		}
-		operator.External = named
-	} else if named != nil && *named != *operator.External {
-		return usageError(errors.New("the cluster is on other external storage already"))
+			bar := con.bar("loaded")
+			defer bar.Close()
+			return s.Load(ctx, contents, bar.Set)
+		})
 	}
-	err = withExternal(operator, func(s *external.Store) error {
-		if err := s.Found(ctx); err != nil {
-			return err
-		}
-		bar := con.bar("loaded")
-		defer bar.Close()
-		return s.Load(ctx, contents, bar.Set)
-	})
-	if err == nil && moving {
-		err = c.finishMove(ctx, operator, m, stores)
+	moving := operator.External == nil
+	switch {
+	case moving:
+		err = c.move(ctx, operator, m, named, load)
+	case named != nil && *named != *operator.External:
+		err = usageError(errors.New("the cluster is on other external storage already"))
+	default:
+		err = load(operator)
 	}
 	if err != nil {
 		return err
@@ -202,46 +190,29 @@ func (c *restoreCmd) toExternal(ctx context.Context, con *console) error {
 	if m.Incarnation.Cluster != operator.Cluster {
 		con.note("warning: the backup is of another cluster. The log's key, and the tokens that init made, are those of %s.", c.Dir)
 	}
-	con.note("warning: all that came after %s is left out. Never start the old stores again.", m.Time.Format(time.RFC3339))
+	if moving && !c.AcceptLoss {
+		con.note("The stores held nothing after the backup, and are sealed. Stop them.")
+	} else {
+		con.note("warning: all that came after %s is left out. Never start the old stores again.", m.Time.Format(time.RFC3339))
+	}
 	con.result(describeBackup(m), "The database and the bucket hold %d segments and %d open requests. Start the gateways and the provers, from the folders in %s.",
 		contents.Head.Number, len(contents.Open), c.Dir)
 	return nil
 }
 
-// finishMove checks again, since the copying may have taken hours, and a store may have been started elsewhere meanwhile.
-func (c *restoreCmd) finishMove(ctx context.Context, operator *cluster.Config, m *backup.Manifest, stores []*cluster.Config) error {
-	before := *operator
-	before.External = nil
-	if err := c.checkMove(ctx, &before, m, stores); err != nil {
-		return fmt.Errorf("the cluster has not been moved: %w", err)
-	}
-	for _, config := range stores {
-		if err := backup.Retire(config); err != nil {
-			return err
-		}
-	}
-	return deploy.MoveToExternal(c.Dir, operator.External)
-}
-
-// checkMove refuses a move that could lose something, unless the operator accepts that. It can inspect only the
-// stores that last ran from the cluster's folder.
-func (c *restoreCmd) checkMove(ctx context.Context, operator *cluster.Config, m *backup.Manifest, stores []*cluster.Config) error {
+// move changes the configurations last, once the stores can confirm nothing more.
+func (c *restoreCmd) move(
+	ctx context.Context, operator *cluster.Config, m *backup.Manifest, to *cluster.External, load func(*cluster.Config) error,
+) error {
 	if m.Incarnation.Cluster != operator.Cluster {
 		return fmt.Errorf("%s is a backup of another cluster", c.Backup)
 	}
-	if err := admin.CheckStopped(ctx, operator); err != nil {
+	moved := *operator
+	moved.External = to
+	here, _ := deploy.StoresHere(c.Dir, c.Stores) // there may be none
+	move := admin.Move{Admin: operator, Backup: m, AcceptLoss: c.AcceptLoss, Here: here}
+	if err := move.Run(ctx, func() error { return load(&moved) }); err != nil {
 		return err
 	}
-	stores = slices.DeleteFunc(slices.Clone(stores), func(config *cluster.Config) bool { return !backup.LastRanHere(config) })
-	if len(stores) < len(operator.Stores) && !c.AcceptLoss {
-		return errors.New("some stores are on other hosts or in other folders, and may be running or newer than the backup: stop them, and add --accept-loss")
-	}
-	if i := slices.IndexFunc(stores, m.Lacks); i >= 0 && !c.AcceptLoss {
-		return fmt.Errorf("%s %w, or can't be read: add --accept-loss to undo that", stores[i].Name, backup.ErrNewer)
-	}
-	if !c.AcceptLoss && !slices.ContainsFunc(stores, m.MayComeFrom) {
-		return fmt.Errorf("the stores in %s are older than the backup, so they have run elsewhere since, and may be newer there: "+
-			"make sure that the backup is their last, and add --accept-loss", c.Dir)
-	}
-	return nil
+	return deploy.MoveToExternal(c.Dir, to)
 }

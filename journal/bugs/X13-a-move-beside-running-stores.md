@@ -1,19 +1,21 @@
-# The move to external storage passed beside stores that were running and newer (partly fixed)
+# X13. The move to external storage passed beside stores that were newer than its backup
 
 **How it showed.** An independent review ran the nodes on the operator's machine, from copies of their folders. `restore` of an old backup to PostgreSQL succeeded with no `--accept-loss`, and a result became a 404.
 
-**Cause.** It inspected the operator's copy of each store, which had never run, and called no store.
+**Cause.** The move inferred from the operator's folder that the stores held nothing newer. A stopped store's folder is the same, byte for byte, whether or not the store has run from another disk since.
 
-**Fix.** It calls every store, and refuses if one answers. A folder from which no store has run counts as not inspected, so the move then needs `--accept-loss`. An independent review broke that with a folder from which the store had once run, while the real store was stopped. The move was then made to refuse if every folder is older than the backup, but the backup may be as old as the folder. Nothing in the folder showed that the store had run elsewhere.
+**Fix.** The move reads no store's folder. Without `--accept-loss` it needs a quorum of running stores. It asks them whether they have confirmed exactly what the backup holds, and loads the backup. It then has them commit a `state.Seal`, which makes the same comparison inside their log. After that entry they confirm nothing and answer no gateway. Only then are the configurations changed. A move that fails earlier leaves the stores working, and one that is interrupted later can be run again.
 
-Now the store leaves that trace (`incarnation/home.go`). While it runs in the operator's folder, its data has a file `home` that names that place. A copy removes the original's file before it runs, and the move inspects only a folder whose file names the folder itself. A store that has left the operator's folder and can't reach the original, as on another host, refuses to start, and says which two files to remove ([P15](P15-a-moved-store-did-not-start.md)).
+The seal is as durable as any commit. Like any commit, it does not outlast a `restore` or a `store go-on`, or a majority of the disks being put back to old copies.
 
-Asking for `--accept-loss` on every move was rejected. Operators would always give it, and it also overrides the check for a store that is newer than the backup.
+**Fixes that failed.** Independent reviews broke each of these.
 
-**What is left.** A further review (S40) found three ways to run a store elsewhere that leave no such trace: from an empty disk, from a restored one, and from a copy at the same path on another host. In each the operator's folder is, byte for byte, that of a store which simply stopped, so no check of it can tell. Only asking for the operator's word on every move would close that. `TestTheMoveNoticesAStoreThatWasRestoredElsewhere` is expected to fail.
+1. The move refused if a store answered, or if its folder had never run. It passed a folder that had run once, while the real store was stopped.
+2. It refused if every folder was older than the backup. The backup may be as old as the folder.
+3. A store that ran from a copy removed a mark from its original (3dee946). A store that ran elsewhere from an empty disk, a restored one or the same path removed none (S40). A store that could not reach its original did not start ([P15](P15-a-moved-store-did-not-start.md)). The marks are gone.
 
-Two more things can't be told from a store that simply stopped: an old disk that is put back in the same place, and the operator's whole folder once it has been copied to another host and is used there. The second is the limit that [X2](X2-up-on-a-copy.md) has for `up`. A move in the folder that was left behind changes nothing in the one that is in use.
+Two other designs were rejected. If every move asked for `--accept-loss`, operators would always give it. If `backup` sealed the stores, a wrong password for the database would leave the cluster down, and whatever lifted the seal would make the backup's claim false.
 
-**Test.** `TestTheMoveNoticesAStaleFolderBesideAStaleBackup`, `TestExternalStorage/the_stores_run_from_another_folder` and `…/the_stores_have_left_their_first_folder`, in `test`, and `home_test.go` in `internal/store/builtin/incarnation`.
+**Test.** `TestTheMoveNoticesAStoreThatWasRestoredElsewhere`, `TestTheMoveNoticesAStaleFolderBesideAStaleBackup` and `TestExternalStorage`, in `test`; `move_test.go` in `internal/store/builtin/server`; and `TestASealFitsOnlyItsBackupAndEndsAllPromises` in `…/state`.
 
-**Cost.** The move waits up to 20 s for a store whose host is silent. A store's data may have one more file. Taking a store that has run in the operator's folder to another host, user or container takes one more step. After the operator's folder has been renamed, the move needs `--accept-loss` until the stores have run there.
+**Cost.** The steps of the move have changed: the stores are stopped after it, and not before. With stopped stores it needs `--accept-loss` even if the backup is their last, because nothing tells that case from the one that loses results. The tests that stopped the stores first, and the first reproduction of X9, now stop them afterwards. The stores' log has a new command, so upgrade every store before a move.

@@ -177,13 +177,13 @@ async def move():
     def stop():
         command("backup", "--out", backup), time.sleep(2), cluster.activate(versions[1]), time.sleep(2), [cluster.kill(name) for name in gateways]
     await under_load(stop)
-    check(67, command("restore", backup, *cluster.storage.flags), "a move beside running stores is made")
+    check(67, command("restore", backup, *cluster.storage.flags), "a move beside stores that are newer is made")
     [cluster.kill(name) for name in stores]
     check(67, command("restore", backup, *cluster.storage.flags), "a move leaves out requests without --accept-loss")
     [cluster.start(name) for name in stores], time.sleep(5)
     check(47, not command("backup", "--out", backup), "no backup can be taken")
-    [cluster.kill(name) for name in stores]
     check(67, not command("restore", backup, *cluster.storage.flags, interrupted=4), "a sound backup can't be moved")
+    [cluster.kill(name) for name in stores]
     stores.clear(), [cluster.start(name) for name in gateways]
     await thread(recovers), await under_load(lambda: [cluster.storage.disturb(rng) for _ in range(3)])
 

@@ -10,7 +10,6 @@ import (
 	"github.com/sliceproof/sliceproof/internal/store/builtin/archive"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/incarnation"
 	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
-	"github.com/sliceproof/sliceproof/internal/store/builtin/voter"
 )
 
 // Open checks a backup, and returns its contents for another kind of store.
@@ -48,25 +47,6 @@ func Open(ctx context.Context, dir string) (*Manifest, *store.Contents, error) {
 		return data, nil
 	}
 	return m, c, nil
-}
-
-// LastRanHere reports whether a store has run from this folder, and from no copy of it since.
-func LastRanHere(config *cluster.Config) bool {
-	record, err := incarnation.Load(config.Data)
-	return err == nil && record.Begun() && incarnation.AtHome(config.Data)
-}
-
-// MayComeFrom reports whether a stopped store has all that the backup has. If none of a cluster's does, their folders
-// are old copies, which say nothing of what the stores hold.
-func (m *Manifest) MayComeFrom(config *cluster.Config) bool {
-	record, err := incarnation.Load(config.Data)
-	return err == nil && record.Incarnation == m.Incarnation.Incarnation && voter.Reached(config.Data, m.Meta)
-}
-
-// Lacks reports whether a store holds something that the backup lacks, or can't be read. The caller must hold its folder's lock.
-func (m *Manifest) Lacks(config *cluster.Config) bool {
-	old, _ := incarnation.Load(config.Data)
-	return newer(config.Data, old, m)
 }
 
 // Retire keeps a store whose data has moved to external storage from running again.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/sliceproof/sliceproof/internal/cluster"
 	"github.com/sliceproof/sliceproof/internal/pki"
 	"github.com/sliceproof/sliceproof/internal/rpc"
 	"github.com/sliceproof/sliceproof/internal/store/builtin"
@@ -39,6 +40,7 @@ func (s *server) routes() http.Handler {
 	route(guarded, s, copies.StageCall, s.syncer.Stage)
 	route(guarded, s, copies.HoldCall, s.syncer.Hold)
 	route(guarded, s, member.DigestCall, s.member.Digest)
+	route(guarded, s, member.SealCall, s.member.Seal)
 	guarded.HandleFunc("POST "+member.SnapshotPath, s.member.ServeSnapshot)
 
 	// These are how a store finds out its incarnation and enters it, so they are answered in any.
@@ -62,7 +64,7 @@ func route[Request, Reply any](
 	mux *http.ServeMux, s *server, m rpc.Method[Request, Reply], h func(context.Context, Request) (Reply, error),
 ) {
 	seconds, failures := s.metrics.seconds.WithLabelValues(m.Path), s.metrics.failures.WithLabelValues(m.Path)
-	m.Handle(mux, func(ctx context.Context, _ pki.Identity, request *Request) (*Reply, error) {
+	m.Handle(mux, func(ctx context.Context, caller pki.Identity, request *Request) (*Reply, error) {
 		if err := s.syncer.Diverged(); err != nil {
 			return nil, err
 		}
@@ -70,6 +72,10 @@ func route[Request, Reply any](
 		defer cancel()
 		start := time.Now()
 		reply, err := h(ctx, *request)
+		// This comes after h, which has caught up with the leader if its answer must be the latest.
+		if caller.Role == cluster.Gateway && s.meta().Sealed {
+			err = voter.ErrSealed
+		}
 		seconds.Observe(time.Since(start).Seconds())
 		if err != nil {
 			failures.Inc()

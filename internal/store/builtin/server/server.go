@@ -74,7 +74,7 @@ func Run(ctx context.Context, config *cluster.Config, log *slog.Logger) error {
 		return err
 	}
 	defer lock.Close()
-	if err := incarnation.MoveIn(config); err != nil {
+	if err := incarnation.CheckNotEnded(config); err != nil {
 		return err
 	}
 

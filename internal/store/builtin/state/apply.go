@@ -15,6 +15,8 @@ var refused = Result{Refused: true}
 // apply is the state machine. If a read fails, t.err is set, and nothing of the transaction may be used.
 func (t *txn) apply(c Command) Result {
 	switch {
+	case t.meta.Sealed && c.Promises():
+		return Result{Sealed: true}
 	case c.Accept != nil:
 		return t.accept(c.Accept)
 	case c.Commit != nil:
@@ -39,6 +41,10 @@ func (t *txn) apply(c Command) Result {
 		t.meta.Epoch++
 	case c.Begin != nil:
 		return t.begin(c.Begin)
+	case c.Seal != nil && *c.Seal != SealAt(t.meta):
+		return refused
+	case c.Seal != nil:
+		t.meta.Sealed = true
 	default:
 		t.fail(errors.New("a command is of no known kind, so this store may need an upgrade"))
 	}
@@ -206,7 +212,7 @@ func (t *txn) begin(b *Begin) Result {
 	if b.Incarnation == t.meta.Incarnation {
 		return refused
 	}
-	t.meta.Incarnation = b.Incarnation
+	t.meta.Incarnation, t.meta.Sealed = b.Incarnation, false
 	if b.Head.Number < t.meta.Head.Number {
 		for number := b.Head.Number + 1; number <= t.meta.Head.Number; number++ {
 			t.forget(number)

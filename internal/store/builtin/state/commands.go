@@ -24,12 +24,15 @@ type Command struct {
 	Elect   *store.ElectRequest    `cbor:"8,keyasint,omitempty"`
 	Barrier *Barrier               `cbor:"9,keyasint,omitempty"`
 	Begin   *Begin                 `cbor:"10,keyasint,omitempty"`
+	Seal    *Seal                  `cbor:"11,keyasint,omitempty"`
 }
 
 // A Result is what Apply tells a command's proposer.
 type Result struct {
 	// Refused says that the command's condition did not hold, and that it changed nothing.
 	Refused bool
+	// Sealed says that the command came after a Seal, and that it changed nothing.
+	Sealed bool
 	// Recorded says which candidates of an Accept were recorded.
 	Recorded []bool
 	// Leader is the record that an Elect left.
@@ -114,6 +117,17 @@ type Begin struct {
 	Head        store.Head
 	Lost        []store.ModelKey
 }
+
+// Seal ends an incarnation's history, for a move to other storage. No later command raises Meta.Promises, until an
+// operator begins another incarnation. It is refused unless the state has made exactly the promises of a backup.
+type Seal struct {
+	Incarnation        recovery.Incarnation
+	Head               store.Head
+	Sequence, Promises uint64
+}
+
+// SealAt returns the Seal that fits a state, and every later one that has promised nothing more.
+func SealAt(m Meta) Seal { return Seal{m.Incarnation, m.Head, m.Sequence, m.Promises} }
 
 // Encode returns the command's bytes, which begin with their version.
 func (c Command) Encode() []byte { return append([]byte{version}, codec.Marshal(c)...) }

@@ -158,6 +158,34 @@ func TestACommitNeedsItsParentAndItsEpoch(t *testing.T) {
 	}
 }
 
+func TestASealFitsOnlyItsBackupAndEndsAllPromises(t *testing.T) {
+	s := begin(t)
+	early := SealAt(s.Meta())
+	s.accept(0, 1)
+	last, elsewhere := SealAt(s.Meta()), SealAt(s.Meta())
+	elsewhere.Incarnation.Counter++
+	if !s.do(Command{Seal: &early}).Refused || !s.do(Command{Seal: &elsewhere}).Refused || s.Meta().Sealed {
+		t.Fatal("the seal of another state was taken")
+	}
+	s.do(Command{Barrier: &Barrier{}})
+	if s.do(Command{Seal: &last}).Refused || s.do(Command{Seal: &last}).Refused {
+		t.Fatal("the seal was refused")
+	}
+	sealed := s.Meta()
+	for _, c := range []Command{
+		{Accept: s.newAccept(0, 2)}, commit(sealed, 1), {Link: &Link{Epoch: sealed.Epoch}},
+		{Catalog: &builtin.CatalogUpdate{Name: "other"}}, {Tokens: &store.Tokens{Revoked: map[string]bool{"0": true}}},
+	} {
+		if !s.do(c).Sealed || SealAt(s.Meta()) != last || s.Meta().Sum != sealed.Sum {
+			t.Errorf("a sealed state took %+v", c)
+		}
+	}
+	s.do(Command{Begin: &Begin{Incarnation: recovery.Incarnation{Counter: 2, Value: 1}, Head: sealed.Head}})
+	if s.accept(0, 2).Sealed {
+		t.Error("the seal outlasts its incarnation")
+	}
+}
+
 // everyKind tells a story with each kind of command, in an order that seed decides.
 func everyKind(t *testing.T, seed uint64, steps int) *story {
 	s, random := begin(t), rand.New(rand.NewPCG(seed, 0))

@@ -137,27 +137,19 @@ func Check(data string, f func(*state.View) error) error {
 }
 
 // Newer reports whether a stopped store may have acknowledged a change that the state than lacks. It looks in the
-// store's state, and in the entries of its log that have yet to be applied.
+// store's state, and in the entries of its log that have yet to be applied. A seal counts, since the history has
+// gone on elsewhere.
 func Newer(data string, than state.Meta) (newer bool, _ error) {
 	if !exists(stoppedFolder(data)) {
 		return false, nil
 	}
 	err := inspectStopped(stoppedFolder(data), func(c *contents) error {
-		newer = c.view.Meta.Promises > than.Promises
+		newer = c.view.Meta.Promises > than.Promises || c.view.Meta.Sealed
 		for _, data := range c.log.After(max(than.Applied.Index, c.view.Meta.Applied.Index)) {
 			command, err := state.ParseCommand(data)
-			newer = newer || err != nil || command.Promises()
+			newer = newer || err != nil || command.Promises() || command.Seal != nil
 		}
 		return nil
 	})
 	return newer, err
-}
-
-// Reached reports whether a stopped store's log is as long as the one that gave a state.
-func Reached(data string, meta state.Meta) (reached bool) {
-	inspectStopped(stoppedFolder(data), func(c *contents) error {
-		reached = c.log.Last().Index >= meta.Applied.Index
-		return nil
-	})
-	return reached
 }

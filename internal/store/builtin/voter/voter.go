@@ -23,6 +23,10 @@ import (
 // ErrOff means that the store is not voting.
 var ErrOff = errors.New("this store is not voting")
 
+// ErrSealed means that a state.Seal has been committed.
+var ErrSealed = errors.New("the stores are sealed, for a move to external storage: run that `sliceproof restore` again if it " +
+	"was interrupted, and start the gateways from the folders that it wrote")
+
 // A Voter is a Disk that has been started. Use Read and Scrub only within Use.
 type Voter struct {
 	disk    *Disk
@@ -130,7 +134,11 @@ func (v *Voter) Stop() {
 
 // Propose returns a command's result once this voter has applied it. After an error it may yet be applied.
 func (v *Voter) Propose(ctx context.Context, c state.Command) (state.Result, error) {
-	return v.node.Propose(ctx, c.Encode())
+	result, err := v.node.Propose(ctx, c.Encode())
+	if result.Sealed {
+		return result, ErrSealed
+	}
+	return result, err
 }
 
 // Sync returns once this voter has applied all that was committed before the call.

@@ -1,0 +1,109 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+	"github.com/sliceproof/sliceproof/internal/process"
+	"github.com/sliceproof/sliceproof/internal/rpc"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/backup"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/member"
+	"github.com/sliceproof/sliceproof/internal/store/builtin/state"
+)
+
+// A Move takes a cluster from its built-in stores to other storage, by way of a backup.
+//
+// A stopped store's folder can't show what the store holds, since the store may have run from another disk since. So
+// the move asks the running stores. Once the backup is loaded, they commit a seal, on condition that they have promised
+// nothing after the backup. That one entry of their log shows both that nothing is left out and that nothing will follow.
+type Move struct {
+	Admin  *cluster.Config
+	Backup *backup.Manifest
+	// AcceptLoss takes the operator's word in place of the seal. The stores must then be stopped, and those in Here
+	// are kept from starting.
+	AcceptLoss bool
+	Here       []*cluster.Config
+}
+
+// Run calls load, which copies the backup to the new storage. If Run succeeds, that storage may take the stores' place.
+// It may be run again after an interruption.
+func (m Move) Run(ctx context.Context, load func() error) error {
+	credentials, err := rpc.LoadCredentials(m.Admin)
+	if err != nil {
+		return err
+	}
+	defer credentials.Close()
+	if m.AcceptLoss {
+		return m.abandon(ctx, credentials, load)
+	}
+	if err := m.seal(ctx, credentials, true); err != nil {
+		return err
+	}
+	if err := load(); err != nil {
+		return err
+	}
+	if err := m.seal(ctx, credentials, false); err != nil {
+		return fmt.Errorf("the move is not complete: %w", err)
+	}
+	return nil
+}
+
+func (m Move) seal(ctx context.Context, credentials *rpc.Credentials, onlyAsk bool) (err error) {
+	if err := checkStopped(ctx, credentials, nil, m.Admin.Gateways); err != nil {
+		return err
+	}
+	request := &member.SealRequest{Seal: state.SealAt(m.Backup.Meta), OnlyAsk: onlyAsk}
+	for start := time.Now(); time.Since(start) < backupPatience && ctx.Err() == nil; process.Sleep(ctx, 200*time.Millisecond) {
+		allOff := true
+		for _, peer := range credentials.Stores() {
+			asking, cancel := context.WithTimeout(ctx, 5*time.Second)
+			var fits *bool
+			fits, err = member.SealCall.Call(asking, credentials, peer, request)
+			cancel()
+			switch {
+			case err != nil:
+				allOff = allOff && isOff(err)
+			case *fits:
+				return nil
+			default:
+				return errors.New("the stores have changed since the backup: bring it up to date, and run this again; " +
+					"or to undo what came after it, stop the stores and add --accept-loss")
+			}
+		}
+		if allOff && onlyAsk { // nothing has been copied yet, so a refusal wastes no work
+			break
+		}
+	}
+	return fmt.Errorf("only a quorum of running stores can show that the backup lacks nothing, and none answers (%v): "+
+		"start the stores where they last ran, and run this again; or if they are lost, add --accept-loss", errors.Join(err, ctx.Err()))
+}
+
+// abandon checks twice, since the loading may take hours, and a store may be started elsewhere meanwhile.
+func (m Move) abandon(ctx context.Context, credentials *rpc.Credentials, load func() error) error {
+	for _, config := range m.Here {
+		lock, err := durable.LockFolder(config.Data)
+		if err != nil {
+			return fmt.Errorf("%w: with --accept-loss, stop every store first", err)
+		}
+		defer lock.Close()
+	}
+	if err := checkStopped(ctx, credentials, credentials.Stores(), m.Admin.Gateways); err != nil {
+		return err
+	}
+	if err := load(); err != nil {
+		return err
+	}
+	if err := checkStopped(ctx, credentials, credentials.Stores(), m.Admin.Gateways); err != nil {
+		return fmt.Errorf("the cluster has not been moved: %w", err)
+	}
+	for _, config := range m.Here {
+		if err := backup.Retire(config); err != nil {
+			return err
+		}
+	}
+	return nil
+}

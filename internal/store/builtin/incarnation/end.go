@@ -1,0 +1,25 @@
+package incarnation
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/sliceproof/sliceproof/internal/cluster"
+	"github.com/sliceproof/sliceproof/internal/durable"
+)
+
+const endedName = "moved-to-external-storage"
+
+// End keeps a stopped store from running again, since whatever it confirmed would be missing from the storage that has taken its place.
+func End(data string) error { return durable.WriteFile(filepath.Join(data, endedName)) }
+
+// CheckNotEnded must succeed before a store runs.
+func CheckNotEnded(config *cluster.Config) error {
+	ended := filepath.Join(config.Data, endedName)
+	if _, err := os.Stat(ended); err == nil {
+		return fmt.Errorf("the cluster has moved to external storage, so %s must not run: restart the gateways instead. "+
+			"To give that move up, remove %s", config.Name, ended)
+	}
+	return nil
+}
